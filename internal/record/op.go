@@ -1,0 +1,92 @@
+package record
+
+import (
+	"errors"
+	"fmt"
+	"math"
+)
+
+// OpKind is what an application's operation does.
+type OpKind uint8
+
+// The operations. Their numbers travel between nodes.
+const (
+	Get    OpKind = iota // read the row, if any
+	Put                  // write the whole row
+	Insert               // write the whole row, which must not exist
+	Update               // set some columns of a row, which must exist
+	Add                  // add to some integer columns of a row, which must exist; null counts as 0
+	Delete               // remove the row, if any
+)
+
+// Op is one step of an application's transaction.
+type Op struct {
+	Kind  OpKind
+	Table *Table
+	Key   Key
+	// Row is whole for Put and Insert. For Update and Add, the key and every
+	// column that the op does not name are Unchanged.
+	Row Row
+}
+
+// An op that fails with one of these errors refuses its whole transaction.
+var (
+	ErrExists   = errors.New("the row exists")
+	ErrNotFound = errors.New("the row does not exist")
+	ErrOverflow = errors.New("the sum is out of the column's range")
+)
+
+// Apply returns the row as it stands after the op, given the row before it.
+func (op Op) Apply(old Row) (Row, error) {
+	switch op.Kind {
+	case Get:
+		return old, nil
+	case Delete:
+		return nil, nil
+	case Insert:
+		if old != nil {
+			return nil, ErrExists
+		}
+		return op.Row, nil
+	case Put:
+		return op.Row, nil
+	case Update, Add:
+		if old == nil {
+			return nil, ErrNotFound
+		}
+		if op.Kind == Add {
+			return op.add(old)
+		}
+		return Merge(old, op.Row), nil
+	}
+	return nil, fmt.Errorf("%w: operation %d", ErrMalformed, op.Kind)
+}
+
+func (op Op) add(old Row) (Row, error) {
+	sum, deltas := make(Row, 0, len(old)+len(op.Row)), op.Row
+	for _, column := range op.Table.Columns {
+		var v, delta Value
+		v, old = old.Next()
+		if delta, deltas = deltas.Next(); delta.State == Present {
+			n := v.Int() + delta.Int()
+			if (n > v.Int()) != (delta.Int() > 0) || !column.Type.Holds(n) {
+				return nil, fmt.Errorf("column %q: %w", column.Name, ErrOverflow)
+			}
+			v = IntValue(n)
+		}
+		sum = sum.Append(v)
+	}
+	return sum, nil
+}
+
+// Holds reports whether n is within the range of an integer type.
+func (t Type) Holds(n int64) bool {
+	switch t {
+	case Int16:
+		return n >= math.MinInt16 && n <= math.MaxInt16
+	case Int32:
+		return n >= math.MinInt32 && n <= math.MaxInt32
+	default:
+		return true
+	}
+}

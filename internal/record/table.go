@@ -1,0 +1,90 @@
+// Package record is the form in which Tidemark carries data: tables, packed
+// rows and keys. Every side converts to and from it at its own edge, so the
+// core compares and moves bytes without knowing any database.
+//
+// Equal values have equal bytes. Rows and keys are never changed once built,
+// so they may be shared between goroutines and may point into a larger buffer.
+package record
+
+import "slices"
+
+// Type is a column's type. It fixes the bytes of the column's values.
+type Type string
+
+// The types, each with the bytes of its values. Integers are big-endian.
+const (
+	Bool           Type = "bool"            // one byte, 0 or 1
+	Int16          Type = "int16"           // as Int64, within 16 bits
+	Int32          Type = "int32"           // as Int64, within 32 bits
+	Int64          Type = "int64"           // eight bytes, two's complement
+	Float32        Type = "float32"         // as Float64, and exact as a float32
+	Float64        Type = "float64"         // eight bytes, IEEE 754, with one NaN
+	Decimal        Type = "decimal"         // plain digits with their scale ("-1.10"), "NaN", "Infinity" or "-Infinity"
+	Text           Type = "text"            // UTF-8
+	Bytes          Type = "bytes"           // the bytes
+	UUID           Type = "uuid"            // sixteen bytes
+	Timestamp      Type = "timestamp"       // Int64 microseconds since 2000-01-01 UTC; the extremes are the infinities
+	LocalTimestamp Type = "local_timestamp" // as Timestamp, with no zone
+	Date           Type = "date"            // Int64 days since 2000-01-01; the extremes are the infinities
+	JSON           Type = "json"            // its text, as written
+	JSONB          Type = "jsonb"           // its text, in PostgreSQL's normal form
+	Array          Type = "array"           // see ArrayValue
+	Literal        Type = "literal"         // the source's own text form of any other type
+)
+
+// Column is one column of a table.
+type Column struct {
+	Name string `json:"name"`
+	Type Type   `json:"type"`
+	// Element is the type of an Array's elements.
+	Element Type `json:"element,omitempty"`
+	// Native is the source's own name for the type, such as "numeric(12,2)".
+	Native string `json:"native,omitempty"`
+	// Scale, if set, is the number of fraction digits in every Decimal value.
+	Scale   *int `json:"scale,omitempty"`
+	NotNull bool `json:"not_null,omitempty"`
+	// Generated marks a column that the source computes from the others.
+	Generated bool `json:"generated,omitempty"`
+
+	// Field is the column's path in a document, and As its representation
+	// there. Package mapping sets both. Key columns live in _id and have no path.
+	Field []string `json:"field,omitempty"`
+	As    string   `json:"as,omitempty"`
+}
+
+// Index is a secondary index over plain columns.
+type Index struct {
+	Name    string `json:"name"`
+	Columns []int  `json:"columns"`
+	Unique  bool   `json:"unique,omitempty"`
+}
+
+// Table is the shape of a table's rows. Key, ShardKey and Index.Columns hold
+// indexes into Columns.
+type Table struct {
+	// Name is what users call the table, in files, commands and requests.
+	Name    string   `json:"name"`
+	Columns []Column `json:"columns"`
+	Key     []int    `json:"key"`
+	Indexes []Index  `json:"indexes,omitempty"`
+	// Revision changes when the source alters the table's content in a way
+	// that its log does not show, such as a rewrite or a detached partition.
+	Revision string `json:"revision,omitempty"`
+
+	// Collection, ShardKey and EveryVersion are set by package mapping.
+	Collection string `json:"collection,omitempty"`
+	// ShardKey is the part of Key that picks a row's slot. Empty means all of it.
+	ShardKey     []int `json:"shard_key,omitempty"`
+	EveryVersion bool  `json:"every_version,omitempty"`
+}
+
+// ColumnIndex returns the index of the named column, or -1.
+func (t *Table) ColumnIndex(name string) int {
+	return slices.IndexFunc(t.Columns, func(c Column) bool { return c.Name == name })
+}
+
+// HasUniqueIndex reports whether two of the table's rows can collide on
+// something other than their key.
+func (t *Table) HasUniqueIndex() bool {
+	return slices.ContainsFunc(t.Indexes, func(ix Index) bool { return ix.Unique })
+}

@@ -1,0 +1,116 @@
+package side
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// Range is a part of a table. Its bounds mean something only to the side that
+// made them. The zero Range is the whole table.
+type Range struct {
+	From []byte `json:"from,omitempty"`
+	To   []byte `json:"to,omitempty"`
+}
+
+// Entry is what a side stores under a key. A marker is no entry.
+type Entry struct {
+	Key record.Key
+	// Row is nil if nothing is stored, or if Problem is set. Where only keys
+	// were asked for, it is empty but not nil.
+	Row record.Row
+	// Problem says why what is stored is not a whole row of the table.
+	Problem string
+}
+
+// Exists reports whether anything is stored under the key.
+func (e Entry) Exists() bool { return e.Row != nil || e.Problem != "" }
+
+// ScanRequest asks for the first chunk of a range.
+type ScanRequest struct {
+	Table *record.Table
+	Range Range
+	// MaxBytes is about the most to read. A chunk has at least one row unless
+	// the rest of its range, or a stretch of it, is empty.
+	MaxBytes int
+	KeysOnly bool
+}
+
+// Chunk is a run of a table's rows. The reader may keep it.
+type Chunk struct {
+	Entries []Entry
+	// High is the high watermark in each stream that the chunk's keys belong
+	// to: the chunk holds no later commit. An open log soon reaches it.
+	High Positions
+	// Rest is the part of the range still to be read, unless Last is set.
+	Rest Range
+	Last bool
+}
+
+// LookupRequest asks for some keys of one table.
+type LookupRequest struct {
+	Table    *record.Table
+	Keys     []record.Key
+	KeysOnly bool
+	// Expect, if set, has a whole row or nil for each key. A side that can
+	// prove by a hash of its stored content that it would return that row may
+	// do so without moving the content.
+	Expect []record.Row
+}
+
+// Size is an estimate of a table's size.
+type Size struct {
+	Rows  int64 `json:"rows"`
+	Bytes int64 `json:"bytes"`
+}
+
+// Reader reads a side's stored content, past the fence.
+type Reader interface {
+	// Sizes estimates each of Config.Tables, cheaply.
+	Sizes(ctx context.Context) ([]Size, error)
+
+	// Split cuts a range into about n of like size that cover it exactly,
+	// including any keys written later. It may return fewer or more.
+	Split(ctx context.Context, t *record.Table, r Range, n int) ([]Range, error)
+
+	// Settle returns once every commit that was in the log when it was called
+	// is visible to every later Scan, from any process.
+	Settle(ctx context.Context) error
+
+	// Scan reads one chunk. A key that exists throughout the scans of a range
+	// is in exactly one of its chunks.
+	Scan(ctx context.Context, request ScanRequest) (Chunk, error)
+
+	// Lookup returns an entry for each key, in order, and the high watermark
+	// as Scan does. It sees every change that a Log of this Side returned
+	// before the call.
+	Lookup(ctx context.Context, request LookupRequest) ([]Entry, Positions, error)
+}
+
+// Damage is a part of a table whose stored bytes are not those that were written.
+type Damage struct {
+	Table string `json:"table"`
+	Range Range  `json:"range"`
+}
+
+// ScrubStep is the outcome of one step of a scrub.
+type ScrubStep struct {
+	// Damaged is reported at every pass until Mend is called for it.
+	Damaged []Damage
+	Bytes   int64
+	// Resume continues the pass, and is nil at its end.
+	Resume []byte
+}
+
+// Scrubber is a side whose nodes check their own stored bytes against sums
+// that they keep as they write, without sending rows anywhere.
+type Scrubber interface {
+	// ScrubNodes is the number of nodes that store rows.
+	ScrubNodes() int
+	// Scrub checks about maxBytes more of Config.Tables on one node.
+	Scrub(ctx context.Context, node int, resume []byte, maxBytes int) (ScrubStep, error)
+	// Mend ends the report of one damage. The node takes the content from a
+	// sound replica if it has one, and otherwise accepts what it now stores.
+	// Either way every later read of the range gives that content.
+	Mend(ctx context.Context, node int, damage Damage) error
+}
