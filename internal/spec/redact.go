@@ -1,0 +1,43 @@
+package spec
+
+import (
+	"regexp"
+	"strings"
+)
+
+const hidden = "xxxxx"
+
+// secretOption matches an option that holds a secret, in a URL's query or in a
+// keyword=value connection string. The first group is what may be shown.
+var secretOption = regexp.MustCompile(`(?i)((?:password|pwd|secret|token|authMechanismProperties)\s*=\s*)(?:'(?:\\.|[^'])*'|[^&]*)`)
+
+// Redact hides the passwords in a URL. It does not need the URL to be valid,
+// since invalid ones are those that reach error messages; where the text is
+// ambiguous it hides too much.
+func Redact(url string) string {
+	start := 0
+	if scheme := strings.Index(url, "://"); scheme >= 0 && !strings.ContainsAny(url[:scheme], ":@") {
+		start = scheme + len("://")
+	}
+	secret := make([]bool, len(url))
+	hide := func(from, to int) {
+		for i := from; i < to; i++ {
+			secret[i] = true
+		}
+	}
+	if colon := strings.IndexByte(url[start:], ':'); colon >= 0 {
+		hide(start+colon+1, strings.LastIndexByte(url, '@'))
+	}
+	for _, match := range secretOption.FindAllStringSubmatchIndex(url, -1) {
+		hide(match[3], match[1])
+	}
+	var shown strings.Builder
+	for i := range len(url) {
+		if !secret[i] {
+			shown.WriteByte(url[i])
+		} else if i == 0 || !secret[i-1] {
+			shown.WriteString(hidden)
+		}
+	}
+	return shown.String()
+}

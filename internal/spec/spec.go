@@ -1,0 +1,30 @@
+// Package spec reads and writes the migration file, which is YAML. Its
+// functions keep no state and may be called from any goroutine.
+package spec
+
+import "github.com/tidemark/tidemark/internal/mapping"
+
+// File is a migration file with its variables expanded. Its URLs may hold
+// passwords: pass them through Redact before showing them.
+type File struct {
+	Name   string   `json:"name"`
+	Source Endpoint `json:"source"`
+	Target Endpoint `json:"target"`
+	// Tables is empty for all of the source's tables.
+	Tables  []string      `json:"tables,omitempty"`
+	Mapping mapping.Rules `json:"mapping,omitempty"`
+	// AllowCrossShard lets a switch go ahead although the log shows
+	// transactions that the new side cannot make atomic.
+	AllowCrossShard bool `json:"allow_cross_shard,omitempty"`
+	// MaxBytesPerSecond caps the copy and the proof. Zero is no cap.
+	MaxBytesPerSecond int64 `json:"max_bytes_per_second,omitempty"`
+	// MaxRetainedLogBytes caps the log that the migration holds back. Zero is the default.
+	MaxRetainedLogBytes int64 `json:"max_retained_log_bytes,omitempty"`
+}
+
+// Endpoint is one side's database.
+type Endpoint struct {
+	URL string `json:"url"`
+	// AppUsers are the database users that the fence applies to.
+	AppUsers []string `json:"app_users,omitempty"`
+}
