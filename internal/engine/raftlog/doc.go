@@ -1,0 +1,37 @@
+// Package raftlog is the replicated log under both built-in engines. It is
+// also their write-ahead log and their change log. An entry commits once a
+// majority of the 1 or 3 replicas has synced it.
+//
+// An engine calls Open, Register and Run. Its Machine is given the committed
+// entries. It writes with Propose or Submit, reads after Barrier, serves its
+// change log with Read, and calls Trim. Its callers use a Group.
+//
+// # Concurrency
+//
+// A Log's methods are safe for concurrent use. One goroutine steps raft, and
+// touches neither the disk nor the engine. One writes and syncs whatever has
+// queued up, one applies, one trims, and two send to each peer.
+//
+// # Start-up
+//
+// A replica cannot tell an old disk from a good one, so it never trusts its
+// own. It joins only once both peers have forgotten what its earlier runs
+// acknowledged, and have said what they hold. Until it holds as much, it does
+// not stand for election, and votes only for a replica that does. So no
+// committed entry is lost with one disk of three, and a replica that starts
+// while another is down waits for that one, which may return empty.
+//
+// # Files
+//
+//	vote            "TMVOTE", version u16, self u8, replicas u8, term u64, vote u64, crc u32
+//	segments/N.seg  a header and then records; N is the first index, in hex
+//	incoming/       a whole snapshot that is being installed
+//
+//	header  "TMRLOG", version u16, salt u32, index u64 and term u64 of the entry before, crc u32
+//	record  size u32, synced u64, index u64, term u64, crc of data u32, crc u32, data
+//
+// Numbers are little-endian, and checksums are CRC-32C. A record's last crc
+// covers the fields before it and starts from the salt, so that data cannot
+// pass for a record. Synced is how much of the file was durable when the record
+// was written: a bad record is a torn tail unless a later one proves otherwise.
+package raftlog
