@@ -1,0 +1,47 @@
+// Package api is the control nodes' interface: its calls, what they carry, and
+// a client. A call is an HTTP POST of JSON to /v1/control/NAME. A control node
+// that does not lead answers most calls with 421 and the leader's address.
+package api
+
+import (
+	"context"
+	"strings"
+)
+
+// Call names a call and fixes the types that it carries.
+type Call[Request, Reply any] struct{ Name string }
+
+// Nothing is an empty request or reply.
+type Nothing struct{}
+
+// PathPrefix comes before a call's name in its URL.
+const PathPrefix = "/v1/control/"
+
+// Caller carries calls to the control plane.
+type Caller interface {
+	Call(ctx context.Context, name string, request, reply any) error
+}
+
+// Do makes the call.
+func (c Call[Request, Reply]) Do(ctx context.Context, caller Caller, request Request) (Reply, error) {
+	var reply Reply
+	err := caller.Call(ctx, c.Name, request, &reply)
+	return reply, err
+}
+
+// Refusal is a control node's answer that a call was refused or failed.
+type Refusal struct {
+	Message string   `json:"message"`
+	Reasons []string `json:"reasons,omitempty"`
+}
+
+func (r *Refusal) Error() string {
+	return strings.Join(append([]string{r.Message}, r.Reasons...), "\n  - ")
+}
+
+// NotLeader says that a control node did nothing, and who leads if it knows.
+type NotLeader struct {
+	Leader string `json:"leader"`
+}
+
+func (*NotLeader) Error() string { return "the control node does not lead" }

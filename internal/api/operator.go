@@ -1,0 +1,139 @@
+package api
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/spec"
+)
+
+// The operator's calls.
+var (
+	// Check changes nothing.
+	Check = Call[spec.File, CheckReport]{"check"}
+	// Start checks, and starts the migration unless the report has a problem
+	// that is more than a warning.
+	Start     = Call[spec.File, CheckReport]{"start"}
+	GetStatus = Call[Nothing, Status]{"status"}
+	// Verify returns once the proof covers everything committed before the call.
+	Verify = Call[VerifyRequest, ProofReport]{"verify"}
+	// Repair copies every mismatched key again, and reports what is left.
+	Repair     = Call[Nothing, RepairReport]{"repair"}
+	Mismatches = Call[MismatchesRequest, MismatchPage]{"mismatches"}
+	Switch     = Call[SwitchRequest, SwitchReport]{"switch"}
+	// Adjust pauses, resumes or caps the migration.
+	Adjust = Call[Adjustment, Nothing]{"adjust"}
+	// Recopy is the way on from any halt.
+	Recopy = Call[RecopyRequest, Nothing]{"recopy"}
+	Finish = Call[Nothing, Nothing]{"finish"}
+	Abort  = Call[Nothing, Nothing]{"abort"}
+)
+
+// CheckReport lists what stands in a migration's way, and estimates it.
+type CheckReport struct {
+	Problems []side.Problem `json:"problems"`
+	Tables   int            `json:"tables"`
+	side.Size
+	// Seconds estimates the time to ready, and SweepSeconds that of one sweep.
+	Seconds      float64 `json:"estimated_seconds"`
+	SweepSeconds float64 `json:"estimated_sweep_seconds"`
+}
+
+// OK reports whether the migration may start.
+func (r CheckReport) OK() bool {
+	for _, problem := range r.Problems {
+		if !problem.Warning {
+			return false
+		}
+	}
+	return true
+}
+
+// VerifyRequest asks for the proof to be brought up to date.
+type VerifyRequest struct {
+	// Full sweeps both sides again first.
+	Full bool `json:"full"`
+}
+
+// ProofReport says what the proof covers.
+type ProofReport struct {
+	Name      string    `json:"name"`
+	Migration string    `json:"migration"`
+	Time      time.Time `json:"time"`
+	Live      side.Role `json:"live"`
+	// Positions has, for each side, the places in its streams up to which every
+	// change has been checked.
+	Positions map[side.Role]side.Positions `json:"positions"`
+	Tables    []TableProof                 `json:"tables"`
+	Drift     int64                        `json:"drift"`
+}
+
+// TableProof is the latest sweep of one table.
+type TableProof struct {
+	Table string `json:"table"`
+	// Rows were read on the live side, and Keys on the standby.
+	Rows     int64     `json:"rows"`
+	Keys     int64     `json:"keys"`
+	Bytes    int64     `json:"bytes"`
+	Started  time.Time `json:"started"`
+	Finished time.Time `json:"finished"`
+}
+
+// RepairReport counts the keys that a repair tried, and those that still differ.
+type RepairReport struct {
+	Tried int64 `json:"tried"`
+	Drift int64 `json:"drift"`
+}
+
+// MismatchesRequest asks for the page that follows After.
+type MismatchesRequest struct {
+	After []byte `json:"after,omitempty"`
+}
+
+// MismatchPage is some mismatched keys. Next is nil on the last page.
+type MismatchPage struct {
+	Mismatches []Mismatch `json:"mismatches"`
+	Next       []byte     `json:"next,omitempty"`
+}
+
+// Mismatch is a key whose two copies differ.
+type Mismatch struct {
+	Table  string            `json:"table"`
+	Key    json.RawMessage   `json:"key"`
+	Kind   plan.MismatchKind `json:"kind"`
+	Detail string            `json:"detail,omitempty"`
+}
+
+// SwitchRequest asks for a side to become live.
+type SwitchRequest struct {
+	To     side.Role `json:"to"`
+	DryRun bool      `json:"dry_run"`
+	// AllowCrossShard waives the check that the new side can make atomic the
+	// transactions that the log shows.
+	AllowCrossShard bool `json:"allow_cross_shard"`
+	// By names who asks, for the record.
+	By string `json:"by"`
+}
+
+// SwitchReport describes a switch that committed, or a dry run that would have.
+type SwitchReport struct {
+	Live    side.Role `json:"live"`
+	Attempt uint64    `json:"attempt"`
+	DryRun  bool      `json:"dry_run"`
+	// PauseSeconds runs from before the freeze until the new side is open.
+	PauseSeconds float64 `json:"pause_seconds"`
+}
+
+// Adjustment changes the settings that it has.
+type Adjustment struct {
+	Paused *bool `json:"paused,omitempty"`
+	// MaxBytesPerSecond caps copy, sweep and scrub together. 0 lifts the cap.
+	MaxBytesPerSecond *int64 `json:"max_bytes_per_second,omitempty"`
+}
+
+// RecopyRequest names the tables to bring over again, or none for everything.
+type RecopyRequest struct {
+	Tables []string `json:"tables"`
+}

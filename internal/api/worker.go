@@ -1,0 +1,115 @@
+package api
+
+import (
+	"time"
+
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// The workers' calls.
+var (
+	// Heartbeat reports a worker's progress and returns all that it should be doing.
+	Heartbeat = Call[Report, Orders]{"heartbeat"}
+	// Accuse returns once the suspects are durable. No switch commits until
+	// their lanes have cleared them.
+	Accuse = Call[Accusation, Nothing]{"accuse"}
+)
+
+// Accusation is keys that may differ.
+type Accusation struct {
+	Migration string         `json:"migration"`
+	Suspects  []plan.Suspect `json:"suspects"`
+}
+
+// Report is a worker's progress.
+type Report struct {
+	Worker string `json:"worker"`
+	// Slots is how many tasks the worker runs at once.
+	Slots int `json:"slots"`
+	// StateRevision names the state that the worker has, and Migration and
+	// Generation the one that its feeds run under.
+	StateRevision int64  `json:"state_revision"`
+	Migration     string `json:"migration"`
+	Generation    uint64 `json:"generation"`
+
+	Feeds   []FeedReport `json:"feeds,omitempty"`
+	Tasks   []TaskReport `json:"tasks,omitempty"`
+	Answers []Answer     `json:"answers,omitempty"`
+	// Replay counts what has been done since the last report.
+	Replay Replay `json:"replay,omitzero"`
+	// Error is the latest failure since the last report.
+	Error string `json:"error,omitempty"`
+}
+
+// FeedReport is one feed's progress.
+type FeedReport struct {
+	Feed plan.Feed `json:"feed"`
+	// Lanes is as in FeedOrder.
+	Lanes []plan.Checkpoint `json:"lanes"`
+	// Lag and ProofAge are absent until the feed has first caught up with a head.
+	Lag      *time.Duration `json:"lag,omitempty"`
+	ProofAge *time.Duration `json:"proof_age,omitempty"`
+	// Spanning is as in side.LogBatch, since the last report.
+	Spanning string      `json:"spanning,omitempty"`
+	Fault    *plan.Fault `json:"fault,omitempty"`
+}
+
+// TaskReport is one task's progress.
+type TaskReport struct {
+	ID uint64 `json:"id"`
+	// Claim is the order's. Tally counts from the start of that claim.
+	Claim uint64     `json:"claim"`
+	Tally plan.Tally `json:"tally"`
+	// Rest is what remains, unless the task is Done. Shed is what the worker has
+	// cut off its range, in order, since the start of the claim.
+	Rest  side.Range   `json:"rest"`
+	Shed  []side.Range `json:"shed,omitempty"`
+	Done  bool         `json:"done,omitempty"`
+	Fault *plan.Fault  `json:"fault,omitempty"`
+}
+
+// Orders is all that a worker should be doing.
+type Orders struct {
+	StateRevision int64 `json:"state_revision"`
+	// State is absent if the worker has it.
+	State     *plan.State `json:"state,omitempty"`
+	Feeds     []FeedOrder `json:"feeds,omitempty"`
+	Tasks     []TaskOrder `json:"tasks,omitempty"`
+	Questions []Question  `json:"questions,omitempty"`
+	// BytesPerSecond is the worker's share of the budget, or 0 for no limit.
+	BytesPerSecond float64       `json:"bytes_per_second,omitempty"`
+	Interval       time.Duration `json:"interval"`
+}
+
+// FeedOrder has a worker run a feed.
+type FeedOrder struct {
+	Feed plan.Feed `json:"feed"`
+	// Lanes has a checkpoint for each of the feed's lanes. A watch has one, with
+	// no cursor.
+	Lanes []plan.Checkpoint `json:"lanes"`
+	// Release is the position up to which no reader needs the stream.
+	Release side.Position `json:"release"`
+}
+
+// TaskOrder has a worker run a task.
+type TaskOrder struct {
+	Task plan.Task `json:"task"`
+	// Claim is new each time that the task is handed out.
+	Claim uint64 `json:"claim"`
+	// Shed rises when the worker should give up part of what remains.
+	Shed int `json:"shed,omitempty"`
+}
+
+// Question asks a lane about suspects. It is sent once.
+type Question struct {
+	ID       uint64         `json:"id"`
+	Lane     side.Lane      `json:"lane"`
+	Suspects []plan.Suspect `json:"suspects"`
+}
+
+// Answer has a verdict for each suspect of a question.
+type Answer struct {
+	ID       uint64         `json:"id"`
+	Verdicts []plan.Verdict `json:"verdicts"`
+}

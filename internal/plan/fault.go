@@ -1,0 +1,45 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// FaultKind is a failure that trying again does not mend.
+type FaultKind string
+
+// The kinds of fault.
+const (
+	LostData    FaultKind = "lost data"
+	LostHistory FaultKind = "lost history"
+	Truncated   FaultKind = "truncated"
+	Reshaped    FaultKind = "reshaped"
+)
+
+// Fault stops a feed or a task until the control plane has decided what to do.
+type Fault struct {
+	Kind FaultKind `json:"kind"`
+	// Live says whether the fault is in the live side or the standby.
+	Live   bool   `json:"live"`
+	Shard  int    `json:"shard"`
+	Table  string `json:"table,omitempty"`
+	Detail string `json:"detail,omitempty"`
+}
+
+func (f *Fault) Error() string {
+	return fmt.Sprintf("%s on shard %d: %s %s", f.Kind, f.Shard, f.Table, f.Detail)
+}
+
+// Blame turns an error from a shard into a *Fault if it is one, and otherwise
+// returns it as it is.
+func Blame(err error, live bool, shard int) error {
+	switch {
+	case errors.Is(err, side.ErrHistoryLost):
+		return &Fault{Kind: LostHistory, Live: live, Shard: shard, Detail: err.Error()}
+	case errors.Is(err, side.ErrLostData), errors.Is(err, side.ErrAhead), errors.Is(err, side.ErrNotPrepared):
+		return &Fault{Kind: LostData, Live: live, Shard: shard, Detail: err.Error()}
+	}
+	return err
+}

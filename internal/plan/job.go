@@ -1,0 +1,114 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// JobKind is what a job does. A job that ends may queue the next: Reset leads
+// to Copy (or, where the standby takes no copy, to a Sweep that repairs), and
+// Copy and Rewatch lead to Sweep.
+type JobKind string
+
+// The kinds of job.
+const (
+	// Reset starts the lanes of some standby shards from the head of the log.
+	Reset JobKind = "reset"
+	// Rewatch starts the watches of some standby shards from the head of the log.
+	Rewatch JobKind = "rewatch"
+	// Copy wipes tables on the target and loads them.
+	Copy JobKind = "copy"
+	// Sweep reads both sides afresh and compares them.
+	Sweep JobKind = "sweep"
+)
+
+// Job is a piece of bulk work that the control plane sees through to its end.
+type Job struct {
+	// ID is also the generation of a Copy's gates.
+	ID   uint64  `json:"id"`
+	Kind JobKind `json:"kind"`
+	// Tables and Shards (of the standby side) are nil to mean all.
+	Tables []string `json:"tables,omitempty"`
+	Shards []int    `json:"shards,omitempty"`
+	// The job starts once every lane has this generation, and has passed After.
+	Generation uint64         `json:"generation"`
+	After      side.Positions `json:"after,omitempty"`
+	// Repair has a Sweep mend what it finds.
+	Repair bool `json:"repair,omitempty"`
+}
+
+// HasShard reports whether the job covers a standby shard.
+func (j Job) HasShard(shard int) bool { return j.Shards == nil || slices.Contains(j.Shards, shard) }
+
+// TaskKind is what a worker does with a range.
+type TaskKind string
+
+// The kinds of task.
+const (
+	// CopyRows loads a range of the source into the target.
+	CopyRows TaskKind = "copy"
+	// SweepRows looks for a range of the live side's rows on the standby.
+	SweepRows TaskKind = "rows"
+	// SweepKeys looks for a range of the standby's keys on the live side.
+	SweepKeys TaskKind = "keys"
+)
+
+// Task is what remains of one range of one job.
+type Task struct {
+	ID    uint64     `json:"id"`
+	Job   uint64     `json:"job"`
+	Kind  TaskKind   `json:"kind"`
+	Table string     `json:"table"`
+	Range side.Range `json:"range"`
+}
+
+// Tally counts what has been done with a range.
+type Tally struct {
+	Rows      int64 `json:"rows"`
+	Bytes     int64 `json:"bytes"`
+	Discarded int64 `json:"discarded"`
+}
+
+// Add adds to the tally.
+func (t *Tally) Add(u Tally) {
+	t.Rows += u.Rows
+	t.Bytes += u.Bytes
+	t.Discarded += u.Discarded
+}
+
+// Checkpoint is how far a lane is known to have come.
+type Checkpoint struct {
+	Cursor side.Cursor `json:"cursor"`
+	// Proven is the position up to which every change has been read back. The
+	// stream is kept from here, and a new owner reads it from here.
+	Proven side.Position `json:"proven"`
+}
+
+// Suspect is a key whose two copies may differ. Only its lane can tell.
+type Suspect struct {
+	Table string     `json:"table"`
+	Key   record.Key `json:"key"`
+	// Repair has the lane write the live side's row if they do.
+	Repair bool `json:"repair,omitempty"`
+}
+
+// MismatchKind is how the standby differs from the live side.
+type MismatchKind string
+
+// The kinds of mismatch.
+const (
+	Equal     MismatchKind = ""
+	Missing   MismatchKind = "missing"
+	Different MismatchKind = "different"
+	Extra     MismatchKind = "extra"
+)
+
+// Verdict is a lane's answer about a suspect.
+type Verdict struct {
+	Suspect
+	Kind MismatchKind `json:"kind,omitempty"`
+	// Detail says why the key cannot be held as it is, where that is known.
+	Detail string `json:"detail,omitempty"`
+}

@@ -1,0 +1,141 @@
+package plan
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// Stage is where a migration is in its life.
+type Stage string
+
+// The stages. Ending and Ended follow finish if the target is live, and abort
+// if the source is.
+const (
+	None     Stage = ""
+	Starting Stage = "starting"
+	Running  Stage = "running"
+	Ending   Stage = "ending"
+	Ended    Stage = "ended"
+)
+
+// State is every decision taken about a migration. It changes only by
+// compare-and-set.
+type State struct {
+	Migration    string    `json:"migration"`
+	PlanRevision uint64    `json:"plan_revision"`
+	Stage        Stage     `json:"stage"`
+	Started      time.Time `json:"started"`
+
+	Live side.Role `json:"live"`
+	// Attempt numbers the latest try at a switch, and Epoch the latest that
+	// committed. Switch is set until that attempt has been carried out.
+	Attempt uint64  `json:"attempt"`
+	Epoch   uint64  `json:"epoch"`
+	Switch  *Switch `json:"switch,omitempty"`
+	// Origin is where replay started when the live side last changed.
+	Origin Origin `json:"origin,omitzero"`
+
+	// Generation rises whenever lanes must act differently. A lane stamps it on
+	// its cursor, which shuts out every owner that has yet to hear of it.
+	Generation uint64 `json:"generation"`
+	Jobs       []Job  `json:"jobs,omitempty"`
+	LastJob    uint64 `json:"last_job"`
+	// Tables has an entry for each table that has been halted or copied again.
+	Tables map[string]TableState `json:"tables,omitempty"`
+	// Halt says why the whole migration has stopped, and the way on.
+	Halt string `json:"halt,omitempty"`
+
+	Paused            bool  `json:"paused,omitempty"`
+	MaxBytesPerSecond int64 `json:"max_bytes_per_second,omitempty"`
+}
+
+// Origin is the positions noted at a seal, and the generation of the cursors
+// that start from them.
+type Origin struct {
+	Generation uint64         `json:"generation"`
+	Positions  side.Positions `json:"positions"`
+}
+
+// Decision is the outcome of an attempt.
+type Decision string
+
+// An attempt is decided once.
+const (
+	Undecided Decision = ""
+	Commit    Decision = "commit"
+	Abort     Decision = "abort"
+)
+
+// Switch is an attempt to change the live side.
+type Switch struct {
+	// Generation is the one that was found ready. Any other aborts the attempt.
+	Generation uint64   `json:"generation"`
+	Decision   Decision `json:"decision,omitempty"`
+}
+
+// TableState is what sets one table apart from the rest.
+type TableState struct {
+	// Halt says why the table is no longer replayed.
+	Halt string `json:"halt,omitempty"`
+	// Skip has, for each side, the positions up to which the table's changes are
+	// passed over, because a later copy stands in for them.
+	Skip map[side.Role]side.Positions `json:"skip,omitempty"`
+}
+
+// Skips reports whether readers of a side's stream pass over a change.
+func (s *State) Skips(role side.Role, stream int, change *side.Change) bool {
+	table, ok := s.Tables[change.Table.Name]
+	if !ok {
+		return false
+	}
+	through, ok := table.Skip[role][stream]
+	return table.Halt != "" || ok && !through.Before(change.Position)
+}
+
+// Unsettled returns a test of whether a table's two copies are not yet meant to
+// be equal, because it is halted or its copy is still to close.
+func (s *State) Unsettled() func(table string) bool {
+	unsettled := map[string]bool{}
+	for name, table := range s.Tables {
+		unsettled[name] = table.Halt != ""
+	}
+	for _, job := range s.Jobs {
+		if job.Kind != Copy && job.Kind != Reset {
+			continue
+		}
+		if job.Tables == nil {
+			return func(string) bool { return true }
+		}
+		for _, name := range job.Tables {
+			unsettled[name] = true
+		}
+	}
+	return func(table string) bool { return unsettled[table] }
+}
+
+// AddJob numbers a job and queues it under a new generation.
+func (s *State) AddJob(job Job) {
+	s.Generation++
+	job.Generation = s.Generation
+	s.AddJobAsIs(job)
+}
+
+// AddJobAsIs numbers and queues a job that needs nothing new of the lanes.
+func (s *State) AddJobAsIs(job Job) {
+	s.LastJob++
+	job.ID = s.LastJob
+	s.Jobs = append(s.Jobs, job)
+}
+
+// Job returns the job with an id, if it is still to be done.
+func (s *State) Job(id uint64) (Job, bool) {
+	if i := slices.IndexFunc(s.Jobs, func(j Job) bool { return j.ID == id }); i >= 0 {
+		return s.Jobs[i], true
+	}
+	return Job{}, false
+}
+
+// RemoveJobs removes the jobs that match.
+func (s *State) RemoveJobs(match func(Job) bool) { s.Jobs = slices.DeleteFunc(s.Jobs, match) }
