@@ -1,0 +1,187 @@
+// Package mongotest runs real MongoDB servers, found on PATH, for tests and
+// benchmarks: a replica set, or a sharded cluster with two routers. They listen
+// on free loopback ports, keep their data in a temporary directory, and have
+// access control on.
+//
+// A cluster may be shared: each NewDatabase has its own users. The methods that
+// kill and restart one process must not be called from two goroutines at once.
+package mongotest
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"golang.org/x/sync/errgroup"
+)
+
+// Options shape a cluster. The zero value is a replica set of one member.
+type Options struct {
+	// Members is the size of each replica set that holds data.
+	Members int
+	// Shards, if set, makes a sharded cluster.
+	Shards int
+	// CacheGiB is each server's cache. The default is 1.
+	CacheGiB float64
+	// OplogMiB is the size of each oplog. The default is 1024.
+	OplogMiB int
+	// ParentDir holds the cluster's directory. The default is the system's temporary one.
+	ParentDir string
+	// NoAuth turns access control off.
+	NoAuth bool
+	// Args are added to the command line of each mongod that holds data.
+	Args []string
+}
+
+// Cluster is a running deployment.
+type Cluster struct {
+	// Sets are the replica sets that hold data: one, or one for each shard.
+	Sets []*ReplicaSet
+	// Routers are the mongos processes of a sharded cluster.
+	Routers []*Process
+	// Admin is connected as a user who may do anything.
+	Admin *mongo.Client
+
+	options   Options
+	dir       string
+	password  string
+	processes []*Process
+	databases atomic.Int64
+}
+
+// Start returns once the cluster takes writes.
+func Start(ctx context.Context, o Options) (*Cluster, error) {
+	o.Members, o.CacheGiB, o.OplogMiB = cmp.Or(o.Members, 1), cmp.Or(o.CacheGiB, 1), cmp.Or(o.OplogMiB, 1024)
+	dir, err := os.MkdirTemp(o.ParentDir, "mongotest")
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{options: o, dir: dir, password: rand.Text()}
+	if err := c.start(ctx); err != nil {
+		c.Stop()
+		return nil, fmt.Errorf("start MongoDB: %w", err)
+	}
+	return c, nil
+}
+
+// Stop ends every process and removes the data.
+func (c *Cluster) Stop() {
+	if c.Admin != nil {
+		ended, cancel := context.WithCancel(context.Background())
+		cancel()
+		_ = c.Admin.Disconnect(ended) // the servers are about to be killed
+	}
+	for _, p := range c.processes {
+		p.Kill()
+	}
+	_ = os.RemoveAll(c.dir) // only a temporary directory is at stake
+}
+
+// Processes returns every server and router.
+func (c *Cluster) Processes() []*Process { return slices.Clone(c.processes) }
+
+func (c *Cluster) keyFile() string { return filepath.Join(c.dir, "key") }
+
+func (c *Cluster) start(ctx context.Context) error {
+	if err := os.WriteFile(c.keyFile(), []byte(c.password), 0o600); err != nil {
+		return err
+	}
+	sets, err := c.plan()
+	if err != nil {
+		return err
+	}
+	group, starting := errgroup.WithContext(ctx)
+	for _, set := range sets {
+		group.Go(func() error { return set.start(starting) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	group, starting = errgroup.WithContext(ctx)
+	for _, router := range c.Routers {
+		group.Go(func() error { return router.Start(starting) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if c.Admin, err = mongo.Connect(options.Client().ApplyURI(c.url(adminUser, "admin", c.entrances()...))); err != nil {
+		return err
+	}
+	for _, set := range c.Sets[:c.options.Shards] {
+		if err := run(ctx, c.Admin, "admin", bson.D{{Key: "addShard", Value: set.seeds()}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// plan lays out the processes and returns every replica set, the config servers included.
+func (c *Cluster) plan() ([]*ReplicaSet, error) {
+	args := append([]string{"--oplogSize", fmt.Sprint(c.options.OplogMiB)}, c.options.Args...)
+	if c.options.Shards > 0 {
+		args = append(args, "--shardsvr")
+	}
+	for i := range max(c.options.Shards, 1) {
+		set, err := c.newSet(fmt.Sprint("set", i), c.options.Members, args...)
+		if err != nil {
+			return nil, err
+		}
+		c.Sets = append(c.Sets, set)
+	}
+	if c.options.Shards == 0 {
+		return c.Sets, nil
+	}
+	config, err := c.newSet(configSet, 1, "--configsvr", "--oplogSize", "128")
+	if err != nil {
+		return nil, err
+	}
+	for i := range 2 {
+		router, err := c.newProcess("mongos", fmt.Sprint("router", i), "--configdb", config.seeds())
+		if err != nil {
+			return nil, err
+		}
+		c.Routers = append(c.Routers, router)
+	}
+	return append([]*ReplicaSet{config}, c.Sets...), nil
+}
+
+// entrances are the processes that clients connect to.
+func (c *Cluster) entrances() []*Process {
+	if len(c.Routers) > 0 {
+		return c.Routers
+	}
+	return c.Sets[0].Members
+}
+
+// url names a user who is defined in the database.
+func (c *Cluster) url(user, database string, hosts ...*Process) string {
+	login := user + ":" + c.password + "@"
+	if c.options.NoAuth {
+		login = ""
+	}
+	return "mongodb://" + login + addresses(hosts) + "/" + database
+}
+
+func addresses(processes []*Process) string {
+	var all []string
+	for _, p := range processes {
+		all = append(all, p.Addr)
+	}
+	return strings.Join(all, ",")
+}
+
+func run(ctx context.Context, client *mongo.Client, database string, command bson.D) error {
+	if err := client.Database(database).RunCommand(ctx, command).Err(); err != nil {
+		return fmt.Errorf("%s: %w", command[0].Key, err)
+	}
+	return nil
+}

@@ -1,0 +1,75 @@
+package mongotest
+
+import (
+	"context"
+	"fmt"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+)
+
+// The users of every Database.
+const (
+	// Migrator has the least privileges that Tidemark needs.
+	Migrator = "tidemark"
+	// AppUser may read and write the database.
+	AppUser = "payments"
+)
+
+// Database is an empty database with its own users.
+type Database struct {
+	Name string
+	// MigratorURL, AppURL and AdminURL name the database and every router or member.
+	MigratorURL, AppURL, AdminURL string
+
+	cluster *Cluster
+}
+
+// NewDatabase makes a database under a name that the cluster has not used.
+func (c *Cluster) NewDatabase(ctx context.Context) (*Database, error) {
+	name := fmt.Sprint("ledger", c.databases.Add(1))
+	d := &Database{
+		Name: name, cluster: c,
+		MigratorURL: c.url(Migrator, name, c.entrances()...),
+		AppURL:      c.url(AppUser, name, c.entrances()...),
+		AdminURL:    c.url(adminUser, name, c.entrances()...) + "?authSource=admin",
+	}
+	if c.options.NoAuth {
+		d.AdminURL = d.AppURL
+		return d, nil
+	}
+	role := "tidemark_" + name
+	if err := run(ctx, c.Admin, "admin", bson.D{
+		{Key: "createRole", Value: role}, {Key: "privileges", Value: migratorPrivileges(name)}, {Key: "roles", Value: bson.A{}},
+	}); err != nil {
+		return nil, err
+	}
+	if err := d.AddUser(ctx, Migrator, "readWrite", "userAdmin", bson.M{"role": role, "db": "admin"}); err != nil {
+		return nil, err
+	}
+	return d, d.AddUser(ctx, AppUser, "readWrite")
+}
+
+// AddUser defines a user in the database. A role is a name, or a document with role and db.
+func (d *Database) AddUser(ctx context.Context, name string, roles ...any) error {
+	return run(ctx, d.cluster.Admin, d.Name, bson.D{
+		{Key: "createUser", Value: name}, {Key: "pwd", Value: d.cluster.password},
+		{Key: "roles", Value: append(bson.A{}, roles...)}, {Key: "mechanisms", Value: bson.A{"SCRAM-SHA-256"}},
+	})
+}
+
+// URLThrough returns a user's URL that names only the given routers or members.
+func (d *Database) URLThrough(user string, hosts ...*Process) string {
+	return d.cluster.url(user, d.Name, hosts...)
+}
+
+func migratorPrivileges(database string) bson.A {
+	on := func(resource bson.M, actions ...string) bson.M {
+		return bson.M{"resource": resource, "actions": actions}
+	}
+	return bson.A{
+		on(bson.M{"cluster": true}, "appendOplogNote", "inprog", "invalidateUserCache", "killAnySession", "killop"),
+		on(bson.M{"db": database, "collection": ""}, "collMod", "enableSharding"),
+		on(bson.M{"db": "admin", "collection": ""}, "viewUser"),
+		on(bson.M{"db": "config", "collection": "mongos"}, "find"),
+	}
+}

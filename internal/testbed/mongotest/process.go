@@ -1,0 +1,87 @@
+package mongotest
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+)
+
+// Process is one mongod or mongos.
+type Process struct {
+	// Addr is its host and port.
+	Addr string
+
+	argv    []string
+	logPath string
+	// reserved keeps the port from other tests until the first start.
+	reserved net.Listener
+	command  *exec.Cmd
+	exited   chan struct{}
+}
+
+func (c *Cluster) newProcess(program, name string, args ...string) (*Process, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	p := &Process{Addr: listener.Addr().String(), logPath: filepath.Join(c.dir, name+".log"), reserved: listener}
+	c.processes = append(c.processes, p)
+	p.argv = append([]string{
+		program, "--bind_ip", "127.0.0.1", "--port", fmt.Sprint(listener.Addr().(*net.TCPAddr).Port),
+		"--nounixsocket", "--quiet", "--setParameter", "diagnosticDataCollectionEnabled=false",
+	}, args...)
+	if !c.options.NoAuth {
+		p.argv = append(p.argv, "--keyFile", c.keyFile())
+	}
+	return p, nil
+}
+
+// Start runs the process, at first or after Kill, and returns once it listens.
+func (p *Process) Start(ctx context.Context) error {
+	log, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	command := exec.Command(p.argv[0], p.argv[1:]...)
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, diesWithParent()
+	p.reserved.Close()
+	if err := command.Start(); err != nil {
+		return err
+	}
+	exited := make(chan struct{})
+	p.command, p.exited = command, exited
+	go func() {
+		_ = command.Wait() // the log says why it ended
+		close(exited)
+	}()
+	for {
+		if conn, err := net.Dial("tcp", p.Addr); err == nil {
+			return conn.Close()
+		}
+		select {
+		case <-exited:
+			text, _ := os.ReadFile(p.logPath)
+			return fmt.Errorf("%s exited; its log ends:\n%s", p.argv[0], text[max(0, len(text)-4000):])
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+// Kill ends the process as a crash would. Its data stays.
+func (p *Process) Kill() {
+	p.reserved.Close()
+	if p.command != nil {
+		_ = p.command.Process.Kill() // it may have exited already
+		<-p.exited
+	}
+}
+
+// PID returns the id of the latest run of the process.
+func (p *Process) PID() int { return p.command.Process.Pid }
