@@ -1,0 +1,162 @@
+// Package client is the Go client of Tidemark's gateways. It runs transactions
+// on whichever side of a migration is live.
+//
+// A Client keeps one connection to each gateway and spreads transactions over
+// those that answer. Transactions from concurrent callers share network writes,
+// and each is answered by itself, so a write that a switch holds delays no read.
+// Two transactions are ordered only if one ends before the other starts.
+//
+// When a gateway fails, reads that it had are sent to another. Writes that it
+// had are never sent again: they fail with Applied set to AppliedUnknown.
+//
+// Every method may be called from many goroutines.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidemark/tidemark/internal/wire"
+)
+
+// Config says how to reach the gateways.
+type Config struct {
+	// Gateways are base URLs, such as "http://127.0.0.1:7400".
+	Gateways []string
+	// TLS holds the credentials for https gateways. See LoadCredentials.
+	TLS *tls.Config
+}
+
+// Client runs transactions through gateways.
+type Client struct {
+	gateways []*gateway
+	http     *http.Client
+	lastID   atomic.Uint64
+	turn     atomic.Uint64
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+}
+
+// Dial returns once one of the gateways has answered, or all have failed. From
+// then on the client connects again by itself to any that it loses.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	if len(config.Gateways) == 0 {
+		return nil, errors.New("no gateway given")
+	}
+	c := &Client{http: &http.Client{Transport: &http.Transport{TLSClientConfig: config.TLS}}}
+	for _, base := range config.Gateways {
+		if u, err := url.Parse(base); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("gateway %q is not an http or https URL", base)
+		}
+		c.gateways = append(c.gateways, &gateway{client: c, url: strings.TrimSuffix(base, "/")})
+	}
+	life, stop := context.WithCancel(context.Background())
+	c.stop = stop
+	firstTries := make(chan error, len(c.gateways))
+	for _, g := range c.gateways {
+		c.running.Go(func() { g.keepConnected(life, firstTries) })
+	}
+	var failures error
+	for range c.gateways {
+		select {
+		case err := <-firstTries:
+			if err == nil {
+				return c, nil
+			}
+			failures = errors.Join(failures, err)
+		case <-ctx.Done():
+			failures = ctx.Err()
+		}
+	}
+	c.Close()
+	return nil, fmt.Errorf("no gateway answered: %w", failures)
+}
+
+// Close fails the transactions under way and closes the connections. It must
+// not be called from a callback of Submit.
+func (c *Client) Close() {
+	c.stop()
+	c.running.Wait()
+	c.http.CloseIdleConnections()
+}
+
+// Do runs the ops as one atomic transaction. Any error is an *Error. If ctx
+// ends first, a write may still be applied.
+func (c *Client) Do(ctx context.Context, ops ...Op) (Result, error) {
+	if ctx.Err() != nil {
+		return Result{}, lost(false, ctx.Err())
+	}
+	type outcome struct {
+		result Result
+		err    error
+	}
+	done := make(chan outcome, 1)
+	c.Submit(ops, func(result Result, err error) { done <- outcome{result, err} })
+	select {
+	case o := <-done:
+		return o.result, o.err
+	case <-ctx.Done():
+		return Result{}, lost(writes(ops), ctx.Err())
+	}
+}
+
+// Submit starts a transaction and never blocks. The ops may be reused as soon
+// as it returns. It calls done exactly once, perhaps before it returns. While
+// done runs, no other reply of that gateway is delivered: done may Submit, but
+// must not block or call Do.
+func (c *Client) Submit(ops []Op, done func(Result, error)) {
+	id := c.lastID.Add(1)
+	request, err := encode(id, ops)
+	if err != nil {
+		done(Result{}, err)
+		return
+	}
+	c.send(&call{id: id, request: request, writes: writes(ops), done: done})
+}
+
+// call is a transaction that has yet to be answered.
+type call struct {
+	id      uint64
+	request []byte
+	writes  bool
+	resends int
+	done    func(Result, error)
+}
+
+// send hands a call to a gateway, trying last those that have fallen quiet.
+func (c *Client) send(call *call) {
+	code, cause := CodeUnavailable, errors.New("no gateway is connected")
+	first := int(c.turn.Add(1) % uint64(len(c.gateways)))
+	for _, quiet := range [...]bool{false, true} {
+		for i := range c.gateways {
+			s := c.gateways[(first+i)%len(c.gateways)].stream.Load()
+			if s == nil || !quiet && s.quiet() {
+				continue
+			}
+			err := s.send(call)
+			if err == nil {
+				return
+			}
+			if errors.Is(err, wire.ErrFull) {
+				code, cause = CodeOverloaded, errors.New("too many transactions await an answer")
+			}
+		}
+	}
+	call.done(Result{}, newError(code, cause))
+}
+
+// abandon deals with a call whose gateway failed before it answered.
+func (c *Client) abandon(call *call, cause error) {
+	if call.resends++; call.writes || call.resends > len(c.gateways) {
+		call.done(Result{}, lost(call.writes, cause))
+		return
+	}
+	c.send(call)
+}

@@ -1,0 +1,120 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/wire"
+)
+
+// httpTimeout is how long one gateway gets to answer. It is longer than a
+// gateway holds a watch of the route.
+const httpTimeout = 10 * time.Second
+
+// Table is the shape of a table in the built-in row store.
+type Table struct {
+	Name    string   `json:"name"`
+	Key     []string `json:"key"`
+	Columns []Column `json:"columns"`
+}
+
+// Column is a column. Type is int64, float64, bool, decimal, text, bytes, uuid,
+// timestamp or json.
+type Column struct {
+	Name string `json:"name"`
+	Type string `json:"type"`
+}
+
+// CreateTable makes a table in the built-in row store. It does nothing if the
+// same table exists, so it is safe to repeat after any error.
+func (c *Client) CreateTable(ctx context.Context, table Table) error {
+	body, err := json.Marshal(table)
+	if err != nil {
+		return newError(CodeInvalid, err)
+	}
+	return c.request(ctx, http.MethodPut, "/v1/tables/"+url.PathEscape(table.Name), body, &table)
+}
+
+// Route says which side is live. It is a hint for an application that uses the
+// databases' own drivers: their fences refuse it if it acts on an old one.
+type Route struct {
+	// Revision rises whenever the route changes.
+	Revision int64 `json:"revision"`
+	// Live is "source" or "target".
+	Live      string `json:"live"`
+	Switching bool   `json:"switching"`
+}
+
+// Route returns the route as a gateway knows it.
+func (c *Client) Route(ctx context.Context) (route Route, err error) {
+	err = c.request(ctx, http.MethodGet, "/v1/route", nil, &route)
+	return route, err
+}
+
+// NextRoute waits for a route later than the one given.
+func (c *Client) NextRoute(ctx context.Context, after Route) (route Route, err error) {
+	for route = after; err == nil && route.Revision <= after.Revision; {
+		err = c.request(ctx, http.MethodGet, fmt.Sprint("/v1/route?after=", after.Revision), nil, &route)
+	}
+	return route, err
+}
+
+// request asks each gateway in turn, so it must be safe to repeat. Those that
+// are not answering come last.
+func (c *Client) request(ctx context.Context, method, path string, body []byte, reply any) error {
+	var answering, others []string
+	for _, g := range c.gateways {
+		if s := g.stream.Load(); s != nil && !s.quiet() {
+			answering = append(answering, g.url)
+		} else {
+			others = append(others, g.url)
+		}
+	}
+	var failure *Error
+	for _, base := range append(answering, others...) {
+		if failure = c.requestOf(ctx, method, base+path, body, reply); failure == nil {
+			return nil
+		}
+		if !failure.Retryable && failure.Applied == AppliedNo {
+			break
+		}
+	}
+	return failure
+}
+
+func (c *Client) requestOf(ctx context.Context, method, url string, body []byte, reply any) *Error {
+	ctx, cancel := context.WithTimeout(ctx, httpTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return newError(CodeInvalid, err)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return lost(body != nil, err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return refusal(response)
+	}
+	if err := json.NewDecoder(response.Body).Decode(reply); err != nil {
+		return lost(body != nil, err)
+	}
+	return nil
+}
+
+// refusal reads a reply that is not a success.
+func refusal(response *http.Response) *Error {
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 64<<10))
+	var body wire.ErrorBody
+	if json.Unmarshal(text, &body) == nil && body.Error != nil {
+		return fromWire(body.Error)
+	}
+	return newError(CodeInvalid, fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(text)))
+}

@@ -1,0 +1,136 @@
+package wire
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// HeartbeatPeriod is the longest that a working link stays silent.
+	HeartbeatPeriod = 200 * time.Millisecond
+	// MaxUnsentBytes bounds what waits to be written, and so any one message.
+	MaxUnsentBytes = 256 << 20
+
+	lengthBytes     = 4
+	readBufferBytes = 128 << 10
+	// keptBufferBytes is the largest write buffer that is used again.
+	keptBufferBytes = 4 << 20
+)
+
+// Errors of Send. In either case no part of the message is ever written.
+var (
+	ErrClosed = errors.New("the connection has closed")
+	ErrFull   = errors.New("the other end is not reading fast enough")
+)
+
+// Link carries messages over one connection. Any goroutine may Send or Close,
+// and one at a time may Receive.
+type Link struct {
+	conn   io.ReadWriteCloser
+	reader *bufio.Reader
+	wake   chan struct{}
+
+	mu     sync.Mutex
+	unsent []byte
+	closed bool
+}
+
+// NewLink takes over a connection.
+func NewLink(conn io.ReadWriteCloser) *Link {
+	l := &Link{conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes), wake: make(chan struct{}, 1)}
+	go l.write()
+	return l
+}
+
+// Send queues a copy of a message. It never blocks.
+func (l *Link) Send(message []byte) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return ErrClosed
+	}
+	if len(l.unsent)+len(message) > MaxUnsentBytes {
+		return ErrFull
+	}
+	if len(l.unsent) == 0 {
+		l.wakeWriter()
+	}
+	l.unsent = append(binary.BigEndian.AppendUint32(l.unsent, uint32(len(message))), message...)
+	return nil
+}
+
+func (l *Link) wakeWriter() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// write sends whatever has gathered during the last write.
+func (l *Link) write() {
+	defer l.Close()
+	heartbeat := time.NewTicker(HeartbeatPeriod)
+	defer heartbeat.Stop()
+	var batch []byte
+	for {
+		select {
+		case <-l.wake:
+		case <-heartbeat.C:
+			_ = l.Send(nil) // A link that cannot take it is closed, or not silent.
+			continue
+		}
+		l.mu.Lock()
+		batch, l.unsent = l.unsent, batch[:0]
+		closed := l.closed
+		l.mu.Unlock()
+		if closed {
+			return
+		}
+		if _, err := l.conn.Write(batch); err != nil {
+			return
+		}
+		if cap(batch) > keptBufferBytes {
+			batch = nil
+		}
+	}
+}
+
+// Receive reads the next message, which is empty for a heartbeat, into buffer
+// if it fits. After an error the link is of no further use.
+func (l *Link) Receive(buffer []byte, maxBytes int) ([]byte, error) {
+	header, err := l.reader.Peek(lengthBytes)
+	if err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint32(header))
+	if size > maxBytes {
+		return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", size, maxBytes)
+	}
+	if _, err := l.reader.Discard(lengthBytes); err != nil {
+		return nil, err
+	}
+	message := slices.Grow(buffer[:0], size)[:size]
+	_, err = io.ReadFull(l.reader, message)
+	return message, err
+}
+
+// Ready reports whether Receive would return without waiting.
+func (l *Link) Ready() bool {
+	buffered, _ := l.reader.Peek(l.reader.Buffered())
+	return len(buffered) >= lengthBytes && len(buffered)-lengthBytes >= int(binary.BigEndian.Uint32(buffered))
+}
+
+// Close drops what has not been written, and ends a Receive under way.
+func (l *Link) Close() {
+	l.mu.Lock()
+	l.closed = true
+	l.wakeWriter()
+	l.mu.Unlock()
+	_ = l.conn.Close()
+}
