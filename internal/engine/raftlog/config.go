@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 
+	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
 // MaxEntryBytes bounds the data of one entry.
-const MaxEntryBytes = 64 << 20
+const MaxEntryBytes = disk.MaxEntryBytes
 
 // Config describes one replica.
 type Config struct {
@@ -34,6 +36,10 @@ type Config struct {
 	FollowerLagBytes int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+
+	// Tests set these to break the disk, and to show what start-up prevents.
+	sync      func(*os.File) error
+	trustDisk bool
 }
 
 func (c Config) withDefaults() (Config, error) {
@@ -46,15 +52,19 @@ func (c Config) withDefaults() (Config, error) {
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
 	c.FollowerLagBytes = cmp.Or(c.FollowerLagBytes, 1<<30)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
+	if c.sync == nil {
+		c.sync = (*os.File).Sync
+	}
 	return c, nil
+}
+
+func (c Config) diskOptions(cacheBytes int) disk.Options {
+	return disk.Options{SegmentBytes: c.SegmentBytes, CacheBytes: cacheBytes, Sync: c.sync}
 }
 
 // Entry is one committed entry. Indexes start at 1 and have no gaps. Each new
 // leader logs an entry with no Data. Data is shared: keep it, but never change it.
-type Entry struct {
-	Index, Term uint64
-	Data        []byte
-}
+type Entry = disk.Entry
 
 // Machine is the engine that a log drives. Its methods are called one at a
 // time. They may call Trim, Status and BytesAfter, but nothing that waits for

@@ -23,15 +23,7 @@
 //
 // # Files
 //
-//	vote            "TMVOTE", version u16, self u8, replicas u8, term u64, vote u64, crc u32
-//	segments/N.seg  a header and then records; N is the first index, in hex
-//	incoming/       a whole snapshot that is being installed
-//
-//	header  "TMRLOG", version u16, salt u32, index u64 and term u64 of the entry before, crc u32
-//	record  size u32, synced u64, index u64, term u64, crc of data u32, crc u32, data
-//
-// Numbers are little-endian, and checksums are CRC-32C. A record's last crc
-// covers the fields before it and starts from the salt, so that data cannot
-// pass for a record. Synced is how much of the file was durable when the record
-// was written: a bad record is a torn tail unless a later one proves otherwise.
+//	vote       the term and the vote
+//	segments/  the entries; package disk gives the layout of both
+//	incoming/  a whole snapshot that is being installed: segments/, and the engine's state
 package raftlog

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
 )
 
@@ -18,10 +19,12 @@ var (
 	// ErrTooLarge refuses an entry of more than MaxEntryBytes.
 	ErrTooLarge = errors.New("the entry is larger than 64 MiB")
 	// ErrTrimmed says that this replica no longer has an entry. Another may.
-	ErrTrimmed = errors.New("the log has been trimmed past the index")
+	ErrTrimmed = disk.ErrTrimmed
 	// ErrCorrupt says that stored bytes are not those that were written.
-	ErrCorrupt = errors.New("the log is damaged")
+	ErrCorrupt = disk.ErrCorrupt
 )
+
+var errStopped = errors.New("the replica has stopped")
 
 type unknownError struct{}
 
@@ -46,6 +49,8 @@ func (e *NotLeaderError) Error() string {
 	}
 	return fmt.Sprintf("the replica does not lead; try replica %d", e.Leader)
 }
+
+func (e *NotLeaderError) Unwrap() error { return e.Cause }
 
 // GRPCStatus carries the error to a Group.
 func (e *NotLeaderError) GRPCStatus() *status.Status {

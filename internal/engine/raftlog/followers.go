@@ -1,0 +1,105 @@
+package raftlog
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
+)
+
+const (
+	// awayTicks is the silence after which a follower is away.
+	awayTicks = 100
+	// catchUpFactor multiplies Config.FollowerLagBytes for one that is not.
+	catchUpFactor = 16
+)
+
+// follower is what the raft loop knows of a peer, beyond what raft does.
+type follower struct {
+	heardTick int
+	sending   bool // a snapshot is on its way
+	// The last append with entries: its term, the index it follows, and when.
+	appended   disk.Mark
+	appendTick int
+}
+
+// send routes a message to a peer, or drops it, which raft allows.
+func (s *session) send(m *raftpb.Message) {
+	p, f := s.peer(m.GetTo()), s.followers[m.GetTo()]
+	lane := p.control
+	switch m.GetType() {
+	case raftpb.MsgSnap:
+		s.startSnapshot(p)
+		return
+	case raftpb.MsgHeartbeat:
+		if s.deaf() {
+			return
+		}
+	case raftpb.MsgApp:
+		if s.repeats(f, m) {
+			return
+		}
+		lane = p.bulk
+	}
+	if s.belowFloor(m) {
+		return
+	}
+	if !lane.offer(m, p.counted) && lane == p.bulk {
+		s.node.ReportUnreachable(p.id)
+	}
+}
+
+// deaf reports whether this leader has heard nobody for an election timeout.
+// Raft steps down only at the end of the next one, and heartbeats that still
+// get through would hold off an election until then.
+func (s *session) deaf() bool {
+	for _, f := range s.followers {
+		if s.ticks-f.heardTick <= electionTicks {
+			return false
+		}
+	}
+	return true
+}
+
+// repeats reports whether m repeats an append of the last two ticks. While raft
+// looks for where a follower's log ends, it does so after every heartbeat, and
+// each read barrier sends one.
+func (s *session) repeats(f *follower, m *raftpb.Message) bool {
+	if len(m.GetEntries()) == 0 {
+		return false
+	}
+	after := disk.Mark{Term: m.GetTerm(), Index: m.GetIndex()}
+	if after == f.appended && s.ticks-f.appendTick < 2 {
+		return true
+	}
+	f.appended, f.appendTick = after, s.ticks
+	return false
+}
+
+// trimLimit is the last index that neither the engine nor a follower needs.
+func (s *session) trimLimit() uint64 {
+	s.mu.Lock()
+	limit, leading := min(s.trimTo.Load(), s.applied, s.committed), s.elected != 0
+	s.mu.Unlock()
+	if !leading {
+		return limit
+	}
+	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		f := s.followers[id]
+		if f == nil {
+			return
+		}
+		has, allowance := progress.Match, s.config.FollowerLagBytes
+		if f.sending {
+			has = 0 // the snapshot carries every entry that is still here
+		}
+		if f.sending || s.ticks-f.heardTick < awayTicks {
+			allowance *= catchUpFactor
+		}
+		if s.store.BytesAfter(has)-s.store.BytesAfter(max(has, limit)) <= allowance {
+			limit = min(limit, has)
+		}
+	})
+	return limit
+}

@@ -1,0 +1,113 @@
+package raftlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
+	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
+)
+
+const surveyTimeout = time.Second
+
+// join learns from both peers what this replica may have forgotten.
+//
+// The first survey waits until neither counts anything from an earlier run of
+// this replica. From then on nothing commits through a forgotten answer, so the
+// second sees every term it voted in and every entry it helped to commit.
+func (l *Log) join(ctx context.Context) error {
+	vote, err := l.loadVote()
+	if err != nil {
+		return err
+	}
+	var term uint64
+	var floor disk.Mark
+	for answered, tries := 0, 0; answered < 2 && !l.config.trustDisk; tries++ {
+		if term, floor, err = l.survey(ctx); err == nil {
+			answered++
+			continue
+		}
+		if tries%200 == 40 {
+			l.config.Logger.Warn("a replica that starts waits for both of its peers; start one whose disk is lost with an empty folder", "error", err)
+		}
+		if !pause(ctx, tickEvery/2) {
+			return ctx.Err()
+		}
+	}
+	l.mu.Lock()
+	l.term, l.floor = max(l.term, term), &floor
+	term = l.term
+	l.mu.Unlock()
+	if term > vote.Term || vote.For == 0 {
+		// It may have voted in this term already. A vote for itself rules out another.
+		vote.Term, vote.For = term, raftID(l.config.Self)
+	}
+	return disk.SaveVote(l.path(voteFile), vote)
+}
+
+// survey returns the highest term and the most up-to-date log of the peers.
+func (l *Log) survey(ctx context.Context) (term uint64, floor disk.Mark, err error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	for _, p := range l.peers {
+		d, err := p.client.Describe(ctx, &raftlogpb.DescribeRequest{})
+		if err == nil && (len(d.GetBoots()) != len(l.config.Peers) || d.GetBoots()[l.config.Self] != l.boot) {
+			err = errors.New("it has not reached this replica yet")
+		}
+		if err != nil {
+			return 0, floor, fmt.Errorf("replica %d at %s: %w", placeOf(p.id), l.config.Peers[placeOf(p.id)], err)
+		}
+		term = max(term, d.GetTerm())
+		if last := (disk.Mark{Term: d.GetLastTerm(), Index: d.GetLastIndex()}); floor.Before(last) {
+			floor = last
+		}
+	}
+	return term, floor, nil
+}
+
+// resurvey lowers the floor if the peer that set it has lost its disk since.
+// Otherwise an entry that never committed could block every election.
+func (s *session) resurvey(ctx context.Context) error {
+	for s.Status().Recovering && pause(ctx, surveyTimeout) {
+		_, floor, err := s.survey(ctx)
+		s.mu.Lock()
+		if err == nil && floor.Before(*s.floor) {
+			s.floor = &floor
+		}
+		s.mu.Unlock()
+	}
+	return nil
+}
+
+// belowFloor reports whether m asks for votes for a log that may lack an entry
+// which this replica acknowledged and forgot.
+func (s *session) belowFloor(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgVote && m.GetType() != raftpb.MsgPreVote {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return disk.Mark{Term: m.GetLogTerm(), Index: m.GetIndex()}.Before(*s.floor)
+}
+
+// forgetEarlierRuns makes raft forget what a restarted peer had acknowledged.
+// Raft never lowers that by itself, but it does start afresh with a member that
+// is removed and added. In between, a quorum is both of the others, which is
+// stricter, and the change is neither logged nor sent.
+func (s *session) forgetEarlierRuns() {
+	for _, p := range s.peers {
+		boot := p.boot.Load()
+		if boot == p.counted {
+			continue
+		}
+		s.node.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &p.id})
+		s.node.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &p.id})
+		s.mu.Lock()
+		p.counted = boot
+		s.mu.Unlock()
+	}
+}
