@@ -1,0 +1,208 @@
+package sidetest
+
+import (
+	"errors"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+var fencePromises = []promise{
+	{"FenceOnlyMovesForward", fenceOnlyMovesForward},
+	{"FenceStepsGovernTheApplication", fenceGovernsApplication},
+	{"FenceStepsGovernReplay", fenceGovernsReplay},
+	{"FenceRefusesALaterKnownAttempt", fenceRefusesLaterAttempt},
+	{"FenceTakesOneOfTwoDecisions", fenceTakesOneDecision},
+	{"FreezeFollowsEveryAcknowledgedWrite", freezeFollowsEveryWrite},
+	{"SealEndsBatchesUnderWay", sealEndsBatches},
+}
+
+// switches is, from a live side, an aborted switch, a switch away, an aborted
+// switch back, and a switch back. Frozen and Sealed each start an attempt.
+var switches = []side.FenceStep{
+	side.Frozen, side.Live, side.Frozen, side.Closed, side.Standby,
+	side.Sealed, side.Standby, side.Sealed, side.Live,
+}
+
+func (e *env) throughSwitches(check func(side.Fence)) {
+	for _, step := range switches {
+		if step == side.Frozen || step == side.Sealed {
+			e.attempt++
+		}
+		e.moveFence(step, step)
+		check(side.Fence{Attempt: e.attempt, Step: step})
+	}
+}
+
+func fenceOnlyMovesForward(e *env) {
+	e.live()
+	other := e.reopen()
+	past := []side.Fence{{Attempt: e.attempt, Step: side.Live}}
+	e.throughSwitches(func(now side.Fence) {
+		for _, late := range past {
+			_, err := other.side.MoveFence(e.ctx, 0, late)
+			stored := e.fenced("a late MoveFence", err)
+			e.require(stored == now, "the refusal names fence %v, want %v", stored, now)
+		}
+		other.wantFence(now)
+		past = append(past, now)
+	})
+}
+
+func fenceGovernsApplication(e *env) {
+	e.live()
+	e.execute(e.put(1, 0))
+	stale, written := e.reopen(), int64(0)
+	e.throughSwitches(func(now side.Fence) {
+		for _, op := range []record.Op{e.keyOp(record.Get, 1), e.balanceOp(record.Add, 1, 1)} {
+			writes := op.Kind != record.Get
+			if err := stale.try(op).Err; now.Serves(writes, 0) {
+				e.ok(err)
+			} else {
+				e.fenced("Execute when "+now.Step.String(), err)
+			}
+		}
+		if now.Step == side.Live {
+			written++
+		}
+		e.wantRows(account(1, written, "x"))
+	})
+}
+
+func fenceGovernsReplay(e *env) {
+	e.live()
+	e.startCursors()
+	var want []record.Row
+	e.throughSwitches(func(now side.Fence) {
+		row := account(1, int64(e.attempt), now.Step.String())
+		if err := e.side.Apply(e.ctx, e.batch(putChange(e.table, row))); now.Step == side.Standby {
+			e.ok(err)
+			want = []record.Row{row}
+		} else {
+			e.fenced("Apply when "+now.Step.String(), err)
+			empty := e.batch(putChange(e.table, row))
+			empty.Changes = nil
+			e.fenced("an empty Apply when "+now.Step.String(), e.side.Apply(e.ctx, empty))
+		}
+		e.wantRows(want...)
+	})
+}
+
+func fenceRefusesLaterAttempt(e *env) {
+	e.live()
+	e.attempt++
+	e.fenced("a write", e.try(e.put(1, 1)).Err)
+	e.fenced("a read", e.try(e.keyOp(record.Get, 1)).Err)
+	e.wantRows()
+}
+
+func fenceTakesOneDecision(e *env) {
+	e.live()
+	e.attempt++
+	e.moveFence(side.Frozen, side.Closed)
+	processes, steps := []*env{e, e.reopen()}, []side.FenceStep{side.Live, side.Standby}
+	errs := race(2, func(i int) error {
+		_, err := processes[i].side.MoveFence(e.ctx, 0, side.Fence{Attempt: e.attempt, Step: steps[i]})
+		return err
+	})
+	e.require((errs[0] == nil) != (errs[1] == nil), "want exactly one decision to count, got errors %v", errs)
+}
+
+// race makes n calls at once and returns their errors.
+func race(n int, call func(i int) error) []error {
+	errs := make([]error, n)
+	var calls sync.WaitGroup
+	for i := range n {
+		calls.Go(func() { errs[i] = call(i) })
+	}
+	calls.Wait()
+	return errs
+}
+
+// untilFenced runs writers until a fence refuses them. It returns once each has
+// written or failed, with a function that waits for them all to be refused.
+func (e *env) untilFenced(writers int, write func(writer int) error) (wait func() error) {
+	var group errgroup.Group
+	var started sync.WaitGroup
+	started.Add(writers)
+	for writer := range writers {
+		group.Go(func() error {
+			start := sync.OnceFunc(started.Done)
+			for e.ctx.Err() == nil {
+				err := write(writer)
+				start()
+				if _, fenced := errors.AsType[*side.FencedError](err); fenced {
+					return nil
+				} else if err != nil {
+					return err
+				}
+			}
+			start()
+			return errors.New("the fence never stopped a writer")
+		})
+	}
+	started.Wait()
+	return group.Wait
+}
+
+func freezeFollowsEveryWrite(e *env) {
+	const writers = 6
+	e.live()
+	start, application := e.heads(), e.reopen()
+	var next [writers]int64
+	var acknowledged [writers][]int64
+	wait := e.untilFenced(writers, func(w int) error {
+		id := next[w]*writers + int64(w)
+		next[w]++
+		err := application.try(e.put(id, 1)).Err
+		if err == nil {
+			acknowledged[w] = append(acknowledged[w], id)
+		} else if !side.Refused(err) {
+			return nil // A write that the fence cut short may have either outcome.
+		}
+		return err
+	})
+	e.attempt++
+	frozen := e.moveFence(side.Frozen)
+	e.ok(wait())
+
+	changes := e.changesSince(start)
+	for _, change := range changes {
+		at := frozen[e.shardOf(e.table, change.Key)]
+		e.require(!at.Before(change.Position), "a write at %v follows the freeze at %v", change.Position, at)
+	}
+	logged := content{}.replay(e.table, changes)
+	for _, ids := range acknowledged {
+		for _, id := range ids {
+			e.wantRow("an acknowledged write", logged[string(e.key(id))], account(id, 1, "x"))
+		}
+	}
+	e.wantContent(e.table, logged)
+}
+
+func sealEndsBatches(e *env) {
+	e.standby()
+	owner, batch := e.reopen(), e.batch(putChange(e.table, account(1, 0, "x")))
+	wait := e.untilFenced(1, func(int) error {
+		batch.Changes = []side.Change{putChange(e.table, account(1, int64(batch.To.Batches), "x"))}
+		err := owner.side.Apply(e.ctx, batch)
+		if err == nil {
+			batch.From, batch.To = batch.To, advanced(batch.To)
+		} else if _, fenced := errors.AsType[*side.FencedError](err); !fenced && !errors.Is(err, side.ErrCursorMoved) {
+			return nil // Unknown: the same batch is sent again.
+		}
+		return err
+	})
+	lane := e.laneOf(e.table, e.key(1))
+	e.attempt++
+	e.moveFence(side.Sealed)
+	sealed := e.cursor(lane)
+	e.require(int64(sealed.Batches) > 0, "no batch was applied before the seal")
+	e.fenced("Apply after the seal", e.side.Apply(e.ctx, side.Batch{Lane: lane, From: sealed, To: advanced(sealed)}))
+	e.ok(wait())
+	e.wantCursor(lane, sealed)
+	e.wantRows(account(1, int64(sealed.Batches), "x"))
+}
