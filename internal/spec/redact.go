@@ -5,8 +5,6 @@ import (
 	"strings"
 )
 
-const hidden = "xxxxx"
-
 // secretOption matches an option that holds a secret, in a URL's query or in a
 // keyword=value connection string. The first group is what may be shown.
 var secretOption = regexp.MustCompile(`(?i)((?:password|pwd|secret|token|authMechanismProperties)\s*=\s*)(?:'(?:\\.|[^'])*'|[^&]*)`)
@@ -14,7 +12,9 @@ var secretOption = regexp.MustCompile(`(?i)((?:password|pwd|secret|token|authMec
 // Redact hides the passwords in a URL. It does not need the URL to be valid,
 // since invalid ones are those that reach error messages; where the text is
 // ambiguous it hides too much.
-func Redact(url string) string {
+func Redact(url string) string { return redact(url, "xxxxx") }
+
+func redact(url, standIn string) string {
 	start := 0
 	if scheme := strings.Index(url, "://"); scheme >= 0 && !strings.ContainsAny(url[:scheme], ":@") {
 		start = scheme + len("://")
@@ -36,7 +36,7 @@ func Redact(url string) string {
 		if !secret[i] {
 			shown.WriteByte(url[i])
 		} else if i == 0 || !secret[i-1] {
-			shown.WriteString(hidden)
+			shown.WriteString(standIn)
 		}
 	}
 	return shown.String()
