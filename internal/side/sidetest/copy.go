@@ -18,6 +18,7 @@ var copyPromises = []promise{
 	{"GatesSkipNoStep", gatesSkipNoStep},
 	{"GatesAreKeptByTable", gatesByTable},
 	{"WipeRemovesRowsMarkersAndStubs", wipeRemovesAll},
+	{"UniqueIndexesHoldFromCleanToWipe", uniqueIndexesAfterCopy},
 	{"LateWipeRemovesNothing", lateWipe},
 	{"CopyNeedsAStandbyFence", copyNeedsStandby},
 	{"LogLeavesOutTheCopy", logLeavesOutCopy},
@@ -179,18 +180,16 @@ func gateCloseEndsLoads(e *env) {
 	e.copying()
 	copier := e.reopen()
 	var next [loaders]int64
-	wait := e.untilFenced(loaders, func(w int) error {
+	isClosed := func(err error) bool { return errors.Is(err, side.ErrGateClosed) }
+	wait := e.untilRefused(loaders, isClosed, func(w int) error {
 		next[w]++
-		if _, err := copier.tryLoad(1, account(next[w]*loaders+int64(w), 0, "x")); errors.Is(err, side.ErrGateClosed) {
-			return &side.FencedError{}
-		}
-		return nil
+		_, err := copier.tryLoad(1, account(next[w]*loaders+int64(w), 0, "x"))
+		return err
 	})
 	e.moveGates(1, side.GateClosed)
 	closed := e.scan(side.ScanRequest{Table: e.table, MaxBytes: 1 << 20}, content{})
 	e.loadFails(1, side.ErrGateClosed)
 	e.ok(wait())
-	e.require(len(closed) > 0, "nothing was loaded before the close")
 	e.wantContent(e.table, closed)
 }
 
@@ -231,6 +230,17 @@ func wipeRemovesAll(e *env) {
 	rows := manyAccounts(3, 8)
 	e.load(2, 0, rows...)
 	e.wantRows(rows...)
+}
+
+func uniqueIndexesAfterCopy(e *env) {
+	e.standby(e.uniqueAccounts())
+	for generation := uint64(1); generation <= 2; generation++ {
+		e.moveGates(generation, side.GateWiped, side.GateOpen)
+		e.load(generation, 0, account(1, 0, "a"), account(2, 0, "a"))
+		e.apply(putChange(e.table, account(1, 0, "b")), e.deleteChange(3), e.deleteChange(4))
+		e.moveGates(generation, side.GateClosed, side.GateClean)
+		e.wantRejected("Apply", e.side.Apply(e.ctx, e.batch(putChange(e.table, account(5, 0, "a")))), 5)
+	}
 }
 
 func lateWipe(e *env) {

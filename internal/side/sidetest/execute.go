@@ -111,7 +111,7 @@ func callsEndWithTheirContext(e *env) {
 	ctx, cancel := context.WithCancel(e.ctx)
 	go cancel()
 	for {
-		if _, err := log.Log.Next(ctx); err != nil {
+		if _, err := log.Next(ctx); err != nil {
 			return
 		}
 		e.ok(e.ctx.Err())

@@ -122,29 +122,36 @@ func race(n int, call func(i int) error) []error {
 	return errs
 }
 
-// untilFenced runs writers until a fence refuses them. It returns once each has
-// written or failed, with a function that waits for them all to be refused.
-func (e *env) untilFenced(writers int, write func(writer int) error) (wait func() error) {
+func isFenced(err error) bool {
+	_, fenced := errors.AsType[*side.FencedError](err)
+	return fenced
+}
+
+// untilRefused runs each writer until it is refused. Any other error is an
+// unknown outcome, as of a write that was cut short. It returns once a write has
+// succeeded, with a function that waits for every writer to be refused.
+func (e *env) untilRefused(writers int, refused func(error) bool, write func(writer int) error) (wait func() error) {
+	e.Helper()
 	var group errgroup.Group
-	var started sync.WaitGroup
-	started.Add(writers)
+	written := make(chan struct{})
+	succeed := sync.OnceFunc(func() { close(written) })
 	for writer := range writers {
-		group.Go(func() error {
-			start := sync.OnceFunc(started.Done)
+		group.Go(func() (err error) {
 			for e.ctx.Err() == nil {
-				err := write(writer)
-				start()
-				if _, fenced := errors.AsType[*side.FencedError](err); fenced {
+				if err = write(writer); err == nil {
+					succeed()
+				} else if refused(err) {
 					return nil
-				} else if err != nil {
-					return err
 				}
 			}
-			start()
-			return errors.New("the fence never stopped a writer")
+			return errors.Join(errors.New("a writer was never refused"), err)
 		})
 	}
-	started.Wait()
+	select {
+	case <-written:
+	case <-e.ctx.Done():
+		e.Fatalf("no write succeeded: %v", group.Wait())
+	}
 	return group.Wait
 }
 
@@ -154,14 +161,12 @@ func freezeFollowsEveryWrite(e *env) {
 	start, application := e.heads(), e.reopen()
 	var next [writers]int64
 	var acknowledged [writers][]int64
-	wait := e.untilFenced(writers, func(w int) error {
+	wait := e.untilRefused(writers, isFenced, func(w int) error {
 		id := next[w]*writers + int64(w)
 		next[w]++
 		err := application.try(e.put(id, 1)).Err
 		if err == nil {
 			acknowledged[w] = append(acknowledged[w], id)
-		} else if !side.Refused(err) {
-			return nil // A write that the fence cut short may have either outcome.
 		}
 		return err
 	})
@@ -186,13 +191,11 @@ func freezeFollowsEveryWrite(e *env) {
 func sealEndsBatches(e *env) {
 	e.standby()
 	owner, batch := e.reopen(), e.batch(putChange(e.table, account(1, 0, "x")))
-	wait := e.untilFenced(1, func(int) error {
+	wait := e.untilRefused(1, isFenced, func(int) error {
 		batch.Changes = []side.Change{putChange(e.table, account(1, int64(batch.To.Batches), "x"))}
 		err := owner.side.Apply(e.ctx, batch)
 		if err == nil {
 			batch.From, batch.To = batch.To, advanced(batch.To)
-		} else if _, fenced := errors.AsType[*side.FencedError](err); !fenced && !errors.Is(err, side.ErrCursorMoved) {
-			return nil // Unknown: the same batch is sent again.
 		}
 		return err
 	})
@@ -200,7 +203,6 @@ func sealEndsBatches(e *env) {
 	e.attempt++
 	e.moveFence(side.Sealed)
 	sealed := e.cursor(lane)
-	e.require(int64(sealed.Batches) > 0, "no batch was applied before the seal")
 	e.fenced("Apply after the seal", e.side.Apply(e.ctx, side.Batch{Lane: lane, From: sealed, To: advanced(sealed)}))
 	e.ok(wait())
 	e.wantCursor(lane, sealed)

@@ -17,6 +17,7 @@ var replayPromises = []promise{
 	{"ApplyTakesOneOfRacingOwners", applyTakesOneOwner},
 	{"ApplyTakesEveryVersionInOrder", applyEveryVersion},
 	{"ApplyLetsUniqueValuesChangeHands", applyUniqueValues},
+	{"ForeignKeyWithNoEntryIsAbsent", foreignKeyIsAbsent},
 	{"SetCursorsGoesByGeneration", setCursorsByGeneration},
 }
 
@@ -93,7 +94,7 @@ func (e *env) wantRejected(call string, err error, ids ...int64) {
 	e.require(ok && len(rejected.Rows) > 0, "%s: got error %v, want a RejectedError", call, err)
 	for _, row := range rejected.Rows {
 		named := slices.ContainsFunc(ids, func(id int64) bool { return slices.Equal(e.key(id), row.Key) })
-		e.require(named && row.Table.Name == e.table.Name && row.Reason != "", "%s rejected key %q: %s", call, row.Key, row.Reason)
+		e.require(named && row.Table == e.table && row.Reason != "", "%s rejected key %q: %s", call, row.Key, row.Reason)
 	}
 }
 
@@ -201,6 +202,15 @@ func applyUniqueValues(e *env) {
 	e.wantRejected("Apply", e.side.Apply(e.ctx, collision), 6)
 	e.wantCursor(collision.Lane, collision.From)
 	e.wantRows(account(1, 0, "b"), account(2, 0, "a"), account(4, 0, "c"))
+}
+
+func foreignKeyIsAbsent(e *env) {
+	e.standby()
+	foreign := record.ForeignKey(`"no number"`)
+	e.apply(putChange(e.table, account(1, 1, "x")), side.Change{Kind: side.Delete, Table: e.table, Key: foreign})
+	entries := e.lookup(side.LookupRequest{Table: e.table, Keys: []record.Key{foreign, e.key(1)}})
+	e.require(!entries[0].Exists(), "a foreign key exists")
+	e.wantRow("beside a foreign key", entries[1].Row, account(1, 1, "x"))
 }
 
 func setCursorsByGeneration(e *env) {
