@@ -1,24 +1,71 @@
 // Package transport is how a Tidemark process reaches others and is reached.
+//
+// Without credentials a process stays on loopback. With them, every connection
+// is mutual TLS 1.3, and each end checks the other's authority and role, not its
+// host name. A Network is safe for concurrent use.
 package transport
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
+	"strings"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 )
 
 // MaxMessageBytes bounds one gRPC message.
 const MaxMessageBytes = 128 << 20
 
+const (
+	// A stream whose reader stalls holds streamWindowBytes, or one message. The
+	// connection's window holds no memory, and write buffers are pooled.
+	streamWindowBytes = 2 << 20
+	connWindowBytes   = 32 << 20
+	readBufferBytes   = 64 << 10
+	writeBufferBytes  = 256 << 10
+
+	connectTimeout = 2 * time.Second
+	// A connection ends if a ping after pingAfter of silence, or any data that
+	// it sent, goes unacknowledged for deadAfter.
+	pingAfter = 10 * time.Second
+	deadAfter = 4 * time.Second
+)
+
 // Network holds a process's credentials and its connections to other nodes.
 // The zero Network has no credentials.
 type Network struct {
+	identity *identity
+
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
+	http  *http.Client
+}
+
+// CheckAddress refuses an address beyond loopback unless there are credentials.
+func (n *Network) CheckAddress(address string) error {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return err
+	}
+	if n.identity == nil && !isLoopback(host) {
+		return fmt.Errorf("%q is beyond loopback, which needs credentials: make them with `tidemark credentials --dir D`, "+
+			"and name one of its folders with --credentials or TIDEMARK_CREDENTIALS", address)
+	}
+	return nil
+}
+
+func isLoopback(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return err == nil && ip.IsLoopback() || strings.EqualFold(host, "localhost")
 }
 
 // Dial returns the process's one connection to a node. Callers do not close it.
@@ -28,9 +75,23 @@ func (n *Network) Dial(address string) (*grpc.ClientConn, error) {
 	if conn := n.conns[address]; conn != nil {
 		return conn, nil
 	}
+	if err := n.CheckAddress(address); err != nil {
+		return nil, err
+	}
+	security := insecure.NewCredentials()
+	if n.identity != nil {
+		security = credentials.NewTLS(n.TLS())
+	}
 	conn, err := grpc.NewClient("passthrough:///"+address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)))
+		grpc.WithTransportCredentials(security), grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connWindowBytes),
+		grpc.WithReadBufferSize(readBufferBytes), grpc.WithWriteBufferSize(writeBufferBytes),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingAfter, Timeout: deadAfter}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			MinConnectTimeout: connectTimeout,
+			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
+		}))
 	if err != nil {
 		return nil, err
 	}
@@ -41,30 +102,30 @@ func (n *Network) Dial(address string) (*grpc.ClientConn, error) {
 	return conn, nil
 }
 
-// Listen opens a node's port.
+// Listen opens a node's port, for NewServer or ServeHTTP, which add TLS.
 func (n *Network) Listen(ctx context.Context, address string) (net.Listener, error) {
+	if n.identity != nil && n.identity.role != Node {
+		return nil, fmt.Errorf("a node needs the %s credentials, and %s holds those of the role %s", Node, n.identity.dir, n.identity.role)
+	}
+	if err := n.CheckAddress(address); err != nil {
+		return nil, err
+	}
 	return new(net.ListenConfig).Listen(ctx, "tcp", address)
 }
 
-// NewServer returns a gRPC server for a listener from Listen.
+// NewServer returns a gRPC server for a listener from Listen. With credentials
+// it accepts nodes and operators only.
 func (n *Network) NewServer() *grpc.Server {
-	return grpc.NewServer(grpc.MaxRecvMsgSize(MaxMessageBytes))
-}
-
-// HTTPClient returns the client for the HTTP APIs of other nodes.
-func (n *Network) HTTPClient() *http.Client { return http.DefaultClient }
-
-// URL returns the base URL of the HTTP API at an address.
-func (n *Network) URL(address string) string { return "http://" + address }
-
-// ServeHTTP serves handler on a listener from Listen until ctx ends.
-func (n *Network) ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
-	server := &http.Server{Handler: handler}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.Serve(listener); ctx.Err() == nil {
-		return err
+	security := insecure.NewCredentials()
+	if n.identity != nil {
+		security = credentials.NewTLS(n.ServerTLS())
 	}
-	return nil
+	return grpc.NewServer(
+		grpc.Creds(security), grpc.ConnectionTimeout(headerTimeout), grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connWindowBytes),
+		grpc.ReadBufferSize(readBufferBytes), grpc.WriteBufferSize(writeBufferBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingAfter, Timeout: deadAfter}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingAfter / 2, PermitWithoutStream: true}))
 }
 
 // Close closes the connections.
@@ -75,4 +136,7 @@ func (n *Network) Close() {
 		_ = conn.Close()
 	}
 	n.conns = nil
+	if n.http != nil {
+		n.http.CloseIdleConnections()
+	}
 }

@@ -1,0 +1,139 @@
+package transport
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+)
+
+const (
+	authorityDir = "authority"
+
+	day           = 24 * time.Hour
+	authorityLife = 20 * 365 * day
+	// certificateLife stays under 825 days, past which Apple's systems refuse a server.
+	certificateLife = 2 * 365 * day
+)
+
+var hostName = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
+
+// Issue makes a folder in dir for each role, and the folder authority, which
+// holds the keys that sign them. Hosts are the names and IP addresses, besides
+// loopback, under which browsers and curl can verify a node. Issuing again in the
+// same dir renews the certificates, and keeps the authority and the secret.
+func Issue(dir string, hosts []string) error {
+	for _, host := range hosts {
+		if net.ParseIP(host) == nil && !hostName.MatchString(host) {
+			return fmt.Errorf("%q is not a host name or an IP address; leave out any scheme and port", host)
+		}
+	}
+	keys := filepath.Join(dir, authorityDir)
+	if _, err := os.Stat(keys); errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Stat(filepath.Join(dir, string(Node))); err == nil {
+			return fmt.Errorf("%s has credentials but no %s folder; put that back to renew them, or use an empty folder", dir, authorityDir)
+		}
+	}
+	cluster, err := loadOrCreateAuthority(keys, "cluster")
+	if err != nil {
+		return err
+	}
+	applications, err := loadOrCreateAuthority(keys, "application")
+	if err != nil {
+		return err
+	}
+	secret, err := loadOrCreate(filepath.Join(keys, secretFile), newSecretFile)
+	if err != nil {
+		return err
+	}
+	for _, role := range allRoles {
+		files, signer := map[string][]byte{AuthorityFile: certificatePEM(cluster.Leaf.Raw)}, &cluster
+		switch role {
+		case Node:
+			files[applicationAuthorityFile], files[secretFile] = certificatePEM(applications.Leaf.Raw), secret
+		case Application:
+			signer = &applications
+		}
+		if files[CertificateFile], files[KeyFile], err = sign(roleTemplate(role, hosts), signer); err != nil {
+			return err
+		}
+		for name, content := range files {
+			if err := writePrivate(filepath.Join(dir, string(role), name), content, os.Rename); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func loadOrCreateAuthority(dir, name string) (tls.Certificate, error) {
+	path := filepath.Join(dir, name+".pem")
+	both, err := loadOrCreate(path, func() ([]byte, error) {
+		certificate, key, err := sign(&x509.Certificate{
+			Subject:  pkix.Name{CommonName: "Tidemark " + name + " authority " + rand.Text()[:8]},
+			NotAfter: time.Now().Add(authorityLife), KeyUsage: x509.KeyUsageCertSign,
+			IsCA: true, MaxPathLenZero: true,
+		}, nil)
+		return slices.Concat(certificate, key), err
+	})
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	authority, err := tls.X509KeyPair(both, both)
+	if err != nil {
+		return authority, fmt.Errorf("%s: %w", path, err)
+	}
+	return authority, nil
+}
+
+func roleTemplate(role Role, hosts []string) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: "tidemark-" + string(role), OrganizationalUnit: []string{string(role)}},
+		NotAfter: time.Now().Add(certificateLife), KeyUsage: x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if role != Node {
+		return template
+	}
+	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return template
+}
+
+// sign makes a key and its certificate, which signs itself if signer is nil.
+func sign(template *x509.Certificate, signer *tls.Certificate) (certificate, key []byte, err error) {
+	private, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: private}
+	}
+	template.NotBefore, template.BasicConstraintsValid = time.Now().Add(-day), true
+	if certificate, err = x509.CreateCertificate(rand.Reader, template, signer.Leaf, private.Public(), signer.PrivateKey); err != nil {
+		return nil, nil, err
+	}
+	key, err = x509.MarshalPKCS8PrivateKey(private)
+	return certificatePEM(certificate), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), err
+}
+
+func certificatePEM(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+}
