@@ -1,0 +1,168 @@
+package docstore
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const releaseInterval = time.Second
+
+// Head returns the position of a shard's last command.
+func (s *Side) Head(ctx context.Context, stream int) (side.Position, error) {
+	reply, err := s.status(ctx, stream, false)
+	if err != nil {
+		return side.Position{}, err
+	}
+	return side.EndOf(reply.Index), nil
+}
+
+// RenewLog only checks the shard: a log that passes its cap loses its older
+// half and goes on, so it can always be read from its head.
+func (s *Side) RenewLog(ctx context.Context, stream int) error {
+	_, err := s.status(ctx, stream, false)
+	return err
+}
+
+type changeLog struct {
+	side    *Side
+	request side.LogRequest // After moves on as the log is read
+	first   *pb.ChangesReply
+	// part is where the current transaction first lands on the other side, from 1.
+	part  int
+	items []wire.Item
+
+	stop    context.CancelFunc
+	stopped chan struct{}
+
+	mu sync.Mutex
+	// No reader needs the log up to releasable. This one has seen nothing in it after newest.
+	releasable, newest side.Position
+}
+
+// OpenLog opens a shard's change log. Any number of readers may do so.
+func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, error) {
+	l := &changeLog{side: s, request: request, newest: request.After, stopped: make(chan struct{})}
+	var err error
+	if l.first, err = l.fetch(ctx, false); err != nil {
+		return nil, err
+	}
+	ctx, l.stop = context.WithCancel(context.WithoutCancel(ctx))
+	go l.sendReleases(ctx)
+	return l, nil
+}
+
+func (l *changeLog) fetch(ctx context.Context, wait bool) (*pb.ChangesReply, error) {
+	request := &pb.ChangesRequest{Migration: l.side.migration, After: wire.PositionMessage(l.request.After), Wait: wait}
+	return ask(ctx, l.side, l.request.Stream, pb.ShardClient.ReadChanges, request)
+}
+
+func (l *changeLog) Next(ctx context.Context) (batch side.LogBatch, err error) {
+	reply := l.first
+	l.first = nil
+	for !l.request.After.Before(wire.Position(reply.GetThrough())) {
+		if reply, err = l.fetch(ctx, true); err != nil {
+			return batch, err
+		}
+	}
+	batch = side.LogBatch{Through: wire.Position(reply.Through), Urgent: reply.Urgent}
+	for _, run := range reply.Runs {
+		if err := l.decode(run, &batch); err != nil {
+			return side.LogBatch{}, err
+		}
+	}
+	if l.request.After = batch.Through; len(reply.Runs) > 0 || reply.Urgent {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.newest = side.EndOf(batch.Through.Commit)
+	}
+	return batch, nil
+}
+
+func (l *changeLog) decode(run *pb.ChangesReply_Run, batch *side.LogBatch) (err error) {
+	if l.items, err = wire.Items(run.Items).Decode(l.items[:0]); err != nil {
+		return err
+	}
+	rows := newRowReader(len(run.Items))
+	for i, item := range l.items {
+		t := l.side.byCollection[string(item.Collection)]
+		if !item.Joined {
+			l.part = 0
+		}
+		if t == nil {
+			continue
+		}
+		position := side.Position{Commit: run.First.GetCommit(), Index: run.First.GetIndex() + uint32(i)}
+		spans := l.spans(t, item.Key)
+		if !l.request.After.Before(position) {
+			continue
+		}
+		if spans {
+			batch.Spanning = t.Name
+		}
+		entry := rows.entry(t, item.Key, item.Body)
+		change := side.Change{Kind: side.Put, Table: t.Table, Key: item.Key, Row: entry.Row, Position: position, Problem: entry.Problem}
+		if entry.Problem != "" {
+			change.Kind = side.Unfit
+		} else if entry.Row == nil {
+			change.Kind = side.Delete
+		}
+		batch.Changes = append(batch.Changes, change)
+	}
+	return nil
+}
+
+// spans reports whether a key lands elsewhere than its transaction's first.
+func (l *changeLog) spans(t *table, key record.Key) bool {
+	if l.request.Shards <= 1 {
+		return false
+	}
+	part := 1 + record.PartOf(t.Slot(key), l.request.Shards)
+	if l.part == 0 {
+		l.part = part
+	}
+	return part != l.part
+}
+
+func (l *changeLog) Release(p side.Position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.releasable = side.Later(l.releasable, p)
+}
+
+// sendReleases is silent while there is nothing to remove, since a release is
+// itself a command, and moves the log on.
+func (l *changeLog) sendReleases(ctx context.Context) {
+	defer close(l.stopped)
+	var released side.Position
+	for {
+		select {
+		case <-time.After(releaseInterval):
+		case <-ctx.Done():
+			return
+		}
+		l.mu.Lock()
+		through := side.Earlier(l.releasable, l.newest)
+		l.mu.Unlock()
+		if !released.Before(through) {
+			continue
+		}
+		err := l.side.settle(ctx, l.request.Stream, &pb.Command{Kind: &pb.Command_Release{Release: wire.PositionMessage(through)}})
+		if err == nil {
+			released = through
+		} else if ctx.Err() == nil {
+			slog.Debug("releasing the document store's log", "error", err)
+		}
+	}
+}
+
+func (l *changeLog) Close() {
+	l.stop()
+	<-l.stopped
+}

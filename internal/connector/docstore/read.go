@@ -1,0 +1,216 @@
+package docstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const lookupRequestBytes = 4 << 20
+
+// Sizes adds up the counts that the shards keep.
+func (s *Side) Sizes(ctx context.Context) ([]side.Size, error) {
+	replies, err := s.statuses(ctx, &pb.StatusRequest{SizesOf: s.collections})
+	if err != nil {
+		return nil, err
+	}
+	sizes := make([]side.Size, len(s.collections))
+	for _, reply := range replies {
+		for i, size := range reply.Sizes {
+			sizes[i].Rows += size.Documents
+			sizes[i].Bytes += size.Bytes
+		}
+	}
+	return sizes, nil
+}
+
+// Settle has nothing to wait for: a read sees all that its shard has logged.
+func (s *Side) Settle(context.Context) error { return nil }
+
+// Split cuts a range into about n.
+func (s *Side) Split(ctx context.Context, t *record.Table, r side.Range, n int) ([]side.Range, error) {
+	e, err := s.extentOf(r)
+	if err != nil {
+		return nil, err
+	}
+	cuts, err := s.cuts(ctx, collectionOf(t), e, n)
+	if err != nil {
+		return nil, err
+	}
+	var ranges []side.Range
+	for _, cut := range cuts {
+		ranges = append(ranges, side.Range{From: r.From, To: cut.encode()})
+		r.From = cut.encode()
+	}
+	return append(ranges, r), nil
+}
+
+// Scan reads one chunk, which is a sorted run from each shard that it reaches.
+func (s *Side) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, error) {
+	e, err := s.extentOf(request.Range)
+	if err != nil {
+		return side.Chunk{}, err
+	}
+	t, chunk := s.table(request.Table), side.Chunk{High: side.Positions{}}
+	rest, err := s.scan(ctx, t.collection, e, request.MaxBytes, request.KeysOnly, func(shard int, reply *pb.ScanReply) error {
+		chunk.High[shard] = side.EndOf(reply.Index)
+		rows := new(rowReader)
+		if !request.KeysOnly {
+			rows = newRowReader(len(reply.Entries))
+		}
+		return eachPair(reply.Entries, func(key, document []byte) error {
+			entry := side.Entry{Key: key, Row: record.Row{}}
+			if !request.KeysOnly {
+				entry = rows.entry(t, key, document)
+			}
+			chunk.Entries = append(chunk.Entries, entry)
+			return nil
+		})
+	})
+	if err != nil {
+		return side.Chunk{}, err
+	}
+	if chunk.Last = rest.shards() == 0; !chunk.Last {
+		chunk.Rest = side.Range{From: rest.from.encode(), To: request.Range.To}
+	}
+	return chunk, nil
+}
+
+func eachPair(pairs record.Pack, visit func(first, second []byte) error) (err error) {
+	for len(pairs) > 0 && err == nil {
+		var first, second []byte
+		if first, second, pairs, err = wire.NextPair(pairs); err == nil {
+			err = visit(first, second)
+		}
+	}
+	return err
+}
+
+// scan reads about maxBytes from the start of an extent, and returns the rest.
+// It asks one shard, and then as many at once as seem to fit: a small table
+// takes two rounds however many shards there are.
+func (s *Side) scan(ctx context.Context, collection string, e extent, maxBytes int, keysOnly bool,
+	take func(shard int, reply *pb.ScanReply) error,
+) (extent, error) {
+	left, taken, shardsRead := max(maxBytes, 1), 0, 0
+	for width := 1; left > 0 && e.shards() > 0; width = max(1, left/(taken/shardsRead+1)) {
+		replies := make([]*pb.ScanReply, min(width, e.shards()))
+		err := inParallel(len(replies), maxFanOut, func(i int) (err error) {
+			shard := e.from.shard + i
+			request := &pb.ScanRequest{Span: e.span(collection, shard), MaxBytes: int64(min(left, 2*left/len(replies))), KeysOnly: keysOnly}
+			replies[i], err = ask(ctx, s, shard, pb.ShardClient.Scan, request)
+			return err
+		})
+		if err != nil {
+			return e, err
+		}
+		for _, reply := range replies {
+			if err := take(e.from.shard, reply); err != nil {
+				return e, err
+			}
+			if len(reply.Next) > 0 {
+				return extent{bound{e.from.shard, reply.Next}, e.to}, nil
+			}
+			e.from = bound{shard: e.from.shard + 1}
+			left, taken, shardsRead = left-len(reply.Entries), taken+len(reply.Entries), shardsRead+1
+		}
+	}
+	return e, nil
+}
+
+// Lookup asks the keys' shards at once. Where a row is expected, the shard is
+// sent the digest of its document, and returns only documents that differ.
+func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
+	var parts []*lookup
+	byShard := map[int]*lookup{}
+	entries, t := make([]side.Entry, len(request.Keys)), s.table(request.Table)
+	for i, key := range request.Keys {
+		shard := s.shardOf(request.Table, key)
+		if byShard[shard] == nil {
+			byShard[shard] = &lookup{LookupRequest: request, table: t, shard: shard, entries: entries}
+			parts = append(parts, byShard[shard])
+		}
+		byShard[shard].pending = append(byShard[shard].pending, i)
+	}
+	err := inParallel(len(parts), maxFanOut, func(i int) (err error) {
+		for err == nil && len(parts[i].pending) > 0 {
+			err = parts[i].step(ctx, s)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	high := side.Positions{}
+	for _, part := range parts {
+		high[part.shard] = part.high
+	}
+	return entries, high, nil
+}
+
+// lookup is one shard's part of a Lookup.
+type lookup struct {
+	side.LookupRequest
+	table   *table
+	shard   int
+	pending []int // indexes into Keys and entries
+	entries []side.Entry
+	high    side.Position
+
+	document   []byte
+	mappedBack record.Row
+}
+
+func (l *lookup) step(ctx context.Context, s *Side) error {
+	var keys record.Pack
+	for _, i := range l.pending {
+		if keys = l.appendQuestion(keys, i); len(keys) >= lookupRequestBytes {
+			break
+		}
+	}
+	reply, err := ask(ctx, s, l.shard, pb.ShardClient.Lookup, &pb.LookupRequest{Collection: l.table.collection, Keys: keys, KeysOnly: l.KeysOnly})
+	if err != nil {
+		return err
+	}
+	if len(reply.Documents) == 0 {
+		return errors.New("a shard answered a lookup with nothing")
+	}
+	l.high = side.EndOf(reply.Index)
+	rows := newRowReader(len(reply.Documents))
+	for rest := record.Pack(reply.Documents); len(rest) > 0 && len(l.pending) > 0; l.pending = l.pending[1:] {
+		var document []byte
+		if document, rest, err = rest.Next(); err != nil {
+			return err
+		}
+		if i := l.pending[0]; document == nil || len(document) > 0 {
+			l.entries[i] = rows.entry(l.table, l.Keys[i], document)
+		}
+	}
+	return nil
+}
+
+// appendQuestion asks for a key, and fills in its entry as it will be if the
+// shard holds what is expected. A row that its own document does not map back
+// to is not expected but fetched, so a mapping that loses something shows.
+func (l *lookup) appendQuestion(keys record.Pack, i int) record.Pack {
+	key := l.Keys[i]
+	keys, l.entries[i] = keys.Append(key), side.Entry{Key: key, Row: record.Row{}}
+	if l.KeysOnly || l.Expect == nil || l.Expect[i] == nil {
+		return keys.Append(nil)
+	}
+	var err error
+	if l.document, err = l.table.appendDocument(l.document[:0], l.Expect[i]); err != nil {
+		return keys.Append(nil)
+	}
+	if l.mappedBack, err = l.table.codec.AppendRow(l.mappedBack[:0], l.document); err != nil || !bytes.Equal(l.mappedBack, l.Expect[i]) {
+		return keys.Append(nil)
+	}
+	l.entries[i].Row = l.Expect[i]
+	digest := wire.Digest(l.document)
+	return keys.Append(digest[:])
+}

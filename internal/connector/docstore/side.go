@@ -1,0 +1,171 @@
+// Package docstore connects a migration to the built-in document store, which
+// is always its target. Rows become documents here, so the store knows no
+// mapping. A Side is safe for concurrent use.
+package docstore
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+// Scheme starts the store's URLs.
+const Scheme = "docstore"
+
+const (
+	// With two lanes, a shard applies one batch while it syncs the next.
+	lanesPerShard = 2
+	maxFanOut     = 64
+)
+
+// URL returns the URL of the store that has these nodes among its own.
+func URL(seeds ...string) string { return Scheme + "://" + strings.Join(seeds, ",") }
+
+// Side is a side.Side, a side.Loader and a side.Scrubber.
+type Side struct {
+	network   *transport.Network
+	migration string
+	replicas  [][]string
+	groups    []*raftlog.Group
+
+	// The migration's tables: their collections' names in order, and two indexes.
+	collections  []string
+	byCollection map[string]*table
+	byShape      map[*record.Table]*table
+}
+
+var _ interface {
+	side.Side
+	side.Loader
+	side.Scrubber
+} = (*Side)(nil)
+
+// Open asks a seed for the topology. It connects to a shard when that is first used.
+func Open(ctx context.Context, network *transport.Network, config side.Config) (*Side, error) {
+	seeds, err := parseURL(config.URL)
+	if err != nil {
+		return nil, err
+	}
+	var topology *pb.Topology
+	err = raftlog.NewGroup(network, seeds).CallAny(ctx, 0, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+		topology, err = pb.NewShardClient(conn).GetTopology(ctx, new(pb.Empty))
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("reaching the document store at %s: %w", config.URL, err)
+	}
+	s := &Side{network: network, migration: config.Migration, byCollection: map[string]*table{}, byShape: map[*record.Table]*table{}}
+	for _, shard := range topology.Shards {
+		s.replicas, s.groups = append(s.replicas, shard.Replicas), append(s.groups, raftlog.NewGroup(network, shard.Replicas))
+	}
+	for _, shape := range config.Tables {
+		t := newTable(shape)
+		s.collections, s.byCollection[t.collection], s.byShape[shape] = append(s.collections, t.collection), t, t
+	}
+	return s, nil
+}
+
+func parseURL(url string) ([]string, error) {
+	list, ok := strings.CutPrefix(url, Scheme+"://")
+	seeds := strings.Split(strings.TrimSuffix(list, "/"), ",")
+	for _, seed := range seeds {
+		if _, _, err := net.SplitHostPort(seed); !ok || err != nil || strings.ContainsAny(seed, "@/?") {
+			return nil, fmt.Errorf("a document store's URL is %s://HOST:PORT[,HOST:PORT...]", Scheme)
+		}
+	}
+	return seeds, nil
+}
+
+// Close does nothing: the connections belong to the network.
+func (s *Side) Close() {}
+
+// Layout says how the store is divided.
+func (s *Side) Layout() side.Layout {
+	return side.Layout{Shards: len(s.groups), Lanes: len(s.groups) * lanesPerShard, Slotted: true}
+}
+
+// LaneOf returns the index of a key's lane.
+func (s *Side) LaneOf(t *record.Table, key record.Key) int {
+	return record.PartOf(t.Slot(key), len(s.groups)*lanesPerShard)
+}
+
+func (s *Side) shardOf(t *record.Table, key record.Key) int {
+	return record.PartOf(t.Slot(key), len(s.groups))
+}
+
+func (s *Side) table(shape *record.Table) *table {
+	if t := s.byShape[shape]; t != nil {
+		return t
+	}
+	return newTable(shape)
+}
+
+func collectionOf(t *record.Table) string { return cmp.Or(t.Collection, t.Name) }
+
+// method is a method of the protocol, such as pb.ShardClient.Scan.
+type method[Request, Reply any] = func(pb.ShardClient, context.Context, Request, ...grpc.CallOption) (Reply, error)
+
+// call makes a call on a shard's leader.
+func call[Request, Reply any](ctx context.Context, s *Side, shard int, retry raftlog.Retry, m method[Request, Reply], request Request) (reply Reply, err error) {
+	if shard < 0 || shard >= len(s.groups) {
+		return reply, fmt.Errorf("%w: there is no shard %d", side.ErrInvalid, shard)
+	}
+	err = s.groups[shard].Call(ctx, retry, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+		reply, err = m(pb.NewShardClient(conn), ctx, request)
+		return wire.FromStatus(err)
+	})
+	if err != nil {
+		err = fmt.Errorf("shard %d: %w", shard, err)
+	}
+	return reply, err
+}
+
+// ask makes a call that changes nothing.
+func ask[Request, Reply any](ctx context.Context, s *Side, shard int, m method[Request, Reply], request Request) (Reply, error) {
+	return call(ctx, s, shard, raftlog.Repeatable, m, request)
+}
+
+// write logs a command in the migration's name.
+func (s *Side) write(ctx context.Context, shard int, retry raftlog.Retry, command *pb.Command) (*pb.Result, error) {
+	command.Migration = s.migration
+	return call(ctx, s, shard, retry, pb.ShardClient.Write, command)
+}
+
+// settle logs a command that does no harm if it runs twice.
+func (s *Side) settle(ctx context.Context, shard int, command *pb.Command) error {
+	_, err := s.write(ctx, shard, raftlog.Repeatable, command)
+	return err
+}
+
+// inParallel runs n calls, all of them even if some fail, and returns the first error.
+func inParallel(n, limit int, do func(i int) error) error {
+	if n == 1 {
+		return do(0)
+	}
+	var group errgroup.Group
+	group.SetLimit(limit)
+	for i := range n {
+		group.Go(func() error { return do(i) })
+	}
+	return group.Wait()
+}
+
+func (s *Side) statuses(ctx context.Context, request *pb.StatusRequest) ([]*pb.StatusReply, error) {
+	replies := make([]*pb.StatusReply, len(s.groups))
+	return replies, inParallel(len(s.groups), maxFanOut, func(shard int) (err error) {
+		replies[shard], err = ask(ctx, s, shard, pb.ShardClient.Status, request)
+		return err
+	})
+}

@@ -1,0 +1,138 @@
+package docstore
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	// A load is cut into commands of this size, which replay and fence moves can get between.
+	loadPieceBytes    = 1 << 20
+	loadPiecesAtATime = 4
+)
+
+// Cursors returns every cursor that a shard stores.
+func (s *Side) Cursors(ctx context.Context, shard int) (side.Cursors, error) {
+	reply, err := s.status(ctx, shard, true)
+	if err != nil {
+		return nil, err
+	}
+	cursors := side.Cursors{}
+	for _, message := range reply.Cursors {
+		lane, cursor := wire.Cursor(message)
+		cursors[lane] = cursor
+	}
+	return cursors, nil
+}
+
+// SetCursors stores each cursor that is of a later generation than its lane's.
+func (s *Side) SetCursors(ctx context.Context, shard int, cursors side.Cursors) error {
+	list := new(pb.Cursors)
+	for lane, cursor := range cursors {
+		list.Cursors = append(list.Cursors, wire.CursorMessage(lane, cursor))
+	}
+	return s.settle(ctx, shard, &pb.Command{Kind: &pb.Command_SetCursors{SetCursors: list}})
+}
+
+// Apply commits a batch and its cursor as one command.
+func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
+	size := 0
+	for i := range batch.Changes {
+		size += batch.Changes[i].Bytes()
+	}
+	items := make(wire.Items, 0, size+size/4)
+	var rejected []side.Rejection
+	var body []byte
+	for _, change := range batch.Changes {
+		t := s.table(change.Table)
+		item := wire.Item{Kind: wire.Delete, Collection: t.nameBytes, Key: change.Key}
+		var err error
+		switch {
+		case change.Kind == side.Delete:
+		case change.Kind != side.Put:
+			return fmt.Errorf("%w: a batch holds only puts and deletes", side.ErrInvalid)
+		case change.Row.Partial():
+			body, err = t.codec.AppendSet(body[:0], change.Row)
+			item.Kind, item.Body = wire.Set, body
+		default:
+			body, err = t.appendDocument(body[:0], change.Row)
+			item.Kind, item.Body = wire.Put, body
+		}
+		if err != nil {
+			rejected = append(rejected, side.Rejection{Table: change.Table, Key: change.Key, Reason: err.Error()})
+		}
+		items = items.Append(item)
+	}
+	if rejected != nil {
+		return &side.RejectedError{Rows: rejected}
+	}
+	apply := &pb.Apply{From: wire.CursorMessage(batch.Lane, batch.From), To: wire.CursorMessage(batch.Lane, batch.To), Items: items}
+	_, err := s.write(ctx, s.Layout().ShardOf(batch.Lane.Index), raftlog.Once, &pb.Command{Kind: &pb.Command_Apply{Apply: apply}})
+	return err
+}
+
+// MoveGates moves all the gates, and does their work, in one command.
+func (s *Side) MoveGates(ctx context.Context, shard int, tables []*record.Table, gate side.Gate) error {
+	move := &pb.MoveGates{Generation: gate.Generation, Step: uint32(gate.Step)}
+	for _, t := range tables {
+		move.Collections = append(move.Collections, collectionOf(t))
+	}
+	return s.settle(ctx, shard, &pb.Command{Kind: &pb.Command_MoveGates{MoveGates: move}})
+}
+
+// Load stores the rows that replay has not written.
+func (s *Side) Load(ctx context.Context, load side.Load) (int, error) {
+	t := s.table(load.Table)
+	pieces, err := t.loadPieces(load.Entries)
+	if err != nil {
+		return 0, err
+	}
+	var discarded atomic.Int64
+	err = inParallel(len(pieces), loadPiecesAtATime, func(i int) error {
+		piece := &pb.Load{Collection: t.collection, Generation: load.Generation, Items: pieces[i]}
+		result, err := s.write(ctx, load.Shard, raftlog.Once, &pb.Command{Kind: &pb.Command_Load{Load: piece}})
+		discarded.Add(int64(result.GetDiscarded()))
+		return err
+	})
+	return int(discarded.Load()), err
+}
+
+// loadPieces returns the rows' documents in key order, in at least one piece.
+func (t *table) loadPieces(entries []side.Entry) ([]wire.Items, error) {
+	byKey := func(a, b side.Entry) int { return bytes.Compare(a.Key, b.Key) }
+	if !slices.IsSortedFunc(entries, byKey) {
+		entries = slices.Clone(entries)
+		slices.SortStableFunc(entries, byKey)
+	}
+	var pieces []wire.Items
+	var piece wire.Items
+	var rejected []side.Rejection
+	var document []byte
+	for i, entry := range entries {
+		var err error
+		if document, err = t.appendDocument(document[:0], entry.Row); err != nil {
+			rejected = append(rejected, side.Rejection{Table: t.Table, Key: entry.Key, Reason: err.Error()})
+		}
+		size := len(entry.Key) + len(document) + 8
+		if len(piece) > 0 && len(piece)+size > loadPieceBytes {
+			pieces, piece = append(pieces, piece), nil
+		}
+		if piece == nil {
+			piece = make(wire.Items, 0, min(loadPieceBytes, (size+size/8)*(len(entries)-i)))
+		}
+		piece = piece.Append(wire.Item{Kind: wire.Put, Key: entry.Key, Body: document})
+	}
+	if rejected != nil {
+		return nil, &side.RejectedError{Rows: rejected}
+	}
+	return append(pieces, piece), nil
+}

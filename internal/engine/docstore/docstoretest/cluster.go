@@ -1,0 +1,107 @@
+// Package docstoretest runs a document store inside a test's own process, on
+// real sockets and files.
+package docstoretest
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/engine/docstore"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+// Cluster is a running store that allows tampering. One goroutine at a time may
+// call its methods.
+type Cluster struct {
+	URL     string
+	Network *transport.Network
+	// Addresses holds each shard's replicas.
+	Addresses [][]string
+
+	t     testing.TB
+	dir   string
+	stops map[[2]int]func()
+}
+
+// Start starts a store, which ends with the test.
+func Start(t testing.TB, shards, replicas int) *Cluster {
+	t.Helper()
+	c := &Cluster{Network: new(transport.Network), Addresses: make([][]string, shards), t: t, dir: t.TempDir(), stops: map[[2]int]func(){}}
+	t.Cleanup(func() {
+		for _, stop := range c.stops {
+			stop()
+		}
+		c.Network.Close()
+	})
+	listeners := map[[2]int]net.Listener{}
+	for shard := range shards {
+		for replica := range replicas {
+			listener := c.listen("127.0.0.1:0")
+			listeners[[2]int{shard, replica}] = listener
+			c.Addresses[shard] = append(c.Addresses[shard], listener.Addr().String())
+		}
+	}
+	for place, listener := range listeners {
+		c.run(place[0], place[1], listener)
+	}
+	c.URL = "docstore://" + strings.Join(c.Addresses[0], ",")
+	return c
+}
+
+func (c *Cluster) listen(address string) net.Listener {
+	listener, err := c.Network.Listen(context.Background(), address)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return listener
+}
+
+func (c *Cluster) nodeDir(shard, replica int) string {
+	return filepath.Join(c.dir, fmt.Sprintf("shard%d-%d", shard, replica))
+}
+
+func (c *Cluster) run(shard, replica int, listener net.Listener) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() {
+		network := new(transport.Network)
+		defer network.Close()
+		done <- docstore.Run(ctx, docstore.Config{
+			Shards: c.Addresses, Shard: shard, Replica: replica, Dir: c.nodeDir(shard, replica),
+			Listener: listener, Network: network, AllowTamper: true,
+		})
+	}()
+	c.stops[[2]int{shard, replica}] = func() {
+		cancel()
+		if err := <-done; err != nil {
+			c.t.Errorf("replica %d of shard %d: %v", replica, shard, err)
+		}
+	}
+}
+
+// Stop stops a node, if it is running.
+func (c *Cluster) Stop(shard, replica int) {
+	if stop := c.stops[[2]int{shard, replica}]; stop != nil {
+		stop()
+		delete(c.stops, [2]int{shard, replica})
+	}
+}
+
+// Restart stops a node and starts it again.
+func (c *Cluster) Restart(shard, replica int) {
+	c.Stop(shard, replica)
+	c.run(shard, replica, c.listen(c.Addresses[shard][replica]))
+}
+
+// Erase stops a node and removes its files.
+func (c *Cluster) Erase(shard, replica int) {
+	c.Stop(shard, replica)
+	if err := os.RemoveAll(c.nodeDir(shard, replica)); err != nil {
+		c.t.Fatal(err)
+	}
+}

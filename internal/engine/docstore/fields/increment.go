@@ -1,0 +1,88 @@
+package fields
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+
+	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
+
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// Form is the range of a sum, and how it is stored.
+type Form uint8
+
+// The forms. Their numbers are stored.
+const (
+	Int16  Form = iota // a BSON int32 within 16 bits
+	Int32              // a BSON int32
+	Int64              // a BSON int64
+	Digits             // a 64-bit integer as a BSON string
+)
+
+var ranges = [...]record.Type{Int16: record.Int16, Int32: record.Int32, Int64: record.Int64, Digits: record.Int64}
+
+// AppendDelta adds one field to the operand of Increment, which is a pack of
+// paths, each followed by a Form byte and a big-endian delta.
+func AppendDelta(deltas record.Pack, path string, form Form, delta int64) record.Pack {
+	return deltas.Append([]byte(path)).Append(binary.BigEndian.AppendUint64([]byte{byte(form)}, uint64(delta)))
+}
+
+// Increment returns document with each delta added. Null and absent count as 0.
+func Increment(document []byte, deltas record.Pack) ([]byte, error) {
+	list, err := parse(document)
+	if err != nil {
+		return nil, err
+	}
+	for len(deltas) > 0 {
+		var path, operand []byte
+		if path, operand, deltas, err = wire.NextPair(deltas); err != nil || len(operand) != 9 || Form(operand[0]) > Digits {
+			return nil, errMalformed
+		}
+		list, err = edit(list, path, func(v *bsoncore.Value) error {
+			return add(v, Form(operand[0]), int64(binary.BigEndian.Uint64(operand[1:])))
+		})
+		if err != nil {
+			return nil, fmt.Errorf("field %q: %w", path, err)
+		}
+	}
+	return build(list), nil
+}
+
+func add(v *bsoncore.Value, form Form, delta int64) error {
+	n, ok := integer(*v)
+	if !ok {
+		return fmt.Errorf("%w: it holds no integer", side.ErrInvalid)
+	}
+	sum := n + delta
+	if (sum > n) != (delta > 0) || !ranges[form].Holds(sum) {
+		return record.ErrOverflow
+	}
+	switch form {
+	case Digits:
+		*v = bsoncore.Value{Type: bsoncore.TypeString, Data: bsoncore.AppendString(nil, strconv.FormatInt(sum, 10))}
+	case Int64:
+		*v = bsoncore.Value{Type: bsoncore.TypeInt64, Data: bsoncore.AppendInt64(nil, sum)}
+	default:
+		*v = bsoncore.Value{Type: bsoncore.TypeInt32, Data: bsoncore.AppendInt32(nil, int32(sum))}
+	}
+	return nil
+}
+
+func integer(v bsoncore.Value) (int64, bool) {
+	switch v.Type {
+	case bsoncore.TypeNull:
+		return 0, true
+	case bsoncore.TypeInt32, bsoncore.TypeInt64:
+		return v.AsInt64OK()
+	case bsoncore.TypeString:
+		text, _ := v.StringValueOK()
+		n, err := strconv.ParseInt(text, 10, 64)
+		return n, err == nil
+	default:
+		return 0, false
+	}
+}

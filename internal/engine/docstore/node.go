@@ -1,0 +1,124 @@
+// Package docstore is the built-in document store: schemaless BSON documents in
+// hash-sharded raft groups of 1 or 3 replicas. It knows no mapping.
+//
+// A node is one replica of one shard. It keeps the raft log in Dir/log and the
+// state in Dir/data. Package shard has the state machine and the stored layout,
+// and package docstorepb the protocol.
+package docstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/shard"
+	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+const (
+	upkeepInterval = 20 * time.Millisecond
+	// A command that comes after the loads in the log waits for at most this many.
+	maxLoadsInLog = 4
+)
+
+// Config describes one node.
+type Config struct {
+	// Shards holds each shard's replicas' addresses, alike on every node.
+	Shards         [][]string
+	Shard, Replica int
+	Dir            string
+	// Listen defaults to the node's own address in Shards.
+	Listen string
+	// Listener, if set, takes the place of Listen.
+	Listener    net.Listener
+	Network     *transport.Network
+	AllowTamper bool
+}
+
+type node struct {
+	pb.UnimplementedShardServer
+	config Config
+	state  *shard.Shard
+	log    *raftlog.Log
+	group  *raftlog.Group
+	loads  chan struct{}
+	busy   atomic.Bool
+}
+
+// Run serves until ctx ends, and then returns nil.
+func Run(ctx context.Context, config Config) (err error) {
+	if config.Shard < 0 || config.Shard >= len(config.Shards) || config.Replica < 0 || config.Replica >= len(config.Shards[config.Shard]) {
+		return fmt.Errorf("the topology has no replica %d of shard %d", config.Replica, config.Shard)
+	}
+	peers, listener := config.Shards[config.Shard], config.Listener
+	if listener == nil {
+		if listener, err = config.Network.Listen(ctx, cmp.Or(config.Listen, peers[config.Replica])); err != nil {
+			return err
+		}
+	}
+	defer listener.Close()
+	n := &node{config: config, group: raftlog.NewGroup(config.Network, peers), loads: make(chan struct{}, maxLoadsInLog)}
+	place := shard.Place{Shard: config.Shard, Shards: len(config.Shards), Replica: config.Replica}
+	if n.state, err = shard.Open(filepath.Join(config.Dir, "data"), place); err != nil {
+		return fmt.Errorf("opening %s: %w", config.Dir, err)
+	}
+	defer func() { err = errors.Join(err, n.state.Close()) }()
+	n.log, err = raftlog.Open(raftlog.Config{
+		Dir: filepath.Join(config.Dir, "log"), Peers: peers, Self: config.Replica,
+		Network: config.Network, Applied: n.state.Applied(),
+	}, n.state)
+	if err != nil {
+		return err
+	}
+	return n.serve(ctx, listener)
+}
+
+func (n *node) serve(ctx context.Context, listener net.Listener) error {
+	server := n.config.Network.NewServer()
+	pb.RegisterShardServer(server, n)
+	n.log.Register(server)
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.log.Run(running) })
+	group.Go(func() error { return n.keepUp(running) })
+	group.Go(func() error {
+		defer context.AfterFunc(running, server.Stop)()
+		if err := server.Serve(listener); running.Err() == nil {
+			return err
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// keepUp trims the raft log behind the stored state, and tells loads when to wait.
+func (n *node) keepUp(ctx context.Context) error {
+	for {
+		upkeep, err := n.state.Upkeep()
+		if err != nil {
+			return err
+		}
+		n.log.Trim(upkeep.Durable)
+		n.busy.Store(upkeep.Busy)
+		if sleep(ctx, upkeepInterval) != nil {
+			return nil
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

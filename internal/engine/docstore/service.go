@@ -1,0 +1,166 @@
+package docstore
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/shard"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// copyStepTimeout bounds how long one step of a mend holds up this replica.
+const copyStepTimeout = time.Second
+
+var errNoTampering = fmt.Errorf("%w: the node was started without --allow-tamper", side.ErrInvalid)
+
+func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+	if command.GetTamper() != nil && !n.config.AllowTamper {
+		return nil, wire.ToStatus(errNoTampering)
+	}
+	data, err := shard.Encode(command)
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > raftlog.MaxEntryBytes {
+		return nil, wire.ToStatus(fmt.Errorf("%w: %w", side.ErrInvalid, raftlog.ErrTooLarge))
+	}
+	if command.GetLoad() != nil {
+		if err := n.admitLoad(ctx); err != nil {
+			return nil, err
+		}
+		defer func() { <-n.loads }()
+	}
+	result, err := n.log.Propose(ctx, data)
+	if err != nil {
+		return nil, err
+	}
+	if refusal, refused := result.(error); refused {
+		return nil, wire.ToStatus(refusal)
+	}
+	return result.(*pb.Result), nil
+}
+
+// admitLoad holds a load outside the log, where it is in nobody's way.
+func (n *node) admitLoad(ctx context.Context) error {
+	select {
+	case n.loads <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for n.busy.Load() {
+		if err := sleep(ctx, upkeepInterval/4); err != nil {
+			<-n.loads
+			return err
+		}
+	}
+	return nil
+}
+
+// linearized answers once this replica holds every command committed so far.
+func linearized[Request, Reply any](ctx context.Context, n *node, request Request, answer func(Request) (*Reply, error)) (*Reply, error) {
+	if _, err := n.log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	reply, err := answer(request)
+	return reply, wire.ToStatus(err)
+}
+
+// fromLeader is linearized on the leader only, so that all reads see one
+// replica's bytes even when the replicas differ through damage.
+func fromLeader[Request, Reply any](ctx context.Context, n *node, request Request, answer func(Request) (*Reply, error)) (*Reply, error) {
+	if status := n.log.Status(); !status.Leading {
+		return nil, &raftlog.NotLeaderError{Leader: status.Leader}
+	}
+	return linearized(ctx, n, request, answer)
+}
+
+func (n *node) Read(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+	return fromLeader(ctx, n, command, n.state.Read)
+}
+
+func (n *node) Status(ctx context.Context, request *pb.StatusRequest) (*pb.StatusReply, error) {
+	return fromLeader(ctx, n, request, n.state.Status)
+}
+
+func (n *node) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanReply, error) {
+	return fromLeader(ctx, n, request, n.state.Scan)
+}
+
+func (n *node) Split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitReply, error) {
+	return fromLeader(ctx, n, request, n.state.Split)
+}
+
+func (n *node) Lookup(ctx context.Context, request *pb.LookupRequest) (*pb.LookupReply, error) {
+	return fromLeader(ctx, n, request, n.state.Lookup)
+}
+
+func (n *node) ReadChanges(ctx context.Context, request *pb.ChangesRequest) (*pb.ChangesReply, error) {
+	return fromLeader(ctx, n, request, func(request *pb.ChangesRequest) (*pb.ChangesReply, error) {
+		return n.state.ReadChanges(ctx, request)
+	})
+}
+
+func (n *node) GetTopology(context.Context, *pb.Empty) (*pb.Topology, error) {
+	topology := new(pb.Topology)
+	for _, replicas := range n.config.Shards {
+		topology.Shards = append(topology.Shards, &pb.Topology_Group{Replicas: replicas})
+	}
+	return topology, nil
+}
+
+func (n *node) Scrub(ctx context.Context, request *pb.ScrubRequest) (*pb.ScrubReply, error) {
+	return linearized(ctx, n, request, n.state.Scrub)
+}
+
+func (n *node) Accept(ctx context.Context, span *pb.Span) (*pb.Empty, error) {
+	return linearized(ctx, n, span, func(span *pb.Span) (*pb.Empty, error) { return new(pb.Empty), n.state.Accept(span) })
+}
+
+func (n *node) Corrupt(ctx context.Context, tamper *pb.Tamper) (*pb.Empty, error) {
+	if !n.config.AllowTamper {
+		return nil, wire.ToStatus(errNoTampering)
+	}
+	return linearized(ctx, n, tamper, func(tamper *pb.Tamper) (*pb.Empty, error) { return new(pb.Empty), n.state.Corrupt(tamper) })
+}
+
+func (n *node) ReadPinned(ctx context.Context, request *pb.PinnedRequest) (*pb.PinnedReply, error) {
+	return n.state.ReadPinned(ctx, request)
+}
+
+func (n *node) Copy(ctx context.Context, request *pb.CopyRequest) (*pb.Empty, error) {
+	peers, from := n.config.Shards[n.config.Shard], int(request.FromReplica)
+	if from >= len(peers) || from == n.config.Replica || request.Span == nil {
+		return nil, wire.ToStatus(fmt.Errorf("%w: a copy needs a span and another replica", side.ErrInvalid))
+	}
+	conn, err := n.config.Network.Dial(peers[from])
+	if err != nil {
+		return nil, err
+	}
+	source := shard.Source{
+		Replica: from,
+		Propose: n.proposeOnLeader,
+		ReadPinned: func(ctx context.Context, request *pb.PinnedRequest) (*pb.PinnedReply, error) {
+			ctx, cancel := context.WithTimeout(ctx, copyStepTimeout)
+			defer cancel()
+			return pb.NewShardClient(conn).ReadPinned(ctx, request)
+		},
+	}
+	for next := request.Span.From; ; {
+		if next, err = n.state.CopyStep(ctx, source, request.Span, next); next == nil {
+			return new(pb.Empty), err
+		}
+	}
+}
+
+func (n *node) proposeOnLeader(ctx context.Context, command *pb.Command) error {
+	return n.group.Call(ctx, raftlog.Once, func(ctx context.Context, conn *grpc.ClientConn) error {
+		_, err := pb.NewShardClient(conn).Write(ctx, command)
+		return err
+	})
+}

@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// MaxRetainedBytes caps a shard's change log. Past it, the older half goes,
+// whether or not it has been released.
+const MaxRetainedBytes = 64 << 30
+
+const (
+	runBytes        = 256 << 10
+	runHeaderBytes  = 12
+	changesPerReply = 2 << 20 // bytes
+	maxChangesWait  = 500 * time.Millisecond
+)
+
+// changeLog is the extent of the change log. It holds the effects of the
+// application's and of tampering commands, and nothing of replay or loads.
+type changeLog struct {
+	// The log holds every change of the commits after Start. Last is the newest that has one.
+	Start, Last uint64
+	// Middle is the commit at which the log passed half its cap, if it has.
+	Middle uint64
+	// The bytes ever written to the log, and ever removed from it.
+	WrittenBytes, RemovedBytes uint64
+}
+
+func (l changeLog) retainedBytes() uint64 { return l.WrittenBytes - l.RemovedBytes }
+
+// logRun stores this command's changes from index first to last.
+func (u *update) logRun(first, last int, items wire.Items) {
+	log := &u.progress.Changes
+	log.Last = u.progress.Applied
+	log.WrittenBytes += uint64(runHeaderBytes + len(items))
+	key := changeKey(side.Position{Commit: log.Last, Index: uint32(last)})
+	op := u.batch.SetDeferred(len(key), runHeaderBytes+len(items))
+	copy(op.Key, key)
+	binary.BigEndian.PutUint64(op.Value, log.WrittenBytes)
+	binary.BigEndian.PutUint32(op.Value[8:], uint32(first))
+	copy(op.Value[runHeaderBytes:], items)
+	u.note(op.Finish())
+}
+
+func (u *update) logChanges(changes []wire.Item) error {
+	log := &u.progress.Changes
+	if log.Middle <= log.Start && log.retainedBytes() > u.shard.maxRetainedBytes/2 {
+		log.Middle = log.Last
+	}
+	if log.retainedBytes() > u.shard.maxRetainedBytes {
+		if err := u.release(side.EndOf(log.Middle)); err != nil {
+			return err
+		}
+	}
+	var run wire.Items
+	first := 0
+	for i, change := range changes {
+		if run = run.Append(change); len(run) >= runBytes || i == len(changes)-1 {
+			u.logRun(first, i, run)
+			run, first = run[:0], i+1
+		}
+	}
+	return nil
+}
+
+// release removes the whole commits up to a position.
+func (u *update) release(through side.Position) error {
+	if through != side.EndOf(through.Commit) {
+		through = side.Position{Commit: through.Commit}
+	}
+	released := bounds{changeSpace.first(), changeKey(through)}
+	it, err := released.iterate(u.shard.db)
+	if err != nil {
+		return err
+	}
+	if it.Last() && len(it.Value()) >= runHeaderBytes {
+		u.progress.Changes.Start = binary.BigEndian.Uint64(it.Key()[1:])
+		u.progress.Changes.RemovedBytes = binary.BigEndian.Uint64(it.Value())
+		u.note(u.batch.DeleteRange(released.lower, released.upper, nil))
+	}
+	return it.Close()
+}
+
+// ReadChanges returns the next part of the change log.
+func (s *Shard) ReadChanges(ctx context.Context, request *pb.ChangesRequest) (*pb.ChangesReply, error) {
+	after := wire.Position(request.After)
+	next := func(v view) (*pb.ChangesReply, error) { return v.changesAfter(request.Migration, after) }
+	advanced := *s.advanced.Load()
+	reply, err := read(s, next)
+	if err != nil || !request.Wait || after.Before(wire.Position(reply.Through)) {
+		return reply, err
+	}
+	select {
+	case <-advanced:
+	case <-time.After(maxChangesWait):
+	case <-ctx.Done():
+	}
+	return read(s, next)
+}
+
+func (v view) changesAfter(migration string, after side.Position) (*pb.ChangesReply, error) {
+	through, log := side.EndOf(v.progress.Applied), v.progress.Changes
+	switch {
+	case !v.control.in(migration):
+		return nil, side.ErrNotPrepared
+	case after.Before(side.EndOf(log.Start)):
+		return nil, side.ErrHistoryLost
+	case through.Before(after):
+		return nil, side.ErrAhead
+	case !after.Before(side.EndOf(log.Last)):
+		return &pb.ChangesReply{Through: wire.PositionMessage(through)}, nil
+	}
+	reply := new(pb.ChangesReply)
+	var last side.Position
+	var size int
+	var err error
+	unread := bounds{successor(changeKey(after)), changeSpace.all().upper}
+	stoppedAt, walkErr := unread.walk(v, true, func(key, value []byte) bool {
+		if len(value) < runHeaderBytes {
+			err = errors.New("the change log is damaged")
+		}
+		if err != nil || size >= changesPerReply {
+			return false
+		}
+		last = side.Position{Commit: binary.BigEndian.Uint64(key[1:]), Index: binary.BigEndian.Uint32(key[9:])}
+		if size += len(value); len(value) == runHeaderBytes {
+			reply.Urgent, last = true, side.EndOf(last.Commit)
+			return true
+		}
+		reply.Runs = append(reply.Runs, &pb.ChangesReply_Run{
+			First: &pb.Position{Commit: last.Commit, Index: binary.BigEndian.Uint32(value[8:])},
+			Items: bytes.Clone(value[runHeaderBytes:]),
+		})
+		return true
+	})
+	if stoppedAt != nil {
+		through = last
+	}
+	reply.Through = wire.PositionMessage(through)
+	return reply, errors.Join(err, walkErr)
+}

@@ -1,0 +1,30 @@
+// Package shard is one replica of one shard of the document store: the state
+// machine that a raft log drives, and the reads of its content.
+//
+// Every replica runs every command when it is applied, and commits all that the
+// command did in one Pebble batch. Pebble has no write-ahead log here. After a
+// crash it holds the state as of some earlier command, and the raft log
+// supplies the rest.
+//
+// # Concurrency
+//
+// Whatever writes holds Shard.mu. Reads take a view, which is a Pebble
+// snapshot and the control state that goes with it, and never wait for a write.
+// A read is linearizable only if the caller has passed the log's barrier.
+//
+// # Keys
+//
+// NAME is a collection's name and a zero byte. Numbers are big-endian.
+//
+//	c commit u64, last index u32   log bytes so far u64, first index u32, wire.Items; no items is a fence record
+//	d NAME key                     checksum u64 of key and document, BSON document
+//	i                              the migration, its fence and the ended migrations, as JSON
+//	k NAME                         docstorepb.Collection
+//	m NAME key                     nothing for a marker, or a stub: a patch for fields.Set
+//	s NAME                         tally
+//	u stream u32, lane u32         docstorepb.Cursor
+//	x NAME key                     nothing: a damaged document was overwritten, and is not yet mended
+//	z                              progress, which starts with the format's version
+//
+// A command in the raft log is that version as one byte, and a docstorepb.Command.
+package shard

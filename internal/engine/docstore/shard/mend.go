@@ -1,0 +1,180 @@
+package shard
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// Mending holds up this replica's commands for one step of this size at a time.
+const mendStepBytes = 1 << 20
+
+func isWhole(span *pb.Span) bool { return len(span.GetFrom()) == 0 && len(span.GetTo()) == 0 }
+
+// Accept makes this replica's checksums agree with what it now stores in a span.
+func (s *Shard) Accept(span *pb.Span) error {
+	_, err := read(s, func(v view) (any, error) {
+		kept, err := readTally(v, span.Collection)
+		if err != nil {
+			return nil, err
+		}
+		var found tally
+		_, walkErr := documentSpace.span(span).walk(v, true, func(key, value []byte) bool {
+			sum, document := cutValue(value)
+			found.Documents, found.Bytes, found.Sum = found.Documents+1, found.Bytes+int64(len(document)), found.Sum+sum
+			if sum != checksum(key, document) {
+				err = s.commitLocally(func(u *update) error { return u.reseal(span.Collection, key) })
+			}
+			return err == nil
+		})
+		if err = errors.Join(err, walkErr); err != nil {
+			return nil, err
+		}
+		err = s.commitLocally(func(u *update) error {
+			u.clear(damageSpace.span(span))
+			// Writes since the view have kept the difference between the two tallies as it was.
+			if t := u.tally(span.Collection); isWhole(span) && t.Gate.Generation == kept.Gate.Generation {
+				t.Documents += found.Documents - kept.Documents
+				t.Bytes += found.Bytes - kept.Bytes
+				t.Sum += found.Sum - kept.Sum
+			}
+			return nil
+		})
+		return nil, errors.Join(err, s.db.Flush())
+	})
+	return err
+}
+
+func (u *update) reseal(collection string, storedKey []byte) error {
+	value, err := get(u.shard.db, storedKey)
+	if value != nil {
+		old, document := cutValue(value)
+		sum := checksum(storedKey, document)
+		u.setDocument(storedKey, sum, document)
+		u.tally(collection).Sum += sum - old
+	}
+	return err
+}
+
+// Source is how a replica reaches the one that it copies from.
+type Source struct {
+	Replica int
+	// Propose has the leader log a command.
+	Propose    func(context.Context, *pb.Command) error
+	ReadPinned func(context.Context, *pb.PinnedRequest) (*pb.PinnedReply, error)
+}
+
+// CopyStep replaces the first part of a span by what another replica holds, and
+// returns the key to go on from, or nil. The two must be at the same command, so
+// it logs a Pin: the other takes a snapshot there, and this one waits there.
+// The step that ends a whole collection takes the other's tally too.
+func (s *Shard) CopyStep(ctx context.Context, source Source, span *pb.Span, from []byte) (next []byte, err error) {
+	id, done := rand.Uint64(), make(chan error, 1)
+	var reply *pb.PinnedReply
+	s.pinned.Store(id, func() {
+		step := &pb.Span{Collection: span.Collection, From: from, To: span.To}
+		var err error
+		if reply, err = source.ReadPinned(ctx, &pb.PinnedRequest{Id: id, Span: step}); err == nil {
+			err = s.replace(step, reply, isWhole(span))
+		}
+		done <- err
+	})
+	defer s.pinned.Delete(id)
+	pin := &pb.Command_Pin{Pin: &pb.Pin{Id: id, Replica: uint32(source.Replica)}}
+	if err := source.Propose(ctx, &pb.Command{Kind: pin}); err != nil {
+		return nil, err
+	}
+	select {
+	case err = <-done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if err != nil || len(reply.Next) > 0 {
+		return reply.GetNext(), err
+	}
+	return nil, s.changeLocally(func(*update) error { return nil })
+}
+
+func (s *Shard) pin(pin *pb.Pin) {
+	if int(pin.Replica) == s.place.Replica {
+		s.held.hold(pin.Id, s.db.NewSnapshot())
+	}
+	if copyStep, found := s.pinned.LoadAndDelete(pin.Id); found {
+		copyStep.(func())()
+	}
+}
+
+// replace takes another replica's values. The caller holds mu.
+func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error {
+	if len(reply.Next) > 0 {
+		step.To = reply.Next
+	}
+	u := s.newUpdate(s.progress.Applied)
+	u.clear(documentSpace.span(step))
+	u.clear(damageSpace.span(step))
+	t := u.tally(step.Collection)
+	if !whole {
+		// The rest of the collection keeps its say in whether the sum is right.
+		_, err := documentSpace.span(step).walk(s.db, true, func(_, value []byte) bool {
+			sum, _ := cutValue(value)
+			t.Sum -= sum
+			return true
+		})
+		u.note(err)
+	}
+	for rest := record.Pack(reply.Entries); len(rest) > 0 && u.err == nil; {
+		var key, value []byte
+		key, value, rest, u.err = wire.NextPair(rest)
+		u.set(documentSpace.key(step.Collection, key), value)
+		if sum, _ := cutValue(value); !whole {
+			t.Sum += sum
+		}
+	}
+	if whole && len(reply.Next) == 0 {
+		t.Documents, t.Bytes, t.Sum = reply.Size.GetDocuments(), reply.Size.GetBytes(), reply.Sum
+	}
+	return u.commit()
+}
+
+// ReadPinned waits for a Pin to be applied here, and reads a span as it was then.
+func (s *Shard) ReadPinned(ctx context.Context, request *pb.PinnedRequest) (*pb.PinnedReply, error) {
+	for {
+		advanced := *s.advanced.Load()
+		reply, err := read(s, func(view) (*pb.PinnedReply, error) { return s.readHeld(request) })
+		if reply != nil || err != nil {
+			return reply, err
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *Shard) readHeld(request *pb.PinnedRequest) (*pb.PinnedReply, error) {
+	snapshot := s.held.take(request.Id)
+	if snapshot == nil {
+		return nil, nil
+	}
+	defer snapshot.Close()
+	name := request.Span.GetCollection()
+	t, err := readTally(snapshot, name)
+	var entries record.Pack
+	next, walkErr := documentSpace.span(request.Span).walk(snapshot, true, func(key, value []byte) bool {
+		if len(entries) >= mendStepBytes {
+			return false
+		}
+		entries = entries.Append(ownKey(name, key)).Append(value)
+		return true
+	})
+	return &pb.PinnedReply{
+		Entries: entries, Next: bytes.Clone(ownKey(name, next)),
+		Sum: t.Sum, Size: &pb.Size{Documents: t.Documents, Bytes: t.Bytes},
+	}, errors.Join(err, walkErr)
+}

@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// maxReplyBytes is where a reply of documents stops.
+const maxReplyBytes = 16 << 20
+
+// ownKey returns a document's own key, or nil for nil.
+func ownKey(collection string, storedKey []byte) []byte {
+	return storedKey[min(len(storedKey), prefixBytes(collection)):]
+}
+
+// Scan returns the first documents of a span, past the fence.
+func (s *Shard) Scan(request *pb.ScanRequest) (*pb.ScanReply, error) {
+	return read(s, func(v view) (*pb.ScanReply, error) {
+		name, limit := request.Span.GetCollection(), int(min(max(request.MaxBytes, 1), maxReplyBytes))
+		var entries record.Pack
+		next, err := documentSpace.span(request.Span).walk(v, !request.KeysOnly, func(key, value []byte) bool {
+			if len(entries) >= limit {
+				return false
+			}
+			if !request.KeysOnly {
+				_, value = cutValue(value)
+			}
+			entries = entries.Append(ownKey(name, key)).Append(value)
+			return true
+		})
+		return &pb.ScanReply{Entries: entries, Next: ownKey(name, next), Index: v.progress.Applied}, err
+	})
+}
+
+// Lookup returns some keys' documents, past the fence. It hashes the stored
+// document itself, and does not rely on the stored checksum.
+func (s *Shard) Lookup(request *pb.LookupRequest) (*pb.LookupReply, error) {
+	return read(s, func(v view) (*pb.LookupReply, error) {
+		it, err := documentSpace.whole(request.Collection).iterate(v)
+		if err != nil {
+			return nil, err
+		}
+		defer it.Close()
+		var documents record.Pack
+		storedKey := documentSpace.key(request.Collection, nil)
+		for rest := record.Pack(request.Keys); len(rest) > 0 && len(documents) < maxReplyBytes; {
+			var key, expected, document []byte
+			if key, expected, rest, err = wire.NextPair(rest); err != nil {
+				return nil, fmt.Errorf("%w: %w", side.ErrInvalid, err)
+			}
+			storedKey = append(storedKey[:prefixBytes(request.Collection)], key...)
+			if _, document, err = seekDocument(it, storedKey); err != nil {
+				return nil, err
+			}
+			documents = documents.Append(answer(document, expected, request.KeysOnly))
+		}
+		return &pb.LookupReply{Documents: documents, Index: v.progress.Applied}, nil
+	})
+}
+
+func answer(document, expected []byte, keysOnly bool) []byte {
+	switch {
+	case document == nil:
+		return nil
+	case keysOnly:
+		return []byte{}
+	case len(document) == 0:
+		return []byte{0} // no BSON either, and not to be taken for a match
+	case expected != nil:
+		if digest := wire.Digest(document); bytes.Equal(digest[:], expected) {
+			return []byte{}
+		}
+	}
+	return document
+}
+
+// Status returns the shard's position and fence, and whatever else was asked for.
+func (s *Shard) Status(request *pb.StatusRequest) (*pb.StatusReply, error) {
+	return read(s, func(v view) (*pb.StatusReply, error) {
+		if request.Migration != "" {
+			if err := v.control.require(request.Migration); err != nil {
+				return nil, err
+			}
+		}
+		reply := &pb.StatusReply{
+			Index: v.progress.Applied, Fence: wire.FenceMessage(v.control.Fence),
+			RetainedBytes: int64(v.progress.Changes.retainedBytes()),
+			Collection:    v.control.describe(request.Describe),
+		}
+		for _, name := range request.SizesOf {
+			t, err := readTally(v, name)
+			if err != nil {
+				return nil, err
+			}
+			reply.Sizes = append(reply.Sizes, &pb.Size{Documents: t.Documents, Bytes: t.Bytes})
+		}
+		if request.WithCursors {
+			return reply, v.listCursors(reply)
+		}
+		if request.Obstacles {
+			return reply, v.listObstacles(request, reply)
+		}
+		return reply, nil
+	})
+}
+
+// describe finds a collection by its alias, or else by its name.
+func (c *control) describe(name string) (found *pb.Collection) {
+	if name == "" {
+		return nil
+	}
+	for _, declared := range c.collections {
+		if declared.Alias == name && (found == nil || c.covers(declared)) {
+			found = declared.Collection
+		}
+	}
+	if declared := c.collections[name]; found == nil && declared != nil {
+		return declared.Collection
+	}
+	return found
+}
+
+func (v view) listCursors(reply *pb.StatusReply) (err error) {
+	_, walkErr := cursorSpace.all().walk(v, true, func(_, value []byte) bool {
+		cursor := new(pb.Cursor)
+		reply.Cursors, err = append(reply.Cursors, cursor), proto.Unmarshal(value, cursor)
+		return err == nil
+	})
+	return errors.Join(err, walkErr)
+}
+
+func (v view) listObstacles(request *pb.StatusRequest, reply *pb.StatusReply) error {
+	reply.Obstacle = v.control.obstacle(request.Joining)
+	for _, name := range request.SizesOf {
+		occupied, err := v.control.inTheWay(v, name)
+		if err != nil {
+			return err
+		}
+		if occupied {
+			reply.Occupied = append(reply.Occupied, name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,158 @@
+package shard
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// Past this many damaged keys in one step, the whole collection is reported.
+const maxDamagedKeys = 256
+
+// scrubPlace is where a pass has got to, as it travels between steps.
+type scrubPlace struct {
+	Version    int    `json:"version"`
+	Collection string `json:"collection"`
+	// A collection is checked in one snapshot, so that its sum holds still. If
+	// the snapshot is gone, the collection starts again.
+	Snapshot uint64 `json:"snapshot"`
+	Next     []byte `json:"next"`
+	Sum      uint64 `json:"sum"`
+}
+
+// Scrub checks some more of this replica's documents. A changed document fails
+// its own checksum, and is reported by key. A removed one is missing from the
+// collection's sum, and the whole collection is reported.
+func (s *Shard) Scrub(request *pb.ScrubRequest) (*pb.ScrubReply, error) {
+	var place scrubPlace
+	if len(request.Resume) > 0 {
+		if err := json.Unmarshal(request.Resume, &place); err != nil || place.Version != formatVersion {
+			return nil, fmt.Errorf("%w: not a scrub's place of version %d", side.ErrInvalid, formatVersion)
+		}
+	}
+	return read(s, func(view) (*pb.ScrubReply, error) {
+		reply, limit := new(pb.ScrubReply), max(request.MaxBytes, 1)
+		for _, name := range slices.Sorted(slices.Values(request.Collections)) {
+			if name < place.Collection {
+				continue
+			} else if name > place.Collection {
+				place = scrubPlace{Version: formatVersion, Collection: name}
+			}
+			done, err := s.scrubCollection(&place, limit, reply)
+			if err != nil {
+				return nil, err
+			}
+			if !done {
+				reply.Resume, err = json.Marshal(place)
+				return reply, err
+			}
+		}
+		return reply, nil
+	})
+}
+
+func (s *Shard) scrubCollection(place *scrubPlace, limit int64, reply *pb.ScrubReply) (done bool, err error) {
+	name := place.Collection
+	snapshot := s.held.take(place.Snapshot)
+	if snapshot == nil {
+		snapshot, place.Next, place.Sum = s.db.NewSnapshot(), nil, 0
+	}
+	span := &pb.Span{Collection: name, From: place.Next}
+	var damaged [][]byte
+	next, err := documentSpace.span(span).walk(snapshot, true, func(key, value []byte) bool {
+		if reply.Bytes >= limit {
+			return false
+		}
+		sum, document := cutValue(value)
+		place.Sum, reply.Bytes = place.Sum+sum, reply.Bytes+int64(len(key)+len(value))
+		if sum != checksum(key, document) && len(damaged) <= maxDamagedKeys {
+			damaged = append(damaged, slices.Clone(ownKey(name, key)))
+		}
+		return true
+	})
+	sound := true
+	if err == nil && next == nil {
+		damaged, sound, err = finishScrub(snapshot, place, damaged)
+	}
+	if err == nil && next != nil {
+		place.Snapshot, place.Next = rand.Uint64(), ownKey(name, next)
+		s.held.hold(place.Snapshot, snapshot)
+	} else {
+		_ = snapshot.Close()
+	}
+	if !sound || len(damaged) > maxDamagedKeys {
+		reply.Damaged = append(reply.Damaged, &pb.Span{Collection: name})
+		damaged = nil
+	}
+	for _, key := range damaged {
+		reply.Damaged = append(reply.Damaged, &pb.Span{Collection: name, From: key, To: successor(key)})
+	}
+	return next == nil, err
+}
+
+// finishScrub adds the keys whose damage was overwritten, and compares the sums.
+func finishScrub(r pebble.Reader, place *scrubPlace, damaged [][]byte) (_ [][]byte, sound bool, err error) {
+	_, err = damageSpace.whole(place.Collection).walk(r, false, func(key, _ []byte) bool {
+		damaged = append(damaged, slices.Clone(ownKey(place.Collection, key)))
+		return len(damaged) <= maxDamagedKeys
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	kept, err := readTally(r, place.Collection)
+	return damaged, kept.Sum == place.Sum, err
+}
+
+// Corrupt runs ops on this replica alone, and leaves every checksum and sum as
+// it was. It is for drills.
+func (s *Shard) Corrupt(tamper *pb.Tamper) error {
+	return s.changeLocally(func(u *update) error {
+		w, err := newWorkspace(s.db, u.control, tamper.Items)
+		if err != nil {
+			return err
+		}
+		for i, op := range w.items {
+			slot := w.slotOf[i]
+			if slot.document, err = perform(op, slot.document); err != nil {
+				return err
+			}
+			if slot.document == nil {
+				u.note(u.batch.Delete(slot.storedKey, nil))
+			} else {
+				u.setDocument(slot.storedKey, slot.oldSum, slot.document)
+			}
+		}
+		return nil
+	})
+}
+
+// changeLocally makes a durable change that is not in the log.
+func (s *Shard) changeLocally(change func(*update) error) error {
+	_, err := read(s, func(view) (any, error) {
+		if err := s.commitLocally(change); err != nil {
+			return nil, err
+		}
+		return nil, s.db.Flush()
+	})
+	return err
+}
+
+func (s *Shard) commitLocally(change func(*update) error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.control.Load() == nil {
+		return side.ErrUnavailable
+	}
+	u := s.newUpdate(s.progress.Applied)
+	if err := change(u); err != nil {
+		u.discard()
+		return err
+	}
+	return u.commit()
+}

@@ -1,0 +1,220 @@
+package shard
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// Place says which replica of which shard this is.
+type Place struct{ Shard, Shards, Replica int }
+
+// progress is how far the log has been applied, and what the change log holds.
+type progress struct {
+	Version       uint8
+	Shard, Shards uint32
+	Applied       uint64
+	Changes       changeLog
+}
+
+func decodeProgress(value []byte) (p progress, err error) {
+	if len(value) > 0 && value[0] != formatVersion {
+		return p, fmt.Errorf("the shard's data has format version %d, and this program reads only version %d", value[0], formatVersion)
+	}
+	_, err = binary.Decode(value, binary.BigEndian, &p)
+	return p, err
+}
+
+// Shard is one replica's state. It is a raftlog.Machine.
+type Shard struct {
+	place            Place
+	db               *pebble.DB
+	maxRetainedBytes uint64
+
+	mu       sync.Mutex
+	progress progress
+	tallies  map[string]tally
+
+	// control is nil while the shard is being restored, and once it is closed.
+	control atomic.Pointer[control]
+	// advanced is closed and replaced when commands have been applied.
+	advanced atomic.Pointer[chan struct{}]
+	// views is held for reading by each view, so that Close can wait for them.
+	views sync.RWMutex
+
+	held heldSnapshots
+	// pinned holds, by id, what to do under mu when a Pin is applied.
+	pinned sync.Map
+}
+
+// Open opens or creates a replica's state.
+func Open(dir string, place Place) (*Shard, error) {
+	db, err := pebble.Open(dir, pebbleOptions())
+	if err != nil {
+		return nil, err
+	}
+	s := &Shard{place: place, db: db, maxRetainedBytes: MaxRetainedBytes}
+	s.advanced.Store(new(make(chan struct{})))
+	if err := s.reload(); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return s, nil
+}
+
+// reload reads everything that is kept in memory.
+func (s *Shard) reload() error {
+	s.progress = progress{Version: formatVersion, Shard: uint32(s.place.Shard), Shards: uint32(s.place.Shards)}
+	value, err := get(s.db, progressSpace.first())
+	if value != nil {
+		s.progress, err = decodeProgress(value)
+	}
+	if err != nil {
+		return err
+	}
+	if p := s.progress; int(p.Shard) != s.place.Shard || int(p.Shards) != s.place.Shards {
+		return fmt.Errorf("the data is that of shard %d of %d, not of shard %d of %d", p.Shard, p.Shards, s.place.Shard, s.place.Shards)
+	}
+	s.tallies = map[string]tally{}
+	stored, err := readControl(s.db)
+	s.control.Store(stored)
+	return err
+}
+
+// Close waits for reads to end and saves the state. The log must have stopped.
+func (s *Shard) Close() error {
+	s.control.Store(nil)
+	s.views.Lock()
+	defer s.views.Unlock()
+	s.held.dropOlderThan(0)
+	return errors.Join(s.db.Flush(), s.db.Close())
+}
+
+// Applied returns the index of the last command applied.
+func (s *Shard) Applied() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.progress.Applied
+}
+
+// Encode returns a command as it stands in the log.
+func Encode(command *pb.Command) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend([]byte{formatVersion}, command)
+}
+
+// Lead does nothing: the leader runs commands as every replica does.
+func (s *Shard) Lead(uint64) {}
+
+// Apply runs commands. Each result is a *docstorepb.Result, or the error that
+// refused the command.
+func (s *Shard) Apply(entries []raftlog.Entry) ([]any, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	results := make([]any, len(entries))
+	for i, entry := range entries {
+		u := s.newUpdate(entry.Index)
+		err := u.run(entry.Data)
+		results[i] = u.result
+		if wire.RefusalOf(err) != nil {
+			u.discard()
+			u, results[i], err = s.newUpdate(entry.Index), err, nil
+		}
+		if err == nil {
+			err = u.commit()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("command %d: %w", entry.Index, err)
+		}
+	}
+	close(*s.advanced.Swap(new(make(chan struct{}))))
+	return results, nil
+}
+
+// run does a command's work. A refusal undoes it, and any other error stops the replica.
+func (u *update) run(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	if data[0] != formatVersion {
+		return fmt.Errorf("it has format version %d, and this program reads only version %d", data[0], formatVersion)
+	}
+	var command pb.Command
+	if err := proto.Unmarshal(data[1:], &command); err != nil {
+		return fmt.Errorf("%w: %w", side.ErrInvalid, err)
+	}
+	switch kind := command.Kind.(type) {
+	case *pb.Command_Execute:
+		return u.execute(kind.Execute.Items, u.control.admission(command.Migration, kind.Execute.KnownAttempt))
+	case *pb.Command_Tamper:
+		return u.execute(kind.Tamper.Items, func([]wire.Item) error { return nil })
+	case *pb.Command_Prepare:
+		return u.prepare(command.Migration, kind.Prepare.Collections)
+	case *pb.Command_Retire:
+		return u.retire(command.Migration, kind.Retire.Live)
+	case *pb.Command_Pin:
+		u.shard.pin(kind.Pin)
+		return nil
+	}
+	return u.runInMigration(&command)
+}
+
+func (u *update) runInMigration(command *pb.Command) error {
+	if err := u.control.require(command.Migration); err != nil {
+		return err
+	}
+	switch kind := command.Kind.(type) {
+	case *pb.Command_Reshape:
+		return u.declare(kind.Reshape.Collections)
+	case *pb.Command_MoveFence:
+		return u.moveFence(wire.Fence(kind.MoveFence))
+	case *pb.Command_SetCursors:
+		return u.setCursors(kind.SetCursors.Cursors)
+	case *pb.Command_Release:
+		return u.release(wire.Position(kind.Release))
+	case *pb.Command_Apply:
+		return u.replay(kind.Apply)
+	case *pb.Command_Load:
+		return u.load(kind.Load)
+	case *pb.Command_MoveGates:
+		return u.moveGates(kind.MoveGates)
+	}
+	return fmt.Errorf("%w: unknown command", side.ErrInvalid)
+}
+
+// view is the shard as one command left it.
+type view struct {
+	*pebble.Snapshot
+	control  *control
+	progress progress
+}
+
+// read calls use with a view.
+func read[T any](s *Shard, use func(view) (T, error)) (result T, err error) {
+	s.views.RLock()
+	defer s.views.RUnlock()
+	for {
+		v := view{control: s.control.Load()}
+		if v.control == nil {
+			return result, &raftlog.NotLeaderError{Leader: raftlog.NoLeader, Cause: errors.New("the replica is being restored or has stopped")}
+		}
+		// If the control state is the same on both sides of the snapshot, then no
+		// document in it was written under a later fence.
+		if v.Snapshot = s.db.NewSnapshot(); s.control.Load() != v.control {
+			_ = v.Close()
+			continue
+		}
+		if err = getStruct(v, progressSpace.first(), &v.progress); err == nil {
+			result, err = use(v)
+		}
+		return result, errors.Join(err, v.Close())
+	}
+}

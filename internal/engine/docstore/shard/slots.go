@@ -1,0 +1,168 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/engine/docstore/fields"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	keysPerFetcher = 256
+	maxFetchers    = 8
+)
+
+// slot is one key that a command touches.
+type slot struct {
+	collection string
+	declared   *collection // nil if the collection is not declared
+	storedKey  []byte
+	needsBody  bool
+
+	// What was stored before the command.
+	existed, damaged bool
+	oldSum           uint64
+	oldBytes         int
+
+	// document is what the key now holds, or nil. Until the key is written, it
+	// is only empty unless needsBody is set.
+	document []byte
+	written  bool
+}
+
+// workspace is a command's items, and the keys that they touch.
+type workspace struct {
+	items  []wire.Item
+	slotOf []*slot // for each item
+	slots  []slot  // in key order
+}
+
+func writes(item wire.Item) bool { return item.Kind != wire.Get }
+
+func decodeItems(packed wire.Items) ([]wire.Item, error) {
+	items, err := packed.Decode(make([]wire.Item, 0, min(len(packed)/64, 4096)))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", side.ErrInvalid, err)
+	}
+	return items, nil
+}
+
+func checkDocument(document []byte) error {
+	if len(document) > wire.MaxDocumentBytes {
+		return fmt.Errorf("%w: a document of %d bytes is over the limit of %d", side.ErrInvalid, len(document), wire.MaxDocumentBytes)
+	}
+	if !fields.Framed(document) {
+		return fmt.Errorf("%w: a document is not BSON", side.ErrInvalid)
+	}
+	return nil
+}
+
+// newWorkspace reads every key that the items touch, once and in key order.
+func newWorkspace(r pebble.Reader, c *control, packed wire.Items) (*workspace, error) {
+	items, err := decodeItems(packed)
+	if err != nil {
+		return nil, err
+	}
+	w := &workspace{items: items, slotOf: make([]*slot, len(items)), slots: make([]slot, 0, len(items))}
+	order := make([]int32, len(items))
+	for i := range order {
+		order[i] = int32(i)
+	}
+	slices.SortFunc(order, func(a, b int32) int {
+		return cmp.Or(bytes.Compare(items[a].Collection, items[b].Collection), bytes.Compare(items[a].Key, items[b].Key))
+	})
+	var name string
+	var declared *collection
+	for n, i := range order {
+		item := &items[i]
+		newCollection := n == 0 || name != string(item.Collection)
+		if newCollection {
+			name, declared = string(item.Collection), c.collections[string(item.Collection)]
+			if err := checkName(name); err != nil {
+				return nil, err
+			}
+		}
+		if newCollection || !bytes.Equal(item.Key, items[order[n-1]].Key) {
+			w.slots = append(w.slots, slot{collection: name, declared: declared, storedKey: documentSpace.key(name, item.Key)})
+		}
+		s := &w.slots[len(w.slots)-1]
+		s.needsBody = s.needsBody || item.Kind != wire.Put && item.Kind != wire.Insert && item.Kind != wire.Delete
+		w.slotOf[i] = s
+	}
+	return w, fetchAll(r, w.slots)
+}
+
+// fetchAll overlaps the reads of a large batch, which may each wait for the disk.
+func fetchAll(r pebble.Reader, slots []slot) error {
+	if len(slots) <= keysPerFetcher {
+		return fetch(r, slots)
+	}
+	var group errgroup.Group
+	for part := range slices.Chunk(slots, max(keysPerFetcher, len(slots)/maxFetchers+1)) {
+		group.Go(func() error { return fetch(r, part) })
+	}
+	return group.Wait()
+}
+
+func fetch(r pebble.Reader, slots []slot) error {
+	it, err := documentSpace.all().iterate(r)
+	if err != nil {
+		return err
+	}
+	for i := range slots {
+		s := &slots[i]
+		var document []byte
+		if s.oldSum, document, err = seekDocument(it, s.storedKey); err != nil {
+			break
+		} else if document == nil {
+			continue
+		}
+		s.existed, s.oldBytes, s.document = true, len(document), []byte{}
+		s.damaged = s.oldSum != checksum(s.storedKey, document)
+		if s.needsBody {
+			s.document = bytes.Clone(document)
+		}
+	}
+	return errors.Join(err, it.Close())
+}
+
+// seekDocument returns nil for no document. The document lasts until the iterator moves.
+func seekDocument(it *pebble.Iterator, storedKey []byte) (sum uint64, document []byte, err error) {
+	if !it.SeekPrefixGE(storedKey) {
+		return 0, nil, it.Error()
+	}
+	value, err := it.ValueAndErr()
+	sum, document = cutValue(value)
+	return sum, document, err
+}
+
+// store writes the keys that have changed.
+func (u *update) store(w *workspace) {
+	for i := range w.slots {
+		s := &w.slots[i]
+		if !s.written {
+			continue
+		}
+		t := u.tally(s.collection)
+		if s.existed {
+			t.Documents, t.Bytes, t.Sum = t.Documents-1, t.Bytes-int64(s.oldBytes), t.Sum-s.oldSum
+		}
+		if s.damaged {
+			// The new document may be made from the damaged one, under a good checksum.
+			u.set(damageSpace.of(s.storedKey), nil)
+		}
+		if s.document != nil {
+			u.addDocument(t, s.storedKey, s.document)
+		} else if s.existed {
+			u.note(u.batch.Delete(s.storedKey, nil))
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// tally is a collection's gate, and what the write path knows of its documents.
+type tally struct {
+	Gate             side.Gate
+	Documents, Bytes int64
+	// Sum is that of the documents' stored checksums.
+	Sum uint64
+}
+
+func readTally(r pebble.Reader, collection string) (t tally, err error) {
+	err = getStruct(r, tallySpace.key(collection, nil), &t)
+	return t, err
+}
+
+func (t *tally) appendTo(dst []byte) []byte {
+	dst = append(binary.BigEndian.AppendUint64(dst, t.Gate.Generation), byte(t.Gate.Step))
+	for _, n := range [...]uint64{uint64(t.Documents), uint64(t.Bytes), t.Sum} {
+		dst = binary.BigEndian.AppendUint64(dst, n)
+	}
+	return dst
+}
+
+// update is one atomic change to the shard. Nothing of it shows until commit,
+// not even to its own reads. Its user holds Shard.mu.
+type update struct {
+	shard    *Shard
+	batch    *pebble.Batch
+	progress progress
+	control  *control
+	tallies  map[string]*tally
+	result   *pb.Result
+	// err is the first failure to write to the batch.
+	err error
+}
+
+func (s *Shard) newUpdate(index uint64) *update {
+	u := &update{
+		shard: s, batch: s.db.NewBatch(), progress: s.progress, control: s.control.Load(),
+		tallies: map[string]*tally{}, result: &pb.Result{Index: index},
+	}
+	u.progress.Applied = index
+	return u
+}
+
+func (u *update) note(err error) {
+	if u.err == nil {
+		u.err = err
+	}
+}
+
+func (u *update) set(key, value []byte) { u.note(u.batch.Set(key, value, nil)) }
+
+func (u *update) setMessage(key []byte, message proto.Message) {
+	value, err := proto.Marshal(message)
+	u.note(err)
+	u.set(key, value)
+}
+
+// setDocument stores a document, and leaves the tally to the caller.
+func (u *update) setDocument(storedKey []byte, sum uint64, document []byte) {
+	op := u.batch.SetDeferred(len(storedKey), checksumBytes+len(document))
+	copy(op.Key, storedKey)
+	binary.BigEndian.PutUint64(op.Value, sum)
+	copy(op.Value[checksumBytes:], document)
+	u.note(op.Finish())
+}
+
+// addDocument stores and counts a document.
+func (u *update) addDocument(t *tally, storedKey, document []byte) {
+	sum := checksum(storedKey, document)
+	u.setDocument(storedKey, sum, document)
+	t.Documents, t.Bytes, t.Sum = t.Documents+1, t.Bytes+int64(len(document)), t.Sum+sum
+}
+
+// clear removes a run of keys. It writes nothing if there are none, since each
+// range deletion slows reads until it has been compacted away.
+func (u *update) clear(b bounds) {
+	occupied, err := b.occupied(u.shard.db)
+	if u.note(err); occupied {
+		u.note(u.batch.DeleteRange(b.lower, b.upper, nil))
+	}
+}
+
+// tally returns a collection's tally, for the caller to change.
+func (u *update) tally(collection string) *tally {
+	if t := u.tallies[collection]; t != nil {
+		return t
+	}
+	t, cached := u.shard.tallies[collection]
+	if !cached {
+		var err error
+		t, err = readTally(u.shard.db, collection)
+		u.note(err)
+	}
+	u.tallies[collection] = &t
+	return &t
+}
+
+func (u *update) discard() { _ = u.batch.Close() }
+
+func (u *update) commit() error {
+	defer u.discard()
+	var value []byte
+	for collection, t := range u.tallies {
+		value = t.appendTo(value[:0])
+		u.set(tallySpace.key(collection, nil), value)
+	}
+	value, err := binary.Append(value[:0], binary.BigEndian, &u.progress)
+	u.note(err)
+	if u.set(progressSpace.first(), value); u.err != nil {
+		return u.err
+	}
+	if err := u.batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	for collection, t := range u.tallies {
+		u.shard.tallies[collection] = *t
+	}
+	u.shard.progress = u.progress
+	u.shard.control.Store(u.control)
+	return nil
+}

@@ -1,0 +1,86 @@
+// Package wire holds what the document store and its clients share beside the
+// generated protocol: packed items, digests and refusals. It has no state.
+package wire
+
+import (
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// Limits of the store.
+const (
+	MaxDocumentBytes = 32 << 20
+	// MaxItemsBytes bounds the items of one command, and the documents that it returns.
+	MaxItemsBytes = 60 << 20
+)
+
+// Kind is what an item does.
+type Kind uint8
+
+// The kinds. Their numbers are stored.
+const (
+	Get       Kind = iota // read the document, if any
+	Put                   // store Body
+	Insert                // store Body, where there must be no document
+	Set                   // apply Body, as fields.Set does, to a document that must exist
+	Increment             // apply Body, as fields.Increment does, to a document that must exist
+	Delete                // remove the document, if any
+	Upsert                // as Set, where no document stands for an empty one
+	kinds
+)
+
+const joinedBit = 0x80
+
+// Item is an op on one document, or a change to one.
+type Item struct {
+	Kind Kind
+	// Joined says that the item is in the same transaction as the one before.
+	Joined     bool
+	Collection []byte
+	Key        record.Key
+	Body       []byte
+}
+
+// Items is items in one buffer. Each is a byte that holds Kind, with 0x80 for
+// Joined, and then its collection, key and body as in a record.Pack.
+type Items []byte
+
+// Append adds an item.
+func (s Items) Append(item Item) Items {
+	head := byte(item.Kind)
+	if item.Joined {
+		head |= joinedBit
+	}
+	return Items(record.Pack(append(s, head)).Append(item.Collection).Append(item.Key).Append(item.Body))
+}
+
+// Decode appends every item to dst. They point into s.
+func (s Items) Decode(dst []Item) ([]Item, error) {
+	for len(s) > 0 {
+		item := Item{Kind: Kind(s[0] &^ joinedBit), Joined: s[0]&joinedBit != 0}
+		var rest record.Pack
+		var err error
+		if item.Collection, rest, err = record.Pack(s[1:]).Next(); err == nil {
+			item.Key, item.Body, rest, err = NextPair(rest)
+		}
+		if err != nil || item.Kind >= kinds || len(item.Key) == 0 {
+			return nil, fmt.Errorf("%w: item %d", record.ErrMalformed, len(dst))
+		}
+		dst, s = append(dst, item), Items(rest)
+	}
+	return dst, nil
+}
+
+// NextPair returns the first two strings of a pack, and the rest.
+func NextPair(p record.Pack) (first, second []byte, rest record.Pack, err error) {
+	if first, rest, err = p.Next(); err == nil {
+		second, rest, err = rest.Next()
+	}
+	return first, second, rest, err
+}
+
+// Digest is a 128-bit hash of a document's bytes.
+func Digest(document []byte) [16]byte { return xxh3.Hash128(document).Bytes() }
