@@ -29,6 +29,9 @@ func (c Call[Request, Reply]) Do(ctx context.Context, caller Caller, request Req
 	return reply, err
 }
 
+// RequestHeader carries an id that stays the same when a call is sent again.
+const RequestHeader = "Tidemark-Request"
+
 // Refusal is a control node's answer that a call was refused or failed.
 type Refusal struct {
 	Message string   `json:"message"`

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -51,10 +52,11 @@ func (c *Client) Call(ctx context.Context, name string, request, reply any) erro
 	if err != nil {
 		return err
 	}
+	id := rand.Text()
 	var giveUp time.Time
 	for {
 		address := c.pick()
-		err := c.post(ctx, address, name, body, reply)
+		err := c.post(ctx, address, name, id, body, reply)
 		if _, refused := errors.AsType[*Refusal](err); err == nil || refused {
 			return err
 		}
@@ -96,7 +98,7 @@ func (c *Client) passOver(address string, err error) bool {
 	return c.leader != ""
 }
 
-func (c *Client) post(ctx context.Context, address, name string, body []byte, reply any) error {
+func (c *Client) post(ctx context.Context, address, name, id string, body []byte, reply any) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer time.AfterFunc(probeTimeout, func() { cancel(c.probe(ctx, address)) }).Stop()
@@ -105,6 +107,7 @@ func (c *Client) post(ctx context.Context, address, name string, body []byte, re
 		return &Refusal{Message: err.Error()}
 	}
 	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set(RequestHeader, id)
 	response, err := c.network.HTTPClient().Do(request)
 	if err != nil {
 		return err

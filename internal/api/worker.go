@@ -25,6 +25,8 @@ type Accusation struct {
 // Report is a worker's progress.
 type Report struct {
 	Worker string `json:"worker"`
+	// Instance is new each time that the worker's process starts.
+	Instance string `json:"instance"`
 	// Slots is how many tasks the worker runs at once.
 	Slots int `json:"slots"`
 	// StateRevision names the state that the worker has, and Migration and

@@ -43,3 +43,16 @@ func Blame(err error, live bool, shard int) error {
 	}
 	return err
 }
+
+// TableFault returns the fault that a change stands for, or nil if it is a
+// change to one row.
+func TableFault(change *side.Change, live bool, shard int) error {
+	if change.Kind != side.Truncate && change.Kind != side.Reshape {
+		return nil
+	}
+	fault := &Fault{Kind: Reshaped, Live: live, Shard: shard, Table: change.Table.Name, Detail: change.Problem}
+	if change.Kind == side.Truncate {
+		fault.Kind = Truncated
+	}
+	return fault
+}

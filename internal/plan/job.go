@@ -3,7 +3,6 @@ package plan
 import (
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -84,31 +83,4 @@ type Checkpoint struct {
 	// Proven is the position up to which every change has been read back. The
 	// stream is kept from here, and a new owner reads it from here.
 	Proven side.Position `json:"proven"`
-}
-
-// Suspect is a key whose two copies may differ. Only its lane can tell.
-type Suspect struct {
-	Table string     `json:"table"`
-	Key   record.Key `json:"key"`
-	// Repair has the lane write the live side's row if they do.
-	Repair bool `json:"repair,omitempty"`
-}
-
-// MismatchKind is how the standby differs from the live side.
-type MismatchKind string
-
-// The kinds of mismatch.
-const (
-	Equal     MismatchKind = ""
-	Missing   MismatchKind = "missing"
-	Different MismatchKind = "different"
-	Extra     MismatchKind = "extra"
-)
-
-// Verdict is a lane's answer about a suspect.
-type Verdict struct {
-	Suspect
-	Kind MismatchKind `json:"kind,omitempty"`
-	// Detail says why the key cannot be held as it is, where that is known.
-	Detail string `json:"detail,omitempty"`
 }

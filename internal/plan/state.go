@@ -28,6 +28,10 @@ type State struct {
 	Stage        Stage     `json:"stage"`
 	Started      time.Time `json:"started"`
 
+	// Request identifies the latest start or committed switch, so that the call
+	// can be sent again.
+	Request string `json:"request,omitempty"`
+
 	Live side.Role `json:"live"`
 	// Attempt numbers the latest try at a switch, and Epoch the latest that
 	// committed. Switch is set until that attempt has been carried out.
@@ -127,6 +131,17 @@ func (s *State) AddJobAsIs(job Job) {
 	s.LastJob++
 	job.ID = s.LastJob
 	s.Jobs = append(s.Jobs, job)
+}
+
+// Resetting reports whether a job is about to move the cursors or the watch of
+// a standby shard.
+func (s *State) Resetting(shard int) bool {
+	return slices.ContainsFunc(s.Jobs, func(j Job) bool { return (j.Kind == Reset || j.Kind == Rewatch) && j.HasShard(shard) })
+}
+
+// Working reports whether workers should be reading and writing.
+func (s *State) Working() bool {
+	return s.Stage == Running && s.Halt == "" && !s.Paused && (s.Switch == nil || s.Switch.Decision != Commit)
 }
 
 // Job returns the job with an id, if it is still to be done.

@@ -46,6 +46,15 @@ func (e *RejectedError) Error() string {
 	return fmt.Sprintf("%d rows rejected, the first in table %q: %s", len(e.Rows), e.Rows[0].Table.Name, e.Rows[0].Reason)
 }
 
+// Names returns a test of whether the error names a row.
+func (e *RejectedError) Names() func(*record.Table, record.Key) bool {
+	named := make(map[RowID]bool, len(e.Rows))
+	for _, row := range e.Rows {
+		named[IDOf(row.Table, row.Key)] = true
+	}
+	return func(t *record.Table, key record.Key) bool { return named[IDOf(t, key)] }
+}
+
 // Refused reports whether an Outcome's error proves that nothing was applied.
 func Refused(err error) bool {
 	for _, refusal := range []error{

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"unsafe"
 
 	"github.com/tidemark/tidemark/internal/record"
 )
@@ -28,6 +29,22 @@ func (p Position) Compare(q Position) int {
 
 // Before reports whether p comes before q.
 func (p Position) Before(q Position) bool { return p.Compare(q) < 0 }
+
+// Later returns whichever position comes last.
+func Later(p, q Position) Position {
+	if p.Before(q) {
+		return q
+	}
+	return p
+}
+
+// Earlier returns whichever position comes first.
+func Earlier(p, q Position) Position {
+	if p.Before(q) {
+		return p
+	}
+	return q
+}
 
 func (p Position) String() string {
 	if p == EndOf(p.Commit) {
@@ -61,6 +78,23 @@ type Change struct {
 	Row      record.Row
 	Position Position
 	Problem  string
+}
+
+// changeOverheadBytes is about what a change takes in memory beside its key and row.
+const changeOverheadBytes = 128
+
+// Bytes is about how much memory the change holds.
+func (c *Change) Bytes() int { return changeOverheadBytes + len(c.Key) + len(c.Row) }
+
+// RowID names a row of a table, as a map key.
+type RowID struct {
+	Table *record.Table
+	key   string
+}
+
+// IDOf returns a row's id. It shares the key's bytes, which never change.
+func IDOf(t *record.Table, key record.Key) RowID {
+	return RowID{Table: t, key: unsafe.String(unsafe.SliceData(key), len(key))}
 }
 
 // Slice is the keys whose record.PartOf(slot, Of) is Part. The zero Slice is all keys.

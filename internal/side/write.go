@@ -22,6 +22,12 @@ type Cursor struct {
 	Batches uint64 `json:"batches"`
 }
 
+// Behind reports whether c is an earlier value of a lane's cursor than d.
+func (c Cursor) Behind(d Cursor) bool {
+	return cmp.Or(cmp.Compare(c.Generation, d.Generation), cmp.Compare(c.Batches, d.Batches)) < 0 ||
+		c.Position.Before(d.Position)
+}
+
 // Cursors holds the cursors of some lanes.
 type Cursors map[Lane]Cursor
 

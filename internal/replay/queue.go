@@ -1,0 +1,108 @@
+package replay
+
+import (
+	"context"
+	"sync"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	// A batch stops growing at batchBytes, and the reader waits at queueBytes.
+	batchBytes = 4 << 20
+	queueBytes = 2 * batchBytes
+)
+
+// segment is a lane's changes in a stretch of the stream that ends at through.
+type segment struct {
+	changes []side.Change
+	bytes   int
+	through side.Position
+	urgent  bool
+}
+
+func (s *segment) extend(next segment) {
+	s.changes = append(s.changes, next.changes...)
+	s.bytes += next.bytes
+	s.through = next.through
+	s.urgent = s.urgent || next.urgent
+}
+
+// queue passes segments from a feed's reader to one lane.
+type queue struct {
+	// pushed and taken each hold at most one signal.
+	pushed, taken chan struct{}
+
+	mu      sync.Mutex
+	batches []segment
+	bytes   int
+}
+
+func newQueue() *queue {
+	return &queue{pushed: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// push adds a segment, and then waits until there is room for another.
+func (q *queue) push(ctx context.Context, s segment) error {
+	q.mu.Lock()
+	last := len(q.batches) - 1
+	if last >= 0 && q.batches[last].bytes+s.bytes <= batchBytes {
+		q.batches[last].extend(s)
+	} else {
+		q.batches = append(q.batches, s)
+	}
+	q.bytes += s.bytes
+	q.mu.Unlock()
+	if last < 0 || q.pressing() {
+		signal(q.pushed)
+	}
+	for q.full() {
+		select {
+		case <-q.taken:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (q *queue) full() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes >= queueBytes
+}
+
+func (q *queue) empty() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.batches) == 0
+}
+
+// pressing reports whether the first batch should go without waiting to grow.
+func (q *queue) pressing() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.batches) > 1 || len(q.batches) == 1 && (q.batches[0].urgent || q.bytes >= batchBytes)
+}
+
+// take returns the first batch, if there is one.
+func (q *queue) take() (segment, bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.batches) == 0 {
+		return segment{}, false
+	}
+	s := q.batches[0]
+	q.batches[0] = segment{}
+	q.batches = q.batches[1:]
+	q.bytes -= s.bytes
+	signal(q.taken)
+	return s, true
+}

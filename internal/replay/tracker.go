@@ -1,0 +1,71 @@
+package replay
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// Tracker tells any process how far replay has come, by reading the cursors on
+// the standby. All who wait on a shard share one read at a time.
+type Tracker struct {
+	direction plan.Direction
+	interval  time.Duration
+	shards    []trackedShard
+}
+
+type trackedShard struct {
+	cursors atomic.Pointer[side.Cursors]
+	reading chan struct{} // holds a token while somebody reads
+	read    time.Time
+}
+
+// NewTracker returns a tracker of replay in one direction.
+func NewTracker(d plan.Direction) *Tracker {
+	t := &Tracker{direction: d, interval: batchInterval(d) / 2, shards: make([]trackedShard, d.Standby.Layout().Shards)}
+	for i := range t.shards {
+		t.shards[i].reading = make(chan struct{}, 1)
+		t.shards[i].cursors.Store(&side.Cursors{})
+	}
+	return t
+}
+
+// Await returns once replay has applied everything up to high on a shard, under
+// at least this generation.
+func (t *Tracker) Await(ctx context.Context, shard int, generation uint64, high side.Positions) error {
+	s := &t.shards[shard]
+	reached := func() bool { return t.direction.Reached(shard, *s.cursors.Load(), generation, high) }
+	for !reached() {
+		select {
+		case s.reading <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		var err error
+		if !reached() {
+			err = t.refresh(ctx, shard)
+		}
+		<-s.reading
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *Tracker) refresh(ctx context.Context, shard int) error {
+	s := &t.shards[shard]
+	if err := retry.Sleep(ctx, t.interval-time.Since(s.read)); err != nil {
+		return err
+	}
+	s.read = time.Now()
+	cursors, err := t.direction.Standby.Cursors(ctx, shard)
+	if err == nil {
+		s.cursors.Store(&cursors)
+	}
+	return err
+}

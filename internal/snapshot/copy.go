@@ -1,0 +1,99 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// Holder waits until replay has applied everything up to high on a shard, under
+// at least this generation.
+type Holder func(ctx context.Context, shard int, generation uint64, high side.Positions) error
+
+// Copier loads chunks of one table into the target.
+type Copier struct {
+	Target side.Side
+	Job    plan.Job
+	Table  *record.Table
+	Hold   Holder
+	Accuse plan.Accuser
+}
+
+// Load is a Handler. It holds each shard's part of the chunk until replay has
+// reached the high watermark there. From then on a row is either current or has
+// been written by replay, and the shard discards the second kind.
+func (c Copier) Load(ctx context.Context, chunk side.Chunk) (int, error) {
+	if i := slices.IndexFunc(chunk.Entries, func(e side.Entry) bool { return e.Row == nil }); i >= 0 {
+		return 0, fmt.Errorf("table %q has a row that cannot be read: %s", c.Table.Name, chunk.Entries[i].Problem)
+	}
+	var discarded atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	for shard, entries := range c.scatter(chunk.Entries) {
+		if len(entries) == 0 || !c.Job.HasShard(shard) {
+			continue
+		}
+		group.Go(func() error {
+			if err := c.Hold(ctx, shard, c.Job.Generation, chunk.High); err != nil {
+				return plan.Blame(err, false, shard)
+			}
+			n, err := c.load(ctx, side.Load{Shard: shard, Generation: c.Job.ID, Table: c.Table, Entries: entries})
+			discarded.Add(int64(n))
+			return plan.Blame(err, false, shard)
+		})
+	}
+	err := group.Wait()
+	return int(discarded.Load()), err
+}
+
+func (c Copier) scatter(entries []side.Entry) [][]side.Entry {
+	layout := c.Target.Layout()
+	if layout.Shards == 1 {
+		return [][]side.Entry{entries}
+	}
+	parts := make([][]side.Entry, layout.Shards)
+	share := len(entries) / layout.Shards
+	for _, entry := range entries {
+		shard := layout.ShardOf(c.Target.LaneOf(c.Table, entry.Key))
+		if parts[shard] == nil {
+			parts[shard] = make([]side.Entry, 0, share+share/4+1)
+		}
+		parts[shard] = append(parts[shard], entry)
+	}
+	return parts
+}
+
+func (c Copier) load(ctx context.Context, load side.Load) (int, error) {
+	loader, ok := c.Target.(side.Loader)
+	if !ok {
+		return 0, errors.New("the target takes no copy")
+	}
+	for len(load.Entries) > 0 {
+		discarded, err := loader.Load(ctx, load)
+		if errors.Is(err, side.ErrGateClosed) {
+			// Either this copy has ended, or a later one has the table on this shard.
+			break
+		}
+		rejected, ok := errors.AsType[*side.RejectedError](err)
+		if !ok {
+			return discarded, err
+		}
+		if err := c.Accuse.Rejections(ctx, rejected.Rows); err != nil {
+			return 0, err
+		}
+		named := rejected.Names()
+		rest := slices.DeleteFunc(slices.Clone(load.Entries), func(e side.Entry) bool { return named(c.Table, e.Key) })
+		if len(rest) == len(load.Entries) {
+			return 0, fmt.Errorf("the rejection names no row of the load: %w", err)
+		}
+		load.Entries = rest
+	}
+	return 0, nil
+}

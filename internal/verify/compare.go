@@ -1,0 +1,161 @@
+// Package verify proves that the standby holds what the live side does.
+//
+// Three things look for suspects: the sweep, which reads both sides afresh; a
+// Follower, which reads back every key that its lane wrote; and a Watch, which
+// reads the standby's own log for writes that were not Tidemark's. None of them
+// can tell drift from a write in flight. Only the key's lane can, because it
+// alone knows exactly which changes the standby has: its Follower gives the
+// verdict, and makes the repair.
+package verify
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	// lookupsInFlight bounds the tables that one comparison reads at once.
+	lookupsInFlight = 8
+	// lookupKeys bounds a lookup of rows whose size is not known.
+	lookupKeys = 64
+)
+
+// belief is what a key should hold. Its row may be partial.
+type belief struct {
+	table *record.Table
+	side.Entry
+}
+
+// then returns the belief after a later one about the same key.
+func (b belief) then(later belief) belief {
+	if later.Row.Partial() && b.Problem != "" {
+		return b
+	}
+	later.Row = record.Merge(b.Row, later.Row)
+	return later
+}
+
+func beliefOf(change *side.Change) belief {
+	return belief{table: change.Table, Entry: side.Entry{Key: change.Key, Row: change.Row, Problem: change.Problem}}
+}
+
+func (b belief) id() side.RowID { return side.IDOf(b.table, b.Key) }
+
+// mismatch compares what is stored with what should be.
+func mismatch(want, stored side.Entry) plan.MismatchKind {
+	switch {
+	case want.Problem == "" && stored.Problem == "" && record.Matches(want.Row, stored.Row):
+		return plan.Equal
+	case !stored.Exists():
+		return plan.Missing
+	case !want.Exists():
+		return plan.Extra
+	}
+	return plan.Different
+}
+
+// Checker reads the two sides and compares them.
+type Checker struct {
+	Direction plan.Direction
+	Accuse    plan.Accuser
+	// Bytes counts what has been read back.
+	Bytes *atomic.Int64
+}
+
+// read looks up the beliefs' keys, at most limit at a time, and returns what a
+// side stores for each and the latest high watermarks.
+func (c Checker) read(ctx context.Context, from side.Side, beliefs []belief, limit int) ([]side.Entry, side.Positions, error) {
+	byTable := map[*record.Table][]int{}
+	for i := range beliefs {
+		byTable[beliefs[i].table] = append(byTable[beliefs[i].table], i)
+	}
+	var mu sync.Mutex
+	stored, highs := make([]side.Entry, len(beliefs)), side.Positions{}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lookupsInFlight)
+	for table, all := range byTable {
+		for indexes := range slices.Chunk(all, limit) {
+			group.Go(func() error {
+				entries, high, err := from.Lookup(ctx, lookupOf(table, beliefs, indexes))
+				if err != nil {
+					return fmt.Errorf("look up keys of table %q: %w", table.Name, err)
+				}
+				bytes := 0
+				for j, i := range indexes {
+					stored[i] = entries[j]
+					bytes += len(entries[j].Row)
+				}
+				c.Bytes.Add(int64(bytes))
+				mu.Lock()
+				defer mu.Unlock()
+				for stream, position := range high {
+					highs[stream] = side.Later(highs[stream], position)
+				}
+				return nil
+			})
+		}
+	}
+	return stored, highs, group.Wait()
+}
+
+func lookupOf(table *record.Table, beliefs []belief, indexes []int) side.LookupRequest {
+	request := side.LookupRequest{Table: table, Keys: make([]record.Key, len(indexes)), Expect: make([]record.Row, len(indexes))}
+	for j, i := range indexes {
+		request.Keys[j] = beliefs[i].Key
+		if !beliefs[i].Row.Partial() {
+			request.Expect[j] = beliefs[i].Row
+		}
+	}
+	return request
+}
+
+// doubt returns the beliefs that the standby does not bear out.
+func (c Checker) doubt(ctx context.Context, beliefs []belief) ([]belief, error) {
+	limit := len(beliefs) + 1
+	if slices.ContainsFunc(beliefs, func(b belief) bool { return b.Row.Partial() }) {
+		limit = lookupKeys
+	}
+	stored, _, err := c.read(ctx, c.Direction.Standby, beliefs, limit)
+	if err != nil {
+		return nil, err
+	}
+	var doubted []belief
+	for i := range beliefs {
+		if mismatch(beliefs[i].Entry, stored[i]) != plan.Equal {
+			doubted = append(doubted, beliefs[i])
+		}
+	}
+	return doubted, nil
+}
+
+// reread replaces each belief with what the live side now stores.
+func (c Checker) reread(ctx context.Context, beliefs []belief) (side.Positions, error) {
+	for i := range beliefs {
+		beliefs[i].Row = nil
+	}
+	stored, high, err := c.read(ctx, c.Direction.Live, beliefs, lookupKeys)
+	for i := range beliefs {
+		beliefs[i].Row, beliefs[i].Problem = stored[i].Row, stored[i].Problem
+	}
+	return high, err
+}
+
+func (c Checker) accuse(ctx context.Context, beliefs []belief, repair bool) error {
+	if len(beliefs) == 0 {
+		return nil
+	}
+	suspects := make([]plan.Suspect, len(beliefs))
+	for i, b := range beliefs {
+		suspects[i] = plan.Suspect{Table: b.table.Name, Key: b.Key, Repair: repair}
+	}
+	return c.Accuse(ctx, suspects)
+}

@@ -1,0 +1,77 @@
+package verify
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// siftKeys bounds the live rows that a watch holds at once.
+const siftKeys = lookupKeys * lookupsInFlight
+
+// Watch checks every key that something other than Tidemark changes in one of
+// the standby's streams. Just after a switch that includes the application's
+// last writes, which the lanes of the old direction had yet to read back.
+type Watch struct {
+	checker Checker
+	state   *plan.State
+	stream  int
+	proven  atomic.Pointer[side.Position]
+}
+
+// NewWatch returns a watch that starts after proven.
+func NewWatch(checker Checker, state *plan.State, stream int, proven side.Position) *Watch {
+	w := &Watch{checker: checker, state: state, stream: stream}
+	w.proven.Store(&proven)
+	return w
+}
+
+// Proven is the position up to which every foreign write has been checked.
+func (w *Watch) Proven() side.Position { return *w.proven.Load() }
+
+// Run reads a log that was opened at Proven, until ctx ends or something fails.
+func (w *Watch) Run(ctx context.Context, log side.Log) error {
+	unsettled := w.state.Unsettled()
+	for {
+		batch, err := log.Next(ctx)
+		if err != nil {
+			return plan.Blame(err, false, w.stream)
+		}
+		var changed []belief
+		seen := map[side.RowID]bool{}
+		for i := range batch.Changes {
+			change := &batch.Changes[i]
+			if w.state.Skips(w.state.Live.Other(), w.stream, change) {
+				continue
+			}
+			if fault := plan.TableFault(change, false, w.stream); fault != nil {
+				return fault
+			}
+			if b := beliefOf(change); !unsettled(change.Table.Name) && !seen[b.id()] {
+				seen[b.id()] = true
+				changed = append(changed, b)
+			}
+		}
+		for some := range slices.Chunk(changed, siftKeys) {
+			if err := w.sift(ctx, slices.Clone(some)); err != nil {
+				return err
+			}
+		}
+		w.proven.Store(new(side.Later(w.Proven(), batch.Through)))
+	}
+}
+
+// sift accuses the keys that the two sides do not agree on.
+func (w *Watch) sift(ctx context.Context, keys []belief) error {
+	if _, err := w.checker.reread(ctx, keys); err != nil {
+		return err
+	}
+	doubted, err := w.checker.doubt(ctx, keys)
+	if err != nil {
+		return err
+	}
+	return w.checker.accuse(ctx, doubted, false)
+}
