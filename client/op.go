@@ -33,7 +33,7 @@ const (
 //	int, int16/32/64        an integer, or a float that holds it exactly
 //	float32, float64        a float
 //	bool                    a bool
-//	[]byte                  bytes
+//	[]byte                  bytes, or null if nil
 //	time.Time               a timestamp, cut to microseconds
 //	uuid.UUID, [16]byte     a uuid
 //	string                  text, or what the HTTP API takes as a string: a decimal, json, uuid or timestamp

@@ -125,7 +125,7 @@ func (s *stream) run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, s.link.Close)()
 	go func() { cancel(s.watch(ctx)) }()
 	for {
-		message, err := s.link.Receive(nil, wire.MaxUnsentBytes)
+		message, err := s.link.Receive(wire.MaxUnsentBytes)
 		if err == nil && len(message) > 0 {
 			err = s.deliver(message)
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"sync"
 	"time"
 )
@@ -101,9 +100,9 @@ func (l *Link) write() {
 	}
 }
 
-// Receive reads the next message, which is empty for a heartbeat, into buffer
-// if it fits. After an error the link is of no further use.
-func (l *Link) Receive(buffer []byte, maxBytes int) ([]byte, error) {
+// Receive returns the next message, which the caller may keep, and which is
+// empty for a heartbeat. After an error the link is of no further use.
+func (l *Link) Receive(maxBytes int) ([]byte, error) {
 	header, err := l.reader.Peek(lengthBytes)
 	if err != nil {
 		return nil, err
@@ -115,7 +114,7 @@ func (l *Link) Receive(buffer []byte, maxBytes int) ([]byte, error) {
 	if _, err := l.reader.Discard(lengthBytes); err != nil {
 		return nil, err
 	}
-	message := slices.Grow(buffer[:0], size)[:size]
+	message := make([]byte, size)
 	_, err = io.ReadFull(l.reader, message)
 	return message, err
 }

@@ -1,0 +1,185 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	// batchesInFlight is for each shard, and for reads and writes apart.
+	batchesInFlight = 4
+	openTimeout     = 10 * time.Second
+	retryPause      = 100 * time.Millisecond
+)
+
+// attempts is the highest attempt heard of in one migration. A nil attempts
+// belongs to a side that was opened outside any migration, and stays at 0.
+type attempts struct{ highest atomic.Uint64 }
+
+func (a *attempts) known() uint64 {
+	if a == nil {
+		return 0
+	}
+	return a.highest.Load()
+}
+
+func (a *attempts) hear(attempt uint64) {
+	for known := a.known(); a != nil && known < attempt; known = a.known() {
+		a.highest.CompareAndSwap(known, attempt)
+	}
+}
+
+// backend is one side and the queues in front of it. It opens in the
+// background, so that a side that is down keeps no other from serving.
+type backend struct {
+	gateway  *gateway
+	role     side.Role
+	attempts *attempts
+	// retire closes the side once the batches under way have ended.
+	retire context.CancelFunc
+
+	// opened is closed once side and the queues, one for each shard, are set.
+	opened        chan struct{}
+	openFailure   atomic.Pointer[error]
+	side          side.Side
+	reads, writes []*batcher
+
+	inUse  sync.RWMutex
+	closed bool
+}
+
+func (g *gateway) newBackend(role side.Role, config side.Config, heard *attempts) *backend {
+	ctx, retire := context.WithCancel(g.life)
+	b := &backend{gateway: g, role: role, attempts: heard, retire: retire, opened: make(chan struct{})}
+	b.openFailure.Store(new(fmt.Errorf("the %s is not open yet", role)))
+	g.running.Go(func() {
+		if !b.open(ctx, config) {
+			return
+		}
+		<-ctx.Done()
+		b.inUse.Lock()
+		b.closed = true
+		b.inUse.Unlock()
+		b.side.Close()
+	})
+	return b
+}
+
+func (b *backend) open(ctx context.Context, config side.Config) bool {
+	for tries := 0; ; tries++ {
+		attempt, cancel := context.WithTimeout(ctx, openTimeout)
+		opened, err := b.gateway.Open(attempt, config)
+		if cancel(); err == nil {
+			b.side = opened
+			break
+		}
+		b.openFailure.Store(new(fmt.Errorf("open the %s: %w", b.role, err)))
+		if !sleep(ctx, retryPause) {
+			return false
+		}
+		if tries%100 == 0 {
+			slog.Warn("cannot open a side", "side", b.role, "error", err)
+		}
+	}
+	for range b.side.Layout().Shards {
+		b.reads = append(b.reads, &batcher{run: b.run, idle: batchesInFlight})
+		b.writes = append(b.writes, &batcher{run: b.run, idle: batchesInFlight})
+	}
+	close(b.opened)
+	return true
+}
+
+// sleep reports whether the pause passed before ctx ended.
+func sleep(ctx context.Context, pause time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(pause):
+		return true
+	}
+}
+
+func (b *backend) await(ctx context.Context) (side.Side, error) {
+	select {
+	case <-b.opened:
+		return b.side, nil
+	case <-ctx.Done():
+		return nil, *b.openFailure.Load()
+	}
+}
+
+func (b *backend) isOpen() bool {
+	select {
+	case <-b.opened:
+		return true
+	default:
+		return false
+	}
+}
+
+// queueFor keeps shards apart, so that one that stalls delays no other.
+func (b *backend) queueFor(t *txn) (*batcher, error) {
+	if !b.isOpen() {
+		return nil, *b.openFailure.Load()
+	}
+	shard := 0
+	if first := t.ops[0]; len(b.reads) > 1 {
+		shard = record.PartOf(first.Table.Slot(first.Key), len(b.reads))
+	}
+	if t.writes {
+		return b.writes[shard], nil
+	}
+	return b.reads[shard], nil
+}
+
+func (b *backend) run(batch []*txn) {
+	g, now := b.gateway, time.Now()
+	txns := make([]side.Txn, 0, len(batch))
+	batch = slices.DeleteFunc(batch, func(t *txn) bool {
+		if t.overdue(now) {
+			g.expire(t)
+			return true
+		}
+		txns = append(txns, t.ops)
+		return false
+	})
+	if len(batch) == 0 {
+		return
+	}
+	outcomes := b.execute(txns)
+	now = time.Now()
+	var again []*txn
+	for i, t := range batch {
+		if g.settle(t, b, outcomes[i], now) {
+			again = append(again, t)
+		}
+	}
+	g.resume(again...)
+}
+
+// execute may be called once the side is open.
+func (b *backend) execute(txns []side.Txn) []side.Outcome {
+	b.inUse.RLock()
+	defer b.inUse.RUnlock()
+	if b.closed {
+		return slices.Repeat([]side.Outcome{{Err: side.ErrUnavailable}}, len(txns))
+	}
+	ctx, cancel := context.WithTimeout(b.gateway.life, executeTimeout)
+	defer cancel()
+	outcomes := b.side.Execute(ctx, b.attempts.known(), txns)
+	for i := range outcomes {
+		if refused, ok := errors.AsType[*side.FencedError](outcomes[i].Err); ok {
+			b.attempts.hear(refused.Fence.Attempt)
+		}
+	}
+	return outcomes
+}

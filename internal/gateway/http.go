@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/wire"
+)
+
+// watchWait is how long a watch of the route is held before it gets the same route again.
+const watchWait = 5 * time.Second
+
+// endpoint is a handler that returns its error for others to write.
+type endpoint func(http.ResponseWriter, *http.Request) *wire.Error
+
+func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "application/json")
+	if err := e(w, r); err != nil {
+		w.WriteHeader(err.Status())
+		reply(w, wire.ErrorBody{Error: err})
+	}
+}
+
+// reply has no error to give: a client that has gone cannot be told.
+func reply(w http.ResponseWriter, body any) { _ = json.NewEncoder(w).Encode(body) }
+
+func (g *gateway) handler() http.Handler {
+	guarded := http.NewServeMux()
+	guarded.Handle("POST /v1/txn", endpoint(g.serveTxn))
+	guarded.Handle("GET "+wire.StreamPath, endpoint(g.serveStream))
+	guarded.Handle("GET /v1/route", endpoint(g.serveRoute))
+	guarded.Handle("GET /v1/tables", endpoint(g.listTables))
+	guarded.Handle("GET /v1/tables/{name}", endpoint(g.showTable))
+	guarded.Handle("PUT /v1/tables/{name}", endpoint(g.createTable))
+	guarded.Handle("GET /metrics", g.meter.handler())
+	mux := http.NewServeMux()
+	mux.Handle("/", guarded)
+	mux.HandleFunc(api.HealthPath, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	return mux
+}
+
+func readBody(w http.ResponseWriter, r *http.Request, maxBytes int64) ([]byte, *wire.Error) {
+	if r.ContentLength <= maxBytes {
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBytes))
+		if err == nil {
+			return body, nil
+		}
+		if _, over := errors.AsType[*http.MaxBytesError](err); !over {
+			return nil, wire.Errorf(wire.CodeInvalid, "read the body: %v", err)
+		}
+	}
+	return nil, wire.Errorf(wire.CodeTooLarge, "the body is over the limit of %d bytes", maxBytes)
+}
+
+// waiter is closed once its transaction has its answer.
+type waiter chan struct{}
+
+func (w waiter) answer(*txn) { close(w) }
+
+func (g *gateway) serveTxn(w http.ResponseWriter, r *http.Request) *wire.Error {
+	body, failure := readBody(w, r, wire.MaxRequestBytes)
+	if failure != nil {
+		return failure
+	}
+	request, err := requestOfJSON(body)
+	if err != nil {
+		return badRequest(err)
+	}
+	answered := make(waiter)
+	t := newTxn(request, answered, time.Now())
+	g.submit(t)
+	if <-answered; t.failure == nil {
+		_, _ = w.Write(appendResultJSON(make([]byte, 0, 1024), t))
+	}
+	return t.failure
+}
+
+// routeBody is what the application is told of the route.
+type routeBody struct {
+	Revision  int64     `json:"revision"`
+	Live      side.Role `json:"live"`
+	Switching bool      `json:"switching"`
+}
+
+func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error {
+	after := int64(-1)
+	if query := r.URL.Query(); query.Has("after") {
+		var err error
+		if after, err = strconv.ParseInt(query.Get("after"), 10, 64); err != nil {
+			return wire.Errorf(wire.CodeInvalid, "after takes the revision of a route")
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), watchWait)
+	defer cancel()
+	state := g.routes.await(ctx, func(s routeState) bool { return s.heard && s.Revision > after })
+	if !state.heard {
+		return wire.Errorf(wire.CodeUnavailable, "the gateway has yet to hear from the control plane")
+	}
+	reply(w, routeBody{Revision: state.Revision, Live: state.Live, Switching: state.Switching})
+	return nil
+}
