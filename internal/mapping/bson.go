@@ -18,10 +18,10 @@ var (
 	little = binary.LittleEndian
 )
 
-// A bson.RawValue in this package has passed cutValue, so its size suits its type.
+// A bson.RawValue in this package has passed valueSize, so its size suits its type.
 
-// cutValue splits b after a value of this type.
-func cutValue(typ bson.Type, b []byte) (v bson.RawValue, rest []byte, ok bool) {
+// valueSize returns the size of the value of this type that starts b, or -1.
+func valueSize(typ bson.Type, b []byte) int {
 	size := 8
 	switch typ {
 	case bson.TypeInt64, bson.TypeDouble, bson.TypeDateTime:
@@ -29,17 +29,17 @@ func cutValue(typ bson.Type, b []byte) (v bson.RawValue, rest []byte, ok bool) {
 		size = 0
 	case bson.TypeString, bson.TypeEmbeddedDocument, bson.TypeArray:
 		if len(b) < 5 {
-			return v, nil, false
+			return -1
 		}
 		if size = int(little.Uint32(b)); typ == bson.TypeString {
 			size += 4
 		}
 		if size < 5 || size > len(b) || b[size-1] != 0 {
-			return v, nil, false
+			return -1
 		}
 	case bson.TypeBinary:
 		if len(b) < 5 {
-			return v, nil, false
+			return -1
 		}
 		size = int(little.Uint32(b)) + 5
 	case bson.TypeInt32:
@@ -51,19 +51,18 @@ func cutValue(typ bson.Type, b []byte) (v bson.RawValue, rest []byte, ok bool) {
 	default:
 		other, _, ok := bsoncore.ReadValue(b, bsoncore.Type(typ))
 		if size = len(other.Data); !ok {
-			return v, nil, false
+			return -1
 		}
 	}
 	if size > len(b) {
-		return v, nil, false
+		return -1
 	}
-	return bson.RawValue{Type: typ, Value: b[:size]}, b[size:], true
+	return size
 }
 
 // whole returns b as a value of this type, if it is exactly one.
 func whole(typ bson.Type, b []byte) (bson.RawValue, bool) {
-	v, rest, ok := cutValue(typ, b)
-	return v, ok && len(rest) == 0
+	return bson.RawValue{Type: typ, Value: b}, valueSize(typ, b) == len(b)
 }
 
 // elements is the inside of a document or an array.
@@ -74,11 +73,12 @@ func elementsOf(v bson.RawValue) elements { return v.Value[4 : len(v.Value)-1] }
 // next takes the first element of a list that is not empty.
 func (e *elements) next() (name []byte, v bson.RawValue, err error) {
 	name, after, named := bytes.Cut((*e)[1:], []byte{0})
-	v, rest, ok := cutValue(bson.Type((*e)[0]), after)
-	if !named || !ok {
+	typ := bson.Type((*e)[0])
+	size := valueSize(typ, after)
+	if !named || size < 0 {
 		return nil, v, errMalformed
 	}
-	*e = rest
+	v, *e = bson.RawValue{Type: typ, Value: after[:size]}, after[size:]
 	return name, v, nil
 }
 

@@ -13,21 +13,33 @@ import (
 )
 
 // stackFields is the most fields that are decoded without allocating.
-const stackFields = 40
+const stackFields = 64
 
-// found has a document's value for each field.number. An absent field's Type is 0.
-type found []bson.RawValue
+// found says where each field's value stands in a document, by field.number.
+// The document is passed beside it: in one struct, both would escape to the heap.
+type found []place
 
-func (c *Codec) newFound(space *[stackFields]bson.RawValue) found {
+// place is a value's type and extent. An absent field's type is 0.
+type place struct {
+	typ        bson.Type
+	start, end uint32
+}
+
+func (c *Codec) newFound(space *[stackFields]place) found {
 	if c.fields > len(space) {
 		return make(found, c.fields)
 	}
 	return space[:c.fields]
 }
 
+func (all found) value(doc []byte, f *field) bson.RawValue {
+	p := &all[f.number]
+	return bson.RawValue{Type: p.typ, Value: doc[p.start:p.end]}
+}
+
 // holds reports whether f is a field of the mapping, is in the document, and is not null.
 func (all found) holds(f *field) bool {
-	return f != nil && all[f.number].Type != 0 && all[f.number].Type != bson.TypeNull
+	return f != nil && all[f.number].typ != 0 && all[f.number].typ != bson.TypeNull
 }
 
 func fieldError(path string, cause error) error { return fmt.Errorf("field %.200q: %w", path, cause) }
@@ -45,110 +57,120 @@ func (c *Codec) AppendStubRow(dst, doc []byte) (record.Row, error) {
 }
 
 func (c *Codec) appendRow(dst, doc []byte, stub bool) (record.Row, error) {
-	root, ok := whole(bson.TypeEmbeddedDocument, doc)
+	_, ok := whole(bson.TypeEmbeddedDocument, doc)
 	if !ok {
 		return nil, errMalformed
 	}
-	var space [stackFields]bson.RawValue
+	var space [stackFields]place
 	all := c.newFound(&space)
-	err := all.gather(c.root, root, stub)
+	err := all.gather(doc, c.root, 0, len(doc), stub)
 	if err != nil {
 		return nil, err
 	}
 	start := len(dst)
 	for i := range c.columns {
 		col := &c.columns[i]
-		if stub && !col.inKey && all[col.field.number].Type == 0 {
+		if stub && !col.inKey && all[col.field.number].typ == 0 {
 			dst = append(dst, byte(record.Unchanged))
-		} else if dst, err = col.appendColumn(dst, all); err != nil {
+		} else if dst, err = col.appendColumn(dst, doc, all); err != nil {
 			return nil, fieldError(col.field.path, err)
 		}
 	}
 	if !c.plainID {
 		var values [stackColumns]record.Value
-		if dst, ok = c.isIDOf(dst, all[c.id.number], record.Row(dst[start:]).Values(values[:0], slices.Max(c.table.Key)+1)); !ok {
+		if dst, ok = c.isIDOf(dst, all.value(doc, c.id), record.Row(dst[start:]).Values(values[:0], slices.Max(c.table.Key)+1)); !ok {
 			return nil, fieldError(idField, errors.New("its fields are in another order, or spelled in another way, than the mapping writes them"))
 		}
 	}
 	return dst, nil
 }
 
-// gather notes the value of each field within parent.
-func (all found) gather(parent *field, doc bson.RawValue, stub bool) error {
-	expected := 0
-	for rest := elementsOf(doc); len(rest) > 0; expected++ {
-		var v bson.RawValue
-		if expected, v = parent.takeExpected(&rest, expected); v.Type == 0 {
-			name, value, err := rest.next()
-			if err != nil {
-				return err
+// gather notes the place of each field of the document doc[start:end].
+func (all found) gather(doc []byte, parent *field, start, end int, stub bool) error {
+	b, index := doc[:end-1], 0
+	for at := start + 4; at < len(b); {
+		typ, name := bson.Type(b[at]), b[at+1:]
+		var f *field
+		if f, index = parent.expected(name, index); f != nil {
+			name = name[:len(f.name)]
+		} else {
+			var named bool
+			if name, _, named = bytes.Cut(name, []byte{0}); !named {
+				return errMalformed
 			}
-			index, known := parent.byName[string(name)]
-			if !known && stub && bytes.HasPrefix(name, []byte(ReservedPrefix)) {
-				continue
+			if i, known := parent.byName[string(name)]; known {
+				f, index = parent.children[i], i+1
 			}
-			if !known {
-				return fieldError(parent.pathOf(string(name)), errors.New("no column is mapped to it"))
-			}
-			expected, v = index, value
 		}
-		if err := all.note(parent.children[expected], v); err != nil {
-			return err
+		at += len(name) + 2
+		size := valueSize(typ, b[at:])
+		switch {
+		case size < 0:
+			return errMalformed
+		case f == nil && stub && bytes.HasPrefix(name, []byte(ReservedPrefix)):
+		case f == nil:
+			return fieldError(parent.pathOf(string(name)), errors.New("no column is mapped to it"))
+		case all[f.number].typ != 0:
+			return fieldError(f.path, errDuplicate)
+		default:
+			if all[f.number] = (place{typ, uint32(at), uint32(at + size)}); f.role == holdsFields {
+				if err := all.descend(doc, f); err != nil {
+					return err
+				}
+			}
 		}
+		at += size
 	}
 	return nil
 }
 
-// takeExpected is the fast path for fields in the mapping's own order. It takes
-// the next element if that is the first child from index on that is no absent companion.
-func (f *field) takeExpected(rest *elements, index int) (int, bson.RawValue) {
-	for b := *rest; index < len(f.children); index++ {
+// expected is the fast path for fields in the mapping's own order. It returns
+// the child whose name starts b, and the index after it, if that child is at
+// index or has only companions before it.
+func (f *field) expected(b []byte, index int) (*field, int) {
+	for ; index < len(f.children); index++ {
 		child := f.children[index]
-		if end := 1 + len(child.name); end < len(b) && b[end] == 0 && string(b[1:end]) == child.name {
-			v, after, ok := cutValue(bson.Type(b[0]), b[end+1:])
-			if ok {
-				*rest = after
-			}
-			return index, v
+		if end := len(child.name); end < len(b) && b[end] == 0 && string(b[:end]) == child.name {
+			return child, index + 1
 		}
 		if child.role != holdsMicros && child.role != holdsExact {
 			break
 		}
 	}
-	return index, bson.RawValue{}
+	return nil, index
 }
 
-func (all found) note(f *field, v bson.RawValue) error {
-	if all[f.number].Type != 0 {
-		return fieldError(f.path, errDuplicate)
-	}
-	all[f.number] = v
-	switch {
-	case f.role != holdsFields || v.Type == bson.TypeNull:
+// descend gathers the fields within f, whose own place is noted.
+func (all found) descend(doc []byte, f *field) error {
+	switch p := all[f.number]; {
+	case f.role != holdsFields || p.typ == bson.TypeNull:
 		return nil
-	case v.Type != bson.TypeEmbeddedDocument:
-		return fieldError(f.path, fmt.Errorf("the value has BSON type %s, and the mapping needs a document", v.Type))
+	case p.typ == bson.TypeEmbeddedDocument:
+		return all.gather(doc, f, int(p.start), int(p.end), false)
+	default:
+		return fieldError(f.path, fmt.Errorf("the value has BSON type %s, and the mapping needs a document", p.typ))
 	}
-	return all.gather(f, v, false)
 }
 
 // appendColumn appends the column's value as it stands in a row.
-func (col *column) appendColumn(dst []byte, all found) ([]byte, error) {
+func (col *column) appendColumn(dst, doc []byte, all found) ([]byte, error) {
 	if !all.holds(col.field) {
 		if col.NotNull {
 			return nil, record.ErrNull
 		}
 		return append(dst, byte(record.Null)), nil
 	}
-	v, at := all[col.field.number], len(dst)
+	v, at := all.value(doc, col.field), len(dst)
 	var err error
 	switch {
 	case col.form == formText && v.Type == bson.TypeString:
 		return record.Row(dst).Append(record.ValueOf(stringOf(v))), col.CheckText(stringOf(v))
+	case col.form == formInt64 && v.Type == bson.TypeInt64:
+		return appendRowInt(append(dst, 8+byte(record.Present)), int64Of(v)), nil
 	case all.holds(col.micros):
-		dst, err = col.readWithMicros(append(dst, 0), v, all[col.micros.number])
+		dst, err = col.readWithMicros(append(dst, 0), v, all.value(doc, col.micros))
 	case all.holds(col.exact):
-		dst, err = col.readExact(append(dst, 0), v, all[col.exact.number])
+		dst, err = col.readExact(append(dst, 0), v, all.value(doc, col.exact))
 	default:
 		dst, err = col.read(append(dst, 0), v)
 	}

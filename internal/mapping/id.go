@@ -65,15 +65,16 @@ func (c *Codec) AppendKey(dst []byte, id bson.RawValue) record.Key {
 }
 
 func (c *Codec) appendNativeKey(dst []byte, id bson.RawValue) (record.Key, bool) {
-	var space [stackFields]bson.RawValue
+	var space [stackFields]place
 	all := c.newFound(&space)
-	if _, ok := whole(id.Type, id.Value); !ok || all.note(c.id, id) != nil {
+	all[c.id.number] = place{typ: id.Type, end: uint32(len(id.Value))}
+	if _, ok := whole(id.Type, id.Value); !ok || all.descend(id.Value, c.id) != nil {
 		return nil, false
 	}
 	start := len(dst)
 	for _, column := range c.table.Key {
 		var err error
-		if dst, err = c.columns[column].appendColumn(dst, all); err != nil {
+		if dst, err = c.columns[column].appendColumn(dst, id.Value, all); err != nil {
 			return nil, false
 		}
 	}

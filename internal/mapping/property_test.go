@@ -24,7 +24,7 @@ func TestRowsAndKeysRoundTrip(t *testing.T) {
 			if err := bson.Unmarshal(doc, &fields); err != nil {
 				t.Fatalf("the driver cannot read the document: %v", err)
 			}
-			shuffled := must(bson.Marshal(bson.D(rapid.Permutation(fields).Draw(t, "order"))))
+			shuffled := must(bson.Marshal(rapid.Permutation(fields).Draw(t, "order")))
 			for _, doc := range []bson.Raw{doc, shuffled} {
 				if back, err := codec.AppendRow([]byte("ab"), doc); err != nil || string(back) != "ab"+string(row) {
 					t.Fatalf("%s reads as %q, %v; want %q", doc, back, err, row)
