@@ -76,9 +76,19 @@ func parseYAML(data []byte) (*yaml.Node, error) {
 }
 
 var (
-	yamlError        = regexp.MustCompile(`(?s)^(?:yaml: )?(?:line (\d+): )?(.*)$`)
-	tabIndent        = regexp.MustCompile(`(?m)^ *\t\s*[^#\s]`)
-	unquotedVariable = regexp.MustCompile(`(?m)^[^#"'\n]*[\[{][^#"'\n]*\$\{`)
+	yamlError     = regexp.MustCompile(`(?s)^(?:yaml: )?(?:line (\d+): )?(.*)$`)
+	unknownAnchor = regexp.MustCompile(`unknown anchor '(.*)'`)
+
+	// likelyCauses are looked for only in a file that does not parse.
+	likelyCauses = []struct {
+		pattern *regexp.Regexp
+		text    string
+	}{
+		{regexp.MustCompile(`(?m)^ *\t[ \t]*[^#\s]`), "the line is indented with a tab; YAML takes only spaces"},
+		{regexp.MustCompile(`(?m)^ *\x{A0}|:\x{A0}`), "the line has a no-break space; replace it with a plain one"},
+		{regexp.MustCompile("(?m)^```"), "the line is a Markdown code fence; remove it"},
+		{regexp.MustCompile(`(?m)^[^#"'\n]*[^$#"'\n][\[{][^#"'\n]*\$\{`), "within { } or [ ], a value with ${NAME} needs quotes"},
+	}
 )
 
 // syntaxError rewords the library's error, which misleads for the commonest mistakes.
@@ -88,16 +98,15 @@ func syntaxError(data []byte, err error) *LineError {
 	if strings.Contains(match[2], "UTF-8") {
 		return &LineError{lineAt(max(bytes.IndexRune(data, utf8.RuneError), 0)), "the text is not UTF-8; save the file as UTF-8"}
 	}
-	if at := tabIndent.FindIndex(data); at != nil {
-		return &LineError{lineAt(at[0]), "the line is indented with a tab; YAML takes only spaces"}
+	for _, cause := range likelyCauses {
+		if at := cause.pattern.FindIndex(data); at != nil {
+			return &LineError{lineAt(at[0]), cause.text}
+		}
 	}
-	if at := unquotedVariable.FindIndex(data); at != nil {
-		return &LineError{lineAt(at[0]), "within { } or [ ], a value with ${NAME} needs quotes"}
+	if anchor := unknownAnchor.FindStringSubmatch(match[2]); anchor != nil {
+		return &LineError{lineAt(max(bytes.Index(data, []byte("*"+anchor[1])), 0)), "a value starts with * but names no anchor; quote it"}
 	}
 	line, _ := strconv.Atoi(match[1]) // the library leaves out line 1
-	if strings.Contains(match[2], "anchor") {
-		match[2] = "a value starts with * but names no anchor; quote it"
-	}
 	return &LineError{max(line, 1), "invalid YAML here or just below: " + match[2]}
 }
 
