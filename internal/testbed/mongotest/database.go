@@ -69,7 +69,7 @@ func migratorPrivileges(database string) bson.A {
 	return bson.A{
 		on(bson.M{"cluster": true}, "appendOplogNote", "inprog", "invalidateUserCache", "killAnySession", "killop"),
 		on(bson.M{"db": database, "collection": ""}, "collMod", "enableSharding"),
-		on(bson.M{"db": "admin", "collection": ""}, "viewUser"),
+		on(bson.M{"db": "admin", "collection": ""}, "viewRole", "viewUser"),
 		on(bson.M{"db": "config", "collection": "mongos"}, "find"),
 	}
 }

@@ -1,0 +1,216 @@
+package mongo
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// conflictsBeforePriority is how often a batch loses to loads before it asks them to wait.
+const conflictsBeforePriority = 2
+
+// Apply commits the batch and its cursor in one transaction.
+func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
+	err := s.apply(ctx, batch, false)
+	if isDuplicate(err) {
+		err = s.apply(ctx, batch, true)
+	}
+	return asRejection(err)
+}
+
+// apply with vacate first removes the batch's rows from tables with a unique
+// index, so that only their final values can collide.
+func (s *Side) apply(outside context.Context, batch side.Batch, vacate bool) error {
+	gated := gatedTables(batch.Changes)
+	_, err := s.transact(outside, forMigration, func(ctx context.Context, attempt int) error {
+		if attempt == conflictsBeforePriority {
+			s.claimPriority(outside, batch.Lane)
+		}
+		v, err := s.view(ctx, gated...)
+		if err != nil {
+			return err
+		}
+		if err := v.standingBy(s.config.Migration); err != nil {
+			return err
+		}
+		if err := s.moveCursor(ctx, batch); err != nil {
+			return err
+		}
+		plan := replayPlan{side: s, gates: v.gates, held: map[*collection]map[string]holding{}, marked: map[*collection][]record.Key{}}
+		if err := plan.build(ctx, batch.Changes, vacate); err != nil {
+			return err
+		}
+		if err := s.send(ctx, &plan.writes); err != nil {
+			return err
+		}
+		return s.listMarks(ctx, plan.marked)
+	})
+	return err
+}
+
+func (s *Side) moveCursor(ctx context.Context, batch side.Batch) error {
+	result, err := s.control.UpdateOne(ctx,
+		doc("_id", s.laneID(batch.Lane), "cursor", storedCursor(batch.From)),
+		append(doc("$set", doc("cursor", storedCursor(batch.To), "waiting", false)), touch...))
+	if err == nil && result.MatchedCount == 0 {
+		return side.ErrCursorMoved
+	}
+	return err
+}
+
+// claimPriority asks new loads to wait for the lane's next commit. It is only a hint.
+func (s *Side) claimPriority(ctx context.Context, lane side.Lane) {
+	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+	defer cancel()
+	_, _ = s.control.UpdateByID(mongo.NewSessionContext(ctx, nil), s.laneID(lane), doc("$set", doc("waiting", true)))
+}
+
+func isPartial(change side.Change) bool { return change.Kind == side.Put && change.Row.Partial() }
+
+// gatedTables returns the tables in which a change depends on the gate.
+func gatedTables(changes []side.Change) []*record.Table {
+	var tables []*record.Table
+	seen := map[*record.Table]bool{}
+	for _, change := range changes {
+		if !seen[change.Table] && (change.Kind == side.Delete || isPartial(change)) {
+			seen[change.Table], tables = true, append(tables, change.Table)
+		}
+	}
+	return tables
+}
+
+// replayPlan turns changes into writes.
+type replayPlan struct {
+	side  *Side
+	gates map[string]gate
+	// held follows, through the batch, the keys that a partial row may find
+	// empty or marked. It has no entry for a table that has no such keys.
+	held   map[*collection]map[string]holding
+	writes bulk
+	marked map[*collection][]record.Key
+}
+
+func (p *replayPlan) build(ctx context.Context, changes []side.Change, vacate bool) error {
+	collections := map[*record.Table]*collection{}
+	for _, change := range changes {
+		if collections[change.Table] == nil {
+			collections[change.Table] = p.side.collectionOf(change.Table)
+		}
+	}
+	var err error
+	if vacate {
+		if changes, err = p.vacate(ctx, collections, changes); err != nil {
+			return err
+		}
+	}
+	unsure, size := map[*collection][]record.Key{}, 0
+	for _, change := range changes {
+		size += 2*len(change.Key) + len(change.Row) + 16*len(change.Table.Columns) + 64
+		if !p.gates[change.Table.Name].clean() && isPartial(change) {
+			c := collections[change.Table]
+			unsure[c] = append(unsure[c], change.Key)
+		}
+	}
+	for c, keys := range unsure {
+		if p.held[c], err = c.holdings(ctx, keys); err != nil {
+			return err
+		}
+	}
+	p.writes.buffer, p.writes.writes = slices.Grow(p.writes.buffer, size), slices.Grow(p.writes.writes, len(changes))
+	for _, change := range changes {
+		p.add(collections[change.Table], change)
+	}
+	return nil
+}
+
+func (p *replayPlan) add(c *collection, change side.Change) {
+	held, key := p.held[c], change.Key
+	old, exists := held[string(key)]
+	switch {
+	case change.Kind == side.Delete && p.marks(c, key):
+		p.mark(c, key, nil)
+	case change.Kind == side.Delete:
+		p.writes.delete(c, key)
+		delete(held, string(key))
+	case !isPartial(change):
+		p.put(c, key, change.Row)
+	case held == nil || exists && !old.marked:
+		p.writes.patch(c, key, change.Row)
+	case old.stub != nil:
+		if merged := record.Merge(old.stub, change.Row); merged.Partial() {
+			p.mark(c, key, merged)
+		} else {
+			p.put(c, key, merged)
+		}
+	case !exists && p.marks(c, key):
+		p.mark(c, key, change.Row)
+	}
+}
+
+// marks reports whether a load may yet bring the key.
+func (p *replayPlan) marks(c *collection, key record.Key) bool {
+	_, foreign := key.Foreign()
+	return !foreign && p.gates[c.table.Name].marking()
+}
+
+func (p *replayPlan) put(c *collection, key record.Key, row record.Row) {
+	p.writes.put(c, key, row)
+	if held := p.held[c]; held != nil {
+		held[string(key)] = holding{}
+	}
+}
+
+func (p *replayPlan) mark(c *collection, key record.Key, partial record.Row) {
+	p.writes.mark(c, key, partial)
+	p.marked[c] = append(p.marked[c], key)
+	if held := p.held[c]; held != nil {
+		held[string(key)] = holding{marked: true, stub: partial}
+	}
+}
+
+// vacate deletes the changed rows of tables with a unique index. It returns the
+// changes with one for each such key: what the key holds in the end.
+func (p *replayPlan) vacate(ctx context.Context, collections map[*record.Table]*collection, changes []side.Change) ([]side.Change, error) {
+	var rest []side.Change
+	byTable := map[*collection][]side.Change{}
+	for _, change := range changes {
+		if c := collections[change.Table]; c.table.HasUniqueIndex() && !p.gates[c.table.Name].marking() {
+			byTable[c] = append(byTable[c], change)
+		} else {
+			rest = append(rest, change)
+		}
+	}
+	for c, changes := range byTable {
+		keys := make([]record.Key, len(changes))
+		for i, change := range changes {
+			keys[i] = change.Key
+		}
+		entries, err := c.entries(ctx, keys)
+		if err != nil {
+			return nil, err
+		}
+		for _, change := range changes {
+			entry := entries[string(change.Key)]
+			if entry.Problem != "" && isPartial(change) {
+				rest = append(rest, change)
+				continue
+			}
+			entries[string(change.Key)] = side.Entry{Key: change.Key, Row: record.Merge(entry.Row, change.Row)}
+		}
+		for _, key := range keys {
+			entry, first := entries[string(key)]
+			if delete(entries, string(key)); first && entry.Problem == "" {
+				p.writes.delete(c, key)
+			}
+			if entry.Row != nil {
+				rest = append(rest, side.Change{Kind: side.Put, Table: c.table, Key: key, Row: entry.Row})
+			}
+		}
+	}
+	return rest, nil
+}

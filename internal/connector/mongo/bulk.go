@@ -1,0 +1,212 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	maxDocumentBytes = 16 << 20
+	// A command holds one large write, or smaller ones up to these limits.
+	commandBytes  = 8 << 20
+	commandWrites = 50_000
+)
+
+// appendDocument appends a row's document, unless MongoDB cannot hold it.
+func (c *collection) appendDocument(dst []byte, row record.Row) ([]byte, error) {
+	grown, err := c.codec.AppendDocument(dst, row)
+	if err != nil {
+		return dst, err
+	}
+	if size := len(grown) - len(dst); size > maxDocumentBytes {
+		return dst, fmt.Errorf("the document has %d bytes, over MongoDB's limit of 16 MiB", size)
+	}
+	return grown, nil
+}
+
+func (c *collection) fault(key record.Key, err error) *rowFault {
+	failure, _ := errors.AsType[*writeError](err)
+	return &rowFault{
+		Rejection: side.Rejection{Table: c.table, Key: key, Reason: err.Error()},
+		duplicate: failure != nil && failure.code == codeDuplicateKey,
+	}
+}
+
+// bulk gathers writes to any collections, to be sent in order within a transaction.
+type bulk struct {
+	buffer []byte
+	writes []bulkWrite
+	// err is the first row that could not be encoded.
+	err error
+}
+
+// bulkWrite is one write, whose fields other than the first are in the buffer.
+type bulkWrite struct {
+	verb       string
+	collection *collection
+	key        record.Key
+	from, to   int
+}
+
+type appender func(dst []byte) ([]byte, error)
+
+func (b *bulk) field(c *collection, key record.Key, name string, value appender) {
+	grown, err := value(bsoncore.AppendHeader(b.buffer, bsoncore.TypeEmbeddedDocument, name))
+	if err == nil {
+		b.buffer = grown
+	} else if b.err == nil {
+		b.err = c.fault(key, err)
+	}
+}
+
+// write adds a delete of the key, or else an update of it by change.
+func (b *bulk) write(c *collection, key record.Key, upsert bool, change appender) {
+	w := bulkWrite{verb: "delete", collection: c, key: key, from: len(b.buffer)}
+	b.field(c, key, "filter", func(dst []byte) ([]byte, error) { return c.codec.AppendIDDocument(dst, key) })
+	if change != nil {
+		w.verb = "update"
+		b.field(c, key, "updateMods", change)
+		b.buffer = bsoncore.AppendBooleanElement(b.buffer, "upsert", upsert)
+	}
+	w.to = len(b.buffer)
+	b.writes = append(b.writes, w)
+}
+
+func (b *bulk) delete(c *collection, key record.Key) { b.write(c, key, false, nil) }
+
+// put stores a whole row, in place of whatever the key holds.
+func (b *bulk) put(c *collection, key record.Key, row record.Row) {
+	b.write(c, key, true, func(dst []byte) ([]byte, error) { return c.appendDocument(dst, row) })
+}
+
+// patch sets the columns that a partial row knows, if the key holds a document.
+func (b *bulk) patch(c *collection, key record.Key, row record.Row) {
+	b.write(c, key, false, func(dst []byte) ([]byte, error) {
+		start, dst := bsoncore.AppendDocumentStart(dst)
+		dst, err := c.codec.AppendSet(bsoncore.AppendHeader(dst, bsoncore.TypeEmbeddedDocument, "$set"), row)
+		if err != nil {
+			return nil, err
+		}
+		return endDocument(dst, start)
+	})
+}
+
+// mark stores a marker, or a stub if there is a partial row.
+func (b *bulk) mark(c *collection, key record.Key, partial record.Row) {
+	b.write(c, key, true, func(dst []byte) ([]byte, error) {
+		start, dst := bsoncore.AppendDocumentStart(dst)
+		dst, err := c.codec.AppendID(dst, key)
+		if err != nil {
+			return nil, err
+		}
+		if partial == nil {
+			return endDocument(bsoncore.AppendBooleanElement(dst, markField, true), start)
+		}
+		return endDocument(bsoncore.AppendBinaryElement(dst, markField, bson.TypeBinaryGeneric, partial), start)
+	})
+}
+
+func endDocument(dst []byte, start int32) ([]byte, error) {
+	if len(dst)-int(start) >= maxDocumentBytes {
+		return nil, errors.New(rowFaults[codeTooLarge])
+	}
+	return closeDocument(dst, start), nil
+}
+
+func closeDocument(dst []byte, start int32) []byte {
+	return bsoncore.UpdateLength(append(dst, 0), start, int32(len(dst))+1-start)
+}
+
+// appendItemHeader starts element i of an array.
+func appendItemHeader(dst []byte, typ bsoncore.Type, i int) []byte {
+	return append(strconv.AppendInt(append(dst, byte(typ)), int64(i), 10), 0)
+}
+
+// send runs the writes. A row that MongoDB cannot hold gives a *rowFault.
+func (s *Side) send(ctx context.Context, b *bulk) error {
+	if b.err != nil {
+		return b.err
+	}
+	for writes := b.writes; len(writes) > 0; {
+		n := 1
+		for n < min(len(writes), commandWrites) && writes[n].to-writes[0].from <= commandBytes {
+			n++
+		}
+		reply, err := s.admin.RunCommand(ctx, s.bulkCommand(b.buffer, writes[:n])).Raw()
+		if err == nil {
+			err = firstFailure(reply.Lookup("cursor", "firstBatch", "0"), "idx")
+		}
+		if i, ok := blamed(err, n); ok {
+			return writes[i].collection.fault(writes[i].key, asWriteError(err))
+		} else if err != nil {
+			return err
+		}
+		writes = writes[n:]
+	}
+	return nil
+}
+
+func (s *Side) bulkCommand(buffer []byte, writes []bulkWrite) bson.Raw {
+	start, dst := bsoncore.AppendDocumentStart(make([]byte, 0, writes[len(writes)-1].to-writes[0].from+32*len(writes)+256))
+	dst = bsoncore.AppendBooleanElement(bsoncore.AppendInt32Element(dst, "bulkWrite", 1), "errorsOnly", true)
+	list, dst := bsoncore.AppendArrayElementStart(dst, "ops")
+	var item int32
+	var collections []*collection
+	numbers := map[*collection]int32{}
+	for i, w := range writes {
+		number, known := numbers[w.collection]
+		if !known {
+			number = int32(len(collections))
+			numbers[w.collection], collections = number, append(collections, w.collection)
+		}
+		item, dst = bsoncore.AppendDocumentStart(appendItemHeader(dst, bsoncore.TypeEmbeddedDocument, i))
+		dst = closeDocument(append(bsoncore.AppendInt32Element(dst, w.verb, number), buffer[w.from:w.to]...), item)
+	}
+	list, dst = bsoncore.AppendArrayElementStart(closeDocument(dst, list), "nsInfo")
+	for i, c := range collections {
+		item, dst = bsoncore.AppendDocumentStart(appendItemHeader(dst, bsoncore.TypeEmbeddedDocument, i))
+		dst = closeDocument(bsoncore.AppendStringElement(dst, "ns", s.db.Name()+"."+c.Name()), item)
+	}
+	return closeDocument(closeDocument(dst, list), start)
+}
+
+// firstFailure reads the server's report of a failed write, if there is one.
+func firstFailure(report bson.RawValue, indexField string) error {
+	failure, ok := report.DocumentOK()
+	if !ok {
+		return nil
+	}
+	index, _ := failure.Lookup(indexField).AsInt64OK()
+	code, _ := failure.Lookup("code").AsInt64OK()
+	return &writeError{index: int(index), code: int(code)}
+}
+
+// asWriteError returns the failure of one write that err stands for, or nil.
+func asWriteError(err error) *writeError {
+	if failure, ok := errors.AsType[*writeError](err); ok {
+		return failure
+	}
+	for code := range rowFaults {
+		if hasCode(err, code) {
+			return &writeError{index: -1, code: code}
+		}
+	}
+	return nil
+}
+
+// blamed says which of a command's n writes failed because of its row.
+func blamed(err error, n int) (index int, ok bool) {
+	failure := asWriteError(err)
+	if failure == nil || rowFaults[failure.code] == "" {
+		return 0, false
+	}
+	return max(failure.index, 0), failure.index < n && (failure.index >= 0 || n == 1)
+}

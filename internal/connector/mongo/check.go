@@ -1,0 +1,197 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// wireVersion8 is MongoDB 8.0's, the first with the bulkWrite command.
+const wireVersion8 = 25
+
+// refusal joins the problems that are not warnings into an error, or returns nil.
+func refusal(problems []side.Problem) error {
+	var errs []error
+	for _, p := range problems {
+		if !p.Warning {
+			errs = append(errs, fmt.Errorf("%s (fix: %s)", p.Text, p.Fix))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Side) passes(ctx context.Context, check func(context.Context) ([]side.Problem, error)) error {
+	problems, err := check(ctx)
+	if err != nil {
+		return err
+	}
+	return refusal(problems)
+}
+
+// Check lists what would stop the migration or its fence.
+func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
+	var status struct {
+		Auth struct {
+			Users      []userName  `bson:"authenticatedUsers"`
+			Privileges []privilege `bson:"authenticatedUserPrivileges"`
+		} `bson:"authInfo"`
+	}
+	if err := s.admin.RunCommand(ctx, doc("connectionStatus", 1, "showPrivileges", true)).Decode(&status); err != nil {
+		return nil, err
+	}
+	problems := s.serverProblems()
+	if len(status.Auth.Users) == 0 {
+		return append(problems, noAccessControl), nil
+	}
+	migrator := status.Auth.Users[0]
+	// The other checks need these.
+	if problems = append(problems, s.rightsProblems(migrator, status.Auth.Privileges)...); len(problems) > 0 {
+		return problems, nil
+	}
+	for _, check := range []func(context.Context) ([]side.Problem, error){
+		s.accessControlProblems, s.contentProblems, s.routerProblems,
+		func(ctx context.Context) ([]side.Problem, error) { return s.userProblems(ctx, migrator) },
+	} {
+		more, err := check(ctx)
+		if err != nil {
+			return nil, err
+		}
+		problems = append(problems, more...)
+	}
+	return append(problems, s.indexWarnings()...), nil
+}
+
+var noAccessControl = side.Problem{
+	Text: "MongoDB has no access control, or the URL names no user; the fence works through users' roles",
+	Fix:  "start every server with --keyFile, make users for Tidemark and the application as docs/mongodb.md shows, and name Tidemark's in target.url",
+}
+
+// accessControlProblems finds a server that lets users log in but enforces
+// nothing. Such a server allows even what this user's roles do not, and tells
+// of its own settings otherwise.
+func (s *Side) accessControlProblems(ctx context.Context) ([]side.Problem, error) {
+	var reply struct {
+		Parsed struct {
+			Security struct {
+				Authorization   string
+				KeyFile         string `bson:"keyFile"`
+				ClusterAuthMode string `bson:"clusterAuthMode"`
+				Transition      bool   `bson:"transitionToAuth"`
+			}
+		}
+	}
+	if err := s.admin.RunCommand(ctx, doc("getCmdLineOpts", 1)).Decode(&reply); err != nil {
+		return nil, ignoring(err, codeUnauthorized)
+	}
+	if on := reply.Parsed.Security; on.Transition || on.Authorization != "enabled" && on.KeyFile == "" && on.ClusterAuthMode == "" {
+		return []side.Problem{noAccessControl}, nil
+	}
+	return nil, nil
+}
+
+func (s *Side) serverProblems() []side.Problem {
+	var problems []side.Problem
+	if !s.replicated() {
+		problems = append(problems, side.Problem{
+			Text: "MongoDB runs standalone, so it has neither transactions nor change streams",
+			Fix:  "restart mongod with --replSet rs0 and run rs.initiate(); one member is enough",
+		})
+	}
+	if s.server.MaxWireVersion < wireVersion8 {
+		problems = append(problems, side.Problem{Text: "MongoDB is older than 8.0", Fix: "upgrade to MongoDB 8.0 or later"})
+	}
+	return problems
+}
+
+// need is some actions that Tidemark must have: on the cluster if db is empty.
+type need struct {
+	db, collection string
+	actions        []string
+}
+
+func (s *Side) needs() []need {
+	needs := []need{
+		{actions: []string{"appendOplogNote", "inprog", "killAnySession", "killop"}},
+		{db: "admin", actions: []string{"viewRole", "viewUser"}},
+		{db: s.db.Name(), actions: []string{
+			"changeStream", "collMod", "collStats", "createCollection", "createIndex", "dropIndex", "find", "insert", "listCollections",
+			"listIndexes", "remove", "update", "createRole", "dropRole", "grantRole", "revokeRole", "viewRole", "viewUser",
+		}},
+	}
+	if s.sharded() {
+		needs[0].actions = append(needs[0].actions, "invalidateUserCache")
+		needs[2].actions = append(needs[2].actions, "enableSharding")
+		needs = append(needs, need{db: "config", collection: "mongos", actions: []string{"find"}})
+	}
+	return needs
+}
+
+func (n need) metBy(p privilege, action string) bool {
+	r := p.Resource
+	on := r.AnyResource || n.db == "" && r.Cluster ||
+		n.db != "" && r.DB != nil && r.Collection != nil && (*r.DB == "" || *r.DB == n.db) && (*r.Collection == "" || *r.Collection == n.collection)
+	return on && (slices.Contains(p.Actions, action) || slices.Contains(p.Actions, "anyAction"))
+}
+
+func (s *Side) rightsProblems(migrator userName, held []privilege) []side.Problem {
+	var lacking, grants []string
+	for _, n := range s.needs() {
+		var quoted []string
+		for _, action := range n.actions {
+			if !slices.ContainsFunc(held, func(p privilege) bool { return n.metBy(p, action) }) {
+				lacking, quoted = append(lacking, action), append(quoted, fmt.Sprintf("%q", action))
+			}
+		}
+		resource := fmt.Sprintf("{db: %q, collection: %q}", n.db, n.collection)
+		if n.db == "" {
+			resource = "{cluster: true}"
+		}
+		if len(quoted) > 0 {
+			grants = append(grants, fmt.Sprintf("{resource: %s, actions: [%s]}", resource, strings.Join(quoted, ", ")))
+		}
+	}
+	if len(grants) == 0 {
+		return nil
+	}
+	role := "tidemark_rights_" + s.db.Name()
+	return []side.Problem{{
+		Text: fmt.Sprintf("user %s lacks the privileges %s", migrator, strings.Join(lacking, ", ")),
+		Fix: fmt.Sprintf(`db.getSiblingDB("admin").createRole({role: %q, roles: [], privileges: [%s]}); db.getSiblingDB(%q).grantRolesToUser(%q, [{role: %q, db: "admin"}])`,
+			role, strings.Join(grants, ", "), migrator.DB, migrator.User, role),
+	}}
+}
+
+func (s *Side) contentProblems(ctx context.Context) ([]side.Problem, error) {
+	if slices.Contains([]string{"admin", "config", "local"}, s.db.Name()) {
+		return []side.Problem{{Text: fmt.Sprintf("database %q is MongoDB's own", s.db.Name()), Fix: "name another database in target.url"}}, nil
+	}
+	v, err := s.view(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if v.Revision > 0 && !v.Ended && v.Migration != s.config.Migration {
+		return []side.Problem{{Text: errOtherMigration.Error() + ", " + v.Migration, Fix: "finish or abort that migration"}}, nil
+	}
+	if v.Ended && v.Step == side.Live {
+		v.Collections = nil // they are the application's now
+	}
+	return s.collectionProblems(ctx, v.Collections)
+}
+
+func (s *Side) indexWarnings() []side.Problem {
+	var warnings []side.Problem
+	for _, t := range s.config.Tables {
+		gaps := s.collectionOf(t).planIndexes(0).gaps
+		if s.sharded() && t.HasUniqueIndex() {
+			gaps = append(gaps, "the collection stays on one shard, because MongoDB cannot enforce its unique index across shards")
+		}
+		for _, gap := range gaps {
+			warnings = append(warnings, side.Problem{Table: t.Name, Text: gap, Fix: "none is needed, unless the application relies on it", Warning: true})
+		}
+	}
+	return warnings
+}

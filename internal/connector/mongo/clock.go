@@ -1,0 +1,135 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	clockTimeout    = 5 * time.Second
+	clockRetryDelay = 5 * time.Millisecond
+)
+
+// A Position's Commit is a cluster time: seconds, then the counter.
+func commitOf(t, i uint32) uint64 { return uint64(t)<<32 | uint64(i) }
+
+func timestampOf(commit uint64) bson.Timestamp {
+	return bson.Timestamp{T: uint32(commit >> 32), I: uint32(commit)}
+}
+
+func operationTime(reply bson.Raw) (uint64, error) {
+	t, i, ok := reply.Lookup("operationTime").TimestampOK()
+	if !ok {
+		return 0, errors.New("the reply has no operation time; MongoDB must run as a replica set")
+	}
+	return commitOf(t, i), nil
+}
+
+// clock shares readings, each of which costs a write, between callers. A caller
+// only takes a reading that starts after its call.
+type clock struct {
+	read func(context.Context) (uint64, error)
+
+	mu      sync.Mutex
+	next    *reading
+	running bool
+}
+
+type reading struct {
+	done   chan struct{}
+	commit uint64
+	err    error
+}
+
+// now returns a cluster time at or after every commit so far. Every shard's
+// oplog has a later entry, so later commits follow it and a change stream passes it.
+func (c *clock) now(ctx context.Context) (uint64, error) {
+	c.mu.Lock()
+	if c.next == nil {
+		c.next = &reading{done: make(chan struct{})}
+	}
+	r := c.next
+	if !c.running {
+		c.running = true
+		go c.run()
+	}
+	c.mu.Unlock()
+	select {
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case <-r.done:
+		return r.commit, r.err
+	}
+}
+
+func (c *clock) run() {
+	for {
+		c.mu.Lock()
+		r := c.next
+		c.next, c.running = nil, r != nil
+		c.mu.Unlock()
+		if r == nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), clockTimeout)
+		r.commit, r.err = c.read(ctx)
+		cancel()
+		close(r.done)
+	}
+}
+
+func (s *Side) readClock(ctx context.Context) (uint64, error) {
+	latest, err := s.note(ctx)
+	if err != nil || !s.sharded() {
+		return latest - 1, err
+	}
+	// The first round found the shard that is furthest on. This takes the others past it.
+	_, err = s.note(ctx)
+	return latest, err
+}
+
+// note writes a no-op to each shard's oplog, and returns the latest of their times.
+func (s *Side) note(ctx context.Context) (uint64, error) {
+	for {
+		reply, err := durably(ctx, s.admin, doc("appendOplogNote", 1, "data", doc("tidemark", 1)))
+		if err == nil {
+			return operationTime(reply)
+		}
+		if !s.replicated() || hasCode(err, codeUnauthorized) || sleep(ctx, clockRetryDelay) != nil {
+			return 0, err
+		}
+	}
+}
+
+func (s *Side) replicated() bool { return s.sharded() || s.server.SetName != "" }
+
+// Head returns the present.
+func (s *Side) Head(ctx context.Context, _ int) (side.Position, error) {
+	now, err := s.clock.now(ctx)
+	return side.EndOf(now), err
+}
+
+// Settle has nothing to wait for: every read is of a snapshot at the present.
+func (s *Side) Settle(context.Context) error { return nil }
+
+// atPresent runs reads on one snapshot of every shard, and returns its position.
+func (s *Side) atPresent(ctx context.Context, read func(context.Context) error) (side.Positions, error) {
+	now, err := s.clock.now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	session, err := s.client.StartSession(options.Session().SetSnapshot(true).SetSnapshotTime(timestampOf(now)))
+	if err != nil {
+		return nil, err
+	}
+	defer session.EndSession(ctx)
+	return side.Positions{0: side.EndOf(now)}, read(mongo.NewSessionContext(ctx, session))
+}

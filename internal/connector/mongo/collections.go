@@ -1,0 +1,151 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// catalogEntry is what listCollections says of a collection or a view.
+type catalogEntry struct {
+	Name    string
+	Type    string
+	Options struct {
+		Capped    bool
+		Collation bson.Raw
+		Validator bson.Raw
+		Images    struct{ Enabled bool } `bson:"changeStreamPreAndPostImages"`
+	}
+}
+
+func (s *Side) catalog(ctx context.Context) (map[string]catalogEntry, error) {
+	found, err := s.db.ListCollections(ctx, doc())
+	entries, err := all[catalogEntry](ctx, found, err)
+	byName := make(map[string]catalogEntry, len(entries))
+	for _, entry := range entries {
+		byName[entry.Name] = entry
+	}
+	return byName, err
+}
+
+// createCollection makes the collection if need be, and spreads it over the
+// shards. MongoDB splits an empty hashed collection between them at once.
+func (s *Side) createCollection(ctx context.Context, c *collection) error {
+	if !s.sharded() || c.table.HasUniqueIndex() {
+		_, err := durably(ctx, s.db, doc("create", c.Name()))
+		return ignoring(err, codeNamespaceExists)
+	}
+	_, err := durably(ctx, s.admin, doc("shardCollection", s.db.Name()+"."+c.Name(), "key", c.shardKey()))
+	return ignoring(err, codeAlreadySharded)
+}
+
+// shardKey lies within _id, so that an _id is unique across the shards and never moves.
+func (c *collection) shardKey() bson.D {
+	t := c.table
+	if len(t.ShardKey) == 0 || len(t.ShardKey) == len(t.Key) {
+		return doc("_id", "hashed")
+	}
+	key := doc(c.codec.Path(t.ShardKey[0]), "hashed")
+	for _, column := range t.ShardKey[1:] {
+		key = append(key, doc(c.codec.Path(column), 1)...)
+	}
+	return key
+}
+
+func (s *Side) createCollections(ctx context.Context, tables []*record.Table) error {
+	return inParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
+		if err := s.createCollection(ctx, s.collectionOf(t)); err != nil {
+			return fmt.Errorf("table %q: %w", t.Name, err)
+		}
+		return nil
+	})
+}
+
+// createMissing makes again the collections that someone has dropped.
+func (s *Side) createMissing(ctx context.Context, tables []*record.Table) error {
+	names, err := s.db.ListCollectionNames(ctx, doc())
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	return s.createCollections(ctx, slices.DeleteFunc(slices.Clone(tables), func(t *record.Table) bool {
+		_, exists := slices.BinarySearch(names, t.Collection)
+		return exists
+	}))
+}
+
+// setImages turns the collections' post-images on or off. They slow replay, so
+// they are off until a switch is in sight.
+func (s *Side) setImages(ctx context.Context, enabled bool) error {
+	catalog, err := s.catalog(ctx)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for name := range s.tables {
+		if entry, exists := catalog[name]; exists && entry.Options.Images.Enabled != enabled {
+			names = append(names, name)
+		}
+	}
+	return s.unblocked(ctx, abandonedAfter, func() error {
+		return inParallel(ctx, names, func(ctx context.Context, name string) error {
+			_, err := durably(ctx, s.db, doc("collMod", name, "changeStreamPreAndPostImages", doc("enabled", enabled)))
+			return err
+		})
+	})
+}
+
+// collectionProblems lists the collections that are in the way. Those in owned may hold documents.
+func (s *Side) collectionProblems(ctx context.Context, owned []string) ([]side.Problem, error) {
+	catalog, err := s.catalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var problems []side.Problem
+	for _, t := range s.config.Tables {
+		entry, exists := catalog[t.Collection]
+		if !exists || slices.Contains(owned, t.Collection) {
+			continue
+		}
+		fault, err := s.collectionOf(t).obstacle(ctx, entry)
+		if err != nil {
+			return nil, err
+		}
+		if fault != "" {
+			problems = append(problems, side.Problem{
+				Table: t.Name, Text: fmt.Sprintf("collection %q %s", t.Collection, fault),
+				Fix: fmt.Sprintf("map the table to another collection, or run %s.getCollection(%q).drop()", s.shellDB(), t.Collection),
+			})
+		}
+	}
+	return problems, nil
+}
+
+func (c *collection) obstacle(ctx context.Context, entry catalogEntry) (string, error) {
+	switch {
+	case entry.Type != "collection":
+		return "is a " + entry.Type, nil
+	case entry.Options.Capped:
+		return "is capped", nil
+	case entry.Options.Collation != nil:
+		return "has a collation, under which different keys can be equal", nil
+	}
+	count, err := c.find(ctx, doc(), 1, idOnly, func(record.Key, bson.Raw) {})
+	if err != nil || count > 0 {
+		return "is not empty", err
+	}
+	indexes, err := c.Indexes().ListSpecifications(ctx)
+	for _, index := range indexes {
+		if index.Unique != nil && *index.Unique || index.ExpireAfterSeconds != nil {
+			return fmt.Sprintf("has the index %q, which would refuse or expire copied rows", index.Name), nil
+		}
+	}
+	return "", err
+}
+
+func (s *Side) shellDB() string { return fmt.Sprintf("db.getSiblingDB(%q)", s.db.Name()) }

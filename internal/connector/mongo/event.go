@@ -1,0 +1,165 @@
+package mongo
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// event is a change event. It points into the server's reply.
+type event struct {
+	commit                uint64
+	operation, collection string
+	renamedTo             bson.Raw
+	id                    bson.RawValue
+	document, session     bson.Raw
+}
+
+func parseEvent(raw bson.Raw) (e event, err error) {
+	for rest := []byte(raw[4 : len(raw)-1]); len(rest) > 0 && err == nil; {
+		element, after, ok := bsoncore.ReadElement(rest)
+		if !ok {
+			return e, fmt.Errorf("%w: a change event", record.ErrMalformed)
+		}
+		value := bson.RawElement(element).Value()
+		inner, _ := value.DocumentOK()
+		switch rest = after; string(element.KeyBytes()) {
+		case "_id":
+			e.commit, err = tokenCommit(inner)
+		case "operationType":
+			e.operation, _ = value.StringValueOK()
+		case "ns":
+			e.collection, _ = inner.Lookup("coll").StringValueOK()
+		case "to":
+			e.renamedTo = inner
+		case "documentKey":
+			e.id = inner.Lookup("_id")
+		case "fullDocument":
+			e.document = inner
+		case "lsid":
+			e.session = inner
+		}
+	}
+	return e, err
+}
+
+// join returns a whole event, or nil if this is a fragment and more will follow.
+func (l *changeLog) join(raw bson.Raw) bson.Raw {
+	split, ok := raw.Lookup("splitEvent").DocumentOK()
+	if !ok {
+		return raw
+	}
+	fragment := split.Lookup("fragment").AsInt64()
+	if fragment == 1 {
+		_, l.fragments = bsoncore.AppendDocumentStart(nil)
+	}
+	if l.fragments = append(l.fragments, raw[4:len(raw)-1]...); fragment < split.Lookup("of").AsInt64() {
+		return nil
+	}
+	whole := closeDocument(l.fragments, 0)
+	l.fragments = nil
+	return whole
+}
+
+func (l *changeLog) add(ctx context.Context, batch *side.LogBatch, e event) error {
+	s := l.side
+	if e.collection == s.control.Name() {
+		batch.Urgent = true
+		return nil
+	}
+	switch c := s.tables[e.collection]; e.operation {
+	case "insert", "replace", "update", "delete":
+		if position, wanted := l.advance(e.commit); wanted {
+			change, err := l.rowChange(ctx, c, e)
+			if err != nil {
+				return err
+			}
+			change.Position = position
+			batch.Changes = append(batch.Changes, change)
+			if l.request.Shards > 1 && l.span.crosses(e, record.PartOf(c.table.Slot(change.Key), l.request.Shards)) {
+				batch.Spanning = c.table.Name
+			}
+		}
+	case "drop", "rename":
+		l.truncate(batch, c, e.commit)
+		if db, _ := e.renamedTo.Lookup("db").StringValueOK(); db == s.db.Name() {
+			l.truncate(batch, s.tables[e.renamedTo.Lookup("coll").StringValue()], e.commit)
+		}
+	}
+	return nil
+}
+
+// advance numbers the next change, and says whether it is after the request's position.
+func (l *changeLog) advance(commit uint64) (side.Position, bool) {
+	if l.last.Commit != commit {
+		l.last = side.Position{Commit: commit}
+	}
+	l.last.Index++
+	return l.last, l.request.After.Before(l.last)
+}
+
+func (l *changeLog) truncate(batch *side.LogBatch, c *collection, commit uint64) {
+	if c == nil {
+		return
+	}
+	if position, wanted := l.advance(commit); wanted {
+		batch.Changes = append(batch.Changes, side.Change{Kind: side.Truncate, Table: c.table, Position: position})
+	}
+}
+
+func (l *changeLog) rowChange(ctx context.Context, c *collection, e event) (side.Change, error) {
+	var space [64]byte
+	change := side.Change{Kind: side.Put, Table: c.table, Key: l.rows.keep(c.codec.AppendKey(space[:0], e.id))}
+	if e.document != nil {
+		change.Row, change.Problem = l.rows.decode(c, e.document, nil)
+	} else if e.operation != "delete" {
+		entry, err := l.side.withoutImage(ctx, c, change.Key, e.commit)
+		if err != nil {
+			return change, err
+		}
+		change.Row, change.Problem = entry.Row, entry.Problem
+	}
+	if change.Problem != "" {
+		change.Kind = side.Unfit
+	} else if change.Row == nil {
+		change.Kind = side.Delete
+	}
+	return change, nil
+}
+
+// withoutImage stands in for an update's missing post-image. Before the seal the
+// update is a foreign write, which is checked and never replayed, so what the
+// key holds now will do.
+func (s *Side) withoutImage(ctx context.Context, c *collection, key record.Key, commit uint64) (side.Entry, error) {
+	v, err := s.view(ctx)
+	if err != nil {
+		return side.Entry{}, err
+	}
+	if v.ExactFrom != 0 && commit > uint64(v.ExactFrom) {
+		return side.Entry{}, fmt.Errorf("%w: an update in collection %q has no post-image", side.ErrHistoryLost, c.Name())
+	}
+	entries, _, err := s.Lookup(ctx, side.LookupRequest{Table: c.table, Keys: []record.Key{key}})
+	if err != nil {
+		return side.Entry{}, err
+	}
+	return entries[0], nil
+}
+
+// span is the transaction of the last event, and the run of slots that it wrote to.
+type span struct {
+	commit  uint64
+	session []byte
+	part    int
+}
+
+func (s *span) crosses(e event, part int) bool {
+	crosses := e.session != nil && s.commit == e.commit && bytes.Equal(s.session, e.session) && s.part != part
+	*s = span{commit: e.commit, session: append(s.session[:0], e.session...), part: part}
+	return crosses
+}

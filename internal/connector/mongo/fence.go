@@ -1,0 +1,155 @@
+package mongo
+
+import (
+	"cmp"
+	"context"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// fenceRecordField is set in the state by the log's fence records, and by nothing else.
+const fenceRecordField = "recorded"
+
+// Fence returns the stored fence.
+func (s *Side) Fence(ctx context.Context, _ int) (side.Fence, error) {
+	v, err := s.view(ctx)
+	if err != nil {
+		return side.Fence{}, err
+	}
+	if v.Revision == 0 || v.Migration != s.config.Migration || v.Ended && v.Step == side.Live {
+		return side.Fence{}, side.ErrNotPrepared
+	}
+	return v.fence(), nil
+}
+
+// at fails unless the migration is under way at this fence.
+func (st *state) at(migration string, fence side.Fence) error {
+	if err := st.in(migration); err != nil || st.fence() == fence {
+		return err
+	}
+	return &side.FencedError{Fence: st.fence()}
+}
+
+func (s *Side) confirmFence(ctx context.Context, fence side.Fence) error {
+	v, err := s.view(ctx)
+	if err != nil {
+		return err
+	}
+	return v.at(s.config.Migration, fence)
+}
+
+// MoveFence stores the fence and then makes it hold.
+func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Position, error) {
+	st, err := s.changeState(ctx, func(st *state) error {
+		if err := st.in(s.config.Migration); err != nil {
+			return err
+		}
+		if !st.fence().Admits(to) {
+			return &side.FencedError{Fence: st.fence()}
+		}
+		st.Granted = st.Granted && st.fence() == to
+		st.Attempt, st.Step = int64(to.Attempt), to.Step
+		if to.Step == side.Live {
+			st.Access = writeAccess
+		}
+		return nil
+	})
+	if err != nil {
+		return side.Position{}, err
+	}
+	// A late transaction must be out of the way before the application comes in.
+	if to.Step == side.Live {
+		if err := s.barrier(ctx, fenceGrace); err != nil {
+			return side.Position{}, err
+		}
+		return side.Position{}, s.open(ctx, st)
+	}
+	group, closing := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.barrier(closing, fenceGrace) })
+	group.Go(func() error { return s.restrict(closing, st) })
+	if to.Step == side.Sealed {
+		group.Go(func() error { return s.setImages(closing, true) })
+	}
+	if err := group.Wait(); err != nil {
+		return side.Position{}, err
+	}
+	return s.recordFence(ctx, to)
+}
+
+// open gives the application its rights.
+func (s *Side) open(ctx context.Context, st *state) error {
+	if st.Granted {
+		return nil
+	}
+	if st.ExactFrom == 0 {
+		if err := s.setImages(ctx, true); err != nil {
+			return err
+		}
+	}
+	if err := s.grantAccess(ctx, st); err != nil {
+		return err
+	}
+	// A router that misses this only refuses the application until its cache expires.
+	_ = s.refreshRouters(ctx)
+	_, err := s.changeState(ctx, func(now *state) error {
+		now.Granted = true
+		return now.at(s.config.Migration, st.fence())
+	})
+	return err
+}
+
+// restrict takes away the rights that the state's fence does not give.
+func (s *Side) restrict(ctx context.Context, st *state) error {
+	level := accessAt(st.Step)
+	if st.Access <= level {
+		return nil
+	}
+	// A late caller must not drop the roles of a Live that has ended this attempt.
+	last := uint64(st.Attempt)
+	if st.Step < side.Live {
+		last--
+	}
+	if err := s.dropAccess(ctx, level, last); err != nil {
+		return err
+	}
+	group, closing := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.quiesce(closing, st.Users) })
+	group.Go(func() error {
+		problems, err := s.routerProblems(closing)
+		if err != nil {
+			return err
+		}
+		return refusal(problems)
+	})
+	return group.Wait()
+}
+
+// recordFence notes that the fence holds. The note is the log's fence record,
+// and the position just before it is the fence's.
+func (s *Side) recordFence(ctx context.Context, fence side.Fence) (side.Position, error) {
+	// Reading the clock takes the shard that stores the note past all the others.
+	now, err := s.clock.now(ctx)
+	if err != nil {
+		return side.Position{}, err
+	}
+	note := doc("$inc", doc("revision", int64(1)), "$min", doc("access", accessAt(fence.Step)), "$set", doc(fenceRecordField, int64(now)))
+	if fence.Step == side.Sealed {
+		note[2].Value = doc(fenceRecordField, int64(now), "exactFrom", int64(now))
+	}
+	unmoved := doc("_id", stateID, "migration", s.config.Migration, "attempt", int64(fence.Attempt), "step", fence.Step, "ended", false)
+	reply, err := durably(ctx, s.db, doc("findAndModify", s.control.Name(), "query", unmoved, "update", note, "fields", idOnly))
+	if err != nil {
+		return side.Position{}, err
+	}
+	if reply.Lookup("value").Type == bson.TypeNull {
+		return side.Position{}, cmp.Or(s.confirmFence(ctx, fence), errConflict)
+	}
+	at, err := operationTime(reply)
+	if err == nil && s.sharded() {
+		_, err = s.note(ctx) // an idle shard would hold back the change stream
+	}
+	return side.EndOf(at - 1), err
+}

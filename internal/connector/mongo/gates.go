@@ -1,0 +1,139 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// wipeRows is how many documents one transaction of a wipe removes.
+const wipeRows = 1000
+
+// errGateMoved ends a step's work that another caller has finished.
+var errGateMoved = errors.New("the gate has moved on")
+
+// MoveGates starts the step, waits out the transactions that have not seen it,
+// does its work and records that it is done.
+func (s *Side) MoveGates(ctx context.Context, _ int, tables []*record.Table, to side.Gate) error {
+	started := gate{Generation: int64(to.Generation), Step: to.Step}
+	tables, err := s.setGates(ctx, tables, started)
+	if err != nil || len(tables) == 0 {
+		return err
+	}
+	if err := s.barrier(ctx, abandonedAfter); err != nil {
+		return err
+	}
+	if to.Step == side.GateWiped {
+		if err := s.createMissing(ctx, tables); err != nil {
+			return err
+		}
+	}
+	err = s.unblocked(ctx, abandonedAfter, func() error {
+		return inParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
+			if err := s.doStep(ctx, s.collectionOf(t), started); err != nil && !errors.Is(err, errGateMoved) {
+				return fmt.Errorf("table %q: %w", t.Name, err)
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	done := started
+	done.Done = true
+	_, err = s.setGates(ctx, tables, done)
+	return err
+}
+
+// setGates stores the gate for the tables that have yet to finish its step, and returns them.
+func (s *Side) setGates(ctx context.Context, tables []*record.Table, to gate) (moved []*record.Table, err error) {
+	_, err = s.withTicket(ctx, ticketed{
+		tables: tables,
+		admit: func(v *view) error {
+			if err := v.standingBy(s.config.Migration); err != nil {
+				return err
+			}
+			moved = nil
+			for _, t := range tables {
+				g := v.gates[t.Name]
+				order := g.at().Compare(to.at())
+				if order > 0 || order == 0 && g.Done {
+					continue
+				}
+				if order < 0 && to.Step != side.GateWiped && g != (gate{Generation: to.Generation, Step: to.Step - 1, Done: true}) {
+					return fmt.Errorf("the gate of table %q: %w", t.Name, side.ErrLostData)
+				}
+				moved = append(moved, t)
+			}
+			return nil
+		},
+		work: func(ctx context.Context, _ int) (err error) {
+			var writes []mongo.WriteModel
+			for _, t := range moved {
+				writes = append(writes, mongo.NewReplaceOneModel().SetUpsert(true).SetFilter(doc("_id", s.id("gate", t.Name))).SetReplacement(to))
+			}
+			if len(writes) > 0 {
+				_, err = s.control.BulkWrite(ctx, writes)
+			}
+			return err
+		},
+	})
+	return moved, err
+}
+
+func (s *Side) doStep(ctx context.Context, c *collection, step gate) error {
+	admit := func(v *view) error {
+		if err := v.standingBy(s.config.Migration); err != nil || v.gates[c.table.Name] == step {
+			return err
+		}
+		return errGateMoved
+	}
+	switch step.Step {
+	case side.GateWiped:
+		if err := s.dropUniqueIndexes(ctx, c, func(generation int64) bool { return generation < step.Generation }); err != nil {
+			return err
+		}
+		return s.wipe(ctx, c, admit)
+	case side.GateClean:
+		if err := s.removeMarks(ctx, c, admit); err != nil {
+			return err
+		}
+		return s.buildIndexes(ctx, c, step)
+	default:
+		return nil
+	}
+}
+
+// wipe deletes in guarded transactions, where a late drop could not be refused.
+// It makes one pass, so rows that replay writes behind it do not keep it going.
+func (s *Side) wipe(ctx context.Context, c *collection, admit func(*view) error) error {
+	var from bson.Raw
+	for {
+		found, err := c.Find(ctx, doc(), inIDOrder(from, nil).SetProjection(idOnly).SetLimit(wipeRows+1))
+		documents, err := all[bson.Raw](ctx, found, err)
+		if err != nil || len(documents) == 0 {
+			return err
+		}
+		var ids bson.A
+		for _, document := range documents[:min(len(documents), wipeRows)] {
+			ids = append(ids, document.Lookup("_id"))
+		}
+		_, err = s.withTicket(ctx, ticketed{
+			tables: []*record.Table{c.table}, admit: admit,
+			work: func(ctx context.Context, _ int) error {
+				_, err := c.DeleteMany(ctx, doc("_id", doc("$in", ids)))
+				return err
+			},
+		})
+		if err != nil || len(documents) <= wipeRows {
+			return err
+		}
+		from = documents[wipeRows]
+	}
+}

@@ -1,0 +1,253 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+var errOtherMigration = errors.New("the database is in another migration")
+
+// Prepare records the migration, makes the collections and closes them to the application.
+func (s *Side) Prepare(ctx context.Context) error {
+	v, err := s.view(ctx)
+	if err != nil {
+		return err
+	}
+	if v.Migration == s.config.Migration && v.Prepared {
+		return v.in(s.config.Migration)
+	}
+	if v.Migration != s.config.Migration {
+		if err := s.passes(ctx, s.Check); err != nil {
+			return err
+		}
+	}
+	users, err := s.findUsers(ctx)
+	if err != nil {
+		return err
+	}
+	st, err := s.changeState(ctx, func(st *state) error { return s.begin(st, users) })
+	if err != nil {
+		return err
+	}
+	if err := s.createTickets(ctx); err != nil {
+		return err
+	}
+	if err := s.enrol(ctx, st, s.config.Tables); err != nil {
+		return err
+	}
+	if err := s.clearLeftovers(ctx); err != nil {
+		return err
+	}
+	_, err = s.changeState(ctx, func(st *state) error {
+		st.Prepared = true
+		return st.in(s.config.Migration)
+	})
+	return err
+}
+
+// begin makes the state this migration's, unless it is already.
+func (s *Side) begin(st *state, users []appUser) error {
+	switch {
+	case st.Revision > 0 && st.Migration == s.config.Migration:
+		return st.in(s.config.Migration)
+	case slices.Contains(st.Past, s.config.Migration):
+		return errors.New("the database has left this migration")
+	case st.Revision > 0 && !st.Ended:
+		return errOtherMigration
+	}
+	next := state{Migration: s.config.Migration, Step: side.Standby}
+	if st.Revision > 0 {
+		next.Past = append(st.Past, st.Migration)
+	}
+	if st.Step == side.Retired { // its fence is still up
+		next.Users, next.Collections = st.Users, st.Collections
+	}
+	next.Users = s.withOwnRoles(next.Users, users)
+	*st = next
+	s.claim(st)
+	return nil
+}
+
+func (s *Side) claim(st *state) {
+	for name := range s.tables {
+		st.Collections = append(st.Collections, name)
+	}
+	slices.Sort(st.Collections)
+	st.Collections = slices.Compact(st.Collections)
+}
+
+// enrol makes the tables' collections and brings them under the fence.
+func (s *Side) enrol(ctx context.Context, st *state, tables []*record.Table) error {
+	if err := s.takeRoles(ctx, st.Users); err != nil {
+		return err
+	}
+	// A call that was overtaken by Retire has just locked the application out.
+	v, err := s.view(ctx)
+	if err != nil {
+		return err
+	}
+	if v.Ended && v.Step == side.Live {
+		return errors.Join(side.ErrNotPrepared, s.returnRoles(ctx, v.Users))
+	}
+	if st.Step != side.Live {
+		if err := s.quiesce(ctx, st.Users); err != nil {
+			return err
+		}
+	}
+	return s.createCollections(ctx, tables)
+}
+
+// clearLeftovers drops the unique indexes of an earlier migration, whose
+// generations mean nothing to this one.
+func (s *Side) clearLeftovers(ctx context.Context) error {
+	v, err := s.view(ctx)
+	if err != nil || v.Prepared || len(v.Past) == 0 {
+		return err
+	}
+	return inParallel(ctx, s.config.Tables, func(ctx context.Context, t *record.Table) error {
+		return s.dropUniqueIndexes(ctx, s.collectionOf(t), func(int64) bool { return true })
+	})
+}
+
+// Reshape takes in new tables. Documents need nothing for new columns.
+func (s *Side) Reshape(ctx context.Context) error {
+	st, err := s.changeState(ctx, func(st *state) error {
+		if err := st.in(s.config.Migration); err != nil {
+			return err
+		}
+		err := s.passes(ctx, func(ctx context.Context) ([]side.Problem, error) { return s.collectionProblems(ctx, st.Collections) })
+		s.claim(st)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.enrol(ctx, st, nil); err != nil {
+		return err
+	}
+	if err := s.createMissing(ctx, s.config.Tables); err != nil || st.ExactFrom == 0 {
+		return err
+	}
+	return s.setImages(ctx, true)
+}
+
+// Rehearse checks the rights and the routers, turns post-images on, and tries
+// a transaction and the log.
+func (s *Side) Rehearse(ctx context.Context) error {
+	if err := s.passes(ctx, s.Check); err != nil {
+		return err
+	}
+	if err := s.passes(ctx, s.strayRoles); err != nil {
+		return err
+	}
+	now, err := s.withTicket(ctx, ticketed{
+		admit: func(v *view) error { return v.in(s.config.Migration) },
+		work:  func(context.Context, int) error { return nil },
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.setImages(ctx, true); err != nil {
+		return err
+	}
+	log, err := s.OpenLog(ctx, side.LogRequest{After: side.EndOf(now)})
+	if err == nil {
+		log.Close()
+	}
+	return err
+}
+
+// strayRoles finds roles that someone has granted past the fence.
+func (s *Side) strayRoles(ctx context.Context) ([]side.Problem, error) {
+	users, err := s.findUsers(ctx)
+	var problems []side.Problem
+	for _, user := range s.withOwnRoles(nil, users) {
+		for _, role := range user.Roles {
+			problems = append(problems, side.Problem{
+				Text: fmt.Sprintf("application user %s was granted the role %s during the migration, past the fence", user.Name, role.Role),
+				Fix:  fmt.Sprintf("db.getSiblingDB(%q).revokeRolesFromUser(%q, [{role: %q, db: %q}])", user.Name.DB, user.Name.User, role.Role, role.DB),
+			})
+		}
+	}
+	return problems, err
+}
+
+// Retire ends the migration. The state stays, to refuse its late calls.
+func (s *Side) Retire(ctx context.Context, live bool) error {
+	st, err := s.changeState(ctx, func(st *state) error {
+		if st.Revision == 0 || st.Migration != s.config.Migration {
+			return errOtherMigration
+		}
+		if !st.Ended {
+			if st.Ended, st.Step = true, side.Retired; live {
+				st.Step = side.Live
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return ignoringErr(err, errOtherMigration)
+	}
+	if err := s.barrier(ctx, fenceGrace); err != nil {
+		return err
+	}
+	if err := s.retireRoles(ctx, st); err != nil {
+		return err
+	}
+	return ignoringErr(s.tidy(ctx), errOtherMigration)
+}
+
+func ignoringErr(err, target error) error {
+	if errors.Is(err, target) {
+		return nil
+	}
+	return err
+}
+
+func (s *Side) retireRoles(ctx context.Context, st *state) error {
+	if st.Step == side.Live {
+		if err := s.returnRoles(ctx, st.Users); err != nil {
+			return err
+		}
+	}
+	if err := s.dropAccess(ctx, noAccess, math.MaxUint64); err != nil {
+		return err
+	}
+	if st.Step == side.Live {
+		_ = s.refreshRouters(ctx) // the rights that a router has cached are the same
+		return nil
+	}
+	return s.restrict(ctx, st)
+}
+
+// tidy removes the markers, the post-image setting and the control documents.
+func (s *Side) tidy(ctx context.Context) error {
+	admit := func(v *view) error {
+		if v.Migration != s.config.Migration {
+			return errOtherMigration
+		}
+		return nil
+	}
+	if err := inParallel(ctx, s.config.Tables, func(ctx context.Context, t *record.Table) error {
+		// With no tickets left, another call has done all this.
+		return ignoringErr(s.removeMarks(ctx, s.collectionOf(t), admit), side.ErrNotPrepared)
+	}); err != nil {
+		return err
+	}
+	if err := s.setImages(ctx, false); err != nil {
+		return err
+	}
+	return s.unblocked(ctx, abandonedAfter, func() error {
+		_, err := s.control.DeleteMany(ctx, doc("_id", under(s.config.Migration+"/")))
+		return err
+	})
+}
+
+// RetainedBytes is zero: nothing can hold MongoDB's oplog back.
+func (s *Side) RetainedBytes(context.Context) (int64, error) { return 0, nil }

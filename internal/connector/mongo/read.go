@@ -1,0 +1,245 @@
+package mongo
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	stubProblem = "the copy has yet to complete the row"
+	// assumedDocumentBytes sizes the first scan of a table.
+	assumedDocumentBytes = 1 << 10
+	// keyBytes is what a key counts for in a scan of keys.
+	keyBytes        = 32
+	maxScanRows     = 1 << 18
+	samplesPerRange = 32
+	minSamples      = 512
+	maxSamples      = 100_000
+)
+
+// A Range's bound is formatVersion as one byte and then {_id: value}. From is
+// inside the range and To is not.
+func boundOf(id bson.RawValue) []byte {
+	start, dst := bsoncore.AppendDocumentStart([]byte{formatVersion})
+	return closeDocument(append(bsoncore.AppendHeader(dst, bsoncore.Type(id.Type), "_id"), id.Value...), start)
+}
+
+func boundsOf(r side.Range) (from, to bson.Raw, err error) {
+	var bounds [2]bson.Raw
+	for i, bound := range [][]byte{r.From, r.To} {
+		if len(bound) == 0 {
+			continue
+		}
+		if bounds[i] = bound[1:]; bound[0] != formatVersion || bounds[i].Validate() != nil {
+			return nil, nil, fmt.Errorf("%w: a range of format version %d", record.ErrMalformed, bound[0])
+		}
+	}
+	return bounds[0], bounds[1], nil
+}
+
+// Sizes adds up the statistics of each collection's shards.
+func (s *Side) Sizes(ctx context.Context) ([]side.Size, error) {
+	sizes := make([]side.Size, len(s.config.Tables))
+	places := make(map[*record.Table]*side.Size, len(sizes))
+	for i, t := range s.config.Tables {
+		places[t] = &sizes[i]
+	}
+	return sizes, inParallel(ctx, s.config.Tables, func(ctx context.Context, t *record.Table) error {
+		found, err := s.collectionOf(t).Aggregate(ctx, bson.A{
+			doc("$collStats", doc("storageStats", doc())),
+			doc("$group", doc("_id", 0, "rows", doc("$sum", "$storageStats.count"), "bytes", doc("$sum", "$storageStats.size"))),
+		})
+		totals, err := all[side.Size](ctx, found, err)
+		if len(totals) > 0 {
+			*places[t] = totals[0]
+		}
+		return ignoring(err, codeNamespaceNotFound)
+	})
+}
+
+// Split cuts at ids that the server samples and sorts.
+func (s *Side) Split(ctx context.Context, t *record.Table, r side.Range, n int) ([]side.Range, error) {
+	from, to, err := boundsOf(r)
+	if err != nil {
+		return nil, err
+	}
+	inside := bson.A{} // $expr compares across types, as the index does
+	for operator, bound := range map[string]bson.Raw{"$gt": from, "$lt": to} {
+		if bound != nil {
+			inside = append(inside, doc(operator, bson.A{"$_id", doc("$literal", bound.Lookup("_id"))}))
+		}
+	}
+	found, err := s.collectionOf(t).Aggregate(ctx, bson.A{
+		doc("$sample", doc("size", min(max(n*samplesPerRange, minSamples), maxSamples))),
+		doc("$group", doc("_id", "$_id")), doc("$match", doc("$expr", doc("$and", inside))), doc("$sort", idOnly),
+	})
+	samples, err := all[bson.Raw](ctx, found, err)
+	if err != nil {
+		return nil, err
+	}
+	var ranges []side.Range
+	for i, parts := 1, min(n, len(samples)); i < parts; i++ {
+		cut := boundOf(samples[i*len(samples)/parts].Lookup("_id"))
+		ranges, r.From = append(ranges, side.Range{From: r.From, To: cut}), cut
+	}
+	return append(ranges, r), nil
+}
+
+// reader makes entries of one table's documents.
+type reader struct {
+	arena
+	collection *collection
+	keysOnly   bool
+	// marks says that the copy is not over. After it, a marked document is
+	// someone else's, and is reported like any that fits no row.
+	marks bool
+}
+
+func (s *Side) newReader(ctx context.Context, t *record.Table, keysOnly bool) (*reader, error) {
+	v, err := s.view(ctx, t)
+	if err != nil {
+		return nil, err
+	}
+	return &reader{collection: s.collectionOf(t), keysOnly: keysOnly, marks: !v.gates[t.Name].clean()}, nil
+}
+
+func (r *reader) projection() bson.D {
+	switch {
+	case !r.keysOnly:
+		return nil
+	case r.marks:
+		return idAndMark
+	default:
+		return idOnly // answered from the index alone
+	}
+}
+
+func (r *reader) read(document bson.Raw, expect record.Row) (row record.Row, problem string) {
+	if r.marks {
+		if h := holdingOf(document); h.marker() {
+			return nil, ""
+		} else if h.marked {
+			return nil, stubProblem
+		}
+	}
+	if r.keysOnly {
+		return record.Row{}, ""
+	}
+	return r.decode(r.collection, document, expect)
+}
+
+// Scan reads a chunk in _id order, from one snapshot.
+func (s *Side) Scan(ctx context.Context, request side.ScanRequest) (chunk side.Chunk, err error) {
+	high, err := s.atPresent(ctx, func(ctx context.Context) error {
+		r, err := s.newReader(ctx, request.Table, request.KeysOnly)
+		if err == nil {
+			chunk, err = r.scan(ctx, request.Range, request.MaxBytes)
+		}
+		return err
+	})
+	chunk.High = high
+	return chunk, err
+}
+
+func (r *reader) scan(ctx context.Context, part side.Range, maxBytes int) (side.Chunk, error) {
+	from, to, err := boundsOf(part)
+	if err != nil {
+		return side.Chunk{}, err
+	}
+	c, each := r.collection, keyBytes
+	if !r.keysOnly {
+		each = int(cmp.Or(c.documentBytes.Load(), assumedDocumentBytes))
+	}
+	rows := min(max(maxBytes/each, 1), maxScanRows)
+	// The one document more says where the rest starts.
+	find := inIDOrder(from, to).SetLimit(int64(rows) + 1).SetBatchSize(int32(rows) + 2)
+	if r.keysOnly {
+		find.SetProjection(r.projection())
+	}
+	cursor, err := c.Find(ctx, doc(), find)
+	if err != nil {
+		return side.Chunk{}, err
+	}
+	defer cursor.Close(ctx)
+	chunk := side.Chunk{Entries: make([]side.Entry, 0, cursor.RemainingBatchLength()), Last: true}
+	var key record.Key
+	count, size := 0, 0
+	for ; cursor.Next(ctx); count++ {
+		id := cursor.Current.Lookup("_id")
+		if count == rows || count > 0 && size >= maxBytes {
+			chunk.Rest, chunk.Last = side.Range{From: boundOf(id), To: part.To}, false
+			break
+		}
+		size += len(cursor.Current)
+		if row, problem := r.read(cursor.Current, nil); row != nil || problem != "" {
+			key = c.codec.AppendKey(key[:0], id)
+			chunk.Entries = append(chunk.Entries, side.Entry{Key: r.keep(key), Row: row, Problem: problem})
+		}
+	}
+	if count > 0 && !r.keysOnly {
+		c.documentBytes.Store(int64(size / count))
+	}
+	return chunk, cursor.Err()
+}
+
+// Lookup reads the keys from one snapshot, and maps every document back.
+func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) (entries []side.Entry, high side.Positions, err error) {
+	high, err = s.atPresent(ctx, func(ctx context.Context) error {
+		r, err := s.newReader(ctx, request.Table, request.KeysOnly)
+		if err == nil {
+			entries, err = r.lookup(ctx, request.Keys, request.Expect)
+		}
+		return err
+	})
+	return entries, high, err
+}
+
+func (r *reader) lookup(ctx context.Context, keys []record.Key, expect []record.Row) ([]side.Entry, error) {
+	entries, order := make([]side.Entry, len(keys)), make([]int, len(keys))
+	for i, key := range keys {
+		entries[i].Key, order[i] = key, i
+	}
+	slices.SortFunc(order, func(a, b int) int { return compareKeys(keys[a], keys[b]) })
+	next := 0
+	visit := func(key record.Key, document bson.Raw) {
+		if next == len(order) || !bytes.Equal(keys[order[next]], key) {
+			next, _ = slices.BinarySearchFunc(order, key, func(i int, key record.Key) int { return compareKeys(keys[i], key) })
+		}
+		for ; next < len(order) && bytes.Equal(keys[order[next]], key); next++ {
+			var want record.Row
+			if expect != nil {
+				want = expect[order[next]]
+			}
+			entry := &entries[order[next]]
+			entry.Row, entry.Problem = r.read(document, want)
+		}
+	}
+	if c := r.collection; len(keys) > 0 && c.dense(keys[order[0]], keys[order[len(order)-1]], len(keys)) {
+		if complete, err := c.findSpan(ctx, keys, 2*len(keys), r.projection(), visit); complete || err != nil {
+			return entries, err
+		}
+	}
+	return entries, r.collection.findKeys(ctx, keys, r.projection(), visit)
+}
+
+// dense reports whether n integer keys fill most of the span from first to last.
+func (c *collection) dense(first, last record.Key, n int) bool {
+	t := c.table
+	if len(t.Key) > 1 || !isInteger(t.Columns[t.Key[0]].Type) {
+		return false
+	}
+	values, err := t.KeyValues(nil, first)
+	if err == nil {
+		values, err = t.KeyValues(values, last)
+	}
+	return err == nil && uint64(values[1].Int()-values[0].Int()) < uint64(n+n/4)
+}

@@ -1,0 +1,206 @@
+// Package mongo connects MongoDB 8, as a replica set or a sharded cluster, as
+// the target of a migration. To the core it is one shard with one stream.
+//
+// # Stored state
+//
+// The collection _tidemark, beside the tables and never sharded, holds:
+//
+//	state                 the format version, the fence and the users' own roles
+//	M/lane/STREAM/INDEX   a cursor of migration M
+//	M/ticket/N            nothing but a counter
+//	M/gate/TABLE          a table's gate
+//	M/marks/TABLE/RANDOM  the ids of the markers and stubs that one batch left
+//
+// A marker is {_id, _tidemark: true} in the table's own collection, and a stub
+// is {_id, _tidemark: BinData(the partial row)}.
+//
+// # Concurrency
+//
+// Cursors and tickets are guards. Every transaction writes one guard, and reads
+// the state and the gates that it depends on from the same snapshot. Whoever
+// changes the state or a gate then writes every guard. A transaction that saw
+// the old value has by then committed, or must fail with a write conflict.
+//
+// Applications do not write guards. They are fenced through their roles.
+//
+// A Side may be used from many goroutines.
+package mongo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
+	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
+	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
+	"go.mongodb.org/mongo-driver/v2/x/mongo/driver/connstring"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/mapping"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	lanes = 16
+	// parallelCalls bounds the commands that one method has in flight.
+	parallelCalls = 16
+	// cleanupTimeout bounds work that outlasts its caller's context.
+	cleanupTimeout = time.Second
+)
+
+// Side is one MongoDB database.
+type Side struct {
+	config  side.Config
+	client  *mongo.Client
+	db      *mongo.Database
+	admin   *mongo.Database
+	control *mongo.Collection
+	server  hello
+	// routers has a client for each mongos in the URL.
+	routers []router
+	clock   clock
+	// tables holds Config.Tables by collection name.
+	tables map[string]*collection
+}
+
+var (
+	_ side.Side   = (*Side)(nil)
+	_ side.Loader = (*Side)(nil)
+)
+
+type hello struct {
+	Msg            string `bson:"msg"`
+	SetName        string `bson:"setName"`
+	MaxWireVersion int    `bson:"maxWireVersion"`
+}
+
+// collection is a table and the place of its documents.
+type collection struct {
+	*mongo.Collection
+	table *record.Table
+	codec *mapping.Codec
+	// documentBytes is the mean size of the documents that were last scanned.
+	documentBytes atomic.Int64
+}
+
+// Open connects to the database that the URL names.
+func Open(ctx context.Context, config side.Config) (*Side, error) {
+	parsed, err := connstring.ParseAndValidate(config.URL)
+	if err != nil {
+		return nil, fmt.Errorf("the MongoDB URL: %w", err)
+	}
+	if parsed.Database == "" {
+		return nil, errors.New("the MongoDB URL names no database: end it with /NAME")
+	}
+	settings := options.Client().SetAppName("tidemark").ApplyURI(config.URL).
+		SetReadPreference(readpref.Primary()).SetReadConcern(readconcern.Local()).SetWriteConcern(writeconcern.Majority())
+	client, err := mongo.Connect(settings)
+	if err != nil {
+		return nil, fmt.Errorf("connect to MongoDB: %w", err)
+	}
+	s := &Side{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin")}
+	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
+	s.tables = make(map[string]*collection, len(config.Tables))
+	for _, t := range config.Tables {
+		s.tables[t.Collection] = s.collectionOf(t)
+	}
+	err = s.admin.RunCommand(ctx, doc("hello", 1)).Decode(&s.server)
+	if err == nil && s.sharded() {
+		err = s.connectRouters(settings)
+	}
+	if err != nil {
+		s.Close()
+		return nil, fmt.Errorf("connect to MongoDB: %w", err)
+	}
+	return s, nil
+}
+
+// Close ends the connections.
+func (s *Side) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
+	defer cancel()
+	var closing sync.WaitGroup
+	for _, r := range append([]router{{client: s.client}}, s.routers...) {
+		closing.Go(func() { _ = r.client.Disconnect(ctx) }) // the server ends whatever is left
+	}
+	closing.Wait()
+}
+
+// Layout is one shard, since transactions and the change stream span MongoDB's own.
+func (s *Side) Layout() side.Layout { return side.Layout{Shards: 1, Lanes: lanes} }
+
+// LaneOf spreads a table over the lanes, unless its rows can collide.
+func (s *Side) LaneOf(t *record.Table, key record.Key) int {
+	if t.HasUniqueIndex() {
+		return int(xxh3.HashString(t.Name) % lanes)
+	}
+	return record.PartOf(t.Slot(key), lanes)
+}
+
+func (s *Side) sharded() bool { return s.server.Msg == "isdbgrid" }
+
+func (s *Side) collectionOf(t *record.Table) *collection {
+	if c := s.tables[t.Collection]; c != nil && c.table == t {
+		return c
+	}
+	return &collection{Collection: s.db.Collection(t.Collection), table: t, codec: mapping.NewCodec(t)}
+}
+
+// inParallel calls do for each item, and returns the first error.
+func inParallel[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
+	if len(items) == 1 {
+		return do(ctx, items[0])
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCalls)
+	for _, item := range items {
+		group.Go(func() error { return do(ctx, item) })
+	}
+	return group.Wait()
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(d):
+		return nil
+	}
+}
+
+// doc makes an ordered document of alternating names and values.
+func doc(pairs ...any) bson.D {
+	d := make(bson.D, 0, len(pairs)/2)
+	for i := 0; i < len(pairs); i += 2 {
+		d = append(d, bson.E{Key: pairs[i].(string), Value: pairs[i+1]})
+	}
+	return d
+}
+
+// durably runs a command, outside a transaction, that a majority must store.
+func durably(ctx context.Context, db *mongo.Database, command bson.D) (bson.Raw, error) {
+	reply, err := db.RunCommand(ctx, append(command, doc("writeConcern", doc("w", "majority"))...)).Raw()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", command[0].Key, withoutValues(err))
+	}
+	return reply, nil
+}
+
+// all decodes every document of a query.
+func all[T any](ctx context.Context, cursor *mongo.Cursor, err error) ([]T, error) {
+	if err != nil {
+		return nil, err
+	}
+	var found []T
+	err = cursor.All(ctx, &found)
+	return found, err
+}

@@ -1,0 +1,156 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	stateID = "state"
+	// formatVersion covers all that the package stores.
+	formatVersion = 1
+)
+
+// state is the database's record of its latest migration. Counters are stored
+// as int64, which BSON has, and keep their bits.
+type state struct {
+	Format int `bson:"format"`
+	// Revision rises with every change, and is zero while nothing is stored.
+	Revision  int64          `bson:"revision"`
+	Migration string         `bson:"migration"`
+	Attempt   int64          `bson:"attempt"`
+	Step      side.FenceStep `bson:"step"`
+	// Prepared and Ended say that Prepare has finished and that Retire has begun.
+	Prepared bool `bson:"prepared"`
+	Ended    bool `bson:"ended"`
+	// Access is the most that the application may still be able to do.
+	Access access `bson:"access"`
+	// Granted says that the roles of a Live fence are in place.
+	Granted bool `bson:"granted"`
+	// ExactFrom, unless zero, is a commit after which updates have post-images.
+	ExactFrom int64 `bson:"exactFrom"`
+	// Collections are those whose content is Tidemark's to replace.
+	Collections []string  `bson:"collections"`
+	Users       []appUser `bson:"users"`
+	// Past names the earlier migrations, which must not be prepared again.
+	Past []string `bson:"past"`
+}
+
+func (st *state) fence() side.Fence { return side.Fence{Attempt: uint64(st.Attempt), Step: st.Step} }
+
+// in fails unless the migration is under way here.
+func (st *state) in(migration string) error {
+	switch {
+	case st.Revision == 0 || st.Migration != migration || st.Ended && st.Step == side.Live:
+		return side.ErrNotPrepared
+	case st.Ended:
+		return &side.FencedError{Fence: st.fence()}
+	}
+	return nil
+}
+
+// standingBy fails unless the migration may write rows.
+func (st *state) standingBy(migration string) error {
+	if err := st.in(migration); err != nil || st.Step == side.Standby {
+		return err
+	}
+	return &side.FencedError{Fence: st.fence()}
+}
+
+// gate is a stored side.Gate. Done says that its step's work has been done.
+type gate struct {
+	Generation int64         `bson:"generation"`
+	Step       side.GateStep `bson:"step"`
+	Done       bool          `bson:"done"`
+}
+
+func (g gate) at() side.Gate { return side.Gate{Generation: uint64(g.Generation), Step: g.Step} }
+
+// marking reports whether a load may yet commit, so that replay must leave markers.
+func (g gate) marking() bool { return g.Step == side.GateOpen || g.Step == side.GateClosed && !g.Done }
+
+func (g gate) clean() bool { return g.Step == side.GateClean && g.Done }
+
+// view is the state and some tables' gates, as one read found them.
+type view struct {
+	state
+	gates map[string]gate
+}
+
+func (s *Side) id(kind, name string) string { return s.config.Migration + "/" + kind + "/" + name }
+
+// under matches the control documents whose ids start with a prefix that ends in a slash.
+func under(prefix string) bson.D { return doc("$gte", prefix, "$lt", prefix[:len(prefix)-1]+"0") }
+
+// linearizable is the control collection for reads outside a transaction.
+func (s *Side) linearizable() *mongo.Collection {
+	return s.control.Clone(options.Collection().SetReadConcern(readconcern.Linearizable()))
+}
+
+// view reads from the context's transaction or snapshot, or else the present.
+func (s *Side) view(ctx context.Context, tables ...*record.Table) (*view, error) {
+	ids := bson.A{stateID}
+	for _, t := range tables {
+		ids = append(ids, s.id("gate", t.Name))
+	}
+	control := s.control
+	if mongo.SessionFromContext(ctx) == nil {
+		control = s.linearizable()
+	}
+	cursor, err := control.Find(ctx, doc("_id", doc("$in", ids)), options.Find().SetBatchSize(int32(len(ids)+1)))
+	stored, err := all[bson.Raw](ctx, cursor, err)
+	if err != nil {
+		return nil, err
+	}
+	v := &view{gates: map[string]gate{}}
+	for _, raw := range stored {
+		if err := v.add(raw, len(s.id("gate", ""))); err != nil {
+			return nil, fmt.Errorf("collection %s: %w", s.control.Name(), err)
+		}
+	}
+	return v, nil
+}
+
+func (v *view) add(raw bson.Raw, gatePrefixBytes int) error {
+	if id := raw.Lookup("_id").StringValue(); id != stateID {
+		var g gate
+		err := bson.Unmarshal(raw, &g)
+		v.gates[id[gatePrefixBytes:]] = g
+		return err
+	}
+	if format, _ := raw.Lookup("format").AsInt64OK(); format != formatVersion {
+		return fmt.Errorf("format version %d is unknown; this Tidemark reads version %d", format, formatVersion)
+	}
+	return bson.Unmarshal(raw, &v.state)
+}
+
+// changeState stores what change makes of the state, unless it fails. It calls
+// change again if another process got there first.
+func (s *Side) changeState(ctx context.Context, change func(*state) error) (*state, error) {
+	for {
+		v, err := s.view(ctx)
+		if err != nil {
+			return nil, err
+		}
+		st, read := &v.state, v.Revision
+		if err := change(st); err != nil {
+			return nil, err
+		}
+		st.Format, st.Revision = formatVersion, read+1
+		result, err := s.control.ReplaceOne(ctx, doc("_id", stateID, "revision", read), st, options.Replace().SetUpsert(read == 0))
+		if ignoring(err, codeDuplicateKey) != nil {
+			return nil, err
+		}
+		if err == nil && result.MatchedCount+result.UpsertedCount == 1 {
+			return st, nil
+		}
+	}
+}
