@@ -23,6 +23,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidemark/tidemark/internal/transport"
 	"github.com/tidemark/tidemark/internal/wire"
 )
 
@@ -32,6 +33,15 @@ type Config struct {
 	Gateways []string
 	// TLS holds the credentials for https gateways. See LoadCredentials.
 	TLS *tls.Config
+}
+
+// LoadCredentials reads the application folder that tidemark credentials made.
+func LoadCredentials(dir string) (*tls.Config, error) {
+	network, err := transport.Load(dir)
+	if err != nil {
+		return nil, err
+	}
+	return network.TLS(), nil
 }
 
 // Client runs transactions through gateways.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -83,7 +84,7 @@ func (b *backend) open(ctx context.Context, config side.Config) bool {
 			break
 		}
 		b.openFailure.Store(new(fmt.Errorf("open the %s: %w", b.role, err)))
-		if !sleep(ctx, retryPause) {
+		if retry.Sleep(ctx, retryPause) != nil {
 			return false
 		}
 		if tries%100 == 0 {
@@ -96,16 +97,6 @@ func (b *backend) open(ctx context.Context, config side.Config) bool {
 	}
 	close(b.opened)
 	return true
-}
-
-// sleep reports whether the pause passed before ctx ended.
-func sleep(ctx context.Context, pause time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(pause):
-		return true
-	}
 }
 
 func (b *backend) await(ctx context.Context) (side.Side, error) {

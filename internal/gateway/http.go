@@ -32,16 +32,14 @@ func (e endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func reply(w http.ResponseWriter, body any) { _ = json.NewEncoder(w).Encode(body) }
 
 func (g *gateway) handler() http.Handler {
-	guarded := http.NewServeMux()
-	guarded.Handle("POST /v1/txn", endpoint(g.serveTxn))
-	guarded.Handle("GET "+wire.StreamPath, endpoint(g.serveStream))
-	guarded.Handle("GET /v1/route", endpoint(g.serveRoute))
-	guarded.Handle("GET /v1/tables", endpoint(g.listTables))
-	guarded.Handle("GET /v1/tables/{name}", endpoint(g.showTable))
-	guarded.Handle("PUT /v1/tables/{name}", endpoint(g.createTable))
-	guarded.Handle("GET /metrics", g.meter.handler())
 	mux := http.NewServeMux()
-	mux.Handle("/", guarded)
+	mux.Handle("POST /v1/txn", endpoint(g.serveTxn))
+	mux.Handle("GET "+wire.StreamPath, endpoint(g.serveStream))
+	mux.Handle("GET /v1/route", endpoint(g.serveRoute))
+	mux.Handle("GET /v1/tables", endpoint(g.listTables))
+	mux.Handle("GET /v1/tables/{name}", endpoint(g.showTable))
+	mux.Handle("PUT /v1/tables/{name}", endpoint(g.createTable))
+	mux.Handle("GET /metrics", g.meter.handler())
 	mux.HandleFunc(api.HealthPath, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
 	return mux
 }

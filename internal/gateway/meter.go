@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/latency"
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 const (
@@ -61,7 +62,7 @@ func (m *meter) served(writes bool, took time.Duration) {
 func (m *meter) failed(code string) { m.failures.WithLabelValues(code).Inc() }
 
 func (m *meter) report(ctx context.Context) {
-	for sleep(ctx, reportPeriod) {
+	for retry.Sleep(ctx, reportPeriod) == nil {
 		traffic := api.Traffic{Gateway: m.gateway.Name, Reads: m.reads.Drain(), Writes: m.writes.Drain()}
 		m.mu.Lock()
 		latency.Merge(m.total.Reads, traffic.Reads)

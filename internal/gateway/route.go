@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -93,7 +94,7 @@ func (g *gateway) follow(ctx context.Context) {
 		}
 		if err == nil {
 			failures = 0
-		} else if failures++; sleep(ctx, retryPause) && failures == 1 {
+		} else if failures++; retry.Sleep(ctx, retryPause) == nil && failures == 1 {
 			slog.Warn("cannot follow the route, so serving by the fences alone", "error", err)
 		}
 	}

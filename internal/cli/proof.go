@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/api"
+)
+
+// Verify brings the proof up to date and prints every mismatched key, holding
+// one page of them at a time. It fails if there is any.
+func (s Session) Verify(ctx context.Context, full bool) error {
+	report, err := api.Verify.Do(ctx, s.Control, api.VerifyRequest{Full: full})
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriter(s.Out)
+	write := s.writeProofText
+	if s.JSON {
+		write = s.writeProofJSON
+	}
+	listed, err := write(ctx, out, report)
+	if err = cmp.Or(out.Flush(), err); err == nil && max(listed, report.Drift) > 0 {
+		return ErrShown
+	}
+	return err
+}
+
+func (s Session) eachMismatch(ctx context.Context, visit func(index int64, m api.Mismatch) error) (listed int64, err error) {
+	for request := (api.MismatchesRequest{}); ; {
+		page, err := api.Mismatches.Do(ctx, s.Control, request)
+		if err != nil {
+			return listed, fmt.Errorf("the list of mismatches is incomplete: %w", err)
+		}
+		for _, mismatch := range page.Mismatches {
+			if err := visit(listed, mismatch); err != nil {
+				return listed, err
+			}
+			listed++
+		}
+		if request.After = page.Next; len(page.Next) == 0 {
+			return listed, nil
+		}
+	}
+}
+
+func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.ProofReport) (int64, error) {
+	listed, err := s.eachMismatch(ctx, func(_ int64, m api.Mismatch) error {
+		_, err := fmt.Fprintln(out, strings.TrimSpace(fmt.Sprintf("%-9s  %s  %s  %s", m.Kind, m.Table, m.Key, m.Detail)))
+		return err
+	})
+	if err != nil {
+		return listed, err
+	}
+	var rows int64
+	for _, table := range report.Tables {
+		rows += table.Rows
+	}
+	verdict := "No mismatches."
+	if drift := cmp.Or(listed, report.Drift); drift > 0 {
+		verdict = fmt.Sprintf("%s. Copy them again from the %s with: tidemark repair", plural(drift, "mismatched key"), report.Live)
+	}
+	_, err = fmt.Fprintf(out, "The proof covers a sweep of %s in %s, and every change since.\n%s\n",
+		plural(rows, "row"), plural(len(report.Tables), "table"), verdict)
+	return listed, err
+}
+
+// writeProofJSON adds the mismatches to the report's object. If they break off,
+// the object is still whole, and has an error.
+func (s Session) writeProofJSON(ctx context.Context, out io.Writer, report api.ProofReport) (int64, error) {
+	head, err := json.Marshal(report)
+	if err != nil {
+		return 0, err
+	}
+	fmt.Fprintf(out, `%s,"mismatches":[`, bytes.TrimSuffix(head, []byte("}")))
+	listed, err := s.eachMismatch(ctx, func(index int64, m api.Mismatch) error {
+		text, err := json.Marshal(m)
+		if err == nil {
+			_, err = fmt.Fprintf(out, "%s%s", ","[:min(index, 1)], text)
+		}
+		return err
+	})
+	if err != nil {
+		failure, _ := json.Marshal(refusalOf(err)) // Strings cannot fail.
+		fmt.Fprintf(out, "],\"error\":%s}\n", failure)
+		return listed, ErrShown
+	}
+	fmt.Fprintln(out, "]}")
+	return listed, nil
+}
+
+// Repair copies every mismatched key again, and fails if any still differs.
+func (s Session) Repair(ctx context.Context) error {
+	report, err := api.Repair.Do(ctx, s.Control, api.Nothing{})
+	if err != nil {
+		return err
+	}
+	text := fmt.Sprintf("Copied %s again. No mismatches remain.", plural(report.Tried, "key"))
+	if report.Drift > 0 {
+		text = fmt.Sprintf("Copied %s again. Still mismatched: %s. See why with: tidemark verify", plural(report.Tried, "key"), count(report.Drift))
+	}
+	return s.printVerdict(report, text, report.Drift == 0)
+}
