@@ -1,0 +1,205 @@
+package rowstore
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/seed"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+var errNoTable = errors.New("the row store has no such table")
+
+// catalog is the store's tables as of one log index. It is never changed.
+type catalog struct {
+	index  uint64
+	tables layout.Tables
+	byName map[string]*layout.Table
+	guard  wire.Guard
+}
+
+func (s *Store) extendCatalog(old *catalog, reply *rowpb.CatalogReply) (*catalog, error) {
+	tables, err := old.tables.With(reply.Tables, len(s.storage))
+	if err != nil {
+		return nil, err
+	}
+	c := &catalog{index: reply.CatalogIndex, tables: tables, byName: map[string]*layout.Table{}, guard: wire.NewGuard(reply.Control)}
+	for _, t := range tables {
+		c.byName[t.Shape.Name] = t
+	}
+	s.catalog.Store(c)
+	return c, nil
+}
+
+// current returns the primary's status, and the catalog at that same position.
+func (s *Store) current(ctx context.Context) (*rowpb.StatusReply, *catalog, error) {
+	for {
+		c := s.catalog.Load()
+		status, err := s.primary.Status(ctx)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case status.CatalogIndex < c.index:
+			return nil, nil, fmt.Errorf("%w: the primary's tables have gone back in time", side.ErrLostData)
+		}
+		if c, err = s.catalogSince(ctx, status.CatalogIndex); err != nil || c.index == status.CatalogIndex {
+			return status, c, err
+		}
+	}
+}
+
+// catalogSince returns a catalog from a log index or later.
+func (s *Store) catalogSince(ctx context.Context, index uint64) (*catalog, error) {
+	if c := s.catalog.Load(); c.index >= index {
+		return c, nil
+	}
+	select {
+	case s.refreshing <- struct{}{}:
+		defer func() { <-s.refreshing }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	c := s.catalog.Load()
+	if c.index >= index {
+		return c, nil
+	}
+	reply, err := wire.Ask(ctx, s.primary, rowpb.PrimaryClient.Catalog, &rowpb.CatalogRequest{KnownTables: uint32(len(c.tables))})
+	if err != nil {
+		return nil, err
+	}
+	return s.extendCatalog(c, reply)
+}
+
+func (s *Store) named(ctx context.Context, name string) (*layout.Table, error) {
+	if t := s.catalog.Load().byName[name]; t != nil {
+		return t, nil
+	}
+	_, c, err := s.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if t := c.byName[name]; t != nil {
+		return t, nil
+	}
+	return nil, fmt.Errorf("%w: table %q: %w", side.ErrInvalid, name, errNoTable)
+}
+
+// stored returns the stored table that a caller's table stands for.
+func (s *Store) stored(ctx context.Context, t *record.Table) (*layout.Table, error) {
+	stored, err := s.named(ctx, t.Name)
+	if err == nil && !stored.Fits(t) {
+		return nil, fmt.Errorf("%w: table %q has other columns in the row store", side.ErrInvalid, t.Name)
+	}
+	return stored, err
+}
+
+// resolver remembers stored's answers for the length of one call.
+type resolver map[*record.Table]*layout.Table
+
+func (r resolver) stored(ctx context.Context, s *Store, t *record.Table) (stored *layout.Table, err error) {
+	if stored = r[t]; stored == nil {
+		stored, err = s.stored(ctx, t)
+		r[t] = stored
+	}
+	return stored, err
+}
+
+// migrated returns the id of each of Config.Tables.
+func (s *Store) migrated(ctx context.Context) ([]uint32, error) {
+	ids := make([]uint32, len(s.config.Tables))
+	for i, t := range s.config.Tables {
+		stored, err := s.stored(ctx, t)
+		if err != nil {
+			return nil, err
+		}
+		ids[i] = stored.ID
+	}
+	return ids, nil
+}
+
+// Describe returns the named tables, or all.
+func (s *Store) Describe(ctx context.Context, names []string) (tables []*record.Table, problems []side.Problem, err error) {
+	_, c, err := s.current(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(names) == 0 {
+		names = slices.Collect(maps.Keys(c.byName))
+	}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		if t := c.byName[name]; t != nil {
+			tables = append(tables, unmapped(t.Shape))
+		} else {
+			problems = append(problems, absent(name))
+		}
+	}
+	return tables, problems, nil
+}
+
+func absent(table string) side.Problem {
+	return side.Problem{Table: table, Text: errNoTable.Error(), Fix: "create the table, or take it out of the migration file"}
+}
+
+// unmapped returns a copy of what the row store keeps of a table.
+func unmapped(t *record.Table) *record.Table {
+	shape := &record.Table{Name: t.Name, Key: slices.Clone(t.Key)}
+	for i, c := range t.Columns {
+		notNull := c.NotNull || slices.Contains(t.Key, i)
+		shape.Columns = append(shape.Columns, record.Column{Name: c.Name, Type: c.Type, Element: c.Element, Scale: c.Scale, NotNull: notNull})
+	}
+	return shape
+}
+
+// CreateTable makes an empty table, spread by the default splits of its key type.
+func (s *Store) CreateTable(ctx context.Context, t *record.Table) error {
+	if len(t.Indexes) > 0 {
+		return fmt.Errorf("%w: table %q: the row store has no secondary indexes", side.ErrInvalid, t.Name)
+	}
+	if err := t.Validate(); err != nil {
+		return fmt.Errorf("%w: %w", side.ErrInvalid, err)
+	}
+	shape, err := json.Marshal(unmapped(t))
+	if err != nil {
+		return err
+	}
+	return s.createTables(ctx, []*rowpb.Table{{ShapeJson: shape, DefaultSplits: true}})
+}
+
+// Restore makes tables whose rows the storage nodes generate, and waits until
+// they can be read. It skips a table that was made from the same spec.
+func (s *Store) Restore(ctx context.Context, specs []seed.Spec) error {
+	tables := make([]*rowpb.Table, len(specs))
+	for i, spec := range specs {
+		if err := spec.Validate(); err != nil {
+			return fmt.Errorf("%w: %w", side.ErrInvalid, err)
+		}
+		shape, shapeErr := json.Marshal(unmapped(spec.Shape()))
+		encoded, specErr := json.Marshal(spec)
+		if err := errors.Join(shapeErr, specErr); err != nil {
+			return err
+		}
+		tables[i] = &rowpb.Table{ShapeJson: shape, SeedJson: encoded, Splits: layout.SeedSplits(spec, len(s.storage))}
+	}
+	if err := s.createTables(ctx, tables); err != nil {
+		return err
+	}
+	for {
+		// A node that is still generating is unavailable. Any other error stands.
+		if err := s.reachStorage(ctx); !errors.Is(err, side.ErrUnavailable) {
+			return err
+		}
+	}
+}
+
+func (s *Store) createTables(ctx context.Context, tables []*rowpb.Table) error {
+	_, err := s.command(ctx, &rowpb.CommandRequest{Command: &rowpb.CommandRequest_CreateTables{CreateTables: &rowpb.CreateTables{Tables: tables}}})
+	return err
+}

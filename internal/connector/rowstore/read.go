@@ -1,0 +1,144 @@
+package rowstore
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// Settle only asks the primary for its position: every scan does the same, and
+// waits for its storage node to reach it.
+func (s *Store) Settle(ctx context.Context) error {
+	_, err := s.primary.Status(ctx)
+	return err
+}
+
+// Scan reads one chunk, from one storage node. A range's bounds are keys.
+func (s *Store) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, error) {
+	t, err := s.stored(ctx, request.Table)
+	if err != nil {
+		return side.Chunk{}, err
+	}
+	view, err := s.view(ctx)
+	if err != nil {
+		return side.Chunk{}, err
+	}
+	segment, last := t.FirstSegment(request.Range.From, request.Range.To)
+	reply, err := s.scan(ctx, segment.Group, &rowpb.ScanRequest{
+		View: view, Span: segment.Span(t), MaxBytes: uint64(max(request.MaxBytes, 0)), KeysOnly: request.KeysOnly,
+	})
+	if err != nil {
+		return side.Chunk{}, err
+	}
+	next := reply.Next
+	if next == nil && !last {
+		// A table has many default ranges, and most are empty: skip them at once.
+		if next = segment.To; reply.Count == 0 {
+			if next, err = s.firstKey(ctx, view, t, segment.To, request.Range.To); err != nil {
+				return side.Chunk{}, err
+			}
+		}
+	}
+	chunk := side.Chunk{High: side.Positions{0: side.EndOf(reply.Index)}, Last: next == nil}
+	if !chunk.Last {
+		chunk.Rest = side.Range{From: next, To: request.Range.To}
+	}
+	chunk.Entries, err = entriesOf(t, reply, request.KeysOnly)
+	return chunk, err
+}
+
+func (s *Store) scan(ctx context.Context, group int, request *rowpb.ScanRequest) (*rowpb.ScanReply, error) {
+	return wire.Read(ctx, s.storage[group], func(ctx context.Context, node *wire.Node) (*rowpb.ScanReply, error) {
+		return node.Scan(ctx, request)
+	})
+}
+
+// firstKey returns a table's first key from one up to another, or nil.
+func (s *Store) firstKey(ctx context.Context, view *rowpb.View, t *layout.Table, from, to []byte) (first []byte, err error) {
+	holds := make([]bool, len(s.storage))
+	for _, segment := range t.Segments(from, to) {
+		holds[segment.Group] = true
+	}
+	var mu sync.Mutex
+	err = s.eachGroup(ctx, func(ctx context.Context, group int) error {
+		if !holds[group] {
+			return nil
+		}
+		reply, err := s.scan(ctx, group, &rowpb.ScanRequest{View: view, Span: &rowpb.Span{Table: t.ID, From: from, To: to}, KeysOnly: true})
+		if err != nil || reply.Count == 0 {
+			return err
+		}
+		key, _, err := record.Pack(reply.Entries).Next()
+		mu.Lock()
+		defer mu.Unlock()
+		if first == nil || bytes.Compare(key, first) < 0 {
+			first = key
+		}
+		return err
+	})
+	return first, err
+}
+
+func entriesOf(t *layout.Table, reply *rowpb.ScanReply, keysOnly bool) ([]side.Entry, error) {
+	packed := record.Pack(reply.Entries)
+	entries := make([]side.Entry, 0, min(int(reply.Count), len(packed)))
+	for len(packed) > 0 {
+		key, row, rest, err := wire.NextPair(packed)
+		if err != nil {
+			return nil, err
+		}
+		entries, packed = append(entries, entryOf(t, key, row, keysOnly)), rest
+	}
+	return entries, nil
+}
+
+func entryOf(t *layout.Table, key record.Key, row record.Row, keysOnly bool) side.Entry {
+	if !keysOnly && !row.Valid(len(t.Shape.Columns)) {
+		return side.Entry{Key: key, Problem: "the stored bytes are not a row of the table"}
+	}
+	return side.Entry{Key: key, Row: row}
+}
+
+// Lookup reads some keys, each group's in one call. A row that is as expected
+// does not travel.
+func (s *Store) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
+	expecting := request.Expect != nil && !request.KeysOnly
+	if expecting && len(request.Expect) != len(request.Keys) {
+		return nil, nil, fmt.Errorf("a lookup of %d keys expects %d rows", len(request.Keys), len(request.Expect))
+	}
+	t, err := s.stored(ctx, request.Table)
+	if err != nil {
+		return nil, nil, err
+	}
+	get := wire.Get{KeysOnly: request.KeysOnly}
+	if get.View, err = s.view(ctx); err != nil {
+		return nil, nil, err
+	}
+	for i, key := range request.Keys {
+		if expecting {
+			get.AddExpected(t, key, request.Expect[i])
+		} else {
+			get.Add(t, key)
+		}
+	}
+	got := get.Run(ctx, s.storage)
+	if got.Err != nil {
+		return nil, nil, got.Err
+	}
+	entries := make([]side.Entry, len(request.Keys))
+	for i, row := range got.Rows {
+		if expecting && row != nil && len(row) == 0 {
+			entries[i] = side.Entry{Key: request.Keys[i], Row: request.Expect[i]}
+		} else {
+			entries[i] = entryOf(t, request.Keys[i], row, request.KeysOnly)
+		}
+	}
+	return entries, side.Positions{0: side.EndOf(max(got.High, get.View.At.GetIndex()))}, nil
+}

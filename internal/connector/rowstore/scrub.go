@@ -1,0 +1,70 @@
+package rowstore
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// ScrubNodes returns the number of storage nodes, counting every copy.
+func (s *Store) ScrubNodes() int { return len(s.topology.Storage) }
+
+func (s *Store) storageNode(node int) (*wire.Node, error) {
+	if node < 0 || node >= s.ScrubNodes() {
+		return nil, fmt.Errorf("there is no storage node %d among %d", node, s.ScrubNodes())
+	}
+	return s.storage[s.topology.GroupOf(node)].Nodes[node%s.topology.Copies], nil
+}
+
+// Scrub has one node compare some of its rows with their sums.
+func (s *Store) Scrub(ctx context.Context, node int, resume []byte, maxBytes int) (side.ScrubStep, error) {
+	client, err := s.storageNode(node)
+	if err != nil {
+		return side.ScrubStep{}, err
+	}
+	request := &rowpb.ScrubRequest{Resume: resume, MaxBytes: uint64(max(maxBytes, 0))}
+	if request.Tables, err = s.migrated(ctx); err != nil {
+		return side.ScrubStep{}, err
+	}
+	if request.View, err = s.view(ctx); err != nil {
+		return side.ScrubStep{}, err
+	}
+	reply, err := wire.Checked(client.Scrub(ctx, request))
+	if err != nil {
+		return side.ScrubStep{}, fmt.Errorf("storage node %s: %w", client.Address, err)
+	}
+	step := side.ScrubStep{Bytes: reply.Bytes, Resume: reply.Resume}
+	for _, span := range reply.Damaged {
+		t := s.catalog.Load().tables.ByID(span.Table)
+		if t == nil {
+			return side.ScrubStep{}, fmt.Errorf("storage node %s scrubbed a table that it was not asked to", client.Address)
+		}
+		step.Damaged = append(step.Damaged, side.Damage{Table: t.Shape.Name, Range: side.Range{From: span.From, To: span.To}})
+	}
+	return step, nil
+}
+
+// Mend has a node settle one damage, and then has the primary forget its cached
+// rows, so that a transaction too sees what the node now stores.
+func (s *Store) Mend(ctx context.Context, node int, damage side.Damage) error {
+	client, err := s.storageNode(node)
+	if err != nil {
+		return err
+	}
+	t, err := s.named(ctx, damage.Table)
+	if err != nil {
+		return err
+	}
+	request := &rowpb.MendRequest{Span: &rowpb.Span{Table: t.ID, From: damage.Range.From, To: damage.Range.To}}
+	if request.View, err = s.view(ctx); err != nil {
+		return err
+	}
+	if _, err := wire.Checked(client.Mend(ctx, request)); err != nil {
+		return fmt.Errorf("storage node %s: %w", client.Address, err)
+	}
+	_, err = s.command(ctx, &rowpb.CommandRequest{Command: &rowpb.CommandRequest_DropCache{DropCache: new(rowpb.DropCache)}})
+	return err
+}

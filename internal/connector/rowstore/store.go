@@ -1,0 +1,163 @@
+// Package rowstore connects to the built-in row store, as a migration's source
+// and as the gateway's store outside a migration.
+//
+// Writes and fences go to the primary. A read asks the primary only for its
+// position, in a call shared with other reads, and then reads from the storage
+// nodes at or after it. A Store may be used from many goroutines.
+package rowstore
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+// Scheme is the scheme of a row store's URL.
+const Scheme = "rowstore"
+
+// URL returns the URL of the row store whose primary has these replicas.
+func URL(primaries []string) string { return Scheme + "://" + strings.Join(primaries, ",") }
+
+// Store is an open row store.
+type Store struct {
+	config   side.Config
+	network  *transport.Network
+	topology layout.Topology
+	primary  *wire.Primary
+	storage  wire.Groups
+
+	catalog atomic.Pointer[catalog]
+	// refreshing holds a token while the catalog is being fetched.
+	refreshing chan struct{}
+	// released is the last log index that a Log has let go of.
+	released atomic.Uint64
+
+	life       context.Context
+	close      context.CancelFunc
+	background sync.WaitGroup
+}
+
+var _ interface {
+	side.Side
+	side.Catalog
+	side.TableCreator
+	side.Scrubber
+} = (*Store)(nil)
+
+// Open asks the primary for the store's nodes and tables.
+func Open(ctx context.Context, network *transport.Network, config side.Config) (*Store, error) {
+	primaries, err := parseURL(config.URL)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{config: config, network: network, primary: wire.NewPrimary(network, primaries), refreshing: make(chan struct{}, 1)}
+	reply, err := wire.Ask(ctx, s.primary, rowpb.PrimaryClient.Catalog, new(rowpb.CatalogRequest))
+	if err != nil {
+		return nil, fmt.Errorf("reaching the row store at %s: %w", config.URL, err)
+	}
+	s.topology = layout.Topology{Primaries: primaries, Storage: reply.Storage, Copies: int(reply.Copies)}
+	if s.storage, err = wire.DialGroups(network, s.topology); err != nil {
+		return nil, err
+	}
+	if _, err := s.extendCatalog(new(catalog), reply); err != nil {
+		return nil, err
+	}
+	s.life, s.close = context.WithCancel(context.Background())
+	s.background.Go(s.sendReleases)
+	return s, nil
+}
+
+func parseURL(url string) ([]string, error) {
+	list, ok := strings.CutPrefix(url, Scheme+"://")
+	addresses := strings.Split(strings.TrimSuffix(list, "/"), ",")
+	for _, address := range addresses {
+		_, _, err := net.SplitHostPort(address)
+		ok = ok && err == nil && !strings.ContainsAny(address, "@/?")
+	}
+	if !ok {
+		return nil, fmt.Errorf("a row store's URL is %s://HOST:PORT[,HOST:PORT,HOST:PORT], naming the primary's replicas", Scheme)
+	}
+	return addresses, nil
+}
+
+// Close ends the store's logs. It leaves the network's connections open.
+func (s *Store) Close() {
+	s.close()
+	s.background.Wait()
+}
+
+// Layout returns one shard with one lane: the primary takes each stream of the
+// other side whole.
+func (s *Store) Layout() side.Layout {
+	return side.Layout{Shards: 1, Lanes: 1, Slotted: true, Sliced: true}
+}
+
+func checkShard(shard int) error {
+	if shard != 0 {
+		return fmt.Errorf("the row store has one shard and one stream, numbered 0, and not %d", shard)
+	}
+	return nil
+}
+
+// Ping waits until the primary serves and every storage group has caught up
+// with it. If ctx ends first, it says what was wrong.
+func (s *Store) Ping(ctx context.Context) error {
+	var cause error
+	for {
+		err := s.reachStorage(ctx)
+		if err == nil {
+			return nil
+		} else if cause == nil || ctx.Err() == nil {
+			cause = err
+		}
+		select {
+		case <-ctx.Done():
+			return cause
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+func (s *Store) reachStorage(ctx context.Context) error {
+	view, err := s.view(ctx)
+	if err != nil {
+		return err
+	}
+	return s.eachGroup(ctx, func(ctx context.Context, group int) error {
+		_, err := s.measure(ctx, group, &rowpb.MeasureRequest{View: view})
+		return err
+	})
+}
+
+// view returns the view of a linearizable read that starts now.
+func (s *Store) view(ctx context.Context) (*rowpb.View, error) {
+	status, err := s.primary.Status(ctx)
+	return &rowpb.View{At: status.GetHead()}, err
+}
+
+func (s *Store) eachGroup(ctx context.Context, do func(ctx context.Context, group int) error) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	for group := range s.storage {
+		tasks.Go(func() error { return do(ctx, group) })
+	}
+	return tasks.Wait()
+}
+
+// command runs a command that does no harm if it is repeated, and returns its log index.
+func (s *Store) command(ctx context.Context, request *rowpb.CommandRequest) (uint64, error) {
+	request.Migration = s.config.Migration
+	reply, err := wire.Ask(ctx, s.primary, rowpb.PrimaryClient.Command, request)
+	return reply.GetIndex(), err
+}

@@ -1,0 +1,98 @@
+package primary
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const maxRejections = 100
+
+// decodeWrites reads puts and deletes, and notes in reply those that no table can hold.
+func (n *node) decodeWrites(packed wire.Changes, reply *rowpb.CommandReply) ([]wire.Change, error) {
+	if len(packed) > wire.MaxTxnBytes {
+		return nil, wire.ErrTxnSize
+	}
+	changes, err := packed.Decode(nil)
+	if err != nil {
+		return nil, err
+	}
+	tables := n.state.Load().tables
+	var first error
+	reply.Rejected = map[uint32]string{}
+	for i := 0; i < len(changes) && len(reply.Rejected) < maxRejections; i++ {
+		table, key, row := tables.ByID(changes[i].Address.Table()), changes[i].Address.Key(), changes[i].Row
+		if table == nil {
+			return nil, errors.New("a change names a table that does not exist")
+		}
+		// Deleting a key that no row can have is no error: it is absent already.
+		if row == nil {
+			continue
+		}
+		if err := table.CheckOp(record.Put, key, row); err != nil {
+			if reply.Rejected[uint32(i)] = err.Error(); first == nil {
+				first = fmt.Errorf("%w: table %q: %w", side.ErrInvalid, table.Shape.Name, err)
+			}
+		}
+	}
+	return changes, first
+}
+
+// write logs changes that need no old row.
+func (r *round) write(flags wire.Flags, changes []wire.Change) error {
+	if r.noRoom != nil {
+		return r.noRoom
+	}
+	for _, change := range changes {
+		r.sequencer.cache.put(string(change.Address), change.Row)
+		r.log(flags, change.Address, change.Row)
+	}
+	return nil
+}
+
+func (r *round) cursor(lane side.Lane) (cursor side.Cursor, ok bool) {
+	if cursor, ok = r.cursors[lane]; !ok {
+		cursor, ok = r.state.cursors[lane]
+	}
+	return cursor, ok
+}
+
+func (r *round) setCursor(lane side.Lane, cursor side.Cursor) {
+	if r.cursors == nil {
+		r.cursors = side.Cursors{}
+	}
+	r.cursors[lane] = cursor
+}
+
+func (r *round) setCursors(cursors []*rowpb.Cursor) error {
+	if fence := r.state.fence(); fence.Step == side.Retired {
+		return &side.FencedError{Fence: fence}
+	}
+	for _, c := range cursors {
+		lane, cursor := wire.ToCursor(c)
+		if old, ok := r.cursor(lane); !ok || old.Generation < cursor.Generation {
+			r.setCursor(lane, cursor)
+		}
+	}
+	return nil
+}
+
+func (r *round) replay(batch *rowpb.Apply, changes []wire.Change) error {
+	if fence := r.state.fence(); fence.Step != side.Standby {
+		return &side.FencedError{Fence: fence}
+	}
+	lane, from := wire.ToCursor(batch.GetFrom())
+	if stored, ok := r.cursor(lane); !ok || stored != from {
+		return side.ErrCursorMoved
+	}
+	if err := r.write(wire.Replayed, changes); err != nil {
+		return err
+	}
+	_, to := wire.ToCursor(batch.GetTo())
+	r.setCursor(lane, to)
+	return nil
+}

@@ -1,0 +1,169 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// space is the first byte of a stored key.
+type space byte
+
+const (
+	damageSpace space = 'd'
+	markSpace   space = 'm'
+	rowSpace    space = 'r'
+	sumSpace    space = 's'
+)
+
+const (
+	formatVersion = 1
+	// prefixBytes is the size of what comes before a row's key in a stored key.
+	prefixBytes = 5
+)
+
+var markKey = []byte{byte(markSpace)}
+
+// at appends the stored key for a row's address.
+func (s space) at(dst []byte, address wire.Address) []byte {
+	return append(append(dst, byte(s)), address...)
+}
+
+func (s space) key(table uint32, key []byte) []byte {
+	return wire.AppendAddress([]byte{byte(s)}, table, key)
+}
+
+// bounds returns the stored keys that a span starts at and ends before.
+func (s space) bounds(span *rowpb.Span) (lower, upper []byte) {
+	lower = s.key(span.GetTable(), span.GetFrom())
+	if len(span.GetTo()) == 0 {
+		return lower, s.key(span.GetTable()+1, nil)
+	}
+	return lower, s.key(span.GetTable(), span.GetTo())
+}
+
+func (s space) within(span *rowpb.Span) *pebble.IterOptions {
+	lower, upper := s.bounds(span)
+	return &pebble.IterOptions{LowerBound: lower, UpperBound: upper}
+}
+
+func sumOf(row []byte) (sum [8]byte) {
+	binary.BigEndian.PutUint64(sum[:], xxh3.Hash(row))
+	return sum
+}
+
+// writer adds rows and their sums to a batch. Writing to a batch that is not
+// indexed cannot fail.
+type writer struct {
+	*pebble.Batch
+	key []byte
+}
+
+// put stores a value, or deletes it if it is nil.
+func (w *writer) put(s space, address wire.Address, value []byte) {
+	if w.key = s.at(w.key[:0], address); value == nil {
+		_ = w.Delete(w.key, nil)
+	} else {
+		_ = w.Set(w.key, value, nil)
+	}
+}
+
+func (w *writer) putSum(address wire.Address, row record.Row) {
+	if row == nil {
+		w.put(sumSpace, address, nil)
+		return
+	}
+	sum := sumOf(row)
+	w.put(sumSpace, address, sum[:])
+}
+
+func (w *writer) clear(s space, span *rowpb.Span) {
+	lower, upper := s.bounds(span)
+	_ = w.DeleteRange(lower, upper, nil)
+}
+
+func (w *writer) commit() error { return errors.Join(w.Commit(pebble.NoSync), w.Close()) }
+
+// point is a place in the log.
+type point struct{ index, epoch uint64 }
+
+func pointOf(p *rowpb.Point) point    { return point{p.GetIndex(), p.GetEpoch()} }
+func (p point) message() *rowpb.Point { return &rowpb.Point{Index: p.index, Epoch: p.epoch} }
+
+// mark says whose rows a disk holds, and as of which point.
+type mark struct {
+	Version       uint8
+	Group, Groups uint32
+	Index, Epoch  uint64
+}
+
+func (n *node) putMark(w *writer, at point) {
+	value, _ := binary.Append(nil, binary.BigEndian, mark{formatVersion, uint32(n.group), uint32(n.groups), at.index, at.epoch})
+	_ = w.Set(markKey, value, nil)
+}
+
+// readMark returns the point that the disk is at. A disk with no mark holds
+// nothing, or a part of an unfinished copy, and is emptied.
+func (n *node) readMark() (point, error) {
+	value, closer, err := n.db.Get(markKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return point{}, n.erase()
+	} else if err != nil {
+		return point{}, err
+	}
+	defer closer.Close()
+	var m mark
+	if _, err := binary.Decode(value, binary.BigEndian, &m); err != nil || m.Version != formatVersion {
+		return point{}, fmt.Errorf("the directory is in storage format %x, and this program reads %02x", value[:min(1, len(value))], formatVersion)
+	}
+	if int(m.Group) != n.group || int(m.Groups) != n.groups {
+		return point{}, fmt.Errorf("the directory holds group %d of %d, and this node is in group %d of %d", m.Group, m.Groups, n.group, n.groups)
+	}
+	return point{m.Index, m.Epoch}, nil
+}
+
+func (n *node) erase() error {
+	if err := n.db.DeleteRange([]byte{0}, []byte{0xFF}, pebble.NoSync); err != nil {
+		return err
+	}
+	return n.db.Flush()
+}
+
+// diskOptions has no write-ahead log, because the primary's log is one, and no
+// compression, so that a span's size on disk is the size of its rows.
+func diskOptions(cacheBytes int64) *pebble.Options {
+	options := &pebble.Options{
+		CacheSize:                   cacheBytes,
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		MemTableSize:                32 << 20,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       64,
+		LBaseMaxBytes:               256 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		Logger:                      pebbleLogger{pebble.DefaultLogger},
+	}
+	options.TargetFileSizes[0] = 8 << 20
+	for i := range options.Levels {
+		options.Levels[i].BlockSize = 16 << 10
+		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.EnsureDefaults()
+	return options
+}
+
+type pebbleLogger struct{ pebble.Logger }
+
+func (pebbleLogger) Infof(format string, args ...any)  { slog.Debug(fmt.Sprintf(format, args...)) }
+func (pebbleLogger) Errorf(format string, args ...any) { slog.Error(fmt.Sprintf(format, args...)) }

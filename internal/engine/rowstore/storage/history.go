@@ -1,0 +1,140 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	// A version is kept this long after the next replaces it, so that a
+	// transaction can read all of its groups at one point.
+	keepVersionFor = time.Second
+	maxVersions    = 4096
+	// maxWait is how long a read waits for the node to reach its point.
+	maxWait = 3 * time.Second
+)
+
+// version is the node's rows from one log index until the next version's.
+type version struct {
+	index    uint64
+	snapshot *pebble.Snapshot
+	made     time.Time
+}
+
+// history holds the recent versions, which are all that reads see.
+type history struct {
+	mu       sync.RWMutex
+	versions []version
+	applied  point
+	// fault, if set, is why the node cannot follow the log.
+	fault   error
+	changed chan struct{}
+}
+
+func newHistory() *history { return &history{changed: make(chan struct{})} }
+
+func (h *history) update(change func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	change()
+	close(h.changed)
+	h.changed = make(chan struct{})
+}
+
+// advance moves to a point. The snapshot is nil if no row has changed.
+func (h *history) advance(to point, snapshot *pebble.Snapshot) {
+	h.update(func() {
+		now := time.Now()
+		if snapshot != nil {
+			h.versions = append(h.versions, version{to.index, snapshot, now})
+		}
+		for len(h.versions) > maxVersions || len(h.versions) > 1 && now.Sub(h.versions[1].made) > keepVersionFor {
+			_ = h.versions[0].snapshot.Close()
+			h.versions = h.versions[1:]
+		}
+		h.applied, h.fault = to, nil
+	})
+}
+
+// reset forgets every version. With a nil snapshot, reads wait for the next.
+func (h *history) reset(to point, snapshot *pebble.Snapshot) {
+	h.update(func() {
+		for _, v := range h.versions {
+			_ = v.snapshot.Close()
+		}
+		h.applied, h.versions = to, nil
+		if snapshot != nil {
+			h.versions = []version{{to.index, snapshot, time.Now()}}
+		}
+	})
+}
+
+func (h *history) fail(fault error) { h.update(func() { h.fault = fault }) }
+
+func (h *history) position() point {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.applied
+}
+
+// open waits until the node has reached a view, and returns an iterator over
+// it and the point that it is of. Clones of the iterator see the same rows.
+func (h *history) open(ctx context.Context, view *rowpb.View, options *pebble.IterOptions) (*pebble.Iterator, point, error) {
+	var timeout <-chan time.Time
+	for {
+		iter, at, changed, err := h.tryOpen(view, options)
+		if changed == nil {
+			return iter, at, err
+		}
+		if timeout == nil {
+			timeout = time.After(maxWait)
+		}
+		select {
+		case <-changed:
+		case <-timeout:
+			return nil, at, fmt.Errorf("%w: the storage node is at position %d, short of %d", side.ErrUnavailable, at.index, view.GetAt().GetIndex())
+		case <-ctx.Done():
+			return nil, at, ctx.Err()
+		}
+	}
+}
+
+// tryOpen returns a channel to wait on if it is too early. A point in a later
+// epoch is not reached by index alone: the primary may have lost data and
+// used that index again.
+func (h *history) tryOpen(view *rowpb.View, options *pebble.IterOptions) (*pebble.Iterator, point, <-chan struct{}, error) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	want, at, newest := pointOf(view.GetAt()), h.applied, len(h.versions)-1
+	switch {
+	case h.fault != nil:
+		return nil, at, nil, h.fault
+	case newest < 0 || at.index < want.index || at.epoch < want.epoch:
+		return nil, at, h.changed, nil
+	case view.GetExact():
+		at, newest = want, sort.Search(len(h.versions), func(i int) bool { return h.versions[i].index > want.index })-1
+		if newest < 0 {
+			return nil, at, nil, wire.ErrViewGone
+		}
+	}
+	iter, err := h.versions[newest].snapshot.NewIter(options)
+	return iter, at, nil, err
+}
+
+// await waits until the node has reached a view.
+func (h *history) await(ctx context.Context, view *rowpb.View) error {
+	iter, _, err := h.open(ctx, view, nil)
+	if err != nil {
+		return err
+	}
+	return iter.Close()
+}

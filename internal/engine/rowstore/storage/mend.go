@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// mendTimeout bounds how long a silent peer keeps the node from the log.
+const mendTimeout = 500 * time.Millisecond
+
+// Mend replaces a span with a sound copy of it, or failing that makes its sums
+// agree with its rows.
+func (n *node) Mend(ctx context.Context, request *rowpb.MendRequest) (*rowpb.Done, error) {
+	err := n.rewrite(ctx, request.View, func(w *writer, at point) error {
+		content, err := n.bestContent(ctx, &rowpb.View{At: at.message(), Exact: true}, request.Span)
+		if err != nil {
+			return err
+		}
+		for _, s := range []space{damageSpace, rowSpace, sumSpace} {
+			w.clear(s, request.Span)
+		}
+		for len(content) > 0 {
+			var key, row []byte
+			if key, row, content, err = wire.NextPair(content); err != nil {
+				return err
+			}
+			address := wire.AppendAddress(nil, request.Span.GetTable(), key)
+			w.put(rowSpace, address, row)
+			w.putSum(address, row)
+		}
+		return nil
+	})
+	return &rowpb.Done{Refusal: wire.Refuse(err)}, nil
+}
+
+// bestContent returns a span's keys and rows from a sound peer, or the node's
+// own if every peer says that it is damaged too.
+func (n *node) bestContent(ctx context.Context, view *rowpb.View, span *rowpb.Span) (record.Pack, error) {
+	var unheard error
+	for _, peer := range n.peers.Nodes {
+		content, err := scanAll(span, func(rest *rowpb.Span) (*rowpb.ScanReply, error) {
+			ctx, cancel := context.WithTimeout(ctx, mendTimeout)
+			defer cancel()
+			return wire.Checked(peer.Scan(ctx, &rowpb.ScanRequest{View: view, Span: rest, MaxBytes: maxReplyBytes, Sound: true}))
+		})
+		if err == nil {
+			return content, nil
+		} else if !errors.Is(err, wire.ErrDamaged) {
+			unheard = fmt.Errorf("asking storage node %s for its copy: %w", peer.Address, err)
+		}
+	}
+	if unheard != nil {
+		return nil, unheard
+	}
+	return scanAll(span, func(rest *rowpb.Span) (*rowpb.ScanReply, error) {
+		return n.scan(ctx, &rowpb.ScanRequest{View: view, Span: rest, MaxBytes: maxReplyBytes})
+	})
+}
+
+func scanAll(span *rowpb.Span, scan func(*rowpb.Span) (*rowpb.ScanReply, error)) (content record.Pack, err error) {
+	for from := span.GetFrom(); ; {
+		reply, err := scan(&rowpb.Span{Table: span.GetTable(), From: from, To: span.GetTo()})
+		if err != nil {
+			return nil, err
+		}
+		if content, from = append(content, reply.Entries...), reply.Next; from == nil {
+			return content, nil
+		}
+	}
+}
+
+// Corrupt changes stored rows and leaves their sums as they are.
+func (n *node) Corrupt(ctx context.Context, request *rowpb.CorruptRequest) (*rowpb.Done, error) {
+	if !n.config.AllowTamper {
+		return &rowpb.Done{Refusal: wire.Refuse(wire.ErrNoTamper)}, nil
+	}
+	err := n.rewrite(ctx, request.View, func(w *writer, _ point) error {
+		changes, err := wire.Changes(request.Changes).Decode(nil)
+		for _, change := range changes {
+			w.put(rowSpace, change.Address, change.Row)
+		}
+		return err
+	})
+	return &rowpb.Done{Refusal: wire.Refuse(err)}, nil
+}
+
+// rewrite durably changes rows outside the log, while the node stands still at
+// or after a view. No later read sees the rows as they were.
+func (n *node) rewrite(ctx context.Context, view *rowpb.View, change func(*writer, point) error) error {
+	if err := n.history.await(ctx, view); err != nil {
+		return err
+	}
+	err := func() error {
+		n.writing.Lock()
+		defer n.writing.Unlock()
+		at, w := n.history.position(), &writer{Batch: n.db.NewBatch()}
+		if at.index == 0 {
+			return errors.New("the storage node is being rebuilt")
+		}
+		if err := change(w, at); err != nil {
+			return errors.Join(err, w.Close())
+		}
+		if err := w.commit(); err != nil {
+			return err
+		}
+		n.history.reset(at, n.db.NewSnapshot())
+		return nil
+	}()
+	if err != nil {
+		return err
+	}
+	return n.db.Flush()
+}

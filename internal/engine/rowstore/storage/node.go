@@ -1,0 +1,125 @@
+// Package storage is a storage node of the row store. It follows its group's
+// slice of the primary's log into Pebble, and serves reads and scans.
+//
+// # Concurrency
+//
+// One goroutine applies the log, and takes a Pebble snapshot after each commit.
+// Reads see only those snapshots, so each knows its exact position, and waits
+// until the node has reached the position that it names. Whatever changes rows
+// holds node.writing.
+//
+// # Stored keys
+//
+//	'm'                  version u8, group u32, groups u32, log index u64, epoch u64
+//	'r' table u32, key   the row
+//	's' table u32, key   the row's xxh3, u64
+//	'd' table u32, key   the end of a damaged span that starts at key
+//
+// Numbers are big-endian. A sum is written with its row but lands in other
+// files, so a scrub finds a removed row as well as a changed one, and a write
+// never has to read.
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+// Config describes one storage node.
+type Config struct {
+	Dir string
+	// Listen defaults to the node's address in Topology. Listener, if set, takes its place.
+	Listen   string
+	Listener net.Listener
+	// Node is this node's place in Topology.Storage.
+	Node        int
+	Topology    layout.Topology
+	Network     *transport.Network
+	AllowTamper bool
+	// CacheBytes is the memory for Pebble's tables and cache. The default is 512 MiB.
+	CacheBytes int64
+	// FlushEvery bounds how much of the log a restart reads again, and so how
+	// much the primary keeps. The default is 30 s.
+	FlushEvery time.Duration
+}
+
+type node struct {
+	rowpb.UnimplementedStorageServer
+	config        Config
+	group, groups int
+	options       *pebble.Options
+	db            *pebble.DB
+	history       *history
+	primary       *wire.Primary
+	peers         *wire.Group
+
+	writing sync.Mutex
+	// flushed is a log index that the disk has reached durably.
+	flushed atomic.Uint64
+}
+
+// Run runs the node until ctx ends, and then returns nil.
+func Run(ctx context.Context, config Config) (err error) {
+	n, err := newNode(config)
+	if err != nil {
+		return err
+	}
+	if n.db, err = pebble.Open(filepath.Join(config.Dir, "rows"), n.options); err != nil {
+		return err
+	}
+	defer func() {
+		n.history.reset(point{}, nil)
+		err = errors.Join(err, n.db.Close())
+	}()
+	at, err := n.readMark()
+	if err != nil {
+		return fmt.Errorf("%s: %w", config.Dir, err)
+	}
+	n.history.reset(at, n.db.NewSnapshot())
+	n.flushed.Store(at.index)
+
+	server := config.Network.NewServer()
+	rowpb.RegisterStorageServer(server, n)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return wire.Serve(ctx, config.Network, server, config.Listener, n.config.Listen) })
+	tasks.Go(func() error { return n.report(ctx) })
+	n.follow(ctx)
+	return errors.Join(tasks.Wait(), n.flush())
+}
+
+func newNode(config Config) (*node, error) {
+	topology := config.Topology
+	if err := topology.Validate(); err != nil {
+		return nil, err
+	}
+	if config.Node < 0 || config.Node >= len(topology.Storage) {
+		return nil, fmt.Errorf("there is no storage node %d among %d", config.Node, len(topology.Storage))
+	}
+	self, group := topology.Storage[config.Node], topology.GroupOf(config.Node)
+	config.Listen, config.FlushEvery = cmp.Or(config.Listen, self), cmp.Or(config.FlushEvery, 30*time.Second)
+	others := slices.DeleteFunc(slices.Clone(topology.Members(group)), func(address string) bool { return address == self })
+	peers, err := wire.DialGroup(config.Network, others)
+	return &node{
+		config: config, group: group, groups: topology.Groups(),
+		options: diskOptions(cmp.Or(config.CacheBytes, 512<<20)),
+		history: newHistory(),
+		primary: wire.NewPrimary(config.Network, topology.Primaries),
+		peers:   peers,
+	}, err
+}

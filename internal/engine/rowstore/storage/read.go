@@ -1,0 +1,113 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// maxReplyBytes is where a reply stops, to be continued by another call.
+const maxReplyBytes = 16 << 20
+
+// omitted stands for a row that exists and is not sent.
+var omitted = []byte{}
+
+// storedRow returns the row at an iterator. Only damage can leave a value
+// empty, and that must not read as omitted, so it reads as a row cut short.
+func storedRow(iter *pebble.Iterator) []byte {
+	if row := iter.Value(); len(row) > 0 {
+		return row
+	}
+	return []byte{0xFF}
+}
+
+// Get reads rows by address.
+func (n *node) Get(ctx context.Context, request *rowpb.GetRequest) (*rowpb.GetReply, error) {
+	iter, at, err := n.history.open(ctx, request.View, nil)
+	if err != nil {
+		return &rowpb.GetReply{Refusal: wire.Refuse(err)}, nil
+	}
+	rows, err := getRows(iter, request)
+	if err = errors.Join(err, iter.Close()); err != nil {
+		return &rowpb.GetReply{Refusal: wire.Refuse(err)}, nil
+	}
+	return &rowpb.GetReply{Index: at.index, Rows: rows}, nil
+}
+
+func getRows(iter *pebble.Iterator, request *rowpb.GetRequest) (rows record.Pack, err error) {
+	var address, key []byte
+	keys, expected := record.Pack(request.Keys), request.Expected
+	for len(keys) > 0 && len(rows) < maxReplyBytes {
+		if address, keys, err = keys.Next(); err != nil {
+			return nil, err
+		}
+		var row []byte
+		if key = rowSpace.at(key[:0], address); iter.SeekPrefixGE(key) {
+			row = storedRow(iter)
+		}
+		if err := iter.Error(); err != nil {
+			return nil, err
+		}
+		same := false
+		if len(expected) >= wire.HashBytes {
+			same, expected = wire.RowHash(row) == [wire.HashBytes]byte(expected), expected[wire.HashBytes:]
+		}
+		if row != nil && (same || request.KeysOnly) {
+			row = omitted
+		}
+		if rows == nil {
+			// Guess that the other rows and keys are like this one.
+			rows = make(record.Pack, 0, min((len(row)+4)*(2+len(keys)/(len(address)+1)), maxReplyBytes))
+		}
+		rows = rows.Append(row)
+	}
+	return rows, nil
+}
+
+// Scan reads the first rows of a span.
+func (n *node) Scan(ctx context.Context, request *rowpb.ScanRequest) (*rowpb.ScanReply, error) {
+	reply, err := n.scan(ctx, request)
+	if err != nil {
+		return &rowpb.ScanReply{Refusal: wire.Refuse(err)}, nil
+	}
+	return reply, nil
+}
+
+func (n *node) scan(ctx context.Context, request *rowpb.ScanRequest) (_ *rowpb.ScanReply, err error) {
+	iter, at, err := n.history.open(ctx, request.View, rowSpace.within(request.Span))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, iter.Close()) }()
+	if request.Sound {
+		if err := checkSound(iter, request.Span); err != nil {
+			return nil, err
+		}
+	}
+	const smallBytes = 32 << 10
+	reply, budget := &rowpb.ScanReply{Index: at.index}, int(min(request.MaxBytes, maxReplyBytes))
+	var entries record.Pack
+	for iter.First(); iter.Valid(); iter.Next() {
+		key, row := iter.Key()[prefixBytes:], omitted
+		if reply.Count > 0 && len(entries) >= budget {
+			reply.Next = bytes.Clone(key)
+			break
+		}
+		if !request.KeysOnly {
+			row = storedRow(iter)
+		}
+		if len(entries) > smallBytes && cap(entries) < budget {
+			entries = append(make(record.Pack, 0, budget+len(key)+len(row)+smallBytes), entries...)
+		}
+		entries = entries.Append(key).Append(row)
+		reply.Count++
+	}
+	reply.Entries = entries
+	return reply, nil
+}

@@ -1,0 +1,187 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// Damaged rows within this many rows and bytes of each other are one damage.
+const (
+	bucketRows  = 1024
+	bucketBytes = 1 << 20
+)
+
+// inspection is the outcome of comparing a span's rows with their sums.
+type inspection struct {
+	damaged []*rowpb.Span
+	bytes   int64
+	// next is the first key that was not compared, if there is one.
+	next []byte
+}
+
+// inspect walks a span's rows and sums side by side, which finds changed,
+// removed and added rows alike. It compares at least one key.
+func inspect(view *pebble.Iterator, span *rowpb.Span, budget int64) (found inspection, err error) {
+	rows, err := view.Clone(pebble.CloneOptions{IterOptions: rowSpace.within(span)})
+	if err != nil {
+		return found, err
+	}
+	defer func() { err = errors.Join(err, rows.Close()) }()
+	sums, err := view.Clone(pebble.CloneOptions{IterOptions: sumSpace.within(span)})
+	if err != nil {
+		return found, err
+	}
+	defer func() { err = errors.Join(err, sums.Close()) }()
+
+	var compared, bucketEndRows, bucketEndBytes int64
+	rows.First()
+	sums.First()
+	for ; rows.Valid() || sums.Valid(); compared++ {
+		order, key := firstOf(rows, sums)
+		if compared > 0 && found.bytes >= budget {
+			found.next = bytes.Clone(key)
+			break
+		}
+		if order != 0 || !matches(rows.Value(), sums.Value()) {
+			if compared >= bucketEndRows || found.bytes >= bucketEndBytes {
+				bucketEndRows, bucketEndBytes = compared+bucketRows, found.bytes+bucketBytes
+				found.damaged = append(found.damaged, &rowpb.Span{Table: span.Table, From: bytes.Clone(key)})
+			}
+			found.damaged[len(found.damaged)-1].To = append(bytes.Clone(key), 0)
+		}
+		found.bytes += int64(len(key))
+		if order <= 0 {
+			found.bytes += int64(len(rows.Value()))
+			rows.Next()
+		}
+		if order >= 0 {
+			sums.Next()
+		}
+	}
+	return found, nil
+}
+
+func matches(row, storedSum []byte) bool {
+	sum := sumOf(row)
+	return bytes.Equal(sum[:], storedSum)
+}
+
+// firstOf compares the keys of two iterators, of which one may have ended, and
+// returns the lesser.
+func firstOf(rows, sums *pebble.Iterator) (order int, key []byte) {
+	switch {
+	case !sums.Valid():
+		order = -1
+	case !rows.Valid():
+		order = 1
+	default:
+		order = bytes.Compare(rows.Key()[prefixBytes:], sums.Key()[prefixBytes:])
+	}
+	if order > 0 {
+		return order, sums.Key()[prefixBytes:]
+	}
+	return order, rows.Key()[prefixBytes:]
+}
+
+func checkSound(view *pebble.Iterator, span *rowpb.Span) error {
+	found, err := inspect(view, span, math.MaxInt64)
+	if err == nil && len(found.damaged) > 0 {
+		return wire.ErrDamaged
+	}
+	return err
+}
+
+// Scrub checks the next part of some tables. Its place is an address.
+func (n *node) Scrub(ctx context.Context, request *rowpb.ScrubRequest) (*rowpb.ScrubReply, error) {
+	reply, err := n.scrub(ctx, request)
+	if err != nil {
+		return &rowpb.ScrubReply{Refusal: wire.Refuse(err)}, nil
+	}
+	return reply, nil
+}
+
+func (n *node) scrub(ctx context.Context, request *rowpb.ScrubRequest) (_ *rowpb.ScrubReply, err error) {
+	place := wire.Address(request.Resume)
+	if len(place) == 0 {
+		place = wire.AppendAddress(nil, 0, nil)
+	} else if !place.Valid() {
+		return nil, record.ErrMalformed
+	}
+	view, _, err := n.history.open(ctx, request.View, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, view.Close()) }()
+	reply := new(rowpb.ScrubReply)
+	for _, table := range slices.Sorted(slices.Values(request.Tables)) {
+		span := &rowpb.Span{Table: table}
+		if table < place.Table() {
+			continue
+		} else if table == place.Table() {
+			span.From = place.Key()
+		}
+		found, err := inspect(view, span, int64(request.MaxBytes)-reply.Bytes)
+		if err != nil {
+			return nil, err
+		}
+		span.To = found.next
+		damaged, err := n.remember(span, found.damaged)
+		if err != nil {
+			return nil, err
+		}
+		reply.Damaged, reply.Bytes = append(reply.Damaged, damaged...), reply.Bytes+found.bytes
+		if found.next != nil {
+			reply.Resume = wire.AppendAddress(nil, table, found.next)
+			break
+		}
+	}
+	return reply, nil
+}
+
+// remember stores new damage, and returns all that starts in a span and has
+// not been mended. Damage outlives a later write to its rows, since it may have
+// been read meanwhile.
+func (n *node) remember(span *rowpb.Span, found []*rowpb.Span) ([]*rowpb.Span, error) {
+	known, err := n.damageIn(span)
+	if err != nil {
+		return nil, err
+	}
+	found = slices.DeleteFunc(found, func(d *rowpb.Span) bool {
+		i, exact := slices.BinarySearchFunc(known, d.From, func(k *rowpb.Span, from []byte) int { return bytes.Compare(k.From, from) })
+		if !exact {
+			i--
+		}
+		return i >= 0 && bytes.Compare(d.To, known[i].To) <= 0
+	})
+	if len(found) == 0 {
+		return known, nil
+	}
+	w := &writer{Batch: n.db.NewBatch()}
+	for _, d := range found {
+		w.put(damageSpace, wire.AppendAddress(nil, d.Table, d.From), d.To)
+	}
+	if err := errors.Join(w.commit(), n.db.Flush()); err != nil {
+		return nil, err
+	}
+	return n.damageIn(span)
+}
+
+func (n *node) damageIn(span *rowpb.Span) (damaged []*rowpb.Span, err error) {
+	iter, err := n.db.NewIter(damageSpace.within(span))
+	if err != nil {
+		return nil, err
+	}
+	for iter.First(); iter.Valid(); iter.Next() {
+		damaged = append(damaged, &rowpb.Span{Table: span.Table, From: bytes.Clone(iter.Key()[prefixBytes:]), To: bytes.Clone(iter.Value())})
+	}
+	return damaged, iter.Close()
+}
