@@ -1,0 +1,173 @@
+package postgres
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// maxRejections bounds the search for the rows that a batch is refused for.
+const maxRejections = 32
+
+// LaneOf implements side.Receiver.
+func (s *Side) LaneOf(t *record.Table, key record.Key) int {
+	if catalog.Collides(t) {
+		return int(xxh3.HashString(t.Name) % lanes)
+	}
+	return record.PartOf(t.Slot(key), lanes)
+}
+
+// Cursors implements side.Receiver.
+func (s *Side) Cursors(ctx context.Context, _ int) (side.Cursors, error) { return s.state.Cursors(ctx) }
+
+// SetCursors implements side.Receiver.
+func (s *Side) SetCursors(ctx context.Context, _ int, cursors side.Cursors) error {
+	return s.state.SetCursors(ctx, cursors)
+}
+
+// Apply implements side.Receiver. It deletes every key of the batch and then
+// inserts the rows, so values may change hands, and identity columns and
+// partitions need no case of their own.
+func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
+	steps, err := s.plan(ctx, batch.Changes)
+	if err != nil {
+		return err
+	}
+	begin := []query{{sql: "BEGIN"}, fromState(s.state.Advance(batch))}
+	if used := sequenceUse(steps); len(used) > 0 {
+		begin = append(begin, fromState(state.MarkSequences(batch.Lane, used)))
+	}
+	return s.state.ClaimLanes(ctx, func() error {
+		err := s.replay(ctx, func(conn *pgxpool.Conn) error { return applyAtOnce(ctx, conn, begin, steps) })
+		if isBadValue(err) {
+			err = s.replay(ctx, func(conn *pgxpool.Conn) error { return applyByParts(ctx, conn, begin, steps) })
+		}
+		return err
+	})
+}
+
+// replay commits the transaction that write begins.
+func (s *Side) replay(ctx context.Context, write func(*pgxpool.Conn) error) error {
+	conn, err := s.pools.replay.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer release(ctx, conn)
+	if err := write(conn); err != nil {
+		return err
+	}
+	return run(ctx, conn, query{sql: "COMMIT"})
+}
+
+// release rolls back an open transaction. If that fails, the pool drops the connection.
+func release(ctx context.Context, conn *pgxpool.Conn) {
+	if conn.Conn().PgConn().TxStatus() != 'I' {
+		_ = run(ctx, conn, query{sql: "ROLLBACK"})
+	}
+	conn.Release()
+}
+
+func applyAtOnce(ctx context.Context, conn *pgxpool.Conn, begin []query, steps []step) error {
+	queries := slices.Clone(begin)
+	for _, step := range steps {
+		more, err := step.queries(step.changes)
+		if err != nil {
+			return err
+		}
+		queries = append(queries, more...)
+	}
+	return run(ctx, conn, queries...)
+}
+
+// applyByParts finds the rows that have bad values. There may be none: a key
+// that the table cannot hold is rightly absent after a Delete.
+func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps []step) error {
+	if err := run(ctx, conn, begin...); err != nil {
+		return err
+	}
+	var rejected side.RejectedError
+	for _, step := range steps {
+		try := func(changes []side.Change) error {
+			queries, err := step.queries(changes)
+			if err != nil {
+				return err
+			}
+			end := []query{{sql: "RELEASE part"}}
+			if err = run(ctx, conn, slices.Insert(queries, 0, query{sql: "SAVEPOINT part"})...); err != nil {
+				end = slices.Insert(end, 0, query{sql: "ROLLBACK TO part"})
+			}
+			return cmp.Or(run(ctx, conn, end...), err)
+		}
+		more, err := bisect(step.changes, try, func(change side.Change, err error) bool {
+			if step.inserts {
+				rejected.Rows = append(rejected.Rows, side.Rejection{Table: change.Table, Key: change.Key, Reason: err.Error()})
+			}
+			return len(rejected.Rows) < maxRejections
+		})
+		if err != nil {
+			return err
+		} else if !more {
+			break
+		}
+	}
+	if len(rejected.Rows) > 0 {
+		return &rejected
+	}
+	return nil
+}
+
+// plan orders a batch's work. A table with every version is written in rounds, each with no key twice.
+func (s *Side) plan(ctx context.Context, changes []side.Change) (steps []step, err error) {
+	var tables []*record.Table
+	byTable := map[*record.Table][]side.Change{}
+	for _, change := range changes {
+		if change.Kind > side.Delete || change.Kind == side.Put && (change.Row == nil || change.Row.Partial()) {
+			return nil, errors.New("a batch may hold only deletes and whole rows")
+		}
+		if byTable[change.Table] == nil {
+			tables = append(tables, change.Table)
+		}
+		byTable[change.Table] = append(byTable[change.Table], change)
+	}
+	for _, t := range tables {
+		r, err := s.relation(ctx, t)
+		if err != nil {
+			return nil, err
+		}
+		for rest := byTable[t]; len(rest) > 0; {
+			round := rest[:roundLength(t, rest)]
+			steps = append(steps, step{relation: r, changes: rest})
+			if len(rest) < len(byTable[t]) { // the first round has deleted every key
+				steps[len(steps)-1].changes = round
+			}
+			puts := slices.DeleteFunc(slices.Clone(round), func(c side.Change) bool { return c.Kind != side.Put })
+			if len(puts) > 0 {
+				steps = append(steps, step{relation: r, changes: puts, inserts: true})
+			}
+			rest = rest[len(round):]
+		}
+	}
+	return steps, nil
+}
+
+func roundLength(t *record.Table, changes []side.Change) int {
+	if t.EveryVersion {
+		seen := map[string]bool{}
+		for i, change := range changes {
+			if seen[string(change.Key)] {
+				return i
+			}
+			seen[string(change.Key)] = true
+		}
+	}
+	return len(changes)
+}

@@ -1,0 +1,146 @@
+// Package catalog describes PostgreSQL tables from the system catalogs.
+//
+// Load takes a fixed number of queries however many tables it describes, and no
+// lock on any of them. A Relation is never changed once it is returned.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// ErrChanged says that a table is gone, or no longer has the columns that were asked for.
+var ErrChanged = errors.New("the table was dropped or altered")
+
+// Relation is a table with all that it takes to read and write it.
+type Relation struct {
+	Table *record.Table
+	OID   uint32
+	// SQL is the table's quoted and qualified name.
+	SQL         string
+	Partitioned bool
+	Columns     []Column
+	// Deferred lists the deferrable unique constraints, which PostgreSQL does
+	// not enforce in the replica role.
+	Deferred []Constraint
+}
+
+// Column is the PostgreSQL side of a record.Column.
+type Column struct {
+	Codec value.Codec
+	// SQL is the column's quoted name.
+	SQL string
+	// TypeOID and TypeModifier are as declared, and as the log gives them.
+	TypeOID      uint32
+	TypeModifier int32
+	// BaseOID and BaseSQL are the type beneath any domains, with no modifier.
+	BaseOID uint32
+	BaseSQL string
+	// Alters says that the server may take a value and store another.
+	Alters bool
+	// Loose says that values with different bytes may compare equal.
+	Loose bool
+	// AlwaysIdentity marks a column that no UPDATE may set.
+	AlwaysIdentity bool
+	// Sequence is the sequence that fills the column, or 0.
+	Sequence uint32
+}
+
+// Constraint is a unique constraint.
+type Constraint struct {
+	Name          string
+	Columns       []int
+	NullsDistinct bool
+}
+
+// Load describes the named tables, or all when names is empty, sorted by name.
+// A table that cannot be migrated is left out and has at least one problem.
+func Load(ctx context.Context, pool *pgxpool.Pool, names []string) ([]*Relation, []side.Problem, error) {
+	facts, err := readFacts(ctx, pool, names)
+	if err != nil {
+		return nil, nil, err
+	}
+	var relations []*Relation
+	var problems []side.Problem
+	found := map[string]bool{}
+	for _, t := range facts.tables {
+		found[Name(t.Schema, t.Name)] = true
+		if refusals := facts.refusals(t); len(refusals) > 0 {
+			problems = append(problems, refusals...)
+		} else {
+			relations = append(relations, facts.relation(t))
+		}
+	}
+	for _, name := range names {
+		if !found[Name(splitName(name))] {
+			problems = append(problems, side.Problem{
+				Table: name, Text: "there is no such table",
+				Fix: "name it as table or schema.table, in its own upper and lower case",
+			})
+		}
+	}
+	slices.SortFunc(relations, func(a, b *Relation) int { return strings.Compare(a.Table.Name, b.Table.Name) })
+	slices.SortStableFunc(problems, func(a, b side.Problem) int { return strings.Compare(a.Table, b.Table) })
+	return relations, problems, nil
+}
+
+// As returns the relation as t sees it, or nil if t no longer fits. It fits
+// while the relation has at most gained columns at its end.
+func (r *Relation) As(t *record.Table) *Relation {
+	sameColumn := func(a, b record.Column) bool {
+		return a.Name == b.Name && a.Type == b.Type && a.Element == b.Element &&
+			a.Generated == b.Generated && (a.Native == b.Native || a.Native == "")
+	}
+	n := len(t.Columns)
+	if n > len(r.Columns) || !slices.Equal(t.Key, r.Table.Key) || !slices.EqualFunc(t.Columns, r.Table.Columns[:n], sameColumn) {
+		return nil
+	}
+	view := *r
+	view.Table, view.Columns = t, r.Columns[:n]
+	return &view
+}
+
+func (f *facts) relation(t *tableFacts) *Relation {
+	table := &record.Table{Name: Name(t.Schema, t.Name)}
+	r := &Relation{Table: table, OID: t.OID, SQL: t.sql(), Partitioned: t.Kind == "p"}
+	positions := map[int16]int{}
+	for _, a := range t.attributes {
+		if !a.Dropped {
+			positions[a.Number] = len(r.Columns)
+			described, column := f.column(a)
+			table.Columns, r.Columns = append(table.Columns, described), append(r.Columns, column)
+		}
+	}
+	columnsOf := func(ix indexFacts) (columns []int) {
+		for _, number := range ix.Attributes {
+			columns = append(columns, positions[number])
+		}
+		return columns
+	}
+	key := t.keyIndex()
+	table.Key = columnsOf(*key)
+	collides := slices.ContainsFunc(table.Key, func(i int) bool { return r.Columns[i].Loose }) ||
+		slices.ContainsFunc(t.members, func(m memberFacts) bool { return m.OwnConstraints })
+	for _, ix := range t.indexes {
+		switch {
+		case ix.Name == key.Name:
+		case ix.Plain:
+			table.Indexes = append(table.Indexes, record.Index{Name: ix.Name, Columns: columnsOf(ix), Unique: ix.Unique})
+			if ix.Deferrable {
+				r.Deferred = append(r.Deferred, Constraint{ix.Name, columnsOf(ix), ix.NullsDistinct})
+			}
+		case ix.Unique || ix.Exclusion:
+			collides = true
+		}
+	}
+	table.Revision = f.revision(t, collides)
+	return r
+}

@@ -1,0 +1,171 @@
+package catalog
+
+import (
+	"context"
+	_ "embed" // for the queries
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+// Each query fills the struct of the same name, by position.
+var (
+	//go:embed sql/tables.sql
+	tablesQuery string
+	//go:embed sql/attributes.sql
+	attributesQuery string
+	//go:embed sql/indexes.sql
+	indexesQuery string
+	//go:embed sql/members.sql
+	membersQuery string
+	//go:embed sql/types.sql
+	typesQuery string
+)
+
+// facts is what the catalogs said at one moment.
+type facts struct {
+	// searchPath is the session's own, which the queries here do not use.
+	searchPath []string
+	tables     []*tableFacts
+	types      map[uint32]typeFacts
+}
+
+type tableFacts struct {
+	OID                   uint32
+	Schema, Name, Kind    string
+	IsPartition, Inherits bool
+	// HidesRows says that row-level security applies to this user.
+	HidesRows bool
+
+	attributes []attributeFacts
+	indexes    []indexFacts
+	members    []memberFacts
+	unlogged   []changeFacts
+}
+
+type attributeFacts struct {
+	Table                   uint32
+	Number                  int16
+	Name, Native            string
+	Type                    uint32
+	Modifier                int32
+	Dropped, NotNull, Loose bool
+	Generated, Identity     string
+	Expression              string
+	Sequence                uint32
+}
+
+type indexFacts struct {
+	Table      uint32
+	Name       string
+	Attributes []int16
+	// Plain says that it is a B-tree or hash index of whole columns and all rows.
+	Plain, Primary, Identity, Unique     bool
+	Exclusion, Deferrable, NullsDistinct bool
+	OperatorSchemas                      []string
+}
+
+// memberFacts describes a table itself, or one of its partitions at any depth.
+type memberFacts struct {
+	Table                        uint32
+	SQL, Kind                    string
+	Persistence, ReplicaIdentity string
+	IdentityColumns              []string
+	OwnConstraints               bool
+	// FilledColumns were added with a default, which old rows got with no write.
+	FilledColumns []string
+	// Origin is empty unless a partition may have gained or lost rows with no write.
+	Origin string
+}
+
+type typeFacts struct {
+	OID       uint32
+	SQL, Kind string
+	// Base and Modifier describe a domain, and Element an array.
+	Base      uint32
+	Modifier  int32
+	Element   uint32
+	Delimiter string
+	// Parts are all the types that this one is made of.
+	Parts []uint32
+	// Definition changes when the text of stored values does.
+	Definition string
+}
+
+// changeFacts is something that happened to a table during the migration and
+// that the log does not show.
+type changeFacts struct {
+	Table  uint32
+	Change string
+}
+
+func (t *tableFacts) sql() string { return Quote(t.Schema, t.Name) }
+
+// keyIndex returns the primary key, or else the replica identity's index, or nil.
+func (t *tableFacts) keyIndex() *indexFacts {
+	i := slices.IndexFunc(t.indexes, func(ix indexFacts) bool { return ix.Primary })
+	if i < 0 {
+		i = slices.IndexFunc(t.indexes, func(ix indexFacts) bool { return ix.Identity })
+	}
+	if i < 0 {
+		return nil
+	}
+	return &t.indexes[i]
+}
+
+func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts, error) {
+	schemas, tables := make([]string, len(names)), make([]string, len(names))
+	for i, name := range names {
+		schemas[i], tables[i] = splitName(name)
+	}
+	f := &facts{types: map[uint32]typeFacts{}}
+	options := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
+	return f, pgx.BeginTxFunc(ctx, pool, options, func(tx pgx.Tx) error {
+		var prepared bool
+		err := tx.QueryRow(ctx, `
+			SELECT current_schemas(true)::text[], EXISTS (
+				SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+				WHERE n.nspname = '_tidemark' AND c.relname = 'unlogged_changes' AND has_table_privilege(c.oid, 'SELECT'))`,
+		).Scan(&f.searchPath, &prepared)
+		if err != nil {
+			return err
+		}
+		if _, err := tx.Exec(ctx, "SET LOCAL search_path = pg_catalog"); err != nil {
+			return err
+		}
+		rows, _ := tx.Query(ctx, tablesQuery, schemas, tables)
+		if f.tables, err = pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[tableFacts]); err != nil {
+			return err
+		}
+		return f.readDetails(ctx, tx, prepared)
+	})
+}
+
+func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, prepared bool) error {
+	byOID := map[uint32]*tableFacts{}
+	oids := []uint32{}
+	for _, t := range f.tables {
+		byOID[t.OID], oids = t, append(oids, t.OID)
+	}
+	batch := &pgx.Batch{}
+	queue(batch, attributesQuery, oids, func(a attributeFacts) { t := byOID[a.Table]; t.attributes = append(t.attributes, a) })
+	queue(batch, indexesQuery, oids, func(ix indexFacts) { t := byOID[ix.Table]; t.indexes = append(t.indexes, ix) })
+	queue(batch, membersQuery, oids, func(m memberFacts) { t := byOID[m.Table]; t.members = append(t.members, m) })
+	queue(batch, typesQuery, oids, func(t typeFacts) { f.types[t.OID] = t })
+	if prepared {
+		queue(batch, "SELECT root, change FROM _tidemark.unlogged_changes WHERE root = ANY ($1) ORDER BY 2", oids,
+			func(c changeFacts) { t := byOID[c.Table]; t.unlogged = append(t.unlogged, c) })
+	}
+	return tx.SendBatch(ctx, batch).Close()
+}
+
+func queue[T any](batch *pgx.Batch, query string, oids []uint32, take func(T)) {
+	batch.Queue(query, oids).Query(func(rows pgx.Rows) error {
+		all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[T])
+		for _, one := range all {
+			take(one)
+		}
+		return err
+	})
+}

@@ -1,0 +1,13 @@
+-- The valid indexes of the tables $1.
+SELECT i.indrelid, c.relname, (i.indkey::int2[])[0:i.indnkeyatts - 1],
+       i.indexprs IS NULL AND i.indpred IS NULL AND NOT i.indisexclusion
+           AND c.relam IN (SELECT oid FROM pg_am WHERE amname IN ('btree', 'hash')),
+       i.indisprimary, i.indisreplident, i.indisunique, i.indisexclusion, NOT i.indimmediate, NOT i.indnullsnotdistinct,
+       ARRAY(SELECT n.nspname::text
+             FROM unnest(i.indclass::oid[]) AS class
+             JOIN pg_opclass o ON o.oid = class
+             JOIN pg_namespace n ON n.oid = o.opcnamespace)
+FROM pg_index i
+JOIN pg_class c ON c.oid = i.indexrelid
+WHERE i.indrelid = ANY ($1::oid[]) AND i.indisvalid
+ORDER BY i.indrelid, c.relname

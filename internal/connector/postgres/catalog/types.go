@@ -1,0 +1,80 @@
+package catalog
+
+import (
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// scalarTypes are the types with a form of their own. Any other is a Literal.
+var scalarTypes = map[uint32]record.Type{
+	pgtype.BoolOID:        record.Bool,
+	pgtype.Int2OID:        record.Int16,
+	pgtype.Int4OID:        record.Int32,
+	pgtype.Int8OID:        record.Int64,
+	pgtype.Float4OID:      record.Float32,
+	pgtype.Float8OID:      record.Float64,
+	pgtype.NumericOID:     record.Decimal,
+	pgtype.TextOID:        record.Text,
+	pgtype.VarcharOID:     record.Text,
+	pgtype.BPCharOID:      record.Text,
+	pgtype.NameOID:        record.Text,
+	pgtype.ByteaOID:       record.Bytes,
+	pgtype.UUIDOID:        record.UUID,
+	pgtype.TimestamptzOID: record.Timestamp,
+	pgtype.TimestampOID:   record.LocalTimestamp,
+	pgtype.DateOID:        record.Date,
+	pgtype.JSONOID:        record.JSON,
+	pgtype.JSONBOID:       record.JSONB,
+}
+
+// base looks through domains.
+func (f *facts) base(oid uint32, modifier int32) (typeFacts, int32) {
+	t := f.types[oid]
+	if t.Kind == "d" {
+		return f.base(t.Base, t.Modifier)
+	}
+	return t, modifier
+}
+
+func scalarType(t typeFacts) record.Type {
+	if typ, ok := scalarTypes[t.OID]; ok {
+		return typ
+	}
+	return record.Literal
+}
+
+func (f *facts) column(a attributeFacts) (record.Column, Column) {
+	base, modifier := f.base(a.Type, a.Modifier)
+	codec := value.Codec{Type: scalarType(base)}
+	if base.Element != 0 {
+		element, _ := f.base(base.Element, modifier)
+		codec = value.Codec{Type: record.Array, Element: scalarType(element), Delimiter: base.Delimiter[0]}
+	}
+	described := record.Column{
+		Name: a.Name, Type: codec.Type, Element: codec.Element, Native: a.Native,
+		NotNull: a.NotNull, Generated: a.Generated != "",
+	}
+	if codec.Type == record.Decimal && modifier >= 0 {
+		// Past its offset of 4, the modifier ends in the scale: eleven bits with a sign.
+		described.Scale = new(max(0, int((modifier-4)<<21>>21)))
+	}
+	normalizes := codec.Type == record.Array || codec.Type == record.JSONB || codec.Type == record.Literal && base.Kind != "e"
+	return described, Column{
+		Codec: codec, SQL: Quote(a.Name), TypeOID: a.Type, TypeModifier: a.Modifier, BaseOID: base.OID, BaseSQL: base.SQL,
+		Alters:         normalizes || modifier >= 0 || codec.Type == record.Decimal || base.OID == pgtype.NameOID,
+		Loose:          normalizes || a.Loose || base.OID == pgtype.BPCharOID,
+		AlwaysIdentity: a.Identity == "a",
+		Sequence:       a.Sequence,
+	}
+}
+
+// visitTypes calls visit for a type and all that it is made of.
+func (f *facts) visitTypes(oid uint32, visit func(typeFacts)) {
+	t := f.types[oid]
+	visit(t)
+	for _, part := range t.Parts {
+		f.visitTypes(part, visit)
+	}
+}

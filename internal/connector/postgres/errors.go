@@ -1,0 +1,80 @@
+package postgres
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+)
+
+// badValueError is the server's refusal of a value. The server's own words may quote the value, so they are not kept.
+type badValueError struct{ code, reason string }
+
+func (e *badValueError) Error() string { return fmt.Sprintf("%s (SQLSTATE %s)", e.reason, e.code) }
+
+var badValueReasons = map[string]string{
+	"22001": "a value is too long for its column",
+	"22003": "a number is out of its column's range",
+	"22008": "a date or time is out of range",
+	"22021": "text holds a NUL or is not UTF-8",
+	"22P05": "text holds a character that the database cannot store",
+	"23502": "a column that must have a value is null",
+	"23503": "it breaks a foreign key",
+	"23505": "another row has the same unique value",
+	"23514": "it breaks a check, or fits no partition",
+	"23P01": "it conflicts with another row",
+	"54000": "a value is too large for the server or for an index",
+}
+
+// badValueClasses are data exceptions, broken constraints, limits, and errors that the user's own functions raise.
+var badValueClasses = []string{"22", "23", "54", "P0"}
+
+// withoutValues translates the error of a statement that was given row values.
+func withoutValues(err error) error {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	switch {
+	case !ok:
+		return err
+	case failure.Code == state.UndefinedTable || failure.Code == state.UndefinedColumn:
+		return fmt.Errorf("%w: %s", catalog.ErrChanged, failure.Message)
+	// The input functions of tsvector and jsonpath report bad text as a syntax error, with no position in the statement.
+	case !slices.Contains(badValueClasses, failure.Code[:2]) && (failure.Code != state.SyntaxError || failure.Position != 0):
+		return state.Translate(err)
+	}
+	reason, known := badValueReasons[failure.Code]
+	if !known {
+		reason = "a value does not fit its column's type or rules"
+	}
+	if failure.ColumnName != "" {
+		reason += fmt.Sprintf(": column %q", failure.ColumnName)
+	}
+	if failure.ConstraintName != "" {
+		reason += fmt.Sprintf(": constraint %q", failure.ConstraintName)
+	}
+	return &badValueError{failure.Code, reason}
+}
+
+// isBadValue reports whether err comes from a value, so that trying again cannot help.
+func isBadValue(err error) bool {
+	_, refused := errors.AsType[*badValueError](err)
+	return refused || errors.Is(err, value.ErrFormat)
+}
+
+// bisect calls try on all items, and then on halves of any part that has a bad
+// value. It calls bad for each single item that has one, until that returns false.
+func bisect[T any](items []T, try func([]T) error, bad func(T, error) bool) (more bool, err error) {
+	if err := try(items); !isBadValue(err) {
+		return err == nil, err
+	} else if len(items) == 1 {
+		return bad(items[0], err), nil
+	}
+	if more, err := bisect(items[:len(items)/2], try, bad); !more {
+		return false, err
+	}
+	return bisect(items[len(items)/2:], try, bad)
+}

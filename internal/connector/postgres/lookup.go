@@ -1,0 +1,83 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// keysPerLookup bounds one statement.
+const keysPerLookup = 10_000
+
+// Lookup implements side.Reader. It has nothing to wait for, because a Log
+// returns no change until queries can see it.
+func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
+	entries, err := s.fetch(ctx, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	high, err := s.highWatermark(ctx)
+	return entries, high, err
+}
+
+func (s *Side) fetchWhole(ctx context.Context, t *record.Table, keys []record.Key) ([]side.Entry, error) {
+	return s.fetch(ctx, side.LookupRequest{Table: t, Keys: keys})
+}
+
+func (s *Side) fetch(ctx context.Context, request side.LookupRequest) ([]side.Entry, error) {
+	r, err := s.relation(ctx, request.Table)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := s.pools.read.Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Release()
+	var arena value.Arena
+	found := make(map[string]record.Row, len(request.Keys))
+	var unreadable error
+	try := func(keys []record.Key) error {
+		q := query{returns: project(r, func(int) bool { return !request.KeysOnly }), take: func(row record.Row) error {
+			entry := entryOf(&arena, request.Table, row, request.KeysOnly)
+			found[string(entry.Key)] = entry.Row
+			return nil
+		}}
+		from, values := q.bindKeys(r, keys)
+		// LIMIT keeps the planner from turning the join around.
+		q.sql = fmt.Sprintf("SELECT t.* FROM %s, LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t",
+			from, q.returns.list(), r.SQL, keyEquals(r, values))
+		return run(ctx, conn, q)
+	}
+	// A key that the server cannot parse has no row. A bad value that is not in the key is another matter.
+	absent := func(key record.Key, err error) bool {
+		if !isBadValue(run(ctx, conn, parseKey(r, key))) {
+			unreadable = err
+		}
+		return unreadable == nil
+	}
+	for keys := range slices.Chunk(request.Keys, keysPerLookup) {
+		if _, err := bisect(keys, try, absent); err != nil || unreadable != nil {
+			err = errors.Join(err, unreadable)
+			return nil, fmt.Errorf("look up keys of table %q: %w", request.Table.Name, err)
+		}
+	}
+	entries := make([]side.Entry, len(request.Keys))
+	for i, key := range request.Keys {
+		entries[i] = side.Entry{Key: key, Row: found[string(key)]}
+	}
+	return entries, nil
+}
+
+// parseKey returns a query that fails with a bad value if no row can have the key.
+func parseKey(r *catalog.Relation, key record.Key) (q query) {
+	from, values := q.bindKeys(r, []record.Key{key})
+	q.sql = "SELECT " + list(values) + " FROM " + from
+	return q
+}

@@ -1,0 +1,64 @@
+package postgres_test
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/testbed/pgtest"
+)
+
+var (
+	// shared serves the tests that leave the server as a whole alone.
+	shared    *pgtest.Server
+	databases atomic.Int64
+	launch    = sync.OnceValue(func() (err error) {
+		shared, err = pgtest.Launch(context.Background(), pgtest.Options{
+			Settings: []string{"max_connections = 400", "max_replication_slots = 200", "max_wal_senders = 64", "autovacuum = off"},
+		})
+		return err
+	})
+)
+
+func TestMain(m *testing.M) {
+	code := m.Run()
+	if shared != nil {
+		if err := shared.Close(); err != nil {
+			log.Fatal(err)
+		}
+	}
+	os.Exit(code)
+}
+
+// database is one test's database.
+type database struct {
+	server *pgtest.Server
+	name   string
+}
+
+func (d database) url(user string) string { return d.server.DatabaseURL(user, d.name) }
+
+func sharedDatabase(t testing.TB) database {
+	t.Helper()
+	if _, err := exec.LookPath("initdb"); err != nil {
+		t.Skip("PostgreSQL's initdb is not on PATH")
+	}
+	if err := launch(); err != nil {
+		t.Fatal(err)
+	}
+	d := database{shared, fmt.Sprint("test", databases.Add(1))}
+	if err := shared.CreateDatabase(t.Context(), d.name); err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
+
+// ownDatabase is for tests that change or stop the server, or that an open transaction elsewhere would hold up.
+func ownDatabase(t testing.TB, settings ...string) database {
+	return database{pgtest.New(t, settings...), pgtest.Database}
+}

@@ -1,0 +1,96 @@
+package postgres
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// operate makes q the statement of an application's op. It returns the row as it stands afterwards.
+func (q *query) operate(op record.Op, inWritingTxn bool) error {
+	r := q.returns.Relation
+	if op.Kind == record.Put || op.Kind == record.Insert {
+		return q.insert(op)
+	}
+	key, err := q.bindKey(r, op.Key)
+	if err != nil {
+		return err
+	}
+	var assignments []string
+	switch op.Kind {
+	case record.Get:
+	case record.Delete:
+		q.sql = fmt.Sprintf("DELETE FROM %s AS t WHERE %s", r.SQL, keyEquals(r, key))
+		q.returns, q.take = projection{}, nil
+		return nil
+	case record.Update, record.Add:
+		assignments, err = q.assign(op)
+	default:
+		err = fmt.Errorf("%w: operation %d", side.ErrInvalid, op.Kind)
+	}
+	if len(assignments) > 0 {
+		q.sql = fmt.Sprintf("UPDATE %s AS t SET %s WHERE %s RETURNING %s", r.SQL, list(assignments), keyEquals(r, key), q.returns.list())
+		return err
+	}
+	q.sql = fmt.Sprintf("SELECT %s FROM %s AS t WHERE %s", q.returns.list(), r.SQL, keyEquals(r, key))
+	if inWritingTxn {
+		q.sql += " FOR SHARE"
+	}
+	return err
+}
+
+func (q *query) assign(op record.Op) (assignments []string, err error) {
+	r := q.returns.Relation
+	for i, v := range op.Row.Values(nil, len(r.Columns)) {
+		column := r.Columns[i]
+		if v.State == record.Unchanged || op.Kind == record.Add && v.State == record.Null {
+			continue
+		}
+		if r.Table.Columns[i].Generated || column.AlwaysIdentity {
+			return nil, fmt.Errorf("%w: column %s is generated", side.ErrInvalid, column.SQL)
+		}
+		format := "%[1]s = %[2]s"
+		if op.Kind == record.Add {
+			format, column.BaseSQL = "%[1]s = coalesce(t.%[1]s, 0) + %[2]s", "int8"
+		}
+		parameter, err := q.bind(column, v)
+		if err != nil {
+			return nil, err
+		}
+		assignments = append(assignments, fmt.Sprintf(format, column.SQL, parameter))
+	}
+	return assignments, nil
+}
+
+func (q *query) insert(op record.Op) error {
+	r := q.returns.Relation
+	if op.Row.Partial() {
+		return fmt.Errorf("%w: the row is not whole", side.ErrInvalid)
+	}
+	values := op.Row.Values(nil, len(r.Columns))
+	columns, names := writable(r)
+	var parameters, assignments, key, proposedKey []string
+	for _, i := range columns {
+		column := r.Columns[i]
+		parameter, err := q.bind(column, values[i])
+		if err != nil {
+			return err
+		}
+		parameters = append(parameters, parameter)
+		if !column.AlwaysIdentity && (!slices.Contains(r.Table.Key, i) || len(columns) == len(r.Table.Key)) {
+			assignments = append(assignments, column.SQL+" = excluded."+column.SQL)
+		}
+	}
+	for _, i := range r.Table.Key {
+		key, proposedKey = append(key, r.Columns[i].SQL), append(proposedKey, "excluded."+r.Columns[i].SQL+"::"+r.Columns[i].BaseSQL)
+	}
+	onConflict := "NOTHING"
+	if op.Kind == record.Put && len(assignments) > 0 {
+		onConflict = "UPDATE SET " + list(assignments) + " WHERE " + keyEquals(r, proposedKey)
+	}
+	q.sql = fmt.Sprintf("INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE VALUES (%s) ON CONFLICT (%s) DO %s RETURNING %s",
+		r.SQL, list(names), list(parameters), list(key), onConflict, q.returns.list())
+	return nil
+}

@@ -1,0 +1,190 @@
+// Package postgres connects PostgreSQL 15 and later as a migration's source.
+//
+// The database is one shard with one stream. Its subpackages do one job each:
+// value converts values, catalog describes tables, state keeps the fence and
+// the cursors, and wal reads the log. This package reads and writes rows. A
+// Side is safe for concurrent use.
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"sync"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	lanes         = 4
+	oldestVersion = 150000
+)
+
+var migrationPattern = regexp.MustCompile(`^[a-z0-9]{0,32}$`)
+
+// Side is one PostgreSQL database. It implements side.Side and side.Catalog.
+type Side struct {
+	config side.Config
+	pools  *pools
+	state  state.State
+	slot   wal.Slot
+
+	mu        sync.Mutex
+	relations map[string]*catalog.Relation // by name; nil until first needed
+	rowBytes  map[scanKind]int             // the mean size of the rows last scanned
+}
+
+var (
+	_ side.Side    = (*Side)(nil)
+	_ side.Catalog = (*Side)(nil)
+)
+
+// Open connects to the database that a postgres:// or postgresql:// URL names.
+func Open(ctx context.Context, config side.Config) (*Side, error) {
+	if !migrationPattern.MatchString(config.Migration) {
+		return nil, fmt.Errorf("the migration id %q is not up to 32 lower-case letters and digits", config.Migration)
+	}
+	pools, err := openPools(ctx, config.URL)
+	if err != nil {
+		return nil, err
+	}
+	s := &Side{
+		config: config, pools: pools, rowBytes: map[scanKind]int{},
+		state: state.State{Pool: pools.control, Migration: config.Migration},
+	}
+	if err := s.identify(ctx); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Side) identify(ctx context.Context) error {
+	var version int
+	var database uint32
+	err := s.pools.control.QueryRow(ctx, `
+		SELECT current_setting('server_version_num')::int, oid FROM pg_database WHERE datname = current_database()`,
+	).Scan(&version, &database)
+	if err != nil {
+		return err
+	}
+	if version < oldestVersion {
+		return errors.New("the server is older than PostgreSQL 15")
+	}
+	// Slots belong to the whole server, so the name has the database in it.
+	s.slot = wal.Slot{Pool: s.pools.control, Name: fmt.Sprintf("tidemark_%s_%d", s.config.Migration, database)}
+	_, err = s.state.Installed(ctx)
+	return err
+}
+
+// Layout implements side.Side.
+func (s *Side) Layout() side.Layout { return side.Layout{Shards: 1, Lanes: lanes} }
+
+// Close closes the connections, once the calls that use them have returned.
+func (s *Side) Close() { s.pools.close() }
+
+// Describe implements side.Catalog.
+func (s *Side) Describe(ctx context.Context, names []string) ([]*record.Table, []side.Problem, error) {
+	relations, problems, err := catalog.Load(ctx, s.pools.control, names)
+	tables := make([]*record.Table, len(relations))
+	for i, r := range relations {
+		tables[i] = r.Table
+	}
+	return tables, problems, err
+}
+
+// describeConfigured returns those of Config.Tables that still fit, as the
+// catalogs now describe them, and a problem for each of the others.
+func (s *Side) describeConfigured(ctx context.Context) (map[string]*catalog.Relation, []side.Problem, error) {
+	fitting := map[string]*catalog.Relation{}
+	if len(s.config.Tables) == 0 {
+		return fitting, nil, nil
+	}
+	var names []string
+	wanted := map[string]*record.Table{}
+	for _, t := range s.config.Tables {
+		names, wanted[t.Name] = append(names, t.Name), t
+	}
+	relations, problems, err := catalog.Load(ctx, s.pools.control, names)
+	for _, r := range relations {
+		if t := wanted[r.Table.Name]; t != nil && r.As(t) != nil {
+			fitting[t.Name] = r.As(t)
+		} else {
+			problems = append(problems, side.Problem{Table: r.Table.Name, Text: catalog.ErrChanged.Error(), Fix: "copy the table again"})
+		}
+	}
+	return fitting, problems, err
+}
+
+// relation returns how to read and write t, which need not be in the migration.
+func (s *Side) relation(ctx context.Context, t *record.Table) (*catalog.Relation, error) {
+	s.mu.Lock()
+	r, loaded := s.relations[t.Name], s.relations != nil
+	s.mu.Unlock()
+	if r != nil && r.Table != t {
+		r = r.As(t)
+	}
+	if r != nil {
+		return r, nil
+	}
+	if !loaded {
+		relations, _, err := s.describeConfigured(ctx)
+		if err != nil {
+			return nil, err
+		}
+		s.mu.Lock()
+		s.relations = relations
+		s.mu.Unlock()
+		return s.relation(ctx, t)
+	}
+	relations, _, err := catalog.Load(ctx, s.pools.control, []string{t.Name})
+	if err != nil {
+		return nil, err
+	}
+	if len(relations) == 0 || relations[0].As(t) == nil {
+		return nil, fmt.Errorf("table %q: %w", t.Name, catalog.ErrChanged)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.relations[t.Name] = relations[0].As(t)
+	return s.relations[t.Name], nil
+}
+
+// OpenLog implements side.Streamer.
+func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, error) {
+	if _, err := s.state.Fence(ctx); err != nil {
+		return nil, err
+	}
+	relations, _, err := s.describeConfigured(ctx)
+	if err != nil {
+		return nil, err
+	}
+	source := wal.Source{Slot: s.slot, State: s.state, Tables: s.config.Tables, Relations: relations, Fetch: s.fetchWhole}
+	log, err := wal.Open(ctx, source, request)
+	if err != nil {
+		return nil, err
+	}
+	return log, nil
+}
+
+// Head implements side.Streamer.
+func (s *Side) Head(ctx context.Context, _ int) (side.Position, error) {
+	return wal.Head(ctx, s.pools.control)
+}
+
+// Fence implements side.Fencer.
+func (s *Side) Fence(ctx context.Context, _ int) (side.Fence, error) { return s.state.Fence(ctx) }
+
+// MoveFence implements side.Fencer.
+func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Position, error) {
+	end, err := s.state.MoveFence(ctx, to)
+	if end == 0 {
+		return side.Position{}, err
+	}
+	return wal.Before(end), err
+}

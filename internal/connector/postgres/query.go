@@ -1,0 +1,202 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// query is a statement whose values bypass the driver's conversions.
+type query struct {
+	sql  string
+	args [][]byte
+	// argFormat is that of every argument.
+	argFormat int16
+	// returns describes the result, and take is given each of its rows, which it
+	// may keep. A query without them has its result dropped.
+	returns projection
+	take    func(record.Row) error
+}
+
+func fromState(s state.Statement) query { return query{sql: s.SQL, args: s.Args} }
+
+// bind adds a value as a text argument, and returns the SQL for it.
+func (q *query) bind(column catalog.Column, v record.Value) (string, error) {
+	var text []byte
+	if v.State == record.Present {
+		var err error
+		if text, err = column.Codec.AppendText([]byte{}, v); err != nil {
+			return "", fmt.Errorf("column %s: %w", column.SQL, err)
+		}
+	}
+	q.args = append(q.args, text)
+	return fmt.Sprintf("$%d::%s", len(q.args), column.BaseSQL), nil
+}
+
+// bindKey adds a key's values, and returns the SQL for each.
+func (q *query) bindKey(r *catalog.Relation, key record.Key) (parameters []string, err error) {
+	values, err := r.Table.KeyValues(nil, key)
+	for i := 0; i < len(values) && err == nil; i++ {
+		var parameter string
+		parameter, err = q.bind(r.Columns[r.Table.Key[i]], values[i])
+		parameters = append(parameters, parameter)
+	}
+	return parameters, err
+}
+
+// bindVectors adds some columns of many rows. It returns a FROM item that has a
+// row for each, and the SQL for its columns.
+func (q *query) bindVectors(r *catalog.Relation, columns []int, vectors []value.Vector) (from string, values []string) {
+	var calls, names []string
+	for i, column := range columns {
+		q.args = append(q.args, vectors[i])
+		calls = append(calls, fmt.Sprintf("pg_catalog.unnest($%d::text[])", len(q.args)))
+		names = append(names, fmt.Sprint("c", i))
+		values = append(values, fmt.Sprintf("u.c%d::%s", i, r.Columns[column].BaseSQL))
+	}
+	q.argFormat = value.BinaryFormat
+	return "ROWS FROM (" + list(calls) + ") AS u (" + list(names) + ")", values
+}
+
+// bindKeys is bindVectors for keys. One that no row can have is null, and matches none.
+func (q *query) bindKeys(r *catalog.Relation, keys []record.Key) (from string, values []string) {
+	vectors := make([]value.Vector, len(r.Table.Key))
+	var parts []record.Value
+	for _, key := range keys {
+		var foreign error
+		if parts, foreign = r.Table.KeyValues(parts[:0], key); foreign != nil {
+			parts = make([]record.Value, len(r.Table.Key))
+		}
+		for i, column := range r.Table.Key {
+			vectors[i], _ = vectors[i].Append(r.Columns[column].Codec, parts[i])
+		}
+	}
+	return q.bindVectors(r, r.Table.Key, vectors)
+}
+
+func list(items []string) string { return strings.Join(items, ", ") }
+
+// keyColumns returns the key's columns of the table named t, as their base types.
+func keyColumns(r *catalog.Relation) (columns []string) {
+	for _, i := range r.Table.Key {
+		column := r.Columns[i]
+		if column.TypeOID == column.BaseOID {
+			columns = append(columns, "t."+column.SQL)
+		} else { // a domain over an enum has no operators of its own
+			columns = append(columns, "t."+column.SQL+"::"+column.BaseSQL)
+		}
+	}
+	return columns
+}
+
+// keyEquals returns the condition that the table named t has exactly this key.
+func keyEquals(r *catalog.Relation, values []string) string {
+	var terms []string
+	for i, column := range keyColumns(r) {
+		terms = append(terms, column+" = "+values[i])
+		if r.Columns[r.Table.Key[i]].Loose {
+			terms = append(terms, fmt.Sprintf(`pg_catalog.concat(%s) COLLATE "C" = pg_catalog.concat(%s)`, column, values[i]))
+		}
+	}
+	return strings.Join(terms, " AND ")
+}
+
+// projection is some of a relation's columns, in order, the key among them.
+// In the rows that it decodes, the others are null.
+type projection struct {
+	*catalog.Relation
+	chosen []int
+}
+
+func project(r *catalog.Relation, wanted func(column int) bool) projection {
+	p := projection{Relation: r}
+	for i := range r.Columns {
+		if wanted(i) || slices.Contains(r.Table.Key, i) {
+			p.chosen = append(p.chosen, i)
+		}
+	}
+	return p
+}
+
+func projectAll(r *catalog.Relation) projection { return project(r, func(int) bool { return true }) }
+func projectKey(r *catalog.Relation) projection { return project(r, func(int) bool { return false }) }
+
+// list returns the columns of the table named t.
+func (p projection) list() string {
+	var columns []string
+	for _, i := range p.chosen {
+		columns = append(columns, "t."+p.Columns[i].SQL)
+	}
+	return list(columns)
+}
+
+func (p projection) formats() (formats []int16) {
+	for _, i := range p.chosen {
+		formats = append(formats, p.Columns[i].Codec.Format())
+	}
+	return formats
+}
+
+func (p projection) decode(arena *value.Arena, wire [][]byte) (_ record.Row, err error) {
+	sizeBytes := 10 * len(p.Columns)
+	for _, b := range wire {
+		sizeBytes += len(b)
+	}
+	row, next := record.Row(arena.Begin(sizeBytes)), 0
+	for i := range p.Columns {
+		if next == len(p.chosen) || p.chosen[next] != i {
+			row = row.Append(record.Value{})
+			continue
+		}
+		if row, err = p.Columns[i].Codec.AppendResult(row, wire[next]); err != nil {
+			return nil, fmt.Errorf("column %s: %w", p.Columns[i].SQL, err)
+		}
+		next++
+	}
+	return arena.Keep(row), nil
+}
+
+// read passes a result's rows to q.take. It leaves the result open.
+func (q *query) read(result *pgconn.ResultReader, arena *value.Arena) error {
+	for i, field := range result.FieldDescriptions() {
+		if q.take != nil && field.DataTypeOID != q.returns.Columns[q.returns.chosen[i]].BaseOID {
+			return catalog.ErrChanged
+		}
+	}
+	for q.take != nil && result.NextRow() {
+		row, err := q.returns.decode(arena, result.Values())
+		if err == nil {
+			err = q.take(row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// run sends queries in one round trip. After one fails, the server skips the rest.
+func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
+	var batch pgconn.Batch
+	for _, q := range queries {
+		batch.ExecParams(q.sql, q.args, nil, []int16{q.argFormat}, q.returns.formats())
+	}
+	results := conn.Conn().PgConn().ExecBatch(ctx, &batch)
+	var arena value.Arena
+	var err error
+	for i := 0; err == nil && results.NextResult(); i++ {
+		err = queries[i].read(results.ResultReader(), &arena)
+		_, _ = results.ResultReader().Close() // results.Close returns the same error
+	}
+	return withoutValues(errors.Join(err, results.Close()))
+}

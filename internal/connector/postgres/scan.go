@@ -1,0 +1,151 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	// probeRows is how many rows are asked for while nothing is known of their size.
+	probeRows = 8
+	// maxSurplusBytes is how much of a result is read and dropped, once its
+	// chunk is full, before it is cheaper to hang up.
+	maxSurplusBytes = 4 << 20
+)
+
+var errSurplus = errors.New("the result is far larger than its chunk")
+
+type scanKind struct {
+	table    string
+	keysOnly bool
+}
+
+// A range's bounds are record keys. It holds the keys above From, up to and
+// including To, in the database's order, which only the database knows.
+func (q *query) bindRange(r *catalog.Relation, bounds side.Range) (string, error) {
+	terms := []string{"true"}
+	for i, bound := range [][]byte{bounds.From, bounds.To} {
+		if len(bound) > 0 {
+			values, err := q.bindKey(r, bound)
+			if err != nil {
+				return "", fmt.Errorf("a bound of the range: %w", err)
+			}
+			terms = append(terms, fmt.Sprintf("(%s) %s (%s)", list(keyColumns(r)), [...]string{">", "<="}[i], list(values)))
+		}
+	}
+	return strings.Join(terms, " AND "), nil
+}
+
+// Scan implements side.Reader.
+func (s *Side) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, error) {
+	r, err := s.relation(ctx, request.Table)
+	if err != nil {
+		return side.Chunk{}, err
+	}
+	kind := scanKind{request.Table.Name, request.KeysOnly}
+	c := chunker{request: request, columns: project(r, func(int) bool { return !request.KeysOnly })}
+	c.chunk.Rest = request.Range
+	s.mu.Lock()
+	c.rowBytes = s.rowBytes[kind]
+	s.mu.Unlock()
+	if err := c.fill(ctx, s.pools.read); err != nil {
+		return side.Chunk{}, fmt.Errorf("scan table %q: %w", request.Table.Name, err)
+	}
+	s.mu.Lock()
+	s.rowBytes[kind] = c.rowBytes
+	s.mu.Unlock()
+	c.chunk.High, err = s.highWatermark(ctx)
+	return c.chunk, err
+}
+
+// highWatermark uses a connection of the reads, which may be many and must not hold up a switch.
+func (s *Side) highWatermark(ctx context.Context) (side.Positions, error) {
+	head, err := wal.Head(ctx, s.pools.read)
+	return side.Positions{0: head}, err
+}
+
+// chunker reads one chunk. SQL can limit only rows, so it asks for as many as
+// should fit, going by the rows that it saw last, and checks as they come.
+type chunker struct {
+	request side.ScanRequest
+	columns projection
+	arena   value.Arena
+	chunk   side.Chunk
+
+	rowBytes, keptBytes, surplusBytes int
+}
+
+func (c *chunker) fill(ctx context.Context, pool *pgxpool.Pool) error {
+	conn, err := pool.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Release()
+	for !c.chunk.Last && (c.keptBytes == 0 || c.keptBytes < c.request.MaxBytes*3/4) {
+		limit := probeRows
+		if c.rowBytes > 0 {
+			limit = max(1, (c.request.MaxBytes-c.keptBytes)*15/16/c.rowBytes)
+		}
+		rows, bytes := len(c.chunk.Entries), c.keptBytes
+		if err := c.read(ctx, conn, limit); err != nil {
+			return err
+		}
+		if rows = len(c.chunk.Entries) - rows; rows > 0 {
+			c.rowBytes = (c.keptBytes - bytes) / rows
+			c.chunk.Rest.From = slices.Clone(c.chunk.Entries[len(c.chunk.Entries)-1].Key)
+		}
+		c.chunk.Last = rows < limit && c.surplusBytes == 0
+	}
+	return nil
+}
+
+func (c *chunker) read(ctx context.Context, conn *pgxpool.Conn, limit int) error {
+	q := query{returns: c.columns, take: c.take}
+	within, err := q.bindRange(c.columns.Relation, c.chunk.Rest)
+	if err != nil {
+		return err
+	}
+	q.sql = fmt.Sprintf("SELECT %s FROM %s AS t WHERE %s ORDER BY %s LIMIT %d",
+		c.columns.list(), c.columns.SQL, within, list(keyColumns(c.columns.Relation)), limit)
+	c.chunk.Entries = slices.Grow(c.chunk.Entries, min(limit, 1<<16))
+	result := conn.Conn().PgConn().ExecParams(ctx, q.sql, q.args, nil, nil, q.returns.formats())
+	if err = q.read(result, &c.arena); err != nil {
+		conn.Conn().PgConn().Conn().Close()
+	}
+	_, closeErr := result.Close()
+	if errors.Is(err, errSurplus) {
+		return nil
+	}
+	return withoutValues(errors.Join(err, closeErr))
+}
+
+func (c *chunker) take(row record.Row) error {
+	if c.keptBytes > 0 && c.keptBytes >= c.request.MaxBytes {
+		if c.surplusBytes += len(row); c.surplusBytes > maxSurplusBytes {
+			return errSurplus
+		}
+		return nil
+	}
+	c.keptBytes += len(row)
+	c.chunk.Entries = append(c.chunk.Entries, entryOf(&c.arena, c.request.Table, row, c.request.KeysOnly))
+	return nil
+}
+
+func entryOf(arena *value.Arena, t *record.Table, row record.Row, keysOnly bool) side.Entry {
+	entry := side.Entry{Key: arena.KeyOf(t, row), Row: row}
+	if keysOnly {
+		entry.Row = record.Row{}
+	}
+	return entry
+}

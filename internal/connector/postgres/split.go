@@ -1,0 +1,91 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	samplePagesPerPart = 64
+	maxSamplePages     = 8192
+	// walkedKeys is how far into a range Split reads when the sample misses it.
+	walkedKeys = 100_000
+)
+
+// Sizes implements side.Reader. It goes by the files, since statistics may be absent or stale.
+func (s *Side) Sizes(ctx context.Context) ([]side.Size, error) {
+	relations, _, err := s.describeConfigured(ctx)
+	if err != nil {
+		return nil, err
+	}
+	byOID, err := s.state.Sizes(ctx, oidsOf(relations))
+	sizes := make([]side.Size, len(s.config.Tables))
+	for i, t := range s.config.Tables {
+		if r := relations[t.Name]; r != nil {
+			sizes[i] = byOID[r.OID].Size
+		}
+	}
+	return sizes, err
+}
+
+// Split implements side.Reader. The server sorts a sample of keys and picks the cuts.
+func (s *Side) Split(ctx context.Context, t *record.Table, whole side.Range, n int) ([]side.Range, error) {
+	r, err := s.relation(ctx, t)
+	if err != nil || n < 2 {
+		return []side.Range{whole}, err
+	}
+	sizes, err := s.state.Sizes(ctx, []uint32{r.OID})
+	if err != nil {
+		return nil, err
+	}
+	percent := min(100, 100*float64(min(n*samplePagesPerPart, maxSamplePages))/float64(sizes[r.OID].Pages+1))
+	cuts, err := s.cut(ctx, r, whole, n, fmt.Sprintf("TABLESAMPLE SYSTEM (%g)", percent), "ALL")
+	if err == nil && len(cuts) < n-1 && percent < 100 {
+		cuts, err = s.cut(ctx, r, whole, n, "", fmt.Sprint(walkedKeys))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("split table %q: %w", t.Name, err)
+	}
+	var parts []side.Range
+	for _, cut := range cuts {
+		parts, whole.From = append(parts, side.Range{From: whole.From, To: cut}), cut
+	}
+	return append(parts, whole), nil
+}
+
+// cut returns, in order, the keys that end each nth but the last of some of a range's keys.
+func (s *Side) cut(ctx context.Context, r *catalog.Relation, whole side.Range, n int, sampling, limit string) (cuts []record.Key, err error) {
+	q := query{returns: projectKey(r), take: func(row record.Row) error {
+		cuts = append(cuts, r.Table.AppendKeyOf(nil, row))
+		return nil
+	}}
+	within, err := q.bindRange(r, whole)
+	if err != nil {
+		return nil, err
+	}
+	q.sql = fmt.Sprintf(`
+		SELECT %[1]s FROM (
+			SELECT %[1]s, row_number() OVER (ORDER BY %[2]s) AS tidemark_rank, count(*) OVER () AS tidemark_count
+			FROM (SELECT %[1]s FROM %[3]s AS t %[4]s WHERE %[5]s ORDER BY %[2]s LIMIT %[6]s) AS t) AS t
+		WHERE tidemark_rank < tidemark_count AND tidemark_rank * %[7]d / tidemark_count > (tidemark_rank - 1) * %[7]d / tidemark_count
+		ORDER BY tidemark_rank`, q.returns.list(), list(keyColumns(r)), r.SQL, sampling, within, limit, n)
+	conn, err := s.pools.read.Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Release()
+	err = run(ctx, conn, q)
+	return cuts, err
+}
+
+func oidsOf(relations map[string]*catalog.Relation) []uint32 {
+	oids := []uint32{}
+	for _, r := range relations {
+		oids = append(oids, r.OID)
+	}
+	return oids
+}

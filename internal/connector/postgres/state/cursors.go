@@ -1,0 +1,121 @@
+package state
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// storedCursor is a row of _tidemark.cursors. Unsigned numbers keep their bits.
+type storedCursor struct {
+	Stream     int   `json:"stream"`
+	Lane       int   `json:"lane"`
+	Generation int64 `json:"generation"`
+	Commit     int64 `json:"commit_number"`
+	Index      int64 `json:"index_number"`
+	Batches    int64 `json:"batches"`
+}
+
+func store(lane side.Lane, c side.Cursor) storedCursor {
+	return storedCursor{lane.Stream, lane.Index, int64(c.Generation), int64(c.Position.Commit), int64(c.Position.Index), int64(c.Batches)}
+}
+
+func (c storedCursor) array() string {
+	return fmt.Sprintf("{%d,%d,%d,%d}", c.Generation, c.Commit, c.Index, c.Batches)
+}
+
+// Cursors returns every stored cursor.
+func (s State) Cursors(ctx context.Context) (side.Cursors, error) {
+	rows, _ := s.Pool.Query(ctx, "SELECT * FROM _tidemark.list_cursors($1)", s.Migration)
+	stored, err := pgx.CollectRows(rows, pgx.RowToStructByPos[storedCursor])
+	cursors := side.Cursors{}
+	for _, c := range stored {
+		position := side.Position{Commit: uint64(c.Commit), Index: uint32(c.Index)}
+		cursors[side.Lane{Stream: c.Stream, Index: c.Lane}] = side.Cursor{Generation: uint64(c.Generation), Position: position, Batches: uint64(c.Batches)}
+	}
+	return cursors, Translate(err)
+}
+
+// SetCursors stores each cursor whose lane has none, or one of a lower generation.
+func (s State) SetCursors(ctx context.Context, cursors side.Cursors) error {
+	stored := []storedCursor{}
+	for lane, cursor := range cursors {
+		stored = append(stored, store(lane, cursor))
+	}
+	return s.ClaimLanes(ctx, func() error {
+		return s.exec(ctx, "SELECT _tidemark.set_cursors($1, $2)", s.Migration, stored)
+	})
+}
+
+// ClaimLanes calls write until it gets its cursors' locks. It ends any batch
+// that keeps it waiting for a second and is itself waiting for its client,
+// which is then paused or cut off.
+func (s State) ClaimLanes(ctx context.Context, write func() error) error {
+	for {
+		if err := write(); Code(err) != LockNotAvailable {
+			return err
+		}
+		err := s.exec(ctx, `
+			SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+			WHERE usename = current_user AND wait_event_type = 'Client' AND state_change < clock_timestamp() - interval '1s'
+			  AND backend_xid IN (SELECT xmax FROM _tidemark.cursors)`)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Statement is SQL with its parameters as text, for a caller's own transaction.
+type Statement struct {
+	SQL  string
+	Args [][]byte
+}
+
+func statement(sql string, args ...any) Statement {
+	s := Statement{SQL: sql}
+	for _, arg := range args {
+		s.Args = append(s.Args, fmt.Append([]byte{}, arg))
+	}
+	return s
+}
+
+// Advance returns the statement that a batch's transaction must start with.
+func (s State) Advance(batch side.Batch) Statement {
+	return statement("SELECT _tidemark.advance($1, $2, $3, $4, $5)", s.Migration, batch.Lane.Stream, batch.Lane.Index,
+		store(batch.Lane, batch.From).array(), store(batch.Lane, batch.To).array())
+}
+
+// Extremes are the least and the greatest value written to a sequence's column.
+type Extremes struct{ Low, High int64 }
+
+// MarkSequences returns the statement that has sequences moved past these values when the side goes live.
+func MarkSequences(lane side.Lane, used map[uint32]Extremes) Statement {
+	var sequences, lows, highs []int64
+	for sequence, e := range used {
+		sequences, lows, highs = append(sequences, int64(sequence)), append(lows, e.Low), append(highs, e.High)
+	}
+	return statement(`
+		INSERT INTO _tidemark.sequence_marks AS m SELECT $1, $2, * FROM unnest($3::oid[], $4::int8[], $5::int8[])
+		ON CONFLICT (stream, lane, sequence) DO UPDATE SET low = least(m.low, excluded.low), high = greatest(m.high, excluded.high)
+		WHERE excluded.low < m.low OR excluded.high > m.high`,
+		lane.Stream, lane.Index, ArrayText(sequences), ArrayText(lows), ArrayText(highs))
+}
+
+// Admit returns the statement that an application's transaction on these tables must start with.
+func (s State) Admit(tables []int64, writes bool, knownAttempt uint64) Statement {
+	return statement("SELECT _tidemark.admit($1, $2, $3, $4)", s.Migration, ArrayText(tables), writes, knownAttempt)
+}
+
+// ArrayText returns numbers as the text of an array.
+func ArrayText(numbers []int64) string {
+	texts := make([]string, len(numbers))
+	for i, n := range numbers {
+		texts[i] = strconv.FormatInt(n, 10)
+	}
+	return "{" + strings.Join(texts, ",") + "}"
+}

@@ -1,0 +1,127 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	// grace is how long transactions under way get to finish before they are ended.
+	grace = 100 * time.Millisecond
+	// refusalGrace lets a statement that the fence is refusing get its error, and keep its connection.
+	refusalGrace = 10 * time.Millisecond
+	// preparedPatience is how long a move waits for a prepared transaction.
+	preparedPatience = time.Second
+	pollGap          = 2 * time.Millisecond
+)
+
+// ErrPrepared reports a two-phase transaction that stands in a fence's way.
+// Rolling it back would drop a write that the server has promised to commit.
+var ErrPrepared = errors.New("a prepared transaction has written to the tables: commit it or roll it back (see pg_prepared_xacts)")
+
+// Fence returns the stored fence.
+func (s State) Fence(ctx context.Context) (fence side.Fence, err error) {
+	err = s.Pool.QueryRow(ctx, "SELECT attempt, step FROM _tidemark.current($1)", s.Migration).Scan(&fence.Attempt, &fence.Step)
+	return fence, Translate(err)
+}
+
+// MoveFence moves the fence and ends what it forbids. For Frozen and Sealed it
+// then writes a fence record, and returns where that ends in the log.
+func (s State) MoveFence(ctx context.Context, to side.Fence) (end pglogrepl.LSN, err error) {
+	if to.Step < side.Frozen || to.Step >= side.Retired {
+		return 0, fmt.Errorf("a fence cannot be moved to %v", to.Step)
+	}
+	lenient, err := s.move(ctx, to)
+	if err != nil || to.Step == side.Live {
+		return 0, err
+	}
+	patience := grace
+	if lenient {
+		if _, err := s.await(ctx, to, grace); err != nil {
+			return 0, err
+		}
+		if _, err := s.move(ctx, to); err != nil {
+			return 0, err
+		}
+		patience = refusalGrace
+	}
+	if err := s.evict(ctx, to, patience); err != nil || to.Step > side.Sealed {
+		return 0, err
+	}
+	err = s.Pool.QueryRow(ctx, "SELECT _tidemark.mark($1, $2, $3)::text", s.Migration, to.Attempt, int(to.Step)).Scan(&end)
+	return end, Translate(err)
+}
+
+func (s State) move(ctx context.Context, to side.Fence) (lenient bool, err error) {
+	err = Poll(ctx, pollGap, func() (bool, error) {
+		err := s.Pool.QueryRow(ctx, "SELECT _tidemark.move($1, $2, $3)", s.Migration, to.Attempt, int(to.Step)).Scan(&lenient)
+		if Code(err) == LockNotAvailable { // a new partition needs its trigger, and is being written to
+			return false, nil
+		}
+		return true, Translate(err)
+	})
+	return lenient, err
+}
+
+// trespasser is a transaction that began before the fence and does what it forbids.
+type trespasser struct {
+	Transaction string
+	// PID is 0 for a prepared transaction.
+	PID int32
+}
+
+// remaining returns the trespassers of a fence, or none if it has moved on.
+// If before is not nil, it leaves out sessions that are not in it: they came
+// after the fence, and hold a lock only while they are being refused.
+func (s State) remaining(ctx context.Context, at side.Fence, before []trespasser) ([]trespasser, error) {
+	rows, _ := s.Pool.Query(ctx, `
+		SELECT virtualtransaction, coalesce(pid, 0) FROM _tidemark.trespassers WHERE (attempt, step) = ($1, $2)`,
+		at.Attempt, int(at.Step))
+	now, err := pgx.CollectRows(rows, pgx.RowToStructByPos[trespasser])
+	return slices.DeleteFunc(now, func(t trespasser) bool {
+		return before != nil && t.PID != 0 && !slices.Contains(before, t)
+	}), err
+}
+
+// await gives trespassers some time to finish, and returns those that have not.
+func (s State) await(ctx context.Context, at side.Fence, patience time.Duration) (left []trespasser, err error) {
+	deadline := time.Now().Add(patience)
+	err = Poll(ctx, pollGap, func() (bool, error) {
+		left, err = s.remaining(ctx, at, left)
+		return len(left) == 0 || time.Now().After(deadline), err
+	})
+	return left, err
+}
+
+// evict returns once no trespasser is left. After patience it ends their sessions.
+func (s State) evict(ctx context.Context, at side.Fence, patience time.Duration) error {
+	left, err := s.await(ctx, at, patience)
+	if err != nil || len(left) == 0 {
+		return err
+	}
+	deadline := time.Now().Add(preparedPatience)
+	return Poll(ctx, pollGap, func() (bool, error) {
+		var transactions []string
+		for _, t := range left {
+			if t.PID == 0 && time.Now().After(deadline) {
+				return false, ErrPrepared
+			}
+			transactions = append(transactions, t.Transaction)
+		}
+		err := s.exec(ctx, `
+			SELECT pg_terminate_backend(pid) FROM _tidemark.trespassers
+			WHERE (attempt, step) = ($1, $2) AND virtualtransaction = ANY ($3)`, at.Attempt, int(at.Step), transactions)
+		if err == nil {
+			left, err = s.remaining(ctx, at, left)
+		}
+		return len(left) == 0, err
+	})
+}

@@ -1,0 +1,168 @@
+-- Defines the function behind the fence's triggers. The fence is in its text, not in a table: that
+-- costs a live side no query, and a transaction with an old snapshot still gets the new definition.
+-- If lenient, transactions that have already written may go on.
+CREATE FUNCTION _tidemark.define_guard(m _tidemark.migration, lenient boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('CREATE OR REPLACE FUNCTION _tidemark.guard() RETURNS trigger LANGUAGE plpgsql AS %L',
+        'BEGIN ' || CASE WHEN m.step = 4 THEN '' ELSE format($guard$
+            IF session_user::pg_catalog.text = ANY (%L::pg_catalog.text[])
+               AND (pg_catalog.pg_current_xact_id_if_assigned() < %L::pg_catalog.xid8) IS NOT TRUE THEN
+                RAISE 'tidemark: table %% is fenced', TG_TABLE_NAME
+                USING ERRCODE = 'serialization_failure', HINT = 'Nothing was written. Retry on the side that is live.';
+            END IF;
+        $guard$, m.app_users, CASE WHEN lenient THEN pg_current_xact_id() END) END || 'RETURN NULL; END');
+END $$;
+
+CREATE VIEW _tidemark.unguarded AS
+SELECT root, member FROM _tidemark.members
+WHERE member NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'tidemark_fence' AND tgenabled = 'A');
+
+-- A statement trigger fires only on the table that the statement names, so each partition has its own.
+-- The application's writes queue behind CREATE TRIGGER, so it soon gives up.
+CREATE FUNCTION _tidemark.add_guard(member regclass) RETURNS void LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
+BEGIN
+    EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
+                    FOR EACH STATEMENT EXECUTE FUNCTION _tidemark.guard()', member);
+    EXECUTE format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER tidemark_fence', member);
+END $$;
+
+-- Grants or revokes, with one statement for each grantee. Objects and roles that have been dropped are left out.
+CREATE FUNCTION _tidemark.change_grants(give boolean, grants _tidemark.grants[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE statement text;
+BEGIN
+    FOR statement IN
+        SELECT format(CASE WHEN give THEN 'GRANT %s ON %s %s TO %s %s' ELSE 'REVOKE %s ON %s %s FROM %s' END,
+                   CASE WHEN kind = 'ROUTINE' THEN 'EXECUTE' ELSE concat('SELECT', '(' || quote_ident(a.attname) || ')') END,
+                   kind, string_agg(CASE kind WHEN 'TABLE' THEN object::regclass::text ELSE object::regprocedure::text END, ', '),
+                   CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
+                   CASE WHEN grantable THEN 'WITH GRANT OPTION' END)
+        FROM unnest(grants) AS g
+        LEFT JOIN pg_attribute a ON g.attnum <> 0 AND (a.attrelid, a.attnum) = (object, g.attnum)
+        WHERE a.attisdropped IS NOT TRUE AND (grantee = 0 OR grantee IN (SELECT oid FROM pg_roles))
+          AND _tidemark.may_read(kind, object) IS NOT NULL
+        GROUP BY kind, a.attname, grantee, grantable
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+END $$;
+
+CREATE FUNCTION _tidemark.may_read(kind text, object oid) RETURNS boolean LANGUAGE sql
+RETURN CASE kind
+    WHEN 'TABLE' THEN (SELECT has_table_privilege(oid, 'SELECT') FROM pg_class WHERE oid = object)
+    ELSE (SELECT has_function_privilege(oid, 'EXECUTE') FROM pg_proc WHERE oid = object) END;
+
+CREATE FUNCTION _tidemark.close_reads(app_users text[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    revoked _tidemark.grants[];
+    lent _tidemark.grants[];
+    stuck bigint;
+BEGIN
+    SELECT array_agg((kind, object, attnum, grantee, grantable, false)::_tidemark.grants), count(obstacle) INTO revoked, stuck
+    FROM _tidemark.read_grants(ARRAY(SELECT member FROM _tidemark.members), app_users);
+    IF stuck > 0 THEN
+        RAISE '% grants let the application read, and this user cannot revoke them: run check', stuck;
+    END IF;
+    PERFORM _tidemark.change_grants(false, revoked);
+    -- This user may have been reading through the same grants.
+    SELECT array_agg((kind, object, 0, quote_ident(current_user)::regrole, false, true)::_tidemark.grants) INTO lent
+    FROM (SELECT DISTINCT kind, object FROM unnest(revoked)) AS closed WHERE NOT _tidemark.may_read(kind, object);
+    PERFORM _tidemark.change_grants(true, lent);
+    INSERT INTO _tidemark.grants SELECT * FROM unnest(revoked || lent);
+END $$;
+
+CREATE FUNCTION _tidemark.open_reads() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM _tidemark.change_grants(false, ARRAY(SELECT g FROM _tidemark.grants g WHERE lent));
+    PERFORM _tidemark.change_grants(true, ARRAY(SELECT g FROM _tidemark.grants g WHERE NOT lent));
+    DELETE FROM _tidemark.grants;
+END $$;
+
+-- Unlike pg_sequence_last_value, it has an answer for a sequence that was restarted and not yet used.
+CREATE FUNCTION _tidemark.last_value(sequence regclass, OUT value bigint) LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('SELECT last_value FROM %s', sequence) INTO value;
+END $$;
+
+CREATE FUNCTION _tidemark.move_sequences() RETURNS void LANGUAGE sql
+BEGIN ATOMIC
+    WITH marks AS (DELETE FROM _tidemark.sequence_marks RETURNING *)
+    SELECT setval(seqrelid, least(greatest(used, seqmin), seqmax))
+    FROM (SELECT sequence, min(low) AS low, max(high) AS high FROM marks GROUP BY 1) AS extremes
+    JOIN pg_sequence ON seqrelid = sequence,
+    LATERAL (SELECT CASE WHEN seqincrement > 0 THEN high ELSE low END) AS farthest (used)
+    WHERE (used::numeric - _tidemark.last_value(seqrelid)) * seqincrement >= 0;
+END;
+
+-- Waits out one of Tidemark's own activities, and ends whichever of its transactions outstay the grace.
+CREATE FUNCTION _tidemark.stop(activity text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+BEGIN
+    LOOP
+        BEGIN
+            PERFORM pg_advisory_xact_lock(_tidemark.lock_of(activity));
+            RETURN;
+        EXCEPTION WHEN lock_not_available THEN
+            PERFORM pg_terminate_backend(pid) FROM pg_locks
+            WHERE locktype = 'advisory' AND granted AND objsubid = 1
+              AND classid::bigint << 32 | objid::bigint = _tidemark.lock_of(activity)
+              AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
+        END;
+    END LOOP;
+END $$;
+
+-- Stores a fence and puts it into force for every transaction that has yet to touch a table.
+CREATE FUNCTION _tidemark.enforce(m _tidemark.migration, lenient boolean) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM _tidemark.stop('replay') WHERE m.step <> 5;
+    PERFORM _tidemark.stop('write') WHERE m.step <> 4;
+    PERFORM _tidemark.stop('read') WHERE m.step NOT IN (1, 4);
+    UPDATE _tidemark.migration SET (attempt, step, ending) = (m.attempt, m.step, m.ending);
+    PERFORM _tidemark.define_guard(m, lenient);
+    IF m.step = 4 THEN
+        PERFORM _tidemark.open_reads();
+        PERFORM _tidemark.move_sequences();
+        RETURN;
+    END IF;
+    PERFORM _tidemark.add_guard(member) FROM _tidemark.unguarded;
+    IF m.step = 1 THEN
+        PERFORM _tidemark.open_reads();
+    ELSE
+        PERFORM _tidemark.close_reads(m.app_users);
+    END IF;
+END $$;
+
+-- Moves the fence forward. The first call to freeze a live side is lenient, and says so.
+CREATE FUNCTION _tidemark.move(migration_id text, to_attempt bigint, to_step int) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    m _tidemark.migration := _tidemark.hold(migration_id);
+    lenient boolean := m.step = 4 AND to_step = 1;
+BEGIN
+    IF (m.attempt, m.step) <> (to_attempt, to_step) AND (m.attempt, least(m.step, 4)) >= (to_attempt, least(to_step, 4)) THEN
+        PERFORM _tidemark.refuse(m);
+    END IF;
+    m.attempt := to_attempt;
+    m.step := to_step;
+    PERFORM _tidemark.enforce(m, lenient);
+    RETURN lenient;
+END $$;
+
+-- The application's transactions that are already doing what the stored fence forbids. Such a transaction
+-- holds a lock on the table, and PostgreSQL shows it no new trigger function or privilege until it takes another.
+-- A prepared transaction has no pid.
+CREATE VIEW _tidemark.trespassers AS
+SELECT DISTINCT m.attempt, m.step, l.virtualtransaction, l.pid
+FROM _tidemark.migration m, pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
+WHERE m.step <> 4 AND l.granted AND l.relation IN (SELECT member FROM _tidemark.members)
+  AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+  AND CASE WHEN l.mode IN ('RowExclusiveLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+      THEN l.pid IS NULL OR a.usename = ANY (m.app_users)
+      ELSE m.step <> 1 AND a.usename = ANY (m.app_users) END;
+
+-- Writes a fence record to the log, if this is still the fence, and returns where the record ends.
+CREATE FUNCTION _tidemark.mark(migration_id text, at_attempt bigint, at_step int) RETURNS pg_lsn LANGUAGE plpgsql AS $$
+DECLARE m _tidemark.migration := _tidemark.hold(migration_id);
+BEGIN
+    IF (m.attempt, m.step) <> (at_attempt, at_step) THEN
+        PERFORM _tidemark.refuse(m);
+    END IF;
+    RETURN pg_logical_emit_message(false, 'tidemark fence', '');
+END $$;

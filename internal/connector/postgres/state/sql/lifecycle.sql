@@ -1,0 +1,90 @@
+-- Makes the publication, or mends it.
+CREATE FUNCTION _tidemark.publish(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    wanted jsonb := '{"pubinsert": true, "pubupdate": true, "pubdelete": true, "pubtruncate": true, "pubviaroot": true}';
+    options text := 'publish = ''insert, update, delete, truncate'', publish_via_partition_root = true';
+BEGIN
+    PERFORM _tidemark.hold(migration_id);
+    IF current_setting('server_version_num')::int >= 180000 THEN
+        wanted := wanted || '{"pubgencols": "s"}';
+        options := options || ', publish_generated_columns = stored';
+    END IF;
+    IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = 'tidemark') THEN
+        EXECUTE format('CREATE PUBLICATION tidemark WITH (%s)', options);
+    ELSIF NOT EXISTS (SELECT FROM pg_publication p WHERE pubname = 'tidemark' AND to_jsonb(p) @> wanted) THEN
+        EXECUTE format('ALTER PUBLICATION tidemark SET (%s)', options);
+    END IF;
+    IF (SELECT publication IS NULL FROM _tidemark.present WHERE root = '_tidemark.cursors'::regclass) THEN
+        ALTER PUBLICATION tidemark ADD TABLE _tidemark.cursors;
+    END IF;
+END $$;
+
+-- Those of the tables that are not yet published and guarded.
+CREATE FUNCTION _tidemark.unenlisted(roots oid[]) RETURNS SETOF oid LANGUAGE sql
+BEGIN ATOMIC
+    SELECT unnest(roots)
+    EXCEPT (
+        SELECT root FROM _tidemark.tables JOIN _tidemark.present USING (root, publication)
+        EXCEPT SELECT root FROM _tidemark.unguarded);
+END;
+
+CREATE FUNCTION _tidemark.enlist(migration_id text, t regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    -- This lock lets the application through. Waiting for it, with no timeout, makes autovacuum give way.
+    EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t);
+    PERFORM _tidemark.hold(migration_id);
+    -- The triggers' locks also keep a transaction from writing to the table both before and after it is published.
+    PERFORM _tidemark.add_guard(member) FROM _tidemark.members_of(ARRAY[t::oid]);
+    IF EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
+               WHERE pubname = 'tidemark' AND prrelid = t AND (prqual IS NOT NULL OR prattrs IS NOT NULL)) THEN
+        EXECUTE format('ALTER PUBLICATION tidemark DROP TABLE %s', t);
+    END IF;
+    IF (SELECT publication IS NULL FROM _tidemark.present WHERE root = t) THEN
+        EXECUTE format('ALTER PUBLICATION tidemark ADD TABLE %s', t);
+    END IF;
+    INSERT INTO _tidemark.tables AS was (root, publication, filenode, columns)
+    SELECT root, publication, filenode, columns FROM _tidemark.present WHERE root = t
+    ON CONFLICT (root) DO UPDATE SET publication = excluded.publication, gaps = was.gaps + 1
+    WHERE was.publication <> excluded.publication;
+    INSERT INTO _tidemark.partitions SELECT * FROM _tidemark.members_of(ARRAY[t::oid]) WHERE member <> root
+    ON CONFLICT DO NOTHING;
+END $$;
+
+-- Ends the migration, and returns the last fence. The first call decides whether the side stays open.
+CREATE FUNCTION _tidemark.retire(migration_id text, live boolean) RETURNS SETOF _tidemark.migration LANGUAGE plpgsql AS $$
+DECLARE m _tidemark.migration;
+BEGIN
+    SELECT * INTO m FROM _tidemark.migration WHERE id = migration_id FOR UPDATE;
+    IF NOT FOUND THEN
+        RETURN;
+    END IF;
+    IF NOT m.ending THEN
+        m.ending := true;
+        m.step := CASE WHEN live THEN 4 ELSE 6 END;
+        PERFORM _tidemark.enforce(m, false);
+    END IF;
+    RETURN NEXT m;
+END $$;
+
+-- The application's reads and writes queue behind DROP TRIGGER, so it soon gives up.
+CREATE FUNCTION _tidemark.drop_guard(member regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', member);
+    SET LOCAL lock_timeout = '20ms';
+    EXECUTE format('DROP TRIGGER IF EXISTS tidemark_fence ON %s', member);
+END $$;
+
+-- Removes all that a closed side's fence does not need, or, from a live side, everything. A live side keeps
+-- the migration's id in a setting of this user that changes nothing, so that a late Prepare is refused.
+CREATE FUNCTION _tidemark.uninstall(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE m _tidemark.migration;
+BEGIN
+    SELECT * INTO m FROM _tidemark.migration WHERE id = migration_id AND ending FOR UPDATE;
+    IF NOT FOUND THEN
+        RETURN;
+    END IF;
+    DROP PUBLICATION IF EXISTS tidemark;
+    DROP VIEW IF EXISTS _tidemark.unlogged_changes;
+    DELETE FROM _tidemark.cursors;
+    EXECUTE format('ALTER ROLE CURRENT_USER IN DATABASE %I SET application_name = %L', current_database(), 'tidemark, after ' || m.id);
+END $$;

@@ -1,0 +1,80 @@
+-- One row. Steps are numbered as in package side: 1 frozen, 2 sealed, 3 closed, 4 live, 5 standby, 6 retired.
+CREATE TABLE _tidemark.migration (
+    id        text    NOT NULL,
+    app_users text[]  NOT NULL,
+    attempt   bigint  NOT NULL,
+    step      int     NOT NULL,
+    ending    boolean NOT NULL DEFAULT false
+);
+
+-- It is published, and every replayed batch changes it first: that is how the log tells replay from other writes.
+CREATE TABLE _tidemark.cursors (
+    stream         int    NOT NULL,
+    lane           int    NOT NULL,
+    generation     bigint NOT NULL,
+    commit_number  bigint NOT NULL,
+    index_number   bigint NOT NULL,
+    batches        bigint NOT NULL,
+    PRIMARY KEY (stream, lane)
+) WITH (fillfactor = 20);
+
+-- The extremes that replay has written to each sequence's column. Lanes have rows of their own, and never wait for each other.
+CREATE TABLE _tidemark.sequence_marks (
+    stream   int    NOT NULL,
+    lane     int    NOT NULL,
+    sequence oid    NOT NULL,
+    low      bigint NOT NULL,
+    high     bigint NOT NULL,
+    PRIMARY KEY (stream, lane, sequence)
+) WITH (fillfactor = 50);
+
+-- The migration's tables. Their rows here outlive them.
+CREATE TABLE _tidemark.tables (
+    root        oid PRIMARY KEY,
+    -- How the table was last known to be published, and how often that had to be mended.
+    publication text,
+    gaps        int NOT NULL DEFAULT 0,
+    -- The table's file and column versions when it joined.
+    filenode    oid,
+    columns     text
+);
+
+-- Partitions that were there when their table joined, or that the log has shown a write to.
+CREATE TABLE _tidemark.partitions (root oid, member oid, PRIMARY KEY (root, member));
+
+-- What closing the side to reads has revoked, and what it has lent to the migration's user.
+CREATE TABLE _tidemark.grants (
+    kind      text    NOT NULL,
+    object    oid     NOT NULL,
+    attnum    int2    NOT NULL,
+    grantee   oid     NOT NULL,
+    grantable boolean NOT NULL,
+    lent      boolean NOT NULL
+);
+
+CREATE VIEW _tidemark.members AS
+SELECT root, member FROM _tidemark.members_of(ARRAY(SELECT root FROM _tidemark.tables));
+
+-- The present values of what _tidemark.tables remembers. A catalog row's xmin changes with every ALTER of it.
+CREATE VIEW _tidemark.present AS
+SELECT c.oid AS root, c.relfilenode AS filenode,
+       (SELECT p.xmin || ' ' || r.oid FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
+        WHERE p.pubname = 'tidemark' AND r.prrelid = c.oid) AS publication,
+       (SELECT string_agg(xmin || '.' || cmin, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) AS columns
+FROM pg_class c;
+
+-- What has changed a table's content, since it joined, without a row in the log.
+CREATE VIEW _tidemark.unlogged_changes (root, change) AS
+-- TRUNCATE and VACUUM FULL change the file alone, and ADD COLUMN the columns alone. ALTER TYPE ... USING changes both.
+SELECT root, 'rewritten ' || now.filenode
+FROM _tidemark.tables was JOIN _tidemark.present now USING (root)
+WHERE CASE WHEN was.filenode <> now.filenode THEN was.columns <> now.columns END
+UNION ALL
+-- Mending a gap counts it, so the number stays the same.
+SELECT root, 'gaps ' || count
+FROM _tidemark.tables was JOIN _tidemark.present now USING (root),
+     LATERAL (SELECT gaps + (was.publication IS DISTINCT FROM now.publication)::int) AS gap (count)
+WHERE count > 0
+UNION ALL
+SELECT root, 'lost partition ' || member
+FROM (SELECT root, member FROM _tidemark.partitions EXCEPT SELECT root, member FROM _tidemark.members) AS lost;

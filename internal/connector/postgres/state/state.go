@@ -1,0 +1,97 @@
+// Package state keeps a migration's record in the database that it governs:
+// the fence, the lanes' cursors, and what each table was like when it joined.
+//
+// All of it is in the schema _tidemark, whose comment names its format. Each
+// change is one call of a function there, in sql/. So it is atomic, the server
+// decides whether it counts, and a caller that stalls holds no lock. Any number
+// of goroutines and processes may share the state.
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// The names by which the log knows Tidemark's own entries.
+const (
+	Schema      = "_tidemark"
+	Publication = "tidemark"
+	// FencePrefix is the prefix of the logical message that is a fence record.
+	FencePrefix = "tidemark fence"
+)
+
+const format = "Tidemark state, format 1"
+
+// State is one migration's view of the database.
+type State struct {
+	Pool      *pgxpool.Pool
+	Migration string
+}
+
+// Installed reports whether any migration has its state in the database.
+func (s State) Installed(ctx context.Context) (installed bool, err error) {
+	var comment string
+	err = s.Pool.QueryRow(ctx, `
+		SELECT id IS NOT NULL, coalesce(obj_description(id, 'pg_namespace'), '') FROM to_regnamespace('_tidemark') AS id`,
+	).Scan(&installed, &comment)
+	if installed && comment != format {
+		return false, fmt.Errorf("the schema %s holds %q, and this version knows only %q", Schema, comment, format)
+	}
+	return installed, err
+}
+
+// Code returns the SQLSTATE of a server's error, or "".
+func Code(err error) string {
+	if failure, ok := errors.AsType[*pgconn.PgError](err); ok {
+		return failure.Code
+	}
+	return ""
+}
+
+// Translate turns the refusals of the state's functions into package side's errors.
+func Translate(err error) error {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok {
+		return err
+	}
+	switch failure.Code {
+	case "TM001", InvalidSchemaName:
+		return side.ErrNotPrepared
+	case "TM002":
+		var refusal side.FencedError
+		if _, err := fmt.Sscan(failure.Detail, &refusal.Fence.Attempt, &refusal.Fence.Step); err != nil {
+			return fmt.Errorf("read the fence in a refusal: %w", err)
+		}
+		return &refusal
+	case "TM003":
+		return side.ErrCursorMoved
+	}
+	return err
+}
+
+func (s State) exec(ctx context.Context, sql string, args ...any) error {
+	_, err := s.Pool.Exec(ctx, sql, args...)
+	return Translate(err)
+}
+
+// Poll calls done until it returns true or fails, at gaps that grow from a
+// fraction of a millisecond to longestGap.
+func Poll(ctx context.Context, longestGap time.Duration, done func() (bool, error)) error {
+	for gap := min(200*time.Microsecond, longestGap); ; gap = min(2*gap, longestGap) {
+		if ok, err := done(); ok || err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(gap):
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package postgres
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// step is part of a batch: it deletes its changes' keys from one table, or inserts their rows.
+type step struct {
+	relation *catalog.Relation
+	changes  []side.Change
+	inserts  bool
+}
+
+// queries returns the statements for some of the step's changes.
+func (s step) queries(changes []side.Change) ([]query, error) {
+	r := s.relation
+	keys := make([]record.Key, len(changes))
+	for i, change := range changes {
+		keys[i] = change.Key
+	}
+	if !s.inserts {
+		var q query
+		from, values := q.bindKeys(r, keys)
+		q.sql = fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", r.SQL, from, keyEquals(r, values))
+		return []query{q}, nil
+	}
+	insert, err := insertRows(r, changes)
+	queries := []query{insert}
+	for _, constraint := range r.Deferred {
+		queries = append(queries, findDuplicates(r, constraint, keys))
+	}
+	return queries, err
+}
+
+// writable returns the columns that are not generated, and their names.
+func writable(r *catalog.Relation) (columns []int, names []string) {
+	for i, column := range r.Table.Columns {
+		if !column.Generated {
+			columns, names = append(columns, i), append(names, r.Columns[i].SQL)
+		}
+	}
+	return columns, names
+}
+
+func insertRows(r *catalog.Relation, changes []side.Change) (q query, err error) {
+	columns, names := writable(r)
+	vectors := make([]value.Vector, len(columns))
+	var values []record.Value
+	for _, change := range changes {
+		if _, foreign := change.Key.Foreign(); foreign {
+			return q, fmt.Errorf("the key: %w", value.ErrFormat)
+		}
+		values = change.Row.Values(values[:0], len(r.Columns))
+		for i, column := range columns {
+			if vectors[i], err = vectors[i].Append(r.Columns[column].Codec, values[column]); err != nil {
+				return q, fmt.Errorf("column %s: %w", names[i], err)
+			}
+		}
+	}
+	from, casts := q.bindVectors(r, columns, vectors)
+	q.sql = fmt.Sprintf("INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s", r.SQL, list(names), list(casts), from)
+	alters := func(column int) bool { return r.Columns[column].Alters && !r.Table.Columns[column].Generated }
+	if slices.ContainsFunc(columns, alters) {
+		q.returns = project(r, alters)
+		q.sql += " RETURNING " + q.returns.list()
+		q.take = compareStored(q.returns, changes)
+	}
+	return q, nil
+}
+
+// compareStored checks that the rows which an INSERT returns are those that it was given.
+// They come in the order given; if they did not, the batch would be refused, not misjudged.
+func compareStored(p projection, changes []side.Change) func(record.Row) error {
+	var given, stored []record.Value
+	return func(row record.Row) error {
+		given, stored = changes[0].Row.Values(given[:0], len(p.Columns)), row.Values(stored[:0], len(p.Columns))
+		changes = changes[1:]
+		for _, i := range p.chosen {
+			if !bytes.Equal(given[i].Bytes, stored[i].Bytes) {
+				return &badValueError{"22000", fmt.Sprintf("column %s would round, trim, pad or reword its value", p.Columns[i].SQL)}
+			}
+		}
+		return nil
+	}
+}
+
+// findDuplicates fails if one of these keys' rows breaks a deferrable unique constraint.
+func findDuplicates(r *catalog.Relation, constraint catalog.Constraint, keys []record.Key) query {
+	q := query{returns: projectKey(r), take: func(record.Row) error {
+		return &badValueError{state.UniqueViolation, fmt.Sprintf("%s: constraint %q", badValueReasons[state.UniqueViolation], constraint.Name)}
+	}}
+	from, values := q.bindKeys(r, keys)
+	var same []string
+	for _, i := range constraint.Columns {
+		term := "other.%[1]s::%[2]s = t.%[1]s::%[2]s"
+		if !constraint.NullsDistinct {
+			term = "(" + term + " OR other.%[1]s IS NULL AND t.%[1]s IS NULL)"
+		}
+		same = append(same, fmt.Sprintf(term, r.Columns[i].SQL, r.Columns[i].BaseSQL))
+	}
+	q.sql = fmt.Sprintf("SELECT %s FROM %s, %s AS t WHERE %s AND (SELECT count(*) FROM %[3]s AS other WHERE %[5]s) > 1 LIMIT 1",
+		q.returns.list(), from, r.SQL, keyEquals(r, values), strings.Join(same, " AND "))
+	return q
+}
+
+// sequenceUse returns the extremes that the steps write to each sequence's column.
+func sequenceUse(steps []step) map[uint32]state.Extremes {
+	used := map[uint32]state.Extremes{}
+	var values []record.Value
+	for _, s := range steps {
+		for i, column := range s.relation.Columns {
+			if column.Sequence == 0 || !s.inserts {
+				continue
+			}
+			extremes, found := used[column.Sequence]
+			for _, change := range s.changes {
+				values = change.Row.Values(values[:0], i+1)
+				if n, ok := column.Codec.Integer(values[i]); ok && found {
+					extremes = state.Extremes{Low: min(extremes.Low, n), High: max(extremes.High, n)}
+				} else if ok {
+					extremes, found = state.Extremes{Low: n, High: n}, true
+				}
+			}
+			if found {
+				used[column.Sequence] = extremes
+			}
+		}
+	}
+	return used
+}

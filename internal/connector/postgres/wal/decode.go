@@ -1,0 +1,240 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/jackc/pglogrepl"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+var errMalformed = errors.New("the server sent a malformed log message")
+
+// decoder turns version 1 of the pgoutput protocol into batches. It does no I/O.
+type decoder struct {
+	source  Source
+	request side.LogRequest
+	layouts map[uint32]*layout
+	// described is the relation of a Relation message that no row has followed yet.
+	described uint32
+	txn       transaction
+
+	batch    *batch
+	given    side.Position // the last batch's Through
+	received pglogrepl.LSN
+	arena    value.Arena
+	old, new []record.Value
+}
+
+type transaction struct {
+	open bool
+	id   uint32
+	// at is the position of the present row.
+	at side.Position
+	// own says that it is a batch of replay.
+	own bool
+	// shard is 1 more than the shard of the other side that it has written to.
+	shard int
+}
+
+func newDecoder(source Source, request side.LogRequest) *decoder {
+	d := &decoder{source: source, request: request, layouts: map[uint32]*layout{}, batch: &batch{}, given: request.After}
+	d.batch.Through = request.After
+	return d
+}
+
+// takeBatch returns what has been decoded, or nil if that is nothing new.
+func (d *decoder) takeBatch() *batch {
+	b := d.batch
+	if b.Through == d.given && !b.Urgent {
+		return nil
+	}
+	d.given, d.batch = b.Through, &batch{}
+	d.batch.Through, d.batch.Changes = b.Through, make([]side.Change, 0, len(b.Changes)*9/8)
+	return b
+}
+
+func (d *decoder) reach(p side.Position) {
+	if d.batch.Through.Before(p) {
+		d.batch.Through = p
+	}
+}
+
+// pass notes that the server has sent all that ends by lsn.
+func (d *decoder) pass(lsn uint64) {
+	if lsn > 0 && !d.txn.open {
+		d.received = max(d.received, pglogrepl.LSN(lsn))
+		d.reach(Before(pglogrepl.LSN(lsn)))
+	}
+}
+
+// decode takes one message of the replication protocol.
+func (d *decoder) decode(data []byte) (err error) {
+	m := message{rest: data}
+	switch m.byte() {
+	case 'k':
+		d.pass(m.uint64())
+	case 'w':
+		m.bytes(24) // two positions and a time
+		err = d.decodeOutput(&m)
+	}
+	if m.short {
+		return errMalformed
+	}
+	return err
+}
+
+func (d *decoder) decodeOutput(m *message) error {
+	switch kind := m.byte(); kind {
+	case 'B':
+		d.txn = transaction{open: true, at: side.Position{Commit: m.uint64(), Index: math.MaxUint32}}
+		m.uint64() // the time
+		d.txn.id = m.uint32()
+	case 'C':
+		m.bytes(9) // flags, and where the record starts
+		d.txn.open = false
+		d.pass(m.uint64())
+	case 'R':
+		d.described = m.uint32()
+		d.layouts[d.described] = d.source.readLayout(d.described, m)
+	case 'I', 'U', 'D':
+		return d.decodeRow(kind, m)
+	case 'T':
+		return d.decodeTruncate(m)
+	case 'M':
+		transactional, end := m.byte() != 0, m.uint64()
+		if !transactional && m.string() == state.FencePrefix {
+			d.batch.Urgent = true
+			d.pass(end)
+		}
+	case 'O', 'Y': // an origin or a type
+	default:
+		return fmt.Errorf("%w, of kind %q", errMalformed, kind)
+	}
+	return nil
+}
+
+// nextRow moves to the next row's position, and returns its layout unless the row is to be left out.
+func (d *decoder) nextRow(oid uint32) (*layout, error) {
+	l := d.layouts[oid]
+	if l == nil || !d.txn.open {
+		return nil, errMalformed
+	}
+	// Before a partition's first row, the server describes its table and then the partition.
+	if d.described != 0 && d.described != oid && l.table != nil {
+		d.batch.partitions = append(d.batch.partitions, partition{oid, d.described})
+	}
+	d.described = 0
+	if d.txn.at.Index += 2; d.txn.at.Index == math.MaxUint32 {
+		return nil, errors.New("a transaction changed more than 2,147,483,647 rows")
+	}
+	d.txn.own = d.txn.own || l.own && d.txn.at.Index == 1
+	d.reach(d.txn.at)
+	if d.txn.own || l.table == nil || !d.request.After.Before(d.txn.at) {
+		return nil, nil
+	}
+	if ids := d.batch.transactions; len(ids) == 0 || ids[len(ids)-1] != d.txn.id {
+		d.batch.transactions = append(ids, d.txn.id)
+	}
+	return l, nil
+}
+
+func (d *decoder) decodeTruncate(m *message) error {
+	count := m.uint32()
+	m.byte() // options
+	for d.described = 0; count > 0; count-- {
+		l, err := d.nextRow(m.uint32())
+		if err != nil {
+			return err
+		}
+		if l != nil && l.problem != "" {
+			d.emit(side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: l.problem})
+		} else if l != nil {
+			d.emit(side.Change{Kind: side.Truncate, Table: l.table, Position: d.txn.at})
+		}
+	}
+	return nil
+}
+
+func (d *decoder) decodeRow(kind byte, m *message) error {
+	l, err := d.nextRow(m.uint32())
+	if l == nil {
+		return err
+	}
+	sizeBytes := len(m.rest)
+	d.old, d.new = d.old[:0], d.new[:0]
+	if m.byte() != 'N' {
+		d.old = m.tuple(d.old)
+		if kind == 'U' {
+			m.byte()
+		}
+	}
+	if kind != 'D' {
+		d.new = m.tuple(d.new)
+	}
+	problem := l.problem
+	if problem == "" && len(d.old) > 0 && !l.hasKey(d.old) {
+		problem = "a partition's replica identity does not cover the key"
+	}
+	if problem != "" {
+		d.emit(side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: problem})
+		return nil
+	}
+	return d.emitRow(l, sizeBytes+4*len(l.sources))
+}
+
+// emitRow turns the old and the new tuple, either of which may be absent, into changes.
+func (d *decoder) emitRow(l *layout, sizeBytes int) error {
+	var oldKey record.Key
+	if len(d.old) > 0 {
+		old, err := l.appendRow(d.arena.Begin(128), d.old, true)
+		if err != nil {
+			return err
+		}
+		oldKey = d.arena.KeyOf(l.table, d.arena.Keep(old))
+	}
+	if len(d.new) == 0 {
+		d.emit(side.Change{Kind: side.Delete, Table: l.table, Key: oldKey, Position: d.txn.at})
+		return nil
+	}
+	partial := false
+	for i, v := range d.new {
+		if v.State == record.Unchanged && i < len(d.old) && d.old[i].State == record.Present {
+			d.new[i] = d.old[i]
+		}
+		partial = partial || d.new[i].State == record.Unchanged
+	}
+	row, err := l.appendRow(d.arena.Begin(sizeBytes), d.new, false)
+	if err != nil {
+		return err
+	}
+	row = d.arena.Keep(row)
+	key := d.arena.KeyOf(l.table, row)
+	moved := oldKey != nil && !bytes.Equal(oldKey, key)
+	if before := (side.Position{Commit: d.txn.at.Commit, Index: d.txn.at.Index - 1}); moved && d.request.After.Before(before) {
+		d.emit(side.Change{Kind: side.Delete, Table: l.table, Key: oldKey, Position: before})
+	}
+	if moved && partial || slices.Contains(l.sources, notLogged) {
+		d.batch.incomplete = append(d.batch.incomplete, len(d.batch.Changes))
+	}
+	d.emit(side.Change{Kind: side.Put, Table: l.table, Key: key, Row: row, Position: d.txn.at})
+	return nil
+}
+
+func (d *decoder) emit(change side.Change) {
+	d.batch.Changes = append(d.batch.Changes, change)
+	if d.request.Shards > 1 && change.Key != nil {
+		shard := 1 + record.PartOf(change.Table.Slot(change.Key), d.request.Shards)
+		if d.txn.shard != 0 && d.txn.shard != shard {
+			d.batch.Spanning = change.Table.Name
+		}
+		d.txn.shard = shard
+	}
+}

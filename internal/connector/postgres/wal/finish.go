@@ -1,0 +1,101 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	// maxIncomplete bounds what one batch reads back, which may be far more than was logged.
+	maxIncomplete     = 256
+	visibilityPollGap = 20 * time.Millisecond
+)
+
+// batch is a side.LogBatch as decoded, with what is left to do before it is returned.
+type batch struct {
+	side.LogBatch
+	// transactions are the ids of those that have changes here.
+	transactions []uint32
+	// incomplete indexes the Puts whose Unchanged values must be read from the table.
+	incomplete []int
+	// partitions were written to for the first time that this reader knows of.
+	partitions []partition
+}
+
+type partition struct{ table, oid uint32 }
+
+func (s Source) finish(ctx context.Context, b *batch) error {
+	for _, p := range b.partitions {
+		if err := s.State.NotePartition(ctx, p.table, p.oid); err != nil {
+			return err
+		}
+	}
+	if err := s.awaitVisible(ctx, b.transactions); err != nil {
+		return err
+	}
+	byTable := map[*record.Table][]*side.Change{}
+	for _, i := range b.incomplete {
+		change := &b.Changes[i]
+		byTable[change.Table] = append(byTable[change.Table], change)
+	}
+	for t, changes := range byTable {
+		if err := s.complete(ctx, t, changes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitVisible waits until a new snapshot sees these transactions. A commit is
+// in the log first, and stays invisible until synchronous standbys have it.
+func (s Source) awaitVisible(ctx context.Context, transactions []uint32) error {
+	if len(transactions) == 0 {
+		return nil
+	}
+	return state.Poll(ctx, visibilityPollGap, func() (bool, error) {
+		var next int64
+		var running []int64
+		err := s.Slot.Pool.QueryRow(ctx, `
+			SELECT pg_snapshot_xmax(s)::text::int8, ARRAY(SELECT pg_snapshot_xip(s)::text::int8) FROM pg_current_snapshot() AS s`,
+		).Scan(&next, &running)
+		transactions = slices.DeleteFunc(transactions, func(id uint32) bool {
+			// The log gives 32 bits of an id. Ids at or past xmax are running but not listed.
+			age := int64(int32(uint32(next) - id))
+			_, isRunning := slices.BinarySearch(running, next-age)
+			return age > 0 && !isRunning
+		})
+		return len(transactions) == 0, err
+	})
+}
+
+// complete fills in rows from the table as it is now. That may be later than
+// the change, but whatever made it differ follows in the log and is whole in
+// what it changed, so the key still ends right.
+func (s Source) complete(ctx context.Context, t *record.Table, changes []*side.Change) error {
+	keys := make([]record.Key, len(changes))
+	for i, change := range changes {
+		keys[i] = change.Key
+	}
+	entries, err := s.Fetch(ctx, t, keys)
+	if err != nil && !errors.Is(err, catalog.ErrChanged) {
+		return err
+	}
+	for i, change := range changes {
+		switch {
+		case err != nil:
+			*change = side.Change{Kind: side.Reshape, Table: t, Position: change.Position, Problem: err.Error()}
+		case entries[i].Row == nil:
+			change.Kind, change.Row = side.Delete, nil
+		default:
+			change.Row = record.Merge(entries[i].Row, change.Row)
+		}
+	}
+	return nil
+}

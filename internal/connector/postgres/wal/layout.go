@@ -1,0 +1,124 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// layout says how a relation's logged rows become records, until its next Relation message.
+type layout struct {
+	// own marks Tidemark's table of cursors.
+	own bool
+	// table is nil for a relation that is not in the migration.
+	table *record.Table
+	// problem is set if the rows do not fit the table.
+	problem  string
+	relation *catalog.Relation
+	// sources has each column's place in a logged row, or one of the constants below.
+	sources []int
+	// width is the number of logged columns.
+	width int
+}
+
+const (
+	notYetAdded = -1
+	notLogged   = -2 // a generated column
+)
+
+type loggedColumn struct {
+	identifies bool
+	name       string
+	typeOID    uint32
+	modifier   int32
+}
+
+// readLayout reads a Relation message, past its id.
+func (s Source) readLayout(oid uint32, m *message) *layout {
+	schema, table := m.string(), m.string()
+	m.byte() // the kind of replica identity
+	logged := make([]loggedColumn, m.uint16())
+	for i := range logged {
+		logged[i] = loggedColumn{identifies: m.byte()&1 != 0, name: m.string(), typeOID: m.uint32(), modifier: int32(m.uint32())}
+	}
+	name := catalog.Name(schema, table)
+	if r := s.Relations[name]; r != nil {
+		l := &layout{table: r.Table, relation: r, width: len(logged)}
+		l.problem = l.match(logged)
+		return l
+	}
+	for _, t := range s.Tables {
+		if t.Name == name {
+			return &layout{table: t, problem: catalog.ErrChanged.Error()}
+		}
+		if r := s.Relations[t.Name]; r != nil && r.OID == oid {
+			return &layout{table: t, problem: fmt.Sprintf("the table was renamed to %q", name)}
+		}
+	}
+	return &layout{own: schema == state.Schema}
+}
+
+// match sets sources, or says why the logged columns are not the table's first.
+func (l *layout) match(logged []loggedColumn) (problem string) {
+	next := 0
+	for i, want := range l.table.Columns {
+		column, isKey := l.relation.Columns[i], slices.Contains(l.table.Key, i)
+		switch {
+		case next < len(logged) && logged[next].name == want.Name:
+			if logged[next].typeOID != column.TypeOID || logged[next].modifier != column.TypeModifier {
+				return fmt.Sprintf("column %q changed its type", want.Name)
+			}
+			if isKey && !logged[next].identifies {
+				return fmt.Sprintf("the replica identity does not cover the key column %q", want.Name)
+			}
+			l.sources = append(l.sources, next)
+			next++
+		case want.Generated:
+			l.sources = append(l.sources, notLogged)
+		case next == len(logged) && !isKey:
+			l.sources = append(l.sources, notYetAdded)
+		default:
+			return fmt.Sprintf("column %q was dropped, renamed or moved", want.Name)
+		}
+	}
+	if next < len(logged) {
+		return fmt.Sprintf("column %q was added", logged[next].name)
+	}
+	return ""
+}
+
+// appendRow converts a logged row. With keyOnly, other columns are left null.
+func (l *layout) appendRow(row record.Row, logged []record.Value, keyOnly bool) (_ record.Row, err error) {
+	if len(logged) != l.width {
+		return nil, errMalformed
+	}
+	for i, source := range l.sources {
+		switch {
+		case source == notYetAdded || keyOnly && !slices.Contains(l.table.Key, i):
+			row = row.Append(record.Value{})
+		case source == notLogged:
+			row = row.Append(record.Value{State: record.Unchanged})
+		case logged[source].State != record.Present:
+			row = row.Append(logged[source])
+		default:
+			if row, err = l.relation.Columns[i].Codec.AppendParsed(row, logged[source].Bytes); err != nil {
+				return nil, fmt.Errorf("table %q, column %q: %w", l.table.Name, l.table.Columns[i].Name, err)
+			}
+		}
+	}
+	return row, nil
+}
+
+// hasKey reports whether a logged row has every key column. An old row lacks
+// them when a partition's replica identity is not its table's.
+func (l *layout) hasKey(logged []record.Value) bool {
+	for _, i := range l.table.Key {
+		if len(logged) != l.width || logged[l.sources[i]].State != record.Present {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,139 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const slotPollGap = 50 * time.Millisecond
+
+// Slot is a migration's replication slot.
+type Slot struct {
+	Pool *pgxpool.Pool
+	Name string
+}
+
+// Before returns the position after every commit whose record starts before lsn.
+func Before(lsn pglogrepl.LSN) side.Position { return side.EndOf(uint64(lsn) - 1) }
+
+// resumeAt returns the first place where a commit with a change after p can start.
+func resumeAt(p side.Position) pglogrepl.LSN {
+	if p == side.EndOf(p.Commit) {
+		return pglogrepl.LSN(p.Commit + 1)
+	}
+	return pglogrepl.LSN(p.Commit)
+}
+
+// Head returns a position between the commits so far and all later ones, up to
+// which the log is on disk. A reader gets only what is on disk, and the server
+// may leave the log's tail unwritten for many seconds. So if there is such a
+// tail, Head commits an empty message after it.
+func Head(ctx context.Context, pool *pgxpool.Pool) (side.Position, error) {
+	var end pglogrepl.LSN
+	err := pool.QueryRow(ctx, `
+		SELECT CASE WHEN head <= pg_current_wal_flush_lsn() THEN head
+		            ELSE pg_logical_emit_message(true, 'tidemark head', '') END::text
+		FROM pg_current_wal_insert_lsn() AS head, set_config('synchronous_commit', 'local', true)`).Scan(&end)
+	return Before(end), err
+}
+
+type slotStatus struct {
+	confirmed, head pglogrepl.LSN
+	failover        bool
+}
+
+// wantsFailover holds when the server keeps readers from running ahead of its
+// standbys. Otherwise a promotion could undo commits that were already replayed,
+// and a slot that survived it would hide that.
+const wantsFailover = "coalesce(current_setting('synchronized_standby_slots', true), '') <> ''"
+
+// status fails with ErrHistoryLost if the slot is absent or invalid.
+func (s Slot) status(ctx context.Context) (status slotStatus, err error) {
+	var invalid string
+	err = s.Pool.QueryRow(ctx, `
+		SELECT coalesce(confirmed_flush_lsn, 'FFFFFFFF/0')::text, pg_current_wal_insert_lsn()::text, `+wantsFailover+`,
+		       coalesce(to_jsonb(s) ->> 'invalidation_reason', CASE wal_status WHEN 'lost' THEN 'wal_removed' ELSE '' END)
+		FROM pg_replication_slots s WHERE slot_name = $1`, s.Name).Scan(&status.confirmed, &status.head, &status.failover, &invalid)
+	switch {
+	case errors.Is(err, pgx.ErrNoRows):
+		return status, fmt.Errorf("the replication slot %s does not exist: %w", s.Name, side.ErrHistoryLost)
+	case invalid != "":
+		return status, fmt.Errorf("the server has invalidated the replication slot %s (%s): %w", s.Name, invalid, side.ErrHistoryLost)
+	}
+	return status, err
+}
+
+// Usable fails with ErrHistoryLost if the slot cannot be read.
+func (s Slot) Usable(ctx context.Context) error {
+	_, err := s.status(ctx)
+	return err
+}
+
+// reaches fails unless the slot can give all that follows after.
+func (s Slot) reaches(ctx context.Context, after side.Position) (slotStatus, error) {
+	status, err := s.status(ctx)
+	switch {
+	case err != nil:
+	case after.Commit >= uint64(status.head):
+		err = fmt.Errorf("the log ends at %v: %w", Before(status.head), side.ErrAhead)
+	case status.confirmed > resumeAt(after):
+		err = fmt.Errorf("the replication slot %s was moved or made again, and starts after %v: %w",
+			s.Name, Before(status.confirmed), side.ErrHistoryLost)
+	}
+	return status, err
+}
+
+// Ensure makes the slot unless a usable one exists. The server first waits for
+// every transaction that has written and is still open.
+func (s Slot) Ensure(ctx context.Context) error {
+	return state.Poll(ctx, slotPollGap, func() (bool, error) {
+		status, err := s.status(ctx)
+		if !errors.Is(err, side.ErrHistoryLost) {
+			return status.confirmed <= status.head, err // another caller may still be making it
+		}
+		_, err = s.Pool.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 AND wal_status = 'lost'", s.Name)
+		if err == nil {
+			_, err = s.Pool.Exec(ctx, "SELECT FROM pg_create_logical_replication_slot($1, 'pgoutput')", s.Name)
+		}
+		return err == nil, err
+	})
+}
+
+// Drop removes the slot, whoever is using it.
+func (s Slot) Drop(ctx context.Context) error {
+	return state.Poll(ctx, slotPollGap, func() (bool, error) {
+		if err := s.evictReader(ctx); err != nil {
+			return false, err
+		}
+		_, err := s.Pool.Exec(ctx, "SELECT pg_drop_replication_slot($1)", s.Name)
+		switch state.Code(err) {
+		case state.ObjectInUse:
+			return false, nil
+		case state.UndefinedObject:
+			return true, nil
+		}
+		return true, err
+	})
+}
+
+func (s Slot) evictReader(ctx context.Context) error {
+	_, err := s.Pool.Exec(ctx, "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = $1", s.Name)
+	return err
+}
+
+// RetainedBytes is how much log the slot keeps.
+func (s Slot) RetainedBytes(ctx context.Context) (retained int64, err error) {
+	err = s.Pool.QueryRow(ctx, `
+		SELECT coalesce(max(pg_current_wal_insert_lsn() - restart_lsn), 0)::bigint
+		FROM pg_replication_slots WHERE slot_name = $1`, s.Name).Scan(&retained)
+	return retained, err
+}

@@ -1,0 +1,158 @@
+package wal
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	bufferBytes = 1 << 20
+	// After a read of less than eagerBytes the reader rests for pace. The server
+	// sends each message by itself, and is several times slower when each send
+	// has to wake the reader.
+	eagerBytes = 128 << 10
+	pace       = 2 * time.Millisecond
+)
+
+// stream is a replication connection. One goroutine reads while another reports.
+type stream struct {
+	conn   net.Conn
+	buffer *bufio.Reader
+	// drained is called whenever all that has arrived has been read.
+	drained   func() error
+	lastBytes int
+}
+
+// start takes the slot, from its present reader if need be.
+func (s Slot) start(ctx context.Context, after side.Position) (started *stream, err error) {
+	err = state.Poll(ctx, slotPollGap, func() (bool, error) {
+		status, err := s.reaches(ctx, after)
+		if err == nil {
+			err = s.evictReader(ctx)
+		}
+		if err == nil {
+			started, err = s.connect(ctx, after, status.failover)
+		}
+		if state.Code(err) == state.ObjectInUse {
+			return false, nil
+		}
+		return true, err
+	})
+	// The server starts late, and silently, if the slot has moved. Only now that it is held can it not move.
+	if _, lost := s.reaches(ctx, after); lost != nil {
+		if err == nil {
+			started.conn.Close()
+		}
+		return nil, lost
+	}
+	return started, err
+}
+
+func (s Slot) connect(ctx context.Context, after side.Position, failover bool) (*stream, error) {
+	config := s.Pool.Config().ConnConfig.Config.Copy()
+	config.RuntimeParams["replication"] = "database"
+	conn, err := pgconn.ConnectConfig(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if failover {
+		_, err = conn.Exec(ctx, "ALTER_REPLICATION_SLOT "+s.Name+" (FAILOVER true)").ReadAll()
+	}
+	var raw *pgconn.HijackedConn
+	if err == nil {
+		raw, err = conn.Hijack()
+	}
+	if err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
+	}
+	started := &stream{conn: raw.Conn, drained: func() error { return nil }, lastBytes: eagerBytes}
+	started.buffer = bufio.NewReaderSize(started, bufferBytes)
+	defer context.AfterFunc(ctx, func() { raw.Conn.Close() })()
+	raw.Frontend.SendQuery(&pgproto3.Query{String: fmt.Sprintf(
+		"START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s', messages 'true')",
+		s.Name, resumeAt(after), state.Publication)})
+	if err = raw.Frontend.Flush(); err == nil {
+		_, err = started.receive('W') // CopyBothResponse
+	}
+	if err != nil {
+		raw.Conn.Close()
+		return nil, err
+	}
+	return started, nil
+}
+
+// Read fills the buffer.
+func (s *stream) Read(p []byte) (n int, err error) {
+	if err := s.drained(); err != nil {
+		return 0, err
+	}
+	if s.lastBytes < min(eagerBytes, len(p)) {
+		time.Sleep(pace)
+	}
+	s.lastBytes, err = s.conn.Read(p)
+	return s.lastBytes, err
+}
+
+// receive returns the body of the next message of a kind. It is valid until the next call.
+func (s *stream) receive(want byte) ([]byte, error) {
+	for {
+		header, err := s.take(5)
+		if err != nil {
+			return nil, err
+		}
+		kind := header[0]
+		body, err := s.take(int(binary.BigEndian.Uint32(header[1:])) - 4)
+		if err != nil || kind == want {
+			return body, err
+		}
+		switch kind {
+		case 'N', 'S': // a notice or a setting
+		case 'E':
+			var failure pgproto3.ErrorResponse
+			return nil, errors.Join(failure.Decode(body), pgconn.ErrorResponseToPgError(&failure))
+		default:
+			return nil, fmt.Errorf("the server ended the log with a message of kind %q", kind)
+		}
+	}
+}
+
+func (s *stream) take(n int) ([]byte, error) {
+	if n > bufferBytes {
+		b := make([]byte, n)
+		_, err := io.ReadFull(s.buffer, b)
+		return b, err
+	}
+	b, err := s.buffer.Peek(n)
+	if err == nil {
+		_, err = s.buffer.Discard(n)
+	}
+	return b, err
+}
+
+// report tells the server how far the log has been received, and how far it
+// may be removed. It asks for a keepalive, which says how far the server is.
+func (s *stream) report(received, confirmed pglogrepl.LSN) error {
+	status := []byte{'r'}
+	for _, word := range []uint64{uint64(received), uint64(confirmed), 0, uint64(time.Now().UnixMicro() - record.EpochUnixMicro)} {
+		status = binary.BigEndian.AppendUint64(status, word)
+	}
+	message, err := (&pgproto3.CopyData{Data: append(status, 1)}).Encode(nil)
+	if err == nil {
+		_, err = s.conn.Write(message)
+	}
+	return err
+}
