@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -22,6 +23,7 @@ func pebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		CacheSize:                   cacheBytes,
 		DisableWAL:                  true,
+		FS:                          bufferedFS{vfs.Default},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: maxMemTables,
