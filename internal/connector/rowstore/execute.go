@@ -162,7 +162,7 @@ func (e *execution) readOnce(ctx context.Context, which []int) (again []int) {
 		e.fail(which, wire.Unavailable(err))
 		return nil
 	}
-	get, fence := wire.Get{View: &rowpb.View{At: status.Head}}, wire.ToFence(status.Fence)
+	get, fence := wire.Get{View: &rowpb.View{At: status.Head}, MaxBytes: wire.MaxTxnBytes}, wire.ToFence(status.Fence)
 	admitted := make([]int, 0, len(which))
 	for _, i := range which {
 		if e.outcomes[i].Err = e.admitRead(c, fence, e.txns[i]); e.outcomes[i].Err != nil {

@@ -1,6 +1,8 @@
 package primary
 
 import (
+	"slices"
+
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
 )
@@ -62,8 +64,8 @@ func (c *rowCache) tryPut(address string, row record.Row) {
 func (c *rowCache) begin() { c.undo = c.undo[:0] }
 
 func (c *rowCache) rollBack() {
-	for i := len(c.undo) - 1; i >= 0; i-- {
-		if d := c.undo[i]; d.existed {
+	for _, d := range slices.Backward(c.undo) {
+		if d.existed {
 			c.young[d.address] = d.row
 		} else {
 			delete(c.young, d.address)

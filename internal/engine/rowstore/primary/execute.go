@@ -58,6 +58,7 @@ type call struct {
 	resultBytes  int
 	// fetchAt is the point that rows must be fetched at or after.
 	fetchAt *rowpb.Point
+	fetchBy time.Time
 }
 
 // Execute runs transactions, each atomically.
@@ -72,7 +73,7 @@ func (n *node) Execute(ctx context.Context, request *rowpb.ExecuteRequest) (*row
 	if err != nil {
 		return &rowpb.ExecuteReply{Refusal: wire.Refuse(fmt.Errorf("%w: %w", side.ErrInvalid, err))}, nil
 	}
-	c := &call{knownAttempt: request.KnownAttempt, txns: txns}
+	c := &call{knownAttempt: request.KnownAttempt, txns: txns, fetchBy: time.Now().Add(fetchTimeout)}
 	for pass := 0; slices.ContainsFunc(txns, func(t txn) bool { return !t.settled() }); pass++ {
 		if _, err := n.sequence(ctx, c.run); err != nil && pass == 0 {
 			return nil, err
@@ -200,7 +201,7 @@ func needsRow(kind record.OpKind) bool { return kind != record.Put && kind != re
 
 // fetch reads, in one batch, the rows of the transactions that missed the cache.
 func (n *node) fetch(ctx context.Context, c *call) {
-	get := wire.Get{View: &rowpb.View{At: c.fetchAt}}
+	get := wire.Get{View: &rowpb.View{At: c.fetchAt}, MaxBytes: maxResultBytes}
 	var wanted []*op
 	var owners []*txn
 	for i := range c.txns {
@@ -215,7 +216,7 @@ func (n *node) fetch(ctx context.Context, c *call) {
 	if len(wanted) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithDeadline(ctx, c.fetchBy)
 	defer cancel()
 	got := get.Run(ctx, n.storage)
 	for i, t := range owners {

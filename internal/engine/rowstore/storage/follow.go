@@ -30,7 +30,7 @@ func (n *node) follow(ctx context.Context) {
 			if err = n.copyFromPeer(ctx); err == nil {
 				continue
 			}
-			err = fmt.Errorf("%w: the storage node's disk is behind the start of the primary's log, and no other copy stood in: %v", side.ErrLostData, err.Error())
+			err = fmt.Errorf("%w: the storage node's disk is behind the start of the primary's log, and no other copy stood in: %w", side.ErrLostData, err)
 		case errors.Is(err, side.ErrAhead):
 			err = fmt.Errorf("%w: the storage node holds commits that the primary's log does not", side.ErrLostData)
 		}

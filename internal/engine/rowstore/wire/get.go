@@ -3,6 +3,7 @@ package wire
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"sync"
 
@@ -15,6 +16,8 @@ import (
 type Get struct {
 	View     *rowpb.View
 	KeysOnly bool
+	// MaxBytes, if set, is about the most to read from one group. Rows past it fail.
+	MaxBytes int
 	parts    map[int]*getPart
 	count    int
 }
@@ -59,7 +62,7 @@ type Got struct {
 	Rows []record.Row
 	// Low and High are the least and the greatest log index that was read at.
 	Low, High uint64
-	// Err is the error of a group that failed. The other groups' rows are good.
+	// Err is the error of a group that failed. ErrAt says which rows are good.
 	Err    error
 	failed []error
 }
@@ -81,8 +84,10 @@ func (g *Get) Run(ctx context.Context, groups Groups) Got {
 	}
 	wg.Wait()
 	for _, part := range g.parts {
-		if part.err == nil {
+		if part.high > 0 {
 			got.Low, got.High = min(got.Low, part.low), max(got.High, part.high)
+		}
+		if part.err == nil {
 			continue
 		}
 		if got.failed == nil {
@@ -96,7 +101,10 @@ func (g *Get) Run(ctx context.Context, groups Groups) Got {
 }
 
 func (g *Get) read(ctx context.Context, group *Group, part *getPart, rows []record.Row) error {
-	for len(part.places) > 0 {
+	for size := 0; len(part.places) > 0; {
+		if g.MaxBytes > 0 && size > g.MaxBytes {
+			return fmt.Errorf("the rows asked for are larger than %d MiB in all", g.MaxBytes>>20)
+		}
 		request := &rowpb.GetRequest{View: g.View, Keys: part.keys, KeysOnly: g.KeysOnly, Expected: part.expected}
 		reply, err := Read(ctx, group, func(ctx context.Context, node *Node) (*rowpb.GetReply, error) {
 			return node.Get(ctx, request)
@@ -104,6 +112,7 @@ func (g *Get) read(ctx context.Context, group *Group, part *getPart, rows []reco
 		if err != nil {
 			return err
 		}
+		size += len(reply.Rows)
 		part.low, part.high = min(cmp.Or(part.low, reply.Index), reply.Index), max(part.high, reply.Index)
 		if err := part.take(reply.Rows, rows); err != nil {
 			return err

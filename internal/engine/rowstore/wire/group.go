@@ -15,7 +15,7 @@ const (
 	// hedgeAfter is how long a copy may be silent before the next is asked too.
 	hedgeAfter = 200 * time.Millisecond
 	// shunFor is how long a copy that failed or was overtaken is asked last.
-	shunFor = 3 * time.Second
+	shunFor = time.Second
 )
 
 // Node is one storage node.
@@ -23,6 +23,13 @@ type Node struct {
 	rowpb.StorageClient
 	Address      string
 	shunnedUntil atomic.Int64
+}
+
+// dueProbe picks, each time a shunned node's time is up, the one call that
+// finds out whether it has recovered.
+func (n *Node) dueProbe(now int64) bool {
+	until := n.shunnedUntil.Load()
+	return until < now && n.shunnedUntil.CompareAndSwap(until, now+int64(shunFor))
 }
 
 // Group is the storage nodes that hold the same rows.
@@ -64,7 +71,7 @@ func (g *Group) order() []*Node {
 	now, start := time.Now().UnixNano(), int(g.turn.Add(1))
 	var trusted, shunned []*Node
 	for i := range g.Nodes {
-		if node := g.Nodes[(start+i)%len(g.Nodes)]; node.shunnedUntil.Load() < now {
+		if node := g.Nodes[(start+i)%len(g.Nodes)]; node.shunnedUntil.Load() == 0 || i == 0 && node.dueProbe(now) {
 			trusted = append(trusted, node)
 		} else {
 			shunned = append(shunned, node)
@@ -115,6 +122,7 @@ func hedge[R any](ctx context.Context, nodes []*Node, ask func(context.Context, 
 				for _, overtaken := range nodes[:a.from] {
 					overtaken.shunnedUntil.Store(time.Now().Add(shunFor).UnixNano())
 				}
+				nodes[a.from].shunnedUntil.Store(0)
 				return a.reply, nil
 			}
 			if failed++; failed == len(nodes) {
