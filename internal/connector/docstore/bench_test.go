@@ -18,10 +18,8 @@ import (
 // The benchmarks count rows, so run them with a count such as -benchtime 10000000x.
 // The nodes share the benchmark's process, and cpu-ns/op covers both.
 const (
-	benchShards  = 8
-	benchWorkers = 16
-	benchRows    = 2_000_000
-	chunkBytes   = 8 << 20
+	benchShards = 8
+	benchRows   = 2_000_000
 )
 
 func cpuTime() time.Duration {
@@ -42,35 +40,10 @@ func measure(b *testing.B, workers int, work func(worker int) error) {
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "rows/s")
 }
 
-// loadPart copies one worker's key range as a copy would: in chunks, by shard.
-func (f *fixture) loadPart(spec seed.Spec, worker int) error {
-	from, to := spec.Rows*int64(worker)/benchWorkers, spec.Rows*int64(worker+1)/benchWorkers
-	space := make([]byte, 0, 2*chunkBytes)
-	byShard := make([][]side.Entry, len(f.groups))
-	for from < to {
-		for space = space[:0]; from < to && len(space) < chunkBytes; from++ {
-			key := spec.AppendKey(space[len(space):], from)
-			row := spec.AppendRow(key[len(key):], from)
-			space = space[:len(space)+len(key)+len(row)]
-			shard := f.shardOf(f.tables[0], key)
-			byShard[shard] = append(byShard[shard], side.Entry{Key: key, Row: row})
-		}
-		err := inParallel(len(byShard), len(byShard), func(shard int) error {
-			_, err := f.Load(f.ctx, side.Load{Shard: shard, Generation: 1, Table: f.tables[0], Entries: byShard[shard]})
-			byShard[shard] = byShard[shard][:0]
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func loaded(b *testing.B) (*fixture, seed.Spec) {
 	spec := ledger(benchRows, 300)
 	f := start(b, benchShards, 1, spec.Shape())
-	f.must(inParallel(benchWorkers, benchWorkers, func(worker int) error { return f.loadPart(spec, worker) }))
+	f.load(spec)
 	return f, spec
 }
 
@@ -105,7 +78,7 @@ func BenchmarkLoad(b *testing.B) {
 				f := start(b, benchShards, replicas, spec.Shape())
 				b.SetBytes(int64(rowBytes))
 				defer f.probe(b)()
-				measure(b, benchWorkers, func(worker int) error { return f.loadPart(spec, worker) })
+				measure(b, copiers, func(worker int) error { return f.loadPart(spec, worker) })
 			})
 		}
 	}
@@ -140,9 +113,9 @@ func BenchmarkExecute(b *testing.B) {
 			f, spec := loaded(b)
 			f.fence(side.Fence{Attempt: 1, Step: side.Live})
 			delta := f.partial("balance", record.IntValue(1))
-			measure(b, 2*benchWorkers, func(int) error {
+			measure(b, 2*copiers, func(int) error {
 				txns := make([]side.Txn, 500)
-				for left := b.N / (2 * benchWorkers); left > 0; left -= len(txns) {
+				for left := b.N / (2 * copiers); left > 0; left -= len(txns) {
 					for i := range txns {
 						txns[i] = side.Txn{{Kind: kind, Table: f.tables[0], Key: spec.AppendKey(nil, rand.Int64N(benchRows)), Row: delta}}
 					}

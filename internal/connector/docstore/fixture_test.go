@@ -4,12 +4,18 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/docstore/docstoretest"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/seed"
 	"github.com/tidemark/tidemark/internal/mapping"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	copiers    = 16
+	chunkBytes = 8 << 20
 )
 
 var firstCursor = side.Cursor{Generation: 1}
@@ -84,4 +90,64 @@ func (f *fixture) scrub(node int) (damaged []side.Damage, size int64) {
 			return damaged, size
 		}
 	}
+}
+
+// loadPart copies one worker's key range as a copy would: in chunks, by shard.
+func (f *fixture) loadPart(spec seed.Spec, worker int) error {
+	from, to := spec.Rows*int64(worker)/copiers, spec.Rows*int64(worker+1)/copiers
+	space := make([]byte, 0, 2*chunkBytes)
+	byShard := make([][]side.Entry, len(f.groups))
+	for from < to {
+		for space = space[:0]; from < to && len(space) < chunkBytes; from++ {
+			key := spec.AppendKey(space[len(space):], from)
+			row := spec.AppendRow(key[len(key):], from)
+			space = space[:len(space)+len(key)+len(row)]
+			shard := f.shardOf(f.tables[0], key)
+			byShard[shard] = append(byShard[shard], side.Entry{Key: key, Row: row})
+		}
+		err := inParallel(len(byShard), len(byShard), func(shard int) error {
+			_, err := f.Load(f.ctx, side.Load{Shard: shard, Generation: 1, Table: f.tables[0], Entries: byShard[shard]})
+			byShard[shard] = byShard[shard][:0]
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fixture) load(spec seed.Spec) {
+	f.must(inParallel(copiers, 4, func(worker int) error { return f.loadPart(spec, worker) }))
+}
+
+// eventually waits out elections and catching up.
+func (f *fixture) eventually(try func() error) {
+	f.t.Helper()
+	err := try()
+	for deadline := time.Now().Add(time.Minute); err != nil && time.Now().Before(deadline); err = try() {
+		time.Sleep(20 * time.Millisecond)
+	}
+	f.must(err)
+}
+
+// settled waits until every node answers.
+func (f *fixture) settled() {
+	for node := range f.ScrubNodes() {
+		f.eventually(func() error {
+			_, err := f.Scrub(f.ctx, node, []byte(`{"version": 1, "collection": "~"}`), 1)
+			return err
+		})
+	}
+}
+
+func (f *fixture) row(key record.Key) (row record.Row) {
+	f.eventually(func() error {
+		entries, _, err := f.Lookup(f.ctx, side.LookupRequest{Table: f.tables[0], Keys: []record.Key{key}})
+		if err == nil {
+			row = entries[0].Row
+		}
+		return err
+	})
+	return row
 }

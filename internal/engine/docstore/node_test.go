@@ -1,0 +1,27 @@
+package docstore
+
+import (
+	"errors"
+	"testing"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+func TestTamperingIsRefusedUnlessAllowed(t *testing.T) {
+	n := new(node)
+	_, logged := n.Write(t.Context(), &pb.Command{Kind: &pb.Command_Tamper{Tamper: new(pb.Tamper)}})
+	_, silent := n.Corrupt(t.Context(), new(pb.Tamper))
+	for _, err := range []error{logged, silent} {
+		if !errors.Is(wire.FromStatus(err), side.ErrInvalid) {
+			t.Errorf("tampering gave %v", err)
+		}
+	}
+}
+
+func TestRunRefusesAPlaceOutsideTheTopology(t *testing.T) {
+	if err := Run(t.Context(), Config{Shards: [][]string{{"127.0.0.1:0"}}, Replica: 1}); err == nil {
+		t.Error("replica 1 of a shard of one ran")
+	}
+}
