@@ -38,7 +38,7 @@ func (c *Client) CreateTable(ctx context.Context, table Table) error {
 	if err != nil {
 		return newError(CodeInvalid, err)
 	}
-	return c.request(ctx, http.MethodPut, "/v1/tables/"+url.PathEscape(table.Name), body, &table)
+	return c.request(ctx, http.MethodPut, "/v1/tables/"+url.PathEscape(table.Name), body, new(Table))
 }
 
 // Route says which side is live. It is a hint for an application that uses the
