@@ -3,13 +3,20 @@ package raftlog
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"math/rand/v2"
 
 	"go.etcd.io/raft/v3"
 )
 
-// repeatReadTicks is how long a round waits before it takes its request for lost.
-const repeatReadTicks = 4
+const (
+	// repeatReadTicks is how long a round waits before it takes its request for lost.
+	repeatReadTicks = 4
+	// failReadTicks ends the round of a follower that hears its leader but is not heard.
+	failReadTicks = 3 * electionTicks
+)
+
+var errUnheard = errors.New("the leader does not answer this replica")
 
 // startRead begins the next round, if there is one and the last has ended.
 func (s *session) startRead() {
@@ -28,8 +35,13 @@ func (s *session) startRead() {
 }
 
 func (s *session) repeatRead() {
-	if s.read != nil && s.ticks-s.readTick >= repeatReadTicks {
-		s.readTick = s.ticks
+	switch waited := s.ticks - s.readTick; {
+	case s.read == nil:
+	case waited >= failReadTicks:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.failReads(errUnheard)
+	case waited%repeatReadTicks == 0:
 		s.node.ReadIndex(s.readTag)
 	}
 }

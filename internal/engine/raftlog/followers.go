@@ -13,15 +13,19 @@ const (
 	awayTicks = 100
 	// catchUpFactor multiplies Config.FollowerLagBytes for one that is not.
 	catchUpFactor = 16
+	// maxStuckTicks is how long a leader waits for its own disk, when both
+	// followers are ahead of it, before it falls silent so that they elect another.
+	maxStuckTicks = 40
 )
 
 // follower is what the raft loop knows of a peer, beyond what raft does.
 type follower struct {
 	heardTick int
 	sending   bool // a snapshot is on its way
-	// The last append with entries: its term, the index it follows, and when.
+	// The last append with entries: its term and the index it follows, and
+	// when it may be sent again.
 	appended   disk.Mark
-	appendTick int
+	repeatTick int
 }
 
 // send routes a message to a peer, or drops it, which raft allows.
@@ -33,11 +37,11 @@ func (s *session) send(m *raftpb.Message) {
 		s.startSnapshot(p)
 		return
 	case raftpb.MsgHeartbeat:
-		if s.deaf() {
+		if s.deaf() || s.stuckTicks > maxStuckTicks {
 			return
 		}
 	case raftpb.MsgApp:
-		if s.repeats(f, m) {
+		if s.stuckTicks > maxStuckTicks || s.repeats(f, m) {
 			return
 		}
 		lane = p.bulk
@@ -46,6 +50,7 @@ func (s *session) send(m *raftpb.Message) {
 		return
 	}
 	if !lane.offer(m, p.counted) && lane == p.bulk {
+		f.repeatTick = 0
 		s.node.ReportUnreachable(p.id)
 	}
 }
@@ -62,18 +67,32 @@ func (s *session) deaf() bool {
 	return true
 }
 
-// repeats reports whether m repeats an append of the last two ticks. While raft
-// looks for where a follower's log ends, it does so after every heartbeat, and
-// each read barrier sends one.
+// watchOwnDisk counts the ticks in which this leader's disk alone has held up the log.
+func (s *session) watchOwnDisk() {
+	own, ahead := s.store.Last().Index, 0
+	s.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if s.followers[id] != nil && progress.Match > own {
+			ahead++
+		}
+	})
+	if s.stuckTicks++; ahead < 2 || own != s.stuckAt {
+		s.stuckTicks, s.stuckAt = 0, own
+	}
+}
+
+// repeats reports whether m repeats an append that may still be on its way:
+// for two ticks, and one more for each MiB. While raft looks for where a
+// follower's log ends, it repeats after every heartbeat, and each read barrier
+// sends one.
 func (s *session) repeats(f *follower, m *raftpb.Message) bool {
 	if len(m.GetEntries()) == 0 {
 		return false
 	}
 	after := disk.Mark{Term: m.GetTerm(), Index: m.GetIndex()}
-	if after == f.appended && s.ticks-f.appendTick < 2 {
+	if after == f.appended && s.ticks < f.repeatTick {
 		return true
 	}
-	f.appended, f.appendTick = after, s.ticks
+	f.appended, f.repeatTick = after, s.ticks+2+int(dataBytes(m)>>20)
 	return false
 }
 

@@ -119,13 +119,15 @@ func mayHaveRun(ctx context.Context, err error) bool {
 // reach makes sure that a replica is connected and answering, so that a call
 // that could never arrive is not taken for one with an unknown outcome.
 func (g *Group) reach(ctx context.Context, r *remote) error {
-	if r.conn.GetState() == connectivity.Ready && !g.lost(r) {
+	if r.conn.GetState() == connectivity.Ready && r.view().silence() < silentAfter && !g.lost(r) {
 		return nil
 	}
+	ended, began := r.probe()
 	select {
-	case <-r.probe():
-	case <-time.After(suspectAfter):
+	case <-ended:
+	case <-time.After(time.Until(began.Add(suspectAfter))):
 	case <-ctx.Done():
+		return ctx.Err()
 	}
 	return r.view().trouble()
 }

@@ -59,15 +59,19 @@ type outbound struct {
 	bytes   int64
 }
 
+func dataBytes(m *raftpb.Message) (total int64) {
+	for _, e := range m.GetEntries() {
+		total += int64(len(e.GetData()))
+	}
+	return total
+}
+
 // offer queues a message, unless the lane is down or full.
 func (n *lane) offer(m *raftpb.Message, boot uint64) bool {
 	if !n.up.Load() || n.queuedBytes.Load() > laneBytes {
 		return false
 	}
-	out := outbound{message: m, boot: boot}
-	for _, e := range m.GetEntries() {
-		out.bytes += int64(len(e.GetData()))
-	}
+	out := outbound{message: m, boot: boot, bytes: dataBytes(m)}
 	select {
 	case n.queue <- out:
 		n.queuedBytes.Add(out.bytes)

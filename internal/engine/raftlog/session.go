@@ -1,7 +1,6 @@
 package raftlog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,13 +41,15 @@ type session struct {
 	trimmable atomic.Uint64
 
 	// The rest belongs to the raft loop.
-	node      *raft.RawNode
-	promised  *raftpb.HardState
-	ticks     int
-	followers map[uint64]*follower
-	read      *readRound // the one under way
-	readTick  int
-	readTag   []byte
+	node       *raft.RawNode
+	promised   *raftpb.HardState
+	ticks      int
+	stuckTicks int
+	stuckAt    uint64
+	followers  map[uint64]*follower
+	read       *readRound // the one under way
+	readTick   int
+	readTag    []byte
 }
 
 // runSession runs raft until a snapshot is ready to install, or something fails.
@@ -78,7 +79,7 @@ func (l *Log) runSession(ctx context.Context) (installRequest, error) {
 	})
 	group.Go(func() error {
 		err := s.step(running)
-		s.end(cmp.Or(context.Cause(running), err))
+		s.end(stopCause(running, err))
 		return err
 	})
 	group.Go(func() error { return s.write(running, vote) })
@@ -89,6 +90,17 @@ func (l *Log) runSession(ctx context.Context) (installRequest, error) {
 		return request, err
 	}
 	return request, nil
+}
+
+// stopCause is the failure that ended a session, if there was one.
+func stopCause(running context.Context, err error) error {
+	if running.Err() == nil {
+		return err
+	}
+	if cause := context.Cause(running); !errors.Is(cause, running.Err()) {
+		return cause
+	}
+	return errStopped
 }
 
 func (s *session) start(vote disk.Vote) error {
@@ -164,6 +176,7 @@ func (s *session) tick() {
 	s.ticks++
 	s.node.Tick()
 	s.repeatRead()
+	s.watchOwnDisk()
 	s.trimmable.Store(s.trimLimit())
 }
 

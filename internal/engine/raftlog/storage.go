@@ -48,11 +48,11 @@ func (s *raftStorage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	const overheadBytes = 32
 	var entries []*raftpb.Entry
 	var size uint64
-	err := s.log.store.Outline(lo, hi-1, func(entry disk.Mark, dataBytes int) bool {
-		if size += uint64(dataBytes) + overheadBytes; size > maxSize && len(entries) > 0 {
+	err := s.log.store.Outline(lo, hi-1, func(entry disk.Mark, length int) bool {
+		if size += uint64(length) + overheadBytes; size > maxSize && len(entries) > 0 {
 			return false
 		}
-		entries = append(entries, toRaft(Entry{Index: entry.Index, Term: entry.Term, Data: blank[:dataBytes]}))
+		entries = append(entries, toRaft(Entry{Index: entry.Index, Term: entry.Term, Data: blank[:length]}))
 		return true
 	})
 	return entries, raftError(err)

@@ -76,8 +76,8 @@ func (r *remote) refresh() {
 	}
 }
 
-// probe starts a probe or joins the one under way, and returns its end.
-func (r *remote) probe() <-chan struct{} {
+// probe starts a probe or joins the one under way.
+func (r *remote) probe() (ended <-chan struct{}, began time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.probing == nil {
@@ -87,7 +87,7 @@ func (r *remote) probe() <-chan struct{} {
 		}
 		go r.describe()
 	}
-	return r.probing
+	return r.probing, r.asked
 }
 
 func (r *remote) describe() {
