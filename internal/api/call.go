@@ -32,6 +32,19 @@ func (c Call[Request, Reply]) Do(ctx context.Context, caller Caller, request Req
 // RequestHeader carries an id that stays the same when a call is sent again.
 const RequestHeader = "Tidemark-Request"
 
+type requestKey struct{}
+
+// WithRequestID returns the context of a call that came with an id.
+func WithRequestID(ctx context.Context, id string) context.Context {
+	return context.WithValue(ctx, requestKey{}, id)
+}
+
+// RequestID returns a call's id, or "".
+func RequestID(ctx context.Context) string {
+	id, _ := ctx.Value(requestKey{}).(string)
+	return id
+}
+
 // Refusal is a control node's answer that a call was refused or failed.
 type Refusal struct {
 	Message string   `json:"message"`

@@ -84,3 +84,8 @@ type Checkpoint struct {
 	// stream is kept from here, and a new owner reads it from here.
 	Proven side.Position `json:"proven"`
 }
+
+// LeastProven returns the position up to which all of some lanes are proven.
+func LeastProven(lanes []Checkpoint) side.Position {
+	return slices.MinFunc(lanes, func(a, b Checkpoint) int { return a.Proven.Compare(b.Proven) }).Proven
+}

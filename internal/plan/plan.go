@@ -22,6 +22,11 @@ type Plan struct {
 	Tables   []*record.Table `json:"tables"`
 }
 
+// Matches reports whether this is the plan that a state was decided under.
+func (p *Plan) Matches(state *State) bool {
+	return p.Migration == state.Migration && p.Revision == state.PlanRevision
+}
+
 // Config returns what opens one side.
 func (p *Plan) Config(role side.Role) side.Config {
 	endpoint := p.File.Source

@@ -24,6 +24,7 @@ const (
 // compare-and-set.
 type State struct {
 	Migration    string    `json:"migration"`
+	Name         string    `json:"name"`
 	PlanRevision uint64    `json:"plan_revision"`
 	Stage        Stage     `json:"stage"`
 	Started      time.Time `json:"started"`
@@ -51,6 +52,7 @@ type State struct {
 	// Halt says why the whole migration has stopped, and the way on.
 	Halt string `json:"halt,omitempty"`
 
+	AllowCrossShard   bool  `json:"allow_cross_shard,omitempty"`
 	Paused            bool  `json:"paused,omitempty"`
 	MaxBytesPerSecond int64 `json:"max_bytes_per_second,omitempty"`
 }
@@ -137,6 +139,11 @@ func (s *State) AddJobAsIs(job Job) {
 // a standby shard.
 func (s *State) Resetting(shard int) bool {
 	return slices.ContainsFunc(s.Jobs, func(j Job) bool { return (j.Kind == Reset || j.Kind == Rewatch) && j.HasShard(shard) })
+}
+
+// Copying reports whether a copy is under way, or about to be.
+func (s *State) Copying() bool {
+	return slices.ContainsFunc(s.Jobs, func(j Job) bool { return j.Kind == Reset || j.Kind == Copy })
 }
 
 // Working reports whether workers should be reading and writing.

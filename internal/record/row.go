@@ -81,7 +81,8 @@ func (r Row) next() (v Value, rest Row, ok bool) {
 
 // Valid reports whether the row is well formed and has at most this many columns.
 func (r Row) Valid(columns int) bool {
-	for ok := true; len(r) > 0; columns-- {
+	for ; len(r) > 0; columns-- {
+		var ok bool
 		if _, r, ok = r.next(); !ok {
 			return false
 		}

@@ -77,9 +77,7 @@ func NewFeed(config Config) *Feed {
 }
 
 // Start is where the feed must read from: its lanes' least proven position.
-func (f *Feed) Start() side.Position {
-	return slices.MinFunc(f.Checkpoints, func(a, b plan.Checkpoint) int { return a.Proven.Compare(b.Proven) }).Proven
-}
+func (f *Feed) Start() side.Position { return plan.LeastProven(f.Checkpoints) }
 
 // Run replays a log that was opened at Start, until ctx ends or something
 // fails. The error is a *plan.Fault if running a new feed would not help.
@@ -147,12 +145,19 @@ func (f *Feed) advance(lane int, cursor side.Cursor) {
 	f.Lag.Reach(slices.MinFunc(f.cursors, func(a, b side.Cursor) int { return a.Position.Compare(b.Position) }).Position)
 }
 
-// Progress returns the lanes' cursors, and the Spanning seen since the last call.
-func (f *Feed) Progress() (cursors []side.Cursor, spanning string) {
+// Cursors returns the lanes' cursors.
+func (f *Feed) Cursors() []side.Cursor {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	spanning, f.spanning = f.spanning, ""
-	return slices.Clone(f.cursors), spanning
+	return slices.Clone(f.cursors)
+}
+
+// TakeSpanning returns the latest LogBatch.Spanning since the last call.
+func (f *Feed) TakeSpanning() (table string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	table, f.spanning = f.spanning, ""
+	return table
 }
 
 // batchInterval is the least time between a lane's batches, unless they are

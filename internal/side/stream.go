@@ -56,6 +56,16 @@ func (p Position) String() string {
 // Positions holds a position for some of a side's streams.
 type Positions map[int]Position
 
+// Reach reports whether each stream of goal is at or past its position there.
+func (p Positions) Reach(goal Positions) bool {
+	for stream, position := range goal {
+		if p[stream].Before(position) {
+			return false
+		}
+	}
+	return true
+}
+
 // ChangeKind is what a change did.
 type ChangeKind uint8
 

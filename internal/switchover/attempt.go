@@ -24,7 +24,7 @@ type Attempt struct {
 	Direction  plan.Direction
 	Number     uint64
 	Generation uint64
-	// Inspect runs while writes are frozen, and fails the attempt by its error.
+	// Inspect runs once replay has drained, and fails the attempt by its error.
 	Inspect func(context.Context) error
 }
 
@@ -36,20 +36,19 @@ func (a Attempt) Fence(ctx context.Context) (side.Positions, error) {
 	if err != nil {
 		return nil, fmt.Errorf("freeze the old side: %w", err)
 	}
-	var noted side.Positions
+	noted, err := a.drainAndSeal(ctx, frozen)
+	if err != nil {
+		return nil, err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.Inspect(ctx) })
-	group.Go(func() (err error) {
-		if noted, err = a.drainAndSeal(ctx, frozen); err != nil {
-			return err
-		}
-		if _, err = a.moveAll(ctx, a.Direction.Live, side.Closed); err != nil {
+	group.Go(func() error {
+		if _, err := a.moveAll(ctx, a.Direction.Live, side.Closed); err != nil {
 			return fmt.Errorf("close the old side: %w", err)
 		}
 		return nil
 	})
-	err = group.Wait()
-	return noted, err
+	return noted, group.Wait()
 }
 
 func (a Attempt) drainAndSeal(ctx context.Context, frozen side.Positions) (side.Positions, error) {

@@ -50,10 +50,10 @@ func beliefOf(change *side.Change) belief {
 
 func (b belief) id() side.RowID { return side.IDOf(b.table, b.Key) }
 
-// mismatch compares what is stored with what should be.
-func mismatch(want, stored side.Entry) plan.MismatchKind {
+// mismatch compares what the standby stores with what it should.
+func (c Checker) mismatch(want belief, stored side.Entry) plan.MismatchKind {
 	switch {
-	case want.Problem == "" && stored.Problem == "" && record.Matches(want.Row, stored.Row):
+	case want.Problem == "" && stored.Problem == "" && (record.Matches(want.Row, stored.Row) || record.Matches(c.written(want), stored.Row)):
 		return plan.Equal
 	case !stored.Exists():
 		return plan.Missing
@@ -61,6 +61,21 @@ func mismatch(want, stored side.Entry) plan.MismatchKind {
 		return plan.Extra
 	}
 	return plan.Different
+}
+
+// written returns the part of a row that replay writes. A source computes its
+// generated columns itself, whatever the document says.
+func (c Checker) written(b belief) record.Row {
+	if _, takesCopy := c.Direction.Standby.(side.Loader); takesCopy || b.Row == nil {
+		return b.Row
+	}
+	values := b.Row.Values(nil, len(b.table.Columns))
+	for i, column := range b.table.Columns {
+		if column.Generated {
+			values[i] = record.Value{State: record.Unchanged}
+		}
+	}
+	return record.NewRow(values...)
 }
 
 // Checker reads the two sides and compares them.
@@ -130,7 +145,7 @@ func (c Checker) doubt(ctx context.Context, beliefs []belief) ([]belief, error) 
 	}
 	var doubted []belief
 	for i := range beliefs {
-		if mismatch(beliefs[i].Entry, stored[i]) != plan.Equal {
+		if c.mismatch(beliefs[i], stored[i]) != plan.Equal {
 			doubted = append(doubted, beliefs[i])
 		}
 	}

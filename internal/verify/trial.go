@@ -127,7 +127,7 @@ func (t *trial) compare(ctx context.Context, checker Checker) ([]plan.Verdict, e
 	stored, _, err := checker.read(ctx, checker.Direction.Standby, t.want, lookupKeys)
 	verdicts := make([]plan.Verdict, len(t.want))
 	for i, want := range t.want {
-		verdicts[i] = plan.Verdict{Suspect: t.suspects[i], Kind: mismatch(want.Entry, stored[i]), Detail: cmp.Or(want.Problem, stored[i].Problem)}
+		verdicts[i] = plan.Verdict{Suspect: t.suspects[i], Kind: checker.mismatch(want, stored[i]), Detail: cmp.Or(want.Problem, stored[i].Problem)}
 	}
 	return verdicts, err
 }

@@ -1,0 +1,125 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/control/kv"
+	"github.com/tidemark/tidemark/internal/control/leader"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+// routeWait is how long a call for a later route waits.
+const routeWait = 3 * time.Second
+
+// endpoint answers one call, for callers in one role.
+type endpoint struct {
+	name   string
+	role   transport.Role
+	answer func(ctx context.Context, n *Node, request []byte) (any, error)
+}
+
+var endpoints = []endpoint{
+	byLeader(api.Check, transport.Operator, (*leader.Leader).Check),
+	byLeader(api.Start, transport.Operator, (*leader.Leader).Start),
+	byLeader(api.GetStatus, transport.Operator, (*leader.Leader).Status),
+	byLeader(api.Verify, transport.Operator, (*leader.Leader).Verify),
+	byLeader(api.Repair, transport.Operator, (*leader.Leader).Repair),
+	byLeader(api.Mismatches, transport.Operator, (*leader.Leader).Mismatches),
+	byLeader(api.Switch, transport.Operator, (*leader.Leader).Switch),
+	byLeader(api.Adjust, transport.Operator, (*leader.Leader).Adjust),
+	byLeader(api.Recopy, transport.Operator, (*leader.Leader).Recopy),
+	byLeader(api.Finish, transport.Operator, (*leader.Leader).Finish),
+	byLeader(api.Abort, transport.Operator, (*leader.Leader).Abort),
+	byLeader(api.Heartbeat, transport.Node, (*leader.Leader).Heartbeat),
+	byLeader(api.Accuse, transport.Node, (*leader.Leader).Accuse),
+	byLeader(api.ReportTraffic, transport.Node, (*leader.Leader).Traffic),
+	byAnyNode(api.GetRoute, transport.Node, (*Node).route),
+	byAnyNode(api.GetPlan, transport.Node, (*Node).plan),
+}
+
+func byAnyNode[Request, Reply any](call api.Call[Request, Reply], role transport.Role, method func(*Node, context.Context, Request) (Reply, error)) endpoint {
+	return endpoint{name: call.Name, role: role, answer: func(ctx context.Context, n *Node, body []byte) (any, error) {
+		var request Request
+		if err := json.Unmarshal(body, &request); err != nil {
+			return nil, fmt.Errorf("malformed request: %w", err)
+		}
+		return method(n, ctx, request)
+	}}
+}
+
+func byLeader[Request, Reply any](call api.Call[Request, Reply], role transport.Role, method func(*leader.Leader, context.Context, Request) (Reply, error)) endpoint {
+	return byAnyNode(call, role, func(n *Node, ctx context.Context, request Request) (reply Reply, err error) {
+		r := n.reign.Load()
+		if r == nil {
+			return reply, n.notLeader()
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(r.ctx, cancel)()
+		if reply, err = method(r.Leader, ctx, request); err != nil && (r.ctx.Err() != nil || errors.Is(err, kv.ErrUnavailable)) {
+			return reply, n.notLeader()
+		}
+		return reply, err
+	})
+}
+
+func (n *Node) notLeader() error { return &api.NotLeader{Leader: *n.leaderAddress.Load()} }
+
+// Answer answers a call whose request is JSON. The error is a *api.NotLeader or a *api.Refusal.
+func (n *Node) Answer(ctx context.Context, name string, request []byte) ([]byte, error) {
+	i := slices.IndexFunc(endpoints, func(e endpoint) bool { return e.name == name })
+	if i < 0 {
+		return nil, &api.Refusal{Message: fmt.Sprintf("there is no call %q", name)}
+	}
+	reply, err := endpoints[i].answer(ctx, n, request)
+	if err == nil {
+		return json.Marshal(reply)
+	}
+	if notLeader, ok := errors.AsType[*api.NotLeader](err); ok {
+		return nil, notLeader
+	}
+	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
+		return nil, refusal
+	}
+	return nil, &api.Refusal{Message: err.Error()}
+}
+
+func (n *Node) route(ctx context.Context, request api.RouteRequest) (api.Route, error) {
+	state := n.records.Latest()
+	if state.Revision == 0 {
+		var err error
+		if state, err = n.records.Refresh(ctx); err != nil {
+			return api.Route{}, n.notLeader()
+		}
+	}
+	if state.Revision <= request.After {
+		select {
+		case <-state.Outdated:
+			state = n.records.Latest()
+		case <-time.After(routeWait):
+		case <-ctx.Done():
+		}
+	}
+	return api.Route{
+		Revision: state.Revision, Live: state.Live, Attempt: state.Epoch, Switching: state.Switch != nil,
+		Migration: state.Migration, PlanRevision: state.PlanRevision, Stage: state.Stage,
+	}, nil
+}
+
+func (n *Node) plan(ctx context.Context, _ api.Nothing) (plan.Plan, error) {
+	p, err := n.records.Plan(ctx)
+	if errors.Is(err, kv.ErrUnavailable) {
+		err = n.notLeader()
+	}
+	if err != nil {
+		return plan.Plan{}, err
+	}
+	return *p, nil
+}

@@ -1,0 +1,251 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/control/records"
+	"github.com/tidemark/tidemark/internal/control/schedule"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/verify"
+)
+
+const (
+	// One round takes roundBatches of suspects, and waits roundTimeout for the lanes.
+	roundBatches = verify.MaxWaitingTrials / 2
+	roundTimeout = 3 * time.Second
+	// Known drift is tried again, retrialKeys every retrialInterval.
+	retrialKeys     = 1024
+	retrialInterval = time.Second
+	// lateAfter is how long suspects may wait before they block a switch.
+	lateAfter = 2 * time.Second
+)
+
+// court sends suspects to their lanes and records the verdicts. It holds one
+// round at a time, so verdicts on a key are recorded in the order given.
+type court struct {
+	term    *records.Term
+	accused chan struct{}
+	answers chan api.Answer
+	drift   atomic.Int64
+
+	// Only the round touches these.
+	lastQuestion           uint64
+	nextBatch, nextRetrial string
+	retried                time.Time
+
+	mu sync.Mutex
+	// waitingSince is set while some suspects have gone without a verdict.
+	waitingSince time.Time
+}
+
+func (c *court) init(term *records.Term) {
+	c.term, c.lastQuestion = term, uint64(term.Number)<<24
+	c.accused, c.answers = make(chan struct{}, 1), make(chan api.Answer, 4096)
+}
+
+func (c *court) count(ctx context.Context) error {
+	drift, err := c.term.CountDrift(ctx)
+	if err == nil {
+		c.drift.Store(drift)
+	}
+	return err
+}
+
+func (c *court) accuse(ctx context.Context, suspects []plan.Suspect) error {
+	err := c.term.Accuse(ctx, suspects)
+	select {
+	case c.accused <- struct{}{}:
+	default:
+	}
+	return err
+}
+
+func (c *court) answer(answers []api.Answer) {
+	for _, answer := range answers {
+		select {
+		case c.answers <- answer:
+		default:
+		}
+	}
+}
+
+func (c *court) setWaiting(waiting bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !waiting {
+		c.waitingSince = time.Time{}
+	} else if c.waitingSince.IsZero() {
+		c.waitingSince = time.Now()
+	}
+}
+
+// late reports whether suspects have been waiting for long.
+func (c *court) late() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.waitingSince.IsZero() && time.Since(c.waitingSince) > lateAfter
+}
+
+// Accuse implements api.Accuse.
+func (l *Leader) Accuse(ctx context.Context, accusation api.Accusation) (api.Nothing, error) {
+	if state := l.term.Latest(); state.Migration != accusation.Migration || state.Stage != plan.Running {
+		return api.Nothing{}, errors.New("that migration is not running")
+	}
+	return api.Nothing{}, l.court.accuse(ctx, accusation.Suspects)
+}
+
+// awaitVerdicts waits until every suspect so far has a recorded verdict.
+func (l *Leader) awaitVerdicts(ctx context.Context) error {
+	cleared := l.term.Cleared()
+	return l.await(ctx, func() (bool, error) { return cleared(ctx) })
+}
+
+// await waits for something that only a working migration brings about.
+func (l *Leader) await(ctx context.Context, done func() (bool, error)) error {
+	return retry.Until(ctx, func() (bool, error) {
+		if ok, err := done(); ok {
+			return true, err
+		}
+		if stops := stopsOf(l.term.Latest().State); len(stops) > 0 {
+			return true, &api.Refusal{Message: "the proof cannot be brought up to date", Reasons: stops}
+		}
+		return false, nil
+	})
+}
+
+// holdCourt holds one round, or waits a little if there is nothing to judge.
+func (l *Leader) holdCourt(ctx context.Context, now schedule.Situation) error {
+	c := &l.court
+	from := c.nextBatch
+	batches, err := c.term.Suspects(ctx, from, roundBatches)
+	if err != nil {
+		return err
+	}
+	if c.nextBatch = ""; len(batches) == roundBatches {
+		c.nextBatch = batches[roundBatches-1].Name
+	}
+	if from == "" {
+		c.setWaiting(len(batches) > 0)
+	}
+	suspects, err := c.retrial(ctx)
+	if err != nil {
+		return err
+	}
+	for _, batch := range batches {
+		suspects = append(suspects, batch.Suspects...)
+	}
+	verdicts := l.hear(ctx, now, suspects)
+	if len(verdicts) > 0 {
+		return c.record(ctx, batches, verdicts)
+	}
+	select {
+	case <-c.accused:
+	case <-time.After(2 * tickInterval):
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// retrial returns the known drift that is due to be looked at again.
+func (c *court) retrial(ctx context.Context) (suspects []plan.Suspect, err error) {
+	if time.Since(c.retried) < retrialInterval {
+		return nil, nil
+	}
+	c.retried = time.Now()
+	var verdicts []plan.Verdict
+	verdicts, c.nextRetrial, err = c.term.Drift(ctx, c.nextRetrial, retrialKeys)
+	for _, verdict := range verdicts {
+		suspects = append(suspects, verdict.Retrial())
+	}
+	if err == nil && len(verdicts) == 0 {
+		err = c.count(ctx)
+	}
+	return suspects, err
+}
+
+type suspectID struct{ table, key string }
+
+func idOf(s plan.Suspect) suspectID { return suspectID{s.Table, string(s.Key)} }
+
+// hear asks the lanes about suspects, and returns the verdicts that come in time.
+func (l *Leader) hear(ctx context.Context, now schedule.Situation, suspects []plan.Suspect) map[suspectID]plan.Verdict {
+	merged := map[suspectID]plan.Suspect{}
+	for _, s := range suspects {
+		s.Repair = s.Repair || merged[idOf(s)].Repair
+		merged[idOf(s)] = s
+	}
+	verdicts, byLane := map[suspectID]plan.Verdict{}, map[side.Lane][]plan.Suspect{}
+	unsettled := now.State.Unsettled()
+	for id, s := range merged {
+		if t := now.Sides.Table(s.Table); t == nil {
+			verdicts[id] = plan.Verdict{Suspect: s, Kind: plan.Equal}
+		} else if !unsettled(s.Table) {
+			lane := now.Direction.LaneOf(t, s.Key)
+			byLane[lane] = append(byLane[lane], s)
+		}
+	}
+	open := l.ask(byLane)
+	for timeout := time.After(roundTimeout); len(open) > 0; {
+		select {
+		case answer := <-l.court.answers:
+			if open[answer.ID] {
+				delete(open, answer.ID)
+				for _, verdict := range answer.Verdicts {
+					verdicts[idOf(verdict.Suspect)] = verdict
+				}
+			}
+		case <-timeout:
+			return verdicts
+		case <-ctx.Done():
+			return nil
+		case <-time.After(tickInterval):
+			if l.term.Latest().Generation != now.State.Generation {
+				return verdicts
+			}
+		}
+	}
+	return verdicts
+}
+
+func (l *Leader) ask(byLane map[side.Lane][]plan.Suspect) (open map[uint64]bool) {
+	open = map[uint64]bool{}
+	for lane, suspects := range byLane {
+		for some := range slices.Chunk(suspects, verify.MaxSuspects) {
+			l.court.lastQuestion++
+			if l.board.Ask(api.Question{ID: l.court.lastQuestion, Lane: lane, Suspects: some}) {
+				open[l.court.lastQuestion] = true
+			}
+		}
+	}
+	return open
+}
+
+// record stores the verdicts, and only then strikes their suspects off.
+func (c *court) record(ctx context.Context, batches []records.Batch, verdicts map[suspectID]plan.Verdict) error {
+	if err := c.term.Record(ctx, slices.Collect(maps.Values(verdicts))); err != nil {
+		return err
+	}
+	if err := c.count(ctx); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, batch := range batches {
+		before := len(batch.Suspects)
+		batch.Suspects = slices.DeleteFunc(batch.Suspects, func(s plan.Suspect) bool { _, judged := verdicts[idOf(s)]; return judged })
+		if len(batch.Suspects) < before {
+			group.Go(func() error { return c.term.Rewrite(ctx, batch) })
+		}
+	}
+	return group.Wait()
+}

@@ -1,0 +1,137 @@
+package leader
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/control/records"
+	"github.com/tidemark/tidemark/internal/control/schedule"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const mismatchesPerPage = 4096
+
+// Verify implements api.Verify.
+func (l *Leader) Verify(ctx context.Context, request api.VerifyRequest) (api.ProofReport, error) {
+	now, err := l.running(ctx)
+	if err == nil && request.Full {
+		err = l.queueSweep(ctx, now)
+	}
+	if err == nil {
+		now, err = l.bringProofUpToDate(ctx)
+	}
+	// A key that has been put right by hand stops being drift only once it is tried.
+	if err == nil && l.court.drift.Load() <= mismatchesPerPage {
+		_, err = l.retry(ctx, false)
+	}
+	if err != nil {
+		return api.ProofReport{}, err
+	}
+	return api.ProofReport{
+		Name: now.Sides.File.Name, Migration: now.State.Migration, Time: time.Now().UTC(), Live: now.State.Live,
+		Positions: l.board.Proven(), Tables: l.board.Tables().Proofs, Drift: l.court.drift.Load(),
+	}, nil
+}
+
+func (l *Leader) queueSweep(ctx context.Context, now schedule.Situation) error {
+	if err := l.await(ctx, func() (bool, error) { return l.term.Latest().Switch == nil, nil }); err != nil {
+		return err
+	}
+	return l.change(ctx, now, func(e *records.Edit) error {
+		if stops := stopsOf(e.State); len(stops) > 0 {
+			return &api.Refusal{Message: "cannot sweep", Reasons: stops}
+		}
+		// A copy that is under way is followed by a sweep of its own.
+		e.AddJobAsIs(plan.Job{Kind: plan.Sweep})
+		return nil
+	})
+}
+
+// bringProofUpToDate waits for the jobs, and then until everything that was
+// committed on either side has been checked and judged.
+func (l *Leader) bringProofUpToDate(ctx context.Context) (now schedule.Situation, err error) {
+	for settled := false; !settled; settled = len(l.term.Latest().Jobs) == 0 {
+		err = l.await(ctx, func() (bool, error) {
+			state := l.term.Latest()
+			return len(state.Jobs) == 0 && len(stopsOf(state.State)) == 0, nil
+		})
+		if err == nil {
+			now, err = l.running(ctx)
+		}
+		if err == nil {
+			err = l.awaitProof(ctx, now, side.Source, side.Target)
+		}
+		if err != nil {
+			return now, err
+		}
+	}
+	return now, nil
+}
+
+// awaitProof waits until the sides' streams have been checked up to their
+// present heads, and the suspects that this turned up have their verdicts.
+func (l *Leader) awaitProof(ctx context.Context, now schedule.Situation, roles ...side.Role) error {
+	goal, err := bothHeads(ctx, now.Sides)
+	if err != nil {
+		return err
+	}
+	err = l.await(ctx, func() (bool, error) {
+		proven := l.board.Proven()
+		return !slices.ContainsFunc(roles, func(role side.Role) bool { return !proven[role].Reach(goal[role]) }), nil
+	})
+	if err != nil {
+		return err
+	}
+	return l.awaitVerdicts(ctx)
+}
+
+// Repair implements api.Repair.
+func (l *Leader) Repair(ctx context.Context, _ api.Nothing) (api.RepairReport, error) {
+	if _, err := l.bringProofUpToDate(ctx); err != nil {
+		return api.RepairReport{}, err
+	}
+	tried, err := l.retry(ctx, true)
+	return api.RepairReport{Tried: tried, Drift: l.court.drift.Load()}, err
+}
+
+// retry sends every mismatched key to its lane again, and waits for the verdicts.
+func (l *Leader) retry(ctx context.Context, repair bool) (tried int64, err error) {
+	for after, more := "", true; more; more = after != "" {
+		var verdicts []plan.Verdict
+		if verdicts, after, err = l.term.Drift(ctx, after, mismatchesPerPage); err != nil {
+			return tried, err
+		}
+		suspects := make([]plan.Suspect, len(verdicts))
+		for i, verdict := range verdicts {
+			suspects[i] = verdict.Retrial()
+			suspects[i].Repair = suspects[i].Repair || repair
+		}
+		if err := l.court.accuse(ctx, suspects); err != nil {
+			return tried, err
+		}
+		tried += int64(len(suspects))
+	}
+	return tried, l.awaitVerdicts(ctx)
+}
+
+// Mismatches implements api.Mismatches.
+func (l *Leader) Mismatches(ctx context.Context, request api.MismatchesRequest) (api.MismatchPage, error) {
+	now, err := l.running(ctx)
+	if err != nil {
+		return api.MismatchPage{}, err
+	}
+	verdicts, next, err := l.term.Drift(ctx, string(request.After), mismatchesPerPage)
+	page := api.MismatchPage{Mismatches: []api.Mismatch{}}
+	if next != "" {
+		page.Next = []byte(next)
+	}
+	for _, v := range verdicts {
+		if t := now.Sides.Table(v.Table); t != nil {
+			page.Mismatches = append(page.Mismatches, api.Mismatch{Table: v.Table, Key: t.AppendKeyJSON(nil, v.Key), Kind: v.Kind, Detail: v.Detail})
+		}
+	}
+	return page, err
+}

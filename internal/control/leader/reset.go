@@ -1,0 +1,145 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/control/schedule"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// eachShard runs do at once on the given shards of a side, or on all if there are none.
+func eachShard(ctx context.Context, s side.Side, shards []int, do func(ctx context.Context, shard int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range s.Layout().Shards {
+		if (plan.Job{Shards: shards}).HasShard(shard) {
+			group.Go(func() error { return do(ctx, shard) })
+		}
+	}
+	return group.Wait()
+}
+
+// heads reads the head of each of a side's streams.
+func heads(ctx context.Context, s side.Side) (side.Positions, error) {
+	var mu sync.Mutex
+	positions := side.Positions{}
+	err := eachShard(ctx, s, nil, func(ctx context.Context, stream int) error {
+		head, err := s.Head(ctx, stream)
+		mu.Lock()
+		defer mu.Unlock()
+		positions[stream] = head
+		return err
+	})
+	return positions, err
+}
+
+// bothHeads reads the heads of both sides.
+func bothHeads(ctx context.Context, sides *plan.Sides) (map[side.Role]side.Positions, error) {
+	source, err := heads(ctx, sides.Source)
+	if err != nil {
+		return nil, fmt.Errorf("read the source's position: %w", err)
+	}
+	target, err := heads(ctx, sides.Target)
+	if err != nil {
+		return nil, fmt.Errorf("read the target's position: %w", err)
+	}
+	return map[side.Role]side.Positions{side.Source: source, side.Target: target}, nil
+}
+
+// restore puts a shard back in the migration, under the fence that it should
+// have, with a log that can be read from now on.
+func restore(ctx context.Context, s side.Side, shard int, fence side.Fence) error {
+	stored, err := s.Fence(ctx, shard)
+	if errors.Is(err, side.ErrNotPrepared) {
+		err = s.Prepare(ctx)
+	}
+	if err == nil && stored != fence {
+		_, err = s.MoveFence(ctx, shard, fence)
+	}
+	if err == nil {
+		err = s.RenewLog(ctx, shard)
+	}
+	return err
+}
+
+// reset starts some standby shards' watches, and for a Reset their lanes, from
+// the present. No worker runs them meanwhile.
+func (l *Leader) reset(ctx context.Context, now schedule.Situation, job plan.Job) error {
+	d := now.Direction
+	if job.Shards == nil {
+		// Only the operator asks for this, and so accepts the live side as it is.
+		err := eachShard(ctx, d.Live, nil, func(ctx context.Context, shard int) error {
+			return restore(ctx, d.Live, shard, side.Fence{Attempt: now.State.Attempt, Step: side.Live})
+		})
+		if err != nil {
+			return err
+		}
+	}
+	start, err := heads(ctx, d.Live)
+	if err != nil {
+		return err
+	}
+	err = eachShard(ctx, d.Standby, job.Shards, func(ctx context.Context, shard int) error {
+		return l.resetShard(ctx, now, job, shard, start)
+	})
+	if err != nil {
+		return err
+	}
+	next := plan.Job{Kind: plan.Sweep}
+	if job.Kind == plan.Reset {
+		next = bringOver(now.State, plan.Job{Shards: job.Shards})
+	}
+	return l.complete(ctx, now, job, &next)
+}
+
+func (l *Leader) resetShard(ctx context.Context, now schedule.Situation, job plan.Job, shard int, start side.Positions) error {
+	standby := now.Direction.Standby
+	if err := restore(ctx, standby, shard, side.Fence{Attempt: now.State.Attempt, Step: side.Standby}); err != nil {
+		return err
+	}
+	watchFrom, err := standby.Head(ctx, shard)
+	if err != nil {
+		return err
+	}
+	var cursors side.Cursors
+	if job.Kind == plan.Reset {
+		wanted := now.Direction.StartCursors(shard, job.Generation, start)
+		if err := standby.SetCursors(ctx, shard, wanted); err != nil {
+			return err
+		}
+		// An earlier try may have set them already.
+		if cursors, err = standby.Cursors(ctx, shard); err != nil {
+			return err
+		}
+		if !now.Direction.Reached(shard, cursors, job.Generation, zeroPositions(start)) {
+			return fmt.Errorf("shard %d did not keep its cursors", shard)
+		}
+	}
+	l.board.Restart(job.ID, shard, watchFrom, cursors)
+	return nil
+}
+
+// zeroPositions returns the very beginning of the same streams.
+func zeroPositions(of side.Positions) side.Positions {
+	zero := side.Positions{}
+	for stream := range of {
+		zero[stream] = side.Position{}
+	}
+	return zero
+}
+
+// bringOver completes a job so that it makes the standby equal to the live side
+// whatever it now holds. The target is copied. The source is never wiped: it is
+// swept, and mended key by key.
+func bringOver(state *plan.State, job plan.Job) plan.Job {
+	job.Kind = plan.Copy
+	if state.Live == side.Target {
+		job.Kind, job.Repair, job.Shards = plan.Sweep, true, nil
+	}
+	return job
+}

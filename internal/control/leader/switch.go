@@ -1,0 +1,187 @@
+package leader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/control/records"
+	"github.com/tidemark/tidemark/internal/control/schedule"
+	"github.com/tidemark/tidemark/internal/control/steward"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/switchover"
+)
+
+const (
+	rehearsalInterval = 5 * time.Second
+	// patience is how long a switch waits for blockers that pass by themselves.
+	patience = 5 * time.Second
+)
+
+// rehearsal is the outcome of trying the way back.
+type rehearsal struct {
+	migration string
+	at        time.Time
+	err       error
+}
+
+// rehearse tries on both sides what a switch and the way back will need.
+func (l *Leader) rehearse(ctx context.Context, now schedule.Situation) error {
+	// A rehearsal may set things up that would slow the copy down.
+	if now.State.Switch != nil || now.State.Copying() {
+		return nil
+	}
+	err := onBothSides(func(role side.Role) error { return now.Sides.Side(role).Rehearse(ctx) })
+	l.rehearsed.Store(&rehearsal{migration: now.State.Migration, at: time.Now(), err: err})
+	return err
+}
+
+// keepRehearsing rehearses as soon as it can, and then now and then.
+func (l *Leader) keepRehearsing(ctx context.Context, now schedule.Situation) error {
+	if last := l.rehearsed.Load(); last != nil && last.migration == now.State.Migration && last.err == nil && time.Since(last.at) < rehearsalInterval {
+		return nil
+	}
+	err := l.rehearse(ctx, now)
+	if err != nil {
+		_ = retry.Sleep(ctx, time.Second)
+	}
+	return err
+}
+
+// Switch implements api.Switch. Once begun, it does not depend on its caller.
+func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.SwitchReport, error) {
+	if request.To != side.Source && request.To != side.Target {
+		return api.SwitchReport{}, fmt.Errorf("there is no side %q", request.To)
+	}
+	if err := l.switching.acquire(ctx); err != nil {
+		return api.SwitchReport{}, err
+	}
+	id := api.RequestID(ctx)
+	now, err := l.running(ctx)
+	repeated := err == nil && id != "" && now.State.Request == id
+	if err == nil && !repeated {
+		now, err = l.clear(ctx, request)
+	}
+	report := api.SwitchReport{Live: request.To, DryRun: request.DryRun}
+	if err != nil || repeated || request.DryRun {
+		l.switching.release()
+		if repeated {
+			report.Attempt = now.State.Epoch
+		}
+		return report, err
+	}
+	done := make(chan error, 1)
+	errand := func(ctx context.Context) {
+		defer l.switching.release()
+		done <- l.attempt(ctx, now, steward.Proposal{Request: id, By: request.By}, &report)
+	}
+	select {
+	case l.errands <- errand:
+		err = <-done
+		return report, err
+	case <-ctx.Done():
+		l.switching.release()
+		return report, ctx.Err()
+	}
+}
+
+// clear returns a situation in which nothing stands in a switch's way, or
+// refuses with the reasons. All of it happens before the pause.
+func (l *Leader) clear(ctx context.Context, request api.SwitchRequest) (now schedule.Situation, err error) {
+	refuse := func(reasons ...string) error {
+		return &api.Refusal{Message: fmt.Sprintf("cannot switch to the %s", request.To), Reasons: reasons}
+	}
+	unblocked := func() (bool, error) {
+		if now, err = l.running(ctx); err != nil {
+			return true, err
+		}
+		if now.State.Live == request.To && now.State.Switch == nil {
+			return true, refuse(fmt.Sprintf("the %s is already live", request.To))
+		}
+		lasting, passing := l.blockers(now.State, request.AllowCrossShard)
+		if len(lasting)+len(passing) == 0 {
+			return true, nil
+		}
+		err = refuse(append(lasting, passing...)...)
+		return len(lasting) > 0, err
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if failure := retry.Until(waitCtx, unblocked); failure != nil {
+		return now, cmp.Or(err, failure)
+	}
+	checkCtx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	group, checkCtx := errgroup.WithContext(checkCtx)
+	group.Go(func() error { return describeFailure("the way back cannot be used", l.rehearse(checkCtx, now)) })
+	group.Go(func() error { return describeFailure("the schema is not as planned", unchanged(checkCtx, now)) })
+	group.Go(func() error {
+		return describeFailure("the proof is not current", l.awaitProof(checkCtx, now, request.To))
+	})
+	if err := group.Wait(); err != nil {
+		return now, refuse(err.Error())
+	}
+	if lasting, _ := l.blockers(now.State, request.AllowCrossShard); len(lasting) > 0 {
+		return now, refuse(lasting...)
+	}
+	// The next leader lays out the other direction from what is saved.
+	return now, l.save(ctx)
+}
+
+func describeFailure(what string, err error) error {
+	if err != nil {
+		return fmt.Errorf("%s: %w", what, err)
+	}
+	return nil
+}
+
+// attempt records an attempt, fences, decides and carries out.
+func (l *Leader) attempt(ctx context.Context, now schedule.Situation, proposal steward.Proposal, report *api.SwitchReport) error {
+	number := now.State.Attempt + 1
+	report.Attempt = number
+	fenceCtx, cancel := context.WithTimeout(ctx, steward.FenceTime)
+	defer cancel()
+	err := l.change(fenceCtx, now, func(e *records.Edit) error {
+		if e.Attempt != now.State.Attempt || e.Generation != now.State.Generation || len(e.Jobs) > 0 || !e.Working() {
+			return errOvertaken
+		}
+		e.Attempt, e.Switch = number, &plan.Switch{Generation: e.Generation}
+		return nil
+	})
+	if errors.Is(err, errOvertaken) {
+		return err
+	}
+	started := time.Now()
+	if err == nil {
+		proposal.Noted, err = switchover.Attempt{
+			Direction: now.Direction, Number: number, Generation: now.State.Generation,
+			Inspect: func(ctx context.Context) error { return unchanged(ctx, now) },
+		}.Fence(fenceCtx)
+	}
+	if err == nil {
+		err = l.steward.Commit(fenceCtx, number, proposal)
+	}
+	if err != nil {
+		// A commit whose answer was lost stands, and this changes nothing.
+		if failure := l.steward.Abort(ctx, number, err); failure != nil {
+			return fmt.Errorf("the outcome of the switch is not known; see `tidemark status`: %w", failure)
+		}
+	}
+	var opened time.Time
+	failure := l.steward.CarryOut(ctx, func() { opened = time.Now() })
+	if l.term.Latest().Epoch != number {
+		return &api.Refusal{Message: fmt.Sprintf("the switch was given up, and the %s stays live", now.State.Live), Reasons: []string{err.Error()}}
+	}
+	if opened.IsZero() && failure != nil {
+		return fmt.Errorf("the switch is decided, and the cluster keeps trying to open the %s: %w", report.Live, failure)
+	}
+	report.PauseSeconds = cmp.Or(opened, time.Now()).Sub(started).Seconds()
+	return nil
+}

@@ -1,0 +1,59 @@
+// Package records is what the control plane keeps in etcd:
+//
+//	state          plan.State; every decision is a compare-and-set on this key
+//	plan           plan.Plan, sealed with the cluster's secret
+//	progress       schedule.Progress: the lanes' checkpoints and the ranges left
+//	leader, pulse  the control node that leads, and its sign of life
+//	event/N        the record of who did what, newest first
+//	suspect/N      a batch of keys that await their lanes' verdict
+//	drift/T\0K     the verdict on a mismatched key K of table T
+//
+// Every value is one byte for the format and then JSON. Format 1 is plain, and
+// format 2 is compressed with zstd.
+package records
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	plainFormat      = 1
+	compressedFormat = 2
+	compressAtBytes  = 4 << 10
+)
+
+func encode(v any) ([]byte, error) {
+	text, err := json.Marshal(v)
+	if err != nil {
+		return nil, err
+	}
+	if len(text) < compressAtBytes {
+		return append([]byte{plainFormat}, text...), nil
+	}
+	return zstd.EncodeTo([]byte{compressedFormat}, text), nil
+}
+
+// decode leaves v as it is if there is no value.
+func decode(key string, value []byte, v any) (err error) {
+	if len(value) == 0 {
+		return nil
+	}
+	text := value[1:]
+	switch value[0] {
+	case plainFormat:
+	case compressedFormat:
+		text, err = zstd.DecodeTo(nil, text)
+	default:
+		err = fmt.Errorf("it has format %d, which a later release wrote", value[0])
+	}
+	if err == nil {
+		err = json.Unmarshal(text, v)
+	}
+	if err != nil {
+		return fmt.Errorf("read the control record %q: %w", key, err)
+	}
+	return nil
+}

@@ -1,0 +1,116 @@
+package records
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/control/kv"
+	"github.com/tidemark/tidemark/internal/plan"
+)
+
+const (
+	suspectPrefix = "suspect/"
+	driftPrefix   = "drift/"
+
+	// batchSuspects bounds one stored batch of suspects.
+	batchSuspects = 256
+	// writesInFlight bounds the transactions that record one set of verdicts.
+	writesInFlight = 8
+)
+
+// Batch is suspects that were stored together. Names rise with time.
+type Batch struct {
+	Name     string
+	Suspects []plan.Suspect
+}
+
+func (t *Term) nextBatchName() string {
+	return fmt.Sprintf("%s%016x%08x", suspectPrefix, t.Number, t.batches.Add(1))
+}
+
+// Accuse stores suspects.
+func (t *Term) Accuse(ctx context.Context, suspects []plan.Suspect) error {
+	for some := range slices.Chunk(suspects, batchSuspects) {
+		if err := t.Rewrite(ctx, Batch{Name: t.nextBatchName(), Suspects: some}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Rewrite replaces a batch, or removes it if it has no suspects left.
+func (t *Term) Rewrite(ctx context.Context, batch Batch) error {
+	if len(batch.Suspects) == 0 {
+		return t.commit(ctx, kv.Txn{Delete: []string{batch.Name}})
+	}
+	value, err := encode(batch.Suspects)
+	if err != nil {
+		return err
+	}
+	return t.commit(ctx, kv.Txn{Put: map[string][]byte{batch.Name: value}})
+}
+
+// Suspects returns the batches whose names follow after.
+func (t *Term) Suspects(ctx context.Context, after string, limit int) ([]Batch, error) {
+	items, err := t.store.List(ctx, suspectPrefix, after, limit)
+	batches := make([]Batch, len(items))
+	for i, item := range items {
+		batches[i].Name = item.Key
+		err = errors.Join(err, decode(item.Key, item.Value, &batches[i].Suspects))
+	}
+	return batches, err
+}
+
+// Cleared returns a test of whether every suspect stored so far has had its verdict.
+func (t *Term) Cleared() func(context.Context) (bool, error) {
+	mark := t.nextBatchName()
+	return func(ctx context.Context) (bool, error) {
+		first, err := t.store.List(ctx, suspectPrefix, "", 1)
+		return err == nil && (len(first) == 0 || first[0].Key > mark), err
+	}
+}
+
+// Record stores verdicts, no two about one key: a mismatch becomes drift, and
+// an equal key stops being drift.
+func (t *Term) Record(ctx context.Context, verdicts []plan.Verdict) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(writesInFlight)
+	for some := range slices.Chunk(verdicts, kv.MaxOps) {
+		group.Go(func() (err error) {
+			txn := kv.Txn{Put: map[string][]byte{}}
+			for _, verdict := range some {
+				key := driftPrefix + verdict.Table + "\x00" + string(verdict.Key)
+				if verdict.Kind == plan.Equal {
+					txn.Delete = append(txn.Delete, key)
+				} else if txn.Put[key], err = encode(verdict); err != nil {
+					return err
+				}
+			}
+			return t.commit(ctx, txn)
+		})
+	}
+	return group.Wait()
+}
+
+// Drift returns the mismatches that follow after, in order of table and key,
+// and what to pass for the next ones: "" if there are no more.
+func (r *Records) Drift(ctx context.Context, after string, limit int) (verdicts []plan.Verdict, next string, err error) {
+	items, err := r.store.List(ctx, driftPrefix, after, limit)
+	verdicts = make([]plan.Verdict, len(items))
+	for i, item := range items {
+		err = errors.Join(err, decode(item.Key, item.Value, &verdicts[i]))
+	}
+	if len(items) == limit {
+		next = items[limit-1].Key
+	}
+	return verdicts, next, err
+}
+
+// CountDrift counts the mismatches.
+func (r *Records) CountDrift(ctx context.Context) (int64, error) {
+	return r.store.Count(ctx, driftPrefix)
+}

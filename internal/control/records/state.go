@@ -1,0 +1,217 @@
+package records
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/control/kv"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	stateKey    = "state"
+	planKey     = "plan"
+	eventPrefix = "event/"
+)
+
+// Sealer keeps the plan's passwords out of etcd.
+type Sealer interface {
+	Seal(plain []byte) []byte
+	Open(sealed []byte) ([]byte, error)
+}
+
+// Records is one control node's access to the store. It remembers the latest
+// state that it has seen.
+type Records struct {
+	store  kv.Store
+	sealer Sealer
+
+	mu     sync.Mutex
+	latest Snapshot
+}
+
+// Snapshot is the state at one revision. Nobody changes it.
+type Snapshot struct {
+	*plan.State
+	Revision int64
+	// Outdated is closed once this node has seen a later revision.
+	Outdated chan struct{}
+
+	value []byte
+	token string
+}
+
+// storedState has a token by which a writer whose answer was lost knows its own write.
+type storedState struct {
+	plan.State
+	Token string `json:"token"`
+}
+
+func decodeState(value []byte) (*storedState, error) {
+	stored := &storedState{State: plan.State{Live: side.Source}}
+	return stored, decode(stateKey, value, stored)
+}
+
+// New returns the records in a store.
+func New(store kv.Store, sealer Sealer) *Records {
+	return &Records{store: store, sealer: sealer, latest: Snapshot{State: &plan.State{Live: side.Source}, Outdated: make(chan struct{})}}
+}
+
+// Latest returns the latest state that this node has seen.
+func (r *Records) Latest() Snapshot {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.latest
+}
+
+// Refresh reads the current state.
+func (r *Records) Refresh(ctx context.Context) (Snapshot, error) {
+	item, err := r.store.Get(ctx, stateKey)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	return r.learn(item.Value, item.Revision)
+}
+
+func (r *Records) learn(value []byte, revision int64) (Snapshot, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if revision > r.latest.Revision {
+		stored, err := decodeState(value)
+		if err != nil {
+			return Snapshot{}, err
+		}
+		close(r.latest.Outdated)
+		r.latest = Snapshot{State: &stored.State, Revision: revision, Outdated: make(chan struct{}), value: value, token: stored.Token}
+	}
+	return r.latest, nil
+}
+
+// Edit is a change to the state, and what is written along with it.
+type Edit struct {
+	*plan.State
+	// Plan, if set, replaces the plan.
+	Plan *plan.Plan
+	// Event, if its Text is set, goes on the record.
+	Event api.Event
+	// IfProven fails the change with ErrUnproven if there is drift or a suspect.
+	IfProven bool
+	// ForgetDrift removes all drift and all suspects.
+	ForgetDrift bool
+}
+
+var (
+	// ErrUnproven is the failure of Edit.IfProven.
+	ErrUnproven = errors.New("some keys differ, or may")
+	// ErrNoChange is what an edit returns to leave the state as it is, with no error.
+	ErrNoChange = errors.New("no change")
+)
+
+// Change applies edit to a copy of the current state and stores the result,
+// trying again until it succeeds, edit fails or ctx ends. It returns the latest
+// state, which may be later still.
+func (r *Records) Change(ctx context.Context, edit func(*Edit) error) (Snapshot, error) {
+	token := rand.Text()
+	base, fresh := r.Latest(), false
+	err := retry.Until(ctx, func() (bool, error) {
+		txn, err := r.prepare(base, token, edit)
+		if err != nil && fresh {
+			return true, err
+		}
+		if err == nil {
+			var revision int64
+			if revision, err = r.store.Commit(ctx, txn); err == nil {
+				_, err = r.learn(txn.Put[stateKey], revision)
+				return true, err
+			}
+		}
+		current, readErr := r.Refresh(ctx)
+		switch {
+		case readErr != nil:
+			return false, readErr
+		case current.token == token:
+			return true, nil
+		case errors.Is(err, kv.ErrConflict) && current.Revision == base.Revision:
+			return true, ErrUnproven
+		}
+		base, fresh = current, true
+		return false, err
+	})
+	if errors.Is(err, ErrNoChange) {
+		err = nil
+	}
+	return r.Latest(), err
+}
+
+func (r *Records) prepare(base Snapshot, token string, edit func(*Edit) error) (kv.Txn, error) {
+	stored, err := decodeState(base.value)
+	if err != nil {
+		return kv.Txn{}, err
+	}
+	e := &Edit{State: &stored.State}
+	if err := edit(e); err != nil {
+		return kv.Txn{}, err
+	}
+	stored.Token = token
+	values := map[string]any{stateKey: stored}
+	if e.Plan != nil {
+		values[planKey] = e.Plan
+	}
+	if e.Event.Text != "" {
+		e.Event.Time = time.Now().UTC()
+		values[fmt.Sprintf("%s%016x", eventPrefix, math.MaxInt64-base.Revision)] = e.Event
+	}
+	txn := kv.Txn{Unchanged: map[string]int64{stateKey: base.Revision}, Put: map[string][]byte{}}
+	for key, value := range values {
+		if txn.Put[key], err = encode(value); err != nil {
+			return kv.Txn{}, err
+		}
+	}
+	if e.Plan != nil {
+		if txn.Put[planKey] = r.sealer.Seal(txn.Put[planKey]); len(txn.Put[planKey]) > maxPlanBytes {
+			return kv.Txn{}, fmt.Errorf("the tables' definitions take more than %d bytes compressed; migrate fewer at a time", maxPlanBytes)
+		}
+	}
+	if e.IfProven {
+		txn.Empty = []string{suspectPrefix, driftPrefix}
+	}
+	if e.ForgetDrift {
+		txn.DeletePrefix = []string{suspectPrefix, driftPrefix}
+	}
+	return txn, nil
+}
+
+// maxPlanBytes keeps the plan within etcd's default limit on a request.
+const maxPlanBytes = 1 << 20
+
+// Plan reads the plan, which is empty before the first start.
+func (r *Records) Plan(ctx context.Context) (*plan.Plan, error) {
+	item, err := r.store.Get(ctx, planKey)
+	if err != nil || item.Revision == 0 {
+		return &plan.Plan{}, err
+	}
+	plain, err := r.sealer.Open(item.Value)
+	if err != nil {
+		return nil, fmt.Errorf("unseal the plan (every control node needs the same secret): %w", err)
+	}
+	p := &plan.Plan{}
+	return p, decode(planKey, plain, p)
+}
+
+// History returns the latest events, newest first.
+func (r *Records) History(ctx context.Context, limit int) ([]api.Event, error) {
+	items, err := r.store.List(ctx, eventPrefix, "", limit)
+	events := make([]api.Event, len(items))
+	for i, item := range items {
+		err = errors.Join(err, decode(item.Key, item.Value, &events[i]))
+	}
+	return events, err
+}

@@ -1,0 +1,81 @@
+package records
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/tidemark/tidemark/internal/control/kv"
+)
+
+const (
+	leaderKey   = "leader"
+	pulseKey    = "pulse"
+	progressKey = "progress"
+)
+
+// Pulse is the leader's latest sign of life.
+type Pulse struct {
+	// Address is where the leader serves, and is empty if there never was one.
+	Address  string `json:"address"`
+	Revision int64  `json:"-"`
+}
+
+// Pulse reads the pulse.
+func (r *Records) Pulse(ctx context.Context) (Pulse, error) {
+	item, err := r.store.Get(ctx, pulseKey)
+	pulse := Pulse{Revision: item.Revision}
+	return pulse, errors.Join(err, decode(pulseKey, item.Value, &pulse))
+}
+
+// Term is one control node's time as leader. Its writes fail with
+// kv.ErrConflict once another has taken over.
+type Term struct {
+	*Records
+	// Number is higher than that of every earlier term.
+	Number  int64
+	pulse   []byte
+	batches atomic.Uint32
+}
+
+// TakeOver starts a term, if the pulse is still the one given.
+func (r *Records) TakeOver(ctx context.Context, last Pulse, address string) (*Term, error) {
+	pulse, err := encode(Pulse{Address: address})
+	if err != nil {
+		return nil, err
+	}
+	number, err := r.store.Commit(ctx, kv.Txn{
+		Unchanged: map[string]int64{pulseKey: last.Revision},
+		Put:       map[string][]byte{leaderKey: pulse, pulseKey: pulse},
+	})
+	return &Term{Records: r, Number: number, pulse: pulse}, err
+}
+
+func (t *Term) commit(ctx context.Context, txn kv.Txn) error {
+	if txn.Unchanged == nil {
+		txn.Unchanged = map[string]int64{}
+	}
+	txn.Unchanged[leaderKey] = t.Number
+	_, err := t.store.Commit(ctx, txn)
+	return err
+}
+
+// Beat shows that the leader is alive.
+func (t *Term) Beat(ctx context.Context) error {
+	return t.commit(ctx, kv.Txn{Put: map[string][]byte{pulseKey: t.pulse}})
+}
+
+// LoadProgress reads the saved progress, if there is any.
+func (t *Term) LoadProgress(ctx context.Context, progress any) error {
+	item, err := t.store.Get(ctx, progressKey)
+	return errors.Join(err, decode(progressKey, item.Value, progress))
+}
+
+// SaveProgress stores progress, if the state still has this revision.
+func (t *Term) SaveProgress(ctx context.Context, stateRevision int64, progress any) error {
+	value, err := encode(progress)
+	if err != nil {
+		return err
+	}
+	return t.commit(ctx, kv.Txn{Unchanged: map[string]int64{stateKey: stateRevision}, Put: map[string][]byte{progressKey: value}})
+}

@@ -1,0 +1,139 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// table counts the latest copy and the latest sweep of one table.
+type table struct {
+	Size  side.Size `json:"size"`
+	Copy  pass      `json:"copy,omitzero"`
+	Sweep pass      `json:"sweep,omitzero"`
+	// WholeCopy is the latest job that copies the table to every shard.
+	WholeCopy uint64 `json:"whole_copy,omitempty"`
+	// Proof is the latest sweep that was completed.
+	Proof api.TableProof `json:"proof,omitzero"`
+}
+
+type pass struct {
+	Job     uint64     `json:"job"`
+	Started time.Time  `json:"started"`
+	Tally   plan.Tally `json:"tally"`
+	Keys    int64      `json:"keys,omitempty"`
+}
+
+func (b *Board) table(name string) *table {
+	if b.progress.Tables[name] == nil {
+		b.progress.Tables[name] = &table{}
+	}
+	return b.progress.Tables[name]
+}
+
+func (t *table) start(job plan.Job, size side.Size) {
+	t.Size = size
+	started := pass{Job: job.ID, Started: time.Now().UTC()}
+	if job.Kind == plan.Sweep {
+		t.Sweep = started
+		return
+	}
+	t.Copy, t.Sweep, t.Proof = started, pass{}, api.TableProof{}
+	if job.Shards == nil {
+		t.WholeCopy = max(t.WholeCopy, job.ID)
+	}
+}
+
+func (t *table) abandon(job uint64) {
+	if t.Sweep.Job == job {
+		t.Sweep = pass{}
+	}
+}
+
+// count adds what a task has done since its last report.
+func (t *table) count(of *task, reported plan.Tally) {
+	gain := plan.Tally{Rows: reported.Rows - of.Tally.Rows, Bytes: reported.Bytes - of.Tally.Bytes, Discarded: reported.Discarded - of.Tally.Discarded}
+	switch {
+	case of.Job == t.Copy.Job:
+		t.Copy.Tally.Add(gain)
+	case of.Job == t.Sweep.Job && of.Kind == plan.SweepRows:
+		t.Sweep.Tally.Add(gain)
+	case of.Job == t.Sweep.Job:
+		t.Sweep.Keys += gain.Rows
+	}
+}
+
+// Prove records that a sweep has been completed.
+func (b *Board) Prove(job uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for name, t := range b.progress.Tables {
+		if t.Sweep.Job == job {
+			t.Proof = api.TableProof{
+				Table: name, Rows: t.Sweep.Tally.Rows, Keys: t.Sweep.Keys, Bytes: t.Sweep.Tally.Bytes,
+				Started: t.Sweep.Started, Finished: time.Now().UTC(),
+			}
+		}
+	}
+}
+
+// Tables is the progress of every table, and their sums.
+type Tables struct {
+	Copy, Sweep api.Progress
+	Each        []api.TableStatus
+	Proofs      []api.TableProof
+}
+
+// Tables sums up the copy and the sweep.
+func (b *Board) Tables() Tables {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var sums Tables
+	if b.Sides == nil || b.progress.Migration != b.State.Migration {
+		return sums
+	}
+	type work struct {
+		job   uint64
+		table string
+	}
+	open := map[work]bool{}
+	for _, t := range b.progress.Tasks {
+		open[work{t.Job, t.Table}] = true
+	}
+	var weights float64
+	for _, planned := range b.Sides.Tables {
+		name := planned.Name
+		t := b.table(name)
+		weight := float64(max(t.Size.Bytes, 1))
+		weights += weight
+		copied := t.Copy.progress(t.Size, open[work{t.Copy.Job, name}])
+		addProgress(&sums.Copy, copied, weight)
+		addProgress(&sums.Sweep, t.Sweep.progress(t.Size, open[work{t.Sweep.Job, name}]), weight)
+		sums.Each = append(sums.Each, api.TableStatus{Name: name, Copy: copied, Halt: b.State.Tables[name].Halt})
+		t.Proof.Table = name
+		sums.Proofs = append(sums.Proofs, t.Proof)
+	}
+	sums.Copy.Fraction /= max(weights, 1)
+	sums.Sweep.Fraction /= max(weights, 1)
+	return sums
+}
+
+// progress never calls a pass done on the strength of an estimate.
+func (p pass) progress(size side.Size, open bool) api.Progress {
+	const mostWhileOpen = 0.99
+	progress := api.Progress{Tally: p.Tally}
+	switch {
+	case open:
+		progress.Fraction = min(float64(p.Tally.Rows)/float64(max(size.Rows, 1)), mostWhileOpen)
+	case p.Job != 0:
+		progress.Fraction = 1
+	}
+	return progress
+}
+
+func addProgress(sum *api.Progress, part api.Progress, weight float64) {
+	sum.Add(part.Tally)
+	sum.Fraction += part.Fraction * weight
+}

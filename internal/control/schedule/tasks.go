@@ -1,0 +1,184 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// stragglerTime is how long a task runs before an idle worker takes half of it.
+const stragglerTime = 500 * time.Millisecond
+
+type task struct {
+	plan.Task
+	// Tally and Shed count what has been taken from the reports of this Claim.
+	Claim uint64     `json:"claim,omitempty"`
+	Tally plan.Tally `json:"tally,omitzero"`
+	Shed  int        `json:"shed,omitempty"`
+
+	owner     *worker
+	shedAsked int
+	since     time.Time
+}
+
+// Planned reports whether a job's tasks have been made.
+func (b *Board) Planned(job uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.progress.Planned[job]
+}
+
+// Plan queues a job's tasks, in order. The job's tables have these sizes.
+func (b *Board) Plan(job plan.Job, sizes map[string]side.Size, tasks []plan.Task) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, ok := b.State.Job(job.ID); !ok || b.State.Stage != plan.Running || b.progress.Planned[job.ID] {
+		return
+	}
+	b.progress.Planned[job.ID] = true
+	for name, size := range sizes {
+		b.table(name).start(job, size)
+	}
+	for _, t := range tasks {
+		t.Job = job.ID
+		b.add(t)
+	}
+	b.pruneTasks()
+}
+
+func (b *Board) add(t plan.Task) {
+	b.progress.LastTask++
+	t.ID = b.progress.LastTask
+	b.progress.Tasks[t.ID] = &task{Task: t}
+	b.queue = append(b.queue, b.progress.Tasks[t.ID])
+}
+
+// Done reports whether a job has been planned and has no tasks left.
+func (b *Board) Done(job uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, t := range b.progress.Tasks {
+		if t.Job == job {
+			return false
+		}
+	}
+	return b.progress.Planned[job] && b.State.Stage == plan.Running
+}
+
+// pruneTasks drops the tasks that other work has made pointless. A table that
+// is halted or being copied is always swept again afterwards.
+func (b *Board) pruneTasks() {
+	unsettled := b.State.Unsettled()
+	for _, t := range b.progress.Tasks {
+		_, wanted := b.State.Job(t.Job)
+		switch table := b.table(t.Table); {
+		case !wanted || b.Sides.Table(t.Table) == nil || b.State.Tables[t.Table].Halt != "",
+			t.Kind == plan.CopyRows && t.Job < table.WholeCopy,
+			t.Kind != plan.CopyRows && unsettled(t.Table):
+			table.abandon(t.Job)
+			b.remove(t)
+		}
+	}
+	for job := range b.progress.Planned {
+		if _, ok := b.State.Job(job); !ok {
+			delete(b.progress.Planned, job)
+		}
+	}
+}
+
+func (b *Board) remove(t *task) {
+	t.giveTo(nil)
+	delete(b.progress.Tasks, t.ID)
+}
+
+func (t *task) giveTo(w *worker) {
+	if t.owner != nil {
+		delete(t.owner.tasks, t.ID)
+	}
+	if t.owner, t.since = w, time.Now(); w != nil {
+		w.tasks[t.ID] = t
+	}
+}
+
+func (b *Board) requeue(t *task) {
+	t.giveTo(nil)
+	b.queue = slices.Insert(b.queue, 0, t)
+}
+
+func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []Fault) {
+	for _, r := range reports {
+		t := b.progress.Tasks[r.ID]
+		if t == nil || t.Claim != r.Claim || r.Tally.Rows < t.Tally.Rows || len(r.Shed) < t.Shed {
+			continue
+		}
+		if t.owner == nil {
+			t.giveTo(w)
+		}
+		b.table(t.Table).count(t, r.Tally)
+		for _, part := range r.Shed[t.Shed:] {
+			b.add(plan.Task{Job: t.Job, Kind: t.Kind, Table: t.Table, Range: part})
+		}
+		t.Range, t.Tally, t.Shed = r.Rest, r.Tally, len(r.Shed)
+		if r.Done {
+			b.remove(t)
+		}
+		if r.Fault != nil {
+			faults = append(faults, Fault{Fault: *r.Fault, Generation: b.State.Generation, Job: t.Job})
+		}
+	}
+	return faults
+}
+
+// next takes the first queued task that is still wanted and has no worker.
+func (b *Board) next() *task {
+	for len(b.queue) > 0 {
+		t := b.queue[0]
+		b.queue = b.queue[1:]
+		if t.owner == nil && b.progress.Tasks[t.ID] == t {
+			return t
+		}
+	}
+	return nil
+}
+
+func (b *Board) taskOrders(w *worker) []api.TaskOrder {
+	for len(w.tasks) < w.slots && time.Now().After(b.adopting) {
+		t := b.next()
+		if t == nil {
+			break
+		}
+		b.lastClaim++
+		t.Claim, t.Tally, t.Shed, t.shedAsked = b.lastClaim, plan.Tally{}, 0, 0
+		t.giveTo(w)
+	}
+	var orders []api.TaskOrder
+	for _, t := range w.tasks {
+		orders = append(orders, api.TaskOrder{Task: t.Task, Claim: t.Claim, Shed: t.shedAsked})
+	}
+	return orders
+}
+
+// splitStragglers asks the oldest tasks to shed half their range, one for each idle slot.
+func (b *Board) splitStragglers() {
+	if len(b.queue) > 0 {
+		return
+	}
+	idle := 0
+	var stragglers []*task
+	for _, w := range b.present() {
+		idle += w.slots - len(w.tasks)
+		for _, t := range w.tasks {
+			if time.Since(t.since) > stragglerTime+2*b.interval() {
+				stragglers = append(stragglers, t)
+			}
+		}
+	}
+	slices.SortFunc(stragglers, func(s, t *task) int { return s.since.Compare(t.since) })
+	for _, t := range stragglers[:max(min(idle, len(stragglers)), 0)] {
+		t.shedAsked++
+		t.since = time.Now()
+	}
+}

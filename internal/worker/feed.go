@@ -1,0 +1,193 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/replay"
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/verify"
+)
+
+// A feed samples its stream's head this often, to measure lag and the proof's age.
+const (
+	lagSampleInterval   = 100 * time.Millisecond
+	watchSampleInterval = 500 * time.Millisecond
+)
+
+// feed runs one feed under one generation.
+type feed struct {
+	routine
+	id         plan.Feed
+	scope      *scope
+	state      *plan.State
+	counts     *replay.Counts
+	lag, proof replay.Gauge
+
+	mu          sync.Mutex
+	checkpoints []plan.Checkpoint
+	// These are of the latest try.
+	log       side.Log
+	lanes     *replay.Feed
+	followers []*verify.Follower
+	watch     *verify.Watch
+}
+
+func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
+	for id, f := range w.feeds {
+		if !slices.ContainsFunc(orders, func(order api.FeedOrder) bool { return order.Feed == id }) {
+			f.stop()
+			delete(w.feeds, id)
+		}
+	}
+	for _, order := range orders {
+		f := w.feeds[order.Feed]
+		if f == nil {
+			f = &feed{id: order.Feed, scope: w.scope, state: w.state, counts: &w.counts, checkpoints: order.Lanes}
+			w.feeds[order.Feed] = f
+			f.start(ctx, w, f.describe(), f.run)
+		}
+		f.release(order.Release)
+	}
+}
+
+func (f *feed) describe() string {
+	if f.id.Watch {
+		return fmt.Sprintf("watch stream %d of the %s", f.id.Stream, f.state.Live.Other())
+	}
+	return fmt.Sprintf("replay stream %d of the %s", f.id.Stream, f.state.Live)
+}
+
+func (f *feed) run(ctx context.Context) error {
+	direction := f.scope.checker.Direction
+	from, request := direction.Live, side.LogRequest{Stream: f.id.Stream, Slice: f.id.Slice, Shards: direction.Standby.Layout().Shards}
+	if f.id.Watch {
+		from, request.Shards = direction.Standby, 1
+	}
+	var read func(context.Context, side.Log) error
+	request.After, read = f.prepare()
+	log, err := from.OpenLog(ctx, request)
+	if err != nil {
+		return plan.Blame(err, !f.id.Watch, f.id.Stream)
+	}
+	defer log.Close()
+	f.setLog(log)
+	defer f.setLog(nil)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return read(ctx, log) })
+	group.Go(func() error { return f.sample(ctx, from) })
+	return group.Wait()
+}
+
+// prepare sets up a try from where the last one came to.
+func (f *feed) prepare() (after side.Position, read func(context.Context, side.Log) error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.gather()
+	checker := f.scope.checker
+	if f.id.Watch {
+		f.watch = verify.NewWatch(checker, f.state, f.id.Stream, f.checkpoints[0].Proven)
+		return f.watch.Proven(), f.watch.Run
+	}
+	config := replay.Config{
+		Direction: checker.Direction, Feed: f.id, State: f.state, Checkpoints: slices.Clone(f.checkpoints),
+		Accuse: checker.Accuse, Lag: &f.lag, Counts: f.counts,
+	}
+	unsettled := f.state.Unsettled()
+	f.followers = nil
+	for _, checkpoint := range f.checkpoints {
+		follower := verify.NewFollower(checker, f.id.Stream, checkpoint.Proven, unsettled)
+		f.followers, config.Followers = append(f.followers, follower), append(config.Followers, follower)
+	}
+	f.lanes = replay.NewFeed(config)
+	return f.lanes.Start(), f.lanes.Run
+}
+
+// gather brings the checkpoints up to the latest try.
+func (f *feed) gather() {
+	if f.watch != nil {
+		f.checkpoints[0].Proven = f.watch.Proven()
+	}
+	if f.lanes != nil {
+		for i, cursor := range f.lanes.Cursors() {
+			f.checkpoints[i] = plan.Checkpoint{Cursor: cursor, Proven: side.Earlier(f.followers[i].Proven(), cursor.Position)}
+		}
+	}
+}
+
+func (f *feed) setLog(log side.Log) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.log = log
+}
+
+func (f *feed) release(p side.Position) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.log != nil && p != (side.Position{}) {
+		f.log.Release(p)
+	}
+}
+
+// sample feeds the gauges. While the head cannot be read, they only rise.
+func (f *feed) sample(ctx context.Context, from side.Side) error {
+	gauges, interval := []*replay.Gauge{&f.proof, &f.lag}, lagSampleInterval
+	if f.id.Watch {
+		gauges, interval = gauges[:1], watchSampleInterval
+	}
+	for {
+		for _, gauge := range gauges {
+			gauge.Ask()
+		}
+		headCtx, cancel := context.WithTimeout(ctx, callTimeout)
+		head, err := from.Head(headCtx, f.id.Stream)
+		cancel()
+		for _, gauge := range gauges {
+			if err == nil {
+				gauge.Sample(head)
+			}
+		}
+		if err := retry.Sleep(ctx, interval); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *feed) report() api.FeedReport {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.gather()
+	f.proof.Reach(plan.LeastProven(f.checkpoints))
+	report := api.FeedReport{Feed: f.id, Lanes: slices.Clone(f.checkpoints), Lag: f.lag.Age(), ProofAge: f.proof.Age(), Fault: f.fault.Swap(nil)}
+	if f.lanes != nil {
+		report.Spanning = f.lanes.TakeSpanning()
+	}
+	return report
+}
+
+// ask passes a question to its lane's follower, if this worker has it.
+func (w *worker) ask(question api.Question) {
+	f := w.feeds[w.scope.checker.Direction.FeedOf(question.Lane)]
+	if f == nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.followers) == 0 {
+		return
+	}
+	f.followers[question.Lane.Index%len(f.followers)].Try(question.Suspects, w.scope.sides.Table, func(verdicts []plan.Verdict) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.answers = append(w.answers, api.Answer{ID: question.ID, Verdicts: verdicts})
+		w.announce()
+	})
+}

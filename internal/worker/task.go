@@ -1,0 +1,75 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/snapshot"
+	"github.com/tidemark/tidemark/internal/verify"
+)
+
+// keyChunkBytes is the size of a chunk that has only keys.
+const keyChunkBytes = 512 << 10
+
+// task runs one claim on a task.
+type task struct {
+	routine
+	order api.TaskOrder
+	walk  *snapshot.Walk
+}
+
+func (w *worker) obeyTasks(ctx context.Context, orders []api.TaskOrder) {
+	for claim, t := range w.tasks {
+		if !slices.ContainsFunc(orders, func(order api.TaskOrder) bool { return order.Claim == claim }) {
+			t.stop()
+			delete(w.tasks, claim)
+		}
+	}
+	for _, order := range orders {
+		t := w.tasks[order.Claim]
+		if t == nil {
+			t = &task{order: order, walk: snapshot.NewWalk(order.Task.Range)}
+			w.tasks[order.Claim] = t
+			t.start(ctx, w, fmt.Sprintf("%s of table %q", order.Task.Kind, order.Task.Table), w.work(order.Task, t.walk))
+		}
+		if order.Shed > t.order.Shed {
+			t.walk.Shed()
+		}
+		t.order = order
+	}
+}
+
+// work returns the function that does a task.
+func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) error {
+	job, _ := w.state.Job(t.Job)
+	checker, table := w.scope.checker, w.scope.sides.Table(t.Table)
+	// The bytes that a sweep reads are counted in its tally.
+	checker.Bytes = new(atomic.Int64)
+	direction, sweeper := checker.Direction, verify.Sweeper{Checker: checker, Table: table, Repair: job.Repair}
+
+	var handle snapshot.Handler
+	from, request := direction.Live, side.ScanRequest{Table: table, MaxBytes: snapshot.ChunkBytes(w.scope.sides.Target.Layout())}
+	switch t.Kind {
+	case plan.CopyRows:
+		handle = snapshot.Copier{Target: direction.Standby, Job: job, Table: table, Hold: w.scope.tracker.Await, Accuse: checker.Accuse}.Load
+	case plan.SweepRows:
+		handle = sweeper.Rows
+	case plan.SweepKeys:
+		from, handle = direction.Standby, sweeper.Keys
+		request.KeysOnly, request.MaxBytes = true, keyChunkBytes
+	}
+	return func(ctx context.Context) error { return walk.Run(ctx, from, request, w.pacer.Pace, handle) }
+}
+
+func (t *task) report() api.TaskReport {
+	progress := t.walk.Progress()
+	return api.TaskReport{
+		ID: t.order.Task.ID, Claim: t.order.Claim, Fault: t.fault.Swap(nil),
+		Tally: progress.Tally, Rest: progress.Rest, Shed: progress.Shed, Done: progress.Done,
+	}
+}

@@ -1,0 +1,253 @@
+// Package worker is the role that moves and checks rows. A worker runs the
+// feeds and tasks that the leading control node orders, and keeps nothing.
+//
+// One goroutine reports and takes orders. Each feed and each task has its own,
+// which starts again after a failure.
+package worker
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/replay"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/throttle"
+	"github.com/tidemark/tidemark/internal/verify"
+)
+
+const (
+	defaultSlots = 4
+	// A worker that has had no orders for orphanTime stops its work, which would
+	// only get in the way of whoever has it now.
+	orphanTime = 4 * time.Second
+	// callTimeout bounds a heartbeat, and openTimeout the opening of the sides.
+	callTimeout = 2 * time.Second
+	openTimeout = 30 * time.Second
+	// failurePause is the time between a failure and the next try.
+	failurePause = 100 * time.Millisecond
+	// accuseSuspects bounds one accusation.
+	accuseSuspects = 4096
+)
+
+// Config is what a worker needs.
+type Config struct {
+	// Name is unique in the cluster.
+	Name string
+	// Slots is how many ranges the worker copies or sweeps at once. 0 picks it.
+	Slots   int
+	Control api.Caller
+	Open    side.Opener
+}
+
+type worker struct {
+	Config
+	instance string
+	pacer    throttle.Pacer
+	counts   replay.Counts
+	checked  atomic.Int64
+	// news asks for a report ahead of time.
+	news    chan struct{}
+	running sync.WaitGroup
+
+	// These belong to the reporting goroutine.
+	state    *plan.State
+	revision int64
+	scope    *scope
+	feeds    map[plan.Feed]*feed
+	tasks    map[uint64]*task
+
+	mu      sync.Mutex
+	answers []api.Answer
+	failure string
+}
+
+// scope is what all work shares under one plan, in one direction.
+type scope struct {
+	sides   *plan.Sides
+	epoch   uint64
+	checker verify.Checker
+	tracker *replay.Tracker
+}
+
+// Run runs a worker until ctx ends.
+func Run(ctx context.Context, config Config) error {
+	if config.Slots == 0 {
+		config.Slots = min(defaultSlots, runtime.GOMAXPROCS(0)+1)
+	}
+	w := &worker{
+		Config: config, instance: rand.Text(), news: make(chan struct{}, 1),
+		state: &plan.State{}, feeds: map[plan.Feed]*feed{}, tasks: map[uint64]*task{},
+	}
+	defer w.running.Wait()
+	defer w.leave()
+	for ordered := time.Now(); ctx.Err() == nil; {
+		orders, err := w.heartbeat(ctx)
+		if err == nil {
+			ordered = time.Now()
+			err = w.obey(ctx, orders)
+		} else if time.Since(ordered) > orphanTime {
+			w.stopAll()
+		}
+		if err != nil {
+			w.fail(ctx, "take orders", err)
+			orders.Interval = failurePause
+		}
+		select {
+		case <-time.After(orders.Interval):
+		case <-w.news:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (w *worker) heartbeat(ctx context.Context) (api.Orders, error) {
+	report := api.Report{
+		Worker: w.Name, Instance: w.instance, Slots: w.Slots,
+		StateRevision: w.revision, Migration: w.state.Migration, Generation: w.state.Generation,
+		Replay: api.Replay{Changes: w.counts.Changes.Swap(0), Writes: w.counts.Writes.Swap(0), CheckedBytes: w.checked.Swap(0)},
+	}
+	for _, f := range w.feeds {
+		report.Feeds = append(report.Feeds, f.report())
+	}
+	for _, t := range w.tasks {
+		report.Tasks = append(report.Tasks, t.report())
+	}
+	w.mu.Lock()
+	report.Answers, report.Error = w.answers, w.failure
+	w.answers, w.failure = nil, ""
+	w.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return api.Heartbeat.Do(ctx, w.Control, report)
+}
+
+func (w *worker) obey(ctx context.Context, orders api.Orders) error {
+	if orders.StateRevision < w.revision {
+		// A control node that has yet to learn that it no longer leads.
+		return nil
+	}
+	if orders.State != nil {
+		if orders.State.Migration != w.state.Migration || orders.State.Generation != w.state.Generation {
+			w.obeyFeeds(ctx, nil)
+		}
+		w.state, w.revision = orders.State, orders.StateRevision
+	}
+	if w.state.Stage != plan.Running {
+		w.leave()
+		return nil
+	}
+	if err := w.enter(ctx); err != nil {
+		return err
+	}
+	w.pacer.SetRate(orders.BytesPerSecond)
+	w.obeyFeeds(ctx, orders.Feeds)
+	w.obeyTasks(ctx, orders.Tasks)
+	for _, question := range orders.Questions {
+		w.ask(question)
+	}
+	return nil
+}
+
+// enter makes the scope that of the current state.
+func (w *worker) enter(ctx context.Context) error {
+	if w.scope != nil && !w.scope.sides.Matches(w.state) {
+		w.leave()
+	}
+	if w.scope == nil {
+		sides, err := w.open(ctx)
+		if err != nil {
+			return err
+		}
+		w.scope = w.newScope(sides)
+	}
+	if w.scope.epoch != w.state.Epoch {
+		w.stopAll()
+		w.scope = w.newScope(w.scope.sides)
+	}
+	return nil
+}
+
+func (w *worker) open(ctx context.Context) (*plan.Sides, error) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	p, err := api.GetPlan.Do(ctx, w.Control, api.Nothing{})
+	if err != nil {
+		return nil, err
+	}
+	if !p.Matches(w.state) {
+		return nil, errors.New("the plan changed while it was being fetched")
+	}
+	return p.Open(ctx, w.Open)
+}
+
+func (w *worker) newScope(sides *plan.Sides) *scope {
+	direction := sides.Direction(w.state.Live)
+	return &scope{
+		sides: sides, epoch: w.state.Epoch, tracker: replay.NewTracker(direction),
+		checker: verify.Checker{Direction: direction, Accuse: w.accuser(sides.Migration), Bytes: &w.checked},
+	}
+}
+
+func (w *worker) leave() {
+	stopped := w.stopAll()
+	if scope := w.scope; scope != nil {
+		w.scope = nil
+		w.running.Go(func() {
+			for _, done := range stopped {
+				<-done
+			}
+			scope.sides.Close()
+		})
+	}
+}
+
+// stopAll stops every feed and task, and returns channels that close as they end.
+func (w *worker) stopAll() (stopped []<-chan struct{}) {
+	for _, f := range w.feeds {
+		stopped = append(stopped, f.stop())
+	}
+	for _, t := range w.tasks {
+		stopped = append(stopped, t.stop())
+	}
+	clear(w.feeds)
+	clear(w.tasks)
+	return stopped
+}
+
+func (w *worker) accuser(migration string) plan.Accuser {
+	return func(ctx context.Context, suspects []plan.Suspect) error {
+		for some := range slices.Chunk(suspects, accuseSuspects) {
+			if _, err := api.Accuse.Do(ctx, w.Control, api.Accusation{Migration: migration, Suspects: some}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func (w *worker) announce() {
+	select {
+	case w.news <- struct{}{}:
+	default:
+	}
+}
+
+func (w *worker) fail(ctx context.Context, what string, err error) {
+	if ctx.Err() != nil {
+		return
+	}
+	slog.Warn("failed, and will try again", "worker", w.Name, "what", what, "error", err)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failure = what + ": " + err.Error()
+}
