@@ -30,7 +30,7 @@ func schemeOf(url string) string {
 func Opener(network *transport.Network) side.Opener {
 	return func(ctx context.Context, config side.Config) (side.Side, error) {
 		switch scheme := schemeOf(config.URL); scheme {
-		case "rowstore":
+		case rowstore.Scheme:
 			return asSide(rowstore.Open(ctx, network, config))
 		case docstore.Scheme:
 			return asSide(docstore.Open(ctx, network, config))

@@ -53,7 +53,7 @@ func Tamper(ctx context.Context, network *transport.Network, url string, t Tampe
 }
 
 func withRowStore(ctx context.Context, network *transport.Network, url string, use func(*rowstore.Store) error) error {
-	if schemeOf(url) != "rowstore" {
+	if schemeOf(url) != rowstore.Scheme {
 		return errors.New("the URL of a built-in engine starts with rowstore:// or docstore://")
 	}
 	store, err := rowstore.Open(ctx, network, side.Config{URL: url})

@@ -5,12 +5,14 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/latency"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -101,5 +103,29 @@ func BenchmarkHTTP(b *testing.B) {
 				response.Body.Close()
 			}
 		})
+	})
+}
+
+// BenchmarkPaced offers 200,000 reads a second, open loop, and reports their latency.
+func BenchmarkPaced(b *testing.B) {
+	measure(b, func(r *rig) {
+		var took latency.Histogram
+		var open sync.WaitGroup
+		began := time.Now()
+		for i := range b.N {
+			time.Sleep(time.Until(began.Add(time.Duration(i) * 5 * time.Microsecond)))
+			open.Add(1)
+			sent := time.Now()
+			r.client.Submit([]client.Op{client.Get("accounts", i)}, func(_ client.Result, err error) {
+				if took.Record(time.Since(sent)); err != nil {
+					b.Error(err)
+				}
+				open.Done()
+			})
+		}
+		open.Wait()
+		counts := took.Drain()
+		b.ReportMetric(float64(latency.Quantile(counts, 0.5).Microseconds()), "p50-µs")
+		b.ReportMetric(float64(latency.Quantile(counts, 0.99).Microseconds()), "p99-µs")
 	})
 }

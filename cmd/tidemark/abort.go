@@ -1,0 +1,19 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/cli"
+)
+
+func abortCommand() *cobra.Command {
+	return verb("abort", `Give up the migration, with the source live.
+
+After a cutover, roll back first. Removes what Tidemark made in both databases,
+except the fence that keeps the target closed.`, func(ctx context.Context, s cli.Session) error {
+		return cli.Command(ctx, s, api.Abort, api.Nothing{}, "Aborted. The source is live, and the target stays closed.")
+	})
+}

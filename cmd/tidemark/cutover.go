@@ -1,0 +1,28 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/cli"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+func cutoverCommand() *cobra.Command {
+	return switchVerb("cutover", side.Target, `Make the target live.
+
+Refuses, with its reasons, unless lag is small and the proof is current and clean.
+Writes pause briefly. From then on the target's writes are replayed to the source,
+so rollback stays possible until finish.`)
+}
+
+func switchVerb(use string, to side.Role, help string) *cobra.Command {
+	request := api.SwitchRequest{To: to}
+	command := verb(use, help, func(ctx context.Context, s cli.Session) error { return s.Switch(ctx, request) })
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "make every check, and change nothing")
+	command.Flags().BoolVar(&request.AllowCrossShard, "allow-cross-shard", false,
+		"switch although the log shows transactions that the new side cannot make atomic")
+	return command
+}

@@ -1,0 +1,19 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/cli"
+)
+
+func finishCommand() *cobra.Command {
+	return verb("finish", `End the migration for good, with the target live.
+
+Replay to the source stops, so there is no rollback afterwards. Removes what
+Tidemark made in both databases, except the fence that keeps the source closed.`, func(ctx context.Context, s cli.Session) error {
+		return cli.Command(ctx, s, api.Finish, api.Nothing{}, "Finished. The target is live, and the source stays closed.")
+	})
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/cli"
+	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+func addGlobalFlags(root *cobra.Command) {
+	flags := root.PersistentFlags()
+	flags.String("control", "", "the control nodes, as `ADDR[,ADDR...]` (or $TIDEMARK_CONTROL)")
+	flags.String("credentials", "", "a `folder` that tidemark credentials made (or $TIDEMARK_CREDENTIALS)")
+	flags.Bool("json", false, "print the result, or the failure, as JSON")
+}
+
+// setting returns a global flag, or else its environment variable.
+func setting(cmd *cobra.Command, name string) string {
+	return cmp.Or(cmd.Flag(name).Value.String(), os.Getenv("TIDEMARK_"+strings.ToUpper(name)))
+}
+
+func output(cmd *cobra.Command) cli.Output {
+	return cli.Output{Out: cmd.OutOrStdout(), Err: cmd.ErrOrStderr(), JSON: cmd.Flag("json").Value.String() == "true"}
+}
+
+func withNetwork(cmd *cobra.Command, use func(*transport.Network) error) error {
+	network, err := node.Network(setting(cmd, "credentials"))
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	return use(network)
+}
+
+func controlClient(cmd *cobra.Command, network *transport.Network) (api.Caller, error) {
+	list := setting(cmd, "control")
+	if list == "" {
+		return nil, usagef("name the control nodes with --control or TIDEMARK_CONTROL")
+	}
+	addresses := strings.Split(strings.ReplaceAll(list, " ", ""), ",")
+	for _, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
+			return nil, usagef("a control node's address is HOST:PORT, not %q", address)
+		}
+		if err := network.CheckAddress(address); err != nil {
+			return nil, err
+		}
+	}
+	return api.NewClient(network, addresses), nil
+}
+
+// verb returns a command that takes no arguments and talks to the control
+// plane. The first line of help is its summary.
+func verb(use, help string, do func(context.Context, cli.Session) error) *cobra.Command {
+	return leaf(use, help, func(cmd *cobra.Command) error {
+		return withNetwork(cmd, func(network *transport.Network) error {
+			control, err := controlClient(cmd, network)
+			if err != nil {
+				return err
+			}
+			return do(cmd.Context(), cli.Session{Output: output(cmd), Control: control})
+		})
+	})
+}
+
+// leaf returns a command that takes no arguments. The first line of help is its summary.
+func leaf(use, help string, do func(*cobra.Command) error) *cobra.Command {
+	summary, _, _ := strings.Cut(help, "\n")
+	return &cobra.Command{
+		Use: use, Short: strings.TrimSuffix(summary, "."), Long: help, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return do(cmd) },
+	}
+}
+
+func require(command *cobra.Command, flags ...string) *cobra.Command {
+	for _, flag := range flags {
+		cobra.CheckErr(command.MarkFlagRequired(flag))
+	}
+	return command
+}

@@ -1,0 +1,117 @@
+// Tidemark moves a live dataset from a row store to a sharded document store,
+// proves the copies equal, switches traffic, and can switch back.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// The exit codes.
+const (
+	exitDone   = 0
+	exitFailed = 1
+	exitUsage  = 2
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
+	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+func rootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := group("tidemark", "Move a live dataset to a sharded document store, with proof and a way back")
+	root.Long = root.Short + ".\n\nExit codes: 0 done, 1 refused or failed (drift included), 2 wrong usage."
+	root.Version = version()
+	root.SilenceErrors, root.SilenceUsage = true, true
+	addGlobalFlags(root)
+	addSection(root, "Run a migration:",
+		checkCommand(), startCommand(), statusCommand(), waitCommand(), verifyCommand(), repairCommand(),
+		cutoverCommand(), rollbackCommand(), finishCommand(), abortCommand(),
+		pauseCommand(), resumeCommand(), throttleCommand(), recopyCommand())
+	addSection(root, "Run a cluster:",
+		upCommand(), downCommand(), nodeCommand(), credentialsCommand(), engineCommand())
+	return root
+}
+
+func addSection(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+	}
+	root.AddCommand(commands...)
+}
+
+// group returns a command that only holds others.
+func group(use, short string, commands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: short, RunE: func(cmd *cobra.Command, args []string) error {
+		if len(args) > 0 {
+			return usagef("unknown command %q for %q", args[0], cmd.CommandPath())
+		}
+		fmt.Fprint(cmd.ErrOrStderr(), cmd.UsageString(), "\n")
+		return usagef("name a command")
+	}}
+	command.AddCommand(commands...)
+	return command
+}
+
+// release is set by the linker in a release build.
+var release string
+
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && release == "" {
+		return info.Main.Version
+	}
+	return release
+}
+
+// usageError is a mistake in the command line that a verb itself has found.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	root := rootCommand()
+	root.SetArgs(args)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	// Cobra checks the command line before it runs a verb.
+	parsed := false
+	onRun(root, func() { parsed = true })
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitDone
+	}
+	out := output(command)
+	out.JSON = out.JSON || !parsed && slices.Contains(args, "--json")
+	if _, misused := errors.AsType[usageError](err); misused || !parsed {
+		out.Fail(fmt.Errorf("%w\nSee: %s --help", err, command.CommandPath()))
+		return exitUsage
+	}
+	out.Fail(err)
+	return exitFailed
+}
+
+// onRun has notice called before any verb runs.
+func onRun(command *cobra.Command, notice func()) {
+	if verb := command.RunE; verb != nil {
+		command.RunE = func(cmd *cobra.Command, args []string) error {
+			notice()
+			return verb(cmd, args)
+		}
+	}
+	for _, child := range command.Commands() {
+		onRun(child, notice)
+	}
+}

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/connector"
+	"github.com/tidemark/tidemark/internal/control"
+	"github.com/tidemark/tidemark/internal/gateway"
+	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/transport"
+	"github.com/tidemark/tidemark/internal/worker"
+)
+
+func nodeCommand() *cobra.Command {
+	return group("node", "Run one node; this is what each machine of a real cluster starts",
+		controlNode(), workerNode(), gatewayNode(), primaryNode(), storageNode(), targetNode())
+}
+
+// roleCommand runs one role. Its fields are set by the time that the role runs.
+type roleCommand struct {
+	*cobra.Command
+	node.Process
+	node.Address
+	network *transport.Network
+}
+
+func newRoleCommand(role node.Role, help string, run func(context.Context, *roleCommand) error) *roleCommand {
+	c := &roleCommand{Process: node.Process{Role: role}}
+	c.Command = leaf(string(role), help, func(cmd *cobra.Command) error {
+		return withNetwork(cmd, func(network *transport.Network) error {
+			c.network = network
+			return c.Process.Run(cmd.Context(), network, func(ctx context.Context) error { return run(ctx, c) })
+		})
+	})
+	host, _ := os.Hostname()
+	flags := c.Flags()
+	flags.StringVar(&c.Process.Name, "name", fmt.Sprint(role, "-", host), "a name that no other node has")
+	flags.StringVar(&c.Dir, "dir", "", "the node's directory")
+	flags.StringVar(&c.LogFile, "log-file", "", "append the log to this file (default: standard error)")
+	flags.StringVar(&c.DebugListen, "debug-listen", "", "serve /healthz, /metrics and /debug/pprof at this `HOST:PORT`")
+	return c
+}
+
+// storing adds the flags of a role that keeps data and that other nodes call.
+func (c *roleCommand) storing() *roleCommand {
+	c.Flags().StringVar(&c.Listen, "listen", "", "the `HOST:PORT` to serve at")
+	c.Flags().StringVar(&c.Advertise, "advertise", "", "the `HOST:PORT` at which others reach this node (default: --listen)")
+	require(c.Command, "dir", "listen")
+	return c
+}
+
+func controlNode() *cobra.Command {
+	var config control.Config
+	c := newRoleCommand(node.Control, `Keep the plan, hand out work and decide switches.
+
+Run three, each with the same --peers, or any number with the same --etcd.`, func(ctx context.Context, c *roleCommand) error {
+		config.Name, config.Dir, config.Listen, config.Advertise = c.Process.Name, node.DataDir(c.Dir), c.Listen, c.Public()
+		config.Network, config.Open = c.network, connector.Opener(c.network)
+		return control.Run(ctx, config)
+	}).storing()
+	flags := c.Flags()
+	flags.StringVar(&config.PeerListen, "peer-listen", "", "the `HOST:PORT` at which the embedded etcd serves its peers")
+	flags.StringSliceVar(&config.Peers, "peers", nil, "every control node's peer port, as `NAME=HOST:PORT,...`")
+	flags.StringSliceVar(&config.Etcd, "etcd", nil, "the `endpoints` of an etcd cluster to use in place of the embedded one")
+	flags.StringVar(&config.SecretFile, "secret-file", "", "the key that seals database URLs, the same on every control node; not needed with --credentials")
+	c.MarkFlagsOneRequired("peers", "etcd")
+	c.MarkFlagsMutuallyExclusive("peers", "etcd")
+	c.MarkFlagsRequiredTogether("peers", "peer-listen")
+	return c.Command
+}
+
+func workerNode() *cobra.Command {
+	var slots uint16
+	c := newRoleCommand(node.Worker, `Copy, replay and prove.
+
+A worker keeps nothing. Start and stop any number at any time.`, func(ctx context.Context, c *roleCommand) error {
+		caller, err := controlClient(c.Command, c.network)
+		if err != nil {
+			return err
+		}
+		return worker.Run(ctx, worker.Config{Name: c.Process.Name, Slots: int(slots), Control: caller, Open: connector.Opener(c.network)})
+	})
+	c.Flags().Uint16Var(&slots, "slots", 0, "how many ranges to copy or sweep at once (default: by the machine's cores)")
+	return c.Command
+}
+
+func gatewayNode() *cobra.Command {
+	var source string
+	c := newRoleCommand(node.Gateway, `Serve the application from whichever side is live.
+
+A gateway keeps nothing. Start and stop any number at any time.`, func(ctx context.Context, c *roleCommand) error {
+		caller, err := controlClient(c.Command, c.network)
+		if err != nil {
+			return err
+		}
+		listener, err := c.network.Listen(ctx, c.Listen)
+		if err != nil {
+			return err
+		}
+		return gateway.Run(ctx, gateway.Config{
+			Name: c.Process.Name, Network: c.network, Listener: listener,
+			Source: source, Control: caller, Open: connector.Opener(c.network),
+		})
+	})
+	c.Flags().StringVar(&c.Listen, "listen", "", "the `HOST:PORT` to serve at")
+	c.Flags().StringVar(&source, "source", "", "the `URL` of the built-in row store, which serves the tables outside a migration")
+	return require(c.Command, "listen")
+}

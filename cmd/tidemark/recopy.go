@@ -1,0 +1,22 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/cli"
+)
+
+func recopyCommand() *cobra.Command {
+	var request api.RecopyRequest
+	command := verb("recopy [TABLE...]", `Bring tables over again from the live side.
+
+This is the way on from a halt. With no table, it brings over all of them.`, func(ctx context.Context, s cli.Session) error {
+		return cli.Command(ctx, s, api.Recopy, request, "The copy has started again. Follow it with: tidemark status --watch")
+	})
+	command.Args = cobra.ArbitraryArgs
+	command.PreRun = func(_ *cobra.Command, tables []string) { request.Tables = tables }
+	return command
+}

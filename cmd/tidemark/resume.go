@@ -1,0 +1,16 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/cli"
+)
+
+func resumeCommand() *cobra.Command {
+	return verb("resume", `Go on with a paused migration.`, func(ctx context.Context, s cli.Session) error {
+		return cli.Command(ctx, s, api.Adjust, api.Adjustment{Paused: new(false)}, "Resumed.")
+	})
+}

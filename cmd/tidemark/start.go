@@ -1,0 +1,14 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/cli"
+)
+
+func startCommand() *cobra.Command {
+	return fileVerb("start", `Check a migration file and start the migration.
+
+Returns at once. The source stays live while the cluster copies, replays and
+proves; the target is closed to the application until the cutover.`, cli.Session.Start)
+}

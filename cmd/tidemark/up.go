@@ -1,0 +1,55 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+func upCommand() *cobra.Command {
+	options := local.Options{Shape: local.DefaultShape()}
+	var detach bool
+	command := leaf("up --dir DIR", `Start a cluster on this machine, one process a node.
+
+Writes DIR/cluster.json, which has the addresses and the command of each node. If
+DIR has a cluster, it resumes with the same shape and ports. Without --detach, up
+stays until it is interrupted, and then stops the nodes. It restarts none.`, func(cmd *cobra.Command) error {
+		options.Shape = local.ShapeFor(options.Dir, options.Shape, cmd.Flags().Changed)
+		options.Credentials = setting(cmd, "credentials")
+		if err := options.Shape.Validate(); err != nil {
+			return usageError{err}
+		}
+		cluster, err := local.Up(cmd.Context(), options)
+		if err != nil {
+			return err
+		}
+		if err = output(cmd).Print(cluster, clusterText(cluster, options.Dir)); detach {
+			return err
+		}
+		<-cmd.Context().Done()
+		return errors.Join(err, cluster.Down())
+	})
+	flags := command.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&options.Dir, "dir", "", "the cluster's directory")
+	for _, s := range options.Shape.Settings() {
+		flags.IntVar(s.Value, s.Flag, *s.Value, s.Help)
+	}
+	flags.BoolVar(&options.AllowTamper, "allow-tamper", false, "let the engines accept tidemark engine tamper")
+	flags.BoolVar(&detach, "detach", false, "return once the cluster serves")
+	return require(command, "dir")
+}
+
+func clusterText(c *local.Cluster, dir string) string {
+	text := fmt.Sprintf("%d nodes are serving. Stop them with: tidemark down --dir %s\n\n", len(c.Nodes), dir)
+	for _, line := range [][2]string{{"Gateways", strings.Join(c.Gateways, " ")}, {"Source", c.Source}, {"Target", c.Target}} {
+		if line[1] != "" {
+			text += fmt.Sprintf("%-9s %s\n", line[0], line[1])
+		}
+	}
+	return text + "\nexport TIDEMARK_CONTROL=" + strings.Join(c.Control, ",")
+}
