@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/url"
 	"os"
@@ -83,12 +84,8 @@ func Launch(ctx context.Context, options Options) (*Server, error) {
 }
 
 func launch(ctx context.Context, options Options, initialize func(*Server) error) (*Server, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
-	}
-	s := &Server{Port: listener.Addr().(*net.TCPAddr).Port, options: options}
-	listener.Close()
+	s := &Server{options: options}
+	var err error
 	if s.Dir, err = os.MkdirTemp("", "pgtest"); err != nil {
 		return nil, err
 	}
@@ -105,7 +102,10 @@ func launch(ctx context.Context, options Options, initialize func(*Server) error
 }
 
 // configure writes the settings and starts the server.
-func (s *Server) configure(ctx context.Context) error {
+func (s *Server) configure(ctx context.Context) (err error) {
+	if s.Port, err = freePort(ctx); err != nil {
+		return err
+	}
 	lines := append([]string{
 		"port = " + strconv.Itoa(s.Port),
 		"unix_socket_directories = '" + s.Dir + "'",
@@ -115,6 +115,19 @@ func (s *Server) configure(ctx context.Context) error {
 		return err
 	}
 	return s.Start(ctx)
+}
+
+// freePort picks below the ports that systems give to outgoing connections,
+// one of which could otherwise take it while the server is down.
+func freePort(ctx context.Context) (port int, err error) {
+	for range 100 {
+		port = 10_000 + rand.IntN(10_000)
+		var listener net.Listener
+		if listener, err = new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil {
+			return port, listener.Close()
+		}
+	}
+	return 0, err
 }
 
 func (s *Server) createUsers(ctx context.Context) error {

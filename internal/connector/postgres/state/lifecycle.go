@@ -2,7 +2,7 @@ package state
 
 import (
 	"context"
-	"embed"
+	_ "embed" // for the SQL
 	"errors"
 	"fmt"
 	"time"
@@ -17,8 +17,14 @@ var (
 	membersQuery string
 	//go:embed sql/read_grants.sql
 	readGrantsQuery string
-	//go:embed sql/tables.sql sql/access.sql sql/fence.sql sql/lifecycle.sql
-	scripts embed.FS
+	//go:embed sql/tables.sql
+	tablesScript string
+	//go:embed sql/access.sql
+	accessScript string
+	//go:embed sql/fence.sql
+	fenceScript string
+	//go:embed sql/lifecycle.sql
+	lifecycleScript string
 )
 
 // LiftFence is the SQL that reopens a side which a migration left closed.
@@ -27,8 +33,8 @@ const LiftFence = "SELECT _tidemark.open_reads(); DROP SCHEMA _tidemark CASCADE"
 // lockRetryGap is how long the application runs undisturbed between two tries for a table's lock.
 const lockRetryGap = 250 * time.Millisecond
 
-func installScript() (string, error) {
-	script := `
+func installScript() string {
+	return `
 		SET LOCAL search_path = pg_catalog;
 		CREATE SCHEMA _tidemark;
 		COMMENT ON SCHEMA _tidemark IS '` + format + `';
@@ -36,15 +42,8 @@ func installScript() (string, error) {
 		LANGUAGE sql STABLE AS $$` + membersQuery + `$$;
 		CREATE FUNCTION _tidemark.read_grants(oid[], text[])
 		RETURNS TABLE (kind text, object oid, attnum int2, grantee oid, grantable boolean, obstacle text)
-		LANGUAGE sql STABLE AS $$` + readGrantsQuery + `$$;`
-	for _, name := range []string{"tables", "access", "fence", "lifecycle"} {
-		text, err := scripts.ReadFile("sql/" + name + ".sql")
-		if err != nil {
-			return "", err
-		}
-		script += string(text)
-	}
-	return script, nil
+		LANGUAGE sql STABLE AS $$` + readGrantsQuery + `$$;` +
+		tablesScript + accessScript + fenceScript + lifecycleScript
 }
 
 // Install records the migration, with a Live fence, unless it is recorded.
@@ -61,15 +60,11 @@ func (s State) Install(ctx context.Context, appUsers []string) error {
 }
 
 func (s State) install(ctx context.Context, tx pgx.Tx, appUsers []string) error {
-	script, err := installScript()
-	if err != nil {
-		return err
-	}
-	if _, err := tx.Exec(ctx, script); err != nil {
+	if _, err := tx.Exec(ctx, installScript()); err != nil {
 		return err
 	}
 	var left, taken bool
-	err = tx.QueryRow(ctx, `
+	err := tx.QueryRow(ctx, `
 		SELECT EXISTS (SELECT FROM pg_db_role_setting s JOIN pg_database d ON d.oid = s.setdatabase
 		               WHERE datname = current_database() AND 'application_name=tidemark, after ' || $1 = ANY (setconfig)),
 		       EXISTS (SELECT FROM pg_publication WHERE pubname = $2)`, s.Migration, Publication).Scan(&left, &taken)

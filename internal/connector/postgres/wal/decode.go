@@ -141,7 +141,7 @@ func (d *decoder) nextRow(oid uint32) (*layout, error) {
 		return nil, nil
 	}
 	if ids := d.batch.transactions; len(ids) == 0 || ids[len(ids)-1] != d.txn.id {
-		d.batch.transactions = append(ids, d.txn.id)
+		d.batch.transactions = append(d.batch.transactions, d.txn.id)
 	}
 	return l, nil
 }
