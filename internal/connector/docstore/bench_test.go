@@ -131,6 +131,13 @@ func BenchmarkExecute(b *testing.B) {
 	}
 }
 
+func BenchmarkMoveFence(b *testing.B) {
+	f := start(b, 1, 3, ledger(0, 300).Shape())
+	for attempt := uint64(1); b.Loop(); attempt++ {
+		f.fence(side.Fence{Attempt: attempt, Step: side.Frozen})
+	}
+}
+
 func BenchmarkScrubOneNode(b *testing.B) {
 	f, _ := loaded(b)
 	for b.Loop() {

@@ -3,9 +3,11 @@ package docstore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
@@ -18,6 +20,8 @@ const (
 	// A load is cut into commands of this size, which replay and fence moves can get between.
 	loadPieceBytes    = 1 << 20
 	loadPiecesAtATime = 4
+	minLoadPause      = 50 * time.Millisecond
+	maxLoadPause      = 2 * time.Second
 )
 
 // Cursors returns every cursor that a shard stores.
@@ -99,11 +103,26 @@ func (s *Side) Load(ctx context.Context, load side.Load) (int, error) {
 	var discarded atomic.Int64
 	err = inParallel(len(pieces), loadPiecesAtATime, func(i int) error {
 		piece := &pb.Load{Collection: t.collection, Generation: load.Generation, Items: pieces[i]}
-		result, err := s.write(ctx, load.Shard, raftlog.Once, &pb.Command{Kind: &pb.Command_Load{Load: piece}})
+		result, err := s.sendPiece(ctx, load.Shard, piece)
 		discarded.Add(int64(result.GetDiscarded()))
 		return err
 	})
 	return int(discarded.Load()), err
+}
+
+// sendPiece waits its turn here while the shard's own queue of loads is full.
+func (s *Side) sendPiece(ctx context.Context, shard int, piece *pb.Load) (*pb.Result, error) {
+	for pause := minLoadPause; ; pause = min(2*pause, maxLoadPause) {
+		result, err := s.write(ctx, shard, raftlog.Once, &pb.Command{Kind: &pb.Command_Load{Load: piece}})
+		if !errors.Is(err, side.ErrUnavailable) {
+			return result, err
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 }
 
 // loadPieces returns the rows' documents in key order, in at least one piece.

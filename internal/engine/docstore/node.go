@@ -27,7 +27,8 @@ import (
 const (
 	upkeepInterval = 20 * time.Millisecond
 	// A command that comes after the loads in the log waits for at most this many.
-	maxLoadsInLog = 4
+	maxLoadsInLog   = 4
+	maxWaitingLoads = 128
 )
 
 // Config describes one node.
@@ -50,8 +51,10 @@ type node struct {
 	state  *shard.Shard
 	log    *raftlog.Log
 	group  *raftlog.Group
-	loads  chan struct{}
-	busy   atomic.Bool
+
+	loads        chan struct{} // holds a token for each load in the log
+	waitingLoads atomic.Int32
+	busy         atomic.Bool
 }
 
 // Run serves until ctx ends, and then returns nil.

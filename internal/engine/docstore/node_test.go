@@ -20,6 +20,15 @@ func TestTamperingIsRefusedUnlessAllowed(t *testing.T) {
 	}
 }
 
+func TestLoadsPastTheQueueAreTurnedAway(t *testing.T) {
+	n := new(node)
+	n.waitingLoads.Store(maxWaitingLoads)
+	_, err := n.Write(t.Context(), &pb.Command{Kind: &pb.Command_Load{Load: new(pb.Load)}})
+	if !errors.Is(wire.FromStatus(err), side.ErrUnavailable) || n.waitingLoads.Load() != maxWaitingLoads {
+		t.Errorf("one load too many gave %v, and left %d waiting", err, n.waitingLoads.Load())
+	}
+}
+
 func TestRunRefusesAPlaceOutsideTheTopology(t *testing.T) {
 	if err := Run(t.Context(), Config{Shards: [][]string{{"127.0.0.1:0"}}, Replica: 1}); err == nil {
 		t.Error("replica 1 of a shard of one ran")

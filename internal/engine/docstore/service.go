@@ -23,18 +23,18 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 	if command.GetTamper() != nil && !n.config.AllowTamper {
 		return nil, wire.ToStatus(errNoTampering)
 	}
+	if command.GetLoad() != nil {
+		if err := n.admitLoad(ctx); err != nil {
+			return nil, wire.ToStatus(err)
+		}
+		defer func() { <-n.loads }()
+	}
 	data, err := shard.Encode(command)
 	if err != nil {
 		return nil, err
 	}
 	if len(data) > raftlog.MaxEntryBytes {
 		return nil, wire.ToStatus(fmt.Errorf("%w: %w", side.ErrInvalid, raftlog.ErrTooLarge))
-	}
-	if command.GetLoad() != nil {
-		if err := n.admitLoad(ctx); err != nil {
-			return nil, err
-		}
-		defer func() { <-n.loads }()
 	}
 	result, err := n.log.Propose(ctx, data)
 	if err != nil {
@@ -48,6 +48,10 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 
 // admitLoad holds a load outside the log, where it is in nobody's way.
 func (n *node) admitLoad(ctx context.Context) error {
+	defer n.waitingLoads.Add(-1)
+	if n.waitingLoads.Add(1) > maxWaitingLoads {
+		return fmt.Errorf("%w: %d loads are waiting", side.ErrUnavailable, maxWaitingLoads)
+	}
 	select {
 	case n.loads <- struct{}{}:
 	case <-ctx.Done():

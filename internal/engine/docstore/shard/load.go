@@ -94,7 +94,6 @@ func (u *update) load(load *pb.Load) error {
 	if err != nil {
 		return errors.Join(err, documents.Close())
 	}
-	u.loads = true
 	err = u.loadRows(declared.Name, rows, &follower{Iterator: documents}, &follower{Iterator: marks})
 	u.note(errors.Join(documents.Close(), marks.Close()))
 	return err

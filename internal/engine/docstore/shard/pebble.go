@@ -37,9 +37,10 @@ func pebbleOptions() *pebble.Options {
 	options.TargetFileSizes[0] = 16 << 20
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	// All but the smallest documents go to blob files, so that compactions move only keys.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 2 << 10, MaxBlobReferenceDepth: 100,
+			Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100,
 			RewriteMinimumAge: 5 * time.Minute, TargetGarbageRatio: 0.2,
 		}
 	}

@@ -38,7 +38,6 @@ func decodeProgress(value []byte) (p progress, err error) {
 // Shard is one replica's state. It is a raftlog.Machine.
 type Shard struct {
 	place            Place
-	dir              string
 	db               *pebble.DB
 	maxRetainedBytes uint64
 
@@ -64,7 +63,7 @@ func Open(dir string, place Place) (*Shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Shard{place: place, dir: dir, db: db, maxRetainedBytes: MaxRetainedBytes}
+	s := &Shard{place: place, db: db, maxRetainedBytes: MaxRetainedBytes}
 	s.advanced.Store(new(make(chan struct{})))
 	if err := s.reload(); err != nil {
 		return nil, errors.Join(err, db.Close())

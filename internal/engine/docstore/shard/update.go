@@ -40,7 +40,6 @@ type update struct {
 	control  *control
 	tallies  map[string]*tally
 	result   *pb.Result
-	loads    bool
 	// err is the first failure to write to the batch.
 	err error
 }
@@ -122,7 +121,7 @@ func (u *update) commit() error {
 	if u.set(progressSpace.first(), value); u.err != nil {
 		return u.err
 	}
-	if err := u.write(); err != nil {
+	if err := u.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
 	for collection, t := range u.tallies {
