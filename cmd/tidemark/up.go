@@ -16,10 +16,12 @@ func upCommand() *cobra.Command {
 	command := leaf("up --dir DIR", `Start a cluster on this machine, one process a node.
 
 Writes DIR/cluster.json, which has the addresses and the command of each node. If
-DIR has a cluster, it resumes with the same shape and ports. Without --detach, up
-stays until it is interrupted, and then stops the nodes. It restarts none.`, func(cmd *cobra.Command) error {
-		options.Shape = local.ShapeFor(options.Dir, options.Shape, cmd.Flags().Changed)
+DIR has a cluster, it resumes with the same options and ports. Without --detach, up
+stays until it is interrupted, and then stops the nodes. It restarts none.
+
+--credentials takes the operator's folder, and the nodes get the one beside it.`, func(cmd *cobra.Command) error {
 		options.Credentials = setting(cmd, "credentials")
+		options.Complete(cmd.Flags().Changed)
 		if err := options.Shape.Validate(); err != nil {
 			return usageError{err}
 		}
@@ -45,11 +47,12 @@ stays until it is interrupted, and then stops the nodes. It restarts none.`, fun
 }
 
 func clusterText(c *local.Cluster, dir string) string {
-	text := fmt.Sprintf("%d nodes are serving. Stop them with: tidemark down --dir %s\n\n", len(c.Nodes), dir)
+	var text strings.Builder
+	fmt.Fprintf(&text, "%d nodes are serving. Stop them with: tidemark down --dir %s\n\n", len(c.Nodes), dir)
 	for _, line := range [][2]string{{"Gateways", strings.Join(c.Gateways, " ")}, {"Source", c.Source}, {"Target", c.Target}} {
 		if line[1] != "" {
-			text += fmt.Sprintf("%-9s %s\n", line[0], line[1])
+			fmt.Fprintf(&text, "%-9s %s\n", line[0], line[1])
 		}
 	}
-	return text + "\nexport TIDEMARK_CONTROL=" + strings.Join(c.Control, ",")
+	return text.String() + "\nexport TIDEMARK_CONTROL=" + strings.Join(c.Control, ",")
 }

@@ -89,6 +89,16 @@ func TestClusterStopsAndResumes(t *testing.T) {
 	}
 }
 
+func TestClusterKeepsItsCredentials(t *testing.T) {
+	dir, credentials := t.TempDir(), t.TempDir()
+	tidemark(t, exitDone, "operator", "credentials", "--dir", credentials)
+	operator := filepath.Join(credentials, "operator")
+	must(t, up(t, dir, "--credentials", operator).Down())
+	control := up(t, dir).Control[0]
+	tidemark(t, exitDone, "idle", "status", "--control", control, "--credentials", operator)
+	tidemark(t, exitFailed, "may not", "status", "--control", control, "--credentials", filepath.Join(credentials, "application"))
+}
+
 func TestVerbsDriveAMigration(t *testing.T) {
 	dir := t.TempDir()
 	cluster := up(t, dir, "--allow-tamper")

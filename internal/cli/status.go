@@ -95,7 +95,7 @@ func (s Session) WaitReady(ctx context.Context, timeout time.Duration) error {
 		case slices.Contains([]api.Phase{api.Halted, api.Finishing, api.Finished, api.Aborting, api.Aborted}, status.Phase):
 			return &api.Refusal{Message: fmt.Sprintf("the migration is %s, and will not become ready", status.Phase), Reasons: status.Blockers}
 		default:
-			reasons = append(status.Blockers, status.Errors...)
+			reasons = slices.Concat(status.Blockers, status.Errors)
 		}
 	}
 	return &api.Refusal{Message: "not ready after " + duration(time.Since(began).Seconds()), Reasons: reasons}

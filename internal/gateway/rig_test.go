@@ -126,14 +126,14 @@ func (r *rig) do(ops ...client.Op) client.Result {
 }
 
 // refused expects an error with a code, and returns it.
-func (r *rig) refused(code string, ops ...client.Op) *client.Error {
+func (r *rig) refused(code string, ops ...client.Op) client.Error {
 	r.Helper()
 	_, err := r.client.Do(r.Context(), ops...)
 	failure, _ := errors.AsType[*client.Error](err)
 	if failure == nil || failure.Code != code {
 		r.Fatalf("got %v, want %s", err, code)
 	}
-	return failure
+	return *failure
 }
 
 func (r *rig) eventually(what string, done func() bool) {

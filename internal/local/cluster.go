@@ -34,8 +34,30 @@ type Options struct {
 	Binary      string
 	Shape       Shape
 	AllowTamper bool
-	// Credentials is the directory of a node's credentials, or empty for none.
+	// Credentials is the operator's folder, or empty for none. The nodes get
+	// the node folder beside it.
 	Credentials string
+}
+
+// Complete fills in the options whose flags were not given, from the cluster in
+// Dir if there is one.
+func (o *Options) Complete(given func(flag string) bool) {
+	usual := &Cluster{Shape: DefaultShape()}
+	if o.Shape.Replicas == 3 {
+		usual.Shape.ControlNodes = 3
+	}
+	if stored, err := Open(o.Dir); err == nil {
+		usual = stored
+	}
+	for i, setting := range o.Shape.Settings() {
+		if !given(setting.Flag) {
+			*setting.Value = *usual.Shape.Settings()[i].Value
+		}
+	}
+	if !given("allow-tamper") {
+		o.AllowTamper = usual.AllowTamper
+	}
+	o.Credentials = cmp.Or(o.Credentials, usual.Credentials)
 }
 
 // Cluster is the content of cluster.json. Source and Target are empty where an
@@ -46,8 +68,12 @@ type Cluster struct {
 	Gateways []string `json:"gateways"`
 	Source   string   `json:"source"`
 	Target   string   `json:"target"`
-	Shape    Shape    `json:"shape"`
-	Nodes    []*Node  `json:"nodes"`
+
+	Shape       Shape  `json:"shape"`
+	AllowTamper bool   `json:"allow_tamper"`
+	Credentials string `json:"credentials,omitempty"`
+
+	Nodes []*Node `json:"nodes"`
 }
 
 // Open reads the cluster in a directory, running or not.

@@ -22,7 +22,9 @@ type layout struct {
 
 func layOut(options Options, network *transport.Network) *Cluster {
 	shape := options.Shape
-	l := &layout{Options: options, cluster: &Cluster{Version: version, Shape: shape, Gateways: []string{}}, nextPort: shape.BasePort}
+	l := &layout{Options: options, nextPort: shape.BasePort, cluster: &Cluster{
+		Version: version, Gateways: []string{}, Shape: shape, AllowTamper: options.AllowTamper, Credentials: options.Credentials,
+	}}
 	l.addControl()
 	gateways := l.addresses(shape.Gateways)
 	if shape.SourceNodes > 0 {
@@ -62,7 +64,7 @@ func (l *layout) add(role node.Role, number, address string, flags ...string) {
 		n.Argv = append(n.Argv, "--listen", address)
 	}
 	if l.Credentials != "" {
-		n.Argv = append(n.Argv, "--credentials", l.Credentials)
+		n.Argv = append(n.Argv, "--credentials", filepath.Join(filepath.Dir(l.Credentials), string(transport.Node)))
 	}
 	n.Argv = append(n.Argv, flags...)
 	l.cluster.Nodes = append(l.cluster.Nodes, n)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
@@ -44,10 +45,11 @@ func (c *Cluster) awaitServing(ctx context.Context, network *transport.Network) 
 		if i := slices.IndexFunc(c.Nodes, func(n *Node) bool { return !n.is(n.PID) }); i >= 0 {
 			return c.Nodes[i].failure()
 		}
+		refusal, _ := errors.AsType[*api.Refusal](err)
 		switch {
 		case err == nil:
 			probes = probes[1:]
-		case ctx.Err() != nil:
+		case ctx.Err() != nil || refusal != nil && strings.HasPrefix(refusal.Message, fmt.Sprint(http.StatusForbidden)):
 			return fmt.Errorf("the cluster did not come up: %w", err)
 		default:
 			time.Sleep(probePause)

@@ -45,24 +45,6 @@ func (s *Shape) Settings() []Setting {
 	}
 }
 
-// ShapeFor completes a shape of which only some settings were given, from the
-// cluster in dir if there is one.
-func ShapeFor(dir string, s Shape, given func(flag string) bool) Shape {
-	usual := DefaultShape()
-	if s.Replicas == 3 {
-		usual.ControlNodes = 3
-	}
-	if stored, err := Open(dir); err == nil {
-		usual = stored.Shape
-	}
-	for i, setting := range s.Settings() {
-		if !given(setting.Flag) {
-			*setting.Value = *usual.Settings()[i].Value
-		}
-	}
-	return s
-}
-
 // Validate accepts a shape that can be started.
 func (s Shape) Validate() error {
 	for _, setting := range s.Settings() {

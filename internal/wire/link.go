@@ -20,6 +20,10 @@ const (
 	readBufferBytes = 128 << 10
 	// keptBufferBytes is the largest write buffer that is used again.
 	keptBufferBytes = 4 << 20
+	// After a write of busyMessages or more, the next waits until busySpacing
+	// has passed. Fewer, larger writes save much CPU, and a quiet link never waits.
+	busyMessages = 4
+	busySpacing  = 100 * time.Microsecond
 )
 
 // Errors of Send. In either case no part of the message is ever written.
@@ -37,7 +41,9 @@ type Link struct {
 
 	mu     sync.Mutex
 	unsent []byte
-	closed bool
+	// waiting counts the messages in unsent.
+	waiting int
+	closed  bool
 }
 
 // NewLink takes over a connection.
@@ -57,7 +63,7 @@ func (l *Link) Send(message []byte) error {
 	if len(l.unsent)+len(message) > MaxUnsentBytes {
 		return ErrFull
 	}
-	if len(l.unsent) == 0 {
+	if l.waiting++; l.waiting == 1 {
 		l.wakeWriter()
 	}
 	l.unsent = append(binary.BigEndian.AppendUint32(l.unsent, uint32(len(message))), message...)
@@ -86,13 +92,18 @@ func (l *Link) write() {
 		}
 		l.mu.Lock()
 		batch, l.unsent = l.unsent, batch[:0]
-		closed := l.closed
+		closed, busy := l.closed, l.waiting >= busyMessages
+		l.waiting = 0
 		l.mu.Unlock()
 		if closed {
 			return
 		}
+		began := time.Now()
 		if _, err := l.conn.Write(batch); err != nil {
 			return
+		}
+		if busy {
+			time.Sleep(busySpacing - time.Since(began))
 		}
 		if cap(batch) > keptBufferBytes {
 			batch = nil
