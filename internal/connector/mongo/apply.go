@@ -1,8 +1,10 @@
 package mongo
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -16,11 +18,29 @@ const conflictsBeforePriority = 2
 
 // Apply commits the batch and its cursor in one transaction.
 func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
+	batch.Changes = inKeyOrder(batch.Changes)
 	err := s.apply(ctx, batch, false)
 	if isDuplicate(err) {
 		err = s.apply(ctx, batch, true)
 	}
 	return asRejection(err)
+}
+
+// inKeyOrder sorts so that writes share the server's pages. A key's own changes keep their order.
+func inKeyOrder(changes []side.Change) []side.Change {
+	order := make([]int, len(changes))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(i, j int) int {
+		a, b := &changes[i], &changes[j]
+		return cmp.Or(strings.Compare(a.Table.Name, b.Table.Name), compareKeys(a.Key, b.Key), i-j)
+	})
+	sorted := make([]side.Change, len(changes))
+	for to, from := range order {
+		sorted[to] = changes[from]
+	}
+	return sorted
 }
 
 // apply with vacate first removes the batch's rows from tables with a unique
@@ -31,7 +51,7 @@ func (s *Side) apply(outside context.Context, batch side.Batch, vacate bool) err
 		if attempt == conflictsBeforePriority {
 			s.claimPriority(outside, batch.Lane)
 		}
-		v, err := s.view(ctx, gated...)
+		v, err := s.readView(ctx, gated...)
 		if err != nil {
 			return err
 		}

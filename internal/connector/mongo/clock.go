@@ -109,6 +109,18 @@ func (s *Side) note(ctx context.Context) (uint64, error) {
 	}
 }
 
+// advanceOplogs takes every shard, and the config servers, to the present. A
+// router returns a change event only once they have all passed it.
+func (s *Side) advanceOplogs(ctx context.Context) error {
+	latest, err := s.note(ctx)
+	if err != nil {
+		return err
+	}
+	// Notes do not reach the config servers, but a read from their future makes them write one.
+	return s.client.Database("config").RunCommand(ctx, doc("find", "mongos", "limit", 1, "singleBatch", true,
+		"readConcern", doc("level", "local", "afterClusterTime", timestampOf(latest)))).Err()
+}
+
 func (s *Side) replicated() bool { return s.sharded() || s.server.SetName != "" }
 
 // Head returns the present.
@@ -120,7 +132,7 @@ func (s *Side) Head(ctx context.Context, _ int) (side.Position, error) {
 // Settle has nothing to wait for: every read is of a snapshot at the present.
 func (s *Side) Settle(context.Context) error { return nil }
 
-// atPresent runs reads on one snapshot of every shard, and returns its position.
+// atPresent runs reads on one snapshot of every shard, and returns its high watermark.
 func (s *Side) atPresent(ctx context.Context, read func(context.Context) error) (side.Positions, error) {
 	now, err := s.clock.now(ctx)
 	if err != nil {
@@ -131,5 +143,10 @@ func (s *Side) atPresent(ctx context.Context, read func(context.Context) error) 
 		return nil, err
 	}
 	defer session.EndSession(ctx)
-	return side.Positions{0: side.EndOf(now)}, read(mongo.NewSessionContext(ctx, session))
+	if err = read(mongo.NewSessionContext(ctx, session)); err == nil && s.sharded() {
+		// A transaction across shards is visible from its commit time, but each
+		// shard logs its part a little later.
+		now, err = s.clock.now(ctx)
+	}
+	return side.Positions{0: side.EndOf(now)}, err
 }

@@ -141,7 +141,7 @@ func (c *collection) obstacle(ctx context.Context, entry catalogEntry) (string, 
 	}
 	indexes, err := c.Indexes().ListSpecifications(ctx)
 	for _, index := range indexes {
-		if index.Unique != nil && *index.Unique || index.ExpireAfterSeconds != nil {
+		if index.Unique != nil && *index.Unique && index.Clustered == nil || index.ExpireAfterSeconds != nil {
 			return fmt.Sprintf("has the index %q, which would refuse or expire copied rows", index.Name), nil
 		}
 	}

@@ -1,7 +1,6 @@
 package mongo
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
@@ -19,6 +18,7 @@ type event struct {
 	renamedTo             bson.Raw
 	id                    bson.RawValue
 	document, session     bson.Raw
+	transaction           []byte
 }
 
 func parseEvent(raw bson.Raw) (e event, err error) {
@@ -44,6 +44,8 @@ func parseEvent(raw bson.Raw) (e event, err error) {
 			e.document = inner
 		case "lsid":
 			e.session = inner
+		case "txnNumber":
+			e.transaction = value.Value
 		}
 	}
 	return e, err
@@ -70,7 +72,8 @@ func (l *changeLog) join(raw bson.Raw) bson.Raw {
 func (l *changeLog) add(ctx context.Context, batch *side.LogBatch, e event) error {
 	s := l.side
 	if e.collection == s.control.Name() {
-		batch.Urgent = true
+		id, _ := e.id.StringValueOK()
+		batch.Urgent = batch.Urgent || id == stateID && e.operation == "update"
 		return nil
 	}
 	switch c := s.tables[e.collection]; e.operation {
@@ -82,7 +85,7 @@ func (l *changeLog) add(ctx context.Context, batch *side.LogBatch, e event) erro
 			}
 			change.Position = position
 			batch.Changes = append(batch.Changes, change)
-			if l.request.Shards > 1 && l.span.crosses(e, record.PartOf(c.table.Slot(change.Key), l.request.Shards)) {
+			if l.request.Shards > 1 && l.spans.crosses(e, record.PartOf(c.table.Slot(change.Key), l.request.Shards)) {
 				batch.Spanning = c.table.Name
 			}
 		}
@@ -151,15 +154,19 @@ func (s *Side) withoutImage(ctx context.Context, c *collection, key record.Key, 
 	return entries[0], nil
 }
 
-// span is the transaction of the last event, and the run of slots that it wrote to.
-type span struct {
-	commit  uint64
-	session []byte
-	part    int
-}
+// spans holds, for recent transactions, a run of slots that each wrote to. The
+// events of one that spans MongoDB's shards do not come together.
+type spans map[string]int
 
-func (s *span) crosses(e event, part int) bool {
-	crosses := e.session != nil && s.commit == e.commit && bytes.Equal(s.session, e.session) && s.part != part
-	*s = span{commit: e.commit, session: append(s.session[:0], e.session...), part: part}
-	return crosses
+func (s spans) crosses(e event, part int) bool {
+	if e.session == nil {
+		return false
+	}
+	if len(s) > logBatchEvents {
+		clear(s)
+	}
+	transaction := string(e.session) + string(e.transaction)
+	before, seen := s[transaction]
+	s[transaction] = part
+	return seen && before != part
 }

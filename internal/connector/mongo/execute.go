@@ -89,7 +89,7 @@ func (s *Side) commitGroup(ctx context.Context, knownAttempt uint64, txns []side
 
 // serves refuses a transaction that the fence does not let through.
 func (st *state) serves(txn side.Txn, knownAttempt uint64) error {
-	if st.Ended && st.Step == side.Live || st.fence().Serves(txn.Writes(), knownAttempt) {
+	if st.released() || st.fence().Serves(txn.Writes(), knownAttempt) {
 		return nil
 	}
 	for _, op := range txn {

@@ -10,19 +10,13 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-// fenceRecordField is set in the state by the log's fence records, and by nothing else.
-const fenceRecordField = "recorded"
-
 // Fence returns the stored fence.
 func (s *Side) Fence(ctx context.Context, _ int) (side.Fence, error) {
 	v, err := s.view(ctx)
 	if err != nil {
 		return side.Fence{}, err
 	}
-	if v.Revision == 0 || v.Migration != s.config.Migration || v.Ended && v.Step == side.Live {
-		return side.Fence{}, side.ErrNotPrepared
-	}
-	return v.fence(), nil
+	return v.fence(), v.knows(s.config.Migration)
 }
 
 // at fails unless the migration is under way at this fence.
@@ -52,7 +46,7 @@ func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Positi
 		}
 		st.Granted = st.Granted && st.fence() == to
 		st.Attempt, st.Step = int64(to.Attempt), to.Step
-		if to.Step == side.Live {
+		if st.Quiet = st.Quiet && to.Step != side.Standby; to.Step == side.Live {
 			st.Access = writeAccess
 		}
 		return nil
@@ -60,11 +54,7 @@ func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Positi
 	if err != nil {
 		return side.Position{}, err
 	}
-	// A late transaction must be out of the way before the application comes in.
 	if to.Step == side.Live {
-		if err := s.barrier(ctx, fenceGrace); err != nil {
-			return side.Position{}, err
-		}
 		return side.Position{}, s.open(ctx, st)
 	}
 	group, closing := errgroup.WithContext(ctx)
@@ -83,6 +73,11 @@ func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Positi
 func (s *Side) open(ctx context.Context, st *state) error {
 	if st.Granted {
 		return nil
+	}
+	if !st.Quiet {
+		if err := s.barrier(ctx, fenceGrace); err != nil {
+			return err
+		}
 	}
 	if st.ExactFrom == 0 {
 		if err := s.setImages(ctx, true); err != nil {
@@ -127,18 +122,19 @@ func (s *Side) restrict(ctx context.Context, st *state) error {
 	return group.Wait()
 }
 
-// recordFence notes that the fence holds. The note is the log's fence record,
-// and the position just before it is the fence's.
+// recordFence notes that the fence holds. The note, the only update of the
+// state that is no replacement, is the log's fence record, and the position just before it is the fence's.
 func (s *Side) recordFence(ctx context.Context, fence side.Fence) (side.Position, error) {
 	// Reading the clock takes the shard that stores the note past all the others.
 	now, err := s.clock.now(ctx)
 	if err != nil {
 		return side.Position{}, err
 	}
-	note := doc("$inc", doc("revision", int64(1)), "$min", doc("access", accessAt(fence.Step)), "$set", doc(fenceRecordField, int64(now)))
+	facts := doc("quiet", fence.Step != side.Standby)
 	if fence.Step == side.Sealed {
-		note[2].Value = doc(fenceRecordField, int64(now), "exactFrom", int64(now))
+		facts = append(facts, doc("exactFrom", int64(now))...)
 	}
+	note := doc("$inc", doc("revision", int64(1)), "$min", doc("access", accessAt(fence.Step)), "$set", facts)
 	unmoved := doc("_id", stateID, "migration", s.config.Migration, "attempt", int64(fence.Attempt), "step", fence.Step, "ended", false)
 	reply, err := durably(ctx, s.db, doc("findAndModify", s.control.Name(), "query", unmoved, "update", note, "fields", idOnly))
 	if err != nil {
@@ -149,7 +145,7 @@ func (s *Side) recordFence(ctx context.Context, fence side.Fence) (side.Position
 	}
 	at, err := operationTime(reply)
 	if err == nil && s.sharded() {
-		_, err = s.note(ctx) // an idle shard would hold back the change stream
+		err = s.advanceOplogs(ctx)
 	}
 	return side.EndOf(at - 1), err
 }

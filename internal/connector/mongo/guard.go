@@ -27,7 +27,7 @@ var touch = doc("$inc", doc("touched", int64(1)))
 func (s *Side) createTickets(ctx context.Context) error {
 	documents := make([]bson.D, tickets)
 	for n := range documents {
-		documents[n] = doc("_id", s.id("ticket", strconv.Itoa(n)), "group", n%guardGroups, "touched", int64(0))
+		documents[n] = doc("_id", s.id("guard/ticket", strconv.Itoa(n)), "group", n%guardGroups, "touched", int64(0))
 	}
 	_, err := s.control.InsertMany(ctx, documents, options.InsertMany().SetOrdered(false))
 	return ignoring(err, codeDuplicateKey)
@@ -42,7 +42,7 @@ func (s *Side) barrier(ctx context.Context, patience time.Duration) error {
 	}
 	return s.unblocked(ctx, patience, func() error {
 		return inParallel(ctx, groups, func(ctx context.Context, group int) error {
-			_, err := s.control.UpdateMany(ctx, doc("_id", under(s.config.Migration+"/"), "group", group), touch)
+			_, err := s.control.UpdateMany(ctx, doc("_id", under(s.id("guard", "")), "group", group), touch)
 			return err
 		})
 	})
@@ -63,7 +63,7 @@ type ticketed struct {
 func (s *Side) withTicket(ctx context.Context, t ticketed) (uint64, error) {
 	var refusal error
 	commit, err := s.transact(ctx, t.purpose, func(ctx context.Context, attempt int) error {
-		v, err := s.view(ctx, t.tables...)
+		v, err := s.readView(ctx, t.tables...)
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func (s *Side) withTicket(ctx context.Context, t ticketed) (uint64, error) {
 			return nil
 		}
 		if v.Revision > 0 {
-			result, err := s.control.UpdateByID(ctx, v.Migration+"/ticket/"+strconv.Itoa(rand.N(tickets)), touch)
+			result, err := s.control.UpdateByID(ctx, v.Migration+"/guard/ticket/"+strconv.Itoa(rand.N(tickets)), touch)
 			if err != nil {
 				return err
 			}
@@ -102,19 +102,26 @@ func storedCursor(c side.Cursor) cursor {
 }
 
 func (s *Side) laneID(lane side.Lane) string {
-	return s.id("lane", fmt.Sprint(lane.Stream, "/", lane.Index))
+	return s.id("guard/lane", fmt.Sprint(lane.Stream, "/", lane.Index))
 }
 
 // Cursors returns every stored cursor.
-func (s *Side) Cursors(ctx context.Context, _ int) (side.Cursors, error) {
-	if _, err := s.Fence(ctx, 0); err != nil {
+func (s *Side) Cursors(ctx context.Context, _ int) (cursors side.Cursors, err error) {
+	var v *view
+	_, err = s.transact(ctx, forMigration, func(ctx context.Context, _ int) error {
+		if v, err = s.readView(ctx); err == nil {
+			cursors, err = s.readCursors(ctx)
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
-	return s.readCursors(ctx, s.linearizable())
+	return cursors, v.knows(s.config.Migration)
 }
 
-func (s *Side) readCursors(ctx context.Context, control *mongo.Collection) (side.Cursors, error) {
-	found, err := control.Find(ctx, doc("_id", under(s.id("lane", ""))))
+func (s *Side) readCursors(ctx context.Context) (side.Cursors, error) {
+	found, err := s.control.Find(ctx, doc("_id", under(s.id("guard/lane", ""))))
 	stored, err := all[struct {
 		Lane   side.Lane
 		Cursor cursor
@@ -132,7 +139,7 @@ func (s *Side) SetCursors(ctx context.Context, _ int, cursors side.Cursors) erro
 	_, err := s.withTicket(ctx, ticketed{
 		admit: func(v *view) error { return v.in(s.config.Migration) },
 		work: func(ctx context.Context, _ int) error {
-			stored, err := s.readCursors(ctx, s.control)
+			stored, err := s.readCursors(ctx)
 			var writes []mongo.WriteModel
 			for lane, c := range cursors {
 				if old, exists := stored[lane]; !exists || old.Generation < c.Generation {

@@ -92,7 +92,7 @@ func (s *Side) enrol(ctx context.Context, st *state, tables []*record.Table) err
 	if err != nil {
 		return err
 	}
-	if v.Ended && v.Step == side.Live {
+	if v.released() {
 		return errors.Join(side.ErrNotPrepared, s.returnRoles(ctx, v.Users))
 	}
 	if st.Step != side.Live {

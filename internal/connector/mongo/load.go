@@ -191,7 +191,7 @@ func (c *collection) insert(ctx context.Context, rows []loadedRow) error {
 // yieldToReplay waits while a lane is losing its conflicts with loads.
 func (s *Side) yieldToReplay(ctx context.Context) error {
 	for range yieldLimit / yieldStep {
-		waiting, err := s.control.CountDocuments(ctx, doc("_id", under(s.id("lane", "")), "waiting", true))
+		waiting, err := s.control.CountDocuments(ctx, doc("_id", under(s.id("guard/lane", "")), "waiting", true))
 		if err != nil || waiting == 0 {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -43,7 +42,7 @@ type changeLog struct {
 	pending bson.Raw
 	// fragments holds the fields of a split event so far.
 	fragments []byte
-	span      span
+	spans     spans
 	rows      arena
 }
 
@@ -71,28 +70,27 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 	if s.sharded() {
 		go s.nudge(nudging)
 	}
-	return &changeLog{side: s, request: request, stream: stream, stop: stop, through: request.After}, nil
+	return &changeLog{side: s, request: request, stream: stream, stop: stop, through: request.After, spans: spans{}}, nil
 }
 
-// nudge keeps every shard's oplog moving: mongos returns an event only once all have passed it.
 func (s *Side) nudge(ctx context.Context) {
 	for sleep(ctx, nudgeInterval) == nil {
-		_, _ = s.note(ctx) // the stream's own reads report an outage
+		_ = s.advanceOplogs(ctx) // the stream's own reads report an outage
 	}
 }
 
 func (s *Side) logPipeline(withSessions bool) bson.A {
-	names := slices.AppendSeq([]string{}, maps.Keys(s.tables))
+	// Whole namespaces become one cheap test of each oplog entry. Names alone do not.
+	namespaces := bson.A{doc("db", s.db.Name(), "coll", s.control.Name())}
+	for name := range s.tables {
+		namespaces = append(namespaces, doc("db", s.db.Name(), "coll", name))
+	}
 	wanted := doc("operationType", 1, "ns.coll", 1, "to", 1, "documentKey._id", 1, "fullDocument", 1)
 	if withSessions {
-		wanted = append(wanted, doc("lsid.id", 1)...)
+		wanted = append(wanted, doc("lsid.id", 1, "txnNumber", 1)...)
 	}
 	return bson.A{
-		doc("$match", doc("$or", bson.A{
-			doc("ns.coll", doc("$in", names)),
-			doc("to.coll", doc("$in", names)),
-			doc("ns.coll", s.control.Name(), "documentKey._id", stateID, "updateDescription.updatedFields."+fenceRecordField, doc("$exists", true)),
-		})),
+		doc("$match", doc("$or", bson.A{doc("ns", doc("$in", namespaces)), doc("operationType", "rename")})),
 		doc("$match", doc("lsid.id", doc("$not", s.sessionsOf(forMigration, forMigration)))),
 		doc("$project", wanted),
 		doc("$changeStreamSplitLargeEvent", doc()),

@@ -5,11 +5,11 @@
 //
 // The collection _tidemark, beside the tables and never sharded, holds:
 //
-//	state                 the format version, the fence and the users' own roles
-//	M/lane/STREAM/INDEX   a cursor of migration M
-//	M/ticket/N            nothing but a counter
-//	M/gate/TABLE          a table's gate
-//	M/marks/TABLE/RANDOM  the ids of the markers and stubs that one batch left
+//	state                      the format version, the fence and the users' own roles
+//	M/guard/lane/STREAM/INDEX  a cursor of migration M
+//	M/guard/ticket/N           nothing but a counter
+//	M/gate/TABLE               a table's gate
+//	M/marks/TABLE/RANDOM       the keys of the markers and stubs that one batch left
 //
 // A marker is {_id, _tidemark: true} in the table's own collection, and a stub
 // is {_id, _tidemark: BinData(the partial row)}.

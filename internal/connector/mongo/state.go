@@ -5,9 +5,7 @@ import (
 	"fmt"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
-	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
 
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
@@ -33,6 +31,8 @@ type state struct {
 	Ended    bool `bson:"ended"`
 	// Access is the most that the application may still be able to do.
 	Access access `bson:"access"`
+	// Quiet says that no write of replay or of the copy can be under way.
+	Quiet bool `bson:"quiet"`
 	// Granted says that the roles of a Live fence are in place.
 	Granted bool `bson:"granted"`
 	// ExactFrom, unless zero, is a commit after which updates have post-images.
@@ -46,15 +46,23 @@ type state struct {
 
 func (st *state) fence() side.Fence { return side.Fence{Attempt: uint64(st.Attempt), Step: st.Step} }
 
-// in fails unless the migration is under way here.
-func (st *state) in(migration string) error {
-	switch {
-	case st.Revision == 0 || st.Migration != migration || st.Ended && st.Step == side.Live:
+// knows fails unless the state holds the migration's fence.
+func (st *state) knows(migration string) error {
+	if st.Revision == 0 || st.Migration != migration || st.released() {
 		return side.ErrNotPrepared
-	case st.Ended:
-		return &side.FencedError{Fence: st.fence()}
 	}
 	return nil
+}
+
+// released reports whether the migration has ended and left the side to the application.
+func (st *state) released() bool { return st.Ended && st.Step == side.Live }
+
+// in fails unless the migration is under way here.
+func (st *state) in(migration string) error {
+	if err := st.knows(migration); err != nil || !st.Ended {
+		return err
+	}
+	return &side.FencedError{Fence: st.fence()}
 }
 
 // standingBy fails unless the migration may write rows.
@@ -90,22 +98,23 @@ func (s *Side) id(kind, name string) string { return s.config.Migration + "/" + 
 // under matches the control documents whose ids start with a prefix that ends in a slash.
 func under(prefix string) bson.D { return doc("$gte", prefix, "$lt", prefix[:len(prefix)-1]+"0") }
 
-// linearizable is the control collection for reads outside a transaction.
-func (s *Side) linearizable() *mongo.Collection {
-	return s.control.Clone(options.Collection().SetReadConcern(readconcern.Linearizable()))
+// view reads the present. Its transaction's commit proves that the primary was
+// still one, and unlike a linearizable read does not wait for the journal's timer.
+func (s *Side) view(ctx context.Context, tables ...*record.Table) (v *view, err error) {
+	_, err = s.transact(ctx, forMigration, func(ctx context.Context, _ int) error {
+		v, err = s.readView(ctx, tables...)
+		return err
+	})
+	return v, err
 }
 
-// view reads from the context's transaction or snapshot, or else the present.
-func (s *Side) view(ctx context.Context, tables ...*record.Table) (*view, error) {
+// readView reads from the context's transaction or snapshot.
+func (s *Side) readView(ctx context.Context, tables ...*record.Table) (*view, error) {
 	ids := bson.A{stateID}
 	for _, t := range tables {
 		ids = append(ids, s.id("gate", t.Name))
 	}
-	control := s.control
-	if mongo.SessionFromContext(ctx) == nil {
-		control = s.linearizable()
-	}
-	cursor, err := control.Find(ctx, doc("_id", doc("$in", ids)), options.Find().SetBatchSize(int32(len(ids)+1)))
+	cursor, err := s.control.Find(ctx, doc("_id", doc("$in", ids)), options.Find().SetBatchSize(int32(len(ids)+1)))
 	stored, err := all[bson.Raw](ctx, cursor, err)
 	if err != nil {
 		return nil, err
@@ -135,14 +144,18 @@ func (v *view) add(raw bson.Raw, gatePrefixBytes int) error {
 // changeState stores what change makes of the state, unless it fails. It calls
 // change again if another process got there first.
 func (s *Side) changeState(ctx context.Context, change func(*state) error) (*state, error) {
-	for {
-		v, err := s.view(ctx)
+	// The write proves a plain read right. A refusal needs the read that proves itself.
+	for look, proven := s.readView, false; ; {
+		v, err := look(ctx)
 		if err != nil {
 			return nil, err
 		}
 		st, read := &v.state, v.Revision
-		if err := change(st); err != nil {
+		if err := change(st); err != nil && proven {
 			return nil, err
+		} else if err != nil {
+			look, proven = s.view, true
+			continue
 		}
 		st.Format, st.Revision = formatVersion, read+1
 		result, err := s.control.ReplaceOne(ctx, doc("_id", stateID, "revision", read), st, options.Replace().SetUpsert(read == 0))

@@ -125,8 +125,8 @@ func (s *Side) transactOnce(ctx context.Context, p purpose, work func(context.Co
 	} else if err != nil {
 		return 0, unknownCommit{fmt.Errorf("commit: %w", withoutValues(err))}
 	}
-	at := session.OperationTime()
-	return commitOf(at.T, at.I), nil
+	t, i, _ := session.ClusterTime().Lookup("$clusterTime", "clusterTime").TimestampOK()
+	return commitOf(t, i), nil
 }
 
 // evict ends Tidemark's transactions that have waited too long for a client,

@@ -1,0 +1,336 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/testbed/mongotest"
+)
+
+// runAll runs each test on a database of its own, on both topologies.
+func runAll(t *testing.T, tests map[string]func(*testing.T, *mongotest.Cluster)) {
+	onEachTopology(t, func(t *testing.T, c *mongotest.Cluster) {
+		for name, test := range tests {
+			t.Run(name, func(t *testing.T) { test(t, c) })
+		}
+	})
+}
+
+func TestFence(t *testing.T) {
+	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
+		"GovernsPlainDrivers":        fenceGovernsPlainDrivers,
+		"EndsOpenTransactions":       fenceEndsOpenTransactions,
+		"EndsACommandUnderWay":       fenceEndsCommand,
+		"FollowsEveryPlainWrite":     freezeFollowsPlainWrites,
+		"IgnoresLateCommands":        fenceIgnoresLateCommands,
+		"OutlastsAnAbort":            fenceOutlastsAbort,
+		"EndsAbandonedTransactions":  abandonedTransactionsEnd,
+		"RehearseFindsARoleGranted":  rehearseFindsStrayRole,
+		"CheckNamesWhatItCannotStop": checkNamesObstacles,
+	})
+}
+
+func accountDocument(id int64) bson.D { return doc("_id", id, "balance", int64(0), "note", "x") }
+
+// wantAccess checks, on pooled connections, what the application may do.
+func (f *fixture) wantAccess(when string, entrances []*mongo.Database, want access) {
+	f.Helper()
+	for i, db := range entrances {
+		_, read := db.Collection("accounts").CountDocuments(f.ctx, doc())
+		_, write := db.Collection("accounts").DeleteOne(f.ctx, doc("_id", -1))
+		for level, err := range map[access]error{readAccess: read, writeAccess: write} {
+			f.require(want >= level && err == nil || want < level && hasCode(err, codeUnauthorized),
+				"%s, entrance %d: access %d gave %v", when, i, level, err)
+		}
+		f.okay(db.Collection("audit").InsertOne(f.ctx, doc()))
+	}
+}
+
+func withAudit(f *fixture) *fixture {
+	f.ok(f.admin.CreateCollection(f.ctx, "audit"))
+	return f
+}
+
+func (f *fixture) wantOwnRolesOnly() {
+	f.Helper()
+	users, err := f.side.findUsers(f.ctx)
+	f.ok(err)
+	f.require(slices.Equal(users[0].Roles, []roleName{{"readWrite", f.database.Name}}), "the user has roles %v", users[0].Roles)
+	var reply struct{ Roles []roleName }
+	f.ok(f.admin.RunCommand(f.ctx, doc("rolesInfo", 1)).Decode(&reply))
+	f.require(len(reply.Roles) == 0, "roles are left: %v", reply.Roles)
+}
+
+func fenceGovernsPlainDrivers(t *testing.T, c *mongotest.Cluster) {
+	f := withAudit(newFixture(t, c))
+	entrances := f.entrances()
+	f.wantAccess("at first", entrances, writeAccess)
+	f.copying().copied().wantAccess("once prepared", entrances, noAccess)
+	for _, step := range []side.FenceStep{
+		side.Sealed, side.Live, side.Frozen, side.Live, side.Frozen, side.Closed, side.Standby, side.Sealed, side.Standby, side.Sealed, side.Live,
+	} {
+		f.moveFence(step)
+		f.wantAccess(step.String(), entrances, accessAt(step))
+	}
+	f.ok(f.side.Retire(f.ctx, true))
+	f.wantAccess("retired", entrances, writeAccess)
+	f.wantOwnRolesOnly()
+	left, err := f.side.control.CountDocuments(f.ctx, doc())
+	f.require(err == nil && left == 1, "%d control documents are left (%v), want the state alone", left, err)
+	catalog, err := f.side.catalog(f.ctx)
+	f.require(err == nil && !catalog["accounts"].Options.Images.Enabled, "post-images are left on (%v)", err)
+}
+
+func fenceEndsOpenTransactions(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live()
+	var sessions []*mongo.Session
+	for i, db := range f.entrances() {
+		session, err := db.Client().StartSession()
+		f.ok(err)
+		defer session.EndSession(f.ctx)
+		f.ok(session.StartTransaction())
+		for n := range 8 {
+			f.okay(db.Collection("accounts").InsertOne(mongo.NewSessionContext(f.ctx, session), accountDocument(int64(8*i+n))))
+		}
+		sessions = append(sessions, session)
+	}
+	f.moveFence(side.Frozen)
+	for _, session := range sessions {
+		err := session.CommitTransaction(f.ctx)
+		f.require(aborted(err), "a commit after the freeze gave %v, want a transient error", err)
+	}
+	f.wantRows()
+}
+
+func fenceEndsCommand(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live()
+	accounts := f.entrances()[0].Collection("accounts")
+	f.okay(accounts.InsertOne(f.ctx, accountDocument(1)))
+	// An administrator's transaction keeps the application's update waiting.
+	holder, err := c.Admin.StartSession()
+	f.ok(err)
+	defer holder.EndSession(f.ctx)
+	f.ok(holder.StartTransaction())
+	f.okay(f.admin.Collection("accounts").DeleteOne(mongo.NewSessionContext(f.ctx, holder), doc("_id", 1)))
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := accounts.UpdateByID(f.ctx, 1, doc("$inc", doc("balance", 50)))
+		outcome <- err
+	}()
+	for waiting := []operation(nil); len(waiting) == 0; {
+		waiting, err = currentOps(f.ctx, f.side.admin, false, doc("op", "update", "ns", f.database.Name+".accounts"))
+		f.ok(err)
+	}
+	f.moveFence(side.Frozen)
+	f.ok(holder.AbortTransaction(f.ctx))
+	f.require(<-outcome != nil, "the update succeeded after the freeze")
+	f.wantRows(account(1, 0, "x"))
+}
+
+func freezeFollowsPlainWrites(t *testing.T, c *mongotest.Cluster) {
+	const writers = 8
+	f := newFixture(t, c).live()
+	entrances := f.entrances()
+	var next atomic.Int64
+	for range 3 {
+		start := f.head()
+		var acknowledged sync.Map
+		var started, writing sync.WaitGroup
+		started.Add(writers)
+		for w := range writers {
+			writing.Go(func() {
+				begun := sync.OnceFunc(started.Done)
+				defer begun()
+				for err := error(nil); !hasCode(err, codeUnauthorized) && f.ctx.Err() == nil; begun() {
+					id := next.Add(2)
+					if err = insertPair(f.ctx, entrances[w%len(entrances)], id, w >= writers/2); err == nil {
+						acknowledged.Store(string(f.key(id)), true)
+					}
+				}
+			})
+		}
+		started.Wait()
+		frozen := f.moveFence(side.Frozen)
+		writing.Wait()
+		changes := f.changesSince(start)
+		f.require(len(changes) > 0, "nothing was written")
+		for _, change := range changes {
+			f.require(!frozen.Before(change.Position), "a write at %v follows the freeze at %v", change.Position, frozen)
+			acknowledged.Delete(string(change.Key))
+		}
+		acknowledged.Range(func(key, _ any) bool { f.Fatalf("acknowledged key %q is not in the log", key); return false })
+		f.moveFence(side.Live)
+	}
+}
+
+func insertPair(ctx context.Context, db *mongo.Database, id int64, atomically bool) error {
+	insert := func(ctx context.Context) (any, error) {
+		return db.Collection("accounts").InsertMany(ctx, []bson.D{accountDocument(id), accountDocument(id + 1)})
+	}
+	if !atomically {
+		_, err := insert(ctx)
+		return err
+	}
+	return db.Client().UseSession(ctx, func(ctx context.Context) error {
+		_, err := mongo.SessionFromContext(ctx).WithTransaction(ctx, insert)
+		return err
+	})
+}
+
+// fenceIgnoresLateCommands wakes callers that stored a fence and then paused.
+func fenceIgnoresLateCommands(t *testing.T, c *mongotest.Cluster) {
+	f := withAudit(newFixture(t, c)).live()
+	entrances := f.entrances()
+	live, err := f.side.view(f.ctx)
+	f.ok(err)
+	users, err := f.side.findUsers(f.ctx)
+	f.ok(err)
+	f.moveFence(side.Frozen, side.Closed)
+
+	_, fenced := errors.AsType[*side.FencedError](f.side.grantAccess(f.ctx, &live.state))
+	f.require(fenced, "a late opening was not refused")
+	err = f.side.changeRoles(f.ctx, "grantRolesToUser", users[0].Name, users[0].Roles...)
+	f.require(hasCode(err, codeRoleNotFound), "a late grant gave %v", err)
+	f.wantAccess("after a late opening", entrances, noAccess)
+
+	closing := live.state
+	closing.Attempt, closing.Step = int64(f.attempt), side.Closed
+	f.moveFence(side.Live)
+	f.ok(f.side.restrict(f.ctx, &closing))
+	f.wantAccess("after a late closing", entrances, writeAccess)
+
+	f.ok(f.side.Retire(f.ctx, true))
+	f.require(f.side.enrol(f.ctx, &live.state, nil) != nil, "a late Prepare was not refused")
+	f.wantOwnRolesOnly()
+}
+
+func fenceOutlastsAbort(t *testing.T, c *mongotest.Cluster) {
+	f := withAudit(newFixture(t, c)).copying()
+	entrances := f.entrances()
+	f.ok(f.apply(f.delete(f.key(1)), f.put(account(2, 2, "x"))))
+	f.ok(f.side.Retire(f.ctx, false))
+	f.wantAccess("after an abort", entrances, noAccess)
+	left, err := f.admin.Collection("accounts").CountDocuments(f.ctx, doc())
+	f.require(err == nil && left == 1, "%d documents are left (%v), want the row without the marker", left, err)
+
+	f.config.Migration = "second"
+	f.side = f.open()
+	f.live().wantAccess("in the next migration", entrances, writeAccess)
+	f.ok(f.side.Retire(f.ctx, true))
+	f.wantOwnRolesOnly()
+}
+
+// abandon leaves a transaction open, as a paused worker does, and returns the worker's waking.
+func (f *fixture) abandon(work func(ctx context.Context) error) (wake func() error) {
+	worked, woken, outcome := make(chan error), make(chan struct{}), make(chan error)
+	go func() {
+		_, err := f.side.transactOnce(f.ctx, forMigration, func(ctx context.Context) error {
+			worked <- work(ctx)
+			<-woken
+			return nil
+		})
+		outcome <- err
+	}()
+	f.ok(<-worked)
+	return func() error {
+		close(woken)
+		return <-outcome
+	}
+}
+
+func abandonedTransactionsEnd(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).copying()
+	for _, blocked := range []func(){
+		func() { f.ok(f.apply(f.put(account(2, 2, "x")))) },
+		func() { f.copied() },
+		func() { f.moveFence(side.Sealed) },
+	} {
+		batch := f.batch(0)
+		wake := f.abandon(func(ctx context.Context) error {
+			var late bulk
+			late.put(f.side.collectionOf(f.table), f.key(1), account(1, 1, "late"))
+			return errors.Join(f.side.moveCursor(ctx, batch), f.side.send(ctx, &late))
+		})
+		blocked()
+		f.require(wake() != nil, "the abandoned transaction committed")
+	}
+	f.wantRows(account(2, 2, "x"))
+}
+
+func rehearseFindsStrayRole(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live()
+	f.ok(f.side.Rehearse(f.ctx))
+	f.okay(durably(f.ctx, f.admin, doc("grantRolesToUser", mongotest.AppUser, "roles", bson.A{"readWrite"})))
+	f.wantText(f.side.Rehearse(f.ctx), "revokeRolesFromUser")
+}
+
+func (f *fixture) wantText(err error, texts ...string) {
+	f.Helper()
+	for _, text := range texts {
+		f.require(err != nil && strings.Contains(err.Error(), text), "got error %v, want one with %q", err, text)
+	}
+}
+
+// wantRefused checks that Check and Prepare both give the texts under a changed configuration.
+func (f *fixture) wantRefused(change func(*side.Config), texts ...string) {
+	f.Helper()
+	other := *f
+	change(&other.config)
+	s := other.open()
+	problems, err := s.Check(f.ctx)
+	f.ok(err)
+	f.wantText(refusal(problems), texts...)
+	f.require(s.Prepare(f.ctx) != nil, "Prepare went ahead despite %v", problems)
+}
+
+func checkNamesObstacles(t *testing.T, c *mongotest.Cluster) {
+	var tables []*record.Table
+	for i := range 4 {
+		tables = append(tables, accounts())
+		tables[i].Name = fmt.Sprint("t", i)
+	}
+	f := newFixture(t, c, tables...)
+	f.ok(f.database.AddUser(f.ctx, "boss", bson.M{"role": "root", "db": "admin"}))
+	f.ok(f.database.AddUser(f.ctx, "weak", "readWrite"))
+	f.wantRefused(func(c *side.Config) { c.AppUsers = nil }, "no app_users")
+	f.wantRefused(func(c *side.Config) { c.AppUsers = []string{"boss", "nobody", mongotest.Migrator} },
+		"root@admin", "revokeRolesFromUser", `"nobody"`, "also Tidemark's user")
+	f.wantRefused(func(c *side.Config) { c.URL = strings.Replace(c.URL, "//"+mongotest.Migrator, "//weak", 1) }, "appendOplogNote", "createRole({")
+	if len(c.Routers) > 0 {
+		f.wantRefused(func(config *side.Config) { config.URL = f.database.URLThrough(mongotest.Migrator, c.Routers[0]) }, "is not in the URL")
+	}
+	f.okay(f.admin.Collection("t0").InsertOne(f.ctx, doc()))
+	f.okay(durably(f.ctx, f.admin, doc("create", "t1", "collation", doc("locale", "en", "strength", 1))))
+	f.okay(durably(f.ctx, f.admin, doc("create", "t2", "viewOn", "t0")))
+	f.okay(durably(f.ctx, f.admin, doc("createIndexes", "t3", "indexes", bson.A{doc("name", "ttl", "key", doc("at", 1), "expireAfterSeconds", 1)})))
+	f.wantRefused(func(*side.Config) {}, "is not empty", "has a collation", "is a view", "expire")
+}
+
+func TestCheckRefusesAServerWithoutAccessControl(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{NoAuth: true}))
+	f.wantRefused(func(*side.Config) {}, "no access control")
+	// Such a server lets users log in, and then ignores their roles.
+	f.okay(durably(f.ctx, f.admin, doc("createUser", "u", "pwd", "p", "roles", bson.A{doc("role", "root", "db", "admin")})))
+	f.wantRefused(func(c *side.Config) { c.URL = strings.Replace(c.URL, "//", "//u:p@", 1) }, "no access control")
+}
+
+func TestUnknownFormatIsRefused(t *testing.T) {
+	t.Parallel()
+	raw, err := bson.Marshal(doc("_id", stateID, "format", 2))
+	if err == nil {
+		err = new(view).add(raw, 0)
+	}
+	(&fixture{TB: t}).wantText(err, "format version 2")
+}
