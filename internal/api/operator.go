@@ -39,6 +39,8 @@ type CheckReport struct {
 	// Seconds estimates the time to ready, and SweepSeconds that of one sweep.
 	Seconds      float64 `json:"estimated_seconds"`
 	SweepSeconds float64 `json:"estimated_sweep_seconds"`
+	// ScrubSeconds estimates the period of the search for silent damage.
+	ScrubSeconds float64 `json:"estimated_scrub_period_seconds"`
 }
 
 // OK reports whether the migration may start.
@@ -131,6 +133,9 @@ type Adjustment struct {
 	Paused *bool `json:"paused,omitempty"`
 	// MaxBytesPerSecond caps copy, sweep and scrub together. 0 lifts the cap.
 	MaxBytesPerSecond *int64 `json:"max_bytes_per_second,omitempty"`
+	// MaxSlowdownPercent is how much production's p99 may grow. 0 stops the
+	// throttle from adapting.
+	MaxSlowdownPercent *int `json:"max_slowdown_percent,omitempty"`
 }
 
 // RecopyRequest names the tables to bring over again, or none for everything.

@@ -51,10 +51,15 @@ type State struct {
 	Tables map[string]TableState `json:"tables,omitempty"`
 	// Halt says why the whole migration has stopped, and the way on.
 	Halt string `json:"halt,omitempty"`
+	// Findings are the latest of the scrub, oldest first.
+	Findings []Finding `json:"findings,omitempty"`
 
 	AllowCrossShard   bool  `json:"allow_cross_shard,omitempty"`
 	Paused            bool  `json:"paused,omitempty"`
 	MaxBytesPerSecond int64 `json:"max_bytes_per_second,omitempty"`
+	// MaxSlowdownPercent is how much the throttle lets production's p99 grow. At
+	// 0 it does not adapt.
+	MaxSlowdownPercent int `json:"max_slowdown_percent,omitempty"`
 }
 
 // Origin is the positions noted at a seal, and the generation of the cursors

@@ -18,6 +18,9 @@ type File struct {
 	AllowCrossShard bool `json:"allow_cross_shard,omitempty"`
 	// MaxBytesPerSecond caps the copy and the proof. Zero is no cap.
 	MaxBytesPerSecond int64 `json:"max_bytes_per_second,omitempty"`
+	// MaxSlowdownPercent is how much the copy and the proof may raise
+	// production's p99. Nil is the default, and zero does not watch it.
+	MaxSlowdownPercent *int `json:"max_slowdown_percent,omitempty"`
 	// MaxRetainedLogBytes caps the log that the migration holds back. Zero is the default.
 	MaxRetainedLogBytes int64 `json:"max_retained_log_bytes,omitempty"`
 }

@@ -1,0 +1,56 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// maxFindings bounds the findings that the state keeps.
+const maxFindings = 32
+
+// Damage is what one step of the scrub found on one node.
+type Damage struct {
+	Side  side.Role     `json:"side"`
+	Node  int           `json:"node"`
+	Parts []side.Damage `json:"parts"`
+}
+
+// Finding records that a node's stored bytes of a table were not those written.
+type Finding struct {
+	Time  time.Time `json:"time"`
+	Side  side.Role `json:"side"`
+	Node  int       `json:"node"`
+	Table string    `json:"table"`
+	// Keys names, in JSON, the first few keys that the damaged ranges still
+	// hold. It is empty where the node could not narrow the damage down.
+	Keys []string `json:"keys,omitempty"`
+	// Open holds until the two sides have been found equal again.
+	Open bool `json:"open,omitempty"`
+}
+
+func (f Finding) String() string {
+	return fmt.Sprintf("node %d of the %s had silent damage in table %q", f.Node, f.Side, f.Table)
+}
+
+// AddFinding records damage, in place of earlier damage to that node's table.
+func (s *State) AddFinding(finding Finding) {
+	s.Findings = slices.DeleteFunc(s.Findings, func(f Finding) bool {
+		return f.Side == finding.Side && f.Node == finding.Node && f.Table == finding.Table
+	})
+	s.Findings = append(s.Findings, finding)
+	if len(s.Findings) <= maxFindings {
+		return
+	}
+	// An open finding on the live side guards against repair, so those go last.
+	i := slices.IndexFunc(s.Findings, func(f Finding) bool { return !f.Open || f.Side != s.Live })
+	s.Findings = slices.Delete(s.Findings, max(i, 0), max(i, 0)+1)
+}
+
+// LiveDamage returns the open findings on the live side. For their tables, the
+// standby may hold the only good copy of a mismatched key.
+func (s *State) LiveDamage() []Finding {
+	return slices.DeleteFunc(slices.Clone(s.Findings), func(f Finding) bool { return !f.Open || f.Side != s.Live })
+}
