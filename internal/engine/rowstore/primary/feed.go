@@ -23,6 +23,9 @@ const (
 // feed holds the entries that were last read or applied, so that each is
 // decoded and cut into parts once however many read it.
 type feed struct {
+	// loading lets one reader go to disk, for all that want the same entries.
+	loading sync.Mutex
+
 	mu                sync.RWMutex
 	entries           map[uint64]*entry
 	order             []*entry
@@ -79,6 +82,11 @@ func (f *feed) add(raw raftlog.Entry) (*entry, error) {
 
 // read returns at least one entry from first on, and none after last.
 func (f *feed) read(ctx context.Context, log *raftlog.Log, first, last uint64) ([]*entry, error) {
+	if entries := f.held(first, last); len(entries) > 0 {
+		return entries, nil
+	}
+	f.loading.Lock()
+	defer f.loading.Unlock()
 	if entries := f.held(first, last); len(entries) > 0 {
 		return entries, nil
 	}

@@ -27,16 +27,16 @@ func (n *node) keepHouse(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		n.log.Trim(n.trimPoint(s))
+		n.log.Trim(n.trimPoint(s, n.log.BytesAfter))
 	}
 }
 
 // trimPoint returns the last index that may go. A migration or a single copy
 // that is too far behind loses its place. An entry that no node of a group has
 // on its disk is never trimmed, since the log is all there is of it.
-func (n *node) trimPoint(s *state) uint64 {
+func (n *node) trimPoint(s *state, bytesAfter func(index uint64) int64) uint64 {
 	leaving := func(bytes int64) uint64 {
-		return uint64(sort.Search(int(s.index), func(i int) bool { return n.log.BytesAfter(uint64(i)+1) <= bytes }))
+		return uint64(sort.Search(int(s.index), func(i int) bool { return bytesAfter(uint64(i)+1) <= bytes }))
 	}
 	unneeded := min(s.retention.GetEveryCopy(), leaving(n.config.MinLogBytes))
 	if s.control.GetMigration() != "" {
