@@ -67,3 +67,8 @@ Blocks of 4 KiB against 16 KiB: the point reads of one benchmark run cost 93 and
 Four rules were taken out in turn. The cluster tests caught the exact read and the epoch check. They still passed without the check that a
 fetched row is no older than the cache, and without the rule that the log's cap never trims a group's only copy, because
 both need timing that they seldom reach. Each now has a direct test that fails without it.
+
+## Wide rows are not tuned
+
+One short run with 80,000 rows of 15 KB, at a load average of 43, gave 8,200 additions/s, 12,700 replayed rows/s, 23,900 random reads/s and
+33,200 scanned rows/s (500 MB/s). An addition logs its whole row. Logging only the changed columns has not been tried.
