@@ -36,6 +36,7 @@ func rootCommand() *cobra.Command {
 	root.Version = version()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	addGlobalFlags(root)
+	addSection(root, "Try it:", demoCommand(), benchCommand(), loadCommand())
 	addSection(root, "Run a migration:",
 		checkCommand(), startCommand(), statusCommand(), waitCommand(), verifyCommand(), repairCommand(),
 		cutoverCommand(), rollbackCommand(), finishCommand(), abortCommand(),

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/bench"
+)
+
+func loadCommand() *cobra.Command {
+	var s scenario
+	var period time.Duration
+	command := leaf("load --gateway-urls URL --source URL --target URL", `Run a generated ledger's traffic on a running cluster, and check every write.
+
+It generates the ledger if that is not there, and leaves the migration to you or
+to tidemark bench. Several may run at once, with the same --rows, --tables, --width,
+--seed and --shares, each with its own --share. A share can be used only once.`, func(cmd *cobra.Command) error {
+		if period <= 0 || period >= s.timeout {
+			return usagef("--duration must be above 0 and under --timeout")
+		}
+		return s.run(cmd, cmd.ErrOrStderr(), func(ctx context.Context, c *bench.Cluster, say bench.Narrator) bench.Report {
+			return bench.Load(ctx, c, s.workload, period, say)
+		})
+	})
+	flags := command.Flags()
+	flags.DurationVar(&period, "duration", time.Minute, "how long the traffic runs")
+	s.addRateFlags(flags)
+	s.addFlags(flags)
+	return require(command, "gateway-urls", "source", "target")
+}
