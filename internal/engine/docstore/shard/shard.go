@@ -92,7 +92,9 @@ func (s *Shard) reload() error {
 
 // Close waits for reads to end and saves the state. The log must have stopped.
 func (s *Shard) Close() error {
+	s.mu.Lock()
 	s.control.Store(nil)
+	s.mu.Unlock()
 	s.views.Lock()
 	defer s.views.Unlock()
 	s.held.dropOlderThan(0)
