@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,9 +19,9 @@ const routeWait = 3 * time.Second
 
 // endpoint answers one call, for callers in one role.
 type endpoint struct {
-	name   string
-	role   transport.Role
-	answer func(ctx context.Context, n *Node, request []byte) (any, error)
+	name    string
+	role    transport.Role
+	handler func(*Node) api.Handler
 }
 
 var endpoints = []endpoint{
@@ -45,12 +44,8 @@ var endpoints = []endpoint{
 }
 
 func byAnyNode[Request, Reply any](call api.Call[Request, Reply], role transport.Role, method func(*Node, context.Context, Request) (Reply, error)) endpoint {
-	return endpoint{name: call.Name, role: role, answer: func(ctx context.Context, n *Node, body []byte) (any, error) {
-		var request Request
-		if err := json.Unmarshal(body, &request); err != nil {
-			return nil, fmt.Errorf("malformed request: %w", err)
-		}
-		return method(n, ctx, request)
+	return endpoint{name: call.Name, role: role, handler: func(n *Node) api.Handler {
+		return call.Handle(func(ctx context.Context, request Request) (Reply, error) { return method(n, ctx, request) })
 	}}
 }
 
@@ -78,17 +73,7 @@ func (n *Node) Answer(ctx context.Context, name string, request []byte) ([]byte,
 	if i < 0 {
 		return nil, &api.Refusal{Message: fmt.Sprintf("there is no call %q", name)}
 	}
-	reply, err := endpoints[i].answer(ctx, n, request)
-	if err == nil {
-		return json.Marshal(reply)
-	}
-	if notLeader, ok := errors.AsType[*api.NotLeader](err); ok {
-		return nil, notLeader
-	}
-	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
-		return nil, refusal
-	}
-	return nil, &api.Refusal{Message: err.Error()}
+	return endpoints[i].handler(n)(ctx, request)
 }
 
 func (n *Node) route(ctx context.Context, request api.RouteRequest) (api.Route, error) {

@@ -3,21 +3,19 @@ package control
 import (
 	"cmp"
 	"context"
-	"encoding/json"
-	"errors"
 	"io"
 	"net/http"
+	"path/filepath"
+	"sync/atomic"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/api"
-	"github.com/tidemark/tidemark/internal/control/kv"
+	"github.com/tidemark/tidemark/internal/control/member"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/transport"
 )
-
-// maxRequestBytes bounds a call's request.
-const maxRequestBytes = 64 << 20
 
 // Config is what a control node needs.
 type Config struct {
@@ -29,6 +27,11 @@ type Config struct {
 	PeerListen string
 	Peers      []string
 	Etcd       []string
+	// Control has the address of every control node, this one included. It is
+	// needed where there are several Peers.
+	Control []string
+	// EtcdCredentials is a folder with the TLS files for an external etcd.
+	EtcdCredentials string
 	// SecretFile holds the key that seals the plan, where Network has none. All
 	// control nodes need the same.
 	SecretFile string
@@ -38,9 +41,9 @@ type Config struct {
 
 // Run runs a control node until ctx ends.
 func Run(ctx context.Context, config Config) (err error) {
-	secret := config.Network.Secret()
-	if secret == nil {
-		if secret, err = transport.LoadOrCreateSecret(config.SecretFile); err != nil {
+	s := &server{Config: config, secret: config.Network.Secret(), mux: http.NewServeMux()}
+	if s.secret == nil {
+		if s.secret, err = transport.LoadOrCreateSecret(config.SecretFile); err != nil {
 			return err
 		}
 	}
@@ -49,45 +52,82 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer listener.Close()
-	etcd, err := openEtcd(ctx, config)
+	run := s.runExternal
+	if len(config.Etcd) == 0 {
+		if run, err = s.embed(); err != nil {
+			return err
+		}
+	}
+	s.route()
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.Go(func() error { return run(groupCtx) })
+	group.Go(func() error { return config.Network.ServeHTTP(groupCtx, listener, s.mux) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// server is a control node's process. It serves before its node can run, since
+// the others must hear from it while it waits for etcd.
+type server struct {
+	Config
+	secret *transport.Secret
+	mux    *http.ServeMux
+	node   atomic.Pointer[Node]
+}
+
+func (s *server) runNode(ctx context.Context, client *clientv3.Client) {
+	s.node.Store(NewNode(cmp.Or(s.Advertise, s.Listen), storeIn(client), s.secret, s.Open))
+	s.node.Load().Run(ctx)
+}
+
+func (s *server) runExternal(ctx context.Context) error {
+	client, err := dialEtcd(ctx, s.Config)
 	if err != nil {
 		return err
 	}
-	defer etcd.close()
-	node := NewNode(cmp.Or(config.Advertise, config.Listen), kv.Etcd{KV: etcd.client}, secret, config.Open)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { node.Run(ctx); return nil })
-	group.Go(func() error { return etcd.wait(ctx) })
-	group.Go(func() error { return config.Network.ServeHTTP(ctx, listener, node.handler(config.Network)) })
-	return group.Wait()
+	defer client.Close()
+	s.runNode(ctx, client)
+	return nil
 }
 
-func (n *Node) handler(network *transport.Network) http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+api.HealthPath, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
-	for _, e := range endpoints {
-		call := func(w http.ResponseWriter, r *http.Request) { n.serveCall(w, r, e.name) }
-		mux.Handle("POST "+api.PathPrefix+e.name, network.Allow(http.HandlerFunc(call), e.role))
-	}
-	return mux
-}
-
-func (n *Node) serveCall(w http.ResponseWriter, r *http.Request, name string) {
-	request, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
+// embed sets up the embedded etcd, and returns the function that runs it and the node.
+func (s *server) embed() (func(context.Context) error, error) {
+	m, err := member.New(member.Config{
+		Name: s.Name, Dir: filepath.Join(s.Dir, "etcd"), Listen: s.PeerListen, Peers: s.Peers, Control: s.Control, Network: s.Network,
+	})
 	if err != nil {
-		http.Error(w, err.Error(), http.StatusRequestEntityTooLarge)
-		return
+		return nil, err
 	}
-	w.Header().Set("Content-Type", "application/json")
-	reply, err := n.Answer(api.WithRequestID(r.Context(), r.Header.Get(api.RequestHeader)), name, request)
-	if err == nil {
-		_, _ = w.Write(reply)
-		return
+	s.serve(member.RollCall.Name, transport.Node, member.RollCall.Handle(m.AnswerRollCall))
+	s.serve(member.Replace.Name, transport.Node, member.Replace.Handle(m.AnswerReplace))
+	return func(ctx context.Context) error {
+		defer m.Close()
+		client, err := m.Start(ctx)
+		if err != nil {
+			return err
+		}
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { s.runNode(ctx, client); return nil })
+		group.Go(func() error { return m.Wait(ctx) })
+		return group.Wait()
+	}, nil
+}
+
+func (s *server) route() {
+	s.mux.HandleFunc("GET "+api.HealthPath, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
+	for _, e := range endpoints {
+		s.serve(e.name, e.role, func(ctx context.Context, request []byte) ([]byte, error) {
+			node := s.node.Load()
+			if node == nil {
+				return nil, &api.NotLeader{}
+			}
+			return node.Answer(ctx, e.name, request)
+		})
 	}
-	status := http.StatusConflict
-	if _, ok := errors.AsType[*api.NotLeader](err); ok {
-		status = http.StatusMisdirectedRequest
-	}
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(err)
+}
+
+func (s *server) serve(name string, role transport.Role, answer api.Handler) {
+	s.mux.Handle("POST "+api.PathPrefix+name, s.Network.Allow(answer, role))
 }

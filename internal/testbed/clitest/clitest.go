@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/local"
@@ -150,4 +151,14 @@ func (c *Cluster) File(text string) string {
 func (c *Cluster) Ready() {
 	c.t.Helper()
 	c.Must("wait", "--for", "ready", "--timeout", "3m")
+}
+
+// Eventually waits, for a minute at most, until something has happened.
+func Eventually(t testing.TB, what string, happened func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !happened(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("waited a minute for %s", what)
+		}
+	}
 }

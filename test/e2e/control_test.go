@@ -1,0 +1,91 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+func check(t *testing.T, errs ...error) {
+	t.Helper()
+	for _, err := range errs {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// A decision that only two control nodes hold must survive one of those two
+// coming back with a disk from before it, while the third has never seen it.
+func TestControlNodeWithAnOldDiskDoesNotUndoADecision(t *testing.T) {
+	cluster := startAccounts(t, "--control-nodes", "3")
+	control := cluster.Role(node.Control)
+	forgetful, witness, absent := control[0], control[1], control[2]
+	disk, backup := node.DataDir(forgetful.Dir), filepath.Join(t.TempDir(), "disk")
+	check(t, forgetful.Pause(), os.CopyFS(backup, os.DirFS(disk)), forgetful.Resume(), absent.Kill())
+	cluster.Ready()
+	cluster.Must("cutover")
+
+	check(t, witness.Kill(), forgetful.Wipe(), os.CopyFS(disk, os.DirFS(backup)), forgetful.Start(), absent.Start())
+	cluster.Refused("no control node", "status")
+	check(t, witness.Start())
+	cluster.Ready()
+	expectLive(t, cluster, side.Target)
+}
+
+func TestEachControlNodeInTurnComesBackEmpty(t *testing.T) {
+	cluster := startAccounts(t, "--control-nodes", "3")
+	cluster.Must("cutover")
+	for _, n := range cluster.Role(node.Control) {
+		check(t, n.Wipe(), n.Start())
+		awaitRejoined(t, cluster, n)
+	}
+	expectLive(t, cluster, side.Target)
+	cluster.Ready()
+	cluster.Must("rollback")
+}
+
+func expectLive(t *testing.T, cluster *clitest.Cluster, want side.Role) {
+	t.Helper()
+	if status := cluster.Status(); status.Live != want || status.Phase != api.Replicating {
+		t.Fatalf("the %s is live in phase %s, want the %s", status.Live, status.Phase, want)
+	}
+}
+
+// awaitRejoined waits until a control node reads the plan through its own etcd member.
+func awaitRejoined(t *testing.T, cluster *clitest.Cluster, n *local.Node) {
+	t.Helper()
+	clitest.Eventually(t, n.Name+" to rejoin", func() bool {
+		route, err := api.GetRoute.Do(t.Context(), api.NewClient(new(transport.Network), []string{n.Address}), api.RouteRequest{After: -1})
+		return err == nil && route.Migration != ""
+	})
+	cluster.Ready()
+}
+
+// startAccounts starts a migration of one small table on the built-in engines,
+// and waits until it is ready.
+func startAccounts(t *testing.T, flags ...string) *clitest.Cluster {
+	t.Helper()
+	t.Parallel()
+	cluster := clitest.Up(t, flags...)
+	app, err := client.Dial(t.Context(), client.Config{Gateways: cluster.Gateways})
+	check(t, err)
+	defer app.Close()
+	check(t, app.CreateTable(t.Context(), client.Table{
+		Name: "accounts", Key: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}, {Name: "balance", Type: "int64"}},
+	}))
+	_, err = app.Do(t.Context(), client.Put("accounts", client.Values{"balance": 1}, 1))
+	check(t, err)
+	cluster.Start(fmt.Sprintf("name: accounts\nsource: {url: %q}\ntarget: {url: %q}\n", cluster.Source, cluster.Target))
+	cluster.Ready()
+	return cluster
+}
