@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -54,8 +55,8 @@ type Client struct {
 	running  sync.WaitGroup
 }
 
-// Dial returns once one of the gateways has answered, or all have failed. From
-// then on the client connects again by itself to any that it loses.
+// Dial tries every gateway, for a few seconds at most, and fails only if none
+// answers. From then on the client connects by itself to any that it lacks.
 func Dial(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Gateways) == 0 {
 		return nil, errors.New("no gateway given")
@@ -73,20 +74,20 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	for _, g := range c.gateways {
 		c.running.Go(func() { g.keepConnected(life, firstTries) })
 	}
-	var failures error
+	var failures []error
 	for range c.gateways {
 		select {
 		case err := <-firstTries:
-			if err == nil {
-				return c, nil
-			}
-			failures = errors.Join(failures, err)
+			failures = append(failures, err)
 		case <-ctx.Done():
-			failures = ctx.Err()
+			failures = append(failures, ctx.Err())
 		}
 	}
+	if slices.Contains(failures, nil) {
+		return c, nil
+	}
 	c.Close()
-	return nil, fmt.Errorf("no gateway answered: %w", failures)
+	return nil, fmt.Errorf("no gateway answered: %w", errors.Join(failures...))
 }
 
 // Close fails the transactions under way and closes the connections. It must

@@ -40,12 +40,15 @@ func withNetwork(cmd *cobra.Command, use func(*transport.Network) error) error {
 	return use(network)
 }
 
+func controlAddresses(cmd *cobra.Command) []string {
+	return strings.Fields(strings.ReplaceAll(setting(cmd, "control"), ",", " "))
+}
+
 func controlClient(cmd *cobra.Command, network *transport.Network) (api.Caller, error) {
-	list := setting(cmd, "control")
-	if list == "" {
+	addresses := controlAddresses(cmd)
+	if len(addresses) == 0 {
 		return nil, usagef("name the control nodes with --control or TIDEMARK_CONTROL")
 	}
-	addresses := strings.Split(strings.ReplaceAll(list, " ", ""), ",")
 	for _, address := range addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
 			return nil, usagef("a control node's address is HOST:PORT, not %q", address)

@@ -57,15 +57,16 @@ func controlNode() *cobra.Command {
 	var config control.Config
 	c := newRoleCommand(node.Control, `Keep the plan, hand out work and decide switches.
 
-Run three, each with the same --peers, or any number with the same --etcd.`, func(ctx context.Context, c *roleCommand) error {
+Run three, each with the same --peers and --control, or any number with the same --etcd.`, func(ctx context.Context, c *roleCommand) error {
 		config.Name, config.Dir, config.Listen, config.Advertise = c.Process.Name, node.DataDir(c.Dir), c.Listen, c.Public()
-		config.Network, config.Open = c.network, connector.Opener(c.network)
+		config.Control, config.Network, config.Open = controlAddresses(c.Command), c.network, connector.Opener(c.network)
 		return control.Run(ctx, config)
 	}).storing()
 	flags := c.Flags()
 	flags.StringVar(&config.PeerListen, "peer-listen", "", "the `HOST:PORT` at which the embedded etcd serves its peers")
 	flags.StringSliceVar(&config.Peers, "peers", nil, "every control node's peer port, as `NAME=HOST:PORT,...`")
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "the `endpoints` of an etcd cluster to use in place of the embedded one")
+	flags.StringVar(&config.EtcdCredentials, "etcd-credentials", "", "a `folder` with ca.pem, cert.pem and key.pem for --etcd")
 	flags.StringVar(&config.SecretFile, "secret-file", "", "the key that seals database URLs, the same on every control node; not needed with --credentials")
 	c.MarkFlagsOneRequired("peers", "etcd")
 	c.MarkFlagsMutuallyExclusive("peers", "etcd")

@@ -83,10 +83,10 @@ func TestWaitReady(t *testing.T) {
 func TestStatusText(t *testing.T) {
 	status := api.Status{
 		Name: "ledger", Phase: api.Copying, Live: "source", Blockers: []string{"one", "two"}, LagSeconds: 0.012,
-		Copy:  api.Progress{Tally: plan.Tally{Rows: 1234567, Bytes: 999_999}, Fraction: 0.5},
+		Copy:  api.Progress{Tally: plan.Tally{Rows: 1234567, Bytes: 999_999}, Fraction: 0.5, RemainingSeconds: 10},
 		Nodes: []api.Node{{Name: "w1", Role: "worker"}, {Name: "w2", Role: "worker", SilentSeconds: 90}},
 	}
-	text := statusText(status, pace{copy: 0.05})
+	text := statusText(status)
 	for _, want := range []string{"50% (10.0 s left)  1,234,567 rows, 1.0 MB", "lag 12 ms", "Blocked    one\n           two", "2 worker", "w2 has been silent for 1m30s"} {
 		if !strings.Contains(text, want) {
 			t.Errorf("no %q in:\n%s", want, text)

@@ -66,9 +66,9 @@ func checkText(report api.CheckReport, success string) string {
 		}
 	}
 	if report.Tables > 0 {
-		fmt.Fprintf(&text, "%s, about %s and %s. Estimated time to ready: %s. One sweep of the proof: %s.\n",
+		fmt.Fprintf(&text, "%s, about %s and %s. Estimated time to ready: %s. One sweep of the proof: %s. One scrub: %s.\n",
 			plural(report.Tables, "table"), plural(report.Rows, "row"), size(report.Bytes),
-			duration(report.Seconds), duration(report.SweepSeconds))
+			duration(report.Seconds), duration(report.SweepSeconds), duration(report.ScrubSeconds))
 	}
 	if problems > 0 {
 		return text.String() + "The migration cannot start: " + plural(problems, "problem") + "."

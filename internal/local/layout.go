@@ -95,7 +95,7 @@ func (l *layout) addControl() {
 		peers = append(peers, nameOf(node.Control, fmt.Sprint(i))+"="+address)
 	}
 	for i, address := range l.cluster.Control {
-		l.add(node.Control, fmt.Sprint(i), address, "--peer-listen", peerAddresses[i],
+		l.add(node.Control, fmt.Sprint(i), address, "--control", strings.Join(l.cluster.Control, ","), "--peer-listen", peerAddresses[i],
 			"--peers", strings.Join(peers, ","), "--secret-file", filepath.Join(l.Dir, "secret"))
 	}
 }
