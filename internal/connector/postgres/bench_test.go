@@ -67,24 +67,6 @@ func BenchmarkScan(b *testing.B) {
 	f.exec("VACUUM")
 	perRow(b, "ordered", benchRows, func() { f.readAll("entry") })
 	perRow(b, "shuffled", benchRows, func() { f.readAll("shuffled") })
-	// The server's side of key ranges and of page ranges, with nothing decoded.
-	conn := f.session(pgtest.App).do("SET enable_seqscan = off; SET enable_bitmapscan = off; SET max_parallel_workers_per_gather = 0").conn.PgConn()
-	for _, table := range []string{"entry", "shuffled"} {
-		for name, condition := range map[string]func(int) string{
-			"keys":  func(i int) string { return fmt.Sprintf("id > %d ORDER BY id LIMIT %d", i*benchRows/100, benchRows/100) },
-			"pages": func(i int) string { return fmt.Sprintf("ctid >= '(%d,0)' AND ctid < '(%d,0)'", i*230, (i+1)*230) },
-		} {
-			perRow(b, table+"-by-"+name, benchRows, func() {
-				var rows int64
-				for i := range 100 {
-					tag, err := conn.ExecParams(f.ctx, "SELECT * FROM "+table+" WHERE "+condition(i), nil, nil, nil, []int16{1}).Close()
-					f.ok(err)
-					rows += tag.RowsAffected()
-				}
-				f.require(rows == benchRows, "read %d rows", rows)
-			})
-		}
-	}
 	perRow(b, "wide", benchRows/50, func() { f.readAll("wide") })
 }
 
@@ -93,9 +75,8 @@ func BenchmarkBacklog(b *testing.B) {
 	f := prepared(b, benchDatabase(b), entries)
 	f.exec(fmt.Sprintf("DO $$BEGIN FOR g IN 1..%d LOOP INSERT INTO entry VALUES (%s); COMMIT; END LOOP; END$$", benchRows, entryValues))
 	head, slot := f.head(), f.text("SELECT slot_name FROM pg_replication_slots")
-	open := f.openLog
 	drain := func() {
-		log := open(f.start)
+		log := f.openLog(f.start)
 		defer log.Close()
 		for through := f.start; through.Before(head); {
 			batch, err := log.Next(f.ctx)
@@ -104,9 +85,6 @@ func BenchmarkBacklog(b *testing.B) {
 		}
 	}
 	perRow(b, "tcp", benchRows, drain)
-	open = f.openBatchedLog
-	perRow(b, "batched", benchRows, drain)
-	open = f.openLog
 	f.config.URL += "&host=" + f.server.Dir
 	f.side = f.open()
 	perRow(b, "unix", benchRows, drain)
@@ -121,21 +99,9 @@ func BenchmarkBacklog(b *testing.B) {
 
 // BenchmarkLag measures from a write's start to its arrival, while 80,000 single-row transactions commit each second.
 func BenchmarkLag(b *testing.B) {
-	b.Run("streamed", func(b *testing.B) { benchmarkLag(b, (*fixture).openLog) })
-	b.Run("batched", func(b *testing.B) { benchmarkLag(b, (*fixture).openBatchedLog) })
-}
-
-func (f *fixture) openBatchedLog(after side.Position) side.Log {
-	log, err := f.side.OpenBatchedLog(f.ctx, side.LogRequest{After: after})
-	f.ok(err)
-	f.Cleanup(log.Close)
-	return log
-}
-
-func benchmarkLag(b *testing.B, open func(*fixture, side.Position) side.Log) {
 	const writers, perSecond, seconds = 4, 80_000, 10
 	f := prepared(b, benchDatabase(b), entries)
-	log := open(f, f.start)
+	log := f.openLog(f.start)
 	for b.Loop() {
 		var group errgroup.Group
 		began := time.Now()

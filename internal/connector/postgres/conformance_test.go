@@ -3,6 +3,7 @@ package postgres_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -24,11 +25,29 @@ var sqlTypes = map[record.Type]string{
 
 func TestConformance(t *testing.T) {
 	t.Parallel()
+	conform(t, func(t *testing.T) database { return sharedDatabase(t) })
+}
+
+func TestConformanceOnTheOldestVersion(t *testing.T) {
+	t.Parallel()
+	binDir := os.Getenv("TIDEMARK_TEST_POSTGRES_15")
+	if binDir == "" {
+		t.Skip("TIDEMARK_TEST_POSTGRES_15 does not name a directory of PostgreSQL 15's programs")
+	}
+	server, err := pgtest.Launch(t.Context(), pgtest.Options{BinDir: binDir, Settings: sharedSettings})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { server.Close() })
+	conform(t, func(t *testing.T) database { return newDatabase(t, server) })
+}
+
+func conform(t *testing.T, newDatabase func(*testing.T) database) {
 	sidetest.Run(t, sidetest.Harness{
 		Role: side.Source, Parallel: 8,
 		Open: func(ctx context.Context, config side.Config) (side.Side, error) { return postgres.Open(ctx, config) },
 		New: func(t *testing.T) sidetest.Database {
-			d := sharedDatabase(t)
+			d := newDatabase(t)
 			return sidetest.Database{
 				URL: d.url(pgtest.Migrator), AppUsers: []string{pgtest.App}, UniqueIndexes: true,
 				Create: d.create, Write: d.write,

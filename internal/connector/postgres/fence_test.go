@@ -37,9 +37,10 @@ func TestFenceHoldsOnEveryWayToTheRows(t *testing.T) {
 		CREATE FUNCTION poke() RETURNS void SECURITY DEFINER LANGUAGE sql AS 'UPDATE acct SET bal = 1'`)
 	f.config.AppUsers = append(f.config.AppUsers, "clerk")
 	f.side = f.open()
+	const ofOthers = privileges + " WHERE item::text NOT LIKE 'tidemark=%'"
 	f.prepare()
 	f.exec("CREATE TABLE pay_b PARTITION OF pay FOR VALUES FROM (10) TO (20)")
-	before, owner, clerk := f.text(privileges), f.session(pgtest.App), f.session("clerk")
+	before, owner, clerk := f.text(ofOthers), f.session(pgtest.App), f.session("clerk")
 	ways := []struct {
 		session
 		read, write string
@@ -71,8 +72,10 @@ func TestFenceHoldsOnEveryWayToTheRows(t *testing.T) {
 		owner.do("INSERT INTO unmigrated SELECT count(*) FROM unmigrated")
 		f.require(len(f.scan("acct")) == 1000, "the migration cannot read past the fence")
 		f.move(side.Sealed, side.Live)
-		f.want(privileges, before)
+		f.want(ofOthers, before)
 	}
+	f.ok(f.side.Retire(f.ctx, true))
+	f.want(privileges, before)
 }
 
 func TestTransactionsUnderWayEndBeforeTheFenceHolds(t *testing.T) {
@@ -141,8 +144,10 @@ const leftovers = `SELECT concat_ws(' ', to_regnamespace('_tidemark'), (SELECT m
 	(SELECT min(tgname::text) FROM pg_trigger), (SELECT min(slot_name::text) FROM pg_replication_slots WHERE database = current_database()))`
 
 func TestRetireLeavesNothingOnALiveSide(t *testing.T) {
-	f := parallel(t, acct+pay)
+	t.Parallel()
+	f := unprepared(t, sharedDatabase(t), acct+pay)
 	before := f.text(privileges)
+	f.prepare()
 	f.cutOver()
 	f.move(side.Sealed, side.Live)
 	f.openLog(f.start)
@@ -152,8 +157,10 @@ func TestRetireLeavesNothingOnALiveSide(t *testing.T) {
 }
 
 func TestRetiredFenceStaysUntilItIsLiftedByHand(t *testing.T) {
-	f := parallel(t, acct)
+	t.Parallel()
+	f := unprepared(t, sharedDatabase(t), acct)
 	before, app := f.text(privileges), f.session(pgtest.App)
+	f.prepare()
 	f.cutOver()
 	f.ok(f.side.Retire(f.ctx, false))
 	f.want(leftovers, "_tidemark tidemark_fence")

@@ -13,14 +13,14 @@ import (
 	"github.com/tidemark/tidemark/internal/testbed/pgtest"
 )
 
+var sharedSettings = []string{"max_connections = 400", "max_replication_slots = 200", "max_wal_senders = 64", "autovacuum = off"}
+
 var (
 	// shared serves the tests that leave the server as a whole alone.
 	shared    *pgtest.Server
 	databases atomic.Int64
 	launch    = sync.OnceValue(func() (err error) {
-		shared, err = pgtest.Launch(context.Background(), pgtest.Options{
-			Settings: []string{"max_connections = 400", "max_replication_slots = 200", "max_wal_senders = 64", "autovacuum = off"},
-		})
+		shared, err = pgtest.Launch(context.Background(), pgtest.Options{Settings: sharedSettings})
 		return err
 	})
 )
@@ -51,8 +51,13 @@ func sharedDatabase(t testing.TB) database {
 	if err := launch(); err != nil {
 		t.Fatal(err)
 	}
-	d := database{shared, fmt.Sprint("test", databases.Add(1))}
-	if err := shared.CreateDatabase(t.Context(), d.name); err != nil {
+	return newDatabase(t, shared)
+}
+
+func newDatabase(t testing.TB, server *pgtest.Server) database {
+	t.Helper()
+	d := database{server, fmt.Sprint("test", databases.Add(1))}
+	if err := server.CreateDatabase(t.Context(), d.name); err != nil {
 		t.Fatal(err)
 	}
 	return d

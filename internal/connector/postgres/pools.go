@@ -18,7 +18,7 @@ import (
 // The most connections that one Side opens for each kind of work. An open log has one more.
 const (
 	controlConnections = 3
-	readConnections    = 4
+	readConnections    = 3
 	replayConnections  = lanes
 	gatewayConnections = 8
 )
@@ -32,6 +32,8 @@ const (
 // Each connects on first use.
 type pools struct {
 	control, read, replay, gateway *pgxpool.Pool
+	// standby takes scans off the primary. It is nil unless the URL names standbys.
+	standby *pgxpool.Pool
 }
 
 // sessionSettings override whatever the server, the database or the user has.
@@ -64,6 +66,8 @@ func openPools(ctx context.Context, url string) (*pools, error) {
 		// The parser's own error quotes the URL, and cannot find the password in every malformed one.
 		return nil, errors.New("the PostgreSQL URL is malformed, or names a certificate file that cannot be read")
 	}
+	standbys := config.ConnConfig.RuntimeParams[standbysParameter]
+	delete(config.ConnConfig.RuntimeParams, standbysParameter)
 	config.MinConns, config.MinIdleConns = 0, 0
 	config.MaxConnIdleTime, config.HealthCheckPeriod = idleConnectionLife, time.Second
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
@@ -87,16 +91,26 @@ func openPools(ctx context.Context, url string) (*pools, error) {
 	bulk.ConnConfig.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
 		return pgproto3.NewFrontend(bufio.NewReaderSize(r, readBufferBytes), w)
 	}
-	return &pools{
+	p := &pools{
 		control: open(config, controlConnections),
 		read:    open(bulk, readConnections, byKeySettings),
 		replay:  open(config, replayConnections, byKeySettings, map[string]string{"session_replication_role": "replica"}),
 		gateway: open(config, gatewayConnections),
-	}, err
+	}
+	if standbys != "" {
+		err = errors.Join(err, useStandbys(bulk, standbys))
+		p.standby = open(bulk, readConnections, byKeySettings)
+	}
+	if err != nil {
+		p.close()
+	}
+	return p, err
 }
 
 func (p *pools) close() {
-	for _, pool := range []*pgxpool.Pool{p.control, p.read, p.replay, p.gateway} {
-		pool.Close()
+	for _, pool := range []*pgxpool.Pool{p.control, p.read, p.replay, p.gateway, p.standby} {
+		if pool != nil {
+			pool.Close()
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"regexp"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
@@ -21,7 +22,7 @@ import (
 )
 
 const (
-	lanes         = 4
+	lanes         = 8
 	oldestVersion = 150000
 )
 
@@ -33,6 +34,11 @@ type Side struct {
 	pools  *pools
 	state  state.State
 	slot   wal.Slot
+	// system is the id that a primary shares with its standbys.
+	system int64
+
+	// standbyRest is when scans may next try a standby, in Unix nanoseconds.
+	standbyRest atomic.Int64
 
 	mu        sync.Mutex
 	relations map[string]*catalog.Relation // by name; nil until first needed
@@ -68,8 +74,9 @@ func (s *Side) identify(ctx context.Context) error {
 	var version int
 	var database uint32
 	err := s.pools.control.QueryRow(ctx, `
-		SELECT current_setting('server_version_num')::int, oid FROM pg_database WHERE datname = current_database()`,
-	).Scan(&version, &database)
+		SELECT current_setting('server_version_num')::int, oid, system_identifier
+		FROM pg_database, pg_control_system() WHERE datname = current_database()`,
+	).Scan(&version, &database, &s.system)
 	if err != nil {
 		return err
 	}

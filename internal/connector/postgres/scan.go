@@ -54,12 +54,16 @@ func (s *Side) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, 
 		return side.Chunk{}, err
 	}
 	kind := scanKind{request.Table.Name, request.KeysOnly}
-	c := chunker{request: request, columns: project(r, func(int) bool { return !request.KeysOnly })}
-	c.chunk.Rest = request.Range
 	s.mu.Lock()
-	c.rowBytes = s.rowBytes[kind]
+	rowBytes := s.rowBytes[kind]
 	s.mu.Unlock()
-	if err := c.fill(ctx, s.pools.read); err != nil {
+	var c chunker
+	err = s.onScanServer(ctx, func(conn *pgxpool.Conn) error {
+		c = chunker{request: request, columns: project(r, func(int) bool { return !request.KeysOnly }), rowBytes: rowBytes}
+		c.chunk.Rest = request.Range
+		return c.fill(ctx, conn)
+	})
+	if err != nil {
 		return side.Chunk{}, fmt.Errorf("scan table %q: %w", request.Table.Name, err)
 	}
 	s.mu.Lock()
@@ -86,12 +90,7 @@ type chunker struct {
 	rowBytes, keptBytes, surplusBytes int
 }
 
-func (c *chunker) fill(ctx context.Context, pool *pgxpool.Pool) error {
-	conn, err := pool.Acquire(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Release()
+func (c *chunker) fill(ctx context.Context, conn *pgxpool.Conn) error {
 	for !c.chunk.Last && (c.keptBytes == 0 || c.keptBytes < c.request.MaxBytes*3/4) {
 		limit := probeRows
 		if c.rowBytes > 0 {

@@ -3,6 +3,8 @@ package postgres_test
 import (
 	"context"
 	"fmt"
+	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,15 +46,19 @@ func TestAnyKeyIsSplitAndScannedInTheDatabasesOrder(t *testing.T) {
 		"char(6)": "g", "interval": "g * interval '7 hours'", "inet": "'10.0.0.0'::inet + g", "int[]": "ARRAY[g % 7, g]",
 		"date": "'0003-01-01'::date - g", "jsonb": "jsonb_build_array(g)", "pair": "ROW('epoch', ARRAY[g::text])::pair", "price": "g",
 	}
-	schema := userTypes + `CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
-		CREATE SCHEMA "odd. schema"; CREATE TABLE "odd. schema"."a ""b""" ("x; y" feeling, t int, u text, PRIMARY KEY (u, "x; y", t));
+	d := sharedDatabase(t)
+	if err := d.run(t.Context(), pgtest.App, "CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false)"); err != nil {
+		t.Log("leaving out collated keys: ", err)
+		maps.DeleteFunc(keys, func(typ, _ string) bool { return strings.Contains(typ, "COLLATE") })
+	}
+	schema := userTypes + `CREATE SCHEMA "odd. schema"; CREATE TABLE "odd. schema"."a ""b""" ("x; y" feeling, t int, u text, PRIMARY KEY (u, "x; y", t));
 		INSERT INTO "odd. schema"."a ""b""" SELECT (enum_range(NULL::mood))[g % 3 + 1], -g, g % 2 FROM generate_series(1, 2000) g;`
 	i := 0
 	for typ, value := range keys {
 		i++
 		schema += fmt.Sprintf("CREATE TABLE k%d (k %s PRIMARY KEY); INSERT INTO k%[1]d SELECT %[3]s FROM generate_series(1, 2000) g;", i, typ, value)
 	}
-	f := prepared(t, sharedDatabase(t), schema)
+	f := prepared(t, d, schema)
 	f.table(`"odd. schema"."a ""b"""`)
 	f.require(len(f.config.Tables) == len(keys)+1, "got %d tables", len(f.config.Tables))
 	var puts []side.Change

@@ -53,7 +53,7 @@ SELECT format('the trigger %I on %s would fire again during replay', tgname, tgr
        format('ALTER TABLE %s ENABLE TRIGGER %I', tgrelid::regclass, tgname), false
 FROM pg_trigger WHERE tgrelid IN (SELECT oid FROM tables) AND tgenabled IN ('A', 'R') AND tgname <> 'tidemark_fence'
 UNION ALL
-SELECT format('the rule %I on %s would rewrite the statements of replay and the gateway', rulename, ev_class::regclass),
+SELECT format('the rule %I on %s would rewrite the statements of replay', rulename, ev_class::regclass),
        format('ALTER TABLE %s ENABLE RULE %I', ev_class::regclass, rulename), false
 FROM pg_rewrite WHERE ev_class IN (SELECT oid FROM tables) AND ev_enabled IN ('A', 'R')
 

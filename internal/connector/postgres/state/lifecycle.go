@@ -21,6 +21,8 @@ var (
 	tablesScript string
 	//go:embed sql/access.sql
 	accessScript string
+	//go:embed sql/grants.sql
+	grantsScript string
 	//go:embed sql/fence.sql
 	fenceScript string
 	//go:embed sql/lifecycle.sql
@@ -28,10 +30,15 @@ var (
 )
 
 // LiftFence is the SQL that reopens a side which a migration left closed.
-const LiftFence = "SELECT _tidemark.open_reads(); DROP SCHEMA _tidemark CASCADE"
+const LiftFence = "SELECT _tidemark.restore_privileges(); DROP SCHEMA _tidemark CASCADE"
 
-// lockRetryGap is how long the application runs undisturbed between two tries for a table's lock.
-const lockRetryGap = 250 * time.Millisecond
+// The application queues behind a wait for a table's lock. So each wait is
+// short, and is followed by a much longer rest.
+const (
+	firstLockPatience = 20 * time.Millisecond
+	lastLockPatience  = 160 * time.Millisecond
+	restsPerWait      = 10
+)
 
 func installScript() string {
 	return `
@@ -43,7 +50,7 @@ func installScript() string {
 		CREATE FUNCTION _tidemark.read_grants(oid[], text[])
 		RETURNS TABLE (kind text, object oid, attnum int2, grantee oid, grantable boolean, obstacle text)
 		LANGUAGE sql STABLE AS $$` + readGrantsQuery + `$$;` +
-		tablesScript + accessScript + fenceScript + lifecycleScript
+		tablesScript + accessScript + grantsScript + fenceScript + lifecycleScript
 }
 
 // Install records the migration, with a Live fence, unless it is recorded.
@@ -123,7 +130,7 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 	if err != nil {
 		return err
 	}
-	if err := s.eachTable(ctx, missing, "SELECT _tidemark.enlist($2, $1::oid)", s.Migration); err != nil {
+	if err := s.eachTable(ctx, missing, "SELECT _tidemark.enlist($1, $2::oid, $3)"); err != nil {
 		return err
 	}
 	fence, err := s.Fence(ctx)
@@ -137,18 +144,23 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 	return err
 }
 
-// eachTable runs a statement for each table, as $1, until it gets the table's lock.
-func (s State) eachTable(ctx context.Context, tables []uint32, sql string, args ...any) error {
-	for _, table := range tables {
-		err := Poll(ctx, lockRetryGap, func() (bool, error) {
-			err := s.exec(ctx, sql, append([]any{table}, args...)...)
-			if Code(err) == LockNotAvailable {
-				return false, nil
-			}
-			return true, err
-		})
-		if err != nil {
-			return fmt.Errorf("table with oid %d: %w", table, err)
+// eachTable runs a statement for each table until it gets the table's lock. Its
+// parameters are the migration, the table, and the milliseconds that it may wait.
+func (s State) eachTable(ctx context.Context, tables []uint32, sql string) error {
+	for patience := firstLockPatience; len(tables) > 0; {
+		err := s.exec(ctx, sql, s.Migration, tables[0], patience.Milliseconds())
+		if err == nil {
+			tables, patience = tables[1:], firstLockPatience
+			continue
+		}
+		if Code(err) != LockNotAvailable {
+			return err
+		}
+		select {
+		case <-time.After(restsPerWait * patience):
+			patience = min(2*patience, lastLockPatience)
+		case <-ctx.Done():
+			return fmt.Errorf("an open transaction is using the table with oid %d: %w", tables[0], ctx.Err())
 		}
 	}
 	return nil
@@ -187,7 +199,7 @@ func (s State) remove(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = s.eachTable(ctx, guarded, "SELECT _tidemark.drop_guard($1::oid) FROM _tidemark.migration WHERE id = $2", s.Migration)
+	err = s.eachTable(ctx, guarded, "SELECT _tidemark.drop_guard($2::oid, $3) FROM _tidemark.migration WHERE id = $1")
 	if err != nil {
 		return err
 	}

@@ -34,6 +34,3 @@ func (a *Arena) Keep(b []byte) []byte {
 func (a *Arena) KeyOf(t *record.Table, row record.Row) record.Key {
 	return a.Keep(t.AppendKeyOf(a.Begin(64), row))
 }
-
-// UsedBytes is the size of all that was kept.
-func (a *Arena) UsedBytes() int { return a.usedBytes }

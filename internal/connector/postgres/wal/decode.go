@@ -179,6 +179,9 @@ func (d *decoder) decodeRow(kind byte, m *message) error {
 	if kind != 'D' {
 		d.new = m.tuple(d.new)
 	}
+	if len(d.old)+len(d.new) == 0 && l.problem == "" {
+		return errMalformed
+	}
 	problem := l.problem
 	if problem == "" && len(d.old) > 0 && !l.hasKey(d.old) {
 		problem = "a partition's replica identity does not cover the key"

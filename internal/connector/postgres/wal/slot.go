@@ -104,6 +104,9 @@ func (s Slot) Ensure(ctx context.Context) error {
 		if err == nil {
 			_, err = s.Pool.Exec(ctx, "SELECT FROM pg_create_logical_replication_slot($1, 'pgoutput')", s.Name)
 		}
+		if state.Code(err) == state.DuplicateObject {
+			return false, nil
+		}
 		return err == nil, err
 	})
 }
@@ -114,7 +117,7 @@ func (s Slot) Drop(ctx context.Context) error {
 		if err := s.evictReader(ctx); err != nil {
 			return false, err
 		}
-		_, err := s.Pool.Exec(ctx, "SELECT pg_drop_replication_slot($1)", s.Name)
+		_, err := s.Pool.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1", s.Name)
 		switch state.Code(err) {
 		case state.ObjectInUse:
 			return false, nil

@@ -21,11 +21,14 @@ import (
 
 const (
 	bufferBytes = 1 << 20
-	// After a read of less than eagerBytes the reader rests for pace. The server
-	// sends each message by itself, and is several times slower when each send
-	// has to wake the reader.
-	eagerBytes = 128 << 10
-	pace       = 2 * time.Millisecond
+	// After a read of less than eagerBytes the reader rests, so that batches are not tiny.
+	eagerBytes = 16 << 10
+	shortRest  = 500 * time.Microsecond
+	// The server sends each message by itself, and over loopback each send also
+	// does all the work of receiving it. A small window that stays shut during a
+	// long rest turns most sends into appends to the server's own buffer.
+	loopbackRest        = 10 * time.Millisecond
+	loopbackWindowBytes = 64 << 10
 )
 
 // stream is a replication connection. One goroutine reads while another reports.
@@ -35,6 +38,7 @@ type stream struct {
 	// drained is called whenever all that has arrived has been read.
 	drained   func() error
 	lastBytes int
+	rest      time.Duration
 }
 
 // start takes the slot, from its present reader if need be.
@@ -65,6 +69,15 @@ func (s Slot) start(ctx context.Context, after side.Position) (started *stream, 
 func (s Slot) connect(ctx context.Context, after side.Position, failover bool) (*stream, error) {
 	config := s.Pool.Config().ConnConfig.Config.Copy()
 	config.RuntimeParams["replication"] = "database"
+	started := &stream{drained: func() error { return nil }, lastBytes: eagerBytes, rest: shortRest}
+	dial := config.DialFunc
+	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if tcp, ok := conn.(*net.TCPConn); ok && tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
+			started.rest, err = loopbackRest, tcp.SetReadBuffer(loopbackWindowBytes)
+		}
+		return conn, err
+	}
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
 		return nil, err
@@ -79,8 +92,7 @@ func (s Slot) connect(ctx context.Context, after side.Position, failover bool) (
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
-	started := &stream{conn: raw.Conn, drained: func() error { return nil }, lastBytes: eagerBytes}
-	started.buffer = bufio.NewReaderSize(started, bufferBytes)
+	started.conn, started.buffer = raw.Conn, bufio.NewReaderSize(started, bufferBytes)
 	defer context.AfterFunc(ctx, func() { raw.Conn.Close() })()
 	raw.Frontend.SendQuery(&pgproto3.Query{String: fmt.Sprintf(
 		"START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s', messages 'true')",
@@ -101,7 +113,7 @@ func (s *stream) Read(p []byte) (n int, err error) {
 		return 0, err
 	}
 	if s.lastBytes < min(eagerBytes, len(p)) {
-		time.Sleep(pace)
+		time.Sleep(s.rest)
 	}
 	s.lastBytes, err = s.conn.Read(p)
 	return s.lastBytes, err

@@ -19,62 +19,12 @@ WHERE member NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'tidemark_fen
 
 -- A statement trigger fires only on the table that the statement names, so each partition has its own.
 -- The application's writes queue behind CREATE TRIGGER, so it soon gives up.
-CREATE FUNCTION _tidemark.add_guard(member regclass) RETURNS void LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
+CREATE FUNCTION _tidemark.add_guard(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 BEGIN
+    PERFORM set_config('lock_timeout', patience_ms::text, true);
     EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
                     FOR EACH STATEMENT EXECUTE FUNCTION _tidemark.guard()', member);
     EXECUTE format('ALTER TABLE ONLY %s ENABLE ALWAYS TRIGGER tidemark_fence', member);
-END $$;
-
--- Grants or revokes, with one statement for each grantee. Objects and roles that have been dropped are left out.
-CREATE FUNCTION _tidemark.change_grants(give boolean, grants _tidemark.grants[]) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE statement text;
-BEGIN
-    FOR statement IN
-        SELECT format(CASE WHEN give THEN 'GRANT %s ON %s %s TO %s %s' ELSE 'REVOKE %s ON %s %s FROM %s' END,
-                   CASE WHEN kind = 'ROUTINE' THEN 'EXECUTE' ELSE concat('SELECT', '(' || quote_ident(a.attname) || ')') END,
-                   kind, string_agg(CASE kind WHEN 'TABLE' THEN object::regclass::text ELSE object::regprocedure::text END, ', '),
-                   CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
-                   CASE WHEN grantable THEN 'WITH GRANT OPTION' END)
-        FROM unnest(grants) AS g
-        LEFT JOIN pg_attribute a ON g.attnum <> 0 AND (a.attrelid, a.attnum) = (object, g.attnum)
-        WHERE a.attisdropped IS NOT TRUE AND (grantee = 0 OR grantee IN (SELECT oid FROM pg_roles))
-          AND _tidemark.may_read(kind, object) IS NOT NULL
-        GROUP BY kind, a.attname, grantee, grantable
-    LOOP
-        EXECUTE statement;
-    END LOOP;
-END $$;
-
-CREATE FUNCTION _tidemark.may_read(kind text, object oid) RETURNS boolean LANGUAGE sql
-RETURN CASE kind
-    WHEN 'TABLE' THEN (SELECT has_table_privilege(oid, 'SELECT') FROM pg_class WHERE oid = object)
-    ELSE (SELECT has_function_privilege(oid, 'EXECUTE') FROM pg_proc WHERE oid = object) END;
-
-CREATE FUNCTION _tidemark.close_reads(app_users text[]) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    revoked _tidemark.grants[];
-    lent _tidemark.grants[];
-    stuck bigint;
-BEGIN
-    SELECT array_agg((kind, object, attnum, grantee, grantable, false)::_tidemark.grants), count(obstacle) INTO revoked, stuck
-    FROM _tidemark.read_grants(ARRAY(SELECT member FROM _tidemark.members), app_users);
-    IF stuck > 0 THEN
-        RAISE '% grants let the application read, and this user cannot revoke them: run check', stuck;
-    END IF;
-    PERFORM _tidemark.change_grants(false, revoked);
-    -- This user may have been reading through the same grants.
-    SELECT array_agg((kind, object, 0, quote_ident(current_user)::regrole, false, true)::_tidemark.grants) INTO lent
-    FROM (SELECT DISTINCT kind, object FROM unnest(revoked)) AS closed WHERE NOT _tidemark.may_read(kind, object);
-    PERFORM _tidemark.change_grants(true, lent);
-    INSERT INTO _tidemark.grants SELECT * FROM unnest(revoked || lent);
-END $$;
-
-CREATE FUNCTION _tidemark.open_reads() RETURNS void LANGUAGE plpgsql AS $$
-BEGIN
-    PERFORM _tidemark.change_grants(false, ARRAY(SELECT g FROM _tidemark.grants g WHERE lent));
-    PERFORM _tidemark.change_grants(true, ARRAY(SELECT g FROM _tidemark.grants g WHERE NOT lent));
-    DELETE FROM _tidemark.grants;
 END $$;
 
 -- Unlike pg_sequence_last_value, it has an answer for a sequence that was restarted and not yet used.
@@ -111,6 +61,7 @@ END $$;
 
 -- Stores a fence and puts it into force for every transaction that has yet to touch a table.
 CREATE FUNCTION _tidemark.enforce(m _tidemark.migration, lenient boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE was int := (SELECT step FROM _tidemark.migration);
 BEGIN
     PERFORM _tidemark.stop('replay') WHERE m.step <> 5;
     PERFORM _tidemark.stop('write') WHERE m.step <> 4;
@@ -122,10 +73,10 @@ BEGIN
         PERFORM _tidemark.move_sequences();
         RETURN;
     END IF;
-    PERFORM _tidemark.add_guard(member) FROM _tidemark.unguarded;
+    PERFORM _tidemark.add_guard(member, 20) FROM _tidemark.unguarded;
     IF m.step = 1 THEN
         PERFORM _tidemark.open_reads();
-    ELSE
+    ELSIF (was, m.step) <> (5, 2) THEN -- the seal is inside a switch's pause, and a standby is closed already
         PERFORM _tidemark.close_reads(m.app_users);
     END IF;
 END $$;

@@ -28,13 +28,15 @@ BEGIN ATOMIC
         EXCEPT SELECT root FROM _tidemark.unguarded);
 END;
 
-CREATE FUNCTION _tidemark.enlist(migration_id text, t regclass) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION _tidemark.enlist(migration_id text, t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     -- This lock lets the application through. Waiting for it, with no timeout, makes autovacuum give way.
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t);
     PERFORM _tidemark.hold(migration_id);
     -- The triggers' locks also keep a transaction from writing to the table both before and after it is published.
-    PERFORM _tidemark.add_guard(member) FROM _tidemark.members_of(ARRAY[t::oid]);
+    PERFORM _tidemark.add_guard(member, patience_ms) FROM _tidemark.members_of(ARRAY[t::oid])
+    WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname, tgenabled) = (member, 'tidemark_fence', 'A'))
+       OR NOT EXISTS (SELECT FROM _tidemark.tables JOIN _tidemark.present USING (root, publication) WHERE root = t);
     IF EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
                WHERE pubname = 'tidemark' AND prrelid = t AND (prqual IS NOT NULL OR prattrs IS NOT NULL)) THEN
         EXECUTE format('ALTER PUBLICATION tidemark DROP TABLE %s', t);
@@ -42,6 +44,10 @@ BEGIN
     IF (SELECT publication IS NULL FROM _tidemark.present WHERE root = t) THEN
         EXECUTE format('ALTER PUBLICATION tidemark ADD TABLE %s', t);
     END IF;
+    PERFORM _tidemark.lend('TABLE', ARRAY[oid]) FROM pg_class
+    WHERE oid = t AND current_setting('is_superuser') = 'off' AND NOT EXISTS (
+        SELECT FROM aclexplode(coalesce(relacl, acldefault('r', relowner)))
+        WHERE grantee = quote_ident(current_user)::regrole AND privilege_type = 'SELECT');
     INSERT INTO _tidemark.tables AS was (root, publication, filenode, columns)
     SELECT root, publication, filenode, columns FROM _tidemark.present WHERE root = t
     ON CONFLICT (root) DO UPDATE SET publication = excluded.publication, gaps = was.gaps + 1
@@ -67,10 +73,10 @@ BEGIN
 END $$;
 
 -- The application's reads and writes queue behind DROP TRIGGER, so it soon gives up.
-CREATE FUNCTION _tidemark.drop_guard(member regclass) RETURNS void LANGUAGE plpgsql AS $$
+CREATE FUNCTION _tidemark.drop_guard(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', member);
-    SET LOCAL lock_timeout = '20ms';
+    PERFORM set_config('lock_timeout', patience_ms::text, true);
     EXECUTE format('DROP TRIGGER IF EXISTS tidemark_fence ON %s', member);
 END $$;
 
@@ -86,5 +92,6 @@ BEGIN
     DROP PUBLICATION IF EXISTS tidemark;
     DROP VIEW IF EXISTS _tidemark.unlogged_changes;
     DELETE FROM _tidemark.cursors;
+    PERFORM _tidemark.restore_privileges() WHERE m.step = 4;
     EXECUTE format('ALTER ROLE CURRENT_USER IN DATABASE %I SET application_name = %L', current_database(), 'tidemark, after ' || m.id);
 END $$;

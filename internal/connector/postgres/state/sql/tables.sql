@@ -42,7 +42,7 @@ CREATE TABLE _tidemark.tables (
 -- Partitions that were there when their table joined, or that the log has shown a write to.
 CREATE TABLE _tidemark.partitions (root oid, member oid, PRIMARY KEY (root, member));
 
--- What closing the side to reads has revoked, and what it has lent to the migration's user.
+-- What closing the side to reads has revoked, and what has been lent to the migration's user.
 CREATE TABLE _tidemark.grants (
     kind      text    NOT NULL,
     object    oid     NOT NULL,

@@ -1,0 +1,80 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/testbed/pgtest"
+)
+
+// on returns the fixture as it is on another server.
+func (f *fixture) on(server *pgtest.Server) *fixture {
+	other := *f
+	other.server = server
+	other.config.URL = other.url(pgtest.Migrator)
+	return &other
+}
+
+func TestScansUseAStandbyOnlyWhileItKeepsUp(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	standby := f.on(f.server.NewStandby(t, "standby"))
+	f.config.URL += fmt.Sprint("&tidemark_standbys=127.0.0.1:", standby.server.Port)
+	f.side = f.open()
+	f.exec("DELETE FROM acct WHERE id = 1")
+	f.require(len(f.scan("acct")) == 999, "the scan missed a commit")
+	standby.want(`SELECT count(*) > 0 FROM pg_stat_activity WHERE usename = 'tidemark' AND query LIKE '%"acct"%'`, "true")
+
+	standby.admin("SELECT pg_wal_replay_pause()")
+	standby.await("pg_get_wal_replay_pause_state() = 'paused'")
+	f.exec("DELETE FROM acct WHERE id = 2")
+	f.require(len(f.scan("acct")) == 998, "the scan read a stale standby")
+}
+
+func TestPromotionWithoutAFailoverSlotLosesHistory(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.changes(f.start)
+	f.want("SELECT coalesce(to_jsonb(s) ->> 'failover', 'false') FROM pg_replication_slots s", "false")
+	promoted := f.on(f.server.NewStandby(t, "standby"))
+	f.server.Kill()
+	f.ok(promoted.server.Promote(f.ctx))
+	_, err := promoted.open().OpenLog(f.ctx, side.LogRequest{After: f.start})
+	f.fails(err, side.ErrHistoryLost)
+}
+
+func TestLogGoesOnAfterAPromotionWithAFailoverSlot(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, ownDatabase(t), acct)
+	if f.text("current_setting('server_version_num')::int < 170000") == "true" {
+		t.Skip("failover slots came with PostgreSQL 17")
+	}
+	standby := f.on(f.server.NewStandby(t, "standby", "hot_standby_feedback = on", "wal_receiver_status_interval = 1s"))
+	f.admin("ALTER SYSTEM SET synchronized_standby_slots = standby")
+	f.admin("SELECT pg_reload_conf()")
+	f.await("current_setting('synchronized_standby_slots') = 'standby'")
+	f.side = f.open()
+	f.prepare()
+	log, released := f.openLog(f.start), f.start
+	// The standby keeps its copy only once the slot has moved past what the standby has let go of.
+	for standby.text("SELECT count(*) FROM pg_replication_slots WHERE synced AND NOT temporary") != "1" {
+		f.admin("CHECKPOINT")
+		released = f.head()
+		f.drain(log, released)
+		log.Release(released)
+		f.await(fmt.Sprint("SELECT confirmed_flush_lsn - '0/0' > ", released.Commit, " FROM pg_replication_slots WHERE failover"))
+		standby.await(fmt.Sprint("pg_last_wal_replay_lsn() - '0/0' > ", released.Commit))
+		standby.admin("SELECT pg_sync_replication_slots()")
+	}
+	f.exec("DELETE FROM acct WHERE id = 1")
+	before := f.drain(log, f.head())
+	f.server.Kill()
+	f.ok(standby.server.Promote(f.ctx))
+	standby.side = standby.open()
+	standby.exec("DELETE FROM acct WHERE id = 2")
+	after := standby.changes(released)
+	f.require(len(before) == 1 && len(after) == 2 && after[0].Position == before[0].Position, "got %d changes, and then %d", len(before), len(after))
+	standby.move(side.Frozen)
+	standby.session(pgtest.App).refused(retryable, "DELETE FROM acct")
+}
