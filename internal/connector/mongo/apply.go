@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"go.mongodb.org/mongo-driver/v2/mongo"
-
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -87,7 +85,7 @@ func (s *Side) moveCursor(ctx context.Context, batch side.Batch) error {
 func (s *Side) claimPriority(ctx context.Context, lane side.Lane) {
 	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()
-	_, _ = s.control.UpdateByID(mongo.NewSessionContext(ctx, nil), s.laneID(lane), doc("$set", doc("waiting", true)))
+	_, _ = s.control.UpdateByID(ctx, s.laneID(lane), doc("$set", doc("waiting", true)))
 }
 
 func isPartial(change side.Change) bool { return change.Kind == side.Put && change.Row.Partial() }

@@ -189,7 +189,7 @@ func BenchmarkApply(b *testing.B) {
 		b.Run("images", func(b *testing.B) {
 			f := newFixture(b, c)
 			changes := f.benchChanges(b.N)
-			f.ok(f.side.Rehearse(f.ctx))
+			f.ok(f.side.setImages(f.ctx, true))
 			f.measure(b, func() { f.benchReplay(changes, 1000) })
 		})
 	})
@@ -273,5 +273,52 @@ func BenchmarkSwitch(b *testing.B) {
 				b.ReportMetric(total.Seconds()*1000/float64(b.N), step+"-ms")
 			}
 		})
+	})
+}
+
+// BenchmarkLoadUnderReplay loads while four lanes write random keys as fast as they can.
+func BenchmarkLoadUnderReplay(b *testing.B) {
+	benchOnEachTopology(b, func(b *testing.B, c *mongotest.Cluster) {
+		b.Run("narrow", func(b *testing.B) {
+			f := newFixture(b, c).copying()
+			load := f.benchLoad(b.N, 250)
+			var stop atomic.Bool
+			var group errgroup.Group
+			for lane := range 4 {
+				batch := f.batch(lane)
+				group.Go(func() error { return f.replayUntil(&stop, batch, make([]record.Row, max(b.N, lanes)), 250) })
+			}
+			f.measure(b, load)
+			stop.Store(true)
+			f.ok(group.Wait())
+			b.ReportMetric(float64(f.batch(0).From.Batches*4*250)/b.Elapsed().Seconds(), "changes/s")
+		})
+	})
+}
+
+// BenchmarkManyTables times each step for 900 tables, and a log of 50,000 changes. Give it a count of 1.
+func BenchmarkManyTables(b *testing.B) {
+	benchOnEachTopology(b, func(b *testing.B, c *mongotest.Cluster) {
+		tables := make([]*record.Table, 900)
+		for i := range tables {
+			tables[i] = accounts()
+			tables[i].Name = fmt.Sprint("t", i)
+		}
+		f := newFixture(b, c, tables...)
+		timed := func(name string, step func()) {
+			start := time.Now()
+			step()
+			b.ReportMetric(time.Since(start).Seconds(), name+"-s")
+		}
+		timed("prepare", func() { f.ok(f.side.Prepare(f.ctx)) })
+		timed("open", func() { f.copying() })
+		f.benchLoad(50_000, 250)()
+		timed("clean", func() { f.copied() })
+		timed("sizes", func() { f.okay(f.side.Sizes(f.ctx)) })
+		timed("rehearse", func() { f.ok(f.side.Rehearse(f.ctx)) })
+		timed("cutover", func() { f.moveFence(side.Sealed, side.Live) })
+		start := f.head()
+		f.share(50_000, 1000, func(_, from, to int) error { return f.benchWrite(f.ctx, "replace", from, to) })
+		timed("log", func() { f.changesSince(start) })
 	})
 }

@@ -1,11 +1,11 @@
 package mongo
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strconv"
 
+	"github.com/zeebo/xxh3"
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
@@ -54,6 +54,13 @@ type bulkWrite struct {
 	collection *collection
 	key        record.Key
 	from, to   int
+}
+
+func (w bulkWrite) size() int { return w.to - w.from }
+
+// fingerprint is equal for writes to one document.
+func (w bulkWrite) fingerprint() uint64 {
+	return xxh3.HashSeed(w.key, xxh3.HashString(w.collection.Name()))
 }
 
 type appender func(dst []byte) ([]byte, error)
@@ -128,85 +135,4 @@ func closeDocument(dst []byte, start int32) []byte {
 // appendItemHeader starts element i of an array.
 func appendItemHeader(dst []byte, typ bsoncore.Type, i int) []byte {
 	return append(strconv.AppendInt(append(dst, byte(typ)), int64(i), 10), 0)
-}
-
-// send runs the writes. A row that MongoDB cannot hold gives a *rowFault.
-func (s *Side) send(ctx context.Context, b *bulk) error {
-	if b.err != nil {
-		return b.err
-	}
-	for writes := b.writes; len(writes) > 0; {
-		n := 1
-		for n < min(len(writes), commandWrites) && writes[n].to-writes[0].from <= commandBytes {
-			n++
-		}
-		reply, err := s.admin.RunCommand(ctx, s.bulkCommand(b.buffer, writes[:n])).Raw()
-		if err == nil {
-			err = firstFailure(reply.Lookup("cursor", "firstBatch", "0"), "idx")
-		}
-		if i, ok := blamed(err, n); ok {
-			return writes[i].collection.fault(writes[i].key, asWriteError(err))
-		} else if err != nil {
-			return err
-		}
-		writes = writes[n:]
-	}
-	return nil
-}
-
-func (s *Side) bulkCommand(buffer []byte, writes []bulkWrite) bson.Raw {
-	start, dst := bsoncore.AppendDocumentStart(make([]byte, 0, writes[len(writes)-1].to-writes[0].from+32*len(writes)+256))
-	dst = bsoncore.AppendBooleanElement(bsoncore.AppendInt32Element(dst, "bulkWrite", 1), "errorsOnly", true)
-	list, dst := bsoncore.AppendArrayElementStart(dst, "ops")
-	var item int32
-	var collections []*collection
-	numbers := map[*collection]int32{}
-	for i, w := range writes {
-		number, known := numbers[w.collection]
-		if !known {
-			number = int32(len(collections))
-			numbers[w.collection], collections = number, append(collections, w.collection)
-		}
-		item, dst = bsoncore.AppendDocumentStart(appendItemHeader(dst, bsoncore.TypeEmbeddedDocument, i))
-		dst = closeDocument(append(bsoncore.AppendInt32Element(dst, w.verb, number), buffer[w.from:w.to]...), item)
-	}
-	list, dst = bsoncore.AppendArrayElementStart(closeDocument(dst, list), "nsInfo")
-	for i, c := range collections {
-		item, dst = bsoncore.AppendDocumentStart(appendItemHeader(dst, bsoncore.TypeEmbeddedDocument, i))
-		dst = closeDocument(bsoncore.AppendStringElement(dst, "ns", s.db.Name()+"."+c.Name()), item)
-	}
-	return closeDocument(closeDocument(dst, list), start)
-}
-
-// firstFailure reads the server's report of a failed write, if there is one.
-func firstFailure(report bson.RawValue, indexField string) error {
-	failure, ok := report.DocumentOK()
-	if !ok {
-		return nil
-	}
-	index, _ := failure.Lookup(indexField).AsInt64OK()
-	code, _ := failure.Lookup("code").AsInt64OK()
-	return &writeError{index: int(index), code: int(code)}
-}
-
-// asWriteError returns the failure of one write that err stands for, or nil.
-func asWriteError(err error) *writeError {
-	if failure, ok := errors.AsType[*writeError](err); ok {
-		return failure
-	}
-	for code := range rowFaults {
-		if hasCode(err, code) {
-			return &writeError{index: -1, code: code}
-		}
-	}
-	return nil
-}
-
-// blamed says which of a command's n writes failed because of its row.
-func blamed(err error, n int) (index int, ok bool) {
-	failure := asWriteError(err)
-	if failure == nil || rowFaults[failure.code] == "" {
-		return 0, false
-	}
-	return max(failure.index, 0), failure.index < n && (failure.index >= 0 || n == 1)
 }

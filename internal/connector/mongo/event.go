@@ -11,7 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-// event is a change event. It points into the server's reply.
+// event is a change event.
 type event struct {
 	commit                uint64
 	operation, collection string
@@ -34,8 +34,8 @@ func parseEvent(raw bson.Raw) (e event, err error) {
 			e.commit, err = tokenCommit(inner)
 		case "operationType":
 			e.operation, _ = value.StringValueOK()
-		case "ns":
-			e.collection, _ = inner.Lookup("coll").StringValueOK()
+		case "collection":
+			e.collection, _ = value.StringValueOK()
 		case "to":
 			e.renamedTo = inner
 		case "documentKey":
@@ -51,21 +51,24 @@ func parseEvent(raw bson.Raw) (e event, err error) {
 	return e, err
 }
 
+// fragments holds the fields of a split event so far.
+type fragments []byte
+
 // join returns a whole event, or nil if this is a fragment and more will follow.
-func (l *changeLog) join(raw bson.Raw) bson.Raw {
+func (f *fragments) join(raw bson.Raw) bson.Raw {
 	split, ok := raw.Lookup("splitEvent").DocumentOK()
 	if !ok {
 		return raw
 	}
 	fragment := split.Lookup("fragment").AsInt64()
 	if fragment == 1 {
-		_, l.fragments = bsoncore.AppendDocumentStart(nil)
+		_, *f = bsoncore.AppendDocumentStart(nil)
 	}
-	if l.fragments = append(l.fragments, raw[4:len(raw)-1]...); fragment < split.Lookup("of").AsInt64() {
+	if *f = append(*f, raw[4:len(raw)-1]...); fragment < split.Lookup("of").AsInt64() {
 		return nil
 	}
-	whole := closeDocument(l.fragments, 0)
-	l.fragments = nil
+	whole := closeDocument(*f, 0)
+	*f = nil
 	return whole
 }
 
@@ -154,6 +157,8 @@ func (s *Side) withoutImage(ctx context.Context, c *collection, key record.Key, 
 	return entries[0], nil
 }
 
+const maxSpans = 1 << 14
+
 // spans holds, for recent transactions, a run of slots that each wrote to. The
 // events of one that spans MongoDB's shards do not come together.
 type spans map[string]int
@@ -162,7 +167,7 @@ func (s spans) crosses(e event, part int) bool {
 	if e.session == nil {
 		return false
 	}
-	if len(s) > logBatchEvents {
+	if len(s) > maxSpans {
 		clear(s)
 	}
 	transaction := string(e.session) + string(e.transaction)

@@ -69,7 +69,7 @@ func (s *Side) commitGroup(ctx context.Context, knownAttempt uint64, txns []side
 			}
 			return nil
 		},
-		work: func(ctx context.Context, _ int) error {
+		work: func(ctx context.Context) error {
 			g := group{side: s, collections: map[string]*collection{}, stored: map[place]side.Entry{}}
 			for i, txn := range txns {
 				outcomes[i] = side.Outcome{Err: st.serves(txn, knownAttempt)}

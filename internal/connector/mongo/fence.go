@@ -87,8 +87,7 @@ func (s *Side) open(ctx context.Context, st *state) error {
 	if err := s.grantAccess(ctx, st); err != nil {
 		return err
 	}
-	// A router that misses this only refuses the application until its cache expires.
-	_ = s.refreshRouters(ctx)
+	s.reopenRouters(ctx)
 	_, err := s.changeState(ctx, func(now *state) error {
 		now.Granted = true
 		return now.at(s.config.Migration, st.fence())

@@ -27,6 +27,7 @@ type visitor func(key record.Key, document bson.Raw)
 
 // inIDOrder reads the _id index between two {_id: value} bounds, either of
 // which may be nil. Unlike $gte and $lt, index bounds take in every BSON type.
+// But a lower bound alone stops short of the one _id that is MaxKey.
 func inIDOrder(from, to bson.Raw) *options.FindOptionsBuilder {
 	find := options.Find().SetHint(idOnly).SetSort(idOnly)
 	if from != nil {

@@ -73,7 +73,7 @@ func (s *Side) setGates(ctx context.Context, tables []*record.Table, to gate) (m
 			}
 			return nil
 		},
-		work: func(ctx context.Context, _ int) (err error) {
+		work: func(ctx context.Context) (err error) {
 			var writes []mongo.WriteModel
 			for _, t := range moved {
 				writes = append(writes, mongo.NewReplaceOneModel().SetUpsert(true).SetFilter(doc("_id", s.id("gate", t.Name))).SetReplacement(to))
@@ -120,13 +120,13 @@ func (s *Side) wipe(ctx context.Context, c *collection, admit func(*view) error)
 		if err != nil || len(documents) == 0 {
 			return err
 		}
-		var ids bson.A
+		ids := bson.A{bson.MaxKey{}} // which inIDOrder can miss
 		for _, document := range documents[:min(len(documents), wipeRows)] {
 			ids = append(ids, document.Lookup("_id"))
 		}
 		_, err = s.withTicket(ctx, ticketed{
 			tables: []*record.Table{c.table}, admit: admit,
-			work: func(ctx context.Context, _ int) error {
+			work: func(ctx context.Context) error {
 				_, err := c.DeleteMany(ctx, doc("_id", doc("$in", ids)))
 				return err
 			},

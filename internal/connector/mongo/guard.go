@@ -55,14 +55,14 @@ type ticketed struct {
 	tables []*record.Table
 	// admit refuses the transaction, or lets work run.
 	admit func(*view) error
-	work  func(ctx context.Context, attempt int) error
+	work  func(context.Context) error
 }
 
 // withTicket runs the transaction. It commits a refusal too, which proves that
 // the refusal did not come from a deposed primary.
 func (s *Side) withTicket(ctx context.Context, t ticketed) (uint64, error) {
 	var refusal error
-	commit, err := s.transact(ctx, t.purpose, func(ctx context.Context, attempt int) error {
+	commit, err := s.transact(ctx, t.purpose, func(ctx context.Context, _ int) error {
 		v, err := s.readView(ctx, t.tables...)
 		if err != nil {
 			return err
@@ -79,7 +79,7 @@ func (s *Side) withTicket(ctx context.Context, t ticketed) (uint64, error) {
 				return side.ErrNotPrepared
 			}
 		}
-		return t.work(ctx, attempt)
+		return t.work(ctx)
 	})
 	if refusal != nil && err != nil {
 		return 0, fmt.Errorf("confirm a refusal: %s", err.Error())
@@ -138,7 +138,7 @@ func (s *Side) readCursors(ctx context.Context) (side.Cursors, error) {
 func (s *Side) SetCursors(ctx context.Context, _ int, cursors side.Cursors) error {
 	_, err := s.withTicket(ctx, ticketed{
 		admit: func(v *view) error { return v.in(s.config.Migration) },
-		work: func(ctx context.Context, _ int) error {
+		work: func(ctx context.Context) error {
 			stored, err := s.readCursors(ctx)
 			var writes []mongo.WriteModel
 			for lane, c := range cursors {

@@ -37,24 +37,7 @@ type indexPlan struct {
 func (c *collection) planIndexes(generation int64) indexPlan {
 	plan := indexPlan{seen: map[string]bool{fmt.Sprint(idOnly): true}}
 	for _, index := range c.table.Indexes {
-		var keys, exact, present bson.D
-		composites := 0
-		for _, i := range index.Columns {
-			column, path := c.table.Columns[i], c.codec.Path(i)
-			if slices.ContainsFunc(keys, func(e bson.E) bool { return e.Key == path }) {
-				continue
-			}
-			keys, exact = append(keys, doc(path, 1)...), append(exact, doc(path, 1)...)
-			if path != "_id" && (column.Type == record.Timestamp || column.Type == record.LocalTimestamp) {
-				exact = append(exact, doc(path+microsCompanion, 1)...)
-			}
-			if !column.NotNull && !slices.Contains(c.table.Key, i) {
-				present = append(present, doc(path, doc("$type", typesButNull))...)
-			}
-			if column.Type == record.Array || column.Type == record.JSONB {
-				composites++
-			}
-		}
+		keys, exact, present, composites := c.indexFields(index)
 		if composites > 1 || len(exact) > maxIndexFields || len(plan.specs)+2 > maxIndexes {
 			plan.gaps = append(plan.gaps, fmt.Sprintf("index %q is past MongoDB's limits and is not built", index.Name))
 			continue
@@ -71,6 +54,28 @@ func (c *collection) planIndexes(generation int64) indexPlan {
 		}
 	}
 	return plan
+}
+
+// indexFields returns an index's fields, those that also tell microseconds
+// apart, a filter for documents with no null in them, and how many can hold arrays.
+func (c *collection) indexFields(index record.Index) (keys, exact, present bson.D, composites int) {
+	for _, i := range index.Columns {
+		column, path := c.table.Columns[i], c.codec.Path(i)
+		if slices.ContainsFunc(keys, func(e bson.E) bool { return e.Key == path }) {
+			continue
+		}
+		keys, exact = append(keys, doc(path, 1)...), append(exact, doc(path, 1)...)
+		if path != "_id" && (column.Type == record.Timestamp || column.Type == record.LocalTimestamp) {
+			exact = append(exact, doc(path+microsCompanion, 1)...)
+		}
+		if !column.NotNull && !slices.Contains(c.table.Key, i) {
+			present = append(present, doc(path, doc("$type", typesButNull))...)
+		}
+		if column.Type == record.Array || column.Type == record.JSONB {
+			composites++
+		}
+	}
+	return keys, exact, present, composites
 }
 
 func (p *indexPlan) add(identity string, spec bson.D) {

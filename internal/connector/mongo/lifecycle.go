@@ -11,6 +11,10 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
+// imagesWithinSeal is how many collections of a replica set can have their
+// post-images turned on during a switch, at about a millisecond each.
+const imagesWithinSeal = 32
+
 var errOtherMigration = errors.New("the database is in another migration")
 
 // Prepare records the migration, makes the collections and closes them to the application.
@@ -63,7 +67,7 @@ func (s *Side) begin(st *state, users []appUser) error {
 	}
 	next := state{Migration: s.config.Migration, Step: side.Standby}
 	if st.Revision > 0 {
-		next.Past = append(st.Past, st.Migration)
+		next.Past = slices.Concat(st.Past, []string{st.Migration})
 	}
 	if st.Step == side.Retired { // its fence is still up
 		next.Users, next.Collections = st.Users, st.Collections
@@ -137,8 +141,8 @@ func (s *Side) Reshape(ctx context.Context) error {
 	return s.setImages(ctx, true)
 }
 
-// Rehearse checks the rights and the routers, turns post-images on, and tries
-// a transaction and the log.
+// Rehearse checks the rights and the routers, and tries a transaction and the
+// log. It turns post-images on if that would take the seal too long.
 func (s *Side) Rehearse(ctx context.Context) error {
 	if err := s.passes(ctx, s.Check); err != nil {
 		return err
@@ -148,13 +152,15 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	}
 	now, err := s.withTicket(ctx, ticketed{
 		admit: func(v *view) error { return v.in(s.config.Migration) },
-		work:  func(context.Context, int) error { return nil },
+		work:  func(context.Context) error { return nil },
 	})
 	if err != nil {
 		return err
 	}
-	if err := s.setImages(ctx, true); err != nil {
-		return err
+	if s.sharded() || len(s.tables) > imagesWithinSeal {
+		if err := s.setImages(ctx, true); err != nil {
+			return err
+		}
 	}
 	log, err := s.OpenLog(ctx, side.LogRequest{After: side.EndOf(now)})
 	if err == nil {
@@ -220,7 +226,7 @@ func (s *Side) retireRoles(ctx context.Context, st *state) error {
 		return err
 	}
 	if st.Step == side.Live {
-		_ = s.refreshRouters(ctx) // the rights that a router has cached are the same
+		s.reopenRouters(ctx)
 		return nil
 	}
 	return s.restrict(ctx, st)

@@ -16,10 +16,12 @@ import (
 )
 
 const (
-	// A load is cut into transactions of about this size.
+	// A load is cut into transactions of at most this size.
 	loadRows  = 2000
 	loadBytes = 2 << 20
-	// conflictsBeforeHalving is how often a transaction loses to replay before it is cut in two.
+	// minLoadRows is the size below which smaller transactions cost more than their conflicts.
+	minLoadRows = 100
+	// conflictsBeforeHalving is how often a transaction of any size loses to replay before it is cut in two.
 	conflictsBeforeHalving = 3
 	// A load waits for a lane in steps, and not for good: the lane's worker may be dead.
 	yieldStep  = 5 * time.Millisecond
@@ -30,6 +32,23 @@ var (
 	errHalve = errors.New("the load keeps meeting replay")
 	buffers  = sync.Pool{New: func() any { return new([]byte) }}
 )
+
+// loadSize is how many rows a transaction should load. The more it has, the
+// likelier it is to meet one of replay's, and so to be wasted.
+type loadSize struct{ cut atomic.Int64 }
+
+func (s *loadSize) rows() int { return loadRows - int(s.cut.Load()) }
+
+// adapt settles where about one transaction in six has a conflict.
+func (s *loadSize) adapt(conflict bool) {
+	rows := s.rows()
+	if conflict {
+		rows = max(rows-rows/6, minLoadRows)
+	} else {
+		rows = min(rows+rows/28, loadRows)
+	}
+	s.cut.Store(int64(loadRows - rows))
+}
 
 // loadedRow is an entry and its document.
 type loadedRow struct {
@@ -73,9 +92,9 @@ func (l *loader) encode(buffer *[]byte, entries []side.Entry) ([][]loadedRow, er
 	}
 	rows := make([]loadedRow, len(entries))
 	var parts [][]loadedRow
-	first, firstByte, start := 0, 0, 0
+	first, firstByte, start, limit := 0, 0, 0, l.collection.loadSize.rows()
 	for i, end := range ends {
-		if i > first && (i-first == loadRows || end-firstByte > loadBytes) {
+		if i > first && (i-first == limit || end-firstByte > loadBytes) {
 			parts, first, firstByte = append(parts, rows[first:i]), i, start
 		}
 		rows[i], start = loadedRow{Entry: entries[i], document: packed[start:end]}, end
@@ -101,18 +120,25 @@ func (l *loader) store(ctx context.Context, rows []loadedRow) error {
 	if err := l.side.yieldToReplay(ctx); err != nil {
 		return err
 	}
-	var discarded, duplicates int
+	var discarded, conflicts int
+	size := &l.collection.loadSize
 	_, err := l.side.withTicket(ctx, ticketed{
 		tables: []*record.Table{l.collection.table}, admit: l.admit,
-		work: func(ctx context.Context, attempt int) (err error) {
-			if attempt >= conflictsBeforeHalving && len(rows) > 1 {
+		work: func(inside context.Context) error {
+			if len(rows) > 2*size.rows() || conflicts >= conflictsBeforeHalving && len(rows) > 1 {
 				return errHalve
 			}
-			// Replay can write a key between the look and the insert. A key that
-			// collides every time is held by something that no look finds.
-			if discarded, err = l.write(ctx, rows, duplicates > 0); isDuplicate(err) && duplicates < conflictsBeforeHalving {
-				duplicates++
-				return errConflict
+			suspects := keysOf(rows)
+			if conflicts < conflictsBeforeHalving {
+				suspects = l.suspects(ctx, suspects)
+			}
+			var err error
+			discarded, err = l.write(inside, rows, suspects)
+			if isDuplicate(err) && conflicts < conflictsBeforeHalving { // the guess may have been wrong
+				err = errConflict
+			}
+			if size.adapt(transient(err)); transient(err) {
+				conflicts++
 			}
 			return err
 		},
@@ -129,22 +155,32 @@ func (l *loader) store(ctx context.Context, rows []loadedRow) error {
 	return err
 }
 
-// write looks before it inserts, since one duplicate key ends a transaction.
-func (l *loader) write(ctx context.Context, rows []loadedRow, byKey bool) (discarded int, err error) {
-	c := l.collection
+func keysOf(rows []loadedRow) []record.Key {
 	keys := make([]record.Key, len(rows))
 	for i, row := range rows {
 		keys[i] = row.Key
 	}
-	held, complete := map[string]holding{}, false
-	if !byKey {
-		complete, err = c.findSpan(ctx, keys, len(keys)/4+16, idAndMark, func(key record.Key, document bson.Raw) {
-			held[string(key)] = holdingOf(document)
-		})
+	return keys
+}
+
+// suspects guesses which of the keys hold something, since one duplicate
+// key ends a transaction. It reads outside the transaction, where the edge of
+// the span does not wait for a neighbouring load to commit across shards.
+func (l *loader) suspects(ctx context.Context, keys []record.Key) []record.Key {
+	var found []record.Key
+	complete, err := l.collection.findSpan(ctx, keys, len(keys)/4+16, idOnly, func(key record.Key, _ bson.Raw) {
+		found = append(found, slices.Clone(key))
+	})
+	if !complete || err != nil {
+		return keys
 	}
-	if err == nil && !complete {
-		held, err = c.holdings(ctx, keys)
-	}
+	return found
+}
+
+// write inserts the rows, but for those of the suspects' keys that do hold something.
+func (l *loader) write(ctx context.Context, rows []loadedRow, suspects []record.Key) (discarded int, err error) {
+	c := l.collection
+	held, err := c.holdings(ctx, suspects)
 	if err != nil {
 		return 0, err
 	}
@@ -173,7 +209,8 @@ func (c *collection) insert(ctx context.Context, rows []loadedRow) error {
 	buffer := buffers.Get().(*[]byte)
 	defer buffers.Put(buffer)
 	start, dst := bsoncore.AppendDocumentStart((*buffer)[:0])
-	list, dst := bsoncore.AppendArrayElementStart(bsoncore.AppendStringElement(dst, "insert", c.Name()), "documents")
+	dst = bsoncore.AppendBooleanElement(bsoncore.AppendStringElement(dst, "insert", c.Name()), "ordered", false)
+	list, dst := bsoncore.AppendArrayElementStart(dst, "documents")
 	for i, row := range rows {
 		dst = append(appendItemHeader(dst, bsoncore.TypeEmbeddedDocument, i), row.document...)
 	}

@@ -92,7 +92,7 @@ func (s *Side) removeMarks(ctx context.Context, c *collection, admit func(*view)
 		}
 		if _, err := s.withTicket(ctx, ticketed{
 			tables: []*record.Table{c.table}, admit: admit,
-			work: func(ctx context.Context, _ int) error { return s.unmark(ctx, c, keys, ids) },
+			work: func(ctx context.Context) error { return s.unmark(ctx, c, keys, ids) },
 		}); err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ type operation struct {
 
 func (op operation) identity() string {
 	if op.Transaction != nil {
-		return fmt.Sprint(op.Host, op.Session.ID.Data, op.Transaction.Parameters.Number)
+		return fmt.Sprintf("%s %x %d", op.Host, op.Session.ID.Data, op.Transaction.Parameters.Number)
 	}
 	return fmt.Sprint(op.Host, " ", op.ID)
 }

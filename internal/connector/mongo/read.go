@@ -171,6 +171,11 @@ func (r *reader) scan(ctx context.Context, part side.Range, maxBytes int) (side.
 	}
 	defer cursor.Close(ctx)
 	chunk := side.Chunk{Entries: make([]side.Entry, 0, cursor.RemainingBatchLength()), Last: true}
+	add := func(key record.Key, document bson.Raw) {
+		if row, problem := r.read(document, nil); row != nil || problem != "" {
+			chunk.Entries = append(chunk.Entries, side.Entry{Key: r.keep(key), Row: row, Problem: problem})
+		}
+	}
 	var key record.Key
 	count, size := 0, 0
 	for ; cursor.Next(ctx); count++ {
@@ -180,15 +185,16 @@ func (r *reader) scan(ctx context.Context, part side.Range, maxBytes int) (side.
 			break
 		}
 		size += len(cursor.Current)
-		if row, problem := r.read(cursor.Current, nil); row != nil || problem != "" {
-			key = c.codec.AppendKey(key[:0], id)
-			chunk.Entries = append(chunk.Entries, side.Entry{Key: r.keep(key), Row: row, Problem: problem})
-		}
+		key = c.codec.AppendKey(key[:0], id)
+		add(key, cursor.Current)
 	}
 	if count > 0 && !r.keysOnly {
 		c.documentBytes.Store(int64(size / count))
 	}
-	return chunk, cursor.Err()
+	if err = cursor.Err(); err == nil && chunk.Last && from != nil && to == nil {
+		_, err = c.find(ctx, doc("_id", bson.MaxKey{}), 1, r.projection(), add) // which inIDOrder has missed
+	}
+	return chunk, err
 }
 
 // Lookup reads the keys from one snapshot, and maps every document back.

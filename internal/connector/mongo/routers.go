@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +16,9 @@ import (
 
 const (
 	// routerTimeout is how long a mongos may take to answer before it counts as unreachable.
-	routerTimeout = time.Second
+	routerTimeout = 5 * time.Second
+	// openingTimeout is how long the opening of the side waits for a mongos.
+	openingTimeout = time.Second
 	// routerSilence is how long a mongos must have been silent to count as gone.
 	// Each reports to the config servers every ten seconds.
 	routerSilence = time.Minute
@@ -31,7 +34,7 @@ func (r router) admin() *mongo.Database { return r.client.Database("admin") }
 
 func (s *Side) connectRouters(settings *options.ClientOptions) error {
 	for _, address := range settings.Hosts {
-		direct := options.Client().SetHosts([]string{address}).SetDirect(true).SetMinPoolSize(1)
+		direct := options.Client().SetHosts([]string{address}).SetDirect(true).SetMinPoolSize(2)
 		direct.Auth, direct.TLSConfig, direct.AppName = settings.Auth, settings.TLSConfig, settings.AppName
 		client, err := mongo.Connect(direct)
 		if err != nil {
@@ -65,6 +68,16 @@ func (s *Side) refreshRouters(ctx context.Context) error {
 	return refusal(s.askRouters(ctx, func(ctx context.Context, i int) error {
 		return s.routers[i].admin().RunCommand(ctx, doc("invalidateUserCache", 1)).Err()
 	}))
+}
+
+// reopenRouters is refreshRouters after a grant. A router that misses it only
+// refuses the application until its cache expires, so none can hold up the rest.
+func (s *Side) reopenRouters(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, openingTimeout)
+	defer cancel()
+	if err := s.refreshRouters(ctx); err != nil {
+		slog.Warn("a mongos may refuse the application for up to 30 seconds", "error", err)
+	}
 }
 
 // routerProblems lists the running routers that the fence would not reach.

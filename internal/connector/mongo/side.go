@@ -90,6 +90,7 @@ type collection struct {
 	codec *mapping.Codec
 	// documentBytes is the mean size of the documents that were last scanned.
 	documentBytes atomic.Int64
+	loadSize      loadSize
 }
 
 // Open connects to the database that the URL names.

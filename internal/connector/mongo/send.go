@@ -1,0 +1,119 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
+)
+
+// send runs the writes. A row that MongoDB cannot hold gives a *rowFault.
+func (s *Side) send(ctx context.Context, b *bulk) error {
+	if b.err != nil {
+		return b.err
+	}
+	if !s.sharded() {
+		return s.sendWrites(ctx, b.buffer, b.writes, true)
+	}
+	// A router sends ordered writes one at a time wherever the shard changes.
+	ordered, free := splitByOrder(b.writes)
+	if err := s.sendWrites(ctx, b.buffer, ordered, true); err != nil {
+		return err
+	}
+	return s.sendWrites(ctx, b.buffer, free, false)
+}
+
+// splitByOrder tells the writes whose order can matter from the rest.
+func splitByOrder(writes []bulkWrite) (ordered, free []bulkWrite) {
+	counts := make(map[uint64]int, len(writes))
+	for _, w := range writes {
+		counts[w.fingerprint()]++
+	}
+	for _, w := range writes {
+		if counts[w.fingerprint()] > 1 || w.collection.table.HasUniqueIndex() {
+			ordered = append(ordered, w)
+		} else {
+			free = append(free, w)
+		}
+	}
+	return ordered, free
+}
+
+func (s *Side) sendWrites(ctx context.Context, buffer []byte, writes []bulkWrite, ordered bool) error {
+	for len(writes) > 0 {
+		n, size := 1, writes[0].size()
+		for ; n < min(len(writes), commandWrites) && size+writes[n].size() <= commandBytes; n++ {
+			size += writes[n].size()
+		}
+		command := s.appendBulkCommand(make([]byte, 0, size+32*n+256), buffer, writes[:n], ordered)
+		reply, err := s.admin.RunCommand(ctx, command).Raw()
+		if err == nil {
+			err = firstFailure(reply.Lookup("cursor", "firstBatch", "0"), "idx")
+		}
+		if i, ok := blamed(err, n); ok {
+			return writes[i].collection.fault(writes[i].key, asWriteError(err))
+		} else if err != nil {
+			return err
+		}
+		writes = writes[n:]
+	}
+	return nil
+}
+
+func (s *Side) appendBulkCommand(dst, buffer []byte, writes []bulkWrite, ordered bool) bson.Raw {
+	start, dst := bsoncore.AppendDocumentStart(dst)
+	dst = bsoncore.AppendBooleanElement(bsoncore.AppendInt32Element(dst, "bulkWrite", 1), "errorsOnly", true)
+	list, dst := bsoncore.AppendArrayElementStart(bsoncore.AppendBooleanElement(dst, "ordered", ordered), "ops")
+	var item int32
+	var collections []*collection
+	numbers := map[*collection]int32{}
+	for i, w := range writes {
+		number, known := numbers[w.collection]
+		if !known {
+			number = int32(len(collections))
+			numbers[w.collection], collections = number, append(collections, w.collection)
+		}
+		item, dst = bsoncore.AppendDocumentStart(appendItemHeader(dst, bsoncore.TypeEmbeddedDocument, i))
+		dst = closeDocument(append(bsoncore.AppendInt32Element(dst, w.verb, number), buffer[w.from:w.to]...), item)
+	}
+	list, dst = bsoncore.AppendArrayElementStart(closeDocument(dst, list), "nsInfo")
+	for i, c := range collections {
+		item, dst = bsoncore.AppendDocumentStart(appendItemHeader(dst, bsoncore.TypeEmbeddedDocument, i))
+		dst = closeDocument(bsoncore.AppendStringElement(dst, "ns", s.db.Name()+"."+c.Name()), item)
+	}
+	return closeDocument(closeDocument(dst, list), start)
+}
+
+// firstFailure reads the server's report of a failed write, if there is one.
+func firstFailure(report bson.RawValue, indexField string) error {
+	failure, ok := report.DocumentOK()
+	if !ok {
+		return nil
+	}
+	index, _ := failure.Lookup(indexField).AsInt64OK()
+	code, _ := failure.Lookup("code").AsInt64OK()
+	return &writeError{index: int(index), code: int(code)}
+}
+
+// asWriteError returns the failure of one write that err stands for, or nil.
+func asWriteError(err error) *writeError {
+	if failure, ok := errors.AsType[*writeError](err); ok {
+		return failure
+	}
+	for code := range rowFaults {
+		if hasCode(err, code) {
+			return &writeError{index: -1, code: code}
+		}
+	}
+	return nil
+}
+
+// blamed says which of a command's n writes failed because of its row.
+func blamed(err error, n int) (index int, ok bool) {
+	failure := asWriteError(err)
+	if failure == nil || rowFaults[failure.code] == "" {
+		return 0, false
+	}
+	return max(failure.index, 0), failure.index < n && (failure.index >= 0 || n == 1)
+}
