@@ -84,8 +84,19 @@ func (s *Store) Snapshot(shard int) Disk {
 func (s *Store) Restore(shard int, disk Disk) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.shards[shard] = newShard(); disk.shard != nil {
-		s.shards[shard] = disk.shard.clone()
+	old, sh := s.shards[shard], newShard(shard, s.options.Observer)
+	if disk.shard != nil {
+		sh = disk.shard.clone()
+	}
+	s.shards[shard] = sh
+	sh.setFence(sh.fence)
+	for at := range old.cells {
+		if sh.cells[at] == nil {
+			sh.observer.Wrote(shard, at.table, record.Key(at.key), Version{Origin: Restored})
+		}
+	}
+	for at, c := range sh.cells {
+		sh.observer.Wrote(shard, at.table, record.Key(at.key), Version{c.Row, Restored})
 	}
 	s.wake()
 }

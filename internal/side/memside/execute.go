@@ -30,7 +30,7 @@ func (c *conn) MoveFence(ctx context.Context, shard int, to side.Fence) (side.Po
 		if c.store.enforces(ForwardFence) && !sh.fence.Admits(to) {
 			return side.Position{}, &side.FencedError{Fence: sh.fence}
 		}
-		sh.fence = to
+		sh.setFence(to)
 		d := c.store.draft(sh)
 		d.commit.fence = to.Step == side.Frozen || to.Step == side.Sealed
 		return d.finish(), nil

@@ -68,10 +68,12 @@ func (c *conn) Prepare(ctx context.Context) error {
 			if sh.migration != "" {
 				continue
 			}
-			sh.migration, sh.trimmed, sh.fence = c.config.Migration, sh.head(), side.Fence{Step: side.Standby}
+			fence := side.Fence{Step: side.Standby}
 			if c.store.options.Role == side.Source {
-				sh.fence.Step = side.Live
+				fence.Step = side.Live
 			}
+			sh.migration, sh.trimmed = c.config.Migration, sh.head()
+			sh.setFence(fence)
 			clear(sh.fenced)
 			c.cover(sh)
 		}
@@ -109,13 +111,15 @@ func (c *conn) Retire(ctx context.Context, live bool) error {
 			for table := range sh.fenced {
 				sh.clear(table, Copy, isMarker)
 			}
-			sh.left, sh.migration, sh.trimmed, sh.fence.Step = append(sh.left, sh.migration), "", sh.head(), side.Retired
+			sh.left, sh.migration, sh.trimmed = append(sh.left, sh.migration), "", sh.head()
 			clear(sh.cursors)
 			clear(sh.gates)
+			fence := side.Fence{Attempt: sh.fence.Attempt, Step: side.Retired}
 			if live {
-				sh.fence = side.Fence{}
+				fence = side.Fence{}
 				clear(sh.fenced)
 			}
+			sh.setFence(fence)
 		}
 		c.store.wake()
 		return nil

@@ -2,6 +2,7 @@ package memside
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -93,7 +94,8 @@ func (c *conn) Settle(ctx context.Context) error {
 func (c *conn) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, error) {
 	return ask(ctx, c, Call{Method: "Scan", Shard: AllShards, Request: request}, func() (side.Chunk, error) {
 		entries, n := c.store.entries(request.Table, request.Range), 0
-		for size := 0; n < len(entries) && size < max(request.MaxBytes, 1); n++ {
+		most := min(len(entries), cmp.Or(c.store.options.ChunkRows, len(entries)))
+		for size := 0; n < most && size < max(request.MaxBytes, 1); n++ {
 			size += len(entries[n].Key) + len(entries[n].Row)
 		}
 		chunk := c.store.chunk(entries[:n], request.KeysOnly)

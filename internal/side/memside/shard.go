@@ -18,6 +18,7 @@ const (
 	Replay      Origin = "replay"
 	Copy        Origin = "copy" // a load, a wipe, or the dropping of markers
 	Foreign     Origin = "foreign"
+	Restored    Origin = "restored" // only an Observer sees this, when a disk is swapped
 )
 
 // Version is one thing that a key has held.
@@ -55,6 +56,9 @@ type commit struct {
 
 // shard is all that one shard has on disk.
 type shard struct {
+	index    int
+	observer Observer
+
 	cells     map[address]*cell
 	log       []commit
 	trimmed   side.Position // the log up to here is gone
@@ -69,8 +73,16 @@ type shard struct {
 	gates     map[string]side.Gate
 }
 
-func newShard() *shard {
-	return &shard{cells: map[address]*cell{}, fenced: map[string]bool{}, cursors: side.Cursors{}, gates: map[string]side.Gate{}}
+func newShard(index int, observer Observer) *shard {
+	return &shard{
+		index: index, observer: observer,
+		cells: map[address]*cell{}, fenced: map[string]bool{}, cursors: side.Cursors{}, gates: map[string]side.Gate{},
+	}
+}
+
+func (sh *shard) setFence(fence side.Fence) {
+	sh.fence = fence
+	sh.observer.Fenced(sh.index, fence)
 }
 
 func (sh *shard) clone() *shard {
@@ -87,6 +99,7 @@ func (sh *shard) clear(table string, origin Origin, match func(*cell) bool) {
 	for at, c := range sh.cells {
 		if at.table == table && (c.exists() || c.marker) && match(c) {
 			sh.cells[at] = &cell{Version: Version{Origin: origin}, previous: c}
+			sh.observer.Wrote(sh.index, table, record.Key(at.key), Version{Origin: origin})
 		}
 	}
 }
@@ -99,8 +112,14 @@ type draft struct {
 	store   *Store
 	shard   *shard
 	cells   map[address]*cell
-	written []side.Change // the table and key of each write, in order
+	written []write
 	commit  commit
+}
+
+type write struct {
+	table *record.Table
+	key   record.Key
+	Version
 }
 
 func (s *Store) draft(sh *shard) *draft {
@@ -120,7 +139,7 @@ func (d *draft) get(t *record.Table, key record.Key) *cell {
 func (d *draft) set(t *record.Table, key record.Key, c cell) {
 	c.Row, c.previous = slices.Clone(c.Row), d.get(t, key)
 	d.cells[address{t.Name, string(key)}] = &c
-	d.written = append(d.written, side.Change{Table: t, Key: key})
+	d.written = append(d.written, write{t, key, c.Version})
 }
 
 func (d *draft) log(change side.Change) {
@@ -140,6 +159,9 @@ func (d *draft) logRow(t *record.Table, key record.Key, row record.Row) {
 // finish commits the draft, and returns the position after it.
 func (d *draft) finish() side.Position {
 	maps.Copy(d.shard.cells, d.cells)
+	for _, w := range d.written {
+		d.shard.observer.Wrote(d.shard.index, w.table.Name, w.key, w.Version)
+	}
 	d.shard.log = append(d.shard.log, d.commit)
 	d.store.wake()
 	return d.shard.head()
@@ -149,8 +171,8 @@ func (d *draft) finish() side.Position {
 func (d *draft) rejections() error {
 	var rows []side.Rejection
 	for _, w := range d.written {
-		if reason := d.reject(w.Table, w.Key); reason != "" {
-			rows = append(rows, side.Rejection{Table: w.Table, Key: w.Key, Reason: reason})
+		if reason := d.reject(w.table, w.key); reason != "" {
+			rows = append(rows, side.Rejection{Table: w.table, Key: w.key, Reason: reason})
 		}
 	}
 	if rows == nil {

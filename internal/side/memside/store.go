@@ -42,6 +42,8 @@ type Options struct {
 	Sliced bool
 	// BatchChanges, if set, is the most changes in a LogBatch.
 	BatchChanges int
+	// ChunkRows, if set, is the most rows in a Chunk.
+	ChunkRows int
 	// Gap is how long an application's commit is in the log before scans see
 	// it and it is acknowledged.
 	Gap time.Duration
@@ -51,9 +53,23 @@ type Options struct {
 	UniqueIndexes bool
 	// Reject, if set, says why the store cannot hold a row, or returns "".
 	Reject func(t *record.Table, row record.Row) string
+	// Observer, if set, is told of each change as it happens.
+	Observer Observer
 	// Without breaks the store, so that a test can show that a rule matters.
 	Without Rule
 }
+
+// Observer sees a store's changes in order. It is called under the store's
+// mutex, and must not call the store.
+type Observer interface {
+	Wrote(shard int, table string, key record.Key, version Version)
+	Fenced(shard int, fence side.Fence)
+}
+
+type noObserver struct{}
+
+func (noObserver) Wrote(int, string, record.Key, Version) {}
+func (noObserver) Fenced(int, side.Fence)                 {}
 
 // Store is one database.
 type Store struct {
@@ -70,9 +86,12 @@ type Store struct {
 func New(options Options) *Store {
 	options.Shards = max(options.Shards, 1)
 	options.Lanes = max(options.Lanes, options.Shards)
+	if options.Observer == nil {
+		options.Observer = noObserver{}
+	}
 	s := &Store{options: options, tables: map[string]*record.Table{}, changed: make(chan struct{})}
-	for range options.Shards {
-		s.shards = append(s.shards, newShard())
+	for index := range options.Shards {
+		s.shards = append(s.shards, newShard(index, options.Observer))
 	}
 	return s
 }

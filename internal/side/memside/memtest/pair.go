@@ -105,6 +105,11 @@ func (p *Pair) PutOp(id, value int64) record.Op {
 	return record.Op{Kind: record.Put, Table: p.Table, Key: p.Key(id), Row: p.Row(id, value)}
 }
 
+// GetOp returns the op that reads a row.
+func (p *Pair) GetOp(id int64) record.Op {
+	return record.Op{Kind: record.Get, Table: p.Table, Key: p.Key(id)}
+}
+
 // DeleteOp returns the op that deletes a row.
 func (p *Pair) DeleteOp(id int64) record.Op {
 	return record.Op{Kind: record.Delete, Table: p.Table, Key: p.Key(id)}

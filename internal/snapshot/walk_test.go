@@ -1,0 +1,92 @@
+package snapshot_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/side/memside"
+	"github.com/tidemark/tidemark/internal/side/memside/memtest"
+	"github.com/tidemark/tidemark/internal/snapshot"
+)
+
+const walkRows = 20
+
+// walker walks a table in chunks of two rows, and notes the rows that it has handled.
+type walker struct {
+	*memtest.Pair
+	mu      sync.Mutex
+	handled []int64
+}
+
+func newWalker(t *testing.T) *walker {
+	w := &walker{Pair: memtest.NewPair(t, memside.Options{ChunkRows: 2}, memside.Options{})}
+	for id := range int64(walkRows) {
+		w.Put(id, id)
+	}
+	return w
+}
+
+// run calls before with the first id of each chunk.
+func (w *walker) run(t *testing.T, walk *snapshot.Walk, before func(id int64) error) error {
+	idOf := func(entry side.Entry) int64 { return entry.Row.Values(nil, 1)[0].Int() }
+	return walk.Run(t.Context(), w.Live, side.ScanRequest{Table: w.Table, MaxBytes: 1 << 20}, unpaced, func(_ context.Context, chunk side.Chunk) (int, error) {
+		if err := before(idOf(chunk.Entries[0])); err != nil {
+			return 0, err
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for _, entry := range chunk.Entries {
+			w.handled = append(w.handled, idOf(entry))
+		}
+		return 0, nil
+	})
+}
+
+func (w *walker) distinct() int {
+	return len(slices.Compact(slices.Sorted(slices.Values(w.handled))))
+}
+
+func always(int64) error { return nil }
+
+func TestProgressStopsAtAChunkThatFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, walk := newWalker(t), snapshot.NewWalk(side.Range{})
+		failure := errors.New("the load failed")
+		err := w.run(t, walk, func(id int64) error {
+			if id != 6 {
+				return nil
+			}
+			time.Sleep(time.Second)
+			return failure
+		})
+		if progress := walk.Progress(); !errors.Is(err, failure) || progress.Done || !slices.Equal(progress.Rest.From, w.Key(6)) {
+			t.Fatalf("the walk ended with %v at %+v", err, progress)
+		}
+		w.Must(w.run(t, walk, always))
+		if progress := walk.Progress(); !progress.Done || progress.Tally.Rows != walkRows || w.distinct() != walkRows || len(w.handled) == walkRows {
+			t.Errorf("the walk ended at %+v, having handled %v", progress, w.handled)
+		}
+	})
+}
+
+func TestAWalkAndWhatItShedsCoverTheRangeOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, walk := newWalker(t), snapshot.NewWalk(side.Range{})
+		walk.Shed()
+		w.Must(w.run(t, walk, always))
+		shed := walk.Progress().Shed
+		if len(shed) != 1 || len(w.handled) != walkRows/2 {
+			t.Fatalf("the walk shed %v, and handled %v", shed, w.handled)
+		}
+		w.Must(w.run(t, snapshot.NewWalk(shed[0]), always))
+		if len(w.handled) != walkRows || w.distinct() != walkRows {
+			t.Errorf("the walks handled %v", w.handled)
+		}
+	})
+}

@@ -1,0 +1,236 @@
+package sim
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/mapping"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/spec"
+)
+
+const (
+	pollInterval = 150 * time.Millisecond
+	// commandTimeout is how long the operator waits for one command.
+	commandTimeout = 12 * time.Second
+	// stormPatience is how long the operator insists before the storm is called off.
+	stormPatience = 15 * time.Second
+	// healingTime is how long a cluster without faults has to get anywhere.
+	healingTime = 60 * time.Second
+)
+
+// operator runs the migration.
+type operator struct {
+	*world
+	dice   *dice
+	caller *caller
+	storm  *storm
+}
+
+func newOperator(w *world) *operator {
+	return &operator{world: w, dice: newDice(w.seed, "operator"), caller: w.newCaller(w.newProcess("operator"))}
+}
+
+func (w *world) file() spec.File {
+	return spec.File{
+		Name: "ledger", Source: spec.Endpoint{URL: string(side.Source)}, Target: spec.Endpoint{URL: string(side.Target)},
+		Mapping: mapping.Rules{entries: {EveryVersion: true}}, AllowCrossShard: true, MaxBytesPerSecond: w.bytesPerSecond,
+	}
+}
+
+func command[Request, Reply any](o *operator, call api.Call[Request, Reply], request Request) (Reply, error) {
+	ctx, cancel := context.WithTimeout(o.ctx, commandTimeout)
+	defer cancel()
+	o.tell("operator: %s %+v", call.Name, request)
+	reply, err := call.Do(ctx, o.caller, request)
+	o.tell("operator: %s returns %+v, %v", call.Name, reply, err)
+	return reply, err
+}
+
+// work takes the migration through a storm, and then demands that it gets ready
+// and ends with both sides right.
+func (o *operator) work() {
+	o.sleep(o.dice.between(10*time.Millisecond, 400*time.Millisecond))
+	var wakes time.Time
+	if o.oneLoss {
+		o.start()
+		for range 1 + o.dice.below(2) {
+			o.switchAndLoseANode()
+		}
+	} else {
+		o.storm = o.startStorm()
+		o.start()
+		for range 1 + o.dice.below(4) {
+			pick(o.dice, o.switchSides, o.switchSides, o.switchSides, o.switchSides, o.tamper, o.tamper, o.pauseAndResume, o.sweepAgain, o.recopyATable, o.abortAndStartAgain)()
+		}
+		o.storm.end()
+		wakes = o.storm.wakes
+	}
+	o.settle()
+	o.end()
+	// Late messages and sleepers arrive, and the application goes on.
+	o.oracle.quiet.Store(false)
+	o.sleep(max(time.Until(wakes), 0) + 700*time.Millisecond)
+	if wrong := o.oracle.wrong(o.oracle.state().Live); wrong != nil {
+		o.violate("lost write", "at the end, the live side has %v wrong", wrong)
+	}
+}
+
+// insist repeats something until it is done, which it must be once faults have healed.
+func (o *operator) insist(what string, done func() bool) {
+	for since := time.Now(); !done() && o.sleep(pollInterval); {
+		if time.Since(since) > healingTime && !o.stormy.Load() {
+			status, err := o.status()
+			o.violate("no progress", "cannot %s: phase %s, blockers %q, errors %q, %v", what, status.Phase, status.Blockers, status.Errors, err)
+		}
+		if time.Since(since) > stormPatience && o.stormy.Load() {
+			o.storm.end()
+			since = time.Now()
+		}
+	}
+}
+
+// awhile repeats something until it is done, or the operator loses patience.
+func (o *operator) awhile(patience time.Duration, done func() bool) bool {
+	for since := time.Now(); !done(); {
+		if time.Since(since) > patience || !o.sleep(pollInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+func (o *operator) status() (api.Status, error) {
+	return api.GetStatus.Do(o.ctx, o.caller, api.Nothing{})
+}
+
+func (o *operator) start() {
+	o.oracle.setEnded(false)
+	o.insist("start", func() bool {
+		if stage := o.oracle.state().Stage; stage == plan.None || stage == plan.Ended {
+			_, _ = command(o, api.Start, o.file())
+		}
+		return o.oracle.state().Stage == plan.Running
+	})
+}
+
+// tend does what the status asks for, and reports whether a switch would be accepted.
+func (o *operator) tend() (ready bool) {
+	status, err := o.status()
+	switch {
+	case err != nil:
+	case status.Phase == api.Paused:
+		_, _ = command(o, api.Adjust, api.Adjustment{Paused: new(false)})
+	case status.Phase == api.Halted:
+		o.oracle.allow(gaps | drift)
+		o.count("halts", 1)
+		_, _ = command(o, api.Recopy, api.RecopyRequest{})
+	case status.Drift > 0 && status.Phase == api.Replicating && o.oracle.allows(drift):
+		_, _ = command(o, api.Repair, api.RepairRequest{})
+	}
+	return status.Ready
+}
+
+func (o *operator) switchSides() {
+	o.awhile(o.dice.between(300*time.Millisecond, 10*time.Second), o.tend)
+	o.switchNow()
+}
+
+func (o *operator) switchNow() {
+	before := o.oracle.state()
+	_, err := command(o, api.Switch, api.SwitchRequest{To: before.Live.Other()})
+	after := o.oracle.state()
+	switch {
+	case err == nil && after.Live == before.Live:
+		o.violate("wrong answer", "a switch succeeded, and the %s is still live", after.Live)
+	case after.Live != before.Live:
+		o.count("switches to the "+string(after.Live), 1)
+	case after.Attempt > before.Attempt:
+		o.count("switches given up", 1)
+	}
+}
+
+func (o *operator) pauseAndResume() {
+	_, _ = command(o, api.Adjust, api.Adjustment{Paused: new(true)})
+	o.sleep(o.dice.between(50*time.Millisecond, 2*time.Second))
+	_, _ = command(o, api.Adjust, api.Adjustment{Paused: new(false)})
+}
+
+func (o *operator) sweepAgain() { _, _ = command(o, api.Verify, api.VerifyRequest{Full: true}) }
+
+func (o *operator) recopyATable() {
+	o.sleep(o.dice.between(10*time.Millisecond, time.Second))
+	table := pick(o.dice, o.tables()...)
+	if o.oracle.allow(gaps, table); o.oracle.state().Attempt > 0 || o.caller.answering.Load() > 0 {
+		// The source is mended key by key, and differs meanwhile.
+		o.oracle.allow(drift, table)
+	}
+	o.count("recopies", 1)
+	_, _ = command(o, api.Recopy, api.RecopyRequest{Tables: []string{table}})
+}
+
+// abortAndStartAgain asks for an abort whichever side is live.
+func (o *operator) abortAndStartAgain() {
+	o.sleep(o.dice.between(10*time.Millisecond, 2*time.Second))
+	if _, err := command(o, api.Abort, api.Nothing{}); err == nil {
+		o.count("aborts", 1)
+		o.oracle.setEnded(true)
+		if o.oracle.state().Live != side.Source {
+			o.violate("wrong answer", "abort was accepted while the target was live")
+		}
+		o.sleep(o.dice.between(10*time.Millisecond, time.Second))
+	}
+	o.awaitCommands()
+	if o.oracle.state().Stage != plan.Running {
+		o.oracle.allow(gaps)
+		o.start()
+	}
+}
+
+// awaitCommands waits until no node is at work on a command that the operator gave up on.
+func (o *operator) awaitCommands() bool {
+	return o.awhile(2*time.Second, func() bool { return o.caller.answering.Load() == 0 && o.oracle.state().Switch == nil })
+}
+
+// settle demands that the migration gets ready, and that both sides are then right.
+func (o *operator) settle() {
+	o.insist("get ready", func() bool { return o.tend() && !o.poisoned() })
+	if !o.oneLoss && o.dice.chance(0.3) {
+		live := o.oracle.state().Live
+		o.insist("switch", func() bool {
+			if o.tend() && o.oracle.state().Live == live {
+				o.switchNow()
+			}
+			return o.oracle.state().Live != live
+		})
+	}
+	o.oracle.quiet.Store(true)
+	o.insist("make the sides equal", func() bool {
+		return o.tend() && o.oracle.wrong(side.Source) == nil && o.oracle.wrong(side.Target) == nil
+	})
+	o.oracle.quiet.Store(false)
+	o.sleep(o.dice.between(time.Millisecond, 200*time.Millisecond))
+}
+
+// poisoned reports whether the application has yet to overwrite a row that a side rejects.
+func (o *operator) poisoned() bool {
+	for _, table := range o.tables() {
+		for id := range warmIDs {
+			if valueOf(o.oracle.latest(rowID{table, id}), secondColumn) < 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (o *operator) end() {
+	o.insist("end", func() bool {
+		call := map[side.Role]api.Call[api.Nothing, api.Nothing]{side.Source: api.Abort, side.Target: api.Finish}[o.oracle.state().Live]
+		_, err := command(o, call, api.Nothing{})
+		return err == nil
+	})
+	o.oracle.setEnded(true)
+}

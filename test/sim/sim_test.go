@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 100, "how many seeds to run")
+	firstSeed = flag.Uint64("first", 1, "the first seed")
+	failures  = flag.Int64("failures", 3, "how many failures to stop at")
+	showCalls = flag.Bool("calls", false, "put every call and every write in a failure's story")
+)
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	debug.SetGCPercent(800)
+	os.Exit(m.Run())
+}
+
+func play(t *testing.T, seed uint64) (w *world) {
+	synctest.Test(t, func(*testing.T) {
+		w = newWorld(seed)
+		w.run()
+	})
+	return w
+}
+
+func TestSeeds(t *testing.T) {
+	var next atomic.Uint64
+	var failed atomic.Int64
+	var mu sync.Mutex
+	totals := map[string]int64{}
+	var players sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		players.Go(func() {
+			for n := next.Add(1); n <= *seeds && failed.Load() < *failures; n = next.Add(1) {
+				w := play(t, *firstSeed+n-1)
+				if w.violation != "" {
+					failed.Add(1)
+					fmt.Printf("%s\nseed %d: %s\n\n", strings.Join(w.story, "\n"), w.seed, w.violation)
+				}
+				mu.Lock()
+				totals["seeds"]++
+				for what, n := range w.counts {
+					totals[what] += n
+				}
+				mu.Unlock()
+			}
+		})
+	}
+	players.Wait()
+	for _, what := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%12d %s", totals[what], what)
+	}
+	if failed.Load() > 0 {
+		t.Errorf("%d seeds failed", failed.Load())
+	}
+}
