@@ -23,12 +23,16 @@ It exits 1 if any check fails.`
 func benchMigrateCommand() *cobra.Command {
 	var s scenario
 	var options bench.MigrateOptions
-	var maxRate string
+	var maxRate, maxSlowdown string
 	command := leaf("migrate", `Time the way from start to a verified cutover, under traffic.
 
 Then it switches back and forth, and checks both sides.`+clusterHelp, func(cmd *cobra.Command) (err error) {
 		if options.MaxBytesPerSecond, err = spec.ParseSize(maxRate); err != nil {
 			return usagef("--max-rate: %w", err)
+		}
+		options.MaxSlowdownPercent = new(int)
+		if *options.MaxSlowdownPercent, err = spec.ParseSlowdown(maxSlowdown); err != nil {
+			return usagef("--max-slowdown: %w", err)
 		}
 		if options.Switches < 1 || options.Warmup <= 0 || options.Hold <= 0 {
 			return usagef("--switches, --warmup and --hold must be above 0")
@@ -45,6 +49,7 @@ Then it switches back and forth, and checks both sides.`+clusterHelp, func(cmd *
 	flags.IntVar(&options.Switches, "switches", 3, "switches in all: cutover, rollback, cutover and so on")
 	flags.DurationVar(&options.Hold, "hold", 2*time.Second, "traffic runs this long after each switch")
 	flags.StringVar(&maxRate, "max-rate", "0", "cap the copy and the proof at this `size` a second, such as 200MB")
+	flags.StringVar(&maxSlowdown, "max-slowdown", "10%", "how much the copy and the proof may raise the traffic's p99, or off")
 	flags.IntVar(&options.KillWorkers, "kill-workers", 0, "kill this many workers in the middle of the copy")
 	flags.BoolVar(&options.Drift, "drift", false, "change a row of the standby after the last switch, and time its report")
 	s.addRateFlags(flags)

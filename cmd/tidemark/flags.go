@@ -69,7 +69,7 @@ func verb(use, help string, do func(context.Context, cli.Session) error) *cobra.
 			if err != nil {
 				return err
 			}
-			return do(cmd.Context(), cli.Session{Output: output(cmd), Control: control})
+			return do(api.WithOperator(cmd.Context(), cli.Operator()), cli.Session{Output: output(cmd), Control: control})
 		})
 	})
 }

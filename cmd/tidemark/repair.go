@@ -5,12 +5,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/cli"
 )
 
 func repairCommand() *cobra.Command {
-	return verb("repair", `Copy every mismatched key again from the live side.
+	var request api.RepairRequest
+	command := verb("repair", `Copy every mismatched key again from the live side.
 
-It is safe under live writes. Exits 1 if any key still differs.`,
-		func(ctx context.Context, s cli.Session) error { return s.Repair(ctx) })
+It is safe under live writes. It refuses if the scrub finds that the live side is
+the damaged one. Exits 1 if any key still differs.`,
+		func(ctx context.Context, s cli.Session) error { return s.Repair(ctx, request) })
+	command.Flags().BoolVar(&request.AcceptDamage, "accept-damage", false, "copy from the live side even where it is known to be damaged")
+	return command
 }

@@ -6,21 +6,43 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/cli"
 	"github.com/tidemark/tidemark/internal/spec"
 )
 
 func throttleCommand() *cobra.Command {
-	var rate string
-	command := verb("throttle --max-rate RATE", `Cap how fast the copy and the proof read.
+	var rate, slowdown string
+	command := verb("throttle [--max-rate RATE] [--max-slowdown PERCENT]", `Set how fast the copy and the proof may read.
 
-They yield to production in any case. Replay is never capped.`, func(ctx context.Context, s cli.Session) error {
-		bytesPerSecond, err := spec.ParseSize(strings.TrimSuffix(rate, "/s"))
+They slow down by themselves to keep production's p99 within --max-slowdown.
+Replay is never held back.`, func(ctx context.Context, s cli.Session) error {
+		adjustment, err := adjustmentOf(rate, slowdown)
 		if err != nil {
-			return usagef("--max-rate: %w", err)
+			return err
 		}
-		return s.Throttle(ctx, bytesPerSecond)
+		return s.Throttle(ctx, adjustment)
 	})
 	command.Flags().StringVar(&rate, "max-rate", "", "bytes a second for the whole cluster, such as 200MB; 0 lifts the cap")
-	return require(command, "max-rate")
+	command.Flags().StringVar(&slowdown, "max-slowdown", "", "how much production's p99 may grow, such as 10%; off ignores it")
+	return command
+}
+
+func adjustmentOf(rate, slowdown string) (adjustment api.Adjustment, err error) {
+	if rate == "" && slowdown == "" {
+		return adjustment, usagef("give --max-rate, --max-slowdown or both")
+	}
+	if rate != "" {
+		adjustment.MaxBytesPerSecond = new(int64)
+		if *adjustment.MaxBytesPerSecond, err = spec.ParseSize(strings.TrimSuffix(rate, "/s")); err != nil {
+			return adjustment, usagef("--max-rate: %w", err)
+		}
+	}
+	if slowdown != "" {
+		adjustment.MaxSlowdownPercent = new(int)
+		if *adjustment.MaxSlowdownPercent, err = spec.ParseSlowdown(slowdown); err != nil {
+			return adjustment, usagef("--max-slowdown: %w", err)
+		}
+	}
+	return adjustment, nil
 }

@@ -10,11 +10,14 @@ import (
 
 func verifyCommand() *cobra.Command {
 	var full bool
+	var report string
 	command := verb("verify", `Print every key whose two copies differ.
 
 Waits until the proof covers every commit made before the command, and exits 1 if
-there is drift. With --json it also gives the positions on both sides and each
-table's counts, as a record to keep.`, func(ctx context.Context, s cli.Session) error { return s.Verify(ctx, full) })
+there is drift. --report writes a record to keep: the positions on both sides, each
+table's counts, what was read and when, every mismatch, and what the proof cannot
+see. --json prints the same.`, func(ctx context.Context, s cli.Session) error { return s.Verify(ctx, full, report) })
 	command.Flags().BoolVar(&full, "full", false, "first read all of both sides again")
+	command.Flags().StringVar(&report, "report", "", "also write the proof to this `file`, as JSON")
 	return command
 }

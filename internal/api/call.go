@@ -6,6 +6,7 @@ package api
 import (
 	"context"
 	"strings"
+	"unicode"
 )
 
 // Call names a call and fixes the types that it carries.
@@ -43,6 +44,29 @@ func WithRequestID(ctx context.Context, id string) context.Context {
 func RequestID(ctx context.Context) string {
 	id, _ := ctx.Value(requestKey{}).(string)
 	return id
+}
+
+// OperatorHeader carries the name of whoever runs a command, as they give it.
+const OperatorHeader = "Tidemark-Operator"
+
+type operatorKey struct{}
+
+// WithOperator returns the context of calls that someone makes.
+func WithOperator(ctx context.Context, name string) context.Context {
+	const maxBytes = 128
+	printable := strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return '?'
+	}, name[:min(len(name), maxBytes)])
+	return context.WithValue(ctx, operatorKey{}, printable)
+}
+
+// Operator returns who makes a call, or "".
+func Operator(ctx context.Context) string {
+	name, _ := ctx.Value(operatorKey{}).(string)
+	return name
 }
 
 // Refusal is a control node's answer that a call was refused or failed.

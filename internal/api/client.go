@@ -108,6 +108,7 @@ func (c *Client) post(ctx context.Context, address, name, id string, body []byte
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(RequestHeader, id)
+	request.Header.Set(OperatorHeader, Operator(ctx))
 	response, err := c.network.HTTPClient().Do(request)
 	if err != nil {
 		return err

@@ -44,7 +44,7 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	reply, err := h(WithRequestID(r.Context(), r.Header.Get(RequestHeader)), request)
+	reply, err := h(WithRequestID(WithOperator(r.Context(), r.Header.Get(OperatorHeader)), r.Header.Get(RequestHeader)), request)
 	if err == nil {
 		_, _ = w.Write(reply)
 		return

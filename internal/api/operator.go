@@ -20,7 +20,7 @@ var (
 	// Verify returns once the proof covers everything committed before the call.
 	Verify = Call[VerifyRequest, ProofReport]{"verify"}
 	// Repair copies every mismatched key again, and reports what is left.
-	Repair     = Call[Nothing, RepairReport]{"repair"}
+	Repair     = Call[RepairRequest, RepairReport]{"repair"}
 	Mismatches = Call[MismatchesRequest, MismatchPage]{"mismatches"}
 	Switch     = Call[SwitchRequest, SwitchReport]{"switch"}
 	// Adjust pauses, resumes or caps the migration.
@@ -70,17 +70,36 @@ type ProofReport struct {
 	Positions map[side.Role]side.Positions `json:"positions"`
 	Tables    []TableProof                 `json:"tables"`
 	Drift     int64                        `json:"drift"`
+
+	// Format is the version of this report's layout.
+	Format  int       `json:"format"`
+	By      string    `json:"by,omitempty"`
+	Started time.Time `json:"migration_started"`
+	// URLs are the sides', without passwords.
+	URLs   map[side.Role]string `json:"urls"`
+	Scrub  []Scrub              `json:"scrub"`
+	Damage []plan.Finding       `json:"damage,omitempty"`
+	// Unseen lists what the proof cannot see.
+	Unseen []string `json:"cannot_see"`
 }
 
 // TableProof is the latest sweep of one table.
 type TableProof struct {
 	Table string `json:"table"`
-	// Rows were read on the live side, and Keys on the standby.
+	// Rows were read on RowsFrom and looked up on the other side, where Keys were
+	// read. The two differ by the inserts and deletes made meanwhile.
+	RowsFrom side.Role `json:"rows_from"`
 	Rows     int64     `json:"rows"`
 	Keys     int64     `json:"keys"`
 	Bytes    int64     `json:"bytes"`
 	Started  time.Time `json:"started"`
 	Finished time.Time `json:"finished"`
+}
+
+// RepairRequest asks for the mismatched keys to be copied again.
+type RepairRequest struct {
+	// AcceptDamage goes ahead although the scrub has found the live side damaged.
+	AcceptDamage bool `json:"accept_damage,omitempty"`
 }
 
 // RepairReport counts the keys that a repair tried, and those that still differ.

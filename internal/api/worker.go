@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/throttle"
 )
 
 // The workers' calls.
@@ -40,8 +42,23 @@ type Report struct {
 	Answers []Answer     `json:"answers,omitempty"`
 	// Replay counts what has been done since the last report.
 	Replay Replay `json:"replay,omitzero"`
+	// PacedBytes is what tasks have taken of the budget since the last report.
+	PacedBytes int64 `json:"paced_bytes,omitempty"`
+	// Hot is sent every few seconds, hottest first.
+	Hot []SampledKey `json:"hot,omitempty"`
 	// Error is the latest failure since the last report.
 	Error string `json:"error,omitempty"`
+}
+
+// MaxHotKeys is the most hot keys in a report, and in the status.
+const MaxHotKeys = 5
+
+// SampledKey is a key that turned up in a sample of the changes.
+type SampledKey struct {
+	Table           string     `json:"table"`
+	Key             record.Key `json:"key"`
+	Samples         int        `json:"samples"`
+	WritesPerSecond float64    `json:"writes_per_second"`
 }
 
 // FeedReport is one feed's progress.
@@ -60,11 +77,13 @@ type FeedReport struct {
 // TaskReport is one task's progress.
 type TaskReport struct {
 	ID uint64 `json:"id"`
-	// Claim is the order's. Tally counts from the start of that claim.
+	// Claim is the order's. Run rises each time that the worker starts a task
+	// afresh, and Tally counts from then.
 	Claim uint64     `json:"claim"`
+	Run   uint64     `json:"run"`
 	Tally plan.Tally `json:"tally"`
 	// Rest is what remains, unless the task is Done. Shed is what the worker has
-	// cut off its range, in order, since the start of the claim.
+	// cut off its range, in order, since the start of the run.
 	Rest  side.Range   `json:"rest"`
 	Shed  []side.Range `json:"shed,omitempty"`
 	Done  bool         `json:"done,omitempty"`
@@ -79,9 +98,9 @@ type Orders struct {
 	Feeds     []FeedOrder `json:"feeds,omitempty"`
 	Tasks     []TaskOrder `json:"tasks,omitempty"`
 	Questions []Question  `json:"questions,omitempty"`
-	// BytesPerSecond is the worker's share of the budget, or 0 for no limit.
-	BytesPerSecond float64       `json:"bytes_per_second,omitempty"`
-	Interval       time.Duration `json:"interval"`
+	// Rate is the worker's share of the budget.
+	Rate     throttle.Rate `json:"rate,omitzero"`
+	Interval time.Duration `json:"interval"`
 }
 
 // FeedOrder has a worker run a feed.

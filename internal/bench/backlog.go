@@ -42,7 +42,7 @@ type Drain struct {
 func Backlog(ctx context.Context, c *Cluster, w Workload, changes int64, say Narrator) *BacklogReport {
 	report := &BacklogReport{}
 	play(ctx, c, w, say, &report.Outcome, func(r *run) (err error) {
-		if err := r.startMigration(ctx, 0); err != nil {
+		if err := r.startMigration(ctx, 0, new(0)); err != nil {
 			return err
 		}
 		if report.Forward, err = r.drain(ctx, side.Source, changes); err != nil {

@@ -26,6 +26,8 @@ type MigrateOptions struct {
 	// Hold is how long traffic runs after each switch.
 	Hold              time.Duration `json:"hold_nanoseconds"`
 	MaxBytesPerSecond int64         `json:"max_bytes_per_second"`
+	// MaxSlowdownPercent is as in spec.File.
+	MaxSlowdownPercent *int `json:"max_slowdown_percent,omitempty"`
 	// KillWorkers are killed in the middle of the copy, and stay down.
 	KillWorkers int `json:"kill_workers"`
 	// Drift changes a row of the standby after the last switch.
@@ -124,7 +126,7 @@ func (m *migration) warmUp(ctx context.Context) error {
 
 func (m *migration) bringToReady(ctx context.Context) error {
 	m.started = time.Now()
-	if err := m.startMigration(ctx, m.Options.MaxBytesPerSecond); err != nil {
+	if err := m.startMigration(ctx, m.Options.MaxBytesPerSecond, m.Options.MaxSlowdownPercent); err != nil {
 		return err
 	}
 	m.Say("Started the migration to the document store.")

@@ -117,12 +117,12 @@ func (r *run) restore(ctx context.Context) error {
 	return nil
 }
 
-func (r *run) startMigration(ctx context.Context, maxBytesPerSecond int64) error {
+func (r *run) startMigration(ctx context.Context, maxBytesPerSecond int64, maxSlowdownPercent *int) error {
 	file, err := r.data.MigrationFile(r.URLs[side.Source], r.URLs[side.Target])
 	if err != nil {
 		return err
 	}
-	file.MaxBytesPerSecond = maxBytesPerSecond
+	file.MaxBytesPerSecond, file.MaxSlowdownPercent = maxBytesPerSecond, maxSlowdownPercent
 	return r.Start(ctx, file)
 }
 

@@ -47,7 +47,7 @@ func TestVerifyListsEveryPageAsOneDocument(t *testing.T) {
 	} {
 		answers := append([]any{api.ProofReport{}}, c.pages...)
 		s, out := session(true, answers...)
-		err := s.Verify(t.Context(), false)
+		err := s.Verify(t.Context(), false, "")
 		var got struct {
 			Mismatches []api.Mismatch
 			Error      *api.Refusal
@@ -57,7 +57,7 @@ func TestVerifyListsEveryPageAsOneDocument(t *testing.T) {
 			t.Errorf("%s: got %v and %s", name, err, out)
 		}
 		s, out = session(false, answers...)
-		if err := s.Verify(t.Context(), false); (err != nil) != c.fails || strings.Count(out.String(), "[9007199254740993]") != c.listed ||
+		if err := s.Verify(t.Context(), false, ""); (err != nil) != c.fails || strings.Count(out.String(), "[9007199254740993]") != c.listed ||
 			strings.Contains(out.String(), "No mismatches") == c.fails {
 			t.Errorf("%s: got %v and %s", name, err, out)
 		}

@@ -78,7 +78,7 @@ func checkText(report api.CheckReport, success string) string {
 
 // Switch makes a side live, and prints the pause.
 func (s Session) Switch(ctx context.Context, request api.SwitchRequest) error {
-	request.By = operator()
+	request.By = api.Operator(ctx)
 	report, err := api.Switch.Do(ctx, s.Control, request)
 	switch {
 	case err != nil:
@@ -89,8 +89,8 @@ func (s Session) Switch(ctx context.Context, request api.SwitchRequest) error {
 	return s.Print(report, fmt.Sprintf("The %s is live. Writes paused for %s.", report.Live, duration(report.PauseSeconds)))
 }
 
-// operator names who runs the command, as far as the machine can tell.
-func operator() string {
+// Operator names who runs the command, as far as the machine can tell.
+func Operator() string {
 	name := fmt.Sprint("uid ", os.Getuid())
 	if account, err := user.Current(); err == nil {
 		name = account.Username
@@ -99,13 +99,24 @@ func operator() string {
 	return name + "@" + host
 }
 
-// Throttle caps the copy and the proof. 0 lifts the cap.
-func (s Session) Throttle(ctx context.Context, bytesPerSecond int64) error {
-	done := "The cap is lifted. The copy and the proof still yield to production."
-	if bytesPerSecond > 0 {
-		done = fmt.Sprintf("The copy and the proof are capped at %s/s.", size(bytesPerSecond))
+// Throttle changes the cap on the copy and the proof, or how far they yield to production.
+func (s Session) Throttle(ctx context.Context, adjustment api.Adjustment) error {
+	var done []string
+	switch rate := adjustment.MaxBytesPerSecond; {
+	case rate == nil:
+	case *rate == 0:
+		done = append(done, "The cap is lifted.")
+	default:
+		done = append(done, fmt.Sprintf("The copy and the proof are capped at %s/s.", size(*rate)))
 	}
-	return Command(ctx, s, api.Adjust, api.Adjustment{MaxBytesPerSecond: &bytesPerSecond}, done)
+	switch percent := adjustment.MaxSlowdownPercent; {
+	case percent == nil:
+	case *percent == 0:
+		done = append(done, "The copy and the proof no longer yield to production.")
+	default:
+		done = append(done, fmt.Sprintf("The copy and the proof may raise production's p99 by %d%%.", *percent))
+	}
+	return Command(ctx, s, api.Adjust, adjustment, strings.Join(done, " "))
 }
 
 // Command makes a call that has no reply, and says that it is done.

@@ -6,17 +6,25 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
 )
 
 // Verify brings the proof up to date and prints every mismatched key, holding
-// one page of them at a time. It fails if there is any.
-func (s Session) Verify(ctx context.Context, full bool) error {
+// one page of them at a time. It fails if there is any. With a reportPath, it
+// also writes the JSON form there.
+func (s Session) Verify(ctx context.Context, full bool, reportPath string) error {
 	report, err := api.Verify.Do(ctx, s.Control, api.VerifyRequest{Full: full})
+	if err == nil && reportPath != "" {
+		err = s.saveProof(ctx, reportPath, report)
+	}
 	if err != nil {
 		return err
 	}
@@ -30,6 +38,26 @@ func (s Session) Verify(ctx context.Context, full bool) error {
 		return ErrShown
 	}
 	return err
+}
+
+// saveProof leaves a whole report at path, or what was there before.
+func (s Session) saveProof(ctx context.Context, path string, report api.ProofReport) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	if err != nil {
+		return fmt.Errorf("write the report: %w", err)
+	}
+	defer os.Remove(file.Name())
+	out := bufio.NewWriter(file)
+	if _, err = s.writeProofJSON(ctx, out, report); errors.Is(err, ErrShown) {
+		err = errors.New("the list of mismatches broke off")
+	}
+	if err = errors.Join(err, out.Flush(), file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return fmt.Errorf("write the report: %w", err)
+	}
+	return nil
 }
 
 func (s Session) eachMismatch(ctx context.Context, visit func(index int64, m api.Mismatch) error) (listed int64, err error) {
@@ -66,6 +94,9 @@ func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.P
 	if drift := cmp.Or(listed, report.Drift); drift > 0 {
 		verdict = fmt.Sprintf("%s. Copy them again from the %s with: tidemark repair", plural(drift, "mismatched key"), report.Live)
 	}
+	for _, finding := range report.Damage {
+		verdict += fmt.Sprintf("\nAt %s, %v. %s", finding.Time.Format(time.RFC3339), finding, strings.Join(finding.Keys, " "))
+	}
 	_, err = fmt.Fprintf(out, "The proof covers a sweep of %s in %s, and every change since.\n%s\n",
 		plural(rows, "row"), plural(len(report.Tables), "table"), verdict)
 	return listed, err
@@ -96,8 +127,8 @@ func (s Session) writeProofJSON(ctx context.Context, out io.Writer, report api.P
 }
 
 // Repair copies every mismatched key again, and fails if any still differs.
-func (s Session) Repair(ctx context.Context) error {
-	report, err := api.Repair.Do(ctx, s.Control, api.Nothing{})
+func (s Session) Repair(ctx context.Context, request api.RepairRequest) error {
+	report, err := api.Repair.Do(ctx, s.Control, request)
 	if err != nil {
 		return err
 	}

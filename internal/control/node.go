@@ -65,6 +65,11 @@ func (n *Node) Run(ctx context.Context) {
 			_, _ = n.records.Refresh(ctx)
 		}
 	})
+	duties.Go(func() {
+		for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; pause = leader.AttendanceInterval {
+			_ = n.records.Attend(ctx, n.address) // The status then shows this node as silent.
+		}
+	})
 	for ctx.Err() == nil {
 		term, err := n.campaign(ctx)
 		if err == nil {

@@ -36,6 +36,8 @@ type Job struct {
 	After      side.Positions `json:"after,omitempty"`
 	// Repair has a Sweep mend what it finds.
 	Repair bool `json:"repair,omitempty"`
+	// Damage narrows a Sweep to the search for the keys of some damage.
+	Damage *Damage `json:"damage,omitempty"`
 }
 
 // HasShard reports whether the job covers a standby shard.
@@ -48,18 +50,23 @@ type TaskKind string
 const (
 	// CopyRows loads a range of the source into the target.
 	CopyRows TaskKind = "copy"
-	// SweepRows looks for a range of the live side's rows on the standby.
+	// SweepRows looks for a range of one side's rows on the other.
 	SweepRows TaskKind = "rows"
-	// SweepKeys looks for a range of the standby's keys on the live side.
+	// SweepKeys looks for a range of one side's keys on the other.
 	SweepKeys TaskKind = "keys"
 )
 
+// KeyCostBytes is what a key that is read without its row takes of the budget.
+const KeyCostBytes = 128
+
 // Task is what remains of one range of one job.
 type Task struct {
-	ID    uint64     `json:"id"`
-	Job   uint64     `json:"job"`
-	Kind  TaskKind   `json:"kind"`
-	Table string     `json:"table"`
+	ID    uint64   `json:"id"`
+	Job   uint64   `json:"job"`
+	Kind  TaskKind `json:"kind"`
+	Table string   `json:"table"`
+	// Side is the one that is scanned, and that made Range.
+	Side  side.Role  `json:"side"`
 	Range side.Range `json:"range"`
 }
 

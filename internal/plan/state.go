@@ -105,6 +105,18 @@ func (s *State) Skips(role side.Role, stream int, change *side.Change) bool {
 	return table.Halt != "" || ok && !through.Before(change.Position)
 }
 
+// LimitSkips keeps readers of a side from passing over any change after these
+// positions. A shard that has lost data gives out its positions again.
+func (s *State) LimitSkips(role side.Role, limits side.Positions) {
+	for _, table := range s.Tables {
+		for stream, limit := range limits {
+			if through, ok := table.Skip[role][stream]; ok {
+				table.Skip[role][stream] = side.Earlier(through, limit)
+			}
+		}
+	}
+}
+
 // Unsettled returns a test of whether a table's two copies are not yet meant to
 // be equal, because it is halted or its copy is still to close.
 func (s *State) Unsettled() func(table string) bool {

@@ -50,9 +50,12 @@ type Verdict struct {
 	Detail string `json:"detail,omitempty"`
 }
 
+// Rejected reports whether the lane tried to write the row, and could not.
+func (v Verdict) Rejected() bool { return v.Repair && v.Detail != "" }
+
 // Retrial returns the suspect to ask about again. A row that was rejected is
 // also written again, since what stood in its way may have gone.
 func (v Verdict) Retrial() Suspect {
-	v.Repair = v.Repair && v.Detail != ""
+	v.Repair = v.Rejected()
 	return v.Suspect
 }

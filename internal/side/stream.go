@@ -165,4 +165,8 @@ type Streamer interface {
 	// RenewLog makes a stream that failed with ErrHistoryLost readable again
 	// from the next Head on. It does no harm to a stream that is whole.
 	RenewLog(ctx context.Context, stream int) error
+
+	// DropLog stops keeping a stream up to its present head, whoever reads it.
+	// Reading on may then fail with ErrHistoryLost.
+	DropLog(ctx context.Context, stream int) error
 }

@@ -120,6 +120,7 @@ func (r *reader) file(root *yaml.Node) *File {
 		"mapping":           func(n *yaml.Node) { f.Mapping = r.rules(n) },
 		"allow_cross_shard": func(n *yaml.Node) { f.AllowCrossShard = r.flag(n, "allow_cross_shard") },
 		"max_rate":          func(n *yaml.Node) { f.MaxBytesPerSecond = r.size(n, "max_rate", "/s") },
+		"max_slowdown":      func(n *yaml.Node) { f.MaxSlowdownPercent = r.slowdown(n) },
 		"max_retained_log":  func(n *yaml.Node) { f.MaxRetainedLogBytes = r.size(n, "max_retained_log", "") },
 	}, "name", "source", "target")
 	return &f
@@ -131,6 +132,15 @@ func (r *reader) name(n *yaml.Node) string {
 		r.fail(n, "name must be one line of at most %d bytes", maxNameBytes)
 	}
 	return name
+}
+
+func (r *reader) slowdown(n *yaml.Node) *int {
+	text := r.text(n, "max_slowdown")
+	percent, err := ParseSlowdown(text)
+	if err != nil && text != "" {
+		r.fail(n, "max_slowdown: %v", err)
+	}
+	return &percent
 }
 
 var urlStart = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// MaxSuspects is the most suspects in one trial, and MaxWaitingTrials the
-	// most trials that a follower queues.
-	MaxSuspects      = 256
+	// MaxSuspects is the most suspects in one trial.
+	MaxSuspects = 256
+	// MaxWaitingTrials is the most trials that a follower queues.
 	MaxWaitingTrials = 64
 	// trialsInFlight bounds the live rows that a follower holds.
 	trialsInFlight = 2

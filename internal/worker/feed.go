@@ -30,6 +30,7 @@ type feed struct {
 	scope      *scope
 	state      *plan.State
 	counts     *replay.Counts
+	hot        *sketch
 	lag, proof replay.Gauge
 
 	mu          sync.Mutex
@@ -43,7 +44,7 @@ type feed struct {
 
 func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
 	for id, f := range w.feeds {
-		if !slices.ContainsFunc(orders, func(order api.FeedOrder) bool { return order.Feed == id }) {
+		if !slices.ContainsFunc(orders, func(order api.FeedOrder) bool { return order.Feed == id && !f.outrun(order) }) {
 			f.stop()
 			delete(w.feeds, id)
 		}
@@ -51,12 +52,20 @@ func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
 	for _, order := range orders {
 		f := w.feeds[order.Feed]
 		if f == nil {
-			f = &feed{id: order.Feed, scope: w.scope, state: w.state, counts: &w.counts, checkpoints: order.Lanes}
+			f = &feed{id: order.Feed, scope: w.scope, state: w.state, counts: &w.counts, hot: &w.hot, checkpoints: order.Lanes}
 			w.feeds[order.Feed] = f
 			f.start(ctx, w, f.describe(), f.run)
 		}
 		f.release(order.Release)
 	}
+}
+
+// outrun reports whether another worker has had the feed meanwhile and taken it
+// further. The stream may no longer reach back to where this one stands.
+func (f *feed) outrun(order api.FeedOrder) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return plan.LeastProven(f.checkpoints).Before(plan.LeastProven(order.Lanes))
 }
 
 func (f *feed) describe() string {
@@ -105,7 +114,7 @@ func (f *feed) prepare() (after side.Position, read func(context.Context, side.L
 	f.followers = nil
 	for _, checkpoint := range f.checkpoints {
 		follower := verify.NewFollower(checker, f.id.Stream, checkpoint.Proven, unsettled)
-		f.followers, config.Followers = append(f.followers, follower), append(config.Followers, follower)
+		f.followers, config.Followers = append(f.followers, follower), append(config.Followers, sampled{follower, f.hot})
 	}
 	f.lanes = replay.NewFeed(config)
 	return f.lanes.Start(), f.lanes.Run

@@ -20,6 +20,7 @@ const keyChunkBytes = 512 << 10
 type task struct {
 	routine
 	order api.TaskOrder
+	run   uint64
 	walk  *snapshot.Walk
 }
 
@@ -33,7 +34,8 @@ func (w *worker) obeyTasks(ctx context.Context, orders []api.TaskOrder) {
 	for _, order := range orders {
 		t := w.tasks[order.Claim]
 		if t == nil {
-			t = &task{order: order, walk: snapshot.NewWalk(order.Task.Range)}
+			w.runs++
+			t = &task{order: order, run: w.runs, walk: snapshot.NewWalk(order.Task.Range)}
 			w.tasks[order.Claim] = t
 			t.start(ctx, w, fmt.Sprintf("%s of table %q", order.Task.Kind, order.Task.Table), w.work(order.Task, t.walk))
 		}
@@ -53,23 +55,36 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	direction, sweeper := checker.Direction, verify.Sweeper{Checker: checker, Table: table, Repair: job.Repair}
 
 	var handle snapshot.Handler
-	from, request := direction.Live, side.ScanRequest{Table: table, MaxBytes: snapshot.ChunkBytes(w.scope.sides.Target.Layout())}
-	switch t.Kind {
-	case plan.CopyRows:
+	request := side.ScanRequest{Table: table, MaxBytes: snapshot.ChunkBytes(w.scope.sides.Target.Layout())}
+	switch live := t.Side == w.state.Live; {
+	case t.Kind == plan.CopyRows:
 		handle = snapshot.Copier{Target: direction.Standby, Job: job, Table: table, Hold: w.scope.tracker.Await, Accuse: checker.Accuse}.Load
-	case plan.SweepRows:
-		handle = sweeper.Rows
-	case plan.SweepKeys:
-		from, handle = direction.Standby, sweeper.Keys
+	case t.Kind == plan.SweepRows && live:
+		handle = sweeper.LiveRows
+	case t.Kind == plan.SweepRows:
+		handle = sweeper.StandbyRows
+	case live:
+		handle = sweeper.LiveKeys
+	default:
+		handle = sweeper.StandbyKeys
+	}
+	if t.Kind == plan.SweepKeys {
 		request.KeysOnly, request.MaxBytes = true, keyChunkBytes
 	}
-	return func(ctx context.Context) error { return walk.Run(ctx, from, request, w.pacer.Pace, handle) }
+	reader := &pacedReader{Reader: w.scope.sides.Side(t.Side), worker: w}
+	return func(ctx context.Context) error {
+		// A task of one chunk ends before it has paid, so the next one waits instead.
+		if err := w.pacer.Pace(ctx, 0); err != nil {
+			return err
+		}
+		return walk.Run(ctx, reader, request, reader.pace, handle)
+	}
 }
 
 func (t *task) report() api.TaskReport {
 	progress := t.walk.Progress()
 	return api.TaskReport{
-		ID: t.order.Task.ID, Claim: t.order.Claim, Fault: t.fault.Swap(nil),
+		ID: t.order.Task.ID, Claim: t.order.Claim, Run: t.run, Fault: t.fault.Swap(nil),
 		Tally: progress.Tally, Rest: progress.Rest, Shed: progress.Shed, Done: progress.Done,
 	}
 }

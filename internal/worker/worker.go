@@ -50,10 +50,11 @@ type Config struct {
 
 type worker struct {
 	Config
-	instance string
-	pacer    throttle.Pacer
-	counts   replay.Counts
-	checked  atomic.Int64
+	instance       string
+	pacer          throttle.Pacer
+	counts         replay.Counts
+	checked, paced atomic.Int64
+	hot            sketch
 	// news asks for a report ahead of time.
 	news    chan struct{}
 	running sync.WaitGroup
@@ -64,6 +65,7 @@ type worker struct {
 	scope    *scope
 	feeds    map[plan.Feed]*feed
 	tasks    map[uint64]*task
+	runs     uint64
 
 	mu      sync.Mutex
 	answers []api.Answer
@@ -86,6 +88,7 @@ func Run(ctx context.Context, config Config) error {
 	w := &worker{
 		Config: config, instance: rand.Text(), news: make(chan struct{}, 1),
 		state: &plan.State{}, feeds: map[plan.Feed]*feed{}, tasks: map[uint64]*task{},
+		hot: sketch{since: time.Now(), counts: map[sampledKey]int{}},
 	}
 	defer w.running.Wait()
 	defer w.leave()
@@ -114,7 +117,8 @@ func (w *worker) heartbeat(ctx context.Context) (api.Orders, error) {
 	report := api.Report{
 		Worker: w.Name, Instance: w.instance, Slots: w.Slots,
 		StateRevision: w.revision, Migration: w.state.Migration, Generation: w.state.Generation,
-		Replay: api.Replay{Changes: w.counts.Changes.Swap(0), Writes: w.counts.Writes.Swap(0), CheckedBytes: w.checked.Swap(0)},
+		Replay:     api.Replay{Changes: w.counts.Changes.Swap(0), Writes: w.counts.Writes.Swap(0), CheckedBytes: w.checked.Swap(0)},
+		PacedBytes: w.paced.Swap(0), Hot: w.hot.take(),
 	}
 	for _, f := range w.feeds {
 		report.Feeds = append(report.Feeds, f.report())
@@ -149,7 +153,7 @@ func (w *worker) obey(ctx context.Context, orders api.Orders) error {
 	if err := w.enter(ctx); err != nil {
 		return err
 	}
-	w.pacer.SetRate(orders.BytesPerSecond)
+	w.pacer.SetRate(orders.Rate)
 	w.obeyFeeds(ctx, orders.Feeds)
 	w.obeyTasks(ctx, orders.Tasks)
 	for _, question := range orders.Questions {

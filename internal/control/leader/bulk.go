@@ -55,6 +55,11 @@ func (l *Leader) copy(ctx context.Context, now schedule.Situation, job plan.Job)
 // sweep compares a job's tables, and ends once its suspects have their verdicts.
 func (l *Leader) sweep(ctx context.Context, now schedule.Situation, job plan.Job) error {
 	if !l.board.Planned(job.ID) {
+		if job.Damage != nil {
+			if err := mend(ctx, now.Sides, job.Damage); err != nil {
+				return err
+			}
+		}
 		// From then on the lanes read back every change to these tables.
 		if err := awaitLanes(ctx, now, job); err != nil {
 			return err
@@ -121,11 +126,19 @@ func (l *Leader) moveGates(ctx context.Context, now schedule.Situation, job plan
 	})
 }
 
-// planTasks cuts a job's tables into ranges, the largest tables first.
 func (l *Leader) planTasks(ctx context.Context, now schedule.Situation, job plan.Job) error {
+	sizes, tasks, err := l.cutTasks(ctx, now, job)
+	if err == nil {
+		l.board.Plan(job, sizes, tasks)
+	}
+	return err
+}
+
+// cutTasks cuts a job's tables into ranges, the largest tables first.
+func (l *Leader) cutTasks(ctx context.Context, now schedule.Situation, job plan.Job) (map[string]side.Size, []plan.Task, error) {
 	estimates, err := now.Sides.Source.Sizes(ctx)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	tables := l.tablesOf(now, job)
 	sizes, total := map[string]side.Size{}, int64(0)
@@ -142,35 +155,43 @@ func (l *Leader) planTasks(ctx context.Context, now schedule.Situation, job plan
 	group.SetLimit(splitsInFlight)
 	for i, t := range tables {
 		group.Go(func() (err error) {
-			tasks[i], err = tasksOf(groupCtx, now.Direction, job, t, int(sizes[t.Name].Bytes/taskBytes)+1)
+			tasks[i], err = tasksOf(groupCtx, now, job, t, int(sizes[t.Name].Bytes/taskBytes)+1)
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	l.board.Plan(job, sizes, slices.Concat(tasks...))
-	return nil
+	err = group.Wait()
+	return sizes, slices.Concat(tasks...), err
 }
 
 // tasksOf cuts one table into about n ranges for each pass that a job makes.
-func tasksOf(ctx context.Context, d plan.Direction, job plan.Job, t *record.Table, n int) (tasks []plan.Task, err error) {
-	cut := func(s side.Side, kind plan.TaskKind, n int) error {
+func tasksOf(ctx context.Context, now schedule.Situation, job plan.Job, t *record.Table, n int) (tasks []plan.Task, err error) {
+	cut := func(role side.Role, kind plan.TaskKind, n int) error {
 		ranges := []side.Range{{}}
 		if n > 1 {
-			if ranges, err = s.Split(ctx, t, side.Range{}, n); err != nil {
+			if ranges, err = now.Sides.Side(role).Split(ctx, t, side.Range{}, n); err != nil {
 				return fmt.Errorf("split table %q: %w", t.Name, err)
 			}
 		}
 		for _, r := range ranges {
-			tasks = append(tasks, plan.Task{Kind: kind, Table: t.Name, Range: r})
+			tasks = append(tasks, plan.Task{Kind: kind, Table: t.Name, Side: role, Range: r})
 		}
 		return nil
 	}
-	if job.Kind == plan.Copy {
-		err = cut(d.Live, plan.CopyRows, n)
-	} else if err = cut(d.Live, plan.SweepRows, n); err == nil {
-		err = cut(d.Standby, plan.SweepKeys, (n+1)/2)
+	switch live := now.State.Live; {
+	case job.Kind == plan.Copy:
+		err = cut(live, plan.CopyRows, n)
+	case job.Damage != nil:
+		// Only the other side knows a key that the damage removed, and it cannot read the ranges.
+		for _, part := range job.Damage.Parts {
+			if part.Table == t.Name {
+				tasks = append(tasks, plan.Task{Kind: plan.SweepRows, Table: t.Name, Side: job.Damage.Side, Range: part.Range})
+			}
+		}
+		err = cut(job.Damage.Side.Other(), plan.SweepKeys, (n+1)/2)
+	default:
+		if err = cut(live, plan.SweepRows, n); err == nil {
+			err = cut(live.Other(), plan.SweepKeys, (n+1)/2)
+		}
 	}
 	return tasks, err
 }

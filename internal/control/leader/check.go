@@ -18,6 +18,9 @@ const (
 	// The estimate assumes that each slot of a worker copies, or sweeps, this much.
 	slotRowsPerSecond  = 25_000
 	slotBytesPerSecond = 25 << 20
+	// It assumes that a node can scrub this much, and warns past promisedPeriod.
+	nodeScrubBytesPerSecond = 200 << 20
+	promisedPeriod          = 10 * time.Minute
 )
 
 // Check implements api.Check.
@@ -31,12 +34,14 @@ type checker struct {
 	api.CheckReport
 	plan plan.Plan
 	open side.Opener
+	// scrubNodes has the sides that scrub themselves.
+	scrubNodes map[side.Role]int
 }
 
 func (l *Leader) check(ctx context.Context, file spec.File) (api.CheckReport, []*record.Table) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	c := checker{CheckReport: api.CheckReport{Problems: []side.Problem{}}, plan: plan.Plan{File: file}, open: l.steward.Open}
+	c := checker{CheckReport: api.CheckReport{Problems: []side.Problem{}}, plan: plan.Plan{File: file}, open: l.steward.Open, scrubNodes: map[side.Role]int{}}
 	if c.with(ctx, side.Source, func(source side.Side) error { return c.describe(ctx, source) }) {
 		c.with(ctx, side.Source, func(source side.Side) error { return c.checkSource(ctx, source) })
 	}
@@ -64,6 +69,9 @@ func (c *checker) with(ctx context.Context, role side.Role, do func(side.Side) e
 	s, err := c.open(openCtx, c.plan.Config(role))
 	if err == nil {
 		defer s.Close()
+		if scrubber, ok := s.(side.Scrubber); ok {
+			c.scrubNodes[role] = scrubber.ScrubNodes()
+		}
 		err = do(s)
 	}
 	if err != nil {
@@ -104,4 +112,26 @@ func (c *checker) estimate(slots int) {
 		c.SweepSeconds = max(c.SweepSeconds, float64(c.Bytes)/float64(limit))
 	}
 	c.Seconds = 2 * c.SweepSeconds
+	if c.ScrubSeconds = c.scrubSeconds(); c.ScrubSeconds > promisedPeriod.Seconds() {
+		c.Problems = append(c.Problems, side.Problem{
+			Text: fmt.Sprintf("damage that no log shows would be looked for only every %.0f minutes", c.ScrubSeconds/60),
+			Fix:  "add workers or nodes, or raise max_rate", Warning: true,
+		})
+	}
+}
+
+// scrubSeconds estimates the period of the search for silent damage.
+func (c *checker) scrubSeconds() float64 {
+	// A sweep reads the data once, for both sides. Scrubs read it on each.
+	cost, least := sweepCost(c.Size), repeatInterval.Seconds()
+	seconds := max(cost/repeatRate(c.Size), c.SweepSeconds)
+	if nodes := min(c.scrubNodes[side.Source], c.scrubNodes[side.Target]); nodes > 0 {
+		perNode := float64(c.Bytes) / float64(nodes)
+		cost, least = 2*float64(c.Bytes), scrubInterval.Seconds()
+		seconds = max(min(perNode/leastScrubBytesPerSecond, scrubPeriod.Seconds()), perNode/nodeScrubBytesPerSecond)
+	}
+	if limit := c.plan.File.MaxBytesPerSecond; limit > 0 {
+		seconds = max(seconds, cost/float64(limit))
+	}
+	return max(seconds, least)
 }

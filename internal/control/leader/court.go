@@ -42,10 +42,12 @@ type court struct {
 	// Only the round touches these.
 	lastQuestion           uint64
 	nextBatch, nextRetrial string
+	nextRejection          string
 	retried                time.Time
 
 	mu sync.Mutex
-	// waitingSince is set while some suspects have gone without a verdict.
+	// oldest is the first batch of suspects without a verdict, since waitingSince.
+	oldest       string
 	waitingSince time.Time
 }
 
@@ -80,13 +82,13 @@ func (c *court) answer(answers []api.Answer) {
 	}
 }
 
-func (c *court) setWaiting(waiting bool) {
+func (c *court) setWaiting(batches []records.Batch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !waiting {
-		c.waitingSince = time.Time{}
-	} else if c.waitingSince.IsZero() {
-		c.waitingSince = time.Now()
+	if len(batches) == 0 {
+		c.waitingSince, c.oldest = time.Time{}, ""
+	} else if batches[0].Name != c.oldest {
+		c.waitingSince, c.oldest = time.Now(), batches[0].Name
 	}
 }
 
@@ -136,7 +138,7 @@ func (l *Leader) holdCourt(ctx context.Context, now schedule.Situation) error {
 		c.nextBatch = batches[roundBatches-1].Name
 	}
 	if from == "" {
-		c.setWaiting(len(batches) > 0)
+		c.setWaiting(batches)
 	}
 	suspects, err := c.retrial(ctx)
 	if err != nil {
@@ -163,9 +165,11 @@ func (c *court) retrial(ctx context.Context) (suspects []plan.Suspect, err error
 		return nil, nil
 	}
 	c.retried = time.Now()
-	var verdicts []plan.Verdict
-	verdicts, c.nextRetrial, err = c.term.Drift(ctx, c.nextRetrial, retrialKeys)
-	for _, verdict := range verdicts {
+	var verdicts, rejections []plan.Verdict
+	if verdicts, c.nextRetrial, err = c.term.Drift(ctx, c.nextRetrial, retrialKeys); len(verdicts) > 0 && err == nil {
+		rejections, c.nextRejection, err = c.term.Rejections(ctx, c.nextRejection, retrialKeys)
+	}
+	for _, verdict := range append(verdicts, rejections...) {
 		suspects = append(suspects, verdict.Retrial())
 	}
 	if err == nil && len(verdicts) == 0 {

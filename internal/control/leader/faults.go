@@ -13,10 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const (
-	fenceInterval     = 2 * time.Second
-	retentionInterval = 2 * time.Second
-)
+const fenceInterval = 2 * time.Second
 
 func (l *Leader) handleFaults(ctx context.Context) {
 	for {
@@ -107,14 +104,6 @@ func (l *Leader) inspectFences(ctx context.Context, now schedule.Situation) erro
 	restoring := slices.ContainsFunc(now.State.Jobs, func(j plan.Job) bool { return j.Kind == plan.Reset && j.Shards == nil })
 	if fault, ok := errors.AsType[*plan.Fault](err); ok && !restoring {
 		return l.handle(ctx, schedule.Fault{Fault: *fault, Generation: now.State.Generation})
-	}
-	return err
-}
-
-func (l *Leader) inspectRetention(ctx context.Context, now schedule.Situation) error {
-	bytes, err := now.Direction.Live.RetainedBytes(ctx)
-	if err == nil {
-		l.retainedBytes.Store(bytes)
 	}
 	return err
 }

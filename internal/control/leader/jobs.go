@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/control/schedule"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
 )
 
 const jobRetryPause = 200 * time.Millisecond
@@ -67,6 +68,7 @@ func (l *Leader) undertakings(state *plan.State) map[undertaking]func(context.Co
 	case state.Stage == plan.Ending:
 		wanted[key] = func(ctx context.Context) error { return l.retire(ctx, state) }
 	case state.Stage == plan.Running && state.Halt == "":
+		wanted[key] = l.scrub
 		for _, job := range state.Jobs {
 			key.job = job.ID
 			wanted[key] = func(ctx context.Context) error { return l.runJob(ctx, state.Migration, job) }
@@ -121,6 +123,12 @@ func (l *Leader) complete(ctx context.Context, now schedule.Situation, job plan.
 			return records.ErrNoChange
 		}
 		e.RemoveJobs(func(j plan.Job) bool { return j.ID == job.ID })
+		if job.Kind == plan.Reset || job.Kind == plan.Rewatch {
+			// These watches now start at the head, and have nothing to pass over.
+			for _, shard := range job.Shards {
+				e.LimitSkips(e.Live.Other(), side.Positions{shard: {}})
+			}
+		}
 		if next != nil {
 			e.AddJob(*next)
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark/tidemark/internal/control/steward"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
 )
 
 const (
@@ -37,18 +38,21 @@ const (
 
 // Leader is one term of leadership.
 type Leader struct {
-	steward *steward.Steward
-	term    *records.Term
-	board   *schedule.Board
-	court   court
-	notices notices
-	faults  chan schedule.Fault
+	steward  *steward.Steward
+	term     *records.Term
+	board    *schedule.Board
+	court    court
+	notices  notices
+	governor governor
+	forecast forecast
+	hot      hotKeys
+	faults   chan schedule.Fault
 	// errands are run under the term's context, so that they outlive their callers.
 	errands chan func(context.Context)
 	duties  sync.WaitGroup
 
 	saving, switching, revising lock
-	retainedBytes               atomic.Int64
+	retained                    retention
 	// rehearsed is the latest try of the way back.
 	rehearsed atomic.Pointer[rehearsal]
 }
@@ -82,6 +86,7 @@ func New(ctx context.Context, s *steward.Steward, term *records.Term) (*Leader, 
 		saving: make(lock, 1), switching: make(lock, 1), revising: make(lock, 1),
 	}
 	l.court.init(term)
+	l.governor.traffic = noTraffic()
 	return l, l.court.count(ctx)
 }
 
@@ -90,18 +95,26 @@ func (l *Leader) Run(ctx context.Context) {
 	defer l.duties.Wait()
 	if state := l.term.Latest(); state.Switch != nil {
 		l.duties.Go(func() {
-			l.note(ctx, "finish the switch", l.steward.Finish(ctx, state.Attempt, errors.New("its control node was lost")))
+			l.note(ctx, "finish the switch", l.steward.Finish(ctx, steward.AttemptOf(state.State), errors.New("its control node was lost")))
 		})
 	}
 	l.duties.Go(func() { l.drive(ctx) })
 	l.duties.Go(func() { l.handleFaults(ctx) })
+	l.duties.Go(func() { l.govern(ctx) })
+	l.duties.Go(func() { l.takeAttendance(ctx) })
 	l.every(ctx, tickInterval, "hand out work", func(context.Context, schedule.Situation) error { l.board.Tick(); return nil })
 	l.every(ctx, saveInterval, "save progress", func(ctx context.Context, _ schedule.Situation) error { return l.save(ctx) })
 	l.every(ctx, 0, "gather verdicts", l.holdCourt)
 	l.every(ctx, fenceInterval, "check the fences", l.inspectFences)
 	l.every(ctx, schemaInterval, "check the schema", l.inspectSchema)
 	l.every(ctx, tickInterval, "try the way back", l.keepRehearsing)
-	l.every(ctx, retentionInterval, "measure the retained log", l.inspectRetention)
+	l.every(ctx, probeInterval, "probe the live side", l.probe)
+	l.every(ctx, findingsInterval, "close the scrub's findings", l.closeFindings)
+	for _, role := range []side.Role{side.Source, side.Target} {
+		l.every(ctx, retentionInterval, fmt.Sprintf("cap the %s's retained log", role), func(ctx context.Context, now schedule.Situation) error {
+			return l.inspectRetention(ctx, now, role)
+		})
+	}
 	for {
 		select {
 		case errand := <-l.errands:
@@ -208,9 +221,8 @@ func (l *Leader) Heartbeat(_ context.Context, report api.Report) (api.Orders, er
 	if report.Error != "" {
 		l.notices.fail(report.Worker, report.Error)
 	}
-	if rate := l.term.Latest().MaxBytesPerSecond; rate > 0 && len(orders.Tasks) > 0 {
-		_, _, busy := l.board.Workers()
-		orders.BytesPerSecond = float64(rate) / float64(max(busy, 1))
-	}
+	l.hot.hear(report.Worker, report.Hot)
+	l.governor.taskBytes.Add(report.PacedBytes)
+	orders.Rate = l.governor.workerRate(l.term.Latest().State)
 	return orders, nil
 }

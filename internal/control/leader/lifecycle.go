@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -70,6 +71,7 @@ func begin(e *records.Edit, p *plan.Plan, request string) error {
 	*e.State = plan.State{
 		Migration: p.Migration, Name: p.File.Name, PlanRevision: p.Revision, Stage: plan.Starting, Started: time.Now().UTC(),
 		Request: request, Live: side.Source, AllowCrossShard: p.File.AllowCrossShard, MaxBytesPerSecond: p.File.MaxBytesPerSecond,
+		MaxSlowdownPercent: *cmp.Or(p.File.MaxSlowdownPercent, new(defaultSlowdownPercent)),
 	}
 	e.Plan, e.ForgetDrift, e.Event.Text = p, true, fmt.Sprintf("started %q", p.File.Name)
 	return nil
@@ -211,17 +213,20 @@ func (l *Leader) Adjust(ctx context.Context, adjustment api.Adjustment) (api.Not
 		if e.Stage != plan.Running {
 			return errNotRunning(e.State)
 		}
+		var texts []string
 		if rate := adjustment.MaxBytesPerSecond; rate != nil {
-			if *rate < 0 {
-				return errors.New("the rate cannot be negative")
-			}
-			e.MaxBytesPerSecond, e.Event.Text = *rate, fmt.Sprintf("set the cap to %d bytes a second", *rate)
+			e.MaxBytesPerSecond, texts = *rate, append(texts, fmt.Sprintf("set the cap to %d bytes a second", *rate))
+		}
+		if percent := adjustment.MaxSlowdownPercent; percent != nil {
+			e.MaxSlowdownPercent, texts = *percent, append(texts, "set the allowed slowdown to "+spec.FormatSlowdown(*percent))
+		}
+		if e.MaxBytesPerSecond < 0 || e.MaxSlowdownPercent < 0 {
+			return errors.New("the rate and the slowdown cannot be negative")
 		}
 		if paused := adjustment.Paused; paused != nil && *paused != e.Paused {
-			if e.Paused, e.Event.Text = *paused, "resumed"; *paused {
-				e.Event.Text = "paused"
-			}
+			e.Paused, texts = *paused, append(texts, map[bool]string{true: "paused", false: "resumed"}[*paused])
 		}
+		e.Event.Text = strings.Join(texts, "; ")
 		return nil
 	})
 	return api.Nothing{}, err

@@ -1,19 +1,23 @@
 package leader
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 const (
 	// A failure stays in the status for failureMemory, unless it happens again.
 	failureMemory = 5 * time.Second
 	maxFailures   = 10
-	gatewayMemory = 10 * time.Minute
+	nodeMemory    = 10 * time.Minute
+	// AttendanceInterval is how often a control node shows that it is alive.
+	AttendanceInterval = time.Second
 )
 
 // notices is what the leader has to tell the operator, beside the state.
@@ -21,7 +25,7 @@ type notices struct {
 	mu      sync.Mutex
 	failed  map[string]notice
 	blocked map[string][]string
-	heard   map[string]time.Time
+	heard   map[api.Node]time.Time
 }
 
 type notice struct {
@@ -29,9 +33,9 @@ type notice struct {
 	at   time.Time
 }
 
-func put[V any](m *map[string]V, key string, value V) {
+func put[K comparable, V any](m *map[K]V, key K, value V) {
 	if *m == nil {
-		*m = map[string]V{}
+		*m = map[K]V{}
 	}
 	(*m)[key] = value
 }
@@ -68,19 +72,34 @@ func (n *notices) blockers() (texts []string) {
 	return texts
 }
 
-func (n *notices) hear(gateway string) {
+func (n *notices) hear(role, name string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	put(&n.heard, gateway, time.Now())
+	put(&n.heard, api.Node{Name: name, Role: role}, time.Now())
 }
 
-func (n *notices) gateways() []api.Node {
+func (n *notices) nodes() []api.Node {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	maps.DeleteFunc(n.heard, func(_ string, at time.Time) bool { return time.Since(at) > gatewayMemory })
+	maps.DeleteFunc(n.heard, func(_ api.Node, at time.Time) bool { return time.Since(at) > nodeMemory })
 	nodes := []api.Node{}
-	for name, at := range n.heard {
-		nodes = append(nodes, api.Node{Name: name, Role: "gateway", SilentSeconds: time.Since(at).Seconds()})
+	for node, at := range n.heard {
+		node.SilentSeconds = time.Since(at).Seconds()
+		nodes = append(nodes, node)
 	}
 	return nodes
+}
+
+// takeAttendance hears of the control nodes, through the store.
+func (l *Leader) takeAttendance(ctx context.Context) {
+	seen := map[string]int64{}
+	for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; pause = AttendanceInterval / 2 {
+		attendance, _ := l.term.Attendance(ctx) // A store that fails is reported by other duties.
+		for address, revision := range attendance {
+			if revision > seen[address] {
+				seen[address] = revision
+				l.notices.hear("control", address)
+			}
+		}
+	}
 }

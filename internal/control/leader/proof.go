@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -10,9 +11,25 @@ import (
 	"github.com/tidemark/tidemark/internal/control/schedule"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/spec"
 )
 
-const mismatchesPerPage = 4096
+const (
+	mismatchesPerPage = 4096
+	reportFormat      = 1
+)
+
+// unseen is what the proof cannot see.
+var unseen = []string{
+	"Changes after the positions above.",
+	"Damage that left no log entry, and struck after the scrub or the sweep last read those bytes: see age_seconds.",
+	"A row that was already wrong on the live side when it was copied. The proof shows that the sides are equal, not that the data is right.",
+	"Versions of a key that a later write replaced before they were read back, and the order of writes to different keys.",
+	"Anything but the rows of the tables above: other tables, indexes, sequences, triggers and privileges.",
+	"On PostgreSQL and MongoDB, replicas that were not read, and secondary indexes that disagree with their rows.",
+	"Generated columns while the target is live, since the source computes them itself.",
+	"A value that the source's connector misreads in the same way in both the log and a query.",
+}
 
 // Verify implements api.Verify.
 func (l *Leader) Verify(ctx context.Context, request api.VerifyRequest) (api.ProofReport, error) {
@@ -33,6 +50,8 @@ func (l *Leader) Verify(ctx context.Context, request api.VerifyRequest) (api.Pro
 	return api.ProofReport{
 		Name: now.Sides.File.Name, Migration: now.State.Migration, Time: time.Now().UTC(), Live: now.State.Live,
 		Positions: l.board.Proven(), Tables: l.board.Tables().Proofs, Drift: l.court.drift.Load(),
+		Format: reportFormat, By: api.Operator(ctx), Started: now.State.Started, Scrub: l.board.Scrubs(), Damage: now.State.Findings, Unseen: unseen,
+		URLs: map[side.Role]string{side.Source: spec.Redact(now.Sides.File.Source.URL), side.Target: spec.Redact(now.Sides.File.Target.URL)},
 	}, nil
 }
 
@@ -89,8 +108,12 @@ func (l *Leader) awaitProof(ctx context.Context, now schedule.Situation, roles .
 }
 
 // Repair implements api.Repair.
-func (l *Leader) Repair(ctx context.Context, _ api.Nothing) (api.RepairReport, error) {
-	if _, err := l.bringProofUpToDate(ctx); err != nil {
+func (l *Leader) Repair(ctx context.Context, request api.RepairRequest) (api.RepairReport, error) {
+	now, err := l.bringProofUpToDate(ctx)
+	if err == nil && !request.AcceptDamage && l.court.drift.Load() > 0 {
+		err = l.refuseToSpread(ctx, now)
+	}
+	if err != nil {
 		return api.RepairReport{}, err
 	}
 	tried, err := l.retry(ctx, true)
@@ -130,7 +153,7 @@ func (l *Leader) Mismatches(ctx context.Context, request api.MismatchesRequest) 
 	}
 	for _, v := range verdicts {
 		if t := now.Sides.Table(v.Table); t != nil {
-			page.Mismatches = append(page.Mismatches, api.Mismatch{Table: v.Table, Key: t.AppendKeyJSON(nil, v.Key), Kind: v.Kind, Detail: v.Detail})
+			page.Mismatches = append(page.Mismatches, api.Mismatch{Table: v.Table, Key: t.AppendKeyJSON(nil, v.Key), Kind: v.Kind, Detail: cmp.Or(v.Detail, blame(now.State, v.Table))})
 		}
 	}
 	return page, err

@@ -100,7 +100,16 @@ func (l *Leader) reshape(ctx context.Context, now schedule.Situation, r revision
 		return nil, err
 	}
 	defer sides.Close()
-	if err := errors.Join(sides.Source.Reshape(ctx), sides.Target.Reshape(ctx)); err != nil {
+	err = onBothSides(func(role side.Role) error {
+		s := sides.Side(role)
+		err := s.Reshape(ctx)
+		if errors.Is(err, side.ErrNotPrepared) && r.restart {
+			// While the migration is halted, nothing else takes back a shard that lost its disk.
+			err = errors.Join(s.Prepare(ctx), s.Reshape(ctx))
+		}
+		return err
+	})
+	if err != nil {
 		return nil, err
 	}
 	for _, t := range revised.Tables {

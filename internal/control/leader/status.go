@@ -95,6 +95,9 @@ func (l *Leader) blockers(state *plan.State, allowCrossShard bool) (lasting, pas
 	when(&lasting, copying, "the copy is not finished")
 	when(&lasting, !copying && len(state.Jobs) > 0, "the sweep is not finished")
 	when(&lasting, drift > 0, "drift: %d keys differ; `tidemark verify` lists them and `tidemark repair` copies them again", drift)
+	for _, finding := range state.LiveDamage() {
+		when(&lasting, drift > 0, "%v, and is live: the %s may hold the only good copy", finding, state.Live.Other())
+	}
 	when(&lasting, !allowCrossShard && !state.AllowCrossShard && state.Live == side.Source && time.Since(r.Spanning.At) < spanningMemory,
 		"a transaction on table %q spans shards of the target, which would refuse it (cross_shard); give its tables one shard key, or waive this with allow_cross_shard or --allow-cross-shard", r.Spanning.Table)
 	lasting = append(lasting, l.notices.blockers()...)
@@ -128,20 +131,20 @@ func (l *Leader) Status(ctx context.Context, _ api.Nothing) (api.Status, error) 
 	status := api.Status{
 		Name: state.Name, Phase: phaseOf(state.State), Started: state.Started, Live: state.Live,
 		Ready: len(lasting)+len(passing) == 0, Blockers: append(append([]string{}, lasting...), passing...), Errors: l.notices.failures(),
-		Copy: tables.Copy, Sweep: tables.Sweep, Tables: tables.Each, MaxBytesPerSecond: state.MaxBytesPerSecond,
-		Nodes: append(l.notices.gateways(), workers...), History: history,
+		Damage: state.Findings, Tables: tables.Each, MaxBytesPerSecond: state.MaxBytesPerSecond,
+		Nodes: append(l.notices.nodes(), workers...), History: history,
 	}
+	status.Copy, status.Sweep = l.forecast.complete(tables)
+	status.Production, status.Throttle = l.governor.describe(state.State)
 	slices.SortFunc(status.Nodes, func(m, n api.Node) int { return cmp.Or(cmp.Compare(m.Role, n.Role), cmp.Compare(m.Name, n.Name)) })
 	if state.Stage == plan.Running {
 		r := l.board.Replication()
 		status.Replay, status.LagSeconds, status.ProofAgeSeconds = r.Replay, r.Lag.Seconds(), r.ProofAge.Seconds()
-		status.Drift, status.RetainedLogBytes = l.court.drift.Load(), l.retainedBytes.Load()
+		status.Drift, status.RetainedLogBytes = l.court.drift.Load(), l.retained.of(state.Live).Load()
+		status.Scrub = l.board.Scrubs()
+		if sides := l.board.OpenSides(); sides != nil {
+			status.HotKeys, status.MaxRetainedLogBytes = l.hot.hottest(sides), maxRetainedBytes(sides)
+		}
 	}
 	return status, nil
-}
-
-// Traffic implements api.ReportTraffic.
-func (l *Leader) Traffic(_ context.Context, traffic api.Traffic) (api.Nothing, error) {
-	l.notices.hear(traffic.Gateway)
-	return api.Nothing{}, nil
 }

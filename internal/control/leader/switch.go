@@ -63,6 +63,7 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 	if err := l.switching.acquire(ctx); err != nil {
 		return api.SwitchReport{}, err
 	}
+	defer l.board.Hush()()
 	id := api.RequestID(ctx)
 	now, err := l.running(ctx)
 	repeated := err == nil && id != "" && now.State.Request == id
@@ -123,7 +124,11 @@ func (l *Leader) clear(ctx context.Context, request api.SwitchRequest) (now sche
 	group.Go(func() error { return describeFailure("the way back cannot be used", l.rehearse(checkCtx, now)) })
 	group.Go(func() error { return describeFailure("the schema is not as planned", unchanged(checkCtx, now)) })
 	group.Go(func() error {
-		return describeFailure("the proof is not current", l.awaitProof(checkCtx, now, request.To))
+		err := retry.Until(checkCtx, func() (bool, error) { return l.board.Hushed(), nil })
+		if err == nil {
+			err = l.awaitProof(checkCtx, now, request.To)
+		}
+		return describeFailure("the proof is not current", err)
 	})
 	if err := group.Wait(); err != nil {
 		return now, refuse(err.Error())
@@ -145,6 +150,7 @@ func describeFailure(what string, err error) error {
 // attempt records an attempt, fences, decides and carries out.
 func (l *Leader) attempt(ctx context.Context, now schedule.Situation, proposal steward.Proposal, report *api.SwitchReport) error {
 	number := now.State.Attempt + 1
+	attempt := steward.Attempt{Migration: now.State.Migration, Number: number}
 	report.Attempt = number
 	fenceCtx, cancel := context.WithTimeout(ctx, steward.FenceTime)
 	defer cancel()
@@ -166,17 +172,17 @@ func (l *Leader) attempt(ctx context.Context, now schedule.Situation, proposal s
 		}.Fence(fenceCtx)
 	}
 	if err == nil {
-		err = l.steward.Commit(fenceCtx, number, proposal)
+		err = l.steward.Commit(fenceCtx, attempt, proposal)
 	}
 	if err != nil {
 		// A commit whose answer was lost stands, and this changes nothing.
-		if failure := l.steward.Abort(ctx, number, err); failure != nil {
+		if failure := l.steward.Abort(ctx, attempt, err); failure != nil {
 			return fmt.Errorf("the outcome of the switch is not known; see `tidemark status`: %w", failure)
 		}
 	}
 	var opened time.Time
 	failure := l.steward.CarryOut(ctx, func() { opened = time.Now() })
-	if l.term.Latest().Epoch != number {
+	if err != nil && !attempt.Committed(l.term.Latest().State) {
 		return &api.Refusal{Message: fmt.Sprintf("the switch was given up, and the %s stays live", now.State.Live), Reasons: []string{err.Error()}}
 	}
 	if opened.IsZero() && failure != nil {

@@ -4,9 +4,12 @@
 //	plan           plan.Plan, sealed with the cluster's secret
 //	progress       schedule.Progress: the lanes' checkpoints and the ranges left
 //	leader, pulse  the control node that leads, and its sign of life
+//	turn/KIND      rewritten before progress or drift is, which voids any earlier write
+//	attendance/A   the sign of life of the control node at address A
 //	event/N        the record of who did what, newest first
 //	suspect/N      a batch of keys that await their lanes' verdict
 //	drift/T\0K     the verdict on a mismatched key K of table T
+//	reject/T\0K    the same, if the standby rejected the key's row
 //
 // Every value is one byte for the format and then JSON. Format 1 is plain, and
 // format 2 is compressed with zstd.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -15,6 +16,7 @@ import (
 const (
 	suspectPrefix = "suspect/"
 	driftPrefix   = "drift/"
+	rejectPrefix  = "reject/"
 
 	// batchSuspects bounds one stored batch of suspects.
 	batchSuspects = 256
@@ -75,19 +77,26 @@ func (t *Term) Cleared() func(context.Context) (bool, error) {
 }
 
 // Record stores verdicts, no two about one key: a mismatch becomes drift, and
-// an equal key stops being drift.
+// an equal key stops being drift. A rejection stands until the key is equal,
+// whatever other verdicts come between. Calls must not overlap.
 func (t *Term) Record(ctx context.Context, verdicts []plan.Verdict) error {
+	turn, err := t.takeTurn(ctx, "drift")
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(writesInFlight)
-	for some := range slices.Chunk(verdicts, kv.MaxOps) {
+	for some := range slices.Chunk(verdicts, kv.MaxOps/2) {
 		group.Go(func() (err error) {
-			txn := kv.Txn{Put: map[string][]byte{}}
+			txn := kv.Txn{Unchanged: maps.Clone(turn), Put: map[string][]byte{}}
 			for _, verdict := range some {
-				key := driftPrefix + verdict.Table + "\x00" + string(verdict.Key)
+				key := verdict.Table + "\x00" + string(verdict.Key)
 				if verdict.Kind == plan.Equal {
-					txn.Delete = append(txn.Delete, key)
-				} else if txn.Put[key], err = encode(verdict); err != nil {
+					txn.Delete = append(txn.Delete, driftPrefix+key, rejectPrefix+key)
+				} else if txn.Put[driftPrefix+key], err = encode(verdict); err != nil {
 					return err
+				} else if verdict.Rejected() {
+					txn.Put[rejectPrefix+key] = txn.Put[driftPrefix+key]
 				}
 			}
 			return t.commit(ctx, txn)
@@ -99,7 +108,16 @@ func (t *Term) Record(ctx context.Context, verdicts []plan.Verdict) error {
 // Drift returns the mismatches that follow after, in order of table and key,
 // and what to pass for the next ones: "" if there are no more.
 func (r *Records) Drift(ctx context.Context, after string, limit int) (verdicts []plan.Verdict, next string, err error) {
-	items, err := r.store.List(ctx, driftPrefix, after, limit)
+	return r.verdicts(ctx, driftPrefix, after, limit)
+}
+
+// Rejections is Drift for the keys whose rows the standby has rejected.
+func (r *Records) Rejections(ctx context.Context, after string, limit int) (verdicts []plan.Verdict, next string, err error) {
+	return r.verdicts(ctx, rejectPrefix, after, limit)
+}
+
+func (r *Records) verdicts(ctx context.Context, prefix, after string, limit int) (verdicts []plan.Verdict, next string, err error) {
+	items, err := r.store.List(ctx, prefix, after, limit)
 	verdicts = make([]plan.Verdict, len(items))
 	for i, item := range items {
 		err = errors.Join(err, decode(item.Key, item.Value, &verdicts[i]))

@@ -111,6 +111,9 @@ type Edit struct {
 var (
 	// ErrUnproven is the failure of Edit.IfProven.
 	ErrUnproven = errors.New("some keys differ, or may")
+	// ErrDeposed fails a term's change once another node has taken over. To
+	// callers it is a store that they should look for elsewhere.
+	ErrDeposed = fmt.Errorf("%w: another control node took over", kv.ErrUnavailable)
 	// ErrNoChange is what an edit returns to leave the state as it is, with no error.
 	ErrNoChange = errors.New("no change")
 )
@@ -119,14 +122,22 @@ var (
 // trying again until it succeeds, edit fails or ctx ends. It returns the latest
 // state, which may be later still.
 func (r *Records) Change(ctx context.Context, edit func(*Edit) error) (Snapshot, error) {
+	return r.change(ctx, 0, edit)
+}
+
+// change is Change within a term, or by any node if term is 0.
+func (r *Records) change(ctx context.Context, term int64, edit func(*Edit) error) (Snapshot, error) {
 	token := rand.Text()
 	base, fresh := r.Latest(), false
 	err := retry.Until(ctx, func() (bool, error) {
-		txn, err := r.prepare(base, token, edit)
+		txn, err := r.prepare(base, token, api.Operator(ctx), edit)
 		if err != nil && fresh {
 			return true, err
 		}
 		if err == nil {
+			if term != 0 {
+				txn.Unchanged[leaderKey] = term
+			}
 			var revision int64
 			if revision, err = r.store.Commit(ctx, txn); err == nil {
 				_, err = r.learn(txn.Put[stateKey], revision)
@@ -139,6 +150,8 @@ func (r *Records) Change(ctx context.Context, edit func(*Edit) error) (Snapshot,
 			return false, readErr
 		case current.token == token:
 			return true, nil
+		case errors.Is(err, kv.ErrConflict) && current.Revision == base.Revision && term != 0:
+			return true, ErrDeposed
 		case errors.Is(err, kv.ErrConflict) && current.Revision == base.Revision:
 			return true, ErrUnproven
 		}
@@ -151,12 +164,12 @@ func (r *Records) Change(ctx context.Context, edit func(*Edit) error) (Snapshot,
 	return r.Latest(), err
 }
 
-func (r *Records) prepare(base Snapshot, token string, edit func(*Edit) error) (kv.Txn, error) {
+func (r *Records) prepare(base Snapshot, token, by string, edit func(*Edit) error) (kv.Txn, error) {
 	stored, err := decodeState(base.value)
 	if err != nil {
 		return kv.Txn{}, err
 	}
-	e := &Edit{State: &stored.State}
+	e := &Edit{State: &stored.State, Event: api.Event{By: by}}
 	if err := edit(e); err != nil {
 		return kv.Txn{}, err
 	}
@@ -184,7 +197,7 @@ func (r *Records) prepare(base Snapshot, token string, edit func(*Edit) error) (
 		txn.Empty = []string{suspectPrefix, driftPrefix}
 	}
 	if e.ForgetDrift {
-		txn.DeletePrefix = []string{suspectPrefix, driftPrefix}
+		txn.DeletePrefix = []string{suspectPrefix, driftPrefix, rejectPrefix}
 	}
 	return txn, nil
 }

@@ -12,6 +12,7 @@ const (
 	leaderKey   = "leader"
 	pulseKey    = "pulse"
 	progressKey = "progress"
+	turnPrefix  = "turn/"
 )
 
 // Pulse is the leader's latest sign of life.
@@ -60,6 +61,21 @@ func (t *Term) commit(ctx context.Context, txn kv.Txn) error {
 	return err
 }
 
+// Change is Records.Change for as long as the term lasts, without Edit.IfProven.
+// A leader that has been replaced would decide from a board that is out of date.
+func (t *Term) Change(ctx context.Context, edit func(*Edit) error) (Snapshot, error) {
+	return t.change(ctx, t.Number, edit)
+}
+
+// takeTurn returns the condition for one round of writes to a kind of record.
+// A write whose answer was lost may still be on its way, and must not land on
+// top of a later round.
+func (t *Term) takeTurn(ctx context.Context, kind string) (map[string]int64, error) {
+	key := turnPrefix + kind
+	revision, err := t.store.Commit(ctx, kv.Txn{Unchanged: map[string]int64{leaderKey: t.Number}, Put: map[string][]byte{key: {plainFormat}}})
+	return map[string]int64{key: revision}, err
+}
+
 // Beat shows that the leader is alive.
 func (t *Term) Beat(ctx context.Context) error {
 	return t.commit(ctx, kv.Txn{Put: map[string][]byte{pulseKey: t.pulse}})
@@ -71,11 +87,17 @@ func (t *Term) LoadProgress(ctx context.Context, progress any) error {
 	return errors.Join(err, decode(progressKey, item.Value, progress))
 }
 
-// SaveProgress stores progress, if the state still has this revision.
+// SaveProgress stores progress, if the state still has this revision. Calls must
+// not overlap.
 func (t *Term) SaveProgress(ctx context.Context, stateRevision int64, progress any) error {
 	value, err := encode(progress)
 	if err != nil {
 		return err
 	}
-	return t.commit(ctx, kv.Txn{Unchanged: map[string]int64{stateKey: stateRevision}, Put: map[string][]byte{progressKey: value}})
+	turn, err := t.takeTurn(ctx, progressKey)
+	if err != nil {
+		return err
+	}
+	turn[stateKey] = stateRevision
+	return t.commit(ctx, kv.Txn{Unchanged: turn, Put: map[string][]byte{progressKey: value}})
 }

@@ -43,6 +43,8 @@ type Progress struct {
 	// Planned has the jobs whose tasks have been made.
 	Planned  map[uint64]bool `json:"planned"`
 	Spanning Spanning        `json:"spanning,omitzero"`
+	// Scrubs has each side's nodes.
+	Scrubs map[side.Role]map[int]Passes `json:"scrubs,omitempty"`
 }
 
 // Spanning is the latest transaction seen that the standby could not make atomic.
@@ -66,12 +68,14 @@ type Board struct {
 	progress Progress
 	adopting time.Time // until when
 
-	workers   map[string]*worker
-	feeds     map[plan.Feed]*feed
-	released  map[stream]side.Position
-	queue     []*task
-	lastClaim uint64
-	replay    api.Replay
+	workers  map[string]*worker
+	feeds    map[plan.Feed]*feed
+	released map[stream]side.Position
+	// queue has the tasks of jobs, and repeats those of the repeated sweep.
+	queue, repeats []*task
+	hushes         int
+	lastClaim      uint64
+	replay         api.Replay
 }
 
 type worker struct {
@@ -82,6 +86,7 @@ type worker struct {
 	feeds          map[plan.Feed]*feed
 	tasks          map[uint64]*task
 	questions      []api.Question
+	reportedTasks  int
 }
 
 // NewBoard returns the board of a leader's term, going on from saved progress.
@@ -92,7 +97,7 @@ func NewBoard(term int64, saved Progress) *Board {
 	}
 	b.indexFeeds()
 	for _, id := range slices.Sorted(maps.Keys(saved.Tasks)) {
-		b.queue = append(b.queue, saved.Tasks[id])
+		b.enqueue(saved.Tasks[id])
 	}
 	return b
 }
@@ -110,7 +115,7 @@ func (b *Board) Follow(s Situation) {
 		for _, w := range b.workers {
 			b.release(w)
 		}
-		b.progress.Feeds, b.progress.Tasks, b.queue = nil, nil, nil
+		b.progress.Feeds, b.progress.Tasks, b.queue, b.repeats = nil, nil, nil, nil
 		b.indexFeeds()
 		return
 	case b.progress.Migration != s.State.Migration:
@@ -130,7 +135,7 @@ func (b *Board) begin() {
 		Migration: b.State.Migration, Epoch: b.State.Epoch,
 		Tasks: map[uint64]*task{}, Tables: map[string]*table{}, Planned: map[uint64]bool{},
 	}
-	b.queue, b.replay = nil, api.Replay{}
+	b.queue, b.repeats, b.replay = nil, nil, api.Replay{}
 	b.layOutFeeds()
 }
 
@@ -176,6 +181,7 @@ func (b *Board) greet(report api.Report) *worker {
 		b.release(w)
 	}
 	w.instance, w.slots, w.heard, w.lost = report.Instance, report.Slots, time.Now(), false
+	w.reportedTasks = len(report.Tasks)
 	return w
 }
 
@@ -238,6 +244,44 @@ func (b *Board) Workers() (nodes []api.Node, slots, busy int) {
 		}
 	}
 	return nodes, slots, busy
+}
+
+// OpenSides returns the sides of the latest situation, if it has any.
+func (b *Board) OpenSides() *plan.Sides {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.Sides
+}
+
+// Demand is what the tasks ask of the budget.
+type Demand struct {
+	// Busy says that tasks are running. Workers share the budget, or would.
+	Busy    bool
+	Workers int
+	// Size is that of all the tables, and Interval the time between a worker's reports.
+	Size     side.Size
+	Interval time.Duration
+}
+
+// Demand sums up the tasks.
+func (b *Board) Demand() Demand {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	d, present := Demand{Interval: b.interval()}, 0
+	for _, w := range b.workers {
+		if !w.lost {
+			present++
+			d.Workers += min(len(w.tasks), 1)
+		}
+	}
+	if d.Busy = d.Workers > 0 && b.State.Working(); !d.Busy {
+		d.Workers = present
+	}
+	for _, t := range b.progress.Tables {
+		d.Size.Rows += t.Size.Rows
+		d.Size.Bytes += t.Size.Bytes
+	}
+	return d
 }
 
 // Save stores the progress, and then lets the streams go up to what it proves.

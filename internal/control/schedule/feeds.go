@@ -181,7 +181,8 @@ func (b *Board) takeFeedReports(w *worker, report api.Report) (faults []Fault) {
 		if r.Spanning != "" {
 			b.progress.Spanning = Spanning{Table: r.Spanning, At: time.Now()}
 		}
-		if r.Fault != nil {
+		// A worker that is behind the checkpoints may want a part of the stream that has been let go.
+		if r.Fault != nil && !plan.LeastProven(r.Lanes).Before(plan.LeastProven(f.Lanes)) {
 			faults = append(faults, Fault{Fault: *r.Fault, Generation: report.Generation})
 		}
 	}

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
@@ -13,10 +14,13 @@ type table struct {
 	Size  side.Size `json:"size"`
 	Copy  pass      `json:"copy,omitzero"`
 	Sweep pass      `json:"sweep,omitzero"`
+	// Repeat is the repeated sweep's pass, while it is under way.
+	Repeat pass `json:"repeat,omitzero"`
 	// WholeCopy is the latest job that copies the table to every shard.
 	WholeCopy uint64 `json:"whole_copy,omitempty"`
-	// Proof is the latest sweep that was completed.
-	Proof api.TableProof `json:"proof,omitzero"`
+	// Proof is the latest sweep that was completed, Period after the one before.
+	Proof  api.TableProof `json:"proof,omitzero"`
+	Period time.Duration  `json:"period,omitempty"`
 }
 
 type pass struct {
@@ -24,6 +28,8 @@ type pass struct {
 	Started time.Time  `json:"started"`
 	Tally   plan.Tally `json:"tally"`
 	Keys    int64      `json:"keys,omitempty"`
+	// Rows is the side whose rows are read.
+	Rows side.Role `json:"rows,omitempty"`
 }
 
 func (b *Board) table(name string) *table {
@@ -33,9 +39,12 @@ func (b *Board) table(name string) *table {
 	return b.progress.Tables[name]
 }
 
-func (t *table) start(job plan.Job, size side.Size) {
-	t.Size = size
-	started := pass{Job: job.ID, Started: time.Now().UTC()}
+func (t *table) start(job plan.Job, size side.Size, live side.Role) {
+	if job.Damage != nil {
+		return
+	}
+	t.Size, t.Repeat = size, pass{}
+	started := pass{Job: job.ID, Started: time.Now().UTC(), Rows: live}
 	if job.Kind == plan.Sweep {
 		t.Sweep = started
 		return
@@ -47,7 +56,10 @@ func (t *table) start(job plan.Job, size side.Size) {
 }
 
 func (t *table) abandon(job uint64) {
-	if t.Sweep.Job == job {
+	switch job {
+	case repeated:
+		t.Repeat = pass{}
+	case t.Sweep.Job:
 		t.Sweep = pass{}
 	}
 }
@@ -55,26 +67,36 @@ func (t *table) abandon(job uint64) {
 // count adds what a task has done since its last report.
 func (t *table) count(of *task, reported plan.Tally) {
 	gain := plan.Tally{Rows: reported.Rows - of.Tally.Rows, Bytes: reported.Bytes - of.Tally.Bytes, Discarded: reported.Discarded - of.Tally.Discarded}
-	switch {
-	case of.Job == t.Copy.Job:
-		t.Copy.Tally.Add(gain)
-	case of.Job == t.Sweep.Job && of.Kind == plan.SweepRows:
-		t.Sweep.Tally.Add(gain)
-	case of.Job == t.Sweep.Job:
-		t.Sweep.Keys += gain.Rows
+	var p *pass
+	switch of.Job {
+	case repeated:
+		p = &t.Repeat
+	case t.Copy.Job:
+		p = &t.Copy
+	case t.Sweep.Job:
+		p = &t.Sweep
+	default:
+		return
 	}
+	if of.Kind == plan.SweepKeys {
+		p.Keys += gain.Rows
+	} else {
+		p.Tally.Add(gain)
+	}
+}
+
+func (t *table) prove(p pass) {
+	t.Period = time.Since(cmp.Or(t.Proof.Finished, p.Started))
+	t.Proof = api.TableProof{RowsFrom: p.Rows, Rows: p.Tally.Rows, Keys: p.Keys, Bytes: p.Tally.Bytes, Started: p.Started, Finished: time.Now().UTC()}
 }
 
 // Prove records that a sweep has been completed.
 func (b *Board) Prove(job uint64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for name, t := range b.progress.Tables {
+	for _, t := range b.progress.Tables {
 		if t.Sweep.Job == job {
-			t.Proof = api.TableProof{
-				Table: name, Rows: t.Sweep.Tally.Rows, Keys: t.Sweep.Keys, Bytes: t.Sweep.Tally.Bytes,
-				Started: t.Sweep.Started, Finished: time.Now().UTC(),
-			}
+			t.prove(t.Sweep)
 		}
 	}
 }
@@ -100,7 +122,7 @@ func (b *Board) Tables() Tables {
 	}
 	open := map[work]bool{}
 	for _, t := range b.progress.Tasks {
-		open[work{t.Job, t.Table}] = true
+		open[work{t.Job, t.Table}] = t.Job != repeated
 	}
 	var weights float64
 	for _, planned := range b.Sides.Tables {

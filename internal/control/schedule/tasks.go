@@ -14,8 +14,9 @@ const stragglerTime = 500 * time.Millisecond
 
 type task struct {
 	plan.Task
-	// Tally and Shed count what has been taken from the reports of this Claim.
+	// Tally and Shed count what has been taken from the reports of one Run of this Claim.
 	Claim uint64     `json:"claim,omitempty"`
+	Run   uint64     `json:"run,omitempty"`
 	Tally plan.Tally `json:"tally,omitzero"`
 	Shed  int        `json:"shed,omitempty"`
 
@@ -40,7 +41,7 @@ func (b *Board) Plan(job plan.Job, sizes map[string]side.Size, tasks []plan.Task
 	}
 	b.progress.Planned[job.ID] = true
 	for name, size := range sizes {
-		b.table(name).start(job, size)
+		b.table(name).start(job, size, b.State.Live)
 	}
 	for _, t := range tasks {
 		t.Job = job.ID
@@ -53,8 +54,17 @@ func (b *Board) add(t plan.Task) {
 	b.progress.LastTask++
 	t.ID = b.progress.LastTask
 	b.progress.Tasks[t.ID] = &task{Task: t}
-	b.queue = append(b.queue, b.progress.Tasks[t.ID])
+	b.enqueue(b.progress.Tasks[t.ID])
 }
+
+func (b *Board) queueOf(t *task) *[]*task {
+	if t.Job == repeated {
+		return &b.repeats
+	}
+	return &b.queue
+}
+
+func (b *Board) enqueue(t *task) { *b.queueOf(t) = append(*b.queueOf(t), t) }
 
 // Done reports whether a job has been planned and has no tasks left.
 func (b *Board) Done(job uint64) bool {
@@ -74,7 +84,11 @@ func (b *Board) pruneTasks() {
 	unsettled := b.State.Unsettled()
 	for _, t := range b.progress.Tasks {
 		_, wanted := b.State.Job(t.Job)
-		switch table := b.table(t.Table); {
+		table := b.table(t.Table)
+		if t.Job == repeated {
+			wanted = !table.Repeat.Started.IsZero()
+		}
+		switch {
 		case !wanted || b.Sides.Table(t.Table) == nil || b.State.Tables[t.Table].Halt != "",
 			t.Kind == plan.CopyRows && t.Job < table.WholeCopy,
 			t.Kind != plan.CopyRows && unsettled(t.Table):
@@ -105,13 +119,22 @@ func (t *task) giveTo(w *worker) {
 
 func (b *Board) requeue(t *task) {
 	t.giveTo(nil)
-	b.queue = slices.Insert(b.queue, 0, t)
+	*b.queueOf(t) = slices.Insert(*b.queueOf(t), 0, t)
 }
 
 func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []Fault) {
 	for _, r := range reports {
 		t := b.progress.Tasks[r.ID]
-		if t == nil || t.Claim != r.Claim || r.Tally.Rows < t.Tally.Rows || len(r.Shed) < t.Shed {
+		if t == nil || t.Claim != r.Claim || r.Run < t.Run {
+			continue
+		}
+		if t.Run != 0 && r.Run > t.Run {
+			// The worker stopped and began again, so its counts no longer line up.
+			t.Claim = 0
+			b.requeue(t)
+			continue
+		}
+		if t.Run = r.Run; r.Tally.Rows < t.Tally.Rows || len(r.Shed) < t.Shed {
 			continue
 		}
 		if t.owner == nil {
@@ -119,7 +142,7 @@ func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []F
 		}
 		b.table(t.Table).count(t, r.Tally)
 		for _, part := range r.Shed[t.Shed:] {
-			b.add(plan.Task{Job: t.Job, Kind: t.Kind, Table: t.Table, Range: part})
+			b.add(plan.Task{Job: t.Job, Kind: t.Kind, Table: t.Table, Side: t.Side, Range: part})
 		}
 		t.Range, t.Tally, t.Shed = r.Rest, r.Tally, len(r.Shed)
 		if r.Done {
@@ -134,9 +157,13 @@ func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []F
 
 // next takes the first queued task that is still wanted and has no worker.
 func (b *Board) next() *task {
-	for len(b.queue) > 0 {
-		t := b.queue[0]
-		b.queue = b.queue[1:]
+	queue := &b.queue
+	if !b.resting() {
+		queue = &b.repeats
+	}
+	for len(*queue) > 0 {
+		t := (*queue)[0]
+		*queue = (*queue)[1:]
 		if t.owner == nil && b.progress.Tasks[t.ID] == t {
 			return t
 		}
@@ -145,13 +172,16 @@ func (b *Board) next() *task {
 }
 
 func (b *Board) taskOrders(w *worker) []api.TaskOrder {
+	if b.resting() {
+		b.restRepeated(w)
+	}
 	for len(w.tasks) < w.slots && time.Now().After(b.adopting) {
 		t := b.next()
 		if t == nil {
 			break
 		}
 		b.lastClaim++
-		t.Claim, t.Tally, t.Shed, t.shedAsked = b.lastClaim, plan.Tally{}, 0, 0
+		t.Claim, t.Run, t.Tally, t.Shed, t.shedAsked = b.lastClaim, 0, plan.Tally{}, 0, 0
 		t.giveTo(w)
 	}
 	var orders []api.TaskOrder
@@ -171,7 +201,7 @@ func (b *Board) splitStragglers() {
 	for _, w := range b.present() {
 		idle += w.slots - len(w.tasks)
 		for _, t := range w.tasks {
-			if time.Since(t.since) > stragglerTime+2*b.interval() {
+			if t.Job != repeated && time.Since(t.since) > stragglerTime+2*b.interval() {
 				stragglers = append(stragglers, t)
 			}
 		}

@@ -30,13 +30,14 @@ func New(r *records.Records, open side.Opener) *Steward {
 }
 
 // Situation returns the latest state that this node has seen, with the sides
-// open if the migration is starting or running.
+// open if the migration is starting or running. An error comes with the state too.
 func (s *Steward) Situation(ctx context.Context) (schedule.Situation, error) {
 	select {
 	case s.lock <- struct{}{}:
 		defer func() { <-s.lock }()
 	case <-ctx.Done():
-		return schedule.Situation{}, ctx.Err()
+		state := s.Records.Latest()
+		return schedule.Situation{State: state.State, Revision: state.Revision}, ctx.Err()
 	}
 	for {
 		state := s.Records.Latest()

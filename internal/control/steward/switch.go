@@ -28,6 +28,24 @@ const (
 	checkInterval = 50 * time.Millisecond
 )
 
+// Attempt names one try at a switch. Each migration numbers its own.
+type Attempt struct {
+	Migration string
+	Number    uint64
+}
+
+// AttemptOf returns a state's latest attempt.
+func AttemptOf(state *plan.State) Attempt { return Attempt{state.Migration, state.Attempt} }
+
+// Committed reports whether this is the latest attempt that committed.
+func (a Attempt) Committed(state *plan.State) bool {
+	return a == Attempt{state.Migration, state.Epoch}
+}
+
+func (a Attempt) undecided(state *plan.State) bool {
+	return state.Switch != nil && a == AttemptOf(state) && state.Switch.Decision == plan.Undecided
+}
+
 // Proposal is what an attempt needs in order to commit.
 type Proposal struct {
 	// Noted has the positions of the new side's seals.
@@ -39,41 +57,38 @@ var errOvertaken = errors.New("the migration changed during the attempt")
 
 // Commit decides an attempt in favour, unless it is decided already, or
 // something has since come up that the switch must not pass.
-func (s *Steward) Commit(ctx context.Context, attempt uint64, proposal Proposal) error {
+func (s *Steward) Commit(ctx context.Context, attempt Attempt, proposal Proposal) error {
 	_, err := s.Records.Change(ctx, func(e *records.Edit) error {
 		switch {
-		case e.Epoch == attempt:
+		case attempt.Committed(e.State):
 			return records.ErrNoChange
-		case !undecided(e.State, attempt):
+		case !attempt.undecided(e.State):
 			return errors.New("another control node gave the attempt up")
 		case e.Generation != e.Switch.Generation || e.Halt != "" || len(e.Jobs) > 0:
 			return errOvertaken
 		}
 		e.Generation++
-		e.Switch.Decision, e.Live, e.Epoch, e.Request = plan.Commit, e.Live.Other(), attempt, proposal.Request
+		e.Switch.Decision, e.Live, e.Epoch, e.Request = plan.Commit, e.Live.Other(), attempt.Number, proposal.Request
 		e.Origin = plan.Origin{Generation: e.Generation, Positions: proposal.Noted}
+		e.LimitSkips(e.Live, proposal.Noted)
 		e.IfProven = true
-		e.Event = api.Event{By: proposal.By, Text: fmt.Sprintf("switched to the %s (attempt %d)", e.Live, attempt)}
+		e.Event = api.Event{By: proposal.By, Text: fmt.Sprintf("switched to the %s (attempt %d)", e.Live, attempt.Number)}
 		return nil
 	})
 	return err
 }
 
 // Abort decides an attempt against, unless it is decided already.
-func (s *Steward) Abort(ctx context.Context, attempt uint64, why error) error {
+func (s *Steward) Abort(ctx context.Context, attempt Attempt, why error) error {
 	_, err := s.Records.Change(ctx, func(e *records.Edit) error {
-		if !undecided(e.State, attempt) {
+		if !attempt.undecided(e.State) {
 			return records.ErrNoChange
 		}
 		e.Switch.Decision = plan.Abort
-		e.Event.Text = fmt.Sprintf("gave up attempt %d to switch to the %s: %v", attempt, e.Live.Other(), why)
+		e.Event.Text = fmt.Sprintf("gave up attempt %d to switch to the %s: %v", attempt.Number, e.Live.Other(), why)
 		return nil
 	})
 	return err
-}
-
-func undecided(state *plan.State, attempt uint64) bool {
-	return state.Switch != nil && state.Attempt == attempt && state.Switch.Decision == plan.Undecided
 }
 
 // CarryOut carries out the decided attempt, if there is one, and calls opened
@@ -89,7 +104,7 @@ func (s *Steward) CarryOut(ctx context.Context, opened func()) error {
 		return err
 	}
 	_, err = s.Records.Change(ctx, func(e *records.Edit) error {
-		if e.Switch == nil || e.Migration != now.State.Migration || e.Attempt != now.State.Attempt {
+		if e.Switch == nil || AttemptOf(e.State) != AttemptOf(now.State) {
 			return records.ErrNoChange
 		}
 		e.Switch = nil
@@ -102,9 +117,8 @@ func (s *Steward) CarryOut(ctx context.Context, opened func()) error {
 // also keeps the sides open, so that this takes no time.
 func (s *Steward) Oversee(ctx context.Context) {
 	type stage struct {
-		migration string
-		attempt   uint64
-		decision  plan.Decision
+		attempt  Attempt
+		decision plan.Decision
 	}
 	var seen stage
 	var since time.Time
@@ -115,7 +129,7 @@ func (s *Steward) Oversee(ctx context.Context) {
 			_, _ = s.Situation(ctx)
 			continue
 		}
-		if now := (stage{state.Migration, state.Attempt, state.Switch.Decision}); now != seen {
+		if now := (stage{AttemptOf(state.State), state.Switch.Decision}); now != seen {
 			seen, since = now, time.Now()
 		}
 		var err error
@@ -126,13 +140,13 @@ func (s *Steward) Oversee(ctx context.Context) {
 			err = s.CarryOut(ctx, func() {})
 		}
 		if err != nil && ctx.Err() == nil {
-			slog.Warn("could not finish a switch, and will try again", "attempt", seen.attempt, "error", err)
+			slog.Warn("could not finish a switch, and will try again", "attempt", seen.attempt.Number, "error", err)
 		}
 	}
 }
 
 // Finish aborts an attempt unless it is decided, and carries out the decision.
-func (s *Steward) Finish(ctx context.Context, attempt uint64, why error) error {
+func (s *Steward) Finish(ctx context.Context, attempt Attempt, why error) error {
 	if err := s.Abort(ctx, attempt, why); err != nil {
 		return err
 	}

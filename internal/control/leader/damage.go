@@ -1,0 +1,147 @@
+package leader
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/control/records"
+	"github.com/tidemark/tidemark/internal/control/schedule"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	damagesPerJob = 256
+	// A finding names up to namedKeys keys, of up to namedKeyBytes.
+	namedKeys        = 4
+	namedKeyBytes    = 200
+	findingsInterval = time.Second
+)
+
+// investigate puts damage on record, with a job that finds its keys, and waits
+// for that job. The order cannot lose a finding: a node reports damage until it
+// is mended, only the job mends it, and the job stays until it has compared the
+// two sides as the mending left them.
+func (l *Leader) investigate(ctx context.Context, now schedule.Situation, damage plan.Damage) error {
+	findings := findingsOf(ctx, now.Sides, damage)
+	job := plan.Job{Kind: plan.Sweep, Damage: &damage}
+	var texts []string
+	for _, finding := range findings {
+		job.Tables, texts = append(job.Tables, finding.Table), append(texts, finding.String())
+	}
+	var id uint64
+	err := l.change(ctx, now, func(e *records.Edit) error {
+		for _, finding := range findings {
+			e.AddFinding(finding)
+		}
+		e.AddJobAsIs(job)
+		id, e.Event = e.LastJob, api.Event{By: "the scrub", Text: strings.Join(texts, "; ")}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return retry.Until(ctx, func() (bool, error) {
+		_, open := l.term.Latest().Job(id)
+		return !open, nil
+	})
+}
+
+func findingsOf(ctx context.Context, sides *plan.Sides, damage plan.Damage) (findings []plan.Finding) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for n, part := range damage.Parts {
+		i := slices.IndexFunc(findings, func(f plan.Finding) bool { return f.Table == part.Table })
+		if i < 0 {
+			i = len(findings)
+			findings = append(findings, plan.Finding{Time: time.Now().UTC(), Side: damage.Side, Node: damage.Node, Table: part.Table, Open: true})
+		}
+		if t := sides.Table(part.Table); t != nil && n < namedKeys {
+			findings[i].Keys = append(findings[i].Keys, soleKey(ctx, sides.Side(damage.Side), t, part.Range)...)
+		}
+	}
+	return findings
+}
+
+// soleKey names a range's key, if it can be seen to hold just one. The damaged
+// row may have been copied, and then no comparison would name it.
+func soleKey(ctx context.Context, s side.Side, t *record.Table, r side.Range) []string {
+	chunk, err := s.Scan(ctx, side.ScanRequest{Table: t, Range: r, MaxBytes: 64 << 10, KeysOnly: true})
+	if err != nil || !chunk.Last || len(chunk.Entries) != 1 || len(chunk.Entries[0].Key) > namedKeyBytes {
+		return nil
+	}
+	return []string{string(t.AppendKeyJSON(nil, chunk.Entries[0].Key))}
+}
+
+// mend settles what every later read of the damaged ranges gives.
+func mend(ctx context.Context, sides *plan.Sides, damage *plan.Damage) error {
+	scrubber, ok := sides.Side(damage.Side).(side.Scrubber)
+	if !ok {
+		return fmt.Errorf("the %s cannot be mended", damage.Side)
+	}
+	for _, part := range damage.Parts {
+		if sides.Table(part.Table) == nil {
+			continue
+		}
+		if err := scrubber.Mend(ctx, damage.Node, part); err != nil {
+			return fmt.Errorf("mend node %d of the %s: %w", damage.Node, damage.Side, err)
+		}
+	}
+	return nil
+}
+
+// closeFindings closes the open findings once the two sides are equal.
+func (l *Leader) closeFindings(ctx context.Context, now schedule.Situation) error {
+	state := now.State
+	if !slices.ContainsFunc(state.Findings, func(f plan.Finding) bool { return f.Open }) ||
+		len(state.Jobs)+len(stopsOf(state)) > 0 || l.court.drift.Load() > 0 {
+		return nil
+	}
+	return l.change(ctx, now, func(e *records.Edit) error {
+		if e.LastJob != state.LastJob || e.Switch != nil {
+			return records.ErrNoChange
+		}
+		for i := range e.Findings {
+			e.Findings[i].Open = false
+		}
+		return nil
+	})
+}
+
+// refuseToSpread keeps repair from writing the live side's damage over what may
+// be the only good copy.
+func (l *Leader) refuseToSpread(ctx context.Context, now schedule.Situation) error {
+	l.scrubLive(ctx, now)
+	now, err := l.bringProofUpToDate(ctx)
+	if err != nil || l.court.drift.Load() == 0 {
+		return err
+	}
+	var reasons []string
+	for _, finding := range now.State.LiveDamage() {
+		reasons = append(reasons, finding.String())
+	}
+	if reasons == nil {
+		return nil
+	}
+	live := now.State.Live
+	return &api.Refusal{Reasons: reasons, Message: fmt.Sprintf(
+		"the %s, which is live, is the damaged side, and the %s may hold the only good copy; write the right values to the %s, or copy its damage over with --accept-damage",
+		live, live.Other(), live)}
+}
+
+// blame says what the scrub knows of a mismatch in a table.
+func blame(state *plan.State, table string) string {
+	var texts []string
+	for _, f := range state.Findings {
+		if f.Open && f.Table == table {
+			texts = append(texts, f.String())
+		}
+	}
+	return strings.Join(texts, "; ")
+}

@@ -1,0 +1,159 @@
+package leader
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/control/schedule"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	// A pass is paced to take scrubPeriod. Damage can strike just after a pass
+	// has fixed its view, so two of them and the search for the keys have to fit
+	// in 10 minutes. Little data is read faster, up to once every scrubInterval.
+	scrubPeriod              = 4 * time.Minute
+	scrubInterval            = 5 * time.Second
+	leastScrubBytesPerSecond = 8 << 20
+	// A step reads scrubStepTime's worth, and at most scrubStepBytes.
+	scrubStepTime  = 100 * time.Millisecond
+	scrubStepBytes = 16 << 20
+
+	// These are the same for the sweep that stands in for a scrub.
+	repeatInterval            = 30 * time.Second
+	leastRepeatBytesPerSecond = 4 << 20
+)
+
+// scrubbed is a node whose stored bytes are checked.
+type scrubbed struct {
+	side.Scrubber
+	role side.Role
+	node int
+}
+
+func scrubbedOf(sides *plan.Sides, role side.Role) (nodes []scrubbed) {
+	if scrubber, ok := sides.Side(role).(side.Scrubber); ok {
+		for node := range scrubber.ScrubNodes() {
+			nodes = append(nodes, scrubbed{scrubber, role, node})
+		}
+	}
+	return nodes
+}
+
+// scrub searches both sides for damage that no log shows, until ctx ends. The
+// nodes do the reading, so the leader drives them itself.
+func (l *Leader) scrub(ctx context.Context) error {
+	now, err := l.situation(ctx)
+	if err != nil || now.State.Stage != plan.Running {
+		return err
+	}
+	var all sync.WaitGroup
+	defer all.Wait()
+	keep := func(what string, turn func() error) {
+		all.Go(func() {
+			for ctx.Err() == nil {
+				if err := turn(); err != nil {
+					l.note(ctx, what, err)
+					_ = retry.Sleep(ctx, 2*time.Second)
+				}
+			}
+		})
+	}
+	source, target := scrubbedOf(now.Sides, side.Source), scrubbedOf(now.Sides, side.Target)
+	for _, n := range append(source, target...) {
+		keep(fmt.Sprintf("scrub node %d of the %s", n.node, n.role), func() error { return l.scrubOn(ctx, now, n) })
+	}
+	if source == nil || target == nil {
+		keep("sweep again", func() error { return l.repeatSweep(ctx) })
+	}
+	return nil
+}
+
+// scrubOn takes a node's scrub one step on, at the pace that its period needs.
+func (l *Leader) scrubOn(ctx context.Context, now schedule.Situation, n scrubbed) error {
+	passes := l.board.Passes(n.role, n.node)
+	if !l.term.Latest().Working() || passes.Resume == nil && time.Since(passes.Last.Started).Abs() < scrubInterval {
+		return retry.Sleep(ctx, scrubInterval/5)
+	}
+	expected := max(passes.Last.Bytes, passes.Current.Bytes)
+	if passes.Last.Bytes == 0 || passes.Current.Bytes > passes.Last.Bytes {
+		expected = max(expected, l.board.Demand().Size.Bytes/int64(n.ScrubNodes()), passes.Current.Bytes*2)
+	}
+	rate, began := max(float64(expected)/scrubPeriod.Seconds(), leastScrubBytesPerSecond), time.Now()
+	step, err := l.scrubStep(ctx, now, n, passes.Resume, int(min(rate*scrubStepTime.Seconds(), scrubStepBytes)))
+	if err != nil {
+		return err
+	}
+	l.board.SetPasses(now.State.Migration, n.role, n.node, passes.After(began, step))
+	return retry.Sleep(ctx, time.Duration(float64(step.Bytes)/rate*float64(time.Second))-time.Since(began))
+}
+
+// scrubStep checks some of a node within the budget, and returns once any
+// damage there has been looked into.
+func (l *Leader) scrubStep(ctx context.Context, now schedule.Situation, n scrubbed, resume []byte, maxBytes int) (side.ScrubStep, error) {
+	g := &l.governor
+	for {
+		stepCtx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+		step, err := n.Scrub(stepCtx, n.node, resume, g.scrubPacer.PieceBytes(maxBytes))
+		cancel()
+		if err != nil {
+			return step, err
+		}
+		g.scrubBytes.Add(step.Bytes)
+		if parts := step.Damaged[:min(len(step.Damaged), damagesPerJob)]; len(parts) > 0 {
+			err = l.investigate(ctx, now, plan.Damage{Side: n.role, Node: n.node, Parts: parts})
+		}
+		if err == nil {
+			err = g.scrubPacer.Pace(ctx, int(step.Bytes))
+		}
+		if err != nil || len(step.Damaged) <= damagesPerJob {
+			return step, err
+		}
+	}
+}
+
+// scrubLive makes a whole pass over the live side now. A node that cannot be
+// scrubbed is passed over, since it cannot be read either.
+func (l *Leader) scrubLive(ctx context.Context, now schedule.Situation) {
+	var all sync.WaitGroup
+	defer all.Wait()
+	for _, n := range scrubbedOf(now.Sides, now.State.Live) {
+		all.Go(func() {
+			step, err := l.scrubStep(ctx, now, n, nil, scrubStepBytes)
+			for err == nil && len(step.Resume) > 0 {
+				step, err = l.scrubStep(ctx, now, n, step.Resume, scrubStepBytes)
+			}
+			l.note(ctx, "scrub the live side", err)
+		})
+	}
+}
+
+// repeatRate is the budget that a repeated sweep of so much data needs.
+func repeatRate(size side.Size) float64 {
+	return max(sweepCost(size)/scrubPeriod.Seconds(), leastRepeatBytesPerSecond)
+}
+
+// sweepCost is what one sweep takes of the budget.
+func sweepCost(size side.Size) float64 { return float64(size.Bytes + size.Rows*plan.KeyCostBytes) }
+
+// repeatSweep starts the next pass of the repeated sweep, if it is due.
+func (l *Leader) repeatSweep(ctx context.Context) error {
+	now, err := l.situation(ctx)
+	if err != nil {
+		return err
+	}
+	if now.State.Stage == plan.Running && l.board.RepeatDue(repeatInterval) {
+		planCtx, cancel := context.WithTimeout(ctx, scrubPeriod)
+		defer cancel()
+		sizes, tasks, err := l.cutTasks(planCtx, now, plan.Job{Kind: plan.Sweep})
+		if err != nil {
+			return err
+		}
+		l.board.Repeat(now.Revision, now.State.Live, sizes, tasks)
+	}
+	return retry.Sleep(ctx, time.Second)
+}

@@ -1,0 +1,76 @@
+package throttle
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/latency"
+)
+
+// tally is a histogram of latencies in which old ones fade. Unlike a quantile
+// of package latency, its answers do not move in steps of a bucket.
+type tally struct {
+	weights map[int]float64
+	total   float64
+	seconds float64
+}
+
+// add counts what took elapsed to gather. What is there fades by e in memory.
+func (t *tally) add(counts latency.Counts, elapsed, memory time.Duration) {
+	t.scale(math.Exp(-elapsed.Seconds() / memory.Seconds()))
+	if t.weights == nil {
+		t.weights = map[int]float64{}
+	}
+	for bucket, n := range counts {
+		t.weights[bucket] += float64(n)
+	}
+	t.total += float64(latency.Total(counts))
+	t.seconds += elapsed.Seconds()
+}
+
+func (t *tally) scale(factor float64) {
+	const negligible = 1e-3
+	for bucket := range t.weights {
+		if t.weights[bucket] *= factor; t.weights[bucket] < negligible {
+			delete(t.weights, bucket)
+		}
+	}
+	t.total, t.seconds = t.total*factor, t.seconds*factor
+}
+
+func (t *tally) perSecond() float64 {
+	if len(t.weights) == 0 {
+		return 0
+	}
+	return t.total / t.seconds
+}
+
+// exceededBy returns the latency, in seconds, that a share of the requests exceed.
+func (t *tally) exceededBy(share float64) float64 {
+	left := share * t.total
+	for _, bucket := range slices.Backward(slices.Sorted(maps.Keys(t.weights))) {
+		weight := t.weights[bucket]
+		if weight >= left {
+			low, high := bounds(bucket)
+			return high - (high-low)*left/weight
+		}
+		left -= weight
+	}
+	return 0
+}
+
+// slowerThan counts the requests that took longer than some seconds.
+func slowerThan(counts latency.Counts, seconds float64) (slow float64) {
+	for _, bucket := range slices.Sorted(maps.Keys(counts)) {
+		low, high := bounds(bucket)
+		slow += float64(counts[bucket]) * min(max((high-seconds)/(high-low), 0), 1)
+	}
+	return slow
+}
+
+func bounds(bucket int) (lowSeconds, highSeconds float64) {
+	middle := latency.Middle(bucket).Seconds()
+	return (latency.Middle(bucket-1).Seconds() + middle) / 2, (middle+latency.Middle(bucket+1).Seconds())/2 + 1e-9
+}
