@@ -159,6 +159,8 @@ func TestLogResumesAfterACrashAndDoesNotHoldUpAShutdown(t *testing.T) {
 	f.side = f.open()
 	log = f.openLog(released)
 	f.require(len(f.drain(log, f.head())) == 1, "want the one change after the release")
+	log.Release(released)
+	f.await(fmt.Sprint("SELECT confirmed_flush_lsn - '0/0' > ", released.Commit, " AND flush_lsn IS NULL AND write_lsn IS NOT NULL FROM pg_replication_slots, pg_stat_replication"))
 	f.server.Stop() // with that change unreleased
 	f.ok(f.server.Start(f.ctx))
 	f.side = f.open()

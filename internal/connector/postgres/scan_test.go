@@ -51,14 +51,12 @@ func TestAnyKeyIsSplitAndScannedInTheDatabasesOrder(t *testing.T) {
 		t.Log("leaving out collated keys: ", err)
 		maps.DeleteFunc(keys, func(typ, _ string) bool { return strings.Contains(typ, "COLLATE") })
 	}
-	schema := userTypes + `CREATE SCHEMA "odd. schema"; CREATE TABLE "odd. schema"."a ""b""" ("x; y" feeling, t int, u text, PRIMARY KEY (u, "x; y", t));
-		INSERT INTO "odd. schema"."a ""b""" SELECT (enum_range(NULL::mood))[g % 3 + 1], -g, g % 2 FROM generate_series(1, 2000) g;`
-	i := 0
+	schema := []string{userTypes + `CREATE SCHEMA "odd. schema"; CREATE TABLE "odd. schema"."a ""b""" ("x; y" feeling, t int, u text, PRIMARY KEY (u, "x; y", t));
+		INSERT INTO "odd. schema"."a ""b""" SELECT (enum_range(NULL::mood))[g % 3 + 1], -g, g % 2 FROM generate_series(1, 2000) g`}
 	for typ, value := range keys {
-		i++
-		schema += fmt.Sprintf("CREATE TABLE k%d (k %s PRIMARY KEY); INSERT INTO k%[1]d SELECT %[3]s FROM generate_series(1, 2000) g;", i, typ, value)
+		schema = append(schema, fmt.Sprintf("CREATE TABLE k%d (k %s PRIMARY KEY); INSERT INTO k%[1]d SELECT %[3]s FROM generate_series(1, 2000) g", len(schema), typ, value))
 	}
-	f := prepared(t, d, schema)
+	f := prepared(t, d, strings.Join(schema, ";"))
 	f.table(`"odd. schema"."a ""b"""`)
 	f.require(len(f.config.Tables) == len(keys)+1, "got %d tables", len(f.config.Tables))
 	var puts []side.Change
@@ -154,15 +152,16 @@ func TestCommitsAroundTheStartAreCopiedOrLogged(t *testing.T) {
 	go func() {
 		var err error
 		for id := 6000; err == nil; id++ {
-			if id == 6300 { // by now Prepare is waiting, and has not held this writer up for good
-				err = early.try("COMMIT")
+			sql, by := fmt.Sprintf("INSERT INTO acct VALUES (%d, 0, 'b')", id), writer
+			if id == 6300 { // Prepare is waiting for it, and has not held this writer up for good
+				sql, by = "COMMIT", early
 			}
 			select {
 			case <-stop:
 				stopped <- nil
 				return
 			default:
-				err = writer.try(fmt.Sprintf("INSERT INTO acct VALUES (%d, 0, 'b')", id))
+				err = by.try(sql)
 			}
 		}
 		stopped <- err

@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/side"
@@ -54,7 +55,8 @@ func TestLogGoesOnAfterAPromotionWithAFailoverSlot(t *testing.T) {
 	f.admin("ALTER SYSTEM SET synchronized_standby_slots = standby")
 	f.admin("SELECT pg_reload_conf()")
 	f.await("current_setting('synchronized_standby_slots') = 'standby'")
-	f.side = f.open()
+	f.config.URL = strings.Replace(f.config.URL, "@", fmt.Sprint("@127.0.0.1:", standby.server.Port, ","), 1) + "&target_session_attrs=read-write"
+	f.side, standby.config.URL = f.open(), f.config.URL
 	f.prepare()
 	log, released := f.openLog(f.start), f.start
 	// The standby keeps its copy only once the slot has moved past what the standby has let go of.

@@ -66,7 +66,7 @@ var defaultSettings = []string{
 
 // Launch makes a server and starts it. Close removes it.
 func Launch(ctx context.Context, options Options) (*Server, error) {
-	return launch(ctx, options, func(s *Server) error {
+	return launch(options, func(s *Server) error {
 		passwordFile := filepath.Join(s.Dir, "password")
 		if err := os.WriteFile(passwordFile, []byte(Password), 0o644); err != nil {
 			return err
@@ -83,7 +83,7 @@ func Launch(ctx context.Context, options Options) (*Server, error) {
 	})
 }
 
-func launch(ctx context.Context, options Options, initialize func(*Server) error) (*Server, error) {
+func launch(options Options, initialize func(*Server) error) (*Server, error) {
 	s := &Server{options: options}
 	var err error
 	if s.Dir, err = os.MkdirTemp("", "pgtest"); err != nil {
@@ -186,7 +186,7 @@ func (s *Server) execIn(ctx context.Context, user, database, sql string) error {
 // copies of failover slots.
 func (s *Server) LaunchStandby(ctx context.Context, slot string, settings ...string) (*Server, error) {
 	options := Options{BinDir: s.options.BinDir, Settings: settings}
-	return launch(ctx, options, func(standby *Server) error {
+	return launch(options, func(standby *Server) error {
 		err := standby.run(ctx, "pg_basebackup", "--dbname", s.URL(Admin), "--pgdata", standby.dataDir(),
 			"--write-recovery-conf", "--create-slot", "--slot", slot, "--checkpoint", "fast", "--no-sync")
 		if err != nil {

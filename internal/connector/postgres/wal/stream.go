@@ -85,6 +85,9 @@ func (s Slot) connect(ctx context.Context, after side.Position, failover bool) (
 	if failover {
 		_, err = conn.Exec(ctx, "ALTER_REPLICATION_SLOT "+s.Name+" (FAILOVER true)").ReadAll()
 	}
+	if err == nil {
+		err = conn.SyncConn(ctx) // after a slow write, the driver leaves a read of its own waiting
+	}
 	var raw *pgconn.HijackedConn
 	if err == nil {
 		raw, err = conn.Hijack()

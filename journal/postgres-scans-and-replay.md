@@ -1,0 +1,38 @@
+# Scanning PostgreSQL, and writing back to it
+
+Figures are PostgreSQL 18 with rows of about 300 B in memory, on a shared VM under heavy load.
+
+## Key ranges against page ranges
+
+One connection, 500,000 rows, nothing decoded, two runs, in thousands of rows a second (the benchmark is in commit 31cef0e):
+
+| Rows on disk | By key | By page (`ctid`) |
+|---|---|---|
+| In key order | 697, 657 | 765, 841 |
+| Shuffled | 320, 314 | 780, 762 |
+
+Pages are 1.2 to 2.4 times faster, and would be more so on a table larger than memory. They were still not taken. With no
+long snapshot, an update can move a row from a page not yet read to one already read. The log covers that only if the update
+carries the whole row, and one with an unchanged large value does not. A `VACUUM FULL` moves every row with nothing in the log.
+Key ranges have neither hole, and one connection is faster than the target takes rows.
+
+The whole scan gave 737 and 814 k rows/s at 1.4 µs of our CPU a row, of which 0.8 µs is the driver and the socket.
+Rows of 15 KB gave 26 and 30 k rows/s.
+
+SQL limits rows, not bytes. A scan asks for as many rows as should fit, going by the last ones it saw, and stops keeping them
+when the chunk is full. If 4 MB more follow, it hangs up. The planner is held to the key's index by session settings, so
+stale statistics cannot turn each chunk into a sort of the table.
+
+## Delete and insert against upsert
+
+For 5,000 random keys the server took 43 ms to delete and 20 ms to insert new rows, against 55 ms to upsert. The upsert is a little
+cheaper, but it fails on a swap of unique values and cannot set an identity column, so it would be a second path beside the first.
+Replay deletes every key and inserts every row. In batches of 2,000, four lanes gave 127 k rows/s and eight gave 205 k.
+The aim was 250 k, and more lanes would cost more connections.
+
+Three things need more than the statement:
+
+- The server rounds and trims without complaint. Columns whose type can do that are returned and compared.
+- The replica role also turns off the check of deferrable unique constraints, which is a trigger. A query does it instead.
+- `max(id)` on 900 tables, some with no index on the column, has no place in a pause. Each batch records the extremes that it
+  wrote, and going live moves only those sequences.
