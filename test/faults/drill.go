@@ -1,0 +1,211 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/test/faults/history"
+	"github.com/tidemark/tidemark/test/faults/load"
+)
+
+// copySeconds is about how long the cap makes each copy take.
+const copySeconds = 6
+
+// drill takes a cluster through migration after migration, under load.
+type drill struct {
+	*operator
+	options
+	recorder *history.Recorder
+	load     *load.Load
+	trouble  trouble
+	aborts   int
+}
+
+// trouble is what befalls the cluster at each stage of a round.
+type trouble interface {
+	whileCopying(ctx context.Context) error
+	betweenSwitches(ctx context.Context, live side.Role) error
+	// duringSwitch must call begin, which starts the command. Kill ends it, and done says that it has ended.
+	duringSwitch(ctx context.Context, to side.Role, begin, kill func(), done <-chan struct{}) error
+	afterAbort(ctx context.Context) error
+}
+
+func (d *drill) run(ctx context.Context) error {
+	background, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { d.load.Run(background) })
+	running.Go(func() { d.watch(background, d.recorder) })
+	for {
+		if err := d.round(ctx); err != nil {
+			return err
+		}
+		release := d.load.Hold()
+		err := d.audit(ctx)
+		if err != nil || d.recorder.Now() >= d.duration {
+			stop()
+			return err
+		}
+		release()
+		if err := d.abort(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (d *drill) round(ctx context.Context) error {
+	d.load.SetCopying(true)
+	migration, err := d.start(ctx, fmt.Sprintf("%smax_rate: %d\n", load.Mapping, d.keys*5/2*load.RowBytes/copySeconds))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(d.load.Join(ctx, migration), d.trouble.whileCopying(ctx)); err != nil {
+		return err
+	}
+	for range d.switches {
+		status, err := d.awaitReady(ctx)
+		if err != nil {
+			return err
+		}
+		d.load.SetCopying(false)
+		if err := d.trouble.betweenSwitches(ctx, status.Live); err != nil {
+			return err
+		}
+		if err := d.switchOver(ctx, d.trouble); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *drill) switchOver(ctx context.Context, t trouble) error {
+	status, err := d.awaitReady(ctx)
+	if err != nil {
+		return err
+	}
+	s := history.Switch{Span: history.Span{Start: d.recorder.Now()}, To: status.Live.Other()}
+	commandCtx, kill := context.WithTimeout(ctx, patience)
+	defer kill()
+	done := make(chan struct{})
+	command := func() {
+		defer close(done)
+		cmd := d.command(commandCtx, map[side.Role]string{side.Target: "cutover", side.Source: "rollback"}[s.To])
+		output, _ := cmd.CombinedOutput()
+		s.Output, s.Exit = string(output), cmd.ProcessState.ExitCode()
+	}
+	err = t.duringSwitch(ctx, s.To, func() { go command() }, kill, done)
+	<-done
+	if errors.Is(commandCtx.Err(), context.DeadlineExceeded) {
+		err = errors.Join(err, errors.New("the command did not end"))
+	}
+	if err == nil {
+		status, err = d.awaitReady(ctx)
+		err = errors.Join(err, d.awaitWrites(ctx))
+	}
+	s.End, s.Live = d.recorder.Now(), status.Live
+	d.recorder.Add(history.Event{Switch: &s})
+	slog.Info("switch", "at", s.Start, "to", s.To, "live", s.Live, "exit", s.Exit, "output", s.Output)
+	return err
+}
+
+func (d *drill) awaitWrites(ctx context.Context) error {
+	since := d.recorder.Now()
+	return await(ctx, "writes", func(context.Context) error {
+		if !d.load.SavedSince(since) {
+			return errors.New("the keys of some shard take none")
+		}
+		return nil
+	})
+}
+
+// audit records both sides, while the load is held. A write of unknown outcome
+// may still land, so it starts again if the live side changes meanwhile.
+func (d *drill) audit(ctx context.Context) error {
+	return await(ctx, "both sides to be read", func(ctx context.Context) error {
+		live := d.latest.Load().Live
+		before, err := d.load.Contents(ctx, live)
+		if err != nil {
+			return err
+		}
+		if output, err := d.command(ctx, "verify").CombinedOutput(); err != nil {
+			return fmt.Errorf("verify: %w: %s", err, output)
+		}
+		standby, err := d.load.Contents(ctx, live.Other())
+		if err != nil {
+			return err
+		}
+		after, err := d.load.Contents(ctx, live)
+		if err != nil || !slices.EqualFunc(before, after, func(a, b history.Contents) bool { return maps.Equal(a.Rows, b.Rows) }) {
+			return errors.Join(errors.New("the live side did not stay still"), err)
+		}
+		for _, c := range append(standby, after...) {
+			d.recorder.Add(history.Event{Contents: &c})
+		}
+		return nil
+	})
+}
+
+func (d *drill) abort(ctx context.Context) error {
+	for d.latest.Load().Live == side.Target {
+		if err := errors.Join(d.switchOver(ctx, calm{}), retry.Sleep(ctx, 2*statusPause)); err != nil {
+			return err
+		}
+	}
+	if err := d.insist(ctx, []api.Phase{api.Aborting, api.Aborted}, "abort"); err != nil {
+		return err
+	}
+	if _, err := d.awaitStatus(ctx, "the abort", func(s api.Status) bool { return s.Phase == api.Aborted }); err != nil {
+		return err
+	}
+	d.aborts++
+	if err := errors.Join(d.recordAborted(ctx), d.trouble.afterAbort(ctx)); err != nil {
+		return err
+	}
+	return d.recordAborted(ctx)
+}
+
+func (d *drill) recordAborted(ctx context.Context) error {
+	return await(ctx, "the target to be read", func(ctx context.Context) error {
+		contents, err := d.load.Contents(ctx, side.Target)
+		for _, c := range contents {
+			c.Aborts = d.aborts
+			d.recorder.Add(history.Event{Contents: &c})
+		}
+		return err
+	})
+}
+
+// calm makes no faults, and leaves time for those that something else makes.
+type calm struct{}
+
+func (calm) whileCopying(context.Context) error { return nil }
+
+func (calm) betweenSwitches(ctx context.Context, _ side.Role) error {
+	return retry.Sleep(ctx, 2*time.Second)
+}
+
+func (calm) duringSwitch(_ context.Context, _ side.Role, begin, _ func(), _ <-chan struct{}) error {
+	begin()
+	return nil
+}
+
+func (calm) afterAbort(ctx context.Context) error { return retry.Sleep(ctx, time.Second) }
+
+// each runs do for 0 to count-1, all at once.
+func each(count int, do func(int)) {
+	var all sync.WaitGroup
+	for i := range count {
+		all.Go(func() { do(i) })
+	}
+	all.Wait()
+}

@@ -1,0 +1,96 @@
+package load
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/tidemark/tidemark/test/faults/history"
+)
+
+const (
+	hotKeys    = 16
+	hotPercent = 70
+	recentKeys = 96
+	// maxWrites is how many writes a counter's bits can tell apart.
+	maxWrites = 62
+	// maxOpen bounds a key's calls that are under way or of unknown outcome, and
+	// with that the search for their order.
+	maxOpen = 5
+)
+
+var registerKinds = []string{history.Put, history.Put, history.Insert, history.Update, history.Delete}
+
+type usage struct{ writes, pending, unknown int }
+
+// picker makes up ops. A hot key that is used up gives its place to another.
+type picker struct {
+	mu     sync.Mutex
+	random *rand.Rand
+	keys   int64
+	used   map[history.Key]usage
+	hot    [hotKeys]history.Key
+	recent []history.Key
+}
+
+func newPicker(seed uint64, keys int64) *picker {
+	p := &picker{random: rand.New(rand.NewPCG(seed, 1)), keys: keys, used: map[history.Key]usage{}}
+	for i := range p.hot {
+		p.hot[i] = p.anyKey()
+	}
+	return p
+}
+
+func (p *picker) anyKey() history.Key {
+	return history.Key{Table: tables[p.random.IntN(len(tables))], ID: p.random.Int64N(p.keys)}
+}
+
+// next returns an op, unless the key that it drew is busy.
+func (p *picker) next() (op history.Op, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	op = history.Op{Key: p.anyKey(), Kind: history.Get}
+	if p.random.IntN(100) < hotPercent {
+		hot := &p.hot[p.random.IntN(hotKeys)]
+		if u := p.used[*hot]; u.writes == maxWrites || u.unknown == maxOpen {
+			*hot = op.Key
+		} else if u.pending+u.unknown < maxOpen {
+			op.Key = *hot
+		}
+	}
+	u := p.used[op.Key]
+	if u.pending+u.unknown >= maxOpen {
+		return op, false
+	}
+	if u.pending++; u.writes < maxWrites && p.random.IntN(3) > 0 {
+		op.Kind, op.Value = history.Add, 1<<u.writes
+		if u.writes++; op.Table == history.Registers {
+			op.Kind, op.Value = registerKinds[p.random.IntN(len(registerKinds))], int64(u.writes)
+		}
+		if op.Kind == history.Delete {
+			op.Value = 0
+		}
+		if !slices.Contains(p.recent, op.Key) {
+			p.recent = append(p.recent[max(0, len(p.recent)+1-recentKeys):], op.Key)
+		}
+	}
+	p.used[op.Key] = u
+	return op, true
+}
+
+func (p *picker) finish(op history.Op) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	u := p.used[op.Key]
+	if u.pending--; op.Outcome == history.Unknown && op.Kind != history.Get {
+		u.unknown++
+	}
+	p.used[op.Key] = u
+}
+
+// written returns the keys of a table that were written lately.
+func (p *picker) written(table string) []history.Key {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(p.recent), func(k history.Key) bool { return k.Table != table })
+}

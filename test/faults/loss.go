@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/latency"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/test/faults/load"
+	"github.com/tidemark/tidemark/test/faults/site"
+)
+
+const (
+	// lossTime is how long a node stays lost, and restTime what follows its return.
+	lossTime, restTime = 8 * time.Second, 2 * time.Second
+	goodLag            = time.Second
+)
+
+// measureLosses kills, and then pauses, the busiest node of each role under heavy traffic.
+func measureLosses(ctx context.Context, op *operator, o options) error {
+	if err := op.awaitNodes(ctx); err != nil {
+		return err
+	}
+	l, err := load.Open(ctx, op.loadConfig(o))
+	if err != nil {
+		return err
+	}
+	if _, err := op.start(ctx, load.Mapping); err != nil {
+		return err
+	}
+	if _, err := op.awaitReady(ctx); err != nil {
+		return err
+	}
+	n := newNemesis(op.Site, o.seed)
+	fmt.Printf("| Lost for %s | Calls/s | Failed | p50 | p99 | p99.9 | Highest lag | Lag under %s after |\n|---|---|---|---|---|---|---|---|\n", lossTime, goodLag)
+	printLoss("nothing", l.Flood(ctx, side.Target, restTime, lossTime, func() {}))
+	for _, role := range site.Roles {
+		for _, kind := range []string{"kill", "pause"} {
+			if err := measureLoss(ctx, op, l, n, kind, role); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func measureLoss(ctx context.Context, op *operator, l *load.Load, n *nemesis, kind string, role node.Role) error {
+	status, err := op.awaitReady(ctx)
+	if err != nil {
+		return err
+	}
+	victim := op.Leader(ctx, op.Role(role)[0])
+	if role == node.Worker {
+		busiest := slices.MaxFunc(status.Nodes, func(a, b api.Node) int { return a.Feeds - b.Feeds })
+		victim = op.Nodes[slices.IndexFunc(op.Nodes, func(n *local.Node) bool { return n.Name == busiest.Name })]
+	}
+	var heal func() error
+	f := n.strike(kind, victim)
+	printLoss(fmt.Sprintf("%s, %s", role, kind), l.Flood(ctx, side.Target, restTime, lossTime, func() { heal, err = f.inject() }))
+	return errors.Join(err, heal(), op.awaitNodes(ctx), retry.Sleep(ctx, restTime))
+}
+
+func printLoss(what string, f load.Figures) {
+	var highest, until time.Duration
+	for _, lag := range f.Lags {
+		if highest = max(highest, lag.Lag); lag.Lag >= goodLag {
+			until = lag.At
+		}
+	}
+	quantile := func(q float64) string { return fmt.Sprintf("%.1f ms", latency.Quantile(f.Latencies, q).Seconds()*1000) }
+	fmt.Printf("| %s | %.0f | %d | %s | %s | %s | %.2f s | %.2f s |\n", what, float64(latency.Total(f.Latencies))/lossTime.Seconds(),
+		f.Failed, quantile(0.5), quantile(0.99), quantile(0.999), highest.Seconds(), until.Seconds())
+}

@@ -1,0 +1,111 @@
+// Command faults tests Tidemark's promises on real processes, under load and
+// faults, and checks a record of all that the application saw.
+//
+//	go run ./test/faults run                  clusters in namespaces, with a seeded nemesis
+//	go run ./test/faults loss                 lag and latency while each role loses a node
+//	go run ./test/faults layout HOST...       a cluster for separate machines, as JSON
+//	go run ./test/faults drive CLUSTER.json   load and switches there, while something else makes the faults
+//	go run ./test/faults check RECORD...      check records again
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/test/faults/history"
+	"github.com/tidemark/tidemark/test/faults/site"
+)
+
+type options struct {
+	seed                     uint64
+	duration                 time.Duration
+	clusters, switches, rate int
+	keys                     int64
+}
+
+var errBroken = errors.New("a promise was broken")
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := dispatch(ctx, os.Args[1:])
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "faults:", err)
+		os.Exit(1)
+	}
+}
+
+func dispatch(ctx context.Context, args []string) error {
+	if len(args) == 0 {
+		return errors.New("give one of run, loss, layout, drive and check")
+	}
+	var o options
+	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
+	flags.Uint64Var(&o.seed, "seed", 1, "the first cluster's seed")
+	flags.DurationVar(&o.duration, "duration", 30*time.Minute, "start no migration after this long")
+	flags.IntVar(&o.clusters, "clusters", 3, "how many clusters to run side by side")
+	flags.IntVar(&o.switches, "switches", 10, "switches to try in each migration")
+	flags.IntVar(&o.rate, "rate", 300, "calls a second")
+	flags.Int64Var(&o.keys, "keys", 20000, "counters, and registers; each takes 62 writes")
+	dir := flags.String("dir", "", "where records and the nodes' folders go (default: a new temporary folder)")
+	binary := flags.String("binary", "", "the tidemark program (default, for run and loss: build it)")
+	credentials := flags.String("credentials", "", "for layout: the folder that tidemark credentials made")
+	if err := flags.Parse(args[1:]); err != nil {
+		return err
+	}
+	switch args[0] {
+	case "run", "loss":
+		if os.Getpid() != 1 {
+			return isolate(ctx, args, o, *binary, *dir)
+		}
+		return inside(ctx, args[0], o, *binary, *dir)
+	case "layout":
+		if flags.NArg() == 0 || *binary == "" || *dir == "" || *credentials == "" {
+			return errors.New("layout needs -binary, -dir, -credentials and some hosts")
+		}
+		return json.NewEncoder(os.Stdout).Encode(site.LayOut(flags.Args(), *binary, *dir, *credentials))
+	case "drive":
+		s, err := readSite(flags.Arg(0))
+		if err != nil {
+			return err
+		}
+		return drive(ctx, &operator{Site: s, binary: s.Nodes[0].Argv[0], dir: *dir}, o, func(*drill) (trouble, error) { return calm{}, nil })
+	case "check":
+		return check(flags.Args()...)
+	}
+	return fmt.Errorf("there is no command %q", args[0])
+}
+
+func readSite(path string) (*site.Site, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var c local.Cluster
+	if err := json.Unmarshal(text, &c); err != nil || len(c.Nodes) != site.Nodes {
+		return nil, errors.Join(fmt.Errorf("%s is not what layout prints", path), err)
+	}
+	return site.Open(&c)
+}
+
+func recordIn(dir string) string { return filepath.Join(dir, "record.jsonl") }
+
+func check(paths ...string) (failure error) {
+	for _, path := range paths {
+		h, err := history.Read(path)
+		if err != nil {
+			return err
+		}
+		if !h.Report(os.Stdout) {
+			failure = fmt.Errorf("%w: see %s", errBroken, path)
+		}
+	}
+	return failure
+}
