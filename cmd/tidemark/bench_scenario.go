@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,10 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/transport"
 )
+
+// ballastBytes are never touched. They keep the load generator, whose heap is
+// small and whose garbage is not, from collecting so often that latency shows it.
+const ballastBytes = 256 << 20
 
 // scenario is what demo, bench and load have in common: a ledger, and a cluster to run it on.
 type scenario struct {
@@ -76,6 +81,7 @@ func (s *scenario) run(cmd *cobra.Command, steps io.Writer, play func(context.Co
 	}
 	ctx, cancel := context.WithTimeoutCause(cmd.Context(), s.timeout, fmt.Errorf("the limit of %v has passed", s.timeout))
 	defer cancel()
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	began := time.Now()
 	say := func(format string, args ...any) {
 		fmt.Fprintf(steps, "%6.1f s  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))

@@ -63,7 +63,7 @@ func (o *Operator) Await(ctx context.Context, done func(api.Status) (bool, error
 		if time.Since(said) > progressPeriod {
 			said = time.Now()
 			o.Say("  %s: copy %.0f%%, sweep %.0f%%, lag %s. %s", status.Phase, 100*status.Copy.Fraction, 100*status.Sweep.Fraction,
-				duration(status.LagSeconds), strings.Join(status.Errors, "; "))
+				duration(status.LagSeconds), strings.Join(append(status.Blockers, status.Errors...), "; "))
 		}
 	}
 	return status, stuck(status, err)

@@ -63,9 +63,13 @@ func play(ctx context.Context, c *Cluster, w Workload, say Narrator, outcome *Ou
 		outcome.Shape = &c.Local.Shape
 	}
 	r := &run{Operator: &Operator{Cluster: c, Say: say}, outcome: outcome, sides: map[side.Role]side.Side{}}
-	if err := r.play(ctx, scenario); ctx.Err() != nil {
-		outcome.fail("stopped early (%v): %v", context.Cause(ctx), err)
-	} else if err != nil {
+	switch err := r.play(ctx, scenario); {
+	case err == nil:
+	case errors.Is(ctx.Err(), context.Canceled):
+		outcome.fail("stopped early: %v", context.Cause(ctx))
+	case ctx.Err() != nil:
+		outcome.fail("%v: %v", context.Cause(ctx), err)
+	default:
 		outcome.fail("%v", err)
 	}
 	if outcome.Check.Violations > 0 {

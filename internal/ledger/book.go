@@ -41,7 +41,9 @@ type history struct {
 type step struct {
 	state
 	hotAdds int64
-	next    *step
+	// answered has a bit for each number of hot adds that a reply has shown.
+	answered []uint8
+	next     *step
 }
 
 // mark is a place in a history.
@@ -131,13 +133,28 @@ func (b *book) acknowledged(v visit, row record.Row) {
 	if v.made != nil {
 		least = mark{v.made, v.made.version}
 	}
-	b.check(v, least, row, "the reply to a write")
+	found, ok := b.check(v, least, row, "the reply to a write")
 	defer b.lock(v.id).mu.Unlock()
 	h := v.history
 	if h.writes--; v.made == nil {
 		least.version = h.last.version + h.last.hotAdds - int64(h.writes)
+		// A count alone would let an add of unknown outcome hide one that was lost.
+		if ok && !h.last.answer(found.version) {
+			b.violate(Stale, v.id, fmt.Sprintf("two adds were both acknowledged with version %d", found.version))
+		}
 	}
 	h.raise(least)
+}
+
+// answer reports whether this is the first hot add to end in a version.
+func (s *step) answer(version int64) bool {
+	adds := version - s.version
+	for int64(len(s.answered)) <= adds/8 {
+		s.answered = append(s.answered, 0)
+	}
+	first := s.answered[adds/8]>>(adds%8)&1 == 0
+	s.answered[adds/8] |= 1 << (adds % 8)
+	return first
 }
 
 // refused takes back a write that was not applied.
@@ -163,11 +180,11 @@ func (h *history) raise(to mark) {
 
 // check reports a row unless it is the key's at or after a mark. No later call
 // may see anything older.
-func (b *book) check(v visit, least mark, row record.Row, where string) {
+func (b *book) check(v visit, least mark, row record.Row, where string) (found mark, ok bool) {
 	t := b.data.tableOf(v.id)
 	seen := t.stateOf(row)
 	p := b.lock(v.id)
-	found, ok := least.find(seen)
+	found, ok = least.find(seen)
 	if ok {
 		v.history.raise(found)
 	}
@@ -178,6 +195,7 @@ func (b *book) check(v visit, least mark, row record.Row, where string) {
 	case !t.holds(row, v.id, found.state()):
 		b.violate(Unwritten, v.id, fmt.Sprintf("%s has %v with columns that were never written", where, seen))
 	}
+	return found, ok
 }
 
 // find returns the first place from m on that has a state, but for its body.

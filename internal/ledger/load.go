@@ -13,8 +13,8 @@ import (
 
 const (
 	// maxOpen bounds the reads, and the writes, that await an answer. Past it
-	// the next one is sent late, and that counts in its time.
-	maxOpen = 1 << 18
+	// the next one is sent late, and that still counts in its time.
+	maxOpen = 1 << 16
 	// burstOpen is how many writes a burst keeps under way.
 	burstOpen = 4096
 	// readsPerSender is the rate that one goroutine is trusted with.

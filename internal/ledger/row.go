@@ -54,19 +54,30 @@ func (t *table) stateOf(row record.Row) state {
 	return state{exists: row != nil, balance: values[0].Int(), version: values[1].Int()}
 }
 
-func (t *table) keyValues(id rowID) []record.Value {
-	values, _ := t.mapped.KeyValues(make([]record.Value, 0, 2), t.AppendKey(nil, id.index())) // A generated key is well formed.
+// keySpace holds a row without its payload.
+type keySpace [96]byte
+
+// keyValues returns a row's key columns, which point into space. The second
+// counts only in a composite key.
+func (t *table) keyValues(space *keySpace, id rowID) (values [2]record.Value) {
+	bare := t.Spec
+	bare.RowBytes = 0
+	first, rest := bare.AppendRow(space[:0], id.index()).Next()
+	second, _ := rest.Next()
 	if id.twin() {
-		values[1] = record.IntValue(values[1].Int() + blockRows)
+		binary.BigEndian.PutUint64(second.Bytes, uint64(second.Int()+blockRows))
 	}
-	return values
+	return [2]record.Value{first, second}
 }
 
-func (t *table) key(id rowID) record.Key { return t.mapped.AppendKey(nil, t.keyValues(id)...) }
+func (t *table) key(id rowID) record.Key {
+	values := t.keyValues(new(keySpace), id)
+	return t.mapped.AppendKey(nil, values[:]...)
+}
 
 // clientKey returns a key as the client takes it.
 func (t *table) clientKey(id rowID) []any {
-	switch values := t.keyValues(id); t.Keys {
+	switch values := t.keyValues(new(keySpace), id); t.Keys {
 	case seed.CompositeKey:
 		return []any{values[0].Int(), values[1].Int()}
 	case seed.UUIDKey:
@@ -133,9 +144,16 @@ func (t *table) holds(row record.Row, id rowID, s state) bool {
 	if s == t.initial(id) {
 		return bytes.Equal(row, generated)
 	}
-	head := record.NewRow(append(t.keyValues(id), record.IntValue(s.balance), record.IntValue(s.version))...)
-	rest, ok := bytes.CutPrefix(row, head)
+	head, key := record.Row(new(keySpace)[:0]), t.keyValues(new(keySpace), id)
+	for _, v := range key[:len(t.mapped.Key)] {
+		head = head.Append(v)
+	}
+	rest, ok := bytes.CutPrefix(row, appendInt(appendInt(head, s.balance), s.version))
 	return ok && bytes.Equal(rest, tail)
+}
+
+func appendInt(row record.Row, n int64) record.Row {
+	return row.Append(record.ValueOf(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(n))))
 }
 
 // columns returns all that is written to give a row a state.

@@ -29,11 +29,11 @@ const (
 	maxTries = 16
 )
 
-// writeMix is the writes to other than hot keys. Each kind reports whether the
+// writeMix is the writes to other than hot keys. A kind adds no op unless the
 // row that was picked suits it.
 var writeMix = [...]struct {
 	percent int
-	make    func(*writer, *txn, rowID) bool
+	make    func(*writer, *txn, rowID)
 }{
 	{20, (*writer).insert},
 	{25, (*writer).update},
@@ -63,7 +63,8 @@ func (w *writer) next() *txn {
 	for draw := w.random.IntN(100); draw >= writeMix[kind].percent; kind++ {
 		draw -= writeMix[kind].percent
 	}
-	for try := 0; try < maxTries && !writeMix[kind].make(w, x, w.pick()); try++ {
+	for try := 0; try < maxTries && x.ops == nil; try++ {
+		writeMix[kind].make(w, x, w.pick())
 	}
 	if x.ops == nil {
 		w.insert(x, w.pick())
@@ -122,17 +123,15 @@ func whatever([]claim) bool { return true }
 func allExist(claims []claim) bool { return claims[0].exists && claims[len(claims)-1].exists }
 
 // one writes a single row, or inserts it if it is absent.
-func (w *writer) one(x *txn, id rowID, write func(claim)) bool {
+func (w *writer) one(x *txn, id rowID, write func(claim)) {
 	claims := w.claim(whatever, id)
 	switch {
 	case claims == nil:
-		return false
 	case claims[0].exists:
 		write(claims[0])
 	default:
 		w.whole(x, claims[0], client.KindInsert, w.amount())
 	}
-	return true
 }
 
 func (w *writer) amount() int64 { return 1 + w.random.Int64N(100_000) }
@@ -152,7 +151,7 @@ func (w *writer) erase(x *txn, c claim) {
 }
 
 // insert appends a row to the table of another.
-func (w *writer) insert(x *txn, other rowID) bool {
+func (w *writer) insert(x *txn, other rowID) {
 	t := w.data.tableOf(other)
 	index := w.fresh[t.number] + 1
 	for index%blockRows == 0 || !w.traffic.Share.owns(t, index) {
@@ -163,7 +162,6 @@ func (w *writer) insert(x *txn, other rowID) bool {
 	}
 	w.fresh[t.number] = index
 	w.whole(x, claim{w.book.begin(t.id(index)), state{version: 1}}, client.KindInsert, w.amount())
-	return true
 }
 
 // insertInNewBlock appends a row to the first table, with a shard key of its own.
@@ -174,51 +172,49 @@ func (w *writer) insertInNewBlock() *txn {
 	return x
 }
 
-func (w *writer) update(x *txn, id rowID) bool {
-	return w.one(x, id, func(c claim) {
+func (w *writer) update(x *txn, id rowID) {
+	w.one(x, id, func(c claim) {
 		c.balance = w.amount()
 		w.note(x, c.visit, &c.state, client.KindUpdate, client.Values{seed.BalanceColumn: c.balance, seed.VersionColumn: c.version})
 	})
 }
 
-func (w *writer) add(x *txn, id rowID) bool {
-	return w.one(x, id, func(c claim) { w.credit(x, c, w.amount()) })
+func (w *writer) add(x *txn, id rowID) {
+	w.one(x, id, func(c claim) { w.credit(x, c, w.amount()) })
 }
 
-func (w *writer) put(x *txn, id rowID) bool {
-	return w.one(x, id, func(c claim) { w.whole(x, c, client.KindPut, w.amount()) })
+func (w *writer) put(x *txn, id rowID) {
+	w.one(x, id, func(c claim) { w.whole(x, c, client.KindPut, w.amount()) })
 }
 
-func (w *writer) remove(x *txn, id rowID) bool {
-	return w.one(x, id, func(c claim) { w.erase(x, c) })
+func (w *writer) remove(x *txn, id rowID) {
+	w.one(x, id, func(c claim) { w.erase(x, c) })
 }
 
 // transfer moves an amount between two rows of one account.
-func (w *writer) transfer(x *txn, from rowID) bool {
+func (w *writer) transfer(x *txn, from rowID) {
 	to := from/blockRows*blockRows + 1 + rowID(w.random.IntN(blockRows-1))
 	if to == from || !w.data.tableOf(from).composite() {
-		return false
+		return
 	}
 	claims := w.claim(allExist, from, to)
 	if claims == nil {
-		return false
+		return
 	}
 	amount := w.amount()
 	w.credit(x, claims[0], -amount)
 	w.credit(x, claims[1], amount)
-	return true
 }
 
 // changeKey moves a row's balance to its twin, within its account.
-func (w *writer) changeKey(x *txn, from rowID) bool {
+func (w *writer) changeKey(x *txn, from rowID) {
 	if !w.data.tableOf(from).composite() {
-		return false
+		return
 	}
 	claims := w.claim(func(c []claim) bool { return c[0].exists && !c[1].exists }, from, from^twinBit)
 	if claims == nil {
-		return false
+		return
 	}
 	w.erase(x, claims[0])
 	w.whole(x, claims[1], client.KindInsert, claims[0].balance)
-	return true
 }
