@@ -127,7 +127,8 @@ func (b bounds) walk(r pebble.Reader, withValues bool, visit func(key, value []b
 	if err != nil {
 		return nil, err
 	}
-	for ok := it.First(); ok; ok = it.Next() {
+	// Next would step through every old version of a cursor or a hot key.
+	for ok := it.First(); ok; ok = it.NextPrefix() {
 		var value []byte
 		if withValues {
 			if value, err = it.ValueAndErr(); err != nil {
