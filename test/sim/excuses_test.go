@@ -16,10 +16,11 @@ import (
 type excuse int
 
 const (
-	gaps excuse = 1 << iota
-	drift
-	halts
-	recopies
+	gaps     excuse = 1 << iota // replay passes over changes
+	drift                       // any key of the tables is reported
+	repairs                     // drift needs the operator; rejected rows alone must mend by themselves
+	halts                       // the migration or a table halts
+	recopies                    // a shard is copied or swept again
 )
 
 // allow tells the oracle of harm to some tables, or to all.

@@ -15,12 +15,14 @@ import (
 // hazard is something that may befall the cluster during a storm.
 type hazard func(*storm)
 
+var allHazards = []hazard{
+	(*storm).crash, (*storm).crash, (*storm).pause, (*storm).oversleep, (*storm).cutOff, (*storm).restartAll, (*storm).loseEtcd,
+	(*storm).loseDisk, (*storm).restoreOldDisk, (*storm).loseLog, (*storm).truncate, (*storm).addColumn,
+}
+
 // someHazards picks a few, so that rare ones are not drowned by the rest.
 func someHazards(d *dice) (some []hazard) {
-	for _, h := range []hazard{
-		(*storm).crash, (*storm).crash, (*storm).pause, (*storm).oversleep, (*storm).cutOff, (*storm).restartAll, (*storm).loseEtcd,
-		(*storm).loseDisk, (*storm).restoreOldDisk, (*storm).loseLog, (*storm).truncate, (*storm).addColumn,
-	} {
+	for _, h := range allHazards {
 		if d.chance(0.2) {
 			some = append(some, h)
 		}
@@ -34,6 +36,8 @@ type storm struct {
 	dice *dice
 	// calm is closed when the storm is over.
 	calm chan struct{}
+	// strikes asks for a hazard of any kind, at once.
+	strikes chan struct{}
 	// healing waits for all harm to pass, but for a process that oversleeps.
 	healing sync.WaitGroup
 	// sleeper wakes after a switch or the end, and not before wakes.
@@ -43,14 +47,33 @@ type storm struct {
 }
 
 func (w *world) startStorm() *storm {
-	s := &storm{world: w, dice: newDice(w.seed, "storm"), calm: make(chan struct{})}
+	s := &storm{world: w, dice: newDice(w.seed, "storm"), calm: make(chan struct{}), strikes: make(chan struct{}, 1)}
 	w.stormy.Store(true)
 	s.healing.Go(func() {
-		for len(w.hazards) > 0 && s.wait(s.dice.between(50*time.Millisecond, 5*time.Second)) {
-			pick(s.dice, w.hazards...)(s)
+		for {
+			hazards := w.hazards
+			select {
+			case <-time.After(s.dice.between(50*time.Millisecond, 5*time.Second)):
+			case <-s.strikes:
+				hazards = allHazards
+			case <-s.calm:
+				return
+			case <-s.ctx.Done():
+				return
+			}
+			if len(hazards) > 0 {
+				pick(s.dice, hazards...)(s)
+			}
 		}
 	})
 	return s
+}
+
+func (s *storm) strike() {
+	select {
+	case s.strikes <- struct{}{}:
+	default:
+	}
 }
 
 func (s *storm) end() {

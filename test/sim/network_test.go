@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/retry"
@@ -38,6 +39,11 @@ func (m message) String() string {
 	return fmt.Sprintf("%s -> %s %s %s", m.from.life, m.to, m.method, m.detail)
 }
 
+// steers reports whether the call is a step of a switch, or another decision.
+func (m message) steers() bool {
+	return m.method == "MoveFence" || m.method == "SetCursors" || m.method == "Commit" && strings.HasSuffix(m.detail, `state"`)
+}
+
 type fate int
 
 const (
@@ -56,7 +62,7 @@ func (w *world) fateOf(m message, d *dice) fate {
 		return lostRequest
 	case !w.stormy.Load():
 		return prompt
-	case d.chance(w.faultRate):
+	case d.chance(w.faultRate) || m.steers() && d.chance(4*w.faultRate):
 		w.count("messages slow, lost or late", 1)
 		return pick(d, slowRequest, slowReply, lostRequest, lostReply, late)
 	case m.lasting && d.chance(4*w.faultRate):
@@ -141,7 +147,7 @@ func (w *world) traced(m message, deliver func(context.Context) error) func(cont
 // sideCallsThatLast are the calls that change a side, less the application's.
 var sideCallsThatLast = map[string]bool{
 	"Apply": true, "Load": true, "MoveFence": true, "MoveGates": true, "SetCursors": true,
-	"Prepare": true, "Reshape": true, "Retire": true, "OpenLog": true, "RenewLog": true,
+	"Prepare": true, "Reshape": true, "Retire": true, "OpenLog": true, "RenewLog": true, "DropLog": true,
 }
 
 func (w *world) sideHook(role side.Role) memside.Hook {

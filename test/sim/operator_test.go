@@ -36,7 +36,8 @@ func newOperator(w *world) *operator {
 func (w *world) file() spec.File {
 	return spec.File{
 		Name: "ledger", Source: spec.Endpoint{URL: string(side.Source)}, Target: spec.Endpoint{URL: string(side.Target)},
-		Mapping: mapping.Rules{entries: {EveryVersion: true}}, AllowCrossShard: true, MaxBytesPerSecond: w.bytesPerSecond,
+		Mapping: mapping.Rules{entries: {EveryVersion: true}}, AllowCrossShard: true,
+		MaxBytesPerSecond: w.bytesPerSecond, MaxRetainedLogBytes: w.retainedBytes,
 	}
 }
 
@@ -63,7 +64,12 @@ func (o *operator) work() {
 		o.storm = o.startStorm()
 		o.start()
 		for range 1 + o.dice.below(4) {
-			pick(o.dice, o.switchSides, o.switchSides, o.switchSides, o.switchSides, o.tamper, o.tamper, o.pauseAndResume, o.sweepAgain, o.recopyATable, o.abortAndStartAgain)()
+			step := pick(o.dice, o.switchSides, o.switchAndMeddle, o.switchAndMeddle, o.tamper, nil)
+			if step == nil {
+				o.sleep(o.dice.between(10*time.Millisecond, 2*time.Second))
+				step = pick(o.dice, o.pauseAndResume, o.sweepAgain, o.recopyATable, o.abort)
+			}
+			step()
 		}
 		o.storm.end()
 		wakes = o.storm.wakes
@@ -124,10 +130,16 @@ func (o *operator) tend() (ready bool) {
 	case status.Phase == api.Paused:
 		_, _ = command(o, api.Adjust, api.Adjustment{Paused: new(false)})
 	case status.Phase == api.Halted:
-		o.oracle.allow(gaps | drift)
+		var halted []string
+		for _, table := range status.Tables {
+			if table.Halt != "" && o.oracle.state().Halt == "" {
+				halted = append(halted, table.Name)
+			}
+		}
+		o.oracle.allow(gaps|drift, halted...)
 		o.count("halts", 1)
-		_, _ = command(o, api.Recopy, api.RecopyRequest{})
-	case status.Drift > 0 && status.Phase == api.Replicating && o.oracle.allows(drift):
+		_, _ = command(o, api.Recopy, api.RecopyRequest{Tables: halted})
+	case status.Drift > 0 && status.Phase == api.Replicating && o.oracle.allows(drift|repairs):
 		_, _ = command(o, api.Repair, api.RepairRequest{})
 	}
 	return status.Ready
@@ -161,7 +173,6 @@ func (o *operator) pauseAndResume() {
 func (o *operator) sweepAgain() { _, _ = command(o, api.Verify, api.VerifyRequest{Full: true}) }
 
 func (o *operator) recopyATable() {
-	o.sleep(o.dice.between(10*time.Millisecond, time.Second))
 	table := pick(o.dice, o.tables()...)
 	if o.oracle.allow(gaps, table); o.oracle.state().Attempt > 0 || o.caller.answering.Load() > 0 {
 		// The source is mended key by key, and differs meanwhile.
@@ -171,14 +182,13 @@ func (o *operator) recopyATable() {
 	_, _ = command(o, api.Recopy, api.RecopyRequest{Tables: []string{table}})
 }
 
-// abortAndStartAgain asks for an abort whichever side is live.
-func (o *operator) abortAndStartAgain() {
-	o.sleep(o.dice.between(10*time.Millisecond, 2*time.Second))
+// abort asks for an abort whichever side is live, and starts again if it is accepted.
+func (o *operator) abort() {
 	if _, err := command(o, api.Abort, api.Nothing{}); err == nil {
 		o.count("aborts", 1)
 		o.oracle.setEnded(true)
-		if o.oracle.state().Live != side.Source {
-			o.violate("wrong answer", "abort was accepted while the target was live")
+		if state := o.oracle.state(); state.Live != side.Source || state.Switch != nil {
+			o.violate("wrong answer", "abort was accepted while the %s was live, and the switch was %v", state.Live, state.Switch)
 		}
 		o.sleep(o.dice.between(10*time.Millisecond, time.Second))
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidemark/tidemark/internal/control/kv/memkv"
 	"github.com/tidemark/tidemark/internal/control/records"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
@@ -52,15 +53,21 @@ type mirror struct {
 	rows   map[rowID]record.Row
 	// at has the index in truth of the last version that each key held.
 	at map[rowID]int
+	// removed has the keys that a stranger last deleted. That leaves no marker,
+	// so a chunk that was read earlier may be loaded. The sweep then finds it.
+	removed map[rowID]bool
 }
 
 func newOracle(w *world) *oracle {
 	o := &oracle{
-		world: w, etcd: records.New(&w.etcd, noSeal{}), sides: map[side.Role]*mirror{},
+		world: w, etcd: records.New(&w.etcd, memkv.NoSeal{}), sides: map[side.Role]*mirror{},
 		truth: map[rowID][]record.Row{}, harmed: map[rowID]bool{}, gapped: map[string]bool{},
 	}
 	for _, role := range roles {
-		o.sides[role] = &mirror{oracle: o, role: role, fences: make([]side.Fence, max(w.options[role].Shards, 1)), rows: map[rowID]record.Row{}, at: map[rowID]int{}}
+		o.sides[role] = &mirror{
+			oracle: o, role: role, fences: make([]side.Fence, max(w.options[role].Shards, 1)),
+			rows: map[rowID]record.Row{}, at: map[rowID]int{}, removed: map[rowID]bool{},
+		}
 	}
 	for _, table := range w.tables() {
 		for id := range allIDs {
@@ -103,7 +110,10 @@ func (m *mirror) Wrote(shard int, table string, key record.Key, version memside.
 	defer m.mu.Unlock()
 	row, step := rowID{table, idOf(key)}, m.fences[shard].Step
 	old := m.rows[row]
-	m.rows[row] = version.Row
+	if m.rows[row] = version.Row; version.Origin == memside.Copy && version.Row != nil && m.removed[row] {
+		m.at[row] = 0
+	}
+	m.removed[row] = version.Origin == memside.Foreign && version.Row == nil
 	if *showCalls {
 		m.world.tell("  %s: %v = %s, by %s", m.role, row, show(version.Row), version.Origin)
 	}
@@ -196,6 +206,13 @@ func (o *oracle) wrong(role side.Role) (rows []rowID) {
 		}
 	}
 	return rows
+}
+
+// standsBy reports whether every shard of a side takes replay.
+func (o *oracle) standsBy(role side.Role) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return !slices.ContainsFunc(o.sides[role].fences, func(fence side.Fence) bool { return fence.Step != side.Standby })
 }
 
 func (o *oracle) fence(role side.Role, shard int) side.Fence {

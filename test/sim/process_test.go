@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/control"
+	"github.com/tidemark/tidemark/internal/control/kv/memkv"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/worker"
 )
@@ -58,7 +59,7 @@ func (w *world) launch(name string) {
 	var run func()
 	switch {
 	case strings.HasPrefix(name, "control"):
-		p.node = control.NewNode(name, etcdClient{w, p}, noSeal{}, open)
+		p.node = control.NewNode(name, etcdClient{w, p}, memkv.NoSeal{}, open)
 		run = func() { p.node.Run(p.ctx) }
 	case strings.HasPrefix(name, "worker"):
 		run = func() {
@@ -108,8 +109,3 @@ func (p *process) awake() bool {
 }
 
 func (p *process) silent() bool { return p.woken.Load() != nil || p.cutOff.Load() }
-
-type noSeal struct{}
-
-func (noSeal) Seal(plain []byte) []byte           { return plain }
-func (noSeal) Open(sealed []byte) ([]byte, error) { return sealed, nil }

@@ -20,6 +20,7 @@ var (
 	seeds     = flag.Uint64("seeds", 100, "how many seeds to run")
 	firstSeed = flag.Uint64("first", 1, "the first seed")
 	failures  = flag.Int64("failures", 3, "how many failures to stop at")
+	replays   = flag.Uint64("replays", 30, "how many seeds to play twice")
 	showCalls = flag.Bool("calls", false, "put every call and every write in a failure's story")
 )
 
@@ -35,6 +36,21 @@ func play(t *testing.T, seed uint64) (w *world) {
 		w.run()
 	})
 	return w
+}
+
+// TestReplay measures how often a seed plays out the same way twice, message
+// for message. The order of goroutines within one instant is not under control.
+func TestReplay(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	same := 0
+	for seed := range *replays {
+		if first, second := play(t, seed), play(t, seed); first.fingerprint.Load() == second.fingerprint.Load() {
+			same++
+		}
+	}
+	if t.Logf("%d of %d seeds played out the same way twice", same, *replays); same == 0 {
+		t.Error("something that differs from run to run now decides what the network does")
+	}
 }
 
 func TestSeeds(t *testing.T) {

@@ -9,9 +9,42 @@ import (
 
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/plan"
-	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
+
+// atSomeStep has the next switch do something just before one of its steps.
+func (o *operator) atSomeStep(do func()) {
+	var steps atomic.Int64
+	step := int64(1 + o.dice.below(5+3*o.options[side.Target].Shards))
+	o.ambush.Store(new(func(m message) {
+		if m.steers() && steps.Add(1) == step {
+			o.tell("before %v:", m)
+			do()
+		}
+	}))
+}
+
+// switchAndMeddle holds a switch up at one step, for a hazard or another command.
+func (o *operator) switchAndMeddle() {
+	o.awhile(10*time.Second, o.tend)
+	reached, done, delay := make(chan struct{}), make(chan struct{}), o.dice.between(5*time.Millisecond, 300*time.Millisecond)
+	o.atSomeStep(func() {
+		close(reached)
+		time.Sleep(delay)
+	})
+	o.running.Go(func() {
+		defer close(done)
+		o.switchNow()
+	})
+	select {
+	case <-reached:
+		o.sleep(o.dice.between(latencyLeast, latencyMost))
+		pick(o.dice, o.storm.strike, o.storm.strike, o.storm.strike, o.abort, o.pauseAndResume, o.recopyATable, o.sweepAgain)()
+	case <-done:
+	}
+	<-done
+	o.ambush.Store(nil)
+}
 
 // switchAndLoseANode loses one node at one step of a switch. The clients time the pause.
 func (o *operator) switchAndLoseANode() {
@@ -20,17 +53,14 @@ func (o *operator) switchAndLoseANode() {
 	lose := pick(o.dice, o.kill, (*process).pause, cutOff)
 	// A control node may take etcd's leader with it.
 	election := pick(o.dice, 0, o.dice.between(300*time.Millisecond, time.Second))
-	var steps atomic.Int64
-	step, undo := int64(1+o.dice.below(5+3*o.options[side.Target].Shards)), make(chan func(), 1)
-	o.ambush.Store(new(func(m message) {
-		if (m.method == "MoveFence" || m.method == "Commit" && strings.Contains(m.detail, "state")) && steps.Add(1) == step {
-			o.tell("%s is lost before %v; etcd elects for %v", p.name, m, election)
-			o.count("nodes lost in a switch", 1)
-			if undo <- lose(p); p.node != nil {
-				o.holdElection(election)
-			}
+	undo := make(chan func(), 1)
+	o.atSomeStep(func() {
+		o.tell("%s is lost, and etcd elects for %v", p.name, election)
+		o.count("nodes lost in a calm switch", 1)
+		if undo <- lose(p); p.node != nil {
+			o.holdElection(election)
 		}
-	}))
+	})
 	o.switchNow()
 	o.insist("end the switch", func() bool { return o.oracle.state().Switch == nil })
 	o.ambush.Store(nil)
@@ -50,9 +80,18 @@ func (o *operator) tamper() {
 		return
 	}
 	standby, silent := o.oracle.state().Live.Other(), o.dice.chance(0.3)
-	o.oracle.allow(drift, "")
+	if !o.oracle.standsBy(standby) {
+		return
+	}
+	o.oracle.allow(repairs)
 	for range 1 + o.dice.below(3) {
 		o.spoil(standby, silent)
+	}
+	if table := pick(o.dice, o.tables()...); o.dice.chance(0.1) {
+		o.count("standby tables truncated", 1)
+		o.tell("%s on the %s is truncated", table, standby)
+		o.oracle.allow(gaps|drift|map[side.Role]excuse{side.Source: halts}[standby], table)
+		o.stores[standby].Truncate(shapeOf(table))
 	}
 	if !silent && o.dice.chance(0.5) {
 		// The oracle objects if the spoiled side opens.
@@ -73,9 +112,6 @@ func (o *operator) spoil(standby side.Role, silent bool) {
 	if silent || o.dice.chance(0.5) {
 		id = warmIDs + o.dice.below(allIDs-warmIDs)
 	}
-	if o.oracle.fence(standby, record.PartOf(table.Slot(keyOf(id)), max(o.options[standby].Shards, 1))).Step != side.Standby {
-		return
-	}
 	row := pick(o.dice, nil, rowOf(int64(id), -1, -int64(o.dice.next()>>24), 0))
 	o.count("rows spoiled", 1)
 	o.tell("%s/%d on the %s is spoiled: %s (silent: %t)", table.Name, id, standby, show(row), silent)
@@ -93,11 +129,9 @@ func (o *operator) coldWrong(role side.Role) []rowID {
 
 // listDrift verifies, and demands a report of each key that was wrong throughout.
 func (o *operator) listDrift(standby side.Role, full bool) bool {
-	if state := o.oracle.state(); !state.Working() || state.Unsettled()("") {
-		o.tend()
-	}
 	before, harm := o.coldWrong(standby), o.harmCount()
 	if _, err := command(o, api.Verify, api.VerifyRequest{Full: full}); err != nil {
+		o.tend()
 		return false
 	}
 	page, err := api.Mismatches.Do(o.ctx, o.caller, api.MismatchesRequest{})

@@ -58,7 +58,9 @@ type settings struct {
 	poison bool
 	// bytesPerSecond, if set, slows copy and sweep so that their ranges are split.
 	bytesPerSecond int64
-	hazards        []hazard
+	// retainedBytes, if set, is a cap on the log that a long stall runs into.
+	retainedBytes int64
+	hazards       []hazard
 }
 
 func newSettings(seed uint64) settings {
@@ -81,6 +83,9 @@ func newSettings(seed uint64) settings {
 	if !s.oneLoss {
 		s.faultRate, s.poison = pick(d, 0, 0.003, 0.01, 0.03), d.chance(0.15)
 		s.bytesPerSecond, s.hazards = pick[int64](d, 0, 0, 0, 0, 0, 600), someHazards(d)
+		if d.chance(0.03) {
+			s.retainedBytes = 4000
+		}
 	}
 	return s
 }
@@ -105,7 +110,11 @@ func newWorld(seed uint64) *world {
 func (w *world) run() {
 	w.tell("source %+v", w.options[side.Source])
 	w.tell("target %+v", w.options[side.Target])
+	w.tell("%d workers, fault rate %v, cap %d bytes a second", w.workers, w.faultRate, w.bytesPerSecond)
 	w.createTables()
+	if w.retainedBytes > 0 {
+		w.oracle.allow(halts | recopies)
+	}
 	for _, name := range w.names() {
 		w.launch(name)
 	}
@@ -113,6 +122,8 @@ func (w *world) run() {
 	w.stop()
 	w.running.Wait()
 	w.count("virtual ms", time.Since(w.began).Milliseconds())
+	// Reads that a lane had started may still be on their way.
+	time.Sleep(time.Second)
 }
 
 // sleep reports whether the run is still on after d.

@@ -3,6 +3,7 @@ package leader
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -81,6 +82,9 @@ func (l *Leader) bringProofUpToDate(ctx context.Context) (now schedule.Situation
 			now, err = l.running(ctx)
 		}
 		if err == nil {
+			err = l.awaitBatches(ctx, now)
+		}
+		if err == nil {
 			err = l.awaitProof(ctx, now, side.Source, side.Target)
 		}
 		if err != nil {
@@ -88,6 +92,24 @@ func (l *Leader) bringProofUpToDate(ctx context.Context) (now schedule.Situation
 		}
 	}
 	return now, nil
+}
+
+// awaitBatches waits until every lane has committed once more, or the lanes have
+// new orders. Until then a shard may have gone back to an old disk unnoticed,
+// and its positions prove nothing.
+func (l *Leader) awaitBatches(ctx context.Context, now schedule.Situation) error {
+	standby := now.Direction.Standby
+	return eachShard(ctx, standby, nil, func(ctx context.Context, shard int) error {
+		first, err := standby.Cursors(ctx, shard)
+		if err != nil {
+			return err
+		}
+		return l.await(ctx, func() (bool, error) {
+			cursors, err := standby.Cursors(ctx, shard)
+			maps.DeleteFunc(first, func(lane side.Lane, was side.Cursor) bool { return err == nil && was.Behind(cursors[lane]) })
+			return len(first) == 0 || l.term.Latest().Generation != now.State.Generation, nil
+		})
+	})
 }
 
 // awaitProof waits until the sides' streams have been checked up to their

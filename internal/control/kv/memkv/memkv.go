@@ -84,3 +84,12 @@ func (s *Store) Commit(_ context.Context, txn kv.Txn) (int64, error) {
 	}
 	return s.revision, nil
 }
+
+// NoSeal is a records.Sealer that leaves the plan in clear.
+type NoSeal struct{}
+
+// Seal returns plain as it is.
+func (NoSeal) Seal(plain []byte) []byte { return plain }
+
+// Open returns sealed as it is.
+func (NoSeal) Open(sealed []byte) ([]byte, error) { return sealed, nil }

@@ -1,0 +1,163 @@
+package records_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/control/kv"
+	"github.com/tidemark/tidemark/internal/control/kv/memkv"
+	"github.com/tidemark/tidemark/internal/control/records"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// link is a way to a store on which a write or its answer can go astray.
+type link struct {
+	memkv.Store
+	// The next write that names the key hold stays in held, and the next that
+	// names mute lands with no answer.
+	hold, mute string
+	held       kv.Txn
+}
+
+func (l *link) Commit(ctx context.Context, txn kv.Txn) (int64, error) {
+	names := func(key string) bool { return txn.Put[key] != nil || slices.Contains(txn.Delete, key) }
+	if names(l.hold) {
+		l.hold, l.held = "", txn
+		return 0, kv.ErrUnavailable
+	}
+	revision, err := l.Store.Commit(ctx, txn)
+	if names(l.mute) {
+		l.mute = ""
+		return 0, kv.ErrUnavailable
+	}
+	return revision, err
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func takeOver(t *testing.T, store kv.Store) *records.Term {
+	r := records.New(store, memkv.NoSeal{})
+	pulse, err := r.Pulse(t.Context())
+	must(t, err)
+	term, err := r.TakeOver(t.Context(), pulse, "node")
+	must(t, err)
+	return term
+}
+
+func nextGeneration(e *records.Edit) error {
+	e.Generation++
+	return nil
+}
+
+func verdict(kind plan.MismatchKind, repair bool, detail string) []plan.Verdict {
+	return []plan.Verdict{{Suspect: plan.Suspect{Table: "t", Key: record.Key("k"), Repair: repair}, Kind: kind, Detail: detail}}
+}
+
+func TestAChangeWhoseAnswerIsLostIsMadeOnce(t *testing.T) {
+	state, err := takeOver(t, &link{mute: "state"}).Change(t.Context(), nextGeneration)
+	if err != nil || state.Generation != 1 {
+		t.Errorf("the generation is %d (%v)", state.Generation, err)
+	}
+}
+
+func TestADeposedLeaderWritesNothing(t *testing.T) {
+	ctx, store := t.Context(), &memkv.Store{}
+	old := takeOver(t, store)
+	takeOver(t, store)
+	if state, err := old.Change(ctx, nextGeneration); !errors.Is(err, records.ErrDeposed) || state.Generation != 0 {
+		t.Errorf("a change gave generation %d and %v", state.Generation, err)
+	}
+	for what, err := range map[string]error{
+		"a beat": old.Beat(ctx), "progress": old.SaveProgress(ctx, 0, 1),
+		"a verdict": old.Record(ctx, verdict(plan.Extra, false, "")), "a suspect": old.Accuse(ctx, []plan.Suspect{{}}),
+	} {
+		if !errors.Is(err, kv.ErrConflict) {
+			t.Errorf("%s gave %v", what, err)
+		}
+	}
+}
+
+func TestLateProgressDoesNotReplaceLaterProgress(t *testing.T) {
+	ctx, store := t.Context(), &link{hold: "progress"}
+	term := takeOver(t, store)
+	_ = term.SaveProgress(ctx, 0, 900)
+	must(t, term.SaveProgress(ctx, 0, 950))
+	_, _ = store.Commit(ctx, store.held)
+	var progress int
+	if must(t, term.LoadProgress(ctx, &progress)); progress != 950 || store.hold != "" {
+		t.Errorf("the progress is %d", progress)
+	}
+}
+
+func TestALateAcquittalDoesNotEraseDrift(t *testing.T) {
+	ctx, store := t.Context(), &link{hold: "drift/t\x00k"}
+	term := takeOver(t, store)
+	_ = term.Record(ctx, verdict(plan.Equal, false, ""))
+	must(t, term.Record(ctx, verdict(plan.Missing, false, "")))
+	_, _ = store.Commit(ctx, store.held)
+	if drift, err := term.CountDrift(ctx); drift != 1 || store.hold != "" {
+		t.Errorf("%d keys differ (%v)", drift, err)
+	}
+}
+
+func TestARejectionStandsUntilTheKeyIsEqual(t *testing.T) {
+	ctx, term := t.Context(), takeOver(t, &memkv.Store{})
+	for i, step := range []struct {
+		verdict []plan.Verdict
+		want    int
+	}{{verdict(plan.Different, true, "it collides"), 1}, {verdict(plan.Different, false, ""), 1}, {verdict(plan.Equal, false, ""), 0}} {
+		must(t, term.Record(ctx, step.verdict))
+		if rejections, _, err := term.Rejections(ctx, "", 10); len(rejections) != step.want {
+			t.Errorf("after verdict %d the rejections are %v (%v)", i, rejections, err)
+		}
+	}
+}
+
+func TestSuspectsAndDriftBlockAChangeThatNeedsProof(t *testing.T) {
+	ctx, term := t.Context(), takeOver(t, &memkv.Store{})
+	try := func(when string, want error) {
+		_, err := term.Records.Change(ctx, func(e *records.Edit) error { e.IfProven = true; return nil })
+		if !errors.Is(err, want) {
+			t.Errorf("%s: %v", when, err)
+		}
+	}
+	must(t, term.Accuse(ctx, []plan.Suspect{{Table: "t"}}))
+	try("with a suspect", records.ErrUnproven)
+	batches, err := term.Suspects(ctx, "", 1)
+	must(t, errors.Join(err, term.Record(ctx, verdict(plan.Extra, false, "")), term.Rewrite(ctx, records.Batch{Name: batches[0].Name})))
+	try("with drift", records.ErrUnproven)
+	must(t, term.Record(ctx, verdict(plan.Equal, false, "")))
+	try("with neither", nil)
+}
+
+func TestManyVerdictsFitTheLimitOfATransaction(t *testing.T) {
+	ctx, term := t.Context(), takeOver(t, &memkv.Store{})
+	var verdicts []plan.Verdict
+	for i := range 3 * kv.MaxOps {
+		verdicts = append(verdicts, verdict(plan.Missing, true, "it is too large")...)
+		verdicts[i].Table = fmt.Sprint(i)
+	}
+	must(t, term.Record(ctx, verdicts))
+	if drift, err := term.CountDrift(ctx); drift != 3*kv.MaxOps {
+		t.Errorf("%d keys differ (%v)", drift, err)
+	}
+}
+
+func TestAnUnknownFormatIsRefusedByName(t *testing.T) {
+	store := &memkv.Store{}
+	_, err := store.Commit(t.Context(), kv.Txn{Put: map[string][]byte{"state": {9}}})
+	must(t, err)
+	if _, err := records.New(store, memkv.NoSeal{}).Refresh(t.Context()); err == nil || !strings.Contains(err.Error(), "format 9") {
+		t.Errorf("the state was read with %v", err)
+	}
+}
