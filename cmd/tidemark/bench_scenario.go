@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,7 +82,11 @@ func (s *scenario) run(cmd *cobra.Command, steps io.Writer, play func(context.Co
 	if err := s.workload.Validate(); err != nil {
 		return usageError{err}
 	}
-	ctx, cancel := context.WithTimeoutCause(cmd.Context(), s.timeout, fmt.Errorf("the limit of %v has passed", s.timeout))
+	// Neither a closed pipe nor a closed terminal may leave the cluster behind.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+	defer stop()
+	ctx, cancel := context.WithTimeoutCause(ctx, s.timeout, fmt.Errorf("the limit of %v has passed", s.timeout))
 	defer cancel()
 	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	began := time.Now()

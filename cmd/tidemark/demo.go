@@ -18,11 +18,12 @@ func (r demoReport) Text() string { return r.Summary() }
 
 func demoCommand() *cobra.Command {
 	s := scenario{shape: local.DefaultShape(), timeout: 5 * time.Minute, workload: bench.Workload{
-		Data:    ledger.Shape{Tables: 20, Rows: 200_000, Width: ledger.Narrow, Seed: 1},
+		Data:    ledger.Shape{Tables: 20, Rows: 100_000, Width: ledger.Narrow, Seed: 1},
 		Traffic: ledger.Traffic{WritesPerSecond: 1000, ReadsPerSecond: 3000, HotFraction: 0.3, HotKeys: 10, Share: ledger.Share{Count: 1}},
 		Scan:    true,
 	}}
-	options := bench.MigrateOptions{Warmup: 500 * time.Millisecond, Switches: 2, Hold: 2 * time.Second}
+	// The application shares its cores with the whole cluster, so yielding to it would only make the demo long.
+	options := bench.MigrateOptions{MaxSlowdownPercent: new(0), Warmup: 500 * time.Millisecond, Switches: 2, Hold: 2 * time.Second}
 	return leaf("demo", `Watch a whole migration on this machine.
 
 Starts a local cluster, loads a ledger, runs traffic, migrates, cuts over, rolls

@@ -18,7 +18,7 @@ const (
 	// burstOpen is how many writes a burst keeps under way.
 	burstOpen = 4096
 	// readsPerSender is the rate that one goroutine is trusted with.
-	readsPerSender = 100_000
+	readsPerSender = 50_000
 	// minSleep keeps a sender from waking for every transaction.
 	minSleep = 200 * time.Microsecond
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"encoding/json"
+	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -80,6 +81,20 @@ func TestInterruptedDemoCleansUp(t *testing.T) {
 	}
 	if ended := command.Wait(); err != nil || command.ProcessState.ExitCode() != 1 || !strings.Contains(last, "stopped early") {
 		t.Fatalf("the demo ended with %v after %q (signal: %v)", ended, last, err)
+	}
+}
+
+func TestDemoIntoAClosedPipeCleansUp(t *testing.T) {
+	command := standalone(t, "demo")
+	stdout, err := command.StdoutPipe()
+	if err == nil {
+		err = errors.Join(command.Start(), stdout.Close())
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if ended := command.Wait(); command.ProcessState.ExitCode() != 1 {
+		t.Fatalf("the demo ended with %v", ended)
 	}
 }
 
