@@ -2,4 +2,8 @@ package mongotest
 
 import "syscall"
 
-func diesWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
+// diesWithParent also gives the server a session of its own, since Linux shares
+// the processors by session.
+func diesWithParent() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setsid: true}
+}

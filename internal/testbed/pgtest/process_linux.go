@@ -2,4 +2,8 @@ package pgtest
 
 import "syscall"
 
-func quitWithParent(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = syscall.SIGQUIT }
+// quitWithParent also gives the server a session of its own, since Linux shares
+// the processors by session.
+func quitWithParent(attributes *syscall.SysProcAttr) {
+	attributes.Pdeathsig, attributes.Setsid = syscall.SIGQUIT, true
+}
