@@ -1,23 +1,36 @@
 package main
 
 import (
-	"context"
-
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/internal/cli"
+	"github.com/tidemark/tidemark/internal/connector"
+	"github.com/tidemark/tidemark/internal/transport"
 )
 
 func checkCommand() *cobra.Command {
-	return fileVerb("check", `List what stands in a migration's way, and estimate it.
+	return fileVerb("check -f FILE", `List what stands in a migration's way, and estimate it.
 
 Changes nothing. Each problem comes with its fix. ${NAME} in the file is taken
-from this command's environment.`, cli.Session.Check)
+from this command's environment. With --control the cluster makes the check, as
+it does at the start; without, this command connects to the databases itself.`, func(cmd *cobra.Command, path string) error {
+		if len(controlAddresses(cmd)) == 0 {
+			return withPlanner(cmd, func(p cli.Planner) error { return p.Check(cmd.Context(), path) })
+		}
+		return withSession(cmd, func(s cli.Session) error { return s.Check(cmd.Context(), path) })
+	})
 }
 
-func fileVerb(name, help string, do func(cli.Session, context.Context, string) error) *cobra.Command {
+func fileVerb(use, help string, do func(cmd *cobra.Command, path string) error) *cobra.Command {
 	var path string
-	command := verb(name+" -f FILE", help, func(ctx context.Context, s cli.Session) error { return do(s, ctx, path) })
+	command := leaf(use, help, func(cmd *cobra.Command) error { return do(cmd, path) })
 	command.Flags().StringVarP(&path, "file", "f", "", "the migration `file`")
+	cobra.CheckErr(command.MarkFlagFilename("file", "yaml", "yml"))
 	return require(command, "file")
+}
+
+func withPlanner(cmd *cobra.Command, use func(cli.Planner) error) error {
+	return withNetwork(cmd, func(network *transport.Network) error {
+		return use(cli.Planner{Output: output(cmd), Open: connector.Opener(network)})
+	})
 }

@@ -14,14 +14,15 @@ func credentialsCommand() *cobra.Command {
 	command := leaf("credentials --dir DIR", `Make the credentials for a cluster on several machines.
 
 Without credentials every node stays on loopback. This makes a folder for each of
-nodes, operators and applications, to give to --credentials, and one for the keys
-that sign them. Running it again renews the certificates.`, func(cmd *cobra.Command) error {
+nodes, operators, applications and monitors, to give to --credentials, and one for
+the keys that sign them. Running it again renews the certificates.`, func(cmd *cobra.Command) error {
 		if err := transport.Issue(dir, hosts); err != nil {
 			return err
 		}
 		return output(cmd).Done(fmt.Sprintf(`%[1]s/node         for every node
 %[1]s/operator     for tidemark's commands
 %[1]s/application  for the gateway's clients
+%[1]s/monitor      for browsers and Prometheus; it can only look
 %[1]s/authority    signs the others; keep it off the cluster`, dir))
 	})
 	command.Flags().StringVar(&dir, "dir", "", "where to write them")

@@ -18,7 +18,7 @@ Its data stays, and up resumes it.`, func(cmd *cobra.Command) error {
 		if err != nil {
 			return err
 		}
-		return output(cmd).Done("Stopped. Resume with: tidemark up --dir " + dir)
+		return output(cmd).Done("Stopped. Resume with: tidemark up --dir " + shellWord(dir))
 	})
 	command.Flags().StringVar(&dir, "dir", "", "the cluster's directory")
 	return require(command, "dir")

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/cli"
@@ -22,9 +23,9 @@ func addGlobalFlags(root *cobra.Command) {
 	flags.Bool("json", false, "print the result, or the failure, as JSON")
 }
 
-// setting returns a global flag, or else its environment variable.
+// setting returns a flag, or else its environment variable.
 func setting(cmd *cobra.Command, name string) string {
-	return cmp.Or(cmd.Flag(name).Value.String(), os.Getenv("TIDEMARK_"+strings.ToUpper(name)))
+	return cmp.Or(cmd.Flag(name).Value.String(), os.Getenv("TIDEMARK_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))))
 }
 
 func output(cmd *cobra.Command) cli.Output {
@@ -47,7 +48,7 @@ func controlAddresses(cmd *cobra.Command) []string {
 func controlClient(cmd *cobra.Command, network *transport.Network) (api.Caller, error) {
 	addresses := controlAddresses(cmd)
 	if len(addresses) == 0 {
-		return nil, usagef("name the control nodes with --control or TIDEMARK_CONTROL")
+		return nil, usagef("name the control nodes with --control or TIDEMARK_CONTROL; `tidemark up` starts some, and prints their address")
 	}
 	for _, address := range addresses {
 		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
@@ -64,13 +65,19 @@ func controlClient(cmd *cobra.Command, network *transport.Network) (api.Caller, 
 // plane. The first line of help is its summary.
 func verb(use, help string, do func(context.Context, cli.Session) error) *cobra.Command {
 	return leaf(use, help, func(cmd *cobra.Command) error {
-		return withNetwork(cmd, func(network *transport.Network) error {
-			control, err := controlClient(cmd, network)
-			if err != nil {
-				return err
-			}
-			return do(api.WithOperator(cmd.Context(), cli.Operator()), cli.Session{Output: output(cmd), Control: control})
-		})
+		return withSession(cmd, func(s cli.Session) error { return do(cmd.Context(), s) })
+	})
+}
+
+// withSession also puts the operator's name in the command's context.
+func withSession(cmd *cobra.Command, use func(cli.Session) error) error {
+	return withNetwork(cmd, func(network *transport.Network) error {
+		control, err := controlClient(cmd, network)
+		if err != nil {
+			return err
+		}
+		cmd.SetContext(api.WithOperator(cmd.Context(), cli.Operator()))
+		return use(cli.Session{Output: output(cmd), Control: control})
 	})
 }
 
@@ -78,7 +85,7 @@ func verb(use, help string, do func(context.Context, cli.Session) error) *cobra.
 func leaf(use, help string, do func(*cobra.Command) error) *cobra.Command {
 	summary, _, _ := strings.Cut(help, "\n")
 	return &cobra.Command{
-		Use: use, Short: strings.TrimSuffix(summary, "."), Long: help, Args: cobra.NoArgs,
+		Use: use, Short: strings.TrimSuffix(summary, "."), Long: help, Args: cobra.NoArgs, ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error { return do(cmd) },
 	}
 }
@@ -88,4 +95,23 @@ func require(command *cobra.Command, flags ...string) *cobra.Command {
 		cobra.CheckErr(command.MarkFlagRequired(flag))
 	}
 	return command
+}
+
+// completeFolders has the shell offer only folders to the flags that take one.
+func completeFolders(command *cobra.Command) {
+	for _, name := range []string{"dir", "credentials", "etcd-credentials"} {
+		for _, flags := range []*pflag.FlagSet{command.Flags(), command.PersistentFlags()} {
+			if flags.Lookup(name) != nil {
+				cobra.CheckErr(cobra.MarkFlagDirname(flags, name))
+			}
+		}
+	}
+	for _, child := range command.Commands() {
+		completeFolders(child)
+	}
+}
+
+// choices has the shell offer these values for a flag.
+func choices(command *cobra.Command, flag string, values ...string) {
+	cobra.CheckErr(command.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(values, cobra.ShellCompDirectiveNoFileComp)))
 }

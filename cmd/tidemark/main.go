@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -32,17 +33,24 @@ func main() {
 func rootCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	root := group("tidemark", "Move a live dataset to a sharded document store, with proof and a way back")
-	root.Long = root.Short + ".\n\nExit codes: 0 done, 1 refused or failed (drift included), 2 wrong usage."
+	root.Long = root.Short + `.
+
+To see it work:  tidemark demo
+To migrate:      init, check, up, start, wait, cutover, then finish or rollback
+
+Exit codes: 0 done, 1 refused or failed (drift included), 2 wrong usage.`
 	root.Version = version()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	addGlobalFlags(root)
 	addSection(root, "Try it:", demoCommand(), benchCommand(), loadCommand())
+	addSection(root, "Plan a migration:", initCommand(), sampleCommand(), checkCommand())
 	addSection(root, "Run a migration:",
-		checkCommand(), startCommand(), statusCommand(), waitCommand(), verifyCommand(), repairCommand(),
+		startCommand(), statusCommand(), waitCommand(), verifyCommand(), repairCommand(),
 		cutoverCommand(), rollbackCommand(), finishCommand(), abortCommand(),
-		pauseCommand(), resumeCommand(), throttleCommand(), recopyCommand())
+		pauseCommand(), resumeCommand(), throttleCommand(), recopyCommand(), historyCommand())
 	addSection(root, "Run a cluster:",
 		upCommand(), downCommand(), nodeCommand(), credentialsCommand(), engineCommand())
+	completeFolders(root)
 	return root
 }
 
@@ -56,15 +64,22 @@ func addSection(root *cobra.Command, title string, commands ...*cobra.Command) {
 
 // group returns a command that only holds others.
 func group(use, short string, commands ...*cobra.Command) *cobra.Command {
-	command := &cobra.Command{Use: use, Short: short, RunE: func(cmd *cobra.Command, args []string) error {
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.ArbitraryArgs, SuggestionsMinimumDistance: 2, RunE: func(cmd *cobra.Command, args []string) error {
 		if len(args) > 0 {
-			return usagef("unknown command %q for %q", args[0], cmd.CommandPath())
+			return usagef("unknown command %q for %q%s", args[0], cmd.CommandPath(), suggestion(cmd, args[0]))
 		}
 		fmt.Fprint(cmd.ErrOrStderr(), cmd.UsageString(), "\n")
 		return usagef("name a command")
 	}}
 	command.AddCommand(commands...)
 	return command
+}
+
+func suggestion(group *cobra.Command, typed string) string {
+	if names := group.SuggestionsFor(typed); len(names) > 0 {
+		return "; did you mean " + strings.Join(names, " or ") + "?"
+	}
+	return ""
 }
 
 // release is set by the linker in a release build.

@@ -39,6 +39,9 @@ func TestWrongUsageExitsWithTwo(t *testing.T) {
 		"status":                           "TIDEMARK_CONTROL",
 		"status --control nowhere":         "HOST:PORT",
 		"check --control 127.0.0.1:1":      "file",
+		"rolback":                          "did you mean rollback?",
+		"init --source u":                  "target",
+		"node worker --log-format xml":     "text or json",
 		"wait --control 127.0.0.1:1 --for": "--for",
 		"wait --control 127.0.0.1:1 --for dinner":         "ready",
 		"throttle --control 127.0.0.1:1 --max-rate quick": "max-rate",
@@ -55,4 +58,12 @@ func TestWrongUsageExitsWithTwo(t *testing.T) {
 	}
 	tidemark(t, exitFailed, "no cluster", "down", "--dir", dir)
 	tidemark(t, exitDone, "cutover", "--help")
+}
+
+func TestCompletion(t *testing.T) {
+	tidemark(t, exitDone, "__start_tidemark", "completion", "bash")
+	tidemark(t, exitDone, "rollback", "__complete", "rol")
+	tidemark(t, exitDone, "ready\n", "__complete", "wait", "--for", "")
+	tidemark(t, exitDone, "yaml\n", "__complete", "check", "-f", "")
+	tidemark(t, exitDone, "FilterDirs", "__complete", "down", "--dir", "")
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -31,16 +32,22 @@ type roleCommand struct {
 func newRoleCommand(role node.Role, help string, run func(context.Context, *roleCommand) error) *roleCommand {
 	c := &roleCommand{Process: node.Process{Role: role}}
 	c.Command = leaf(string(role), help, func(cmd *cobra.Command) error {
+		format := setting(cmd, "log-format")
+		if c.LogJSON = format == "json"; !c.LogJSON && format != "" && format != "text" {
+			return usagef("the log's format is text or json, not %q", format)
+		}
 		return withNetwork(cmd, func(network *transport.Network) error {
-			c.network = network
+			host, _ := os.Hostname()
+			c.network, c.Process.Name = network, cmp.Or(c.Process.Name, fmt.Sprint(role, "-", host))
 			return c.Process.Run(cmd.Context(), network, func(ctx context.Context) error { return run(ctx, c) })
 		})
 	})
-	host, _ := os.Hostname()
 	flags := c.Flags()
-	flags.StringVar(&c.Process.Name, "name", fmt.Sprint(role, "-", host), "a name that no other node has")
+	flags.StringVar(&c.Process.Name, "name", "", "a name that no other node has (default: ROLE-HOSTNAME)")
 	flags.StringVar(&c.Dir, "dir", "", "the node's directory")
 	flags.StringVar(&c.LogFile, "log-file", "", "append the log to this file (default: standard error)")
+	flags.String("log-format", "", "`text` or json (or $TIDEMARK_LOG_FORMAT; default: text)")
+	choices(c.Command, "log-format", "text", "json")
 	flags.StringVar(&c.DebugListen, "debug-listen", "", "serve /healthz, /metrics and /debug/pprof at this `HOST:PORT`")
 	return c
 }

@@ -7,8 +7,10 @@ import (
 )
 
 func startCommand() *cobra.Command {
-	return fileVerb("start", `Check a migration file and start the migration.
+	return fileVerb("start -f FILE", `Check a migration file and start the migration.
 
 Returns at once. The source stays live while the cluster copies, replays and
-proves; the target is closed to the application until the cutover.`, cli.Session.Start)
+proves; the target is closed to the application until the cutover.`, func(cmd *cobra.Command, path string) error {
+		return withSession(cmd, func(s cli.Session) error { return s.Start(cmd.Context(), path) })
+	})
 }

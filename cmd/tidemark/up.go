@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -48,11 +49,27 @@ stays until it is interrupted, and then stops the nodes. It restarts none.
 
 func clusterText(c *local.Cluster, dir string) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d nodes are serving. Stop them with: tidemark down --dir %s\n\n", len(c.Nodes), dir)
-	for _, line := range [][2]string{{"Gateways", strings.Join(c.Gateways, " ")}, {"Source", c.Source}, {"Target", c.Target}} {
+	fmt.Fprintf(&text, "%d nodes are serving. Stop them with: tidemark down --dir %s\n\n", len(c.Nodes), shellWord(dir))
+	page := "http://" + c.Control[0]
+	exports := "\nexport TIDEMARK_CONTROL=" + strings.Join(c.Control, ",")
+	if c.Credentials != "" {
+		page = "https://" + c.Control[0]
+		exports += "\nexport TIDEMARK_CREDENTIALS=" + shellWord(c.Credentials)
+	}
+	for _, line := range [][2]string{{"Page", page}, {"Gateways", strings.Join(c.Gateways, " ")}, {"Source", c.Source}, {"Target", c.Target}} {
 		if line[1] != "" {
 			fmt.Fprintf(&text, "%-9s %s\n", line[0], line[1])
 		}
 	}
-	return text.String() + "\nexport TIDEMARK_CONTROL=" + strings.Join(c.Control, ",")
+	return text.String() + exports
+}
+
+var plainWord = regexp.MustCompile(`^[\w./-]+$`)
+
+// shellWord quotes a path, if it needs that, for a command that is printed to be pasted.
+func shellWord(path string) string {
+	if plainWord.MatchString(path) {
+		return path
+	}
+	return "'" + strings.ReplaceAll(path, "'", `'\''`) + "'"
 }

@@ -23,5 +23,6 @@ time runs out.`, func(ctx context.Context, s cli.Session) error {
 	})
 	command.Flags().StringVar(&condition, "for", "ready", "what to wait for")
 	command.Flags().DurationVar(&timeout, "timeout", 0, "give up after this long, such as 5m (default: never)")
+	choices(command, "for", "ready")
 	return command
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 )
@@ -38,6 +39,10 @@ func (Call[Request, Reply]) Handle(method func(context.Context, Request) (Reply,
 }
 
 func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength > maxRequestBytes {
+		http.Error(w, fmt.Sprintf("a request may have up to %d MiB", maxRequestBytes>>20), http.StatusRequestEntityTooLarge)
+		return
+	}
 	request, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequestBytes))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusRequestEntityTooLarge)

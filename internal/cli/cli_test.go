@@ -83,13 +83,21 @@ func TestWaitReady(t *testing.T) {
 func TestStatusText(t *testing.T) {
 	status := api.Status{
 		Name: "ledger", Phase: api.Copying, Live: "source", Blockers: []string{"one", "two"}, LagSeconds: 0.012,
-		Copy:  api.Progress{Tally: plan.Tally{Rows: 1234567, Bytes: 999_999}, Fraction: 0.5, RemainingSeconds: 10},
-		Nodes: []api.Node{{Name: "w1", Role: "worker"}, {Name: "w2", Role: "worker", SilentSeconds: 90}},
+		Copy:    api.Progress{Tally: plan.Tally{Rows: 1234567, Bytes: 999_999}, Fraction: 0.5, RemainingSeconds: 10},
+		History: []api.Event{{Text: "newest"}, {Text: "b"}, {Text: "c"}, {Text: "oldest"}},
+		Nodes:   []api.Node{{Name: "w1", Role: "worker"}, {Name: "w2", Role: "worker", SilentSeconds: 90}},
 	}
 	text := statusText(status)
-	for _, want := range []string{"50% (10.0 s left)  1,234,567 rows, 1.0 MB", "lag 12 ms", "Blocked    one\n           two", "2 worker", "w2 has been silent for 1m30s"} {
+	for _, want := range []string{"50% (about 10 s left)  1,234,567 rows, 1.0 MB", "lag 12 ms", "Blocked    one\n           two", "2 workers", "newest", "w2 has been silent for 1m30s"} {
 		if !strings.Contains(text, want) {
 			t.Errorf("no %q in:\n%s", want, text)
 		}
+	}
+}
+
+func TestNamesCannotMoveTheCursor(t *testing.T) {
+	s, out := session(false, api.Status{Phase: api.Copying, Tables: []api.TableStatus{{Name: "a\x1b[2J\rb"}}})
+	if err := s.Status(t.Context()); err != nil || strings.ContainsAny(out.String(), "\x1b\r") || !strings.Contains(out.String(), "[2J") {
+		t.Errorf("got %v and %q", err, out)
 	}
 }

@@ -1,79 +1,22 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/user"
+	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/api"
-	"github.com/tidemark/tidemark/internal/side"
-	"github.com/tidemark/tidemark/internal/spec"
+	"github.com/tidemark/tidemark/internal/human"
 )
 
 // Session is an operator's line to the control plane.
 type Session struct {
 	Output
 	Control api.Caller
-}
-
-// Check prints every problem with a migration file.
-func (s Session) Check(ctx context.Context, path string) error {
-	return s.submit(ctx, api.Check, path, "The migration can start.")
-}
-
-// Start checks a migration file and starts the migration.
-func (s Session) Start(ctx context.Context, path string) error {
-	return s.submit(ctx, api.Start, path, "Started. Follow it with: tidemark status --watch")
-}
-
-func (s Session) submit(ctx context.Context, call api.Call[spec.File, api.CheckReport], path, success string) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	file, err := spec.Parse(data, os.LookupEnv)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	report, err := call.Do(ctx, s.Control, *file)
-	if err != nil {
-		return err
-	}
-	report.Problems = append([]side.Problem{}, report.Problems...)
-	return s.printVerdict(struct {
-		OK bool `json:"ok"`
-		api.CheckReport
-	}{report.OK(), report}, checkText(report, success), report.OK())
-}
-
-func checkText(report api.CheckReport, success string) string {
-	var text strings.Builder
-	problems := 0
-	for _, p := range report.Problems {
-		label := "warning"
-		if !p.Warning {
-			label = "problem"
-			problems++
-		}
-		if p.Table != "" {
-			label += " in " + p.Table
-		}
-		fmt.Fprintf(&text, "%s: %s\n", label, p.Text)
-		if p.Fix != "" {
-			fmt.Fprintf(&text, "    fix: %s\n", strings.ReplaceAll(p.Fix, "\n", "\n         "))
-		}
-	}
-	if report.Tables > 0 {
-		fmt.Fprintf(&text, "%s, about %s and %s. Estimated time to ready: %s. One sweep of the proof: %s. One scrub: %s.\n",
-			plural(report.Tables, "table"), plural(report.Rows, "row"), size(report.Bytes),
-			duration(report.Seconds), duration(report.SweepSeconds), duration(report.ScrubSeconds))
-	}
-	if problems > 0 {
-		return text.String() + "The migration cannot start: " + plural(problems, "problem") + "."
-	}
-	return text.String() + success
 }
 
 // Switch makes a side live, and prints the pause.
@@ -85,8 +28,10 @@ func (s Session) Switch(ctx context.Context, request api.SwitchRequest) error {
 		return err
 	case report.DryRun:
 		return s.Print(report, fmt.Sprintf("A switch to the %s would be accepted now. Nothing was changed.", request.To))
+	case report.PauseSeconds == 0:
+		return s.Print(report, fmt.Sprintf("The %s is live. The control node that timed the pause was lost.", report.Live))
 	}
-	return s.Print(report, fmt.Sprintf("The %s is live. Writes paused for %s.", report.Live, duration(report.PauseSeconds)))
+	return s.Print(report, fmt.Sprintf("The %s is live. Writes paused for %s.", report.Live, human.Duration(report.PauseSeconds)))
 }
 
 // Operator names who runs the command, as far as the machine can tell.
@@ -107,7 +52,7 @@ func (s Session) Throttle(ctx context.Context, adjustment api.Adjustment) error 
 	case *rate == 0:
 		done = append(done, "The cap is lifted.")
 	default:
-		done = append(done, fmt.Sprintf("The copy and the proof are capped at %s/s.", size(*rate)))
+		done = append(done, fmt.Sprintf("The copy and the proof are capped at %s/s.", human.Size(*rate)))
 	}
 	switch percent := adjustment.MaxSlowdownPercent; {
 	case percent == nil:
@@ -117,6 +62,16 @@ func (s Session) Throttle(ctx context.Context, adjustment api.Adjustment) error 
 		done = append(done, fmt.Sprintf("The copy and the proof may raise production's p99 by %d%%.", *percent))
 	}
 	return Command(ctx, s, api.Adjust, adjustment, strings.Join(done, " "))
+}
+
+// History prints the record of who did what, oldest first.
+func (s Session) History(ctx context.Context) error {
+	events, err := api.GetHistory.Do(ctx, s.Control, api.Nothing{})
+	if err != nil {
+		return err
+	}
+	slices.Reverse(events)
+	return s.Print(map[string]any{"events": events}, cmp.Or(strings.Join(each(events, eventText), "\n"), "Nothing has happened yet."))
 }
 
 // Command makes a call that has no reply, and says that it is done.

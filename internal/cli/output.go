@@ -7,8 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
-	"time"
+	"os"
+	"strings"
+	"unicode"
 
 	"github.com/tidemark/tidemark/internal/api"
 )
@@ -26,7 +27,7 @@ func (o Output) Print(value any, text string) error {
 		encoder.SetEscapeHTML(false)
 		return encoder.Encode(value)
 	}
-	_, err := fmt.Fprintln(o.Out, text)
+	_, err := fmt.Fprintln(o.Out, printable(text))
 	return err
 }
 
@@ -53,7 +54,7 @@ func (o Output) Fail(err error) {
 	case o.JSON:
 		_ = o.Print(map[string]any{"error": refusalOf(err)}, "") // There is nowhere else to say so.
 	default:
-		fmt.Fprintln(o.Err, "tidemark:", err)
+		fmt.Fprintln(o.Err, "tidemark:", printable(err.Error()))
 	}
 }
 
@@ -64,39 +65,21 @@ func refusalOf(err error) *api.Refusal {
 	return &api.Refusal{Message: err.Error()}
 }
 
-// count writes a number with its thousands apart.
-func count(n int64) string {
-	digits := strconv.FormatInt(n, 10)
-	for i := len(digits) - 3; i > 0 && digits[i-1] != '-'; i -= 3 {
-		digits = digits[:i] + "," + digits[i:]
+func isTerminal(w io.Writer) bool {
+	file, ok := w.(*os.File)
+	if !ok {
+		return false
 	}
-	return digits
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
-func plural[N int | int64](n N, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return count(int64(n)) + " " + noun
-}
-
-func size(bytes int64) string {
-	n, units := float64(bytes), []string{"B", "kB", "MB", "GB", "TB", "PB"}
-	if n < 1000 {
-		return fmt.Sprint(bytes, " B")
-	}
-	for n >= 999.95 && len(units) > 1 {
-		n, units = n/1000, units[1:]
-	}
-	return fmt.Sprintf("%.1f %s", n, units[0])
-}
-
-func duration(seconds float64) string {
-	switch {
-	case seconds < 0.9995:
-		return fmt.Sprintf("%.0f ms", seconds*1000)
-	case seconds < 60:
-		return fmt.Sprintf("%.1f s", seconds)
-	}
-	return (time.Duration(seconds) * time.Second).String()
+// printable keeps a name from a database from moving a terminal's cursor.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if unicode.IsControl(r) && r != '\n' && r != '\t' {
+			return unicode.ReplacementChar
+		}
+		return r
+	}, text)
 }

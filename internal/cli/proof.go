@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/human"
 )
 
 // Verify brings the proof up to date and prints every mismatched key, holding
@@ -80,7 +81,7 @@ func (s Session) eachMismatch(ctx context.Context, visit func(index int64, m api
 
 func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.ProofReport) (int64, error) {
 	listed, err := s.eachMismatch(ctx, func(_ int64, m api.Mismatch) error {
-		_, err := fmt.Fprintln(out, strings.TrimSpace(fmt.Sprintf("%-9s  %s  %s  %s", m.Kind, m.Table, m.Key, m.Detail)))
+		_, err := fmt.Fprintln(out, printable(strings.TrimSpace(fmt.Sprintf("%-9s  %s  %s  %s", m.Kind, m.Table, m.Key, m.Detail))))
 		return err
 	})
 	if err != nil {
@@ -92,13 +93,13 @@ func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.P
 	}
 	verdict := "No mismatches."
 	if drift := cmp.Or(listed, report.Drift); drift > 0 {
-		verdict = fmt.Sprintf("%s. Copy them again from the %s with: tidemark repair", plural(drift, "mismatched key"), report.Live)
+		verdict = fmt.Sprintf("%s. Copy them again from the %s with: tidemark repair", human.Plural(drift, "mismatched key"), report.Live)
 	}
 	for _, finding := range report.Damage {
 		verdict += fmt.Sprintf("\nAt %s, %v. %s", finding.Time.Format(time.RFC3339), finding, strings.Join(finding.Keys, " "))
 	}
 	_, err = fmt.Fprintf(out, "The proof covers a sweep of %s in %s, and every change since.\n%s\n",
-		plural(rows, "row"), plural(len(report.Tables), "table"), verdict)
+		human.Plural(rows, "row"), human.Plural(len(report.Tables), "table"), verdict)
 	return listed, err
 }
 
@@ -132,9 +133,9 @@ func (s Session) Repair(ctx context.Context, request api.RepairRequest) error {
 	if err != nil {
 		return err
 	}
-	text := fmt.Sprintf("Copied %s again. No mismatches remain.", plural(report.Tried, "key"))
+	text := fmt.Sprintf("Copied %s again. No mismatches remain.", human.Plural(report.Tried, "key"))
 	if report.Drift > 0 {
-		text = fmt.Sprintf("Copied %s again. Still mismatched: %s. See why with: tidemark verify", plural(report.Tried, "key"), count(report.Drift))
+		text = fmt.Sprintf("Copied %s again. Still mismatched: %s. See why with: tidemark verify", human.Plural(report.Tried, "key"), human.Count(report.Drift))
 	}
 	return s.printVerdict(report, text, report.Drift == 0)
 }

@@ -3,11 +3,11 @@ package cli
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/human"
 	"github.com/tidemark/tidemark/internal/retry"
 )
 
@@ -15,6 +15,7 @@ const (
 	watchPeriod = time.Second
 	waitPeriod  = 50 * time.Millisecond
 	clearScreen = "\x1b[H\x1b[2J"
+	clearLine   = "\r\x1b[K"
 )
 
 func (s Session) status(ctx context.Context) (api.Status, error) {
@@ -45,7 +46,8 @@ func (s Session) Watch(ctx context.Context) error {
 		case err != nil:
 			s.Fail(err)
 		default:
-			if err := s.Print(status, s.pageBreak()+statusText(status)); err != nil {
+			s.turnPage()
+			if err := s.Print(status, statusText(status)); err != nil {
 				return err
 			}
 		}
@@ -55,13 +57,21 @@ func (s Session) Watch(ctx context.Context) error {
 	}
 }
 
-func (s Session) pageBreak() string {
-	if file, ok := s.Out.(*os.File); ok {
-		if info, err := file.Stat(); err == nil && info.Mode()&os.ModeCharDevice != 0 {
-			return clearScreen
-		}
+func (s Session) turnPage() {
+	switch {
+	case s.JSON:
+	case isTerminal(s.Out):
+		fmt.Fprint(s.Out, clearScreen)
+	default:
+		fmt.Fprintln(s.Out)
 	}
-	return "\n"
+}
+
+// showProgress replaces the line of progress, on a terminal only.
+func (s Session) showProgress(text string) {
+	if isTerminal(s.Err) {
+		fmt.Fprint(s.Err, clearLine, text)
+	}
 }
 
 // WaitReady returns once a switch would be accepted. It fails at once if only
@@ -76,6 +86,7 @@ func (s Session) WaitReady(ctx context.Context, timeout time.Duration) error {
 	var reasons []string
 	for ; ctx.Err() == nil; _ = retry.Sleep(ctx, waitPeriod) {
 		status, err := s.status(ctx)
+		s.showProgress("")
 		switch {
 		case err != nil && (ctx.Err() == nil || reasons == nil):
 			reasons = []string{err.Error()}
@@ -88,7 +99,9 @@ func (s Session) WaitReady(ctx context.Context, timeout time.Duration) error {
 			return &api.Refusal{Message: fmt.Sprintf("the migration is %s, and will not become ready", status.Phase), Reasons: status.Blockers}
 		default:
 			reasons = slices.Concat(status.Blockers, status.Errors)
+			s.showProgress(waitText(status))
 		}
 	}
-	return &api.Refusal{Message: "not ready after " + duration(time.Since(began).Seconds()), Reasons: reasons}
+	s.showProgress("")
+	return &api.Refusal{Message: "not ready after " + human.Duration(time.Since(began).Seconds()), Reasons: reasons}
 }

@@ -9,12 +9,12 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/human"
+	"github.com/tidemark/tidemark/internal/plan"
 )
 
 const (
 	barWidth = 24
-	// A node that has been silent for this long is named.
-	silentSeconds = 3
 	// fewLines is the most that a list of hot keys, damage or events takes.
 	fewLines = 3
 )
@@ -35,6 +35,7 @@ func each[T any](items []T, text func(T) string) (texts []string) {
 	return texts
 }
 
+func first[T any](items []T) []T  { return items[:min(len(items), fewLines)] }
 func latest[T any](items []T) []T { return items[max(len(items)-fewLines, 0):] }
 
 func statusText(status api.Status) string {
@@ -47,27 +48,26 @@ func statusText(status api.Status) string {
 	}
 	s.add("Retrying", status.Errors...)
 	s.add("Nodes", nodesText(status.Nodes)...)
-	s.add("Lately", each(latest(status.History), eventText)...)
+	s.add("Lately", each(first(status.History), eventText)...)
 	return strings.Join(s, "\n")
 }
 
 func (s *sheet) addMigration(status api.Status) {
-	s.add("Copy", progressText(status.Copy)+", "+count(status.Copy.Discarded)+" discarded")
+	s.add("Copy", progressText(status.Copy)+", "+human.Count(status.Copy.Discarded)+" discarded")
+	s.add("Tables", tablesText(status.Tables)...)
 	s.add("Sweep", progressText(status.Sweep))
-	retained := size(status.RetainedLogBytes)
+	retained := human.Size(status.RetainedLogBytes)
 	if status.MaxRetainedLogBytes > 0 {
-		retained += " of at most " + size(status.MaxRetainedLogBytes)
+		retained += " of at most " + human.Size(status.MaxRetainedLogBytes)
 	}
-	s.add("Replay", fmt.Sprintf("lag %s, %s in %s, log retained: %s", duration(status.LagSeconds),
-		plural(status.Replay.Changes, "change"), plural(status.Replay.Writes, "write"), retained))
-	s.add("Hot keys", each(status.HotKeys[:min(len(status.HotKeys), fewLines)], func(k api.HotKey) string {
-		return fmt.Sprintf("%s %s, %s writes/s", k.Table, k.Key, count(int64(k.WritesPerSecond)))
+	s.add("Replay", fmt.Sprintf("lag %s, %s in %s, log retained: %s", human.Duration(status.LagSeconds),
+		human.Plural(status.Replay.Changes, "change"), human.Plural(status.Replay.Writes, "write"), retained))
+	s.add("Hot keys", each(first(status.HotKeys), func(k api.HotKey) string {
+		return fmt.Sprintf("%s %s, %s writes/s", k.Table, k.Key, human.Count(k.WritesPerSecond))
 	})...)
-	s.add("Proof", fmt.Sprintf("%s old, %s", duration(status.ProofAgeSeconds), plural(status.Drift, "mismatched key")))
+	s.add("Proof", fmt.Sprintf("%s old, %s", human.Duration(status.ProofAgeSeconds), human.Plural(status.Drift, "mismatched key")))
 	s.add("Scrub", each(status.Scrub, scrubText)...)
-	for _, finding := range latest(status.Damage) {
-		s.add("Damage", finding.String())
-	}
+	s.add("Damage", each(latest(status.Damage), plan.Finding.String)...)
 	s.add("Throttle", throttleText(status))
 	if status.Ready {
 		s.add("Ready", fmt.Sprintf("a switch to the %s would be accepted now", status.Live.Other()))
@@ -75,19 +75,41 @@ func (s *sheet) addMigration(status api.Status) {
 	s.add("Blocked", status.Blockers...)
 }
 
-func progressText(p api.Progress) string {
-	fraction := min(max(p.Fraction, 0), 1)
-	filled := int(fraction * barWidth)
-	text := fmt.Sprintf("[%s%s] %3d%%", strings.Repeat("#", filled), strings.Repeat("-", barWidth-filled), int(fraction*100))
+func barText(p api.Progress) string {
+	filled := int(min(max(p.Fraction, 0), 1) * barWidth)
+	text := fmt.Sprintf("[%s%s] %4s", strings.Repeat("#", filled), strings.Repeat("-", barWidth-filled), human.Percent(p.Fraction))
 	if p.RemainingSeconds > 0 {
-		text += " (" + duration(p.RemainingSeconds) + " left)"
+		text += " (" + human.Estimate(p.RemainingSeconds) + " left)"
 	}
-	return fmt.Sprintf("%s  %s, %s", text, plural(p.Rows, "row"), size(p.Bytes))
+	return text
+}
+
+func progressText(p api.Progress) string {
+	return fmt.Sprintf("%s  %s, %s", barText(p), human.Plural(p.Rows, "row"), human.Size(p.Bytes))
+}
+
+// waitText is progress in one short line.
+func waitText(status api.Status) string {
+	switch status.Phase {
+	case api.Copying:
+		return "Copy  " + barText(status.Copy)
+	case api.Verifying:
+		return "Sweep " + barText(status.Sweep)
+	}
+	return fmt.Sprintf("%s, lag %s, %s", status.Phase, human.Duration(status.LagSeconds), human.Plural(len(status.Blockers), "blocker"))
+}
+
+// tablesText counts the tables that are copied, and shows the largest under way.
+func tablesText(tables []api.TableStatus) []string {
+	open := slices.DeleteFunc(slices.Clone(tables), func(t api.TableStatus) bool { return t.Copy.Fraction >= 1 })
+	slices.SortStableFunc(open, func(a, b api.TableStatus) int { return cmp.Compare(b.Copy.Bytes, a.Copy.Bytes) })
+	return append([]string{fmt.Sprintf("%s of %s copied", human.Count(len(tables)-len(open)), human.Count(len(tables)))},
+		each(first(open), func(t api.TableStatus) string { return barText(t.Copy) + "  " + t.Name })...)
 }
 
 func trafficText(p api.Production) (texts []string) {
 	add := func(noun string, load api.Load) {
-		text := fmt.Sprintf("%s %s/s, p99 %.1f ms", count(int64(load.PerSecond)), noun, load.P99Seconds*1000)
+		text := fmt.Sprintf("%s %s/s, p99 %.1f ms", human.Count(load.PerSecond), noun, load.P99Seconds*1000)
 		if load.BaselineP99Seconds > 0 {
 			text += fmt.Sprintf(" (%.1f ms undisturbed)", load.BaselineP99Seconds*1000)
 		}
@@ -105,12 +127,15 @@ func trafficText(p api.Production) (texts []string) {
 }
 
 func throttleText(status api.Status) string {
-	text := "reading " + size(int64(status.Throttle.UsedBytesPerSecond)) + "/s"
+	text := "reading " + human.Size(status.Throttle.UsedBytesPerSecond) + "/s"
 	if status.Throttle.BytesPerSecond > 0 {
-		text += " of " + size(int64(status.Throttle.BytesPerSecond)) + "/s"
+		text += " of " + human.Size(status.Throttle.BytesPerSecond) + "/s"
 	}
 	if status.MaxBytesPerSecond > 0 {
-		text += ", capped at " + size(status.MaxBytesPerSecond) + "/s"
+		text += ", capped at " + human.Size(status.MaxBytesPerSecond) + "/s"
+	}
+	if percent := status.Throttle.MaxSlowdownPercent; percent > 0 {
+		text += fmt.Sprintf(", p99 may grow by %d%%", percent)
 	}
 	if status.Throttle.Reason != "" {
 		text += ": " + status.Throttle.Reason
@@ -123,11 +148,11 @@ func scrubText(scrub api.Scrub) string {
 		return fmt.Sprintf("the %s, by %s: in its first pass", scrub.Side, scrub.Method)
 	}
 	return fmt.Sprintf("the %s, by %s: every %s, nothing older than %s",
-		scrub.Side, scrub.Method, duration(scrub.PeriodSeconds), duration(scrub.AgeSeconds))
+		scrub.Side, scrub.Method, human.Duration(scrub.PeriodSeconds), human.Duration(scrub.AgeSeconds))
 }
 
 func eventText(event api.Event) string {
-	text := event.Time.Local().Format(time.DateTime) + " " + event.Text
+	text := event.Time.Local().Format(time.DateTime+" MST") + " " + event.Text
 	if event.By != "" {
 		text += " (" + event.By + ")"
 	}
@@ -138,12 +163,15 @@ func nodesText(nodes []api.Node) []string {
 	roles := map[string]int{}
 	var counts, silent []string
 	for _, n := range nodes {
-		if roles[n.Role]++; n.SilentSeconds >= silentSeconds {
-			silent = append(silent, fmt.Sprintf("%s has been silent for %s", n.Name, duration(n.SilentSeconds)))
+		if roles[n.Role]++; n.Silent() {
+			silent = append(silent, fmt.Sprintf("%s has been silent for %s", n.Name, human.Duration(n.SilentSeconds)))
 		}
 	}
 	for _, role := range slices.Sorted(maps.Keys(roles)) {
-		counts = append(counts, fmt.Sprint(roles[role], " ", role))
+		counts = append(counts, human.Plural(roles[role], strings.Replace(role, "control", "control node", 1)))
+	}
+	if len(silent) > fewLines {
+		silent = append(first(silent), fmt.Sprintf("and %s more", human.Count(len(silent)-fewLines)))
 	}
 	return append([]string{cmp.Or(strings.Join(counts, ", "), "none")}, silent...)
 }

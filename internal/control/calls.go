@@ -36,9 +36,11 @@ var endpoints = []endpoint{
 	byLeader(api.Recopy, transport.Operator, (*leader.Leader).Recopy),
 	byLeader(api.Finish, transport.Operator, (*leader.Leader).Finish),
 	byLeader(api.Abort, transport.Operator, (*leader.Leader).Abort),
+	byLeader(api.Observe, transport.Node, (*leader.Leader).Status),
 	byLeader(api.Heartbeat, transport.Node, (*leader.Leader).Heartbeat),
 	byLeader(api.Accuse, transport.Node, (*leader.Leader).Accuse),
 	byLeader(api.ReportTraffic, transport.Node, (*leader.Leader).Traffic),
+	byAnyNode(api.GetHistory, transport.Operator, (*Node).history),
 	byAnyNode(api.GetRoute, transport.Node, (*Node).route),
 	byAnyNode(api.GetPlan, transport.Node, (*Node).plan),
 }
@@ -107,4 +109,12 @@ func (n *Node) plan(ctx context.Context, _ api.Nothing) (plan.Plan, error) {
 		return plan.Plan{}, err
 	}
 	return *p, nil
+}
+
+func (n *Node) history(ctx context.Context, _ api.Nothing) ([]api.Event, error) {
+	events, err := n.records.History(ctx, api.MaxHistoryEvents)
+	if errors.Is(err, kv.ErrUnavailable) {
+		err = n.notLeader()
+	}
+	return events, err
 }

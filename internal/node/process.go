@@ -53,6 +53,7 @@ type Process struct {
 	Name        string
 	Dir         string
 	LogFile     string
+	LogJSON     bool
 	DebugListen string
 }
 
@@ -88,7 +89,7 @@ func (p Process) Run(ctx context.Context, network *transport.Network, role func(
 		}
 		group.Go(func() error { return network.ServeHTTP(ctx, listener, debugHandler(network)) })
 	}
-	slog.Info("starting", "role", p.Role, "name", p.Name, "pid", os.Getpid())
+	slog.Info("starting", "role", p.Role, "pid", os.Getpid())
 	group.Go(func() error { return role(ctx) })
 	return group.Wait()
 }
@@ -96,7 +97,11 @@ func (p Process) Run(ctx context.Context, network *transport.Network, role func(
 // openLog moves standard error itself, so that the file also gets what
 // libraries and the runtime write there.
 func (p Process) openLog() error {
-	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, nil)
+	if p.LogJSON {
+		handler = slog.NewJSONHandler(os.Stderr, nil)
+	}
+	slog.SetDefault(slog.New(handler).With("node", p.Name))
 	if p.LogFile == "" {
 		return nil
 	}
@@ -127,12 +132,12 @@ func (p Process) tuneCollector() (ballast []byte) {
 
 func debugHandler(network *transport.Network) http.Handler {
 	guarded := http.NewServeMux()
-	guarded.Handle("/metrics", promhttp.Handler())
 	guarded.HandleFunc("/debug/pprof/", pprof.Index)
 	guarded.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	guarded.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	mux := http.NewServeMux()
 	mux.Handle("/", network.Allow(guarded, transport.Node, transport.Operator))
+	mux.Handle("/metrics", network.Allow(promhttp.Handler(), transport.Node, transport.Operator, transport.Monitor))
 	mux.HandleFunc(api.HealthPath, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
 	return mux
 }

@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"errors"
 	"net/url"
 	"regexp"
 	"strings"
@@ -56,4 +57,14 @@ func escapeForURL(before, value, after string) string {
 		return strings.ReplaceAll(url.QueryEscape(value), "+", "%20")
 	}
 	return value
+}
+
+// ExpandURL replaces each ${NAME} in a URL, as Parse does in a file.
+func ExpandURL(text string, lookupEnv func(string) (string, bool)) (string, error) {
+	r := reader{lookupEnv: lookupEnv}
+	expanded := r.expanded(&yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: text}, "the URL", escapeForURL)
+	if len(r.faults) > 0 {
+		return "", errors.New(r.faults[0].Text)
+	}
+	return expanded, nil
 }

@@ -12,9 +12,9 @@ var secretOption = regexp.MustCompile(`(?i)((?:password|pwd|secret|token|authMec
 // Redact hides the passwords in a URL. It does not need the URL to be valid,
 // since invalid ones are those that reach error messages; where the text is
 // ambiguous it hides too much.
-func Redact(url string) string { return redact(url, "xxxxx") }
+func Redact(url string) string { return redact(url, func(string) string { return "xxxxx" }) }
 
-func redact(url, standIn string) string {
+func redact(url string, standIn func(secret string) string) string {
 	start := 0
 	if scheme := strings.Index(url, "://"); scheme >= 0 && !strings.ContainsAny(url[:scheme], ":@") {
 		start = scheme + len("://")
@@ -32,11 +32,14 @@ func redact(url, standIn string) string {
 		hide(match[3], match[1])
 	}
 	var shown strings.Builder
+	from := 0
 	for i := range len(url) {
-		if !secret[i] {
+		switch {
+		case !secret[i]:
 			shown.WriteByte(url[i])
-		} else if i == 0 || !secret[i-1] {
-			shown.WriteString(standIn)
+			from = i + 1
+		case i+1 == len(url) || !secret[i+1]:
+			shown.WriteString(standIn(url[from : i+1]))
 		}
 	}
 	return shown.String()

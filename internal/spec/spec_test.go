@@ -145,11 +145,16 @@ func TestStarterParsesAndShowsTheDefaultMapping(t *testing.T) {
 			{Name: name, Type: record.Int64}, {Name: "created_at", Type: record.Timestamp, Native: "odd\ntype"}, {Name: "$a.b", Type: record.Text},
 		}})
 	}
-	text := string(spec.Starter("k", "postgres://u:s3cret@h/d", "docstore://t", tables))
-	head, rules, _ := strings.Cut(text, "# mapping:")
-	for _, text := range []string{text, head + "mapping:" + strings.ReplaceAll(rules, "\n# ", "\n")} {
+	text := string(spec.Starter(spec.File{
+		Name: "k", Source: spec.Endpoint{URL: "postgres://u:s3cret@h/d", AppUsers: []string{"a, b"}}, Target: spec.Endpoint{URL: "mongodb://u:${SOURCE_PASSWORD}@t/d"},
+	}, tables))
+	head, rest, _ := strings.Cut(text, "# tables:")
+	listed, _, _ := strings.Cut(rest, "\n\n")
+	_, rules, _ := strings.Cut(rest, "# mapping:")
+	for uncommented, text := range []string{text, head + strings.ReplaceAll("tables:"+listed+"\nmapping:"+rules, "\n# ", "\n")} {
 		file, err := spec.Parse([]byte(text), env)
-		if err != nil || strings.Contains(text, "s3cret") || file.Tables[2] != tables[2].Name {
+		if err != nil || strings.Contains(text, "s3cret") || strings.Contains(text, "TARGET_PASSWORD") || file.Source.AppUsers[0] != "a, b" ||
+			uncommented == 1 && file.Tables[2] != tables[2].Name {
 			t.Fatalf("%s\ngives %+v, %v", text, file, err)
 		}
 		got, problems := mapping.Apply(tables, file.Mapping)

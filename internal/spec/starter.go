@@ -20,26 +20,28 @@ name: %s
 # fences them off the side that is not live. The built-in engines need none.
 source:
   url: %s
-  app_users: []
+  app_users: [%s]
 target:
   url: %s
-  app_users: []
+  app_users: [%s]
 
 # A cap on the bytes a second that the copy and the proof read.
 # max_rate: 200MB
 `
 
-// Starter returns a commented migration file for these tables. The passwords in
-// the URLs are replaced by ${SOURCE_PASSWORD} and ${TARGET_PASSWORD}.
-func Starter(name, sourceURL, targetURL string, tables []*record.Table) []byte {
-	file := fmt.Appendf(nil, starterHead, quoteValue(name),
-		strconv.Quote(redact(sourceURL, "${SOURCE_PASSWORD}")), strconv.Quote(redact(targetURL, "${TARGET_PASSWORD}")))
+// Starter returns a commented migration file with the name and the endpoints of
+// seed, for these tables. A password that is not a ${NAME} already is replaced by
+// ${SOURCE_PASSWORD} or ${TARGET_PASSWORD}.
+func Starter(seed File, tables []*record.Table) []byte {
+	file := fmt.Appendf(nil, starterHead, quoteValue(seed.Name),
+		starterURL(seed.Source.URL, "${SOURCE_PASSWORD}"), quoteList(seed.Source.AppUsers),
+		starterURL(seed.Target.URL, "${TARGET_PASSWORD}"), quoteList(seed.Target.AppUsers))
 	if len(tables) == 0 {
 		return file
 	}
-	file = append(file, "\n# Leave tables out to migrate every table.\ntables:\n"...)
+	file = append(file, "\n# Every table is migrated, new ones too, unless you list some.\n# tables:\n"...)
 	for _, t := range tables {
-		file = fmt.Appendf(file, "  - %s\n", quoteValue(t.Name))
+		file = fmt.Appendf(file, "#   - %s\n", quoteValue(t.Name))
 	}
 	file = append(file, "\n# This is the default mapping. Uncomment and edit what should differ.\n# mapping:\n"...)
 	mapped, _ := mapping.Apply(tables, nil) // check reports the problems
@@ -49,13 +51,27 @@ func Starter(name, sourceURL, targetURL string, tables []*record.Table) []byte {
 	return file
 }
 
+var wholeReference = regexp.MustCompile(`^\$\{[A-Za-z_]\w*\}$`)
+
+func starterURL(url, variable string) string {
+	return strconv.Quote(redact(url, func(secret string) string { return cmp.Or(wholeReference.FindString(secret), variable) }))
+}
+
+func quoteList(names []string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = quoteValue(name)
+	}
+	return strings.Join(quoted, ", ")
+}
+
 func appendTableRule(file []byte, t *record.Table) []byte {
 	var key []string
 	for _, column := range t.Key {
-		key = append(key, quoteValue(t.Columns[column].Name))
+		key = append(key, t.Columns[column].Name)
 	}
 	file = fmt.Appendf(file, "#   %s:\n#     collection: %s\n#     shard_key: [%s]\n#     every_version: false\n#     columns:\n",
-		quote(t.Name), quoteValue(t.Collection), strings.Join(key, ", "))
+		quote(t.Name), quoteValue(t.Collection), quoteList(key))
 	for i, c := range t.Columns {
 		rule, note := "", strings.Join(strings.Fields(cmp.Or(c.Native, string(c.Type))), " ")
 		if slices.Contains(t.Key, i) {

@@ -19,12 +19,14 @@ const (
 	Node        Role = "node"
 	Operator    Role = "operator"
 	Application Role = "application"
+	// Monitor may look at the page and the metrics, and call no API.
+	Monitor Role = "monitor"
 )
 
-var allRoles = []Role{Node, Operator, Application}
+var allRoles = []Role{Node, Operator, Application, Monitor}
 
-// The files of a role's folder. Applications have an authority of their own, so
-// that a server which checks no role, such as etcd, still refuses them.
+// The files of a role's folder. Applications and monitors have an authority of
+// their own, so that a server which checks no role, such as etcd, still refuses them.
 const (
 	CertificateFile = "cert.pem"
 	KeyFile         = "key.pem"
@@ -40,7 +42,7 @@ type identity struct {
 	role        Role
 	certificate tls.Certificate
 	cluster     *x509.CertPool // signs nodes and operators
-	everyone    *x509.CertPool // and applications
+	everyone    *x509.CertPool // and applications and monitors
 	secret      *Secret
 }
 
@@ -52,7 +54,7 @@ func roleOf(certificate *x509.Certificate) Role {
 func Load(dir string) (*Network, error) {
 	id, err := loadIdentity(dir)
 	if errors.Is(err, os.ErrNotExist) {
-		err = fmt.Errorf("%w; name the node, operator or application folder that `tidemark credentials` made", err)
+		err = fmt.Errorf("%w; name the node, operator, application or monitor folder that `tidemark credentials` made", err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("load credentials from %s: %w", dir, err)

@@ -11,10 +11,12 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 )
 
 const (
+	apiPrefix      = "/v1/"
 	headerTimeout  = 10 * time.Second
 	maxHeaderBytes = 64 << 10
 	// A client drops an idle connection well before a server does, so that no
@@ -64,10 +66,18 @@ func (n *Network) URL(address string) string {
 }
 
 // ServeHTTP serves handler on a listener from Listen until ctx ends. With
-// credentials it accepts every role, and Allow narrows that.
+// credentials it accepts every role, except monitors under apiPrefix, and Allow
+// narrows that.
 func (n *Network) ServeHTTP(ctx context.Context, listener net.Listener, handler http.Handler) error {
+	anyone, callers := n.Allow(handler, allRoles...), n.Allow(handler, Node, Operator, Application)
 	server := &http.Server{
-		Handler:           n.Allow(handler, Node, Operator, Application),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, apiPrefix) {
+				callers.ServeHTTP(w, r)
+			} else {
+				anyone.ServeHTTP(w, r)
+			}
+		}),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: serverIdleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}

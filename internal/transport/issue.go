@@ -62,7 +62,7 @@ func Issue(dir string, hosts []string) error {
 		switch role {
 		case Node:
 			files[applicationAuthorityFile], files[secretFile] = certificatePEM(applications.Leaf.Raw), secret
-		case Application:
+		case Application, Monitor:
 			signer = &applications
 		}
 		if files[CertificateFile], files[KeyFile], err = sign(roleTemplate(role, hosts), signer); err != nil {

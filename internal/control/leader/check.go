@@ -39,9 +39,20 @@ type checker struct {
 }
 
 func (l *Leader) check(ctx context.Context, file spec.File) (api.CheckReport, []*record.Table) {
+	_, slots, _ := l.board.Workers()
+	report, tables := Inspect(ctx, l.steward.Open, file, max(slots, 1))
+	if slots == 0 {
+		report.Problems = append(report.Problems, side.Problem{Text: "no worker is running", Fix: "start one with `tidemark node worker`", Warning: true})
+	}
+	return report, tables
+}
+
+// Inspect checks a migration file against its databases, and estimates it for
+// workers with this many slots in all. It needs no cluster.
+func Inspect(ctx context.Context, open side.Opener, file spec.File, slots int) (api.CheckReport, []*record.Table) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	c := checker{CheckReport: api.CheckReport{Problems: []side.Problem{}}, plan: plan.Plan{File: file}, open: l.steward.Open, scrubNodes: map[side.Role]int{}}
+	c := checker{CheckReport: api.CheckReport{Problems: []side.Problem{}}, plan: plan.Plan{File: file}, open: open, scrubNodes: map[side.Role]int{}}
 	if c.with(ctx, side.Source, func(source side.Side) error { return c.describe(ctx, source) }) {
 		c.with(ctx, side.Source, func(source side.Side) error { return c.checkSource(ctx, source) })
 	}
@@ -54,11 +65,7 @@ func (l *Leader) check(ctx context.Context, file spec.File) (api.CheckReport, []
 		c.Problems = append(c.Problems, problems...)
 		return err
 	})
-	_, slots, _ := l.board.Workers()
-	if slots == 0 {
-		c.Problems = append(c.Problems, side.Problem{Text: "no worker is running", Fix: "start one with `tidemark node worker`", Warning: true})
-	}
-	c.estimate(max(slots, 1))
+	c.estimate(slots)
 	return c.CheckReport, c.plan.Tables
 }
 
@@ -77,7 +84,7 @@ func (c *checker) with(ctx context.Context, role side.Role, do func(side.Side) e
 	if err != nil {
 		c.Problems = append(c.Problems, side.Problem{
 			Text: fmt.Sprintf("the %s cannot be checked: %v", role, err),
-			Fix:  fmt.Sprintf("correct %s.url, and see that the control nodes can reach it", role),
+			Fix:  fmt.Sprintf("correct %s.url, and see that it can be reached from where the check runs: the control nodes, if --control names them", role),
 		})
 	}
 	return err == nil
@@ -134,4 +141,17 @@ func (c *checker) scrubSeconds() float64 {
 		seconds = max(seconds, cost/float64(limit))
 	}
 	return max(seconds, least)
+}
+
+// Describe returns the source's tables as a file maps them, and the problems of
+// those that it leaves out. It needs no cluster and no target.
+func Describe(ctx context.Context, open side.Opener, file spec.File) ([]*record.Table, []side.Problem, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	source, err := open(ctx, (&plan.Plan{File: file}).Config(side.Source))
+	if err != nil {
+		return nil, nil, fmt.Errorf("open the source: %w", err)
+	}
+	defer source.Close()
+	return describe(ctx, source, file)
 }

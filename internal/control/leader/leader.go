@@ -218,7 +218,7 @@ func (l *Leader) Heartbeat(_ context.Context, report api.Report) (api.Orders, er
 		}
 	}
 	l.court.answer(report.Answers)
-	if report.Error != "" {
+	if report.Error != "" && l.term.Latest().Stage == plan.Running {
 		l.notices.fail(report.Worker, report.Error)
 	}
 	l.hot.hear(report.Worker, report.Hot)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/human"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -94,7 +95,7 @@ func (l *Leader) blockers(state *plan.State, allowCrossShard bool) (lasting, pas
 
 	when(&lasting, copying, "the copy is not finished")
 	when(&lasting, !copying && len(state.Jobs) > 0, "the sweep is not finished")
-	when(&lasting, drift > 0, "drift: %d keys differ; `tidemark verify` lists them and `tidemark repair` copies them again", drift)
+	when(&lasting, drift > 0, "drift: %s; list with `tidemark verify`, and copy again with `tidemark repair`", human.Plural(drift, "mismatched key"))
 	for _, finding := range state.LiveDamage() {
 		when(&lasting, drift > 0, "%v, and is live: the %s may hold the only good copy", finding, state.Live.Other())
 	}
@@ -104,7 +105,7 @@ func (l *Leader) blockers(state *plan.State, allowCrossShard bool) (lasting, pas
 
 	when(&passing, slots == 0, "no worker is running")
 	when(&passing, state.Switch != nil, "a switch is under way")
-	when(&passing, r.Unheard > 0, "%d log readers have yet to catch up", r.Unheard)
+	when(&passing, r.Unheard > 0, "waiting for %s to catch up", human.Plural(r.Unheard, "log reader"))
 	when(&passing, r.Lag > maxLag, "lag is %.1f s, and must be under %v", r.Lag.Seconds(), maxLag)
 	when(&passing, r.ProofAge > maxProofAge, "the proof is %.0f s old, and must be under %v", r.ProofAge.Seconds(), maxProofAge)
 	when(&passing, l.court.late(), "some keys are still being checked")
@@ -137,6 +138,9 @@ func (l *Leader) Status(ctx context.Context, _ api.Nothing) (api.Status, error) 
 	status.Copy, status.Sweep = l.forecast.complete(tables)
 	status.Production, status.Throttle = l.governor.describe(state.State)
 	slices.SortFunc(status.Nodes, func(m, n api.Node) int { return cmp.Or(cmp.Compare(m.Role, n.Role), cmp.Compare(m.Name, n.Name)) })
+	if state.Stage == plan.Ended {
+		status.Errors = nil // Work that the end cut short is not tried again.
+	}
 	if state.Stage == plan.Running {
 		r := l.board.Replication()
 		status.Replay, status.LagSeconds, status.ProofAgeSeconds = r.Replay, r.Lag.Seconds(), r.ProofAge.Seconds()

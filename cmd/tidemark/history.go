@@ -1,0 +1,17 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/cli"
+)
+
+func historyCommand() *cobra.Command {
+	return verb("history", `Print who did what, and when.
+
+Every start, switch, halt, recopy and change of pace is on record, also after the
+migration has ended. The name is that of the user and machine that ran the command.`,
+		func(ctx context.Context, s cli.Session) error { return s.History(ctx) })
+}

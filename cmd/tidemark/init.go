@@ -1,0 +1,28 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/cli"
+	"github.com/tidemark/tidemark/internal/spec"
+)
+
+func initCommand() *cobra.Command {
+	var seed spec.File
+	command := leaf("init --source URL --target URL", `Print a starting migration file, from the source's schema.
+
+Needs no cluster, and changes nothing. Write a password as ${NAME}, in single
+quotes, to keep it off the command line. No password is written to the file.`, func(cmd *cobra.Command) error {
+		seed.Target.AppUsers = seed.Source.AppUsers
+		return withPlanner(cmd, func(p cli.Planner) error { return p.Init(cmd.Context(), seed) })
+	})
+	command.Example = `  tidemark init --app-user payments \
+    --source 'postgres://tidemark:${PG_PASSWORD}@db1/ledger' \
+    --target 'mongodb://tidemark:${MONGO_PASSWORD}@db2/ledger' > migration.yaml`
+	flags := command.Flags()
+	flags.StringVar(&seed.Name, "name", "migration", "the migration's name")
+	flags.StringVar(&seed.Source.URL, "source", "", "the row store's `URL`")
+	flags.StringVar(&seed.Target.URL, "target", "", "the document store's `URL`")
+	flags.StringArrayVar(&seed.Source.AppUsers, "app-user", nil, "a `user` that the application connects to both databases as; repeat for each")
+	return require(command, "source", "target")
+}
