@@ -52,7 +52,7 @@ func (d *drill) run(ctx context.Context) error {
 		}
 		release := d.load.Hold()
 		err := d.audit(ctx)
-		if err != nil || d.recorder.Now() >= d.duration {
+		if err != nil || d.aborts > 0 && d.recorder.Now() >= d.duration {
 			stop()
 			return err
 		}
@@ -65,7 +65,7 @@ func (d *drill) run(ctx context.Context) error {
 
 func (d *drill) round(ctx context.Context) error {
 	d.load.SetCopying(true)
-	migration, err := d.start(ctx, fmt.Sprintf("%smax_rate: %d\n", load.Mapping, d.keys*5/2*load.RowBytes/copySeconds))
+	migration, err := d.start(ctx, fmt.Sprintf("%smax_slowdown: off\nmax_rate: %d\n", load.Mapping, d.keys*5/2*load.RowBytes/copySeconds))
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func measureLosses(ctx context.Context, op *operator, o options) error {
 	if err != nil {
 		return err
 	}
-	if _, err := op.start(ctx, load.Mapping); err != nil {
+	if _, err := op.start(ctx, load.Mapping+"max_slowdown: off\n"); err != nil {
 		return err
 	}
 	if _, err := op.awaitReady(ctx); err != nil {

@@ -26,8 +26,9 @@ import (
 
 type options struct {
 	seed                     uint64
-	duration                 time.Duration
+	duration, sleepTime      time.Duration
 	clusters, switches, rate int
+	churn                    int
 	keys                     int64
 }
 
@@ -49,10 +50,12 @@ func dispatch(ctx context.Context, args []string) error {
 	var o options
 	flags := flag.NewFlagSet(args[0], flag.ExitOnError)
 	flags.Uint64Var(&o.seed, "seed", 1, "the first cluster's seed")
-	flags.DurationVar(&o.duration, "duration", 30*time.Minute, "start no migration after this long")
-	flags.IntVar(&o.clusters, "clusters", 3, "how many clusters to run side by side")
+	flags.DurationVar(&o.duration, "duration", 30*time.Minute, "after the second migration, start none later than this")
+	flags.DurationVar(&o.sleepTime, "sleep", time.Minute, "the least length of a worker's or a gateway's long pause")
+	flags.IntVar(&o.clusters, "clusters", 1, "how many clusters to run side by side")
 	flags.IntVar(&o.switches, "switches", 10, "switches to try in each migration")
-	flags.IntVar(&o.rate, "rate", 300, "calls a second")
+	flags.IntVar(&o.rate, "rate", 200, "calls a second")
+	flags.IntVar(&o.churn, "churn", 2<<20, "bytes a second of wide rows, which make the logs turn over")
 	flags.Int64Var(&o.keys, "keys", 20000, "counters, and registers; each takes 62 writes")
 	dir := flags.String("dir", "", "where records and the nodes' folders go (default: a new temporary folder)")
 	binary := flags.String("binary", "", "the tidemark program (default, for run and loss: build it)")

@@ -113,7 +113,7 @@ func drive(ctx context.Context, op *operator, o options, makeTrouble func(*drill
 
 func (o *operator) loadConfig(with options) load.Config {
 	return load.Config{
-		Setup: history.Setup{Seed: with.seed, Keys: with.keys, Shards: site.Shards}, CallsPerSecond: with.rate,
+		Setup: history.Setup{Seed: with.seed, Keys: with.keys, Shards: site.Shards}, CallsPerSecond: with.rate, ChurnBytesPerSecond: with.churn,
 		Gateways: o.Gateways, URLs: map[side.Role]string{side.Source: o.Source, side.Target: o.Target},
 		Network: o.Network, Application: o.Application,
 	}

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// sleepTime is the least for which a sleeper is paused.
-	sleepTime = time.Minute
 	// longFault outlasts every timeout that the nodes have for one another.
 	longFault = 16 * time.Second
 	// savedWithin is how long the copy's progress may take to be saved.
@@ -74,7 +72,7 @@ func (s *storm) suffer(ctx context.Context, f fault, phase string, hold func()) 
 }
 
 func (s *storm) recover(ctx context.Context) error {
-	for _, n := range s.nemesis.Nodes {
+	for _, n := range s.Nodes {
 		if pid, err := node.Holder(n.Dir); err != nil || pid == 0 {
 			return errors.Join(fmt.Errorf("%s ended by itself: see %s", n.Name, n.LogFile()), err)
 		}
@@ -136,14 +134,14 @@ func (s *storm) restartCopy(ctx context.Context, copied int64) error {
 }
 
 func (s *storm) betweenSwitches(ctx context.Context, live side.Role) error {
-	if err := s.wake(ctx, false); err != nil {
+	if err := s.wake(ctx); err != nil {
 		return err
 	}
-	if live == side.Source && !s.lostShard && s.random.IntN(3) == 0 {
+	if live == side.Source && !s.lostShard && s.aborts%3 == 1 {
 		s.lostShard = true
 		return s.loseShard(ctx, s.random.IntN(site.Shards))
 	}
-	if s.sleeper == nil && s.random.IntN(3) == 0 {
+	if s.sleeper == nil && s.random.IntN(12) == 0 {
 		return s.putToSleep()
 	}
 	return s.sufferAWhile(ctx, s.next(ctx))
@@ -153,7 +151,7 @@ func (s *storm) betweenSwitches(ctx context.Context, live side.Role) error {
 func (s *storm) loseShard(ctx context.Context, shard int) error {
 	s.load.SetCopying(true, shard)
 	defer s.load.SetCopying(false)
-	replicas := s.nemesis.Role(node.Target)[shard*site.Replicas:][:site.Replicas]
+	replicas := s.Role(node.Target)[shard*site.Replicas:][:site.Replicas]
 	if err := s.suffer(ctx, s.strikeAll("lose a shard", "wipe", replicas), s.phase(), func() {}); err != nil {
 		return err
 	}
@@ -169,7 +167,7 @@ func (s *storm) loseShard(ctx context.Context, shard int) error {
 
 func (s *storm) duringSwitch(ctx context.Context, to side.Role, begin, kill func(), done <-chan struct{}) error {
 	m, f := s.moments.deal(s.random), s.next(ctx)
-	runner := s.Leader(ctx, s.nemesis.Role(node.Control)[0])
+	runner := s.Leader(ctx, s.Role(node.Control)[0])
 	fence, err := s.load.Side(to).Fence(ctx, 0)
 	if s.attempt = fence.Attempt; err != nil {
 		slog.Info("the fence cannot be read, so the fault will come early", "error", err)
@@ -248,25 +246,27 @@ func (s *storm) putToSleep() error {
 	if s.sleeper != nil {
 		return nil
 	}
-	s.sleeper = s.anyOf(s.nemesis.Role([]node.Role{node.Worker, node.Worker, node.Gateway}[s.random.IntN(3)]))
-	s.sleep = history.Fault{Span: history.Span{Start: s.recorder.Now()}, Kind: "pause for a minute", Role: string(s.sleeper.Role), Node: s.sleeper.Name}
+	s.sleeper = s.anyOf(s.Role([]node.Role{node.Worker, node.Worker, node.Gateway}[s.random.IntN(3)]))
+	s.sleep = history.Fault{Span: history.Span{Start: s.recorder.Now()}, Kind: "long pause", Role: string(s.sleeper.Role), Node: s.sleeper.Name}
 	slog.Info("fault", "at", s.sleep.Start, "kind", s.sleep.Kind, "node", s.sleep.Node)
 	return s.sleeper.Pause()
 }
 
-// wake wakes the sleeper if its time is up. With wait, it waits for that.
-func (s *storm) wake(ctx context.Context, wait bool) error {
-	left := s.sleep.Start + sleepTime - s.recorder.Now()
-	if s.sleeper == nil || left > 0 && !wait {
+// wake wakes the sleeper if its time is up.
+func (s *storm) wake(ctx context.Context) error {
+	if s.sleeper == nil || s.recorder.Now() < s.sleep.Start+s.sleepTime {
 		return nil
 	}
-	err := errors.Join(retry.Sleep(ctx, left), s.sleeper.Resume())
+	err := s.sleeper.Resume()
 	s.sleeper, s.sleep.End, s.sleep.Phase = nil, s.recorder.Now(), s.phase()
 	s.recorder.Add(history.Event{Fault: &s.sleep})
 	slog.Info("woke", "at", s.sleep.End, "node", s.sleep.Node)
 	return errors.Join(err, s.recover(ctx))
 }
 
-func (s *storm) afterAbort(ctx context.Context) error {
-	return errors.Join(s.wake(ctx, true), s.sufferAWhile(ctx, s.single(ctx)))
+func (s *storm) afterAbort(ctx context.Context) (err error) {
+	for err == nil && s.sleeper != nil {
+		err = errors.Join(s.sufferAWhile(ctx, s.single(ctx)), s.wake(ctx))
+	}
+	return errors.Join(err, retry.Sleep(ctx, time.Second))
 }

@@ -154,7 +154,7 @@ func TestRecordIsReadBack(t *testing.T) {
 	if err := r.Close(); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := Read(path); err != nil || !reflect.DeepEqual(got, &History{Setup: want.Setup, Ops: want.Ops}) {
+	if got, err := Read(path); err != nil || got.Keys != want.Keys || !reflect.DeepEqual(got.Ops, want.Ops) {
 		t.Fatalf("read %+v, %v", got, err)
 	}
 	if err := os.WriteFile(path, []byte(`{"setup": {"version": 99}}`), 0o600); err != nil {

@@ -62,6 +62,8 @@ type Setup struct {
 	Seed    uint64 `json:"seed"`
 	Keys    int64  `json:"keys"`
 	Shards  int    `json:"shards"`
+	// Started is time 0, by which faults made elsewhere can be added to the record.
+	Started time.Time `json:"started"`
 }
 
 // Key names a counter or a register.
@@ -206,7 +208,7 @@ func Create(path string, setup Setup) (*Recorder, error) {
 		return nil, err
 	}
 	r := &Recorder{started: time.Now(), file: file, out: bufio.NewWriter(file)}
-	setup.Version = version
+	setup.Version, setup.Started = version, r.started
 	r.Add(Event{Setup: &setup})
 	return r, nil
 }

@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -28,8 +29,10 @@ const (
 type Config struct {
 	history.Setup
 	CallsPerSecond int
-	Gateways       []string
-	URLs           map[side.Role]string
+	// ChurnBytesPerSecond are written to a table of their own.
+	ChurnBytesPerSecond int
+	Gateways            []string
+	URLs                map[side.Role]string
 	// Network has a node's credentials, and Application an application's.
 	Network, Application *transport.Network
 	Recorder             *history.Recorder
@@ -67,7 +70,7 @@ func Open(ctx context.Context, config Config) (l *Load, err error) {
 		return nil, err
 	}
 	if err = preload(ctx, l.client, config.Keys); err == nil {
-		err = l.describe(ctx)
+		err = errors.Join(l.client.CreateTable(ctx, churnTable), l.describe(ctx))
 	}
 	if err == nil {
 		l.outside, err = l.openSides(ctx, "")
@@ -138,6 +141,7 @@ func (l *Load) Run(ctx context.Context) {
 	for role := range l.outside {
 		running.Go(func() { l.sample(ctx, role) })
 	}
+	running.Go(func() { l.churn(ctx) })
 	random := rand.New(rand.NewPCG(l.Seed, 2))
 	for due, last := 0.0, time.Now(); retry.Sleep(ctx, tick) == nil; {
 		due, last = due+time.Since(last).Seconds()*float64(l.CallsPerSecond), time.Now()

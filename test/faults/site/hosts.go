@@ -87,18 +87,18 @@ type Link struct{ From, To []*local.Node }
 
 // Cut silently drops the packets of these links. The caller still reaches every node.
 func Cut(links ...Link) (heal func() error, err error) {
-	var rules string
+	var rules strings.Builder
 	for _, link := range links {
 		for _, from := range link.From {
 			for _, to := range link.To {
 				if from != to {
-					rules += fmt.Sprintf("rule add from %s to %s blackhole\n", Host(from), Host(to))
+					fmt.Fprintf(&rules, "rule add from %s to %s blackhole\n", Host(from), Host(to))
 				}
 			}
 		}
 	}
-	heal = func() error { return run(strings.ReplaceAll(rules, " add ", " delete "), "ip", "-batch", "-") }
-	return heal, run(rules, "ip", "-batch", "-")
+	heal = func() error { return run(strings.ReplaceAll(rules.String(), " add ", " delete "), "ip", "-batch", "-") }
+	return heal, run(rules.String(), "ip", "-batch", "-")
 }
 
 // Wipe empties the disk of a node that is not running.
