@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/namespace"
 
+	"github.com/tidemark/tidemark/internal/control/etcdlog"
 	"github.com/tidemark/tidemark/internal/control/kv"
 	"github.com/tidemark/tidemark/internal/transport"
 )
@@ -41,5 +42,5 @@ func dialEtcd(ctx context.Context, config Config) (*clientv3.Client, error) {
 			return nil, fmt.Errorf("etcd at %s is beyond loopback, so it needs https and --etcd-credentials", endpoint)
 		}
 	}
-	return clientv3.New(clientv3.Config{Context: ctx, Endpoints: config.Etcd, TLS: tlsConfig})
+	return clientv3.New(clientv3.Config{Context: ctx, Endpoints: config.Etcd, TLS: tlsConfig, Logger: etcdlog.New()})
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/control/member"
+	"github.com/tidemark/tidemark/internal/control/observe"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/transport"
 )
@@ -58,10 +59,15 @@ func Run(ctx context.Context, config Config) (err error) {
 			return err
 		}
 	}
-	s.route()
+	observer := observe.New(config.Name)
+	s.route(observer)
 	group, groupCtx := errgroup.WithContext(ctx)
 	group.Go(func() error { return run(groupCtx) })
 	group.Go(func() error { return config.Network.ServeHTTP(groupCtx, listener, s.mux) })
+	group.Go(func() error {
+		observer.Run(groupCtx, api.NewClient(config.Network, []string{s.address()}))
+		return nil
+	})
 	if err := group.Wait(); ctx.Err() == nil {
 		return err
 	}
@@ -77,8 +83,10 @@ type server struct {
 	node   atomic.Pointer[Node]
 }
 
+func (s *server) address() string { return cmp.Or(s.Advertise, s.Listen) }
+
 func (s *server) runNode(ctx context.Context, client *clientv3.Client) {
-	s.node.Store(NewNode(cmp.Or(s.Advertise, s.Listen), storeIn(client), s.secret, s.Open))
+	s.node.Store(NewNode(s.address(), storeIn(client), s.secret, s.Open))
 	s.node.Load().Run(ctx)
 }
 
@@ -115,7 +123,8 @@ func (s *server) embed() (func(context.Context) error, error) {
 	}, nil
 }
 
-func (s *server) route() {
+func (s *server) route(observer *observe.Observer) {
+	s.mux.Handle("GET /", s.Network.Allow(observer.Handler(), transport.Node, transport.Operator, transport.Monitor))
 	s.mux.HandleFunc("GET "+api.HealthPath, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
 	for _, e := range endpoints {
 		s.serve(e.name, e.role, func(ctx context.Context, request []byte) ([]byte, error) {

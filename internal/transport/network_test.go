@@ -212,7 +212,7 @@ func TestRenewalKeepsTheAuthorityAndTheSecret(t *testing.T) {
 	}
 
 	_, err := Load(dir)
-	wantError(t, err, "name the node, operator or application folder")
+	wantError(t, err, "name the node, operator, application or monitor folder")
 	wantError(t, Issue(dir, []string{"https://db:1"}), "not a host name")
 	must(0, os.RemoveAll(filepath.Join(dir, authorityDir)))(t)
 	wantError(t, Issue(dir, nil), "no authority folder")

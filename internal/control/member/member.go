@@ -22,6 +22,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
+	"github.com/tidemark/tidemark/internal/control/etcdlog"
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
@@ -105,7 +106,7 @@ func (m *Member) Start(ctx context.Context) (*clientv3.Client, error) {
 
 func (m *Member) etcdConfig() *embed.Config {
 	c := embed.NewConfig()
-	c.Name, c.Dir, c.LogLevel = m.Name, m.Dir, "panic"
+	c.Name, c.Dir, c.ZapLoggerBuilder = m.Name, m.Dir, embed.NewZapLoggerBuilder(etcdlog.New())
 	c.TickMs, c.ElectionMs = heartbeatMS, electionMS
 	c.QuotaBackendBytes, c.SnapshotCount, c.SnapshotCatchUpEntries = quotaBytes, snapshotEntries, catchUpEntries
 	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, keepRevisions
