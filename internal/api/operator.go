@@ -143,7 +143,8 @@ type SwitchReport struct {
 	Live    side.Role `json:"live"`
 	Attempt uint64    `json:"attempt"`
 	DryRun  bool      `json:"dry_run"`
-	// PauseSeconds runs from before the freeze until the new side is open.
+	// PauseSeconds runs from before the freeze until the new side is open. It is
+	// 0 if the control node that ran the switch was lost.
 	PauseSeconds float64 `json:"pause_seconds"`
 }
 

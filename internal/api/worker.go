@@ -94,9 +94,11 @@ type TaskReport struct {
 type Orders struct {
 	StateRevision int64 `json:"state_revision"`
 	// State is absent if the worker has it.
-	State     *plan.State `json:"state,omitempty"`
-	Feeds     []FeedOrder `json:"feeds,omitempty"`
-	Tasks     []TaskOrder `json:"tasks,omitempty"`
+	State *plan.State `json:"state,omitempty"`
+	Feeds []FeedOrder `json:"feeds,omitempty"`
+	Tasks []TaskOrder `json:"tasks,omitempty"`
+	// Front is set during a copy.
+	Front     *plan.Front `json:"front,omitempty"`
 	Questions []Question  `json:"questions,omitempty"`
 	// Rate is the worker's share of the budget.
 	Rate     throttle.Rate `json:"rate,omitzero"`

@@ -96,3 +96,10 @@ type Checkpoint struct {
 func LeastProven(lanes []Checkpoint) side.Position {
 	return slices.MinFunc(lanes, func(a, b Checkpoint) int { return a.Proven.Compare(b.Proven) }).Proven
 }
+
+// Front is how far every lane has come: each has stored a cursor of at least
+// this generation, at or after its stream's position.
+type Front struct {
+	Generation uint64         `json:"generation"`
+	Positions  side.Positions `json:"positions"`
+}

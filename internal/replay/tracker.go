@@ -10,12 +10,25 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
+// Past manyShards, reading every shard's cursors for every chunk costs more
+// than loading it. A tracker then waits up to frontPatience for an announcement.
+const (
+	manyShards    = 16
+	frontPatience = 1500 * time.Millisecond
+)
+
 // Tracker tells any process how far replay has come, by reading the cursors on
 // the standby. All who wait on a shard share one read at a time.
 type Tracker struct {
 	direction plan.Direction
 	interval  time.Duration
 	shards    []trackedShard
+	announced atomic.Pointer[announcement]
+}
+
+type announcement struct {
+	plan.Front
+	replaced chan struct{}
 }
 
 type trackedShard struct {
@@ -34,9 +47,37 @@ func NewTracker(d plan.Direction) *Tracker {
 	return t
 }
 
+// Announce tells the tracker how far all lanes have come.
+func (t *Tracker) Announce(front plan.Front) {
+	if old := t.announced.Swap(&announcement{Front: front, replaced: make(chan struct{})}); old != nil {
+		close(old.replaced)
+	}
+}
+
+// awaitFront reports whether an announcement soon covers high. None does while
+// any one shard lags, which must not hold up the others.
+func (t *Tracker) awaitFront(ctx context.Context, generation uint64, high side.Positions) bool {
+	ctx, cancel := context.WithTimeout(ctx, frontPatience)
+	defer cancel()
+	for a := t.announced.Load(); a != nil; a = t.announced.Load() {
+		if a.Generation >= generation && a.Positions.Reach(high) {
+			return true
+		}
+		select {
+		case <-a.replaced:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return false
+}
+
 // Await returns once replay has applied everything up to high on a shard, under
 // at least this generation.
 func (t *Tracker) Await(ctx context.Context, shard int, generation uint64, high side.Positions) error {
+	if len(t.shards) > manyShards && t.awaitFront(ctx, generation, high) {
+		return nil
+	}
 	s := &t.shards[shard]
 	reached := func() bool { return t.direction.Reached(shard, *s.cursors.Load(), generation, high) }
 	for !reached() {

@@ -154,6 +154,9 @@ func (w *worker) obey(ctx context.Context, orders api.Orders) error {
 		return err
 	}
 	w.pacer.SetRate(orders.Rate)
+	if orders.Front != nil {
+		w.scope.tracker.Announce(*orders.Front)
+	}
 	w.obeyFeeds(ctx, orders.Feeds)
 	w.obeyTasks(ctx, orders.Tasks)
 	for _, question := range orders.Questions {

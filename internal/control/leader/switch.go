@@ -65,17 +65,16 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 	}
 	defer l.board.Hush()()
 	id := api.RequestID(ctx)
-	now, err := l.running(ctx)
-	repeated := err == nil && id != "" && now.State.Request == id
-	if err == nil && !repeated {
-		now, err = l.clear(ctx, request)
-	}
+	now, err := l.clear(ctx, request)
 	report := api.SwitchReport{Live: request.To, DryRun: request.DryRun}
-	if err != nil || repeated || request.DryRun {
+	if state := l.term.Latest(); id != "" && state.Request == id {
+		// An earlier leader committed this very request, and only it knew the pause.
+		defer l.switching.release()
+		report.Attempt = state.Epoch
+		return report, l.steward.CarryOut(ctx, func() {})
+	}
+	if err != nil || request.DryRun {
 		l.switching.release()
-		if repeated {
-			report.Attempt = now.State.Epoch
-		}
 		return report, err
 	}
 	done := make(chan error, 1)

@@ -71,6 +71,7 @@ type Board struct {
 	workers  map[string]*worker
 	feeds    map[plan.Feed]*feed
 	released map[stream]side.Position
+	front    *plan.Front
 	// queue has the tasks of jobs, and repeats those of the repeated sweep.
 	queue, repeats []*task
 	hushes         int
@@ -109,7 +110,7 @@ func (b *Board) Follow(s Situation) {
 	if s.Revision <= b.Revision {
 		return
 	}
-	b.Situation = s
+	b.Situation, b.front = s, nil
 	switch {
 	case s.State.Stage != plan.Running:
 		for _, w := range b.workers {
@@ -158,7 +159,7 @@ func (b *Board) Heartbeat(report api.Report) (api.Orders, []Fault) {
 	}
 	if b.State.Working() {
 		orders.Feeds, orders.Tasks = b.feedOrders(w), b.taskOrders(w)
-		orders.Questions, w.questions = w.questions, nil
+		orders.Front, orders.Questions, w.questions = b.front, w.questions, nil
 	}
 	return orders, faults
 }
@@ -216,6 +217,7 @@ func (b *Board) Tick() {
 	if b.State.Working() {
 		b.assignFeeds()
 		b.splitStragglers()
+		b.findFront()
 	}
 }
 

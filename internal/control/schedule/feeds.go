@@ -105,6 +105,25 @@ func (b *Board) proven() map[stream]side.Position {
 	return proven
 }
 
+// findFront works out how far every lane has come, for the workers that hold chunks.
+func (b *Board) findFront() {
+	if !b.State.Copying() {
+		return
+	}
+	b.front = &plan.Front{Generation: b.State.Generation, Positions: side.Positions{}}
+	for _, f := range b.progress.Feeds {
+		if f.Feed.Watch {
+			continue
+		}
+		for _, lane := range f.Lanes {
+			b.front.Generation = min(b.front.Generation, lane.Cursor.Generation)
+			if least, ok := b.front.Positions[f.Feed.Stream]; !ok || lane.Cursor.Position.Before(least) {
+				b.front.Positions[f.Feed.Stream] = lane.Cursor.Position
+			}
+		}
+	}
+}
+
 // Proven returns the positions up to which each side's streams have been checked.
 func (b *Board) Proven() map[side.Role]side.Positions {
 	b.mu.Lock()

@@ -1,0 +1,52 @@
+package replay_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/replay"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/side/memside"
+	"github.com/tidemark/tidemark/internal/side/memside/memtest"
+)
+
+func TestATrackerOfManyShardsWaitsForTheFrontBeforeItAsksAShard(t *testing.T) {
+	story(t, memside.Options{}, memside.Options{Shards: 32}, func(t *testing.T, p *memtest.Pair) {
+		var reads atomic.Int64
+		p.Target.Intercept(func(ctx context.Context, _ memside.Call, deliver func(context.Context) error) error {
+			reads.Add(1)
+			return deliver(ctx)
+		})
+		tracker := replay.NewTracker(p.FeedConfig().Direction)
+		high := side.Positions{0: side.EndOf(900)}
+		hold := func(high side.Positions) <-chan error {
+			released := make(chan error, 1)
+			go func() { released <- tracker.Await(t.Context(), 3, 1, high) }()
+			return released
+		}
+		announce := func(generation, commit uint64) {
+			tracker.Announce(plan.Front{Generation: generation, Positions: side.Positions{0: side.EndOf(commit)}})
+			synctest.Wait()
+		}
+
+		announce(1, 899)
+		released := hold(high)
+		if announce(0, 950); len(released) > 0 {
+			t.Fatal("released by lanes that are short of the watermark, or of an older generation")
+		}
+		if announce(1, 900); len(released) == 0 || reads.Load() > 0 {
+			t.Fatalf("at the watermark: released %v, after %d reads", len(released) > 0, reads.Load())
+		}
+
+		// Some other shard holds the front back, and this one has come far enough.
+		announce(0, 0)
+		released = hold(p.Start)
+		if time.Sleep(2 * time.Second); len(released) == 0 || <-released != nil {
+			t.Fatal("one slow shard held up another")
+		}
+	})
+}
