@@ -81,9 +81,16 @@ func (a Attempt) moveAll(ctx context.Context, s side.Side, step side.FenceStep) 
 
 // move keeps trying to move a fence until the shard gives an answer.
 func move(ctx context.Context, s side.Side, shard int, to side.Fence) (position side.Position, err error) {
+	var cause error
 	err = retry.Until(ctx, func() (bool, error) {
-		position, err = s.MoveFence(ctx, shard, to)
-		return answered(err), err
+		if position, err = s.MoveFence(ctx, shard, to); answered(err) {
+			return true, err
+		}
+		// A call that the deadline cut short says less than the one before it.
+		if cause == nil || ctx.Err() == nil {
+			cause = err
+		}
+		return false, cause
 	})
 	return position, err
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -100,6 +101,9 @@ func (g *gateway) transact(ctx context.Context, txn side.Txn) {
 		outcome := v.sides[v.live].Execute(ctx, v.known, []side.Txn{txn})[0]
 		refusal, fenced := errors.AsType[*side.FencedError](outcome.Err)
 		if !fenced && !errors.Is(outcome.Err, side.ErrNotPrepared) {
+			if held := time.Since(started); g.world.oneLoss && held > time.Second {
+				g.world.count(fmt.Sprintf("transactions held for over %d s in a calm switch", held/time.Second), 1)
+			}
 			if outcome.Err == nil {
 				g.world.oracle.answered(txn[0], floor, outcome.Rows[0])
 			}

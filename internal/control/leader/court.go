@@ -42,7 +42,6 @@ type court struct {
 	// Only the round touches these.
 	lastQuestion           uint64
 	nextBatch, nextRetrial string
-	nextRejection          string
 	retried                time.Time
 
 	mu sync.Mutex
@@ -165,11 +164,9 @@ func (c *court) retrial(ctx context.Context) (suspects []plan.Suspect, err error
 		return nil, nil
 	}
 	c.retried = time.Now()
-	var verdicts, rejections []plan.Verdict
-	if verdicts, c.nextRetrial, err = c.term.Drift(ctx, c.nextRetrial, retrialKeys); len(verdicts) > 0 && err == nil {
-		rejections, c.nextRejection, err = c.term.Rejections(ctx, c.nextRejection, retrialKeys)
-	}
-	for _, verdict := range append(verdicts, rejections...) {
+	var verdicts []plan.Verdict
+	verdicts, c.nextRetrial, err = c.term.Drift(ctx, c.nextRetrial, retrialKeys)
+	for _, verdict := range verdicts {
 		suspects = append(suspects, verdict.Retrial())
 	}
 	if err == nil && len(verdicts) == 0 {

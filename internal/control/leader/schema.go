@@ -170,3 +170,13 @@ func unchanged(ctx context.Context, now schedule.Situation) error {
 	}
 	return nil
 }
+
+// withGeneratedColumns names the tables in which the source computes a column.
+func withGeneratedColumns(tables []*record.Table) (names []string) {
+	for _, t := range tables {
+		if slices.ContainsFunc(t.Columns, func(c record.Column) bool { return c.Generated }) {
+			names = append(names, t.Name)
+		}
+	}
+	return names
+}

@@ -39,7 +39,9 @@ func (l *Leader) rehearse(ctx context.Context, now schedule.Situation) error {
 		return nil
 	}
 	err := onBothSides(func(role side.Role) error { return now.Sides.Side(role).Rehearse(ctx) })
-	l.rehearsed.Store(&rehearsal{migration: now.State.Migration, at: time.Now(), err: err})
+	if !errors.Is(ctx.Err(), context.Canceled) {
+		l.rehearsed.Store(&rehearsal{migration: now.State.Migration, at: time.Now(), err: err})
+	}
 	return err
 }
 
@@ -65,6 +67,7 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 	}
 	defer l.board.Hush()()
 	id := api.RequestID(ctx)
+	l.catchUpWithSchema(ctx)
 	now, err := l.clear(ctx, request)
 	report := api.SwitchReport{Live: request.To, DryRun: request.DryRun}
 	if state := l.term.Latest(); id != "" && state.Request == id {
@@ -89,6 +92,16 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 	case <-ctx.Done():
 		l.switching.release()
 		return report, ctx.Err()
+	}
+}
+
+// catchUpWithSchema acts at once on a change made a moment ago, so that the switch
+// follows it or gives the way on. If this fails, clear still finds the change.
+func (l *Leader) catchUpWithSchema(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if now, err := l.running(ctx); err == nil {
+		l.note(ctx, "check the schema", l.inspectSchema(ctx, now))
 	}
 }
 
@@ -171,6 +184,9 @@ func (l *Leader) attempt(ctx context.Context, now schedule.Situation, proposal s
 		}.Fence(fenceCtx)
 	}
 	if err == nil {
+		if now.State.Live == side.Target {
+			proposal.Stale = withGeneratedColumns(now.Sides.Tables)
+		}
 		err = l.steward.Commit(fenceCtx, attempt, proposal)
 	}
 	if err != nil {

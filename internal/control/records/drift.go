@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -76,6 +77,8 @@ func (t *Term) Cleared() func(context.Context) (bool, error) {
 	}
 }
 
+func nameOf(v plan.Verdict) string { return v.Table + "\x00" + string(v.Key) }
+
 // Record stores verdicts, no two about one key: a mismatch becomes drift, and
 // an equal key stops being drift. A rejection stands until the key is equal,
 // whatever other verdicts come between. Calls must not overlap.
@@ -90,7 +93,7 @@ func (t *Term) Record(ctx context.Context, verdicts []plan.Verdict) error {
 		group.Go(func() (err error) {
 			txn := kv.Txn{Unchanged: maps.Clone(turn), Put: map[string][]byte{}}
 			for _, verdict := range some {
-				key := verdict.Table + "\x00" + string(verdict.Key)
+				key := nameOf(verdict)
 				if verdict.Kind == plan.Equal {
 					txn.Delete = append(txn.Delete, driftPrefix+key, rejectPrefix+key)
 				} else if txn.Put[driftPrefix+key], err = encode(verdict); err != nil {
@@ -108,19 +111,22 @@ func (t *Term) Record(ctx context.Context, verdicts []plan.Verdict) error {
 // Drift returns the mismatches that follow after, in order of table and key,
 // and what to pass for the next ones: "" if there are no more.
 func (r *Records) Drift(ctx context.Context, after string, limit int) (verdicts []plan.Verdict, next string, err error) {
-	return r.verdicts(ctx, driftPrefix, after, limit)
-}
-
-// Rejections is Drift for the keys whose rows the standby has rejected.
-func (r *Records) Rejections(ctx context.Context, after string, limit int) (verdicts []plan.Verdict, next string, err error) {
-	return r.verdicts(ctx, rejectPrefix, after, limit)
-}
-
-func (r *Records) verdicts(ctx context.Context, prefix, after string, limit int) (verdicts []plan.Verdict, next string, err error) {
-	items, err := r.store.List(ctx, prefix, after, limit)
+	items, err := r.store.List(ctx, driftPrefix, after, limit)
+	if len(items) == 0 {
+		return nil, "", err
+	}
+	rejections, err := r.store.List(ctx, rejectPrefix, rejectPrefix+strings.TrimPrefix(after, driftPrefix), limit)
+	rejected := map[string][]byte{}
+	for _, item := range rejections {
+		rejected[driftPrefix+strings.TrimPrefix(item.Key, rejectPrefix)] = item.Value
+	}
 	verdicts = make([]plan.Verdict, len(items))
 	for i, item := range items {
-		err = errors.Join(err, decode(item.Key, item.Value, &verdicts[i]))
+		var rejection plan.Verdict
+		err = errors.Join(err, decode(item.Key, item.Value, &verdicts[i]), decode(item.Key, rejected[item.Key], &rejection))
+		if rejection.Rejected() {
+			verdicts[i].Repair, verdicts[i].Detail = true, rejection.Detail
+		}
 	}
 	if len(items) == limit {
 		next = items[limit-1].Key

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -112,14 +113,19 @@ func TestALateAcquittalDoesNotEraseDrift(t *testing.T) {
 
 func TestARejectionStandsUntilTheKeyIsEqual(t *testing.T) {
 	ctx, term := t.Context(), takeOver(t, &memkv.Store{})
-	for i, step := range []struct {
-		verdict []plan.Verdict
-		want    int
-	}{{verdict(plan.Different, true, "it collides"), 1}, {verdict(plan.Different, false, ""), 1}, {verdict(plan.Equal, false, ""), 0}} {
-		must(t, term.Record(ctx, step.verdict))
-		if rejections, _, err := term.Rejections(ctx, "", 10); len(rejections) != step.want {
-			t.Errorf("after verdict %d the rejections are %v (%v)", i, rejections, err)
-		}
+	judge := func(kind plan.MismatchKind, repair bool, detail string) []plan.Verdict {
+		must(t, term.Record(ctx, verdict(kind, repair, detail)))
+		drift, _, err := term.Drift(ctx, "", 10)
+		must(t, err)
+		return drift
+	}
+	judge(plan.Different, true, "it collides")
+	if drift := judge(plan.Missing, false, ""); !reflect.DeepEqual(drift, verdict(plan.Missing, true, "it collides")) {
+		t.Errorf("after a plain verdict, the drift is %v", drift)
+	}
+	judge(plan.Equal, false, "")
+	if drift := judge(plan.Missing, false, ""); !reflect.DeepEqual(drift, verdict(plan.Missing, false, "")) {
+		t.Errorf("after the key was equal, the drift is %v", drift)
 	}
 }
 

@@ -49,7 +49,9 @@ func (a Attempt) undecided(state *plan.State) bool {
 // Proposal is what an attempt needs in order to commit.
 type Proposal struct {
 	// Noted has the positions of the new side's seals.
-	Noted       side.Positions
+	Noted side.Positions
+	// Stale names tables whose documents lack what the new side has computed for their rows.
+	Stale       []string
 	Request, By string
 }
 
@@ -71,6 +73,9 @@ func (s *Steward) Commit(ctx context.Context, attempt Attempt, proposal Proposal
 		e.Switch.Decision, e.Live, e.Epoch, e.Request = plan.Commit, e.Live.Other(), attempt.Number, proposal.Request
 		e.Origin = plan.Origin{Generation: e.Generation, Positions: proposal.Noted}
 		e.LimitSkips(e.Live, proposal.Noted)
+		if len(proposal.Stale) > 0 {
+			e.AddJobAsIs(plan.Job{Kind: plan.Sweep, Tables: proposal.Stale, Repair: true, Generation: e.Generation})
+		}
 		e.IfProven = true
 		e.Event = api.Event{By: proposal.By, Text: fmt.Sprintf("switched to the %s (attempt %d)", e.Live, attempt.Number)}
 		return nil
