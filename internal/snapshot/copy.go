@@ -6,13 +6,17 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
+
+const loadPatience = 3 * time.Second
 
 // Holder waits until replay has applied everything up to high on a shard, under
 // at least this generation.
@@ -76,7 +80,7 @@ func (c Copier) load(ctx context.Context, load side.Load) (int, error) {
 		return 0, errors.New("the target takes no copy")
 	}
 	for len(load.Entries) > 0 {
-		discarded, err := loader.Load(ctx, load)
+		discarded, err := persist(ctx, loader, load)
 		if errors.Is(err, side.ErrGateClosed) {
 			// Either this copy has ended, or a later one has the table on this shard.
 			break
@@ -96,4 +100,17 @@ func (c Copier) load(ctx context.Context, load side.Load) (int, error) {
 		load.Entries = rest
 	}
 	return 0, nil
+}
+
+// persist sends a load again while its shard gives no answer, as in a failover.
+// Giving up has the chunk read again, and loaded again on every other shard.
+func persist(ctx context.Context, loader side.Loader, load side.Load) (discarded int, err error) {
+	giveUp := time.Now().Add(loadPatience)
+	err = retry.Until(ctx, func() (bool, error) {
+		discarded, err = loader.Load(ctx, load)
+		_, rejected := errors.AsType[*side.RejectedError](err)
+		_, fault := errors.AsType[*plan.Fault](plan.Blame(err, false, load.Shard))
+		return err == nil || rejected || fault || errors.Is(err, side.ErrGateClosed) || time.Now().After(giveUp), err
+	})
+	return discarded, err
 }

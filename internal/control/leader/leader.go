@@ -30,6 +30,8 @@ import (
 const (
 	tickInterval = 100 * time.Millisecond
 	saveInterval = 500 * time.Millisecond
+	// A tick that is heldUpAfter late shows that the leader's own process stalled.
+	heldUpAfter = 700 * time.Millisecond
 	// inspectionTimeout bounds one look at the sides.
 	inspectionTimeout = 30 * time.Second
 	// waitingFaults bounds the faults that await handling. Workers report them again.
@@ -50,6 +52,8 @@ type Leader struct {
 	// errands are run under the term's context, so that they outlive their callers.
 	errands chan func(context.Context)
 	duties  sync.WaitGroup
+	// handedOut belongs to the duty that hands out work.
+	handedOut time.Time
 
 	saving, switching, revising lock
 	retained                    retention
@@ -102,7 +106,7 @@ func (l *Leader) Run(ctx context.Context) {
 	l.duties.Go(func() { l.handleFaults(ctx) })
 	l.duties.Go(func() { l.govern(ctx) })
 	l.duties.Go(func() { l.takeAttendance(ctx) })
-	l.every(ctx, tickInterval, "hand out work", func(context.Context, schedule.Situation) error { l.board.Tick(); return nil })
+	l.every(ctx, tickInterval, "hand out work", l.handOut)
 	l.every(ctx, saveInterval, "save progress", func(ctx context.Context, _ schedule.Situation) error { return l.save(ctx) })
 	l.every(ctx, 0, "gather verdicts", l.holdCourt)
 	l.every(ctx, fenceInterval, "check the fences", l.inspectFences)
@@ -123,6 +127,15 @@ func (l *Leader) Run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (l *Leader) handOut(context.Context, schedule.Situation) error {
+	if time.Since(l.handedOut) > heldUpAfter {
+		l.board.Excuse()
+	}
+	l.handedOut = time.Now()
+	l.board.Tick()
+	return nil
 }
 
 // situation returns the latest situation, which the board then has too.

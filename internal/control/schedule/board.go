@@ -65,8 +65,9 @@ type Situation struct {
 type Board struct {
 	mu sync.Mutex
 	Situation
-	progress Progress
-	adopting time.Time // until when
+	progress  Progress
+	adopting  time.Time // until when
+	listening time.Time // since when
 
 	workers  map[string]*worker
 	feeds    map[plan.Feed]*feed
@@ -200,13 +201,21 @@ func (b *Board) interval() time.Duration {
 	return max(leastInterval, intervalPerWorker*time.Duration(len(b.workers)))
 }
 
+// Excuse starts every worker's silence afresh, for a leader that was itself
+// held up and had no chance to hear anyone.
+func (b *Board) Excuse() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.listening = time.Now()
+}
+
 // Tick takes work from silent workers and spreads it over the others.
 func (b *Board) Tick() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for name, w := range b.workers {
 		silence := time.Since(w.heard)
-		if !w.lost && silence > b.interval()+silenceLimit {
+		if !w.lost && min(silence, time.Since(b.listening)) > b.interval()+silenceLimit {
 			w.lost = true
 			b.release(w)
 		}
