@@ -60,7 +60,7 @@ func (s *Side) apply(outside context.Context, batch side.Batch, vacate bool) err
 			return err
 		}
 		plan := replayPlan{side: s, gates: v.gates, held: map[*collection]map[string]holding{}, marked: map[*collection][]record.Key{}}
-		if err := plan.build(ctx, batch.Changes, vacate); err != nil {
+		if err := plan.build(ctx, v.outsideWipes(batch.Changes), vacate); err != nil {
 			return err
 		}
 		if err := s.send(ctx, &plan.writes); err != nil {
@@ -69,6 +69,18 @@ func (s *Side) apply(outside context.Context, batch side.Batch, vacate bool) err
 		return s.listMarks(ctx, plan.marked)
 	})
 	return err
+}
+
+// outsideWipes leaves out the changes that a wipe under way would remove. The copy that follows it has them.
+func (v *view) outsideWipes(changes []side.Change) []side.Change {
+	if len(v.wiping) == 0 {
+		return changes
+	}
+	wiping := map[string]bool{}
+	for _, name := range v.wiping {
+		wiping[name] = true
+	}
+	return slices.DeleteFunc(slices.Clone(changes), func(c side.Change) bool { return wiping[c.Table.Name] })
 }
 
 func (s *Side) moveCursor(ctx context.Context, batch side.Batch) error {

@@ -330,7 +330,7 @@ func TestUnknownFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	raw, err := bson.Marshal(doc("_id", stateID, "format", 2))
 	if err == nil {
-		err = new(view).add(raw, 0)
+		err = new(Side).addTo(new(view), raw)
 	}
 	(&fixture{TB: t}).wantText(err, "format version 2")
 }

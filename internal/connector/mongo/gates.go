@@ -78,6 +78,9 @@ func (s *Side) setGates(ctx context.Context, tables []*record.Table, to gate) (m
 			for _, t := range moved {
 				writes = append(writes, mongo.NewReplaceOneModel().SetUpsert(true).SetFilter(doc("_id", s.id("gate", t.Name))).SetReplacement(to))
 			}
+			if len(writes) > 0 && to.Step == side.GateWiped {
+				writes = append(writes, s.noteWiping(moved, to.Done))
+			}
 			if len(writes) > 0 {
 				_, err = s.control.BulkWrite(ctx, writes)
 			}
@@ -85,6 +88,20 @@ func (s *Side) setGates(ctx context.Context, tables []*record.Table, to gate) (m
 		},
 	})
 	return moved, err
+}
+
+// noteWiping lists tables for replay to pass over, until their wipe is done. The
+// wipe would otherwise lose every conflict over a hot key, and never end.
+func (s *Side) noteWiping(tables []*record.Table, done bool) mongo.WriteModel {
+	var names []string
+	for _, t := range tables {
+		names = append(names, t.Name)
+	}
+	update := doc("$addToSet", doc("tables", doc("$each", names)))
+	if done {
+		update = doc("$pullAll", doc("tables", names))
+	}
+	return mongo.NewUpdateOneModel().SetUpsert(!done).SetFilter(doc("_id", s.wipingID())).SetUpdate(update)
 }
 
 func (s *Side) doStep(ctx context.Context, c *collection, step gate) error {
@@ -111,7 +128,6 @@ func (s *Side) doStep(ctx context.Context, c *collection, step gate) error {
 }
 
 // wipe deletes in guarded transactions, where a late drop could not be refused.
-// It makes one pass, so rows that replay writes behind it do not keep it going.
 func (s *Side) wipe(ctx context.Context, c *collection, admit func(*view) error) error {
 	var from bson.Raw
 	for {

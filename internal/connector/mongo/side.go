@@ -9,6 +9,7 @@
 //	M/guard/lane/STREAM/INDEX  a cursor of migration M
 //	M/guard/ticket/N           nothing but a counter
 //	M/gate/TABLE               a table's gate
+//	M/wiping/                  the tables that are being wiped
 //	M/marks/TABLE/RANDOM       the keys of the markers and stubs that one batch left
 //
 // A marker is {_id, _tidemark: true} in the table's own collection, and a stub

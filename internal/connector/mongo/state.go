@@ -91,7 +91,11 @@ func (g gate) clean() bool { return g.Step == side.GateClean && g.Done }
 type view struct {
 	state
 	gates map[string]gate
+	// wiping has every table whose wipe has begun and not ended.
+	wiping []string
 }
+
+func (s *Side) wipingID() string { return s.id("wiping", "") }
 
 func (s *Side) id(kind, name string) string { return s.config.Migration + "/" + kind + "/" + name }
 
@@ -110,7 +114,7 @@ func (s *Side) view(ctx context.Context, tables ...*record.Table) (v *view, err 
 
 // readView reads from the context's transaction or snapshot.
 func (s *Side) readView(ctx context.Context, tables ...*record.Table) (*view, error) {
-	ids := bson.A{stateID}
+	ids := bson.A{stateID, s.wipingID()}
 	for _, t := range tables {
 		ids = append(ids, s.id("gate", t.Name))
 	}
@@ -121,18 +125,20 @@ func (s *Side) readView(ctx context.Context, tables ...*record.Table) (*view, er
 	}
 	v := &view{gates: map[string]gate{}}
 	for _, raw := range stored {
-		if err := v.add(raw, len(s.id("gate", ""))); err != nil {
+		if err := s.addTo(v, raw); err != nil {
 			return nil, fmt.Errorf("collection %s: %w", s.control.Name(), err)
 		}
 	}
 	return v, nil
 }
 
-func (v *view) add(raw bson.Raw, gatePrefixBytes int) error {
-	if id := raw.Lookup("_id").StringValue(); id != stateID {
+func (s *Side) addTo(v *view, raw bson.Raw) error {
+	if id := raw.Lookup("_id").StringValue(); id == s.wipingID() {
+		return raw.Lookup("tables").Unmarshal(&v.wiping)
+	} else if id != stateID {
 		var g gate
 		err := bson.Unmarshal(raw, &g)
-		v.gates[id[gatePrefixBytes:]] = g
+		v.gates[id[len(s.id("gate", "")):]] = g
 		return err
 	}
 	if format, _ := raw.Lookup("format").AsInt64OK(); format != formatVersion {
