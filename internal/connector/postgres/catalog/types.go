@@ -54,7 +54,8 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 	}
 	described := record.Column{
 		Name: a.Name, Type: codec.Type, Element: codec.Element, Native: a.Native,
-		NotNull: a.NotNull, Generated: a.Generated != "",
+		// A document need not have a column that the server computes.
+		NotNull: a.NotNull && a.Generated == "", Generated: a.Generated != "",
 	}
 	if codec.Type == record.Decimal && modifier >= 0 {
 		// Past its offset of 4, the modifier ends in the scale: eleven bits with a sign.
