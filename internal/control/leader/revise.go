@@ -37,6 +37,9 @@ func (r revision) names() []string {
 	return slices.Compact(names)
 }
 
+// readTries outlasts the pooled connections that a restart of the source has broken.
+const readTries = 5
+
 var errOvertaken = errors.New("the migration changed meanwhile; try again")
 
 // revise reads the schema, asks decide what to do, and does it, all under the
@@ -47,6 +50,9 @@ func (l *Leader) revise(ctx context.Context, now schedule.Situation, decide func
 	}
 	defer l.revising.release()
 	s, err := readSchema(ctx, now.Sides)
+	for try := 1; err != nil && try < readTries; try++ {
+		s, err = readSchema(ctx, now.Sides)
+	}
 	if err != nil {
 		return err
 	}
@@ -79,7 +85,10 @@ func (l *Leader) revise(ctx context.Context, now schedule.Situation, decide func
 // reshape prepares both sides for the new definitions, and returns the plan
 // that has them, or nil if there are none.
 func (l *Leader) reshape(ctx context.Context, now schedule.Situation, r revision) (*plan.Plan, error) {
-	if len(r.define) == 0 {
+	if len(r.define) == 0 && len(r.recopy) > 0 {
+		// A collection that was dropped and made again has lost what its log needs.
+		return nil, now.Sides.Target.Reshape(ctx)
+	} else if len(r.define) == 0 {
 		return nil, nil
 	}
 	tables := maps.Clone(r.define)
