@@ -1,0 +1,101 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/testbed/pgtest"
+)
+
+const (
+	backlogChanges = 1_000_000
+	// roundChanges keeps the writers in step, so that hot keys are spread evenly.
+	roundChanges = 20_000
+	// tracers are enough new rows to put one at the end of each of a tool's queues.
+	tracers = 1000
+)
+
+// backlog writes to the source, and returns how many changes it made.
+type backlog func(context.Context, *trial) (int64, error)
+
+func singleRows(ctx context.Context, t *trial) (changes int64, err error) {
+	for wanted := t.scaled(backlogChanges); changes < wanted && err == nil; {
+		var n int64
+		n, err = t.write(ctx, rowStore{t}, min(roundChanges, wanted-changes), 0)
+		changes += n
+	}
+	return changes, err
+}
+
+func oneTransaction(ctx context.Context, t *trial) (int64, error) {
+	tag, err := t.app.Exec(ctx, "UPDATE t0 SET balance = balance + 1")
+	return tag.RowsAffected(), err
+}
+
+// traced writes the backlog and then the tracers.
+func (b backlog) traced(ctx context.Context, t *trial) (int64, error) {
+	changes, err := b(ctx, t)
+	if err != nil {
+		return 0, err
+	}
+	keys := make([]int64, tracers)
+	for i := range keys {
+		keys[i] = t.data.rows + int64(i)
+	}
+	return changes + tracers, rowStore{t}.insert(ctx, keys)
+}
+
+// draining times a tool from the end of a pause until the target has every tracer.
+func draining(b backlog) scenario {
+	return func(ctx context.Context, t *trial, m tool) ([]result, error) {
+		if err := m.follow(ctx); err != nil {
+			return nil, err
+		}
+		if err := m.pause(ctx, true); err != nil {
+			return nil, err
+		}
+		changes, err := b.traced(ctx, t)
+		if err != nil {
+			return nil, err
+		}
+		elapsed := t.stopwatch(m.label(), m.usage)
+		err = m.pause(ctx, false)
+		for arrived := []int64(nil); err == nil && len(arrived) < tracers; {
+			if err = retry.Sleep(ctx, pollPeriod); err == nil {
+				arrived, err = documentStore{trial: t}.present(ctx, t.data.rows, t.data.rows+tracers)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+		return untilReady(ctx, m, elapsed, changes)
+	}
+}
+
+// readBacklog times PostgreSQL's own reader, which throws the changes away.
+func readBacklog(ctx context.Context, t *trial) ([]result, error) {
+	for _, sql := range []string{"CREATE PUBLICATION reader FOR TABLE t0", "SELECT pg_create_logical_replication_slot('reader', 'pgoutput')"} {
+		if _, err := t.admin.Exec(ctx, sql); err != nil {
+			return nil, err
+		}
+	}
+	changes, err := backlog(singleRows).traced(ctx, t)
+	var end string
+	if err == nil {
+		err = t.admin.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&end)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reader := t.postgres.Command(ctx, "pg_recvlogical", "--dbname", t.postgres.URL(pgtest.Admin), "--slot", "reader", "--start", "--no-loop",
+		"--endpos", end, "--file", os.DevNull, "--fsync-interval", "0", "--option", "proto_version=1", "--option", "publication_names=reader")
+	elapsed := t.stopwatch("pg_recvlogical", nil)
+	if output, err := reader.CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("pg_recvlogical: %w\n%s", err, output)
+	}
+	res := elapsed(changes)
+	res.CPUSeconds.Own = (reader.ProcessState.UserTime() + reader.ProcessState.SystemTime()).Seconds()
+	return []result{res}, t.dropSlots(ctx)
+}

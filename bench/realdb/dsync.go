@@ -1,0 +1,96 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/testbed/pgtest"
+)
+
+// dsync is the peer, one process.
+type dsync struct {
+	trial   *trial
+	command *exec.Cmd
+	output  bytes.Buffer
+}
+
+func (d *dsync) label() string { return "dsync" }
+
+// start gives it the fastest settings that we found for the size of row.
+func (d *dsync) start(ctx context.Context, mode string) error {
+	t := d.trial
+	namespaces := make([]string, t.data.tables)
+	for n := range namespaces {
+		namespaces[n] = fmt.Sprintf("public.%s:%s.%[1]s", tableName(n), t.target.Name)
+	}
+	pageRows := min(max(3_750_000/t.data.rowBytes, 1), 1000)
+	d.command = exec.CommandContext(ctx, t.dsync,
+		"--web-host", "127.0.0.1", "--web-port", "0", "--verbosity", "WARN", "--mode", mode,
+		"--load-level", "Beast", "--writer-batch-size", "1000", "--namespace", strings.Join(namespaces, ","),
+		t.postgres.URL(pgtest.Admin), "--page-size", strconv.Itoa(pageRows), "--doc-partition", strconv.Itoa(20*pageRows),
+		"--stream-max-batch-size", "1000",
+		t.target.AdminURL+"&w=majority")
+	d.command.Env = append(os.Environ(), "GOGC=400")
+	d.command.Stdout, d.command.Stderr = &d.output, &d.output
+	return d.command.Start()
+}
+
+func (d *dsync) copy(ctx context.Context) error {
+	if err := d.start(ctx, "InitialSync"); err != nil {
+		return err
+	}
+	if err := d.command.Wait(); err != nil {
+		return fmt.Errorf("dsync: %w\n%s", err, &d.output)
+	}
+	return nil
+}
+
+func (d *dsync) follow(ctx context.Context) error {
+	err := d.start(ctx, "Full")
+	for streaming, copied := false, int64(0); err == nil && (!streaming || copied < d.trial.data.rows); {
+		err = d.trial.admin.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming')").Scan(&streaming)
+		if err == nil {
+			copied, err = d.trial.documents.Collection(tableName(0)).EstimatedDocumentCount(ctx)
+		}
+		if err == nil {
+			err = retry.Sleep(ctx, 100*time.Millisecond)
+		}
+	}
+	return err
+}
+
+func (d *dsync) pause(_ context.Context, paused bool) error {
+	if paused {
+		return d.command.Process.Signal(syscall.SIGSTOP)
+	}
+	return d.command.Process.Signal(syscall.SIGCONT)
+}
+
+func (d *dsync) usage() (cpuSeconds float64, peakBytes int64) {
+	if d.command == nil {
+		return 0, 0
+	}
+	if ended := d.command.ProcessState; ended != nil {
+		return (ended.UserTime() + ended.SystemTime()).Seconds(), 0
+	}
+	return cpuOf(d.command.Process.Pid), 0
+}
+
+func (d *dsync) close(ctx context.Context) error {
+	if d.command != nil && d.command.Process != nil && d.command.ProcessState == nil {
+		_ = d.command.Process.Kill() // it may have exited already
+		_ = d.command.Wait()         // which reports the kill
+	}
+	if err := d.trial.dropSlots(ctx); err != nil {
+		return fmt.Errorf("%w; dsync said:\n%s", err, &d.output)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/latency"
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// maxProbes bounds the keys that one direction's probes use.
+const maxProbes = 1 << 32
+
+// lag is the time from sending a probe's insert to seeing its row on the other side.
+type lag struct {
+	Probes         int64   `json:"probes"`
+	P50Seconds     float64 `json:"p50_seconds"`
+	P99Seconds     float64 `json:"p99_seconds"`
+	LongestSeconds float64 `json:"longest_seconds"`
+}
+
+// lagBothWays writes at a steady rate to the source, and after a cutover to the target.
+func lagBothWays(ctx context.Context, t *trial, m tool) ([]result, error) {
+	operator, switches := m.(*tidemark)
+	if !switches {
+		return nil, errors.New("it has no cutover")
+	}
+	client, err := mongo.Connect(options.Client().ApplyURI(t.target.AppURL))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = client.Disconnect(ctx) }() // nothing is left to send
+	if err := m.follow(ctx); err != nil {
+		return nil, err
+	}
+	var results []result
+	stores := []store{rowStore{t}, documentStore{t, client.Database(t.target.Name).Collection(tableName(0))}}
+	for i, to := range []side.Role{side.Target, side.Source} {
+		res, err := t.sustain(ctx, t.stopwatch(m.label()+" to "+string(to), m.usage), stores[i], stores[1-i], t.data.rows+int64(i)*maxProbes)
+		if err != nil {
+			return nil, err
+		}
+		if _, _, err := operator.Switch(ctx, to); err != nil {
+			return nil, err
+		}
+		results = append(results, res)
+	}
+	return results, nil
+}
+
+// sustain gives the rate that the writers reached, and the lag meanwhile.
+func (t *trial) sustain(ctx context.Context, elapsed func(int64) result, live, standby store, firstProbe int64) (res result, err error) {
+	var lags latency.Histogram
+	group, ctx := errgroup.WithContext(ctx)
+	written := make(chan struct{})
+	group.Go(func() error {
+		defer close(written)
+		n, err := t.write(ctx, live, int64(float64(t.writesPerSecond)*t.duration.Seconds()), t.writesPerSecond)
+		res = elapsed(n)
+		return err
+	})
+	sent := make(chan time.Time, t.limit/pollPeriod)
+	group.Go(func() error { return sendProbes(ctx, live, firstProbe, sent, written) })
+	group.Go(func() error { return awaitProbes(ctx, standby, firstProbe, sent, &lags) })
+	err = group.Wait()
+	counts := lags.Drain()
+	quantile := func(q float64) float64 { return latency.Quantile(counts, q).Seconds() }
+	res.Lag = &lag{Probes: latency.Total(counts), P50Seconds: quantile(0.5), P99Seconds: quantile(0.99), LongestSeconds: quantile(1)}
+	return res, err
+}
+
+// sendProbes inserts successive keys at a steady pace, whether or not the last has been acknowledged.
+func sendProbes(ctx context.Context, live store, key int64, sent chan<- time.Time, stop <-chan struct{}) error {
+	defer close(sent)
+	group, ctx := errgroup.WithContext(ctx)
+	ticker := time.NewTicker(2 * pollPeriod)
+	defer ticker.Stop()
+	for ; ; key++ {
+		select {
+		case <-stop:
+			return group.Wait()
+		case now := <-ticker.C:
+			sent <- now
+			keys := []int64{key}
+			group.Go(func() error { return live.insert(ctx, keys) })
+		}
+	}
+}
+
+func awaitProbes(ctx context.Context, standby store, next int64, sent <-chan time.Time, lags *latency.Histogram) error {
+	waiting, oldest := map[int64]time.Time{}, next
+	for sent != nil || len(waiting) > 0 {
+		select {
+		case at, more := <-sent:
+			if !more {
+				sent = nil
+			} else {
+				waiting[next], next = at, next+1
+			}
+			continue
+		default:
+		}
+		keys, err := standby.present(ctx, oldest, next-1)
+		if err != nil {
+			return err
+		}
+		for _, key := range keys {
+			if at, ok := waiting[key]; ok {
+				lags.Record(time.Since(at))
+				delete(waiting, key)
+			}
+		}
+		for oldest < next && waiting[oldest].IsZero() {
+			oldest++
+		}
+		if err := retry.Sleep(ctx, pollPeriod); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+// Command realdb measures migrations from PostgreSQL to MongoDB, and alternates
+// Tidemark with a peer on the same servers.
+//
+// It starts both servers from PATH with durability on. Each run has a fresh
+// target, which is compared with the source afterwards by code that shares
+// nothing with either tool. It needs Linux, for /proc.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+type settings struct {
+	tidemark, dsync string
+	rounds, workers int
+	scale           float64
+	writesPerSecond int
+	duration, limit time.Duration
+	json            bool
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := command().ExecuteContext(ctx)
+	if stop(); err != nil {
+		os.Exit(1)
+	}
+}
+
+func command() *cobra.Command {
+	var s settings
+	names := slices.Sorted(maps.Keys(figures))
+	c := &cobra.Command{
+		Use:   "realdb FIGURE...",
+		Short: "Measure migrations from PostgreSQL to MongoDB. Figures: " + strings.Join(names, ", "),
+		Args:  cobra.MatchAll(cobra.MinimumNArgs(1), cobra.OnlyValidArgs), ValidArgs: names,
+		RunE: func(c *cobra.Command, args []string) error {
+			if s.rounds < 1 || s.workers < 1 || s.scale <= 0 || s.writesPerSecond < 1 || s.duration <= 0 {
+				return errors.New("--rounds, --workers, --scale, --writes and --duration must be positive")
+			}
+			c.SilenceUsage = true
+			return measure(c.Context(), s, args)
+		},
+	}
+	flags := c.Flags()
+	flags.StringVar(&s.tidemark, "tidemark", "./tidemark", "the tidemark program")
+	flags.StringVar(&s.dsync, "dsync", "", "the dsync program (default: leave it out)")
+	flags.IntVar(&s.rounds, "rounds", 3, "runs of each tool")
+	flags.IntVar(&s.workers, "workers", 2, "Tidemark's workers")
+	flags.Float64Var(&s.scale, "scale", 1, "multiplies the numbers of rows and changes")
+	flags.IntVar(&s.writesPerSecond, "writes", 80_000, "writes a second, for lag")
+	flags.DurationVar(&s.duration, "duration", 30*time.Second, "how long to write in each direction, for lag")
+	flags.DurationVar(&s.limit, "limit", 10*time.Minute, "the longest that one run may take")
+	flags.BoolVar(&s.json, "json", false, "print the runs as JSON, and the text on standard error")
+	return c
+}
+
+func measure(ctx context.Context, s settings, names []string) (err error) {
+	r, err := startRig(ctx, s)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, r.close()) }()
+	text := os.Stdout
+	if s.json {
+		text = os.Stderr
+	}
+	var results []result
+	for _, name := range names {
+		err := r.play(ctx, figures[name], func(res result) {
+			res.Figure = name
+			results = append(results, res)
+			fmt.Fprintln(text, res)
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	fmt.Fprint(text, summary(results))
+	if s.json {
+		return json.NewEncoder(os.Stdout).Encode(results)
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// ticksPerSecond is the unit of the times in /proc.
+const ticksPerSecond = 100
+
+// result is one run of one tool. Rows are rows copied, or changes replayed.
+type result struct {
+	Figure        string  `json:"figure"`
+	Tool          string  `json:"tool"`
+	Rows          int64   `json:"rows"`
+	RowBytes      int     `json:"row_bytes"`
+	Seconds       float64 `json:"seconds"`
+	RowsPerSecond float64 `json:"rows_per_second"`
+	CPUSeconds    cpu     `json:"cpu_seconds"`
+	// ReadySeconds and ReadyCPUSeconds run on until a cutover would be accepted.
+	ReadySeconds    float64 `json:"ready_seconds,omitempty"`
+	ReadyCPUSeconds cpu     `json:"ready_cpu_seconds,omitzero"`
+	WorkerPeakBytes int64   `json:"worker_peak_bytes,omitempty"`
+	Lag             *lag    `json:"lag,omitempty"`
+	// LoadAverage is the machine's, over the minute before the run ended.
+	LoadAverage float64 `json:"load_average"`
+}
+
+type cpu struct {
+	Own      float64 `json:"own"`
+	Postgres float64 `json:"postgres"`
+	Mongo    float64 `json:"mongodb"`
+}
+
+func (r result) perRow(c cpu) string {
+	micros := 1e6 / float64(r.Rows)
+	return fmt.Sprintf("own %.1f, PostgreSQL %.1f, MongoDB %.1f", c.Own*micros, c.Postgres*micros, c.Mongo*micros)
+}
+
+func (r result) String() string {
+	text := fmt.Sprintf("%s, %s: %d in %.2f s = %.0f/s, %.0f MB/s; CPU µs each: %s",
+		r.Figure, r.Tool, r.Rows, r.Seconds, r.RowsPerSecond, r.RowsPerSecond*float64(r.RowBytes)/1e6, r.perRow(r.CPUSeconds))
+	if r.ReadySeconds > 0 {
+		text += fmt.Sprintf("; ready in %.2f s (%s)", r.ReadySeconds, r.perRow(r.ReadyCPUSeconds))
+	}
+	if r.Lag != nil {
+		text += fmt.Sprintf("; lag p50 %.3f, p99 %.3f, longest %.3f s", r.Lag.P50Seconds, r.Lag.P99Seconds, r.Lag.LongestSeconds)
+	}
+	if r.WorkerPeakBytes > 0 {
+		text += fmt.Sprintf("; worker %d MiB", r.WorkerPeakBytes>>20)
+	}
+	return fmt.Sprintf("%s; load %.0f", text, r.LoadAverage)
+}
+
+// summary gives the medians of each tool, and each figure's first tool against the others.
+func summary(results []result) string {
+	var text strings.Builder
+	var firstFigure, firstTool string
+	var firstRate float64
+	for i, r := range results {
+		alike := func(other result) bool { return other.Figure == r.Figure && other.Tool == r.Tool }
+		if slices.IndexFunc(results, alike) < i {
+			continue
+		}
+		var rates, costs []float64
+		for _, other := range results {
+			if alike(other) {
+				rates, costs = append(rates, other.RowsPerSecond), append(costs, other.CPUSeconds.Own*1e6/float64(other.Rows))
+			}
+		}
+		rate := median(rates)
+		fmt.Fprintf(&text, "median of %s, %s: %.0f/s, own CPU %.1f µs each", r.Figure, r.Tool, rate, median(costs))
+		if r.Figure != firstFigure {
+			firstFigure, firstTool, firstRate = r.Figure, r.Tool, rate
+		} else if r.Lag == nil {
+			fmt.Fprintf(&text, "; %s is %.2f times as fast", firstTool, firstRate/rate)
+		}
+		text.WriteString("\n")
+	}
+	return text.String()
+}
+
+func median(values []float64) float64 {
+	slices.Sort(values)
+	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
+}
+
+// stopwatch starts to time a run of a tool, whose usage may be nil. The
+// function that it returns gives the result so far.
+func (t *trial) stopwatch(label string, usage func() (float64, int64)) func(rows int64) result {
+	read := func() (c cpu, peakBytes int64) {
+		if usage != nil {
+			c.Own, peakBytes = usage()
+		}
+		c.Postgres, c.Mongo = cpuOf(t.postgres.PID()), cpuOf(t.mongo.Processes()[0].PID())
+		return c, peakBytes
+	}
+	before, _ := read()
+	began := time.Now()
+	return func(rows int64) result {
+		r := result{Tool: label, Rows: rows, RowBytes: t.data.rowBytes, Seconds: time.Since(began).Seconds()}
+		r.RowsPerSecond = float64(rows) / r.Seconds
+		after, peakBytes := read()
+		r.CPUSeconds, r.WorkerPeakBytes = cpu{after.Own - before.Own, after.Postgres - before.Postgres, after.Mongo - before.Mongo}, peakBytes
+		averages, _ := os.ReadFile("/proc/loadavg")
+		_, _ = fmt.Sscan(string(averages), &r.LoadAverage) // it stays 0 if unknown
+		return r
+	}
+}
+
+// cpuOf returns the CPU seconds of a process and its children, running or
+// ended. A process that has gone has none: its parent counts them.
+func cpuOf(pid int) (seconds float64) {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	// The four times follow 11 other fields after the program's name.
+	if fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])); len(fields) >= 15 {
+		for _, field := range fields[11:15] {
+			ticks, _ := strconv.ParseFloat(field, 64)
+			seconds += ticks / ticksPerSecond
+		}
+	}
+	children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
+	for field := range strings.FieldsSeq(string(children)) {
+		child, _ := strconv.Atoi(field)
+		seconds += cpuOf(child)
+	}
+	return seconds
+}
