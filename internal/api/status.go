@@ -126,7 +126,7 @@ type Scrub struct {
 	Side   side.Role   `json:"side"`
 	Method ScrubMethod `json:"method"`
 	// PeriodSeconds is the real time from one pass to the next, on the slowest
-	// node. It is 0 until each node has made a pass.
+	// node. It is 0 until each node has made two.
 	PeriodSeconds float64 `json:"period_seconds"`
 	// AgeSeconds bounds how long ago any stored byte was last read.
 	AgeSeconds float64 `json:"age_seconds"`

@@ -28,6 +28,10 @@ const (
 	maxLag      = time.Second
 	lagPressure = 5
 	usedMemory  = 500 * time.Millisecond
+	// A migration's first eager work has no limit for trialTime, which shows its
+	// full rate. That figure then fades with unlimitedMemory while there is no limit.
+	trialTime       = 700 * time.Millisecond
+	unlimitedMemory = 10 * time.Second
 
 	// The work stops for quietTime, to measure the baseline, after it has run for
 	// so long: with a baseline that is missing or stale, under a limit, and otherwise.
@@ -42,10 +46,10 @@ type Observation struct {
 	Elapsed       time.Duration
 	Reads, Writes latency.Counts
 	// Replaying says that a migration runs, Busy that it has work to pace, and
-	// Bytes how much of that it did.
-	Replaying, Busy bool
-	Bytes           int64
-	Lag             time.Duration
+	// Eager that nothing but the budget holds that work back.
+	Replaying, Busy, Eager bool
+	Bytes                  int64
+	Lag                    time.Duration
 	// Delay is how long a new rate takes to show in the latencies.
 	Delay time.Duration
 	// MaxGrowth is how much p99 may grow, as a fraction. At 0 there is no limit.
@@ -87,6 +91,7 @@ type Controller struct {
 
 	// used is the recent rate of the work, and unlimited its rate with no limit.
 	used, unlimited float64
+	tried           time.Duration
 	// budget is 0 while there is no limit. Pressure then adds up in strain.
 	budget, strain float64
 	cause          Reason
@@ -109,6 +114,7 @@ func (c *Controller) Step(o Observation) Decision {
 		// Replay's cost cannot be throttled, so the baseline so far serves only
 		// until one has been measured beside it.
 		c.reads.outdated, c.writes.outdated = true, true
+		c.tried, c.unlimited = 0, 0
 	}
 	if !o.Replaying || o.MaxGrowth == 0 {
 		c.budget, c.strain = 0, 0
@@ -124,8 +130,9 @@ func (c *Controller) Step(o Observation) Decision {
 func (c *Controller) measure(o Observation) {
 	rate := float64(o.Bytes) / o.Elapsed.Seconds()
 	c.used += (rate - c.used) * (1 - math.Exp(-o.Elapsed.Seconds()/usedMemory.Seconds()))
-	if c.budget == 0 {
-		c.unlimited = max(c.used, rate)
+	if o.Eager && c.budget == 0 {
+		c.tried += o.Elapsed
+		c.unlimited = max(c.used, c.unlimited*math.Exp(-o.Elapsed.Seconds()/unlimitedMemory.Seconds()))
 	}
 }
 
@@ -144,9 +151,11 @@ func (c *Controller) steer(o Observation) {
 	}
 	cut := gain * math.Log((pressure+softness)/(1+softness))
 	switch {
+	case o.Eager && c.tried < trialTime:
+		c.budget, c.strain = 0, min(max(c.strain+cut, 0), math.Log(2*headroom))
 	case c.budget == 0:
 		if c.strain = max(c.strain+cut, 0); c.strain > math.Log(headroom) {
-			c.budget = max(c.unlimited*headroom*math.Exp(-c.strain), c.floor())
+			c.budget = max(c.used*headroom*math.Exp(-c.strain), c.floor())
 		}
 	case cut < 0 && c.budget > headroom*c.used && c.worked > 2*usedMemory:
 		c.budget, c.strain = 0, math.Log(headroom)

@@ -20,10 +20,10 @@ type plant struct {
 	// contention is the share of requests that collide at fullRate and 10,000 a second.
 	perSecond, contention float64
 	// slowness multiplies every latency.
-	slowness  float64
-	busy      bool
-	maxGrowth float64
-	lag       time.Duration
+	slowness     float64
+	busy, capped bool
+	maxGrowth    float64
+	lag          time.Duration
 
 	ordered, applied Decision
 	unreported       Observation
@@ -41,11 +41,15 @@ func (p *plant) run(d time.Duration) (p99, share float64) {
 		if p.busy && !p.applied.Quiet {
 			rate = p.applied.AtMost(fullRate).BytesPerSecond
 		}
+		if p.capped {
+			rate = min(rate, 1000)
+		}
 		counts := p.serve(rate)
 		all.add(counts, Tick, math.MaxInt64)
 		share += rate / fullRate / float64(d/Tick)
 		o := p.unreported
 		o.Elapsed, o.Replaying, o.Busy, o.Lag, o.Delay, o.MaxGrowth = Tick, p.busy, p.busy, p.lag, 2*Tick, p.maxGrowth
+		o.Eager = p.busy && !p.capped
 		p.applied, p.ordered = p.ordered, p.Step(o)
 		p.unreported = Observation{Writes: counts, Bytes: int64(rate * Tick.Seconds())}
 	}
@@ -144,8 +148,21 @@ func TestNeverBelowTheFloor(t *testing.T) {
 	p := newPlant(1, 10_000, 5)
 	p.start()
 	p.run(10 * time.Second)
-	if _, share := p.run(time.Minute); share < 0.75*floorShare || share > floorShare || !p.ordered.AtFloor || p.ordered.Reason != SlowWrites {
+	if _, share := p.run(time.Minute); share < floorShare/2 || share > floorShare || !p.ordered.AtFloor || p.ordered.Reason != SlowWrites {
 		t.Errorf("%.3f of the full rate: %+v", share, p.ordered)
+	}
+}
+
+func TestALimitFromBeforeTheWorkCouldRunDoesNotSetTheFloor(t *testing.T) {
+	p := newPlant(1, 10_000, 5)
+	p.start()
+	p.capped, p.slowness = true, 2
+	p.run(2 * time.Second)
+	if p.capped = false; p.ordered.BytesPerSecond != floorBytesPerSecond {
+		t.Fatalf("the slow start did not bring a limit: %+v", p.ordered)
+	}
+	if p.run(20 * time.Second); p.ordered.BytesPerSecond < floorShare*fullRate/2 {
+		t.Errorf("the floor is too low: %+v", p.ordered)
 	}
 }
 

@@ -43,11 +43,11 @@ func (t trend) complete(p api.Progress) api.Progress {
 	return p
 }
 
-func (f *forecast) observe(board *schedule.Board) {
+func (f *forecast) observe(board *schedule.Board, migration string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if time.Since(f.observed) >= forecastInterval {
-		tables := board.Tables()
+		tables := board.Tables(migration)
 		f.observed, f.copy, f.sweep = time.Now(), f.copy.with(tables.Copy.Fraction), f.sweep.with(tables.Sweep.Fraction)
 	}
 }

@@ -68,8 +68,9 @@ func (l *Leader) govern(ctx context.Context) {
 	for last := time.Now(); retry.Sleep(ctx, throttle.Tick) == nil; {
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)
-		l.governor.step(l.term.Latest().State, l.board.Demand(), l.board.Replication(), elapsed)
-		l.forecast.observe(l.board)
+		state := l.term.Latest().State
+		l.governor.step(state, l.board.Demand(), l.board.Replication(), elapsed)
+		l.forecast.observe(l.board, state.Migration)
 	}
 }
 
@@ -80,6 +81,7 @@ func (g *governor) step(state *plan.State, demand schedule.Demand, replication s
 	o := throttle.Observation{
 		Elapsed: elapsed, Reads: g.traffic.Reads, Writes: g.traffic.Writes, Bytes: scrubbed + g.taskBytes.Swap(0),
 		Replaying: state.Stage == plan.Running, Busy: demand.Busy || scrubbed > 0,
+		Eager: demand.Busy && len(state.Jobs) > 0 && state.MaxBytesPerSecond == 0,
 		Delay: reportDelay + 2*demand.Interval, MaxGrowth: float64(state.MaxSlowdownPercent) / 100,
 	}
 	if replication.Unheard == 0 {

@@ -50,7 +50,7 @@ func (l *Leader) Verify(ctx context.Context, request api.VerifyRequest) (api.Pro
 	}
 	return api.ProofReport{
 		Name: now.Sides.File.Name, Migration: now.State.Migration, Time: time.Now().UTC(), Live: now.State.Live,
-		Positions: l.board.Proven(), Tables: l.board.Tables().Proofs, Drift: l.court.drift.Load(),
+		Positions: l.board.Proven(), Tables: l.board.Tables(now.State.Migration).Proofs, Drift: l.court.drift.Load(),
 		Format: reportFormat, By: api.Operator(ctx), Started: now.State.Started, Scrub: l.board.Scrubs(), Damage: now.State.Findings, Unseen: unseen,
 		URLs: map[side.Role]string{side.Source: spec.Redact(now.Sides.File.Source.URL), side.Target: spec.Redact(now.Sides.File.Target.URL)},
 	}, nil

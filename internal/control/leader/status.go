@@ -128,7 +128,7 @@ func (l *Leader) Status(ctx context.Context, _ api.Nothing) (api.Status, error) 
 	}
 	lasting, passing := l.blockers(state.State, false)
 	workers, _, _ := l.board.Workers()
-	tables := l.board.Tables()
+	tables := l.board.Tables(state.Migration)
 	status := api.Status{
 		Name: state.Name, Phase: phaseOf(state.State), Started: state.Started, Live: state.Live,
 		Ready: len(lasting)+len(passing) == 0, Blockers: append(append([]string{}, lasting...), passing...), Errors: l.notices.failures(),

@@ -83,7 +83,7 @@ func (b *Board) RepeatDue(interval time.Duration) (due bool) {
 func (b *Board) sweeps() (all []Passes) {
 	for _, planned := range b.Sides.Tables {
 		t := b.table(planned.Name)
-		all = append(all, Passes{Last: Pass{Started: t.Proof.Started, Bytes: t.Proof.Bytes}, Period: t.Period})
+		all = append(all, Passes{Last: Pass{Started: t.Proof.Started, Finished: t.Proof.Finished, Bytes: t.Proof.Bytes}, Period: t.Period})
 	}
 	return all
 }

@@ -34,7 +34,15 @@ func (p Passes) After(began time.Time, step side.ScrubStep) Passes {
 		return p
 	}
 	p.Current.Finished = time.Now().UTC()
-	return Passes{Last: p.Current, Period: time.Since(cmp.Or(p.Last.Finished, p.Current.Started))}
+	return Passes{Last: p.Current, Period: periodSince(p.Last.Finished)}
+}
+
+// periodSince is 0 if there was no earlier pass.
+func periodSince(finished time.Time) time.Duration {
+	if finished.IsZero() {
+		return 0
+	}
+	return time.Since(finished)
 }
 
 // Passes returns how far a node's scrub has come.
@@ -81,10 +89,10 @@ func (b *Board) Scrubs() (scrubs []api.Scrub) {
 func (b *Board) sumUp(scrub api.Scrub, all []Passes) api.Scrub {
 	whole := true
 	for _, p := range all {
-		whole = whole && !p.Last.Started.IsZero()
+		whole = whole && p.Period > 0
 		scrub.Bytes += p.Last.Bytes
 		scrub.AgeSeconds = max(scrub.AgeSeconds, time.Since(cmp.Or(p.Last.Started, b.State.Started)).Seconds())
-		scrub.PeriodSeconds = max(scrub.PeriodSeconds, p.Period.Seconds())
+		scrub.PeriodSeconds = max(scrub.PeriodSeconds, p.Period.Seconds(), periodSince(p.Last.Finished).Seconds())
 	}
 	if !whole {
 		scrub.PeriodSeconds = 0

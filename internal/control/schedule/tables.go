@@ -1,7 +1,8 @@
 package schedule
 
 import (
-	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
@@ -86,7 +87,7 @@ func (t *table) count(of *task, reported plan.Tally) {
 }
 
 func (t *table) prove(p pass) {
-	t.Period = time.Since(cmp.Or(t.Proof.Finished, p.Started))
+	t.Period = periodSince(t.Proof.Finished)
 	t.Proof = api.TableProof{RowsFrom: p.Rows, Rows: p.Tally.Rows, Keys: p.Keys, Bytes: p.Tally.Bytes, Started: p.Started, Finished: time.Now().UTC()}
 }
 
@@ -108,12 +109,12 @@ type Tables struct {
 	Proofs      []api.TableProof
 }
 
-// Tables sums up the copy and the sweep.
-func (b *Board) Tables() Tables {
+// Tables sums up a migration's copy and sweep, also before its sides are open.
+func (b *Board) Tables(migration string) Tables {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var sums Tables
-	if b.Sides == nil || b.progress.Migration != b.State.Migration {
+	if b.progress.Migration != migration || b.Sides == nil && b.Revision != 0 {
 		return sums
 	}
 	type work struct {
@@ -125,8 +126,7 @@ func (b *Board) Tables() Tables {
 		open[work{t.Job, t.Table}] = t.Job != repeated
 	}
 	var weights float64
-	for _, planned := range b.Sides.Tables {
-		name := planned.Name
+	for _, name := range b.tableNames() {
 		t := b.table(name)
 		weight := float64(max(t.Size.Bytes, 1))
 		weights += weight
@@ -140,6 +140,16 @@ func (b *Board) Tables() Tables {
 	sums.Copy.Fraction /= max(weights, 1)
 	sums.Sweep.Fraction /= max(weights, 1)
 	return sums
+}
+
+func (b *Board) tableNames() (names []string) {
+	if b.Sides == nil {
+		return slices.Sorted(maps.Keys(b.progress.Tables))
+	}
+	for _, t := range b.Sides.Tables {
+		names = append(names, t.Name)
+	}
+	return names
 }
 
 // progress never calls a pass done on the strength of an estimate.

@@ -1,0 +1,235 @@
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/connector"
+	"github.com/tidemark/tidemark/internal/connector/rowstore"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/seed"
+	"github.com/tidemark/tidemark/internal/ledger"
+	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/spec"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+var (
+	proofRows   = flag.Int64("proof-rows", 10_000_000, "rows in the ledger of the proof's benchmarks")
+	proofTables = flag.Int("proof-tables", 20, "tables in that ledger")
+	proofWidth  = flag.String("proof-width", "narrow", "width of its rows")
+	sourceCores = flag.Int("source-cores", 0, "give the source this many cores of its own, with taskset")
+)
+
+// ledgerRig is a cluster whose row store holds a generated ledger.
+type ledgerRig struct {
+	*clitest.Cluster
+	b       *testing.B
+	data    *ledger.Dataset
+	store   *rowstore.Store
+	control api.Caller
+	network *transport.Network
+}
+
+func must[T any](value T, err error) func(testing.TB) T {
+	return func(tb testing.TB) T {
+		tb.Helper()
+		if err != nil {
+			tb.Fatal(err)
+		}
+		return value
+	}
+}
+
+func newLedgerRig(b *testing.B) *ledgerRig {
+	network := &transport.Network{}
+	b.Cleanup(network.Close)
+	r := &ledgerRig{b: b, network: network, Cluster: clitest.Up(b, "--workers", "4", "--source-nodes", "2", "--target-shards", "2", "--allow-tamper")}
+	r.control = api.NewClient(network, r.Control)
+	r.data = must(ledger.NewDataset(ledger.Shape{Tables: *proofTables, Rows: *proofRows, Width: ledger.Width(*proofWidth), Seed: 1}))(b)
+	r.store = must(rowstore.Open(b.Context(), network, side.Config{URL: r.Source, Tables: r.data.Tables()}))(b)
+	b.Cleanup(r.store.Close)
+	must(0, r.store.Restore(b.Context(), r.data.Specs()))(b)
+	return r
+}
+
+func (r *ledgerRig) start(edit func(*spec.File)) {
+	file := must(r.data.MigrationFile(r.Source, r.Target))(r.b)
+	edit(file)
+	if report := must(api.Start.Do(r.b.Context(), r.control, *file))(r.b); !report.OK() {
+		r.b.Fatal(report.Problems)
+	}
+}
+
+func unthrottled(file *spec.File) { file.MaxSlowdownPercent = new(0) }
+
+// traffic starts one of two shares of the ledger's traffic, with five reads a write.
+func (r *ledgerRig) traffic(share, writesPerSecond int) *ledger.Load {
+	app := must(client.Dial(r.b.Context(), client.Config{Gateways: r.Gateways}))(r.b)
+	r.b.Cleanup(func() { app.Close() })
+	load := must(ledger.NewLoad(app, r.data, ledger.Traffic{
+		WritesPerSecond: writesPerSecond, ReadsPerSecond: 5 * writesPerSecond, HotFraction: 0.3, HotKeys: 100, Share: ledger.Share{Index: share, Count: 2},
+	}))(r.b)
+	load.Start(r.b.Context())
+	return load
+}
+
+// pin gives the source its own cores, the application as many again, and the migration the rest.
+func (r *ledgerRig) pin(cores int) {
+	to := func(pid, first, last int) {
+		must(exec.Command("taskset", "-a", "-p", "-c", fmt.Sprintf("%d-%d", first, last), strconv.Itoa(pid)).Output())(r.b)
+	}
+	for _, n := range r.Nodes {
+		switch n.Role {
+		case node.SourcePrimary, node.SourceStorage:
+			to(n.PID, 0, cores-1)
+		case node.Gateway:
+			to(n.PID, cores, 2*cores-1)
+		default:
+			to(n.PID, 2*cores, runtime.NumCPU()-1)
+		}
+	}
+	to(os.Getpid(), cores, 2*cores-1)
+}
+
+// BenchmarkThrottle prints production's latency, open loop, through the stages of one copy.
+func BenchmarkThrottle(b *testing.B) {
+	r := newLedgerRig(b)
+	if *sourceCores > 0 {
+		r.pin(*sourceCores)
+	}
+	peak, calm := r.traffic(0, 4000), r.traffic(1, 1000)
+	stage := func(name string, load *ledger.Load, seconds time.Duration) {
+		before := r.Status()
+		load.Window()
+		time.Sleep(seconds * time.Second)
+		w, after := load.Window(), r.Status()
+		fmt.Printf("%-18s p99 read %6.2f ms, write %6.2f ms; copied %5.1f MB/s, to %2.0f%%; budget %3.0f MB/s\n", name, w.Reads.P99Seconds*1e3, w.Writes.P99Seconds*1e3,
+			float64(after.Copy.Bytes-before.Copy.Bytes)/1e6/w.Seconds, 100*after.Copy.Fraction, after.Throttle.BytesPerSecond/1e6)
+	}
+	time.Sleep(8 * time.Second)
+	stage("no migration", peak, 10)
+	r.start(func(file *spec.File) { file.MaxBytesPerSecond = 1 })
+	time.Sleep(3 * time.Second)
+	stage("replay alone", peak, 10)
+	r.Must("throttle", "--max-rate", "0")
+	stage("first seconds", peak, 4)
+	stage("throttled", peak, 25)
+	r.Must("throttle", "--max-slowdown", "off")
+	stage("not throttled", peak, 3)
+	r.Must("throttle", "--max-slowdown", "10%")
+	time.Sleep(3 * time.Second)
+	must(0, peak.Stop(b.Context()))(b)
+	stage("a fifth of traffic", calm, 12)
+	must(0, calm.Stop(b.Context()))(b)
+	stage("no traffic", calm, 5)
+}
+
+// BenchmarkFollow reports what each change costs once the proof stands. Run it
+// at two sizes. A cap holds the scrub, so that only following is counted.
+func BenchmarkFollow(b *testing.B) {
+	r := newLedgerRig(b)
+	r.start(unthrottled)
+	r.Ready()
+	r.Must("throttle", "--max-rate", "1")
+	received, load := r.procSum(node.Worker, "io", "rchar:"), r.traffic(0, 2000)
+	time.Sleep(15 * time.Second)
+	must(0, load.Stop(b.Context()))(b)
+	r.Must("verify")
+	replay := r.Status().Replay
+	b.ReportMetric(float64(replay.Changes), "changes")
+	b.ReportMetric(float64(replay.CheckedBytes)/float64(replay.Changes), "checked-B/change")
+	b.ReportMetric((r.procSum(node.Worker, "io", "rchar:")-received)/float64(replay.Changes), "received-B/change")
+}
+
+// procSum adds up a field of a file in /proc over a role's processes.
+func (r *ledgerRig) procSum(role node.Role, file, field string) (sum float64) {
+	for _, n := range r.Role(role) {
+		_, rest, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/%s", n.PID, file)))(r.b)), field)
+		sum += must(strconv.ParseFloat(strings.Fields(rest)[0], 64))(r.b)
+	}
+	return sum
+}
+
+// BenchmarkScrub reports how fast one node of each engine scrubs, with no pacing.
+func BenchmarkScrub(b *testing.B) {
+	r := newLedgerRig(b)
+	r.start(unthrottled)
+	r.Ready()
+	r.Must("pause")
+	p := must(api.GetPlan.Do(b.Context(), r.control, api.Nothing{}))(b)
+	sides := must(p.Open(b.Context(), connector.Opener(r.network)))(b)
+	defer sides.Close()
+	for _, role := range []side.Role{side.Source, side.Target} {
+		scrubber, _ := sides.Side(role).(side.Scrubber)
+		started, bytes := time.Now(), int64(0)
+		for step, first := (side.ScrubStep{}), true; first || step.Resume != nil; first = false {
+			step = must(scrubber.Scrub(b.Context(), 0, step.Resume, 16<<20))(b)
+			bytes += step.Bytes
+		}
+		b.ReportMetric(float64(bytes)/1e6/time.Since(started).Seconds(), string(role)+"-MB/s")
+	}
+}
+
+// BenchmarkMismatches removes the ledger's largest table from the standby, and
+// times the search for its keys, their listing and their repair.
+func BenchmarkMismatches(b *testing.B) {
+	r := newLedgerRig(b)
+	r.start(unthrottled)
+	r.Ready()
+	r.Must("cutover")
+	largest := r.data.Specs()[0]
+	r.spoil(largest)
+	timed := func(what string, args ...string) (lines int) {
+		started := time.Now()
+		output, _ := r.Run(args...)
+		b.ReportMetric(time.Since(started).Seconds(), what+"-s")
+		return strings.Count(output, "\nmissing ") + 1
+	}
+	timed("find", "verify", "--full")
+	if listed := timed("list", "verify"); int64(listed) != largest.Rows {
+		b.Errorf("%d of %d mismatches were listed", listed, largest.Rows)
+	}
+	timed("repair", "repair")
+	r.Must("verify")
+	b.ReportMetric(float64(largest.Rows), "mismatches")
+	b.ReportMetric(r.procSum(node.Control, "status", "VmHWM:")/1024, "control-MiB")
+	b.ReportMetric(r.procSum(node.Worker, "status", "VmHWM:")/1024/float64(len(r.Role(node.Worker))), "worker-MiB")
+}
+
+// spoil deletes every row of a table from the source, which is the standby,
+// through its lanes, as faulty replay would. No log shows it.
+func (r *ledgerRig) spoil(rows seed.Spec) {
+	ctx := r.b.Context()
+	r.Must("pause")
+	time.Sleep(time.Second)
+	p := must(api.GetPlan.Do(ctx, r.control, api.Nothing{}))(r.b)
+	sides := must(p.Open(ctx, connector.Opener(r.network)))(r.b)
+	defer sides.Close()
+	d, t := sides.Direction(side.Target), sides.Table(rows.Table)
+	byLane := map[side.Lane][]side.Change{}
+	for i := range rows.Rows {
+		key := rows.AppendKey(nil, i)
+		byLane[d.LaneOf(t, key)] = append(byLane[d.LaneOf(t, key)], side.Change{Kind: side.Delete, Table: t, Key: key})
+	}
+	for lane, changes := range byLane {
+		for some := range slices.Chunk(changes, 10_000) {
+			cursor := must(d.Standby.Cursors(ctx, 0))(r.b)[lane]
+			next := cursor
+			next.Batches++
+			must(0, d.Standby.Apply(ctx, side.Batch{Lane: lane, From: cursor, To: next, Changes: some}))(r.b)
+		}
+	}
+	r.Must("resume")
+}
