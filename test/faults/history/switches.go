@@ -85,7 +85,7 @@ func (h *History) pauses() (pauses []pause) {
 func longestGap(times []time.Duration, within Span) (longest time.Duration) {
 	last := within.Start
 	for _, t := range times[sort.Search(len(times), func(i int) bool { return times[i] >= last }):] {
-		if longest, last = max(longest, t-last), t; t >= within.End {
+		if longest, last = max(longest, min(t, within.End)-last), t; t >= within.End {
 			return longest
 		}
 	}

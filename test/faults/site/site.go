@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
@@ -26,7 +27,9 @@ type Site struct {
 	*local.Cluster
 	// Network has a node's credentials, and Application an application's.
 	Network, Application *transport.Network
-	Caller               api.Caller
+	// Caller calls as the operator.
+	Caller   api.Caller
+	operator *transport.Network
 }
 
 // Open loads the cluster's credentials.
@@ -35,11 +38,10 @@ func Open(c *local.Cluster) (s *Site, err error) {
 	if s.Network, err = transport.Load(filepath.Join(c.Credentials, string(transport.Node))); err != nil {
 		return nil, err
 	}
-	operator, err := transport.Load(s.OperatorCredentials())
-	if err != nil {
+	if s.operator, err = transport.Load(s.OperatorCredentials()); err != nil {
 		return nil, err
 	}
-	s.Caller = api.NewClient(operator, c.Control)
+	s.Caller = api.NewClient(s.operator, c.Control)
 	s.Application, err = transport.Load(filepath.Join(c.Credentials, string(transport.Application)))
 	return s, err
 }
@@ -69,8 +71,8 @@ func (s *Site) leads(ctx context.Context, n *local.Node) bool {
 	switch n.Role {
 	case node.Control:
 		// Only the leader answers, and a client of one node follows its hint to another.
-		hint, err := s.request(ctx, http.MethodPost, n.Address, api.PathPrefix+api.GetStatus.Name)
-		return err == nil && hint != http.StatusMisdirectedRequest
+		code, err := s.request(ctx, http.MethodPost, n.Address, api.PathPrefix+api.GetStatus.Name)
+		return err == nil && code == http.StatusOK
 	case node.SourcePrimary, node.Target:
 		d, err := s.describe(ctx, n)
 		return err == nil && d.Leading
@@ -97,10 +99,13 @@ func (s *Site) CaughtUp(ctx context.Context, n *local.Node) error {
 		try = func() error { return s.hasRoute(ctx, n) }
 	case node.SourcePrimary, node.Target:
 		var goal *raftlogpb.Description
-		try = func() (err error) {
-			if goal == nil || goal.LastTerm != goal.Term || !goal.Leading {
-				goal, err = s.describe(ctx, s.Leader(ctx, n))
-				return errors.Join(errors.New("its group has no leader"), err)
+		try = func() error {
+			if goal == nil {
+				d, err := s.describe(ctx, s.Leader(ctx, n))
+				if err != nil || !d.Leading || d.LastTerm != d.Term {
+					return errors.Join(errors.New("its group has no leader"), err)
+				}
+				goal = d
 			}
 			return s.hasEntry(ctx, n, goal)
 		}
@@ -166,12 +171,12 @@ func (s *Site) answers(ctx context.Context, address, path string) error {
 func (s *Site) request(ctx context.Context, method, address, path string) (code int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, s.Network.URL(address)+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, s.operator.URL(address)+path, strings.NewReader("{}"))
 	if err != nil {
 		return 0, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	response, err := s.Network.HTTPClient().Do(request)
+	response, err := s.operator.HTTPClient().Do(request)
 	if err != nil {
 		return 0, err
 	}
