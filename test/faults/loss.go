@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/latency"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/node"
@@ -23,7 +21,8 @@ const (
 	goodLag            = time.Second
 )
 
-// measureLosses kills, and then pauses, the busiest node of each role under heavy traffic.
+// measureLosses kills, and then pauses, the leader of each role under heavy
+// traffic. Any worker may be the one that replays, so each has its turn.
 func measureLosses(ctx context.Context, op *operator, o options) error {
 	if err := op.awaitNodes(ctx); err != nil {
 		return err
@@ -43,27 +42,27 @@ func measureLosses(ctx context.Context, op *operator, o options) error {
 	printLoss("nothing", l.Flood(ctx, side.Target, restTime, lossTime, func() {}))
 	for _, role := range site.Roles {
 		for _, kind := range []string{"kill", "pause"} {
-			if err := measureLoss(ctx, op, l, n, kind, role); err != nil {
-				return err
+			victims := op.Role(role)
+			if role != node.Worker {
+				victims = []*local.Node{op.Leader(ctx, victims[0])}
+			}
+			for _, victim := range victims {
+				if err := measureLoss(ctx, op, l, n.strike(kind, victim)); err != nil {
+					return err
+				}
 			}
 		}
 	}
 	return nil
 }
 
-func measureLoss(ctx context.Context, op *operator, l *load.Load, n *nemesis, kind string, role node.Role) error {
-	status, err := op.awaitReady(ctx)
+func measureLoss(ctx context.Context, op *operator, l *load.Load, f fault) error {
+	_, err := op.awaitReady(ctx)
 	if err != nil {
 		return err
 	}
-	victim := op.Leader(ctx, op.Role(role)[0])
-	if role == node.Worker {
-		busiest := slices.MaxFunc(status.Nodes, func(a, b api.Node) int { return a.Feeds - b.Feeds })
-		victim = op.Nodes[slices.IndexFunc(op.Nodes, func(n *local.Node) bool { return n.Name == busiest.Name })]
-	}
 	var heal func() error
-	f := n.strike(kind, victim)
-	printLoss(fmt.Sprintf("%s, %s", role, kind), l.Flood(ctx, side.Target, restTime, lossTime, func() { heal, err = f.inject() }))
+	printLoss(fmt.Sprintf("%s, %s", f.Node, f.Kind), l.Flood(ctx, side.Target, restTime, lossTime, func() { heal, err = f.inject() }))
 	return errors.Join(err, heal(), op.awaitNodes(ctx), retry.Sleep(ctx, restTime))
 }
 
