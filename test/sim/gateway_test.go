@@ -54,6 +54,7 @@ func (g *gateway) run() {
 
 func (g *gateway) follow(ctx context.Context) {
 	caller, p := g.world.newCaller(g.process), plan.Plan{File: g.world.file()}
+	d := newDice(g.world.seed, g.process.life, "route")
 	for after := int64(-1); ctx.Err() == nil; {
 		route, err := api.GetRoute.Do(ctx, caller, api.RouteRequest{After: after})
 		if err == nil && (route.Migration != p.Migration || route.PlanRevision > p.Revision) && route.Revision > after {
@@ -66,7 +67,7 @@ func (g *gateway) follow(ctx context.Context) {
 			after = route.Revision
 			g.view.Store(g.newView(ctx, route, &p))
 		}
-		_ = retry.Sleep(ctx, g.dice.between(time.Millisecond, 200*time.Millisecond))
+		_ = retry.Sleep(ctx, d.between(time.Millisecond, 200*time.Millisecond))
 	}
 }
 

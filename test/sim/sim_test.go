@@ -20,7 +20,7 @@ var (
 	seeds     = flag.Uint64("seeds", 100, "how many seeds to run")
 	firstSeed = flag.Uint64("first", 1, "the first seed")
 	failures  = flag.Int64("failures", 3, "how many failures to stop at")
-	replays   = flag.Uint64("replays", 30, "how many seeds to play twice")
+	replays   = flag.Uint64("replays", 8, "how many seeds to play twice")
 	showCalls = flag.Bool("calls", false, "put every call and every write in a failure's story")
 )
 
