@@ -88,7 +88,7 @@ func TestStatusText(t *testing.T) {
 		Nodes:   []api.Node{{Name: "w1", Role: "worker"}, {Name: "w2", Role: "worker", SilentSeconds: 90}},
 	}
 	text := statusText(status)
-	for _, want := range []string{"50% (about 10 s left)  1,234,567 rows, 1.0 MB", "lag 12 ms", "Blocked    one\n           two", "2 workers", "newest", "w2 has been silent for 1m30s"} {
+	for _, want := range []string{"50% (about 10 s left)  1,234,567 rows, 1.0 MB", "lag 12 ms", "Blocked    one\n           two", "2 workers", "newest", "w2 has been silent for 90 s"} {
 		if !strings.Contains(text, want) {
 			t.Errorf("no %q in:\n%s", want, text)
 		}

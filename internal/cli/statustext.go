@@ -154,7 +154,7 @@ func scrubText(scrub api.Scrub) string {
 func eventText(event api.Event) string {
 	text := event.Time.Local().Format(time.DateTime+" MST") + " " + event.Text
 	if event.By != "" {
-		text += " (" + event.By + ")"
+		text += ", by " + event.By
 	}
 	return text
 }

@@ -4,7 +4,6 @@ package human
 import (
 	"fmt"
 	"strconv"
-	"time"
 )
 
 // Count writes a number with its thousands apart.
@@ -43,10 +42,14 @@ func Duration(seconds float64) string {
 		return fmt.Sprintf("%.1f ms", seconds*1000)
 	case seconds < 0.9995:
 		return fmt.Sprintf("%.0f ms", seconds*1000)
-	case seconds < 60:
+	case seconds < 59.95:
 		return fmt.Sprintf("%.1f s", seconds)
+	case seconds < 600:
+		return fmt.Sprintf("%.0f s", seconds)
+	case seconds < 2*3600:
+		return fmt.Sprintf("%.0f min", seconds/60)
 	}
-	return (time.Duration(seconds) * time.Second).String()
+	return fmt.Sprintf("%.1f h", seconds/3600)
 }
 
 // Estimate writes a time that is only a guess, and so has no fine digits.

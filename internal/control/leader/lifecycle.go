@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/control/records"
+	"github.com/tidemark/tidemark/internal/human"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
@@ -215,7 +216,7 @@ func (l *Leader) Adjust(ctx context.Context, adjustment api.Adjustment) (api.Not
 		}
 		var texts []string
 		if rate := adjustment.MaxBytesPerSecond; rate != nil {
-			e.MaxBytesPerSecond, texts = *rate, append(texts, fmt.Sprintf("set the cap to %d bytes a second", *rate))
+			e.MaxBytesPerSecond, texts = *rate, append(texts, map[bool]string{true: "lifted the cap", false: "set the cap to " + human.Size(*rate) + "/s"}[*rate == 0])
 		}
 		if percent := adjustment.MaxSlowdownPercent; percent != nil {
 			e.MaxSlowdownPercent, texts = *percent, append(texts, "set the allowed slowdown to "+spec.FormatSlowdown(*percent))

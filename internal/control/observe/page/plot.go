@@ -72,7 +72,7 @@ func plotOf(title string, samples []Sample, format func(float64) string, leastTo
 		}
 	}
 	top, span := roundUp(highest), max(last.At.Sub(samples[0].At), leastSpan)
-	plot := Plot{Title: title, Top: format(top), Middle: format(top / 2), Span: human.Duration(span.Round(time.Second).Seconds())}
+	plot := Plot{Title: title, Top: format(top), Middle: format(top / 2), Span: human.Duration(span.Seconds())}
 	for _, q := range quantities {
 		var path strings.Builder
 		for i, s := range samples {

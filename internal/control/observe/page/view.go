@@ -11,7 +11,7 @@ import (
 const (
 	staleAfter = 5 * time.Second
 	// The overview cuts each list to these lengths.
-	fewTables = 10
+	fewTables = 11
 	fewLines  = 6
 )
 
