@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -14,11 +13,10 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/api"
-	"github.com/tidemark/tidemark/internal/connector"
 	"github.com/tidemark/tidemark/internal/connector/rowstore"
-	"github.com/tidemark/tidemark/internal/engine/rowstore/seed"
 	"github.com/tidemark/tidemark/internal/ledger"
 	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/spec"
 	"github.com/tidemark/tidemark/internal/testbed/clitest"
@@ -39,7 +37,6 @@ type ledgerRig struct {
 	data    *ledger.Dataset
 	store   *rowstore.Store
 	control api.Caller
-	network *transport.Network
 }
 
 func must[T any](value T, err error) func(testing.TB) T {
@@ -55,7 +52,7 @@ func must[T any](value T, err error) func(testing.TB) T {
 func newLedgerRig(b *testing.B) *ledgerRig {
 	network := &transport.Network{}
 	b.Cleanup(network.Close)
-	r := &ledgerRig{b: b, network: network, Cluster: clitest.Up(b, "--workers", "4", "--source-nodes", "2", "--target-shards", "2", "--allow-tamper")}
+	r := &ledgerRig{b: b, Cluster: clitest.Up(b, "--workers", "4", "--source-nodes", "2", "--target-shards", "2", "--allow-tamper")}
 	r.control = api.NewClient(network, r.Control)
 	r.data = must(ledger.NewDataset(ledger.Shape{Tables: *proofTables, Rows: *proofRows, Width: ledger.Width(*proofWidth), Seed: 1}))(b)
 	r.store = must(rowstore.Open(b.Context(), network, side.Config{URL: r.Source, Tables: r.data.Tables()}))(b)
@@ -168,9 +165,7 @@ func BenchmarkScrub(b *testing.B) {
 	r.start(unthrottled)
 	r.Ready()
 	r.Must("pause")
-	p := must(api.GetPlan.Do(b.Context(), r.control, api.Nothing{}))(b)
-	sides := must(p.Open(b.Context(), connector.Opener(r.network)))(b)
-	defer sides.Close()
+	sides := openSides(b, r.Cluster)
 	for _, role := range []side.Role{side.Source, side.Target} {
 		scrubber, _ := sides.Side(role).(side.Scrubber)
 		started, bytes := time.Now(), int64(0)
@@ -190,7 +185,11 @@ func BenchmarkMismatches(b *testing.B) {
 	r.Ready()
 	r.Must("cutover")
 	largest := r.data.Specs()[0]
-	r.spoil(largest)
+	keys := make([]record.Key, largest.Rows)
+	for i := range keys {
+		keys[i] = largest.AppendKey(nil, int64(i))
+	}
+	loseFromSource(b, r.Cluster, largest.Table, keys)
 	timed := func(what string, args ...string) (lines int) {
 		started := time.Now()
 		output, _ := r.Run(args...)
@@ -206,30 +205,4 @@ func BenchmarkMismatches(b *testing.B) {
 	b.ReportMetric(float64(largest.Rows), "mismatches")
 	b.ReportMetric(r.procSum(node.Control, "status", "VmHWM:")/1024, "control-MiB")
 	b.ReportMetric(r.procSum(node.Worker, "status", "VmHWM:")/1024/float64(len(r.Role(node.Worker))), "worker-MiB")
-}
-
-// spoil deletes every row of a table from the source, which is the standby,
-// through its lanes, as faulty replay would. No log shows it.
-func (r *ledgerRig) spoil(rows seed.Spec) {
-	ctx := r.b.Context()
-	r.Must("pause")
-	time.Sleep(time.Second)
-	p := must(api.GetPlan.Do(ctx, r.control, api.Nothing{}))(r.b)
-	sides := must(p.Open(ctx, connector.Opener(r.network)))(r.b)
-	defer sides.Close()
-	d, t := sides.Direction(side.Target), sides.Table(rows.Table)
-	byLane := map[side.Lane][]side.Change{}
-	for i := range rows.Rows {
-		key := rows.AppendKey(nil, i)
-		byLane[d.LaneOf(t, key)] = append(byLane[d.LaneOf(t, key)], side.Change{Kind: side.Delete, Table: t, Key: key})
-	}
-	for lane, changes := range byLane {
-		for some := range slices.Chunk(changes, 10_000) {
-			cursor := must(d.Standby.Cursors(ctx, 0))(r.b)[lane]
-			next := cursor
-			next.Batches++
-			must(0, d.Standby.Apply(ctx, side.Batch{Lane: lane, From: cursor, To: next, Changes: some}))(r.b)
-		}
-	}
-	r.Must("resume")
 }

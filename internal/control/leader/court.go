@@ -27,6 +27,9 @@ const (
 	// Known drift is tried again, retrialKeys every retrialInterval.
 	retrialKeys     = 1024
 	retrialInterval = time.Second
+	// The store takes time in proportion to all the drift to count it, or to list
+	// any of it. So each muchDrift keys make both rarer by a retrialInterval.
+	muchDrift = 50_000
 	// lateAfter is how long suspects may wait before they block a switch.
 	lateAfter = 2 * time.Second
 )
@@ -42,7 +45,7 @@ type court struct {
 	// Only the round touches these.
 	lastQuestion           uint64
 	nextBatch, nextRetrial string
-	retried                time.Time
+	retried, counted       time.Time
 
 	mu sync.Mutex
 	// oldest is the first batch of suspects without a verdict, since waitingSince.
@@ -59,8 +62,13 @@ func (c *court) count(ctx context.Context) error {
 	drift, err := c.term.CountDrift(ctx)
 	if err == nil {
 		c.drift.Store(drift)
+		c.counted = time.Now()
 	}
 	return err
+}
+
+func (c *court) respite() time.Duration {
+	return retrialInterval * time.Duration(c.drift.Load()/muchDrift)
 }
 
 func (c *court) accuse(ctx context.Context, suspects []plan.Suspect) error {
@@ -129,12 +137,12 @@ func (l *Leader) await(ctx context.Context, done func() (bool, error)) error {
 func (l *Leader) holdCourt(ctx context.Context, now schedule.Situation) error {
 	c := &l.court
 	from := c.nextBatch
-	batches, err := c.term.Suspects(ctx, from, roundBatches)
+	batches, err := c.term.Suspects(ctx, from, roundBatches+1)
 	if err != nil {
 		return err
 	}
-	if c.nextBatch = ""; len(batches) == roundBatches {
-		c.nextBatch = batches[roundBatches-1].Name
+	if c.nextBatch = ""; len(batches) > roundBatches {
+		batches, c.nextBatch = batches[:roundBatches], batches[roundBatches-1].Name
 	}
 	if from == "" {
 		c.setWaiting(batches)
@@ -160,7 +168,7 @@ func (l *Leader) holdCourt(ctx context.Context, now schedule.Situation) error {
 
 // retrial returns the known drift that is due to be looked at again.
 func (c *court) retrial(ctx context.Context) (suspects []plan.Suspect, err error) {
-	if time.Since(c.retried) < retrialInterval {
+	if time.Since(c.retried) < retrialInterval+c.respite() {
 		return nil, nil
 	}
 	c.retried = time.Now()
@@ -237,8 +245,11 @@ func (c *court) record(ctx context.Context, batches []records.Batch, verdicts ma
 	if err := c.term.Record(ctx, slices.Collect(maps.Values(verdicts))); err != nil {
 		return err
 	}
-	if err := c.count(ctx); err != nil {
-		return err
+	// The round that reaches the last batch always counts.
+	if c.nextBatch == "" || time.Since(c.counted) >= c.respite() {
+		if err := c.count(ctx); err != nil {
+			return err
+		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, batch := range batches {

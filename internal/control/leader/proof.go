@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	mismatchesPerPage = 4096
-	reportFormat      = 1
+	mismatchesPerPage = 16384
+	// Verify tries each mismatched key again, if there are at most retriedDrift.
+	retriedDrift = 4096
+	reportFormat = 1
 )
 
 // unseen is what the proof cannot see.
@@ -42,7 +44,7 @@ func (l *Leader) Verify(ctx context.Context, request api.VerifyRequest) (api.Pro
 		now, err = l.bringProofUpToDate(ctx)
 	}
 	// A key that has been put right by hand stops being drift only once it is tried.
-	if err == nil && l.court.drift.Load() <= mismatchesPerPage {
+	if err == nil && l.court.drift.Load() <= retriedDrift {
 		_, err = l.retry(ctx, false)
 	}
 	if err != nil {

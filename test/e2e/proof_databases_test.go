@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/testbed/mongotest"
+	"github.com/tidemark/tidemark/internal/testbed/pgtest"
+)
+
+// startDatabases starts a migration from PostgreSQL to MongoDB, with more of the file.
+func startDatabases(t *testing.T, more string) (*proofRig, *pgtest.Server) {
+	t.Parallel()
+	pg, documents := pgtest.New(t), mongotest.New(t, mongotest.Options{})
+	target := documents.Database(t)
+	pg.MustExec(t, pgtest.App, fmt.Sprintf(
+		"CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint); INSERT INTO accounts SELECT g, g FROM generate_series(1, %d) g", proofAccounts))
+	r := newProofRig(t, "--source-nodes", "0", "--target-shards", "0")
+	accounts := documents.Admin.Database(target.Name).Collection("accounts")
+	r.write = func(role side.Role, id int, balance *int) {
+		switch filter := (bson.M{"_id": int64(id)}); {
+		case role == side.Source && balance == nil:
+			pg.MustExec(t, pgtest.Admin, fmt.Sprintf("SET session_replication_role = replica; DELETE FROM accounts WHERE id = %d", id))
+		case role == side.Source:
+			pg.MustExec(t, pgtest.Admin, fmt.Sprintf(
+				"SET session_replication_role = replica; INSERT INTO accounts VALUES (%d, %d) ON CONFLICT (id) DO UPDATE SET balance = excluded.balance", id, *balance))
+		case balance == nil:
+			must(accounts.DeleteOne(t.Context(), filter))(t)
+		default:
+			must(accounts.ReplaceOne(t.Context(), filter, bson.M{"balance": int64(*balance)}, options.Replace().SetUpsert(true)))(t)
+		}
+	}
+	r.Start(fmt.Sprintf("name: proof\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s]}\n%s",
+		pg.URL(pgtest.Migrator), pgtest.App, target.MigratorURL, mongotest.AppUser, more))
+	return r, pg
+}
+
+func TestProofFindsEachKindOfDriftInPostgresAndMongo(t *testing.T) {
+	r, _ := startDatabases(t, "")
+	r.Ready()
+	r.driftBothWays()
+}
+
+func TestTheRepeatedSweepFindsWhatNoLogShows(t *testing.T) {
+	r, _ := startDatabases(t, "")
+	switchOver(t, r.Cluster, "cutover")
+	r.keepHot()
+	table := openSides(t, r.Cluster).Table("accounts")
+	loseFromSource(t, r.Cluster, table.Name, []record.Key{table.AppendKey(nil, record.IntValue(2))})
+	r.Must("verify")
+	r.awaitDrift(mismatches{"[2]": plan.Missing})
+	clitest.Eventually(t, "the sweep's period", func() bool {
+		scrub := r.Status().Scrub[0]
+		return scrub.Method == api.RepeatedSweep && scrub.PeriodSeconds > 0
+	})
+	r.Must("repair")
+	switchOver(t, r.Cluster, "rollback")
+}
+
+func TestPostgresIsProbedAndItsLogIsCapped(t *testing.T) {
+	r, pg := startDatabases(t, "max_retained_log: 100MB\n")
+	r.Ready()
+	app := pg.Connect(t, pgtest.App)
+	clitest.Eventually(t, "probes in place of the application's latency", func() bool {
+		must(app.Exec(t.Context(), "UPDATE accounts SET balance = balance + 1"))(t)
+		production := r.Status().Production
+		return production.Probed && production.Reads.P99Seconds > 0
+	})
+	r.outgrowTheLog(func() {
+		pg.MustExec(t, pgtest.Admin, "SELECT pg_logical_emit_message(false, 'filler', repeat('x', 4000000))")
+		pg.MustExec(t, pgtest.App, "UPDATE accounts SET balance = balance + 1")
+	})
+}

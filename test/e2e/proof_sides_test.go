@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/connector"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+// openSides opens the sides of a cluster's migration, as a worker does.
+func openSides(tb testing.TB, cluster *clitest.Cluster) *plan.Sides {
+	network := &transport.Network{}
+	tb.Cleanup(network.Close)
+	p := must(api.GetPlan.Do(tb.Context(), api.NewClient(network, cluster.Control), api.Nothing{}))(tb)
+	sides := must(p.Open(tb.Context(), connector.Opener(network)))(tb)
+	tb.Cleanup(sides.Close)
+	return sides
+}
+
+// loseFromSource deletes rows from a source that is the standby. It does so as
+// replay would, so no stream shows it.
+func loseFromSource(tb testing.TB, cluster *clitest.Cluster, table string, keys []record.Key) {
+	cluster.Must("pause")
+	defer cluster.Must("resume")
+	sides := openSides(tb, cluster)
+	d, t := sides.Direction(side.Target), sides.Table(table)
+	byLane := map[side.Lane][]side.Change{}
+	for _, key := range keys {
+		byLane[d.LaneOf(t, key)] = append(byLane[d.LaneOf(t, key)], side.Change{Kind: side.Delete, Table: t, Key: key})
+	}
+	for lane, changes := range byLane {
+		for some := range slices.Chunk(changes, 10_000) {
+			clitest.Eventually(tb, "the lane to stand still", func() bool {
+				batch := side.Batch{Lane: lane, From: must(d.Standby.Cursors(tb.Context(), 0))(tb)[lane], Changes: some}
+				batch.To = batch.From
+				batch.To.Batches++
+				err := d.Standby.Apply(tb.Context(), batch)
+				if err != nil && !errors.Is(err, side.ErrCursorMoved) {
+					tb.Fatal(err)
+				}
+				return err == nil
+			})
+		}
+	}
+}

@@ -1,0 +1,251 @@
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+// The accounts from 1 to proofAccounts each hold their own id, until a test changes them.
+const (
+	proofAccounts = 200
+	hotAccount    = proofAccounts
+)
+
+// mismatches has the kind of each mismatched key, by its JSON.
+type mismatches = map[string]plan.MismatchKind
+
+// proofRig is a migration of one table, with an application that keeps one key hot.
+type proofRig struct {
+	*clitest.Cluster
+	t       *testing.T
+	app     *client.Client
+	control api.Caller
+	// write sets an account on a side past the fence, or deletes it if balance is nil.
+	write func(role side.Role, id int, balance *int)
+}
+
+func newProofRig(t *testing.T, flags ...string) *proofRig {
+	network := &transport.Network{}
+	t.Cleanup(network.Close)
+	r := &proofRig{t: t, Cluster: clitest.Up(t, flags...)}
+	r.control = api.NewClient(network, r.Control)
+	r.app = must(client.Dial(t.Context(), client.Config{Gateways: r.Gateways}))(t)
+	t.Cleanup(func() { r.app.Close() })
+	return r
+}
+
+// startBuiltIn starts a migration between the built-in engines, with more of the file.
+func startBuiltIn(t *testing.T, more string, flags ...string) *proofRig {
+	t.Parallel()
+	r := newProofRig(t, append(flags, "--allow-tamper")...)
+	r.write = func(role side.Role, id int, balance *int) { r.tamper(role, id, balance) }
+	check(t, r.app.CreateTable(t.Context(), client.Table{
+		Name: "accounts", Key: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}, {Name: "balance", Type: "int64"}},
+	}))
+	var ops []client.Op
+	for id := 1; id <= proofAccounts; id++ {
+		ops = append(ops, client.Put("accounts", client.Values{"balance": id}, id))
+	}
+	r.do(ops...)
+	r.Start(fmt.Sprintf("name: proof\nsource: {url: %q}\ntarget: {url: %q}\n%s", r.Source, r.Target, more))
+	return r
+}
+
+func (r *proofRig) tamper(role side.Role, id int, balance *int, more ...string) {
+	r.t.Helper()
+	url, change := map[side.Role]string{side.Source: r.Source, side.Target: r.Target}[role], "--delete"
+	if balance != nil {
+		change = fmt.Sprintf(`--set={"balance": %d}`, *balance)
+	}
+	r.Must(append([]string{"engine", "tamper", "--url", url, "--table", "accounts", "--key", fmt.Sprintf("[%d]", id), change}, more...)...)
+}
+
+func (r *proofRig) do(ops ...client.Op) {
+	r.t.Helper()
+	must(r.app.Do(r.t.Context(), ops...))(r.t)
+}
+
+// keepHot adds to the hot account until the test ends.
+func (r *proofRig) keepHot() {
+	var writer sync.WaitGroup
+	r.t.Cleanup(writer.Wait)
+	writer.Go(func() {
+		for ctx := r.t.Context(); ctx.Err() == nil; time.Sleep(time.Millisecond) {
+			_, _ = r.app.Do(ctx, client.Add("accounts", client.Values{"balance": 1}, hotAccount))
+		}
+	})
+}
+
+// awaitDrift waits, asking for no check, until just these keys are reported.
+func (r *proofRig) awaitDrift(want mismatches) {
+	r.t.Helper()
+	started, got := time.Now(), mismatches{}
+	defer func() { r.t.Logf("after %v the drift is %v", time.Since(started).Round(time.Millisecond), got) }()
+	clitest.Eventually(r.t, fmt.Sprint("the drift ", want), func() bool {
+		page, err := api.Mismatches.Do(r.t.Context(), r.control, api.MismatchesRequest{})
+		clear(got)
+		for _, m := range page.Mismatches {
+			got[string(m.Key)] = m.Kind
+		}
+		return err == nil && maps.Equal(got, want)
+	})
+}
+
+// driftBothWays makes each kind of drift on the standby, before and after a cutover.
+func (r *proofRig) driftBothWays() {
+	r.keepHot()
+	for i, verb := range []string{"cutover", "rollback"} {
+		r.Ready()
+		standby, gone := r.Status().Live.Other(), 10+i
+		r.do(client.Delete("accounts", gone))
+		r.Must("verify")
+		r.write(standby, 1, new(-1))
+		r.write(standby, 2, nil)
+		r.write(standby, 999, new(0))
+		r.write(standby, gone, new(gone))
+		r.write(standby, 5, new(6))
+		r.write(standby, 6, new(5))
+		r.awaitDrift(mismatches{
+			"[1]": plan.Different, "[2]": plan.Missing, "[999]": plan.Extra, fmt.Sprintf("[%d]", gone): plan.Extra,
+			"[5]": plan.Different, "[6]": plan.Different,
+		})
+		r.Refused("6 mismatched keys", verb)
+		r.Must("repair")
+		r.Must("verify", "--full")
+		switchOver(r.t, r.Cluster, verb)
+	}
+}
+
+func TestProofFindsEachKindOfDriftInTheBuiltInEngines(t *testing.T) {
+	startBuiltIn(t, "").driftBothWays()
+}
+
+func TestScrubFindsSilentDamageOnTheStandby(t *testing.T) {
+	r := startBuiltIn(t, "")
+	r.keepHot()
+	for _, verb := range []string{"cutover", "rollback"} {
+		r.Ready()
+		standby := r.Status().Live.Other()
+		r.tamper(standby, 1, new(-1), "--silent")
+		r.tamper(standby, 2, nil, "--silent")
+		r.tamper(standby, 999, new(0), "--silent")
+		// The search goes on after a crash.
+		control := r.Role("control")[0]
+		check(t, control.Kill(), control.Start())
+		r.awaitDrift(mismatches{"[1]": plan.Different, "[2]": plan.Missing, "[999]": plan.Extra})
+		r.Refused("of the "+string(standby)+" had silent damage", "verify")
+		r.Must("repair")
+		r.Must("verify", "--full")
+		switchOver(t, r.Cluster, verb)
+	}
+}
+
+func TestRepairDoesNotSpreadTheLiveSidesDamage(t *testing.T) {
+	r := startBuiltIn(t, "")
+	for i, verb := range []string{"cutover", "rollback"} {
+		r.Ready()
+		live, id := r.Status().Live, 1+2*i
+		r.tamper(live, id, new(-1), "--silent")
+		r.tamper(live, id+1, nil, "--silent")
+		// The sweep will often be ahead of the scrub.
+		r.Refused("2 mismatched keys", "verify", "--full")
+		r.Refused("the "+string(live)+", which is live, is the damaged side", "repair")
+		r.Refused("only good copy", verb)
+		r.do(client.Put("accounts", client.Values{"balance": id}, id))
+		r.awaitDrift(mismatches{fmt.Sprintf("[%d]", id+1): plan.Extra})
+		r.Must("repair", "--accept-damage")
+		switchOver(t, r.Cluster, verb)
+	}
+}
+
+func TestScrubMendsAReplicaFromASoundOne(t *testing.T) {
+	r := startBuiltIn(t, "", "--replicas", "3", "--source-nodes", "1", "--target-shards", "1")
+	r.Ready()
+	r.tamper(side.Target, 1, new(-1), "--silent")
+	clitest.Eventually(t, "the finding", func() bool { return len(r.Status().Damage) > 0 })
+	r.Must("repair")
+	r.Must("verify", "--full")
+	if finding := r.Status().Damage[0]; finding.Side != side.Target || !slices.Contains(finding.Keys, "[1]") {
+		t.Errorf("the finding is %+v", finding)
+	}
+}
+
+func TestReportHasWhatAnAuditorNeeds(t *testing.T) {
+	r := startBuiltIn(t, "")
+	r.Ready()
+	r.write(side.Target, 1, nil)
+	path := filepath.Join(t.TempDir(), "proof.json")
+	r.Refused("1 mismatched key", "verify", "--report", path)
+	var report struct {
+		api.ProofReport
+		Mismatches []api.Mismatch
+	}
+	check(t, json.Unmarshal(must(os.ReadFile(path))(t), &report))
+	if table := report.Tables[0]; table.Rows != proofAccounts || table.Keys != proofAccounts || table.RowsFrom != side.Source || table.Finished.Before(table.Started) {
+		t.Errorf("the table's counts are %+v", table)
+	}
+	if report.Positions[side.Source][0].Commit == 0 || len(report.Positions[side.Target]) != 2 || len(report.Scrub) != 2 || len(report.Unseen) == 0 ||
+		report.By == "" || report.URLs[side.Source] != r.Source || len(report.Mismatches) != 1 || string(report.Mismatches[0].Key) != "[1]" {
+		t.Errorf("the report is %+v", report)
+	}
+	r.Refused("write the report", "verify", "--report", filepath.Join(path, "below"))
+}
+
+func TestTheCapHoldsTheCopyAndStatusSaysWhy(t *testing.T) {
+	r := startBuiltIn(t, "max_rate: 1\nmax_slowdown: 25%\n")
+	r.keepHot()
+	clitest.Eventually(t, "the traffic, the hot key and every role in the status", func() bool {
+		s := r.Status()
+		return s.Production.Writes.P99Seconds > 0 && len(s.HotKeys) > 0 && string(s.HotKeys[0].Key) == fmt.Sprintf("[%d]", hotAccount) &&
+			slices.ContainsFunc(s.Nodes, func(n api.Node) bool { return n.Role == "control" })
+	})
+	if s := r.Status(); s.Ready || s.Throttle.BytesPerSecond != 1 || s.Throttle.MaxSlowdownPercent != 25 || !strings.Contains(s.Throttle.Reason, "cap") {
+		t.Fatalf("under a cap of a byte a second: ready %v, %+v", s.Ready, s.Throttle)
+	}
+	r.Must("throttle", "--max-rate", "0", "--max-slowdown", "off")
+	r.Ready()
+	if s := r.Status(); s.Throttle.BytesPerSecond != 0 || s.Throttle.MaxSlowdownPercent != 0 || !strings.Contains(s.History[0].By, "@") {
+		t.Errorf("with no limit: %+v, after %+v", s.Throttle, s.History[0])
+	}
+}
+
+// outgrowTheLog pauses the migration and writes until it lets go of the log.
+func (r *proofRig) outgrowTheLog(write func()) {
+	r.Ready()
+	r.Must("pause")
+	clitest.Eventually(r.t, "the halt", func() bool { write(); return r.Status().Phase == api.Halted })
+	r.Refused("max_retained_log", "wait", "--for", "ready")
+	clitest.Eventually(r.t, "the log to be let go", func() bool { s := r.Status(); return s.RetainedLogBytes <= s.MaxRetainedLogBytes })
+	r.Must("resume")
+	r.Must("recopy")
+	r.Ready()
+	r.Must("verify", "--full")
+}
+
+func TestTheRetainedLogIsCapped(t *testing.T) {
+	r := startBuiltIn(t, "max_retained_log: 200kB\n")
+	for _, verb := range []string{"cutover", "rollback"} {
+		r.outgrowTheLog(func() {
+			r.do(slices.Repeat([]client.Op{client.Add("accounts", client.Values{"balance": 1}, hotAccount)}, 500)...)
+			for id := 1; id < proofAccounts; id++ {
+				r.app.Submit([]client.Op{client.Add("accounts", client.Values{"balance": 1}, id)}, func(client.Result, error) {})
+			}
+		})
+		switchOver(t, r.Cluster, verb)
+	}
+}
