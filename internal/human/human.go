@@ -44,7 +44,7 @@ func Duration(seconds float64) string {
 		return fmt.Sprintf("%.0f ms", seconds*1000)
 	case seconds < 59.95:
 		return fmt.Sprintf("%.1f s", seconds)
-	case seconds < 600:
+	case seconds < 300:
 		return fmt.Sprintf("%.0f s", seconds)
 	case seconds < 2*3600:
 		return fmt.Sprintf("%.0f min", seconds/60)

@@ -39,7 +39,7 @@ func speed(bytesPerSecond float64) string { return human.Size(bytesPerSecond) + 
 // span is a part of a message: either prose, or a command that it quotes.
 type span struct{ Text, Command string }
 
-var quotedCommand = regexp.MustCompile("(?s)(.*?)(?:`(tidemark [^`]*)`|$)")
+var quotedCommand = regexp.MustCompile("(?s)(.*?)(?:`(tidemark [a-z -]+)`|$)")
 
 func spansOf(message string) (spans []span) {
 	for _, match := range quotedCommand.FindAllStringSubmatch(message, -1) {

@@ -1,0 +1,43 @@
+package docs
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/testbed/mongotest"
+	"github.com/tidemark/tidemark/internal/testbed/pgtest"
+)
+
+func TestOneCheckGivesEveryFix(t *testing.T) {
+	t.Parallel()
+	pg, target := pgtest.New(t), mongotest.New(t, mongotest.Options{}).Database(t)
+	pg.MustExec(t, pgtest.Admin, `CREATE ROLE newcomer LOGIN PASSWORD '`+pgtest.Password+`'; CREATE ROLE other;
+		CREATE SCHEMA "Odd name" AUTHORIZATION other;
+		CREATE TABLE "Odd name".keyless (n int); ALTER TABLE "Odd name".keyless OWNER TO other`)
+	pg.MustExec(t, pgtest.App, `CREATE TABLE fine (id int PRIMARY KEY);
+		CREATE UNLOGGED TABLE scratch (n int);
+		CREATE TABLE nameless (id int PRIMARY KEY); ALTER TABLE nameless REPLICA IDENTITY NOTHING;
+		CREATE TABLE guarded (id int PRIMARY KEY); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "m.yaml"), fmt.Appendf(nil, "name: x\nsource: {url: %q, app_users: [payments]}\ntarget: {url: %q, app_users: [payments]}",
+		pg.URL("newcomer"), target.MigratorURL), 0o600))
+	output, err := shell(dir, "tidemark check -f m.yaml --json").Output()
+	var report api.CheckReport
+	if must(t, json.Unmarshal(output, &report)); err == nil {
+		t.Fatal("the check passed")
+	}
+	for _, problem := range report.Problems {
+		if !problem.Warning {
+			t.Logf("%s: %s\n%s", problem.Table, problem.Text, problem.Fix)
+			pg.MustExec(t, pgtest.Admin, problem.Fix)
+		}
+	}
+	if text := run(t, dir, "tidemark check -f m.yaml"); !strings.Contains(text, "5 tables") {
+		t.Errorf("after the fixes:\n%s", text)
+	}
+}
