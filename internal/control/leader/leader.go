@@ -56,7 +56,9 @@ type Leader struct {
 	handedOut time.Time
 
 	saving, switching, revising lock
-	retained                    retention
+	// preparing keeps an abort from cleaning up ahead of the start that it cuts short.
+	preparing lock
+	retained  retention
 	// rehearsed is the latest try of the way back.
 	rehearsed atomic.Pointer[rehearsal]
 }
@@ -87,7 +89,7 @@ func New(ctx context.Context, s *steward.Steward, term *records.Term) (*Leader, 
 	l := &Leader{
 		steward: s, term: term, board: schedule.NewBoard(term.Number, saved),
 		faults: make(chan schedule.Fault, waitingFaults), errands: make(chan func(context.Context)),
-		saving: make(lock, 1), switching: make(lock, 1), revising: make(lock, 1),
+		saving: make(lock, 1), switching: make(lock, 1), revising: make(lock, 1), preparing: make(lock, 1),
 	}
 	l.court.init(term)
 	l.governor.traffic = noTraffic()
