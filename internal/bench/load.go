@@ -14,15 +14,29 @@ type LoadReport struct {
 	Traffic ledger.Window `json:"traffic"`
 }
 
-// Load runs traffic for a while, whatever others do to the cluster, and checks it.
-func Load(ctx context.Context, c *Cluster, w Workload, period time.Duration, say Narrator) *LoadReport {
+// Load runs traffic until a period after some switches, which others make, and checks it.
+func Load(ctx context.Context, c *Cluster, w Workload, switches int, period time.Duration, say Narrator) *LoadReport {
 	report := &LoadReport{}
 	play(ctx, c, w, say, &report.Outcome, func(r *run) error {
-		say("Running traffic for %v.", period)
+		say("Running traffic.")
 		r.load.Start(ctx)
-		err := retry.Sleep(ctx, period)
+		err := r.awaitSwitches(ctx, switches)
+		if err == nil {
+			err = retry.Sleep(ctx, period)
+		}
 		report.Traffic = r.load.Window()
 		return err
 	})
 	return report
+}
+
+func (r *run) awaitSwitches(ctx context.Context, switches int) error {
+	route, err := r.app.Route(ctx)
+	for err == nil && switches > 0 {
+		before := route
+		if route, err = r.app.NextRoute(ctx, before); route.Live != before.Live {
+			switches--
+		}
+	}
+	return err
 }

@@ -51,6 +51,7 @@ type run struct {
 	*Operator
 	outcome *Outcome
 	data    *ledger.Dataset
+	app     *client.Client
 	load    *ledger.Load
 	sides   map[side.Role]side.Side
 }
@@ -92,12 +93,11 @@ func (r *run) play(ctx context.Context, scenario func(*run) error) (err error) {
 	if err := r.restore(ctx); err != nil {
 		return fmt.Errorf("generating the ledger: %w", err)
 	}
-	gateways, err := client.Dial(ctx, client.Config{Gateways: r.Gateways, TLS: r.Network.TLS()})
-	if err != nil {
+	if r.app, err = client.Dial(ctx, client.Config{Gateways: r.Gateways, TLS: r.Network.TLS()}); err != nil {
 		return err
 	}
-	defer gateways.Close()
-	if r.load, err = ledger.NewLoad(gateways, r.data, w.Traffic); err != nil {
+	defer r.app.Close()
+	if r.load, err = ledger.NewLoad(r.app, r.data, w.Traffic); err != nil {
 		return err
 	}
 	if err = errors.Join(scenario(r), r.load.Stop(ctx)); err == nil {
