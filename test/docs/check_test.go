@@ -20,7 +20,7 @@ func TestOneCheckGivesEveryFix(t *testing.T) {
 		CREATE SCHEMA "Odd name" AUTHORIZATION other;
 		CREATE TABLE "Odd name".keyless (n int); ALTER TABLE "Odd name".keyless OWNER TO other`)
 	pg.MustExec(t, pgtest.App, `CREATE TABLE fine (id int PRIMARY KEY);
-		CREATE UNLOGGED TABLE scratch (n int);
+		CREATE UNLOGGED TABLE scratch (id int);
 		CREATE TABLE nameless (id int PRIMARY KEY); ALTER TABLE nameless REPLICA IDENTITY NOTHING;
 		CREATE TABLE guarded (id int PRIMARY KEY); ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY`)
 	dir := t.TempDir()
@@ -33,7 +33,6 @@ func TestOneCheckGivesEveryFix(t *testing.T) {
 	}
 	for _, problem := range report.Problems {
 		if !problem.Warning {
-			t.Logf("%s: %s\n%s", problem.Table, problem.Text, problem.Fix)
 			pg.MustExec(t, pgtest.Admin, problem.Fix)
 		}
 	}

@@ -27,6 +27,7 @@ var (
 type facts struct {
 	// searchPath is the session's own, which the queries here do not use.
 	searchPath []string
+	user       string
 	tables     []*tableFacts
 	types      map[uint32]typeFacts
 }
@@ -37,6 +38,8 @@ type tableFacts struct {
 	IsPartition, Inherits bool
 	// HidesRows says that row-level security applies to this user.
 	HidesRows bool
+	// Stranger is its owner, quoted, unless this user has the owner's rights.
+	Stranger string
 
 	attributes []attributeFacts
 	indexes    []indexFacts
@@ -124,10 +127,10 @@ func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts,
 	return f, pgx.BeginTxFunc(ctx, pool, options, func(tx pgx.Tx) error {
 		var prepared bool
 		err := tx.QueryRow(ctx, `
-			SELECT current_schemas(true)::text[], EXISTS (
+			SELECT current_schemas(true)::text[], current_user::text, EXISTS (
 				SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 				WHERE n.nspname = '_tidemark' AND c.relname = 'unlogged_changes' AND has_table_privilege(c.oid, 'SELECT'))`,
-		).Scan(&f.searchPath, &prepared)
+		).Scan(&f.searchPath, &f.user, &prepared)
 		if err != nil {
 			return err
 		}

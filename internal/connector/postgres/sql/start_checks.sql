@@ -15,7 +15,7 @@ WHERE rolcanlogin AND NOT rolsuper AND rolname <> current_user AND rolname <> AL
   AND EXISTS (SELECT FROM members WHERE has_table_privilege(r.oid, member, 'INSERT, UPDATE, DELETE, TRUNCATE'))
 UNION ALL
 SELECT 'the server sets no limit on the log that a slot keeps, so its disk can fill if every Tidemark node is down',
-       'ALTER SYSTEM SET max_slot_wal_keep_size to what the disk can spare', true
+       'ALTER SYSTEM SET max_slot_wal_keep_size = ''100GB''; SELECT pg_reload_conf(); -- or what the disk can spare', true
 WHERE current_setting('max_slot_wal_keep_size') = '-1'
 UNION ALL
 SELECT 'the server has standbys, and promoting one would lose the log''s position, so that everything is copied again',

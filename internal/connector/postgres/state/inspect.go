@@ -71,7 +71,8 @@ func (s State) StuckGrants(ctx context.Context, tables []uint32, users []string)
 		FROM (`+readGrantsQuery+`) AS g,
 		LATERAL (SELECT CASE kind WHEN 'TABLE' THEN object::regclass::text ELSE object::regprocedure::text END,
 		                CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END) AS names (name, who)
-		WHERE obstacle IS NOT NULL ORDER BY 2`, members, users)
+		-- The standing checks name the owners of the tables themselves.
+		WHERE obstacle IS NOT NULL AND NOT (obstacle = 'not owner' AND kind = 'TABLE' AND object = ANY ($1::oid[])) ORDER BY 2`, members, users)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[side.Problem])
 }
 
