@@ -2,7 +2,9 @@
 package etcdlog
 
 import (
+	"errors"
 	"log/slog"
+	"net"
 
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
@@ -26,8 +28,11 @@ func (c core) Check(entry zapcore.Entry, checked *zapcore.CheckedEntry) *zapcore
 func (core) Write(entry zapcore.Entry, fields []zapcore.Field) error {
 	attributes := []any{"from", "etcd"}
 	for _, field := range fields {
-		if field.Type == zapcore.ErrorType {
-			attributes = append(attributes, field.Key, field.Interface)
+		if err, ok := field.Interface.(error); ok {
+			if errors.Is(err, net.ErrClosed) {
+				return nil // Every clean stop reports its listener so.
+			}
+			attributes = append(attributes, field.Key, err)
 		}
 	}
 	slog.Error(entry.Message, attributes...)

@@ -62,8 +62,8 @@ func (o *Observer) record(at time.Time, status api.Status) {
 		sample.ChangesPerSecond = perSecond(status.Replay.Changes, last.Replay.Changes)
 		sample.WritesPerSecond = perSecond(status.Replay.Writes, last.Replay.Writes)
 	}
-	samples := append(last.Samples[max(len(last.Samples)+1-maxSamples, 0):], sample)
-	o.view.Store(&page.View{Node: last.Node, At: at, Status: status, Samples: samples})
+	kept := last.Samples[max(len(last.Samples)+1-maxSamples, 0):]
+	o.view.Store(&page.View{Node: last.Node, At: at, Status: status, Samples: append(kept, sample)})
 }
 
 // Handler serves the page, /metrics and /readyz.
