@@ -111,21 +111,30 @@ func TestDoubleAppliedAddIsCaught(t *testing.T) {
 	}
 }
 
+// A lost add must show whether it is the last write to its key or later ones cover it.
 func TestLostHotAddIsCaught(t *testing.T) {
-	r, traffic := newRig(t), usualTraffic()
-	traffic.HotFraction = 1
-	l := r.load(traffic)
-	r.burst(l, 200)
-	r.wantClean(r.audit(l, false))
-	r.inject(func(txn side.Txn, execute func(side.Txn) side.Outcome) side.Outcome {
-		outcome := execute(side.Txn{{Kind: record.Get, Table: txn[0].Table, Key: txn[0].Key}})
-		if outcome.Err == nil {
-			outcome.Rows[0], outcome.Err = txn[0].Apply(outcome.Rows[0])
-		}
-		return outcome
-	})
-	r.burst(l, 1)
-	r.wantOnly(r.audit(l, false), Stale)
+	for name, changes := range map[string]int64{"last": 1, "covered": 200} {
+		t.Run(name, func(t *testing.T) {
+			r, traffic := newRig(t), usualTraffic()
+			traffic.HotFraction = 1
+			l := r.load(traffic)
+			r.burst(l, 200)
+			r.wantClean(r.audit(l, false))
+			var done atomic.Bool
+			r.inject(func(txn side.Txn, execute func(side.Txn) side.Outcome) side.Outcome {
+				if done.Swap(true) {
+					return execute(txn)
+				}
+				outcome := execute(side.Txn{{Kind: record.Get, Table: txn[0].Table, Key: txn[0].Key}})
+				if outcome.Err == nil {
+					outcome.Rows[0], outcome.Err = txn[0].Apply(outcome.Rows[0])
+				}
+				return outcome
+			})
+			r.burst(l, changes)
+			r.wantOnly(r.audit(l, false), Stale)
+		})
+	}
 }
 
 func TestTornTransactionIsCaught(t *testing.T) {

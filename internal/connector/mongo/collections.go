@@ -109,12 +109,14 @@ func (s *Side) collectionProblems(ctx context.Context, owned []string) ([]side.P
 	var problems []side.Problem
 	for _, t := range s.config.Tables {
 		entry, exists := catalog[t.Collection]
-		if !exists || slices.Contains(owned, t.Collection) {
+		if !exists {
 			continue
 		}
-		fault, err := s.collectionOf(t).obstacle(ctx, entry)
-		if err != nil {
-			return nil, err
+		fault := entry.obstacle()
+		if fault == "" && !slices.Contains(owned, t.Collection) {
+			if fault, err = s.obstacle(ctx, s.collectionOf(t), entry); err != nil {
+				return nil, err
+			}
 		}
 		if fault != "" {
 			problems = append(problems, side.Problem{
@@ -126,18 +128,34 @@ func (s *Side) collectionProblems(ctx context.Context, owned []string) ([]side.P
 	return problems, nil
 }
 
-func (c *collection) obstacle(ctx context.Context, entry catalogEntry) (string, error) {
+// obstacle says why the collection can never hold a table.
+func (e catalogEntry) obstacle() string {
 	switch {
-	case entry.Type != "collection":
-		return "is a " + entry.Type, nil
-	case entry.Options.Capped:
-		return "is capped", nil
-	case entry.Options.Collation != nil:
-		return "has a collation, under which different keys can be equal", nil
+	case e.Type != "collection":
+		return "is a " + e.Type
+	case e.Options.Capped:
+		return "is capped"
+	case e.Options.Collation != nil:
+		return "has a collation, under which different keys can be equal"
 	}
+	return ""
+}
+
+func (c *collection) holdsRows(ctx context.Context) (bool, error) {
 	count, err := c.find(ctx, doc(), 1, idOnly, func(record.Key, bson.Raw) {})
-	if err != nil || count > 0 {
+	return count > 0, err
+}
+
+// obstacle says why a collection that someone else made cannot take a copy.
+func (s *Side) obstacle(ctx context.Context, c *collection, entry catalogEntry) (string, error) {
+	if holdsRows, err := c.holdsRows(ctx); err != nil || holdsRows {
 		return "is not empty", err
+	}
+	if entry.Options.Validator != nil {
+		return "has a validator, which could refuse the copy's markers", nil
+	}
+	if fault, err := s.shardingObstacle(ctx, c); err != nil || fault != "" {
+		return fault, err
 	}
 	indexes, err := c.Indexes().ListSpecifications(ctx)
 	for _, index := range indexes {
@@ -146,6 +164,21 @@ func (c *collection) obstacle(ctx context.Context, entry catalogEntry) (string, 
 		}
 	}
 	return "", err
+}
+
+func (s *Side) shardingObstacle(ctx context.Context, c *collection) (string, error) {
+	if !s.sharded() {
+		return "", nil
+	}
+	found, err := s.db.Aggregate(ctx, bson.A{doc("$listClusterCatalog", doc()), doc("$match", doc("ns", s.db.Name()+"."+c.Name(), "sharded", true))})
+	entries, err := all[struct {
+		Key bson.D `bson:"shardKey"`
+	}](ctx, found, err)
+	sameField := func(a, b bson.E) bool { return a.Key == b.Key }
+	if len(entries) == 0 || !c.table.HasUniqueIndex() && slices.EqualFunc(entries[0].Key, c.shardKey(), sameField) {
+		return "", err
+	}
+	return fmt.Sprintf("is sharded on %v, under which MongoDB cannot keep the table's keys or unique values apart", entries[0].Key), nil
 }
 
 func (s *Side) shellDB() string { return fmt.Sprintf("db.getSiblingDB(%q)", s.db.Name()) }

@@ -30,6 +30,7 @@ const (
 	codeParallelArrays      = 171
 	codeStreamFatal         = 280
 	codeHistoryLost         = 286
+	codeOtherCollection     = 361
 	codeTooLargeForCache    = 388
 	codeTooLarge            = 10334
 	codeDuplicateKey        = 11000

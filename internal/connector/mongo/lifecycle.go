@@ -35,7 +35,17 @@ func (s *Side) Prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	st, err := s.changeState(ctx, func(st *state) error { return s.begin(st, users) })
+	if v.Revision == 0 {
+		if err := s.createState(ctx, users); err != nil {
+			return err
+		}
+	}
+	st, err := s.changeState(ctx, func(st *state) error {
+		if st.Revision == 0 || st.Migration != s.config.Migration && st.Revision != v.Revision {
+			return errOtherMigration // what Check saw is no longer so
+		}
+		return s.begin(st, users)
+	})
 	if err != nil {
 		return err
 	}
@@ -96,8 +106,8 @@ func (s *Side) enrol(ctx context.Context, st *state, tables []*record.Table) err
 	if err != nil {
 		return err
 	}
-	if v.released() {
-		return errors.Join(side.ErrNotPrepared, s.returnRoles(ctx, v.Users))
+	if v.released() || v.Revision == 0 {
+		return errors.Join(side.ErrNotPrepared, s.returnRoles(ctx, st.Users))
 	}
 	if st.Step != side.Live {
 		if err := s.quiesce(ctx, st.Users); err != nil {
@@ -184,7 +194,7 @@ func (s *Side) strayRoles(ctx context.Context) ([]side.Problem, error) {
 	return problems, err
 }
 
-// Retire ends the migration. The state stays, to refuse its late calls.
+// Retire ends the migration.
 func (s *Side) Retire(ctx context.Context, live bool) error {
 	st, err := s.changeState(ctx, func(st *state) error {
 		if st.Revision == 0 || st.Migration != s.config.Migration {
@@ -206,7 +216,10 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 	if err := s.retireRoles(ctx, st); err != nil {
 		return err
 	}
-	return ignoringErr(s.tidy(ctx), errOtherMigration)
+	if err := s.tidy(ctx); err != nil || !st.released() {
+		return ignoringErr(err, errOtherMigration)
+	}
+	return s.dropState(ctx)
 }
 
 func ignoringErr(err, target error) error {

@@ -105,6 +105,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	}
 	settings := options.Client().SetAppName("tidemark").ApplyURI(config.URL).
 		SetReadPreference(readpref.Primary()).SetReadConcern(readconcern.Local()).SetWriteConcern(writeconcern.Majority())
+	settings.Timeout = nil // the URL's would end an index build; each call has its context
 	client, err := mongo.Connect(settings)
 	if err != nil {
 		return nil, fmt.Errorf("connect to MongoDB: %w", err)

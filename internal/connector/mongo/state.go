@@ -21,7 +21,7 @@ const (
 // as int64, which BSON has, and keep their bits.
 type state struct {
 	Format int `bson:"format"`
-	// Revision rises with every change, and is zero while nothing is stored.
+	// Revision starts at random and rises with every change. It is zero while nothing is stored.
 	Revision  int64          `bson:"revision"`
 	Migration string         `bson:"migration"`
 	Attempt   int64          `bson:"attempt"`
@@ -147,8 +147,8 @@ func (s *Side) addTo(v *view, raw bson.Raw) error {
 	return bson.Unmarshal(raw, &v.state)
 }
 
-// changeState stores what change makes of the state, unless it fails. It calls
-// change again if another process got there first.
+// changeState stores what change makes of the state, unless it fails, as it must
+// if none is stored. It calls change again if another process got there first.
 func (s *Side) changeState(ctx context.Context, change func(*state) error) (*state, error) {
 	// The write proves a plain read right. A refusal needs the read that proves itself.
 	for look, proven := s.readView, false; ; {
@@ -164,11 +164,11 @@ func (s *Side) changeState(ctx context.Context, change func(*state) error) (*sta
 			continue
 		}
 		st.Format, st.Revision = formatVersion, read+1
-		result, err := s.control.ReplaceOne(ctx, doc("_id", stateID, "revision", read), st, options.Replace().SetUpsert(read == 0))
-		if ignoring(err, codeDuplicateKey) != nil {
+		result, err := s.control.ReplaceOne(ctx, doc("_id", stateID, "revision", read), st)
+		if err != nil {
 			return nil, err
 		}
-		if err == nil && result.MatchedCount+result.UpsertedCount == 1 {
+		if result.MatchedCount == 1 {
 			return st, nil
 		}
 	}

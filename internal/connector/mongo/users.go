@@ -166,6 +166,13 @@ func (s *Side) userProblems(ctx context.Context, migrator userName) ([]side.Prob
 // which only roles of the admin database can.
 func (s *Side) roleProblems(ctx context.Context, user appUser) ([]side.Problem, error) {
 	var problems []side.Problem
+	if i := slices.IndexFunc(user.Roles, func(r roleName) bool { return r.DB != "admin" && r.DB != s.db.Name() }); i >= 0 {
+		problems = append(problems, side.Problem{
+			Text:    fmt.Sprintf("application user %s also works in the database %q, and the fence ends its cursors and transactions there too", user.Name, user.Roles[i].DB),
+			Fix:     "give the application a user for the migrated database alone",
+			Warning: true,
+		})
+	}
 	for _, role := range user.Roles {
 		if role.DB != "admin" {
 			continue

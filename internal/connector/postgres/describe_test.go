@@ -122,7 +122,7 @@ func TestCheckNamesEveryMissingPrivilege(t *testing.T) {
 	f.cutOver()
 	f.ok(f.apply(f.put("s.t", 1)))
 	f.move(side.Sealed, side.Live)
-	f.exec("REVOKE INSERT ON acct FROM payments")
+	f.exec("REVOKE INSERT ON acct FROM payments, newcomer")
 	f.require(f.side.Rehearse(f.ctx) != nil, "Rehearse passed though replay could not insert")
 }
 

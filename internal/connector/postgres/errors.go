@@ -34,12 +34,18 @@ var badValueReasons = map[string]string{
 // badValueClasses are data exceptions, broken constraints, limits, and errors that the user's own functions raise.
 var badValueClasses = []string{"22", "23", "54", "P0"}
 
+// vetoed reports whether a user's function raised the error, under a code that does not ask for a retry.
+func vetoed(failure *pgconn.PgError) bool {
+	return failure.Routine == "exec_stmt_raise" && !slices.Contains([]string{"40", "TM"}, failure.Code[:2])
+}
+
 // withoutValues translates the error of a statement that was given row values.
 func withoutValues(err error) error {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	switch {
 	case !ok:
 		return err
+	case vetoed(failure):
 	case failure.Code == state.UndefinedTable || failure.Code == state.UndefinedColumn:
 		return fmt.Errorf("%w: %s", catalog.ErrChanged, failure.Message)
 	// The input functions of tsvector and jsonpath report bad text as a syntax error, with no position in the statement.

@@ -165,7 +165,8 @@ func TestRetiredFenceStaysUntilItIsLiftedByHand(t *testing.T) {
 	f.ok(f.side.Retire(f.ctx, false))
 	f.want(leftovers, "_tidemark tidemark_fence")
 	app.refused(denied, "SELECT FROM acct")
-	app.refused(retryable, "INSERT INTO acct VALUES (0)")
+	app.refused(denied, "INSERT INTO acct VALUES (0)")
+	app.refused(retryable, "GRANT ALL ON acct TO payments; INSERT INTO acct VALUES (0)")
 	f.config.Migration = "m2"
 	next := f.open()
 	problems, err := next.Check(f.ctx)

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -43,8 +46,10 @@ var sessionSettings = map[string]string{
 	"default_transaction_read_only": "off",
 	// A process that stalls in a transaction must not hold its locks or its snapshot for long.
 	"idle_in_transaction_session_timeout": "10s",
+	"idle_session_timeout":                "0",
 	"jit":                                 "off",
 	"lock_timeout":                        "0",
+	"quote_all_identifiers":               "off",
 	"row_security":                        "off", // fail rather than hide rows
 	"statement_timeout":                   "0",
 }
@@ -60,28 +65,57 @@ var byKeySettings = map[string]string{
 	"max_parallel_workers_per_gather": "0",
 }
 
-func openPools(ctx context.Context, url string) (*pools, error) {
+// adjustSession has the settings that depend on the server: transaction_timeout came with PostgreSQL 17.
+const adjustSession = `
+	SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off';
+	SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'`
+
+// strayPassword matches a URL whose password has an unescaped @ or /. The driver
+// would take the rest of it for a host or a database, and name that in its errors.
+var strayPassword = regexp.MustCompile(`^[^:]*://[^?]*[@/][^?]*@`)
+
+// pin overrides settings. The server ignores the case of their names, and the driver sends them in any order.
+func pin(config *pgxpool.Config, settings map[string]string) {
+	for name, value := range settings {
+		maps.DeleteFunc(config.ConnConfig.RuntimeParams, func(given, _ string) bool { return strings.EqualFold(given, name) })
+		config.ConnConfig.RuntimeParams[name] = value
+	}
+}
+
+func parseURL(url string) (*pgxpool.Config, error) {
+	if strayPassword.MatchString(url) {
+		return nil, errors.New("the PostgreSQL URL is malformed: write @ as %40 and / as %2F in the user, password and database")
+	}
 	config, err := pgxpool.ParseConfig(url)
 	if err != nil {
 		// The parser's own error quotes the URL, and cannot find the password in every malformed one.
 		return nil, errors.New("the PostgreSQL URL is malformed, or names a certificate file that cannot be read")
 	}
-	standbys := config.ConnConfig.RuntimeParams[standbysParameter]
-	delete(config.ConnConfig.RuntimeParams, standbysParameter)
 	config.MinConns, config.MinIdleConns = 0, 0
 	config.MaxConnIdleTime, config.HealthCheckPeriod = idleConnectionLife, time.Second
-	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
-		_, err := conn.Exec(ctx, "SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off'")
-		return err
+	config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
+	// These two hooks also run for the log's connection, which is in no pool.
+	config.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	config.ConnConfig.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		return conn.Exec(ctx, adjustSession).Close()
 	}
-	maps.Copy(config.ConnConfig.RuntimeParams, value.Settings)
-	maps.Copy(config.ConnConfig.RuntimeParams, sessionSettings)
+	pin(config, value.Settings)
+	pin(config, sessionSettings)
+	return config, nil
+}
 
+func openPools(ctx context.Context, url string) (*pools, error) {
+	config, err := parseURL(url)
+	if err != nil {
+		return nil, err
+	}
+	standbys := config.ConnConfig.RuntimeParams[standbysParameter]
+	delete(config.ConnConfig.RuntimeParams, standbysParameter)
 	open := func(config *pgxpool.Config, size int32, settings ...map[string]string) *pgxpool.Pool {
 		config = config.Copy()
 		config.MaxConns = size
 		for _, more := range settings {
-			maps.Copy(config.ConnConfig.RuntimeParams, more)
+			pin(config, more)
 		}
 		pool, poolErr := pgxpool.NewWithConfig(ctx, config)
 		err = errors.Join(err, poolErr)

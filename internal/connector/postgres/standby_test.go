@@ -80,3 +80,26 @@ func TestLogGoesOnAfterAPromotionWithAFailoverSlot(t *testing.T) {
 	standby.move(side.Frozen)
 	standby.session(pgtest.App).refused(retryable, "DELETE FROM acct")
 }
+
+func TestURLThatListsAStandbyFirstReachesThePrimary(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.config.URL = strings.Replace(f.config.URL, "@", fmt.Sprint("@127.0.0.1:", f.server.NewStandby(t, "standby").Port, ","), 1)
+	f.side = f.open()
+	f.exec("DELETE FROM acct WHERE id = 1")
+	f.require(len(f.scan("acct")) == 999 && len(f.changes(f.start)) == 1, "a commit was missed")
+}
+
+// A promoted server has its slot marked for failover, and need not hold readers back for its own standbys.
+func TestSlotStopsFailingOverWhenReadersCanPassTheStandbys(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	if f.text("current_setting('server_version_num')::int < 170000") == "true" {
+		t.Skip("failover slots came with PostgreSQL 17")
+	}
+	name := f.text("SELECT slot_name FROM pg_replication_slots")
+	f.admin("SELECT pg_drop_replication_slot('" + name + "')")
+	f.admin("SELECT pg_create_logical_replication_slot('" + name + "', 'pgoutput', failover => true)")
+	f.openLog(f.head())
+	f.want("SELECT failover FROM pg_replication_slots", "false")
+}

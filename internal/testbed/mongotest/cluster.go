@@ -38,6 +38,8 @@ type Options struct {
 	ParentDir string
 	// NoAuth turns access control off.
 	NoAuth bool
+	// Standalone runs one server outside any replica set. It needs NoAuth.
+	Standalone bool
 	// Args are added to the command line of each mongod that holds data.
 	Args []string
 }

@@ -36,9 +36,11 @@ func (c *Cluster) newSet(name string, members int, args ...string) (*ReplicaSet,
 		if err := os.Mkdir(dir, 0o700); err != nil {
 			return nil, err
 		}
-		p, err := c.newProcess("mongod", member, append([]string{
-			"--replSet", name, "--dbpath", dir, "--wiredTigerCacheSizeGB", fmt.Sprint(c.options.CacheGiB),
-		}, args...)...)
+		own := []string{"--dbpath", dir, "--wiredTigerCacheSizeGB", fmt.Sprint(c.options.CacheGiB)}
+		if !c.options.Standalone {
+			own = append(own, "--replSet", name)
+		}
+		p, err := c.newProcess("mongod", member, append(own, args...)...)
 		if err != nil {
 			return nil, err
 		}
@@ -56,7 +58,7 @@ func (s *ReplicaSet) start(ctx context.Context) error {
 		group.Go(func() error { return p.Start(starting) })
 		members = append(members, bson.M{"_id": i, "host": p.Addr})
 	}
-	if err := group.Wait(); err != nil {
+	if err := group.Wait(); err != nil || s.cluster.options.Standalone {
 		return err
 	}
 	config := bson.M{

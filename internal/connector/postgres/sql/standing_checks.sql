@@ -4,8 +4,6 @@ WITH me AS (SELECT * FROM pg_roles WHERE rolname = current_user),
 apps AS (SELECT name, r.* FROM pg_catalog.unnest($2::text[]) AS name LEFT JOIN pg_roles r ON r.rolname = name),
 tables AS (SELECT c.*, root = member AS is_root FROM members JOIN pg_class c ON c.oid = member)
 
-SELECT 'the server is a standby', 'give the URL of the primary', false WHERE pg_is_in_recovery()
-UNION ALL
 SELECT 'wal_level is not logical', 'ALTER SYSTEM SET wal_level = logical, and restart the server', false
 WHERE current_setting('wal_level') <> 'logical'
 UNION ALL
@@ -43,9 +41,11 @@ SELECT DISTINCT format('the migration''s user may not use the schema %s', relnam
 FROM tables WHERE NOT has_schema_privilege(relnamespace, 'USAGE')
 UNION ALL
 SELECT DISTINCT format('the migration''s user may not move the sequence %s past replayed rows', seqrelid::regclass),
-       format('GRANT SELECT, UPDATE ON SEQUENCE %s TO %I', seqrelid::regclass, current_user), false
-FROM pg_sequence
-WHERE NOT (has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'UPDATE')) AND seqrelid IN (
+       CASE WHEN usable THEN format('GRANT %s TO %I', relowner::regrole, current_user)
+            ELSE format('GRANT SELECT, UPDATE ON SEQUENCE %s TO %I', seqrelid::regclass, current_user) END, false
+FROM pg_sequence JOIN pg_class ON oid = seqrelid,
+     LATERAL (SELECT has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'UPDATE')) AS rights (usable)
+WHERE NOT (usable AND (seqcache = 1 OR pg_has_role(relowner, 'USAGE'))) AND seqrelid IN (
     SELECT refobjid FROM pg_depend d JOIN pg_attrdef a ON (d.classid, d.objid) = (a.tableoid, a.oid) JOIN tables t ON t.oid = a.adrelid
     UNION SELECT objid FROM pg_depend d JOIN tables t ON (d.refclassid, d.refobjid) = ('pg_class'::regclass, t.oid))
 UNION ALL

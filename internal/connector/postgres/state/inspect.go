@@ -57,18 +57,18 @@ func (s State) Settle(ctx context.Context, tables []uint32) error {
 	})
 }
 
-// StuckGrants describes the grants through which users can read these tables, and which closing the side could not revoke.
+// StuckGrants describes the grants through which users can read or write these tables, and which closing the side could not revoke.
 func (s State) StuckGrants(ctx context.Context, tables []uint32, users []string) ([]side.Problem, error) {
 	members, err := collect[uint32](ctx, s, "SELECT member FROM ("+membersQuery+") AS m", tables)
 	if err != nil {
 		return nil, err
 	}
 	rows, _ := s.Pool.Query(ctx, `
-		SELECT DISTINCT '', format('%s lets %s read the tables, and the fence could not revoke that: %s', name, who, CASE obstacle
+		SELECT DISTINCT '', format('%s lets %s use the tables, and the fence could not revoke that: %s', name, who, CASE obstacle
 		           WHEN 'not owner' THEN 'the migration''s user does not own it' ELSE 'it was not granted by the owner' END),
 		       CASE obstacle WHEN 'not owner' THEN format('GRANT its owner TO %I, or REVOKE ALL ON %s %s FROM %s', current_user, kind, name, who)
-		           ELSE format('revoke it as its grantor, and then as the owner: GRANT SELECT ON %s TO %s', name, who) END, false
-		FROM (`+readGrantsQuery+`) AS g,
+		           ELSE format('revoke it as its grantor, and then as the owner: GRANT %s ON %s TO %s', array_to_string(privileges, ', '), name, who) END, false
+		FROM (`+appGrantsQuery+`) AS g,
 		LATERAL (SELECT CASE kind WHEN 'TABLE' THEN object::regclass::text ELSE object::regprocedure::text END,
 		                CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END) AS names (name, who)
 		-- The standing checks name the owners of the tables themselves.

@@ -15,8 +15,8 @@ import (
 var (
 	//go:embed sql/members.sql
 	membersQuery string
-	//go:embed sql/read_grants.sql
-	readGrantsQuery string
+	//go:embed sql/app_grants.sql
+	appGrantsQuery string
 	//go:embed sql/tables.sql
 	tablesScript string
 	//go:embed sql/access.sql
@@ -47,9 +47,9 @@ func installScript() string {
 		COMMENT ON SCHEMA _tidemark IS '` + format + `';
 		CREATE FUNCTION _tidemark.members_of(oid[]) RETURNS TABLE (root oid, member oid)
 		LANGUAGE sql STABLE AS $$` + membersQuery + `$$;
-		CREATE FUNCTION _tidemark.read_grants(oid[], text[])
-		RETURNS TABLE (kind text, object oid, attnum int2, grantee oid, grantable boolean, obstacle text)
-		LANGUAGE sql STABLE AS $$` + readGrantsQuery + `$$;` +
+		CREATE FUNCTION _tidemark.app_grants(oid[], text[])
+		RETURNS TABLE (kind text, object oid, attnum int2, grantee oid, grantable boolean, privileges text[], obstacle text)
+		LANGUAGE sql STABLE AS $$` + appGrantsQuery + `$$;` +
 		tablesScript + accessScript + grantsScript + fenceScript + lifecycleScript
 }
 
@@ -124,6 +124,9 @@ func (s State) Vacant(ctx context.Context) error {
 // for a moment when no transaction is writing to each.
 func (s State) Enlist(ctx context.Context, tables []uint32) error {
 	if err := s.exec(ctx, "SELECT _tidemark.publish($1)", s.Migration); err != nil {
+		return err
+	}
+	if err := s.exec(ctx, "SELECT _tidemark.rebase()"); err != nil {
 		return err
 	}
 	missing, err := collect[uint32](ctx, s, "SELECT _tidemark.unenlisted($1)", tables)

@@ -48,7 +48,8 @@ func Head(ctx context.Context, pool *pgxpool.Pool) (side.Position, error) {
 
 type slotStatus struct {
 	confirmed, head pglogrepl.LSN
-	failover        bool
+	// failover is what the slot's setting should be, and misconfigured says that it is not.
+	failover, misconfigured bool
 }
 
 // wantsFailover holds when the server keeps readers from running ahead of its
@@ -61,8 +62,9 @@ func (s Slot) status(ctx context.Context) (status slotStatus, err error) {
 	var invalid string
 	err = s.Pool.QueryRow(ctx, `
 		SELECT coalesce(confirmed_flush_lsn, 'FFFFFFFF/0')::text, pg_current_wal_insert_lsn()::text, `+wantsFailover+`,
+		       coalesce((to_jsonb(s) ->> 'failover')::boolean <> (`+wantsFailover+`), false),
 		       coalesce(to_jsonb(s) ->> 'invalidation_reason', CASE wal_status WHEN 'lost' THEN 'wal_removed' ELSE '' END)
-		FROM pg_replication_slots s WHERE slot_name = $1`, s.Name).Scan(&status.confirmed, &status.head, &status.failover, &invalid)
+		FROM pg_replication_slots s WHERE slot_name = $1`, s.Name).Scan(&status.confirmed, &status.head, &status.failover, &status.misconfigured, &invalid)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return status, fmt.Errorf("the replication slot %s does not exist: %w", s.Name, side.ErrHistoryLost)

@@ -49,7 +49,7 @@ func (s Slot) start(ctx context.Context, after side.Position) (started *stream, 
 			err = s.evictReader(ctx)
 		}
 		if err == nil {
-			started, err = s.connect(ctx, after, status.failover)
+			started, err = s.connect(ctx, after, status)
 		}
 		if state.Code(err) == state.ObjectInUse {
 			return false, nil
@@ -66,7 +66,7 @@ func (s Slot) start(ctx context.Context, after side.Position) (started *stream, 
 	return started, err
 }
 
-func (s Slot) connect(ctx context.Context, after side.Position, failover bool) (*stream, error) {
+func (s Slot) connect(ctx context.Context, after side.Position, status slotStatus) (*stream, error) {
 	config := s.Pool.Config().ConnConfig.Config.Copy()
 	config.RuntimeParams["replication"] = "database"
 	started := &stream{drained: func() error { return nil }, lastBytes: eagerBytes, rest: shortRest}
@@ -82,8 +82,8 @@ func (s Slot) connect(ctx context.Context, after side.Position, failover bool) (
 	if err != nil {
 		return nil, err
 	}
-	if failover {
-		_, err = conn.Exec(ctx, "ALTER_REPLICATION_SLOT "+s.Name+" (FAILOVER true)").ReadAll()
+	if status.misconfigured {
+		_, err = conn.Exec(ctx, fmt.Sprintf("ALTER_REPLICATION_SLOT %s (FAILOVER %t)", s.Name, status.failover)).ReadAll()
 	}
 	if err == nil {
 		err = conn.SyncConn(ctx) // after a slow write, the driver leaves a read of its own waiting

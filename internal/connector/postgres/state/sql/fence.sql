@@ -33,6 +33,15 @@ BEGIN
     EXECUTE format('SELECT last_value FROM %s', sequence) INTO value;
 END $$;
 
+-- Any ALTER gives a sequence a new file, and a session then forgets the values that it had taken ahead.
+CREATE FUNCTION _tidemark.empty_sequence_caches() RETURNS void LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
+DECLARE s pg_sequence;
+BEGIN
+    FOR s IN SELECT * FROM pg_sequence WHERE seqcache > 1 AND seqrelid IN (SELECT sequence FROM _tidemark.sequence_marks) LOOP
+        EXECUTE format('ALTER SEQUENCE %s CACHE %s', s.seqrelid::regclass, s.seqcache);
+    END LOOP;
+END $$;
+
 CREATE FUNCTION _tidemark.move_sequences() RETURNS void LANGUAGE sql
 BEGIN ATOMIC
     WITH marks AS (DELETE FROM _tidemark.sequence_marks RETURNING *)
@@ -69,15 +78,19 @@ BEGIN
     UPDATE _tidemark.migration SET (attempt, step, ending) = (m.attempt, m.step, m.ending);
     PERFORM _tidemark.define_guard(m, lenient);
     IF m.step = 4 THEN
-        PERFORM _tidemark.open_reads();
+        PERFORM _tidemark.open_grants();
         PERFORM _tidemark.move_sequences();
         RETURN;
     END IF;
     PERFORM _tidemark.add_guard(member, 20) FROM _tidemark.unguarded;
+    IF m.step = 2 THEN -- this waits for locks, so it is done while the switch can still give up
+        PERFORM _tidemark.empty_sequence_caches();
+        PERFORM _tidemark.move_sequences();
+    END IF;
     IF m.step = 1 THEN
-        PERFORM _tidemark.open_reads();
+        PERFORM _tidemark.open_grants();
     ELSIF (was, m.step) <> (5, 2) THEN -- the seal is inside a switch's pause, and a standby is closed already
-        PERFORM _tidemark.close_reads(m.app_users);
+        PERFORM _tidemark.close_grants(m.app_users);
     END IF;
 END $$;
 

@@ -19,6 +19,13 @@ BEGIN
     END IF;
 END $$;
 
+-- Accepts a change to a table's file alone or to its columns alone, so that two such are not taken for a rewrite.
+CREATE FUNCTION _tidemark.rebase() RETURNS void LANGUAGE sql
+BEGIN ATOMIC
+    UPDATE _tidemark.tables was SET filenode = now.filenode, columns = now.columns FROM _tidemark.present now
+    WHERE was.root = now.root AND (was.filenode <> now.filenode) <> (was.columns <> now.columns);
+END;
+
 -- Those of the tables that are not yet published and guarded.
 CREATE FUNCTION _tidemark.unenlisted(roots oid[]) RETURNS SETOF oid LANGUAGE sql
 BEGIN ATOMIC
@@ -44,10 +51,11 @@ BEGIN
     IF (SELECT publication IS NULL FROM _tidemark.present WHERE root = t) THEN
         EXECUTE format('ALTER PUBLICATION tidemark ADD TABLE %s', t);
     END IF;
-    PERFORM _tidemark.lend('TABLE', ARRAY[oid]) FROM pg_class
-    WHERE oid = t AND current_setting('is_superuser') = 'off' AND NOT EXISTS (
-        SELECT FROM aclexplode(coalesce(relacl, acldefault('r', relowner)))
-        WHERE grantee = quote_ident(current_user)::regrole AND privilege_type = 'SELECT');
+    PERFORM _tidemark.lend('TABLE', ARRAY[oid], ARRAY(
+        SELECT unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[])
+        EXCEPT SELECT privilege_type FROM aclexplode(coalesce(relacl, acldefault('r', relowner)))
+        WHERE grantee = quote_ident(current_user)::regrole ORDER BY 1))
+    FROM pg_class WHERE oid = t AND current_setting('is_superuser') = 'off';
     INSERT INTO _tidemark.tables AS was (root, publication, filenode, columns)
     SELECT root, publication, filenode, columns FROM _tidemark.present WHERE root = t
     ON CONFLICT (root) DO UPDATE SET publication = excluded.publication, gaps = was.gaps + 1

@@ -34,7 +34,7 @@ CREATE TABLE _tidemark.tables (
     -- How the table was last known to be published, and how often that had to be mended.
     publication text,
     gaps        int NOT NULL DEFAULT 0,
-    -- The table's file and column versions when it joined.
+    -- The table's file and column versions when it was last known not to have been rewritten.
     filenode    oid,
     columns     text
 );
@@ -42,14 +42,15 @@ CREATE TABLE _tidemark.tables (
 -- Partitions that were there when their table joined, or that the log has shown a write to.
 CREATE TABLE _tidemark.partitions (root oid, member oid, PRIMARY KEY (root, member));
 
--- What closing the side to reads has revoked, and what has been lent to the migration's user.
+-- What closing the side has revoked, and what has been lent to the migration's user.
 CREATE TABLE _tidemark.grants (
-    kind      text    NOT NULL,
-    object    oid     NOT NULL,
-    attnum    int2    NOT NULL,
-    grantee   oid     NOT NULL,
-    grantable boolean NOT NULL,
-    lent      boolean NOT NULL
+    kind       text    NOT NULL,
+    object     oid     NOT NULL,
+    attnum     int2    NOT NULL,
+    grantee    oid     NOT NULL,
+    grantable  boolean NOT NULL,
+    privileges text[]  NOT NULL,
+    lent       boolean NOT NULL
 );
 
 CREATE VIEW _tidemark.members AS

@@ -1,4 +1,4 @@
--- Every grant through which the users $2 can read the relations $1: directly, or through a view or a
+-- Every grant through which the users $2 can read or write the relations $1: directly, or through a view or a
 -- SECURITY DEFINER function whose owner would still be able to.
 WITH RECURSIVE reach (role) AS (
     SELECT 0::oid
@@ -29,8 +29,9 @@ WITH RECURSIVE reach (role) AS (
       AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
       AND EXISTS (SELECT FROM readers WHERE has_any_column_privilege(p.proowner, readers.oid, 'SELECT'))
 )
-SELECT kind, object, attnum, g.grantee, g.is_grantable,
+SELECT kind, object, attnum, g.grantee, g.is_grantable, array_agg(g.privilege_type ORDER BY g.privilege_type) AS privileges,
        CASE WHEN g.grantor <> owner THEN 'passed on' WHEN NOT pg_has_role(owner, 'USAGE') THEN 'not owner' END AS obstacle
 FROM lists, aclexplode(acl) AS g
-WHERE g.privilege_type IN ('SELECT', 'EXECUTE')
+WHERE g.privilege_type IN ('SELECT', 'INSERT', 'UPDATE', 'DELETE', 'TRUNCATE', 'EXECUTE')
   AND (g.grantee IN (SELECT role FROM reach) OR g.grantor <> owner AND g.grantor IN (SELECT role FROM reach))
+GROUP BY kind, object, attnum, owner, g.grantee, g.grantor, g.is_grantable

@@ -1,0 +1,118 @@
+package mongo
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/testbed/mongotest"
+)
+
+func TestTarget(t *testing.T) {
+	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
+		"IsRefusedWithAForeignShardKey":    foreignShardKeyIsRefused,
+		"IsRefusedWithAValidator":          validatorIsRefused,
+		"IsRefusedOnceRemadeWithCollation": remadeCollectionIsRefused,
+		"IgnoresConcernsInTheURL":          urlConcernsAreIgnored,
+		"KeepsNothingAfterAFinish":         finishLeavesNothing,
+		"RefusesALatePrepareWhileEmpty":    emptyTargetRefusesLatePrepare,
+		"WarnsOfUsersOfOtherDatabases":     sharedUsersAreWarnedOf,
+	})
+}
+
+// Under such a key an _id is unique only within a shard.
+func foreignShardKeyIsRefused(t *testing.T, c *mongotest.Cluster) {
+	if len(c.Routers) == 0 {
+		t.Skip("a replica set has no shard keys")
+	}
+	shardedOn := func(field string) *fixture {
+		f := newFixture(t, c)
+		f.okay(durably(f.ctx, c.Admin.Database("admin"), doc("shardCollection", f.database.Name+".accounts", "key", doc(field, "hashed"))))
+		return f
+	}
+	shardedOn("_id").copying()
+	shardedOn("balance").wantRefused(func(*side.Config) {}, "is sharded on")
+}
+
+func validatorIsRefused(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c)
+	f.okay(durably(f.ctx, f.admin, doc("create", "accounts", "validator", doc("balance", doc("$exists", true)))))
+	f.wantRefused(func(*side.Config) {}, "has a validator")
+}
+
+func remadeCollectionIsRefused(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).copying()
+	f.ok(f.side.Retire(f.ctx, false))
+	f.ok(f.admin.Collection("accounts").Drop(f.ctx))
+	f.okay(durably(f.ctx, f.admin, doc("create", "accounts", "collation", doc("locale", "en", "strength", 1))))
+	f.wantRefused(func(c *side.Config) { c.Migration = "second" }, "has a collation")
+}
+
+func urlConcernsAreIgnored(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c)
+	f.config.URL += "?w=0&readPreference=secondary&readConcernLevel=available&retryWrites=false&timeoutMS=500"
+	f.side = f.open()
+	f.copying().ok(f.apply(f.put(account(1, 1, "x"))))
+	f.wantRows(account(1, 1, "x"))
+	// An open transaction makes the seal's collMod outlast the URL's timeout, as an index build would.
+	wake := f.copied().abandonAs(c, "accounts")
+	time.AfterFunc(time.Second, wake)
+	f.moveFence(side.Sealed)
+}
+
+// abandonAs leaves an administrator's write to a collection uncommitted, and returns its abort.
+func (f *fixture) abandonAs(c *mongotest.Cluster, collection string) func() {
+	session, err := c.Admin.StartSession()
+	f.ok(err)
+	f.ok(session.StartTransaction())
+	f.okay(f.admin.Collection(collection).InsertOne(mongo.NewSessionContext(f.ctx, session), accountDocument(-1)))
+	return func() { session.EndSession(f.ctx) }
+}
+
+func finishLeavesNothing(t *testing.T, c *mongotest.Cluster) {
+	f := withAudit(newFixture(t, c))
+	entrances := f.entrances()
+	f.live().okay(entrances[0].Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
+	live, err := f.side.view(f.ctx)
+	f.ok(err)
+	control, err := f.side.controlUUID(f.ctx)
+	f.ok(err)
+	f.ok(f.side.Retire(f.ctx, true))
+	f.require(f.side.Prepare(f.ctx) != nil, "a late Prepare was not refused")
+	names, err := f.admin.ListCollectionNames(f.ctx, doc())
+	slices.Sort(names)
+	f.require(err == nil && slices.Equal(names, []string{"accounts", "audit"}), "the collections are %v (%v)", names, err)
+
+	// These callers passed Check and then paused, each a step later.
+	f.require(f.side.createState(f.ctx, live.Users) != nil, "a late Prepare made a state")
+	f.require(f.side.insertState(f.ctx, control, live.Users) != nil, "a late Prepare stored its state")
+	f.require(f.side.enrol(f.ctx, &live.state, nil) != nil, "a late Prepare took the roles")
+	now, err := f.side.view(f.ctx)
+	f.require(err == nil && now.Revision == 0, "a state is stored (%v)", err)
+	f.wantOwnRolesOnly()
+	f.wantAccess("after late calls", entrances, writeAccess)
+}
+
+func emptyTargetRefusesLatePrepare(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live()
+	f.ok(f.side.Retire(f.ctx, true))
+	f.require(f.side.Prepare(f.ctx) != nil, "a late Prepare was not refused")
+	f.wantOwnRolesOnly()
+}
+
+func TestCheckRefusesAStandaloneServer(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{Standalone: true, NoAuth: true}))
+	f.wantRefused(func(*side.Config) {}, "runs standalone")
+}
+
+func sharedUsersAreWarnedOf(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c)
+	f.okay(durably(f.ctx, f.admin, doc("grantRolesToUser", mongotest.AppUser, "roles", bson.A{doc("role", "read", "db", "reports")})))
+	problems, err := f.side.Check(f.ctx)
+	f.require(err == nil && len(problems) == 1 && problems[0].Warning, "got %+v (%v), want one warning", problems, err)
+}

@@ -1,0 +1,67 @@
+package postgres_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/testbed/pgtest"
+)
+
+// These are the statements with which schema tools load data and set privileges.
+func TestOwnersRoutineDDLOpensNoClosedTableToWrites(t *testing.T) {
+	for _, ddl := range []string{
+		"ALTER TABLE acct DISABLE TRIGGER USER", "DROP TRIGGER tidemark_fence ON acct", "GRANT ALL ON ALL TABLES IN SCHEMA public TO payments",
+	} {
+		t.Run(ddl, func(t *testing.T) {
+			f := parallel(t, acct)
+			f.cutOver()
+			app := f.session(pgtest.App).do(ddl)
+			for _, write := range []string{"INSERT INTO acct VALUES (0)", "UPDATE acct SET bal = 1", "DELETE FROM acct", "TRUNCATE acct"} {
+				code := state.Code(app.try(write))
+				f.require(code == retryable || code == denied, "%s: got SQLSTATE %q", write, code)
+			}
+			f.ok(f.side.Rehearse(f.ctx))
+			app.refused(denied, "SELECT FROM acct")
+			f.want("SELECT tgenabled FROM pg_trigger WHERE tgrelid = 'acct'::regclass", "A")
+			f.move(side.Sealed, side.Live)
+			app.do("UPDATE acct SET bal = bal + 1; TRUNCATE acct")
+		})
+	}
+}
+
+func TestSessionsForgetCachedSequenceValuesAtARollback(t *testing.T) {
+	f := parallel(t, "CREATE TABLE t (id int GENERATED ALWAYS AS IDENTITY (CACHE 100) PRIMARY KEY)")
+	app := f.session(pgtest.App).do("INSERT INTO t DEFAULT VALUES")
+	f.cutOver()
+	f.ok(f.apply(f.put("t", 2)))
+	f.move(side.Sealed, side.Live)
+	app.do("INSERT INTO t DEFAULT VALUES")
+	f.want("SELECT seqcache FROM pg_sequence", "100")
+}
+
+func TestAddedColumnAndTruncateApartAreNoRewrite(t *testing.T) {
+	f := parallel(t, acct)
+	planned := f.revision("acct")
+	for _, ddl := range []string{"TRUNCATE acct", "ALTER TABLE acct ADD extra int", "VACUUM FULL acct"} {
+		f.exec(ddl)
+		f.require(f.revision("acct") == planned, "%s changed the revision", ddl)
+		f.ok(f.side.Reshape(f.ctx))
+	}
+	f.exec("ALTER TABLE acct ALTER extra TYPE int USING 1")
+	f.ok(f.side.Reshape(f.ctx))
+	f.require(f.revision("acct") != planned, "a rewrite went unnoticed")
+}
+
+func TestTriggerWithItsOwnErrorCodeRefusesWithoutQuotingTheRow(t *testing.T) {
+	f := parallel(t, acct+`
+		CREATE FUNCTION veto() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'no: %', NEW.note USING ERRCODE = 'UE001'; END$$;
+		CREATE TRIGGER veto BEFORE INSERT ON acct FOR EACH ROW EXECUTE FUNCTION veto()`)
+	put := f.put("acct", 0, 0, "private")
+	err := f.side.Execute(f.ctx, 0, []side.Txn{{{Kind: record.Insert, Table: put.Table, Key: put.Key, Row: put.Row}}})[0].Err
+	f.require(!strings.Contains(fmt.Sprint(err), "private"), "got error %v", err)
+	f.fails(err, side.ErrInvalid)
+}
