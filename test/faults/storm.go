@@ -152,6 +152,11 @@ func (s *storm) loseShard(ctx context.Context, shard int) error {
 	s.load.SetCopying(true, shard)
 	defer s.load.SetCopying(false)
 	replicas := s.Role(node.Target)[shard*site.Replicas:][:site.Replicas]
+	for _, replica := range replicas {
+		if err := site.Outlive(replica); err != nil {
+			return err
+		}
+	}
 	if err := s.suffer(ctx, s.strikeAll("lose a shard", "wipe", replicas), s.phase(), func() {}); err != nil {
 		return err
 	}

@@ -27,9 +27,17 @@ func (l *Log) join(ctx context.Context) error {
 	var term uint64
 	var floor disk.Mark
 	for answered, tries := 0, 0; answered < 2 && !l.config.trustDisk; tries++ {
-		if term, floor, err = l.survey(ctx); err == nil {
+		term, floor, err = l.survey(ctx)
+		if err == nil && max(term, vote.Term) == 0 && len(l.peers) > 0 {
+			if term = newLife(); l.config.Self != 0 {
+				err = errUnborn
+			}
+		}
+		if err == nil {
 			answered++
 			continue
+		} else if errors.Is(err, errOtherLife) {
+			return err
 		}
 		if tries%200 == 40 {
 			l.config.Logger.Warn("a replica that starts waits for both of its peers; start one whose disk is lost with an empty folder", "error", err)
@@ -53,6 +61,7 @@ func (l *Log) join(ctx context.Context) error {
 func (l *Log) survey(ctx context.Context) (term uint64, floor disk.Mark, err error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
+	var lastTerms []uint64
 	for _, p := range l.peers {
 		d, err := p.client.Describe(ctx, &raftlogpb.DescribeRequest{})
 		if err == nil && (len(d.GetBoots()) != len(l.config.Peers) || d.GetBoots()[l.config.Self] != l.boot) {
@@ -61,12 +70,12 @@ func (l *Log) survey(ctx context.Context) (term uint64, floor disk.Mark, err err
 		if err != nil {
 			return 0, floor, fmt.Errorf("replica %d at %s: %w", placeOf(p.id), l.config.Peers[placeOf(p.id)], err)
 		}
-		term = max(term, d.GetTerm())
+		term, lastTerms = max(term, d.GetTerm()), append(lastTerms, d.GetLastTerm())
 		if last := (disk.Mark{Term: d.GetLastTerm(), Index: d.GetLastIndex()}); floor.Before(last) {
 			floor = last
 		}
 	}
-	return term, floor, nil
+	return term, floor, checkLives(l.store.Last().Term, lastTerms)
 }
 
 // resurvey lowers the floor if the peer that set it has lost its disk since.

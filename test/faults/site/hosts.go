@@ -1,6 +1,7 @@
 package site
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/node"
@@ -110,12 +112,27 @@ func backup(n *local.Node) string { return filepath.Join(n.Dir, "backup") }
 
 // BackUp copies the disk of a node that is not running.
 func BackUp(n *local.Node) error {
-	return errors.Join(os.RemoveAll(backup(n)), run("", "cp", "-a", "--sparse=always", node.DataDir(n.Dir), backup(n)))
+	return errors.Join(os.RemoveAll(backup(n)), os.RemoveAll(outlived(n)), run("", "cp", "-a", "--sparse=always", node.DataDir(n.Dir), backup(n)))
 }
 
-// Restore puts the copy back.
+func outlived(n *local.Node) string { return backup(n) + ".outlived" }
+
+// Outlive notes that a node's whole group has lost its disks since its backup.
+func Outlive(n *local.Node) error { return os.WriteFile(outlived(n), nil, 0o600) }
+
+// Restore puts the copy back. If that has been outlived, the node must refuse
+// it, and is then given an empty disk as it asks.
 func Restore(n *local.Node) error {
-	return errors.Join(Wipe(n), run("", "cp", "-aT", backup(n), node.DataDir(n.Dir)))
+	err := errors.Join(Wipe(n), run("", "cp", "-aT", backup(n), node.DataDir(n.Dir)))
+	if _, absent := os.Stat(outlived(n)); err != nil || absent != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	if output, _ := exec.CommandContext(ctx, n.Argv[0], n.Argv[1:]...).CombinedOutput(); !bytes.Contains(output, []byte("lost every disk")) {
+		return fmt.Errorf("%s did not refuse a disk from its group's earlier life: %s", n.Name, output)
+	}
+	return Wipe(n)
 }
 
 // Fill leaves a node's disk with no room.
