@@ -3,11 +3,14 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/internal/cli"
 	"github.com/tidemark/tidemark/internal/connector"
 	"github.com/tidemark/tidemark/internal/control"
 	"github.com/tidemark/tidemark/internal/gateway"
@@ -39,7 +42,12 @@ func newRoleCommand(role node.Role, help string, run func(context.Context, *role
 		return withNetwork(cmd, func(network *transport.Network) error {
 			host, _ := os.Hostname()
 			c.network, c.Process.Name = network, cmp.Or(c.Process.Name, fmt.Sprint(role, "-", host))
-			return c.Process.Run(cmd.Context(), network, func(ctx context.Context) error { return run(ctx, c) })
+			err := c.Process.Run(cmd.Context(), network, func(ctx context.Context) error { return run(ctx, c) })
+			if _, misused := errors.AsType[usageError](err); err != nil && c.LogJSON && !misused {
+				slog.Error("failed", "error", err)
+				return cli.ErrShown
+			}
+			return err
 		})
 	})
 	flags := c.Flags()

@@ -10,6 +10,7 @@ import (
 )
 
 func TestReleaseArchiveRunsTheDemoAnywhere(t *testing.T) {
+	t.Parallel()
 	need(t, "shasum")
 	dir, name := t.TempDir(), "tidemark_v9.8.7_"+runtime.GOOS+"_"+runtime.GOARCH
 	run(t, root, "scripts/release v9.8.7 "+runtime.GOOS+"/"+runtime.GOARCH, "DIST="+dir)
@@ -32,6 +33,7 @@ func TestReleaseArchiveRunsTheDemoAnywhere(t *testing.T) {
 // The repository's address leads to a local clone of the last commit, and the
 // other modules come from the local cache, so nothing is fetched.
 func TestGoInstallFromTheGitRepository(t *testing.T) {
+	t.Parallel()
 	need(t, "git")
 	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
 		t.Skip("this is not a git checkout")
