@@ -33,9 +33,12 @@ const (
 	trialTime       = 700 * time.Millisecond
 	unlimitedMemory = 10 * time.Second
 
-	// The work stops for quietTime, to measure the baseline, after it has run for
-	// so long: with a baseline that is missing or stale, under a limit, and otherwise.
-	quietTime         = 600 * time.Millisecond
+	// Work is gentle once it has stayed under headroom times the floor for gentleTime.
+	gentleTime = 3 * time.Second
+
+	// The work stops for a lull, to measure the baseline, after it has run for so
+	// long: with a baseline that is missing or stale, under a limit, and otherwise.
+	lullTime          = 600 * time.Millisecond
 	urgentQuietAfter  = 2 * time.Second
 	limitedQuietAfter = 4 * time.Second
 	freeQuietAfter    = 30 * time.Second
@@ -84,8 +87,10 @@ type Decision struct {
 type Controller struct {
 	reads, writes gauge
 	// still is how long no work has run, and worked how long it has run since
-	// the baseline last learned.
-	still, worked    time.Duration
+	// the last lull.
+	still, worked time.Duration
+	// gentle is how long the work has been near its floor, or less.
+	gentle           time.Duration
 	quiet, replaying bool
 	lag              time.Duration
 
@@ -101,25 +106,29 @@ type Controller struct {
 func (c *Controller) Step(o Observation) Decision {
 	c.reads.recent.add(o.Reads, o.Elapsed, recentMemory)
 	c.writes.recent.add(o.Writes, o.Elapsed, recentMemory)
+	if c.gentle += o.Elapsed; float64(o.Bytes) > headroom*c.floor()*o.Elapsed.Seconds() {
+		c.gentle = 0
+	}
 	if o.Busy && !c.quiet {
 		c.still, c.worked = 0, c.worked+o.Elapsed
 		c.measure(o)
 		c.steer(o)
 	} else if c.still += o.Elapsed; c.still > o.Delay {
+		c.reads.learn(o.Reads, o.Elapsed, c.gentle >= gentleTime)
+		c.writes.learn(o.Writes, o.Elapsed, c.gentle >= gentleTime)
 		c.worked = 0
-		c.reads.learn(o.Reads, o.Elapsed)
-		c.writes.learn(o.Writes, o.Elapsed)
 	}
 	if o.Replaying && !c.replaying {
 		// Replay's cost cannot be throttled, so the baseline so far serves only
 		// until one has been measured beside it.
-		c.reads.outdated, c.writes.outdated = true, true
+		c.reads.outdate()
+		c.writes.outdate()
 		c.tried, c.unlimited = 0, 0
 	}
 	if !o.Replaying || o.MaxGrowth == 0 {
 		c.budget, c.strain = 0, 0
 	}
-	c.quiet = o.MaxGrowth > 0 && (c.quiet && c.still < o.Delay+quietTime || c.wantsQuiet(&c.reads) || c.wantsQuiet(&c.writes))
+	c.quiet = o.MaxGrowth > 0 && (c.quiet && c.still < o.Delay+lullTime || c.wantsQuiet(&c.reads) || c.wantsQuiet(&c.writes))
 	c.lag, c.replaying = o.Lag, o.Replaying
 	return Decision{
 		Rate: Rate{BytesPerSecond: c.budget, Quiet: c.quiet}, Reason: c.reason(o), AtFloor: c.budget > 0 && c.budget <= c.floor(),
@@ -168,7 +177,7 @@ func (c *Controller) wantsQuiet(g *gauge) bool {
 	switch limited := c.budget > 0; {
 	case !g.watched():
 		return false
-	case !g.hasBaseline(), limited && (g.outdated || g.shifted()):
+	case !g.every.known(), limited && g.stale() && c.gentle >= gentleTime:
 		return c.worked >= urgentQuietAfter
 	case limited:
 		return c.worked >= limitedQuietAfter

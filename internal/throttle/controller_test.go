@@ -19,6 +19,9 @@ type plant struct {
 	random *rand.Rand
 	// contention is the share of requests that collide at fullRate and 10,000 a second.
 	perSecond, contention float64
+	// linger is how long the work goes on doing harm, as compactions do, and debt what is left of it.
+	linger time.Duration
+	debt   float64
 	// slowness multiplies every latency.
 	slowness     float64
 	busy, capped bool
@@ -44,7 +47,8 @@ func (p *plant) run(d time.Duration) (p99, share float64) {
 		if p.capped {
 			rate = min(rate, 1000)
 		}
-		counts := p.serve(rate)
+		p.debt += (rate - p.debt) * Tick.Seconds() / max(p.linger, Tick).Seconds()
+		counts := p.serve(p.debt)
 		all.add(counts, Tick, math.MaxInt64)
 		share += rate / fullRate / float64(d/Tick)
 		o := p.unreported
@@ -93,6 +97,18 @@ func TestContendedSourceStaysWithinTheLimit(t *testing.T) {
 		p.maxGrowth = 0
 		if during, share = p.run(20 * time.Second); during < 1.5*before || share < 0.9 {
 			t.Errorf("without the throttle p99 grew only %.2f times, at %.3f of the full rate", during/before, share)
+		}
+	})
+}
+
+func TestHarmThatOutlastsALullDoesNotRaiseTheBaseline(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		p := newPlant(seed, 10_000, 0.05)
+		p.linger = 2 * time.Second
+		before := p.start()
+		p.run(20 * time.Second)
+		if during, share := p.run(3 * time.Minute); during > 1.1*before {
+			t.Errorf("p99 grew %.2f times at %.3f of the full rate", during/before, share)
 		}
 	})
 }

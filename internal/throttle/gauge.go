@@ -18,63 +18,90 @@ const (
 	tailPerSecond    = 5
 	// A verdict rests on about evidence requests beyond the percentile.
 	evidence = 5
-	// The baseline is stale once the traffic differs from its own by shiftFactor.
-	// It then counts for only staleSeconds against new measurements.
-	shiftFactor  = 1.5
-	staleSeconds = 0.2
+	// A baseline is stale once the traffic differs from its own by shiftFactor.
+	// The next lull then replaces it.
+	shiftFactor = 1.5
 )
+
+// baseline is requests that ran while the work stood still.
+type baseline struct {
+	tally
+	// outdated marks one from before replay began.
+	outdated bool
+}
+
+func (b *baseline) known() bool { return b.perSecond() >= leastPerSecond/2 }
+
+func (b *baseline) stale(perSecond float64) bool {
+	// One tick's rate says little, since reports do not keep step with ticks.
+	return b.outdated || b.seconds >= lullTime.Seconds()/2 && (perSecond > b.perSecond()*shiftFactor || perSecond < b.perSecond()/shiftFactor)
+}
+
+func (b *baseline) learn(counts latency.Counts, elapsed time.Duration, perSecond float64) {
+	if b.stale(perSecond) {
+		*b = baseline{}
+	}
+	b.add(counts, elapsed, baselineMemory)
+}
 
 // gauge watches one kind of production request.
 //
 // A percentile of one tick is too noisy to steer by, and percentiles cannot be
 // averaged. But p99 is within a limit exactly when at most 1% of the requests
 // exceed that limit, and counts can be added up.
+//
+// Hard work leaves queues and compactions behind that outlast a lull, and a
+// baseline that rose with those would allow harder work still. So there are two,
+// and the lower counts: one of every lull, and one of lulls in gentle work.
 type gauge struct {
-	recent, baseline tally
-	// outdated marks a baseline from before replay began.
-	outdated      bool
+	recent        tally
+	every, gentle baseline
 	slow, allowed float64
 }
 
 func (g *gauge) watched() bool { return g.recent.perSecond() >= leastPerSecond }
 
-func (g *gauge) hasBaseline() bool { return g.baseline.perSecond() >= leastPerSecond/2 }
+func (g *gauge) stale() bool { return g.gentle.stale(g.recent.perSecond()) }
 
-func (g *gauge) shifted() bool {
-	now, then := g.recent.perSecond(), g.baseline.perSecond()
-	return g.watched() && (now > then*shiftFactor || now < then/shiftFactor)
+func (g *gauge) outdate() { g.every.outdated, g.gentle.outdated = true, true }
+
+// learn takes requests of a lull.
+func (g *gauge) learn(counts latency.Counts, elapsed time.Duration, gentle bool) {
+	g.every.learn(counts, elapsed, g.recent.perSecond())
+	if gentle {
+		g.gentle.learn(counts, elapsed, g.recent.perSecond())
+	}
+	g.slow, g.allowed = 0, 0
 }
 
-// learn takes requests that no work disturbed.
-func (g *gauge) learn(counts latency.Counts, elapsed time.Duration) {
-	if (g.outdated || g.shifted()) && g.baseline.seconds > staleSeconds {
-		g.baseline.scale(staleSeconds / g.baseline.seconds)
+func (g *gauge) baselineSeconds(tail float64) float64 {
+	if !g.gentle.known() {
+		return g.every.exceededBy(tail)
 	}
-	g.baseline.add(counts, elapsed, baselineMemory)
-	g.outdated, g.slow, g.allowed = false, 0, 0
+	return min(g.every.exceededBy(tail), g.gentle.exceededBy(tail))
 }
 
 // judge takes requests that ran beside the work. It returns how many were slow,
 // as a multiple of how many may be if the percentile is to grow by at most growth.
 func (g *gauge) judge(counts latency.Counts, growth float64) (pressure float64) {
-	if !g.watched() || !g.hasBaseline() {
+	if !g.watched() || !g.every.known() {
 		return 0
 	}
 	tail := min(max(tailPerSecond/g.recent.perSecond(), p99Tail), p90Tail)
 	allowed := tail * float64(latency.Total(counts))
 	keep := max(1-allowed/evidence, 0)
-	g.slow = keep*g.slow + slowerThan(counts, g.baseline.exceededBy(tail)*(1+growth))
+	g.slow = keep*g.slow + slowerThan(counts, g.baselineSeconds(tail)*(1+growth))
 	g.allowed = keep*g.allowed + allowed
 	return g.slow / max(g.allowed, 1)
 }
 
 // Reading describes one kind of production request over the last few seconds.
 type Reading struct {
-	PerSecond          float64 `json:"per_second"`
-	P99Seconds         float64 `json:"p99_seconds"`
-	BaselineP99Seconds float64 `json:"baseline_p99_seconds"`
+	PerSecond          float64
+	P99Seconds         float64
+	BaselineP99Seconds float64
 }
 
 func (g *gauge) reading() Reading {
-	return Reading{PerSecond: g.recent.perSecond(), P99Seconds: g.recent.exceededBy(p99Tail), BaselineP99Seconds: g.baseline.exceededBy(p99Tail)}
+	return Reading{PerSecond: g.recent.perSecond(), P99Seconds: g.recent.exceededBy(p99Tail), BaselineP99Seconds: g.baselineSeconds(p99Tail)}
 }

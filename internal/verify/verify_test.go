@@ -137,11 +137,14 @@ func TestWritesInFlightAreNeverReported(t *testing.T) {
 
 func TestRepairNeverMovesAKeyBackwards(t *testing.T) {
 	run(t, 10, func(r *rig) {
-		// Each answer from the live side is old by the time that it arrives.
+		// The log comes late, and every other answer from the live side later still.
+		var lookups atomic.Int64
 		r.Source.Intercept(func(ctx context.Context, call memside.Call, deliver func(context.Context) error) error {
 			err := deliver(ctx)
-			if call.Method == "Lookup" {
-				time.Sleep(60 * time.Millisecond)
+			if call.Method == "Lookup" && lookups.Add(1)%2 == 0 {
+				time.Sleep(90 * time.Millisecond)
+			} else if call.Method == "Next" {
+				time.Sleep(30 * time.Millisecond)
 			}
 			return err
 		})
@@ -155,7 +158,7 @@ func TestRepairNeverMovesAKeyBackwards(t *testing.T) {
 			return changes[:len(changes)*int(batches.Add(1)%3/2)]
 		}))
 		stop := r.hammer()
-		for range 20 {
+		for range 40 {
 			r.repair(hot)
 			time.Sleep(110 * time.Millisecond)
 		}

@@ -201,7 +201,9 @@ func BenchmarkMismatches(b *testing.B) {
 		b.Errorf("%d of %d mismatches were listed", listed, largest.Rows)
 	}
 	timed("repair", "repair")
-	r.Must("verify")
+	if drift := r.Status().Drift; drift > 0 {
+		b.Errorf("%d mismatches were not repaired", drift)
+	}
 	b.ReportMetric(float64(largest.Rows), "mismatches")
 	b.ReportMetric(r.procSum(node.Control, "status", "VmHWM:")/1024, "control-MiB")
 	b.ReportMetric(r.procSum(node.Worker, "status", "VmHWM:")/1024/float64(len(r.Role(node.Worker))), "worker-MiB")

@@ -3,14 +3,17 @@ package leader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/control/kv"
 	"github.com/tidemark/tidemark/internal/control/records"
 	"github.com/tidemark/tidemark/internal/control/schedule"
 	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/spec"
 )
@@ -147,21 +150,32 @@ func (l *Leader) Repair(ctx context.Context, request api.RepairRequest) (api.Rep
 // retry sends every mismatched key to its lane again, and waits for the verdicts.
 func (l *Leader) retry(ctx context.Context, repair bool) (tried int64, err error) {
 	for after, more := "", true; more; more = after != "" {
-		var verdicts []plan.Verdict
-		if verdicts, after, err = l.term.Drift(ctx, after, mismatchesPerPage); err != nil {
+		// A store that is busy with much drift times out now and then.
+		err = retry.Until(ctx, func() (bool, error) {
+			count, next, err := l.retryPage(ctx, after, repair)
+			if err == nil {
+				tried, after = tried+count, next
+			}
+			return !errors.Is(err, kv.ErrUnavailable), err
+		})
+		if err != nil {
 			return tried, err
 		}
-		suspects := make([]plan.Suspect, len(verdicts))
-		for i, verdict := range verdicts {
-			suspects[i] = verdict.Retrial()
-			suspects[i].Repair = suspects[i].Repair || repair
-		}
-		if err := l.court.accuse(ctx, suspects); err != nil {
-			return tried, err
-		}
-		tried += int64(len(suspects))
 	}
 	return tried, l.awaitVerdicts(ctx)
+}
+
+func (l *Leader) retryPage(ctx context.Context, after string, repair bool) (tried int64, next string, err error) {
+	verdicts, next, err := l.term.Drift(ctx, after, mismatchesPerPage)
+	if err != nil {
+		return 0, "", err
+	}
+	suspects := make([]plan.Suspect, len(verdicts))
+	for i, verdict := range verdicts {
+		suspects[i] = verdict.Retrial()
+		suspects[i].Repair = suspects[i].Repair || repair
+	}
+	return int64(len(suspects)), next, l.court.accuse(ctx, suspects)
 }
 
 // Mismatches implements api.Mismatches.
