@@ -1,0 +1,68 @@
+# The proof: suspects anywhere, verdicts only in the lane
+
+## Problem
+
+Two reads of a key, one on each side, differ whenever a write is in flight. On a
+key written 10,000 times a second they always do. Reading again until they agree
+never ends there, and so cannot tell a hot key from a broken one.
+
+## Decision
+
+Sweep, follower and watch only raise suspects. The verdict comes from the key's
+lane, because only the lane knows exactly which changes the standby has. It
+notes its changes to the key, reads the live side, waits until it has passed
+that read's high watermark, lays the notes over the read, and compares between
+two batches. An empty batch afterwards proves that no other owner moved the lane.
+A repair is that same row written as a batch, so it cannot go backwards.
+
+Other ways, reasoned about and not built:
+
+| Way | Why not |
+|---|---|
+| Compare at one position on both sides | Needs snapshots at a position. PostgreSQL cannot hold one for long, and coalescing skips positions |
+| Recheck until equal | Never ends for a hot key |
+| Trust a hash of what was written | Checks the writer against itself |
+
+Suspects and drift are in etcd, and a switch commits only if both are empty, in
+the same transaction.
+
+## Read-back is asynchronous
+
+Reading back each batch before the next would halve a lane's rate. So a follower
+reads back every 500 ms, beside the lane, from the changes as the log gave them,
+which also checks the coalescing. Only keys left in doubt, mostly hot ones, are
+read again while the lane stands still. The log is kept from the proven position,
+not the cursor, so a crash loses no check.
+
+The price: a version that is replaced within 500 ms is never read back. A fault
+that hits one such version and no later one leaves no drift, and is not seen.
+
+Following reads nothing from the live side but its log. With 400,000 and with
+4,000,000 rows under the same traffic (33,131 and 33,167 changes), it checked
+211.8 and 212.1 B a change, and workers received 349.7 and 349.1 B.
+
+## Can the tests fail?
+
+Each of these was taken out in turn. The first run found that no test needed the
+watermark, so the repair test now also delays the log.
+
+| Removed | Fails |
+|---|---|
+| Laying the notes over the read | False reports; a key moves backwards |
+| Waiting for the high watermark | The repair test |
+| The follower's accusation | Dropped and corrupted changes go unseen |
+| The watch's accusation | Foreign writes go unseen |
+
+## A million mismatches
+
+The first run, on a machine shared with other work, recorded about 7,000 a
+second, and its repair stopped at an etcd timeout with 848,000 left. Half of the
+control node's CPU was etcd walking its index: it visits every key under a
+prefix to count them, and also to list just the first page. The leader did both
+in every round. Both now get rarer as drift grows, pages are four times as large,
+and repair retries a page. The second run, still beside the first, found a
+million in 102 s, listed them in 35 s and repaired them in 137 s.
+
+The control node peaked at 1.3 GiB. That is bounded only by etcd's quota, not
+constant. Batches of verdicts under one key would be smaller and faster, at the
+cost of a read before each write. That was not tried.
