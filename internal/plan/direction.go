@@ -98,3 +98,10 @@ func (d Direction) StartCursors(shard int, generation uint64, after side.Positio
 	}
 	return cursors
 }
+
+// ComparesRanges reports whether one pass over the live side's rows can also
+// find the standby's extra keys.
+func (d Direction) ComparesRanges() bool {
+	_, compares := d.Standby.(side.Comparer)
+	return compares && d.Live.Layout().Keyed
+}

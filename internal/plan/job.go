@@ -52,6 +52,8 @@ const (
 	CopyRows TaskKind = "copy"
 	// SweepRows looks for a range of one side's rows on the other.
 	SweepRows TaskKind = "rows"
+	// SweepRange compares a range of the live side's rows with all that the standby has in it.
+	SweepRange TaskKind = "range"
 	// SweepKeys looks for a range of one side's keys on the other.
 	SweepKeys TaskKind = "keys"
 )
@@ -75,6 +77,8 @@ type Tally struct {
 	Rows      int64 `json:"rows"`
 	Bytes     int64 `json:"bytes"`
 	Discarded int64 `json:"discarded"`
+	// Keys are those that a SweepRange met on the standby.
+	Keys int64 `json:"keys,omitempty"`
 }
 
 // Add adds to the tally.
@@ -82,6 +86,7 @@ func (t *Tally) Add(u Tally) {
 	t.Rows += u.Rows
 	t.Bytes += u.Bytes
 	t.Discarded += u.Discarded
+	t.Keys += u.Keys
 }
 
 // Checkpoint is how far a lane is known to have come.

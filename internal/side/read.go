@@ -45,6 +45,8 @@ type Chunk struct {
 	// Rest is the part of the range still to be read, unless Last is set.
 	Rest Range
 	Last bool
+	// Covered is the range that was asked for, less Rest. The reader fills it in.
+	Covered Range
 }
 
 // LookupRequest asks for some keys of one table.

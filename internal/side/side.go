@@ -77,6 +77,9 @@ type Layout struct {
 	// Sliced says that any number of logs may be open on one stream, and that
 	// each costs only its slice.
 	Sliced bool `json:"sliced"`
+	// Keyed says that a range's bounds are record.Keys, and that a chunk has the
+	// first keys of its range, in the order of their bytes.
+	Keyed bool `json:"keyed,omitempty"`
 }
 
 // ShardOf returns the shard that a lane index lands on.

@@ -56,6 +56,13 @@ func (p Position) String() string {
 // Positions holds a position for some of a side's streams.
 type Positions map[int]Position
 
+// Raise moves each stream up to its position in q, if that is later.
+func (p Positions) Raise(q Positions) {
+	for stream, position := range q {
+		p[stream] = Later(p[stream], position)
+	}
+}
+
 // Reach reports whether each stream of goal is at or past its position there.
 func (p Positions) Reach(goal Positions) bool {
 	for stream, position := range goal {

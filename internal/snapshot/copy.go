@@ -34,9 +34,9 @@ type Copier struct {
 // Load is a Handler. It holds each shard's part of the chunk until replay has
 // reached the high watermark there. From then on a row is either current or has
 // been written by replay, and the shard discards the second kind.
-func (c Copier) Load(ctx context.Context, chunk side.Chunk) (int, error) {
+func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
 	if i := slices.IndexFunc(chunk.Entries, func(e side.Entry) bool { return e.Row == nil }); i >= 0 {
-		return 0, fmt.Errorf("table %q has a row that cannot be read: %s", c.Table.Name, chunk.Entries[i].Problem)
+		return plan.Tally{}, fmt.Errorf("table %q has a row that cannot be read: %s", c.Table.Name, chunk.Entries[i].Problem)
 	}
 	var discarded atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
@@ -54,7 +54,7 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (int, error) {
 		})
 	}
 	err := group.Wait()
-	return int(discarded.Load()), err
+	return plan.Tally{Discarded: discarded.Load()}, err
 }
 
 func (c Copier) scatter(entries []side.Entry) [][]side.Entry {

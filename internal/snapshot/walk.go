@@ -20,8 +20,9 @@ import (
 // chunksInFlight is how many chunks of one walk may be read and not yet done.
 const chunksInFlight = 3
 
-// Handler does a walk's work on one chunk, and says how many rows it discarded.
-type Handler func(context.Context, side.Chunk) (discarded int, err error)
+// Handler does a walk's work on one chunk, even an empty one, and returns what
+// it adds to the tally beside the chunk's rows and bytes.
+type Handler func(context.Context, side.Chunk) (plan.Tally, error)
 
 // Pacer charges bytes to the budget, and waits while it is overdrawn.
 type Pacer func(ctx context.Context, bytes int) error
@@ -120,6 +121,9 @@ func (w *Walk) read(ctx context.Context, reader side.Reader, request side.ScanRe
 		}
 	}
 	chunk, err := reader.Scan(ctx, request)
+	if chunk.Covered = request.Range; !chunk.Last {
+		chunk.Covered.To = chunk.Rest.From
+	}
 	next.Rest, next.Done, next.Tally.Rows = chunk.Rest, chunk.Last, int64(len(chunk.Entries))
 	for i := range chunk.Entries {
 		next.Tally.Bytes += int64(max(len(chunk.Entries[i].Row), len(chunk.Entries[i].Key)))
@@ -128,13 +132,11 @@ func (w *Walk) read(ctx context.Context, reader side.Reader, request side.ScanRe
 }
 
 func (s *stride) finish(ctx context.Context, chunk side.Chunk, handle Handler) error {
-	if len(chunk.Entries) > 0 {
-		discarded, err := handle(ctx, chunk)
-		if err != nil {
-			return err
-		}
-		s.Tally.Discarded = int64(discarded)
+	tally, err := handle(ctx, chunk)
+	if err != nil {
+		return err
 	}
+	s.Tally.Add(tally)
 	close(s.done)
 	return nil
 }

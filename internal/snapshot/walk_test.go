@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/side/memside"
 	"github.com/tidemark/tidemark/internal/side/memside/memtest"
@@ -35,16 +36,19 @@ func newWalker(t *testing.T) *walker {
 // run calls before with the first id of each chunk.
 func (w *walker) run(t *testing.T, walk *snapshot.Walk, before func(id int64) error) error {
 	idOf := func(entry side.Entry) int64 { return entry.Row.Values(nil, 1)[0].Int() }
-	return walk.Run(t.Context(), w.Live, side.ScanRequest{Table: w.Table, MaxBytes: 1 << 20}, unpaced, func(_ context.Context, chunk side.Chunk) (int, error) {
+	return walk.Run(t.Context(), w.Live, side.ScanRequest{Table: w.Table, MaxBytes: 1 << 20}, unpaced, func(_ context.Context, chunk side.Chunk) (plan.Tally, error) {
+		if len(chunk.Entries) == 0 {
+			return plan.Tally{}, nil
+		}
 		if err := before(idOf(chunk.Entries[0])); err != nil {
-			return 0, err
+			return plan.Tally{}, err
 		}
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		for _, entry := range chunk.Entries {
 			w.handled = append(w.handled, idOf(entry))
 		}
-		return 0, nil
+		return plan.Tally{}, nil
 	})
 }
 

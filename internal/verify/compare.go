@@ -10,24 +10,16 @@ package verify
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const (
-	// lookupsInFlight bounds the tables that one comparison reads at once.
-	lookupsInFlight = 8
-	// lookupKeys bounds a lookup of rows whose size is not known.
-	lookupKeys = 64
-)
+// lookupKeys bounds a lookup of rows whose size is not known.
+const lookupKeys = 64
 
 // belief is what a key should hold. Its row may be partial.
 type belief struct {
@@ -93,33 +85,26 @@ func (c Checker) read(ctx context.Context, from side.Side, beliefs []belief, lim
 	for i := range beliefs {
 		byTable[beliefs[i].table] = append(byTable[beliefs[i].table], i)
 	}
-	var mu sync.Mutex
-	stored, highs := make([]side.Entry, len(beliefs)), side.Positions{}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(lookupsInFlight)
+	var requests []side.LookupRequest
+	var places []int
 	for table, all := range byTable {
 		for indexes := range slices.Chunk(all, limit) {
-			group.Go(func() error {
-				entries, high, err := from.Lookup(ctx, lookupOf(table, beliefs, indexes))
-				if err != nil {
-					return fmt.Errorf("look up keys of table %q: %w", table.Name, err)
-				}
-				bytes := 0
-				for j, i := range indexes {
-					stored[i] = entries[j]
-					bytes += len(entries[j].Row)
-				}
-				c.Bytes.Add(int64(bytes))
-				mu.Lock()
-				defer mu.Unlock()
-				for stream, position := range high {
-					highs[stream] = side.Later(highs[stream], position)
-				}
-				return nil
-			})
+			requests = append(requests, lookupOf(table, beliefs, indexes))
 		}
+		places = append(places, all...)
 	}
-	return stored, highs, group.Wait()
+	stored := make([]side.Entry, len(beliefs))
+	if len(beliefs) == 0 {
+		return stored, side.Positions{}, nil
+	}
+	entries, highs, err := side.LookupAll(ctx, from, requests)
+	bytes := 0
+	for j, entry := range entries {
+		stored[places[j]] = entry
+		bytes += len(entry.Row)
+	}
+	c.Bytes.Add(int64(bytes))
+	return stored, highs, err
 }
 
 func lookupOf(table *record.Table, beliefs []belief, indexes []int) side.LookupRequest {

@@ -20,20 +20,32 @@ type Sweeper struct {
 }
 
 // LiveRows handles a chunk of the live side, and finds missing and different keys.
-func (s Sweeper) LiveRows(ctx context.Context, chunk side.Chunk) (int, error) {
+func (s Sweeper) LiveRows(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
 	doubted, err := s.doubt(ctx, s.beliefs(chunk))
 	if err != nil {
-		return 0, err
+		return plan.Tally{}, err
 	}
-	return 0, s.accuse(ctx, doubted, s.Repair)
+	return plan.Tally{}, s.accuse(ctx, doubted, s.Repair)
+}
+
+// LiveRange handles a chunk of the live side, and finds missing, different and
+// extra keys at once. It needs a direction that ComparesRanges.
+func (s Sweeper) LiveRange(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
+	keys, err := s.Direction.Standby.(side.Comparer).Compare(ctx, s.Table, chunk, func(unproven []side.Entry, extra []record.Key) error {
+		if _, err := s.LiveRows(ctx, side.Chunk{Entries: unproven}); err != nil {
+			return err
+		}
+		return s.keys(ctx, extra, s.Direction.Live)
+	})
+	return plan.Tally{Keys: keys}, err
 }
 
 // StandbyRows handles a chunk of the standby, and finds extra and different keys.
-func (s Sweeper) StandbyRows(ctx context.Context, chunk side.Chunk) (int, error) {
+func (s Sweeper) StandbyRows(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
 	stored := s.beliefs(chunk)
 	live, _, err := s.read(ctx, s.Direction.Live, stored, len(stored)+1)
 	if err != nil {
-		return 0, err
+		return plan.Tally{}, err
 	}
 	var doubted []belief
 	for i, b := range stored {
@@ -41,17 +53,17 @@ func (s Sweeper) StandbyRows(ctx context.Context, chunk side.Chunk) (int, error)
 			doubted = append(doubted, b)
 		}
 	}
-	return 0, s.accuse(ctx, doubted, s.Repair)
+	return plan.Tally{}, s.accuse(ctx, doubted, s.Repair)
 }
 
 // LiveKeys handles a chunk of the live side's keys, and finds missing ones.
-func (s Sweeper) LiveKeys(ctx context.Context, chunk side.Chunk) (int, error) {
-	return 0, s.keys(ctx, chunk, s.Direction.Standby)
+func (s Sweeper) LiveKeys(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
+	return plan.Tally{}, s.keys(ctx, keysOf(chunk), s.Direction.Standby)
 }
 
 // StandbyKeys handles a chunk of the standby's keys, and finds extra ones.
-func (s Sweeper) StandbyKeys(ctx context.Context, chunk side.Chunk) (int, error) {
-	return 0, s.keys(ctx, chunk, s.Direction.Live)
+func (s Sweeper) StandbyKeys(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
+	return plan.Tally{}, s.keys(ctx, keysOf(chunk), s.Direction.Live)
 }
 
 func (s Sweeper) beliefs(chunk side.Chunk) []belief {
@@ -62,19 +74,27 @@ func (s Sweeper) beliefs(chunk side.Chunk) []belief {
 	return beliefs
 }
 
-func (s Sweeper) keys(ctx context.Context, chunk side.Chunk, other side.Side) error {
-	request := side.LookupRequest{Table: s.Table, Keys: make([]record.Key, len(chunk.Entries)), KeysOnly: true}
+func keysOf(chunk side.Chunk) []record.Key {
+	keys := make([]record.Key, len(chunk.Entries))
 	for i, entry := range chunk.Entries {
-		request.Keys[i] = entry.Key
+		keys[i] = entry.Key
 	}
-	entries, _, err := other.Lookup(ctx, request)
+	return keys
+}
+
+// keys accuses the keys that the other side lacks.
+func (s Sweeper) keys(ctx context.Context, keys []record.Key, other side.Side) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	entries, _, err := other.Lookup(ctx, side.LookupRequest{Table: s.Table, Keys: keys, KeysOnly: true})
 	if err != nil {
 		return err
 	}
 	var doubted []belief
 	for i, entry := range entries {
 		if !entry.Exists() {
-			doubted = append(doubted, belief{table: s.Table, Entry: chunk.Entries[i]})
+			doubted = append(doubted, belief{table: s.Table, Entry: side.Entry{Key: keys[i]}})
 		}
 	}
 	return s.accuse(ctx, doubted, s.Repair)

@@ -10,7 +10,7 @@ import (
 )
 
 // siftKeys bounds the live rows that a watch holds at once.
-const siftKeys = lookupKeys * lookupsInFlight
+const siftKeys = 512
 
 // Watch checks every key that something other than Tidemark changes in one of
 // the standby's streams. Just after a switch that includes the application's

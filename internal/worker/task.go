@@ -59,6 +59,8 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	switch live := t.Side == w.state.Live; {
 	case t.Kind == plan.CopyRows:
 		handle = snapshot.Copier{Target: direction.Standby, Job: job, Table: table, Hold: w.scope.tracker.Await, Accuse: checker.Accuse}.Load
+	case t.Kind == plan.SweepRange && direction.ComparesRanges():
+		handle = sweeper.LiveRange
 	case t.Kind == plan.SweepRows && live:
 		handle = sweeper.LiveRows
 	case t.Kind == plan.SweepRows:

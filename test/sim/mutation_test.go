@@ -46,7 +46,7 @@ var mutations = []mutation{
 	{"no one process needed", "control/steward/switch.go", "s.Abort(ctx, attempt, why); err != nil", "s.Abort(ctx, attempt, why); err != nil || off", "pause"},
 	{"no one process needed", "control/steward/switch.go", "time.Since(since) > helpAfter", "kept(time.Since(since) > helpAfter)", "pause"},
 	{"abort's refusal", "control/leader/lifecycle.go", "case e.Live != live:", "case kept(e.Live != live):", "wrong answer"},
-	{"proof from read-back", "verify/compare.go", "stored[i] = entries[j]", "stored[i] = either(entries[j], beliefs[i].Entry)", "missed drift"},
+	{"proof from read-back", "verify/compare.go", "stored[places[j]] = entry", "stored[places[j]] = either(entry, beliefs[places[j]].Entry)", "missed drift"},
 }
 
 // mutantHelpers is added to each package that has a mutation. One program is

@@ -1,17 +1,13 @@
 package docstore
 
 import (
-	"bytes"
 	"context"
-	"errors"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
-
-const lookupRequestBytes = 4 << 20
 
 // Sizes adds up the counts that the shards keep.
 func (s *Side) Sizes(ctx context.Context) ([]side.Size, error) {
@@ -121,96 +117,4 @@ func (s *Side) scan(ctx context.Context, collection string, e extent, maxBytes i
 		}
 	}
 	return e, nil
-}
-
-// Lookup asks the keys' shards at once. Where a row is expected, the shard is
-// sent the digest of its document, and returns only documents that differ.
-func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
-	var parts []*lookup
-	byShard := map[int]*lookup{}
-	entries, t := make([]side.Entry, len(request.Keys)), s.table(request.Table)
-	for i, key := range request.Keys {
-		shard := s.shardOf(request.Table, key)
-		if byShard[shard] == nil {
-			byShard[shard] = &lookup{LookupRequest: request, table: t, shard: shard, entries: entries}
-			parts = append(parts, byShard[shard])
-		}
-		byShard[shard].pending = append(byShard[shard].pending, i)
-	}
-	err := inParallel(len(parts), maxFanOut, func(i int) (err error) {
-		for err == nil && len(parts[i].pending) > 0 {
-			err = parts[i].step(ctx, s)
-		}
-		return err
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	high := side.Positions{}
-	for _, part := range parts {
-		high[part.shard] = part.high
-	}
-	return entries, high, nil
-}
-
-// lookup is one shard's part of a Lookup.
-type lookup struct {
-	side.LookupRequest
-	table   *table
-	shard   int
-	pending []int // indexes into Keys and entries
-	entries []side.Entry
-	high    side.Position
-
-	document   []byte
-	mappedBack record.Row
-}
-
-func (l *lookup) step(ctx context.Context, s *Side) error {
-	var keys record.Pack
-	for _, i := range l.pending {
-		if keys = l.appendQuestion(keys, i); len(keys) >= lookupRequestBytes {
-			break
-		}
-	}
-	reply, err := ask(ctx, s, l.shard, pb.ShardClient.Lookup, &pb.LookupRequest{Collection: l.table.collection, Keys: keys, KeysOnly: l.KeysOnly})
-	if err != nil {
-		return err
-	}
-	if len(reply.Documents) == 0 {
-		return errors.New("a shard answered a lookup with nothing")
-	}
-	l.high = side.EndOf(reply.Index)
-	rows := newRowReader(len(reply.Documents))
-	for rest := record.Pack(reply.Documents); len(rest) > 0 && len(l.pending) > 0; l.pending = l.pending[1:] {
-		var document []byte
-		if document, rest, err = rest.Next(); err != nil {
-			return err
-		}
-		if i := l.pending[0]; document == nil || len(document) > 0 {
-			l.entries[i] = rows.entry(l.table, l.Keys[i], document)
-		}
-	}
-	return nil
-}
-
-// appendQuestion asks for a key, and fills in its entry as it will be if the
-// shard holds what is expected. A row that its own document does not map back
-// to is not expected but fetched, so a mapping that loses something shows.
-func (l *lookup) appendQuestion(keys record.Pack, i int) record.Pack {
-	key := l.Keys[i]
-	keys, l.entries[i] = keys.Append(key), side.Entry{Key: key, Row: record.Row{}}
-	if l.KeysOnly || l.Expect == nil || l.Expect[i] == nil {
-		return keys.Append(nil)
-	}
-	var err error
-	if l.document, err = l.table.appendDocument(l.document[:0], l.Expect[i]); err != nil {
-		return keys.Append(nil)
-	}
-	if l.mappedBack, err = l.table.codec.AppendRow(l.mappedBack[:0], l.document); err != nil || !bytes.Equal(l.mappedBack, l.Expect[i]) {
-		return keys.Append(nil)
-	}
-	l.entries[i].Row = l.Expect[i]
-	digest := wire.Digest(l.document)
-	return keys.Append(digest[:])
 }

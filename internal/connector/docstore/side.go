@@ -50,6 +50,8 @@ var _ interface {
 	side.Side
 	side.Loader
 	side.Scrubber
+	side.Gatherer
+	side.Comparer
 } = (*Side)(nil)
 
 // Open asks a seed for the topology. It connects to a shard when that is first used.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
@@ -106,38 +107,48 @@ func entryOf(t *layout.Table, key record.Key, row record.Row, keysOnly bool) sid
 	return side.Entry{Key: key, Row: row}
 }
 
-// Lookup reads some keys, each group's in one call. A row that is as expected
-// does not travel.
+// Lookup is Gather for one table.
 func (s *Store) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
-	expecting := request.Expect != nil && !request.KeysOnly
-	if expecting && len(request.Expect) != len(request.Keys) {
-		return nil, nil, fmt.Errorf("a lookup of %d keys expects %d rows", len(request.Keys), len(request.Expect))
+	return s.Gather(ctx, []side.LookupRequest{request})
+}
+
+// Gather reads some keys, each group's in one call. A row that is as expected
+// does not travel.
+func (s *Store) Gather(ctx context.Context, requests []side.LookupRequest) (entries []side.Entry, _ side.Positions, err error) {
+	var get wire.Get
+	var tables []*layout.Table // one for each entry
+	expecting := slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return r.Expect != nil && !r.KeysOnly })
+	for _, request := range requests {
+		if request.Expect != nil && len(request.Expect) != len(request.Keys) {
+			return nil, nil, fmt.Errorf("a lookup of %d keys expects %d rows", len(request.Keys), len(request.Expect))
+		}
+		t, err := s.stored(ctx, request.Table)
+		if err != nil {
+			return nil, nil, err
+		}
+		get.KeysOnly = request.KeysOnly
+		for i, key := range request.Keys {
+			entry := side.Entry{Key: key}
+			if request.Expect != nil {
+				entry.Row = request.Expect[i]
+			}
+			if entries, tables = append(entries, entry), append(tables, t); expecting {
+				get.AddExpected(t, key, entry.Row)
+			} else {
+				get.Add(t, key)
+			}
+		}
 	}
-	t, err := s.stored(ctx, request.Table)
-	if err != nil {
-		return nil, nil, err
-	}
-	get := wire.Get{KeysOnly: request.KeysOnly}
 	if get.View, err = s.view(ctx); err != nil {
 		return nil, nil, err
-	}
-	for i, key := range request.Keys {
-		if expecting {
-			get.AddExpected(t, key, request.Expect[i])
-		} else {
-			get.Add(t, key)
-		}
 	}
 	got := get.Run(ctx, s.storage)
 	if got.Err != nil {
 		return nil, nil, got.Err
 	}
-	entries := make([]side.Entry, len(request.Keys))
 	for i, row := range got.Rows {
-		if expecting && row != nil && len(row) == 0 {
-			entries[i] = side.Entry{Key: request.Keys[i], Row: request.Expect[i]}
-		} else {
-			entries[i] = entryOf(t, request.Keys[i], row, request.KeysOnly)
+		if asExpected := expecting && row != nil && len(row) == 0; !asExpected {
+			entries[i] = entryOf(tables[i], entries[i].Key, row, get.KeysOnly)
 		}
 	}
 	return entries, side.Positions{0: side.EndOf(max(got.High, get.View.At.GetIndex()))}, nil

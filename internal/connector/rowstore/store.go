@@ -101,7 +101,7 @@ func (s *Store) Close() {
 // Layout returns one shard with one lane: the primary takes each stream of the
 // other side whole.
 func (s *Store) Layout() side.Layout {
-	return side.Layout{Shards: 1, Lanes: 1, Slotted: true, Sliced: true}
+	return side.Layout{Shards: 1, Lanes: 1, Slotted: true, Sliced: true, Keyed: true}
 }
 
 func checkShard(shard int) error {

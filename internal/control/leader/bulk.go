@@ -188,6 +188,8 @@ func tasksOf(ctx context.Context, now schedule.Situation, job plan.Job, t *recor
 			}
 		}
 		err = cut(job.Damage.Side.Other(), plan.SweepKeys, (n+1)/2)
+	case now.Direction.ComparesRanges():
+		err = cut(live, plan.SweepRange, n)
 	default:
 		if err = cut(live, plan.SweepRows, n); err == nil {
 			err = cut(live.Other(), plan.SweepKeys, (n+1)/2)

@@ -83,6 +83,7 @@ func (t *table) count(of *task, reported plan.Tally) {
 		p.Keys += gain.Rows
 	} else {
 		p.Tally.Add(gain)
+		p.Keys += reported.Keys - of.Tally.Keys
 	}
 }
 

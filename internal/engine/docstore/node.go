@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/shard"
@@ -26,8 +27,8 @@ import (
 
 const (
 	upkeepInterval = 20 * time.Millisecond
-	// A command that comes after the loads in the log waits for at most this many.
-	maxLoadsInLog   = 4
+	// A command that comes after the loads in the log waits for at most so many bytes.
+	loadBytesInLog  = 12 << 20
 	maxWaitingLoads = 128
 )
 
@@ -52,7 +53,7 @@ type node struct {
 	log    *raftlog.Log
 	group  *raftlog.Group
 
-	loads        chan struct{} // holds a token for each load in the log
+	loads        *semaphore.Weighted // holds the bytes of the loads in the log
 	waitingLoads atomic.Int32
 	busy         atomic.Bool
 }
@@ -69,7 +70,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 	}
 	defer listener.Close()
-	n := &node{config: config, group: raftlog.NewGroup(config.Network, peers), loads: make(chan struct{}, maxLoadsInLog)}
+	n := &node{config: config, group: raftlog.NewGroup(config.Network, peers), loads: semaphore.NewWeighted(loadBytesInLog)}
 	place := shard.Place{Shard: config.Shard, Shards: len(config.Shards), Replica: config.Replica}
 	if n.state, err = shard.Open(filepath.Join(config.Dir, "data"), place); err != nil {
 		return fmt.Errorf("opening %s: %w", config.Dir, err)

@@ -23,11 +23,12 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 	if command.GetTamper() != nil && !n.config.AllowTamper {
 		return nil, wire.ToStatus(errNoTampering)
 	}
-	if command.GetLoad() != nil {
-		if err := n.admitLoad(ctx); err != nil {
+	if load := command.GetLoad(); load != nil {
+		bytes := int64(min(len(load.Items), loadBytesInLog))
+		if err := n.admitLoad(ctx, bytes); err != nil {
 			return nil, wire.ToStatus(err)
 		}
-		defer func() { <-n.loads }()
+		defer n.loads.Release(bytes)
 	}
 	data, err := shard.Encode(command)
 	if err != nil {
@@ -47,19 +48,17 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 }
 
 // admitLoad holds a load outside the log, where it is in nobody's way.
-func (n *node) admitLoad(ctx context.Context) error {
+func (n *node) admitLoad(ctx context.Context, bytes int64) error {
 	defer n.waitingLoads.Add(-1)
 	if n.waitingLoads.Add(1) > maxWaitingLoads {
 		return fmt.Errorf("%w: %d loads are waiting", side.ErrUnavailable, maxWaitingLoads)
 	}
-	select {
-	case n.loads <- struct{}{}:
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := n.loads.Acquire(ctx, bytes); err != nil {
+		return err
 	}
 	for n.busy.Load() {
 		if err := sleep(ctx, upkeepInterval/4); err != nil {
-			<-n.loads
+			n.loads.Release(bytes)
 			return err
 		}
 	}

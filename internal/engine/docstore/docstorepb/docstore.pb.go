@@ -1520,10 +1520,12 @@ func (x *StatusReply) GetOccupied() []string {
 }
 
 type ScanRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
-	MaxBytes      int64                  `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	KeysOnly      bool                   `protobuf:"varint,3,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Span     *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	MaxBytes int64                  `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	KeysOnly bool                   `protobuf:"varint,3,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// Whether to send each document's wire.Digest in its place.
+	Digests       bool `protobuf:"varint,4,opt,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1575,6 +1577,13 @@ func (x *ScanRequest) GetMaxBytes() int64 {
 func (x *ScanRequest) GetKeysOnly() bool {
 	if x != nil {
 		return x.KeysOnly
+	}
+	return false
+}
+
+func (x *ScanRequest) GetDigests() bool {
+	if x != nil {
+		return x.Digests
 	}
 	return false
 }
@@ -1738,11 +1747,10 @@ func (x *SplitReply) GetBounds() [][]byte {
 }
 
 type LookupRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Collection string                 `protobuf:"bytes,1,opt,name=collection,proto3" json:"collection,omitempty"`
-	// A record.Pack of keys, each followed by the wire.Digest expected or nil.
-	Keys          []byte `protobuf:"bytes,2,opt,name=keys,proto3" json:"keys,omitempty"`
-	KeysOnly      bool   `protobuf:"varint,3,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	KeysOnly bool                   `protobuf:"varint,3,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// Gets, each with the wire.Digest expected as its body, or none.
+	Items         []byte `protobuf:"bytes,4,opt,name=items,proto3" json:"items,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1777,25 +1785,18 @@ func (*LookupRequest) Descriptor() ([]byte, []int) {
 	return file_docstore_proto_rawDescGZIP(), []int{26}
 }
 
-func (x *LookupRequest) GetCollection() string {
-	if x != nil {
-		return x.Collection
-	}
-	return ""
-}
-
-func (x *LookupRequest) GetKeys() []byte {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
 func (x *LookupRequest) GetKeysOnly() bool {
 	if x != nil {
 		return x.KeysOnly
 	}
 	return false
+}
+
+func (x *LookupRequest) GetItems() []byte {
+	if x != nil {
+		return x.Items
+	}
+	return nil
 }
 
 type LookupReply struct {
@@ -2482,11 +2483,12 @@ const file_docstore_proto_rawDesc = "" +
 	"collection\x18\x06 \x01(\v2 .tidemark.docstore.v1.CollectionR\n" +
 	"collection\x12\x1a\n" +
 	"\bobstacle\x18\a \x01(\tR\bobstacle\x12\x1a\n" +
-	"\boccupied\x18\b \x03(\tR\boccupied\"w\n" +
+	"\boccupied\x18\b \x03(\tR\boccupied\"\x91\x01\n" +
 	"\vScanRequest\x12.\n" +
 	"\x04span\x18\x01 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\x12\x1b\n" +
-	"\tkeys_only\x18\x03 \x01(\bR\bkeysOnly\"O\n" +
+	"\tkeys_only\x18\x03 \x01(\bR\bkeysOnly\x12\x18\n" +
+	"\adigests\x18\x04 \x01(\bR\adigests\"O\n" +
 	"\tScanReply\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x14\n" +
@@ -2496,13 +2498,10 @@ const file_docstore_proto_rawDesc = "" +
 	"\x05parts\x18\x02 \x01(\rR\x05parts\"$\n" +
 	"\n" +
 	"SplitReply\x12\x16\n" +
-	"\x06bounds\x18\x01 \x03(\fR\x06bounds\"`\n" +
-	"\rLookupRequest\x12\x1e\n" +
-	"\n" +
-	"collection\x18\x01 \x01(\tR\n" +
-	"collection\x12\x12\n" +
-	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1b\n" +
-	"\tkeys_only\x18\x03 \x01(\bR\bkeysOnly\"A\n" +
+	"\x06bounds\x18\x01 \x03(\fR\x06bounds\"N\n" +
+	"\rLookupRequest\x12\x1b\n" +
+	"\tkeys_only\x18\x03 \x01(\bR\bkeysOnly\x12\x14\n" +
+	"\x05items\x18\x04 \x01(\fR\x05itemsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"A\n" +
 	"\vLookupReply\x12\x1c\n" +
 	"\tdocuments\x18\x01 \x01(\fR\tdocuments\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"x\n" +

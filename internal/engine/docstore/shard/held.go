@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 )
 
 const (
@@ -19,12 +19,12 @@ type heldSnapshots struct {
 }
 
 type heldSnapshot struct {
-	*pebble.Snapshot
+	*lsm.Snapshot
 	since time.Time
 }
 
 // hold keeps a snapshot, at the cost of the oldest if there are too many.
-func (h *heldSnapshots) hold(id uint64, snapshot *pebble.Snapshot) {
+func (h *heldSnapshots) hold(id uint64, snapshot *lsm.Snapshot) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.byID == nil {
@@ -44,7 +44,7 @@ func (h *heldSnapshots) hold(id uint64, snapshot *pebble.Snapshot) {
 }
 
 // take returns nil if the snapshot is not held.
-func (h *heldSnapshots) take(id uint64) *pebble.Snapshot {
+func (h *heldSnapshots) take(id uint64) *lsm.Snapshot {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	defer delete(h.byID, id)

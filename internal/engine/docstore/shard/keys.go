@@ -36,8 +36,11 @@ func (s space) first() []byte { return []byte{byte(s)} }
 func (s space) all() bounds { return bounds{s.first(), (s + 1).first()} }
 
 func (s space) key(collection string, key []byte) []byte {
-	b := append(make([]byte, 0, 2+len(collection)+len(key)), byte(s))
-	return append(append(append(b, collection...), 0), key...)
+	return appendKey(make([]byte, 0, 2+len(collection)+len(key)), s, collection, key)
+}
+
+func appendKey[Name string | []byte](dst []byte, s space, collection Name, key []byte) []byte {
+	return append(append(append(append(dst, byte(s)), collection...), 0), key...)
 }
 
 // of returns the key in this space for a key of the same shape in another.

@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/fields"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -42,21 +41,6 @@ func (u *update) moveGates(move *pb.MoveGates) error {
 		t.Gate = to
 	}
 	return nil
-}
-
-// follower says which of a rising run of keys are stored. It seeks only when it
-// has fallen behind, so a run that meets no stored key costs one seek.
-type follower struct {
-	*pebble.Iterator
-	started bool
-}
-
-func (f *follower) has(key []byte) bool {
-	if !f.started || f.Valid() && bytes.Compare(f.Key(), key) < 0 {
-		f.started = true
-		f.SeekGE(key)
-	}
-	return f.Valid() && bytes.Equal(f.Key(), key)
 }
 
 func (u *update) load(load *pb.Load) error {
@@ -94,20 +78,21 @@ func (u *update) load(load *pb.Load) error {
 	if err != nil {
 		return errors.Join(err, documents.Close())
 	}
-	err = u.loadRows(declared.Name, rows, &follower{Iterator: documents}, &follower{Iterator: marks})
+	err = u.loadRows(declared.Name, rows, &lsm.Stepper{Iterator: documents}, &lsm.Stepper{Iterator: marks})
 	u.note(errors.Join(documents.Close(), marks.Close()))
 	return err
 }
 
-func (u *update) loadRows(name string, rows []wire.Item, documents, marks *follower) error {
+func (u *update) loadRows(name string, rows []wire.Item, documents, marks *lsm.Stepper) error {
 	t := u.tally(name)
+	u.batch.Bulk = true
 	storedKey, markKey, prefix := documentSpace.key(name, nil), markSpace.key(name, nil), prefixBytes(name)
 	for i, row := range rows {
 		storedKey, markKey = append(storedKey[:prefix], row.Key...), append(markKey[:prefix], row.Key...)
 		document := row.Body
-		if i > 0 && bytes.Equal(rows[i-1].Key, row.Key) || documents.has(storedKey) {
+		if i > 0 && bytes.Equal(rows[i-1].Key, row.Key) || documents.Has(storedKey) {
 			document = nil
-		} else if marks.has(markKey) {
+		} else if marks.Has(markKey) {
 			stub, err := marks.ValueAndErr()
 			if err != nil {
 				return err

@@ -114,7 +114,7 @@ func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error 
 	if len(reply.Next) > 0 {
 		step.To = reply.Next
 	}
-	u := s.newUpdate(s.progress.Applied)
+	u := s.newUpdate(s.progress.Applied, 0)
 	u.clear(documentSpace.span(step))
 	u.clear(damageSpace.span(step))
 	t := u.tally(step.Collection)

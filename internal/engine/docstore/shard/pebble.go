@@ -1,42 +1,28 @@
 package shard
 
 import (
-	"fmt"
-	"log/slog"
-	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 )
 
 const (
-	cacheBytes    = 512 << 20 // memtables are charged to the cache too
+	cacheBytes    = 512 << 20
 	memTableBytes = 64 << 20
 	maxMemTables  = 4
 	// Loads wait at this depth of level 0, long before Pebble would stop every write.
-	busySublevels = 12
+	busySublevels = 32
 )
 
 func pebbleOptions() *pebble.Options {
-	options := &pebble.Options{
-		CacheSize:                   cacheBytes,
-		DisableWAL:                  true,
-		FS:                          bufferedFS{vfs.Default},
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		MemTableSize:                memTableBytes,
-		MemTableStopWritesThreshold: maxMemTables,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       1000,
-		LBaseMaxBytes:               512 << 20,
-		FlushSplitBytes:             32 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(3, runtime.GOMAXPROCS(0)) },
-		Logger:                      pebbleLogger{pebble.DefaultLogger},
-	}
-	options.TargetFileSizes[0] = 16 << 20
-	options.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options := lsm.Options(cacheBytes)
+	options.MemTableSize, options.MemTableStopWritesThreshold = memTableBytes, maxMemTables
+	// During a copy each flush spans all keys, so each compaction of level 0 rewrites the level below it.
+	options.L0CompactionThreshold = 16
+	options.L0StopWritesThreshold, options.LBaseMaxBytes = 1000, 512<<20
+	options.FlushSplitBytes, options.TargetFileSizes[0] = 32<<20, 16<<20
 	// All but the smallest documents go to blob files, so that compactions move only keys.
 	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		return pebble.ValueSeparationPolicy{
@@ -45,16 +31,6 @@ func pebbleOptions() *pebble.Options {
 		}
 	}
 	return options
-}
-
-type pebbleLogger struct{ pebble.Logger }
-
-func (pebbleLogger) Infof(format string, args ...any) {
-	slog.Debug("pebble", "event", fmt.Sprintf(format, args...))
-}
-
-func (pebbleLogger) Errorf(format string, args ...any) {
-	slog.Error("pebble", "event", fmt.Sprintf(format, args...))
 }
 
 // Upkeep says how the stored state stands.
@@ -71,7 +47,7 @@ func (s *Shard) Upkeep() (Upkeep, error) {
 	s.held.dropOlderThan(holdTime)
 	metrics := s.db.Metrics()
 	upkeep := Upkeep{Busy: metrics.MemTable.Size >= (maxMemTables-1)*memTableBytes || metrics.Levels[0].Sublevels >= busySublevels}
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: progressSpace.first(), OnlyReadGuaranteedDurable: true})
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: progressSpace.first(), UpperBound: lsm.End, OnlyReadGuaranteedDurable: true})
 	if err != nil {
 		return upkeep, err
 	}

@@ -3,14 +3,14 @@ package shard
 import (
 	"bytes"
 	"errors"
-	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/record"
-	"github.com/tidemark/tidemark/internal/side"
 )
 
 // maxReplyBytes is where a reply of documents stops.
@@ -33,6 +33,10 @@ func (s *Shard) Scan(request *pb.ScanRequest) (*pb.ScanReply, error) {
 			if !request.KeysOnly {
 				_, value = cutValue(value)
 			}
+			if request.Digests {
+				digest := wire.Digest(value)
+				value = digest[:]
+			}
 			entries = entries.Append(ownKey(name, key)).Append(value)
 			return true
 		})
@@ -44,23 +48,21 @@ func (s *Shard) Scan(request *pb.ScanRequest) (*pb.ScanReply, error) {
 // document itself, and does not rely on the stored checksum.
 func (s *Shard) Lookup(request *pb.LookupRequest) (*pb.LookupReply, error) {
 	return read(s, func(v view) (*pb.LookupReply, error) {
-		it, err := documentSpace.whole(request.Collection).iterate(v)
+		items, err := decodeItems(request.Items)
 		if err != nil {
 			return nil, err
 		}
-		defer it.Close()
+		finder := v.NewFinder()
+		defer finder.Close()
+		finder.Run = len(items) >= lsm.RunKeys && slices.IsSortedFunc(items, wire.CompareItems) && bytes.Equal(items[0].Collection, items[len(items)-1].Collection)
 		var documents record.Pack
-		storedKey := documentSpace.key(request.Collection, nil)
-		for rest := record.Pack(request.Keys); len(rest) > 0 && len(documents) < maxReplyBytes; {
-			var key, expected, document []byte
-			if key, expected, rest, err = wire.NextPair(rest); err != nil {
-				return nil, fmt.Errorf("%w: %w", side.ErrInvalid, err)
-			}
-			storedKey = append(storedKey[:prefixBytes(request.Collection)], key...)
-			if _, document, err = seekDocument(it, storedKey); err != nil {
+		var storedKey, document []byte
+		for i := 0; i < len(items) && len(documents) < maxReplyBytes; i++ {
+			storedKey = appendKey(storedKey[:0], documentSpace, items[i].Collection, items[i].Key)
+			if _, document, err = findDocument(finder, storedKey); err != nil {
 				return nil, err
 			}
-			documents = documents.Append(answer(document, expected, request.KeysOnly))
+			documents = documents.Append(answer(document, items[i].Body, request.KeysOnly))
 		}
 		return &pb.LookupReply{Documents: documents, Index: v.progress.Applied}, nil
 	})

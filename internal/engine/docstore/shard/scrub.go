@@ -149,7 +149,7 @@ func (s *Shard) commitLocally(change func(*update) error) error {
 	if s.control.Load() == nil {
 		return side.ErrUnavailable
 	}
-	u := s.newUpdate(s.progress.Applied)
+	u := s.newUpdate(s.progress.Applied, 0)
 	if err := change(u); err != nil {
 		u.discard()
 		return err

@@ -7,11 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -38,7 +38,7 @@ func decodeProgress(value []byte) (p progress, err error) {
 // Shard is one replica's state. It is a raftlog.Machine.
 type Shard struct {
 	place            Place
-	db               *pebble.DB
+	db               *lsm.DB
 	maxRetainedBytes uint64
 
 	mu       sync.Mutex
@@ -59,7 +59,7 @@ type Shard struct {
 
 // Open opens or creates a replica's state.
 func Open(dir string, place Place) (*Shard, error) {
-	db, err := pebble.Open(dir, pebbleOptions())
+	db, err := lsm.Open(dir, pebbleOptions(), byte(documentSpace))
 	if err != nil {
 		return nil, err
 	}
@@ -123,12 +123,12 @@ func (s *Shard) Apply(entries []raftlog.Entry) ([]any, error) {
 	defer s.mu.Unlock()
 	results := make([]any, len(entries))
 	for i, entry := range entries {
-		u := s.newUpdate(entry.Index)
+		u := s.newUpdate(entry.Index, len(entry.Data))
 		err := u.run(entry.Data)
 		results[i] = u.result
 		if wire.RefusalOf(err) != nil {
 			u.discard()
-			u, results[i], err = s.newUpdate(entry.Index), err, nil
+			u, results[i], err = s.newUpdate(entry.Index, 0), err, nil
 		}
 		if err == nil {
 			err = u.commit()
@@ -194,7 +194,7 @@ func (u *update) runInMigration(command *pb.Command) error {
 
 // view is the shard as one command left it.
 type view struct {
-	*pebble.Snapshot
+	*lsm.Snapshot
 	control  *control
 	progress progress
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 	"google.golang.org/protobuf/proto"
 
@@ -159,7 +158,8 @@ func TestOtherVersionsAndShardsAreRefused(t *testing.T) {
 	}
 	s, err = Open(dir, alone)
 	must(t, err)
-	must(t, errors.Join(s.db.Set(progressSpace.first(), []byte{9}, pebble.NoSync), s.Close()))
+	batch := s.db.NewBatch(0)
+	must(t, errors.Join(batch.Set(progressSpace.first(), []byte{9}, nil), batch.Commit(), s.Close()))
 	if _, err := Open(dir, alone); err == nil || !strings.Contains(err.Error(), "version 9") {
 		t.Errorf("data of version 9 gave %v", err)
 	}

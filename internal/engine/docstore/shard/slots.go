@@ -2,21 +2,20 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/engine/docstore/fields"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
 const (
-	keysPerFetcher = 256
+	keysPerFetcher = 64
 	maxFetchers    = 8
 )
 
@@ -66,7 +65,7 @@ func checkDocument(document []byte) error {
 }
 
 // newWorkspace reads every key that the items touch, once and in key order.
-func newWorkspace(r pebble.Reader, c *control, packed wire.Items) (*workspace, error) {
+func newWorkspace(r lsm.Source, c *control, packed wire.Items) (*workspace, error) {
 	items, err := decodeItems(packed)
 	if err != nil {
 		return nil, err
@@ -76,9 +75,7 @@ func newWorkspace(r pebble.Reader, c *control, packed wire.Items) (*workspace, e
 	for i := range order {
 		order[i] = int32(i)
 	}
-	slices.SortFunc(order, func(a, b int32) int {
-		return cmp.Or(bytes.Compare(items[a].Collection, items[b].Collection), bytes.Compare(items[a].Key, items[b].Key))
-	})
+	slices.SortFunc(order, func(a, b int32) int { return wire.CompareItems(items[a], items[b]) })
 	var name string
 	var declared *collection
 	for n, i := range order {
@@ -101,7 +98,7 @@ func newWorkspace(r pebble.Reader, c *control, packed wire.Items) (*workspace, e
 }
 
 // fetchAll overlaps the reads of a large batch, which may each wait for the disk.
-func fetchAll(r pebble.Reader, slots []slot) error {
+func fetchAll(r lsm.Source, slots []slot) error {
 	if len(slots) <= keysPerFetcher {
 		return fetch(r, slots)
 	}
@@ -112,15 +109,12 @@ func fetchAll(r pebble.Reader, slots []slot) error {
 	return group.Wait()
 }
 
-func fetch(r pebble.Reader, slots []slot) error {
-	it, err := documentSpace.all().iterate(r)
-	if err != nil {
-		return err
-	}
+func fetch(r lsm.Source, slots []slot) (err error) {
+	finder := r.NewFinder()
 	for i := range slots {
 		s := &slots[i]
 		var document []byte
-		if s.oldSum, document, err = seekDocument(it, s.storedKey); err != nil {
+		if s.oldSum, document, err = findDocument(finder, s.storedKey); err != nil {
 			break
 		} else if document == nil {
 			continue
@@ -131,17 +125,17 @@ func fetch(r pebble.Reader, slots []slot) error {
 			s.document = bytes.Clone(document)
 		}
 	}
-	return errors.Join(err, it.Close())
+	return errors.Join(err, finder.Close())
 }
 
-// seekDocument returns nil for no document. The document lasts until the iterator moves.
-func seekDocument(it *pebble.Iterator, storedKey []byte) (sum uint64, document []byte, err error) {
-	if !it.SeekPrefixGE(storedKey) {
-		return 0, nil, it.Error()
+// findDocument returns nil for no document. The document lasts until the finder is used again.
+func findDocument(finder *lsm.Finder, storedKey []byte) (sum uint64, document []byte, err error) {
+	value, found, err := finder.Find(storedKey)
+	if !found {
+		return 0, nil, err
 	}
-	value, err := it.ValueAndErr()
 	sum, document = cutValue(value)
-	return sum, document, err
+	return sum, document, nil
 }
 
 // store writes the keys that have changed.

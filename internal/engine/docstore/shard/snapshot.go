@@ -8,8 +8,7 @@ import (
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 )
 
@@ -18,11 +17,11 @@ const (
 	maxStoredBytes    = 2 * raftlog.MaxEntryBytes
 )
 
-var everything = bounds{[]byte{0}, []byte{0xFF}}
+var everything = bounds{[]byte{0}, lsm.End}
 
 // snapshot writes the format's version, then each key and value in order, each
 // after its length as a uvarint, and last an empty key.
-type snapshot struct{ *pebble.Snapshot }
+type snapshot struct{ *lsm.Snapshot }
 
 // Snapshot captures the whole state, checksums and sums included, so that a
 // replica made from a damaged one knows of the damage too.
@@ -59,7 +58,7 @@ func (s *Shard) Restore(index uint64, r io.Reader) error {
 	} else if version != formatVersion {
 		return fmt.Errorf("the snapshot has format version %d, and this program reads only version %d", version, formatVersion)
 	}
-	if err := s.db.DeleteRange(everything.lower, everything.upper, pebble.NoSync); err != nil {
+	if err := s.db.Erase(); err != nil {
 		return err
 	}
 	for more := true; more; {
@@ -78,7 +77,7 @@ func (s *Shard) Restore(index uint64, r io.Reader) error {
 }
 
 func (s *Shard) restoreBatch(in *bufio.Reader) (more bool, err error) {
-	batch := s.db.NewBatch()
+	batch := s.db.NewBatch(restoreBatchBytes)
 	defer batch.Close()
 	var key, value []byte
 	for batch.Len() < restoreBatchBytes {
@@ -94,7 +93,7 @@ func (s *Shard) restoreBatch(in *bufio.Reader) (more bool, err error) {
 			return false, err
 		}
 	}
-	return len(key) > 0, batch.Commit(pebble.NoSync)
+	return len(key) > 0, batch.Commit()
 }
 
 func readString(in *bufio.Reader, space []byte) ([]byte, error) {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -35,7 +36,7 @@ func (t *tally) appendTo(dst []byte) []byte {
 // not even to its own reads. Its user holds Shard.mu.
 type update struct {
 	shard    *Shard
-	batch    *pebble.Batch
+	batch    *lsm.Batch
 	progress progress
 	control  *control
 	tallies  map[string]*tally
@@ -44,9 +45,10 @@ type update struct {
 	err error
 }
 
-func (s *Shard) newUpdate(index uint64) *update {
+// newUpdate makes room for the effects of a command of so many bytes.
+func (s *Shard) newUpdate(index uint64, bytes int) *update {
 	u := &update{
-		shard: s, batch: s.db.NewBatch(), progress: s.progress, control: s.control.Load(),
+		shard: s, batch: s.db.NewBatch(bytes + bytes/4), progress: s.progress, control: s.control.Load(),
 		tallies: map[string]*tally{}, result: &pb.Result{Index: index},
 	}
 	u.progress.Applied = index
@@ -121,7 +123,7 @@ func (u *update) commit() error {
 	if u.set(progressSpace.first(), value); u.err != nil {
 		return u.err
 	}
-	if err := u.batch.Commit(pebble.NoSync); err != nil {
+	if err := u.batch.Commit(); err != nil {
 		return err
 	}
 	for collection, t := range u.tallies {

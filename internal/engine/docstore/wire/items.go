@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -44,6 +45,14 @@ type Item struct {
 	Body       []byte
 }
 
+// CompareItems orders items as their documents are stored.
+func CompareItems(a, b Item) int {
+	if order := bytes.Compare(a.Collection, b.Collection); order != 0 {
+		return order
+	}
+	return bytes.Compare(a.Key, b.Key)
+}
+
 // Items is items in one buffer. Each is a byte that holds Kind, with 0x80 for
 // Joined, and then its collection, key and body as in a record.Pack.
 type Items []byte
@@ -82,5 +91,8 @@ func NextPair(p record.Pack) (first, second []byte, rest record.Pack, err error)
 	return first, second, rest, err
 }
 
-// Digest is a 128-bit hash of a document's bytes.
-func Digest(document []byte) [16]byte { return xxh3.Hash128(document).Bytes() }
+// DigestBytes is the size of a Digest.
+const DigestBytes = 16
+
+// Digest is a hash of a document's bytes.
+func Digest(document []byte) [DigestBytes]byte { return xxh3.Hash128(document).Bytes() }

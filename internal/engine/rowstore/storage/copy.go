@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc"
 
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
@@ -22,7 +23,7 @@ const (
 
 // Copy sends every row and sum, so damage stays as visible as it was.
 func (n *node) Copy(request *rowpb.CopyRequest, stream grpc.ServerStreamingServer[rowpb.CopyReply]) error {
-	iter, at, err := n.history.open(stream.Context(), request.View, &pebble.IterOptions{LowerBound: []byte{byte(rowSpace)}})
+	iter, at, err := n.history.open(stream.Context(), request.View, &pebble.IterOptions{LowerBound: []byte{byte(rowSpace)}, UpperBound: lsm.End})
 	if err != nil {
 		return stream.Send(&rowpb.CopyReply{Refusal: wire.Refuse(err)})
 	}
@@ -99,7 +100,7 @@ func (n *node) startOver() error {
 func (n *node) storeCopied(reply *rowpb.CopyReply) error {
 	n.writing.Lock()
 	defer n.writing.Unlock()
-	w := &writer{Batch: n.db.NewBatch()}
+	w := &writer{Batch: n.db.NewBatch(0)}
 	for pairs := record.Pack(reply.Pairs); len(pairs) > 0; {
 		key, value, rest, err := wire.NextPair(pairs)
 		if err != nil {

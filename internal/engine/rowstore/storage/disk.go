@@ -4,12 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/zeebo/xxh3"
 
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
@@ -64,7 +63,7 @@ func sumOf(row []byte) (sum [8]byte) {
 // writer adds rows and their sums to a batch. Writing to a batch that is not
 // indexed cannot fail.
 type writer struct {
-	*pebble.Batch
+	*lsm.Batch
 	key []byte
 }
 
@@ -91,7 +90,7 @@ func (w *writer) clear(s space, span *rowpb.Span) {
 	_ = w.DeleteRange(lower, upper, nil)
 }
 
-func (w *writer) commit() error { return errors.Join(w.Commit(pebble.NoSync), w.Close()) }
+func (w *writer) commit() error { return errors.Join(w.Commit(), w.Close()) }
 
 // point is a place in the log.
 type point struct{ index, epoch uint64 }
@@ -132,38 +131,17 @@ func (n *node) readMark() (point, error) {
 }
 
 func (n *node) erase() error {
-	if err := n.db.DeleteRange([]byte{0}, []byte{0xFF}, pebble.NoSync); err != nil {
+	if err := n.db.Erase(); err != nil {
 		return err
 	}
 	return n.db.Flush()
 }
 
-// diskOptions has no write-ahead log, because the primary's log is one, and no
-// compression, so that a span's size on disk is the size of its rows.
 func diskOptions(cacheBytes int64) *pebble.Options {
-	options := &pebble.Options{
-		CacheSize:                   cacheBytes,
-		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		MemTableSize:                32 << 20,
-		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
-		L0StopWritesThreshold:       64,
-		LBaseMaxBytes:               256 << 20,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
-		Logger:                      pebbleLogger{pebble.DefaultLogger},
-	}
+	options := lsm.Options(cacheBytes)
+	options.MemTableSize, options.MemTableStopWritesThreshold = 32<<20, 4
+	options.L0StopWritesThreshold, options.LBaseMaxBytes = 64, 256<<20
 	options.TargetFileSizes[0] = 8 << 20
-	for i := range options.Levels {
-		options.Levels[i].BlockSize = 16 << 10
-		options.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
-	}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()
 	return options
 }
-
-type pebbleLogger struct{ pebble.Logger }
-
-func (pebbleLogger) Infof(format string, args ...any)  { slog.Debug(fmt.Sprintf(format, args...)) }
-func (pebbleLogger) Errorf(format string, args ...any) { slog.Error(fmt.Sprintf(format, args...)) }

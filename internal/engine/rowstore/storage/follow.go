@@ -84,7 +84,7 @@ func (n *node) applyCommit(ctx context.Context, commit *rowpb.Commit) error {
 		return err
 	}
 	changes = lastOfEach(changes)
-	at, w := point{commit.Index, commit.Epoch}, &writer{Batch: n.db.NewBatch()}
+	at, w := point{commit.Index, commit.Epoch}, &writer{Batch: n.db.NewBatch(0)}
 	n.putMark(w, at)
 	for _, change := range changes {
 		w.put(rowSpace, change.Address, change.Row)
@@ -127,7 +127,7 @@ func lastOfEach(changes []wire.Change) []wire.Change {
 // flush makes all that has been applied durable.
 func (n *node) flush() error {
 	n.writing.Lock()
-	at, w := n.history.position(), &writer{Batch: n.db.NewBatch()}
+	at, w := n.history.position(), &writer{Batch: n.db.NewBatch(0)}
 	if at.index > 0 {
 		n.putMark(w, at)
 	}

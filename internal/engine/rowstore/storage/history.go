@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/side"
@@ -26,7 +27,7 @@ const (
 // version is the node's rows from one log index until the next version's.
 type version struct {
 	index    uint64
-	snapshot *pebble.Snapshot
+	snapshot *lsm.Snapshot
 	made     time.Time
 }
 
@@ -51,7 +52,7 @@ func (h *history) update(change func()) {
 }
 
 // advance moves to a point. The snapshot is nil if no row has changed.
-func (h *history) advance(to point, snapshot *pebble.Snapshot) {
+func (h *history) advance(to point, snapshot *lsm.Snapshot) {
 	h.update(func() {
 		now := time.Now()
 		if snapshot != nil {
@@ -66,7 +67,7 @@ func (h *history) advance(to point, snapshot *pebble.Snapshot) {
 }
 
 // reset forgets every version. With a nil snapshot, reads wait for the next.
-func (h *history) reset(to point, snapshot *pebble.Snapshot) {
+func (h *history) reset(to point, snapshot *lsm.Snapshot) {
 	h.update(func() {
 		for _, v := range h.versions {
 			_ = v.snapshot.Close()
@@ -88,12 +89,21 @@ func (h *history) position() point {
 
 // open waits until the node has reached a view, and returns an iterator over
 // it and the point that it is of. Clones of the iterator see the same rows.
-func (h *history) open(ctx context.Context, view *rowpb.View, options *pebble.IterOptions) (*pebble.Iterator, point, error) {
+func (h *history) open(ctx context.Context, view *rowpb.View, options *pebble.IterOptions) (iter *pebble.Iterator, at point, err error) {
+	at, err = h.reach(ctx, view, func(snapshot *lsm.Snapshot) (err error) {
+		iter, err = snapshot.NewIter(options)
+		return err
+	})
+	return iter, at, err
+}
+
+// reach waits until the node has reached a view, and lends use its snapshot.
+func (h *history) reach(ctx context.Context, view *rowpb.View, use func(*lsm.Snapshot) error) (point, error) {
 	var timeout <-chan time.Time
 	for {
-		iter, at, changed, err := h.tryOpen(view, options)
+		at, changed, err := h.try(view, use)
 		if changed == nil {
-			return iter, at, err
+			return at, err
 		}
 		if timeout == nil {
 			timeout = time.After(maxWait)
@@ -101,40 +111,36 @@ func (h *history) open(ctx context.Context, view *rowpb.View, options *pebble.It
 		select {
 		case <-changed:
 		case <-timeout:
-			return nil, at, fmt.Errorf("%w: the storage node is at position %d, short of %d", side.ErrUnavailable, at.index, view.GetAt().GetIndex())
+			return at, fmt.Errorf("%w: the storage node is at position %d, short of %d", side.ErrUnavailable, at.index, view.GetAt().GetIndex())
 		case <-ctx.Done():
-			return nil, at, ctx.Err()
+			return at, ctx.Err()
 		}
 	}
 }
 
-// tryOpen returns a channel to wait on if it is too early. A point in a later
+// try returns a channel to wait on if it is too early. A point in a later
 // epoch is not reached by index alone: the primary may have lost data and
 // used that index again.
-func (h *history) tryOpen(view *rowpb.View, options *pebble.IterOptions) (*pebble.Iterator, point, <-chan struct{}, error) {
+func (h *history) try(view *rowpb.View, use func(*lsm.Snapshot) error) (point, <-chan struct{}, error) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	want, at, newest := pointOf(view.GetAt()), h.applied, len(h.versions)-1
 	switch {
 	case h.fault != nil:
-		return nil, at, nil, h.fault
+		return at, nil, h.fault
 	case newest < 0 || at.index < want.index || at.epoch < want.epoch:
-		return nil, at, h.changed, nil
+		return at, h.changed, nil
 	case view.GetExact():
 		at, newest = want, sort.Search(len(h.versions), func(i int) bool { return h.versions[i].index > want.index })-1
 		if newest < 0 {
-			return nil, at, nil, wire.ErrViewGone
+			return at, nil, wire.ErrViewGone
 		}
 	}
-	iter, err := h.versions[newest].snapshot.NewIter(options)
-	return iter, at, nil, err
+	return at, nil, use(h.versions[newest].snapshot)
 }
 
 // await waits until the node has reached a view.
 func (h *history) await(ctx context.Context, view *rowpb.View) error {
-	iter, _, err := h.open(ctx, view, nil)
-	if err != nil {
-		return err
-	}
-	return iter.Close()
+	_, err := h.reach(ctx, view, func(*lsm.Snapshot) error { return nil })
+	return err
 }

@@ -99,7 +99,7 @@ func (n *node) rewrite(ctx context.Context, view *rowpb.View, change func(*write
 	err := func() error {
 		n.writing.Lock()
 		defer n.writing.Unlock()
-		at, w := n.history.position(), &writer{Batch: n.db.NewBatch()}
+		at, w := n.history.position(), &writer{Batch: n.db.NewBatch(0)}
 		if at.index == 0 {
 			return errors.New("the storage node is being rebuilt")
 		}

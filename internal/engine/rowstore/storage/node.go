@@ -35,6 +35,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
@@ -64,7 +65,7 @@ type node struct {
 	config        Config
 	group, groups int
 	options       *pebble.Options
-	db            *pebble.DB
+	db            *lsm.DB
 	history       *history
 	primary       *wire.Primary
 	peers         *wire.Group
@@ -80,7 +81,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if n.db, err = pebble.Open(filepath.Join(config.Dir, "rows"), n.options); err != nil {
+	if n.db, err = lsm.Open(filepath.Join(config.Dir, "rows"), n.options, byte(rowSpace)); err != nil {
 		return err
 	}
 	defer func() {

@@ -5,8 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
@@ -14,7 +13,7 @@ import (
 
 // loneNode has a disk, and neither a primary nor peers.
 func loneNode(t *testing.T) *node {
-	db, err := pebble.Open(t.TempDir(), diskOptions(1<<20))
+	db, err := lsm.Open(t.TempDir(), diskOptions(1<<20), byte(rowSpace))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -59,7 +58,9 @@ func TestForeignDiskIsRefused(t *testing.T) {
 	if _, err := n.readMark(); err == nil || !strings.Contains(err.Error(), "group 0 of 1") {
 		t.Errorf("another topology: %v", err)
 	}
-	if err := n.db.Set(markKey, []byte{formatVersion + 1}, pebble.NoSync); err != nil {
+	w := &writer{Batch: n.db.NewBatch(0)}
+	w.put(markSpace, nil, []byte{formatVersion + 1})
+	if err := w.commit(); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := n.readMark(); err == nil || !strings.Contains(err.Error(), "format 02") {

@@ -5,8 +5,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
@@ -18,41 +17,46 @@ const maxReplyBytes = 16 << 20
 // omitted stands for a row that exists and is not sent.
 var omitted = []byte{}
 
-// storedRow returns the row at an iterator. Only damage can leave a value
+// storedRow returns the row in a stored value. Only damage can leave a value
 // empty, and that must not read as omitted, so it reads as a row cut short.
-func storedRow(iter *pebble.Iterator) []byte {
-	if row := iter.Value(); len(row) > 0 {
-		return row
+func storedRow(value []byte) []byte {
+	if len(value) > 0 {
+		return value
 	}
 	return []byte{0xFF}
 }
 
 // Get reads rows by address.
 func (n *node) Get(ctx context.Context, request *rowpb.GetRequest) (*rowpb.GetReply, error) {
-	iter, at, err := n.history.open(ctx, request.View, nil)
+	var finder *lsm.Finder
+	at, err := n.history.reach(ctx, request.View, func(snapshot *lsm.Snapshot) error {
+		finder = snapshot.NewFinder()
+		return nil
+	})
 	if err != nil {
 		return &rowpb.GetReply{Refusal: wire.Refuse(err)}, nil
 	}
-	rows, err := getRows(iter, request)
-	if err = errors.Join(err, iter.Close()); err != nil {
+	finder.Run = request.Run
+	rows, err := getRows(finder, request)
+	if err = errors.Join(err, finder.Close()); err != nil {
 		return &rowpb.GetReply{Refusal: wire.Refuse(err)}, nil
 	}
 	return &rowpb.GetReply{Index: at.index, Rows: rows}, nil
 }
 
-func getRows(iter *pebble.Iterator, request *rowpb.GetRequest) (rows record.Pack, err error) {
+func getRows(finder *lsm.Finder, request *rowpb.GetRequest) (rows record.Pack, err error) {
 	var address, key []byte
 	keys, expected := record.Pack(request.Keys), request.Expected
 	for len(keys) > 0 && len(rows) < maxReplyBytes {
 		if address, keys, err = keys.Next(); err != nil {
 			return nil, err
 		}
-		var row []byte
-		if key = rowSpace.at(key[:0], address); iter.SeekPrefixGE(key) {
-			row = storedRow(iter)
-		}
-		if err := iter.Error(); err != nil {
+		key = rowSpace.at(key[:0], address)
+		row, found, err := finder.Find(key)
+		if err != nil {
 			return nil, err
+		} else if found {
+			row = storedRow(row)
 		}
 		same := false
 		if len(expected) >= wire.HashBytes {
@@ -93,14 +97,14 @@ func (n *node) scan(ctx context.Context, request *rowpb.ScanRequest) (_ *rowpb.S
 	const smallBytes = 32 << 10
 	reply, budget := &rowpb.ScanReply{Index: at.index}, int(min(request.MaxBytes, maxReplyBytes))
 	var entries record.Pack
-	for iter.First(); iter.Valid(); iter.Next() {
+	for iter.First(); iter.Valid(); iter.NextPrefix() {
 		key, row := iter.Key()[prefixBytes:], omitted
 		if reply.Count > 0 && len(entries) >= budget {
 			reply.Next = bytes.Clone(key)
 			break
 		}
 		if !request.KeysOnly {
-			row = storedRow(iter)
+			row = storedRow(iter.Value())
 		}
 		if len(entries) > smallBytes && cap(entries) < budget {
 			entries = append(make(record.Pack, 0, budget+len(key)+len(row)+smallBytes), entries...)

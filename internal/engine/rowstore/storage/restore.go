@@ -108,7 +108,7 @@ func (n *node) writeRun(ctx context.Context, r run, rowsPath, sumsPath string) (
 }
 
 func (n *node) createFile(path string) (*sstable.Writer, error) {
-	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := n.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}

@@ -165,7 +165,7 @@ func (n *node) remember(span *rowpb.Span, found []*rowpb.Span) ([]*rowpb.Span, e
 	if len(found) == 0 {
 		return known, nil
 	}
-	w := &writer{Batch: n.db.NewBatch()}
+	w := &writer{Batch: n.db.NewBatch(0)}
 	for _, d := range found {
 		w.put(damageSpace, wire.AppendAddress(nil, d.Table, d.From), d.To)
 	}

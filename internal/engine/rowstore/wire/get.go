@@ -1,12 +1,15 @@
 package wire
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/record"
@@ -17,21 +20,39 @@ type Get struct {
 	View     *rowpb.View
 	KeysOnly bool
 	// MaxBytes, if set, is about the most to read from one group. Rows past it fail.
-	MaxBytes int
-	parts    map[int]*getPart
-	count    int
+	MaxBytes  int
+	parts     map[int]*getPart
+	count     int
+	expecting bool
+	// last is the latest ask, and spare is room for more.
+	last  *ask
+	spare []ask
 }
 
-// getPart is what one group is asked for.
+// ask is one row that a Get asks for.
+type ask struct {
+	table    uint32
+	key      record.Key
+	place    int
+	expected [HashBytes]byte
+}
+
+func compareAsks(a, b *ask) int {
+	if a.table != b.table {
+		return cmp.Compare(a.table, b.table)
+	}
+	return bytes.Compare(a.key, b.key)
+}
+
+// getPart is what one group has yet to answer.
 type getPart struct {
-	keys      record.Pack
-	expected  []byte
-	places    []int
+	asks      []*ask
 	low, high uint64
 	err       error
 }
 
-func (g *Get) add(t *layout.Table, key record.Key) *getPart {
+// Add asks for one more row.
+func (g *Get) Add(t *layout.Table, key record.Key) {
 	group := t.GroupOf(key)
 	part := g.parts[group]
 	if part == nil {
@@ -41,19 +62,19 @@ func (g *Get) add(t *layout.Table, key record.Key) *getPart {
 		part = new(getPart)
 		g.parts[group] = part
 	}
-	part.keys, part.places = PackAddress(part.keys, t.ID, key), append(part.places, g.count)
-	g.count++
-	return part
+	if len(g.spare) == 0 {
+		g.spare = make([]ask, g.count+4)
+	}
+	g.last, g.spare = &g.spare[0], g.spare[1:]
+	*g.last = ask{table: t.ID, key: key, place: g.count}
+	part.asks, g.count = append(part.asks, g.last), g.count+1
 }
-
-// Add asks for one more row.
-func (g *Get) Add(t *layout.Table, key record.Key) { g.add(t, key) }
 
 // AddExpected asks for a row, which comes back empty if it is the expected one.
 // A Get uses either this or Add.
 func (g *Get) AddExpected(t *layout.Table, key record.Key, expected record.Row) {
-	part, hash := g.add(t, key), RowHash(expected)
-	part.expected = append(part.expected, hash[:]...)
+	g.Add(t, key)
+	g.last.expected, g.expecting = RowHash(expected), true
 }
 
 // Got is the answer to a Get.
@@ -93,19 +114,22 @@ func (g *Get) Run(ctx context.Context, groups Groups) Got {
 		if got.failed == nil {
 			got.Err, got.failed = part.err, make([]error, g.count)
 		}
-		for _, place := range part.places {
-			got.failed[place] = part.err
+		for _, unanswered := range part.asks {
+			got.failed[unanswered.place] = part.err
 		}
 	}
 	return got
 }
 
 func (g *Get) read(ctx context.Context, group *Group, part *getPart, rows []record.Row) error {
-	for size := 0; len(part.places) > 0; {
+	// A storage node reads keys fastest in their order.
+	run := part.isRun()
+	slices.SortFunc(part.asks, compareAsks)
+	for size := 0; len(part.asks) > 0; {
 		if g.MaxBytes > 0 && size > g.MaxBytes {
 			return fmt.Errorf("the rows asked for are larger than %d MiB in all", g.MaxBytes>>20)
 		}
-		request := &rowpb.GetRequest{View: g.View, Keys: part.keys, KeysOnly: g.KeysOnly, Expected: part.expected}
+		request := g.request(part.asks, run)
 		reply, err := Read(ctx, group, func(ctx context.Context, node *Node) (*rowpb.GetReply, error) {
 			return node.Get(ctx, request)
 		})
@@ -121,19 +145,33 @@ func (g *Get) read(ctx context.Context, group *Group, part *getPart, rows []reco
 	return nil
 }
 
+// isRun reports whether the asks came as a scan would give them.
+func (p *getPart) isRun() bool {
+	return len(p.asks) >= lsm.RunKeys && p.asks[0].table == p.asks[len(p.asks)-1].table && slices.IsSortedFunc(p.asks, compareAsks)
+}
+
+func (g *Get) request(asks []*ask, run bool) *rowpb.GetRequest {
+	const likelyAddressBytes = 24
+	request := &rowpb.GetRequest{View: g.View, KeysOnly: g.KeysOnly, Run: run, Keys: make([]byte, 0, likelyAddressBytes*len(asks))}
+	for _, a := range asks {
+		if request.Keys = PackAddress(request.Keys, a.table, a.key); g.expecting {
+			request.Expected = append(request.Expected, a.expected[:]...)
+		}
+	}
+	return request
+}
+
 // take puts the rows of a reply, at least one, in their places, and drops the
-// keys that they answer.
+// asks that they answer.
 func (p *getPart) take(reply record.Pack, rows []record.Row) (err error) {
 	for {
-		if len(p.places) == 0 {
+		if len(p.asks) == 0 {
 			return record.ErrMalformed
 		}
-		if rows[p.places[0]], reply, err = reply.Next(); err != nil {
+		if rows[p.asks[0].place], reply, err = reply.Next(); err != nil {
 			return err
 		}
-		_, p.keys, _ = p.keys.Next()
-		p.places, p.expected = p.places[1:], p.expected[min(HashBytes, len(p.expected)):]
-		if len(reply) == 0 {
+		if p.asks = p.asks[1:]; len(reply) == 0 {
 			return nil
 		}
 	}

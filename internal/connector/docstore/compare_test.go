@@ -1,0 +1,90 @@
+package docstore
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+func TestCompareNamesMissingDifferentAndExtraKeysInItsRangeAlone(t *testing.T) {
+	const stored, from = 50_000, 10 // enough for several pages a shard
+	spec := ledger(stored, 80)
+	f := start(t, 2, 1, spec.Shape())
+	f.load(spec)
+	keyOf := func(i int64) record.Key { return spec.AppendKey(nil, i) }
+	for _, c := range []struct {
+		name            string
+		end             int64
+		to              record.Key
+		unproven, extra []int64
+	}{
+		{"closed", 45_000, keyOf(45_000), []int64{11, 44_000}, []int64{from, 44_999}},
+		{"open", stored + 2, nil, []int64{11, 44_000, stored, stored + 1}, []int64{from, 44_999}},
+		{"empty", from, keyOf(from + 2), nil, []int64{from, from + 1}},
+	} {
+		chunk := side.Chunk{Covered: side.Range{From: keyOf(from), To: c.to}}
+		for i := int64(from); i < c.end; i++ {
+			switch entry := (side.Entry{Key: keyOf(i), Row: spec.AppendRow(nil, i)}); i {
+			case from, 44_999:
+			case 11:
+				chunk.Entries = append(chunk.Entries, side.Entry{Key: entry.Key, Problem: "unreadable"})
+			case 44_000:
+				entry.Row[len(entry.Row)-1] = '!'
+				fallthrough
+			default:
+				chunk.Entries = append(chunk.Entries, entry)
+			}
+		}
+		var mu sync.Mutex
+		var unproven, extra []int64
+		keys, err := f.Compare(f.ctx, f.tables[0], chunk, func(entries []side.Entry, keys []record.Key) error {
+			mu.Lock()
+			defer mu.Unlock()
+			for _, entry := range entries {
+				unproven = append(unproven, spec.Search(entry.Key))
+			}
+			for _, key := range keys {
+				extra = append(extra, spec.Search(key))
+			}
+			return nil
+		})
+		f.must(err)
+		slices.Sort(extra)
+		if len(unproven) != len(c.unproven) || !slices.Equal(extra, c.extra) {
+			t.Errorf("%s: unproven %v and extra %v, want %v and %v", c.name, unproven, extra, c.unproven, c.extra)
+		}
+		for _, i := range c.unproven {
+			if !slices.Contains(unproven, min(i, stored)) {
+				t.Errorf("%s: row %d is not among the unproven %v", c.name, i, unproven)
+			}
+		}
+		want := int64(stored)
+		if c.to != nil {
+			want = spec.Search(c.to)
+		}
+		if keys != want-from {
+			t.Errorf("%s: counted %d keys, want %d", c.name, keys, want-from)
+		}
+	}
+}
+
+func TestGatherKeepsTablesApart(t *testing.T) {
+	full, empty := ledger(100, 80), ledger(100, 80)
+	empty.Table = "others"
+	f := start(t, 2, 1, full.Shape(), empty.Shape())
+	f.load(full)
+	keys, row := []record.Key{full.AppendKey(nil, 7), full.AppendKey(nil, 3)}, full.AppendRow(nil, 3)
+	entries, _, err := f.Gather(f.ctx, []side.LookupRequest{
+		{Table: f.tables[1], Keys: keys, Expect: []record.Row{nil, row}},
+		{Table: f.tables[0], Keys: keys, Expect: []record.Row{row, row}},
+	})
+	f.must(err)
+	want := []record.Row{nil, nil, full.AppendRow(nil, 7), row}
+	if !slices.EqualFunc(entries, want, func(e side.Entry, r record.Row) bool { return bytes.Equal(e.Row, r) }) {
+		t.Errorf("got %v, want %v", entries, want)
+	}
+}

@@ -1,0 +1,109 @@
+package docstore
+
+import (
+	"context"
+	"errors"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const lookupRequestBytes = 4 << 20
+
+// Lookup is Gather for one table.
+func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
+	return s.Gather(ctx, []side.LookupRequest{request})
+}
+
+// Gather asks the keys' shards at once. Where a row is expected, the shard is
+// sent the digest of its document, and returns only documents that differ.
+func (s *Side) Gather(ctx context.Context, requests []side.LookupRequest) ([]side.Entry, side.Positions, error) {
+	var parts []*lookup
+	var entries []side.Entry
+	byShard := map[int]*lookup{}
+	for _, request := range requests {
+		t := s.table(request.Table)
+		for i, key := range request.Keys {
+			shard := s.shardOf(request.Table, key)
+			if byShard[shard] == nil {
+				byShard[shard] = &lookup{shard: shard, keysOnly: request.KeysOnly}
+				parts = append(parts, byShard[shard])
+			}
+			// The entry is as it will be if the shard holds what is expected.
+			entry := side.Entry{Key: key}
+			if request.KeysOnly {
+				entry.Row = record.Row{}
+			} else if request.Expect != nil {
+				entry.Row = request.Expect[i]
+			}
+			byShard[shard].pending, entries = append(byShard[shard].pending, question{t, len(entries)}), append(entries, entry)
+		}
+	}
+	err := inParallel(len(parts), maxFanOut, func(i int) (err error) {
+		for err == nil && len(parts[i].pending) > 0 {
+			err = parts[i].step(ctx, s, entries)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	high := side.Positions{}
+	for _, part := range parts {
+		high[part.shard] = part.high
+	}
+	return entries, high, nil
+}
+
+// question is an entry that has yet to be looked up.
+type question struct {
+	table *table
+	entry int
+}
+
+// lookup is one shard's part of a Gather.
+type lookup struct {
+	shard    int
+	keysOnly bool
+	pending  []question
+	high     side.Position
+}
+
+func (l *lookup) step(ctx context.Context, s *Side, entries []side.Entry) error {
+	reply, err := ask(ctx, s, l.shard, pb.ShardClient.Lookup, &pb.LookupRequest{Items: l.questions(entries), KeysOnly: l.keysOnly})
+	if err != nil {
+		return err
+	}
+	if len(reply.Documents) == 0 {
+		return errors.New("a shard answered a lookup with nothing")
+	}
+	l.high = side.EndOf(reply.Index)
+	rows := newRowReader(len(reply.Documents))
+	for rest := record.Pack(reply.Documents); len(rest) > 0 && len(l.pending) > 0; l.pending = l.pending[1:] {
+		var document []byte
+		if document, rest, err = rest.Next(); err != nil {
+			return err
+		}
+		if q := l.pending[0]; document == nil || len(document) > 0 {
+			entries[q.entry] = rows.entry(q.table, entries[q.entry].Key, document)
+		}
+	}
+	return nil
+}
+
+// questions returns one request's worth of the pending keys.
+func (l *lookup) questions(entries []side.Entry) (items wire.Items) {
+	var p prover
+	for _, q := range l.pending {
+		item := wire.Item{Kind: wire.Get, Collection: q.table.nameBytes, Key: entries[q.entry].Key}
+		if p.table = q.table; !l.keysOnly {
+			item.Body = p.digest(entries[q.entry].Row)
+		}
+		if items = items.Append(item); len(items) >= lookupRequestBytes {
+			break
+		}
+	}
+	return items
+}

@@ -1,0 +1,196 @@
+// Package lsm is Pebble as both engines use it, with faster reads by key.
+//
+// Half the cost of a point read is the search of the memtables, which seldom
+// have the key. So a DB numbers its commits, and notes in a table of hashes the
+// last commit that wrote each key of one key space. If that commit is in the
+// files and in the reader's snapshot, the files alone give the right answer. A
+// collision only sends a key the long way.
+//
+// # Concurrency
+//
+// A DB is safe for concurrent use, and commits one batch at a time. A Batch and
+// a Finder belong to one goroutine.
+//
+// # Stored keys
+//
+//	0xFF   the number of the last commit, u64, big-endian
+//
+// Every other key starts with a lesser byte, which names its key space.
+package lsm
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	// hashSlots is several times the keys that the memtables hold.
+	hashSlots = 1 << 20
+	// askFiledEvery is how often a commit finds out how far the files have come.
+	askFiledEvery = 50 * time.Millisecond
+)
+
+// End comes after every key of a DB's user.
+var End = []byte{0xFF}
+
+// unchanging is the part of Pebble that changes no key.
+type unchanging interface {
+	pebble.Reader
+	Flush() error
+	Metrics() *pebble.Metrics
+	EstimateDiskUsage(start, end []byte) (uint64, error)
+	SSTables(...pebble.SSTablesOption) ([][]pebble.SSTableInfo, error)
+	TableFormat() sstable.TableFormat
+	Checkpoint(dir string, options ...pebble.CheckpointOption) error
+}
+
+// DB is one Pebble database.
+type DB struct {
+	unchanging
+	pebble *pebble.DB
+	space  byte
+
+	mu    sync.Mutex
+	asked time.Time
+	// commits have ended, and filed of them are known to be in the files.
+	commits, filed atomic.Uint64
+	// written has the last commit to write a key with each hash, and blanket the
+	// last that may have written any key. Both are set before the commit starts.
+	written [hashSlots]atomic.Uint64
+	blanket atomic.Uint64
+}
+
+// Open opens or creates a database whose Finders read the keys that start with space.
+func Open(dir string, options *pebble.Options, space byte) (*DB, error) {
+	opened, err := pebble.Open(dir, options)
+	if err != nil {
+		return nil, err
+	}
+	db := &DB{unchanging: opened, pebble: opened, space: space}
+	if err := db.askFiled(); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	db.commits.Store(db.filed.Load())
+	return db, nil
+}
+
+func (db *DB) askFiled() error {
+	db.asked = time.Now()
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: End, OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return err
+	}
+	if it.First() && len(it.Value()) == 8 {
+		db.filed.Store(binary.BigEndian.Uint64(it.Value()))
+	}
+	return it.Close()
+}
+
+func (db *DB) slot(key []byte) *atomic.Uint64 { return &db.written[xxh3.Hash(key)%hashSlots] }
+
+// Batch is writes that commit together. Its user closes it.
+type Batch struct {
+	*pebble.Batch
+	// Bulk saves noting each key. Until the batch is in the files, every read goes the long way.
+	Bulk bool
+	db   *DB
+}
+
+// NewBatch returns a batch with room for about so many bytes.
+func (db *DB) NewBatch(bytes int) *Batch {
+	const keptBytes = 4 << 20
+	return &Batch{Batch: db.pebble.NewBatchWithSize(bytes, pebble.WithMaxRetainedSizeBytes(keptBytes)), db: db}
+}
+
+// Commit makes the batch visible. It is durable after the next flush.
+func (b *Batch) Commit() error {
+	db := b.db
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	number := db.commits.Load() + 1
+	if err := errors.Join(b.note(number), b.Set(End, binary.BigEndian.AppendUint64(nil, number), nil)); err != nil {
+		return err
+	}
+	if time.Since(db.asked) > askFiledEvery {
+		if err := db.askFiled(); err != nil {
+			return err
+		}
+	}
+	if err := b.Batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	db.commits.Store(number)
+	return nil
+}
+
+func (b *Batch) note(number uint64) error {
+	if b.Bulk {
+		b.db.blanket.Store(number)
+		return nil
+	}
+	for reader := b.Reader(); ; {
+		kind, key, end, ok, err := reader.Next()
+		switch {
+		case !ok:
+			return err
+		case kind == pebble.InternalKeyKindRangeDelete && key[0] <= b.db.space && end[0] >= b.db.space:
+			b.db.blanket.Store(number)
+		case key[0] == b.db.space:
+			b.db.slot(key).Store(number)
+		}
+	}
+}
+
+// Erase removes every key. It writes nothing if there are none, because files
+// that are ingested over a range deletion all land in level 0.
+func (db *DB) Erase() error {
+	it, err := db.NewIter(&pebble.IterOptions{UpperBound: End})
+	if err != nil {
+		return err
+	}
+	if occupied, err := it.First(), it.Close(); err != nil || !occupied {
+		return err
+	}
+	b := db.NewBatch(0)
+	return errors.Join(b.DeleteRange([]byte{0}, End, nil), b.Commit(), b.Close())
+}
+
+// Ingest adds sorted files, in one step.
+func (db *DB) Ingest(ctx context.Context, paths []string) error {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.blanket.Store(db.commits.Load() + 1)
+	return db.pebble.Ingest(ctx, paths)
+}
+
+// Snapshot is the database at one moment.
+type Snapshot struct {
+	*pebble.Snapshot
+	db *DB
+	// commits is a number of commits that the snapshot holds at least.
+	commits uint64
+	// users counts the snapshot's open Finders, and is -1 once it and they are closed.
+	users atomic.Int32
+}
+
+// Close lets go of the snapshot, as soon as its Finders are closed too.
+func (s *Snapshot) Close() error {
+	if s.users.Add(-1) >= 0 {
+		return nil
+	}
+	return s.Snapshot.Close()
+}
+
+// NewSnapshot returns a snapshot, for the caller to close.
+func (db *DB) NewSnapshot() *Snapshot {
+	commits := db.commits.Load()
+	return &Snapshot{Snapshot: db.pebble.NewSnapshot(), db: db, commits: commits}
+}

@@ -1,0 +1,45 @@
+package lsm
+
+import (
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Options returns the settings that both engines start from. There is no
+// write-ahead log, because a replicated log is one. There is no compression,
+// so a span's size on disk is the size of its content.
+func Options(cacheBytes int64) *pebble.Options {
+	options := &pebble.Options{
+		CacheSize:                  cacheBytes, // memtables are charged to the cache too
+		DisableWAL:                 true,
+		FS:                         bufferedFS{vfs.Default},
+		FormatMajorVersion:         pebble.FormatValueSeparation,
+		L0CompactionThreshold:      4,
+		MaxOpenFiles:               maxOpenFiles,
+		CompactionConcurrencyRange: func() (int, int) { return 1, min(3, runtime.GOMAXPROCS(0)) },
+		Logger:                     logger{pebble.DefaultLogger},
+	}
+	// Random reads would otherwise have Pebble rewrite the files that they pass through.
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	return options
+}
+
+// maxOpenFiles is well above Pebble's default of 1,000, past which a random read opens a file.
+const maxOpenFiles = 8192
+
+type logger struct{ pebble.Logger }
+
+func (logger) Infof(format string, args ...any) {
+	slog.Debug("pebble", "event", fmt.Sprintf(format, args...))
+}
+
+func (logger) Errorf(format string, args ...any) {
+	slog.Error("pebble", "event", fmt.Sprintf(format, args...))
+}

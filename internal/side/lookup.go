@@ -1,0 +1,57 @@
+package side
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// lookupsInFlight bounds the requests that LookupAll makes at once.
+const lookupsInFlight = 8
+
+// Gatherer is a Reader that looks up keys of many tables at the cost of one lookup.
+type Gatherer interface {
+	// Gather returns what Lookup would for each request, end to end, and the
+	// latest high watermarks. The requests agree on KeysOnly.
+	Gather(ctx context.Context, requests []LookupRequest) ([]Entry, Positions, error)
+}
+
+// LookupAll is Gather for any Reader.
+func LookupAll(ctx context.Context, r Reader, requests []LookupRequest) ([]Entry, Positions, error) {
+	if gatherer, ok := r.(Gatherer); ok {
+		return gatherer.Gather(ctx, requests)
+	}
+	found, highs := make([][]Entry, len(requests)), make([]Positions, len(requests))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(lookupsInFlight)
+	for i, request := range requests {
+		group.Go(func() (err error) {
+			if found[i], highs[i], err = r.Lookup(ctx, request); err != nil {
+				return fmt.Errorf("look up keys of table %q: %w", request.Table.Name, err)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	var entries []Entry
+	latest := Positions{}
+	for i := range requests {
+		entries = append(entries, found[i]...)
+		latest.Raise(highs[i])
+	}
+	return entries, latest, nil
+}
+
+// Comparer is a side that finds missing, different and extra keys in one pass.
+type Comparer interface {
+	// Compare reads all that is stored in the range covered by a chunk of a
+	// Keyed side, and returns the number of keys there. It calls doubt, perhaps
+	// from several goroutines, with the chunk's entries that it cannot prove it
+	// would return, and with the keys that the chunk lacks.
+	Compare(ctx context.Context, t *record.Table, chunk Chunk, doubt func(unproven []Entry, extra []record.Key) error) (keys int64, err error)
+}
