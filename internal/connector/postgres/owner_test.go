@@ -65,3 +65,22 @@ func TestTriggerWithItsOwnErrorCodeRefusesWithoutQuotingTheRow(t *testing.T) {
 	f.require(!strings.Contains(fmt.Sprint(err), "private"), "got error %v", err)
 	f.fails(err, side.ErrInvalid)
 }
+
+// Only the triggers stop writes to a frozen side, and the drain has passed by the time of the close.
+func TestWriteThatSlipsPastAFreezeStopsTheClose(t *testing.T) {
+	for _, slip := range []string{
+		"ALTER TABLE acct DISABLE TRIGGER USER; INSERT INTO acct VALUES (0); ALTER TABLE acct ENABLE ALWAYS TRIGGER tidemark_fence",
+		"CREATE TABLE pay_b PARTITION OF pay FOR VALUES FROM (10) TO (20); INSERT INTO pay_b VALUES (11)",
+	} {
+		t.Run(slip, func(t *testing.T) {
+			f := parallel(t, acct+pay)
+			f.move(side.Frozen)
+			f.exec(slip)
+			f.moveOn(side.Frozen) // a repeated command
+			_, err := f.side.MoveFence(f.ctx, 0, side.Fence{Attempt: f.attempt, Step: side.Closed})
+			f.require(strings.Contains(fmt.Sprint(err), "during the freeze"), "got error %v", err)
+			f.moveOn(side.Live)
+			f.cutOver()
+		})
+	}
+}

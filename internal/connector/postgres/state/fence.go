@@ -27,6 +27,8 @@ const (
 // Rolling it back would drop a write that the server has promised to commit.
 var ErrPrepared = errors.New("a prepared transaction has written to the tables: commit it or roll it back (see pg_prepared_xacts)")
 
+var errUnguarded = errors.New("a fence trigger or a partition changed during the freeze, so a write may have passed it")
+
 // Fence returns the stored fence.
 func (s State) Fence(ctx context.Context) (fence side.Fence, err error) {
 	err = s.Pool.QueryRow(ctx, "SELECT attempt, step FROM _tidemark.current($1)", s.Migration).Scan(&fence.Attempt, &fence.Step)
@@ -53,11 +55,24 @@ func (s State) MoveFence(ctx context.Context, to side.Fence) (end pglogrepl.LSN,
 		}
 		patience = refusalGrace
 	}
-	if err := s.evict(ctx, to, patience); err != nil || to.Step > side.Sealed {
+	if err := s.evict(ctx, to, patience); err != nil || to.Step > side.Closed {
 		return 0, err
+	}
+	if to.Step == side.Closed {
+		return 0, s.confirmFreeze(ctx)
 	}
 	err = s.Pool.QueryRow(ctx, "SELECT _tidemark.mark($1, $2, $3)::text", s.Migration, to.Attempt, int(to.Step)).Scan(&end)
 	return end, Translate(err)
+}
+
+// confirmFreeze fails, and so has the switch given up, unless every table kept its trigger throughout the freeze.
+func (s State) confirmFreeze(ctx context.Context) error {
+	var changed bool
+	err := s.Pool.QueryRow(ctx, "SELECT (m.guards <> now.guards) IS TRUE FROM _tidemark.migration m, _tidemark.guard_versions now").Scan(&changed)
+	if changed {
+		return errUnguarded
+	}
+	return Translate(err)
 }
 
 func (s State) move(ctx context.Context, to side.Fence) (lenient bool, err error) {

@@ -17,6 +17,10 @@ CREATE VIEW _tidemark.unguarded AS
 SELECT root, member FROM _tidemark.members
 WHERE member NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'tidemark_fence' AND tgenabled = 'A');
 
+CREATE VIEW _tidemark.guard_versions AS
+SELECT string_agg(concat_ws('.', member, t.xmin, t.cmin), ' ' ORDER BY member) AS guards
+FROM _tidemark.members LEFT JOIN pg_trigger t ON (tgrelid, tgname) = (member, 'tidemark_fence');
+
 -- A statement trigger fires only on the table that the statement names, so each partition has its own.
 -- The application's writes queue behind CREATE TRIGGER, so it soon gives up.
 CREATE FUNCTION _tidemark.add_guard(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
@@ -75,7 +79,7 @@ BEGIN
     PERFORM _tidemark.stop('replay') WHERE m.step <> 5;
     PERFORM _tidemark.stop('write') WHERE m.step <> 4;
     PERFORM _tidemark.stop('read') WHERE m.step NOT IN (1, 4);
-    UPDATE _tidemark.migration SET (attempt, step, ending) = (m.attempt, m.step, m.ending);
+    UPDATE _tidemark.migration SET (attempt, step, ending, guards) = (m.attempt, m.step, m.ending, m.guards);
     PERFORM _tidemark.define_guard(m, lenient);
     IF m.step = 4 THEN
         PERFORM _tidemark.open_grants();
@@ -103,9 +107,13 @@ BEGIN
     IF (m.attempt, m.step) <> (to_attempt, to_step) AND (m.attempt, least(m.step, 4)) >= (to_attempt, least(to_step, 4)) THEN
         PERFORM _tidemark.refuse(m);
     END IF;
+    IF m.attempt <> to_attempt OR to_step NOT IN (1, 3) THEN
+        m.guards := NULL;
+    END IF;
     m.attempt := to_attempt;
     m.step := to_step;
     PERFORM _tidemark.enforce(m, lenient);
+    UPDATE _tidemark.migration SET guards = (SELECT guards FROM _tidemark.guard_versions) WHERE step = 1 AND guards IS NULL;
     RETURN lenient;
 END $$;
 

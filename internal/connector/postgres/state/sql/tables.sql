@@ -4,7 +4,9 @@ CREATE TABLE _tidemark.migration (
     app_users text[]  NOT NULL,
     attempt   bigint  NOT NULL,
     step      int     NOT NULL,
-    ending    boolean NOT NULL DEFAULT false
+    ending    boolean NOT NULL DEFAULT false,
+    -- The fence's triggers as they were at the freeze, until the attempt is decided.
+    guards    text
 );
 
 -- It is published, and every replayed batch changes it first: that is how the log tells replay from other writes.

@@ -1,0 +1,49 @@
+package mongo
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/testbed/mongotest"
+)
+
+// shell types a script into mongosh, line by line as an operator does.
+func (f *fixture) shell(script string) {
+	f.Helper()
+	home := f.TempDir()
+	settings := filepath.Join(home, ".mongodb", "mongosh")
+	f.ok(os.MkdirAll(settings, 0o700))
+	const offline = `{"enableTelemetry": false, "updateURL": "", "snippetIndexSourceURLs": ""}`
+	f.ok(os.WriteFile(filepath.Join(settings, "config"), []byte(offline), 0o600))
+	command := exec.CommandContext(f.ctx, "mongosh", "--quiet", "--norc", f.database.AdminURL)
+	command.Stdin, command.Env = strings.NewReader(script), append(os.Environ(), "HOME="+home)
+	output, err := command.CombinedOutput()
+	f.require(err == nil && !strings.Contains(string(output), "Error"), "mongosh: %v\n%s", err, output)
+}
+
+func TestTheManualsScriptsWork(t *testing.T) {
+	if _, err := exec.LookPath("mongosh"); err != nil {
+		t.Skip("mongosh is not on PATH")
+	}
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{}))
+	manual, err := os.ReadFile("../../../docs/mongodb.md")
+	f.ok(err)
+	scripts := regexp.MustCompile("(?s)```js\n(.*?)```").FindAllStringSubmatch(string(manual), -1)
+	f.require(len(scripts) == 2, "the manual has %d scripts, want one for the privileges and one to lift the fence", len(scripts))
+	password := regexp.MustCompile(`:([^:]*)@`).FindStringSubmatch(f.database.AppURL)[1]
+	local := strings.NewReplacer("tidemark_ledger", "manual", "ledger", f.database.Name, "passwordPrompt()", `"`+password+`"`)
+
+	f.okay(durably(f.ctx, f.admin, doc("dropAllUsersFromDatabase", 1)))
+	f.shell(local.Replace(scripts[0][1]))
+	f.side = f.open()
+	withAudit(f).live().ok(f.side.Retire(f.ctx, false))
+	f.wantAccess("retired", f.entrances(), noAccess)
+	f.shell(local.Replace(scripts[1][1]))
+	f.wantAccess("lifted", f.entrances(), writeAccess)
+	f.wantOwnRolesOnly()
+}
