@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"os"
 	"strings"
@@ -72,7 +73,19 @@ func New(config Config) (*Member, error) {
 	if len(m.urls) > 1 && len(config.Control) != len(m.urls) {
 		return nil, fmt.Errorf("--peers names %d control nodes, so --control must have the address of each", len(m.urls))
 	}
-	return m, err
+	if err != nil {
+		return nil, err
+	}
+	// etcd binds only to an IP address.
+	address, err := net.ResolveTCPAddr("tcp", config.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("--peer-listen: %w", err)
+	}
+	if address.IP == nil {
+		address.IP = net.IPv4zero
+	}
+	m.Listen = address.String()
+	return m, nil
 }
 
 func (m *Member) url(address string) url.URL {
