@@ -45,6 +45,7 @@ The floor may be an entry that never committed, on a disk that is then lost. So 
 | One restarts while another is down | **Waits** for the other. If that machine is gone, start it anywhere, at its address, with an empty folder. |
 | The leader dies before a restarted replica has its last entry | The third is elected if it has that entry. Otherwise the group waits. |
 | A second disk is lost before the first has caught up | Acknowledged entries can be lost. |
+| Every disk is lost, the group begins again, and one replica then gets a disk from before | It refuses to start, and says why: each life of a group has its own terms ([fault-tests.md](fault-tests.md)). |
 | A group of one replica gets an old disk | Cannot be seen here. The migration's cursors show it. |
 
 ## Evidence

@@ -61,7 +61,7 @@ func LayOut(hosts []string, binary, dir, credentials string) *local.Cluster {
 		n.Argv = append(n.Argv, roleFlags(n, c.Source, addresses)...)
 		switch n.Role {
 		case node.Control:
-			n.Argv = append(n.Argv, "--peer-listen", fmt.Sprint("0.0.0.0:", firstPeerPort+i), "--peers", strings.Join(peers, ","))
+			n.Argv = append(n.Argv, "--peer-listen", at(i, firstPeerPort), "--peers", strings.Join(peers, ","))
 		case node.Gateway:
 			c.Gateways = append(c.Gateways, "https://"+n.Address)
 		}
