@@ -216,8 +216,9 @@ func (o *operator) settle() {
 			return o.oracle.state().Live != live
 		})
 	}
-	o.oracle.quiet.Store(true)
 	o.insist("make the sides equal", func() bool {
+		// A poisoned write from the storm may have been slow, and needs overwriting too.
+		o.oracle.quiet.Store(!o.poisoned())
 		return o.tend() && o.oracle.wrong(side.Source) == nil && o.oracle.wrong(side.Target) == nil
 	})
 	o.oracle.quiet.Store(false)
