@@ -58,7 +58,10 @@ func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Positi
 		return side.Position{}, s.open(ctx, st)
 	}
 	group, closing := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.barrier(closing, fenceGrace) })
+	// After a freeze that held, only reads are under way, each of a snapshot from before the close.
+	if frozen := st.Quiet && st.Access == readAccess; to.Step != side.Closed || !frozen {
+		group.Go(func() error { return s.barrier(closing, fenceGrace) })
+	}
 	group.Go(func() error { return s.restrict(closing, st) })
 	if to.Step == side.Sealed {
 		group.Go(func() error { return s.setImages(closing, true) })

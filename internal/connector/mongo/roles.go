@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/mapping"
 	"github.com/tidemark/tidemark/internal/side"
@@ -142,10 +143,10 @@ func (s *Side) grantAccess(ctx context.Context, st *state) error {
 			}
 		}
 		read, write := s.newRole(st.Attempt, readAccess), s.newRole(st.Attempt, writeAccess)
-		if err := s.createRole(ctx, read, reads, nil); err != nil {
-			return err
-		}
-		if err := s.createRole(ctx, write, nil, user.Roles); err != nil {
+		var creating errgroup.Group
+		creating.Go(func() error { return s.createRole(ctx, read, reads, nil) })
+		creating.Go(func() error { return s.createRole(ctx, write, nil, user.Roles) })
+		if err := creating.Wait(); err != nil {
 			return err
 		}
 		if err := s.confirmFence(ctx, st.fence()); err != nil {
