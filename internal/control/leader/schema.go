@@ -82,8 +82,8 @@ func (s schema) why(table string) string {
 }
 
 // diff returns what must be done about the tables that differ from the plan.
-// Only appended columns and new tables are followed; so is content that was
-// replaced, where a copy can do it.
+// Only appended columns are followed; so is content that was replaced, where a
+// copy can do it.
 func (s schema) diff(now schedule.Situation) revision {
 	r := newRevision()
 	copying := now.State.Live == side.Source
@@ -103,8 +103,15 @@ func (s schema) diff(now schedule.Situation) revision {
 			r.define[t.Name] = t
 		}
 	}
+	return r
+}
+
+// additions returns the revision that takes in new tables. It is made apart from
+// diff's, so that a table that cannot join holds up no other.
+func (s schema) additions(now schedule.Situation) revision {
+	r := newRevision()
 	for _, name := range slices.Sorted(maps.Keys(s.tables)) {
-		if now.Sides.Table(name) == nil && copying && len(now.Sides.File.Tables) == 0 {
+		if now.Sides.Table(name) == nil && now.State.Live == side.Source && len(now.Sides.File.Tables) == 0 {
 			r.define[name], r.recopy = s.tables[name], append(r.recopy, name)
 		}
 	}
@@ -132,10 +139,31 @@ func (s schema) strays(now schedule.Situation) (texts []string) {
 
 // inspectSchema follows the changes to tables that no log shows.
 func (l *Leader) inspectSchema(ctx context.Context, now schedule.Situation) error {
-	return l.revise(ctx, now, func(now schedule.Situation, s schema) (revision, error) {
+	joining := false
+	err := l.revise(ctx, now, func(now schedule.Situation, s schema) (revision, error) {
 		l.notices.block("schema", s.strays(now)...)
+		joining = len(s.additions(now).names()) > 0
 		return s.diff(now), nil
 	})
+	if err != nil {
+		return err
+	}
+	var obstacles []string
+	if joining {
+		if err = l.takeInNewTables(ctx); err != nil && !errors.Is(err, errOvertaken) {
+			obstacles = append(obstacles, "a new table cannot join the migration: "+err.Error())
+		}
+	}
+	l.notices.block("new tables", obstacles...)
+	return err
+}
+
+func (l *Leader) takeInNewTables(ctx context.Context) error {
+	now, err := l.situation(ctx)
+	if err != nil {
+		return err
+	}
+	return l.revise(ctx, now, func(now schedule.Situation, s schema) (revision, error) { return s.additions(now), nil })
 }
 
 // handleTableFault deals with a truncation or a change of shape in either log.
@@ -165,7 +193,7 @@ func unchanged(ctx context.Context, now schedule.Situation) error {
 	if strays := s.strays(now); len(strays) > 0 {
 		return errors.New(strays[0])
 	}
-	if names := s.diff(now).names(); len(names) > 0 {
+	if names := append(s.diff(now).names(), s.additions(now).names()...); len(names) > 0 {
 		return fmt.Errorf("table %q has changed on the source", names[0])
 	}
 	return nil
