@@ -133,8 +133,10 @@ func (f *facts) relation(t *tableFacts) *Relation {
 		switch {
 		case ix.Name == key.Name:
 		case ix.Plain:
-			table.Indexes = append(table.Indexes, record.Index{Name: ix.Name, Columns: columnsOf(ix), Unique: ix.Unique})
+			// A deferrable constraint need not hold within a transaction, where a batch may end.
+			table.Indexes = append(table.Indexes, record.Index{Name: ix.Name, Columns: columnsOf(ix), Unique: ix.Unique && !ix.Deferrable})
 			if ix.Deferrable {
+				collides = true
 				r.Deferred = append(r.Deferred, Constraint{ix.Name, columnsOf(ix), ix.NullsDistinct})
 			}
 		case ix.Unique || ix.Exclusion:

@@ -14,6 +14,10 @@ FROM pg_roles r
 WHERE rolcanlogin AND NOT rolsuper AND rolname <> current_user AND rolname <> ALL (coalesce($2::text[], '{}'))
   AND EXISTS (SELECT FROM members WHERE has_table_privilege(r.oid, member, 'INSERT, UPDATE, DELETE, TRUNCATE'))
 UNION ALL
+SELECT format('the unique constraint %I on %s is deferrable, which no MongoDB index is, so the target will not enforce it', conname, conrelid::regclass),
+       'none is needed, unless the application relies on it: then add it again without DEFERRABLE', true
+FROM pg_constraint WHERE contype = 'u' AND condeferrable AND conrelid IN (SELECT root FROM members)
+UNION ALL
 SELECT 'the server sets no limit on the log that a slot keeps, so its disk can fill if every Tidemark node is down',
        'ALTER SYSTEM SET max_slot_wal_keep_size = ''100GB''; SELECT pg_reload_conf(); -- or what the disk can spare', true
 WHERE current_setting('max_slot_wal_keep_size') = '-1'
