@@ -44,7 +44,7 @@ func (postgresLedger) retryable(err error) bool {
 		return true // the connection was lost
 	}
 	switch failure.Code {
-	case "40001", "42501": // the fence refuses a write, or a read
+	case "40001", "42501": // the fence refuses
 		return true
 	case "40P01": // a deadlock between two transfers
 		return true

@@ -6,6 +6,8 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/testbed/pgtest"
 )
 
@@ -141,6 +143,16 @@ func TestColumnsAddedDuringTheCopyAreFollowed(t *testing.T) {
 	m.awaitDocuments(333, "acct", bson.M{"plain": bson.M{"$gt": 0}})
 	m.sql("ALTER TABLE acct ADD filled text NOT NULL DEFAULT 'yes'")
 	m.awaitDocuments(1000, "acct", bson.M{"filled": "yes"})
+	stop()
+	m.prove()
+}
+
+func TestBusyTableIsCopiedAgain(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	stop := m.keepWriting("UPDATE acct SET bal = #", "SELECT pg_sleep(0.01)")
+	m.awaitDocuments(0, "acct", bson.M{"bal": 0})
+	m.cli.Must("recopy", "acct")
+	clitest.Eventually(t, "the copy to end", func() bool { return m.cli.Status().Phase != api.Copying })
 	stop()
 	m.prove()
 }

@@ -167,6 +167,11 @@ func TestUnfitDocumentsBlockTheRollbackByName(t *testing.T) {
 			m.cli.Refused("cannot switch", "rollback")
 			m.awaitMismatches(append(want, `t {"_id":"text"}`, `t {"_id":{"$numberLong":"1099511627776"}}`)...)
 			m.cli.Refused("drift", "rollback")
+			for _, line := range m.mismatches() {
+				if strings.HasSuffix(line, ": ") {
+					t.Errorf("no cause is given for %s", line)
+				}
+			}
 			m.cli.Run("repair")
 			m.wantDocuments(int64(len(unfit))+4, "t", bson.M{})
 

@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
@@ -91,16 +90,17 @@ func TestHugeTransactionNeedsBoundedMemory(t *testing.T) {
 }
 
 func TestUniqueValuesChangeHandsInBothDirections(t *testing.T) {
-	m := migrate(t, setup{schema: acct + `UPDATE acct SET note = 'n' || id; CREATE UNIQUE INDEX ON acct (note)`})
+	m := prepare(t, setup{schema: acct + `UPDATE acct SET note = 'n' || id; CREATE UNIQUE INDEX ON acct (note)`})
+	stop := m.keepWriting("UPDATE acct SET note = 'old#' WHERE note = 'baton'", "UPDATE acct SET note = 'baton' WHERE id = 100 + # * 7 % 50")
+	m.start()
+	m.cli.Ready()
+	stop()
 	m.cli.Must("pause") // so that the steps of each swap meet in one batch
 	m.sql("UPDATE acct SET note = 'gone' WHERE id = 1")
 	m.sql("UPDATE acct SET note = 'n1' WHERE id = 900")
 	m.sql("UPDATE acct SET note = 't' WHERE id = 2; UPDATE acct SET note = 'n2' WHERE id = 3; UPDATE acct SET note = 'n3' WHERE id = 2")
 	m.sql("UPDATE acct SET note = NULL WHERE id IN (4, 5)")
 	m.cli.Must("resume")
-	stop := m.keepWriting("UPDATE acct SET note = 'old#' WHERE note = 'baton'", "UPDATE acct SET note = 'baton' WHERE id = 100 + # * 7 % 50")
-	time.Sleep(time.Second)
-	stop()
 	m.cutover()
 	m.wantDocuments(1, "acct", bson.M{"_id": 900, "note": "n1"})
 	if _, err := m.app.Collection("acct").InsertOne(t.Context(), bson.M{"_id": 2000, "note": "n1"}); err == nil {
@@ -116,6 +116,25 @@ func TestUniqueValuesChangeHandsInBothDirections(t *testing.T) {
 	m.rollback()
 	m.wantRows("SELECT id, note FROM acct WHERE id IN (1, 2, 3, 4, 900) ORDER BY id", "(1,n1) (2,n2) (3,n3) (4,)")
 	m.prove()
+}
+
+func TestRenumberingUnderADeferrableConstraint(t *testing.T) {
+	m := prepare(t, setup{schema: `
+		CREATE TABLE list (id int PRIMARY KEY, place int UNIQUE DEFERRABLE, note text);
+		INSERT INTO list SELECT g, g, repeat('x', 500) FROM generate_series(1, 30000) g`})
+	if output := m.cli.Must("start", "-f", m.file()); !strings.Contains(output, "will not enforce") {
+		t.Fatalf("no warning in:\n%s", output)
+	}
+	m.cli.Ready()
+	m.sql("UPDATE list SET place = place + 1")
+	m.cutover()
+	m.wantDocuments(30_000, "list", bson.M{"$expr": bson.M{"$eq": bson.A{"$place", bson.M{"$add": bson.A{"$_id", 1}}}}})
+	m.set("list", 1, bson.M{"place": 3})
+	m.awaitMismatches("list [1]")
+	m.cli.Refused("drift", "rollback")
+	m.set("list", 2, bson.M{"place": 2})
+	m.rollback()
+	m.wantRows("SELECT id, place FROM list WHERE id <= 3 ORDER BY id", "(1,3) (2,2) (3,4)")
 }
 
 func TestQuietTablesDoNotPinTheLog(t *testing.T) {

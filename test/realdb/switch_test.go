@@ -66,7 +66,8 @@ func commit(txn context.Context) error { return mongo.SessionFromContext(txn).Co
 
 func (m *migration) wantSourceClosed() {
 	m.Helper()
-	for statement, code := range map[string]string{"INSERT INTO acct VALUES (-1)": "40001", "TRUNCATE acct": "40001", "SELECT FROM acct": "42501"} {
+	const code = "42501"
+	for _, statement := range []string{"INSERT INTO acct VALUES (-1)", "TRUNCATE acct", "SELECT FROM acct"} {
 		err := m.pg.Exec(m.Context(), pgtest.App, statement)
 		if failure, ok := errors.AsType[*pgconn.PgError](err); !ok || failure.Code != code {
 			m.Fatalf("%s on the closed source: %v, want the code %s", statement, err, code)
@@ -141,7 +142,8 @@ func TestPreparedTransactionIsNeverLost(t *testing.T) {
 func TestCutoverIsRefusedWhenTheWayBackWouldFail(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	for _, c := range []struct{ take, why, give string }{
-		{"REVOKE INSERT ON acct FROM payments", "lacks INSERT", "GRANT INSERT ON acct TO payments"},
+		{"REVOKE INSERT ON acct FROM payments, tidemark", "lacks INSERT", "GRANT INSERT ON acct TO payments, tidemark"},
+		{"REVOKE payments FROM tidemark", "GRANT payments TO tidemark", "GRANT payments TO tidemark"},
 		{"REVOKE SET ON PARAMETER session_replication_role FROM tidemark", "way back", "GRANT SET ON PARAMETER session_replication_role TO tidemark"},
 		{"ALTER ROLE payments SUPERUSER", "superuser", "ALTER ROLE payments NOSUPERUSER"},
 	} {

@@ -33,7 +33,7 @@ func opposite(side string) string {
 
 func TestTransfersThroughSwitches(t *testing.T) {
 	t.Parallel()
-	for name, mongo := range map[string]mongotest.Options{"replica set": replicaSet, "sharded": sharded} {
+	for name, mongo := range map[string]mongotest.Options{"one member": {}, "three members": replicaSet, "sharded": sharded} {
 		t.Run(name, func(t *testing.T) {
 			m := prepare(t, setup{mongo: mongo})
 			for n := range *otherTables {
@@ -89,7 +89,7 @@ func leader(m *migration) (latest []*local.Node) {
 	for _, n := range m.cli.Role(node.Control) {
 		log, err := os.ReadFile(n.LogFile())
 		m.ok(err)
-		for _, match := range regexp.MustCompile(`msg=leading term=(\d+)`).FindAllSubmatch(log, -1) {
+		for _, match := range regexp.MustCompile(`msg=leading .*term=(\d+)`).FindAllSubmatch(log, -1) {
 			if term, _ := strconv.Atoi(string(match[1])); term > highest {
 				highest, latest = term, []*local.Node{n}
 			}
