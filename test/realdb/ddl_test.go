@@ -206,8 +206,8 @@ func TestNewTableOverAnotherCollectionHoldsUpNoOther(t *testing.T) {
 
 func TestTableThatIsTruncatedOverAndOver(t *testing.T) {
 	m := migrate(t, setup{schema: acct + "CREATE TABLE scratch (id int PRIMARY KEY, acct bigint REFERENCES acct)"})
-	stop := m.keepWriting("TRUNCATE scratch; INSERT INTO scratch VALUES (#, 1); UPDATE acct SET bal = # WHERE id = 1", "SELECT pg_sleep(0.2)")
-	m.awaitDocuments(1, "acct", bson.M{"bal": bson.M{"$gte": 15}})
+	stop := m.keepWriting("TRUNCATE scratch; INSERT INTO scratch VALUES (#, 1); UPDATE acct SET bal = # WHERE id = 1", "SELECT pg_sleep(0.02)")
+	m.awaitDocuments(1, "acct", bson.M{"bal": bson.M{"$gte": 100}})
 	stop()
 	m.prove()
 }
