@@ -72,7 +72,7 @@ func Open(ctx context.Context, source Source, request side.LogRequest) (*Log, er
 }
 
 func (l *Log) read(ctx context.Context, d *decoder) error {
-	l.stream.drained = func() error {
+	drained := func() error {
 		l.received.Store(uint64(d.received))
 		if b := d.takeBatch(); b != nil {
 			select {
@@ -83,13 +83,14 @@ func (l *Log) read(ctx context.Context, d *decoder) error {
 		}
 		return nil
 	}
+	l.stream.socket.drained = drained
 	for {
 		message, err := l.stream.receive('d') // CopyData
 		if err == nil {
 			err = d.decode(message)
 		}
 		if err == nil && len(d.batch.incomplete) >= maxIncomplete {
-			err = l.stream.drained()
+			err = drained()
 		}
 		if err != nil {
 			return err

@@ -19,26 +19,14 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const (
-	bufferBytes = 1 << 20
-	// After a read of less than eagerBytes the reader rests, so that batches are not tiny.
-	eagerBytes = 16 << 10
-	shortRest  = 500 * time.Microsecond
-	// The server sends each message by itself, and over loopback each send also
-	// does all the work of receiving it. A small window that stays shut during a
-	// long rest turns most sends into appends to the server's own buffer.
-	loopbackRest        = 10 * time.Millisecond
-	loopbackWindowBytes = 64 << 10
-)
+const bufferBytes = 1 << 20
 
 // stream is a replication connection. One goroutine reads while another reports.
 type stream struct {
 	conn   net.Conn
 	buffer *bufio.Reader
-	// drained is called whenever all that has arrived has been read.
-	drained   func() error
-	lastBytes int
-	rest      time.Duration
+	// socket lies beneath conn.
+	socket *pacedConn
 }
 
 // start takes the slot, from its present reader if need be.
@@ -69,14 +57,13 @@ func (s Slot) start(ctx context.Context, after side.Position) (started *stream, 
 func (s Slot) connect(ctx context.Context, after side.Position, status slotStatus) (*stream, error) {
 	config := s.Pool.Config().ConnConfig.Config.Copy()
 	config.RuntimeParams["replication"] = "database"
-	started := &stream{drained: func() error { return nil }, lastBytes: eagerBytes, rest: shortRest}
 	dial := config.DialFunc
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dial(ctx, network, address)
-		if tcp, ok := conn.(*net.TCPConn); ok && tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
-			started.rest, err = loopbackRest, tcp.SetReadBuffer(loopbackWindowBytes)
+		if err != nil {
+			return nil, err
 		}
-		return conn, err
+		return newPacedConn(conn)
 	}
 	conn, err := pgconn.ConnectConfig(ctx, config)
 	if err != nil {
@@ -95,7 +82,7 @@ func (s Slot) connect(ctx context.Context, after side.Position, status slotStatu
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
-	started.conn, started.buffer = raw.Conn, bufio.NewReaderSize(started, bufferBytes)
+	started := &stream{conn: raw.Conn, buffer: bufio.NewReaderSize(raw.Conn, bufferBytes), socket: pacedUnder(raw.Conn)}
 	defer context.AfterFunc(ctx, func() { raw.Conn.Close() })()
 	raw.Frontend.SendQuery(&pgproto3.Query{String: fmt.Sprintf(
 		"START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s', messages 'true')",
@@ -108,18 +95,6 @@ func (s Slot) connect(ctx context.Context, after side.Position, status slotStatu
 		return nil, err
 	}
 	return started, nil
-}
-
-// Read fills the buffer.
-func (s *stream) Read(p []byte) (n int, err error) {
-	if err := s.drained(); err != nil {
-		return 0, err
-	}
-	if s.lastBytes < min(eagerBytes, len(p)) {
-		time.Sleep(s.rest)
-	}
-	s.lastBytes, err = s.conn.Read(p)
-	return s.lastBytes, err
 }
 
 // receive returns the body of the next message of a kind. It is valid until the next call.

@@ -1,0 +1,116 @@
+package wal
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"os"
+	"time"
+)
+
+const (
+	// A read of less than eagerBytes, or none within eagerWait, has caught up with the server.
+	eagerBytes = 16 << 10
+	eagerWait  = time.Millisecond
+	shortRest  = 500 * time.Microsecond
+
+	loopbackWindowBytes = 64 << 10
+	loopbackRest        = 10 * time.Millisecond
+	// From busyBytesPerSecond on, a rest lasts until about restBytes have gathered,
+	// which the server's socket can hold.
+	busyBytesPerSecond = 4 << 20
+	restBytes          = 1 << 20
+	longestRest        = 40 * time.Millisecond
+)
+
+// pacedConn reads a socket in bursts, and rests whenever it has caught up. It
+// lies beneath TLS, whose reads return one message each.
+//
+// The server sends each message by itself, and over loopback each send also
+// does all the work of receiving it. A small window that stays shut during a
+// long rest turns most sends into appends to the server's own buffer.
+type pacedConn struct {
+	net.Conn
+	loopback bool
+	// drained is called whenever all that has arrived has been read. Until it
+	// is set, reads are plain.
+	drained func() error
+
+	buffer, unread []byte
+	// A burst is what has arrived since caughtUp. The next may start at due.
+	burstBytes    int
+	caughtUp, due time.Time
+}
+
+func newPacedConn(conn net.Conn) (net.Conn, error) {
+	paced := &pacedConn{Conn: conn}
+	if tcp, ok := conn.(*net.TCPConn); ok && tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
+		if err := tcp.SetReadBuffer(loopbackWindowBytes); err != nil {
+			return nil, errors.Join(err, conn.Close())
+		}
+		paced.loopback = true
+	}
+	return paced, nil
+}
+
+// pacedUnder returns what newPacedConn made, from the driver's connection.
+func pacedUnder(conn net.Conn) *pacedConn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	return conn.(*pacedConn)
+}
+
+func (c *pacedConn) Read(p []byte) (int, error) {
+	if c.drained == nil {
+		return c.Conn.Read(p)
+	}
+	if len(c.unread) == 0 {
+		if err := c.drained(); err != nil {
+			return 0, err
+		}
+		time.Sleep(time.Until(c.due))
+		if err := c.fill(); len(c.unread) == 0 {
+			return 0, err // otherwise the next read meets it again
+		}
+	}
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, nil
+}
+
+// fill takes all of a burst that fits, so that a small window does not make small batches.
+func (c *pacedConn) fill() error {
+	if c.buffer == nil {
+		c.buffer = make([]byte, 2*restBytes)
+	}
+	c.unread = c.buffer[:0]
+	for deadline := (time.Time{}); len(c.buffer)-len(c.unread) >= eagerBytes; deadline = time.Now().Add(eagerWait) {
+		if err := c.SetReadDeadline(deadline); err != nil {
+			return err
+		}
+		n, err := c.Conn.Read(c.buffer[len(c.unread):])
+		c.unread, c.burstBytes = c.buffer[:len(c.unread)+n], c.burstBytes+n
+		if err != nil && (deadline.IsZero() || !errors.Is(err, os.ErrDeadlineExceeded)) {
+			return err
+		}
+		if n < eagerBytes {
+			now := time.Now()
+			c.due = now.Add(c.rest(now.Sub(c.caughtUp)))
+			c.burstBytes, c.caughtUp = 0, now
+			break
+		}
+	}
+	return nil
+}
+
+func (c *pacedConn) rest(period time.Duration) time.Duration {
+	bytesPerSecond := float64(c.burstBytes) / period.Seconds()
+	switch {
+	case !c.loopback:
+		return shortRest
+	case bytesPerSecond >= busyBytesPerSecond:
+		return min(time.Duration(restBytes/bytesPerSecond*float64(time.Second)), longestRest)
+	}
+	return loopbackRest
+}
