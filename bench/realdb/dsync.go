@@ -40,6 +40,8 @@ func (d *dsync) start(ctx context.Context, mode string) error {
 		t.target.AdminURL+"&w=majority")
 	d.command.Env = append(os.Environ(), "GOGC=400")
 	d.command.Stdout, d.command.Stderr = &d.output, &d.output
+	// Linux shares CPU between sessions, and each server and node has its own.
+	d.command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	return d.command.Start()
 }
 

@@ -19,6 +19,9 @@ const (
 	// A load is cut into transactions of at most this size.
 	loadRows  = 2000
 	loadBytes = 2 << 20
+	// loadsInFlight bounds one process's transactions. All inserts meet at the
+	// collection's last page, where more of them only spin.
+	loadsInFlight = 16
 	// minLoadRows is the size below which smaller transactions cost more than their conflicts.
 	minLoadRows = 100
 	// conflictsBeforeHalving is how often a transaction of any size loses to replay before it is cut in two.
@@ -65,7 +68,13 @@ func (s *Side) Load(ctx context.Context, load side.Load) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	err = inParallel(ctx, parts, l.store)
+	err = inParallel(ctx, parts, func(ctx context.Context, rows []loadedRow) error {
+		if err := s.loads.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer s.loads.Release(1)
+		return l.store(ctx, rows)
+	})
 	return int(l.discarded.Load()), asRejection(err)
 }
 

@@ -44,6 +44,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
 	"go.mongodb.org/mongo-driver/v2/x/mongo/driver/connstring"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/mapping"
 	"github.com/tidemark/tidemark/internal/record"
@@ -69,6 +70,8 @@ type Side struct {
 	// routers has a client for each mongos in the URL.
 	routers []router
 	clock   clock
+	// loads admits the transactions of loads.
+	loads *semaphore.Weighted
 	// tables holds Config.Tables by collection name.
 	tables map[string]*collection
 }
@@ -112,6 +115,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	}
 	s := &Side{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin")}
 	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
+	s.loads = semaphore.NewWeighted(loadsInFlight)
 	s.tables = make(map[string]*collection, len(config.Tables))
 	for _, t := range config.Tables {
 		s.tables[t.Collection] = s.collectionOf(t)

@@ -38,10 +38,29 @@ type state struct {
 	// ExactFrom, unless zero, is a commit after which updates have post-images.
 	ExactFrom int64 `bson:"exactFrom"`
 	// Collections are those whose content is Tidemark's to replace.
-	Collections []string  `bson:"collections"`
+	Collections names     `bson:"collections"`
 	Users       []appUser `bson:"users"`
 	// Past names the earlier migrations, which must not be prepared again.
 	Past []string `bson:"past"`
+}
+
+// names is a list that is cheap to decode, since every transaction reads the state.
+type names []string
+
+// UnmarshalBSONValue implements bson.ValueUnmarshaler.
+func (n *names) UnmarshalBSONValue(kind byte, data []byte) error {
+	if *n = nil; bson.Type(kind) == bson.TypeNull {
+		return nil
+	}
+	values, err := bson.RawArray(data).Values()
+	*n = make(names, len(values))
+	for i, value := range values {
+		var ok bool
+		if (*n)[i], ok = value.StringValueOK(); !ok {
+			return fmt.Errorf("%w: a collection's name", record.ErrMalformed)
+		}
+	}
+	return err
 }
 
 func (st *state) fence() side.Fence { return side.Fence{Attempt: uint64(st.Attempt), Step: st.Step} }

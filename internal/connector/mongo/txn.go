@@ -35,6 +35,9 @@ const (
 	// before one that it blocks ends it.
 	abandonedAfter = time.Second
 	evictInterval  = 250 * time.Millisecond
+	// Looking for abandoned transactions makes the server print every command
+	// under way, so a conflict or two is no reason to.
+	conflictsBeforeEvicting = 4
 )
 
 // errConflict asks for a transaction to be run again.
@@ -67,7 +70,7 @@ func (s *Side) transact(ctx context.Context, p purpose, work func(ctx context.Co
 		if !transient(err) || time.Since(start) > retryLimit {
 			return commit, err
 		}
-		if time.Since(evicted) > evictInterval {
+		if attempt >= conflictsBeforeEvicting && time.Since(evicted) > evictInterval {
 			s.evict(ctx, abandonedAfter)
 			evicted = time.Now()
 		}
