@@ -93,6 +93,24 @@ until a promise that the rule guards breaks. The product has no switches for thi
 | abort's refusal | the abort is accepted while the target is live |
 | proof from read-back | missed drift |
 
+## The long run
+
+`go test ./test/sim -run Seeds -seeds 100000 -timeout 0`, on the code of commit 7ef03fb, took 34 minutes and 119 CPU-minutes
+(72 ms a seed) on a shared and overloaded machine. 99,999 seeds passed. The other was 58323 above, in which Tidemark rightly reported the rejected row.
+
+| In 235 virtual hours | Count |
+|---|---|
+| Transactions checked | 16,115,358 |
+| Cutovers, rollbacks, attempts given up, aborts | 96,768; 47,933; 4,916; 8,171 |
+| Nodes lost in a calm switch, with no pause over 5 s | 29,579 |
+| Messages slow, lost or late; repeated | 2,637,162; 3,233,202 |
+| Crashes, partitions, restarts of every node, etcd outages | 79,288; 41,625; 30,395; 38,775 |
+| Pauses; until a switch or the end; of a minute | 36,517; 12,318; 329 |
+| Empty disks, old disks, lost logs | 35,018; 27,629; 37,047 |
+| Rows spoiled, rejections, truncations, added columns | 78,779; 294,982; 30,039; 18,105 |
+
+In a separate 1,000 seeds with 265 nodes lost in calm switches, no transaction was held for 3 s.
+
 ## What it does not cover
 
 - The connectors, the engines, etcd and the gateway's own code. The simulated gateway and control client follow the real ones' rules, and are not them.
