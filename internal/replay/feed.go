@@ -9,6 +9,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -114,7 +116,7 @@ func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
 			continue
 		}
 		if fault := plan.TableFault(change, true, f.Feed.Stream); fault != nil {
-			return fault
+			return cmp.Or(f.drain(ctx, batch.Changes[:i]), fault)
 		}
 		index := 0
 		if len(parts) > 1 {
@@ -136,6 +138,21 @@ func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
 		err = errors.Join(err, l.queue.push(ctx, parts[i]))
 	}
 	return err
+}
+
+// drain applies the changes that come before a fault. Without it, a table that
+// is truncated faster than the leader answers would stall all the others.
+func (f *Feed) drain(ctx context.Context, changes []side.Change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	through := changes[len(changes)-1].Position
+	if err := f.deal(ctx, side.LogBatch{Changes: changes, Through: through, Urgent: true}); err != nil {
+		return err
+	}
+	return retry.Until(ctx, func() (bool, error) {
+		return !slices.ContainsFunc(f.Cursors(), func(c side.Cursor) bool { return c.Position.Before(through) }), nil
+	})
 }
 
 func (f *Feed) advance(lane int, cursor side.Cursor) {
