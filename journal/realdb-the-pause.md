@@ -8,7 +8,7 @@ delay and the application's first transaction on a cold side.
 
 `go test ./test/realdb -v -run ThroughSwitches/three -switches 7 [-other-tables 898]`
 
-Every server and node ran on one shared 32-core machine, at a load average of about 90 to 140. No quiet run was made.
+Every server and node ran on one shared 32-core machine, at a load average of about 90 to 140 that was still falling when the last row was measured. No quiet run was made.
 
 | Target | Tables | Cutover, median (range) | Rollback, median (range) | Switches each way |
 |---|---|---|---|---|
@@ -16,6 +16,7 @@ Every server and node ran on one shared 32-core machine, at a load average of ab
 | Replica set of three | 2 | 160 ms (129 to 201) | 105 ms (65 to 154) | 7 |
 | Replica set of three | 900 | 341 ms (294 to 480) | 185 ms (157 to 251) | 5 |
 | Two shards, two routers | 2 | 472 ms (299 to 571) | 241 ms (211 to 385) | 7 |
+| Two shards, two routers | 900 | 288 ms (228 to 299) | 220 ms (201 to 225) | 3 |
 
 The load decides more than the design does. At a load average of 200, with three such tests at once, the medians of the
 cutover were 703 ms, 1,038 ms and 886 ms for one member, three members and two shards. At 300, two sharded tests kept a lag of
