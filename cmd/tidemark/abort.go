@@ -13,7 +13,8 @@ func abortCommand() *cobra.Command {
 	return verb("abort", `Give up the migration, with the source live.
 
 After a cutover, roll back first. Removes what Tidemark made in both databases,
-except the fence that keeps the target closed.`, func(ctx context.Context, s cli.Session) error {
+except the copied data and the fence that keeps the target closed. The next
+migration of those tables replaces that data.`, func(ctx context.Context, s cli.Session) error {
 		return cli.Command(ctx, s, api.Abort, api.Nothing{}, "Aborted. The source is live, and the target stays closed.")
 	})
 }

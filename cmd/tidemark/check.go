@@ -24,6 +24,12 @@ it does at the start; without, this command connects to the databases itself.`, 
 func fileVerb(use, help string, do func(cmd *cobra.Command, path string) error) *cobra.Command {
 	var path string
 	command := leaf(use, help, func(cmd *cobra.Command) error { return do(cmd, path) })
+	command.Args = func(_ *cobra.Command, args []string) error {
+		if len(args) > 0 {
+			return usagef("unexpected argument %q; give the migration file with -f", args[0])
+		}
+		return nil
+	}
 	command.Flags().StringVarP(&path, "file", "f", "", "the migration `file`")
 	cobra.CheckErr(command.MarkFlagFilename("file", "yaml", "yml"))
 	return require(command, "file")

@@ -21,8 +21,8 @@ quotes, to keep it off the command line. No password is written to the file.`, f
     --target 'mongodb://tidemark:${MONGO_PASSWORD}@db2/ledger' > migration.yaml`
 	flags := command.Flags()
 	flags.StringVar(&seed.Name, "name", "migration", "the migration's name")
-	flags.StringVar(&seed.Source.URL, "source", "", "the row store's `URL`")
-	flags.StringVar(&seed.Target.URL, "target", "", "the document store's `URL`")
+	flags.StringVar(&seed.Source.URL, "source", "", "the `URL` of the database to move, such as postgres://USER@HOST/DB")
+	flags.StringVar(&seed.Target.URL, "target", "", "the `URL` to move it to, such as mongodb://USER@HOST/DB")
 	flags.StringArrayVar(&seed.Source.AppUsers, "app-user", nil, "a `user` that the application connects to both databases as; repeat for each")
 	return require(command, "source", "target")
 }

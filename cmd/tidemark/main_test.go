@@ -39,6 +39,7 @@ func TestWrongUsageExitsWithTwo(t *testing.T) {
 		"status":                           "TIDEMARK_CONTROL",
 		"status --control nowhere":         "HOST:PORT",
 		"check --control 127.0.0.1:1":      "file",
+		"check migration.yaml":             "with -f",
 		"rolback":                          "did you mean rollback?",
 		"init --source u":                  "target",
 		"node worker --log-format xml":     "text or json",

@@ -64,6 +64,16 @@ func TestVerifyListsEveryPageAsOneDocument(t *testing.T) {
 	}
 }
 
+func TestVerifySaysWhenRepairCannotHelp(t *testing.T) {
+	for kind, want := range map[plan.MismatchKind]bool{plan.Missing: true, plan.Extra: false} {
+		page := api.MismatchPage{Mismatches: []api.Mismatch{{Table: "t", Key: json.RawMessage(`[1]`), Kind: kind, Detail: "it fits no row"}}}
+		s, out := session(false, api.ProofReport{Live: "target"}, page)
+		if err := s.Verify(t.Context(), false, ""); err == nil || strings.Contains(out.String(), "delete it on the target") != want {
+			t.Errorf("%s: got %v and %s", kind, err, out)
+		}
+	}
+}
+
 func TestWaitReady(t *testing.T) {
 	copying := api.Status{Phase: api.Copying, Blockers: []string{"the copy is at 5%"}}
 	s, _ := session(false, copying, errors.New("no leader"), api.Status{Phase: api.Replicating, Ready: true})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/human"
+	"github.com/tidemark/tidemark/internal/plan"
 )
 
 // Verify brings the proof up to date and prints every mismatched key, holding
@@ -80,7 +81,9 @@ func (s Session) eachMismatch(ctx context.Context, visit func(index int64, m api
 }
 
 func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.ProofReport) (int64, error) {
+	refused := false
 	listed, err := s.eachMismatch(ctx, func(_ int64, m api.Mismatch) error {
+		refused = refused || m.Detail != "" && m.Kind != plan.Extra
 		_, err := fmt.Fprintln(out, printable(strings.TrimSpace(fmt.Sprintf("%-9s  %s  %s  %s", m.Kind, m.Table, m.Key, m.Detail))))
 		return err
 	})
@@ -94,6 +97,9 @@ func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.P
 	verdict := "No mismatches."
 	if drift := cmp.Or(listed, report.Drift); drift > 0 {
 		verdict = fmt.Sprintf("%s. Copy them again from the %s with: tidemark repair", human.Plural(drift, "mismatched key"), report.Live)
+	}
+	if refused {
+		verdict += fmt.Sprintf("\nRepair cannot mend a value that is refused for the reason shown: correct or delete it on the %s.", report.Live)
 	}
 	for _, finding := range report.Damage {
 		verdict += fmt.Sprintf("\nAt %s, %v. %s", finding.Time.Format(time.RFC3339), finding, strings.Join(finding.Keys, " "))

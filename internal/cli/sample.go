@@ -23,6 +23,9 @@ const (
 	documentWidth = 72
 )
 
+// namesListed is how many tables an error offers in place of an unknown one.
+const namesListed = 10
+
 // sample is a table's first row, and the document that it becomes. Both are
 // absent for an empty table.
 type sample struct {
@@ -69,7 +72,8 @@ func pick(tables []*record.Table, names []string) (picked []*record.Table, err e
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		i := slices.IndexFunc(tables, func(t *record.Table) bool { return t.Name == name })
 		if i < 0 {
-			return nil, fmt.Errorf("table %q is not among those that the file can migrate", name)
+			known := each(tables[:min(len(tables), namesListed)], func(t *record.Table) string { return t.Name })
+			return nil, fmt.Errorf("table %q is not among those that the file can migrate, such as %q", name, known)
 		}
 		picked = append(picked, tables[i])
 	}

@@ -4,7 +4,7 @@ package connector
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"regexp"
 
 	"github.com/tidemark/tidemark/internal/connector/docstore"
@@ -29,7 +29,7 @@ func schemeOf(url string) string {
 // Opener opens any database that Tidemark supports.
 func Opener(network *transport.Network) side.Opener {
 	return func(ctx context.Context, config side.Config) (side.Side, error) {
-		switch scheme := schemeOf(config.URL); scheme {
+		switch schemeOf(config.URL) {
 		case rowstore.Scheme:
 			return asSide(rowstore.Open(ctx, network, config))
 		case docstore.Scheme:
@@ -39,7 +39,7 @@ func Opener(network *transport.Network) side.Opener {
 		case "mongodb", "mongodb+srv":
 			return asSide(mongo.Open(ctx, config))
 		default:
-			return nil, fmt.Errorf("the URL's scheme is %q; it must start with postgres://, mongodb://, mongodb+srv://, rowstore:// or docstore://", scheme)
+			return nil, errors.New("the URL must start with postgres://, mongodb://, mongodb+srv://, rowstore:// or docstore://")
 		}
 	}
 }

@@ -70,7 +70,7 @@ func Apply(tables []*record.Table, rules Rules) ([]*record.Table, []side.Problem
 		problems = append(problems, side.Problem{
 			Table: name,
 			Text:  "the mapping names a table that is not in the migration",
-			Fix:   "Correct the name under mapping, or add the table to tables.",
+			Fix:   "Correct the name under mapping (table in the schema public, schema.table elsewhere), or add the table to tables.",
 		})
 	}
 	return mapped, problems
@@ -98,7 +98,8 @@ func (m *mapper) apply(rule TableRule) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(rule.Columns)) {
 		if t.ColumnIndex(name) < 0 {
-			m.refuse("Correct the name under columns, or remove it.", "the mapping names column %q, which the table lacks", name)
+			m.refuse("Correct the name under columns, or remove it. Once started, the mapping is fixed: restore the column, or abort.",
+				"the mapping names column %q, which the table lacks", name)
 		}
 	}
 	for i := range t.Columns {

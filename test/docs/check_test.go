@@ -40,3 +40,32 @@ func TestOneCheckGivesEveryFix(t *testing.T) {
 		t.Errorf("after the fixes:\n%s", text)
 	}
 }
+
+func TestCheckWarnsOfWhatStaysBehind(t *testing.T) {
+	t.Parallel()
+	pg, target := pgtest.New(t), mongotest.New(t, mongotest.Options{}).Database(t)
+	pg.MustExec(t, pgtest.App, `CREATE SEQUENCE numbers;
+		CREATE TABLE people (id serial PRIMARY KEY, email text, tags text[]);
+		CREATE UNIQUE INDEX one_email ON people (lower(email));
+		CREATE INDEX by_tag ON people USING gin (tags);
+		CREATE INDEX by_email ON people (email);
+		CREATE TABLE invoices (name text PRIMARY KEY DEFAULT 'INV-' || nextval('numbers'), person int REFERENCES people, open bool);
+		CREATE UNIQUE INDEX one_open ON invoices (person) WHERE open`)
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "m.yaml"), fmt.Appendf(nil, "name: x\nsource: {url: %q, app_users: [payments]}\ntarget: {url: %q, app_users: [payments]}",
+		pg.URL(pgtest.Migrator), target.MigratorURL), 0o600))
+	text := run(t, dir, "tidemark check -f m.yaml")
+	for words, want := range map[string]bool{
+		"one_email on people is on an expression, so the target will not enforce it": true,
+		"one_open on invoices is partial, so the target will not enforce it":         true,
+		"by_tag on people is of the type gin, so the target will not have it":        true,
+		"invoices.name wraps the sequence numbers":                                   true,
+		"defaults and generated columns (2), foreign keys (1)":                       true,
+		"by_email":      false,
+		"people_id_seq": false,
+	} {
+		if strings.Contains(text, words) != want {
+			t.Errorf("%q should be there: %t\n%s", words, want, text)
+		}
+	}
+}

@@ -121,7 +121,7 @@ func (s *Side) collectionProblems(ctx context.Context, owned []string) ([]side.P
 		if fault != "" {
 			problems = append(problems, side.Problem{
 				Table: t.Name, Text: fmt.Sprintf("collection %q %s", t.Collection, fault),
-				Fix: fmt.Sprintf("map the table to another collection, or run %s.getCollection(%q).drop()", s.shellDB(), t.Collection),
+				Fix: fmt.Sprintf("map the table to another collection. This one may hold live data, as after a finished migration; only if it does not, run %s.getCollection(%q).drop()", s.shellDB(), t.Collection),
 			})
 		}
 	}

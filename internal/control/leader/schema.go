@@ -24,7 +24,7 @@ const schemaInterval = 3 * time.Second
 func describe(ctx context.Context, source side.Side, file spec.File) ([]*record.Table, []side.Problem, error) {
 	catalog, ok := source.(side.Catalog)
 	if !ok {
-		return nil, nil, errors.New("that kind of database cannot be a source")
+		return nil, nil, errors.New("that kind of database cannot be a source, which is postgres:// or rowstore://; are the source and the target swapped?")
 	}
 	described, problems, err := catalog.Describe(ctx, file.Tables)
 	if err != nil {

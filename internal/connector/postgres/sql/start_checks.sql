@@ -18,6 +18,38 @@ SELECT format('the unique constraint %I on %s is deferrable, which no MongoDB in
        'none is needed, unless the application relies on it: then add it again without DEFERRABLE', true
 FROM pg_constraint WHERE contype = 'u' AND condeferrable AND conrelid IN (SELECT root FROM members)
 UNION ALL
+SELECT format('the index %s on %s is %s, so the target will %s', indexrelid::regclass, indrelid::regclass, kind,
+              CASE WHEN indisunique OR indisexclusion THEN 'not enforce it' ELSE 'not have it' END),
+       CASE WHEN indisunique OR indisexclusion
+            THEN 'have the application keep to it from the cutover on: a document that breaks it blocks a rollback'
+            ELSE 'if queries need it, make its like on the target once the copy has ended' END, true
+FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.relam,
+     LATERAL (SELECT CASE WHEN indisexclusion THEN 'an exclusion constraint' WHEN indexprs IS NOT NULL THEN 'on an expression'
+                          WHEN indpred IS NOT NULL THEN 'partial' WHEN amname NOT IN ('btree', 'hash') THEN 'of the type ' || amname END) AS k (kind)
+WHERE indisvalid AND kind IS NOT NULL AND indrelid IN (SELECT root FROM members)
+UNION ALL
+SELECT format('the default of %s.%I wraps the sequence %s, which a rollback may not move past the values written on the target',
+              adrelid::regclass, attname, seqrelid::regclass),
+       'have the application use other values on the target, or call setval before a rollback', true
+FROM pg_attrdef ad
+JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (ad.tableoid, ad.oid, 'pg_class'::regclass)
+JOIN pg_sequence ON seqrelid = d.refobjid
+WHERE adrelid IN (SELECT root FROM members)
+  AND CASE WHEN attgenerated = '' THEN pg_get_expr(adbin, 0) !~ '^nextval\(''([^'']|'''')*''::regclass\)$' END
+UNION ALL
+SELECT 'these are not moved, and do nothing while the target is live: ' || string_agg(format('%s (%s)', kind, n), ', ' ORDER BY kind),
+       'have the application do their work from the cutover on', true
+FROM (
+    SELECT kind, count(*) FROM (
+        SELECT CASE contype WHEN 'f' THEN 'foreign keys' ELSE 'checks' END, conrelid FROM pg_constraint WHERE contype IN ('f', 'c') AND conparentid = 0
+        UNION ALL SELECT 'triggers', tgrelid FROM pg_trigger WHERE NOT tgisinternal AND tgname <> 'tidemark_fence'
+        UNION ALL SELECT 'defaults and generated columns', attrelid FROM pg_attribute WHERE (atthasdef OR attidentity <> '') AND NOT attisdropped
+    ) AS rules (kind, rel)
+    WHERE rel IN (SELECT root FROM members) GROUP BY kind
+) AS counts (kind, n)
+HAVING count(*) > 0
+UNION ALL
 SELECT 'the server sets no limit on the log that a slot keeps, so its disk can fill if every Tidemark node is down',
        'ALTER SYSTEM SET max_slot_wal_keep_size = ''100GB''; SELECT pg_reload_conf(); -- or what the disk can spare', true
 WHERE current_setting('max_slot_wal_keep_size') = '-1'
