@@ -1,0 +1,70 @@
+# What the fault tests found
+
+`test/faults` was written apart from the code that it tests. All local figures are from a shared 32-core machine whose
+load average ran from 50 to 400.
+
+## How the test is built, and why
+
+| Choice | Why, and what was passed over |
+|---|---|
+| A network namespace for each node, inside a user namespace | A TCP relay cannot tell which node is calling, since all nodes share one list of addresses. Routing rules drop real packets, one way if wanted. The same step gives each node a disk that can be filled, runs mutual TLS, and ends every process with the test. |
+| Each write to a counter adds its own bit | A plain count cannot tell a lost write from an unknown one that never landed, nor a doubled write from two. The price is 62 writes a key, so hot keys take turns. |
+| At most five open or unknown calls on a key | The search for an order doubles with each. |
+| The leading control node is stopped while a fault is put in place | A switch takes 20 to 50 ms, and cutting a link takes longer. Now the fences are read with the switch standing still, and the record names the real step. |
+| Both sides are sampled, rather than their logs read | A side's stream leaves out what replay wrote. Sampling can miss a brief step back; the simulation cannot. |
+| A table of wide rows is overwritten at 2 MiB/s | Before that no log was ever trimmed, and no node ever needed a snapshot. |
+
+## Bugs in Tidemark
+
+### A replica kept the state of a shard that no longer existed
+
+**How it showed.** Both clusters of the first long run failed, after 4 and 20 minutes. Keys on the target went backwards,
+and a shard claimed to be in a migration that had been aborted minutes before.
+
+**Cause.** The shard had lost all three disks, and had been copied again. Later one replica was given an old disk, from before the loss.
+The new group had begun again at term 1, so the old entries matched the new ones by term and index, and raft kept them.
+The replica built on the wrong state, with no error, and served it once it was elected. On a live shard that is wrong answers.
+The log's own random tests never lose all three disks.
+
+**Fix.** The upper half of a term is now a random number, drawn when a group starts with no state. A replica whose log is from another
+life than both of its peers' stops and says so. It does not erase itself, since that disk may be the only copy of what was lost.
+Starting terms from the clock was passed over: the old replica has applied its entries, so a higher term alone does not mend it.
+`TestDiskFromAnEarlierLifeIsRefused` fails without the fix, and the nemesis now demands the refusal.
+
+**Still open.** If all three replicas go back to backups, terms are used twice within one life, and a later backup cannot be told apart.
+
+### Listing a shard's cursors got slower with every batch
+
+**How it showed.** At 300 calls a second, a shard's leader used 0.7 of a core, half of it in `listCursors`.
+**Cause.** Pebble's `Next` steps through every old version of a key that is still in the memtable, and each batch rewrites its cursor.
+A switch polls that list while writes are paused. **Fix.** `NextPrefix`. The call left the profile.
+
+### Status said that the copy had started again
+
+**How it showed.** After every node was killed mid-copy, `copy.rows` fell from 10,266 to 0.
+**Cause.** The progress was saved, but a new leader reported none until it had opened both sides. **Fix.** It reports what was saved.
+
+### A switch reported a pause of 0 ms
+
+**How it showed.** With the control leader killed just after the decision, `rollback` printed "Writes paused for 0 ms".
+**Cause.** The repeated request reached a leader that had not timed anything. **Fix.** It says that the node that timed the pause was lost.
+
+### A control node could not listen for its peers at a host name
+
+**How it showed.** On separate machines the first control node exited, and the other two waited for it.
+**Cause.** etcd binds only to an IP address, and `--listen` takes names. **Fix.** The name is resolved first.
+
+## Bugs in the test
+
+- The nemesis asked who led with a node's credentials, and took the refusal for a yes. So it always struck the first control node.
+  It showed as switches that lost their "leader" and still took 20 ms. The median pause under faults rose from 70 ms to 534 ms once it was mended.
+- A pause was counted past the end of its switch, into the seconds for which the test itself holds the load. It now ends with the switch, which
+  ends only once every shard has taken a write again.
+- Pausing the worker with the most feeds showed no lag, so it cannot have been one that replayed. Each worker is now lost in turn.
+
+## Seen and left
+
+- A paused gateway holds the calls that it was sent for 3 s, which is the p99 of that loss. Reads could be sent elsewhere after 0.6 s.
+- While a disk is full, Pebble logs each failed flush, dozens of times a second. The node stops when its log next needs room.
+- Nothing tells an operator that an engine's replica has caught up. The test asks the replicas for the ends of their logs.
+- At 40,000 calls a second, with the load average between 150 and 400, the median call took 520 ms with no node lost. That run measured the machine, and is not reported.
