@@ -50,7 +50,8 @@ func (s *scenario) addFlags(flags *pflag.FlagSet) {
 	flags.SortFlags = false
 	flags.Int64Var(&data.Rows, "rows", 2_000_000, "rows in all tables")
 	flags.IntVar(&data.Tables, "tables", 900, "tables, of very uneven size")
-	flags.StringVar((*string)(&data.Width), "width", string(ledger.Narrow), "narrow (300 B rows), wide (15 KB) or mixed")
+	flags.StringVar((*string)(&data.Width), "width", string(ledger.Narrow), "narrow (300 B rows), wide (15 KB), huge (1 MB) or mixed")
+	flags.BoolVar(&data.EveryVersion, "every-version", false, "replay every write of a key, and not only its latest")
 	flags.Uint64Var(&data.Seed, "seed", 1, "the seed of the rows and of the traffic")
 	flags.Float64Var(&traffic.HotFraction, "hot-fraction", 0.3, "the part of the traffic that goes to hot keys")
 	flags.IntVar(&traffic.HotKeys, "hot-keys", 100, "hot keys in this process's share")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
@@ -15,6 +16,9 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/side"
 )
+
+// txnsPerConnection is a rate that one goroutine at each end keeps up with on a busy machine.
+const txnsPerConnection = 64_000
 
 // Workload is the ledger that a scenario runs.
 type Workload struct {
@@ -93,7 +97,8 @@ func (r *run) play(ctx context.Context, scenario func(*run) error) (err error) {
 	if err := r.restore(ctx); err != nil {
 		return fmt.Errorf("generating the ledger: %w", err)
 	}
-	if r.app, err = client.Dial(ctx, client.Config{Gateways: r.Gateways, TLS: r.Network.TLS()}); err != nil {
+	connections := 1 + (w.Traffic.ReadsPerSecond+w.Traffic.WritesPerSecond)/(txnsPerConnection*len(r.Gateways))
+	if r.app, err = client.Dial(ctx, client.Config{Gateways: slices.Repeat(r.Gateways, connections), TLS: r.Network.TLS()}); err != nil {
 		return err
 	}
 	defer r.app.Close()

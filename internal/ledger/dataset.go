@@ -30,18 +30,19 @@ type Width string
 const (
 	Narrow Width = "narrow" // 300 B
 	Wide   Width = "wide"   // 15 KB
+	Huge   Width = "huge"   // 1 MB
 	Mixed  Width = "mixed"  // every seventh table is wide
 )
 
 const (
-	narrowBytes = 300
-	wideBytes   = 15_000
-	maxTables   = 10_000
+	maxTables = 10_000
 	// maxRows leaves row numbers for inserts.
 	maxRows       = seed.MaxRows / 2
 	blockRows     = seed.RowsPerAccount
 	accountColumn = "account"
 )
+
+var rowBytes = map[Width]int{Narrow: 300, Wide: 15_000, Huge: 1_000_000, Mixed: 300}
 
 // Shape describes a data set.
 type Shape struct {
@@ -49,6 +50,8 @@ type Shape struct {
 	Rows   int64  `json:"rows"`
 	Width  Width  `json:"width"`
 	Seed   uint64 `json:"seed"`
+	// EveryVersion has the migration replay every write, and coalesce none.
+	EveryVersion bool `json:"every_version,omitempty"`
 }
 
 // Validate says what is wrong with the shape, if anything.
@@ -58,8 +61,8 @@ func (s Shape) Validate() error {
 		return fmt.Errorf("--tables must be from 1 to %d", maxTables)
 	case s.Rows < int64(s.Tables) || s.Rows > maxRows:
 		return fmt.Errorf("--rows must be from one for each table (%d) to %d", s.Tables, int64(maxRows))
-	case s.Width != Narrow && s.Width != Wide && s.Width != Mixed:
-		return errors.New("--width must be narrow, wide or mixed")
+	case rowBytes[s.Width] == 0:
+		return errors.New("--width must be narrow, wide, huge or mixed")
 	}
 	return nil
 }
@@ -93,10 +96,10 @@ func NewDataset(shape Shape) (*Dataset, error) {
 	for i, rows := range zipf(shape.Rows, shape.Tables) {
 		kind := tableKinds[i%len(tableKinds)]
 		t := &table{number: i, firstBlock: d.blocks, blocks: (rows + blockRows - 1) / blockRows, Spec: seed.Spec{
-			Table: fmt.Sprintf("%s_%03d", kind.name, i), Keys: kind.keys, Rows: rows, RowBytes: narrowBytes, Seed: shape.Seed*maxTables + uint64(i),
+			Table: fmt.Sprintf("%s_%03d", kind.name, i), Keys: kind.keys, Rows: rows, RowBytes: rowBytes[shape.Width], Seed: shape.Seed*maxTables + uint64(i),
 		}}
-		if shape.Width == Wide || shape.Width == Mixed && i%7 == 6 {
-			t.RowBytes = wideBytes
+		if shape.Width == Mixed && i%7 == 6 {
+			t.RowBytes = rowBytes[Wide]
 		}
 		rules := mapping.Rules{}
 		if t.composite() {
@@ -150,8 +153,9 @@ func (d *Dataset) MigrationFile(sourceURL, targetURL string) (*spec.File, error)
 	var tables, rules strings.Builder
 	for _, t := range d.tables {
 		fmt.Fprintf(&tables, "  - %s\n", t.Table)
+		fmt.Fprintf(&rules, "  %s:\n    every_version: %t\n", t.Table, d.shape.EveryVersion)
 		if t.composite() {
-			fmt.Fprintf(&rules, "  %s: {shard_key: [%s]}\n", t.Table, accountColumn)
+			fmt.Fprintf(&rules, "    shard_key: [%s]\n", accountColumn)
 		}
 	}
 	text := fmt.Appendf(nil, "name: ledger\nsource: {url: %q}\ntarget: {url: %q}\ntables:\n%smapping:\n%s", sourceURL, targetURL, &tables, &rules)

@@ -70,6 +70,8 @@ type Task struct {
 	// Side is the one that is scanned, and that made Range.
 	Side  side.Role  `json:"side"`
 	Range side.Range `json:"range"`
+	// Small says that the table is about one chunk, so that the task mostly waits.
+	Small bool `json:"small,omitempty"`
 }
 
 // Tally counts what has been done with a range.

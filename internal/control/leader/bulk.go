@@ -20,9 +20,10 @@ import (
 const (
 	// A job starts with about tasksPerSlot tasks for each slot of the workers,
 	// beside one for each small table. Stragglers are split later.
-	tasksPerSlot   = 2
-	leastTaskBytes = 16 << 20
-	splitsInFlight = 8
+	tasksPerSlot    = 2
+	leastTaskBytes  = 16 << 20
+	smallTableBytes = 4 << 20
+	splitsInFlight  = 8
 )
 
 // copy wipes and loads a job's tables, and then queues their sweep.
@@ -156,6 +157,9 @@ func (l *Leader) cutTasks(ctx context.Context, now schedule.Situation, job plan.
 	for i, t := range tables {
 		group.Go(func() (err error) {
 			tasks[i], err = tasksOf(groupCtx, now, job, t, int(sizes[t.Name].Bytes/taskBytes)+1)
+			for j := range tasks[i] {
+				tasks[i][j].Small = sizes[t.Name].Bytes <= smallTableBytes
+			}
 			return err
 		})
 	}

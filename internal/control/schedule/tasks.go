@@ -12,6 +12,9 @@ import (
 // stragglerTime is how long a task runs before an idle worker takes half of it.
 const stragglerTime = 500 * time.Millisecond
 
+// smallPerSlot small tasks share a slot: each has one chunk in flight, where another task has three.
+const smallPerSlot = 3
+
 type task struct {
 	plan.Task
 	// Tally and Shed count what has been taken from the reports of one Run of this Claim.
@@ -171,11 +174,24 @@ func (b *Board) next() *task {
 	return nil
 }
 
+// room is how many more small tasks the worker can take.
+func (w *worker) room() int {
+	room := w.slots * smallPerSlot
+	for _, t := range w.tasks {
+		if t.Small {
+			room--
+		} else {
+			room -= smallPerSlot
+		}
+	}
+	return room
+}
+
 func (b *Board) taskOrders(w *worker) []api.TaskOrder {
 	if b.resting() {
 		b.restRepeated(w)
 	}
-	for len(w.tasks) < w.slots && time.Now().After(b.adopting) {
+	for w.room() > 0 && time.Now().After(b.adopting) {
 		t := b.next()
 		if t == nil {
 			break
@@ -199,7 +215,7 @@ func (b *Board) splitStragglers() {
 	idle := 0
 	var stragglers []*task
 	for _, w := range b.present() {
-		idle += w.slots - len(w.tasks)
+		idle += w.room() / smallPerSlot
 		for _, t := range w.tasks {
 			if t.Job != repeated && time.Since(t.since) > stragglerTime+2*b.interval() {
 				stragglers = append(stragglers, t)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/seed"
@@ -22,6 +23,8 @@ type Table struct {
 
 	splits [][]byte
 	groups int
+	// fitted is the last table that was found to fit.
+	fitted atomic.Pointer[record.Table]
 }
 
 // NewTable decodes a table for a store with this many groups.
@@ -55,8 +58,15 @@ func NewTable(stored *rowpb.Table, groups int) (*Table, error) {
 
 // Fits reports whether rows and keys of another table are rows and keys of this one.
 func (t *Table) Fits(other *record.Table) bool {
-	return slices.Equal(t.Shape.Key, other.Key) && slices.EqualFunc(t.Shape.Columns, other.Columns,
+	if t.fitted.Load() == other {
+		return true
+	}
+	fits := slices.Equal(t.Shape.Key, other.Key) && slices.EqualFunc(t.Shape.Columns, other.Columns,
 		func(a, b record.Column) bool { return a.Name == b.Name && a.Type == b.Type })
+	if fits {
+		t.fitted.Store(other)
+	}
+	return fits
 }
 
 // Ranges returns the number of the table's key ranges.
