@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/control/records"
@@ -131,24 +130,8 @@ func (l *Leader) complete(ctx context.Context, now schedule.Situation, job plan.
 			}
 		}
 		if next != nil {
-			for _, part := range inParts(*next, now.Sides) {
-				e.AddJob(part)
-			}
+			e.AddJob(*next)
 		}
 		return nil
 	})
-}
-
-// inParts cuts a copy of every table into several jobs, so that the sweep of
-// one trails the copy of the others.
-func inParts(job plan.Job, sides *plan.Sides) []plan.Job {
-	const copyParts = 4
-	if job.Kind != plan.Copy || job.Tables != nil || len(sides.Tables) < copyParts {
-		return []plan.Job{job}
-	}
-	parts := slices.Repeat([]plan.Job{job}, copyParts)
-	for i, t := range sides.Tables {
-		parts[i%copyParts].Tables = append(parts[i%copyParts].Tables, t.Name)
-	}
-	return parts
 }

@@ -46,14 +46,9 @@ func (b *Board) Plan(job plan.Job, sizes map[string]side.Size, tasks []plan.Task
 	for name, size := range sizes {
 		b.table(name).start(job, size, b.State.Live)
 	}
-	waiting := len(b.queue)
 	for _, t := range tasks {
 		t.Job = job.ID
 		b.add(t)
-	}
-	if job.Kind == plan.Sweep {
-		// A sweep goes ahead of other tables' copies, while its pages are warm.
-		b.queue = slices.Concat(b.queue[waiting:], b.queue[:waiting])
 	}
 	b.pruneTasks()
 }
