@@ -1,9 +1,10 @@
 package main
 
 import (
-	"bytes"
+	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"strconv"
@@ -19,7 +20,9 @@ import (
 type dsync struct {
 	trial   *trial
 	command *exec.Cmd
-	output  bytes.Buffer
+	// written gets nil when dsync logs that it has written everything, or else
+	// its last words. It exits two seconds later, which is not counted.
+	written chan error
 }
 
 func (d *dsync) label() string { return "dsync" }
@@ -33,26 +36,40 @@ func (d *dsync) start(ctx context.Context, mode string) error {
 	}
 	pageRows := min(max(3_750_000/t.data.rowBytes, 1), 1000)
 	d.command = exec.CommandContext(ctx, t.dsync,
-		"--web-host", "127.0.0.1", "--web-port", "0", "--verbosity", "WARN", "--mode", mode,
+		"--web-host", "127.0.0.1", "--web-port", "0", "--verbosity", "INFO", "--mode", mode,
 		"--load-level", "Beast", "--writer-batch-size", "1000", "--namespace", strings.Join(namespaces, ","),
 		t.postgres.URL(pgtest.Admin), "--page-size", strconv.Itoa(pageRows), "--doc-partition", strconv.Itoa(20*pageRows),
 		"--stream-max-batch-size", "1000",
 		t.target.AdminURL+"&w=majority")
 	d.command.Env = append(os.Environ(), "GOGC=400")
-	d.command.Stdout, d.command.Stderr = &d.output, &d.output
 	// Linux shares CPU between sessions, and each server and node has its own.
 	d.command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	output, err := d.command.StdoutPipe()
+	if err != nil {
+		return err
+	}
+	d.command.Stderr, d.written = d.command.Stdout, make(chan error, 1)
+	go d.readLog(output)
 	return d.command.Start()
+}
+
+func (d *dsync) readLog(output io.Reader) {
+	var last string
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if last = lines.Text(); strings.Contains(last, "is done writing for flow") {
+			d.written <- nil
+			_, _ = io.Copy(io.Discard, output) // it ends with the process
+			return
+		}
+	}
+	d.written <- fmt.Errorf("it ended, saying: %s", last)
 }
 
 func (d *dsync) copy(ctx context.Context) error {
 	if err := d.start(ctx, "InitialSync"); err != nil {
 		return err
 	}
-	if err := d.command.Wait(); err != nil {
-		return fmt.Errorf("dsync: %w\n%s", err, &d.output)
-	}
-	return nil
+	return <-d.written
 }
 
 func (d *dsync) follow(ctx context.Context) error {
@@ -77,22 +94,16 @@ func (d *dsync) pause(_ context.Context, paused bool) error {
 }
 
 func (d *dsync) usage() (cpuSeconds float64, peakBytes int64) {
-	if d.command == nil {
+	if d.command == nil || d.command.Process == nil {
 		return 0, 0
-	}
-	if ended := d.command.ProcessState; ended != nil {
-		return (ended.UserTime() + ended.SystemTime()).Seconds(), 0
 	}
 	return cpuOf(d.command.Process.Pid), 0
 }
 
 func (d *dsync) close(ctx context.Context) error {
-	if d.command != nil && d.command.Process != nil && d.command.ProcessState == nil {
+	if d.command != nil && d.command.Process != nil {
 		_ = d.command.Process.Kill() // it may have exited already
 		_ = d.command.Wait()         // which reports the kill
 	}
-	if err := d.trial.dropSlots(ctx); err != nil {
-		return fmt.Errorf("%w; dsync said:\n%s", err, &d.output)
-	}
-	return nil
+	return d.trial.dropSlots(ctx)
 }

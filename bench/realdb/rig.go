@@ -103,14 +103,17 @@ func (r *rig) withTarget(ctx context.Context, data dataset, run run) ([]result, 
 	}
 	_, err = r.admin.Exec(ctx, "CHECKPOINT")
 	if err = errors.Join(err, r.mongo.Admin.Database("admin").RunCommand(ctx, bson.M{"fsync": 1}).Err()); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("flush the servers: %w", err)
 	}
 	t := &trial{rig: r, data: data, target: target, documents: r.mongo.Admin.Database(target.Name)}
 	results, err := run(ctx, t)
 	if err != nil {
 		return nil, err
 	}
-	return results, t.documents.Drop(ctx)
+	if err := t.documents.Drop(ctx); err != nil {
+		return nil, fmt.Errorf("drop the target: %w", err)
+	}
+	return results, nil
 }
 
 // dropSlots removes what a reader of the log has left, once its sender has gone.
