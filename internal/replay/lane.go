@@ -44,7 +44,7 @@ type lane struct {
 func newLane(feed *Feed, number int, id side.Lane) *lane {
 	return &lane{
 		feed: feed, number: number, id: id, shard: feed.Direction.Standby.Layout().ShardOf(id.Index),
-		queue: newQueue(), follower: feed.Followers[number], seen: coalescer{}, interval: batchInterval(feed.Direction),
+		queue: newQueue(BatchBytes(len(feed.Checkpoints))), follower: feed.Followers[number], seen: coalescer{}, interval: batchInterval(feed.Direction),
 		cursor: feed.Checkpoints[number].Cursor, read: feed.Start(),
 	}
 }

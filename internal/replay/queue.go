@@ -7,11 +7,13 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const (
-	// A batch stops growing at batchBytes, and the reader waits at queueBytes.
-	batchBytes = 4 << 20
-	queueBytes = 2 * batchBytes
-)
+// BatchBytes is the size at which a batch stops growing, in a feed of so many
+// lanes. A lane and its follower hold about six batches between them, so this
+// bounds the whole feed's memory.
+func BatchBytes(lanes int) int {
+	const perLane, perFeed = 4 << 20, 16 << 20
+	return min(perLane, perFeed/lanes)
+}
 
 // segment is a lane's changes in a stretch of the stream that ends at through.
 type segment struct {
@@ -28,8 +30,10 @@ func (s *segment) extend(next segment) {
 	s.urgent = s.urgent || next.urgent
 }
 
-// queue passes segments from a feed's reader to one lane.
+// queue passes segments from a feed's reader to one lane. The reader waits once
+// it holds two batches.
 type queue struct {
+	batchBytes int
 	// pushed and taken each hold at most one signal.
 	pushed, taken chan struct{}
 
@@ -38,8 +42,8 @@ type queue struct {
 	bytes   int
 }
 
-func newQueue() *queue {
-	return &queue{pushed: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
+func newQueue(batchBytes int) *queue {
+	return &queue{batchBytes: batchBytes, pushed: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
 }
 
 func signal(c chan struct{}) {
@@ -53,7 +57,7 @@ func signal(c chan struct{}) {
 func (q *queue) push(ctx context.Context, s segment) error {
 	q.mu.Lock()
 	last := len(q.batches) - 1
-	if last >= 0 && q.batches[last].bytes+s.bytes <= batchBytes {
+	if last >= 0 && q.batches[last].bytes+s.bytes <= q.batchBytes {
 		q.batches[last].extend(s)
 	} else {
 		q.batches = append(q.batches, s)
@@ -76,7 +80,7 @@ func (q *queue) push(ctx context.Context, s segment) error {
 func (q *queue) full() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.bytes >= queueBytes
+	return q.bytes >= 2*q.batchBytes
 }
 
 func (q *queue) empty() bool {
@@ -89,7 +93,7 @@ func (q *queue) empty() bool {
 func (q *queue) pressing() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.batches) > 1 || len(q.batches) == 1 && (q.batches[0].urgent || q.bytes >= batchBytes)
+	return len(q.batches) > 1 || len(q.batches) == 1 && (q.batches[0].urgent || q.bytes >= q.batchBytes)
 }
 
 // take returns the first batch, if there is one.

@@ -9,12 +9,9 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const (
-	// A follower reads back what its lane wrote every auditInterval, or as soon
-	// as auditBytes have gathered. At twice that, the lane waits.
-	auditInterval = 500 * time.Millisecond
-	auditBytes    = 4 << 20
-)
+// A follower reads back what its lane wrote every auditInterval, or as soon as
+// its auditBytes have gathered. At twice that, the lane waits.
+const auditInterval = 500 * time.Millisecond
 
 // Follower reads back every key that one lane writes, and judges the lane's
 // suspects. It works from the changes as the log gave them, not from the
@@ -23,13 +20,14 @@ const (
 // Reads run beside the lane. Only the keys that they leave in doubt, which are
 // mostly hot ones, are read again while the lane stands still.
 type Follower struct {
-	checker   Checker
-	stream    int
-	unsettled func(table string) bool
-	wake      chan struct{}
-	timer     *time.Timer
-	asked     chan *trial
-	proven    atomic.Pointer[side.Position]
+	checker    Checker
+	stream     int
+	auditBytes int
+	unsettled  func(table string) bool
+	wake       chan struct{}
+	timer      *time.Timer
+	asked      chan *trial
+	proven     atomic.Pointer[side.Position]
 
 	// The rest belongs to the lane's goroutine.
 	through      side.Position
@@ -50,9 +48,9 @@ type audit struct {
 
 // NewFollower returns the follower of a lane of stream that is proven up to a
 // position. It leaves unsettled tables to the sweep that will follow their copy.
-func NewFollower(checker Checker, stream int, proven side.Position, unsettled func(table string) bool) *Follower {
+func NewFollower(checker Checker, stream, auditBytes int, proven side.Position, unsettled func(table string) bool) *Follower {
 	f := &Follower{
-		checker: checker, stream: stream, unsettled: unsettled,
+		checker: checker, stream: stream, auditBytes: auditBytes, unsettled: unsettled,
 		wake: make(chan struct{}, 1), asked: make(chan *trial, MaxWaitingTrials),
 	}
 	f.timer = time.AfterFunc(0, f.signal)
@@ -96,7 +94,7 @@ func (f *Follower) Turn(ctx context.Context, rewrite replay.Rewrite) error {
 			return err
 		}
 	}
-	if f.audit != nil && (closed(f.audit.done) || f.pendingBytes >= 2*auditBytes) {
+	if f.audit != nil && (closed(f.audit.done) || f.pendingBytes >= 2*f.auditBytes) {
 		if err := f.endAudit(ctx); err != nil {
 			return err
 		}
@@ -107,7 +105,7 @@ func (f *Follower) Turn(ctx context.Context, rewrite replay.Rewrite) error {
 	switch wait := auditInterval - time.Since(f.audited); {
 	case len(f.pending) == 0:
 		f.prove(f.through)
-	case f.pendingBytes >= auditBytes || wait <= 0 && rewrite != nil:
+	case f.pendingBytes >= f.auditBytes || wait <= 0 && rewrite != nil:
 		f.startAudit(ctx)
 	case wait > 0:
 		f.timer.Reset(wait)

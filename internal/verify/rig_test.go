@@ -79,7 +79,7 @@ func (r *rig) start() {
 	loader, _ := r.Standby.(side.Loader)
 	config.Direction.Standby = saboteur{r.Standby, loader, r}
 	for i := range config.Followers {
-		r.followers = append(r.followers, verify.NewFollower(r.checker, 0, r.Start[0], config.State.Unsettled()))
+		r.followers = append(r.followers, verify.NewFollower(r.checker, 0, replay.BatchBytes(1), r.Start[0], config.State.Unsettled()))
 		config.Followers[i] = r.followers[i]
 	}
 	r.background(func(ctx context.Context) error { return r.Run(ctx, replay.NewFeed(config)) })

@@ -113,7 +113,7 @@ func (f *feed) prepare() (after side.Position, read func(context.Context, side.L
 	unsettled := f.state.Unsettled()
 	f.followers = nil
 	for _, checkpoint := range f.checkpoints {
-		follower := verify.NewFollower(checker, f.id.Stream, checkpoint.Proven, unsettled)
+		follower := verify.NewFollower(checker, f.id.Stream, replay.BatchBytes(len(f.checkpoints)), checkpoint.Proven, unsettled)
 		f.followers, config.Followers = append(f.followers, follower), append(config.Followers, sampled{follower, f.hot})
 	}
 	f.lanes = replay.NewFeed(config)
