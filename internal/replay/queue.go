@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/tidemark/tidemark/internal/chansync"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -33,9 +34,8 @@ func (s *segment) extend(next segment) {
 // queue passes segments from a feed's reader to one lane. The reader waits once
 // it holds two batches.
 type queue struct {
-	batchBytes int
-	// pushed and taken each hold at most one signal.
-	pushed, taken chan struct{}
+	batchBytes    int
+	pushed, taken chansync.Signal
 
 	mu      sync.Mutex
 	batches []segment
@@ -43,14 +43,7 @@ type queue struct {
 }
 
 func newQueue(batchBytes int) *queue {
-	return &queue{batchBytes: batchBytes, pushed: make(chan struct{}, 1), taken: make(chan struct{}, 1)}
-}
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
+	return &queue{batchBytes: batchBytes, pushed: chansync.NewSignal(), taken: chansync.NewSignal()}
 }
 
 // push adds a segment, and then waits until there is room for another.
@@ -65,7 +58,7 @@ func (q *queue) push(ctx context.Context, s segment) error {
 	q.bytes += s.bytes
 	q.mu.Unlock()
 	if last < 0 || q.pressing() {
-		signal(q.pushed)
+		q.pushed.Raise()
 	}
 	for q.full() {
 		select {
@@ -107,6 +100,6 @@ func (q *queue) take() (segment, bool) {
 	q.batches[0] = segment{}
 	q.batches = q.batches[1:]
 	q.bytes -= s.bytes
-	signal(q.taken)
+	q.taken.Raise()
 	return s, true
 }

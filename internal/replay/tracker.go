@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/chansync"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
@@ -33,7 +34,7 @@ type announcement struct {
 
 type trackedShard struct {
 	cursors atomic.Pointer[side.Cursors]
-	reading chan struct{} // holds a token while somebody reads
+	reading chansync.Lock // held while somebody reads
 	read    time.Time
 }
 
@@ -41,7 +42,7 @@ type trackedShard struct {
 func NewTracker(d plan.Direction) *Tracker {
 	t := &Tracker{direction: d, interval: batchInterval(d) / 2, shards: make([]trackedShard, d.Standby.Layout().Shards)}
 	for i := range t.shards {
-		t.shards[i].reading = make(chan struct{}, 1)
+		t.shards[i].reading = chansync.NewLock()
 		t.shards[i].cursors.Store(&side.Cursors{})
 	}
 	return t
@@ -81,16 +82,14 @@ func (t *Tracker) Await(ctx context.Context, shard int, generation uint64, high 
 	s := &t.shards[shard]
 	reached := func() bool { return t.direction.Reached(shard, *s.cursors.Load(), generation, high) }
 	for !reached() {
-		select {
-		case s.reading <- struct{}{}:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := s.reading.Acquire(ctx); err != nil {
+			return err
 		}
 		var err error
 		if !reached() {
 			err = t.refresh(ctx, shard)
 		}
-		<-s.reading
+		s.reading.Release()
 		if err != nil {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/chansync"
 	"github.com/tidemark/tidemark/internal/replay"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -24,7 +25,7 @@ type Follower struct {
 	stream     int
 	auditBytes int
 	unsettled  func(table string) bool
-	wake       chan struct{}
+	wake       chansync.Signal
 	timer      *time.Timer
 	asked      chan *trial
 	proven     atomic.Pointer[side.Position]
@@ -51,9 +52,9 @@ type audit struct {
 func NewFollower(checker Checker, stream, auditBytes int, proven side.Position, unsettled func(table string) bool) *Follower {
 	f := &Follower{
 		checker: checker, stream: stream, auditBytes: auditBytes, unsettled: unsettled,
-		wake: make(chan struct{}, 1), asked: make(chan *trial, MaxWaitingTrials),
+		wake: chansync.NewSignal(), asked: make(chan *trial, MaxWaitingTrials),
 	}
-	f.timer = time.AfterFunc(0, f.signal)
+	f.timer = time.AfterFunc(0, f.wake.Raise)
 	f.proven.Store(&proven)
 	return f
 }
@@ -63,13 +64,6 @@ func (f *Follower) Proven() side.Position { return *f.proven.Load() }
 
 // Wake implements replay.Follower.
 func (f *Follower) Wake() <-chan struct{} { return f.wake }
-
-func (f *Follower) signal() {
-	select {
-	case f.wake <- struct{}{}:
-	default:
-	}
-}
 
 // Applied implements replay.Follower.
 func (f *Follower) Applied(changes []side.Change, through side.Position) {
@@ -129,7 +123,7 @@ func (f *Follower) startAudit(ctx context.Context) {
 	f.audit, f.audited = a, time.Now()
 	f.pending, f.pendingBytes = make([]side.Change, 0, len(changes)), 0
 	go func() {
-		defer f.signal()
+		defer f.wake.Raise()
 		defer close(a.done)
 		beliefs := make([]belief, 0, len(changes))
 		index := make(map[side.RowID]int, len(changes))

@@ -52,7 +52,7 @@ func (f *Follower) Try(suspects []plan.Suspect, tables func(name string) *record
 	}
 	select {
 	case f.asked <- t:
-		f.signal()
+		f.wake.Raise()
 	default:
 	}
 }
@@ -73,7 +73,7 @@ func (f *Follower) hearTrials(ctx context.Context, rewrite replay.Rewrite) error
 		t := <-f.asked
 		f.trials = append(f.trials, t)
 		go func() {
-			defer f.signal()
+			defer f.wake.Raise()
 			defer close(t.done)
 			var high side.Positions
 			high, t.err = f.checker.reread(ctx, t.want)
@@ -91,7 +91,7 @@ func (f *Follower) hearTrials(ctx context.Context, rewrite replay.Rewrite) error
 			return err
 		}
 		t.answer(verdicts)
-		f.signal()
+		f.wake.Raise()
 	}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/chansync"
 )
 
 const (
@@ -37,7 +39,7 @@ var (
 type Link struct {
 	conn   io.ReadWriteCloser
 	reader *bufio.Reader
-	wake   chan struct{}
+	wake   chansync.Signal
 
 	mu     sync.Mutex
 	unsent []byte
@@ -48,7 +50,7 @@ type Link struct {
 
 // NewLink takes over a connection.
 func NewLink(conn io.ReadWriteCloser) *Link {
-	l := &Link{conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes), wake: make(chan struct{}, 1)}
+	l := &Link{conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes), wake: chansync.NewSignal()}
 	go l.write()
 	return l
 }
@@ -64,17 +66,10 @@ func (l *Link) Send(message []byte) error {
 		return ErrFull
 	}
 	if l.waiting++; l.waiting == 1 {
-		l.wakeWriter()
+		l.wake.Raise()
 	}
 	l.unsent = append(binary.BigEndian.AppendUint32(l.unsent, uint32(len(message))), message...)
 	return nil
-}
-
-func (l *Link) wakeWriter() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
 }
 
 // write sends whatever has gathered during the last write.
@@ -140,7 +135,7 @@ func (l *Link) Ready() bool {
 func (l *Link) Close() {
 	l.mu.Lock()
 	l.closed = true
-	l.wakeWriter()
+	l.wake.Raise()
 	l.mu.Unlock()
 	_ = l.conn.Close()
 }

@@ -197,6 +197,6 @@ func (w *worker) ask(question api.Question) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.answers = append(w.answers, api.Answer{ID: question.ID, Verdicts: verdicts})
-		w.announce()
+		w.news.Raise()
 	})
 }

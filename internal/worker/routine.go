@@ -23,7 +23,7 @@ func (r *routine) start(ctx context.Context, w *worker, what string, run func(co
 	r.done = make(chan struct{})
 	w.running.Go(func() {
 		defer close(r.done)
-		defer w.announce()
+		defer w.news.Raise()
 		for pause := failurePause; ; {
 			started := time.Now()
 			err := run(ctx)
@@ -33,7 +33,7 @@ func (r *routine) start(ctx context.Context, w *worker, what string, run func(co
 			w.fail(ctx, what, err)
 			if fault, ok := errors.AsType[*plan.Fault](err); ok {
 				r.fault.Store(fault)
-				w.announce()
+				w.news.Raise()
 			}
 			if pause = min(pause+pause/2, time.Second); time.Since(started) > time.Second {
 				pause = failurePause

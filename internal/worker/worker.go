@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/chansync"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/replay"
 	"github.com/tidemark/tidemark/internal/side"
@@ -56,7 +57,7 @@ type worker struct {
 	checked, paced atomic.Int64
 	hot            sketch
 	// news asks for a report ahead of time.
-	news    chan struct{}
+	news    chansync.Signal
 	running sync.WaitGroup
 
 	// These belong to the reporting goroutine.
@@ -86,7 +87,7 @@ func Run(ctx context.Context, config Config) error {
 		config.Slots = min(defaultSlots, runtime.GOMAXPROCS(0)+1)
 	}
 	w := &worker{
-		Config: config, instance: rand.Text(), news: make(chan struct{}, 1),
+		Config: config, instance: rand.Text(), news: chansync.NewSignal(),
 		state: &plan.State{}, feeds: map[plan.Feed]*feed{}, tasks: map[uint64]*task{},
 		hot: sketch{since: time.Now(), counts: map[sampledKey]int{}},
 	}
@@ -239,13 +240,6 @@ func (w *worker) accuser(migration string) plan.Accuser {
 			}
 		}
 		return nil
-	}
-}
-
-func (w *worker) announce() {
-	select {
-	case w.news <- struct{}{}:
-	default:
 	}
 }
 

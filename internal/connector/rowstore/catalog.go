@@ -61,12 +61,10 @@ func (s *Store) catalogSince(ctx context.Context, index uint64) (*catalog, error
 	if c := s.catalog.Load(); c.index >= index {
 		return c, nil
 	}
-	select {
-	case s.refreshing <- struct{}{}:
-		defer func() { <-s.refreshing }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := s.refreshing.Acquire(ctx); err != nil {
+		return nil, err
 	}
+	defer s.refreshing.Release()
 	c := s.catalog.Load()
 	if c.index >= index {
 		return c, nil

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/chansync"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
@@ -39,8 +40,8 @@ type Store struct {
 	storage  wire.Groups
 
 	catalog atomic.Pointer[catalog]
-	// refreshing holds a token while the catalog is being fetched.
-	refreshing chan struct{}
+	// refreshing is held while the catalog is being fetched.
+	refreshing chansync.Lock
 	// released is the last log index that a Log has let go of.
 	released atomic.Uint64
 
@@ -62,7 +63,7 @@ func Open(ctx context.Context, network *transport.Network, config side.Config) (
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{config: config, network: network, primary: wire.NewPrimary(network, primaries), refreshing: make(chan struct{}, 1)}
+	s := &Store{config: config, network: network, primary: wire.NewPrimary(network, primaries), refreshing: chansync.NewLock()}
 	reply, err := wire.Ask(ctx, s.primary, rowpb.PrimaryClient.Catalog, new(rowpb.CatalogRequest))
 	if err != nil {
 		return nil, fmt.Errorf("reaching the row store at %s: %w", config.URL, err)

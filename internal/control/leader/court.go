@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/chansync"
 	"github.com/tidemark/tidemark/internal/control/records"
 	"github.com/tidemark/tidemark/internal/control/schedule"
 	"github.com/tidemark/tidemark/internal/plan"
@@ -38,7 +39,7 @@ const (
 // round at a time, so verdicts on a key are recorded in the order given.
 type court struct {
 	term    *records.Term
-	accused chan struct{}
+	accused chansync.Signal
 	answers chan api.Answer
 	drift   atomic.Int64
 
@@ -55,7 +56,7 @@ type court struct {
 
 func (c *court) init(term *records.Term) {
 	c.term, c.lastQuestion = term, uint64(term.Number)<<24
-	c.accused, c.answers = make(chan struct{}, 1), make(chan api.Answer, 4096)
+	c.accused, c.answers = chansync.NewSignal(), make(chan api.Answer, 4096)
 }
 
 func (c *court) count(ctx context.Context) error {
@@ -73,10 +74,7 @@ func (c *court) respite() time.Duration {
 
 func (c *court) accuse(ctx context.Context, suspects []plan.Suspect) error {
 	err := c.term.Accuse(ctx, suspects)
-	select {
-	case c.accused <- struct{}{}:
-	default:
-	}
+	c.accused.Raise()
 	return err
 }
 

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/chansync"
 	"github.com/tidemark/tidemark/internal/control/kv"
 	"github.com/tidemark/tidemark/internal/control/records"
 	"github.com/tidemark/tidemark/internal/control/schedule"
@@ -55,27 +56,13 @@ type Leader struct {
 	// handedOut belongs to the duty that hands out work.
 	handedOut time.Time
 
-	saving, switching, revising lock
+	saving, switching, revising chansync.Lock
 	// preparing keeps an abort from cleaning up ahead of the start that it cuts short.
-	preparing lock
+	preparing chansync.Lock
 	retained  retention
 	// rehearsed is the latest try of the way back.
 	rehearsed atomic.Pointer[rehearsal]
 }
-
-// lock is a mutex whose wait ends with a context.
-type lock chan struct{}
-
-func (l lock) acquire(ctx context.Context) error {
-	select {
-	case l <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (l lock) release() { <-l }
 
 // New returns the leader of a term, going on from the saved progress.
 func New(ctx context.Context, s *steward.Steward, term *records.Term) (*Leader, error) {
@@ -89,7 +76,7 @@ func New(ctx context.Context, s *steward.Steward, term *records.Term) (*Leader, 
 	l := &Leader{
 		steward: s, term: term, board: schedule.NewBoard(term.Number, saved),
 		faults: make(chan schedule.Fault, waitingFaults), errands: make(chan func(context.Context)),
-		saving: make(lock, 1), switching: make(lock, 1), revising: make(lock, 1), preparing: make(lock, 1),
+		saving: chansync.NewLock(), switching: chansync.NewLock(), revising: chansync.NewLock(), preparing: chansync.NewLock(),
 	}
 	l.court.init(term)
 	l.governor.traffic = noTraffic()
@@ -207,10 +194,10 @@ func (l *Leader) change(ctx context.Context, now schedule.Situation, edit func(*
 
 // save stores the progress as it now stands. During a switch it stores nothing.
 func (l *Leader) save(ctx context.Context) error {
-	if err := l.saving.acquire(ctx); err != nil {
+	if err := l.saving.Acquire(ctx); err != nil {
 		return err
 	}
-	defer l.saving.release()
+	defer l.saving.Release()
 	return retry.Until(ctx, func() (bool, error) {
 		err := l.board.Save(func(revision int64, progress json.RawMessage) error {
 			return l.term.SaveProgress(ctx, revision, progress)

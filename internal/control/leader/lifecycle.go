@@ -127,10 +127,10 @@ func (l *Leader) prepare(ctx context.Context) error {
 }
 
 func (l *Leader) prepareSides(ctx context.Context) error {
-	if err := l.preparing.acquire(ctx); err != nil {
+	if err := l.preparing.Acquire(ctx); err != nil {
 		return err
 	}
-	defer l.preparing.release()
+	defer l.preparing.Release()
 	now, err := l.situation(ctx)
 	if err != nil || now.State.Stage != plan.Starting {
 		return err
@@ -187,10 +187,10 @@ func (l *Leader) end(ctx context.Context, live side.Role, done, wrongSide string
 
 // retire takes each side out of the migration, even if the other cannot be reached.
 func (l *Leader) retire(ctx context.Context, state *plan.State) error {
-	if err := l.preparing.acquire(ctx); err != nil {
+	if err := l.preparing.Acquire(ctx); err != nil {
 		return err
 	}
-	defer l.preparing.release()
+	defer l.preparing.Release()
 	p, err := l.term.Plan(ctx)
 	if err != nil || p.Migration != state.Migration {
 		return err

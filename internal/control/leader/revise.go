@@ -45,10 +45,10 @@ var errOvertaken = errors.New("the migration changed meanwhile; try again")
 // revise reads the schema, asks decide what to do, and does it, all under the
 // generation of the given situation.
 func (l *Leader) revise(ctx context.Context, now schedule.Situation, decide func(schedule.Situation, schema) (revision, error)) error {
-	if err := l.revising.acquire(ctx); err != nil {
+	if err := l.revising.Acquire(ctx); err != nil {
 		return err
 	}
-	defer l.revising.release()
+	defer l.revising.Release()
 	s, err := readSchema(ctx, now.Sides)
 	for try := 1; err != nil && try < readTries; try++ {
 		s, err = readSchema(ctx, now.Sides)

@@ -62,7 +62,7 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 	if request.To != side.Source && request.To != side.Target {
 		return api.SwitchReport{}, fmt.Errorf("there is no side %q", request.To)
 	}
-	if err := l.switching.acquire(ctx); err != nil {
+	if err := l.switching.Acquire(ctx); err != nil {
 		return api.SwitchReport{}, err
 	}
 	defer l.board.Hush()()
@@ -72,17 +72,17 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 	report := api.SwitchReport{Live: request.To, DryRun: request.DryRun}
 	if state := l.term.Latest(); id != "" && state.Request == id {
 		// An earlier leader committed this very request, and only it knew the pause.
-		defer l.switching.release()
+		defer l.switching.Release()
 		report.Attempt = state.Epoch
 		return report, l.steward.CarryOut(ctx, func() {})
 	}
 	if err != nil || request.DryRun {
-		l.switching.release()
+		l.switching.Release()
 		return report, err
 	}
 	done := make(chan error, 1)
 	errand := func(ctx context.Context) {
-		defer l.switching.release()
+		defer l.switching.Release()
 		done <- l.attempt(ctx, now, steward.Proposal{Request: id, By: request.By}, &report)
 	}
 	select {
@@ -90,7 +90,7 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 		err = <-done
 		return report, err
 	case <-ctx.Done():
-		l.switching.release()
+		l.switching.Release()
 		return report, ctx.Err()
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/chansync"
 	"github.com/tidemark/tidemark/internal/control/records"
 	"github.com/tidemark/tidemark/internal/control/schedule"
 	"github.com/tidemark/tidemark/internal/plan"
@@ -20,25 +21,23 @@ type Steward struct {
 	Records *records.Records
 	Open    side.Opener
 
-	lock  chan struct{}
+	lock  chansync.Lock
 	sides *plan.Sides
 }
 
 // New returns a steward, which must be closed.
 func New(r *records.Records, open side.Opener) *Steward {
-	return &Steward{Records: r, Open: open, lock: make(chan struct{}, 1)}
+	return &Steward{Records: r, Open: open, lock: chansync.NewLock()}
 }
 
 // Situation returns the latest state that this node has seen, with the sides
 // open if the migration is starting or running. An error comes with the state too.
 func (s *Steward) Situation(ctx context.Context) (schedule.Situation, error) {
-	select {
-	case s.lock <- struct{}{}:
-		defer func() { <-s.lock }()
-	case <-ctx.Done():
+	if err := s.lock.Acquire(ctx); err != nil {
 		state := s.Records.Latest()
-		return schedule.Situation{State: state.State, Revision: state.Revision}, ctx.Err()
+		return schedule.Situation{State: state.State, Revision: state.Revision}, err
 	}
+	defer s.lock.Release()
 	for {
 		state := s.Records.Latest()
 		now := schedule.Situation{State: state.State, Revision: state.Revision}
@@ -80,8 +79,8 @@ func (s *Steward) open(ctx context.Context) error {
 
 // Close closes the sides.
 func (s *Steward) Close() {
-	s.lock <- struct{}{}
-	defer func() { <-s.lock }()
+	_ = s.lock.Acquire(context.Background()) // That context never ends.
+	defer s.lock.Release()
 	if s.sides != nil {
 		s.sides.Close()
 		s.sides = nil

@@ -50,7 +50,7 @@ func (s *session) finishRead(state raft.ReadState) {
 	if s.read != nil && bytes.Equal(state.RequestCtx, s.readTag) {
 		s.read.finish(state.Index, nil)
 		s.read = nil
-		s.wake.raise()
+		s.wake.Raise()
 	}
 }
 

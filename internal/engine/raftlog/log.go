@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
+	"github.com/tidemark/tidemark/internal/chansync"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
 )
@@ -35,7 +36,7 @@ type Log struct {
 
 	inbox     chan inbound
 	installs  chan installRequest
-	wake      signal // the raft loop has something to do
+	wake      chansync.Signal // the raft loop has something to do
 	room      *semaphore.Weighted
 	receiving sync.Mutex // held while a snapshot comes in
 	trimTo    atomic.Uint64
@@ -60,16 +61,6 @@ type Log struct {
 	nextRead  *readRound
 }
 
-// signal wakes one goroutine, and never blocks.
-type signal chan struct{}
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
 // Open recovers a replica's files. It calls nothing of the machine but Restore.
 // The caller must go on to call Run, which closes the files.
 func Open(config Config, machine Machine) (*Log, error) {
@@ -79,7 +70,7 @@ func Open(config Config, machine Machine) (*Log, error) {
 	}
 	l := &Log{
 		config: config, machine: machine, boot: rand.Uint64() | 1,
-		inbox: make(chan inbound, 1024), installs: make(chan installRequest), wake: make(signal, 1),
+		inbox: make(chan inbound, 1024), installs: make(chan installRequest), wake: chansync.NewSignal(),
 		room: semaphore.NewWeighted(maxPendingBytes), leader: NoLeader, applied: config.Applied,
 	}
 	l.stopped, l.stop = context.WithCancelCause(context.Background())

@@ -109,7 +109,7 @@ func (n *lane) stream(ctx context.Context) error {
 	defer n.up.Store(false)
 	if n == n.peer.control {
 		n.peer.boot.Store(hello.GetBoot())
-		n.log.wake.raise()
+		n.log.wake.Raise()
 	}
 	go func() {
 		_, _ = stream.Recv() // returns when the stream breaks, also on an idle lane

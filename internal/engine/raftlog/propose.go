@@ -81,7 +81,7 @@ func (l *Log) submit(ctx context.Context, term uint64, data []byte) (*Proposal, 
 	l.nextIndex++
 	l.queued = append(l.queued, p)
 	l.pending = append(l.pending, p)
-	l.wake.raise()
+	l.wake.Raise()
 	return p, nil
 }
 

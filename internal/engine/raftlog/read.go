@@ -38,7 +38,7 @@ func (l *Log) ReadIndex(ctx context.Context) (uint64, error) {
 	}
 	if l.nextRead == nil {
 		l.nextRead = &readRound{done: make(chan struct{})}
-		l.wake.raise()
+		l.wake.Raise()
 	}
 	round := l.nextRead
 	l.mu.Unlock()

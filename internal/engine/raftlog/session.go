@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/chansync"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
 )
 
@@ -35,7 +36,7 @@ type session struct {
 
 	writes    chan *raftpb.Message   // to the writer
 	written   chan []*raftpb.Message // what raft must hear once they are durable
-	applyWake signal
+	applyWake chansync.Signal
 	captures  chan chan capture // to the applier
 	sent      chan sentSnapshot
 	trimmable atomic.Uint64
@@ -62,7 +63,7 @@ func (l *Log) runSession(ctx context.Context) (installRequest, error) {
 	s := &session{
 		Log: l, group: group, running: running, followers: map[uint64]*follower{},
 		writes: make(chan *raftpb.Message, 16<<10), written: make(chan []*raftpb.Message, 16),
-		applyWake: make(signal, 1), captures: make(chan chan capture), sent: make(chan sentSnapshot),
+		applyWake: chansync.NewSignal(), captures: make(chan chan capture), sent: make(chan sentSnapshot),
 	}
 	if err := s.start(vote); err != nil {
 		return installRequest{}, err
@@ -241,7 +242,7 @@ func (s *session) flush(ctx context.Context) {
 				s.committed = m.GetEntries()[len(m.GetEntries())-1].GetIndex()
 				s.announce()
 				s.mu.Unlock()
-				s.applyWake.raise()
+				s.applyWake.Raise()
 				s.deliver(m.GetResponses())
 			default:
 				s.send(m)
@@ -286,5 +287,5 @@ func (s *session) publishRole() {
 	if state.RaftState == raft.StateLeader {
 		s.elected = term
 	}
-	s.applyWake.raise()
+	s.applyWake.Raise()
 }

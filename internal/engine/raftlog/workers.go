@@ -100,7 +100,7 @@ func (s *session) apply(ctx context.Context) error {
 			told = last.Term
 			s.machine.Lead(told)
 		}
-		s.applyWake.raise()
+		s.applyWake.Raise()
 	}
 }
 
