@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/wire"
 )
@@ -51,10 +52,7 @@ func (g *gateway) keepConnected(ctx context.Context, firstTry chan<- error) {
 				g.client.abandon(call, cause)
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(redialPause):
-		}
+		_ = retry.Sleep(ctx, redialPause)
 	}
 }
 

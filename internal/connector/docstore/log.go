@@ -9,6 +9,7 @@ import (
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -141,12 +142,7 @@ func (l *changeLog) Release(p side.Position) {
 func (l *changeLog) sendReleases(ctx context.Context) {
 	defer close(l.stopped)
 	var released side.Position
-	for {
-		select {
-		case <-time.After(releaseInterval):
-		case <-ctx.Done():
-			return
-		}
+	for retry.Sleep(ctx, releaseInterval) == nil {
 		l.mu.Lock()
 		through := side.Earlier(l.releasable, l.newest)
 		l.mu.Unlock()

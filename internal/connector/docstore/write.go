@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -117,10 +118,8 @@ func (s *Side) sendPiece(ctx context.Context, shard int, piece *pb.Load) (*pb.Re
 		if !errors.Is(err, side.ErrUnavailable) {
 			return result, err
 		}
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-			return nil, ctx.Err()
+		if err := retry.Sleep(ctx, pause); err != nil {
+			return nil, err
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -141,12 +142,7 @@ func (l *log) Close() { l.stop() }
 
 // sendReleases passes the logs' releases on to the primary until the store closes.
 func (s *Store) sendReleases() {
-	for sent := uint64(0); ; {
-		select {
-		case <-s.life.Done():
-			return
-		case <-time.After(releaseEvery):
-		}
+	for sent := uint64(0); retry.Sleep(s.life, releaseEvery) == nil; {
 		if index := s.released.Load(); index > sent {
 			if _, err := s.command(s.life, &rowpb.CommandRequest{Command: &rowpb.CommandRequest_Release{Release: index}}); err != nil {
 				slog.Debug("the row store took no release of its log", "error", err)

@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/transport"
 )
@@ -123,10 +124,8 @@ func (s *Store) Ping(ctx context.Context) error {
 		} else if cause == nil || ctx.Err() == nil {
 			cause = err
 		}
-		select {
-		case <-ctx.Done():
+		if retry.Sleep(ctx, 50*time.Millisecond) != nil {
 			return cause
-		case <-time.After(50 * time.Millisecond):
 		}
 	}
 }

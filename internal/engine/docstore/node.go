@@ -22,6 +22,7 @@ import (
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/shard"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
@@ -112,17 +113,8 @@ func (n *node) keepUp(ctx context.Context) error {
 		}
 		n.log.Trim(upkeep.Durable)
 		n.busy.Store(upkeep.Busy)
-		if sleep(ctx, upkeepInterval) != nil {
+		if retry.Sleep(ctx, upkeepInterval) != nil {
 			return nil
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/docstore/shard"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -57,7 +58,7 @@ func (n *node) admitLoad(ctx context.Context, bytes int64) error {
 		return err
 	}
 	for n.busy.Load() {
-		if err := sleep(ctx, upkeepInterval/4); err != nil {
+		if err := retry.Sleep(ctx, upkeepInterval/4); err != nil {
 			n.loads.Release(bytes)
 			return err
 		}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 var seeds = flag.Int("seeds", 4, "how many seeds TestRandomFaults runs")
@@ -113,7 +115,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func (h *history) call(ctx context.Context, t *testing.T, g *Group, name int) {
-	for i := 0; pause(ctx, 5*time.Millisecond); i++ {
+	for i := 0; retry.Sleep(ctx, 5*time.Millisecond) == nil; i++ {
 		data := fmt.Sprintf("call %d %-200d", name, i)
 		index, err := proposeThrough(ctx, g, Once, data)
 		h.outcome(t, index, data, err)
@@ -121,7 +123,7 @@ func (h *history) call(ctx context.Context, t *testing.T, g *Group, name int) {
 }
 
 func (h *history) pipeline(ctx context.Context, t *testing.T, c *cluster, place int) {
-	for round := 0; pause(ctx, 10*time.Millisecond); round++ {
+	for round := 0; retry.Sleep(ctx, 10*time.Millisecond) == nil; round++ {
 		n := c.node(place)
 		if n == nil || !n.Status().Leading {
 			continue
@@ -151,7 +153,7 @@ func (h *history) pipeline(ctx context.Context, t *testing.T, c *cluster, place 
 
 // read checks a replica's barriers, and notes what its change log shows.
 func (h *history) read(ctx context.Context, t *testing.T, c *cluster, place int) {
-	for pause(ctx, 5*time.Millisecond) {
+	for retry.Sleep(ctx, 5*time.Millisecond) == nil {
 		n := c.node(place)
 		if n == nil {
 			continue

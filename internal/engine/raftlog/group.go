@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
@@ -54,8 +55,8 @@ func NewGroup(network *transport.Network, peers []string) *Group {
 
 // Call makes a call on the leader. It fails with a *NotLeaderError if none took
 // it in 3 s, with ErrUnknown if one may have, or else with the call's own error.
-func (g *Group) Call(ctx context.Context, retry Retry, call Call) error {
-	return g.try(ctx, retry, call, int(g.leader.Load()), func(failed, hint int) int {
+func (g *Group) Call(ctx context.Context, repeat Retry, call Call) error {
+	return g.try(ctx, repeat, call, int(g.leader.Load()), func(failed, hint int) int {
 		next := g.pickLeader(failed, hint)
 		g.leader.Store(int32(next))
 		return next
@@ -68,7 +69,7 @@ func (g *Group) CallAny(ctx context.Context, first int, call Call) error {
 	return g.try(ctx, Repeatable, call, first, func(failed, _ int) int { return failed + 1 })
 }
 
-func (g *Group) try(ctx context.Context, retry Retry, call Call, place int, next func(failed, hint int) int) error {
+func (g *Group) try(ctx context.Context, repeat Retry, call Call, place int, next func(failed, hint int) int) error {
 	if len(g.replicas) == 0 {
 		return errors.New("the group has no replicas")
 	}
@@ -99,8 +100,8 @@ func (g *Group) try(ctx context.Context, retry Retry, call Call, place int, next
 		if tries == 1 {
 			giveUp = time.Now().Add(giveUpAfter)
 		}
-		over := ctx.Err() != nil || time.Now().After(giveUp) || unknown != nil && retry == Once ||
-			tries >= len(g.replicas) && !pause(ctx, retryEvery)
+		over := ctx.Err() != nil || time.Now().After(giveUp) || unknown != nil && repeat == Once ||
+			tries >= len(g.replicas) && retry.Sleep(ctx, retryEvery) != nil
 		if over && unknown != nil {
 			return errors.Join(unknown, ctx.Err())
 		} else if over {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 func commitThrough(t *testing.T, g *Group, data string) {
@@ -52,7 +53,7 @@ func TestGroupWaitsForASlowCallOnALiveReplica(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, nil)
 	check(t, c.group().Call(t.Context(), Once, func(ctx context.Context, _ *grpc.ClientConn) error {
-		pause(ctx, 2*silentAfter)
+		_ = retry.Sleep(ctx, 2*silentAfter)
 		return ctx.Err()
 	}))
 }

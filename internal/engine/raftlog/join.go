@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 const surveyTimeout = time.Second
@@ -42,7 +43,7 @@ func (l *Log) join(ctx context.Context) error {
 		if tries%200 == 40 {
 			l.config.Logger.Warn("a replica that starts waits for both of its peers; start one whose disk is lost with an empty folder", "error", err)
 		}
-		if !pause(ctx, tickEvery/2) {
+		if retry.Sleep(ctx, tickEvery/2) != nil {
 			return ctx.Err()
 		}
 	}
@@ -81,7 +82,7 @@ func (l *Log) survey(ctx context.Context) (term uint64, floor disk.Mark, err err
 // resurvey lowers the floor if the peer that set it has lost its disk since.
 // Otherwise an entry that never committed could block every election.
 func (s *session) resurvey(ctx context.Context) error {
-	for s.Status().Recovering && pause(ctx, surveyTimeout) {
+	for s.Status().Recovering && retry.Sleep(ctx, surveyTimeout) == nil {
 		_, floor, err := s.survey(ctx)
 		s.mu.Lock()
 		if err == nil && floor.Before(*s.floor) {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 const (
@@ -87,7 +88,7 @@ func (n *lane) run(ctx context.Context) error {
 		if err := n.stream(ctx); errors.Is(err, ErrCorrupt) {
 			return err
 		}
-		if !pause(ctx, tickEvery/2) {
+		if retry.Sleep(ctx, tickEvery/2) != nil {
 			return ctx.Err()
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 // capture is the engine's state at an index.
@@ -45,7 +46,7 @@ func (s *session) startSnapshot(p *peer) {
 		}
 		if err != nil && s.running.Err() == nil {
 			s.config.Logger.Warn("a snapshot did not reach a replica", "replica", placeOf(p.id), "error", err)
-			pause(s.running, 250*time.Millisecond)
+			_ = retry.Sleep(s.running, 250*time.Millisecond)
 		}
 		select {
 		case s.sent <- sentSnapshot{to: p.id, err: err}:

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 // A slow call says nothing about its replica, so a Group probes the replicas
@@ -137,7 +138,7 @@ func (g *Group) watched(ctx context.Context, r *remote, call Call) error {
 					other.refresh()
 				}
 			}
-			if !pause(ctx, probeEvery) {
+			if retry.Sleep(ctx, probeEvery) != nil {
 				return
 			}
 			if !g.lost(r) {

@@ -3,11 +3,11 @@ package raftlog
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 const (
@@ -140,20 +140,10 @@ func (s *session) takeLead(applied disk.Mark) bool {
 
 // trim removes files, which is too slow to do between two syncs.
 func (s *session) trim(ctx context.Context) error {
-	for pause(ctx, tickEvery) {
+	for retry.Sleep(ctx, tickEvery) == nil {
 		if err := s.store.Trim(s.trimmable.Load()); err != nil {
 			return fmt.Errorf("trim: %w", err)
 		}
 	}
 	return ctx.Err()
-}
-
-// pause waits, and reports false if ctx ends first.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -12,6 +12,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 const (
@@ -90,10 +92,8 @@ func (s *ReplicaSet) Primary(ctx context.Context) (*Process, error) {
 				return p, nil
 			}
 		}
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("%s has no primary: %w", s.Name, ctx.Err())
-		case <-time.After(pollInterval):
+		if err := retry.Sleep(ctx, pollInterval); err != nil {
+			return nil, fmt.Errorf("%s has no primary: %w", s.Name, err)
 		}
 	}
 }

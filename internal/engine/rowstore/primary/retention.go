@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -17,18 +18,14 @@ const trimEvery = time.Second
 
 // keepHouse saves the state and trims the log until ctx ends.
 func (n *node) keepHouse(ctx context.Context) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(trimEvery):
-		}
+	for retry.Sleep(ctx, trimEvery) == nil {
 		s, err := n.saveState()
 		if err != nil {
 			return err
 		}
 		n.log.Trim(n.trimPoint(s, n.log.BytesAfter))
 	}
+	return nil
 }
 
 // trimPoint returns the last index that may go. A migration or a single copy

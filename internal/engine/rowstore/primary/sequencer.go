@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -119,10 +120,7 @@ func (s *sequencer) run(ctx context.Context) {
 			err = s.runRound(ctx)
 		}
 		slog.Debug("the primary has stopped ordering commits", "term", s.term, "error", err)
-		select {
-		case <-ctx.Done():
-		case <-time.After(10 * time.Millisecond):
-		}
+		_ = retry.Sleep(ctx, 10*time.Millisecond)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -41,10 +42,7 @@ func (n *node) follow(ctx context.Context) {
 			logged = err.Error()
 			slog.Error("the storage node cannot follow the log", "node", n.config.Node, "error", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(retryFaultEvery):
-		}
+		_ = retry.Sleep(ctx, retryFaultEvery)
 	}
 }
 
@@ -157,10 +155,8 @@ func (n *node) report(ctx context.Context) error {
 		if _, err := wire.Ask(ctx, n.primary, rowpb.PrimaryClient.Report, request); err != nil {
 			slog.Debug("the primary took no report", "node", n.config.Node, "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if retry.Sleep(ctx, reportEvery) != nil {
 			return nil
-		case <-time.After(reportEvery):
 		}
 	}
 }
