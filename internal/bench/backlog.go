@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/human"
 	"github.com/tidemark/tidemark/internal/node"
 	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
@@ -61,7 +62,7 @@ func (r *run) drain(ctx context.Context, live side.Role, changes int64) (d Drain
 	if err := r.pauseWhenReady(ctx); err != nil {
 		return d, err
 	}
-	r.Say("Paused. Writing %s changes to the %s.", count(changes), live)
+	r.Say("Paused. Writing %s changes to the %s.", human.Count(changes), live)
 	began, before := time.Now(), r.load.Totals()
 	if d.Changes, err = r.load.Burst(ctx, changes); err != nil {
 		return d, err

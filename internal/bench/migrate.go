@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/human"
 	"github.com/tidemark/tidemark/internal/latency"
 	"github.com/tidemark/tidemark/internal/ledger"
 	"github.com/tidemark/tidemark/internal/node"
@@ -109,7 +110,7 @@ func (m *migration) elapsed() float64 { return time.Since(m.started).Seconds() }
 
 func (m *migration) warmUp(ctx context.Context) error {
 	traffic := m.Workload.Traffic
-	m.Say("Started the application: %s writes and %s reads a second. It checks every answer.", count(traffic.WritesPerSecond), count(traffic.ReadsPerSecond))
+	m.Say("Started the application: %s writes and %s reads a second. It checks every answer.", human.Count(traffic.WritesPerSecond), human.Count(traffic.ReadsPerSecond))
 	m.load.Start(ctx)
 	if err := retry.Sleep(ctx, m.Options.Warmup); err != nil {
 		return err
@@ -142,7 +143,7 @@ func (m *migration) bringToReady(ctx context.Context) error {
 	}
 	m.CopiedSeconds, m.Copy, m.CopyLag = m.elapsed(), status.Copy.Tally, lagOf(m.Lags())
 	m.CopyRowsPerSecond, m.CopyBytesPerSecond = float64(m.Copy.Rows)/m.CopiedSeconds, float64(m.Copy.Bytes)/m.CopiedSeconds
-	m.Say("Copied %s rows after %s, while writes went on.", count(m.Copy.Rows), duration(m.CopiedSeconds))
+	m.Say("Copied %s rows after %s, while writes went on.", human.Count(m.Copy.Rows), duration(m.CopiedSeconds))
 	if m.Options.KillWorkers > 0 && m.Kill == nil {
 		return errors.New("the copy ended before a worker could be killed; use more --rows, or --max-rate")
 	}

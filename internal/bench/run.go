@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/connector"
 	"github.com/tidemark/tidemark/internal/connector/rowstore"
+	"github.com/tidemark/tidemark/internal/human"
 	"github.com/tidemark/tidemark/internal/ledger"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/side"
@@ -78,7 +79,7 @@ func play(ctx context.Context, c *Cluster, w Workload, say Narrator, outcome *Ou
 		outcome.fail("%v", err)
 	}
 	if outcome.Check.Violations > 0 {
-		outcome.fail("the ledger's check found %s violations", count(outcome.Check.Violations))
+		outcome.fail("the ledger's check found %s violations", human.Count(outcome.Check.Violations))
 	}
 	outcome.OK = len(outcome.Failures) == 0
 }
@@ -122,7 +123,7 @@ func (r *run) restore(ctx context.Context) error {
 		return err
 	}
 	r.outcome.RestoreSeconds = time.Since(began).Seconds()
-	r.Say("Loaded a ledger of %s %s rows in %d tables into the row store, in %s.", count(shape.Rows), shape.Width, shape.Tables, duration(r.outcome.RestoreSeconds))
+	r.Say("Loaded a ledger of %s %s rows in %d tables into the row store, in %s.", human.Count(shape.Rows), shape.Width, shape.Tables, duration(r.outcome.RestoreSeconds))
 	return nil
 }
 
@@ -150,7 +151,7 @@ func (r *run) audit(ctx context.Context) error {
 			return fmt.Errorf("waiting for replay: %w", err)
 		}
 		if proof.Drift > 0 {
-			r.outcome.fail("Tidemark's proof reports %s mismatched keys", count(proof.Drift))
+			r.outcome.fail("Tidemark's proof reports %s mismatched keys", human.Count(proof.Drift))
 		}
 		stores = append(stores, ledger.Store{Name: string(live.Other()), Reader: r.sides[live.Other()]})
 	}

@@ -6,8 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dustin/go-humanize"
-
+	"github.com/tidemark/tidemark/internal/human"
 	"github.com/tidemark/tidemark/internal/ledger"
 	"github.com/tidemark/tidemark/internal/node"
 	"github.com/tidemark/tidemark/internal/side"
@@ -19,8 +18,6 @@ type Report interface {
 	Passed() bool
 	Text() string
 }
-
-func count[N int | int64 | float64](n N) string { return humanize.Comma(int64(n)) }
 
 func duration(seconds float64) string {
 	if seconds < 1 {
@@ -39,15 +36,15 @@ func (s *sheet) line(label, format string, args ...any) {
 func (s *sheet) traffic(when string, w ledger.Window) {
 	flow := func(label string, f ledger.Flow) {
 		s.line(strings.TrimSpace(label+" "+when), "%s/s of %s/s offered; p50 %s, p99 %s, p99.9 %s, longest %s; %s failed",
-			count(f.AchievedPerSecond), count(f.OfferedPerSecond),
-			duration(f.P50Seconds), duration(f.P99Seconds), duration(f.P999Seconds), duration(f.LongestSeconds), count(f.Failed))
+			human.Count(f.AchievedPerSecond), human.Count(f.OfferedPerSecond),
+			duration(f.P50Seconds), duration(f.P99Seconds), duration(f.P999Seconds), duration(f.LongestSeconds), human.Count(f.Failed))
 	}
 	flow("Writes", w.Writes)
 	flow("Reads", w.Reads)
 }
 
 func (s *sheet) lag(label string, lag Lag) {
-	s.line(label, "p50 %s, p99 %s, longest %s, in %s readings", duration(lag.P50Seconds), duration(lag.P99Seconds), duration(lag.LongestSeconds), count(lag.Readings))
+	s.line(label, "p50 %s, p99 %s, longest %s, in %s readings", duration(lag.P50Seconds), duration(lag.P99Seconds), duration(lag.LongestSeconds), human.Count(lag.Readings))
 }
 
 func byRole[N int64 | float64](s *sheet, label string, values map[node.Role]N, unit float64) {
@@ -63,13 +60,13 @@ func byRole[N int64 | float64](s *sheet, label string, values map[node.Role]N, u
 // close adds the check, and the last line.
 func (s *sheet) close(o *Outcome, headline string, args ...any) string {
 	c := o.Check
-	s.line("Writes", "%s acknowledged, %s refused, %s of unknown outcome", count(c.Acknowledged), count(c.Refused), count(c.Unknown))
-	s.line("Reads checked", "%s", count(c.CheckedReads))
-	s.line("Keys read back", "%s", count(c.Keys))
+	s.line("Writes", "%s acknowledged, %s refused, %s of unknown outcome", human.Count(c.Acknowledged), human.Count(c.Refused), human.Count(c.Unknown))
+	s.line("Reads checked", "%s", human.Count(c.CheckedReads))
+	s.line("Keys read back", "%s", human.Count(c.Keys))
 	for _, name := range slices.Sorted(maps.Keys(c.ScannedRows)) {
-		s.line("Rows compared", "%s on the %s", count(c.ScannedRows[name]), name)
+		s.line("Rows compared", "%s on the %s", human.Count(c.ScannedRows[name]), name)
 	}
-	s.line("Violations", "%s", count(c.Violations))
+	s.line("Violations", "%s", human.Count(c.Violations))
 	for _, example := range c.Examples {
 		s.line("", "%v", example)
 	}
@@ -83,7 +80,7 @@ func (s *sheet) close(o *Outcome, headline string, args ...any) string {
 func (r *MigrateReport) Text() string {
 	s := &sheet{}
 	if r.ReadySeconds > 0 {
-		s.line("Copy", "%s; %s rows/s, %.1f MB/s; %s rows discarded", duration(r.CopiedSeconds), count(r.CopyRowsPerSecond), r.CopyBytesPerSecond/1e6, count(r.Copy.Discarded))
+		s.line("Copy", "%s; %s rows/s, %.1f MB/s; %s rows discarded", duration(r.CopiedSeconds), human.Count(r.CopyRowsPerSecond), r.CopyBytesPerSecond/1e6, human.Count(r.Copy.Discarded))
 		s.line("Ready", "%s", duration(r.ReadySeconds))
 		s.lag("Lag in the copy", r.CopyLag)
 		s.traffic("before", r.Before)
@@ -94,7 +91,7 @@ func (r *MigrateReport) Text() string {
 		s.lag("Reverse lag", r.ReverseLag)
 	}
 	if r.Kill != nil {
-		s.line("Killed", "%s at %.0f%%; at most %s rows were loaded twice", strings.Join(r.Kill.Workers, ", "), 100*r.Kill.AtFraction, count(r.Copy.Discarded-r.Kill.DiscardedBefore))
+		s.line("Killed", "%s at %.0f%%; at most %s rows were loaded twice", strings.Join(r.Kill.Workers, ", "), 100*r.Kill.AtFraction, human.Count(r.Copy.Discarded-r.Kill.DiscardedBefore))
 	}
 	if r.Drift != nil {
 		s.line("Drift", "named after %s", duration(r.Drift.ReportedSeconds))
@@ -115,7 +112,7 @@ func (r *BacklogReport) Text() string {
 	s := &sheet{}
 	for i, d := range []Drain{r.Forward, r.Reverse} {
 		if d.Seconds > 0 {
-			s.line("To the "+string([]side.Role{side.Target, side.Source}[i]), "%s changes, written in %s, replayed in %s", count(d.Changes), duration(d.WriteSeconds), duration(d.Seconds))
+			s.line("To the "+string([]side.Role{side.Target, side.Source}[i]), "%s changes, written in %s, replayed in %s", human.Count(d.Changes), duration(d.WriteSeconds), duration(d.Seconds))
 			byRole(s, "CPU seconds", d.CPUSeconds, 1)
 		}
 	}

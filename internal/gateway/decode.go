@@ -88,7 +88,7 @@ func decodeOp(d *wire.Decoder, op *record.Op) error {
 
 func decodeKey(d *wire.Decoder, table *record.Table, key []record.Value) ([]record.Value, error) {
 	if count := d.Count(); count != len(table.Key) {
-		return nil, fmt.Errorf("the key of table %q is %q, and %d values were given", table.Name, keyNames(table), count)
+		return nil, fmt.Errorf("the key of table %q is %q, and %d values were given", table.Name, table.KeyNames(), count)
 	}
 	for _, column := range table.Key {
 		c := &table.Columns[column]
@@ -102,14 +102,6 @@ func decodeKey(d *wire.Decoder, table *record.Table, key []record.Value) ([]reco
 		key = append(key, v)
 	}
 	return key, nil
-}
-
-func keyNames(table *record.Table) []string {
-	names := make([]string, len(table.Key))
-	for i, column := range table.Key {
-		names[i] = table.Columns[column].Name
-	}
-	return names
 }
 
 // decodeValues returns a value for each column: Unchanged if the op does not name it.
@@ -130,7 +122,7 @@ func decodeValues(d *wire.Decoder, op *record.Op) ([]record.Value, error) {
 		if err != nil {
 			return nil, err
 		}
-		if op.Kind == record.Add && (!isInteger(c.Type) || v.State != record.Present || slices.Contains(table.Key, column)) {
+		if op.Kind == record.Add && (!c.Type.IsInteger() || v.State != record.Present || slices.Contains(table.Key, column)) {
 			return nil, fmt.Errorf("column %q: add takes integers, for integer columns outside the key", c.Name)
 		}
 		if values[column] = v; v.State == record.Null && c.NotNull {

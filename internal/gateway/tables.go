@@ -35,7 +35,7 @@ type columnBody struct {
 }
 
 func bodyOf(table *record.Table) tableBody {
-	body := tableBody{Name: table.Name, Key: keyNames(table)}
+	body := tableBody{Name: table.Name, Key: table.KeyNames()}
 	for _, c := range table.Columns {
 		body.Columns = append(body.Columns, columnBody{Name: c.Name, Type: c.Type})
 	}

@@ -11,12 +11,6 @@ import (
 
 var errMismatch = errors.New("the value is of another type")
 
-func isInteger(t record.Type) bool {
-	return t == record.Int64 || t == record.Int32 || t == record.Int16
-}
-
-func isFloat(t record.Type) bool { return t == record.Float64 || t == record.Float32 }
-
 // fit returns the canonical value that a request's value stands for in a
 // column. It never rounds, and its errors quote no value.
 func fit(c *record.Column, tag uint64, b []byte) (record.Value, error) {
@@ -43,7 +37,7 @@ func fitBytes(c *record.Column, tag wire.Tag, b []byte) ([]byte, error) {
 		return fitString(c, b)
 	case tag == wire.TagInt && len(b) == 8:
 		return fitInteger(c, v)
-	case tag == wire.TagFloat && len(b) == 8 && isFloat(c.Type):
+	case tag == wire.TagFloat && len(b) == 8 && c.Type.IsFloat():
 		if !c.Type.HoldsFloat(v.Float()) {
 			return nil, record.ErrRange
 		}
@@ -70,11 +64,11 @@ func fitString(c *record.Column, text []byte) ([]byte, error) {
 func fitInteger(c *record.Column, v record.Value) ([]byte, error) {
 	const exactInFloat = 1 << 53
 	switch n := v.Int(); {
-	case isInteger(c.Type) && c.Type.Holds(n):
+	case c.Type.IsInteger() && c.Type.Holds(n):
 		return v.Bytes, nil
-	case isFloat(c.Type) && -exactInFloat <= n && n <= exactInFloat && c.Type.HoldsFloat(float64(n)):
+	case c.Type.IsFloat() && -exactInFloat <= n && n <= exactInFloat && c.Type.HoldsFloat(float64(n)):
 		return record.FloatValue(float64(n)).Bytes, nil
-	case isInteger(c.Type) || isFloat(c.Type):
+	case c.Type.IsInteger() || c.Type.IsFloat():
 		return nil, record.ErrRange
 	case c.Type == record.Decimal:
 		return c.AppendParsed(nil, strconv.AppendInt(nil, n, 10))

@@ -55,17 +55,16 @@ func (t *Table) AppendKeyOf(dst []byte, row Row) Key {
 	return dst
 }
 
-func (t Type) isInteger() bool {
-	return t == Int64 || t == Int32 || t == Int16 || t == Timestamp || t == LocalTimestamp || t == Date
+// keyedAsInteger reports whether a key holds the type's values as it holds integers.
+func (t Type) keyedAsInteger() bool {
+	return t.IsInteger() || t == Timestamp || t == LocalTimestamp || t == Date
 }
-
-func (t Type) isFloat() bool { return t == Float64 || t == Float32 }
 
 func appendKeyPart(dst []byte, typ Type, v Value) []byte {
 	switch {
-	case typ.isInteger():
+	case typ.keyedAsInteger():
 		return binary.BigEndian.AppendUint64(dst, uint64(v.Int())^signBit)
-	case typ.isFloat():
+	case typ.IsFloat():
 		bits := uint64(v.Int())
 		if v.Float() < 0 {
 			return binary.BigEndian.AppendUint64(dst, ^bits)
@@ -89,7 +88,7 @@ func appendKeyPart(dst []byte, typ Type, v Value) []byte {
 // cutKeyPart returns the first column's bytes as they stand in a key, and the rest.
 func cutKeyPart(k []byte, typ Type) (part, rest []byte, ok bool) {
 	size := 8
-	if !typ.isInteger() && !typ.isFloat() {
+	if !typ.keyedAsInteger() && !typ.IsFloat() {
 		size = bytes.Index(k, []byte{0x00, 0x01}) + 2
 	}
 	if size < 2 || size > len(k) {
@@ -115,11 +114,11 @@ func (t *Table) KeyValues(dst []Value, key Key) ([]Value, error) {
 }
 
 func keyPartValue(part []byte, typ Type) Value {
-	if !typ.isInteger() && !typ.isFloat() {
+	if !typ.keyedAsInteger() && !typ.IsFloat() {
 		return ValueOf(bytes.ReplaceAll(part[:len(part)-2], []byte{0x00, 0xFF}, []byte{0}))
 	}
 	bits := binary.BigEndian.Uint64(part)
-	if typ.isFloat() && bits&signBit == 0 {
+	if typ.IsFloat() && bits&signBit == 0 {
 		return IntValue(int64(^bits))
 	}
 	return IntValue(int64(bits ^ signBit))

@@ -27,3 +27,12 @@ func (p Pack) Next() (b []byte, rest Pack, err error) {
 	end := n + int(tag) - 1
 	return p[n:end:end], p[end:], nil
 }
+
+// NextPair returns the first two strings, and the rest.
+func (p Pack) NextPair() (first, second []byte, rest Pack, err error) {
+	if first, p, err = p.Next(); err != nil {
+		return nil, nil, nil, err
+	}
+	second, rest, err = p.Next()
+	return first, second, rest, err
+}

@@ -18,7 +18,7 @@ func (t *Table) ParseKeyJSON(text []byte) (Key, error) {
 		entries = slices.Collect(jsontext.Elements(array))
 	}
 	if len(entries) != len(t.Key) {
-		return nil, fmt.Errorf("the key of table %q is a JSON array with a value for each of %q", t.Name, t.keyNames())
+		return nil, fmt.Errorf("the key of table %q is a JSON array with a value for each of %q", t.Name, t.KeyNames())
 	}
 	values := make([]Value, len(entries))
 	for i, entry := range entries {
@@ -36,7 +36,8 @@ func (t *Table) ParseKeyJSON(text []byte) (Key, error) {
 	return key, nil
 }
 
-func (t *Table) keyNames() []string {
+// KeyNames returns the names of the key's columns, in the key's order.
+func (t *Table) KeyNames() []string {
 	names := make([]string, len(t.Key))
 	for i, column := range t.Key {
 		names[i] = t.Columns[column].Name

@@ -32,6 +32,12 @@ const (
 	Literal        Type = "literal"         // the source's own text form of any other type
 )
 
+// IsInteger reports whether t is an integer of any width.
+func (t Type) IsInteger() bool { return t == Int64 || t == Int32 || t == Int16 }
+
+// IsFloat reports whether t is a float of either width.
+func (t Type) IsFloat() bool { return t == Float64 || t == Float32 }
+
 // Column is one column of a table.
 type Column struct {
 	Name string `json:"name"`

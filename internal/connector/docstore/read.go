@@ -4,7 +4,6 @@ import (
 	"context"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
-	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -80,7 +79,7 @@ func (s *Side) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, 
 func eachPair(pairs record.Pack, visit func(first, second []byte) error) (err error) {
 	for len(pairs) > 0 && err == nil {
 		var first, second []byte
-		if first, second, pairs, err = wire.NextPair(pairs); err == nil {
+		if first, second, pairs, err = pairs.NextPair(); err == nil {
 			err = visit(first, second)
 		}
 	}

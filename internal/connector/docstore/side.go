@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -80,12 +79,9 @@ func Open(ctx context.Context, network *transport.Network, config side.Config) (
 }
 
 func parseURL(url string) ([]string, error) {
-	list, ok := strings.CutPrefix(url, Scheme+"://")
-	seeds := strings.Split(strings.TrimSuffix(list, "/"), ",")
-	for _, seed := range seeds {
-		if _, _, err := net.SplitHostPort(seed); !ok || err != nil || strings.ContainsAny(seed, "@/?") {
-			return nil, fmt.Errorf("a document store's URL is %s://HOST:PORT[,HOST:PORT...]", Scheme)
-		}
+	seeds, ok := transport.Addresses(Scheme, url)
+	if !ok {
+		return nil, fmt.Errorf("a document store's URL is %s://HOST:PORT[,HOST:PORT...]", Scheme)
 	}
 	return seeds, nil
 }

@@ -91,7 +91,7 @@ func entriesOf(t *layout.Table, reply *rowpb.ScanReply, keysOnly bool) ([]side.E
 	packed := record.Pack(reply.Entries)
 	entries := make([]side.Entry, 0, min(int(reply.Count), len(packed)))
 	for len(packed) > 0 {
-		key, row, rest, err := wire.NextPair(packed)
+		key, row, rest, err := packed.NextPair()
 		if err != nil {
 			return nil, err
 		}

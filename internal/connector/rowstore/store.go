@@ -9,7 +9,6 @@ package rowstore
 import (
 	"context"
 	"fmt"
-	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -82,16 +81,11 @@ func Open(ctx context.Context, network *transport.Network, config side.Config) (
 }
 
 func parseURL(url string) ([]string, error) {
-	list, ok := strings.CutPrefix(url, Scheme+"://")
-	addresses := strings.Split(strings.TrimSuffix(list, "/"), ",")
-	for _, address := range addresses {
-		_, _, err := net.SplitHostPort(address)
-		ok = ok && err == nil && !strings.ContainsAny(address, "@/?")
-	}
+	primaries, ok := transport.Addresses(Scheme, url)
 	if !ok {
 		return nil, fmt.Errorf("a row store's URL is %s://HOST:PORT[,HOST:PORT,HOST:PORT], naming the primary's replicas", Scheme)
 	}
-	return addresses, nil
+	return primaries, nil
 }
 
 // Close ends the store's logs. It leaves the network's connections open.

@@ -7,7 +7,6 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
-	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -39,7 +38,7 @@ func Increment(document []byte, deltas record.Pack) ([]byte, error) {
 	}
 	for len(deltas) > 0 {
 		var path, operand []byte
-		if path, operand, deltas, err = wire.NextPair(deltas); err != nil || len(operand) != 9 || Form(operand[0]) > Digits {
+		if path, operand, deltas, err = deltas.NextPair(); err != nil || len(operand) != 9 || Form(operand[0]) > Digits {
 			return nil, errMalformed
 		}
 		list, err = edit(list, path, func(v *bsoncore.Value) error {

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
-	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
 )
 
@@ -129,7 +128,7 @@ func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error 
 	}
 	for rest := record.Pack(reply.Entries); len(rest) > 0 && u.err == nil; {
 		var key, value []byte
-		key, value, rest, u.err = wire.NextPair(rest)
+		key, value, rest, u.err = rest.NextPair()
 		u.set(documentSpace.key(step.Collection, key), value)
 		if sum, _ := cutValue(value); !whole {
 			t.Sum += sum

@@ -73,7 +73,7 @@ func (s Items) Decode(dst []Item) ([]Item, error) {
 		var rest record.Pack
 		var err error
 		if item.Collection, rest, err = record.Pack(s[1:]).Next(); err == nil {
-			item.Key, item.Body, rest, err = NextPair(rest)
+			item.Key, item.Body, rest, err = rest.NextPair()
 		}
 		if err != nil || item.Kind >= kinds || len(item.Key) == 0 {
 			return nil, fmt.Errorf("%w: item %d", record.ErrMalformed, len(dst))
@@ -81,14 +81,6 @@ func (s Items) Decode(dst []Item) ([]Item, error) {
 		dst, s = append(dst, item), Items(rest)
 	}
 	return dst, nil
-}
-
-// NextPair returns the first two strings of a pack, and the rest.
-func NextPair(p record.Pack) (first, second []byte, rest record.Pack, err error) {
-	if first, rest, err = p.Next(); err == nil {
-		second, rest, err = rest.Next()
-	}
-	return first, second, rest, err
 }
 
 // DigestBytes is the size of a Digest.

@@ -102,7 +102,7 @@ func (n *node) storeCopied(reply *rowpb.CopyReply) error {
 	defer n.writing.Unlock()
 	w := &writer{Batch: n.db.NewBatch(0)}
 	for pairs := record.Pack(reply.Pairs); len(pairs) > 0; {
-		key, value, rest, err := wire.NextPair(pairs)
+		key, value, rest, err := pairs.NextPair()
 		if err != nil {
 			return errors.Join(err, w.Close())
 		}

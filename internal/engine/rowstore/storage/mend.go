@@ -27,7 +27,7 @@ func (n *node) Mend(ctx context.Context, request *rowpb.MendRequest) (*rowpb.Don
 		}
 		for len(content) > 0 {
 			var key, row []byte
-			if key, row, content, err = wire.NextPair(content); err != nil {
+			if key, row, content, err = content.NextPair(); err != nil {
 				return err
 			}
 			address := wire.AppendAddress(nil, request.Span.GetTable(), key)

@@ -75,7 +75,7 @@ func (c Changes) Next() (Change, Changes, error) {
 	if len(c) == 0 {
 		return Change{}, nil, record.ErrMalformed
 	}
-	address, row, rest, err := NextPair(record.Pack(c[1:]))
+	address, row, rest, err := record.Pack(c[1:]).NextPair()
 	if err != nil || !Address(address).Valid() {
 		return Change{}, nil, record.ErrMalformed
 	}
@@ -92,15 +92,6 @@ func (c Changes) Decode(dst []Change) ([]Change, error) {
 		dst, c = append(dst, change), rest
 	}
 	return dst, nil
-}
-
-// NextPair returns the first two strings of a pack, and the rest.
-func NextPair(p record.Pack) (first, second []byte, rest record.Pack, err error) {
-	if first, p, err = p.Next(); err != nil {
-		return nil, nil, nil, err
-	}
-	second, rest, err = p.Next()
-	return first, second, rest, err
 }
 
 // HashBytes is the size of RowHash's result.
