@@ -16,8 +16,6 @@ import (
 	"github.com/tidemark/tidemark/internal/control/records"
 	"github.com/tidemark/tidemark/internal/control/schedule"
 	"github.com/tidemark/tidemark/internal/plan"
-	"github.com/tidemark/tidemark/internal/retry"
-	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/verify"
 )
 
@@ -112,25 +110,6 @@ func (l *Leader) Accuse(ctx context.Context, accusation api.Accusation) (api.Not
 	return api.Nothing{}, l.court.accuse(ctx, accusation.Suspects)
 }
 
-// awaitVerdicts waits until every suspect so far has a recorded verdict.
-func (l *Leader) awaitVerdicts(ctx context.Context) error {
-	cleared := l.term.Cleared()
-	return l.await(ctx, func() (bool, error) { return cleared(ctx) })
-}
-
-// await waits for something that only a working migration brings about.
-func (l *Leader) await(ctx context.Context, done func() (bool, error)) error {
-	return retry.Until(ctx, func() (bool, error) {
-		if ok, err := done(); ok {
-			return true, err
-		}
-		if stops := stopsOf(l.term.Latest().State); len(stops) > 0 {
-			return true, &api.Refusal{Message: "the proof cannot be brought up to date", Reasons: stops}
-		}
-		return false, nil
-	})
-}
-
 // holdCourt holds one round, or waits a little if there is nothing to judge.
 func (l *Leader) holdCourt(ctx context.Context, now schedule.Situation) error {
 	c := &l.court
@@ -179,63 +158,6 @@ func (c *court) retrial(ctx context.Context) (suspects []plan.Suspect, err error
 		err = c.count(ctx)
 	}
 	return suspects, err
-}
-
-type suspectID struct{ table, key string }
-
-func idOf(s plan.Suspect) suspectID { return suspectID{s.Table, string(s.Key)} }
-
-// hear asks the lanes about suspects, and returns the verdicts that come in time.
-func (l *Leader) hear(ctx context.Context, now schedule.Situation, suspects []plan.Suspect) map[suspectID]plan.Verdict {
-	merged := map[suspectID]plan.Suspect{}
-	for _, s := range suspects {
-		s.Repair = s.Repair || merged[idOf(s)].Repair
-		merged[idOf(s)] = s
-	}
-	verdicts, byLane := map[suspectID]plan.Verdict{}, map[side.Lane][]plan.Suspect{}
-	unsettled := now.State.Unsettled()
-	for id, s := range merged {
-		if t := now.Sides.Table(s.Table); t == nil {
-			verdicts[id] = plan.Verdict{Suspect: s, Kind: plan.Equal}
-		} else if !unsettled(s.Table) {
-			lane := now.Direction.LaneOf(t, s.Key)
-			byLane[lane] = append(byLane[lane], s)
-		}
-	}
-	open := l.ask(byLane)
-	for timeout := time.After(roundTimeout); len(open) > 0; {
-		select {
-		case answer := <-l.court.answers:
-			if open[answer.ID] {
-				delete(open, answer.ID)
-				for _, verdict := range answer.Verdicts {
-					verdicts[idOf(verdict.Suspect)] = verdict
-				}
-			}
-		case <-timeout:
-			return verdicts
-		case <-ctx.Done():
-			return nil
-		case <-time.After(tickInterval):
-			if l.term.Latest().Generation != now.State.Generation {
-				return verdicts
-			}
-		}
-	}
-	return verdicts
-}
-
-func (l *Leader) ask(byLane map[side.Lane][]plan.Suspect) (open map[uint64]bool) {
-	open = map[uint64]bool{}
-	for lane, suspects := range byLane {
-		for some := range slices.Chunk(suspects, verify.MaxSuspects) {
-			l.court.lastQuestion++
-			if l.board.Ask(api.Question{ID: l.court.lastQuestion, Lane: lane, Suspects: some}) {
-				open[l.court.lastQuestion] = true
-			}
-		}
-	}
-	return open
 }
 
 // record stores the verdicts, and only then strikes their suspects off.

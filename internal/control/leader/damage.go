@@ -135,8 +135,8 @@ func (l *Leader) refuseToSpread(ctx context.Context, now schedule.Situation) err
 		live, live.Other(), live)}
 }
 
-// blame says what the scrub knows of a mismatch in a table.
-func blame(state *plan.State, table string) string {
+// damageIn says what the scrub knows of a mismatch in a table.
+func damageIn(state *plan.State, table string) string {
 	var texts []string
 	for _, f := range state.Findings {
 		if f.Open && f.Table == table {

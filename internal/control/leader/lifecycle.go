@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
@@ -138,21 +137,6 @@ func (l *Leader) prepareSides(ctx context.Context) error {
 	return onBothSides(func(role side.Role) error { return now.Sides.Side(role).Prepare(ctx) })
 }
 
-// onBothSides runs do for each side at once, and lets neither's failure stop the other.
-func onBothSides(do func(side.Role) error) error {
-	var errs [2]error
-	var both sync.WaitGroup
-	for i, role := range []side.Role{side.Source, side.Target} {
-		both.Go(func() {
-			if err := do(role); err != nil {
-				errs[i] = fmt.Errorf("the %s: %w", role, err)
-			}
-		})
-	}
-	both.Wait()
-	return errors.Join(errs[:]...)
-}
-
 // Finish implements api.Finish.
 func (l *Leader) Finish(ctx context.Context, _ api.Nothing) (api.Nothing, error) {
 	return l.end(ctx, side.Target, "finished", "the source is live; cut over first, or abort")
@@ -224,7 +208,11 @@ func (l *Leader) Adjust(ctx context.Context, adjustment api.Adjustment) (api.Not
 		}
 		var texts []string
 		if rate := adjustment.MaxBytesPerSecond; rate != nil {
-			e.MaxBytesPerSecond, texts = *rate, append(texts, map[bool]string{true: "lifted the cap", false: "set the cap to " + human.Size(*rate) + "/s"}[*rate == 0])
+			text := "lifted the cap"
+			if *rate != 0 {
+				text = "set the cap to " + human.Size(*rate) + "/s"
+			}
+			e.MaxBytesPerSecond, texts = *rate, append(texts, text)
 		}
 		if percent := adjustment.MaxSlowdownPercent; percent != nil {
 			e.MaxSlowdownPercent, texts = *percent, append(texts, "set the allowed slowdown to "+spec.FormatSlowdown(*percent))
@@ -233,7 +221,11 @@ func (l *Leader) Adjust(ctx context.Context, adjustment api.Adjustment) (api.Not
 			return errors.New("the rate and the slowdown cannot be negative")
 		}
 		if paused := adjustment.Paused; paused != nil && *paused != e.Paused {
-			e.Paused, texts = *paused, append(texts, map[bool]string{true: "paused", false: "resumed"}[*paused])
+			text := "resumed"
+			if *paused {
+				text = "paused"
+			}
+			e.Paused, texts = *paused, append(texts, text)
 		}
 		e.Event.Text = strings.Join(texts, "; ")
 		return nil

@@ -1,15 +1,12 @@
 package leader
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
-	"github.com/tidemark/tidemark/internal/control/kv"
 	"github.com/tidemark/tidemark/internal/control/records"
 	"github.com/tidemark/tidemark/internal/control/schedule"
 	"github.com/tidemark/tidemark/internal/plan"
@@ -19,7 +16,6 @@ import (
 )
 
 const (
-	mismatchesPerPage = 16384
 	// Verify tries each mismatched key again, if there are at most retriedDrift.
 	retriedDrift = 4096
 	reportFormat = 1
@@ -48,7 +44,7 @@ func (l *Leader) Verify(ctx context.Context, request api.VerifyRequest) (api.Pro
 	}
 	// A key that has been put right by hand stops being drift only once it is tried.
 	if err == nil && l.court.drift.Load() <= retriedDrift {
-		_, err = l.retry(ctx, false)
+		_, err = l.retryDrift(ctx, false)
 	}
 	if err != nil {
 		return api.ProofReport{}, err
@@ -134,65 +130,21 @@ func (l *Leader) awaitProof(ctx context.Context, now schedule.Situation, roles .
 	return l.awaitVerdicts(ctx)
 }
 
-// Repair implements api.Repair.
-func (l *Leader) Repair(ctx context.Context, request api.RepairRequest) (api.RepairReport, error) {
-	now, err := l.bringProofUpToDate(ctx)
-	if err == nil && !request.AcceptDamage && l.court.drift.Load() > 0 {
-		err = l.refuseToSpread(ctx, now)
-	}
-	if err != nil {
-		return api.RepairReport{}, err
-	}
-	tried, err := l.retry(ctx, true)
-	return api.RepairReport{Tried: tried, Drift: l.court.drift.Load()}, err
+// awaitVerdicts waits until every suspect so far has a recorded verdict.
+func (l *Leader) awaitVerdicts(ctx context.Context) error {
+	cleared := l.term.Cleared()
+	return l.await(ctx, func() (bool, error) { return cleared(ctx) })
 }
 
-// retry sends every mismatched key to its lane again, and waits for the verdicts.
-func (l *Leader) retry(ctx context.Context, repair bool) (tried int64, err error) {
-	for after, more := "", true; more; more = after != "" {
-		// A store that is busy with much drift times out now and then.
-		err = retry.Until(ctx, func() (bool, error) {
-			count, next, err := l.retryPage(ctx, after, repair)
-			if err == nil {
-				tried, after = tried+count, next
-			}
-			return !errors.Is(err, kv.ErrUnavailable), err
-		})
-		if err != nil {
-			return tried, err
+// await waits for something that only a working migration brings about.
+func (l *Leader) await(ctx context.Context, done func() (bool, error)) error {
+	return retry.Until(ctx, func() (bool, error) {
+		if ok, err := done(); ok {
+			return true, err
 		}
-	}
-	return tried, l.awaitVerdicts(ctx)
-}
-
-func (l *Leader) retryPage(ctx context.Context, after string, repair bool) (tried int64, next string, err error) {
-	verdicts, next, err := l.term.Drift(ctx, after, mismatchesPerPage)
-	if err != nil {
-		return 0, "", err
-	}
-	suspects := make([]plan.Suspect, len(verdicts))
-	for i, verdict := range verdicts {
-		suspects[i] = verdict.Retrial()
-		suspects[i].Repair = suspects[i].Repair || repair
-	}
-	return int64(len(suspects)), next, l.court.accuse(ctx, suspects)
-}
-
-// Mismatches implements api.Mismatches.
-func (l *Leader) Mismatches(ctx context.Context, request api.MismatchesRequest) (api.MismatchPage, error) {
-	now, err := l.running(ctx)
-	if err != nil {
-		return api.MismatchPage{}, err
-	}
-	verdicts, next, err := l.term.Drift(ctx, string(request.After), mismatchesPerPage)
-	page := api.MismatchPage{Mismatches: []api.Mismatch{}}
-	if next != "" {
-		page.Next = []byte(next)
-	}
-	for _, v := range verdicts {
-		if t := now.Sides.Table(v.Table); t != nil {
-			page.Mismatches = append(page.Mismatches, api.Mismatch{Table: v.Table, Key: t.AppendKeyJSON(nil, v.Key), Kind: v.Kind, Detail: cmp.Or(v.Detail, blame(now.State, v.Table))})
+		if stops := stopsOf(l.term.Latest().State); len(stops) > 0 {
+			return true, &api.Refusal{Message: "the proof cannot be brought up to date", Reasons: stops}
 		}
-	}
-	return page, err
+		return false, nil
+	})
 }

@@ -4,52 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/control/schedule"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/side"
 )
-
-// eachShard runs do at once on the given shards of a side, or on all if there are none.
-func eachShard(ctx context.Context, s side.Side, shards []int, do func(ctx context.Context, shard int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for shard := range s.Layout().Shards {
-		if (plan.Job{Shards: shards}).HasShard(shard) {
-			group.Go(func() error { return do(ctx, shard) })
-		}
-	}
-	return group.Wait()
-}
-
-// heads reads the head of each of a side's streams.
-func heads(ctx context.Context, s side.Side) (side.Positions, error) {
-	var mu sync.Mutex
-	positions := side.Positions{}
-	err := eachShard(ctx, s, nil, func(ctx context.Context, stream int) error {
-		head, err := s.Head(ctx, stream)
-		mu.Lock()
-		defer mu.Unlock()
-		positions[stream] = head
-		return err
-	})
-	return positions, err
-}
-
-// bothHeads reads the heads of both sides.
-func bothHeads(ctx context.Context, sides *plan.Sides) (map[side.Role]side.Positions, error) {
-	source, err := heads(ctx, sides.Source)
-	if err != nil {
-		return nil, fmt.Errorf("read the source's position: %w", err)
-	}
-	target, err := heads(ctx, sides.Target)
-	if err != nil {
-		return nil, fmt.Errorf("read the target's position: %w", err)
-	}
-	return map[side.Role]side.Positions{side.Source: source, side.Target: target}, nil
-}
 
 // restore puts a shard back in the migration, under the fence that it should
 // have, with a log that can be read from now on.

@@ -19,43 +19,8 @@ import (
 	"github.com/tidemark/tidemark/internal/switchover"
 )
 
-const (
-	rehearsalInterval = 5 * time.Second
-	// patience is how long a switch waits for blockers that pass by themselves.
-	patience = 5 * time.Second
-)
-
-// rehearsal is the outcome of trying the way back.
-type rehearsal struct {
-	migration string
-	at        time.Time
-	err       error
-}
-
-// rehearse tries on both sides what a switch and the way back will need.
-func (l *Leader) rehearse(ctx context.Context, now schedule.Situation) error {
-	// A rehearsal may set things up that would slow the copy down.
-	if now.State.Switch != nil || now.State.Copying() {
-		return nil
-	}
-	err := onBothSides(func(role side.Role) error { return now.Sides.Side(role).Rehearse(ctx) })
-	if !errors.Is(ctx.Err(), context.Canceled) {
-		l.rehearsed.Store(&rehearsal{migration: now.State.Migration, at: time.Now(), err: err})
-	}
-	return err
-}
-
-// keepRehearsing rehearses as soon as it can, and then now and then.
-func (l *Leader) keepRehearsing(ctx context.Context, now schedule.Situation) error {
-	if last := l.rehearsed.Load(); last != nil && last.migration == now.State.Migration && last.err == nil && time.Since(last.at) < rehearsalInterval {
-		return nil
-	}
-	err := l.rehearse(ctx, now)
-	if err != nil {
-		_ = retry.Sleep(ctx, time.Second)
-	}
-	return err
-}
+// patience is how long a switch waits for blockers that pass by themselves.
+const patience = 5 * time.Second
 
 // Switch implements api.Switch. Once begun, it does not depend on its caller.
 func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.SwitchReport, error) {
@@ -68,7 +33,7 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 	defer l.board.Hush()()
 	id := api.RequestID(ctx)
 	l.catchUpWithSchema(ctx)
-	now, err := l.clear(ctx, request)
+	now, err := l.awaitClearance(ctx, request)
 	report := api.SwitchReport{Live: request.To, DryRun: request.DryRun}
 	if state := l.term.Latest(); id != "" && state.Request == id {
 		// An earlier leader committed this very request, and only it knew the pause.
@@ -96,7 +61,7 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 }
 
 // catchUpWithSchema acts at once on a change made a moment ago, so that the switch
-// follows it or gives the way on. If this fails, clear still finds the change.
+// follows it or gives the way on. If this fails, awaitClearance still finds the change.
 func (l *Leader) catchUpWithSchema(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -105,9 +70,9 @@ func (l *Leader) catchUpWithSchema(ctx context.Context) {
 	}
 }
 
-// clear returns a situation in which nothing stands in a switch's way, or
+// awaitClearance returns a situation in which nothing stands in a switch's way, or
 // refuses with the reasons. All of it happens before the pause.
-func (l *Leader) clear(ctx context.Context, request api.SwitchRequest) (now schedule.Situation, err error) {
+func (l *Leader) awaitClearance(ctx context.Context, request api.SwitchRequest) (now schedule.Situation, err error) {
 	refuse := func(reasons ...string) error {
 		return &api.Refusal{Message: fmt.Sprintf("cannot switch to the %s", request.To), Reasons: reasons}
 	}

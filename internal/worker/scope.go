@@ -1,0 +1,84 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/replay"
+	"github.com/tidemark/tidemark/internal/verify"
+)
+
+// scope is what all work shares under one plan, in one direction.
+type scope struct {
+	sides   *plan.Sides
+	epoch   uint64
+	checker verify.Checker
+	tracker *replay.Tracker
+}
+
+// enter makes the scope that of the current state.
+func (w *worker) enter(ctx context.Context) error {
+	if w.scope != nil && !w.scope.sides.Matches(w.state) {
+		w.leave()
+	}
+	if w.scope == nil {
+		sides, err := w.open(ctx)
+		if err != nil {
+			return err
+		}
+		w.scope = w.newScope(sides)
+	}
+	if w.scope.epoch != w.state.Epoch {
+		w.stopAll()
+		w.scope = w.newScope(w.scope.sides)
+	}
+	return nil
+}
+
+func (w *worker) open(ctx context.Context) (*plan.Sides, error) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	p, err := api.GetPlan.Do(ctx, w.Control, api.Nothing{})
+	if err != nil {
+		return nil, err
+	}
+	if !p.Matches(w.state) {
+		return nil, errors.New("the plan changed while it was being fetched")
+	}
+	return p.Open(ctx, w.Open)
+}
+
+func (w *worker) newScope(sides *plan.Sides) *scope {
+	direction := sides.Direction(w.state.Live)
+	return &scope{
+		sides: sides, epoch: w.state.Epoch, tracker: replay.NewTracker(direction),
+		checker: verify.Checker{Direction: direction, Accuse: w.accuser(sides.Migration), Bytes: &w.checked},
+	}
+}
+
+func (w *worker) leave() {
+	stopped := w.stopAll()
+	if scope := w.scope; scope != nil {
+		w.scope = nil
+		w.running.Go(func() {
+			for _, done := range stopped {
+				<-done
+			}
+			scope.sides.Close()
+		})
+	}
+}
+
+func (w *worker) accuser(migration string) plan.Accuser {
+	return func(ctx context.Context, suspects []plan.Suspect) error {
+		for some := range slices.Chunk(suspects, accuseSuspects) {
+			if _, err := api.Accuse.Do(ctx, w.Control, api.Accusation{Migration: migration, Suspects: some}); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
