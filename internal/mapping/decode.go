@@ -47,32 +47,20 @@ func fieldError(path string, cause error) error { return fmt.Errorf("field %.200
 // AppendRow appends the canonical row of a document. If no row can hold the
 // document, the error names the field and the cause, and quotes no value.
 func (c *Codec) AppendRow(dst, doc []byte) (record.Row, error) {
-	return c.appendRow(dst, doc, false)
-}
-
-// AppendStubRow appends the partial row of a stub: absent fields are
-// Unchanged, and fields that start with ReservedPrefix are passed over.
-func (c *Codec) AppendStubRow(dst, doc []byte) (record.Row, error) {
-	return c.appendRow(dst, doc, true)
-}
-
-func (c *Codec) appendRow(dst, doc []byte, stub bool) (record.Row, error) {
 	_, ok := whole(bson.TypeEmbeddedDocument, doc)
 	if !ok {
 		return nil, errMalformed
 	}
 	var space [stackFields]place
 	all := c.newFound(&space)
-	err := all.gather(doc, c.root, 0, len(doc), stub)
+	err := all.gather(doc, c.root, 0, len(doc))
 	if err != nil {
 		return nil, err
 	}
 	start := len(dst)
 	for i := range c.columns {
 		col := &c.columns[i]
-		if stub && !col.inKey && all[col.field.number].typ == 0 {
-			dst = append(dst, byte(record.Unchanged))
-		} else if dst, err = col.appendColumn(dst, doc, all); err != nil {
+		if dst, err = col.appendColumn(dst, doc, all); err != nil {
 			return nil, fieldError(col.field.path, err)
 		}
 	}
@@ -86,7 +74,7 @@ func (c *Codec) appendRow(dst, doc []byte, stub bool) (record.Row, error) {
 }
 
 // gather notes the place of each field of the document doc[start:end].
-func (all found) gather(doc []byte, parent *field, start, end int, stub bool) error {
+func (all found) gather(doc []byte, parent *field, start, end int) error {
 	b, index := doc[:end-1], 0
 	for at := start + 4; at < len(b); {
 		typ, name := bson.Type(b[at]), b[at+1:]
@@ -107,7 +95,6 @@ func (all found) gather(doc []byte, parent *field, start, end int, stub bool) er
 		switch {
 		case size < 0:
 			return errMalformed
-		case f == nil && stub && bytes.HasPrefix(name, []byte(ReservedPrefix)):
 		case f == nil:
 			return fieldError(parent.pathOf(string(name)), errors.New("no column is mapped to it"))
 		case all[f.number].typ != 0:
@@ -146,7 +133,7 @@ func (all found) descend(doc []byte, f *field) error {
 	case f.role != holdsFields || p.typ == bson.TypeNull:
 		return nil
 	case p.typ == bson.TypeEmbeddedDocument:
-		return all.gather(doc, f, int(p.start), int(p.end), false)
+		return all.gather(doc, f, int(p.start), int(p.end))
 	default:
 		return fieldError(f.path, fmt.Errorf("the value has BSON type %s, and the mapping needs a document", p.typ))
 	}

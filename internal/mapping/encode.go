@@ -19,13 +19,7 @@ var errPartial = errors.New("the value is unchanged, and a partial row makes no 
 // is partial or malformed. The caller checks the document's size.
 func (c *Codec) AppendDocument(dst []byte, row record.Row) ([]byte, error) {
 	var space [stackColumns]record.Value
-	return c.appendFields(dst, c.root, row.Values(space[:0], len(c.columns)), false)
-}
-
-// AppendStub appends the document of a partial row, without the fields that are Unchanged.
-func (c *Codec) AppendStub(dst []byte, row record.Row) ([]byte, error) {
-	var space [stackColumns]record.Value
-	return c.appendFields(dst, c.root, row.Values(space[:0], len(c.columns)), true)
+	return c.appendFields(dst, c.root, row.Values(space[:0], len(c.columns)))
 }
 
 // AppendSet appends the operand of a $set that writes the row's known columns:
@@ -61,26 +55,22 @@ func (c *Codec) AppendSet(dst []byte, row record.Row) ([]byte, error) {
 }
 
 // appendFields appends a document with the children of parent.
-func (c *Codec) appendFields(dst []byte, parent *field, values []record.Value, stub bool) ([]byte, error) {
+func (c *Codec) appendFields(dst []byte, parent *field, values []record.Value) ([]byte, error) {
 	dst, start := begin(dst)
 	for _, f := range parent.children {
 		var err error
-		if dst, err = c.appendElement(dst, f, values, stub); err != nil {
+		if dst, err = c.appendElement(dst, f, values); err != nil {
 			return nil, err
 		}
 	}
 	return endDocument(dst, start), nil
 }
 
-func (c *Codec) appendElement(dst []byte, f *field, values []record.Value, stub bool) ([]byte, error) {
+func (c *Codec) appendElement(dst []byte, f *field, values []record.Value) ([]byte, error) {
 	if f.role == holdsFields {
-		return c.appendFields(appendHeader(dst, bson.TypeEmbeddedDocument, f.name), f, values, stub)
+		return c.appendFields(appendHeader(dst, bson.TypeEmbeddedDocument, f.name), f, values)
 	}
-	col, v := &c.columns[f.column], values[f.column]
-	if stub && v.State == record.Unchanged && !col.inKey {
-		return dst, nil
-	}
-	return col.appendField(dst, f, f.name, v)
+	return c.columns[f.column].appendField(dst, f, f.name, values[f.column])
 }
 
 // appendField appends the column's field, or one of its companions if that has anything to hold.

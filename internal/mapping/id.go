@@ -32,7 +32,7 @@ func (c *Codec) AppendID(dst []byte, key record.Key) ([]byte, error) {
 		return nil, err
 	}
 	var space [stackColumns]record.Value
-	return c.appendElement(dst, c.id, c.spread(space[:0], parts), false)
+	return c.appendElement(dst, c.id, c.spread(space[:0], parts))
 }
 
 // AppendIDDocument appends the document {_id: …}: a filter, or the start of a marker.
@@ -93,7 +93,7 @@ func (c *Codec) appendNativeKey(dst []byte, id bson.RawValue) (record.Key, bool)
 // isIDOf reports whether id, which was read as these values, is the _id that
 // they are written as. It returns dst with the same content.
 func (c *Codec) isIDOf(dst []byte, id bson.RawValue, values []record.Value) ([]byte, bool) {
-	scratch, err := c.appendElement(dst, c.id, values, false)
+	scratch, err := c.appendElement(dst, c.id, values)
 	if err != nil {
 		return dst, false
 	}

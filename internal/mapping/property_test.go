@@ -75,17 +75,13 @@ func TestPartialRowsAgreeWithMerge(t *testing.T) {
 			t.Fatalf("partial: %v, but the whole document's error is %v", change.Partial(), err)
 		}
 
-		var stub, doc bson.D
-		must(0, bson.Unmarshal(must(codec.AppendStub(nil, change)), &stub))
-		marked := must(bson.Marshal(append(stub, bson.E{Key: mapping.ReservedPrefix + "_stub", Value: true})))
-		if back, err := codec.AppendStubRow(nil, marked); err != nil || !bytes.Equal(back, change) {
-			t.Fatalf("the stub reads as %q, %v; want %q", back, err, change)
-		}
+		var doc bson.D
+		must(0, bson.Unmarshal(must(codec.AppendDocument(nil, old)), &doc))
+		marked := must(bson.Marshal(append(slices.Clone(doc), bson.E{Key: mapping.ReservedPrefix, Value: true})))
 		if _, err := codec.AppendRow(nil, marked); err == nil {
-			t.Fatal("a stub was read as a whole row")
+			t.Fatal("a marked document was read as a row")
 		}
 
-		must(0, bson.Unmarshal(must(codec.AppendDocument(nil, old)), &doc))
 		for _, e := range must(bson.Raw(must(codec.AppendSet(nil, change))).Elements()) {
 			doc = set(doc, e.Key(), e.Value())
 		}
