@@ -42,6 +42,20 @@ allows more work. A simulated database whose harm lingers for 2 s did the same:
 The last was kept. Its price: latency that the work did not cause sends the
 budget to the floor for some seconds before it is learned.
 
+On real processes the last version held write p99 at 8.3 ms against 7.6 ms under
+replay alone, with the source on 6 cores of its own, and at 7.6 against 5.6 ms on
+shared cores. Unthrottled it was 37.4 and 31.5 ms. These are single runs; the
+manual has the whole table. They miss the goal in three ways:
+
+- Replay alone added 13% to 20%, more than the whole allowance.
+- On shared cores, even the floor was too much.
+- With a fifth of the traffic the copy ran no faster, though it does in the
+  simulation. There, harm grows with traffic. Here it may come from the one disk,
+  on which a load delays a commit however few commits there are. That is a guess.
+
+A second with no request does not lift the limit at once, since a stalled
+database completes no request either.
+
 ## The cap counts bytes alone
 
 Charging 16 KiB for a scan and 128 B for a key keeps tiny tables and key sweeps
