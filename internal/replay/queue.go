@@ -12,7 +12,7 @@ import (
 // lanes. A lane and its follower hold about six batches between them, so this
 // bounds the whole feed's memory.
 func BatchBytes(lanes int) int {
-	const perLane, perFeed = 4 << 20, 16 << 20
+	const perLane, perFeed = 4 << 20, 8 << 20
 	return min(perLane, perFeed/lanes)
 }
 

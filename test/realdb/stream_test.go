@@ -68,7 +68,7 @@ func TestSlotMadeAgainHaltsUntilARecopy(t *testing.T) {
 }
 
 func TestHugeTransactionNeedsBoundedMemory(t *testing.T) {
-	const limitKiB = 1 << 20
+	const limitKiB = 512 << 10
 	m := migrate(t, setup{schema: acct, postgres: pgtest.Options{Settings: []string{"wal_sender_timeout = 5s"}}})
 	m.sql(fmt.Sprintf("INSERT INTO acct SELECT g, 0, repeat('k', 400) FROM generate_series(1001, %d) g", *hugeRows))
 	m.cli.Must("verify")

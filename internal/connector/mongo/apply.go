@@ -16,7 +16,7 @@ const conflictsBeforePriority = 2
 
 // Apply commits the batch and its cursor in one transaction.
 func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
-	batch.Changes = inKeyOrder(batch.Changes)
+	batch.Changes = lastKeyFirst(batch.Changes)
 	err := s.apply(ctx, batch, false)
 	if isDuplicate(err) {
 		err = s.apply(ctx, batch, true)
@@ -24,15 +24,19 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 	return asRejection(err)
 }
 
-// inKeyOrder sorts so that writes share the server's pages. A key's own changes keep their order.
-func inKeyOrder(changes []side.Change) []side.Change {
+// lastKeyFirst sorts so that writes share the server's pages. A key's own changes keep their order.
+//
+// An upsert of a new key looks for the next key that its transaction can see, and
+// steps over every one that it cannot. Going down, that is the key just written.
+// Going up a growing table, it is all that the other lanes have added meanwhile.
+func lastKeyFirst(changes []side.Change) []side.Change {
 	order := make([]int, len(changes))
 	for i := range order {
 		order[i] = i
 	}
 	slices.SortFunc(order, func(i, j int) int {
 		a, b := &changes[i], &changes[j]
-		return cmp.Or(strings.Compare(a.Table.Name, b.Table.Name), compareKeys(a.Key, b.Key), i-j)
+		return cmp.Or(strings.Compare(a.Table.Name, b.Table.Name), compareKeys(b.Key, a.Key), i-j)
 	})
 	sorted := make([]side.Change, len(changes))
 	for to, from := range order {
