@@ -10,6 +10,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -103,7 +104,7 @@ func (s *Side) note(ctx context.Context) (uint64, error) {
 		if err == nil {
 			return operationTime(reply)
 		}
-		if !s.replicated() || hasCode(err, codeUnauthorized) || sleep(ctx, clockRetryDelay) != nil {
+		if !s.replicated() || hasCode(err, codeUnauthorized) || retry.Sleep(ctx, clockRetryDelay) != nil {
 			return 0, err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/testbed/mongotest"
 )
@@ -37,7 +38,7 @@ func TestIdleLogOutlivesTheOplog(t *testing.T) {
 		}
 		f.ok(err)
 		f.wantLogged(changes, account(1, 0, "x"))
-		f.ok(sleep(f.ctx, 100*time.Millisecond))
+		f.ok(retry.Sleep(f.ctx, 100*time.Millisecond))
 	}
 	f.wantLogged(f.changesSince(running))
 }

@@ -107,12 +107,8 @@ func compareKeys(a, b record.Key) int { return bytes.Compare(a, b) }
 func (c *collection) keysSortLikeIDs() bool {
 	return !slices.ContainsFunc(c.table.Key, func(i int) bool {
 		column := c.table.Columns[i]
-		return column.As != "" || !isInteger(column.Type) && column.Type != record.Text && column.Type != record.UUID
+		return column.As != "" || !column.Type.IsInteger() && column.Type != record.Text && column.Type != record.UUID
 	})
-}
-
-func isInteger(t record.Type) bool {
-	return t == record.Int64 || t == record.Int32 || t == record.Int16
 }
 
 // entries returns what the keys hold, for those that hold anything.

@@ -12,6 +12,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -241,7 +242,7 @@ func (s *Side) yieldToReplay(ctx context.Context) error {
 		if err != nil || waiting == 0 {
 			return err
 		}
-		if err := sleep(ctx, yieldStep); err != nil {
+		if err := retry.Sleep(ctx, yieldStep); err != nil {
 			return err
 		}
 	}

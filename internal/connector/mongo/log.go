@@ -11,6 +11,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
 
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -66,7 +67,7 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 }
 
 func (s *Side) nudge(ctx context.Context) {
-	for sleep(ctx, nudgeInterval) == nil {
+	for retry.Sleep(ctx, nudgeInterval) == nil {
 		_ = s.advanceOplogs(ctx) // the stream's own reads report an outage
 	}
 }
@@ -95,6 +96,9 @@ func (s *Side) RenewLog(ctx context.Context, _ int) error {
 	}
 	return s.setImages(ctx, true)
 }
+
+// DropLog does nothing: the oplog's size decides what is kept.
+func (s *Side) DropLog(context.Context, int) error { return nil }
 
 // Release does nothing: the oplog's size decides what is kept.
 func (l *changeLog) Release(side.Position) {}

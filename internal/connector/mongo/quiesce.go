@@ -8,6 +8,8 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 const (
@@ -117,7 +119,7 @@ func drain(ctx context.Context, admin *mongo.Database, local bool, filter bson.D
 				return err
 			}
 		}
-		if err := sleep(ctx, drainingPoll); err != nil {
+		if err := retry.Sleep(ctx, drainingPoll); err != nil {
 			return err
 		}
 	}

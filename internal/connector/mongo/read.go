@@ -240,7 +240,7 @@ func (r *reader) lookup(ctx context.Context, keys []record.Key, expect []record.
 // dense reports whether n integer keys fill most of the span from first to last.
 func (c *collection) dense(first, last record.Key, n int) bool {
 	t := c.table
-	if len(t.Key) > 1 || !isInteger(t.Columns[t.Key[0]].Type) {
+	if len(t.Key) > 1 || !t.Columns[t.Key[0]].Type.IsInteger() {
 		return false
 	}
 	values, err := t.KeyValues(nil, first)

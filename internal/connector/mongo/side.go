@@ -175,15 +175,6 @@ func inParallel[T any](ctx context.Context, items []T, do func(context.Context, 
 	return group.Wait()
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
-}
-
 // doc makes an ordered document of alternating names and values.
 func doc(pairs ...any) bson.D {
 	d := make(bson.D, 0, len(pairs)/2)

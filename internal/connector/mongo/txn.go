@@ -14,6 +14,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
+
+	"github.com/tidemark/tidemark/internal/retry"
 )
 
 // purpose says whom a transaction writes for. Its session id starts with seven
@@ -74,7 +76,7 @@ func (s *Side) transact(ctx context.Context, p purpose, work func(ctx context.Co
 			s.evict(ctx, abandonedAfter)
 			evicted = time.Now()
 		}
-		if err := sleep(ctx, rand.N(min(time.Duration(attempt)*time.Millisecond, maxBackoff)+1)); err != nil {
+		if err := retry.Sleep(ctx, rand.N(min(time.Duration(attempt)*time.Millisecond, maxBackoff)+1)); err != nil {
 			return 0, err
 		}
 	}
@@ -155,7 +157,7 @@ func (s *Side) unblocked(ctx context.Context, patience time.Duration, command fu
 	watching, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
-		for sleep(watching, min(patience, evictInterval)) == nil {
+		for retry.Sleep(watching, min(patience, evictInterval)) == nil {
 			s.evict(watching, patience)
 		}
 	}()

@@ -120,6 +120,9 @@ func (s *Side) RenewLog(ctx context.Context, _ int) error {
 	return s.ensureSlot(ctx)
 }
 
+// DropLog implements side.Streamer. It drops the slot, which RenewLog makes again.
+func (s *Side) DropLog(ctx context.Context, _ int) error { return s.slot.Drop(ctx) }
+
 // Rehearse implements side.Lifecycle. It also gives new partitions their triggers, outside the pause.
 func (s *Side) Rehearse(ctx context.Context) error {
 	if _, err := s.state.Fence(ctx); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -159,12 +160,10 @@ func (s State) eachTable(ctx context.Context, tables []uint32, sql string) error
 		if Code(err) != LockNotAvailable {
 			return err
 		}
-		select {
-		case <-time.After(restsPerWait * patience):
-			patience = min(2*patience, lastLockPatience)
-		case <-ctx.Done():
-			return fmt.Errorf("an open transaction is using the table with oid %d: %w", tables[0], ctx.Err())
+		if err := retry.Sleep(ctx, restsPerWait*patience); err != nil {
+			return fmt.Errorf("an open transaction is using the table with oid %d: %w", tables[0], err)
 		}
+		patience = min(2*patience, lastLockPatience)
 	}
 	return nil
 }

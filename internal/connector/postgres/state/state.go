@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -88,10 +89,8 @@ func Poll(ctx context.Context, longestGap time.Duration, done func() (bool, erro
 		if ok, err := done(); ok || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(gap):
+		if err := retry.Sleep(ctx, gap); err != nil {
+			return err
 		}
 	}
 }
