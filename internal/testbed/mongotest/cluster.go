@@ -34,8 +34,6 @@ type Options struct {
 	CacheGiB float64
 	// OplogMiB is the size of each oplog. The default is 1024.
 	OplogMiB int
-	// ParentDir holds the cluster's directory. The default is the system's temporary one.
-	ParentDir string
 	// NoAuth turns access control off.
 	NoAuth bool
 	// Standalone runs one server outside any replica set. It needs NoAuth.
@@ -63,7 +61,7 @@ type Cluster struct {
 // Start returns once the cluster takes writes.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
 	o.Members, o.CacheGiB, o.OplogMiB = cmp.Or(o.Members, 1), cmp.Or(o.CacheGiB, 1), cmp.Or(o.OplogMiB, 1024)
-	dir, err := os.MkdirTemp(o.ParentDir, "mongotest")
+	dir, err := os.MkdirTemp("", "mongotest")
 	if err != nil {
 		return nil, err
 	}
