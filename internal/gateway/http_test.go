@@ -61,6 +61,8 @@ func TestEveryTypeSurvivesBothForms(t *testing.T) {
 	values := r.do(client.Get("all/of it", "é\x00\"", int64(-1<<63))).Rows[0].Map()
 	r.do(client.Delete("all/of it", values["t"], values["i"]), client.Insert("all/of it", values, values["t"], values["i"]))
 	r.expect("POST", "/v1/txn", `{"ops":[{"op":"get",`+where+`}]}`, row)
+	r.do(client.Update("all/of it", client.Values{"b": true}, values["t"], values["i"]))
+	r.expect("POST", "/v1/txn", `{"ops":[{"op":"get",`+where+`}]}`, strings.Replace(row, `"b":false`, `"b":true`, 1))
 }
 
 func TestOpsSeeEachOtherAndFailTogether(t *testing.T) {
