@@ -1,7 +1,7 @@
 # A first use, from the manual alone
 
 The tests are written with the code in view, so they cannot show what the manual and the messages leave out. This trial
-used only README.md and docs/: PostgreSQL 18 and a MongoDB 8.3 replica set of one, both set up by hand, on a shared and
+used only README.md and docs/: PostgreSQL 18 and a MongoDB 8.3 replica set of one, both set up from scratch, on a shared and
 overloaded machine.
 
 The schema had two namespaces, 101,000 rows, foreign keys, an enum, `numeric`, `money`, `jsonb`, arrays, a partitioned

@@ -4,7 +4,7 @@ All figures are from a 32-core machine that other work kept at a load average of
 
 ## The problem
 
-The design load is 480,000 transactions a second. Over HTTP/JSON one costs about 160 µs of CPU, both ends together, which would be 77 cores. The profile is net/http and system calls: the gateway's own handler was about a tenth of it.
+The peak load to serve is 480,000 transactions a second. Over HTTP/JSON one costs about 160 µs of CPU, both ends together, which would be 77 cores. The profile is net/http and system calls: the gateway's own handler was about a tenth of it.
 
 ## Options
 

@@ -20,7 +20,7 @@ A runbook that is wrong is found out at the worst time. Copies of its commands i
 The tests put the recipe's machines on loopback ports. It was also run once as written, with its host names, in four network
 namespaces, as far as `status`, `/readyz` and `/v1/route`.
 
-## What playing the newcomer found
+## What a first `check` found
 
 A test makes a user with no rights and five tables, runs `check` once, executes every fix as printed, and checks again.
 

@@ -48,7 +48,7 @@ func (m *memory) apply(op record.Op) (row record.Row, err error) {
 	return op.Apply(row)
 }
 
-// BenchmarkPeak offers the design's peak traffic to a store that costs nothing.
+// BenchmarkPeak offers peak traffic to a store that costs nothing.
 func BenchmarkPeak(b *testing.B) {
 	defer runtime.KeepAlive(make([]byte, 1<<30)) // The gateways share this heap.
 	r := startRig(b, Shape{Tables: 100, Rows: 1_000_000, Width: Narrow})
