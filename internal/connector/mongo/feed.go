@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	replyEvents = 2048
+	replyEvents = 1024
 	// repliesPerWindow is how many replies a window is meant to cover, and may buffer.
 	repliesPerWindow = 4
-	maxWindows       = 4
+	maxWindows       = 12
 	// replyWait is how long the server holds a request that has no event to
 	// return, and so how late Through can be on an idle stream.
 	replyWait = 10 * time.Millisecond
