@@ -10,9 +10,9 @@ At commit `26bcc22`: 100 target shards, 60 storage nodes and 60 workers, with 2 
 and 2,000 reads a second. The 32 cores were shared with other work, and the load average reached 470, so the times say
 little. It reached a verified cutover in 29.8 s and switched three times, with a longest pause of 804 ms and no violation.
 
-| Seen | Cause | Change |
+| Seen | Cause, going by the errors logged | Change |
 |---|---|---|
-| 13% of the rows were discarded, against 1% on 4 shards | One shard that answered late failed its chunk. The walk then loaded its three chunks in flight again, on every shard | A load is sent again to its own shard for 3 s first |
+| 13% of the rows were discarded | One shard that answered late failed its chunk. The walk then loaded its three chunks in flight again, on every shard | A load is sent again to its own shard for 3 s first |
 | "Another owner moved the lane" on many workers at once | The leader itself had stalled. It took every worker for silent, and dealt the feeds out again | A leader that was held up starts everyone's silence afresh |
 
 The run was not repeated after these two changes.
