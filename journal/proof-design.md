@@ -63,6 +63,20 @@ in every round. Both now get rarer as drift grows, pages are four times as large
 and repair retries a page. The second run, still beside the first, found a
 million in 102 s, listed them in 35 s and repaired them in 137 s.
 
-The control node peaked at 1.3 GiB. That is bounded only by etcd's quota, not
-constant. Batches of verdicts under one key would be smaller and faster, at the
-cost of a read before each write. That was not tried.
+The control node peaked at 1.3 GiB. Batches of verdicts under one key would be
+smaller and faster, at the cost of a read before each write. That was not tried.
+
+## A bound on drift
+
+Only etcd's quota bounded that memory, and a full etcd stops every command,
+`recopy` included. Dropping mismatches past a limit would leave a proof with
+holes. So past `max_mismatches` the migration halts. It is the whole migration,
+because only a full `recopy` forgets the recorded keys. The count is made afresh
+before a halt, or the figure from before a `recopy` would halt it again.
+
+Suspects need backpressure too, since a sweep raises them far faster than lanes
+judge them. Making every accuser wait would deadlock in two ways, both found by
+reasoning. A lane accuses the rows that it cannot write, and also gives the
+verdicts. A copy accuses too, and its table's suspects get no verdict until it
+ends. So only sweeps and `repair` wait, and not during a copy, which may need
+their slots. The rest run into a second halt.

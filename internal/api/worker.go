@@ -22,6 +22,8 @@ var (
 type Accusation struct {
 	Migration string         `json:"migration"`
 	Suspects  []plan.Suspect `json:"suspects"`
+	// Patient has the call wait while many suspects are queued. No verdict may depend on such a caller.
+	Patient bool `json:"patient,omitempty"`
 }
 
 // Report is a worker's progress.

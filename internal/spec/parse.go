@@ -122,6 +122,7 @@ func (r *reader) file(root *yaml.Node) *File {
 		"max_rate":          func(n *yaml.Node) { f.MaxBytesPerSecond = r.size(n, "max_rate", "/s") },
 		"max_slowdown":      func(n *yaml.Node) { f.MaxSlowdownPercent = r.slowdown(n) },
 		"max_retained_log":  func(n *yaml.Node) { f.MaxRetainedLogBytes = r.size(n, "max_retained_log", "") },
+		"max_mismatches":    func(n *yaml.Node) { f.MaxMismatches = r.count(n, "max_mismatches") },
 	}, "name", "source", "target")
 	return &f
 }

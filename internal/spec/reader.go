@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -119,6 +120,15 @@ func (r *reader) flag(n *yaml.Node, path string) bool {
 		r.fail(n, "%s must be true or false", path)
 	}
 	return text == "true"
+}
+
+func (r *reader) count(n *yaml.Node, path string) int64 {
+	text := r.text(n, path)
+	count, err := strconv.ParseInt(text, 10, 32)
+	if text != "" && (err != nil || count < 1) {
+		r.fail(n, "%s must be a whole number from 1 to %d", path, math.MaxInt32)
+	}
+	return count
 }
 
 func (r *reader) size(n *yaml.Node, path, optionalSuffix string) int64 {

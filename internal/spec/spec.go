@@ -23,6 +23,8 @@ type File struct {
 	MaxSlowdownPercent *int `json:"max_slowdown_percent,omitempty"`
 	// MaxRetainedLogBytes caps the log that the migration holds back. Zero is the default.
 	MaxRetainedLogBytes int64 `json:"max_retained_log_bytes,omitempty"`
+	// MaxMismatches caps the mismatched keys on record. Zero is the default.
+	MaxMismatches int64 `json:"max_mismatches,omitempty"`
 }
 
 // Endpoint is one side's database.

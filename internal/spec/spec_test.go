@@ -33,6 +33,7 @@ tables: [accounts, 007, no, "${LIST}", "$${x}"]
 allow_cross_shard: true
 max_rate: 200MB/s
 max_retained_log: 1.5 GiB
+max_mismatches: 5000
 mapping:
   accounts:
     collection: wallets
@@ -53,7 +54,7 @@ func TestEveryFieldIsReadHoweverTheFileWasSaved(t *testing.T) {
 			Collection: "wallets", ShardKey: []string{"id"}, EveryVersion: true,
 			Columns: map[string]mapping.ColumnRule{"balance": {Field: "money.balance", As: "string"}},
 		}},
-		AllowCrossShard: true, MaxBytesPerSecond: 200e6, MaxRetainedLogBytes: 3 << 29,
+		AllowCrossShard: true, MaxBytesPerSecond: 200e6, MaxRetainedLogBytes: 3 << 29, MaxMismatches: 5000,
 	}
 	for _, text := range []string{full, "\ufeff" + full, strings.ReplaceAll(full, "\n", "\r\n"), "---\n" + full + "---\n"} {
 		got, err := spec.Parse([]byte(text), env)

@@ -55,7 +55,7 @@ func (w *worker) newScope(sides *plan.Sides) *scope {
 	direction := sides.Direction(w.state.Live)
 	return &scope{
 		sides: sides, epoch: w.state.Epoch, tracker: replay.NewTracker(direction),
-		checker: verify.Checker{Direction: direction, Accuse: w.accuser(sides.Migration), Bytes: &w.checked},
+		checker: verify.Checker{Direction: direction, Accuse: w.accuser(api.Accusation{Migration: sides.Migration}), Bytes: &w.checked},
 	}
 }
 
@@ -72,10 +72,12 @@ func (w *worker) leave() {
 	}
 }
 
-func (w *worker) accuser(migration string) plan.Accuser {
+func (w *worker) accuser(form api.Accusation) plan.Accuser {
 	return func(ctx context.Context, suspects []plan.Suspect) error {
 		for some := range slices.Chunk(suspects, accuseSuspects) {
-			if _, err := api.Accuse.Do(ctx, w.Control, api.Accusation{Migration: migration, Suspects: some}); err != nil {
+			accusation := form
+			accusation.Suspects = some
+			if _, err := api.Accuse.Do(ctx, w.Control, accusation); err != nil {
 				return err
 			}
 		}

@@ -1,8 +1,8 @@
 package leader
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/control/records"
 	"github.com/tidemark/tidemark/internal/control/schedule"
 	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/verify"
 )
 
@@ -40,11 +41,17 @@ type court struct {
 	accused chansync.Signal
 	answers chan api.Answer
 	drift   atomic.Int64
+	// queued is about how many suspects are stored. Patient accusers hold admitting.
+	queued    atomic.Int64
+	admitting chansync.Lock
 
 	// Only the round touches these.
 	lastQuestion           uint64
 	nextBatch, nextRetrial string
 	retried, counted       time.Time
+	// uncounted is the most that the drift can have grown since it was counted.
+	uncounted     int64
+	queuedIsKnown bool
 
 	mu sync.Mutex
 	// oldest is the first batch of suspects without a verdict, since waitingSince.
@@ -54,26 +61,20 @@ type court struct {
 
 func (c *court) init(term *records.Term) {
 	c.term, c.lastQuestion = term, uint64(term.Number)<<24
-	c.accused, c.answers = chansync.NewSignal(), make(chan api.Answer, 4096)
+	c.accused, c.answers, c.admitting = chansync.NewSignal(), make(chan api.Answer, 4096), chansync.NewLock()
 }
 
 func (c *court) count(ctx context.Context) error {
 	drift, err := c.term.CountDrift(ctx)
 	if err == nil {
 		c.drift.Store(drift)
-		c.counted = time.Now()
+		c.counted, c.uncounted = time.Now(), 0
 	}
 	return err
 }
 
 func (c *court) respite() time.Duration {
 	return retrialInterval * time.Duration(c.drift.Load()/muchDrift)
-}
-
-func (c *court) accuse(ctx context.Context, suspects []plan.Suspect) error {
-	err := c.term.Accuse(ctx, suspects)
-	c.accused.Raise()
-	return err
 }
 
 func (c *court) answer(answers []api.Answer) {
@@ -102,17 +103,12 @@ func (c *court) late() bool {
 	return !c.waitingSince.IsZero() && time.Since(c.waitingSince) > lateAfter
 }
 
-// Accuse implements api.Accuse.
-func (l *Leader) Accuse(ctx context.Context, accusation api.Accusation) (api.Nothing, error) {
-	if state := l.term.Latest(); state.Migration != accusation.Migration || state.Stage != plan.Running {
-		return api.Nothing{}, errors.New("that migration is not running")
-	}
-	return api.Nothing{}, l.court.accuse(ctx, accusation.Suspects)
-}
-
 // holdCourt holds one round, or waits a little if there is nothing to judge.
 func (l *Leader) holdCourt(ctx context.Context, now schedule.Situation) error {
 	c := &l.court
+	if full, err := l.haltIfFull(ctx, now); full || err != nil {
+		return cmp.Or(err, retry.Sleep(ctx, tickInterval))
+	}
 	from := c.nextBatch
 	batches, err := c.term.Suspects(ctx, from, roundBatches+1)
 	if err != nil {
@@ -123,6 +119,9 @@ func (l *Leader) holdCourt(ctx context.Context, now schedule.Situation) error {
 	}
 	if from == "" {
 		c.setWaiting(batches)
+	}
+	if from == "" && c.nextBatch == "" {
+		c.queued.Store(suspectsIn(batches))
 	}
 	suspects, err := c.retrial(ctx)
 	if err != nil {
@@ -162,6 +161,11 @@ func (c *court) retrial(ctx context.Context) (suspects []plan.Suspect, err error
 
 // record stores the verdicts, and only then strikes their suspects off.
 func (c *court) record(ctx context.Context, batches []records.Batch, verdicts map[suspectID]plan.Verdict) error {
+	for _, verdict := range verdicts {
+		if verdict.Kind != plan.Equal {
+			c.uncounted++
+		}
+	}
 	if err := c.term.Record(ctx, slices.Collect(maps.Values(verdicts))); err != nil {
 		return err
 	}
@@ -176,7 +180,13 @@ func (c *court) record(ctx context.Context, batches []records.Batch, verdicts ma
 		before := len(batch.Suspects)
 		batch.Suspects = slices.DeleteFunc(batch.Suspects, func(s plan.Suspect) bool { _, judged := verdicts[idOf(s)]; return judged })
 		if len(batch.Suspects) < before {
-			group.Go(func() error { return c.term.Rewrite(ctx, batch) })
+			group.Go(func() error {
+				err := c.term.Rewrite(ctx, batch)
+				if err == nil {
+					c.queued.Add(int64(len(batch.Suspects) - before))
+				}
+				return err
+			})
 		}
 	}
 	return group.Wait()

@@ -46,7 +46,7 @@ func (l *Leader) retryDrift(ctx context.Context, repair bool) (tried int64, err 
 
 func (l *Leader) retryPage(ctx context.Context, after string, repair bool) (tried int64, next string, err error) {
 	verdicts, next, err := l.term.Drift(ctx, after, mismatchesPerPage)
-	if err != nil {
+	if len(verdicts) == 0 || err != nil {
 		return 0, "", err
 	}
 	suspects := make([]plan.Suspect, len(verdicts))
@@ -54,7 +54,8 @@ func (l *Leader) retryPage(ctx context.Context, after string, repair bool) (trie
 		suspects[i] = verdict.Retrial()
 		suspects[i].Repair = suspects[i].Repair || repair
 	}
-	return int64(len(suspects)), next, l.court.accuse(ctx, suspects)
+	_, err = l.Accuse(ctx, api.Accusation{Migration: l.term.Latest().Migration, Suspects: suspects, Patient: true})
+	return int64(len(suspects)), next, err
 }
 
 // Mismatches implements api.Mismatches.

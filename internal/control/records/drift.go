@@ -134,6 +134,11 @@ func (r *Records) Drift(ctx context.Context, after string, limit int) (verdicts 
 	return verdicts, next, err
 }
 
+// CountDriftOf counts one table's mismatches.
+func (r *Records) CountDriftOf(ctx context.Context, table string) (int64, error) {
+	return r.store.Count(ctx, driftPrefix+nameOf(plan.Verdict{Suspect: plan.Suspect{Table: table}}))
+}
+
 // CountDrift counts the mismatches.
 func (r *Records) CountDrift(ctx context.Context) (int64, error) {
 	return r.store.Count(ctx, driftPrefix)
