@@ -4,8 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
-	"runtime"
 	"strconv"
 	"strings"
 	"testing"
@@ -27,7 +25,6 @@ var (
 	proofRows   = flag.Int64("proof-rows", 10_000_000, "rows in the ledger of the proof's benchmarks")
 	proofTables = flag.Int("proof-tables", 20, "tables in that ledger")
 	proofWidth  = flag.String("proof-width", "narrow", "width of its rows")
-	sourceCores = flag.Int("source-cores", 0, "give the source this many cores of its own, with taskset")
 )
 
 // ledgerRig is a cluster whose row store holds a generated ledger.
@@ -49,10 +46,13 @@ func must[T any](value T, err error) func(testing.TB) T {
 	}
 }
 
-func newLedgerRig(b *testing.B) *ledgerRig {
+func newLedgerRig(b *testing.B) *ledgerRig { return newLedgerRigIn(b, b.TempDir()) }
+
+func newLedgerRigIn(b *testing.B, dir string, flags ...string) *ledgerRig {
 	network := &transport.Network{}
 	b.Cleanup(network.Close)
-	r := &ledgerRig{b: b, Cluster: clitest.Up(b, "--workers", "4", "--source-nodes", "2", "--target-shards", "2", "--allow-tamper")}
+	flags = append(flags, "--workers", "4", "--source-nodes", "2", "--target-shards", "2", "--allow-tamper")
+	r := &ledgerRig{b: b, Cluster: clitest.UpIn(b, dir, flags...)}
 	r.control = api.NewClient(network, r.Control)
 	r.data = must(ledger.NewDataset(ledger.Shape{Tables: *proofTables, Rows: *proofRows, Width: ledger.Width(*proofWidth), Seed: 1}))(b)
 	r.store = must(rowstore.Open(b.Context(), network, side.Config{URL: r.Source, Tables: r.data.Tables()}))(b)
@@ -80,57 +80,6 @@ func (r *ledgerRig) traffic(share, writesPerSecond int) *ledger.Load {
 	}))(r.b)
 	load.Start(r.b.Context())
 	return load
-}
-
-// pin gives the source its own cores, the application as many again, and the migration the rest.
-func (r *ledgerRig) pin(cores int) {
-	to := func(pid, first, last int) {
-		must(exec.Command("taskset", "-a", "-p", "-c", fmt.Sprintf("%d-%d", first, last), strconv.Itoa(pid)).Output())(r.b)
-	}
-	for _, n := range r.Nodes {
-		switch n.Role {
-		case node.SourcePrimary, node.SourceStorage:
-			to(n.PID, 0, cores-1)
-		case node.Gateway:
-			to(n.PID, cores, 2*cores-1)
-		default:
-			to(n.PID, 2*cores, runtime.NumCPU()-1)
-		}
-	}
-	to(os.Getpid(), cores, 2*cores-1)
-}
-
-// BenchmarkThrottle prints production's latency, open loop, through the stages of one copy.
-func BenchmarkThrottle(b *testing.B) {
-	r := newLedgerRig(b)
-	if *sourceCores > 0 {
-		r.pin(*sourceCores)
-	}
-	peak, calm := r.traffic(0, 4000), r.traffic(1, 1000)
-	stage := func(name string, load *ledger.Load, seconds time.Duration) {
-		before := r.Status()
-		load.Window()
-		time.Sleep(seconds * time.Second)
-		w, after := load.Window(), r.Status()
-		fmt.Printf("%-18s p99 read %6.2f ms, write %6.2f ms; copied %5.1f MB/s, to %2.0f%%; budget %3.0f MB/s\n", name, w.Reads.P99Seconds*1e3, w.Writes.P99Seconds*1e3,
-			float64(after.Copy.Bytes-before.Copy.Bytes)/1e6/w.Seconds, 100*after.Copy.Fraction, after.Throttle.BytesPerSecond/1e6)
-	}
-	time.Sleep(8 * time.Second)
-	stage("no migration", peak, 10)
-	r.start(func(file *spec.File) { file.MaxBytesPerSecond = 1 })
-	time.Sleep(3 * time.Second)
-	stage("replay alone", peak, 10)
-	r.Must("throttle", "--max-rate", "0")
-	stage("first seconds", peak, 4)
-	stage("throttled", peak, 25)
-	r.Must("throttle", "--max-slowdown", "off")
-	stage("not throttled", peak, 3)
-	r.Must("throttle", "--max-slowdown", "10%")
-	time.Sleep(3 * time.Second)
-	must(0, peak.Stop(b.Context()))(b)
-	stage("a fifth of traffic", calm, 12)
-	must(0, calm.Stop(b.Context()))(b)
-	stage("no traffic", calm, 5)
 }
 
 // BenchmarkFollow reports what each change costs once the proof stands. Run it
@@ -189,7 +138,7 @@ func BenchmarkMismatches(b *testing.B) {
 	for i := range keys {
 		keys[i] = largest.AppendKey(nil, int64(i))
 	}
-	loseFromSource(b, r.Cluster, largest.Table, keys)
+	loseFromStandby(b, r.Cluster, largest.Table, keys)
 	timed := func(what string, args ...string) (lines int) {
 		started := time.Now()
 		output, _ := r.Run(args...)

@@ -54,7 +54,7 @@ func TestTheRepeatedSweepFindsWhatNoLogShows(t *testing.T) {
 	switchOver(t, r.Cluster, "cutover")
 	r.keepHot()
 	table := openSides(t, r.Cluster).Table("accounts")
-	loseFromSource(t, r.Cluster, table.Name, []record.Key{table.AppendKey(nil, record.IntValue(2))})
+	loseFromStandby(t, r.Cluster, table.Name, []record.Key{table.AppendKey(nil, record.IntValue(2))})
 	r.Must("verify")
 	r.awaitDrift(mismatches{"[2]": plan.Missing})
 	clitest.Eventually(t, "the sweep's period", func() bool {

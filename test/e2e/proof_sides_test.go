@@ -24,13 +24,13 @@ func openSides(tb testing.TB, cluster *clitest.Cluster) *plan.Sides {
 	return sides
 }
 
-// loseFromSource deletes rows from a source that is the standby. It does so as
-// replay would, so no stream shows it.
-func loseFromSource(tb testing.TB, cluster *clitest.Cluster, table string, keys []record.Key) {
+// loseFromStandby deletes rows from the standby. It does so as replay would,
+// so no stream shows it.
+func loseFromStandby(tb testing.TB, cluster *clitest.Cluster, table string, keys []record.Key) {
 	cluster.Must("pause")
 	defer cluster.Must("resume")
 	sides := openSides(tb, cluster)
-	d, t := sides.Direction(side.Target), sides.Table(table)
+	d, t := sides.Direction(cluster.Status().Live), sides.Table(table)
 	byLane := map[side.Lane][]side.Change{}
 	for _, key := range keys {
 		byLane[d.LaneOf(t, key)] = append(byLane[d.LaneOf(t, key)], side.Change{Kind: side.Delete, Table: t, Key: key})
@@ -38,7 +38,7 @@ func loseFromSource(tb testing.TB, cluster *clitest.Cluster, table string, keys 
 	for lane, changes := range byLane {
 		for some := range slices.Chunk(changes, 10_000) {
 			clitest.Eventually(tb, "the lane to stand still", func() bool {
-				batch := side.Batch{Lane: lane, From: must(d.Standby.Cursors(tb.Context(), 0))(tb)[lane], Changes: some}
+				batch := side.Batch{Lane: lane, From: must(d.Standby.Cursors(tb.Context(), d.Standby.Layout().ShardOf(lane.Index)))(tb)[lane], Changes: some}
 				batch.To = batch.From
 				batch.To.Batches++
 				err := d.Standby.Apply(tb.Context(), batch)
