@@ -85,6 +85,7 @@ func (d dataset) create(ctx context.Context, r *rig) error {
 	if err != nil {
 		return err
 	}
+	r.app.Reset() // its connections remember the old tables' types
 	group, filling := errgroup.WithContext(ctx)
 	group.SetLimit(writers)
 	for n := range d.tables {

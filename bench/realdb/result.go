@@ -113,21 +113,32 @@ func (t *trial) stopwatch(label string, usage func() (float64, int64)) func(rows
 	}
 }
 
-// cpuOf returns the CPU seconds of a process and its children, running or
-// ended. A process that has gone has none: its parent counts them.
-func cpuOf(pid int) (seconds float64) {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	// The four times follow 11 other fields after the program's name.
-	if fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])); len(fields) >= 15 {
-		for _, field := range fields[11:15] {
-			ticks, _ := strconv.ParseFloat(field, 64)
-			seconds += ticks / ticksPerSecond
+// cpuOf returns the CPU seconds of a process and its children, running or ended.
+func cpuOf(pid int) float64 {
+	for {
+		own, ended := timesOf(pid)
+		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
+		for field := range strings.FieldsSeq(string(children)) {
+			child, _ := strconv.Atoi(field)
+			own += cpuOf(child)
+		}
+		// A child that ended meanwhile may have been missed.
+		if _, later := timesOf(pid); later == ended {
+			return own + ended
 		}
 	}
-	children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
-	for field := range strings.FieldsSeq(string(children)) {
-		child, _ := strconv.Atoi(field)
-		seconds += cpuOf(child)
+}
+
+// timesOf returns the CPU seconds of a process, and of its children that have
+// ended. A process that has gone has none: its parent counts them.
+func timesOf(pid int) (own, ended float64) {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	// The four times follow 11 other fields after the program's name.
+	var ticks [4]float64
+	if fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])); len(fields) >= 15 {
+		for i := range ticks {
+			ticks[i], _ = strconv.ParseFloat(fields[11+i], 64)
+		}
 	}
-	return seconds
+	return (ticks[0] + ticks[1]) / ticksPerSecond, (ticks[2] + ticks[3]) / ticksPerSecond
 }
