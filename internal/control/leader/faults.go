@@ -13,7 +13,11 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const fenceInterval = 2 * time.Second
+const (
+	fenceInterval = 2 * time.Second
+	// liveLoss is in the text of the halt under which the standby may hold the only copy.
+	liveLoss = "which is live, has lost data"
+)
 
 func (l *Leader) handleFaults(ctx context.Context) {
 	for {
@@ -66,8 +70,8 @@ func respond(e *records.Edit, fault plan.Fault) {
 		halt(e, fmt.Sprintf("the %s's log has lost changes that were yet to be replayed (stream %d: %s); run `tidemark recopy` to bring the %s up to date from what the %s now holds",
 			live, fault.Shard, fault.Detail, standby, live))
 	case fault.Live:
-		halt(e, fmt.Sprintf("the %s, which is live, has lost data (shard %d: %s), and the %s may hold the only copy; save what you need from the %s, then run `tidemark recopy` to make it equal to the %s as it now is",
-			live, fault.Shard, fault.Detail, standby, standby, live))
+		halt(e, fmt.Sprintf("the %s, %s (shard %d: %s), and the %s may hold the only copy; save what you need from the %s, then run `tidemark recopy` to make it equal to the %s as it now is",
+			live, liveLoss, fault.Shard, fault.Detail, standby, standby, live))
 	case fault.Kind == plan.LostHistory:
 		e.AddJob(plan.Job{Kind: plan.Rewatch, Shards: []int{fault.Shard}})
 		e.Event.Text = fmt.Sprintf("the log of shard %d of the %s was lost before it was checked; sweeping again", fault.Shard, standby)
@@ -89,21 +93,23 @@ func (l *Leader) inspectFences(ctx context.Context, now schedule.Situation) erro
 	if !current(now.State, now.State.Generation) {
 		return nil
 	}
-	inspect := func(s side.Side, step side.FenceStep) error {
-		want := side.Fence{Attempt: now.State.Attempt, Step: step}
-		return eachShard(ctx, s, nil, func(ctx context.Context, shard int) error {
-			fence, err := s.Fence(ctx, shard)
-			if err == nil && fence != want && fence.Admits(want) {
-				err = fmt.Errorf("%w: its fence went back to attempt %d, %s", side.ErrLostData, fence.Attempt, fence.Step)
-			}
-			return plan.Blame(err, step == side.Live, shard)
-		})
-	}
-	err := errors.Join(inspect(now.Direction.Live, side.Live), inspect(now.Direction.Standby, side.Standby))
+	err := errors.Join(inspectSide(ctx, now.Direction.Live, now.State, side.Live), inspectSide(ctx, now.Direction.Standby, now.State, side.Standby))
 	// The operator's reset is how a live side that lost data is taken back in.
 	restoring := slices.ContainsFunc(now.State.Jobs, func(j plan.Job) bool { return j.Kind == plan.Reset && j.Shards == nil })
 	if fault, ok := errors.AsType[*plan.Fault](err); ok && !restoring {
 		return l.handle(ctx, schedule.Fault{Fault: *fault, Generation: now.State.Generation})
 	}
 	return err
+}
+
+// inspectSide fails unless every shard's fence has come as far as this step of the last attempt.
+func inspectSide(ctx context.Context, s side.Side, state *plan.State, step side.FenceStep) error {
+	want := side.Fence{Attempt: state.Attempt, Step: step}
+	return eachShard(ctx, s, nil, func(ctx context.Context, shard int) error {
+		fence, err := s.Fence(ctx, shard)
+		if err == nil && fence != want && fence.Admits(want) {
+			err = fmt.Errorf("%w: its fence went back to attempt %d, %s", side.ErrLostData, fence.Attempt, fence.Step)
+		}
+		return plan.Blame(err, step == side.Live, shard)
+	})
 }

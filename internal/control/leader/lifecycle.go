@@ -139,7 +139,25 @@ func (l *Leader) prepareSides(ctx context.Context) error {
 
 // Finish implements api.Finish.
 func (l *Leader) Finish(ctx context.Context, _ api.Nothing) (api.Nothing, error) {
+	if err := l.inspectTarget(ctx); err != nil {
+		return api.Nothing{}, refuseFinish(err.Error())
+	}
 	return l.end(ctx, side.Target, "finished", "the source is live; cut over first, or abort")
+}
+
+// inspectTarget looks for a loss that has yet to halt the migration. It leaves
+// every other refusal to end, which also goes ahead without the source.
+func (l *Leader) inspectTarget(ctx context.Context) (failure error) {
+	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+	defer cancel()
+	if now, err := l.running(ctx); err == nil && now.State.Live == side.Target && now.State.Switch == nil && !strings.Contains(now.State.Halt, liveLoss) {
+		failure = inspectSide(ctx, now.Direction.Live, now.State, side.Live)
+	}
+	return failure
+}
+
+func refuseFinish(why string) error {
+	return &api.Refusal{Message: "cannot finish while the target may have lost data", Reasons: []string{why}}
 }
 
 // Abort implements api.Abort.
@@ -158,6 +176,8 @@ func (l *Leader) end(ctx context.Context, live side.Role, done, wrongSide string
 			return errors.New(wrongSide)
 		case e.Stage == plan.Ending || e.Stage == plan.Ended:
 			return records.ErrNoChange
+		case live == side.Target && strings.Contains(e.Halt, liveLoss):
+			return refuseFinish(e.Halt)
 		}
 		e.Generation++
 		e.Stage, e.Jobs, e.Tables, e.Halt, e.Paused, e.Event.Text = plan.Ending, nil, nil, "", false, done

@@ -1,0 +1,163 @@
+package main
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
+	"github.com/tidemark/tidemark/test/faults/site"
+)
+
+// These are the faults that end a migration, and so cannot be drawn in a run.
+
+const accounts = 32
+
+func TestMain(m *testing.M) { clitest.Main(m) }
+
+// story is a ready migration of accounts that all hold the same balance.
+type story struct {
+	*clitest.Cluster
+	t       *testing.T
+	app     *client.Client
+	balance int64
+}
+
+func newStory(t *testing.T) *story {
+	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", "3", "--source-nodes", "1")}
+	var err error
+	s.app, err = client.Dial(t.Context(), client.Config{Gateways: s.Gateways})
+	s.ok(err)
+	t.Cleanup(func() { s.app.Close() })
+	s.ok(s.app.CreateTable(t.Context(), client.Table{
+		Name: "accounts", Key: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}, {Name: "balance", Type: "int64"}},
+	}))
+	s.write()
+	s.Start(fmt.Sprintf("name: story\nsource: {url: %q}\ntarget: {url: %q}\n", s.Source, s.Target))
+	s.Ready()
+	return s
+}
+
+func (s *story) ok(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// all does each of the actions to every node, before it does the next.
+func (s *story) all(nodes []*local.Node, actions ...func(*local.Node) error) {
+	s.t.Helper()
+	for _, action := range actions {
+		for _, n := range nodes {
+			s.ok(action(n))
+		}
+	}
+}
+
+func (s *story) write() {
+	s.t.Helper()
+	s.balance++
+	for id := range accounts {
+		_, err := s.app.Do(s.t.Context(), client.Put("accounts", client.Values{"balance": s.balance}, id))
+		s.ok(err)
+	}
+}
+
+// read demands the latest balance of each account that answers, and counts those that do not.
+func (s *story) read() (silent int) {
+	s.t.Helper()
+	failures := make([]error, accounts)
+	each(accounts, func(id int) {
+		result, err := s.app.Do(s.t.Context(), client.Get("accounts", id))
+		if failures[id] = err; err == nil && (!result.Rows[0].Exists() || result.Rows[0].Int("balance") != s.balance) {
+			s.t.Errorf("account %d does not hold its acknowledged balance of %d", id, s.balance)
+		}
+	})
+	for _, err := range failures {
+		if err != nil {
+			silent++
+		}
+	}
+	return silent
+}
+
+func (s *story) dump(url string) string {
+	s.t.Helper()
+	return s.Must("engine", "dump", "--url", url, "--table", "accounts")
+}
+
+func (s *story) awaitPhase(phase api.Phase) {
+	s.t.Helper()
+	clitest.Eventually(s.t, "the phase "+string(phase), func() bool {
+		var status api.Status
+		_, code := s.Run("status")
+		return code == 0 && s.JSON(&status, "status") == 0 && status.Phase == phase
+	})
+}
+
+func TestFinishOutlivesItsLeaderAndStopsLateWorkers(t *testing.T) {
+	s := newStory(t)
+	s.Must("cutover")
+	workers, primaries := s.Role(node.Worker), s.Role(node.SourcePrimary)
+	// The workers fall asleep with batches that the source has not answered, and finish cannot reach the source.
+	s.all(primaries, (*local.Node).Pause)
+	s.write()
+	s.all(workers, (*local.Node).Pause)
+	s.write()
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		s.Run("finish")
+	}()
+	s.awaitPhase(api.Finishing)
+	s.all(s.Role(node.Control), (*local.Node).Kill, (*local.Node).Start)
+	s.all(primaries, (*local.Node).Resume)
+	s.awaitPhase(api.Finished)
+	<-ended
+
+	left := s.dump(s.Source)
+	s.write()
+	s.all(workers, (*local.Node).Resume)
+	time.Sleep(3 * time.Second)
+	if now := s.dump(s.Source); now != left {
+		t.Errorf("the source changed after finish, from\n%s\nto\n%s", left, now)
+	}
+	if silent := s.read(); silent > 0 {
+		t.Errorf("%d accounts cannot be read after finish", silent)
+	}
+	s.Refused("finished", "rollback")
+}
+
+func TestLiveSideThatLosesEveryDiskOfAGroupHalts(t *testing.T) {
+	for _, role := range []node.Role{node.Target, node.SourcePrimary} {
+		t.Run(string(role), func(t *testing.T) {
+			s := newStory(t)
+			verb, standby, noFinish := "cutover", s.Target, "the source is live"
+			if role == node.Target {
+				s.Must("cutover")
+				verb, standby, noFinish = "rollback", s.Source, "may have lost data"
+			}
+			s.write()
+			s.Must("verify")
+			saved := s.dump(standby)
+			s.all(s.Role(role)[:site.Replicas], (*local.Node).Wipe, (*local.Node).Start)
+			// Finish would drop the way back, and have the empty shard serve.
+			s.Refused(noFinish, "finish")
+			s.read()
+			s.awaitPhase(api.Halted)
+			s.Refused("which is live, has lost data", verb)
+			s.Refused(noFinish, "finish")
+			if s.read() == 0 {
+				t.Error("every account can still be read, so nothing was lost")
+			}
+			if now := s.dump(standby); now != saved {
+				t.Errorf("the only copy changed, from\n%s\nto\n%s", saved, now)
+			}
+		})
+	}
+}
