@@ -31,28 +31,29 @@ func isolate(ctx context.Context, args []string, o options, binary, dir string) 
 			return fmt.Errorf("build: %w: %s", err, output)
 		}
 	}
+	// Two dozen processes would each otherwise size themselves for the whole machine.
+	threads := 4
 	if args[0] == "loss" {
-		o.clusters = 1
+		o.clusters, threads = 1, 8
 	}
 	fmt.Println("records and logs are in", dir)
 	failures := make([]error, o.clusters)
 	each(o.clusters, func(i int) {
 		seed := fmt.Sprint(o.seed + uint64(i))
 		argv := append(append([]string{self}, args...), "-binary", binary, "-seed", seed, "-dir", filepath.Join(dir, "seed-"+seed))
-		failures[i] = runLogged(site.Isolated(ctx, argv...), filepath.Join(dir, "seed-"+seed+".log"))
+		failures[i] = runLogged(site.Isolated(ctx, argv...), threads, filepath.Join(dir, "seed-"+seed+".log"))
 	})
 	return errors.Join(failures...)
 }
 
 // runLogged prints a command's output when it ends, so that clusters do not interleave.
-func runLogged(command *exec.Cmd, path string) error {
+func runLogged(command *exec.Cmd, threads int, path string) error {
 	log, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	// Two dozen processes would each otherwise size themselves for the whole machine.
-	command.Env, command.Stderr = append(os.Environ(), "GOMAXPROCS=4"), log
+	command.Env, command.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threads)), log
 	output, err := command.Output()
 	if fmt.Printf("%s", output); err != nil {
 		return fmt.Errorf("%w: see %s", err, path)

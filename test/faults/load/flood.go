@@ -18,7 +18,8 @@ const (
 	// The first beacons registers hold the time of their latest write. There are
 	// enough of them to pass through every lane.
 	beacons = 64
-	// A flood is half writes, of which floodHotPercent go to the beacons.
+	// One call in callsPerWrite is a write, and floodHotPercent of those go to the beacons.
+	callsPerWrite   = 6
 	floodHotPercent = 30
 )
 
@@ -67,7 +68,7 @@ func (l *Load) Flood(ctx context.Context, standby side.Role, warmUp, length time
 
 func (l *Load) floodOps(random *rand.Rand, due time.Time) []client.Op {
 	op := history.Op{Key: history.Key{Table: history.Registers, ID: random.Int64N(l.Keys)}, Kind: history.Get}
-	if random.IntN(2) == 0 {
+	if random.IntN(callsPerWrite) == 0 {
 		if op.Kind, op.Value = history.Put, due.UnixNano(); random.IntN(100) < floodHotPercent {
 			op.ID %= beacons
 		}
