@@ -54,6 +54,8 @@ var histories = map[string][]change{
 		{ddl: "ALTER TABLE acct ALTER bal TYPE bigint USING bal * 100"},
 		{ddl: "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'"},
 		{ddl: "ALTER TABLE acct DROP feels, ADD feels mood"},
+		// PostgreSQL refuses this for a published table, and not for its partition.
+		{ddl: "ALTER TABLE pay_b SET UNLOGGED; UPDATE pay_b SET n = -1; ALTER TABLE pay_b SET LOGGED"},
 	},
 	"harmless": {
 		{ddl: "ALTER TYPE mood ADD VALUE 'glad'; ALTER TABLE acct ADD CHECK (bal >= 0), ALTER bal SET DEFAULT 1; COMMENT ON TABLE acct IS 'x'"},

@@ -137,7 +137,8 @@ func (m *migration) switchOver(verb string) {
 		if code == 0 {
 			return
 		}
-		if m.Logf("%s, try %d: %s", verb, try, output); try == tries {
+		harmless := slices.ContainsFunc([]string{"cannot switch", "was given up", "try again"}, func(words string) bool { return strings.Contains(output, words) })
+		if m.Logf("%s, try %d: %s", verb, try, output); !harmless || try == tries {
 			m.FailNow()
 		}
 	}
