@@ -1,6 +1,7 @@
 package throttle
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -11,27 +12,27 @@ import (
 const Tick = 200 * time.Millisecond
 
 const (
-	// The budget never falls below floorShare of the rate that the work had
-	// without a limit, nor below floorBytesPerSecond.
+	// The budget never falls below floorShare of the highest rate that the work has
+	// had, nor below floorBytesPerSecond for each of its first floorWorkers workers.
 	floorShare          = 0.05
 	floorBytesPerSecond = 4 << 20
+	floorWorkers        = 8
 	// aim is the part of the allowed growth that the controller steers for.
 	aim = 0.7
 	// A tick multiplies the budget by ((pressure+softness)/(1+softness))^-gain:
 	// by 1.1 with no slow request, and by 0.5 with 50 times too many.
 	gain     = 0.25
 	softness = 2
-	// A budget of headroom times what is used is no limit. An unlimited budget
-	// has that much to lose before it becomes one, so a lone stall costs nothing.
-	headroom = 2
+	// In a climb, a tick with fewer slow requests than allowed multiplies it by climbFactor.
+	climbFactor = 1.3
+	// The budget stays within headroom times the recent top rate, so that work which
+	// follows a rest has to climb too. At that ceiling a lone stall costs nothing.
+	headroom  = 2
+	topMemory = 10 * time.Second
 	// Lag that is over maxLag and rising counts as lagPressure.
 	maxLag      = time.Second
 	lagPressure = 5
 	usedMemory  = 500 * time.Millisecond
-	// A migration's first eager work has no limit for trialTime, which shows its
-	// full rate. That figure then fades with unlimitedMemory while there is no limit.
-	trialTime       = 700 * time.Millisecond
-	unlimitedMemory = 10 * time.Second
 
 	// Work is gentle once it has stayed under headroom times the floor for gentleTime.
 	gentleTime = 3 * time.Second
@@ -48,11 +49,11 @@ const (
 type Observation struct {
 	Elapsed       time.Duration
 	Reads, Writes latency.Counts
-	// Replaying says that a migration runs, Busy that it has work to pace, and
-	// Eager that nothing but the budget holds that work back.
-	Replaying, Busy, Eager bool
-	Bytes                  int64
-	Lag                    time.Duration
+	// Replaying says that a migration runs, and Busy that it has work to pace.
+	Replaying, Busy bool
+	Workers         int
+	Bytes           int64
+	Lag             time.Duration
 	// Delay is how long a new rate takes to show in the latencies.
 	Delay time.Duration
 	// MaxGrowth is how much p99 may grow, as a fraction. At 0 there is no limit.
@@ -82,8 +83,9 @@ type Decision struct {
 	Reads, Writes Reading
 }
 
-// Controller sets the budget. It starts with no limit, and keeps to that until
-// production suffers. The zero Controller is ready.
+// Controller sets the budget. With traffic to protect, it climbs from near the
+// floor until production suffers. With none, there is no limit unless replay
+// lags. The zero Controller is ready.
 type Controller struct {
 	reads, writes gauge
 	// still is how long no work has run, and worked how long it has run since
@@ -94,44 +96,47 @@ type Controller struct {
 	quiet, replaying bool
 	lag              time.Duration
 
-	// used is the recent rate of the work, and unlimited its rate with no limit.
-	used, unlimited float64
-	tried           time.Duration
-	// budget is 0 while there is no limit. Pressure then adds up in strain.
-	budget, strain float64
-	cause          Reason
+	// used is the work's recent rate, top its fading maximum, and highest its lasting one.
+	used, top, highest float64
+	// budget is 0 while there is no limit.
+	budget, floor float64
+	// cause is why the budget holds the work back, and empty in a climb.
+	cause Reason
 }
 
 // Step takes one tick's observation and returns the budget for the next.
 func (c *Controller) Step(o Observation) Decision {
 	c.reads.recent.add(o.Reads, o.Elapsed, recentMemory)
 	c.writes.recent.add(o.Writes, o.Elapsed, recentMemory)
-	if c.gentle += o.Elapsed; float64(o.Bytes) > headroom*c.floor()*o.Elapsed.Seconds() {
+	c.floor = max(floorShare*c.highest, floorBytesPerSecond*float64(min(max(o.Workers, 1), floorWorkers)))
+	if c.gentle += o.Elapsed; float64(o.Bytes) > headroom*c.floor*o.Elapsed.Seconds() {
 		c.gentle = 0
+	}
+	if !c.quiet {
+		c.measure(o)
 	}
 	if o.Busy && !c.quiet {
 		c.still, c.worked = 0, c.worked+o.Elapsed
-		c.measure(o)
 		c.steer(o)
 	} else if c.still += o.Elapsed; c.still > o.Delay {
-		c.reads.learn(o.Reads, o.Elapsed, c.gentle >= gentleTime)
-		c.writes.learn(o.Writes, o.Elapsed, c.gentle >= gentleTime)
-		c.worked = 0
+		c.learn(o)
 	}
 	if o.Replaying && !c.replaying {
 		// Replay's cost cannot be throttled, so the baseline so far serves only
 		// until one has been measured beside it.
 		c.reads.outdate()
 		c.writes.outdate()
-		c.tried, c.unlimited = 0, 0
 	}
 	if !o.Replaying || o.MaxGrowth == 0 {
-		c.budget, c.strain = 0, 0
+		c.used, c.top, c.highest, c.budget, c.cause = 0, 0, 0, 0, ""
+	}
+	if o.MaxGrowth > 0 {
+		c.bound()
 	}
 	c.quiet = o.MaxGrowth > 0 && (c.quiet && c.still < o.Delay+lullTime || c.wantsQuiet(&c.reads) || c.wantsQuiet(&c.writes))
 	c.lag, c.replaying = o.Lag, o.Replaying
 	return Decision{
-		Rate: Rate{BytesPerSecond: c.budget, Quiet: c.quiet}, Reason: c.reason(o), AtFloor: c.budget > 0 && c.budget <= c.floor(),
+		Rate: Rate{BytesPerSecond: c.budget, Quiet: c.quiet}, Reason: c.reason(o), AtFloor: c.cause != "" && c.budget <= c.floor,
 		Reads: c.reads.reading(), Writes: c.writes.reading(),
 	}
 }
@@ -139,13 +144,23 @@ func (c *Controller) Step(o Observation) Decision {
 func (c *Controller) measure(o Observation) {
 	rate := float64(o.Bytes) / o.Elapsed.Seconds()
 	c.used += (rate - c.used) * (1 - math.Exp(-o.Elapsed.Seconds()/usedMemory.Seconds()))
-	if o.Eager && c.budget == 0 {
-		c.tried += o.Elapsed
-		c.unlimited = max(c.used, c.unlimited*math.Exp(-o.Elapsed.Seconds()/unlimitedMemory.Seconds()))
-	}
+	c.top = max(c.used, c.top*math.Exp(-o.Elapsed.Seconds()/topMemory.Seconds()))
+	c.highest = max(c.highest, c.used)
 }
 
-func (c *Controller) floor() float64 { return max(floorShare*c.unlimited, floorBytesPerSecond) }
+// learn takes a tick in which no work ran. Traffic that has fallen starts a climb.
+func (c *Controller) learn(o Observation) {
+	if c.reads.fell() || c.writes.fell() {
+		c.cause = ""
+	}
+	c.reads.learn(o.Reads, o.Elapsed, c.gentle >= gentleTime)
+	c.writes.learn(o.Writes, o.Elapsed, c.gentle >= gentleTime)
+	c.worked = 0
+}
+
+func (c *Controller) watching() bool { return c.reads.watched() || c.writes.watched() }
+
+func (c *Controller) ceiling() float64 { return headroom * max(c.top, c.floor) }
 
 func (c *Controller) steer(o Observation) {
 	pressure, cause := c.reads.judge(o.Reads, aim*o.MaxGrowth), SlowReads
@@ -155,26 +170,35 @@ func (c *Controller) steer(o Observation) {
 	if o.Lag > maxLag && o.Lag > c.lag && pressure < lagPressure {
 		pressure, cause = lagPressure, ReplayLagging
 	}
-	if pressure > 1 {
-		c.cause = cause
-	}
-	cut := gain * math.Log((pressure+softness)/(1+softness))
+	factor := math.Pow((pressure+softness)/(1+softness), -gain)
 	switch {
-	case o.Eager && c.tried < trialTime:
-		c.budget, c.strain = 0, min(max(c.strain+cut, 0), math.Log(2*headroom))
-	case c.budget == 0:
-		if c.strain = max(c.strain+cut, 0); c.strain > math.Log(headroom) {
-			c.budget = max(c.used*headroom*math.Exp(-c.strain), c.floor())
+	case pressure > 1:
+		c.budget = cmp.Or(c.budget, c.ceiling()) * factor
+		if c.cause != "" || c.budget < max(c.used, c.floor) {
+			c.cause = cause
 		}
-	case cut < 0 && c.budget > headroom*c.used && c.worked > 2*usedMemory:
-		c.budget, c.strain = 0, math.Log(headroom)
+	case c.cause == "", !c.watching() && o.Lag <= maxLag:
+		c.budget *= climbFactor
 	default:
-		c.budget = max(c.budget*math.Exp(-cut), c.floor())
+		c.budget *= factor
+	}
+}
+
+// bound keeps the budget between its floor and its ceiling, or lifts it if
+// nothing needs it.
+func (c *Controller) bound() {
+	switch {
+	case c.budget > 0 && c.budget < c.ceiling():
+		c.budget = max(c.budget, c.floor)
+	case c.watching():
+		c.budget, c.cause = c.ceiling(), ""
+	default:
+		c.budget, c.cause = 0, ""
 	}
 }
 
 func (c *Controller) wantsQuiet(g *gauge) bool {
-	switch limited := c.budget > 0; {
+	switch limited := c.cause != ""; {
 	case !g.watched():
 		return false
 	case !g.every.known(), limited && g.stale() && c.gentle >= gentleTime:
@@ -189,11 +213,11 @@ func (c *Controller) reason(o Observation) Reason {
 	switch {
 	case o.MaxGrowth == 0:
 		return NotAdapting
-	case c.budget > 0:
+	case c.cause != "":
 		return c.cause
 	case c.quiet:
 		return Measuring
-	case !c.reads.watched() && !c.writes.watched():
+	case !c.watching():
 		return NoTraffic
 	}
 	return Unharmed

@@ -27,6 +27,7 @@ type plant struct {
 	busy, capped bool
 	maxGrowth    float64
 	lag          time.Duration
+	workers      int
 
 	ordered, applied Decision
 	unreported       Observation
@@ -53,7 +54,7 @@ func (p *plant) run(d time.Duration) (p99, share float64) {
 		share += rate / fullRate / float64(d/Tick)
 		o := p.unreported
 		o.Elapsed, o.Replaying, o.Busy, o.Lag, o.Delay, o.MaxGrowth = Tick, p.busy, p.busy, p.lag, 2*Tick, p.maxGrowth
-		o.Eager = p.busy && !p.capped
+		o.Workers = p.workers
 		p.applied, p.ordered = p.ordered, p.Step(o)
 		p.unreported = Observation{Writes: counts, Bytes: int64(rate * Tick.Seconds())}
 	}
@@ -113,14 +114,32 @@ func TestHarmThatOutlastsALullDoesNotRaiseTheBaseline(t *testing.T) {
 	})
 }
 
-func TestFullSpeedAtOnceWhereNobodySuffers(t *testing.T) {
+func TestFullSpeedWhereNobodySuffers(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		for _, p := range []*plant{newPlant(seed, 0, 0), newPlant(seed, 10_000, 0)} {
+		// With traffic, the budget climbs first.
+		for perSecond, climb := range map[float64]time.Duration{0: 0, 10_000: 6 * time.Second} {
+			p := newPlant(seed, perSecond, 0)
 			p.start()
+			p.run(climb)
 			_, first := p.run(2 * time.Second)
 			if _, later := p.run(2 * time.Minute); first < 0.999 || later < 0.95 {
 				t.Errorf("with %.0f requests a second: %.2f of the full rate at first, and %.2f later", p.perSecond, first, later)
 			}
+		}
+	})
+}
+
+func TestWorkNeverBeginsWithABurst(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		p := newPlant(seed, 10_000, 0.05)
+		before := p.start()
+		for _, when := range []string{"at the start", "after a rest"} {
+			if during, share := p.run(4 * time.Second); during > 1.1*before {
+				t.Errorf("%s, p99 grew %.2f times at %.3f of the full rate", when, during/before, share)
+			}
+			p.capped = true
+			p.run(time.Minute)
+			p.capped = false
 		}
 	})
 }
@@ -131,7 +150,7 @@ func TestSpeedsUpWhenTrafficFallsAndYieldsWhenItReturns(t *testing.T) {
 		before := p.start()
 		_, peak := p.run(time.Minute)
 		p.perSecond = 2000
-		p.run(30 * time.Second)
+		p.run(15 * time.Second)
 		if _, calm := p.run(time.Minute); calm < 2*peak {
 			t.Errorf("%.2f of the full rate at the peak, and only %.2f after it", peak, calm)
 		}
@@ -161,24 +180,24 @@ func TestLatencyThatTheWorkDoesNotCauseIsLearned(t *testing.T) {
 }
 
 func TestNeverBelowTheFloor(t *testing.T) {
-	p := newPlant(1, 10_000, 5)
-	p.start()
-	p.run(10 * time.Second)
-	if _, share := p.run(time.Minute); share < floorShare/2 || share > floorShare || !p.ordered.AtFloor || p.ordered.Reason != SlowWrites {
-		t.Errorf("%.3f of the full rate: %+v", share, p.ordered)
-	}
-}
-
-func TestALimitFromBeforeTheWorkCouldRunDoesNotSetTheFloor(t *testing.T) {
-	p := newPlant(1, 10_000, 5)
-	p.start()
-	p.capped, p.slowness = true, 2
-	p.run(2 * time.Second)
-	if p.capped = false; p.ordered.BytesPerSecond != floorBytesPerSecond {
-		t.Fatalf("the slow start did not bring a limit: %+v", p.ordered)
-	}
-	if p.run(20 * time.Second); p.ordered.BytesPerSecond < floorShare*fullRate/2 {
-		t.Errorf("the floor is too low: %+v", p.ordered)
+	for _, c := range []struct {
+		workers        int
+		calm           time.Duration
+		bytesPerSecond float64
+	}{
+		{1, 0, floorBytesPerSecond},
+		{100, 0, floorWorkers * floorBytesPerSecond},
+		{1, 20 * time.Second, floorShare * fullRate},
+	} {
+		p := newPlant(1, 10_000, 0)
+		p.workers = c.workers
+		p.start()
+		p.run(c.calm)
+		p.contention = 50
+		p.run(time.Minute)
+		if math.Abs(p.ordered.BytesPerSecond/c.bytesPerSecond-1) > 0.01 || !p.ordered.AtFloor || p.ordered.Reason != SlowWrites {
+			t.Errorf("%+v: %+v", c, p.ordered)
+		}
 	}
 }
 

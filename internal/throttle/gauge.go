@@ -63,6 +63,11 @@ func (g *gauge) watched() bool { return g.recent.perSecond() >= leastPerSecond }
 
 func (g *gauge) stale() bool { return g.gentle.stale(g.recent.perSecond()) }
 
+// fell reports whether the traffic is well under that of the baseline.
+func (g *gauge) fell() bool {
+	return g.every.known() && g.recent.perSecond() < g.every.perSecond()/shiftFactor
+}
+
 func (g *gauge) outdate() { g.every.outdated, g.gentle.outdated = true, true }
 
 // learn takes requests of a lull.

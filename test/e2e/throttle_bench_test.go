@@ -101,10 +101,12 @@ func BenchmarkThrottle(b *testing.B) {
 	must(0, peak.Stop(b.Context()))(b)
 	r.stage("traffic falls", calm, 8)
 	r.stage("a fifth of traffic", calm, 8)
+	r.Must("throttle", "--max-rate", "1")
+	r.stage("a fifth, no copy", calm, 5)
 	peak.Start(b.Context())
-	r.stage("peak returns", peak, 4)
+	time.Sleep(2 * time.Second)
 
-	r.Must("throttle", "--max-slowdown", "off")
+	r.Must("throttle", "--max-rate", "0", "--max-slowdown", "off")
 	r.stage("copy, unthrottled", peak, 3)
 	clitest.Eventually(b, "the sweep", func() bool { return r.Status().Phase != api.Copying })
 	r.stage("sweep, unthrottled", peak, 2)
@@ -115,4 +117,6 @@ func BenchmarkThrottle(b *testing.B) {
 	r.stage("sweep", peak, 16)
 	must(0, peak.Stop(b.Context()))(b)
 	must(0, calm.Stop(b.Context()))(b)
+	r.stage("traffic stops", calm, 7)
+	r.stage("no traffic", calm, 2)
 }

@@ -80,8 +80,7 @@ func (g *governor) step(state *plan.State, demand schedule.Demand, replication s
 	scrubbed := g.scrubBytes.Swap(0)
 	o := throttle.Observation{
 		Elapsed: elapsed, Reads: g.traffic.Reads, Writes: g.traffic.Writes, Bytes: scrubbed + g.taskBytes.Swap(0),
-		Replaying: state.Stage == plan.Running, Busy: demand.Busy || scrubbed > 0,
-		Eager: demand.Busy && len(state.Jobs) > 0 && state.MaxBytesPerSecond == 0,
+		Replaying: state.Stage == plan.Running, Busy: demand.Busy || scrubbed > 0, Workers: demand.Workers,
 		Delay: reportDelay + 2*demand.Interval, MaxGrowth: float64(state.MaxSlowdownPercent) / 100,
 	}
 	if replication.Unheard == 0 {
