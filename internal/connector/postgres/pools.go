@@ -21,7 +21,7 @@ import (
 // The most connections that one Side opens for each kind of work. An open log has one more.
 const (
 	controlConnections = 3
-	readConnections    = 3
+	readConnections    = 2
 	replayConnections  = lanes
 	gatewayConnections = 8
 )
