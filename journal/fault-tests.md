@@ -33,6 +33,20 @@ Starting terms from the clock was passed over: the old replica has applied its e
 
 **Still open.** If all three replicas go back to backups, terms are used twice within one life, and a later backup cannot be told apart.
 
+### `finish` let an emptied live shard answer
+
+**How it showed.** By hand, on a promise that no check covered. After a cutover, all three disks of a shard were wiped. The shard refused its keys and the
+migration halted, as they should. Then `finish` was accepted: it cleared the halt and dropped the way back, and reads of saved keys returned no row.
+
+**Cause.** Only calls that name a migration are refused by a shard that has no record of it, and after `finish` none do.
+
+**Fix.** `finish` is refused under that halt. It also reads the target's fences first, since the halt comes seconds after the loss.
+Refusing under every halt was passed over: a lost log would then force a whole recopy of a source that is about to be dropped.
+`TestLiveSideThatLosesEveryDiskOfAGroupHalts` asks both before and after the halt, and fails if the halt is taken out.
+The test of `finish` behind paused workers fails if the source is not retired.
+
+**Still open.** With all three replicas put back to backups the fence is intact. The shard served old values, the migration halted within 8 s, and `finish` was then refused.
+
 ### Listing a shard's cursors got slower with every batch
 
 **How it showed.** At 300 calls a second, a shard's leader used 0.7 of a core, half of it in `listCursors`.
@@ -61,6 +75,29 @@ A switch polls that list while writes are paused. **Fix.** `NextPrefix`. The cal
 - A pause was counted past the end of its switch, into the seconds for which the test itself holds the load. It now ends with the switch, which
   ends only once every shard has taken a write again.
 - Pausing the worker with the most feeds showed no lag, so it cannot have been one that replayed. Each worker is now lost in turn.
+
+## Corrected tests, read again by someone else
+
+| Correction | Verdict |
+|---|---|
+| Terms start at a random multiple of 2^32, and the nemesis demands the refusal | Sound. Nothing orders two lives by term: the row store's epochs are apart from it. Where the lives cannot be told apart, a replica waits. |
+| A pause ends with its switch | As strict. A switch ends only after each shard has acknowledged a later write. |
+| The simulation's four | Sound. The one allowed load must follow a stranger's delete, and must still be a version that the application wrote. |
+| A closed PostgreSQL gives `42501` | As strict. The connector's tests still demand `40001` during a freeze and after a `GRANT`. An application must retry on both. |
+| `SET UNLOGGED` was dropped from the schema changes | PostgreSQL refuses it for a published table, but not for a partition. That case is now in, and passes. |
+| A real database's switch is tried five times | Too loose: it also retried an unknown outcome. It now retries only a switch that was refused or given up. |
+
+## Losing a node at higher rates
+
+Each run had one write in six calls. Other work shared the machine throughout, so its share of the backlog is not known.
+
+| Calls/s asked | Load average | Result |
+|---|---|---|
+| 480,000, no node lost | 42 | 415,000 made, with a median of 3.8 s |
+| 360,000, no node lost | not read; a MongoDB benchmark had started | 275,000 made, with a median of 0.6 s |
+| 240,000, no node lost, and a control node killed | 42 | All made; p99 37 and 33 ms; lag 0.1 s |
+| 240,000, all 16 losses | 46 to 99 | 8 losses ended with lag still over 1 s, and at most 3.6 s. Each of those had a median call of 0.3 to 3.2 s. Only the gateway's losses failed any call. |
+| 120,000, all 16 losses | 38 to 84 | Lag was under 1 s within 1.9 s, but for the paused gateway, which ran beside a whole test suite |
 
 ## Seen and left
 
