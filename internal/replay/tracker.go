@@ -97,6 +97,21 @@ func (t *Tracker) Await(ctx context.Context, shard int, generation uint64, high 
 	return nil
 }
 
+// Behind returns an accuser that first waits for replay to reach the present. A
+// sweep that ran ahead of a backlog would accuse every key in it.
+func (t *Tracker) Behind(accuse plan.Accuser) plan.Accuser {
+	return func(ctx context.Context, suspects []plan.Suspect) error {
+		present, err := side.Heads(ctx, t.direction.Live)
+		for shard := 0; err == nil && shard < len(t.shards); shard++ {
+			err = t.Await(ctx, shard, 0, present)
+		}
+		if err != nil {
+			return err
+		}
+		return accuse(ctx, suspects)
+	}
+}
+
 func (t *Tracker) refresh(ctx context.Context, shard int) error {
 	s := &t.shards[shard]
 	if err := retry.Sleep(ctx, t.interval-time.Since(s.read)); err != nil {

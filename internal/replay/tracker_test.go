@@ -50,3 +50,17 @@ func TestATrackerOfManyShardsWaitsForTheFrontBeforeItAsksAShard(t *testing.T) {
 		}
 	})
 }
+
+func TestASweepAccusesNobodyWhileReplayIsBehind(t *testing.T) {
+	story(t, memside.Options{}, memside.Options{}, func(t *testing.T, p *memtest.Pair) {
+		p.Put(1, 1)
+		accuse := replay.NewTracker(p.FeedConfig().Direction).Behind(p.Accuse)
+		go func() { _ = accuse(t.Context(), []plan.Suspect{{Table: p.Table.Name, Key: p.Key(1)}}) }()
+		if time.Sleep(time.Minute); len(p.Accused()) > 0 {
+			t.Fatal("a key was accused before its change was replayed")
+		}
+		if own(t, p); len(p.Accused()) != 1 {
+			t.Fatalf("once replay had caught up, the accused were %v", p.Accused())
+		}
+	})
+}

@@ -39,7 +39,7 @@ func (l *Leader) reset(ctx context.Context, now schedule.Situation, job plan.Job
 			return err
 		}
 	}
-	start, err := heads(ctx, d.Live)
+	start, err := side.Heads(ctx, d.Live)
 	if err != nil {
 		return err
 	}

@@ -23,27 +23,13 @@ func eachShard(ctx context.Context, s side.Side, shards []int, do func(ctx conte
 	return group.Wait()
 }
 
-// heads reads the head of each of a side's streams.
-func heads(ctx context.Context, s side.Side) (side.Positions, error) {
-	var mu sync.Mutex
-	positions := side.Positions{}
-	err := eachShard(ctx, s, nil, func(ctx context.Context, stream int) error {
-		head, err := s.Head(ctx, stream)
-		mu.Lock()
-		defer mu.Unlock()
-		positions[stream] = head
-		return err
-	})
-	return positions, err
-}
-
 // bothHeads reads the heads of both sides.
 func bothHeads(ctx context.Context, sides *plan.Sides) (map[side.Role]side.Positions, error) {
-	source, err := heads(ctx, sides.Source)
+	source, err := side.Heads(ctx, sides.Source)
 	if err != nil {
 		return nil, fmt.Errorf("read the source's position: %w", err)
 	}
-	target, err := heads(ctx, sides.Target)
+	target, err := side.Heads(ctx, sides.Target)
 	if err != nil {
 		return nil, fmt.Errorf("read the target's position: %w", err)
 	}
