@@ -17,6 +17,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -24,6 +25,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"github.com/tidemark/tidemark/internal/control/etcdlog"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
@@ -34,6 +36,9 @@ const (
 	keepRevisions   = "30s"
 	snapshotEntries = 2000
 	catchUpEntries  = 1000
+
+	joinTries = 20
+	joinPause = 500 * time.Millisecond
 )
 
 // Config describes a member and its peers.
@@ -51,9 +56,9 @@ type Member struct {
 	urls map[string]url.URL
 	log  logEnd
 
-	starting atomic.Bool
-	client   atomic.Pointer[clientv3.Client]
-	etcd     *embed.Etcd
+	starting, wiped atomic.Bool
+	client          atomic.Pointer[clientv3.Client]
+	etcd            *embed.Etcd
 }
 
 // New checks the configuration, and reads how far the member's disk goes.
@@ -98,23 +103,35 @@ func (m *Member) url(address string) url.URL {
 // Start waits until it is safe to start the member, and returns a client of it.
 // Close must follow.
 func (m *Member) Start(ctx context.Context) (*clientv3.Client, error) {
-	replaced, err := m.awaitTurn(ctx)
-	if err != nil {
-		return nil, err
+	for try := 1; ; try++ {
+		replaced, err := m.awaitTurn(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err = m.start(replaced); err == nil {
+			m.client.Store(v3client.New(m.etcd.Server))
+			return m.client.Load(), nil
+		}
+		// etcd refuses to join peers that have yet to agree on their version, or that answer late.
+		if !replaced || try == joinTries || retry.Sleep(ctx, joinPause) != nil {
+			return nil, fmt.Errorf("start the embedded etcd: %w", err)
+		}
+		m.starting.Store(false)
 	}
+}
+
+func (m *Member) start(replaced bool) (err error) {
 	m.starting.Store(true)
 	config := m.etcdConfig()
 	if replaced {
 		config.ClusterState = embed.ClusterStateFlagExisting
+		m.wiped.Store(true)
 		if err := os.RemoveAll(m.Dir); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if m.etcd, err = embed.StartEtcd(config); err != nil {
-		return nil, fmt.Errorf("start the embedded etcd: %w", err)
-	}
-	m.client.Store(v3client.New(m.etcd.Server))
-	return m.client.Load(), nil
+	m.etcd, err = embed.StartEtcd(config)
+	return err
 }
 
 func (m *Member) etcdConfig() *embed.Config {

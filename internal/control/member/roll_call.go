@@ -83,7 +83,10 @@ func readLogEnd(dir string) logEnd {
 
 // AnswerRollCall implements RollCall.
 func (m *Member) AnswerRollCall(_ context.Context, query Query) (Presence, error) {
-	presence := Presence{Name: m.Name, Running: m.starting.Load(), Log: m.log}
+	presence := Presence{Name: m.Name, Running: m.starting.Load()}
+	if !m.wiped.Load() {
+		presence.Log = m.log
+	}
 	if m.client.Load() != nil {
 		asker := m.urls[query.Name]
 		for _, member := range m.etcd.Server.Cluster().Members() {
