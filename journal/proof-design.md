@@ -80,3 +80,15 @@ reasoning. A lane accuses the rows that it cannot write, and also gives the
 verdicts. A copy accuses too, and its table's suspects get no verdict until it
 ends. So only sweeps and `repair` wait, and not during a copy, which may need
 their slots. The rest run into a second halt.
+
+On a shared machine, with 2,000,000 keys lost, the halt came at 1,500,554 and
+1,209 MiB. The `recopy` worked, but deleting the keys in one transaction cost the
+control node its lead, so the command failed after 8 s, and memory rose to
+2,008 MiB. Deleting in pages would likely mend both. That is not done.
+
+## A very hot key on real processes
+
+A replica trigger makes PostgreSQL spoil replay's writes to a key that takes 9,988
+writes a second. A corrupted write was reported after 0.49 s, and a dropped one
+after 0.53 s. The first try reported nothing for a minute: its trigger was on
+`UPDATE`, and replay only deletes and inserts.

@@ -61,3 +61,34 @@ database completes no request either.
 Charging 16 KiB for a scan and 128 B for a key keeps tiny tables and key sweeps
 from slipping past the budget. Applied to the cap too, it stalled 21 of 159
 simulated migrations whose caps were tiny. An operator who says bytes means bytes.
+
+## No burst at the start
+
+The 0.7 s without a limit took read p99 over the copy's first 4 s from 5.4 to
+50.7 ms. Under traffic there is now always a limit: at most twice the recent top
+rate, climbing by 30% a step until production suffers. In three runs the first 4 s
+then had a read p99 of 10.4 to 12.4 ms, against 9.1 to 14.2 ms under replay alone.
+The full rate is no longer known, so the floor cannot be 5% of it. It is 4 MiB/s a
+worker, since 5% of four workers' 325 MB/s had been about that.
+
+## A fairer benchmark, and what it still misses
+
+The source got its own disk as well as its own cores, and the sweep got a stage.
+Copy and sweep share one queue of tasks, so they are measured in turn. The aim was
+traffic that half fills the source. A first try with 20,000 writes a second, on a
+busy machine, took 5.1 of its 6 cores and had a write p99 of 332 ms with no migration.
+So the rate was halved, once, and that still takes 4.7 cores.
+
+The manual has the three runs. A trial before them had 7.7 / 11.7 ms with no
+migration, 33.3 / 42.5 under replay alone, 8.1 / 13.2 in the copy and 9.9 / 15.0 in the sweep.
+
+- Two stages with no bulk work differ by up to four times, so stages of 8 to 20 s
+  on a shared host cannot settle 10%. Many short turns, on and off, might.
+- One sweep ran at 177 MB/s and 75% over its baseline. Stalls in its lulls may have
+  raised the controller's baseline. That is a guess.
+- The one disk was not why a fifth of the traffic gave no speed: it gave none here
+  either. The source still uses 4.1 cores then, and its p99 falls to a third, and the
+  allowance with it. Even the floor is too much. The simulation's baseline does not
+  fall with traffic, which is why it speeds up.
+- Judging quiet hours by the peak's baseline should speed them up. It would also
+  let their p99 triple under a setting that says 10%, so it was not done.
