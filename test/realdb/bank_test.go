@@ -148,9 +148,10 @@ func (b *bank) watchTotal() (stop func()) {
 		if n%2 == 1 {
 			side, read = "target", b.targetTotal
 		}
+		began := time.Now()
 		total, err := read(ctx)
 		if err == nil && total != accounts*openingBalance {
-			return fmt.Errorf("the %s gave a total of %d", side, total)
+			return fmt.Errorf("the %s gave a total of %d, to a read that began at %v and took %v", side, total, began.UTC(), time.Since(began))
 		} else if err == nil {
 			answers[side]++
 		}
