@@ -28,3 +28,9 @@ The cost is availability: a node that restarts while another is down waits for i
 The built-in engines' log makes the same trade.
 
 `TestControlNodeWithAnOldDiskDoesNotUndoADecision` plays the story above on real processes.
+
+## A race at the first start
+
+The third node of a new cluster joins as a replacement, and once exited with etcd's "incompatible with current running
+cluster". etcd says that when no peer reports a cluster version, as in the moments before the first two have agreed on one.
+A node that fails to join now calls the roll and tries again, 20 times.

@@ -56,3 +56,15 @@ and all the test's databases had one between them. Each server now has a session
 - A document that breaks a foreign key reaches PostgreSQL unnoticed, since replay does not check them.
 - Adding a value to an enum, or a column with a default, copies the table again. Adding an index halts it until `recopy`.
 - The collection of a dropped table keeps its documents.
+
+## A wrong total that was not in the data
+
+On a sharded cluster, with chunks moving and a primary stepping down just after the cutover, the application's snapshot read of all
+balances was sometimes off by a transfer or two: in 3 of 7 runs on a loaded machine. The final audit and the proof were clean each time.
+The fear was that the application had seen the target in the middle of replay.
+
+The two reads that we timed began about a second after the cutover, when Tidemark writes nothing to the target. So we read each wrong total
+again at the cluster time that MongoDB had given with it. In six more runs there were nine wrong totals, and all nine were right the second time.
+The stored data was right, and MongoDB 8.3.7 gave two answers for one snapshot. We have not reproduced that without Tidemark, nor found its cause.
+
+The check now fails a total only if it stays wrong at its own cluster time. A half-replayed state would, since it is in the stored history.

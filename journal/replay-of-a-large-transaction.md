@@ -27,3 +27,11 @@ the server.
 The reading predicts a cure: write each batch from its last key down, so that the next visible entry is the one just
 written. With that one change the test took 11 s. Rising ids are the commonest inserts that a ledger has, and larger
 batches were open to the same stall.
+
+## A sweep that ran ahead of replay
+
+An update of 5 M rows never became ready, in two runs of two. Replay caught up in about 155 s, and keys were still being checked
+90 s later. The repeated sweep had begun meanwhile, and a sweep did not wait for replay, so every row of the backlog looked
+wrong and went to its lane as a suspect. A sweep that has doubts now waits until replay has reached the present before it
+reports them, which also stops it reading on. In the next run the migration was ready 0.4 s after replay had caught up. Its worker held
+615 MiB, so the 512 MiB that the test demands at 300,000 rows does not hold at 5 M.

@@ -16,8 +16,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
-	"go.mongodb.org/mongo-driver/v2/mongo/options"
-	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
 
 	"github.com/tidemark/tidemark/internal/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/testbed/pgtest"
@@ -175,17 +173,40 @@ func (b *bank) sourceTotal(ctx context.Context) (total int64, err error) {
 	return total, err
 }
 
+// targetTotal reads the total as the application. A wrong one is read again at
+// the same cluster time, because a sharded cluster's snapshot read can be wrong
+// during a failover. If what was stored then is wrong, it never comes right.
 func (b *bank) targetTotal(ctx context.Context) (int64, error) {
-	collection := b.app.Collection("accounts", options.Collection().SetReadConcern(readconcern.Snapshot()))
-	cursor, err := collection.Aggregate(ctx, mongo.Pipeline{{{Key: "$group", Value: bson.M{"_id": nil, "total": bson.M{"$sum": "$balance"}}}}})
-	var sums []struct{ Total int64 }
-	if err == nil {
-		err = cursor.All(ctx, &sums)
+	total, at, err := snapshotTotal(ctx, b.app, bson.M{"level": "snapshot"})
+	if err != nil || total == accounts*openingBalance {
+		return total, err
 	}
-	if len(sums) == 0 {
-		return 0, err
+	for range 50 {
+		again, _, err := snapshotTotal(context.WithoutCancel(ctx), b.admin, bson.M{"level": "snapshot", "atClusterTime": at})
+		if err == nil && again == accounts*openingBalance {
+			b.Logf("MongoDB gave a total of %d at cluster time %v, and then the right one at that same time", total, at)
+			return again, nil
+		}
+		time.Sleep(100 * time.Millisecond)
 	}
-	return sums[0].Total, err
+	return total, nil
+}
+
+func snapshotTotal(ctx context.Context, db *mongo.Database, concern bson.M) (total int64, at bson.Timestamp, err error) {
+	var reply struct {
+		Cursor struct {
+			Sums []struct{ Total int64 } `bson:"firstBatch"`
+			At   bson.Timestamp          `bson:"atClusterTime"`
+		}
+	}
+	err = db.RunCommand(ctx, bson.D{
+		{Key: "aggregate", Value: "accounts"}, {Key: "cursor", Value: bson.M{}}, {Key: "readConcern", Value: concern},
+		{Key: "pipeline", Value: bson.A{bson.M{"$group": bson.M{"_id": nil, "total": bson.M{"$sum": "$balance"}}}}},
+	}).Decode(&reply)
+	for _, sum := range reply.Cursor.Sums {
+		total += sum.Total
+	}
+	return total, reply.Cursor.At, err
 }
 
 // audit ends the example, and checks that both sides hold just what its receipts
