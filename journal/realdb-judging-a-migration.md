@@ -64,7 +64,8 @@ balances was sometimes off by a transfer or two: in 3 of 7 runs on a loaded mach
 The fear was that the application had seen the target in the middle of replay.
 
 The two reads that we timed began about a second after the cutover, when Tidemark writes nothing to the target. So we read each wrong total
-again at the cluster time that MongoDB had given with it. In six more runs there were nine wrong totals, and all nine were right the second time.
-The stored data was right, and MongoDB 8.3.7 gave two answers for one snapshot. We have not reproduced that without Tidemark, nor found its cause.
+again at the cluster time that MongoDB had given with it. In six more runs there were nine wrong totals, and all nine were right in the first re-read, as admin, that gave an answer.
+That suggests that the stored data was right, and that MongoDB 8.3.7 gave two answers for one snapshot. We have not reproduced that without Tidemark, nor found its cause.
 
-The check now fails a total only if it stays wrong at its own cluster time. A half-replayed state would, since it is in the stored history.
+On a sharded cluster the check now fails a total only if it stays wrong at its own cluster time, in up to 50 re-reads. A half-replayed state should,
+since it is in the stored history; we have not tested that by making one.

@@ -178,11 +178,13 @@ func (b *bank) sourceTotal(ctx context.Context) (total int64, err error) {
 // during a failover. If what was stored then is wrong, it never comes right.
 func (b *bank) targetTotal(ctx context.Context) (int64, error) {
 	total, at, err := snapshotTotal(ctx, b.app, bson.M{"level": "snapshot"})
-	if err != nil || total == accounts*openingBalance {
+	if err != nil || total == accounts*openingBalance || len(b.mongo.Routers) == 0 {
 		return total, err
 	}
 	for range 50 {
-		again, _, err := snapshotTotal(context.WithoutCancel(ctx), b.admin, bson.M{"level": "snapshot", "atClusterTime": at})
+		readCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+		again, _, err := snapshotTotal(readCtx, b.admin, bson.M{"level": "snapshot", "atClusterTime": at})
+		cancel()
 		if err == nil && again == accounts*openingBalance {
 			b.Logf("MongoDB gave a total of %d at cluster time %v, and then the right one at that same time", total, at)
 			return again, nil
