@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,7 +52,7 @@ func (a Attempt) Fence(ctx context.Context) (side.Positions, error) {
 
 func (a Attempt) drainAndSeal(ctx context.Context, frozen side.Positions) (side.Positions, error) {
 	standby := a.Direction.Standby
-	return eachShard(ctx, standby, func(ctx context.Context, shard int) (side.Position, error) {
+	return side.ShardPositions(ctx, standby, func(ctx context.Context, shard int) (side.Position, error) {
 		drained := func() (bool, error) {
 			cursors, err := standby.Cursors(ctx, shard)
 			return err == nil && a.Direction.Reached(shard, cursors, a.Generation, frozen), err
@@ -74,7 +73,7 @@ func (a Attempt) drainAndSeal(ctx context.Context, frozen side.Positions) (side.
 }
 
 func (a Attempt) moveAll(ctx context.Context, s side.Side, step side.FenceStep) (side.Positions, error) {
-	return eachShard(ctx, s, func(ctx context.Context, shard int) (side.Position, error) {
+	return side.ShardPositions(ctx, s, func(ctx context.Context, shard int) (side.Position, error) {
 		return move(ctx, s, shard, side.Fence{Attempt: a.Number, Step: step})
 	})
 }
@@ -99,24 +98,4 @@ func move(ctx context.Context, s side.Side, shard int, to side.Fence) (position 
 func answered(err error) bool {
 	_, fenced := errors.AsType[*side.FencedError](err)
 	return err == nil || fenced || errors.Is(err, side.ErrNotPrepared)
-}
-
-// eachShard runs do on every shard at once, and stops them all at the first error.
-func eachShard(ctx context.Context, s side.Side, do func(context.Context, int) (side.Position, error)) (side.Positions, error) {
-	var mu sync.Mutex
-	positions := side.Positions{}
-	group, ctx := errgroup.WithContext(ctx)
-	for shard := range s.Layout().Shards {
-		group.Go(func() error {
-			position, err := do(ctx, shard)
-			if err != nil {
-				return fmt.Errorf("shard %d: %w", shard, err)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			positions[shard] = position
-			return nil
-		})
-	}
-	return positions, group.Wait()
 }

@@ -17,15 +17,14 @@ import (
 // on, or it has lost its data, serves nobody, and is dealt with as such.
 func CarryOut(ctx context.Context, d plan.Direction, state *plan.State, opened func()) error {
 	settle := func(s side.Side, do func(ctx context.Context, shard int) error) error {
-		_, err := eachShard(ctx, s, func(ctx context.Context, shard int) (side.Position, error) {
-			return side.Position{}, retry.Until(ctx, func() (bool, error) {
+		return side.EachShard(ctx, s, func(ctx context.Context, shard int) error {
+			return retry.Until(ctx, func() (bool, error) {
 				if err := do(ctx, shard); !answered(err) {
 					return false, err
 				}
 				return true, nil
 			})
 		})
-		return err
 	}
 	var liveErr error
 	var both sync.WaitGroup

@@ -89,7 +89,7 @@ func awaitLanes(ctx context.Context, now schedule.Situation, job plan.Job) error
 		after[stream] = job.After[stream]
 	}
 	tracker := replay.NewTracker(now.Direction)
-	return eachShard(ctx, now.Direction.Standby, nil, func(ctx context.Context, shard int) error {
+	return side.EachShard(ctx, now.Direction.Standby, func(ctx context.Context, shard int) error {
 		return tracker.Await(ctx, shard, job.Generation, after)
 	})
 }
@@ -117,7 +117,10 @@ func (l *Leader) moveGates(ctx context.Context, now schedule.Situation, job plan
 		return errors.New("the standby takes no copy")
 	}
 	tables := l.tablesOf(now, job)
-	return eachShard(ctx, now.Direction.Standby, job.Shards, func(ctx context.Context, shard int) error {
+	return side.EachShard(ctx, now.Direction.Standby, func(ctx context.Context, shard int) error {
+		if !job.HasShard(shard) {
+			return nil
+		}
 		for _, step := range steps {
 			if err := loader.MoveGates(ctx, shard, tables, side.Gate{Generation: job.ID, Step: step}); err != nil {
 				return plan.Blame(err, false, shard)

@@ -105,7 +105,7 @@ func (l *Leader) inspectFences(ctx context.Context, now schedule.Situation) erro
 // inspectSide fails unless every shard's fence has come as far as this step of the last attempt.
 func inspectSide(ctx context.Context, s side.Side, state *plan.State, step side.FenceStep) error {
 	want := side.Fence{Attempt: state.Attempt, Step: step}
-	return eachShard(ctx, s, nil, func(ctx context.Context, shard int) error {
+	return side.EachShard(ctx, s, func(ctx context.Context, shard int) error {
 		fence, err := s.Fence(ctx, shard)
 		if err == nil && fence != want && fence.Admits(want) {
 			err = fmt.Errorf("%w: its fence went back to attempt %d, %s", side.ErrLostData, fence.Attempt, fence.Step)

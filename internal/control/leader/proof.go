@@ -100,7 +100,7 @@ func (l *Leader) bringProofUpToDate(ctx context.Context) (now schedule.Situation
 // and its positions prove nothing.
 func (l *Leader) awaitBatches(ctx context.Context, now schedule.Situation) error {
 	standby := now.Direction.Standby
-	return eachShard(ctx, standby, nil, func(ctx context.Context, shard int) error {
+	return side.EachShard(ctx, standby, func(ctx context.Context, shard int) error {
 		first, err := standby.Cursors(ctx, shard)
 		if err != nil {
 			return err

@@ -3,7 +3,6 @@ package leader
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/tidemark/tidemark/internal/control/schedule"
 	"github.com/tidemark/tidemark/internal/plan"
@@ -32,7 +31,7 @@ func (l *Leader) reset(ctx context.Context, now schedule.Situation, job plan.Job
 	d := now.Direction
 	if job.Shards == nil {
 		// Only the operator asks for this, and so accepts the live side as it is.
-		err := eachShard(ctx, d.Live, nil, func(ctx context.Context, shard int) error {
+		err := side.EachShard(ctx, d.Live, func(ctx context.Context, shard int) error {
 			return restore(ctx, d.Live, shard, side.Fence{Attempt: now.State.Attempt, Step: side.Live})
 		})
 		if err != nil {
@@ -43,7 +42,10 @@ func (l *Leader) reset(ctx context.Context, now schedule.Situation, job plan.Job
 	if err != nil {
 		return err
 	}
-	err = eachShard(ctx, d.Standby, job.Shards, func(ctx context.Context, shard int) error {
+	err = side.EachShard(ctx, d.Standby, func(ctx context.Context, shard int) error {
+		if !job.HasShard(shard) {
+			return nil
+		}
 		return l.resetShard(ctx, now, job, shard, start)
 	})
 	if err != nil {
@@ -75,21 +77,14 @@ func (l *Leader) resetShard(ctx context.Context, now schedule.Situation, job pla
 		if cursors, err = standby.Cursors(ctx, shard); err != nil {
 			return err
 		}
-		if !now.Direction.Reached(shard, cursors, job.Generation, zeroPositions(start)) {
-			return fmt.Errorf("shard %d did not keep its cursors", shard)
+		for lane := range wanted {
+			if cursors[lane].Generation < job.Generation {
+				return errors.New("the standby did not keep its cursors")
+			}
 		}
 	}
 	l.board.Restart(job.ID, shard, watchFrom, cursors)
 	return nil
-}
-
-// zeroPositions returns the very beginning of the same streams.
-func zeroPositions(of side.Positions) side.Positions {
-	zero := side.Positions{}
-	for stream := range of {
-		zero[stream] = side.Position{}
-	}
-	return zero
 }
 
 // bringOver completes a job so that it makes the standby equal to the live side

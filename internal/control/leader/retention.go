@@ -55,5 +55,5 @@ func (l *Leader) inspectRetention(ctx context.Context, now schedule.Situation, r
 	if err != nil || l.term.Latest().Halt == "" {
 		return err
 	}
-	return eachShard(ctx, s, nil, s.DropLog)
+	return side.EachShard(ctx, s, s.DropLog)
 }

@@ -6,22 +6,9 @@ import (
 	"fmt"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/side"
 )
-
-// eachShard runs do at once on the given shards of a side, or on all if there are none.
-func eachShard(ctx context.Context, s side.Side, shards []int, do func(ctx context.Context, shard int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	for shard := range s.Layout().Shards {
-		if (plan.Job{Shards: shards}).HasShard(shard) {
-			group.Go(func() error { return do(ctx, shard) })
-		}
-	}
-	return group.Wait()
-}
 
 // bothHeads reads the heads of both sides.
 func bothHeads(ctx context.Context, sides *plan.Sides) (map[side.Role]side.Positions, error) {
