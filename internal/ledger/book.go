@@ -35,6 +35,8 @@ type history struct {
 	// calls counts those under way, and writes those of them that write.
 	calls, writes int
 	written       bool
+	// held is set while a writer decides what to write.
+	held bool
 }
 
 // step is a state, and those that hot adds may have made of it.
@@ -107,10 +109,20 @@ func (b *book) end(v visit) {
 
 func (m mark) state() state { return m.step.afterHotAdds(m.version - m.step.version) }
 
-// idle returns a key's state, unless a write to it is under way or unknown.
-func (b *book) idle(v visit) (s state, written, ok bool) {
+// hold returns a key's state and keeps other writers from it until send or
+// release, unless it is held or a write to it is under way or unknown.
+func (b *book) hold(v visit) (s state, written, ok bool) {
 	defer b.lock(v.id).mu.Unlock()
-	return v.history.floor.state(), v.history.written, v.history.writes == 0
+	h := v.history
+	if ok = h.writes == 0 && !h.held; ok {
+		h.held = true
+	}
+	return h.floor.state(), h.written, ok
+}
+
+func (b *book) release(v visit) {
+	defer b.lock(v.id).mu.Unlock()
+	v.history.held = false
 }
 
 // send notes a write that is about to be sent. It gives an idle key a state, or
@@ -118,7 +130,7 @@ func (b *book) idle(v visit) (s state, written, ok bool) {
 func (b *book) send(v *visit, next *state) {
 	defer b.lock(v.id).mu.Unlock()
 	h := v.history
-	h.writes, h.written, v.from = h.writes+1, true, h.floor
+	h.writes, h.written, h.held, v.from = h.writes+1, true, false, h.floor
 	if next == nil {
 		h.last.hotAdds++
 		return

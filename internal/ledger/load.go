@@ -18,8 +18,9 @@ const (
 	maxOpen = 1 << 16
 	// burstOpen is how many writes a burst keeps under way.
 	burstOpen = 4096
-	// readsPerSender is the rate that one goroutine is trusted with.
-	readsPerSender = 50_000
+	// These are the rates that one goroutine is trusted with on a busy machine.
+	readsPerSender  = 50_000
+	writesPerSender = 10_000
 	// minSleep keeps a sender from waking for every transaction.
 	minSleep = 200 * time.Microsecond
 
@@ -36,9 +37,8 @@ type Load struct {
 	book   *book
 	picker *picker
 
-	// writing guards writer.
-	writing sync.Mutex
-	writer  *writer
+	// writer serves the caller's goroutine. Each sender has its own.
+	writer *writer
 
 	writes, reads meter
 	windowBegan   time.Time
@@ -71,9 +71,11 @@ func (l *Load) Start(ctx context.Context) {
 	ctx, l.stop = context.WithCancel(ctx)
 	l.Window()
 	traffic := l.picker.traffic
-	if traffic.WritesPerSecond > 0 {
+	writers := (traffic.WritesPerSecond + writesPerSender - 1) / writesPerSender
+	for range writers {
+		w := l.writer.fork()
 		l.senders.Go(func() {
-			pace(ctx, float64(traffic.WritesPerSecond), &l.writes, func(due time.Time) { l.write(l.compose((*writer).next), due) })
+			pace(ctx, float64(traffic.WritesPerSecond)/float64(writers), &l.writes, func(due time.Time) { l.write(w.next(), due) })
 		})
 	}
 	readers := (traffic.ReadsPerSecond + readsPerSender - 1) / readsPerSender
@@ -129,17 +131,11 @@ func (l *Load) Burst(ctx context.Context, changes int64) (sent int64, err error)
 				return sent, err
 			}
 		}
-		x := l.compose((*writer).next)
+		x := l.writer.next()
 		sent += int64(len(x.ops))
 		l.write(x, time.Now())
 	}
 	return sent, l.await(ctx, 0)
-}
-
-func (l *Load) compose(how func(*writer) *txn) *txn {
-	l.writing.Lock()
-	defer l.writing.Unlock()
-	return how(l.writer)
 }
 
 func (l *Load) write(x *txn, due time.Time) {

@@ -22,7 +22,7 @@ func (l *Load) Trace(ctx context.Context, n int) (*Tracers, error) {
 	tracers := &Tracers{table: t.mapped}
 	before := l.Totals().Acknowledged
 	for range n {
-		x := l.compose((*writer).insertInNewBlock)
+		x := l.writer.insertInNewBlock()
 		tracers.keys = append(tracers.keys, t.key(x.visits[0].id))
 		l.write(x, time.Now())
 	}
@@ -54,8 +54,6 @@ func (t *Tracers) Absent(ctx context.Context, standby side.Reader) (int, error) 
 // Reserve returns a row that exists and that the traffic will not write again,
 // so that drift made in it stays. The key is a JSON array.
 func (l *Load) Reserve() (table, key string, err error) {
-	l.writing.Lock()
-	defer l.writing.Unlock()
 	for range 100 * maxTries {
 		if claims := l.writer.claim(allExist, l.writer.pick()); claims != nil {
 			l.book.reserve(claims[0].visit)

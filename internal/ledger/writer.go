@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/seed"
@@ -13,13 +14,13 @@ type txn struct {
 	visits []visit
 }
 
-// writer makes up write transactions. It is for one goroutine.
+// writer makes up write transactions. It is for one goroutine, and each of its forks for another.
 type writer struct {
 	*picker
 	book   *book
 	random *rand.Rand
-	// fresh has, for each table, the next row number that was never used.
-	fresh []int64
+	// fresh has, for each table, the last row number that was used. Forks share it.
+	fresh []atomic.Int64
 }
 
 const (
@@ -45,11 +46,17 @@ var writeMix = [...]struct {
 }
 
 func newWriter(p *picker, b *book) *writer {
-	w := &writer{picker: p, book: b, random: p.newRandom(0)}
-	for _, t := range p.data.tables {
-		w.fresh = append(w.fresh, t.blocks*blockRows)
+	w := &writer{picker: p, book: b, random: p.newRandom(0), fresh: make([]atomic.Int64, len(p.data.tables))}
+	for i, t := range p.data.tables {
+		w.fresh[i].Store(t.blocks * blockRows)
 	}
 	return w
+}
+
+func (w *writer) fork() *writer {
+	forked := *w
+	forked.random = rand.New(rand.NewPCG(w.random.Uint64(), w.random.Uint64()))
+	return &forked
 }
 
 func (w *writer) next() *txn {
@@ -98,6 +105,8 @@ func (w *writer) note(x *txn, v visit, next *state, kind client.Kind, values cli
 type claim struct {
 	visit
 	state
+	// held is false if another writer has the key, or a write to it is under way.
+	held bool
 }
 
 // claim takes all of the keys or none. They must be idle, and suit the write.
@@ -105,14 +114,17 @@ func (w *writer) claim(suits func([]claim) bool, ids ...rowID) []claim {
 	claims, free := make([]claim, len(ids)), true
 	for i, id := range ids {
 		v := w.book.begin(id)
-		s, written, idle := w.book.idle(v)
+		s, written, held := w.book.hold(v)
 		s.version++
-		claims[i], free = claim{v, s}, free && idle && (!written || !w.traffic.NoRepeat)
+		claims[i], free = claim{v, s, held}, free && held && (!written || !w.traffic.NoRepeat)
 	}
 	if free && suits(claims) {
 		return claims
 	}
 	for _, c := range claims {
+		if c.held {
+			w.book.release(c.visit)
+		}
 		w.book.end(c.visit)
 	}
 	return nil
@@ -153,21 +165,31 @@ func (w *writer) erase(x *txn, c claim) {
 // insert appends a row to the table of another.
 func (w *writer) insert(x *txn, other rowID) {
 	t := w.data.tableOf(other)
-	index := w.fresh[t.number] + 1
+	for fresh := &w.fresh[t.number]; ; {
+		last := fresh.Load()
+		if index := w.indexAfter(t, last); fresh.CompareAndSwap(last, index) {
+			w.whole(x, claim{visit: w.book.begin(t.id(index)), state: state{version: 1}}, client.KindInsert, w.amount())
+			return
+		}
+	}
+}
+
+// indexAfter returns the share's next row number that is not the first of a block.
+func (w *writer) indexAfter(t *table, last int64) int64 {
+	index := last + 1
 	for index%blockRows == 0 || !w.traffic.Share.owns(t, index) {
 		index = index/blockRows*blockRows + 1
 		if !w.traffic.Share.owns(t, index) {
 			index += blockRows
 		}
 	}
-	w.fresh[t.number] = index
-	w.whole(x, claim{w.book.begin(t.id(index)), state{version: 1}}, client.KindInsert, w.amount())
+	return index
 }
 
 // insertInNewBlock appends a row to the first table, with a shard key of its own.
 func (w *writer) insertInNewBlock() *txn {
 	x := &txn{}
-	w.fresh[0] |= blockRows - 1
+	w.fresh[0].Or(blockRows - 1)
 	w.insert(x, 0)
 	return x
 }
