@@ -48,6 +48,12 @@ type Config struct {
 	// Tables are the migration's tables, mapped. The fence and the log cover
 	// these alone. The side is opened again when they change.
 	Tables []*record.Table
+	// Confirm, if set, fails once the migration has been told to end, which is
+	// before any Retire. A side that calls it in Prepare, holding a lock that
+	// Retire takes, refuses a late Prepare and needs no trace of the migration.
+	Confirm func(context.Context) error
+	// Processes is how many processes will open the side, if Check is to allow for them.
+	Processes int
 }
 
 // Opener opens a side. It changes nothing in the database.

@@ -129,6 +129,9 @@ type LogRequest struct {
 	Slice Slice
 	// Shards is the other side's shard count, for LogBatch.Spanning.
 	Shards int
+	// Farthest, if set, returns the latest position that any lane has applied. A
+	// side that has failed over calls it, to learn whether it lost what was read.
+	Farthest func(context.Context) (Position, error)
 }
 
 // LogBatch is the next part of a stream. The reader may keep it.

@@ -67,6 +67,15 @@ type Receiver interface {
 	Apply(ctx context.Context, batch Batch) error
 }
 
+// Vetter is a Receiver with rules that span lanes, such as foreign keys. Apply
+// cannot enforce them, and notes the rows that may break one.
+type Vetter interface {
+	// Vet fails, naming a key, if the rows break a rule at a place in the stream
+	// that all lanes have passed. On a Sealed side it is exact. It costs only
+	// what has been noted since the last call, and Rehearse calls it.
+	Vet(ctx context.Context) error
+}
+
 // GateStep is a stage of one table's copy on one shard.
 type GateStep uint8
 

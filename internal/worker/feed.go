@@ -80,6 +80,8 @@ func (f *feed) run(ctx context.Context) error {
 	from, request := direction.Live, side.LogRequest{Stream: f.id.Stream, Slice: f.id.Slice, Shards: direction.Standby.Layout().Shards}
 	if f.id.Watch {
 		from, request.Shards = direction.Standby, 1
+	} else {
+		request.Farthest = func(ctx context.Context) (side.Position, error) { return farthest(ctx, direction.Standby, f.id.Stream) }
 	}
 	var read func(context.Context, side.Log) error
 	request.After, read = f.prepare()
@@ -94,6 +96,20 @@ func (f *feed) run(ctx context.Context) error {
 	group.Go(func() error { return read(ctx, log) })
 	group.Go(func() error { return f.sample(ctx, from) })
 	return group.Wait()
+}
+
+// farthest returns the latest position that any lane of a stream has stored.
+func farthest(ctx context.Context, standby side.Side, stream int) (latest side.Position, err error) {
+	for shard := 0; shard < standby.Layout().Shards && err == nil; shard++ {
+		var cursors side.Cursors
+		cursors, err = standby.Cursors(ctx, shard)
+		for lane, cursor := range cursors {
+			if lane.Stream == stream {
+				latest = side.Later(latest, cursor.Position)
+			}
+		}
+	}
+	return latest, err
 }
 
 // prepare sets up a try from where the last one came to.

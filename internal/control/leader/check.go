@@ -39,8 +39,12 @@ type checker struct {
 }
 
 func (l *Leader) check(ctx context.Context, file spec.File) (api.CheckReport, []*record.Table) {
-	_, slots, _ := l.board.Workers()
-	report, tables := Inspect(ctx, l.steward.Open, file, max(slots, 1))
+	workers, slots, _ := l.board.Workers()
+	open := func(ctx context.Context, config side.Config) (side.Side, error) {
+		config.Processes = len(workers) + len(l.notices.nodes())
+		return l.steward.Open(ctx, config)
+	}
+	report, tables := Inspect(ctx, open, file, max(slots, 1))
 	if slots == 0 {
 		report.Problems = append(report.Problems, side.Problem{Text: "no worker is running", Fix: "start one with `tidemark node worker`", Warning: true})
 	}

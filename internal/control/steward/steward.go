@@ -27,7 +27,20 @@ type Steward struct {
 
 // New returns a steward, which must be closed.
 func New(r *records.Records, open side.Opener) *Steward {
-	return &Steward{Records: r, Open: open, lock: chansync.NewLock()}
+	return &Steward{Records: r, lock: chansync.NewLock(), Open: func(ctx context.Context, config side.Config) (side.Side, error) {
+		config.Confirm = func(ctx context.Context) error {
+			state, err := r.Refresh(ctx)
+			if err == nil && (state.Migration != config.Migration || !underWay(state.State)) {
+				err = errors.New("the migration has ended")
+			}
+			return err
+		}
+		return open(ctx, config)
+	}}
+}
+
+func underWay(state *plan.State) bool {
+	return state.Stage == plan.Starting || state.Stage == plan.Running
 }
 
 // Situation returns the latest state that this node has seen, with the sides
@@ -41,7 +54,7 @@ func (s *Steward) Situation(ctx context.Context) (schedule.Situation, error) {
 	for {
 		state := s.Records.Latest()
 		now := schedule.Situation{State: state.State, Revision: state.Revision}
-		active := state.Stage == plan.Starting || state.Stage == plan.Running
+		active := underWay(state.State)
 		if s.sides != nil && (!active || !s.sides.Matches(state.State)) {
 			go s.sides.Close()
 			s.sides = nil

@@ -20,6 +20,8 @@ type env struct {
 	ctx  context.Context
 	role side.Role
 	db   Database
+	// ended has the migrations that have been retired, as the control nodes would know.
+	ended map[string]bool
 
 	migration string
 	tables    []*record.Table
@@ -66,7 +68,13 @@ func as[I any](e *env) I {
 // open returns another process's view of the same database.
 func (e *env) open(migration string, tables ...*record.Table) *env {
 	e.Helper()
-	s, err := e.db.Open(e.ctx, side.Config{URL: e.db.URL, AppUsers: e.db.AppUsers, Migration: migration, Tables: tables})
+	confirm := func(context.Context) error {
+		if e.ended[migration] {
+			return errors.New("the migration has ended")
+		}
+		return nil
+	}
+	s, err := e.db.Open(e.ctx, side.Config{URL: e.db.URL, AppUsers: e.db.AppUsers, Migration: migration, Tables: tables, Confirm: confirm})
 	e.ok(err)
 	e.Cleanup(s.Close)
 	other := *e

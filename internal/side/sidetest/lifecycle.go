@@ -44,6 +44,7 @@ func (e *env) wantNotPrepared() {
 // wantRetired checks that no late call of the migration counts.
 func (e *env) wantRetired() {
 	e.Helper()
+	e.ended[e.migration] = true
 	e.require(e.side.Prepare(e.ctx) != nil, "a late Prepare took the side back into a migration that it had left")
 	for call, err := range e.migrationWrites() {
 		if !errors.Is(err, side.ErrNotPrepared) {

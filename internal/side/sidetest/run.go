@@ -41,7 +41,7 @@ func Run(t *testing.T, h Harness) {
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 			defer cancel()
-			p.check(&env{T: t, ctx: ctx, role: h.Role, db: db})
+			p.check(&env{T: t, ctx: ctx, role: h.Role, db: db, ended: map[string]bool{}})
 		})
 	}
 }
