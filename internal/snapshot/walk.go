@@ -17,8 +17,13 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-// chunksInFlight is how many chunks of one walk may be read and not yet done.
-const chunksInFlight = 3
+const (
+	// chunksInFlight is how many chunks of one walk may be read and not yet done.
+	chunksInFlight = 3
+	// scanBytes bounds one scan. A larger chunk is gathered from several, so the
+	// side that is read sees the same short calls however many shards the other has.
+	scanBytes = 2 << 20
+)
 
 // Handler does a walk's work on one chunk, even an empty one, and returns what
 // it adds to the tally beside the chunk's rows and bytes.
@@ -93,14 +98,13 @@ func (w *Walk) Run(ctx context.Context, reader side.Reader, request side.ScanReq
 			case <-ctx.Done():
 				return ctx.Err()
 			}
-			chunk, err := w.read(ctx, reader, request, &next.Progress)
+			chunk, unpaid, err := w.read(ctx, reader, request, pace, &next.Progress)
 			if err != nil {
 				return err
 			}
 			request.Range, last = next.Rest, next.Done
-			bytes := int(next.Tally.Bytes)
 			group.Go(func() error { return next.finish(ctx, chunk, handle) })
-			if err := pace(ctx, bytes); err != nil {
+			if err := pace(ctx, unpaid); err != nil {
 				return err
 			}
 		}
@@ -110,25 +114,62 @@ func (w *Walk) Run(ctx context.Context, reader side.Reader, request side.ScanReq
 }
 
 // read reads the next chunk, and describes in next the progress that it makes.
-func (w *Walk) read(ctx context.Context, reader side.Reader, request side.ScanRequest, next *Progress) (side.Chunk, error) {
+// It leaves the last scan's bytes unpaid, so that the chunk need not wait for that.
+func (w *Walk) read(ctx context.Context, reader side.Reader, request side.ScanRequest, pace Pacer, next *Progress) (chunk side.Chunk, unpaid int, err error) {
 	if w.takeShed() {
 		parts, err := reader.Split(ctx, request.Table, request.Range, 2)
 		if err != nil {
-			return side.Chunk{}, err
+			return chunk, 0, err
 		}
 		if len(parts) > 1 {
 			request.Range, next.Shed = parts[0], parts[1:]
 		}
 	}
-	chunk, err := reader.Scan(ctx, request)
-	if chunk.Covered = request.Range; !chunk.Last {
+	chunk.Covered, chunk.High = request.Range, side.Positions{}
+	scans := (request.MaxBytes + scanBytes - 1) / scanBytes
+	for request.MaxBytes = min(request.MaxBytes, scanBytes); ; request.Range = chunk.Rest {
+		part, err := reader.Scan(ctx, request)
+		if err != nil {
+			return chunk, 0, err
+		}
+		scans--
+		extend(&chunk, part, scans)
+		unpaid = bytesOf(part.Entries)
+		next.Tally.Bytes += int64(unpaid)
+		if scans <= 0 || chunk.Last {
+			break
+		}
+		if err := pace(ctx, unpaid); err != nil {
+			return chunk, 0, err
+		}
+	}
+	if !chunk.Last {
 		chunk.Covered.To = chunk.Rest.From
 	}
 	next.Rest, next.Done, next.Tally.Rows = chunk.Rest, chunk.Last, int64(len(chunk.Entries))
-	for i := range chunk.Entries {
-		next.Tally.Bytes += int64(max(len(chunk.Entries[i].Row), len(chunk.Entries[i].Key)))
+	return chunk, unpaid, nil
+}
+
+// extend adds the next scan to a chunk, which may have so many more to come.
+// The chunk's high watermark is the latest of them all.
+func extend(chunk *side.Chunk, part side.Chunk, toCome int) {
+	chunk.Rest, chunk.Last = part.Rest, part.Last
+	chunk.High.Raise(part.High)
+	switch {
+	case len(chunk.Entries) > 0:
+		chunk.Entries = append(chunk.Entries, part.Entries...)
+	case part.Last:
+		chunk.Entries = part.Entries
+	default:
+		chunk.Entries = slices.Grow(part.Entries, toCome*len(part.Entries))
 	}
-	return chunk, err
+}
+
+func bytesOf(entries []side.Entry) (bytes int) {
+	for i := range entries {
+		bytes += max(len(entries[i].Row), len(entries[i].Key))
+	}
+	return bytes
 }
 
 func (s *stride) finish(ctx context.Context, chunk side.Chunk, handle Handler) error {
@@ -158,8 +199,8 @@ func (w *Walk) record(ctx context.Context, strides <-chan *stride) error {
 }
 
 // ChunkBytes is the size of chunk that gives each of a side's shards a part
-// worth sending.
-func ChunkBytes(layout side.Layout) int {
-	const least, perShard, most = 2 << 20, 32 << 10, 16 << 20
-	return min(max(least, perShard*layout.Shards), most)
+// worth sending, as far as the memory of a worker with so many slots allows.
+func ChunkBytes(layout side.Layout, slots int) int {
+	const perShard, perWorker = 96 << 10, 48 << 20
+	return max(min(perShard*layout.Shards, perWorker/slots)/scanBytes, 1) * scanBytes
 }

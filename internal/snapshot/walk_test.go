@@ -94,3 +94,40 @@ func TestAWalkAndWhatItShedsCoverTheRangeOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeChunkIsGatheredFromScansAndHeldToTheLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, walk := newWalker(t), snapshot.NewWalk(side.Range{})
+		var paid int64
+		var heads []side.Position // as each scan found the log
+		note := func() {
+			head, err := w.Live.Head(t.Context(), 0)
+			w.Must(err)
+			heads = append(heads, head)
+		}
+		note()
+		pace := func(_ context.Context, bytes int) error {
+			paid += int64(bytes)
+			w.Put(0, paid)
+			note()
+			return nil
+		}
+		chunks := map[string]side.Chunk{}
+		w.Must(walk.Run(t.Context(), w.Live, side.ScanRequest{Table: w.Table, MaxBytes: 6 << 20}, pace, func(_ context.Context, chunk side.Chunk) (plan.Tally, error) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			chunks[string(chunk.Covered.From)] = chunk
+			return plan.Tally{}, nil
+		}))
+		first, second := chunks[""], chunks[string(w.Key(6))]
+		if len(first.Entries) != 6 || !slices.Equal(first.Covered.To, w.Key(6)) || len(second.Entries) != 6 {
+			t.Fatalf("three scans of two rows made the chunks %+v", chunks)
+		}
+		if first.High[0].Before(heads[2]) || second.High[0].Before(heads[5]) {
+			t.Errorf("the watermarks are %v and %v, and the scans were at %v", first.High, second.High, heads)
+		}
+		if tally := walk.Progress().Tally; tally.Rows != walkRows || tally.Bytes != paid {
+			t.Errorf("the walk counted %+v, and paid for %d bytes", tally, paid)
+		}
+	})
+}

@@ -56,7 +56,7 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	sweeper.Accuse = w.scope.tracker.Behind(w.accuser(api.Accusation{Migration: w.scope.sides.Migration, Patient: true}))
 
 	var handle snapshot.Handler
-	request := side.ScanRequest{Table: table, MaxBytes: snapshot.ChunkBytes(w.scope.sides.Target.Layout())}
+	request := side.ScanRequest{Table: table, MaxBytes: snapshot.ChunkBytes(w.scope.sides.Target.Layout(), w.Slots)}
 	switch live := t.Side == w.state.Live; {
 	case t.Kind == plan.CopyRows:
 		handle = snapshot.Copier{Target: direction.Standby, Job: job, Table: table, Hold: w.scope.tracker.Await, Accuse: checker.Accuse}.Load
