@@ -66,6 +66,7 @@ type DB struct {
 	// last that may have written any key. Both are set before the commit starts.
 	written [hashSlots]atomic.Uint64
 	blanket atomic.Uint64
+	recents recents
 }
 
 // Open opens or creates a database whose Finders read the keys that start with space.
@@ -93,8 +94,6 @@ func (db *DB) askFiled() error {
 	}
 	return it.Close()
 }
-
-func (db *DB) slot(key []byte) *atomic.Uint64 { return &db.written[xxh3.Hash(key)%hashSlots] }
 
 // Batch is writes that commit together. Its user closes it.
 type Batch struct {
@@ -137,14 +136,16 @@ func (b *Batch) note(number uint64) error {
 		return nil
 	}
 	for reader := b.Reader(); ; {
-		kind, key, end, ok, err := reader.Next()
+		kind, key, value, ok, err := reader.Next()
 		switch {
 		case !ok:
 			return err
-		case kind == pebble.InternalKeyKindRangeDelete && key[0] <= b.db.space && end[0] >= b.db.space:
+		case kind == pebble.InternalKeyKindRangeDelete && key[0] <= b.db.space && value[0] >= b.db.space:
 			b.db.blanket.Store(number)
 		case key[0] == b.db.space:
-			b.db.slot(key).Store(number)
+			hash := xxh3.Hash(key)
+			b.db.written[hash%hashSlots].Store(number)
+			b.db.recents.note(hash, number, key, value, kind != pebble.InternalKeyKindSet)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -47,10 +48,14 @@ type Source interface{ NewFinder() *Finder }
 type Finder struct {
 	// Run says that the keys rise and are mostly neighbours, so that it pays to step.
 	Run bool
+	// Quick lets a recent write answer from its copy in memory. A check of what is stored leaves it unset.
+	Quick bool
 
 	db       *DB
 	reader   pebble.Reader
 	snapshot *Snapshot
+	// commits is a number of commits that reader holds at least.
+	commits uint64
 	// A key last written up to the commit settled is the same in reader and in files.
 	settled uint64
 	files   *pebble.Iterator
@@ -60,12 +65,14 @@ type Finder struct {
 }
 
 // NewFinder implements Source.
-func (db *DB) NewFinder() *Finder { return &Finder{db: db, reader: db, settled: db.filed.Load()} }
+func (db *DB) NewFinder() *Finder {
+	return &Finder{db: db, reader: db, commits: db.commits.Load(), settled: db.filed.Load()}
+}
 
 // NewFinder returns a finder that keeps the snapshot until it is closed itself.
 func (s *Snapshot) NewFinder() *Finder {
 	s.users.Add(1)
-	return &Finder{db: s.db, reader: s, snapshot: s, settled: min(s.commits, s.db.filed.Load())}
+	return &Finder{db: s.db, reader: s, snapshot: s, commits: s.commits, settled: min(s.commits, s.db.filed.Load())}
 }
 
 // Find returns a key's value, which lasts until the next call.
@@ -73,13 +80,19 @@ func (f *Finder) Find(key []byte) (value []byte, found bool, err error) {
 	if f.Run {
 		return f.step(key)
 	}
-	if f.files == nil && f.isSettled(key) {
+	hash := xxh3.Hash(key)
+	if f.Quick {
+		if write := f.recentWrite(hash, key); write != nil {
+			return write.value, write.value != nil, nil
+		}
+	}
+	if f.files == nil && f.isSettled(hash) {
 		if f.files, err = f.db.NewIter(f.options(true)); err != nil {
 			return nil, false, err
 		}
 	}
 	// The check must follow the making of files, which may hold later commits than the snapshot.
-	if f.files != nil && f.isSettled(key) {
+	if f.files != nil && f.isSettled(hash) {
 		return valueAt(f.files, f.files.SeekPrefixGE(key))
 	}
 	// Unlike a seek, this stops at the first memtable or level that has the key.
@@ -105,8 +118,8 @@ func (f *Finder) options(filesOnly bool) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: []byte{f.db.space}, UpperBound: []byte{f.db.space + 1}, OnlyReadGuaranteedDurable: filesOnly}
 }
 
-func (f *Finder) isSettled(key []byte) bool {
-	return f.db.blanket.Load() <= f.settled && f.db.slot(key).Load() <= f.settled
+func (f *Finder) isSettled(hash uint64) bool {
+	return f.db.blanket.Load() <= f.settled && f.db.written[hash%hashSlots].Load() <= f.settled
 }
 
 func valueAt(it *pebble.Iterator, found bool) ([]byte, bool, error) {

@@ -28,6 +28,7 @@ func (m model) check(t *testing.T, source Source, run bool) bool {
 	finder := source.NewFinder()
 	finder.Run = run
 	for i := 0; i < testKeys; i += 1 + i%3*i%40 {
+		finder.Quick = i%2 == 0
 		value, found, err := finder.Find(keyOf(i))
 		if want, stored := m[i]; err != nil || found != stored || found && value[0] != want {
 			t.Fatalf("key %d (run %v) is %v, %v, %v; want %v, %v", i, run, value, found, err, want, stored)
