@@ -33,6 +33,9 @@ const (
 	readBufferBytes   = 64 << 10
 	writeBufferBytes  = 256 << 10
 
+	// streamWorkers keep their grown stacks from call to call. Further calls get new goroutines.
+	streamWorkers = 32
+
 	connectTimeout = 2 * time.Second
 	// A connection ends if a ping after pingAfter of silence, or any data that
 	// it sent, goes unacknowledged for deadAfter.
@@ -121,6 +124,7 @@ func (n *Network) NewServer() *grpc.Server {
 		security = credentials.NewTLS(n.ServerTLS())
 	}
 	return grpc.NewServer(
+		grpc.NumStreamWorkers(streamWorkers),
 		grpc.Creds(security), grpc.ConnectionTimeout(headerTimeout), grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connWindowBytes),
 		grpc.ReadBufferSize(readBufferBytes), grpc.WriteBufferSize(writeBufferBytes),
