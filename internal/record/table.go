@@ -32,6 +32,16 @@ const (
 	Literal        Type = "literal"         // the source's own text form of any other type
 )
 
+// UnmarshalText gives a known type the constant's own bytes, which every row's
+// checks then compare without reading them.
+func (t *Type) UnmarshalText(text []byte) error {
+	*t = Type(text)
+	if i := slices.Index(scalarTypes, *t); i >= 0 {
+		*t = scalarTypes[i]
+	}
+	return nil
+}
+
 // IsInteger reports whether t is an integer of any width.
 func (t Type) IsInteger() bool { return t == Int64 || t == Int32 || t == Int16 }
 
