@@ -13,6 +13,9 @@ import (
 // wireVersion8 is MongoDB 8.0's, the first with the bulkWrite command.
 const wireVersion8 = 25
 
+// ownDatabases are MongoDB's own.
+var ownDatabases = []string{"admin", "config", "local"}
+
 // refusal joins the problems that are not warnings into an error, or returns nil.
 func refusal(problems []side.Problem) error {
 	var errs []error
@@ -166,7 +169,7 @@ func (s *Side) rightsProblems(migrator userName, held []privilege) []side.Proble
 }
 
 func (s *Side) contentProblems(ctx context.Context) ([]side.Problem, error) {
-	if slices.Contains([]string{"admin", "config", "local"}, s.db.Name()) {
+	if slices.Contains(ownDatabases, s.db.Name()) {
 		return []side.Problem{{Text: fmt.Sprintf("database %q is MongoDB's own", s.db.Name()), Fix: "name another database in target.url"}}, nil
 	}
 	v, err := s.view(ctx)

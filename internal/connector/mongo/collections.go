@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -170,15 +171,32 @@ func (s *Side) shardingObstacle(ctx context.Context, c *collection) (string, err
 	if !s.sharded() {
 		return "", nil
 	}
-	found, err := s.db.Aggregate(ctx, bson.A{doc("$listClusterCatalog", doc()), doc("$match", doc("ns", s.db.Name()+"."+c.Name(), "sharded", true))})
-	entries, err := all[struct {
-		Key bson.D `bson:"shardKey"`
-	}](ctx, found, err)
-	sameField := func(a, b bson.E) bool { return a.Key == b.Key }
-	if len(entries) == 0 || !c.table.HasUniqueIndex() && slices.EqualFunc(entries[0].Key, c.shardKey(), sameField) {
+	found, err := s.db.Aggregate(ctx, bson.A{doc("$listClusterCatalog", doc()), doc("$match", doc("ns", s.db.Name()+"."+c.Name()))})
+	reports, err := all[shardingReport](ctx, found, err)
+	if err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("is sharded on %v, under which MongoDB cannot keep the table's keys or unique values apart", entries[0].Key), nil
+	key, err := shardKeyIn(reports)
+	sameField := func(a, b bson.E) bool { return a.Key == b.Key }
+	if key == nil || !c.table.HasUniqueIndex() && slices.EqualFunc(key, c.shardKey(), sameField) {
+		return "", err
+	}
+	return fmt.Sprintf("is sharded on %v, under which MongoDB cannot keep the table's keys or unique values apart", key), nil
+}
+
+// shardingReport is what $listClusterCatalog says of a collection.
+type shardingReport struct {
+	Sharded *bool
+	Key     bson.D `bson:"shardKey"`
+}
+
+// shardKeyIn returns nil for a collection that is not sharded. MongoDB does not
+// promise to keep the report's form, so silence must not pass for that answer.
+func shardKeyIn(reports []shardingReport) (bson.D, error) {
+	if len(reports) != 1 || reports[0].Sharded == nil || *reports[0].Sharded != (reports[0].Key != nil) {
+		return nil, errors.New("$listClusterCatalog does not say whether an empty collection is sharded; drop the collection, and Tidemark will make it")
+	}
+	return reports[0].Key, nil
 }
 
 func (s *Side) shellDB() string { return fmt.Sprintf("db.getSiblingDB(%q)", s.db.Name()) }

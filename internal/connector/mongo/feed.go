@@ -2,13 +2,12 @@ package mongo
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -20,9 +19,13 @@ import (
 
 const (
 	replyEvents = 1024
-	// repliesPerWindow is how many replies a window is meant to cover, and may buffer.
+	// repliesPerWindow is how many replies a window is meant to cover, and may queue.
 	repliesPerWindow = 4
 	maxWindows       = 12
+	// feedBytes bounds the replies that are queued or awaited, but for one of
+	// the first window's. An awaited one counts as the most that the server sends.
+	feedBytes     = 128 << 20
+	maxReplyBytes = 16 << 20
 	// replyWait is how long the server holds a request that has no event to
 	// return, and so how late Through can be on an idle stream.
 	replyWait = 10 * time.Millisecond
@@ -32,6 +35,7 @@ const (
 type reply struct {
 	events []event
 	passed uint64
+	bytes  int
 	// backlog says that the number of events, not their size or supply, limited the reply.
 	backlog bool
 	err     error
@@ -46,17 +50,35 @@ type feed struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	readers  sync.WaitGroup
+	pace     pace
+
+	// mu guards the windows. changed is signaled when they change or the feed stops.
+	mu      sync.Mutex
+	changed sync.Cond
 	// windows are in order, and the last has no end.
 	windows []*window
-	pace    pace
 }
 
 // window is the events from one cluster time up to, but without, another.
 type window struct {
-	start   uint64
-	end     atomic.Uint64
-	replies chan reply
-	stop    context.CancelFunc
+	start, end uint64
+	replies    []reply
+	// bytes is the size of the replies, and of one that is awaited.
+	bytes int
+	stop  context.CancelFunc
+}
+
+// openFeed starts to read at a cluster time. The feed outlasts ctx.
+func openFeed(ctx context.Context, db *mongo.Database, pipeline bson.A, start uint64) (*feed, error) {
+	f := &feed{db: db, pipeline: pipeline}
+	stream, err := f.watch(ctx, start)
+	if err != nil {
+		return nil, err
+	}
+	f.changed.L = &f.mu
+	f.ctx, f.stop = context.WithCancel(context.WithoutCancel(ctx))
+	f.addWindow(start, stream)
+	return f, nil
 }
 
 func (f *feed) watch(ctx context.Context, start uint64) (*mongo.ChangeStream, error) {
@@ -65,47 +87,66 @@ func (f *feed) watch(ctx context.Context, start uint64) (*mongo.ChangeStream, er
 	return stream, logError(err)
 }
 
+// change runs do under the lock, and wakes whoever waits.
+func (f *feed) change(do func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	do()
+	f.changed.Broadcast()
+}
+
 // addWindow starts to read at a cluster time, from stream if that is open already.
 func (f *feed) addWindow(start uint64, stream *mongo.ChangeStream) {
 	ctx, stop := context.WithCancel(f.ctx)
-	w := &window{start: start, replies: make(chan reply, repliesPerWindow), stop: stop}
-	w.end.Store(math.MaxUint64)
-	if len(f.windows) > 0 {
-		f.windows[len(f.windows)-1].end.Store(start)
-	}
-	f.windows = append(f.windows, w)
-	f.readers.Go(func() {
-		var err error
-		if stream == nil {
-			if stream, err = f.watch(ctx, start); err != nil {
-				w.replies <- reply{err: err}
-				return
-			}
+	w := &window{start: start, end: math.MaxUint64, stop: stop}
+	f.change(func() {
+		if len(f.windows) > 0 {
+			f.windows[len(f.windows)-1].end = start
 		}
-		w.read(ctx, stream)
-		closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-		defer cancel()
-		_ = stream.Close(closing) // the server expires a cursor that is left
+		f.windows = append(f.windows, w)
+	})
+	f.readers.Go(func() {
+		var split fragments
+		for r := (reply{}); r.err == nil && f.reserve(ctx, w, r.passed); {
+			before := r.passed
+			if stream == nil {
+				stream, r.err = f.watch(ctx, start)
+			}
+			if r.err == nil {
+				r = readReply(ctx, stream, &split)
+			}
+			f.change(func() {
+				if w.bytes += r.bytes - maxReplyBytes; r.err != nil || len(r.events) > 0 || r.passed != before {
+					w.replies = append(w.replies, r)
+				}
+			})
+		}
+		if stream != nil {
+			closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+			defer cancel()
+			_ = stream.Close(closing) // the server expires a cursor that is left
+		}
 	})
 }
 
-func (w *window) read(ctx context.Context, stream *mongo.ChangeStream) {
-	var split fragments
-	for r := (reply{}); r.err == nil && r.passed < w.end.Load(); {
-		before := r.passed
-		if r = readReply(ctx, stream, &split); r.err == nil && len(r.events) == 0 && r.passed == before {
-			continue
+// reserve waits for room for one more reply, and reports whether the window needs one.
+func (f *feed) reserve(ctx context.Context, w *window, passed uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for ; ctx.Err() == nil && passed < w.end; f.changed.Wait() {
+		total := maxReplyBytes
+		for _, other := range f.windows {
+			total += other.bytes
 		}
-		select {
-		case w.replies <- r:
-		case <-ctx.Done():
-			return
+		if total <= feedBytes && len(w.replies) <= repliesPerWindow || w == f.windows[0] && len(w.replies) == 0 {
+			w.bytes += maxReplyBytes
+			return true
 		}
 	}
+	return false
 }
 
 func readReply(ctx context.Context, stream *mongo.ChangeStream, split *fragments) (r reply) {
-	size := 0
 	for more := stream.TryNext(ctx); more; more = stream.RemainingBatchLength() > 0 && stream.TryNext(ctx) {
 		whole := split.join(stream.Current)
 		if whole == nil {
@@ -115,7 +156,7 @@ func readReply(ctx context.Context, stream *mongo.ChangeStream, split *fragments
 		if err != nil {
 			return reply{err: err}
 		}
-		r.events, size = append(r.events, e), size+len(whole)
+		r.events, r.bytes = append(r.events, e), r.bytes+len(whole)
 	}
 	if err := stream.Err(); err != nil {
 		return reply{err: logError(err)}
@@ -123,65 +164,50 @@ func readReply(ctx context.Context, stream *mongo.ChangeStream, split *fragments
 	if stream.ID() == 0 && len(r.events) == 0 {
 		return reply{err: fmt.Errorf("%w: the database was dropped", side.ErrHistoryLost)}
 	}
-	r.backlog = len(r.events) == replyEvents && size <= logBatchBytes
+	r.backlog = len(r.events) == replyEvents && r.bytes <= logBatchBytes
 	r.passed, r.err = tokenCommit(stream.ResumeToken())
 	return r
 }
 
-func (f *feed) next(ctx context.Context) (r reply) {
+// next returns the next reply. Only its caller changes the list of windows.
+func (f *feed) next(ctx context.Context) reply {
 	w := f.windows[0]
-	select {
-	case <-ctx.Done():
-		return reply{err: ctx.Err()}
-	case r = <-w.replies:
-	}
+	r := f.take(ctx, w)
 	if r.backlog {
 		f.pace.observe(r.events[0].commit, r.passed)
 		for len(f.windows) < maxWindows {
 			f.addWindow(f.pace.windowAfter(max(f.windows[len(f.windows)-1].start, r.passed)), nil)
 		}
 	}
-	if end := w.end.Load(); r.passed >= end {
-		for r.passed = end; len(r.events) > 0 && r.events[len(r.events)-1].commit >= end; {
+	if r.passed >= w.end {
+		for r.passed = w.end; len(r.events) > 0 && r.events[len(r.events)-1].commit >= w.end; {
 			r.events = r.events[:len(r.events)-1]
 		}
-		w.stop()
-		f.windows = f.windows[1:]
+		f.change(func() {
+			w.stop()
+			f.windows = slices.Delete(f.windows, 0, 1)
+		})
 	}
 	return r
 }
 
-// pace guesses how much cluster time makes a window. Any guess is correct.
-type pace struct {
-	// A reply spans this many seconds, or else this many counts within a second.
-	seconds, counts uint32
-	// reach is about how far the counter gets in one second.
-	reach uint32
-}
-
-// observe takes the cluster times that a full reply spanned.
-func (p *pace) observe(first, last uint64) {
-	a, b := timestampOf(first), timestampOf(last)
-	if p.seconds = b.T - a.T; p.seconds == 0 {
-		if p.counts = max(b.I-a.I, 1); b.I >= p.reach {
-			p.reach = 2*b.I + 4*maxWindows*repliesPerWindow*p.counts
+func (f *feed) take(ctx context.Context, w *window) (r reply) {
+	defer context.AfterFunc(ctx, func() { f.change(func() {}) })()
+	f.change(func() {
+		for len(w.replies) == 0 {
+			if r.err = ctx.Err(); r.err != nil {
+				return
+			}
+			f.changed.Wait()
 		}
-	} else if p.seconds == 1 {
-		p.counts = cmp.Or(p.counts, replyEvents)
-		p.seconds, p.reach = 0, a.I+p.counts
-	}
-}
-
-func (p *pace) windowAfter(from uint64) uint64 {
-	at, width := timestampOf(from), p.counts*repliesPerWindow
-	if p.seconds == 0 && at.I+width < p.reach {
-		return from + uint64(width)
-	}
-	return commitOf(at.T+max(p.seconds*repliesPerWindow, 1), 0)
+		r = w.replies[0]
+		w.replies, w.bytes = slices.Delete(w.replies, 0, 1), w.bytes-r.bytes
+	})
+	return r
 }
 
 func (f *feed) close() {
-	f.stop()
+	f.change(f.stop)
 	f.readers.Wait()
 }
 

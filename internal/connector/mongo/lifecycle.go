@@ -216,8 +216,11 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 	if err := s.retireRoles(ctx, st); err != nil {
 		return err
 	}
-	if err := s.tidy(ctx); err != nil || !st.released() {
+	if err := s.tidy(ctx); err != nil {
 		return ignoringErr(err, errOtherMigration)
+	}
+	if err := s.endTransactions(ctx); err != nil || !st.released() {
+		return err
 	}
 	return s.dropState(ctx)
 }

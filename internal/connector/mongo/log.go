@@ -50,16 +50,11 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 	if request.After.Index == math.MaxUint32 || start == 0 {
 		start++
 	}
-	f := &feed{
-		db:       s.client.Database(s.db.Name(), options.Database().SetReadConcern(readconcern.Majority())),
-		pipeline: s.logPipeline(request.Shards > 1),
-	}
-	stream, err := f.watch(ctx, start)
+	db := s.client.Database(s.db.Name(), options.Database().SetReadConcern(readconcern.Majority()))
+	f, err := openFeed(ctx, db, s.logPipeline(request.Shards > 1), start)
 	if err != nil {
 		return nil, err
 	}
-	f.ctx, f.stop = context.WithCancel(context.WithoutCancel(ctx))
-	f.addWindow(start, stream)
 	if s.sharded() {
 		f.readers.Go(func() { s.nudge(f.ctx) })
 	}

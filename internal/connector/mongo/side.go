@@ -31,6 +31,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,6 +73,8 @@ type Side struct {
 	clock   clock
 	// loads admits the transactions of loads.
 	loads *semaphore.Weighted
+	// transactions counts those that are open, for Close to wait for.
+	transactions *semaphore.Weighted
 	// tables holds Config.Tables by collection name.
 	tables map[string]*collection
 }
@@ -115,7 +118,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	}
 	s := &Side{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin")}
 	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
-	s.loads = semaphore.NewWeighted(loadsInFlight)
+	s.loads, s.transactions = semaphore.NewWeighted(loadsInFlight), semaphore.NewWeighted(math.MaxInt64)
 	s.tables = make(map[string]*collection, len(config.Tables))
 	for _, t := range config.Tables {
 		s.tables[t.Collection] = s.collectionOf(t)
@@ -131,10 +134,13 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	return s, nil
 }
 
-// Close ends the connections.
+// Close gives open transactions a moment to end, and then ends the connections.
 func (s *Side) Close() {
 	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
 	defer cancel()
+	if s.transactions.Acquire(ctx, math.MaxInt64) == nil {
+		defer s.transactions.Release(math.MaxInt64)
+	}
 	var closing sync.WaitGroup
 	for _, r := range append([]router{{client: s.client}}, s.routers...) {
 		closing.Go(func() { _ = r.client.Disconnect(ctx) }) // the server ends whatever is left

@@ -20,7 +20,7 @@ func TestTarget(t *testing.T) {
 		"IgnoresConcernsInTheURL":          urlConcernsAreIgnored,
 		"KeepsNothingAfterAFinish":         finishLeavesNothing,
 		"RefusesALatePrepareWhileEmpty":    emptyTargetRefusesLatePrepare,
-		"WarnsOfUsersOfOtherDatabases":     sharedUsersAreWarnedOf,
+		"RefusesUsersOfOtherDatabases":     sharedUsersAreRefused,
 	})
 }
 
@@ -110,9 +110,36 @@ func TestCheckRefusesAStandaloneServer(t *testing.T) {
 	f.wantRefused(func(*side.Config) {}, "runs standalone")
 }
 
-func sharedUsersAreWarnedOf(t *testing.T, c *mongotest.Cluster) {
-	f := newFixture(t, c)
-	f.okay(durably(f.ctx, f.admin, doc("grantRolesToUser", mongotest.AppUser, "roles", bson.A{doc("role", "read", "db", "reports")})))
-	problems, err := f.side.Check(f.ctx)
-	f.require(err == nil && len(problems) == 1 && problems[0].Warning, "got %+v (%v), want one warning", problems, err)
+// The fence ends a user's sessions, and MongoDB cannot do that in one database alone.
+func sharedUsersAreRefused(t *testing.T, c *mongotest.Cluster) {
+	grant := func(f *fixture, role, db string) {
+		f.okay(durably(f.ctx, f.admin, doc("grantRolesToUser", mongotest.AppUser, "roles", bson.A{doc("role", role, "db", db)})))
+	}
+	direct := newFixture(t, c)
+	grant(direct, "read", "reports")
+	direct.wantRefused(func(*side.Config) {}, `also works in the database "reports"`, "createUser")
+
+	indirect := newFixture(t, c)
+	role := "reports_" + indirect.database.Name
+	indirect.okay(durably(indirect.ctx, c.Admin.Database("admin"),
+		doc("createRole", role, "privileges", bson.A{}, "roles", bson.A{doc("role", "readWrite", "db", "reports")})))
+	grant(indirect, role, "admin")
+	indirect.wantRefused(func(*side.Config) {}, `also works in the database "reports"`)
+
+	started := newFixture(t, c).copying()
+	grant(started, "clusterMonitor", "admin")
+	problems, err := started.side.Check(started.ctx)
+	started.require(err == nil && len(problems) == 0, "a monitor has the problems %+v (%v)", problems, err)
+	grant(started, "read", "reports")
+	problems, err = started.side.Check(started.ctx)
+	started.require(err == nil && len(problems) == 1 && problems[0].Warning, "got %+v (%v), want one warning once under way", problems, err)
+}
+
+func TestUnknownShardingReportIsRefused(t *testing.T) {
+	t.Parallel()
+	f := &fixture{TB: t}
+	for _, reports := range [][]shardingReport{nil, {{}}, {{Sharded: new(true)}}} {
+		_, err := shardKeyIn(reports)
+		f.wantText(err, "$listClusterCatalog")
+	}
 }

@@ -157,22 +157,52 @@ func (s *Side) userProblems(ctx context.Context, migrator userName) ([]side.Prob
 		if err != nil {
 			return nil, err
 		}
-		problems = append(problems, more...)
+		shared, err := s.sharingProblems(ctx, user)
+		if err != nil {
+			return nil, err
+		}
+		problems = slices.Concat(problems, more, shared)
 	}
 	return problems, nil
+}
+
+// sharingProblems refuses a user who also works in another database. The fence
+// ends the user's sessions, and no command does that in one database alone. A
+// migration under way is only warned, so that it can still switch.
+func (s *Side) sharingProblems(ctx context.Context, user appUser) ([]side.Problem, error) {
+	var databases []string
+	for _, role := range user.Roles {
+		databases = append(databases, role.DB)
+	}
+	privileges, err := privilegesOf(ctx, s.admin, slices.DeleteFunc(slices.Clone(user.Roles), func(r roleName) bool { return r.DB != "admin" })...)
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range privileges {
+		if p.Resource.DB != nil && *p.Resource.DB != "" && len(p.only(unfenceable)) > 0 {
+			databases = append(databases, *p.Resource.DB)
+		}
+	}
+	i := slices.IndexFunc(databases, func(db string) bool { return db != s.db.Name() && !slices.Contains(ownDatabases, db) })
+	if i < 0 {
+		return nil, nil
+	}
+	v, err := s.view(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return []side.Problem{{
+		Text: fmt.Sprintf("application user %s also works in the database %q, where the fence would end its cursors and transactions", user.Name, databases[i]),
+		Fix: fmt.Sprintf(`use a user of its own for the migrated database, and name that in target.app_users: %s.createUser({user: %q, pwd: passwordPrompt(), roles: ["readWrite"]})`,
+			s.shellDB(), user.Name.User+"_"+s.db.Name()),
+		Warning: v.knows(s.config.Migration) == nil,
+	}}, nil
 }
 
 // roleProblems finds roles that reach the tables from outside the database,
 // which only roles of the admin database can.
 func (s *Side) roleProblems(ctx context.Context, user appUser) ([]side.Problem, error) {
 	var problems []side.Problem
-	if i := slices.IndexFunc(user.Roles, func(r roleName) bool { return r.DB != "admin" && r.DB != s.db.Name() }); i >= 0 {
-		problems = append(problems, side.Problem{
-			Text:    fmt.Sprintf("application user %s also works in the database %q, and the fence ends its cursors and transactions there too", user.Name, user.Roles[i].DB),
-			Fix:     "give the application a user for the migrated database alone",
-			Warning: true,
-		})
-	}
 	for _, role := range user.Roles {
 		if role.DB != "admin" {
 			continue
