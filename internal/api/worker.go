@@ -99,7 +99,7 @@ type Orders struct {
 	State *plan.State `json:"state,omitempty"`
 	Feeds []FeedOrder `json:"feeds,omitempty"`
 	Tasks []TaskOrder `json:"tasks,omitempty"`
-	// Front is set during a copy.
+	// Front is set while there are tasks.
 	Front     *plan.Front `json:"front,omitempty"`
 	Questions []Question  `json:"questions,omitempty"`
 	// Rate is the worker's share of the budget.

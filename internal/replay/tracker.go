@@ -102,8 +102,8 @@ func (t *Tracker) Await(ctx context.Context, shard int, generation uint64, high 
 func (t *Tracker) Behind(accuse plan.Accuser) plan.Accuser {
 	return func(ctx context.Context, suspects []plan.Suspect) error {
 		present, err := side.Heads(ctx, t.direction.Live)
-		for shard := 0; err == nil && shard < len(t.shards); shard++ {
-			err = t.Await(ctx, shard, 0, present)
+		if err == nil {
+			err = side.EachShard(ctx, t.direction.Standby, func(ctx context.Context, shard int) error { return t.Await(ctx, shard, 0, present) })
 		}
 		if err != nil {
 			return err

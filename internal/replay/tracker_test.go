@@ -64,3 +64,15 @@ func TestASweepAccusesNobodyWhileReplayIsBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestASweepWaitsOutAStaleFrontOnceAndNotForEachShard(t *testing.T) {
+	story(t, memside.Options{}, memside.Options{Shards: 32}, func(t *testing.T, p *memtest.Pair) {
+		tracker := replay.NewTracker(p.FeedConfig().Direction)
+		tracker.Announce(plan.Front{})
+		began := time.Now()
+		p.Must(tracker.Behind(p.Accuse)(t.Context(), []plan.Suspect{{Table: p.Table.Name, Key: p.Key(1)}}))
+		if waited := time.Since(began); waited > 2*time.Second {
+			t.Errorf("the accusation waited %v, though replay was not behind", waited)
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/record"
@@ -16,7 +17,12 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const loadPatience = 3 * time.Second
+const (
+	loadPatience = 3 * time.Second
+	// loadsInFlight bounds a chunk's loads. Hundreds that are mapped at once would
+	// keep the worker's lanes and heartbeat waiting for a processor.
+	loadsInFlight = 32
+)
 
 // Holder waits until replay has applied everything up to high on a shard, under
 // at least this generation.
@@ -35,12 +41,20 @@ type Copier struct {
 // reached the high watermark there. From then on a row is either current or has
 // been written by replay, and the shard discards the second kind.
 func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
+	if len(chunk.Entries) == 0 {
+		return plan.Tally{}, nil
+	}
 	if i := slices.IndexFunc(chunk.Entries, func(e side.Entry) bool { return e.Row == nil }); i >= 0 {
 		return plan.Tally{}, fmt.Errorf("table %q has a row that cannot be read: %s", c.Table.Name, chunk.Entries[i].Problem)
 	}
 	var discarded atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	for shard, entries := range c.scatter(chunk.Entries) {
+	parts, turns := c.scatter(chunk.Entries), semaphore.NewWeighted(loadsInFlight)
+	// If all began at shard 0, the workers would load the same few shards at a time.
+	first := c.shardOf(chunk.Entries[0])
+	for i := range parts {
+		shard := (first + i) % len(parts)
+		entries := parts[shard]
 		if len(entries) == 0 || !c.Job.HasShard(shard) {
 			continue
 		}
@@ -48,6 +62,10 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) 
 			if err := c.Hold(ctx, shard, c.Job.Generation, chunk.High); err != nil {
 				return plan.Blame(err, false, shard)
 			}
+			if err := turns.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer turns.Release(1)
 			n, err := c.load(ctx, side.Load{Shard: shard, Generation: c.Job.ID, Table: c.Table, Entries: entries})
 			discarded.Add(int64(n))
 			return plan.Blame(err, false, shard)
@@ -55,6 +73,10 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) 
 	}
 	err := group.Wait()
 	return plan.Tally{Discarded: discarded.Load()}, err
+}
+
+func (c Copier) shardOf(entry side.Entry) int {
+	return c.Target.Layout().ShardOf(c.Target.LaneOf(c.Table, entry.Key))
 }
 
 func (c Copier) scatter(entries []side.Entry) [][]side.Entry {
@@ -65,7 +87,7 @@ func (c Copier) scatter(entries []side.Entry) [][]side.Entry {
 	parts := make([][]side.Entry, layout.Shards)
 	share := len(entries) / layout.Shards
 	for _, entry := range entries {
-		shard := layout.ShardOf(c.Target.LaneOf(c.Table, entry.Key))
+		shard := c.shardOf(entry)
 		if parts[shard] == nil {
 			parts[shard] = make([]side.Entry, 0, share+share/4+1)
 		}

@@ -105,9 +105,11 @@ func (b *Board) proven() map[stream]side.Position {
 	return proven
 }
 
-// findFront works out how far every lane has come, for the workers that hold chunks.
+// findFront works out how far every lane has come, for the tasks that wait
+// on replay: a copy holds its chunks, and a sweep its suspects.
 func (b *Board) findFront() {
-	if !b.State.Copying() {
+	if len(b.progress.Tasks) == 0 {
+		b.front = nil
 		return
 	}
 	b.front = &plan.Front{Generation: b.State.Generation, Positions: side.Positions{}}
