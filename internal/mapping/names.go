@@ -33,6 +33,10 @@ var (
 )
 
 func escapeName(unsafe *regexp.Regexp, name string) string {
+	// A switch maps every table while writes are held, and a match is slow.
+	if !strings.HasPrefix(name, "_") && !strings.Contains(name, "__") && !strings.ContainsAny(name, "$.%\x00") {
+		return name
+	}
 	return unsafe.ReplaceAllStringFunc(name, func(match string) string {
 		return fmt.Sprintf("%%%02X%s", match[0], match[1:])
 	})

@@ -122,7 +122,7 @@ func (s schema) additions(now schedule.Situation) revision {
 func extends(t, old *record.Table) bool {
 	return len(t.Columns) >= len(old.Columns) && t.Collection == old.Collection &&
 		slices.Equal(t.Key, old.Key) && slices.Equal(t.ShardKey, old.ShardKey) &&
-		slices.EqualFunc(t.Columns[:len(old.Columns)], old.Columns, func(a, b record.Column) bool { return reflect.DeepEqual(a, b) }) &&
+		reflect.DeepEqual(t.Columns[:len(old.Columns)], old.Columns) &&
 		slices.EqualFunc(t.Indexes, old.Indexes, func(a, b record.Index) bool { return a.Unique == b.Unique && slices.Equal(a.Columns, b.Columns) })
 }
 
