@@ -1,22 +1,31 @@
 package gateway
 
-import "sync"
-
-// The most in one batch. A single transaction may have more bytes.
-const (
-	maxBatchTxns  = 1024
-	maxBatchBytes = 4 << 20
+import (
+	"sync"
+	"time"
 )
 
-// batcher hands transactions to run, in a few batches at a time. It never waits
-// for a batch to fill: a batch is what gathered while the others were running.
+const (
+	// The most in one batch. A single transaction may have more bytes.
+	maxBatchTxns  = 1024
+	maxBatchBytes = 4 << 20
+	// batchSpacing is the least time between the starts of batches that overlap.
+	// A call costs both its ends as much as a dozen transactions do.
+	batchSpacing = time.Millisecond
+)
+
+// batcher hands transactions to run, in a few batches at a time. A batch is
+// what gathered while the others were running: with none running, it starts at once.
 type batcher struct {
 	run func([]*txn)
 
 	mu    sync.Mutex
 	queue []*txn
 	// idle is the number of batches that may yet start.
-	idle int
+	running, idle int
+	started       time.Time
+	// timing says that a timer will call start.
+	timing bool
 }
 
 // add queues a transaction, and reports whether the caller must call start.
@@ -24,7 +33,7 @@ func (b *batcher) add(t *txn) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.queue = append(b.queue, t)
-	return len(b.queue) == 1
+	return len(b.queue) == 1 || len(b.queue) == maxBatchTxns
 }
 
 func (b *batcher) start() {
@@ -34,24 +43,25 @@ func (b *batcher) start() {
 }
 
 func (b *batcher) startLocked() {
-	if b.idle > 0 && len(b.queue) > 0 {
-		b.idle--
-		go b.work()
-	}
-}
-
-func (b *batcher) work() {
 	for batch := b.take(); batch != nil; batch = b.take() {
-		b.run(batch)
+		go b.work(batch)
 	}
 }
 
-// take returns the next batch, or gives up the caller's turn and returns nil.
+func (b *batcher) work(batch []*txn) {
+	for batch != nil {
+		b.run(batch)
+		b.mu.Lock()
+		b.running, b.idle = b.running-1, b.idle+1
+		batch = b.take()
+		b.startLocked()
+		b.mu.Unlock()
+	}
+}
+
+// take returns the next batch, or nil if none may start now.
 func (b *batcher) take() []*txn {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if len(b.queue) == 0 {
-		b.idle++
+	if len(b.queue) == 0 || b.idle == 0 {
 		return nil
 	}
 	count, bytes := 0, 0
@@ -59,10 +69,28 @@ func (b *batcher) take() []*txn {
 		bytes += len(b.queue[count].request)
 		count++
 	}
+	now, full := time.Now(), count == maxBatchTxns || bytes >= maxBatchBytes
+	if wait := batchSpacing - now.Sub(b.started); wait > 0 && b.running > 0 && !full {
+		b.startAfter(wait)
+		return nil
+	}
 	batch := b.queue[:count:count]
 	if b.queue = b.queue[count:]; len(b.queue) == 0 {
-		b.queue = nil
+		b.queue = make([]*txn, 0, count)
 	}
-	b.startLocked()
+	b.running, b.idle, b.started = b.running+1, b.idle-1, now
 	return batch
+}
+
+func (b *batcher) startAfter(wait time.Duration) {
+	if b.timing {
+		return
+	}
+	b.timing = true
+	time.AfterFunc(wait, func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.timing = false
+		b.startLocked()
+	})
 }

@@ -22,7 +22,7 @@ const (
 	readsPerSender  = 50_000
 	writesPerSender = 10_000
 	// minSleep keeps a sender from waking for every transaction.
-	minSleep = 200 * time.Microsecond
+	minSleep = 500 * time.Microsecond
 
 	retryPause = 10 * time.Millisecond
 	retryLimit = 10 * time.Second

@@ -3,8 +3,8 @@ package side
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math"
+	"strconv"
 	"unsafe"
 
 	"github.com/tidemark/tidemark/internal/record"
@@ -47,10 +47,11 @@ func Earlier(p, q Position) Position {
 }
 
 func (p Position) String() string {
-	if p == EndOf(p.Commit) {
-		return fmt.Sprint(p.Commit)
+	text := strconv.AppendUint(make([]byte, 0, 32), p.Commit, 10)
+	if p != EndOf(p.Commit) {
+		text = strconv.AppendUint(append(text, '.'), uint64(p.Index), 10)
 	}
-	return fmt.Sprintf("%d.%d", p.Commit, p.Index)
+	return string(text)
 }
 
 // Positions holds a position for some of a side's streams.

@@ -25,7 +25,7 @@ const (
 	// After a write of busyMessages or more, the next waits until busySpacing
 	// has passed. Fewer, larger writes save much CPU, and a quiet link never waits.
 	busyMessages = 4
-	busySpacing  = 100 * time.Microsecond
+	busySpacing  = 250 * time.Microsecond
 )
 
 // Errors of Send. In either case no part of the message is ever written.
