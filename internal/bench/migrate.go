@@ -57,9 +57,11 @@ type MigrateReport struct {
 	Switches            []Switch `json:"switches"`
 	LongestPauseSeconds float64  `json:"longest_pause_seconds"`
 
-	// CPUSeconds runs from start to the cutover. CoresBefore is what the traffic alone took.
+	// CPUSeconds runs from start to the cutover. CoresBefore is what the traffic alone took,
+	// and CoresAfter what all took from ready to the end of the last switch.
 	CPUSeconds   map[node.Role]float64 `json:"cpu_seconds,omitempty"`
 	CoresBefore  map[node.Role]float64 `json:"cores_before,omitempty"`
+	CoresAfter   map[node.Role]float64 `json:"cores_after,omitempty"`
 	PeakRSSBytes map[node.Role]int64   `json:"peak_rss_bytes,omitempty"`
 
 	Kill  *Kill  `json:"kill,omitempty"`
@@ -97,7 +99,9 @@ func Migrate(ctx context.Context, c *Cluster, w Workload, options MigrateOptions
 		if err := m.bringToReady(ctx); err != nil {
 			return err
 		}
+		cores := m.usage.MeasureCores()
 		err := m.switchBackAndForth(ctx, func() { m.CutoverSeconds, m.CPUSeconds = m.elapsed(), cpu() })
+		m.CoresAfter = cores()
 		if err == nil && options.Drift {
 			report.Drift, err = r.drill(ctx, m.Switches[len(m.Switches)-1].To.Other())
 		}
@@ -116,12 +120,9 @@ func (m *migration) warmUp(ctx context.Context) error {
 		return err
 	}
 	m.load.Window()
-	cpu := m.usage.Measure()
+	cores := m.usage.MeasureCores()
 	err := retry.Sleep(ctx, m.Options.Warmup)
-	m.Before, m.CoresBefore = m.load.Window(), cpu()
-	for role := range m.CoresBefore {
-		m.CoresBefore[role] /= m.Before.Seconds
-	}
+	m.Before, m.CoresBefore = m.load.Window(), cores()
 	return err
 }
 

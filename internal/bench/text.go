@@ -88,6 +88,8 @@ func (r *MigrateReport) Text() string {
 	}
 	if len(r.Switches) > 0 {
 		s.line("Longest pause", "%s in %d switches", duration(r.LongestPauseSeconds), len(r.Switches))
+		s.line("Pauses, ms", "%s", r.pauses(func(s Switch) float64 { return s.PauseSeconds }))
+		s.line("Fenced for, ms", "%s", r.pauses(func(s Switch) float64 { return s.ReportedPauseSeconds }))
 		s.lag("Reverse lag", r.ReverseLag)
 	}
 	if r.Kill != nil {
@@ -97,9 +99,18 @@ func (r *MigrateReport) Text() string {
 		s.line("Drift", "named after %s", duration(r.Drift.ReportedSeconds))
 	}
 	byRole(s, "Cores before", r.CoresBefore, 1)
+	byRole(s, "Cores after", r.CoresAfter, 1)
 	byRole(s, "CPU seconds", r.CPUSeconds, 1)
 	byRole(s, "Peak RSS, MiB", r.PeakRSSBytes, 1<<20)
 	return s.close(&r.Outcome, "start to verified cutover: %.2f s", r.CutoverSeconds)
+}
+
+func (r *MigrateReport) pauses(seconds func(Switch) float64) string {
+	var each []string
+	for _, s := range r.Switches {
+		each = append(each, fmt.Sprintf("%.0f", 1000*seconds(s)))
+	}
+	return strings.Join(each, " ")
 }
 
 // Summary is the report for someone who has followed the narration.

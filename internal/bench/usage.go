@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/node"
@@ -67,6 +68,18 @@ func (u *Usage) Measure() func() map[node.Role]float64 {
 			after[role] -= before[role]
 		}
 		return after
+	}
+}
+
+// MeasureCores is Measure in CPU seconds a second.
+func (u *Usage) MeasureCores() func() map[node.Role]float64 {
+	cpu, began := u.Measure(), time.Now()
+	return func() map[node.Role]float64 {
+		cores := cpu()
+		for role := range cores {
+			cores[role] /= time.Since(began).Seconds()
+		}
+		return cores
 	}
 }
 
