@@ -15,6 +15,8 @@ var (
 	GetPlan = Call[Nothing, plan.Plan]{"plan"}
 	// ReportTraffic is sent several times a second.
 	ReportTraffic = Call[Traffic, Nothing]{"traffic"}
+	// Testify trades what a gateway has seen of the built-in engines for all that is known.
+	Testify = Call[side.Testimonies, side.Testimonies]{"testify"}
 )
 
 // RouteRequest names the route that the caller has.

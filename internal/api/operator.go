@@ -29,6 +29,8 @@ var (
 	Recopy = Call[RecopyRequest, Nothing]{"recopy"}
 	Finish = Call[Nothing, Nothing]{"finish"}
 	Abort  = Call[Nothing, Nothing]{"abort"}
+	// AcceptLoss has the shards in Status.Lost served as they are.
+	AcceptLoss = Call[Nothing, Nothing]{"accept-loss"}
 )
 
 // CheckReport lists what stands in a migration's way, and estimates it.

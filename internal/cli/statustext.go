@@ -46,6 +46,7 @@ func statusText(status api.Status) string {
 	if !slices.Contains([]api.Phase{api.Idle, api.Finished, api.Aborted}, status.Phase) {
 		s.addMigration(status)
 	}
+	s.add("Not served", status.Lost...)
 	s.add("Retrying", status.Errors...)
 	s.add("Nodes", nodesText(status.Nodes)...)
 	s.add("Lately", each(first(status.History), eventText)...)

@@ -36,6 +36,8 @@ var endpoints = []endpoint{
 	byLeader(api.Recopy, transport.Operator, (*leader.Leader).Recopy),
 	byLeader(api.Finish, transport.Operator, (*leader.Leader).Finish),
 	byLeader(api.Abort, transport.Operator, (*leader.Leader).Abort),
+	byLeader(api.AcceptLoss, transport.Operator, (*leader.Leader).AcceptLoss),
+	byLeader(api.Testify, transport.Node, (*leader.Leader).Testify),
 	byLeader(api.Observe, transport.Node, (*leader.Leader).Status),
 	byLeader(api.Heartbeat, transport.Node, (*leader.Leader).Heartbeat),
 	byLeader(api.Accuse, transport.Node, (*leader.Leader).Accuse),

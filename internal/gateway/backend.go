@@ -59,6 +59,7 @@ type backend struct {
 }
 
 func (g *gateway) newBackend(role side.Role, config side.Config, heard *attempts) *backend {
+	config.Witnesses = &g.witnesses
 	ctx, retire := context.WithCancel(g.life)
 	b := &backend{gateway: g, role: role, attempts: heard, retire: retire, opened: make(chan struct{})}
 	b.openFailure.Store(new(fmt.Errorf("the %s is not open yet", role)))

@@ -67,6 +67,8 @@ type gateway struct {
 	catalog *catalog
 	view    atomic.Pointer[view]
 	routes  *routes
+	// witnesses keeps a built-in engine that has gone back in time from being served.
+	witnesses side.Witnesses
 
 	heldReads, heldWrites hold
 	openTxns, openBytes   atomic.Int64
@@ -86,6 +88,7 @@ func Run(ctx context.Context, config Config) error {
 		g.home = g.newBackend(side.Source, side.Config{URL: config.Source}, nil)
 	}
 	g.running.Go(func() { g.follow(ctx) })
+	g.running.Go(func() { g.testify(ctx) })
 	g.running.Go(func() { g.meter.report(ctx) })
 
 	boot, cancel := context.WithTimeout(ctx, bootWait)

@@ -48,6 +48,9 @@ type Config struct {
 	// Tables are the migration's tables, mapped. The fence and the log cover
 	// these alone. The side is opened again when they change.
 	Tables []*record.Table
+	// Witnesses, if set, has a Witnessed side refuse the application on any
+	// shard that has gone back in time.
+	Witnesses *Witnesses
 	// Confirm, if set, fails once the migration has been told to end, which is
 	// before any Retire. A side that calls it in Prepare, holding a lock that
 	// Retire takes, refuses a late Prepare and needs no trace of the migration.

@@ -27,8 +27,8 @@ type story struct {
 	balance int64
 }
 
-func newStory(t *testing.T) *story {
-	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", "3", "--source-nodes", "1")}
+func newStory(t *testing.T, replicas int) *story {
+	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", fmt.Sprint(replicas), "--source-nodes", "1")}
 	var err error
 	s.app, err = client.Dial(t.Context(), client.Config{Gateways: s.Gateways})
 	s.ok(err)
@@ -101,7 +101,7 @@ func (s *story) awaitPhase(phase api.Phase) {
 }
 
 func TestFinishOutlivesItsLeaderAndStopsLateWorkers(t *testing.T) {
-	s := newStory(t)
+	s := newStory(t, site.Replicas)
 	s.Must("cutover")
 	workers, primaries := s.Role(node.Worker), s.Role(node.SourcePrimary)
 	// The workers fall asleep with batches that the source has not answered, and finish cannot reach the source.
@@ -136,7 +136,7 @@ func TestFinishOutlivesItsLeaderAndStopsLateWorkers(t *testing.T) {
 func TestLiveSideThatLosesEveryDiskOfAGroupHalts(t *testing.T) {
 	for _, role := range []node.Role{node.Target, node.SourcePrimary} {
 		t.Run(string(role), func(t *testing.T) {
-			s := newStory(t)
+			s := newStory(t, site.Replicas)
 			verb, standby, noFinish := "cutover", s.Target, "the source is live"
 			if role == node.Target {
 				s.Must("cutover")

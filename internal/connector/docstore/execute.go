@@ -69,7 +69,30 @@ func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn
 }
 
 func (s *Side) send(ctx context.Context, knownAttempt uint64, b *bundle) (result *pb.Result, err error) {
-	command := &pb.Command{Migration: s.migration, Kind: &pb.Command_Execute{Execute: &pb.Execute{KnownAttempt: knownAttempt, Items: b.items}}}
+	err = s.witness.Guard(b.shard, func(seen side.Mark) (side.Mark, error) {
+		result, err = s.sendAfter(ctx, seen, knownAttempt, b)
+		// A standby may lose its data and be copied again, so its marks are not kept.
+		if _, refusal := readRefusal(result.GetOutcomes()); err != nil || errors.As(refusal, new(*side.FencedError)) || errors.Is(refusal, side.ErrNotPrepared) {
+			return side.Mark{}, err
+		}
+		return markOf(result), nil
+	})
+	return result, err
+}
+
+func markOf(result *pb.Result) side.Mark {
+	return side.Mark{Commit: result.GetIndex(), Epoch: result.GetEpoch()}
+}
+
+// Show reads nothing, after a mark.
+func (s *Side) Show(ctx context.Context, shard int, seen side.Mark) (side.Mark, error) {
+	result, err := s.sendAfter(ctx, seen, 0, &bundle{destination: destination{shard: shard}})
+	return markOf(result), err
+}
+
+func (s *Side) sendAfter(ctx context.Context, seen side.Mark, knownAttempt uint64, b *bundle) (result *pb.Result, err error) {
+	execute := &pb.Execute{KnownAttempt: knownAttempt, Items: b.items, SeenIndex: seen.Commit, SeenEpoch: seen.Epoch}
+	command := &pb.Command{Migration: s.migration, Kind: &pb.Command_Execute{Execute: execute}}
 	if b.writes {
 		result, err = s.write(ctx, b.shard, raftlog.Once, command)
 	} else {

@@ -38,6 +38,7 @@ type Side struct {
 	migration string
 	replicas  [][]string
 	groups    []*raftlog.Group
+	witness   *side.Witness
 
 	// The migration's tables: their collections' names in order, and two indexes.
 	collections  []string
@@ -51,6 +52,7 @@ var _ interface {
 	side.Scrubber
 	side.Gatherer
 	side.Comparer
+	side.Witnessed
 } = (*Side)(nil)
 
 // Open asks a seed for the topology. It connects to a shard when that is first used.
@@ -68,6 +70,7 @@ func Open(ctx context.Context, network *transport.Network, config side.Config) (
 		return nil, fmt.Errorf("reaching the document store at %s: %w", config.URL, err)
 	}
 	s := &Side{network: network, migration: config.Migration, byCollection: map[string]*table{}, byShape: map[*record.Table]*table{}}
+	s.witness = config.Witnesses.Of(config.URL)
 	for _, shard := range topology.Shards {
 		s.replicas, s.groups = append(s.replicas, shard.Replicas), append(s.groups, raftlog.NewGroup(network, shard.Replicas))
 	}

@@ -105,7 +105,7 @@ func (e *execution) write(ctx context.Context, which []int) (rest []int) {
 			packed, first = packed.Append(first|wire.Flags(op.Kind), e.tables[op.Table].ID, op.Key, op.Row), 0
 		}
 	}
-	reply, err := wire.AskOnce(ctx, e.store.primary, rowpb.PrimaryClient.Execute, &rowpb.ExecuteRequest{KnownAttempt: e.knownAttempt, Txns: packed})
+	reply, err := e.store.primary.Execute(ctx, &rowpb.ExecuteRequest{KnownAttempt: e.knownAttempt, Txns: packed})
 	if _, unsent := errors.AsType[*raftlog.NotLeaderError](err); unsent {
 		err = wire.Unavailable(err)
 	}

@@ -93,13 +93,18 @@ func (l *Leader) inspectFences(ctx context.Context, now schedule.Situation) erro
 	if !current(now.State, now.State.Generation) {
 		return nil
 	}
-	err := errors.Join(inspectSide(ctx, now.Direction.Live, now.State, side.Live), inspectSide(ctx, now.Direction.Standby, now.State, side.Standby))
+	err := errors.Join(l.inspectLive(ctx, now), inspectSide(ctx, now.Direction.Standby, now.State, side.Standby))
 	// The operator's reset is how a live side that lost data is taken back in.
 	restoring := slices.ContainsFunc(now.State.Jobs, func(j plan.Job) bool { return j.Kind == plan.Reset && j.Shards == nil })
 	if fault, ok := errors.AsType[*plan.Fault](err); ok && !restoring {
 		return l.handle(ctx, schedule.Fault{Fault: *fault, Generation: now.State.Generation})
 	}
 	return err
+}
+
+// inspectLive fails if a live shard has gone back in time.
+func (l *Leader) inspectLive(ctx context.Context, now schedule.Situation) error {
+	return errors.Join(inspectSide(ctx, now.Direction.Live, now.State, side.Live), l.witnessLive(ctx, now))
 }
 
 // inspectSide fails unless every shard's fence has come as far as this step of the last attempt.

@@ -49,6 +49,7 @@ type Leader struct {
 	governor governor
 	forecast forecast
 	hot      hotKeys
+	marks    marks
 	faults   chan schedule.Fault
 	// errands are run under the term's context, so that they outlive their callers.
 	errands chan func(context.Context)
@@ -80,7 +81,7 @@ func New(ctx context.Context, s *steward.Steward, term *records.Term) (*Leader, 
 	}
 	l.court.init(term)
 	l.governor.traffic = noTraffic()
-	return l, l.court.count(ctx)
+	return l, errors.Join(l.court.count(ctx), l.marks.load(ctx, term))
 }
 
 // Run does the leader's duties until ctx ends.
@@ -95,6 +96,7 @@ func (l *Leader) Run(ctx context.Context) {
 	l.duties.Go(func() { l.handleFaults(ctx) })
 	l.duties.Go(func() { l.govern(ctx) })
 	l.duties.Go(func() { l.takeAttendance(ctx) })
+	l.duties.Go(func() { l.keepMarks(ctx) })
 	l.every(ctx, tickInterval, "hand out work", l.handOut)
 	l.every(ctx, saveInterval, "save progress", func(ctx context.Context, _ schedule.Situation) error { return l.save(ctx) })
 	l.every(ctx, 0, "gather verdicts", l.holdCourt)

@@ -151,7 +151,8 @@ func (l *Leader) inspectTarget(ctx context.Context) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
 	if now, err := l.running(ctx); err == nil && now.State.Live == side.Target && now.State.Switch == nil && !strings.Contains(now.State.Halt, liveLoss) {
-		failure = inspectSide(ctx, now.Direction.Live, now.State, side.Live)
+		// The marks that this takes go on guarding the shards that nobody calls.
+		failure = errors.Join(l.inspectLive(ctx, now), l.saveMarks(ctx))
 	}
 	return failure
 }

@@ -38,6 +38,12 @@ func (l *Leader) reset(ctx context.Context, now schedule.Situation, job plan.Job
 			return err
 		}
 	}
+	if now.State.Live == side.Source {
+		// The target is about to be copied again, so what it held while live no longer matters.
+		if err := l.forgetMarks(ctx, now.Sides.File.Target.URL); err != nil {
+			return err
+		}
+	}
 	start, err := side.Heads(ctx, d.Live)
 	if err != nil {
 		return err

@@ -67,6 +67,13 @@ func (l *Leader) revise(ctx context.Context, now schedule.Situation, decide func
 	if err != nil {
 		return err
 	}
+	if r.restart {
+		// The operator accepts the live side as it is.
+		lost, _ := l.losses()
+		if err := l.forgetMarks(ctx, append(lost, now.Sides.File.Source.URL, now.Sides.File.Target.URL)...); err != nil {
+			return err
+		}
+	}
 	var skip map[side.Role]side.Positions
 	if len(r.recopy) > 0 {
 		if skip, err = bothHeads(ctx, now.Sides); err != nil {

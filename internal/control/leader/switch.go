@@ -99,6 +99,7 @@ func (l *Leader) awaitClearance(ctx context.Context, request api.SwitchRequest) 
 	defer cancel()
 	group, checkCtx := errgroup.WithContext(checkCtx)
 	group.Go(func() error { return describeFailure("the way back cannot be used", l.rehearse(checkCtx, now)) })
+	group.Go(func() error { return describeFailure("the live side may have lost data", l.witnessLive(checkCtx, now)) })
 	group.Go(func() error { return describeFailure("the schema is not as planned", unchanged(checkCtx, now)) })
 	group.Go(func() error {
 		err := retry.Until(checkCtx, func() (bool, error) { return l.board.Hushed(), nil })

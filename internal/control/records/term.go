@@ -3,15 +3,18 @@ package records
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/control/kv"
+	"github.com/tidemark/tidemark/internal/side"
 )
 
 const (
 	leaderKey   = "leader"
 	pulseKey    = "pulse"
 	progressKey = "progress"
+	marksKey    = "marks"
 	turnPrefix  = "turn/"
 )
 
@@ -90,14 +93,31 @@ func (t *Term) LoadProgress(ctx context.Context, progress any) error {
 // SaveProgress stores progress, if the state still has this revision. Calls must
 // not overlap.
 func (t *Term) SaveProgress(ctx context.Context, stateRevision int64, progress any) error {
-	value, err := encode(progress)
+	return t.saveInTurn(ctx, progressKey, progress, map[string]int64{stateKey: stateRevision})
+}
+
+// LoadMarks reads the saved marks.
+func (t *Term) LoadMarks(ctx context.Context) (side.Testimonies, error) {
+	marks := side.Testimonies{}
+	item, err := t.store.Get(ctx, marksKey)
+	err = errors.Join(err, decode(marksKey, item.Value, &marks))
+	return marks, err
+}
+
+// SaveMarks stores marks. Calls must not overlap.
+func (t *Term) SaveMarks(ctx context.Context, marks side.Testimonies) error {
+	return t.saveInTurn(ctx, marksKey, marks, nil)
+}
+
+func (t *Term) saveInTurn(ctx context.Context, key string, v any, unchanged map[string]int64) error {
+	value, err := encode(v)
 	if err != nil {
 		return err
 	}
-	turn, err := t.takeTurn(ctx, progressKey)
+	turn, err := t.takeTurn(ctx, key)
 	if err != nil {
 		return err
 	}
-	turn[stateKey] = stateRevision
-	return t.commit(ctx, kv.Txn{Unchanged: turn, Put: map[string][]byte{progressKey: value}})
+	maps.Copy(turn, unchanged)
+	return t.commit(ctx, kv.Txn{Unchanged: turn, Put: map[string][]byte{key: value}})
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"sync/atomic"
@@ -53,6 +54,8 @@ type node struct {
 	state  *shard.Shard
 	log    *raftlog.Log
 	group  *raftlog.Group
+	// epoch names this run, in the commands that it logs.
+	epoch uint64
 
 	loads        *semaphore.Weighted // holds the bytes of the loads in the log
 	waitingLoads atomic.Int32
@@ -71,7 +74,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 	}
 	defer listener.Close()
-	n := &node{config: config, group: raftlog.NewGroup(config.Network, peers), loads: semaphore.NewWeighted(loadBytesInLog)}
+	n := &node{config: config, epoch: rand.Uint64() | 1, group: raftlog.NewGroup(config.Network, peers), loads: semaphore.NewWeighted(loadBytesInLog)}
 	place := shard.Place{Shard: config.Shard, Shards: len(config.Shards), Replica: config.Replica}
 	if n.state, err = shard.Open(filepath.Join(config.Dir, "data"), place); err != nil {
 		return fmt.Errorf("opening %s: %w", config.Dir, err)

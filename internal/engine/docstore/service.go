@@ -31,6 +31,10 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 		}
 		defer n.loads.Release(bytes)
 	}
+	if err := n.checkSeen(ctx, command.GetExecute()); err != nil {
+		return nil, err
+	}
+	command.Epoch = n.epoch
 	data, err := shard.Encode(command)
 	if err != nil {
 		return nil, err
@@ -45,7 +49,25 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 	if refusal, refused := result.(error); refused {
 		return nil, wire.ToStatus(refusal)
 	}
-	return result.(*pb.Result), nil
+	return n.marked(result.(*pb.Result)), nil
+}
+
+// checkSeen refuses a caller that has seen an entry which the log has lost.
+func (n *node) checkSeen(ctx context.Context, execute *pb.Execute) error {
+	seen := side.Mark{Commit: execute.GetSeenIndex(), Epoch: execute.GetSeenEpoch()}
+	if seen.Commit == 0 || n.state.Holds(seen, n.log.Status().Applied) == nil {
+		return nil
+	}
+	// This replica may only be behind its group.
+	if _, err := n.log.Barrier(ctx); err != nil {
+		return err
+	}
+	return wire.ToStatus(n.state.Holds(seen, n.state.Applied()))
+}
+
+func (n *node) marked(result *pb.Result) *pb.Result {
+	result.Epoch = n.state.EpochAt(result.Index)
+	return result
 }
 
 // admitLoad holds a load outside the log, where it is in nobody's way.
@@ -85,7 +107,14 @@ func fromLeader[Request, Reply any](ctx context.Context, n *node, request Reques
 }
 
 func (n *node) Read(ctx context.Context, command *pb.Command) (*pb.Result, error) {
-	return fromLeader(ctx, n, command, n.state.Read)
+	if err := n.checkSeen(ctx, command.GetExecute()); err != nil {
+		return nil, err
+	}
+	result, err := fromLeader(ctx, n, command, n.state.Read)
+	if err != nil {
+		return nil, err
+	}
+	return n.marked(result), nil
 }
 
 func (n *node) Status(ctx context.Context, request *pb.StatusRequest) (*pb.StatusReply, error) {

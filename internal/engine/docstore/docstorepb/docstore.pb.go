@@ -563,7 +563,9 @@ type Command struct {
 	//	*Command_Release
 	//	*Command_Tamper
 	//	*Command_Pin
-	Kind          isCommand_Kind `protobuf_oneof:"kind"`
+	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// The leader sets this to the random name of its run.
+	Epoch         uint64 `protobuf:"fixed64,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +722,13 @@ func (x *Command) GetPin() *Pin {
 	return nil
 }
 
+func (x *Command) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -797,9 +806,12 @@ func (*Command_Tamper) isCommand_Kind() {}
 func (*Command_Pin) isCommand_Kind() {}
 
 type Execute struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KnownAttempt  uint64                 `protobuf:"varint,1,opt,name=known_attempt,json=knownAttempt,proto3" json:"known_attempt,omitempty"`
-	Items         []byte                 `protobuf:"bytes,2,opt,name=items,proto3" json:"items,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	KnownAttempt uint64                 `protobuf:"varint,1,opt,name=known_attempt,json=knownAttempt,proto3" json:"known_attempt,omitempty"`
+	Items        []byte                 `protobuf:"bytes,2,opt,name=items,proto3" json:"items,omitempty"`
+	// A shard whose log lacks this entry refuses the whole call.
+	SeenIndex     uint64 `protobuf:"varint,10,opt,name=seen_index,json=seenIndex,proto3" json:"seen_index,omitempty"`
+	SeenEpoch     uint64 `protobuf:"fixed64,11,opt,name=seen_epoch,json=seenEpoch,proto3" json:"seen_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +858,20 @@ func (x *Execute) GetItems() []byte {
 		return x.Items
 	}
 	return nil
+}
+
+func (x *Execute) GetSeenIndex() uint64 {
+	if x != nil {
+		return x.SeenIndex
+	}
+	return 0
+}
+
+func (x *Execute) GetSeenEpoch() uint64 {
+	if x != nil {
+		return x.SeenEpoch
+	}
+	return 0
 }
 
 type Apply struct {
@@ -1221,8 +1247,10 @@ type Result struct {
 	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	// A record.Pack. Each transaction has nil and then the document after each
 	// of its ops (empty after a put or an insert), or else only a Refusal.
-	Outcomes      []byte `protobuf:"bytes,2,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
-	Discarded     uint32 `protobuf:"varint,3,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	Outcomes  []byte `protobuf:"bytes,2,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Discarded uint32 `protobuf:"varint,3,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	// The epoch of index, or 0 if that is not known.
+	Epoch         uint64 `protobuf:"fixed64,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1274,6 +1302,13 @@ func (x *Result) GetOutcomes() []byte {
 func (x *Result) GetDiscarded() uint32 {
 	if x != nil {
 		return x.Discarded
+	}
+	return 0
+}
+
+func (x *Result) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -2409,7 +2444,7 @@ const file_docstore_proto_rawDesc = "" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\fR\x02to\"\xe4\x05\n" +
+	"\x02to\x18\x03 \x01(\fR\x02to\"\xfa\x05\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x129\n" +
 	"\aexecute\x18\x02 \x01(\v2\x1d.tidemark.docstore.v1.ExecuteH\x00R\aexecute\x123\n" +
@@ -2427,11 +2462,17 @@ const file_docstore_proto_rawDesc = "" +
 	" \x01(\v2\x1f.tidemark.docstore.v1.MoveGatesH\x00R\tmoveGates\x12:\n" +
 	"\arelease\x18\v \x01(\v2\x1e.tidemark.docstore.v1.PositionH\x00R\arelease\x126\n" +
 	"\x06tamper\x18\f \x01(\v2\x1c.tidemark.docstore.v1.TamperH\x00R\x06tamper\x12-\n" +
-	"\x03pin\x18\r \x01(\v2\x19.tidemark.docstore.v1.PinH\x00R\x03pinB\x06\n" +
-	"\x04kind\"D\n" +
+	"\x03pin\x18\r \x01(\v2\x19.tidemark.docstore.v1.PinH\x00R\x03pin\x12\x14\n" +
+	"\x05epoch\x18\x14 \x01(\x06R\x05epochB\x06\n" +
+	"\x04kind\"\x82\x01\n" +
 	"\aExecute\x12#\n" +
 	"\rknown_attempt\x18\x01 \x01(\x04R\fknownAttempt\x12\x14\n" +
-	"\x05items\x18\x02 \x01(\fR\x05items\"}\n" +
+	"\x05items\x18\x02 \x01(\fR\x05items\x12\x1d\n" +
+	"\n" +
+	"seen_index\x18\n" +
+	" \x01(\x04R\tseenIndex\x12\x1d\n" +
+	"\n" +
+	"seen_epoch\x18\v \x01(\x06R\tseenEpoch\"}\n" +
 	"\x05Apply\x120\n" +
 	"\x04from\x18\x01 \x01(\v2\x1c.tidemark.docstore.v1.CursorR\x04from\x12,\n" +
 	"\x02to\x18\x02 \x01(\v2\x1c.tidemark.docstore.v1.CursorR\x02to\x12\x14\n" +
@@ -2458,11 +2499,13 @@ const file_docstore_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x01(\fR\x05items\"/\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\rR\areplica\"X\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\"n\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x01(\fR\boutcomes\x12\x1c\n" +
-	"\tdiscarded\x18\x03 \x01(\rR\tdiscarded\"\xbf\x01\n" +
+	"\tdiscarded\x18\x03 \x01(\rR\tdiscarded\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x06R\x05epoch\"\xbf\x01\n" +
 	"\rStatusRequest\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x12!\n" +
 	"\fwith_cursors\x18\x02 \x01(\bR\vwithCursors\x12\x19\n" +

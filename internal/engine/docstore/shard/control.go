@@ -22,6 +22,8 @@ type control struct {
 	Fence     side.Fence `json:"fence"`
 	// Ended holds each earlier migration's last fence: Live or Retired.
 	Ended map[string]side.Fence `json:"ended"`
+	// Epochs are the latest of the log, in order.
+	Epochs []epoch `json:"epochs,omitempty"`
 
 	collections map[string]*collection
 }

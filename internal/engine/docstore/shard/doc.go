@@ -18,7 +18,7 @@
 //
 //	c commit u64, last index u32   log bytes so far u64, first index u32, wire.Items; no items is a fence record
 //	d NAME key                     checksum u64 of key and document, BSON document
-//	i                              the migration, its fence and the ended migrations, as JSON
+//	i                              the migration, its fence, the ended migrations and the log's epochs, as JSON
 //	k NAME                         docstorepb.Collection
 //	m NAME key                     nothing for a marker, or a stub: a patch for fields.Set
 //	s NAME                         tally

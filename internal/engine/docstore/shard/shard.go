@@ -124,7 +124,7 @@ func (s *Shard) Apply(entries []raftlog.Entry) ([]any, error) {
 	results := make([]any, len(entries))
 	for i, entry := range entries {
 		u := s.newUpdate(entry.Index, len(entry.Data))
-		err := u.run(entry.Data)
+		err := u.run(entry.Term, entry.Data)
 		results[i] = u.result
 		if wire.RefusalOf(err) != nil {
 			u.discard()
@@ -142,8 +142,9 @@ func (s *Shard) Apply(entries []raftlog.Entry) ([]any, error) {
 }
 
 // run does a command's work. A refusal undoes it, and any other error stops the replica.
-func (u *update) run(data []byte) error {
+func (u *update) run(term uint64, data []byte) error {
 	if len(data) == 0 {
+		u.enterEpoch(term)
 		return nil
 	}
 	if data[0] != formatVersion {
@@ -153,6 +154,7 @@ func (u *update) run(data []byte) error {
 	if err := proto.Unmarshal(data[1:], &command); err != nil {
 		return fmt.Errorf("%w: %w", side.ErrInvalid, err)
 	}
+	u.enterEpoch(command.Epoch)
 	switch kind := command.Kind.(type) {
 	case *pb.Command_Execute:
 		return u.execute(kind.Execute.Items, u.control.admission(command.Migration, kind.Execute.KnownAttempt))

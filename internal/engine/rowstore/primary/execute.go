@@ -66,6 +66,9 @@ func (n *node) Execute(ctx context.Context, request *rowpb.ExecuteRequest) (*row
 	if n.sequencer.Load() == nil {
 		return nil, n.notLeader()
 	}
+	if refusal, err := n.checkSeen(ctx, request.Seen); refusal != nil || err != nil {
+		return &rowpb.ExecuteReply{Refusal: refusal}, err
+	}
 	if err := n.lostData(); err != nil {
 		return &rowpb.ExecuteReply{Refusal: wire.Refuse(wire.Unavailable(err))}, nil
 	}
@@ -82,7 +85,9 @@ func (n *node) Execute(ctx context.Context, request *rowpb.ExecuteRequest) (*row
 		}
 		n.fetch(ctx, c)
 	}
-	return c.reply(), nil
+	reply, now := c.reply(), n.state.Load()
+	reply.Head = now.point(now.index)
+	return reply, nil
 }
 
 func parseTxns(tables layout.Tables, packed wire.Changes) (txns []txn, err error) {

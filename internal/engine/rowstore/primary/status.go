@@ -2,9 +2,11 @@ package primary
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/side"
 )
 
 // current returns a state that holds every commit acknowledged before the call.
@@ -15,6 +17,27 @@ func (n *node) current(ctx context.Context) (*state, error) {
 	return n.state.Load(), nil
 }
 
+// lacks fails with side.ErrAhead if the log has lost an entry that a caller saw.
+func (s *state) lacks(seen *rowpb.Point) error {
+	if err := s.holds(seen.GetIndex(), seen.GetEpoch()); errors.Is(err, side.ErrAhead) {
+		return err
+	}
+	return nil
+}
+
+// checkSeen is lacks for a caller that has not passed the barrier. The replica
+// may only be behind its group, so it does before it refuses.
+func (n *node) checkSeen(ctx context.Context, seen *rowpb.Point) (*rowpb.Refusal, error) {
+	if n.state.Load().lacks(seen) == nil {
+		return nil, nil
+	}
+	s, err := n.current(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return wire.Refuse(s.lacks(seen)), nil
+}
+
 // Status returns the log's position, and the fence at that position.
 func (n *node) Status(ctx context.Context, request *rowpb.StatusRequest) (*rowpb.StatusReply, error) {
 	if n.sequencer.Load() == nil {
@@ -23,6 +46,9 @@ func (n *node) Status(ctx context.Context, request *rowpb.StatusRequest) (*rowpb
 	s, err := n.current(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if err := s.lacks(request.Seen); err != nil {
+		return &rowpb.StatusReply{Refusal: wire.Refuse(err)}, nil
 	}
 	reply := &rowpb.StatusReply{
 		Refusal: wire.Refuse(n.lostData()), Head: s.point(s.index), CatalogIndex: s.catalogIndex,

@@ -756,7 +756,9 @@ func (x *State) GetIndex() uint64 {
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// detailed asks also for the cursors and the retained bytes.
-	Detailed      bool `protobuf:"varint,1,opt,name=detailed,proto3" json:"detailed,omitempty"`
+	Detailed bool `protobuf:"varint,1,opt,name=detailed,proto3" json:"detailed,omitempty"`
+	// A primary whose log lacks the entry seen refuses the call.
+	Seen          *Point `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +798,13 @@ func (x *StatusRequest) GetDetailed() bool {
 		return x.Detailed
 	}
 	return false
+}
+
+func (x *StatusRequest) GetSeen() *Point {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
 }
 
 type StatusReply struct {
@@ -1021,9 +1030,11 @@ func (x *CatalogReply) GetControl() *Control {
 }
 
 type ExecuteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KnownAttempt  uint64                 `protobuf:"varint,1,opt,name=known_attempt,json=knownAttempt,proto3" json:"known_attempt,omitempty"`
-	Txns          []byte                 `protobuf:"bytes,2,opt,name=txns,proto3" json:"txns,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	KnownAttempt uint64                 `protobuf:"varint,1,opt,name=known_attempt,json=knownAttempt,proto3" json:"known_attempt,omitempty"`
+	Txns         []byte                 `protobuf:"bytes,2,opt,name=txns,proto3" json:"txns,omitempty"`
+	// seen is as in StatusRequest.
+	Seen          *Point `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1072,13 +1083,22 @@ func (x *ExecuteRequest) GetTxns() []byte {
 	return nil
 }
 
+func (x *ExecuteRequest) GetSeen() *Point {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 type ExecuteReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// outcomes has, for each transaction that is not in refused, its position as
 	// a u64 and a u32, and then the packed row of each op that returns one.
-	Outcomes      []byte              `protobuf:"bytes,2,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
-	Refused       map[uint32]*Refusal `protobuf:"bytes,3,rep,name=refused,proto3" json:"refused,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Outcomes []byte              `protobuf:"bytes,2,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
+	Refused  map[uint32]*Refusal `protobuf:"bytes,3,rep,name=refused,proto3" json:"refused,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// head is an entry at or after every transaction that committed.
+	Head          *Point `protobuf:"bytes,10,opt,name=head,proto3" json:"head,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,6 +1150,13 @@ func (x *ExecuteReply) GetOutcomes() []byte {
 func (x *ExecuteReply) GetRefused() map[uint32]*Refusal {
 	if x != nil {
 		return x.Refused
+	}
+	return nil
+}
+
+func (x *ExecuteReply) GetHead() *Point {
+	if x != nil {
+		return x.Head
 	}
 	return nil
 }
@@ -3143,9 +3170,11 @@ const file_rowstore_proto_rawDesc = "" +
 	"\acursors\x18\x05 \x03(\v2\x19.tidemark.rowstore.CursorR\acursors\x12:\n" +
 	"\tretention\x18\x06 \x01(\v2\x1c.tidemark.rowstore.RetentionR\tretention\x12#\n" +
 	"\rcatalog_index\x18\a \x01(\x04R\fcatalogIndex\x12\x14\n" +
-	"\x05index\x18\b \x01(\x04R\x05index\"+\n" +
+	"\x05index\x18\b \x01(\x04R\x05index\"Y\n" +
 	"\rStatusRequest\x12\x1a\n" +
-	"\bdetailed\x18\x01 \x01(\bR\bdetailed\"\xc0\x02\n" +
+	"\bdetailed\x18\x01 \x01(\bR\bdetailed\x12,\n" +
+	"\x04seen\x18\n" +
+	" \x01(\v2\x18.tidemark.rowstore.PointR\x04seen\"\xc0\x02\n" +
 	"\vStatusReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12,\n" +
 	"\x04head\x18\x02 \x01(\v2\x18.tidemark.rowstore.PointR\x04head\x12#\n" +
@@ -3162,14 +3191,18 @@ const file_rowstore_proto_rawDesc = "" +
 	"\astorage\x18\x03 \x03(\tR\astorage\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\rR\x06copies\x120\n" +
 	"\x06tables\x18\x05 \x03(\v2\x18.tidemark.rowstore.TableR\x06tables\x124\n" +
-	"\acontrol\x18\x06 \x01(\v2\x1a.tidemark.rowstore.ControlR\acontrol\"I\n" +
+	"\acontrol\x18\x06 \x01(\v2\x1a.tidemark.rowstore.ControlR\acontrol\"w\n" +
 	"\x0eExecuteRequest\x12#\n" +
 	"\rknown_attempt\x18\x01 \x01(\x04R\fknownAttempt\x12\x12\n" +
-	"\x04txns\x18\x02 \x01(\fR\x04txns\"\x80\x02\n" +
+	"\x04txns\x18\x02 \x01(\fR\x04txns\x12,\n" +
+	"\x04seen\x18\n" +
+	" \x01(\v2\x18.tidemark.rowstore.PointR\x04seen\"\xae\x02\n" +
 	"\fExecuteReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x01(\fR\boutcomes\x12F\n" +
-	"\arefused\x18\x03 \x03(\v2,.tidemark.rowstore.ExecuteReply.RefusedEntryR\arefused\x1aV\n" +
+	"\arefused\x18\x03 \x03(\v2,.tidemark.rowstore.ExecuteReply.RefusedEntryR\arefused\x12,\n" +
+	"\x04head\x18\n" +
+	" \x01(\v2\x18.tidemark.rowstore.PointR\x04head\x1aV\n" +
 	"\fRefusedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.tidemark.rowstore.RefusalR\x05value:\x028\x01\"\xe1\x04\n" +
@@ -3401,88 +3434,91 @@ var file_rowstore_proto_depIdxs = []int32{
 	6,  // 9: tidemark.rowstore.State.control:type_name -> tidemark.rowstore.Control
 	4,  // 10: tidemark.rowstore.State.cursors:type_name -> tidemark.rowstore.Cursor
 	8,  // 11: tidemark.rowstore.State.retention:type_name -> tidemark.rowstore.Retention
-	0,  // 12: tidemark.rowstore.StatusReply.refusal:type_name -> tidemark.rowstore.Refusal
-	2,  // 13: tidemark.rowstore.StatusReply.head:type_name -> tidemark.rowstore.Point
-	3,  // 14: tidemark.rowstore.StatusReply.fence:type_name -> tidemark.rowstore.Fence
-	4,  // 15: tidemark.rowstore.StatusReply.cursors:type_name -> tidemark.rowstore.Cursor
-	0,  // 16: tidemark.rowstore.CatalogReply.refusal:type_name -> tidemark.rowstore.Refusal
-	5,  // 17: tidemark.rowstore.CatalogReply.tables:type_name -> tidemark.rowstore.Table
-	6,  // 18: tidemark.rowstore.CatalogReply.control:type_name -> tidemark.rowstore.Control
-	0,  // 19: tidemark.rowstore.ExecuteReply.refusal:type_name -> tidemark.rowstore.Refusal
-	46, // 20: tidemark.rowstore.ExecuteReply.refused:type_name -> tidemark.rowstore.ExecuteReply.RefusedEntry
-	17, // 21: tidemark.rowstore.CommandRequest.create_tables:type_name -> tidemark.rowstore.CreateTables
-	18, // 22: tidemark.rowstore.CommandRequest.prepare:type_name -> tidemark.rowstore.Cover
-	18, // 23: tidemark.rowstore.CommandRequest.reshape:type_name -> tidemark.rowstore.Cover
-	19, // 24: tidemark.rowstore.CommandRequest.retire:type_name -> tidemark.rowstore.Retire
-	3,  // 25: tidemark.rowstore.CommandRequest.move_fence:type_name -> tidemark.rowstore.Fence
-	20, // 26: tidemark.rowstore.CommandRequest.set_cursors:type_name -> tidemark.rowstore.SetCursors
-	23, // 27: tidemark.rowstore.CommandRequest.apply:type_name -> tidemark.rowstore.Apply
-	21, // 28: tidemark.rowstore.CommandRequest.tamper:type_name -> tidemark.rowstore.Tamper
-	22, // 29: tidemark.rowstore.CommandRequest.drop_cache:type_name -> tidemark.rowstore.DropCache
-	5,  // 30: tidemark.rowstore.CreateTables.tables:type_name -> tidemark.rowstore.Table
-	4,  // 31: tidemark.rowstore.SetCursors.cursors:type_name -> tidemark.rowstore.Cursor
-	4,  // 32: tidemark.rowstore.Apply.from:type_name -> tidemark.rowstore.Cursor
-	4,  // 33: tidemark.rowstore.Apply.to:type_name -> tidemark.rowstore.Cursor
-	0,  // 34: tidemark.rowstore.CommandReply.refusal:type_name -> tidemark.rowstore.Refusal
-	47, // 35: tidemark.rowstore.CommandReply.rejected:type_name -> tidemark.rowstore.CommandReply.RejectedEntry
-	26, // 36: tidemark.rowstore.FollowRequest.slots:type_name -> tidemark.rowstore.Slots
-	27, // 37: tidemark.rowstore.Slots.tables:type_name -> tidemark.rowstore.SlotTable
-	0,  // 38: tidemark.rowstore.Slice.refusal:type_name -> tidemark.rowstore.Refusal
-	29, // 39: tidemark.rowstore.Slice.commits:type_name -> tidemark.rowstore.Commit
-	2,  // 40: tidemark.rowstore.Slice.through:type_name -> tidemark.rowstore.Point
-	5,  // 41: tidemark.rowstore.Commit.tables:type_name -> tidemark.rowstore.Table
-	2,  // 42: tidemark.rowstore.ReportRequest.applied:type_name -> tidemark.rowstore.Point
-	2,  // 43: tidemark.rowstore.View.at:type_name -> tidemark.rowstore.Point
-	31, // 44: tidemark.rowstore.GetRequest.view:type_name -> tidemark.rowstore.View
-	0,  // 45: tidemark.rowstore.GetReply.refusal:type_name -> tidemark.rowstore.Refusal
-	31, // 46: tidemark.rowstore.ScanRequest.view:type_name -> tidemark.rowstore.View
-	34, // 47: tidemark.rowstore.ScanRequest.span:type_name -> tidemark.rowstore.Span
-	0,  // 48: tidemark.rowstore.ScanReply.refusal:type_name -> tidemark.rowstore.Refusal
-	31, // 49: tidemark.rowstore.MeasureRequest.view:type_name -> tidemark.rowstore.View
-	34, // 50: tidemark.rowstore.MeasureRequest.spans:type_name -> tidemark.rowstore.Span
-	0,  // 51: tidemark.rowstore.MeasureReply.refusal:type_name -> tidemark.rowstore.Refusal
-	38, // 52: tidemark.rowstore.MeasureReply.spans:type_name -> tidemark.rowstore.Measurement
-	31, // 53: tidemark.rowstore.ScrubRequest.view:type_name -> tidemark.rowstore.View
-	0,  // 54: tidemark.rowstore.ScrubReply.refusal:type_name -> tidemark.rowstore.Refusal
-	34, // 55: tidemark.rowstore.ScrubReply.damaged:type_name -> tidemark.rowstore.Span
-	31, // 56: tidemark.rowstore.MendRequest.view:type_name -> tidemark.rowstore.View
-	34, // 57: tidemark.rowstore.MendRequest.span:type_name -> tidemark.rowstore.Span
-	31, // 58: tidemark.rowstore.CorruptRequest.view:type_name -> tidemark.rowstore.View
-	31, // 59: tidemark.rowstore.CopyRequest.view:type_name -> tidemark.rowstore.View
-	0,  // 60: tidemark.rowstore.CopyReply.refusal:type_name -> tidemark.rowstore.Refusal
-	2,  // 61: tidemark.rowstore.CopyReply.complete:type_name -> tidemark.rowstore.Point
-	0,  // 62: tidemark.rowstore.ExecuteReply.RefusedEntry.value:type_name -> tidemark.rowstore.Refusal
-	10, // 63: tidemark.rowstore.Primary.Status:input_type -> tidemark.rowstore.StatusRequest
-	12, // 64: tidemark.rowstore.Primary.Catalog:input_type -> tidemark.rowstore.CatalogRequest
-	14, // 65: tidemark.rowstore.Primary.Execute:input_type -> tidemark.rowstore.ExecuteRequest
-	16, // 66: tidemark.rowstore.Primary.Command:input_type -> tidemark.rowstore.CommandRequest
-	25, // 67: tidemark.rowstore.Primary.Follow:input_type -> tidemark.rowstore.FollowRequest
-	30, // 68: tidemark.rowstore.Primary.Report:input_type -> tidemark.rowstore.ReportRequest
-	32, // 69: tidemark.rowstore.Storage.Get:input_type -> tidemark.rowstore.GetRequest
-	35, // 70: tidemark.rowstore.Storage.Scan:input_type -> tidemark.rowstore.ScanRequest
-	37, // 71: tidemark.rowstore.Storage.Measure:input_type -> tidemark.rowstore.MeasureRequest
-	40, // 72: tidemark.rowstore.Storage.Scrub:input_type -> tidemark.rowstore.ScrubRequest
-	42, // 73: tidemark.rowstore.Storage.Mend:input_type -> tidemark.rowstore.MendRequest
-	43, // 74: tidemark.rowstore.Storage.Corrupt:input_type -> tidemark.rowstore.CorruptRequest
-	44, // 75: tidemark.rowstore.Storage.Copy:input_type -> tidemark.rowstore.CopyRequest
-	11, // 76: tidemark.rowstore.Primary.Status:output_type -> tidemark.rowstore.StatusReply
-	13, // 77: tidemark.rowstore.Primary.Catalog:output_type -> tidemark.rowstore.CatalogReply
-	15, // 78: tidemark.rowstore.Primary.Execute:output_type -> tidemark.rowstore.ExecuteReply
-	24, // 79: tidemark.rowstore.Primary.Command:output_type -> tidemark.rowstore.CommandReply
-	28, // 80: tidemark.rowstore.Primary.Follow:output_type -> tidemark.rowstore.Slice
-	1,  // 81: tidemark.rowstore.Primary.Report:output_type -> tidemark.rowstore.Done
-	33, // 82: tidemark.rowstore.Storage.Get:output_type -> tidemark.rowstore.GetReply
-	36, // 83: tidemark.rowstore.Storage.Scan:output_type -> tidemark.rowstore.ScanReply
-	39, // 84: tidemark.rowstore.Storage.Measure:output_type -> tidemark.rowstore.MeasureReply
-	41, // 85: tidemark.rowstore.Storage.Scrub:output_type -> tidemark.rowstore.ScrubReply
-	1,  // 86: tidemark.rowstore.Storage.Mend:output_type -> tidemark.rowstore.Done
-	1,  // 87: tidemark.rowstore.Storage.Corrupt:output_type -> tidemark.rowstore.Done
-	45, // 88: tidemark.rowstore.Storage.Copy:output_type -> tidemark.rowstore.CopyReply
-	76, // [76:89] is the sub-list for method output_type
-	63, // [63:76] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	2,  // 12: tidemark.rowstore.StatusRequest.seen:type_name -> tidemark.rowstore.Point
+	0,  // 13: tidemark.rowstore.StatusReply.refusal:type_name -> tidemark.rowstore.Refusal
+	2,  // 14: tidemark.rowstore.StatusReply.head:type_name -> tidemark.rowstore.Point
+	3,  // 15: tidemark.rowstore.StatusReply.fence:type_name -> tidemark.rowstore.Fence
+	4,  // 16: tidemark.rowstore.StatusReply.cursors:type_name -> tidemark.rowstore.Cursor
+	0,  // 17: tidemark.rowstore.CatalogReply.refusal:type_name -> tidemark.rowstore.Refusal
+	5,  // 18: tidemark.rowstore.CatalogReply.tables:type_name -> tidemark.rowstore.Table
+	6,  // 19: tidemark.rowstore.CatalogReply.control:type_name -> tidemark.rowstore.Control
+	2,  // 20: tidemark.rowstore.ExecuteRequest.seen:type_name -> tidemark.rowstore.Point
+	0,  // 21: tidemark.rowstore.ExecuteReply.refusal:type_name -> tidemark.rowstore.Refusal
+	46, // 22: tidemark.rowstore.ExecuteReply.refused:type_name -> tidemark.rowstore.ExecuteReply.RefusedEntry
+	2,  // 23: tidemark.rowstore.ExecuteReply.head:type_name -> tidemark.rowstore.Point
+	17, // 24: tidemark.rowstore.CommandRequest.create_tables:type_name -> tidemark.rowstore.CreateTables
+	18, // 25: tidemark.rowstore.CommandRequest.prepare:type_name -> tidemark.rowstore.Cover
+	18, // 26: tidemark.rowstore.CommandRequest.reshape:type_name -> tidemark.rowstore.Cover
+	19, // 27: tidemark.rowstore.CommandRequest.retire:type_name -> tidemark.rowstore.Retire
+	3,  // 28: tidemark.rowstore.CommandRequest.move_fence:type_name -> tidemark.rowstore.Fence
+	20, // 29: tidemark.rowstore.CommandRequest.set_cursors:type_name -> tidemark.rowstore.SetCursors
+	23, // 30: tidemark.rowstore.CommandRequest.apply:type_name -> tidemark.rowstore.Apply
+	21, // 31: tidemark.rowstore.CommandRequest.tamper:type_name -> tidemark.rowstore.Tamper
+	22, // 32: tidemark.rowstore.CommandRequest.drop_cache:type_name -> tidemark.rowstore.DropCache
+	5,  // 33: tidemark.rowstore.CreateTables.tables:type_name -> tidemark.rowstore.Table
+	4,  // 34: tidemark.rowstore.SetCursors.cursors:type_name -> tidemark.rowstore.Cursor
+	4,  // 35: tidemark.rowstore.Apply.from:type_name -> tidemark.rowstore.Cursor
+	4,  // 36: tidemark.rowstore.Apply.to:type_name -> tidemark.rowstore.Cursor
+	0,  // 37: tidemark.rowstore.CommandReply.refusal:type_name -> tidemark.rowstore.Refusal
+	47, // 38: tidemark.rowstore.CommandReply.rejected:type_name -> tidemark.rowstore.CommandReply.RejectedEntry
+	26, // 39: tidemark.rowstore.FollowRequest.slots:type_name -> tidemark.rowstore.Slots
+	27, // 40: tidemark.rowstore.Slots.tables:type_name -> tidemark.rowstore.SlotTable
+	0,  // 41: tidemark.rowstore.Slice.refusal:type_name -> tidemark.rowstore.Refusal
+	29, // 42: tidemark.rowstore.Slice.commits:type_name -> tidemark.rowstore.Commit
+	2,  // 43: tidemark.rowstore.Slice.through:type_name -> tidemark.rowstore.Point
+	5,  // 44: tidemark.rowstore.Commit.tables:type_name -> tidemark.rowstore.Table
+	2,  // 45: tidemark.rowstore.ReportRequest.applied:type_name -> tidemark.rowstore.Point
+	2,  // 46: tidemark.rowstore.View.at:type_name -> tidemark.rowstore.Point
+	31, // 47: tidemark.rowstore.GetRequest.view:type_name -> tidemark.rowstore.View
+	0,  // 48: tidemark.rowstore.GetReply.refusal:type_name -> tidemark.rowstore.Refusal
+	31, // 49: tidemark.rowstore.ScanRequest.view:type_name -> tidemark.rowstore.View
+	34, // 50: tidemark.rowstore.ScanRequest.span:type_name -> tidemark.rowstore.Span
+	0,  // 51: tidemark.rowstore.ScanReply.refusal:type_name -> tidemark.rowstore.Refusal
+	31, // 52: tidemark.rowstore.MeasureRequest.view:type_name -> tidemark.rowstore.View
+	34, // 53: tidemark.rowstore.MeasureRequest.spans:type_name -> tidemark.rowstore.Span
+	0,  // 54: tidemark.rowstore.MeasureReply.refusal:type_name -> tidemark.rowstore.Refusal
+	38, // 55: tidemark.rowstore.MeasureReply.spans:type_name -> tidemark.rowstore.Measurement
+	31, // 56: tidemark.rowstore.ScrubRequest.view:type_name -> tidemark.rowstore.View
+	0,  // 57: tidemark.rowstore.ScrubReply.refusal:type_name -> tidemark.rowstore.Refusal
+	34, // 58: tidemark.rowstore.ScrubReply.damaged:type_name -> tidemark.rowstore.Span
+	31, // 59: tidemark.rowstore.MendRequest.view:type_name -> tidemark.rowstore.View
+	34, // 60: tidemark.rowstore.MendRequest.span:type_name -> tidemark.rowstore.Span
+	31, // 61: tidemark.rowstore.CorruptRequest.view:type_name -> tidemark.rowstore.View
+	31, // 62: tidemark.rowstore.CopyRequest.view:type_name -> tidemark.rowstore.View
+	0,  // 63: tidemark.rowstore.CopyReply.refusal:type_name -> tidemark.rowstore.Refusal
+	2,  // 64: tidemark.rowstore.CopyReply.complete:type_name -> tidemark.rowstore.Point
+	0,  // 65: tidemark.rowstore.ExecuteReply.RefusedEntry.value:type_name -> tidemark.rowstore.Refusal
+	10, // 66: tidemark.rowstore.Primary.Status:input_type -> tidemark.rowstore.StatusRequest
+	12, // 67: tidemark.rowstore.Primary.Catalog:input_type -> tidemark.rowstore.CatalogRequest
+	14, // 68: tidemark.rowstore.Primary.Execute:input_type -> tidemark.rowstore.ExecuteRequest
+	16, // 69: tidemark.rowstore.Primary.Command:input_type -> tidemark.rowstore.CommandRequest
+	25, // 70: tidemark.rowstore.Primary.Follow:input_type -> tidemark.rowstore.FollowRequest
+	30, // 71: tidemark.rowstore.Primary.Report:input_type -> tidemark.rowstore.ReportRequest
+	32, // 72: tidemark.rowstore.Storage.Get:input_type -> tidemark.rowstore.GetRequest
+	35, // 73: tidemark.rowstore.Storage.Scan:input_type -> tidemark.rowstore.ScanRequest
+	37, // 74: tidemark.rowstore.Storage.Measure:input_type -> tidemark.rowstore.MeasureRequest
+	40, // 75: tidemark.rowstore.Storage.Scrub:input_type -> tidemark.rowstore.ScrubRequest
+	42, // 76: tidemark.rowstore.Storage.Mend:input_type -> tidemark.rowstore.MendRequest
+	43, // 77: tidemark.rowstore.Storage.Corrupt:input_type -> tidemark.rowstore.CorruptRequest
+	44, // 78: tidemark.rowstore.Storage.Copy:input_type -> tidemark.rowstore.CopyRequest
+	11, // 79: tidemark.rowstore.Primary.Status:output_type -> tidemark.rowstore.StatusReply
+	13, // 80: tidemark.rowstore.Primary.Catalog:output_type -> tidemark.rowstore.CatalogReply
+	15, // 81: tidemark.rowstore.Primary.Execute:output_type -> tidemark.rowstore.ExecuteReply
+	24, // 82: tidemark.rowstore.Primary.Command:output_type -> tidemark.rowstore.CommandReply
+	28, // 83: tidemark.rowstore.Primary.Follow:output_type -> tidemark.rowstore.Slice
+	1,  // 84: tidemark.rowstore.Primary.Report:output_type -> tidemark.rowstore.Done
+	33, // 85: tidemark.rowstore.Storage.Get:output_type -> tidemark.rowstore.GetReply
+	36, // 86: tidemark.rowstore.Storage.Scan:output_type -> tidemark.rowstore.ScanReply
+	39, // 87: tidemark.rowstore.Storage.Measure:output_type -> tidemark.rowstore.MeasureReply
+	41, // 88: tidemark.rowstore.Storage.Scrub:output_type -> tidemark.rowstore.ScrubReply
+	1,  // 89: tidemark.rowstore.Storage.Mend:output_type -> tidemark.rowstore.Done
+	1,  // 90: tidemark.rowstore.Storage.Corrupt:output_type -> tidemark.rowstore.Done
+	45, // 91: tidemark.rowstore.Storage.Copy:output_type -> tidemark.rowstore.CopyReply
+	79, // [79:92] is the sub-list for method output_type
+	66, // [66:79] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_rowstore_proto_init() }

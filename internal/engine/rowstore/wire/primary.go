@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
@@ -17,6 +18,9 @@ const statusTimeout = 5 * time.Second
 
 // Primary calls the primary's leader.
 type Primary struct {
+	// Witness, if set before the first call, guards Status and Execute.
+	Witness *side.Witness
+
 	group *raftlog.Group
 
 	mu sync.Mutex
@@ -90,8 +94,34 @@ func (p *Primary) askStatus() {
 			return
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
-		call.reply, call.err = Ask(ctx, p, rowpb.PrimaryClient.Status, new(rowpb.StatusRequest))
+		call.err = p.Witness.Guard(0, func(seen side.Mark) (_ side.Mark, err error) {
+			call.reply, err = p.statusAfter(ctx, seen)
+			return markOf(call.reply.GetHead()), err
+		})
 		cancel()
 		close(call.done)
 	}
 }
+
+func (p *Primary) statusAfter(ctx context.Context, seen side.Mark) (*rowpb.StatusReply, error) {
+	return Ask(ctx, p, rowpb.PrimaryClient.Status, &rowpb.StatusRequest{Seen: pointOf(seen)})
+}
+
+// Show returns the mark of the log's end, or fails with side.ErrAhead if the log lacks seen.
+func (p *Primary) Show(ctx context.Context, seen side.Mark) (side.Mark, error) {
+	reply, err := p.statusAfter(ctx, seen)
+	return markOf(reply.GetHead()), err
+}
+
+// Execute runs transactions at most once.
+func (p *Primary) Execute(ctx context.Context, request *rowpb.ExecuteRequest) (reply *rowpb.ExecuteReply, err error) {
+	err = p.Witness.Guard(0, func(seen side.Mark) (side.Mark, error) {
+		request.Seen = pointOf(seen)
+		reply, err = AskOnce(ctx, p, rowpb.PrimaryClient.Execute, request)
+		return markOf(reply.GetHead()), err
+	})
+	return reply, err
+}
+
+func pointOf(m side.Mark) *rowpb.Point { return &rowpb.Point{Index: m.Commit, Epoch: m.Epoch} }
+func markOf(p *rowpb.Point) side.Mark  { return side.Mark{Commit: p.GetIndex(), Epoch: p.GetEpoch()} }

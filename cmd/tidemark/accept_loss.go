@@ -1,0 +1,20 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/cli"
+)
+
+func acceptLossCommand() *cobra.Command {
+	return verb("accept-loss", `Serve a built-in engine again after it has lost data.
+
+A shard that comes back with nothing but old or empty disks is not served, and
+status names it. First give it the best disks that you have. Whatever they lack
+stays lost. While a migration is running, recopy does this instead.`, func(ctx context.Context, s cli.Session) error {
+		return cli.Command(ctx, s, api.AcceptLoss, api.Nothing{}, "Accepted. The shards serve what they now hold.")
+	})
+}

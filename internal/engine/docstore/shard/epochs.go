@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const maxEpochs = 1024
+
+// epoch is a stretch of the log: a new leader's empty entry, named by its term,
+// or the commands of one run of one replica, named at random. So two logs that
+// have the same epoch at an index have the same entries up to it.
+type epoch struct {
+	Start uint64 `json:"start"`
+	Name  uint64 `json:"name"`
+}
+
+// epochAt returns the name of an index's epoch, or 0 if that is not known.
+func (c *control) epochAt(index uint64) uint64 {
+	i := sort.Search(len(c.Epochs), func(i int) bool { return c.Epochs[i].Start > index })
+	if i == 0 {
+		return 0
+	}
+	return c.Epochs[i-1].Name
+}
+
+// enterEpoch records the epoch of the entry being applied, if it names one.
+func (u *update) enterEpoch(name uint64) {
+	if index := u.progress.Applied; name != 0 && name != u.control.epochAt(index) {
+		u.changeControl(func(c *control) {
+			c.Epochs = append(slices.Clip(c.Epochs[max(0, len(c.Epochs)-maxEpochs):]), epoch{Start: index, Name: name})
+		})
+	}
+}
+
+// EpochAt returns the epoch of an entry that has been applied, or 0 if that is not known.
+func (s *Shard) EpochAt(index uint64) uint64 {
+	if c := s.control.Load(); c != nil {
+		return c.epochAt(index)
+	}
+	return 0
+}
+
+// Holds fails with side.ErrAhead unless a mark is among the entries up to applied.
+func (s *Shard) Holds(mark side.Mark, applied uint64) error {
+	if mark.Commit > applied {
+		return fmt.Errorf("%w, which is at %d", side.ErrAhead, applied)
+	}
+	if own := s.EpochAt(mark.Commit); own != 0 && mark.Epoch != 0 && own != mark.Epoch {
+		return fmt.Errorf("%w: the log has lost the entry at %d, and used its place again", side.ErrAhead, mark.Commit)
+	}
+	return nil
+}

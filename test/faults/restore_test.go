@@ -1,0 +1,125 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
+	"github.com/tidemark/tidemark/test/faults/site"
+)
+
+// marksSaved is ample time for what a gateway has seen to reach etcd.
+const marksSaved = 5 * time.Second
+
+// liveNodes returns every node of the live side, so that none of them is left to know better.
+func (s *story) liveNodes(role node.Role) []*local.Node {
+	if role == node.Target {
+		return s.Role(role)
+	}
+	return slices.Concat(s.Role(node.SourcePrimary), s.Role(node.SourceStorage))
+}
+
+// backUpAndWrite returns the balance that the backups hold.
+func (s *story) backUpAndWrite(nodes []*local.Node) int64 {
+	s.all(nodes, (*local.Node).Kill, site.BackUp, (*local.Node).Start)
+	old := s.balance
+	clitest.Eventually(s.t, "the restart", func() bool { return s.read() == 0 })
+	s.write()
+	return old
+}
+
+// refusesAll demands that nothing is served, until the loss is known and afterwards.
+func (s *story) refusesAll() {
+	s.t.Helper()
+	readNothing := func() {
+		if silent := s.read(); silent != accounts {
+			s.t.Fatalf("%d accounts were read from a side that has lost data", accounts-silent)
+		}
+	}
+	clitest.Eventually(s.t, "the loss in the status", func() bool {
+		readNothing()
+		status, _ := s.Run("status")
+		return strings.Contains(status, "old or empty disks")
+	})
+	readNothing()
+	if _, err := s.app.Do(s.t.Context(), client.Add("accounts", client.Values{"balance": 1}, 0)); err == nil {
+		s.t.Fatal("a side that has lost data took a write")
+	}
+}
+
+func (s *story) servesAgain(balance int64) {
+	s.t.Helper()
+	s.balance = balance
+	clitest.Eventually(s.t, "the old balances", func() bool { return s.read() == 0 })
+	s.write()
+}
+
+func TestLiveSideRestoredFromBackupsIsNotServed(t *testing.T) {
+	for _, role := range []node.Role{node.Target, node.SourcePrimary} {
+		t.Run(string(role), func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, site.Replicas)
+			verb, standby := "cutover", s.Target
+			if role == node.Target {
+				s.Must("cutover")
+				verb, standby = "rollback", s.Source
+			}
+			nodes := s.liveNodes(role)
+			old := s.backUpAndWrite(nodes)
+			s.Must("verify")
+			saved := s.dump(standby)
+			s.all(nodes, (*local.Node).Kill, site.Restore, (*local.Node).Start)
+			s.refusesAll()
+			s.awaitPhase(api.Halted)
+			s.Refused("tidemark recopy", verb)
+			s.Refused("may hold the only copy", "accept-loss")
+			if now := s.dump(standby); now != saved {
+				t.Errorf("the only copy changed, from\n%s\nto\n%s", saved, now)
+			}
+			s.Must("recopy")
+			s.servesAgain(old)
+			s.Ready()
+			s.Must("verify", "--full")
+			s.Must(verb)
+		})
+	}
+}
+
+// Every process restarts, so only what the control nodes saved can tell.
+func TestLossIsNoticedWithNoMigrationAndOneReplica(t *testing.T) {
+	for name, c := range map[string]struct {
+		role node.Role
+		lose func(*local.Node) error
+	}{
+		"old target": {node.Target, site.Restore}, "empty target": {node.Target, site.Wipe}, "old source": {node.SourcePrimary, site.Restore},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newStory(t, 1)
+			if c.role == node.Target {
+				s.Must("cutover")
+				s.Must("finish")
+			} else {
+				s.Must("abort")
+			}
+			nodes := s.liveNodes(c.role)
+			old := s.backUpAndWrite(nodes)
+			time.Sleep(marksSaved)
+			s.all(s.Nodes, (*local.Node).Kill)
+			s.all(nodes, c.lose)
+			s.all(s.Nodes, (*local.Node).Start)
+			s.refusesAll()
+			s.Must("accept-loss")
+			if strings.HasPrefix(name, "old") {
+				s.servesAgain(old)
+			}
+			s.Refused("no shard is known to have lost data", "accept-loss")
+		})
+	}
+}
