@@ -14,7 +14,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
@@ -36,16 +35,6 @@ const (
 	SourceStorage Role = "source-storage"
 	Target        Role = "target"
 )
-
-const (
-	gcPercent = 200
-	// ballastBytes are never touched, and so take no memory. They keep a node
-	// with a small heap and much garbage from collecting hundreds of times a second.
-	ballastBytes = 32 << 20
-)
-
-// memoryLimitBytes has the roles whose memory does not grow with their data.
-var memoryLimitBytes = map[Role]int64{Worker: 800 << 20, Gateway: 4 << 30}
 
 // Process is the settings that all roles share. All but Role may be empty.
 type Process struct {
@@ -116,18 +105,6 @@ func (p Process) openLog() error {
 // OpenLog opens a log file for appending.
 func OpenLog(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-}
-
-// tuneCollector gives way to GOGC and GOMEMLIMIT.
-func (p Process) tuneCollector() (ballast []byte) {
-	if limit, ok := memoryLimitBytes[p.Role]; ok && os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(limit)
-	}
-	if os.Getenv("GOGC") != "" {
-		return nil
-	}
-	debug.SetGCPercent(gcPercent)
-	return make([]byte, ballastBytes)
 }
 
 func debugHandler(network *transport.Network) http.Handler {
