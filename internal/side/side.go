@@ -128,7 +128,8 @@ type Lifecycle interface {
 	// Retire ends the migration on every shard and removes what it made. A
 	// live side is left open to the application. The other stays closed, under
 	// a Retired fence. No write of this migration counts afterwards. Retiring a
-	// side that is not in this migration does nothing.
+	// side that is not in this migration only sees that it never will be: a
+	// Prepare that is still on its way is refused.
 	Retire(ctx context.Context, live bool) error
 
 	// RetainedBytes is how much log the migration keeps from being removed.

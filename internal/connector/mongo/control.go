@@ -3,9 +3,15 @@ package mongo
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/side"
 )
+
+// noMigration is in a state that holds nothing but Past. No migration has this name.
+const noMigration = "-"
 
 // A finish drops the control collection, and then only the rows refuse a late
 // Prepare. So making the first state and dropping the last both name the
@@ -31,17 +37,55 @@ func (s *Side) createState(ctx context.Context, users []appUser) error {
 	if err := s.passes(ctx, s.contentProblems); err != nil {
 		return err
 	}
-	return s.insertState(ctx, id, users)
+	// Any Retire is then yet to come, and will find the collection.
+	if err := s.confirm(ctx); err != nil {
+		return err
+	}
+	var first state
+	if err := s.begin(&first, users); err != nil {
+		return err
+	}
+	return s.insertState(ctx, id, first)
 }
 
-func (s *Side) insertState(ctx context.Context, collection *bson.Binary, users []appUser) error {
+func (s *Side) confirm(ctx context.Context) error {
+	if s.config.Confirm == nil {
+		return nil
+	}
+	return s.config.Confirm(ctx)
+}
+
+// shutOut keeps a Prepare that is still on its way from recording the migration.
+// It leaves no trace in a database that no Prepare has reached.
+func (s *Side) shutOut(ctx context.Context) error {
+	v, err := s.view(ctx)
+	if err != nil {
+		return err
+	}
+	if v.Revision == 0 {
+		id, err := s.controlUUID(ctx)
+		if err != nil || id == nil {
+			return err
+		}
+		if err := s.insertState(ctx, id, state{Migration: noMigration, Step: side.Live, Ended: true}); err != nil {
+			return err
+		}
+	}
+	_, err = s.changeState(ctx, func(st *state) error {
+		if !st.Ended || st.Migration == s.config.Migration || slices.Contains(st.Past, s.config.Migration) {
+			return errOtherMigration
+		}
+		st.Past = append(st.Past, s.config.Migration)
+		return nil
+	})
+	return ignoringErr(err, errOtherMigration)
+}
+
+func (s *Side) insertState(ctx context.Context, collection *bson.Binary, st state) error {
 	first := struct {
 		ID    string `bson:"_id"`
 		State state  `bson:",inline"`
-	}{ID: stateID}
-	if err := s.begin(&first.State, users); err != nil {
-		return err
-	}
+	}{ID: stateID, State: st}
 	first.State.Format, first.State.Revision = formatVersion, 1+rand.Int64N(1<<62)
 	_, err := durably(ctx, s.db, doc("insert", s.control.Name(), "documents", bson.A{first}, "collectionUUID", collection))
 	return ignoring(err, codeDuplicateKey)

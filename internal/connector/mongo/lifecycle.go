@@ -36,9 +36,12 @@ func (s *Side) Prepare(ctx context.Context) error {
 		return err
 	}
 	if v.Revision == 0 {
-		if err := s.createState(ctx, users); err != nil {
-			return err
-		}
+		err = s.createState(ctx, users)
+	} else if v.Migration != s.config.Migration {
+		err = s.confirm(ctx)
+	}
+	if err != nil {
+		return err
 	}
 	st, err := s.changeState(ctx, func(st *state) error {
 		if st.Revision == 0 || st.Migration != s.config.Migration && st.Revision != v.Revision {
@@ -196,6 +199,9 @@ func (s *Side) strayRoles(ctx context.Context) ([]side.Problem, error) {
 
 // Retire ends the migration.
 func (s *Side) Retire(ctx context.Context, live bool) error {
+	if err := s.shutOut(ctx); err != nil {
+		return err
+	}
 	st, err := s.changeState(ctx, func(st *state) error {
 		if st.Revision == 0 || st.Migration != s.config.Migration {
 			return errOtherMigration

@@ -89,7 +89,7 @@ func finishLeavesNothing(t *testing.T, c *mongotest.Cluster) {
 
 	// These callers passed Check and then paused, each a step later.
 	f.require(f.side.createState(f.ctx, live.Users) != nil, "a late Prepare made a state")
-	f.require(f.side.insertState(f.ctx, control, live.Users) != nil, "a late Prepare stored its state")
+	f.require(f.side.insertState(f.ctx, control, state{Migration: f.side.config.Migration, Users: live.Users}) != nil, "a late Prepare stored its state")
 	f.require(f.side.enrol(f.ctx, &live.state, nil) != nil, "a late Prepare took the roles")
 	now, err := f.side.view(f.ctx)
 	f.require(err == nil && now.Revision == 0, "a state is stored (%v)", err)

@@ -104,14 +104,17 @@ func (c *conn) Rehearse(ctx context.Context) error {
 func (c *conn) Retire(ctx context.Context, live bool) error {
 	return tell(ctx, c, Call{Method: "Retire", Shard: AllShards}, func() error {
 		for index := range c.store.shards {
-			sh, err := c.prepared(index)
-			if err != nil {
+			sh := c.store.shards[index]
+			if !slices.Contains(sh.left, c.config.Migration) {
+				sh.left = append(sh.left, c.config.Migration)
+			}
+			if _, err := c.prepared(index); err != nil {
 				continue
 			}
 			for table := range sh.fenced {
 				sh.clear(table, Copy, isMarker)
 			}
-			sh.left, sh.migration, sh.trimmed = append(sh.left, sh.migration), "", sh.head()
+			sh.migration, sh.trimmed = "", sh.head()
 			clear(sh.cursors)
 			clear(sh.gates)
 			fence := side.Fence{Attempt: sh.fence.Attempt, Step: side.Retired}

@@ -20,7 +20,8 @@ import (
 type control struct {
 	Migration string     `json:"migration"`
 	Fence     side.Fence `json:"fence"`
-	// Ended holds each earlier migration's last fence: Live or Retired.
+	// Ended holds each earlier migration's last fence: Live or Retired. It is
+	// zero if the migration ended before the shard had joined it.
 	Ended map[string]side.Fence `json:"ended"`
 	// Epochs are the latest of the log, in order.
 	Epochs []epoch `json:"epochs,omitempty"`
@@ -105,7 +106,7 @@ func (c *control) migrated(name string) (*collection, error) {
 
 // admission returns the fence's answer to one caller's transactions.
 func (c *control) admission(migration string, knownAttempt uint64) func([]wire.Item) error {
-	if _, ended := c.Ended[migration]; migration != "" && !ended && !c.in(migration) {
+	if migration != "" && c.Ended[migration].Step == 0 && !c.in(migration) {
 		return func([]wire.Item) error { return side.ErrNotPrepared }
 	}
 	return func(txn []wire.Item) error {
@@ -191,6 +192,9 @@ func (u *update) declare(list []*pb.Collection) error {
 
 func (u *update) retire(migration string, live bool) error {
 	if !u.control.in(migration) {
+		if _, ended := u.control.Ended[migration]; !ended && migration != "" {
+			u.noteEnded(migration, side.Fence{}) // A Prepare may still be on its way.
+		}
 		return nil
 	}
 	last := side.Fence{Attempt: u.control.Fence.Attempt, Step: side.Live}
@@ -209,15 +213,20 @@ func (u *update) retire(migration string, live bool) error {
 		}
 	}
 	u.setCollections(closed)
-	u.changeControl(func(c *control) {
-		c.Migration, c.Fence, c.Ended = "", side.Fence{}, maps.Clone(c.Ended)
-		c.Ended[migration] = last
-	})
+	u.changeControl(func(c *control) { c.Migration, c.Fence = "", side.Fence{} })
+	u.noteEnded(migration, last)
 	for _, made := range []space{changeSpace, markSpace, cursorSpace} {
 		u.clear(made.all())
 	}
 	u.progress.Changes = changeLog{Start: u.progress.Applied}
 	return nil
+}
+
+func (u *update) noteEnded(migration string, last side.Fence) {
+	u.changeControl(func(c *control) {
+		c.Ended = maps.Clone(c.Ended)
+		c.Ended[migration] = last
+	})
 }
 
 func (u *update) moveFence(to side.Fence) error {

@@ -165,15 +165,18 @@ func (r *round) cover(control *rowpb.Control, tables []uint32) error {
 }
 
 func (r *round) retire(id string, live bool) {
-	if r.state.inMigration(id) != nil {
+	control := r.control()
+	if id == "" || slices.Contains(control.Finished, id) {
 		return
 	}
-	control := r.control()
-	if !live {
-		control.RetiredTables, control.RetiredAttempt = append(control.RetiredTables, control.Tables...), control.Fence.Attempt
-	}
+	// Even if the store is not in the migration, a Prepare may still be on its way.
 	control.Finished = append(control.Finished, id)
-	control.Migration, control.Tables, control.Fence = "", nil, nil
+	if control.Migration == id {
+		if !live {
+			control.RetiredTables, control.RetiredAttempt = append(control.RetiredTables, control.Tables...), control.Fence.Attempt
+		}
+		control.Migration, control.Tables, control.Fence = "", nil, nil
+	}
 	r.setControl(control)
 }
 
