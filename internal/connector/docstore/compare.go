@@ -3,6 +3,7 @@ package docstore
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
@@ -11,22 +12,25 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-// digestPageBytes of keys and digests end a shard's reply.
-const digestPageBytes = 512 << 10
+const (
+	// digestPageBytes of keys and digests end a shard's reply.
+	digestPageBytes = 512 << 10
+	comparesAtATime = 32
+)
 
 // Compare has every shard list its keys in the chunk's range, each with the
 // digest of its document, and merges the lists with the chunk.
 func (s *Side) Compare(ctx context.Context, t *record.Table, chunk side.Chunk, doubt func([]side.Entry, []record.Key) error) (int64, error) {
-	byShard := make([][]*side.Entry, len(s.groups))
-	for i := range chunk.Entries {
-		shard := s.shardOf(t, chunk.Entries[i].Key)
-		byShard[shard] = append(byShard[shard], &chunk.Entries[i])
-	}
+	mapped := s.table(t)
+	merges := s.expect(mapped, chunk.Entries)
+	// If all began at shard 0, the workers would ask the same few shards at a time.
+	first := rand.IntN(len(merges))
 	var keys atomic.Int64
-	err := inParallel(len(s.groups), maxFanOut, func(shard int) error {
-		m := merge{prover: prover{table: s.table(t)}, wanted: byShard[shard]}
+	err := inParallel(len(merges), comparesAtATime, func(i int) error {
+		shard := (first + i) % len(merges)
+		m := merges[shard]
 		defer func() { keys.Add(m.keys) }()
-		span := &pb.Span{Collection: m.table.collection, From: chunk.Covered.From, To: chunk.Covered.To}
+		span := &pb.Span{Collection: mapped.collection, From: chunk.Covered.From, To: chunk.Covered.To}
 		for more := true; more; {
 			reply, err := ask(ctx, s, shard, pb.ShardClient.Scan, &pb.ScanRequest{Span: span, MaxBytes: digestPageBytes, Digests: true})
 			if err == nil {
@@ -36,7 +40,7 @@ func (s *Side) Compare(ctx context.Context, t *record.Table, chunk side.Chunk, d
 				return err
 			}
 			if span.From, more = reply.Next, len(reply.Next) > 0; !more {
-				m.missing(len(m.wanted))
+				m.missing()
 			}
 			if len(m.unproven)+len(m.extra) == 0 {
 				continue
@@ -51,36 +55,57 @@ func (s *Side) Compare(ctx context.Context, t *record.Table, chunk side.Chunk, d
 	return keys.Load(), err
 }
 
+// expect works out what each shard should list. It takes the rows as they lie
+// in memory, which is much faster than a shard's at a time.
+func (s *Side) expect(t *table, entries []side.Entry) []merge {
+	merges, p := make([]merge, len(s.groups)), prover{table: t}
+	share := len(entries)/len(merges)*5/4 + 1
+	for i := range entries {
+		entry := &entries[i]
+		m := &merges[s.shardOf(t.Table, entry.Key)]
+		if m.wanted == nil {
+			m.wanted, m.expected = make([]*side.Entry, 0, share), make(record.Pack, 0, share*(len(entry.Key)+wire.DigestBytes+2))
+		}
+		m.wanted, m.expected = append(m.wanted, entry), m.expected.Append(entry.Key).Append(p.digest(entry.Row))
+	}
+	return merges
+}
+
 // merge walks one shard's part of a chunk beside the shard's own keys.
 type merge struct {
-	prover
-	wanted   []*side.Entry
+	wanted []*side.Entry
+	// expected has the key and the digest of each wanted entry.
+	expected record.Pack
 	keys     int64
 	unproven []side.Entry
 	extra    []record.Key
 }
 
-// missing passes the next n wanted entries, which the shard does not have.
-func (m *merge) missing(n int) {
-	for _, entry := range m.wanted[:n] {
+// missing passes the wanted entries that are left, which the shard does not have.
+func (m *merge) missing() {
+	for _, entry := range m.wanted {
 		m.unproven = append(m.unproven, *entry)
 	}
-	m.wanted = m.wanted[n:]
 }
 
 func (m *merge) stored(key, digest []byte) error {
 	m.keys++
-	for len(m.wanted) > 0 && bytes.Compare(m.wanted[0].Key, key) < 0 {
-		m.missing(1)
+	for len(m.wanted) > 0 {
+		wantedKey, wantedDigest, rest, err := m.expected.NextPair()
+		order := bytes.Compare(wantedKey, key)
+		if err != nil {
+			return err
+		} else if order > 0 {
+			break
+		}
+		if order < 0 || wantedDigest == nil || !bytes.Equal(wantedDigest, digest) {
+			m.unproven = append(m.unproven, *m.wanted[0])
+		}
+		if m.wanted, m.expected = m.wanted[1:], rest; order == 0 {
+			return nil
+		}
 	}
-	if len(m.wanted) == 0 || !bytes.Equal(m.wanted[0].Key, key) {
-		m.extra = append(m.extra, key)
-		return nil
-	}
-	if !bytes.Equal(m.digest(m.wanted[0].Row), digest) {
-		m.unproven = append(m.unproven, *m.wanted[0])
-	}
-	m.wanted = m.wanted[1:]
+	m.extra = append(m.extra, key)
 	return nil
 }
 

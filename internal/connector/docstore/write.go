@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ const (
 	// A load is cut into commands of this size, which replay and fence moves can get between.
 	loadPieceBytes    = 1 << 20
 	loadPiecesAtATime = 4
+	warmRows          = 16
 	minLoadPause      = 50 * time.Millisecond
 	maxLoadPause      = 2 * time.Second
 )
@@ -136,6 +138,9 @@ func (t *table) loadPieces(entries []side.Entry) ([]wire.Items, error) {
 	var rejected []side.Rejection
 	var document []byte
 	for i, entry := range entries {
+		if i%warmRows == 0 {
+			warm(entries[i:min(i+warmRows, len(entries))])
+		}
 		var err error
 		if document, err = t.appendDocument(document[:0], entry.Row); err != nil {
 			rejected = append(rejected, side.Rejection{Table: t.Table, Key: entry.Key, Reason: err.Error()})
@@ -153,4 +158,18 @@ func (t *table) loadPieces(entries []side.Entry) ([]wire.Items, error) {
 		return nil, &side.RejectedError{Rows: rejected}
 	}
 	return append(pieces, piece), nil
+}
+
+// warm has the processor fetch the starts of some rows all at once. One shard's
+// rows lie scattered over a chunk, so mapping would wait for each in turn.
+func warm(entries []side.Entry) {
+	const lineBytes, startBytes = 64, 512
+	var sum byte
+	for i := range entries {
+		row := entries[i].Row
+		for at := 0; at < min(len(row), startBytes); at += lineBytes {
+			sum += row[at]
+		}
+	}
+	runtime.KeepAlive(sum)
 }

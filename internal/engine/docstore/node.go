@@ -30,8 +30,10 @@ import (
 const (
 	upkeepInterval = 20 * time.Millisecond
 	// A command that comes after the loads in the log waits for at most so many bytes.
-	loadBytesInLog  = 12 << 20
+	loadBytesInLog  = 4 << 20
 	maxWaitingLoads = 128
+	// Loads add little to the memtables, so those are flushed once a restart would apply this much log again.
+	maxUnflushedLogBytes = 256 << 20
 )
 
 // Config describes one node.
@@ -60,6 +62,7 @@ type node struct {
 	loads        *semaphore.Weighted // holds the bytes of the loads in the log
 	waitingLoads atomic.Int32
 	busy         atomic.Bool
+	durable      atomic.Uint64
 }
 
 // Run serves until ctx ends, and then returns nil.
@@ -87,6 +90,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
+	n.state.KeepLoadsInLog(n.log.Locate)
 	return n.serve(ctx, listener)
 }
 
@@ -97,6 +101,8 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	group, running := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.log.Run(running) })
 	group.Go(func() error { return n.keepUp(running) })
+	group.Go(func() error { return n.boundLog(running) })
+	group.Go(func() error { return n.state.Reclaim(running, n.awaitRoom) })
 	group.Go(func() error {
 		defer context.AfterFunc(running, server.Stop)()
 		if err := server.Serve(listener); running.Err() == nil {
@@ -115,9 +121,32 @@ func (n *node) keepUp(ctx context.Context) error {
 			return err
 		}
 		n.log.Trim(upkeep.Durable)
+		n.durable.Store(upkeep.Durable)
 		n.busy.Store(upkeep.Busy)
 		if retry.Sleep(ctx, upkeepInterval) != nil {
 			return nil
 		}
 	}
+}
+
+// boundLog keeps the log that cannot be trimmed short.
+func (n *node) boundLog(ctx context.Context) error {
+	for retry.Sleep(ctx, 5*upkeepInterval) == nil {
+		if n.log.BytesAfter(n.durable.Load())-n.log.BytesAfter(n.log.Status().Applied) > maxUnflushedLogBytes {
+			if err := n.state.Flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// awaitRoom holds a bulk write while flushes or compactions are behind.
+func (n *node) awaitRoom(ctx context.Context) error {
+	for n.busy.Load() {
+		if err := retry.Sleep(ctx, upkeepInterval/4); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }

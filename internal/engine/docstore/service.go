@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/docstore/shard"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
-	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -79,13 +78,11 @@ func (n *node) admitLoad(ctx context.Context, bytes int64) error {
 	if err := n.loads.Acquire(ctx, bytes); err != nil {
 		return err
 	}
-	for n.busy.Load() {
-		if err := retry.Sleep(ctx, upkeepInterval/4); err != nil {
-			n.loads.Release(bytes)
-			return err
-		}
+	err := n.awaitRoom(ctx)
+	if err != nil {
+		n.loads.Release(bytes)
 	}
-	return nil
+	return err
 }
 
 // linearized answers once this replica holds every command committed so far.

@@ -134,11 +134,12 @@ func (c *control) obstacle(migration string) string {
 }
 
 // inTheWay reports whether a collection holds documents that a copy would destroy.
-func (c *control) inTheWay(r pebble.Reader, name string) (bool, error) {
+func (c *control) inTheWay(r source, name string) (bool, error) {
 	if declared := c.collections[name]; c.covers(declared) || declared != nil && declared.ClosedBy != nil {
 		return false, nil
 	}
-	return documentSpace.whole(name).occupied(r)
+	first, err := documentSpace.whole(name).documents(r, false, func([]byte, found) bool { return false })
+	return first != nil, err
 }
 
 func (u *update) changeControl(change func(*control)) {

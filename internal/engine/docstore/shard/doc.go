@@ -6,6 +6,14 @@
 // crash it holds the state as of some earlier command, and the raft log
 // supplies the rest.
 //
+// # Pages
+//
+// A load's documents stay where the raft log wrote them, in a file of package
+// pagefiles, and Pebble gets one key for each page of about 8 KiB. Whatever is
+// written later goes to Pebble, and hides the page's document. Where a document
+// lies is each replica's own business: it changes no answer, checksum or
+// snapshot, and Reclaim moves documents from pages to Pebble without a command.
+//
 // # Concurrency
 //
 // Whatever writes holds Shard.mu. Reads take a view, which is a Pebble
@@ -17,14 +25,15 @@
 // NAME is a collection's name and a zero byte. Numbers are big-endian.
 //
 //	c commit u64, last index u32   log bytes so far u64, first index u32, wire.Items; no items is a fence record
-//	d NAME key                     checksum u64 of key and document, BSON document
+//	d NAME key                     checksum u64 of key and document, BSON document; or nothing, which hides a page's document
 //	i                              the migration, its fence, the ended migrations and the log's epochs, as JSON
 //	k NAME                         docstorepb.Collection
 //	m NAME key                     nothing for a marker, or a stub: a patch for fields.Set
+//	p NAME last key                a page: file u64, offset u64, bytes u32, documents u32, xxh3 u64, first key
 //	s NAME                         tally
 //	u stream u32, lane u32         docstorepb.Cursor
 //	x NAME key                     nothing: a damaged document was overwritten, and is not yet mended
 //	z                              progress, which starts with the format's version
 //
-// A command in the raft log is that version as one byte, and a docstorepb.Command.
+// A command in the raft log is the version 1 as one byte, and a docstorepb.Command.
 package shard

@@ -3,8 +3,6 @@ package shard
 import (
 	"sync"
 	"time"
-
-	"github.com/tidemark/tidemark/internal/engine/lsm"
 )
 
 const (
@@ -19,12 +17,12 @@ type heldSnapshots struct {
 }
 
 type heldSnapshot struct {
-	*lsm.Snapshot
+	*moment
 	since time.Time
 }
 
 // hold keeps a snapshot, at the cost of the oldest if there are too many.
-func (h *heldSnapshots) hold(id uint64, snapshot *lsm.Snapshot) {
+func (h *heldSnapshots) hold(id uint64, snapshot *moment) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.byID == nil {
@@ -44,11 +42,11 @@ func (h *heldSnapshots) hold(id uint64, snapshot *lsm.Snapshot) {
 }
 
 // take returns nil if the snapshot is not held.
-func (h *heldSnapshots) take(id uint64) *lsm.Snapshot {
+func (h *heldSnapshots) take(id uint64) *moment {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	defer delete(h.byID, id)
-	return h.byID[id].Snapshot
+	return h.byID[id].moment
 }
 
 func (h *heldSnapshots) drop(id uint64) {

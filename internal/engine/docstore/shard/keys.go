@@ -14,7 +14,11 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	// pagedVersion is that of the stored state once it has held a page.
+	pagedVersion = 2
+)
 
 // space is the first byte of a key.
 type space byte
@@ -25,6 +29,7 @@ const (
 	migrationSpace  space = 'i'
 	collectionSpace space = 'k'
 	markSpace       space = 'm'
+	pageSpace       space = 'p'
 	tallySpace      space = 's'
 	cursorSpace     space = 'u'
 	damageSpace     space = 'x'
@@ -84,14 +89,6 @@ const checksumBytes = 8
 
 func checksum(storedKey, document []byte) uint64 {
 	return xxh3.HashSeed(document, xxh3.Hash(storedKey))
-}
-
-// cutValue takes a document's stored value apart.
-func cutValue(value []byte) (sum uint64, document []byte) {
-	if len(value) < checksumBytes {
-		return 0, []byte{}
-	}
-	return binary.BigEndian.Uint64(value), value[checksumBytes:]
 }
 
 // get returns a copy of a key's value, or nil if it has none.

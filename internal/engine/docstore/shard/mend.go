@@ -22,11 +22,10 @@ func (s *Shard) Accept(span *pb.Span) error {
 		if err != nil {
 			return nil, err
 		}
-		var found tally
-		_, walkErr := documentSpace.span(span).walk(v, true, func(key, value []byte) bool {
-			sum, document := cutValue(value)
-			found.Documents, found.Bytes, found.Sum = found.Documents+1, found.Bytes+int64(len(document)), found.Sum+sum
-			if sum != checksum(key, document) {
+		var counted tally
+		_, walkErr := documentSpace.span(span).documents(v, true, func(key []byte, f found) bool {
+			sum, sound := f.check(key)
+			if counted.add(sum, f.document); !sound {
 				err = s.commitLocally(func(u *update) error { return u.reseal(span.Collection, key) })
 			}
 			return err == nil
@@ -38,9 +37,9 @@ func (s *Shard) Accept(span *pb.Span) error {
 			u.clear(damageSpace.span(span))
 			// Writes since the view have kept the difference between the two tallies as it was.
 			if t := u.tally(span.Collection); isWhole(span) && t.Gate.Generation == kept.Gate.Generation {
-				t.Documents += found.Documents - kept.Documents
-				t.Bytes += found.Bytes - kept.Bytes
-				t.Sum += found.Sum - kept.Sum
+				t.Documents += counted.Documents - kept.Documents
+				t.Bytes += counted.Bytes - kept.Bytes
+				t.Sum += counted.Sum - kept.Sum
 			}
 			return nil
 		})
@@ -51,11 +50,10 @@ func (s *Shard) Accept(span *pb.Span) error {
 
 func (u *update) reseal(collection string, storedKey []byte) error {
 	value, err := get(u.shard.db, storedKey)
-	if value != nil {
-		old, document := cutValue(value)
-		sum := checksum(storedKey, document)
-		u.setDocument(storedKey, sum, document)
-		u.tally(collection).Sum += sum - old
+	if old := foundIn(value); old.document != nil {
+		sum := checksum(storedKey, old.document)
+		u.setDocument(storedKey, sum, old.document)
+		u.tally(collection).Sum += sum - old.sum
 	}
 	return err
 }
@@ -113,6 +111,9 @@ func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error 
 	if len(reply.Next) > 0 {
 		step.To = reply.Next
 	}
+	if err := s.dissolveAll(documentSpace.span(step)); err != nil {
+		return err
+	}
 	u := s.newUpdate(s.progress.Applied, 0)
 	u.clear(documentSpace.span(step))
 	u.clear(damageSpace.span(step))
@@ -120,8 +121,7 @@ func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error 
 	if !whole {
 		// The rest of the collection keeps its say in whether the sum is right.
 		_, err := documentSpace.span(step).walk(s.db, true, func(_, value []byte) bool {
-			sum, _ := cutValue(value)
-			t.Sum -= sum
+			t.Sum -= foundIn(value).sum
 			return true
 		})
 		u.note(err)
@@ -130,8 +130,8 @@ func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error 
 		var key, value []byte
 		key, value, rest, u.err = rest.NextPair()
 		u.set(documentSpace.key(step.Collection, key), value)
-		if sum, _ := cutValue(value); !whole {
-			t.Sum += sum
+		if !whole {
+			t.Sum += foundIn(value).sum
 		}
 	}
 	if whole && len(reply.Next) == 0 {
@@ -165,11 +165,11 @@ func (s *Shard) readHeld(request *pb.PinnedRequest) (*pb.PinnedReply, error) {
 	name := request.Span.GetCollection()
 	t, err := readTally(snapshot, name)
 	var entries record.Pack
-	next, walkErr := documentSpace.span(request.Span).walk(snapshot, true, func(key, value []byte) bool {
+	next, walkErr := documentSpace.span(request.Span).documents(snapshot, true, func(key []byte, f found) bool {
 		if len(entries) >= mendStepBytes {
 			return false
 		}
-		entries = entries.Append(ownKey(name, key)).Append(value)
+		entries = entries.Append(ownKey(name, key)).Append(f.appendValue(nil, key))
 		return true
 	})
 	return &pb.PinnedReply{

@@ -42,8 +42,11 @@ type Upkeep struct {
 }
 
 // Upkeep lets go of abandoned snapshots, and reports on the stored state. It
-// must not be called after Close.
+// fails once a page has been found damaged, and must not be called after Close.
 func (s *Shard) Upkeep() (Upkeep, error) {
+	if fault := s.db.fault.Load(); fault != nil {
+		return Upkeep{}, *fault
+	}
 	s.held.dropOlderThan(holdTime)
 	metrics := s.db.Metrics()
 	upkeep := Upkeep{Busy: metrics.MemTable.Size >= (maxMemTables-1)*memTableBytes || metrics.Levels[0].Sublevels >= busySublevels}
@@ -59,3 +62,6 @@ func (s *Shard) Upkeep() (Upkeep, error) {
 	upkeep.Durable = flushed.Applied
 	return upkeep, err
 }
+
+// Flush makes every command applied so far durable. It must not be called after Close.
+func (s *Shard) Flush() error { return s.db.Flush() }

@@ -13,8 +13,11 @@ import (
 	"github.com/tidemark/tidemark/internal/record"
 )
 
-// maxReplyBytes is where a reply of documents stops.
-const maxReplyBytes = 16 << 20
+const (
+	// maxReplyBytes is where a reply of documents stops.
+	maxReplyBytes   = 16 << 20
+	firstReplyBytes = 16 << 10
+)
 
 // ownKey returns a document's own key, or nil for nil.
 func ownKey(collection string, storedKey []byte) []byte {
@@ -26,12 +29,16 @@ func (s *Shard) Scan(request *pb.ScanRequest) (*pb.ScanReply, error) {
 	return read(s, func(v view) (*pb.ScanReply, error) {
 		name, limit := request.Span.GetCollection(), int(min(max(request.MaxBytes, 1), maxReplyBytes))
 		var entries record.Pack
-		next, err := documentSpace.span(request.Span).walk(v, !request.KeysOnly, func(key, value []byte) bool {
+		next, err := documentSpace.span(request.Span).documents(v, !request.KeysOnly, func(key []byte, f found) bool {
 			if len(entries) >= limit {
 				return false
 			}
+			var value []byte
 			if !request.KeysOnly {
-				_, value = cutValue(value)
+				value = f.document
+			}
+			if entries == nil {
+				entries = make(record.Pack, 0, min(limit, firstReplyBytes))
 			}
 			if request.Digests {
 				digest := wire.Digest(value)
@@ -52,17 +59,18 @@ func (s *Shard) Lookup(request *pb.LookupRequest) (*pb.LookupReply, error) {
 		if err != nil {
 			return nil, err
 		}
-		finder := v.NewFinder()
-		defer finder.Close()
-		finder.Run = len(items) >= lsm.RunKeys && slices.IsSortedFunc(items, wire.CompareItems) && bytes.Equal(items[0].Collection, items[len(items)-1].Collection)
+		finder := newFinder(v)
+		defer finder.close()
+		finder.written.Run = len(items) >= lsm.RunKeys && slices.IsSortedFunc(items, wire.CompareItems) && bytes.Equal(items[0].Collection, items[len(items)-1].Collection)
 		var documents record.Pack
-		var storedKey, document []byte
+		var storedKey []byte
 		for i := 0; i < len(items) && len(documents) < maxReplyBytes; i++ {
 			storedKey = appendKey(storedKey[:0], documentSpace, items[i].Collection, items[i].Key)
-			if _, document, err = findDocument(finder, storedKey); err != nil {
+			f, err := finder.find(storedKey)
+			if err != nil {
 				return nil, err
 			}
-			documents = documents.Append(answer(document, items[i].Body, request.KeysOnly))
+			documents = documents.Append(answer(f.document, items[i].Body, request.KeysOnly))
 		}
 		return &pb.LookupReply{Documents: documents, Index: v.progress.Applied}, nil
 	})

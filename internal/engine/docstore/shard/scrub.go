@@ -65,13 +65,13 @@ func (s *Shard) scrubCollection(place *scrubPlace, limit int64, reply *pb.ScrubR
 	}
 	span := &pb.Span{Collection: name, From: place.Next}
 	var damaged [][]byte
-	next, err := documentSpace.span(span).walk(snapshot, true, func(key, value []byte) bool {
+	next, err := documentSpace.span(span).documents(snapshot, true, func(key []byte, f found) bool {
 		if reply.Bytes >= limit {
 			return false
 		}
-		sum, document := cutValue(value)
-		place.Sum, reply.Bytes = place.Sum+sum, reply.Bytes+int64(len(key)+len(value))
-		if sum != checksum(key, document) && len(damaged) <= maxDamagedKeys {
+		sum, sound := f.check(key)
+		place.Sum, reply.Bytes = place.Sum+sum, reply.Bytes+int64(len(key)+checksumBytes+len(f.document))
+		if !sound && len(damaged) <= maxDamagedKeys {
 			damaged = append(damaged, slices.Clone(ownKey(name, key)))
 		}
 		return true
@@ -123,7 +123,7 @@ func (s *Shard) Corrupt(tamper *pb.Tamper) error {
 				return err
 			}
 			if slot.document == nil {
-				u.note(u.batch.Delete(slot.storedKey, nil))
+				u.removeDocument(slot)
 			} else {
 				u.setDocument(slot.storedKey, slot.oldSum, slot.document)
 			}

@@ -7,11 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
-
+	"github.com/tidemark/tidemark/internal/chansync"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
-	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -28,8 +26,8 @@ type progress struct {
 }
 
 func decodeProgress(value []byte) (p progress, err error) {
-	if len(value) > 0 && value[0] != formatVersion {
-		return p, fmt.Errorf("the shard's data has format version %d, and this program reads only version %d", value[0], formatVersion)
+	if len(value) > 0 && value[0] != formatVersion && value[0] != pagedVersion {
+		return p, fmt.Errorf("the shard's data has format version %d, and this program reads only versions %d and %d", value[0], formatVersion, pagedVersion)
 	}
 	_, err = binary.Decode(value, binary.BigEndian, &p)
 	return p, err
@@ -38,7 +36,7 @@ func decodeProgress(value []byte) (p progress, err error) {
 // Shard is one replica's state. It is a raftlog.Machine.
 type Shard struct {
 	place            Place
-	db               *lsm.DB
+	db               *store
 	maxRetainedBytes uint64
 
 	mu       sync.Mutex
@@ -52,6 +50,11 @@ type Shard struct {
 	// views is held for reading by each view, so that Close can wait for them.
 	views sync.RWMutex
 
+	// locate is set under mu. wiped wakes Reclaim.
+	locate       func(index uint64) (raftlog.Location, error)
+	wiped        chansync.Signal
+	warnUnlinked sync.Once
+
 	held heldSnapshots
 	// pinned holds, by id, what to do under mu when a Pin is applied.
 	pinned sync.Map
@@ -59,16 +62,24 @@ type Shard struct {
 
 // Open opens or creates a replica's state.
 func Open(dir string, place Place) (*Shard, error) {
-	db, err := lsm.Open(dir, pebbleOptions(), byte(documentSpace))
+	db, err := openStore(dir)
 	if err != nil {
 		return nil, err
 	}
-	s := &Shard{place: place, db: db, maxRetainedBytes: MaxRetainedBytes}
+	s := &Shard{place: place, db: db, maxRetainedBytes: MaxRetainedBytes, wiped: chansync.NewSignal()}
 	s.advanced.Store(new(make(chan struct{})))
 	if err := s.reload(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return s, nil
+}
+
+// KeepLoadsInLog tells the shard where its commands lie on disk, so that it
+// need not write loaded documents again.
+func (s *Shard) KeepLoadsInLog(locate func(index uint64) (raftlog.Location, error)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.locate = locate
 }
 
 // reload reads everything that is kept in memory.
@@ -108,11 +119,6 @@ func (s *Shard) Applied() uint64 {
 	return s.progress.Applied
 }
 
-// Encode returns a command as it stands in the log.
-func Encode(command *pb.Command) ([]byte, error) {
-	return proto.MarshalOptions{}.MarshalAppend([]byte{formatVersion}, command)
-}
-
 // Lead does nothing: the leader runs commands as every replica does.
 func (s *Shard) Lead(uint64) {}
 
@@ -147,12 +153,9 @@ func (u *update) run(term uint64, data []byte) error {
 		u.enterEpoch(term)
 		return nil
 	}
-	if data[0] != formatVersion {
-		return fmt.Errorf("it has format version %d, and this program reads only version %d", data[0], formatVersion)
-	}
-	var command pb.Command
-	if err := proto.Unmarshal(data[1:], &command); err != nil {
-		return fmt.Errorf("%w: %w", side.ErrInvalid, err)
+	command, itemsAt, err := decode(data)
+	if err != nil {
+		return err
 	}
 	u.enterEpoch(command.Epoch)
 	switch kind := command.Kind.(type) {
@@ -168,10 +171,10 @@ func (u *update) run(term uint64, data []byte) error {
 		u.shard.pin(kind.Pin)
 		return nil
 	}
-	return u.runInMigration(&command)
+	return u.runInMigration(command, itemsAt)
 }
 
-func (u *update) runInMigration(command *pb.Command) error {
+func (u *update) runInMigration(command *pb.Command, itemsAt int) error {
 	if err := u.control.require(command.Migration); err != nil {
 		return err
 	}
@@ -187,7 +190,7 @@ func (u *update) runInMigration(command *pb.Command) error {
 	case *pb.Command_Apply:
 		return u.replay(kind.Apply)
 	case *pb.Command_Load:
-		return u.load(kind.Load)
+		return u.load(kind.Load, itemsAt)
 	case *pb.Command_MoveGates:
 		return u.moveGates(kind.MoveGates)
 	}
@@ -196,7 +199,7 @@ func (u *update) runInMigration(command *pb.Command) error {
 
 // view is the shard as one command left it.
 type view struct {
-	*lsm.Snapshot
+	*moment
 	control  *control
 	progress progress
 }
@@ -212,7 +215,7 @@ func read[T any](s *Shard, use func(view) (T, error)) (result T, err error) {
 		}
 		// If the control state is the same on both sides of the snapshot, then no
 		// document in it was written under a later fence.
-		if v.Snapshot = s.db.NewSnapshot(); s.control.Load() != v.control {
+		if v.moment = s.db.NewSnapshot(); s.control.Load() != v.control {
 			_ = v.Close()
 			continue
 		}

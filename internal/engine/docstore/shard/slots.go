@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/engine/docstore/fields"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
-	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -25,11 +24,14 @@ type slot struct {
 	declared   *collection // nil if the collection is not declared
 	storedKey  []byte
 	needsBody  bool
+	deletes    bool
 
 	// What was stored before the command.
 	existed, damaged bool
 	oldSum           uint64
 	oldBytes         int
+	// paged says that a page has the key, hidden or not. It is exact only if deletes is set.
+	paged bool
 
 	// document is what the key now holds, or nil. Until the key is written, it
 	// is only empty unless needsBody is set.
@@ -65,7 +67,7 @@ func checkDocument(document []byte) error {
 }
 
 // newWorkspace reads every key that the items touch, once and in key order.
-func newWorkspace(r lsm.Source, c *control, packed wire.Items) (*workspace, error) {
+func newWorkspace(r source, c *control, packed wire.Items) (*workspace, error) {
 	items, err := decodeItems(packed)
 	if err != nil {
 		return nil, err
@@ -92,13 +94,14 @@ func newWorkspace(r lsm.Source, c *control, packed wire.Items) (*workspace, erro
 		}
 		s := &w.slots[len(w.slots)-1]
 		s.needsBody = s.needsBody || item.Kind != wire.Put && item.Kind != wire.Insert && item.Kind != wire.Delete
+		s.deletes = s.deletes || item.Kind == wire.Delete
 		w.slotOf[i] = s
 	}
 	return w, fetchAll(r, w.slots)
 }
 
 // fetchAll overlaps the reads of a large batch, which may each wait for the disk.
-func fetchAll(r lsm.Source, slots []slot) error {
+func fetchAll(r source, slots []slot) error {
 	if len(slots) <= keysPerFetcher {
 		return fetch(r, slots)
 	}
@@ -109,33 +112,30 @@ func fetchAll(r lsm.Source, slots []slot) error {
 	return group.Wait()
 }
 
-func fetch(r lsm.Source, slots []slot) (err error) {
-	finder := r.NewFinder()
-	for i := range slots {
-		s := &slots[i]
-		var document []byte
-		if s.oldSum, document, err = findDocument(finder, s.storedKey); err != nil {
-			break
-		} else if document == nil {
-			continue
-		}
-		s.existed, s.oldBytes, s.document = true, len(document), []byte{}
-		s.damaged = s.oldSum != checksum(s.storedKey, document)
-		if s.needsBody {
-			s.document = bytes.Clone(document)
-		}
+func fetch(r source, slots []slot) (err error) {
+	finder := newFinder(r)
+	finder.written.Quick = true
+	for i := 0; i < len(slots) && err == nil; i++ {
+		err = slots[i].fetch(finder)
 	}
-	return errors.Join(err, finder.Close())
+	return errors.Join(err, finder.close())
 }
 
-// findDocument returns nil for no document. The document lasts until the finder is used again.
-func findDocument(finder *lsm.Finder, storedKey []byte) (sum uint64, document []byte, err error) {
-	value, found, err := finder.Find(storedKey)
-	if !found {
-		return 0, nil, err
+func (s *slot) fetch(finder *finder) error {
+	old, err := finder.find(s.storedKey)
+	if old.document != nil {
+		sum, sound := old.check(s.storedKey)
+		s.existed, s.damaged, s.oldSum, s.oldBytes, s.document = true, !sound, sum, len(old.document), []byte{}
+		if s.needsBody {
+			s.document = bytes.Clone(old.document)
+		}
 	}
-	sum, document = cutValue(value)
-	return sum, document, nil
+	if s.paged = old.paged; s.deletes && !s.paged && err == nil {
+		var hidden []byte
+		hidden, err = finder.loaded.find(s.storedKey)
+		s.paged = hidden != nil
+	}
+	return err
 }
 
 // store writes the keys that have changed.
@@ -156,7 +156,7 @@ func (u *update) store(w *workspace) {
 		if s.document != nil {
 			u.addDocument(t, s.storedKey, s.document)
 		} else if s.existed {
-			u.note(u.batch.Delete(s.storedKey, nil))
+			u.removeDocument(s)
 		}
 	}
 }

@@ -17,33 +17,41 @@ const (
 	maxStoredBytes    = 2 * raftlog.MaxEntryBytes
 )
 
-var everything = bounds{[]byte{0}, lsm.End}
-
 // snapshot writes the format's version, then each key and value in order, each
-// after its length as a uvarint, and last an empty key.
-type snapshot struct{ *lsm.Snapshot }
+// after its length as a uvarint, and last an empty key. It has no pages: their
+// documents are written as if Pebble held them.
+type snapshot struct{ *moment }
 
 // Snapshot captures the whole state, checksums and sums included, so that a
 // replica made from a damaged one knows of the damage too.
 func (s *Shard) Snapshot() (raftlog.Snapshot, error) { return snapshot{s.db.NewSnapshot()}, nil }
 
 func (s snapshot) Write(w io.Writer) error {
-	buffer := []byte{formatVersion}
-	var err error
-	_, walkErr := everything.walk(s, true, func(key, value []byte) bool {
-		for _, b := range [...][]byte{key, value} {
-			buffer = append(binary.AppendUvarint(buffer, uint64(len(b))), b...)
+	out := bufio.NewWriterSize(w, 1<<20)
+	err := out.WriteByte(formatVersion)
+	write := func(key, value []byte) bool {
+		if space(key[0]) == progressSpace {
+			value = append([]byte{formatVersion}, value[1:]...)
 		}
-		if len(buffer) >= 1<<20 {
-			_, err = w.Write(buffer)
-			buffer = buffer[:0]
+		for _, b := range [...][]byte{key, value} {
+			_, _ = out.Write(binary.AppendUvarint(out.AvailableBuffer(), uint64(len(b)))) // the next call repeats its error
+			_, err = out.Write(b)
 		}
 		return err == nil
-	})
-	if err = errors.Join(err, walkErr); err == nil {
-		_, err = w.Write(append(buffer, 0))
 	}
-	return err
+	var value []byte
+	documents, pages := documentSpace.all(), pageSpace.all()
+	_, before := bounds{[]byte{0}, documents.lower}.walk(s, true, write)
+	_, within := documents.documents(s, true, func(key []byte, f found) bool {
+		value = f.appendValue(value[:0], key)
+		return write(key, value)
+	})
+	_, between := bounds{documents.upper, pages.lower}.walk(s, true, write)
+	_, after := bounds{pages.upper, lsm.End}.walk(s, true, write)
+	if err = errors.Join(err, before, within, between, after); err != nil {
+		return err
+	}
+	return errors.Join(out.WriteByte(0), out.Flush())
 }
 
 // Restore replaces the whole state. Progress is the last key, so a restore that
@@ -70,6 +78,7 @@ func (s *Shard) Restore(index uint64, r io.Reader) error {
 	if err := errors.Join(s.db.Flush(), s.reload()); err != nil {
 		return err
 	}
+	s.wiped.Raise()
 	if s.progress.Applied != index {
 		return fmt.Errorf("the snapshot for command %d holds the state at command %d", index, s.progress.Applied)
 	}

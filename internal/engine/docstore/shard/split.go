@@ -18,8 +18,17 @@ const (
 // Split returns rising keys that cut a span into about so many parts of like size.
 func (s *Shard) Split(request *pb.SplitRequest) (*pb.SplitReply, error) {
 	return read(s, func(v view) (*pb.SplitReply, error) {
-		span := documentSpace.span(request.Span)
-		samples, whole, err := sampleKeys(v, span)
+		// Many pages stand for the span well enough, and need not be read.
+		span := pageSpace.span(request.Span)
+		samples, whole, err := sampleKeys(func(visit func([]byte) bool) ([]byte, error) {
+			return span.walk(v, false, func(key, _ []byte) bool { return visit(key) })
+		})
+		if err == nil && len(samples) < maxSamples/4 {
+			span = documentSpace.span(request.Span)
+			samples, whole, err = sampleKeys(func(visit func([]byte) bool) ([]byte, error) {
+				return span.documents(v, false, func(key []byte, _ found) bool { return visit(key) })
+			})
+		}
 		if err == nil && !whole {
 			var edges [][]byte
 			if edges, err = s.fileEdges(span); len(edges) > int(request.Parts) {
@@ -35,11 +44,11 @@ func (s *Shard) Split(request *pb.SplitRequest) (*pb.SplitReply, error) {
 	})
 }
 
-// sampleKeys returns evenly spaced keys from the start of a span, and whether
+// sampleKeys returns evenly spaced keys from the start of a walk, and whether
 // they reach its end.
-func sampleKeys(r pebble.Reader, span bounds) (samples [][]byte, whole bool, err error) {
+func sampleKeys(walk func(visit func(key []byte) bool) (stoppedAt []byte, err error)) (samples [][]byte, whole bool, err error) {
 	seen, stride := 0, 1
-	stoppedAt, err := span.walk(r, false, func(key, _ []byte) bool {
+	stoppedAt, err := walk(func(key []byte) bool {
 		if len(samples) == maxSamples {
 			for i := range maxSamples / 2 {
 				samples[i] = samples[2*i]

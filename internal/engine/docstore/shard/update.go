@@ -82,6 +82,10 @@ func (u *update) setDocument(storedKey []byte, sum uint64, document []byte) {
 func (u *update) addDocument(t *tally, storedKey, document []byte) {
 	sum := checksum(storedKey, document)
 	u.setDocument(storedKey, sum, document)
+	t.add(sum, document)
+}
+
+func (t *tally) add(sum uint64, document []byte) {
 	t.Documents, t.Bytes, t.Sum = t.Documents+1, t.Bytes+int64(len(document)), t.Sum+sum
 }
 

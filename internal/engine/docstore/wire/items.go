@@ -66,19 +66,30 @@ func (s Items) Append(item Item) Items {
 	return Items(record.Pack(append(s, head)).Append(item.Collection).Append(item.Key).Append(item.Body))
 }
 
+// Next returns the first item, which points into s, and the rest.
+func (s Items) Next() (item Item, rest Items, err error) {
+	if len(s) == 0 {
+		return item, nil, record.ErrMalformed
+	}
+	item.Kind, item.Joined = Kind(s[0]&^joinedBit), s[0]&joinedBit != 0
+	var after record.Pack
+	if item.Collection, after, err = record.Pack(s[1:]).Next(); err == nil {
+		item.Key, item.Body, after, err = after.NextPair()
+	}
+	if err != nil || item.Kind >= kinds || len(item.Key) == 0 {
+		return Item{}, nil, record.ErrMalformed
+	}
+	return item, Items(after), nil
+}
+
 // Decode appends every item to dst. They point into s.
 func (s Items) Decode(dst []Item) ([]Item, error) {
 	for len(s) > 0 {
-		item := Item{Kind: Kind(s[0] &^ joinedBit), Joined: s[0]&joinedBit != 0}
-		var rest record.Pack
-		var err error
-		if item.Collection, rest, err = record.Pack(s[1:]).Next(); err == nil {
-			item.Key, item.Body, rest, err = rest.NextPair()
+		item, rest, err := s.Next()
+		if err != nil {
+			return nil, fmt.Errorf("%w: item %d", err, len(dst))
 		}
-		if err != nil || item.Kind >= kinds || len(item.Key) == 0 {
-			return nil, fmt.Errorf("%w: item %d", record.ErrMalformed, len(dst))
-		}
-		dst, s = append(dst, item), Items(rest)
+		dst, s = append(dst, item), rest
 	}
 	return dst, nil
 }

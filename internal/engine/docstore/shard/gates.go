@@ -1,0 +1,42 @@
+package shard
+
+import (
+	"fmt"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+func (u *update) moveGates(move *pb.MoveGates) error {
+	if err := u.control.requireStandby(); err != nil {
+		return err
+	}
+	if move.Step < uint32(side.GateWiped) || move.Step > uint32(side.GateClean) {
+		return fmt.Errorf("%w: a gate has no step %d", side.ErrInvalid, move.Step)
+	}
+	to := side.Gate{Generation: move.Generation, Step: side.GateStep(move.Step)}
+	for _, name := range move.Collections {
+		if _, err := u.control.migrated(name); err != nil {
+			return err
+		}
+		t := u.tally(name)
+		switch {
+		case t.Gate.Compare(to) >= 0:
+			continue
+		case to.Step == side.GateWiped:
+			if t.Documents > 0 {
+				u.shard.wiped.Raise()
+			}
+			*t = tally{}
+			for _, wiped := range []space{documentSpace, pageSpace, markSpace, damageSpace} {
+				u.clear(wiped.whole(name))
+			}
+		case t.Gate != side.Gate{Generation: to.Generation, Step: to.Step - 1}:
+			return fmt.Errorf("collection %q: %w", name, side.ErrLostData)
+		case to.Step == side.GateClean:
+			u.clear(markSpace.whole(name))
+		}
+		t.Gate = to
+	}
+	return nil
+}

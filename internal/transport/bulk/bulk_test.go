@@ -1,0 +1,63 @@
+package bulk_test
+
+import (
+	"bytes"
+	"testing"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/transport/bulk"
+)
+
+var large = bytes.Repeat([]byte("0123456789"), 5000)
+
+var commands = []*pb.Command{
+	{},
+	{Migration: "m", Kind: &pb.Command_Load{Load: &pb.Load{}}},
+	{Migration: "m", Kind: &pb.Command_Load{Load: &pb.Load{Collection: "c", Generation: 3, Items: large}}},
+	{Migration: "m", Kind: &pb.Command_Apply{Apply: &pb.Apply{Items: large}}},
+}
+
+func TestEitherEndMayUseTheOrdinaryCodec(t *testing.T) {
+	for i, want := range commands {
+		sent, err := bulk.Codec().Marshal(want)
+		got := new(pb.Command)
+		if err != nil || proto.Unmarshal(sent.Materialize(), got) != nil || !proto.Equal(got, want) {
+			t.Errorf("command %d changed on its way out: %v", i, err)
+		}
+		plain, _ := proto.Marshal(want)
+		parts := mem.BufferSlice{mem.SliceBuffer(plain[:len(plain)/2]), mem.SliceBuffer(plain[len(plain)/2:])}
+		if err := bulk.Codec().Unmarshal(parts, got); err != nil || !proto.Equal(got, want) {
+			t.Errorf("command %d changed on its way in: %v", i, err)
+		}
+	}
+}
+
+func TestTheFieldIsNotCopied(t *testing.T) {
+	head, content, err := bulk.Marshal(commands[2])
+	if err != nil || &content[0] != &large[0] {
+		t.Fatalf("it was copied on its way out: %v", err)
+	}
+	data, got := append(head, content...), new(pb.Command)
+	if shared, err := bulk.Unmarshal(data, got); err != nil || !shared || &got.GetLoad().Items[0] != &data[len(head)] {
+		t.Errorf("it was copied on its way in: %v", err)
+	}
+}
+
+func FuzzUnmarshalAgreesWithProtobuf(f *testing.F) {
+	for _, command := range commands {
+		data, _ := proto.Marshal(command)
+		f.Add(data)
+		f.Add(data[:len(data)/2])
+		f.Add(bytes.Repeat(data, 2))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		got, want := new(pb.Command), new(pb.Command)
+		_, err := bulk.Unmarshal(data, got)
+		if wantErr := proto.Unmarshal(data, want); (err == nil) != (wantErr == nil) || err == nil && !proto.Equal(got, want) {
+			t.Errorf("got %v, %v; want %v, %v", got, err, want, wantErr)
+		}
+	})
+}
