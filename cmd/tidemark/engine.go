@@ -11,22 +11,29 @@ import (
 )
 
 func engineCommand() *cobra.Command {
-	return group("engine", "Look inside a built-in engine, past the gateway and the fence", dumpCommand(), tamperCommand())
+	return group("engine", "Look inside a built-in engine, past the gateway and the fence", replicasCommand(), dumpCommand(), tamperCommand())
 }
 
-func engineVerb(use, help string, table *string, do func(cmd *cobra.Command, network *transport.Network, url string) error) *cobra.Command {
+type engineAction = func(cmd *cobra.Command, network *transport.Network, url string) error
+
+func engineVerb(use, help string, do engineAction) *cobra.Command {
 	var url string
 	command := leaf(use, help, func(cmd *cobra.Command) error {
 		return withNetwork(cmd, func(network *transport.Network) error { return do(cmd, network, url) })
 	})
 	command.Flags().StringVar(&url, "url", "", "the engine: source or target in cluster.json")
+	return require(command, "url")
+}
+
+func tableVerb(use, help string, table *string, do engineAction) *cobra.Command {
+	command := engineVerb(use, help, do)
 	command.Flags().StringVar(table, "table", "", "the table")
-	return require(command, "url", "table")
+	return require(command, "table")
 }
 
 func dumpCommand() *cobra.Command {
 	var table string
-	return engineVerb("dump --url URL --table TABLE", "Print one side's own rows or documents as JSON lines.", &table,
+	return tableVerb("dump --url URL --table TABLE", "Print one side's own rows or documents as JSON lines.", &table,
 		func(cmd *cobra.Command, network *transport.Network, url string) error {
 			out := bufio.NewWriter(cmd.OutOrStdout())
 			return cmp.Or(connector.Dump(cmd.Context(), network, url, table, out), out.Flush())
@@ -35,7 +42,7 @@ func dumpCommand() *cobra.Command {
 
 func tamperCommand() *cobra.Command {
 	var t connector.Tampering
-	command := engineVerb("tamper --url URL --table TABLE --key JSON (--set JSON | --delete)", `Make drift, for a drill.
+	command := tableVerb("tamper --url URL --table TABLE --key JSON (--set JSON | --delete)", `Make drift, for a drill.
 
 Only nodes that were started with --allow-tamper accept it.`, &t.Table,
 		func(cmd *cobra.Command, network *transport.Network, url string) error {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
@@ -159,5 +160,29 @@ func TestLiveSideThatLosesEveryDiskOfAGroupHalts(t *testing.T) {
 				t.Errorf("the only copy changed, from\n%s\nto\n%s", saved, now)
 			}
 		})
+	}
+}
+
+func TestRollingRestartWaitsForEachReplica(t *testing.T) {
+	s := newStory(t, site.Replicas)
+	s.Must("cutover")
+	for role, url := range map[node.Role]string{node.Target: s.Target, node.SourcePrimary: s.Source, node.SourceStorage: s.Source} {
+		for i, n := range s.Role(role)[:site.Replicas] {
+			s.ok(n.Wipe())
+			if i == 0 {
+				output, code := s.Run("engine", "replicas", "--url", url, "--wait", "2s")
+				if code != 1 || regexp.MustCompile(n.Address+" +caught up").MatchString(output) {
+					t.Fatalf("with %s down, engine replicas exits %d:\n%s", n.Name, code, output)
+				}
+			}
+			s.write()
+			s.ok(n.Start())
+			s.Must("engine", "replicas", "--url", url, "--wait", "1m")
+		}
+	}
+	// Every disk of three groups has been replaced.
+	s.Must("verify", "--full")
+	if silent := s.read(); silent > 0 {
+		t.Errorf("%d accounts cannot be read", silent)
 	}
 }

@@ -191,10 +191,13 @@ func (l *Log) Status() Status {
 	defer l.mu.Unlock()
 	return Status{
 		Term: l.term, Leader: l.leader, Leading: l.leadTerm != 0,
-		Recovering: l.floor == nil || l.store.Last().Before(*l.floor),
+		Recovering: l.recovering(),
 		First:      l.store.Base().Index + 1, Committed: l.committed, Applied: l.applied,
 	}
 }
+
+// recovering is Status.Recovering. The caller holds mu.
+func (l *Log) recovering() bool { return l.floor == nil || l.store.Last().Before(*l.floor) }
 
 // announce wakes those in await. The caller holds mu.
 func (l *Log) announce() {

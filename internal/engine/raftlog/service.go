@@ -28,7 +28,7 @@ func (s *service) Describe(context.Context, *raftlogpb.DescribeRequest) (*raftlo
 	defer l.mu.Unlock()
 	last := l.store.Last()
 	d := &raftlogpb.Description{
-		Term: l.term, Leading: l.elected != 0, LastTerm: last.Term, LastIndex: last.Index,
+		Term: l.term, Leading: l.elected != 0, LastTerm: last.Term, LastIndex: last.Index, Recovering: l.recovering(),
 		Boots: make([]uint64, len(l.config.Peers)),
 	}
 	for _, p := range l.peers {

@@ -111,7 +111,9 @@ type Description struct {
 	LastTerm  uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// For each replica, the only run whose messages count here.
-	Boots         []uint64 `protobuf:"varint,5,rep,packed,name=boots,proto3" json:"boots,omitempty"`
+	Boots []uint64 `protobuf:"varint,5,rep,packed,name=boots,proto3" json:"boots,omitempty"`
+	// The replica has started, and does not yet vote for itself.
+	Recovering    bool `protobuf:"varint,6,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *Description) GetBoots() []uint64 {
 		return x.Boots
 	}
 	return nil
+}
+
+func (x *Description) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
+	}
+	return false
 }
 
 // A snapshot is one part with the base, parts with the retained entries up to
@@ -349,14 +358,17 @@ const file_raftlog_proto_rawDesc = "" +
 	"raft.proto\"\x1b\n" +
 	"\x05Hello\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x04R\x04boot\"\x11\n" +
-	"\x0fDescribeRequest\"\x8d\x01\n" +
+	"\x0fDescribeRequest\"\xad\x01\n" +
 	"\vDescription\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x14\n" +
-	"\x05boots\x18\x05 \x03(\x04R\x05boots\"\xa5\x01\n" +
+	"\x05boots\x18\x05 \x03(\x04R\x05boots\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\x06 \x01(\bR\n" +
+	"recovering\"\xa5\x01\n" +
 	"\fSnapshotPart\x12\x1b\n" +
 	"\tbase_term\x18\x01 \x01(\x04R\bbaseTerm\x12\x1d\n" +
 	"\n" +

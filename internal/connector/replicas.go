@@ -1,0 +1,60 @@
+package connector
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/connector/docstore"
+	"github.com/tidemark/tidemark/internal/connector/rowstore"
+	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/transport"
+)
+
+// Replica is one node of a built-in engine.
+type Replica struct {
+	Group   string `json:"group"`
+	Address string `json:"address"`
+	Leading bool   `json:"leading"`
+	// CaughtUp says that it holds all that was committed before the call, and Problem why not.
+	CaughtUp bool   `json:"caught_up"`
+	Problem  string `json:"problem,omitempty"`
+}
+
+// Replicas describes every node of a built-in engine, once all have caught up or patience has passed.
+func Replicas(ctx context.Context, network *transport.Network, url string, patience time.Duration) (replicas []Replica, err error) {
+	add := func(group string, standings []raftlog.Standing) {
+		for _, s := range standings {
+			replica := Replica{Group: group, Address: s.Address, Leading: s.Leading, CaughtUp: s.Behind == nil}
+			if s.Behind != nil {
+				replica.Problem = s.Behind.Error()
+			}
+			replicas = append(replicas, replica)
+		}
+	}
+	if schemeOf(url) != docstore.Scheme {
+		err = withRowStore(ctx, network, url, func(store *rowstore.Store) error {
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			primary, storage := store.Standings(ctx)
+			add("primary", primary)
+			for group, standings := range storage {
+				add(fmt.Sprint("storage ", group), standings)
+			}
+			return nil
+		})
+		return replicas, err
+	}
+	store, err := docstore.Open(ctx, network, side.Config{URL: url})
+	if err != nil {
+		return nil, err
+	}
+	defer store.Close()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for shard, standings := range store.Standings(ctx) {
+		add(fmt.Sprint("shard ", shard), standings)
+	}
+	return replicas, nil
+}
