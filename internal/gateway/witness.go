@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
@@ -19,8 +18,7 @@ func (g *gateway) testify(ctx context.Context) {
 		heard, err := api.Testify.Do(call, g.Control, g.witnesses.Testify())
 		cancel()
 		pause = retryPause
-		// A control node that refuses the call is of a release that keeps no marks.
-		if _, refused := errors.AsType[*api.Refusal](err); err == nil || refused {
+		if err == nil {
 			g.witnesses.Hear(heard)
 			pause = testimonyPeriod
 		}
