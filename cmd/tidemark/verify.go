@@ -16,7 +16,8 @@ func verifyCommand() *cobra.Command {
 Waits until the proof covers every commit made before the command, and exits 1 if
 there is drift. --report writes a record to keep: the positions on both sides, each
 table's counts, what was read and when, every mismatch, and what the proof cannot
-see. --json prints the same.`, func(ctx context.Context, s cli.Session) error { return s.Verify(ctx, full, report) })
+see. --json prints the same. If the migration is halted or paused, it lists the keys
+on record, writes no report, and exits 1.`, func(ctx context.Context, s cli.Session) error { return s.Verify(ctx, full, report) })
 	command.Flags().BoolVar(&full, "full", false, "first read all of both sides again")
 	command.Flags().StringVar(&report, "report", "", "also write the proof to this `file`, as JSON")
 	return command

@@ -24,6 +24,9 @@ import (
 // also writes the JSON form there.
 func (s Session) Verify(ctx context.Context, full bool, reportPath string) error {
 	report, err := api.Verify.Do(ctx, s.Control, api.VerifyRequest{Full: full})
+	if refusal, refused := errors.AsType[*api.Refusal](err); refused {
+		return s.listKnown(ctx, refusal)
+	}
 	if err == nil && reportPath != "" {
 		err = s.saveProof(ctx, reportPath, report)
 	}
@@ -39,6 +42,27 @@ func (s Session) Verify(ctx context.Context, full bool, reportPath string) error
 	if err = cmp.Or(out.Flush(), err); err == nil && max(listed, report.Drift) > 0 {
 		return ErrShown
 	}
+	return err
+}
+
+// listKnown lists the mismatches on record when the proof cannot be brought up
+// to date, as under a halt, and fails with the reason.
+func (s Session) listKnown(ctx context.Context, refusal *api.Refusal) error {
+	if status, err := api.GetStatus.Do(ctx, s.Control, api.Nothing{}); err != nil || status.Drift == 0 {
+		return refusal
+	}
+	out := bufio.NewWriter(s.Out)
+	if s.JSON {
+		_, err := s.writeMismatchesJSON(ctx, out, []byte("{"), refusal)
+		return cmp.Or(out.Flush(), err)
+	}
+	listed, err := s.eachMismatch(ctx, func(_ int64, m api.Mismatch) error { return writeMismatch(out, m) })
+	fmt.Fprintf(out, "%s on record. There may be more.\n", human.Plural(listed, "mismatched key"))
+	return errors.Join(refusal, err, out.Flush())
+}
+
+func writeMismatch(out io.Writer, m api.Mismatch) error {
+	_, err := fmt.Fprintln(out, printable(strings.TrimSpace(fmt.Sprintf("%-9s  %s  %s  %s", m.Kind, m.Table, m.Key, m.Detail))))
 	return err
 }
 
@@ -84,8 +108,7 @@ func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.P
 	refused := false
 	listed, err := s.eachMismatch(ctx, func(_ int64, m api.Mismatch) error {
 		refused = refused || m.Detail != "" && m.Kind != plan.Extra
-		_, err := fmt.Fprintln(out, printable(strings.TrimSpace(fmt.Sprintf("%-9s  %s  %s  %s", m.Kind, m.Table, m.Key, m.Detail))))
-		return err
+		return writeMismatch(out, m)
 	})
 	if err != nil {
 		return listed, err
@@ -109,14 +132,18 @@ func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.P
 	return listed, err
 }
 
-// writeProofJSON adds the mismatches to the report's object. If they break off,
-// the object is still whole, and has an error.
 func (s Session) writeProofJSON(ctx context.Context, out io.Writer, report api.ProofReport) (int64, error) {
 	head, err := json.Marshal(report)
 	if err != nil {
 		return 0, err
 	}
-	fmt.Fprintf(out, `%s,"mismatches":[`, bytes.TrimSuffix(head, []byte("}")))
+	return s.writeMismatchesJSON(ctx, out, append(bytes.TrimSuffix(head, []byte("}")), ','), nil)
+}
+
+// writeMismatchesJSON ends an object with the mismatches. If they break off, or
+// a failure is given, the object is still whole, and has an error.
+func (s Session) writeMismatchesJSON(ctx context.Context, out io.Writer, head []byte, failure error) (int64, error) {
+	fmt.Fprintf(out, `%s"mismatches":[`, head)
 	listed, err := s.eachMismatch(ctx, func(index int64, m api.Mismatch) error {
 		text, err := json.Marshal(m)
 		if err == nil {
@@ -124,9 +151,9 @@ func (s Session) writeProofJSON(ctx context.Context, out io.Writer, report api.P
 		}
 		return err
 	})
-	if err != nil {
-		failure, _ := json.Marshal(refusalOf(err)) // Strings cannot fail.
-		fmt.Fprintf(out, "],\"error\":%s}\n", failure)
+	if err = cmp.Or(err, failure); err != nil {
+		text, _ := json.Marshal(refusalOf(err)) // Strings cannot fail.
+		fmt.Fprintf(out, "],\"error\":%s}\n", text)
 		return listed, ErrShown
 	}
 	fmt.Fprintln(out, "]}")

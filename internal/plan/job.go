@@ -38,6 +38,8 @@ type Job struct {
 	Repair bool `json:"repair,omitempty"`
 	// Damage narrows a Sweep to the search for the keys of some damage.
 	Damage *Damage `json:"damage,omitempty"`
+	// Request identifies the operator's call, if one asked for this Sweep.
+	Request string `json:"request,omitempty"`
 }
 
 // HasShard reports whether the job covers a standby shard.

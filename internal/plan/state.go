@@ -158,6 +158,12 @@ func (s *State) Resetting(shard int) bool {
 	return slices.ContainsFunc(s.Jobs, func(j Job) bool { return (j.Kind == Reset || j.Kind == Rewatch) && j.HasShard(shard) })
 }
 
+// StartingOver reports whether a start or a full recopy has yet to reset every
+// shard. Whatever drift is recorded is then from before, and is being forgotten.
+func (s *State) StartingOver() bool {
+	return slices.ContainsFunc(s.Jobs, func(j Job) bool { return j.Kind == Reset && j.Shards == nil })
+}
+
 // Copying reports whether a copy is under way, or about to be.
 func (s *State) Copying() bool {
 	return slices.ContainsFunc(s.Jobs, func(j Job) bool { return j.Kind == Reset || j.Kind == Copy })

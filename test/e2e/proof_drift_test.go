@@ -42,6 +42,14 @@ func TestTooMuchDriftHaltsUntilARecopy(t *testing.T) {
 		}
 		control := r.Role("control")[0]
 		check(t, control.Kill(), control.Start())
+		r.Refused("missing    accounts  [51]", "verify")
+		var known struct {
+			Mismatches []api.Mismatch
+			Error      api.Refusal
+		}
+		if code := r.JSON(&known, "verify"); code != 1 || len(known.Mismatches) != 51 || len(known.Error.Reasons) == 0 {
+			t.Fatalf("under the halt, verify exits %d with %+v", code, known)
+		}
 		r.Must("recopy")
 		r.Ready()
 		r.Must("verify", "--full")

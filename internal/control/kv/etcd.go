@@ -76,8 +76,8 @@ func (e Etcd) Commit(ctx context.Context, txn Txn) (int64, error) {
 		ops = append(ops, clientv3.OpDelete(key))
 	}
 	timeout := callTimeout
-	for _, prefix := range txn.DeletePrefix {
-		ops, timeout = append(ops, clientv3.OpDelete(prefix, clientv3.WithPrefix())), scanTimeout
+	if r := txn.DeleteRange; r != nil {
+		ops, timeout = append(ops, clientv3.OpDelete(r.First, clientv3.WithRange(r.Last+"\x00"))), scanTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

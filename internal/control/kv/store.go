@@ -30,10 +30,15 @@ type Txn struct {
 	Unchanged map[string]int64
 	Empty     []string
 
-	Put          map[string][]byte
-	Delete       []string
-	DeletePrefix []string
+	Put    map[string][]byte
+	Delete []string
+	// DeleteRange removes the keys from First to Last. It holds up the store in
+	// proportion to their number.
+	DeleteRange *Range
 }
+
+// Range is the keys from First to Last, both included.
+type Range struct{ First, Last string }
 
 // Store is a durable, linearizable map. Its calls give up within seconds.
 type Store interface {

@@ -73,6 +73,13 @@ func (c *court) count(ctx context.Context) error {
 	return err
 }
 
+// adjourn drops the counts, which the next round makes afresh.
+func (c *court) adjourn() {
+	c.drift.Store(0)
+	c.setWaiting(nil)
+	c.uncounted, c.queuedIsKnown, c.nextBatch, c.nextRetrial, c.retried = 0, false, "", "", time.Time{}
+}
+
 func (c *court) respite() time.Duration {
 	return retrialInterval * time.Duration(c.drift.Load()/muchDrift)
 }
@@ -106,6 +113,10 @@ func (c *court) late() bool {
 // holdCourt holds one round, or waits a little if there is nothing to judge.
 func (l *Leader) holdCourt(ctx context.Context, now schedule.Situation) error {
 	c := &l.court
+	if now.State.StartingOver() {
+		c.adjourn()
+		return retry.Sleep(ctx, tickInterval/4)
+	}
 	if full, err := l.haltIfFull(ctx, now); full || err != nil {
 		return cmp.Or(err, retry.Sleep(ctx, tickInterval))
 	}

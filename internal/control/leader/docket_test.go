@@ -112,3 +112,20 @@ func TestTooManySuspectsHaltEvenAcrossLeaders(t *testing.T) {
 		}
 	})
 }
+
+func TestRepeatedFullVerifyKeepsOneSweep(t *testing.T) {
+	d := newDocket(t)
+	now, err := d.running(t.Context())
+	d.Must(err)
+	d.edit(func(e *records.Edit) { e.AddJob(plan.Job{Kind: plan.Sweep, Repair: true}) })
+	// The second call is the first sent again.
+	for _, call := range []struct {
+		request string
+		job     uint64
+	}{{"a", 2}, {"a", 2}, {"b", 3}, {"c", 4}} {
+		d.Must(d.queueSweep(api.WithRequestID(t.Context(), call.request), now))
+		if jobs := d.term.Latest().Jobs; len(jobs) != 2 || !jobs[0].Repair || jobs[1].ID != call.job {
+			t.Fatalf("after the call %q, the jobs are %+v", call.request, jobs)
+		}
+	}
+}

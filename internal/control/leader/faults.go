@@ -95,8 +95,7 @@ func (l *Leader) inspectFences(ctx context.Context, now schedule.Situation) erro
 	}
 	err := errors.Join(l.inspectLive(ctx, now), inspectSide(ctx, now.Direction.Standby, now.State, side.Standby))
 	// The operator's reset is how a live side that lost data is taken back in.
-	restoring := slices.ContainsFunc(now.State.Jobs, func(j plan.Job) bool { return j.Kind == plan.Reset && j.Shards == nil })
-	if fault, ok := errors.AsType[*plan.Fault](err); ok && !restoring {
+	if fault, ok := errors.AsType[*plan.Fault](err); ok && !now.State.StartingOver() {
 		return l.handle(ctx, schedule.Fault{Fault: *fault, Generation: now.State.Generation})
 	}
 	return err

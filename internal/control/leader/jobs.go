@@ -67,6 +67,8 @@ func (l *Leader) undertakings(state *plan.State) map[undertaking]func(context.Co
 		wanted[key] = l.prepare
 	case state.Stage == plan.Ending:
 		wanted[key] = func(ctx context.Context) error { return l.retire(ctx, state) }
+	case state.Stage == plan.Ended:
+		wanted[key] = l.term.ForgetDrift
 	case state.Stage == plan.Running && state.Halt == "":
 		wanted[key] = l.scrub
 		for _, job := range state.Jobs {

@@ -73,7 +73,7 @@ func begin(e *records.Edit, p *plan.Plan, request string) error {
 		Request: request, Live: side.Source, AllowCrossShard: p.File.AllowCrossShard, MaxBytesPerSecond: p.File.MaxBytesPerSecond,
 		MaxSlowdownPercent: *cmp.Or(p.File.MaxSlowdownPercent, new(defaultSlowdownPercent)),
 	}
-	e.Plan, e.ForgetDrift, e.Event.Text = p, true, fmt.Sprintf("started %q", p.File.Name)
+	e.Plan, e.Event.Text = p, fmt.Sprintf("started %q", p.File.Name)
 	return nil
 }
 
@@ -215,7 +215,7 @@ func (l *Leader) retire(ctx context.Context, state *plan.State) error {
 		if e.Migration != state.Migration || e.Stage != plan.Ending {
 			return records.ErrNoChange
 		}
-		e.Stage, e.ForgetDrift = plan.Ended, true
+		e.Stage = plan.Ended
 		return nil
 	})
 	return err

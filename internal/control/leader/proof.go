@@ -1,7 +1,9 @@
 package leader
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"maps"
 	"slices"
 	"time"
@@ -57,7 +59,10 @@ func (l *Leader) Verify(ctx context.Context, request api.VerifyRequest) (api.Pro
 	}, nil
 }
 
+// queueSweep queues a sweep in place of any that an earlier call asked for. That
+// one may have read some rows already, so it cannot stand in for this.
 func (l *Leader) queueSweep(ctx context.Context, now schedule.Situation) error {
+	request := cmp.Or(api.RequestID(ctx), rand.Text())
 	if err := l.await(ctx, func() (bool, error) { return l.term.Latest().Switch == nil, nil }); err != nil {
 		return err
 	}
@@ -65,8 +70,12 @@ func (l *Leader) queueSweep(ctx context.Context, now schedule.Situation) error {
 		if stops := stopsOf(e.State); len(stops) > 0 {
 			return &api.Refusal{Message: "cannot sweep", Reasons: stops}
 		}
-		// A copy that is under way is followed by a sweep of its own.
-		e.AddJobAsIs(plan.Job{Kind: plan.Sweep})
+		// A whole copy is followed by a sweep of its own.
+		if slices.ContainsFunc(e.Jobs, func(j plan.Job) bool { return j.Request == request || j.Kind == plan.Copy && j.Tables == nil }) || e.StartingOver() {
+			return records.ErrNoChange
+		}
+		e.RemoveJobs(func(j plan.Job) bool { return j.Request != "" })
+		e.AddJobAsIs(plan.Job{Kind: plan.Sweep, Request: request})
 		return nil
 	})
 }

@@ -34,6 +34,9 @@ func (l *Leader) reset(ctx context.Context, now schedule.Situation, job plan.Job
 		err := side.EachShard(ctx, d.Live, func(ctx context.Context, shard int) error {
 			return restore(ctx, d.Live, shard, side.Fence{Attempt: now.State.Attempt, Step: side.Live})
 		})
+		if err == nil {
+			err = l.term.ForgetDrift(ctx)
+		}
 		if err != nil {
 			return err
 		}

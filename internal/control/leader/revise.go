@@ -182,7 +182,7 @@ func (r revision) apply(e *records.Edit, revised *plan.Plan, skip map[side.Role]
 		e.AddJob(bringOver(e.State, plan.Job{Tables: r.recopy, After: skip[e.Live]}))
 	}
 	if r.restart {
-		e.Halt, e.Jobs, e.ForgetDrift = "", nil, true
+		e.Halt, e.Jobs = "", nil
 		e.AddJob(plan.Job{Kind: plan.Reset})
 		texts = append(texts, "bringing everything over again")
 	}

@@ -23,6 +23,8 @@ const (
 	batchSuspects = 256
 	// writesInFlight bounds the transactions that record one set of verdicts.
 	writesInFlight = 8
+	// One transaction removes at most forgetKeys of drift, or batches with as many suspects.
+	forgetKeys = 16384
 )
 
 // Batch is suspects that were stored together. Names rise with time.
@@ -106,6 +108,34 @@ func (t *Term) Record(ctx context.Context, verdicts []plan.Verdict) error {
 		})
 	}
 	return group.Wait()
+}
+
+// ForgetDrift removes all drift and all suspects, a page at a time, so that the
+// store goes on answering. Once it has returned nil, it removes nothing more.
+func (t *Term) ForgetDrift(ctx context.Context) error {
+	turn, err := t.takeTurn(ctx, "forget")
+	if err == nil {
+		err = t.removeAll(ctx, turn, suspectPrefix, forgetKeys/batchSuspects)
+	}
+	for _, prefix := range []string{driftPrefix, rejectPrefix} {
+		if err == nil {
+			err = t.removeAll(ctx, turn, prefix, forgetKeys)
+		}
+	}
+	return err
+}
+
+func (t *Term) removeAll(ctx context.Context, turn map[string]int64, prefix string, pageKeys int) error {
+	for after := ""; ; {
+		items, err := t.store.List(ctx, prefix, after, pageKeys)
+		if err != nil || len(items) == 0 {
+			return err
+		}
+		after = items[len(items)-1].Key
+		if err := t.commit(ctx, kv.Txn{Unchanged: maps.Clone(turn), DeleteRange: &kv.Range{First: items[0].Key, Last: after}}); err != nil {
+			return err
+		}
+	}
 }
 
 // Drift returns the mismatches that follow after, in order of table and key,

@@ -104,8 +104,6 @@ type Edit struct {
 	Event api.Event
 	// IfProven fails the change with ErrUnproven if there is drift or a suspect.
 	IfProven bool
-	// ForgetDrift removes all drift and all suspects.
-	ForgetDrift bool
 }
 
 var (
@@ -195,9 +193,6 @@ func (r *Records) prepare(base Snapshot, token, by string, edit func(*Edit) erro
 	}
 	if e.IfProven {
 		txn.Empty = []string{suspectPrefix, driftPrefix}
-	}
-	if e.ForgetDrift {
-		txn.DeletePrefix = []string{suspectPrefix, driftPrefix, rejectPrefix}
 	}
 	return txn, nil
 }

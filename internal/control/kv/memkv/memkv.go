@@ -79,8 +79,8 @@ func (s *Store) Commit(_ context.Context, txn kv.Txn) (int64, error) {
 	for _, key := range txn.Delete {
 		delete(s.items, key)
 	}
-	for _, prefix := range txn.DeletePrefix {
-		maps.DeleteFunc(s.items, func(key string, _ kv.Item) bool { return strings.HasPrefix(key, prefix) })
+	if r := txn.DeleteRange; r != nil {
+		maps.DeleteFunc(s.items, func(key string, _ kv.Item) bool { return r.First <= key && key <= r.Last })
 	}
 	return s.revision, nil
 }
