@@ -111,6 +111,7 @@ func (m *migration) footprint() []string {
 	defer conn.Close(m.Context())
 	all := m.column(conn, `
 		SELECT 'slot ' || slot_name FROM pg_replication_slots UNION ALL SELECT 'publication ' || pubname FROM pg_publication
+		UNION ALL SELECT concat('setting ', setconfig) FROM pg_db_role_setting
 		UNION ALL SELECT 'schema ' || nspname FROM pg_namespace UNION ALL SELECT 'trigger ' || tgname FROM pg_trigger
 		UNION ALL SELECT concat('grant ', relname, ' ', relreplident, ' ', aclexplode(coalesce(relacl, acldefault('r', relowner))))
 		          FROM pg_class WHERE relnamespace = 'public'::regnamespace AND relkind = 'r'`)

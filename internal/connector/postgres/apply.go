@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/zeebo/xxh3"
@@ -38,6 +39,18 @@ func (s *Side) SetCursors(ctx context.Context, _ int, cursors side.Cursors) erro
 // inserts the rows, so values may change hands, and identity columns and
 // partitions need no case of their own.
 func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
+	for {
+		err := s.applyUnderKnownRules(ctx, batch)
+		if code := state.Code(err); code == state.RulesChanged || strings.HasPrefix(code, "42") || errors.Is(err, catalog.ErrChanged) {
+			s.replayed.Clear() // a table at the other end of a foreign key may have changed, too
+		}
+		if state.Code(err) != state.RulesChanged {
+			return err
+		}
+	}
+}
+
+func (s *Side) applyUnderKnownRules(ctx context.Context, batch side.Batch) error {
 	steps, err := s.plan(ctx, batch.Changes)
 	if err != nil {
 		return err
@@ -47,25 +60,47 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 		begin = append(begin, fromState(state.MarkSequences(batch.Lane, used)))
 	}
 	return s.state.ClaimLanes(ctx, func() error {
-		err := s.replay(ctx, func(conn *pgxpool.Conn) error { return applyAtOnce(ctx, conn, begin, steps) })
+		err := s.replay(ctx, batch, begin, steps, applyAtOnce)
 		if isBadValue(err) {
-			err = s.replay(ctx, func(conn *pgxpool.Conn) error { return applyByParts(ctx, conn, begin, steps) })
+			err = s.replay(ctx, batch, begin, steps, applyByParts)
 		}
 		return err
 	})
 }
 
+// writer begins a transaction and takes the steps.
+type writer func(ctx context.Context, conn *pgxpool.Conn, begin []query, steps []step) ([]movement, error)
+
 // replay commits the transaction that write begins.
-func (s *Side) replay(ctx context.Context, write func(*pgxpool.Conn) error) error {
+func (s *Side) replay(ctx context.Context, batch side.Batch, begin []query, steps []step, write writer) error {
 	conn, err := s.pools.replay.Acquire(ctx)
 	if err != nil {
 		return err
 	}
 	defer release(ctx, conn)
-	if err := write(conn); err != nil {
+	movements, err := write(ctx, conn, begin, steps)
+	if err != nil {
 		return err
 	}
-	return run(ctx, conn, query{sql: "COMMIT"})
+	end, err := noteDoubts(batch, movements)
+	if err != nil {
+		return err
+	}
+	if len(steps) > 0 {
+		end = append(end, requireRules(steps))
+	}
+	return run(ctx, conn, append(end, query{sql: "COMMIT"})...)
+}
+
+func requireRules(steps []step) query {
+	var tables []int64
+	var versions int64
+	for i, s := range steps {
+		if i == 0 || s.table != steps[i-1].table {
+			tables, versions = append(tables, int64(s.table.OID)), versions+s.table.version
+		}
+	}
+	return fromState(state.RequireRules(tables, versions))
 }
 
 // release rolls back an open transaction. If that fails, the pool drops the connection.
@@ -76,34 +111,36 @@ func release(ctx context.Context, conn *pgxpool.Conn) {
 	conn.Release()
 }
 
-func applyAtOnce(ctx context.Context, conn *pgxpool.Conn, begin []query, steps []step) error {
+func applyAtOnce(ctx context.Context, conn *pgxpool.Conn, begin []query, steps []step) (movements []movement, err error) {
 	queries := slices.Clone(begin)
 	for _, step := range steps {
-		more, err := step.queries(step.changes)
+		more, err := step.queries(step.changes, &movements)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		queries = append(queries, more...)
 	}
-	return run(ctx, conn, queries...)
+	err = run(ctx, conn, queries...)
+	return movements, err
 }
 
 // applyByParts finds the rows that have bad values. There may be none: a key
 // that the table cannot hold is rightly absent after a Delete.
-func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps []step) error {
+func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps []step) (movements []movement, err error) {
 	if err := run(ctx, conn, begin...); err != nil {
-		return err
+		return nil, err
 	}
 	var rejected side.RejectedError
 	for _, step := range steps {
 		try := func(changes []side.Change) error {
-			queries, err := step.queries(changes)
+			before := len(movements)
+			queries, err := step.queries(changes, &movements)
 			if err != nil {
 				return err
 			}
 			end := []query{{sql: "RELEASE part"}}
 			if err = run(ctx, conn, slices.Insert(queries, 0, query{sql: "SAVEPOINT part"})...); err != nil {
-				end = slices.Insert(end, 0, query{sql: "ROLLBACK TO part"})
+				end, movements = slices.Insert(end, 0, query{sql: "ROLLBACK TO part"}), movements[:before]
 			}
 			return cmp.Or(run(ctx, conn, end...), err)
 		}
@@ -114,15 +151,15 @@ func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps 
 			return len(rejected.Rows) < maxRejections
 		})
 		if err != nil {
-			return err
+			return nil, err
 		} else if !more {
 			break
 		}
 	}
 	if len(rejected.Rows) > 0 {
-		return &rejected
+		return nil, &rejected
 	}
-	return nil
+	return movements, nil
 }
 
 // plan orders a batch's work. A table with every version is written in rounds, each with no key twice.
@@ -139,19 +176,19 @@ func (s *Side) plan(ctx context.Context, changes []side.Change) (steps []step, e
 		byTable[change.Table] = append(byTable[change.Table], change)
 	}
 	for _, t := range tables {
-		r, err := s.relation(ctx, t)
+		table, err := s.replayedAs(ctx, t)
 		if err != nil {
 			return nil, err
 		}
 		for rest := byTable[t]; len(rest) > 0; {
 			round := rest[:roundLength(t, rest)]
-			steps = append(steps, step{relation: r, changes: rest})
+			steps = append(steps, step{table: table, changes: rest})
 			if len(rest) < len(byTable[t]) { // the first round has deleted every key
 				steps[len(steps)-1].changes = round
 			}
 			puts := slices.DeleteFunc(slices.Clone(round), func(c side.Change) bool { return c.Kind != side.Put })
 			if len(puts) > 0 {
-				steps = append(steps, step{relation: r, changes: puts, inserts: true})
+				steps = append(steps, step{table: table, changes: puts, inserts: true})
 			}
 			rest = rest[len(round):]
 		}

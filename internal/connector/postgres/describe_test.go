@@ -154,9 +154,9 @@ func TestErrorsHoldNoPassword(t *testing.T) {
 
 func TestStateOfAnotherFormatIsRefusedByName(t *testing.T) {
 	f := parallel(t, acct)
-	f.admin("COMMENT ON SCHEMA _tidemark IS 'Tidemark state, format 2'")
+	f.admin("COMMENT ON SCHEMA _tidemark IS 'Tidemark state, format 3'")
 	_, err := postgres.Open(f.ctx, f.config)
-	f.require(strings.Contains(fmt.Sprint(err), "format 2"), "got error %v", err)
+	f.require(strings.Contains(fmt.Sprint(err), "format 3"), "got error %v", err)
 }
 
 func TestTablesWhoseRowsCanCollideKeepToOneLane(t *testing.T) {

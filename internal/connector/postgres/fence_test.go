@@ -141,7 +141,9 @@ func TestNoPlainDriverCommitsAfterAFreeze(t *testing.T) {
 }
 
 const leftovers = `SELECT concat_ws(' ', to_regnamespace('_tidemark'), (SELECT min(pubname::text) FROM pg_publication),
-	(SELECT min(tgname::text) FROM pg_trigger), (SELECT min(slot_name::text) FROM pg_replication_slots WHERE database = current_database()))`
+	(SELECT min(setconfig::text) FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase WHERE datname = current_database()),
+	(SELECT min(evtname::text) FROM pg_event_trigger), (SELECT min(tgname::text) FROM pg_trigger WHERE NOT tgisinternal),
+	(SELECT min(slot_name::text) FROM pg_replication_slots WHERE database = current_database()))`
 
 func TestRetireLeavesNothingOnALiveSide(t *testing.T) {
 	t.Parallel()

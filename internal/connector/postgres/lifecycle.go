@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -21,11 +23,11 @@ var (
 
 // Check implements side.Lifecycle.
 func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
-	tables, problems, err := s.checkStanding(ctx)
+	relations, problems, err := s.checkStanding(ctx)
 	if err != nil {
 		return nil, err
 	}
-	more, err := s.state.Problems(ctx, startChecks, tables, s.config.AppUsers)
+	more, err := s.checkStart(ctx, relations)
 	if err != nil {
 		return nil, err
 	}
@@ -44,8 +46,25 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 	return problems, err
 }
 
-// checkStanding also returns the ids of the tables that fit.
-func (s *Side) checkStanding(ctx context.Context) ([]uint32, []side.Problem, error) {
+func (s *Side) checkStart(ctx context.Context, relations map[string]*catalog.Relation) ([]side.Problem, error) {
+	server, err := s.state.Problems(ctx, startChecks, oidsOf(relations), s.config.AppUsers)
+	if err != nil {
+		return nil, err
+	}
+	connections, err := s.checkConnections(ctx)
+	if err != nil {
+		return nil, err
+	}
+	byOID := map[uint32]*catalog.Relation{}
+	for _, r := range relations {
+		byOID[r.OID] = r
+	}
+	_, sequences, err := rules.Counters(ctx, s.pools.control, byOID)
+	return slices.Concat(server, connections, sequences), err
+}
+
+// checkStanding also returns the tables that fit.
+func (s *Side) checkStanding(ctx context.Context) (map[string]*catalog.Relation, []side.Problem, error) {
 	relations, problems, err := s.describeConfigured(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -56,12 +75,12 @@ func (s *Side) checkStanding(ctx context.Context) ([]uint32, []side.Problem, err
 		return nil, nil, err
 	}
 	grants, err := s.state.StuckGrants(ctx, tables, s.config.AppUsers)
-	return tables, slices.Concat(problems, server, grants), err
+	return relations, slices.Concat(problems, server, grants), err
 }
 
 // requireSound fails on the first standing problem that is no warning.
 func (s *Side) requireSound(ctx context.Context) ([]uint32, error) {
-	tables, problems, err := s.checkStanding(ctx)
+	relations, problems, err := s.checkStanding(ctx)
 	for _, p := range problems {
 		if !p.Warning && p.Table != "" {
 			return nil, fmt.Errorf("table %q: %s (fix: %s)", p.Table, p.Text, p.Fix)
@@ -69,7 +88,7 @@ func (s *Side) requireSound(ctx context.Context) ([]uint32, error) {
 			return nil, fmt.Errorf("%s (fix: %s)", p.Text, p.Fix)
 		}
 	}
-	return tables, err
+	return oidsOf(relations), err
 }
 
 // Prepare implements side.Lifecycle.
@@ -81,7 +100,7 @@ func (s *Side) Prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.state.Install(ctx, s.config.AppUsers); err != nil {
+	if err := s.state.Install(ctx, s.config); err != nil {
 		return err
 	}
 	// The publication must be older than the slot, which reads it as of each commit.
@@ -117,6 +136,9 @@ func (s *Side) RenewLog(ctx context.Context, _ int) error {
 	if err := s.Reshape(ctx); err != nil {
 		return err
 	}
+	if err := s.state.AcceptTimeline(ctx); err != nil {
+		return err
+	}
 	return s.ensureSlot(ctx)
 }
 
@@ -138,7 +160,10 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	if err := s.pools.replay.Ping(ctx); err != nil {
 		return fmt.Errorf("connect for replay: %w", err)
 	}
-	return s.slot.Usable(ctx)
+	if err := s.slot.Usable(ctx); err != nil {
+		return err
+	}
+	return s.Vet(ctx)
 }
 
 // Retire implements side.Lifecycle.

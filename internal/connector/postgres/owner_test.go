@@ -84,3 +84,20 @@ func TestWriteThatSlipsPastAFreezeStopsTheClose(t *testing.T) {
 		})
 	}
 }
+
+func TestOwnerCannotLiftTheFenceOfASuperuser(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, sharedDatabase(t), acct+pay+"CREATE TABLE other (n int)")
+	f.config.URL = f.url(pgtest.Admin)
+	f.side = f.open()
+	f.prepare()
+	app := f.session(pgtest.App).do("ALTER TABLE acct DISABLE TRIGGER USER; ALTER TABLE acct ENABLE TRIGGER USER")
+	f.cutOver()
+	app.do("GRANT ALL ON acct TO payments; ALTER TABLE other DISABLE TRIGGER USER; ALTER TABLE acct ALTER bal SET DEFAULT 1")
+	for _, ddl := range []string{"ALTER TABLE acct DISABLE TRIGGER USER", "ALTER TABLE pay_a ENABLE REPLICA TRIGGER tidemark_fence", "DROP TRIGGER tidemark_fence ON acct"} {
+		app.refused(denied, ddl)
+	}
+	app.refused(retryable, "INSERT INTO acct VALUES (0)")
+	f.ok(f.side.Retire(f.ctx, true))
+	f.want(leftovers, "")
+}

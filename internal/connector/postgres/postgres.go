@@ -1,9 +1,10 @@
 // Package postgres connects PostgreSQL 15 and later as a migration's source.
 //
 // The database is one shard with one stream. Its subpackages do one job each:
-// value converts values, catalog describes tables, state keeps the fence and
-// the cursors, and wal reads the log. This package reads and writes rows. A
-// Side is safe for concurrent use.
+// value converts values, catalog describes tables, rules describes their
+// foreign keys and sequences, state keeps the fence and the cursors, and wal
+// reads the log. This package reads and writes rows. A Side is safe for
+// concurrent use.
 package postgres
 
 import (
@@ -40,6 +41,8 @@ type Side struct {
 	// standbyRest is when scans may next try a standby, in Unix nanoseconds.
 	standbyRest atomic.Int64
 
+	replayed sync.Map // of *record.Table to *replayed
+
 	mu        sync.Mutex
 	relations map[string]*catalog.Relation // by name; nil until first needed
 	rowBytes  map[scanKind]int             // the mean size of the rows last scanned
@@ -48,6 +51,7 @@ type Side struct {
 var (
 	_ side.Side    = (*Side)(nil)
 	_ side.Catalog = (*Side)(nil)
+	_ side.Vetter  = (*Side)(nil)
 )
 
 // Open connects to the database that a postgres:// or postgresql:// URL names.
@@ -85,8 +89,7 @@ func (s *Side) identify(ctx context.Context) error {
 	}
 	// Slots belong to the whole server, so the name has the database in it.
 	s.slot = wal.Slot{Pool: s.pools.control, Name: fmt.Sprintf("tidemark_%s_%d", s.config.Migration, database)}
-	_, err = s.state.Installed(ctx)
-	return err
+	return s.state.Upgrade(ctx)
 }
 
 // Layout implements side.Side.

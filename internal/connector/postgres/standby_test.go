@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -45,20 +46,21 @@ func TestPromotionWithoutAFailoverSlotLosesHistory(t *testing.T) {
 	f.fails(err, side.ErrHistoryLost)
 }
 
-func TestLogGoesOnAfterAPromotionWithAFailoverSlot(t *testing.T) {
+// withFailoverSlot returns a primary, its standby, an open log, and the position that the standby's slot has.
+func withFailoverSlot(t *testing.T) (f, standby *fixture, log side.Log, released side.Position) {
 	t.Parallel()
-	f := unprepared(t, ownDatabase(t), acct)
+	f = unprepared(t, ownDatabase(t), acct)
 	if f.text("current_setting('server_version_num')::int < 170000") == "true" {
 		t.Skip("failover slots came with PostgreSQL 17")
 	}
-	standby := f.on(f.server.NewStandby(t, "standby", "hot_standby_feedback = on", "wal_receiver_status_interval = 1s"))
+	standby = f.on(f.server.NewStandby(t, "standby", "hot_standby_feedback = on", "wal_receiver_status_interval = 1s"))
 	f.admin("ALTER SYSTEM SET synchronized_standby_slots = standby")
 	f.admin("SELECT pg_reload_conf()")
 	f.await("current_setting('synchronized_standby_slots') = 'standby'")
 	f.config.URL = strings.Replace(f.config.URL, "@", fmt.Sprint("@127.0.0.1:", standby.server.Port, ","), 1) + "&target_session_attrs=read-write"
 	f.side, standby.config.URL = f.open(), f.config.URL
 	f.prepare()
-	log, released := f.openLog(f.start), f.start
+	log, released = f.openLog(f.start), f.start
 	// The standby keeps its copy only once the slot has moved past what the standby has let go of.
 	for standby.text("SELECT count(*) FROM pg_replication_slots WHERE synced AND NOT temporary") != "1" {
 		f.admin("CHECKPOINT")
@@ -69,6 +71,30 @@ func TestLogGoesOnAfterAPromotionWithAFailoverSlot(t *testing.T) {
 		standby.await(fmt.Sprint("pg_last_wal_replay_lsn() - '0/0' > ", released.Commit))
 		standby.admin("SELECT pg_sync_replication_slots()")
 	}
+	return f, standby, log, released
+}
+
+// The slot survives on the standby, and the commits that were read past it do not.
+func TestPromotionShortOfWhatWasReadLosesHistory(t *testing.T) {
+	f, standby, log, released := withFailoverSlot(t)
+	standby.server.Stop()
+	f.admin("ALTER SYSTEM RESET synchronized_standby_slots")
+	f.admin("SELECT pg_reload_conf()")
+	f.exec("DELETE FROM acct WHERE id = 1")
+	undone := f.drain(log, f.head())[0].Position
+	f.server.Kill()
+	f.ok(standby.server.Start(f.ctx))
+	f.ok(standby.server.Promote(f.ctx))
+	standby.side = standby.open()
+	standby.exec("UPDATE acct SET bal = 1")
+	_, err := standby.side.OpenLog(f.ctx, side.LogRequest{After: released, Farthest: func(context.Context) (side.Position, error) { return undone, nil }})
+	f.fails(err, side.ErrHistoryLost)
+	f.ok(standby.side.RenewLog(f.ctx, 0))
+	standby.changes(standby.head())
+}
+
+func TestLogGoesOnAfterAPromotionWithAFailoverSlot(t *testing.T) {
+	f, standby, log, released := withFailoverSlot(t)
 	f.exec("DELETE FROM acct WHERE id = 1")
 	before := f.drain(log, f.head())
 	f.server.Kill()

@@ -15,14 +15,19 @@ import (
 
 // step is part of a batch: it deletes its changes' keys from one table, or inserts their rows.
 type step struct {
-	relation *catalog.Relation
-	changes  []side.Change
-	inserts  bool
+	table   *replayed
+	changes []side.Change
+	inserts bool
 }
 
-// queries returns the statements for some of the step's changes.
-func (s step) queries(changes []side.Change) ([]query, error) {
-	r := s.relation
+// queries returns the statements for some of the step's changes. Running them adds to movements.
+func (s step) queries(changes []side.Change, movements *[]movement) ([]query, error) {
+	r := s.table.Relation
+	moved := func(row record.Row) {
+		if len(s.table.links) > 0 {
+			*movements = append(*movements, movement{s.table, row, s.inserts})
+		}
+	}
 	keys := make([]record.Key, len(changes))
 	for i, change := range changes {
 		keys[i] = change.Key
@@ -31,14 +36,27 @@ func (s step) queries(changes []side.Change) ([]query, error) {
 		var q query
 		from, values := q.bindKeys(r, keys)
 		q.sql = fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", r.SQL, from, keyEquals(r, values))
+		if len(s.table.links) > 0 {
+			q.returning(project(r, s.table.linked), func(row record.Row) error { moved(row); return nil })
+		}
 		return []query{q}, nil
 	}
 	insert, err := insertRows(r, changes)
+	alters := func(column int) bool { return r.Columns[column].Alters && !r.Table.Columns[column].Generated }
+	if columns, _ := writable(r); len(s.table.links) > 0 || slices.ContainsFunc(columns, alters) {
+		compare := compareStored(project(r, alters), changes)
+		insert.returning(project(r, func(column int) bool { return alters(column) || s.table.linked(column) }),
+			func(row record.Row) error { moved(row); return compare(row) })
+	}
 	queries := []query{insert}
 	for _, constraint := range r.Deferred {
 		queries = append(queries, findDuplicates(r, constraint, keys))
 	}
 	return queries, err
+}
+
+func (q *query) returning(p projection, take func(record.Row) error) {
+	q.sql, q.returns, q.take = q.sql+" RETURNING "+p.list(), p, take
 }
 
 // writable returns the columns that are not generated, and their names.
@@ -68,12 +86,6 @@ func insertRows(r *catalog.Relation, changes []side.Change) (q query, err error)
 	}
 	from, casts := q.bindVectors(r, columns, vectors)
 	q.sql = fmt.Sprintf("INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s", r.SQL, list(names), list(casts), from)
-	alters := func(column int) bool { return r.Columns[column].Alters && !r.Table.Columns[column].Generated }
-	if slices.ContainsFunc(columns, alters) {
-		q.returns = project(r, alters)
-		q.sql += " RETURNING " + q.returns.list()
-		q.take = compareStored(q.returns, changes)
-	}
 	return q, nil
 }
 
@@ -112,26 +124,27 @@ func findDuplicates(r *catalog.Relation, constraint catalog.Constraint, keys []r
 	return q
 }
 
-// sequenceUse returns the extremes that the steps write to each sequence's column.
+// sequenceUse returns the extremes of each sequence that the steps' rows stand for.
 func sequenceUse(steps []step) map[uint32]state.Extremes {
 	used := map[uint32]state.Extremes{}
 	var values []record.Value
 	for _, s := range steps {
-		for i, column := range s.relation.Columns {
-			if column.Sequence == 0 || !s.inserts {
-				continue
-			}
-			extremes, found := used[column.Sequence]
+		if !s.inserts {
+			continue
+		}
+		for _, counter := range s.table.counters {
+			i := counter.Column
+			extremes, found := used[counter.Sequence]
 			for _, change := range s.changes {
 				values = change.Row.Values(values[:0], i+1)
-				if n, ok := column.Codec.Integer(values[i]); ok && found {
+				if n, ok := counter.Number(values[i]); ok && found {
 					extremes = state.Extremes{Low: min(extremes.Low, n), High: max(extremes.High, n)}
 				} else if ok {
 					extremes, found = state.Extremes{Low: n, High: n}, true
 				}
 			}
 			if found {
-				used[column.Sequence] = extremes
+				used[counter.Sequence] = extremes
 			}
 		}
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	// Settings are lines for postgresql.conf, such as "fsync = on". They
 	// override the defaults, which turn fsync off.
 	Settings []string
+	// TLS has the server take only TLS connections, and its URLs verify it.
+	TLS bool
 }
 
 // Server is one PostgreSQL server.
@@ -73,6 +75,9 @@ func Launch(ctx context.Context, options Options) (*Server, error) {
 		}
 		err := s.run(ctx, "initdb", "--pgdata", s.dataDir(), "--username", Admin, "--pwfile", passwordFile,
 			"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", "C", "--no-sync")
+		if err == nil && options.TLS {
+			err = s.requireTLS()
+		}
 		if err != nil {
 			return err
 		}
@@ -89,10 +94,7 @@ func launch(options Options, initialize func(*Server) error) (*Server, error) {
 	if s.Dir, err = os.MkdirTemp("", "pgtest"); err != nil {
 		return nil, err
 	}
-	if os.Geteuid() == 0 {
-		err = os.Chown(s.Dir, nobody, nobody)
-	}
-	if err == nil {
+	if err = giveToServer(s.Dir); err == nil {
 		err = initialize(s)
 	}
 	if err != nil {
@@ -161,6 +163,9 @@ func (s *Server) DatabaseURL(user, database string) string {
 	u := url.URL{
 		Scheme: "postgres", User: url.UserPassword(user, Password),
 		Host: "127.0.0.1:" + strconv.Itoa(s.Port), Path: database, RawQuery: "sslmode=disable",
+	}
+	if s.options.TLS {
+		u.RawQuery = "sslmode=verify-full&sslrootcert=" + url.QueryEscape(s.AuthorityFile())
 	}
 	return u.String()
 }

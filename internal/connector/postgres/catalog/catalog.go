@@ -50,8 +50,6 @@ type Column struct {
 	Loose bool
 	// AlwaysIdentity marks a column that no UPDATE may set.
 	AlwaysIdentity bool
-	// Sequence is the sequence that fills the column, or 0.
-	Sequence uint32
 }
 
 // Constraint is a unique constraint.
@@ -106,6 +104,11 @@ func (r *Relation) As(t *record.Table) *Relation {
 	view := *r
 	view.Table, view.Columns = t, r.Columns[:n]
 	return &view
+}
+
+// Place returns the index of the named column, or -1.
+func (r *Relation) Place(column string) int {
+	return slices.IndexFunc(r.Table.Columns, func(c record.Column) bool { return c.Name == column })
 }
 
 func (f *facts) relation(t *tableFacts) *Relation {

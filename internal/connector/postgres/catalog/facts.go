@@ -56,7 +56,6 @@ type attributeFacts struct {
 	Dropped, NotNull, Loose bool
 	Generated, Identity     string
 	Expression              string
-	Sequence                uint32
 }
 
 type indexFacts struct {

@@ -67,7 +67,6 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		Alters:         normalizes || modifier >= 0 || codec.Type == record.Decimal || base.OID == pgtype.NameOID,
 		Loose:          normalizes || a.Loose || base.OID == pgtype.BPCharOID,
 		AlwaysIdentity: a.Identity == "a",
-		Sequence:       a.Sequence,
 	}
 }
 

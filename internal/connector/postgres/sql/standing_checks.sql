@@ -2,7 +2,10 @@
 -- Each row is a problem, its fix, and whether it is only a warning.
 WITH me AS (SELECT * FROM pg_roles WHERE rolname = current_user),
 apps AS (SELECT name, r.* FROM pg_catalog.unnest($2::text[]) AS name LEFT JOIN pg_roles r ON r.rolname = name),
-tables AS (SELECT c.*, root = member AS is_root FROM members JOIN pg_class c ON c.oid = member)
+tables AS (SELECT c.*, root = member AS is_root FROM members JOIN pg_class c ON c.oid = member),
+sequences AS (SELECT * FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE seqrelid IN (
+    SELECT refobjid FROM pg_depend d JOIN pg_attrdef a ON (d.classid, d.objid) = (a.tableoid, a.oid) JOIN tables t ON t.oid = a.adrelid
+    UNION SELECT objid FROM pg_depend d JOIN tables t ON (d.refclassid, d.refobjid) = ('pg_class'::regclass, t.oid)))
 
 SELECT 'wal_level is not logical', 'ALTER SYSTEM SET wal_level = logical, and restart the server', false
 WHERE current_setting('wal_level') <> 'logical'
@@ -38,16 +41,22 @@ GROUP BY oid
 UNION ALL
 SELECT DISTINCT format('the migration''s user may not use the schema %s', relnamespace::regnamespace),
        format('GRANT USAGE ON SCHEMA %s TO %I', relnamespace::regnamespace, current_user), false
-FROM tables WHERE NOT has_schema_privilege(relnamespace, 'USAGE')
+FROM (SELECT relnamespace FROM tables UNION SELECT relnamespace FROM sequences) AS used WHERE NOT has_schema_privilege(relnamespace, 'USAGE')
 UNION ALL
 SELECT DISTINCT format('the migration''s user may not move the sequence %s past replayed rows', seqrelid::regclass),
        CASE WHEN usable THEN format('GRANT %s TO %I', relowner::regrole, current_user)
             ELSE format('GRANT SELECT, UPDATE ON SEQUENCE %s TO %I', seqrelid::regclass, current_user) END, false
-FROM pg_sequence JOIN pg_class ON oid = seqrelid,
+FROM sequences,
      LATERAL (SELECT has_sequence_privilege(seqrelid, 'SELECT') AND has_sequence_privilege(seqrelid, 'UPDATE')) AS rights (usable)
-WHERE NOT (usable AND (seqcache = 1 OR pg_has_role(relowner, 'USAGE'))) AND seqrelid IN (
-    SELECT refobjid FROM pg_depend d JOIN pg_attrdef a ON (d.classid, d.objid) = (a.tableoid, a.oid) JOIN tables t ON t.oid = a.adrelid
-    UNION SELECT objid FROM pg_depend d JOIN tables t ON (d.refclassid, d.refobjid) = ('pg_class'::regclass, t.oid))
+WHERE NOT (usable AND (seqcache = 1 OR pg_has_role(relowner, 'USAGE')))
+UNION ALL
+SELECT DISTINCT format('the migration''s user may not read all of %s, to check the foreign key %I before a rollback', other, conname),
+       CASE WHEN row_security_active(other) THEN format('ALTER ROLE %I BYPASSRLS', current_user)
+            ELSE format('GRANT USAGE ON SCHEMA %s TO %I; GRANT SELECT ON %s TO %2$I', relnamespace::regnamespace, current_user, other) END, false
+FROM pg_constraint, LATERAL (VALUES (conrelid, confrelid), (confrelid, conrelid)) AS ends (ours, theirs),
+     LATERAL (SELECT coalesce(pg_partition_root(theirs), theirs)) AS roots (other) JOIN pg_class c ON c.oid = other
+WHERE contype = 'f' AND conparentid = 0 AND ours IN (SELECT oid FROM tables) AND theirs NOT IN (SELECT oid FROM tables)
+  AND (row_security_active(other) OR NOT (has_table_privilege(other, 'SELECT') AND has_schema_privilege(relnamespace, 'USAGE')))
 UNION ALL
 SELECT format('the trigger %I on %s would fire again during replay', tgname, tgrelid::regclass),
        format('ALTER TABLE %s ENABLE TRIGGER %I', tgrelid::regclass, tgname), false

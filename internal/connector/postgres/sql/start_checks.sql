@@ -28,15 +28,13 @@ FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.
                           WHEN indpred IS NOT NULL THEN 'partial' WHEN amname NOT IN ('btree', 'hash') THEN 'of the type ' || amname END) AS k (kind)
 WHERE indisvalid AND kind IS NOT NULL AND indrelid IN (SELECT root FROM members)
 UNION ALL
-SELECT format('the default of %s.%I wraps the sequence %s, which a rollback may not move past the values written on the target',
-              adrelid::regclass, attname, seqrelid::regclass),
-       'have the application use other values on the target, or call setval before a rollback', true
-FROM pg_attrdef ad
-JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
-JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = (ad.tableoid, ad.oid, 'pg_class'::regclass)
-JOIN pg_sequence ON seqrelid = d.refobjid
-WHERE adrelid IN (SELECT root FROM members)
-  AND CASE WHEN attgenerated = '' THEN pg_get_expr(adbin, 0) !~ '^nextval\(''([^'']|'''')*''::regclass\)$' END
+SELECT DISTINCT format('the function %s fills %s and calls nextval, and a rollback moves only the sequences that a default names or a column owns',
+                       p.oid::regprocedure, rel::regclass),
+       'ALTER SEQUENCE ... OWNED BY the column, if that holds its plain number; otherwise call setval before a rollback', true
+FROM (SELECT adrelid, refobjid FROM pg_attrdef ad JOIN pg_depend ON (classid, objid, refclassid) = (ad.tableoid, ad.oid, 'pg_proc'::regclass)
+      UNION SELECT tgrelid, tgfoid FROM pg_trigger WHERE tgtype & 7 = 7) AS fillers (rel, oid) -- before each inserted row
+JOIN pg_proc p USING (oid)
+WHERE rel IN (SELECT root FROM members) AND CASE WHEN prokind = 'f' THEN pg_get_functiondef(p.oid) ~* '\mnextval\M' END
 UNION ALL
 SELECT 'these are not moved, and do nothing while the target is live: ' || string_agg(format('%s (%s)', kind, n), ', ' ORDER BY kind),
        'have the application do their work from the cutover on', true

@@ -13,4 +13,6 @@ const (
 	DuplicateSchema   = "42P06"
 	ObjectInUse       = "55006"
 	LockNotAvailable  = "55P03"
+	// RulesChanged is raised by RequireRules.
+	RulesChanged = "TM004"
 )

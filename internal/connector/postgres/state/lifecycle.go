@@ -2,7 +2,6 @@ package state
 
 import (
 	"context"
-	_ "embed" // for the SQL
 	"errors"
 	"fmt"
 	"time"
@@ -11,23 +10,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
-)
-
-var (
-	//go:embed sql/members.sql
-	membersQuery string
-	//go:embed sql/app_grants.sql
-	appGrantsQuery string
-	//go:embed sql/tables.sql
-	tablesScript string
-	//go:embed sql/access.sql
-	accessScript string
-	//go:embed sql/grants.sql
-	grantsScript string
-	//go:embed sql/fence.sql
-	fenceScript string
-	//go:embed sql/lifecycle.sql
-	lifecycleScript string
 )
 
 // LiftFence is the SQL that reopens a side which a migration left closed.
@@ -40,86 +22,6 @@ const (
 	lastLockPatience  = 160 * time.Millisecond
 	restsPerWait      = 10
 )
-
-func installScript() string {
-	return `
-		SET LOCAL search_path = pg_catalog;
-		CREATE SCHEMA _tidemark;
-		COMMENT ON SCHEMA _tidemark IS '` + format + `';
-		CREATE FUNCTION _tidemark.members_of(oid[]) RETURNS TABLE (root oid, member oid)
-		LANGUAGE sql STABLE AS $$` + membersQuery + `$$;
-		CREATE FUNCTION _tidemark.app_grants(oid[], text[])
-		RETURNS TABLE (kind text, object oid, attnum int2, grantee oid, grantable boolean, privileges text[], obstacle text)
-		LANGUAGE sql STABLE AS $$` + appGrantsQuery + `$$;` +
-		tablesScript + accessScript + grantsScript + fenceScript + lifecycleScript
-}
-
-// Install records the migration, with a Live fence, unless it is recorded.
-func (s State) Install(ctx context.Context, appUsers []string) error {
-	installed, err := s.Installed(ctx)
-	if err == nil && !installed {
-		err = pgx.BeginFunc(ctx, s.Pool, func(tx pgx.Tx) error { return s.install(ctx, tx, appUsers) })
-	}
-	// Another process may have made the schema first.
-	if code := Code(err); err != nil && code != UniqueViolation && code != DuplicateSchema {
-		return err
-	}
-	return s.Vacant(ctx)
-}
-
-func (s State) install(ctx context.Context, tx pgx.Tx, appUsers []string) error {
-	if _, err := tx.Exec(ctx, installScript()); err != nil {
-		return err
-	}
-	var left, taken bool
-	err := tx.QueryRow(ctx, `
-		SELECT EXISTS (SELECT FROM pg_db_role_setting s JOIN pg_database d ON d.oid = s.setdatabase
-		               WHERE datname = current_database() AND 'application_name=tidemark, after ' || $1 = ANY (setconfig)),
-		       EXISTS (SELECT FROM pg_publication WHERE pubname = $2)`, s.Migration, Publication).Scan(&left, &taken)
-	switch {
-	case err != nil:
-		return err
-	case left:
-		return errLeft
-	case taken:
-		return fmt.Errorf("a publication named %s exists, and no migration made it", Publication)
-	}
-	_, err = tx.Exec(ctx, `
-		WITH m AS (INSERT INTO _tidemark.migration VALUES ($1, $2, 0, $3) RETURNING migration)
-		SELECT _tidemark.define_guard(migration, false) FROM m`, s.Migration, appUsers, int(side.Live))
-	return err
-}
-
-var errLeft = errors.New("the database has left this migration")
-
-// OccupiedError says that the database holds the state of another migration.
-type OccupiedError struct {
-	Migration string
-	Step      side.FenceStep
-}
-
-func (e *OccupiedError) Error() string {
-	if e.Step == side.Retired {
-		return fmt.Sprintf("the migration %s moved this database's tables elsewhere, and left them closed", e.Migration)
-	}
-	return fmt.Sprintf("the database is in the migration %s", e.Migration)
-}
-
-// Vacant fails if the installed state is another migration's, or if this one has ended.
-func (s State) Vacant(ctx context.Context) error {
-	var occupant OccupiedError
-	var ending bool
-	err := s.Pool.QueryRow(ctx, "SELECT id, step, ending FROM _tidemark.migration").Scan(&occupant.Migration, &occupant.Step, &ending)
-	switch {
-	case err != nil:
-		return err
-	case occupant.Migration != s.Migration:
-		return &occupant
-	case ending:
-		return errLeft
-	}
-	return nil
-}
 
 // Enlist publishes tables and puts them under the fence as it stands. It waits
 // for a moment when no transaction is writing to each.
@@ -173,9 +75,31 @@ func (s State) NotePartition(ctx context.Context, table, partition uint32) error
 	return s.exec(ctx, "INSERT INTO _tidemark.partitions VALUES ($1, $2) ON CONFLICT DO NOTHING", table, partition)
 }
 
+// Timelines returns the server's timeline when the log was last known to be whole, and its present one.
+func (s State) Timelines(ctx context.Context) (was, now int64, err error) {
+	err = s.Pool.QueryRow(ctx, "SELECT timeline, _tidemark.present_timeline() FROM _tidemark.history").Scan(&was, &now)
+	return was, now, Translate(err)
+}
+
+// AcceptTimeline records that no position in use comes from an abandoned timeline.
+func (s State) AcceptTimeline(ctx context.Context) error {
+	return s.exec(ctx, "UPDATE _tidemark.history SET timeline = _tidemark.present_timeline() WHERE timeline <> _tidemark.present_timeline()")
+}
+
+// forgetName removes the setting in which a migration of the first format left its id.
+const forgetName = `DO $$BEGIN
+	IF EXISTS (SELECT FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, pg_catalog.unnest(setconfig) AS setting
+	           WHERE datname = current_database() AND setrole = quote_ident(current_user)::regrole AND setting ^@ 'application_name=tidemark, after ') THEN
+		EXECUTE format('ALTER ROLE CURRENT_USER IN DATABASE %I RESET application_name', current_database());
+	END IF; END$$`
+
 // Retire ends the migration, calls release, and removes the state. A side that
 // is not live keeps its fence. It may be called again after any error.
 func (s State) Retire(ctx context.Context, live bool, release func() error) error {
+	// An Install under way either commits before this lock is had, or confirms too late.
+	if err := s.exec(ctx, takeInstallLock); err != nil {
+		return err
+	}
 	var last side.Fence
 	err := s.Pool.QueryRow(ctx, "SELECT attempt, step FROM _tidemark.retire($1, $2)", s.Migration, live).Scan(&last.Attempt, &last.Step)
 	if errors.Is(err, pgx.ErrNoRows) || errors.Is(Translate(err), side.ErrNotPrepared) {
@@ -187,6 +111,9 @@ func (s State) Retire(ctx context.Context, live bool, release func() error) erro
 		return err
 	}
 	if err := s.exec(ctx, "SELECT _tidemark.uninstall($1)", s.Migration); err != nil {
+		return err
+	}
+	if err := s.exec(ctx, forgetName); err != nil {
 		return err
 	}
 	if last.Step == side.Retired {

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -28,24 +29,10 @@ const (
 	FencePrefix = "tidemark fence"
 )
 
-const format = "Tidemark state, format 1"
-
 // State is one migration's view of the database.
 type State struct {
 	Pool      *pgxpool.Pool
 	Migration string
-}
-
-// Installed reports whether any migration has its state in the database.
-func (s State) Installed(ctx context.Context) (installed bool, err error) {
-	var comment string
-	err = s.Pool.QueryRow(ctx, `
-		SELECT id IS NOT NULL, coalesce(obj_description(id, 'pg_namespace'), '') FROM to_regnamespace('_tidemark') AS id`,
-	).Scan(&installed, &comment)
-	if installed && comment != format {
-		return false, fmt.Errorf("the schema %s holds %q, and this version knows only %q", Schema, comment, format)
-	}
-	return installed, err
 }
 
 // Code returns the SQLSTATE of a server's error, or "".
@@ -54,6 +41,12 @@ func Code(err error) string {
 		return failure.Code
 	}
 	return ""
+}
+
+// Transient reports whether an error may be the connection's or the moment's, and not the statement's.
+func Transient(err error) bool {
+	code := Code(err)
+	return code == "" || slices.Contains([]string{"08", "40", "53", "57", "58"}, code[:2])
 }
 
 // Translate turns the refusals of the state's functions into package side's errors.

@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	queuedBatches = 8
+	queuedBatches = 4
 	reportGap     = 200 * time.Millisecond
 )
 
@@ -56,7 +56,7 @@ type Log struct {
 
 // Open starts to read after request.After.
 func Open(ctx context.Context, source Source, request side.LogRequest) (*Log, error) {
-	stream, err := source.Slot.start(ctx, request.After)
+	stream, err := source.start(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -30,14 +30,14 @@ type stream struct {
 }
 
 // start takes the slot, from its present reader if need be.
-func (s Slot) start(ctx context.Context, after side.Position) (started *stream, err error) {
+func (s Source) start(ctx context.Context, request side.LogRequest) (started *stream, err error) {
 	err = state.Poll(ctx, slotPollGap, func() (bool, error) {
-		status, err := s.reaches(ctx, after)
+		status, err := s.Slot.reaches(ctx, request.After)
 		if err == nil {
-			err = s.evictReader(ctx)
+			err = s.Slot.evictReader(ctx)
 		}
 		if err == nil {
-			started, err = s.connect(ctx, after, status)
+			started, err = s.connect(ctx, request, status)
 		}
 		if state.Code(err) == state.ObjectInUse {
 			return false, nil
@@ -45,7 +45,7 @@ func (s Slot) start(ctx context.Context, after side.Position) (started *stream, 
 		return true, err
 	})
 	// The server starts late, and silently, if the slot has moved. Only now that it is held can it not move.
-	if _, lost := s.reaches(ctx, after); lost != nil {
+	if _, lost := s.Slot.reaches(ctx, request.After); lost != nil {
 		if err == nil {
 			started.conn.Close()
 		}
@@ -54,8 +54,8 @@ func (s Slot) start(ctx context.Context, after side.Position) (started *stream, 
 	return started, err
 }
 
-func (s Slot) connect(ctx context.Context, after side.Position, status slotStatus) (*stream, error) {
-	config := s.Pool.Config().ConnConfig.Config.Copy()
+func (s Source) connect(ctx context.Context, request side.LogRequest, status slotStatus) (*stream, error) {
+	config := s.Slot.Pool.Config().ConnConfig.Config.Copy()
 	config.RuntimeParams["replication"] = "database"
 	dial := config.DialFunc
 	config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -69,8 +69,9 @@ func (s Slot) connect(ctx context.Context, after side.Position, status slotStatu
 	if err != nil {
 		return nil, err
 	}
-	if status.misconfigured {
-		_, err = conn.Exec(ctx, fmt.Sprintf("ALTER_REPLICATION_SLOT %s (FAILOVER %t)", s.Name, status.failover)).ReadAll()
+	err = s.followPromotion(ctx, conn, request)
+	if err == nil && status.misconfigured {
+		_, err = conn.Exec(ctx, fmt.Sprintf("ALTER_REPLICATION_SLOT %s (FAILOVER %t)", s.Slot.Name, status.failover)).ReadAll()
 	}
 	if err == nil {
 		err = conn.SyncConn(ctx) // after a slow write, the driver leaves a read of its own waiting
@@ -86,7 +87,7 @@ func (s Slot) connect(ctx context.Context, after side.Position, status slotStatu
 	defer context.AfterFunc(ctx, func() { raw.Conn.Close() })()
 	raw.Frontend.SendQuery(&pgproto3.Query{String: fmt.Sprintf(
 		"START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s', messages 'true')",
-		s.Name, resumeAt(after), state.Publication)})
+		s.Slot.Name, resumeAt(request.After), state.Publication)})
 	if err = raw.Frontend.Flush(); err == nil {
 		_, err = started.receive('W') // CopyBothResponse
 	}

@@ -1,15 +1,15 @@
 -- Replay and the gateway each hold one of these advisory locks, shared, from before they read the
 -- fence until they end. A move takes them exclusively, so nothing acts on a fence that has moved.
-CREATE FUNCTION _tidemark.lock_of(activity text) RETURNS bigint LANGUAGE sql IMMUTABLE
-RETURN x'746964656d6b0000'::bigint + CASE activity WHEN 'replay' THEN 1 WHEN 'write' THEN 2 WHEN 'read' THEN 3 END;
+CREATE OR REPLACE FUNCTION _tidemark.lock_of(activity text) RETURNS bigint LANGUAGE sql IMMUTABLE
+RETURN x'746964656d6b0000'::bigint + CASE activity WHEN 'replay' THEN 1 WHEN 'write' THEN 2 WHEN 'read' THEN 3 WHEN 'vet' THEN 4 END;
 
-CREATE FUNCTION _tidemark.refuse(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.refuse(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     RAISE 'refused by the fence' USING ERRCODE = 'TM002', DETAIL = m.attempt || ' ' || m.step;
 END $$;
 
 -- Returns the migration's row, unless this side is not in that migration.
-CREATE FUNCTION _tidemark.current(migration_id text) RETURNS _tidemark.migration LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.current(migration_id text) RETURNS _tidemark.migration LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;
 BEGIN
     SELECT * INTO m FROM _tidemark.migration WHERE id = migration_id AND (NOT ending OR step = 6);
@@ -20,7 +20,7 @@ BEGIN
 END $$;
 
 -- Is current, refuses a retired side, and keeps the fence still until the transaction ends.
-CREATE FUNCTION _tidemark.hold(migration_id text) RETURNS _tidemark.migration LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.hold(migration_id text) RETURNS _tidemark.migration LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;
 BEGIN
     PERFORM FROM _tidemark.migration FOR UPDATE;
@@ -32,7 +32,7 @@ BEGIN
 END $$;
 
 -- Starts a transaction of the gateway. Outside a migration, migration_id is empty.
-CREATE FUNCTION _tidemark.admit(migration_id text, roots oid[], writes boolean, known_attempt bigint) RETURNS void
+CREATE OR REPLACE FUNCTION _tidemark.admit(migration_id text, roots oid[], writes boolean, known_attempt bigint) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;
 BEGIN
@@ -51,7 +51,7 @@ BEGIN
 END $$;
 
 -- Starts a batch of replay. A cursor is (generation, commit, index, batches).
-CREATE FUNCTION _tidemark.advance(migration_id text, in_stream int, in_lane int, old bigint[], new bigint[]) RETURNS void
+CREATE OR REPLACE FUNCTION _tidemark.advance(migration_id text, in_stream int, in_lane int, old bigint[], new bigint[]) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '1s' AS $$
 DECLARE m _tidemark.migration;
 BEGIN
@@ -67,13 +67,13 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION _tidemark.list_cursors(migration_id text) RETURNS SETOF _tidemark.cursors LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.list_cursors(migration_id text) RETURNS SETOF _tidemark.cursors LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM _tidemark.current(migration_id);
     RETURN QUERY SELECT * FROM _tidemark.cursors;
 END $$;
 
-CREATE FUNCTION _tidemark.set_cursors(migration_id text, cursors jsonb) RETURNS void
+CREATE OR REPLACE FUNCTION _tidemark.set_cursors(migration_id text, cursors jsonb) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '1s' AS $$
 BEGIN
     PERFORM _tidemark.hold(migration_id);

@@ -1,7 +1,7 @@
 -- Defines the function behind the fence's triggers. The fence is in its text, not in a table: that
 -- costs a live side no query, and a transaction with an old snapshot still gets the new definition.
 -- If lenient, transactions that have already written may go on.
-CREATE FUNCTION _tidemark.define_guard(m _tidemark.migration, lenient boolean) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.define_guard(m _tidemark.migration, lenient boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE format('CREATE OR REPLACE FUNCTION _tidemark.guard() RETURNS trigger LANGUAGE plpgsql AS %L',
         'BEGIN ' || CASE WHEN m.step = 4 THEN '' ELSE format($guard$
@@ -13,17 +13,17 @@ BEGIN
         $guard$, m.app_users, CASE WHEN lenient THEN pg_current_xact_id() END) END || 'RETURN NULL; END');
 END $$;
 
-CREATE VIEW _tidemark.unguarded AS
+CREATE OR REPLACE VIEW _tidemark.unguarded AS
 SELECT root, member FROM _tidemark.members
 WHERE member NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'tidemark_fence' AND tgenabled = 'A');
 
-CREATE VIEW _tidemark.guard_versions AS
+CREATE OR REPLACE VIEW _tidemark.guard_versions AS
 SELECT string_agg(concat_ws('.', member, t.xmin, t.cmin), ' ' ORDER BY member) AS guards
 FROM _tidemark.members LEFT JOIN pg_trigger t ON (tgrelid, tgname) = (member, 'tidemark_fence');
 
 -- A statement trigger fires only on the table that the statement names, so each partition has its own.
 -- The application's writes queue behind CREATE TRIGGER, so it soon gives up.
-CREATE FUNCTION _tidemark.add_guard(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+CREATE OR REPLACE FUNCTION _tidemark.add_guard(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 BEGIN
     PERFORM set_config('lock_timeout', patience_ms::text, true);
     EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
@@ -32,13 +32,13 @@ BEGIN
 END $$;
 
 -- Unlike pg_sequence_last_value, it has an answer for a sequence that was restarted and not yet used.
-CREATE FUNCTION _tidemark.last_value(sequence regclass, OUT value bigint) LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.last_value(sequence regclass, OUT value bigint) LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE format('SELECT last_value FROM %s', sequence) INTO value;
 END $$;
 
 -- Any ALTER gives a sequence a new file, and a session then forgets the values that it had taken ahead.
-CREATE FUNCTION _tidemark.empty_sequence_caches() RETURNS void LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
+CREATE OR REPLACE FUNCTION _tidemark.empty_sequence_caches() RETURNS void LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
 DECLARE s pg_sequence;
 BEGIN
     FOR s IN SELECT * FROM pg_sequence WHERE seqcache > 1 AND seqrelid IN (SELECT sequence FROM _tidemark.sequence_marks) LOOP
@@ -46,7 +46,7 @@ BEGIN
     END LOOP;
 END $$;
 
-CREATE FUNCTION _tidemark.move_sequences() RETURNS void LANGUAGE sql
+CREATE OR REPLACE FUNCTION _tidemark.move_sequences() RETURNS void LANGUAGE sql
 BEGIN ATOMIC
     WITH marks AS (DELETE FROM _tidemark.sequence_marks RETURNING *)
     SELECT setval(seqrelid, least(greatest(used, seqmin), seqmax))
@@ -57,7 +57,7 @@ BEGIN ATOMIC
 END;
 
 -- Waits out one of Tidemark's own activities, and ends whichever of its transactions outstay the grace.
-CREATE FUNCTION _tidemark.stop(activity text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+CREATE OR REPLACE FUNCTION _tidemark.stop(activity text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 BEGIN
     LOOP
         BEGIN
@@ -73,7 +73,7 @@ BEGIN
 END $$;
 
 -- Stores a fence and puts it into force for every transaction that has yet to touch a table.
-CREATE FUNCTION _tidemark.enforce(m _tidemark.migration, lenient boolean) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.enforce(m _tidemark.migration, lenient boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE was int := (SELECT step FROM _tidemark.migration);
 BEGIN
     PERFORM _tidemark.stop('replay') WHERE m.step <> 5;
@@ -99,7 +99,7 @@ BEGIN
 END $$;
 
 -- Moves the fence forward. The first call to freeze a live side is lenient, and says so.
-CREATE FUNCTION _tidemark.move(migration_id text, to_attempt bigint, to_step int) RETURNS boolean LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.move(migration_id text, to_attempt bigint, to_step int) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
     m _tidemark.migration := _tidemark.hold(migration_id);
     lenient boolean := m.step = 4 AND to_step = 1;
@@ -120,7 +120,7 @@ END $$;
 -- The application's transactions that are already doing what the stored fence forbids. Such a transaction
 -- holds a lock on the table, and PostgreSQL shows it no new trigger function or privilege until it takes another.
 -- A prepared transaction has no pid.
-CREATE VIEW _tidemark.trespassers AS
+CREATE OR REPLACE VIEW _tidemark.trespassers AS
 SELECT DISTINCT m.attempt, m.step, l.virtualtransaction, l.pid
 FROM _tidemark.migration m, pg_locks l LEFT JOIN pg_stat_activity a USING (pid)
 WHERE m.step <> 4 AND l.granted AND l.relation IN (SELECT member FROM _tidemark.members)
@@ -130,7 +130,7 @@ WHERE m.step <> 4 AND l.granted AND l.relation IN (SELECT member FROM _tidemark.
       ELSE m.step <> 1 AND a.usename = ANY (m.app_users) END;
 
 -- Writes a fence record to the log, if this is still the fence, and returns where the record ends.
-CREATE FUNCTION _tidemark.mark(migration_id text, at_attempt bigint, at_step int) RETURNS pg_lsn LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.mark(migration_id text, at_attempt bigint, at_step int) RETURNS pg_lsn LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration := _tidemark.hold(migration_id);
 BEGIN
     IF (m.attempt, m.step) <> (at_attempt, at_step) THEN

@@ -1,5 +1,5 @@
 -- Grants or revokes, with one statement for each grantee. What has been dropped since is left out: its name reads as its number.
-CREATE FUNCTION _tidemark.change_grants(give boolean, grants _tidemark.grants[]) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.change_grants(give boolean, grants _tidemark.grants[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE statement text;
 BEGIN
     FOR statement IN
@@ -18,7 +18,7 @@ BEGIN
 END $$;
 
 -- This user may be working through grants that the fence revokes, so it is lent some of its own until the end.
-CREATE FUNCTION _tidemark.lend(kind text, objects oid[], privileges text[]) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.lend(kind text, objects oid[], privileges text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE lent _tidemark.grants[] := ARRAY(
     SELECT (kind, object, 0, quote_ident(current_user)::regrole, false, privileges, true)::_tidemark.grants
     FROM unnest(objects) AS object WHERE cardinality(privileges) > 0);
@@ -28,7 +28,7 @@ BEGIN
 END $$;
 
 -- The triggers stop writes too. With both, neither DISABLE TRIGGER nor GRANT ALL is enough to let one through.
-CREATE FUNCTION _tidemark.close_grants(app_users text[]) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.close_grants(app_users text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     revoked _tidemark.grants[];
     stuck bigint;
@@ -45,14 +45,14 @@ BEGIN
     WHERE CASE WHEN kind = 'ROUTINE' THEN NOT has_function_privilege(object, 'EXECUTE') END;
 END $$;
 
-CREATE FUNCTION _tidemark.open_grants() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.open_grants() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM _tidemark.change_grants(true, ARRAY(SELECT g FROM _tidemark.grants g WHERE NOT lent));
     DELETE FROM _tidemark.grants WHERE NOT lent;
 END $$;
 
 -- Puts every privilege back as it was before the migration.
-CREATE FUNCTION _tidemark.restore_privileges() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.restore_privileges() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM _tidemark.open_grants();
     PERFORM _tidemark.change_grants(false, ARRAY(SELECT g FROM _tidemark.grants g));

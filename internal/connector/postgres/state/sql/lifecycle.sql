@@ -1,5 +1,5 @@
 -- Makes the publication, or mends it.
-CREATE FUNCTION _tidemark.publish(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.publish(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     wanted jsonb := '{"pubinsert": true, "pubupdate": true, "pubdelete": true, "pubtruncate": true, "pubviaroot": true}';
     options text := 'publish = ''insert, update, delete, truncate'', publish_via_partition_root = true';
@@ -20,14 +20,14 @@ BEGIN
 END $$;
 
 -- Accepts a change to a table's file alone or to its columns alone, so that two such are not taken for a rewrite.
-CREATE FUNCTION _tidemark.rebase() RETURNS void LANGUAGE sql
+CREATE OR REPLACE FUNCTION _tidemark.rebase() RETURNS void LANGUAGE sql
 BEGIN ATOMIC
     UPDATE _tidemark.tables was SET filenode = now.filenode, columns = now.columns FROM _tidemark.present now
     WHERE was.root = now.root AND (was.filenode <> now.filenode) <> (was.columns <> now.columns);
 END;
 
 -- Those of the tables that are not yet published and guarded.
-CREATE FUNCTION _tidemark.unenlisted(roots oid[]) RETURNS SETOF oid LANGUAGE sql
+CREATE OR REPLACE FUNCTION _tidemark.unenlisted(roots oid[]) RETURNS SETOF oid LANGUAGE sql
 BEGIN ATOMIC
     SELECT unnest(roots)
     EXCEPT (
@@ -35,7 +35,7 @@ BEGIN ATOMIC
         EXCEPT SELECT root FROM _tidemark.unguarded);
 END;
 
-CREATE FUNCTION _tidemark.enlist(migration_id text, t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.enlist(migration_id text, t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     -- This lock lets the application through. Waiting for it, with no timeout, makes autovacuum give way.
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t);
@@ -65,7 +65,7 @@ BEGIN
 END $$;
 
 -- Ends the migration, and returns the last fence. The first call decides whether the side stays open.
-CREATE FUNCTION _tidemark.retire(migration_id text, live boolean) RETURNS SETOF _tidemark.migration LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.retire(migration_id text, live boolean) RETURNS SETOF _tidemark.migration LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;
 BEGIN
     SELECT * INTO m FROM _tidemark.migration WHERE id = migration_id FOR UPDATE;
@@ -81,16 +81,15 @@ BEGIN
 END $$;
 
 -- The application's reads and writes queue behind DROP TRIGGER, so it soon gives up.
-CREATE FUNCTION _tidemark.drop_guard(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.drop_guard(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', member);
     PERFORM set_config('lock_timeout', patience_ms::text, true);
     EXECUTE format('DROP TRIGGER IF EXISTS tidemark_fence ON %s', member);
 END $$;
 
--- Removes all that a closed side's fence does not need, or, from a live side, everything. A live side keeps
--- the migration's id in a setting of this user that changes nothing, so that a late Prepare is refused.
-CREATE FUNCTION _tidemark.uninstall(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
+-- Removes all that a closed side's fence does not need, or, from a live side, everything.
+CREATE OR REPLACE FUNCTION _tidemark.uninstall(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;
 BEGIN
     SELECT * INTO m FROM _tidemark.migration WHERE id = migration_id AND ending FOR UPDATE;
@@ -101,5 +100,4 @@ BEGIN
     DROP VIEW IF EXISTS _tidemark.unlogged_changes;
     DELETE FROM _tidemark.cursors;
     PERFORM _tidemark.restore_privileges() WHERE m.step = 4;
-    EXECUTE format('ALTER ROLE CURRENT_USER IN DATABASE %I SET application_name = %L', current_database(), 'tidemark, after ' || m.id);
 END $$;

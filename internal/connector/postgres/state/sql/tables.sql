@@ -1,5 +1,5 @@
 -- One row. Steps are numbered as in package side: 1 frozen, 2 sealed, 3 closed, 4 live, 5 standby, 6 retired.
-CREATE TABLE _tidemark.migration (
+CREATE TABLE IF NOT EXISTS _tidemark.migration (
     id        text    NOT NULL,
     app_users text[]  NOT NULL,
     attempt   bigint  NOT NULL,
@@ -10,7 +10,7 @@ CREATE TABLE _tidemark.migration (
 );
 
 -- It is published, and every replayed batch changes it first: that is how the log tells replay from other writes.
-CREATE TABLE _tidemark.cursors (
+CREATE TABLE IF NOT EXISTS _tidemark.cursors (
     stream         int    NOT NULL,
     lane           int    NOT NULL,
     generation     bigint NOT NULL,
@@ -21,7 +21,7 @@ CREATE TABLE _tidemark.cursors (
 ) WITH (fillfactor = 20);
 
 -- The extremes that replay has written to each sequence's column. Lanes have rows of their own, and never wait for each other.
-CREATE TABLE _tidemark.sequence_marks (
+CREATE TABLE IF NOT EXISTS _tidemark.sequence_marks (
     stream   int    NOT NULL,
     lane     int    NOT NULL,
     sequence oid    NOT NULL,
@@ -31,7 +31,7 @@ CREATE TABLE _tidemark.sequence_marks (
 ) WITH (fillfactor = 50);
 
 -- The migration's tables. Their rows here outlive them.
-CREATE TABLE _tidemark.tables (
+CREATE TABLE IF NOT EXISTS _tidemark.tables (
     root        oid PRIMARY KEY,
     -- How the table was last known to be published, and how often that had to be mended.
     publication text,
@@ -42,10 +42,10 @@ CREATE TABLE _tidemark.tables (
 );
 
 -- Partitions that were there when their table joined, or that the log has shown a write to.
-CREATE TABLE _tidemark.partitions (root oid, member oid, PRIMARY KEY (root, member));
+CREATE TABLE IF NOT EXISTS _tidemark.partitions (root oid, member oid, PRIMARY KEY (root, member));
 
 -- What closing the side has revoked, and what has been lent to the migration's user.
-CREATE TABLE _tidemark.grants (
+CREATE TABLE IF NOT EXISTS _tidemark.grants (
     kind       text    NOT NULL,
     object     oid     NOT NULL,
     attnum     int2    NOT NULL,
@@ -55,11 +55,17 @@ CREATE TABLE _tidemark.grants (
     lent       boolean NOT NULL
 );
 
-CREATE VIEW _tidemark.members AS
+CREATE OR REPLACE FUNCTION _tidemark.present_timeline() RETURNS bigint LANGUAGE sql
+RETURN ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint;
+
+-- One row: the timeline that the positions in use belong to. A promotion starts a new one.
+CREATE TABLE IF NOT EXISTS _tidemark.history AS SELECT _tidemark.present_timeline() AS timeline;
+
+CREATE OR REPLACE VIEW _tidemark.members AS
 SELECT root, member FROM _tidemark.members_of(ARRAY(SELECT root FROM _tidemark.tables));
 
 -- The present values of what _tidemark.tables remembers. A catalog row's xmin changes with every ALTER of it.
-CREATE VIEW _tidemark.present AS
+CREATE OR REPLACE VIEW _tidemark.present AS
 SELECT c.oid AS root, c.relfilenode AS filenode,
        (SELECT p.xmin || ' ' || r.oid FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
         WHERE p.pubname = 'tidemark' AND r.prrelid = c.oid) AS publication,
@@ -67,7 +73,7 @@ SELECT c.oid AS root, c.relfilenode AS filenode,
 FROM pg_class c;
 
 -- What has changed a table's content, since it joined, without a row in the log.
-CREATE VIEW _tidemark.unlogged_changes (root, change) AS
+CREATE OR REPLACE VIEW _tidemark.unlogged_changes (root, change) AS
 -- TRUNCATE and VACUUM FULL change the file alone, and ADD COLUMN the columns alone. ALTER TYPE ... USING changes both.
 SELECT root, 'rewritten ' || now.filenode
 FROM _tidemark.tables was JOIN _tidemark.present now USING (root)

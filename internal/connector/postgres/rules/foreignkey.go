@@ -1,0 +1,101 @@
+package rules
+
+import (
+	"context"
+	_ "embed" // for the query
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+)
+
+//go:embed sql/foreign_keys.sql
+var foreignKeysQuery string
+
+// ForeignKey is one constraint. Either of its tables may be outside the migration.
+type ForeignKey struct {
+	OID  uint32
+	Name string
+	// MatchFull says that a reference with only some nulls breaks it.
+	MatchFull     bool
+	Child, Parent End
+	// Operators take a parent's value and then a child's.
+	Operators []string
+	// ChildKey is the child's primary key, if it has one.
+	ChildKey []string
+}
+
+// End is the child or the parent of a foreign key.
+type End struct {
+	// Table is never a partition. From gives the rows that the foreign key applies to.
+	Table      uint32
+	Name, From string
+	// Types are what the Columns are compared as.
+	Columns, Types []string
+	// Readable says that this user can see all of its rows.
+	Readable bool
+}
+
+// ForeignKeys returns those that lead from or to any of the tables.
+func ForeignKeys(ctx context.Context, pool *pgxpool.Pool, tables []uint32) ([]*ForeignKey, error) {
+	rows, _ := pool.Query(ctx, foreignKeysQuery, tables)
+	return pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[ForeignKey])
+}
+
+// End returns the parent or the child.
+func (k *ForeignKey) End(parent bool) End {
+	if parent {
+		return k.Parent
+	}
+	return k.Child
+}
+
+// Cast returns SQL for values of this end as the types that they are compared as.
+func (e End) Cast(values []string) []string {
+	cast := make([]string, len(values))
+	for i, v := range values {
+		cast[i] = v + "::" + e.Types[i]
+	}
+	return cast
+}
+
+func qualify(alias string, columns []string) []string {
+	qualified := make([]string, len(columns))
+	for i, column := range columns {
+		qualified[i] = alias + "." + catalog.Quote(column)
+	}
+	return qualified
+}
+
+// HasParent returns the condition that some parent has these values.
+func (k *ForeignKey) HasParent(values []string) string {
+	terms := k.Parent.Cast(qualify("parent", k.Parent.Columns))
+	for i := range terms {
+		terms[i] = fmt.Sprintf("%s %s %s", terms[i], k.Operators[i], values[i])
+	}
+	return fmt.Sprintf("EXISTS (SELECT FROM %s AS parent WHERE %s)", k.Parent.From, strings.Join(terms, " AND "))
+}
+
+// Children returns the FROM and WHERE clauses for the rows, named child, that refer to these values.
+func (k *ForeignKey) Children(values []string) string {
+	terms := k.Child.Cast(qualify("child", k.Child.Columns))
+	for i, column := range terms {
+		terms[i] = fmt.Sprintf("%s %s %s", values[i], k.Operators[i], column)
+		if k.MatchFull {
+			terms[i] = fmt.Sprintf("(%s OR %s IS NULL AND %s IS NULL)", terms[i], values[i], column)
+		}
+	}
+	return fmt.Sprintf("FROM %s AS child WHERE %s", k.Child.From, strings.Join(terms, " AND "))
+}
+
+// ChildName returns SQL for the JSON that tells the row named child from the others.
+func (k *ForeignKey) ChildName() string {
+	columns := k.ChildKey
+	if len(columns) == 0 {
+		columns = k.Child.Columns
+	}
+	return "pg_catalog.jsonb_build_array(" + strings.Join(qualify("child", columns), ", ") + ")::text"
+}

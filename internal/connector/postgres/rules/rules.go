@@ -1,0 +1,30 @@
+// Package rules knows what PostgreSQL would have done for a table's rows had
+// they not come through replay: check their foreign keys, and draw on sequences.
+//
+// It reads the catalogs and writes SQL, and keeps no state. A Set is never
+// changed once it is returned.
+package rules
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+)
+
+// Set is the rules of one table.
+type Set struct {
+	// ForeignKeys has those that lead to the table as well as those that lead from it.
+	ForeignKeys []*ForeignKey
+	Counters    []Counter
+}
+
+// Load reads a table's rules.
+func Load(ctx context.Context, pool *pgxpool.Pool, r *catalog.Relation) (set Set, err error) {
+	if set.ForeignKeys, err = ForeignKeys(ctx, pool, []uint32{r.OID}); err != nil {
+		return set, err
+	}
+	set.Counters, _, err = Counters(ctx, pool, map[uint32]*catalog.Relation{r.OID: r})
+	return set, err
+}

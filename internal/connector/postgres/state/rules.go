@@ -1,0 +1,60 @@
+package state
+
+import (
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// RulesVersion returns a number that changes with a table's defaults and foreign keys.
+func (s State) RulesVersion(ctx context.Context, table uint32) (version int64, err error) {
+	err = s.Pool.QueryRow(ctx, "SELECT _tidemark.rules_version(ARRAY[$1::oid])", table).Scan(&version)
+	return version, Translate(err)
+}
+
+// RequireRules returns a statement that fails with RulesChanged unless the tables' versions have this sum.
+func RequireRules(tables []int64, versions int64) Statement {
+	return statement("SELECT _tidemark.require_rules($1, $2)", ArrayText(tables), versions)
+}
+
+// DoubtGroup is the doubts about one end of a foreign key.
+type DoubtGroup struct {
+	ForeignKey uint32
+	OfParent   bool
+}
+
+// Doubts describes what replay has noted.
+type Doubts struct {
+	Groups []DoubtGroup
+	// Tables are those of the migration.
+	Tables []uint32
+	// Sealed says that no more will come.
+	Sealed bool
+	// Snapshot sees the doubts that may be forgotten. Every batch that ran beside theirs has ended.
+	Snapshot string
+}
+
+// Doubts waits for the batches under way, if a parent has been removed: one of
+// them may have seen it and be about to commit a child.
+func (s State) Doubts(ctx context.Context) (d Doubts, err error) {
+	err = s.Pool.QueryRow(ctx, `
+		SELECT step = $2, pg_current_snapshot()::text, ARRAY(SELECT root FROM _tidemark.tables),
+		       (SELECT coalesce(jsonb_agg(g), '[]') FROM (
+		            SELECT DISTINCT foreign_key::int8 AS "ForeignKey", of_parent AS "OfParent" FROM _tidemark.doubts ORDER BY 1, 2) AS g)
+		FROM _tidemark.current($1)`, s.Migration, int(side.Sealed)).Scan(&d.Sealed, &d.Snapshot, &d.Tables, &d.Groups)
+	if err != nil || d.Sealed || !slices.ContainsFunc(d.Groups, func(g DoubtGroup) bool { return g.OfParent }) {
+		return d, Translate(err)
+	}
+	rows, _ := s.Pool.Query(ctx, "SELECT stream, lane FROM _tidemark.cursors")
+	lanes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[side.Lane])
+	for i := 0; i < len(lanes) && err == nil; i++ {
+		err = s.ClaimLanes(ctx, func() error {
+			return s.exec(ctx, `SELECT FROM set_config('lock_timeout', '1s', true), _tidemark.cursors c WHERE (stream, lane) = ($1, $2) FOR SHARE OF c`,
+				lanes[i].Stream, lanes[i].Index)
+		})
+	}
+	return d, err
+}

@@ -1,0 +1,27 @@
+-- What replay has done that may break a foreign key: the values of a new reference, or of a parent that is gone.
+CREATE TABLE IF NOT EXISTS _tidemark.doubts (
+    foreign_key   oid         NOT NULL,
+    of_parent     boolean     NOT NULL,
+    vals          text[]      NOT NULL,
+    -- Where the batch ended.
+    stream        int         NOT NULL,
+    commit_number bigint      NOT NULL,
+    noted         timestamptz NOT NULL DEFAULT now(),
+    noted_by      xid8        NOT NULL DEFAULT pg_current_xact_id()
+);
+
+-- Changes when a default or a foreign key of the tables does. A foreign key has triggers at both its ends.
+CREATE OR REPLACE FUNCTION _tidemark.rules_version(roots oid[]) RETURNS bigint LANGUAGE plpgsql
+SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    RETURN (SELECT coalesce(sum((SELECT sum(oid::int8) FROM pg_trigger WHERE tgrelid = member AND tgisinternal)), 0)
+                 + coalesce(sum((SELECT sum(oid::int8) FROM pg_attrdef WHERE adrelid = member AND member = root)), 0)
+            FROM _tidemark.members_of(roots));
+END $$;
+
+CREATE OR REPLACE FUNCTION _tidemark.require_rules(roots oid[], version bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF _tidemark.rules_version(roots) <> version THEN
+        RAISE 'a default or a foreign key has changed' USING ERRCODE = 'TM004';
+    END IF;
+END $$;

@@ -1,0 +1,80 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+)
+
+// namedOrphans bounds the keys in Vet's error.
+const namedOrphans = 10
+
+// ripe holds for a doubt once no lane can be about to settle it, nor the application's next write.
+const ripe = `noted < clock_timestamp() - interval '2 s' AND NOT EXISTS (
+	SELECT FROM _tidemark.cursors c WHERE c.stream = d.stream AND (c.commit_number, c.index_number) < (d.commit_number, 4294967295))`
+
+// Vet implements side.Vetter. It settles the doubts that replay has noted about foreign keys.
+func (s *Side) Vet(ctx context.Context) error {
+	doubts, err := s.state.Doubts(ctx)
+	if err != nil || len(doubts.Groups) == 0 {
+		return err
+	}
+	keys, err := rules.ForeignKeys(ctx, s.pools.control, doubts.Tables)
+	if err != nil {
+		return err
+	}
+	for _, group := range doubts.Groups {
+		i := slices.IndexFunc(keys, func(k *rules.ForeignKey) bool { return k.OID == group.ForeignKey })
+		if i < 0 { // the constraint has been dropped
+			_, err = s.pools.control.Exec(ctx, "DELETE FROM _tidemark.doubts WHERE foreign_key = $1", group.ForeignKey)
+		} else {
+			err = s.settle(ctx, doubts, group, keys[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// settle forgets a group's doubts that have come to nothing, and names the rows that bear out the others.
+func (s *Side) settle(ctx context.Context, doubts state.Doubts, group state.DoubtGroup, key *rules.ForeignKey) error {
+	values := make([]string, len(key.Operators))
+	for i := range values {
+		values[i] = fmt.Sprintf("d.vals[%d]", i+1)
+	}
+	values = key.End(group.OfParent).Cast(values)
+	inGroup := fmt.Sprintf("d.foreign_key = %d AND d.of_parent = %t", key.OID, group.OfParent)
+	// OFFSET keeps the server from casting another group's values.
+	each := "(SELECT ctid AS place, * FROM _tidemark.doubts AS d WHERE " + inGroup + " AND %s OFFSET 0) AS d"
+	batch, counts := &pgx.Batch{}, "true"
+	if !doubts.Sealed {
+		counts = ripe
+		batch.Queue("SELECT pg_advisory_xact_lock(_tidemark.lock_of('vet'))")
+		for _, harmless := range []string{key.HasParent(values), "NOT EXISTS (SELECT " + key.Children(values) + ")"} {
+			batch.Queue("DELETE FROM _tidemark.doubts WHERE ctid = ANY (ARRAY(SELECT d.place FROM "+
+				fmt.Sprintf(each, "pg_visible_in_snapshot(noted_by, $1::text::pg_snapshot)")+" WHERE "+harmless+"))", doubts.Snapshot)
+		}
+	}
+	var orphans []string
+	batch.Queue(fmt.Sprintf("SELECT DISTINCT name FROM (SELECT name FROM %s, LATERAL (SELECT %s AS name %s) AS c WHERE NOT %s LIMIT %d) AS some_names ORDER BY 1",
+		fmt.Sprintf(each, counts), key.ChildName(), key.Children(values), key.HasParent(values), namedOrphans),
+	).Query(func(rows pgx.Rows) (err error) {
+		orphans, err = pgx.CollectRows(rows, pgx.RowTo[string])
+		return err
+	})
+	if err := s.pools.control.SendBatch(ctx, batch).Close(); err != nil {
+		return fmt.Errorf("check the foreign key %q: %w", key.Name, withoutValues(err))
+	}
+	if len(orphans) > 0 {
+		return fmt.Errorf("table %s breaks the foreign key %q at %s (fix: on the live side, write what is missing from %s, or change these rows)",
+			key.Child.Name, key.Name, strings.Join(orphans, ", "), key.Parent.Name)
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// followPromotion fails with ErrHistoryLost if the server has been promoted
+// since the log was last opened, at a place short of what had been read. A slot
+// can survive that, and the new server uses the same positions for other commits.
+func (s Source) followPromotion(ctx context.Context, conn *pgconn.PgConn, request side.LogRequest) error {
+	was, now, err := s.State.Timelines(ctx)
+	if err != nil || was == now {
+		return err
+	}
+	results, err := conn.Exec(ctx, fmt.Sprint("TIMELINE_HISTORY ", now)).ReadAll()
+	if err != nil {
+		return err
+	}
+	end, err := endOfTimeline(string(results[0].Rows[0][1]), was)
+	if err != nil {
+		return err
+	}
+	read := request.After
+	if request.Farthest != nil {
+		farthest, err := request.Farthest(ctx)
+		if err != nil {
+			return err
+		}
+		read = side.Later(read, farthest)
+	}
+	if Before(end).Before(read) {
+		return fmt.Errorf("the server was promoted at %v, and the log had been read to %v: %w", Before(end), read, side.ErrHistoryLost)
+	}
+	return s.State.AcceptTimeline(ctx)
+}
+
+// endOfTimeline reads a history file, each of whose lines starts with a timeline and the place where it was left.
+func endOfTimeline(history string, timeline int64) (pglogrepl.LSN, error) {
+	for line := range strings.Lines(history) {
+		if fields := strings.Fields(line); len(fields) > 1 && fields[0] == strconv.FormatInt(timeline, 10) {
+			return pglogrepl.ParseLSN(fields[1])
+		}
+	}
+	return 0, errors.Join(errors.New("the server does not descend from the one that was read"), side.ErrHistoryLost)
+}
