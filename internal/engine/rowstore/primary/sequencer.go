@@ -25,6 +25,9 @@ type sequencer struct {
 	term    uint64
 	jobs    chan *job
 	stopped chan struct{}
+	// named is set once the term has an epoch with a name of its own. Until then a
+	// position would not show a storage node that the log has gone back in time.
+	named atomic.Bool
 	// witness is a storage node that is ahead of the log, or -1.
 	witness atomic.Int64
 
@@ -116,7 +119,7 @@ func (s *sequencer) run(ctx context.Context) {
 	defer s.node.sequencer.CompareAndSwap(s, nil)
 	for ctx.Err() == nil {
 		err := s.startEpoch(ctx)
-		for err == nil {
+		for s.named.Store(err == nil); err == nil; {
 			err = s.runRound(ctx)
 		}
 		slog.Debug("the primary has stopped ordering commits", "term", s.term, "error", err)

@@ -40,7 +40,7 @@ func (n *node) checkSeen(ctx context.Context, seen *rowpb.Point) (*rowpb.Refusal
 
 // Status returns the log's position, and the fence at that position.
 func (n *node) Status(ctx context.Context, request *rowpb.StatusRequest) (*rowpb.StatusReply, error) {
-	if n.sequencer.Load() == nil {
+	if leading := n.sequencer.Load(); leading == nil || !leading.named.Load() {
 		return nil, n.notLeader()
 	}
 	s, err := n.current(ctx)
