@@ -97,18 +97,28 @@ func cutKeyPart(k []byte, typ Type) (part, rest []byte, ok bool) {
 	return k[:size], k[size:], true
 }
 
-// KeyValues appends the key's values to dst, in the order of t.Key.
-func (t *Table) KeyValues(dst []Value, key Key) ([]Value, error) {
+// CheckKey fails unless the key has a value for each key column, and no more.
+func (t *Table) CheckKey(key Key) error {
 	rest, ok := bytes.CutPrefix(key, []byte{nativeKeyTag})
 	for i := 0; ok && i < len(t.Key); i++ {
-		typ := t.Columns[t.Key[i]].Type
-		var part []byte
-		if part, rest, ok = cutKeyPart(rest, typ); ok {
-			dst = append(dst, keyPartValue(part, typ))
-		}
+		_, rest, ok = cutKeyPart(rest, t.Columns[t.Key[i]].Type)
 	}
 	if !ok || len(rest) > 0 {
-		return nil, fmt.Errorf("%w: not a key of table %q", ErrMalformed, t.Name)
+		return fmt.Errorf("%w: not a key of table %q", ErrMalformed, t.Name)
+	}
+	return nil
+}
+
+// KeyValues appends the key's values to dst, in the order of t.Key.
+func (t *Table) KeyValues(dst []Value, key Key) ([]Value, error) {
+	if err := t.CheckKey(key); err != nil {
+		return nil, err
+	}
+	rest := []byte(key[1:])
+	for _, column := range t.Key {
+		var part []byte
+		part, rest, _ = cutKeyPart(rest, t.Columns[column].Type)
+		dst = append(dst, keyPartValue(part, t.Columns[column].Type))
 	}
 	return dst, nil
 }

@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
@@ -31,16 +33,20 @@ type execution struct {
 	knownAttempt uint64
 	txns         []side.Txn
 	outcomes     []side.Outcome
-	tables       resolver
+	// tables has, for each transaction, the stored table of each op.
+	tables [][]*layout.Table
 }
 
 // Execute sends the transactions that write to the primary, and reads the
 // others from the storage nodes.
 func (s *Store) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
-	e := &execution{store: s, knownAttempt: knownAttempt, txns: txns, outcomes: make([]side.Outcome, len(txns)), tables: resolver{}}
+	e := &execution{store: s, knownAttempt: knownAttempt, txns: txns, outcomes: make([]side.Outcome, len(txns)), tables: make([][]*layout.Table, len(txns))}
 	var reads, writes []int
+	tables := make([]*layout.Table, 0, len(txns))
 	for i, txn := range txns {
-		switch e.outcomes[i].Err = e.resolve(ctx, txn); {
+		tables = slices.Grow(tables, len(txn))
+		e.tables[i], tables = tables[:len(txn)], tables[len(txn):len(txn)]
+		switch e.outcomes[i].Err = e.resolve(ctx, i); {
 		case e.outcomes[i].Err != nil:
 		case txn.Writes():
 			writes = append(writes, i)
@@ -61,9 +67,10 @@ func (s *Store) Execute(ctx context.Context, knownAttempt uint64, txns []side.Tx
 	return e.outcomes
 }
 
-func (e *execution) resolve(ctx context.Context, txn side.Txn) error {
-	for _, op := range txn {
-		if _, err := e.tables.stored(ctx, e.store, op.Table); errors.Is(err, side.ErrInvalid) {
+func (e *execution) resolve(ctx context.Context, i int) (err error) {
+	txn := e.txns[i]
+	for j, op := range txn {
+		if e.tables[i][j], err = e.store.stored(ctx, op.Table); errors.Is(err, side.ErrInvalid) {
 			return err
 		} else if err != nil {
 			return wire.Unavailable(err)
@@ -101,8 +108,8 @@ func (e *execution) write(ctx context.Context, which []int) (rest []int) {
 	packed := make(wire.Changes, 0, size)
 	for _, i := range which {
 		first := wire.First
-		for _, op := range e.txns[i] {
-			packed, first = packed.Append(first|wire.Flags(op.Kind), e.tables[op.Table].ID, op.Key, op.Row), 0
+		for j, op := range e.txns[i] {
+			packed, first = packed.Append(first|wire.Flags(op.Kind), e.tables[i][j].ID, op.Key, op.Row), 0
 		}
 	}
 	reply, err := e.store.primary.Execute(ctx, &rowpb.ExecuteRequest{KnownAttempt: e.knownAttempt, Txns: packed})
@@ -162,14 +169,15 @@ func (e *execution) readOnce(ctx context.Context, which []int) (again []int) {
 		e.fail(which, wire.Unavailable(err))
 		return nil
 	}
-	get, fence := wire.Get{View: &rowpb.View{At: status.Head}, MaxBytes: wire.MaxTxnBytes}, wire.ToFence(status.Fence)
+	get, fence := wire.Get{View: &rowpb.View{At: status.Head}, Quick: true, MaxBytes: wire.MaxTxnBytes}, wire.ToFence(status.Fence)
+	get.Grow(len(which))
 	admitted := make([]int, 0, len(which))
 	for _, i := range which {
-		if e.outcomes[i].Err = e.admitRead(c, fence, e.txns[i]); e.outcomes[i].Err != nil {
+		if e.outcomes[i].Err = e.admitRead(c, fence, i); e.outcomes[i].Err != nil {
 			continue
 		}
-		for _, op := range e.txns[i] {
-			get.Add(e.tables[op.Table], op.Key)
+		for j, op := range e.txns[i] {
+			get.Add(e.tables[i][j], op.Key)
 		}
 		get.View.Exact, admitted = get.View.Exact || len(e.txns[i]) > 1, append(admitted, i)
 	}
@@ -189,9 +197,9 @@ func (e *execution) readOnce(ctx context.Context, which []int) (again []int) {
 	return again
 }
 
-func (e *execution) admitRead(c *catalog, fence side.Fence, txn side.Txn) error {
-	for _, op := range txn {
-		t := e.tables[op.Table]
+func (e *execution) admitRead(c *catalog, fence side.Fence, i int) error {
+	for j, op := range e.txns[i] {
+		t := e.tables[i][j]
 		if err := c.guard.Check(t.ID, fence, false, e.knownAttempt); err != nil {
 			return err
 		}

@@ -60,8 +60,12 @@ func (u *update) logChanges(changes []wire.Item) error {
 			return err
 		}
 	}
-	var run wire.Items
-	first := 0
+	const framingBytes = 8
+	size := 0
+	for _, change := range changes {
+		size += len(change.Collection) + len(change.Key) + len(change.Body) + framingBytes
+	}
+	run, first := make(wire.Items, 0, min(size, runBytes+runBytes/4)), 0
 	for i, change := range changes {
 		if run = run.Append(change); len(run) >= runBytes || i == len(changes)-1 {
 			u.logRun(first, i, run)

@@ -29,6 +29,12 @@ type executor struct {
 }
 
 func (e *executor) runAll() error {
+	const framingBytes = 4
+	size := 0
+	for _, s := range e.slotOf {
+		size += len(s.document) + framingBytes
+	}
+	e.outcomes = make(record.Pack, 0, min(size, wire.MaxItemsBytes))
 	for from, to := 0, 1; from < len(e.items); from, to = to, to+1 {
 		for to < len(e.items) && e.items[to].Joined {
 			to++

@@ -26,9 +26,7 @@ func (t *Table) checkKey(key record.Key) error {
 	if len(key) > record.MaxKeyBytes {
 		return fmt.Errorf("the key is larger than %d bytes", record.MaxKeyBytes)
 	}
-	var space [4]record.Value
-	_, err := t.Shape.KeyValues(space[:0], key)
-	return err
+	return t.Shape.CheckKey(key)
 }
 
 func (t *Table) checkWhole(key record.Key, row record.Row) error {

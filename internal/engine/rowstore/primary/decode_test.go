@@ -44,7 +44,7 @@ func FuzzTransactions(f *testing.F) {
 		r := &round{sequencer: new(sequencer), state: s, entry: new(rowpb.Entry)}
 		r.sequencer.cache.reset(0)
 		(&call{txns: txns}).run(r)
-		changes, err := wire.Changes(r.entry.Changes).Decode(nil)
+		changes, err := wire.Changes(r.entry.Changes).Decode()
 		if err != nil || len(changes) != int(r.changes) {
 			t.Fatalf("logged %d changes of %d, error %v", len(changes), r.changes, err)
 		}

@@ -90,14 +90,15 @@ func (n *node) Execute(ctx context.Context, request *rowpb.ExecuteRequest) (*row
 	return reply, nil
 }
 
-func parseTxns(tables layout.Tables, packed wire.Changes) (txns []txn, err error) {
-	var ops []op
-	for len(packed) > 0 {
-		var change wire.Change
-		if change, packed, err = packed.Next(); err != nil {
-			return nil, err
-		}
-		ops = append(ops, op{Change: change, table: tables.ByID(change.Address.Table())})
+func parseTxns(tables layout.Tables, packed wire.Changes) ([]txn, error) {
+	count, err := packed.Count()
+	if err != nil {
+		return nil, err
+	}
+	ops, txns := make([]op, count), make([]txn, 0, count)
+	for i := range ops {
+		ops[i].Change, packed, _ = packed.Next()
+		ops[i].table = tables.ByID(ops[i].Address.Table())
 	}
 	for len(ops) > 0 {
 		end := 1

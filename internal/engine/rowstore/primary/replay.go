@@ -17,7 +17,7 @@ func (n *node) decodeWrites(packed wire.Changes, reply *rowpb.CommandReply) ([]w
 	if len(packed) > wire.MaxTxnBytes {
 		return nil, wire.ErrTxnSize
 	}
-	changes, err := packed.Decode(nil)
+	changes, err := packed.Decode()
 	if err != nil {
 		return nil, err
 	}

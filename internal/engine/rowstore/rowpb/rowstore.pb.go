@@ -2239,7 +2239,9 @@ type GetRequest struct {
 	// expected, if set, has a row hash for each key.
 	Expected []byte `protobuf:"bytes,4,opt,name=expected,proto3" json:"expected,omitempty"`
 	// The keys rise, and are mostly neighbours.
-	Run           bool `protobuf:"varint,5,opt,name=run,proto3" json:"run,omitempty"`
+	Run bool `protobuf:"varint,5,opt,name=run,proto3" json:"run,omitempty"`
+	// quick lets a recent write answer from its copy in memory. No check of what is stored sets it.
+	Quick         bool `protobuf:"varint,6,opt,name=quick,proto3" json:"quick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2305,6 +2307,13 @@ func (x *GetRequest) GetExpected() []byte {
 func (x *GetRequest) GetRun() bool {
 	if x != nil {
 		return x.Run
+	}
+	return false
+}
+
+func (x *GetRequest) GetQuick() bool {
+	if x != nil {
+		return x.Quick
 	}
 	return false
 }
@@ -3280,14 +3289,15 @@ const file_rowstore_proto_rawDesc = "" +
 	"\aflushed\x18\x03 \x01(\x04R\aflushed\"F\n" +
 	"\x04View\x12(\n" +
 	"\x02at\x18\x01 \x01(\v2\x18.tidemark.rowstore.PointR\x02at\x12\x14\n" +
-	"\x05exact\x18\x02 \x01(\bR\x05exact\"\x98\x01\n" +
+	"\x05exact\x18\x02 \x01(\bR\x05exact\"\xae\x01\n" +
 	"\n" +
 	"GetRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x1b\n" +
 	"\tkeys_only\x18\x03 \x01(\bR\bkeysOnly\x12\x1a\n" +
 	"\bexpected\x18\x04 \x01(\fR\bexpected\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\bR\x03run\"j\n" +
+	"\x03run\x18\x05 \x01(\bR\x03run\x12\x14\n" +
+	"\x05quick\x18\x06 \x01(\bR\x05quick\"j\n" +
 	"\bGetReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -77,7 +77,7 @@ func (n *node) applyCommit(ctx context.Context, commit *rowpb.Commit) error {
 	if err := n.restore(ctx, commit.Tables); err != nil {
 		return err
 	}
-	changes, err := wire.Changes(commit.Changes).Decode(nil)
+	changes, err := wire.Changes(commit.Changes).Decode()
 	if err != nil {
 		return err
 	}

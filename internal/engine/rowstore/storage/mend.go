@@ -81,7 +81,7 @@ func (n *node) Corrupt(ctx context.Context, request *rowpb.CorruptRequest) (*row
 		return &rowpb.Done{Refusal: wire.Refuse(wire.ErrNoTamper)}, nil
 	}
 	err := n.rewrite(ctx, request.View, func(w *writer, _ point) error {
-		changes, err := wire.Changes(request.Changes).Decode(nil)
+		changes, err := wire.Changes(request.Changes).Decode()
 		for _, change := range changes {
 			w.put(rowSpace, change.Address, change.Row)
 		}

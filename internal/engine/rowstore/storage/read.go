@@ -36,7 +36,7 @@ func (n *node) Get(ctx context.Context, request *rowpb.GetRequest) (*rowpb.GetRe
 	if err != nil {
 		return &rowpb.GetReply{Refusal: wire.Refuse(err)}, nil
 	}
-	finder.Run = request.Run
+	finder.Run, finder.Quick = request.Run, request.Quick
 	rows, err := getRows(finder, request)
 	if err = errors.Join(err, finder.Close()); err != nil {
 		return &rowpb.GetReply{Refusal: wire.Refuse(err)}, nil

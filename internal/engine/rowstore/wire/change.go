@@ -82,16 +82,25 @@ func (c Changes) Next() (Change, Changes, error) {
 	return Change{Flags: Flags(c[0]), Address: address, Row: row}, Changes(rest), nil
 }
 
-// Decode appends every change to dst.
-func (c Changes) Decode(dst []Change) ([]Change, error) {
-	for len(c) > 0 {
-		change, rest, err := c.Next()
-		if err != nil {
-			return nil, err
-		}
-		dst, c = append(dst, change), rest
+// Count returns the number of changes, if all are well formed.
+func (c Changes) Count() (count int, err error) {
+	for ; len(c) > 0 && err == nil; count++ {
+		_, c, err = c.Next()
 	}
-	return dst, nil
+	return count, err
+}
+
+// Decode returns every change.
+func (c Changes) Decode() ([]Change, error) {
+	count, err := c.Count()
+	if err != nil {
+		return nil, err
+	}
+	changes := make([]Change, count)
+	for i := range changes {
+		changes[i], c, _ = c.Next()
+	}
+	return changes, nil
 }
 
 // HashBytes is the size of RowHash's result.

@@ -19,6 +19,8 @@ import (
 type Get struct {
 	View     *rowpb.View
 	KeysOnly bool
+	// Quick is as in rowpb.GetRequest.
+	Quick bool
 	// MaxBytes, if set, is about the most to read from one group. Rows past it fail.
 	MaxBytes  int
 	parts     map[int]*getPart
@@ -50,6 +52,9 @@ type getPart struct {
 	low, high uint64
 	err       error
 }
+
+// Grow makes room for so many more rows.
+func (g *Get) Grow(rows int) { g.spare = make([]ask, rows) }
 
 // Add asks for one more row.
 func (g *Get) Add(t *layout.Table, key record.Key) {
@@ -100,8 +105,14 @@ func (g Got) ErrAt(i int) error {
 func (g *Get) Run(ctx context.Context, groups Groups) Got {
 	got := Got{Rows: make([]record.Row, g.count), Low: math.MaxUint64}
 	var wg sync.WaitGroup
+	unasked := len(g.parts)
 	for group, part := range g.parts {
-		wg.Go(func() { part.err = g.read(ctx, groups[group], part, got.Rows) })
+		read := func() { part.err = g.read(ctx, groups[group], part, got.Rows) }
+		if unasked--; unasked > 0 {
+			wg.Go(read)
+		} else {
+			read()
+		}
 	}
 	wg.Wait()
 	for _, part := range g.parts {
@@ -152,7 +163,7 @@ func (p *getPart) isRun() bool {
 
 func (g *Get) request(asks []*ask, run bool) *rowpb.GetRequest {
 	const likelyAddressBytes = 24
-	request := &rowpb.GetRequest{View: g.View, KeysOnly: g.KeysOnly, Run: run, Keys: make([]byte, 0, likelyAddressBytes*len(asks))}
+	request := &rowpb.GetRequest{View: g.View, KeysOnly: g.KeysOnly, Quick: g.Quick, Run: run, Keys: make([]byte, 0, likelyAddressBytes*len(asks))}
 	for _, a := range asks {
 		if request.Keys = PackAddress(request.Keys, a.table, a.key); g.expecting {
 			request.Expected = append(request.Expected, a.expected[:]...)

@@ -14,7 +14,7 @@ func FuzzChanges(f *testing.F) {
 	f.Add([]byte(Changes(nil).Append(First, 1, record.Key("key"), record.Row("row")).Append(Replayed, 2, nil, nil)))
 	f.Add([]byte{0, 3, 1, 1, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		changes, err := Changes(data).Decode(nil)
+		changes, err := Changes(data).Decode()
 		if err != nil {
 			return
 		}
@@ -25,7 +25,7 @@ func FuzzChanges(f *testing.F) {
 				t.Fatal("a change is larger than PackedBytes")
 			}
 		}
-		if again, err := packed.Decode(nil); err != nil || !reflect.DeepEqual(again, changes) {
+		if again, err := packed.Decode(); err != nil || !reflect.DeepEqual(again, changes) {
 			t.Fatalf("%v became %v, error %v", changes, again, err)
 		}
 	})
