@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/testbed/pgtest"
@@ -173,42 +174,24 @@ func (b *bank) sourceTotal(ctx context.Context) (total int64, err error) {
 	return total, err
 }
 
-// targetTotal reads the total as the application. A wrong one is read again at
-// the same cluster time, because a sharded cluster's snapshot read can be wrong
-// during a failover. If what was stored then is wrong, it never comes right.
-func (b *bank) targetTotal(ctx context.Context) (int64, error) {
-	total, at, err := snapshotTotal(ctx, b.app, bson.M{"level": "snapshot"})
-	if err != nil || total == accounts*openingBalance || len(b.mongo.Routers) == 0 {
-		return total, err
+// targetTotal adds up one snapshot of the documents, read in one batch. Outside
+// a transaction, sharded MongoDB's getMore can see half of a transfer, and $group uses one.
+func (b *bank) targetTotal(ctx context.Context) (total int64, err error) {
+	session, err := b.app.Client().StartSession(options.Session().SetSnapshot(true))
+	if err != nil {
+		return 0, err
 	}
-	for range 50 {
-		readCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
-		again, _, err := snapshotTotal(readCtx, b.admin, bson.M{"level": "snapshot", "atClusterTime": at})
-		cancel()
-		if err == nil && again == accounts*openingBalance {
-			b.Logf("MongoDB gave a total of %d at cluster time %v, and then the right one at that same time", total, at)
-			return again, nil
-		}
-		time.Sleep(100 * time.Millisecond)
+	defer session.EndSession(ctx)
+	ctx = mongo.NewSessionContext(ctx, session)
+	cursor, err := b.app.Collection("accounts").Find(ctx, bson.M{}, options.Find().SetBatchSize(accounts+1))
+	if err != nil {
+		return 0, err
 	}
-	return total, nil
-}
-
-func snapshotTotal(ctx context.Context, db *mongo.Database, concern bson.M) (total int64, at bson.Timestamp, err error) {
-	var reply struct {
-		Cursor struct {
-			Sums []struct{ Total int64 } `bson:"firstBatch"`
-			At   bson.Timestamp          `bson:"atClusterTime"`
-		}
+	defer cursor.Close(ctx)
+	for cursor.Next(ctx) {
+		total += cursor.Current.Lookup("balance").Int64()
 	}
-	err = db.RunCommand(ctx, bson.D{
-		{Key: "aggregate", Value: "accounts"}, {Key: "cursor", Value: bson.M{}}, {Key: "readConcern", Value: concern},
-		{Key: "pipeline", Value: bson.A{bson.M{"$group": bson.M{"_id": nil, "total": bson.M{"$sum": "$balance"}}}}},
-	}).Decode(&reply)
-	for _, sum := range reply.Cursor.Sums {
-		total += sum.Total
-	}
-	return total, reply.Cursor.At, err
+	return total, cursor.Err()
 }
 
 // audit ends the example, and checks that both sides hold just what its receipts

@@ -22,7 +22,7 @@ func TestNoTransactionIsLeft(t *testing.T) {
 func (f *fixture) wantNoTransaction() {
 	f.Helper()
 	open, err := currentOps(f.ctx, f.cluster.Admin.Database("admin"), false,
-		doc("lsid.id", f.side.sessionsOf(forMigration, forApplication), "transaction", doc("$exists", true)))
+		doc("lsid.id", f.side.sessionsUpTo(forApplication), "transaction", doc("$exists", true)))
 	f.require(err == nil && len(open) == 0, "%d transactions are open (%v)", len(open), err)
 }
 

@@ -76,7 +76,7 @@ func (s *Side) logPipeline(withSessions bool) bson.A {
 		wanted = append(wanted, doc("lsid.id", 1, "txnNumber", 1)...)
 	}
 	return bson.A{
-		doc("$match", doc("lsid.id", doc("$not", s.sessionsOf(forMigration, forMigration)))),
+		doc("$match", doc("lsid.id", doc("$not", s.sessionsUpTo(forMigration)))),
 		doc("$project", wanted),
 		doc("$match", doc("$or", bson.A{doc("collection", doc("$in", names)), doc("operationType", "rename")})),
 		doc("$changeStreamSplitLargeEvent", doc()),

@@ -37,12 +37,12 @@ func (s *Side) sessionPrefix(p purpose) []byte {
 	return binary.BigEndian.AppendUint64(nil, xxh3.HashString(s.db.Name())<<8|uint64(p))
 }
 
-// sessionsOf matches the session ids of the purposes from first to last.
-func (s *Side) sessionsOf(first, last purpose) bson.D {
+// sessionsUpTo matches the session ids of the purposes up to and including last.
+func (s *Side) sessionsUpTo(last purpose) bson.D {
 	bound := func(p purpose, fill byte) bson.Binary {
 		return bson.Binary{Subtype: bson.TypeBinaryUUID, Data: append(s.sessionPrefix(p), bytes.Repeat([]byte{fill}, 8)...)}
 	}
-	return doc("$gte", bound(first, 0x00), "$lte", bound(last, 0xFF))
+	return doc("$gte", bound(forMigration, 0x00), "$lte", bound(last, 0xFF))
 }
 
 // session is a driver's session under an id that shows its purpose. The driver
@@ -88,7 +88,7 @@ func (s *session) end(ctx context.Context) {
 // does not work, the caller stays blocked and tries again.
 func (s *Side) evict(ctx context.Context, waited time.Duration) {
 	ops, err := currentOps(ctx, s.admin, false, doc(
-		"active", false, "lsid.id", s.sessionsOf(forMigration, forApplication),
+		"active", false, "lsid.id", s.sessionsUpTo(forApplication),
 		"transaction.timeInactiveMicros", doc("$gte", waited.Microseconds())))
 	if err != nil || len(ops) == 0 {
 		return
@@ -103,7 +103,7 @@ func (s *Side) evict(ctx context.Context, waited time.Duration) {
 // endTransactions returns once each of Tidemark's transactions that is open now
 // has ended. Even one that only read would hold up a drop for a minute.
 func (s *Side) endTransactions(ctx context.Context) error {
-	ours := doc("lsid.id", s.sessionsOf(forMigration, forApplication), "transaction", doc("$exists", true))
+	ours := doc("lsid.id", s.sessionsUpTo(forApplication), "transaction", doc("$exists", true))
 	return drain(ctx, s.admin, false, ours, func(ctx context.Context) error {
 		s.evict(ctx, fenceGrace)
 		return nil

@@ -36,6 +36,8 @@ type Options struct {
 	OplogMiB int
 	// NoAuth turns access control off.
 	NoAuth bool
+	// TLS has every process require TLS, under an authority that the URLs name.
+	TLS bool
 	// Standalone runs one server outside any replica set. It needs NoAuth.
 	Standalone bool
 	// Args are added to the command line of each mongod that holds data.
@@ -93,6 +95,9 @@ func (c *Cluster) keyFile() string { return filepath.Join(c.dir, "key") }
 
 func (c *Cluster) start(ctx context.Context) error {
 	if err := os.WriteFile(c.keyFile(), []byte(c.password), 0o600); err != nil {
+		return err
+	}
+	if err := c.issueCertificate(); err != nil {
 		return err
 	}
 	sets, err := c.plan()
@@ -168,7 +173,7 @@ func (c *Cluster) url(user, database string, hosts ...*Process) string {
 	if c.options.NoAuth {
 		login = ""
 	}
-	return "mongodb://" + login + addresses(hosts) + "/" + database
+	return "mongodb://" + login + addresses(hosts) + "/" + database + c.query()
 }
 
 func addresses(processes []*Process) string {

@@ -31,7 +31,7 @@ func (c *Cluster) NewDatabase(ctx context.Context) (*Database, error) {
 		Name: name, cluster: c,
 		MigratorURL: c.url(Migrator, name, c.entrances()...),
 		AppURL:      c.url(AppUser, name, c.entrances()...),
-		AdminURL:    c.url(adminUser, name, c.entrances()...) + "?authSource=admin",
+		AdminURL:    "mongodb://" + adminUser + ":" + c.password + "@" + addresses(c.entrances()) + "/" + name + c.query("authSource=admin"),
 	}
 	if c.options.NoAuth {
 		d.AdminURL = d.AppURL

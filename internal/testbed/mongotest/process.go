@@ -15,6 +15,7 @@ type Process struct {
 	// Addr is its host and port.
 	Addr string
 
+	cluster *Cluster
 	argv    []string
 	logPath string
 	// reserved keeps the port from other tests until the first start.
@@ -28,12 +29,13 @@ func (c *Cluster) newProcess(program, name string, args ...string) (*Process, er
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{Addr: listener.Addr().String(), logPath: filepath.Join(c.dir, name+".log"), reserved: listener}
+	p := &Process{Addr: listener.Addr().String(), cluster: c, logPath: filepath.Join(c.dir, name+".log"), reserved: listener}
 	c.processes = append(c.processes, p)
 	p.argv = append([]string{
 		program, "--bind_ip", "127.0.0.1", "--port", fmt.Sprint(listener.Addr().(*net.TCPAddr).Port),
 		"--nounixsocket", "--quiet", "--setParameter", "diagnosticDataCollectionEnabled=false",
 	}, args...)
+	p.argv = append(p.argv, c.tlsArgs()...)
 	if !c.options.NoAuth {
 		p.argv = append(p.argv, "--keyFile", c.keyFile())
 	}

@@ -116,7 +116,7 @@ func (s *ReplicaSet) StepDown(ctx context.Context) error {
 // ask runs a command on this process alone. With no url it does not log in.
 func (p *Process) ask(ctx context.Context, url string, command bson.D) (bson.Raw, error) {
 	if url == "" {
-		url = "mongodb://" + p.Addr
+		url = "mongodb://" + p.Addr + "/" + p.cluster.query()
 	}
 	client, err := mongo.Connect(options.Client().ApplyURI(url).SetDirect(true))
 	if err != nil {
