@@ -15,7 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
-func check(t *testing.T, errs ...error) {
+func check(t testing.TB, errs ...error) {
 	t.Helper()
 	for _, err := range errs {
 		if err != nil {

@@ -96,7 +96,7 @@ func TestPgbenchMigratesAndRollsBack(t *testing.T) {
 	}
 }
 
-func switchOver(t *testing.T, cluster *clitest.Cluster, verb string) {
+func switchOver(t testing.TB, cluster *clitest.Cluster, verb string) {
 	t.Helper()
 	cluster.Ready()
 	var report api.SwitchReport

@@ -2,10 +2,6 @@ package e2e
 
 import (
 	"flag"
-	"fmt"
-	"os"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,8 +9,6 @@ import (
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/connector/rowstore"
 	"github.com/tidemark/tidemark/internal/ledger"
-	"github.com/tidemark/tidemark/internal/node"
-	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/spec"
 	"github.com/tidemark/tidemark/internal/testbed/clitest"
@@ -82,32 +76,6 @@ func (r *ledgerRig) traffic(share, writesPerSecond int) *ledger.Load {
 	return load
 }
 
-// BenchmarkFollow reports what each change costs once the proof stands. Run it
-// at two sizes. A cap holds the scrub, so that only following is counted.
-func BenchmarkFollow(b *testing.B) {
-	r := newLedgerRig(b)
-	r.start(unthrottled)
-	r.Ready()
-	r.Must("throttle", "--max-rate", "1")
-	received, load := r.procSum(node.Worker, "io", "rchar:"), r.traffic(0, 2000)
-	time.Sleep(15 * time.Second)
-	must(0, load.Stop(b.Context()))(b)
-	r.Must("verify")
-	replay := r.Status().Replay
-	b.ReportMetric(float64(replay.Changes), "changes")
-	b.ReportMetric(float64(replay.CheckedBytes)/float64(replay.Changes), "checked-B/change")
-	b.ReportMetric((r.procSum(node.Worker, "io", "rchar:")-received)/float64(replay.Changes), "received-B/change")
-}
-
-// procSum adds up a field of a file in /proc over a role's processes.
-func (r *ledgerRig) procSum(role node.Role, file, field string) (sum float64) {
-	for _, n := range r.Role(role) {
-		_, rest, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/%s", n.PID, file)))(r.b)), field)
-		sum += must(strconv.ParseFloat(strings.Fields(rest)[0], 64))(r.b)
-	}
-	return sum
-}
-
 // BenchmarkScrub reports how fast one node of each engine scrubs, with no pacing.
 func BenchmarkScrub(b *testing.B) {
 	r := newLedgerRig(b)
@@ -124,36 +92,4 @@ func BenchmarkScrub(b *testing.B) {
 		}
 		b.ReportMetric(float64(bytes)/1e6/time.Since(started).Seconds(), string(role)+"-MB/s")
 	}
-}
-
-// BenchmarkMismatches removes the ledger's largest table from the standby, and
-// times the search for its keys, their listing and their repair.
-func BenchmarkMismatches(b *testing.B) {
-	r := newLedgerRig(b)
-	r.start(unthrottled)
-	r.Ready()
-	r.Must("cutover")
-	largest := r.data.Specs()[0]
-	keys := make([]record.Key, largest.Rows)
-	for i := range keys {
-		keys[i] = largest.AppendKey(nil, int64(i))
-	}
-	loseFromStandby(b, r.Cluster, largest.Table, keys)
-	timed := func(what string, args ...string) (lines int) {
-		started := time.Now()
-		output, _ := r.Run(args...)
-		b.ReportMetric(time.Since(started).Seconds(), what+"-s")
-		return strings.Count(output, "\nmissing ") + 1
-	}
-	timed("find", "verify", "--full")
-	if listed := timed("list", "verify"); int64(listed) != largest.Rows {
-		b.Errorf("%d of %d mismatches were listed", listed, largest.Rows)
-	}
-	timed("repair", "repair")
-	if drift := r.Status().Drift; drift > 0 {
-		b.Errorf("%d mismatches were not repaired", drift)
-	}
-	b.ReportMetric(float64(largest.Rows), "mismatches")
-	b.ReportMetric(r.procSum(node.Control, "status", "VmHWM:")/1024, "control-MiB")
-	b.ReportMetric(r.procSum(node.Worker, "status", "VmHWM:")/1024/float64(len(r.Role(node.Worker))), "worker-MiB")
 }

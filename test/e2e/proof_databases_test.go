@@ -17,13 +17,15 @@ import (
 )
 
 // startDatabases starts a migration from PostgreSQL to MongoDB, with more of the file.
-func startDatabases(t *testing.T, more string) (*proofRig, *pgtest.Server) {
-	t.Parallel()
+func startDatabases(t testing.TB, more string, flags ...string) (*proofRig, *pgtest.Server) {
+	inParallel(t)
 	pg, documents := pgtest.New(t), mongotest.New(t, mongotest.Options{})
 	target := documents.Database(t)
 	pg.MustExec(t, pgtest.App, fmt.Sprintf(
 		"CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint); INSERT INTO accounts SELECT g, g FROM generate_series(1, %d) g", proofAccounts))
-	r := newProofRig(t, "--source-nodes", "0", "--target-shards", "0")
+	pg.MustExec(t, pgtest.App, fmt.Sprintf("INSERT INTO accounts SELECT g, g FROM generate_series(%d, %d) g", firstFiller, firstFiller+*proofFiller-1))
+	r := newProofRig(t, append(flags, "--source-nodes", "0", "--target-shards", "0")...)
+	r.sourceURL = pg.URL(pgtest.Migrator)
 	accounts := documents.Admin.Database(target.Name).Collection("accounts")
 	r.write = func(role side.Role, id int, balance *int) {
 		switch filter := (bson.M{"_id": int64(id)}); {
@@ -39,14 +41,8 @@ func startDatabases(t *testing.T, more string) (*proofRig, *pgtest.Server) {
 		}
 	}
 	r.Start(fmt.Sprintf("name: proof\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s]}\n%s",
-		pg.URL(pgtest.Migrator), pgtest.App, target.MigratorURL, mongotest.AppUser, more))
+		r.sourceURL, pgtest.App, target.MigratorURL, mongotest.AppUser, more))
 	return r, pg
-}
-
-func TestProofFindsEachKindOfDriftInPostgresAndMongo(t *testing.T) {
-	r, _ := startDatabases(t, "")
-	r.Ready()
-	r.driftBothWays()
 }
 
 func TestTheRepeatedSweepFindsWhatNoLogShows(t *testing.T) {

@@ -8,14 +8,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/node"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/spec"
 	"github.com/tidemark/tidemark/internal/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/transport"
 )
@@ -32,14 +33,43 @@ type mismatches = map[string]plan.MismatchKind
 // proofRig is a migration of one table, with an application that keeps one key hot.
 type proofRig struct {
 	*clitest.Cluster
-	t       *testing.T
-	app     *client.Client
-	control api.Caller
+	t testing.TB
+	// sourceURL is the source of either pair.
+	sourceURL string
+	app       *client.Client
+	control   api.Caller
 	// write sets an account on a side past the fence, or deletes it if balance is nil.
 	write func(role side.Role, id int, balance *int)
 }
 
-func newProofRig(t *testing.T, flags ...string) *proofRig {
+// starter starts a migration of the accounts, with more of the file and flags for up.
+type starter func(t testing.TB, more string, flags ...string) *proofRig
+
+var pairs = []struct {
+	name  string
+	start starter
+}{
+	{"built-in", startBuiltIn},
+	{"databases", func(t testing.TB, more string, flags ...string) *proofRig {
+		r, _ := startDatabases(t, more, flags...)
+		return r
+	}},
+}
+
+func eachPair(t *testing.T, test func(*testing.T, starter)) {
+	t.Parallel()
+	for _, p := range pairs {
+		t.Run(p.name, func(t *testing.T) { test(t, p.start) })
+	}
+}
+
+func inParallel(tb testing.TB) {
+	if t, ok := tb.(*testing.T); ok {
+		t.Parallel()
+	}
+}
+
+func newProofRig(t testing.TB, flags ...string) *proofRig {
 	network := &transport.Network{}
 	t.Cleanup(network.Close)
 	r := &proofRig{t: t, Cluster: clitest.Up(t, flags...)}
@@ -50,8 +80,8 @@ func newProofRig(t *testing.T, flags ...string) *proofRig {
 }
 
 // startBuiltIn starts a migration between the built-in engines, with more of the file.
-func startBuiltIn(t *testing.T, more string, flags ...string) *proofRig {
-	t.Parallel()
+func startBuiltIn(t testing.TB, more string, flags ...string) *proofRig {
+	inParallel(t)
 	r := newProofRig(t, append(flags, "--allow-tamper")...)
 	r.write = func(role side.Role, id int, balance *int) { r.tamper(role, id, balance) }
 	check(t, r.app.CreateTable(t.Context(), client.Table{
@@ -61,7 +91,16 @@ func startBuiltIn(t *testing.T, more string, flags ...string) *proofRig {
 	for id := 1; id <= proofAccounts; id++ {
 		ops = append(ops, client.Put("accounts", client.Values{"balance": id}, id))
 	}
-	r.do(ops...)
+	for id := firstFiller; id < firstFiller+*proofFiller; id++ {
+		if ops = append(ops, client.Put("accounts", client.Values{"balance": id}, id)); len(ops) == 1000 {
+			r.do(ops...)
+			ops = nil
+		}
+	}
+	if len(ops) > 0 {
+		r.do(ops...)
+	}
+	r.sourceURL = r.Source
 	r.Start(fmt.Sprintf("name: proof\nsource: {url: %q}\ntarget: {url: %q}\n%s", r.Source, r.Target, more))
 	return r
 }
@@ -80,22 +119,13 @@ func (r *proofRig) do(ops ...client.Op) {
 	must(r.app.Do(r.t.Context(), ops...))(r.t)
 }
 
-// keepHot adds to the hot account until the test ends.
-func (r *proofRig) keepHot() {
-	var writer sync.WaitGroup
-	r.t.Cleanup(writer.Wait)
-	writer.Go(func() {
-		for ctx := r.t.Context(); ctx.Err() == nil; time.Sleep(time.Millisecond) {
-			_, _ = r.app.Do(ctx, client.Add("accounts", client.Values{"balance": 1}, hotAccount))
-		}
-	})
-}
-
 // awaitDrift waits, asking for no check, until just these keys are reported.
 func (r *proofRig) awaitDrift(want mismatches) {
 	r.t.Helper()
 	started, got := time.Now(), mismatches{}
-	defer func() { r.t.Logf("after %v the drift is %v", time.Since(started).Round(time.Millisecond), got) }()
+	defer func() {
+		r.t.Logf("after %v the drift is %.200s", time.Since(started).Round(time.Millisecond), fmt.Sprint(got))
+	}()
 	clitest.Eventually(r.t, fmt.Sprint("the drift ", want), func() bool {
 		page, err := api.Mismatches.Do(r.t.Context(), r.control, api.MismatchesRequest{})
 		clear(got)
@@ -108,12 +138,14 @@ func (r *proofRig) awaitDrift(want mismatches) {
 
 // driftBothWays makes each kind of drift on the standby, before and after a cutover.
 func (r *proofRig) driftBothWays() {
+	r.Ready()
 	r.keepHot()
 	for i, verb := range []string{"cutover", "rollback"} {
 		r.Ready()
 		standby, gone := r.Status().Live.Other(), 10+i
 		r.do(client.Delete("accounts", gone))
 		r.Must("verify")
+		began := time.Now()
 		r.write(standby, 1, new(-1))
 		r.write(standby, 2, nil)
 		r.write(standby, 999, new(0))
@@ -124,6 +156,7 @@ func (r *proofRig) driftBothWays() {
 			"[1]": plan.Different, "[2]": plan.Missing, "[999]": plan.Extra, fmt.Sprintf("[%d]", gone): plan.Extra,
 			"[5]": plan.Different, "[6]": plan.Different,
 		})
+		r.t.Logf("all were named %v after the first was made on the %s", time.Since(began).Round(time.Millisecond), standby)
 		r.Refused("6 mismatched keys", verb)
 		r.Must("repair")
 		r.Must("verify", "--full")
@@ -131,8 +164,8 @@ func (r *proofRig) driftBothWays() {
 	}
 }
 
-func TestProofFindsEachKindOfDriftInTheBuiltInEngines(t *testing.T) {
-	startBuiltIn(t, "").driftBothWays()
+func TestProofFindsEachKindOfDrift(t *testing.T) {
+	eachPair(t, func(t *testing.T, start starter) { start(t, "").driftBothWays() })
 }
 
 func TestScrubFindsSilentDamageOnTheStandby(t *testing.T) {
@@ -186,9 +219,21 @@ func TestScrubMendsAReplicaFromASoundOne(t *testing.T) {
 }
 
 func TestReportHasWhatAnAuditorNeeds(t *testing.T) {
-	r := startBuiltIn(t, "")
-	r.Ready()
-	r.write(side.Target, 1, nil)
+	eachPair(t, func(t *testing.T, start starter) {
+		r := start(t, "")
+		for _, verb := range []string{"cutover", "rollback"} {
+			r.Ready()
+			r.checkReport()
+			r.Must("repair")
+			switchOver(t, r.Cluster, verb)
+		}
+	})
+}
+
+func (r *proofRig) checkReport() {
+	t, live := r.t, r.Status().Live
+	r.Must("verify", "--full")
+	r.write(live.Other(), 1, nil)
 	path := filepath.Join(t.TempDir(), "proof.json")
 	r.Refused("1 mismatched key", "verify", "--report", path)
 	var report struct {
@@ -196,11 +241,13 @@ func TestReportHasWhatAnAuditorNeeds(t *testing.T) {
 		Mismatches []api.Mismatch
 	}
 	check(t, json.Unmarshal(must(os.ReadFile(path))(t), &report))
-	if table := report.Tables[0]; table.Rows != proofAccounts || table.Keys != proofAccounts || table.RowsFrom != side.Source || table.Finished.Before(table.Started) {
+	rows := int64(proofAccounts + *proofFiller)
+	if table := report.Tables[0]; table.Rows != rows || table.Keys != rows || table.RowsFrom != live || table.Finished.Before(table.Started) {
 		t.Errorf("the table's counts are %+v", table)
 	}
-	if report.Positions[side.Source][0].Commit == 0 || len(report.Positions[side.Target]) != 2 || len(report.Scrub) != 2 || len(report.Unseen) == 0 ||
-		report.By == "" || report.URLs[side.Source] != r.Source || len(report.Mismatches) != 1 || string(report.Mismatches[0].Key) != "[1]" {
+	if report.Positions[side.Source][0].Commit == 0 || len(report.Positions[side.Target]) != max(len(r.Role(node.Target)), 1) || len(report.Scrub) != 2 ||
+		len(report.Unseen) == 0 || report.By == "" || report.URLs[side.Source] != spec.Redact(r.sourceURL) ||
+		len(report.Mismatches) != 1 || string(report.Mismatches[0].Key) != "[1]" {
 		t.Errorf("the report is %+v", report)
 	}
 	r.Refused("write the report", "verify", "--report", filepath.Join(path, "below"))

@@ -1,0 +1,135 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
+)
+
+// eachDirection runs a benchmark on a ready migration of each pair, with each side live.
+func eachDirection(b *testing.B, run func(*testing.B, *proofRig)) {
+	for _, p := range pairs {
+		for _, live := range []side.Role{side.Source, side.Target} {
+			b.Run(p.name+"/"+string(live), func(b *testing.B) {
+				r := p.start(b, "max_slowdown: off\n")
+				if r.Ready(); live == side.Target {
+					switchOver(b, r.Cluster, "cutover")
+				}
+				run(b, r)
+			})
+		}
+	}
+}
+
+// BenchmarkFollow reports what the workers read from each side for a change,
+// once the proof stands. Run it at two sizes. A cap holds the scrub, so that
+// only replay and following are counted.
+func BenchmarkFollow(b *testing.B) {
+	eachDirection(b, func(b *testing.B, r *proofRig) {
+		r.Must("throttle", "--max-rate", "1")
+		r.offerPeakShape(max(*proofWrites, 1000))
+		time.Sleep(5 * time.Second)
+		before, received := r.Status().Replay, r.receivedBytes()
+		time.Sleep(15 * time.Second)
+		after, receivedAfter := r.Status().Replay, r.receivedBytes()
+		changes := float64(after.Changes - before.Changes)
+		b.ReportMetric(changes, "changes")
+		for role := range received {
+			b.ReportMetric((receivedAfter[role]-received[role])/changes, string(role)+"-B/change")
+		}
+	})
+}
+
+var socketPattern = regexp.MustCompile(`(\S+) +users:\(\("[^"]*",pid=(\d+).*bytes_received:(\d+)`)
+
+// receivedBytes asks the kernel what the workers' open connections have read from each side.
+func (r *proofRig) receivedBytes() map[side.Role]float64 {
+	received := map[side.Role]float64{}
+	sockets := must(exec.CommandContext(r.t.Context(), "ss", "--tcp", "--info", "--numeric", "--processes", "--oneline").Output())(r.t)
+	for _, socket := range socketPattern.FindAllStringSubmatch(string(sockets), -1) {
+		peer, role := socket[1], side.Target
+		if slices.Contains(r.Control, peer) || !slices.ContainsFunc(r.Role(node.Worker), func(n *local.Node) bool { return fmt.Sprint(n.PID) == socket[2] }) {
+			continue
+		}
+		if strings.Contains(r.sourceURL, peer) || slices.ContainsFunc(r.Role(node.SourceStorage), func(n *local.Node) bool { return n.Address == peer }) {
+			role = side.Source
+		}
+		received[role] += must(strconv.ParseFloat(socket[3], 64))(r.t)
+	}
+	return received
+}
+
+// loseFiller takes every filler account from the standby, with no trace in its log.
+func (r *proofRig) loseFiller() {
+	table, keys := openSides(r.t, r.Cluster).Table("accounts"), make([]record.Key, *proofFiller)
+	for i := range keys {
+		keys[i] = keyOf(table, int64(firstFiller+i))
+	}
+	loseFromStandby(r.t, r.Cluster, table.Name, keys)
+}
+
+// timed reports how long a command takes, and counts the keys that it lists.
+func (r *proofRig) timed(b *testing.B, what string, wantCode int, args ...string) (listed int) {
+	started := time.Now()
+	output, code := r.Run(args...)
+	if b.ReportMetric(time.Since(started).Seconds(), what+"-s"); code != wantCode {
+		b.Fatalf("%v exits %d: %s", args, code, output[max(len(output)-500, 0):])
+	}
+	return strings.Count(output, "missing    accounts")
+}
+
+func (r *proofRig) reportMemory(b *testing.B, when string) {
+	for _, role := range []node.Role{node.Control, node.Worker} {
+		most := 0.0
+		for _, n := range r.Role(role) {
+			_, rest, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID)))(b)), "VmHWM:")
+			most = max(most, must(strconv.ParseFloat(strings.Fields(rest)[0], 64))(b))
+		}
+		b.ReportMetric(most/1024, fmt.Sprintf("%s-%s-MiB", when, role))
+	}
+}
+
+// BenchmarkMismatches times the search for the filler accounts, their listing,
+// and their repair under writes.
+func BenchmarkMismatches(b *testing.B) {
+	eachDirection(b, func(b *testing.B, r *proofRig) {
+		r.loseFiller()
+		r.timed(b, "find", 1, "verify", "--full")
+		if listed := r.timed(b, "list", 1, "verify"); listed != *proofFiller {
+			b.Errorf("%d of %d mismatches were listed", listed, *proofFiller)
+		}
+		r.keepHot()
+		r.timed(b, "repair", 0, "repair")
+		r.Must("verify", "--full")
+		r.reportMemory(b, "peak")
+	})
+}
+
+// BenchmarkHalt needs more filler accounts than max_mismatches allows. It times
+// the listing under the halt, and the way on.
+func BenchmarkHalt(b *testing.B) {
+	r := startBuiltIn(b, "max_slowdown: off\n")
+	r.Ready()
+	r.loseFiller()
+	r.timed(b, "halt", 1, "verify", "--full")
+	clitest.Eventually(b, "the halt", func() bool { return r.Status().Phase == api.Halted })
+	b.ReportMetric(float64(r.timed(b, "list", 1, "verify")), "listed")
+	r.reportMemory(b, "halted")
+	r.timed(b, "recopy", 0, "recopy")
+	r.timed(b, "ready", 0, "wait", "--for", "ready", "--timeout", "10m")
+	r.Must("verify")
+	r.reportMemory(b, "peak")
+}

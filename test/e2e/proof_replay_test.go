@@ -1,0 +1,169 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/connector"
+	"github.com/tidemark/tidemark/internal/connector/docstore"
+	"github.com/tidemark/tidemark/internal/connector/mongo"
+	"github.com/tidemark/tidemark/internal/connector/postgres"
+	"github.com/tidemark/tidemark/internal/connector/rowstore"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/transport"
+	"github.com/tidemark/tidemark/internal/worker"
+)
+
+// spoiler is a bug in a worker, between its lanes or its copy and the standby.
+type spoiler struct {
+	// hot, if set, has what replay writes in place of a change to the hot account.
+	hot atomic.Pointer[func(side.Change) []side.Change]
+	// skipped is the accounts that the copy leaves out.
+	skipped []int64
+}
+
+func keyOf(t *record.Table, id int64) record.Key { return t.AppendKey(nil, record.IntValue(id)) }
+
+func (s *spoiler) batch(batch side.Batch) side.Batch {
+	if spoil := s.hot.Load(); spoil != nil {
+		changes := batch.Changes
+		batch.Changes = nil
+		for _, change := range changes {
+			if slices.Equal(change.Key, keyOf(change.Table, hotAccount)) {
+				batch.Changes = append(batch.Changes, (*spoil)(change)...)
+			} else {
+				batch.Changes = append(batch.Changes, change)
+			}
+		}
+	}
+	return batch
+}
+
+func (s *spoiler) load(load side.Load) side.Load {
+	skipped := map[string]bool{}
+	for _, id := range s.skipped {
+		skipped[string(keyOf(load.Table, id))] = true
+	}
+	load.Entries = slices.DeleteFunc(slices.Clone(load.Entries), func(e side.Entry) bool { return skipped[string(e.Key)] })
+	return load
+}
+
+// Each side is wrapped by its own type, which keeps its optional interfaces.
+type (
+	spoiltRowStore struct {
+		*rowstore.Store
+		*spoiler
+	}
+	spoiltDocStore struct {
+		*docstore.Side
+		*spoiler
+	}
+	spoiltPostgres struct {
+		*postgres.Side
+		*spoiler
+	}
+	spoiltMongo struct {
+		*mongo.Side
+		*spoiler
+	}
+)
+
+func (s spoiltRowStore) Apply(ctx context.Context, b side.Batch) error {
+	return s.Store.Apply(ctx, s.batch(b))
+}
+
+func (s spoiltDocStore) Apply(ctx context.Context, b side.Batch) error {
+	return s.Side.Apply(ctx, s.batch(b))
+}
+
+func (s spoiltPostgres) Apply(ctx context.Context, b side.Batch) error {
+	return s.Side.Apply(ctx, s.batch(b))
+}
+
+func (s spoiltMongo) Apply(ctx context.Context, b side.Batch) error {
+	return s.Side.Apply(ctx, s.batch(b))
+}
+
+func (s spoiltDocStore) Load(ctx context.Context, l side.Load) (int, error) {
+	return s.Side.Load(ctx, s.load(l))
+}
+
+func (s spoiltMongo) Load(ctx context.Context, l side.Load) (int, error) {
+	return s.Side.Load(ctx, s.load(l))
+}
+
+// runWorker runs a worker that has the bug, until the test ends.
+func (r *proofRig) runWorker(bug *spoiler) {
+	network := &transport.Network{}
+	open := func(ctx context.Context, config side.Config) (side.Side, error) {
+		opened, err := connector.Opener(network)(ctx, config)
+		switch s := opened.(type) {
+		case *rowstore.Store:
+			return spoiltRowStore{s, bug}, nil
+		case *docstore.Side:
+			return spoiltDocStore{s, bug}, nil
+		case *postgres.Side:
+			return spoiltPostgres{s, bug}, nil
+		case *mongo.Side:
+			return spoiltMongo{s, bug}, nil
+		}
+		return nil, err
+	}
+	var running sync.WaitGroup
+	r.t.Cleanup(func() { running.Wait(); network.Close() })
+	running.Go(func() {
+		if err := worker.Run(r.t.Context(), worker.Config{Name: "spoilt", Control: r.control, Open: open}); err != nil && r.t.Context().Err() == nil {
+			r.t.Error(err)
+		}
+	})
+}
+
+func TestReplayThatSpoilsAVeryHotKeyIsReported(t *testing.T) {
+	faults := map[string]func(side.Change) []side.Change{
+		"dropped": func(side.Change) []side.Change { return nil },
+		"corrupted": func(c side.Change) []side.Change {
+			c.Row = record.NewRow(record.IntValue(hotAccount), record.IntValue(-1))
+			return []side.Change{c}
+		},
+	}
+	eachPair(t, func(t *testing.T, start starter) {
+		r, bug := start(t, "", "--workers", "0"), new(spoiler)
+		r.runWorker(bug)
+		r.Ready()
+		r.keepHot()
+		r.offer("the hot key", 10_000, addToHot)
+		for _, verb := range []string{"cutover", "rollback"} {
+			for name, fault := range faults {
+				r.Must("verify")
+				t.Logf("%s, with the %s live", name, r.Status().Live)
+				bug.hot.Store(&fault)
+				r.awaitDrift(mismatches{fmt.Sprintf("[%d]", hotAccount): plan.Different})
+				r.Refused("1 mismatched key", verb)
+				bug.hot.Store(nil)
+				r.awaitDrift(mismatches{})
+			}
+			switchOver(t, r.Cluster, verb)
+		}
+	})
+}
+
+func TestARangeThatTheCopySkippedIsNamedByTheFirstSweep(t *testing.T) {
+	eachPair(t, func(t *testing.T, start starter) {
+		r, bug, skipped := start(t, "", "--workers", "0"), new(spoiler), mismatches{}
+		for id := int64(60); id <= 120; id++ {
+			bug.skipped, skipped[fmt.Sprintf("[%d]", id)] = append(bug.skipped, id), plan.Missing
+		}
+		r.keepHot()
+		r.runWorker(bug)
+		r.awaitDrift(skipped)
+		r.Refused("61 mismatched keys", "cutover")
+		r.Must("repair")
+		switchOver(t, r.Cluster, "cutover")
+	})
+}
