@@ -45,7 +45,7 @@ Refusing under every halt was passed over: a lost log would then force a whole r
 `TestLiveSideThatLosesEveryDiskOfAGroupHalts` asks both before and after the halt, and fails if the halt is taken out.
 The test of `finish` behind paused workers fails if the source is not retired.
 
-**Still open.** With all three replicas put back to backups the fence is intact. The shard served old values, the migration halted within 8 s, and `finish` was then refused.
+**Not enough.** With all three replicas put back to backups the fence is intact. The shard served old values, and the migration halted within 8 s. [Marks](a-shard-that-goes-back-in-time.md) closed that.
 
 ### Listing a shard's cursors got slower with every batch
 
@@ -103,5 +103,4 @@ Each run had one write in six calls. Other work shared the machine throughout, s
 
 - A paused gateway holds the calls that it was sent for 3 s, which is the p99 of that loss. Reads could be sent elsewhere after 0.6 s.
 - While a disk is full, Pebble logs each failed flush, dozens of times a second. The node stops when its log next needs room.
-- Nothing tells an operator that an engine's replica has caught up. The test asks the replicas for the ends of their logs.
 - At 40,000 calls a second, with the load average between 150 and 400, the median call took 520 ms with no node lost. That run measured the machine, and is not reported.

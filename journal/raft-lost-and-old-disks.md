@@ -46,7 +46,7 @@ The floor may be an entry that never committed, on a disk that is then lost. So 
 | The leader dies before a restarted replica has its last entry | The third is elected if it has that entry. Otherwise the group waits. |
 | A second disk is lost before the first has caught up | Acknowledged entries can be lost. |
 | Every disk is lost, the group begins again, and one replica then gets a disk from before | It refuses to start, and says why: each life of a group has its own terms ([fault-tests.md](fault-tests.md)). |
-| A group of one replica gets an old disk | Cannot be seen here. The migration's cursors show it. |
+| Every replica of a group, or its only one, gets an old disk | Cannot be seen here. [Its callers see it](a-shard-that-goes-back-in-time.md). |
 
 ## Evidence
 

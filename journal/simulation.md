@@ -119,9 +119,9 @@ In a separate 1,000 seeds with 265 nodes lost in calm switches, no transaction w
 - An operator's command that arrives after its sender has given up.
 - A write to the standby by a stranger in the instants before the seal. It becomes live, and is reported as drift afterwards.
 
-Two holes were seen by reading, and are outside what the simulation does:
+One hole was seen by reading, and is outside what the simulation does:
 
 - A source that comes back empty while the target is live is prepared as live at attempt 0, and made a standby one call later.
   In between, a gateway that has heard of no switch at all could write to it.
-- Retiring a shard that has no record of the migration leaves no trace. A `Prepare` that lands after an `abort` during the start
-  takes the shard back in, and nothing takes it out.
+
+A second, a `Prepare` that lands after an `abort`, [has been closed](a-shard-that-goes-back-in-time.md#the-late-prepare).
