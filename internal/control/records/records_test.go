@@ -167,3 +167,40 @@ func TestAnUnknownFormatIsRefusedByName(t *testing.T) {
 		t.Errorf("the state was read with %v", err)
 	}
 }
+
+// counter notes the most keys that one transaction has removed.
+type counter struct {
+	memkv.Store
+	most int64
+}
+
+func (c *counter) Commit(ctx context.Context, txn kv.Txn) (int64, error) {
+	if txn.DeleteRange == nil {
+		return c.Store.Commit(ctx, txn)
+	}
+	before, _ := c.Count(ctx, "")
+	revision, err := c.Store.Commit(ctx, txn)
+	after, _ := c.Count(ctx, "")
+	c.most = max(c.most, before-after)
+	return revision, err
+}
+
+func TestDriftIsForgottenInPages(t *testing.T) {
+	const keys = 40_000
+	ctx, store := t.Context(), &counter{}
+	term := takeOver(t, store)
+	verdicts, suspects := make([]plan.Verdict, keys), make([]plan.Suspect, keys)
+	for i := range verdicts {
+		verdicts[i] = verdict(plan.Missing, true, "it is too large")[0]
+		verdicts[i].Table = fmt.Sprint(i)
+	}
+	must(t, errors.Join(term.Record(ctx, verdicts), term.Accuse(ctx, suspects), term.ForgetDrift(ctx)))
+	for _, prefix := range []string{"drift/", "reject/", "suspect/"} {
+		if left, err := store.Count(ctx, prefix); left > 0 || err != nil {
+			t.Errorf("%d keys are left under %s (%v)", left, prefix, err)
+		}
+	}
+	if store.most > keys/2 {
+		t.Errorf("one transaction removed %d keys", store.most)
+	}
+}
