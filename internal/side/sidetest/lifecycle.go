@@ -1,7 +1,10 @@
 package sidetest
 
 import (
+	"context"
 	"errors"
+	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
@@ -15,6 +18,8 @@ var lifecyclePromises = []promise{
 	{"ReshapeTakesInANewTable", reshapeNewTable},
 	{"RetireLeavesALiveSideOpen", retireLive},
 	{"RetireLeavesTheOtherSideClosed", retireClosed},
+	{"PrepareAfterRetireLeavesNothing", prepareAfterRetire},
+	{"PrepareOvertakenByRetireLeavesNothing", prepareOvertaken},
 	{"MigrationStartsAfreshAfterAnAbort", migrationAfterAbort},
 }
 
@@ -151,6 +156,44 @@ func retireClosed(e *env) {
 		}
 	}
 	e.wantRows()
+}
+
+// An abort during the start retires a side that a deposed leader has yet to prepare.
+func prepareAfterRetire(e *env) {
+	e.unprepared()
+	e.ok(e.side.Retire(e.ctx, e.role == side.Source))
+	e.wantRetired()
+	e.wantFreeForAnother()
+}
+
+// The abort comes just after the side has been told that the migration stands.
+func prepareOvertaken(e *env) {
+	e.unprepared()
+	retired := make(chan error, 1)
+	retire := sync.OnceFunc(func() { retired <- e.side.Retire(e.ctx, e.role == side.Source) })
+	confirm := func(context.Context) error {
+		go retire()
+		// A side that holds a lock here keeps Retire waiting.
+		for patience := time.Now().Add(time.Second); len(retired) == 0 && time.Now().Before(patience); {
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	}
+	late, err := e.db.Open(e.ctx, side.Config{URL: e.db.URL, AppUsers: e.db.AppUsers, Migration: e.migration, Tables: e.tables, Confirm: confirm})
+	e.ok(err)
+	defer late.Close()
+	_ = late.Prepare(e.ctx) // It may get in first.
+	retire()
+	e.ok(<-retired)
+	e.wantRetired()
+	e.wantFreeForAnother()
+}
+
+func (e *env) wantFreeForAnother() {
+	e.Helper()
+	next := e.open(newMigration(), e.tables...)
+	e.ok(next.side.Prepare(e.ctx))
+	next.wantFence(e.firstFence())
 }
 
 func migrationAfterAbort(e *env) {
