@@ -27,19 +27,23 @@ type Attempt struct {
 	Inspect func(context.Context) error
 }
 
-// Fence freezes the old side, drains replay, seals the new side and closes the
-// old. It returns the positions of the seals. The attempt may commit only if it
-// succeeds.
-func (a Attempt) Fence(ctx context.Context) (side.Positions, error) {
+// Fence freezes the old side and drains replay. Then it seals the new side,
+// closes the old and inspects, all at once. It returns the positions of the
+// seals. The attempt may commit only if it succeeds.
+func (a Attempt) Fence(ctx context.Context) (noted side.Positions, err error) {
 	frozen, err := a.moveAll(ctx, a.Direction.Live, side.Frozen)
 	if err != nil {
 		return nil, fmt.Errorf("freeze the old side: %w", err)
 	}
-	noted, err := a.drainAndSeal(ctx, frozen)
+	err = side.EachShard(ctx, a.Direction.Standby, func(ctx context.Context, shard int) error { return a.drain(ctx, shard, frozen) })
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("drain replay: %w", err)
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		noted, err = a.seal(ctx, frozen)
+		return err
+	})
 	group.Go(func() error { return a.Inspect(ctx) })
 	group.Go(func() error {
 		if _, err := a.moveAll(ctx, a.Direction.Live, side.Closed); err != nil {
@@ -47,29 +51,34 @@ func (a Attempt) Fence(ctx context.Context) (side.Positions, error) {
 		}
 		return nil
 	})
-	return noted, group.Wait()
+	err = group.Wait()
+	return noted, err
 }
 
-func (a Attempt) drainAndSeal(ctx context.Context, frozen side.Positions) (side.Positions, error) {
+func (a Attempt) drain(ctx context.Context, shard int, frozen side.Positions) error {
+	return retry.Until(ctx, func() (bool, error) {
+		cursors, err := a.Direction.Standby.Cursors(ctx, shard)
+		return err == nil && a.Direction.Reached(shard, cursors, a.Generation, frozen), err
+	})
+}
+
+func (a Attempt) seal(ctx context.Context, frozen side.Positions) (side.Positions, error) {
 	standby := a.Direction.Standby
-	return side.ShardPositions(ctx, standby, func(ctx context.Context, shard int) (side.Position, error) {
-		drained := func() (bool, error) {
-			cursors, err := standby.Cursors(ctx, shard)
-			return err == nil && a.Direction.Reached(shard, cursors, a.Generation, frozen), err
-		}
-		if err := retry.Until(ctx, drained); err != nil {
-			return side.Position{}, fmt.Errorf("drain replay: %w", err)
-		}
+	noted, err := side.ShardPositions(ctx, standby, func(ctx context.Context, shard int) (side.Position, error) {
 		position, err := move(ctx, standby, shard, side.Fence{Attempt: a.Number, Step: side.Sealed})
 		if err == nil {
 			// The shard may have come back with an old disk since it was drained.
-			err = retry.Until(ctx, drained)
+			err = a.drain(ctx, shard, frozen)
 		}
-		if err != nil {
-			return side.Position{}, fmt.Errorf("seal the new side: %w", err)
-		}
-		return position, nil
+		return position, err
 	})
+	if err != nil {
+		return nil, fmt.Errorf("seal the new side: %w", err)
+	}
+	if vetter, ok := standby.(side.Vetter); ok {
+		err = vetter.Vet(ctx)
+	}
+	return noted, err
 }
 
 func (a Attempt) moveAll(ctx context.Context, s side.Side, step side.FenceStep) (side.Positions, error) {

@@ -125,16 +125,6 @@ func describeFailure(what string, err error) error {
 	return nil
 }
 
-// fitToServe fails unless the drained standby has the planned tables and keeps its own rules.
-func fitToServe(ctx context.Context, now schedule.Situation) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return unchanged(ctx, now) })
-	if vetter, ok := now.Direction.Standby.(side.Vetter); ok {
-		group.Go(func() error { return vetter.Vet(ctx) })
-	}
-	return group.Wait()
-}
-
 // attempt records an attempt, fences, decides and carries out.
 func (l *Leader) attempt(ctx context.Context, now schedule.Situation, proposal steward.Proposal, report *api.SwitchReport) error {
 	number := now.State.Attempt + 1
@@ -156,7 +146,7 @@ func (l *Leader) attempt(ctx context.Context, now schedule.Situation, proposal s
 	if err == nil {
 		proposal.Noted, err = switchover.Attempt{
 			Direction: now.Direction, Number: number, Generation: now.State.Generation,
-			Inspect: func(ctx context.Context) error { return fitToServe(ctx, now) },
+			Inspect: func(ctx context.Context) error { return unchanged(ctx, now) },
 		}.Fence(fenceCtx)
 	}
 	if err == nil {
