@@ -31,12 +31,18 @@ func (s Sweeper) LiveRows(ctx context.Context, chunk side.Chunk) (plan.Tally, er
 // LiveRange handles a chunk of the live side, and finds missing, different and
 // extra keys at once. It needs a direction that ComparesRanges.
 func (s Sweeper) LiveRange(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
+	var found gathering
+	accuse := s.Accuse
+	s.Accuse = found.before(accuse)
 	keys, err := s.Direction.Standby.(side.Comparer).Compare(ctx, s.Table, chunk, func(unproven []side.Entry, extra []record.Key) error {
 		if _, err := s.LiveRows(ctx, side.Chunk{Entries: unproven}); err != nil {
 			return err
 		}
 		return s.keys(ctx, extra, s.Direction.Live)
 	})
+	if err == nil && len(found.suspects) > 0 {
+		err = accuse(ctx, found.suspects)
+	}
 	return plan.Tally{Keys: keys}, err
 }
 

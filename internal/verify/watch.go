@@ -9,9 +9,6 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-// siftKeys bounds the live rows that a watch holds at once.
-const siftKeys = 512
-
 // Watch checks every key that something other than Tidemark changes in one of
 // the standby's streams. Just after a switch that includes the application's
 // last writes, which the lanes of the old direction had yet to read back.
@@ -56,22 +53,10 @@ func (w *Watch) Run(ctx context.Context, log side.Log) error {
 			}
 		}
 		for some := range slices.Chunk(changed, siftKeys) {
-			if err := w.sift(ctx, slices.Clone(some)); err != nil {
+			if err := w.checker.sift(ctx, slices.Clone(some), false); err != nil {
 				return err
 			}
 		}
 		w.proven.Store(new(side.Later(w.Proven(), batch.Through)))
 	}
-}
-
-// sift accuses the keys that the two sides do not agree on.
-func (w *Watch) sift(ctx context.Context, keys []belief) error {
-	if _, err := w.checker.reread(ctx, keys); err != nil {
-		return err
-	}
-	doubted, err := w.checker.doubt(ctx, keys)
-	if err != nil {
-		return err
-	}
-	return w.checker.accuse(ctx, doubted, false)
 }

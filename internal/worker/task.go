@@ -53,7 +53,7 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	// The bytes that a sweep reads are counted in its tally.
 	checker.Bytes = new(atomic.Int64)
 	direction, sweeper := checker.Direction, verify.Sweeper{Checker: checker, Table: table, Repair: job.Repair}
-	sweeper.Accuse = w.scope.tracker.Behind(w.accuser(api.Accusation{Migration: w.scope.sides.Migration, Patient: true}))
+	sweeper.Accuse = w.scope.tracker.Behind(sweeper.SecondLook(w.accuser(api.Accusation{Migration: w.scope.sides.Migration, Patient: true})))
 
 	var handle snapshot.Handler
 	request := side.ScanRequest{Table: table, MaxBytes: snapshot.ChunkBytes(w.scope.sides.Target.Layout(), w.Slots)}
