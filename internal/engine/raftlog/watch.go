@@ -24,6 +24,8 @@ const (
 	deadAfter    = 5 * time.Second        // in any case
 
 	probeEvery = 100 * time.Millisecond
+	// A lone replica has no other to turn to, so probes would only add to its load.
+	probeLoneEvery = 500 * time.Millisecond
 )
 
 // remote is a replica as a caller sees it.
@@ -129,7 +131,11 @@ var errSilent = status.Error(codes.Unavailable, "the replica has gone silent")
 func (g *Group) watched(ctx context.Context, r *remote, call Call) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timer := time.AfterFunc(probeEvery, func() {
+	every := probeEvery
+	if len(g.replicas) == 1 {
+		every = probeLoneEvery
+	}
+	timer := time.AfterFunc(every, func() {
 		// Two sightings in a row, since this process may be the one that was paused.
 		for strikes := 0; strikes < 2; strikes++ {
 			r.refresh()
@@ -138,7 +144,7 @@ func (g *Group) watched(ctx context.Context, r *remote, call Call) error {
 					other.refresh()
 				}
 			}
-			if retry.Sleep(ctx, probeEvery) != nil {
+			if retry.Sleep(ctx, every) != nil {
 				return
 			}
 			if !g.lost(r) {
