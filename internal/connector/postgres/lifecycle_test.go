@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/testbed/pgtest"
 )
@@ -50,8 +53,18 @@ func TestStateOfTheFirstFormatIsUpgradedInPlace(t *testing.T) {
 		INSERT INTO _tidemark.sequence_marks VALUES (0, 0, 'public.child_id_seq'::regclass, 40, 40)`)
 	revision := f.table("child").Revision
 
+	var processes errgroup.Group
+	for range 4 {
+		processes.Go(func() error {
+			s, err := postgres.Open(f.ctx, f.config)
+			if err == nil {
+				s.Close()
+			}
+			return err
+		})
+	}
+	f.ok(processes.Wait())
 	f.side = f.open()
-	f.open()
 	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 2")
 	f.require(len(f.changes(f.start)) == 1 && f.revision("child") == revision, "the log or the revision did not survive")
 	f.session(pgtest.App).refused(denied, "SELECT FROM parent")

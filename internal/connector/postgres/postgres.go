@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"regexp"
 	"sync"
 	"sync/atomic"
@@ -98,12 +99,18 @@ func (s *Side) Layout() side.Layout { return side.Layout{Shards: 1, Lanes: lanes
 // Close closes the connections, once the calls that use them have returned.
 func (s *Side) Close() { s.pools.close() }
 
-// Describe implements side.Catalog.
+// Describe implements side.Catalog. A migration calls it every few seconds, so it
+// is also where a table that has lost its key is taken out of the publication.
 func (s *Side) Describe(ctx context.Context, names []string) ([]*record.Table, []side.Problem, error) {
 	relations, problems, err := catalog.Load(ctx, s.pools.control, names)
 	tables := make([]*record.Table, len(relations))
 	for i, r := range relations {
 		tables[i] = r.Table
+	}
+	if len(problems) > 0 && s.config.Migration != "" {
+		if failure := s.state.UnpublishKeyless(ctx); failure != nil && !errors.Is(failure, side.ErrNotPrepared) {
+			slog.WarnContext(ctx, "cannot unpublish the tables that have lost their key", "error", failure)
+		}
 	}
 	return tables, problems, err
 }

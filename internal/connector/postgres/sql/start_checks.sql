@@ -48,6 +48,15 @@ FROM (
 ) AS counts (kind, n)
 HAVING count(*) > 0
 UNION ALL
+SELECT format('the publication %I is for all tables, so its readers will also get those of the schema _tidemark, which stops a subscription that lacks them', pubname),
+       'have its readers ignore that schema, or publish by table or by schema', true
+FROM pg_publication WHERE puballtables
+UNION ALL
+SELECT format('%s.%I may refer to large objects, of which only the numbers are moved', attrelid::regclass, attname),
+       'keep the large objects in PostgreSQL, or put their content in a bytea column', true
+FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+WHERE attrelid IN (SELECT root FROM members) AND attnum > 0 AND 'oid'::regtype IN (atttypid, typbasetype) AND EXISTS (SELECT FROM pg_largeobject_metadata)
+UNION ALL
 SELECT 'the server sets no limit on the log that a slot keeps, so its disk can fill if every Tidemark node is down',
        'ALTER SYSTEM SET max_slot_wal_keep_size = ''100GB''; SELECT pg_reload_conf(); -- or what the disk can spare', true
 WHERE current_setting('max_slot_wal_keep_size') = '-1'

@@ -54,8 +54,6 @@ func defineScript() string {
 		tablesScript + accessScript + grantsScript + fenceScript + lifecycleScript + rulesScript + keeperScript
 }
 
-const formatQuery = "SELECT id IS NOT NULL, coalesce(obj_description(id, 'pg_namespace'), '') FROM to_regnamespace('_tidemark') AS id"
-
 // Installed reports whether any migration has its state in the database.
 func (s State) Installed(ctx context.Context) (bool, error) {
 	stored, err := s.format(ctx)
@@ -64,7 +62,9 @@ func (s State) Installed(ctx context.Context) (bool, error) {
 
 func (s State) format(ctx context.Context) (stored string, err error) {
 	var installed bool
-	err = s.Pool.QueryRow(ctx, formatQuery).Scan(&installed, &stored)
+	err = s.Pool.QueryRow(ctx, `
+		SELECT id IS NOT NULL, coalesce(obj_description(id, 'pg_namespace'), '') FROM to_regnamespace('_tidemark') AS id`,
+	).Scan(&installed, &stored)
 	if installed && stored != format && stored != firstFormat {
 		return "", fmt.Errorf("the schema %s holds %q, and this version knows only up to %q", Schema, stored, format)
 	}
@@ -78,11 +78,14 @@ func (s State) Upgrade(ctx context.Context) error {
 		return err
 	}
 	return pgx.BeginFunc(ctx, s.Pool, func(tx pgx.Tx) error {
-		ours, err := tx.Exec(ctx, "SELECT FROM _tidemark.migration WHERE id = $1 AND NOT ending FOR UPDATE", s.Migration)
-		if err != nil || ours.RowsAffected() == 0 {
+		if _, err := tx.Exec(ctx, takeInstallLock); err != nil {
 			return err
 		}
-		if err = tx.QueryRow(ctx, formatQuery).Scan(nil, &stored); err == nil && stored == firstFormat {
+		var due bool
+		err := tx.QueryRow(ctx, `
+			SELECT id = $1 AND NOT ending AND obj_description('_tidemark'::regnamespace, 'pg_namespace') = $2 FROM _tidemark.migration FOR UPDATE`,
+			s.Migration, firstFormat).Scan(&due)
+		if due {
 			_, err = tx.Exec(ctx, defineScript())
 		}
 		return err

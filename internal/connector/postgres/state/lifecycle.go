@@ -40,12 +40,37 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 		return err
 	}
 	fence, err := s.Fence(ctx)
-	if err != nil || fence.Step == side.Live {
+	if err != nil {
 		return err
+	} else if fence.Step == side.Live {
+		return s.freeDetached(ctx)
 	}
 	_, err = s.MoveFence(ctx, fence)
 	if _, moved := errors.AsType[*side.FencedError](err); moved {
 		return nil // the later move covered these tables
+	}
+	return err
+}
+
+// freeDetached takes the trigger off each table that has stopped being a partition. One that is in use waits for the next call.
+func (s State) freeDetached(ctx context.Context) error {
+	detached, err := collect[uint32](ctx, s, `
+		SELECT tgrelid FROM pg_trigger WHERE tgfoid = '_tidemark.guard'::regproc EXCEPT SELECT member FROM _tidemark.members`)
+	for i := 0; i < len(detached) && err == nil; i++ {
+		err = unlessBusy(s.exec(ctx, "SELECT _tidemark.drop_guard($1::oid, $2) FROM set_config('lock_timeout', $2::int::text, true)",
+			detached[i], firstLockPatience.Milliseconds()))
+	}
+	return err
+}
+
+// UnpublishKeyless lets the application update tables again that have lost their replica identity.
+func (s State) UnpublishKeyless(ctx context.Context) error {
+	return unlessBusy(s.exec(ctx, "SELECT _tidemark.unpublish_keyless($1)", s.Migration))
+}
+
+func unlessBusy(err error) error {
+	if Code(err) == LockNotAvailable {
+		return nil
 	}
 	return err
 }

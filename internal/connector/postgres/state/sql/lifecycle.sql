@@ -64,6 +64,22 @@ BEGIN
     ON CONFLICT DO NOTHING;
 END $$;
 
+-- The server refuses updates of a published table that has lost its replica identity. Such a table is halted anyway.
+CREATE OR REPLACE FUNCTION _tidemark.unpublish_keyless(migration_id text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+DECLARE t regclass;
+BEGIN
+    PERFORM _tidemark.current(migration_id);
+    FOR t IN
+        SELECT DISTINCT root FROM _tidemark.members JOIN pg_class c ON c.oid = member JOIN _tidemark.present USING (root)
+        WHERE publication IS NOT NULL AND relkind = 'r' AND CASE relreplident
+            WHEN 'f' THEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = member AND attgenerated = 'v')
+            ELSE NOT EXISTS (SELECT FROM pg_index WHERE indrelid = member AND indimmediate AND indisvalid
+                             AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END) END
+    LOOP
+        EXECUTE format('ALTER PUBLICATION tidemark DROP TABLE %s', t);
+    END LOOP;
+END $$;
+
 -- Ends the migration, and returns the last fence. The first call decides whether the side stays open.
 CREATE OR REPLACE FUNCTION _tidemark.retire(migration_id text, live boolean) RETURNS SETOF _tidemark.migration LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;

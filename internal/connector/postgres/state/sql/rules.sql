@@ -9,6 +9,7 @@ CREATE TABLE IF NOT EXISTS _tidemark.doubts (
     noted         timestamptz NOT NULL DEFAULT now(),
     noted_by      xid8        NOT NULL DEFAULT pg_current_xact_id()
 );
+ALTER TABLE _tidemark.doubts REPLICA IDENTITY FULL;
 
 -- Changes when a default or a foreign key of the tables does. A foreign key has triggers at both its ends.
 CREATE OR REPLACE FUNCTION _tidemark.rules_version(roots oid[]) RETURNS bigint LANGUAGE plpgsql

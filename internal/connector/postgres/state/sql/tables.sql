@@ -61,6 +61,11 @@ RETURN ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::bigint;
 -- One row: the timeline that the positions in use belong to. A promotion starts a new one.
 CREATE TABLE IF NOT EXISTS _tidemark.history AS SELECT _tidemark.present_timeline() AS timeline;
 
+-- A publication of all tables takes these in, and the server refuses to change a published table that has no identity.
+ALTER TABLE _tidemark.migration REPLICA IDENTITY FULL;
+ALTER TABLE _tidemark.grants REPLICA IDENTITY FULL;
+ALTER TABLE _tidemark.history REPLICA IDENTITY FULL;
+
 CREATE OR REPLACE VIEW _tidemark.members AS
 SELECT root, member FROM _tidemark.members_of(ARRAY(SELECT root FROM _tidemark.tables));
 
