@@ -86,6 +86,9 @@ type Table struct {
 	// Revision changes when the source alters the table's content in a way
 	// that its log does not show, such as a rewrite or a detached partition.
 	Revision string `json:"revision,omitempty"`
+	// Narrower has revisions that differ from this one only in that the table's
+	// types allowed fewer values. Only a fresh description has them.
+	Narrower []string `json:"-"`
 
 	// Collection, ShardKey and EveryVersion are set by package mapping.
 	Collection string `json:"collection,omitempty"`

@@ -21,7 +21,9 @@ type revision struct {
 	// define has new definitions, and nil for a table that leaves the plan.
 	define map[string]*record.Table
 	recopy []string
-	halt   map[string]string
+	// resweep has redefined tables that a repairing sweep must go over.
+	resweep []string
+	halt    map[string]string
 	// restart starts everything again from the head of the log.
 	restart bool
 }
@@ -73,6 +75,9 @@ func (l *Leader) revise(ctx context.Context, now schedule.Situation, decide func
 		if err := l.forgetMarks(ctx, append(lost, now.Sides.File.Source.URL, now.Sides.File.Target.URL)...); err != nil {
 			return err
 		}
+	}
+	if err := wipeLeavers(ctx, now, r); err != nil {
+		return err
 	}
 	var skip map[side.Role]side.Positions
 	if len(r.recopy) > 0 {
@@ -170,7 +175,9 @@ func (r revision) apply(e *records.Edit, revised *plan.Plan, skip map[side.Role]
 			texts = append(texts, fmt.Sprintf("halted table %q: %s", name, r.halt[name]))
 		case redefined && t == nil:
 			delete(e.Tables, name)
-			texts = append(texts, fmt.Sprintf("left out table %q, which no longer exists", name))
+			texts = append(texts, fmt.Sprintf("left out table %q, which no longer exists, and removed its documents", name))
+		case slices.Contains(r.resweep, name):
+			texts = append(texts, fmt.Sprintf("followed new values in the types of table %q", name))
 		case slices.Contains(r.recopy, name):
 			e.Tables[name] = plan.TableState{Skip: skip}
 			texts = append(texts, fmt.Sprintf("bringing table %q over again", name))
@@ -180,6 +187,9 @@ func (r revision) apply(e *records.Edit, revised *plan.Plan, skip map[side.Role]
 	}
 	if len(r.recopy) > 0 {
 		e.AddJob(bringOver(e.State, plan.Job{Tables: r.recopy, After: skip[e.Live]}))
+	}
+	if len(r.resweep) > 0 {
+		e.AddJob(plan.Job{Kind: plan.Sweep, Tables: r.resweep, Repair: true})
 	}
 	if r.restart {
 		e.Halt, e.Jobs = "", nil
@@ -199,13 +209,18 @@ func (l *Leader) Recopy(ctx context.Context, request api.RecopyRequest) (api.Not
 		if now.State.Switch != nil {
 			return api.Nothing{}, errors.New("a switch is under way")
 		}
+		halting := false
 		err = l.revise(ctx, now, func(now schedule.Situation, s schema) (revision, error) {
 			if err := s.findUnfit(ctx, now.Sides.Source); err != nil {
 				return revision{}, err
 			}
-			return s.recopy(now, request.Tables)
+			r, err := s.recopy(now, request.Tables)
+			if first := haltLeavers(now, s, r); len(first.halt) > 0 {
+				halting, r = true, first
+			}
+			return r, err
 		})
-		if !errors.Is(err, errOvertaken) {
+		if !errors.Is(err, errOvertaken) && (err != nil || !halting) {
 			return api.Nothing{}, err
 		}
 	}

@@ -82,8 +82,8 @@ func (s schema) why(table string) string {
 }
 
 // diff returns what must be done about the tables that differ from the plan.
-// Only appended columns are followed; so is content that was replaced, where a
-// copy can do it.
+// Only appended columns and new values of types are followed; so is content that
+// was replaced, where a copy can do it.
 func (s schema) diff(now schedule.Situation) revision {
 	r := newRevision()
 	copying := now.State.Live == side.Source
@@ -95,6 +95,9 @@ func (s schema) diff(now schedule.Situation) revision {
 			r.halt[old.Name] = s.why(old.Name)
 		case !extends(t, old):
 			r.halt[old.Name] = "its definition changed"
+		case t.Revision != old.Revision && slices.Contains(t.Narrower, old.Revision):
+			// A new value may have been used and then renamed, which no log shows.
+			r.define[t.Name], r.resweep = t, append(r.resweep, t.Name)
 		case t.Revision != old.Revision && !copying:
 			r.halt[old.Name] = "the source's copy of it was rewritten"
 		case t.Revision != old.Revision:

@@ -7,6 +7,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 
@@ -146,6 +147,6 @@ func (f *facts) relation(t *tableFacts) *Relation {
 			collides = true
 		}
 	}
-	table.Revision = f.revision(t, collides)
+	table.Revision, table.Narrower = f.revision(t, collides, math.MaxUint32), f.narrowerRevisions(t, collides)
 	return r
 }

@@ -66,6 +66,8 @@ type indexFacts struct {
 	Plain, Primary, Identity, Unique     bool
 	Exclusion, Deferrable, NullsDistinct bool
 	OperatorSchemas                      []string
+	// Finer says that a replica identity may tell apart values which the columns' own operators take as equal.
+	Finer bool
 }
 
 // memberFacts describes a table itself, or one of its partitions at any depth.
@@ -93,6 +95,8 @@ type typeFacts struct {
 	Parts []uint32
 	// Definition changes when the text of stored values does.
 	Definition string
+	// Values are the OIDs of an enum's values, in order.
+	Values []uint32
 }
 
 // changeFacts is something that happened to a table during the migration and
