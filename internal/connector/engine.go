@@ -24,10 +24,7 @@ func Ping(ctx context.Context, network *transport.Network, url string) error {
 		return err
 	}
 	defer store.Close()
-	for shard := 0; shard < store.Layout().Shards && err == nil; shard++ {
-		_, err = store.Head(ctx, shard)
-	}
-	return err
+	return store.Ping(ctx)
 }
 
 // Dump writes a built-in engine's own rows or documents as JSON lines.

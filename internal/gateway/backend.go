@@ -18,6 +18,7 @@ import (
 const (
 	// batchesInFlight is for each shard, and for reads and writes apart.
 	batchesInFlight = 4
+	warmPeriod      = 5 * time.Second
 	openTimeout     = 10 * time.Second
 	retryPause      = 100 * time.Millisecond
 )
@@ -67,7 +68,7 @@ func (g *gateway) newBackend(role side.Role, config side.Config, heard *attempts
 		if !b.open(ctx, config) {
 			return
 		}
-		<-ctx.Done()
+		b.keepWarm(ctx)
 		b.inUse.Lock()
 		b.closed = true
 		b.inUse.Unlock()
@@ -98,6 +99,18 @@ func (b *backend) open(ctx context.Context, config side.Config) bool {
 	}
 	close(b.opened)
 	return true
+}
+
+// keepWarm stays connected to every node of the side until ctx ends. A standby
+// has no traffic, and hundreds of handshakes would otherwise fall in a switch's pause.
+func (b *backend) keepWarm(ctx context.Context) {
+	pinger, ok := b.side.(side.Pinger)
+	for pause := time.Duration(0); ok && retry.Sleep(ctx, pause) == nil; pause = warmPeriod {
+		call, cancel := context.WithTimeout(ctx, warmPeriod)
+		_ = pinger.Ping(call) // The control plane reports a node that is down.
+		cancel()
+	}
+	<-ctx.Done()
 }
 
 func (b *backend) await(ctx context.Context) (side.Side, error) {

@@ -59,6 +59,12 @@ type Config struct {
 	Processes int
 }
 
+// Pinger is a side of many nodes, which connects to each when it is first used.
+type Pinger interface {
+	// Ping returns once every part of the side has answered.
+	Ping(ctx context.Context) error
+}
+
 // Opener opens a side. It changes nothing in the database.
 type Opener func(context.Context, Config) (Side, error)
 

@@ -52,6 +52,7 @@ var _ interface {
 	side.Scrubber
 	side.Gatherer
 	side.Comparer
+	side.Pinger
 	side.Witnessed
 } = (*Side)(nil)
 
@@ -91,6 +92,12 @@ func parseURL(url string) ([]string, error) {
 
 // Close does nothing: the connections belong to the network.
 func (s *Side) Close() {}
+
+// Ping finds every shard's leader.
+func (s *Side) Ping(ctx context.Context) error {
+	_, err := s.statuses(ctx, new(pb.StatusRequest))
+	return err
+}
 
 // Layout says how the store is divided.
 func (s *Side) Layout() side.Layout {

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,7 +19,6 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
-	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/transport"
 )
@@ -55,6 +53,7 @@ var _ interface {
 	side.Catalog
 	side.TableCreator
 	side.Scrubber
+	side.Pinger
 	side.Witnessed
 } = (*Store)(nil)
 
@@ -117,24 +116,8 @@ func (s *Store) Show(ctx context.Context, shard int, seen side.Mark) (side.Mark,
 	return s.primary.Show(ctx, seen)
 }
 
-// Ping waits until the primary serves and every storage group has caught up
-// with it. If ctx ends first, it says what was wrong.
+// Ping returns once the primary has answered, and every storage group has caught up with it.
 func (s *Store) Ping(ctx context.Context) error {
-	var cause error
-	for {
-		err := s.reachStorage(ctx)
-		if err == nil {
-			return nil
-		} else if cause == nil || ctx.Err() == nil {
-			cause = err
-		}
-		if retry.Sleep(ctx, 50*time.Millisecond) != nil {
-			return cause
-		}
-	}
-}
-
-func (s *Store) reachStorage(ctx context.Context) error {
 	view, err := s.view(ctx)
 	if err != nil {
 		return err
