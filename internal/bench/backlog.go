@@ -81,6 +81,7 @@ func (r *run) drain(ctx context.Context, live side.Role, changes int64) (d Drain
 	if absent, err := tracers.Absent(ctx, standby); err != nil || absent < n {
 		return d, cmp.Or(err, errors.New("replay went on during the pause"))
 	}
+	r.Say("Resuming.")
 	cpu, began := NewUsage(r.Cluster).Measure(), time.Now()
 	err = r.Pause(ctx, false)
 	for absent := n; err == nil && absent > 0; {

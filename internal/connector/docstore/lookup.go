@@ -10,7 +10,11 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const lookupRequestBytes = 4 << 20
+const (
+	lookupRequestBytes = 4 << 20
+	// lookupKeys end a call, so that both ends hash a large lookup on several cores.
+	lookupKeys = 2048
+)
 
 // Lookup is Gather for one table.
 func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
@@ -27,7 +31,7 @@ func (s *Side) Gather(ctx context.Context, requests []side.LookupRequest) ([]sid
 		t := s.table(request.Table)
 		for i, key := range request.Keys {
 			shard := s.shardOf(request.Table, key)
-			if byShard[shard] == nil {
+			if byShard[shard] == nil || len(byShard[shard].pending) == lookupKeys {
 				byShard[shard] = &lookup{shard: shard, keysOnly: request.KeysOnly}
 				parts = append(parts, byShard[shard])
 			}
@@ -52,7 +56,7 @@ func (s *Side) Gather(ctx context.Context, requests []side.LookupRequest) ([]sid
 	}
 	high := side.Positions{}
 	for _, part := range parts {
-		high[part.shard] = part.high
+		high[part.shard] = side.Later(high[part.shard], part.high)
 	}
 	return entries, high, nil
 }
@@ -63,7 +67,7 @@ type question struct {
 	entry int
 }
 
-// lookup is one shard's part of a Gather.
+// lookup is a part of a Gather, all on one shard.
 type lookup struct {
 	shard    int
 	keysOnly bool
