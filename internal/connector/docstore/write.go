@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -83,6 +84,9 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 		return &side.RejectedError{Rows: rejected}
 	}
 	apply := &pb.Apply{From: wire.CursorMessage(batch.Lane, batch.From), To: wire.CursorMessage(batch.Lane, batch.To), Items: items}
+	if os.Getenv("TIDEMARK_ROW_POSITIONS") != "" {
+		apply.From = nil
+	}
 	_, err := s.write(ctx, s.Layout().ShardOf(batch.Lane.Index), raftlog.Once, &pb.Command{Kind: &pb.Command_Apply{Apply: apply}})
 	return err
 }

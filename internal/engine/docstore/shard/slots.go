@@ -25,6 +25,8 @@ type slot struct {
 	storedKey  []byte
 	needsBody  bool
 	deletes    bool
+	stamped    bool
+	stamp      [stampBytes]byte
 
 	// What was stored before the command.
 	existed, damaged bool
@@ -68,6 +70,14 @@ func checkDocument(document []byte) error {
 
 // newWorkspace reads every key that the items touch, once and in key order.
 func newWorkspace(r source, c *control, packed wire.Items) (*workspace, error) {
+	w, err := sortedWorkspace(c, packed)
+	if err != nil {
+		return nil, err
+	}
+	return w, fetchAll(r, w.slots)
+}
+
+func sortedWorkspace(c *control, packed wire.Items) (*workspace, error) {
 	items, err := decodeItems(packed)
 	if err != nil {
 		return nil, err
@@ -97,7 +107,7 @@ func newWorkspace(r source, c *control, packed wire.Items) (*workspace, error) {
 		s.deletes = s.deletes || item.Kind == wire.Delete
 		w.slotOf[i] = s
 	}
-	return w, fetchAll(r, w.slots)
+	return w, nil
 }
 
 // fetchAll overlaps the reads of a large batch, which may each wait for the disk.
@@ -130,6 +140,9 @@ func (s *slot) fetch(finder *finder) error {
 			s.document = bytes.Clone(old.document)
 		}
 	}
+	if s.stamped && err == nil {
+		err = s.fetchStamp(finder.loaded.from, old)
+	}
 	if s.paged = old.paged; s.deletes && !s.paged && err == nil {
 		var hidden []byte
 		hidden, err = finder.loaded.find(s.storedKey)
@@ -153,7 +166,9 @@ func (u *update) store(w *workspace) {
 			// The new document may be made from the damaged one, under a good checksum.
 			u.set(damageSpace.of(s.storedKey), nil)
 		}
-		if s.document != nil {
+		if s.stamped {
+			u.storeStamped(t, s)
+		} else if s.document != nil {
 			u.addDocument(t, s.storedKey, s.document)
 		} else if s.existed {
 			u.removeDocument(s)
