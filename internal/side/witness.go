@@ -149,6 +149,16 @@ func (w *Witness) Guard(shard int, call func(seen Mark) (Mark, error)) error {
 	return fmt.Errorf("%w: %w: it has come back without commit %d; see `tidemark status`", ErrUnavailable, ErrLostData, seen.Commit)
 }
 
+// Era rises each time that the store is accepted as it is. It is 0 for a nil Witness.
+func (w *Witness) Era() uint64 {
+	if w == nil {
+		return 0
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.seen.Era
+}
+
 func (w *Witness) note(era uint64, shard int, mark Mark) {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -123,3 +123,28 @@ func TestLossIsNoticedWithNoMigrationAndOneReplica(t *testing.T) {
 		})
 	}
 }
+
+// The backup lacks the migration and a table, whose id the next table takes.
+func TestRecopyGoesOnFromABackupOlderThanTheMigration(t *testing.T) {
+	t.Parallel()
+	s := newApplication(t, 1)
+	nodes := s.liveNodes(node.SourcePrimary)
+	old := s.backUpAndWrite(nodes)
+	s.createTable("lost")
+	_, err := s.app.Do(t.Context(), client.Put("lost", client.Values{"balance": 1}, 1))
+	s.ok(err)
+	s.migrate()
+	s.all(nodes, (*local.Node).Kill, site.Restore, (*local.Node).Start)
+	s.refusesAll()
+	clitest.Eventually(t, "the halt", func() bool { return strings.Contains(s.Must("history"), "which is live, has lost data") })
+	s.Must("recopy")
+	s.servesAgain(old)
+	s.createTable("later")
+	if _, err := s.app.Do(t.Context(), client.Put("lost", client.Values{"balance": 2}, 1)); err == nil {
+		t.Error("a table that was lost took a write")
+	}
+	clitest.Eventually(t, "the later table to join", func() bool { return strings.Contains(s.Must("history"), `"later"`) })
+	s.Ready()
+	s.Must("verify", "--full")
+	s.Must("cutover")
+}

@@ -29,18 +29,34 @@ type story struct {
 }
 
 func newStory(t *testing.T, replicas int) *story {
+	s := newApplication(t, replicas)
+	s.migrate()
+	return s
+}
+
+// newApplication returns a story whose migration is yet to start.
+func newApplication(t *testing.T, replicas int) *story {
 	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", fmt.Sprint(replicas), "--source-nodes", "1")}
 	var err error
 	s.app, err = client.Dial(t.Context(), client.Config{Gateways: s.Gateways})
 	s.ok(err)
 	t.Cleanup(func() { s.app.Close() })
-	s.ok(s.app.CreateTable(t.Context(), client.Table{
-		Name: "accounts", Key: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}, {Name: "balance", Type: "int64"}},
-	}))
+	s.createTable("accounts")
 	s.write()
+	return s
+}
+
+func (s *story) createTable(name string) {
+	s.t.Helper()
+	s.ok(s.app.CreateTable(s.t.Context(), client.Table{
+		Name: name, Key: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}, {Name: "balance", Type: "int64"}},
+	}))
+}
+
+func (s *story) migrate() {
+	s.t.Helper()
 	s.Start(fmt.Sprintf("name: story\nsource: {url: %q}\ntarget: {url: %q}\n", s.Source, s.Target))
 	s.Ready()
-	return s
 }
 
 func (s *story) ok(err error) {

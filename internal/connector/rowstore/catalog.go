@@ -20,7 +20,9 @@ var errNoTable = errors.New("the row store has no such table")
 
 // catalog is the store's tables as of one log index. It is never changed.
 type catalog struct {
-	index  uint64
+	index uint64
+	// era is the witness's when the tables were first read.
+	era    uint64
 	tables layout.Tables
 	byName map[string]*layout.Table
 	guard  wire.Guard
@@ -31,7 +33,7 @@ func (s *Store) extendCatalog(old *catalog, reply *rowpb.CatalogReply) (*catalog
 	if err != nil {
 		return nil, err
 	}
-	c := &catalog{index: reply.CatalogIndex, tables: tables, byName: map[string]*layout.Table{}, guard: wire.NewGuard(reply.Control)}
+	c := &catalog{index: reply.CatalogIndex, era: old.era, tables: tables, byName: map[string]*layout.Table{}, guard: wire.NewGuard(reply.Control)}
 	for _, t := range tables {
 		c.byName[t.Shape.Name] = t
 	}
@@ -39,16 +41,29 @@ func (s *Store) extendCatalog(old *catalog, reply *rowpb.CatalogReply) (*catalog
 	return c, nil
 }
 
+// cached returns the catalog, which is empty again once a loss has been accepted:
+// the id of a table that was lost goes to the next one made.
+func (s *Store) cached() *catalog {
+	for {
+		c, era := s.catalog.Load(), s.primary.Witness.Era()
+		if c.era == era {
+			return c
+		}
+		s.catalog.CompareAndSwap(c, &catalog{era: era})
+	}
+}
+
 // current returns the primary's status, and the catalog at that same position.
 func (s *Store) current(ctx context.Context) (*rowpb.StatusReply, *catalog, error) {
 	for {
-		c := s.catalog.Load()
+		c := s.cached()
 		status, err := s.primary.Status(ctx)
 		switch {
 		case err != nil:
 			return nil, nil, err
 		case status.CatalogIndex < c.index:
-			return nil, nil, fmt.Errorf("%w: the primary's tables have gone back in time", side.ErrLostData)
+			// The primary has gone back in time, which is for the marks and the fence to show.
+			s.catalog.CompareAndSwap(c, &catalog{era: c.era})
 		}
 		if c, err = s.catalogSince(ctx, status.CatalogIndex); err != nil || c.index == status.CatalogIndex {
 			return status, c, err
@@ -77,7 +92,7 @@ func (s *Store) catalogSince(ctx context.Context, index uint64) (*catalog, error
 }
 
 func (s *Store) named(ctx context.Context, name string) (*layout.Table, error) {
-	if t := s.catalog.Load().byName[name]; t != nil {
+	if t := s.cached().byName[name]; t != nil {
 		return t, nil
 	}
 	_, c, err := s.current(ctx)
@@ -191,7 +206,7 @@ func (s *Store) Restore(ctx context.Context, specs []seed.Spec) error {
 	}
 	for {
 		// A node that is still generating is unavailable. Any other error stands.
-		if err := s.reachStorage(ctx); !errors.Is(err, side.ErrUnavailable) {
+		if err := s.Ping(ctx); !errors.Is(err, side.ErrUnavailable) {
 			return err
 		}
 	}
