@@ -29,7 +29,7 @@ func (s *Store) Check(ctx context.Context) (problems []side.Problem, err error) 
 			problems = append(problems, side.Problem{Table: t.Name, Text: "an earlier migration has moved the table away", Fix: "take it out of the migration file"})
 		}
 	}
-	if err := s.reachStorage(ctx); err != nil {
+	if err := s.Ping(ctx); err != nil {
 		problems = append(problems, side.Problem{Text: "a storage group does not answer: " + err.Error(), Fix: "start a node of that group"})
 	}
 	return problems, ctx.Err()
@@ -69,7 +69,7 @@ func (s *Store) Rehearse(ctx context.Context) error {
 	}
 	defer stop()
 	_, err = follower.Next(ctx)
-	return errors.Join(err, s.reachStorage(ctx))
+	return errors.Join(err, s.Ping(ctx))
 }
 
 // Retire ends the migration.
