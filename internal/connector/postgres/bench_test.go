@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	benchRows = 500_000
-	entries   = `CREATE TABLE entry (id int8 PRIMARY KEY, account int8, amount numeric, at timestamptz, ref uuid, memo text);`
+	benchRows   = 500_000
+	backlogRows = 1_000_000
+	entries     = `CREATE TABLE entry (id int8 PRIMARY KEY, account int8, amount numeric, at timestamptz, ref uuid, memo text);`
 	// entryValues is a row of about 300 bytes.
 	entryValues = `g, g % 1000, 12.34, now(), '7f1c9a52-0b1e-4c57-9d53-3f0a5c1e8b20', repeat('m', 240)`
 )
@@ -70,25 +71,31 @@ func BenchmarkScan(b *testing.B) {
 	perRow(b, "wide", benchRows/50, func() { f.readAll("wide") })
 }
 
+// backlogOfUpdates commits single-row updates, 30% of them on 10 keys.
+var backlogOfUpdates = fmt.Sprintf(`DO $$DECLARE k int8; BEGIN FOR i IN 1..%d LOOP
+	k := 1 + floor(random() * CASE WHEN i %% 10 < 3 THEN 10 ELSE %d END); UPDATE entry SET account = i WHERE id = k; COMMIT; END LOOP; END$$`, backlogRows, benchRows)
+
+func (f *fixture) skim(log side.Log, head side.Position) (changes int) {
+	defer log.Close()
+	for through := f.start; through.Before(head); {
+		batch, err := log.Next(f.ctx)
+		f.ok(err)
+		through, changes = batch.Through, changes+len(batch.Changes)
+	}
+	return changes
+}
+
 // BenchmarkBacklog drains single-row transactions, beside pg_recvlogical doing no more than read them.
 func BenchmarkBacklog(b *testing.B) {
-	f := prepared(b, benchDatabase(b), entries)
-	f.exec(fmt.Sprintf("DO $$BEGIN FOR g IN 1..%d LOOP INSERT INTO entry VALUES (%s); COMMIT; END LOOP; END$$", benchRows, entryValues))
+	f := prepared(b, benchDatabase(b), entries+fill(benchRows))
+	f.exec(backlogOfUpdates)
 	head, slot := f.head(), f.text("SELECT slot_name FROM pg_replication_slots")
-	drain := func() {
-		log := f.openLog(f.start)
-		defer log.Close()
-		for through := f.start; through.Before(head); {
-			batch, err := log.Next(f.ctx)
-			f.ok(err)
-			through = batch.Through
-		}
-	}
-	perRow(b, "tcp", benchRows, drain)
-	f.config.URL += "&host=" + f.server.Dir
-	f.side = f.open()
-	perRow(b, "unix", benchRows, drain)
-	perRow(b, "pg_recvlogical", benchRows, func() {
+	drain := func() { f.require(f.skim(f.openLog(f.start), head) == backlogRows, "changes are missing") }
+	perRow(b, "windows", backlogRows, drain)
+	f.await("SELECT count(*) = 1 FROM pg_replication_slots")
+	f.admin("SELECT pg_create_physical_replication_slot('taken' || n) FROM generate_series(3, current_setting('max_replication_slots')::int) n")
+	perRow(b, "stream", backlogRows, drain)
+	perRow(b, "pg_recvlogical", backlogRows, func() {
 		f.admin("SELECT pg_copy_logical_replication_slot('" + slot + "', 'copy')")
 		f.ok(f.server.Command(f.ctx, "pg_recvlogical", "--dbname", f.url(pgtest.Migrator), "--slot", "copy", "--start", "--file", os.DevNull,
 			"--endpos", pglogrepl.LSN(head.Commit+1).String(), "-F", "0", "-o", "proto_version=1", "-o", "publication_names=tidemark").Run())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -14,8 +15,8 @@ const (
 	// A gateway has its own in place of a worker's reads.
 	mostConnections  = controlConnections + readConnections
 	usualConnections = 1 + readConnections
-	// sharedConnections are those of replay, and what a busy gateway has beyond mostConnections.
-	sharedConnections = replayConnections + gatewayConnections - readConnections
+	// sharedConnections are those of replay and of the log's helpers, and what a busy gateway has beyond mostConnections.
+	sharedConnections = replayConnections + wal.Helpers + gatewayConnections - readConnections
 )
 
 // freeConnections gives the connections that this user could have under the tightest limit, and the way to raise that.

@@ -1,10 +1,8 @@
 package postgres
 
 import (
-	"bufio"
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"regexp"
 	"strings"
@@ -12,13 +10,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
-	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
 )
 
-// The most connections that one Side opens for each kind of work. An open log has one more.
+// The most connections that one Side opens for each kind of work. An open log has one more, and its helpers.
 const (
 	controlConnections = 3
 	readConnections    = 2
@@ -26,10 +24,7 @@ const (
 	gatewayConnections = 8
 )
 
-const (
-	idleConnectionLife = 5 * time.Second
-	readBufferBytes    = 256 << 10
-)
+const idleConnectionLife = 5 * time.Second
 
 // pools keeps kinds of work apart, so that a switch never queues behind a copy.
 // Each connects on first use.
@@ -122,9 +117,7 @@ func openPools(ctx context.Context, url string) (*pools, error) {
 		return pool
 	}
 	bulk := config.Copy()
-	bulk.ConnConfig.BuildFrontend = func(r io.Reader, w io.Writer) *pgproto3.Frontend {
-		return pgproto3.NewFrontend(bufio.NewReaderSize(r, readBufferBytes), w)
-	}
+	bulk.ConnConfig.BuildFrontend = wal.BulkFrontend
 	p := &pools{
 		control: open(config, controlConnections),
 		read:    open(bulk, readConnections, byKeySettings),

@@ -29,8 +29,10 @@ type decoder struct {
 	batch    *batch
 	given    side.Position // the last batch's Through
 	received pglogrepl.LSN
-	arena    value.Arena
-	old, new []record.Value
+	// transactions counts those that have begun.
+	transactions int
+	arena        value.Arena
+	old, new     []record.Value
 }
 
 type transaction struct {
@@ -46,7 +48,7 @@ type transaction struct {
 
 func newDecoder(source Source, request side.LogRequest) *decoder {
 	d := &decoder{source: source, request: request, layouts: map[uint32]*layout{}, batch: &batch{}, given: request.After}
-	d.batch.Through = request.After
+	d.batch.Through, d.received = request.After, resumeAt(request.After)
 	return d
 }
 
@@ -60,6 +62,13 @@ func (d *decoder) takeBatch() *batch {
 	d.batch.Through, d.batch.Changes = b.Through, make([]side.Change, 0, len(b.Changes)*9/8)
 	return b
 }
+
+// resume readies the decoder for messages that may repeat some that it has had.
+func (d *decoder) resume() {
+	d.request.After, d.txn, d.described = d.batch.Through, transaction{}, 0
+}
+
+func (d *decoder) full() bool { return len(d.batch.incomplete) >= maxIncomplete }
 
 func (d *decoder) reach(p side.Position) {
 	if d.batch.Through.Before(p) {
@@ -76,19 +85,22 @@ func (d *decoder) pass(lsn uint64) {
 }
 
 // decode takes one message of the replication protocol.
-func (d *decoder) decode(data []byte) (err error) {
+func (d *decoder) decode(data []byte) error {
 	m := message{rest: data}
 	switch m.byte() {
 	case 'k':
 		d.pass(m.uint64())
 	case 'w':
 		m.bytes(24) // two positions and a time
-		err = d.decodeOutput(&m)
+		return d.decodeBare(m.rest)
 	}
-	if m.short {
-		return errMalformed
-	}
-	return err
+	return m.verdict(nil)
+}
+
+// decodeBare takes one message of pgoutput.
+func (d *decoder) decodeBare(data []byte) error {
+	m := message{rest: data}
+	return m.verdict(d.decodeOutput(&m))
 }
 
 func (d *decoder) decodeOutput(m *message) error {
@@ -97,6 +109,7 @@ func (d *decoder) decodeOutput(m *message) error {
 		d.txn = transaction{open: true, at: side.Position{Commit: m.uint64(), Index: math.MaxUint32}}
 		m.uint64() // the time
 		d.txn.id = m.uint32()
+		d.transactions++
 	case 'C':
 		m.bytes(9) // flags, and where the record starts
 		d.txn.open = false

@@ -6,13 +6,15 @@
 // position does not depend on which tables a reader knows.
 //
 // An open Log has two goroutines. One reads and decodes into a short queue. The
-// other reports to the server, also while that queue is full.
+// other reports to the server, also while that queue is full. Far behind, the
+// first reads windows of the log through SQL, while the stream waits at their end.
 package wal
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +30,7 @@ import (
 const (
 	queuedBatches = 4
 	reportGap     = 200 * time.Millisecond
+	roundRest     = time.Minute
 )
 
 // Source is what a Log reads.
@@ -44,10 +47,11 @@ type Source struct {
 // Log is an open stream. It implements side.Log.
 type Log struct {
 	source  Source
-	stream  *stream
 	batches chan *batch
 	// failure is set before batches is closed.
 	failure error
+	// roundsResume is when to try a round again after one has failed.
+	roundsResume time.Time
 
 	received, released atomic.Uint64 // LSNs
 	stop               context.CancelFunc
@@ -60,19 +64,32 @@ func Open(ctx context.Context, source Source, request side.LogRequest) (*Log, er
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{source: source, stream: stream, batches: make(chan *batch, queuedBatches)}
+	l := &Log{source: source, batches: make(chan *batch, queuedBatches)}
 	ctx, l.stop = context.WithCancel(context.WithoutCancel(ctx))
 	l.running.Go(func() {
-		l.failure = l.read(ctx, newDecoder(source, request))
+		l.failure = l.read(ctx, newDecoder(source, request), l.attach(ctx, stream))
 		close(l.batches)
 		l.stop()
 	})
-	l.running.Go(func() { l.report(ctx) })
 	return l, nil
 }
 
-func (l *Log) read(ctx context.Context, d *decoder) error {
-	drained := func() error {
+// attached is a stream that is being reported to, until detach closes it.
+type attached struct {
+	*stream
+	detach func()
+}
+
+func (l *Log) attach(ctx context.Context, s *stream) attached {
+	ctx, cancel := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { _ = s.conn.SetWriteDeadline(time.Now().Add(reportGap)) }) // fails only if it is closed already
+	var reporting sync.WaitGroup
+	reporting.Go(func() { l.report(ctx, s) })
+	return attached{s, func() { cancel(); reporting.Wait() }}
+}
+
+func (l *Log) read(ctx context.Context, d *decoder, s attached) error {
+	flush := func() error {
 		l.received.Store(uint64(d.received))
 		if b := d.takeBatch(); b != nil {
 			select {
@@ -83,26 +100,86 @@ func (l *Log) read(ctx context.Context, d *decoder) error {
 		}
 		return nil
 	}
-	l.stream.socket.drained = drained
 	for {
-		message, err := l.stream.receive('d') // CopyData
+		r, err := l.follow(ctx, d, s.stream, flush)
+		if s.detach(); err != nil {
+			return err
+		}
+		if s, err = l.catchUp(ctx, d, r, flush); err != nil {
+			return err
+		}
+	}
+}
+
+// follow reads a stream until it is so far behind that a round is faster.
+func (l *Log) follow(ctx context.Context, d *decoder, s *stream, flush func() error) (*round, error) {
+	s.socket.drained = flush
+	for from, before := d.received, d.transactions; ; {
+		message, err := s.receive('d') // CopyData
 		if err == nil {
 			err = d.decode(message)
 		}
-		if err == nil && len(d.batch.incomplete) >= maxIncomplete {
-			err = drained()
+		if err == nil && d.full() {
+			err = flush()
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
+		if d.txn.open || d.received < from+stretchBytes {
+			continue
+		}
+		if small(d.transactions-before, d.received-from) && time.Now().After(l.roundsResume) {
+			r, err := l.source.Slot.planRound(ctx, d.received)
+			if r != nil {
+				return r, nil
+			}
+			l.restFromRounds(ctx, err)
+		}
+		from, before = d.received, d.transactions
+	}
+}
+
+// catchUp reads a round, and returns a stream that goes on from where that has come to.
+func (l *Log) catchUp(ctx context.Context, d *decoder, r *round, flush func() error) (next attached, err error) {
+	var starting sync.WaitGroup
+	request := d.request
+	request.After = Before(r.end)
+	starting.Go(func() { next, err = l.restart(ctx, request) })
+	failure := r.read(ctx, d, flush)
+	r.close(ctx)
+	starting.Wait()
+	if d.resume(); failure == nil || err != nil {
+		return next, err
+	}
+	next.detach()
+	l.restFromRounds(ctx, failure)
+	return l.restart(ctx, d.request)
+}
+
+// restart first moves the slot's restart point, which is quicker than for the stream to read from there.
+func (l *Log) restart(ctx context.Context, request side.LogRequest) (attached, error) {
+	if err := l.source.Slot.advance(ctx, pglogrepl.LSN(l.released.Load())); err != nil {
+		return attached{}, err
+	}
+	s, err := l.source.start(ctx, request)
+	if err != nil {
+		return attached{}, err
+	}
+	return l.attach(ctx, s), nil
+}
+
+func (l *Log) restFromRounds(ctx context.Context, why error) {
+	if why != nil && ctx.Err() == nil {
+		l.roundsResume = time.Now().Add(roundRest)
+		slog.InfoContext(ctx, "reading the log's backlog as one stream", "why", why)
 	}
 }
 
 // report confirms each release once, and otherwise confirms nothing. A server
 // that is shutting down waits for the confirmed position to reach the log's
 // end, or, if there is none, for the received one.
-func (l *Log) report(ctx context.Context) {
-	defer l.stream.conn.Close()
+func (l *Log) report(ctx context.Context, s *stream) {
+	defer s.conn.Close()
 	ticker := time.NewTicker(reportGap)
 	defer ticker.Stop()
 	var confirmed uint64
@@ -115,7 +192,7 @@ func (l *Log) report(ctx context.Context) {
 		if released := l.released.Load(); released > confirmed {
 			fresh, confirmed = released, released
 		}
-		if l.stream.report(pglogrepl.LSN(l.received.Load()), pglogrepl.LSN(fresh)) != nil {
+		if s.report(pglogrepl.LSN(l.received.Load()), pglogrepl.LSN(fresh)) != nil {
 			return
 		}
 	}
@@ -157,6 +234,5 @@ func (l *Log) Release(p side.Position) {
 // Close reports the last release and gives up the slot.
 func (l *Log) Close() {
 	l.stop()
-	_ = l.stream.conn.SetWriteDeadline(time.Now().Add(reportGap)) // fails only if it is closed already
 	l.running.Wait()
 }

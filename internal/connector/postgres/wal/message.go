@@ -26,6 +26,14 @@ func (m *message) bytes(n int) []byte {
 	return b
 }
 
+// verdict returns err, unless the message was too short.
+func (m *message) verdict(err error) error {
+	if m.short {
+		return errMalformed
+	}
+	return err
+}
+
 func (m *message) byte() byte     { return m.bytes(1)[0] }
 func (m *message) uint16() uint16 { return binary.BigEndian.Uint16(m.bytes(2)) }
 func (m *message) uint32() uint32 { return binary.BigEndian.Uint32(m.bytes(4)) }

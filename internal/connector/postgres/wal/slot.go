@@ -113,20 +113,35 @@ func (s Slot) Ensure(ctx context.Context) error {
 	})
 }
 
-// Drop removes the slot, whoever is using it.
-func (s Slot) Drop(ctx context.Context) error {
+// advance confirms the log up to a place, once the slot's last stream has ended.
+func (s Slot) advance(ctx context.Context, to pglogrepl.LSN) error {
 	return state.Poll(ctx, slotPollGap, func() (bool, error) {
 		if err := s.evictReader(ctx); err != nil {
 			return false, err
 		}
-		_, err := s.Pool.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1", s.Name)
-		switch state.Code(err) {
-		case state.ObjectInUse:
+		_, err := s.Pool.Exec(ctx, `
+			SELECT pg_replication_slot_advance(slot_name, greatest(confirmed_flush_lsn, $2::text::pg_lsn)) FROM pg_replication_slots WHERE slot_name = $1`,
+			s.Name, to.String())
+		if state.Code(err) == state.ObjectInUse {
 			return false, nil
-		case state.UndefinedObject:
-			return true, nil
 		}
 		return true, err
+	})
+}
+
+// Drop removes the slot and its temporary copies, whoever is using them.
+func (s Slot) Drop(ctx context.Context) error {
+	return state.Poll(ctx, slotPollGap, func() (bool, error) {
+		users, err := s.Pool.Exec(ctx, `
+			SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots WHERE slot_name = $1 OR slot_name ^@ ($1 || '_')`, s.Name)
+		if err != nil || users.RowsAffected() == 0 {
+			return true, err
+		}
+		_, err = s.Pool.Exec(ctx, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1", s.Name)
+		if code := state.Code(err); code == state.ObjectInUse || code == state.UndefinedObject {
+			err = nil
+		}
+		return false, err
 	})
 }
 

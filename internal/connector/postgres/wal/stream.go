@@ -21,6 +21,11 @@ import (
 
 const bufferBytes = 1 << 20
 
+// BulkFrontend reads a connection's results in large pieces.
+func BulkFrontend(r io.Reader, w io.Writer) *pgproto3.Frontend {
+	return pgproto3.NewFrontend(bufio.NewReaderSize(r, 256<<10), w)
+}
+
 // stream is a replication connection. One goroutine reads while another reports.
 type stream struct {
 	conn   net.Conn
