@@ -37,8 +37,6 @@ const (
 type Source struct {
 	Slot  Slot
 	State state.State
-	// Publication, if set, is read in place of the migration's, and only as a stream.
-	Publication string
 	// Tables are the migration's tables, and Relations those that still fit, by name.
 	Tables    []*record.Table
 	Relations map[string]*catalog.Relation
@@ -130,7 +128,7 @@ func (l *Log) follow(ctx context.Context, d *decoder, s *stream, flush func() er
 		if d.txn.open || d.received < from+stretchBytes {
 			continue
 		}
-		if l.source.Publication == "" && small(d.transactions-before, d.received-from) && time.Now().After(l.roundsResume) {
+		if small(d.transactions-before, d.received-from) && time.Now().After(l.roundsResume) {
 			r, err := l.source.Slot.planRound(ctx, d.received)
 			if r != nil {
 				return r, nil

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -93,7 +92,7 @@ func (s Source) connect(ctx context.Context, request side.LogRequest, status slo
 	defer context.AfterFunc(ctx, func() { raw.Conn.Close() })()
 	raw.Frontend.SendQuery(&pgproto3.Query{String: fmt.Sprintf(
 		"START_REPLICATION SLOT %s LOGICAL %s (proto_version '1', publication_names '%s', messages 'true')",
-		s.Slot.Name, resumeAt(request.After), cmp.Or(s.Publication, state.Publication))})
+		s.Slot.Name, resumeAt(request.After), state.Publication)})
 	if err = raw.Frontend.Flush(); err == nil {
 		_, err = started.receive('W') // CopyBothResponse
 	}
