@@ -77,7 +77,9 @@ func TestUnfitTablesAreRefusedWithAFixThatWorks(t *testing.T) {
 		"does not cover":     "CREATE TABLE t (n int PRIMARY KEY, u int NOT NULL UNIQUE); ALTER TABLE t REPLICA IDENTITY USING INDEX t_u_key",
 		"identity of public": "CREATE TABLE t (n int PRIMARY KEY) PARTITION BY LIST (n); CREATE TABLE p PARTITION OF t DEFAULT; ALTER TABLE p REPLICA IDENTITY NOTHING",
 		"is generated":       "CREATE TABLE t (n int, k int GENERATED ALWAYS AS (n) STORED PRIMARY KEY)",
-		"regclass":           "CREATE TABLE t (n int PRIMARY KEY, r regclass[])",
+		"compares its key": `CREATE COLLATION blind (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+			CREATE TABLE t (n int, k text COLLATE blind NOT NULL); CREATE UNIQUE INDEX i ON t (k COLLATE "C"); ALTER TABLE t REPLICA IDENTITY USING INDEX i`,
+		"regclass": "CREATE TABLE t (n int PRIMARY KEY, r regclass[])",
 	} {
 		t.Run(words, func(t *testing.T) {
 			f := parallel(t, acct+ddl)

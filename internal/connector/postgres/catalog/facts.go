@@ -66,6 +66,8 @@ type indexFacts struct {
 	Plain, Primary, Identity, Unique     bool
 	Exclusion, Deferrable, NullsDistinct bool
 	OperatorSchemas                      []string
+	// Finer says that a replica identity may tell apart values which the columns' own operators take as equal.
+	Finer bool
 }
 
 // memberFacts describes a table itself, or one of its partitions at any depth.

@@ -92,6 +92,10 @@ func (f *facts) refuseKey(t *tableFacts, refuse refuseFunc) {
 	if !key.Plain {
 		refuse("its primary key is WITHOUT OVERLAPS, which gives no order to copy in", replaceKey)
 	}
+	if key.Finer {
+		refuse(fmt.Sprintf("the index %q compares its key otherwise than the columns do, so a copy could pass over rows", key.Name),
+			"ALTER TABLE "+t.sql()+" ADD PRIMARY KEY ("+strings.Join(quoted, ", ")+")")
+	}
 	for _, schema := range key.OperatorSchemas {
 		if !slices.Contains(f.searchPath, schema) {
 			refuse(fmt.Sprintf("the operators that order its key are in the schema %q, which is not on the search path", schema),
