@@ -112,7 +112,12 @@ func (e *execution) write(ctx context.Context, which []int) (rest []int) {
 			packed, first = packed.Append(first|wire.Flags(op.Kind), e.tables[i][j].ID, op.Key, op.Row), 0
 		}
 	}
-	reply, err := e.store.primary.Execute(ctx, &rowpb.ExecuteRequest{KnownAttempt: e.knownAttempt, Txns: packed})
+	request := &rowpb.ExecuteRequest{KnownAttempt: e.knownAttempt, Txns: packed}
+	e.prefetch(ctx, which, request)
+	reply, err := e.store.primary.Execute(ctx, request)
+	if at := reply.GetFetchAt(); at != nil && len(e.store.storage) >= prefetchGroups {
+		e.store.fetchAt.Store(at)
+	}
 	if _, unsent := errors.AsType[*raftlog.NotLeaderError](err); unsent {
 		err = wire.Unavailable(err)
 	}

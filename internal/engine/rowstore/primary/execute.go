@@ -72,7 +72,11 @@ func (n *node) Execute(ctx context.Context, request *rowpb.ExecuteRequest) (*row
 	if err := n.lostData(); err != nil {
 		return &rowpb.ExecuteReply{Refusal: wire.Refuse(wire.Unavailable(err))}, nil
 	}
-	txns, err := parseTxns(n.state.Load().tables, request.Txns)
+	s := n.state.Load()
+	txns, err := parseTxns(s.tables, request.Txns)
+	if err == nil && s.canUse(request.FetchedAt) {
+		err = takeFetched(txns, request.Fetched, request.FetchedAt.Index)
+	}
 	if err != nil {
 		return &rowpb.ExecuteReply{Refusal: wire.Refuse(fmt.Errorf("%w: %w", side.ErrInvalid, err))}, nil
 	}
@@ -187,7 +191,7 @@ func (c *call) runTxn(r *round, t *txn) error {
 
 func (t *txn) runOp(cache *rowCache, o *op) (err error) {
 	var old record.Row
-	if needsRow(o.Flags.Kind()) {
+	if wire.NeedsRow(o.Flags.Kind()) {
 		var cached bool
 		if old, cached = cache.get(o.Address); !cached {
 			if t.fetchedAt < cache.floor {
@@ -203,36 +207,6 @@ func (t *txn) runOp(cache *rowCache, o *op) (err error) {
 	return err
 }
 
-func needsRow(kind record.OpKind) bool { return kind != record.Put && kind != record.Delete }
-
-// fetch reads, in one batch, the rows of the transactions that missed the cache.
-func (n *node) fetch(ctx context.Context, c *call) {
-	get := wire.Get{View: &rowpb.View{At: c.fetchAt}, MaxBytes: maxResultBytes}
-	var wanted []*op
-	var owners []*txn
-	for i := range c.txns {
-		t := &c.txns[i]
-		for j := 0; t.missed && !t.settled() && j < len(t.ops); j++ {
-			if o := &t.ops[j]; needsRow(o.Flags.Kind()) {
-				get.Add(o.table, o.Address.Key())
-				wanted, owners = append(wanted, o), append(owners, t)
-			}
-		}
-	}
-	if len(wanted) == 0 {
-		return
-	}
-	ctx, cancel := context.WithDeadline(ctx, c.fetchBy)
-	defer cancel()
-	got := get.Run(ctx, n.storage)
-	for i, t := range owners {
-		wanted[i].fetched, t.fetchedAt, t.missed = got.Rows[i], got.Low, false
-		if err := got.ErrAt(i); err != nil {
-			t.err = wire.Unavailable(err)
-		}
-	}
-}
-
 func (c *call) giveUp(err error) {
 	for i := range c.txns {
 		if t := &c.txns[i]; !t.settled() {
@@ -243,7 +217,7 @@ func (c *call) giveUp(err error) {
 
 // reply waits for the transactions' rounds.
 func (c *call) reply() *rowpb.ExecuteReply {
-	reply := &rowpb.ExecuteReply{Refused: map[uint32]*rowpb.Refusal{}}
+	reply := &rowpb.ExecuteReply{FetchAt: c.fetchAt, Refused: map[uint32]*rowpb.Refusal{}}
 	outcomes := make(record.Pack, 0, c.resultBytes)
 	for i := range c.txns {
 		t := &c.txns[i]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,12 +17,13 @@ import (
 const (
 	// sliceBytes of changes end a message.
 	sliceBytes = 1 << 20
-	// Readers that are up with the log get a message each gapPerReader, between
-	// them all, so that hundreds cost a replica no more than tens.
-	gapPerReader = 25 * time.Microsecond
-	// leastGap is the shortest pause worth taking, and the pause of every reader
-	// but a storage node, whose delay every read would feel.
-	leastGap = 500 * time.Microsecond
+	// Readers of one kind that are up with the log get a message each gap, between
+	// them all, so that hundreds cost a replica no more than tens. Every read
+	// feels a storage node's delay, and a feed's lanes wait longer anyway.
+	storageGap = 30 * time.Microsecond
+	feedGap    = 200 * time.Microsecond
+	// leastGap is the shortest pause worth taking. A feed takes at least that.
+	leastGap = time.Millisecond
 )
 
 // reader is one stream's place in the log.
@@ -30,6 +32,8 @@ type reader struct {
 	router *router
 	part   uint32
 	after  side.Position
+	// gaps is the node's sum for this kind of reader.
+	gaps *atomic.Int64
 }
 
 // Follow sends one part of the log, for as long as the replica is in touch with
@@ -58,8 +62,12 @@ func (n *node) Follow(request *rowpb.FollowRequest, stream grpc.ServerStreamingS
 }
 
 func (r *reader) serve(stream grpc.ServerStreamingServer[rowpb.Slice]) error {
-	r.node.readers.Add(1)
-	defer r.node.readers.Add(-1)
+	share := feedGap
+	if r.gaps = &r.node.feedGaps; r.router.forStorage() {
+		r.gaps, share = &r.node.storageGaps, storageGap
+	}
+	r.gaps.Add(int64(share))
+	defer r.gaps.Add(-int64(share))
 	timer := time.NewTimer(0)
 	for {
 		s := r.node.state.Load()
@@ -79,7 +87,7 @@ func (r *reader) serve(stream grpc.ServerStreamingServer[rowpb.Slice]) error {
 // rest waits until the reader is due another message: at once for a fence
 // record, after a pause for other entries, and else for a heartbeat.
 func (r *reader) rest(ctx context.Context, s *state, timer *time.Timer) error {
-	gap := time.Duration(r.node.readers.Load()) * gapPerReader
+	gap := time.Duration(r.gaps.Load())
 	if gap >= leastGap || !r.router.forStorage() {
 		timer.Reset(max(gap, leastGap))
 		select {

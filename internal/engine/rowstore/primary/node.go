@@ -9,7 +9,8 @@
 // it takes all the work that has queued, runs it against a cache of recent rows,
 // logs the effects as one entry, and waits for that to commit. A transaction that
 // needs a row outside the cache leaves the round at once; its caller fetches the
-// row and queues it again. The state is immutable, and each entry makes a new one.
+// row and queues it again. A client may send the rows along, to spare the primary that.
+// The state is immutable, and each entry makes a new one.
 //
 // # Files
 //
@@ -70,8 +71,8 @@ type node struct {
 	// terms has the latest term that the replica leads in, or 0.
 	terms     chan uint64
 	sequencer atomic.Pointer[sequencer]
-	// readers counts the open streams of the log.
-	readers atomic.Int64
+	// These add up the gaps of the open streams of the log, in nanoseconds.
+	storageGaps, feedGaps atomic.Int64
 
 	saving sync.Mutex
 	// saved is the log index of the state file.

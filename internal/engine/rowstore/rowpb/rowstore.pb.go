@@ -1033,6 +1033,11 @@ type ExecuteRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	KnownAttempt uint64                 `protobuf:"varint,1,opt,name=known_attempt,json=knownAttempt,proto3" json:"known_attempt,omitempty"`
 	Txns         []byte                 `protobuf:"bytes,2,opt,name=txns,proto3" json:"txns,omitempty"`
+	// fetched, if set, spares the primary the reading of rows. It has, for each op
+	// that needs its row, that row, nil for none, or an empty one if it was not read.
+	Fetched []byte `protobuf:"bytes,3,opt,name=fetched,proto3" json:"fetched,omitempty"`
+	// fetched_at has the least index that they were read at, and the epoch of their view.
+	FetchedAt *Point `protobuf:"bytes,4,opt,name=fetched_at,json=fetchedAt,proto3" json:"fetched_at,omitempty"`
 	// seen is as in StatusRequest.
 	Seen          *Point `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1083,6 +1088,20 @@ func (x *ExecuteRequest) GetTxns() []byte {
 	return nil
 }
 
+func (x *ExecuteRequest) GetFetched() []byte {
+	if x != nil {
+		return x.Fetched
+	}
+	return nil
+}
+
+func (x *ExecuteRequest) GetFetchedAt() *Point {
+	if x != nil {
+		return x.FetchedAt
+	}
+	return nil
+}
+
 func (x *ExecuteRequest) GetSeen() *Point {
 	if x != nil {
 		return x.Seen
@@ -1097,6 +1116,8 @@ type ExecuteReply struct {
 	// a u64 and a u32, and then the packed row of each op that returns one.
 	Outcomes []byte              `protobuf:"bytes,2,opt,name=outcomes,proto3" json:"outcomes,omitempty"`
 	Refused  map[uint32]*Refusal `protobuf:"bytes,3,rep,name=refused,proto3" json:"refused,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// fetch_at is the view that rows must now be fetched at or after.
+	FetchAt *Point `protobuf:"bytes,4,opt,name=fetch_at,json=fetchAt,proto3" json:"fetch_at,omitempty"`
 	// head is an entry at or after every transaction that committed.
 	Head          *Point `protobuf:"bytes,10,opt,name=head,proto3" json:"head,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1150,6 +1171,13 @@ func (x *ExecuteReply) GetOutcomes() []byte {
 func (x *ExecuteReply) GetRefused() map[uint32]*Refusal {
 	if x != nil {
 		return x.Refused
+	}
+	return nil
+}
+
+func (x *ExecuteReply) GetFetchAt() *Point {
+	if x != nil {
+		return x.FetchAt
 	}
 	return nil
 }
@@ -3200,16 +3228,20 @@ const file_rowstore_proto_rawDesc = "" +
 	"\astorage\x18\x03 \x03(\tR\astorage\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\rR\x06copies\x120\n" +
 	"\x06tables\x18\x05 \x03(\v2\x18.tidemark.rowstore.TableR\x06tables\x124\n" +
-	"\acontrol\x18\x06 \x01(\v2\x1a.tidemark.rowstore.ControlR\acontrol\"w\n" +
+	"\acontrol\x18\x06 \x01(\v2\x1a.tidemark.rowstore.ControlR\acontrol\"\xca\x01\n" +
 	"\x0eExecuteRequest\x12#\n" +
 	"\rknown_attempt\x18\x01 \x01(\x04R\fknownAttempt\x12\x12\n" +
-	"\x04txns\x18\x02 \x01(\fR\x04txns\x12,\n" +
+	"\x04txns\x18\x02 \x01(\fR\x04txns\x12\x18\n" +
+	"\afetched\x18\x03 \x01(\fR\afetched\x127\n" +
+	"\n" +
+	"fetched_at\x18\x04 \x01(\v2\x18.tidemark.rowstore.PointR\tfetchedAt\x12,\n" +
 	"\x04seen\x18\n" +
-	" \x01(\v2\x18.tidemark.rowstore.PointR\x04seen\"\xae\x02\n" +
+	" \x01(\v2\x18.tidemark.rowstore.PointR\x04seen\"\xe3\x02\n" +
 	"\fExecuteReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x01(\fR\boutcomes\x12F\n" +
-	"\arefused\x18\x03 \x03(\v2,.tidemark.rowstore.ExecuteReply.RefusedEntryR\arefused\x12,\n" +
+	"\arefused\x18\x03 \x03(\v2,.tidemark.rowstore.ExecuteReply.RefusedEntryR\arefused\x123\n" +
+	"\bfetch_at\x18\x04 \x01(\v2\x18.tidemark.rowstore.PointR\afetchAt\x12,\n" +
 	"\x04head\x18\n" +
 	" \x01(\v2\x18.tidemark.rowstore.PointR\x04head\x1aV\n" +
 	"\fRefusedEntry\x12\x10\n" +
@@ -3452,83 +3484,85 @@ var file_rowstore_proto_depIdxs = []int32{
 	0,  // 17: tidemark.rowstore.CatalogReply.refusal:type_name -> tidemark.rowstore.Refusal
 	5,  // 18: tidemark.rowstore.CatalogReply.tables:type_name -> tidemark.rowstore.Table
 	6,  // 19: tidemark.rowstore.CatalogReply.control:type_name -> tidemark.rowstore.Control
-	2,  // 20: tidemark.rowstore.ExecuteRequest.seen:type_name -> tidemark.rowstore.Point
-	0,  // 21: tidemark.rowstore.ExecuteReply.refusal:type_name -> tidemark.rowstore.Refusal
-	46, // 22: tidemark.rowstore.ExecuteReply.refused:type_name -> tidemark.rowstore.ExecuteReply.RefusedEntry
-	2,  // 23: tidemark.rowstore.ExecuteReply.head:type_name -> tidemark.rowstore.Point
-	17, // 24: tidemark.rowstore.CommandRequest.create_tables:type_name -> tidemark.rowstore.CreateTables
-	18, // 25: tidemark.rowstore.CommandRequest.prepare:type_name -> tidemark.rowstore.Cover
-	18, // 26: tidemark.rowstore.CommandRequest.reshape:type_name -> tidemark.rowstore.Cover
-	19, // 27: tidemark.rowstore.CommandRequest.retire:type_name -> tidemark.rowstore.Retire
-	3,  // 28: tidemark.rowstore.CommandRequest.move_fence:type_name -> tidemark.rowstore.Fence
-	20, // 29: tidemark.rowstore.CommandRequest.set_cursors:type_name -> tidemark.rowstore.SetCursors
-	23, // 30: tidemark.rowstore.CommandRequest.apply:type_name -> tidemark.rowstore.Apply
-	21, // 31: tidemark.rowstore.CommandRequest.tamper:type_name -> tidemark.rowstore.Tamper
-	22, // 32: tidemark.rowstore.CommandRequest.drop_cache:type_name -> tidemark.rowstore.DropCache
-	5,  // 33: tidemark.rowstore.CreateTables.tables:type_name -> tidemark.rowstore.Table
-	4,  // 34: tidemark.rowstore.SetCursors.cursors:type_name -> tidemark.rowstore.Cursor
-	4,  // 35: tidemark.rowstore.Apply.from:type_name -> tidemark.rowstore.Cursor
-	4,  // 36: tidemark.rowstore.Apply.to:type_name -> tidemark.rowstore.Cursor
-	0,  // 37: tidemark.rowstore.CommandReply.refusal:type_name -> tidemark.rowstore.Refusal
-	47, // 38: tidemark.rowstore.CommandReply.rejected:type_name -> tidemark.rowstore.CommandReply.RejectedEntry
-	26, // 39: tidemark.rowstore.FollowRequest.slots:type_name -> tidemark.rowstore.Slots
-	27, // 40: tidemark.rowstore.Slots.tables:type_name -> tidemark.rowstore.SlotTable
-	0,  // 41: tidemark.rowstore.Slice.refusal:type_name -> tidemark.rowstore.Refusal
-	29, // 42: tidemark.rowstore.Slice.commits:type_name -> tidemark.rowstore.Commit
-	2,  // 43: tidemark.rowstore.Slice.through:type_name -> tidemark.rowstore.Point
-	5,  // 44: tidemark.rowstore.Commit.tables:type_name -> tidemark.rowstore.Table
-	2,  // 45: tidemark.rowstore.ReportRequest.applied:type_name -> tidemark.rowstore.Point
-	2,  // 46: tidemark.rowstore.View.at:type_name -> tidemark.rowstore.Point
-	31, // 47: tidemark.rowstore.GetRequest.view:type_name -> tidemark.rowstore.View
-	0,  // 48: tidemark.rowstore.GetReply.refusal:type_name -> tidemark.rowstore.Refusal
-	31, // 49: tidemark.rowstore.ScanRequest.view:type_name -> tidemark.rowstore.View
-	34, // 50: tidemark.rowstore.ScanRequest.span:type_name -> tidemark.rowstore.Span
-	0,  // 51: tidemark.rowstore.ScanReply.refusal:type_name -> tidemark.rowstore.Refusal
-	31, // 52: tidemark.rowstore.MeasureRequest.view:type_name -> tidemark.rowstore.View
-	34, // 53: tidemark.rowstore.MeasureRequest.spans:type_name -> tidemark.rowstore.Span
-	0,  // 54: tidemark.rowstore.MeasureReply.refusal:type_name -> tidemark.rowstore.Refusal
-	38, // 55: tidemark.rowstore.MeasureReply.spans:type_name -> tidemark.rowstore.Measurement
-	31, // 56: tidemark.rowstore.ScrubRequest.view:type_name -> tidemark.rowstore.View
-	0,  // 57: tidemark.rowstore.ScrubReply.refusal:type_name -> tidemark.rowstore.Refusal
-	34, // 58: tidemark.rowstore.ScrubReply.damaged:type_name -> tidemark.rowstore.Span
-	31, // 59: tidemark.rowstore.MendRequest.view:type_name -> tidemark.rowstore.View
-	34, // 60: tidemark.rowstore.MendRequest.span:type_name -> tidemark.rowstore.Span
-	31, // 61: tidemark.rowstore.CorruptRequest.view:type_name -> tidemark.rowstore.View
-	31, // 62: tidemark.rowstore.CopyRequest.view:type_name -> tidemark.rowstore.View
-	0,  // 63: tidemark.rowstore.CopyReply.refusal:type_name -> tidemark.rowstore.Refusal
-	2,  // 64: tidemark.rowstore.CopyReply.complete:type_name -> tidemark.rowstore.Point
-	0,  // 65: tidemark.rowstore.ExecuteReply.RefusedEntry.value:type_name -> tidemark.rowstore.Refusal
-	10, // 66: tidemark.rowstore.Primary.Status:input_type -> tidemark.rowstore.StatusRequest
-	12, // 67: tidemark.rowstore.Primary.Catalog:input_type -> tidemark.rowstore.CatalogRequest
-	14, // 68: tidemark.rowstore.Primary.Execute:input_type -> tidemark.rowstore.ExecuteRequest
-	16, // 69: tidemark.rowstore.Primary.Command:input_type -> tidemark.rowstore.CommandRequest
-	25, // 70: tidemark.rowstore.Primary.Follow:input_type -> tidemark.rowstore.FollowRequest
-	30, // 71: tidemark.rowstore.Primary.Report:input_type -> tidemark.rowstore.ReportRequest
-	32, // 72: tidemark.rowstore.Storage.Get:input_type -> tidemark.rowstore.GetRequest
-	35, // 73: tidemark.rowstore.Storage.Scan:input_type -> tidemark.rowstore.ScanRequest
-	37, // 74: tidemark.rowstore.Storage.Measure:input_type -> tidemark.rowstore.MeasureRequest
-	40, // 75: tidemark.rowstore.Storage.Scrub:input_type -> tidemark.rowstore.ScrubRequest
-	42, // 76: tidemark.rowstore.Storage.Mend:input_type -> tidemark.rowstore.MendRequest
-	43, // 77: tidemark.rowstore.Storage.Corrupt:input_type -> tidemark.rowstore.CorruptRequest
-	44, // 78: tidemark.rowstore.Storage.Copy:input_type -> tidemark.rowstore.CopyRequest
-	11, // 79: tidemark.rowstore.Primary.Status:output_type -> tidemark.rowstore.StatusReply
-	13, // 80: tidemark.rowstore.Primary.Catalog:output_type -> tidemark.rowstore.CatalogReply
-	15, // 81: tidemark.rowstore.Primary.Execute:output_type -> tidemark.rowstore.ExecuteReply
-	24, // 82: tidemark.rowstore.Primary.Command:output_type -> tidemark.rowstore.CommandReply
-	28, // 83: tidemark.rowstore.Primary.Follow:output_type -> tidemark.rowstore.Slice
-	1,  // 84: tidemark.rowstore.Primary.Report:output_type -> tidemark.rowstore.Done
-	33, // 85: tidemark.rowstore.Storage.Get:output_type -> tidemark.rowstore.GetReply
-	36, // 86: tidemark.rowstore.Storage.Scan:output_type -> tidemark.rowstore.ScanReply
-	39, // 87: tidemark.rowstore.Storage.Measure:output_type -> tidemark.rowstore.MeasureReply
-	41, // 88: tidemark.rowstore.Storage.Scrub:output_type -> tidemark.rowstore.ScrubReply
-	1,  // 89: tidemark.rowstore.Storage.Mend:output_type -> tidemark.rowstore.Done
-	1,  // 90: tidemark.rowstore.Storage.Corrupt:output_type -> tidemark.rowstore.Done
-	45, // 91: tidemark.rowstore.Storage.Copy:output_type -> tidemark.rowstore.CopyReply
-	79, // [79:92] is the sub-list for method output_type
-	66, // [66:79] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	2,  // 20: tidemark.rowstore.ExecuteRequest.fetched_at:type_name -> tidemark.rowstore.Point
+	2,  // 21: tidemark.rowstore.ExecuteRequest.seen:type_name -> tidemark.rowstore.Point
+	0,  // 22: tidemark.rowstore.ExecuteReply.refusal:type_name -> tidemark.rowstore.Refusal
+	46, // 23: tidemark.rowstore.ExecuteReply.refused:type_name -> tidemark.rowstore.ExecuteReply.RefusedEntry
+	2,  // 24: tidemark.rowstore.ExecuteReply.fetch_at:type_name -> tidemark.rowstore.Point
+	2,  // 25: tidemark.rowstore.ExecuteReply.head:type_name -> tidemark.rowstore.Point
+	17, // 26: tidemark.rowstore.CommandRequest.create_tables:type_name -> tidemark.rowstore.CreateTables
+	18, // 27: tidemark.rowstore.CommandRequest.prepare:type_name -> tidemark.rowstore.Cover
+	18, // 28: tidemark.rowstore.CommandRequest.reshape:type_name -> tidemark.rowstore.Cover
+	19, // 29: tidemark.rowstore.CommandRequest.retire:type_name -> tidemark.rowstore.Retire
+	3,  // 30: tidemark.rowstore.CommandRequest.move_fence:type_name -> tidemark.rowstore.Fence
+	20, // 31: tidemark.rowstore.CommandRequest.set_cursors:type_name -> tidemark.rowstore.SetCursors
+	23, // 32: tidemark.rowstore.CommandRequest.apply:type_name -> tidemark.rowstore.Apply
+	21, // 33: tidemark.rowstore.CommandRequest.tamper:type_name -> tidemark.rowstore.Tamper
+	22, // 34: tidemark.rowstore.CommandRequest.drop_cache:type_name -> tidemark.rowstore.DropCache
+	5,  // 35: tidemark.rowstore.CreateTables.tables:type_name -> tidemark.rowstore.Table
+	4,  // 36: tidemark.rowstore.SetCursors.cursors:type_name -> tidemark.rowstore.Cursor
+	4,  // 37: tidemark.rowstore.Apply.from:type_name -> tidemark.rowstore.Cursor
+	4,  // 38: tidemark.rowstore.Apply.to:type_name -> tidemark.rowstore.Cursor
+	0,  // 39: tidemark.rowstore.CommandReply.refusal:type_name -> tidemark.rowstore.Refusal
+	47, // 40: tidemark.rowstore.CommandReply.rejected:type_name -> tidemark.rowstore.CommandReply.RejectedEntry
+	26, // 41: tidemark.rowstore.FollowRequest.slots:type_name -> tidemark.rowstore.Slots
+	27, // 42: tidemark.rowstore.Slots.tables:type_name -> tidemark.rowstore.SlotTable
+	0,  // 43: tidemark.rowstore.Slice.refusal:type_name -> tidemark.rowstore.Refusal
+	29, // 44: tidemark.rowstore.Slice.commits:type_name -> tidemark.rowstore.Commit
+	2,  // 45: tidemark.rowstore.Slice.through:type_name -> tidemark.rowstore.Point
+	5,  // 46: tidemark.rowstore.Commit.tables:type_name -> tidemark.rowstore.Table
+	2,  // 47: tidemark.rowstore.ReportRequest.applied:type_name -> tidemark.rowstore.Point
+	2,  // 48: tidemark.rowstore.View.at:type_name -> tidemark.rowstore.Point
+	31, // 49: tidemark.rowstore.GetRequest.view:type_name -> tidemark.rowstore.View
+	0,  // 50: tidemark.rowstore.GetReply.refusal:type_name -> tidemark.rowstore.Refusal
+	31, // 51: tidemark.rowstore.ScanRequest.view:type_name -> tidemark.rowstore.View
+	34, // 52: tidemark.rowstore.ScanRequest.span:type_name -> tidemark.rowstore.Span
+	0,  // 53: tidemark.rowstore.ScanReply.refusal:type_name -> tidemark.rowstore.Refusal
+	31, // 54: tidemark.rowstore.MeasureRequest.view:type_name -> tidemark.rowstore.View
+	34, // 55: tidemark.rowstore.MeasureRequest.spans:type_name -> tidemark.rowstore.Span
+	0,  // 56: tidemark.rowstore.MeasureReply.refusal:type_name -> tidemark.rowstore.Refusal
+	38, // 57: tidemark.rowstore.MeasureReply.spans:type_name -> tidemark.rowstore.Measurement
+	31, // 58: tidemark.rowstore.ScrubRequest.view:type_name -> tidemark.rowstore.View
+	0,  // 59: tidemark.rowstore.ScrubReply.refusal:type_name -> tidemark.rowstore.Refusal
+	34, // 60: tidemark.rowstore.ScrubReply.damaged:type_name -> tidemark.rowstore.Span
+	31, // 61: tidemark.rowstore.MendRequest.view:type_name -> tidemark.rowstore.View
+	34, // 62: tidemark.rowstore.MendRequest.span:type_name -> tidemark.rowstore.Span
+	31, // 63: tidemark.rowstore.CorruptRequest.view:type_name -> tidemark.rowstore.View
+	31, // 64: tidemark.rowstore.CopyRequest.view:type_name -> tidemark.rowstore.View
+	0,  // 65: tidemark.rowstore.CopyReply.refusal:type_name -> tidemark.rowstore.Refusal
+	2,  // 66: tidemark.rowstore.CopyReply.complete:type_name -> tidemark.rowstore.Point
+	0,  // 67: tidemark.rowstore.ExecuteReply.RefusedEntry.value:type_name -> tidemark.rowstore.Refusal
+	10, // 68: tidemark.rowstore.Primary.Status:input_type -> tidemark.rowstore.StatusRequest
+	12, // 69: tidemark.rowstore.Primary.Catalog:input_type -> tidemark.rowstore.CatalogRequest
+	14, // 70: tidemark.rowstore.Primary.Execute:input_type -> tidemark.rowstore.ExecuteRequest
+	16, // 71: tidemark.rowstore.Primary.Command:input_type -> tidemark.rowstore.CommandRequest
+	25, // 72: tidemark.rowstore.Primary.Follow:input_type -> tidemark.rowstore.FollowRequest
+	30, // 73: tidemark.rowstore.Primary.Report:input_type -> tidemark.rowstore.ReportRequest
+	32, // 74: tidemark.rowstore.Storage.Get:input_type -> tidemark.rowstore.GetRequest
+	35, // 75: tidemark.rowstore.Storage.Scan:input_type -> tidemark.rowstore.ScanRequest
+	37, // 76: tidemark.rowstore.Storage.Measure:input_type -> tidemark.rowstore.MeasureRequest
+	40, // 77: tidemark.rowstore.Storage.Scrub:input_type -> tidemark.rowstore.ScrubRequest
+	42, // 78: tidemark.rowstore.Storage.Mend:input_type -> tidemark.rowstore.MendRequest
+	43, // 79: tidemark.rowstore.Storage.Corrupt:input_type -> tidemark.rowstore.CorruptRequest
+	44, // 80: tidemark.rowstore.Storage.Copy:input_type -> tidemark.rowstore.CopyRequest
+	11, // 81: tidemark.rowstore.Primary.Status:output_type -> tidemark.rowstore.StatusReply
+	13, // 82: tidemark.rowstore.Primary.Catalog:output_type -> tidemark.rowstore.CatalogReply
+	15, // 83: tidemark.rowstore.Primary.Execute:output_type -> tidemark.rowstore.ExecuteReply
+	24, // 84: tidemark.rowstore.Primary.Command:output_type -> tidemark.rowstore.CommandReply
+	28, // 85: tidemark.rowstore.Primary.Follow:output_type -> tidemark.rowstore.Slice
+	1,  // 86: tidemark.rowstore.Primary.Report:output_type -> tidemark.rowstore.Done
+	33, // 87: tidemark.rowstore.Storage.Get:output_type -> tidemark.rowstore.GetReply
+	36, // 88: tidemark.rowstore.Storage.Scan:output_type -> tidemark.rowstore.ScanReply
+	39, // 89: tidemark.rowstore.Storage.Measure:output_type -> tidemark.rowstore.MeasureReply
+	41, // 90: tidemark.rowstore.Storage.Scrub:output_type -> tidemark.rowstore.ScrubReply
+	1,  // 91: tidemark.rowstore.Storage.Mend:output_type -> tidemark.rowstore.Done
+	1,  // 92: tidemark.rowstore.Storage.Corrupt:output_type -> tidemark.rowstore.Done
+	45, // 93: tidemark.rowstore.Storage.Copy:output_type -> tidemark.rowstore.CopyReply
+	81, // [81:94] is the sub-list for method output_type
+	68, // [68:81] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_rowstore_proto_init() }

@@ -119,6 +119,9 @@ var ErrTxnSize = fmt.Errorf("%w: its keys and rows are larger than %d MiB in all
 // PackedBytes returns the most that a change can take when packed.
 func PackedBytes(key record.Key, row record.Row) int { return tableIDBytes + 8 + len(key) + len(row) }
 
+// NeedsRow reports whether an op's result depends on the row before it.
+func NeedsRow(kind record.OpKind) bool { return kind != record.Put && kind != record.Delete }
+
 // ReturnsRow reports whether the primary sends an op's resulting row. The
 // caller knows that of any other op already.
 func ReturnsRow(kind record.OpKind) bool {
