@@ -2,6 +2,7 @@ package bulk_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"google.golang.org/grpc/mem"
@@ -40,7 +41,7 @@ func TestTheFieldIsNotCopied(t *testing.T) {
 	if err != nil || &content[0] != &large[0] {
 		t.Fatalf("it was copied on its way out: %v", err)
 	}
-	data, got := append(head, content...), new(pb.Command)
+	data, got := slices.Concat(head, content), new(pb.Command)
 	if shared, err := bulk.Unmarshal(data, got); err != nil || !shared || &got.GetLoad().Items[0] != &data[len(head)] {
 		t.Errorf("it was copied on its way in: %v", err)
 	}

@@ -5,6 +5,7 @@ package docstoretest
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -102,6 +103,14 @@ func (c *Cluster) Restart(shard, replica int) {
 func (c *Cluster) Erase(shard, replica int) {
 	c.Stop(shard, replica)
 	if err := os.RemoveAll(c.nodeDir(shard, replica)); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Replace stops a node and gives it these files in place of its own.
+func (c *Cluster) Replace(shard, replica int, files fs.FS) {
+	c.Erase(shard, replica)
+	if err := os.CopyFS(c.nodeDir(shard, replica), files); err != nil {
 		c.t.Fatal(err)
 	}
 }

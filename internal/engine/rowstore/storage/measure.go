@@ -15,7 +15,8 @@ import (
 
 const (
 	// A span is measured by its files, which leave out rows still in memory.
-	// So one with less than countedBytes on disk is counted instead.
+	// So one with less than filedBytes on disk is counted instead, up to countedBytes.
+	filedBytes   = 128 << 10
 	countedBytes = 4 << 20
 	sampledBytes = 32 << 10
 	maxPieces    = 4096
@@ -48,7 +49,7 @@ func (n *node) measure(iter *pebble.Iterator, span *rowpb.Span) (*rowpb.Measurem
 		return nil, err
 	}
 	m, limit := new(rowpb.Measurement), int64(countedBytes)
-	if onDisk > countedBytes {
+	if onDisk > filedBytes {
 		limit = sampledBytes
 	}
 	iter.SetBounds(lower, upper)
