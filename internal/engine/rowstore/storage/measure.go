@@ -9,15 +9,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 )
 
 const (
 	// A span is measured by its files, which leave out rows still in memory.
-	// So one with less than filedBytes on disk is counted instead, up to countedBytes.
-	filedBytes   = 128 << 10
+	// So one with less than countedBytes on disk is counted instead. Once a call
+	// has counted callBytes, that bound falls to filedBytes.
 	countedBytes = 4 << 20
+	callBytes    = 16 << 20
+	filedBytes   = 128 << 10
 	sampledBytes = 32 << 10
 	maxPieces    = 4096
 )
@@ -28,11 +31,11 @@ func (n *node) Measure(ctx context.Context, request *rowpb.MeasureRequest) (*row
 	if err != nil {
 		return &rowpb.MeasureReply{Refusal: wire.Refuse(err)}, nil
 	}
-	reply := new(rowpb.MeasureReply)
+	reply, ruler := new(rowpb.MeasureReply), &ruler{db: n.db, iter: iter}
 	for i := 0; i < len(request.Spans) && err == nil; i++ {
 		var m *rowpb.Measurement
-		if m, err = n.measure(iter, request.Spans[i]); err == nil && i < len(request.Pieces) {
-			m.Cuts, err = n.cut(iter, piece{request.Spans[i], m.Bytes}, int(min(request.Pieces[i], maxPieces)))
+		if m, err = ruler.measure(request.Spans[i]); err == nil && i < len(request.Pieces) {
+			m.Cuts, err = ruler.cut(piece{request.Spans[i], m.Bytes}, int(min(request.Pieces[i], maxPieces)))
 		}
 		reply.Spans = append(reply.Spans, m)
 	}
@@ -42,14 +45,21 @@ func (n *node) Measure(ctx context.Context, request *rowpb.MeasureRequest) (*row
 	return reply, nil
 }
 
-func (n *node) measure(iter *pebble.Iterator, span *rowpb.Span) (*rowpb.Measurement, error) {
+// ruler makes one call's measurements.
+type ruler struct {
+	db        *lsm.DB
+	iter      *pebble.Iterator
+	readBytes int64
+}
+
+func (r *ruler) measure(span *rowpb.Span) (*rowpb.Measurement, error) {
 	lower, upper := rowSpace.bounds(span)
-	onDisk, err := n.db.EstimateDiskUsage(lower, upper)
+	onDisk, err := r.db.EstimateDiskUsage(lower, upper)
 	if err != nil {
 		return nil, err
 	}
-	m, limit := new(rowpb.Measurement), int64(countedBytes)
-	if onDisk > filedBytes {
+	m, iter, limit := new(rowpb.Measurement), r.iter, int64(countedBytes)
+	if onDisk > countedBytes || onDisk > filedBytes && r.readBytes > callBytes {
 		limit = sampledBytes
 	}
 	iter.SetBounds(lower, upper)
@@ -57,7 +67,7 @@ func (n *node) measure(iter *pebble.Iterator, span *rowpb.Span) (*rowpb.Measurem
 		m.Rows++
 		m.Bytes += int64(len(iter.Key()) - prefixBytes + len(iter.Value()))
 	}
-	if iter.Valid() && int64(onDisk) > m.Bytes {
+	if r.readBytes += m.Bytes; iter.Valid() && int64(onDisk) > m.Bytes {
 		m.Rows, m.Bytes = int64(float64(onDisk)*float64(m.Rows)/float64(m.Bytes)), int64(onDisk)
 	}
 	return m, iter.Error()
@@ -70,7 +80,7 @@ type piece struct {
 
 // cut halves the largest piece, midway between its first and last keys, until
 // there are enough. It returns the keys at which all but the first start.
-func (n *node) cut(iter *pebble.Iterator, whole piece, want int) (cuts [][]byte, err error) {
+func (r *ruler) cut(whole piece, want int) (cuts [][]byte, err error) {
 	pieces := []piece{whole}
 	for len(cuts)+1 < want && len(pieces) > 0 {
 		largest := 0
@@ -81,13 +91,13 @@ func (n *node) cut(iter *pebble.Iterator, whole piece, want int) (cuts [][]byte,
 		}
 		span := pieces[largest].span
 		pieces = slices.Delete(pieces, largest, largest+1)
-		middle := middleKey(iter, span)
+		middle := middleKey(r.iter, span)
 		if middle == nil {
 			continue
 		}
 		cuts = append(cuts, middle)
 		for _, half := range []*rowpb.Span{{Table: span.Table, From: span.From, To: middle}, {Table: span.Table, From: middle, To: span.To}} {
-			m, err := n.measure(iter, half)
+			m, err := r.measure(half)
 			if err != nil {
 				return nil, err
 			}
