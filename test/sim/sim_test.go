@@ -30,10 +30,14 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func play(t *testing.T, seed uint64) (w *world) {
+func play(t *testing.T, seed uint64) *world {
+	return playScript(t, seed, newSettings(seed), (*operator).work)
+}
+
+func playScript(t *testing.T, seed uint64, s settings, script func(*operator)) (w *world) {
 	synctest.Test(t, func(*testing.T) {
-		w = newWorld(seed)
-		w.run()
+		w = newWorld(seed, s)
+		w.run(script)
 	})
 	return w
 }

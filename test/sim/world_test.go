@@ -90,9 +90,9 @@ func newSettings(seed uint64) settings {
 	return s
 }
 
-func newWorld(seed uint64) *world {
+func newWorld(seed uint64, s settings) *world {
 	w := &world{
-		seed: seed, settings: newSettings(seed), began: time.Now(), milestone: make(chan struct{}),
+		seed: seed, settings: s, began: time.Now(), milestone: make(chan struct{}),
 		stores: map[side.Role]*memside.Store{}, processes: map[string]*process{}, counts: map[string]int64{},
 	}
 	w.ctx, w.stop = context.WithCancel(context.Background())
@@ -106,8 +106,8 @@ func newWorld(seed uint64) *world {
 	return w
 }
 
-// run plays the seed to its end.
-func (w *world) run() {
+// run plays the seed to its end, with an operator who acts by a script.
+func (w *world) run(script func(*operator)) {
 	w.tell("source %+v", w.options[side.Source])
 	w.tell("target %+v", w.options[side.Target])
 	w.tell("%d workers, fault rate %v, cap %d bytes a second", w.workers, w.faultRate, w.bytesPerSecond)
@@ -118,7 +118,7 @@ func (w *world) run() {
 	for _, name := range w.names() {
 		w.launch(name)
 	}
-	newOperator(w).work()
+	script(newOperator(w))
 	w.stop()
 	w.running.Wait()
 	w.count("virtual ms", time.Since(w.began).Milliseconds())
