@@ -49,7 +49,7 @@ func TestCheckWarnsOfWhatStaysBehind(t *testing.T) {
 		CREATE UNIQUE INDEX one_email ON people (lower(email));
 		CREATE INDEX by_tag ON people USING gin (tags);
 		CREATE INDEX by_email ON people (email);
-		CREATE TABLE invoices (name text PRIMARY KEY DEFAULT 'INV-' || nextval('numbers'), person int REFERENCES people, open bool);
+		CREATE TABLE invoices (name text PRIMARY KEY DEFAULT md5('INV-' || nextval('numbers')), person int REFERENCES people, open bool);
 		CREATE UNIQUE INDEX one_open ON invoices (person) WHERE open`)
 	dir := t.TempDir()
 	must(t, os.WriteFile(filepath.Join(dir, "m.yaml"), fmt.Appendf(nil, "name: x\nsource: {url: %q, app_users: [payments]}\ntarget: {url: %q, app_users: [payments]}",
@@ -59,7 +59,7 @@ func TestCheckWarnsOfWhatStaysBehind(t *testing.T) {
 		"one_email on people is on an expression, so the target will not enforce it": true,
 		"one_open on invoices is partial, so the target will not enforce it":         true,
 		"by_tag on people is of the type gin, so the target will not have it":        true,
-		"invoices.name wraps the sequence numbers":                                   true,
+		"invoices.name hides the number that it takes from the sequence numbers":     true,
 		"defaults and generated columns (2), foreign keys (1)":                       true,
 		"by_email":      false,
 		"people_id_seq": false,
