@@ -53,7 +53,7 @@ func (s *Side) apply(outside context.Context, batch side.Batch, vacate bool) err
 		if attempt == conflictsBeforePriority {
 			s.claimPriority(outside, batch.Lane)
 		}
-		v, err := s.readView(ctx, gated...)
+		v, err := s.readScope(ctx, scope{tables: gated})
 		if err != nil {
 			return err
 		}

@@ -32,6 +32,12 @@ func (c *collection) appendDocument(dst []byte, row record.Row) ([]byte, error) 
 	return grown, nil
 }
 
+// estimateBytes is about the size of a row's document.
+func (c *collection) estimateBytes(row record.Row) int {
+	const bytesPerField = 16
+	return len(row) + bytesPerField*len(c.table.Columns)
+}
+
 func (c *collection) fault(key record.Key, err error) *rowFault {
 	failure, _ := errors.AsType[*writeError](err)
 	return &rowFault{

@@ -62,7 +62,7 @@ func (s *Side) commitGroup(ctx context.Context, knownAttempt uint64, txns []side
 	}
 	var st *state
 	return s.withTicket(ctx, ticketed{
-		purpose: forApplication,
+		purpose: forApplication, scope: scope{lists: true},
 		admit: func(v *view) error {
 			if st = &v.state; s.config.Migration != "" && v.Migration != s.config.Migration {
 				return side.ErrNotPrepared

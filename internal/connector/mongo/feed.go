@@ -65,7 +65,9 @@ type window struct {
 	replies    []reply
 	// bytes is the size of the replies, and of one that is awaited.
 	bytes int
-	stop  context.CancelFunc
+	// hungry says that the window lacks only room in order to read on.
+	hungry bool
+	stop   context.CancelFunc
 }
 
 // openFeed starts to read at a cluster time. The feed outlasts ctx.
@@ -130,20 +132,28 @@ func (f *feed) addWindow(start uint64, stream *mongo.ChangeStream) {
 }
 
 // reserve waits for room for one more reply, and reports whether the window needs one.
-func (f *feed) reserve(ctx context.Context, w *window, passed uint64) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for ; ctx.Err() == nil && passed < w.end; f.changed.Wait() {
-		total := maxReplyBytes
-		for _, other := range f.windows {
-			total += other.bytes
+func (f *feed) reserve(ctx context.Context, w *window, passed uint64) (reserved bool) {
+	f.change(func() {
+		for ; ctx.Err() == nil && passed < w.end; f.changed.Wait() {
+			if w.hungry = len(w.replies) <= repliesPerWindow; w.hungry && f.hasRoom(w) {
+				w.bytes, reserved = w.bytes+maxReplyBytes, true
+				break
+			}
 		}
-		if total <= feedBytes && len(w.replies) <= repliesPerWindow || w == f.windows[0] && len(w.replies) == 0 {
-			w.bytes += maxReplyBytes
-			return true
+		w.hungry = false
+	})
+	return reserved
+}
+
+// hasRoom serves earlier windows first, and never leaves the first with nothing.
+func (f *feed) hasRoom(w *window) bool {
+	total := maxReplyBytes
+	for _, other := range f.windows {
+		if total += other.bytes; other.hungry && other.start < w.start {
+			total += maxReplyBytes
 		}
 	}
-	return false
+	return total <= feedBytes || w == f.windows[0] && len(w.replies) == 0
 }
 
 func readReply(ctx context.Context, stream *mongo.ChangeStream, split *fragments) (r reply) {

@@ -54,7 +54,7 @@ func (s *Side) MoveGates(ctx context.Context, _ int, tables []*record.Table, to 
 // setGates stores the gate for the tables that have yet to finish its step, and returns them.
 func (s *Side) setGates(ctx context.Context, tables []*record.Table, to gate) (moved []*record.Table, err error) {
 	_, err = s.withTicket(ctx, ticketed{
-		tables: tables,
+		scope: scope{tables: tables},
 		admit: func(v *view) error {
 			if err := v.standingBy(s.config.Migration); err != nil {
 				return err
@@ -141,7 +141,7 @@ func (s *Side) wipe(ctx context.Context, c *collection, admit func(*view) error)
 			ids = append(ids, document.Lookup("_id"))
 		}
 		_, err = s.withTicket(ctx, ticketed{
-			tables: []*record.Table{c.table}, admit: admit,
+			scope: scope{tables: []*record.Table{c.table}}, admit: admit,
 			work: func(ctx context.Context) error {
 				_, err := c.DeleteMany(ctx, doc("_id", doc("$in", ids)))
 				return err

@@ -11,7 +11,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
-	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -51,8 +50,8 @@ func (s *Side) barrier(ctx context.Context, patience time.Duration) error {
 // ticketed is a transaction that has no cursor for a guard.
 type ticketed struct {
 	purpose purpose
-	// tables are those whose gates admit needs.
-	tables []*record.Table
+	// scope is what admit needs.
+	scope scope
 	// admit refuses the transaction, or lets work run.
 	admit func(*view) error
 	work  func(context.Context) error
@@ -63,7 +62,7 @@ type ticketed struct {
 func (s *Side) withTicket(ctx context.Context, t ticketed) (uint64, error) {
 	var refusal error
 	commit, err := s.transact(ctx, t.purpose, func(ctx context.Context, _ int) error {
-		v, err := s.readView(ctx, t.tables...)
+		v, err := s.readScope(ctx, t.scope)
 		if err != nil {
 			return err
 		}
@@ -109,7 +108,7 @@ func (s *Side) laneID(lane side.Lane) string {
 func (s *Side) Cursors(ctx context.Context, _ int) (cursors side.Cursors, err error) {
 	var v *view
 	_, err = s.transact(ctx, forMigration, func(ctx context.Context, _ int) error {
-		if v, err = s.readView(ctx); err == nil {
+		if v, err = s.readScope(ctx, scope{}); err == nil {
 			cursors, err = s.readCursors(ctx)
 		}
 		return err

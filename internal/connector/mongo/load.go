@@ -1,15 +1,14 @@
 package mongo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/retry"
@@ -17,12 +16,15 @@ import (
 )
 
 const (
-	// A load is cut into transactions of at most this size.
-	loadRows  = 2000
-	loadBytes = 2 << 20
-	// loadsInFlight bounds one process's transactions. All inserts meet at the
-	// collection's last page, where more of them only spin.
+	// A load is cut into equal transactions of about this size at most.
+	loadRows  = 4000
+	loadBytes = 4 << 20
+	// One process has at most this many transactions, and rows, in flight. All
+	// inserts meet at the collection's last page, where more of them only spin.
 	loadsInFlight = 16
+	rowsInFlight  = 32_000
+	// calmLooks is how many loads in a row must find their keys free before the next ones stop looking.
+	calmLooks = 16
 	// minLoadRows is the size below which smaller transactions cost more than their conflicts.
 	minLoadRows = 100
 	// conflictsBeforeHalving is how often a transaction of any size loses to replay before it is cut in two.
@@ -34,7 +36,7 @@ const (
 
 var (
 	errHalve = errors.New("the load keeps meeting replay")
-	buffers  = sync.Pool{New: func() any { return new([]byte) }}
+	errYield = errors.New("a lane is losing its conflicts with loads")
 )
 
 // loadSize is how many rows a transaction should load. The more it has, the
@@ -54,27 +56,27 @@ func (s *loadSize) adapt(conflict bool) {
 	s.cut.Store(int64(loadRows - rows))
 }
 
-// loadedRow is an entry and its document.
-type loadedRow struct {
-	side.Entry
-	document []byte
-}
-
 // Load stores the rows whose keys replay has not written.
 func (s *Side) Load(ctx context.Context, load side.Load) (int, error) {
 	l := &loader{side: s, collection: s.collectionOf(load.Table), open: side.Gate{Generation: load.Generation, Step: side.GateOpen}}
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
-	parts, err := l.encode(buffer, load.Entries)
-	if err != nil {
-		return 0, err
+	// Every document is made first, so that a rejection stores nothing.
+	var parts []insertion
+	var rejected []side.Rejection
+	for _, entries := range l.cut(load.Entries) {
+		part, unfit := l.collection.encodeInsertion(entries)
+		defer part.release()
+		parts, rejected = append(parts, part), append(rejected, unfit...)
 	}
-	err = inParallel(ctx, parts, func(ctx context.Context, rows []loadedRow) error {
-		if err := s.loads.Acquire(ctx, 1); err != nil {
+	if rejected != nil {
+		return 0, &side.RejectedError{Rows: rejected}
+	}
+	err := inParallel(ctx, parts, func(ctx context.Context, part insertion) error {
+		weight := int64(max(len(part.entries), rowsInFlight/loadsInFlight))
+		if err := s.loads.Acquire(ctx, weight); err != nil {
 			return err
 		}
-		defer s.loads.Release(1)
-		return l.store(ctx, rows)
+		defer s.loads.Release(weight)
+		return l.store(ctx, part)
 	})
 	return int(l.discarded.Load()), asRejection(err)
 }
@@ -86,30 +88,18 @@ type loader struct {
 	discarded  atomic.Int64
 }
 
-// encode makes every document, so that a rejection stores nothing, and cuts them into parts.
-func (l *loader) encode(buffer *[]byte, entries []side.Entry) ([][]loadedRow, error) {
-	ends, packed := make([]int, len(entries)), (*buffer)[:0]
-	var rejected []side.Rejection
+// cut returns the rows of each transaction. There is one even for no rows.
+func (l *loader) cut(entries []side.Entry) (parts [][]side.Entry) {
+	most := l.collection.loadSize.rows()
+	count := max((len(entries)+most-1)/most, 1)
+	each, first, size := (len(entries)+count-1)/count, 0, 0
 	for i, entry := range entries {
-		var err error
-		if packed, err = l.collection.appendDocument(packed, entry.Row); err != nil {
-			rejected = append(rejected, l.collection.fault(entry.Key, err).Rejection)
+		bytes := l.collection.estimateBytes(entry.Row)
+		if size += bytes; i > first && (i-first == each || size > loadBytes) {
+			parts, first, size = append(parts, entries[first:i]), i, bytes
 		}
-		ends[i] = len(packed)
 	}
-	if *buffer = packed; rejected != nil {
-		return nil, &side.RejectedError{Rows: rejected}
-	}
-	rows := make([]loadedRow, len(entries))
-	var parts [][]loadedRow
-	first, firstByte, start, limit := 0, 0, 0, l.collection.loadSize.rows()
-	for i, end := range ends {
-		if i > first && (i-first == limit || end-firstByte > loadBytes) {
-			parts, first, firstByte = append(parts, rows[first:i]), i, start
-		}
-		rows[i], start = loadedRow{Entry: entries[i], document: packed[start:end]}, end
-	}
-	return append(parts, rows[first:]), nil
+	return append(parts, entries[first:])
 }
 
 func (l *loader) admit(v *view) error {
@@ -125,25 +115,45 @@ func (l *loader) admit(v *view) error {
 	return nil
 }
 
-// store commits rows in one transaction, or in smaller ones if replay keeps writing among them.
-func (l *loader) store(ctx context.Context, rows []loadedRow) error {
-	if err := l.side.yieldToReplay(ctx); err != nil {
+// store commits a part, after waiting while a lane is losing its conflicts with loads.
+func (l *loader) store(ctx context.Context, part insertion) error {
+	err := errYield
+	for giveUp := time.Now().Add(yieldLimit); errors.Is(err, errYield); {
+		if err = l.commit(ctx, part, time.Now().Before(giveUp)); errors.Is(err, errYield) {
+			err = cmp.Or(retry.Sleep(ctx, yieldStep), err)
+		}
+	}
+	if !errors.Is(err, errHalve) {
 		return err
 	}
+	for half := range slices.Chunk(part.entries, (len(part.entries)+1)/2) {
+		smaller := l.collection.insertionOf(half)
+		err := l.store(ctx, smaller)
+		if smaller.release(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// commit runs one transaction, unless replay keeps writing among its rows.
+func (l *loader) commit(ctx context.Context, part insertion, yield bool) error {
 	var discarded, conflicts int
-	size := &l.collection.loadSize
+	size, rows := &l.collection.loadSize, len(part.entries)
 	_, err := l.side.withTicket(ctx, ticketed{
-		tables: []*record.Table{l.collection.table}, admit: l.admit,
+		scope: scope{tables: []*record.Table{l.collection.table}, lanes: yield},
+		admit: func(v *view) error {
+			if err := l.admit(v); err != nil || !v.laneWaits {
+				return err
+			}
+			return errYield
+		},
 		work: func(inside context.Context) error {
-			if len(rows) > 2*size.rows() || conflicts >= conflictsBeforeHalving && len(rows) > 1 {
+			if rows > 2*size.rows() || conflicts >= conflictsBeforeHalving && rows > 1 {
 				return errHalve
 			}
-			suspects := keysOf(rows)
-			if conflicts < conflictsBeforeHalving {
-				suspects = l.suspects(ctx, suspects)
-			}
 			var err error
-			discarded, err = l.write(inside, rows, suspects)
+			discarded, err = l.write(inside, part, l.suspects(ctx, part.entries, conflicts))
 			if isDuplicate(err) && conflicts < conflictsBeforeHalving { // the guess may have been wrong
 				err = errConflict
 			}
@@ -153,31 +163,27 @@ func (l *loader) store(ctx context.Context, rows []loadedRow) error {
 			return err
 		},
 	})
-	if errors.Is(err, errHalve) {
-		if err := l.store(ctx, rows[:len(rows)/2]); err != nil {
-			return err
-		}
-		return l.store(ctx, rows[len(rows)/2:])
-	}
 	if err == nil {
 		l.discarded.Add(int64(discarded))
 	}
 	return err
 }
 
-func keysOf(rows []loadedRow) []record.Key {
-	keys := make([]record.Key, len(rows))
-	for i, row := range rows {
-		keys[i] = row.Key
-	}
-	return keys
-}
-
 // suspects guesses which of the keys hold something, since one duplicate
 // key ends a transaction. It reads outside the transaction, where the edge of
 // the span does not wait for a neighbouring load to commit across shards.
-func (l *loader) suspects(ctx context.Context, keys []record.Key) []record.Key {
-	var found []record.Key
+func (l *loader) suspects(ctx context.Context, entries []side.Entry, conflicts int) (found []record.Key) {
+	calm := &l.collection.calm
+	if conflicts == 0 && calm.Load() >= calmLooks {
+		return nil
+	}
+	keys := make([]record.Key, len(entries))
+	for i, entry := range entries {
+		keys[i] = entry.Key
+	}
+	if conflicts >= conflictsBeforeHalving {
+		return keys
+	}
 	complete, err := l.collection.findSpan(ctx, keys, len(keys)/4+16, idOnly, func(key record.Key, _ bson.Raw) {
 		found = append(found, slices.Clone(key))
 	})
@@ -188,63 +194,30 @@ func (l *loader) suspects(ctx context.Context, keys []record.Key) []record.Key {
 }
 
 // write inserts the rows, but for those of the suspects' keys that do hold something.
-func (l *loader) write(ctx context.Context, rows []loadedRow, suspects []record.Key) (discarded int, err error) {
+func (l *loader) write(ctx context.Context, part insertion, suspects []record.Key) (discarded int, err error) {
 	c := l.collection
 	held, err := c.holdings(ctx, suspects)
 	if err != nil {
 		return 0, err
 	}
-	var completions bulk
-	if len(held) > 0 {
-		rows = slices.DeleteFunc(slices.Clone(rows), func(row loadedRow) bool {
-			h, taken := held[string(row.Key)]
-			if h.stub != nil {
-				completions.put(c, row.Key, record.Merge(row.Row, h.stub))
-			} else if taken {
-				discarded++
-			}
-			return taken
-		})
+	if len(held) == 0 {
+		c.calm.Add(1)
+		return 0, c.insert(ctx, part)
 	}
+	c.calm.Store(0)
+	var completions bulk
+	rest := c.insertionOf(slices.DeleteFunc(slices.Clone(part.entries), func(entry side.Entry) bool {
+		h, taken := held[string(entry.Key)]
+		if h.stub != nil {
+			completions.put(c, entry.Key, record.Merge(entry.Row, h.stub))
+		} else if taken {
+			discarded++
+		}
+		return taken
+	}))
+	defer rest.release()
 	if err := l.side.send(ctx, &completions); err != nil {
 		return 0, err
 	}
-	return discarded, c.insert(ctx, rows)
-}
-
-func (c *collection) insert(ctx context.Context, rows []loadedRow) error {
-	if len(rows) == 0 {
-		return nil
-	}
-	buffer := buffers.Get().(*[]byte)
-	defer buffers.Put(buffer)
-	start, dst := bsoncore.AppendDocumentStart((*buffer)[:0])
-	dst = bsoncore.AppendBooleanElement(bsoncore.AppendStringElement(dst, "insert", c.Name()), "ordered", false)
-	list, dst := bsoncore.AppendArrayElementStart(dst, "documents")
-	for i, row := range rows {
-		dst = append(appendItemHeader(dst, bsoncore.TypeEmbeddedDocument, i), row.document...)
-	}
-	*buffer = closeDocument(closeDocument(dst, list), start)
-	reply, err := c.Database().RunCommand(ctx, bson.Raw(*buffer)).Raw()
-	if failure := firstFailure(reply.Lookup("writeErrors", "0"), "index"); failure != nil && !aborted(err) {
-		err = failure
-	}
-	if i, ok := blamed(err, len(rows)); ok {
-		return c.fault(rows[i].Key, asWriteError(err))
-	}
-	return withoutValues(err)
-}
-
-// yieldToReplay waits while a lane is losing its conflicts with loads.
-func (s *Side) yieldToReplay(ctx context.Context) error {
-	for range yieldLimit / yieldStep {
-		waiting, err := s.control.CountDocuments(ctx, doc("_id", under(s.id("guard/lane", "")), "waiting", true))
-		if err != nil || waiting == 0 {
-			return err
-		}
-		if err := retry.Sleep(ctx, yieldStep); err != nil {
-			return err
-		}
-	}
-	return nil
+	return discarded, c.insert(ctx, rest)
 }

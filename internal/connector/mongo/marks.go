@@ -91,7 +91,7 @@ func (s *Side) removeMarks(ctx context.Context, c *collection, admit func(*view)
 			return err
 		}
 		if _, err := s.withTicket(ctx, ticketed{
-			tables: []*record.Table{c.table}, admit: admit,
+			scope: scope{tables: []*record.Table{c.table}}, admit: admit,
 			work: func(ctx context.Context) error { return s.unmark(ctx, c, keys, ids) },
 		}); err != nil {
 			return err

@@ -105,7 +105,7 @@ type reader struct {
 }
 
 func (s *Side) newReader(ctx context.Context, t *record.Table, keysOnly bool) (*reader, error) {
-	v, err := s.readView(ctx, t)
+	v, err := s.readScope(ctx, scope{tables: []*record.Table{t}})
 	if err != nil {
 		return nil, err
 	}

@@ -71,7 +71,7 @@ type Side struct {
 	// routers has a client for each mongos in the URL.
 	routers []router
 	clock   clock
-	// loads admits the transactions of loads.
+	// loads admits the transactions of loads, by their rows.
 	loads *semaphore.Weighted
 	// transactions counts those that are open, for Close to wait for.
 	transactions *semaphore.Weighted
@@ -98,6 +98,8 @@ type collection struct {
 	// documentBytes is the mean size of the documents that were last scanned.
 	documentBytes atomic.Int64
 	loadSize      loadSize
+	// calm counts the latest loads that found none of their keys taken.
+	calm atomic.Int64
 }
 
 // Open connects to the database that the URL names.
@@ -118,7 +120,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	}
 	s := &Side{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin")}
 	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
-	s.loads, s.transactions = semaphore.NewWeighted(loadsInFlight), semaphore.NewWeighted(math.MaxInt64)
+	s.loads, s.transactions = semaphore.NewWeighted(rowsInFlight), semaphore.NewWeighted(math.MaxInt64)
 	s.tables = make(map[string]*collection, len(config.Tables))
 	for _, t := range config.Tables {
 		s.tables[t.Collection] = s.collectionOf(t)

@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
@@ -44,7 +45,7 @@ type state struct {
 	Past []string `bson:"past"`
 }
 
-// names is a list that is cheap to decode, since every transaction reads the state.
+// names is a list that is cheap to decode, since each of the gateway's transactions reads it.
 type names []string
 
 // UnmarshalBSONValue implements bson.ValueUnmarshaler.
@@ -112,6 +113,18 @@ type view struct {
 	gates map[string]gate
 	// wiping has every table whose wipe has begun and not ended.
 	wiping []string
+	// laneWaits says that a lane has asked loads to wait for its next commit.
+	laneWaits bool
+}
+
+// scope is what a view holds beside the fence.
+type scope struct {
+	// tables are those whose gates it has.
+	tables []*record.Table
+	// lists asks for the state's lists, which grow with the number of tables.
+	lists bool
+	// lanes asks for laneWaits.
+	lanes bool
 }
 
 func (s *Side) wipingID() string { return s.id("wiping", "") }
@@ -131,13 +144,26 @@ func (s *Side) view(ctx context.Context, tables ...*record.Table) (v *view, err 
 	return v, err
 }
 
-// readView reads from the context's transaction or snapshot.
+// readView reads the whole state from the context's transaction or snapshot.
 func (s *Side) readView(ctx context.Context, tables ...*record.Table) (*view, error) {
+	return s.readScope(ctx, scope{tables: tables, lists: true})
+}
+
+var withoutLists = doc("collections", 0, "users", 0, "past", 0)
+
+func (s *Side) readScope(ctx context.Context, of scope) (*view, error) {
 	ids := bson.A{stateID, s.wipingID()}
-	for _, t := range tables {
+	for _, t := range of.tables {
 		ids = append(ids, s.id("gate", t.Name))
 	}
-	cursor, err := s.control.Find(ctx, doc("_id", doc("$in", ids)), options.Find().SetBatchSize(int32(len(ids)+1)))
+	filter, find := doc("_id", doc("$in", ids)), options.Find().SetBatchSize(int32(len(ids)+lanes+1))
+	if of.lanes {
+		filter = doc("$or", bson.A{filter, doc("_id", under(s.id("guard/lane", "")), "waiting", true)})
+	}
+	if !of.lists {
+		find.SetProjection(withoutLists)
+	}
+	cursor, err := s.control.Find(ctx, filter, find)
 	stored, err := all[bson.Raw](ctx, cursor, err)
 	if err != nil {
 		return nil, err
@@ -154,6 +180,9 @@ func (s *Side) readView(ctx context.Context, tables ...*record.Table) (*view, er
 func (s *Side) addTo(v *view, raw bson.Raw) error {
 	if id := raw.Lookup("_id").StringValue(); id == s.wipingID() {
 		return raw.Lookup("tables").Unmarshal(&v.wiping)
+	} else if strings.HasPrefix(id, s.id("guard/lane", "")) {
+		v.laneWaits = true
+		return nil
 	} else if id != stateID {
 		var g gate
 		err := bson.Unmarshal(raw, &g)
