@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -14,7 +16,7 @@ var (
 	// GetPlan returns the latest plan, with its URLs in clear. Only nodes may ask.
 	GetPlan = Call[Nothing, plan.Plan]{"plan"}
 	// ReportTraffic is sent several times a second.
-	ReportTraffic = Call[Traffic, Nothing]{"traffic"}
+	ReportTraffic = Call[Traffic, TrafficReply]{"traffic"}
 	// Testify trades what a gateway has seen of the built-in engines for all that is known.
 	Testify = Call[side.Testimonies, side.Testimonies]{"testify"}
 )
@@ -38,6 +40,12 @@ type Route struct {
 	Migration    string     `json:"migration"`
 	PlanRevision uint64     `json:"plan_revision"`
 	Stage        plan.Stage `json:"stage"`
+}
+
+// TrafficReply keeps a gateway's reports in step with the throttle's ticks.
+type TrafficReply struct {
+	// Next is how long from now the next report is due.
+	Next time.Duration `json:"next"`
 }
 
 // Traffic is what one gateway has served since its last report.

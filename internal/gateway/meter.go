@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -62,15 +63,16 @@ func (m *meter) served(writes bool, took time.Duration) {
 func (m *meter) failed(code string) { m.failures.WithLabelValues(code).Inc() }
 
 func (m *meter) report(ctx context.Context) {
-	for retry.Sleep(ctx, reportPeriod) == nil {
+	for next := reportPeriod; retry.Sleep(ctx, next) == nil; {
 		traffic := api.Traffic{Gateway: m.gateway.Name, Reads: m.reads.Drain(), Writes: m.writes.Drain()}
 		m.mu.Lock()
 		latency.Merge(m.total.Reads, traffic.Reads)
 		latency.Merge(m.total.Writes, traffic.Writes)
 		m.mu.Unlock()
 		call, cancel := context.WithTimeout(ctx, reportTimeout)
-		_, _ = api.ReportTraffic.Do(call, m.gateway.Control, traffic) // A late report would only mislead.
+		reply, _ := api.ReportTraffic.Do(call, m.gateway.Control, traffic) // A late report would only mislead.
 		cancel()
+		next = cmp.Or(reply.Next, reportPeriod)
 	}
 }
 

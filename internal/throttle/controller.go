@@ -8,57 +8,51 @@ import (
 	"github.com/tidemark/tidemark/internal/latency"
 )
 
-// Tick is how often a Controller should be given an Observation.
-const Tick = 200 * time.Millisecond
-
 const (
-	// The budget never falls below floorShare of the highest rate that the work has
-	// had, nor below floorBytesPerSecond for each of its first floorWorkers workers.
-	floorShare          = 0.05
+	// The budget never falls below floorBytesPerSecond for each node of the live side.
 	floorBytesPerSecond = 4 << 20
-	floorWorkers        = 8
-	// aim is the part of the allowed growth that the controller steers for.
-	aim = 0.7
-	// A tick multiplies the budget by ((pressure+softness)/(1+softness))^-gain:
-	// by 1.1 with no slow request, and by 0.5 with 50 times too many.
-	gain     = 0.25
-	softness = 2
-	// In a climb, a tick with fewer slow requests than allowed multiplies it by climbFactor.
-	climbFactor = 1.3
-	// The budget stays within headroom times the recent top rate, so that work which
-	// follows a rest has to climb too. At that ceiling a lone stall costs nothing.
-	headroom  = 2
-	topMemory = 10 * time.Second
-	// Lag that is over maxLag and rising counts as lagPressure.
-	maxLag      = time.Second
-	lagPressure = 5
-	usedMemory  = 500 * time.Millisecond
+	// aim is the part of the allowed growth that the controller steers for. The
+	// rest is for its errors, and for replay.
+	aim = 0.6
+	// A tick raises the budget by at most climbFactor, and to at most headroom times
+	// the recent top rate, so that work which follows a rest has to climb too.
+	climbFactor = 1.2
+	headroom    = 2
+	topMemory   = 10 * time.Second
+	usedMemory  = 600 * time.Millisecond
+	// A tick in which lag is over maxLag and rising multiplies the budget by lagFactor.
+	maxLag    = time.Second
+	lagFactor = 0.8
+
+	// Lulls cost nothing while the work can make up for them, and then most ticks
+	// are lulls: the harm of a few full ticks stands out of the noise, where that of
+	// many light ones would not. They grow rare once it uses under leastUptake of its rate.
+	mostLulls, leastLulls = 0.65, 0.025
+	leastUptake           = 0.7
+	lullFactor            = 1.5
 
 	// Work is gentle once it has stayed under headroom times the floor for gentleTime.
 	gentleTime = 3 * time.Second
-
-	// The work stops for a lull, to measure the baseline, after it has run for so
-	// long: with a baseline that is missing or stale, under a limit, and otherwise.
-	lullTime          = 600 * time.Millisecond
-	urgentQuietAfter  = 2 * time.Second
-	limitedQuietAfter = 4 * time.Second
-	freeQuietAfter    = 30 * time.Second
 )
 
 // Observation is what happened during one tick.
 type Observation struct {
-	Elapsed       time.Duration
+	// Missed is how many ticks since the last observation had none. This one then covers them too.
+	Missed        int
 	Reads, Writes latency.Counts
-	// Replaying says that a migration runs, and Busy that it has work to pace.
-	Replaying, Busy bool
-	Workers         int
-	Bytes           int64
-	Lag             time.Duration
-	// Delay is how long a new rate takes to show in the latencies.
+	// Replaying says that a migration runs.
+	Replaying bool
+	// Nodes is the number of nodes that store the live side's rows.
+	Nodes int
+	Bytes int64
+	Lag   time.Duration
+	// Delay is the longest that a decision takes to reach a Pacer.
 	Delay time.Duration
 	// MaxGrowth is how much p99 may grow, as a fraction. At 0 there is no limit.
 	MaxGrowth float64
 }
+
+func (o Observation) elapsed() time.Duration { return time.Duration(1+o.Missed) * Tick }
 
 // Reason says why the rate is what it is.
 type Reason string
@@ -71,142 +65,144 @@ const (
 	SlowReads     Reason = "holding production's read latency"
 	SlowWrites    Reason = "holding production's write latency"
 	ReplayLagging Reason = "letting replay catch up"
-	Measuring     Reason = "pausing for a moment to measure production's baseline"
 )
 
 // Decision is the budget, and what it rests on.
 type Decision struct {
+	// Rate's lulls count from the start of the tick after the one that was observed.
 	Rate
+	// Budget is the mean rate, in bytes a second, that Rate should give. 0 is no limit.
+	Budget float64
 	Reason Reason
 	// AtFloor says that the budget would be lower if it could.
 	AtFloor       bool
 	Reads, Writes Reading
 }
 
-// Controller sets the budget. With traffic to protect, it climbs from near the
-// floor until production suffers. With none, there is no limit unless replay
-// lags. The zero Controller is ready.
+// Controller sets the budget. With traffic to protect, that is the rate at which
+// the harm that it has measured comes to its aim. With none, there is no limit
+// unless replay lags. The zero Controller is ready.
 type Controller struct {
 	reads, writes gauge
-	// still is how long no work has run, and worked how long it has run since
-	// the last lull.
-	still, worked time.Duration
-	// gentle is how long the work has been near its floor, or less.
-	gentle           time.Duration
-	quiet, replaying bool
-	lag              time.Duration
+	calendar      calendar
+	lullShare     float64
+	// still is how long no work has run, and gentle how long it has been gentle.
+	still, gentle time.Duration
+	lag           time.Duration
 
-	// used is the work's recent rate, top its fading maximum, and highest its lasting one.
-	used, top, highest float64
-	// budget is 0 while there is no limit.
-	budget, floor float64
+	// used is the work's recent rate, offered what it could have been, and top its fading maximum.
+	used, offered mean
+	top           float64
+	// budget is 0 while there is no limit. rate is the one between lulls.
+	budget, rate, floor float64
 	// cause is why the budget holds the work back, and empty in a climb.
 	cause Reason
 }
 
 // Step takes one tick's observation and returns the budget for the next.
 func (c *Controller) Step(o Observation) Decision {
-	c.reads.recent.add(o.Reads, o.Elapsed, recentMemory)
-	c.writes.recent.add(o.Writes, o.Elapsed, recentMemory)
-	c.floor = max(floorShare*c.highest, floorBytesPerSecond*float64(min(max(o.Workers, 1), floorWorkers)))
-	if c.gentle += o.Elapsed; float64(o.Bytes) > headroom*c.floor*o.Elapsed.Seconds() {
-		c.gentle = 0
+	c.floor = floorBytesPerSecond * float64(max(o.Nodes, 1))
+	for range min(o.Missed, c.calendar.known) {
+		c.calendar.pass()
 	}
-	if !c.quiet {
-		c.measure(o)
+	s := c.measure(o, c.calendar.pass())
+	// Harm grows faster than traffic, and what was known of it has just been dropped.
+	if shift := max(c.reads.count(o.Reads, o.elapsed()), c.writes.count(o.Writes, o.elapsed())); shift > 1 {
+		c.budget /= shift * shift
 	}
-	if o.Busy && !c.quiet {
-		c.still, c.worked = 0, c.worked+o.Elapsed
+	if o.Missed == 0 {
+		s.counts = o.Reads
+		c.reads.learn(s)
+		s.counts = o.Writes
+		c.writes.learn(s)
+	}
+	if o.Replaying && o.MaxGrowth > 0 {
 		c.steer(o)
-	} else if c.still += o.Elapsed; c.still > o.Delay {
-		c.learn(o)
+	} else {
+		c.rest(o)
 	}
-	if o.Replaying && !c.replaying {
-		// Replay's cost cannot be throttled, so the baseline so far serves only
-		// until one has been measured beside it.
-		c.reads.outdate()
-		c.writes.outdate()
-	}
-	if !o.Replaying || o.MaxGrowth == 0 {
-		c.used, c.top, c.highest, c.budget, c.cause = 0, 0, 0, 0, ""
-	}
-	if o.MaxGrowth > 0 {
-		c.bound()
-	}
-	c.quiet = o.MaxGrowth > 0 && (c.quiet && c.still < o.Delay+lullTime || c.wantsQuiet(&c.reads) || c.wantsQuiet(&c.writes))
-	c.lag, c.replaying = o.Lag, o.Replaying
+	c.lag = o.Lag
+	c.plan(o)
 	return Decision{
-		Rate: Rate{BytesPerSecond: c.budget, Quiet: c.quiet}, Reason: c.reason(o), AtFloor: c.cause != "" && c.budget <= c.floor,
+		Rate:   Rate{BytesPerSecond: c.rate, Lulls: Lulls{Ticks: c.calendar.coming}, Yield: c.budget > 0 && c.watching()},
+		Budget: c.budget, Reason: c.reason(o), AtFloor: c.cause != "" && c.budget <= c.floor,
 		Reads: c.reads.reading(), Writes: c.writes.reading(),
 	}
 }
 
-func (c *Controller) measure(o Observation) {
-	rate := float64(o.Bytes) / o.Elapsed.Seconds()
-	c.used += (rate - c.used) * (1 - math.Exp(-o.Elapsed.Seconds()/usedMemory.Seconds()))
-	c.top = max(c.used, c.top*math.Exp(-o.Elapsed.Seconds()/topMemory.Seconds()))
-	c.highest = max(c.highest, c.used)
+// measure takes in the work of a tick, of which a part was not rest. Workers do
+// not report in step with ticks, so a tick's rate is inferred from the means.
+func (c *Controller) measure(o Observation, working float64) sample {
+	rate := float64(o.Bytes) / o.elapsed().Seconds()
+	c.used.add(rate, usedMemory)
+	c.offered.add(cmp.Or(c.rate*working, rate*math.Floor(working)), usedMemory)
+	c.top = max(c.used.value(), c.top*kept(topMemory))
+	if c.still += o.elapsed(); o.Bytes > 0 {
+		c.still = 0
+	}
+	if c.gentle += o.elapsed(); c.used.value() > headroom*c.floor {
+		c.gentle = 0
+	}
+	return sample{
+		rate: cmp.Or(c.rate*c.uptake(), rate) * working, load: c.used.value(),
+		lull: working == 0 || c.still > time.Second+o.Delay, gentle: c.gentle >= gentleTime,
+	}
 }
 
-// learn takes a tick in which no work ran. Traffic that has fallen starts a climb.
-func (c *Controller) learn(o Observation) {
-	if c.reads.fell() || c.writes.fell() {
-		c.cause = ""
-	}
-	c.reads.learn(o.Reads, o.Elapsed, c.gentle >= gentleTime)
-	c.writes.learn(o.Writes, o.Elapsed, c.gentle >= gentleTime)
-	c.worked = 0
-}
+// uptake is how much of what it is offered the work uses.
+func (c *Controller) uptake() float64 { return min(c.used.value()/max(c.offered.value(), 1), 1) }
 
 func (c *Controller) watching() bool { return c.reads.watched() || c.writes.watched() }
 
-func (c *Controller) ceiling() float64 { return headroom * max(c.top, c.floor) }
+// rest holds the budget at which a climb starts.
+func (c *Controller) rest(o Observation) {
+	c.budget, c.top, c.cause = 0, 0, ""
+	if o.MaxGrowth > 0 && c.watching() {
+		c.budget = headroom * c.floor
+	}
+}
 
 func (c *Controller) steer(o Observation) {
-	pressure, cause := c.reads.judge(o.Reads, aim*o.MaxGrowth), SlowReads
-	if writes := c.writes.judge(o.Writes, aim*o.MaxGrowth); writes > pressure {
-		pressure, cause = writes, SlowWrites
-	}
-	if o.Lag > maxLag && o.Lag > c.lag && pressure < lagPressure {
-		pressure, cause = lagPressure, ReplayLagging
-	}
-	factor := math.Pow((pressure+softness)/(1+softness), -gain)
-	switch {
-	case pressure > 1:
-		c.budget = cmp.Or(c.budget, c.ceiling()) * factor
-		if c.cause != "" || c.budget < max(c.used, c.floor) {
-			c.cause = cause
+	ceiling := headroom * max(c.top, c.floor)
+	budget, cause := min(cmp.Or(c.budget*climbFactor, headroom*c.floor), ceiling), Reason("")
+	limit := func(most float64, why Reason) {
+		if most < budget {
+			budget, cause = most, why
 		}
-	case c.cause == "", !c.watching() && o.Lag <= maxLag:
-		c.budget *= climbFactor
-	default:
-		c.budget *= factor
 	}
-}
-
-// bound keeps the budget between its floor and its ceiling, or lifts it if
-// nothing needs it.
-func (c *Controller) bound() {
-	switch {
-	case c.budget > 0 && c.budget < c.ceiling():
-		c.budget = max(c.budget, c.floor)
-	case c.watching():
-		c.budget, c.cause = c.ceiling(), ""
-	default:
+	allowed := math.Log1p(aim * o.MaxGrowth)
+	limit(c.reads.budget(allowed), SlowReads)
+	limit(c.writes.budget(allowed), SlowWrites)
+	if o.Lag > maxLag && o.Lag > c.lag {
+		if c.budget == 0 && !c.watching() {
+			budget = ceiling
+		}
+		limit(min(cmp.Or(c.budget, ceiling), max(c.top, c.floor))*lagFactor, ReplayLagging)
+	}
+	if cause == "" && !c.watching() && (c.budget == 0 || budget == ceiling) {
 		c.budget, c.cause = 0, ""
+		return
 	}
+	c.budget, c.cause = max(budget, c.floor), cause
 }
 
-func (c *Controller) wantsQuiet(g *gauge) bool {
-	switch limited := c.cause != ""; {
-	case !g.watched():
-		return false
-	case !g.every.known(), limited && g.stale() && c.gentle >= gentleTime:
-		return c.worked >= urgentQuietAfter
-	case limited:
-		return c.worked >= limitedQuietAfter
+// plan turns the budget into lulls, and a rate between them.
+func (c *Controller) plan(o Observation) {
+	switch {
+	case c.budget == 0 || !c.watching():
+		c.lullShare = 0
+	case c.lullShare == 0, c.still > time.Second:
+		c.lullShare = mostLulls
+	case c.uptake() < leastUptake:
+		c.lullShare = max(c.lullShare/lullFactor, leastLulls)
+	default:
+		c.lullShare = min(c.lullShare*lullFactor, mostLulls)
 	}
-	return c.worked >= freeQuietAfter
+	c.calendar.fill(3+int((o.Delay+settleTime)/Tick), c.lullShare)
+	c.rate = c.budget / workShare(c.lullShare)
+	if c.lullShare > 0 && c.still <= time.Second {
+		c.rate /= max(c.uptake(), leastUptake)
+	}
 }
 
 func (c *Controller) reason(o Observation) Reason {
@@ -215,8 +211,6 @@ func (c *Controller) reason(o Observation) Reason {
 		return NotAdapting
 	case c.cause != "":
 		return c.cause
-	case c.quiet:
-		return Measuring
 	case !c.watching():
 		return NoTraffic
 	}

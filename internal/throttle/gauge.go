@@ -1,6 +1,7 @@
 package throttle
 
 import (
+	"math"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/latency"
@@ -8,96 +9,144 @@ import (
 
 const (
 	recentMemory = 2 * time.Second
-	// baselineMemory counts only the time in which no work runs.
-	baselineMemory = 6 * time.Second
 	// Traffic under leastPerSecond says too little, and is not watched.
 	leastPerSecond = 20
 	// A gauge watches p99 if that leaves tailPerSecond requests beyond it. With
 	// less traffic it watches a lower percentile, down to p90.
 	p99Tail, p90Tail = 0.01, 0.1
 	tailPerSecond    = 5
-	// A verdict rests on about evidence requests beyond the percentile.
-	evidence = 5
-	// A baseline is stale once the traffic differs from its own by shiftFactor.
-	// The next lull then replaces it.
+	// What is known holds until the traffic has changed by shiftFactor.
 	shiftFactor = 1.5
+
+	// These count only the time in lulls.
+	nearMemory, levelMemory   = 800 * time.Millisecond, 2 * time.Second
+	restedMemory, noiseMemory = 3 * time.Second, 6 * time.Second
+	// These count only the time in work.
+	shortMemory, longMemory = time.Second, 8 * time.Second
+	// The short fit overrules the long one if they differ by surprise standard errors.
+	surprise = 2.5
+	// One tick counts for no more than this, as a logarithm.
+	mostExcess = 1.5
+	// Harm lasts if the lulls have slowed by lastingNoise times the noise of one.
+	lastingNoise = 0.8
+	// Once that adds up to mostDoubt, and doubtNoise times the noise, the work rests.
+	mostDoubt, doubtNoise = 0.4, 8
+	// After a fresh start, lulls count as rested until they weigh firstLulls, whatever the work.
+	firstLulls = 5
 )
 
-// baseline is requests that ran while the work stood still.
-type baseline struct {
-	tally
-	// outdated marks one from before replay began.
-	outdated bool
-}
-
-func (b *baseline) known() bool { return b.perSecond() >= leastPerSecond/2 }
-
-func (b *baseline) stale(perSecond float64) bool {
-	// One tick's rate says little, since reports do not keep step with ticks.
-	return b.outdated || b.seconds >= lullTime.Seconds()/2 && (perSecond > b.perSecond()*shiftFactor || perSecond < b.perSecond()/shiftFactor)
-}
-
-func (b *baseline) learn(counts latency.Counts, elapsed time.Duration, perSecond float64) {
-	if b.stale(perSecond) {
-		*b = baseline{}
-	}
-	b.add(counts, elapsed, baselineMemory)
-}
-
-// gauge watches one kind of production request.
+// gauge watches one kind of production request, and finds how much the work harms it.
 //
-// A percentile of one tick is too noisy to steer by, and percentiles cannot be
-// averaged. But p99 is within a limit exactly when at most 1% of the requests
-// exceed that limit, and counts can be added up.
+// A tick's level is the logarithm of its p99. That wanders by far more than the
+// work may add, but wanders alike in a tick of work and in the lulls around it.
+// So the gauge fits the difference between the two to the work's rate.
 //
-// Hard work leaves queues and compactions behind that outlast a lull, and a
-// baseline that rose with those would allow harder work still. So there are two,
-// and the lower counts: one of every lull, and one of lulls in gentle work.
+// Harm that outlasts a lull, such as a cache's lost content, raises both. It
+// shows as lulls that are slower than those when there was almost no work.
 type gauge struct {
-	recent        tally
-	every, gentle baseline
-	slow, allowed float64
+	recent, baseline tally
+	evidence
+}
+
+// evidence is what is known at one rate of traffic.
+type evidence struct {
+	perSecond float64
+	// near is the level of the last few lulls, and variance that of a lull from it.
+	near, variance mean
+	short, long    fit
+	// level is that of the lulls, beside work at a mean rate of load. rested is that beside almost none.
+	level, load, rested mean
+	// doubt adds up the lasting harm of recent lulls.
+	doubt float64
+}
+
+// sample is one tick.
+type sample struct {
+	counts latency.Counts
+	// rate is the work's in this tick, and load its mean over ticks and lulls.
+	rate, load float64
+	// lull says that no work ran, and gentle that there has been almost none for a while.
+	lull, gentle bool
 }
 
 func (g *gauge) watched() bool { return g.recent.perSecond() >= leastPerSecond }
 
-func (g *gauge) stale() bool { return g.gentle.stale(g.recent.perSecond()) }
-
-// fell reports whether the traffic is well under that of the baseline.
-func (g *gauge) fell() bool {
-	return g.every.known() && g.recent.perSecond() < g.every.perSecond()/shiftFactor
+// count takes a tick's traffic. If that has shifted, it forgets its evidence and
+// returns by what factor. Otherwise it returns 1.
+func (g *gauge) count(counts latency.Counts, elapsed time.Duration) (shift float64) {
+	g.recent.add(counts, elapsed, recentMemory)
+	now := max(g.recent.perSecond(), leastPerSecond)
+	if shift = now / max(g.perSecond, leastPerSecond); g.perSecond > 0 && shift < shiftFactor && shift > 1/shiftFactor {
+		return 1
+	}
+	g.evidence = evidence{perSecond: now, variance: g.variance}
+	return shift
 }
 
-func (g *gauge) outdate() { g.every.outdated, g.gentle.outdated = true, true }
-
-// learn takes requests of a lull.
-func (g *gauge) learn(counts latency.Counts, elapsed time.Duration, gentle bool) {
-	g.every.learn(counts, elapsed, g.recent.perSecond())
-	if gentle {
-		g.gentle.learn(counts, elapsed, g.recent.perSecond())
+func (g *gauge) learn(s sample) {
+	if !g.watched() || len(s.counts) == 0 {
+		return
 	}
-	g.slow, g.allowed = 0, 0
+	var tick tally
+	tick.add(s.counts, Tick, Tick)
+	level, excess := math.Log(tick.exceededBy(min(max(tailPerSecond/g.perSecond, p99Tail), p90Tail))), 0.0
+	if g.near.ticks > 0 {
+		excess = min(max(level-g.near.value(), -mostExcess), mostExcess)
+		level = g.near.value() + excess
+	}
+	switch {
+	case s.lull:
+		g.learnLull(s, level, excess)
+	case g.near.ticks > 0:
+		g.short.add(s.rate, excess, shortMemory)
+		g.long.add(s.rate, excess, longMemory)
+	}
 }
 
-func (g *gauge) baselineSeconds(tail float64) float64 {
-	if !g.gentle.known() {
-		return g.every.exceededBy(tail)
+func (g *gauge) learnLull(s sample, level, excess float64) {
+	if g.near.ticks > 0 {
+		g.variance.add(excess*excess, noiseMemory)
 	}
-	return min(g.every.exceededBy(tail), g.gentle.exceededBy(tail))
+	if !g.doubting() {
+		g.doubt = g.doubt*kept(noiseMemory) + g.lasting()
+	}
+	if s.gentle && (g.lasting() > 0 || g.doubting()) {
+		// The work has all but stopped, so whatever still slows the lulls is not its doing.
+		g.level, g.rested, g.doubt = mean{}, mean{}, 0
+	}
+	g.baseline.add(s.counts, Tick, noiseMemory)
+	g.near.add(level, nearMemory)
+	g.level.add(level, levelMemory)
+	g.load.add(s.load, levelMemory)
+	if s.gentle || g.rested.ticks < firstLulls {
+		g.rested.add(level, restedMemory)
+	}
 }
 
-// judge takes requests that ran beside the work. It returns how many were slow,
-// as a multiple of how many may be if the percentile is to grow by at most growth.
-func (g *gauge) judge(counts latency.Counts, growth float64) (pressure float64) {
-	if !g.watched() || !g.every.known() {
-		return 0
+func (g *gauge) noise() float64 { return math.Sqrt(g.variance.value()) }
+
+func (g *gauge) doubting() bool { return g.doubt > mostDoubt+doubtNoise*g.noise() }
+
+// lasting is how much the lulls have slowed, or 0 if chance explains that.
+func (g *gauge) lasting() float64 {
+	if rise := g.level.value() - g.rested.value(); rise > lastingNoise*g.noise() {
+		return rise
 	}
-	tail := min(max(tailPerSecond/g.recent.perSecond(), p99Tail), p90Tail)
-	allowed := tail * float64(latency.Total(counts))
-	keep := max(1-allowed/evidence, 0)
-	g.slow = keep*g.slow + slowerThan(counts, g.baselineSeconds(tail)*(1+growth))
-	g.allowed = keep*g.allowed + allowed
-	return g.slow / max(g.allowed, 1)
+	return 0
+}
+
+// budget is the mean rate of work at which the level rises by allowed.
+func (g *gauge) budget(allowed float64) float64 {
+	if !g.watched() {
+		return math.Inf(1)
+	}
+	if g.doubting() {
+		return 0 // Only a rest can tell whether the work did this.
+	}
+	long, _ := g.long.slope(g.noise())
+	short, shortError := g.short.slope(g.noise())
+	prompt := min(max(long, short-surprise*shortError), short+surprise*shortError)
+	return allowed / (max(prompt, 0) + g.lasting()/max(g.load.value(), 1))
 }
 
 // Reading describes one kind of production request over the last few seconds.
@@ -108,5 +157,5 @@ type Reading struct {
 }
 
 func (g *gauge) reading() Reading {
-	return Reading{PerSecond: g.recent.perSecond(), P99Seconds: g.recent.exceededBy(p99Tail), BaselineP99Seconds: g.baselineSeconds(p99Tail)}
+	return Reading{PerSecond: g.recent.perSecond(), P99Seconds: g.recent.exceededBy(p99Tail), BaselineP99Seconds: g.baseline.exceededBy(p99Tail)}
 }

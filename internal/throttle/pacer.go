@@ -2,6 +2,7 @@
 //
 // A Controller, which is a state machine without I/O or a clock, sets the budget
 // from production's latency. Pacers, which are safe for concurrent use, spend it.
+// Each node of the built-in engines also keeps a budget of its own: see package yield.
 package throttle
 
 import (
@@ -10,22 +11,27 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/throttle/yield"
 )
 
 const (
 	// recheckInterval bounds how long a change of rate takes to reach a waiter.
 	recheckInterval = 50 * time.Millisecond
-	// Under a limit, one piece of work is about pieceTime's worth of the rate,
-	// since many short bursts delay production less than one long one.
-	pieceTime       = 50 * time.Millisecond
-	leastPieceBytes = 32 << 10
+	// Under a limit, one piece of work is about pieceTime's worth of the rate.
+	// Beside production it is at most yieldingPieceBytes: a larger reply holds a
+	// node up for longer, and smaller ones cost more for each byte.
+	pieceTime          = 50 * time.Millisecond
+	leastPieceBytes    = 32 << 10
+	yieldingPieceBytes = 512 << 10
 )
 
 // Rate is how fast work may go. The zero Rate has no limit.
 type Rate struct {
+	// BytesPerSecond holds between the lulls.
 	BytesPerSecond float64 `json:"bytes_per_second,omitempty"`
-	// Quiet stops all work.
-	Quiet bool `json:"quiet,omitempty"`
+	Lulls          Lulls   `json:"lulls,omitzero"`
+	// Yield says that there is production traffic, to which reads of the live side give way.
+	Yield bool `json:"yield,omitempty"`
 	// Capped says that the limit is the operator's, which counts bytes alone.
 	Capped bool `json:"capped,omitempty"`
 }
@@ -57,7 +63,8 @@ type Pacer struct {
 	mu            sync.Mutex
 	rate          Rate
 	charged, paid float64
-	at            time.Time
+	// set is when the rate was, and at when work was last paid for.
+	set, at time.Time
 }
 
 // SetRate changes the rate, also for those that wait.
@@ -65,7 +72,17 @@ func (p *Pacer) SetRate(rate Rate) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pay()
-	p.rate = rate
+	p.rate, p.set = rate, p.at
+}
+
+// Yielding marks ctx for a read of the live side, if that should give way to production.
+func (p *Pacer) Yielding(ctx context.Context) context.Context {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.rate.Yield {
+		return yield.Ask(ctx)
+	}
+	return ctx
 }
 
 // PieceBytes is the size of a piece of work that suits the rate.
@@ -74,6 +91,9 @@ func (p *Pacer) PieceBytes(most int) int {
 	defer p.mu.Unlock()
 	if p.rate.BytesPerSecond == 0 {
 		return most
+	}
+	if p.rate.Yield {
+		most = min(most, yieldingPieceBytes)
 	}
 	return int(min(max(p.rate.BytesPerSecond*pieceTime.Seconds(), leastPieceBytes), float64(most)))
 }
@@ -90,14 +110,14 @@ func (p *Pacer) Cost(bytes, effortBytes int) int {
 }
 
 func (p *Pacer) pay() {
-	switch {
-	case p.rate.Quiet:
-	case p.rate.BytesPerSecond == 0:
+	now := time.Now()
+	if p.rate.BytesPerSecond == 0 {
 		p.paid = p.charged
-	default:
-		p.paid = min(p.charged, p.paid+time.Since(p.at).Seconds()*p.rate.BytesPerSecond)
+	} else {
+		working := now.Sub(p.at) - p.rate.Lulls.rest(p.at.Sub(p.set), now.Sub(p.set))
+		p.paid = min(p.charged, p.paid+working.Seconds()*p.rate.BytesPerSecond)
 	}
-	p.at = time.Now()
+	p.at = now
 }
 
 // Pace charges bytes, and waits until they and all before them are paid for.
@@ -112,7 +132,7 @@ func (p *Pacer) Pace(ctx context.Context, bytes int) error {
 		if wait <= 0 {
 			return nil
 		}
-		if err := retry.Sleep(ctx, min(wait, recheckInterval)); err != nil {
+		if err := retry.Sleep(ctx, wait); err != nil {
 			return err
 		}
 	}
@@ -121,11 +141,12 @@ func (p *Pacer) Pace(ctx context.Context, bytes int) error {
 func (p *Pacer) until(due float64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch p.pay(); {
-	case p.rate.Quiet:
-		return recheckInterval
+	p.pay()
+	switch now := p.at.Sub(p.set); {
+	case p.rate.Lulls.rest(now, now+1) > 0:
+		return p.rate.Lulls.rest(now, now+recheckInterval)
 	case p.paid >= due:
 		return 0
 	}
-	return time.Duration((due - p.paid) / p.rate.BytesPerSecond * float64(time.Second))
+	return time.Duration(min((due-p.paid)/p.rate.BytesPerSecond, recheckInterval.Seconds()) * float64(time.Second))
 }

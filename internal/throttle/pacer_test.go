@@ -24,8 +24,10 @@ func TestPacerFollowsItsRateWhileOthersWait(t *testing.T) {
 		time.AfterFunc(time.Second, func() { p.SetRate(Rate{BytesPerSecond: 4000}) })
 		takes(2*time.Second, 5000)
 
-		p.SetRate(Rate{Quiet: true})
-		time.AfterFunc(7*time.Second, func() { p.SetRate(Rate{}) })
-		takes(7*time.Second, 0)
+		// A lull holds work that owes nothing, and earns nothing.
+		p.SetRate(Rate{Lulls: Lulls{Ticks: 0b111, Phase: Tick / 2}})
+		takes(Tick*5/2, 0)
+		p.SetRate(Rate{BytesPerSecond: 1000, Lulls: Lulls{Ticks: 0b1101100}})
+		takes(time.Second+4*Tick+2*settleTime, 1000)
 	})
 }

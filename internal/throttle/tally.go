@@ -61,15 +61,6 @@ func (t *tally) exceededBy(share float64) float64 {
 	return 0
 }
 
-// slowerThan counts the requests that took longer than some seconds.
-func slowerThan(counts latency.Counts, seconds float64) (slow float64) {
-	for _, bucket := range slices.Sorted(maps.Keys(counts)) {
-		low, high := bounds(bucket)
-		slow += float64(counts[bucket]) * min(max((high-seconds)/(high-low), 0), 1)
-	}
-	return slow
-}
-
 func bounds(bucket int) (lowSeconds, highSeconds float64) {
 	middle := latency.Middle(bucket).Seconds()
 	return (latency.Middle(bucket-1).Seconds() + middle) / 2, (middle+latency.Middle(bucket+1).Seconds())/2 + 1e-9

@@ -14,17 +14,21 @@ const leastScanBytes = 16 << 10
 type pacedReader struct {
 	side.Reader
 	worker *worker
+	live   bool
 	// cost is that of the latest chunk's keys, if it has no rows.
 	cost int
 }
 
-// Scan reads less at a time under a small budget.
+// Scan reads less at a time under a small budget, and gives way to production.
 func (r *pacedReader) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, error) {
 	if request.KeysOnly {
 		const keysToRows = 4
 		request.MaxBytes = r.worker.pacer.PieceBytes(request.MaxBytes*keysToRows) / keysToRows
 	} else {
 		request.MaxBytes = r.worker.pacer.PieceBytes(request.MaxBytes)
+	}
+	if r.live {
+		ctx = r.worker.pacer.Yielding(ctx)
 	}
 	chunk, err := r.Reader.Scan(ctx, request)
 	if request.KeysOnly {

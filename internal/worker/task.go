@@ -74,7 +74,7 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	if t.Kind == plan.SweepKeys {
 		request.KeysOnly, request.MaxBytes = true, keyChunkBytes
 	}
-	reader := &pacedReader{Reader: w.scope.sides.Side(t.Side), worker: w}
+	reader := &pacedReader{Reader: w.scope.sides.Side(t.Side), worker: w, live: t.Side == w.state.Live}
 	return func(ctx context.Context) error {
 		// A task of one chunk ends before it has paid, so the next one waits instead.
 		if err := w.pacer.Pace(ctx, 0); err != nil {

@@ -3,120 +3,131 @@ package e2e
 import (
 	"flag"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"runtime"
-	"strconv"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/latency"
 	"github.com/tidemark/tidemark/internal/ledger"
-	"github.com/tidemark/tidemark/internal/node"
 	"github.com/tidemark/tidemark/internal/spec"
-	"github.com/tidemark/tidemark/internal/testbed/clitest"
 )
 
 var (
-	peakWrites  = flag.Int("peak-writes", 10_000, "writes a second at the peak, each with five reads")
-	sourceCores = flag.Int("source-cores", 0, "give the source this many cores of its own, with taskset")
-	otherDisk   = flag.String("other-disk", "", "keep the target and the control node in this directory, off the source's disk")
+	peakWrites = flag.Int("peak-writes", 10_000, "writes a second at the peak, each with five reads")
+	rounds     = flag.Int("rounds", 3, "migrations of each kind in BenchmarkThrottle")
 )
 
-// spreadOverDisks returns a directory for a cluster in which only the source writes to the usual disk.
-func spreadOverDisks(b *testing.B) string {
-	dir := b.TempDir()
-	if *otherDisk == "" {
-		return dir
-	}
-	for _, name := range []string{string(node.Control) + "-0", string(node.Target) + "-0", string(node.Target) + "-1"} {
-		elsewhere := must(os.MkdirTemp(*otherDisk, "tidemark"))(b)
-		b.Cleanup(func() { _ = os.RemoveAll(elsewhere) })
-		must(0, os.Symlink(elsewhere, filepath.Join(dir, name)))(b)
-	}
-	return dir
+// felt is what production felt over some time, and what the migration read in it.
+type felt struct {
+	// seconds has the latencies of the reads, and of the writes, for each second.
+	seconds                           [2][]latency.Counts
+	elapsed, sourceCPU, copied, swept float64
 }
 
-// pin gives the source its own cores. The application and the migration get half of the rest each.
-func (r *ledgerRig) pin(cores int) {
-	to := func(pid, first, end int) {
-		must(exec.Command("taskset", "-a", "-p", "-c", fmt.Sprintf("%d-%d", first, end-1), strconv.Itoa(pid)).Output())(r.b)
+func (f *felt) add(other felt) {
+	for kind := range f.seconds {
+		f.seconds[kind] = append(f.seconds[kind], other.seconds[kind]...)
 	}
-	middle := (cores + runtime.NumCPU()) / 2
-	for _, n := range r.Nodes {
-		switch n.Role {
-		case node.SourcePrimary, node.SourceStorage:
-			to(n.PID, 0, cores)
-		case node.Gateway:
-			to(n.PID, cores, middle)
-		default:
-			to(n.PID, middle, runtime.NumCPU())
+	f.elapsed, f.sourceCPU = f.elapsed+other.elapsed, f.sourceCPU+other.sourceCPU
+	f.copied, f.swept = f.copied+other.copied, f.swept+other.swept
+}
+
+// p99s returns the p99 of all requests of a kind, and that of the median second, in ms.
+func (f *felt) p99s(kind int) (all, typical float64) {
+	pooled, each := latency.Counts{}, []float64(nil)
+	for _, counts := range f.seconds[kind] {
+		latency.Merge(pooled, counts)
+		each = append(each, p99Milliseconds(counts))
+	}
+	slices.Sort(each)
+	return p99Milliseconds(pooled), (each[(len(each)-1)/2] + each[len(each)/2]) / 2
+}
+
+func p99Milliseconds(counts latency.Counts) float64 {
+	return latency.Quantile(counts, 0.99).Seconds() * 1e3
+}
+
+func (f *felt) print(name string) {
+	reads, typicalReads := f.p99s(0)
+	writes, typicalWrites := f.p99s(1)
+	fmt.Printf("%-16s %5.1f s p99 %5.2f/%5.2f median %5.2f/%5.2f cores %.1f MB/s %.0f+%.0f\n",
+		name, f.elapsed, reads, writes, typicalReads, typicalWrites, f.sourceCPU/f.elapsed, f.copied/1e6/f.elapsed, f.swept/1e6/f.elapsed)
+}
+
+// feel watches a load until done, which it asks five times a second.
+func (r *ledgerRig) feel(name string, load *ledger.Load, done func(time.Duration) bool) (f felt) {
+	before, cpu, began := r.status(), r.sourceSeconds(), time.Now()
+	load.Latencies()
+	for i, last := 1, false; !last; i++ {
+		time.Sleep(time.Until(began.Add(time.Duration(i) * time.Second / 5)))
+		if last = done(time.Since(began)); last || i%5 == 0 {
+			reads, writes := load.Latencies()
+			f.seconds[0], f.seconds[1] = append(f.seconds[0], reads), append(f.seconds[1], writes)
 		}
 	}
-	to(os.Getpid(), cores, middle)
+	after := r.status()
+	f.elapsed, f.sourceCPU = time.Since(began).Seconds(), r.sourceSeconds()-cpu
+	f.copied, f.swept = float64(after.Copy.Bytes-before.Copy.Bytes), float64(after.Sweep.Bytes-before.Sweep.Bytes)
+	f.print(name)
+	return f
 }
 
-// sourceSeconds is the CPU time that the source has used.
-func (r *ledgerRig) sourceSeconds() (seconds float64) {
-	const user, system, ticksPerSecond = 13, 14, 100
-	for _, n := range append(r.Role(node.SourcePrimary), r.Role(node.SourceStorage)...) {
-		fields := strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.PID)))(r.b)))
-		seconds += float64(must(strconv.Atoi(fields[user]))(r.b)+must(strconv.Atoi(fields[system]))(r.b)) / ticksPerSecond
-	}
-	return seconds
+func lasting(seconds time.Duration) func(time.Duration) bool {
+	return func(elapsed time.Duration) bool { return elapsed >= seconds*time.Second }
 }
 
-// stage prints what a load and the migration do in some seconds.
-func (r *ledgerRig) stage(name string, load *ledger.Load, seconds time.Duration) {
-	before, cpu := r.Status(), r.sourceSeconds()
-	load.Window()
-	time.Sleep(seconds * time.Second)
-	w, cpu, after := load.Window(), r.sourceSeconds()-cpu, r.Status()
-	fmt.Printf("%-18s p99 read %6.2f, write %6.2f ms; source %.1f cores; %4.0f MB/s, to %3.0f%%; budget %3.0f\n",
-		name, w.Reads.P99Seconds*1e3, w.Writes.P99Seconds*1e3, cpu/w.Seconds,
-		float64(after.Copy.Bytes+after.Sweep.Bytes-before.Copy.Bytes-before.Sweep.Bytes)/1e6/w.Seconds,
-		100*(after.Copy.Fraction+after.Sweep.Fraction), after.Throttle.BytesPerSecond/1e6)
-}
-
-// BenchmarkThrottle prints production's latency, open loop, through one copy and
-// its sweep. The scrub runs beside both. A stage counts only if its job did not
-// end in it: the copy ends at 100%, and the sweep at 200%.
+// BenchmarkThrottle prints production's read and write p99, in ms and open loop,
+// with no migration and through whole migrations, from start to ready: copy and
+// sweep, with the scrub beside both. The kinds take turns, so that they share the
+// machine's moods, and are added up at the end.
 func BenchmarkThrottle(b *testing.B) {
-	r := newLedgerRigIn(b, spreadOverDisks(b), "--gateways", "2")
-	if *sourceCores > 0 {
-		r.pin(*sourceCores)
+	r := newContendedRig(b)
+	load := r.traffic(0, *peakWrites)
+	time.Sleep(5 * time.Second)
+	migrate := func(name string, edit func(*spec.File), done func(time.Duration) bool) felt {
+		r.start(edit)
+		f := r.feel(name, load, done)
+		r.Must("abort")
+		return f
 	}
-	peak, calm := r.traffic(0, *peakWrites*4/5), r.traffic(1, *peakWrites/5)
-	time.Sleep(8 * time.Second)
-	r.stage("no migration", peak, 12)
-	r.start(func(file *spec.File) { file.MaxBytesPerSecond = 1 })
-	time.Sleep(3 * time.Second)
-	r.stage("replay alone", peak, 12)
-	r.Must("throttle", "--max-rate", "0")
-	r.stage("copy, first 4 s", peak, 4)
-	r.stage("copy", peak, 20)
+	ready := func(time.Duration) bool { return r.status().Ready }
+	var none, throttled, replay, free felt
+	for range *rounds {
+		none.add(r.feel("no migration", load, lasting(15)))
+		throttled.add(migrate("throttled", func(*spec.File) {}, ready))
+		none.add(r.feel("no migration", load, lasting(15)))
+		replay.add(migrate("replay alone", func(file *spec.File) { file.MaxBytesPerSecond = 1 }, lasting(10)))
+		free.add(migrate("not throttled", unthrottled, ready))
+		time.Sleep(2 * time.Second)
+	}
+	none.print("ALL no migration")
+	replay.print("ALL replay alone")
+	throttled.print("ALL throttled")
+	free.print("ALL not throttled")
+}
 
-	must(0, peak.Stop(b.Context()))(b)
-	r.stage("traffic falls", calm, 8)
-	r.stage("a fifth of traffic", calm, 8)
+// BenchmarkBudget prints the work's rate, as copy + sweep, while the traffic and the cap change.
+func BenchmarkBudget(b *testing.B) {
+	r := newContendedRig(b)
+	rest, fifth := r.traffic(0, *peakWrites*4/5), r.traffic(1, *peakWrites/5)
+	time.Sleep(5 * time.Second)
+	r.feel("no migration", fifth, lasting(10))
+	r.start(func(*spec.File) {})
+	r.feel("climb", fifth, lasting(5))
+	r.feel("peak", fifth, lasting(20))
+	for _, rate := range []string{"10MB", "30MB"} {
+		r.Must("throttle", "--max-rate", rate)
+		time.Sleep(time.Second)
+		r.feel("cap "+rate, fifth, lasting(5))
+	}
+	r.Must("throttle", "--max-rate", "0")
+	must(0, rest.Stop(b.Context()))(b)
+	r.feel("traffic falls", fifth, lasting(8))
+	r.feel("a fifth", fifth, lasting(15))
 	r.Must("throttle", "--max-rate", "1")
-	r.stage("a fifth, no copy", calm, 5)
-	peak.Start(b.Context())
-	time.Sleep(2 * time.Second)
-
-	r.Must("throttle", "--max-rate", "0", "--max-slowdown", "off")
-	r.stage("copy, unthrottled", peak, 3)
-	clitest.Eventually(b, "the sweep", func() bool { return r.Status().Phase != api.Copying })
-	r.stage("sweep, unthrottled", peak, 2)
-	r.Must("throttle", "--max-rate", "1", "--max-slowdown", "10%")
-	time.Sleep(4 * time.Second)
-	r.stage("replay alone again", peak, 8)
+	r.feel("a fifth, held", fifth, lasting(8))
+	must(0, fifth.Stop(b.Context()))(b)
+	time.Sleep(10 * time.Second)
 	r.Must("throttle", "--max-rate", "0")
-	r.stage("sweep", peak, 16)
-	must(0, peak.Stop(b.Context()))(b)
-	must(0, calm.Stop(b.Context()))(b)
-	r.stage("traffic stops", calm, 7)
-	r.stage("no traffic", calm, 2)
+	r.feel("no traffic", fifth, func(time.Duration) bool { return r.status().Ready })
 }

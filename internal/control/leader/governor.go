@@ -19,14 +19,14 @@ const (
 	defaultSlowdownPercent = 10
 	// scrubShare is the most of a budget that the scrub takes from tasks.
 	scrubShare = 0.25
-	// reportDelay is how long chunks in flight, and then the gateways' reports, take.
-	reportDelay = 300 * time.Millisecond
 	// rateMemory smooths the rates in the status.
 	rateMemory = 2 * time.Second
 )
 
 // governor measures production, and shares the throttle's budget out.
 type governor struct {
+	// epoch is when tick 0 began.
+	epoch      time.Time
 	scrubPacer throttle.Pacer
 	// These count the bytes of the current tick.
 	taskBytes, scrubBytes atomic.Int64
@@ -35,8 +35,10 @@ type governor struct {
 	mu         sync.Mutex
 	traffic    api.Traffic
 	controller throttle.Controller
-	decision   throttle.Decision
-	demand     schedule.Demand
+	// decision is about the ticks from decided on.
+	decision throttle.Decision
+	decided  int
+	demand   schedule.Demand
 	// probing says that the log shows traffic that the gateways do not.
 	probing                             bool
 	changes                             int64
@@ -52,36 +54,51 @@ func (m *meter) add(count int64, elapsed time.Duration) {
 
 func noTraffic() api.Traffic { return api.Traffic{Reads: latency.Counts{}, Writes: latency.Counts{}} }
 
+// since returns how long ago a tick began.
+func (g *governor) since(tick int) time.Duration {
+	return time.Since(g.epoch) - time.Duration(tick)*throttle.Tick
+}
+
 // Traffic implements api.ReportTraffic.
-func (l *Leader) Traffic(_ context.Context, traffic api.Traffic) (api.Nothing, error) {
+func (l *Leader) Traffic(_ context.Context, traffic api.Traffic) (api.TrafficReply, error) {
 	l.notices.hear("gateway", traffic.Gateway)
 	g := &l.governor
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	latency.Merge(g.traffic.Reads, traffic.Reads)
 	latency.Merge(g.traffic.Writes, traffic.Writes)
-	return api.Nothing{}, nil
+	// A report that comes just before a tick ends is that tick's.
+	return api.TrafficReply{Next: throttle.Tick*3/2 - (g.since(0)+throttle.Tick/2)%throttle.Tick}, nil
 }
 
-// govern runs also outside a migration, so that one starts with a baseline.
+// govern runs also outside a migration, so that one starts with a baseline. It
+// takes each tick up half a tick after its end, when the gateways have reported it.
 func (l *Leader) govern(ctx context.Context) {
-	for last := time.Now(); retry.Sleep(ctx, throttle.Tick) == nil; {
-		elapsed := time.Since(last)
-		last = last.Add(elapsed)
+	g := &l.governor
+	for tick := 1; retry.Sleep(ctx, -g.since(tick)) == nil; tick++ {
+		probes := g.probes.Drain()
+		if retry.Sleep(ctx, throttle.Tick/2-g.since(tick)) != nil {
+			return
+		}
+		tick += int(g.since(tick) / throttle.Tick)
 		state := l.term.Latest().State
-		l.governor.step(state, l.board.Demand(), l.board.Replication(), elapsed)
+		g.step(state, l.board.Demand(), l.board.Replication(), tick, probes)
 		l.forecast.observe(l.board, state.Migration)
 	}
 }
 
-func (g *governor) step(state *plan.State, demand schedule.Demand, replication schedule.Replication, elapsed time.Duration) {
+func (g *governor) step(state *plan.State, demand schedule.Demand, replication schedule.Replication, tick int, probes latency.Counts) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	scrubbed := g.scrubBytes.Swap(0)
+	scrubbed, elapsed := g.scrubBytes.Swap(0), time.Duration(tick-g.decided)*throttle.Tick
 	o := throttle.Observation{
-		Elapsed: elapsed, Reads: g.traffic.Reads, Writes: g.traffic.Writes, Bytes: scrubbed + g.taskBytes.Swap(0),
-		Replaying: state.Stage == plan.Running, Busy: demand.Busy || scrubbed > 0, Workers: demand.Workers,
-		Delay: reportDelay + 2*demand.Interval, MaxGrowth: float64(state.MaxSlowdownPercent) / 100,
+		Missed: tick - g.decided - 1, Reads: g.traffic.Reads, Writes: g.traffic.Writes, Bytes: scrubbed + g.taskBytes.Swap(0),
+		Replaying: state.Stage == plan.Running, Nodes: demand.Nodes,
+		Delay: demand.Interval, MaxGrowth: float64(state.MaxSlowdownPercent) / 100,
+	}
+	if !o.Replaying {
+		// A migration may start at any moment, and must find a budget in place.
+		o.MaxGrowth = defaultSlowdownPercent / 100.0
 	}
 	if replication.Unheard == 0 {
 		o.Lag = replication.Lag
@@ -94,27 +111,32 @@ func (g *governor) step(state *plan.State, demand schedule.Demand, replication s
 	if probing := o.Replaying && bypassed(g.probing, g.requests, g.replaying); probing != g.probing {
 		g.probing, g.controller = probing, throttle.Controller{}
 	}
-	if probes := g.probes.Drain(); g.probing {
+	if g.probing {
 		o.Reads, o.Writes = probes, nil
 	}
-	g.decision = g.controller.Step(o)
+	g.decision, g.decided = g.controller.Step(o), tick
 
-	scrubRate := g.budget(state)
+	scrubRate := g.rate(state)
 	if demand.Busy {
 		scrubRate = scrubRate.Part(scrubShare)
 	}
 	g.scrubPacer.SetRate(scrubRate)
 }
 
-func (g *governor) budget(state *plan.State) throttle.Rate {
-	return g.decision.CappedAt(float64(state.MaxBytesPerSecond))
+// rate is that of all the work, from now on.
+func (g *governor) rate(state *plan.State) throttle.Rate {
+	rate := g.decision.CappedAt(float64(state.MaxBytesPerSecond))
+	if rate.Lulls.Ticks != 0 {
+		rate.Lulls.Phase = g.since(g.decided)
+	}
+	return rate
 }
 
 // workerRate returns one worker's share of the budget.
 func (g *governor) workerRate(state *plan.State) throttle.Rate {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	rate := g.budget(state)
+	rate := g.rate(state)
 	if rate.BytesPerSecond > 0 {
 		rate = rate.Part(1 - min(float64(g.scrubbed)/rate.BytesPerSecond, scrubShare))
 	}
@@ -132,12 +154,13 @@ func (g *governor) describe(state *plan.State) (api.Production, api.Throttle) {
 	if state.Stage != plan.Running {
 		return production, api.Throttle{}
 	}
+	budget := throttle.Rate{BytesPerSecond: d.Budget}.CappedAt(float64(state.MaxBytesPerSecond))
 	t := api.Throttle{
-		BytesPerSecond: g.budget(state).BytesPerSecond, UsedBytesPerSecond: float64(g.used),
+		BytesPerSecond: budget.BytesPerSecond, UsedBytesPerSecond: float64(g.used),
 		Reason: string(d.Reason), MaxSlowdownPercent: state.MaxSlowdownPercent,
 	}
 	switch {
-	case g.budget(state).Capped:
+	case budget.Capped:
 		t.Reason = "the operator's cap"
 	case d.AtFloor:
 		t.Reason = fmt.Sprintf("%s, at the lowest budget", d.Reason)

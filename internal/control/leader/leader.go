@@ -80,7 +80,7 @@ func New(ctx context.Context, s *steward.Steward, term *records.Term) (*Leader, 
 		saving: chansync.NewLock(), switching: chansync.NewLock(), revising: chansync.NewLock(), preparing: chansync.NewLock(),
 	}
 	l.court.init(term)
-	l.governor.traffic = noTraffic()
+	l.governor.epoch, l.governor.traffic = time.Now(), noTraffic()
 	return l, errors.Join(l.court.count(ctx), l.marks.load(ctx, term))
 }
 

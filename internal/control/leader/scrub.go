@@ -98,6 +98,9 @@ func (l *Leader) scrubStep(ctx context.Context, now schedule.Situation, n scrubb
 	g := &l.governor
 	for {
 		stepCtx, cancel := context.WithTimeout(ctx, inspectionTimeout)
+		if n.role == now.State.Live {
+			stepCtx = g.scrubPacer.Yielding(stepCtx)
+		}
 		step, err := n.Scrub(stepCtx, n.node, resume, g.scrubPacer.PieceBytes(maxBytes))
 		cancel()
 		if err != nil {

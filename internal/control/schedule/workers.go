@@ -102,6 +102,8 @@ type Demand struct {
 	// Busy says that tasks are running. Workers share the budget, or would.
 	Busy    bool
 	Workers int
+	// Nodes store the live side's rows. A side that does not name its nodes counts as one.
+	Nodes int
 	// Size is that of all the tables, and Interval the time between a worker's reports.
 	Size     side.Size
 	Interval time.Duration
@@ -120,6 +122,11 @@ func (b *Board) Demand() Demand {
 	}
 	if d.Busy = d.Workers > 0 && b.State.Working(); !d.Busy {
 		d.Workers = present
+	}
+	if b.Sides != nil {
+		if live, ok := b.Sides.Side(b.State.Live).(side.Scrubber); ok {
+			d.Nodes = live.ScrubNodes()
+		}
 	}
 	for _, t := range b.progress.Tables {
 		d.Size.Rows += t.Size.Rows

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/throttle/yield"
 )
 
 // copyStepTimeout bounds how long one step of a mend holds up this replica.
@@ -119,7 +120,9 @@ func (n *node) Status(ctx context.Context, request *pb.StatusRequest) (*pb.Statu
 }
 
 func (n *node) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanReply, error) {
-	return fromLeader(ctx, n, request, n.state.Scan)
+	pace := yield.For(ctx)
+	defer pace.Close()
+	return fromLeader(ctx, n, request, func(r *pb.ScanRequest) (*pb.ScanReply, error) { return n.state.Scan(r, pace) })
 }
 
 func (n *node) Split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitReply, error) {
@@ -145,7 +148,9 @@ func (n *node) GetTopology(context.Context, *pb.Empty) (*pb.Topology, error) {
 }
 
 func (n *node) Scrub(ctx context.Context, request *pb.ScrubRequest) (*pb.ScrubReply, error) {
-	return linearized(ctx, n, request, n.state.Scrub)
+	pace := yield.For(ctx)
+	defer pace.Close()
+	return linearized(ctx, n, request, func(r *pb.ScrubRequest) (*pb.ScrubReply, error) { return n.state.Scrub(r, pace) })
 }
 
 func (n *node) Accept(ctx context.Context, span *pb.Span) (*pb.Empty, error) {

@@ -154,7 +154,7 @@ func (w *twins) compare() {
 	if !bytes.Equal(w.paged.contents(), w.plain.contents()) {
 		w.t.Fatal("the snapshots differ")
 	}
-	alike(w, (*Shard).Scrub, &pb.ScrubRequest{Collections: names, MaxBytes: 1 << 30})
+	alike(w, scrubAtOnce, &pb.ScrubRequest{Collections: names, MaxBytes: 1 << 30})
 }
 
 const keySpace = 1500
@@ -181,7 +181,7 @@ func (w *twins) randomStep(random *rand.Rand) {
 		w.run(&pb.Command{Kind: &pb.Command_Tamper{Tamper: &pb.Tamper{Items: items(wire.Get, wire.Put, wire.Delete)}}})
 	case draw < 140:
 		span := &pb.Span{Collection: name, From: keyOf(from), To: keyOf(from + random.IntN(300))}
-		alike(w, (*Shard).Scan, &pb.ScanRequest{Span: span, MaxBytes: 1 << random.IntN(20), KeysOnly: draw%3 == 0, Digests: draw%3 == 1})
+		alike(w, scanAtOnce, &pb.ScanRequest{Span: span, MaxBytes: 1 << random.IntN(20), KeysOnly: draw%3 == 0, Digests: draw%3 == 1})
 		alike(w, (*Shard).Split, &pb.SplitRequest{Span: span, Parts: 3})
 	case draw < 180:
 		alike(w, (*Shard).Lookup, &pb.LookupRequest{Items: items(wire.Get)})
@@ -282,8 +282,8 @@ func TestDamagedPageStopsTheReplica(t *testing.T) {
 			l.trim()
 			must(t, damage(path, content))
 			l = l.crashed(t)
-			_, scanned := l.Scan(&pb.ScanRequest{Span: &pb.Span{Collection: "c"}, MaxBytes: 1 << 20})
-			_, scrubbed := l.Scrub(&pb.ScrubRequest{Collections: names, MaxBytes: 1 << 20})
+			_, scanned := l.Scan(&pb.ScanRequest{Span: &pb.Span{Collection: "c"}, MaxBytes: 1 << 20}, nil)
+			_, scrubbed := l.Scrub(&pb.ScrubRequest{Collections: names, MaxBytes: 1 << 20}, nil)
 			_, kept := l.Upkeep()
 			for _, err := range []error{scanned, scrubbed, kept} {
 				if err == nil || !strings.Contains(err.Error(), filepath.Base(path)) {
@@ -304,3 +304,6 @@ func TestLoadsAreCopiedIfTheLogCannotBeLinked(t *testing.T) {
 		t.Error("a file was linked")
 	}
 }
+
+func scanAtOnce(s *Shard, r *pb.ScanRequest) (*pb.ScanReply, error)    { return s.Scan(r, nil) }
+func scrubAtOnce(s *Shard, r *pb.ScrubRequest) (*pb.ScrubReply, error) { return s.Scrub(r, nil) }

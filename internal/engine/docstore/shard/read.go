@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/throttle/yield"
 )
 
 const (
@@ -25,7 +26,7 @@ func ownKey(collection string, storedKey []byte) []byte {
 }
 
 // Scan returns the first documents of a span, past the fence.
-func (s *Shard) Scan(request *pb.ScanRequest) (*pb.ScanReply, error) {
+func (s *Shard) Scan(request *pb.ScanRequest, pace *yield.Reader) (*pb.ScanReply, error) {
 	return read(s, func(v view) (*pb.ScanReply, error) {
 		name, limit := request.Span.GetCollection(), int(min(max(request.MaxBytes, 1), maxReplyBytes))
 		var entries record.Pack
@@ -37,6 +38,7 @@ func (s *Shard) Scan(request *pb.ScanRequest) (*pb.ScanReply, error) {
 			if !request.KeysOnly {
 				value = f.document
 			}
+			pace.Read(len(key) + len(value))
 			if entries == nil {
 				entries = make(record.Pack, 0, min(limit, firstReplyBytes))
 			}

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/throttle/yield"
 )
 
 // Past this many damaged keys in one step, the whole collection is reported.
@@ -29,7 +30,7 @@ type scrubPlace struct {
 // Scrub checks some more of this replica's documents. A changed document fails
 // its own checksum, and is reported by key. A removed one is missing from the
 // collection's sum, and the whole collection is reported.
-func (s *Shard) Scrub(request *pb.ScrubRequest) (*pb.ScrubReply, error) {
+func (s *Shard) Scrub(request *pb.ScrubRequest, pace *yield.Reader) (*pb.ScrubReply, error) {
 	var place scrubPlace
 	if len(request.Resume) > 0 {
 		if err := json.Unmarshal(request.Resume, &place); err != nil || place.Version != formatVersion {
@@ -44,7 +45,7 @@ func (s *Shard) Scrub(request *pb.ScrubRequest) (*pb.ScrubReply, error) {
 			} else if name > place.Collection {
 				place = scrubPlace{Version: formatVersion, Collection: name}
 			}
-			done, err := s.scrubCollection(&place, limit, reply)
+			done, err := s.scrubCollection(&place, limit, reply, pace)
 			if err != nil {
 				return nil, err
 			}
@@ -57,7 +58,7 @@ func (s *Shard) Scrub(request *pb.ScrubRequest) (*pb.ScrubReply, error) {
 	})
 }
 
-func (s *Shard) scrubCollection(place *scrubPlace, limit int64, reply *pb.ScrubReply) (done bool, err error) {
+func (s *Shard) scrubCollection(place *scrubPlace, limit int64, reply *pb.ScrubReply, pace *yield.Reader) (done bool, err error) {
 	name := place.Collection
 	snapshot := s.held.take(place.Snapshot)
 	if snapshot == nil {
@@ -69,6 +70,7 @@ func (s *Shard) scrubCollection(place *scrubPlace, limit int64, reply *pb.ScrubR
 		if reply.Bytes >= limit {
 			return false
 		}
+		pace.Read(len(key) + len(f.document))
 		sum, sound := f.check(key)
 		place.Sum, reply.Bytes = place.Sum+sum, reply.Bytes+int64(len(key)+checksumBytes+len(f.document))
 		if !sound && len(damaged) <= maxDamagedKeys {

@@ -91,7 +91,7 @@ func (r *replica) contents() []byte {
 // scrub makes a pass, a document at a time, and calls between after each step.
 func (r *replica) scrub(between func()) (damaged []string) {
 	for request := (&pb.ScrubRequest{Collections: []string{"c"}, MaxBytes: 1}); ; between() {
-		reply, err := r.Scrub(request)
+		reply, err := r.Scrub(request, nil)
 		must(r.t, err)
 		for _, span := range reply.Damaged {
 			damaged = append(damaged, "["+string(span.From)+"]")
@@ -247,7 +247,7 @@ func FuzzCommand(f *testing.F) {
 			_, _ = r.Read(command)
 		}
 		r.apply(append([]byte{formatVersion}, data...))
-		if reply, err := r.Scrub(&pb.ScrubRequest{Collections: []string{"c"}, MaxBytes: 1 << 30}); err != nil || reply.Damaged != nil {
+		if reply, err := r.Scrub(&pb.ScrubRequest{Collections: []string{"c"}, MaxBytes: 1 << 30}, nil); err != nil || reply.Damaged != nil {
 			t.Fatalf("the scrub gave %v, %v", reply, err)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/throttle/yield"
 )
 
 // maxReplyBytes is where a reply stops, to be continued by another call.
@@ -97,6 +98,8 @@ func (n *node) scan(ctx context.Context, request *rowpb.ScanRequest) (_ *rowpb.S
 	const smallBytes = 32 << 10
 	reply, budget := &rowpb.ScanReply{Index: at.index}, int(min(request.MaxBytes, maxReplyBytes))
 	var entries record.Pack
+	pace := yield.For(ctx)
+	defer pace.Close()
 	for iter.First(); iter.Valid(); iter.NextPrefix() {
 		key, row := iter.Key()[prefixBytes:], omitted
 		if reply.Count > 0 && len(entries) >= budget {
@@ -111,6 +114,7 @@ func (n *node) scan(ctx context.Context, request *rowpb.ScanRequest) (_ *rowpb.S
 		}
 		entries = entries.Append(key).Append(row)
 		reply.Count++
+		pace.Read(len(key) + len(row))
 	}
 	reply.Entries = entries
 	return reply, nil

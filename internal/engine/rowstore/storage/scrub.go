@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/throttle/yield"
 )
 
 // Damaged rows within this many rows and bytes of each other are one damage.
@@ -30,7 +31,7 @@ type inspection struct {
 
 // inspect walks a span's rows and sums side by side, which finds changed,
 // removed and added rows alike. It compares at least one key.
-func inspect(view *pebble.Iterator, span *rowpb.Span, budget int64) (found inspection, err error) {
+func inspect(view *pebble.Iterator, span *rowpb.Span, budget int64, pace *yield.Reader) (found inspection, err error) {
 	rows, err := view.Clone(pebble.CloneOptions{IterOptions: rowSpace.within(span)})
 	if err != nil {
 		return found, err
@@ -61,6 +62,7 @@ func inspect(view *pebble.Iterator, span *rowpb.Span, budget int64) (found inspe
 		found.bytes += int64(len(key))
 		if order <= 0 {
 			found.bytes += int64(len(rows.Value()))
+			pace.Read(len(key) + len(rows.Value()))
 			rows.Next()
 		}
 		if order >= 0 {
@@ -93,7 +95,7 @@ func firstOf(rows, sums *pebble.Iterator) (order int, key []byte) {
 }
 
 func checkSound(view *pebble.Iterator, span *rowpb.Span) error {
-	found, err := inspect(view, span, math.MaxInt64)
+	found, err := inspect(view, span, math.MaxInt64, nil)
 	if err == nil && len(found.damaged) > 0 {
 		return wire.ErrDamaged
 	}
@@ -121,7 +123,8 @@ func (n *node) scrub(ctx context.Context, request *rowpb.ScrubRequest) (_ *rowpb
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, view.Close()) }()
-	reply := new(rowpb.ScrubReply)
+	reply, pace := new(rowpb.ScrubReply), yield.For(ctx)
+	defer pace.Close()
 	for _, table := range slices.Sorted(slices.Values(request.Tables)) {
 		span := &rowpb.Span{Table: table}
 		if table < place.Table() {
@@ -129,7 +132,7 @@ func (n *node) scrub(ctx context.Context, request *rowpb.ScrubRequest) (_ *rowpb
 		} else if table == place.Table() {
 			span.From = place.Key()
 		}
-		found, err := inspect(view, span, int64(request.MaxBytes)-reply.Bytes)
+		found, err := inspect(view, span, int64(request.MaxBytes)-reply.Bytes, pace)
 		if err != nil {
 			return nil, err
 		}
