@@ -34,7 +34,9 @@ The rights to read and write go in the same statement. Closing 900 tables took 1
 | `timeoutMS` in the URL applied to every command | A long `collMod` or `shardCollection` never ended | Ignored |
 | The manual's script to lift the fence failed in mongosh 2.12: `db.getRoles()` is no array | It left the fence's roles, and dropped their record | Corrected. A test types both scripts into mongosh, where that is installed |
 | `finish` left a collection with one document | Operators should find only their own | Dropped; see below |
-| Nothing told of sessions that the fence ends in other databases | | `check` warns |
+| The fence ended a user's sessions in every database | Cursors and transactions that have nothing to do with the migration were killed | `check` refuses a user who works in another database; see below |
+| A collection's shard key is read with `$listClusterCatalog`, whose output MongoDB does not promise to keep | A changed output would have passed for "not sharded" | Anything but a clear answer is refused |
+| A session's id is set through bytes that the driver hands out | A driver that copied them would have had our own writes taken for foreign ones | Each transaction reads the id back, and fails by name; see below |
 
 The last document refused a late `Prepare`, which would lock the application out of its live database. Rows refuse it too, but a
 caller that had checked for rows and then paused would miss them. So `Prepare` makes the collection, notes its UUID, checks, and
@@ -42,6 +44,12 @@ inserts its state under that UUID; a finish in between has dropped the collectio
 so that a late compare-and-set cannot match a later state. If every migrated collection is empty, nothing else could refuse, and
 the document stays. The conformance suite is unchanged. One case is given up: the list of earlier migrations goes with the
 collection, so a `Prepare` that sleeps through an abort, another migration and its finish is refused only if its own tables hold rows.
+
+No kill command takes a database, and an idle transaction does not show which ones it has touched. Killing only listed sessions is no proof, since a listing can miss one.
+An exclusive lock on each collection would be one, but took 15 s for 900 on two shards. So the application needs a user for the migrated database alone.
+
+The driver has no supported way to name a session. The others that we found were its package `x/mongo/driver/session`, which it marks as not to be used, and a second
+MongoDB user for the gateway, which would hide foreign writes made with Tidemark's own. So the id is still overwritten, under that check.
 
 ## Doubts that came to nothing
 
@@ -62,6 +70,3 @@ collection, so a `Prepare` that sleeps through an abort, another migration and i
 - **An owner who both disables the trigger and grants itself rights** can write. Only an event trigger could stop that, and it needs a superuser.
 - **`synchronized_standby_slots` cleared while the log is open.** The flag is corrected only at the next opening. A promotion before
   that can hide undone commits from replay; only the repeated sweep would find them. Positions would have to carry the timeline.
-- **Sessions are killed in every MongoDB database.** No kill command takes a database, and a listing can miss a transaction.
-- **Session ids are set through the driver's own bytes.** It has no setting for them. If a later driver copies the bytes, the tests of the log fail.
-- **A collection's shard key is read with `$listClusterCatalog`,** whose output MongoDB does not promise to keep. Reading `config.collections` would need another privilege. A test pins the output.

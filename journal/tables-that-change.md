@@ -25,6 +25,16 @@ the first copy, the old job's loads to it are refused and dropped, and the new j
 
 The source is never wiped. While the target is live, the same commands sweep the source and mend it key by key.
 
+## Three changes that were decided later
+
+- **A new enum value** used to copy the table again, and to halt it after a cutover, though no row had changed. A description now also lists the revisions that the table had
+  before its latest values, so stored revisions keep their meaning. Doing nothing more would be wrong: a value that is added, used and renamed between two looks at the catalog
+  passes for one that was added. So the table gets a repairing sweep, which only reads, and leaves the target whole meanwhile.
+- **A column with a default** still copies the table again, unasked. The application will query that field, so every document has to be written in any case, and a copy also covers
+  defaults such as `random()`. One update of all documents could not be refused when it came late.
+- **A dropped table** halts, and keeps its documents, since the drop may be a mistake. The `recopy` that leaves it out now wipes them. Before, the application would have met them after
+  the cutover, and a new table of that name could not join. The table is halted first, because only a copy ends a halt: a wipe that is then overtaken cannot leave a proven table empty.
+
 ## What was given up
 
 A shard that went back in time could sometimes be rewound instead of copied, if its copy had closed and the log
