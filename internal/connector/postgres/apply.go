@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/zeebo/xxh3"
@@ -35,13 +34,12 @@ func (s *Side) SetCursors(ctx context.Context, _ int, cursors side.Cursors) erro
 	return s.state.SetCursors(ctx, cursors)
 }
 
-// Apply implements side.Receiver. It deletes every key of the batch and then
-// inserts the rows, so values may change hands, and identity columns and
-// partitions need no case of their own.
+// Apply implements side.Receiver. Unless a table's rows can be replaced in place,
+// it deletes every key of the batch and then inserts the rows.
 func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 	for {
 		err := s.applyUnderKnownRules(ctx, batch)
-		if code := state.Code(err); code == state.RulesChanged || strings.HasPrefix(code, "42") || errors.Is(err, catalog.ErrChanged) {
+		if !state.Transient(err) || errors.Is(err, catalog.ErrChanged) {
 			s.replayed.Clear() // a table at the other end of a foreign key may have changed, too
 		}
 		if state.Code(err) != state.RulesChanged {
@@ -162,7 +160,7 @@ func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps 
 	return movements, nil
 }
 
-// plan orders a batch's work. A table with every version is written in rounds, each with no key twice.
+// plan orders a batch's work, table by table.
 func (s *Side) plan(ctx context.Context, changes []side.Change) (steps []step, err error) {
 	var tables []*record.Table
 	byTable := map[*record.Table][]side.Change{}
@@ -180,20 +178,33 @@ func (s *Side) plan(ctx context.Context, changes []side.Change) (steps []step, e
 		if err != nil {
 			return nil, err
 		}
-		for rest := byTable[t]; len(rest) > 0; {
-			round := rest[:roundLength(t, rest)]
-			steps = append(steps, step{table: table, changes: rest})
-			if len(rest) < len(byTable[t]) { // the first round has deleted every key
-				steps[len(steps)-1].changes = round
-			}
-			puts := slices.DeleteFunc(slices.Clone(round), func(c side.Change) bool { return c.Kind != side.Put })
-			if len(puts) > 0 {
-				steps = append(steps, step{table: table, changes: puts, inserts: true})
-			}
-			rest = rest[len(round):]
-		}
+		steps = table.appendSteps(steps, byTable[t])
 	}
 	return steps, nil
+}
+
+// appendSteps writes a table with every version in rounds, each with no key twice.
+func (t *replayed) appendSteps(steps []step, changes []side.Change) []step {
+	for rest := changes; len(rest) > 0; {
+		round := rest[:roundLength(t.Table, rest)]
+		deletes := round
+		if t.upsert != "" {
+			deletes = ofKind(side.Delete, round)
+		} else if len(rest) == len(changes) {
+			deletes = changes
+		}
+		for _, s := range []step{{table: t, changes: deletes}, {table: t, changes: ofKind(side.Put, round), inserts: true}} {
+			if len(s.changes) > 0 {
+				steps = append(steps, s)
+			}
+		}
+		rest = rest[len(round):]
+	}
+	return steps
+}
+
+func ofKind(kind side.ChangeKind, changes []side.Change) []side.Change {
+	return slices.DeleteFunc(slices.Clone(changes), func(c side.Change) bool { return c.Kind != kind })
 }
 
 func roundLength(t *record.Table, changes []side.Change) int {

@@ -89,3 +89,19 @@ func TestStalledBatchHoldsUpNeitherItsLaneNorTheSeal(t *testing.T) {
 	}
 	f.want("SELECT bal FROM acct WHERE id = 1", "7")
 }
+
+func TestRowsAreReplacedInPlaceWhereNothingStandsInTheWay(t *testing.T) {
+	f := parallel(t, acct+pay+`CREATE TABLE price (id numeric PRIMARY KEY); INSERT INTO price VALUES (1.0);
+		CREATE TABLE bare (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY); INSERT INTO bare DEFAULT VALUES`)
+	f.cutOver()
+	f.ok(f.apply(f.put("acct", 1, 5), f.remove("acct", 2), f.put("acct", 0, 6), f.put("pay", 0, "new"), f.put("price", "1.00"), f.put("bare", 1)))
+	f.want("SELECT string_agg(acct::text, '' ORDER BY id) FROM acct WHERE id < 3", "(0,6,)(1,5,)")
+	f.want("SELECT concat(pay, price, bare) FROM pay, price, bare", "(0,new,)(1.00)(1)")
+	f.want("SELECT xmax <> '0' FROM acct WHERE id = 1", "true") // an upsert locks the row that it replaces
+
+	f.admin("CREATE RULE frozen AS ON UPDATE TO acct DO INSTEAD NOTHING")
+	if f.apply(f.put("acct", 1, 7)) != nil { // a lane tries again
+		f.ok(f.apply(f.put("acct", 1, 7)))
+	}
+	f.want("SELECT bal FROM acct WHERE id = 1", "7")
+}

@@ -16,6 +16,8 @@ type replayed struct {
 	version  int64
 	links    []*link
 	counters []rules.Counter
+	// upsert, if set, ends an INSERT so that it replaces a row in place, with no DELETE before it.
+	upsert string
 }
 
 // replayedAs returns what is known of a table, and reads it if nothing is.
@@ -36,8 +38,34 @@ func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, erro
 		return nil, err
 	}
 	table := &replayed{Relation: r, version: version, links: linksOf(r, set.ForeignKeys), counters: set.Counters}
+	if !set.Rewrites { // the server refuses ON CONFLICT beside them, even where they do not run
+		table.upsert = table.onConflict()
+	}
 	s.replayed.Store(t, table)
 	return table, nil
+}
+
+// onConflict returns nothing for a table whose old rows must go first: so that
+// values can change hands, an identity be set, or a foreign key's old values be seen.
+func (t *replayed) onConflict() string {
+	if catalog.Collides(t.Table) || t.Table.EveryVersion || slices.ContainsFunc(t.links, func(l *link) bool { return !l.parent }) {
+		return ""
+	}
+	var key, assignments []string
+	for i, column := range t.Columns {
+		if slices.Contains(t.Table.Key, i) {
+			key = append(key, column.SQL)
+		} else if column.AlwaysIdentity || t.linked(i) {
+			return ""
+		}
+		if !column.AlwaysIdentity && !t.Table.Columns[i].Generated {
+			assignments = append(assignments, column.SQL+" = excluded."+column.SQL)
+		}
+	}
+	if len(assignments) == 0 {
+		return ""
+	}
+	return " ON CONFLICT (" + list(key) + ") DO UPDATE SET " + list(assignments)
 }
 
 // linked reports whether a column is part of a foreign key, at either end.

@@ -42,6 +42,7 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 		return []query{q}, nil
 	}
 	insert, err := insertRows(r, changes)
+	insert.sql += s.table.upsert
 	alters := func(column int) bool { return r.Columns[column].Alters && !r.Table.Columns[column].Generated }
 	if columns, _ := writable(r); len(s.table.links) > 0 || slices.ContainsFunc(columns, alters) {
 		compare := compareStored(project(r, alters), changes)

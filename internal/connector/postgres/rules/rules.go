@@ -18,11 +18,16 @@ type Set struct {
 	// ForeignKeys has those that lead to the table as well as those that lead from it.
 	ForeignKeys []*ForeignKey
 	Counters    []Counter
+	// Rewrites says that the table has rules made by CREATE RULE.
+	Rewrites bool
 }
 
 // Load reads a table's rules.
 func Load(ctx context.Context, pool *pgxpool.Pool, r *catalog.Relation) (set Set, err error) {
 	if set.ForeignKeys, err = ForeignKeys(ctx, pool, []uint32{r.OID}); err != nil {
+		return set, err
+	}
+	if err = pool.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = $1)", r.OID).Scan(&set.Rewrites); err != nil {
 		return set, err
 	}
 	set.Counters, _, err = Counters(ctx, pool, map[uint32]*catalog.Relation{r.OID: r})
