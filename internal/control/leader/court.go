@@ -46,9 +46,10 @@ type court struct {
 	admitting chansync.Lock
 
 	// Only the round touches these.
-	lastQuestion           uint64
-	nextBatch, nextRetrial string
-	retried, counted       time.Time
+	lastQuestion      uint64
+	nextBatch, lapEnd string
+	nextRetrial       string
+	retried, counted  time.Time
 	// uncounted is the most that the drift can have grown since it was counted.
 	uncounted     int64
 	queuedIsKnown bool
@@ -120,19 +121,9 @@ func (l *Leader) holdCourt(ctx context.Context, now schedule.Situation) error {
 	if full, err := l.haltIfFull(ctx, now); full || err != nil {
 		return cmp.Or(err, retry.Sleep(ctx, tickInterval))
 	}
-	from := c.nextBatch
-	batches, err := c.term.Suspects(ctx, from, roundBatches+1)
+	batches, err := c.nextBatches(ctx)
 	if err != nil {
 		return err
-	}
-	if c.nextBatch = ""; len(batches) > roundBatches {
-		batches, c.nextBatch = batches[:roundBatches], batches[roundBatches-1].Name
-	}
-	if from == "" {
-		c.setWaiting(batches)
-	}
-	if from == "" && c.nextBatch == "" {
-		c.queued.Store(suspectsIn(batches))
 	}
 	suspects, err := c.retrial(ctx)
 	if err != nil {
@@ -151,6 +142,32 @@ func (l *Leader) holdCourt(ctx context.Context, now schedule.Situation) error {
 	case <-ctx.Done():
 	}
 	return nil
+}
+
+// nextBatches returns a round's batches. A lap takes in those that were stored
+// when it began, so later ones never keep it from coming back to the first.
+func (c *court) nextBatches(ctx context.Context) ([]records.Batch, error) {
+	first := c.nextBatch == ""
+	if first {
+		c.lapEnd = c.term.NextBatchName()
+	}
+	batches, err := c.term.Suspects(ctx, c.nextBatch, roundBatches+1)
+	if err != nil {
+		return nil, err
+	}
+	if c.nextBatch = ""; first {
+		c.setWaiting(batches)
+	}
+	if len(batches) <= roundBatches {
+		if first {
+			c.queued.Store(suspectsIn(batches))
+		}
+		return batches, nil
+	}
+	if batches[roundBatches].Name < c.lapEnd {
+		c.nextBatch = batches[roundBatches-1].Name
+	}
+	return batches[:roundBatches], nil
 }
 
 // retrial returns the known drift that is due to be looked at again.
@@ -180,7 +197,7 @@ func (c *court) record(ctx context.Context, batches []records.Batch, verdicts ma
 	if err := c.term.Record(ctx, slices.Collect(maps.Values(verdicts))); err != nil {
 		return err
 	}
-	// The round that reaches the last batch always counts.
+	// The last round of a lap always counts.
 	if c.nextBatch == "" || time.Since(c.counted) >= c.respite() {
 		if err := c.count(ctx); err != nil {
 			return err

@@ -129,3 +129,30 @@ func TestRepeatedFullVerifyKeepsOneSweep(t *testing.T) {
 		}
 	}
 }
+
+// A sweep that goes on accusing must not keep the court from a batch that it has passed over.
+func TestAnOldSuspectIsHeardAgainWhileNewOnesKeepComing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDocket(t)
+		d.admits(d.Table.Name, 1, false)
+		cleared := d.term.Cleared()
+		keepComing := func() {
+			for range roundBatches + 1 {
+				d.admits("gone", 1, false)
+			}
+			d.round()
+		}
+		keepComing()
+		// The first suspect can now have its verdict.
+		first, err := d.term.Suspects(t.Context(), "", 1)
+		d.Must(err)
+		first[0].Suspects[0].Table = "gone"
+		d.Must(d.term.Rewrite(t.Context(), first[0]))
+		for range 3 {
+			keepComing()
+		}
+		if done, err := cleared(t.Context()); !done {
+			t.Errorf("the first suspect still waits (%v)", err)
+		}
+	})
+}

@@ -15,6 +15,8 @@ const mismatchesPerPage = 16384
 
 // Repair implements api.Repair.
 func (l *Leader) Repair(ctx context.Context, request api.RepairRequest) (api.RepairReport, error) {
+	// The repeated sweep would accuse the same keys again, and take the repair's turns.
+	defer l.board.Hush()()
 	now, err := l.bringProofUpToDate(ctx)
 	if err == nil && !request.AcceptDamage && l.court.drift.Load() > 0 {
 		err = l.refuseToSpread(ctx, now)

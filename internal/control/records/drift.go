@@ -33,14 +33,15 @@ type Batch struct {
 	Suspects []plan.Suspect
 }
 
-func (t *Term) nextBatchName() string {
+// NextBatchName returns a name after that of every batch stored so far.
+func (t *Term) NextBatchName() string {
 	return fmt.Sprintf("%s%016x%08x", suspectPrefix, t.Number, t.batches.Add(1))
 }
 
 // Accuse stores suspects.
 func (t *Term) Accuse(ctx context.Context, suspects []plan.Suspect) error {
 	for some := range slices.Chunk(suspects, batchSuspects) {
-		if err := t.Rewrite(ctx, Batch{Name: t.nextBatchName(), Suspects: some}); err != nil {
+		if err := t.Rewrite(ctx, Batch{Name: t.NextBatchName(), Suspects: some}); err != nil {
 			return err
 		}
 	}
@@ -72,7 +73,7 @@ func (t *Term) Suspects(ctx context.Context, after string, limit int) ([]Batch, 
 
 // Cleared returns a test of whether every suspect stored so far has had its verdict.
 func (t *Term) Cleared() func(context.Context) (bool, error) {
-	mark := t.nextBatchName()
+	mark := t.NextBatchName()
 	return func(ctx context.Context) (bool, error) {
 		first, err := t.store.List(ctx, suspectPrefix, "", 1)
 		return err == nil && (len(first) == 0 || first[0].Key > mark), err
