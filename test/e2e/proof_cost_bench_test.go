@@ -133,3 +133,35 @@ func BenchmarkHalt(b *testing.B) {
 	r.Must("verify")
 	r.reportMemory(b, "peak")
 }
+
+// BenchmarkPeriod sets the period of the search for silent damage, as check
+// foretells it and status reports it, beside the time to find a lost key.
+func BenchmarkPeriod(b *testing.B) {
+	for _, p := range pairs {
+		b.Run(p.name, func(b *testing.B) {
+			r := p.start(b, "")
+			r.Ready()
+			r.keepHot()
+			began := time.Now()
+			if p.name == "built-in" {
+				r.tamper(side.Target, 2, nil, "--silent")
+			} else {
+				r.lose(2, 2)
+			}
+			await := func(done func(api.Status) bool) (status api.Status) {
+				for status = r.Status(); !done(status); status = r.Status() {
+					if time.Sleep(time.Second); time.Since(began) > 20*time.Minute {
+						b.Fatalf("after 20 minutes, the scrub is %+v", status.Scrub)
+					}
+				}
+				return status
+			}
+			await(func(s api.Status) bool { return s.Drift > 0 })
+			b.ReportMetric(time.Since(began).Seconds(), "found-s")
+			// The first period starts with the sweep after the copy, which is not paced.
+			first := await(func(s api.Status) bool { return s.Scrub[0].PeriodSeconds > 0 }).Scrub[0].PeriodSeconds
+			b.ReportMetric(await(func(s api.Status) bool { return s.Scrub[0].PeriodSeconds != first }).Scrub[0].PeriodSeconds, "status-s")
+			b.ReportMetric(r.checked.ScrubSeconds, "check-s")
+		})
+	}
+}

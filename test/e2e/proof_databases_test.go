@@ -8,8 +8,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/api"
-	"github.com/tidemark/tidemark/internal/plan"
-	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/testbed/mongotest"
@@ -40,25 +38,33 @@ func startDatabases(t testing.TB, more string, flags ...string) (*proofRig, *pgt
 			must(accounts.ReplaceOne(t.Context(), filter, bson.M{"balance": int64(*balance)}, options.Replace().SetUpsert(true)))(t)
 		}
 	}
-	r.Start(fmt.Sprintf("name: proof\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s]}\n%s",
+	r.start(fmt.Sprintf("name: proof\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s]}\n%s",
 		r.sourceURL, pgtest.App, target.MigratorURL, mongotest.AppUser, more))
 	return r, pg
 }
 
 func TestTheRepeatedSweepFindsWhatNoLogShows(t *testing.T) {
-	r, _ := startDatabases(t, "")
-	switchOver(t, r.Cluster, "cutover")
-	r.keepHot()
-	table := openSides(t, r.Cluster).Table("accounts")
-	loseFromStandby(t, r.Cluster, table.Name, []record.Key{table.AppendKey(nil, record.IntValue(2))})
-	r.Must("verify")
-	r.awaitDrift(mismatches{"[2]": plan.Missing})
-	clitest.Eventually(t, "the sweep's period", func() bool {
-		scrub := r.Status().Scrub[0]
-		return scrub.Method == api.RepeatedSweep && scrub.PeriodSeconds > 0
-	})
-	r.Must("repair")
-	switchOver(t, r.Cluster, "rollback")
+	t.Parallel()
+	for _, live := range []side.Role{side.Source, side.Target} {
+		t.Run(string(live), func(t *testing.T) {
+			r, _ := startDatabases(t, "")
+			verb := "cutover"
+			if r.Ready(); live == side.Target {
+				switchOver(t, r.Cluster, verb)
+				verb = "rollback"
+			}
+			r.keepHot()
+			lost := r.lose(2, 2)
+			r.Must("verify")
+			r.awaitDrift(lost)
+			clitest.Eventually(t, "the sweep's period", func() bool {
+				scrub := r.Status().Scrub[0]
+				return scrub.Method == api.RepeatedSweep && scrub.PeriodSeconds > 0
+			})
+			r.Must("repair")
+			switchOver(t, r.Cluster, verb)
+		})
+	}
 }
 
 func TestPostgresIsProbedAndItsLogIsCapped(t *testing.T) {

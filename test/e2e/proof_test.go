@@ -36,8 +36,10 @@ type proofRig struct {
 	t testing.TB
 	// sourceURL is the source of either pair.
 	sourceURL string
-	app       *client.Client
-	control   api.Caller
+	// checked is what check said of the migration.
+	checked api.CheckReport
+	app     *client.Client
+	control api.Caller
 	// write sets an account on a side past the fence, or deletes it if balance is nil.
 	write func(role side.Role, id int, balance *int)
 }
@@ -101,8 +103,14 @@ func startBuiltIn(t testing.TB, more string, flags ...string) *proofRig {
 		r.do(ops...)
 	}
 	r.sourceURL = r.Source
-	r.Start(fmt.Sprintf("name: proof\nsource: {url: %q}\ntarget: {url: %q}\n%s", r.Source, r.Target, more))
+	r.start(fmt.Sprintf("name: proof\nsource: {url: %q}\ntarget: {url: %q}\n%s", r.Source, r.Target, more))
 	return r
+}
+
+func (r *proofRig) start(file string) {
+	r.t.Helper()
+	r.JSON(&r.checked, "check", "-f", r.File(file))
+	r.Start(file)
 }
 
 func (r *proofRig) tamper(role side.Role, id int, balance *int, more ...string) {
