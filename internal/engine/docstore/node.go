@@ -30,8 +30,10 @@ import (
 const (
 	upkeepInterval = 20 * time.Millisecond
 	// A command that comes after the loads in the log waits for at most so many bytes.
-	loadBytesInLog  = 4 << 20
-	maxWaitingLoads = 128
+	loadBytesInLog = 5 << 20
+	// Loads past maxWaitingBytes are turned away. Each counts for leastLoadBytes or more.
+	maxWaitingBytes = 128 << 20
+	leastLoadBytes  = 32 << 10
 	// Loads add little to the memtables, so those are flushed once a restart would apply this much log again.
 	maxUnflushedLogBytes = 256 << 20
 )
@@ -60,7 +62,7 @@ type node struct {
 	epoch uint64
 
 	loads        *semaphore.Weighted // holds the bytes of the loads in the log
-	waitingLoads atomic.Int32
+	waitingBytes atomic.Int64
 	busy         atomic.Bool
 	durable      atomic.Uint64
 }

@@ -22,10 +22,10 @@ func TestTamperingIsRefusedUnlessAllowed(t *testing.T) {
 
 func TestLoadsPastTheQueueAreTurnedAway(t *testing.T) {
 	n := new(node)
-	n.waitingLoads.Store(maxWaitingLoads)
+	n.waitingBytes.Store(maxWaitingBytes)
 	_, err := n.Write(t.Context(), &pb.Command{Kind: &pb.Command_Load{Load: new(pb.Load)}})
-	if !errors.Is(wire.FromStatus(err), side.ErrUnavailable) || n.waitingLoads.Load() != maxWaitingLoads {
-		t.Errorf("one load too many gave %v, and left %d waiting", err, n.waitingLoads.Load())
+	if !errors.Is(wire.FromStatus(err), side.ErrUnavailable) || n.waitingBytes.Load() != maxWaitingBytes {
+		t.Errorf("one load too many gave %v, and left %d bytes waiting", err, n.waitingBytes.Load())
 	}
 }
 

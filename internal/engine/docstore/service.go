@@ -25,7 +25,7 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 		return nil, wire.ToStatus(errNoTampering)
 	}
 	if load := command.GetLoad(); load != nil {
-		bytes := int64(min(len(load.Items), loadBytesInLog))
+		bytes := int64(min(max(len(load.Items), leastLoadBytes), loadBytesInLog))
 		if err := n.admitLoad(ctx, bytes); err != nil {
 			return nil, wire.ToStatus(err)
 		}
@@ -72,9 +72,9 @@ func (n *node) marked(result *pb.Result) *pb.Result {
 
 // admitLoad holds a load outside the log, where it is in nobody's way.
 func (n *node) admitLoad(ctx context.Context, bytes int64) error {
-	defer n.waitingLoads.Add(-1)
-	if n.waitingLoads.Add(1) > maxWaitingLoads {
-		return fmt.Errorf("%w: %d loads are waiting", side.ErrUnavailable, maxWaitingLoads)
+	defer n.waitingBytes.Add(-bytes)
+	if n.waitingBytes.Add(bytes) > maxWaitingBytes {
+		return fmt.Errorf("%w: %d MiB of loads are waiting", side.ErrUnavailable, maxWaitingBytes>>20)
 	}
 	if err := n.loads.Acquire(ctx, bytes); err != nil {
 		return err

@@ -4,67 +4,11 @@ import (
 	"context"
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
 	"github.com/tidemark/tidemark/internal/retry"
 )
 
-const (
-	// syncBytes bounds what one sync covers, so that a long queue commits in steps.
-	syncBytes  = 16 << 20
-	applyBytes = 8 << 20
-)
-
-// write makes everything that has queued up durable with one sync, and only
-// then lets raft answer for it.
-func (s *session) write(ctx context.Context, saved disk.Vote) error {
-	for {
-		var batch writeBatch
-		select {
-		case m := <-s.writes:
-			batch.add(m)
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		for len(s.writes) > 0 && batch.bytes < syncBytes {
-			batch.add(<-s.writes)
-		}
-		if batch.term != saved.Term || batch.vote != saved.For {
-			saved.Term, saved.For = batch.term, batch.vote
-			if err := disk.SaveVote(s.path(voteFile), saved); err != nil {
-				return fmt.Errorf("save the vote: %w", err)
-			}
-		}
-		if err := s.store.Append(batch.entries); err != nil {
-			return fmt.Errorf("append: %w", err)
-		}
-		select {
-		case s.written <- batch.responses:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-}
-
-type writeBatch struct {
-	term, vote uint64
-	entries    []Entry
-	bytes      int
-	responses  []*raftpb.Message
-}
-
-func (b *writeBatch) add(m *raftpb.Message) {
-	b.term, b.vote = m.GetTerm(), m.GetVote()
-	b.responses = append(b.responses, m.GetResponses()...)
-	for _, e := range m.GetEntries() {
-		for len(b.entries) > 0 && b.entries[len(b.entries)-1].Index >= e.GetIndex() {
-			b.entries = b.entries[:len(b.entries)-1] // a new leader has replaced it
-		}
-		b.entries = append(b.entries, fromRaft(e))
-		b.bytes += len(e.GetData())
-	}
-}
+const applyBytes = 8 << 20
 
 // apply makes all of a session's calls to the machine.
 func (s *session) apply(ctx context.Context) error {

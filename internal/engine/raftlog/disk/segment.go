@@ -118,7 +118,7 @@ func scanSealed(file io.ReaderAt, size int64) (*segment, error) {
 }
 
 // scanTail indexes the last file up to its first bad record, which must be
-// part of the last write.
+// part of the writes since the last sync.
 func scanTail(content []byte) (s *segment, err error) {
 	s = new(segment)
 	if s.salt, s.base, err = decodeHeader(content[:min(headerBytes, len(content))]); err != nil {

@@ -30,12 +30,15 @@ type Store struct {
 	out     *bufio.Writer
 
 	removing sync.Mutex // held while files are removed from the front
+	staging  sync.Mutex // held while the tail is written or cut back
 
 	mu          sync.RWMutex
 	segments    []*segment // never empty
 	recent      []Entry    // the cache: a suffix of the log
 	recentBytes int
 	closed      bool
+	staged      []stagedEntry
+	failure     error // of a write or a sync
 }
 
 // Open opens the log in dir, or starts one there that follows base.

@@ -14,7 +14,7 @@ import (
 const cachedEntryBytes = 64
 
 // Append makes consecutive entries durable. They replace the entries from
-// their first index on. After an error the store takes no more.
+// their first index on. Nothing may be staged. After an error the store takes no more.
 func (s *Store) Append(entries []Entry) error {
 	if len(entries) == 0 {
 		return nil
@@ -27,72 +27,125 @@ func (s *Store) Append(entries []Entry) error {
 		}
 	}
 	for len(entries) > 0 {
-		tail, err := s.tailWithRoom()
+		if err := s.makeRoom(); err != nil {
+			return err
+		}
+		staged, err := s.Stage(entries)
+		if err == nil {
+			err = s.Settle()
+		}
 		if err != nil {
 			return err
 		}
-		slots, err := s.write(tail, entries)
-		if err != nil {
-			// After a failed sync the kernel may show bytes that the disk lacks.
-			return errors.Join(err, tail.file.Truncate(tail.size()))
-		}
-		s.publish(tail, slots, entries[:len(slots)])
-		entries = entries[len(slots):]
+		entries = entries[staged:]
 	}
 	return nil
 }
 
-func (s *Store) tailWithRoom() (*segment, error) {
+func (s *Store) makeRoom() error {
 	s.mu.RLock()
 	tail := s.tail()
 	s.mu.RUnlock()
 	if tail.size() < s.options.SegmentBytes || len(tail.slots) == 0 {
-		return tail, nil
+		return nil
 	}
 	next, err := createSegment(s.dir, tail.last())
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.segments = append(s.segments, next)
-	return next, nil
+	return nil
 }
 
-// write syncs entries to the tail until it is full, and returns their slots.
-func (s *Store) write(tail *segment, entries []Entry) ([]slot, error) {
-	synced := tail.size()
-	s.out.Reset(io.NewOffsetWriter(tail.file, synced))
-	slots, end := make([]slot, 0, len(entries)), synced
+// Stage writes the first of some consecutive entries, and returns how many. It
+// takes those that go on from the last one written, while the file has room.
+// They are neither durable nor shown until a Settle that starts afterwards.
+func (s *Store) Stage(entries []Entry) (int, error) {
+	s.staging.Lock()
+	defer s.staging.Unlock()
+	s.mu.RLock()
+	tail, failure := s.tail(), s.failure
+	synced, end, next := tail.size(), tail.size(), tail.lastIndex()+1+uint64(len(s.staged))
+	if len(s.staged) > 0 {
+		end = s.staged[len(s.staged)-1].end
+	}
+	s.mu.RUnlock()
+	if failure != nil || len(entries) == 0 || entries[0].Index != next {
+		return 0, failure
+	}
+	s.out.Reset(io.NewOffsetWriter(tail.file, end))
+	written := make([]stagedEntry, 0, len(entries))
 	for _, e := range entries {
+		if end >= s.options.SegmentBytes && end > headerBytes {
+			break
+		}
 		// The buffer keeps its first error for Flush.
 		_, _ = s.out.Write(appendRecord(s.out.AvailableBuffer(), tail.salt, synced, e))
 		_, _ = s.out.Write(e.Data)
 		end += recordBytes + int64(len(e.Data))
-		slots = append(slots, slot{term: e.Term, end: end})
-		if end >= s.options.SegmentBytes {
-			break
-		}
+		written = append(written, stagedEntry{e, end})
 	}
 	if err := s.out.Flush(); err != nil {
-		return nil, err
+		return 0, s.fail(err)
 	}
-	return slots, s.options.Sync(tail.file)
-}
-
-func (s *Store) publish(tail *segment, slots []slot, entries []Entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	tail.slots = append(tail.slots, slots...)
-	s.recent = append(s.recent, entries...)
-	for _, e := range entries {
+	s.staged = append(s.staged, written...)
+	return len(written), nil
+}
+
+// stagedEntry is an entry in the tail that is not yet durable, and the offset after it.
+type stagedEntry struct {
+	Entry
+	end int64
+}
+
+// Settle makes the entries staged so far durable, and shows them. One call may
+// run beside Stage, so that the disk works while the next entries are written.
+func (s *Store) Settle() error {
+	s.mu.RLock()
+	tail, count, failure := s.tail(), len(s.staged), s.failure
+	s.mu.RUnlock()
+	if count == 0 {
+		return failure
+	}
+	if err := s.options.Sync(tail.file); err != nil {
+		s.staging.Lock()
+		defer s.staging.Unlock()
+		return s.fail(err)
+	}
+	return s.publish(count)
+}
+
+// fail cuts off what is not durable: after a failed sync the kernel may show
+// bytes that the disk lacks. The caller holds staging.
+func (s *Store) fail(cause error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.staged, s.failure = nil, cause
+	return errors.Join(cause, s.tail().file.Truncate(s.tail().size()))
+}
+
+func (s *Store) publish(count int) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure != nil {
+		return s.failure
+	}
+	tail := s.tail()
+	for _, e := range s.staged[:count] {
+		tail.slots, s.recent = append(tail.slots, slot{term: e.Term, end: e.end}), append(s.recent, e.Entry)
 		s.recentBytes += cachedEntryBytes + len(e.Data)
 	}
+	s.staged = slices.Delete(s.staged, 0, count)
 	for s.recentBytes > s.options.CacheBytes {
 		s.recentBytes -= cachedEntryBytes + len(s.recent[0].Data)
 		s.recent[0] = Entry{}
 		s.recent = s.recent[1:]
 	}
+	return nil
 }
 
 // dropAfter removes the end of the log, newest first, so that a crash leaves no gap.
