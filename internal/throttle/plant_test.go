@@ -70,17 +70,42 @@ func (p *plant) serve(load float64) latency.Counts {
 	const lasting = 0.9
 	p.weather = lasting*p.weather + math.Sqrt(1-lasting*lasting)*p.random.NormFloat64()
 	slowness := p.slowness * math.Exp(p.noise*(p.weather+p.random.NormFloat64())/math.Sqrt2)
-	var h, spared latency.Histogram
+	var took, spared histogram
 	for range int(p.perSecond * Tick.Seconds()) {
 		seconds := slowness * 1e-3 * math.Exp(0.4*p.random.NormFloat64())
-		spared.Record(time.Duration(seconds * 1e9))
+		spared.record(seconds)
 		if p.random.Float64() < p.contention*load {
 			seconds *= 2 + 3*p.random.Float64()
 		}
-		h.Record(time.Duration(seconds * (1 + p.drag*load) * 1e9))
+		took.record(seconds * (1 + p.drag*load))
 	}
-	p.spared.add(spared.Drain(), Tick, math.MaxInt64)
-	return h.Drain()
+	p.spared.add(spared.counts(), Tick, math.MaxInt64)
+	return took.counts()
+}
+
+// histogram is latency.Histogram without its atomics, which the race detector makes slow.
+type histogram [512]int64
+
+// bucketAt has the bucket of each microsecond that a histogram reaches.
+var bucketAt = func() (buckets []uint16) {
+	for bucket := range len(histogram{}) {
+		for _, high := bounds(bucket); float64(len(buckets)) < high*1e6; {
+			buckets = append(buckets, uint16(bucket))
+		}
+	}
+	return buckets
+}()
+
+func (h *histogram) record(seconds float64) { h[bucketAt[min(int(seconds*1e6), len(bucketAt)-1)]]++ }
+
+func (h *histogram) counts() latency.Counts {
+	counts := latency.Counts{}
+	for bucket, n := range h {
+		if n > 0 {
+			counts[bucket] = n
+		}
+	}
+	return counts
 }
 
 // start returns the p99 before the work begins.
