@@ -110,9 +110,7 @@ func (r *rig) withTarget(ctx context.Context, data dataset, run run) ([]result, 
 	if err != nil {
 		return nil, err
 	}
-	// A worker that was stopped may have left a transaction open, which would hold up the drop.
-	err = r.mongo.Admin.Database("admin").RunCommand(ctx, bson.M{"killAllSessions": bson.A{bson.M{"user": mongotest.Migrator, "db": target.Name}}}).Err()
-	if err = errors.Join(err, t.documents.Drop(ctx)); err != nil {
+	if err := t.documents.Drop(ctx); err != nil {
 		return nil, fmt.Errorf("drop the target: %w", err)
 	}
 	return results, nil

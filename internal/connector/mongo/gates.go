@@ -53,13 +53,14 @@ func (s *Side) MoveGates(ctx context.Context, _ int, tables []*record.Table, to 
 
 // setGates stores the gate for the tables that have yet to finish its step, and returns them.
 func (s *Side) setGates(ctx context.Context, tables []*record.Table, to gate) (moved []*record.Table, err error) {
+	var stored map[string]gate
 	_, err = s.withTicket(ctx, ticketed{
 		scope: scope{tables: tables},
 		admit: func(v *view) error {
 			if err := v.standingBy(s.config.Migration); err != nil {
 				return err
 			}
-			moved = nil
+			moved, stored = nil, v.gates
 			for _, t := range tables {
 				g := v.gates[t.Name]
 				order := g.at().Compare(to.at())
@@ -74,10 +75,7 @@ func (s *Side) setGates(ctx context.Context, tables []*record.Table, to gate) (m
 			return nil
 		},
 		work: func(ctx context.Context) (err error) {
-			var writes []mongo.WriteModel
-			for _, t := range moved {
-				writes = append(writes, mongo.NewReplaceOneModel().SetUpsert(true).SetFilter(doc("_id", s.id("gate", t.Name))).SetReplacement(to))
-			}
+			writes := s.gateWrites(moved, stored, to)
 			if len(writes) > 0 && to.Step == side.GateWiped {
 				writes = append(writes, s.noteWiping(moved, to.Done))
 			}
@@ -88,6 +86,25 @@ func (s *Side) setGates(ctx context.Context, tables []*record.Table, to gate) (m
 		},
 	})
 	return moved, err
+}
+
+// gateWrites inserts the gates that are new, and moves all the others in one write.
+func (s *Side) gateWrites(tables []*record.Table, stored map[string]gate, to gate) (writes []mongo.WriteModel) {
+	var ids []string
+	for _, t := range tables {
+		if _, exists := stored[t.Name]; exists {
+			ids = append(ids, s.id("gate", t.Name))
+			continue
+		}
+		writes = append(writes, mongo.NewInsertOneModel().SetDocument(struct {
+			ID   string `bson:"_id"`
+			Gate gate   `bson:",inline"`
+		}{s.id("gate", t.Name), to}))
+	}
+	if len(ids) > 0 {
+		writes = append(writes, mongo.NewUpdateManyModel().SetFilter(doc("_id", doc("$in", ids))).SetUpdate(doc("$set", to)))
+	}
+	return writes
 }
 
 // noteWiping lists tables for replay to pass over, until their wipe is done. The
