@@ -29,7 +29,9 @@ const (
 	// many light ones would not. They grow rare once it uses under leastUptake of its rate.
 	mostLulls, leastLulls = 0.65, 0.025
 	leastUptake           = 0.7
-	lullFactor            = 1.5
+	// A noisy source needs more: lullsPerNoise times its noise, up to noisyLulls.
+	lullsPerNoise, noisyLulls = 0.6, 0.2
+	lullFactor                = 1.5
 
 	// Work is gentle once it has stayed under headroom times the floor for gentleTime.
 	gentleTime = 3 * time.Second
@@ -191,10 +193,10 @@ func (c *Controller) plan(o Observation) {
 	switch {
 	case c.budget == 0 || !c.watching():
 		c.lullShare = 0
-	case c.lullShare == 0, c.still > time.Second:
+	case c.lullShare == 0, c.still > time.Second, c.reads.ignorant(), c.writes.ignorant():
 		c.lullShare = mostLulls
 	case c.uptake() < leastUptake:
-		c.lullShare = max(c.lullShare/lullFactor, leastLulls)
+		c.lullShare = max(c.lullShare/lullFactor, leastLulls, min(lullsPerNoise*max(c.reads.noise(), c.writes.noise()), noisyLulls))
 	default:
 		c.lullShare = min(c.lullShare*lullFactor, mostLulls)
 	}

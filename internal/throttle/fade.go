@@ -25,9 +25,9 @@ func (m *mean) value() float64 {
 // fit is a line through the origin, by least squares, in which old points fade.
 type fit struct{ xx, xy float64 }
 
-func (f *fit) add(x, y float64, memory time.Duration) {
-	f.xx, f.xy = f.xx*kept(memory)+x*x, f.xy*kept(memory)+x*y
-}
+func (f *fit) fade(memory time.Duration) { f.xx, f.xy = f.xx*kept(memory), f.xy*kept(memory) }
+
+func (f *fit) add(x, y, weight float64) { f.xx, f.xy = f.xx+weight*x*x, f.xy+weight*x*y }
 
 // slope also returns its standard error, if each y has a standard deviation of noise.
 func (f *fit) slope(noise float64) (slope, standardError float64) {

@@ -21,8 +21,8 @@ const (
 	// These count only the time in lulls.
 	nearMemory, levelMemory   = 800 * time.Millisecond, 2 * time.Second
 	restedMemory, noiseMemory = 3 * time.Second, 6 * time.Second
-	// These count only the time in work.
-	shortMemory, longMemory = time.Second, 8 * time.Second
+	// The fits fade in all ticks.
+	shortMemory, longMemory = 2 * time.Second, 20 * time.Second
 	// The short fit overrules the long one if they differ by surprise standard errors.
 	surprise = 2.5
 	// One tick counts for no more than this, as a logarithm.
@@ -54,6 +54,8 @@ type evidence struct {
 	// near is the level of the last few lulls, and variance that of a lull from it.
 	near, variance mean
 	short, long    fit
+	// run counts the ticks of work since the last lull.
+	run float64
 	// level is that of the lulls, beside work at a mean rate of load. rested is that beside almost none.
 	level, load, rested mean
 	// doubt adds up the lasting harm of recent lulls.
@@ -70,6 +72,9 @@ type sample struct {
 }
 
 func (g *gauge) watched() bool { return g.recent.perSecond() >= leastPerSecond }
+
+// ignorant reports that there is traffic, and hardly a lull to compare it with.
+func (g *gauge) ignorant() bool { return g.watched() && g.near.ticks < 2 }
 
 // count takes a tick's traffic. If that has shifted, it forgets its evidence and
 // returns by what factor. Otherwise it returns 1.
@@ -94,12 +99,18 @@ func (g *gauge) learn(s sample) {
 		excess = min(max(level-g.near.value(), -mostExcess), mostExcess)
 		level = g.near.value() + excess
 	}
+	g.short.fade(shortMemory)
+	g.long.fade(longMemory)
 	switch {
 	case s.lull:
+		g.run = 0
 		g.learnLull(s, level, excess)
 	case g.near.ticks > 0:
-		g.short.add(s.rate, excess, shortMemory)
-		g.long.add(s.rate, excess, longMemory)
+		// The ticks of a run share the error of one baseline.
+		g.run++
+		weight := 1 / (1 + (2*g.run-1)/g.near.ticks/2)
+		g.short.add(s.rate, excess, weight)
+		g.long.add(s.rate, excess, weight)
 	}
 }
 
