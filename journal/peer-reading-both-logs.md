@@ -26,7 +26,7 @@ The price is up to 40 ms more lag, and so more pause in a switch, above 4 MB/s o
 
 **The limit** is the one server process that decodes the log: 12.6 µs a transaction is all of a core at 80,000 a second.
 dsync drains 51,000 a second from the same process, so five times its rate is out of any one stream's reach; we reach 1.7 times.
-Batches through SQL or several slots would do better; [postgres-reading-the-log.md](postgres-reading-the-log.md) says why they are not used.
+A backlog is now read past that limit: see [postgres-backlog-in-windows.md](postgres-backlog-in-windows.md).
 
 ## A bug: 30 changes a second over TLS
 

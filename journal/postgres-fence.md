@@ -45,5 +45,9 @@ there. The grant is now made at the start. What is left of Closed is mostly one 
 
 A table that never had a grant has a null access list, and SQL cannot make it null again. It ends as the list that null stands for.
 
-A late `Prepare` after `abort` would make a slot that nobody drops, so a live side has to remember the migration with
-no schema to keep it in. The id goes in a role setting that changes nothing.
+## A late start, with no trace
+
+A late `Prepare` after `abort` would make a slot that nobody drops. The first cure was to keep the migration's id in a role
+setting, which was something left behind. Now `Prepare` takes an advisory lock, writes the state, asks the control nodes whether the
+migration is still on, and commits. `Retire` comes only after they would say no, and first takes the same lock. So it either sees
+the state, or the state is never committed.

@@ -24,9 +24,9 @@ each packet, so `SO_RCVLOWAT` was raised during the sleep. Our CPU fell, and the
 The runs that were fast every time were those with a small receive buffer and a long rest. Our reading is that over loopback each send runs the
 receiver's half of TCP too, whereas a send into a shut window only appends to a buffer. Windows of 32, 64 and 128 KB with a
 rest of 10 ms gave 97 to 109, 118 to 125 and 118 to 122 k/s. A fixed window would cap a distant link, so it is set for loopback
-only. A real network was not measured. Nor were several slots.
+only. A real network was not measured. Several slots are in [postgres-backlog-in-windows.md](postgres-backlog-in-windows.md).
 
-## Why not batches through SQL
+## Why not batches through SQL alone
 
 They win on a backlog. But each call starts again at the slot's restart point, which moves only every 15 s or so, so lag under
 load is about a second, and the drain inside a switch would pay the same. Reading consumes a slot, so they need a second,

@@ -1,0 +1,52 @@
+# A backlog in windows, and slots for parts of the keys
+
+One stream gives about 85,000 single-row transactions a second, and dsync drains 51,000. Five times that needed another way to read.
+
+## Where the server's time goes
+
+500,000 updates, one run each, through SQL on a loaded machine, in µs a transaction:
+
+| Work | µs |
+|---|---|
+| Pass over it, as `pg_replication_slot_advance` does | 0.5 |
+| Decode it and publish nothing | 2.4 |
+| Decode it and publish a quarter of the keys | 2.5 |
+| Decode and publish it | 5.0 (4.6 with the `binary` option) |
+| The same through a stream, from earlier runs | 12.6 |
+
+So more than half of a stream's cost is the streaming, and passing over the log costs a tenth of decoding it.
+
+## Three readers
+
+`BenchmarkBacklog`: 1 M single-row updates of 300 B rows, 30% of them on 10 keys, which is 475 MB of log. PostgreSQL 18 on
+18 cores of a shared machine. Each reader made its three runs in a row.
+
+| Reader | Thousand changes/s | Own CPU, µs |
+|---|---|---|
+| One paced stream | 112, 84, 84 | 3.5 |
+| A slot and a row filter for each of 2 parts of the keys (commit 93b2aa5) | 98, 118, 103 | 3.5 |
+| 4 parts | 117, 105, 108 | 4.4 |
+| 8 parts | 128, 119, 111 | 5.1 |
+| **Windows of the log, through SQL on 4 temporary slots** | **283, 274, 281** | **2.5** |
+
+Filtered slots hardly gain, since each sender still reads and decodes every record. They would also make a row's position depend
+on its slot, split a change of key between two streams, and need a hash for every type of key. They were removed.
+
+Windows split the log by place, so each transaction is decoded once, and positions are the stream's own. A test compares
+the two readers change by change, also with the helpers killed partway.
+
+## Why both are kept
+
+Each SQL call starts at its slot's restart point, and returns nothing until the window is done. That is about a second of lag
+([postgres-reading-the-log.md](postgres-reading-the-log.md)). So the stream stays, and windows are used from 128 MiB behind, and only
+while transactions are small: the server would put a large one in a temporary file, and a stream costs it less for each row.
+
+The stream is started again at the end of the round as the round begins. It has to pass over the whole round first, and doing that
+afterwards would build the next backlog.
+
+A temporary slot does not wait for `synchronized_standby_slots`, so a round ends where those standbys are.
+
+## The limit
+
+The whole pipeline does not reach the reader's rate. In the first run it drained 136,000 changes/s, at 86 µs of MongoDB's CPU a change, 16 of
+ours and 15 of PostgreSQL's. That is 16 of the 18 cores. Five times dsync would need 22 cores for MongoDB alone.
