@@ -138,6 +138,19 @@ func TestNoiseNeitherHidesHarmNorStopsTheWork(t *testing.T) {
 	})
 }
 
+func TestAShiftInTrafficBringsLullsAtOnce(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		p := newPlant(seed, 2000, 0)
+		p.start()
+		p.run(time.Duration(20+seed) * time.Second)
+		p.perSecond, p.contention = 10_000, 0.05
+		p.run(5 * time.Second)
+		if during, share := p.run(10 * time.Second); during > 1.1*p.spared.exceededBy(p99Tail) {
+			t.Errorf("p99 grew %.2f times at %.3f of the full rate", during/p.spared.exceededBy(p99Tail), share)
+		}
+	})
+}
+
 func TestManyNodesClimbAsFastAsOne(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		p := newPlant(seed, 10_000, 0)
