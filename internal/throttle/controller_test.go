@@ -138,7 +138,7 @@ func TestNoiseNeitherHidesHarmNorStopsTheWork(t *testing.T) {
 	})
 }
 
-func TestAShiftInTrafficBringsLullsAtOnce(t *testing.T) {
+func TestYieldsWithinSecondsOfARiseInTraffic(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		p := newPlant(seed, 2000, 0)
 		p.start()
@@ -149,6 +149,32 @@ func TestAShiftInTrafficBringsLullsAtOnce(t *testing.T) {
 			t.Errorf("p99 grew %.2f times at %.3f of the full rate", during/p.spared.exceededBy(p99Tail), share)
 		}
 	})
+}
+
+func TestAShiftInTrafficBringsLullsAtOnceAndARiseACut(t *testing.T) {
+	for perSecond, cut := range map[float64]bool{1000: false, 20_000: true} {
+		p := newPlant(1, 5000, 0)
+		p.start()
+		p.run(20 * time.Second)
+		before, known := p.ordered.Budget, p.writes.perSecond
+		for p.perSecond = perSecond; p.writes.perSecond == known; {
+			p.run(Tick)
+		}
+		if p.lullShare != mostLulls || cut != (p.ordered.Budget < 0.6*before) {
+			t.Errorf("at %.0f a second: lulls %.2f, and %.2f of the budget", perSecond, p.lullShare, p.ordered.Budget/before)
+		}
+	}
+}
+
+func TestAnUnusedBudgetDoesNotGrow(t *testing.T) {
+	p := newPlant(1, 10_000, 0)
+	p.start()
+	p.capped = true
+	for range 100 {
+		if p.run(Tick); p.ordered.Budget > headroom*floorBytesPerSecond {
+			t.Fatalf("%+v", p.ordered)
+		}
+	}
 }
 
 func TestManyNodesClimbAsFastAsOne(t *testing.T) {
