@@ -24,6 +24,19 @@ and with two shards). Every row of the next two tables is a test that failed bef
 The rights to read and write go in the same statement. Closing 900 tables took 123 and 83 ms before, and 105 and 120 ms after
 (five switches a run, on a shared and heavily loaded machine), so the difference is within the noise.
 
+A second pass closed what the first had left, and tried more of what an operator's database may hold.
+
+| Mismatch | What a test saw before the fix | Fix |
+|---|---|---|
+| `finish` and `abort` left the migration's id in a role setting | The setting | [None is needed](postgres-fence.md#a-late-start-with-no-trace) |
+| A standby keeps its copy of a failover slot after `synchronized_standby_slots` is cleared | The log opened on a promoted server that lacked a commit already read | The state records the timeline. After a promotion, the farthest cursor must be within it |
+| An owner may disable the trigger and grant itself rights | The trigger was disabled | Event triggers refuse that, where the migration's user is a superuser |
+| A publication `FOR ALL TABLES` takes in Tidemark's tables, and some had no replica identity | **No switch could start** | They have one |
+| A published table that loses its key refuses updates | The application's `UPDATE` failed | It is taken out of the publication |
+| A detached partition keeps its trigger | It was fenced, though not migrated | The trigger is dropped |
+| A replica identity's index may have a finer collation than its column | The table was accepted, though a scan could pass over keys | Refused |
+| An `oid` column may stand for a large object | Nothing said that those stay behind | `check` warns |
+
 ## MongoDB
 
 | Mismatch | Why it matters | Fix |
@@ -65,8 +78,5 @@ MongoDB user for the gateway, which would hide foreign writes made with Tidemark
 
 ## Left as it is
 
-- **The migration's id in its PostgreSQL role's `application_name`.** A source holds rows before and after, so nothing else could
-  refuse a late `Prepare`, whose slot would fill the disk.
-- **An owner who both disables the trigger and grants itself rights** can write. Only an event trigger could stop that, and it needs a superuser.
-- **`synchronized_standby_slots` cleared while the log is open.** The flag is corrected only at the next opening. A promotion before
-  that can hide undone commits from replay; only the repeated sweep would find them. Positions would have to carry the timeline.
+- **An owner who both disables the trigger and grants itself rights** can write, if the migration's user is no superuser. PostgreSQL lets nobody else make
+  an event trigger. The write is reported as drift.

@@ -46,6 +46,20 @@ With 900 tables, closing PostgreSQL took 65 ms, because it revokes a grant on ea
 - **One transaction for the whole barrier, or fewer guards.** Not built: a gateway's transactions could starve the first, and
   loads would collide on the second.
 
+## 900 tables
+
+Closing PostgreSQL took 95 ms on 18 cores, and reading the schema 71 ms beside it, both after the seal. The time is spread over a dozen
+catalog queries and one `REVOKE`, none of which is most of it. Granting through one role would make it one row, but needs
+`CREATEROLE` and changes the application's grants while it is live.
+
+Neither step depends on the seal, so all three now start when replay has drained. The old side stops serving reads that much sooner.
+On 18 cores of a shared machine, a replica set of three:
+
+| | Cutover, ms | Rollback, ms |
+|---|---|---|
+| After the seal | 325, 342, 259, 321, 257 | 195, 189, 157, 214, 197 |
+| Beside the seal | 235, 245, 217, 296, 265 | 166, 148, 173, 191, 188 |
+
 ## Under faults
 
 The same application runs through switches during which all workers, a gateway or the leading control node are killed or

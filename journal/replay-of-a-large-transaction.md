@@ -35,3 +35,11 @@ An update of 5 M rows never became ready, in two runs of two. Replay caught up i
 wrong and went to its lane as a suspect. A sweep that has doubts now waits until replay has reached the present before it
 reports them, which also stops it reading on. In the next run the migration was ready 0.4 s after replay had caught up. Its worker held
 615 MiB, so the 512 MiB that the test demands at 300,000 rows does not hold at 5 M.
+
+## Most of the peak was garbage
+
+The collector's trace showed a flat live heap: at most 141 MiB all through an update of 3 M rows, of which 32 MiB is untouched ballast. The
+copy before it had 162 MiB live, and peaked at 511 MiB. The heap may grow to three times what is live, so a sweep beside a backlog is enough to pass 512 MiB.
+
+A memory limit of that size would make a worker with many slots collect without end. So after each collection a worker sets its pace to keep
+the heap within 400 MiB, with no less than 40% of headroom. Below 133 MiB live nothing changes.

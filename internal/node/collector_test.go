@@ -1,0 +1,29 @@
+package node
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"testing"
+	"time"
+)
+
+func TestWorkerCollectsSoonerAsMoreIsLive(t *testing.T) {
+	t.Setenv("GOGC", "")
+	t.Setenv("GOMEMLIMIT", "")
+	ballast := Process{Role: Worker}.tuneCollector()
+	await := func(what string, holds func(percent, goalBytes uint64) bool) {
+		samples := []metrics.Sample{{Name: "/gc/gogc:percent"}, {Name: "/gc/heap/goal:bytes"}}
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			runtime.GC()
+			if metrics.Read(samples); holds(samples[0].Value.Uint64(), samples[1].Value.Uint64()) {
+				return
+			}
+		}
+		t.Fatalf("with %s, GOGC is %d and the goal %d MiB", what, samples[0].Value.Uint64(), samples[1].Value.Uint64()>>20)
+	}
+	live := make([]byte, 170<<20)
+	await("200 MiB live", func(_, goalBytes uint64) bool { return goalBytes < workerHeapBytes+8<<20 })
+	runtime.KeepAlive(live)
+	await("little live", func(percent, _ uint64) bool { return percent == gcPercent })
+	runtime.KeepAlive(ballast)
+}
