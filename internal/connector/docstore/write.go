@@ -2,11 +2,12 @@ package docstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"os"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -60,8 +61,8 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 	items := make(wire.Items, 0, size+size/4)
 	var rejected []side.Rejection
 	var body []byte
-	for _, change := range batch.Changes {
-		t := s.table(change.Table)
+	for _, next := range s.inStoredOrder(batch.Changes) {
+		change, t := &batch.Changes[next.place], next.table
 		item := wire.Item{Kind: wire.Delete, Collection: t.nameBytes, Key: change.Key}
 		var err error
 		switch {
@@ -89,6 +90,28 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 	}
 	_, err := s.write(ctx, s.Layout().ShardOf(batch.Lane.Index), raftlog.Once, &pb.Command{Kind: &pb.Command_Apply{Apply: apply}})
 	return err
+}
+
+// placed is a change by its place in a batch.
+type placed struct {
+	table *table
+	key   record.Key
+	place int
+}
+
+// inStoredOrder spares a shard's one applying goroutine the sorting. A key's changes keep their order.
+func (s *Side) inStoredOrder(changes []side.Change) []placed {
+	order := make([]placed, len(changes))
+	for i := range changes {
+		order[i] = placed{s.table(changes[i].Table), changes[i].Key, i}
+	}
+	slices.SortFunc(order, func(a, b placed) int {
+		if a.table != b.table && a.table.collection != b.table.collection {
+			return cmp.Compare(a.table.collection, b.table.collection)
+		}
+		return cmp.Or(bytes.Compare(a.key, b.key), a.place-b.place)
+	})
+	return order
 }
 
 // MoveGates moves all the gates, and does their work, in one command.

@@ -145,7 +145,7 @@ func (b *Batch) note(number uint64) error {
 		case key[0] == b.db.space:
 			hash := xxh3.Hash(key)
 			b.db.written[hash%hashSlots].Store(number)
-			b.db.recents.note(hash, number, key, value, kind != pebble.InternalKeyKindSet)
+			b.noteRecent(hash, number, key, value, kind != pebble.InternalKeyKindSet)
 		}
 	}
 }

@@ -9,6 +9,8 @@ const (
 	recentSlots = 1 << 15
 	// maxRecentBytes is the largest key and value that are kept.
 	maxRecentBytes = 1 << 10
+	// A batch of more than maxRecentKeys is a backlog, which nobody is about to read.
+	maxRecentKeys = 2048
 )
 
 // recents has the last write to a key with each hash, so that a hot or newly
@@ -23,9 +25,9 @@ type recent struct {
 	value []byte
 }
 
-func (r *recents) note(hash, commit uint64, key, value []byte, deleted bool) {
-	slot := &r[hash%recentSlots]
-	if len(key)+len(value) > maxRecentBytes {
+func (b *Batch) noteRecent(hash, commit uint64, key, value []byte, deleted bool) {
+	slot := &b.db.recents[hash%recentSlots]
+	if len(key)+len(value) > maxRecentBytes || b.Count() > maxRecentKeys {
 		slot.Store(nil)
 		return
 	}

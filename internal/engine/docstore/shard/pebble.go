@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,8 +20,10 @@ const (
 func pebbleOptions() *pebble.Options {
 	options := lsm.Options(cacheBytes)
 	options.MemTableSize, options.MemTableStopWritesThreshold = memTableBytes, maxMemTables
-	// During a copy each flush spans all keys, so each compaction of level 0 rewrites the level below it.
-	options.L0CompactionThreshold = 16
+	// No flushed file spans the index of pages, or each read of a loaded document would search that file too.
+	pages := pebble.KeyRange{Start: pageSpace.all().lower, End: pageSpace.all().upper}
+	options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare, pages, pebble.SpanPolicy{})
+	options.L0CompactionThreshold = 8
 	options.L0StopWritesThreshold, options.LBaseMaxBytes = 1000, 512<<20
 	options.FlushSplitBytes, options.TargetFileSizes[0] = 32<<20, 16<<20
 	// All but the smallest documents go to blob files, so that compactions move only keys.

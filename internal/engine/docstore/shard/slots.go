@@ -15,7 +15,7 @@ import (
 
 const (
 	keysPerFetcher = 64
-	maxFetchers    = 8
+	maxFetchers    = 16
 )
 
 // slot is one key that a command touches.

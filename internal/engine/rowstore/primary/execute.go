@@ -131,6 +131,7 @@ func checkOp(table *layout.Table, kind record.OpKind, change wire.Change) error 
 
 // run runs as many of the unsettled transactions as the round has rows and room for.
 func (c *call) run(r *round) {
+	r.fillCache()
 	c.fetchAt = r.state.point(max(r.sequencer.cache.floor, r.state.catalogIndex))
 	for i := 0; i < len(c.txns) && !r.full(); i++ {
 		t := &c.txns[i]

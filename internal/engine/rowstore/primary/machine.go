@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/transport/bulk"
 )
 
 const formatVersion = 1
@@ -22,9 +24,19 @@ func encode(m proto.Message) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend([]byte{formatVersion}, m)
 }
 
+// encodeEntry puts the changes last, where decode does not copy them.
+func encodeEntry(entry *rowpb.Entry) ([]byte, error) {
+	head, changes, err := bulk.Marshal(entry)
+	return bytes.Join([][]byte{{formatVersion}, head, changes}, nil), err
+}
+
 func decode(data []byte, m proto.Message) error {
 	if len(data) == 0 || data[0] != formatVersion {
 		return fmt.Errorf("the data is in the primary's format %x, and this program reads %02x", data[:min(1, len(data))], formatVersion)
+	}
+	if entry, ok := m.(*rowpb.Entry); ok {
+		_, err := bulk.Unmarshal(data[1:], entry)
+		return err
 	}
 	return proto.Unmarshal(data[1:], m)
 }

@@ -3,14 +3,20 @@ package primary
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
+	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const maxRejections = 100
+const (
+	maxRejections     = 100
+	changesPerChecker = 1024
+)
 
 // decodeWrites reads puts and deletes, and notes in reply those that no table can hold.
 func (n *node) decodeWrites(packed wire.Changes, reply *rowpb.CommandReply) ([]wire.Change, error) {
@@ -22,24 +28,38 @@ func (n *node) decodeWrites(packed wire.Changes, reply *rowpb.CommandReply) ([]w
 		return nil, err
 	}
 	tables := n.state.Load().tables
+	if slices.ContainsFunc(changes, func(c wire.Change) bool { return tables.ByID(c.Address.Table()) == nil }) {
+		return nil, errors.New("a change names a table that does not exist")
+	}
 	var first error
 	reply.Rejected = map[uint32]string{}
-	for i := 0; i < len(changes) && len(reply.Rejected) < maxRejections; i++ {
-		table, key, row := tables.ByID(changes[i].Address.Table()), changes[i].Address.Key(), changes[i].Row
-		if table == nil {
-			return nil, errors.New("a change names a table that does not exist")
-		}
-		// Deleting a key that no row can have is no error: it is absent already.
-		if row == nil {
+	for i, err := range checkWrites(tables, changes) {
+		if err == nil || len(reply.Rejected) == maxRejections {
 			continue
 		}
-		if err := table.CheckOp(record.Put, key, row); err != nil {
-			if reply.Rejected[uint32(i)] = err.Error(); first == nil {
-				first = fmt.Errorf("%w: table %q: %w", side.ErrInvalid, table.Shape.Name, err)
-			}
+		if reply.Rejected[uint32(i)] = err.Error(); first == nil {
+			first = fmt.Errorf("%w: table %q: %w", side.ErrInvalid, tables.ByID(changes[i].Address.Table()).Shape.Name, err)
 		}
 	}
 	return changes, first
+}
+
+// checkWrites says, for each change, why its table cannot hold it. A lane waits for this, so it uses several cores.
+func checkWrites(tables layout.Tables, changes []wire.Change) []error {
+	faults := make([]error, len(changes))
+	var checking sync.WaitGroup
+	for start := 0; start < len(changes); start += changesPerChecker {
+		checking.Go(func() {
+			for i := start; i < min(start+changesPerChecker, len(changes)); i++ {
+				// Deleting a key that no row can have is no error: it is absent already.
+				if c := changes[i]; c.Row != nil {
+					faults[i] = tables.ByID(c.Address.Table()).CheckOp(record.Put, c.Address.Key(), c.Row)
+				}
+			}
+		})
+	}
+	checking.Wait()
+	return faults
 }
 
 // write logs changes that need no old row.
@@ -48,10 +68,19 @@ func (r *round) write(flags wire.Flags, changes []wire.Change) error {
 		return r.noRoom
 	}
 	for _, change := range changes {
-		r.sequencer.cache.put(string(change.Address), change.Row)
 		r.log(flags, change.Address, change.Row)
 	}
+	r.uncached = append(r.uncached, changes)
 	return nil
+}
+
+func (r *round) fillCache() {
+	for _, changes := range r.uncached {
+		for _, change := range changes {
+			r.sequencer.cache.put(string(change.Address), change.Row)
+		}
+	}
+	r.uncached = nil
 }
 
 func (r *round) cursor(lane side.Lane) (cursor side.Cursor, ok bool) {

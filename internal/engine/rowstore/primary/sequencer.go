@@ -3,6 +3,7 @@ package primary
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,9 @@ type round struct {
 	entry   *rowpb.Entry
 	changes uint32
 	cursors side.Cursors
+	// uncached changes are in the entry. They enter the cache before a transaction
+	// runs, or else while the entry is synced.
+	uncached [][]wire.Change
 	// noRoom, if set, refuses writes.
 	noRoom error
 	ended  bool
@@ -138,7 +142,7 @@ func (s *sequencer) startEpoch(ctx context.Context) error {
 }
 
 func (s *sequencer) submit(ctx context.Context, entry *rowpb.Entry) (uint64, error) {
-	data, err := encode(entry)
+	data, err := encodeEntry(entry)
 	if err != nil {
 		return 0, err
 	}
@@ -171,9 +175,14 @@ func (s *sequencer) runRound(ctx context.Context) error {
 		}
 		j = <-s.jobs
 	}
+	var caching sync.WaitGroup
+	if len(r.uncached) > 0 {
+		caching.Go(r.fillCache)
+	}
 	r.index, r.err = s.commit(ctx, r)
 	s.buffer = r.entry.Changes
 	close(r.done)
+	caching.Wait()
 	if r.dropCache {
 		s.cache.reset(r.index)
 	}
