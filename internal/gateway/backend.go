@@ -17,7 +17,7 @@ import (
 
 const (
 	// batchesInFlight is for each shard, and for reads and writes apart.
-	batchesInFlight = 4
+	batchesInFlight = 12
 	warmPeriod      = 5 * time.Second
 	openTimeout     = 10 * time.Second
 	retryPause      = 100 * time.Millisecond

@@ -9,8 +9,8 @@ const (
 	// The most in one batch. A single transaction may have more bytes.
 	maxBatchTxns  = 1024
 	maxBatchBytes = 4 << 20
-	// batchSpacing is the least time between the starts of batches that overlap.
-	// A call costs both its ends as much as a dozen transactions do.
+	// While n batches run, the next starts n² times batchSpacing after the last, or
+	// when it is full. A call costs both its ends as much as a dozen transactions do.
 	batchSpacing = time.Millisecond
 )
 
@@ -24,8 +24,7 @@ type batcher struct {
 	// idle is the number of batches that may yet start.
 	running, idle int
 	started       time.Time
-	// timing says that a timer will call start.
-	timing bool
+	timer         *time.Timer
 }
 
 // add queues a transaction, and reports whether the caller must call start.
@@ -70,7 +69,7 @@ func (b *batcher) take() []*txn {
 		count++
 	}
 	now, full := time.Now(), count == maxBatchTxns || bytes >= maxBatchBytes
-	if wait := batchSpacing - now.Sub(b.started); wait > 0 && b.running > 0 && !full {
+	if wait := time.Duration(b.running*b.running)*batchSpacing - now.Sub(b.started); wait > 0 && !full {
 		b.startAfter(wait)
 		return nil
 	}
@@ -83,14 +82,9 @@ func (b *batcher) take() []*txn {
 }
 
 func (b *batcher) startAfter(wait time.Duration) {
-	if b.timing {
-		return
+	if b.timer == nil {
+		b.timer = time.AfterFunc(wait, b.start)
+	} else {
+		b.timer.Reset(wait)
 	}
-	b.timing = true
-	time.AfterFunc(wait, func() {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.timing = false
-		b.startLocked()
-	})
 }
