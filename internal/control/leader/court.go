@@ -21,9 +21,11 @@ import (
 )
 
 const (
-	// One round takes roundBatches of suspects, and waits roundTimeout for the lanes.
-	roundBatches = verify.MaxWaitingTrials / 2
-	roundTimeout = 3 * time.Second
+	// One round takes roundBatches of suspects, and waits for the lanes for
+	// roundTimeout, and suspectTimeout more for each key. Later answers are wasted.
+	roundBatches   = verify.MaxWaitingTrials / 2
+	roundTimeout   = 3 * time.Second
+	suspectTimeout = 1500 * time.Microsecond
 	// Known drift is tried again, retrialKeys every retrialInterval.
 	retrialKeys     = 1024
 	retrialInterval = time.Second

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -153,6 +154,44 @@ func TestAnOldSuspectIsHeardAgainWhileNewOnesKeepComing(t *testing.T) {
 		}
 		if done, err := cleared(t.Context()); !done {
 			t.Errorf("the first suspect still waits (%v)", err)
+		}
+	})
+}
+
+// A late answer is of no use, so a round that gave up too soon would ask for ever.
+func TestAFullRoundWaitsForASlowLane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDocket(t)
+		d.admits(d.Table.Name, 4096, false)
+		cleared := d.term.Cleared()
+		report := api.Report{Worker: "slow", Slots: 1, Migration: "story"}
+		beat := func() api.Orders {
+			now, err := d.situation(t.Context())
+			d.Must(errors.Join(err, d.handOut(t.Context(), now)))
+			orders, err := d.Heartbeat(t.Context(), report)
+			d.Must(err)
+			return orders
+		}
+		for range 50 {
+			beat()
+			time.Sleep(tickInterval)
+		}
+		var round sync.WaitGroup
+		round.Go(func() { d.round() })
+		synctest.Wait()
+		questions := beat().Questions
+		time.Sleep(2 * roundTimeout)
+		for _, question := range questions {
+			answer := api.Answer{ID: question.ID}
+			for _, suspect := range question.Suspects {
+				answer.Verdicts = append(answer.Verdicts, plan.Verdict{Suspect: suspect, Kind: plan.Equal})
+			}
+			report.Answers = append(report.Answers, answer)
+		}
+		beat()
+		round.Wait()
+		if done, err := cleared(t.Context()); !done || len(questions) == 0 {
+			t.Errorf("after %d slow answers, suspects still wait (%v)", len(questions), err)
 		}
 	})
 }

@@ -34,7 +34,7 @@ func (l *Leader) hear(ctx context.Context, now schedule.Situation, suspects []pl
 		}
 	}
 	open := l.ask(byLane)
-	for timeout := time.After(roundTimeout); len(open) > 0; {
+	for timeout := time.After(roundTimeout + suspectTimeout*time.Duration(len(merged))); len(open) > 0; {
 		select {
 		case answer := <-l.court.answers:
 			if open[answer.ID] {
