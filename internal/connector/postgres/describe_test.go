@@ -77,8 +77,8 @@ func TestUnfitTablesAreRefusedWithAFixThatWorks(t *testing.T) {
 		"does not cover":     "CREATE TABLE t (n int PRIMARY KEY, u int NOT NULL UNIQUE); ALTER TABLE t REPLICA IDENTITY USING INDEX t_u_key",
 		"identity of public": "CREATE TABLE t (n int PRIMARY KEY) PARTITION BY LIST (n); CREATE TABLE p PARTITION OF t DEFAULT; ALTER TABLE p REPLICA IDENTITY NOTHING",
 		"is generated":       "CREATE TABLE t (n int, k int GENERATED ALWAYS AS (n) STORED PRIMARY KEY)",
-		"compares its key": `CREATE COLLATION blind (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
-			CREATE TABLE t (n int, k text COLLATE blind NOT NULL); CREATE UNIQUE INDEX i ON t (k COLLATE "C"); ALTER TABLE t REPLICA IDENTITY USING INDEX i`,
+		"compares its key": `CREATE EXTENSION citext; CREATE TABLE t (n int, k citext NOT NULL);
+			CREATE UNIQUE INDEX i ON t (k text_ops); ALTER TABLE t REPLICA IDENTITY USING INDEX i`,
 		"regclass": "CREATE TABLE t (n int PRIMARY KEY, r regclass[])",
 	} {
 		t.Run(words, func(t *testing.T) {

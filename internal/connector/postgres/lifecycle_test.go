@@ -25,7 +25,9 @@ func TestPrepareThatConfirmedJustBeforeTheEndIsUndone(t *testing.T) {
 		}
 		ended = true
 		go func() { retired <- retiring.Retire(f.ctx, true) }()
-		f.await(fmt.Sprint(len(retired) > 0, " OR EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory')"))
+		for len(retired) == 0 && f.text("SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'") == "0" {
+			continue
+		}
 		return nil
 	}
 	late := f.open()
