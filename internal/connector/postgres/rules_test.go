@@ -137,6 +137,7 @@ func TestSequenceInsideADefaultMovesPastReplayedValues(t *testing.T) {
 		{"numeric DEFAULT nextval('#'::text)::int", "41", "42"},
 		{"numbered", 41, "42"},
 		{"int", 41, "42"}, // its default comes later
+		{"text DEFAULT (1000 + nextval('#'))::text", "1041", "1042"},
 	}
 	var schema strings.Builder
 	schema.WriteString("CREATE SEQUENCE s8; CREATE DOMAIN numbered AS int DEFAULT nextval('s8');")

@@ -38,7 +38,7 @@ func invert(codec value.Codec, samples map[int64]string) func(record.Value) (int
 			return number
 		}
 	}
-	return nil
+	return invertLine(codec, samples)
 }
 
 func invertLine(codec value.Codec, samples map[int64]string) func(record.Value) (int64, bool) {
