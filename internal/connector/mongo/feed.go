@@ -47,10 +47,12 @@ type reply struct {
 type feed struct {
 	db       *mongo.Database
 	pipeline bson.A
-	ctx      context.Context
-	stop     context.CancelFunc
-	readers  sync.WaitGroup
-	pace     pace
+	// width is how many windows may be open.
+	width   int
+	ctx     context.Context
+	stop    context.CancelFunc
+	readers sync.WaitGroup
+	pace    pace
 
 	// mu guards the windows. changed is signaled when they change or the feed stops.
 	mu      sync.Mutex
@@ -71,8 +73,8 @@ type window struct {
 }
 
 // openFeed starts to read at a cluster time. The feed outlasts ctx.
-func openFeed(ctx context.Context, db *mongo.Database, pipeline bson.A, start uint64) (*feed, error) {
-	f := &feed{db: db, pipeline: pipeline}
+func openFeed(ctx context.Context, db *mongo.Database, pipeline bson.A, start uint64, width int) (*feed, error) {
+	f := &feed{db: db, pipeline: pipeline, width: width}
 	stream, err := f.watch(ctx, start)
 	if err != nil {
 		return nil, err
@@ -185,7 +187,7 @@ func (f *feed) next(ctx context.Context) reply {
 	r := f.take(ctx, w)
 	if r.backlog {
 		f.pace.observe(r.events[0].commit, r.passed)
-		for len(f.windows) < maxWindows {
+		for len(f.windows) < f.width {
 			f.addWindow(f.pace.windowAfter(max(f.windows[len(f.windows)-1].start, r.passed)), nil)
 		}
 	}

@@ -51,7 +51,12 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 		start++
 	}
 	db := s.client.Database(s.db.Name(), options.Database().SetReadConcern(readconcern.Majority()))
-	f, err := openFeed(ctx, db, s.logPipeline(request.Shards > 1), start)
+	width := maxWindows
+	if s.sharded() {
+		// A router already reads its shards at once, and takes over a second to start each stream.
+		width = 1
+	}
+	f, err := openFeed(ctx, db, s.logPipeline(request.Shards > 1), start, width)
 	if err != nil {
 		return nil, err
 	}
