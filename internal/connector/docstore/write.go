@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -85,9 +84,6 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 		return &side.RejectedError{Rows: rejected}
 	}
 	apply := &pb.Apply{From: wire.CursorMessage(batch.Lane, batch.From), To: wire.CursorMessage(batch.Lane, batch.To), Items: items}
-	if os.Getenv("TIDEMARK_ROW_POSITIONS") != "" {
-		apply.From = nil
-	}
 	_, err := s.write(ctx, s.Layout().ShardOf(batch.Lane.Index), raftlog.Once, &pb.Command{Kind: &pb.Command_Apply{Apply: apply}})
 	return err
 }

@@ -69,7 +69,6 @@ type found struct {
 	// paged says that the document is in a page, whose own checksum has vouched for it.
 	paged bool
 	sum   uint64
-	stamp []byte
 }
 
 // foundIn takes a value of the document space apart. An empty one hides a page's document.
@@ -80,8 +79,7 @@ func foundIn(value []byte) found {
 	case len(value) < checksumBytes:
 		return found{document: []byte{}}
 	}
-	document, stamp := cutStamp(value[checksumBytes:])
-	return found{document: document, stamp: stamp, sum: binary.BigEndian.Uint64(value)}
+	return found{document: value[checksumBytes:], sum: binary.BigEndian.Uint64(value)}
 }
 
 // check returns the checksum that the collection's sum counts for the document,
@@ -97,7 +95,7 @@ func (f found) check(storedKey []byte) (sum uint64, sound bool) {
 // appendValue appends the value that the document has, or would have, in Pebble.
 func (f found) appendValue(dst, storedKey []byte) []byte {
 	sum, _ := f.check(storedKey)
-	return append(append(binary.BigEndian.AppendUint64(dst, sum), f.document...), f.stamp...)
+	return append(binary.BigEndian.AppendUint64(dst, sum), f.document...)
 }
 
 // finder reads documents by key. Keys in rising order cost the least.

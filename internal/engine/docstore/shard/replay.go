@@ -44,9 +44,6 @@ func (u *update) replay(batch *pb.Apply) error {
 	if err := u.control.requireStandby(); err != nil {
 		return err
 	}
-	if batch.From == nil {
-		return u.replayByPosition(batch)
-	}
 	lane, from := wire.Cursor(batch.From)
 	if stored, found, err := u.cursor(lane); err != nil {
 		return err

@@ -25,8 +25,6 @@ type slot struct {
 	storedKey  []byte
 	needsBody  bool
 	deletes    bool
-	stamped    bool
-	stamp      [stampBytes]byte
 
 	// What was stored before the command.
 	existed, damaged bool
@@ -70,14 +68,6 @@ func checkDocument(document []byte) error {
 
 // newWorkspace reads every key that the items touch, once and in key order.
 func newWorkspace(r source, c *control, packed wire.Items) (*workspace, error) {
-	w, err := sortedWorkspace(c, packed)
-	if err != nil {
-		return nil, err
-	}
-	return w, fetchAll(r, w.slots)
-}
-
-func sortedWorkspace(c *control, packed wire.Items) (*workspace, error) {
 	items, err := decodeItems(packed)
 	if err != nil {
 		return nil, err
@@ -107,7 +97,7 @@ func sortedWorkspace(c *control, packed wire.Items) (*workspace, error) {
 		s.deletes = s.deletes || item.Kind == wire.Delete
 		w.slotOf[i] = s
 	}
-	return w, nil
+	return w, fetchAll(r, w.slots)
 }
 
 // fetchAll overlaps the reads of a large batch, which may each wait for the disk.
@@ -140,9 +130,6 @@ func (s *slot) fetch(finder *finder) error {
 			s.document = bytes.Clone(old.document)
 		}
 	}
-	if s.stamped && err == nil {
-		err = s.fetchStamp(finder.loaded.from, old)
-	}
 	if s.paged = old.paged; s.deletes && !s.paged && err == nil {
 		var hidden []byte
 		hidden, err = finder.loaded.find(s.storedKey)
@@ -166,9 +153,7 @@ func (u *update) store(w *workspace) {
 			// The new document may be made from the damaged one, under a good checksum.
 			u.set(damageSpace.of(s.storedKey), nil)
 		}
-		if s.stamped {
-			u.storeStamped(t, s)
-		} else if s.document != nil {
+		if s.document != nil {
 			u.addDocument(t, s.storedKey, s.document)
 		} else if s.existed {
 			u.removeDocument(s)
