@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/latency"
 	"github.com/tidemark/tidemark/internal/ledger"
 	"github.com/tidemark/tidemark/internal/spec"
+	"github.com/tidemark/tidemark/internal/throttle"
 )
 
 var (
@@ -54,8 +56,14 @@ func (f *felt) print(name string) {
 		name, f.elapsed, reads, writes, typicalReads, typicalWrites, f.sourceCPU/f.elapsed, f.copied/1e6/f.elapsed, f.swept/1e6/f.elapsed)
 }
 
-// feel watches a load until done, which it asks five times a second.
-func (r *ledgerRig) feel(name string, load *ledger.Load, done func(time.Duration) bool) (f felt) {
+// feel watches a load until done, which it asks five times a second, and prints the outcome.
+func (r *ledgerRig) feel(name string, load *ledger.Load, done func(time.Duration) bool) felt {
+	f := r.feelQuietly(load, done)
+	f.print(name)
+	return f
+}
+
+func (r *ledgerRig) feelQuietly(load *ledger.Load, done func(time.Duration) bool) (f felt) {
 	before, cpu, began := r.status(), r.sourceSeconds(), time.Now()
 	load.Latencies()
 	for i, last := 1, false; !last; i++ {
@@ -68,7 +76,6 @@ func (r *ledgerRig) feel(name string, load *ledger.Load, done func(time.Duration
 	after := r.status()
 	f.elapsed, f.sourceCPU = time.Since(began).Seconds(), r.sourceSeconds()-cpu
 	f.copied, f.swept = float64(after.Copy.Bytes-before.Copy.Bytes), float64(after.Sweep.Bytes-before.Sweep.Bytes)
-	f.print(name)
 	return f
 }
 
@@ -104,6 +111,38 @@ func BenchmarkThrottle(b *testing.B) {
 	replay.print("ALL replay alone")
 	throttled.print("ALL throttled")
 	free.print("ALL not throttled")
+}
+
+// BenchmarkTurns is for a machine whose latency drifts by more than the throttle
+// allows. It holds one migration's work with a cap for 2 s in every 5, and compares
+// the two kinds of turn. Replay runs in both.
+func BenchmarkTurns(b *testing.B) {
+	r := newContendedRig(b)
+	load := r.traffic(0, *peakWrites)
+	time.Sleep(5 * time.Second)
+	r.start(func(*spec.File) {})
+	turn := func(bytesPerSecond int64, seconds time.Duration) felt {
+		must(api.Adjust.Do(b.Context(), r.control, api.Adjustment{MaxBytesPerSecond: &bytesPerSecond}))(b)
+		time.Sleep(throttle.Tick)
+		return r.feelQuietly(load, lasting(seconds))
+	}
+	var all [2]felt
+	for round := range *rounds {
+		var held, working felt
+		for i := 0; i < 10 && !r.status().Ready; i++ {
+			working.add(turn(0, 3))
+			held.add(turn(1, 2))
+		}
+		if held.elapsed == 0 {
+			b.Fatalf("the migration ended before round %d: it needs more rows", round+1)
+		}
+		held.print("replay alone")
+		working.print("throttled")
+		all[0].add(held)
+		all[1].add(working)
+	}
+	all[0].print("ALL replay alone")
+	all[1].print("ALL throttled")
 }
 
 // BenchmarkBudget prints the work's rate, as copy + sweep, while the traffic and the cap change.

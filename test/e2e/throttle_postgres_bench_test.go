@@ -16,7 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/testbed/pgtest"
 )
 
-var pgbenchRate = flag.Int("pgbench-rate", 12_000, "transactions a second in BenchmarkPostgresLatency, five reads to a write")
+var pgbenchRate = flag.Int("pgbench-rate", 4000, "transactions a second in BenchmarkPostgresLatency, five reads to a write")
 
 // pgbenchFor runs open-loop traffic straight to PostgreSQL, and returns the latencies of its reads and writes.
 func pgbenchFor(b *testing.B, pg *pgtest.Server, seconds int) (reads, writes latency.Counts) {
