@@ -72,8 +72,10 @@ func TestHugeTransactionNeedsBoundedMemory(t *testing.T) {
 	m := migrate(t, setup{schema: acct, postgres: pgtest.Options{Settings: []string{"wal_sender_timeout = 5s"}}})
 	m.sql(fmt.Sprintf("INSERT INTO acct SELECT g, 0, repeat('k', 400) FROM generate_series(1001, %d) g", *hugeRows))
 	m.cli.Must("verify")
+	m.sql("UPDATE acct SET bal = 1")
+	m.cli.Must("verify", "--full") // a sweep beside the backlog
 	m.cutover()
-	m.wantDocuments(*hugeRows, "acct", bson.M{})
+	m.wantDocuments(*hugeRows, "acct", bson.M{"bal": 1})
 	if strings.Contains(m.pg.Log(), "replication timeout") {
 		t.Error("the server gave up on the log's reader")
 	}
