@@ -1,7 +1,7 @@
 # Copying into MongoDB, against dsync
 
-The aims were twice dsync's rate, and a fifth of its own CPU for each row. **Neither was met.** On narrow rows the copy is 1.2 times as fast
-for 22% of the CPU, and on wide rows the two are level. [The manual](../docs/performance-postgres-mongodb.md) has every run.
+The aims were twice dsync's rate, and a fifth of its own CPU for each row. **Only the CPU of narrow rows meets its aim.**
+[The manual](../docs/performance-postgres-mongodb.md) has every run. This entry has the first round of work, and [peer-copy-second-round.md](peer-copy-second-round.md) the next.
 
 ## The limit
 
