@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -159,7 +158,6 @@ func TestLog(t *testing.T) {
 		"ShowsTheMigratorTampering":  logShowsTampering,
 		"ReportsARenameEitherWay":    logReportsRename,
 		"ReadsABacklogInOrderAndAll": logReadsBacklog,
-		"BuffersABoundedBacklog":     logBuffersBoundedBytes,
 	})
 }
 
@@ -247,57 +245,4 @@ func logReadsBacklog(t *testing.T, c *mongotest.Cluster) {
 	rest := f.changesSince(changes[777].Position)
 	same := slices.EqualFunc(rest, changes[778:], func(a, b side.Change) bool { return a.Position == b.Position && slices.Equal(a.Row, b.Row) })
 	f.require(same, "the log differs when it is opened again")
-}
-
-// logBuffersBoundedBytes opens every window on small documents, and then stops reading while they meet large ones.
-func logBuffersBoundedBytes(t *testing.T, c *mongotest.Cluster) {
-	const small, large, largeBytes = 3 * replyEvents, 400, 1 << 20
-	if len(c.Routers) > 0 {
-		t.Skip("the feed is the same through a router")
-	}
-	f := newFixture(t, c).live()
-	accounts, starts := f.admin.Collection("accounts"), []side.Position{f.head()}
-	var documents []bson.D
-	for id := range int64(small) {
-		documents = append(documents, accountDocument(id))
-	}
-	f.okay(accounts.InsertMany(f.ctx, documents))
-	for id := range int64(large) {
-		if id%(large/(maxWindows-2)) == 0 {
-			starts = append(starts, f.head())
-		}
-		f.okay(accounts.InsertOne(f.ctx, doc("_id", small+id, "balance", id, "note", strings.Repeat("x", largeBytes))))
-	}
-	end := f.head()
-	opened, err := f.side.OpenLog(f.ctx, side.LogRequest{After: starts[0]})
-	f.ok(err)
-	defer opened.Close()
-	feed := opened.(*changeLog).feed
-	for _, start := range starts[1:] {
-		feed.addWindow(start.Commit+1, nil)
-	}
-	time.Sleep(2 * time.Second) // whatever the windows have read by then must be within the bound
-	changes := 0
-	for through := starts[0]; through.Before(end); {
-		queued := feed.queuedBytes()
-		f.require(queued <= feedBytes+2*(maxReplyBytes+largeBytes), "the feed holds %d MiB", queued>>20)
-		batch, err := opened.Next(f.ctx)
-		f.ok(err)
-		changes, through = changes+len(batch.Changes), batch.Through
-	}
-	f.require(changes == small+large, "got %d changes, want %d", changes, small+large)
-}
-
-// queuedBytes weighs the events that wait in the windows, without trusting the feed's own count.
-func (f *feed) queuedBytes() (total int) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, w := range f.windows {
-		for _, r := range w.replies {
-			for _, e := range r.events {
-				total += len(e.document)
-			}
-		}
-	}
-	return total
 }

@@ -69,7 +69,9 @@ type window struct {
 	bytes int
 	// hungry says that the window lacks only room in order to read on.
 	hungry bool
-	stop   context.CancelFunc
+	// fullReplies counts those that have been taken.
+	fullReplies int
+	stop        context.CancelFunc
 }
 
 // openFeed starts to read at a cluster time. The feed outlasts ctx.
@@ -186,10 +188,7 @@ func (f *feed) next(ctx context.Context) reply {
 	w := f.windows[0]
 	r := f.take(ctx, w)
 	if r.backlog {
-		f.pace.observe(r.events[0].commit, r.passed)
-		for len(f.windows) < f.width {
-			f.addWindow(f.pace.windowAfter(max(f.windows[len(f.windows)-1].start, r.passed)), nil)
-		}
+		f.plan(r)
 	}
 	if r.passed >= w.end {
 		for r.passed = w.end; len(r.events) > 0 && r.events[len(r.events)-1].commit >= w.end; {

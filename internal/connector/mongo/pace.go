@@ -1,6 +1,27 @@
 package mongo
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
+
+// plan opens windows ahead, going by a full reply of the first. If that one has
+// proved twice too wide, the others were planned at a slower pace, and are replaced.
+func (f *feed) plan(r reply) {
+	f.pace.observe(r.events[0].commit, r.passed)
+	first := f.windows[0]
+	if first.fullReplies++; first.fullReplies == 2*repliesPerWindow && f.pace.windowAfter(r.passed) < first.end {
+		f.change(func() {
+			for _, w := range f.windows[1:] {
+				w.stop()
+			}
+			f.windows = slices.Delete(f.windows, 1, len(f.windows))
+		})
+	}
+	for len(f.windows) < f.width {
+		f.addWindow(f.pace.windowAfter(max(f.windows[len(f.windows)-1].start, r.passed)), nil)
+	}
+}
 
 // pace guesses how much cluster time makes a window. Any guess is correct.
 type pace struct {
