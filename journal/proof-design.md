@@ -84,7 +84,28 @@ their slots. The rest run into a second halt.
 On a shared machine, with 2,000,000 keys lost, the halt came at 1,500,554 and
 1,209 MiB. The `recopy` worked, but deleting the keys in one transaction cost the
 control node its lead, so the command failed after 8 s, and memory rose to
-2,008 MiB. Deleting in pages would likely mend both. That is not done.
+2,008 MiB. The keys now go 16,384 at a time, as the first step of the reset that a
+`recopy` queues, so a new leader carries on. The court is adjourned meanwhile, or
+it would halt again on keys that are about to go. In the same test, on a busier
+machine, `recopy` returned in 0.08 s and memory went from 1,495 to 1,602 MiB.
+
+## A million mismatches on real databases
+
+Two bugs showed only here, on a machine with a load average over 100.
+
+**`verify` did not return.** It had waited over 6 minutes when we looked. The court
+went through the batches of suspects in order, and came back to the first only on
+reaching the last. The repeated sweep accused the same million keys again, so there
+was no last, and one batch that had timed out was never heard again. The built-in
+engines have no such sweep. A lap now ends with the batches that existed at its
+start, and `repair` rests that sweep.
+
+**`repair` stood still.** It mended 6,236 keys in two minutes while replay lagged by
+2 to 7 s. A lane answers only once it has passed its read's watermark, a round waited
+3 s, and a later answer is dropped. Taking late answers would be wrong: they could strike
+off an accusation made after them. Waiting longer in every round would let one stalled
+lane delay every report. So a round now waits 1.5 ms more for each key, 17 s at most.
+Each fix has a test that fails without it.
 
 ## A very hot key on real processes
 
@@ -92,3 +113,8 @@ A replica trigger makes PostgreSQL spoil replay's writes to a key that takes 9,9
 writes a second. A corrupted write was reported after 0.49 s, and a dropped one
 after 0.53 s. The first try reported nothing for a minute: its trigger was on
 `UPDATE`, and replay only deletes and inserts.
+
+That covered one direction of one pair. The test now runs a worker with the bug
+planted between its lanes and the standby, which covers all four.
+The figures are in [the docs](../docs/proof.md#figures). The bug is a lasting one:
+one bad change that the next replaces within 500 ms is still not seen.

@@ -41,33 +41,43 @@ func BenchmarkFollow(b *testing.B) {
 	eachDirection(b, func(b *testing.B, r *proofRig) {
 		r.Must("throttle", "--max-rate", "1")
 		r.offerPeakShape(max(*proofWrites, 1000))
-		time.Sleep(5 * time.Second)
+		// The repeated sweep starts after 30 s, and its first chunks overdraw the cap.
+		time.Sleep(35 * time.Second)
 		before, received := r.Status().Replay, r.receivedBytes()
 		time.Sleep(15 * time.Second)
 		after, receivedAfter := r.Status().Replay, r.receivedBytes()
 		changes := float64(after.Changes - before.Changes)
 		b.ReportMetric(changes, "changes")
-		for role := range received {
-			b.ReportMetric((receivedAfter[role]-received[role])/changes, string(role)+"-B/change")
+		total := map[side.Role]float64{}
+		for c, bytes := range receivedAfter {
+			total[c.role] += bytes - received[c]
+		}
+		for role, bytes := range total {
+			b.ReportMetric(bytes/changes, string(role)+"-B/change")
 		}
 	})
 }
 
-var socketPattern = regexp.MustCompile(`(\S+) +users:\(\("[^"]*",pid=(\d+).*bytes_received:(\d+)`)
+var socketPattern = regexp.MustCompile(`(\S+) +(\S+) +users:\(\("[^"]*",pid=(\d+).*bytes_received:(\d+)`)
 
-// receivedBytes asks the kernel what the workers' open connections have read from each side.
-func (r *proofRig) receivedBytes() map[side.Role]float64 {
-	received := map[side.Role]float64{}
+type connection struct {
+	role        side.Role
+	local, peer string
+}
+
+// receivedBytes asks the kernel what each open connection of a worker has read from a side.
+func (r *proofRig) receivedBytes() map[connection]float64 {
+	received := map[connection]float64{}
 	sockets := must(exec.CommandContext(r.t.Context(), "ss", "--tcp", "--info", "--numeric", "--processes", "--oneline").Output())(r.t)
 	for _, socket := range socketPattern.FindAllStringSubmatch(string(sockets), -1) {
-		peer, role := socket[1], side.Target
-		if slices.Contains(r.Control, peer) || !slices.ContainsFunc(r.Role(node.Worker), func(n *local.Node) bool { return fmt.Sprint(n.PID) == socket[2] }) {
+		peer, role := socket[2], side.Target
+		if slices.Contains(r.Control, peer) || !slices.ContainsFunc(r.Role(node.Worker), func(n *local.Node) bool { return fmt.Sprint(n.PID) == socket[3] }) {
 			continue
 		}
 		if strings.Contains(r.sourceURL, peer) || slices.ContainsFunc(r.Role(node.SourceStorage), func(n *local.Node) bool { return n.Address == peer }) {
 			role = side.Source
 		}
-		received[role] += must(strconv.ParseFloat(socket[3], 64))(r.t)
+		received[connection{role, socket[1], peer}] = must(strconv.ParseFloat(socket[4], 64))(r.t)
 	}
 	return received
 }
