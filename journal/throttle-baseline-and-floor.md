@@ -1,5 +1,7 @@
 # The throttle: count slow requests, against a baseline that the work cannot raise
 
+This controller has been replaced: see throttle-interleaved-lulls.md.
+
 ## What to steer by
 
 The p99 of a 200 ms tick is noise, and percentiles cannot be averaged. But p99 is
@@ -44,8 +46,8 @@ budget to the floor for some seconds before it is learned.
 
 On real processes the last version held write p99 at 8.3 ms against 7.6 ms under
 replay alone, with the source on 6 cores of its own, and at 7.6 against 5.6 ms on
-shared cores. Unthrottled it was 37.4 and 31.5 ms. These are single runs; the
-manual has the whole table. They miss the goal in three ways:
+shared cores. Unthrottled it was 37.4 and 31.5 ms. These are single runs.
+They miss the goal in three ways:
 
 - Replay alone added 13% to 20%, more than the whole allowance.
 - On shared cores, even the floor was too much.
@@ -79,7 +81,21 @@ traffic that half fills the source. A first try with 20,000 writes a second, on 
 busy machine, took 5.1 of its 6 cores and had a write p99 of 332 ms with no migration.
 So the rate was halved, once, and that still takes 4.7 cores.
 
-The manual has the three runs. A trial before them had 7.7 / 11.7 ms with no
+| Read / write p99 in ms, and the work's MB/s | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| No migration, 12 s | 10.4 / 16.0 | 9.9 / 16.6 | 21.3 / 29.4 |
+| Replay alone, 12 s | 9.1 / 19.2 | 9.6 / 19.7 | 14.2 / 20.7 |
+| The copy's first 4 s | 11.7 / 20.2, 12 | 10.4 / 15.7, 14 | 12.4 / 18.2, 15 |
+| **Copy**, 20 s | 11.1 / 20.7, 24 | 10.1 / 18.2, 32 | 8.3 / 18.7, 16 |
+| Copy at a fifth of the traffic, 8 s | 4.7 / 7.7, 25 | 5.2 / 7.6, 12 | 4.5 / 7.5, 11 |
+| Replay alone at a fifth, 5 s | 3.6 / 5.7 | 3.1 / 4.5 | 2.7 / 3.9 |
+| Copy, not throttled, 3 s | 126 / 73, 164 | 130 / 71, 219 | 71 / 55, 219 |
+| Sweep, not throttled, 2 s | 120 / 81, 627 | 83 / 59, 710 | 122 / 79, 649 |
+| Replay alone again, 8 s | 9.3 / 16.6 | 8.6 / 15.5 | 8.6 / 14.2 |
+| **Sweep**, 16 s | 11.7 / 22.3, 55 | 7.9 / 12.7, 12 | 15.0 / 19.2, 177 |
+| Sweep's MB/s, 7 to 9 s after traffic stops | 336 | 415 | It had ended |
+
+A trial before these runs had 7.7 / 11.7 ms with no
 migration, 33.3 / 42.5 under replay alone, 8.1 / 13.2 in the copy and 9.9 / 15.0 in the sweep.
 
 - Two stages with no bulk work differ by up to four times, so stages of 8 to 20 s
