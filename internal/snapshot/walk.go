@@ -126,7 +126,7 @@ func (w *Walk) read(ctx context.Context, reader side.Reader, request side.ScanRe
 		}
 	}
 	chunk.Covered, chunk.High = request.Range, side.Positions{}
-	scans := (request.MaxBytes + scanBytes - 1) / scanBytes
+	scans := scansFor(request.MaxBytes)
 	for request.MaxBytes = min(request.MaxBytes, scanBytes); ; request.Range = chunk.Rest {
 		part, err := reader.Scan(ctx, request)
 		if err != nil {
@@ -199,8 +199,11 @@ func (w *Walk) record(ctx context.Context, strides <-chan *stride) error {
 }
 
 // ChunkBytes is the size of chunk that gives each of a side's shards a part
-// worth sending, as far as the memory of a worker with so many slots allows.
+// worth sending, as far as the memory of a worker with so many slots allows. With
+// many shards a chunk is also held longer, and large ones keep the worker busy meanwhile.
 func ChunkBytes(layout side.Layout, slots int) int {
-	const perShard, perWorker = 96 << 10, 48 << 20
-	return max(min(perShard*layout.Shards, perWorker/slots)/scanBytes, 1) * scanBytes
+	const perShard, perWorker = 256 << 10, 48 << 20
+	return scansFor(min(perShard*layout.Shards, perWorker/slots)) * scanBytes
 }
+
+func scansFor(bytes int) int { return (bytes + scanBytes - 1) / scanBytes }
