@@ -87,6 +87,13 @@ A switch polls that list while writes are paused. **Fix.** `NextPrefix`. The cal
 | `SET UNLOGGED` was dropped from the schema changes | PostgreSQL refuses it for a published table, but not for a partition. That case is now in, and passes. |
 | A real database's switch is tried five times | Too loose: it also retried an unknown outcome. It now retries only a switch that was refused or given up. |
 
+## A run that a full disk cut short
+
+Seed 1102 at `62d448b` stopped after 27 minutes, 453 faults and 140 switches: other work had filled the machine's disk, and the nemesis could not
+save a backup. That happened during a cutover. The command printed that the target was live, but the drill ended without asking again, and
+recorded the source. So *one writable side* failed, from that cutover on, as did *equal sides* and *progress*, which need the run's end.
+The other checks passed, *no false drift* among them. The same seed was then run again with its backups in memory.
+
 ## Losing a node at higher rates
 
 Each run had one write in six calls. Other work shared the machine throughout, so its share of the backlog is not known.
