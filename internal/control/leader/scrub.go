@@ -19,9 +19,11 @@ const (
 	scrubPeriod              = 4 * time.Minute
 	scrubInterval            = 5 * time.Second
 	leastScrubBytesPerSecond = 8 << 20
-	// A step reads scrubStepTime's worth, and at most scrubStepBytes.
-	scrubStepTime  = 100 * time.Millisecond
-	scrubStepBytes = 16 << 20
+	// A step reads scrubStepTime's worth, and at most scrubStepBytes. With many
+	// nodes the steps are longer, so that the leader makes no more calls.
+	scrubStepTime    = 100 * time.Millisecond
+	scrubStepPerNode = 3 * time.Millisecond
+	scrubStepBytes   = 16 << 20
 
 	// These are the same for the sweep that stands in for a scrub.
 	repeatInterval            = 30 * time.Second
@@ -84,7 +86,8 @@ func (l *Leader) scrubOn(ctx context.Context, now schedule.Situation, n scrubbed
 		expected = max(expected, l.board.Demand().Size.Bytes/int64(n.ScrubNodes()), passes.Current.Bytes*2)
 	}
 	rate, began := max(float64(expected)/scrubPeriod.Seconds(), leastScrubBytesPerSecond), time.Now()
-	step, err := l.scrubStep(ctx, now, n, passes.Resume, int(min(rate*scrubStepTime.Seconds(), scrubStepBytes)))
+	stepTime := max(scrubStepTime, scrubStepPerNode*time.Duration(n.ScrubNodes()))
+	step, err := l.scrubStep(ctx, now, n, passes.Resume, int(min(rate*stepTime.Seconds(), scrubStepBytes)))
 	if err != nil {
 		return err
 	}
