@@ -48,5 +48,6 @@ A temporary slot does not wait for `synchronized_standby_slots`, so a round ends
 
 ## The limit
 
-The whole pipeline does not reach the reader's rate. In the first run it drained 136,000 changes/s, at 86 µs of MongoDB's CPU a change, 16 of
-ours and 15 of PostgreSQL's. That is 16 of the 18 cores. Five times dsync would need 22 cores for MongoDB alone.
+The whole pipeline drained 123,000, 203,000 and 281,000 changes/s as other work left the machine, which is 3.6, 3.3 and 3.0 times dsync in the same
+rounds. Each run kept about 15 of the 18 cores busy, and MongoDB had 11 of them: 88, 53 and 39 µs a change, against dsync's 218, 126 and 80.
+Five times dsync would need 15 to 18 cores for MongoDB's updates and their read-back.

@@ -59,6 +59,7 @@ On 18 cores of a shared machine, a replica set of three:
 |---|---|---|
 | After the seal | 325, 342, 259, 321, 257 | 195, 189, 157, 214, 197 |
 | Beside the seal | 235, 245, 217, 296, 265 | 166, 148, 173, 191, 188 |
+| The same later, with a faster check of the mapping and a quieter machine | 138, 126, 148, 156, 170 | 119, 138, 107, 145, 161 |
 
 ## Under faults
 

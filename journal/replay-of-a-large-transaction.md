@@ -43,3 +43,6 @@ copy before it had 162 MiB live, and peaked at 511 MiB. The heap may grow to thr
 
 A memory limit of that size would make a worker with many slots collect without end. So after each collection a worker sets its pace to keep
 the heap within 400 MiB, with no less than 40% of headroom. Below 133 MiB live nothing changes.
+
+With that, an insert and then an update beside a sweep took the worker to 385 MiB at 300,000 rows and 446 MiB at 2 M. A run of 5 M was stopped for want
+of disk, with 3.3 M rows replayed and a peak of 407 MiB.
