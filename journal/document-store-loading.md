@@ -1,48 +1,89 @@
-# Loading the document store: memtables or sorted files
+# Loading the document store: rows, sorted files or pages
 
-**Problem.** The copy should load 3 M narrow rows a second, and wide rows at 80% of the disk's speed, without
-holding up replay or a fence. The first version did 1.4 M. Its profile put 30% of all CPU in Pebble's flushes and
-compactions, and only 9% in applying loads. Loads arrive as sorted runs, so ingesting them as files looked like the cure.
+**Problem.** The copy should load 3 M narrow rows a second, and wide rows at 80% of the disk's speed, without holding up replay.
+At first each loaded byte was written to the raft log, and again to Pebble, where each row was inserted, flushed and compacted.
+That caps wide rows at half the disk. And replay waited in the shard's one apply loop behind every row.
 
-**How it was measured.** `BenchmarkLoad`: 8 shards of one replica and 16 copiers in one process, 8 M rows of 300 B or
-200,000 of 15 KB, while a probe moves a fence every 5 ms. The 32-core machine and its one disk were shared with other
-work (load average 10 to 65), so the variants ran in turn, twice. CPU covers the connector and the row generator too.
-Compaction still owed at the end is not counted.
+Three designs were built. Pages won.
 
-| Variant | 300 B, k rows/s | CPU, µs a row | Fence p50, ms | 15 KB, MB/s | CPU, µs a row |
-|---|---|---|---|---|---|
-| Memtables, values over 2 KiB separated | 1,290 / 797 | 8.7 / 10.1 | 31 / 53 | 597 / 657 | 181 / 165 |
-| The same, with file writes buffered | 1,420 / 902 | 8.6 / 8.9 | 29 / 47 | 821 / 704 | 164 / 151 |
-| **Buffered, values over 128 B separated** | **1,847 / 1,847** | **7.5 / 8.0** | **25 / 23** | as above | |
-| Buffered, each load ingested as files | 561 / 615 | 12.5 / 11.2 | 78 / 67 | 240 / 243 | 388 / 383 |
+| Design | Commit | Outcome |
+|---|---|---|
+| Through the log, then a Pebble key for each row | `aa64017` | Remains only for loads that pages cannot take |
+| Through the log, then ingested as sorted files | `7784663`, behind `ingestLoads` | Removed |
+| **Through the log, and left there as pages** | `4ff50ec` | Kept |
 
-**Ingesting lost**, and was removed; it is in commit 7784663, behind the constant `ingestLoads`. We did not profile it,
-but three costs are built in:
+## Rows against sorted files
 
-- A piece of a load is 1 MiB, so that other commands can get between pieces. Each becomes files that must be
-  synced, and a change to the manifest, while the shard's one apply loop waits.
-- The tally and the applied index must enter atomically with the documents. They overlap the memtable whenever any
-  other command has run, which forces a flush.
-- Ingested values are not separated from their keys.
+`BenchmarkLoad`: 8 shards and 16 copiers in one process, while a probe moves a fence every 5 ms. The 32-core machine was shared
+(load average 10 to 65), so the variants ran in turn, twice.
 
-Larger pieces would spread these costs, and would hold up a fence for longer.
+| Variant | 300 B, k rows/s | CPU, µs a row | Fence p50, ms | 15 KB, MB/s |
+|---|---|---|---|---|
+| Rows, values over 2 KiB separated | 1,290 / 797 | 8.7 / 10.1 | 31 / 53 | 597 / 657 |
+| The same, with file writes buffered | 1,420 / 902 | 8.6 / 8.9 | 29 / 47 | 821 / 704 |
+| Buffered, values over 128 B separated | 1,847 / 1,847 | 7.5 / 8.0 | 25 / 23 | as above |
+| Each load ingested as files | 561 / 615 | 12.5 / 11.2 | 78 / 67 | 240 / 243 |
 
-**Separating nearly every value won.** Compactions then move keys alone. Random reads pay one more block: 1.03 M
-against 1.55 M reads/s in one pair of runs and 0.37 M against 1.04 M in another, at 2% and 14% more CPU a read. Its effect on
-scans after days of random updates is not measured.
+Ingesting was not profiled, but three costs are built in. Each load becomes files to sync and a change to the manifest, while the apply loop waits.
+The tally must enter with the documents, and overlaps the memtable, which forces a flush. And the bytes are still written twice.
+With hundreds of shards a load is 30 to 250 KB, so a file for each is worse again.
 
-**A wrong guess.** Pebble's write calls, one a block, were a fifth of the CPU, and we expected buffering to remove most
-of that. It saved 9% on wide rows and between nothing and 11% on narrow ones.
+Separating values lets compactions move keys alone, and still applies to all that is written after a load. Random reads pay one more block:
+1.03 M against 1.55 M reads/s in one pair of runs, and 0.37 M against 1.04 M in another.
 
-**The discard check** is a merge of the sorted load with two iterators, over documents and over markers. An iterator
-seeks only when it has fallen behind, so a run that meets no stored key costs two seeks in all.
+## Pages
 
-**Loads wait outside the log.** At most four pieces are in a shard's raft log at once, and none is admitted while
-memtables or level 0 are piling up, so Pebble's own stall, which would stop every command, is not reached through loads.
-Two pieces in place of four cut the fence's p50 from 26 / 21 ms to 18 / 14 ms, but the rate from 1.61 / 1.83 M to
-1.10 / 1.35 M rows/s, and p99 did not clearly improve (98 / 97 against 144 / 77 ms). We kept four.
+A load is a sorted run, and the log has already synced it on a majority. So the shard makes a hard link to the log's segment, and gives Pebble
+one key for each 8 KiB: the page's key range, place and checksum. Later writes go to Pebble and hide the page's document. A load of any size
+costs no file and no sync of its own, and raft replicates it as before.
 
-**The limit that remains.** Every byte is written twice, to the raft log and then to Pebble. Wide rows loaded at
-725 MB/s just after `dd` wrote 1.4 GB/s to the same disk, which is half. Neither variant above can pass that. Reaching 80% needs the
-logged bytes to be the stored bytes: files built outside the log, shipped to the replicas, and only named by a
-command. That is not built. Narrow rows stand at 1.6 to 1.8 M a second against the goal of 3 M.
+The commit and its parent ran in turn: 10 M narrow rows under 10,000 writes and 50,000 reads a second, on a 32-core machine that ran nothing else.
+The commit also has gRPC pass bulk fields without copying them, and maps the sweep's rows in memory order.
+
+| | Rows | Pages |
+|---|---|---|
+| Copy, M rows/s | 1.28 / 1.14 / 1.17 | 1.70 / 1.82 / 1.40 |
+| Start to cutover, s | 11.4 / 12.6 / 12.2 | 8.9 / 8.3 / 10.5 |
+| Lag p99, ms | 137 / 141 / 162 | 55 / 77 / 87 |
+| The target's CPU, s | 77 / 81 / 79 | 38 / 35 / 43 |
+| A shard's peak memory, MiB | 1,298 / 1,307 / 1,335 | 634 / 614 / 599 |
+| Reads' p99 on the source, ms | 89 / 71 / 71 | 112 / 108 / 133 |
+
+The other way to write once is to ship files to the replicas outside the log, and have a command name them. That was not built. A replica that
+missed a file would have to fetch it in the middle of applying, and files that no command ever names would need collecting. Its one gain is that replay would not share the log.
+
+**Where a document lies is each replica's own business.** No answer, checksum or snapshot depends on it. That settled four questions at once:
+
+- A snapshot writes pages out as plain documents, so its format is unchanged, and a restored replica simply has no pages.
+- A load that overlaps a page, as after a worker's death, or that cannot be linked, is stored row by row.
+- A mend first moves the pages of its span into Pebble.
+- A segment also holds replay's commands, and its documents get overwritten. Once under 60% of a file is current, the rest moves into Pebble and the file goes.
+  So a copy that is throttled to less than about 1.5 times replay's bytes is still written twice.
+
+`TestPagesChangeNoAnswer` runs one random history on a replica with pages and one without, with crashes, trimming and reclaiming in between, and compares every answer.
+
+**A link from an earlier run is never used again.** A backup made with `cp -r` turns the link and the segment into two files, and only the segment would grow.
+
+**The price.** A read of a copied document misses Pebble's filters, seeks in the index of pages and reads 8 KiB past the block cache.
+At the peak of traffic, finding documents was about half of a live shard's CPU. It was not timed against rows.
+
+## The log's writer
+
+With pages, wide rows wrote 1.1 to 1.2 GB/s to a disk that takes 1.6, and a third of the cores were idle. One goroutine copied a batch into the page cache and then synced it,
+so it now writes the next batch during the sync (`cc15c7f`).
+
+**That gain is not proven.** Wide rows went from 945 MB/s, in one run, to 1,031 to 1,086 in three, but on another host and with 5 MiB of loads in the log in place of 4.
+Narrow rows are within the spread of either. Their lag's p99 was 75, 186 and 166 ms afterwards, so the deeper queue at the disk may have a cost. The two commits have yet to run in turn.
+
+Single runs of the earlier build, 12 M narrow rows unless said, on a quiet 32-core machine whose host was shared:
+
+| Variant | Copy, s | Lag p99, ms |
+|---|---|---|
+| 4 MiB of loads in the log | 5.9 / 5.6 | 85 / 83 |
+| 12 MiB | 6.1 | 158 |
+| 4 MiB, and writeback started after each entry (`sync_file_range`) | 7.4 | 83 |
+| 300,000 wide rows, 4 MiB | 4.8 | 45 |
+| The same, 16 MiB and early writeback | 4.4 | 112 |
+
+So the bytes in the log set the lag, and buy little speed. The limit is now 5 MiB. Four C threads that each append and sync 2 MiB wrote 1.70 GB/s there,
+and 1.72 with `fallocate` and 1.66 with `O_DIRECT`, so neither was built.

@@ -1,26 +1,28 @@
 # What stands between the built-in engines and their speed goals
 
-The goal was a third of the baseline's time. [The result](../docs/performance.md) is 81% of it, for 70% of its CPU. On a quieter host, an
-almost identical build took 14 s for 12 M rows, but the baseline was not run beside it.
+The goal was a third of the baseline's time. [The result](../docs/performance.md) is 43% of it, for 38% of its CPU: 12.6 µs a row, traffic included.
 
 ## Where the time goes
 
-This profile is the first 12 s of that 14 s run: 10,000 writes and 50,000 reads a second, on a 32-core machine that ran nothing else. Entries overlap.
+Of a median run's 14.3 s, the copy takes 10.5 and the sweep most of the rest. In similar runs of 12 M rows, the copy kept 20 to 24 of 32 cores busy and wrote 0.8 to 1.2 GB/s
+to a disk that takes 1.6. The sweep kept 26 to 28 busy.
 
-| Role | CPU s | Largest parts |
+This profile is of 8 M narrow rows under light traffic, in µs a row for the copy and the sweep together. It ran on 18 cores of a busy machine, which inflates every figure. Entries overlap.
+
+| Role | µs | Largest parts |
 |---|---|---|
-| Storage nodes | 63 | scans 23, point reads 13, sending 7; reading blocks is 21 of these |
-| Target | 84 | digests for the sweep 16, flushes 11, compactions 8, applying loads 6, raft log 5, committing 4 |
-| Workers | 64 | mapping rows there and back for the sweep 15, mapping for the copy 9, gRPC 12, scheduler 5 |
+| Storage nodes | 4.4 | two scans 1.8, of which reading blocks 1.0; sending 0.6 |
+| Target | 4.5 | writing and syncing the log 0.7, digests 0.5, applying loads 0.4, receiving and copying them 0.8 |
+| Workers | 6.0 | mapping there and back for the sweep 1.1, mapping for the copy 0.6, receiving 1.0, sending 0.6 |
 
-The whole run cost these roles 21 µs a row, traffic included. No part is over an eighth of it, and 3 M rows a second needs under 10.
+Waking and parking threads is about 1.4 more in all. `GOMAXPROCS=8` did not clearly lessen it. No part is over an eighth.
 
 ## What was changed in the copy
 
-- **Loads are admitted by bytes.** A chunk of 2 MiB gives each of four shards half a megabyte, so four loads in the log were 2 MiB for each
-  sync, and half the cores stood idle. Now it is 12 MiB. This very likely costs lag, since replay queues behind the loads:
-  its p99 in the copy rose from about 105 ms to about 270 ms. Sizes in between were not tried, and should be.
-- **Level 0 is compacted at eight sublevels, not two.** In a copy each flush spans all keys, so each compaction rewrote the whole level below.
+- **[Loads stay in the log's files](document-store-loading.md)**, which halved the target's CPU and memory.
+- **Loads are admitted by bytes.** With 12 MiB in the log, replay's lag had a p99 of 158 ms, and with 4 MiB of 84, at the same speed. It is now 5.
+- **gRPC does not copy bulk fields.** Its codec cleared and filled a buffer at each end. This was not timed alone.
+- **Level 0 is compacted at eight sublevels, not two.** When loads went to Pebble, each flush spanned all keys, so each compaction rewrote the whole level below.
   Compaction fell from about 1.8 to 0.6 µs a row. Some of that work is only put off, and reads meanwhile check more filters.
 - **No compression.** It was 6% of the target's CPU, on payloads that a fast compressor cannot shrink. Real documents will take more disk.
 - **Three small tables share a slot.** A table of one chunk waits for its watermark and then for its shards, and 700 of them ended the copy
@@ -32,9 +34,9 @@ The whole run cost these roles 21 µs a row, traffic included. No part is over a
 
 | Goal missed | Limit | Design that would lift it (none is built) |
 |---|---|---|
-| A third of the time; 3 M rows/s | Each row is a Pebble key, inserted, flushed, compacted and read back through the block cache. Each byte is written twice, so 20 M rows are about 14 GB: 9 s of this disk. | Store a load as a page of documents in a file that the log only names. We estimate that pages alone save 3 of the 21 µs, so the scans and the mapping must shrink too. |
-| Wide rows at 80% of the disk | Two writes cap it at 50%. | The same. |
-| Lag under 100 ms in the copy | Replay shares each shard's log, sync and apply loop with the loads. | Loads outside the log. Until then it is a trade against the copy's rate, which the throttle makes. |
+| A third of the time; 3 M rows/s | A narrow row takes about 390 B on disk, so 3 M a second is 1.2 GB/s: the most that any run sustained. The sweep cannot [hide behind the copy](speed-sweep.md), and the machine has little CPU left for it to. | Compress pages, if documents compress. Scans past Pebble's block cache, for which it has no call: blocks of 32 KiB saved about a tenth of the storage nodes' CPU in one noisy run, whose reads had a p99 of 1.2 s. |
+| Wide rows at 80% of the disk | Half a second of a 5.6 s copy passes before the first load. After that a shard has 5 MiB in flight, and more costs lag. Also, `dd` reuses memory, while a copy fills new page cache: on a new virtual machine `dd` itself wrote 312 MB/s. | Direct I/O for the log and the pages. |
+| Lag under 100 ms in the copy | Replay waits for each sync of the loads ahead of it, on a disk that the copy fills and that the source's log shares. Three replicas put 60 MiB of loads in that one disk's queue. | Admit loads by the time that they take, not by bytes. Until then it is a trade against the copy's rate, which the throttle makes. |
 | Pause under 100 ms at the peak | The figure is the longest wait of any write, on a machine that the traffic alone keeps two-thirds busy. With a quarter of the traffic it is 43 to 57 ms. The switch was not profiled. | |
 | Backlog of 1 M changes/s | The target reads each document that it replaces, to keep the collection's checksum: it spent 16 µs a change in all. | [A second key for each document](document-store-scrub.md), whose writes are blind. |
 

@@ -30,5 +30,23 @@ One run each, of 12 M narrow rows under 10,000 writes and 50,000 reads a second,
 | Trailing | 13.32 s | 73 / 414 ms | 83 ms | 252 |
 
 The gain is within what other settings moved the time by. The CPU is the same, because the data fits the page cache either way. The lag's p99 more than doubled, most likely
-because each job's end starts a new generation, which restarts every lane. So it was removed. Where the data is far larger than memory, trailing
-would save reading it from disk again only if it trailed by chunk, not by table. That was not built.
+because each job's end starts a new generation, which restarts every lane. So it was removed.
+
+Once loads were [pages](document-store-loading.md), the copy left a third of the cores idle, so the same commit was applied and tried again, with the same rows and traffic:
+
+| | Start to cutover | Lag while copying, p50 / p99 |
+|---|---|---|
+| **After the copy**, two runs | 9.0 s, 8.3 s | 40 / 85 ms, 34 / 83 ms |
+| Trailing, one run | 10.3 s | 46 / 332 ms |
+
+It lost again, though the host was busier in its run. Sampled every 0.4 s, the disk stood idle during each part's sweep: that took every slot, so the two never overlapped.
+
+Comparing each chunk just after its load would save the second scan, about a sixth of the CPU. It was not built: that sweep would share the copy's
+ranges, and so could not catch a range that the copy skipped.
+
+## Making it cheaper
+
+- **Map a chunk in memory order.** Each shard's goroutine mapped its own rows, which lie scattered over the chunk, and waited for memory at each.
+  Now one pass makes every digest, and the merges run over packed lists.
+- **Do not read tables to size them.** A span under 4 MiB on disk was counted row by row, which with 900 tables was nearly half the data, on one core a node,
+  and three times: for the check, the copy and the sweep. We noticed because 12 M rows took 11.3 s in 900 tables and 8.0 s in four. A call now counts 16 MiB and estimates the rest.
