@@ -19,9 +19,10 @@ import (
 
 const (
 	loadPatience = 3 * time.Second
-	// loadsInFlight bounds a chunk's loads. Hundreds that are mapped at once would
-	// keep the worker's lanes and heartbeat waiting for a processor.
-	loadsInFlight = 32
+	// A chunk has loadsInFlight, or one for each shardsPerLoad if that is more.
+	// Replay would queue behind any others, on the network and in the shards.
+	loadsInFlight = 8
+	shardsPerLoad = 16
 )
 
 // Holder waits until replay has applied everything up to high on a shard, under
@@ -49,7 +50,8 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) 
 	}
 	var discarded atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	parts, turns := c.scatter(chunk.Entries), semaphore.NewWeighted(loadsInFlight)
+	parts := c.scatter(chunk.Entries)
+	turns := semaphore.NewWeighted(int64(max(loadsInFlight, len(parts)/shardsPerLoad)))
 	// If all began at shard 0, the workers would load the same few shards at a time.
 	first := c.shardOf(chunk.Entries[0])
 	for i := range parts {
