@@ -87,10 +87,14 @@ Nothing is clearly cheaper for existing keys, so five times dsync would take abo
 ## The way back
 
 At 80,000 writes a second offered, the writers reached 58,000, and MongoDB spent 170 µs on each. About 60 µs of that was our change stream:
-36% of it fetching pre-images, 8% applying the update to them, and 32% reading the oplog and making events. With PostgreSQL and the workers, the full rate needs about 20 cores.
+36% of it fetching pre-images, 8% applying the update to them, and 32% reading the oplog and making events. At that cost, with PostgreSQL and the workers, the full rate needs about 20 cores.
 
 - Taking pre-images and applying updates ourselves would save only that 8%.
 - Replaying `updateDescription` as partial rows would save the images. But an update inside an array or `jsonb` value needs the old value, and images are asked for by stream, not by collection.
+
+**Windows that were too wide.** At 50,000 writes a second, with CPU to spare, three runs gave a lag p99 of 0.22, 3.1 and 0.41 s. In the slow one MongoDB used less CPU, as if one stream did all the reading.
+By the code, the first full reply of a burst can plan eleven windows of a second or more, and nothing revised them. A test shows that; we did not catch it in a traced run.
+Now a window that proves twice too wide has the later ones replaced. Three more runs gave 0.16, 0.37 and 0.46 s. At 80,000 offered, the writers reached 74,000 to 76,000, with 1.13, 0.68 and 0.66 s.
 
 **On a sharded cluster the windows did harm.** A test of a backlog ran out of time under load, with the old reader as with the new. A trace showed each new stream through a router returning nothing for 1.5 s.
 A router already reads its shards at once, so it now gets one stream. 100,000 changes on two shards, on overloaded cores, both readers at the same time:
