@@ -34,8 +34,8 @@ Waking and parking threads is about 1.4 more in all. `GOMAXPROCS=8` did not clea
 
 | Goal missed | Limit | Design that would lift it (none is built) |
 |---|---|---|
-| A third of the time; 3 M rows/s | A narrow row takes about 390 B on disk, so 3 M a second is 1.2 GB/s: the most that any run sustained. The sweep cannot [hide behind the copy](speed-sweep.md), and the machine has little CPU left for it to. | Compress pages, if documents compress. Scans past Pebble's block cache, for which it has no call: blocks of 32 KiB saved about a tenth of the storage nodes' CPU in one noisy run, whose reads had a p99 of 1.2 s. |
-| Wide rows at 80% of the disk | Half a second of a 5.6 s copy passes before the first load. After that a shard has 5 MiB in flight, and more costs lag. Also, `dd` reuses memory, while a copy fills new page cache: on a new virtual machine `dd` itself wrote 312 MB/s. | Direct I/O for the log and the pages. |
+| A third of the time; 3 M rows/s | A narrow row takes about 390 B on disk, so 3 M a second is 1.2 GB/s, about the most that any run sustained. The sweep cannot [hide behind the copy](speed-sweep.md), and the machine has little CPU left for it to. | Compress pages, if documents compress. Scans past Pebble's block cache, for which it has no call: blocks of 32 KiB saved about a tenth of the storage nodes' CPU in one noisy run, whose reads had a p99 of 1.2 s. |
+| Wide rows at 80% of the disk | The disk is nearly idle for the first 0.4 s of a copy of 5 or 6 s. After that a shard has 5 MiB in flight, and more costs lag. Also, `dd` reuses memory, while a copy fills new page cache: on a new virtual machine `dd` itself wrote 312 MB/s. | Direct I/O for the log and the pages. |
 | Lag under 100 ms in the copy | Replay waits for each sync of the loads ahead of it, on a disk that the copy fills and that the source's log shares. Three replicas put 60 MiB of loads in that one disk's queue. | Admit loads by the time that they take, not by bytes. Until then it is a trade against the copy's rate, which the throttle makes. |
 | Pause under 100 ms at the peak | The figure is the longest wait of any write, on a machine that the traffic alone keeps two-thirds busy. With a quarter of the traffic it is 43 to 57 ms. The switch was not profiled. | |
 | Backlog of 1 M changes/s | The target reads each document that it replaces, to keep the collection's checksum: it spent 16 µs a change in all. | [A second key for each document](document-store-scrub.md), whose writes are blind. |
