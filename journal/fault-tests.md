@@ -92,7 +92,7 @@ A switch polls that list while writes are paused. **Fix.** `NextPrefix`. The cal
 Seed 1102 at `62d448b` stopped after 27 minutes, 453 faults and 140 switches: other work had filled the machine's disk, and the nemesis could not
 save a backup. That happened during a cutover. The command printed that the target was live, but the drill ended without asking again, and
 recorded the source. So *one writable side* failed, from that cutover on, as did *equal sides* and *progress*, which need the run's end.
-The other checks passed, *no false drift* among them. The same seed was then run again with its backups in memory.
+The other checks passed, *no false drift* among them. The same seed was then run again at `4d058fe`, with its backups in memory, and passed every check.
 
 ## Losing a node at higher rates
 
