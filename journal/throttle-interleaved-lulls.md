@@ -63,7 +63,7 @@ more rate and 12.1% in place of 8.7% for the ninth worst run in ten, and was dro
 
 - **A migration began with 51 MB in one tick**, and a read p99 of 46 ms against 5. Before `start` no setting exists,
   so there was no budget until the next tick. Now the default stands in.
-- **Caution was a trap.** With half a standard error added to the harm, two of three migrations of 1.2 GB did not end in
+- **Caution was a trap.** With half a standard error added to the harm, two of three migrations of 1.2 GB did not end in about
   110 s. A low rate gives faint evidence, and so a large error.
 - **One lull decided a minute.** Under a cap the lulls had become rare. Traffic fell, the evidence was dropped, and 6 s
   passed with no lull. Then one noisy pair cut the budget from 242 to 11 MB/s, and outweighed all that followed. Now a
@@ -73,13 +73,17 @@ more rate and 12.1% in place of 8.7% for the ninth worst run in ten, and was dro
 
 ## What it achieves
 
-The manual has the runs. The 10% is not shown against no migration: two stages of 15 s with no migration differed
-twofold, and where workers and source share a host's cores, pinning does not keep them apart.
-The first version, on a quieter host, took p99 from 5.2 / 7.1 and 5.2 / 8.6 ms to 5.7 / 9.3 at 32 MB/s, with
-replay alone at 5.4 / 10.1, and 52 / 46 unthrottled.
+The manual has the runs. In paired turns p99 grew by 2% over replay alone. Against no migration, whole runs gave 2% to
+30%, and two stages with no migration differed by up to twofold. The first version, on a quieter host, took p99 from
+5.2 / 7.1 and 5.2 / 8.6 ms to 5.7 / 9.3 at 32 MB/s, with replay alone at 5.4 / 10.1, and 52 / 46 unthrottled.
+No run compares this controller with the earlier one on the same engines.
 
-The rate at the peak is about half of what the first table suggests is free. The lower of two noisy budgets counts,
-false alarms of lasting harm send it to the floor, and the scrub takes a quarter.
+- **The rate at the peak is about half of what the first table suggests is free.** The lower of two noisy budgets
+  counts, false alarms of lasting harm send it to the floor, and the scrub takes a quarter.
+- **A fifth of the traffic gave more speed in some runs only.** A tick of work costs about 10% of a low p99 almost
+  whatever its rate. Finding that fixed cost is the next step.
+- **Probes did not protect PostgreSQL's p99 of 0.6 ms.** Eight probes a tick show a p90, and only their own. A first
+  try, with 9,000 transactions a second on 2 cores, was void: p99 was 83 ms with no migration.
 
 ## Are the tests as strict?
 
