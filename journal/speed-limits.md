@@ -37,8 +37,6 @@ Waking and parking threads is about 1.4 more in all. `GOMAXPROCS=8` did not clea
 | A third of the time; 3 M rows/s | A narrow row takes about 390 B on disk, so 3 M a second is 1.2 GB/s, about the most that any run sustained. The sweep cannot [hide behind the copy](speed-sweep.md), and the machine has little CPU left for it to. | Compress pages, if documents compress. Scans past Pebble's block cache, for which it has no call: blocks of 32 KiB saved about a tenth of the storage nodes' CPU in one noisy run, whose reads had a p99 of 1.2 s. |
 | Wide rows at 80% of the disk | The disk is nearly idle for the first 0.4 s of a copy of 5 or 6 s. After that a shard has 5 MiB in flight, and more costs lag. Also, `dd` reuses memory, while a copy fills new page cache: on a new virtual machine `dd` itself wrote 312 MB/s. | Direct I/O for the log and the pages. |
 | Lag under 100 ms in the copy | Replay waits for each sync of the loads ahead of it, on a disk that the copy fills and that the source's log shares. Three replicas put 60 MiB of loads in that one disk's queue. | Admit loads by the time that they take, not by bytes. Until then it is a trade against the copy's rate, which the throttle makes. |
-| Pause under 100 ms at the peak | The figure is the longest wait of any write, on a machine that the traffic alone keeps two-thirds busy. With a quarter of the traffic it is 43 to 57 ms. The switch was not profiled. | |
-| Backlog of 1 M changes/s | The target reads each document that it replaces, to keep the collection's checksum: it spent 16 µs a change in all. | [A second key for each document](document-store-scrub.md), whose writes are blind. |
 
 ## Coalescing against every version
 
@@ -46,8 +44,4 @@ Both are in the product; `every_version` picks the second. A backlog of 1.5 M ch
 second forward and 786,000 in reverse when coalesced, and at 713,000 and 589,000 with every version (one run each). The gap is small because both
 engines fold a key's writes within one batch before they store it, so the hot writes only cost their mapping and their place in the log. Coalescing stays the default.
 
-## A benchmark that measured itself
-
-With one load generator, three runs at the peak achieved only 18,000 to 22,000 writes a second during the copy, and failed, with "pauses" of up to 28 s.
-Four generators with a quarter of the keys each got the full rate from the same build. So the limit is in the generator, most likely its one
-goroutine that sends writes. The pauses were its own queue, since a write's time runs from when it was due.
+[The peak, the pause and the backlog](speed-peak-and-replay.md) have their own entry.
