@@ -22,7 +22,7 @@ Each cell is the geometric mean of 20 slots' read p99 in ms, and the MB/s that t
 | Flat out, with both yields | 9.8 at 322 | 17.4 at 174 | 4.4 at 431 |
 | Flat out | 18.8 at 429 | 38.9 at 303 | 7.7 at 536 |
 
-- **Yielding twice** cut the harm of a byte by two to five times. `runtime.Gosched` was not tried: the scheduler
+- **Pieces of 512 KiB that yield twice** did a half to a fifth of the harm for each byte that 2 MiB did. `runtime.Gosched` was not tried: the scheduler
   polls the network only when nothing is runnable, so a request that has arrived would not be seen.
 - **Idle threads failed on the full node.** The likely cause is that a thread which the kernel has set aside still
   holds its Go processor, and holds up a collection.
@@ -57,7 +57,7 @@ Options, in a simulated source with 30% noise, for 24 seeds of 60 s. The best st
 
 Two in three won over one in two because real processes showed a fixed cost: a tick with 18 MB/s of work had a p99 11%
 over a lull's, on shared cores. Its cause was not found. Needing half a standard error of evidence for a cut gave 7%
-more rate and 12.1% in place of 8.7% for the ninth worst run in ten, and was dropped.
+more rate and 12.1% in place of 8.7% at the 90th percentile of runs, with 40% noise, and was dropped.
 
 ## What went wrong on real processes
 
