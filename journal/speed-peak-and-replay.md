@@ -18,7 +18,7 @@ decides what to write. The generator takes 4.5 cores at the peak, a quarter of a
 | With `GOMAXPROCS=8` | 6.3 | 4.0 | 2.5 | 7.5 | 13 |
 | And two gateways in place of four | 5.0 | 4.5 | 2.1 | 6.8 | 10 |
 
-The profiles are flat, but for reads by key. Those are 18 of a storage node's 38 CPU seconds around the switches, and 32 of a shard's 61.
+The profiles are flat, but for reads by key. Around the switches those are 18 of the storage nodes' 38 CPU seconds, and 32 of the shards' 61.
 In a gateway, gRPC and the scheduler are over a third, so fewer and larger calls gained more than fewer allocations did.
 
 - **Recent writes are kept beside the memtables** (`internal/engine/lsm/recent.go`). The proof's reads never use them.
@@ -29,19 +29,19 @@ In a gateway, gRPC and the scheduler are over a third, so fewer and larger calls
 ## The pause
 
 With no traffic, a switch of 900 tables froze in 2 ms, was sealed at 7 and had checked the schema at 12. On a busy machine that check took
-5 to 60 ms, much of it in a regular expression and in reflection, which it now mostly avoids.
+23 to 62 ms, much of it in a regular expression and in reflection, which it now mostly avoids.
 
 At the peak the fences stay shut for 22 to 46 ms when the machine is calm, and the longest write waits 49 to 67 ms: the fences, and then the held
 transactions. With 32 threads in each of 22 processes, twelve pauses were 139 to 350 ms. With 8 threads they were 72 to 324, and with two gateways
 as well 54 to 91, after two that still had the copy's queue in them.
 
-**The limit.** In each run of 20 switches, 9 or 10 windows have a write that waited over 100 ms, and up to 619 ms. They come in stretches, and often
+**The limit.** In each run of 20 switches, 9 to 11 windows have a write that waited over 100 ms, and up to 619 ms. They come in stretches, and often
 while the fences were shut for under 60 ms. A window is 2 to 3 s of the whole peak, on a machine that is three-quarters busy, so any stall counts.
 We suspect flushes and compactions on the one disk that all the logs sync on, and did not confirm it.
 
 ## Lag in the copy
 
-Uncapped, the copy takes every idle core. It moved 1.1 to 1.3 M rows a second, lag's p99 was 223 to 248 ms in five runs, and only 254,000 to 344,000 of the reads
+Uncapped, the copy takes every idle core. It moved 1.1 to 1.3 M rows a second, lag's p99 was 223 to 248 ms in four runs, and only 254,000 to 344,000 of the reads
 a second were served. Allowing 12 batches in flight did not change that, so the limit is the processor. Capped at 200 MB/s, the copy leaves the traffic
 its full rate, and lag's p99 is 48 to 58 ms in seven runs of nine. The other two had 231 ms. With under 100 readings, the p99 is the longest one.
 We did not find what caused those.
