@@ -70,7 +70,10 @@ and reads them itself otherwise. It then took 0.7 cores. The cost is that hot ro
 A test of an old disk failed once during this work. A new leader gave out positions before its epoch had a name of its own, and a storage node that was
 ahead of the log accepted one. It now waits for the name.
 
-## HTTP
+## HTTP, and the largest transaction
 
 In a profile of client and gateway together, the gateway's own handler is about a tenth of the time. The rest is `net/http` and a system call each way
 for each transaction, which the binary form exists to avoid. We changed nothing.
+
+A transaction of 32 MB holds up other writes to its log for about half a second on a shared machine. It is one entry, and the entries after it wait for its sync.
+That path was not profiled.
