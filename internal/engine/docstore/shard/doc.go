@@ -35,5 +35,5 @@
 //	x NAME key                     nothing: a damaged document was overwritten, and is not yet mended
 //	z                              progress, which starts with the format's version
 //
-// A command in the raft log is the version 1 as one byte, and a docstorepb.Command.
+// A command in the raft log is its own version, 1, as one byte, and a docstorepb.Command.
 package shard

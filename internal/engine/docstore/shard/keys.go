@@ -15,6 +15,7 @@ import (
 )
 
 const (
+	// formatVersion is that of commands, of snapshots, and of stored state with no page.
 	formatVersion = 1
 	// pagedVersion is that of the stored state once it has held a page.
 	pagedVersion = 2

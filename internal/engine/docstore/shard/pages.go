@@ -99,150 +99,30 @@ func (s *store) readPages(into *pageBuffer, run ...page) error {
 	return err
 }
 
-// pageFinder reads loaded documents by key.
-type pageFinder struct {
-	from   source
-	index  *pebble.Iterator
-	buffer *pageBuffer
-	// held is the page in buffer. rest is its items from the key that was last found.
-	held page
-	rest wire.Items
-	seek []byte
-}
-
-// find returns nil if no page has the key. The document lasts until the next call.
-func (f *pageFinder) find(storedKey []byte) (document []byte, err error) {
-	if f.index == nil {
-		if f.index, err = pageSpace.all().iterate(f.from); err != nil {
-			return nil, err
-		}
-		f.buffer = pageBuffers.Get().(*pageBuffer)
-	}
-	if !f.held.covers(storedKey) {
-		if found, err := f.fetch(storedKey); !found {
-			return nil, err
-		}
-	}
-	key := storedKey[1+len(f.held.name):]
-	if item, _, _ := f.rest.Next(); bytes.Compare(item.Key, key) > 0 {
-		f.rest = f.buffer.items
-	}
-	for {
-		item, rest, err := f.rest.Next()
-		if order := bytes.Compare(item.Key, key); err != nil || order > 0 {
-			return nil, err
-		} else if order == 0 {
-			return item.Body, nil
-		}
-		f.rest = rest
-	}
-}
-
 func (p *page) covers(storedKey []byte) bool {
 	key, named := bytes.CutPrefix(storedKey[1:], p.name)
 	return named && p.file != 0 && bytes.Compare(p.first, key) <= 0 && bytes.Compare(key, p.last) <= 0
 }
 
-// fetch reads the page that covers a key, if there is one.
-func (f *pageFinder) fetch(storedKey []byte) (found bool, err error) {
-	f.held, f.seek = page{}, append(append(f.seek[:0], byte(pageSpace)), storedKey[1:]...)
-	if !f.index.SeekGE(f.seek) {
-		return false, f.index.Error()
-	}
-	p, err := pageAt(f.index)
-	if err != nil || !p.covers(storedKey) {
-		return false, err
-	}
-	if err := f.from.stored().readPages(f.buffer, p); err != nil {
-		return false, err
-	}
-	f.held, f.rest = p, f.buffer.items
-	return true, nil
-}
-
-func (f *pageFinder) close() error {
-	if f.index == nil {
-		return nil
-	}
-	f.buffer.release()
-	return f.index.Close()
-}
-
-// pageCursor passes over the loaded documents of a span, in order.
-type pageCursor struct {
-	store    *store
-	span     bounds
-	keysOnly bool
-	index    *pebble.Iterator
-	buffer   *pageBuffer
-	rest     wire.Items
-	run      []page
-	prefix   int
-
-	// key is the stored key that the cursor is at.
-	key, document []byte
-	err           error
-}
-
-func newPageCursor(from source, span bounds, keysOnly bool) (*pageCursor, error) {
+// eachPage visits the pages that reach between two stored keys, until visit returns false.
+func eachPage(from pebble.Reader, span bounds, visit func(*page) (bool, error)) (err error) {
 	index, err := pagesFrom(span.lower).iterate(from)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	index.First()
-	return &pageCursor{store: from.stored(), span: span, keysOnly: keysOnly, index: index, buffer: pageBuffers.Get().(*pageBuffer)}, nil
-}
-
-// next reports whether there is another document.
-func (c *pageCursor) next() bool {
-	for c.err == nil && (len(c.rest) > 0 || c.fill()) {
-		var item wire.Item
-		item, c.rest, c.err = c.rest.Next()
-		if c.key, c.document = append(c.key[:c.prefix], item.Key...), item.Body; c.span.lower != nil && bytes.Compare(c.key, c.span.lower) < 0 {
-			continue
-		}
-		c.span.lower = nil
-		return c.err == nil && bytes.Compare(c.key, c.span.upper) < 0
-	}
-	return false
-}
-
-// fill reads the next pages, as far as they adjoin. Those are of one load.
-func (c *pageCursor) fill() bool {
-	c.run = c.run[:0]
+	defer func() { err = errors.Join(err, index.Close()) }()
 	var first []byte
-	for ; c.index.Valid(); c.index.Next() {
-		var p page
-		if p, c.err = pageAt(c.index); c.err != nil {
-			return false
+	var p page
+	for more := index.First(); more; more = index.Next() {
+		if p, err = pageAt(index); err != nil {
+			return err
 		}
-		if first = p.storedKey(first[:0], p.first); bytes.Compare(first, c.span.upper) >= 0 || !c.adjoins(&p) {
-			break
+		if first = p.storedKey(first[:0], p.first); bytes.Compare(first, span.upper) >= 0 {
+			return nil
 		}
-		if c.key, c.prefix = p.storedKey(c.key[:0], nil), 1+len(p.name); c.keysOnly && p.documents == 1 {
-			c.rest = c.buffer.items[:0].Append(wire.Item{Key: p.first})
-			c.index.Next()
-			return true
+		if more, err = visit(&p); !more || err != nil {
+			return err
 		}
-		c.run = append(c.run, p)
 	}
-	if len(c.run) == 0 {
-		return false
-	}
-	c.err = c.store.readPages(c.buffer, c.run...)
-	c.rest = c.buffer.items
-	return c.err == nil
-}
-
-func (c *pageCursor) adjoins(p *page) bool {
-	if len(c.run) == 0 {
-		return true
-	}
-	last := &c.run[len(c.run)-1]
-	return !c.keysOnly && p.file == last.file && p.offset == last.offset+int64(last.bytes) && p.offset+int64(p.bytes)-c.run[0].offset <= readAheadBytes
-}
-
-func (c *pageCursor) close() error {
-	c.buffer.release()
-	return errors.Join(c.err, c.index.Close())
+	return nil
 }

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/tidemark/tidemark/internal/engine/docstore/pagefiles"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/side"
@@ -123,29 +121,6 @@ func liveBytes(ctx context.Context, from source) (_ map[pagefiles.ID]int64, err 
 		return true, ctx.Err()
 	})
 	return live, err
-}
-
-// eachPage visits the pages that reach between two stored keys, until visit returns false.
-func eachPage(from pebble.Reader, span bounds, visit func(*page) (bool, error)) (err error) {
-	index, err := pagesFrom(span.lower).iterate(from)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, index.Close()) }()
-	var first []byte
-	var p page
-	for more := index.First(); more; more = index.Next() {
-		if p, err = pageAt(index); err != nil {
-			return err
-		}
-		if first = p.storedKey(first[:0], p.first); bytes.Compare(first, span.upper) >= 0 {
-			return nil
-		}
-		if more, err = visit(&p); !more || err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // dissolve moves some of the chosen pages of a span into Pebble, which changes
