@@ -3,10 +3,8 @@ package mongo
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
@@ -107,93 +105,10 @@ func (g gate) marking() bool { return g.Step == side.GateOpen || g.Step == side.
 
 func (g gate) clean() bool { return g.Step == side.GateClean && g.Done }
 
-// view is the state and some tables' gates, as one read found them.
-type view struct {
-	state
-	gates map[string]gate
-	// wiping has every table whose wipe has begun and not ended.
-	wiping []string
-	// laneWaits says that a lane has asked loads to wait for its next commit.
-	laneWaits bool
-}
-
-// scope is what a view holds beside the fence.
-type scope struct {
-	// tables are those whose gates it has.
-	tables []*record.Table
-	// lists asks for the state's lists, which grow with the number of tables.
-	lists bool
-	// lanes asks for laneWaits.
-	lanes bool
-}
-
-func (s *Side) wipingID() string { return s.id("wiping", "") }
-
 func (s *Side) id(kind, name string) string { return s.config.Migration + "/" + kind + "/" + name }
 
 // under matches the control documents whose ids start with a prefix that ends in a slash.
 func under(prefix string) bson.D { return doc("$gte", prefix, "$lt", prefix[:len(prefix)-1]+"0") }
-
-// view reads the present. Its transaction's commit proves that the primary was
-// still one, and unlike a linearizable read does not wait for the journal's timer.
-func (s *Side) view(ctx context.Context, tables ...*record.Table) (v *view, err error) {
-	_, err = s.transact(ctx, forMigration, func(ctx context.Context, _ int) error {
-		v, err = s.readView(ctx, tables...)
-		return err
-	})
-	return v, err
-}
-
-// readView reads the whole state from the context's transaction or snapshot.
-func (s *Side) readView(ctx context.Context, tables ...*record.Table) (*view, error) {
-	return s.readScope(ctx, scope{tables: tables, lists: true})
-}
-
-var withoutLists = doc("collections", 0, "users", 0, "past", 0)
-
-func (s *Side) readScope(ctx context.Context, of scope) (*view, error) {
-	ids := bson.A{stateID, s.wipingID()}
-	for _, t := range of.tables {
-		ids = append(ids, s.id("gate", t.Name))
-	}
-	filter, find := doc("_id", doc("$in", ids)), options.Find().SetBatchSize(int32(len(ids)+lanes+1))
-	if of.lanes {
-		filter = doc("$or", bson.A{filter, doc("_id", under(s.id("guard/lane", "")), "waiting", true)})
-	}
-	if !of.lists {
-		find.SetProjection(withoutLists)
-	}
-	cursor, err := s.control.Find(ctx, filter, find)
-	stored, err := all[bson.Raw](ctx, cursor, err)
-	if err != nil {
-		return nil, err
-	}
-	v := &view{gates: map[string]gate{}}
-	for _, raw := range stored {
-		if err := s.addTo(v, raw); err != nil {
-			return nil, fmt.Errorf("collection %s: %w", s.control.Name(), err)
-		}
-	}
-	return v, nil
-}
-
-func (s *Side) addTo(v *view, raw bson.Raw) error {
-	if id := raw.Lookup("_id").StringValue(); id == s.wipingID() {
-		return raw.Lookup("tables").Unmarshal(&v.wiping)
-	} else if strings.HasPrefix(id, s.id("guard/lane", "")) {
-		v.laneWaits = true
-		return nil
-	} else if id != stateID {
-		var g gate
-		err := bson.Unmarshal(raw, &g)
-		v.gates[id[len(s.id("gate", "")):]] = g
-		return err
-	}
-	if format, _ := raw.Lookup("format").AsInt64OK(); format != formatVersion {
-		return fmt.Errorf("format version %d is unknown; this Tidemark reads version %d", format, formatVersion)
-	}
-	return bson.Unmarshal(raw, &v.state)
-}
 
 // changeState stores what change makes of the state, unless it fails, as it must
 // if none is stored. It calls change again if another process got there first.

@@ -100,17 +100,6 @@ func (s State) NotePartition(ctx context.Context, table, partition uint32) error
 	return s.exec(ctx, "INSERT INTO _tidemark.partitions VALUES ($1, $2) ON CONFLICT DO NOTHING", table, partition)
 }
 
-// Timelines returns the server's timeline when the log was last known to be whole, and its present one.
-func (s State) Timelines(ctx context.Context) (was, now int64, err error) {
-	err = s.Pool.QueryRow(ctx, "SELECT timeline, _tidemark.present_timeline() FROM _tidemark.history").Scan(&was, &now)
-	return was, now, Translate(err)
-}
-
-// AcceptTimeline records that no position in use comes from an abandoned timeline.
-func (s State) AcceptTimeline(ctx context.Context) error {
-	return s.exec(ctx, "UPDATE _tidemark.history SET timeline = _tidemark.present_timeline() WHERE timeline <> _tidemark.present_timeline()")
-}
-
 // forgetName removes the setting in which a migration of the first format left its id.
 const forgetName = `DO $$BEGIN
 	IF EXISTS (SELECT FROM pg_db_role_setting JOIN pg_database d ON d.oid = setdatabase, pg_catalog.unnest(setconfig) AS setting
