@@ -156,3 +156,18 @@ func TestBusyTableIsCopiedAgain(t *testing.T) {
 	stop()
 	m.prove()
 }
+
+func TestAbortUnderTrafficLeavesNoTransactionOpen(t *testing.T) {
+	m := prepare(t, setup{schema: wideAcct, file: slowRate})
+	m.keepWriting("UPDATE acct SET bal = # WHERE id % 50 = # % 50")
+	for range 3 {
+		m.start()
+		m.awaitCopying()
+		m.cli.Must("abort")
+		// MongoDB itself would end a transaction after a minute, and a drop waits for that.
+		m.ok(m.admin.RunCommand(t.Context(), bson.D{{Key: "drop", Value: "acct"}, {Key: "maxTimeMS", Value: 20_000}}).Err())
+		m.ok(m.admin.RunCommand(t.Context(), bson.D{
+			{Key: "collMod", Value: "_tidemark"}, {Key: "validationLevel", Value: "off"}, {Key: "maxTimeMS", Value: 20_000},
+		}).Err())
+	}
+}

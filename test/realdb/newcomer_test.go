@@ -208,3 +208,8 @@ func TestConnectionsStayBoundedAndSnapshotsShort(t *testing.T) {
 		t.Errorf("the migration had %d connections", most)
 	}
 }
+
+func TestServerWithTooFewConnectionsIsRefused(t *testing.T) {
+	m := prepare(t, setup{schema: acct, postgres: pgtest.Options{Settings: []string{"max_connections = 30"}}, up: []string{"--workers", "8"}})
+	m.cli.Refused("raise max_connections", "check", "-f", m.file())
+}

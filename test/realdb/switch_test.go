@@ -178,3 +178,22 @@ func TestAsynchronousCommitJustBeforeACutoverArrives(t *testing.T) {
 	stop()
 	m.wantDocuments(1, "acct", bson.M{"_id": 1, "bal": bson.M{"$gte": max(acknowledged, 1), "$lte": acknowledged + 1}})
 }
+
+func TestOrphansBlockTheRollbackByName(t *testing.T) {
+	m := migrate(t, setup{schema: acct + `
+		CREATE SEQUENCE invoice; CREATE TABLE inv (id text PRIMARY KEY DEFAULT 'INV-' || nextval('invoice'), acct bigint REFERENCES acct);
+		INSERT INTO inv (acct) VALUES (1)`})
+	m.cutover()
+	m.remove("acct", 1)
+	m.awaitBlocker(`table inv breaks the foreign key "inv_acct_fkey" at ["INV-1"]`)
+	m.cli.Refused("INV-1", "rollback")
+	m.set("inv", "INV-1", bson.M{"acct": 2})
+	m.cli.Ready()
+
+	m.insert("inv", bson.M{"_id": "INV-2", "acct": 5000})
+	m.cli.Refused("INV-2", "rollback")
+	m.insert("acct", bson.M{"_id": 5000})
+	m.rollback()
+	m.sql("INSERT INTO inv (acct) VALUES (3)")
+	m.wantRows("SELECT * FROM inv ORDER BY id", "(INV-1,2) (INV-2,5000) (INV-3,3)")
+}

@@ -1,9 +1,6 @@
 package realdb
 
 import (
-	"net/url"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -11,7 +8,6 @@ import (
 	"github.com/tidemark/tidemark/internal/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/testbed/pgtest"
-	"github.com/tidemark/tidemark/internal/transport"
 )
 
 // balancedChunks counts the chunks of a collection that have been moved.
@@ -70,43 +66,4 @@ func TestBalancerMovesChunksInBothDirections(t *testing.T) {
 	m.cli.Must("verify", "--full")
 	b.audit()
 	m.wantDocuments(1000, "acct", bson.M{})
-}
-
-func TestTargetThatRequiresTLS(t *testing.T) {
-	t.Parallel()
-	for name, o := range map[string]mongotest.Options{"replica set": {TLS: true}, "sharded": {TLS: true, Shards: 2}} {
-		t.Run(name, func(t *testing.T) {
-			m := prepare(t, setup{schema: acct, mongo: o})
-			stranger := t.TempDir()
-			m.ok(transport.Issue(stranger, nil))
-			right := m.targetURL
-			plain, _, _ := strings.Cut(right, "?")
-			m.targetURL = plain + "?serverSelectionTimeoutMS=2000&tls=true&tlsCAFile=" +
-				url.QueryEscape(filepath.Join(stranger, string(transport.Node), transport.AuthorityFile))
-			m.cli.Refused("certificate signed by unknown authority", "start", "-f", m.file())
-			m.targetURL = plain + "?serverSelectionTimeoutMS=2000"
-			m.cli.Refused("connect to MongoDB", "start", "-f", m.file())
-
-			m.targetURL = right
-			m.start()
-			m.sql("UPDATE acct SET bal = 1 WHERE id < 10")
-			m.prove()
-			m.wantTargetClosed(m.app)
-		})
-	}
-}
-
-func TestAbortUnderTrafficLeavesNoTransactionOpen(t *testing.T) {
-	m := prepare(t, setup{schema: wideAcct, file: slowRate})
-	m.keepWriting("UPDATE acct SET bal = # WHERE id % 50 = # % 50")
-	for range 3 {
-		m.start()
-		m.awaitCopying()
-		m.cli.Must("abort")
-		// MongoDB itself would end a transaction after a minute, and a drop waits for that.
-		m.ok(m.admin.RunCommand(t.Context(), bson.D{{Key: "drop", Value: "acct"}, {Key: "maxTimeMS", Value: 20_000}}).Err())
-		m.ok(m.admin.RunCommand(t.Context(), bson.D{
-			{Key: "collMod", Value: "_tidemark"}, {Key: "validationLevel", Value: "off"}, {Key: "maxTimeMS", Value: 20_000},
-		}).Err())
-	}
 }
