@@ -2,16 +2,16 @@ package e2e
 
 import (
 	"flag"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/bench"
 	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
 )
 
 var (
@@ -58,17 +58,18 @@ func spreadOverDisks(b *testing.B) string {
 	for _, name := range []string{string(node.Control) + "-0", string(node.Target) + "-0", string(node.Target) + "-1"} {
 		elsewhere := must(os.MkdirTemp(*otherDisk, "tidemark"))(b)
 		b.Cleanup(func() { _ = os.RemoveAll(elsewhere) })
-		must(0, os.Symlink(elsewhere, filepath.Join(dir, name)))(b)
+		check(b, os.Symlink(elsewhere, filepath.Join(dir, name)))
 	}
 	return dir
 }
 
 // sourceSeconds is the CPU time that the source has used.
-func (r *ledgerRig) sourceSeconds() (seconds float64) {
-	const user, system, ticksPerSecond = 13, 14, 100
-	for _, n := range append(r.Role(node.SourcePrimary), r.Role(node.SourceStorage)...) {
-		fields := strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", n.PID)))(r.b)))
-		seconds += float64(must(strconv.Atoi(fields[user]))(r.b)+must(strconv.Atoi(fields[system]))(r.b)) / ticksPerSecond
-	}
-	return seconds
+func (r *ledgerRig) sourceSeconds() float64 {
+	seconds, _ := usage(r.Cluster)
+	return seconds[node.SourcePrimary] + seconds[node.SourceStorage]
+}
+
+// usage returns each role's CPU time, and the peak memory of its largest process.
+func usage(c *clitest.Cluster) (cpuSeconds map[node.Role]float64, peakBytes map[node.Role]int64) {
+	return bench.NewUsage(&bench.Cluster{Local: c.Cluster}).Read()
 }

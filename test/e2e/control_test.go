@@ -15,15 +15,6 @@ import (
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
-func check(t testing.TB, errs ...error) {
-	t.Helper()
-	for _, err := range errs {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-}
-
 // A decision that only two control nodes hold must survive one of those two
 // coming back with a disk from before it, while the third has never seen it.
 func TestControlNodeWithAnOldDiskDoesNotUndoADecision(t *testing.T) {

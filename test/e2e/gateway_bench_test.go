@@ -89,7 +89,7 @@ func BenchmarkLargestTransaction(b *testing.B) {
 				must(other.Do(b.Context(), client.Put("notes", nil, 1, -1)))(b)
 				longest = max(longest, time.Since(small))
 			}
-			must(0, <-done)(b)
+			check(b, <-done)
 			cluster.Must("verify")
 		}
 		b.ReportMetric(answered.Seconds()*1000/float64(b.N), "answer-ms")

@@ -30,16 +30,6 @@ type ledgerRig struct {
 	control api.Caller
 }
 
-func must[T any](value T, err error) func(testing.TB) T {
-	return func(tb testing.TB) T {
-		tb.Helper()
-		if err != nil {
-			tb.Fatal(err)
-		}
-		return value
-	}
-}
-
 func newLedgerRig(b *testing.B) *ledgerRig { return newLedgerRigIn(b, b.TempDir()) }
 
 func newLedgerRigIn(b *testing.B, dir string, flags ...string) *ledgerRig {
@@ -51,7 +41,7 @@ func newLedgerRigIn(b *testing.B, dir string, flags ...string) *ledgerRig {
 	r.data = must(ledger.NewDataset(ledger.Shape{Tables: *proofTables, Rows: *proofRows, Width: ledger.Width(*proofWidth), Seed: 1}))(b)
 	r.store = must(rowstore.Open(b.Context(), network, side.Config{URL: r.Source, Tables: r.data.Tables()}))(b)
 	b.Cleanup(r.store.Close)
-	must(0, r.store.Restore(b.Context(), r.data.Specs()))(b)
+	check(b, r.store.Restore(b.Context(), r.data.Specs()))
 	return r
 }
 

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -102,13 +101,9 @@ func (r *proofRig) timed(b *testing.B, what string, wantCode int, args ...string
 }
 
 func (r *proofRig) reportMemory(b *testing.B, when string) {
+	_, peakBytes := usage(r.Cluster)
 	for _, role := range []node.Role{node.Control, node.Worker} {
-		most := 0.0
-		for _, n := range r.Role(role) {
-			_, rest, _ := strings.Cut(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID)))(b)), "VmHWM:")
-			most = max(most, must(strconv.ParseFloat(strings.Fields(rest)[0], 64))(b))
-		}
-		b.ReportMetric(most/1024, fmt.Sprintf("%s-%s-MiB", when, role))
+		b.ReportMetric(float64(peakBytes[role])/(1<<20), fmt.Sprintf("%s-%s-MiB", when, role))
 	}
 }
 
