@@ -94,8 +94,8 @@ func (b *backend) open(ctx context.Context, config side.Config) bool {
 		}
 	}
 	for range b.side.Layout().Shards {
-		b.reads = append(b.reads, &batcher{run: b.run, idle: batchesInFlight})
-		b.writes = append(b.writes, &batcher{run: b.run, idle: batchesInFlight})
+		b.reads = append(b.reads, &batcher{run: b.run, most: batchesInFlight})
+		b.writes = append(b.writes, &batcher{run: b.run, most: batchesInFlight})
 	}
 	close(b.opened)
 	return true

@@ -18,13 +18,15 @@ const (
 // what gathered while the others were running: with none running, it starts at once.
 type batcher struct {
 	run func([]*txn)
+	// most is how many batches may run at once.
+	most int
 
-	mu    sync.Mutex
-	queue []*txn
-	// idle is the number of batches that may yet start.
-	running, idle int
-	started       time.Time
-	timer         *time.Timer
+	mu      sync.Mutex
+	queue   []*txn
+	running int
+	// started is when the latest batch did.
+	started time.Time
+	timer   *time.Timer
 }
 
 // add queues a transaction, and reports whether the caller must call start.
@@ -51,7 +53,7 @@ func (b *batcher) work(batch []*txn) {
 	for batch != nil {
 		b.run(batch)
 		b.mu.Lock()
-		b.running, b.idle = b.running-1, b.idle+1
+		b.running--
 		batch = b.take()
 		b.startLocked()
 		b.mu.Unlock()
@@ -60,7 +62,7 @@ func (b *batcher) work(batch []*txn) {
 
 // take returns the next batch, or nil if none may start now.
 func (b *batcher) take() []*txn {
-	if len(b.queue) == 0 || b.idle == 0 {
+	if len(b.queue) == 0 || b.running == b.most {
 		return nil
 	}
 	count, bytes := 0, 0
@@ -77,7 +79,7 @@ func (b *batcher) take() []*txn {
 	if b.queue = b.queue[count:]; len(b.queue) == 0 {
 		b.queue = make([]*txn, 0, count)
 	}
-	b.running, b.idle, b.started = b.running+1, b.idle-1, now
+	b.running, b.started = b.running+1, now
 	return batch
 }
 

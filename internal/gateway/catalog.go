@@ -25,7 +25,7 @@ type catalog struct {
 func newCatalog(g *gateway) *catalog {
 	c := &catalog{gateway: g}
 	c.known.Store(&map[string]*record.Table{})
-	c.lookups = &batcher{run: c.lookUp, idle: 1}
+	c.lookups = &batcher{run: c.lookUp, most: 1}
 	return c
 }
 
