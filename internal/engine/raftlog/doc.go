@@ -10,7 +10,8 @@
 //
 // A Log's methods are safe for concurrent use. One goroutine steps raft, and
 // touches neither the disk nor the engine. One writes whatever has queued up,
-// and syncs it or, if it is large, has another do so. One applies, one trims, and two send to each peer.
+// and syncs it or, if it is large, has another do so. One applies, one trims,
+// and two send to each peer.
 //
 // # Start-up
 //

@@ -1,8 +1,8 @@
 // Package disk keeps one replica's log entries and its vote in files.
 //
 // One goroutine calls Append, Stage and Replace, and another may call Settle
-// beside Stage. A Store's other methods are safe for concurrent use,
-// and only Read and Trim wait for the disk.
+// beside Stage. A Store's other methods are safe for concurrent use, and only
+// Read and Trim wait for the disk.
 //
 //	vote    "TMVOTE", version u16, self u8, replicas u8, term u64, vote u64, crc u32
 //	N.seg   a header and then records; N is the first index, in hex
