@@ -125,12 +125,19 @@ func (r *proofRig) runWorker(bug *spoiler) {
 }
 
 func TestReplayThatSpoilsAVeryHotKeyIsReported(t *testing.T) {
-	faults := map[string]func(side.Change) []side.Change{
-		"dropped": func(side.Change) []side.Change { return nil },
-		"corrupted": func(c side.Change) []side.Change {
+	faults := map[string]struct {
+		want  plan.MismatchKind
+		spoil func(side.Change) []side.Change
+	}{
+		"dropped": {plan.Different, func(side.Change) []side.Change { return nil }},
+		"corrupted": {plan.Different, func(c side.Change) []side.Change {
 			c.Row = record.NewRow(record.IntValue(hotAccount), record.IntValue(-1))
 			return []side.Change{c}
-		},
+		}},
+		"deleted": {plan.Missing, func(c side.Change) []side.Change {
+			c.Kind, c.Row = side.Delete, nil
+			return []side.Change{c}
+		}},
 	}
 	eachPair(t, func(t *testing.T, start starter) {
 		r, bug := start(t, "", "--workers", "0"), new(spoiler)
@@ -142,8 +149,8 @@ func TestReplayThatSpoilsAVeryHotKeyIsReported(t *testing.T) {
 			for name, fault := range faults {
 				r.Must("verify")
 				t.Logf("%s, with the %s live", name, r.Status().Live)
-				bug.hot.Store(&fault)
-				r.awaitDrift(mismatches{fmt.Sprintf("[%d]", hotAccount): plan.Different})
+				bug.hot.Store(&fault.spoil)
+				r.awaitDrift(mismatches{fmt.Sprintf("[%d]", hotAccount): fault.want})
 				r.Refused("1 mismatched key", verb)
 				bug.hot.Store(nil)
 				r.awaitDrift(mismatches{})
