@@ -50,7 +50,7 @@ so many windows at once means lag. Smaller ones give the same parallelism with l
 
 The first two rows had 500,000 rows in the table and the others 300,000. Single runs this close together do not rank the last three safely.
 Three later runs of 15 s with the chosen values gave a p99 of 0.80, 2.2 and 6.6 s. In the last two the writers themselves fell behind. **The goal is not met.**
-[Their buffers](mongodb-what-an-abort-leaves.md) are bounded in bytes, and [a sharded cluster](peer-copy-second-round.md) has one window.
+[Their buffers](mongodb-what-an-abort-leaves.md) are bounded in bytes, and [a sharded cluster](peer-copy-other-designs.md) has one window.
 
 **The limit** is MongoDB's CPU: 170 to 180 µs for each update, the application's own write included, which is 14 cores at this rate.
 Reading `updateDescription` in place of post-images would avoid the rebuild. It needs replay into PostgreSQL to take partial rows, and was not built.

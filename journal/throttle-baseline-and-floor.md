@@ -1,6 +1,6 @@
 # The throttle: count slow requests, against a baseline that the work cannot raise
 
-This controller has been replaced: see throttle-interleaved-lulls.md.
+This controller has been replaced: see [throttle-interleaved-lulls.md](throttle-interleaved-lulls.md).
 
 ## What to steer by
 

@@ -1,6 +1,6 @@
 # The throttle: compare each tick of work with the lulls around it
 
-This replaces the controller of throttle-baseline-and-floor.md, which held p99 within 10% in one run of three and
+This replaces the controller of [throttle-baseline-and-floor.md](throttle-baseline-and-floor.md), which held p99 within 10% in one run of three and
 did not speed up when traffic fell.
 
 ## First, what a scan costs
@@ -77,6 +77,13 @@ The manual has the runs. In paired turns p99 grew by 2% over replay alone. Again
 30%, and two stages with no migration differed by up to twofold. The first version, on a quieter host, took p99 from
 5.2 / 7.1 and 5.2 / 8.6 ms to 5.7 / 9.3 at 32 MB/s, with replay alone at 5.4 / 10.1, and 52 / 46 unthrottled.
 No run compares this controller with the earlier one on the same engines.
+
+`BenchmarkBudget` under an earlier controller gave these, in MB/s of copy and sweep:
+
+| Layout, as in the manual | Peak | Cap of 10 MB | Cap of 30 MB | A fifth of the traffic | No traffic |
+|---|---|---|---|---|---|
+| A, on a quieter host | 12 | 7 | 11 | 114 | 578 |
+| B | 26 | 7 | 22 | 12 | 349 |
 
 - **The rate at the peak is about half of what the first table suggests is free.** The lower of two noisy budgets
   counts, false alarms of lasting harm send it to the floor, and the scrub takes a quarter.

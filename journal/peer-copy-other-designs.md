@@ -1,6 +1,6 @@
 # Copying into MongoDB: designs that avoid the cost
 
-[The first round](peer-copy-into-mongodb.md) left the copy at 1.2 times dsync's rate. This one looked for designs that would reach twice.
+[Tuning](peer-copy-into-mongodb.md) left the copy at 1.2 times dsync's rate. So we looked for designs that would reach twice.
 None that is safe does. Figures are from 18 cores of a shared machine, MongoDB 8.3, a replica set of one member, and single runs unless it says otherwise.
 
 ## Narrow rows
