@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -55,6 +56,7 @@ func (ws *Witnesses) Of(url string) *Witness {
 	if ws == nil {
 		return nil
 	}
+	url = sortAddresses(url)
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if ws.stores == nil {
@@ -64,6 +66,15 @@ func (ws *Witnesses) Of(url string) *Witness {
 		ws.stores[url] = &Witness{informed: &ws.informed, seen: Testimony{Marks: map[int]Mark{}}}
 	}
 	return ws.stores[url]
+}
+
+// sortAddresses gives a store one URL, in whatever order a caller lists its nodes.
+func sortAddresses(url string) string {
+	scheme, addresses, found := strings.Cut(url, "://")
+	if !found {
+		return url
+	}
+	return scheme + "://" + strings.Join(slices.Sorted(strings.SplitSeq(addresses, ",")), ",")
 }
 
 // Hear adds what others have seen.
@@ -91,7 +102,7 @@ func (ws *Witnesses) Testify() Testimonies {
 // accepts them as they are.
 func (ws *Witnesses) Forget(urls ...string) {
 	for url, testimony := range ws.Testify() {
-		if slices.Contains(urls, url) {
+		if slices.ContainsFunc(urls, func(given string) bool { return sortAddresses(given) == url }) {
 			ws.Of(url).hear(Testimony{Era: testimony.Era + 1})
 		}
 	}

@@ -72,3 +72,22 @@ func TestAnAnswerFromBeforeAnAcceptedLossIsNotKept(t *testing.T) {
 		}
 	}
 }
+
+func TestOrderOfAddressesDoesNotHideALoss(t *testing.T) {
+	const saved, restarted = "rowstore://b:1,a:1,c:1", "rowstore://c:1,b:1,a:1"
+	var ws side.Witnesses
+	ws.Hear(side.Testimonies{saved: {Marks: map[int]side.Mark{0: {Commit: 9, Epoch: 1}}}})
+	emptied := func(seen side.Mark) (side.Mark, error) {
+		if seen.Commit > 0 {
+			return side.Mark{}, side.ErrAhead
+		}
+		return side.Mark{}, nil
+	}
+	if err := ws.Of(restarted).Guard(0, emptied); !errors.Is(err, side.ErrLostData) {
+		t.Errorf("an emptied store gave %v", err)
+	}
+	ws.Forget(restarted)
+	if err := ws.Of(saved).Guard(0, emptied); err != nil {
+		t.Errorf("once its loss was accepted, it gave %v", err)
+	}
+}
