@@ -42,7 +42,7 @@ type Group struct {
 	leader   atomic.Int32 // the replica to try first
 }
 
-// NewGroup returns a client of the replicas at peers, which is in the order of Config.Peers.
+// NewGroup returns a client of the replicas at peers. It finds the leader soonest if they are in the order of Config.Peers.
 func NewGroup(network *transport.Network, peers []string) *Group {
 	g := new(Group)
 	for _, address := range peers {
@@ -133,9 +133,10 @@ func (g *Group) reach(ctx context.Context, r *remote) error {
 	return r.view().trouble()
 }
 
-// pickLeader prefers a hint, then the replica that last said that it leads.
+// pickLeader prefers a hint, then the replica that last said that it leads. A hint
+// counts in the order of Config.Peers, so in another order it may name the replica that refused.
 func (g *Group) pickLeader(failed, hint int) int {
-	if hint >= 0 && hint < len(g.replicas) && !g.lost(g.replicas[hint]) {
+	if hint >= 0 && hint < len(g.replicas) && hint != failed && !g.lost(g.replicas[hint]) {
 		return hint
 	}
 	best, term := (failed+1)%len(g.replicas), uint64(0)

@@ -90,3 +90,14 @@ func TestGroupKnowsThatNothingReachedADeadGroup(t *testing.T) {
 	_, err := proposeThrough(ctx, newCluster(t, 3, nil).group(), Once, "unsent")
 	_ = wantNotLeader(t, err)
 }
+
+func TestGroupFindsTheLeaderInAnyOrderOfPeers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	commitThrough(t, c.group(), "first")
+	for _, order := range [][3]int{{0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
+		g := c.group()
+		g.replicas = []*remote{g.replicas[order[0]], g.replicas[order[1]], g.replicas[order[2]]}
+		commitThrough(t, g, "next")
+	}
+}
