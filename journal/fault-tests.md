@@ -106,6 +106,32 @@ Each run had one write in six calls. Other work shared the machine throughout, s
 | 240,000, all 16 losses | 46 to 99 | 8 losses ended with lag still over 1 s, and at most 3.6 s. Each of those had a median call of 0.3 to 3.2 s. Only the gateway's losses failed any call. |
 | 120,000, all 16 losses | 38 to 84 | Lag was under 1 s within 1.9 s, but for the paused gateway, which ran beside a whole test suite |
 
+## A second recorder
+
+A recorder and checker that share no code with `test/faults`, and are not in the repository, aimed at what changed since v0.1.0. Go clients wrote counters in
+pairs, and registers of 200 B to 15 KB. Both sides were then read whole, past the gateway. The faults were kills, pauses, and empty and old disks, with no partitions.
+
+| Run | Aimed at |
+|---|---|
+| Three replicas, 415 MB, over half of the wide documents then overwritten or deleted | Pages, snapshots, reclaim |
+| 16 storage groups and 18 shards | Rows read by gateways, gathered chunks, announcements |
+| A standby, and a live side, put back to old disks | Marks, `accept-loss`, a cutover that races the loss |
+| v0.1.0 killed during the copy and after a cutover, on both pairs | The upgrade |
+| A backlog on PostgreSQL, with the workers and the server killed inside it | Windows, replay in place |
+| A build with tiny caches, files and windows, whose logs lose their unsynced bytes at each kill | The same paths run far more often, and the overlapped sync |
+
+It caught five kinds of doctored record, and six of seven bugs that were planted in the product. The seventh, a row read by a gateway that is older than the
+primary's cache, needs a pause at one instant; `TestFetchedRowOlderThanTheCacheIsFetchedAgain` catches it. Seeds 7701 and 7702 of the drill (4 and 6 minutes,
+188 faults, 70 switches, the second at `d56ba7a`) passed every check.
+
+| Found | Outcome |
+|---|---|
+| Marks were kept by the text of a store's URL. Gateways that restarted with its addresses in another order served old disks. | The order no longer counts. Other names or addresses still do, and the guarantees say so. |
+| With the addresses in another order, a gateway could ask one follower for ever, since a hint is a place in the replicas' own order. It showed in 3 of 8 runs. | A hint that names the replica which gave it is passed over. |
+| A shard of MongoDB 8.3 that was killed while live had not started 9 minutes later. It kept repeating `cleanupPreImagesCollectionAfterUncleanShutdown`. | It is the server's. With plain drivers and transactions across shards, 4 of 4 clusters with pre-images on stuck within three kills, and 3 without came back 15 times. The shards had one member. No way to start such a member was found. Without that kill the sharded run passed. |
+
+The recorder once reported a pause of 13.6 s, because it had stopped its own traffic as the cutover returned. Each switch now ends with a write.
+
 ## Seen and left
 
 - A paused gateway holds the calls that it was sent for 3 s, which is the p99 of that loss. Reads could be sent elsewhere after 0.6 s.
