@@ -14,7 +14,7 @@ const (
 	// row that it lacks. There are many gateways, so they make those calls.
 	prefetchGroups = 16
 	// prefetchTimeout leaves the rows of a slow group to the primary, which may have them.
-	prefetchTimeout = 200 * time.Millisecond
+	prefetchTimeout = time.Second
 )
 
 // prefetch adds to a request the rows that its transactions need, as far as they can be had.

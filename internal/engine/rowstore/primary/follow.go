@@ -20,7 +20,7 @@ const (
 	// Readers of one kind that are up with the log get a message each gap, between
 	// them all, so that hundreds cost a replica no more than tens. Every read
 	// feels a storage node's delay, and a feed's lanes wait longer anyway.
-	storageGap = 30 * time.Microsecond
+	storageGap = 100 * time.Microsecond
 	feedGap    = 200 * time.Microsecond
 	// leastGap is the shortest pause worth taking. A feed takes at least that.
 	leastGap = time.Millisecond
