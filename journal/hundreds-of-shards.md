@@ -1,26 +1,28 @@
 # What bends at hundreds of shards
 
-The design size is 1,000 machines. No run came near it. The largest were 223 processes on one machine, and 24 nodes on 12
-machines in the fault tests; more machines could not be had. This is what the first showed, and what arithmetic says
-comes next.
+The design size is 1,000 machines. We went there in steps: 304 processes on one machine, a simulation, and then 25, 100, 250 and 1,000
+machines. [The figures](../docs/scaling.md) are one run each, because machine time was short. Throughput for each machine fell to 30%, where the goal was 80%.
 
-## The run
+## On one machine
 
-At commit `26bcc22`: 100 target shards, 60 storage nodes and 60 workers, with 2 M rows in 900 tables under 2,000 writes
-and 2,000 reads a second. The 32 cores were shared with other work, and the load average reached 470, so the times say
-little. It reached a verified cutover in 29.8 s and switched three times, with a longest pause of 804 ms and no violation.
+The first run, of 223 processes, showed two faults. One shard that answered late failed its chunk, which was then loaded again on every shard: 13% of the
+rows were discarded. A load is now sent again to its own shard for 3 s first. And a leader that had itself stalled took every worker for silent. It now starts everyone's silence afresh.
 
-| Seen | Cause, going by the errors logged | Change |
-|---|---|---|
-| 13% of the rows were discarded | One shard that answered late failed its chunk. The walk then loaded its three chunks in flight again, on every shard | A load is sent again to its own shard for 3 s first |
-| "Another owner moved the lane" on many workers at once | The leader itself had stalled. It took every worker for silent, and dealt the feeds out again | A leader that was held up starts everyone's silence afresh |
+The later runs had 100 storage nodes, 100 shards and 100 workers on 18 shared cores, with 6 M rows.
 
-The run was not repeated after these two changes.
+| Seen | Cause | Change | Sweep |
+|---|---|---|---|
+| The sweep stood at 34% for 70 s, until the run's limit (900 tables) | A sweep that meets a write in flight waits for replay. It waited 1.5 s on each shard in turn, for an announcement that had stopped with the copy | Announce while there are tasks, and wait on all shards at once | 53 s (20 tables) |
+| "Some keys are still being checked" for 35 s | Each shard of each chunk made its own accusation, and each is a write to etcd and a turn in the court | One accusation a chunk, after reading its few keys again on both sides | 13 s |
+| Probes were two fifths of a worker's time in calls to shards | A call over 100 ms probes its replica, so load made more load | A lone replica is probed every 500 ms | Not timed alone |
+
+No simulated seed had more than three shards, so the first of these could not show there. `TestCrowd` now runs the same storms with many workers
+and shards: 150 seeds passed with 20 of each, and 4 with 330. On its clock, where only the network takes time, the pause is 20 ms with 7 shards and 33 ms with 330.
+So the protocol's steps do not grow, and the 300 to 900 ms on real machines is queueing and work.
 
 ## Telling workers how far replay has come
 
-A chunk scatters over all shards, and each part waits for that shard's cursors. Reading them takes two or three calls for
-each load, so at 400 shards most calls would be polls. That is a count, not a measurement.
+A chunk scatters over all shards, and each part waits for that shard's cursors.
 
 | Option | Calls for each chunk at 400 shards | Cost |
 |---|---|---|
@@ -28,13 +30,51 @@ each load, so at 400 shards most calls would be polls. That is a count, not a me
 | Send the watermark with the load, and have the shard wait | 0 | The hold would be written in every target connector, and waiting loads would fill the shards' memory |
 | **The leader sends the least cursor of all lanes with its orders** | 0 | About two heartbeats of delay |
 
-Past 16 shards a worker waits up to 1.5 s for that announcement, and then polls, so one slow shard does not hold up the
-rest. The run above had this already.
+Past 16 shards a worker waits up to 1.5 s for that announcement, and then polls.
 
-## Expected next
+## How large a chunk, and how many loads
 
-- A chunk stops growing at 16 MiB, so past 500 shards each load is under 32 KiB, with a synced write for each. Loads would have to be gathered across chunks.
-- Every worker connects to every shard and storage node.
-- A gateway's batch of reads scatters too, so the calls approach one for each read.
-- The primary fetches its cache misses from hundreds of storage nodes in batches of a few rows, and sends about 700 slices of its log.
-- The leader saves all progress as one record twice a second. etcd refuses a record over 1.5 MiB.
+On 100 machines the copy did half as much for each node as on 25, and no node looked full. A worker held 12 MB for about half a second, which is the 20 MB/s that it moved.
+
+| Machines | A shard's part of a chunk | Loads in flight for a chunk | Copy, s | Lag p50, p99, s |
+|---|---|---|---|---|
+| 100 | 70 KB | 32 | 177 | 0.17, 0.44 |
+| 100 | 280 KB | 32 | 148 | 0.50, 1.13 |
+| 250 | 270 KB | 8 | 181 | 0.48, 1.23 |
+
+Larger chunks are gathered from scans of 2 MiB, so the source sees no longer calls. They bought a sixth of the time and cost lag. Fewer loads in flight were meant to win the lag
+back; that was never compared at one size, and the lag at 250 says that it did little. The trade is not settled.
+
+The window was only part of it. Measured from outside, the busiest storage nodes used 93% to 98% of their core while they called themselves about 70% busy.
+Traffic alone takes half of a storage node at every size. On 25 machines that cost shrinks in a copy, because slower calls make larger batches. With 18 gateways and 77 nodes
+a batch has a read or two for each node however long it waits. Sending each key to one gateway would restore the batches, and is not built.
+
+## The leader
+
+It sent 6 MB/s to 100 machines. By arithmetic over half was the scrub: ten steps a second for each node, each naming up to 900 tables. Steps now lengthen with the nodes, and it sent
+9 MB/s to 1,000. The progress record, which we feared would pass etcd's 1.5 MiB, never failed to save in the logs that we read.
+
+Gateways ping a built-in standby every 5 s, so that hundreds of handshakes do not fall in the first pause. That was reasoned, not measured.
+
+## The 1,000 machines, and a wrong guess
+
+1. **3.1 billion rows at the peak.** The rows were generated in 38 s, but the row store collapsed before `start`: reads' p99 was 7 s, and two storage nodes were thousands of commits behind.
+   The primary sent 45,000 packets a second, and one of those nodes had a round trip of 3.4 s to it. We blamed the primary's link, cut its messages to storage nodes from 33,000 to 10,000 a second,
+   and gave a gateway's prefetch 1 s in place of 200 ms before the primary fetches the rows itself.
+2. **The same at half the peak.** Now exactly one storage node fell behind, taking in 6 to 9 MB/s. The first run had two hot keys a generator, and this one had one.
+   All generators seem to pick neighbouring rows, so 30% of all traffic fell on one core. Every gateway's batches waited for that node, and only half to two thirds of the reads were served.
+   With 100 hot keys a generator, reads were served in full, at a p99 of 0.45 s. So the link was at most part of the first failure: it later carried the whole peak, at 76 MB/s.
+   We stopped the first generators to make that change, so their writes were never audited.
+3. The copy then moved 5 to 7 M rows a second, in fits that matched lag spikes of 3 to 5 s. We take that for one slow shard at a time, but did not find it.
+   It would not have ended within the machines' time, so we stopped it at 1.0 billion rows.
+4. **400 M rows at half the peak** ran to its end. After the cutover, one worker could not connect to some storage nodes, and kept its feed since it still reached the leader.
+   Its proof aged, and the rollback waited 80 s for it. That is safe, and slow.
+
+## Not built
+
+| Limit | Design |
+|---|---|
+| A hot key on one small storage node | The primary sends only a key's last write in each slice, and a gateway asks once for a key that its batch names many times |
+| A read batch waits for its slowest node | A queue for each storage group, as the document store has for each shard |
+| A failing worker keeps its feeds | Move a feed whose tries keep failing while others' succeed |
+| The slowest shard paces the copy | Spool a slow shard's parts to the worker's disk |
