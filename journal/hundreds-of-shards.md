@@ -14,7 +14,7 @@ The later runs had 100 storage nodes, 100 shards and 100 workers on 18 shared co
 |---|---|---|---|
 | The sweep stood at 34% for 70 s, until the run's limit (900 tables) | A sweep that meets a write in flight waits for replay. It waited 1.5 s on each shard in turn, for an announcement that had stopped with the copy | Announce while there are tasks, and wait on all shards at once | 53 s (20 tables) |
 | "Some keys are still being checked" for 35 s | Each shard of each chunk made its own accusation, and each is a write to etcd and a turn in the court | One accusation a chunk, after reading its few keys again on both sides | 13 s |
-| Probes were two fifths of a worker's time in calls to shards | A call over 100 ms probes its replica, so load made more load | A lone replica is probed every 500 ms | Not timed alone |
+| Probes were about a third of a worker's time in calls to shards | A call over 100 ms probes its replica, so load made more load | A lone replica is probed every 500 ms | Not timed alone |
 
 No simulated seed had more than three shards, so the first of these could not show there. `TestCrowd` now runs the same storms with many workers
 and shards: 150 seeds passed with 20 of each, and 4 with 330. On its clock, where only the network takes time, the pause is 20 ms with 7 shards and 33 ms with 330.
@@ -46,7 +46,7 @@ Larger chunks are gathered from scans of 2 MiB, so the source sees no longer cal
 back; that was never compared at one size, and the lag at 250 says that it did little. The trade is not settled.
 
 The window was only part of it. Measured from outside, the busiest storage nodes used 93% to 98% of their core while they called themselves about 70% busy.
-Traffic alone takes half of a storage node at every size. On 25 machines that cost shrinks in a copy, because slower calls make larger batches. With 18 gateways and 77 nodes
+Traffic alone takes half of a storage node on 25, 100 and 250 machines. On 25 machines that cost shrinks in a copy, because slower calls make larger batches. With 18 gateways and 77 nodes
 a batch has a read or two for each node however long it waits. Sending each key to one gateway would restore the batches, and is not built.
 
 ## The leader
@@ -62,7 +62,7 @@ Gateways ping a built-in standby every 5 s, so that hundreds of handshakes do no
    The primary sent 45,000 packets a second, and one of those nodes had a round trip of 3.4 s to it. We blamed the primary's link, cut its messages to storage nodes from 33,000 to 10,000 a second,
    and gave a gateway's prefetch 1 s in place of 200 ms before the primary fetches the rows itself.
 2. **The same at half the peak.** Now exactly one storage node fell behind, taking in 6 to 9 MB/s. The first run had two hot keys a generator, and this one had one.
-   All generators seem to pick neighbouring rows, so 30% of all traffic fell on one core. Every gateway's batches waited for that node, and only half to two thirds of the reads were served.
+   All generators seem to pick neighbouring rows, so 30% of all traffic fell on one core. Every gateway's batches waited for that node, and only 42% to 67% of the reads were served.
    With 100 hot keys a generator, reads were served in full, at a p99 of 0.45 s. So the link was at most part of the first failure: it later carried the whole peak, at 76 MB/s.
    We stopped the first generators to make that change, so their writes were never audited.
 3. The copy then moved 5 to 7 M rows a second, in fits that matched lag spikes of 3 to 5 s. We take that for one slow shard at a time, but did not find it.
