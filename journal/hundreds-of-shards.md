@@ -62,7 +62,7 @@ Gateways ping a built-in standby every 5 s, so that hundreds of handshakes do no
    The primary sent 45,000 packets a second, and one of those nodes had a round trip of 3.4 s to it. We blamed the primary's link, cut its messages to storage nodes from 33,000 to 10,000 a second,
    and gave a gateway's prefetch 1 s in place of 200 ms before the primary fetches the rows itself.
 2. **The same at half the peak.** Now exactly one storage node fell behind, taking in 6 to 9 MB/s. The first run had two hot keys a generator, and this one had one.
-   All generators seem to pick neighbouring rows, so 30% of all traffic fell on one core. Every gateway's batches waited for that node, and only 42% to 67% of the reads were served.
+   All generators pick their hot keys from the same blocks of rows, so 30% of all traffic fell on one core. Every gateway's batches waited for that node, and only 42% to 67% of the reads were served.
    With 100 hot keys a generator, reads were served in full, at a p99 of 0.45 s. So the link was at most part of the first failure: it later carried the whole peak, at 76 MB/s.
    We stopped the first generators to make that change, so their writes were never audited.
 3. The copy then moved 5 to 7 M rows a second, in fits that matched lag spikes of 3 to 5 s. We take that for one slow shard at a time, but did not find it.
