@@ -45,4 +45,4 @@ A memory limit of that size would make a worker with many slots collect without 
 the heap within 400 MiB, with no less than 40% of headroom. Below 133 MiB live nothing changes.
 
 With that, an insert and then an update beside a sweep took the worker to 385 MiB at 300,000 rows and 446 MiB at 2 M. A run of 5 M was stopped for want
-of disk, with 3.3 M rows replayed and a peak of 407 MiB.
+of disk, with 3.3 M rows replayed and a peak of 407 MiB. With disk to spare, it passed at 443 MiB.
