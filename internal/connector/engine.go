@@ -19,12 +19,7 @@ func Ping(ctx context.Context, network *transport.Network, url string) error {
 	if schemeOf(url) != docstore.Scheme {
 		return withRowStore(ctx, network, url, func(store *rowstore.Store) error { return store.Ping(ctx) })
 	}
-	store, err := docstore.Open(ctx, network, side.Config{URL: url})
-	if err != nil {
-		return err
-	}
-	defer store.Close()
-	return store.Ping(ctx)
+	return withDocStore(ctx, network, url, func(store *docstore.Side) error { return store.Ping(ctx) })
 }
 
 // Dump writes a built-in engine's own rows or documents as JSON lines.
@@ -54,6 +49,15 @@ func withRowStore(ctx context.Context, network *transport.Network, url string, u
 		return errors.New("the URL of a built-in engine starts with rowstore:// or docstore://")
 	}
 	store, err := rowstore.Open(ctx, network, side.Config{URL: url})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return use(store)
+}
+
+func withDocStore(ctx context.Context, network *transport.Network, url string, use func(*docstore.Side) error) error {
+	store, err := docstore.Open(ctx, network, side.Config{URL: url})
 	if err != nil {
 		return err
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/docstore"
 	"github.com/tidemark/tidemark/internal/connector/rowstore"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
-	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
@@ -46,15 +45,13 @@ func Replicas(ctx context.Context, network *transport.Network, url string, patie
 		})
 		return replicas, err
 	}
-	store, err := docstore.Open(ctx, network, side.Config{URL: url})
-	if err != nil {
-		return nil, err
-	}
-	defer store.Close()
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	for shard, standings := range store.Standings(ctx) {
-		add(fmt.Sprint("shard ", shard), standings)
-	}
-	return replicas, nil
+	err = withDocStore(ctx, network, url, func(store *docstore.Side) error {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		for shard, standings := range store.Standings(ctx) {
+			add(fmt.Sprint("shard ", shard), standings)
+		}
+		return nil
+	})
+	return replicas, err
 }
