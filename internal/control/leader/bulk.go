@@ -151,7 +151,7 @@ func (l *Leader) cutTasks(ctx context.Context, now schedule.Situation, job plan.
 		total += sizes[t.Name].Bytes
 	}
 	slices.SortStableFunc(tables, func(s, t *record.Table) int { return cmp.Compare(sizes[t.Name].Bytes, sizes[s.Name].Bytes) })
-	_, slots, _ := l.board.Workers()
+	_, slots := l.board.Workers()
 	taskBytes := max(total/int64(max(slots, 1)*tasksPerSlot), leastTaskBytes)
 
 	tasks := make([][]plan.Task, len(tables))

@@ -39,7 +39,7 @@ type checker struct {
 }
 
 func (l *Leader) check(ctx context.Context, file spec.File) (api.CheckReport, []*record.Table) {
-	workers, slots, _ := l.board.Workers()
+	workers, slots := l.board.Workers()
 	open := func(ctx context.Context, config side.Config) (side.Side, error) {
 		config.Processes = len(workers) + len(l.notices.nodes())
 		return l.steward.Open(ctx, config)

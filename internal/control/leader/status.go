@@ -88,7 +88,7 @@ func (l *Leader) blockers(state *plan.State, allowCrossShard bool) (lasting, pas
 		}
 	}
 	r := l.board.Replication()
-	_, slots, _ := l.board.Workers()
+	_, slots := l.board.Workers()
 	copying := state.Copying()
 	drift, rehearsed := l.court.drift.Load(), l.rehearsed.Load()
 	tried := rehearsed != nil && rehearsed.migration == state.Migration
@@ -127,7 +127,7 @@ func (l *Leader) Status(ctx context.Context, _ api.Nothing) (api.Status, error) 
 		return api.Status{}, err
 	}
 	lasting, passing := l.blockers(state.State, false)
-	workers, _, _ := l.board.Workers()
+	workers, _ := l.board.Workers()
 	tables := l.board.Tables(state.Migration)
 	status := api.Status{
 		Name: state.Name, Phase: phaseOf(state.State), Started: state.Started, Live: state.Live,

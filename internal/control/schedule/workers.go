@@ -82,19 +82,17 @@ func (b *Board) present() []*worker {
 	return present
 }
 
-// Workers lists the workers, and counts the slots of those that are present and
-// how many of them have tasks.
-func (b *Board) Workers() (nodes []api.Node, slots, busy int) {
+// Workers lists the workers, and counts the slots of those that are present.
+func (b *Board) Workers() (nodes []api.Node, slots int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, w := range b.workers {
 		nodes = append(nodes, api.Node{Name: w.name, Role: "worker", SilentSeconds: time.Since(w.heard).Seconds(), Feeds: len(w.feeds), Tasks: len(w.tasks)})
 		if !w.lost {
 			slots += w.slots
-			busy += min(len(w.tasks), 1)
 		}
 	}
-	return nodes, slots, busy
+	return nodes, slots
 }
 
 // Demand is what the tasks ask of the budget.
