@@ -53,7 +53,7 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) 
 	parts := c.scatter(chunk.Entries)
 	turns := semaphore.NewWeighted(int64(max(loadsInFlight, len(parts)/shardsPerLoad)))
 	// If all began at shard 0, the workers would load the same few shards at a time.
-	first := c.shardOf(chunk.Entries[0])
+	first := c.shardOf(c.Target.Layout(), chunk.Entries[0])
 	for i := range parts {
 		shard := (first + i) % len(parts)
 		entries := parts[shard]
@@ -77,8 +77,8 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) 
 	return plan.Tally{Discarded: discarded.Load()}, err
 }
 
-func (c Copier) shardOf(entry side.Entry) int {
-	return c.Target.Layout().ShardOf(c.Target.LaneOf(c.Table, entry.Key))
+func (c Copier) shardOf(layout side.Layout, entry side.Entry) int {
+	return layout.ShardOf(c.Target.LaneOf(c.Table, entry.Key))
 }
 
 func (c Copier) scatter(entries []side.Entry) [][]side.Entry {
@@ -89,7 +89,7 @@ func (c Copier) scatter(entries []side.Entry) [][]side.Entry {
 	parts := make([][]side.Entry, layout.Shards)
 	share := len(entries) / layout.Shards
 	for _, entry := range entries {
-		shard := c.shardOf(entry)
+		shard := c.shardOf(layout, entry)
 		if parts[shard] == nil {
 			parts[shard] = make([]side.Entry, 0, share+share/4+1)
 		}
