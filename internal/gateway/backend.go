@@ -10,17 +10,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
 const (
-	// batchesInFlight is for each shard, and for reads and writes apart.
-	batchesInFlight = 12
-	warmPeriod      = 5 * time.Second
-	openTimeout     = 10 * time.Second
-	retryPause      = 100 * time.Millisecond
+	// Some networks forget a path that has been idle for half a minute.
+	warmPeriod  = 15 * time.Second
+	warmTimeout = 5 * time.Second
+	openTimeout = 10 * time.Second
+	retryPause  = 100 * time.Millisecond
 )
 
 // attempts is the highest attempt heard of in one migration. A nil attempts
@@ -49,11 +48,11 @@ type backend struct {
 	// retire closes the side once the batches under way have ended.
 	retire context.CancelFunc
 
-	// opened is closed once side and the queues, one for each shard, are set.
-	opened        chan struct{}
-	openFailure   atomic.Pointer[error]
-	side          side.Side
-	reads, writes []*batcher
+	// opened is closed once side and queues are set.
+	opened      chan struct{}
+	openFailure atomic.Pointer[error]
+	side        side.Side
+	queues      queues
 
 	inUse  sync.RWMutex
 	closed bool
@@ -93,10 +92,7 @@ func (b *backend) open(ctx context.Context, config side.Config) bool {
 			slog.Warn("cannot open a side", "side", b.role, "error", err)
 		}
 	}
-	for range b.side.Layout().Shards {
-		b.reads = append(b.reads, &batcher{run: b.run, most: batchesInFlight})
-		b.writes = append(b.writes, &batcher{run: b.run, most: batchesInFlight})
-	}
+	b.queues = b.newQueues()
 	close(b.opened)
 	return true
 }
@@ -106,7 +102,7 @@ func (b *backend) open(ctx context.Context, config side.Config) bool {
 func (b *backend) keepWarm(ctx context.Context) {
 	pinger, ok := b.side.(side.Pinger)
 	for pause := time.Duration(0); ok && retry.Sleep(ctx, pause) == nil; pause = warmPeriod {
-		call, cancel := context.WithTimeout(ctx, warmPeriod)
+		call, cancel := context.WithTimeout(ctx, warmTimeout)
 		_ = pinger.Ping(call) // The control plane reports a node that is down.
 		cancel()
 	}
@@ -131,22 +127,17 @@ func (b *backend) isOpen() bool {
 	}
 }
 
-// queueFor keeps shards apart, so that one that stalls delays no other.
 func (b *backend) queueFor(t *txn) (*batcher, error) {
 	if !b.isOpen() {
 		return nil, *b.openFailure.Load()
 	}
-	shard := 0
-	if first := t.ops[0]; len(b.reads) > 1 {
-		shard = record.PartOf(first.Table.Slot(first.Key), len(b.reads))
-	}
-	if t.writes {
-		return b.writes[shard], nil
-	}
-	return b.reads[shard], nil
+	return b.queues.of(t), nil
 }
 
-func (b *backend) run(batch []*txn) {
+// executor is side.Executor's method, or one like it.
+type executor func(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome
+
+func (b *backend) run(batch []*txn, execute executor) {
 	g, now := b.gateway, time.Now()
 	txns := make([]side.Txn, 0, len(batch))
 	batch = slices.DeleteFunc(batch, func(t *txn) bool {
@@ -160,7 +151,7 @@ func (b *backend) run(batch []*txn) {
 	if len(batch) == 0 {
 		return
 	}
-	outcomes := b.execute(txns)
+	outcomes := b.call(execute, txns)
 	now = time.Now()
 	var again []*txn
 	for i, t := range batch {
@@ -171,8 +162,8 @@ func (b *backend) run(batch []*txn) {
 	g.resume(again...)
 }
 
-// execute may be called once the side is open.
-func (b *backend) execute(txns []side.Txn) []side.Outcome {
+// call may be used once the side is open.
+func (b *backend) call(execute executor, txns []side.Txn) []side.Outcome {
 	b.inUse.RLock()
 	defer b.inUse.RUnlock()
 	if b.closed {
@@ -180,7 +171,7 @@ func (b *backend) execute(txns []side.Txn) []side.Outcome {
 	}
 	ctx, cancel := context.WithTimeout(b.gateway.life, executeTimeout)
 	defer cancel()
-	outcomes := b.side.Execute(ctx, b.attempts.known(), txns)
+	outcomes := execute(ctx, b.attempts.known(), txns)
 	for i := range outcomes {
 		if refused, ok := errors.AsType[*side.FencedError](outcomes[i].Err); ok {
 			b.attempts.hear(refused.Fence.Attempt)

@@ -20,13 +20,17 @@ type batcher struct {
 	run func([]*txn)
 	// most is how many batches may run at once.
 	most int
+	// line, if set, is where a batch that is not full waits for its turn.
+	line *line
 
 	mu      sync.Mutex
 	queue   []*txn
 	running int
 	// started is when the latest batch did.
 	started time.Time
-	timer   *time.Timer
+	// turn is the next batch's, once it has joined the line.
+	turn  time.Time
+	timer *time.Timer
 }
 
 // add queues a transaction, and reports whether the caller must call start.
@@ -71,7 +75,7 @@ func (b *batcher) take() []*txn {
 		count++
 	}
 	now, full := time.Now(), count == maxBatchTxns || bytes >= maxBatchBytes
-	if wait := time.Duration(b.running*b.running)*batchSpacing - now.Sub(b.started); wait > 0 && !full {
+	if wait := b.wait(now); wait > 0 && !full {
 		b.startAfter(wait)
 		return nil
 	}
@@ -79,8 +83,20 @@ func (b *batcher) take() []*txn {
 	if b.queue = b.queue[count:]; len(b.queue) == 0 {
 		b.queue = make([]*txn, 0, count)
 	}
-	b.running, b.started = b.running+1, now
+	b.running, b.started, b.turn = b.running+1, now, time.Time{}
 	return batch
+}
+
+// wait returns how long the next batch should go on gathering.
+func (b *batcher) wait(now time.Time) time.Duration {
+	spacing := time.Duration(b.running*b.running)*batchSpacing - now.Sub(b.started)
+	if b.line == nil {
+		return spacing
+	}
+	if b.turn.IsZero() {
+		b.turn = b.line.join(now)
+	}
+	return max(spacing, b.turn.Sub(now))
 }
 
 func (b *batcher) startAfter(wait time.Duration) {

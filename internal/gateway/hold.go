@@ -125,7 +125,7 @@ func (h *hold) scout(v *view, ops side.Txn) {
 	refusing := v.live.Load()
 	other := v.sides[refusing.role.Other()]
 	read := side.Txn{{Kind: record.Get, Table: op.Table, Key: op.Key}}
-	if other.isOpen() && other.execute([]side.Txn{read})[0].Err == nil && v.live.CompareAndSwap(refusing, other) {
+	if other.isOpen() && other.call(other.side.Execute, []side.Txn{read})[0].Err == nil && v.live.CompareAndSwap(refusing, other) {
 		h.gateway.releaseAll()
 	}
 	h.mu.Lock()

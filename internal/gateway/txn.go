@@ -36,6 +36,8 @@ type txn struct {
 	cause  error
 	probes *hold
 	resent bool
+	// slow says that it goes in the queue of slow writes.
+	slow bool
 
 	// The answer is failure, or else side and outcome.
 	failure *wire.Error
@@ -132,7 +134,7 @@ func (g *gateway) settle(t *txn, from *backend, outcome side.Outcome, now time.T
 		g.meter.served(t.writes, now.Sub(t.started))
 		g.finish(t, nil)
 	case passing:
-		if v := g.view.Load(); v != t.view || g.backendFor(v, t) != from {
+		if v := g.view.Load(); v != t.view || g.backendFor(v, t) != from || !fenced(err) && from.queues.setAside(t) {
 			t.cause = err
 			return true
 		}

@@ -54,10 +54,10 @@ func (s *Store) cached() *catalog {
 }
 
 // current returns the primary's status, and the catalog at that same position.
-func (s *Store) current(ctx context.Context) (*rowpb.StatusReply, *catalog, error) {
+func (s *Store) current(ctx context.Context, from *wire.SharedStatus) (*rowpb.StatusReply, *catalog, error) {
 	for {
 		c := s.cached()
-		status, err := s.primary.Status(ctx)
+		status, err := from.Status(ctx)
 		switch {
 		case err != nil:
 			return nil, nil, err
@@ -95,7 +95,7 @@ func (s *Store) named(ctx context.Context, name string) (*layout.Table, error) {
 	if t := s.cached().byName[name]; t != nil {
 		return t, nil
 	}
-	_, c, err := s.current(ctx)
+	_, c, err := s.current(ctx, s.primary.SharedStatus)
 	if err != nil {
 		return nil, err
 	}
@@ -140,7 +140,7 @@ func (s *Store) migrated(ctx context.Context) ([]uint32, error) {
 
 // Describe returns the named tables, or all.
 func (s *Store) Describe(ctx context.Context, names []string) (tables []*record.Table, problems []side.Problem, err error) {
-	_, c, err := s.current(ctx)
+	_, c, err := s.current(ctx, s.primary.SharedStatus)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -25,22 +25,52 @@ const (
 	// viewTries is how often a read takes a new position when a storage node
 	// has moved too far past the last.
 	viewTries = 3
+	// A client's reads ask for a position at most once in statusGapPerGroup times the
+	// number of groups, since a larger store has more clients and the same one primary.
+	statusGapPerGroup = 40 * time.Microsecond
 )
 
 // execution is one call of Execute. It names transactions by their place in txns.
 type execution struct {
 	store        *Store
 	knownAttempt uint64
+	prompt       bool
 	txns         []side.Txn
 	outcomes     []side.Outcome
 	// tables has, for each transaction, the stored table of each op.
 	tables [][]*layout.Table
 }
 
+// Groups returns the number of storage groups.
+func (s *Store) Groups() int { return len(s.storage) }
+
+// GroupOf goes by the tables that the store has heard of.
+func (s *Store) GroupOf(txn side.Txn) (group int, ok bool) {
+	c := s.cached()
+	for i, op := range txn {
+		t := c.byName[op.Table.Name]
+		if t == nil || i > 0 && t.GroupOf(op.Key) != group {
+			return 0, false
+		}
+		group = t.GroupOf(op.Key)
+	}
+	return group, true
+}
+
 // Execute sends the transactions that write to the primary, and reads the
 // others from the storage nodes.
 func (s *Store) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
-	e := &execution{store: s, knownAttempt: knownAttempt, txns: txns, outcomes: make([]side.Outcome, len(txns)), tables: make([][]*layout.Table, len(txns))}
+	return (&execution{store: s, knownAttempt: knownAttempt, txns: txns}).run(ctx)
+}
+
+// ExecutePromptly waits wire.PromptTimeout for the rows that writes need.
+func (s *Store) ExecutePromptly(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
+	return (&execution{store: s, knownAttempt: knownAttempt, txns: txns, prompt: true}).run(ctx)
+}
+
+func (e *execution) run(ctx context.Context) []side.Outcome {
+	txns := e.txns
+	e.outcomes, e.tables = make([]side.Outcome, len(txns)), make([][]*layout.Table, len(txns))
 	var reads, writes []int
 	tables := make([]*layout.Table, 0, len(txns))
 	for i, txn := range txns {
@@ -104,7 +134,10 @@ func (e *execution) write(ctx context.Context, which []int) (rest []int) {
 	for ; count < len(which) && size < requestBytes; count++ {
 		size += packedBytes(e.txns[which[count]])
 	}
-	which, rest = which[:count], which[count:]
+	request := &rowpb.ExecuteRequest{KnownAttempt: e.knownAttempt, Prompt: e.prompt}
+	if which, rest = e.prefetch(ctx, which[:count], request), which[count:]; len(which) == 0 {
+		return rest
+	}
 	packed := make(wire.Changes, 0, size)
 	for _, i := range which {
 		first := wire.First
@@ -112,8 +145,7 @@ func (e *execution) write(ctx context.Context, which []int) (rest []int) {
 			packed, first = packed.Append(first|wire.Flags(op.Kind), e.tables[i][j].ID, op.Key, op.Row), 0
 		}
 	}
-	request := &rowpb.ExecuteRequest{KnownAttempt: e.knownAttempt, Txns: packed}
-	e.prefetch(ctx, which, request)
+	request.Txns = packed
 	reply, err := e.store.primary.Execute(ctx, request)
 	if at := reply.GetFetchAt(); at != nil && len(e.store.storage) >= prefetchGroups {
 		e.store.fetchAt.Store(at)
@@ -144,6 +176,9 @@ func (e *execution) takeOutcomes(which []int, reply *rowpb.ExecuteReply) (err er
 		outcome.Position = side.Position{Commit: binary.BigEndian.Uint64(packed), Index: binary.BigEndian.Uint32(packed[8:])}
 		outcome.Rows, packed = make([]record.Row, len(e.txns[i])), packed[positionBytes:]
 		for j, op := range e.txns[i] {
+			if op.Kind != record.Get && len(e.store.storage) >= prefetchGroups {
+				e.store.written.note(e.tables[i][j], op.Key, outcome.Position.Commit)
+			}
 			if wire.ReturnsRow(op.Kind) {
 				outcome.Rows[j], packed, err = packed.Next()
 			} else {
@@ -169,7 +204,7 @@ func (e *execution) read(ctx context.Context, which []int) {
 // position. If a transaction has several keys, every storage node answers as of
 // exactly that position. It returns the transactions that are worth another try.
 func (e *execution) readOnce(ctx context.Context, which []int) (again []int) {
-	status, c, err := e.store.current(ctx)
+	status, c, err := e.store.current(ctx, e.store.readStatus)
 	if err != nil {
 		e.fail(which, wire.Unavailable(err))
 		return nil

@@ -12,7 +12,7 @@ import (
 
 // Check lists what stands in the way of migrating Config.Tables.
 func (s *Store) Check(ctx context.Context) (problems []side.Problem, err error) {
-	status, c, err := s.current(ctx)
+	status, c, err := s.current(ctx, s.primary.SharedStatus)
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,12 @@ package rowstore
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
@@ -14,32 +18,87 @@ const (
 	// row that it lacks. There are many gateways, so they make those calls.
 	prefetchGroups = 16
 	// prefetchTimeout leaves the rows of a slow group to the primary, which may have them.
-	prefetchTimeout = time.Second
+	prefetchTimeout = 750 * time.Millisecond
 )
 
-// prefetch adds to a request the rows that its transactions need, as far as they can be had.
-func (e *execution) prefetch(ctx context.Context, which []int, request *rowpb.ExecuteRequest) {
+// prefetch reads the rows that transactions need and that the primary may lack, as
+// far as they can be had, for a request. It returns the transactions to send with it.
+func (e *execution) prefetch(ctx context.Context, which []int, request *rowpb.ExecuteRequest) (send []int) {
 	at := e.store.fetchAt.Load()
 	if at == nil {
-		return
+		return which
 	}
-	get := wire.Get{View: &rowpb.View{At: at}, Quick: true, MaxBytes: requestBytes}
-	for _, i := range which {
+	get, cached := wire.Get{View: &rowpb.View{At: at}, Quick: true, MaxBytes: requestBytes}, make([]bool, len(which))
+	for place, i := range which {
+		cached[place] = e.isCached(i, at.Index)
 		for j, op := range e.txns[i] {
-			if wire.NeedsRow(op.Kind) {
+			if wire.NeedsRow(op.Kind) && !cached[place] {
 				get.Add(e.tables[i][j], op.Key)
 			}
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, prefetchTimeout)
-	defer cancel()
-	got := get.Run(ctx, e.store.storage)
-	var rows record.Pack
-	for i, row := range got.Rows {
-		if got.ErrAt(i) != nil || len(rows)+len(row) > requestBytes {
-			row = record.Row{}
-		}
-		rows = rows.Append(row)
+	timeout := prefetchTimeout
+	if e.prompt {
+		timeout = wire.PromptTimeout
 	}
-	request.Fetched, request.FetchedAt = rows, &rowpb.Point{Index: got.Low, Epoch: at.Epoch}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	got, asked := get.Run(ctx, e.store.storage), 0
+	for place, i := range which {
+		rows, failure := record.Pack(request.Fetched), error(nil)
+		for _, op := range e.txns[i] {
+			if !wire.NeedsRow(op.Kind) {
+				continue
+			}
+			row := record.Row{} // not read
+			if !cached[place] {
+				if err := got.ErrAt(asked); err != nil {
+					failure = err
+				} else if len(rows)+len(got.Rows[asked]) <= requestBytes {
+					row = got.Rows[asked]
+				}
+				asked++
+			}
+			rows = rows.Append(row)
+		}
+		if failure != nil && e.prompt {
+			e.outcomes[i].Err = wire.Unavailable(failure)
+			continue
+		}
+		request.Fetched, send = rows, append(send, i)
+	}
+	if got.High > 0 {
+		request.FetchedAt = &rowpb.Point{Index: got.Low, Epoch: at.Epoch}
+	}
+	return send
+}
+
+// isCached guesses whether the primary's cache, which has all writes after floor, has every row that a transaction needs.
+func (e *execution) isCached(i int, floor uint64) bool {
+	for j, op := range e.txns[i] {
+		if wire.NeedsRow(op.Kind) && e.store.written.index(e.tables[i][j], op.Key) <= floor {
+			return false
+		}
+	}
+	return true
+}
+
+// written remembers at which log index this client wrote some recent rows. It may
+// be wrong, and then the primary reads a row itself, or is sent one in vain.
+type written [1 << 13]struct{ hash, index atomic.Uint64 }
+
+func (w *written) note(t *layout.Table, key record.Key, index uint64) {
+	hash := xxh3.HashSeed(key, uint64(t.ID))
+	slot := &w[hash%uint64(len(w))]
+	slot.hash.Store(hash)
+	slot.index.Store(index)
+}
+
+// index returns 0 for a row that it does not remember.
+func (w *written) index(t *layout.Table, key record.Key) uint64 {
+	hash := xxh3.HashSeed(key, uint64(t.ID))
+	if slot := &w[hash%uint64(len(w))]; slot.hash.Load() == hash {
+		return slot.index.Load()
+	}
+	return 0
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,6 +37,8 @@ type Store struct {
 	topology layout.Topology
 	primary  *wire.Primary
 	storage  wire.Groups
+	// readStatus gives the application's reads their positions.
+	readStatus *wire.SharedStatus
 
 	catalog atomic.Pointer[catalog]
 	// refreshing is held while the catalog is being fetched.
@@ -44,6 +47,7 @@ type Store struct {
 	released atomic.Uint64
 	// fetchAt is the view that the primary last wanted rows from. While it is nil, the primary reads them.
 	fetchAt atomic.Pointer[rowpb.Point]
+	written written
 
 	life       context.Context
 	close      context.CancelFunc
@@ -56,6 +60,7 @@ var _ interface {
 	side.TableCreator
 	side.Scrubber
 	side.Pinger
+	side.Grouped
 	side.Witnessed
 } = (*Store)(nil)
 
@@ -75,6 +80,7 @@ func Open(ctx context.Context, network *transport.Network, config side.Config) (
 	if s.storage, err = wire.DialGroups(network, s.topology); err != nil {
 		return nil, err
 	}
+	s.readStatus = s.primary.Paced((time.Duration(len(s.storage)) * statusGapPerGroup).Truncate(time.Millisecond))
 	if _, err := s.extendCatalog(new(catalog), reply); err != nil {
 		return nil, err
 	}

@@ -81,6 +81,9 @@ func (n *node) Execute(ctx context.Context, request *rowpb.ExecuteRequest) (*row
 		return &rowpb.ExecuteReply{Refusal: wire.Refuse(fmt.Errorf("%w: %w", side.ErrInvalid, err))}, nil
 	}
 	c := &call{knownAttempt: request.KnownAttempt, txns: txns, fetchBy: time.Now().Add(fetchTimeout)}
+	if request.Prompt {
+		c.fetchBy = time.Now().Add(wire.PromptTimeout)
+	}
 	for pass := 0; slices.ContainsFunc(txns, func(t txn) bool { return !t.settled() }); pass++ {
 		if _, err := n.sequence(ctx, c.run); err != nil && pass == 0 {
 			return nil, err

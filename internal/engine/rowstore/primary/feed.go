@@ -145,9 +145,33 @@ func (e *entry) cutBy(r *router, s *state) (*cut, error) {
 		txnShard, c.places = shard, append(c.places, uint64(part)<<32|uint64(len(c.offsets)-1))
 	}
 	c.offsets = append(c.offsets, uint32(len(all)))
+	if r.forStorage() {
+		c.dropOverwritten(all)
+	}
 	slices.Sort(c.places)
 	e.cuts = append(e.cuts, c)
 	return c, nil
+}
+
+// dropOverwritten keeps only the application's last change to each row, which is all
+// that a storage node shows of an entry. The places are still in the entry's order.
+func (c *cut) dropOverwritten(all wire.Changes) {
+	if len(c.places) < 2 {
+		return
+	}
+	seen, kept := map[string]bool{}, len(c.places)
+	for _, place := range slices.Backward(c.places) {
+		change, _, _ := all[c.offsets[uint32(place)]:].Next() // It has been read once.
+		if change.Flags&wire.Replayed == 0 {
+			if seen[string(change.Address)] {
+				continue
+			}
+			seen[string(change.Address)] = true
+		}
+		kept--
+		c.places[kept] = place
+	}
+	c.places = c.places[kept:]
 }
 
 // of returns the places of one part's changes, from an ordinal on.

@@ -1038,6 +1038,8 @@ type ExecuteRequest struct {
 	Fetched []byte `protobuf:"bytes,3,opt,name=fetched,proto3" json:"fetched,omitempty"`
 	// fetched_at has the least index that they were read at, and the epoch of their view.
 	FetchedAt *Point `protobuf:"bytes,4,opt,name=fetched_at,json=fetchedAt,proto3" json:"fetched_at,omitempty"`
+	// prompt refuses the transactions whose rows are slow to come, so that the others need not wait.
+	Prompt bool `protobuf:"varint,5,opt,name=prompt,proto3" json:"prompt,omitempty"`
 	// seen is as in StatusRequest.
 	Seen          *Point `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1100,6 +1102,13 @@ func (x *ExecuteRequest) GetFetchedAt() *Point {
 		return x.FetchedAt
 	}
 	return nil
+}
+
+func (x *ExecuteRequest) GetPrompt() bool {
+	if x != nil {
+		return x.Prompt
+	}
+	return false
 }
 
 func (x *ExecuteRequest) GetSeen() *Point {
@@ -3228,13 +3237,14 @@ const file_rowstore_proto_rawDesc = "" +
 	"\astorage\x18\x03 \x03(\tR\astorage\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\rR\x06copies\x120\n" +
 	"\x06tables\x18\x05 \x03(\v2\x18.tidemark.rowstore.TableR\x06tables\x124\n" +
-	"\acontrol\x18\x06 \x01(\v2\x1a.tidemark.rowstore.ControlR\acontrol\"\xca\x01\n" +
+	"\acontrol\x18\x06 \x01(\v2\x1a.tidemark.rowstore.ControlR\acontrol\"\xe2\x01\n" +
 	"\x0eExecuteRequest\x12#\n" +
 	"\rknown_attempt\x18\x01 \x01(\x04R\fknownAttempt\x12\x12\n" +
 	"\x04txns\x18\x02 \x01(\fR\x04txns\x12\x18\n" +
 	"\afetched\x18\x03 \x01(\fR\afetched\x127\n" +
 	"\n" +
-	"fetched_at\x18\x04 \x01(\v2\x18.tidemark.rowstore.PointR\tfetchedAt\x12,\n" +
+	"fetched_at\x18\x04 \x01(\v2\x18.tidemark.rowstore.PointR\tfetchedAt\x12\x16\n" +
+	"\x06prompt\x18\x05 \x01(\bR\x06prompt\x12,\n" +
 	"\x04seen\x18\n" +
 	" \x01(\v2\x18.tidemark.rowstore.PointR\x04seen\"\xe3\x02\n" +
 	"\fExecuteReply\x124\n" +

@@ -37,6 +37,8 @@ type ask struct {
 	key      record.Key
 	place    int
 	expected [HashBytes]byte
+	// twin is the next ask that takes this one's answer.
+	twin *ask
 }
 
 func compareAsks(a, b *ask) int {
@@ -126,7 +128,9 @@ func (g *Get) Run(ctx context.Context, groups Groups) Got {
 			got.Err, got.failed = part.err, make([]error, g.count)
 		}
 		for _, unanswered := range part.asks {
-			got.failed[unanswered.place] = part.err
+			for ; unanswered != nil; unanswered = unanswered.twin {
+				got.failed[unanswered.place] = part.err
+			}
 		}
 	}
 	return got
@@ -136,6 +140,7 @@ func (g *Get) read(ctx context.Context, group *Group, part *getPart, rows []reco
 	// A storage node reads keys fastest in their order.
 	run := part.isRun()
 	slices.SortFunc(part.asks, compareAsks)
+	part.joinTwins()
 	for size := 0; len(part.asks) > 0; {
 		if g.MaxBytes > 0 && size > g.MaxBytes {
 			return fmt.Errorf("the rows asked for are larger than %d MiB in all", g.MaxBytes>>20)
@@ -154,6 +159,19 @@ func (g *Get) read(ctx context.Context, group *Group, part *getPart, rows []reco
 		}
 	}
 	return nil
+}
+
+// joinTwins leaves one ask for each row. The asks are sorted.
+func (p *getPart) joinTwins() {
+	kept := p.asks[:1]
+	for _, a := range p.asks[1:] {
+		if last := kept[len(kept)-1]; compareAsks(a, last) == 0 && a.expected == last.expected {
+			a.twin, last.twin = last.twin, a
+		} else {
+			kept = append(kept, a)
+		}
+	}
+	p.asks = kept
 }
 
 // isRun reports whether the asks came as a scan would give them.
@@ -179,8 +197,12 @@ func (p *getPart) take(reply record.Pack, rows []record.Row) (err error) {
 		if len(p.asks) == 0 {
 			return record.ErrMalformed
 		}
-		if rows[p.asks[0].place], reply, err = reply.Next(); err != nil {
+		var row record.Row
+		if row, reply, err = reply.Next(); err != nil {
 			return err
+		}
+		for a := p.asks[0]; a != nil; a = a.twin {
+			rows[a.place] = row
 		}
 		if p.asks = p.asks[1:]; len(reply) == 0 {
 			return nil

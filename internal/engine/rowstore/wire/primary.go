@@ -2,7 +2,6 @@ package wire
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,32 +12,27 @@ import (
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
-// statusTimeout bounds a call that many callers share, and so none can cancel.
-const statusTimeout = 5 * time.Second
+const (
+	// statusTimeout bounds a call that many callers share, and so none can cancel.
+	statusTimeout = 5 * time.Second
+	// PromptTimeout is how long a prompt write waits for its rows. Another copy has been asked by then.
+	PromptTimeout = hedgeAfter + 50*time.Millisecond
+)
 
 // Primary calls the primary's leader.
 type Primary struct {
 	// Witness, if set before the first call, guards Status and Execute.
 	Witness *side.Witness
 
+	*SharedStatus
 	group *raftlog.Group
-
-	mu sync.Mutex
-	// asking says that a status call is under way. Those who come meanwhile
-	// cannot use its answer, and share the next.
-	asking bool
-	next   *statusCall
-}
-
-type statusCall struct {
-	done  chan struct{}
-	reply *rowpb.StatusReply
-	err   error
 }
 
 // NewPrimary returns the client of a primary's replicas.
 func NewPrimary(network *transport.Network, replicas []string) *Primary {
-	return &Primary{group: raftlog.NewGroup(network, replicas)}
+	p := &Primary{group: raftlog.NewGroup(network, replicas)}
+	p.SharedStatus = p.Paced(0)
+	return p
 }
 
 // method is a method expression of rowpb.PrimaryClient.
@@ -63,44 +57,19 @@ func (m method[Q, R]) bind(request Q, reply *R) func(context.Context, *grpc.Clie
 	}
 }
 
-// Status returns the primary's position and fence as of some moment during the
-// call. The reply is shared, and must not be changed.
-func (p *Primary) Status(ctx context.Context) (*rowpb.StatusReply, error) {
-	p.mu.Lock()
-	if p.next == nil {
-		p.next = &statusCall{done: make(chan struct{})}
-	}
-	call := p.next
-	if !p.asking {
-		p.asking = true
-		go p.askStatus()
-	}
-	p.mu.Unlock()
-	select {
-	case <-call.done:
-		return call.reply, call.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+// Paced returns a way to the status whose calls start at least gap apart.
+func (p *Primary) Paced(gap time.Duration) *SharedStatus {
+	return &SharedStatus{ask: p.askStatus, gap: gap}
 }
 
-func (p *Primary) askStatus() {
-	for {
-		p.mu.Lock()
-		call := p.next
-		p.next, p.asking = nil, call != nil
-		p.mu.Unlock()
-		if call == nil {
-			return
-		}
-		ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
-		call.err = p.Witness.Guard(0, func(seen side.Mark) (_ side.Mark, err error) {
-			call.reply, err = p.statusAfter(ctx, seen)
-			return markOf(call.reply.GetHead()), err
-		})
-		cancel()
-		close(call.done)
-	}
+func (p *Primary) askStatus() (reply *rowpb.StatusReply, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+	defer cancel()
+	err = p.Witness.Guard(0, func(seen side.Mark) (_ side.Mark, err error) {
+		reply, err = p.statusAfter(ctx, seen)
+		return markOf(reply.GetHead()), err
+	})
+	return reply, err
 }
 
 func (p *Primary) statusAfter(ctx context.Context, seen side.Mark) (*rowpb.StatusReply, error) {
