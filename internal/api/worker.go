@@ -39,6 +39,11 @@ type Report struct {
 	Migration     string `json:"migration"`
 	Generation    uint64 `json:"generation"`
 
+	// Opening says that the worker does not have the sides open. Unreached counts
+	// its tries to reach them that have failed in a row.
+	Opening   bool `json:"opening,omitempty"`
+	Unreached int  `json:"unreached,omitempty"`
+
 	Feeds   []FeedReport `json:"feeds,omitempty"`
 	Tasks   []TaskReport `json:"tasks,omitempty"`
 	Answers []Answer     `json:"answers,omitempty"`

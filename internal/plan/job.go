@@ -74,6 +74,9 @@ type Task struct {
 	Range side.Range `json:"range"`
 	// Small says that the table is about one chunk, so that the task mostly waits.
 	Small bool `json:"small,omitempty"`
+	// Node, counting from 1, stores most of the range, which had about Bytes when it was cut.
+	Node  int   `json:"node,omitempty"`
+	Bytes int64 `json:"bytes,omitempty"`
 }
 
 // Tally counts what has been done with a range.

@@ -12,7 +12,8 @@ import (
 )
 
 // Past manyShards, reading every shard's cursors for every chunk costs more
-// than loading it. A tracker then waits up to frontPatience for an announcement.
+// than loading it. A tracker then waits up to frontPatience for an announcement
+// before each read, or all the workers would swamp a shard that is already behind.
 const (
 	manyShards    = 16
 	frontPatience = 1500 * time.Millisecond
@@ -76,12 +77,12 @@ func (t *Tracker) awaitFront(ctx context.Context, generation uint64, high side.P
 // Await returns once replay has applied everything up to high on a shard, under
 // at least this generation.
 func (t *Tracker) Await(ctx context.Context, shard int, generation uint64, high side.Positions) error {
-	if len(t.shards) > manyShards && t.awaitFront(ctx, generation, high) {
-		return nil
-	}
 	s := &t.shards[shard]
 	reached := func() bool { return t.direction.Reached(shard, *s.cursors.Load(), generation, high) }
 	for !reached() {
+		if len(t.shards) > manyShards && t.awaitFront(ctx, generation, high) {
+			return nil
+		}
 		if err := s.reading.Acquire(ctx); err != nil {
 			return err
 		}

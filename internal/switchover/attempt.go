@@ -25,6 +25,8 @@ type Attempt struct {
 	Generation uint64
 	// Inspect runs once replay has drained, and fails the attempt by its error.
 	Inspect func(context.Context) error
+	// Passed is told of each step as it ends.
+	Passed func(step string)
 }
 
 // Fence freezes the old side and drains replay. Then it seals the new side,
@@ -35,10 +37,13 @@ func (a Attempt) Fence(ctx context.Context) (noted side.Positions, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("freeze the old side: %w", err)
 	}
+	a.Passed("freeze")
 	err = side.EachShard(ctx, a.Direction.Standby, func(ctx context.Context, shard int) error { return a.drain(ctx, shard, frozen) })
 	if err != nil {
 		return nil, fmt.Errorf("drain replay: %w", err)
 	}
+	a.Passed("drain")
+	defer a.Passed("seal")
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		noted, err = a.seal(ctx, frozen)

@@ -198,6 +198,15 @@ func (f *feed) report() api.FeedReport {
 	return report
 }
 
+// behind reports whether a feed has been short of its stream's head for long. A
+// call that hangs shows so before it fails.
+func (f *feed) behind(r api.FeedReport) bool {
+	if r.ProofAge == nil {
+		return time.Since(f.began) > troubleTime
+	}
+	return *r.ProofAge > troubleTime
+}
+
 // ask passes a question to its lane's follower, if this worker has it.
 func (w *worker) ask(question api.Question) {
 	f := w.feeds[w.scope.checker.Direction.FeedOf(question.Lane)]

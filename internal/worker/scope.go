@@ -19,33 +19,32 @@ type scope struct {
 	tracker *replay.Tracker
 }
 
-// enter makes the scope that of the current state.
-func (w *worker) enter(ctx context.Context) error {
-	if w.scope != nil && !w.scope.sides.Matches(w.state) {
+// enter makes the scope that of the current state, and reports whether it is.
+// It does not wait for the sides to open: a worker that fell silent meanwhile
+// would lose its work.
+func (w *worker) enter(ctx context.Context) bool {
+	if w.link != nil && !w.link.matches(w.state) {
 		w.leave()
 	}
-	if w.scope == nil {
-		sides, err := w.open(ctx)
-		if err != nil {
-			return err
-		}
+	if w.link == nil {
+		w.link = w.newLink(ctx)
+	}
+	sides := w.link.sides.Load()
+	if sides != nil && (w.scope == nil || w.scope.epoch != w.state.Epoch) {
+		w.stopAll()
 		w.scope = w.newScope(sides)
 	}
-	if w.scope.epoch != w.state.Epoch {
-		w.stopAll()
-		w.scope = w.newScope(w.scope.sides)
-	}
-	return nil
+	return sides != nil
 }
 
-func (w *worker) open(ctx context.Context) (*plan.Sides, error) {
+func (w *worker) open(ctx context.Context, state *plan.State) (*plan.Sides, error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	p, err := api.GetPlan.Do(ctx, w.Control, api.Nothing{})
 	if err != nil {
 		return nil, err
 	}
-	if !p.Matches(w.state) {
+	if !p.Matches(state) {
 		return nil, errors.New("the plan changed while it was being fetched")
 	}
 	return p.Open(ctx, w.Open)
@@ -61,13 +60,16 @@ func (w *worker) newScope(sides *plan.Sides) *scope {
 
 func (w *worker) leave() {
 	stopped := w.stopAll()
-	if scope := w.scope; scope != nil {
-		w.scope = nil
+	if link := w.link; link != nil {
+		w.link, w.scope = nil, nil
+		stopped = append(stopped, link.stop())
 		w.running.Go(func() {
 			for _, done := range stopped {
 				<-done
 			}
-			scope.sides.Close()
+			if sides := link.sides.Load(); sides != nil {
+				sides.Close()
+			}
 		})
 	}
 }

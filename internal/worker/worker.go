@@ -60,6 +60,7 @@ type worker struct {
 	// These belong to the reporting goroutine.
 	state    *plan.State
 	revision int64
+	link     *link
 	scope    *scope
 	feeds    map[plan.Feed]*feed
 	tasks    map[uint64]*task
@@ -86,7 +87,7 @@ func Run(ctx context.Context, config Config) error {
 		orders, err := w.heartbeat(ctx)
 		if err == nil {
 			ordered = time.Now()
-			err = w.obey(ctx, orders)
+			w.obey(ctx, orders)
 		} else if time.Since(ordered) > orphanTime {
 			w.stopAll()
 		}
@@ -107,14 +108,21 @@ func (w *worker) heartbeat(ctx context.Context) (api.Orders, error) {
 	report := api.Report{
 		Worker: w.Name, Instance: w.instance, Slots: w.Slots,
 		StateRevision: w.revision, Migration: w.state.Migration, Generation: w.state.Generation,
-		Replay:     api.Replay{Changes: w.counts.Changes.Swap(0), Writes: w.counts.Writes.Swap(0), CheckedBytes: w.checked.Swap(0)},
-		PacedBytes: w.paced.Swap(0), Hot: w.hot.take(),
+		Replay:  api.Replay{Changes: w.counts.Changes.Swap(0), Writes: w.counts.Writes.Swap(0), CheckedBytes: w.checked.Swap(0)},
+		Opening: w.scope == nil, PacedBytes: w.paced.Swap(0), Hot: w.hot.take(),
 	}
+	troubled := false
 	for _, f := range w.feeds {
-		report.Feeds = append(report.Feeds, f.report())
+		r := f.report()
+		report.Feeds, troubled = append(report.Feeds, r), troubled || f.failing() || f.behind(r)
 	}
 	for _, t := range w.tasks {
-		report.Tasks = append(report.Tasks, t.report())
+		report.Tasks, troubled = append(report.Tasks, t.report()), troubled || t.failing()
+	}
+	if w.link != nil {
+		if report.Unreached = int(w.link.unreached.Load()); troubled {
+			w.link.trouble.Raise()
+		}
 	}
 	w.mu.Lock()
 	report.Answers, report.Error = w.answers, w.failure
@@ -125,10 +133,10 @@ func (w *worker) heartbeat(ctx context.Context) (api.Orders, error) {
 	return api.Heartbeat.Do(ctx, w.Control, report)
 }
 
-func (w *worker) obey(ctx context.Context, orders api.Orders) error {
+func (w *worker) obey(ctx context.Context, orders api.Orders) {
 	if orders.StateRevision < w.revision {
 		// A control node that has yet to learn that it no longer leads.
-		return nil
+		return
 	}
 	if orders.State != nil {
 		if orders.State.Migration != w.state.Migration || orders.State.Generation != w.state.Generation {
@@ -136,12 +144,13 @@ func (w *worker) obey(ctx context.Context, orders api.Orders) error {
 		}
 		w.state, w.revision = orders.State, orders.StateRevision
 	}
-	if w.state.Stage != plan.Running {
+	// The sides are opened while the leader prepares them.
+	if w.state.Stage != plan.Running && w.state.Stage != plan.Starting {
 		w.leave()
-		return nil
+		return
 	}
-	if err := w.enter(ctx); err != nil {
-		return err
+	if !w.enter(ctx) {
+		return
 	}
 	w.pacer.SetRate(orders.Rate)
 	if orders.Front != nil {
@@ -152,7 +161,6 @@ func (w *worker) obey(ctx context.Context, orders api.Orders) error {
 	for _, question := range orders.Questions {
 		w.ask(question)
 	}
-	return nil
 }
 
 // stopAll stops every feed and task, and returns channels that close as they end.

@@ -3,11 +3,13 @@ package rowstore
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -19,10 +21,19 @@ type probe struct {
 	found  *rowpb.Measurement
 }
 
-func (s *Store) measure(ctx context.Context, group int, request *rowpb.MeasureRequest) (*rowpb.MeasureReply, error) {
-	return wire.Read(ctx, s.storage[group], func(ctx context.Context, node *wire.Node) (*rowpb.MeasureReply, error) {
-		return node.Measure(ctx, request)
+// measurePatience is how long a group that is behind the log has to catch up.
+// Among hundreds one always is, and the others need not be asked again for that.
+const measurePatience = 12 * time.Second
+
+func (s *Store) measure(ctx context.Context, group int, request *rowpb.MeasureRequest) (reply *rowpb.MeasureReply, err error) {
+	giveUp := time.Now().Add(measurePatience)
+	err = retry.Until(ctx, func() (bool, error) {
+		reply, err = wire.Read(ctx, s.storage[group], func(ctx context.Context, node *wire.Node) (*rowpb.MeasureReply, error) {
+			return node.Measure(ctx, request)
+		})
+		return !errors.Is(err, side.ErrUnavailable) || time.Now().After(giveUp), err
 	})
+	return reply, err
 }
 
 // runProbes makes one call to each group that has any.

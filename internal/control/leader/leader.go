@@ -31,6 +31,8 @@ import (
 const (
 	tickInterval = 100 * time.Millisecond
 	saveInterval = 500 * time.Millisecond
+	// doubtInterval is the pause between tries at the sides while a worker cannot reach them.
+	doubtInterval = 500 * time.Millisecond
 	// A tick that is heldUpAfter late shows that the leader's own process stalled.
 	heldUpAfter = 700 * time.Millisecond
 	// inspectionTimeout bounds one look at the sides.
@@ -103,6 +105,7 @@ func (l *Leader) Run(ctx context.Context) {
 	l.every(ctx, fenceInterval, "check the fences", l.inspectFences)
 	l.every(ctx, schemaInterval, "check the schema", l.inspectSchema)
 	l.every(ctx, tickInterval, "try the way back", l.keepRehearsing)
+	l.every(ctx, doubtInterval, "reach the sides", l.settleDoubts)
 	l.every(ctx, probeInterval, "probe the live side", l.probe)
 	l.every(ctx, findingsInterval, "close the scrub's findings", l.closeFindings)
 	for _, role := range []side.Role{side.Source, side.Target} {
@@ -127,6 +130,17 @@ func (l *Leader) handOut(context.Context, schedule.Situation) error {
 	l.handedOut = time.Now()
 	l.board.Tick()
 	return nil
+}
+
+// settleDoubts tells the board whether a worker that cannot reach the sides is alone in that.
+func (l *Leader) settleDoubts(ctx context.Context, now schedule.Situation) error {
+	if !l.board.Doubted() {
+		return nil
+	}
+	began := time.Now()
+	err := now.Sides.Reach(ctx)
+	l.board.Reached(began, err == nil)
+	return err
 }
 
 // situation returns the latest situation, which the board then has too.

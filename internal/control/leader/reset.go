@@ -31,7 +31,7 @@ func (l *Leader) reset(ctx context.Context, now schedule.Situation, job plan.Job
 	d := now.Direction
 	if job.Shards == nil {
 		// Only the operator asks for this, and so accepts the live side as it is.
-		err := side.EachShard(ctx, d.Live, func(ctx context.Context, shard int) error {
+		err := eachShardPatiently(ctx, d.Live, func(ctx context.Context, shard int) error {
 			return restore(ctx, d.Live, shard, side.Fence{Attempt: now.State.Attempt, Step: side.Live})
 		})
 		if err == nil {
@@ -47,11 +47,11 @@ func (l *Leader) reset(ctx context.Context, now schedule.Situation, job plan.Job
 			return err
 		}
 	}
-	start, err := side.Heads(ctx, d.Live)
+	start, err := headsOf(ctx, d.Live)
 	if err != nil {
 		return err
 	}
-	err = side.EachShard(ctx, d.Standby, func(ctx context.Context, shard int) error {
+	err = eachShardPatiently(ctx, d.Standby, func(ctx context.Context, shard int) error {
 		if !job.HasShard(shard) {
 			return nil
 		}

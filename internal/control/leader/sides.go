@@ -5,18 +5,52 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
+// shardPatience is how long one shard of many is asked again before all start over.
+const shardPatience = 15 * time.Second
+
+// persevere repeats a call to one shard of a side that has several, until it
+// succeeds or meets a fault. Among hundreds, some shard is always slow.
+func persevere(ctx context.Context, s side.Side, call func() error) error {
+	giveUp := time.Now().Add(shardPatience)
+	return retry.Until(ctx, func() (bool, error) {
+		err := call()
+		_, fault := errors.AsType[*plan.Fault](plan.Blame(err, false, 0))
+		_, fenced := errors.AsType[*side.FencedError](err)
+		return err == nil || fault || fenced || s.Layout().Shards == 1 || time.Now().After(giveUp), err
+	})
+}
+
+// eachShardPatiently is side.EachShard for a step that is safe to repeat.
+func eachShardPatiently(ctx context.Context, s side.Side, do func(ctx context.Context, shard int) error) error {
+	return side.EachShard(ctx, s, func(ctx context.Context, shard int) error {
+		return persevere(ctx, s, func() error { return do(ctx, shard) })
+	})
+}
+
+func headsOf(ctx context.Context, s side.Side) (side.Positions, error) {
+	return side.ShardPositions(ctx, s, func(ctx context.Context, shard int) (head side.Position, err error) {
+		err = persevere(ctx, s, func() (err error) {
+			head, err = s.Head(ctx, shard)
+			return err
+		})
+		return head, err
+	})
+}
+
 // bothHeads reads the heads of both sides.
 func bothHeads(ctx context.Context, sides *plan.Sides) (map[side.Role]side.Positions, error) {
-	source, err := side.Heads(ctx, sides.Source)
+	source, err := headsOf(ctx, sides.Source)
 	if err != nil {
 		return nil, fmt.Errorf("read the source's position: %w", err)
 	}
-	target, err := side.Heads(ctx, sides.Target)
+	target, err := headsOf(ctx, sides.Target)
 	if err != nil {
 		return nil, fmt.Errorf("read the target's position: %w", err)
 	}

@@ -61,7 +61,7 @@ type Board struct {
 	released map[stream]side.Position
 	front    *plan.Front
 	// queue has the tasks of jobs, and repeats those of the repeated sweep.
-	queue, repeats []*task
+	queue, repeats queue
 	hushes         int
 	lastClaim      uint64
 	replay         api.Replay
@@ -93,7 +93,7 @@ func (b *Board) Follow(s Situation) {
 		for _, w := range b.workers {
 			b.release(w)
 		}
-		b.progress.Feeds, b.progress.Tasks, b.queue, b.repeats = nil, nil, nil, nil
+		b.progress.Feeds, b.progress.Tasks, b.queue, b.repeats = nil, nil, queue{}, queue{}
 		b.indexFeeds()
 		return
 	case b.progress.Migration != s.State.Migration:
@@ -113,7 +113,7 @@ func (b *Board) begin() {
 		Migration: b.State.Migration, Epoch: b.State.Epoch,
 		Tasks: map[uint64]*task{}, Tables: map[string]*table{}, Planned: map[uint64]bool{},
 	}
-	b.queue, b.repeats, b.replay = nil, nil, api.Replay{}
+	b.queue, b.repeats, b.replay = queue{}, queue{}, api.Replay{}
 	b.layOutFeeds()
 }
 
@@ -124,17 +124,18 @@ func (b *Board) Heartbeat(report api.Report) (api.Orders, []Fault) {
 	defer b.mu.Unlock()
 	w := b.greet(report)
 	var faults []Fault
-	if report.Migration == b.State.Migration && b.State.Stage == plan.Running {
+	if report.Migration == b.State.Migration && b.State.Stage == plan.Running && !w.benched {
 		faults = append(b.takeFeedReports(w, report), b.takeTaskReports(w, report.Tasks)...)
 		b.replay.Changes += report.Replay.Changes
 		b.replay.Writes += report.Replay.Writes
 		b.replay.CheckedBytes += report.Replay.CheckedBytes
 	}
+	b.hearReach(w, report.Unreached)
 	orders := api.Orders{StateRevision: b.Revision, Interval: b.interval()}
 	if report.StateRevision != b.Revision {
 		orders.State = b.State
 	}
-	if b.State.Working() {
+	if b.State.Working() && !w.benched {
 		orders.Feeds, orders.Tasks = b.feedOrders(w), b.taskOrders(w)
 		orders.Front, orders.Questions, w.questions = b.front, w.questions, nil
 	}
@@ -187,8 +188,9 @@ func (b *Board) Save(store func(stateRevision int64, progress json.RawMessage) e
 		b.mu.Unlock()
 		return nil
 	}
-	revision, proven := b.Revision, b.proven()
-	progress, err := json.Marshal(b.progress)
+	revision, proven, saved := b.Revision, b.proven(), b.progress
+	saved.Tasks = joined(saved.Tasks)
+	progress, err := json.Marshal(saved)
 	b.mu.Unlock()
 	if err == nil {
 		err = store(revision, progress)

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -45,15 +44,6 @@ type stream struct {
 }
 
 func (f *feed) stream() stream { return stream{f.Feed.Watch, f.Feed.Stream} }
-
-func (f *feed) giveTo(w *worker) {
-	if f.owner != nil {
-		delete(f.owner.feeds, f.Feed)
-	}
-	if f.owner = w; w != nil {
-		w.feeds[f.Feed] = f
-	}
-}
 
 func (b *Board) layOutFeeds() {
 	for _, f := range b.progress.Feeds {
@@ -153,27 +143,6 @@ func (b *Board) Restart(job uint64, shard int, watchFrom side.Position, cursors 
 	for lane, cursor := range cursors {
 		f := b.feeds[b.Direction.FeedOf(lane)]
 		f.Lanes[lane.Index%len(f.Lanes)] = plan.Checkpoint{Cursor: cursor, Proven: cursor.Position}
-	}
-}
-
-// assignFeeds gives each feed to the worker with the fewest, and moves one feed
-// at a time to a worker that has too few. Feeds that replay come first in the
-// list, so they are spread most evenly.
-func (b *Board) assignFeeds() {
-	present := b.present()
-	if len(present) == 0 || time.Now().Before(b.adopting) {
-		return
-	}
-	byFeeds := func(v, w *worker) int { return cmp.Compare(len(v.feeds), len(w.feeds)) }
-	for _, f := range b.progress.Feeds {
-		if f.owner == nil {
-			f.giveTo(slices.MinFunc(present, byFeeds))
-		}
-	}
-	least, most := slices.MinFunc(present, byFeeds), slices.MaxFunc(present, byFeeds)
-	if len(most.feeds)-len(least.feeds) > 1 && b.State.Switch == nil {
-		i := slices.IndexFunc(b.progress.Feeds, func(f *feed) bool { return f.owner == most })
-		b.progress.Feeds[i].giveTo(least)
 	}
 }
 

@@ -60,14 +60,14 @@ func (b *Board) add(t plan.Task) {
 	b.enqueue(b.progress.Tasks[t.ID])
 }
 
-func (b *Board) queueOf(t *task) *[]*task {
+func (b *Board) queueOf(t *task) *queue {
 	if t.Job == repeated {
 		return &b.repeats
 	}
 	return &b.queue
 }
 
-func (b *Board) enqueue(t *task) { *b.queueOf(t) = append(*b.queueOf(t), t) }
+func (b *Board) enqueue(t *task) { b.queueOf(t).push(t, false) }
 
 // Done reports whether a job has been planned and has no tasks left.
 func (b *Board) Done(job uint64) bool {
@@ -122,7 +122,7 @@ func (t *task) giveTo(w *worker) {
 
 func (b *Board) requeue(t *task) {
 	t.giveTo(nil)
-	*b.queueOf(t) = slices.Insert(*b.queueOf(t), 0, t)
+	b.queueOf(t).push(t, true)
 }
 
 func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []Fault) {
@@ -145,7 +145,7 @@ func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []F
 		}
 		b.table(t.Table).count(t, r.Tally)
 		for _, part := range r.Shed[t.Shed:] {
-			b.add(plan.Task{Job: t.Job, Kind: t.Kind, Table: t.Table, Side: t.Side, Range: part})
+			b.add(plan.Task{Job: t.Job, Kind: t.Kind, Table: t.Table, Side: t.Side, Range: part, Node: t.Node})
 		}
 		t.Range, t.Tally, t.Shed = r.Rest, r.Tally, len(r.Shed)
 		if r.Done {
@@ -158,16 +158,23 @@ func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []F
 	return faults
 }
 
-// next takes the first queued task that is still wanted and has no worker.
+// next takes a queued task that is still wanted and has no worker.
 func (b *Board) next() *task {
 	queue := &b.queue
 	if !b.resting() {
 		queue = &b.repeats
 	}
-	for len(*queue) > 0 {
-		t := (*queue)[0]
-		*queue = (*queue)[1:]
-		if t.owner == nil && b.progress.Tasks[t.ID] == t {
+	if queue.count == 0 {
+		return nil
+	}
+	running := map[int]int{}
+	for _, w := range b.workers {
+		for _, t := range w.tasks {
+			running[t.Node]++
+		}
+	}
+	for queue.count > 0 {
+		if t := queue.pop(running); t.owner == nil && b.progress.Tasks[t.ID] == t {
 			return t
 		}
 	}
@@ -176,6 +183,9 @@ func (b *Board) next() *task {
 
 // room is how many more small tasks the worker can take.
 func (w *worker) room() int {
+	if w.benched {
+		return 0
+	}
 	room := w.slots * smallPerSlot
 	for _, t := range w.tasks {
 		if t.Small {
@@ -209,7 +219,7 @@ func (b *Board) taskOrders(w *worker) []api.TaskOrder {
 
 // splitStragglers asks the oldest tasks to shed half their range, one for each idle slot.
 func (b *Board) splitStragglers() {
-	if len(b.queue) > 0 {
+	if b.queue.count > 0 {
 		return
 	}
 	idle := 0

@@ -31,7 +31,16 @@ type worker struct {
 	feeds          map[plan.Feed]*feed
 	tasks          map[uint64]*task
 	questions      []api.Question
-	reportedTasks  int
+	// watches counts the feeds that watch.
+	watches, reportedTasks int
+	// ready says that the worker has the sides open.
+	ready bool
+
+	// The worker has failed to reach the sides unreached times since unreachedAt.
+	// It is benched once that count is benchAt, if that is set.
+	unreached, benchAt int
+	unreachedAt        time.Time
+	benched            bool
 }
 
 func (b *Board) greet(report api.Report) *worker {
@@ -44,7 +53,7 @@ func (b *Board) greet(report api.Report) *worker {
 		b.release(w)
 	}
 	w.instance, w.slots, w.heard, w.lost = report.Instance, report.Slots, time.Now(), false
-	w.reportedTasks = len(report.Tasks)
+	w.reportedTasks, w.ready = len(report.Tasks), !report.Opening
 	return w
 }
 

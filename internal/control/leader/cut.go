@@ -1,0 +1,160 @@
+package leader
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/control/schedule"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	// A job starts with about tasksPerSlot tasks for each slot of the workers,
+	// beside one for each small table. Stragglers are split later. Ending each
+	// task where its node's rows end makes up to placedTasksPerSlot.
+	tasksPerSlot       = 2
+	placedTasksPerSlot = 32
+	leastTaskBytes     = 16 << 20
+	smallTableBytes    = 4 << 20
+	splitsInFlight     = 8
+)
+
+// cutter cuts one job's tables into tasks.
+type cutter struct {
+	schedule.Situation
+	job   plan.Job
+	sizes map[string]side.Size
+	// extents are the source's, if it knows them.
+	extents map[string][]side.Extent
+	// A task has about taskBytes, or as little as placedBytes if that keeps it on one node.
+	taskBytes, placedBytes int64
+}
+
+// cutTasks cuts a job's tables into ranges, the largest tables first.
+func (l *Leader) cutTasks(ctx context.Context, now schedule.Situation, job plan.Job) (map[string]side.Size, []plan.Task, error) {
+	c, tables := cutter{Situation: now, job: job, sizes: map[string]side.Size{}}, l.tablesOf(now, job)
+	estimates, err := c.measure(ctx)
+	if err != nil {
+		return nil, nil, fmt.Errorf("measure the source's tables: %w", err)
+	}
+	var total int64
+	for _, t := range tables {
+		c.sizes[t.Name] = estimates[slices.Index(now.Sides.Tables, t)]
+		total += c.sizes[t.Name].Bytes
+	}
+	slices.SortStableFunc(tables, func(s, t *record.Table) int { return cmp.Compare(c.sizes[t.Name].Bytes, c.sizes[s.Name].Bytes) })
+	_, slots := l.board.Workers()
+	perSlot := total / int64(max(slots, 1))
+	c.taskBytes, c.placedBytes = max(perSlot/tasksPerSlot, leastTaskBytes), max(perSlot/placedTasksPerSlot, leastTaskBytes)
+
+	tasks := make([][]plan.Task, len(tables))
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(splitsInFlight)
+	for i, t := range tables {
+		group.Go(func() (err error) {
+			tasks[i], err = c.tasksOf(groupCtx, t)
+			return err
+		})
+	}
+	err = group.Wait()
+	return c.sizes, slices.Concat(tasks...), err
+}
+
+// measure estimates each table of the plan, and notes the extents.
+func (c *cutter) measure(ctx context.Context) ([]side.Size, error) {
+	placer, ok := c.Sides.Source.(side.Placer)
+	if !ok {
+		return c.Sides.Source.Sizes(ctx)
+	}
+	extents, err := placer.Extents(ctx)
+	sizes := make([]side.Size, len(extents))
+	c.extents = map[string][]side.Extent{}
+	for i := range extents {
+		c.extents[c.Sides.Tables[i].Name] = extents[i]
+		for _, e := range extents[i] {
+			sizes[i].Rows += e.Size.Rows
+			sizes[i].Bytes += e.Size.Bytes
+		}
+	}
+	return sizes, err
+}
+
+// tasksOf cuts one table for each pass that the job makes.
+func (c *cutter) tasksOf(ctx context.Context, t *record.Table) (tasks []plan.Task, err error) {
+	form := plan.Task{Table: t.Name, Small: c.sizes[t.Name].Bytes <= smallTableBytes}
+	pass := func(role side.Role, kind plan.TaskKind) error {
+		form.Side, form.Kind = role, kind
+		some, err := c.cut(ctx, t, form)
+		tasks = append(tasks, some...)
+		return err
+	}
+	switch live := c.State.Live; {
+	case c.job.Kind == plan.Copy:
+		err = pass(live, plan.CopyRows)
+	case c.job.Damage != nil:
+		// Only the other side knows a key that the damage removed, and it cannot read the ranges.
+		for _, part := range c.job.Damage.Parts {
+			if part.Table == t.Name {
+				form.Side, form.Kind, form.Range = c.job.Damage.Side, plan.SweepRows, part.Range
+				tasks = append(tasks, form)
+			}
+		}
+		err = pass(c.job.Damage.Side.Other(), plan.SweepKeys)
+	case c.Direction.ComparesRanges():
+		err = pass(live, plan.SweepRange)
+	default:
+		if err = pass(live, plan.SweepRows); err == nil {
+			err = pass(live.Other(), plan.SweepKeys)
+		}
+	}
+	return tasks, err
+}
+
+// cut returns copies of a task whose ranges cover a table.
+func (c *cutter) cut(ctx context.Context, t *record.Table, form plan.Task) (tasks []plan.Task, err error) {
+	extents := []side.Extent{{Node: -1, Size: c.sizes[t.Name]}}
+	if form.Side == side.Source && c.extents != nil {
+		extents = gather(c.extents[t.Name], c.placedBytes)
+	}
+	for _, e := range extents {
+		ranges, n := []side.Range{e.Range}, int(e.Size.Bytes/c.taskBytes)+1
+		if form.Kind == plan.SweepKeys {
+			n = (n + 1) / 2
+		}
+		if n > 1 {
+			if ranges, err = c.Sides.Side(form.Side).Split(ctx, t, e.Range, n); err != nil {
+				return nil, fmt.Errorf("split table %q: %w", t.Name, err)
+			}
+		}
+		for _, r := range ranges {
+			form.Range, form.Node, form.Bytes = r, e.Node+1, e.Size.Bytes/int64(len(ranges))
+			tasks = append(tasks, form)
+		}
+	}
+	return tasks, nil
+}
+
+// gather joins a table's small extents with their neighbours, until each has
+// about leastBytes. A joined one counts as on the node that has most of it.
+func gather(extents []side.Extent, leastBytes int64) (gathered []side.Extent) {
+	var largest int64
+	for _, e := range extents {
+		last := len(gathered) - 1
+		if last < 0 || gathered[last].Size.Bytes >= leastBytes && e.Size.Bytes > 0 {
+			gathered, largest = append(gathered, e), e.Size.Bytes
+			continue
+		}
+		g := &gathered[last]
+		g.Range.To, g.Size.Bytes = e.Range.To, g.Size.Bytes+e.Size.Bytes
+		if e.Size.Bytes > largest {
+			g.Node, largest = e.Node, e.Size.Bytes
+		}
+	}
+	return gathered
+}

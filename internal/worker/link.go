@@ -1,0 +1,72 @@
+package worker
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/chansync"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/retry"
+)
+
+const (
+	// Work that keeps failing, or is behind by troubleTime, makes a worker try
+	// whether it can reach the sides.
+	troubleTime = 2 * time.Second
+	// A try calls every node. So the pause after one grows by reachPause with
+	// each failure, up to reachInterval, which is also the pause after a success.
+	reachPause    = 250 * time.Millisecond
+	reachInterval = 4 * time.Second
+)
+
+// link opens one plan's sides, and finds out whether they can be reached.
+type link struct {
+	routine
+	state *plan.State
+	sides atomic.Pointer[plan.Sides]
+	// unreached counts the tries that have failed since the last that did not.
+	unreached atomic.Int64
+	trouble   chansync.Signal
+}
+
+func (w *worker) newLink(ctx context.Context) *link {
+	l := &link{state: w.state, trouble: chansync.NewSignal()}
+	l.start(ctx, w, "open the sides", func(ctx context.Context) error {
+		sides, err := w.open(ctx, l.state)
+		if err != nil {
+			l.unreached.Add(1)
+			return err
+		}
+		l.unreached.Store(0)
+		l.sides.Store(sides)
+		w.news.Raise()
+		return l.check(ctx, w, sides)
+	})
+	return l
+}
+
+func (l *link) matches(state *plan.State) bool {
+	return l.state.Migration == state.Migration && l.state.PlanRevision == state.PlanRevision
+}
+
+// check tries the sides whenever there is trouble, and until they answer.
+func (l *link) check(ctx context.Context, w *worker, sides *plan.Sides) error {
+	for {
+		select {
+		case <-l.trouble:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		for err := sides.Reach(ctx); err != nil; err = sides.Reach(ctx) {
+			w.fail(ctx, "reach the sides", err)
+			if err := retry.Sleep(ctx, min(reachPause*time.Duration(l.unreached.Add(1)), reachInterval)); err != nil {
+				return err
+			}
+		}
+		l.unreached.Store(0)
+		if err := retry.Sleep(ctx, reachInterval); err != nil {
+			return err
+		}
+	}
+}
