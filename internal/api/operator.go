@@ -81,6 +81,8 @@ type ProofReport struct {
 	URLs   map[side.Role]string `json:"urls"`
 	Scrub  []Scrub              `json:"scrub"`
 	Damage []plan.Finding       `json:"damage,omitempty"`
+	// WrongVersions are the latest that replay has left on the standby, if only for a moment, oldest first.
+	WrongVersions []plan.WrongVersion `json:"wrong_versions,omitempty"`
 	// Unseen lists what the proof cannot see.
 	Unseen []string `json:"cannot_see"`
 }

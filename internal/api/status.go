@@ -57,6 +57,8 @@ type Status struct {
 	Scrub []Scrub `json:"scrub,omitempty"`
 	// Damage is the latest that the scrub has found, oldest first.
 	Damage []plan.Finding `json:"damage,omitempty"`
+	// WrongVersions are the latest that replay has left on the standby, if only for a moment, oldest first.
+	WrongVersions []plan.WrongVersion `json:"wrong_versions,omitempty"`
 
 	Production        Production `json:"production"`
 	Throttle          Throttle   `json:"throttle"`

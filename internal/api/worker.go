@@ -22,6 +22,8 @@ var (
 type Accusation struct {
 	Migration string         `json:"migration"`
 	Suspects  []plan.Suspect `json:"suspects"`
+	// Wrong, in place of Suspects, is versions that a lane has found wrong.
+	Wrong []plan.WrongVersion `json:"wrong,omitempty"`
 	// Patient has the call wait while many suspects are queued. No verdict may depend on such a caller.
 	Patient bool `json:"patient,omitempty"`
 }

@@ -127,6 +127,9 @@ func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.P
 	for _, finding := range report.Damage {
 		verdict += fmt.Sprintf("\nAt %s, %v. %s", finding.Time.Format(time.RFC3339), finding, strings.Join(finding.Keys, " "))
 	}
+	for _, wrong := range report.WrongVersions {
+		verdict += "\n" + printable(fmt.Sprintf("At %s, %v.", wrong.Time.Format(time.RFC3339), wrong))
+	}
 	_, err = fmt.Fprintf(out, "The proof covers a sweep of %s in %s, and every change since.\n%s\n",
 		human.Plural(rows, "row"), human.Plural(len(report.Tables), "table"), verdict)
 	return listed, err

@@ -69,6 +69,7 @@ func (s *sheet) addMigration(status api.Status) {
 	s.add("Proof", fmt.Sprintf("%s old, %s", human.Duration(status.ProofAgeSeconds), human.Plural(status.Drift, "mismatched key")))
 	s.add("Scrub", each(status.Scrub, scrubText)...)
 	s.add("Damage", each(latest(status.Damage), plan.Finding.String)...)
+	s.add("Was wrong", each(latest(status.WrongVersions), plan.WrongVersion.String)...)
 	s.add("Throttle", throttleText(status))
 	if status.Ready {
 		s.add("Ready", fmt.Sprintf("a switch to the %s would be accepted now", status.Live.Other()))

@@ -53,6 +53,8 @@ type State struct {
 	Halt string `json:"halt,omitempty"`
 	// Findings are the latest of the scrub, oldest first.
 	Findings []Finding `json:"findings,omitempty"`
+	// WrongVersions are the latest that the lanes have found, oldest first.
+	WrongVersions []WrongVersion `json:"wrong_versions,omitempty"`
 
 	AllowCrossShard   bool  `json:"allow_cross_shard,omitempty"`
 	Paused            bool  `json:"paused,omitempty"`

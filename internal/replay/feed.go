@@ -27,8 +27,12 @@ import (
 
 // Follower checks a lane's work. The lane calls it from its own goroutine.
 type Follower interface {
-	// Applied is given, in order, every change that the lane's cursor has passed.
-	Applied(changes []side.Change, through side.Position)
+	// Replacing is called before a batch of writes, unless a switch awaits it.
+	// The standby holds exactly the changes given so far.
+	Replacing(ctx context.Context, writes []side.Change, rewrite Rewrite) error
+	// Applied is given, in order, every change that the lane's cursor has passed,
+	// and the rows among them that the standby is known to have refused.
+	Applied(changes []side.Change, refused []side.Rejection, through side.Position)
 	// Turn is called between batches. If rewrite is not nil, the standby holds
 	// exactly the changes given so far.
 	Turn(ctx context.Context, rewrite Rewrite) error

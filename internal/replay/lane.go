@@ -114,30 +114,46 @@ func (l *lane) step(ctx context.Context) error {
 	if !ok {
 		batch.through = l.read
 	}
-	if !ok || l.cursor.Position.Before(batch.through) {
-		applied := sort.Search(len(batch.changes), func(i int) bool { return l.cursor.Position.Before(batch.changes[i].Position) })
-		if err := l.replay(ctx, batch.changes[applied:], side.Later(batch.through, l.cursor.Position)); err != nil {
-			return err
-		}
+	// What an earlier owner applied comes first, so that the follower can check it before it is replaced.
+	applied := sort.Search(len(batch.changes), func(i int) bool { return l.cursor.Position.Before(batch.changes[i].Position) })
+	if l.read.Before(l.cursor.Position) {
+		l.read = side.Later(l.read, side.Earlier(batch.through, l.cursor.Position))
+		l.follower.Applied(batch.changes[:applied], nil, l.read)
+	}
+	if ok && !l.cursor.Position.Before(batch.through) {
+		return nil
+	}
+	changes := batch.changes[applied:]
+	refused, err := l.replay(ctx, changes, side.Later(batch.through, l.cursor.Position), batch.urgent)
+	if err != nil {
+		return err
 	}
 	l.read = side.Later(l.read, batch.through)
-	l.follower.Applied(batch.changes, l.read)
+	l.follower.Applied(changes, refused, l.read)
 	return nil
 }
 
 // replay moves the cursor to through. A row that the standby cannot hold is on
 // durable record before the cursor passes it.
-func (l *lane) replay(ctx context.Context, changes []side.Change, through side.Position) error {
-	writes, unfit := l.seen.fold(changes)
-	if err := l.feed.Accuse.Rejections(ctx, unfit); err != nil {
-		return err
+func (l *lane) replay(ctx context.Context, changes []side.Change, through side.Position, urgent bool) (refused []side.Rejection, err error) {
+	writes, refused := l.seen.fold(changes)
+	if err := l.feed.Accuse.Rejections(ctx, refused); err != nil {
+		return nil, err
 	}
-	err := l.commitWithout(ctx, writes, through, func(rows []side.Rejection) error { return l.feed.Accuse.Rejections(ctx, rows) })
+	if !urgent {
+		if err := l.follower.Replacing(ctx, writes, l.rewrite); err != nil {
+			return nil, err
+		}
+	}
+	err = l.commitWithout(ctx, writes, through, func(rows []side.Rejection) error {
+		refused = append(refused, rows...)
+		return l.feed.Accuse.Rejections(ctx, rows)
+	})
 	if err == nil {
 		l.feed.Counts.Changes.Add(int64(len(changes)))
 		l.feed.Counts.Writes.Add(int64(len(writes)))
 	}
-	return err
+	return refused, err
 }
 
 func (l *lane) rewrite(ctx context.Context, changes []side.Change) (rejected []side.Rejection, err error) {

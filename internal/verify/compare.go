@@ -1,7 +1,7 @@
 // Package verify proves that the standby holds what the live side does.
 //
 // Three things look for suspects: the sweep, which reads both sides afresh; a
-// Follower, which reads back every key that its lane wrote; and a Watch, which
+// Follower, which reads back every version that its lane wrote; and a Watch, which
 // reads the standby's own log for writes that were not Tidemark's. None of them
 // can tell drift from a write in flight. Only the key's lane can, because it
 // alone knows exactly which changes the standby has: its Follower gives the
@@ -74,6 +74,8 @@ func (c Checker) written(b belief) record.Row {
 type Checker struct {
 	Direction plan.Direction
 	Accuse    plan.Accuser
+	// Convict makes wrong versions durable. It fills in their side and time.
+	Convict func(context.Context, []plan.WrongVersion) error
 	// Bytes counts what has been read back.
 	Bytes *atomic.Int64
 }
@@ -118,13 +120,17 @@ func lookupOf(table *record.Table, beliefs []belief, indexes []int) side.LookupR
 	return request
 }
 
+// lookupLimit is how many of the beliefs' keys one lookup may ask for.
+func lookupLimit(beliefs []belief) int {
+	if slices.ContainsFunc(beliefs, func(b belief) bool { return b.Row.Partial() }) {
+		return lookupKeys
+	}
+	return len(beliefs) + 1
+}
+
 // doubt returns the beliefs that the standby does not bear out.
 func (c Checker) doubt(ctx context.Context, beliefs []belief) ([]belief, error) {
-	limit := len(beliefs) + 1
-	if slices.ContainsFunc(beliefs, func(b belief) bool { return b.Row.Partial() }) {
-		limit = lookupKeys
-	}
-	stored, _, err := c.read(ctx, c.Direction.Standby, beliefs, limit)
+	stored, _, err := c.read(ctx, c.Direction.Standby, beliefs, lookupLimit(beliefs))
 	if err != nil {
 		return nil, err
 	}

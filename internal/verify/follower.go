@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/chansync"
+	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/replay"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -14,12 +15,12 @@ import (
 // its auditBytes have gathered. At twice that, the lane waits.
 const auditInterval = 500 * time.Millisecond
 
-// Follower reads back every key that one lane writes, and judges the lane's
+// Follower reads back every version that one lane writes, and judges the lane's
 // suspects. It works from the changes as the log gave them, not from the
 // lane's batches, so it also checks the coalescing.
 //
-// Reads run beside the lane. Only the keys that they leave in doubt, which are
-// mostly hot ones, are read again while the lane stands still.
+// Most reads run beside the lane. It waits only for those of the versions that
+// its next batch would replace unread, which are mostly those of hot keys.
 type Follower struct {
 	checker    Checker
 	stream     int
@@ -32,7 +33,7 @@ type Follower struct {
 
 	// The rest belongs to the lane's goroutine.
 	through      side.Position
-	pending      []side.Change
+	pending      *versions
 	pendingBytes int
 	audit        *audit
 	audited      time.Time
@@ -41,6 +42,7 @@ type Follower struct {
 
 // audit is a read-back under way. Its outcome is valid once done is closed.
 type audit struct {
+	*versions
 	through side.Position
 	done    chan struct{}
 	doubted []belief
@@ -52,7 +54,7 @@ type audit struct {
 func NewFollower(checker Checker, stream, auditBytes int, proven side.Position, unsettled func(table string) bool) *Follower {
 	f := &Follower{
 		checker: checker, stream: stream, auditBytes: auditBytes, unsettled: unsettled,
-		wake: chansync.NewSignal(), asked: make(chan *trial, MaxWaitingTrials),
+		wake: chansync.NewSignal(), asked: make(chan *trial, MaxWaitingTrials), pending: newVersions(0),
 	}
 	f.timer = time.AfterFunc(0, f.wake.Raise)
 	f.proven.Store(&proven)
@@ -65,18 +67,87 @@ func (f *Follower) Proven() side.Position { return *f.proven.Load() }
 // Wake implements replay.Follower.
 func (f *Follower) Wake() <-chan struct{} { return f.wake }
 
+// Replacing implements replay.Follower.
+func (f *Follower) Replacing(ctx context.Context, writes []side.Change, rewrite replay.Rewrite) error {
+	var due []version
+	for i := range writes {
+		if v, unread := f.take(side.IDOf(writes[i].Table, writes[i].Key)); unread {
+			due = append(due, v)
+		}
+	}
+	return f.readBack(ctx, due, rewrite)
+}
+
+// take returns all that has yet to be read of a key, for the caller to read.
+func (f *Follower) take(id side.RowID) (taken version, unread bool) {
+	if f.audit != nil {
+		if v := f.audit.unread(id); v != nil {
+			taken, unread, v.read = *v, true, true
+		}
+	}
+	if v := f.pending.unread(id); v != nil {
+		if unread {
+			taken = taken.then(*v)
+		} else {
+			taken = *v
+		}
+		unread, v.read = true, true
+	}
+	return taken, unread
+}
+
+// readBack reads versions while the lane stands still, and accuses those that
+// the standby does not hold. If rewrite then shows that the lane was where it
+// believed, they are wrong for certain, whatever becomes of their keys.
+func (f *Follower) readBack(ctx context.Context, due []version, rewrite replay.Rewrite) error {
+	if len(due) == 0 {
+		return nil
+	}
+	beliefs := beliefsOf(due)
+	stored, _, err := f.checker.read(ctx, f.checker.Direction.Standby, beliefs, lookupLimit(beliefs))
+	if err != nil {
+		return err
+	}
+	var doubted []belief
+	var wrong []plan.WrongVersion
+	for i, v := range due {
+		kind := f.checker.mismatch(v.belief, stored[i])
+		if kind == plan.Equal {
+			continue
+		}
+		// A row that the standby cannot hold is no silent fault: it blocks the switch by name.
+		if doubted = append(doubted, v.belief); !v.refused && v.Problem == "" && len(wrong) < plan.MaxWrongVersions {
+			wrong = append(wrong, plan.WrongVersion{
+				Table: v.table.Name, Key: string(v.table.AppendKeyJSON(nil, v.Key)), Kind: kind, Stream: f.stream, Position: v.position,
+			})
+		}
+	}
+	if err := f.checker.accuse(ctx, doubted, false); err != nil || len(wrong) == 0 || rewrite == nil {
+		return err
+	}
+	if _, err := rewrite(ctx, nil); err != nil {
+		return err
+	}
+	return f.checker.Convict(ctx, wrong)
+}
+
 // Applied implements replay.Follower.
-func (f *Follower) Applied(changes []side.Change, through side.Position) {
+func (f *Follower) Applied(changes []side.Change, refused []side.Rejection, through side.Position) {
 	f.through = through
 	for i := range changes {
 		change := &changes[i]
 		if f.unsettled(change.Table.Name) {
 			continue
 		}
-		f.pending = append(f.pending, *change)
+		f.pending.add(version{belief: beliefOf(change), position: change.Position})
 		f.pendingBytes += change.Bytes()
 		for _, t := range f.trials {
 			t.note(change)
+		}
+	}
+	for _, row := range refused {
+		if v := f.pending.unread(side.IDOf(row.Table, row.Key)); v != nil {
+			v.refused = true
 		}
 	}
 }
@@ -89,7 +160,7 @@ func (f *Follower) Turn(ctx context.Context, rewrite replay.Rewrite) error {
 		}
 	}
 	if f.audit != nil && (closed(f.audit.done) || f.pendingBytes >= 2*f.auditBytes) {
-		if err := f.endAudit(ctx); err != nil {
+		if err := f.endAudit(ctx, rewrite); err != nil {
 			return err
 		}
 	}
@@ -97,7 +168,7 @@ func (f *Follower) Turn(ctx context.Context, rewrite replay.Rewrite) error {
 		return nil
 	}
 	switch wait := auditInterval - time.Since(f.audited); {
-	case len(f.pending) == 0:
+	case len(f.pending.list) == 0:
 		f.prove(f.through)
 	case f.pendingBytes >= f.auditBytes || wait <= 0 && rewrite != nil:
 		f.startAudit(ctx)
@@ -119,50 +190,38 @@ func closed(c <-chan struct{}) bool {
 func (f *Follower) prove(p side.Position) { f.proven.Store(new(side.Later(f.Proven(), p))) }
 
 func (f *Follower) startAudit(ctx context.Context) {
-	a, changes := &audit{through: f.through, done: make(chan struct{})}, f.pending
+	a := &audit{versions: f.pending, through: f.through, done: make(chan struct{})}
 	f.audit, f.audited = a, time.Now()
-	f.pending, f.pendingBytes = make([]side.Change, 0, len(changes)), 0
+	f.pending, f.pendingBytes = newVersions(len(a.list)), 0
+	beliefs := make([]belief, 0, len(a.list))
+	for i := range a.list {
+		if !a.list[i].read {
+			beliefs = append(beliefs, a.list[i].belief)
+		}
+	}
 	go func() {
 		defer f.wake.Raise()
 		defer close(a.done)
-		beliefs := make([]belief, 0, len(changes))
-		index := make(map[side.RowID]int, len(changes))
-		for i := range changes {
-			b := beliefOf(&changes[i])
-			if j, again := index[b.id()]; again {
-				beliefs[j] = beliefs[j].then(b)
-			} else {
-				index[b.id()] = len(beliefs)
-				beliefs = append(beliefs, b)
-			}
-		}
 		a.doubted, a.err = f.checker.doubt(ctx, beliefs)
 	}()
 }
 
-// endAudit brings the doubted keys up to the lane's cursor, reads them there,
-// and accuses those that still differ.
-func (f *Follower) endAudit(ctx context.Context) error {
+// endAudit brings the doubted keys up to the lane's cursor, and reads them there.
+func (f *Follower) endAudit(ctx context.Context, rewrite replay.Rewrite) error {
 	a := f.audit
 	<-a.done
 	if a.err != nil {
 		return a.err
 	}
-	if len(a.doubted) > 0 {
-		index := indexOf(a.doubted)
-		for i := range f.pending {
-			b := beliefOf(&f.pending[i])
-			if j, doubted := index[b.id()]; doubted {
-				a.doubted[j] = a.doubted[j].then(b)
-			}
+	var due []version
+	for _, b := range a.doubted {
+		if a.unread(b.id()) != nil {
+			v, _ := f.take(b.id())
+			due = append(due, v)
 		}
-		wrong, err := f.checker.doubt(ctx, a.doubted)
-		if err != nil {
-			return err
-		}
-		if err := f.checker.accuse(ctx, wrong, false); err != nil {
-			return err
-		}
+	}
+	if err := f.readBack(ctx, due, rewrite); err != nil {
+		return err
 	}
 	f.audit = nil
 	f.prove(a.through)

@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -36,12 +37,16 @@ type rig struct {
 	followers []*verify.Follower
 	// sabotage, if set, edits each batch on its way to the target.
 	sabotage atomic.Pointer[func([]side.Change) []side.Change]
+	// mayFail is an error that the story brings about.
+	mayFail error
 
 	mu       sync.Mutex
 	suspects map[int64]plan.Suspect
 	drift    drift
 	// reported has every key that was ever drift.
 	reported drift
+	// wrong has every key that had a wrong version.
+	wrong drift
 }
 
 type saboteur struct {
@@ -62,7 +67,7 @@ func run(t *testing.T, rows int64, story func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
 		// The source logs a commit before reads can see it, and leaves unchanged columns out.
 		p := memtest.NewPair(t, memside.Options{Gap: 5 * time.Millisecond, Partial: true}, memside.Options{})
-		r := &rig{Pair: p, t: t, suspects: map[int64]plan.Suspect{}, drift: drift{}, reported: drift{}}
+		r := &rig{Pair: p, t: t, suspects: map[int64]plan.Suspect{}, drift: drift{}, reported: drift{}, wrong: drift{}}
 		for id := range rows {
 			p.Source.Corrupt(p.Table, p.Key(id), p.Row(id, id))
 			p.Target.Corrupt(p.Table, p.Key(id), p.Row(id, id))
@@ -74,7 +79,7 @@ func run(t *testing.T, rows int64, story func(*rig)) {
 
 func (r *rig) start() {
 	r.StartReplay()
-	r.checker = verify.Checker{Direction: r.Direction, Accuse: r.accuse, Bytes: new(atomic.Int64)}
+	r.checker = verify.Checker{Direction: r.Direction, Accuse: r.accuse, Convict: r.convict, Bytes: new(atomic.Int64)}
 	config := r.FeedConfig()
 	loader, _ := r.Standby.(side.Loader)
 	config.Direction.Standby = saboteur{r.Standby, loader, r}
@@ -106,7 +111,7 @@ func (r *rig) background(do func(context.Context) error) {
 	r.t.Cleanup(func() { <-done })
 	go func() {
 		defer close(done)
-		if err := do(r.t.Context()); !errors.Is(err, context.Canceled) {
+		if err := do(r.t.Context()); !errors.Is(err, context.Canceled) && !errors.Is(err, r.mayFail) {
 			r.Must(err)
 		}
 	}()
@@ -125,6 +130,17 @@ func (r *rig) accuse(_ context.Context, suspects []plan.Suspect) error {
 	for _, s := range suspects {
 		s.Repair = s.Repair || r.suspects[r.idOf(s.Key)].Repair
 		r.suspects[r.idOf(s.Key)] = s
+	}
+	return nil
+}
+
+func (r *rig) convict(_ context.Context, versions []plan.WrongVersion) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, v := range versions {
+		var key [1]int64
+		r.Must(json.Unmarshal([]byte(v.Key), &key))
+		r.wrong[key[0]] = v.Kind
 	}
 	return nil
 }

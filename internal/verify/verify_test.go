@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/replay"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/side/memside"
 )
@@ -101,6 +103,51 @@ func TestReplayThatDropsOrCorruptsAChangeIsCaught(t *testing.T) {
 	}
 }
 
+func TestOneBadWriteOfAHotKeyIsCaught(t *testing.T) {
+	// Batches are 10 ms apart and audits 500 ms, so the fault strikes at every place among them.
+	for wait := time.Second; wait < 1550*time.Millisecond; wait += 50 * time.Millisecond {
+		run(t, 10, func(r *rig) {
+			defer r.hammer()()
+			time.Sleep(wait)
+			r.expect(&r.wrong, nil)
+			r.sabotage.Store(new(func(changes []side.Change) []side.Change {
+				if len(changes) > 0 {
+					r.sabotage.Store(nil)
+				}
+				return nil
+			}))
+			time.Sleep(300 * time.Millisecond)
+			r.expect(&r.wrong, drift{hot: plan.Different})
+			r.expect(&r.reported, nil)
+		})
+	}
+}
+
+func TestALaneThatWasOvertakenConvictsNobody(t *testing.T) {
+	run(t, 10, func(r *rig) {
+		r.mayFail = replay.ErrContested
+		time.Sleep(time.Second)
+		r.Put(hot, 1)
+		time.Sleep(20 * time.Millisecond)
+		r.Put(hot, 2)
+		time.Sleep(20 * time.Millisecond)
+		// Another owner writes a later version, which this one then reads back.
+		lane := r.LaneOf(r.Table, r.Key(hot))
+		cursors, err := r.Standby.Cursors(r.t.Context(), 0)
+		batch := side.Batch{Lane: lane, From: cursors[lane], To: cursors[lane], Changes: []side.Change{{Table: r.Table, Key: r.Key(hot), Row: r.Row(hot, 3)}}}
+		batch.To.Batches++
+		r.Must(errors.Join(err, r.Standby.Apply(r.t.Context(), batch)))
+		r.Put(hot, 3)
+		time.Sleep(20 * time.Millisecond)
+		if r.mu.Lock(); len(r.suspects) != 1 {
+			r.t.Errorf("the read-back suspects %v", r.suspects)
+		}
+		r.mu.Unlock()
+		time.Sleep(promise)
+		r.expect(&r.wrong, nil)
+	})
+}
+
 func TestTheLastChangeOfAHotKeyIsChecked(t *testing.T) {
 	run(t, 10, func(r *rig) {
 		stop := r.hammer()
@@ -132,6 +179,7 @@ func TestWritesInFlightAreNeverReported(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 		}
 		r.expect(&r.reported, nil)
+		r.expect(&r.wrong, nil)
 	})
 }
 

@@ -37,9 +37,9 @@ type sampled struct {
 	sketch *sketch
 }
 
-func (s sampled) Applied(changes []side.Change, through side.Position) {
+func (s sampled) Applied(changes []side.Change, refused []side.Rejection, through side.Position) {
 	s.sketch.sample(changes)
-	s.Follower.Applied(changes, through)
+	s.Follower.Applied(changes, refused, through)
 }
 
 func (s *sketch) sample(changes []side.Change) {

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/replay"
+	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/verify"
 )
 
@@ -54,7 +55,20 @@ func (w *worker) newScope(sides *plan.Sides) *scope {
 	direction := sides.Direction(w.state.Live)
 	return &scope{
 		sides: sides, epoch: w.state.Epoch, tracker: replay.NewTracker(direction),
-		checker: verify.Checker{Direction: direction, Accuse: w.accuser(api.Accusation{Migration: sides.Migration}), Bytes: &w.checked},
+		checker: verify.Checker{
+			Direction: direction, Bytes: &w.checked,
+			Accuse: w.accuser(api.Accusation{Migration: sides.Migration}), Convict: w.convicter(sides.Migration, w.state.Live.Other()),
+		},
+	}
+}
+
+func (w *worker) convicter(migration string, standby side.Role) func(context.Context, []plan.WrongVersion) error {
+	return func(ctx context.Context, wrong []plan.WrongVersion) error {
+		for i := range wrong {
+			wrong[i].Side = standby
+		}
+		_, err := api.Accuse.Do(ctx, w.Control, api.Accusation{Migration: migration, Wrong: wrong})
+		return err
 	}
 }
 

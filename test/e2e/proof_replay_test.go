@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/connector"
 	"github.com/tidemark/tidemark/internal/connector/docstore"
@@ -16,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/transport"
 	"github.com/tidemark/tidemark/internal/worker"
 )
@@ -124,21 +127,22 @@ func (r *proofRig) runWorker(bug *spoiler) {
 	})
 }
 
+var hotFaults = map[string]struct {
+	want  plan.MismatchKind
+	spoil func(side.Change) []side.Change
+}{
+	"dropped": {plan.Different, func(side.Change) []side.Change { return nil }},
+	"corrupted": {plan.Different, func(c side.Change) []side.Change {
+		c.Row = record.NewRow(record.IntValue(hotAccount), record.IntValue(-1))
+		return []side.Change{c}
+	}},
+	"deleted": {plan.Missing, func(c side.Change) []side.Change {
+		c.Kind, c.Row = side.Delete, nil
+		return []side.Change{c}
+	}},
+}
+
 func TestReplayThatSpoilsAVeryHotKeyIsReported(t *testing.T) {
-	faults := map[string]struct {
-		want  plan.MismatchKind
-		spoil func(side.Change) []side.Change
-	}{
-		"dropped": {plan.Different, func(side.Change) []side.Change { return nil }},
-		"corrupted": {plan.Different, func(c side.Change) []side.Change {
-			c.Row = record.NewRow(record.IntValue(hotAccount), record.IntValue(-1))
-			return []side.Change{c}
-		}},
-		"deleted": {plan.Missing, func(c side.Change) []side.Change {
-			c.Kind, c.Row = side.Delete, nil
-			return []side.Change{c}
-		}},
-	}
 	eachPair(t, func(t *testing.T, start starter) {
 		r, bug := start(t, "", "--workers", "0"), new(spoiler)
 		r.runWorker(bug)
@@ -146,7 +150,7 @@ func TestReplayThatSpoilsAVeryHotKeyIsReported(t *testing.T) {
 		r.keepHot()
 		r.offer("the hot key", 10_000, addToHot)
 		for _, verb := range []string{"cutover", "rollback"} {
-			for name, fault := range faults {
+			for name, fault := range hotFaults {
 				r.Must("verify")
 				t.Logf("%s, with the %s live", name, r.Status().Live)
 				bug.hot.Store(&fault.spoil)
@@ -158,6 +162,41 @@ func TestReplayThatSpoilsAVeryHotKeyIsReported(t *testing.T) {
 			switchOver(t, r.Cluster, verb)
 		}
 	})
+}
+
+func TestOneBadWriteOfAVeryHotKeyIsReported(t *testing.T) {
+	for name, fault := range hotFaults {
+		t.Run(name, func(t *testing.T) {
+			eachPair(t, func(t *testing.T, start starter) {
+				r, bug := start(t, "", "--workers", "0"), new(spoiler)
+				r.runWorker(bug)
+				r.Ready()
+				r.keepHot()
+				r.offer("the hot key", 10_000, addToHot)
+				for earlier, verb := range []string{"cutover", "rollback"} {
+					r.Must("verify")
+					status := r.Status()
+					if len(status.WrongVersions) != earlier {
+						t.Fatalf("before the fault, these are on record: %v", status.WrongVersions)
+					}
+					began := time.Now()
+					bug.hot.Store(new(func(c side.Change) []side.Change {
+						bug.hot.Store(nil)
+						return fault.spoil(c)
+					}))
+					clitest.Eventually(t, "the wrong version", func() bool { return len(r.Status().WrongVersions) > earlier })
+					t.Logf("named after %v, with the %s live", time.Since(began).Round(time.Millisecond), status.Live)
+					want := fmt.Sprintf(`key [%d] of table "accounts" was %s on the %s`, hotAccount, fault.want, status.Live.Other())
+					for _, command := range []string{"status", "verify", "history"} {
+						if text := r.Must(command); !strings.Contains(text, want) {
+							t.Errorf("%s does not say %q:\n%s", command, want, text)
+						}
+					}
+					switchOver(t, r.Cluster, verb)
+				}
+			})
+		})
+	}
 }
 
 func TestARangeThatTheCopySkippedIsNamedByTheFirstSweep(t *testing.T) {

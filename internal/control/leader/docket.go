@@ -38,6 +38,9 @@ func (l *Leader) Accuse(ctx context.Context, accusation api.Accusation) (api.Not
 	if state := l.term.Latest(); state.Migration != accusation.Migration || state.Stage != plan.Running {
 		return api.Nothing{}, errors.New("that migration is not running")
 	}
+	if len(accusation.Wrong) > 0 {
+		return api.Nothing{}, l.recordWrongVersions(ctx, accusation.Wrong)
+	}
 	defer l.court.accused.Raise()
 	l.court.queued.Add(int64(len(accusation.Suspects)))
 	return api.Nothing{}, l.term.Accuse(ctx, accusation.Suspects)

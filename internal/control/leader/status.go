@@ -132,7 +132,7 @@ func (l *Leader) Status(ctx context.Context, _ api.Nothing) (api.Status, error) 
 	status := api.Status{
 		Name: state.Name, Phase: phaseOf(state.State), Started: state.Started, Live: state.Live,
 		Ready: len(lasting)+len(passing) == 0, Blockers: append(append([]string{}, lasting...), passing...), Errors: l.notices.failures(),
-		Damage: state.Findings, Tables: tables.Each, MaxBytesPerSecond: state.MaxBytesPerSecond,
+		Damage: state.Findings, WrongVersions: state.WrongVersions, Tables: tables.Each, MaxBytesPerSecond: state.MaxBytesPerSecond,
 		Nodes: append(l.notices.nodes(), workers...), History: history,
 	}
 	_, status.Lost = l.losses()

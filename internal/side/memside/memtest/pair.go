@@ -193,9 +193,10 @@ func (p *Pair) Run(ctx context.Context, feed *replay.Feed) error {
 
 type noFollower struct{}
 
-func (noFollower) Applied([]side.Change, side.Position)       {}
-func (noFollower) Turn(context.Context, replay.Rewrite) error { return nil }
-func (noFollower) Wake() <-chan struct{}                      { return nil }
+func (noFollower) Replacing(context.Context, []side.Change, replay.Rewrite) error { return nil }
+func (noFollower) Applied([]side.Change, []side.Rejection, side.Position)         {}
+func (noFollower) Turn(context.Context, replay.Rewrite) error                     { return nil }
+func (noFollower) Wake() <-chan struct{}                                          { return nil }
 
 // Accuse is a plan.Accuser that keeps the suspects for Accused.
 func (p *Pair) Accuse(_ context.Context, suspects []plan.Suspect) error {
