@@ -25,6 +25,10 @@ groups:
         expr: max(tidemark_open_damage_findings) > 0
         labels: {severity: page}
         annotations: {summary: "The scrub found stored bytes that nobody wrote."}
+      - alert: TidemarkWrongVersion
+        expr: max(delta(tidemark_wrong_versions[10m])) > 0
+        labels: {severity: page}
+        annotations: {summary: "The standby did not hold what replay wrote. tidemark verify names the keys."}
       - alert: TidemarkLogNearItsCap
         expr: max(tidemark_retained_log_bytes) > 0.5 * max(tidemark_max_retained_log_bytes)
         for: 1m

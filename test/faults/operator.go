@@ -115,7 +115,7 @@ func (o *operator) watch(ctx context.Context, recorder *history.Recorder) {
 			continue
 		}
 		o.latest.Store(&status)
-		s := history.Status{Phase: string(status.Phase), Live: status.Live, Ready: status.Ready, Drift: status.Drift, Damage: len(status.Damage)}
+		s := history.Status{Phase: string(status.Phase), Live: status.Live, Ready: status.Ready, Drift: status.Drift, Damage: len(status.Damage), Wrong: len(status.WrongVersions)}
 		if summary := fmt.Sprint(s); summary != last {
 			last, s.Time, s.Blockers = summary, recorder.Now(), status.Blockers
 			recorder.Add(history.Event{Status: &s})

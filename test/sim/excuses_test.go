@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -87,6 +88,7 @@ func (o *oracle) checkState() {
 	if state.Stage != plan.Running {
 		return
 	}
+	o.checkWrongVersions(state.WrongVersions)
 	halted := state.Halt != ""
 	for _, table := range state.Tables {
 		halted = halted || table.Halt != ""
@@ -96,6 +98,17 @@ func (o *oracle) checkState() {
 	}
 	if slices.ContainsFunc(state.Jobs, func(job plan.Job) bool { return job.Shards != nil }) && !o.allows(recopies) {
 		w.violate("false alarm", "%s", event)
+	}
+}
+
+func (o *oracle) checkWrongVersions(found []plan.WrongVersion) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, wrong := range found {
+		row := rowID{table: wrong.Table}
+		if _, err := fmt.Sscanf(wrong.Key, "[%d]", &row.id); err != nil || !o.harmed[row] {
+			o.world.violate("false drift", "%v, and only Tidemark wrote it", wrong)
+		}
 	}
 }
 

@@ -106,8 +106,8 @@ func tally[T any](w io.Writer, title string, items []T, name func(T) string) {
 
 func (h *History) checkDrift(complain complain) {
 	for _, s := range h.Statuses {
-		if s.Drift > 0 || s.Damage > 0 || s.Phase == "halted" {
-			complain("at %s the status was %s, with drift %d and damage %d: %q", s.Time, s.Phase, s.Drift, s.Damage, s.Blockers)
+		if s.Drift > 0 || s.Damage > 0 || s.Wrong > 0 || s.Phase == "halted" {
+			complain("at %s the status was %s, with drift %d, damage %d and %d wrong versions: %q", s.Time, s.Phase, s.Drift, s.Damage, s.Wrong, s.Blockers)
 		}
 	}
 }

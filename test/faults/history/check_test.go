@@ -106,6 +106,8 @@ func TestEachCheckFailsOnADoctoredHistory(t *testing.T) {
 		{"write pause", "writes stop for over five seconds", func(h *History) { h.Switches[0].Start = 6 * time.Second }},
 		{"write pause", "one shard's writes never come back", func(h *History) { h.Shards, h.Switches[0].End = 2, 16*time.Second }},
 		{"no false drift", "drift is reported", func(h *History) { h.Statuses[0].Drift = 1 }},
+		{"no false drift", "damage is reported", func(h *History) { h.Statuses[0].Damage = 1 }},
+		{"no false drift", "a wrong version is reported", func(h *History) { h.Statuses[0].Wrong = 1 }},
 		{"no false drift", "the migration halts", func(h *History) { h.Statuses[0].Phase = "halted" }},
 		{"equal sides", "the standby lacks a row", func(h *History) { clear(h.Contents[0].Rows) }},
 		{"equal sides", "both sides lack a write", func(h *History) { h.Contents[1].Rows[0], h.Contents[3].Rows[0] = holds(1), holds(1) }},

@@ -156,13 +156,15 @@ type Fault struct {
 
 // Status is a change in what the control plane says.
 type Status struct {
-	Time     time.Duration `json:"time"`
-	Phase    string        `json:"phase"`
-	Live     side.Role     `json:"live"`
-	Ready    bool          `json:"ready"`
-	Drift    int64         `json:"drift"`
-	Damage   int           `json:"damage"`
-	Blockers []string      `json:"blockers,omitempty"`
+	Time   time.Duration `json:"time"`
+	Phase  string        `json:"phase"`
+	Live   side.Role     `json:"live"`
+	Ready  bool          `json:"ready"`
+	Drift  int64         `json:"drift"`
+	Damage int           `json:"damage"`
+	// Wrong counts the wrong versions on record.
+	Wrong    int      `json:"wrong,omitempty"`
+	Blockers []string `json:"blockers,omitempty"`
 }
 
 // Resume is how many rows had been copied some seconds before every node was
