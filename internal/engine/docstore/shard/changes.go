@@ -7,6 +7,8 @@ import (
 	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/side"
@@ -21,6 +23,9 @@ const (
 	runHeaderBytes  = 12
 	changesPerReply = 2 << 20 // bytes
 	maxChangesWait  = 500 * time.Millisecond
+	gatherPerShard  = 50 * time.Microsecond
+	// A reply of gatheredBytes is worth its call.
+	gatheredBytes = 64 << 10
 )
 
 // changeLog is the extent of the change log. It holds the effects of the
@@ -97,17 +102,40 @@ func (u *update) release(through side.Position) error {
 func (s *Shard) ReadChanges(ctx context.Context, request *pb.ChangesRequest) (*pb.ChangesReply, error) {
 	after := wire.Position(request.After)
 	next := func(v view) (*pb.ChangesReply, error) { return v.changesAfter(request.Migration, after) }
-	advanced := *s.advanced.Load()
+	advanced, control, gathered := *s.advanced.Load(), s.control.Load(), time.Now().Add(s.gatherTime())
 	reply, err := read(s, next)
-	if err != nil || !request.Wait || after.Before(wire.Position(reply.Through)) {
+	if err != nil || !request.Wait || reply.Urgent {
 		return reply, err
 	}
-	select {
-	case <-advanced:
-	case <-time.After(maxChangesWait):
-	case <-ctx.Done():
+	if !after.Before(wire.Position(reply.Through)) {
+		select {
+		case <-advanced:
+		case <-time.After(maxChangesWait):
+		case <-ctx.Done():
+		}
+	} else if s.gatherTime() == 0 || proto.Size(reply) >= gatheredBytes {
+		return reply, nil
 	}
+	s.gather(ctx, gathered, control)
 	return read(s, next)
+}
+
+// gatherTime is the least time that a reader which is up with the log spends on
+// a call. Its lanes wait longer between their batches, so without this it would make a call for each write in vain.
+func (s *Shard) gatherTime() time.Duration {
+	return (time.Duration(s.place.Shards) * gatherPerShard).Truncate(time.Millisecond)
+}
+
+// gather lets changes add up until a time, or until the control state, which has the fence, is another.
+func (s *Shard) gather(ctx context.Context, until time.Time, known *control) {
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	for advanced := *s.advanced.Load(); ctx.Err() == nil && s.control.Load() == known; advanced = *s.advanced.Load() {
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+		}
+	}
 }
 
 func (v view) changesAfter(migration string, after side.Position) (*pb.ChangesReply, error) {
