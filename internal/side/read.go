@@ -34,6 +34,9 @@ type ScanRequest struct {
 	// the rest of its range, or a stretch of it, is empty.
 	MaxBytes int
 	KeysOnly bool
+	// AsOf, if not empty, is the High of an earlier chunk from this Side. The
+	// chunk then need hold no later commit, which may save a wait.
+	AsOf Positions
 }
 
 // Chunk is a run of a table's rows. The reader may keep it.

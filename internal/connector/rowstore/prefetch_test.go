@@ -1,11 +1,13 @@
 package rowstore
 
 import (
+	"errors"
 	"sync"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/engine/rowstore/primary"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowstoretest"
+	"github.com/tidemark/tidemark/internal/side"
 )
 
 // The primary's cache holds a few rows, so many of those sent along are out of date on arrival.
@@ -34,5 +36,22 @@ func TestRowsSentAlongLoseNoAddition(t *testing.T) {
 		if added := f.balanceOf(outcome.Rows[0]) - f.spec.Balance(i); added != writers*rounds {
 			t.Errorf("row %d has %d of %d additions", i, added, writers*rounds)
 		}
+	}
+}
+
+func TestAWriteToARowThatThePrimaryHasAsksNoStorageNode(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, rowstoretest.Options{Groups: prefetchGroups}, accounts(2))
+	f.ok(f.try(f.add(0, 1)).Err)
+	for _, node := range f.cluster.Storage {
+		node.Pause()
+	}
+	outcomes := f.store.ExecutePromptly(f.ctx, 0, []side.Txn{{f.add(1, 1)}, {f.add(0, 1)}})
+	if !errors.Is(outcomes[0].Err, side.ErrUnavailable) {
+		t.Errorf("a row on a paused node: %v", outcomes[0].Err)
+	}
+	f.ok(outcomes[1].Err)
+	if added := f.balanceOf(outcomes[1].Rows[0]) - f.spec.Balance(0); added != 2 {
+		t.Errorf("the row has %d of 2 additions", added)
 	}
 }

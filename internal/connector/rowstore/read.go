@@ -14,8 +14,8 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-// Settle only asks the primary for its position: every scan does the same, and
-// waits for its storage node to reach it.
+// Settle only asks the primary for its position: every scan does the same, or
+// goes on from one that did, and waits for its storage node to reach it.
 func (s *Store) Settle(ctx context.Context) error {
 	_, err := s.primary.Status(ctx)
 	return err
@@ -27,7 +27,7 @@ func (s *Store) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk,
 	if err != nil {
 		return side.Chunk{}, err
 	}
-	view, err := s.view(ctx)
+	view, err := s.scanView(ctx, request.AsOf)
 	if err != nil {
 		return side.Chunk{}, err
 	}
@@ -53,6 +53,19 @@ func (s *Store) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk,
 	}
 	chunk.Entries, err = entriesOf(t, reply, request.KeysOnly)
 	return chunk, err
+}
+
+// scanView spares a scan that goes on from another the primary's newest position,
+// which a storage node among hundreds reaches only with its next slice of the log.
+func (s *Store) scanView(ctx context.Context, asOf side.Positions) (*rowpb.View, error) {
+	if earlier, ok := asOf[0]; ok {
+		return &rowpb.View{At: &rowpb.Point{Index: earlier.Commit, Epoch: s.scanEpoch.Load()}}, nil
+	}
+	view, err := s.view(ctx)
+	if err == nil {
+		s.scanEpoch.Store(view.At.GetEpoch())
+	}
+	return view, err
 }
 
 func (s *Store) scan(ctx context.Context, group int, request *rowpb.ScanRequest) (*rowpb.ScanReply, error) {

@@ -45,6 +45,8 @@ type Store struct {
 	refreshing chansync.Lock
 	// released is the last log index that a Log has let go of.
 	released atomic.Uint64
+	// scanEpoch is the log's epoch when a scan last asked the primary.
+	scanEpoch atomic.Uint64
 	// fetchAt is the view that the primary last wanted rows from. While it is nil, the primary reads them.
 	fetchAt atomic.Pointer[rowpb.Point]
 	written written
