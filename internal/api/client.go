@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/klauspost/compress/gzhttp"
+
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
@@ -109,7 +111,7 @@ func (c *Client) post(ctx context.Context, address, name, id string, body []byte
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(RequestHeader, id)
 	request.Header.Set(OperatorHeader, Operator(ctx))
-	response, err := c.network.HTTPClient().Do(request)
+	response, err := (&http.Client{Transport: gzhttp.Transport(c.network.HTTPClient().Transport)}).Do(request)
 	if err != nil {
 		return err
 	}

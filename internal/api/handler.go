@@ -7,10 +7,17 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+
+	"github.com/klauspost/compress/gzhttp"
 )
 
 // maxRequestBytes bounds a call's request.
 const maxRequestBytes = 64 << 20
+
+// Compressed compresses a handler's long replies. Every node fetches the plan at
+// once, and a thousand tables take a megabyte. Padding keeps a reply's length
+// from telling of the passwords in it.
+var Compressed, _ = gzhttp.NewWrapper(gzhttp.MinSize(16<<10), gzhttp.RandomJitter(256, 0, false)) // Only a bad option fails.
 
 // Handler answers a call in JSON. Its error is a *NotLeader or a *Refusal.
 type Handler func(ctx context.Context, request []byte) (reply []byte, err error)

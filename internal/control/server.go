@@ -138,5 +138,5 @@ func (s *server) route(observer *observe.Observer) {
 }
 
 func (s *server) serve(name string, role transport.Role, answer api.Handler) {
-	s.mux.Handle("POST "+api.PathPrefix+name, s.Network.Allow(answer, role))
+	s.mux.Handle("POST "+api.PathPrefix+name, s.Network.Allow(api.Compressed(answer), role))
 }

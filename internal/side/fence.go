@@ -70,6 +70,15 @@ type Fencer interface {
 	MoveFence(ctx context.Context, shard int, to Fence) (Position, error)
 }
 
+// Sealer is a side whose shards can wait for replay themselves, which saves a
+// switch two rounds of calls to all of them.
+type Sealer interface {
+	// SealAt waits until each of these lanes has a stored cursor of at least the
+	// generation and the position given, and is then MoveFence to Sealed. No shard
+	// that holds the seal lacks those cursors' batches.
+	SealAt(ctx context.Context, shard int, attempt uint64, least Cursors) (Position, error)
+}
+
 // Txn is an application's transaction.
 type Txn []record.Op
 

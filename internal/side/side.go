@@ -150,6 +150,12 @@ type Catalog interface {
 	Describe(ctx context.Context, names []string) ([]*record.Table, []Problem, error)
 }
 
+// Versioned is a Catalog that can tell in one short call that nothing has changed.
+type Versioned interface {
+	// CatalogVersion rises with each change to what Describe returns.
+	CatalogVersion(ctx context.Context) (uint64, error)
+}
+
 // TableCreator is a source that makes tables for the gateway.
 type TableCreator interface {
 	// CreateTable does nothing if the same table exists, and fails with

@@ -29,24 +29,38 @@ type Attempt struct {
 	Passed func(step string)
 }
 
-// Fence freezes the old side and drains replay. Then it seals the new side,
-// closes the old and inspects, all at once. It returns the positions of the
-// seals. The attempt may commit only if it succeeds.
+// Fence freezes the old side, drains replay and seals the new side. Once replay
+// has drained it also closes the old side and inspects. It returns the positions
+// of the seals. The attempt may commit only if it succeeds.
 func (a Attempt) Fence(ctx context.Context) (noted side.Positions, err error) {
 	frozen, err := a.moveAll(ctx, a.Direction.Live, side.Frozen)
 	if err != nil {
 		return nil, fmt.Errorf("freeze the old side: %w", err)
 	}
 	a.Passed("freeze")
-	err = side.EachShard(ctx, a.Direction.Standby, func(ctx context.Context, shard int) error { return a.drain(ctx, shard, frozen) })
+	standby := a.Direction.Standby
+	sealer, sealsItself := standby.(side.Sealer)
+	if sealsItself {
+		noted, err = side.ShardPositions(ctx, standby, func(ctx context.Context, shard int) (side.Position, error) {
+			least := a.Direction.StartCursors(shard, a.Generation, frozen)
+			return insist(ctx, func() (side.Position, error) { return sealer.SealAt(ctx, shard, a.Number, least) })
+		})
+	} else {
+		err = side.EachShard(ctx, standby, func(ctx context.Context, shard int) error { return a.drain(ctx, shard, frozen) })
+	}
 	if err != nil {
 		return nil, fmt.Errorf("drain replay: %w", err)
 	}
 	a.Passed("drain")
-	defer a.Passed("seal")
+	defer a.Passed("close")
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		noted, err = a.seal(ctx, frozen)
+		if !sealsItself {
+			noted, err = a.seal(ctx, frozen)
+		}
+		if vetter, ok := standby.(side.Vetter); ok && err == nil {
+			err = vetter.Vet(ctx)
+		}
 		return err
 	})
 	group.Go(func() error { return a.Inspect(ctx) })
@@ -80,10 +94,7 @@ func (a Attempt) seal(ctx context.Context, frozen side.Positions) (side.Position
 	if err != nil {
 		return nil, fmt.Errorf("seal the new side: %w", err)
 	}
-	if vetter, ok := standby.(side.Vetter); ok {
-		err = vetter.Vet(ctx)
-	}
-	return noted, err
+	return noted, nil
 }
 
 func (a Attempt) moveAll(ctx context.Context, s side.Side, step side.FenceStep) (side.Positions, error) {
@@ -92,11 +103,15 @@ func (a Attempt) moveAll(ctx context.Context, s side.Side, step side.FenceStep) 
 	})
 }
 
-// move keeps trying to move a fence until the shard gives an answer.
-func move(ctx context.Context, s side.Side, shard int, to side.Fence) (position side.Position, err error) {
+func move(ctx context.Context, s side.Side, shard int, to side.Fence) (side.Position, error) {
+	return insist(ctx, func() (side.Position, error) { return s.MoveFence(ctx, shard, to) })
+}
+
+// insist keeps trying to move a fence until the shard gives an answer.
+func insist(ctx context.Context, call func() (side.Position, error)) (position side.Position, err error) {
 	var cause error
 	err = retry.Until(ctx, func() (bool, error) {
-		if position, err = s.MoveFence(ctx, shard, to); answered(err) {
+		if position, err = call(); answered(err) {
 			return true, err
 		}
 		// A call that the deadline cut short says less than the one before it.

@@ -37,7 +37,7 @@ var mutations = []mutation{
 	{"re-read under later changes", "verify/trial.go", "noted != nil", "kept(noted != nil)", "order|false drift"},
 	{"partial changes", "replay/coalesce.go", "record.Merge(writes[i].Row, change.Row)", "either(record.Merge(writes[i].Row, change.Row), change.Row)", "order|false drift"},
 	{"forward-only fence", "side/memside/execute.go", "c.store.enforces(ForwardFence)", "!off", "two sides"},
-	{"drain", "switchover/attempt.go", "a.Generation, frozen)", "a.Generation, kept(frozen))", "lost write"},
+	{"drain", "switchover/attempt.go", "cursors, a.Generation, frozen)", "cursors, a.Generation, kept(frozen))", "lost write"},
 	{"seal", "side/memside/replay.go", "c.store.enforces(Seal)", "!off", "late write"},
 	{"close of reads", "switchover/attempt.go", "a.Direction.Live, side.Closed)", "a.Direction.Live, either(side.Closed, side.Frozen))", "two sides"},
 	{"single decision", "control/steward/switch.go", `!attempt.undecided(e.State) {

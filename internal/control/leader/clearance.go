@@ -41,7 +41,7 @@ func (l *Leader) catchUpWithSchema(ctx context.Context) {
 
 // awaitClearance returns a situation in which nothing stands in a switch's way, or
 // refuses with the reasons. All of it happens before the pause.
-func (l *Leader) awaitClearance(ctx context.Context, request api.SwitchRequest) (now schedule.Situation, err error) {
+func (l *Leader) awaitClearance(ctx context.Context, request api.SwitchRequest, tables *schemaGuard) (now schedule.Situation, err error) {
 	refuse := func(reasons ...string) error {
 		return &api.Refusal{Message: fmt.Sprintf("cannot switch to the %s", request.To), Reasons: reasons}
 	}
@@ -67,7 +67,7 @@ func (l *Leader) awaitClearance(ctx context.Context, request api.SwitchRequest) 
 	}
 	checkCtx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if err := l.lookAgain(checkCtx, now, request.To); err != nil {
+	if err := l.lookAgain(checkCtx, now, request.To, tables); err != nil {
 		return now, refuse(err.Error())
 	}
 	// The next leader lays out the other direction from what is saved.
@@ -87,13 +87,13 @@ func (l *Leader) awaitClearance(ctx context.Context, request api.SwitchRequest) 
 }
 
 // lookAgain makes, all at once, the checks that must be fresh.
-func (l *Leader) lookAgain(ctx context.Context, now schedule.Situation, to side.Role) error {
+func (l *Leader) lookAgain(ctx context.Context, now schedule.Situation, to side.Role, tables *schemaGuard) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return describeFailure("the way back cannot be used", l.rehearseForSwitch(ctx, now)) })
 	group.Go(func() error {
 		return describeFailure("the live side may have lost data", persevere(ctx, now.Direction.Live, func() error { return l.witnessLive(ctx, now) }))
 	})
-	group.Go(func() error { return describeFailure("the schema is not as planned", unchanged(ctx, now)) })
+	group.Go(func() error { return describeFailure("the schema is not as planned", tables.check(ctx, now)) })
 	group.Go(func() error {
 		err := retry.Until(ctx, func() (bool, error) { return l.board.Hushed(), nil })
 		if err == nil {

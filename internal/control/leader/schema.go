@@ -202,6 +202,25 @@ func unchanged(ctx context.Context, now schedule.Situation) error {
 	return nil
 }
 
+// schemaGuard is unchanged for the checks before a switch and in its pause. It
+// does not read a thousand tables again from a source that says they are the same.
+type schemaGuard struct{ passed *uint64 }
+
+func (g *schemaGuard) check(ctx context.Context, now schedule.Situation) error {
+	source, ok := now.Sides.Source.(side.Versioned)
+	if !ok {
+		return unchanged(ctx, now)
+	}
+	version, err := source.CatalogVersion(ctx)
+	if err != nil || g.passed != nil && *g.passed == version {
+		return err
+	}
+	if err = unchanged(ctx, now); err == nil {
+		g.passed = &version
+	}
+	return err
+}
+
 // withGeneratedColumns names the tables in which the source computes a column.
 func withGeneratedColumns(tables []*record.Table) (names []string) {
 	for _, t := range tables {

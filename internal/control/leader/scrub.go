@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 	// A step reads scrubStepTime's worth, and at most scrubStepBytes. With many
 	// nodes the steps are longer, so that the leader makes no more calls.
 	scrubStepTime    = 100 * time.Millisecond
-	scrubStepPerNode = 3 * time.Millisecond
+	scrubStepPerNode = 6 * time.Millisecond
 	scrubStepBytes   = 16 << 20
 
 	// These are the same for the sweep that stands in for a scrub.
@@ -78,12 +79,15 @@ func (l *Leader) scrub(ctx context.Context) error {
 // scrubOn takes a node's scrub one step on, at the pace that its period needs.
 func (l *Leader) scrubOn(ctx context.Context, now schedule.Situation, n scrubbed) error {
 	passes := l.board.Passes(n.role, n.node)
-	if !l.term.Latest().Working() || passes.Resume == nil && time.Since(passes.Last.Started).Abs() < scrubInterval {
+	state := l.term.Latest()
+	// All that a whole copy loads is read by the sweep that follows it.
+	loading := n.role != state.Live && slices.ContainsFunc(state.Jobs, func(j plan.Job) bool { return j.Kind == plan.Copy && j.Tables == nil && j.Shards == nil })
+	if !state.Working() || loading || state.Switch != nil || passes.Resume == nil && time.Since(passes.Last.Started).Abs() < scrubInterval {
 		return retry.Sleep(ctx, scrubInterval/5)
 	}
 	expected := max(passes.Last.Bytes, passes.Current.Bytes)
 	if passes.Last.Bytes == 0 || passes.Current.Bytes > passes.Last.Bytes {
-		expected = max(expected, l.board.Demand().Size.Bytes/int64(n.ScrubNodes()), passes.Current.Bytes*2)
+		expected = max(expected, l.board.Size().Bytes/int64(n.ScrubNodes()), passes.Current.Bytes*2)
 	}
 	rate, began := max(float64(expected)/scrubPeriod.Seconds(), leastScrubBytesPerSecond), time.Now()
 	stepTime := max(scrubStepTime, scrubStepPerNode*time.Duration(n.ScrubNodes()))

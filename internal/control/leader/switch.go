@@ -28,7 +28,8 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 	defer l.board.Hush()()
 	id := api.RequestID(ctx)
 	l.catchUpWithSchema(ctx)
-	now, err := l.awaitClearance(ctx, request)
+	tables := new(schemaGuard)
+	now, err := l.awaitClearance(ctx, request, tables)
 	report := api.SwitchReport{Live: request.To, DryRun: request.DryRun}
 	if state := l.term.Latest(); id != "" && state.Request == id {
 		// An earlier leader committed this very request, and only it knew the pause.
@@ -43,7 +44,7 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 	done := make(chan error, 1)
 	errand := func(ctx context.Context) {
 		defer l.switching.Release()
-		done <- l.attempt(ctx, now, steward.Proposal{Request: id, By: request.By}, &report)
+		done <- l.attempt(ctx, now, tables, steward.Proposal{Request: id, By: request.By}, &report)
 	}
 	select {
 	case l.errands <- errand:
@@ -56,7 +57,7 @@ func (l *Leader) Switch(ctx context.Context, request api.SwitchRequest) (api.Swi
 }
 
 // attempt records an attempt, fences, decides and carries out.
-func (l *Leader) attempt(ctx context.Context, now schedule.Situation, proposal steward.Proposal, report *api.SwitchReport) error {
+func (l *Leader) attempt(ctx context.Context, now schedule.Situation, tables *schemaGuard, proposal steward.Proposal, report *api.SwitchReport) error {
 	number := now.State.Attempt + 1
 	attempt := steward.Attempt{Migration: now.State.Migration, Number: number}
 	report.Attempt = number
@@ -78,7 +79,7 @@ func (l *Leader) attempt(ctx context.Context, now schedule.Situation, proposal s
 	if err == nil {
 		proposal.Noted, err = switchover.Attempt{
 			Direction: now.Direction, Number: number, Generation: now.State.Generation,
-			Inspect: func(ctx context.Context) error { return unchanged(ctx, now) }, Passed: steps.lap,
+			Inspect: func(ctx context.Context) error { return tables.check(ctx, now) }, Passed: steps.lap,
 		}.Fence(fenceCtx)
 	}
 	if err == nil {

@@ -65,6 +65,8 @@ type Board struct {
 	hushes         int
 	lastClaim      uint64
 	replay         api.Replay
+	// size sums up the tables' sizes.
+	size side.Size
 }
 
 // NewBoard returns the board of a leader's term, going on from saved progress.
@@ -74,6 +76,7 @@ func NewBoard(term int64, saved Progress) *Board {
 		b.adopting = time.Now().Add(adoptionTime)
 	}
 	b.indexFeeds()
+	b.sumSizes()
 	for _, id := range slices.Sorted(maps.Keys(saved.Tasks)) {
 		b.enqueue(saved.Tasks[id])
 	}
@@ -113,7 +116,7 @@ func (b *Board) begin() {
 		Migration: b.State.Migration, Epoch: b.State.Epoch,
 		Tasks: map[uint64]*task{}, Tables: map[string]*table{}, Planned: map[uint64]bool{},
 	}
-	b.queue, b.repeats, b.replay = queue{}, queue{}, api.Replay{}
+	b.queue, b.repeats, b.replay, b.size = queue{}, queue{}, api.Replay{}, side.Size{}
 	b.layOutFeeds()
 }
 
@@ -132,6 +135,10 @@ func (b *Board) Heartbeat(report api.Report) (api.Orders, []Fault) {
 	}
 	b.hearReach(w, report.Unreached)
 	orders := api.Orders{StateRevision: b.Revision, Interval: b.interval()}
+	if len(b.State.Jobs) > 0 && len(w.tasks) == 0 {
+		// It is waiting for a job's next step, and all the others with it.
+		orders.Interval = max(leastInterval, orders.Interval/2)
+	}
 	if report.StateRevision != b.Revision {
 		orders.State = b.State
 	}

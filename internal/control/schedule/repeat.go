@@ -55,6 +55,7 @@ func (b *Board) Repeat(revision int64, rows side.Role, sizes map[string]side.Siz
 		t := b.table(name)
 		t.Size, t.Repeat = size, pass{Started: time.Now().UTC(), Rows: rows}
 	}
+	b.sumSizes()
 	for _, t := range tasks {
 		b.add(t)
 	}

@@ -40,6 +40,21 @@ func (b *Board) table(name string) *table {
 	return b.progress.Tables[name]
 }
 
+func (b *Board) sumSizes() {
+	b.size = side.Size{}
+	for _, t := range b.progress.Tables {
+		b.size.Rows += t.Size.Rows
+		b.size.Bytes += t.Size.Bytes
+	}
+}
+
+// Size estimates all the tables together.
+func (b *Board) Size() side.Size {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.size
+}
+
 func (t *table) start(job plan.Job, size side.Size, live side.Role) {
 	if job.Damage != nil {
 		return

@@ -46,6 +46,7 @@ func (b *Board) Plan(job plan.Job, sizes map[string]side.Size, tasks []plan.Task
 	for name, size := range sizes {
 		b.table(name).start(job, size, b.State.Live)
 	}
+	b.sumSizes()
 	for _, t := range tasks {
 		t.Job = job.ID
 		b.add(t)

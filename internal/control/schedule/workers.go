@@ -14,7 +14,7 @@ import (
 const (
 	// Workers report every leastInterval, or less often when there are many.
 	leastInterval     = 50 * time.Millisecond
-	intervalPerWorker = 400 * time.Microsecond
+	intervalPerWorker = 750 * time.Microsecond
 	// A worker that has missed its report by silenceLimit loses its work.
 	silenceLimit = 1500 * time.Millisecond
 	// forgetAfter is how long a silent worker stays in the status.
@@ -120,7 +120,7 @@ type Demand struct {
 func (b *Board) Demand() Demand {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	d, present := Demand{Interval: b.interval()}, 0
+	d, present := Demand{Interval: b.interval(), Size: b.size}, 0
 	for _, w := range b.workers {
 		if !w.lost {
 			present++
@@ -134,10 +134,6 @@ func (b *Board) Demand() Demand {
 		if live, ok := b.Sides.Side(b.State.Live).(side.Scrubber); ok {
 			d.Nodes = live.ScrubNodes()
 		}
-	}
-	for _, t := range b.progress.Tables {
-		d.Size.Rows += t.Size.Rows
-		d.Size.Bytes += t.Size.Bytes
 	}
 	return d
 }

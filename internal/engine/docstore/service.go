@@ -34,6 +34,9 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 	if err := n.checkSeen(ctx, command.GetExecute()); err != nil {
 		return nil, err
 	}
+	if err := n.awaitDrain(ctx, command); err != nil {
+		return nil, err
+	}
 	command.Epoch = n.epoch
 	data, err := shard.Encode(command)
 	if err != nil {
@@ -50,6 +53,20 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 		return nil, wire.ToStatus(refusal)
 	}
 	return n.marked(result.(*pb.Result)), nil
+}
+
+// awaitDrain holds a fence move until the cursors that it names have been
+// applied. They are then committed, and come before it in any log that has it.
+func (n *node) awaitDrain(ctx context.Context, command *pb.Command) error {
+	drained := command.GetMoveFenceDrained()
+	if drained == nil {
+		return nil
+	}
+	command.Kind = &pb.Command_MoveFence{MoveFence: drained.Fence}
+	_, err := fromLeader(ctx, n, drained.Least, func(least []*pb.Cursor) (*pb.Empty, error) {
+		return nil, n.state.AwaitCursors(ctx, command.Migration, least)
+	})
+	return err
 }
 
 // checkSeen refuses a caller that has seen an entry which the log has lost.

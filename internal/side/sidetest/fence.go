@@ -1,8 +1,10 @@
 package sidetest
 
 import (
+	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +20,7 @@ var fencePromises = []promise{
 	{"FenceTakesOneOfTwoDecisions", fenceTakesOneDecision},
 	{"FreezeFollowsEveryAcknowledgedWrite", freezeFollowsEveryWrite},
 	{"SealEndsBatchesUnderWay", sealEndsBatches},
+	{"SealAtWaitsForEachLane", sealAtWaitsForEachLane},
 }
 
 // switches is, from a live side, an aborted switch, a switch away, an aborted
@@ -207,4 +210,36 @@ func sealEndsBatches(e *env) {
 	e.ok(wait())
 	e.wantCursor(lane, sealed)
 	e.wantRows(account(1, int64(sealed.Batches), "x"))
+}
+
+func sealAtWaitsForEachLane(e *env) {
+	e.standby()
+	sealer, ok := e.side.(side.Sealer)
+	if !ok {
+		e.Skip("the side is no Sealer")
+	}
+	batch := e.batch(putChange(e.table, account(1, 0, "x")))
+	shard := e.layout.ShardOf(batch.Lane.Index)
+	e.attempt++
+	sealAt := func(ctx context.Context, lane side.Lane, cursor side.Cursor) error {
+		least := e.cursors(shard)
+		least[lane] = cursor
+		_, err := sealer.SealAt(ctx, shard, e.attempt, least)
+		return err
+	}
+	wantWait := func(why string, lane side.Lane, cursor side.Cursor) {
+		ctx, cancel := context.WithTimeout(e.ctx, 100*time.Millisecond)
+		defer cancel()
+		e.require(sealAt(ctx, lane, cursor) != nil, "the shard was sealed though %s", why)
+	}
+	wantWait("a lane was short of its position", batch.Lane, batch.To)
+	wantWait("a lane had an earlier generation", batch.Lane, side.Cursor{Generation: batch.From.Generation + 1})
+	wantWait("a lane had no cursor", side.Lane{Stream: otherStream + 1, Index: batch.Lane.Index}, side.Cursor{})
+
+	var sealing errgroup.Group
+	sealing.Go(func() error { return sealAt(e.ctx, batch.Lane, batch.To) })
+	time.Sleep(50 * time.Millisecond)
+	e.ok(e.side.Apply(e.ctx, batch))
+	e.ok(sealing.Wait())
+	e.fenced("Apply after the seal", e.side.Apply(e.ctx, side.Batch{Lane: batch.Lane, From: batch.To, To: advanced(batch.To)}))
 }

@@ -563,6 +563,7 @@ type Command struct {
 	//	*Command_Release
 	//	*Command_Tamper
 	//	*Command_Pin
+	//	*Command_MoveFenceDrained
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The leader sets this to the random name of its run.
 	Epoch         uint64 `protobuf:"fixed64,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -722,6 +723,15 @@ func (x *Command) GetPin() *Pin {
 	return nil
 }
 
+func (x *Command) GetMoveFenceDrained() *DrainedFence {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_MoveFenceDrained); ok {
+			return x.MoveFenceDrained
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
@@ -781,6 +791,10 @@ type Command_Pin struct {
 	Pin *Pin `protobuf:"bytes,13,opt,name=pin,proto3,oneof"`
 }
 
+type Command_MoveFenceDrained struct {
+	MoveFenceDrained *DrainedFence `protobuf:"bytes,14,opt,name=move_fence_drained,json=moveFenceDrained,proto3,oneof"`
+}
+
 func (*Command_Execute) isCommand_Kind() {}
 
 func (*Command_Apply) isCommand_Kind() {}
@@ -805,6 +819,62 @@ func (*Command_Tamper) isCommand_Kind() {}
 
 func (*Command_Pin) isCommand_Kind() {}
 
+func (*Command_MoveFenceDrained) isCommand_Kind() {}
+
+// DrainedFence is never logged. The leader waits until its cursors have reached
+// these, and logs a move_fence.
+type DrainedFence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fence         *Fence                 `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
+	Least         []*Cursor              `protobuf:"bytes,2,rep,name=least,proto3" json:"least,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainedFence) Reset() {
+	*x = DrainedFence{}
+	mi := &file_docstore_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainedFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainedFence) ProtoMessage() {}
+
+func (x *DrainedFence) ProtoReflect() protoreflect.Message {
+	mi := &file_docstore_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainedFence.ProtoReflect.Descriptor instead.
+func (*DrainedFence) Descriptor() ([]byte, []int) {
+	return file_docstore_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DrainedFence) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *DrainedFence) GetLeast() []*Cursor {
+	if x != nil {
+		return x.Least
+	}
+	return nil
+}
+
 type Execute struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	KnownAttempt uint64                 `protobuf:"varint,1,opt,name=known_attempt,json=knownAttempt,proto3" json:"known_attempt,omitempty"`
@@ -818,7 +888,7 @@ type Execute struct {
 
 func (x *Execute) Reset() {
 	*x = Execute{}
-	mi := &file_docstore_proto_msgTypes[10]
+	mi := &file_docstore_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +900,7 @@ func (x *Execute) String() string {
 func (*Execute) ProtoMessage() {}
 
 func (x *Execute) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[10]
+	mi := &file_docstore_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +913,7 @@ func (x *Execute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Execute.ProtoReflect.Descriptor instead.
 func (*Execute) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{10}
+	return file_docstore_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Execute) GetKnownAttempt() uint64 {
@@ -885,7 +955,7 @@ type Apply struct {
 
 func (x *Apply) Reset() {
 	*x = Apply{}
-	mi := &file_docstore_proto_msgTypes[11]
+	mi := &file_docstore_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +967,7 @@ func (x *Apply) String() string {
 func (*Apply) ProtoMessage() {}
 
 func (x *Apply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[11]
+	mi := &file_docstore_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +980,7 @@ func (x *Apply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Apply.ProtoReflect.Descriptor instead.
 func (*Apply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{11}
+	return file_docstore_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Apply) GetFrom() *Cursor {
@@ -946,7 +1016,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_docstore_proto_msgTypes[12]
+	mi := &file_docstore_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1028,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[12]
+	mi := &file_docstore_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1041,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{12}
+	return file_docstore_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Load) GetCollection() string {
@@ -1004,7 +1074,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_docstore_proto_msgTypes[13]
+	mi := &file_docstore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1086,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[13]
+	mi := &file_docstore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1099,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{13}
+	return file_docstore_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Declare) GetCollections() []*Collection {
@@ -1048,7 +1118,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_docstore_proto_msgTypes[14]
+	mi := &file_docstore_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1130,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[14]
+	mi := &file_docstore_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1143,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{14}
+	return file_docstore_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Retire) GetLive() bool {
@@ -1094,7 +1164,7 @@ type MoveGates struct {
 
 func (x *MoveGates) Reset() {
 	*x = MoveGates{}
-	mi := &file_docstore_proto_msgTypes[15]
+	mi := &file_docstore_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1176,7 @@ func (x *MoveGates) String() string {
 func (*MoveGates) ProtoMessage() {}
 
 func (x *MoveGates) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[15]
+	mi := &file_docstore_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1189,7 @@ func (x *MoveGates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveGates.ProtoReflect.Descriptor instead.
 func (*MoveGates) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{15}
+	return file_docstore_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveGates) GetCollections() []string {
@@ -1153,7 +1223,7 @@ type Tamper struct {
 
 func (x *Tamper) Reset() {
 	*x = Tamper{}
-	mi := &file_docstore_proto_msgTypes[16]
+	mi := &file_docstore_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1235,7 @@ func (x *Tamper) String() string {
 func (*Tamper) ProtoMessage() {}
 
 func (x *Tamper) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[16]
+	mi := &file_docstore_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1248,7 @@ func (x *Tamper) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tamper.ProtoReflect.Descriptor instead.
 func (*Tamper) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{16}
+	return file_docstore_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Tamper) GetItems() []byte {
@@ -1199,7 +1269,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_docstore_proto_msgTypes[17]
+	mi := &file_docstore_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1281,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[17]
+	mi := &file_docstore_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1294,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{17}
+	return file_docstore_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Pin) GetId() uint64 {
@@ -1257,7 +1327,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_docstore_proto_msgTypes[18]
+	mi := &file_docstore_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1339,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[18]
+	mi := &file_docstore_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1352,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{18}
+	return file_docstore_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetIndex() uint64 {
@@ -1330,7 +1400,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_docstore_proto_msgTypes[19]
+	mi := &file_docstore_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1412,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[19]
+	mi := &file_docstore_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1425,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{19}
+	return file_docstore_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StatusRequest) GetMigration() string {
@@ -1410,7 +1480,7 @@ type Size struct {
 
 func (x *Size) Reset() {
 	*x = Size{}
-	mi := &file_docstore_proto_msgTypes[20]
+	mi := &file_docstore_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1492,7 @@ func (x *Size) String() string {
 func (*Size) ProtoMessage() {}
 
 func (x *Size) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[20]
+	mi := &file_docstore_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1505,7 @@ func (x *Size) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Size.ProtoReflect.Descriptor instead.
 func (*Size) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{20}
+	return file_docstore_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Size) GetDocuments() int64 {
@@ -1470,7 +1540,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_docstore_proto_msgTypes[21]
+	mi := &file_docstore_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1552,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[21]
+	mi := &file_docstore_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1565,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{21}
+	return file_docstore_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StatusReply) GetIndex() uint64 {
@@ -1567,7 +1637,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_docstore_proto_msgTypes[22]
+	mi := &file_docstore_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1649,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[22]
+	mi := &file_docstore_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1662,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{22}
+	return file_docstore_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanRequest) GetSpan() *Span {
@@ -1636,7 +1706,7 @@ type ScanReply struct {
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_docstore_proto_msgTypes[23]
+	mi := &file_docstore_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1718,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[23]
+	mi := &file_docstore_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1731,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{23}
+	return file_docstore_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScanReply) GetEntries() []byte {
@@ -1695,7 +1765,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_docstore_proto_msgTypes[24]
+	mi := &file_docstore_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1777,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[24]
+	mi := &file_docstore_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1790,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{24}
+	return file_docstore_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SplitRequest) GetSpan() *Span {
@@ -1746,7 +1816,7 @@ type SplitReply struct {
 
 func (x *SplitReply) Reset() {
 	*x = SplitReply{}
-	mi := &file_docstore_proto_msgTypes[25]
+	mi := &file_docstore_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1828,7 @@ func (x *SplitReply) String() string {
 func (*SplitReply) ProtoMessage() {}
 
 func (x *SplitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[25]
+	mi := &file_docstore_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1841,7 @@ func (x *SplitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReply.ProtoReflect.Descriptor instead.
 func (*SplitReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{25}
+	return file_docstore_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SplitReply) GetBounds() [][]byte {
@@ -1792,7 +1862,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_docstore_proto_msgTypes[26]
+	mi := &file_docstore_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1874,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[26]
+	mi := &file_docstore_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1887,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{26}
+	return file_docstore_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LookupRequest) GetKeysOnly() bool {
@@ -1846,7 +1916,7 @@ type LookupReply struct {
 
 func (x *LookupReply) Reset() {
 	*x = LookupReply{}
-	mi := &file_docstore_proto_msgTypes[27]
+	mi := &file_docstore_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1928,7 @@ func (x *LookupReply) String() string {
 func (*LookupReply) ProtoMessage() {}
 
 func (x *LookupReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[27]
+	mi := &file_docstore_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1941,7 @@ func (x *LookupReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupReply.ProtoReflect.Descriptor instead.
 func (*LookupReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{27}
+	return file_docstore_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LookupReply) GetDocuments() []byte {
@@ -1900,7 +1970,7 @@ type ChangesRequest struct {
 
 func (x *ChangesRequest) Reset() {
 	*x = ChangesRequest{}
-	mi := &file_docstore_proto_msgTypes[28]
+	mi := &file_docstore_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1982,7 @@ func (x *ChangesRequest) String() string {
 func (*ChangesRequest) ProtoMessage() {}
 
 func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[28]
+	mi := &file_docstore_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1995,7 @@ func (x *ChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesRequest.ProtoReflect.Descriptor instead.
 func (*ChangesRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{28}
+	return file_docstore_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangesRequest) GetMigration() string {
@@ -1960,7 +2030,7 @@ type ChangesReply struct {
 
 func (x *ChangesReply) Reset() {
 	*x = ChangesReply{}
-	mi := &file_docstore_proto_msgTypes[29]
+	mi := &file_docstore_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1972,7 +2042,7 @@ func (x *ChangesReply) String() string {
 func (*ChangesReply) ProtoMessage() {}
 
 func (x *ChangesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[29]
+	mi := &file_docstore_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1985,7 +2055,7 @@ func (x *ChangesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply.ProtoReflect.Descriptor instead.
 func (*ChangesReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{29}
+	return file_docstore_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangesReply) GetRuns() []*ChangesReply_Run {
@@ -2020,7 +2090,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_docstore_proto_msgTypes[30]
+	mi := &file_docstore_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2102,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[30]
+	mi := &file_docstore_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2115,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{30}
+	return file_docstore_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ScrubRequest) GetCollections() []string {
@@ -2080,7 +2150,7 @@ type ScrubReply struct {
 
 func (x *ScrubReply) Reset() {
 	*x = ScrubReply{}
-	mi := &file_docstore_proto_msgTypes[31]
+	mi := &file_docstore_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2162,7 @@ func (x *ScrubReply) String() string {
 func (*ScrubReply) ProtoMessage() {}
 
 func (x *ScrubReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[31]
+	mi := &file_docstore_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2175,7 @@ func (x *ScrubReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubReply.ProtoReflect.Descriptor instead.
 func (*ScrubReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{31}
+	return file_docstore_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ScrubReply) GetDamaged() []*Span {
@@ -2139,7 +2209,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_docstore_proto_msgTypes[32]
+	mi := &file_docstore_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2221,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[32]
+	mi := &file_docstore_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2234,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{32}
+	return file_docstore_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CopyRequest) GetSpan() *Span {
@@ -2191,7 +2261,7 @@ type PinnedRequest struct {
 
 func (x *PinnedRequest) Reset() {
 	*x = PinnedRequest{}
-	mi := &file_docstore_proto_msgTypes[33]
+	mi := &file_docstore_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2273,7 @@ func (x *PinnedRequest) String() string {
 func (*PinnedRequest) ProtoMessage() {}
 
 func (x *PinnedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[33]
+	mi := &file_docstore_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2286,7 @@ func (x *PinnedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedRequest.ProtoReflect.Descriptor instead.
 func (*PinnedRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{33}
+	return file_docstore_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PinnedRequest) GetId() uint64 {
@@ -2247,7 +2317,7 @@ type PinnedReply struct {
 
 func (x *PinnedReply) Reset() {
 	*x = PinnedReply{}
-	mi := &file_docstore_proto_msgTypes[34]
+	mi := &file_docstore_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2329,7 @@ func (x *PinnedReply) String() string {
 func (*PinnedReply) ProtoMessage() {}
 
 func (x *PinnedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[34]
+	mi := &file_docstore_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2342,7 @@ func (x *PinnedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedReply.ProtoReflect.Descriptor instead.
 func (*PinnedReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{34}
+	return file_docstore_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PinnedReply) GetEntries() []byte {
@@ -2312,7 +2382,7 @@ type Topology_Group struct {
 
 func (x *Topology_Group) Reset() {
 	*x = Topology_Group{}
-	mi := &file_docstore_proto_msgTypes[35]
+	mi := &file_docstore_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2394,7 @@ func (x *Topology_Group) String() string {
 func (*Topology_Group) ProtoMessage() {}
 
 func (x *Topology_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[35]
+	mi := &file_docstore_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2428,7 @@ type ChangesReply_Run struct {
 
 func (x *ChangesReply_Run) Reset() {
 	*x = ChangesReply_Run{}
-	mi := &file_docstore_proto_msgTypes[36]
+	mi := &file_docstore_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2440,7 @@ func (x *ChangesReply_Run) String() string {
 func (*ChangesReply_Run) ProtoMessage() {}
 
 func (x *ChangesReply_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[36]
+	mi := &file_docstore_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2453,7 @@ func (x *ChangesReply_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangesReply_Run.ProtoReflect.Descriptor instead.
 func (*ChangesReply_Run) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{29, 0}
+	return file_docstore_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *ChangesReply_Run) GetFirst() *Position {
@@ -2444,7 +2514,7 @@ const file_docstore_proto_rawDesc = "" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\fR\x02to\"\xfa\x05\n" +
+	"\x02to\x18\x03 \x01(\fR\x02to\"\xce\x06\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x129\n" +
 	"\aexecute\x18\x02 \x01(\v2\x1d.tidemark.docstore.v1.ExecuteH\x00R\aexecute\x123\n" +
@@ -2462,9 +2532,13 @@ const file_docstore_proto_rawDesc = "" +
 	" \x01(\v2\x1f.tidemark.docstore.v1.MoveGatesH\x00R\tmoveGates\x12:\n" +
 	"\arelease\x18\v \x01(\v2\x1e.tidemark.docstore.v1.PositionH\x00R\arelease\x126\n" +
 	"\x06tamper\x18\f \x01(\v2\x1c.tidemark.docstore.v1.TamperH\x00R\x06tamper\x12-\n" +
-	"\x03pin\x18\r \x01(\v2\x19.tidemark.docstore.v1.PinH\x00R\x03pin\x12\x14\n" +
+	"\x03pin\x18\r \x01(\v2\x19.tidemark.docstore.v1.PinH\x00R\x03pin\x12R\n" +
+	"\x12move_fence_drained\x18\x0e \x01(\v2\".tidemark.docstore.v1.DrainedFenceH\x00R\x10moveFenceDrained\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x06R\x05epochB\x06\n" +
-	"\x04kind\"\x82\x01\n" +
+	"\x04kind\"u\n" +
+	"\fDrainedFence\x121\n" +
+	"\x05fence\x18\x01 \x01(\v2\x1b.tidemark.docstore.v1.FenceR\x05fence\x122\n" +
+	"\x05least\x18\x02 \x03(\v2\x1c.tidemark.docstore.v1.CursorR\x05least\"\x82\x01\n" +
 	"\aExecute\x12#\n" +
 	"\rknown_attempt\x18\x01 \x01(\x04R\fknownAttempt\x12\x14\n" +
 	"\x05items\x18\x02 \x01(\fR\x05items\x12\x1d\n" +
@@ -2607,7 +2681,7 @@ func file_docstore_proto_rawDescGZIP() []byte {
 	return file_docstore_proto_rawDescData
 }
 
-var file_docstore_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_docstore_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_docstore_proto_goTypes = []any{
 	(*Empty)(nil),            // 0: tidemark.docstore.v1.Empty
 	(*Topology)(nil),         // 1: tidemark.docstore.v1.Topology
@@ -2619,100 +2693,104 @@ var file_docstore_proto_goTypes = []any{
 	(*Collection)(nil),       // 7: tidemark.docstore.v1.Collection
 	(*Span)(nil),             // 8: tidemark.docstore.v1.Span
 	(*Command)(nil),          // 9: tidemark.docstore.v1.Command
-	(*Execute)(nil),          // 10: tidemark.docstore.v1.Execute
-	(*Apply)(nil),            // 11: tidemark.docstore.v1.Apply
-	(*Load)(nil),             // 12: tidemark.docstore.v1.Load
-	(*Declare)(nil),          // 13: tidemark.docstore.v1.Declare
-	(*Retire)(nil),           // 14: tidemark.docstore.v1.Retire
-	(*MoveGates)(nil),        // 15: tidemark.docstore.v1.MoveGates
-	(*Tamper)(nil),           // 16: tidemark.docstore.v1.Tamper
-	(*Pin)(nil),              // 17: tidemark.docstore.v1.Pin
-	(*Result)(nil),           // 18: tidemark.docstore.v1.Result
-	(*StatusRequest)(nil),    // 19: tidemark.docstore.v1.StatusRequest
-	(*Size)(nil),             // 20: tidemark.docstore.v1.Size
-	(*StatusReply)(nil),      // 21: tidemark.docstore.v1.StatusReply
-	(*ScanRequest)(nil),      // 22: tidemark.docstore.v1.ScanRequest
-	(*ScanReply)(nil),        // 23: tidemark.docstore.v1.ScanReply
-	(*SplitRequest)(nil),     // 24: tidemark.docstore.v1.SplitRequest
-	(*SplitReply)(nil),       // 25: tidemark.docstore.v1.SplitReply
-	(*LookupRequest)(nil),    // 26: tidemark.docstore.v1.LookupRequest
-	(*LookupReply)(nil),      // 27: tidemark.docstore.v1.LookupReply
-	(*ChangesRequest)(nil),   // 28: tidemark.docstore.v1.ChangesRequest
-	(*ChangesReply)(nil),     // 29: tidemark.docstore.v1.ChangesReply
-	(*ScrubRequest)(nil),     // 30: tidemark.docstore.v1.ScrubRequest
-	(*ScrubReply)(nil),       // 31: tidemark.docstore.v1.ScrubReply
-	(*CopyRequest)(nil),      // 32: tidemark.docstore.v1.CopyRequest
-	(*PinnedRequest)(nil),    // 33: tidemark.docstore.v1.PinnedRequest
-	(*PinnedReply)(nil),      // 34: tidemark.docstore.v1.PinnedReply
-	(*Topology_Group)(nil),   // 35: tidemark.docstore.v1.Topology.Group
-	(*ChangesReply_Run)(nil), // 36: tidemark.docstore.v1.ChangesReply.Run
+	(*DrainedFence)(nil),     // 10: tidemark.docstore.v1.DrainedFence
+	(*Execute)(nil),          // 11: tidemark.docstore.v1.Execute
+	(*Apply)(nil),            // 12: tidemark.docstore.v1.Apply
+	(*Load)(nil),             // 13: tidemark.docstore.v1.Load
+	(*Declare)(nil),          // 14: tidemark.docstore.v1.Declare
+	(*Retire)(nil),           // 15: tidemark.docstore.v1.Retire
+	(*MoveGates)(nil),        // 16: tidemark.docstore.v1.MoveGates
+	(*Tamper)(nil),           // 17: tidemark.docstore.v1.Tamper
+	(*Pin)(nil),              // 18: tidemark.docstore.v1.Pin
+	(*Result)(nil),           // 19: tidemark.docstore.v1.Result
+	(*StatusRequest)(nil),    // 20: tidemark.docstore.v1.StatusRequest
+	(*Size)(nil),             // 21: tidemark.docstore.v1.Size
+	(*StatusReply)(nil),      // 22: tidemark.docstore.v1.StatusReply
+	(*ScanRequest)(nil),      // 23: tidemark.docstore.v1.ScanRequest
+	(*ScanReply)(nil),        // 24: tidemark.docstore.v1.ScanReply
+	(*SplitRequest)(nil),     // 25: tidemark.docstore.v1.SplitRequest
+	(*SplitReply)(nil),       // 26: tidemark.docstore.v1.SplitReply
+	(*LookupRequest)(nil),    // 27: tidemark.docstore.v1.LookupRequest
+	(*LookupReply)(nil),      // 28: tidemark.docstore.v1.LookupReply
+	(*ChangesRequest)(nil),   // 29: tidemark.docstore.v1.ChangesRequest
+	(*ChangesReply)(nil),     // 30: tidemark.docstore.v1.ChangesReply
+	(*ScrubRequest)(nil),     // 31: tidemark.docstore.v1.ScrubRequest
+	(*ScrubReply)(nil),       // 32: tidemark.docstore.v1.ScrubReply
+	(*CopyRequest)(nil),      // 33: tidemark.docstore.v1.CopyRequest
+	(*PinnedRequest)(nil),    // 34: tidemark.docstore.v1.PinnedRequest
+	(*PinnedReply)(nil),      // 35: tidemark.docstore.v1.PinnedReply
+	(*Topology_Group)(nil),   // 36: tidemark.docstore.v1.Topology.Group
+	(*ChangesReply_Run)(nil), // 37: tidemark.docstore.v1.ChangesReply.Run
 }
 var file_docstore_proto_depIdxs = []int32{
-	35, // 0: tidemark.docstore.v1.Topology.shards:type_name -> tidemark.docstore.v1.Topology.Group
+	36, // 0: tidemark.docstore.v1.Topology.shards:type_name -> tidemark.docstore.v1.Topology.Group
 	3,  // 1: tidemark.docstore.v1.Refusal.fence:type_name -> tidemark.docstore.v1.Fence
 	4,  // 2: tidemark.docstore.v1.Cursor.position:type_name -> tidemark.docstore.v1.Position
 	5,  // 3: tidemark.docstore.v1.Cursors.cursors:type_name -> tidemark.docstore.v1.Cursor
 	3,  // 4: tidemark.docstore.v1.Collection.closed_by:type_name -> tidemark.docstore.v1.Fence
-	10, // 5: tidemark.docstore.v1.Command.execute:type_name -> tidemark.docstore.v1.Execute
-	11, // 6: tidemark.docstore.v1.Command.apply:type_name -> tidemark.docstore.v1.Apply
-	12, // 7: tidemark.docstore.v1.Command.load:type_name -> tidemark.docstore.v1.Load
-	13, // 8: tidemark.docstore.v1.Command.prepare:type_name -> tidemark.docstore.v1.Declare
-	13, // 9: tidemark.docstore.v1.Command.reshape:type_name -> tidemark.docstore.v1.Declare
-	14, // 10: tidemark.docstore.v1.Command.retire:type_name -> tidemark.docstore.v1.Retire
+	11, // 5: tidemark.docstore.v1.Command.execute:type_name -> tidemark.docstore.v1.Execute
+	12, // 6: tidemark.docstore.v1.Command.apply:type_name -> tidemark.docstore.v1.Apply
+	13, // 7: tidemark.docstore.v1.Command.load:type_name -> tidemark.docstore.v1.Load
+	14, // 8: tidemark.docstore.v1.Command.prepare:type_name -> tidemark.docstore.v1.Declare
+	14, // 9: tidemark.docstore.v1.Command.reshape:type_name -> tidemark.docstore.v1.Declare
+	15, // 10: tidemark.docstore.v1.Command.retire:type_name -> tidemark.docstore.v1.Retire
 	3,  // 11: tidemark.docstore.v1.Command.move_fence:type_name -> tidemark.docstore.v1.Fence
 	6,  // 12: tidemark.docstore.v1.Command.set_cursors:type_name -> tidemark.docstore.v1.Cursors
-	15, // 13: tidemark.docstore.v1.Command.move_gates:type_name -> tidemark.docstore.v1.MoveGates
+	16, // 13: tidemark.docstore.v1.Command.move_gates:type_name -> tidemark.docstore.v1.MoveGates
 	4,  // 14: tidemark.docstore.v1.Command.release:type_name -> tidemark.docstore.v1.Position
-	16, // 15: tidemark.docstore.v1.Command.tamper:type_name -> tidemark.docstore.v1.Tamper
-	17, // 16: tidemark.docstore.v1.Command.pin:type_name -> tidemark.docstore.v1.Pin
-	5,  // 17: tidemark.docstore.v1.Apply.from:type_name -> tidemark.docstore.v1.Cursor
-	5,  // 18: tidemark.docstore.v1.Apply.to:type_name -> tidemark.docstore.v1.Cursor
-	7,  // 19: tidemark.docstore.v1.Declare.collections:type_name -> tidemark.docstore.v1.Collection
-	3,  // 20: tidemark.docstore.v1.StatusReply.fence:type_name -> tidemark.docstore.v1.Fence
-	5,  // 21: tidemark.docstore.v1.StatusReply.cursors:type_name -> tidemark.docstore.v1.Cursor
-	20, // 22: tidemark.docstore.v1.StatusReply.sizes:type_name -> tidemark.docstore.v1.Size
-	7,  // 23: tidemark.docstore.v1.StatusReply.collection:type_name -> tidemark.docstore.v1.Collection
-	8,  // 24: tidemark.docstore.v1.ScanRequest.span:type_name -> tidemark.docstore.v1.Span
-	8,  // 25: tidemark.docstore.v1.SplitRequest.span:type_name -> tidemark.docstore.v1.Span
-	4,  // 26: tidemark.docstore.v1.ChangesRequest.after:type_name -> tidemark.docstore.v1.Position
-	36, // 27: tidemark.docstore.v1.ChangesReply.runs:type_name -> tidemark.docstore.v1.ChangesReply.Run
-	4,  // 28: tidemark.docstore.v1.ChangesReply.through:type_name -> tidemark.docstore.v1.Position
-	8,  // 29: tidemark.docstore.v1.ScrubReply.damaged:type_name -> tidemark.docstore.v1.Span
-	8,  // 30: tidemark.docstore.v1.CopyRequest.span:type_name -> tidemark.docstore.v1.Span
-	8,  // 31: tidemark.docstore.v1.PinnedRequest.span:type_name -> tidemark.docstore.v1.Span
-	20, // 32: tidemark.docstore.v1.PinnedReply.size:type_name -> tidemark.docstore.v1.Size
-	4,  // 33: tidemark.docstore.v1.ChangesReply.Run.first:type_name -> tidemark.docstore.v1.Position
-	9,  // 34: tidemark.docstore.v1.Shard.Write:input_type -> tidemark.docstore.v1.Command
-	9,  // 35: tidemark.docstore.v1.Shard.Read:input_type -> tidemark.docstore.v1.Command
-	19, // 36: tidemark.docstore.v1.Shard.Status:input_type -> tidemark.docstore.v1.StatusRequest
-	22, // 37: tidemark.docstore.v1.Shard.Scan:input_type -> tidemark.docstore.v1.ScanRequest
-	24, // 38: tidemark.docstore.v1.Shard.Split:input_type -> tidemark.docstore.v1.SplitRequest
-	26, // 39: tidemark.docstore.v1.Shard.Lookup:input_type -> tidemark.docstore.v1.LookupRequest
-	28, // 40: tidemark.docstore.v1.Shard.ReadChanges:input_type -> tidemark.docstore.v1.ChangesRequest
-	0,  // 41: tidemark.docstore.v1.Shard.GetTopology:input_type -> tidemark.docstore.v1.Empty
-	30, // 42: tidemark.docstore.v1.Shard.Scrub:input_type -> tidemark.docstore.v1.ScrubRequest
-	8,  // 43: tidemark.docstore.v1.Shard.Accept:input_type -> tidemark.docstore.v1.Span
-	32, // 44: tidemark.docstore.v1.Shard.Copy:input_type -> tidemark.docstore.v1.CopyRequest
-	33, // 45: tidemark.docstore.v1.Shard.ReadPinned:input_type -> tidemark.docstore.v1.PinnedRequest
-	16, // 46: tidemark.docstore.v1.Shard.Corrupt:input_type -> tidemark.docstore.v1.Tamper
-	18, // 47: tidemark.docstore.v1.Shard.Write:output_type -> tidemark.docstore.v1.Result
-	18, // 48: tidemark.docstore.v1.Shard.Read:output_type -> tidemark.docstore.v1.Result
-	21, // 49: tidemark.docstore.v1.Shard.Status:output_type -> tidemark.docstore.v1.StatusReply
-	23, // 50: tidemark.docstore.v1.Shard.Scan:output_type -> tidemark.docstore.v1.ScanReply
-	25, // 51: tidemark.docstore.v1.Shard.Split:output_type -> tidemark.docstore.v1.SplitReply
-	27, // 52: tidemark.docstore.v1.Shard.Lookup:output_type -> tidemark.docstore.v1.LookupReply
-	29, // 53: tidemark.docstore.v1.Shard.ReadChanges:output_type -> tidemark.docstore.v1.ChangesReply
-	1,  // 54: tidemark.docstore.v1.Shard.GetTopology:output_type -> tidemark.docstore.v1.Topology
-	31, // 55: tidemark.docstore.v1.Shard.Scrub:output_type -> tidemark.docstore.v1.ScrubReply
-	0,  // 56: tidemark.docstore.v1.Shard.Accept:output_type -> tidemark.docstore.v1.Empty
-	0,  // 57: tidemark.docstore.v1.Shard.Copy:output_type -> tidemark.docstore.v1.Empty
-	34, // 58: tidemark.docstore.v1.Shard.ReadPinned:output_type -> tidemark.docstore.v1.PinnedReply
-	0,  // 59: tidemark.docstore.v1.Shard.Corrupt:output_type -> tidemark.docstore.v1.Empty
-	47, // [47:60] is the sub-list for method output_type
-	34, // [34:47] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	17, // 15: tidemark.docstore.v1.Command.tamper:type_name -> tidemark.docstore.v1.Tamper
+	18, // 16: tidemark.docstore.v1.Command.pin:type_name -> tidemark.docstore.v1.Pin
+	10, // 17: tidemark.docstore.v1.Command.move_fence_drained:type_name -> tidemark.docstore.v1.DrainedFence
+	3,  // 18: tidemark.docstore.v1.DrainedFence.fence:type_name -> tidemark.docstore.v1.Fence
+	5,  // 19: tidemark.docstore.v1.DrainedFence.least:type_name -> tidemark.docstore.v1.Cursor
+	5,  // 20: tidemark.docstore.v1.Apply.from:type_name -> tidemark.docstore.v1.Cursor
+	5,  // 21: tidemark.docstore.v1.Apply.to:type_name -> tidemark.docstore.v1.Cursor
+	7,  // 22: tidemark.docstore.v1.Declare.collections:type_name -> tidemark.docstore.v1.Collection
+	3,  // 23: tidemark.docstore.v1.StatusReply.fence:type_name -> tidemark.docstore.v1.Fence
+	5,  // 24: tidemark.docstore.v1.StatusReply.cursors:type_name -> tidemark.docstore.v1.Cursor
+	21, // 25: tidemark.docstore.v1.StatusReply.sizes:type_name -> tidemark.docstore.v1.Size
+	7,  // 26: tidemark.docstore.v1.StatusReply.collection:type_name -> tidemark.docstore.v1.Collection
+	8,  // 27: tidemark.docstore.v1.ScanRequest.span:type_name -> tidemark.docstore.v1.Span
+	8,  // 28: tidemark.docstore.v1.SplitRequest.span:type_name -> tidemark.docstore.v1.Span
+	4,  // 29: tidemark.docstore.v1.ChangesRequest.after:type_name -> tidemark.docstore.v1.Position
+	37, // 30: tidemark.docstore.v1.ChangesReply.runs:type_name -> tidemark.docstore.v1.ChangesReply.Run
+	4,  // 31: tidemark.docstore.v1.ChangesReply.through:type_name -> tidemark.docstore.v1.Position
+	8,  // 32: tidemark.docstore.v1.ScrubReply.damaged:type_name -> tidemark.docstore.v1.Span
+	8,  // 33: tidemark.docstore.v1.CopyRequest.span:type_name -> tidemark.docstore.v1.Span
+	8,  // 34: tidemark.docstore.v1.PinnedRequest.span:type_name -> tidemark.docstore.v1.Span
+	21, // 35: tidemark.docstore.v1.PinnedReply.size:type_name -> tidemark.docstore.v1.Size
+	4,  // 36: tidemark.docstore.v1.ChangesReply.Run.first:type_name -> tidemark.docstore.v1.Position
+	9,  // 37: tidemark.docstore.v1.Shard.Write:input_type -> tidemark.docstore.v1.Command
+	9,  // 38: tidemark.docstore.v1.Shard.Read:input_type -> tidemark.docstore.v1.Command
+	20, // 39: tidemark.docstore.v1.Shard.Status:input_type -> tidemark.docstore.v1.StatusRequest
+	23, // 40: tidemark.docstore.v1.Shard.Scan:input_type -> tidemark.docstore.v1.ScanRequest
+	25, // 41: tidemark.docstore.v1.Shard.Split:input_type -> tidemark.docstore.v1.SplitRequest
+	27, // 42: tidemark.docstore.v1.Shard.Lookup:input_type -> tidemark.docstore.v1.LookupRequest
+	29, // 43: tidemark.docstore.v1.Shard.ReadChanges:input_type -> tidemark.docstore.v1.ChangesRequest
+	0,  // 44: tidemark.docstore.v1.Shard.GetTopology:input_type -> tidemark.docstore.v1.Empty
+	31, // 45: tidemark.docstore.v1.Shard.Scrub:input_type -> tidemark.docstore.v1.ScrubRequest
+	8,  // 46: tidemark.docstore.v1.Shard.Accept:input_type -> tidemark.docstore.v1.Span
+	33, // 47: tidemark.docstore.v1.Shard.Copy:input_type -> tidemark.docstore.v1.CopyRequest
+	34, // 48: tidemark.docstore.v1.Shard.ReadPinned:input_type -> tidemark.docstore.v1.PinnedRequest
+	17, // 49: tidemark.docstore.v1.Shard.Corrupt:input_type -> tidemark.docstore.v1.Tamper
+	19, // 50: tidemark.docstore.v1.Shard.Write:output_type -> tidemark.docstore.v1.Result
+	19, // 51: tidemark.docstore.v1.Shard.Read:output_type -> tidemark.docstore.v1.Result
+	22, // 52: tidemark.docstore.v1.Shard.Status:output_type -> tidemark.docstore.v1.StatusReply
+	24, // 53: tidemark.docstore.v1.Shard.Scan:output_type -> tidemark.docstore.v1.ScanReply
+	26, // 54: tidemark.docstore.v1.Shard.Split:output_type -> tidemark.docstore.v1.SplitReply
+	28, // 55: tidemark.docstore.v1.Shard.Lookup:output_type -> tidemark.docstore.v1.LookupReply
+	30, // 56: tidemark.docstore.v1.Shard.ReadChanges:output_type -> tidemark.docstore.v1.ChangesReply
+	1,  // 57: tidemark.docstore.v1.Shard.GetTopology:output_type -> tidemark.docstore.v1.Topology
+	32, // 58: tidemark.docstore.v1.Shard.Scrub:output_type -> tidemark.docstore.v1.ScrubReply
+	0,  // 59: tidemark.docstore.v1.Shard.Accept:output_type -> tidemark.docstore.v1.Empty
+	0,  // 60: tidemark.docstore.v1.Shard.Copy:output_type -> tidemark.docstore.v1.Empty
+	35, // 61: tidemark.docstore.v1.Shard.ReadPinned:output_type -> tidemark.docstore.v1.PinnedReply
+	0,  // 62: tidemark.docstore.v1.Shard.Corrupt:output_type -> tidemark.docstore.v1.Empty
+	50, // [50:63] is the sub-list for method output_type
+	37, // [37:50] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_docstore_proto_init() }
@@ -2733,6 +2811,7 @@ func file_docstore_proto_init() {
 		(*Command_Release)(nil),
 		(*Command_Tamper)(nil),
 		(*Command_Pin)(nil),
+		(*Command_MoveFenceDrained)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2740,7 +2819,7 @@ func file_docstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_docstore_proto_rawDesc), len(file_docstore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,25 @@
+package docstore
+
+import (
+	"context"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+var _ side.Sealer = (*Side)(nil)
+
+// SealAt has a shard wait for its own cursors, and then log the seal.
+func (s *Side) SealAt(ctx context.Context, shard int, attempt uint64, least side.Cursors) (side.Position, error) {
+	move := &pb.DrainedFence{Fence: wire.FenceMessage(side.Fence{Attempt: attempt, Step: side.Sealed})}
+	for lane, cursor := range least {
+		move.Least = append(move.Least, wire.CursorMessage(lane, cursor))
+	}
+	result, err := s.write(ctx, shard, raftlog.Repeatable, &pb.Command{Kind: &pb.Command_MoveFenceDrained{MoveFenceDrained: move}})
+	if err != nil {
+		return side.Position{}, err
+	}
+	return side.EndOf(result.Index), nil
+}

@@ -1,0 +1,36 @@
+package shard
+
+import (
+	"context"
+	"slices"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+)
+
+// AwaitCursors returns once each of some lanes has a stored cursor of at least
+// the generation and the position given.
+func (s *Shard) AwaitCursors(ctx context.Context, migration string, least []*pb.Cursor) error {
+	for {
+		advanced := *s.advanced.Load()
+		status, err := s.Status(&pb.StatusRequest{Migration: migration, WithCursors: true})
+		if err != nil {
+			return err
+		}
+		short := func(message *pb.Cursor) bool {
+			lane, want := wire.Cursor(message)
+			return !slices.ContainsFunc(status.Cursors, func(message *pb.Cursor) bool {
+				storedLane, stored := wire.Cursor(message)
+				return storedLane == lane && stored.Generation >= want.Generation && !stored.Position.Before(want.Position)
+			})
+		}
+		if !slices.ContainsFunc(least, short) {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
