@@ -8,15 +8,12 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/test/faults/history"
-	"github.com/tidemark/tidemark/test/faults/site"
 )
 
 // Two migrations: the first loses every node during its copy and is aborted
 // behind a paused node's back, and the second loses a whole shard.
 func TestShortRun(t *testing.T) {
-	if output, err := site.Isolated(t.Context(), "ip", "link", "add", "type", "veth").CombinedOutput(); err != nil {
-		t.Skipf("needs Linux user namespaces, util-linux and iproute2: %v: %s", err, output)
-	}
+	needNamespaces(t)
 	dir, err := os.MkdirTemp("", "tidemark-faults")
 	if err != nil {
 		t.Fatal(err)

@@ -57,8 +57,8 @@ const (
 )
 
 func (w *world) fateOf(m message, d *dice) fate {
-	switch {
-	case m.from.cutOff.Load():
+	switch severed := w.severed.Load(); {
+	case m.from.cutOff.Load() || severed != nil && (*severed)(m):
 		return lostRequest
 	case !w.stormy.Load():
 		return prompt

@@ -33,6 +33,8 @@ type world struct {
 	stormy atomic.Bool
 	// ambush, if set, sees each message before it is sent.
 	ambush atomic.Pointer[func(message)]
+	// severed, if set, picks messages that are lost.
+	severed atomic.Pointer[func(message) bool]
 	// fingerprint sums up the time and the name of every message.
 	fingerprint atomic.Uint64
 

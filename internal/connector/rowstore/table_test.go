@@ -37,6 +37,17 @@ func TestRestoredTableSpreadsAndSplits(t *testing.T) {
 			}
 			f.wantGenerated(all, rows)
 
+			extents, err := f.store.Extents(f.ctx)
+			f.ok(err)
+			all = nil
+			for node, e := range extents[0] {
+				entries := f.scan(e.Range)
+				if all = append(all, entries...); e.Node != node || e.Size.Rows != int64(len(entries)) {
+					t.Errorf("extent %d is %+v, and has %d rows", node, e, len(entries))
+				}
+			}
+			f.wantGenerated(all, rows)
+
 			f.ok(f.store.Restore(f.ctx, []seed.Spec{f.spec}))
 			f.spec.Seed++
 			if err := f.store.Restore(f.ctx, []seed.Spec{f.spec}); !errors.Is(err, side.ErrTableExists) {

@@ -6,9 +6,9 @@ import (
 )
 
 // A worker that cannot reach the sides is benched: it loses its work, and gets
-// none until it can. That helps only if the fault is its own, and not a store's.
-// So the leader must have reached the sides before one of the worker's failed
-// tries began, and after an earlier one ended.
+// none until it can. That helps only if the fault is its own. So one of its tries
+// must have begun, and failed, while the leader reached the sides and another
+// worker kept up.
 
 // hearReach takes a worker's count of tries that have failed in a row.
 func (b *Board) hearReach(w *worker, unreached int) {
@@ -18,14 +18,13 @@ func (b *Board) hearReach(w *worker, unreached int) {
 	if w.unreached = unreached; unreached > 0 && w.unreachedAt.IsZero() {
 		w.unreachedAt = time.Now()
 	}
-	reaches := func(v *worker) bool { return !v.lost && v.unreached == 0 }
-	if !w.benched && w.benchAt > 0 && unreached >= w.benchAt && slices.ContainsFunc(b.present(), reaches) {
+	if !w.benched && w.benchAt > 0 && unreached >= w.benchAt {
 		w.benched = true
 		b.release(w)
 	}
 }
 
-// Doubted reports whether some worker that has work cannot reach the sides.
+// Doubted reports whether some worker that is not benched cannot reach the sides.
 func (b *Board) Doubted() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -36,13 +35,33 @@ func (b *Board) Doubted() bool {
 func (b *Board) Reached(began time.Time, ok bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	var latest time.Time
+	for _, w := range b.present() {
+		if at := w.keptUpAt(); w.unreached == 0 && at.After(latest) {
+			latest = at
+		}
+	}
 	for _, w := range b.workers {
 		switch {
-		case !ok:
+		case !ok || !latest.After(w.unreachedAt):
 			w.benchAt = 0
 		case w.unreached > 0 && w.benchAt == 0 && !w.unreachedAt.After(began):
 			// Its next try may already be under way.
 			w.benchAt = w.unreached + 2
 		}
 	}
+}
+
+// keptUpAt returns a time at which all of a worker's feeds were still working.
+func (w *worker) keptUpAt() time.Time {
+	at := w.heard
+	for _, f := range w.feeds {
+		if !f.proofAge.known {
+			return time.Time{}
+		}
+		if proven := f.proofAge.at.Add(-f.proofAge.age); proven.Before(at) {
+			at = proven
+		}
+	}
+	return at
 }

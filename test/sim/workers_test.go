@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// calmCrowd plays a script once a crowd with no faults is ready.
+func calmCrowd(t *testing.T, script func(*operator)) {
+	s := crowded(1)
+	source := s.options[side.Source]
+	source.Gap, source.BatchChanges = 0, 0
+	s.options[side.Source], s.bytesPerSecond, s.retainedBytes, s.oneLoss = source, 0, 0, false
+	w := playScript(t, 1, s, func(o *operator) {
+		o.sleep(time.Second)
+		o.start()
+		o.insist("get ready", o.tend)
+		script(o)
+		o.settle()
+		o.end()
+	})
+	if w.violation != "" {
+		t.Errorf("%s\n%s", strings.Join(w.story, "\n"), w.violation)
+	}
+}
+
+func (o *operator) feedsByWorker() map[string]int {
+	status, _ := o.status()
+	feeds := map[string]int{}
+	for _, n := range status.Nodes {
+		if n.Role == "worker" {
+			feeds[n.Name] = n.Feeds
+		}
+	}
+	return feeds
+}
+
+func TestAWorkerThatCannotReachAStoreLosesItsWork(t *testing.T) {
+	for name, lost := range map[string]func(message) bool{
+		"either side": func(m message) bool { return m.to == string(side.Source) || m.to == string(side.Target) },
+		"the source":  func(m message) bool { return m.to == string(side.Source) },
+		// The first worker has the first shard's lanes.
+		"one shard": func(m message) bool {
+			return m.to == string(side.Target) && (m.detail == "0" || strings.HasPrefix(m.detail, "lane 0.0 "))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			calmCrowd(t, func(o *operator) {
+				o.severed.Store(new(func(m message) bool { return m.from.name == "worker1" && lost(m) }))
+				began := time.Now()
+				o.insist("move its feeds", func() bool { return o.feedsByWorker()["worker1"] == 0 })
+				o.insist("get ready", o.tend)
+				if t.Logf("ready again after %v", time.Since(began)); time.Since(began) > 15*time.Second {
+					t.Error("that is over 15 s")
+				}
+				if _, err := command(o, api.Switch, api.SwitchRequest{To: side.Target}); err != nil {
+					t.Errorf("the cutover failed: %v", err)
+				}
+				o.severed.Store(nil)
+				o.insist("give it work again", func() bool { return o.feedsByWorker()["worker1"] > 0 })
+			})
+		})
+	}
+}
+
+func TestNoWorkMovesWhenMovingCannotHelp(t *testing.T) {
+	for name, lost := range map[string]func(message) bool{
+		"the target is down": func(m message) bool { return m.to == string(side.Target) },
+		"one shard is down": func(m message) bool {
+			return m.to == string(side.Target) && (m.detail == "0" || strings.HasPrefix(m.detail, "lane 0.0 "))
+		},
+		"no worker reaches it": func(m message) bool { return m.to == string(side.Target) && strings.HasPrefix(m.from.name, "worker") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			calmCrowd(t, func(o *operator) {
+				before := o.feedsByWorker()
+				watch := func(period time.Duration) {
+					if o.awhile(period, func() bool { return !maps.Equal(before, o.feedsByWorker()) }) {
+						t.Errorf("the feeds went from %v to %v", before, o.feedsByWorker())
+					}
+				}
+				o.severed.Store(&lost)
+				watch(40 * time.Second)
+				o.severed.Store(nil)
+				watch(10 * time.Second)
+			})
+		})
+	}
+}
+
+func TestLosingATenthOfTheWorkersMovesOnlyTheirFeeds(t *testing.T) {
+	calmCrowd(t, func(o *operator) {
+		var opened atomic.Int64
+		o.ambush.Store(new(func(m message) {
+			if m.method == "OpenLog" {
+				opened.Add(1)
+			}
+		}))
+		before, orphans := o.feedsByWorker(), 0
+		for i := range max(o.workers/10, 1) {
+			name := fmt.Sprint("worker", i+1)
+			o.process(name).kill()
+			orphans += before[name]
+		}
+		var lag float64
+		o.awhile(5*time.Second, func() bool {
+			status, _ := o.status()
+			lag = max(lag, status.LagSeconds)
+			return false
+		})
+		o.ambush.Store(nil)
+		most := slices.Max(slices.Collect(maps.Values(o.feedsByWorker())))
+		t.Logf("%d feeds were lost and %d logs opened; lag reached %.2f s; no worker has over %d feeds", orphans, opened.Load(), lag, most)
+		if int(opened.Load()) != orphans || lag > 3 || most > 3 || !o.tend() {
+			t.Error("want one log for each lost feed, lag under 3 s, at most one more feed for any worker, and to be ready")
+		}
+	})
+}
+
+func TestAShardThatIsSilentForSecondsDelaysASwitchAndDoesNotStopIt(t *testing.T) {
+	calmCrowd(t, func(o *operator) {
+		until := time.Now().Add(3 * time.Second)
+		o.severed.Store(new(func(m message) bool {
+			return m.to == string(side.Target) && m.method == "Head" && m.detail == "7" && m.from.node != nil && time.Now().Before(until)
+		}))
+		if _, err := command(o, api.Switch, api.SwitchRequest{To: side.Target}); err != nil {
+			t.Errorf("the cutover failed: %v", err)
+		}
+	})
+}
