@@ -67,6 +67,7 @@ func (g *gateway) newBackend(role side.Role, config side.Config, heard *attempts
 		if !b.open(ctx, config) {
 			return
 		}
+		g.running.Go(func() { g.inspectUnseen(ctx, config, b.side) })
 		b.keepWarm(ctx)
 		b.inUse.Lock()
 		b.closed = true
@@ -79,7 +80,7 @@ func (g *gateway) newBackend(role side.Role, config side.Config, heard *attempts
 func (b *backend) open(ctx context.Context, config side.Config) bool {
 	for tries := 0; ; tries++ {
 		attempt, cancel := context.WithTimeout(ctx, openTimeout)
-		opened, err := b.gateway.Open(attempt, config)
+		opened, err := b.gateway.Open(attempt, b.gateway.locate(config))
 		if cancel(); err == nil {
 			b.side = opened
 			break

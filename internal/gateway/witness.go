@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
 )
 
 const testimonyPeriod = 500 * time.Millisecond
@@ -15,12 +16,39 @@ const testimonyPeriod = 500 * time.Millisecond
 func (g *gateway) testify(ctx context.Context) {
 	for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; {
 		call, cancel := context.WithTimeout(ctx, reportTimeout)
-		heard, err := api.Testify.Do(call, g.Control, g.witnesses.Testify())
+		heard, err := api.Testify.Do(call, g.Control, g.witnesses.Report())
 		cancel()
 		pause = retryPause
 		if err == nil {
 			g.witnesses.Hear(heard)
 			pause = testimonyPeriod
+		}
+	}
+}
+
+// locate finds the source of a migration that is not running at the gateway's own
+// URL, if that is the same store. The plan's URL cannot follow a store that moves.
+func (g *gateway) locate(config side.Config) side.Config {
+	if config.Migration == "" && g.Source != "" && g.witnesses.ShareHolder(config.Seat, side.HomeSeat) {
+		config.URL = g.Source
+	}
+	return config
+}
+
+// inspectUnseen takes a mark from each shard that has none, of a side that is
+// served outside a migration. Within one, the control plane does.
+func (g *gateway) inspectUnseen(ctx context.Context, config side.Config, opened side.Side) {
+	store, ok := opened.(side.Witnessed)
+	if !ok || config.Migration != "" {
+		return
+	}
+	witness := g.witnesses.Of(config, store)
+	for pause, failed := time.Duration(0), true; failed && retry.Sleep(ctx, pause) == nil; pause = testimonyPeriod {
+		failed = false
+		for shard := range opened.Layout().Shards {
+			call, cancel := context.WithTimeout(ctx, executeTimeout)
+			failed = witness.InspectUnseen(call, shard) != nil || failed
+			cancel()
 		}
 	}
 }

@@ -33,7 +33,12 @@ func (p *Plan) Config(role side.Role) side.Config {
 	if role == side.Target {
 		endpoint = p.File.Target
 	}
-	return side.Config{URL: endpoint.URL, AppUsers: endpoint.AppUsers, Migration: p.Migration, Tables: p.Tables}
+	return side.Config{URL: endpoint.URL, AppUsers: endpoint.AppUsers, Migration: p.Migration, Tables: p.Tables, Seat: Seat(p.Migration, role)}
+}
+
+// Seat returns the side.Config.Seat of one side of a migration.
+func Seat(migration string, role side.Role) string {
+	return fmt.Sprintf("the %s of migration %s", role, migration)
 }
 
 // Sides is a plan with both of its sides open.

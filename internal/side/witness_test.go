@@ -1,27 +1,67 @@
 package side_test
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const store = "docstore://a"
+// store is one shard whose log has these epochs, one for each commit.
+type store struct {
+	name          string
+	log           []uint64
+	asked, served int
+}
 
-// shardAt calls a shard whose log ends at a commit, and reports whether it was served.
-func shardAt(t *testing.T, ws *side.Witnesses, commit uint64) bool {
+func newStore(name string, commits int) *store {
+	return (&store{name: "rowstore " + name}).grown(commits, 1)
+}
+
+func (s *store) grown(commits int, epoch uint64) *store {
+	return &store{name: s.name, log: slices.Concat(s.log, slices.Repeat([]uint64{epoch}, commits))}
+}
+
+func (s *store) Identify(context.Context) (string, error) {
+	s.asked++
+	return s.name, nil
+}
+
+func (s *store) Show(_ context.Context, _ int, seen side.Mark) (side.Mark, error) {
+	s.asked++
+	return s.run(seen)
+}
+
+func (s *store) run(seen side.Mark) (side.Mark, error) {
+	if seen.Commit > uint64(len(s.log)) || seen.Commit > 0 && s.log[seen.Commit-1] != seen.Epoch {
+		return side.Mark{}, side.ErrAhead
+	}
+	s.served++
+	return side.Mark{Commit: uint64(len(s.log)), Epoch: s.log[len(s.log)-1]}, nil
+}
+
+func served(t *testing.T, w *side.Witness, s *store) bool {
 	t.Helper()
-	err := ws.Of(store).Guard(0, func(seen side.Mark) (side.Mark, error) {
-		if seen.Commit > commit {
-			return side.Mark{}, side.ErrAhead
-		}
-		return side.Mark{Commit: commit, Epoch: 1}, nil
-	})
+	err := w.Guard(t.Context(), 0, s.run)
 	if err != nil && !side.Refused(err) {
 		t.Fatalf("%v leaves the outcome unknown", err)
 	}
 	return err == nil
+}
+
+func home(ws *side.Witnesses, url string, s *store) *side.Witness {
+	return ws.Of(side.Config{URL: url, Seat: side.HomeSeat}, s)
+}
+
+// serves opens a store as the gateways' source, and reports whether a call goes through.
+func serves(t *testing.T, ws *side.Witnesses, s *store) bool {
+	t.Helper()
+	return served(t, home(ws, "rowstore://a", s), s)
 }
 
 func informed() *side.Witnesses {
@@ -30,64 +70,216 @@ func informed() *side.Witnesses {
 	return ws
 }
 
+func trade(control *side.Witnesses, gateways ...*side.Witnesses) {
+	for _, g := range gateways {
+		g.Hear(control.Trade(g.Report()))
+	}
+}
+
+// joining returns a new gateway's witnesses.
+func joining(control *side.Witnesses) *side.Witnesses {
+	ws := new(side.Witnesses)
+	trade(control, ws)
+	return ws
+}
+
+// having returns a control plane that has seen a store.
+func having(t *testing.T, s *store) *side.Witnesses {
+	control := informed()
+	gateway := joining(control)
+	serves(t, gateway, s)
+	trade(control, gateway)
+	return control
+}
+
+func forget(ws *side.Witnesses, s *store) {
+	ws.Forget(func(name string) bool { return name == s.name })
+}
+
 func TestAWitnessThatHasHeardNothingLetsNoCallThrough(t *testing.T) {
-	if shardAt(t, new(side.Witnesses), 10) || !shardAt(t, informed(), 10) {
+	if s := newStore("x", 10); serves(t, new(side.Witnesses), s) || !serves(t, informed(), s) {
 		t.Error("only the witness that has heard should call")
 	}
 }
 
 func TestALossStandsUntilItIsAccepted(t *testing.T) {
-	first, second, control := informed(), informed(), informed()
-	shardAt(t, first, 10)
-	control.Hear(first.Testify())
-	second.Hear(control.Testify())
-	if shardAt(t, second, 9) {
+	old := newStore("x", 9)
+	control := having(t, old.grown(1, 1))
+	first, second := joining(control), joining(control)
+	if serves(t, second, old) {
 		t.Fatal("a shard was served without a commit that another had seen")
 	}
-	control.Hear(second.Testify())
 	// A caller that was cut off takes the restored log further.
-	cutOff := informed()
-	shardAt(t, cutOff, 20)
-	control.Hear(cutOff.Testify())
-	if first.Hear(control.Testify()); shardAt(t, first, 20) || len(control.Testify().Lost()[store]) != 1 {
+	cutOff, further := informed(), old.grown(11, 1)
+	serves(t, cutOff, further)
+	trade(control, second, cutOff, first)
+	if serves(t, first, further) || len(control.Testify().Lost()[old.name]) != 1 {
 		t.Fatal("a later commit hid the loss")
 	}
-	control.Forget(store, "postgres://user:password@host")
-	control.Hear(second.Testify())
-	second.Hear(control.Testify())
-	if all := control.Testify(); !shardAt(t, second, 9) || len(all.Lost()) > 0 || len(all) != 1 {
+	forget(control, old)
+	trade(control, second)
+	if all := control.Testify(); !serves(t, second, old) || len(all.Lost()) > 0 {
 		t.Errorf("once the loss is accepted, the marks are %+v", all)
 	}
 }
 
 func TestAnAnswerFromBeforeAnAcceptedLossIsNotKept(t *testing.T) {
-	ws := informed()
+	ws, s := informed(), newStore("x", 9)
 	for _, answer := range []error{nil, side.ErrAhead} {
-		err := ws.Of(store).Guard(0, func(side.Mark) (side.Mark, error) {
-			ws.Forget(store)
+		err := home(ws, "rowstore://a", s).Guard(t.Context(), 0, func(side.Mark) (side.Mark, error) {
+			forget(ws, s)
 			return side.Mark{Commit: 10}, answer
 		})
-		if errors.Is(err, side.ErrLostData) != (answer != nil) || !shardAt(t, ws, 9) {
+		if errors.Is(err, side.ErrLostData) != (answer != nil) || !serves(t, ws, s) {
 			t.Errorf("after the answer %v, the shard is not served as it is (%v)", answer, err)
 		}
 	}
 }
 
-func TestOrderOfAddressesDoesNotHideALoss(t *testing.T) {
-	const saved, restarted = "rowstore://b:1,a:1,c:1", "rowstore://c:1,b:1,a:1"
-	var ws side.Witnesses
-	ws.Hear(side.Testimonies{saved: {Marks: map[int]side.Mark{0: {Commit: 9, Epoch: 1}}}})
-	emptied := func(seen side.Mark) (side.Mark, error) {
-		if seen.Commit > 0 {
-			return side.Mark{}, side.ErrAhead
+func TestMarksFollowAStoreToAnyURLAndSeat(t *testing.T) {
+	old := newStore("x", 9)
+	healthy := old.grown(1, 1)
+	for _, seat := range []string{side.HomeSeat, "the source of a later migration"} {
+		config := side.Config{URL: "rowstore://elsewhere", Seat: seat}
+		ws := joining(having(t, healthy))
+		if !served(t, ws.Of(config, healthy), healthy) || served(t, ws.Of(config, old), old) {
+			t.Errorf("as %s, only the store with every commit should be served", seat)
 		}
-		return side.Mark{}, nil
 	}
-	if err := ws.Of(restarted).Guard(0, emptied); !errors.Is(err, side.ErrLostData) {
-		t.Errorf("an emptied store gave %v", err)
+}
+
+func TestAStrangerIsRefusedAndHarmsNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		holder, found := newStore("x", 10), newStore("y", 20)
+		control := having(t, holder)
+		wrong, right := joining(control), joining(control)
+		w := home(wrong, "rowstore://b", found)
+		if served(t, w, found) || served(t, w, found) || found.asked != 1 || found.served > 0 {
+			t.Fatalf("another store was asked %d times, and served %d", found.asked, found.served)
+		}
+		if got := wrong.Report()[side.HomeSeat].Stranger; got != (side.Finding{Store: found.name, URL: "rowstore://b"}) {
+			t.Errorf("the gateway reports %+v", got)
+		}
+		if trade(control, wrong, right); !serves(t, right, holder) || right.Report()[side.HomeSeat].Stranger.Store != "" {
+			t.Error("one gateway's stranger troubled another")
+		}
+		// The right disks are put back behind the same address.
+		*found = *holder
+		if time.Sleep(time.Second); !served(t, w, found) || wrong.Report()[side.HomeSeat].Stranger.Store != "" {
+			t.Error("the holder is still taken for a stranger")
+		}
+	})
+}
+
+func TestAStoreThatLosesItsSeatKeepsItsMarks(t *testing.T) {
+	old, heir := newStore("x", 9), newStore("y", 1)
+	healthy := old.grown(1, 1)
+	control := having(t, healthy)
+	gateway := joining(control)
+	w := home(gateway, "rowstore://a", healthy)
+	served(t, w, healthy)
+	control.Seat(side.HomeSeat, heir.name)
+	if trade(control, gateway); served(t, w, healthy) || !serves(t, gateway, heir) {
+		t.Error("only the new holder should be served")
 	}
-	ws.Forget(restarted)
-	if err := ws.Of(saved).Guard(0, emptied); err != nil {
-		t.Errorf("once its loss was accepted, it gave %v", err)
+	control.Seat(side.HomeSeat, old.name)
+	if trade(control, gateway); serves(t, gateway, old) {
+		t.Error("the first store came back with old disks, and was served")
+	}
+}
+
+func TestTheControlPlaneDecidesBetweenTwoClaims(t *testing.T) {
+	for _, names := range [][2]string{{"x", "y"}, {"y", "x"}} {
+		control, a, b := informed(), newStore(names[0], 1), newStore(names[1], 1)
+		first, second := joining(control), joining(control)
+		wa, wb := home(first, "rowstore://a", a), home(second, "rowstore://b", b)
+		served(t, wa, a)
+		served(t, wb, b)
+		if trade(control, first, second, first); !served(t, wa, a) || served(t, wb, b) {
+			t.Errorf("only %s, which the control plane heard of first, should be served", a.name)
+		}
+	}
+}
+
+func TestARunningGatewayLearnsWhoTookTheSeat(t *testing.T) {
+	s := newStore("x", 10)
+	control := having(t, s)
+	gateway := joining(control)
+	w := home(gateway, "rowstore://a", s)
+	before, _ := w.Era(t.Context())
+	*s = *newStore("emptied", 1)
+	control.Accept(side.HomeSeat, side.Finding{Store: s.name, URL: "rowstore://a"})
+	trade(control, gateway)
+	if after, err := w.Era(t.Context()); err != nil || after <= before || !served(t, w, s) || gateway.Testify()[s.name].Marks[0].Commit != 1 {
+		t.Errorf("the era went from %d to %d (%v), and the marks are %+v", before, after, err, gateway.Testify())
+	}
+}
+
+// A gateway that was cut off takes a restored log past every mark, in a new epoch.
+func TestALongerLogDoesNotHideALoss(t *testing.T) {
+	old := newStore("x", 5)
+	healthy, regrown := old.grown(5, 1), old.grown(15, 2)
+	for _, asker := range []string{"the gateway that was cut off", "another gateway", "the control plane"} {
+		control := having(t, old)
+		cutOff, other := joining(control), joining(control)
+		serves(t, other, healthy)
+		trade(control, other)
+		serves(t, cutOff, regrown)
+		trade(control, cutOff, other)
+		ws := map[string]*side.Witnesses{"the gateway that was cut off": cutOff, "another gateway": other, "the control plane": control}[asker]
+		if serves(t, ws, regrown) || len(ws.Testify().Lost()) != 1 {
+			t.Errorf("%s does not see the loss", asker)
+		}
+	}
+}
+
+func TestCallsCostNothingMoreButOnceAnEpoch(t *testing.T) {
+	s := newStore("x", 10)
+	control := having(t, s)
+	busy, idle := joining(control), joining(control)
+	s.asked = 0
+	wBusy, wIdle := home(busy, "rowstore://a", s), home(idle, "rowstore://a", s)
+	for round := range 100 {
+		s.log = append(s.log, uint64(1+round/50))
+		ok := served(t, wBusy, s)
+		if trade(control, busy, idle, idle); !ok || !served(t, wIdle, s) || wIdle.InspectUnseen(t.Context(), 0) != nil {
+			t.Fatalf("a healthy store was refused in round %d", round)
+		}
+	}
+	// Each gateway asks who the store is, and each may ask for the first epoch's last mark.
+	if s.asked > 4 {
+		t.Errorf("200 calls took %d more", s.asked)
+	}
+}
+
+func TestMarksSavedByURLGoOnGuarding(t *testing.T) {
+	const saved = `{"rowstore://a:1,b:1,c:1":{"era":2,"marks":{"0":{"c":10,"e":7}}},"rowstore://before:1":{"era":0,"marks":{"0":{"c":5,"e":1}}}}`
+	load := func() *side.Witnesses {
+		var heard side.Testimonies
+		if err := json.Unmarshal([]byte(saved), &heard); err != nil {
+			t.Fatal(err)
+		}
+		ws := new(side.Witnesses)
+		ws.Hear(heard)
+		return ws
+	}
+	old := newStore("x", 5)
+	healthy := old.grown(5, 7)
+	for _, url := range []string{"rowstore://a:1,b:1,c:1", "rowstore://c:1,a:1,b:1", "rowstore://moved:1"} {
+		if ws := load(); !served(t, home(ws, url, healthy), healthy) || served(t, home(ws, "rowstore://moved:2", old), old) {
+			t.Errorf("after an upgrade at %s, only the store with every commit should be served", url)
+		}
+		ws := load()
+		if served(t, home(ws, url, old), old) {
+			t.Errorf("old disks were served at %s", url)
+		}
+		if forget(ws, old); !served(t, home(ws, url, old), old) {
+			t.Errorf("at %s, the saved marks outlast an accepted loss", url)
+		}
+	}
+	ws, other := load(), newStore("y", 1)
+	served(t, home(ws, "rowstore://a:1,b:1,c:1", healthy), healthy)
+	if !served(t, ws.Of(side.Config{URL: "rowstore://new:1", Seat: "the source of a later migration"}, other), other) {
+		t.Error("a new store was held to the marks of another")
 	}
 }

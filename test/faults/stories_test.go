@@ -48,14 +48,18 @@ func newApplication(t *testing.T, replicas int) *story {
 
 func (s *story) createTable(name string) {
 	s.t.Helper()
-	s.ok(s.app.CreateTable(s.t.Context(), client.Table{
+	s.ok(s.tryCreateTable(name))
+}
+
+func (s *story) tryCreateTable(name string) error {
+	return s.app.CreateTable(s.t.Context(), client.Table{
 		Name: name, Key: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}, {Name: "balance", Type: "int64"}},
-	}))
+	})
 }
 
 func (s *story) migrate() {
 	s.t.Helper()
-	s.Start(fmt.Sprintf("name: story\nsource: {url: %q}\ntarget: {url: %q}\n", s.Source, s.Target))
+	s.Must("start", "-f", s.migrationFile(s.Source, s.Target))
 	s.Ready()
 }
 

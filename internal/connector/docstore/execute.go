@@ -69,7 +69,7 @@ func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn
 }
 
 func (s *Side) send(ctx context.Context, knownAttempt uint64, b *bundle) (result *pb.Result, err error) {
-	err = s.witness.Guard(b.shard, func(seen side.Mark) (side.Mark, error) {
+	err = s.witness.Guard(ctx, b.shard, func(seen side.Mark) (side.Mark, error) {
 		result, err = s.sendAfter(ctx, seen, knownAttempt, b)
 		// A standby may lose its data and be copied again, so its marks are not kept.
 		if _, refusal := readRefusal(result.GetOutcomes()); err != nil || errors.As(refusal, new(*side.FencedError)) || errors.Is(refusal, side.ErrNotPrepared) {

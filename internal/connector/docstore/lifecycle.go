@@ -14,6 +14,13 @@ import (
 
 // Check lists what stands in the way of Prepare.
 func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
+	if problems := side.CheckOneStore(ctx, s.seeds, s.topologyAt); problems != nil {
+		return problems, nil
+	}
+	return s.checkShards(ctx)
+}
+
+func (s *Side) checkShards(ctx context.Context) ([]side.Problem, error) {
 	replies, err := s.statuses(ctx, &pb.StatusRequest{SizesOf: s.collections, Obstacles: true, Joining: s.migration})
 	if err != nil {
 		return nil, err
@@ -70,7 +77,7 @@ func (s *Side) settleAll(ctx context.Context, command *pb.Command) error {
 // Prepare records the migration on each shard that has no record of it. It
 // checks first, so that one shard's refusal does not leave the others prepared.
 func (s *Side) Prepare(ctx context.Context) error {
-	problems, err := s.Check(ctx)
+	problems, err := s.checkShards(ctx)
 	if err != nil {
 		return err
 	}

@@ -39,6 +39,8 @@ type Side struct {
 	replicas  [][]string
 	groups    []*raftlog.Group
 	witness   *side.Witness
+	seeds     []string
+	seat      string
 
 	// The migration's tables: their collections' names in order, and two indexes.
 	collections  []string
@@ -62,16 +64,12 @@ func Open(ctx context.Context, network *transport.Network, config side.Config) (
 	if err != nil {
 		return nil, err
 	}
-	var topology *pb.Topology
-	err = raftlog.NewGroup(network, seeds).CallAny(ctx, 0, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
-		topology, err = pb.NewShardClient(conn).GetTopology(ctx, new(pb.Empty))
-		return err
-	})
+	topology, err := askTopology(ctx, network, seeds...)
 	if err != nil {
 		return nil, fmt.Errorf("reaching the document store at %s: %w", config.URL, err)
 	}
 	s := &Side{network: network, migration: config.Migration, byCollection: map[string]*table{}, byShape: map[*record.Table]*table{}}
-	s.witness = config.Witnesses.Of(config.URL)
+	s.seeds, s.seat, s.witness = seeds, config.Seat, config.Witnesses.Of(config, s)
 	for _, shard := range topology.Shards {
 		s.replicas, s.groups = append(s.replicas, shard.Replicas), append(s.groups, raftlog.NewGroup(network, shard.Replicas))
 	}

@@ -43,11 +43,12 @@ func (s *Store) extendCatalog(old *catalog, reply *rowpb.CatalogReply) (*catalog
 
 // cached returns the catalog, which is empty again once a loss has been accepted:
 // the id of a table that was lost goes to the next one made.
-func (s *Store) cached() *catalog {
+func (s *Store) cached(ctx context.Context) (*catalog, error) {
 	for {
-		c, era := s.catalog.Load(), s.primary.Witness.Era()
-		if c.era == era {
-			return c
+		c := s.catalog.Load()
+		era, err := s.primary.Witness.Era(ctx)
+		if err != nil || c.era == era {
+			return c, err
 		}
 		s.catalog.CompareAndSwap(c, &catalog{era: era})
 	}
@@ -56,7 +57,10 @@ func (s *Store) cached() *catalog {
 // current returns the primary's status, and the catalog at that same position.
 func (s *Store) current(ctx context.Context, from *wire.SharedStatus) (*rowpb.StatusReply, *catalog, error) {
 	for {
-		c := s.cached()
+		c, err := s.cached(ctx)
+		if err != nil {
+			return nil, nil, err
+		}
 		status, err := from.Status(ctx)
 		switch {
 		case err != nil:
@@ -92,7 +96,9 @@ func (s *Store) catalogSince(ctx context.Context, index uint64) (*catalog, error
 }
 
 func (s *Store) named(ctx context.Context, name string) (*layout.Table, error) {
-	if t := s.cached().byName[name]; t != nil {
+	if c, err := s.cached(ctx); err != nil {
+		return nil, err
+	} else if t := c.byName[name]; t != nil {
 		return t, nil
 	}
 	_, c, err := s.current(ctx, s.primary.SharedStatus)
@@ -181,6 +187,10 @@ func (s *Store) CreateTable(ctx context.Context, t *record.Table) error {
 	}
 	shape, err := json.Marshal(unmapped(t))
 	if err != nil {
+		return err
+	}
+	// A store that is not served takes no table.
+	if _, err := s.primary.Status(ctx); err != nil {
 		return err
 	}
 	return s.createTables(ctx, []*rowpb.Table{{ShapeJson: shape, DefaultSplits: true}})

@@ -46,7 +46,7 @@ func (s *Store) Groups() int { return len(s.storage) }
 
 // GroupOf goes by the tables that the store has heard of.
 func (s *Store) GroupOf(txn side.Txn) (group int, ok bool) {
-	c := s.cached()
+	c := s.catalog.Load()
 	for i, op := range txn {
 		t := c.byName[op.Table.Name]
 		if t == nil || i > 0 && t.GroupOf(op.Key) != group {

@@ -12,6 +12,9 @@ import (
 
 // Check lists what stands in the way of migrating Config.Tables.
 func (s *Store) Check(ctx context.Context) (problems []side.Problem, err error) {
+	if problems := side.CheckOneStore(ctx, s.topology.Primaries, s.identifyAt); problems != nil {
+		return problems, nil
+	}
 	status, c, err := s.current(ctx, s.primary.SharedStatus)
 	if err != nil {
 		return nil, err

@@ -73,7 +73,7 @@ func Open(ctx context.Context, network *transport.Network, config side.Config) (
 		return nil, err
 	}
 	s := &Store{config: config, network: network, primary: wire.NewPrimary(network, primaries), refreshing: chansync.NewLock()}
-	s.primary.Witness = config.Witnesses.Of(config.URL)
+	s.primary.Witness = config.Witnesses.Of(config, s)
 	reply, err := wire.Ask(ctx, s.primary, rowpb.PrimaryClient.Catalog, new(rowpb.CatalogRequest))
 	if err != nil {
 		return nil, fmt.Errorf("reaching the row store at %s: %w", config.URL, err)
@@ -116,14 +116,6 @@ func checkShard(shard int) error {
 		return fmt.Errorf("the row store has one shard and one stream, numbered 0, and not %d", shard)
 	}
 	return nil
-}
-
-// Show returns the mark of the primary's latest commit, if it holds the one seen.
-func (s *Store) Show(ctx context.Context, shard int, seen side.Mark) (side.Mark, error) {
-	if err := checkShard(shard); err != nil {
-		return side.Mark{}, err
-	}
-	return s.primary.Show(ctx, seen)
 }
 
 // Ping returns once the primary has answered, and every storage group has caught up with it.

@@ -43,7 +43,7 @@ func (l *Leader) reset(ctx context.Context, now schedule.Situation, job plan.Job
 	}
 	if now.State.Live == side.Source {
 		// The target is about to be copied again, so what it held while live no longer matters.
-		if err := l.forgetMarks(ctx, now.Sides.File.Target.URL); err != nil {
+		if err := l.forgetTargets(ctx, now); err != nil {
 			return err
 		}
 	}

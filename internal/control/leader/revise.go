@@ -71,8 +71,7 @@ func (l *Leader) revise(ctx context.Context, now schedule.Situation, decide func
 	}
 	if r.restart {
 		// The operator accepts the live side as it is.
-		lost, _ := l.losses()
-		if err := l.forgetMarks(ctx, append(lost, now.Sides.File.Source.URL, now.Sides.File.Target.URL)...); err != nil {
+		if err := l.acceptSides(ctx, now); err != nil {
 			return err
 		}
 	}

@@ -135,7 +135,7 @@ func (l *Leader) Status(ctx context.Context, _ api.Nothing) (api.Status, error) 
 		Damage: state.Findings, WrongVersions: state.WrongVersions, Tables: tables.Each, MaxBytesPerSecond: state.MaxBytesPerSecond,
 		Nodes: append(l.notices.nodes(), workers...), History: history,
 	}
-	_, status.Lost = l.losses()
+	status.Lost = l.losses().texts
 	status.Copy, status.Sweep = l.forecast.complete(tables)
 	status.Production, status.Throttle = l.governor.describe(state.State)
 	slices.SortFunc(status.Nodes, func(m, n api.Node) int { return cmp.Or(cmp.Compare(m.Role, n.Role), cmp.Compare(m.Name, n.Name)) })

@@ -1,8 +1,10 @@
 package primary
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -136,7 +138,8 @@ func (s *sequencer) run(ctx context.Context) {
 func (s *sequencer) startEpoch(ctx context.Context) error {
 	now := s.node.state.Load()
 	epoch := max(now.epochAt(now.index)+2, uint64(time.Now().UnixNano()))
-	index, err := s.submit(ctx, &rowpb.Entry{Epoch: epoch, Groups: uint32(len(s.node.storage))})
+	identity := cmp.Or(now.identity, rand.Uint64()|1)
+	index, err := s.submit(ctx, &rowpb.Entry{Epoch: epoch, Identity: identity, Groups: uint32(len(s.node.storage))})
 	s.cache.reset(index)
 	return err
 }

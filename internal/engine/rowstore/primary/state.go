@@ -1,6 +1,7 @@
 package primary
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,6 +18,8 @@ const maxEpochs = 4096
 // state is the primary as of one log index. It is never changed once published.
 type state struct {
 	index uint64
+	// identity is drawn by the first leader, and stays with the data wherever that goes.
+	identity uint64
 	// epochs says where each recent epoch starts. Two logs that have the same
 	// epoch at an index have the same entries up to it, which is how a storage
 	// node's position shows that the primary has gone back in time.
@@ -79,6 +82,7 @@ func (s *state) apply(index uint64, entry *rowpb.Entry, groups int) (err error) 
 	}
 	if entry.Epoch != 0 {
 		s.startEpoch(entry.Epoch)
+		s.identity = cmp.Or(entry.Identity, s.identity, entry.Epoch)
 		return checkGroups(entry.Groups, groups)
 	}
 	if len(entry.Tables) > 0 {
@@ -136,8 +140,19 @@ func (s *state) storedTables(after int) (tables []*rowpb.Table) {
 func (s *state) message(groups int) *rowpb.State {
 	return &rowpb.State{
 		Index: s.index, Groups: uint32(groups), Epochs: s.epochs, Tables: s.storedTables(0), CatalogIndex: s.catalogIndex,
-		Control: s.control, Cursors: wire.FromCursors(s.cursors), Retention: s.retention,
+		Control: s.control, Cursors: wire.FromCursors(s.cursors), Retention: s.retention, Identity: s.identity,
 	}
+}
+
+// firstNamed returns the earliest epoch that a leader named. It is the identity
+// of a store that was born without one, so that its earlier backups have the same.
+func firstNamed(epochs []*rowpb.Point) uint64 {
+	for i, start := range epochs {
+		if start.Epoch != uint64(i+1) { // The empty entries of the first elections count from 1.
+			return start.Epoch
+		}
+	}
+	return 0
 }
 
 func stateOf(m *rowpb.State, groups int) (s *state, err error) {
@@ -147,6 +162,7 @@ func stateOf(m *rowpb.State, groups int) (s *state, err error) {
 	s = &state{
 		index: m.Index, epochs: m.Epochs, catalogIndex: m.CatalogIndex, control: m.Control,
 		guard: wire.NewGuard(m.Control), cursors: side.Cursors{}, retention: m.Retention,
+		identity: cmp.Or(m.Identity, firstNamed(m.Epochs)),
 	}
 	wire.StoreCursors(s.cursors, m.Cursors)
 	s.tables, err = s.tables.With(m.Tables, groups)

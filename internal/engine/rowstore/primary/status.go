@@ -61,7 +61,7 @@ func (n *node) Status(ctx context.Context, request *rowpb.StatusRequest) (*rowpb
 	return reply, nil
 }
 
-// Catalog returns the storage nodes, the tables, and which of them are fenced.
+// Catalog returns the store's identity, the storage nodes, the tables, and which of them are fenced.
 func (n *node) Catalog(ctx context.Context, request *rowpb.CatalogRequest) (*rowpb.CatalogReply, error) {
 	s, err := n.current(ctx)
 	if err != nil {
@@ -69,6 +69,6 @@ func (n *node) Catalog(ctx context.Context, request *rowpb.CatalogRequest) (*row
 	}
 	return &rowpb.CatalogReply{
 		CatalogIndex: s.catalogIndex, Storage: n.config.Topology.Storage, Copies: uint32(n.config.Topology.Copies),
-		Tables: s.storedTables(int(request.KnownTables)), Control: s.control,
+		Tables: s.storedTables(int(request.KnownTables)), Control: s.control, Identity: s.identity,
 	}, nil
 }

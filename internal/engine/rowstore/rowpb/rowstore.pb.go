@@ -491,14 +491,16 @@ func (x *Control) GetRetiredAttempt() uint64 {
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// epoch, if set, starts an epoch: the run of entries of one leadership.
-	Epoch         uint64     `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Groups        uint32     `protobuf:"varint,2,opt,name=groups,proto3" json:"groups,omitempty"`
-	Changes       []byte     `protobuf:"bytes,3,opt,name=changes,proto3" json:"changes,omitempty"`
-	Tables        []*Table   `protobuf:"bytes,4,rep,name=tables,proto3" json:"tables,omitempty"`
-	Control       *Control   `protobuf:"bytes,5,opt,name=control,proto3" json:"control,omitempty"`
-	Cursors       []*Cursor  `protobuf:"bytes,6,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	Retention     *Retention `protobuf:"bytes,7,opt,name=retention,proto3" json:"retention,omitempty"`
-	Urgent        bool       `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Epoch     uint64     `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Groups    uint32     `protobuf:"varint,2,opt,name=groups,proto3" json:"groups,omitempty"`
+	Changes   []byte     `protobuf:"bytes,3,opt,name=changes,proto3" json:"changes,omitempty"`
+	Tables    []*Table   `protobuf:"bytes,4,rep,name=tables,proto3" json:"tables,omitempty"`
+	Control   *Control   `protobuf:"bytes,5,opt,name=control,proto3" json:"control,omitempty"`
+	Cursors   []*Cursor  `protobuf:"bytes,6,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Retention *Retention `protobuf:"bytes,7,opt,name=retention,proto3" json:"retention,omitempty"`
+	Urgent    bool       `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// identity comes with each epoch, and names the store.
+	Identity      uint64 `protobuf:"fixed64,9,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -589,6 +591,13 @@ func (x *Entry) GetUrgent() bool {
 	return false
 }
 
+func (x *Entry) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
 // Retention is the last log index that each kind of reader has no need of.
 type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -654,15 +663,17 @@ func (x *Retention) GetMigration() uint64 {
 
 // State is a snapshot of the primary.
 type State struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        uint32                 `protobuf:"varint,1,opt,name=groups,proto3" json:"groups,omitempty"`
-	Epochs        []*Point               `protobuf:"bytes,2,rep,name=epochs,proto3" json:"epochs,omitempty"`
-	Tables        []*Table               `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
-	Control       *Control               `protobuf:"bytes,4,opt,name=control,proto3" json:"control,omitempty"`
-	Cursors       []*Cursor              `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	Retention     *Retention             `protobuf:"bytes,6,opt,name=retention,proto3" json:"retention,omitempty"`
-	CatalogIndex  uint64                 `protobuf:"varint,7,opt,name=catalog_index,json=catalogIndex,proto3" json:"catalog_index,omitempty"`
-	Index         uint64                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Groups       uint32                 `protobuf:"varint,1,opt,name=groups,proto3" json:"groups,omitempty"`
+	Epochs       []*Point               `protobuf:"bytes,2,rep,name=epochs,proto3" json:"epochs,omitempty"`
+	Tables       []*Table               `protobuf:"bytes,3,rep,name=tables,proto3" json:"tables,omitempty"`
+	Control      *Control               `protobuf:"bytes,4,opt,name=control,proto3" json:"control,omitempty"`
+	Cursors      []*Cursor              `protobuf:"bytes,5,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	Retention    *Retention             `protobuf:"bytes,6,opt,name=retention,proto3" json:"retention,omitempty"`
+	CatalogIndex uint64                 `protobuf:"varint,7,opt,name=catalog_index,json=catalogIndex,proto3" json:"catalog_index,omitempty"`
+	Index        uint64                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	// Without one, the store is named by its earliest epoch.
+	Identity      uint64 `protobuf:"fixed64,9,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +760,13 @@ func (x *State) GetCatalogIndex() uint64 {
 func (x *State) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *State) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
 	}
 	return 0
 }
@@ -951,8 +969,10 @@ type CatalogReply struct {
 	Storage      []string               `protobuf:"bytes,3,rep,name=storage,proto3" json:"storage,omitempty"`
 	Copies       uint32                 `protobuf:"varint,4,opt,name=copies,proto3" json:"copies,omitempty"`
 	// tables are those after the known ones.
-	Tables        []*Table `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
-	Control       *Control `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
+	Tables  []*Table `protobuf:"bytes,5,rep,name=tables,proto3" json:"tables,omitempty"`
+	Control *Control `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
+	// identity is 0 until the store has had a leader.
+	Identity      uint64 `protobuf:"fixed64,7,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1027,6 +1047,13 @@ func (x *CatalogReply) GetControl() *Control {
 		return x.Control
 	}
 	return nil
+}
+
+func (x *CatalogReply) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
 }
 
 type ExecuteRequest struct {
@@ -3193,7 +3220,7 @@ const file_rowstore_proto_rawDesc = "" +
 	"\x05fence\x18\x03 \x01(\v2\x18.tidemark.rowstore.FenceR\x05fence\x12\x1a\n" +
 	"\bfinished\x18\x04 \x03(\tR\bfinished\x12%\n" +
 	"\x0eretired_tables\x18\x05 \x03(\rR\rretiredTables\x12'\n" +
-	"\x0fretired_attempt\x18\x06 \x01(\x04R\x0eretiredAttempt\"\xc0\x02\n" +
+	"\x0fretired_attempt\x18\x06 \x01(\x04R\x0eretiredAttempt\"\xdc\x02\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x18\n" +
@@ -3202,12 +3229,13 @@ const file_rowstore_proto_rawDesc = "" +
 	"\acontrol\x18\x05 \x01(\v2\x1a.tidemark.rowstore.ControlR\acontrol\x123\n" +
 	"\acursors\x18\x06 \x03(\v2\x19.tidemark.rowstore.CursorR\acursors\x12:\n" +
 	"\tretention\x18\a \x01(\v2\x1c.tidemark.rowstore.RetentionR\tretention\x12\x16\n" +
-	"\x06urgent\x18\b \x01(\bR\x06urgent\"e\n" +
+	"\x06urgent\x18\b \x01(\bR\x06urgent\x12\x1a\n" +
+	"\bidentity\x18\t \x01(\x06R\bidentity\"e\n" +
 	"\tRetention\x12\x1d\n" +
 	"\n" +
 	"every_copy\x18\x01 \x01(\x04R\teveryCopy\x12\x1b\n" +
 	"\tsome_copy\x18\x02 \x01(\x04R\bsomeCopy\x12\x1c\n" +
-	"\tmigration\x18\x03 \x01(\x04R\tmigration\"\xe5\x02\n" +
+	"\tmigration\x18\x03 \x01(\x04R\tmigration\"\x81\x03\n" +
 	"\x05State\x12\x16\n" +
 	"\x06groups\x18\x01 \x01(\rR\x06groups\x120\n" +
 	"\x06epochs\x18\x02 \x03(\v2\x18.tidemark.rowstore.PointR\x06epochs\x120\n" +
@@ -3216,7 +3244,8 @@ const file_rowstore_proto_rawDesc = "" +
 	"\acursors\x18\x05 \x03(\v2\x19.tidemark.rowstore.CursorR\acursors\x12:\n" +
 	"\tretention\x18\x06 \x01(\v2\x1c.tidemark.rowstore.RetentionR\tretention\x12#\n" +
 	"\rcatalog_index\x18\a \x01(\x04R\fcatalogIndex\x12\x14\n" +
-	"\x05index\x18\b \x01(\x04R\x05index\"Y\n" +
+	"\x05index\x18\b \x01(\x04R\x05index\x12\x1a\n" +
+	"\bidentity\x18\t \x01(\x06R\bidentity\"Y\n" +
 	"\rStatusRequest\x12\x1a\n" +
 	"\bdetailed\x18\x01 \x01(\bR\bdetailed\x12,\n" +
 	"\x04seen\x18\n" +
@@ -3230,14 +3259,15 @@ const file_rowstore_proto_rawDesc = "" +
 	"\acursors\x18\x06 \x03(\v2\x19.tidemark.rowstore.CursorR\acursors\x12%\n" +
 	"\x0eretained_bytes\x18\a \x01(\x04R\rretainedBytes\"3\n" +
 	"\x0eCatalogRequest\x12!\n" +
-	"\fknown_tables\x18\x01 \x01(\rR\vknownTables\"\x83\x02\n" +
+	"\fknown_tables\x18\x01 \x01(\rR\vknownTables\"\x9f\x02\n" +
 	"\fCatalogReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12#\n" +
 	"\rcatalog_index\x18\x02 \x01(\x04R\fcatalogIndex\x12\x18\n" +
 	"\astorage\x18\x03 \x03(\tR\astorage\x12\x16\n" +
 	"\x06copies\x18\x04 \x01(\rR\x06copies\x120\n" +
 	"\x06tables\x18\x05 \x03(\v2\x18.tidemark.rowstore.TableR\x06tables\x124\n" +
-	"\acontrol\x18\x06 \x01(\v2\x1a.tidemark.rowstore.ControlR\acontrol\"\xe2\x01\n" +
+	"\acontrol\x18\x06 \x01(\v2\x1a.tidemark.rowstore.ControlR\acontrol\x12\x1a\n" +
+	"\bidentity\x18\a \x01(\x06R\bidentity\"\xe2\x01\n" +
 	"\x0eExecuteRequest\x12#\n" +
 	"\rknown_attempt\x18\x01 \x01(\x04R\fknownAttempt\x12\x12\n" +
 	"\x04txns\x18\x02 \x01(\fR\x04txns\x12\x18\n" +

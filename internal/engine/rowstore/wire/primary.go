@@ -65,7 +65,7 @@ func (p *Primary) Paced(gap time.Duration) *SharedStatus {
 func (p *Primary) askStatus() (reply *rowpb.StatusReply, err error) {
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
-	err = p.Witness.Guard(0, func(seen side.Mark) (_ side.Mark, err error) {
+	err = p.Witness.Guard(ctx, 0, func(seen side.Mark) (_ side.Mark, err error) {
 		reply, err = p.statusAfter(ctx, seen)
 		return markOf(reply.GetHead()), err
 	})
@@ -84,7 +84,7 @@ func (p *Primary) Show(ctx context.Context, seen side.Mark) (side.Mark, error) {
 
 // Execute runs transactions at most once.
 func (p *Primary) Execute(ctx context.Context, request *rowpb.ExecuteRequest) (reply *rowpb.ExecuteReply, err error) {
-	err = p.Witness.Guard(0, func(seen side.Mark) (side.Mark, error) {
+	err = p.Witness.Guard(ctx, 0, func(seen side.Mark) (side.Mark, error) {
 		request.Seen = pointOf(seen)
 		reply, err = AskOnce(ctx, p, rowpb.PrimaryClient.Execute, request)
 		return markOf(reply.GetHead()), err

@@ -1,0 +1,112 @@
+package side
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// maxRivals bounds the rivals of a shard that nobody calls. The earliest stay.
+const maxRivals = 4
+
+// Mark names one commit of a shard's log. A shard that has gone back in time
+// uses a commit's number again, but never with the same epoch.
+type Mark struct {
+	Commit uint64 `json:"c"`
+	Epoch  uint64 `json:"e"`
+	// Lost says that the shard has since been found without the commit.
+	Lost bool `json:"lost,omitempty"`
+}
+
+func (m Mark) outranks(n Mark) bool { return !n.Lost && (m.Lost || m.Commit > n.Commit) }
+
+// implies reports whether a log that holds m is sure to hold n.
+func (m Mark) implies(n Mark) bool { return n.Epoch == 0 || m.Epoch == n.Epoch && m.Commit >= n.Commit }
+
+// account is what one process knows of one store or seat.
+type account struct {
+	mu    sync.Mutex
+	known Testimony
+	// rivals are marks that were outranked by one of another epoch, which may be
+	// from a log that went back and grew again. The shard is asked for each, once.
+	rivals map[int][]Mark
+}
+
+func (a *account) testify() Testimony {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	t := a.known
+	t.Marks = maps.Clone(t.Marks)
+	return t
+}
+
+// evidence returns what a shard must hold.
+func (a *account) evidence(shard int) (seen Mark, rivals []Mark) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if seen = a.known.Marks[shard]; seen.Lost {
+		return seen, nil
+	}
+	return seen, slices.Clone(a.rivals[shard])
+}
+
+// settle drops a rival that the shard has shown.
+func (a *account) settle(shard int, rival Mark) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if rivals, ok := a.rivals[shard]; ok {
+		a.rivals[shard] = slices.DeleteFunc(rivals, rival.implies)
+	}
+}
+
+// note adds a mark from a log that was shown to hold another.
+func (a *account) note(era uint64, shard int, mark, shown Mark) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if era != a.known.Era || mark == (Mark{}) {
+		return
+	}
+	if a.known.Marks == nil {
+		a.known.Marks, a.rivals = map[int]Mark{}, map[int][]Mark{}
+	}
+	winner, loser := a.known.Marks[shard], mark
+	if mark.outranks(winner) {
+		winner, loser = mark, winner
+		a.known.Marks[shard] = mark
+	}
+	if winner.implies(loser) || shown.implies(loser) {
+		return
+	}
+	rivals := slices.DeleteFunc(a.rivals[shard], loser.implies)
+	if len(rivals) < maxRivals && !slices.ContainsFunc(rivals, func(r Mark) bool { return r.implies(loser) }) {
+		rivals = append(rivals, loser)
+	}
+	a.rivals[shard] = rivals
+}
+
+// hear adds a testimony, and reports whether that changed the era or unseated a
+// holder. Within an era, only the control plane's word does the latter.
+func (a *account) hear(heard Testimony, fromControl bool) (changed bool) {
+	a.mu.Lock()
+	if changed = heard.Era > a.known.Era; changed {
+		a.known, a.rivals = Testimony{Era: heard.Era}, nil
+	}
+	if held := a.known.Holder; heard.Era == a.known.Era && heard.Holder != "" && (held == "" || fromControl) {
+		a.known.Holder, changed = heard.Holder, changed || held != "" && held != heard.Holder
+	}
+	a.mu.Unlock()
+	for shard, mark := range heard.Marks {
+		a.note(heard.Era, shard, mark, Mark{})
+	}
+	return changed
+}
+
+// claim gives a seat to a store if it is free, and returns its holder.
+func (a *account) claim(store string) string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.known.Holder == "" {
+		a.known.Holder = store
+	}
+	return a.known.Holder
+}

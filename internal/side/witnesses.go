@@ -1,0 +1,167 @@
+package side
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// HomeSeat is the seat of the row store that serves the tables outside a migration.
+const HomeSeat = "the gateways' source"
+
+// Testimony is what is known of one store, or of one seat. A seat is a place
+// that one store fills. The first store found there holds it, and any other is
+// refused: an emptied store has a new identity, and no marks would tell on it.
+type Testimony struct {
+	// Era rises when the rest is given up. That of an earlier era is void.
+	Era uint64 `json:"era"`
+	// Marks has the latest seen of each shard of a store.
+	Marks map[int]Mark `json:"marks,omitempty"`
+	// Holder is the identity of the store that holds a seat.
+	Holder string `json:"holder,omitempty"`
+	// Stranger is another store that the speaker now finds there. It is not passed on.
+	Stranger Finding `json:"stranger,omitzero"`
+}
+
+// Finding is the store that answered at a URL.
+type Finding struct {
+	Store string `json:"store"`
+	URL   string `json:"url"`
+}
+
+// Testimonies has a Testimony for each store, by its identity, and for each seat, by its name.
+type Testimonies map[string]Testimony
+
+// Lost lists, for each store that has any, the shards that have lost a commit.
+func (ts Testimonies) Lost() map[string][]int {
+	lost := map[string][]int{}
+	for store, testimony := range ts {
+		for shard, mark := range testimony.Marks {
+			if mark.Lost {
+				lost[store] = append(lost[store], shard)
+			}
+		}
+		slices.Sort(lost[store])
+	}
+	return lost
+}
+
+// Witnesses remember, outside the stores, which store is in each seat and how
+// far each shard has come. A shard cannot know that all its disks were emptied or
+// put back to a backup; its callers can. A testimony may be heard any number of times.
+//
+// The zero value lets no call through until it has heard some, even none.
+type Witnesses struct {
+	// turn is 0 until then, and rises whenever an era or a seat's holder changes.
+	turn atomic.Uint64
+
+	mu       sync.Mutex
+	accounts map[string]*account
+	// found has the store that this process last found in each seat.
+	found map[string]Finding
+}
+
+func (ws *Witnesses) account(name string) *account {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.accounts == nil {
+		ws.accounts, ws.found = map[string]*account{}, map[string]Finding{}
+	}
+	if ws.accounts[name] == nil {
+		ws.accounts[name] = new(account)
+	}
+	return ws.accounts[name]
+}
+
+// claim notes which store is in a seat, and returns the one that should be.
+func (ws *Witnesses) claim(seat string, found Finding) string {
+	holder := ws.account(seat).claim(found.Store)
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.found[seat] = found
+	return holder
+}
+
+func (ws *Witnesses) hear(heard Testimonies, fromControl bool) {
+	changed := false
+	for name, testimony := range heard {
+		changed = ws.account(name).hear(testimony, fromControl) || changed
+	}
+	if changed || ws.turn.Load() == 0 {
+		ws.turn.Add(1)
+	}
+}
+
+// Hear adds what the control plane knows.
+func (ws *Witnesses) Hear(heard Testimonies) { ws.hear(heard, true) }
+
+// Trade adds a gateway's report to the control plane's knowledge. It returns that as
+// it was before, so that the gateway learns of a mark which its own has outranked.
+func (ws *Witnesses) Trade(report Testimonies) Testimonies {
+	before := ws.Testify()
+	ws.hear(report, false)
+	return before
+}
+
+// Testify returns all that has been seen and heard.
+func (ws *Witnesses) Testify() Testimonies {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	all := make(Testimonies, len(ws.accounts))
+	for name, a := range ws.accounts {
+		all[name] = a.testify()
+	}
+	return all
+}
+
+// Report is Testify, with the strangers that this process finds.
+func (ws *Witnesses) Report() Testimonies {
+	all := ws.Testify()
+	ws.mu.Lock()
+	found := maps.Clone(ws.found)
+	ws.mu.Unlock()
+	for name, seat := range all {
+		if seat.Holder != "" && found[name].Store != seat.Holder {
+			seat.Stranger = found[name]
+			all[name] = seat
+		}
+	}
+	return all
+}
+
+// ShareHolder reports whether one store is known to hold both seats.
+func (ws *Witnesses) ShareHolder(seat, other string) bool {
+	all := ws.Testify()
+	return all[seat].Holder != "" && all[seat].Holder == all[other].Holder
+}
+
+// Forget gives up the marks of the stores that match, and so accepts them as they are.
+func (ws *Witnesses) Forget(matches func(store string) bool) {
+	for store, testimony := range ws.Testify() {
+		if matches(store) {
+			ws.Hear(Testimonies{store: {Era: testimony.Era + 1}})
+		}
+	}
+}
+
+// Seat gives a seat to a store. With none, it goes to the next one found there.
+func (ws *Witnesses) Seat(seat, store string) {
+	ws.Hear(Testimonies{seat: {Era: ws.account(seat).testify().Era + 1, Holder: store}})
+}
+
+// Replace gives a store every seat that another holds.
+func (ws *Witnesses) Replace(old, store string) {
+	for name, seat := range ws.Testify() {
+		if old != "" && old != store && seat.Holder == old {
+			ws.Seat(name, store)
+		}
+	}
+}
+
+// Accept takes the store found in a seat as it is, there and wherever the holder was.
+func (ws *Witnesses) Accept(seat string, found Finding) {
+	ws.Replace(ws.account(seat).claim(found.Store), found.Store)
+	ws.inherit(found.Store, found.URL)
+	ws.Hear(Testimonies{found.Store: {Era: ws.account(found.Store).testify().Era + 1}})
+}
