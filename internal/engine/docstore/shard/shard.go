@@ -68,10 +68,22 @@ func Open(dir string, place Place) (*Shard, error) {
 	}
 	s := &Shard{place: place, db: db, maxRetainedBytes: MaxRetainedBytes, wiped: chansync.NewSignal()}
 	s.advanced.Store(new(make(chan struct{})))
-	if err := s.reload(); err != nil {
+	if err = s.reload(); err == nil && s.progress.Applied == 0 {
+		err = s.keepPlace()
+	}
+	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return s, nil
+}
+
+// keepPlace makes a new replica's place durable before its log has anything. In
+// another place, that log would be applied again with every key refused.
+func (s *Shard) keepPlace() error {
+	if err := s.newUpdate(0, 0).commit(); err != nil {
+		return err
+	}
+	return s.db.Flush()
 }
 
 // KeepLoadsInLog tells the shard where its commands lie on disk, so that it
