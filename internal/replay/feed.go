@@ -25,7 +25,7 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-// Follower checks a lane's work. The lane calls it from its own goroutine.
+// Follower checks a lane's work. The lane calls all but Hurry from its own goroutine.
 type Follower interface {
 	// Replacing is called before a batch of writes, unless a switch awaits it.
 	// The standby holds exactly the changes given so far.
@@ -36,6 +36,8 @@ type Follower interface {
 	// Turn is called between batches. If rewrite is not nil, the standby holds
 	// exactly the changes given so far.
 	Turn(ctx context.Context, rewrite Rewrite) error
+	// Hurry says that a switch waits for the lane to pass a position.
+	Hurry(through side.Position)
 	// Wake signals that the follower wants a turn.
 	Wake() <-chan struct{}
 }
@@ -139,6 +141,9 @@ func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
 	}
 	var err error
 	for i, l := range f.lanes {
+		if batch.Urgent {
+			l.follower.Hurry(batch.Through)
+		}
 		err = errors.Join(err, l.queue.push(ctx, parts[i]))
 	}
 	return err

@@ -30,6 +30,7 @@ type Follower struct {
 	timer      *time.Timer
 	asked      chan *trial
 	proven     atomic.Pointer[side.Position]
+	hurry      hurry
 
 	// The rest belongs to the lane's goroutine.
 	through      side.Position
@@ -38,6 +39,8 @@ type Follower struct {
 	audit        *audit
 	audited      time.Time
 	trials       []*trial
+	// taken is what take has marked for the next readBack.
+	taken []*version
 }
 
 // audit is a read-back under way. Its outcome is valid once done is closed.
@@ -75,14 +78,18 @@ func (f *Follower) Replacing(ctx context.Context, writes []side.Change, rewrite 
 			due = append(due, v)
 		}
 	}
-	return f.readBack(ctx, due, rewrite)
+	_, err := f.readBack(ctx, due, rewrite)
+	return err
 }
+
+// Hurry implements replay.Follower.
+func (f *Follower) Hurry(through side.Position) { f.hurry.to(through) }
 
 // take returns all that has yet to be read of a key, for the caller to read.
 func (f *Follower) take(id side.RowID) (taken version, unread bool) {
 	if f.audit != nil {
 		if v := f.audit.unread(id); v != nil {
-			taken, unread, v.read = *v, true, true
+			taken, unread, v.read, f.taken = *v, true, true, append(f.taken, v)
 		}
 	}
 	if v := f.pending.unread(id); v != nil {
@@ -91,23 +98,41 @@ func (f *Follower) take(id side.RowID) (taken version, unread bool) {
 		} else {
 			taken = *v
 		}
-		unread, v.read = true, true
+		unread, v.read, f.taken = true, true, append(f.taken, v)
 	}
 	return taken, unread
 }
 
-// readBack reads versions while the lane stands still, and accuses those that
-// the standby does not hold. If rewrite then shows that the lane was where it
-// believed, they are wrong for certain, whatever becomes of their keys.
-func (f *Follower) readBack(ctx context.Context, due []version, rewrite replay.Rewrite) error {
-	if len(due) == 0 {
-		return nil
+// readBack reads and judges versions while the lane stands still. If a switch
+// comes to wait for the lane, it leaves them unread and is not done.
+func (f *Follower) readBack(ctx context.Context, due []version, rewrite replay.Rewrite) (done bool, err error) {
+	taken := f.taken
+	if f.taken = nil; len(due) == 0 {
+		return true, nil
 	}
 	beliefs := beliefsOf(due)
-	stored, _, err := f.checker.read(ctx, f.checker.Direction.Standby, beliefs, lookupLimit(beliefs))
-	if err != nil {
-		return err
+	readCtx, cancel := f.hurry.cutShort(ctx, f.through)
+	defer cancel()
+	var stored []side.Entry
+	if err = readCtx.Err(); err == nil {
+		stored, _, err = f.checker.read(readCtx, f.checker.Direction.Standby, beliefs, lookupLimit(beliefs))
 	}
+	if err == nil {
+		return true, f.judgeVersions(ctx, due, stored, rewrite)
+	}
+	if readCtx.Err() == nil {
+		return false, err
+	}
+	for _, v := range taken {
+		v.read = false
+	}
+	return false, ctx.Err()
+}
+
+// judgeVersions accuses the versions that the standby does not hold. If rewrite
+// then shows that the lane was where it believed, they are wrong for certain,
+// whatever becomes of their keys.
+func (f *Follower) judgeVersions(ctx context.Context, due []version, stored []side.Entry, rewrite replay.Rewrite) error {
 	var doubted []belief
 	var wrong []plan.WrongVersion
 	for i, v := range due {
@@ -220,7 +245,7 @@ func (f *Follower) endAudit(ctx context.Context, rewrite replay.Rewrite) error {
 			due = append(due, v)
 		}
 	}
-	if err := f.readBack(ctx, due, rewrite); err != nil {
+	if done, err := f.readBack(ctx, due, rewrite); !done || err != nil {
 		return err
 	}
 	f.audit = nil

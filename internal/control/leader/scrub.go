@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/throttle/yield"
 )
 
 const (
@@ -82,7 +83,7 @@ func (l *Leader) scrubOn(ctx context.Context, now schedule.Situation, n scrubbed
 	state := l.term.Latest()
 	// All that a whole copy loads is read by the sweep that follows it.
 	loading := n.role != state.Live && slices.ContainsFunc(state.Jobs, func(j plan.Job) bool { return j.Kind == plan.Copy && j.Tables == nil && j.Shards == nil })
-	if !state.Working() || loading || state.Switch != nil || passes.Resume == nil && time.Since(passes.Last.Started).Abs() < scrubInterval {
+	if !state.Working() || loading || l.board.Hushing() || passes.Resume == nil && time.Since(passes.Last.Started).Abs() < scrubInterval {
 		return retry.Sleep(ctx, scrubInterval/5)
 	}
 	expected := max(passes.Last.Bytes, passes.Current.Bytes)
@@ -106,7 +107,8 @@ func (l *Leader) scrubStep(ctx context.Context, now schedule.Situation, n scrubb
 	for {
 		stepCtx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 		if n.role == now.State.Live {
-			stepCtx = g.scrubPacer.Yielding(stepCtx)
+			// Nothing waits for a scrub, so it gives way even with the throttle off.
+			stepCtx = yield.Ask(stepCtx)
 		}
 		step, err := n.Scrub(stepCtx, n.node, resume, g.scrubPacer.PieceBytes(maxBytes))
 		cancel()

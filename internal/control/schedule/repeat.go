@@ -17,7 +17,8 @@ func (b *Board) resting() bool {
 	return b.hushes > 0 || len(b.State.Jobs) > 0 || b.State.Switch != nil
 }
 
-// Hush rests the repeated sweep, whose suspects would hold up a switch, until resume.
+// Hush rests the repeated sweep, whose suspects would hold up a switch, and the
+// scrub, whose reads would lengthen its pause, until resume.
 func (b *Board) Hush() (resume func()) {
 	add := func(n int) {
 		b.mu.Lock()
@@ -26,6 +27,13 @@ func (b *Board) Hush() (resume func()) {
 	}
 	add(1)
 	return func() { add(-1) }
+}
+
+// Hushing reports whether a hush has yet to end.
+func (b *Board) Hushing() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.hushes > 0
 }
 
 // Hushed reports whether every worker has said that it runs no task.
