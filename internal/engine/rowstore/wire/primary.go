@@ -57,7 +57,7 @@ func (m method[Q, R]) bind(request Q, reply *R) func(context.Context, *grpc.Clie
 	}
 }
 
-// Paced returns a way to the status whose calls start at least gap apart.
+// Paced returns a way to the status whose calls start at least gap apart while it has many callers.
 func (p *Primary) Paced(gap time.Duration) *SharedStatus {
 	return &SharedStatus{ask: p.askStatus, gap: gap}
 }

@@ -8,6 +8,10 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 )
 
+// fewCallers are no crowd: the next call does not wait after theirs. During a
+// switch they are a gateway's scouts, and writes wait for what those find.
+const fewCallers = 2
+
 // SharedStatus lets concurrent callers share one call for the primary's status.
 type SharedStatus struct {
 	ask func() (*rowpb.StatusReply, error)
@@ -21,9 +25,10 @@ type SharedStatus struct {
 }
 
 type statusCall struct {
-	done  chan struct{}
-	reply *rowpb.StatusReply
-	err   error
+	callers int
+	done    chan struct{}
+	reply   *rowpb.StatusReply
+	err     error
 }
 
 // Status returns the primary's position and fence as of some moment during the
@@ -34,6 +39,7 @@ func (s *SharedStatus) Status(ctx context.Context) (*rowpb.StatusReply, error) {
 		s.next = &statusCall{done: make(chan struct{})}
 	}
 	call := s.next
+	call.callers++
 	if !s.asking {
 		s.asking = true
 		go s.serve()
@@ -59,6 +65,8 @@ func (s *SharedStatus) serve() {
 		began := time.Now()
 		call.reply, call.err = s.ask()
 		close(call.done)
-		time.Sleep(s.gap - time.Since(began))
+		if call.callers > fewCallers {
+			time.Sleep(s.gap - time.Since(began))
+		}
 	}
 }
