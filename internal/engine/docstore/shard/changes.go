@@ -23,7 +23,8 @@ const (
 	runHeaderBytes  = 12
 	changesPerReply = 2 << 20 // bytes
 	maxChangesWait  = 500 * time.Millisecond
-	gatherPerShard  = 50 * time.Microsecond
+	gatherPerShard  = 500 * time.Microsecond
+	maxGather       = 20 * time.Millisecond
 	// A reply of gatheredBytes is worth its call.
 	gatheredBytes = 64 << 10
 )
@@ -123,7 +124,7 @@ func (s *Shard) ReadChanges(ctx context.Context, request *pb.ChangesRequest) (*p
 // gatherTime is the least time that a reader which is up with the log spends on
 // a call. Its lanes wait longer between their batches, so without this it would make a call for each write in vain.
 func (s *Shard) gatherTime() time.Duration {
-	return (time.Duration(s.place.Shards) * gatherPerShard).Truncate(time.Millisecond)
+	return min(time.Duration(s.place.Shards)*gatherPerShard, maxGather).Truncate(time.Millisecond)
 }
 
 // gather lets changes add up until a time, or until the control state, which has the fence, is another.

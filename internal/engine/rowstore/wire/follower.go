@@ -19,6 +19,7 @@ const Heartbeat = 150 * time.Millisecond
 
 const (
 	leastPatience = 3 * Heartbeat
+	lonePatience  = 5 * time.Second
 	mostPatience  = 10 * time.Second
 	lapPause      = 50 * time.Millisecond
 )
@@ -53,6 +54,10 @@ func NewFollower(life context.Context, network *transport.Network, primaries []s
 // a context ends, or when every replica that answers refuses.
 func (f *Follower) Next(ctx context.Context) (*rowpb.Slice, error) {
 	patience := leastPatience
+	if len(f.replicas) == 1 {
+		// Hanging up on a lone replica that is only late would have it send the same again.
+		patience = lonePatience
+	}
 	for lap := 0; ; lap++ {
 		var refusal error
 		for range f.replicas {
