@@ -3,6 +3,7 @@ package docstore
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"time"
 
 	"google.golang.org/grpc"
@@ -45,7 +46,7 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 	if len(data) > raftlog.MaxEntryBytes {
 		return nil, wire.ToStatus(fmt.Errorf("%w: %w", side.ErrInvalid, raftlog.ErrTooLarge))
 	}
-	result, err := n.log.Propose(ctx, data)
+	result, err := n.log.ProposeWithin(ctx, data, n.patienceFor(command))
 	if err != nil {
 		return nil, err
 	}
@@ -53,6 +54,16 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 		return nil, wire.ToStatus(refusal)
 	}
 	return n.marked(result.(*pb.Result)), nil
+}
+
+// patienceFor is how long a command may wait to share a sync. Among many shards the
+// application's writes come one by one, and a sync for each would fill a small node.
+func (n *node) patienceFor(command *pb.Command) time.Duration {
+	const manyShards, oneCore = 16, 10 * time.Millisecond
+	if command.GetExecute() == nil || len(n.config.Shards) < manyShards {
+		return 0
+	}
+	return oneCore / time.Duration(runtime.GOMAXPROCS(0))
 }
 
 // awaitDrain holds a fence move until the cursors that it names have been

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
@@ -59,6 +60,8 @@ type Log struct {
 	queued    []*Proposal // not yet given to raft
 	pending   []*Proposal // not yet applied, in order; the queued ones come last
 	nextRead  *readRound
+	// lastPatient is when the latest proposal that could wait came.
+	lastPatient time.Time
 }
 
 // Open recovers a replica's files. It calls nothing of the machine but Restore.

@@ -3,6 +3,7 @@ package raftlog
 import (
 	"context"
 	"fmt"
+	"time"
 )
 
 const (
@@ -39,6 +40,12 @@ func (p *Proposal) Wait(ctx context.Context) (any, error) {
 // Propose appends an entry on the leader, and waits as Proposal.Wait does. The
 // caller must not change data afterwards.
 func (l *Log) Propose(ctx context.Context, data []byte) (any, error) {
+	return l.ProposeWithin(ctx, data, 0)
+}
+
+// ProposeWithin is Propose for an entry that may wait so long for others to share
+// its sync. It waits only if another such entry came within that time before it.
+func (l *Log) ProposeWithin(ctx context.Context, data []byte, patience time.Duration) (any, error) {
 	var term uint64
 	err := l.await(ctx, func() bool {
 		term = l.leadTerm
@@ -47,7 +54,7 @@ func (l *Log) Propose(ctx context.Context, data []byte) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, err := l.submit(ctx, term, data)
+	p, err := l.submit(ctx, term, data, patience)
 	if err != nil {
 		return nil, err
 	}
@@ -60,10 +67,10 @@ func (l *Log) Propose(ctx context.Context, data []byte) (any, error) {
 // to commit, other than with ErrTooLarge, so do all later ones of the term. The
 // caller must not change data afterwards.
 func (l *Log) Submit(term uint64, data []byte) (*Proposal, error) {
-	return l.submit(context.Background(), term, data)
+	return l.submit(context.Background(), term, data, 0)
 }
 
-func (l *Log) submit(ctx context.Context, term uint64, data []byte) (*Proposal, error) {
+func (l *Log) submit(ctx context.Context, term uint64, data []byte, patience time.Duration) (*Proposal, error) {
 	if len(data) > MaxEntryBytes {
 		return nil, fmt.Errorf("%w: it has %d bytes", ErrTooLarge, len(data))
 	}
@@ -81,8 +88,21 @@ func (l *Log) submit(ctx context.Context, term uint64, data []byte) (*Proposal, 
 	l.nextIndex++
 	l.queued = append(l.queued, p)
 	l.pending = append(l.pending, p)
-	l.wake.Raise()
+	l.wakeWithin(patience)
 	return p, nil
+}
+
+// wakeWithin has the raft loop take the proposal that has just been queued. The caller holds mu.
+func (l *Log) wakeWithin(patience time.Duration) {
+	busy := patience > 0 && time.Since(l.lastPatient) < patience
+	if patience > 0 {
+		l.lastPatient = time.Now()
+	}
+	if !busy {
+		l.wake.Raise()
+	} else if len(l.queued) == 1 { // The others go with the first.
+		time.AfterFunc(patience, l.wake.Raise)
+	}
 }
 
 func (l *Log) finish(p *Proposal, result any, err error) {

@@ -103,7 +103,7 @@ func (u *update) release(through side.Position) error {
 func (s *Shard) ReadChanges(ctx context.Context, request *pb.ChangesRequest) (*pb.ChangesReply, error) {
 	after := wire.Position(request.After)
 	next := func(v view) (*pb.ChangesReply, error) { return v.changesAfter(request.Migration, after) }
-	advanced, control, gathered := *s.advanced.Load(), s.control.Load(), time.Now().Add(s.gatherTime())
+	advanced, control, gathered := *s.advanced.Load(), s.control.Load(), time.Now().Add(s.gatherFor)
 	reply, err := read(s, next)
 	if err != nil || !request.Wait || reply.Urgent {
 		return reply, err
@@ -114,7 +114,7 @@ func (s *Shard) ReadChanges(ctx context.Context, request *pb.ChangesRequest) (*p
 		case <-time.After(maxChangesWait):
 		case <-ctx.Done():
 		}
-	} else if s.gatherTime() == 0 || proto.Size(reply) >= gatheredBytes {
+	} else if s.gatherFor == 0 || proto.Size(reply) >= gatheredBytes {
 		return reply, nil
 	}
 	s.gather(ctx, gathered, control)
@@ -123,8 +123,8 @@ func (s *Shard) ReadChanges(ctx context.Context, request *pb.ChangesRequest) (*p
 
 // gatherTime is the least time that a reader which is up with the log spends on
 // a call. Its lanes wait longer between their batches, so without this it would make a call for each write in vain.
-func (s *Shard) gatherTime() time.Duration {
-	return min(time.Duration(s.place.Shards)*gatherPerShard, maxGather).Truncate(time.Millisecond)
+func gatherTime(shards int) time.Duration {
+	return min(time.Duration(shards)*gatherPerShard, maxGather).Truncate(time.Millisecond)
 }
 
 // gather lets changes add up until a time, or until the control state, which has the fence, is another.

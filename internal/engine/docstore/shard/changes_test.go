@@ -13,7 +13,7 @@ func TestAReaderOfChangesWaitsForMoreButNotPastAFence(t *testing.T) {
 	r := prepared(t)
 	after := wire.PositionMessage(side.EndOf(r.Applied()))
 	r.write(op(wire.Put, "a", counter(0)))
-	r.place.Shards = int(time.Hour / gatherPerShard)
+	r.gatherFor = time.Hour
 	replies := make(chan *pb.ChangesReply)
 	go func() {
 		reply, _ := r.ReadChanges(t.Context(), &pb.ChangesRequest{Migration: "m", After: after, Wait: true})

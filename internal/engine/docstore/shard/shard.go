@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/chansync"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
@@ -46,7 +47,8 @@ type Shard struct {
 	// control is nil while the shard is being restored, and once it is closed.
 	control atomic.Pointer[control]
 	// advanced is closed and replaced when commands have been applied.
-	advanced atomic.Pointer[chan struct{}]
+	advanced  atomic.Pointer[chan struct{}]
+	gatherFor time.Duration
 	// views is held for reading by each view, so that Close can wait for them.
 	views sync.RWMutex
 
@@ -66,7 +68,7 @@ func Open(dir string, place Place) (*Shard, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Shard{place: place, db: db, maxRetainedBytes: MaxRetainedBytes, wiped: chansync.NewSignal()}
+	s := &Shard{place: place, db: db, maxRetainedBytes: MaxRetainedBytes, gatherFor: gatherTime(place.Shards), wiped: chansync.NewSignal()}
 	s.advanced.Store(new(make(chan struct{})))
 	if err = s.reload(); err == nil && s.progress.Applied == 0 {
 		err = s.keepPlace()
