@@ -14,22 +14,27 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-// placed plans a second job, whose ranges follow each other and lie on these nodes.
-func (b board) placed(nodes []int) {
+// replan puts a job 2 with these tasks in the place of the first.
+func (b board) replan(tasks []plan.Task) {
 	job := plan.Job{ID: 2, Kind: plan.Copy}
 	now := b.Situation
 	state := *now.State
 	state.Jobs, now.State, now.Revision = []plan.Job{job}, &state, now.Revision+1
 	b.Follow(now)
+	b.Plan(job, nil, tasks)
+}
+
+// placed plans ranges that follow each other and lie on these nodes.
+func (b board) placed(nodes []int) {
 	tasks := make([]plan.Task, len(nodes))
 	for i, node := range nodes {
-		tasks[i] = plan.Task{Kind: plan.CopyRows, Table: now.Sides.Tables[0].Name, Node: node, Bytes: 100}
+		tasks[i] = plan.Task{Kind: plan.CopyRows, Table: b.Sides.Tables[0].Name, Node: node, Bytes: 100}
 		if i > 0 {
 			tasks[i].Range.From = fmt.Appendf(nil, "%05d", i)
 			tasks[i-1].Range.To = tasks[i].Range.From
 		}
 	}
-	b.Plan(job, nil, tasks)
+	b.replan(tasks)
 }
 
 func TestScansGoToIdleNodesAndThenToTheFullest(t *testing.T) {
