@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/tidemark/tidemark/internal/transport/bulk"
@@ -26,6 +27,9 @@ import (
 
 // MaxMessageBytes bounds one gRPC message.
 const MaxMessageBytes = 128 << 20
+
+// Compressor is the one that every node knows. A call has to ask for it.
+const Compressor = gzip.Name
 
 const (
 	// A stream whose reader stalls holds streamWindowBytes, or one message. The

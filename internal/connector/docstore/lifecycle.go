@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/grpc"
+
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/transport"
 )
 
 // Check lists what stands in the way of Prepare.
@@ -74,6 +77,19 @@ func (s *Side) settleAll(ctx context.Context, command *pb.Command) error {
 	})
 }
 
+// declareAll is settleAll for a command with every table in it. Hundreds of
+// copies of that would fill the caller's link for seconds, so it is compressed.
+func (s *Side) declareAll(ctx context.Context, command *pb.Command) error {
+	command.Migration = s.migration
+	write := func(c pb.ShardClient, ctx context.Context, command *pb.Command, _ ...grpc.CallOption) (*pb.Result, error) {
+		return c.Write(ctx, command, grpc.UseCompressor(transport.Compressor))
+	}
+	return inParallel(len(s.groups), maxFanOut, func(shard int) error {
+		_, err := call(ctx, s, shard, raftlog.Repeatable, write, command)
+		return err
+	})
+}
+
 // Prepare records the migration on each shard that has no record of it. It
 // checks first, so that one shard's refusal does not leave the others prepared.
 func (s *Side) Prepare(ctx context.Context) error {
@@ -88,7 +104,7 @@ func (s *Side) Prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.settleAll(ctx, &pb.Command{Kind: &pb.Command_Prepare{Prepare: declare}})
+	return s.declareAll(ctx, &pb.Command{Kind: &pb.Command_Prepare{Prepare: declare}})
 }
 
 // Reshape declares the tables again. Documents are schemaless, so none changes.
@@ -97,7 +113,7 @@ func (s *Side) Reshape(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.settleAll(ctx, &pb.Command{Kind: &pb.Command_Reshape{Reshape: declare}})
+	return s.declareAll(ctx, &pb.Command{Kind: &pb.Command_Reshape{Reshape: declare}})
 }
 
 // Rehearse has every shard commit an empty command in the migration's name.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 
@@ -91,6 +92,7 @@ func (l *Leader) awaitTasks(ctx context.Context, job plan.Job) error {
 			return err
 		}
 	}
+	slog.Info("a job's tasks are done", "job", job.ID, "kind", job.Kind)
 	return nil
 }
 
@@ -140,6 +142,7 @@ func (l *Leader) planTasks(ctx context.Context, now schedule.Situation, job plan
 	}
 	if cutting.Wait(); cutErr == nil {
 		l.board.Plan(job, sizes, tasks)
+		slog.Info("a job's tasks are queued", "job", job.ID, "kind", job.Kind, "tasks", len(tasks))
 	}
 	return cutErr
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/control/records"
@@ -96,6 +97,7 @@ func (l *Leader) runJob(ctx context.Context, migration string, job plan.Job) err
 	if now.State.Switch != nil {
 		return errors.New("a switch is being finished")
 	}
+	slog.Info("a job begins", "job", job.ID, "kind", job.Kind)
 	switch job.Kind {
 	case plan.Reset, plan.Rewatch:
 		err = l.reset(ctx, now, job)

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/grpc"
+
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/transport"
 )
 
 // current returns a state that holds every commit acknowledged before the call.
@@ -67,6 +70,8 @@ func (n *node) Catalog(ctx context.Context, request *rowpb.CatalogRequest) (*row
 	if err != nil {
 		return nil, err
 	}
+	// Every worker and gateway asks at the start, on the link that production's writes use.
+	_ = grpc.SetSendCompressor(ctx, transport.Compressor) // It fails only for a caller that cannot decompress.
 	return &rowpb.CatalogReply{
 		CatalogIndex: s.catalogIndex, Storage: n.config.Topology.Storage, Copies: uint32(n.config.Topology.Copies),
 		Tables: s.storedTables(int(request.KnownTables)), Control: s.control, Identity: s.identity,
