@@ -96,6 +96,10 @@ type Reader interface {
 type Damage struct {
 	Table string `json:"table"`
 	Range Range  `json:"range"`
+	// Unreadable says that a damaged file held the range. Other replicas have
+	// given its rows back, unless they are Missing.
+	Unreadable bool `json:"unreadable,omitempty"`
+	Missing    bool `json:"missing,omitempty"`
 }
 
 // ScrubStep is the outcome of one step of a scrub.
@@ -118,4 +122,7 @@ type Scrubber interface {
 	// sound replica if it has one, and otherwise accepts what it now stores.
 	// Either way every later read of the range gives that content.
 	Mend(ctx context.Context, node int, damage Damage) error
+	// Vouch ends a node's refusal of the application's reads in each range that
+	// had Missing rows and has been mended.
+	Vouch(ctx context.Context, node int) error
 }

@@ -76,6 +76,10 @@ func newProofRig(t testing.TB, flags ...string) *proofRig {
 
 // startBuiltIn starts a migration between the built-in engines, with more of the file.
 func startBuiltIn(t testing.TB, more string, flags ...string) *proofRig {
+	return startFilled(t, *proofFiller, more, flags...)
+}
+
+func startFilled(t testing.TB, filler int, more string, flags ...string) *proofRig {
 	inParallel(t)
 	r := newProofRig(t, append(flags, "--allow-tamper")...)
 	r.write = func(role side.Role, id int, balance *int) { r.tamper(role, id, balance) }
@@ -86,7 +90,7 @@ func startBuiltIn(t testing.TB, more string, flags ...string) *proofRig {
 	for id := 1; id <= proofAccounts; id++ {
 		ops = append(ops, client.Put("accounts", client.Values{"balance": id}, id))
 	}
-	for id := firstFiller; id < firstFiller+*proofFiller; id++ {
+	for id := firstFiller; id < firstFiller+filler; id++ {
 		if ops = append(ops, client.Put("accounts", client.Values{"balance": id}, id)); len(ops) == 1000 {
 			r.do(ops...)
 			ops = nil

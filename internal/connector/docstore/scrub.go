@@ -61,12 +61,28 @@ func (s *Side) Scrub(ctx context.Context, node int, resume []byte, maxBytes int)
 		return side.ScrubStep{}, err
 	}
 	step := side.ScrubStep{Bytes: reply.Bytes, Resume: reply.Resume}
-	for _, span := range reply.Damaged {
-		if t := s.byCollection[span.Collection]; t != nil {
-			step.Damaged = append(step.Damaged, side.Damage{Table: t.Name, Range: rangeOf(r.shard, span)})
+	add := func(span *pb.Span, damage side.Damage) {
+		if t := s.byCollection[span.GetCollection()]; t != nil {
+			damage.Table, damage.Range = t.Name, rangeOf(r.shard, span)
+			step.Damaged = append(step.Damaged, damage)
 		}
 	}
+	for _, u := range reply.Unreadable {
+		add(u.Span, side.Damage{Unreadable: true, Missing: u.Missing})
+	}
+	for _, span := range reply.Damaged {
+		add(span, side.Damage{})
+	}
 	return step, nil
+}
+
+// Vouch implements side.Scrubber.
+func (s *Side) Vouch(ctx context.Context, node int) error {
+	r, err := s.replicaOf(node)
+	if err == nil {
+		_, err = callReplica(ctx, s, r, pb.ShardClient.Vouch, &pb.VouchRequest{Answer: true})
+	}
+	return err
 }
 
 // Mend has the node copy the range from a sound replica. If there is none, the
@@ -78,6 +94,10 @@ func (s *Side) Mend(ctx context.Context, node int, damage side.Damage) error {
 	}
 	span, err := s.damagedSpan(r.shard, damage)
 	if err != nil {
+		return err
+	}
+	if damage.Unreadable {
+		_, err := callReplica(ctx, s, r, pb.ShardClient.Vouch, &pb.VouchRequest{Mended: []*pb.Span{span}})
 		return err
 	}
 	var peers []replica

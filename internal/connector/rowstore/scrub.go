@@ -37,18 +37,47 @@ func (s *Store) Scrub(ctx context.Context, node int, resume []byte, maxBytes int
 		return side.ScrubStep{}, fmt.Errorf("storage node %s: %w", client.Address, err)
 	}
 	step := side.ScrubStep{Bytes: reply.Bytes, Resume: reply.Resume}
-	for _, span := range reply.Damaged {
-		t := s.catalog.Load().tables.ByID(span.Table)
+	add := func(span *rowpb.Span, damage side.Damage) {
+		t := s.catalog.Load().tables.ByID(span.GetTable())
 		if t == nil {
-			return side.ScrubStep{}, fmt.Errorf("storage node %s scrubbed a table that it was not asked to", client.Address)
+			err = fmt.Errorf("storage node %s scrubbed a table that it was not asked to", client.Address)
+			return
 		}
-		step.Damaged = append(step.Damaged, side.Damage{Table: t.Shape.Name, Range: side.Range{From: span.From, To: span.To}})
+		damage.Table, damage.Range = t.Shape.Name, side.Range{From: span.From, To: span.To}
+		step.Damaged = append(step.Damaged, damage)
 	}
-	return step, nil
+	for _, u := range reply.Unreadable {
+		add(u.Span, side.Damage{Unreadable: true, Missing: u.Missing})
+	}
+	for _, span := range reply.Damaged {
+		add(span, side.Damage{})
+	}
+	return step, err
 }
 
-// Mend has a node settle one damage, and then has the primary forget its cached
-// rows, so that a transaction too sees what the node now stores.
+// Vouch implements side.Scrubber.
+func (s *Store) Vouch(ctx context.Context, node int) error {
+	return s.vouch(ctx, node, &rowpb.VouchRequest{Answer: true})
+}
+
+func (s *Store) vouch(ctx context.Context, node int, request *rowpb.VouchRequest) error {
+	client, err := s.storageNode(node)
+	if err != nil {
+		return err
+	}
+	if _, err := wire.Checked(client.Vouch(ctx, request)); err != nil {
+		return fmt.Errorf("storage node %s: %w", client.Address, err)
+	}
+	return s.dropCache(ctx)
+}
+
+// dropCache has the primary forget its cached rows, so that a transaction too sees what the nodes now store.
+func (s *Store) dropCache(ctx context.Context) error {
+	_, err := s.command(ctx, &rowpb.CommandRequest{Command: &rowpb.CommandRequest_DropCache{DropCache: new(rowpb.DropCache)}})
+	return err
+}
+
+// Mend has a node settle one damage.
 func (s *Store) Mend(ctx context.Context, node int, damage side.Damage) error {
 	client, err := s.storageNode(node)
 	if err != nil {
@@ -59,12 +88,14 @@ func (s *Store) Mend(ctx context.Context, node int, damage side.Damage) error {
 		return err
 	}
 	request := &rowpb.MendRequest{Span: &rowpb.Span{Table: t.ID, From: damage.Range.From, To: damage.Range.To}}
+	if damage.Unreadable {
+		return s.vouch(ctx, node, &rowpb.VouchRequest{Mended: []*rowpb.Span{request.Span}})
+	}
 	if request.View, err = s.view(ctx); err != nil {
 		return err
 	}
 	if _, err := wire.Checked(client.Mend(ctx, request)); err != nil {
 		return fmt.Errorf("storage node %s: %w", client.Address, err)
 	}
-	_, err = s.command(ctx, &rowpb.CommandRequest{Command: &rowpb.CommandRequest_DropCache{DropCache: new(rowpb.DropCache)}})
-	return err
+	return s.dropCache(ctx)
 }

@@ -48,7 +48,7 @@ func (l *Leader) copy(ctx context.Context, now schedule.Situation, job plan.Job)
 func (l *Leader) sweep(ctx context.Context, now schedule.Situation, job plan.Job) error {
 	err := l.planTasks(ctx, now, job, func(ctx context.Context) error {
 		if job.Damage != nil {
-			if err := mend(ctx, now.Sides, job.Damage); err != nil {
+			if err := mend(ctx, now, job.Damage); err != nil {
 				return err
 			}
 		}

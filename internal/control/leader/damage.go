@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -38,6 +39,7 @@ func (l *Leader) investigate(ctx context.Context, now schedule.Situation, damage
 	var id uint64
 	err := l.change(ctx, now, func(e *records.Edit) error {
 		for _, finding := range findings {
+			finding.Refusing = finding.Unreadable != nil && finding.Unreadable.Missing && finding.Side == e.Live
 			e.AddFinding(finding)
 		}
 		e.AddJobAsIs(job)
@@ -62,11 +64,32 @@ func findingsOf(ctx context.Context, sides *plan.Sides, damage plan.Damage) (fin
 			i = len(findings)
 			findings = append(findings, plan.Finding{Time: time.Now().UTC(), Side: damage.Side, Node: damage.Node, Table: part.Table, Open: true})
 		}
-		if t := sides.Table(part.Table); t != nil && n < namedKeys {
-			findings[i].Keys = append(findings[i].Keys, soleKey(ctx, sides.Side(damage.Side), t, part.Range)...)
+		switch f, t := &findings[i], sides.Table(part.Table); {
+		case t == nil:
+		case part.Unreadable:
+			f.Unreadable = cmp.Or(f.Unreadable, new(plan.Unreadable))
+			describeUnreadable(ctx, sides.Side(damage.Side), t, part, f.Unreadable)
+		case n < namedKeys:
+			f.Keys = append(f.Keys, soleKey(ctx, sides.Side(damage.Side), t, part.Range)...)
 		}
 	}
 	return findings
+}
+
+// describeUnreadable adds a range to u. It counts the keys of one that a replica has given back, as far as there is time.
+func describeUnreadable(ctx context.Context, s side.Side, t *record.Table, part side.Damage, u *plan.Unreadable) {
+	name := func(e side.Entry) string { return fmt.Sprintf("%.*s", namedKeyBytes, t.AppendKeyJSON(nil, e.Key)) }
+	u.Missing = u.Missing || part.Missing
+	for chunk := (side.Chunk{Rest: part.Range, Last: part.Missing}); !chunk.Last; {
+		var err error
+		if chunk, err = s.Scan(ctx, side.ScanRequest{Table: t, Range: chunk.Rest, MaxBytes: 4 << 20, KeysOnly: true}); err != nil {
+			u.Last = "an unknown key, and more"
+			return
+		}
+		if count := len(chunk.Entries); count > 0 {
+			u.Keys, u.First, u.Last = u.Keys+int64(count), cmp.Or(u.First, name(chunk.Entries[0])), name(chunk.Entries[count-1])
+		}
+	}
 }
 
 // soleKey names a range's key, if it can be seen to hold just one. The damaged
@@ -79,8 +102,10 @@ func soleKey(ctx context.Context, s side.Side, t *record.Table, r side.Range) []
 	return []string{string(t.AppendKeyJSON(nil, chunk.Entries[0].Key))}
 }
 
-// mend settles what every later read of the damaged ranges gives.
-func mend(ctx context.Context, sides *plan.Sides, damage *plan.Damage) error {
+// mend settles what every later read of the damaged ranges gives. A standby need
+// not refuse the keys that it has lost, since no switch commits while they differ.
+func mend(ctx context.Context, now schedule.Situation, damage *plan.Damage) error {
+	sides := now.Sides
 	scrubber, ok := sides.Side(damage.Side).(side.Scrubber)
 	if !ok {
 		return fmt.Errorf("the %s cannot be mended", damage.Side)
@@ -93,13 +118,42 @@ func mend(ctx context.Context, sides *plan.Sides, damage *plan.Damage) error {
 			return fmt.Errorf("mend node %d of the %s: %w", damage.Node, damage.Side, err)
 		}
 	}
+	if damage.Side != now.State.Live && slices.ContainsFunc(damage.Parts, func(part side.Damage) bool { return part.Missing }) {
+		return scrubber.Vouch(ctx, damage.Node)
+	}
+	return nil
+}
+
+// acceptLostRows has the live side's nodes answer again for the ranges that they have lost.
+func (l *Leader) acceptLostRows(ctx context.Context, now schedule.Situation) error {
+	for _, finding := range now.State.Findings {
+		scrubber, ok := now.Sides.Side(finding.Side).(side.Scrubber)
+		if !ok || !finding.Refusing {
+			continue
+		}
+		if err := scrubber.Vouch(ctx, finding.Node); err != nil {
+			return fmt.Errorf("accept the loss on node %d of the %s: %w", finding.Node, finding.Side, err)
+		}
+		err := l.change(ctx, now, func(e *records.Edit) error {
+			for i, f := range e.Findings {
+				if f.Side == finding.Side && f.Node == finding.Node && f.Time.Equal(finding.Time) && f.Table == finding.Table {
+					e.Findings[i].Refusing = false
+				}
+			}
+			e.Event.Text = fmt.Sprintf("accepted that %v", finding)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
 // closeFindings closes the open findings once the two sides are equal.
 func (l *Leader) closeFindings(ctx context.Context, now schedule.Situation) error {
 	state := now.State
-	if !slices.ContainsFunc(state.Findings, func(f plan.Finding) bool { return f.Open }) ||
+	if !slices.ContainsFunc(state.Findings, func(f plan.Finding) bool { return f.Open && !f.Refusing }) ||
 		len(state.Jobs)+len(stopsOf(state)) > 0 || l.court.drift.Load() > 0 {
 		return nil
 	}
@@ -108,7 +162,7 @@ func (l *Leader) closeFindings(ctx context.Context, now schedule.Situation) erro
 			return records.ErrNoChange
 		}
 		for i := range e.Findings {
-			e.Findings[i].Open = false
+			e.Findings[i].Open = e.Findings[i].Refusing
 		}
 		return nil
 	})

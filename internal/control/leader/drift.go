@@ -20,6 +20,8 @@ func (l *Leader) Repair(ctx context.Context, request api.RepairRequest) (api.Rep
 	now, err := l.bringProofUpToDate(ctx)
 	if err == nil && !request.AcceptDamage && l.court.drift.Load() > 0 {
 		err = l.refuseToSpread(ctx, now)
+	} else if err == nil && request.AcceptDamage {
+		err = l.acceptLostRows(ctx, now)
 	}
 	if err != nil {
 		return api.RepairReport{}, err

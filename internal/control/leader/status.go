@@ -98,6 +98,7 @@ func (l *Leader) blockers(state *plan.State, allowCrossShard bool) (lasting, pas
 	when(&lasting, drift > 0, "drift: %s; list with `tidemark verify`, and copy again with `tidemark repair`", human.Plural(drift, "mismatched key"))
 	for _, finding := range state.LiveDamage() {
 		when(&lasting, drift > 0, "%v, and is live: the %s may hold the only good copy", finding, state.Live.Other())
+		when(&lasting, finding.Refusing, "%v, and refuses their keys; write them again, then run `tidemark repair --accept-damage`", finding)
 	}
 	when(&lasting, !allowCrossShard && !state.AllowCrossShard && state.Live == side.Source && time.Since(r.Spanning.At) < spanningMemory,
 		"a transaction on table %q spans shards of the target, which would refuse it (cross_shard); give its tables one shard key, or waive this with allow_cross_shard or --allow-cross-shard", r.Spanning.Table)

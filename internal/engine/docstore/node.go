@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net"
 	"path/filepath"
@@ -22,6 +23,7 @@ import (
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/shard"
+	"github.com/tidemark/tidemark/internal/engine/loss"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/transport"
@@ -59,7 +61,10 @@ type node struct {
 	log    *raftlog.Log
 	group  *raftlog.Group
 	// epoch names this run, in the commands that it logs.
-	epoch uint64
+	epoch  uint64
+	losses *loss.Record
+	// saved says, once the node has stopped, that its state holds every command that it acknowledged as leader.
+	saved bool
 
 	loads        *semaphore.Weighted // holds the bytes of the loads in the log
 	waitingBytes atomic.Int64
@@ -67,26 +72,58 @@ type node struct {
 	durable      atomic.Uint64
 }
 
-// Run serves until ctx ends, and then returns nil.
-func Run(ctx context.Context, config Config) (err error) {
+// Run serves until ctx ends, and then returns nil. It gets past damaged files as
+// package loss describes.
+func Run(ctx context.Context, config Config) error {
 	if config.Shard < 0 || config.Shard >= len(config.Shards) || config.Replica < 0 || config.Replica >= len(config.Shards[config.Shard]) {
 		return fmt.Errorf("the topology has no replica %d of shard %d", config.Replica, config.Shard)
 	}
-	peers, listener := config.Shards[config.Shard], config.Listener
+	for {
+		n := &node{config: config, epoch: rand.Uint64() | 1, loads: semaphore.NewWeighted(loadBytesInLog)}
+		err := n.run(ctx)
+		if !n.canSalvage(err) || ctx.Err() != nil {
+			return err
+		}
+		slog.Error("the replica has stopped, to replace its files", "error", err)
+		if failure := n.salvage(ctx); failure != nil {
+			return errors.Join(err, failure)
+		}
+		if config.Listener != nil {
+			config.Listen, config.Listener = config.Listener.Addr().String(), nil
+		}
+	}
+}
+
+func (n *node) peers() []string { return n.config.Shards[n.config.Shard] }
+func (n *node) dataDir() string { return filepath.Join(n.config.Dir, "data") }
+func (n *node) logDir() string  { return filepath.Join(n.config.Dir, "log") }
+
+func (n *node) run(ctx context.Context) (err error) {
+	config := n.config
+	peers, listener := n.peers(), config.Listener
 	if listener == nil {
 		if listener, err = config.Network.Listen(ctx, cmp.Or(config.Listen, peers[config.Replica])); err != nil {
 			return err
 		}
 	}
 	defer listener.Close()
-	n := &node{config: config, epoch: rand.Uint64() | 1, group: raftlog.NewGroup(config.Network, peers), loads: semaphore.NewWeighted(loadBytesInLog)}
+	n.group = raftlog.NewGroup(config.Network, peers)
+	if n.losses, err = loss.Open(config.Dir); err != nil {
+		return err
+	}
+	if err := errors.Join(loss.FinishReplace(n.logDir()), loss.FinishReplace(n.dataDir())); err != nil {
+		return err
+	}
 	place := shard.Place{Shard: config.Shard, Shards: len(config.Shards), Replica: config.Replica}
-	if n.state, err = shard.Open(filepath.Join(config.Dir, "data"), place); err != nil {
+	if n.state, err = shard.Open(n.dataDir(), place, n.losses); err != nil {
 		return fmt.Errorf("opening %s: %w", config.Dir, err)
 	}
-	defer func() { err = errors.Join(err, n.state.Close()) }()
+	defer func() {
+		unsaved := n.state.Close()
+		n.saved, err = n.saved && unsaved == nil, errors.Join(err, unsaved)
+	}()
 	n.log, err = raftlog.Open(raftlog.Config{
-		Dir: filepath.Join(config.Dir, "log"), Peers: peers, Self: config.Replica,
+		Dir: n.logDir(), Peers: peers, Self: config.Replica,
 		Network: config.Network, Applied: n.state.Applied(),
 	}, n.state)
 	if err != nil {
@@ -122,6 +159,7 @@ func (n *node) keepUp(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		n.saved = n.saved || n.log.Status().Leading
 		n.log.Trim(upkeep.Durable)
 		n.durable.Store(upkeep.Durable)
 		n.busy.Store(upkeep.Busy)

@@ -178,7 +178,11 @@ func (n *node) GetTopology(context.Context, *pb.Empty) (*pb.Topology, error) {
 func (n *node) Scrub(ctx context.Context, request *pb.ScrubRequest) (*pb.ScrubReply, error) {
 	pace := yield.For(ctx)
 	defer pace.Close()
-	return linearized(ctx, n, request, func(r *pb.ScrubRequest) (*pb.ScrubReply, error) { return n.state.Scrub(r, pace) })
+	reply, err := linearized(ctx, n, request, func(r *pb.ScrubRequest) (*pb.ScrubReply, error) { return n.state.Scrub(r, pace) })
+	if err == nil && len(request.Resume) == 0 {
+		n.reportLosses(request.Collections, reply)
+	}
+	return reply, err
 }
 
 func (n *node) Accept(ctx context.Context, span *pb.Span) (*pb.Empty, error) {

@@ -6,6 +6,8 @@
 // files and in the reader's snapshot, the files alone give the right answer. A
 // collision only sends a key the long way.
 //
+// A damaged file fails the reads that meet it, and a Wreck gives what is left.
+//
 // # Concurrency
 //
 // A DB is safe for concurrent use, and commits one batch at a time. A Batch and
@@ -57,6 +59,8 @@ type DB struct {
 	unchanging
 	pebble *pebble.DB
 	space  byte
+	files  *files
+	patrol patrol
 
 	mu    sync.Mutex
 	asked time.Time
@@ -71,16 +75,41 @@ type DB struct {
 
 // Open opens or creates a database whose Finders read the keys that start with space.
 func Open(dir string, options *pebble.Options, space byte) (*DB, error) {
+	fs, ours := newFiles(), false
+	if fs.outside, ours = options.FS.(*files); !ours {
+		return nil, errors.New("the options are not those of lsm.Options")
+	}
+	if err := fs.list(dir, options); err != nil {
+		return nil, err
+	}
+	if _, err := fs.checkSizes(); err != nil {
+		return nil, err
+	}
+	options = options.Clone()
+	options.FS = fs
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) { _ = fs.damaged(info.Path, info.Details) },
+	}
+	options.EnsureDefaults()
 	opened, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, err
 	}
-	db := &DB{unchanging: opened, pebble: opened, space: space}
+	db := &DB{unchanging: opened, pebble: opened, space: space, files: fs, patrol: patrol{format: options.MakeReaderOptions()}}
 	if err := db.askFiled(); err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
 	db.commits.Store(db.filed.Load())
 	return db, nil
+}
+
+// Fault returns the first damage that was met, if any. The DB gives no wrong
+// answer past it, but its compactions may never work again.
+func (db *DB) Fault() error {
+	if fault := db.files.fault.Load(); fault != nil {
+		return *fault
+	}
+	return nil
 }
 
 func (db *DB) askFiled() error {

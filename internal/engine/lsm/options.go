@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Options returns the settings that both engines start from. There is no
@@ -17,7 +17,7 @@ func Options(cacheBytes int64) *pebble.Options {
 	options := &pebble.Options{
 		CacheSize:                  cacheBytes, // memtables are charged to the cache too
 		DisableWAL:                 true,
-		FS:                         bufferedFS{vfs.Default},
+		FS:                         newFiles(), // for files that are made to be ingested; a DB has its own
 		FormatMajorVersion:         pebble.FormatValueSeparation,
 		L0CompactionThreshold:      4,
 		MaxOpenFiles:               maxOpenFiles,
@@ -29,6 +29,16 @@ func Options(cacheBytes int64) *pebble.Options {
 	options.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return options
+}
+
+// CutAt has no new file span the start of any of these key spaces, which are in order.
+func CutAt(spaces ...byte) pebble.SpanPolicyFunc {
+	return func(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+		if i := slices.IndexFunc(spaces, func(space byte) bool { return len(start) == 0 || start[0] < space }); i >= 0 {
+			end = []byte{spaces[i]}
+		}
+		return pebble.SpanPolicy{}, end, nil
+	}
 }
 
 // maxOpenFiles is well above Pebble's default of 1,000, past which a random read opens a file.

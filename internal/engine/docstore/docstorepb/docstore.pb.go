@@ -2144,6 +2144,7 @@ type ScrubReply struct {
 	Damaged       []*Span                `protobuf:"bytes,1,rep,name=damaged,proto3" json:"damaged,omitempty"`
 	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Resume        []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	Unreadable    []*Unreadable          `protobuf:"bytes,4,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2199,6 +2200,120 @@ func (x *ScrubReply) GetResume() []byte {
 	return nil
 }
 
+func (x *ScrubReply) GetUnreadable() []*Unreadable {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
+}
+
+// Unreadable is a range that a damaged file held. Unless its rows are missing, other replicas have given them back.
+type Unreadable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Missing       bool                   `protobuf:"varint,2,opt,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unreadable) Reset() {
+	*x = Unreadable{}
+	mi := &file_docstore_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unreadable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unreadable) ProtoMessage() {}
+
+func (x *Unreadable) ProtoReflect() protoreflect.Message {
+	mi := &file_docstore_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unreadable.ProtoReflect.Descriptor instead.
+func (*Unreadable) Descriptor() ([]byte, []int) {
+	return file_docstore_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Unreadable) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Unreadable) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
+}
+
+type VouchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These unreadable ranges are no longer to be reported.
+	Mended []*Span `protobuf:"bytes,1,rep,name=mended,proto3" json:"mended,omitempty"`
+	// answer has the node say again that a key has no row, in every range that is not reported.
+	Answer        bool `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_docstore_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_docstore_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_docstore_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *VouchRequest) GetMended() []*Span {
+	if x != nil {
+		return x.Mended
+	}
+	return nil
+}
+
+func (x *VouchRequest) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
 type CopyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -2209,7 +2324,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_docstore_proto_msgTypes[33]
+	mi := &file_docstore_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2336,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[33]
+	mi := &file_docstore_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2349,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{33}
+	return file_docstore_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CopyRequest) GetSpan() *Span {
@@ -2261,7 +2376,7 @@ type PinnedRequest struct {
 
 func (x *PinnedRequest) Reset() {
 	*x = PinnedRequest{}
-	mi := &file_docstore_proto_msgTypes[34]
+	mi := &file_docstore_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2388,7 @@ func (x *PinnedRequest) String() string {
 func (*PinnedRequest) ProtoMessage() {}
 
 func (x *PinnedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[34]
+	mi := &file_docstore_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2401,7 @@ func (x *PinnedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedRequest.ProtoReflect.Descriptor instead.
 func (*PinnedRequest) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{34}
+	return file_docstore_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PinnedRequest) GetId() uint64 {
@@ -2317,7 +2432,7 @@ type PinnedReply struct {
 
 func (x *PinnedReply) Reset() {
 	*x = PinnedReply{}
-	mi := &file_docstore_proto_msgTypes[35]
+	mi := &file_docstore_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2444,7 @@ func (x *PinnedReply) String() string {
 func (*PinnedReply) ProtoMessage() {}
 
 func (x *PinnedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[35]
+	mi := &file_docstore_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2457,7 @@ func (x *PinnedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedReply.ProtoReflect.Descriptor instead.
 func (*PinnedReply) Descriptor() ([]byte, []int) {
-	return file_docstore_proto_rawDescGZIP(), []int{35}
+	return file_docstore_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PinnedReply) GetEntries() []byte {
@@ -2382,7 +2497,7 @@ type Topology_Group struct {
 
 func (x *Topology_Group) Reset() {
 	*x = Topology_Group{}
-	mi := &file_docstore_proto_msgTypes[36]
+	mi := &file_docstore_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +2509,7 @@ func (x *Topology_Group) String() string {
 func (*Topology_Group) ProtoMessage() {}
 
 func (x *Topology_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[36]
+	mi := &file_docstore_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2543,7 @@ type ChangesReply_Run struct {
 
 func (x *ChangesReply_Run) Reset() {
 	*x = ChangesReply_Run{}
-	mi := &file_docstore_proto_msgTypes[37]
+	mi := &file_docstore_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2555,7 @@ func (x *ChangesReply_Run) String() string {
 func (*ChangesReply_Run) ProtoMessage() {}
 
 func (x *ChangesReply_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_docstore_proto_msgTypes[37]
+	mi := &file_docstore_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,12 +2751,22 @@ const file_docstore_proto_rawDesc = "" +
 	"\fScrubRequest\x12 \n" +
 	"\vcollections\x18\x01 \x03(\tR\vcollections\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\"p\n" +
+	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\"\xb2\x01\n" +
 	"\n" +
 	"ScrubReply\x124\n" +
 	"\adamaged\x18\x01 \x03(\v2\x1a.tidemark.docstore.v1.SpanR\adamaged\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x16\n" +
-	"\x06resume\x18\x03 \x01(\fR\x06resume\"`\n" +
+	"\x06resume\x18\x03 \x01(\fR\x06resume\x12@\n" +
+	"\n" +
+	"unreadable\x18\x04 \x03(\v2 .tidemark.docstore.v1.UnreadableR\n" +
+	"unreadable\"V\n" +
+	"\n" +
+	"Unreadable\x12.\n" +
+	"\x04span\x18\x01 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\x12\x18\n" +
+	"\amissing\x18\x02 \x01(\bR\amissing\"Z\n" +
+	"\fVouchRequest\x122\n" +
+	"\x06mended\x18\x01 \x03(\v2\x1a.tidemark.docstore.v1.SpanR\x06mended\x12\x16\n" +
+	"\x06answer\x18\x02 \x01(\bR\x06answer\"`\n" +
 	"\vCopyRequest\x12.\n" +
 	"\x04span\x18\x01 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\x12!\n" +
 	"\ffrom_replica\x18\x02 \x01(\rR\vfromReplica\"O\n" +
@@ -2652,7 +2777,7 @@ const file_docstore_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x04R\x03sum\x12.\n" +
-	"\x04size\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.SizeR\x04size2\xec\a\n" +
+	"\x04size\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.SizeR\x04size2\xb6\b\n" +
 	"\x05Shard\x12D\n" +
 	"\x05Write\x12\x1d.tidemark.docstore.v1.Command\x1a\x1c.tidemark.docstore.v1.Result\x12C\n" +
 	"\x04Read\x12\x1d.tidemark.docstore.v1.Command\x1a\x1c.tidemark.docstore.v1.Result\x12P\n" +
@@ -2663,7 +2788,8 @@ const file_docstore_proto_rawDesc = "" +
 	"\vReadChanges\x12$.tidemark.docstore.v1.ChangesRequest\x1a\".tidemark.docstore.v1.ChangesReply\x12J\n" +
 	"\vGetTopology\x12\x1b.tidemark.docstore.v1.Empty\x1a\x1e.tidemark.docstore.v1.Topology\x12M\n" +
 	"\x05Scrub\x12\".tidemark.docstore.v1.ScrubRequest\x1a .tidemark.docstore.v1.ScrubReply\x12A\n" +
-	"\x06Accept\x12\x1a.tidemark.docstore.v1.Span\x1a\x1b.tidemark.docstore.v1.Empty\x12F\n" +
+	"\x06Accept\x12\x1a.tidemark.docstore.v1.Span\x1a\x1b.tidemark.docstore.v1.Empty\x12H\n" +
+	"\x05Vouch\x12\".tidemark.docstore.v1.VouchRequest\x1a\x1b.tidemark.docstore.v1.Empty\x12F\n" +
 	"\x04Copy\x12!.tidemark.docstore.v1.CopyRequest\x1a\x1b.tidemark.docstore.v1.Empty\x12T\n" +
 	"\n" +
 	"ReadPinned\x12#.tidemark.docstore.v1.PinnedRequest\x1a!.tidemark.docstore.v1.PinnedReply\x12D\n" +
@@ -2681,7 +2807,7 @@ func file_docstore_proto_rawDescGZIP() []byte {
 	return file_docstore_proto_rawDescData
 }
 
-var file_docstore_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_docstore_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_docstore_proto_goTypes = []any{
 	(*Empty)(nil),            // 0: tidemark.docstore.v1.Empty
 	(*Topology)(nil),         // 1: tidemark.docstore.v1.Topology
@@ -2716,14 +2842,16 @@ var file_docstore_proto_goTypes = []any{
 	(*ChangesReply)(nil),     // 30: tidemark.docstore.v1.ChangesReply
 	(*ScrubRequest)(nil),     // 31: tidemark.docstore.v1.ScrubRequest
 	(*ScrubReply)(nil),       // 32: tidemark.docstore.v1.ScrubReply
-	(*CopyRequest)(nil),      // 33: tidemark.docstore.v1.CopyRequest
-	(*PinnedRequest)(nil),    // 34: tidemark.docstore.v1.PinnedRequest
-	(*PinnedReply)(nil),      // 35: tidemark.docstore.v1.PinnedReply
-	(*Topology_Group)(nil),   // 36: tidemark.docstore.v1.Topology.Group
-	(*ChangesReply_Run)(nil), // 37: tidemark.docstore.v1.ChangesReply.Run
+	(*Unreadable)(nil),       // 33: tidemark.docstore.v1.Unreadable
+	(*VouchRequest)(nil),     // 34: tidemark.docstore.v1.VouchRequest
+	(*CopyRequest)(nil),      // 35: tidemark.docstore.v1.CopyRequest
+	(*PinnedRequest)(nil),    // 36: tidemark.docstore.v1.PinnedRequest
+	(*PinnedReply)(nil),      // 37: tidemark.docstore.v1.PinnedReply
+	(*Topology_Group)(nil),   // 38: tidemark.docstore.v1.Topology.Group
+	(*ChangesReply_Run)(nil), // 39: tidemark.docstore.v1.ChangesReply.Run
 }
 var file_docstore_proto_depIdxs = []int32{
-	36, // 0: tidemark.docstore.v1.Topology.shards:type_name -> tidemark.docstore.v1.Topology.Group
+	38, // 0: tidemark.docstore.v1.Topology.shards:type_name -> tidemark.docstore.v1.Topology.Group
 	3,  // 1: tidemark.docstore.v1.Refusal.fence:type_name -> tidemark.docstore.v1.Fence
 	4,  // 2: tidemark.docstore.v1.Cursor.position:type_name -> tidemark.docstore.v1.Position
 	5,  // 3: tidemark.docstore.v1.Cursors.cursors:type_name -> tidemark.docstore.v1.Cursor
@@ -2753,44 +2881,49 @@ var file_docstore_proto_depIdxs = []int32{
 	8,  // 27: tidemark.docstore.v1.ScanRequest.span:type_name -> tidemark.docstore.v1.Span
 	8,  // 28: tidemark.docstore.v1.SplitRequest.span:type_name -> tidemark.docstore.v1.Span
 	4,  // 29: tidemark.docstore.v1.ChangesRequest.after:type_name -> tidemark.docstore.v1.Position
-	37, // 30: tidemark.docstore.v1.ChangesReply.runs:type_name -> tidemark.docstore.v1.ChangesReply.Run
+	39, // 30: tidemark.docstore.v1.ChangesReply.runs:type_name -> tidemark.docstore.v1.ChangesReply.Run
 	4,  // 31: tidemark.docstore.v1.ChangesReply.through:type_name -> tidemark.docstore.v1.Position
 	8,  // 32: tidemark.docstore.v1.ScrubReply.damaged:type_name -> tidemark.docstore.v1.Span
-	8,  // 33: tidemark.docstore.v1.CopyRequest.span:type_name -> tidemark.docstore.v1.Span
-	8,  // 34: tidemark.docstore.v1.PinnedRequest.span:type_name -> tidemark.docstore.v1.Span
-	21, // 35: tidemark.docstore.v1.PinnedReply.size:type_name -> tidemark.docstore.v1.Size
-	4,  // 36: tidemark.docstore.v1.ChangesReply.Run.first:type_name -> tidemark.docstore.v1.Position
-	9,  // 37: tidemark.docstore.v1.Shard.Write:input_type -> tidemark.docstore.v1.Command
-	9,  // 38: tidemark.docstore.v1.Shard.Read:input_type -> tidemark.docstore.v1.Command
-	20, // 39: tidemark.docstore.v1.Shard.Status:input_type -> tidemark.docstore.v1.StatusRequest
-	23, // 40: tidemark.docstore.v1.Shard.Scan:input_type -> tidemark.docstore.v1.ScanRequest
-	25, // 41: tidemark.docstore.v1.Shard.Split:input_type -> tidemark.docstore.v1.SplitRequest
-	27, // 42: tidemark.docstore.v1.Shard.Lookup:input_type -> tidemark.docstore.v1.LookupRequest
-	29, // 43: tidemark.docstore.v1.Shard.ReadChanges:input_type -> tidemark.docstore.v1.ChangesRequest
-	0,  // 44: tidemark.docstore.v1.Shard.GetTopology:input_type -> tidemark.docstore.v1.Empty
-	31, // 45: tidemark.docstore.v1.Shard.Scrub:input_type -> tidemark.docstore.v1.ScrubRequest
-	8,  // 46: tidemark.docstore.v1.Shard.Accept:input_type -> tidemark.docstore.v1.Span
-	33, // 47: tidemark.docstore.v1.Shard.Copy:input_type -> tidemark.docstore.v1.CopyRequest
-	34, // 48: tidemark.docstore.v1.Shard.ReadPinned:input_type -> tidemark.docstore.v1.PinnedRequest
-	17, // 49: tidemark.docstore.v1.Shard.Corrupt:input_type -> tidemark.docstore.v1.Tamper
-	19, // 50: tidemark.docstore.v1.Shard.Write:output_type -> tidemark.docstore.v1.Result
-	19, // 51: tidemark.docstore.v1.Shard.Read:output_type -> tidemark.docstore.v1.Result
-	22, // 52: tidemark.docstore.v1.Shard.Status:output_type -> tidemark.docstore.v1.StatusReply
-	24, // 53: tidemark.docstore.v1.Shard.Scan:output_type -> tidemark.docstore.v1.ScanReply
-	26, // 54: tidemark.docstore.v1.Shard.Split:output_type -> tidemark.docstore.v1.SplitReply
-	28, // 55: tidemark.docstore.v1.Shard.Lookup:output_type -> tidemark.docstore.v1.LookupReply
-	30, // 56: tidemark.docstore.v1.Shard.ReadChanges:output_type -> tidemark.docstore.v1.ChangesReply
-	1,  // 57: tidemark.docstore.v1.Shard.GetTopology:output_type -> tidemark.docstore.v1.Topology
-	32, // 58: tidemark.docstore.v1.Shard.Scrub:output_type -> tidemark.docstore.v1.ScrubReply
-	0,  // 59: tidemark.docstore.v1.Shard.Accept:output_type -> tidemark.docstore.v1.Empty
-	0,  // 60: tidemark.docstore.v1.Shard.Copy:output_type -> tidemark.docstore.v1.Empty
-	35, // 61: tidemark.docstore.v1.Shard.ReadPinned:output_type -> tidemark.docstore.v1.PinnedReply
-	0,  // 62: tidemark.docstore.v1.Shard.Corrupt:output_type -> tidemark.docstore.v1.Empty
-	50, // [50:63] is the sub-list for method output_type
-	37, // [37:50] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	33, // 33: tidemark.docstore.v1.ScrubReply.unreadable:type_name -> tidemark.docstore.v1.Unreadable
+	8,  // 34: tidemark.docstore.v1.Unreadable.span:type_name -> tidemark.docstore.v1.Span
+	8,  // 35: tidemark.docstore.v1.VouchRequest.mended:type_name -> tidemark.docstore.v1.Span
+	8,  // 36: tidemark.docstore.v1.CopyRequest.span:type_name -> tidemark.docstore.v1.Span
+	8,  // 37: tidemark.docstore.v1.PinnedRequest.span:type_name -> tidemark.docstore.v1.Span
+	21, // 38: tidemark.docstore.v1.PinnedReply.size:type_name -> tidemark.docstore.v1.Size
+	4,  // 39: tidemark.docstore.v1.ChangesReply.Run.first:type_name -> tidemark.docstore.v1.Position
+	9,  // 40: tidemark.docstore.v1.Shard.Write:input_type -> tidemark.docstore.v1.Command
+	9,  // 41: tidemark.docstore.v1.Shard.Read:input_type -> tidemark.docstore.v1.Command
+	20, // 42: tidemark.docstore.v1.Shard.Status:input_type -> tidemark.docstore.v1.StatusRequest
+	23, // 43: tidemark.docstore.v1.Shard.Scan:input_type -> tidemark.docstore.v1.ScanRequest
+	25, // 44: tidemark.docstore.v1.Shard.Split:input_type -> tidemark.docstore.v1.SplitRequest
+	27, // 45: tidemark.docstore.v1.Shard.Lookup:input_type -> tidemark.docstore.v1.LookupRequest
+	29, // 46: tidemark.docstore.v1.Shard.ReadChanges:input_type -> tidemark.docstore.v1.ChangesRequest
+	0,  // 47: tidemark.docstore.v1.Shard.GetTopology:input_type -> tidemark.docstore.v1.Empty
+	31, // 48: tidemark.docstore.v1.Shard.Scrub:input_type -> tidemark.docstore.v1.ScrubRequest
+	8,  // 49: tidemark.docstore.v1.Shard.Accept:input_type -> tidemark.docstore.v1.Span
+	34, // 50: tidemark.docstore.v1.Shard.Vouch:input_type -> tidemark.docstore.v1.VouchRequest
+	35, // 51: tidemark.docstore.v1.Shard.Copy:input_type -> tidemark.docstore.v1.CopyRequest
+	36, // 52: tidemark.docstore.v1.Shard.ReadPinned:input_type -> tidemark.docstore.v1.PinnedRequest
+	17, // 53: tidemark.docstore.v1.Shard.Corrupt:input_type -> tidemark.docstore.v1.Tamper
+	19, // 54: tidemark.docstore.v1.Shard.Write:output_type -> tidemark.docstore.v1.Result
+	19, // 55: tidemark.docstore.v1.Shard.Read:output_type -> tidemark.docstore.v1.Result
+	22, // 56: tidemark.docstore.v1.Shard.Status:output_type -> tidemark.docstore.v1.StatusReply
+	24, // 57: tidemark.docstore.v1.Shard.Scan:output_type -> tidemark.docstore.v1.ScanReply
+	26, // 58: tidemark.docstore.v1.Shard.Split:output_type -> tidemark.docstore.v1.SplitReply
+	28, // 59: tidemark.docstore.v1.Shard.Lookup:output_type -> tidemark.docstore.v1.LookupReply
+	30, // 60: tidemark.docstore.v1.Shard.ReadChanges:output_type -> tidemark.docstore.v1.ChangesReply
+	1,  // 61: tidemark.docstore.v1.Shard.GetTopology:output_type -> tidemark.docstore.v1.Topology
+	32, // 62: tidemark.docstore.v1.Shard.Scrub:output_type -> tidemark.docstore.v1.ScrubReply
+	0,  // 63: tidemark.docstore.v1.Shard.Accept:output_type -> tidemark.docstore.v1.Empty
+	0,  // 64: tidemark.docstore.v1.Shard.Vouch:output_type -> tidemark.docstore.v1.Empty
+	0,  // 65: tidemark.docstore.v1.Shard.Copy:output_type -> tidemark.docstore.v1.Empty
+	37, // 66: tidemark.docstore.v1.Shard.ReadPinned:output_type -> tidemark.docstore.v1.PinnedReply
+	0,  // 67: tidemark.docstore.v1.Shard.Corrupt:output_type -> tidemark.docstore.v1.Empty
+	54, // [54:68] is the sub-list for method output_type
+	40, // [40:54] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_docstore_proto_init() }
@@ -2819,7 +2952,7 @@ func file_docstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_docstore_proto_rawDesc), len(file_docstore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	Shard_GetTopology_FullMethodName = "/tidemark.docstore.v1.Shard/GetTopology"
 	Shard_Scrub_FullMethodName       = "/tidemark.docstore.v1.Shard/Scrub"
 	Shard_Accept_FullMethodName      = "/tidemark.docstore.v1.Shard/Accept"
+	Shard_Vouch_FullMethodName       = "/tidemark.docstore.v1.Shard/Vouch"
 	Shard_Copy_FullMethodName        = "/tidemark.docstore.v1.Shard/Copy"
 	Shard_ReadPinned_FullMethodName  = "/tidemark.docstore.v1.Shard/ReadPinned"
 	Shard_Corrupt_FullMethodName     = "/tidemark.docstore.v1.Shard/Corrupt"
@@ -53,6 +54,7 @@ type ShardClient interface {
 	GetTopology(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Topology, error)
 	Scrub(ctx context.Context, in *ScrubRequest, opts ...grpc.CallOption) (*ScrubReply, error)
 	Accept(ctx context.Context, in *Span, opts ...grpc.CallOption) (*Empty, error)
+	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*Empty, error)
 	Copy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (*Empty, error)
 	ReadPinned(ctx context.Context, in *PinnedRequest, opts ...grpc.CallOption) (*PinnedReply, error)
 	Corrupt(ctx context.Context, in *Tamper, opts ...grpc.CallOption) (*Empty, error)
@@ -166,6 +168,16 @@ func (c *shardClient) Accept(ctx context.Context, in *Span, opts ...grpc.CallOpt
 	return out, nil
 }
 
+func (c *shardClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Shard_Vouch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *shardClient) Copy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -215,6 +227,7 @@ type ShardServer interface {
 	GetTopology(context.Context, *Empty) (*Topology, error)
 	Scrub(context.Context, *ScrubRequest) (*ScrubReply, error)
 	Accept(context.Context, *Span) (*Empty, error)
+	Vouch(context.Context, *VouchRequest) (*Empty, error)
 	Copy(context.Context, *CopyRequest) (*Empty, error)
 	ReadPinned(context.Context, *PinnedRequest) (*PinnedReply, error)
 	Corrupt(context.Context, *Tamper) (*Empty, error)
@@ -257,6 +270,9 @@ func (UnimplementedShardServer) Scrub(context.Context, *ScrubRequest) (*ScrubRep
 }
 func (UnimplementedShardServer) Accept(context.Context, *Span) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Accept not implemented")
+}
+func (UnimplementedShardServer) Vouch(context.Context, *VouchRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
 }
 func (UnimplementedShardServer) Copy(context.Context, *CopyRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Copy not implemented")
@@ -468,6 +484,24 @@ func _Shard_Accept_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Shard_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VouchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardServer).Vouch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Shard_Vouch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardServer).Vouch(ctx, req.(*VouchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Shard_Copy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CopyRequest)
 	if err := dec(in); err != nil {
@@ -568,6 +602,10 @@ var Shard_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Accept",
 			Handler:    _Shard_Accept_Handler,
+		},
+		{
+			MethodName: "Vouch",
+			Handler:    _Shard_Vouch_Handler,
 		},
 		{
 			MethodName: "Copy",

@@ -134,6 +134,19 @@ func (f *Files) Settled(applied disk.SegmentID) (map[ID]int64, error) {
 	return sizes, nil
 }
 
+// CheckNames fails if a file that is in use is no longer in the folder.
+func (f *Files) CheckNames() error {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	for id := range f.open {
+		removed := slices.ContainsFunc(f.ended, func(l *Lease) bool { return slices.Contains(l.removed, id) })
+		if _, err := os.Stat(f.Path(id)); err != nil && !removed {
+			return err
+		}
+	}
+	return nil
+}
+
 // ReadAt fills b.
 func (f *Files) ReadAt(id ID, b []byte, offset int64) error {
 	f.mu.RLock()
@@ -158,13 +171,13 @@ func (l *Lease) End() { l.holders.Add(-1) }
 
 // Remove deletes files that the index no longer names, not even after a crash.
 func (f *Files) Remove(ids []ID) (err error) {
+	f.mu.Lock()
+	last := f.lease.Swap(new(Lease))
+	last.removed, f.ended = ids, append(f.ended, last)
+	f.mu.Unlock()
 	for _, id := range ids {
 		err = errors.Join(err, os.Remove(f.Path(id)))
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	last := f.lease.Swap(new(Lease))
-	last.removed, f.ended = ids, append(f.ended, last)
 	return err
 }
 

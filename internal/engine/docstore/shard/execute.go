@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,6 +10,7 @@ import (
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/fields"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/loss"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -19,6 +21,9 @@ type executor struct {
 	place   Place
 	control *control
 	admit   func(txn []wire.Item) error
+	losses  *loss.Record
+	// metLoss says that a transaction was refused for a document that may have been lost.
+	metLoss bool
 
 	outcomes record.Pack
 	// changes are the effects on the migration's collections, in order.
@@ -70,6 +75,10 @@ func (e *executor) try(ops []wire.Item, slots []*slot) error {
 			if err := e.place.checkKey(s.declared, op.Key); err != nil {
 				return err
 			}
+		}
+		if s.document == nil && op.Kind != wire.Put && e.losses.Missing(s.storedKey[1:]) {
+			e.metLoss = true
+			return loss.ErrUnreadable
 		}
 		document, err := perform(op, s.document)
 		if err != nil {
@@ -140,9 +149,12 @@ func (u *update) execute(packed wire.Items, admit func([]wire.Item) error) error
 	if err != nil {
 		return err
 	}
-	e := executor{workspace: w, place: u.shard.place, control: u.control, admit: admit}
+	e := executor{workspace: w, place: u.shard.place, control: u.control, admit: admit, losses: u.shard.losses}
 	if err := e.runAll(); err != nil {
 		return err
+	}
+	if e.metLoss && e.losses.Replaying() {
+		return errors.New("it may have been acknowledged, and needs a document that a damaged file held")
 	}
 	u.store(w)
 	u.result.Outcomes = e.outcomes
@@ -160,7 +172,7 @@ func (s *Shard) Read(command *pb.Command) (*pb.Result, error) {
 			return nil, fmt.Errorf("%w: a read may not write", side.ErrInvalid)
 		}
 		admit := v.control.admission(command.Migration, command.GetExecute().GetKnownAttempt())
-		e := executor{workspace: w, place: s.place, control: v.control, admit: admit}
+		e := executor{workspace: w, place: s.place, control: v.control, admit: admit, losses: s.losses}
 		err = e.runAll()
 		return &pb.Result{Index: v.progress.Applied, Outcomes: e.outcomes}, err
 	})

@@ -23,6 +23,8 @@ const (
 	pageHeaderBytes = 32
 )
 
+var errPageSum = errors.New("fails its checksum")
+
 // page is a run of one load's items, where the raft log wrote them. The key
 // ranges of a collection's pages never overlap.
 type page struct {
@@ -46,7 +48,10 @@ func pageAt(it *pebble.Iterator) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	key := it.Key()
+	return decodePage(it.Key(), value)
+}
+
+func decodePage(key, value []byte) (page, error) {
 	prefix := bytes.IndexByte(key, 0) + 1
 	if len(value) < pageHeaderBytes || prefix == 0 {
 		return page{}, errors.New("the index of pages is damaged")
@@ -81,7 +86,7 @@ func (b *pageBuffer) release() {
 }
 
 // readPages reads adjoining pages. A page that is not as it was written stops
-// the replica, as a block of Pebble's does, so that a sound one takes over.
+// the replica, as a block of Pebble's does, until its files have been replaced.
 func (s *store) readPages(into *pageBuffer, run ...page) error {
 	first, last := &run[0], &run[len(run)-1]
 	size := int(last.offset-first.offset) + last.bytes
@@ -89,12 +94,11 @@ func (s *store) readPages(into *pageBuffer, run ...page) error {
 	err := s.files.ReadAt(first.file, into.items, first.offset)
 	for i := 0; i < len(run) && err == nil; i++ {
 		if xxh3.Hash(into.items[run[i].offset-first.offset:][:run[i].bytes]) != run[i].hash {
-			err = fmt.Errorf("the page at byte %d fails its checksum", run[i].offset)
+			err = fmt.Errorf("the page at byte %d %w", run[i].offset, errPageSum)
 		}
 	}
 	if err != nil {
-		into.items, err = into.items[:0], fmt.Errorf("the stored documents in %s are damaged: %w", s.files.Path(first.file), err)
-		s.fault.CompareAndSwap(nil, &err)
+		into.items, err = into.items[:0], s.damaged(fmt.Errorf("%s: %w", s.files.Path(first.file), err))
 	}
 	return err
 }

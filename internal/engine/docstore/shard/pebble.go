@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,8 +20,8 @@ func pebbleOptions() *pebble.Options {
 	options := lsm.Options(cacheBytes)
 	options.MemTableSize, options.MemTableStopWritesThreshold = memTableBytes, maxMemTables
 	// No flushed file spans the index of pages, or each read of a loaded document would search that file too.
-	pages := pebble.KeyRange{Start: pageSpace.all().lower, End: pageSpace.all().upper}
-	options.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare, pages, pebble.SpanPolicy{})
+	// Nor does a file of documents hold anything else, so damage to it loses only documents.
+	options.Experimental.SpanPolicyFunc = lsm.CutAt(byte(documentSpace), byte(documentSpace+1), byte(pageSpace), byte(pageSpace+1))
 	options.L0CompactionThreshold = 8
 	options.L0StopWritesThreshold, options.LBaseMaxBytes = 1000, 512<<20
 	options.FlushSplitBytes, options.TargetFileSizes[0] = 32<<20, 16<<20
@@ -45,10 +44,13 @@ type Upkeep struct {
 }
 
 // Upkeep lets go of abandoned snapshots, and reports on the stored state. It
-// fails once a page has been found damaged, and must not be called after Close.
+// fails once a page or a file has been found damaged, and must not be called after Close.
 func (s *Shard) Upkeep() (Upkeep, error) {
 	if fault := s.db.fault.Load(); fault != nil {
 		return Upkeep{}, *fault
+	}
+	if err := s.db.Fault(); err != nil {
+		return Upkeep{}, err
 	}
 	s.held.dropOlderThan(holdTime)
 	metrics := s.db.Metrics()

@@ -39,6 +39,9 @@ func (s *Shard) Scrub(request *pb.ScrubRequest, pace *yield.Reader) (*pb.ScrubRe
 	}
 	return read(s, func(view) (*pb.ScrubReply, error) {
 		reply, limit := new(pb.ScrubReply), max(request.MaxBytes, 1)
+		if err := s.db.patrol(limit, len(request.Resume) == 0); err != nil {
+			return nil, err
+		}
 		for _, name := range slices.Sorted(slices.Values(request.Collections)) {
 			if name < place.Collection {
 				continue

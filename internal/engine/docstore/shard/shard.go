@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/chansync"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/loss"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -57,18 +58,19 @@ type Shard struct {
 	wiped        chansync.Signal
 	warnUnlinked sync.Once
 
-	held heldSnapshots
+	losses *loss.Record
+	held   heldSnapshots
 	// pinned holds, by id, what to do under mu when a Pin is applied.
 	pinned sync.Map
 }
 
 // Open opens or creates a replica's state.
-func Open(dir string, place Place) (*Shard, error) {
+func Open(dir string, place Place, losses *loss.Record) (*Shard, error) {
 	db, err := openStore(dir)
 	if err != nil {
 		return nil, err
 	}
-	s := &Shard{place: place, db: db, maxRetainedBytes: MaxRetainedBytes, gatherFor: gatherTime(place.Shards), wiped: chansync.NewSignal()}
+	s := &Shard{place: place, db: db, losses: losses, maxRetainedBytes: MaxRetainedBytes, gatherFor: gatherTime(place.Shards), wiped: chansync.NewSignal()}
 	s.advanced.Store(new(make(chan struct{})))
 	if err = s.reload(); err == nil && s.progress.Applied == 0 {
 		err = s.keepPlace()
@@ -133,8 +135,12 @@ func (s *Shard) Applied() uint64 {
 	return s.progress.Applied
 }
 
-// Lead does nothing: the leader runs commands as every replica does.
-func (s *Shard) Lead(uint64) {}
+// Lead notes that no earlier command is left. The leader runs commands as every replica does.
+func (s *Shard) Lead(term uint64) {
+	if term != 0 && s.losses.Replaying() && s.db.Flush() == nil {
+		_ = s.losses.CaughtUp() // if it fails, a command that meets a lost document still stops the replica
+	}
+}
 
 // Apply runs commands. Each result is a *docstorepb.Result, or the error that
 // refused the command.

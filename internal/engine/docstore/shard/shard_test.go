@@ -14,6 +14,7 @@ import (
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/fields"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/loss"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -35,7 +36,7 @@ func must(t testing.TB, err error) {
 }
 
 func open(t testing.TB, dir string) *replica {
-	s, err := Open(dir, alone)
+	s, err := Open(dir, alone, noLosses(t))
 	must(t, err)
 	t.Cleanup(func() { must(t, s.Close()) })
 	return &replica{Shard: s, t: t}
@@ -147,20 +148,20 @@ func TestRestoreReplacesEverything(t *testing.T) {
 
 func TestOtherVersionsAndShardsAreRefused(t *testing.T) {
 	dir := t.TempDir()
-	s, err := Open(dir, alone)
+	s, err := Open(dir, alone, noLosses(t))
 	must(t, err)
 	if _, err := s.Apply([]raftlog.Entry{{Index: 1}, {Index: 2, Data: []byte{9}}}); err == nil || !strings.Contains(err.Error(), "version 9") {
 		t.Errorf("a command of version 9 gave %v", err)
 	}
 	must(t, s.Close())
-	if _, err := Open(dir, Place{Shard: 1, Shards: 2}); err == nil || !strings.Contains(err.Error(), "shard 0 of 1") {
+	if _, err := Open(dir, Place{Shard: 1, Shards: 2}, noLosses(t)); err == nil || !strings.Contains(err.Error(), "shard 0 of 1") {
 		t.Errorf("another shard's data gave %v", err)
 	}
-	s, err = Open(dir, alone)
+	s, err = Open(dir, alone, noLosses(t))
 	must(t, err)
 	batch := s.db.NewBatch(0)
 	must(t, errors.Join(batch.Set(progressSpace.first(), []byte{9}, nil), batch.Commit(), s.Close()))
-	if _, err := Open(dir, alone); err == nil || !strings.Contains(err.Error(), "version 9") {
+	if _, err := Open(dir, alone, noLosses(t)); err == nil || !strings.Contains(err.Error(), "version 9") {
 		t.Errorf("data of version 9 gave %v", err)
 	}
 }
@@ -251,4 +252,10 @@ func FuzzCommand(f *testing.F) {
 			t.Fatalf("the scrub gave %v, %v", reply, err)
 		}
 	})
+}
+
+func noLosses(t testing.TB) *loss.Record {
+	losses, err := loss.Open(t.TempDir())
+	must(t, err)
+	return losses
 }

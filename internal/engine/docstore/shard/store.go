@@ -2,6 +2,8 @@ package shard
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 
@@ -10,6 +12,8 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/docstore/pagefiles"
 	"github.com/tidemark/tidemark/internal/engine/lsm"
 )
+
+const pagesDir = "pages"
 
 // store is all that a replica stores: Pebble, and the files that its index of pages names.
 type store struct {
@@ -24,7 +28,7 @@ func openStore(dir string) (*store, error) {
 	if err != nil {
 		return nil, err
 	}
-	files, err := pagefiles.Open(filepath.Join(dir, "pages"))
+	files, err := pagefiles.Open(filepath.Join(dir, pagesDir))
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
@@ -32,6 +36,26 @@ func openStore(dir string) (*store, error) {
 }
 
 func (s *store) Close() error { return errors.Join(s.DB.Close(), s.files.Close()) }
+
+// patrol is lsm.DB.Patrol, and also sees that no file of pages has gone from under its open handle.
+func (s *store) patrol(bytes int64, begin bool) error {
+	if !begin {
+		return s.Patrol(bytes, false)
+	}
+	if err := s.files.CheckNames(); err != nil {
+		return s.damaged(err)
+	}
+	return s.Patrol(bytes, true)
+}
+
+// damaged notes a failure to read pages. One that may pass is no damage, but stops the replica too.
+func (s *store) damaged(err error) error {
+	if lsm.IsDamage(err) || errors.Is(err, os.ErrNotExist) || errors.Is(err, errPageSum) {
+		err = fmt.Errorf("%w: %w", lsm.ErrDamaged, err)
+	}
+	s.fault.CompareAndSwap(nil, &err)
+	return err
+}
 
 func (s *store) stored() *store { return s }
 

@@ -42,7 +42,7 @@ func (s *segment) size() int64 { return s.at(s.lastIndex()).end }
 func createSegment(dir string, base Mark) (*segment, error) {
 	s := &segment{salt: rand.Uint32(), base: base}
 	path := filepath.Join(dir, segmentName(base))
-	err := writeWhole(path, encodeHeader(s.salt, base))
+	err := WriteWhole(path, encodeHeader(s.salt, base))
 	if err == nil {
 		s.file, err = os.OpenFile(path, os.O_RDWR, 0)
 	}
@@ -144,8 +144,8 @@ func damaged(index uint64, offset int64) error {
 	return fmt.Errorf("%w: entry %d at byte %d is not as it was written", ErrCorrupt, index, offset)
 }
 
-// writeWhole durably makes or replaces a small file in one step.
-func writeWhole(path string, content []byte) error {
+// WriteWhole durably makes or replaces a small file in one step.
+func WriteWhole(path string, content []byte) error {
 	partial := filepath.Join(filepath.Dir(path), "partial")
 	if err := os.WriteFile(partial, content, 0o600); err != nil {
 		return err

@@ -17,7 +17,7 @@ type Vote struct {
 // SaveVote makes a vote durable.
 func SaveVote(path string, v Vote) error {
 	body := le.AppendUint64(le.AppendUint64([]byte{byte(v.Self), byte(v.Replicas)}, v.Term), v.For)
-	return writeWhole(path, wrap(voteMagic, body))
+	return WriteWhole(path, wrap(voteMagic, body))
 }
 
 // LoadVote returns the saved vote, if any, and refuses that of another replica.

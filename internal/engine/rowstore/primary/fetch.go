@@ -10,7 +10,7 @@ import (
 
 // fetch reads, in one batch, the rows of the transactions that missed the cache.
 func (n *node) fetch(ctx context.Context, c *call) {
-	get := wire.Get{View: &rowpb.View{At: c.fetchAt}, MaxBytes: maxResultBytes}
+	get := wire.Get{View: &rowpb.View{At: c.fetchAt}, Quick: true, MaxBytes: maxResultBytes}
 	var wanted []*op
 	var owners []*txn
 	for i := range c.txns {

@@ -2305,6 +2305,7 @@ type GetRequest struct {
 	// The keys rise, and are mostly neighbours.
 	Run bool `protobuf:"varint,5,opt,name=run,proto3" json:"run,omitempty"`
 	// quick lets a recent write answer from its copy in memory. No check of what is stored sets it.
+	// Every read for the application does, and is refused a key whose row a damaged file may have held.
 	Quick         bool `protobuf:"varint,6,opt,name=quick,proto3" json:"quick,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2907,6 +2908,7 @@ type ScrubReply struct {
 	Damaged       []*Span                `protobuf:"bytes,2,rep,name=damaged,proto3" json:"damaged,omitempty"`
 	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Resume        []byte                 `protobuf:"bytes,4,opt,name=resume,proto3" json:"resume,omitempty"`
+	Unreadable    []*Unreadable          `protobuf:"bytes,5,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2969,6 +2971,120 @@ func (x *ScrubReply) GetResume() []byte {
 	return nil
 }
 
+func (x *ScrubReply) GetUnreadable() []*Unreadable {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
+}
+
+// Unreadable is a range that a damaged file held. Unless its rows are missing, other replicas have given them back.
+type Unreadable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Span          *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Missing       bool                   `protobuf:"varint,2,opt,name=missing,proto3" json:"missing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unreadable) Reset() {
+	*x = Unreadable{}
+	mi := &file_rowstore_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unreadable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unreadable) ProtoMessage() {}
+
+func (x *Unreadable) ProtoReflect() protoreflect.Message {
+	mi := &file_rowstore_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unreadable.ProtoReflect.Descriptor instead.
+func (*Unreadable) Descriptor() ([]byte, []int) {
+	return file_rowstore_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Unreadable) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Unreadable) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
+}
+
+type VouchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These unreadable ranges are no longer to be reported.
+	Mended []*Span `protobuf:"bytes,1,rep,name=mended,proto3" json:"mended,omitempty"`
+	// answer has the node say again that a key has no row, in every range that is not reported.
+	Answer        bool `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_rowstore_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rowstore_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_rowstore_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *VouchRequest) GetMended() []*Span {
+	if x != nil {
+		return x.Mended
+	}
+	return nil
+}
+
+func (x *VouchRequest) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
 type MendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	View          *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
@@ -2979,7 +3095,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_rowstore_proto_msgTypes[42]
+	mi := &file_rowstore_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2991,7 +3107,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[42]
+	mi := &file_rowstore_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3004,7 +3120,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{42}
+	return file_rowstore_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MendRequest) GetView() *View {
@@ -3031,7 +3147,7 @@ type CorruptRequest struct {
 
 func (x *CorruptRequest) Reset() {
 	*x = CorruptRequest{}
-	mi := &file_rowstore_proto_msgTypes[43]
+	mi := &file_rowstore_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3159,7 @@ func (x *CorruptRequest) String() string {
 func (*CorruptRequest) ProtoMessage() {}
 
 func (x *CorruptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[43]
+	mi := &file_rowstore_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3172,7 @@ func (x *CorruptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorruptRequest.ProtoReflect.Descriptor instead.
 func (*CorruptRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{43}
+	return file_rowstore_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CorruptRequest) GetView() *View {
@@ -3082,7 +3198,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_rowstore_proto_msgTypes[44]
+	mi := &file_rowstore_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3210,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[44]
+	mi := &file_rowstore_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3223,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{44}
+	return file_rowstore_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CopyRequest) GetView() *View {
@@ -3130,7 +3246,7 @@ type CopyReply struct {
 
 func (x *CopyReply) Reset() {
 	*x = CopyReply{}
-	mi := &file_rowstore_proto_msgTypes[45]
+	mi := &file_rowstore_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3258,7 @@ func (x *CopyReply) String() string {
 func (*CopyReply) ProtoMessage() {}
 
 func (x *CopyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[45]
+	mi := &file_rowstore_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3271,7 @@ func (x *CopyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
 func (*CopyReply) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{45}
+	return file_rowstore_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CopyReply) GetRefusal() *Refusal {
@@ -3405,13 +3521,23 @@ const file_rowstore_proto_rawDesc = "" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\rR\x06tables\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xa3\x01\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xe2\x01\n" +
 	"\n" +
 	"ScrubReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x121\n" +
 	"\adamaged\x18\x02 \x03(\v2\x17.tidemark.rowstore.SpanR\adamaged\x12\x14\n" +
 	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\x12\x16\n" +
-	"\x06resume\x18\x04 \x01(\fR\x06resume\"g\n" +
+	"\x06resume\x18\x04 \x01(\fR\x06resume\x12=\n" +
+	"\n" +
+	"unreadable\x18\x05 \x03(\v2\x1d.tidemark.rowstore.UnreadableR\n" +
+	"unreadable\"S\n" +
+	"\n" +
+	"Unreadable\x12+\n" +
+	"\x04span\x18\x01 \x01(\v2\x17.tidemark.rowstore.SpanR\x04span\x12\x18\n" +
+	"\amissing\x18\x02 \x01(\bR\amissing\"W\n" +
+	"\fVouchRequest\x12/\n" +
+	"\x06mended\x18\x01 \x03(\v2\x17.tidemark.rowstore.SpanR\x06mended\x12\x16\n" +
+	"\x06answer\x18\x02 \x01(\bR\x06answer\"g\n" +
 	"\vMendRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12+\n" +
 	"\x04span\x18\x02 \x01(\v2\x17.tidemark.rowstore.SpanR\x04span\"W\n" +
@@ -3430,13 +3556,14 @@ const file_rowstore_proto_rawDesc = "" +
 	"\aExecute\x12!.tidemark.rowstore.ExecuteRequest\x1a\x1f.tidemark.rowstore.ExecuteReply\x12M\n" +
 	"\aCommand\x12!.tidemark.rowstore.CommandRequest\x1a\x1f.tidemark.rowstore.CommandReply\x12F\n" +
 	"\x06Follow\x12 .tidemark.rowstore.FollowRequest\x1a\x18.tidemark.rowstore.Slice0\x01\x12C\n" +
-	"\x06Report\x12 .tidemark.rowstore.ReportRequest\x1a\x17.tidemark.rowstore.Done2\xfa\x03\n" +
+	"\x06Report\x12 .tidemark.rowstore.ReportRequest\x1a\x17.tidemark.rowstore.Done2\xbd\x04\n" +
 	"\aStorage\x12A\n" +
 	"\x03Get\x12\x1d.tidemark.rowstore.GetRequest\x1a\x1b.tidemark.rowstore.GetReply\x12D\n" +
 	"\x04Scan\x12\x1e.tidemark.rowstore.ScanRequest\x1a\x1c.tidemark.rowstore.ScanReply\x12M\n" +
 	"\aMeasure\x12!.tidemark.rowstore.MeasureRequest\x1a\x1f.tidemark.rowstore.MeasureReply\x12G\n" +
 	"\x05Scrub\x12\x1f.tidemark.rowstore.ScrubRequest\x1a\x1d.tidemark.rowstore.ScrubReply\x12?\n" +
-	"\x04Mend\x12\x1e.tidemark.rowstore.MendRequest\x1a\x17.tidemark.rowstore.Done\x12E\n" +
+	"\x04Mend\x12\x1e.tidemark.rowstore.MendRequest\x1a\x17.tidemark.rowstore.Done\x12A\n" +
+	"\x05Vouch\x12\x1f.tidemark.rowstore.VouchRequest\x1a\x17.tidemark.rowstore.Done\x12E\n" +
 	"\aCorrupt\x12!.tidemark.rowstore.CorruptRequest\x1a\x17.tidemark.rowstore.Done\x12F\n" +
 	"\x04Copy\x12\x1e.tidemark.rowstore.CopyRequest\x1a\x1c.tidemark.rowstore.CopyReply0\x01B=Z;github.com/tidemark/tidemark/internal/engine/rowstore/rowpbb\x06proto3"
 
@@ -3452,7 +3579,7 @@ func file_rowstore_proto_rawDescGZIP() []byte {
 	return file_rowstore_proto_rawDescData
 }
 
-var file_rowstore_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_rowstore_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_rowstore_proto_goTypes = []any{
 	(*Refusal)(nil),        // 0: tidemark.rowstore.Refusal
 	(*Done)(nil),           // 1: tidemark.rowstore.Done
@@ -3496,12 +3623,14 @@ var file_rowstore_proto_goTypes = []any{
 	(*MeasureReply)(nil),   // 39: tidemark.rowstore.MeasureReply
 	(*ScrubRequest)(nil),   // 40: tidemark.rowstore.ScrubRequest
 	(*ScrubReply)(nil),     // 41: tidemark.rowstore.ScrubReply
-	(*MendRequest)(nil),    // 42: tidemark.rowstore.MendRequest
-	(*CorruptRequest)(nil), // 43: tidemark.rowstore.CorruptRequest
-	(*CopyRequest)(nil),    // 44: tidemark.rowstore.CopyRequest
-	(*CopyReply)(nil),      // 45: tidemark.rowstore.CopyReply
-	nil,                    // 46: tidemark.rowstore.ExecuteReply.RefusedEntry
-	nil,                    // 47: tidemark.rowstore.CommandReply.RejectedEntry
+	(*Unreadable)(nil),     // 42: tidemark.rowstore.Unreadable
+	(*VouchRequest)(nil),   // 43: tidemark.rowstore.VouchRequest
+	(*MendRequest)(nil),    // 44: tidemark.rowstore.MendRequest
+	(*CorruptRequest)(nil), // 45: tidemark.rowstore.CorruptRequest
+	(*CopyRequest)(nil),    // 46: tidemark.rowstore.CopyRequest
+	(*CopyReply)(nil),      // 47: tidemark.rowstore.CopyReply
+	nil,                    // 48: tidemark.rowstore.ExecuteReply.RefusedEntry
+	nil,                    // 49: tidemark.rowstore.CommandReply.RejectedEntry
 }
 var file_rowstore_proto_depIdxs = []int32{
 	3,  // 0: tidemark.rowstore.Refusal.fence:type_name -> tidemark.rowstore.Fence
@@ -3527,7 +3656,7 @@ var file_rowstore_proto_depIdxs = []int32{
 	2,  // 20: tidemark.rowstore.ExecuteRequest.fetched_at:type_name -> tidemark.rowstore.Point
 	2,  // 21: tidemark.rowstore.ExecuteRequest.seen:type_name -> tidemark.rowstore.Point
 	0,  // 22: tidemark.rowstore.ExecuteReply.refusal:type_name -> tidemark.rowstore.Refusal
-	46, // 23: tidemark.rowstore.ExecuteReply.refused:type_name -> tidemark.rowstore.ExecuteReply.RefusedEntry
+	48, // 23: tidemark.rowstore.ExecuteReply.refused:type_name -> tidemark.rowstore.ExecuteReply.RefusedEntry
 	2,  // 24: tidemark.rowstore.ExecuteReply.fetch_at:type_name -> tidemark.rowstore.Point
 	2,  // 25: tidemark.rowstore.ExecuteReply.head:type_name -> tidemark.rowstore.Point
 	17, // 26: tidemark.rowstore.CommandRequest.create_tables:type_name -> tidemark.rowstore.CreateTables
@@ -3544,7 +3673,7 @@ var file_rowstore_proto_depIdxs = []int32{
 	4,  // 37: tidemark.rowstore.Apply.from:type_name -> tidemark.rowstore.Cursor
 	4,  // 38: tidemark.rowstore.Apply.to:type_name -> tidemark.rowstore.Cursor
 	0,  // 39: tidemark.rowstore.CommandReply.refusal:type_name -> tidemark.rowstore.Refusal
-	47, // 40: tidemark.rowstore.CommandReply.rejected:type_name -> tidemark.rowstore.CommandReply.RejectedEntry
+	49, // 40: tidemark.rowstore.CommandReply.rejected:type_name -> tidemark.rowstore.CommandReply.RejectedEntry
 	26, // 41: tidemark.rowstore.FollowRequest.slots:type_name -> tidemark.rowstore.Slots
 	27, // 42: tidemark.rowstore.Slots.tables:type_name -> tidemark.rowstore.SlotTable
 	0,  // 43: tidemark.rowstore.Slice.refusal:type_name -> tidemark.rowstore.Refusal
@@ -3565,44 +3694,49 @@ var file_rowstore_proto_depIdxs = []int32{
 	31, // 58: tidemark.rowstore.ScrubRequest.view:type_name -> tidemark.rowstore.View
 	0,  // 59: tidemark.rowstore.ScrubReply.refusal:type_name -> tidemark.rowstore.Refusal
 	34, // 60: tidemark.rowstore.ScrubReply.damaged:type_name -> tidemark.rowstore.Span
-	31, // 61: tidemark.rowstore.MendRequest.view:type_name -> tidemark.rowstore.View
-	34, // 62: tidemark.rowstore.MendRequest.span:type_name -> tidemark.rowstore.Span
-	31, // 63: tidemark.rowstore.CorruptRequest.view:type_name -> tidemark.rowstore.View
-	31, // 64: tidemark.rowstore.CopyRequest.view:type_name -> tidemark.rowstore.View
-	0,  // 65: tidemark.rowstore.CopyReply.refusal:type_name -> tidemark.rowstore.Refusal
-	2,  // 66: tidemark.rowstore.CopyReply.complete:type_name -> tidemark.rowstore.Point
-	0,  // 67: tidemark.rowstore.ExecuteReply.RefusedEntry.value:type_name -> tidemark.rowstore.Refusal
-	10, // 68: tidemark.rowstore.Primary.Status:input_type -> tidemark.rowstore.StatusRequest
-	12, // 69: tidemark.rowstore.Primary.Catalog:input_type -> tidemark.rowstore.CatalogRequest
-	14, // 70: tidemark.rowstore.Primary.Execute:input_type -> tidemark.rowstore.ExecuteRequest
-	16, // 71: tidemark.rowstore.Primary.Command:input_type -> tidemark.rowstore.CommandRequest
-	25, // 72: tidemark.rowstore.Primary.Follow:input_type -> tidemark.rowstore.FollowRequest
-	30, // 73: tidemark.rowstore.Primary.Report:input_type -> tidemark.rowstore.ReportRequest
-	32, // 74: tidemark.rowstore.Storage.Get:input_type -> tidemark.rowstore.GetRequest
-	35, // 75: tidemark.rowstore.Storage.Scan:input_type -> tidemark.rowstore.ScanRequest
-	37, // 76: tidemark.rowstore.Storage.Measure:input_type -> tidemark.rowstore.MeasureRequest
-	40, // 77: tidemark.rowstore.Storage.Scrub:input_type -> tidemark.rowstore.ScrubRequest
-	42, // 78: tidemark.rowstore.Storage.Mend:input_type -> tidemark.rowstore.MendRequest
-	43, // 79: tidemark.rowstore.Storage.Corrupt:input_type -> tidemark.rowstore.CorruptRequest
-	44, // 80: tidemark.rowstore.Storage.Copy:input_type -> tidemark.rowstore.CopyRequest
-	11, // 81: tidemark.rowstore.Primary.Status:output_type -> tidemark.rowstore.StatusReply
-	13, // 82: tidemark.rowstore.Primary.Catalog:output_type -> tidemark.rowstore.CatalogReply
-	15, // 83: tidemark.rowstore.Primary.Execute:output_type -> tidemark.rowstore.ExecuteReply
-	24, // 84: tidemark.rowstore.Primary.Command:output_type -> tidemark.rowstore.CommandReply
-	28, // 85: tidemark.rowstore.Primary.Follow:output_type -> tidemark.rowstore.Slice
-	1,  // 86: tidemark.rowstore.Primary.Report:output_type -> tidemark.rowstore.Done
-	33, // 87: tidemark.rowstore.Storage.Get:output_type -> tidemark.rowstore.GetReply
-	36, // 88: tidemark.rowstore.Storage.Scan:output_type -> tidemark.rowstore.ScanReply
-	39, // 89: tidemark.rowstore.Storage.Measure:output_type -> tidemark.rowstore.MeasureReply
-	41, // 90: tidemark.rowstore.Storage.Scrub:output_type -> tidemark.rowstore.ScrubReply
-	1,  // 91: tidemark.rowstore.Storage.Mend:output_type -> tidemark.rowstore.Done
-	1,  // 92: tidemark.rowstore.Storage.Corrupt:output_type -> tidemark.rowstore.Done
-	45, // 93: tidemark.rowstore.Storage.Copy:output_type -> tidemark.rowstore.CopyReply
-	81, // [81:94] is the sub-list for method output_type
-	68, // [68:81] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	42, // 61: tidemark.rowstore.ScrubReply.unreadable:type_name -> tidemark.rowstore.Unreadable
+	34, // 62: tidemark.rowstore.Unreadable.span:type_name -> tidemark.rowstore.Span
+	34, // 63: tidemark.rowstore.VouchRequest.mended:type_name -> tidemark.rowstore.Span
+	31, // 64: tidemark.rowstore.MendRequest.view:type_name -> tidemark.rowstore.View
+	34, // 65: tidemark.rowstore.MendRequest.span:type_name -> tidemark.rowstore.Span
+	31, // 66: tidemark.rowstore.CorruptRequest.view:type_name -> tidemark.rowstore.View
+	31, // 67: tidemark.rowstore.CopyRequest.view:type_name -> tidemark.rowstore.View
+	0,  // 68: tidemark.rowstore.CopyReply.refusal:type_name -> tidemark.rowstore.Refusal
+	2,  // 69: tidemark.rowstore.CopyReply.complete:type_name -> tidemark.rowstore.Point
+	0,  // 70: tidemark.rowstore.ExecuteReply.RefusedEntry.value:type_name -> tidemark.rowstore.Refusal
+	10, // 71: tidemark.rowstore.Primary.Status:input_type -> tidemark.rowstore.StatusRequest
+	12, // 72: tidemark.rowstore.Primary.Catalog:input_type -> tidemark.rowstore.CatalogRequest
+	14, // 73: tidemark.rowstore.Primary.Execute:input_type -> tidemark.rowstore.ExecuteRequest
+	16, // 74: tidemark.rowstore.Primary.Command:input_type -> tidemark.rowstore.CommandRequest
+	25, // 75: tidemark.rowstore.Primary.Follow:input_type -> tidemark.rowstore.FollowRequest
+	30, // 76: tidemark.rowstore.Primary.Report:input_type -> tidemark.rowstore.ReportRequest
+	32, // 77: tidemark.rowstore.Storage.Get:input_type -> tidemark.rowstore.GetRequest
+	35, // 78: tidemark.rowstore.Storage.Scan:input_type -> tidemark.rowstore.ScanRequest
+	37, // 79: tidemark.rowstore.Storage.Measure:input_type -> tidemark.rowstore.MeasureRequest
+	40, // 80: tidemark.rowstore.Storage.Scrub:input_type -> tidemark.rowstore.ScrubRequest
+	44, // 81: tidemark.rowstore.Storage.Mend:input_type -> tidemark.rowstore.MendRequest
+	43, // 82: tidemark.rowstore.Storage.Vouch:input_type -> tidemark.rowstore.VouchRequest
+	45, // 83: tidemark.rowstore.Storage.Corrupt:input_type -> tidemark.rowstore.CorruptRequest
+	46, // 84: tidemark.rowstore.Storage.Copy:input_type -> tidemark.rowstore.CopyRequest
+	11, // 85: tidemark.rowstore.Primary.Status:output_type -> tidemark.rowstore.StatusReply
+	13, // 86: tidemark.rowstore.Primary.Catalog:output_type -> tidemark.rowstore.CatalogReply
+	15, // 87: tidemark.rowstore.Primary.Execute:output_type -> tidemark.rowstore.ExecuteReply
+	24, // 88: tidemark.rowstore.Primary.Command:output_type -> tidemark.rowstore.CommandReply
+	28, // 89: tidemark.rowstore.Primary.Follow:output_type -> tidemark.rowstore.Slice
+	1,  // 90: tidemark.rowstore.Primary.Report:output_type -> tidemark.rowstore.Done
+	33, // 91: tidemark.rowstore.Storage.Get:output_type -> tidemark.rowstore.GetReply
+	36, // 92: tidemark.rowstore.Storage.Scan:output_type -> tidemark.rowstore.ScanReply
+	39, // 93: tidemark.rowstore.Storage.Measure:output_type -> tidemark.rowstore.MeasureReply
+	41, // 94: tidemark.rowstore.Storage.Scrub:output_type -> tidemark.rowstore.ScrubReply
+	1,  // 95: tidemark.rowstore.Storage.Mend:output_type -> tidemark.rowstore.Done
+	1,  // 96: tidemark.rowstore.Storage.Vouch:output_type -> tidemark.rowstore.Done
+	1,  // 97: tidemark.rowstore.Storage.Corrupt:output_type -> tidemark.rowstore.Done
+	47, // 98: tidemark.rowstore.Storage.Copy:output_type -> tidemark.rowstore.CopyReply
+	85, // [85:99] is the sub-list for method output_type
+	71, // [71:85] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_rowstore_proto_init() }
@@ -3628,7 +3762,7 @@ func file_rowstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowstore_proto_rawDesc), len(file_rowstore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -324,6 +324,7 @@ const (
 	Storage_Measure_FullMethodName = "/tidemark.rowstore.Storage/Measure"
 	Storage_Scrub_FullMethodName   = "/tidemark.rowstore.Storage/Scrub"
 	Storage_Mend_FullMethodName    = "/tidemark.rowstore.Storage/Mend"
+	Storage_Vouch_FullMethodName   = "/tidemark.rowstore.Storage/Vouch"
 	Storage_Corrupt_FullMethodName = "/tidemark.rowstore.Storage/Corrupt"
 	Storage_Copy_FullMethodName    = "/tidemark.rowstore.Storage/Copy"
 )
@@ -339,6 +340,7 @@ type StorageClient interface {
 	Measure(ctx context.Context, in *MeasureRequest, opts ...grpc.CallOption) (*MeasureReply, error)
 	Scrub(ctx context.Context, in *ScrubRequest, opts ...grpc.CallOption) (*ScrubReply, error)
 	Mend(ctx context.Context, in *MendRequest, opts ...grpc.CallOption) (*Done, error)
+	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*Done, error)
 	Corrupt(ctx context.Context, in *CorruptRequest, opts ...grpc.CallOption) (*Done, error)
 	Copy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[CopyReply], error)
 }
@@ -401,6 +403,16 @@ func (c *storageClient) Mend(ctx context.Context, in *MendRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *storageClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Storage_Vouch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storageClient) Corrupt(ctx context.Context, in *CorruptRequest, opts ...grpc.CallOption) (*Done, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Done)
@@ -441,6 +453,7 @@ type StorageServer interface {
 	Measure(context.Context, *MeasureRequest) (*MeasureReply, error)
 	Scrub(context.Context, *ScrubRequest) (*ScrubReply, error)
 	Mend(context.Context, *MendRequest) (*Done, error)
+	Vouch(context.Context, *VouchRequest) (*Done, error)
 	Corrupt(context.Context, *CorruptRequest) (*Done, error)
 	Copy(*CopyRequest, grpc.ServerStreamingServer[CopyReply]) error
 	mustEmbedUnimplementedStorageServer()
@@ -467,6 +480,9 @@ func (UnimplementedStorageServer) Scrub(context.Context, *ScrubRequest) (*ScrubR
 }
 func (UnimplementedStorageServer) Mend(context.Context, *MendRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Mend not implemented")
+}
+func (UnimplementedStorageServer) Vouch(context.Context, *VouchRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
 }
 func (UnimplementedStorageServer) Corrupt(context.Context, *CorruptRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Corrupt not implemented")
@@ -585,6 +601,24 @@ func _Storage_Mend_Handler(srv interface{}, ctx context.Context, dec func(interf
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Storage_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VouchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StorageServer).Vouch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Storage_Vouch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StorageServer).Vouch(ctx, req.(*VouchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Storage_Corrupt_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CorruptRequest)
 	if err := dec(in); err != nil {
@@ -640,6 +674,10 @@ var Storage_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Mend",
 			Handler:    _Storage_Mend_Handler,
+		},
+		{
+			MethodName: "Vouch",
+			Handler:    _Storage_Vouch_Handler,
 		},
 		{
 			MethodName: "Corrupt",

@@ -142,6 +142,8 @@ func diskOptions(cacheBytes int64) *pebble.Options {
 	options.MemTableSize, options.MemTableStopWritesThreshold = 32<<20, 4
 	options.L0StopWritesThreshold, options.LBaseMaxBytes = 64, 256<<20
 	options.TargetFileSizes[0] = 8 << 20
+	// A file of rows never has the mark, so damage to it loses only rows.
+	options.Experimental.SpanPolicyFunc = lsm.CutAt(byte(rowSpace))
 	options.EnsureDefaults()
 	return options
 }

@@ -140,10 +140,13 @@ func (n *node) flush() error {
 	return err
 }
 
-// report tells the primary, until ctx ends, how much of the log the node needs.
+// report tells the primary, until ctx ends or a file is found damaged, how much of the log the node needs.
 func (n *node) report(ctx context.Context) error {
 	lastFlush := time.Now()
 	for {
+		if err := n.db.Fault(); err != nil {
+			return err
+		}
 		at := n.history.position()
 		if time.Since(lastFlush) > n.config.FlushEvery && at.index != n.flushed.Load() {
 			if err := n.flush(); err != nil {

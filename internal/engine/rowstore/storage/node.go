@@ -25,6 +25,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"path/filepath"
 	"slices"
@@ -35,6 +36,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/engine/loss"
 	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
@@ -66,6 +68,7 @@ type node struct {
 	group, groups int
 	options       *pebble.Options
 	db            *lsm.DB
+	losses        *loss.Record
 	history       *history
 	primary       *wire.Primary
 	peers         *wire.Group
@@ -75,13 +78,39 @@ type node struct {
 	flushed atomic.Uint64
 }
 
-// Run runs the node until ctx ends, and then returns nil.
-func Run(ctx context.Context, config Config) (err error) {
-	n, err := newNode(config)
-	if err != nil {
+// Run runs the node until ctx ends, and then returns nil. It gets past damaged
+// files as package loss describes.
+func Run(ctx context.Context, config Config) error {
+	for {
+		n, err := newNode(config)
+		if err != nil {
+			return err
+		}
+		if err = n.run(ctx); !lsm.IsDamage(err) || ctx.Err() != nil {
+			return err
+		}
+		slog.Error("the storage node has stopped, to replace its files", "node", config.Node, "error", err)
+		if failure := n.salvage(ctx); failure != nil {
+			return errors.Join(err, failure)
+		}
+		if config.Listener != nil {
+			_ = config.Listener.Close()
+			config.Listen, config.Listener = config.Listener.Addr().String(), nil
+		}
+	}
+}
+
+func (n *node) rowsDir() string { return filepath.Join(n.config.Dir, "rows") }
+
+func (n *node) run(ctx context.Context) (err error) {
+	config := n.config
+	if n.losses, err = loss.Open(config.Dir); err != nil {
 		return err
 	}
-	if n.db, err = lsm.Open(filepath.Join(config.Dir, "rows"), n.options, byte(rowSpace)); err != nil {
+	if err := loss.FinishReplace(n.rowsDir()); err != nil {
+		return err
+	}
+	if n.db, err = lsm.Open(n.rowsDir(), n.options, byte(rowSpace)); err != nil {
 		return err
 	}
 	defer func() {

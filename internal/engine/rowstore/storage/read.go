@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tidemark/tidemark/internal/engine/loss"
 	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
@@ -38,14 +39,14 @@ func (n *node) Get(ctx context.Context, request *rowpb.GetRequest) (*rowpb.GetRe
 		return &rowpb.GetReply{Refusal: wire.Refuse(err)}, nil
 	}
 	finder.Run, finder.Quick = request.Run, request.Quick
-	rows, err := getRows(finder, request)
+	rows, err := n.getRows(finder, request)
 	if err = errors.Join(err, finder.Close()); err != nil {
 		return &rowpb.GetReply{Refusal: wire.Refuse(err)}, nil
 	}
 	return &rowpb.GetReply{Index: at.index, Rows: rows}, nil
 }
 
-func getRows(finder *lsm.Finder, request *rowpb.GetRequest) (rows record.Pack, err error) {
+func (n *node) getRows(finder *lsm.Finder, request *rowpb.GetRequest) (rows record.Pack, err error) {
 	var address, key []byte
 	keys, expected := record.Pack(request.Keys), request.Expected
 	for len(keys) > 0 && len(rows) < maxReplyBytes {
@@ -58,6 +59,8 @@ func getRows(finder *lsm.Finder, request *rowpb.GetRequest) (rows record.Pack, e
 			return nil, err
 		} else if found {
 			row = storedRow(row)
+		} else if request.Quick && n.losses.Missing(address) {
+			return nil, loss.ErrUnreadable
 		}
 		same := false
 		if len(expected) >= wire.HashBytes {

@@ -125,6 +125,12 @@ func (n *node) scrub(ctx context.Context, request *rowpb.ScrubRequest) (_ *rowpb
 	defer func() { err = errors.Join(err, view.Close()) }()
 	reply, pace := new(rowpb.ScrubReply), yield.For(ctx)
 	defer pace.Close()
+	if len(request.Resume) == 0 {
+		n.reportLosses(request.Tables, reply)
+	}
+	if err := n.db.Patrol(int64(request.MaxBytes), len(request.Resume) == 0); err != nil {
+		return nil, err
+	}
 	for _, table := range slices.Sorted(slices.Values(request.Tables)) {
 		span := &rowpb.Span{Table: table}
 		if table < place.Table() {

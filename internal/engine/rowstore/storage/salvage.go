@@ -1,0 +1,105 @@
+package storage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/engine/loss"
+	"github.com/tidemark/tidemark/internal/engine/lsm"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
+	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
+	"github.com/tidemark/tidemark/internal/retry"
+)
+
+// peerPatience is how long a damaged node waits for a peer that can stand in.
+const peerPatience = 30 * time.Second
+
+// salvage replaces the folder of a node that has stopped on a damaged file.
+func (n *node) salvage(ctx context.Context) error {
+	if len(n.peers.Nodes) == 0 {
+		return loss.Replace(n.rowsDir(), n.copyReadable)
+	}
+	if err := n.awaitSoundPeer(ctx); err != nil {
+		return fmt.Errorf("no other copy can stand in: %w", err)
+	}
+	return loss.Replace(n.rowsDir(), func(string) error {
+		rows, sums, err := n.survey(func(lsm.Wreck) error { return nil }, func(_, _ []byte) error { return nil })
+		if errors.Is(err, lsm.ErrDamaged) {
+			rows, err = lsm.Ranges{{}}, nil
+		}
+		if err != nil {
+			return err
+		}
+		return n.losses.Add(rows.Join(sums...), nil, false)
+	})
+}
+
+func (n *node) awaitSoundPeer(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	return retry.Until(ctx, func() (bool, error) {
+		status, err := n.primary.Status(ctx)
+		if err == nil {
+			_, err = wire.Read(ctx, n.peers, func(ctx context.Context, peer *wire.Node) (*rowpb.GetReply, error) {
+				return peer.Get(ctx, &rowpb.GetRequest{View: &rowpb.View{At: status.Head}})
+			})
+		}
+		return err == nil, err
+	})
+}
+
+// survey shows the damaged folder to first, and then visits its rows and sums.
+func (n *node) survey(first func(lsm.Wreck) error, visit func(key, value []byte) error) (rows, sums lsm.Ranges, err error) {
+	wreck, err := lsm.OpenWreck(n.rowsDir(), n.options)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer wreck.Close()
+	if err = first(wreck); err == nil {
+		rows, err = wreck.Survey(byte(rowSpace), visit)
+	}
+	if err == nil {
+		sums, err = wreck.Survey(byte(sumSpace), visit)
+	}
+	slog.Warn("the storage node has surveyed its damaged files", "node", n.config.Node, "unreadable_ranges", len(rows))
+	return rows, sums, err
+}
+
+// copyReadable leaves the sums as they are, so the scrub finds each row that has lost one, or that is lost.
+func (n *node) copyReadable(dir string) error {
+	into, err := lsm.NewCopier(dir, n.options, byte(rowSpace))
+	if err != nil {
+		return err
+	}
+	rows, _, err := n.survey(func(wreck lsm.Wreck) error {
+		return errors.Join(into.Whole(wreck, byte(markSpace)), into.Whole(wreck, byte(damageSpace)))
+	}, into.Put)
+	if err = errors.Join(err, into.Finish()); err != nil {
+		return err
+	}
+	return n.losses.Add(rows, rows, false)
+}
+
+func (n *node) reportLosses(tables []uint32, reply *rowpb.ScrubReply) {
+	for _, table := range tables {
+		n.losses.Report(wire.AppendAddress(nil, table, nil), func(from, to []byte, missing bool) {
+			reply.Unreadable = append(reply.Unreadable, &rowpb.Unreadable{Span: &rowpb.Span{Table: table, From: from, To: to}, Missing: missing})
+		})
+	}
+}
+
+// Vouch ends the report of ranges that could not be read, and perhaps their refusal.
+func (n *node) Vouch(_ context.Context, request *rowpb.VouchRequest) (*rowpb.Done, error) {
+	for _, span := range request.Mended {
+		if err := n.losses.Mend(loss.Span(wire.AppendAddress(nil, span.Table, nil), span.From, span.To)); err != nil {
+			return &rowpb.Done{Refusal: wire.Refuse(err)}, nil
+		}
+	}
+	if !request.Answer {
+		return new(rowpb.Done), nil
+	}
+	return &rowpb.Done{Refusal: wire.Refuse(n.losses.Vouch())}, nil
+}
