@@ -82,7 +82,7 @@ func Open(ctx context.Context, network *transport.Network, config side.Config) (
 	if s.storage, err = wire.DialGroups(network, s.topology); err != nil {
 		return nil, err
 	}
-	s.readStatus = s.primary.Paced((time.Duration(len(s.storage)) * statusGapPerGroup).Truncate(time.Millisecond))
+	s.readStatus = s.primary.Paced(max(time.Duration(len(s.storage))*statusGapPerGroup, time.Millisecond))
 	if _, err := s.extendCatalog(new(catalog), reply); err != nil {
 		return nil, err
 	}
