@@ -80,3 +80,15 @@ func startAccounts(t *testing.T, flags ...string) *clitest.Cluster {
 	cluster.Ready()
 	return cluster
 }
+
+// A cutover needs no storage node of the source, and a rollback needs them all.
+func TestAStorageNodeThatStallsDelaysOnlyTheSwitchThatNeedsIt(t *testing.T) {
+	cluster := startAccounts(t)
+	slow := cluster.Role(node.SourceStorage)[1]
+	check(t, slow.Pause())
+	cluster.Must("cutover")
+	cluster.Refused("cannot switch", "rollback")
+	check(t, slow.Resume())
+	cluster.Ready()
+	cluster.Must("rollback")
+}
