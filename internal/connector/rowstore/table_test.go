@@ -37,17 +37,6 @@ func TestRestoredTableSpreadsAndSplits(t *testing.T) {
 			}
 			f.wantGenerated(all, rows)
 
-			extents, err := f.store.Extents(f.ctx)
-			f.ok(err)
-			all = nil
-			for node, e := range extents[0] {
-				entries := f.scan(e.Range)
-				if all = append(all, entries...); e.Node != node || e.Size.Rows != int64(len(entries)) {
-					t.Errorf("extent %d is %+v, and has %d rows", node, e, len(entries))
-				}
-			}
-			f.wantGenerated(all, rows)
-
 			f.ok(f.store.Restore(f.ctx, []seed.Spec{f.spec}))
 			f.spec.Seed++
 			if err := f.store.Restore(f.ctx, []seed.Spec{f.spec}); !errors.Is(err, side.ErrTableExists) {
@@ -55,6 +44,22 @@ func TestRestoredTableSpreadsAndSplits(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestExtentsCoverATableNodeByNode(t *testing.T) {
+	t.Parallel()
+	const rows, groups = 20_000, 3
+	f := newFixture(t, rowstoretest.Options{Groups: groups}, seed.Spec{Table: "t", Keys: seed.UUIDKey, Rows: rows, RowBytes: 300})
+	extents, err := f.store.Extents(f.ctx)
+	f.ok(err)
+	var all []side.Entry
+	for node, e := range extents[0] {
+		entries := f.scan(e.Range)
+		if all = append(all, entries...); e.Node != node || e.Size.Rows != int64(len(entries)) || len(entries) > rows/2 {
+			t.Errorf("extent %d is %+v, and has %d rows", node, e, len(entries))
+		}
+	}
+	f.wantGenerated(all, rows)
 }
 
 func TestManySmallTablesSpread(t *testing.T) {
