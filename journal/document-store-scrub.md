@@ -17,7 +17,7 @@ second key is the option to measure, since its writes are blind.
 One node checks 620 to 720 MB/s of warm 300 B rows, on a shared machine.
 
 A [copied document that is still in its page](document-store-loading.md) has no checksum of its own. The page's vouches for it, and the scrub works out
-its part of the sum. A page that fails stops the replica, as one of Pebble's blocks does.
+its part of the sum. A page that fails is [a damaged file](damaged-files.md), as one of Pebble's blocks is.
 
 **Damage can be laundered.** Adding to a damaged document makes a wrong document with a good checksum. So a write
 that finds a bad checksum leaves a note under that key, which the scrub reports until it is mended.

@@ -30,12 +30,9 @@ the same transaction.
 
 Reading back each batch before the next would halve a lane's rate. So a follower
 reads back every 500 ms, beside the lane, from the changes as the log gave them,
-which also checks the coalescing. Only keys left in doubt, mostly hot ones, are
-read again while the lane stands still. The log is kept from the proven position,
+which also checks the coalescing. The lane waits only for
+[the versions that it is about to replace](every-version-read-back.md). The log is kept from the proven position,
 not the cursor, so a crash loses no check.
-
-The price: a version that is replaced within 500 ms is never read back. A fault
-that hits one such version and no later one leaves no drift, and is not seen.
 
 Following reads nothing from the live side but its log. With 400,000 and with
 4,000,000 rows under the same traffic (33,131 and 33,167 changes), it checked
@@ -116,5 +113,4 @@ after 0.53 s. The first try reported nothing for a minute: its trigger was on
 
 That covered one direction of one pair. The test now runs a worker with the bug
 planted between its lanes and the standby, which covers all four.
-The figures are in [the docs](../docs/proof.md#figures). The bug is a lasting one:
-one bad change that the next replaces within 500 ms is still not seen.
+The figures are in [the docs](../docs/proof.md#figures).
