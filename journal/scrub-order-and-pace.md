@@ -53,3 +53,13 @@ oldest batch, not how long the queue has been non-empty.
 
 A first attempt at the test changed PostgreSQL's publication to hide a write. The
 connector noticed and halted the table. The test now writes as replay does.
+
+## Foretelling the period
+
+`check` said 51 s where `status` then gave 542 s. We expected a slow database, and a timed sample to close the gap. A trace of the budget
+showed two other causes. A table that was never analysed was taken to have 40 rows a page, and had 185. And the pace
+was applied between the throttle's lulls, so the sweep used 2.4 of its 4.2 MB/s, and could have used under a third. At that share a pass
+paced for 4 minutes breaks the 10. Now 32 pages are counted, and the pace is a mean. With 1,000,000 rows the period went from 60 s to 39 s, against a foretold 35 s unhindered.
+
+The sample stayed, for the size of a row and the speed of a scan. The target is empty at that time, so its lookups are a fixed multiple of the scan.
+No one number can hold under traffic that `check` has not seen, so it gives a range.

@@ -41,8 +41,10 @@ type CheckReport struct {
 	// Seconds estimates the time to ready, and SweepSeconds that of one sweep.
 	Seconds      float64 `json:"estimated_seconds"`
 	SweepSeconds float64 `json:"estimated_sweep_seconds"`
-	// ScrubSeconds estimates the period of the search for silent damage.
-	ScrubSeconds float64 `json:"estimated_scrub_period_seconds"`
+	// The period of the search for silent damage is estimated to lie between
+	// ScrubSeconds, unhindered, and SlowestScrubSeconds, at the throttle's floor.
+	ScrubSeconds        float64 `json:"estimated_scrub_period_seconds"`
+	SlowestScrubSeconds float64 `json:"estimated_slowest_scrub_period_seconds"`
 }
 
 // OK reports whether the migration may start.

@@ -110,7 +110,7 @@ func checkText(report api.CheckReport, success string) string {
 	if report.Tables > 0 {
 		s.add("Size", fmt.Sprintf("%s, about %s and %s", human.Plural(report.Tables, "table"), human.Plural(report.Rows, "row"), human.Size(report.Bytes)))
 		s.add("Time", human.Estimate(report.Seconds)+" to ready, and "+human.Estimate(report.SweepSeconds)+" for a full sweep")
-		s.add("Scrub", "silent damage would show within "+human.Estimate(report.ScrubSeconds))
+		s.add("Scrub", "a pass would take "+human.Estimate(report.ScrubSeconds)+" unhindered, and "+human.Estimate(report.SlowestScrubSeconds)+" at the throttle's floor")
 	}
 	problems := 0
 	for _, p := range report.Problems {

@@ -34,6 +34,8 @@ type ScanRequest struct {
 	// the rest of its range, or a stretch of it, is empty.
 	MaxBytes int
 	KeysOnly bool
+	// Sample says that the chunk needs no watermark, so nothing may be written to get one.
+	Sample bool
 	// AsOf, if not empty, is the High of an earlier chunk from this Side. The
 	// chunk then need hold no later commit, which may save a wait.
 	AsOf Positions

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// The budget never falls below floorBytesPerSecond for each node of the live side.
-	floorBytesPerSecond = 4 << 20
+	// FloorBytesPerSecond, for each node of the live side, is the least budget.
+	FloorBytesPerSecond = 4 << 20
 	// aim is the part of the allowed growth that the controller steers for. The
 	// rest is for its errors, and for replay.
 	aim = 0.6
@@ -75,7 +75,9 @@ type Decision struct {
 	Rate
 	// Budget is the mean rate, in bytes a second, that Rate should give. 0 is no limit.
 	Budget float64
-	Reason Reason
+	// WorkShare is about how much of the time the lulls leave for work.
+	WorkShare float64
+	Reason    Reason
 	// AtFloor says that the budget would be lower if it could.
 	AtFloor       bool
 	Reads, Writes Reading
@@ -103,7 +105,7 @@ type Controller struct {
 
 // Step takes one tick's observation and returns the budget for the next.
 func (c *Controller) Step(o Observation) Decision {
-	c.floor = floorBytesPerSecond * float64(max(o.Nodes, 1))
+	c.floor = FloorBytesPerSecond * float64(max(o.Nodes, 1))
 	for range min(o.Missed, c.calendar.known) {
 		c.calendar.pass()
 	}
@@ -128,7 +130,7 @@ func (c *Controller) Step(o Observation) Decision {
 	return Decision{
 		Rate:   Rate{BytesPerSecond: c.rate, Lulls: Lulls{Ticks: c.calendar.coming}, Yield: c.budget > 0 && c.watching()},
 		Budget: c.budget, Reason: c.reason(o), AtFloor: c.cause != "" && c.budget <= c.floor,
-		Reads: c.reads.reading(), Writes: c.writes.reading(),
+		Reads: c.reads.reading(), Writes: c.writes.reading(), WorkShare: workShare(c.lullShare),
 	}
 }
 

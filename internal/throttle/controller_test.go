@@ -118,7 +118,7 @@ func TestNeverBelowTheFloor(t *testing.T) {
 		p.contention = 50
 		p.run(time.Minute)
 		_, share := p.run(time.Minute)
-		if got := share * fullRate / floorBytesPerSecond; got < 0.9 || got > 1.15 || !p.ordered.AtFloor || p.ordered.Reason != SlowWrites {
+		if got := share * fullRate / FloorBytesPerSecond; got < 0.9 || got > 1.15 || !p.ordered.AtFloor || p.ordered.Reason != SlowWrites {
 			t.Errorf("%+v: %.2f times the floor, under %+v", c, got, p.ordered)
 		}
 	}
@@ -171,7 +171,7 @@ func TestAnUnusedBudgetDoesNotGrow(t *testing.T) {
 	p.start()
 	p.capped = true
 	for range 100 {
-		if p.run(Tick); p.ordered.Budget > headroom*floorBytesPerSecond {
+		if p.run(Tick); p.ordered.Budget > headroom*FloorBytesPerSecond {
 			t.Fatalf("%+v", p.ordered)
 		}
 	}

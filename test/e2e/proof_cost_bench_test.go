@@ -164,9 +164,22 @@ func BenchmarkPeriod(b *testing.B) {
 			await(func(s api.Status) bool { return s.Drift > 0 })
 			b.ReportMetric(time.Since(began).Seconds(), "found-s")
 			// The first period starts with the sweep after the copy, which is not paced.
-			first := await(func(s api.Status) bool { return s.Scrub[0].PeriodSeconds > 0 }).Scrub[0].PeriodSeconds
-			b.ReportMetric(await(func(s api.Status) bool { return s.Scrub[0].PeriodSeconds != first }).Scrub[0].PeriodSeconds, "status-s")
-			b.ReportMetric(r.checked.ScrubSeconds, "check-s")
+			for i, role := range []side.Role{side.Source, side.Target} {
+				await(func(s api.Status) bool { return s.Scrub[i].PeriodSeconds > 0 })
+				// The age falls when a pass ends.
+				var age float64
+				period := await(func(s api.Status) bool {
+					fell := s.Scrub[i].AgeSeconds < age
+					age = s.Scrub[i].AgeSeconds
+					return fell
+				}).Scrub[i].PeriodSeconds
+				// A pass that follows a slow one ends early.
+				if b.ReportMetric(period, string(role)+"-s"); period < r.checked.ScrubSeconds/2 || period > r.checked.SlowestScrubSeconds {
+					b.Errorf("the %s's period is %.1f s, and check said %.1f to %.1f s", role, period, r.checked.ScrubSeconds, r.checked.SlowestScrubSeconds)
+				}
+			}
+			b.ReportMetric(r.checked.ScrubSeconds, "check-least-s")
+			b.ReportMetric(r.checked.SlowestScrubSeconds, "check-most-s")
 		})
 	}
 }

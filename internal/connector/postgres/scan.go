@@ -69,7 +69,9 @@ func (s *Side) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, 
 	s.mu.Lock()
 	s.rowBytes[kind] = c.rowBytes
 	s.mu.Unlock()
-	c.chunk.High, err = s.highWatermark(ctx)
+	if !request.Sample {
+		c.chunk.High, err = s.highWatermark(ctx)
+	}
 	return c.chunk, err
 }
 

@@ -174,3 +174,14 @@ func TestCommitsAroundTheStartAreCopiedOrLogged(t *testing.T) {
 	f.require(copied[string(f.put("acct", 5000).Key)] != nil, "the copy misses the early row")
 	f.same("copy and log", f.replay(copied, "acct", f.changes(f.start)), f.scan("acct"))
 }
+
+func TestRowsAreCountedInATableWithNoStatistics(t *testing.T) {
+	f := parallel(t, `CREATE TABLE narrow (id bigint PRIMARY KEY) WITH (autovacuum_enabled = off);
+		INSERT INTO narrow SELECT generate_series(1, 200000)`)
+	sizes, err := f.side.Sizes(f.ctx)
+	f.ok(err)
+	f.require(sizes[0].Rows > 180_000 && sizes[0].Rows < 220_000, "the estimate is %+v", sizes)
+	chunk, err := f.side.Scan(f.ctx, side.ScanRequest{Table: f.table("narrow"), MaxBytes: 100, Sample: true})
+	f.ok(err)
+	f.require(len(chunk.Entries) > 0 && chunk.High == nil, "a sample has %d rows and the watermark %v", len(chunk.Entries), chunk.High)
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -12,6 +13,7 @@ import (
 const (
 	samplePagesPerPart = 64
 	maxSamplePages     = 8192
+	countedPages       = 32
 	// walkedKeys is how far into a range Split reads when the sample misses it.
 	walkedKeys = 100_000
 )
@@ -25,11 +27,24 @@ func (s *Side) Sizes(ctx context.Context) ([]side.Size, error) {
 	byOID, err := s.state.Sizes(ctx, oidsOf(relations))
 	sizes := make([]side.Size, len(s.config.Tables))
 	for i, t := range s.config.Tables {
-		if r := relations[t.Name]; r != nil {
-			sizes[i] = byOID[r.OID].Size
+		if r := relations[t.Name]; r != nil && err == nil {
+			sizes[i], err = s.sized(ctx, r, byOID[r.OID])
 		}
 	}
 	return sizes, err
+}
+
+// sized counts the rows in a few pages of a large table that has no statistics.
+func (s *Side) sized(ctx context.Context, r *catalog.Relation, size state.Size) (side.Size, error) {
+	if !size.Guessed || size.Pages < 4*countedPages {
+		return size.Size, nil
+	}
+	var perPage float64
+	err := s.pools.read.QueryRow(ctx, fmt.Sprintf(
+		"SELECT count(*)::float8 / greatest(count(DISTINCT (tableoid, (ctid::text::point)[0])), 1) FROM %s AS t TABLESAMPLE SYSTEM (%g)",
+		r.SQL, 100*countedPages/float64(size.Pages))).Scan(&perPage)
+	size.Rows = int64(perPage * float64(size.Pages))
+	return size.Size, err
 }
 
 // Split implements side.Reader. The server sorts a sample of keys and picks the cuts.

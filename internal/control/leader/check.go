@@ -15,12 +15,6 @@ import (
 const (
 	checkTimeout = 2 * time.Minute
 	openTimeout  = 10 * time.Second
-	// The estimate assumes that each slot of a worker copies, or sweeps, this much.
-	slotRowsPerSecond  = 25_000
-	slotBytesPerSecond = 25 << 20
-	// It assumes that a node can scrub this much, and warns past promisedPeriod.
-	nodeScrubBytesPerSecond = 200 << 20
-	promisedPeriod          = 10 * time.Minute
 )
 
 // Check implements api.Check.
@@ -36,6 +30,9 @@ type checker struct {
 	open side.Opener
 	// scrubNodes has the sides that scrub themselves.
 	scrubNodes map[side.Role]int
+	// replicas is how many copies the target keeps, if it scrubs itself.
+	replicas int
+	sample   scanSample
 }
 
 func (l *Leader) check(ctx context.Context, file spec.File) (api.CheckReport, []*record.Table) {
@@ -82,6 +79,7 @@ func (c *checker) with(ctx context.Context, role side.Role, do func(side.Side) e
 		defer s.Close()
 		if scrubber, ok := s.(side.Scrubber); ok {
 			c.scrubNodes[role] = scrubber.ScrubNodes()
+			c.replicas = scrubber.ScrubNodes() / s.Layout().Shards
 		}
 		err = do(s)
 	}
@@ -114,37 +112,10 @@ func (c *checker) checkSource(ctx context.Context, source side.Side) error {
 		c.Rows += size.Rows
 		c.Bytes += size.Bytes
 	}
+	if err == nil && c.scrubNodes[side.Source] == 0 {
+		c.sample = takeSample(ctx, source, c.plan.Tables, sizes)
+	}
 	return err
-}
-
-func (c *checker) estimate(slots int) {
-	c.SweepSeconds = max(float64(c.Rows)/slotRowsPerSecond, float64(c.Bytes)/slotBytesPerSecond) / float64(slots)
-	if limit := c.plan.File.MaxBytesPerSecond; limit > 0 {
-		c.SweepSeconds = max(c.SweepSeconds, float64(c.Bytes)/float64(limit))
-	}
-	c.Seconds = 2 * c.SweepSeconds
-	if c.ScrubSeconds = c.scrubSeconds(); c.ScrubSeconds > promisedPeriod.Seconds() {
-		c.Problems = append(c.Problems, side.Problem{
-			Text: fmt.Sprintf("damage that no log shows would be looked for only every %.0f minutes", c.ScrubSeconds/60),
-			Fix:  "add workers or nodes, or raise max_rate", Warning: true,
-		})
-	}
-}
-
-// scrubSeconds estimates the period of the search for silent damage.
-func (c *checker) scrubSeconds() float64 {
-	// A sweep reads the data once, for both sides. Scrubs read it on each.
-	cost, least := sweepCost(c.Size), repeatInterval.Seconds()
-	seconds := max(cost/repeatRate(c.Size), c.SweepSeconds)
-	if nodes := min(c.scrubNodes[side.Source], c.scrubNodes[side.Target]); nodes > 0 {
-		perNode := float64(c.Bytes) / float64(nodes)
-		cost, least = 2*float64(c.Bytes), scrubInterval.Seconds()
-		seconds = max(min(perNode/leastScrubBytesPerSecond, scrubPeriod.Seconds()), perNode/nodeScrubBytesPerSecond)
-	}
-	if limit := c.plan.File.MaxBytesPerSecond; limit > 0 {
-		seconds = max(seconds, cost/float64(limit))
-	}
-	return max(seconds, least)
 }
 
 // Describe returns the source's tables as a file maps them, and the problems of

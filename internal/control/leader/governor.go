@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -141,7 +142,8 @@ func (g *governor) workerRate(state *plan.State) throttle.Rate {
 		rate = rate.Part(1 - min(float64(g.scrubbed)/rate.BytesPerSecond, scrubShare))
 	}
 	if len(state.Jobs) == 0 {
-		rate = rate.AtMost(repeatRate(g.demand.Size))
+		// The pace is a mean, so it has to be higher between the lulls.
+		rate = rate.AtMost(repeatRate(g.demand.Size) / cmp.Or(g.decision.WorkShare, 1))
 	}
 	return rate.Part(1 / float64(max(g.demand.Workers, 1)))
 }

@@ -19,20 +19,23 @@ type Size struct {
 	side.Size
 	// Pages leaves out large values, which are stored apart.
 	Pages int64
+	// Guessed says that no statistics give the rows in a page.
+	Guessed bool
 }
 
 // Sizes estimates tables from their files.
 func (s State) Sizes(ctx context.Context, tables []uint32) (map[uint32]Size, error) {
 	rows, _ := s.Pool.Query(ctx, `
 		SELECT root, coalesce(sum(pages * CASE WHEN reltuples > 0 AND relpages > 0 THEN reltuples / relpages ELSE 40 END), 0)::int8,
-		       coalesce(sum(heap + coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0)), 0)::int8, coalesce(sum(pages), 0)::int8
+		       coalesce(sum(heap + coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0)), 0)::int8, coalesce(sum(pages), 0)::int8,
+		       bool_or(pages > 0 AND NOT (reltuples > 0 AND relpages > 0))
 		FROM (`+membersQuery+`) AS m JOIN pg_class c ON c.oid = member, pg_relation_size(c.oid) AS heap,
 		     div(heap, current_setting('block_size')::int) AS pages
 		GROUP BY root`, tables)
 	sizes := map[uint32]Size{}
 	var table uint32
 	var size Size
-	_, err := pgx.ForEachRow(rows, []any{&table, &size.Rows, &size.Bytes, &size.Pages}, func() error {
+	_, err := pgx.ForEachRow(rows, []any{&table, &size.Rows, &size.Bytes, &size.Pages, &size.Guessed}, func() error {
 		sizes[table] = size
 		return nil
 	})
