@@ -114,7 +114,7 @@ func TestOneBadWriteOfAHotKeyIsCaught(t *testing.T) {
 				if len(changes) > 0 {
 					r.sabotage.Store(nil)
 				}
-				return nil
+				return changes[:0]
 			}))
 			time.Sleep(300 * time.Millisecond)
 			r.expect(&r.wrong, drift{hot: plan.Different})

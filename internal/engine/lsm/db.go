@@ -75,8 +75,8 @@ type DB struct {
 
 // Open opens or creates a database whose Finders read the keys that start with space.
 func Open(dir string, options *pebble.Options, space byte) (*DB, error) {
-	fs, ours := newFiles(), false
-	if fs.outside, ours = options.FS.(*files); !ours {
+	fs := newFiles()
+	if fs.outside, _ = options.FS.(*files); fs.outside == nil {
 		return nil, errors.New("the options are not those of lsm.Options")
 	}
 	if err := fs.list(dir, options); err != nil {

@@ -55,11 +55,12 @@ func (n *node) getRows(finder *lsm.Finder, request *rowpb.GetRequest) (rows reco
 		}
 		key = rowSpace.at(key[:0], address)
 		row, found, err := finder.Find(key)
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, err
-		} else if found {
+		case found:
 			row = storedRow(row)
-		} else if request.Quick && n.losses.Missing(address) {
+		case request.Quick && n.losses.Missing(address):
 			return nil, loss.ErrUnreadable
 		}
 		same := false
