@@ -179,6 +179,9 @@ func logGivesOwnImages(t *testing.T, c *mongotest.Cluster) {
 	f.okay(accounts.DeleteOne(f.ctx, doc("_id", 1)))
 	f.wantLogged(f.changesSince(start), account(1, 0, "x"), account(1, 1, "x"), account(1, 2, "x"), nil)
 
+	if f.side.sharded() {
+		return // where Tidemark does without the server's images
+	}
 	f.ok(f.side.setImages(f.ctx, false))
 	f.okay(accounts.InsertOne(f.ctx, accountDocument(1)))
 	add()

@@ -139,15 +139,20 @@ func (s *Side) atPresent(ctx context.Context, read func(context.Context) error) 
 	if err != nil {
 		return nil, err
 	}
-	session, err := s.client.StartSession(options.Session().SetSnapshot(true).SetSnapshotTime(timestampOf(now)))
-	if err != nil {
-		return nil, err
-	}
-	defer session.EndSession(ctx)
-	if err = read(mongo.NewSessionContext(ctx, session)); err == nil && s.sharded() {
+	if err = s.atCommit(ctx, now, read); err == nil && s.sharded() {
 		// A transaction across shards is visible from its commit time, but each
 		// shard logs its part a little later.
 		now, err = s.clock.now(ctx)
 	}
 	return side.Positions{0: side.EndOf(now)}, err
+}
+
+// atCommit runs reads on one snapshot of every shard, as of a cluster time.
+func (s *Side) atCommit(ctx context.Context, commit uint64, read func(context.Context) error) error {
+	session, err := s.client.StartSession(options.Session().SetSnapshot(true).SetSnapshotTime(timestampOf(commit)))
+	if err != nil {
+		return err
+	}
+	defer session.EndSession(ctx)
+	return read(mongo.NewSessionContext(ctx, session))
 }

@@ -81,8 +81,10 @@ func (s *Side) createMissing(ctx context.Context, tables []*record.Table) error 
 }
 
 // setImages turns the collections' post-images on or off. They slow replay, so
-// they are off until a switch is in sight.
-func (s *Side) setImages(ctx context.Context, enabled bool) error {
+// they are off until a switch is in sight. On a sharded cluster they can keep a
+// member from starting, so there it only ever turns them off: see imager.
+func (s *Side) setImages(ctx context.Context, wanted bool) error {
+	enabled := wanted && !s.sharded()
 	catalog, err := s.catalog(ctx)
 	if err != nil {
 		return err

@@ -28,6 +28,11 @@ const (
 	codeIndexConflict       = 85
 	codeValidationFailed    = 121
 	codeParallelArrays      = 171
+	codePlanKilled          = 175
+	codeSnapshotTooOld      = 239
+	codeSnapshotUnavailable = 246
+	codeStaleChunkHistory   = 250
+	codeMigrationConflict   = 272
 	codeStreamFatal         = 280
 	codeHistoryLost         = 286
 	codeOtherCollection     = 361
@@ -37,6 +42,10 @@ const (
 	codeTooLargeAfterUpdate = 17419
 	codeRoleExists          = 51002
 )
+
+// snapshotGone are the codes with which a server refuses to read the past: it is
+// too long ago, or the collection or its chunks have changed since.
+var snapshotGone = []int{codePlanKilled, codeSnapshotTooOld, codeSnapshotUnavailable, codeStaleChunkHistory, codeMigrationConflict}
 
 // rowFaults are the codes that blame one document. The server's own messages
 // for them quote its values, so these stand in.

@@ -19,6 +19,25 @@ type event struct {
 	id                    bson.RawValue
 	document, session     bson.Raw
 	transaction           []byte
+	// description is what an update changed.
+	description bson.Raw
+	// overtaken says that the event is left out, for a later one of its document.
+	overtaken bool
+}
+
+func (e *event) changesRow() bool {
+	return e.operation == "insert" || e.operation == "replace" || e.operation == "update" || e.operation == "delete"
+}
+
+// emptied names the collections of a database that a drop or a rename left without their documents.
+func (e *event) emptied(database string) []string {
+	if e.operation != "drop" && e.operation != "rename" {
+		return nil
+	}
+	if db, _ := e.renamedTo.Lookup("db").StringValueOK(); db == database {
+		return []string{e.collection, e.renamedTo.Lookup("coll").StringValue()}
+	}
+	return []string{e.collection}
 }
 
 func parseEvent(raw bson.Raw) (e event, err error) {
@@ -42,6 +61,8 @@ func parseEvent(raw bson.Raw) (e event, err error) {
 			e.id = inner.Lookup("_id")
 		case "fullDocument":
 			e.document = inner
+		case "updateDescription":
+			e.description = inner
 		case "lsid":
 			e.session = inner
 		case "txnNumber":
@@ -79,24 +100,25 @@ func (l *changeLog) add(ctx context.Context, batch *side.LogBatch, e event) erro
 		batch.Urgent = batch.Urgent || id == stateID && e.operation == "update"
 		return nil
 	}
-	switch c := s.tables[e.collection]; e.operation {
-	case "insert", "replace", "update", "delete":
-		if position, wanted := l.advance(e.commit); wanted {
-			change, err := l.rowChange(ctx, c, e)
-			if err != nil {
-				return err
-			}
-			change.Position = position
-			batch.Changes = append(batch.Changes, change)
-			if l.request.Shards > 1 && l.spans.crosses(e, record.PartOf(c.table.Slot(change.Key), l.request.Shards)) {
-				batch.Spanning = c.table.Name
-			}
-		}
-	case "drop", "rename":
-		l.truncate(batch, c, e.commit)
-		if db, _ := e.renamedTo.Lookup("db").StringValueOK(); db == s.db.Name() {
-			l.truncate(batch, s.tables[e.renamedTo.Lookup("coll").StringValue()], e.commit)
-		}
+	for _, name := range e.emptied(s.db.Name()) {
+		l.truncate(batch, s.tables[name], e.commit)
+	}
+	if !e.changesRow() {
+		return nil
+	}
+	position, wanted := l.advance(e.commit)
+	if !wanted || e.overtaken {
+		return nil
+	}
+	c := s.tables[e.collection]
+	change, err := l.rowChange(ctx, c, e)
+	if err != nil {
+		return err
+	}
+	change.Position = position
+	batch.Changes = append(batch.Changes, change)
+	if l.request.Shards > 1 && l.spans.crosses(e, record.PartOf(c.table.Slot(change.Key), l.request.Shards)) {
+		batch.Spanning = c.table.Name
 	}
 	return nil
 }
@@ -124,7 +146,7 @@ func (l *changeLog) rowChange(ctx context.Context, c *collection, e event) (side
 	change := side.Change{Kind: side.Put, Table: c.table, Key: l.rows.keep(c.codec.AppendKey(space[:0], e.id))}
 	if e.document != nil {
 		change.Row, change.Problem = l.rows.decode(c, e.document, nil)
-	} else if e.operation != "delete" {
+	} else if e.operation != "delete" && l.imager == nil {
 		entry, err := l.side.withoutImage(ctx, c, change.Key, e.commit)
 		if err != nil {
 			return change, err
@@ -143,18 +165,23 @@ func (l *changeLog) rowChange(ctx context.Context, c *collection, e event) (side
 // update is a foreign write, which is checked and never replayed, so what the
 // key holds now will do.
 func (s *Side) withoutImage(ctx context.Context, c *collection, key record.Key, commit uint64) (side.Entry, error) {
-	v, err := s.view(ctx)
-	if err != nil {
+	if err := s.excuse(ctx, commit, fmt.Sprintf("an update in collection %q has no post-image", c.Name())); err != nil {
 		return side.Entry{}, err
-	}
-	if v.ExactFrom != 0 && commit > uint64(v.ExactFrom) {
-		return side.Entry{}, fmt.Errorf("%w: an update in collection %q has no post-image", side.ErrHistoryLost, c.Name())
 	}
 	entries, _, err := s.Lookup(ctx, side.LookupRequest{Table: c.table, Keys: []record.Key{key}})
 	if err != nil {
 		return side.Entry{}, err
 	}
 	return entries[0], nil
+}
+
+// excuse accepts what is missing of a commit from before the seal. After it, that is lost history.
+func (s *Side) excuse(ctx context.Context, commit uint64, missing string) error {
+	v, err := s.view(ctx)
+	if err == nil && v.ExactFrom != 0 && commit > uint64(v.ExactFrom) {
+		return fmt.Errorf("%w: %s", side.ErrHistoryLost, missing)
+	}
+	return err
 }
 
 const maxSpans = 1 << 14

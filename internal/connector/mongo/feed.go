@@ -41,12 +41,19 @@ type reply struct {
 	err     error
 }
 
+// query is what a change stream is asked for.
+type query struct {
+	db       *mongo.Database
+	pipeline bson.A
+	// images asks for the server's post-images, and paths for what updates' dotted paths mean.
+	images, paths bool
+}
+
 // feed reads change events in order. The server gives one thread to a change
 // stream, so while there is a backlog the feed opens further streams at later
 // cluster times, and reads each only up to the start of the next.
 type feed struct {
-	db       *mongo.Database
-	pipeline bson.A
+	query
 	// width is how many windows may be open.
 	width   int
 	ctx     context.Context
@@ -75,8 +82,8 @@ type window struct {
 }
 
 // openFeed starts to read at a cluster time. The feed outlasts ctx.
-func openFeed(ctx context.Context, db *mongo.Database, pipeline bson.A, start uint64, width int) (*feed, error) {
-	f := &feed{db: db, pipeline: pipeline, width: width}
+func openFeed(ctx context.Context, q query, start uint64, width int) (*feed, error) {
+	f := &feed{query: q, width: width}
 	stream, err := f.watch(ctx, start)
 	if err != nil {
 		return nil, err
@@ -88,8 +95,12 @@ func openFeed(ctx context.Context, db *mongo.Database, pipeline bson.A, start ui
 }
 
 func (f *feed) watch(ctx context.Context, start uint64) (*mongo.ChangeStream, error) {
-	stream, err := f.db.Watch(ctx, f.pipeline, options.ChangeStream().SetStartAtOperationTime(new(timestampOf(start))).
-		SetFullDocument(options.WhenAvailable).SetMaxAwaitTime(replyWait).SetBatchSize(replyEvents))
+	settings := options.ChangeStream().SetStartAtOperationTime(new(timestampOf(start))).
+		SetShowExpandedEvents(f.paths).SetMaxAwaitTime(replyWait).SetBatchSize(replyEvents)
+	if f.images {
+		settings.SetFullDocument(options.WhenAvailable)
+	}
+	stream, err := f.db.Watch(ctx, f.pipeline, settings)
 	return stream, logError(err)
 }
 

@@ -155,7 +155,7 @@ func (s *Side) Reshape(ctx context.Context) error {
 }
 
 // Rehearse checks the rights and the routers, and tries a transaction and the
-// log. It turns post-images on if that would take the seal too long.
+// log. It sets post-images if that would take the seal too long.
 func (s *Side) Rehearse(ctx context.Context) error {
 	if err := s.passes(ctx, s.Check); err != nil {
 		return err

@@ -33,6 +33,9 @@ type changeLog struct {
 	last, through side.Position
 	// unread is what the last batch left of a reply.
 	unread reply
+	// imager is nil where the server gives post-images. Otherwise it has completed the first imaged unread events.
+	imager *imager
+	imaged int
 	spans  spans
 	rows   arena
 }
@@ -50,20 +53,24 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 	if request.After.Index == math.MaxUint32 || start == 0 {
 		start++
 	}
-	db := s.client.Database(s.db.Name(), options.Database().SetReadConcern(readconcern.Majority()))
-	width := maxWindows
+	l := &changeLog{side: s, request: request, through: request.After, spans: spans{}}
+	fields, width := []string{"fullDocument"}, maxWindows
+	if request.Shards > 1 {
+		fields = append(fields, "lsid.id", "txnNumber")
+	}
 	if s.sharded() {
 		// A router already reads its shards at once, and takes over a second to start each stream.
-		width = 1
+		l.imager, fields, width = newImager(s), append(fields, "updateDescription"), 1
 	}
-	f, err := openFeed(ctx, db, s.logPipeline(request.Shards > 1), start, width)
-	if err != nil {
+	q := s.logQuery(fields...)
+	q.images, q.paths = l.imager == nil, l.imager != nil
+	if l.feed, err = openFeed(ctx, q, start, width); err != nil {
 		return nil, err
 	}
 	if s.sharded() {
-		f.readers.Go(func() { s.nudge(f.ctx) })
+		l.feed.readers.Go(func() { s.nudge(l.feed.ctx) })
 	}
-	return &changeLog{side: s, request: request, feed: f, through: request.After, spans: spans{}}, nil
+	return l, nil
 }
 
 func (s *Side) nudge(ctx context.Context) {
@@ -72,20 +79,22 @@ func (s *Side) nudge(ctx context.Context) {
 	}
 }
 
-func (s *Side) logPipeline(withSessions bool) bson.A {
+// logQuery asks for the key of each change that Tidemark did not make, and for some further fields.
+func (s *Side) logQuery(fields ...string) query {
 	names := slices.AppendSeq([]string{s.control.Name()}, maps.Keys(s.tables))
 	// The name is computed so that its test stays where it is. The server would
 	// move it to the oplog scan, where it costs time for each table.
-	wanted := doc("operationType", 1, "collection", doc("$ifNull", bson.A{"$ns.coll", ""}), "to", 1, "documentKey._id", 1, "fullDocument", 1)
-	if withSessions {
-		wanted = append(wanted, doc("lsid.id", 1, "txnNumber", 1)...)
+	wanted := doc("operationType", 1, "collection", doc("$ifNull", bson.A{"$ns.coll", ""}), "to", 1, "documentKey._id", 1)
+	for _, field := range fields {
+		wanted = append(wanted, doc(field, 1)...)
 	}
-	return bson.A{
+	db := s.client.Database(s.db.Name(), options.Database().SetReadConcern(readconcern.Majority()))
+	return query{db: db, pipeline: bson.A{
 		doc("$match", doc("lsid.id", doc("$not", s.sessionsUpTo(forMigration)))),
 		doc("$project", wanted),
 		doc("$match", doc("$or", bson.A{doc("collection", doc("$in", names)), doc("operationType", "rename")})),
 		doc("$changeStreamSplitLargeEvent", doc()),
-	}
+	}}
 }
 
 // RenewLog turns post-images back on, in case they are what was lost.
@@ -103,7 +112,12 @@ func (s *Side) DropLog(context.Context, int) error { return nil }
 // Release does nothing: the oplog's size decides what is kept.
 func (l *changeLog) Release(side.Position) {}
 
-func (l *changeLog) Close() { l.feed.close() }
+func (l *changeLog) Close() {
+	l.feed.close()
+	if l.imager != nil {
+		l.imager.scout.close()
+	}
+}
 
 func (l *changeLog) Next(ctx context.Context) (side.LogBatch, error) {
 	for {
@@ -131,6 +145,11 @@ func (l *changeLog) fill(ctx context.Context, batch *side.LogBatch) (passed uint
 	}
 	batch.Changes = make([]side.Change, 0, len(l.unread.events))
 	for size := 0; len(l.unread.events) > 0; l.unread.events = l.unread.events[1:] {
+		if l.imager != nil && l.imaged == 0 {
+			if l.imaged, err = l.imager.complete(ctx, l.unread); err != nil {
+				return 0, err
+			}
+		}
 		e := l.unread.events[0]
 		if size += len(e.document); size > logBatchBytes && len(batch.Changes) > 0 {
 			return e.commit, nil
@@ -138,6 +157,7 @@ func (l *changeLog) fill(ctx context.Context, batch *side.LogBatch) (passed uint
 		if err := l.add(ctx, batch, e); err != nil {
 			return 0, err
 		}
+		l.unread.events[0], l.imaged = event{}, max(l.imaged-1, 0)
 	}
 	return l.unread.passed, l.unread.err
 }

@@ -34,7 +34,7 @@ type state struct {
 	Quiet bool `bson:"quiet"`
 	// Granted says that the roles of a Live fence are in place.
 	Granted bool `bson:"granted"`
-	// ExactFrom, unless zero, is a commit after which updates have post-images.
+	// ExactFrom, unless zero, is a commit after which updates are replayed, and so need their own documents.
 	ExactFrom int64 `bson:"exactFrom"`
 	// Collections are those whose content is Tidemark's to replace.
 	Collections names     `bson:"collections"`

@@ -107,10 +107,13 @@ func (s *ReplicaSet) StepDown(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = primary.ask(ctx, s.cluster.url(adminUser, "admin", primary), bson.D{
-		{Key: "replSetStepDown", Value: 5}, {Key: "secondaryCatchUpPeriodSecs", Value: 5},
-	})
+	_, err = primary.Run(ctx, bson.D{{Key: "replSetStepDown", Value: 5}, {Key: "secondaryCatchUpPeriodSecs", Value: 5}})
 	return err
+}
+
+// Run runs a command on this process alone, as a user who may do anything.
+func (p *Process) Run(ctx context.Context, command bson.D) (bson.Raw, error) {
+	return p.ask(ctx, p.cluster.url(adminUser, "admin", p), command)
 }
 
 // ask runs a command on this process alone. With no url it does not log in.

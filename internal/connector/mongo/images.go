@@ -1,0 +1,223 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/record"
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+// runBytes bounds the documents that are read and made for one run of events, unless it has just one.
+const runBytes = 64 << 20
+
+var errLongRun = errors.New("the events' documents take too much memory")
+
+// imager gives updates their documents on a sharded cluster, where the server's
+// own post-images stay off: a member that crashes with them on, while it holds a
+// prepared transaction, may never start again.
+//
+// It reads the updated documents as they were at the start of a run of events,
+// and applies each update to them. That snapshot can already hold a document's
+// next transaction, which is visible from its commit time and logged later.
+// Applying such a transaction twice gives the same result, but not the same
+// steps. So of a transaction's updates to one document, only the last is kept.
+type imager struct {
+	side *Side
+	// length is how many events the next run may have.
+	length int
+	// settled is the latest commit whose result has been given for an update. If
+	// more of that commit's events follow, they must not give anything earlier.
+	settled uint64
+	scout   scout
+}
+
+func newImager(s *Side) *imager {
+	return &imager{side: s, length: replyEvents, scout: scout{side: s, maxKeys: scoutKeys}}
+}
+
+// run is some successive events, while their documents are found.
+type run struct {
+	side *Side
+	rows []*rowEvent
+	// bytes counts the documents that have been read and made.
+	bytes atomic.Int64
+}
+
+// rowEvent is an event that changed a document of a table.
+type rowEvent struct {
+	event
+	at         int
+	collection *collection
+	key        record.Key
+	// lacking says that the event needs a document, and has none so far.
+	lacking bool
+}
+
+func (e *rowEvent) row() side.RowID { return side.IDOf(e.collection.table, e.key) }
+
+// give ends the search for the event's document, unless there is none where one must be.
+func (e *rowEvent) give(document bson.Raw) {
+	e.document, e.lacking = document, document == nil && e.operation != "delete"
+}
+
+// complete fills in the documents of the first n of a reply's events, or marks them as overtaken.
+func (m *imager) complete(ctx context.Context, r reply) (n int, err error) {
+	for {
+		n = min(m.length, len(r.events))
+		next := r.passed
+		if n < len(r.events) {
+			next = r.events[n].commit
+		}
+		found := m.newRun(r.events[:n])
+		if err = m.find(ctx, found, next); errors.Is(err, errLongRun) {
+			m.length = n / 2
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		for _, e := range found.rows {
+			if r.events[e.at] = e.event; e.operation == "update" {
+				m.settled = e.commit
+			}
+		}
+		if found.bytes.Load() < runBytes/4 {
+			m.length = min(2*m.length, replyEvents)
+		}
+		return n, nil
+	}
+}
+
+func (m *imager) newRun(events []event) *run {
+	r := &run{side: m.side}
+	var keys arena
+	var space [64]byte
+	latest := make(map[side.RowID]*rowEvent, len(events))
+	for i, e := range events {
+		c := m.side.tables[e.collection]
+		if c == nil || !e.changesRow() {
+			continue
+		}
+		row := &rowEvent{event: e, at: i, collection: c, key: keys.keep(c.codec.AppendKey(space[:0], e.id))}
+		row.lacking = e.operation == "update" || e.commit == m.settled
+		if before := latest[row.row()]; before != nil && before.commit == e.commit && before.lacking {
+			before.overtaken = true
+		}
+		latest[row.row()], r.rows = row, append(r.rows, row)
+	}
+	return r
+}
+
+// charge counts memory, and fails once the run has taken too much.
+func (r *run) charge(bytes int) error {
+	if r.bytes.Add(int64(bytes)) > runBytes && len(r.rows) > 1 {
+		return errLongRun
+	}
+	return nil
+}
+
+func (r *run) lacking() []*rowEvent {
+	return slices.DeleteFunc(slices.Clone(r.rows), func(e *rowEvent) bool { return !e.lacking || e.overtaken })
+}
+
+// find gives a run its documents. The commit next may have further events.
+func (m *imager) find(ctx context.Context, r *run, next uint64) error {
+	wanted := r.lacking()
+	if len(wanted) == 0 {
+		return nil
+	}
+	first := r.rows[0].commit
+	held, err := r.readAt(ctx, first, wanted)
+	if err == nil {
+		if err = r.advance(held, first, next); err == nil {
+			err = r.readEach(ctx)
+		}
+	}
+	if err != nil && !hasCode(err, snapshotGone...) {
+		return err
+	}
+	if wanted = r.lacking(); len(wanted) == 0 {
+		m.scout.close()
+		return nil
+	}
+	return m.scout.settle(ctx, r, wanted)
+}
+
+// advance takes the documents that were held after the first commit through the events.
+func (r *run) advance(held map[side.RowID]bson.Raw, first, next uint64) error {
+	for _, e := range r.rows {
+		switch id := e.row(); {
+		case e.commit == first:
+			if e.lacking {
+				e.give(held[id])
+			}
+		case !e.lacking:
+			held[id] = e.document
+		default:
+			held[id] = patched(held[id], e.description)
+			if err := r.charge(len(held[id])); err != nil {
+				return err
+			}
+			if e.commit < next { // otherwise its transaction may not be over
+				e.give(held[id])
+			}
+		}
+	}
+	return nil
+}
+
+// readEach reads the documents that still lack, each as its own commit left it.
+func (r *run) readEach(ctx context.Context) error {
+	byCommit := map[uint64][]*rowEvent{}
+	for _, e := range r.lacking() {
+		byCommit[e.commit] = append(byCommit[e.commit], e)
+	}
+	return inParallel(ctx, slices.Collect(maps.Keys(byCommit)), func(ctx context.Context, commit uint64) error {
+		held, err := r.readAt(ctx, commit, byCommit[commit])
+		if err != nil {
+			return err
+		}
+		for _, e := range byCommit[commit] {
+			e.give(held[e.row()])
+		}
+		return nil
+	})
+}
+
+// readAt returns what the events' keys held after a commit.
+func (r *run) readAt(ctx context.Context, commit uint64, events []*rowEvent) (map[side.RowID]bson.Raw, error) {
+	held := make(map[side.RowID]bson.Raw, len(events))
+	keys := map[*collection][]record.Key{}
+	for _, e := range events {
+		if _, named := held[e.row()]; !named {
+			held[e.row()], keys[e.collection] = nil, append(keys[e.collection], e.key)
+		}
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var mu sync.Mutex
+	err := inParallel(ctx, slices.Collect(maps.Keys(keys)), func(ctx context.Context, c *collection) error {
+		var kept arena
+		return r.side.atCommit(ctx, commit, func(ctx context.Context) error {
+			return c.findKeys(ctx, keys[c], nil, func(key record.Key, document bson.Raw) {
+				if err := r.charge(len(document)); err != nil {
+					stop(err)
+					return
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				held[side.IDOf(c.table, kept.keep(key))] = kept.keep(document)
+			})
+		})
+	})
+	if cause := context.Cause(ctx); cause != nil {
+		return nil, cause
+	}
+	return held, err
+}
