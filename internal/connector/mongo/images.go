@@ -14,8 +14,11 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-// runBytes bounds the documents that are read and made for one run of events, unless it has just one.
-const runBytes = 64 << 20
+const (
+	runEvents = 8 * replyEvents
+	// runBytes bounds the documents that are read and made for one run of events, unless it has just one.
+	runBytes = 64 << 20
+)
 
 var errLongRun = errors.New("the events' documents take too much memory")
 
@@ -39,7 +42,7 @@ type imager struct {
 }
 
 func newImager(s *Side) *imager {
-	return &imager{side: s, length: replyEvents, scout: scout{side: s, maxKeys: scoutKeys}}
+	return &imager{side: s, length: runEvents, scout: scout{side: s, maxKeys: scoutKeys}}
 }
 
 // run is some successive events, while their documents are found.
@@ -88,7 +91,7 @@ func (m *imager) complete(ctx context.Context, r reply) (n int, err error) {
 			}
 		}
 		if found.bytes.Load() < runBytes/4 {
-			m.length = min(2*m.length, replyEvents)
+			m.length = min(2*m.length, runEvents)
 		}
 		return n, nil
 	}

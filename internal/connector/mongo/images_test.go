@@ -233,7 +233,7 @@ func largeUpdatesComeInShortRuns(t *testing.T, c *mongotest.Cluster) {
 		f.okay(accounts.UpdateByID(f.ctx, 1, doc("$inc", doc("balance", 1))))
 		rows = append(rows, account(1, n+1, note))
 	}
-	shortest := replyEvents
+	shortest := runEvents
 	f.wantLogged(f.readInRuns(start, func(m *imager) { shortest = min(shortest, m.length) }), rows...)
 	f.require(shortest < len(rows), "all the documents were held at once")
 }

@@ -137,11 +137,26 @@ func (l *changeLog) Next(ctx context.Context) (side.LogBatch, error) {
 	}
 }
 
+// nextReply joins several of a backlog's replies while the scout is out, since
+// each of its turns waits for the stream to reach the present.
+func (l *changeLog) nextReply(ctx context.Context) reply {
+	r := l.feed.next(ctx)
+	for l.imager != nil && l.imager.scout.feed != nil && r.backlog && len(r.events) < runEvents && r.bytes < maxReplyBytes {
+		more := l.feed.next(ctx)
+		if more.err != nil {
+			return more
+		}
+		more.events, more.bytes = append(r.events, more.events...), r.bytes+more.bytes
+		r = more
+	}
+	return r
+}
+
 // fill takes changes from at most one reply. It returns a cluster time before
 // which nothing more will come.
 func (l *changeLog) fill(ctx context.Context, batch *side.LogBatch) (passed uint64, err error) {
 	if len(l.unread.events) == 0 {
-		l.unread = l.feed.next(ctx)
+		l.unread = l.nextReply(ctx)
 	}
 	batch.Changes = make([]side.Change, 0, len(l.unread.events))
 	for size := 0; len(l.unread.events) > 0; l.unread.events = l.unread.events[1:] {
