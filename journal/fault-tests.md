@@ -128,7 +128,7 @@ primary's cache, needs a pause at one instant; `TestFetchedRowOlderThanTheCacheI
 |---|---|
 | Marks were kept by the text of a store's URL. Gateways that restarted with its addresses in another order served old disks. | The order no longer counts. Other names or addresses still do, and the guarantees say so. |
 | With the addresses in another order, a gateway could ask one follower for ever, since a hint is a place in the replicas' own order. It showed in 3 of 8 runs. | A hint that names the replica which gave it is passed over. |
-| A shard of MongoDB 8.3 that was killed while live had not started 9 minutes later. It kept repeating `cleanupPreImagesCollectionAfterUncleanShutdown`. | It is the server's. With plain drivers and transactions across shards, 4 of 4 clusters with pre-images on stuck within three kills, and 3 without came back 15 times. The shards had one member. No way to start such a member was found. Without that kill the sharded run passed. |
+| A shard of MongoDB 8.3 that was killed while live had not started 9 minutes later. It kept repeating `cleanupPreImagesCollectionAfterUncleanShutdown`. | It is the server's. With plain drivers and transactions across shards, 4 of 4 clusters with pre-images on stuck within three kills, and 3 without came back 15 times. The shards had one member. Without that kill the sharded run passed. Tidemark now [does without the images](mongodb-without-post-images.md) there. |
 
 The recorder once reported a pause of 13.6 s, because it had stopped its own traffic as the cutover returned. Each switch now ends with a write.
 

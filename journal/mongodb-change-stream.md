@@ -7,6 +7,7 @@ Figures are from a shared 32-core machine under a load of 25 to 60, MongoDB 8.3,
 The target's stream is watched for foreign writes while we write to it at full speed. Change events name no user, and someone may use our credentials.
 They do name a transaction's session, so ours start with a fixed prefix, and the server drops them.
 The driver has no setting for a session's id; we overwrite the bytes that it hands out, and the conformance suite fails if that stops working.
+Version 2.11.0 still has none, among its session options or its experimental ones.
 
 | Server CPU, µs a row | Alone | Watched | With post-images |
 |---|---|---|---|
@@ -16,6 +17,7 @@ The driver has no setting for a session's id; we overwrite the bytes that it han
 Post-images cost replay a third or more, so they stay off as long as they can. Until the seal, a foreign update is reported with what the key holds now.
 After it, a missing image is lost history. Turning them on for 900 collections took 0.9 s on a replica set and 15 s on two shards, too long for a switch.
 So the seal does it only for up to 32 collections on a replica set, and otherwise the rehearsal does.
+A sharded cluster now [goes without them](mongodb-without-post-images.md).
 
 ## A filter that cost 780 µs an event
 

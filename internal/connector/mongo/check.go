@@ -65,7 +65,7 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 		}
 		problems = append(problems, more...)
 	}
-	return append(problems, s.indexWarnings()...), nil
+	return append(problems, s.tableWarnings()...), nil
 }
 
 var noAccessControl = side.Problem{
@@ -185,12 +185,18 @@ func (s *Side) contentProblems(ctx context.Context) ([]side.Problem, error) {
 	return s.collectionProblems(ctx, v.Collections)
 }
 
-func (s *Side) indexWarnings() []side.Problem {
+func (s *Side) tableWarnings() []side.Problem {
 	var warnings []side.Problem
 	for _, t := range s.config.Tables {
 		gaps := s.collectionOf(t).planIndexes(0).gaps
 		if s.sharded() && t.HasUniqueIndex() {
 			gaps = append(gaps, "the collection stays on one shard, because MongoDB cannot enforce its unique index across shards")
+		}
+		if s.sharded() && t.EveryVersion {
+			warnings = append(warnings, side.Problem{
+				Table: t.Name, Text: "with every_version, the way back halts if replay falls further behind than the shards keep snapshots, 5 minutes by default",
+				Fix: "raise minSnapshotHistoryWindowInSeconds on every shard member, to cover the longest stop of replay", Warning: true,
+			})
 		}
 		for _, gap := range gaps {
 			warnings = append(warnings, side.Problem{Table: t.Name, Text: gap, Fix: "none is needed, unless the application relies on it", Warning: true})

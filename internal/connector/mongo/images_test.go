@@ -50,15 +50,15 @@ func (f *fixture) tell() (commits *atomic.Int64, stop func()) {
 	var group errgroup.Group
 	for teller := range tellers {
 		own := doc("_id", doc("$gte", teller*tellerAccounts, "$lt", (teller+1)*tellerAccounts))
-		work := func(ctx context.Context) (_ any, err error) {
+		work := func(ctx context.Context) (result any, err error) {
 			for _, update := range []any{doc("$inc", doc("balance", 1)), bson.A{doc("$set", doc("note", doc("$toString", "$balance")))}} {
 				for _, t := range f.config.Tables {
-					if _, err := db.Collection(t.Collection).UpdateMany(ctx, own, update); err != nil {
+					if result, err = db.Collection(t.Collection).UpdateMany(ctx, own, update); err != nil {
 						return nil, err
 					}
 				}
 			}
-			return nil, nil
+			return result, nil
 		}
 		group.Go(func() error {
 			return db.Client().UseSession(f.ctx, func(ctx context.Context) error {
@@ -325,7 +325,9 @@ func TestUpdatesOlderThanAnySnapshot(t *testing.T) {
 	})
 	t.Run("AreLostHistoryForEveryVersion", func(t *testing.T) {
 		f, start := twiceUpdated(t, true)
-		_, err := f.readLog(start, f.head())
+		problems, err := f.side.Check(f.ctx)
+		f.require(err == nil && len(problems) == 1 && problems[0].Warning, "check gave %v (%v), want a warning", problems, err)
+		_, err = f.readLog(start, f.head())
 		f.require(errors.Is(err, side.ErrHistoryLost), "a version that is gone gave %v", err)
 	})
 }
