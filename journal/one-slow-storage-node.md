@@ -21,7 +21,11 @@ They are not spaced for fewer, because in a switch those are the gateway's scout
 
 A queue for each group would make each write a call to the primary, which cannot take 80,000 of those a second. So there are two queues. In the first, a write's rows get 250 ms to come,
 which is long enough for a second copy to be asked. A write whose rows are late is refused, and goes to the second queue, where it may wait for seconds.
-The others of its batch lose those 250 ms, and a write in the second queue can wait behind another slow node's.
+A write in the second queue can wait behind another slow node's.
+
+At first the rest of a batch lost those 250 ms. On 100 machines gateways sent 17 segments a second again during a copy, each after 200 ms, and a batch asks many nodes, so that would be the writes' p99.
+Now, once three quarters of a batch's groups have answered, the others get 40 ms more. A store that is slow all over is not asked twice. The second asking should also
+make TCP notice a lost segment early; we did not measure that.
 
 `TestAPausedStorageNodeDelaysOnlyItsOwnKeys` fails with one queue: transactions run out of their 4 s.
 

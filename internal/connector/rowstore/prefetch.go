@@ -19,6 +19,9 @@ const (
 	prefetchGroups = 16
 	// prefetchTimeout leaves the rows of a slow group to the primary, which may have them.
 	prefetchTimeout = 750 * time.Millisecond
+	// A prompt batch waits stragglerGrace for a few late groups. Asking those again also
+	// shows TCP a lost segment, which it would otherwise send again only after 200 ms.
+	stragglerGrace = 40 * time.Millisecond
 )
 
 // prefetch reads the rows that transactions need and that the primary may lack, as
@@ -39,7 +42,7 @@ func (e *execution) prefetch(ctx context.Context, which []int, request *rowpb.Ex
 	}
 	timeout := prefetchTimeout
 	if e.prompt {
-		timeout = wire.PromptTimeout
+		timeout, get.Grace = wire.PromptTimeout, stragglerGrace
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

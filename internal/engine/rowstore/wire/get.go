@@ -8,6 +8,8 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
@@ -22,7 +24,9 @@ type Get struct {
 	// Quick is as in rowpb.GetRequest.
 	Quick bool
 	// MaxBytes, if set, is about the most to read from one group. Rows past it fail.
-	MaxBytes  int
+	MaxBytes int
+	// Grace, if set, is how long the last quarter of the groups get once the others have answered.
+	Grace     time.Duration
 	parts     map[int]*getPart
 	count     int
 	expecting bool
@@ -107,9 +111,14 @@ func (g Got) ErrAt(i int) error {
 func (g *Get) Run(ctx context.Context, groups Groups) Got {
 	got := Got{Rows: make([]record.Row, g.count), Low: math.MaxUint64}
 	var wg sync.WaitGroup
+	ctx, answered, stop := g.withGrace(ctx)
+	defer stop()
 	unasked := len(g.parts)
 	for group, part := range g.parts {
-		read := func() { part.err = g.read(ctx, groups[group], part, got.Rows) }
+		read := func() {
+			part.err = g.read(ctx, groups[group], part, got.Rows)
+			answered()
+		}
 		if unasked--; unasked > 0 {
 			wg.Go(read)
 		} else {
@@ -134,6 +143,20 @@ func (g *Get) Run(ctx context.Context, groups Groups) Got {
 		}
 	}
 	return got
+}
+
+// withGrace returns a context that ends Grace after most of the groups have answered.
+func (g *Get) withGrace(ctx context.Context) (_ context.Context, answered, stop func()) {
+	if g.Grace == 0 || len(g.parts) < 2 {
+		return ctx, func() {}, func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var answers atomic.Int64
+	return ctx, func() {
+		if answers.Add(1) == int64(len(g.parts)*3/4) {
+			time.AfterFunc(g.Grace, cancel)
+		}
+	}, cancel
 }
 
 func (g *Get) read(ctx context.Context, group *Group, part *getPart, rows []record.Row) error {
