@@ -51,6 +51,8 @@ type State struct {
 	Tables map[string]TableState `json:"tables,omitempty"`
 	// Halt says why the whole migration has stopped, and the way on.
 	Halt string `json:"halt,omitempty"`
+	// LiveLoss says that the halt is for a loss on the live side, so the standby may hold the only copy.
+	LiveLoss bool `json:"live_loss,omitempty"`
 	// Findings are the latest of the scrub, oldest first.
 	Findings []Finding `json:"findings,omitempty"`
 	// WrongVersions are the latest that the lanes have found, oldest first.

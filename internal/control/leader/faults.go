@@ -13,11 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const (
-	fenceInterval = 2 * time.Second
-	// liveLoss is in the text of the halt under which the standby may hold the only copy.
-	liveLoss = "which is live, has lost data"
-)
+const fenceInterval = 2 * time.Second
 
 func (l *Leader) handleFaults(ctx context.Context) {
 	for {
@@ -70,8 +66,9 @@ func respond(e *records.Edit, fault plan.Fault) {
 		halt(e, fmt.Sprintf("the %s's log has lost changes that were yet to be replayed (stream %d: %s); run `tidemark recopy` to bring the %s up to date from what the %s now holds",
 			live, fault.Shard, fault.Detail, standby, live))
 	case fault.Live:
-		halt(e, fmt.Sprintf("the %s, %s (shard %d: %s), and the %s may hold the only copy; save what you need from the %s, then run `tidemark recopy` to make it equal to the %s as it now is",
-			live, liveLoss, fault.Shard, fault.Detail, standby, standby, live))
+		halt(e, fmt.Sprintf("the %s, which is live, has lost data (shard %d: %s), and the %s may hold the only copy; save what you need from the %s, then run `tidemark recopy` to make it equal to the %s as it now is",
+			live, fault.Shard, fault.Detail, standby, standby, live))
+		e.LiveLoss = true
 	case fault.Kind == plan.LostHistory:
 		e.AddJob(plan.Job{Kind: plan.Rewatch, Shards: []int{fault.Shard}})
 		e.Event.Text = fmt.Sprintf("the log of shard %d of the %s was lost before it was checked; sweeping again", fault.Shard, standby)

@@ -150,7 +150,7 @@ func (l *Leader) Finish(ctx context.Context, _ api.Nothing) (api.Nothing, error)
 func (l *Leader) inspectTarget(ctx context.Context) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	if now, err := l.running(ctx); err == nil && now.State.Live == side.Target && now.State.Switch == nil && !strings.Contains(now.State.Halt, liveLoss) {
+	if now, err := l.running(ctx); err == nil && now.State.Live == side.Target && now.State.Switch == nil && !now.State.LiveLoss {
 		// The marks that this takes go on guarding the shards that nobody calls.
 		failure = errors.Join(l.inspectLive(ctx, now), l.saveMarks(ctx))
 	}
@@ -177,11 +177,11 @@ func (l *Leader) end(ctx context.Context, live side.Role, done, wrongSide string
 			return errors.New(wrongSide)
 		case e.Stage == plan.Ending || e.Stage == plan.Ended:
 			return records.ErrNoChange
-		case live == side.Target && strings.Contains(e.Halt, liveLoss):
+		case live == side.Target && e.LiveLoss:
 			return refuseFinish(e.Halt)
 		}
 		e.Generation++
-		e.Stage, e.Jobs, e.Tables, e.Halt, e.Paused, e.Event.Text = plan.Ending, nil, nil, "", false, done
+		e.Stage, e.Jobs, e.Tables, e.Halt, e.LiveLoss, e.Paused, e.Event.Text = plan.Ending, nil, nil, "", false, false, done
 		return nil
 	})
 	if err != nil {

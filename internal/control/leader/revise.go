@@ -191,7 +191,7 @@ func (r revision) apply(e *records.Edit, revised *plan.Plan, skip map[side.Role]
 		e.AddJob(plan.Job{Kind: plan.Sweep, Tables: r.resweep, Repair: true})
 	}
 	if r.restart {
-		e.Halt, e.Jobs = "", nil
+		e.Halt, e.LiveLoss, e.Jobs = "", false, nil
 		e.AddJob(plan.Job{Kind: plan.Reset})
 		texts = append(texts, "bringing everything over again")
 	}

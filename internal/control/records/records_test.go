@@ -204,3 +204,30 @@ func TestDriftIsForgottenInPages(t *testing.T) {
 		t.Errorf("one transaction removed %d keys", store.most)
 	}
 }
+
+func TestALiveLossIsReadFromTheHaltOnlyInOldStates(t *testing.T) {
+	const words = "the target, which is live, has lost data (shard 0: the shard has no record of this migration), and the source may hold the only copy"
+	stored := func(rest string) *records.Term {
+		var store memkv.Store
+		_, err := store.Commit(t.Context(), kv.Txn{Put: map[string][]byte{"state": []byte("\x01" + `{"migration":"m","stage":"running","live":"target","token":"T",` + rest + "}")}})
+		must(t, err)
+		return takeOver(t, &store)
+	}
+	for rest, want := range map[string]bool{
+		`"halt":"` + words + `"`: true,
+		`"halt":"9 keys differ, the most in table \"` + words + `\""`: false,
+		`"version":1,"halt":"` + words + `"`: false,
+		`"version":1,"halt":"in other words","live_loss":true`: true,
+	} {
+		term := stored(rest)
+		read, err := term.Refresh(t.Context())
+		must(t, err)
+		rewritten, err := term.Change(t.Context(), nextGeneration)
+		if must(t, err); read.LiveLoss != want || rewritten.LiveLoss != want {
+			t.Errorf("%s is read as %v, and written back as %v", rest, read.LiveLoss, rewritten.LiveLoss)
+		}
+	}
+	if _, err := stored(`"version":2`).Refresh(t.Context()); err == nil {
+		t.Error("a later release's state was read")
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"sync"
 	"time"
 
@@ -53,11 +54,22 @@ type Snapshot struct {
 type storedState struct {
 	plan.State
 	Token string `json:"token"`
+	// Version is 0 for a state that has LiveLoss only in the words of its halt.
+	Version int `json:"version"`
 }
+
+const stateVersion = 1
 
 func decodeState(value []byte) (*storedState, error) {
 	stored := &storedState{State: plan.State{Live: side.Source}}
-	return stored, decode(stateKey, value, stored)
+	err := decode(stateKey, value, stored)
+	if stored.Version == 0 {
+		stored.LiveLoss = strings.HasPrefix(stored.Halt, fmt.Sprintf("the %s, which is live, has lost data", stored.Live))
+	} else if stored.Version > stateVersion {
+		err = fmt.Errorf("read the control record %q: it has version %d, which a later release wrote", stateKey, stored.Version)
+	}
+	stored.Version = stateVersion
+	return stored, err
 }
 
 // New returns the records in a store.
