@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -29,17 +30,20 @@ type Fault struct {
 }
 
 func (f *Fault) Error() string {
-	return fmt.Sprintf("%s on shard %d: %s %s", f.Kind, f.Shard, f.Table, f.Detail)
+	return fmt.Sprintf("%s on shard %d: %s", f.Kind, f.Shard, strings.TrimSpace(f.Table+" "+f.Detail))
 }
+
+// OnShard makes a Fault a side.ShardError.
+func (f *Fault) OnShard() int { return f.Shard }
 
 // Blame turns an error from a shard into a *Fault if it is one, and otherwise
 // returns it as it is.
 func Blame(err error, live bool, shard int) error {
 	switch {
 	case errors.Is(err, side.ErrHistoryLost):
-		return &Fault{Kind: LostHistory, Live: live, Shard: shard, Detail: err.Error()}
+		return &Fault{Kind: LostHistory, Live: live, Shard: shard, Detail: side.WithoutShard(shard, err)}
 	case errors.Is(err, side.ErrLostData), errors.Is(err, side.ErrAhead), errors.Is(err, side.ErrNotPrepared):
-		return &Fault{Kind: LostData, Live: live, Shard: shard, Detail: err.Error()}
+		return &Fault{Kind: LostData, Live: live, Shard: shard, Detail: side.WithoutShard(shard, err)}
 	}
 	return err
 }

@@ -2,10 +2,43 @@ package side
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 )
+
+// ShardError is an error whose text names a shard.
+type ShardError interface {
+	error
+	OnShard() int
+}
+
+type shardError struct {
+	shard int
+	cause error
+}
+
+func (e *shardError) Error() string { return fmt.Sprintf("shard %d: %v", e.shard, e.cause) }
+func (e *shardError) Unwrap() error { return e.cause }
+func (e *shardError) OnShard() int  { return e.shard }
+
+// OnShard names the shard of an error, unless that is nil or names it already.
+func OnShard(shard int, err error) error {
+	if named, ok := errors.AsType[ShardError](err); err == nil || ok && named.OnShard() == shard {
+		return err
+	}
+	return &shardError{shard, err}
+}
+
+// WithoutShard returns an error's text, less what OnShard added for this shard.
+func WithoutShard(shard int, err error) string {
+	if named, ok := errors.AsType[*shardError](err); ok && named.shard == shard {
+		return strings.Replace(err.Error(), named.Error(), named.cause.Error(), 1)
+	}
+	return err.Error()
+}
 
 // EachShard runs do on every shard of a side at once, and stops them all at the
 // first error. The error names its shard, if the side has several.
@@ -16,7 +49,7 @@ func EachShard(ctx context.Context, s Side, do func(ctx context.Context, shard i
 		group.Go(func() error {
 			err := do(ctx, shard)
 			if err != nil && shards > 1 {
-				return fmt.Errorf("shard %d: %w", shard, err)
+				return OnShard(shard, err)
 			}
 			return err
 		})

@@ -132,10 +132,7 @@ func call[Request, Reply any](ctx context.Context, s *Side, shard int, retry raf
 		reply, err = m(pb.NewShardClient(conn), ctx, request)
 		return wire.FromStatus(err)
 	})
-	if err != nil {
-		err = fmt.Errorf("shard %d: %w", shard, err)
-	}
-	return reply, err
+	return reply, side.OnShard(shard, err)
 }
 
 // ask makes a call that changes nothing.
