@@ -216,8 +216,8 @@ func TestALiveLossIsReadFromTheHaltOnlyInOldStates(t *testing.T) {
 	for rest, want := range map[string]bool{
 		`"halt":"` + words + `"`: true,
 		`"halt":"9 keys differ, the most in table \"` + words + `\""`: false,
-		`"version":1,"halt":"` + words + `"`: false,
-		`"version":1,"halt":"in other words","live_loss":true`: true,
+		`"version":1,"halt":"` + words + `"`:                          false,
+		`"version":1,"halt":"in other words","live_loss":true`:        true,
 	} {
 		term := stored(rest)
 		read, err := term.Refresh(t.Context())

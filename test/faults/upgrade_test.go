@@ -1,0 +1,101 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/api"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/testbed/clitest"
+	"github.com/tidemark/tidemark/test/faults/site"
+)
+
+// runAs kills every node, and has it start next as another program.
+func (s *story) runAs(binary string) {
+	s.all(s.Nodes, (*local.Node).Kill)
+	for _, n := range s.Nodes {
+		n.Argv[0] = binary
+	}
+}
+
+// newOldApplication is newApplication, on disks that only another program has written.
+func newOldApplication(t *testing.T, binary string) *story {
+	t.Parallel()
+	s := newApplication(t, 1)
+	s.runAs(binary)
+	s.all(s.Nodes, (*local.Node).Wipe, (*local.Node).Start)
+	clitest.Eventually(t, "the earlier program to serve", func() bool {
+		_, err := s.app.Do(t.Context(), client.Get("accounts", 0))
+		return s.tryCreateTable("accounts") == nil && err == nil
+	})
+	s.write()
+	return s
+}
+
+func (s *story) upgrade() {
+	time.Sleep(marksSaved)
+	s.runAs(clitest.Binary)
+	s.all(s.Nodes, (*local.Node).Start)
+}
+
+// $TIDEMARK_EARLIER lists earlier builds of the program, as $PATH does.
+func TestUpgradeKeepsStoresServedAndGuarded(t *testing.T) {
+	binaries := filepath.SplitList(os.Getenv("TIDEMARK_EARLIER"))
+	if len(binaries) == 0 {
+		t.Skip("TIDEMARK_EARLIER names no earlier program")
+	}
+	for _, binary := range binaries {
+		t.Run(filepath.Base(binary)+"/source", func(t *testing.T) {
+			s := newOldApplication(t, binary)
+			nodes := s.liveNodes(node.SourcePrimary)
+			old := s.backUpAndWrite(nodes)
+			s.upgrade()
+			s.servesAgain(s.balance)
+			s.comeBackAt("127.0.0.2", nodes, site.Restore)
+			s.refusesAll()
+			s.awaitStatus("shards [0] of rowstore", true) // The backup is known for the same store.
+			s.Must("accept-loss")
+			s.servesAgain(old)
+		})
+		t.Run(filepath.Base(binary)+"/finished target that nobody calls", func(t *testing.T) {
+			s := newOldApplication(t, binary)
+			s.migrate()
+			s.Must("cutover")
+			s.Must("finish")
+			s.upgrade()
+			s.Must("engine", "replicas", "--url", s.Target, "--wait", "1m")
+			s.comeBackAt("127.0.0.1", s.Role(node.Target), (*local.Node).Wipe)
+			s.refusesAll()
+		})
+		t.Run(filepath.Base(binary)+"/halt", func(t *testing.T) {
+			s := newOldApplication(t, binary)
+			s.migrate()
+			s.Must("cutover")
+			s.all(s.Role(node.Target)[:1], (*local.Node).Wipe, (*local.Node).Start)
+			s.awaitPhase(api.Halted)
+			s.upgrade()
+			s.awaitPhase(api.Halted)
+			s.Refused("may hold the only copy", "finish")
+			s.Must("recopy")
+			s.Ready()
+			s.Must("finish")
+		})
+		t.Run(filepath.Base(binary)+"/restored, moved and upgraded at once", func(t *testing.T) {
+			s := newOldApplication(t, binary)
+			if output, _ := s.Run("accept-loss"); !strings.Contains(output, "no shard is known") {
+				t.Skip("this program kept no marks")
+			}
+			nodes := s.liveNodes(node.SourcePrimary)
+			s.backUpAndWrite(nodes)
+			time.Sleep(marksSaved)
+			s.runAs(clitest.Binary)
+			s.comeBackAt("127.0.0.2", nodes, site.Restore)
+			s.refusesAll()
+		})
+	}
+}
