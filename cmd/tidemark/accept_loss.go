@@ -14,7 +14,8 @@ func acceptLossCommand() *cobra.Command {
 
 A shard that comes back with nothing but old or empty disks is not served, and
 status names it. First give it the best disks that you have. Whatever they lack
-stays lost. While a migration is running, recopy does this instead.`, func(ctx context.Context, s cli.Session) error {
+stays lost. This also lets a new row store take the place of the one that the
+gateways served. While a migration is running, recopy does this instead.`, func(ctx context.Context, s cli.Session) error {
 		return cli.Command(ctx, s, api.AcceptLoss, api.Nothing{}, "Accepted. The shards serve what they now hold.")
 	})
 }

@@ -209,7 +209,9 @@ func TestARunningGatewayLearnsWhoTookTheSeat(t *testing.T) {
 	before, _ := w.Era(t.Context())
 	*s = *newStore("emptied", 1)
 	control.Accept(side.HomeSeat, side.Finding{Store: s.name, URL: "rowstore://a"})
-	trade(control, gateway)
+	if trade(control, gateway); gateway.Report()[side.HomeSeat].Stranger.Store != "" {
+		t.Error("the gateway reports the store that it found before, and the operator might accept that")
+	}
 	if after, err := w.Era(t.Context()); err != nil || after <= before || !served(t, w, s) || gateway.Testify()[s.name].Marks[0].Commit != 1 {
 		t.Errorf("the era went from %d to %d (%v), and the marks are %+v", before, after, err, gateway.Testify())
 	}
@@ -281,5 +283,30 @@ func TestMarksSavedByURLGoOnGuarding(t *testing.T) {
 	served(t, home(ws, "rowstore://a:1,b:1,c:1", healthy), healthy)
 	if !served(t, ws.Of(side.Config{URL: "rowstore://new:1", Seat: "the source of a later migration"}, other), other) {
 		t.Error("a new store was held to the marks of another")
+	}
+}
+
+func TestGatewaysThatStartAskOneQuestionEach(t *testing.T) {
+	const shards, gateways = 400, 60
+	s, control := newStore("x", 10), informed()
+	start := func() {
+		ws := joining(control)
+		w := home(ws, "rowstore://a", s)
+		for shard := range shards {
+			if err := errors.Join(w.InspectUnseen(t.Context(), shard), w.Guard(t.Context(), shard, s.run)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		trade(control, ws)
+	}
+	if start(); s.asked != 1+shards {
+		t.Errorf("the first gateway asked %d questions of %d shards with no marks", s.asked, shards)
+	}
+	s.asked = 0
+	for range gateways {
+		start()
+	}
+	if s.asked != gateways {
+		t.Errorf("%d gateways asked %d questions", gateways, s.asked)
 	}
 }

@@ -1,7 +1,6 @@
 package side
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,15 +57,15 @@ type Witnesses struct {
 
 	mu       sync.Mutex
 	accounts map[string]*account
-	// found has the store that this process last found in each seat.
-	found map[string]Finding
+	// strangers has the store that this process last found in each seat, if it refused that.
+	strangers map[string]Finding
 }
 
 func (ws *Witnesses) account(name string) *account {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if ws.accounts == nil {
-		ws.accounts, ws.found = map[string]*account{}, map[string]Finding{}
+		ws.accounts, ws.strangers = map[string]*account{}, map[string]Finding{}
 	}
 	if ws.accounts[name] == nil {
 		ws.accounts[name] = new(account)
@@ -79,7 +78,9 @@ func (ws *Witnesses) claim(seat string, found Finding) string {
 	holder := ws.account(seat).claim(found.Store)
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
-	ws.found[seat] = found
+	if ws.strangers[seat] = found; found.Store == holder {
+		delete(ws.strangers, seat)
+	}
 	return holder
 }
 
@@ -119,13 +120,10 @@ func (ws *Witnesses) Testify() Testimonies {
 func (ws *Witnesses) Report() Testimonies {
 	all := ws.Testify()
 	ws.mu.Lock()
-	found := maps.Clone(ws.found)
-	ws.mu.Unlock()
+	defer ws.mu.Unlock()
 	for name, seat := range all {
-		if seat.Holder != "" && found[name].Store != seat.Holder {
-			seat.Stranger = found[name]
-			all[name] = seat
-		}
+		seat.Stranger = ws.strangers[name]
+		all[name] = seat
 	}
 	return all
 }
