@@ -154,7 +154,7 @@ func TestAStrangerIsRefusedAndHarmsNobody(t *testing.T) {
 		control := having(t, holder)
 		wrong, right := joining(control), joining(control)
 		w := home(wrong, "rowstore://b", found)
-		if served(t, w, found) || served(t, w, found) || found.asked != 1 || found.served > 0 {
+		if first := served(t, w, found); first || served(t, w, found) || found.asked != 1 || found.served > 0 {
 			t.Fatalf("another store was asked %d times, and served %d", found.asked, found.served)
 		}
 		if got := wrong.Report()[side.HomeSeat].Stranger; got != (side.Finding{Store: found.name, URL: "rowstore://b"}) {
