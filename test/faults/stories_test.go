@@ -36,7 +36,7 @@ func newStory(t *testing.T, replicas int) *story {
 
 // newApplication returns a story whose migration is yet to start.
 func newApplication(t *testing.T, replicas int) *story {
-	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", fmt.Sprint(replicas), "--source-nodes", "1")}
+	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", fmt.Sprint(replicas), "--source-nodes", "1", "--base-port", fmt.Sprint(reservePorts(t)))}
 	var err error
 	s.app, err = client.Dial(t.Context(), client.Config{Gateways: s.Gateways})
 	s.ok(err)
