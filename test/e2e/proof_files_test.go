@@ -48,6 +48,10 @@ func eachDamage(t *testing.T, replicas string, expect func(r *proofRig, damaged 
 		for name, harm := range fileHarms {
 			t.Run(string(role)+"/"+name, func(t *testing.T) {
 				r := startFilled(t, filedAccounts, "", "--replicas", replicas, "--source-nodes", "1", "--target-shards", "1", "--workers", "1")
+				// With no replica, writes would bring lost rows back while they are being counted.
+				if replicas != "1" {
+					r.offer("the hot key", 200, addToHot)
+				}
 				for _, verb := range []string{"cutover", "rollback"} {
 					r.Ready()
 					// A node that stops puts all that it holds in its files. Were one of Pebble's

@@ -16,6 +16,9 @@ import (
 // ErrDamaged says that a file does not hold what was written to it.
 var ErrDamaged = errors.New("a stored file is damaged")
 
+// ErrOwnRecords says that a node cannot do without what was damaged.
+var ErrOwnRecords = errors.New("the damage has struck the node's own records, and not only rows")
+
 var errNoFile = os.ErrNotExist
 
 // IsDamage tells a read that failed for what is on the disk from one that may work next time.
@@ -218,7 +221,7 @@ func (c *Copier) Commit() error {
 func (c *Copier) Whole(from Wreck, space byte) error {
 	lost, err := from.Survey(space, c.Put)
 	if err == nil && len(lost) > 0 {
-		err = fmt.Errorf("the damage has struck the node's own records (key space %q), and not only rows", space)
+		err = fmt.Errorf("%w (key space %q)", ErrOwnRecords, space)
 	}
 	return err
 }

@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/loss"
+	"github.com/tidemark/tidemark/internal/engine/lsm"
+	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+func (r *replica) documents() map[string]string {
+	all := map[string]string{}
+	_, err := documentSpace.all().documents(r.db, true, func(key []byte, f found) bool {
+		all[string(key[1:])] = string(f.document)
+		return true
+	})
+	must(r.t, err)
+	return all
+}
+
+func TestASalvagedShardHasNoStaleDocument(t *testing.T) {
+	t.Parallel()
+	lostSome := map[string]bool{}
+	for seed := range uint64(6) {
+		w, random := newTwins(t), rand.New(rand.NewPCG(seed, 0))
+		for step := range 150 {
+			if w.randomStep(random); step%50 == 49 {
+				must(t, w.paged.Flush())
+			}
+		}
+		want := w.plain.documents()
+		for _, pattern := range []string{"*.sst", "*.blob", "pages/*"} {
+			dir := filepath.Join(t.TempDir(), "data")
+			must(t, w.paged.db.Checkpoint(dir))
+			must(t, os.CopyFS(filepath.Join(dir, pagesDir), os.DirFS(filepath.Join(w.paged.dir, "data", pagesDir))))
+			paths, _ := filepath.Glob(filepath.Join(dir, pattern))
+			if len(paths) == 0 {
+				continue
+			}
+			must(t, os.Remove(paths[random.IntN(len(paths))]))
+			lost, err := CopyReadable(dir, dir+".new")
+			if errors.Is(err, lsm.ErrOwnRecords) {
+				continue
+			}
+			must(t, err)
+			got := open(t, dir+".new").documents()
+			for key, document := range got {
+				if want[key] != document {
+					t.Fatalf("seed %d, without one of %s: %q is stale", seed, pattern, key)
+				}
+			}
+			for key := range want {
+				if _, kept := got[key]; !kept && !lost.Has([]byte(key)) {
+					t.Fatalf("seed %d, without one of %s: %q is gone, and in no lost range", seed, pattern, key)
+				}
+			}
+			lostSome[pattern] = lostSome[pattern] || len(got) < len(want)
+		}
+	}
+	if want := "map[*.blob:true *.sst:true pages/*:true]"; fmt.Sprint(lostSome) != want {
+		t.Errorf("documents were lost with these files only: %v", lostSome)
+	}
+}
+
+func refusedForLoss(r *replica, tamper *pb.Tamper) bool {
+	result := r.apply(encode(r.t, &pb.Command{Kind: &pb.Command_Tamper{Tamper: tamper}})).(*pb.Result)
+	refusal, _, err := record.Pack(result.Outcomes).Next()
+	must(r.t, err)
+	return bytes.Contains(refusal, []byte(loss.ErrUnreadable.Error()))
+}
+
+func TestALostDocumentIsRefusedUntilItIsPutOrVouchedFor(t *testing.T) {
+	r, lost := prepared(t), lsm.Ranges{loss.Span([]byte("c\x00"), []byte("b"), []byte("y"))}
+	must(t, r.losses.Add(lost, lost, false))
+	for _, kind := range []wire.Kind{wire.Get, wire.Insert, wire.Upsert, wire.Delete, wire.Put} {
+		if refusedForLoss(r, op(kind, "a", counter(1))) || refusedForLoss(r, op(kind, "m", counter(1))) != (kind != wire.Put) {
+			t.Errorf("op %d is refused outside the range, or taken inside it", kind)
+		}
+	}
+	read := func(key string) bool { return !refusedForLoss(r, op(wire.Get, key, nil)) }
+	must(t, r.Vouch())
+	before := []bool{read("m"), read("n")}
+	must(t, errors.Join(r.losses.Mend(lost[0]), r.Vouch()))
+	if !slices.Equal(before, []bool{true, false}) || !read("n") {
+		t.Errorf("before the mend a put key and a lost one are answered: %v; after it: %v", before, read("n"))
+	}
+}
+
+func TestAnEarlierCommandThatNeedsALostDocumentStopsTheShard(t *testing.T) {
+	r, lost := prepared(t), lsm.Ranges{{}}
+	must(t, r.losses.Add(lost, lost, true))
+	increment := op(wire.Increment, "a", addOne)
+	entry := raftlog.Entry{Index: r.Applied() + 1, Data: encode(t, &pb.Command{Kind: &pb.Command_Tamper{Tamper: increment}})}
+	if _, err := r.Apply([]raftlog.Entry{entry}); err == nil {
+		t.Fatal("a command that may have been acknowledged was refused")
+	}
+	if r.Lead(1); !refusedForLoss(r, increment) {
+		t.Error("a new command was not refused")
+	}
+}
