@@ -27,7 +27,8 @@ A stream saves about a quarter of an empty call and no packet, and where the net
 and reconnecting, so we did not build it into the product. Hidden socket calls gain nothing once the read goes to a file, which wakes the monitor anyway.
 
 `GODEBUG=schedtrace=2000000000` keeps the monitor from sleeping deeply, and so from starting afresh. It took a live shard from 353 to 239 µs an operation and from 4.8 to 1.2 thread switches
-(one run each), and the empty call from 220 and 149 µs to 133 and 96. It is not the default: the monitor then takes 10 to 20 ms to notice a thread that waits for the disk, so a small node
+(one run each), and the empty call from 220 and 149 µs to 133 and 96. On 100 machines, one run each on hosts that differed in load, storage nodes went from 43% busy to 31%,
+live shards from 65% to 52% and gateways from 50% to 38%, and the copy was no slower. It is not the default. A program can set it only by starting itself again, and the monitor then takes 10 to 20 ms to notice a thread that waits for the disk, so a small node
 on a slow disk would read one block at a time.
 
 ## Fewer calls
