@@ -53,4 +53,5 @@ A profile with 80 workers and 80 store nodes put two thirds of a third of a core
 | Scrub steps a second | 670 | 330, and 170 during the copy, when the target is not scrubbed |
 | A status of 900 tables (measured) | 85 KB | 8 KB |
 
-Slower heartbeats hold a chunk about 0.15 s longer.
+Slower heartbeats hold a chunk about 0.15 s longer. They also made an old race likely: a question about a suspect that reached a worker with its new feed was dropped, and the court
+waited out its 3 s. With 270 simulated shards, drift planted after a rollback took 2.8 s to be named. The feed now keeps such a question, and it takes 0.16 s.

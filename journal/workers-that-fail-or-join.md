@@ -33,7 +33,7 @@ One case is not covered: while some store node is down for everyone, the leader'
 
 ## A tenth of the workers killed
 
-Only the dead workers' feeds move, each to another survivor. Lag reached 1.6 s in the simulation, and 1.7 s with 2 of 20 processes killed, where at most 1,715 of 6 M rows were loaded twice.
+Only the dead workers' feeds move, each to another survivor. Lag reached 1.6 s in the simulation with 20 workers and 2.3 s with 270, and 1.7 s with 2 of 20 processes killed, where at most 1,715 of 6 M rows were loaded twice.
 Nearly all of that is the 1.5 s of silence that the leader waits for. All copying stalls for as long, which is half a percent of five minutes, so we left it.
 
 The stall hid something worse. After 1.5 s without an announcement, every worker polled each lagging shard every 27 ms: 10,000 calls a second to a one-core shard that was already behind.

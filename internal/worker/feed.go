@@ -35,6 +35,8 @@ type feed struct {
 
 	mu          sync.Mutex
 	checkpoints []plan.Checkpoint
+	// early has the questions that came before the first try.
+	early []func()
 	// These are of the latest try.
 	log       side.Log
 	lanes     *replay.Feed
@@ -132,7 +134,10 @@ func (f *feed) prepare() (after side.Position, read func(context.Context, side.L
 		follower := verify.NewFollower(checker, f.id.Stream, replay.BatchBytes(len(f.checkpoints)), checkpoint.Proven, unsettled)
 		f.followers, config.Followers = append(f.followers, follower), append(config.Followers, sampled{follower, f.hot})
 	}
-	f.lanes = replay.NewFeed(config)
+	for _, ask := range f.early {
+		ask()
+	}
+	f.lanes, f.early = replay.NewFeed(config), nil
 	return f.lanes.Start(), f.lanes.Run
 }
 
@@ -213,15 +218,19 @@ func (w *worker) ask(question api.Question) {
 	if f == nil {
 		return
 	}
+	ask := func() {
+		f.followers[question.Lane.Index%len(f.followers)].Try(question.Suspects, f.scope.sides.Table, func(verdicts []plan.Verdict) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.answers = append(w.answers, api.Answer{ID: question.ID, Verdicts: verdicts})
+			w.news.Raise()
+		})
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(f.followers) == 0 {
-		return
+		f.early = append(f.early, ask)
+	} else {
+		ask()
 	}
-	f.followers[question.Lane.Index%len(f.followers)].Try(question.Suspects, w.scope.sides.Table, func(verdicts []plan.Verdict) {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.answers = append(w.answers, api.Answer{ID: question.ID, Verdicts: verdicts})
-		w.news.Raise()
-	})
 }
