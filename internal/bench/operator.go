@@ -15,9 +15,11 @@ import (
 )
 
 const (
-	statusPeriod   = 50 * time.Millisecond
-	progressPeriod = 5 * time.Second
-	maxSwitchTries = 5
+	// The status grows with the nodes, so a large cluster's is read less often.
+	leastStatusPeriod   = 50 * time.Millisecond
+	statusPeriodPerNode = 500 * time.Microsecond
+	progressPeriod      = 5 * time.Second
+	maxSwitchTries      = 5
 )
 
 // Narrator is told of each step, in a sentence.
@@ -47,7 +49,7 @@ func (o *Operator) Start(ctx context.Context, file *spec.File) error {
 // Await reads the status until done accepts it, and notes the lag each time.
 // It fails if the migration halts or ends.
 func (o *Operator) Await(ctx context.Context, done func(api.Status) (bool, error)) (status api.Status, err error) {
-	for said := time.Now(); err == nil; err = retry.Sleep(ctx, statusPeriod) {
+	for said := time.Now(); err == nil; err = retry.Sleep(ctx, max(leastStatusPeriod, time.Duration(len(status.Nodes))*statusPeriodPerNode)) {
 		latest, err := api.GetStatus.Do(ctx, o.Control, api.Nothing{})
 		if err != nil {
 			return status, stuck(status, err)
