@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/record"
@@ -17,13 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const (
-	loadPatience = 3 * time.Second
-	// A chunk has loadsInFlight, or one for each shardsPerLoad if that is more.
-	// Replay would queue behind any others, on the network and in the shards.
-	loadsInFlight = 8
-	shardsPerLoad = 16
-)
+const loadPatience = 3 * time.Second
 
 // Holder waits until replay has applied everything up to high on a shard, under
 // at least this generation.
@@ -34,6 +27,7 @@ type Copier struct {
 	Target side.Side
 	Job    plan.Job
 	Table  *record.Table
+	Window *Window
 	Hold   Holder
 	Accuse plan.Accuser
 }
@@ -50,8 +44,7 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) 
 	}
 	var discarded atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	parts := c.scatter(chunk.Entries)
-	turns := semaphore.NewWeighted(int64(max(loadsInFlight, len(parts)/shardsPerLoad)))
+	parts, high := c.scatter(chunk.Entries), chunk.High
 	// If all began at shard 0, the workers would load the same few shards at a time.
 	first := c.shardOf(c.Target.Layout(), chunk.Entries[0])
 	for i := range parts {
@@ -61,16 +54,14 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) 
 			continue
 		}
 		group.Go(func() error {
-			if err := c.Hold(ctx, shard, c.Job.Generation, chunk.High); err != nil {
+			if err := c.Hold(ctx, shard, c.Job.Generation, high); err != nil {
 				return plan.Blame(err, false, shard)
 			}
-			if err := turns.Acquire(ctx, 1); err != nil {
-				return err
-			}
-			defer turns.Release(1)
-			n, err := c.load(ctx, side.Load{Shard: shard, Generation: c.Job.ID, Table: c.Table, Entries: entries})
-			discarded.Add(int64(n))
-			return plan.Blame(err, false, shard)
+			return c.Window.turn(ctx, shard, func() error {
+				n, err := c.load(ctx, side.Load{Shard: shard, Generation: c.Job.ID, Table: c.Table, Entries: entries})
+				discarded.Add(int64(n))
+				return plan.Blame(err, false, shard)
+			})
 		})
 	}
 	err := group.Wait()

@@ -17,14 +17,6 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-const (
-	// chunksInFlight is how many chunks of one walk may be read and not yet done.
-	chunksInFlight = 3
-	// scanBytes bounds one scan. A larger chunk is gathered from several, so the
-	// side that is read sees the same short calls however many shards the other has.
-	scanBytes = 2 << 20
-)
-
 // Handler does a walk's work on one chunk, even an empty one, and returns what
 // it adds to the tally beside the chunk's rows and bytes.
 type Handler func(context.Context, side.Chunk) (plan.Tally, error)
@@ -43,13 +35,18 @@ type Progress struct {
 
 // Walk is one pass over one range.
 type Walk struct {
+	// ahead is how many chunks may be read and not yet done.
+	ahead int
+
 	mu       sync.Mutex
 	progress Progress
 	shed     bool
 }
 
-// NewWalk returns a walk that has yet to start.
-func NewWalk(r side.Range) *Walk { return &Walk{progress: Progress{Rest: r}} }
+// NewWalk returns a walk that has yet to start, and will have up to so many chunks in flight.
+func NewWalk(r side.Range, chunks int) *Walk {
+	return &Walk{ahead: chunks, progress: Progress{Rest: r}}
+}
 
 // Progress returns how far the walk has come.
 func (w *Walk) Progress() Progress {
@@ -86,7 +83,7 @@ type stride struct {
 // that were in flight.
 func (w *Walk) Run(ctx context.Context, reader side.Reader, request side.ScanRequest, pace Pacer, handle Handler) error {
 	group, ctx := errgroup.WithContext(ctx)
-	strides := make(chan *stride, chunksInFlight-1)
+	strides := make(chan *stride, w.ahead-1)
 	group.Go(func() error { return w.record(ctx, strides) })
 	group.Go(func() error {
 		defer close(strides)
@@ -126,6 +123,8 @@ func (w *Walk) read(ctx context.Context, reader side.Reader, request side.ScanRe
 		}
 	}
 	chunk.Covered, chunk.High = request.Range, side.Positions{}
+	// The first scan fills the watermark, and the others need be no fresher.
+	request.AsOf = chunk.High
 	scans := scansFor(request.MaxBytes)
 	for request.MaxBytes = min(request.MaxBytes, scanBytes); ; request.Range = chunk.Rest {
 		part, err := reader.Scan(ctx, request)
@@ -197,13 +196,3 @@ func (w *Walk) record(ctx context.Context, strides <-chan *stride) error {
 	}
 	return nil
 }
-
-// ChunkBytes is the size of chunk that gives each of a side's shards a part
-// worth sending, as far as the memory of a worker with so many slots allows. With
-// many shards a chunk is also held longer, and large ones keep the worker busy meanwhile.
-func ChunkBytes(layout side.Layout, slots int) int {
-	const perShard, perWorker = 256 << 10, 48 << 20
-	return scansFor(min(perShard*layout.Shards, perWorker/slots)) * scanBytes
-}
-
-func scansFor(bytes int) int { return (bytes + scanBytes - 1) / scanBytes }

@@ -60,7 +60,7 @@ func always(int64) error { return nil }
 
 func TestProgressStopsAtAChunkThatFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, walk := newWalker(t), snapshot.NewWalk(side.Range{})
+		w, walk := newWalker(t), snapshot.NewWalk(side.Range{}, 3)
 		failure := errors.New("the load failed")
 		err := w.run(t, walk, func(id int64) error {
 			if id != 6 {
@@ -81,14 +81,14 @@ func TestProgressStopsAtAChunkThatFailed(t *testing.T) {
 
 func TestAWalkAndWhatItShedsCoverTheRangeOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, walk := newWalker(t), snapshot.NewWalk(side.Range{})
+		w, walk := newWalker(t), snapshot.NewWalk(side.Range{}, 3)
 		walk.Shed()
 		w.Must(w.run(t, walk, always))
 		shed := walk.Progress().Shed
 		if len(shed) != 1 || len(w.handled) != walkRows/2 {
 			t.Fatalf("the walk shed %v, and handled %v", shed, w.handled)
 		}
-		w.Must(w.run(t, snapshot.NewWalk(shed[0]), always))
+		w.Must(w.run(t, snapshot.NewWalk(shed[0], 3), always))
 		if len(w.handled) != walkRows || w.distinct() != walkRows {
 			t.Errorf("the walks handled %v", w.handled)
 		}
@@ -97,7 +97,7 @@ func TestAWalkAndWhatItShedsCoverTheRangeOnce(t *testing.T) {
 
 func TestALargeChunkIsGatheredFromScansAndHeldToTheLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w, walk := newWalker(t), snapshot.NewWalk(side.Range{})
+		w, walk := newWalker(t), snapshot.NewWalk(side.Range{}, 3)
 		var paid int64
 		var heads []side.Position // as each scan found the log
 		note := func() {

@@ -202,7 +202,7 @@ func (r *rig) sweeper() verify.Sweeper { return verify.Sweeper{Checker: r.checke
 
 func (r *rig) walk(from side.Side, keysOnly bool, handle snapshot.Handler) {
 	request := side.ScanRequest{Table: r.Table, MaxBytes: 256, KeysOnly: keysOnly}
-	r.Must(snapshot.NewWalk(side.Range{}).Run(r.t.Context(), from, request, func(context.Context, int) error { return nil }, handle))
+	r.Must(snapshot.NewWalk(side.Range{}, 3).Run(r.t.Context(), from, request, func(context.Context, int) error { return nil }, handle))
 }
 
 func (r *rig) sweep() {

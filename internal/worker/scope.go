@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/replay"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/snapshot"
 	"github.com/tidemark/tidemark/internal/verify"
 )
 
@@ -18,6 +19,7 @@ type scope struct {
 	epoch   uint64
 	checker verify.Checker
 	tracker *replay.Tracker
+	window  *snapshot.Window
 }
 
 // enter makes the scope that of the current state, and reports whether it is.
@@ -54,7 +56,7 @@ func (w *worker) open(ctx context.Context, state *plan.State) (*plan.Sides, erro
 func (w *worker) newScope(sides *plan.Sides) *scope {
 	direction := sides.Direction(w.state.Live)
 	return &scope{
-		sides: sides, epoch: w.state.Epoch, tracker: replay.NewTracker(direction),
+		sides: sides, epoch: w.state.Epoch, tracker: replay.NewTracker(direction), window: snapshot.NewWindow(sides.Target.Layout(), w.Slots),
 		checker: verify.Checker{
 			Direction: direction, Bytes: &w.checked,
 			Accuse: w.accuser(api.Accusation{Migration: sides.Migration}), Convict: w.convicter(sides.Migration, w.state.Live.Other()),

@@ -35,7 +35,7 @@ func (w *worker) obeyTasks(ctx context.Context, orders []api.TaskOrder) {
 		t := w.tasks[order.Claim]
 		if t == nil {
 			w.runs++
-			t = &task{order: order, run: w.runs, walk: snapshot.NewWalk(order.Task.Range)}
+			t = &task{order: order, run: w.runs, walk: snapshot.NewWalk(order.Task.Range, w.scope.window.Chunks)}
 			w.tasks[order.Claim] = t
 			t.start(ctx, w, fmt.Sprintf("%s of table %q", order.Task.Kind, order.Task.Table), w.work(order.Task, t.walk))
 		}
@@ -56,10 +56,10 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	sweeper.Accuse = w.scope.tracker.Behind(sweeper.SecondLook(w.accuser(api.Accusation{Migration: w.scope.sides.Migration, Patient: true})))
 
 	var handle snapshot.Handler
-	request := side.ScanRequest{Table: table, MaxBytes: snapshot.ChunkBytes(w.scope.sides.Target.Layout(), w.Slots)}
+	request := side.ScanRequest{Table: table, MaxBytes: w.scope.window.ChunkBytes}
 	switch live := t.Side == w.state.Live; {
 	case t.Kind == plan.CopyRows:
-		handle = snapshot.Copier{Target: direction.Standby, Job: job, Table: table, Hold: w.scope.tracker.Await, Accuse: checker.Accuse}.Load
+		handle = snapshot.Copier{Target: direction.Standby, Job: job, Table: table, Window: w.scope.window, Hold: w.scope.tracker.Await, Accuse: checker.Accuse}.Load
 	case t.Kind == plan.SweepRange && direction.ComparesRanges():
 		handle = sweeper.LiveRange
 	case t.Kind == plan.SweepRows && live:

@@ -74,7 +74,7 @@ type worker struct {
 // Run runs a worker until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	if config.Slots == 0 {
-		config.Slots = min(defaultSlots, runtime.GOMAXPROCS(0)+1)
+		config.Slots = min(defaultSlots, runtime.GOMAXPROCS(0)+2)
 	}
 	w := &worker{
 		Config: config, instance: rand.Text(), news: chansync.NewSignal(),
