@@ -14,6 +14,7 @@ func (b *Board) assignFeeds() {
 	if len(able) == 0 || time.Now().Before(b.adopting) {
 		return
 	}
+	able = b.reserve(able)
 	for _, f := range b.progress.Feeds {
 		if f.owner == nil {
 			f.giveTo(leastBusy(able, f.Feed.Watch))

@@ -62,6 +62,7 @@ type Board struct {
 	front    *plan.Front
 	// queue has the tasks of jobs, and repeats those of the repeated sweep.
 	queue, repeats queue
+	reservation    reservation
 	hushes         int
 	lastClaim      uint64
 	replay         api.Replay

@@ -32,14 +32,17 @@ func (q *queue) push(t *task, first bool) {
 
 // pop takes a task from a queue that has any. It picks the node with the fewest
 // scans running, so that none idles, and of those the one with most left, so
-// that all finish together.
-func (q *queue) pop(running map[int]int) *task {
+// that all finish together. It returns nil if that node has the most that one may.
+func (q *queue) pop(running map[int]int, most int) *task {
 	best := 0
 	for node, l := range q.lines {
 		if len(q.lines[best].tasks) == 0 ||
 			best > 0 && len(l.tasks) > 0 && (running[node] < running[best] || running[node] == running[best] && l.bytes > q.lines[best].bytes) {
 			best = node
 		}
+	}
+	if best > 0 && running[best] >= most {
+		return nil
 	}
 	l := &q.lines[best]
 	t := l.tasks[0]

@@ -117,3 +117,18 @@ func TestAFeedMovesOnlyToAWorkerThatHasTheSidesOpen(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleWorkersDoNotAllFallOnTheLastNode(t *testing.T) {
+	story(t, func(t *testing.T, b board) {
+		const workers, nodes = 40, 20
+		b.placed(append(slices.Repeat([]int{1}, workers), nodes))
+		scans := 0
+		for worker := range workers {
+			orders, _ := b.Heartbeat(api.Report{Worker: fmt.Sprint(worker), Slots: 1, Migration: "m"})
+			scans += len(orders.Tasks)
+		}
+		if want := 1 + 2*workers/nodes; scans != want {
+			t.Errorf("%d scans run on two nodes, want %d", scans, want)
+		}
+	})
+}

@@ -168,23 +168,32 @@ func (b *Board) next() *task {
 	if queue.count == 0 {
 		return nil
 	}
-	running := map[int]int{}
-	for _, w := range b.workers {
-		for _, t := range w.tasks {
-			running[t.Node]++
-		}
-	}
+	running, most := b.scans()
 	for queue.count > 0 {
-		if t := queue.pop(running); t.owner == nil && b.progress.Tasks[t.ID] == t {
+		if t := queue.pop(running, most); t == nil || t.owner == nil && b.progress.Tasks[t.ID] == t {
 			return t
 		}
 	}
 	return nil
 }
 
+// scans counts the tasks that run on each node, and says how many a named node
+// may have. Otherwise every idle worker would fall on the last and slowest one.
+func (b *Board) scans() (running map[int]int, most int) {
+	const leastPerNode, overEvenShare = 4, 2
+	running, slots := map[int]int{}, 0
+	for _, w := range b.workers {
+		slots += w.slots
+		for _, t := range w.tasks {
+			running[t.Node]++
+		}
+	}
+	return running, max(leastPerNode, overEvenShare*slots/max(len(b.queue.lines)-1, 1))
+}
+
 // room is how many more small tasks the worker can take.
 func (w *worker) room() int {
-	if w.benched {
+	if w.benched || w.reserved {
 		return 0
 	}
 	room := w.slots * smallPerSlot
@@ -234,8 +243,11 @@ func (b *Board) splitStragglers() {
 		}
 	}
 	slices.SortFunc(stragglers, func(s, t *task) int { return s.since.Compare(t.since) })
-	for _, t := range stragglers[:max(min(idle, len(stragglers)), 0)] {
-		t.shedAsked++
-		t.since = time.Now()
+	running, most := b.scans()
+	for _, t := range stragglers {
+		if idle > 0 && (t.Node == 0 || running[t.Node] < most) {
+			t.shedAsked, t.since = t.shedAsked+1, time.Now()
+			running[t.Node], idle = running[t.Node]+1, idle-1
+		}
 	}
 }

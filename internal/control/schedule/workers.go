@@ -35,6 +35,8 @@ type worker struct {
 	watches, reportedTasks int
 	// ready says that the worker has the sides open.
 	ready bool
+	// reserved says that it is kept for feeds.
+	reserved bool
 
 	// The worker has failed to reach the sides unreached times since unreachedAt.
 	// It is benched once that count is benchAt, if that is set.
