@@ -43,20 +43,33 @@ func (o *operator) feedsByWorker() map[string]int {
 	return feeds
 }
 
+// ownerOfFirstLane returns the worker that next applies a batch on the first shard.
+func (o *operator) ownerOfFirstLane() string {
+	var owner atomic.Pointer[string]
+	o.ambush.Store(new(func(m message) {
+		if m.method == "Apply" && strings.HasPrefix(m.detail, "lane 0.0 ") {
+			owner.Store(&m.from.name)
+		}
+	}))
+	defer o.ambush.Store(nil)
+	o.insist("apply a batch", func() bool { return owner.Load() != nil })
+	return *owner.Load()
+}
+
 func TestAWorkerThatCannotReachAStoreLosesItsWork(t *testing.T) {
 	for name, lost := range map[string]func(message) bool{
 		"either side": func(m message) bool { return m.to == string(side.Source) || m.to == string(side.Target) },
 		"the source":  func(m message) bool { return m.to == string(side.Source) },
-		// The first worker has the first shard's lanes.
 		"one shard": func(m message) bool {
 			return m.to == string(side.Target) && (m.detail == "0" || strings.HasPrefix(m.detail, "lane 0.0 "))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			calmCrowd(t, func(o *operator) {
-				o.severed.Store(new(func(m message) bool { return m.from.name == "worker1" && lost(m) }))
+				victim := o.ownerOfFirstLane()
+				o.severed.Store(new(func(m message) bool { return m.from.name == victim && lost(m) }))
 				began := time.Now()
-				o.insist("move its feeds", func() bool { return o.feedsByWorker()["worker1"] == 0 })
+				o.insist("move its feeds", func() bool { return o.feedsByWorker()[victim] == 0 })
 				o.insist("get ready", o.tend)
 				if t.Logf("ready again after %v", time.Since(began)); time.Since(began) > 15*time.Second {
 					t.Error("that is over 15 s")
@@ -65,7 +78,7 @@ func TestAWorkerThatCannotReachAStoreLosesItsWork(t *testing.T) {
 					t.Errorf("the cutover failed: %v", err)
 				}
 				o.severed.Store(nil)
-				o.insist("give it work again", func() bool { return o.feedsByWorker()["worker1"] > 0 })
+				o.insist("give it work again", func() bool { return o.feedsByWorker()[victim] > 0 })
 			})
 		})
 	}
