@@ -93,6 +93,18 @@ func NewCodec(t *record.Table) *Codec {
 	return c
 }
 
+// Verbatim lists the columns whose bytes go as they are into a field of the
+// document's own, and those fields.
+func (c *Codec) Verbatim() (columns []uint32, fields []string) {
+	for i := range c.columns {
+		col := &c.columns[i]
+		if !col.inKey && len(col.Field) <= 1 && (col.form == formText || col.form == formBinary) {
+			columns, fields = append(columns, uint32(i)), append(fields, col.field.name)
+		}
+	}
+	return columns, fields
+}
+
 func newColumn(c record.Column, inKey bool) column {
 	c.NotNull = c.NotNull || inKey
 	col := column{Column: c, form: formOf(&c, inKey), inKey: inKey}

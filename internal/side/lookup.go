@@ -49,9 +49,12 @@ func LookupAll(ctx context.Context, r Reader, requests []LookupRequest) ([]Entry
 
 // Comparer is a side that finds missing, different and extra keys in one pass.
 type Comparer interface {
-	// Compare reads all that is stored in the range covered by a chunk of a
-	// Keyed side, and returns the number of keys there. It calls doubt, perhaps
-	// from several goroutines, with the chunk's entries that it cannot prove it
+	// Abridged lists the columns whose long values it compares by their hashes.
+	Abridged(t *record.Table) []uint32
+
+	// Compare reads all that is stored in the range covered by an abridged chunk
+	// of a Keyed side, and returns the number of keys there. It calls doubt, perhaps
+	// from several goroutines, with the chunk's keys whose rows it cannot prove it
 	// would return, and with the keys that the chunk lacks.
-	Compare(ctx context.Context, t *record.Table, chunk Chunk, doubt func(unproven []Entry, extra []record.Key) error) (keys int64, err error)
+	Compare(ctx context.Context, t *record.Table, chunk Chunk, doubt func(unproven, extra []record.Key) error) (keys int64, err error)
 }

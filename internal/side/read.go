@@ -34,6 +34,8 @@ type ScanRequest struct {
 	// the rest of its range, or a stretch of it, is empty.
 	MaxBytes int
 	KeysOnly bool
+	// Abridge lists columns whose long values a Keyed side replaces, as record.Row.AppendAbridged does.
+	Abridge []uint32
 	// Sample says that the chunk needs no watermark, so nothing may be written to get one.
 	Sample bool
 	// AsOf, if not empty, is the High of an earlier chunk from this Side. The
@@ -44,6 +46,8 @@ type ScanRequest struct {
 // Chunk is a run of a table's rows. The reader may keep it.
 type Chunk struct {
 	Entries []Entry
+	// Omitted counts the bytes that were read, and abridged away.
+	Omitted int
 	// High is the high watermark in each stream that the chunk's keys belong
 	// to: the chunk holds no later commit. An open log soon reaches it.
 	High Positions

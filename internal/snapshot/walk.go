@@ -125,17 +125,20 @@ func (w *Walk) read(ctx context.Context, reader side.Reader, request side.ScanRe
 	chunk.Covered, chunk.High = request.Range, side.Positions{}
 	// The first scan fills the watermark, and the others need be no fresher.
 	request.AsOf = chunk.High
-	scans := scansFor(request.MaxBytes)
+	room := scansFor(request.MaxBytes) * lightPerScan
 	for request.MaxBytes = min(request.MaxBytes, scanBytes); ; request.Range = chunk.Rest {
 		part, err := reader.Scan(ctx, request)
 		if err != nil {
 			return chunk, 0, err
 		}
-		scans--
-		extend(&chunk, part, scans)
-		unpaid = bytesOf(part.Entries)
+		weight := lightPerScan
+		if unpaid = bytesOf(part.Entries) + part.Omitted; part.Omitted > unpaid*9/10 {
+			weight = 1
+		}
+		room -= weight
+		extend(&chunk, part, max(room, 0)/weight)
 		next.Tally.Bytes += int64(unpaid)
-		if scans <= 0 || chunk.Last {
+		if room <= 0 || chunk.Last {
 			break
 		}
 		if err := pace(ctx, unpaid); err != nil {

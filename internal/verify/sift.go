@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/plan"
-	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/record"
 )
 
 // siftKeys bounds the live rows that one sifting holds.
@@ -32,11 +32,11 @@ func (s Sweeper) SecondLook(accuse plan.Accuser) plan.Accuser {
 		if len(suspects) > siftKeys {
 			return accuse(ctx, suspects)
 		}
-		keys := make([]belief, len(suspects))
+		keys := make([]record.Key, len(suspects))
 		for i, suspect := range suspects {
-			keys[i] = belief{table: s.Table, Entry: side.Entry{Key: suspect.Key}}
+			keys[i] = suspect.Key
 		}
-		return s.sift(ctx, keys, s.Repair)
+		return s.sift(ctx, s.unknown(keys), s.Repair)
 	}
 }
 

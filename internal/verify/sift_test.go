@@ -49,7 +49,9 @@ type extraKeys struct {
 	keys []record.Key
 }
 
-func (e extraKeys) Compare(_ context.Context, _ *record.Table, _ side.Chunk, doubt func([]side.Entry, []record.Key) error) (int64, error) {
+func (extraKeys) Abridged(*record.Table) []uint32 { return nil }
+
+func (e extraKeys) Compare(_ context.Context, _ *record.Table, _ side.Chunk, doubt func(_, _ []record.Key) error) (int64, error) {
 	for key := range slices.Chunk(e.keys, 1) {
 		if err := doubt(nil, key); err != nil {
 			return 0, err

@@ -28,14 +28,14 @@ func (s Sweeper) LiveRows(ctx context.Context, chunk side.Chunk) (plan.Tally, er
 	return plan.Tally{}, s.accuse(ctx, doubted, s.Repair)
 }
 
-// LiveRange handles a chunk of the live side, and finds missing, different and
+// LiveRange handles an abridged chunk of the live side, and finds missing, different and
 // extra keys at once. It needs a direction that ComparesRanges.
 func (s Sweeper) LiveRange(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
 	var found gathering
 	accuse := s.Accuse
 	s.Accuse = found.before(accuse)
-	keys, err := s.Direction.Standby.(side.Comparer).Compare(ctx, s.Table, chunk, func(unproven []side.Entry, extra []record.Key) error {
-		if _, err := s.LiveRows(ctx, side.Chunk{Entries: unproven}); err != nil {
+	keys, err := s.Direction.Standby.(side.Comparer).Compare(ctx, s.Table, chunk, func(unproven, extra []record.Key) error {
+		if err := s.sift(ctx, s.unknown(unproven), s.Repair); err != nil {
 			return err
 		}
 		return s.keys(ctx, extra, s.Direction.Live)
@@ -76,6 +76,15 @@ func (s Sweeper) beliefs(chunk side.Chunk) []belief {
 	beliefs := make([]belief, len(chunk.Entries))
 	for i, entry := range chunk.Entries {
 		beliefs[i] = belief{table: s.Table, Entry: entry}
+	}
+	return beliefs
+}
+
+// unknown returns beliefs about keys whose rows have yet to be read.
+func (s Sweeper) unknown(keys []record.Key) []belief {
+	beliefs := make([]belief, len(keys))
+	for i, key := range keys {
+		beliefs[i] = belief{table: s.Table, Entry: side.Entry{Key: key}}
 	}
 	return beliefs
 }

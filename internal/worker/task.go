@@ -61,7 +61,7 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	case t.Kind == plan.CopyRows:
 		handle = snapshot.Copier{Target: direction.Standby, Job: job, Table: table, Window: w.scope.window, Hold: w.scope.tracker.Await, Accuse: checker.Accuse}.Load
 	case t.Kind == plan.SweepRange && direction.ComparesRanges():
-		handle = sweeper.LiveRange
+		handle, request.Abridge = sweeper.LiveRange, direction.Standby.(side.Comparer).Abridged(table)
 	case t.Kind == plan.SweepRows && live:
 		handle = sweeper.LiveRows
 	case t.Kind == plan.SweepRows:

@@ -18,10 +18,17 @@ const (
 	comparesAtATime = 32
 )
 
+// Abridged lists the columns that a document holds byte for byte.
+func (s *Side) Abridged(t *record.Table) []uint32 {
+	columns, _ := s.table(t).codec.Verbatim()
+	return columns
+}
+
 // Compare has every shard list its keys in the chunk's range, each with the
-// digest of its document, and merges the lists with the chunk.
-func (s *Side) Compare(ctx context.Context, t *record.Table, chunk side.Chunk, doubt func([]side.Entry, []record.Key) error) (int64, error) {
+// digest of its abridged document, and merges the lists with the chunk.
+func (s *Side) Compare(ctx context.Context, t *record.Table, chunk side.Chunk, doubt func(unproven, extra []record.Key) error) (int64, error) {
 	mapped := s.table(t)
+	_, abridged := mapped.codec.Verbatim()
 	merges := s.expect(mapped, chunk.Entries)
 	// If all began at shard 0, the workers would ask the same few shards at a time.
 	first := rand.IntN(len(merges))
@@ -32,15 +39,15 @@ func (s *Side) Compare(ctx context.Context, t *record.Table, chunk side.Chunk, d
 		defer func() { keys.Add(m.keys) }()
 		span := &pb.Span{Collection: mapped.collection, From: chunk.Covered.From, To: chunk.Covered.To}
 		for more := true; more; {
-			reply, err := ask(ctx, s, shard, pb.ShardClient.Scan, &pb.ScanRequest{Span: span, MaxBytes: digestPageBytes, Digests: true})
+			reply, err := ask(ctx, s, shard, pb.ShardClient.Scan, &pb.ScanRequest{Span: span, MaxBytes: digestPageBytes, Digests: true, Abridge: abridged})
 			if err == nil {
 				err = eachPair(reply.Entries, m.stored)
 			}
+			if span.From, more = reply.GetNext(), len(reply.GetNext()) > 0; err == nil && !more {
+				err = m.missing()
+			}
 			if err != nil {
 				return err
-			}
-			if span.From, more = reply.Next, len(reply.Next) > 0; !more {
-				m.missing()
 			}
 			if len(m.unproven)+len(m.extra) == 0 {
 				continue
@@ -63,34 +70,33 @@ func (s *Side) expect(t *table, entries []side.Entry) []merge {
 	for i := range entries {
 		entry := &entries[i]
 		m := &merges[s.shardOf(t.Table, entry.Key)]
-		if m.wanted == nil {
-			m.wanted, m.expected = make([]*side.Entry, 0, share), make(record.Pack, 0, share*(len(entry.Key)+wire.DigestBytes+2))
+		if m.expected == nil {
+			m.expected = make(record.Pack, 0, share*(len(entry.Key)+wire.DigestBytes+2))
 		}
-		m.wanted, m.expected = append(m.wanted, entry), m.expected.Append(entry.Key).Append(p.digest(entry.Row))
+		m.expected = m.expected.Append(entry.Key).Append(p.digest(entry.Row))
 	}
 	return merges
 }
 
 // merge walks one shard's part of a chunk beside the shard's own keys.
 type merge struct {
-	wanted []*side.Entry
-	// expected has the key and the digest of each wanted entry.
-	expected record.Pack
-	keys     int64
-	unproven []side.Entry
-	extra    []record.Key
+	// expected has the keys that are still to come, each with its digest.
+	expected        record.Pack
+	keys            int64
+	unproven, extra []record.Key
 }
 
-// missing passes the wanted entries that are left, which the shard does not have.
-func (m *merge) missing() {
-	for _, entry := range m.wanted {
-		m.unproven = append(m.unproven, *entry)
-	}
+// missing passes the keys that are left, which the shard does not have.
+func (m *merge) missing() error {
+	return eachPair(m.expected, func(key, _ []byte) error {
+		m.unproven = append(m.unproven, key)
+		return nil
+	})
 }
 
 func (m *merge) stored(key, digest []byte) error {
 	m.keys++
-	for len(m.wanted) > 0 {
+	for len(m.expected) > 0 {
 		wantedKey, wantedDigest, rest, err := m.expected.NextPair()
 		order := bytes.Compare(wantedKey, key)
 		if err != nil {
@@ -99,9 +105,9 @@ func (m *merge) stored(key, digest []byte) error {
 			break
 		}
 		if order < 0 || wantedDigest == nil || !bytes.Equal(wantedDigest, digest) {
-			m.unproven = append(m.unproven, *m.wanted[0])
+			m.unproven = append(m.unproven, wantedKey)
 		}
-		if m.wanted, m.expected = m.wanted[1:], rest; order == 0 {
+		if m.expected = rest; order == 0 {
 			return nil
 		}
 	}

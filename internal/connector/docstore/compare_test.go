@@ -12,7 +12,7 @@ import (
 
 func TestCompareNamesMissingDifferentAndExtraKeysInItsRangeAlone(t *testing.T) {
 	const stored, from = 50_000, 10 // enough for several pages a shard
-	spec := ledger(stored, 80)
+	spec := ledger(stored, 120)
 	f := start(t, 2, 1, spec.Shape())
 	f.load(spec)
 	keyOf := func(i int64) record.Key { return spec.AppendKey(nil, i) }
@@ -39,13 +39,18 @@ func TestCompareNamesMissingDifferentAndExtraKeysInItsRangeAlone(t *testing.T) {
 				chunk.Entries = append(chunk.Entries, entry)
 			}
 		}
+		for i := range chunk.Entries {
+			if entry := &chunk.Entries[i]; entry.Row != nil {
+				entry.Row = entry.Row.AppendAbridged(nil, f.Abridged(f.tables[0]))
+			}
+		}
 		var mu sync.Mutex
 		var unproven, extra []int64
-		keys, err := f.Compare(f.ctx, f.tables[0], chunk, func(entries []side.Entry, keys []record.Key) error {
+		keys, err := f.Compare(f.ctx, f.tables[0], chunk, func(doubted, keys []record.Key) error {
 			mu.Lock()
 			defer mu.Unlock()
-			for _, entry := range entries {
-				unproven = append(unproven, spec.Search(entry.Key))
+			for _, key := range doubted {
+				unproven = append(unproven, spec.Search(key))
 			}
 			for _, key := range keys {
 				extra = append(extra, spec.Search(key))
@@ -69,6 +74,27 @@ func TestCompareNamesMissingDifferentAndExtraKeysInItsRangeAlone(t *testing.T) {
 		if keys != want-from {
 			t.Errorf("%s: counted %d keys, want %d", c.name, keys, want-from)
 		}
+	}
+}
+
+func TestAStoredStandInDoesNotPassForItsValue(t *testing.T) {
+	spec := ledger(10, 300)
+	f := start(t, 1, 1, spec.Shape())
+	f.load(ledger(0, 300))
+	row := spec.AppendRow(nil, 3)
+	short := side.Entry{Key: spec.AppendKey(nil, 3), Row: row.AppendAbridged(nil, f.Abridged(f.tables[0]))}
+	if len(short.Row) > len(row)/2 {
+		t.Fatalf("a row of %d bytes was abridged to %d", len(row), len(short.Row))
+	}
+	_, err := f.Load(f.ctx, side.Load{Generation: 1, Table: f.tables[0], Entries: []side.Entry{short}})
+	f.must(err)
+	doubts := 0
+	_, err = f.Compare(f.ctx, f.tables[0], side.Chunk{Entries: []side.Entry{short}}, func(unproven, _ []record.Key) error {
+		doubts += len(unproven)
+		return nil
+	})
+	if err != nil || doubts != 1 {
+		t.Errorf("%d keys were doubted: %v", doubts, err)
 	}
 }
 

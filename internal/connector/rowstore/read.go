@@ -33,7 +33,7 @@ func (s *Store) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk,
 	}
 	segment, last := t.FirstSegment(request.Range.From, request.Range.To)
 	reply, err := s.scan(ctx, segment.Group, &rowpb.ScanRequest{
-		View: view, Span: segment.Span(t), MaxBytes: uint64(max(request.MaxBytes, 0)), KeysOnly: request.KeysOnly,
+		View: view, Span: segment.Span(t), MaxBytes: uint64(max(request.MaxBytes, 0)), KeysOnly: request.KeysOnly, Abridge: request.Abridge,
 	})
 	if err != nil {
 		return side.Chunk{}, err
@@ -47,7 +47,7 @@ func (s *Store) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk,
 			}
 		}
 	}
-	chunk := side.Chunk{High: side.Positions{0: side.EndOf(reply.Index)}, Last: next == nil}
+	chunk := side.Chunk{High: side.Positions{0: side.EndOf(reply.Index)}, Last: next == nil, Omitted: int(reply.Omitted)}
 	if !chunk.Last {
 		chunk.Rest = side.Range{From: next, To: request.Range.To}
 	}

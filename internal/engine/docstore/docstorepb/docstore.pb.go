@@ -1630,7 +1630,9 @@ type ScanRequest struct {
 	MaxBytes int64                  `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	KeysOnly bool                   `protobuf:"varint,3,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// Whether to send each document's wire.Digest in its place.
-	Digests       bool `protobuf:"varint,4,opt,name=digests,proto3" json:"digests,omitempty"`
+	Digests bool `protobuf:"varint,4,opt,name=digests,proto3" json:"digests,omitempty"`
+	// The fields whose long values are replaced by stand-ins first.
+	Abridge       []string `protobuf:"bytes,5,rep,name=abridge,proto3" json:"abridge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1691,6 +1693,13 @@ func (x *ScanRequest) GetDigests() bool {
 		return x.Digests
 	}
 	return false
+}
+
+func (x *ScanRequest) GetAbridge() []string {
+	if x != nil {
+		return x.Abridge
+	}
+	return nil
 }
 
 type ScanReply struct {
@@ -2715,12 +2724,13 @@ const file_docstore_proto_rawDesc = "" +
 	"collection\x18\x06 \x01(\v2 .tidemark.docstore.v1.CollectionR\n" +
 	"collection\x12\x1a\n" +
 	"\bobstacle\x18\a \x01(\tR\bobstacle\x12\x1a\n" +
-	"\boccupied\x18\b \x03(\tR\boccupied\"\x91\x01\n" +
+	"\boccupied\x18\b \x03(\tR\boccupied\"\xab\x01\n" +
 	"\vScanRequest\x12.\n" +
 	"\x04span\x18\x01 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\x12\x1b\n" +
 	"\tkeys_only\x18\x03 \x01(\bR\bkeysOnly\x12\x18\n" +
-	"\adigests\x18\x04 \x01(\bR\adigests\"O\n" +
+	"\adigests\x18\x04 \x01(\bR\adigests\x12\x18\n" +
+	"\aabridge\x18\x05 \x03(\tR\aabridge\"O\n" +
 	"\tScanReply\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x14\n" +

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/fields"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/record"
@@ -30,6 +31,7 @@ func (s *Shard) Scan(request *pb.ScanRequest, pace *yield.Reader) (*pb.ScanReply
 	return read(s, func(v view) (*pb.ScanReply, error) {
 		name, limit := request.Span.GetCollection(), int(min(max(request.MaxBytes, 1), maxReplyBytes))
 		var entries record.Pack
+		var abridged []byte
 		next, err := documentSpace.span(request.Span).documents(v, !request.KeysOnly, func(key []byte, f found) bool {
 			if len(entries) >= limit {
 				return false
@@ -41,6 +43,10 @@ func (s *Shard) Scan(request *pb.ScanRequest, pace *yield.Reader) (*pb.ScanReply
 			pace.Read(len(key) + len(value))
 			if entries == nil {
 				entries = make(record.Pack, 0, min(limit, firstReplyBytes))
+			}
+			if len(request.Abridge) > 0 {
+				abridged = fields.AppendAbridged(abridged[:0], value, request.Abridge)
+				value = abridged
 			}
 			if request.Digests {
 				digest := wire.Digest(value)

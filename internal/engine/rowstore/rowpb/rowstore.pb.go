@@ -2513,7 +2513,9 @@ type ScanRequest struct {
 	MaxBytes uint64                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	KeysOnly bool                   `protobuf:"varint,4,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// sound refuses the scan if the span is damaged.
-	Sound         bool `protobuf:"varint,5,opt,name=sound,proto3" json:"sound,omitempty"`
+	Sound bool `protobuf:"varint,5,opt,name=sound,proto3" json:"sound,omitempty"`
+	// abridge lists, in order, the columns whose long values are sent as stand-ins.
+	Abridge       []uint32 `protobuf:"varint,6,rep,packed,name=abridge,proto3" json:"abridge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2583,6 +2585,13 @@ func (x *ScanRequest) GetSound() bool {
 	return false
 }
 
+func (x *ScanRequest) GetAbridge() []uint32 {
+	if x != nil {
+		return x.Abridge
+	}
+	return nil
+}
+
 type ScanReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
@@ -2591,7 +2600,9 @@ type ScanReply struct {
 	Entries []byte `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
 	Count   uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	// next is the first key of the span that was not read, if there is one.
-	Next          []byte `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	Next []byte `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`
+	// omitted counts the bytes that the stand-ins saved.
+	Omitted       uint64 `protobuf:"varint,6,opt,name=omitted,proto3" json:"omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2659,6 +2670,13 @@ func (x *ScanReply) GetNext() []byte {
 		return x.Next
 	}
 	return nil
+}
+
+func (x *ScanReply) GetOmitted() uint64 {
+	if x != nil {
+		return x.Omitted
+	}
+	return 0
 }
 
 type MeasureRequest struct {
@@ -3493,19 +3511,21 @@ const file_rowstore_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\fR\x02to\"\xb7\x01\n" +
+	"\x02to\x18\x03 \x01(\fR\x02to\"\xd1\x01\n" +
 	"\vScanRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12+\n" +
 	"\x04span\x18\x02 \x01(\v2\x17.tidemark.rowstore.SpanR\x04span\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\x12\x1b\n" +
 	"\tkeys_only\x18\x04 \x01(\bR\bkeysOnly\x12\x14\n" +
-	"\x05sound\x18\x05 \x01(\bR\x05sound\"\x9b\x01\n" +
+	"\x05sound\x18\x05 \x01(\bR\x05sound\x12\x18\n" +
+	"\aabridge\x18\x06 \x03(\rR\aabridge\"\xb5\x01\n" +
 	"\tScanReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
 	"\aentries\x18\x03 \x01(\fR\aentries\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x12\n" +
-	"\x04next\x18\x05 \x01(\fR\x04next\"\x84\x01\n" +
+	"\x04next\x18\x05 \x01(\fR\x04next\x12\x18\n" +
+	"\aomitted\x18\x06 \x01(\x04R\aomitted\"\x84\x01\n" +
 	"\x0eMeasureRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12-\n" +
 	"\x05spans\x18\x02 \x03(\v2\x17.tidemark.rowstore.SpanR\x05spans\x12\x16\n" +

@@ -102,23 +102,31 @@ func (n *node) scan(ctx context.Context, request *rowpb.ScanRequest) (_ *rowpb.S
 	const smallBytes = 32 << 10
 	reply, budget := &rowpb.ScanReply{Index: at.index}, int(min(request.MaxBytes, maxReplyBytes))
 	var entries record.Pack
+	var abridged record.Row
+	var grown bool
 	pace := yield.For(ctx)
 	defer pace.Close()
 	for iter.First(); iter.Valid(); iter.NextPrefix() {
 		key, row := iter.Key()[prefixBytes:], omitted
-		if reply.Count > 0 && len(entries) >= budget {
+		if reply.Count > 0 && len(entries)+int(reply.Omitted) >= budget {
 			reply.Next = bytes.Clone(key)
 			break
 		}
 		if !request.KeysOnly {
 			row = storedRow(iter.Value())
 		}
-		if len(entries) > smallBytes && cap(entries) < budget {
-			entries = append(make(record.Pack, 0, budget+len(key)+len(row)+smallBytes), entries...)
+		pace.Read(len(key) + len(row))
+		if len(request.Abridge) > 0 {
+			abridged = record.Row(row).AppendAbridged(abridged[:0], request.Abridge)
+			row, reply.Omitted = abridged, reply.Omitted+uint64(len(row)-len(abridged))
+		}
+		if len(entries) > smallBytes && !grown {
+			// Guess that the other rows are like these.
+			expected := budget * len(entries) / (len(entries) + int(reply.Omitted))
+			entries, grown = append(make(record.Pack, 0, max(expected, len(entries))+len(key)+len(row)+smallBytes), entries...), true
 		}
 		entries = entries.Append(key).Append(row)
 		reply.Count++
-		pace.Read(len(key) + len(row))
 	}
 	reply.Entries = entries
 	return reply, nil
