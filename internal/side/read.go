@@ -67,6 +67,9 @@ type LookupRequest struct {
 	// prove by a hash of its stored content that it would return that row may
 	// do so without moving the content.
 	Expect []record.Row
+	// Glance lets a side that pays for recency skip that, and the watermark. An
+	// entry then shows something only if it is the expected one.
+	Glance bool
 }
 
 // Size is an estimate of a table's size.

@@ -78,6 +78,8 @@ type Checker struct {
 	Convict func(context.Context, []plan.WrongVersion) error
 	// Bytes counts what has been read back.
 	Bytes *atomic.Int64
+	// glance has reads only clear beliefs: see side.LookupRequest.
+	glance bool
 }
 
 // read looks up the beliefs' keys, at most limit at a time, and returns what a
@@ -91,7 +93,7 @@ func (c Checker) read(ctx context.Context, from side.Side, beliefs []belief, lim
 	var places []int
 	for table, all := range byTable {
 		for indexes := range slices.Chunk(all, limit) {
-			requests = append(requests, lookupOf(table, beliefs, indexes))
+			requests = append(requests, c.lookupOf(table, beliefs, indexes))
 		}
 		places = append(places, all...)
 	}
@@ -109,8 +111,8 @@ func (c Checker) read(ctx context.Context, from side.Side, beliefs []belief, lim
 	return stored, highs, err
 }
 
-func lookupOf(table *record.Table, beliefs []belief, indexes []int) side.LookupRequest {
-	request := side.LookupRequest{Table: table, Keys: make([]record.Key, len(indexes)), Expect: make([]record.Row, len(indexes))}
+func (c Checker) lookupOf(table *record.Table, beliefs []belief, indexes []int) side.LookupRequest {
+	request := side.LookupRequest{Table: table, Keys: make([]record.Key, len(indexes)), Expect: make([]record.Row, len(indexes)), Glance: c.glance}
 	for j, i := range indexes {
 		request.Keys[j] = beliefs[i].Key
 		if !beliefs[i].Row.Partial() {

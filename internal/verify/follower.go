@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -78,7 +79,7 @@ func (f *Follower) Replacing(ctx context.Context, writes []side.Change, rewrite 
 			due = append(due, v)
 		}
 	}
-	_, err := f.readBack(ctx, due, rewrite)
+	_, err := f.readBack(ctx, due, true, rewrite)
 	return err
 }
 
@@ -105,17 +106,16 @@ func (f *Follower) take(id side.RowID) (taken version, unread bool) {
 
 // readBack reads and judges versions while the lane stands still. If a switch
 // comes to wait for the lane, it leaves them unread and is not done.
-func (f *Follower) readBack(ctx context.Context, due []version, rewrite replay.Rewrite) (done bool, err error) {
+func (f *Follower) readBack(ctx context.Context, due []version, glance bool, rewrite replay.Rewrite) (done bool, err error) {
 	taken := f.taken
 	if f.taken = nil; len(due) == 0 {
 		return true, nil
 	}
-	beliefs := beliefsOf(due)
 	readCtx, cancel := f.hurry.cutShort(ctx, f.through)
 	defer cancel()
 	var stored []side.Entry
 	if err = readCtx.Err(); err == nil {
-		stored, _, err = f.checker.read(readCtx, f.checker.Direction.Standby, beliefs, lookupLimit(beliefs))
+		due, stored, err = f.readDoubted(readCtx, due, glance)
 	}
 	if err == nil {
 		return true, f.judgeVersions(ctx, due, stored, rewrite)
@@ -127,6 +127,21 @@ func (f *Follower) readBack(ctx context.Context, due []version, rewrite replay.R
 		v.read = false
 	}
 	return false, ctx.Err()
+}
+
+// readDoubted returns the versions that a first read does not clear, and what the
+// standby stores for each. That read is a glance only for versions that are about to go.
+func (f *Follower) readDoubted(ctx context.Context, due []version, glance bool) ([]version, []side.Entry, error) {
+	first := f.checker
+	first.glance = glance
+	doubted, err := first.doubt(ctx, beliefsOf(due))
+	if len(doubted) == 0 {
+		return nil, nil, err
+	}
+	index := indexOf(doubted)
+	due = slices.DeleteFunc(due, func(v version) bool { _, kept := index[v.id()]; return !kept })
+	stored, _, err := f.checker.read(ctx, f.checker.Direction.Standby, doubted, lookupLimit(doubted))
+	return due, stored, err
 }
 
 // judgeVersions accuses the versions that the standby does not hold. If rewrite
@@ -245,7 +260,7 @@ func (f *Follower) endAudit(ctx context.Context, rewrite replay.Rewrite) error {
 			due = append(due, v)
 		}
 	}
-	if done, err := f.readBack(ctx, due, rewrite); !done || err != nil {
+	if done, err := f.readBack(ctx, due, false, rewrite); !done || err != nil {
 		return err
 	}
 	f.audit = nil

@@ -37,6 +37,7 @@ type rig struct {
 	followers []*verify.Follower
 	// sabotage, if set, edits each batch on its way to the target.
 	sabotage atomic.Pointer[func([]side.Change) []side.Change]
+	glances  atomic.Int64
 	// mayFail is an error that the story brings about.
 	mayFail error
 
@@ -62,6 +63,14 @@ func (s saboteur) Apply(ctx context.Context, batch side.Batch) error {
 	return s.Side.Apply(ctx, batch)
 }
 
+// Lookup gives a glance the worst that it may: nothing, every other time.
+func (s saboteur) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
+	if request.Glance && s.rig.glances.Add(1)%2 == 0 {
+		return make([]side.Entry, len(request.Keys)), nil, nil
+	}
+	return s.Side.Lookup(ctx, request)
+}
+
 // run tells a story about two sides on which each id under rows holds its own value.
 func run(t *testing.T, rows int64, story func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -83,6 +92,7 @@ func (r *rig) start() {
 	config := r.FeedConfig()
 	loader, _ := r.Standby.(side.Loader)
 	config.Direction.Standby = saboteur{r.Standby, loader, r}
+	r.checker.Direction.Standby = config.Direction.Standby
 	for i := range config.Followers {
 		r.followers = append(r.followers, verify.NewFollower(r.checker, 0, replay.BatchBytes(1), r.Start[0], config.State.Unsettled()))
 		config.Followers[i] = r.followers[i]

@@ -199,6 +199,11 @@ func (r *reader) scan(ctx context.Context, part side.Range, maxBytes int) (side.
 
 // Lookup reads the keys from one snapshot, and maps every document back.
 func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) (entries []side.Entry, high side.Positions, err error) {
+	if request.Glance {
+		r := &reader{collection: s.collectionOf(request.Table), keysOnly: request.KeysOnly, marks: true}
+		entries, err = r.lookup(ctx, request.Keys, request.Expect)
+		return entries, nil, err
+	}
 	high, err = s.atPresent(ctx, func(ctx context.Context) error {
 		r, err := s.newReader(ctx, request.Table, request.KeysOnly)
 		if err == nil {

@@ -19,8 +19,8 @@ const keysPerLookup = 10_000
 // returns no change until queries can see it.
 func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
 	entries, err := s.fetch(ctx, request)
-	if err != nil {
-		return nil, nil, err
+	if err != nil || request.Glance {
+		return entries, nil, err
 	}
 	high, err := s.highWatermark(ctx)
 	return entries, high, err
