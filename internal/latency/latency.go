@@ -82,3 +82,27 @@ func Quantile(counts Counts, q float64) time.Duration {
 	}
 	return 0
 }
+
+// Bounds returns the durations between which a bucket lies, in seconds.
+func Bounds(bucket int) (low, high float64) {
+	middle := Middle(bucket).Seconds()
+	return (Middle(bucket-1).Seconds() + middle) / 2, (middle+Middle(bucket+1).Seconds())/2 + 1e-9
+}
+
+// Exceeded returns the duration, in seconds, that a share of those counted exceed, or 0
+// if there are none. Unlike Quantile, it does not move in steps of a bucket.
+func Exceeded[N int64 | float64](counts map[int]N, share float64) float64 {
+	left := 0.0
+	for _, n := range counts {
+		left += share * float64(n)
+	}
+	for _, bucket := range slices.Backward(slices.Sorted(maps.Keys(counts))) {
+		n := float64(counts[bucket])
+		if n >= left && n > 0 {
+			low, high := Bounds(bucket)
+			return high - (high-low)*left/n
+		}
+		left -= n
+	}
+	return 0
+}

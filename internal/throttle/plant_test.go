@@ -89,7 +89,7 @@ type histogram [512]int64
 // bucketAt has the bucket of each microsecond that a histogram reaches.
 var bucketAt = func() (buckets []uint16) {
 	for bucket := range len(histogram{}) {
-		for _, high := bounds(bucket); float64(len(buckets)) < high*1e6; {
+		for _, high := latency.Bounds(bucket); float64(len(buckets)) < high*1e6; {
 			buckets = append(buckets, uint16(bucket))
 		}
 	}

@@ -1,16 +1,13 @@
 package throttle
 
 import (
-	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/latency"
 )
 
-// tally is a histogram of latencies in which old ones fade. Unlike a quantile
-// of package latency, its answers do not move in steps of a bucket.
+// tally is a histogram of latencies in which old ones fade.
 type tally struct {
 	weights map[int]float64
 	total   float64
@@ -48,20 +45,4 @@ func (t *tally) perSecond() float64 {
 }
 
 // exceededBy returns the latency, in seconds, that a share of the requests exceed.
-func (t *tally) exceededBy(share float64) float64 {
-	left := share * t.total
-	for _, bucket := range slices.Backward(slices.Sorted(maps.Keys(t.weights))) {
-		weight := t.weights[bucket]
-		if weight >= left {
-			low, high := bounds(bucket)
-			return high - (high-low)*left/weight
-		}
-		left -= weight
-	}
-	return 0
-}
-
-func bounds(bucket int) (lowSeconds, highSeconds float64) {
-	middle := latency.Middle(bucket).Seconds()
-	return (latency.Middle(bucket-1).Seconds() + middle) / 2, (middle+latency.Middle(bucket+1).Seconds())/2 + 1e-9
-}
+func (t *tally) exceededBy(share float64) float64 { return latency.Exceeded(t.weights, share) }
