@@ -11,12 +11,15 @@ import (
 const (
 	// FloorBytesPerSecond, for each node of the live side, is the least budget.
 	FloorBytesPerSecond = 4 << 20
+	// DatabaseFloorBytesPerSecond is that for a side that does not name its nodes. A byte
+	// costs PostgreSQL about eight times what it costs a built-in node.
+	DatabaseFloorBytesPerSecond = 1 << 20
 	// aim is the part of the allowed growth that the controller steers for. The
 	// rest is for its errors, and for replay.
-	aim = 0.6
+	aim = 0.5
 	// A tick raises the budget by at most climbFactor, and to at most headroom times
 	// the recent top rate, so that work which follows a rest has to climb too.
-	climbFactor = 1.2
+	climbFactor = 1.25
 	headroom    = 2
 	topMemory   = 10 * time.Second
 	usedMemory  = 600 * time.Millisecond
@@ -44,7 +47,7 @@ type Observation struct {
 	Reads, Writes latency.Counts
 	// Replaying says that a migration runs.
 	Replaying bool
-	// Nodes is the number of nodes that store the live side's rows.
+	// Nodes is the number of nodes that store the live side's rows, or 0 if it does not say.
 	Nodes int
 	Bytes int64
 	Lag   time.Duration
@@ -52,6 +55,8 @@ type Observation struct {
 	Delay time.Duration
 	// MaxGrowth is how much p99 may grow, as a fraction. At 0 there is no limit.
 	MaxGrowth float64
+	// Cap is the operator's limit, in bytes a second, or 0. The caller applies it.
+	Cap float64
 }
 
 func (o Observation) elapsed() time.Duration { return time.Duration(1+o.Missed) * Tick }
@@ -105,7 +110,7 @@ type Controller struct {
 
 // Step takes one tick's observation and returns the budget for the next.
 func (c *Controller) Step(o Observation) Decision {
-	c.floor = FloorBytesPerSecond * float64(max(o.Nodes, 1))
+	c.floor = max(FloorBytesPerSecond*float64(o.Nodes), DatabaseFloorBytesPerSecond)
 	for range min(o.Missed, c.calendar.known) {
 		c.calendar.pass()
 	}
@@ -201,6 +206,10 @@ func (c *Controller) plan(o Observation) {
 		c.lullShare = max(c.lullShare/lullFactor, leastLulls, min(lullsPerNoise*max(c.reads.noise(), c.writes.noise()), noisyLulls))
 	default:
 		c.lullShare = min(c.lullShare*lullFactor, mostLulls)
+	}
+	if o.Cap > 0 {
+		// The work cannot make up for lulls past the cap.
+		c.lullShare = min(c.lullShare, max(lullShare(c.budget/o.Cap), leastLulls))
 	}
 	c.calendar.fill(3+int((o.Delay+settleTime)/Tick), c.lullShare)
 	c.rate = c.budget / workShare(c.lullShare)

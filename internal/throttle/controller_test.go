@@ -47,9 +47,7 @@ func TestFullSpeedWhereNobodySuffers(t *testing.T) {
 			p.start()
 			p.run(climb)
 			_, first := p.run(2 * time.Second)
-			// With traffic, one of the rare lulls may fall in any two seconds.
-			lull := min(perSecond, 1) * (Tick + settleTime).Seconds() / 2
-			if _, later := p.run(2 * time.Minute); first < 0.999-lull || later < 0.95 {
+			if _, later := p.run(2 * time.Minute); first < 0.999 || later < 0.95 {
 				t.Errorf("with %.0f requests a second: %.2f of the full rate at first, and %.2f later", p.perSecond, first, later)
 			}
 		}
@@ -203,4 +201,27 @@ func TestReplayComesFirst(t *testing.T) {
 	if p.run(10 * time.Second); p.ordered.Rate != (Rate{}) {
 		t.Errorf("after replay caught up: %+v", p.ordered)
 	}
+}
+
+func TestACapIsUsedInFullWhereNobodySuffers(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		p := newPlant(seed, 10_000, 0)
+		p.noise, p.cap = 0.1, fullRate/20
+		p.start()
+		p.run(5 * time.Second)
+		if _, share := p.run(time.Minute); share < 0.9/20 || share > 1.0/20 {
+			t.Errorf("%.2f of the cap", share*20)
+		}
+	})
+}
+
+func TestACapAboveTheBudgetProtectsNoLess(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		p := newPlant(seed, 10_000, 0.05)
+		p.cap = fullRate / 5
+		before := p.start()
+		if during, share := p.run(2 * time.Minute); during > 1.1*before || share < 0.06 {
+			t.Errorf("p99 grew %.2f times at %.3f of the full rate", during/before, share)
+		}
+	})
 }

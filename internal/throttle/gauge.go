@@ -18,15 +18,11 @@ const (
 	// What is known holds until the traffic has changed by shiftFactor.
 	shiftFactor = 1.5
 
+	// The tail's harm counts as tailDiscount standard errors less, or its noise would set the budget.
+	tailDiscount = 0.7
+
 	// These count only the time in lulls.
-	nearMemory, levelMemory   = 800 * time.Millisecond, 2 * time.Second
-	restedMemory, noiseMemory = 3 * time.Second, 6 * time.Second
-	// The fits fade in all ticks.
-	shortMemory, longMemory = 2 * time.Second, 20 * time.Second
-	// The short fit overrules the long one if they differ by surprise standard errors.
-	surprise = 2.5
-	// One tick counts for no more than this, as a logarithm.
-	mostExcess = 1.5
+	levelMemory, restedMemory = 2 * time.Second, 3 * time.Second
 	// Harm lasts if the lulls have slowed by lastingNoise times the noise of one.
 	lastingNoise = 0.8
 	// Once that adds up to mostDoubt, and doubtNoise times the noise, the work rests.
@@ -37,12 +33,11 @@ const (
 
 // gauge watches one kind of production request, and finds how much the work harms it.
 //
-// A tick's level is the logarithm of its p99. That wanders by far more than the
-// work may add, but wanders alike in a tick of work and in the lulls around it.
-// So the gauge fits the difference between the two to the work's rate.
+// It watches two percentiles. The body, p90, shows a longer queue within a few ticks.
+// The tail, p99, is several times as noisy, but alone shows a delay of a few requests.
 //
-// Harm that outlasts a lull, such as a cache's lost content, raises both. It
-// shows as lulls that are slower than those when there was almost no work.
+// Harm that outlasts a lull, such as a cache's lost content, raises lulls and work alike.
+// It shows as lulls that are slower than those when there was almost no work.
 type gauge struct {
 	recent, baseline tally
 	evidence
@@ -50,13 +45,9 @@ type gauge struct {
 
 // evidence is what is known at one rate of traffic.
 type evidence struct {
-	perSecond float64
-	// near is the level of the last few lulls, and variance that of a lull from it.
-	near, variance mean
-	short, long    fit
-	// run counts the ticks of work since the last lull.
-	run float64
-	// level is that of the lulls, beside work at a mean rate of load. rested is that beside almost none.
+	perSecond  float64
+	body, tail contrast
+	// level is the tail's in the lulls, beside work at a mean rate of load. rested is that beside almost none.
 	level, load, rested mean
 	// doubt adds up the lasting harm of recent lulls.
 	doubt float64
@@ -74,7 +65,7 @@ type sample struct {
 func (g *gauge) watched() bool { return g.recent.perSecond() >= leastPerSecond }
 
 // ignorant reports that there is traffic, and hardly a lull to compare it with.
-func (g *gauge) ignorant() bool { return g.watched() && g.near.ticks < 2 }
+func (g *gauge) ignorant() bool { return g.watched() && g.tail.near.ticks < 2 }
 
 // count takes a tick's traffic. If that has shifted, it forgets its evidence and
 // returns by what factor. Otherwise it returns 1.
@@ -84,7 +75,7 @@ func (g *gauge) count(counts latency.Counts, elapsed time.Duration) (shift float
 	if shift = now / max(g.perSecond, leastPerSecond); g.perSecond > 0 && shift < shiftFactor && shift > 1/shiftFactor {
 		return 1
 	}
-	g.evidence = evidence{perSecond: now, variance: g.variance}
+	g.evidence = evidence{perSecond: now, body: contrast{variance: g.body.variance}, tail: contrast{variance: g.tail.variance}}
 	return shift
 }
 
@@ -92,32 +83,13 @@ func (g *gauge) learn(s sample) {
 	if !g.watched() || len(s.counts) == 0 {
 		return
 	}
-	var tick tally
-	tick.add(s.counts, Tick, Tick)
-	level, excess := math.Log(tick.exceededBy(min(max(tailPerSecond/g.perSecond, p99Tail), p90Tail))), 0.0
-	if g.near.ticks > 0 {
-		excess = min(max(level-g.near.value(), -mostExcess), mostExcess)
-		level = g.near.value() + excess
-	}
-	g.short.fade(shortMemory)
-	g.long.fade(longMemory)
-	switch {
-	case s.lull:
-		g.run = 0
-		g.learnLull(s, level, excess)
-	case g.near.ticks > 0:
-		// The ticks of a run share the error of one baseline.
-		g.run++
-		weight := 1 / (1 + (2*g.run-1)/g.near.ticks/2)
-		g.short.add(s.rate, excess, weight)
-		g.long.add(s.rate, excess, weight)
+	g.body.learn(s, p90Tail)
+	if level := g.tail.learn(s, min(max(tailPerSecond/g.perSecond, p99Tail), p90Tail)); s.lull {
+		g.learnLull(s, level)
 	}
 }
 
-func (g *gauge) learnLull(s sample, level, excess float64) {
-	if g.near.ticks > 0 {
-		g.variance.add(excess*excess, noiseMemory)
-	}
+func (g *gauge) learnLull(s sample, level float64) {
 	if !g.doubting() {
 		g.doubt = g.doubt*kept(noiseMemory) + g.lasting()
 	}
@@ -126,7 +98,6 @@ func (g *gauge) learnLull(s sample, level, excess float64) {
 		g.level, g.rested, g.doubt = mean{}, mean{}, 0
 	}
 	g.baseline.add(s.counts, Tick, noiseMemory)
-	g.near.add(level, nearMemory)
 	g.level.add(level, levelMemory)
 	g.load.add(s.load, levelMemory)
 	if s.gentle || g.rested.ticks < firstLulls {
@@ -134,7 +105,7 @@ func (g *gauge) learnLull(s sample, level, excess float64) {
 	}
 }
 
-func (g *gauge) noise() float64 { return math.Sqrt(g.variance.value()) }
+func (g *gauge) noise() float64 { return g.tail.noise() }
 
 func (g *gauge) doubting() bool { return g.doubt > mostDoubt+doubtNoise*g.noise() }
 
@@ -154,9 +125,7 @@ func (g *gauge) budget(allowed float64) float64 {
 	if g.doubting() {
 		return 0 // Only a rest can tell whether the work did this.
 	}
-	long, _ := g.long.slope(g.noise())
-	short, shortError := g.short.slope(g.noise())
-	prompt := min(max(long, short-surprise*shortError), short+surprise*shortError)
+	prompt := max(g.body.harm(0), g.tail.harm(tailDiscount))
 	return allowed / (max(prompt, 0) + g.lasting()/max(g.load.value(), 1))
 }
 

@@ -68,3 +68,9 @@ func (c *calendar) fill(ahead int, share float64) {
 func workShare(lullShare float64) float64 {
 	return 1 - lullShare - min(lullShare, 1-lullShare)*settleTime.Seconds()/Tick.Seconds()
 }
+
+// lullShare is the reverse of workShare.
+func lullShare(workShare float64) float64 {
+	settle := settleTime.Seconds() / Tick.Seconds()
+	return max((1-workShare)/(1+settle), 1-workShare/(1-settle))
+}

@@ -57,12 +57,14 @@ func (r Rate) Part(fraction float64) Rate {
 	return r
 }
 
-// Pacer spreads bytes over time. Work is charged after it is done, since only
-// then is its size known. The zero Pacer has no limit.
+// Pacer spreads bytes over time. The size of a piece of work is known only once it is
+// done, so Admit charges a guess, and Settle corrects it. The zero Pacer has no limit.
 type Pacer struct {
 	mu            sync.Mutex
 	rate          Rate
 	charged, paid float64
+	// guess is the cost of the latest piece.
+	guess int
 	// set is when the rate was, and at when work was last paid for.
 	set, at time.Time
 }
@@ -120,21 +122,35 @@ func (p *Pacer) pay() {
 	p.at = now
 }
 
-// Pace charges bytes, and waits until they and all before them are paid for.
-func (p *Pacer) Pace(ctx context.Context, bytes int) error {
+// Admit waits until all earlier pieces are paid for, and no lull is under way. It
+// charges for one more at once, so that pieces start one by one and never in a burst.
+// Unless it fails, the caller passes what was charged to Settle.
+func (p *Pacer) Admit(ctx context.Context) (charged int, err error) {
 	p.mu.Lock()
 	p.pay()
-	p.charged += float64(bytes)
-	due := p.charged
+	due, charged := p.charged, p.guess
+	if charged == 0 {
+		charged = leastPieceBytes
+	}
+	p.charged += float64(charged)
 	p.mu.Unlock()
-	for {
-		wait := p.until(due)
-		if wait <= 0 {
-			return nil
-		}
+	for wait := p.until(due); wait > 0; wait = p.until(due) {
 		if err := retry.Sleep(ctx, wait); err != nil {
-			return err
+			p.Settle(charged, 0)
+			return 0, err
 		}
+	}
+	return charged, nil
+}
+
+// Settle replaces what Admit charged by what the piece cost.
+func (p *Pacer) Settle(charged, cost int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pay()
+	p.paid = min(p.paid+float64(charged-cost), p.charged)
+	if cost > 0 {
+		p.guess = cost
 	}
 }
 

@@ -28,7 +28,7 @@ type plant struct {
 	// has a standard deviation of noise. Half of that is weather, which lasts for seconds.
 	slowness, noise, weather float64
 	busy, capped             bool
-	maxGrowth                float64
+	maxGrowth, cap           float64
 	lag                      time.Duration
 	nodes                    int
 
@@ -49,7 +49,7 @@ func (p *plant) run(d time.Duration) (p99, share float64) {
 	for range d / Tick {
 		rate := 0.0
 		if p.busy {
-			rate = p.applied.AtMost(full).BytesPerSecond * (1 - p.applied.Lulls.rest(Tick, 2*Tick).Seconds()/Tick.Seconds())
+			rate = p.applied.AtMost(full).CappedAt(p.cap).BytesPerSecond * (1 - p.applied.Lulls.rest(Tick, 2*Tick).Seconds()/Tick.Seconds())
 		}
 		if p.capped {
 			rate = min(rate, 1000)
@@ -60,7 +60,7 @@ func (p *plant) run(d time.Duration) (p99, share float64) {
 		share += rate / full / float64(d/Tick)
 		p.applied, p.ordered = p.ordered, p.Step(Observation{
 			Writes: counts, Bytes: int64(rate * Tick.Seconds()),
-			Replaying: p.busy, Nodes: p.nodes, Lag: p.lag, Delay: Tick / 4, MaxGrowth: p.maxGrowth,
+			Replaying: p.busy, Nodes: p.nodes, Lag: p.lag, Delay: Tick / 4, MaxGrowth: p.maxGrowth, Cap: p.cap,
 		})
 	}
 	return all.exceededBy(p99Tail), share

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/snapshot"
 )
 
 // leastScanBytes is the least that a scan takes of the budget.
@@ -15,12 +16,15 @@ type pacedReader struct {
 	side.Reader
 	worker *worker
 	live   bool
-	// cost is that of the latest chunk's keys, if it has no rows.
-	cost int
+	// The latest scan was charged so much beforehand, and took at least this effort.
+	charged, effort int
 }
 
-// Scan reads less at a time under a small budget, and gives way to production.
-func (r *pacedReader) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, error) {
+// Scan waits for its turn, reads less at a time under a small budget, and gives way to production.
+func (r *pacedReader) Scan(ctx context.Context, request side.ScanRequest) (_ side.Chunk, err error) {
+	if r.charged, err = r.worker.pacer.Admit(ctx); err != nil {
+		return side.Chunk{}, err
+	}
 	if request.KeysOnly {
 		const keysToRows = 4
 		request.MaxBytes = r.worker.pacer.PieceBytes(request.MaxBytes*keysToRows) / keysToRows
@@ -31,15 +35,26 @@ func (r *pacedReader) Scan(ctx context.Context, request side.ScanRequest) (side.
 		ctx = r.worker.pacer.Yielding(ctx)
 	}
 	chunk, err := r.Reader.Scan(ctx, request)
-	if request.KeysOnly {
-		r.cost = plan.KeyCostBytes * len(chunk.Entries)
+	if r.effort = leastScanBytes; request.KeysOnly {
+		r.effort = max(r.effort, plan.KeyCostBytes*len(chunk.Entries))
 	}
 	return chunk, err
 }
 
-// pace is the walk's snapshot.Pacer.
-func (r *pacedReader) pace(ctx context.Context, bytes int) error {
-	cost := r.worker.pacer.Cost(bytes, max(r.cost, leastScanBytes))
+// pace is the walk's snapshot.Pacer. It is the next scan that waits.
+func (r *pacedReader) pace(_ context.Context, bytes int) error {
+	cost := r.worker.pacer.Cost(bytes, r.effort)
 	r.worker.paced.Add(int64(cost))
-	return r.worker.pacer.Pace(ctx, cost)
+	r.worker.pacer.Settle(r.charged, cost)
+	return nil
+}
+
+// yielding makes a handler of the standby's chunks give way as it looks their keys up on the live side.
+func (r *pacedReader) yielding(handle snapshot.Handler) snapshot.Handler {
+	if r.live {
+		return handle
+	}
+	return func(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
+		return handle(r.worker.pacer.Yielding(ctx), chunk)
+	}
 }

@@ -76,11 +76,7 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	}
 	reader := &pacedReader{Reader: w.scope.sides.Side(t.Side), worker: w, live: t.Side == w.state.Live}
 	return func(ctx context.Context) error {
-		// A task of one chunk ends before it has paid, so the next one waits instead.
-		if err := w.pacer.Pace(ctx, 0); err != nil {
-			return err
-		}
-		return walk.Run(ctx, reader, request, reader.pace, handle)
+		return walk.Run(ctx, reader, request, reader.pace, reader.yielding(handle))
 	}
 }
 

@@ -23,7 +23,7 @@ var (
 	sourceCores = flag.String("source-cores", "", "the cores of the source, as FIRST-LAST")
 	appCores    = flag.String("app-cores", "", "the cores of the load generator and the gateways")
 	otherCores  = flag.String("other-cores", "", "the cores of the workers, the target and the control node")
-	otherDisk   = flag.String("other-disk", "", "keep the target and the control node in this directory, off the source's disk")
+	otherDisk   = flag.String("other-disk", "", "keep all but the source in this directory, off the source's disk")
 	peakWrites  = flag.Int("peak-writes", 10_000, "writes a second at the peak, each with five reads")
 )
 
@@ -103,14 +103,18 @@ func (s *scene) recopy(tables ...string) {
 // spreadOverDisks returns a directory for a cluster in which only the source writes to the usual disk.
 func spreadOverDisks(b *testing.B) string {
 	dir := b.TempDir()
-	if *otherDisk == "" {
-		return dir
+	for role, count := range map[node.Role]int{node.Control: 1, node.Target: 2, node.Gateway: 2, node.Worker: 4} {
+		for i := range count {
+			check(b, os.Symlink(otherDir(b), filepath.Join(dir, fmt.Sprint(role, "-", i))))
+		}
 	}
-	for _, name := range []string{string(node.Control) + "-0", string(node.Target) + "-0", string(node.Target) + "-1"} {
-		elsewhere := must(os.MkdirTemp(*otherDisk, "tidemark"))(b)
-		b.Cleanup(func() { _ = os.RemoveAll(elsewhere) })
-		check(b, os.Symlink(elsewhere, filepath.Join(dir, name)))
-	}
+	return dir
+}
+
+// otherDir returns a directory off the source's disk, if the flags name another.
+func otherDir(b *testing.B) string {
+	dir := must(os.MkdirTemp(*otherDisk, "tidemark"))(b)
+	b.Cleanup(func() { _ = os.RemoveAll(dir) })
 	return dir
 }
 

@@ -1,15 +1,17 @@
 package e2e
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/spec"
 )
 
-var rounds = flag.Int("rounds", 3, "times that each kind of stretch is measured")
+var capUnit = flag.Int64("cap-unit", 5, "BenchmarkBudget tries caps of 2 and 6 times so many MB/s")
 
 const defaultSlowdown = 10
 
@@ -30,38 +32,101 @@ func (s *scene) peak(share, writesPerSecond int) production {
 func (s *scene) migrate(percent int, bytesPerSecond int64, during func()) {
 	if s.routed {
 		s.recopy()
+		time.Sleep(time.Second)
 		s.adjust(percent, bytesPerSecond)
 		during()
 		s.adjust(defaultSlowdown, 1)
 	} else {
 		s.start(func(file *spec.File) { file.MaxSlowdownPercent, file.MaxBytesPerSecond = &percent, bytesPerSecond })
+		// A wait for the target's set-up would water the result down.
+		for bytesPerSecond != 1 && s.status().Copy.Rows == 0 {
+			time.Sleep(10 * time.Millisecond)
+		}
 		during()
 		s.abort()
 	}
 	time.Sleep(time.Second)
 }
 
-// BenchmarkThrottle compares production's p99 through whole migrations, from start to ready, with that in the
-// stretches around them. Two halves of those are compared with each other, which shows the noise.
+// rest measures production with no work. Alternate seconds are kept apart, so that their difference shows the noise.
+func (s *scene) rest(all *findings, p production, name string) {
+	for range 3 {
+		s.feel(all.of(name), p, lasting(2))
+		s.feel(all.of("the same"), p, lasting(2))
+	}
+}
+
+// BenchmarkThrottle compares production's p99 through whole migrations, from start to ready, with that around them.
 func BenchmarkThrottle(b *testing.B) {
 	eachScene(b, func(s *scene) {
-		p, all := s.peak(0, *peakWrites), s.loadFindings()
-		rest := func(half string) {
-			for range 2 {
-				s.feel(all.of("no migration"), p, lasting(2))
-				s.feel(all.of(half), p, lasting(2))
-			}
-		}
-		for range *rounds {
-			rest("the same")
+		p, baseline := s.peak(0, *peakWrites), map[bool]string{false: "no migration", true: "replay alone"}[s.routed]
+		s.inRounds(func(all *findings) {
+			s.rest(all, p, baseline)
 			s.migrate(defaultSlowdown, 0, func() { s.feel(all.of("throttled"), p, untilReady) })
-			rest("the same")
+			s.rest(all, p, baseline)
 			if !s.routed {
-				s.migrate(defaultSlowdown, 1, func() { s.feel(all.of("replay alone"), p, lasting(8)) })
+				s.migrate(defaultSlowdown, 1, func() { s.feel(all.of("replay alone"), p, lasting(12)) })
 			}
 			s.migrate(0, 0, func() { s.feel(all.of("not throttled"), p, untilReady) })
+		})
+	})
+}
+
+// BenchmarkTogether has copy, sweep and scrub run at once: the largest table is copied again while all the
+// others are swept. A stretch lasts until either has ended.
+func BenchmarkTogether(b *testing.B) {
+	eachScene(b, func(s *scene) {
+		p := s.peak(0, *peakWrites)
+		together := func(f *felt, percent int) {
+			s.migrate(0, 0, func() {
+				s.feel(new(findings).of(""), p, untilReady)
+				s.adjust(percent, 1)
+				s.recopy(s.largest)
+				time.Sleep(time.Second)
+				ctx, cancel := context.WithCancel(s.b.Context())
+				defer cancel()
+				go func() { _, _ = api.Verify.Do(ctx, s.control, api.VerifyRequest{Full: true}) }()
+				time.Sleep(3 * time.Second)
+				s.adjust(percent, 0)
+				s.feel(f, p, func(_ time.Duration, status api.Status) bool { return status.Copy.Fraction == 1 })
+			})
 		}
-		s.report(all)
-		fmt.Printf("each throttled: %.2f\n", all.of("throttled").P99s)
+		s.inRounds(func(all *findings) {
+			s.rest(all, p, "no migration")
+			together(all.of("throttled"), defaultSlowdown)
+			s.rest(all, p, "no migration")
+			together(all.of("not throttled"), 0)
+		})
+	})
+}
+
+// BenchmarkBudget follows one long migration while the cap and the traffic change. Its first line is at a fifth
+// of the peak, so the growth of the lines at the peak means nothing.
+func BenchmarkBudget(b *testing.B) {
+	eachScene(b, func(s *scene) {
+		var all findings
+		fifth := s.peak(0, *peakWrites/5)
+		stage := func(name string, seconds time.Duration) { s.feel(all.of(name), fifth, lasting(seconds)) }
+		stage("a fifth, idle", 10)
+		rest := s.peak(1, *peakWrites*4/5)
+		if !s.routed {
+			s.start(held)
+		}
+		s.adjust(defaultSlowdown, 0)
+		stage("climb", 5)
+		stage("peak", 20)
+		for _, megabytes := range []int64{2, 6} {
+			s.adjust(defaultSlowdown, megabytes*1e6**capUnit)
+			time.Sleep(2 * time.Second)
+			stage(fmt.Sprintf("cap of %d", megabytes**capUnit), 5)
+		}
+		s.adjust(defaultSlowdown, 0)
+		check(s.b, rest.Stop(s.b.Context()))
+		stage("traffic falls", 8)
+		stage("a fifth", 20)
+		s.adjust(defaultSlowdown, 1)
+		time.Sleep(time.Second)
+		stage("a fifth, idle", 10)
+		all.print()
 	})
 }

@@ -14,7 +14,11 @@ import (
 	"github.com/tidemark/tidemark/internal/throttle"
 )
 
-var poolFile = flag.String("pool", "", "add the throttle's results to those of earlier runs in this file")
+var (
+	rounds         = flag.Int("rounds", 3, "times that the throttle's benchmarks measure each kind of stretch")
+	poolFile       = flag.String("pool", "", "add their results to those of earlier runs in this file")
+	longestStretch = flag.Duration("longest", 5*time.Minute, "give up a migration that is not ready after this long")
+)
 
 // felt is what production felt in one kind of stretch, and what the migration read meanwhile.
 type felt struct {
@@ -22,21 +26,12 @@ type felt struct {
 	// Latencies has the reads' and the writes'. Levels adds up the logarithm of each tick's p99.
 	Latencies [2]latency.Counts
 	Levels    [2]float64
-	// P99s has those of each stretch, in ms.
-	P99s                                    [2][]float64
-	Ticks, Busy, All, Copied, Swept, Budget float64
+
+	Stretches, Ticks, Busy, All, Copied, Swept, Budget float64
 }
 
 // findings has one felt for each kind of stretch. The first is what the others are compared with.
 type findings []*felt
-
-// loadFindings returns the pool's findings, or none.
-func (s *scene) loadFindings() (all findings) {
-	if text, err := os.ReadFile(*poolFile); err == nil {
-		check(s.b, json.Unmarshal(text, &all))
-	}
-	return all
-}
 
 func (all *findings) of(name string) *felt {
 	if i := slices.IndexFunc(*all, func(f *felt) bool { return f.Name == name }); i >= 0 {
@@ -50,14 +45,14 @@ func p99Milliseconds(counts latency.Counts) float64 { return latency.Exceeded(co
 
 // feel watches production, a tick at a time, until done.
 func (s *scene) feel(f *felt, p production, done func(time.Duration, api.Status) bool) {
-	before, began, stretch := s.status(), time.Now(), [2]latency.Counts{{}, {}}
+	before, began := s.status(), time.Now()
 	busy, all := sourceTime(s.b)
 	p.Latencies()
 	for tick, last := time.Duration(1), false; !last; tick++ {
 		time.Sleep(time.Until(began.Add(tick * throttle.Tick)))
 		reads, writes := p.Latencies()
 		for kind, counts := range []latency.Counts{reads, writes} {
-			latency.Merge(stretch[kind], counts)
+			latency.Merge(f.Latencies[kind], counts)
 			f.Levels[kind] += math.Log(max(p99Milliseconds(counts), 0.01))
 		}
 		now := s.status()
@@ -67,10 +62,7 @@ func (s *scene) feel(f *felt, p production, done func(time.Duration, api.Status)
 		f.Budget += now.Throttle.UsedBytesPerSecond * throttle.Tick.Seconds()
 		before, last = now, done(tick*throttle.Tick, now)
 	}
-	for kind, counts := range stretch {
-		latency.Merge(f.Latencies[kind], counts)
-		f.P99s[kind] = append(f.P99s[kind], p99Milliseconds(counts))
-	}
+	f.Stretches++
 	busyAfter, allAfter := sourceTime(s.b)
 	f.Busy, f.All = f.Busy+busyAfter-busy, f.All+allAfter-all
 }
@@ -79,26 +71,56 @@ func lasting(seconds time.Duration) func(time.Duration, api.Status) bool {
 	return func(elapsed time.Duration, _ api.Status) bool { return elapsed >= seconds*time.Second }
 }
 
-func untilReady(_ time.Duration, status api.Status) bool { return status.Ready }
+func untilReady(elapsed time.Duration, status api.Status) bool {
+	return status.Ready || elapsed >= *longestStretch
+}
 
-// report prints a line for each kind of stretch: how many there were and their mean length; the read and
-// write p99 of all their requests, in ms; its growth; the growth of the typical tick's p99; how busy the
-// source's cores were; and the MB/s of the copy, of the sweep, and of all the work.
-func (s *scene) report(all findings) {
-	if *poolFile != "" {
+// inRounds measures and prints each round, and then all together with the pool.
+func (s *scene) inRounds(round func(*findings)) {
+	var all findings
+	if text, err := os.ReadFile(*poolFile); err == nil {
+		check(s.b, json.Unmarshal(text, &all))
+	}
+	for i := range *rounds {
+		var one findings
+		round(&one)
+		fmt.Println("round", i+1)
+		one.print()
+		all.add(one)
+	}
+	fmt.Println("all")
+	if all.print(); *poolFile != "" {
 		check(s.b, os.WriteFile(*poolFile, must(json.Marshal(all))(s.b), 0o600))
 	}
+}
+
+// print has a line for each kind of stretch: how many there were and their mean length; the read and write
+// p99 of all their requests, in ms; its growth; the growth of the typical tick's p99; how busy the source's
+// cores were; and the MB/s of the copy, of the sweep, and of all the work as the budget counts it.
+func (all findings) print() {
 	for _, f := range all {
-		var p99, growth, typical, p90 [2]float64
+		var p99, growth, typical [2]float64
 		for kind := range p99 {
 			p99[kind] = p99Milliseconds(f.Latencies[kind])
 			growth[kind] = 100 * (p99[kind]/p99Milliseconds(all[0].Latencies[kind]) - 1)
-			p90[kind] = 100 * (latency.Exceeded(f.Latencies[kind], 0.1)/latency.Exceeded(all[0].Latencies[kind], 0.1) - 1)
 			typical[kind] = 100 * math.Expm1(f.Levels[kind]/f.Ticks-all[0].Levels[kind]/all[0].Ticks)
 		}
-		seconds, stretches := f.Ticks*throttle.Tick.Seconds(), len(f.P99s[0])
-		fmt.Printf("%-14s %2dx%4.1fs p99 %.2f/%.2f %+.0f/%+.0f%% tick %+.0f/%+.0f%% p90 %+.0f/%+.0f%% busy %.0f%% MB/s %.0f+%.0f of %.0f\n",
-			f.Name, stretches, seconds/float64(stretches), p99[0], p99[1], growth[0], growth[1], typical[0], typical[1], p90[0], p90[1],
+		seconds := f.Ticks * throttle.Tick.Seconds()
+		fmt.Printf("%-14s %2.0fx%4.1fs p99 %.2f/%.2f %+.0f/%+.0f%% tick %+.0f/%+.0f%% busy %.0f%% MB/s %.0f+%.0f of %.0f\n",
+			f.Name, f.Stretches, seconds/f.Stretches, p99[0], p99[1], growth[0], growth[1], typical[0], typical[1],
 			100*f.Busy/f.All, f.Copied/1e6/seconds, f.Swept/1e6/seconds, f.Budget/1e6/seconds)
+	}
+}
+
+// add adds other findings, kind by kind.
+func (all *findings) add(others findings) {
+	for _, o := range others {
+		f := all.of(o.Name)
+		for kind := range f.Latencies {
+			latency.Merge(f.Latencies[kind], o.Latencies[kind])
+			f.Levels[kind] += o.Levels[kind]
+		}
+		f.Stretches, f.Ticks, f.Busy, f.All = f.Stretches+o.Stretches, f.Ticks+o.Ticks, f.Busy+o.Busy, f.All+o.All
+		f.Copied, f.Swept, f.Budget = f.Copied+o.Copied, f.Swept+o.Swept, f.Budget+o.Budget
 	}
 }

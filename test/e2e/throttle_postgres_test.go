@@ -32,7 +32,8 @@ const accountsPerScale = 100_000
 func newPostgresScene(b *testing.B, routed bool) *scene {
 	// A process inherits the cores that this one has when it starts.
 	pin(b, os.Getpid(), *sourceCores)
-	pg := pgtest.New(b, "fsync = on", "shared_buffers = 2GB", "max_wal_size = 16GB", "max_connections = 300")
+	// A vacuum or a checkpoint would fall on one stretch, and decide its p99.
+	pg := pgtest.New(b, "fsync = on", "autovacuum = off", "checkpoint_timeout = 1h", "shared_buffers = 2GB", "max_wal_size = 16GB", "max_connections = 300")
 	pin(b, os.Getpid(), *otherCores)
 	usual := os.TempDir()
 	b.Setenv("TMPDIR", cmp.Or(*otherDisk, usual))
@@ -74,12 +75,7 @@ type pgbench struct {
 }
 
 func startPgbench(b *testing.B, pg *pgtest.Server, writesPerSecond int) *pgbench {
-	p := &pgbench{b: b, prefix: filepath.Join(b.TempDir(), "log"), read: map[string]int64{}}
-	if *otherDisk != "" {
-		dir := must(os.MkdirTemp(*otherDisk, "pgbench"))(b)
-		b.Cleanup(func() { _ = os.RemoveAll(dir) })
-		p.prefix = filepath.Join(dir, "log")
-	}
+	p := &pgbench{b: b, prefix: filepath.Join(otherDir(b), "log"), read: map[string]int64{}}
 	p.command = pg.Command(b.Context(), "pgbench", "-n", "-M", "prepared", "-b", "select-only@5", "-b", "simple-update@1", "-c", "64", "-j", "4",
 		"-R", strconv.Itoa(6*writesPerSecond), "-T", "3600", "-l", "--log-prefix", p.prefix, pg.URL(pgtest.App))
 	check(b, p.command.Start())

@@ -10,10 +10,15 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/throttle/yield"
 )
 
-// keysPerLookup bounds one statement.
-const keysPerLookup = 10_000
+const (
+	// keysPerLookup bounds one statement.
+	keysPerLookup = 10_000
+	// Looking a key up takes about as long as scanning lookupBytes.
+	lookupBytes = 256
+)
 
 // Lookup implements side.Reader. It has nothing to wait for, because a Log
 // returns no change until queries can see it.
@@ -62,7 +67,7 @@ func (s *Side) fetch(ctx context.Context, request side.LookupRequest) ([]side.En
 		}
 		return unreadable == nil
 	}
-	for keys := range slices.Chunk(request.Keys, keysPerLookup) {
+	for keys := range slices.Chunk(request.Keys, yield.Rows(ctx, lookupBytes, keysPerLookup)) {
 		if _, err := bisect(keys, try, absent); err != nil || unreadable != nil {
 			err = errors.Join(err, unreadable)
 			return nil, fmt.Errorf("look up keys of table %q: %w", request.Table.Name, err)

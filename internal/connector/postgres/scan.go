@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/throttle/yield"
 )
 
 const (
@@ -96,7 +97,7 @@ func (c *chunker) fill(ctx context.Context, conn *pgxpool.Conn) error {
 	for !c.chunk.Last && (c.keptBytes == 0 || c.keptBytes < c.request.MaxBytes*3/4) {
 		limit := probeRows
 		if c.rowBytes > 0 {
-			limit = max(1, (c.request.MaxBytes-c.keptBytes)*15/16/c.rowBytes)
+			limit = yield.Rows(ctx, c.rowBytes, max(1, (c.request.MaxBytes-c.keptBytes)*15/16/c.rowBytes))
 		}
 		rows, bytes := len(c.chunk.Entries), c.keptBytes
 		if err := c.read(ctx, conn, limit); err != nil {

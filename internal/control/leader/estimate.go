@@ -108,7 +108,7 @@ func (c *checker) repeatSeconds() (unhindered, slowest float64) {
 	bytes := float64(c.Bytes-c.sample.estimated.Bytes) + c.sample.bytes
 	cost := bytes + float64(c.Rows*plan.KeyCostBytes)
 	unhindered = max(cost/repeatRate(c.Size), c.SweepSeconds, c.cappedSeconds(bytes), repeatInterval.Seconds())
-	return unhindered, unhindered + cost/throttle.FloorBytesPerSecond + c.slotSeconds()
+	return unhindered, unhindered + cost/throttle.DatabaseFloorBytesPerSecond + c.slotSeconds()
 }
 
 // scrubSeconds is the same for the scrubs of both sides, which share one budget.

@@ -20,6 +20,10 @@ const (
 	defaultSlowdownPercent = 10
 	// scrubShare is the most of a budget that the scrub takes from tasks.
 	scrubShare = 0.25
+	// It takes about unsureTime of work to learn from the log whether an application
+	// bypasses the gateways. Until then the work goes as a climb starts.
+	unsureTime           = time.Second
+	unsureBytesPerSecond = 2 * throttle.DatabaseFloorBytesPerSecond
 	// rateMemory smooths the rates in the status.
 	rateMemory = 2 * time.Second
 )
@@ -40,6 +44,8 @@ type governor struct {
 	decision throttle.Decision
 	decided  int
 	demand   schedule.Demand
+	// worked is how long tasks have run under this leader and in this migration.
+	worked time.Duration
 	// probing says that the log shows traffic that the gateways do not.
 	probing                             bool
 	changes                             int64
@@ -95,9 +101,13 @@ func (g *governor) step(state *plan.State, demand schedule.Demand, replication s
 	o := throttle.Observation{
 		Missed: tick - g.decided - 1, Reads: g.traffic.Reads, Writes: g.traffic.Writes, Bytes: scrubbed + g.taskBytes.Swap(0),
 		Replaying: state.Stage == plan.Running, Nodes: demand.Nodes,
-		Delay: demand.Interval, MaxGrowth: float64(state.MaxSlowdownPercent) / 100,
+		Delay: demand.Interval, MaxGrowth: float64(state.MaxSlowdownPercent) / 100, Cap: float64(state.MaxBytesPerSecond),
+	}
+	if demand.Busy {
+		g.worked += elapsed
 	}
 	if !o.Replaying {
+		g.worked = 0
 		// A migration may start at any moment, and must find a budget in place.
 		o.MaxGrowth = defaultSlowdownPercent / 100.0
 	}
@@ -126,11 +136,23 @@ func (g *governor) step(state *plan.State, demand schedule.Demand, replication s
 
 // rate is that of all the work, from now on.
 func (g *governor) rate(state *plan.State) throttle.Rate {
-	rate := g.decision.CappedAt(float64(state.MaxBytesPerSecond))
+	rate := g.decision.Rate
+	// Only a side that does not name its nodes is one that an application can reach by itself.
+	if rate.BytesPerSecond == 0 && state.MaxSlowdownPercent > 0 && g.demand.Nodes == 0 && g.worked < unsureTime {
+		rate = throttle.Rate{BytesPerSecond: unsureBytesPerSecond, Yield: true}
+	}
+	rate = rate.CappedAt(float64(state.MaxBytesPerSecond))
 	if rate.Lulls.Ticks != 0 {
 		rate.Lulls.Phase = g.since(g.decided)
 	}
 	return rate
+}
+
+// scarce reports that tasks run, under a budget.
+func (g *governor) scarce() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.demand.Busy && g.decision.Budget > 0
 }
 
 // workerRate returns one worker's share of the budget.

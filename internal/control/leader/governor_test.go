@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,4 +42,31 @@ func TestAMigrationFindsABudgetInPlace(t *testing.T) {
 	if rate := g.workerRate(state); rate.BytesPerSecond != 500 {
 		t.Errorf("one of two workers under a cap of 1000: %+v", rate)
 	}
+}
+
+func TestWorkStartsSlowlyWhereAnApplicationMayBypassTheGateways(t *testing.T) {
+	g := &governor{epoch: time.Now()}
+	state := &plan.State{Stage: plan.Running, MaxSlowdownPercent: 10, Jobs: []plan.Job{{}}}
+	for tick := 1; tick < 10; tick++ {
+		if limited := g.workerRate(state).BytesPerSecond > 0; limited != (tick <= int(unsureTime/throttle.Tick)) {
+			t.Errorf("before tick %d, with no traffic in sight: %+v", tick, g.workerRate(state))
+		}
+		g.step(state, schedule.Demand{Busy: true, Workers: 1}, schedule.Replication{}, tick, nil)
+	}
+}
+
+func TestASlowProbeCountsForThoseThatItHeldUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var times latency.Histogram
+		delay := 50 * probeInterval
+		err := timeRequests(t.Context(), &times, func(context.Context) error {
+			time.Sleep(delay)
+			delay = 0
+			return nil
+		}, probeInterval)
+		counts := times.Drain()
+		if total, p75 := latency.Total(counts), latency.Quantile(counts, 0.75); err != nil || total != 100 || (p75-25*probeInterval).Abs() > probeInterval {
+			t.Errorf("a stall for half of a tick gave %d probes, a quarter of them over %v (%v)", total, p75, err)
+		}
+	})
 }

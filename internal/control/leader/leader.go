@@ -106,7 +106,7 @@ func (l *Leader) Run(ctx context.Context) {
 	l.every(ctx, schemaInterval, "check the schema", l.inspectSchema)
 	l.every(ctx, tickInterval, "try the way back", l.keepRehearsing)
 	l.every(ctx, doubtInterval, "reach the sides", l.settleDoubts)
-	l.every(ctx, probeInterval, "probe the live side", l.probe)
+	l.every(ctx, 0, "probe the live side", l.probe)
 	l.every(ctx, findingsInterval, "close the scrub's findings", l.closeFindings)
 	for _, role := range []side.Role{side.Source, side.Target} {
 		l.every(ctx, retentionInterval, fmt.Sprintf("cap the %s's retained log", role), func(ctx context.Context, now schedule.Situation) error {

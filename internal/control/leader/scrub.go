@@ -21,6 +21,8 @@ const (
 	scrubPeriod              = 4 * time.Minute
 	scrubInterval            = 5 * time.Second
 	leastScrubBytesPerSecond = 8 << 20
+	// It is read hardly faster than it must be while a copy or a sweep could use the budget.
+	scarceScrubBytesPerSecond = 1 << 20
 	// A step reads scrubStepTime's worth, and at most scrubStepBytes. With many
 	// nodes the steps are longer, so that the leader makes no more calls.
 	scrubStepTime    = 100 * time.Millisecond
@@ -90,7 +92,11 @@ func (l *Leader) scrubOn(ctx context.Context, now schedule.Situation, n scrubbed
 	if passes.Last.Bytes == 0 || passes.Current.Bytes > passes.Last.Bytes {
 		expected = max(expected, l.board.Size().Bytes/int64(n.ScrubNodes()), passes.Current.Bytes*2)
 	}
-	rate, began := max(float64(expected)/scrubPeriod.Seconds(), leastScrubBytesPerSecond), time.Now()
+	least := float64(leastScrubBytesPerSecond)
+	if l.governor.scarce() {
+		least = scarceScrubBytesPerSecond
+	}
+	rate, began := max(float64(expected)/scrubPeriod.Seconds(), least), time.Now()
 	stepTime := max(scrubStepTime, scrubStepPerNode*time.Duration(n.ScrubNodes()))
 	step, err := l.scrubStep(ctx, now, n, passes.Resume, int(min(rate*stepTime.Seconds(), scrubStepBytes)))
 	if err != nil {
@@ -105,6 +111,10 @@ func (l *Leader) scrubOn(ctx context.Context, now schedule.Situation, n scrubbed
 func (l *Leader) scrubStep(ctx context.Context, now schedule.Situation, n scrubbed, resume []byte, maxBytes int) (side.ScrubStep, error) {
 	g := &l.governor
 	for {
+		charged, err := g.scrubPacer.Admit(ctx)
+		if err != nil {
+			return side.ScrubStep{}, err
+		}
 		stepCtx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 		if n.role == now.State.Live {
 			// Nothing waits for a scrub, so it gives way even with the throttle off.
@@ -112,15 +122,12 @@ func (l *Leader) scrubStep(ctx context.Context, now schedule.Situation, n scrubb
 		}
 		step, err := n.Scrub(stepCtx, n.node, resume, g.scrubPacer.PieceBytes(maxBytes))
 		cancel()
-		if err != nil {
+		if g.scrubPacer.Settle(charged, int(step.Bytes)); err != nil {
 			return step, err
 		}
 		g.scrubBytes.Add(step.Bytes)
 		if parts := step.Damaged[:min(len(step.Damaged), damagesPerJob)]; len(parts) > 0 {
 			err = l.investigate(ctx, now, plan.Damage{Side: n.role, Node: n.node, Parts: parts})
-		}
-		if err == nil {
-			err = g.scrubPacer.Pace(ctx, int(step.Bytes))
 		}
 		if err != nil || len(step.Damaged) <= damagesPerJob {
 			return step, err

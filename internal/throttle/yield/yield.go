@@ -41,6 +41,15 @@ func Ask(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, header, "1")
 }
 
+// Rows returns how many rows of a size to ask for in one statement, of a database that cannot
+// give way by itself. That is a slice if the caller asked. The database gives way between statements.
+func Rows(ctx context.Context, bytes, most int) int {
+	if sent, _ := metadata.FromOutgoingContext(ctx); len(sent[header]) > 0 {
+		return min(max(sliceBytes/(bytes+rowBytes), 1), most)
+	}
+	return most
+}
+
 // Reader paces one call. A nil Reader does nothing.
 type Reader struct {
 	ctx   context.Context

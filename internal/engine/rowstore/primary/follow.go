@@ -22,8 +22,10 @@ const (
 	// feels a storage node's delay, and a feed's lanes wait longer anyway.
 	storageGap = 100 * time.Microsecond
 	feedGap    = 200 * time.Microsecond
-	// leastGap is the shortest pause worth taking. A feed takes at least that.
-	leastGap = time.Millisecond
+	// leastGap is the shortest pause worth taking. A feed takes at least
+	// leastFeedGap: each message wakes threads that the application's commits need.
+	leastGap     = time.Millisecond
+	leastFeedGap = 10 * time.Millisecond
 )
 
 // reader is one stream's place in the log.
@@ -88,8 +90,11 @@ func (r *reader) serve(stream grpc.ServerStreamingServer[rowpb.Slice]) error {
 // record, after a pause for other entries, and else for a heartbeat.
 func (r *reader) rest(ctx context.Context, s *state, timer *time.Timer) error {
 	gap := time.Duration(r.gaps.Load())
-	if gap >= leastGap || !r.router.forStorage() {
-		timer.Reset(max(gap, leastGap))
+	if !r.router.forStorage() {
+		gap = max(gap, leastFeedGap)
+	}
+	if gap >= leastGap {
+		timer.Reset(gap)
 		select {
 		case <-s.urgent:
 		case <-timer.C:
