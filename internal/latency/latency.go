@@ -92,11 +92,11 @@ func Bounds(bucket int) (low, high float64) {
 // Exceeded returns the duration, in seconds, that a share of those counted exceed, or 0
 // if there are none. Unlike Quantile, it does not move in steps of a bucket.
 func Exceeded[N int64 | float64](counts map[int]N, share float64) float64 {
-	left := 0.0
-	for _, n := range counts {
-		left += share * float64(n)
+	left, buckets := 0.0, slices.Sorted(maps.Keys(counts))
+	for _, bucket := range buckets {
+		left += share * float64(counts[bucket])
 	}
-	for _, bucket := range slices.Backward(slices.Sorted(maps.Keys(counts))) {
+	for _, bucket := range slices.Backward(buckets) {
 		n := float64(counts[bucket])
 		if n >= left && n > 0 {
 			low, high := Bounds(bucket)

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -224,6 +225,8 @@ func (b *Board) taskOrders(w *worker) []api.TaskOrder {
 	for _, t := range w.tasks {
 		orders = append(orders, api.TaskOrder{Task: t.Task, Claim: t.Claim, Shed: t.shedAsked})
 	}
+	// A worker's tasks queue for its budget in this order.
+	slices.SortFunc(orders, func(a, b api.TaskOrder) int { return cmp.Compare(a.Claim, b.Claim) })
 	return orders
 }
 
