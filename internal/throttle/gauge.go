@@ -20,6 +20,8 @@ const (
 
 	// The tail's harm counts as tailDiscount standard errors less, or its noise would set the budget.
 	tailDiscount = 0.7
+	// In a longer queue, the p99 of a whole run grows about bodyFactor times as much as a tick's p90.
+	bodyFactor = 1.3
 
 	// These count only the time in lulls.
 	levelMemory, restedMemory = 2 * time.Second, 3 * time.Second
@@ -125,7 +127,7 @@ func (g *gauge) budget(allowed float64) float64 {
 	if g.doubting() {
 		return 0 // Only a rest can tell whether the work did this.
 	}
-	prompt := max(g.body.harm(0), g.tail.harm(tailDiscount))
+	prompt := max(bodyFactor*g.body.harm(0), g.tail.harm(tailDiscount))
 	return allowed / (max(prompt, 0) + g.lasting()/max(g.load.value(), 1))
 }
 
