@@ -114,9 +114,12 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	defer lock.Close()
-	if options.Shape.BasePort, err = options.basePort(ctx); err != nil {
+	ports, err := options.ports(ctx)
+	if err != nil {
 		return nil, err
 	}
+	defer ports.Release()
+	options.Shape.BasePort = ports.Base
 	c := layOut(options, network)
 	// The file comes first, so that down finds the nodes even if this process dies.
 	if err := c.save(options.Dir); err != nil {
@@ -145,23 +148,22 @@ func (o *Options) makeAbsolute() (err error) {
 	return err
 }
 
-// basePort returns the start of the cluster's ports, once it knows that the
-// cluster can start there.
-func (o *Options) basePort(ctx context.Context) (int, error) {
+// ports returns the cluster's ports, once it knows that the cluster can start there.
+func (o *Options) ports(ctx context.Context) (Ports, error) {
 	base := o.Shape.BasePort
 	stored, err := Open(o.Dir)
 	switch {
 	case err == nil:
 		if err := cmp.Or(stored.checkStopped(), o.Shape.conflict(stored.Shape)); err != nil {
-			return 0, fmt.Errorf("the cluster in %s: %w", o.Dir, err)
+			return Ports{}, fmt.Errorf("the cluster in %s: %w", o.Dir, err)
 		}
 		base = stored.Shape.BasePort
 	case !errors.Is(err, fs.ErrNotExist):
-		return 0, err
+		return Ports{}, err
 	case base == 0:
-		return findPorts(ctx, o.Shape.ports())
+		return FindPorts(ctx, o.Shape.ports())
 	}
-	return base, checkPorts(ctx, base, o.Shape.ports())
+	return takePorts(ctx, base, o.Shape.ports())
 }
 
 func (c *Cluster) checkStopped() error {

@@ -36,8 +36,13 @@ func newStory(t *testing.T, replicas int) *story {
 
 // newApplication returns a story whose migration is yet to start.
 func newApplication(t *testing.T, replicas int) *story {
-	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", fmt.Sprint(replicas), "--source-nodes", "1", "--base-port", fmt.Sprint(reservePorts(t)))}
-	var err error
+	// No other cluster may choose these ports, even while this one's nodes are down.
+	ports, err := local.FindPorts(t.Context(), 64)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(ports.Release)
+	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", fmt.Sprint(replicas), "--source-nodes", "1", "--base-port", fmt.Sprint(ports.Base))}
 	s.app, err = client.Dial(t.Context(), client.Config{Gateways: s.Gateways})
 	s.ok(err)
 	t.Cleanup(func() { s.app.Close() })
