@@ -125,16 +125,14 @@ func (w *Walk) read(ctx context.Context, reader side.Reader, request side.ScanRe
 	chunk.Covered, chunk.High = request.Range, side.Positions{}
 	// The first scan fills the watermark, and the others need be no fresher.
 	request.AsOf = chunk.High
-	room := scansFor(request.MaxBytes) * lightPerScan
+	room := scansFor(request.MaxBytes) * scanWeight
 	for request.MaxBytes = min(request.MaxBytes, scanBytes); ; request.Range = chunk.Rest {
 		part, err := reader.Scan(ctx, request)
 		if err != nil {
 			return chunk, 0, err
 		}
-		weight := lightPerScan
-		if unpaid = bytesOf(part.Entries) + part.Omitted; part.Omitted > unpaid*9/10 {
-			weight = 1
-		}
+		unpaid = bytesOf(part.Entries) + part.Omitted
+		weight := scanWeight - scanWeight*part.Omitted/(unpaid+1)
 		room -= weight
 		extend(&chunk, part, max(room, 0)/weight)
 		next.Tally.Bytes += int64(unpaid)

@@ -1,6 +1,7 @@
 package snapshot_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -128,6 +129,38 @@ func TestALargeChunkIsGatheredFromScansAndHeldToTheLast(t *testing.T) {
 		}
 		if tally := walk.Progress().Tally; tally.Rows != walkRows || tally.Bytes != paid {
 			t.Errorf("the walk counted %+v, and paid for %d bytes", tally, paid)
+		}
+	})
+}
+
+// abridging says that each scan left out so many bytes for each that it kept.
+type abridging struct {
+	side.Reader
+	ratio int
+}
+
+func (a abridging) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, error) {
+	chunk, err := a.Reader.Scan(ctx, request)
+	for _, entry := range chunk.Entries {
+		chunk.Omitted += a.ratio * len(entry.Row)
+	}
+	return chunk, err
+}
+
+func TestAbridgedScansMakeLongerChunksAndArePaidForInFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWalker(t)
+		var whole int64
+		for _, c := range []struct{ ratio, rows int }{{0, 2}, {2, 4}, {50, 8}} {
+			walk, rows := snapshot.NewWalk(side.Range{}, 1), 0
+			w.Must(walk.Run(t.Context(), abridging{w.Live, c.ratio}, side.ScanRequest{Table: w.Table, MaxBytes: 1 << 20}, unpaced, func(_ context.Context, chunk side.Chunk) (plan.Tally, error) {
+				rows = max(rows, len(chunk.Entries))
+				return plan.Tally{}, nil
+			}))
+			bytes := walk.Progress().Tally.Bytes
+			if whole = cmp.Or(whole, bytes); rows != c.rows || bytes != whole*int64(1+c.ratio) {
+				t.Errorf("at a ratio of %d, a chunk has %d rows, and %d bytes count as %d", c.ratio, rows, whole, bytes)
+			}
 		}
 	})
 }

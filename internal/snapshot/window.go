@@ -12,8 +12,8 @@ const (
 	// scanBytes bounds one scan. A larger chunk is gathered from several, so the
 	// side that is read sees the same short calls however many shards the other has.
 	scanBytes = 2 << 20
-	// A scan that is nearly all abridged away is light, and so many take the room of one.
-	lightPerScan = 4
+	// A scan takes scanWeight of a chunk's room, or down to 1 if much of it is abridged away.
+	scanWeight = 4
 	// partBytes is a shard's part of a chunk that is worth a call.
 	partBytes = 256 << 10
 	// A walk has leastChunks in flight, or more with more than fewShards, as far as
