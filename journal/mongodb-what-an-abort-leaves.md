@@ -14,6 +14,21 @@ By reading there was a fourth: an abort on a new connection can overtake the fir
 
 A worker that is killed within the milliseconds of a refused transaction, after the abort has returned, still leaves one. It holds only a read of `_tidemark`.
 
+## A slow start that was no open transaction
+
+About every second `start` after an `abort` waited some 20 s for its first row, which looked like a fifth way. It was the wipe of the copy that the
+abort had left: one transaction of 1,000 deletes at a time. Every second run had followed a whole copy.
+A wipe now has 16 transactions in flight, as loads do. Under 1,000 writes a second, on a machine with a load average of 40 to 100:
+
+| Documents left on a replica set | `start` to the first row: one at a time | 16 at a time |
+|---|---|---|
+| None | 1.6 s | 1.3 s |
+| 60,000 to 130,000 | 2.3 to 3.6 s | 2.1 s, 2.2 s |
+| 1,000,000 | 25, 24, 31 s | 9.6, 10.3, 8.2 s |
+
+The wipe alone of 50,000 documents on two shards went from 2.9 s to between 1.1 and 1.3 s, three times each in turn.
+A drop would take no time, but cannot be refused if it arrives late.
+
 ## The change stream's memory
 
 Twelve windows could each hold five replies of 16 MiB. A test that stalls the reader in front of 400 documents of 1 MiB found 460 MiB queued when the bound was taken out.

@@ -5,15 +5,11 @@ import (
 	"errors"
 	"fmt"
 
-	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
-
-// wipeRows is how many documents one transaction of a wipe removes.
-const wipeRows = 1000
 
 // errGateMoved ends a step's work that another caller has finished.
 var errGateMoved = errors.New("the gate has moved on")
@@ -141,32 +137,5 @@ func (s *Side) doStep(ctx context.Context, c *collection, step gate) error {
 		return s.buildIndexes(ctx, c, step)
 	default:
 		return nil
-	}
-}
-
-// wipe deletes in guarded transactions, where a late drop could not be refused.
-func (s *Side) wipe(ctx context.Context, c *collection, admit func(*view) error) error {
-	var from bson.Raw
-	for {
-		found, err := c.Find(ctx, doc(), inIDOrder(from, nil).SetProjection(idOnly).SetLimit(wipeRows+1))
-		documents, err := all[bson.Raw](ctx, found, err)
-		if err != nil || len(documents) == 0 {
-			return err
-		}
-		ids := bson.A{bson.MaxKey{}} // which inIDOrder can miss
-		for _, document := range documents[:min(len(documents), wipeRows)] {
-			ids = append(ids, document.Lookup("_id"))
-		}
-		_, err = s.withTicket(ctx, ticketed{
-			scope: scope{tables: []*record.Table{c.table}}, admit: admit,
-			work: func(ctx context.Context) error {
-				_, err := c.DeleteMany(ctx, doc("_id", doc("$in", ids)))
-				return err
-			},
-		})
-		if err != nil || len(documents) <= wipeRows {
-			return err
-		}
-		from = documents[wipeRows]
 	}
 }

@@ -23,6 +23,8 @@ const (
 	// inserts meet at the collection's last page, where more of them only spin.
 	loadsInFlight = 16
 	rowsInFlight  = 32_000
+	// leastLoadWeight is what even the smallest transaction counts as.
+	leastLoadWeight = rowsInFlight / loadsInFlight
 	// calmLooks is how many loads in a row must find their keys free before the next ones stop looking.
 	calmLooks = 16
 	// minLoadRows is the size below which smaller transactions cost more than their conflicts.
@@ -71,7 +73,7 @@ func (s *Side) Load(ctx context.Context, load side.Load) (int, error) {
 		return 0, &side.RejectedError{Rows: rejected}
 	}
 	err := inParallel(ctx, parts, func(ctx context.Context, part insertion) error {
-		weight := int64(max(len(part.entries), rowsInFlight/loadsInFlight))
+		weight := int64(max(len(part.entries), leastLoadWeight))
 		if err := s.loads.Acquire(ctx, weight); err != nil {
 			return err
 		}

@@ -71,7 +71,7 @@ type Side struct {
 	// routers has a client for each mongos in the URL.
 	routers []router
 	clock   clock
-	// loads admits the transactions of loads, by their rows.
+	// loads admits the transactions of loads and wipes, by their rows.
 	loads *semaphore.Weighted
 	// transactions counts those that are open, for Close to wait for.
 	transactions *semaphore.Weighted

@@ -1,0 +1,45 @@
+package mongo
+
+import (
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+
+	"github.com/tidemark/tidemark/internal/retry"
+	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/testbed/mongotest"
+)
+
+// Someone's transaction holds the first document, so only a wipe that runs its transactions side by side gets further.
+func TestWipeGoesOnPastATransactionThatWaits(t *testing.T) {
+	onEachTopology(t, func(t *testing.T, c *mongotest.Cluster) {
+		const rows = 3*loadsInFlight*wipeRows/2 + 7
+		f := newFixture(t, c).copying()
+		accounts, documents := f.admin.Collection("accounts"), []bson.D{doc("_id", bson.MaxKey{})}
+		for id := range int64(rows) {
+			documents = append(documents, accountDocument(id))
+		}
+		f.okay(accounts.InsertMany(f.ctx, documents, options.InsertMany().SetOrdered(false)))
+		holder, err := c.Admin.StartSession()
+		f.ok(err)
+		defer holder.EndSession(f.ctx)
+		f.ok(holder.StartTransaction())
+		f.okay(accounts.UpdateByID(mongo.NewSessionContext(f.ctx, holder), int64(0), touch))
+
+		wiped := make(chan error, 1)
+		go func() {
+			wiped <- f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 2, Step: side.GateWiped})
+		}()
+		f.ok(retry.Until(f.ctx, func() (bool, error) {
+			left, err := accounts.CountDocuments(f.ctx, doc("_id", doc("$gte", wipeRows)))
+			return err != nil || left == 0 || len(wiped) > 0, err
+		}))
+		f.require(len(wiped) == 0, "the wipe ended while a document was held")
+		f.ok(holder.AbortTransaction(f.ctx))
+		f.ok(<-wiped)
+		left, err := accounts.CountDocuments(f.ctx, doc())
+		f.require(err == nil && left == 0, "%d documents are left (%v)", left, err)
+	})
+}
