@@ -10,6 +10,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -19,19 +20,12 @@ const (
 	clockRetryDelay = 5 * time.Millisecond
 )
 
-// A Position's Commit is a cluster time: seconds, then the counter.
-func commitOf(t, i uint32) uint64 { return uint64(t)<<32 | uint64(i) }
-
-func timestampOf(commit uint64) bson.Timestamp {
-	return bson.Timestamp{T: uint32(commit >> 32), I: uint32(commit)}
-}
-
 func operationTime(reply bson.Raw) (uint64, error) {
 	t, i, ok := reply.Lookup("operationTime").TimestampOK()
 	if !ok {
 		return 0, errors.New("the reply has no operation time; MongoDB must run as a replica set")
 	}
-	return commitOf(t, i), nil
+	return changestream.CommitOf(t, i), nil
 }
 
 // clock shares readings, each of which costs a write, between callers. A caller
@@ -119,7 +113,7 @@ func (s *Side) advanceOplogs(ctx context.Context) error {
 	}
 	// Notes do not reach the config servers, but a read from their future makes them write one.
 	return s.client.Database("config").RunCommand(ctx, doc("find", "mongos", "limit", 1, "singleBatch", true,
-		"readConcern", doc("level", "local", "afterClusterTime", timestampOf(latest)))).Err()
+		"readConcern", doc("level", "local", "afterClusterTime", changestream.TimestampOf(latest)))).Err()
 }
 
 func (s *Side) replicated() bool { return s.sharded() || s.server.SetName != "" }
@@ -149,7 +143,7 @@ func (s *Side) atPresent(ctx context.Context, read func(context.Context) error) 
 
 // atCommit runs reads on one snapshot of every shard, as of a cluster time.
 func (s *Side) atCommit(ctx context.Context, commit uint64, read func(context.Context) error) error {
-	session, err := s.client.StartSession(options.Session().SetSnapshot(true).SetSnapshotTime(timestampOf(commit)))
+	session, err := s.client.StartSession(options.Session().SetSnapshot(true).SetSnapshotTime(changestream.TimestampOf(commit)))
 	if err != nil {
 		return err
 	}

@@ -33,8 +33,6 @@ const (
 	codeSnapshotUnavailable = 246
 	codeStaleChunkHistory   = 250
 	codeMigrationConflict   = 272
-	codeStreamFatal         = 280
-	codeHistoryLost         = 286
 	codeOtherCollection     = 361
 	codeTooLargeForCache    = 388
 	codeTooLarge            = 10334

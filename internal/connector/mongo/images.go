@@ -10,12 +10,13 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
 const (
-	runEvents = 8 * replyEvents
+	runEvents = 8 * changestream.ReplyEvents
 	// runBytes bounds the documents that are read and made for one run of events, unless it has just one.
 	runBytes = 64 << 20
 )
@@ -55,7 +56,7 @@ type run struct {
 
 // rowEvent is an event that changed a document of a table.
 type rowEvent struct {
-	event
+	changestream.Event
 	at         int
 	collection *collection
 	key        record.Key
@@ -67,18 +68,18 @@ func (e *rowEvent) row() side.RowID { return side.IDOf(e.collection.table, e.key
 
 // give ends the search for the event's document, unless there is none where one must be.
 func (e *rowEvent) give(document bson.Raw) {
-	e.document, e.lacking = document, document == nil && e.operation != "delete"
+	e.Document, e.lacking = document, document == nil && e.Operation != "delete"
 }
 
 // complete fills in the documents of the first n of a reply's events, or marks them as overtaken.
-func (m *imager) complete(ctx context.Context, r reply) (n int, err error) {
+func (m *imager) complete(ctx context.Context, r changestream.Reply) (n int, err error) {
 	for {
-		n = min(m.length, len(r.events))
-		next := r.passed
-		if n < len(r.events) {
-			next = r.events[n].commit
+		n = min(m.length, len(r.Events))
+		next := r.Passed
+		if n < len(r.Events) {
+			next = r.Events[n].Commit
 		}
-		found := m.newRun(r.events[:n])
+		found := m.newRun(r.Events[:n])
 		if err = m.find(ctx, found, next); errors.Is(err, errLongRun) {
 			m.length = n / 2
 			continue
@@ -86,8 +87,8 @@ func (m *imager) complete(ctx context.Context, r reply) (n int, err error) {
 			return 0, err
 		}
 		for _, e := range found.rows {
-			if r.events[e.at] = e.event; e.operation == "update" {
-				m.settled = e.commit
+			if r.Events[e.at] = e.Event; e.Operation == "update" {
+				m.settled = e.Commit
 			}
 		}
 		if found.bytes.Load() < runBytes/4 {
@@ -97,20 +98,20 @@ func (m *imager) complete(ctx context.Context, r reply) (n int, err error) {
 	}
 }
 
-func (m *imager) newRun(events []event) *run {
+func (m *imager) newRun(events []changestream.Event) *run {
 	r := &run{side: m.side}
 	var keys arena
 	var space [64]byte
 	latest := make(map[side.RowID]*rowEvent, len(events))
 	for i, e := range events {
-		c := m.side.tables[e.collection]
-		if c == nil || !e.changesRow() {
+		c := m.side.tables[e.Collection]
+		if c == nil || !e.ChangesRow() {
 			continue
 		}
-		row := &rowEvent{event: e, at: i, collection: c, key: keys.keep(c.codec.AppendKey(space[:0], e.id))}
-		row.lacking = e.operation == "update" || e.commit == m.settled
-		if before := latest[row.row()]; before != nil && before.commit == e.commit && before.lacking {
-			before.overtaken = true
+		row := &rowEvent{Event: e, at: i, collection: c, key: keys.keep(c.codec.AppendKey(space[:0], e.ID))}
+		row.lacking = e.Operation == "update" || e.Commit == m.settled
+		if before := latest[row.row()]; before != nil && before.Commit == e.Commit && before.lacking {
+			before.Overtaken = true
 		}
 		latest[row.row()], r.rows = row, append(r.rows, row)
 	}
@@ -126,7 +127,7 @@ func (r *run) charge(bytes int) error {
 }
 
 func (r *run) lacking() []*rowEvent {
-	return slices.DeleteFunc(slices.Clone(r.rows), func(e *rowEvent) bool { return !e.lacking || e.overtaken })
+	return slices.DeleteFunc(slices.Clone(r.rows), func(e *rowEvent) bool { return !e.lacking || e.Overtaken })
 }
 
 // find gives a run its documents. The commit next may have further events.
@@ -135,7 +136,7 @@ func (m *imager) find(ctx context.Context, r *run, next uint64) error {
 	if len(wanted) == 0 {
 		return nil
 	}
-	first := r.rows[0].commit
+	first := r.rows[0].Commit
 	held, err := r.readAt(ctx, first, wanted)
 	if err == nil {
 		if err = r.advance(held, first, next); err == nil {
@@ -156,18 +157,18 @@ func (m *imager) find(ctx context.Context, r *run, next uint64) error {
 func (r *run) advance(held map[side.RowID]bson.Raw, first, next uint64) error {
 	for _, e := range r.rows {
 		switch id := e.row(); {
-		case e.commit == first:
+		case e.Commit == first:
 			if e.lacking {
 				e.give(held[id])
 			}
 		case !e.lacking:
-			held[id] = e.document
+			held[id] = e.Document
 		default:
-			held[id] = patched(held[id], e.description)
+			held[id] = changestream.Patched(held[id], e.Description)
 			if err := r.charge(len(held[id])); err != nil {
 				return err
 			}
-			if e.commit < next { // otherwise its transaction may not be over
+			if e.Commit < next { // otherwise its transaction may not be over
 				e.give(held[id])
 			}
 		}
@@ -179,7 +180,7 @@ func (r *run) advance(held map[side.RowID]bson.Raw, first, next uint64) error {
 func (r *run) readEach(ctx context.Context) error {
 	byCommit := map[uint64][]*rowEvent{}
 	for _, e := range r.lacking() {
-		byCommit[e.commit] = append(byCommit[e.commit], e)
+		byCommit[e.Commit] = append(byCommit[e.Commit], e)
 	}
 	return inParallel(ctx, slices.Collect(maps.Keys(byCommit)), func(ctx context.Context, commit uint64) error {
 		held, err := r.readAt(ctx, commit, byCommit[commit])

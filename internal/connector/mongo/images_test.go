@@ -16,6 +16,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
@@ -253,7 +254,7 @@ func (f *fixture) outliveSnapshots() {
 	for _, set := range f.cluster.Sets {
 		f.ok(retry.Until(f.ctx, func() (bool, error) {
 			f.head()
-			_, err := set.Members[0].Run(f.ctx, doc("find", "system.version", "readConcern", doc("level", "snapshot", "atClusterTime", timestampOf(now.Commit))))
+			_, err := set.Members[0].Run(f.ctx, doc("find", "system.version", "readConcern", doc("level", "snapshot", "atClusterTime", changestream.TimestampOf(now.Commit))))
 			return err != nil, ignoring(err, codeSnapshotTooOld)
 		}))
 	}

@@ -11,6 +11,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/retry"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -27,12 +28,12 @@ const (
 type changeLog struct {
 	side    *Side
 	request side.LogRequest
-	feed    *feed
+	stream  *changestream.Reader
 
 	// last is the position of the last change read, and through the last Through.
 	last, through side.Position
 	// unread is what the last batch left of a reply.
-	unread reply
+	unread changestream.Reply
 	// imager is nil where the server gives post-images. Otherwise it has completed the first imaged unread events.
 	imager *imager
 	imaged int
@@ -54,7 +55,7 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 		start++
 	}
 	l := &changeLog{side: s, request: request, through: request.After, spans: spans{}}
-	fields, width := []string{"fullDocument"}, maxWindows
+	fields, width := []string{"fullDocument"}, changestream.MaxWindows
 	if request.Shards > 1 {
 		fields = append(fields, "lsid.id", "txnNumber")
 	}
@@ -63,12 +64,12 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 		l.imager, fields, width = newImager(s), append(fields, "updateDescription"), 1
 	}
 	q := s.logQuery(fields...)
-	q.images, q.paths = l.imager == nil, l.imager != nil
-	if l.feed, err = openFeed(ctx, q, start, width); err != nil {
+	q.Images, q.Paths = l.imager == nil, l.imager != nil
+	if l.stream, err = changestream.Open(ctx, q, start, width); err != nil {
 		return nil, err
 	}
 	if s.sharded() {
-		l.feed.readers.Go(func() { s.nudge(l.feed.ctx) })
+		l.stream.Beside(s.nudge)
 	}
 	return l, nil
 }
@@ -80,7 +81,7 @@ func (s *Side) nudge(ctx context.Context) {
 }
 
 // logQuery asks for the key of each change that Tidemark did not make, and for some further fields.
-func (s *Side) logQuery(fields ...string) query {
+func (s *Side) logQuery(fields ...string) changestream.Query {
 	names := slices.AppendSeq([]string{s.control.Name()}, maps.Keys(s.tables))
 	// The name is computed so that its test stays where it is. The server would
 	// move it to the oplog scan, where it costs time for each table.
@@ -89,7 +90,7 @@ func (s *Side) logQuery(fields ...string) query {
 		wanted = append(wanted, doc(field, 1)...)
 	}
 	db := s.client.Database(s.db.Name(), options.Database().SetReadConcern(readconcern.Majority()))
-	return query{db: db, pipeline: bson.A{
+	return changestream.Query{DB: db, Pipeline: bson.A{
 		doc("$match", doc("lsid.id", doc("$not", s.sessionsUpTo(forMigration)))),
 		doc("$project", wanted),
 		doc("$match", doc("$or", bson.A{doc("collection", doc("$in", names)), doc("operationType", "rename")})),
@@ -113,7 +114,7 @@ func (s *Side) DropLog(context.Context, int) error { return nil }
 func (l *changeLog) Release(side.Position) {}
 
 func (l *changeLog) Close() {
-	l.feed.close()
+	l.stream.Close()
 	if l.imager != nil {
 		l.imager.scout.close()
 	}
@@ -139,14 +140,14 @@ func (l *changeLog) Next(ctx context.Context) (side.LogBatch, error) {
 
 // nextReply joins several of a backlog's replies while the scout is out, since
 // each of its turns waits for the stream to reach the present.
-func (l *changeLog) nextReply(ctx context.Context) reply {
-	r := l.feed.next(ctx)
-	for l.imager != nil && l.imager.scout.feed != nil && r.backlog && len(r.events) < runEvents && r.bytes < maxReplyBytes {
-		more := l.feed.next(ctx)
-		if more.err != nil {
+func (l *changeLog) nextReply(ctx context.Context) changestream.Reply {
+	r := l.stream.Next(ctx)
+	for l.imager != nil && l.imager.scout.stream != nil && r.Backlog && len(r.Events) < runEvents && r.Bytes < changestream.MaxReplyBytes {
+		more := l.stream.Next(ctx)
+		if more.Err != nil {
 			return more
 		}
-		more.events, more.bytes = append(r.events, more.events...), r.bytes+more.bytes
+		more.Events, more.Bytes = append(r.Events, more.Events...), r.Bytes+more.Bytes
 		r = more
 	}
 	return r
@@ -155,24 +156,24 @@ func (l *changeLog) nextReply(ctx context.Context) reply {
 // fill takes changes from at most one reply. It returns a cluster time before
 // which nothing more will come.
 func (l *changeLog) fill(ctx context.Context, batch *side.LogBatch) (passed uint64, err error) {
-	if len(l.unread.events) == 0 {
+	if len(l.unread.Events) == 0 {
 		l.unread = l.nextReply(ctx)
 	}
-	batch.Changes = make([]side.Change, 0, len(l.unread.events))
-	for size := 0; len(l.unread.events) > 0; l.unread.events = l.unread.events[1:] {
+	batch.Changes = make([]side.Change, 0, len(l.unread.Events))
+	for size := 0; len(l.unread.Events) > 0; l.unread.Events = l.unread.Events[1:] {
 		if l.imager != nil && l.imaged == 0 {
 			if l.imaged, err = l.imager.complete(ctx, l.unread); err != nil {
 				return 0, err
 			}
 		}
-		e := l.unread.events[0]
-		if size += len(e.document); size > logBatchBytes && len(batch.Changes) > 0 {
-			return e.commit, nil
+		e := l.unread.Events[0]
+		if size += len(e.Document); size > logBatchBytes && len(batch.Changes) > 0 {
+			return e.Commit, nil
 		}
 		if err := l.add(ctx, batch, e); err != nil {
 			return 0, err
 		}
-		l.unread.events[0], l.imaged = event{}, max(l.imaged-1, 0)
+		l.unread.Events[0], l.imaged = changestream.Event{}, max(l.imaged-1, 0)
 	}
-	return l.unread.passed, l.unread.err
+	return l.unread.Passed, l.unread.Err
 }

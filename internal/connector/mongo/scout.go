@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -23,8 +24,8 @@ type scout struct {
 	side    *Side
 	maxKeys int
 
-	// feed is nil while the scout rests. Nothing more will come before passed.
-	feed   *feed
+	// stream is nil while the scout rests. Nothing more will come before passed.
+	stream *changestream.Reader
 	passed uint64
 	// latest has the last commit of each key that was changed before full, or of all if that is zero.
 	latest map[xxh3.Uint128]uint64
@@ -39,7 +40,7 @@ func keyHash(c *collection, key record.Key) xxh3.Uint128 {
 
 // settle gives each of the events, which are in order, its document, or marks it as overtaken.
 func (s *scout) settle(ctx context.Context, r *run, events []*rowEvent) error {
-	if last := events[len(events)-1].commit; s.full != 0 && last >= s.full {
+	if last := events[len(events)-1].Commit; s.full != 0 && last >= s.full {
 		s.close()
 	}
 	held, high, err := s.readPresent(ctx, r, slices.DeleteFunc(slices.Clone(events), s.overtakes))
@@ -50,10 +51,10 @@ func (s *scout) settle(ctx context.Context, r *run, events []*rowEvent) error {
 		return err
 	}
 	for _, e := range events {
-		e.document, e.overtaken = held[e.row()], s.overtakes(e)
-		if e.collection.table.EveryVersion && s.latest[keyHash(e.collection, e.key)] > e.commit {
+		e.Document, e.Overtaken = held[e.row()], s.overtakes(e)
+		if e.collection.table.EveryVersion && s.latest[keyHash(e.collection, e.key)] > e.Commit {
 			missing := fmt.Sprintf("table %q has every_version, and MongoDB no longer holds a version of one of its documents; raise minSnapshotHistoryWindowInSeconds", e.collection.table.Name)
-			if err := s.side.excuse(ctx, e.commit, missing); err != nil {
+			if err := s.side.excuse(ctx, e.Commit, missing); err != nil {
 				return err
 			}
 		}
@@ -62,7 +63,7 @@ func (s *scout) settle(ctx context.Context, r *run, events []*rowEvent) error {
 }
 
 func (s *scout) overtakes(e *rowEvent) bool {
-	return max(s.latest[keyHash(e.collection, e.key)], s.emptied[e.collection.Name()]) > e.commit
+	return max(s.latest[keyHash(e.collection, e.key)], s.emptied[e.collection.Name()]) > e.Commit
 }
 
 // readPresent returns what the events' keys hold, and a commit by which all that has been logged.
@@ -85,45 +86,45 @@ func (s *scout) readPresent(ctx context.Context, r *run, events []*rowEvent) (he
 
 // readThrough notes every change of the events' keys up to a commit.
 func (s *scout) readThrough(ctx context.Context, events []*rowEvent, high uint64) (err error) {
-	if s.feed == nil {
-		if s.feed, err = openFeed(ctx, s.side.logQuery(), events[0].commit, 1); err != nil {
+	if s.stream == nil {
+		if s.stream, err = changestream.Open(ctx, s.side.logQuery(), events[0].Commit, 1); err != nil {
 			return err
 		}
 		s.latest, s.emptied = map[xxh3.Uint128]uint64{}, map[string]uint64{}
 	}
 	for s.passed <= high {
-		r := s.feed.next(ctx)
-		if r.err != nil {
-			return r.err
+		r := s.stream.Next(ctx)
+		if r.Err != nil {
+			return r.Err
 		}
-		for _, e := range r.events {
-			if s.full == 0 && len(s.latest) >= s.maxKeys && e.commit > events[len(events)-1].commit {
-				s.full = e.commit
+		for _, e := range r.Events {
+			if s.full == 0 && len(s.latest) >= s.maxKeys && e.Commit > events[len(events)-1].Commit {
+				s.full = e.Commit
 			}
 			s.note(e)
 		}
-		s.passed = r.passed
+		s.passed = r.Passed
 	}
 	return nil
 }
 
-func (s *scout) note(e event) {
-	for _, name := range e.emptied(s.side.db.Name()) {
-		s.emptied[name] = e.commit
+func (s *scout) note(e changestream.Event) {
+	for _, name := range e.Emptied(s.side.db.Name()) {
+		s.emptied[name] = e.Commit
 	}
-	if c := s.side.tables[e.collection]; c != nil && e.changesRow() {
+	if c := s.side.tables[e.Collection]; c != nil && e.ChangesRow() {
 		var space [64]byte
-		hash := keyHash(c, c.codec.AppendKey(space[:0], e.id))
+		hash := keyHash(c, c.codec.AppendKey(space[:0], e.ID))
 		if _, known := s.latest[hash]; known || s.full == 0 {
-			s.latest[hash] = e.commit
+			s.latest[hash] = e.Commit
 		}
 	}
 }
 
 // close rests the scout, until it is needed again.
 func (s *scout) close() {
-	if s.feed != nil {
-		s.feed.close()
+	if s.stream != nil {
+		s.stream.Close()
 	}
 	*s = scout{side: s.side, maxKeys: s.maxKeys}
 }

@@ -25,6 +25,17 @@
 // Applications do not write guards. They are fenced through their roles.
 //
 // A Side may be used from many goroutines.
+//
+// # Files
+//
+//	state, view, control, guard, txn, sessions  the documents above, and transactions over them
+//	lifecycle, check, collections, indexes      from Check to Retire
+//	fence, roles, users, quiesce, routers       the fence
+//	gates, load, insert, marks, wipe            the copy
+//	apply, bulk, send                           replay into MongoDB
+//	log, changes, images, scout                 replay out of it, over package changestream
+//	read, find, clock                           scans, lookups and positions
+//	execute                                     the gateway's transactions
 package mongo
 
 import (

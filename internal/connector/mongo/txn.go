@@ -12,6 +12,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/retry"
 )
 
@@ -101,5 +102,5 @@ func (s *Side) transactOnce(caller context.Context, p purpose, work func(context
 		return 0, unknownCommit{fmt.Errorf("commit: %w", withoutValues(err))}
 	}
 	t, i, _ := session.ClusterTime().Lookup("$clusterTime", "clusterTime").TimestampOK()
-	return commitOf(t, i), nil
+	return changestream.CommitOf(t, i), nil
 }

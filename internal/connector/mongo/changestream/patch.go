@@ -1,4 +1,4 @@
-package mongo
+package changestream
 
 import (
 	"slices"
@@ -19,10 +19,10 @@ const (
 // edit returns what becomes of a value. The zero Value is none.
 type edit func(bsoncore.Value) (after bsoncore.Value, ok bool)
 
-// patched returns a document as an event's updateDescription leaves it, or nil
+// Patched returns a document as an event's updateDescription leaves it, or nil
 // if the description does not fit it, is ambiguous or is too long. Fields may come
 // in another order than the server's, which no mapping minds.
-func patched(document, description bson.Raw) bson.Raw {
+func Patched(document, description bson.Raw) bson.Raw {
 	if document == nil || description == nil {
 		return nil
 	}
@@ -128,7 +128,7 @@ func edited(container bsoncore.Value, path []string, do edit) (bsoncore.Value, b
 			return container, false
 		}
 		for ; count < index; count++ {
-			dst = appendItemHeader(dst, bsoncore.TypeNull, count)
+			dst = bsoncore.AppendNullElement(dst, strconv.Itoa(count))
 		}
 	}
 	if value.Type != 0 {

@@ -1,4 +1,4 @@
-package mongo
+package changestream
 
 import (
 	"cmp"
@@ -7,19 +7,19 @@ import (
 
 // plan opens windows ahead, going by a full reply of the first. If that one has
 // proved twice too wide, the others were planned at a slower pace, and are replaced.
-func (f *feed) plan(r reply) {
-	f.pace.observe(r.events[0].commit, r.passed)
-	first := f.windows[0]
-	if first.fullReplies++; first.fullReplies == 2*repliesPerWindow && f.pace.windowAfter(r.passed) < first.end {
-		f.change(func() {
-			for _, w := range f.windows[1:] {
+func (rd *Reader) plan(r Reply) {
+	rd.pace.observe(r.Events[0].Commit, r.Passed)
+	first := rd.windows[0]
+	if first.fullReplies++; first.fullReplies == 2*repliesPerWindow && rd.pace.windowAfter(r.Passed) < first.end {
+		rd.change(func() {
+			for _, w := range rd.windows[1:] {
 				w.stop()
 			}
-			f.windows = slices.Delete(f.windows, 1, len(f.windows))
+			rd.windows = slices.Delete(rd.windows, 1, len(rd.windows))
 		})
 	}
-	for len(f.windows) < f.width {
-		f.addWindow(f.pace.windowAfter(max(f.windows[len(f.windows)-1].start, r.passed)), nil)
+	for len(rd.windows) < rd.width {
+		rd.addWindow(rd.pace.windowAfter(max(rd.windows[len(rd.windows)-1].start, r.Passed)), nil)
 	}
 }
 
@@ -33,21 +33,21 @@ type pace struct {
 
 // observe takes the cluster times that a full reply spanned.
 func (p *pace) observe(first, last uint64) {
-	a, b := timestampOf(first), timestampOf(last)
+	a, b := TimestampOf(first), TimestampOf(last)
 	if p.seconds = b.T - a.T; p.seconds == 0 {
 		if p.counts = max(b.I-a.I, 1); b.I >= p.reach {
-			p.reach = 2*b.I + 4*maxWindows*repliesPerWindow*p.counts
+			p.reach = 2*b.I + 4*MaxWindows*repliesPerWindow*p.counts
 		}
 	} else if p.seconds == 1 {
-		p.counts = cmp.Or(p.counts, replyEvents)
+		p.counts = cmp.Or(p.counts, ReplyEvents)
 		p.seconds, p.reach = 0, a.I+p.counts
 	}
 }
 
 func (p *pace) windowAfter(from uint64) uint64 {
-	at, width := timestampOf(from), p.counts*repliesPerWindow
+	at, width := TimestampOf(from), p.counts*repliesPerWindow
 	if p.seconds == 0 && at.I+width < p.reach {
 		return from + uint64(width)
 	}
-	return commitOf(at.T+max(p.seconds*repliesPerWindow, 1), 0)
+	return CommitOf(at.T+max(p.seconds*repliesPerWindow, 1), 0)
 }

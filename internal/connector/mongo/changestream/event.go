@@ -1,0 +1,101 @@
+package changestream
+
+import (
+	"fmt"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
+
+	"github.com/tidemark/tidemark/internal/record"
+)
+
+// Event is a change event, as far as the query's pipeline leaves its fields.
+type Event struct {
+	Commit    uint64
+	Operation string
+	// Collection is from a field of that name, which the pipeline must add.
+	Collection        string
+	ID                bson.RawValue
+	Document, Session bson.Raw
+	Transaction       []byte
+	// Description is what an update changed.
+	Description bson.Raw
+	// Overtaken is for the reader's caller to set, on an event that it leaves out for a later one of its document.
+	Overtaken bool
+
+	renamedTo bson.Raw
+}
+
+// ChangesRow reports whether the event is of one document.
+func (e *Event) ChangesRow() bool {
+	return e.Operation == "insert" || e.Operation == "replace" || e.Operation == "update" || e.Operation == "delete"
+}
+
+// Emptied names the collections of a database that a drop or a rename left without their documents.
+func (e *Event) Emptied(database string) []string {
+	if e.Operation != "drop" && e.Operation != "rename" {
+		return nil
+	}
+	if db, _ := e.renamedTo.Lookup("db").StringValueOK(); db == database {
+		return []string{e.Collection, e.renamedTo.Lookup("coll").StringValue()}
+	}
+	return []string{e.Collection}
+}
+
+func parseEvent(raw bson.Raw) (e Event, err error) {
+	for rest := []byte(raw[4 : len(raw)-1]); len(rest) > 0 && err == nil; {
+		element, after, ok := bsoncore.ReadElement(rest)
+		if !ok {
+			return e, fmt.Errorf("%w: a change event", record.ErrMalformed)
+		}
+		value := bson.RawElement(element).Value()
+		inner, _ := value.DocumentOK()
+		switch rest = after; string(element.KeyBytes()) {
+		case "_id":
+			e.Commit, err = tokenCommit(inner)
+		case "operationType":
+			e.Operation, _ = value.StringValueOK()
+		case "collection":
+			e.Collection, _ = value.StringValueOK()
+		case "to":
+			e.renamedTo = inner
+		case "documentKey":
+			e.ID = inner.Lookup("_id")
+		case "fullDocument":
+			e.Document = inner
+		case "updateDescription":
+			e.Description = inner
+		case "lsid":
+			e.Session = inner
+		case "txnNumber":
+			e.Transaction = value.Value
+		}
+	}
+	return e, err
+}
+
+// fragments holds the fields of a split event so far.
+type fragments []byte
+
+// join returns a whole event, or nil if this is a fragment and more will follow.
+func (f *fragments) join(raw bson.Raw) bson.Raw {
+	split, ok := raw.Lookup("splitEvent").DocumentOK()
+	if !ok {
+		return raw
+	}
+	fragment := split.Lookup("fragment").AsInt64()
+	if fragment == 1 {
+		_, *f = bsoncore.AppendDocumentStart(nil)
+	}
+	if *f = append(*f, raw[4:len(raw)-1]...); fragment < split.Lookup("of").AsInt64() {
+		return nil
+	}
+	whole := closeDocument(*f, 0)
+	*f = nil
+	return whole
+}
+
+func closeDocument(dst []byte, start int32) []byte {
+	dst, _ = bsoncore.AppendDocumentEnd(dst, start) // It fails only for a start past the end.
+	return dst
+}

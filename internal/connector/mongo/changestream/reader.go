@@ -1,0 +1,256 @@
+// Package changestream reads a MongoDB database's change stream, and applies
+// the updates that it describes. It knows nothing of tables.
+//
+// The server gives one thread to a change stream. So while there is a backlog a
+// Reader opens further streams at later cluster times, and reads each only up to
+// the start of the next. Each such stretch is a window.
+package changestream
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+
+	"github.com/tidemark/tidemark/internal/side"
+)
+
+const (
+	// ReplyEvents is the most events in a reply.
+	ReplyEvents = 1024
+	// backlogBytes is the size past which a full reply shows large documents, and no backlog.
+	backlogBytes = 4 << 20
+	// repliesPerWindow is how many replies a window is meant to cover, and may queue.
+	repliesPerWindow = 4
+	// MaxWindows is the widest that a Reader may be.
+	MaxWindows = 12
+	// readerBytes bounds the replies that are queued or awaited, but for one of
+	// the first window's. An awaited one counts as MaxReplyBytes.
+	readerBytes = 128 << 20
+	// MaxReplyBytes is the most that the server sends at once.
+	MaxReplyBytes = 16 << 20
+	closeTimeout  = time.Second
+	// replyWait is how long the server holds a request that has no event to
+	// return, and so how late Passed can be on an idle stream.
+	replyWait = 10 * time.Millisecond
+)
+
+// Reply is a run of whole events. Nothing more will come before the cluster time Passed.
+type Reply struct {
+	Events []Event
+	Passed uint64
+	Bytes  int
+	// Backlog says that the number of events, not their size or supply, limited the reply.
+	Backlog bool
+	Err     error
+}
+
+// Query is what a change stream is asked for.
+type Query struct {
+	DB       *mongo.Database
+	Pipeline bson.A
+	// Images asks for the server's post-images, and Paths for what updates' dotted paths mean.
+	Images, Paths bool
+}
+
+// Reader reads change events in order, for one goroutine.
+type Reader struct {
+	query Query
+	// width is how many windows may be open.
+	width   int
+	ctx     context.Context
+	stop    context.CancelFunc
+	readers sync.WaitGroup
+	pace    pace
+
+	// mu guards the windows. changed is signaled when they change or the reader stops.
+	mu      sync.Mutex
+	changed sync.Cond
+	// windows are in order, and the last has no end.
+	windows []*window
+}
+
+// window is the events from one cluster time up to, but without, another.
+type window struct {
+	start, end uint64
+	replies    []Reply
+	// bytes is the size of the replies, and of one that is awaited.
+	bytes int
+	// hungry says that the window lacks only room in order to read on.
+	hungry bool
+	// fullReplies counts those that have been taken.
+	fullReplies int
+	stop        context.CancelFunc
+}
+
+// Open starts to read at a cluster time, with up to width windows. The Reader outlasts ctx.
+func Open(ctx context.Context, q Query, start uint64, width int) (*Reader, error) {
+	rd := &Reader{query: q, width: width}
+	stream, err := rd.watch(ctx, start)
+	if err != nil {
+		return nil, err
+	}
+	rd.changed.L = &rd.mu
+	rd.ctx, rd.stop = context.WithCancel(context.WithoutCancel(ctx))
+	rd.addWindow(start, stream)
+	return rd, nil
+}
+
+func (rd *Reader) watch(ctx context.Context, start uint64) (*mongo.ChangeStream, error) {
+	settings := options.ChangeStream().SetStartAtOperationTime(new(TimestampOf(start))).
+		SetShowExpandedEvents(rd.query.Paths).SetMaxAwaitTime(replyWait).SetBatchSize(ReplyEvents)
+	if rd.query.Images {
+		settings.SetFullDocument(options.WhenAvailable)
+	}
+	stream, err := rd.query.DB.Watch(ctx, rd.query.Pipeline, settings)
+	return stream, logError(err)
+}
+
+// change runs do under the lock, and wakes whoever waits.
+func (rd *Reader) change(do func()) {
+	rd.mu.Lock()
+	defer rd.mu.Unlock()
+	do()
+	rd.changed.Broadcast()
+}
+
+// addWindow starts to read at a cluster time, from stream if that is open already.
+func (rd *Reader) addWindow(start uint64, stream *mongo.ChangeStream) {
+	ctx, stop := context.WithCancel(rd.ctx)
+	w := &window{start: start, end: math.MaxUint64, stop: stop}
+	rd.change(func() {
+		if len(rd.windows) > 0 {
+			rd.windows[len(rd.windows)-1].end = start
+		}
+		rd.windows = append(rd.windows, w)
+	})
+	rd.readers.Go(func() {
+		var split fragments
+		for r := (Reply{}); r.Err == nil && rd.reserve(ctx, w, r.Passed); {
+			before := r.Passed
+			if stream == nil {
+				stream, r.Err = rd.watch(ctx, start)
+			}
+			if r.Err == nil {
+				r = readReply(ctx, stream, &split)
+			}
+			rd.change(func() {
+				if w.bytes += r.Bytes - MaxReplyBytes; r.Err != nil || len(r.Events) > 0 || r.Passed != before {
+					w.replies = append(w.replies, r)
+				}
+			})
+		}
+		if stream != nil {
+			closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+			defer cancel()
+			_ = stream.Close(closing) // the server expires a cursor that is left
+		}
+	})
+}
+
+// reserve waits for room for one more reply, and reports whether the window needs one.
+func (rd *Reader) reserve(ctx context.Context, w *window, passed uint64) (reserved bool) {
+	rd.change(func() {
+		for ; ctx.Err() == nil && passed < w.end; rd.changed.Wait() {
+			if w.hungry = len(w.replies) <= repliesPerWindow; w.hungry && rd.hasRoom(w) {
+				w.bytes, reserved = w.bytes+MaxReplyBytes, true
+				break
+			}
+		}
+		w.hungry = false
+	})
+	return reserved
+}
+
+// hasRoom serves earlier windows first, and never leaves the first with nothing.
+func (rd *Reader) hasRoom(w *window) bool {
+	total := MaxReplyBytes
+	for _, other := range rd.windows {
+		if total += other.bytes; other.hungry && other.start < w.start {
+			total += MaxReplyBytes
+		}
+	}
+	return total <= readerBytes || w == rd.windows[0] && len(w.replies) == 0
+}
+
+func readReply(ctx context.Context, stream *mongo.ChangeStream, split *fragments) (r Reply) {
+	for more := stream.TryNext(ctx); more; more = stream.RemainingBatchLength() > 0 && stream.TryNext(ctx) {
+		whole := split.join(stream.Current)
+		if whole == nil {
+			continue
+		}
+		e, err := parseEvent(bytes.Clone(whole))
+		if err != nil {
+			return Reply{Err: err}
+		}
+		r.Events, r.Bytes = append(r.Events, e), r.Bytes+len(whole)
+	}
+	if err := stream.Err(); err != nil {
+		return Reply{Err: logError(err)}
+	}
+	if stream.ID() == 0 && len(r.Events) == 0 {
+		return Reply{Err: fmt.Errorf("%w: the database was dropped", side.ErrHistoryLost)}
+	}
+	r.Backlog = len(r.Events) == ReplyEvents && r.Bytes <= backlogBytes
+	r.Passed, r.Err = tokenCommit(stream.ResumeToken())
+	return r
+}
+
+// Next returns the next reply. Only its caller changes the list of windows.
+func (rd *Reader) Next(ctx context.Context) Reply {
+	w := rd.windows[0]
+	r := rd.take(ctx, w)
+	if r.Backlog {
+		rd.plan(r)
+	}
+	if r.Passed >= w.end {
+		for r.Passed = w.end; len(r.Events) > 0 && r.Events[len(r.Events)-1].Commit >= w.end; {
+			r.Events = r.Events[:len(r.Events)-1]
+		}
+		rd.change(func() {
+			w.stop()
+			rd.windows = slices.Delete(rd.windows, 0, 1)
+		})
+	}
+	return r
+}
+
+func (rd *Reader) take(ctx context.Context, w *window) (r Reply) {
+	defer context.AfterFunc(ctx, func() { rd.change(func() {}) })()
+	rd.change(func() {
+		for len(w.replies) == 0 {
+			if r.Err = ctx.Err(); r.Err != nil {
+				return
+			}
+			rd.changed.Wait()
+		}
+		r = w.replies[0]
+		w.replies, w.bytes = slices.Delete(w.replies, 0, 1), w.bytes-r.Bytes
+	})
+	return r
+}
+
+// Beside runs work in the background, until Close.
+func (rd *Reader) Beside(work func(context.Context)) { rd.readers.Go(func() { work(rd.ctx) }) }
+
+// Close ends every stream.
+func (rd *Reader) Close() {
+	rd.change(rd.stop)
+	rd.readers.Wait()
+}
+
+func logError(err error) error {
+	const codeStreamFatal, codeHistoryLost = 280, 286
+	if failure, ok := errors.AsType[mongo.ServerError](err); ok && (failure.HasErrorCode(codeHistoryLost) || failure.HasErrorCode(codeStreamFatal)) {
+		return fmt.Errorf("%w: %w", side.ErrHistoryLost, err)
+	}
+	return err
+}
