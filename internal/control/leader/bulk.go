@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tidemark/tidemark/internal/control/cut"
 	"github.com/tidemark/tidemark/internal/control/schedule"
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/record"
@@ -121,6 +122,11 @@ func (l *Leader) moveGates(ctx context.Context, now schedule.Situation, job plan
 		}
 		return nil
 	})
+}
+
+func (l *Leader) cutTasks(ctx context.Context, now schedule.Situation, job plan.Job) (map[string]side.Size, []plan.Task, error) {
+	_, slots := l.board.Workers()
+	return cut.Tasks(ctx, now, job, l.tablesOf(now, job), slots)
 }
 
 // planTasks queues a job's tasks once prepare has made way for them. They are

@@ -1,4 +1,5 @@
-package leader
+// Package cut cuts the tables of a copy or a sweep into tasks for the workers.
+package cut
 
 import (
 	"cmp"
@@ -36,9 +37,10 @@ type cutter struct {
 	taskBytes, placedBytes int64
 }
 
-// cutTasks cuts a job's tables into ranges, the largest tables first.
-func (l *Leader) cutTasks(ctx context.Context, now schedule.Situation, job plan.Job) (map[string]side.Size, []plan.Task, error) {
-	c, tables := cutter{Situation: now, job: job, sizes: map[string]side.Size{}}, l.tablesOf(now, job)
+// Tasks returns the tables' sizes and a job's tasks, for workers with so many
+// slots in all. It sorts the tables, and so the tasks, the largest first.
+func Tasks(ctx context.Context, now schedule.Situation, job plan.Job, tables []*record.Table, slots int) (map[string]side.Size, []plan.Task, error) {
+	c := cutter{Situation: now, job: job, sizes: map[string]side.Size{}}
 	estimates, err := c.measure(ctx)
 	if err != nil {
 		return nil, nil, fmt.Errorf("measure the source's tables: %w", err)
@@ -49,7 +51,6 @@ func (l *Leader) cutTasks(ctx context.Context, now schedule.Situation, job plan.
 		total += c.sizes[t.Name].Bytes
 	}
 	slices.SortStableFunc(tables, func(s, t *record.Table) int { return cmp.Compare(c.sizes[t.Name].Bytes, c.sizes[s.Name].Bytes) })
-	_, slots := l.board.Workers()
 	perSlot := total / int64(max(slots, 1))
 	c.taskBytes, c.placedBytes = max(perSlot/tasksPerSlot, leastTaskBytes), max(perSlot/placedTasksPerSlot, leastTaskBytes)
 
