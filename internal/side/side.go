@@ -11,6 +11,14 @@
 // error that this package does not name means "unknown; try again". Methods
 // return soon after their context ends, and their errors hold no row values
 // and no passwords.
+//
+// Every connector is a Side. A source is also a Catalog, and a target a Loader.
+// The core asks for the rest by type assertion, and does without them:
+//
+//	Scrubber, Witnessed, Vetter            check what only the store can
+//	Gatherer, Comparer, Versioned, Sealer  do in one call what would take many
+//	Pinger, Placer, Grouped                show the nodes of a store that has many
+//	Prober, TableCreator                   serve the throttle, and the gateway
 package side
 
 import (

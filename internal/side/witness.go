@@ -88,7 +88,7 @@ func (w *Witness) admit(ctx context.Context) (*admission, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
-	if holder := w.all.claim(w.seat, Finding{Store: name, URL: w.url}); holder != name {
+	if holder := w.all.claim(w.seat, Sighting{Store: name, URL: w.url}); holder != name {
 		a.at, a.refusal = time.Now(), refuse(fmt.Sprintf("it is %s, and was %s", name, holder))
 	} else {
 		w.all.inherit(name, w.url)
@@ -105,9 +105,9 @@ func refuse(why string) error {
 	return fmt.Errorf("%w: %w: %s; see `tidemark status`", ErrUnavailable, ErrLostData, why)
 }
 
-// Era fails as Guard does if the store is in another's seat. It rises each time
+// Admissions fails as Guard does if the store is in another's seat. It rises each time
 // that a store is accepted as it is, and is 0 only for a nil Witness.
-func (w *Witness) Era(ctx context.Context) (uint64, error) {
+func (w *Witness) Admissions(ctx context.Context) (uint64, error) {
 	if w == nil {
 		return 0, nil
 	}

@@ -157,7 +157,7 @@ func TestAStrangerIsRefusedAndHarmsNobody(t *testing.T) {
 		if first := served(t, w, found); first || served(t, w, found) || found.asked != 1 || found.served > 0 {
 			t.Fatalf("another store was asked %d times, and served %d", found.asked, found.served)
 		}
-		if got := wrong.Report()[side.HomeSeat].Stranger; got != (side.Finding{Store: found.name, URL: "rowstore://b"}) {
+		if got := wrong.Report()[side.HomeSeat].Stranger; got != (side.Sighting{Store: found.name, URL: "rowstore://b"}) {
 			t.Errorf("the gateway reports %+v", got)
 		}
 		if trade(control, wrong, right); !serves(t, right, holder) || right.Report()[side.HomeSeat].Stranger.Store != "" {
@@ -206,13 +206,13 @@ func TestARunningGatewayLearnsWhoTookTheSeat(t *testing.T) {
 	control := having(t, s)
 	gateway := joining(control)
 	w := home(gateway, "rowstore://a", s)
-	before, _ := w.Era(t.Context())
+	before, _ := w.Admissions(t.Context())
 	*s = *newStore("emptied", 1)
-	control.Accept(side.HomeSeat, side.Finding{Store: s.name, URL: "rowstore://a"})
+	control.Accept(side.HomeSeat, side.Sighting{Store: s.name, URL: "rowstore://a"})
 	if trade(control, gateway); gateway.Report()[side.HomeSeat].Stranger.Store != "" {
 		t.Error("the gateway reports the store that it found before, and the operator might accept that")
 	}
-	if after, err := w.Era(t.Context()); err != nil || after <= before || !served(t, w, s) || gateway.Testify()[s.name].Marks[0].Commit != 1 {
+	if after, err := w.Admissions(t.Context()); err != nil || after <= before || !served(t, w, s) || gateway.Testify()[s.name].Marks[0].Commit != 1 {
 		t.Errorf("the era went from %d to %d (%v), and the marks are %+v", before, after, err, gateway.Testify())
 	}
 }

@@ -20,11 +20,11 @@ type Testimony struct {
 	// Holder is the identity of the store that holds a seat.
 	Holder string `json:"holder,omitempty"`
 	// Stranger is another store that the speaker now finds there. It is not passed on.
-	Stranger Finding `json:"stranger,omitzero"`
+	Stranger Sighting `json:"stranger,omitzero"`
 }
 
-// Finding is the store that answered at a URL.
-type Finding struct {
+// Sighting is the store that answered at a URL.
+type Sighting struct {
 	Store string `json:"store"`
 	URL   string `json:"url"`
 }
@@ -58,14 +58,14 @@ type Witnesses struct {
 	mu       sync.Mutex
 	accounts map[string]*account
 	// strangers has the store that this process last found in each seat, if it refused that.
-	strangers map[string]Finding
+	strangers map[string]Sighting
 }
 
 func (ws *Witnesses) account(name string) *account {
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
 	if ws.accounts == nil {
-		ws.accounts, ws.strangers = map[string]*account{}, map[string]Finding{}
+		ws.accounts, ws.strangers = map[string]*account{}, map[string]Sighting{}
 	}
 	if ws.accounts[name] == nil {
 		ws.accounts[name] = new(account)
@@ -74,7 +74,7 @@ func (ws *Witnesses) account(name string) *account {
 }
 
 // claim notes which store is in a seat, and returns the one that should be.
-func (ws *Witnesses) claim(seat string, found Finding) string {
+func (ws *Witnesses) claim(seat string, found Sighting) string {
 	holder := ws.account(seat).claim(found.Store)
 	ws.mu.Lock()
 	defer ws.mu.Unlock()
@@ -158,7 +158,7 @@ func (ws *Witnesses) Replace(old, store string) {
 }
 
 // Accept takes the store found in a seat as it is, there and wherever the holder was.
-func (ws *Witnesses) Accept(seat string, found Finding) {
+func (ws *Witnesses) Accept(seat string, found Sighting) {
 	ws.Replace(ws.account(seat).claim(found.Store), found.Store)
 	ws.inherit(found.Store, found.URL)
 	ws.Hear(Testimonies{found.Store: {Era: ws.account(found.Store).testify().Era + 1}})

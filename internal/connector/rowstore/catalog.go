@@ -21,11 +21,11 @@ var errNoTable = errors.New("the row store has no such table")
 // catalog is the store's tables as of one log index. It is never changed.
 type catalog struct {
 	index uint64
-	// era is the witness's when the tables were first read.
-	era    uint64
-	tables layout.Tables
-	byName map[string]*layout.Table
-	guard  wire.Guard
+	// admissions is the witness's when the tables were first read.
+	admissions uint64
+	tables     layout.Tables
+	byName     map[string]*layout.Table
+	guard      wire.Guard
 }
 
 func (s *Store) extendCatalog(old *catalog, reply *rowpb.CatalogReply) (*catalog, error) {
@@ -33,7 +33,7 @@ func (s *Store) extendCatalog(old *catalog, reply *rowpb.CatalogReply) (*catalog
 	if err != nil {
 		return nil, err
 	}
-	c := &catalog{index: reply.CatalogIndex, era: old.era, tables: tables, byName: map[string]*layout.Table{}, guard: wire.NewGuard(reply.Control)}
+	c := &catalog{index: reply.CatalogIndex, admissions: old.admissions, tables: tables, byName: map[string]*layout.Table{}, guard: wire.NewGuard(reply.Control)}
 	for _, t := range tables {
 		c.byName[t.Shape.Name] = t
 	}
@@ -46,11 +46,11 @@ func (s *Store) extendCatalog(old *catalog, reply *rowpb.CatalogReply) (*catalog
 func (s *Store) cached(ctx context.Context) (*catalog, error) {
 	for {
 		c := s.catalog.Load()
-		era, err := s.primary.Witness.Era(ctx)
-		if err != nil || c.era == era {
+		admissions, err := s.primary.Witness.Admissions(ctx)
+		if err != nil || c.admissions == admissions {
 			return c, err
 		}
-		s.catalog.CompareAndSwap(c, &catalog{era: era})
+		s.catalog.CompareAndSwap(c, &catalog{admissions: admissions})
 	}
 }
 
@@ -67,7 +67,7 @@ func (s *Store) current(ctx context.Context, from *wire.SharedStatus) (*rowpb.St
 			return nil, nil, err
 		case status.CatalogIndex < c.index:
 			// The primary has gone back in time, which is for the marks and the fence to show.
-			s.catalog.CompareAndSwap(c, &catalog{era: c.era})
+			s.catalog.CompareAndSwap(c, &catalog{admissions: c.admissions})
 		}
 		if c, err = s.catalogSince(ctx, status.CatalogIndex); err != nil || c.index == status.CatalogIndex {
 			return status, c, err
@@ -142,6 +142,12 @@ func (s *Store) migrated(ctx context.Context) ([]uint32, error) {
 		ids[i] = stored.ID
 	}
 	return ids, nil
+}
+
+// CatalogVersion returns the log index of the latest change to the tables.
+func (s *Store) CatalogVersion(ctx context.Context) (uint64, error) {
+	status, err := s.primary.Status(ctx)
+	return status.GetCatalogIndex(), err
 }
 
 // Describe returns the named tables, or all.

@@ -6,8 +6,6 @@ import (
 	"github.com/tidemark/tidemark/internal/side"
 )
 
-var _ side.Placer = (*Store)(nil)
-
 // Extents measures every range of Config.Tables, in one call to each group.
 func (s *Store) Extents(ctx context.Context) ([][]side.Extent, error) {
 	extents := make([][]side.Extent, len(s.config.Tables))

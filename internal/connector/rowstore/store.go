@@ -63,6 +63,8 @@ var _ interface {
 	side.Scrubber
 	side.Pinger
 	side.Grouped
+	side.Placer
+	side.Versioned
 	side.Witnessed
 } = (*Store)(nil)
 

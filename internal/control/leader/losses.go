@@ -23,7 +23,7 @@ const strangerLife = 2 * time.Second
 // stranger is a store that a gateway finds in the seat of another.
 type stranger struct {
 	seat string
-	side.Finding
+	side.Sighting
 }
 
 // strangers is never saved, so a gateway that was given the wrong URL leaves no trace once it has gone.
@@ -124,7 +124,7 @@ func (l *Leader) acceptSides(ctx context.Context, now schedule.Situation) error 
 				return err
 			}
 			config := now.Sides.Config(role)
-			l.marks.Accept(config.Seat, side.Finding{Store: name, URL: config.URL})
+			l.marks.Accept(config.Seat, side.Sighting{Store: name, URL: config.URL})
 		}
 	}
 	return l.acceptShards(ctx, l.losses())

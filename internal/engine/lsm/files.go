@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -79,7 +80,7 @@ func (fs *files) Link(from, to string) error {
 // Open tries a blob file's footer first, because Pebble panics if that is missing or damaged.
 func (fs *files) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if filepath.Ext(name) == ".blob" {
-		if err := fs.tryFooter(name); IsDamage(err) || errors.Is(err, errNoFile) {
+		if err := fs.tryFooter(name); IsDamage(err) || errors.Is(err, os.ErrNotExist) {
 			return nil, fs.damaged(name, err)
 		}
 	}

@@ -128,7 +128,7 @@ func (fs *files) compare(name string, found content, err error) error {
 	switch {
 	case !wanted:
 		return nil
-	case IsDamage(err) || errors.Is(err, errNoFile):
+	case IsDamage(err) || errors.Is(err, os.ErrNotExist):
 		return fs.damaged(name, err)
 	case err != nil:
 		return err
