@@ -20,6 +20,7 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/ports"
 )
 
 const (
@@ -114,12 +115,12 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	defer lock.Close()
-	ports, err := options.ports(ctx)
+	run, err := options.takePorts(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer ports.Release()
-	options.Shape.BasePort = ports.Base
+	defer run.Release()
+	options.Shape.BasePort = run.Base
 	c := layOut(options, network)
 	// The file comes first, so that down finds the nodes even if this process dies.
 	if err := c.save(options.Dir); err != nil {
@@ -148,22 +149,22 @@ func (o *Options) makeAbsolute() (err error) {
 	return err
 }
 
-// ports returns the cluster's ports, once it knows that the cluster can start there.
-func (o *Options) ports(ctx context.Context) (Ports, error) {
+// takePorts returns the cluster's ports, once it knows that the cluster can start there.
+func (o *Options) takePorts(ctx context.Context) (ports.Run, error) {
 	base := o.Shape.BasePort
 	stored, err := Open(o.Dir)
 	switch {
 	case err == nil:
 		if err := cmp.Or(stored.checkStopped(), o.Shape.conflict(stored.Shape)); err != nil {
-			return Ports{}, fmt.Errorf("the cluster in %s: %w", o.Dir, err)
+			return ports.Run{}, fmt.Errorf("the cluster in %s: %w", o.Dir, err)
 		}
 		base = stored.Shape.BasePort
 	case !errors.Is(err, fs.ErrNotExist):
-		return Ports{}, err
+		return ports.Run{}, err
 	case base == 0:
-		return FindPorts(ctx, o.Shape.ports())
+		return ports.Find(ctx, o.Shape.ports())
 	}
-	return takePorts(ctx, base, o.Shape.ports())
+	return ports.Take(ctx, base, o.Shape.ports())
 }
 
 func (c *Cluster) checkStopped() error {

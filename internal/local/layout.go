@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/docstore"
 	"github.com/tidemark/tidemark/internal/connector/rowstore"
 	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/ports"
 	"github.com/tidemark/tidemark/internal/transport"
 )
 
@@ -50,7 +51,7 @@ func layOut(options Options, network *transport.Network) *Cluster {
 func (l *layout) addresses(count int) []string {
 	addresses := make([]string, count)
 	for i := range addresses {
-		addresses[i] = loopback(l.nextPort)
+		addresses[i] = ports.Address(l.nextPort)
 		l.nextPort++
 	}
 	return addresses

@@ -5,7 +5,10 @@ import (
 	"fmt"
 )
 
-const maxNodes = 2000
+const (
+	maxNodes = 2000
+	lastPort = 65535
+)
 
 // Shape is the size of a cluster. It is fixed when the cluster is first made.
 type Shape struct {

@@ -1,14 +1,13 @@
 package docs
 
 import (
-	"context"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/ports"
 	"github.com/tidemark/tidemark/internal/testbed/clitest"
 )
 
@@ -101,8 +100,8 @@ func background(t *testing.T, dir, line string, env ...string) *exec.Cmd {
 
 func freeAddress(t *testing.T) string {
 	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
+	run, err := ports.Find(t.Context(), 1)
 	must(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	t.Cleanup(run.Release)
+	return ports.Address(run.Base)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/node"
+	"github.com/tidemark/tidemark/internal/ports"
 	"github.com/tidemark/tidemark/internal/testbed/clitest"
 	"github.com/tidemark/tidemark/test/faults/site"
 )
@@ -37,12 +38,12 @@ func newStory(t *testing.T, replicas int) *story {
 // newApplication returns a story whose migration is yet to start.
 func newApplication(t *testing.T, replicas int) *story {
 	// No other cluster may choose these ports, even while this one's nodes are down.
-	ports, err := local.FindPorts(t.Context(), 64)
+	run, err := ports.Find(t.Context(), 64)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(ports.Release)
-	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", fmt.Sprint(replicas), "--source-nodes", "1", "--base-port", fmt.Sprint(ports.Base))}
+	t.Cleanup(run.Release)
+	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", fmt.Sprint(replicas), "--source-nodes", "1", "--base-port", fmt.Sprint(run.Base))}
 	s.app, err = client.Dial(t.Context(), client.Config{Gateways: s.Gateways})
 	s.ok(err)
 	t.Cleanup(func() { s.app.Close() })

@@ -84,6 +84,7 @@ func (c *Cluster) Stop() {
 	}
 	for _, p := range c.processes {
 		p.Kill()
+		p.reserved.Release()
 	}
 	_ = os.RemoveAll(c.dir) // only a temporary directory is at stake
 }
@@ -100,7 +101,7 @@ func (c *Cluster) start(ctx context.Context) error {
 	if err := c.issueCertificate(); err != nil {
 		return err
 	}
-	sets, err := c.plan()
+	sets, err := c.plan(ctx)
 	if err != nil {
 		return err
 	}
@@ -130,13 +131,13 @@ func (c *Cluster) start(ctx context.Context) error {
 }
 
 // plan lays out the processes and returns every replica set, the config servers included.
-func (c *Cluster) plan() ([]*ReplicaSet, error) {
+func (c *Cluster) plan(ctx context.Context) ([]*ReplicaSet, error) {
 	args := append([]string{"--oplogSize", fmt.Sprint(c.options.OplogMiB)}, c.options.Args...)
 	if c.options.Shards > 0 {
 		args = append(args, "--shardsvr")
 	}
 	for i := range max(c.options.Shards, 1) {
-		set, err := c.newSet(fmt.Sprint("set", i), c.options.Members, args...)
+		set, err := c.newSet(ctx, fmt.Sprint("set", i), c.options.Members, args...)
 		if err != nil {
 			return nil, err
 		}
@@ -145,12 +146,12 @@ func (c *Cluster) plan() ([]*ReplicaSet, error) {
 	if c.options.Shards == 0 {
 		return c.Sets, nil
 	}
-	config, err := c.newSet(configSet, 1, "--configsvr", "--oplogSize", "128")
+	config, err := c.newSet(ctx, configSet, 1, "--configsvr", "--oplogSize", "128")
 	if err != nil {
 		return nil, err
 	}
 	for i := range 2 {
-		router, err := c.newProcess("mongos", fmt.Sprint("router", i), "--configdb", config.seeds())
+		router, err := c.newProcess(ctx, "mongos", fmt.Sprint("router", i), "--configdb", config.seeds())
 		if err != nil {
 			return nil, err
 		}

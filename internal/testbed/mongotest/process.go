@@ -8,6 +8,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/ports"
 )
 
 // Process is one mongod or mongos.
@@ -18,21 +20,21 @@ type Process struct {
 	cluster *Cluster
 	argv    []string
 	logPath string
-	// reserved keeps the port from other tests until the first start.
-	reserved net.Listener
+	// reserved keeps the port from other tests until the cluster stops.
+	reserved ports.Run
 	command  *exec.Cmd
 	exited   chan struct{}
 }
 
-func (c *Cluster) newProcess(program, name string, args ...string) (*Process, error) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+func (c *Cluster) newProcess(ctx context.Context, program, name string, args ...string) (*Process, error) {
+	reserved, err := ports.Find(ctx, 1)
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{Addr: listener.Addr().String(), cluster: c, logPath: filepath.Join(c.dir, name+".log"), reserved: listener}
+	p := &Process{Addr: ports.Address(reserved.Base), cluster: c, logPath: filepath.Join(c.dir, name+".log"), reserved: reserved}
 	c.processes = append(c.processes, p)
 	p.argv = append([]string{
-		program, "--bind_ip", "127.0.0.1", "--port", fmt.Sprint(listener.Addr().(*net.TCPAddr).Port),
+		program, "--bind_ip", "127.0.0.1", "--port", fmt.Sprint(reserved.Base),
 		"--nounixsocket", "--quiet", "--setParameter", "diagnosticDataCollectionEnabled=false",
 	}, args...)
 	p.argv = append(p.argv, c.tlsArgs()...)
@@ -51,7 +53,6 @@ func (p *Process) Start(ctx context.Context) error {
 	defer log.Close()
 	command := exec.Command(p.argv[0], p.argv[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, diesWithParent()
-	p.reserved.Close()
 	if err := command.Start(); err != nil {
 		return err
 	}
@@ -78,7 +79,6 @@ func (p *Process) Start(ctx context.Context) error {
 
 // Kill ends the process as a crash would. Its data stays.
 func (p *Process) Kill() {
-	p.reserved.Close()
 	if p.command != nil {
 		_ = p.command.Process.Kill() // it may have exited already
 		<-p.exited

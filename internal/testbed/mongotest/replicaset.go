@@ -30,7 +30,7 @@ type ReplicaSet struct {
 	cluster *Cluster
 }
 
-func (c *Cluster) newSet(name string, members int, args ...string) (*ReplicaSet, error) {
+func (c *Cluster) newSet(ctx context.Context, name string, members int, args ...string) (*ReplicaSet, error) {
 	set := &ReplicaSet{Name: name, cluster: c}
 	for i := range members {
 		member := fmt.Sprint(name, "-", i)
@@ -42,7 +42,7 @@ func (c *Cluster) newSet(name string, members int, args ...string) (*ReplicaSet,
 		if !c.options.Standalone {
 			own = append(own, "--replSet", name)
 		}
-		p, err := c.newProcess("mongod", member, append(own, args...)...)
+		p, err := c.newProcess(ctx, "mongod", member, append(own, args...)...)
 		if err != nil {
 			return nil, err
 		}

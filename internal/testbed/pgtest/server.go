@@ -10,8 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/url"
 	"os"
 	"os/exec"
@@ -20,6 +18,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/ports"
 )
 
 // The database and its users. Every user's password is Password.
@@ -51,9 +51,10 @@ type Server struct {
 	// Dir holds the data directory, the log and the Unix socket.
 	Dir string
 
-	options Options
-	process *exec.Cmd
-	exited  chan struct{}
+	options  Options
+	reserved ports.Run
+	process  *exec.Cmd
+	exited   chan struct{}
 }
 
 var defaultSettings = []string{
@@ -105,9 +106,10 @@ func launch(options Options, initialize func(*Server) error) (*Server, error) {
 
 // configure writes the settings and starts the server.
 func (s *Server) configure(ctx context.Context) (err error) {
-	if s.Port, err = freePort(ctx); err != nil {
+	if s.reserved, err = ports.Find(ctx, 1); err != nil {
 		return err
 	}
+	s.Port = s.reserved.Base
 	lines := append([]string{
 		"port = " + strconv.Itoa(s.Port),
 		"unix_socket_directories = '" + s.Dir + "'",
@@ -117,19 +119,6 @@ func (s *Server) configure(ctx context.Context) (err error) {
 		return err
 	}
 	return s.Start(ctx)
-}
-
-// freePort picks below the ports that systems give to outgoing connections,
-// one of which could otherwise take it while the server is down.
-func freePort(ctx context.Context) (port int, err error) {
-	for range 100 {
-		port = 10_000 + rand.IntN(10_000)
-		var listener net.Listener
-		if listener, err = new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:"+strconv.Itoa(port)); err == nil {
-			return port, listener.Close()
-		}
-	}
-	return 0, err
 }
 
 func (s *Server) createUsers(ctx context.Context) error {
@@ -212,6 +201,7 @@ func (s *Server) Promote(ctx context.Context) error {
 // Close ends the server and removes its files.
 func (s *Server) Close() error {
 	s.Kill()
+	s.reserved.Release()
 	return os.RemoveAll(s.Dir)
 }
 

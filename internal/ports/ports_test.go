@@ -1,4 +1,4 @@
-package local
+package ports
 
 import (
 	"net"
@@ -12,12 +12,12 @@ func TestPortsAreNotFoundTwiceBeforeAnyNodeListens(t *testing.T) {
 	const clusters, count = 120, 16
 	owners := map[int]int{}
 	for cluster := range clusters {
-		ports, err := FindPorts(t.Context(), count)
+		run, err := Find(t.Context(), count)
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer ports.Release()
-		for port := ports.Base; port < ports.Base+count; port++ {
+		defer run.Release()
+		for port := run.Base; port < run.Base+count; port++ {
 			if other, taken := owners[port]; taken {
 				t.Fatalf("clusters %d and %d both have port %d", other, cluster, port)
 			}
@@ -28,22 +28,22 @@ func TestPortsAreNotFoundTwiceBeforeAnyNodeListens(t *testing.T) {
 
 func TestPortsThatWereFoundCanBeTakenUntilANodeListens(t *testing.T) {
 	const count = 4
-	found, err := FindPorts(t.Context(), count)
+	found, err := Find(t.Context(), count)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer found.Release()
-	taken, err := takePorts(t.Context(), found.Base, count)
+	taken, err := Take(t.Context(), found.Base, count)
 	if err != nil {
 		t.Fatal(err)
 	}
 	taken.Release()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", loopback(found.Base+count-1))
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", Address(found.Base+count-1))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	if _, err := takePorts(t.Context(), found.Base, count); err == nil || !strings.Contains(err.Error(), "is not free") {
+	if _, err := Take(t.Context(), found.Base, count); err == nil || !strings.Contains(err.Error(), "is not free") {
 		t.Fatalf("taking a port that is in use gave %v", err)
 	}
 }
