@@ -85,6 +85,7 @@ func (r *run) drill(ctx context.Context, standby side.Role) (*Drift, error) {
 	}
 	drift := &Drift{Side: standby, Table: table, Key: key, ReportedSeconds: time.Since(began).Seconds()}
 	r.Say("Changed %s%s on the %s. The proof named it after %s. Repairing it.", table, key, standby, duration(drift.ReportedSeconds))
-	_, err = api.Repair.Do(ctx, r.Control, api.RepairRequest{})
+	// The drill knows which side is wrong. A scrub of the other would leave the drift standing for minutes.
+	_, err = api.Repair.Do(ctx, r.Control, api.RepairRequest{AcceptDamage: true})
 	return drift, err
 }
