@@ -28,7 +28,7 @@ var unseen = []string{
 	"Changes after the positions above.",
 	"Damage that left no log entry, and struck after the scrub or the sweep last read those bytes: see age_seconds.",
 	"A row that was already wrong on the live side when it was copied. The proof shows that the sides are equal, not that the data is right.",
-	"Versions of a key that were replaced within one batch of replay, or by the last batch before a switch, and the order of writes to different keys.",
+	"Versions of a key that were replaced within one batch of replay, or by the last batches before a switch, and the order of writes to different keys.",
 	"Anything but the rows of the tables above: other tables, indexes, sequences, triggers and privileges.",
 	"On PostgreSQL and MongoDB, replicas that were not read, and secondary indexes that disagree with their rows.",
 	"Generated columns while the target is live, since the source computes them itself.",

@@ -13,7 +13,7 @@ import (
 // stragglerTime is how long a task runs before an idle worker takes half of it.
 const stragglerTime = 500 * time.Millisecond
 
-// smallPerSlot small tasks share a slot: each has one chunk in flight, where another task has three.
+// smallPerSlot small tasks share a slot: each has one chunk in flight, where another task has three or more.
 const smallPerSlot = 3
 
 type task struct {
