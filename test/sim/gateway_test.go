@@ -31,7 +31,6 @@ type gateway struct {
 
 // view is the sides under one route. Only the client's goroutine changes it.
 type view struct {
-	route  api.Route
 	tables map[string]*record.Table
 	sides  map[side.Role]side.Side
 	live   side.Role
@@ -72,7 +71,7 @@ func (g *gateway) follow(ctx context.Context) {
 }
 
 func (g *gateway) newView(ctx context.Context, route api.Route, p *plan.Plan) *view {
-	v := &view{route: route, tables: map[string]*record.Table{}, sides: map[side.Role]side.Side{}, live: route.Live}
+	v := &view{tables: map[string]*record.Table{}, sides: map[side.Role]side.Side{}, live: route.Live}
 	for _, name := range g.world.tables() {
 		v.tables[name] = shapeOf(name)
 	}

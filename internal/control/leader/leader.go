@@ -5,6 +5,19 @@
 // Each duty is a goroutine that lives as long as the term. A leader that has
 // been replaced without knowing it can do no harm: its decisions are
 // compare-and-sets, and the sides refuse its late commands.
+//
+// # Files
+//
+//	check, lifecycle                         from check to finish or abort
+//	jobs, bulk, reset, sides                 copies, sweeps and resets, step by step
+//	schema, revise, leavers                  changes to the tables
+//	switch, clearance, rehearsal             a switch, and what comes before its pause
+//	docket, court, hearing, wrong_version    suspects, and their verdicts
+//	proof, drift                             verify and repair
+//	scrub, damage                            damage that no log shows
+//	faults, marks, losses, retention         a side that loses data, or holds too much log
+//	governor, probe                          the throttle's budget
+//	status, notices, forecast, hot           what the operator is told
 package leader
 
 import (
