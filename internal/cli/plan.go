@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/api"
-	"github.com/tidemark/tidemark/internal/control/leader"
 	"github.com/tidemark/tidemark/internal/human"
+	"github.com/tidemark/tidemark/internal/precheck"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/spec"
 )
@@ -29,7 +29,7 @@ func (p Planner) Init(ctx context.Context, seed spec.File) error {
 	if err != nil {
 		return fmt.Errorf("--source: %w", err)
 	}
-	tables, problems, err := leader.Describe(ctx, p.Open, spec.File{Source: spec.Endpoint{URL: url}})
+	tables, problems, err := precheck.Describe(ctx, p.Open, spec.File{Source: spec.Endpoint{URL: url}})
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (p Planner) Init(ctx context.Context, seed spec.File) error {
 // as if this machine were to run it.
 func (p Planner) Check(ctx context.Context, path string) error {
 	return p.judge(path, canStart, func(file spec.File) (api.CheckReport, error) {
-		report, _ := leader.Inspect(ctx, p.Open, file, runtime.NumCPU())
+		report, _ := precheck.Inspect(ctx, p.Open, file, runtime.NumCPU())
 		return report, nil
 	})
 }

@@ -10,9 +10,9 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/control/leader"
 	"github.com/tidemark/tidemark/internal/mapping"
 	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/precheck"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
@@ -43,7 +43,7 @@ func (p Planner) Sample(ctx context.Context, path string, names []string) error 
 	if err != nil {
 		return err
 	}
-	tables, problems, err := leader.Describe(ctx, p.Open, file)
+	tables, problems, err := precheck.Describe(ctx, p.Open, file)
 	if err != nil {
 		return err
 	}

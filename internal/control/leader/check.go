@@ -2,19 +2,12 @@ package leader
 
 import (
 	"context"
-	"fmt"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
-	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/precheck"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/spec"
-)
-
-const (
-	checkTimeout = 2 * time.Minute
-	openTimeout  = 10 * time.Second
 )
 
 // Check implements api.Check.
@@ -23,110 +16,15 @@ func (l *Leader) Check(ctx context.Context, file spec.File) (api.CheckReport, er
 	return report, nil
 }
 
-// checker gathers every problem that it can, whatever fails.
-type checker struct {
-	api.CheckReport
-	plan plan.Plan
-	open side.Opener
-	// scrubNodes has the sides that scrub themselves.
-	scrubNodes map[side.Role]int
-	// replicas is how many copies the target keeps, if it scrubs itself.
-	replicas int
-	sample   scanSample
-}
-
 func (l *Leader) check(ctx context.Context, file spec.File) (api.CheckReport, []*record.Table) {
 	workers, slots := l.board.Workers()
 	open := func(ctx context.Context, config side.Config) (side.Side, error) {
 		config.Processes = len(workers) + len(l.notices.nodes())
 		return l.steward.Open(ctx, config)
 	}
-	report, tables := Inspect(ctx, open, file, max(slots, 1))
+	report, tables := precheck.Inspect(ctx, open, file, max(slots, 1))
 	if slots == 0 {
 		report.Problems = append(report.Problems, side.Problem{Text: "no worker is running", Fix: "start one with `tidemark node worker`", Warning: true})
 	}
 	return report, tables
-}
-
-// Inspect checks a migration file against its databases, and estimates it for
-// workers with this many slots in all. It needs no cluster.
-func Inspect(ctx context.Context, open side.Opener, file spec.File, slots int) (api.CheckReport, []*record.Table) {
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	c := checker{CheckReport: api.CheckReport{Problems: []side.Problem{}}, plan: plan.Plan{File: file}, open: open, scrubNodes: map[side.Role]int{}}
-	if c.with(ctx, side.Source, func(source side.Side) error { return c.describe(ctx, source) }) {
-		c.with(ctx, side.Source, func(source side.Side) error { return c.checkSource(ctx, source) })
-	}
-	c.with(ctx, side.Target, func(target side.Side) error {
-		if _, ok := target.(side.Loader); !ok {
-			c.Problems = append(c.Problems, side.Problem{Text: "the target is not a document store", Fix: "give target.url a mongodb:// or docstore:// URL"})
-			return nil
-		}
-		problems, err := target.Check(ctx)
-		c.Problems = append(c.Problems, problems...)
-		return err
-	})
-	c.estimate(slots)
-	return c.CheckReport, c.plan.Tables
-}
-
-// with opens a side for do, and makes any failure a problem.
-func (c *checker) with(ctx context.Context, role side.Role, do func(side.Side) error) bool {
-	openCtx, cancel := context.WithTimeout(ctx, openTimeout)
-	defer cancel()
-	s, err := c.open(openCtx, c.plan.Config(role))
-	if err == nil {
-		defer s.Close()
-		if scrubber, ok := s.(side.Scrubber); ok {
-			c.scrubNodes[role] = scrubber.ScrubNodes()
-			c.replicas = scrubber.ScrubNodes() / s.Layout().Shards
-		}
-		err = do(s)
-	}
-	if err != nil {
-		c.Problems = append(c.Problems, side.Problem{
-			Text: fmt.Sprintf("the %s cannot be checked: %v", role, err),
-			Fix:  fmt.Sprintf("correct %s.url, and see that it can be reached from where the check runs: the control nodes, if --control names them", role),
-		})
-	}
-	return err == nil
-}
-
-func (c *checker) describe(ctx context.Context, source side.Side) (err error) {
-	var problems []side.Problem
-	c.plan.Tables, problems, err = describe(ctx, source, c.plan.File)
-	c.Tables, c.Problems = len(c.plan.Tables), append(c.Problems, problems...)
-	if err == nil && c.Tables == 0 && c.OK() {
-		c.Problems = append(c.Problems, side.Problem{Text: "the source has no tables", Fix: "create them, or correct source.url"})
-	}
-	return err
-}
-
-func (c *checker) checkSource(ctx context.Context, source side.Side) error {
-	problems, err := source.Check(ctx)
-	if c.Problems = append(c.Problems, problems...); err != nil {
-		return err
-	}
-	sizes, err := source.Sizes(ctx)
-	for _, size := range sizes {
-		c.Rows += size.Rows
-		c.Bytes += size.Bytes
-	}
-	if err == nil && c.scrubNodes[side.Source] == 0 {
-		c.sample = takeSample(ctx, source, c.plan.Tables, sizes)
-	}
-	return err
-}
-
-// Describe returns the source's tables as a file maps them, and the problems of
-// those that it leaves out. It needs no cluster and no target.
-func Describe(ctx context.Context, open side.Opener, file spec.File) ([]*record.Table, []side.Problem, error) {
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	source, err := open(ctx, (&plan.Plan{File: file}).Config(side.Source))
-	if err != nil {
-		return nil, nil, fmt.Errorf("open the source: %w", err)
-	}
-	defer source.Close()
-	return describe(ctx, source, file)
 }

@@ -165,7 +165,7 @@ func (g *governor) workerRate(state *plan.State) throttle.Rate {
 	}
 	if len(state.Jobs) == 0 {
 		// The pace is a mean, so it has to be higher between the lulls.
-		rate = rate.AtMost(repeatRate(g.demand.Size) / cmp.Or(g.decision.WorkShare, 1))
+		rate = rate.AtMost(plan.RepeatRate(g.demand.Size) / cmp.Or(g.decision.WorkShare, 1))
 	}
 	return rate.Part(1 / float64(max(g.demand.Workers, 1)))
 }

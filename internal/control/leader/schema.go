@@ -10,37 +10,14 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/control/schedule"
-	"github.com/tidemark/tidemark/internal/mapping"
 	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/precheck"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 	"github.com/tidemark/tidemark/internal/spec"
 )
 
 const schemaInterval = 3 * time.Second
-
-// describe returns the source's tables as the file maps them, and the problems
-// of those that it leaves out.
-func describe(ctx context.Context, source side.Side, file spec.File) ([]*record.Table, []side.Problem, error) {
-	catalog, ok := source.(side.Catalog)
-	if !ok {
-		return nil, nil, errors.New("that kind of database cannot be a source, which is postgres:// or rowstore://; are the source and the target swapped?")
-	}
-	described, problems, err := catalog.Describe(ctx, file.Tables)
-	if err != nil {
-		return nil, nil, fmt.Errorf("describe the source's tables: %w", err)
-	}
-	tables, unmappable := mapping.Apply(described, file.Mapping)
-	problems = append(problems, unmappable...)
-	return slices.DeleteFunc(tables, func(t *record.Table) bool { return problemOf(problems, t.Name) != nil }), problems, nil
-}
-
-func problemOf(problems []side.Problem, table string) *side.Problem {
-	if i := slices.IndexFunc(problems, func(p side.Problem) bool { return p.Table == table && !p.Warning }); i >= 0 {
-		return &problems[i]
-	}
-	return nil
-}
 
 // schema is the source's tables as they now are.
 type schema struct {
@@ -51,7 +28,7 @@ type schema struct {
 }
 
 func readSchema(ctx context.Context, sides *plan.Sides) (schema, error) {
-	tables, problems, err := describe(ctx, sides.Source, sides.File)
+	tables, problems, err := precheck.Tables(ctx, sides.Source, sides.File)
 	s := schema{tables: map[string]*record.Table{}, problems: problems}
 	for _, t := range tables {
 		s.tables[t.Name] = t
@@ -62,7 +39,7 @@ func readSchema(ctx context.Context, sides *plan.Sides) (schema, error) {
 // findUnfit tells the tables that cannot be migrated from those that are gone.
 func (s *schema) findUnfit(ctx context.Context, source side.Side) error {
 	// Asked for every table, the source has problems only with those that exist.
-	tables, problems, err := describe(ctx, source, spec.File{})
+	tables, problems, err := precheck.Tables(ctx, source, spec.File{})
 	s.unfit = map[string]bool{}
 	for _, t := range tables {
 		s.unfit[t.Name] = s.tables[t.Name] == nil
@@ -75,7 +52,7 @@ func (s *schema) findUnfit(ctx context.Context, source side.Side) error {
 
 // why says why a table is not in the schema.
 func (s schema) why(table string) string {
-	if problem := problemOf(s.problems, table); problem != nil {
+	if problem := precheck.ProblemOf(s.problems, table); problem != nil {
 		return fmt.Sprintf("%s (%s)", problem.Text, problem.Fix)
 	}
 	return "it no longer exists"

@@ -15,23 +15,13 @@ import (
 )
 
 const (
-	// A pass is paced to take scrubPeriod. Damage can strike just after a pass
-	// has fixed its view, so two of them and the search for the keys have to fit
-	// in 10 minutes. Little data is read faster, up to once every scrubInterval.
-	scrubPeriod              = 4 * time.Minute
-	scrubInterval            = 5 * time.Second
-	leastScrubBytesPerSecond = 8 << 20
-	// It is read hardly faster than it must be while a copy or a sweep could use the budget.
+	// Little data is read hardly faster than it must be while a copy or a sweep could use the budget.
 	scarceScrubBytesPerSecond = 1 << 20
 	// A step reads scrubStepTime's worth, and at most scrubStepBytes. With many
 	// nodes the steps are longer, so that the leader makes no more calls.
 	scrubStepTime    = 100 * time.Millisecond
 	scrubStepPerNode = 6 * time.Millisecond
 	scrubStepBytes   = 16 << 20
-
-	// These are the same for the sweep that stands in for a scrub.
-	repeatInterval            = 30 * time.Second
-	leastRepeatBytesPerSecond = 4 << 20
 )
 
 // scrubbed is a node whose stored bytes are checked.
@@ -85,18 +75,18 @@ func (l *Leader) scrubOn(ctx context.Context, now schedule.Situation, n scrubbed
 	state := l.term.Latest()
 	// All that a whole copy loads is read by the sweep that follows it.
 	loading := n.role != state.Live && slices.ContainsFunc(state.Jobs, func(j plan.Job) bool { return j.Kind == plan.Copy && j.Tables == nil && j.Shards == nil })
-	if !state.Working() || loading || l.board.Hushing() || passes.Resume == nil && time.Since(passes.Last.Started).Abs() < scrubInterval {
-		return retry.Sleep(ctx, scrubInterval/5)
+	if !state.Working() || loading || l.board.Hushing() || passes.Resume == nil && time.Since(passes.Last.Started).Abs() < plan.ScrubInterval {
+		return retry.Sleep(ctx, plan.ScrubInterval/5)
 	}
 	expected := max(passes.Last.Bytes, passes.Current.Bytes)
 	if passes.Last.Bytes == 0 || passes.Current.Bytes > passes.Last.Bytes {
 		expected = max(expected, l.board.Size().Bytes/int64(n.ScrubNodes()), passes.Current.Bytes*2)
 	}
-	least := float64(leastScrubBytesPerSecond)
+	least := float64(plan.LeastScrubBytesPerSecond)
 	if l.governor.scarce() {
 		least = scarceScrubBytesPerSecond
 	}
-	rate, began := max(float64(expected)/scrubPeriod.Seconds(), least), time.Now()
+	rate, began := max(float64(expected)/plan.ScrubPeriod.Seconds(), least), time.Now()
 	stepTime := max(scrubStepTime, scrubStepPerNode*time.Duration(n.ScrubNodes()))
 	step, err := l.scrubStep(ctx, now, n, passes.Resume, int(min(rate*stepTime.Seconds(), scrubStepBytes)))
 	if err != nil {
@@ -151,22 +141,14 @@ func (l *Leader) scrubLive(ctx context.Context, now schedule.Situation) {
 	}
 }
 
-// repeatRate is the budget that a repeated sweep of so much data needs.
-func repeatRate(size side.Size) float64 {
-	return max(sweepCost(size)/scrubPeriod.Seconds(), leastRepeatBytesPerSecond)
-}
-
-// sweepCost is what one sweep takes of the budget.
-func sweepCost(size side.Size) float64 { return float64(size.Bytes + size.Rows*plan.KeyCostBytes) }
-
 // repeatSweep starts the next pass of the repeated sweep, if it is due.
 func (l *Leader) repeatSweep(ctx context.Context) error {
 	now, err := l.situation(ctx)
 	if err != nil {
 		return err
 	}
-	if now.State.Stage == plan.Running && l.board.RepeatDue(repeatInterval) {
-		planCtx, cancel := context.WithTimeout(ctx, scrubPeriod)
+	if now.State.Stage == plan.Running && l.board.RepeatDue(plan.RepeatInterval) {
+		planCtx, cancel := context.WithTimeout(ctx, plan.ScrubPeriod)
 		defer cancel()
 		sizes, tasks, err := l.cutTasks(planCtx, now, plan.Job{Kind: plan.Sweep})
 		if err != nil {

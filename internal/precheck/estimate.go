@@ -1,4 +1,4 @@
-package leader
+package precheck
 
 import (
 	"cmp"
@@ -107,7 +107,7 @@ func (c *checker) cappedSeconds(bytes float64) float64 {
 func (c *checker) repeatSeconds() (unhindered, slowest float64) {
 	bytes := float64(c.Bytes-c.sample.estimated.Bytes) + c.sample.bytes
 	cost := bytes + float64(c.Rows*plan.KeyCostBytes)
-	unhindered = max(cost/repeatRate(c.Size), c.SweepSeconds, c.cappedSeconds(bytes), repeatInterval.Seconds())
+	unhindered = max(cost/plan.RepeatRate(c.Size), c.SweepSeconds, c.cappedSeconds(bytes), plan.RepeatInterval.Seconds())
 	return unhindered, unhindered + cost/throttle.DatabaseFloorBytesPerSecond + c.slotSeconds()
 }
 
@@ -117,7 +117,7 @@ func (c *checker) scrubSeconds() (unhindered, slowest float64) {
 	copies, nodes := float64(c.replicas), float64(min(c.scrubNodes[side.Source], c.scrubNodes[side.Target]))
 	pass := func(bytes float64, role side.Role) float64 {
 		perNode := bytes * copies / float64(c.scrubNodes[role])
-		return max(min(perNode/leastScrubBytesPerSecond, scrubPeriod.Seconds()), perNode/nodeScrubBytesPerSecond, scrubInterval.Seconds())
+		return max(min(perNode/plan.LeastScrubBytesPerSecond, plan.ScrubPeriod.Seconds()), perNode/nodeScrubBytesPerSecond, plan.ScrubInterval.Seconds())
 	}
 	cost, passes := (source+target)*copies, []float64{pass(source, side.Source), pass(target, side.Target)}
 	unhindered = max(slices.Min(passes), c.cappedSeconds(source*copies))
