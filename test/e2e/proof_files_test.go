@@ -193,3 +193,20 @@ func TestDamageBehindTheCacheIsFound(t *testing.T) {
 		t.Errorf("these accounts were answered wrongly: %v", wrong)
 	}
 }
+
+func TestALoneShardStartsWithDamageInTheLastFileOfItsLog(t *testing.T) {
+	r := startFilled(t, filedAccounts, "", "--source-nodes", "1", "--target-shards", "1", "--workers", "1")
+	r.Ready()
+	victim := r.Role(node.Target)[0]
+	check(t, victim.Stop())
+	// A small shard's one file of pages is that file too.
+	path, bytes := largestDataFile(t, victim.Dir)
+	if filepath.Ext(path) != ".pages" {
+		t.Fatalf("the largest file is %s", path)
+	}
+	began := time.Now()
+	check(t, fileHarms["flipped"](path, bytes), victim.Start())
+	r.awaitFinding(side.Target, began)
+	r.Must("repair")
+	r.Must("verify", "--full")
+}

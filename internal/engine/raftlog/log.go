@@ -109,7 +109,12 @@ func (l *Log) openFiles() error {
 	if err := l.finishInstall(func(from string) error { return disk.Move(from, l.path(segmentsDir)) }); err != nil {
 		return err
 	}
-	if l.store, err = disk.Open(l.path(segmentsDir), disk.Mark{}, l.config.diskOptions(cacheBytes)); err != nil {
+	options := l.config.diskOptions(cacheBytes)
+	if len(l.peers) == 0 {
+		// No peer can give the log back, so damage to what has been applied must not cost it all.
+		options.Spent = l.applied
+	}
+	if l.store, err = disk.Open(l.path(segmentsDir), disk.Mark{}, options); err != nil {
 		return err
 	}
 	l.term = max(vote.Term, l.store.Last().Term)

@@ -50,12 +50,12 @@ func createSegment(dir string, base Mark) (*segment, error) {
 }
 
 // openSegment indexes a file. If it is the log's tail, its torn end is cut off.
-func openSegment(path string, tail bool) (*segment, error) {
+func openSegment(path string, tail bool, spent uint64) (*segment, error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
-	s, err := recoverSegment(file, tail)
+	s, err := recoverSegment(file, tail, spent)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
@@ -63,7 +63,7 @@ func openSegment(path string, tail bool) (*segment, error) {
 	return s, nil
 }
 
-func recoverSegment(file *os.File, tail bool) (*segment, error) {
+func recoverSegment(file *os.File, tail bool, spent uint64) (*segment, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func recoverSegment(file *os.File, tail bool) (*segment, error) {
 	if _, err := io.ReadFull(file, content); err != nil {
 		return nil, err
 	}
-	s, err := scanTail(content)
+	s, err := scanTail(content, spent)
 	if err != nil {
 		return nil, err
 	}
@@ -117,27 +117,40 @@ func scanSealed(file io.ReaderAt, size int64) (*segment, error) {
 	return s, nil
 }
 
-// scanTail indexes the last file up to its first bad record, which must be
-// part of the writes since the last sync.
-func scanTail(content []byte) (s *segment, err error) {
+// scanTail indexes the last file up to its first bad record, which must be part
+// of the writes since the last sync. It steps over bad data in an earlier entry
+// up to spent, which then fails when it is read, as one in a sealed file does.
+func scanTail(content []byte, spent uint64) (s *segment, err error) {
 	s = new(segment)
 	if s.salt, s.base, err = decodeHeader(content[:min(headerBytes, len(content))]); err != nil {
 		return nil, err
 	}
 	for {
-		e, ok := decodeEntry(content[s.size():], s.salt, s.lastIndex()+1)
-		if !ok {
-			break
+		offset, index := s.size(), s.lastIndex()+1
+		rest := content[offset:]
+		if e, ok := decodeEntry(rest, s.salt, index); ok {
+			s.slots = append(s.slots, slot{term: e.Term, end: offset + recordBytes + int64(len(e.Data))})
+			continue
 		}
-		s.slots = append(s.slots, slot{term: e.Term, end: s.size() + recordBytes + int64(len(e.Data))})
+		if !s.syncedPast(offset, rest) {
+			return s, nil
+		}
+		r, ok := decodeRecord(rest, s.salt)
+		if !ok || r.Index != index || index > spent || recordBytes+r.size > int64(len(rest)) {
+			return nil, damaged(index, offset)
+		}
+		s.slots = append(s.slots, slot{term: r.Term, end: offset + recordBytes + r.size})
 	}
-	bad := s.size()
-	for rest := content[bad:]; len(rest) >= recordBytes; rest = rest[1:] {
-		if r, ok := decodeRecord(rest, s.salt); ok && r.synced > bad {
-			return nil, damaged(s.lastIndex()+1, bad)
+}
+
+// syncedPast reports whether a record in the rest of the file was written after an offset was durable.
+func (s *segment) syncedPast(offset int64, rest []byte) bool {
+	for ; len(rest) >= recordBytes; rest = rest[1:] {
+		if r, ok := decodeRecord(rest, s.salt); ok && r.synced > offset {
+			return true
 		}
 	}
-	return s, nil
+	return false
 }
 
 func damaged(index uint64, offset int64) error {

@@ -20,6 +20,8 @@ type Options struct {
 	CacheBytes int
 	// Sync makes appended entries durable: (*os.File).Sync.
 	Sync func(*os.File) error
+	// Spent is the last entry whose data may be damaged without failing Open.
+	Spent uint64
 }
 
 // Store is a run of entries in a folder of segment files. It shows only
@@ -43,14 +45,14 @@ type Store struct {
 
 // Open opens the log in dir, or starts one there that follows base.
 func Open(dir string, base Mark, options Options) (*Store, error) {
-	segments, err := load(dir, base)
+	segments, err := load(dir, base, options.Spent)
 	if err != nil {
 		return nil, err
 	}
 	return &Store{dir: dir, options: options, segments: segments, out: bufio.NewWriterSize(nil, 64<<10)}, nil
 }
 
-func load(dir string, base Mark) ([]*segment, error) {
+func load(dir string, base Mark, spent uint64) ([]*segment, error) {
 	if err := MakeDir(dir); err != nil {
 		return nil, err
 	}
@@ -66,7 +68,7 @@ func load(dir string, base Mark) ([]*segment, error) {
 	var segments []*segment
 	for i, file := range files {
 		path := filepath.Join(dir, file.Name())
-		s, err := openSegment(path, i == len(files)-1)
+		s, err := openSegment(path, i == len(files)-1, spent)
 		if err != nil {
 			return nil, errors.Join(err, closeAll(segments))
 		}

@@ -125,6 +125,27 @@ func TestDamageBeforeTheLastWriteIsRefused(t *testing.T) {
 	}
 }
 
+func TestDamagedDataOfASpentEntryFailsOnlyItsRead(t *testing.T) {
+	content, entries, secondWrite := twoWrites(t)
+	content[secondWrite-1] ^= 2
+	dir, tuned := t.TempDir(), options(1<<20)
+	check(t, os.WriteFile(filepath.Join(dir, segmentName(Mark{})), content, 0o600))
+	tuned.Spent = 1
+	if _, err := Open(dir, Mark{}, tuned); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("damage to an entry that is still needed gave %v", err)
+	}
+	tuned.Spent = 2
+	s, err := Open(dir, Mark{}, tuned)
+	check(t, err)
+	defer s.Close()
+	if _, err := s.Read(2, 2, 1); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("reading the damaged entry gave %v", err)
+	}
+	if later, err := s.Read(3, 4, 1<<20); err != nil || !sameEntries(later, entries[2:]) {
+		t.Errorf("the later entries are %v: %v", later, err)
+	}
+}
+
 func TestMissingSegmentIsRefused(t *testing.T) {
 	_, entries, _ := twoWrites(t)
 	dir := t.TempDir()
@@ -141,7 +162,7 @@ func FuzzSegment(f *testing.F) {
 	f.Add(content)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		_, _ = scanSealed(bytes.NewReader(content), int64(len(content)))
-		tail, err := scanTail(content)
+		tail, err := scanTail(content, 1)
 		if err != nil {
 			return
 		}

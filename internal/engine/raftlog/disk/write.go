@@ -210,7 +210,7 @@ func (s *Store) Replace(from string) error {
 	if err := Move(from, s.dir); err != nil {
 		return err
 	}
-	segments, err := load(s.dir, Mark{})
+	segments, err := load(s.dir, Mark{}, s.options.Spent)
 	if err != nil {
 		return err
 	}
