@@ -56,6 +56,15 @@ Snapshots last 5 minutes by default, and the oplog much longer. Stopping there w
 An update that is its key's last change takes the present document, and any other is left out. Every change that is given is still the version of its own position, so no state
 has to outlive the reader. The same path took updates from before `reshardCollection`, `unshardCollection`, `moveCollection` and `movePrimary`, each tried once.
 
+The proof had assumed that a lane at a position holds every change up to it. With the window cut to 1 s, [a second recorder](fault-tests.md#a-second-recorder) got two kinds of false report:
+
+| False report | Cause | Fix |
+|---|---|---|
+| Up to 12 mismatches during a catch-up | A verdict fell between an update that was left out and the change that overtook it | A verdict waits until the lane has passed every such change (`side.Skipper`) |
+| Wrong versions after a worker restarted | The new reader left out an update that the earlier one had applied, and so expected the version before it | What an earlier owner applied can make a suspect there, but no wrong version |
+
+Holding the cursor back instead would need unbounded memory, since under traffic the pairs overlap up to the present.
+
 What is lost: `every_version` cannot be kept past the window, and halts. By reasoning, a unique value whose release is left out can make the source refuse a row until `repair`.
 A replica set keeps the server's images, which have neither limit.
 

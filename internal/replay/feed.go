@@ -27,6 +27,8 @@ import (
 
 // Follower checks a lane's work. The lane calls all but Hurry from its own goroutine.
 type Follower interface {
+	// Inherit is called first. Earlier owners applied the changes up to a position.
+	Inherit(through side.Position)
 	// Replacing is called before a batch of writes, unless a switch awaits it.
 	// The standby holds exactly the changes given so far.
 	Replacing(ctx context.Context, writes []side.Change, rewrite Rewrite) error

@@ -55,6 +55,7 @@ func (l *lane) run(ctx context.Context) error {
 		return err
 	}
 	l.cursor = stored
+	l.follower.Inherit(stored.Position)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {

@@ -161,6 +161,15 @@ type Log interface {
 	Close()
 }
 
+// Skipper is a side with one stream, whose logs may leave out a change that a
+// later change of its key overtakes. Between the two, a reader has an older
+// version than the side had. Two readers may leave out different changes.
+type Skipper interface {
+	// SkippedFor returns a position at or after each of those later changes, for all that
+	// the logs have left out so far. If skips is false, they never leave one out.
+	SkippedFor() (p Position, skips bool)
+}
+
 // Streamer reads a side's logs.
 type Streamer interface {
 	// OpenLog never starts later than asked: it, or Next, fails with

@@ -42,6 +42,8 @@ type Follower struct {
 	trials       []*trial
 	// taken is what take has marked for the next readBack.
 	taken []*version
+	// unsure is the position up to which an earlier owner may have applied other changes than this one is shown.
+	unsure side.Position
 }
 
 // audit is a read-back under way. Its outcome is valid once done is closed.
@@ -70,6 +72,13 @@ func (f *Follower) Proven() side.Position { return *f.proven.Load() }
 
 // Wake implements replay.Follower.
 func (f *Follower) Wake() <-chan struct{} { return f.wake }
+
+// Inherit implements replay.Follower.
+func (f *Follower) Inherit(through side.Position) {
+	if _, skips := f.checker.skippedFor(); skips {
+		f.unsure = through
+	}
+}
 
 // Replacing implements replay.Follower.
 func (f *Follower) Replacing(ctx context.Context, writes []side.Change, rewrite replay.Rewrite) error {
@@ -155,8 +164,9 @@ func (f *Follower) judgeVersions(ctx context.Context, due []version, stored []si
 		if kind == plan.Equal {
 			continue
 		}
+		doubted = append(doubted, v.belief)
 		// A row that the standby cannot hold is no silent fault: it blocks the switch by name.
-		if doubted = append(doubted, v.belief); !v.refused && v.Problem == "" && len(wrong) < plan.MaxWrongVersions {
+		if !v.refused && v.Problem == "" && f.unsure.Before(v.position) && len(wrong) < plan.MaxWrongVersions {
 			wrong = append(wrong, plan.WrongVersion{
 				Table: v.table.Name, Key: string(v.table.AppendKeyJSON(nil, v.Key)), Kind: kind, Stream: f.stream, Position: v.position,
 			})

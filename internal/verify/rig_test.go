@@ -38,6 +38,8 @@ type rig struct {
 	// sabotage, if set, edits each batch on its way to the target.
 	sabotage atomic.Pointer[func([]side.Change) []side.Change]
 	glances  atomic.Int64
+	// skippedFor is the commit for which the source says that its log has left a change out.
+	skippedFor atomic.Uint64
 	// mayFail is an error that the story brings about.
 	mayFail error
 
@@ -71,6 +73,16 @@ func (s saboteur) Lookup(ctx context.Context, request side.LookupRequest) ([]sid
 	return s.Side.Lookup(ctx, request)
 }
 
+type skipper struct {
+	side.Side
+	rig *rig
+}
+
+func (s skipper) SkippedFor() (side.Position, bool) {
+	commit := s.rig.skippedFor.Load()
+	return side.EndOf(commit), commit > 0
+}
+
 // run tells a story about two sides on which each id under rows holds its own value.
 func run(t *testing.T, rows int64, story func(*rig)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -92,7 +104,7 @@ func (r *rig) start() {
 	config := r.FeedConfig()
 	loader, _ := r.Standby.(side.Loader)
 	config.Direction.Standby = saboteur{r.Standby, loader, r}
-	r.checker.Direction.Standby = config.Direction.Standby
+	r.checker.Direction = plan.Direction{Live: skipper{r.Live, r}, Standby: config.Direction.Standby}
 	for i := range config.Followers {
 		r.followers = append(r.followers, verify.NewFollower(r.checker, 0, replay.BatchBytes(1), r.Start[0], config.State.Unsettled()))
 		config.Followers[i] = r.followers[i]

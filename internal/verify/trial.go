@@ -80,7 +80,7 @@ func (f *Follower) hearTrials(ctx context.Context, rewrite replay.Rewrite) error
 			t.high = high[f.stream]
 		}()
 	}
-	for len(f.trials) > 0 && closed(f.trials[0].done) && !f.through.Before(f.trials[0].high) {
+	for len(f.trials) > 0 && closed(f.trials[0].done) && f.holdsAllOf(f.trials[0].high) {
 		t := f.trials[0]
 		f.trials = slices.Delete(f.trials, 0, 1)
 		if t.err != nil {
@@ -94,6 +94,20 @@ func (f *Follower) hearTrials(ctx context.Context, rewrite replay.Rewrite) error
 		f.wake.Raise()
 	}
 	return nil
+}
+
+// holdsAllOf reports whether the lane has applied every change up to a position, or a later one of its key.
+func (f *Follower) holdsAllOf(high side.Position) bool {
+	skippedFor, _ := f.checker.skippedFor()
+	return !f.through.Before(side.Later(high, skippedFor))
+}
+
+// skippedFor asks the live side as side.Skipper does.
+func (c Checker) skippedFor() (p side.Position, skips bool) {
+	if live, ok := c.Direction.Live.(side.Skipper); ok {
+		return live.SkippedFor()
+	}
+	return p, false
 }
 
 func (t *trial) judge(ctx context.Context, checker Checker, rewrite replay.Rewrite) ([]plan.Verdict, error) {

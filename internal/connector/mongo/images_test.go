@@ -318,6 +318,13 @@ func TestUpdatesOlderThanAnySnapshot(t *testing.T) {
 			}
 		}
 	})
+	t.Run("SayWhatTheyWereLeftOutFor", func(t *testing.T) {
+		f, start := twiceUpdated(t, false)
+		before, _ := f.side.SkippedFor()
+		late := f.changesSince(start)
+		after, skips := f.side.SkippedFor()
+		f.require(skips && before.Commit == 0 && len(late) == 1 && after == side.EndOf(late[0].Position.Commit), "got %+v, and skipped for %v and then %v", late, before, after)
+	})
 	t.Run("DoNotTurnADropIntoDeletes", func(t *testing.T) {
 		f, start := twiceUpdated(t, false)
 		f.ok(f.admin.Collection("accounts").Drop(f.ctx))

@@ -51,7 +51,9 @@ func (s *scout) settle(ctx context.Context, r *run, events []*rowEvent) error {
 		return err
 	}
 	for _, e := range events {
-		e.Document, e.Overtaken = held[e.row()], s.overtakes(e)
+		if e.Document, e.Overtaken = held[e.row()], s.overtakes(e); e.Overtaken {
+			s.side.skipFor(s.lastChange(e))
+		}
 		if e.collection.table.EveryVersion && s.latest[keyHash(e.collection, e.key)] > e.Commit {
 			missing := fmt.Sprintf("table %q has every_version, and MongoDB no longer holds a version of one of its documents; raise minSnapshotHistoryWindowInSeconds", e.collection.table.Name)
 			if err := s.side.excuse(ctx, e.Commit, missing); err != nil {
@@ -62,8 +64,22 @@ func (s *scout) settle(ctx context.Context, r *run, events []*rowEvent) error {
 	return nil
 }
 
-func (s *scout) overtakes(e *rowEvent) bool {
-	return max(s.latest[keyHash(e.collection, e.key)], s.emptied[e.collection.Name()]) > e.Commit
+func (s *scout) overtakes(e *rowEvent) bool { return s.lastChange(e) > e.Commit }
+
+// lastChange returns the last commit that is known to have changed an event's key.
+func (s *scout) lastChange(e *rowEvent) uint64 {
+	return max(s.latest[keyHash(e.collection, e.key)], s.emptied[e.collection.Name()])
+}
+
+// SkippedFor implements side.Skipper.
+func (s *Side) SkippedFor() (p side.Position, skips bool) {
+	return side.EndOf(s.skippedFor.Load()), s.sharded()
+}
+
+func (s *Side) skipFor(commit uint64) {
+	for known := s.skippedFor.Load(); known < commit && !s.skippedFor.CompareAndSwap(known, commit); {
+		known = s.skippedFor.Load()
+	}
 }
 
 // readPresent returns what the events' keys hold, and a commit by which all that has been logged.

@@ -88,11 +88,14 @@ type Side struct {
 	transactions *semaphore.Weighted
 	// tables holds Config.Tables by collection name.
 	tables map[string]*collection
+	// skippedFor is the latest commit for which a scout has left an update out.
+	skippedFor atomic.Uint64
 }
 
 var (
-	_ side.Side   = (*Side)(nil)
-	_ side.Loader = (*Side)(nil)
+	_ side.Side    = (*Side)(nil)
+	_ side.Loader  = (*Side)(nil)
+	_ side.Skipper = (*Side)(nil)
 )
 
 type hello struct {

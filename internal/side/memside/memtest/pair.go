@@ -193,6 +193,7 @@ func (p *Pair) Run(ctx context.Context, feed *replay.Feed) error {
 
 type noFollower struct{}
 
+func (noFollower) Inherit(side.Position)                                          {}
 func (noFollower) Hurry(side.Position)                                            {}
 func (noFollower) Replacing(context.Context, []side.Change, replay.Rewrite) error { return nil }
 func (noFollower) Applied([]side.Change, []side.Rejection, side.Position)         {}
