@@ -28,6 +28,20 @@ func (r *replica) documents() map[string]string {
 	return all
 }
 
+func checkSalvage(got, want map[string]string, lost lsm.Ranges) error {
+	for key, document := range got {
+		if want[key] != document {
+			return fmt.Errorf("%q is stale", key)
+		}
+	}
+	for key := range want {
+		if _, kept := got[key]; !kept && !lost.Has([]byte(key)) {
+			return fmt.Errorf("%q is gone, and in no lost range", key)
+		}
+	}
+	return nil
+}
+
 func TestASalvagedShardHasNoStaleDocument(t *testing.T) {
 	t.Parallel()
 	lostSome := map[string]bool{}
@@ -54,15 +68,8 @@ func TestASalvagedShardHasNoStaleDocument(t *testing.T) {
 			}
 			must(t, err)
 			got := open(t, dir+".new").documents()
-			for key, document := range got {
-				if want[key] != document {
-					t.Fatalf("seed %d, without one of %s: %q is stale", seed, pattern, key)
-				}
-			}
-			for key := range want {
-				if _, kept := got[key]; !kept && !lost.Has([]byte(key)) {
-					t.Fatalf("seed %d, without one of %s: %q is gone, and in no lost range", seed, pattern, key)
-				}
+			if err := checkSalvage(got, want, lost); err != nil {
+				t.Fatalf("seed %d, without one of %s: %v", seed, pattern, err)
 			}
 			lostSome[pattern] = lostSome[pattern] || len(got) < len(want)
 		}
