@@ -254,6 +254,15 @@ func TestCallsCostNothingMoreButOnceAnEpoch(t *testing.T) {
 	}
 }
 
+// Unlike a row store, a document store inherits only the marks of its own URL.
+func TestOrderOfAddressesDoesNotHideMarksSavedByURL(t *testing.T) {
+	ws, old := new(side.Witnesses), (&store{name: "docstore x"}).grown(8, 1)
+	ws.Hear(side.Testimonies{"docstore://a:1,b:1,c:1": {Marks: map[int]side.Mark{0: {Commit: 9, Epoch: 1}}}})
+	if served(t, ws.Of(side.Config{URL: "docstore://c:1,b:1,a:1", Seat: "the target of a migration"}, old), old) {
+		t.Error("old disks were served")
+	}
+}
+
 func TestMarksSavedByURLGoOnGuarding(t *testing.T) {
 	const saved = `{"rowstore://a:1,b:1,c:1":{"era":2,"marks":{"0":{"c":10,"e":7}}},"rowstore://before:1":{"era":0,"marks":{"0":{"c":5,"e":1}}}}`
 	load := func() *side.Witnesses {
