@@ -1,6 +1,6 @@
 // Package bulk encodes and decodes protobuf messages without copying their one
 // large field. The bytes are ordinary protobuf, with that field last, so either
-// end may use the ordinary codec. The package has no state.
+// end may use the ordinary codec.
 package bulk
 
 import (
@@ -22,6 +22,21 @@ type Message interface {
 	proto.Message
 	// BulkField returns the numbers of the fields that lead to it, outermost first.
 	BulkField() []protowire.Number
+}
+
+// Spent is a Message whose field nobody uses once it has been sent. The codec then hands
+// it to gRPC's pool, for Grow. Scans would otherwise double a busy node's collections.
+type Spent interface {
+	Message
+	SpentOnceSent()
+}
+
+// Grow moves the field of a Spent message into a pooled buffer with room for so many more bytes.
+func Grow(field []byte, bytes int) []byte {
+	pool := mem.DefaultBufferPool()
+	grown := append((*pool.Get(len(field) + bytes))[:0], field...)
+	pool.Put(&field)
+	return grown
 }
 
 // Marshal returns a message's bytes in two parts. The second is the field itself.
@@ -97,10 +112,14 @@ type codec struct{ encoding.CodecV2 }
 
 func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 	m, ok := v.(Message)
-	if !ok || proto.Size(m) < leastBytes {
+	_, spent := v.(Spent)
+	if !ok || !spent && proto.Size(m) < leastBytes {
 		return c.CodecV2.Marshal(v)
 	}
 	head, content, err := Marshal(m)
+	if spent {
+		return mem.BufferSlice{mem.SliceBuffer(head), mem.NewBuffer(&content, mem.DefaultBufferPool())}, err
+	}
 	return mem.BufferSlice{mem.SliceBuffer(head), mem.SliceBuffer(content)}, err
 }
 

@@ -36,6 +36,22 @@ func TestEitherEndMayUseTheOrdinaryCodec(t *testing.T) {
 	}
 }
 
+func TestASpentFieldIsUsedAgainOnlyOnceItHasBeenSent(t *testing.T) {
+	for _, size := range []int{0, 10, len(large)} {
+		want := large[:size]
+		sent, err := bulk.Codec().Marshal(&pb.ScanReply{Index: 7, Entries: bulk.Grow(bytes.Clone(want), 2000)})
+		for range 10 {
+			other := bulk.Grow(nil, size+2000)
+			clear(other[:cap(other)])
+		}
+		got := new(pb.ScanReply)
+		if err != nil || proto.Unmarshal(sent.Materialize(), got) != nil || got.Index != 7 || !bytes.Equal(got.Entries, want) {
+			t.Errorf("a reply of %d bytes changed on its way out: %v", size, err)
+		}
+		sent.Free()
+	}
+}
+
 func TestTheFieldIsNotCopied(t *testing.T) {
 	head, content, err := bulk.Marshal(commands[2])
 	if err != nil || &content[0] != &large[0] {

@@ -7,3 +7,6 @@ func (*Command) BulkField() []protowire.Number { return []protowire.Number{4, 3}
 
 // BulkField names the entries, for package bulk.
 func (*ScanReply) BulkField() []protowire.Number { return []protowire.Number{1} }
+
+// SpentOnceSent lets package bulk use the entries' buffer again.
+func (*ScanReply) SpentOnceSent() {}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/throttle/yield"
+	"github.com/tidemark/tidemark/internal/transport/bulk"
 )
 
 const (
@@ -41,9 +43,6 @@ func (s *Shard) Scan(request *pb.ScanRequest, pace *yield.Reader) (*pb.ScanReply
 				value = f.document
 			}
 			pace.Read(len(key) + len(value))
-			if entries == nil {
-				entries = make(record.Pack, 0, min(limit, firstReplyBytes))
-			}
 			if len(request.Abridge) > 0 {
 				abridged = fields.AppendAbridged(abridged[:0], value, request.Abridge)
 				value = abridged
@@ -51,6 +50,9 @@ func (s *Shard) Scan(request *pb.ScanRequest, pace *yield.Reader) (*pb.ScanReply
 			if request.Digests {
 				digest := wire.Digest(value)
 				value = digest[:]
+			}
+			if room := len(key) + len(value) + 2*binary.MaxVarintLen32; cap(entries)-len(entries) < room {
+				entries = bulk.Grow(entries, max(len(entries), firstReplyBytes)+room)
 			}
 			entries = entries.Append(ownKey(name, key)).Append(value)
 			return true

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/throttle/yield"
+	"github.com/tidemark/tidemark/internal/transport/bulk"
 )
 
 // maxReplyBytes is where a reply stops, to be continued by another call.
@@ -120,10 +121,12 @@ func (n *node) scan(ctx context.Context, request *rowpb.ScanRequest) (_ *rowpb.S
 			abridged = record.Row(row).AppendAbridged(abridged[:0], request.Abridge)
 			row, reply.Omitted = abridged, reply.Omitted+uint64(len(row)-len(abridged))
 		}
-		if len(entries) > smallBytes && !grown {
+		if entries == nil {
+			entries = bulk.Grow(nil, min(budget, smallBytes)+len(key)+len(row)+smallBytes/4)
+		} else if len(entries) > smallBytes && !grown {
 			// Guess that the other rows are like these.
 			expected := budget * len(entries) / (len(entries) + int(reply.Omitted))
-			entries, grown = append(make(record.Pack, 0, max(expected, len(entries))+len(key)+len(row)+smallBytes), entries...), true
+			entries, grown = bulk.Grow(entries, max(expected-len(entries), 0)+len(key)+len(row)+smallBytes), true
 		}
 		entries = entries.Append(key).Append(row)
 		reply.Count++
