@@ -23,6 +23,9 @@ A lane's read can be wrong in one way: another owner has moved the lane. So a mi
 batch has committed from the same cursor. That costs nothing until there is a mismatch. A row that the standby refused
 is left to its own blocker. The simulator and the fault drill treat any other wrong version as a broken promise.
 
+The drill can fail: see [the manual](../docs/proof.md#false-reports). But a build that only ignored the changes since a verdict's read passed
+two minutes of it, probably because few hot keys come to trial there. The simulator and the unit tests catch that one.
+
 The record is durable before the batch that destroys the evidence. After a crash the new owner is shown the changes up to
 the stored cursor first, and then checks them like its own.
 
@@ -33,15 +36,24 @@ It does not block a switch either, since the data is right and nothing could cle
 
 ## Cost
 
-`tidemark bench backlog --rows 500000`, changes a second, in turn, on a machine that others were using:
+One build with the read and one without, in turn, under load averages of 10 to 90. The backlogs are
+`tidemark bench backlog --rows 500000` and `realdb --scale 0.3 backlog`. The lag is `realdb --scale 0.1 --duration 8s --writes 15000 lag`.
 
-| | Before | After |
+| | Without | With |
 |---|---|---|
-| Forward | 365,000, 367,000, 500,000 | 398,000, 452,000, 404,000 |
-| Reverse | 278,000, 346,000, 382,000 | 270,000, 270,000, 328,000 |
+| Backlog into the document store, thousand changes/s | 556, 362, 368, 286, 342, 339, 307, 520 | 361, 368, 267, 184, 308, 343, 425, 424 |
+| Into the row store | 510, 325, 383, 334, 304, 401, 396, 485 | 369, 345, 257, 258, 240, 254, 347, 351 |
+| Into MongoDB | 99, 75, 87 | 95, 124, 34 (the load had doubled) |
+| Lag to MongoDB, p50 and p99, ms | 44/207, 42/256, 39/69 | 41/65, 41/65, 40/283 |
+| Lag to PostgreSQL | 23/55, 19/40, 19/41 | 21/62, 19/37, 20/52 |
 
+The medians are level into the document store, for 5 to 10% more CPU, and 23% lower into the row store.
 A read of the row store waits until its storage nodes have applied the batch before, which the lane used to overlap with
-the next. That is the loss in reverse.
+the next. Those nodes keep each version for a second, so the read could run beside the next batch, at the old position.
+That was not built. It would lose a finding to a crash in between.
+
+A lookup on MongoDB writes one to four notes to the oplog, to be sure of the present, and one on PostgreSQL may write to the WAL. A read that only
+clears a version needs no such proof, since it found the very value. So the first read is a plain one, and only a mismatch is read again in full.
 
 A switch does not wait for these reads. A fence record cuts one short, and the batch that reaches it goes unchecked
 for what it replaces. That is the one hole left, and [the manual](../docs/proof.md#what-the-proof-cannot-see) says so.
