@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// FloorBytesPerSecond, for each node of the live side, is the least budget.
+	// FloorBytesPerSecond is the least budget, for each node of the live side.
 	FloorBytesPerSecond = 4 << 20
 	// DatabaseFloorBytesPerSecond is that for a side that does not name its nodes. A byte
 	// costs PostgreSQL about eight times what it costs a built-in node.

@@ -130,7 +130,7 @@ func TestNoiseNeitherHidesHarmNorStopsTheWork(t *testing.T) {
 		p.start()
 		during, share := p.run(3 * time.Minute)
 		// A steady share of 0.17 would make p99 grow by just 10%.
-		if growth := during / p.spared.exceededBy(p99Tail); growth > 1.1 || share < 0.05 {
+		if growth := during / p.spared.p99(); growth > 1.1 || share < 0.05 {
 			t.Errorf("p99 grew %.2f times at %.3f of the full rate", growth, share)
 		}
 	})
@@ -143,8 +143,8 @@ func TestYieldsWithinSecondsOfARiseInTraffic(t *testing.T) {
 		p.run(time.Duration(20+seed) * time.Second)
 		p.perSecond, p.contention = 10_000, 0.05
 		p.run(5 * time.Second)
-		if during, share := p.run(10 * time.Second); during > 1.1*p.spared.exceededBy(p99Tail) {
-			t.Errorf("p99 grew %.2f times at %.3f of the full rate", during/p.spared.exceededBy(p99Tail), share)
+		if during, share := p.run(10 * time.Second); during > 1.1*p.spared.p99() {
+			t.Errorf("p99 grew %.2f times at %.3f of the full rate", during/p.spared.p99(), share)
 		}
 	})
 }

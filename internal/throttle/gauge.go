@@ -139,5 +139,5 @@ type Reading struct {
 }
 
 func (g *gauge) reading() Reading {
-	return Reading{PerSecond: g.recent.perSecond(), P99Seconds: g.recent.exceededBy(p99Tail), BaselineP99Seconds: g.baseline.exceededBy(p99Tail)}
+	return Reading{PerSecond: g.recent.perSecond(), P99Seconds: g.recent.p99(), BaselineP99Seconds: g.baseline.p99()}
 }

@@ -63,7 +63,7 @@ func (p *plant) run(d time.Duration) (p99, share float64) {
 			Replaying: p.busy, Nodes: p.nodes, Lag: p.lag, Delay: Tick / 4, MaxGrowth: p.maxGrowth, Cap: p.cap,
 		})
 	}
-	return all.exceededBy(p99Tail), share
+	return all.p99(), share
 }
 
 func (p *plant) serve(load float64) latency.Counts {

@@ -44,5 +44,5 @@ func (t *tally) perSecond() float64 {
 	return t.total / t.seconds
 }
 
-// exceededBy returns the latency, in seconds, that a share of the requests exceed.
-func (t *tally) exceededBy(share float64) float64 { return latency.Exceeded(t.weights, share) }
+// p99 is in seconds.
+func (t *tally) p99() float64 { return latency.Exceeded(t.weights, p99Tail) }
