@@ -127,6 +127,9 @@ type Scrubber interface {
 	ScrubNodes() int
 	// Scrub checks about maxBytes more of Config.Tables on one node.
 	Scrub(ctx context.Context, node int, resume []byte, maxBytes int) (ScrubStep, error)
+	// Lost returns the ranges in which a node has Missing rows and has not been
+	// vouched for, mended or not. It reads no rows, and asks no node that has replicas.
+	Lost(ctx context.Context, node int) ([]Damage, error)
 	// Mend ends the report of one damage. The node takes the content from a
 	// sound replica if it has one, and otherwise accepts what it now stores.
 	// Either way every later read of the range gives that content.

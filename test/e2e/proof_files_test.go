@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -209,4 +210,73 @@ func TestALoneShardStartsWithDamageInTheLastFileOfItsLog(t *testing.T) {
 	r.awaitFinding(side.Target, began)
 	r.Must("repair")
 	r.Must("verify", "--full")
+}
+
+// loseRows flips a bit in the one node of a side, and waits until it has done without those rows.
+func (r *proofRig) loseRows(role node.Role) {
+	victim := r.Role(role)[0]
+	check(r.t, victim.Stop())
+	check(r.t, fileHarms["flipped"](largestDataFile(r.t, victim.Dir)), victim.Start())
+	url := map[node.Role]string{node.SourceStorage: r.Source, node.Target: r.Target}[role]
+	clitest.Eventually(r.t, "the node to serve what is left", func() bool {
+		rows, code := r.Run("engine", "dump", "--url", url, "--table", "accounts")
+		return code == 0 && strings.Count(rows, "balance") < proofAccounts+filedAccounts
+	})
+}
+
+// A pass of the scrub takes minutes at size. Here a pause keeps it from the node.
+func TestNoSwitchCommitsOverALossThatTheScrubHasYetToReport(t *testing.T) {
+	for verb, standby := range map[string]node.Role{"cutover": node.Target, "rollback": node.SourceStorage} {
+		t.Run(verb, func(t *testing.T) {
+			r := startFilled(t, filedAccounts, "", "--source-nodes", "1", "--target-shards", "1", "--workers", "1")
+			if r.Ready(); verb == "rollback" {
+				switchOver(t, r.Cluster, "cutover")
+			}
+			r.Must("pause")
+			r.loseRows(standby)
+			r.Must("resume")
+			r.Refused("cannot switch", verb)
+			r.Must("repair")
+			r.Ready()
+			r.Must(verb)
+			if wrong, refused := r.readFiled(); len(wrong)+len(refused) > 0 {
+				t.Errorf("%d accounts are wrong, and %d refused", len(wrong), len(refused))
+			}
+		})
+	}
+}
+
+// The second copy lacks the lost rows too, so the sides are equal.
+func TestRowsLostInAnAbortedMigrationBlockTheNextOne(t *testing.T) {
+	r := startFilled(t, filedAccounts, "", "--source-nodes", "1", "--target-shards", "1", "--workers", "1")
+	r.Ready()
+	began := time.Now()
+	r.loseRows(node.SourceStorage)
+	r.awaitFinding(side.Source, began)
+	r.Refused("is the damaged side", "repair")
+	r.Must("abort")
+	r.Start(fmt.Sprintf("name: again\nsource: {url: %q}\ntarget: {url: %q}\n", r.Source, r.Target))
+	r.Ready()
+	r.Refused("has lost rows", "cutover")
+	r.Refused("refuses their keys", "cutover")
+	r.Must("repair", "--accept-damage")
+	r.Ready()
+	r.Must("cutover")
+}
+
+func TestFinishIsRefusedWhileTheSourceHasRowsThatTheTargetLost(t *testing.T) {
+	r := startFilled(t, filedAccounts, "", "--source-nodes", "1", "--target-shards", "1", "--workers", "1")
+	r.Ready()
+	r.Must("cutover")
+	r.Must("pause")
+	r.loseRows(node.Target)
+	r.Refused("has lost rows", "finish")
+	r.Must("resume")
+	r.Refused("is the damaged side", "repair")
+	r.Refused("has lost rows", "finish")
+	r.Must("repair", "--accept-damage")
+	r.Must("finish")
+	if _, refused := r.readFiled(); len(refused) > 0 {
+		t.Errorf("these accounts are still refused: %v", refused)
+	}
 }

@@ -56,7 +56,21 @@ func (s *Side) Scrub(ctx context.Context, node int, resume []byte, maxBytes int)
 	if err != nil {
 		return side.ScrubStep{}, err
 	}
-	reply, err := callReplica(ctx, s, r, pb.ShardClient.Scrub, &pb.ScrubRequest{Collections: s.collections, Resume: resume, MaxBytes: int64(maxBytes)})
+	return s.scrub(ctx, r, &pb.ScrubRequest{Collections: s.collections, Resume: resume, MaxBytes: int64(maxBytes)})
+}
+
+// Lost implements side.Scrubber.
+func (s *Side) Lost(ctx context.Context, node int) ([]side.Damage, error) {
+	r, err := s.replicaOf(node)
+	if err != nil || len(s.replicas[r.shard]) > 1 {
+		return nil, err
+	}
+	step, err := s.scrub(ctx, r, &pb.ScrubRequest{Collections: s.collections, OnlyMissing: true})
+	return step.Damaged, err
+}
+
+func (s *Side) scrub(ctx context.Context, r replica, request *pb.ScrubRequest) (side.ScrubStep, error) {
+	reply, err := callReplica(ctx, s, r, pb.ShardClient.Scrub, request)
 	if err != nil {
 		return side.ScrubStep{}, err
 	}

@@ -21,15 +21,28 @@ func (s *Store) storageNode(node int) (*wire.Node, error) {
 
 // Scrub has one node compare some of its rows with their sums.
 func (s *Store) Scrub(ctx context.Context, node int, resume []byte, maxBytes int) (side.ScrubStep, error) {
+	view, err := s.view(ctx)
+	if err != nil {
+		return side.ScrubStep{}, err
+	}
+	return s.scrub(ctx, node, &rowpb.ScrubRequest{View: view, Resume: resume, MaxBytes: uint64(max(maxBytes, 0))})
+}
+
+// Lost implements side.Scrubber.
+func (s *Store) Lost(ctx context.Context, node int) ([]side.Damage, error) {
+	if s.topology.Copies > 1 {
+		return nil, nil
+	}
+	step, err := s.scrub(ctx, node, &rowpb.ScrubRequest{OnlyMissing: true})
+	return step.Damaged, err
+}
+
+func (s *Store) scrub(ctx context.Context, node int, request *rowpb.ScrubRequest) (side.ScrubStep, error) {
 	client, err := s.storageNode(node)
 	if err != nil {
 		return side.ScrubStep{}, err
 	}
-	request := &rowpb.ScrubRequest{Resume: resume, MaxBytes: uint64(max(maxBytes, 0))}
 	if request.Tables, err = s.migrated(ctx); err != nil {
-		return side.ScrubStep{}, err
-	}
-	if request.View, err = s.view(ctx); err != nil {
 		return side.ScrubStep{}, err
 	}
 	reply, err := wire.Checked(client.Scrub(ctx, request))

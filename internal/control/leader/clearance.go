@@ -70,6 +70,10 @@ func (l *Leader) awaitClearance(ctx context.Context, request api.SwitchRequest, 
 	if err := l.lookAgain(checkCtx, now, request.To, tables); err != nil {
 		return now, refuse(err.Error())
 	}
+	// This comes last, since those checks wait for a node that is replacing its files.
+	if err := onBothSides(func(role side.Role) error { return l.askForLostRows(ctx, now, role) }); err != nil {
+		return now, refuse(err.Error())
+	}
 	// The next leader lays out the other direction from what is saved.
 	if err := l.save(ctx); err != nil {
 		return now, err

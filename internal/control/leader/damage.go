@@ -3,9 +3,11 @@ package leader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
@@ -23,6 +25,7 @@ const (
 	namedKeys        = 4
 	namedKeyBytes    = 200
 	findingsInterval = time.Second
+	lostRowsTimeout  = time.Second
 )
 
 // investigate puts damage on record, with a job that finds its keys, and waits
@@ -30,14 +33,25 @@ const (
 // is mended, only the job mends it, and the job stays until it has compared the
 // two sides as the mending left them.
 func (l *Leader) investigate(ctx context.Context, now schedule.Situation, damage plan.Damage) error {
+	id, err := l.recordDamage(ctx, now, damage)
+	if err != nil {
+		return err
+	}
+	return retry.Until(ctx, func() (bool, error) {
+		_, open := l.term.Latest().Job(id)
+		return !open, nil
+	})
+}
+
+// recordDamage adds the findings, and returns the job that looks into them.
+func (l *Leader) recordDamage(ctx context.Context, now schedule.Situation, damage plan.Damage) (id uint64, err error) {
 	findings := findingsOf(ctx, now.Sides, damage)
 	job := plan.Job{Kind: plan.Sweep, Damage: &damage}
 	var texts []string
 	for _, finding := range findings {
 		job.Tables, texts = append(job.Tables, finding.Table), append(texts, finding.String())
 	}
-	var id uint64
-	err := l.change(ctx, now, func(e *records.Edit) error {
+	err = l.change(ctx, now, func(e *records.Edit) error {
 		for _, finding := range findings {
 			finding.Refusing = finding.Unreadable != nil && finding.Unreadable.Missing && finding.Side == e.Live
 			e.AddFinding(finding)
@@ -46,13 +60,38 @@ func (l *Leader) investigate(ctx context.Context, now schedule.Situation, damage
 		id, e.Event = e.LastJob, api.Event{By: "the scrub", Text: strings.Join(texts, "; ")}
 		return nil
 	})
-	if err != nil {
-		return err
+	return id, err
+}
+
+// askForLostRows fails if a node of a side knows that it has lost rows, and puts
+// that on record. The scrub would hear of it only at its next pass, or never if an
+// earlier migration has. A silent node is passed over: no switch waits for all.
+func (l *Leader) askForLostRows(ctx context.Context, now schedule.Situation, role side.Role) error {
+	for _, f := range now.State.LiveDamage() {
+		if f.Side == role && f.Refusing {
+			return errLostRows(f.Node)
+		}
 	}
-	return retry.Until(ctx, func() (bool, error) {
-		_, open := l.term.Latest().Job(id)
-		return !open, nil
-	})
+	nodes := scrubbedOf(now.Sides, role)
+	lost := make([][]side.Damage, len(nodes))
+	askCtx, cancel := context.WithTimeout(ctx, lostRowsTimeout)
+	defer cancel()
+	var all sync.WaitGroup
+	for i, n := range nodes {
+		all.Go(func() { lost[i], _ = n.Lost(askCtx, n.node) })
+	}
+	all.Wait()
+	for node, parts := range lost {
+		if len(parts) > 0 {
+			_, err := l.recordDamage(ctx, now, plan.Damage{Side: role, Node: node, Parts: parts[:min(len(parts), damagesPerJob)]})
+			return errors.Join(errLostRows(node), err)
+		}
+	}
+	return nil
+}
+
+func errLostRows(node int) error {
+	return fmt.Errorf("node %d has lost rows to a damaged file; see `tidemark status`", node)
 }
 
 func findingsOf(ctx context.Context, sides *plan.Sides, damage plan.Damage) (findings []plan.Finding) {

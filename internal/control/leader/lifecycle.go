@@ -152,7 +152,7 @@ func (l *Leader) inspectTarget(ctx context.Context) (failure error) {
 	defer cancel()
 	if now, err := l.running(ctx); err == nil && now.State.Live == side.Target && now.State.Switch == nil && !now.State.LiveLoss {
 		// The marks that this takes go on guarding the shards that nobody calls.
-		failure = errors.Join(l.inspectLive(ctx, now), l.saveMarks(ctx))
+		failure = errors.Join(l.inspectLive(ctx, now), l.saveMarks(ctx), l.askForLostRows(ctx, now, side.Target))
 	}
 	return failure
 }

@@ -67,9 +67,9 @@ func (n *node) salvageAlone() error {
 
 func keyPrefix(collection string) []byte { return append([]byte(collection), 0) }
 
-func (n *node) reportLosses(collections []string, reply *pb.ScrubReply) {
-	for _, name := range collections {
-		n.losses.Report(keyPrefix(name), func(from, to []byte, missing bool) {
+func (n *node) reportLosses(request *pb.ScrubRequest, reply *pb.ScrubReply) {
+	for _, name := range request.Collections {
+		n.losses.Report(keyPrefix(name), request.OnlyMissing, func(from, to []byte, missing bool) {
 			reply.Unreadable = append(reply.Unreadable, &pb.Unreadable{Span: &pb.Span{Collection: name, From: from, To: to}, Missing: missing})
 		})
 	}

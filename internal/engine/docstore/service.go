@@ -176,11 +176,16 @@ func (n *node) GetTopology(context.Context, *pb.Empty) (*pb.Topology, error) {
 }
 
 func (n *node) Scrub(ctx context.Context, request *pb.ScrubRequest) (*pb.ScrubReply, error) {
+	if request.OnlyMissing {
+		reply := new(pb.ScrubReply)
+		n.reportLosses(request, reply)
+		return reply, nil
+	}
 	pace := yield.For(ctx)
 	defer pace.Close()
 	reply, err := linearized(ctx, n, request, func(r *pb.ScrubRequest) (*pb.ScrubReply, error) { return n.state.Scrub(r, pace) })
 	if err == nil && len(request.Resume) == 0 {
-		n.reportLosses(request.Collections, reply)
+		n.reportLosses(request, reply)
 	}
 	return reply, err
 }

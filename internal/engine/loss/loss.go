@@ -101,10 +101,15 @@ func (r *Record) Replaying() bool { return r.now.Load().Replaying }
 // CaughtUp says that every earlier command has been applied durably.
 func (r *Record) CaughtUp() error { return r.change(func(s *stored) { s.Replaying = false }) }
 
-// Report visits a table's unmended ranges. Its keys are those with a prefix, and it is given them without.
-func (r *Record) Report(prefix []byte, visit func(from, to []byte, missing bool)) {
+// Report visits a table's unmended ranges, or else its missing ones. Its keys are
+// those with a prefix, and it is given them without.
+func (r *Record) Report(prefix []byte, onlyMissing bool, visit func(from, to []byte, missing bool)) {
 	s, table := r.now.Load(), Span(prefix, nil, nil)
-	for _, part := range s.Unmended.Within(table) {
+	ranges := s.Unmended
+	if onlyMissing {
+		ranges = s.Missing
+	}
+	for _, part := range ranges.Within(table) {
 		var to []byte
 		if string(part.To) != string(table.To) {
 			to = part.To[len(prefix):]

@@ -23,7 +23,7 @@ func TestARangeIsReportedByTableUntilMendedAndAgainWhileMissing(t *testing.T) {
 	must(t, err)
 	reported := func() (text string) {
 		for _, table := range []string{"a", "b", "\xff"} {
-			r.Report([]byte(table), func(from, to []byte, missing bool) { text += fmt.Sprintf("%q[%s,%s)%v ", table, from, to, missing) })
+			r.Report([]byte(table), false, func(from, to []byte, missing bool) { text += fmt.Sprintf("%q[%s,%s)%v ", table, from, to, missing) })
 		}
 		return text
 	}

@@ -2089,10 +2089,12 @@ func (x *ChangesReply) GetUrgent() bool {
 }
 
 type ScrubRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Collections   []string               `protobuf:"bytes,1,rep,name=collections,proto3" json:"collections,omitempty"`
-	Resume        []byte                 `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
-	MaxBytes      int64                  `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Collections []string               `protobuf:"bytes,1,rep,name=collections,proto3" json:"collections,omitempty"`
+	Resume      []byte                 `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	MaxBytes    int64                  `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// only_missing reads nothing, and asks for each range whose keys the node refuses, mended or not.
+	OnlyMissing   bool `protobuf:"varint,4,opt,name=only_missing,json=onlyMissing,proto3" json:"only_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2146,6 +2148,13 @@ func (x *ScrubRequest) GetMaxBytes() int64 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *ScrubRequest) GetOnlyMissing() bool {
+	if x != nil {
+		return x.OnlyMissing
+	}
+	return false
 }
 
 type ScrubReply struct {
@@ -2757,11 +2766,12 @@ const file_docstore_proto_rawDesc = "" +
 	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x1aQ\n" +
 	"\x03Run\x124\n" +
 	"\x05first\x18\x01 \x01(\v2\x1e.tidemark.docstore.v1.PositionR\x05first\x12\x14\n" +
-	"\x05items\x18\x02 \x01(\fR\x05items\"e\n" +
+	"\x05items\x18\x02 \x01(\fR\x05items\"\x88\x01\n" +
 	"\fScrubRequest\x12 \n" +
 	"\vcollections\x18\x01 \x03(\tR\vcollections\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x1b\n" +
-	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\"\xb2\x01\n" +
+	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\x12!\n" +
+	"\fonly_missing\x18\x04 \x01(\bR\vonlyMissing\"\xb2\x01\n" +
 	"\n" +
 	"ScrubReply\x124\n" +
 	"\adamaged\x18\x01 \x03(\v2\x1a.tidemark.docstore.v1.SpanR\adamaged\x12\x14\n" +

@@ -2853,11 +2853,13 @@ func (x *MeasureReply) GetSpans() []*Measurement {
 }
 
 type ScrubRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	View          *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
-	Tables        []uint32               `protobuf:"varint,2,rep,packed,name=tables,proto3" json:"tables,omitempty"`
-	Resume        []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
-	MaxBytes      uint64                 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	View     *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
+	Tables   []uint32               `protobuf:"varint,2,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	Resume   []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	MaxBytes uint64                 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// only_missing reads nothing, and asks for each range whose keys the node refuses, mended or not.
+	OnlyMissing   bool `protobuf:"varint,5,opt,name=only_missing,json=onlyMissing,proto3" json:"only_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2918,6 +2920,13 @@ func (x *ScrubRequest) GetMaxBytes() uint64 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *ScrubRequest) GetOnlyMissing() bool {
+	if x != nil {
+		return x.OnlyMissing
+	}
+	return false
 }
 
 type ScrubReply struct {
@@ -3536,12 +3545,13 @@ const file_rowstore_proto_rawDesc = "" +
 	"\x04cuts\x18\x03 \x03(\fR\x04cuts\"z\n" +
 	"\fMeasureReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x124\n" +
-	"\x05spans\x18\x02 \x03(\v2\x1e.tidemark.rowstore.MeasurementR\x05spans\"\x88\x01\n" +
+	"\x05spans\x18\x02 \x03(\v2\x1e.tidemark.rowstore.MeasurementR\x05spans\"\xab\x01\n" +
 	"\fScrubRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\rR\x06tables\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\"\xe2\x01\n" +
+	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12!\n" +
+	"\fonly_missing\x18\x05 \x01(\bR\vonlyMissing\"\xe2\x01\n" +
 	"\n" +
 	"ScrubReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x121\n" +

@@ -83,9 +83,9 @@ func (n *node) copyReadable(dir string) error {
 	return n.losses.Add(rows, rows, false)
 }
 
-func (n *node) reportLosses(tables []uint32, reply *rowpb.ScrubReply) {
-	for _, table := range tables {
-		n.losses.Report(wire.AppendAddress(nil, table, nil), func(from, to []byte, missing bool) {
+func (n *node) reportLosses(request *rowpb.ScrubRequest, reply *rowpb.ScrubReply) {
+	for _, table := range request.Tables {
+		n.losses.Report(wire.AppendAddress(nil, table, nil), request.OnlyMissing, func(from, to []byte, missing bool) {
 			reply.Unreadable = append(reply.Unreadable, &rowpb.Unreadable{Span: &rowpb.Span{Table: table, From: from, To: to}, Missing: missing})
 		})
 	}

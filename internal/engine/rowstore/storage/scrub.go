@@ -104,6 +104,11 @@ func checkSound(view *pebble.Iterator, span *rowpb.Span) error {
 
 // Scrub checks the next part of some tables. Its place is an address.
 func (n *node) Scrub(ctx context.Context, request *rowpb.ScrubRequest) (*rowpb.ScrubReply, error) {
+	if request.OnlyMissing {
+		reply := new(rowpb.ScrubReply)
+		n.reportLosses(request, reply)
+		return reply, nil
+	}
 	reply, err := n.scrub(ctx, request)
 	if err != nil {
 		return &rowpb.ScrubReply{Refusal: wire.Refuse(err)}, nil
@@ -126,7 +131,7 @@ func (n *node) scrub(ctx context.Context, request *rowpb.ScrubRequest) (_ *rowpb
 	reply, pace := new(rowpb.ScrubReply), yield.For(ctx)
 	defer pace.Close()
 	if len(request.Resume) == 0 {
-		n.reportLosses(request.Tables, reply)
+		n.reportLosses(request, reply)
 	}
 	if err := n.db.Patrol(int64(request.MaxBytes), len(request.Resume) == 0); err != nil {
 		return nil, err
