@@ -73,8 +73,13 @@ func (r *run) drill(ctx context.Context, standby side.Role) (*Drift, error) {
 	}
 	waitCtx, cancel := context.WithTimeout(ctx, maxDriftReport)
 	defer cancel()
-	if _, err := r.Await(waitCtx, func(status api.Status) (bool, error) { return status.Drift > 0, nil }); err != nil {
+	status, err := r.Await(waitCtx, func(status api.Status) (bool, error) { return status.Drift > 0, nil })
+	if err != nil {
 		return nil, fmt.Errorf("drift in %s%s was not reported: %w", table, key, err)
+	}
+	// The repair below would accept any damage, and the drill has made none.
+	if len(status.Damage) > 0 {
+		return nil, fmt.Errorf("drift was made through the write path, and the scrub reports that %v", status.Damage[0])
 	}
 	page, err := api.Mismatches.Do(ctx, r.Control, api.MismatchesRequest{})
 	if err != nil {

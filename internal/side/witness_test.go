@@ -258,8 +258,12 @@ func TestCallsCostNothingMoreButOnceAnEpoch(t *testing.T) {
 func TestOrderOfAddressesDoesNotHideMarksSavedByURL(t *testing.T) {
 	ws, old := new(side.Witnesses), (&store{name: "docstore x"}).grown(8, 1)
 	ws.Hear(side.Testimonies{"docstore://a:1,b:1,c:1": {Marks: map[int]side.Mark{0: {Commit: 9, Epoch: 1}}}})
-	if served(t, ws.Of(side.Config{URL: "docstore://c:1,b:1,a:1", Seat: "the target of a migration"}, old), old) {
-		t.Error("old disks were served")
+	w := ws.Of(side.Config{URL: "docstore://c:1,b:1,a:1", Seat: "the target of a migration"}, old)
+	if err := w.Guard(t.Context(), 0, old.run); !errors.Is(err, side.ErrLostData) {
+		t.Errorf("old disks gave %v", err)
+	}
+	if forget(ws, old); !served(t, ws.Of(side.Config{URL: "docstore://a:1,b:1,c:1", Seat: "the target of a migration"}, old), old) {
+		t.Error("the saved marks outlast an accepted loss")
 	}
 }
 

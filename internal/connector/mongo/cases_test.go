@@ -179,14 +179,16 @@ func logGivesOwnImages(t *testing.T, c *mongotest.Cluster) {
 	f.okay(accounts.DeleteOne(f.ctx, doc("_id", 1)))
 	f.wantLogged(f.changesSince(start), account(1, 0, "x"), account(1, 1, "x"), account(1, 2, "x"), nil)
 
-	if f.side.sharded() {
-		return // where Tidemark does without the server's images
-	}
 	f.ok(f.side.setImages(f.ctx, false))
+	again := f.head()
 	f.okay(accounts.InsertOne(f.ctx, accountDocument(1)))
 	add()
-	_, err := f.readLog(start, f.head())
-	f.require(errors.Is(err, side.ErrHistoryLost), "an update with no image gave %v", err)
+	if f.side.sharded() { // where Tidemark does without the server's images
+		f.wantLogged(f.changesSince(again), account(1, 0, "x"), account(1, 1, "x"))
+	} else {
+		_, err := f.readLog(start, f.head())
+		f.require(errors.Is(err, side.ErrHistoryLost), "an update with no image gave %v", err)
+	}
 	f.ok(f.side.RenewLog(f.ctx, 0))
 	start = f.head()
 	add()
