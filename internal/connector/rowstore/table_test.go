@@ -81,6 +81,30 @@ func TestManySmallTablesSpread(t *testing.T) {
 	}
 }
 
+func TestLargeTablesStartAndEndOnDifferentGroups(t *testing.T) {
+	t.Parallel()
+	const rows, groups = 20_000, 4
+	f := newFixture(t, rowstoretest.Options{Groups: groups}, accounts(rows))
+	specs := []seed.Spec{f.spec}
+	for i := 1; i < groups; i++ {
+		specs = append(specs, seed.Spec{Table: fmt.Sprint("t", i), Keys: seed.Int64Key, Rows: rows, RowBytes: 300})
+	}
+	f.ok(f.store.Restore(f.ctx, specs[:2]))
+	f.ok(f.store.Restore(f.ctx, specs))
+	heads, tails := map[int]bool{}, map[int]bool{}
+	for _, spec := range specs {
+		f.spec, f.table = spec, spec.Shape()
+		f.putRows(rows, rows+10)
+		f.wantGenerated(f.scan(side.Range{}), rows+10)
+		head, _ := f.store.GroupOf(side.Txn{f.get(0)})
+		tail, _ := f.store.GroupOf(side.Txn{f.get(rows)})
+		heads[head], tails[tail] = true, true
+	}
+	if len(heads) != groups || len(tails) != groups {
+		t.Errorf("%d tables start on the groups %v, and take appends on %v", groups, heads, tails)
+	}
+}
+
 func TestBadWritesAreRefusedWhole(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, rowstoretest.Options{}, accounts(10))

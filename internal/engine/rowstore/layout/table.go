@@ -72,6 +72,16 @@ func (t *Table) Fits(other *record.Table) bool {
 // Ranges returns the number of the table's key ranges.
 func (t *Table) Ranges() int { return len(t.splits) + 1 }
 
+// Stride returns how many groups after the table's first the next table starts:
+// one for each range, and one more if that would come full circle. Otherwise all
+// large tables would end on one group, which would take all of their appends.
+func (t *Table) Stride() int {
+	if t.Ranges()%t.groups == 0 {
+		return t.Ranges() + 1
+	}
+	return t.Ranges()
+}
+
 func (t *Table) rangeOf(key []byte) int {
 	i, found := slices.BinarySearchFunc(t.splits, key, bytes.Compare)
 	if found {

@@ -94,11 +94,11 @@ func (n *node) decodeTables(stored []*rowpb.Table) (tables []*layout.Table, err 
 }
 
 // createTables makes those of the tables that do not exist, or none. Each
-// starts in the group after the one that the last table ended in.
+// starts where the last table's Stride ends.
 func (r *round) createTables(tables []*layout.Table) error {
-	byName, ranges := map[string]*layout.Table{}, 0
+	byName, next := map[string]*layout.Table{}, 0
 	for _, t := range r.state.tables {
-		byName[t.Shape.Name], ranges = t, ranges+t.Ranges()
+		byName[t.Shape.Name], next = t, next+t.Stride()
 	}
 	var created []*rowpb.Table
 	for _, t := range tables {
@@ -109,10 +109,10 @@ func (r *round) createTables(tables []*layout.Table) error {
 			continue
 		}
 		t.Stored.Id = uint32(len(r.state.tables) + len(created) + 1)
-		if t.Stored.FirstGroup = uint32(ranges); t.Stored.DefaultSplits {
+		if t.Stored.FirstGroup = uint32(next); t.Stored.DefaultSplits {
 			t.Stored.FirstGroup = t.Stored.Id // most of its ranges will stay empty
 		}
-		byName[t.Shape.Name], ranges, created = t, ranges+t.Ranges(), append(created, t.Stored)
+		byName[t.Shape.Name], next, created = t, next+t.Stride(), append(created, t.Stored)
 	}
 	if len(r.state.tables)+len(created) > maxTables {
 		return fmt.Errorf("%w: the row store holds at most %d tables", side.ErrInvalid, maxTables)
