@@ -23,7 +23,8 @@ const (
 	placedTasksPerSlot = 32
 	leastTaskBytes     = 16 << 20
 	smallTableBytes    = 4 << 20
-	splitsInFlight     = 8
+	// So many tables are cut at once, and so many extents of each, which lie on different nodes.
+	tablesInFlight, extentsInFlight = 8, 64
 )
 
 // cutter cuts one job's tables into tasks.
@@ -56,7 +57,7 @@ func Tasks(ctx context.Context, now schedule.Situation, job plan.Job, tables []*
 
 	tasks := make([][]plan.Task, len(tables))
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(splitsInFlight)
+	group.SetLimit(tablesInFlight)
 	for i, t := range tables {
 		group.Go(func() (err error) {
 			tasks[i], err = c.tasksOf(groupCtx, t)
@@ -118,25 +119,37 @@ func (c *cutter) tasksOf(ctx context.Context, t *record.Table) (tasks []plan.Tas
 }
 
 // cut returns copies of a task whose ranges cover a table.
-func (c *cutter) cut(ctx context.Context, t *record.Table, form plan.Task) (tasks []plan.Task, err error) {
+func (c *cutter) cut(ctx context.Context, t *record.Table, form plan.Task) ([]plan.Task, error) {
 	extents := []side.Extent{{Node: -1, Size: c.sizes[t.Name]}}
 	if form.Side == side.Source && c.extents != nil {
 		extents = gather(c.extents[t.Name], c.placedBytes)
 	}
-	for _, e := range extents {
-		ranges, n := []side.Range{e.Range}, int(e.Size.Bytes/c.taskBytes)+1
-		if form.Kind == plan.SweepKeys {
-			n = (n + 1) / 2
+	tasks := make([][]plan.Task, len(extents))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(extentsInFlight)
+	for i, e := range extents {
+		group.Go(func() (err error) {
+			tasks[i], err = c.cutExtent(ctx, t, e, form)
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(tasks...), err
+}
+
+func (c *cutter) cutExtent(ctx context.Context, t *record.Table, e side.Extent, form plan.Task) (tasks []plan.Task, err error) {
+	ranges, n := []side.Range{e.Range}, int(e.Size.Bytes/c.taskBytes)+1
+	if form.Kind == plan.SweepKeys {
+		n = (n + 1) / 2
+	}
+	if n > 1 {
+		if ranges, err = c.Sides.Side(form.Side).Split(ctx, t, e.Range, n); err != nil {
+			return nil, fmt.Errorf("split table %q: %w", t.Name, err)
 		}
-		if n > 1 {
-			if ranges, err = c.Sides.Side(form.Side).Split(ctx, t, e.Range, n); err != nil {
-				return nil, fmt.Errorf("split table %q: %w", t.Name, err)
-			}
-		}
-		for _, r := range ranges {
-			form.Range, form.Node, form.Bytes = r, e.Node+1, e.Size.Bytes/int64(len(ranges))
-			tasks = append(tasks, form)
-		}
+	}
+	for _, r := range ranges {
+		form.Range, form.Node, form.Bytes = r, e.Node+1, e.Size.Bytes/int64(len(ranges))
+		tasks = append(tasks, form)
 	}
 	return tasks, nil
 }

@@ -1,9 +1,15 @@
 package cut
 
 import (
+	"context"
 	"reflect"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/control/schedule"
+	"github.com/tidemark/tidemark/internal/plan"
+	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
 )
 
@@ -19,4 +25,41 @@ func TestSmallExtentsJoinTheirNeighbours(t *testing.T) {
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
+}
+
+// spreadTable is a source with one table, which has a gigabyte on each of its nodes. A split takes a second.
+type spreadTable struct {
+	side.Side
+	nodes int
+}
+
+func (s spreadTable) Extents(context.Context) ([][]side.Extent, error) {
+	extents := make([]side.Extent, s.nodes)
+	for i := range extents {
+		extents[i] = side.Extent{Range: side.Range{From: []byte{byte(i)}, To: []byte{byte(i + 1)}}, Node: i, Size: side.Size{Bytes: 1 << 30}}
+	}
+	return [][]side.Extent{extents}, nil
+}
+
+func (spreadTable) Split(_ context.Context, _ *record.Table, r side.Range, _ int) ([]side.Range, error) {
+	time.Sleep(time.Second)
+	middle := []byte{r.From[0], 128}
+	return []side.Range{{From: r.From, To: middle}, {From: middle, To: r.To}}, nil
+}
+
+func TestOneTableIsSplitOnManyNodesAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const nodes = 250
+		tables, began := []*record.Table{{Name: "entries"}}, time.Now()
+		now := schedule.Situation{State: &plan.State{Live: side.Source}, Sides: &plan.Sides{Plan: &plan.Plan{Tables: tables}, Source: spreadTable{nodes: nodes}}}
+		_, tasks, err := Tasks(t.Context(), now, plan.Job{Kind: plan.Copy}, tables, nodes)
+		if err != nil || len(tasks) != 2*nodes || time.Since(began) > 5*time.Second {
+			t.Fatalf("got %d tasks and %v after %v", len(tasks), err, time.Since(began))
+		}
+		for i, task := range tasks[1:] {
+			if before := tasks[i]; !reflect.DeepEqual(before.Range.To, task.Range.From) || task.Node != (i+1)/2+1 {
+				t.Fatalf("%+v follows %+v", task, before)
+			}
+		}
+	})
 }
