@@ -8,8 +8,12 @@ import (
 	"github.com/tidemark/tidemark/internal/record"
 )
 
-// siftKeys bounds the live rows that one sifting holds.
-const siftKeys = 512
+const (
+	// siftKeys bounds the live rows that one sifting holds.
+	siftKeys = 512
+	// A watch takes siftSmallKeys after a full sifting whose rows had smallRowBytes or less on average.
+	siftSmallKeys, smallRowBytes = 8 * siftKeys, 4 << 10
+)
 
 // sift reads keys afresh on both sides, and accuses those that still differ.
 func (c Checker) sift(ctx context.Context, keys []belief, repair bool) error {

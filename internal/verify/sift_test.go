@@ -3,12 +3,18 @@ package verify_test
 import (
 	"context"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/plan"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
+	"github.com/tidemark/tidemark/internal/side/memside"
+	"github.com/tidemark/tidemark/internal/side/memside/memtest"
+	"github.com/tidemark/tidemark/internal/verify"
 )
 
 func TestASecondLookKeepsDriftAndDropsWritesThatHaveLanded(t *testing.T) {
@@ -76,4 +82,34 @@ func TestAChunksSuspectsOnManyShardsMakeFewAccusations(t *testing.T) {
 			r.t.Errorf("%d accusations named %d keys: %v", accusations, accused, err)
 		}
 	})
+}
+
+func TestAWatchTakesMoreKeysAtATimeOnlyIfTheLiveRowsAreSmall(t *testing.T) {
+	const rows, few = 3000, 512
+	for noteBytes, wantMore := range map[int]bool{100: true, 8000: false} {
+		synctest.Test(t, func(t *testing.T) {
+			p := memtest.NewPair(t, memside.Options{}, memside.Options{})
+			head, err := p.Standby.Head(t.Context(), 0)
+			p.Must(err)
+			log, err := p.Standby.OpenLog(t.Context(), side.LogRequest{After: head, Shards: 1})
+			p.Must(err)
+			defer log.Close()
+			for id := range int64(rows) {
+				p.Source.Corrupt(p.Table, p.Key(id), record.NewRow(record.IntValue(id), record.IntValue(id), record.TextValue(strings.Repeat("n", noteBytes))))
+				p.Target.Write(p.Table, p.Key(id), p.Row(id, id))
+			}
+			ctx, stop := context.WithCancel(t.Context())
+			accused, most := 0, 0
+			checker := verify.Checker{Direction: p.Direction, Bytes: new(atomic.Int64), Accuse: func(_ context.Context, suspects []plan.Suspect) error {
+				if accused, most = accused+len(suspects), max(most, len(suspects)); accused >= rows {
+					stop()
+				}
+				return nil
+			}}
+			err = verify.NewWatch(checker, p.FeedConfig().State, 0, head).Run(ctx, log)
+			if accused != rows || most > few != wantMore {
+				t.Errorf("with notes of %d bytes, %d keys were accused, up to %d at a time, and then: %v", noteBytes, accused, most, err)
+			}
+		})
+	}
 }

@@ -17,11 +17,13 @@ type Watch struct {
 	state   *plan.State
 	stream  int
 	proven  atomic.Pointer[side.Position]
+	// siftKeys is the size of the next sifting.
+	siftKeys int
 }
 
 // NewWatch returns a watch that starts after proven.
 func NewWatch(checker Checker, state *plan.State, stream int, proven side.Position) *Watch {
-	w := &Watch{checker: checker, state: state, stream: stream}
+	w := &Watch{checker: checker, state: state, stream: stream, siftKeys: siftKeys}
 	w.proven.Store(&proven)
 	return w
 }
@@ -52,11 +54,28 @@ func (w *Watch) Run(ctx context.Context, log side.Log) error {
 				changed = append(changed, b)
 			}
 		}
-		for some := range slices.Chunk(changed, siftKeys) {
-			if err := w.checker.sift(ctx, slices.Clone(some), false); err != nil {
-				return err
-			}
+		if err := w.siftAll(ctx, changed); err != nil {
+			return err
 		}
 		w.proven.Store(new(side.Later(w.Proven(), batch.Through)))
 	}
+}
+
+// siftAll takes more keys at a time while their live rows prove small. Each sifting calls
+// most nodes of both sides, and a switch leaves a second of the application's writes to check.
+func (w *Watch) siftAll(ctx context.Context, changed []belief) error {
+	for len(changed) > 0 {
+		some := slices.Clone(changed[:min(len(changed), w.siftKeys)])
+		if err := w.checker.sift(ctx, some, false); err != nil {
+			return err
+		}
+		bytes := 0
+		for _, b := range some {
+			bytes += len(b.Row)
+		}
+		if changed, w.siftKeys = changed[len(some):], siftKeys; len(some) >= siftKeys && bytes <= smallRowBytes*len(some) {
+			w.siftKeys = siftSmallKeys
+		}
+	}
+	return nil
 }
