@@ -1,7 +1,8 @@
 # What bends at hundreds of shards
 
 The design size is 1,000 machines. We went there in steps: 304 processes on one machine, a simulation, and then 25, 100, 250 and 1,000
-machines. [The figures](../docs/scaling.md) are one run each, because machine time was short. Throughput for each machine fell to 30%, where the goal was 80%.
+machines, one run each, because machine time was short. This is the first climb, in which throughput for each machine fell from 18,300 rows a second to 12,100, 8,400 and 5,600.
+[The second](a-thousand-machines.md) came after the changes that are listed at the end.
 
 ## On one machine
 
@@ -32,18 +33,9 @@ A chunk scatters over all shards, and each part waits for that shard's cursors.
 
 Past 16 shards a worker waits up to 1.5 s for that announcement, and then polls.
 
-## How large a chunk, and how many loads
+## A worker's window
 
-On 100 machines the copy did half as much for each node as on 25, and no node looked full. A worker held 12 MB for about half a second, which is the 20 MB/s that it moved.
-
-| Machines | A shard's part of a chunk | Loads in flight for a chunk | Copy, s | Lag p50, p99, s |
-|---|---|---|---|---|
-| 100 | 70 KB | 32 | 177 | 0.17, 0.44 |
-| 100 | 280 KB | 32 | 148 | 0.50, 1.13 |
-| 250 | 270 KB | 8 | 181 | 0.48, 1.23 |
-
-Larger chunks are gathered from scans of 2 MiB, so the source sees no longer calls. They bought a sixth of the time and cost lag. Fewer loads in flight were meant to win the lag
-back; that was never compared at one size, and the lag at 250 says that it did little. The trade is not settled.
+On 100 machines the copy did half as much for each node as on 25. [The worker's window](a-workers-window.md) was too small.
 
 The window was only part of it. Measured from outside, the busiest storage nodes used 93% to 98% of their core while they called themselves about 70% busy.
 Traffic alone takes half of a storage node on 25, 100 and 250 machines. On 25 machines that cost shrinks in a copy, because slower calls make larger batches. With 18 gateways and 77 nodes
@@ -54,9 +46,9 @@ a batch has a read or two for each node however long it waits. Sending each key 
 It sent 6 MB/s to 100 machines. By arithmetic over half was the scrub: ten steps a second for each node, each naming up to 900 tables. Steps now lengthen with the nodes, and it sent
 9 MB/s to 1,000. The progress record, which we feared would pass etcd's 1.5 MiB, never failed to save in the logs that we read.
 
-Gateways ping a built-in standby every 5 s, so that hundreds of handshakes do not fall in the first pause. That was reasoned, not measured.
+Gateways stay connected to a built-in standby, so that hundreds of handshakes do not fall in the first pause. That was reasoned, not measured.
 
-## The 1,000 machines, and a wrong guess
+## The first 1,000 machines, and a wrong guess
 
 1. **3.1 billion rows at the peak.** The rows were generated in 38 s, but the row store collapsed before `start`: reads' p99 was 7 s, and two storage nodes were thousands of commits behind.
    The primary sent 45,000 packets a second, and one of those nodes had a round trip of 3.4 s to it. We blamed the primary's link, cut its messages to storage nodes from 33,000 to 10,000 a second,
@@ -70,11 +62,14 @@ Gateways ping a built-in standby every 5 s, so that hundreds of handshakes do no
 4. **400 M rows at half the peak** ran to its end. After the cutover, one worker could not connect to some storage nodes, and kept its feed since it still reached the leader.
    Its proof aged, and the rollback waited 80 s for it. That is safe, and slow.
 
-## Not built
+## What came of it
 
-| Limit | Design |
+| Limit | Decision |
 |---|---|
-| A hot key on one small storage node | The primary sends only a key's last write in each slice, and a gateway asks once for a key that its batch names many times |
-| A read batch waits for its slowest node | A queue for each storage group, as the document store has for each shard |
-| A failing worker keeps its feeds | Move a feed whose tries keep failing while others' succeed |
-| The slowest shard paces the copy | Spool a slow shard's parts to the worker's disk |
+| A hot key on one small storage node, and a read batch that waits for its slowest node | [A queue for each storage group](one-slow-storage-node.md) |
+| Each read is a call of its own | [A budget of calls](calls-with-hundreds-of-nodes.md) |
+| A failing worker keeps its feeds | [Benching](workers-that-fail-or-join.md) |
+| The slowest shard paces the copy | [One window for a worker](a-workers-window.md) |
+| Walks gather on slow nodes | [Scans by node](scans-by-node.md) |
+| The sweep moves every row again | [Hashes](a-sweep-of-hashes.md) |
+| A switch waits for the slowest of hundreds | [Fewer rounds](switching-hundreds-of-shards.md) |
