@@ -26,10 +26,14 @@ func CarryOut(ctx context.Context, d plan.Direction, state *plan.State, opened f
 			})
 		})
 	}
+	committed := state.Switch.Decision == plan.Commit
 	var liveErr error
 	var both sync.WaitGroup
 	both.Go(func() {
 		liveErr = settle(d.Live, func(ctx context.Context, shard int) error {
+			if committed {
+				return openSealed(ctx, d.Live, shard, state.Attempt)
+			}
 			_, err := d.Live.MoveFence(ctx, shard, side.Fence{Attempt: state.Attempt, Step: side.Live})
 			return err
 		})
@@ -38,9 +42,8 @@ func CarryOut(ctx context.Context, d plan.Direction, state *plan.State, opened f
 		}
 	})
 	standbyErr := settle(d.Standby, func(ctx context.Context, shard int) error {
-		if state.Switch.Decision == plan.Commit {
-			cursors := d.StartCursors(shard, state.Origin.Generation, state.Origin.Positions)
-			if err := d.Standby.SetCursors(ctx, shard, cursors); err != nil {
+		if committed {
+			if err := turnCursors(ctx, d, shard, state); err != nil {
 				return err
 			}
 		}
@@ -49,4 +52,31 @@ func CarryOut(ctx context.Context, d plan.Direction, state *plan.State, opened f
 	})
 	both.Wait()
 	return errors.Join(liveErr, standbyErr)
+}
+
+// openSealed opens a shard of the new side, unless it has lost its seal, and
+// with it perhaps writes that were acknowledged long before.
+func openSealed(ctx context.Context, s side.Side, shard int, attempt uint64) error {
+	if sealer, ok := s.(side.Sealer); ok {
+		return sealer.OpenSealed(ctx, shard, attempt)
+	}
+	stored, err := s.Fence(ctx, shard)
+	if err != nil {
+		return err
+	}
+	if stored.Attempt < attempt {
+		return &side.FencedError{Fence: stored}
+	}
+	_, err = s.MoveFence(ctx, shard, side.Fence{Attempt: attempt, Step: side.Live})
+	return err
+}
+
+// turnCursors gives a shard of the old side the cursors of the way back. One that
+// is no longer Closed has them already, or has lost data: its lanes then find none, and say so.
+func turnCursors(ctx context.Context, d plan.Direction, shard int, state *plan.State) error {
+	stored, err := d.Standby.Fence(ctx, shard)
+	if err != nil || stored != (side.Fence{Attempt: state.Attempt, Step: side.Closed}) {
+		return err
+	}
+	return d.Standby.SetCursors(ctx, shard, d.StartCursors(shard, state.Origin.Generation, state.Origin.Positions))
 }

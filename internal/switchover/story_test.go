@@ -129,3 +129,32 @@ func TestAShardThatLosesItsLastBatchIsNotSealedForGood(t *testing.T) {
 		}
 	})
 }
+
+func TestAShardThatLosesItsSealIsNotOpened(t *testing.T) {
+	story(t, func(t *testing.T, p *memtest.Pair) {
+		disks := []memside.Disk{p.Target.Snapshot(0), p.Target.Snapshot(1)}
+		p.Put(1, 100)
+		noted, err := fence(t, p, 1)
+		p.Must(err)
+		for shard, disk := range disks {
+			p.Target.Restore(shard, disk)
+		}
+		commit(t, p, 1, noted)
+		wantFenced(t, "a read of a shard that lacks an acknowledged write", p.Try(p.Standby, p.GetOp(1)))
+	})
+}
+
+func TestAShardThatLosesItsClosingIsFencedAndGetsNoCursors(t *testing.T) {
+	story(t, func(t *testing.T, p *memtest.Pair) {
+		disk := p.Source.Snapshot(0)
+		p.Put(1, 100)
+		noted, err := fence(t, p, 1)
+		p.Must(err)
+		p.Source.Restore(0, disk)
+		commit(t, p, 1, noted)
+		wantFenced(t, "a read of the old side", p.Try(p.Live, p.GetOp(1)))
+		if cursors, err := p.Live.Cursors(t.Context(), 0); err != nil || len(cursors) > 0 {
+			t.Errorf("the cursors are %v (%v), which hides the loss", cursors, err)
+		}
+	})
+}

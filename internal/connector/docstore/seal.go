@@ -23,3 +23,10 @@ func (s *Side) SealAt(ctx context.Context, shard int, attempt uint64, least side
 	}
 	return side.EndOf(result.Index), nil
 }
+
+// OpenSealed has a shard look for its own seal, and then log the opening.
+func (s *Side) OpenSealed(ctx context.Context, shard int, attempt uint64) error {
+	move := &pb.DrainedFence{Fence: wire.FenceMessage(side.Fence{Attempt: attempt, Step: side.Live})}
+	_, err := s.write(ctx, shard, raftlog.Repeatable, &pb.Command{Kind: &pb.Command_MoveFenceDrained{MoveFenceDrained: move}})
+	return err
+}

@@ -68,6 +68,7 @@ func (n *node) patienceFor(command *pb.Command) time.Duration {
 
 // awaitDrain holds a fence move until the cursors that it names have been
 // applied. They are then committed, and come before it in any log that has it.
+// An opening names none, and needs the seal of its attempt instead.
 func (n *node) awaitDrain(ctx context.Context, command *pb.Command) error {
 	drained := command.GetMoveFenceDrained()
 	if drained == nil {
@@ -75,6 +76,9 @@ func (n *node) awaitDrain(ctx context.Context, command *pb.Command) error {
 	}
 	command.Kind = &pb.Command_MoveFence{MoveFence: drained.Fence}
 	_, err := fromLeader(ctx, n, drained.Least, func(least []*pb.Cursor) (*pb.Empty, error) {
+		if to := wire.Fence(drained.Fence); to.Step == side.Live {
+			return nil, n.state.RequireAttempt(command.Migration, to.Attempt)
+		}
 		return nil, n.state.AwaitCursors(ctx, command.Migration, least)
 	})
 	return err

@@ -21,6 +21,7 @@ var fencePromises = []promise{
 	{"FreezeFollowsEveryAcknowledgedWrite", freezeFollowsEveryWrite},
 	{"SealEndsBatchesUnderWay", sealEndsBatches},
 	{"SealAtWaitsForEachLane", sealAtWaitsForEachLane},
+	{"OpenSealedNeedsTheSeal", openSealedNeedsTheSeal},
 }
 
 // switches is, from a live side, an aborted switch, a switch away, an aborted
@@ -242,4 +243,21 @@ func sealAtWaitsForEachLane(e *env) {
 	e.ok(e.side.Apply(e.ctx, batch))
 	e.ok(sealing.Wait())
 	e.fenced("Apply after the seal", e.side.Apply(e.ctx, side.Batch{Lane: batch.Lane, From: batch.To, To: advanced(batch.To)}))
+}
+
+func openSealedNeedsTheSeal(e *env) {
+	e.standby()
+	sealer, ok := e.side.(side.Sealer)
+	if !ok {
+		e.Skip("the side is no Sealer")
+	}
+	e.attempt++
+	e.fenced("opening a shard with no seal", sealer.OpenSealed(e.ctx, 0, e.attempt))
+	_, err := sealer.SealAt(e.ctx, 0, e.attempt, nil)
+	e.ok(err)
+	for range 2 {
+		e.ok(sealer.OpenSealed(e.ctx, 0, e.attempt))
+	}
+	stored, err := e.side.Fence(e.ctx, 0)
+	e.require(err == nil && stored == side.Fence{Attempt: e.attempt, Step: side.Live}, "the fence is %v (%v)", stored, err)
 }

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/side"
 )
 
 // AwaitCursors returns once each of some lanes has a stored cursor of at least
@@ -33,4 +34,13 @@ func (s *Shard) AwaitCursors(ctx context.Context, migration string, least []*pb.
 			return ctx.Err()
 		}
 	}
+}
+
+// RequireAttempt fails with a *side.FencedError if the fence is of an earlier attempt.
+func (s *Shard) RequireAttempt(migration string, attempt uint64) error {
+	status, err := s.Status(&pb.StatusRequest{Migration: migration})
+	if stored := wire.Fence(status.GetFence()); err == nil && stored.Attempt < attempt {
+		return &side.FencedError{Fence: stored}
+	}
+	return err
 }
