@@ -8,7 +8,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
@@ -113,5 +116,30 @@ func TestAnEarlierCommandThatNeedsALostDocumentStopsTheShard(t *testing.T) {
 	}
 	if r.Lead(1); !refusedForLoss(r, increment) {
 		t.Error("a new command was not refused")
+	}
+}
+
+// Pebble reports no damage in a value that lies apart from its key, and the patrol has no hash of an earlier run's file.
+func TestADamagedBlobOfAnEarlierRunStopsTheShard(t *testing.T) {
+	r, dir := prepared(t), filepath.Join(t.TempDir(), "data")
+	document := bsoncore.NewDocumentBuilder().AppendString("note", strings.Repeat("x", 4000)).Build()
+	r.write(op(wire.Put, "a", document))
+	must(t, errors.Join(r.Flush(), r.db.Checkpoint(dir)))
+	paths, _ := filepath.Glob(filepath.Join(dir, "*.blob"))
+	if len(paths) == 0 {
+		t.Fatal("the document is in no blob file")
+	}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		must(t, err)
+		content[10] ^= 1
+		must(t, errors.Join(os.Remove(path), os.WriteFile(path, content, 0o600))) // The checkpoint only links to it.
+	}
+	r = open(t, dir)
+	if _, err := r.Scrub(&pb.ScrubRequest{Collections: []string{"c"}, MaxBytes: 1 << 20}, nil); err == nil {
+		t.Fatal("the scrub read the document")
+	}
+	if _, err := r.Upkeep(); !errors.Is(err, lsm.ErrDamaged) {
+		t.Errorf("the shard goes on with its files: %v", err)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tidemark/tidemark/internal/chansync"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
@@ -241,6 +243,9 @@ func read[T any](s *Shard, use func(view) (T, error)) (result T, err error) {
 		}
 		if err = getStruct(v, progressSpace.first(), &v.progress); err == nil {
 			result, err = use(v)
+		}
+		if pebble.IsCorruptionError(err) { // Pebble tells only the reader of a damaged blob.
+			err = s.db.damaged(err)
 		}
 		return result, errors.Join(err, v.Close())
 	}

@@ -19,7 +19,7 @@ const pagesDir = "pages"
 type store struct {
 	*lsm.DB
 	files *pagefiles.Files
-	// fault is the first failure to read a page.
+	// fault is the first failure to read a page or a blob.
 	fault atomic.Pointer[error]
 }
 
@@ -48,7 +48,7 @@ func (s *store) patrol(bytes int64, begin bool) error {
 	return s.Patrol(bytes, true)
 }
 
-// damaged notes a failure to read pages. One that may pass is no damage, but stops the replica too.
+// damaged notes a failure to read pages or a blob. One that may pass is no damage, but stops the replica too.
 func (s *store) damaged(err error) error {
 	if lsm.IsDamage(err) || errors.Is(err, os.ErrNotExist) || errors.Is(err, errPageSum) {
 		err = fmt.Errorf("%w: %w", lsm.ErrDamaged, err)
