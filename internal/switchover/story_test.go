@@ -30,8 +30,8 @@ func fence(t *testing.T, p *memtest.Pair, number uint64) (side.Positions, error)
 	return switchover.Attempt{Direction: p.Direction, Number: number, Generation: 1, Passed: func(string) {}, Inspect: func(context.Context) error { return nil }}.Fence(ctx)
 }
 
-func commit(t *testing.T, p *memtest.Pair, number uint64, noted side.Positions) {
-	state := &plan.State{Attempt: number, Switch: &plan.Switch{Decision: plan.Commit}, Origin: plan.Origin{Generation: 2, Positions: noted}}
+func commit(t *testing.T, p *memtest.Pair, noted side.Positions) {
+	state := &plan.State{Attempt: 1, Switch: &plan.Switch{Decision: plan.Commit}, Origin: plan.Origin{Generation: 2, Positions: noted}}
 	p.Must(switchover.CarryOut(t.Context(), plan.Direction{Live: p.Standby, Standby: p.Live}, state, func() {}))
 }
 
@@ -78,7 +78,7 @@ func TestTheWayBackStartsAtTheSeal(t *testing.T) {
 	story(t, func(t *testing.T, p *memtest.Pair) {
 		noted, err := fence(t, p, 1)
 		p.Must(err)
-		commit(t, p, 1, noted)
+		commit(t, p, noted)
 		p.Must(p.Try(p.Standby, p.PutOp(1, 200)))
 		wantFenced(t, "a write to the old side", p.Try(p.Live, p.PutOp(1, 300)))
 		wantFenced(t, "a repair of the new side", repair(t, p))
@@ -91,7 +91,7 @@ func TestTheWayBackStartsAtTheSeal(t *testing.T) {
 		}
 		moved := side.Cursor{Generation: 2, Position: side.EndOf(99), Batches: 1}
 		p.Must(p.Live.Apply(t.Context(), side.Batch{Lane: lane, From: cursors[lane], To: moved}))
-		commit(t, p, 1, noted)
+		commit(t, p, noted)
 		if cursors, _ = p.Live.Cursors(t.Context(), 0); cursors[lane] != moved {
 			t.Errorf("the cursor went back to %v", cursors[lane])
 		}
@@ -139,7 +139,7 @@ func TestAShardThatLosesItsSealIsNotOpened(t *testing.T) {
 		for shard, disk := range disks {
 			p.Target.Restore(shard, disk)
 		}
-		commit(t, p, 1, noted)
+		commit(t, p, noted)
 		wantFenced(t, "a read of a shard that lacks an acknowledged write", p.Try(p.Standby, p.GetOp(1)))
 	})
 }
@@ -151,7 +151,7 @@ func TestAShardThatLosesItsClosingIsFencedAndGetsNoCursors(t *testing.T) {
 		noted, err := fence(t, p, 1)
 		p.Must(err)
 		p.Source.Restore(0, disk)
-		commit(t, p, 1, noted)
+		commit(t, p, noted)
 		wantFenced(t, "a read of the old side", p.Try(p.Live, p.GetOp(1)))
 		if cursors, err := p.Live.Cursors(t.Context(), 0); err != nil || len(cursors) > 0 {
 			t.Errorf("the cursors are %v (%v), which hides the loss", cursors, err)
