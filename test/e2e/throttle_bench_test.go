@@ -48,36 +48,42 @@ func (s *scene) migrate(percent int, bytesPerSecond int64, during func()) {
 	time.Sleep(time.Second)
 }
 
-// rest measures production with no work. Alternate seconds are kept apart, so that their difference shows the noise.
-func (s *scene) rest(all *findings, p production, name string) {
-	for range 3 {
-		s.feel(all.of(name), p, lasting(2))
-		s.feel(all.of("the same"), p, lasting(2))
+// compare has rounds of a throttled stretch between stretches with no work, and one stretch that is not throttled.
+func (s *scene) compare(p production, work func(f *felt, percent int)) {
+	baseline := map[bool]string{false: "no migration", true: "replay alone"}[s.routed]
+	var all findings
+	// Alternate blocks are kept apart, so that their difference shows the noise.
+	rest := func() {
+		for range 2 {
+			s.feel(all.of(baseline), p, lasting(2))
+			s.feel(all.of("the same"), p, lasting(2))
+		}
 	}
+	for range *rounds {
+		rest()
+		work(all.of("throttled"), defaultSlowdown)
+		if rest(); !s.routed {
+			s.migrate(defaultSlowdown, 1, func() { s.feel(all.of("replay alone"), p, lasting(6)) })
+		}
+	}
+	work(all.of("not throttled"), 0)
+	s.report(all)
 }
 
 // BenchmarkThrottle compares production's p99 through whole migrations, from start to ready, with that around them.
 func BenchmarkThrottle(b *testing.B) {
 	eachScene(b, func(s *scene) {
-		p, baseline := s.peak(0, *peakWrites), map[bool]string{false: "no migration", true: "replay alone"}[s.routed]
-		s.inRounds(func(all *findings) {
-			s.rest(all, p, baseline)
-			s.migrate(defaultSlowdown, 0, func() { s.feel(all.of("throttled"), p, untilReady) })
-			s.rest(all, p, baseline)
-			if !s.routed {
-				s.migrate(defaultSlowdown, 1, func() { s.feel(all.of("replay alone"), p, lasting(12)) })
-			}
-			s.migrate(0, 0, func() { s.feel(all.of("not throttled"), p, untilReady) })
-		})
+		p := s.peak(0, *peakWrites)
+		s.compare(p, func(f *felt, percent int) { s.migrate(percent, 0, func() { s.feel(f, p, untilReady) }) })
 	})
 }
 
 // BenchmarkTogether has copy, sweep and scrub run at once: the largest table is copied again while all the
-// others are swept. A stretch lasts until either has ended.
+// others are swept. A stretch lasts until the copy has ended.
 func BenchmarkTogether(b *testing.B) {
 	eachScene(b, func(s *scene) {
 		p := s.peak(0, *peakWrites)
-		together := func(f *felt, percent int) {
+		s.compare(p, func(f *felt, percent int) {
 			s.migrate(0, 0, func() {
 				s.feel(new(findings).of(""), p, untilReady)
 				s.adjust(percent, 1)
@@ -88,14 +94,10 @@ func BenchmarkTogether(b *testing.B) {
 				go func() { _, _ = api.Verify.Do(ctx, s.control, api.VerifyRequest{Full: true}) }()
 				time.Sleep(3 * time.Second)
 				s.adjust(percent, 0)
-				s.feel(f, p, func(_ time.Duration, status api.Status) bool { return status.Copy.Fraction == 1 })
+				s.feel(f, p, func(elapsed time.Duration, status api.Status) bool {
+					return status.Copy.Fraction == 1 || elapsed >= *longestStretch
+				})
 			})
-		}
-		s.inRounds(func(all *findings) {
-			s.rest(all, p, "no migration")
-			together(all.of("throttled"), defaultSlowdown)
-			s.rest(all, p, "no migration")
-			together(all.of("not throttled"), 0)
 		})
 	})
 }

@@ -18,7 +18,7 @@ import (
 var (
 	rounds         = flag.Int("rounds", 3, "times that the throttle's benchmarks measure each kind of stretch")
 	poolFile       = flag.String("pool", "", "add their results to those of earlier runs in this file")
-	longestStretch = flag.Duration("longest", 5*time.Minute, "give up a migration that is not ready after this long")
+	longestStretch = flag.Duration("longest", 5*time.Minute, "end a stretch of work after this long")
 )
 
 // blockTicks is long enough that a stall seldom spans two blocks.
@@ -110,12 +110,9 @@ func untilReady(elapsed time.Duration, status api.Status) bool {
 	return status.Ready || elapsed >= *longestStretch
 }
 
-// inRounds measures and prints all rounds, and then these together with the pool.
-func (s *scene) inRounds(round func(*findings)) {
-	var run, pool findings
-	for range *rounds {
-		round(&run)
-	}
+// report prints a run's findings, and then these together with the pool.
+func (s *scene) report(run findings) {
+	var pool findings
 	if run.print(); *poolFile == "" {
 		return
 	}
