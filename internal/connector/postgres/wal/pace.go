@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"syscall"
 	"time"
 )
 
@@ -31,7 +32,8 @@ const (
 // long rest turns most sends into appends to the server's own buffer.
 type pacedConn struct {
 	net.Conn
-	loopback bool
+	// loopback is nil on any other link.
+	loopback syscall.RawConn
 	// drained is called whenever all that has arrived has been read. Until it
 	// is set, reads are plain.
 	drained func() error
@@ -45,10 +47,11 @@ type pacedConn struct {
 func newPacedConn(conn net.Conn) (net.Conn, error) {
 	paced := &pacedConn{Conn: conn}
 	if tcp, ok := conn.(*net.TCPConn); ok && tcp.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
-		if err := tcp.SetReadBuffer(loopbackWindowBytes); err != nil {
+		raw, err := tcp.SyscallConn()
+		if err = errors.Join(err, tcp.SetReadBuffer(loopbackWindowBytes)); err != nil {
 			return nil, errors.Join(err, conn.Close())
 		}
-		paced.loopback = true
+		paced.loopback = raw
 	}
 	return paced, nil
 }
@@ -69,7 +72,9 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 		if err := c.drained(); err != nil {
 			return 0, err
 		}
-		time.Sleep(time.Until(c.due))
+		if err := c.sleepUntil(c.due); err != nil {
+			return 0, err
+		}
 		if err := c.fill(); len(c.unread) == 0 {
 			return 0, err // otherwise the next read meets it again
 		}
@@ -77,6 +82,25 @@ func (c *pacedConn) Read(p []byte) (int, error) {
 	n := copy(p, c.unread)
 	c.unread = c.unread[n:]
 	return n, nil
+}
+
+// sleepUntil keeps Go's poller asleep too. Over loopback, the server would pay for waking it with each message.
+func (c *pacedConn) sleepUntil(due time.Time) error {
+	if c.loopback == nil || time.Until(due) <= 0 {
+		time.Sleep(time.Until(due))
+		return nil
+	}
+	err := c.wakeAt(loopbackWindowBytes)
+	time.Sleep(time.Until(due))
+	return errors.Join(err, c.wakeAt(1))
+}
+
+// wakeAt sets how much has to arrive for the socket to count as readable.
+func (c *pacedConn) wakeAt(bytes int) (err error) {
+	failure := c.loopback.Control(func(fd uintptr) {
+		err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, bytes)
+	})
+	return errors.Join(failure, err)
 }
 
 // fill takes all of a burst that fits, so that a small window does not make small batches.
@@ -107,7 +131,7 @@ func (c *pacedConn) fill() error {
 func (c *pacedConn) rest(period time.Duration) time.Duration {
 	bytesPerSecond := float64(c.burstBytes) / period.Seconds()
 	switch {
-	case !c.loopback:
+	case c.loopback == nil:
 		return shortRest
 	case bytesPerSecond >= busyBytesPerSecond:
 		return min(time.Duration(restBytes/bytesPerSecond*float64(time.Second)), longestRest)
