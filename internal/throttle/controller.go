@@ -15,8 +15,10 @@ const (
 	// costs PostgreSQL about eight times what it costs a built-in node.
 	DatabaseFloorBytesPerSecond = 1 << 20
 	// aim is the part of the allowed growth that the controller steers for. The
-	// rest is for its errors, and for replay.
-	aim = 0.5
+	// rest is for its errors, and for replay. Replay's part is replayPart under the
+	// busiest traffic of about the last day, and shrinks with the traffic.
+	aim, replayPart              = 0.5, 0.3
+	trafficMemory, busiestMemory = 10 * time.Second, 24 * time.Hour
 	// A tick raises the budget by at most climbFactor, and to at most headroom times
 	// the recent top rate, so that work which follows a rest has to climb too.
 	climbFactor = 1.25
@@ -102,6 +104,9 @@ type Controller struct {
 	// used is the work's recent rate, offered what it could have been, and top its fading maximum.
 	used, offered mean
 	top           float64
+	// traffic is production's requests a second, and busiest its fading maximum.
+	traffic mean
+	busiest float64
 	// budget is 0 while there is no limit. rate is the one between lulls.
 	budget, rate, floor float64
 	// cause is why the budget holds the work back, and empty in a climb.
@@ -119,7 +124,10 @@ func (c *Controller) Step(o Observation) Decision {
 	if shift := max(c.reads.count(o.Reads, o.elapsed()), c.writes.count(o.Writes, o.elapsed())); shift > 1 {
 		c.budget /= shift * shift
 	}
-	if o.Missed == 0 {
+	c.traffic.add(c.reads.recent.perSecond()+c.writes.recent.perSecond(), trafficMemory)
+	c.busiest = max(c.traffic.value(), c.busiest*kept(busiestMemory))
+	// Work that is not throttled gives way to nothing, and its harm is off the scale.
+	if o.Missed == 0 && (o.MaxGrowth > 0 || s.lull) {
 		s.counts = o.Reads
 		c.reads.learn(s)
 		s.counts = o.Writes
@@ -163,6 +171,11 @@ func (c *Controller) uptake() float64 { return min(c.used.value()/max(c.offered.
 
 func (c *Controller) watching() bool { return c.reads.watched() || c.writes.watched() }
 
+// calm is how far traffic has fallen from its busiest, from 0 to 1.
+func (c *Controller) calm() float64 {
+	return max(1-(c.reads.recent.perSecond()+c.writes.recent.perSecond())/max(c.busiest, 1), 0)
+}
+
 // rest holds the budget at which a climb starts.
 func (c *Controller) rest(o Observation) {
 	c.budget, c.top, c.cause = 0, 0, ""
@@ -179,7 +192,7 @@ func (c *Controller) steer(o Observation) {
 			budget, cause = most, why
 		}
 	}
-	allowed := math.Log1p(aim * o.MaxGrowth)
+	allowed := math.Log1p((aim + replayPart*c.calm()) * o.MaxGrowth)
 	limit(c.reads.budget(allowed), SlowReads)
 	limit(c.writes.budget(allowed), SlowWrites)
 	if o.Lag > maxLag && o.Lag > c.lag {

@@ -225,3 +225,33 @@ func TestACapAboveTheBudgetProtectsNoLess(t *testing.T) {
 		}
 	})
 }
+
+// A source that batches can be as easily harmed at a fifth of its traffic as at its peak.
+func TestCalmTrafficGetsReplaysPartOfTheAllowance(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		p := newPlant(seed, 10_000, 0)
+		p.drag = 0.6
+		p.start()
+		_, peak := p.run(time.Minute)
+		p.perSecond, p.drag = p.perSecond/5, p.drag*5
+		p.run(15 * time.Second)
+		during, calm := p.run(2 * time.Minute)
+		if growth := during / p.spared.p99(); calm < 1.2*peak || growth > 1.1 {
+			t.Errorf("%.3f of the full rate at the peak, and %.3f after it, when p99 grew %.2f times", peak, calm, growth)
+		}
+	})
+}
+
+func TestWorkThatWasNotThrottledTeachesNothing(t *testing.T) {
+	eachSeed(t, func(t *testing.T, seed uint64) {
+		p := newPlant(seed, 10_000, 0)
+		p.start()
+		p.maxGrowth, p.drag = 0, 0.1
+		p.run(2 * time.Second)
+		p.maxGrowth, p.drag = 0.1, 2
+		p.run(2 * Tick)
+		if during, share := p.run(10 * time.Second); during > 1.1*p.spared.p99() {
+			t.Errorf("p99 grew %.2f times at %.3f of the full rate", during/p.spared.p99(), share)
+		}
+	})
+}
