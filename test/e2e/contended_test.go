@@ -35,6 +35,8 @@ type scene struct {
 	start   func(edit func(*spec.File))
 	// traffic starts one of two shares of the traffic, open loop, with five reads to a write.
 	traffic func(share, writesPerSecond int) production
+	// readLog, if set, has a plain client read the source's log for a while.
+	readLog func(during func())
 	// largest is the table with the most rows.
 	largest string
 	// routed says that the application is served only while a migration runs.

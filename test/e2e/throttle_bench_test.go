@@ -65,6 +65,9 @@ func (s *scene) compare(p production, work func(f *felt, percent int)) {
 		if rest(); !s.routed {
 			s.migrate(defaultSlowdown, 1, func() { s.feel(all.of("replay alone"), p, lasting(6)) })
 		}
+		if s.readLog != nil {
+			s.readLog(func() { s.feel(all.of("pg_recvlogical"), p, lasting(6)) })
+		}
 	}
 	work(all.of("not throttled"), 0)
 	s.report(all)
@@ -109,26 +112,30 @@ func BenchmarkBudget(b *testing.B) {
 		var all findings
 		fifth := s.peak(0, *peakWrites/5)
 		stage := func(name string, seconds time.Duration) { s.feel(all.of(name), fifth, lasting(seconds)) }
-		stage("a fifth, idle", 10)
+		stage("a fifth, idle", 6)
 		rest := s.peak(1, *peakWrites*4/5)
 		if !s.routed {
 			s.start(held)
 		}
 		s.adjust(defaultSlowdown, 0)
 		stage("climb", 5)
-		stage("peak", 20)
+		stage("peak", 15)
 		for _, megabytes := range []int64{2, 6} {
 			s.adjust(defaultSlowdown, megabytes*1e6**capUnit)
-			time.Sleep(2 * time.Second)
-			stage(fmt.Sprintf("cap of %d", megabytes**capUnit), 5)
+			time.Sleep(time.Second)
+			stage(fmt.Sprintf("cap of %d", megabytes**capUnit), 4)
 		}
 		s.adjust(defaultSlowdown, 0)
 		check(s.b, rest.Stop(s.b.Context()))
 		stage("traffic falls", 8)
-		stage("a fifth", 20)
+		stage("a fifth", 16)
 		s.adjust(defaultSlowdown, 1)
 		time.Sleep(time.Second)
-		stage("a fifth, idle", 10)
-		all.print()
+		stage("a fifth, idle", 6)
+		check(s.b, fifth.Stop(s.b.Context()))
+		s.adjust(defaultSlowdown, 0)
+		time.Sleep(3 * time.Second)
+		stage("no traffic", 3)
+		s.report(all)
 	})
 }

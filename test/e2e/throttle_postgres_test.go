@@ -62,7 +62,25 @@ func newPostgresScene(b *testing.B, routed bool) *scene {
 		}
 		return startPgbench(b, pg, writesPerSecond)
 	}
+	if !routed {
+		s.readLog = func(during func()) { receiveLogical(b, pg, during) }
+	}
 	return s
+}
+
+// receiveLogical runs PostgreSQL's own reader, to show what any reader of the log costs.
+func receiveLogical(b *testing.B, pg *pgtest.Server, during func()) {
+	pg.MustExec(b, pgtest.Admin, "CREATE PUBLICATION plain FOR ALL TABLES")
+	pg.MustExec(b, pgtest.Admin, "SELECT pg_create_logical_replication_slot('plain', 'pgoutput')")
+	reader := pg.Command(b.Context(), "pg_recvlogical", "--dbname", pg.URL(pgtest.Admin), "--slot", "plain",
+		"--start", "--no-loop", "--file", os.DevNull, "-F", "0", "-o", "proto_version=1", "-o", "publication_names=plain")
+	check(b, reader.Start())
+	time.Sleep(time.Second / 2)
+	during()
+	check(b, reader.Process.Signal(os.Interrupt), reader.Wait())
+	pg.MustExec(b, pgtest.Admin, "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE slot_name = 'plain'")
+	pg.MustExec(b, pgtest.Admin, "SELECT pg_drop_replication_slot('plain')")
+	pg.MustExec(b, pgtest.Admin, "DROP PUBLICATION plain")
 }
 
 // pgbench sends traffic straight to PostgreSQL, and its logs have each transaction's latency.
