@@ -112,6 +112,14 @@ func (r *rig) Execute(ctx context.Context, attempt uint64, txns []side.Txn) []si
 	return outcomes
 }
 
+// ExecutePromptly hides the store's, so that writes meet the fault too.
+func (r *rig) ExecutePromptly(ctx context.Context, attempt uint64, txns []side.Txn) []side.Outcome {
+	if r.fault.Load() == nil {
+		return r.Store.ExecutePromptly(ctx, attempt, txns)
+	}
+	return r.Execute(ctx, attempt, txns)
+}
+
 func (r *rig) inject(f fault) { r.fault.Store(&f) }
 
 func usualTraffic() Traffic {
