@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,6 +23,8 @@ const (
 	maxVersions    = 4096
 	// maxWait is how long a read waits for the node to reach its point.
 	maxWait = 3 * time.Second
+	// The node is behind while a read has waited lateAfter, which is several slices of the log.
+	lateAfter = 200 * time.Millisecond
 )
 
 // version is the node's rows from one log index until the next version's.
@@ -39,6 +42,8 @@ type history struct {
 	// fault, if set, is why the node cannot follow the log.
 	fault   error
 	changed chan struct{}
+	// late counts the reads that have waited lateAfter for their point.
+	late atomic.Int64
 }
 
 func newHistory() *history { return &history{changed: make(chan struct{})} }
@@ -87,6 +92,8 @@ func (h *history) position() point {
 	return h.applied
 }
 
+func (h *history) isBehind() bool { return h.late.Load() > 0 }
+
 // open waits until the node has reached a view, and returns an iterator over
 // it and the point that it is of. Clones of the iterator see the same rows.
 func (h *history) open(ctx context.Context, view *rowpb.View, options *pebble.IterOptions) (iter *pebble.Iterator, at point, err error) {
@@ -100,18 +107,28 @@ func (h *history) open(ctx context.Context, view *rowpb.View, options *pebble.It
 // reach waits until the node has reached a view, and lends use its snapshot.
 func (h *history) reach(ctx context.Context, view *rowpb.View, use func(*lsm.Snapshot) error) (point, error) {
 	var timeout <-chan time.Time
+	var late bool
+	defer func() {
+		if late {
+			h.late.Add(-1)
+		}
+	}()
 	for {
 		at, changed, err := h.try(view, use)
 		if changed == nil {
 			return at, err
 		}
 		if timeout == nil {
-			timeout = time.After(maxWait)
+			timeout = time.After(lateAfter)
 		}
 		select {
 		case <-changed:
 		case <-timeout:
-			return at, fmt.Errorf("%w: the storage node is at position %d, short of %d", side.ErrUnavailable, at.index, view.GetAt().GetIndex())
+			if late {
+				return at, fmt.Errorf("%w: the storage node is at position %d, short of %d", side.ErrUnavailable, at.index, view.GetAt().GetIndex())
+			}
+			late, timeout = true, time.After(maxWait-lateAfter)
+			h.late.Add(1)
 		case <-ctx.Done():
 			return at, ctx.Err()
 		}

@@ -27,9 +27,21 @@ const (
 
 // Measure estimates the size of some spans, and cuts them if asked to.
 func (n *node) Measure(ctx context.Context, request *rowpb.MeasureRequest) (*rowpb.MeasureReply, error) {
-	iter, _, err := n.history.open(ctx, request.View, nil)
+	var reply *rowpb.MeasureReply
+	err := n.scans.pass(ctx, call{view: request.View}, func() (err error) {
+		reply, err = n.measure(ctx, request)
+		return err
+	})
 	if err != nil {
 		return &rowpb.MeasureReply{Refusal: wire.Refuse(err)}, nil
+	}
+	return reply, nil
+}
+
+func (n *node) measure(ctx context.Context, request *rowpb.MeasureRequest) (*rowpb.MeasureReply, error) {
+	iter, _, err := n.history.open(ctx, request.View, nil)
+	if err != nil {
+		return nil, err
 	}
 	reply, ruler := new(rowpb.MeasureReply), &ruler{db: n.db, iter: iter}
 	for i := 0; i < len(request.Spans) && err == nil; i++ {
@@ -39,10 +51,7 @@ func (n *node) Measure(ctx context.Context, request *rowpb.MeasureRequest) (*row
 		}
 		reply.Spans = append(reply.Spans, m)
 	}
-	if err = errors.Join(err, iter.Close()); err != nil {
-		return &rowpb.MeasureReply{Refusal: wire.Refuse(err)}, nil
-	}
-	return reply, nil
+	return reply, errors.Join(err, iter.Close())
 }
 
 // ruler makes one call's measurements.

@@ -6,7 +6,7 @@
 // One goroutine applies the log, and takes a Pebble snapshot after each commit.
 // Reads see only those snapshots, so each knows its exact position, and waits
 // until the node has reached the position that it names. Whatever changes rows
-// holds node.writing.
+// holds node.writing. A gate bounds the reads that run and those that wait.
 //
 // # Stored keys
 //
@@ -72,6 +72,7 @@ type node struct {
 	history       *history
 	primary       *wire.Primary
 	peers         *wire.Group
+	gets, scans   *gate
 
 	writing sync.Mutex
 	// flushed is a log index that the disk has reached durably.
@@ -145,10 +146,12 @@ func newNode(config Config) (*node, error) {
 	config.Listen, config.FlushEvery = cmp.Or(config.Listen, self), cmp.Or(config.FlushEvery, 30*time.Second)
 	others := slices.DeleteFunc(slices.Clone(topology.Members(group)), func(address string) bool { return address == self })
 	peers, err := wire.DialGroup(config.Network, others)
+	h := newHistory()
+	gets, scans := newGates(h)
 	return &node{
 		config: config, group: group, groups: topology.Groups(),
 		options: diskOptions(cmp.Or(config.CacheBytes, 512<<20)),
-		history: newHistory(),
+		history: h, gets: gets, scans: scans,
 		primary: wire.NewPrimary(config.Network, topology.Primaries),
 		peers:   peers,
 	}, err

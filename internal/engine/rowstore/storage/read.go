@@ -31,26 +31,38 @@ func storedRow(value []byte) []byte {
 
 // Get reads rows by address.
 func (n *node) Get(ctx context.Context, request *rowpb.GetRequest) (*rowpb.GetReply, error) {
+	var reply *rowpb.GetReply
+	err := n.gets.pass(ctx, call{request.View, len(request.Keys) + len(request.Expected), request.Quick}, func() (err error) {
+		reply, err = n.get(ctx, request)
+		return err
+	})
+	if err != nil {
+		return &rowpb.GetReply{Refusal: wire.Refuse(err)}, nil
+	}
+	return reply, nil
+}
+
+func (n *node) get(ctx context.Context, request *rowpb.GetRequest) (*rowpb.GetReply, error) {
 	var finder *lsm.Finder
 	at, err := n.history.reach(ctx, request.View, func(snapshot *lsm.Snapshot) error {
 		finder = snapshot.NewFinder()
 		return nil
 	})
 	if err != nil {
-		return &rowpb.GetReply{Refusal: wire.Refuse(err)}, nil
+		return nil, err
 	}
 	finder.Run, finder.Quick = request.Run, request.Quick
-	rows, err := n.getRows(finder, request)
-	if err = errors.Join(err, finder.Close()); err != nil {
-		return &rowpb.GetReply{Refusal: wire.Refuse(err)}, nil
-	}
-	return &rowpb.GetReply{Index: at.index, Rows: rows}, nil
+	rows, err := n.getRows(ctx, finder, request)
+	return &rowpb.GetReply{Index: at.index, Rows: rows}, errors.Join(err, finder.Close())
 }
 
-func (n *node) getRows(finder *lsm.Finder, request *rowpb.GetRequest) (rows record.Pack, err error) {
+func (n *node) getRows(ctx context.Context, finder *lsm.Finder, request *rowpb.GetRequest) (rows record.Pack, err error) {
 	var address, key []byte
 	keys, expected := record.Pack(request.Keys), request.Expected
 	for len(keys) > 0 && len(rows) < maxReplyBytes {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
 		if address, keys, err = keys.Next(); err != nil {
 			return nil, err
 		}
@@ -82,7 +94,11 @@ func (n *node) getRows(finder *lsm.Finder, request *rowpb.GetRequest) (rows reco
 
 // Scan reads the first rows of a span.
 func (n *node) Scan(ctx context.Context, request *rowpb.ScanRequest) (*rowpb.ScanReply, error) {
-	reply, err := n.scan(ctx, request)
+	var reply *rowpb.ScanReply
+	err := n.scans.pass(ctx, call{view: request.View}, func() (err error) {
+		reply, err = n.scan(ctx, request)
+		return err
+	})
 	if err != nil {
 		return &rowpb.ScanReply{Refusal: wire.Refuse(err)}, nil
 	}

@@ -109,7 +109,11 @@ func (n *node) Scrub(ctx context.Context, request *rowpb.ScrubRequest) (*rowpb.S
 		n.reportLosses(request, reply)
 		return reply, nil
 	}
-	reply, err := n.scrub(ctx, request)
+	var reply *rowpb.ScrubReply
+	err := n.scans.pass(ctx, call{view: request.View}, func() (err error) {
+		reply, err = n.scrub(ctx, request)
+		return err
+	})
 	if err != nil {
 		return &rowpb.ScrubReply{Refusal: wire.Refuse(err)}, nil
 	}
