@@ -132,8 +132,59 @@ primary's cache, needs a pause at one instant; `TestFetchedRowOlderThanTheCacheI
 
 The recorder once reported a pause of 13.6 s, because it had stopped its own traffic as the cutover returned. Each switch now ends with a write.
 
+### Later runs of it
+
+| Found | Fix |
+|---|---|
+| Past its snapshot window a sharded MongoDB's log leaves out an update that a later one overtakes. A verdict between the two named a key that was only behind, and a restarted lane recorded a wrong version. | `3cab678`: verdicts wait for the overtaking change, and inherited versions only raise suspects. [The details](mongodb-without-post-images.md#what-makes-it-exact). |
+| One flipped bit in the last file of a lone shard's log kept it stopped, although the entry had been applied. A small shard's pages are all in that file. | `4cd4dbf`: such an entry fails only when it is read, and the shard salvages the rest. |
+| No test failed when marks saved by URL were looked up without sorting the addresses. The row store's fallback to its latest marks hid that. | `0d1dc06`: a test on the document store, which has no fallback. |
+
+## A third recorder
+
+It too shares no code with `test/faults`, and is not in the repository. It aimed at what changed after `c16ceb5`. Clients wrote registers of up to 12 KB, pairs of counters and
+nested documents, through HTTP, the Go client, and plain drivers that ignore the route. The faults were kills, pauses, empty and old disks, and damaged files, with no partitions.
+
+| Runs | Aimed at |
+|---|---|
+| Three replicas of 2 groups and 2 shards, and of 16 of each | Queues by group, the seal in one call |
+| One replica of 16 groups and 17 shards, with 16 workers | Reserved workers, standby and live losses, silent drift |
+| One replica, with five files damaged in turn | Salvage on both sides, in both directions |
+| PostgreSQL with a replica set, and with two shards whose snapshot window is cut to 1 s | The way back without post-images |
+| `c16ceb5` killed during the copy and after a cutover, on both pairs | The upgrade |
+
+Each run planted drift and repaired it, and then spoiled its own record in 15 ways that its checks had to notice.
+
+| Found | How | Fix |
+|---|---|---|
+| A switch made live a standby that knew it had lost rows to a damaged file, and `finish` gave up their only copy. A node told of a loss only at the start of a pass of the scrub. | Reading, then a test | A switch and `finish` ask each node that has no replica. |
+| After an `abort`, the next migration never heard of rows that the source had lost. Both sides lacked them, so it cut over, and they read as absent. | The same | The same question, which also covers ranges that have been reported before. |
+| A shard that came back with an old disk between its seal and the commit was opened, and served old values. A standby has no marks. One of the old side got the new cursors, which hid its loss. | The same | A commit opens only a sealed shard, and gives cursors only to a closed one. A built-in shard checks that in the same call. The other sides cost one more read of the fence in the pause. |
+| A flipped bit in a blob file from before a restart was never reported. Pebble tells only the reader, and the patrol took the file's hash as it found it. The node's scrub failed there for good, and `status` said `Ready`. | A run | A read that meets it stops the shard, which salvages. |
+
+With the four fixes, seed 4402 of the drill passed every check in 31 minutes, with 620 faults and 208 switches.
+
+Of three bugs planted in the product, the recorder caught a seal that does not wait for the drain. It missed a closed row store that answers reads, since its calls to
+the built-in engines all go through gateways. The third run timed out before it reached its bug.
+
+**Not settled.** With its second seed the recorder never finished on a sharded MongoDB, in four tries at load averages over 110 on 16 cores. No answer was wrong, but `ready` did not come
+within 90 s. MongoDB's commits took up to 2.7 s, and `c16ceb5` was as slow. On a replica set, drift once took 12 s to be named. The first seed passed at a load average of 40 to 80, before the last two fixes.
+
+### Changed tests, read again
+
+| Change | Verdict |
+|---|---|
+| The simulation cuts off the owner of lane 0.0 | Stricter: the victim now surely has work. |
+| The document store's comparison uses abridged rows of 120 B | As strict. The changed byte lies in the hashed value. |
+| `TestMarksSavedByURLGoOnGuarding` | Weaker: it took any refusal for a loss. Its companion demands `ErrLostData` again. |
+| `logGivesOwnImages` stopped early on a sharded cluster | Sound, as no image can be missing there. It now goes on, and renews the log. |
+| The change stream reader's tests no longer go through the connector | As strict, with the same bounds. `logReadsBacklog` covers the connector over several windows. |
+| The throttle's | Stricter: an allowance for lulls went, and no limit was loosened. |
+| The benchmark's drill repairs with `AcceptDamage` | Weaker: a finding of damage no longer failed it. It does again, though it still makes no scrub of its own. |
+
 ## Seen and left
 
+- Outside a running migration nothing ends a node's refusal of lost keys, since `repair` needs one. After an `abort`, start another.
 - A paused gateway holds the calls that it was sent for 3 s, which is the p99 of that loss. Reads could be sent elsewhere after 0.6 s.
 - While a disk is full, Pebble logs each failed flush, dozens of times a second. The node stops when its log next needs room.
 - At 40,000 calls a second, with the load average between 150 and 400, the median call took 520 ms with no node lost. That run measured the machine, and is not reported.
