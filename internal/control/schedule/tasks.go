@@ -16,6 +16,9 @@ const stragglerTime = 500 * time.Millisecond
 // smallPerSlot small tasks share a slot: each has one chunk in flight, where another task has three or more.
 const smallPerSlot = 3
 
+// tasksPerShard tasks have up to 96 MiB of loads on their way to each shard.
+const tasksPerShard = 16
+
 type task struct {
 	plan.Task
 	// Tally and Shed count what has been taken from the reports of one Run of this Claim.
@@ -166,7 +169,7 @@ func (b *Board) next() *task {
 	if !b.resting() {
 		queue = &b.repeats
 	}
-	if queue.count == 0 {
+	if queue.count == 0 || b.targetIsFull() {
 		return nil
 	}
 	running, most := b.scans()
@@ -192,20 +195,35 @@ func (b *Board) scans() (running map[int]int, most int) {
 	return running, max(leastPerNode, overEvenShare*slots/max(len(b.queue.lines)-1, 1))
 }
 
+// targetIsFull reports whether a built-in target has as many tasks as its shards can queue loads for.
+// With more, a shard spends its link on loads that it turns away.
+func (b *Board) targetIsFull() bool {
+	layout := b.Sides.Target.Layout()
+	left := tasksPerShard * smallPerSlot * layout.Shards
+	for _, w := range b.workers {
+		left -= w.taken()
+	}
+	return layout.Slotted && left <= 0
+}
+
+// taken counts the worker's tasks in small ones.
+func (w *worker) taken() (small int) {
+	for _, t := range w.tasks {
+		if t.Small {
+			small++
+		} else {
+			small += smallPerSlot
+		}
+	}
+	return small
+}
+
 // room is how many more small tasks the worker can take.
 func (w *worker) room() int {
 	if w.benched || w.reserved {
 		return 0
 	}
-	room := w.slots * smallPerSlot
-	for _, t := range w.tasks {
-		if t.Small {
-			room--
-		} else {
-			room -= smallPerSlot
-		}
-	}
-	return room
+	return w.slots*smallPerSlot - w.taken()
 }
 
 func (b *Board) taskOrders(w *worker) []api.TaskOrder {
