@@ -10,7 +10,6 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 	"github.com/tidemark/tidemark/internal/record"
 	"github.com/tidemark/tidemark/internal/side"
-	"github.com/tidemark/tidemark/internal/throttle/yield"
 )
 
 const (
@@ -33,8 +32,6 @@ func (s *Side) Compare(ctx context.Context, t *record.Table, chunk side.Chunk, d
 	merges := s.expect(mapped, chunk.Entries)
 	// If all began at shard 0, the workers would ask the same few shards at a time.
 	first := rand.IntN(len(merges))
-	// Every worker's chunks end up at the slowest shard, where replay must still come first.
-	yielding := yield.Ask(ctx)
 	var keys atomic.Int64
 	err := inParallel(len(merges), comparesAtATime, func(i int) error {
 		shard := (first + i) % len(merges)
@@ -42,7 +39,7 @@ func (s *Side) Compare(ctx context.Context, t *record.Table, chunk side.Chunk, d
 		defer func() { keys.Add(m.keys) }()
 		span := &pb.Span{Collection: mapped.collection, From: chunk.Covered.From, To: chunk.Covered.To}
 		for more := true; more; {
-			reply, err := ask(yielding, s, shard, pb.ShardClient.Scan, &pb.ScanRequest{Span: span, MaxBytes: digestPageBytes, Digests: true, Abridge: abridged})
+			reply, err := ask(ctx, s, shard, pb.ShardClient.Scan, &pb.ScanRequest{Span: span, MaxBytes: digestPageBytes, Digests: true, Abridge: abridged})
 			if err == nil {
 				err = eachPair(reply.Entries, m.stored)
 			}

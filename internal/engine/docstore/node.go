@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,8 @@ const (
 	leastLoadBytes  = 32 << 10
 	// Loads add little to the memtables, so those are flushed once a restart would apply this much log again.
 	maxUnflushedLogBytes = 256 << 20
+	// Every worker's sweep ends up at the slowest shard, and replay gets no more of it than any one running scan.
+	scansPerCore = 2
 )
 
 // Config describes one node.
@@ -66,6 +69,7 @@ type node struct {
 	// saved says, once the node has stopped, that its state holds every command that it acknowledged as leader.
 	saved bool
 
+	scans        *semaphore.Weighted
 	loads        *semaphore.Weighted // holds the bytes of the loads in the log
 	waitingBytes atomic.Int64
 	busy         atomic.Bool
@@ -79,7 +83,10 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("the topology has no replica %d of shard %d", config.Replica, config.Shard)
 	}
 	for {
-		n := &node{config: config, epoch: rand.Uint64() | 1, loads: semaphore.NewWeighted(loadBytesInLog)}
+		n := &node{
+			config: config, epoch: rand.Uint64() | 1,
+			scans: semaphore.NewWeighted(scansPerCore * int64(runtime.GOMAXPROCS(0))), loads: semaphore.NewWeighted(loadBytesInLog),
+		}
 		err := n.run(ctx)
 		if !n.canSalvage(err) || ctx.Err() != nil {
 			return err

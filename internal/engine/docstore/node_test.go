@@ -1,8 +1,12 @@
 package docstore
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
@@ -26,6 +30,15 @@ func TestLoadsPastTheQueueAreTurnedAway(t *testing.T) {
 	_, err := n.Write(t.Context(), &pb.Command{Kind: &pb.Command_Load{Load: new(pb.Load)}})
 	if !errors.Is(wire.FromStatus(err), side.ErrUnavailable) || n.waitingBytes.Load() != maxWaitingBytes {
 		t.Errorf("one load too many gave %v, and left %d bytes waiting", err, n.waitingBytes.Load())
+	}
+}
+
+func TestAScanWaitsForItsTurn(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	n := &node{scans: semaphore.NewWeighted(0)}
+	if _, err := n.Scan(ctx, new(pb.ScanRequest)); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("a scan with no turn gave %v", err)
 	}
 }
 

@@ -154,6 +154,13 @@ func (n *node) Status(ctx context.Context, request *pb.StatusRequest) (*pb.Statu
 func (n *node) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanReply, error) {
 	pace := yield.For(ctx)
 	defer pace.Close()
+	// A paced scan takes turns by itself.
+	if pace == nil {
+		if err := n.scans.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer n.scans.Release(1)
+	}
 	return fromLeader(ctx, n, request, func(r *pb.ScanRequest) (*pb.ScanReply, error) { return n.state.Scan(r, pace) })
 }
 
