@@ -11,19 +11,23 @@ We first blamed 13 workers whose tunnel to one shard was down, since theirs were
 The four tasks that were left all read the last storage node. It was full, fell behind the log, and then grew from 0.75 to 2.9 GB until it could not finish a handshake.
 No smaller run had shown this, because the load on that one node grows with the whole cluster's writes.
 
+It took the appends of the four largest tables. [Both faults have been mended](an-overloaded-storage-node.md).
+
 With minutes left, we started again with that node on 4 cores. The first run's writes were never audited.
 
 ## What the second and third runs showed
 
 | Seen | Cause | Change |
 |---|---|---|
-| In the sweep, lag rose from 0.5 s to between 5 and 14 s, and single shards answered no probe for over 3 s | A load waits outside the shard's log for its turn, but a scan did not. Each worker's chunks all end up at the slowest shard: up to 2,300 scans on one core, with replay as one more | A shard runs two scans at a time for each core |
+| In the sweep, lag rose from 0.5 s to between 5 and 14 s, and single shards answered no probe for over 3 s | A load waits outside the shard's log for its turn, but a scan did not. Each worker's chunks all end up at the slowest shard: up to 2,300 scans on one core, with replay as one more | Scans wait in a line |
 | After the cutover, "waiting for 1 log reader" for 28 s, and no rollback meanwhile | The source's one watch inherits the writes that the lanes had yet to read back. It took them 512 at a time, and 512 keys touch most of 680 nodes. No worker was over a fifth busy | It takes 4,096 at a time while the live rows prove small |
 | With wide rows, no task for 16 s before the copy and 31 s before the sweep | The largest table had 380 MB on each node and a task 350 MB, so each of 257 extents was split, one after another. With narrow rows the sizes were 370 and 600, and none was | 64 extents are split at once |
 
-The first two causes were found by reading the code beside the logs and the nodes' CPU. The third is arithmetic on the leader's log.
+The first two causes were found by reading the code beside the logs and the nodes' CPU. The third is arithmetic on the leader's log, and its change has only a unit test.
+[The shard's scans](many-workers-on-one-shard.md) have a page of their own.
 
-For the watch we weighed two other ways. Sifting in parallel keeps the number of calls, which would then fill the worker's core.
+On 62 machines under 60,000 writes a second, old and new ran in turn. The time from a cutover to the end of the rollback, which includes a hold of 1 s, went from 3.8, 3.4 and 3.7 s to 1.7, 1.4 and 1.6.
+We weighed two other ways for the watch. Sifting in parallel keeps the number of calls, which would then fill the worker's core.
 Sizing a sifting by the rows in the log is unsafe, since a stray update can empty rows that are still large on the live side.
 
 ## Why a machine does a third as much

@@ -24,11 +24,19 @@ type board struct {
 	t *testing.T
 }
 
+type laidOut struct {
+	side.Side
+	layout side.Layout
+}
+
+func (l laidOut) Layout() side.Layout { return l.layout }
+
 func story(t *testing.T, tell func(*testing.T, board)) {
 	synctest.Test(t, func(t *testing.T) {
 		p := memtest.NewPair(t, memside.Options{}, memside.Options{})
 		sides, err := (&plan.Plan{Tables: []*record.Table{p.Table}}).Open(t.Context(), p.Source.Open)
 		p.Must(err)
+		sides.Target = laidOut{sides.Target, side.Layout{Shards: 270, Slotted: true}}
 		b := board{schedule.NewBoard(1, schedule.Progress{}), t}
 		state := &plan.State{Migration: "m", Stage: plan.Running, Live: side.Source, Jobs: []plan.Job{copyJob}}
 		b.Follow(schedule.Situation{State: state, Revision: 1, Sides: sides, Direction: p.Direction})

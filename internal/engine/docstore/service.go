@@ -160,6 +160,8 @@ func (n *node) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanReply
 			return nil, err
 		}
 		defer n.scans.Release(1)
+		// Other scans would wait in Go's scheduler, ahead of replay. This lets them join the line.
+		runtime.Gosched()
 	}
 	return fromLeader(ctx, n, request, func(r *pb.ScanRequest) (*pb.ScanReply, error) { return n.state.Scan(r, pace) })
 }

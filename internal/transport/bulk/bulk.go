@@ -34,7 +34,8 @@ type Spent interface {
 // Grow moves the field of a Spent message into a pooled buffer with room for so many more bytes.
 func Grow(field []byte, bytes int) []byte {
 	pool := mem.DefaultBufferPool()
-	grown := append((*pool.Get(len(field) + bytes))[:0], field...)
+	grown := (*pool.Get(len(field) + bytes))[:len(field)]
+	copy(grown, field)
 	pool.Put(&field)
 	return grown
 }
