@@ -14,7 +14,7 @@ We then pinned a shard to one core of a shared machine, and had 2,304 callers sc
 | Starts at once | 4,733, 5,095, 4,804 | 446, 682, 843 | 1,266, 2,589, 1,300 |
 | Takes a turn (`86a49bd`) | 4,010, 4,370, 3,282 | 583, 663, 663 | 1,531, 1,423, 3,031 |
 | **Takes a turn, and lets the scheduler run once** | 3,816, 3,305, 2,956 | 10, 10, 10 | 46, 23, 34 |
-| Gives way every 48 KiB, as under the throttle (YIELD) | 2,509, 1,830, 759 | 1, 1, 2 | 10, 11, 9 |
+| Gives way every 48 KiB, as under the throttle (`200a031`) | 2,509, 1,830, 759 | 1, 1, 2 | 10, 11, 9 |
 
 A shard that is full pays a fifth to two fifths of its scans for that, some of which is the writes that it now serves. The last variant made a real sweep 2.5 times as long, as the next table shows.
 
