@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"time"
@@ -18,12 +20,11 @@ const (
 // WrongVersion records that the standby did not hold what the log gave for a
 // key, when replay had applied it. A later change may have put the key right.
 type WrongVersion struct {
-	Time  time.Time `json:"time"`
-	Side  side.Role `json:"side"`
-	Table string    `json:"table"`
-	// Key is in JSON.
-	Key  string       `json:"key"`
-	Kind MismatchKind `json:"kind"`
+	Time  time.Time       `json:"time"`
+	Side  side.Role       `json:"side"`
+	Table string          `json:"table"`
+	Key   json.RawMessage `json:"key"`
+	Kind  MismatchKind    `json:"kind"`
 	// Stream and Position name the change, in the log of the side that was live.
 	Stream   int           `json:"stream"`
 	Position side.Position `json:"position"`
@@ -36,7 +37,7 @@ func (w WrongVersion) String() string {
 // AddWrongVersion records one in place of an earlier one of its key, and reports whether it did.
 func (s *State) AddWrongVersion(wrong WrongVersion) bool {
 	old := slices.IndexFunc(s.WrongVersions, func(w WrongVersion) bool {
-		return w.Side == wrong.Side && w.Table == wrong.Table && w.Key == wrong.Key
+		return w.Side == wrong.Side && w.Table == wrong.Table && bytes.Equal(w.Key, wrong.Key)
 	})
 	if old < 0 && len(s.WrongVersions) >= MaxWrongVersions {
 		old = 0

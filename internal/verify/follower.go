@@ -168,7 +168,7 @@ func (f *Follower) judgeVersions(ctx context.Context, due []version, stored []si
 		// A row that the standby cannot hold is no silent fault: it blocks the switch by name.
 		if !v.refused && v.Problem == "" && f.unsure.Before(v.position) && len(wrong) < plan.MaxWrongVersions {
 			wrong = append(wrong, plan.WrongVersion{
-				Table: v.table.Name, Key: string(v.table.AppendKeyJSON(nil, v.Key)), Kind: kind, Stream: f.stream, Position: v.position,
+				Table: v.table.Name, Key: v.table.AppendKeyJSON(nil, v.Key), Kind: kind, Stream: f.stream, Position: v.position,
 			})
 		}
 	}

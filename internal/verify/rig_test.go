@@ -161,7 +161,7 @@ func (r *rig) convict(_ context.Context, versions []plan.WrongVersion) error {
 	defer r.mu.Unlock()
 	for _, v := range versions {
 		var key [1]int64
-		r.Must(json.Unmarshal([]byte(v.Key), &key))
+		r.Must(json.Unmarshal(v.Key, &key))
 		r.wrong[key[0]] = v.Kind
 	}
 	return nil

@@ -192,6 +192,12 @@ func TestOneBadWriteOfAVeryHotKeyIsReported(t *testing.T) {
 							t.Errorf("%s does not say %q:\n%s", command, want, text)
 						}
 					}
+					var report struct {
+						WrongVersions []struct{ Key []int64 } `json:"wrong_versions"`
+					}
+					if r.JSON(&report, "verify"); len(report.WrongVersions) <= earlier || !slices.Equal(report.WrongVersions[earlier].Key, []int64{hotAccount}) {
+						t.Errorf("the report has the keys %v", report.WrongVersions)
+					}
 					switchOver(t, r.Cluster, verb)
 				}
 			})

@@ -106,7 +106,7 @@ func (o *oracle) checkWrongVersions(found []plan.WrongVersion) {
 	defer o.mu.Unlock()
 	for _, wrong := range found {
 		row := rowID{table: wrong.Table}
-		if _, err := fmt.Sscanf(wrong.Key, "[%d]", &row.id); err != nil || !o.harmed[row] {
+		if _, err := fmt.Sscanf(string(wrong.Key), "[%d]", &row.id); err != nil || !o.harmed[row] {
 			o.world.violate("false drift", "%v, and only Tidemark wrote it", wrong)
 		}
 	}
