@@ -33,6 +33,8 @@ how the keys come to be named. Writing a row again clears its key.
 
 Lifting the refusal once the sides are equal was the first plan. It is wrong: rows lost before they were copied are
 absent from both. So only `repair --accept-damage` lifts it, and a switch waits for that.
+After `finish` or `abort` the same command asks the live side's nodes and lifts it there. It is not a part of `accept-loss`, which would then accept
+more than `status` had shown, nor an `engine` command, which could hide a loss from a running migration's proof.
 
 A shard runs its log again after a crash. A transaction that was acknowledged could then be refused for a lost document,
 and its other writes would vanish. So a shard that stopped in good order drops its log, whose last commands nobody was

@@ -16,6 +16,6 @@ func repairCommand() *cobra.Command {
 It is safe under live writes. It refuses if the scrub finds that the live side is
 the damaged one. Exits 1 if any key still differs.`,
 		func(ctx context.Context, s cli.Session) error { return s.Repair(ctx, request) })
-	command.Flags().BoolVar(&request.AcceptDamage, "accept-damage", false, "copy from the live side even where it is known to be damaged")
+	command.Flags().BoolVar(&request.AcceptDamage, "accept-damage", false, "copy from the live side even where it is known to be damaged, and end its refusal of lost keys, also after finish or abort")
 	return command
 }

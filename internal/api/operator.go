@@ -112,6 +112,8 @@ type RepairRequest struct {
 type RepairReport struct {
 	Tried int64 `json:"tried"`
 	Drift int64 `json:"drift"`
+	// AcceptedNodes counts the nodes whose lost rows were given up after the migration's end, when nothing is copied.
+	AcceptedNodes int64 `json:"accepted_nodes,omitempty"`
 }
 
 // MismatchesRequest asks for the page that follows After.

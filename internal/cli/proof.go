@@ -170,7 +170,9 @@ func (s Session) Repair(ctx context.Context, request api.RepairRequest) error {
 		return err
 	}
 	text := fmt.Sprintf("Copied %s again. No mismatches remain.", human.Plural(report.Tried, "key"))
-	if report.Drift > 0 {
+	if report.AcceptedNodes > 0 {
+		text = fmt.Sprintf("Accepted the loss on %s. Rows that were not written again now read as absent.", human.Plural(report.AcceptedNodes, "node"))
+	} else if report.Drift > 0 {
 		text = fmt.Sprintf("Copied %s again. Still mismatched: %s. See why with: tidemark verify", human.Plural(report.Tried, "key"), human.Count(report.Drift))
 	}
 	return s.printVerdict(report, text, report.Drift == 0)

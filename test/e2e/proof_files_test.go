@@ -280,3 +280,44 @@ func TestFinishIsRefusedWhileTheSourceHasRowsThatTheTargetLost(t *testing.T) {
 		t.Errorf("these accounts are still refused: %v", refused)
 	}
 }
+
+func TestLostRowsCanBeAcceptedAfterTheMigration(t *testing.T) {
+	for name, story := range map[string]func(r *proofRig){
+		"lost before abort": func(r *proofRig) {
+			began := time.Now()
+			r.loseRows(node.SourceStorage)
+			r.awaitFinding(side.Source, began)
+			r.Must("abort")
+		},
+		"lost after abort": func(r *proofRig) {
+			r.Must("abort")
+			r.loseRows(node.SourceStorage)
+		},
+		"lost after finish": func(r *proofRig) {
+			r.Must("cutover")
+			r.Must("finish")
+			r.loseRows(node.Target)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startFilled(t, filedAccounts, "", "--source-nodes", "1", "--target-shards", "1", "--workers", "1")
+			r.Ready()
+			story(r)
+			r.Refused("no migration is running", "repair")
+			if wrong, refused := r.readFiled(); len(wrong) > 0 || len(refused) == 0 {
+				t.Fatalf("at first, accounts %v are wrong, and %v refused", wrong, refused)
+			}
+			r.Must("repair", "--accept-damage")
+			if absent, refused := r.readFiled(); len(absent) == 0 || len(refused) > 0 {
+				t.Errorf("in the end, accounts %v are absent, and %v refused", absent, refused)
+			}
+			if history := r.Must("history"); !strings.Contains(history, "accepted the loss of rows on 1 node") {
+				t.Errorf("the history is\n%s", history)
+			}
+			if slices.ContainsFunc(r.Status().Damage, func(f plan.Finding) bool { return f.Refusing }) {
+				t.Error("the status still has a refusal")
+			}
+			r.Refused("has lost no rows", "repair", "--accept-damage")
+		})
+	}
+}

@@ -3,11 +3,9 @@ package leader
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/api"
@@ -25,7 +23,6 @@ const (
 	namedKeys        = 4
 	namedKeyBytes    = 200
 	findingsInterval = time.Second
-	lostRowsTimeout  = time.Second
 )
 
 // investigate puts damage on record, with a job that finds its keys, and waits
@@ -61,37 +58,6 @@ func (l *Leader) recordDamage(ctx context.Context, now schedule.Situation, damag
 		return nil
 	})
 	return id, err
-}
-
-// askForLostRows fails if a node of a side knows that it has lost rows, and puts
-// that on record. The scrub would hear of it only at its next pass, or never if an
-// earlier migration has. A silent node is passed over: no switch waits for all.
-func (l *Leader) askForLostRows(ctx context.Context, now schedule.Situation, role side.Role) error {
-	for _, f := range now.State.LiveDamage() {
-		if f.Side == role && f.Refusing {
-			return errLostRows(f.Node)
-		}
-	}
-	nodes := scrubbedOf(now.Sides, role)
-	lost := make([][]side.Damage, len(nodes))
-	askCtx, cancel := context.WithTimeout(ctx, lostRowsTimeout)
-	defer cancel()
-	var all sync.WaitGroup
-	for i, n := range nodes {
-		all.Go(func() { lost[i], _ = n.Lost(askCtx, n.node) })
-	}
-	all.Wait()
-	for node, parts := range lost {
-		if len(parts) > 0 {
-			_, err := l.recordDamage(ctx, now, plan.Damage{Side: role, Node: node, Parts: parts[:min(len(parts), damagesPerJob)]})
-			return errors.Join(errLostRows(node), err)
-		}
-	}
-	return nil
-}
-
-func errLostRows(node int) error {
-	return fmt.Errorf("node %d has lost rows to a damaged file; see `tidemark status`", node)
 }
 
 func findingsOf(ctx context.Context, sides *plan.Sides, damage plan.Damage) (findings []plan.Finding) {
@@ -159,32 +125,6 @@ func mend(ctx context.Context, now schedule.Situation, damage *plan.Damage) erro
 	}
 	if damage.Side != now.State.Live && slices.ContainsFunc(damage.Parts, func(part side.Damage) bool { return part.Missing }) {
 		return scrubber.Vouch(ctx, damage.Node)
-	}
-	return nil
-}
-
-// acceptLostRows has the live side's nodes answer again for the ranges that they have lost.
-func (l *Leader) acceptLostRows(ctx context.Context, now schedule.Situation) error {
-	for _, finding := range now.State.Findings {
-		scrubber, ok := now.Sides.Side(finding.Side).(side.Scrubber)
-		if !ok || !finding.Refusing {
-			continue
-		}
-		if err := scrubber.Vouch(ctx, finding.Node); err != nil {
-			return fmt.Errorf("accept the loss on node %d of the %s: %w", finding.Node, finding.Side, err)
-		}
-		err := l.change(ctx, now, func(e *records.Edit) error {
-			for i, f := range e.Findings {
-				if f.Side == finding.Side && f.Node == finding.Node && f.Time.Equal(finding.Time) && f.Table == finding.Table {
-					e.Findings[i].Refusing = false
-				}
-			}
-			e.Event.Text = fmt.Sprintf("accepted that %v", finding)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
 	}
 	return nil
 }

@@ -15,6 +15,9 @@ const mismatchesPerPage = 16384
 
 // Repair implements api.Repair.
 func (l *Leader) Repair(ctx context.Context, request api.RepairRequest) (api.RepairReport, error) {
+	if request.AcceptDamage && isOver(l.term.Latest().State) {
+		return l.acceptLostRowsAfterEnd(ctx)
+	}
 	// The repeated sweep would accuse the same keys again, and take the repair's turns.
 	defer l.board.Hush()()
 	now, err := l.bringProofUpToDate(ctx)

@@ -14,7 +14,7 @@
 //	switch, clearance, rehearsal             a switch, and what comes before its pause
 //	docket, court, hearing, wrong_version    suspects, and their verdicts
 //	proof, drift                             verify and repair
-//	scrub, damage                            damage that no log shows
+//	scrub, damage, lost_rows                 damage that no log shows
 //	faults, marks, losses, retention         a side that loses data, or holds too much log
 //	governor, probe                          the throttle's budget
 //	status, notices, forecast, hot           what the operator is told

@@ -166,6 +166,8 @@ func (l *Leader) Abort(ctx context.Context, _ api.Nothing) (api.Nothing, error) 
 	return l.end(ctx, side.Source, "aborted", "the target is live; roll back first, or finish")
 }
 
+func isOver(state *plan.State) bool { return state.Stage == plan.Ending || state.Stage == plan.Ended }
+
 func (l *Leader) end(ctx context.Context, live side.Role, done, wrongSide string) (api.Nothing, error) {
 	state, err := l.term.Change(ctx, func(e *records.Edit) error {
 		switch {
@@ -175,7 +177,7 @@ func (l *Leader) end(ctx context.Context, live side.Role, done, wrongSide string
 			return errors.New("a switch is under way")
 		case e.Live != live:
 			return errors.New(wrongSide)
-		case e.Stage == plan.Ending || e.Stage == plan.Ended:
+		case isOver(e.State):
 			return records.ErrNoChange
 		case live == side.Target && e.LiveLoss:
 			return refuseFinish(e.Halt)
