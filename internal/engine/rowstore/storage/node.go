@@ -6,7 +6,7 @@
 // One goroutine applies the log, and takes a Pebble snapshot after each commit.
 // Reads see only those snapshots, so each knows its exact position, and waits
 // until the node has reached the position that it names. Whatever changes rows
-// holds node.writing. A gate bounds the reads that run and those that wait.
+// holds node.writing. A turnstile bounds the reads that run and those that wait.
 //
 // # Stored keys
 //
@@ -72,7 +72,7 @@ type node struct {
 	history       *history
 	primary       *wire.Primary
 	peers         *wire.Group
-	gets, scans   *gate
+	gets, scans   *turnstile
 
 	writing sync.Mutex
 	// flushed is a log index that the disk has reached durably.
@@ -147,7 +147,7 @@ func newNode(config Config) (*node, error) {
 	others := slices.DeleteFunc(slices.Clone(topology.Members(group)), func(address string) bool { return address == self })
 	peers, err := wire.DialGroup(config.Network, others)
 	h := newHistory()
-	gets, scans := newGates(h)
+	gets, scans := newTurnstiles(h)
 	return &node{
 		config: config, group: group, groups: topology.Groups(),
 		options: diskOptions(cmp.Or(config.CacheBytes, 512<<20)),

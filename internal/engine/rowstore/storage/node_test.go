@@ -18,7 +18,7 @@ func loneNode(t *testing.T) *node {
 		t.Fatal(err)
 	}
 	n := &node{db: db, groups: 1, history: newHistory()}
-	n.gets, n.scans = newGates(n.history)
+	n.gets, n.scans = newTurnstiles(n.history)
 	t.Cleanup(func() {
 		n.history.reset(point{}, nil)
 		if err := db.Close(); err != nil {

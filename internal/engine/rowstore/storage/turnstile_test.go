@@ -40,7 +40,7 @@ func inBubble(t *testing.T, story func(*testing.T, *node)) {
 }
 
 // occupy sends calls that read until they are let go, and counts those that have begun.
-func occupy(t *testing.T, g *gate, calls int) (begun *atomic.Int64, letGo func()) {
+func occupy(t *testing.T, g *turnstile, calls int) (begun *atomic.Int64, letGo func()) {
 	begun, held := new(atomic.Int64), make(chan struct{})
 	for range calls {
 		go func() {
