@@ -18,6 +18,7 @@
 //	Scrubber, Witnessed, Vetter            check what only the store can
 //	Gatherer, Comparer, Versioned, Sealer  do in one call what would take many
 //	Pinger, Placer, Grouped                show the nodes of a store that has many
+//	Skipper                                says that a log may leave changes out
 //	Prober, TableCreator                   serve the throttle, and the gateway
 package side
 

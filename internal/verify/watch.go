@@ -17,13 +17,13 @@ type Watch struct {
 	state   *plan.State
 	stream  int
 	proven  atomic.Pointer[side.Position]
-	// siftKeys is the size of the next sifting.
-	siftKeys int
+	// nextKeys is the size of the next sifting.
+	nextKeys int
 }
 
 // NewWatch returns a watch that starts after proven.
 func NewWatch(checker Checker, state *plan.State, stream int, proven side.Position) *Watch {
-	w := &Watch{checker: checker, state: state, stream: stream, siftKeys: siftKeys}
+	w := &Watch{checker: checker, state: state, stream: stream, nextKeys: siftKeys}
 	w.proven.Store(&proven)
 	return w
 }
@@ -65,7 +65,7 @@ func (w *Watch) Run(ctx context.Context, log side.Log) error {
 // most nodes of both sides, and a switch leaves a second of the application's writes to check.
 func (w *Watch) siftAll(ctx context.Context, changed []belief) error {
 	for len(changed) > 0 {
-		some := slices.Clone(changed[:min(len(changed), w.siftKeys)])
+		some := slices.Clone(changed[:min(len(changed), w.nextKeys)])
 		if err := w.checker.sift(ctx, some, false); err != nil {
 			return err
 		}
@@ -73,8 +73,8 @@ func (w *Watch) siftAll(ctx context.Context, changed []belief) error {
 		for _, b := range some {
 			bytes += len(b.Row)
 		}
-		if changed, w.siftKeys = changed[len(some):], siftKeys; len(some) >= siftKeys && bytes <= smallRowBytes*len(some) {
-			w.siftKeys = siftSmallKeys
+		if changed, w.nextKeys = changed[len(some):], siftKeys; len(some) >= siftKeys && bytes <= smallRowBytes*len(some) {
+			w.nextKeys = siftSmallKeys
 		}
 	}
 	return nil

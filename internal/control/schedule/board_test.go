@@ -24,6 +24,7 @@ type board struct {
 	t *testing.T
 }
 
+// laidOut is a side that claims another layout.
 type laidOut struct {
 	side.Side
 	layout side.Layout
@@ -36,6 +37,7 @@ func story(t *testing.T, tell func(*testing.T, board)) {
 		p := memtest.NewPair(t, memside.Options{}, memside.Options{})
 		sides, err := (&plan.Plan{Tables: []*record.Table{p.Table}}).Open(t.Context(), p.Source.Open)
 		p.Must(err)
+		// So many shards take every task that a story has. The lanes stay those of p.Direction.
 		sides.Target = laidOut{sides.Target, side.Layout{Shards: 270, Slotted: true}}
 		b := board{schedule.NewBoard(1, schedule.Progress{}), t}
 		state := &plan.State{Migration: "m", Stage: plan.Running, Live: side.Source, Jobs: []plan.Job{copyJob}}
