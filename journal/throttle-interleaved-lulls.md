@@ -73,7 +73,7 @@ more rate and 12.1% in place of 8.7% at the 90th percentile of runs, with 40% no
 
 ## What it achieves
 
-The manual has the runs. In paired turns p99 grew by 2% over replay alone. Against no migration, whole runs gave 2% to
+Later runs are in [throttle-calm-traffic.md](throttle-calm-traffic.md). In paired turns p99 grew by 2% over replay alone. Against no migration, whole runs gave 2% to
 30%, and two stages with no migration differed by up to twofold. The first version, on a quieter host, took p99 from
 5.2 / 7.1 and 5.2 / 8.6 ms to 5.7 / 9.3 at 32 MB/s, with replay alone at 5.4 / 10.1, and 52 / 46 unthrottled.
 No run compares this controller with the earlier one on the same engines.
