@@ -24,8 +24,10 @@ import (
 )
 
 const (
-	// ReplyEvents is the most events in a reply.
+	// ReplyEvents is the most events that the server sends at once.
 	ReplyEvents = 1024
+	// joinedBytes is the most that small replies are joined to.
+	joinedBytes = 4 << 20
 	// backlogBytes is the size past which a full reply shows large documents, and no backlog.
 	backlogBytes = 4 << 20
 	// repliesPerWindow is how many replies a window is meant to cover, and may queue.
@@ -144,7 +146,7 @@ func (rd *Reader) addWindow(start uint64, stream *mongo.ChangeStream) {
 			}
 			rd.change(func() {
 				if w.bytes += r.Bytes - MaxReplyBytes; r.Err != nil || len(r.Events) > 0 || r.Passed != before {
-					w.replies = append(w.replies, r)
+					w.queue(r)
 				}
 			})
 		}
@@ -154,6 +156,18 @@ func (rd *Reader) addWindow(start uint64, stream *mongo.ChangeStream) {
 			_ = stream.Close(closing) // the server expires a cursor that is left
 		}
 	})
+}
+
+// queue joins a small reply to the one that waits before it. Otherwise a caller
+// that spends a fixed time on each reply would stay a queue's length of such times behind.
+func (w *window) queue(r Reply) {
+	if n := len(w.replies); n > 0 && r.Err == nil && !r.Backlog {
+		if last := &w.replies[n-1]; !last.Backlog && last.Bytes+r.Bytes <= joinedBytes {
+			last.Events, last.Passed, last.Bytes = append(last.Events, r.Events...), r.Passed, last.Bytes+r.Bytes
+			return
+		}
+	}
+	w.replies = append(w.replies, r)
 }
 
 // reserve waits for room for one more reply, and reports whether the window needs one.

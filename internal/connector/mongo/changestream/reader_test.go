@@ -116,6 +116,24 @@ func TestReaderBuffersBoundedBytes(t *testing.T) {
 	})
 }
 
+// However long the caller's last turn took, its next must start from the present.
+func TestReaderGivesAllThatCameWhileTheCallerWasBusy(t *testing.T) {
+	f := newFixture(t)
+	reader := f.open(func() {})
+	for range 4 * repliesPerWindow {
+		before := reader.queuedBytes()
+		f.insert(1, "x")
+		for deadline := time.Now().Add(30 * time.Second); reader.queuedBytes() == before; time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				t.Fatalf("the reader stopped with %d bytes queued", before)
+			}
+		}
+	}
+	if r := reader.Next(t.Context()); r.Err != nil || int64(len(r.Events)) != f.written-f.read {
+		t.Fatalf("the reply has %d events of %d (%v)", len(r.Events), f.written-f.read, r.Err)
+	}
+}
+
 // queuedBytes weighs the events that wait in the windows, without trusting the reader's own count.
 func (rd *Reader) queuedBytes() (total int) {
 	rd.mu.Lock()
