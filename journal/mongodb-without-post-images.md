@@ -81,6 +81,26 @@ A backlog of 200,000 `$inc` updates on two shards, run alternately on a shared 3
 
 Each turn past the window waits for the stream to reach the present, hence the eight. The table leaves out what the application's writes save by storing no pre-image.
 
+## Getting back inside a short window
+
+With the window cut to 1 s and replay paused for 6 s, the second recorder waited 90 s for `ready` in vain. At about 100 writes a second, lag stayed at 1.4 to 3.3 s.
+It did so on six cores of its own too, with CPU to spare.
+
+A trace showed that 305 runs of 306 went past the window, and that the next reply was already waiting almost every time. Such a turn took 0.29 s, most of it in five rounds of oplog notes,
+however few its events. The reader queued five replies and fetched one as one was taken. So each covered one turn and was about six turns old, which kept the next turn past the window.
+Only full replies were joined. Verdicts waited too, since every turn left out another update.
+
+| Option | Age of a turn's first event | |
+|---|---|---|
+| As it was | About 6 turns | Measured: 2 s |
+| Join the replies that are queued when a turn begins | About 2 turns, since the queue fills early in a turn | Not built |
+| **Join small replies as they arrive, up to 4 MiB** | About 1 turn | Chosen |
+
+The same scenario then needed two turns past the window, and was ready within 4 s of the workers' restart. Joining changes where a run ends, and no event's document or position.
+`TestReaderGivesAllThatCameWhileTheCallerWasBusy` fails without it.
+
+By reasoning, a window shorter than one turn plus the stream's delay still cannot be regained under traffic. Nor can one shorter than six turns, once a turn brings more than 4 MiB of large events.
+
 ## Tests
 
 `TestShardStartsAfterACrashAmidTransactions` kills a shard that holds prepared transactions, and then checks every committed version in the log. With the images on it fails: the shard does not start.
