@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `ff6c3e6ed78c`, the first whose code does the whole main job. It has no throttle, and no README yet. Later versions are
+`baseline` is commit `ff6c3e6ed78c`, the first whose code does the whole main job. It has no throttle, and no README yet. Later versions are
 measured against it; [the current figures](../docs/performance.md) have the comparison.
 
 ```sh

@@ -77,3 +77,8 @@ for each transaction, which the binary form exists to avoid. We changed nothing.
 
 A transaction of 32 MB holds up other writes to its log for about half a second on a shared machine. It is one entry, and the entries after it wait for its sync.
 That path was not profiled.
+
+## After the changes for hundreds of nodes
+
+At the peak on one machine, `c16ceb5` and `e8aa00d` ran in turn, with the copy capped. Reads' p99 until ready was 158, 62 and 45 ms before, and 389, 95 and 99 after. The pair that warmed the machine up gave 942 and 190.
+CPU and the time to cutover were level. So reads' tail has probably grown on a machine this full, though by less than it varies. We did not find which change did it.
