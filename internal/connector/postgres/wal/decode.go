@@ -246,6 +246,7 @@ func (d *decoder) emitRow(l *layout, sizeBytes int) error {
 
 func (d *decoder) emit(change side.Change) {
 	d.batch.Changes = append(d.batch.Changes, change)
+	d.batch.sizeBytes += change.Bytes()
 	if d.request.Shards > 1 && change.Key != nil {
 		shard := 1 + record.PartOf(change.Table.Slot(change.Key), d.request.Shards)
 		if d.txn.shard != 0 && d.txn.shard != shard {

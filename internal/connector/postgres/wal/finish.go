@@ -21,6 +21,8 @@ const (
 // batch is a side.LogBatch as decoded, with what is left to do before it is returned.
 type batch struct {
 	side.LogBatch
+	// sizeBytes is about the size of the changes.
+	sizeBytes int
 	// transactions are the ids of those that have changes here.
 	transactions []uint32
 	// incomplete indexes the Puts whose Unchanged values must be read from the table.

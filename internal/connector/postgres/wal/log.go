@@ -52,6 +52,8 @@ type Log struct {
 	failure error
 	// roundsResume is when to try a round again after one has failed.
 	roundsResume time.Time
+	// due is when Next may again return a small batch of changes.
+	due time.Time
 
 	received, released atomic.Uint64 // LSNs
 	stop               context.CancelFunc
@@ -206,6 +208,10 @@ func (l *Log) Next(ctx context.Context) (side.LogBatch, error) {
 	case b, ok := <-l.batches:
 		if !ok {
 			return side.LogBatch{}, l.explain(ctx)
+		}
+		b.gather(ctx, l.batches, l.due)
+		if len(b.Changes) > 0 {
+			l.due = time.Now().Add(gatherTime)
 		}
 		if err := l.source.finish(ctx, b); err != nil {
 			return side.LogBatch{}, err

@@ -1,0 +1,50 @@
+package wal
+
+import (
+	"cmp"
+	"context"
+	"time"
+)
+
+// Each batch with changes costs the server a query, and the other side a
+// transaction in each lane. So small ones are joined, and come gatherTime apart.
+const (
+	gatherTime  = 50 * time.Millisecond
+	gatherBytes = 256 << 10
+)
+
+// gather adds the batches that arrive until due to b, unless it is ripe sooner.
+func (b *batch) gather(ctx context.Context, more <-chan *batch, due time.Time) {
+	if b.ripe() {
+		return
+	}
+	ctx, cancel := context.WithDeadline(ctx, due)
+	defer cancel()
+	for !b.ripe() {
+		select {
+		case <-ctx.Done():
+			return
+		case next, ok := <-more:
+			if !ok {
+				return
+			}
+			b.join(next)
+		}
+	}
+}
+
+// ripe says that a switch awaits the batch, that it costs nothing, or that it is large enough.
+func (b *batch) ripe() bool {
+	return b.Urgent || len(b.Changes) == 0 || b.sizeBytes >= gatherBytes || len(b.incomplete) > 0
+}
+
+func (b *batch) join(next *batch) {
+	for _, i := range next.incomplete {
+		b.incomplete = append(b.incomplete, len(b.Changes)+i)
+	}
+	b.Changes = append(b.Changes, next.Changes...)
+	b.transactions = append(b.transactions, next.transactions...)
+	b.partitions = append(b.partitions, next.partitions...)
+	b.sizeBytes += next.sizeBytes
+	b.Through, b.Urgent, b.Spanning = next.Through, next.Urgent, cmp.Or(next.Spanning, b.Spanning)
+}
