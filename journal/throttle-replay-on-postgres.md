@@ -1,4 +1,4 @@
-# The throttle: replay alone slows a busy PostgreSQL, and this is not solved
+# The throttle: replay alone slows a busy PostgreSQL, and this is only partly solved
 
 PostgreSQL 18 had 4 cores of a 32-core VM, under 3,000 writes and 15,000 reads a second from pgbench, over loopback. MongoDB and the workers
 had other cores of that VM. "Tick" is the geometric mean of the p99 of each 200 ms. Cells are reads / writes.
@@ -49,11 +49,61 @@ All of that assumed that any reader of the log must cost this much. The control 
 | Replay, in its second second | +101 / +88% | 82% |
 | Replay a second later, with the fence's triggers off | +82 / +72% | 83% |
 
-So it is neither the trigger nor the probes. Some of it is one VM's cores slowing each other, which separate machines would not have.
-The rest is unexplained. Not yet tried: a plain socket with no small window, fewer queries for visibility and for the log's
-head, and MongoDB on another machine.
+That seemed to clear the trigger and the probes. But each is too small for a tick to show, and CPU time shows both.
 
-These turns also showed a stall in the second second after `start`: read p99 of 11, 24, 35, 21, 4 and 3 ms in six runs. Its cause was not found.
+## Where the cost is
+
+These runs had 16 cores, 2,400 writes a second so that the source was again about 65% busy, and other work on the VM's other cores.
+The figures are from each backend's `schedstat`, `pg_stat_statements` and `perf`.
+
+| On the source | Share of one core | With `pg_recvlogical` |
+|---|---|---|
+| The WAL sender | 15% | 21% |
+| The probes | 3% | None |
+| One snapshot query a batch | 2%, or 9% with the 0.5 ms rest of a link that is not loopback | None |
+| The log's head, schema and retention checks | 1% | None |
+| The application's own backends | 7 to 21% more, of which `plpgsql.so`, for the trigger, is 3 | 0 to 3% more |
+
+There is no one culprit. Tidemark's WAL is ten messages of 64 B a second. Its sender is the cheaper one. What it adds is many small batches,
+160 a second over loopback. Each is a query on the source and a transaction in each lane of MongoDB. The application's backends
+got cheaper with fewer batches, probably because one VM's cores slow each other. Near saturation, a few points of CPU time move p99 a lot.
+
+Random turns of 1 s within the same migrations, 10 of each:
+
+| Option | Tick | Source busy, from 63% | Tidemark's queries, of one core |
+|---|---|---|---|
+| As it was | +24 / +30% | 71% | 5.5% |
+| As it was, resting 0.5 ms as on a network | +28 / +34% | 76% | 13% |
+| Resting 50 ms, which would delay a switch | +15 / +19% | 70% | 4% |
+| **Joining batches for 50 ms, or until a fence record** | +10 / +15% | 69% | 4% |
+| **The same, resting 0.5 ms** | +9 / +15% | 70% | 3.9% |
+| The same with no probes, resting 10 ms | +13 / +22% | 70% | 1% |
+| Joining for 100 ms | +25 / +31% | 74% | 4% |
+| `pg_recvlogical` | +12 / +15% | 70% | |
+
+The two rows after the bold ones should be no worse than those, so the noise is 10 points or more. In an earlier, noisier run,
+leaving out only the probes, the snapshot query or the writes to MongoDB showed no gain in the tick.
+
+Then the manual's benchmark at 3,000 writes a second, before and after in turn. Its stretches of 6 s include the start.
+Stray processes took about two cores during the first two pairs, until the middle of the second run after.
+
+| By run | Tick, % | p99 of all requests, % |
+|---|---|---|
+| Replay alone, before | +61 / +52; +70 / +77; +6 / -4 | +73 / +85; +73 / +108; +2 / -7 |
+| Replay alone, after | +39 / +54; +28 / +36; +34 / +41 | +49 / +71; +14 / -4; -57 / -45 |
+| Throttled, before | +79 / +70; +85 / +87; +112 / +93 | +76 / +81; +79 / +96; +2998 / +621 |
+| Throttled, after | +47 / +54; +49 / +51; +34 / +45 | +49 / +58; +21 / +2; -62 / -55 |
+| `pg_recvlogical`, before | +55 / +27; +51 / +65; +7 / +15 | +171 / +114; +1197 / +615; -0 / +38 |
+| `pg_recvlogical`, after | -2 / -0; +23 / +40; +5 / +12 | +18 / +25; -2 / +9; -39 / -18 |
+
+The 10% is still missed. And `pg_recvlogical`'s 5%, from two runs, is not a constant: it ranged from -2% to 65% here.
+Not tried: fewer probes, a cheaper trigger, a real network, and MongoDB on another machine.
+
+## The stall after `start`
+
+Read p99 in the worst 200 ms was 48, 11, 4, 4 and 4 ms in five starts. Within about 0.8 s the cluster opens 13 to 16 connections, and
+their backends use 0.3 to 0.45 s of CPU time. The tables are described 13 times, mostly by backends with cold catalog caches, where
+planning costs more than running. A source with one core to spare queues meanwhile. Describing once and sharing the result was not tried.
 
 ## Runs that are missing
 
