@@ -167,8 +167,11 @@ With the four fixes, seed 4402 of the drill passed every check in 31 minutes, wi
 Of three bugs planted in the product, the recorder caught a seal that does not wait for the drain. It missed a closed row store that answers reads, since its calls to
 the built-in engines all go through gateways. The third run timed out before it reached its bug.
 
-**Not settled.** With its second seed the recorder never finished on a sharded MongoDB, in four tries at load averages over 110 on 16 cores. No answer was wrong, but `ready` did not come
-within 90 s. MongoDB's commits took up to 2.7 s, and `c16ceb5` was as slow. On a replica set, drift once took 12 s to be named. The first seed passed at a load average of 40 to 80, before the last two fixes.
+With its second seed the recorder never finished on a sharded MongoDB, in five tries. We blamed load averages over 110, but it failed on idle cores too: [the reader could not regain a short snapshot window](mongodb-without-post-images.md).
+On a replica set under that load, `verify` once took 12 s to list drift that `status` had counted after 3.6 s.
+
+At `2fa5f84`, with that fixed, the second seed passed 121 of 122 checks. The last was an upgrade that the whole run's time limit cut off after 61 s. Alone it takes 97 s, and passed.
+Squeezed onto 4 cores, the sharded scenario did not become ready after its rollback, with MongoDB's commits at 0.6 s. We take that for overload, and did not confirm it.
 
 ### Changed tests, read again
 
@@ -184,7 +187,6 @@ within 90 s. MongoDB's commits took up to 2.7 s, and `c16ceb5` was as slow. On a
 
 ## Seen and left
 
-- Outside a running migration nothing ends a node's refusal of lost keys, since `repair` needs one. After an `abort`, start another.
 - A paused gateway holds the calls that it was sent for 3 s, which is the p99 of that loss. Reads could be sent elsewhere after 0.6 s.
 - While a disk is full, Pebble logs each failed flush, dozens of times a second. The node stops when its log next needs room.
 - At 40,000 calls a second, with the load average between 150 and 400, the median call took 520 ms with no node lost. That run measured the machine, and is not reported.
