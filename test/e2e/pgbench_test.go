@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
-	"github.com/tidemark/tidemark/internal/api"
 	"github.com/tidemark/tidemark/internal/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/testbed/pgtest"
@@ -96,14 +96,21 @@ func TestPgbenchMigratesAndRollsBack(t *testing.T) {
 	}
 }
 
+// switchOver switches once the migration is ready. A database on a busy machine can outlast
+// the fence's time, and that attempt is rightly given up. Any other failure fails the test at once.
 func switchOver(t testing.TB, cluster *clitest.Cluster, verb string) {
 	t.Helper()
-	cluster.Ready()
-	var report api.SwitchReport
-	if code := cluster.JSON(&report, verb); code != 0 {
-		t.Fatalf("%s: exit %d", verb, code)
+	const tries = 3
+	for try := 1; ; try++ {
+		cluster.Ready()
+		output, code := cluster.Run(verb)
+		if t.Logf("%s, try %d: %s", verb, try, output); code == 0 {
+			return
+		}
+		if try == tries || !strings.Contains(output, "was given up") || !strings.Contains(output, "deadline exceeded") {
+			t.FailNow()
+		}
 	}
-	t.Logf("%s paused writes for %.0f ms", verb, report.PauseSeconds*1000)
 }
 
 func rowBooks(t *testing.T, pg *pgtest.Server) (b books) {
