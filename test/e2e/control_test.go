@@ -35,7 +35,10 @@ func TestControlNodeWithAnOldDiskDoesNotUndoADecision(t *testing.T) {
 
 func TestEachControlNodeInTurnComesBackEmpty(t *testing.T) {
 	cluster := startAccounts(t, "--control-nodes", "3")
-	cluster.Must("cutover")
+	var report api.SwitchReport
+	if code := cluster.JSON(&report, "cutover"); code != 0 || report.PauseSeconds <= 0 {
+		t.Fatalf("cutover gave exit %d and %+v", code, report)
+	}
 	for _, n := range cluster.Role(node.Control) {
 		check(t, n.Wipe(), n.Start())
 		awaitRejoined(t, cluster, n)
