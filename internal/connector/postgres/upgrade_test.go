@@ -19,7 +19,7 @@ func (f *fixture) installOld(format string) session {
 }
 
 func TestStateOfAnEarlierFormatIsUpgradedInPlace(t *testing.T) {
-	for _, format := range []string{"format1", "format2"} {
+	for _, format := range []string{"format1", "format2", "format3"} {
 		t.Run(format, func(t *testing.T) { upgradeInPlace(t, format) })
 	}
 }
@@ -52,7 +52,7 @@ func upgradeInPlace(t *testing.T, format string) {
 	}
 	f.ok(processes.Wait())
 	f.side = f.open()
-	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 3")
+	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 4")
 	f.require(len(f.changes(f.start)) == 1 && f.revision("child") == revision, "the log or the revision did not survive")
 	f.session(pgtest.App).refused(denied, "SELECT FROM parent")
 	f.ok(f.side.Reshape(f.ctx))

@@ -13,6 +13,7 @@ import (
 
 // The SQLSTATE codes that the connector tells apart.
 const (
+	FeatureNotSupported   = "0A000"
 	NumericOutOfRange     = "22003"
 	UniqueViolation       = "23505"
 	IdleInTransaction     = "25P03"

@@ -91,7 +91,7 @@ type trespasser struct {
 	Transaction string
 	// PID is 0 for a prepared transaction.
 	PID int32
-	// Login is the session's user, and Endable says that the migration's user may end it.
+	// Login is the session's user, unless that has been dropped, and Endable says that the migration's user may end it.
 	Login   string
 	Endable bool
 }
@@ -112,7 +112,7 @@ func (s State) remaining(ctx context.Context, at side.Fence, before []trespasser
 		at.Attempt, int(at.Step))
 	now, err := pgx.CollectRows(rows, pgx.RowToStructByPos[trespasser])
 	return slices.DeleteFunc(now, func(t trespasser) bool {
-		return before != nil && t.PID != 0 && !slices.Contains(before, t)
+		return before != nil && t.PID != 0 && !slices.ContainsFunc(before, func(was trespasser) bool { return was.Transaction == t.Transaction })
 	}), err
 }
 

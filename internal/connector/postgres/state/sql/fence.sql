@@ -66,15 +66,19 @@ END $$;
 -- The transactions that are already doing what the stored fence forbids. Such a transaction holds a lock on
 -- the table, and PostgreSQL shows it no new guard or privilege until it takes another. A prepared transaction has no pid.
 -- A superuser may write at any time, but a freeze waits for one who is at it, whose commit would otherwise miss the drain.
+-- Only a session that is shown to be exempt is left out: its login may have been dropped, or it may be too new to be listed.
+-- A listed process with no user is the server's own, such as autovacuum.
 CREATE OR REPLACE VIEW _tidemark.trespassers AS
 SELECT DISTINCT m.attempt, m.step, l.virtualtransaction, l.pid, coalesce(r.rolname, '') AS login,
-       l.pid IS NOT NULL AND NOT r.rolsuper AND (pg_has_role(r.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE')) AS endable
+       l.pid IS NOT NULL AND r.rolsuper IS NOT TRUE AND (pg_has_role(r.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE')) IS TRUE AS endable
 FROM _tidemark.migration m, pg_locks l LEFT JOIN pg_stat_activity a USING (pid) LEFT JOIN pg_roles r ON r.oid = a.usesysid
 WHERE m.step <> 4 AND l.granted AND l.relation IN (SELECT member FROM _tidemark.members)
   AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+  AND (a.pid IS NULL OR a.usesysid IS NOT NULL)
   AND CASE WHEN l.mode IN ('RowExclusiveLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
-      THEN l.pid IS NULL OR (m.step = 1 OR NOT r.rolsuper) AND r.rolname <> m.own_user
-      ELSE l.mode IN ('AccessShareLock', 'RowShareLock') AND m.step <> 1 AND NOT r.rolsuper AND r.rolname <> ALL (m.own_user || m.readers) END;
+      THEN (r.rolname = m.own_user OR m.step <> 1 AND r.rolsuper) IS NOT TRUE
+      ELSE l.mode IN ('AccessShareLock', 'RowShareLock') AND m.step <> 1 AND l.pid IS NOT NULL
+           AND (r.rolsuper OR r.rolname = ANY (m.own_user || m.readers)) IS NOT TRUE END;
 
 -- Writes a fence record to the log, if this is still the fence, and returns where the record ends.
 CREATE OR REPLACE FUNCTION _tidemark.mark(migration_id text, at_attempt bigint, at_step int) RETURNS pg_lsn LANGUAGE plpgsql AS $$

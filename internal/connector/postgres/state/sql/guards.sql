@@ -3,10 +3,11 @@
 -- with an old snapshot still gets the new definitions.
 
 -- A guard runs as the user whom it judges, who cannot name anything in this schema. So it starts with this text.
+-- It takes the login from a setting, since session_user fails once the login is dropped.
 CREATE OR REPLACE FUNCTION _tidemark.unless_exempt(users text[]) RETURNS text LANGUAGE sql STABLE
 RETURN format($$
-    IF session_user = ANY (%L::text[]) THEN RETURN NULL; END IF;
-    IF (SELECT rolsuper FROM pg_roles WHERE rolname = coalesce(nullif(current_setting('role'), 'none'), session_user)) THEN RETURN NULL; END IF;
+    IF current_setting('session_authorization') = ANY (%L::text[]) THEN RETURN NULL; END IF;
+    IF (SELECT rolsuper FROM pg_roles WHERE rolname = coalesce(nullif(current_setting('role'), 'none'), current_setting('session_authorization'))) THEN RETURN NULL; END IF;
     $$, users);
 
 -- If lenient, transactions that have already written may go on.
