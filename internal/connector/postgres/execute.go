@@ -47,9 +47,9 @@ func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn
 	group.SetLimit(gatewayConnections)
 	for i, txn := range txns {
 		group.Go(func() error {
-			outcomes[i] = s.execute(ctx, knownAttempt, txn, room)
-			for state.Code(outcomes[i].Err) == state.LockNotAvailable && ctx.Err() == nil { // see gatewaySettings
-				outcomes[i] = s.execute(ctx, knownAttempt, txn, room)
+			t := transaction{Txn: txn, knownAttempt: knownAttempt, room: room, takenBytes: make([]int, len(txn))}
+			for outcomes[i] = s.execute(ctx, &t); t.triesAgain(outcomes[i].Err) && ctx.Err() == nil; {
+				outcomes[i] = s.execute(ctx, &t)
 			}
 			return nil
 		})
@@ -58,66 +58,91 @@ func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn
 	return outcomes
 }
 
-func (s *Side) execute(ctx context.Context, knownAttempt uint64, txn side.Txn, room *side.Room) side.Outcome {
-	rows := make([]record.Row, len(txn))
+// transaction is one of the application's, through all its tries.
+type transaction struct {
+	side.Txn
+	knownAttempt uint64
+	room         *side.Room
+	// takenBytes is the room that each op has taken.
+	takenBytes []int
+	// rows has each op's row in the present try.
+	rows []record.Row
+	// probes has each write come with a read of its key, to tell why it wrote nothing.
+	probes, wasForbidden bool
+}
+
+// triesAgain reports whether a try that ended with err is to be followed by another. Only a refusal can be.
+func (t *transaction) triesAgain(err error) bool {
+	switch {
+	case !side.Refused(err):
+		return false
+	case errors.Is(err, errNoRowWritten):
+		t.probes = true
+		return true
+	case errors.Is(err, side.ErrForbidden) && !t.Writes() && !t.wasForbidden:
+		// A read takes its snapshot before it waits for a move of the fence. So it may see the old fence beside the new grants.
+		t.wasForbidden = true
+		return true
+	}
+	return state.Code(err) == state.LockNotAvailable // see gatewaySettings
+}
+
+func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
+	t.rows = make([]record.Row, len(t.Txn))
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var full error
-	queries, err := s.translate(ctx, knownAttempt, txn, func(op int, row record.Row) error {
-		if rows[op], full = row, room.Take(len(row)); full != nil && len(txn)-op > drainedOps {
+	queries, err := s.translate(ctx, t, func(op int, row record.Row) error {
+		if full = t.room.Take(max(len(row)-t.takenBytes[op], 0)); full != nil && len(t.Txn)-op > drainedOps {
 			stop()
 		}
+		t.rows[op], t.takenBytes[op] = row, max(len(row), t.takenBytes[op])
 		return full
 	})
 	if err != nil {
-		return side.Outcome{Err: refusal(err, txn)}
+		return side.Outcome{Err: s.refusal(err, t.Txn)}
 	}
 	conn, err := s.pools.gateway.Acquire(ctx)
 	if err != nil {
-		return side.Outcome{Err: refusal(err, txn)}
+		return side.Outcome{Err: s.refusal(err, t.Txn)}
 	}
 	defer release(ctx, conn)
 	conn.Conn().PgConn().Frontend().SetMaxBodyLen(maxResultRowBytes)
 	if err := run(running, conn, queries...); err != nil {
-		return side.Outcome{Err: refusal(cmp.Or(full, err), txn)}
+		return side.Outcome{Err: s.refusal(cmp.Or(full, err), t.Txn)}
 	}
-	for i, op := range txn {
-		if rows[i] == nil && missingRow[op.Kind] != nil {
-			return side.Outcome{Err: missingRow[op.Kind]}
-		}
-	}
-	position, err := commit(ctx, conn)
+	position, committed, err := commit(ctx, conn)
 	if err != nil {
-		if !txn.Writes() || isBadValue(err) || pgconn.SafeToRetry(err) || neverCommits[state.Code(err)] {
-			err = refusal(err, txn)
+		if !t.Writes() || !committed && (isBadValue(err) || pgconn.SafeToRetry(err) || neverCommits[state.Code(err)]) {
+			err = s.refusal(err, t.Txn)
 		}
 		return side.Outcome{Err: err}
 	}
-	return side.Outcome{Rows: rows, Position: position}
+	return side.Outcome{Rows: t.rows, Position: position}
 }
 
 // neverCommits has the errors that the server can give to a COMMIT only before it has committed.
 var neverCommits = map[string]bool{state.IdleInTransaction: true, state.LockNotAvailable: true}
 
-// missingRow is what it means when an op's statement returns no row.
-var missingRow = map[record.OpKind]error{
-	record.Put:    fmt.Errorf("%w: a trigger dropped the row, or another row's key compares equal", side.ErrInvalid),
-	record.Insert: record.ErrExists,
-	record.Update: record.ErrNotFound,
-	record.Add:    record.ErrNotFound,
-}
-
-func commit(ctx context.Context, conn *pgxpool.Conn) (side.Position, error) {
-	results, err := conn.Conn().PgConn().Exec(ctx, "COMMIT; SELECT pg_current_wal_flush_lsn()").ReadAll()
-	if err != nil {
-		return side.Position{}, withoutValues(err)
+// commit returns a position that is not before the commit. An error that comes with committed is from asking for that.
+func commit(ctx context.Context, conn *pgxpool.Conn) (_ side.Position, committed bool, _ error) {
+	const askPosition = "SELECT pg_catalog.pg_current_wal_flush_lsn()"
+	results, err := conn.Conn().PgConn().Exec(ctx, "COMMIT; "+askPosition).ReadAll()
+	if len(results) == 0 || results[0].Err != nil {
+		return side.Position{}, false, withoutValues(err)
 	}
-	end, err := pglogrepl.ParseLSN(string(results[1].Rows[0][0]))
-	return wal.Before(end), err
+	for state.Code(err) == state.LockNotAvailable { // planning it waits behind a lock on a catalog
+		results, err = conn.Conn().PgConn().Exec(ctx, askPosition).ReadAll()
+	}
+	if err != nil {
+		return side.Position{}, true, err
+	}
+	end, err := pglogrepl.ParseLSN(string(results[len(results)-1].Rows[0][0]))
+	return wal.Before(end), true, err
 }
 
 // refusal names the failure of a transaction that certainly did not commit.
-func refusal(err error, txn side.Txn) error {
+func (s *Side) refusal(err error, txn side.Txn) error {
 	bad, _ := errors.AsType[*badValueError](err)
 	switch {
 	case side.Refused(err):
@@ -128,19 +153,20 @@ func refusal(err error, txn side.Txn) error {
 		return fmt.Errorf("%w: a row has over %d MiB", side.ErrTooLarge, maxResultRowBytes>>20)
 	case bad != nil && bad.code == state.NumericOutOfRange && slices.ContainsFunc(txn, func(op record.Op) bool { return op.Kind == record.Add }):
 		return record.ErrOverflow
-	case isBadValue(err) || errors.Is(err, record.ErrMalformed) || errors.Is(err, catalog.ErrChanged):
+	case errors.Is(err, catalog.ErrChanged) && s.config.Migration != "": // the plan will follow
+	case isBadValue(err) || errors.Is(err, record.ErrMalformed) || errors.Is(err, catalog.ErrChanged) || state.Code(err) == state.FeatureNotSupported:
 		return fmt.Errorf("%w: %w", side.ErrInvalid, err)
 	}
 	return fmt.Errorf("%w: %w", side.ErrUnavailable, err)
 }
 
 // translate returns all of a transaction but its COMMIT. Running it passes each op's row to take.
-func (s *Side) translate(ctx context.Context, knownAttempt uint64, txn side.Txn, take func(op int, row record.Row) error) ([]query, error) {
+func (s *Side) translate(ctx context.Context, t *transaction, take func(op int, row record.Row) error) ([]query, error) {
 	var shares, ops []query
 	var used needs
 	var tables, locks []int64
-	writes, migrated := txn.Writes(), false
-	for i, op := range txn {
+	writes, migrated := t.Writes(), false
+	for i, op := range t.Txn {
 		r, err := s.relation(ctx, op.Table)
 		if err != nil {
 			return nil, err
@@ -156,7 +182,11 @@ func (s *Side) translate(ctx context.Context, knownAttempt uint64, txn side.Txn,
 			}
 			shares = append(shares, lock)
 		}
-		ops, tables = append(ops, q), append(tables, int64(r.OID))
+		judged, err := t.judged(i, q)
+		if err != nil {
+			return nil, err
+		}
+		ops, tables = append(ops, judged...), append(tables, int64(r.OID))
 		locks = append(locks, int64(xxh3.HashSeed(op.Key, uint64(r.OID))%stripes))
 		migrated = migrated || s.migrates(op.Table)
 	}
@@ -171,7 +201,7 @@ func (s *Side) translate(ctx context.Context, knownAttempt uint64, txn side.Txn,
 		}
 	}
 	if migrated {
-		queries = append(queries, fromState(s.state.Admit(tables, writes, knownAttempt)))
+		queries = append(queries, fromState(s.state.Admit(tables, writes, t.knownAttempt)))
 	}
 	if writes {
 		slices.Sort(locks)

@@ -31,6 +31,8 @@ type query struct {
 	table string
 	// writes is how many rows the statement must write, or else fail as for a bad value.
 	writes int
+	// judge, if set, is called once the statement has succeeded. Its error wins over those of later statements.
+	judge func() error
 }
 
 func fromState(s state.Statement) query { return query{sql: s.SQL, args: s.Args} }
@@ -235,8 +237,15 @@ func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 		tag, failure := results.ResultReader().Close()
 		if failure != nil { // results.Close returns the same error
 			break
-		} else if err == nil && tag.RowsAffected() < int64(queries[done].writes) {
+		}
+		if err == nil && tag.RowsAffected() < int64(queries[done].writes) {
 			err = &badValueError{"02000", "a key has no row"}
+		}
+		if err == nil && queries[done].judge != nil {
+			if verdict := queries[done].judge(); verdict != nil {
+				_ = results.Close() // The caller rolls back.
+				return verdict
+			}
 		}
 		done++
 	}
