@@ -22,6 +22,10 @@ const (
 	LogUnreadable HaltCause = "log unreadable"
 	// SourceDataLost is a loss on a source that stands by, which is never wiped unasked.
 	SourceDataLost HaltCause = "source data lost"
+	// MovedDataLost is a loss on a target that stands by for this migration, and serves the tables of an earlier one.
+	MovedDataLost HaltCause = "moved data lost"
+	// RecordBehind is a state that is older than the sides' fences, which have Side as live.
+	RecordBehind HaltCause = "record behind"
 	// These are a Count that has passed its Limit.
 	TooMuchLog      HaltCause = "too much log"
 	TooMuchDrift    HaltCause = "too much drift"
@@ -85,6 +89,12 @@ func (h *Halt) String() string {
 		return fmt.Sprintf("the %s's log cannot be read any further (stream %d: %s); %s", h.Side, h.Shard, h.Detail, mendAndRecopy)
 	case SourceDataLost:
 		return fmt.Sprintf("the source has lost data (%s); run `tidemark recopy` to mend it from the target", h.Detail)
+	case MovedDataLost:
+		return fmt.Sprintf("the target, which serves an earlier migration's tables, has lost data (shard %d: %s); put its latest disks back if you have them, then run `tidemark recopy`, which takes those tables as they now are",
+			h.Shard, h.Detail)
+	case RecordBehind:
+		end := map[side.Role]string{side.Source: "abort", side.Target: "finish"}[h.Side]
+		return fmt.Sprintf("the control nodes' record is older than the databases' fences, by which the %s is live; put the control nodes' latest disks back, or run `tidemark %s`", h.Side, end)
 	case TooMuchLog:
 		return fmt.Sprintf("the migration held back %d bytes of the %s's log, over max_retained_log (%d), and has let go of it; %s", h.Count, h.Side, h.Limit, mendAndRecopy)
 	case TooMuchDrift:

@@ -4,6 +4,7 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -23,6 +24,8 @@ type Plan struct {
 	Placement side.Placement  `json:"placement,omitzero"`
 	// Moved has the tables that earlier migrations have finished moving to the same target.
 	Moved []*record.Table `json:"moved,omitempty"`
+	// TargetPlace, if set, is the place that the target has kept from those migrations, and with it the evidence of what it holds.
+	TargetPlace string `json:"target_place,omitempty"`
 }
 
 // Matches reports whether this is the plan that a state was decided under.
@@ -32,13 +35,13 @@ func (p *Plan) Matches(state *State) bool {
 
 // Config returns what opens one side.
 func (p *Plan) Config(role side.Role) side.Config {
-	endpoint := p.File.Source
+	endpoint, place := p.File.Source, Place(p.Migration, role)
 	if role == side.Target {
-		endpoint = p.File.Target
+		endpoint, place = p.File.Target, cmp.Or(p.TargetPlace, place)
 	}
 	return side.Config{
 		URL: endpoint.URL, AppUsers: endpoint.AppUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence,
-		Migration: p.Migration, Tables: p.Tables, Placement: p.Placement, Place: Place(p.Migration, role),
+		Migration: p.Migration, Tables: p.Tables, Placement: p.Placement, Place: place,
 	}
 }
 

@@ -32,6 +32,9 @@ type State struct {
 	// can be sent again.
 	Request string `json:"request,omitempty"`
 
+	// TargetPlace is the plan's.
+	TargetPlace string `json:"target_place,omitempty"`
+
 	Live side.Role `json:"live"`
 	// Attempt numbers the latest try at a switch, and Epoch the latest that
 	// committed. Switch is set until that attempt has been carried out.

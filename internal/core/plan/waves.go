@@ -3,17 +3,19 @@ package plan
 import (
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
 )
 
-// MovedBefore returns the Moved of a migration of this file, if it follows p.
-func (p *Plan) MovedBefore(next spec.File, finished bool) []*record.Table {
-	switch {
-	case spec.Redact(p.File.Target.URL) != spec.Redact(next.Target.URL):
-		return nil
-	case finished:
-		return slices.Concat(p.Moved, p.Tables)
+// Follow has p take over what the migration before it, and those before that, have moved to the same target.
+func (p *Plan) Follow(earlier *Plan, finished bool) {
+	if spec.Redact(earlier.File.Target.URL) != spec.Redact(p.File.Target.URL) {
+		return
 	}
-	return p.Moved
+	if p.Moved = earlier.Moved; finished {
+		p.Moved = slices.Concat(earlier.Moved, earlier.Tables)
+	}
+	if len(p.Moved) > 0 {
+		p.TargetPlace = earlier.Config(side.Target).Place
+	}
 }

@@ -149,6 +149,11 @@ func (t *Term) Decide(ctx context.Context, now schedule.Situation, event migrati
 	return err
 }
 
+// Blame decides what to do about a shard that has lost data or log.
+func (t *Term) Blame(ctx context.Context, now schedule.Situation, fault schedule.Fault) error {
+	return t.Decide(ctx, now, migration.ShardFaulted{Fault: fault.Fault, Generation: fault.Generation, Job: fault.Job, Moved: len(now.Sides.Moved) > 0})
+}
+
 // Save stores the progress as it now stands. During a switch it stores nothing.
 func (t *Term) Save(ctx context.Context) error {
 	if err := t.saving.Acquire(ctx); err != nil {

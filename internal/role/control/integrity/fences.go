@@ -4,42 +4,128 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 const fenceInterval = 2 * time.Second
 
-// inspectFences finds shards whose fence has gone back, as after a lost disk.
-func (g *Guard) inspectFences(ctx context.Context, now schedule.Situation) error {
-	if !now.State.Steady(now.State.Generation) {
+// storedFence is a shard's fence, or why it could not be read.
+type storedFence struct {
+	side.Fence
+	role  side.Role
+	shard int
+	err   error
+}
+
+func readFences(ctx context.Context, s side.Side, role side.Role) []storedFence {
+	fences := make([]storedFence, s.Layout().Shards)
+	fanout.All(len(fences), fanout.NoLimit, func(shard int) error {
+		fence, err := s.Fence(ctx, shard)
+		fences[shard] = storedFence{fence, role, shard, err}
+		return nil
+	})
+	return fences
+}
+
+// recorded returns the fence that the record gives this one's shard, between switches.
+func (f storedFence) recorded(state *plan.State) side.Fence {
+	if f.role == state.Live {
+		return side.Fence{Attempt: state.Attempt, Step: side.Live}
+	}
+	return side.Fence{Attempt: state.Attempt, Step: side.Standby}
+}
+
+func (f storedFence) behind(state *plan.State) bool {
+	want := f.recorded(state)
+	return f.err == nil && f.Fence != want && f.Admits(want)
+}
+
+// failureOf fails unless every fence has come as far as the record.
+func failureOf(fences []storedFence, state *plan.State) (failure error) {
+	for _, f := range fences {
+		if f.behind(state) {
+			f.err = fmt.Errorf("%w: its fence went back to attempt %d, %s", side.ErrLostData, f.Attempt, f.Step)
+		}
+		err := plan.Blame(f.err, f.role == state.Live, f.shard)
+		if _, fault := errors.AsType[*plan.Fault](err); fault {
+			return err
+		} else if failure == nil {
+			failure = side.OnShard(f.shard, err)
+		}
+	}
+	return failure
+}
+
+// inspectFences compares a side's fences with the record, also while the migration is halted or paused.
+func (g *Guard) inspectFences(ctx context.Context, now schedule.Situation, role side.Role) error {
+	if now.State.Switch != nil {
 		return nil
 	}
-	err := errors.Join(g.inspectLive(ctx, now), inspectSide(ctx, now.Direction.Standby, now.State, side.Standby))
-	// The operator's reset is how a live side that lost data is taken back in.
-	if fault, ok := errors.AsType[*plan.Fault](err); ok && !now.State.StartingOver() {
-		return g.term.Decide(ctx, now, migration.ShardFaulted{Fault: *fault, Generation: now.State.Generation})
+	fences := readFences(ctx, now.Sides.Side(role), role)
+	if slices.ContainsFunc(fences, func(f storedFence) bool { return f.ahead(now.State) }) {
+		return g.InspectRecord(ctx)
 	}
-	return err
+	err := failureOf(fences, now.State)
+	if role == now.State.Live {
+		g.noteShut(now.State, fences)
+	}
+	if role == now.State.Live || role == side.Target && len(now.Sides.Moved) > 0 {
+		err = errors.Join(err, g.witness(ctx, now, role))
+	}
+	fault, ok := errors.AsType[*plan.Fault](err)
+	// The operator's reset is how a live side that lost data is taken back in.
+	if !ok || now.State.StartingOver() {
+		return err
+	}
+	if err := g.term.Blame(ctx, now, schedule.Fault{Fault: *fault, Generation: now.State.Generation}); err != nil || role == now.State.Live {
+		return err
+	}
+	return g.closeAgain(ctx, now, fences)
+}
+
+// closeAgain closes a standby that has gone back to a time when it was open. It
+// waits for the halt, since it wipes out the evidence. With no halt, a reset closes it.
+func (g *Guard) closeAgain(ctx context.Context, now schedule.Situation, fences []storedFence) error {
+	if halt := g.term.Latest().Halt; halt == nil || halt.Is(plan.RecordBehind) {
+		return nil
+	}
+	standby := now.Direction.Standby
+	return fanout.Each(ctx, fences, fanout.NoLimit, func(ctx context.Context, f storedFence) error {
+		if errors.Is(f.err, side.ErrNotPrepared) && f.role == side.Source {
+			// A source has no fence after an abort either, so the target has to bear the record out.
+			for _, live := range readFences(ctx, now.Sides.Target, side.Target) {
+				if live.err != nil || live.Fence != live.recorded(now.State) {
+					return live.err
+				}
+			}
+			if err := standby.Prepare(ctx); err != nil {
+				return fmt.Errorf("close the source again: %w", err)
+			}
+		} else if !f.behind(now.State) {
+			return nil
+		}
+		_, err := standby.MoveFence(ctx, f.shard, f.recorded(now.State))
+		return err
+	})
+}
+
+// noteShut notes whether the live side has gone back to a time when it was closed. It then
+// lacks writes, so it is not opened until the operator has accepted that.
+func (g *Guard) noteShut(state *plan.State, fences []storedFence) {
+	var text string
+	if i := slices.IndexFunc(fences, func(f storedFence) bool { return f.behind(state) && f.Step != side.Live }); i >= 0 {
+		text = fmt.Sprintf("the %s is live, and refuses the application until `tidemark recopy`: the fence of shard %d went back to %s", state.Live, i, fences[i].Step)
+	}
+	g.shut.Store(&text)
 }
 
 // inspectLive fails if a live shard has gone back in time.
 func (g *Guard) inspectLive(ctx context.Context, now schedule.Situation) error {
-	return errors.Join(inspectSide(ctx, now.Direction.Live, now.State, side.Live), g.WitnessLive(ctx, now))
-}
-
-// inspectSide fails unless every shard's fence has come as far as this step of the last attempt.
-func inspectSide(ctx context.Context, s side.Side, state *plan.State, step side.FenceStep) error {
-	want := side.Fence{Attempt: state.Attempt, Step: step}
-	return side.EachShard(ctx, s, func(ctx context.Context, shard int) error {
-		fence, err := s.Fence(ctx, shard)
-		if err == nil && fence != want && fence.Admits(want) {
-			err = fmt.Errorf("%w: its fence went back to attempt %d, %s", side.ErrLostData, fence.Attempt, fence.Step)
-		}
-		return plan.Blame(err, step == side.Live, shard)
-	})
+	return errors.Join(failureOf(readFences(ctx, now.Direction.Live, now.State.Live), now.State), g.WitnessLive(ctx, now))
 }

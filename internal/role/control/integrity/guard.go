@@ -4,6 +4,7 @@
 //
 //	scrub, damage, lost_rows   the search for damage, and what is done about it
 //	fences, marks, losses      shards that have gone back in time
+//	record                     control nodes that have
 //	retention                  the cap on each side's retained log
 package integrity
 
@@ -11,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,6 +31,8 @@ type Guard struct {
 	governor *governor.Governor
 	marks    marks
 	retained retention
+	// shut says that the live side is closed, if it is.
+	shut atomic.Pointer[string]
 	// auditing keeps two callers from auditing for the same misses.
 	auditing *semaphore.Weighted
 }
@@ -42,10 +46,12 @@ func New(ctx context.Context, term *duty.Term, keeper *drift.Keeper, budget *gov
 // Start starts the guard's duties, but for Scrub, which lasts as long as one plan.
 func (g *Guard) Start(ctx context.Context) {
 	g.term.Go(func() { g.keepMarks(ctx) })
-	g.term.Every(ctx, fenceInterval, "check the fences", g.inspectFences)
 	g.term.Every(ctx, findingsInterval, "close the scrub's findings", g.closeFindings)
 	g.term.Every(ctx, missesInterval, "audit the tables in which replay missed a row", g.AuditMisses)
 	for _, role := range []side.Role{side.Source, side.Target} {
+		g.term.Every(ctx, fenceInterval, fmt.Sprintf("check the %s's fences", role), func(ctx context.Context, now schedule.Situation) error {
+			return g.inspectFences(ctx, now, role)
+		})
 		g.term.Every(ctx, retentionInterval, fmt.Sprintf("cap the %s's retained log", role), func(ctx context.Context, now schedule.Situation) error {
 			return g.inspectRetention(ctx, now, role)
 		})

@@ -60,12 +60,12 @@ type losses struct {
 }
 
 func (g *Guard) losses() losses {
-	known, id := g.marks.Known(), g.term.Latest().Migration
+	known, state := g.marks.Known(), g.term.Latest()
 	found := losses{shards: known.Lost()}
 	for store, shards := range found.shards {
 		found.texts = append(found.texts, fmt.Sprintf("shards %v of %s came back with old or empty disks", shards, store))
 	}
-	inUse := []string{witness.HomePlace, plan.Place(id, side.Source), plan.Place(id, side.Target)}
+	inUse := []string{witness.HomePlace, plan.Place(state.Migration, side.Source), plan.Place(state.Migration, side.Target), state.TargetPlace}
 	for _, s := range g.marks.strangers.recent() {
 		if holder := known[s.place].Holder; holder != "" && holder != s.Store && slices.Contains(inUse, s.place) {
 			found.strangers = append(found.strangers, s)
@@ -77,7 +77,13 @@ func (g *Guard) losses() losses {
 }
 
 // Losses describes all that is not served.
-func (g *Guard) Losses() []string { return g.losses().texts }
+func (g *Guard) Losses() []string {
+	texts := g.losses().texts
+	if shut, state := g.shut.Load(), g.term.Latest(); shut != nil && *shut != "" && state.Stage == plan.Running && state.Halt != nil {
+		texts = append(texts, *shut)
+	}
+	return texts
+}
 
 // AcceptLoss implements api.AcceptLoss.
 func (g *Guard) AcceptLoss(ctx context.Context, _ api.Nothing) (api.Nothing, error) {

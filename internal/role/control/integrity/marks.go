@@ -66,9 +66,10 @@ func (g *Guard) saveMarks(ctx context.Context) error {
 }
 
 // ForgetTargets durably gives up the marks of the target, and of the targets of earlier migrations.
+// It keeps those of a target that serves an earlier migration's tables.
 func (g *Guard) ForgetTargets(ctx context.Context, now schedule.Situation) error {
 	target := now.Sides.Target.As.Witnessed
-	if target == nil {
+	if target == nil || len(now.Sides.Moved) > 0 {
 		return nil
 	}
 	g.marks.Forget(func(store string) bool { return strings.HasPrefix(store, target.Engine()) })
@@ -77,16 +78,20 @@ func (g *Guard) ForgetTargets(ctx context.Context, now schedule.Situation) error
 
 // WitnessLive fails unless the live side is the store that it was, and every shard holds all that it was seen to.
 func (g *Guard) WitnessLive(ctx context.Context, now schedule.Situation) error {
-	live := now.Direction.Live.As.Witnessed
-	if live == nil {
+	return g.witness(ctx, now, now.State.Live)
+}
+
+func (g *Guard) witness(ctx context.Context, now schedule.Situation, role side.Role) error {
+	s := now.Sides.Side(role)
+	if s.As.Witnessed == nil {
 		return nil
 	}
-	w := g.marks.Of(now.Sides.Config(now.State.Live), live)
-	return side.EachShard(ctx, now.Direction.Live, func(ctx context.Context, shard int) error {
+	w := g.marks.Of(now.Sides.Config(role), s.As.Witnessed)
+	return side.EachShard(ctx, s, func(ctx context.Context, shard int) error {
 		err := w.Inspect(ctx, shard)
 		if errors.Is(err, side.ErrUnavailable) && errors.Is(err, side.ErrLostData) {
 			err = fmt.Errorf("%w: it has come back with an old or empty disk, and is not served", side.ErrLostData)
 		}
-		return plan.Blame(err, true, shard)
+		return plan.Blame(err, role == now.State.Live, shard)
 	})
 }

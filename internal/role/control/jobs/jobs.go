@@ -57,7 +57,7 @@ func (r *Runner) Run(ctx context.Context, migrationID string, job plan.Job, step
 		err = r.complete(ctx, now, job)
 	}
 	if fault, ok := errors.AsType[*plan.Fault](err); ok {
-		r.term.Note(ctx, "handle a fault", r.term.Decide(ctx, now, migration.ShardFaulted{Fault: *fault, Generation: r.term.Latest().Generation, Job: job.ID}))
+		r.term.Note(ctx, "handle a fault", r.term.Blame(ctx, now, schedule.Fault{Fault: *fault, Generation: r.term.Latest().Generation, Job: job.ID}))
 	}
 	return err
 }

@@ -50,7 +50,7 @@ func (l *Leader) Start(ctx context.Context, file spec.File) (api.CheckReport, er
 			if err != nil {
 				return report, err
 			}
-			p.Moved = earlier.MovedBefore(file, state.Live == side.Target)
+			p.Follow(earlier, state.Live == side.Target)
 		}
 		if state, err = l.term.Apply(ctx, migration.Started{Plan: p, Request: request, At: time.Now()}); err != nil {
 			return report, err
@@ -117,6 +117,9 @@ func (l *Leader) prepareSides(ctx context.Context) (side.Positions, error) {
 
 // Finish implements api.Finish.
 func (l *Leader) Finish(ctx context.Context, _ api.Nothing) (report api.FinishReport, err error) {
+	if err := l.Guard.InspectRecord(ctx); err != nil {
+		return report, err
+	}
 	if err := l.Guard.InspectTarget(ctx); err != nil {
 		return report, migration.RefuseFinish(err.Error())
 	}
@@ -132,6 +135,9 @@ func (l *Leader) Finish(ctx context.Context, _ api.Nothing) (report api.FinishRe
 
 // Abort implements api.Abort.
 func (l *Leader) Abort(ctx context.Context, _ api.Nothing) (api.Nothing, error) {
+	if err := l.Guard.InspectRecord(ctx); err != nil {
+		return api.Nothing{}, err
+	}
 	return l.end(ctx, migration.Aborted{})
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
-	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -82,5 +81,5 @@ func (l *Leader) handle(ctx context.Context, fault schedule.Fault) error {
 	if fault.Table != "" {
 		return l.Schema.HandleFault(ctx, now, fault.Fault)
 	}
-	return l.term.Decide(ctx, now, migration.ShardFaulted(fault))
+	return l.term.Blame(ctx, now, fault)
 }

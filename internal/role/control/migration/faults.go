@@ -16,14 +16,21 @@ type ShardFaulted struct {
 	Generation uint64
 	// Job is set if a job or one of its tasks met the fault.
 	Job uint64
+	// Moved says that the target serves the tables of an earlier migration.
+	Moved bool
 }
 
 func (e ShardFaulted) apply(c *Change) error {
-	if !c.Steady(e.Generation) || !e.Live && e.covered(c.State) {
+	standby := c.Live.Other()
+	served := e.Kind == plan.LostData && (e.Live || e.Moved && standby == side.Target)
+	// A loss on a side that serves outranks the halts whose way on takes that side as it is.
+	outranks := served && !c.Halt.Is(plan.LiveDataLost) && !c.Halt.Is(plan.MovedDataLost) && !c.Halt.Is(plan.RecordBehind)
+	if c.Generation != e.Generation || c.Switch != nil || c.Halt != nil && !outranks || !e.Live && e.covered(c.State) {
 		return errNoChange
 	}
-	standby := c.Live.Other()
 	switch {
+	case served && !e.Live:
+		c.halt(plan.Halt{Cause: plan.MovedDataLost, Side: standby, Shard: e.Shard, Detail: e.Detail})
 	case e.Kind == plan.UnreadableLog && e.Live:
 		c.halt(plan.Halt{Cause: plan.LogUnreadable, Side: c.Live, Shard: e.Shard, Detail: e.Detail})
 	case e.Kind == plan.UnreadableLog:
@@ -51,6 +58,25 @@ func (e ShardFaulted) covered(state *plan.State) bool {
 	return state.Resetting(e.Shard) || e.Job != 0 && slices.ContainsFunc(state.Jobs, func(j plan.Job) bool {
 		return j.ID > e.Job && j.Kind == plan.Copy && j.Tables == nil && j.HasShard(e.Shard)
 	})
+}
+
+// FencesAhead says what the sides' latest fence shows. If the state lacks that, it has been put back to a backup.
+// Its generations and jobs are then stale too, so it takes the live side from the fences and can only be ended.
+type FencesAhead struct {
+	Attempt uint64
+	Live    side.Role
+	// Decided says that the fence is past its attempt's decision, and Retired that a side has left the migration.
+	Decided, Retired bool
+}
+
+func (e FencesAhead) apply(c *Change) error {
+	contradicts := e.Attempt == c.Attempt && c.Switch == nil && (e.Decided && e.Live != c.Live || e.Retired && !c.Halt.Is(plan.RecordBehind))
+	if e.Attempt <= c.Attempt && !contradicts {
+		return errNoChange
+	}
+	c.Attempt, c.Epoch, c.Live, c.Switch, c.Jobs = e.Attempt, e.Attempt, e.Live, nil, nil
+	c.halt(plan.Halt{Cause: plan.RecordBehind, Side: e.Live})
+	return nil
 }
 
 // Halted stops the whole migration for something that was seen under a generation.

@@ -26,7 +26,7 @@ var _ = []Event{
 	During{}, Noted{},
 	Started{}, Prepared{}, Adjusted{}, Finished{}, Aborted{}, Retired{},
 	JobDone{}, SweepAsked{},
-	ShardFaulted{}, Halted{},
+	ShardFaulted{}, FencesAhead{}, Halted{},
 	Revised{}, CollectionsSeen{}, LeftBehind{},
 	SwitchBegun{}, SwitchFenced{}, SwitchGivenUp{}, SwitchCarriedOut{},
 	DamageFound{}, SidesEqual{}, LostRowsAccepted{}, LostRowsAcceptedAfterEnd{}, LossAccepted{}, WrongVersionsFound{},

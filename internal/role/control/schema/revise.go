@@ -137,9 +137,15 @@ func refuseOccupied(ctx context.Context, target side.Side, t *record.Table) erro
 // Recopy implements api.Recopy.
 func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.Nothing, error) {
 	for {
+		if err := f.guard.InspectRecord(ctx); err != nil {
+			return api.Nothing{}, err
+		}
 		now, err := f.term.Running(ctx)
 		if err != nil {
 			return api.Nothing{}, err
+		}
+		if now.State.Halt.Is(plan.RecordBehind) {
+			return api.Nothing{}, errors.New(now.State.Halt.String())
 		}
 		if now.State.Switch != nil {
 			return api.Nothing{}, errors.New("a switch is under way")

@@ -1,0 +1,84 @@
+package integrity
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
+)
+
+// recordPatience is how long a side may take to show its fences, before the other's have to do.
+const recordPatience = 5 * time.Second
+
+// ahead reports whether a fence shows a decision that a state with no switch lacks.
+func (f storedFence) ahead(state *plan.State) bool {
+	return f.err == nil && !f.Admits(f.recorded(state))
+}
+
+// live returns the side that a fence has as live, and a rank that is higher the surer that is.
+func (f storedFence) live() (_ side.Role, rank int) {
+	switch f.Step {
+	case side.Live:
+		return f.role, 3
+	case side.Standby, side.Retired:
+		return f.role.Other(), 2
+	case side.Sealed:
+		return f.role.Other(), 1
+	default:
+		return f.role, 1
+	}
+}
+
+// InspectRecord halts the migration if a fence is ahead of the control nodes' record, as after their disks were put back.
+// Every switch moves both sides' fences, so either side can tell. It fails if neither answers.
+func (g *Guard) InspectRecord(ctx context.Context) error {
+	state, err := g.term.Refresh(ctx)
+	if err != nil || state.Stage != plan.Running || state.Switch != nil {
+		return err
+	}
+	p, err := g.term.Plan(ctx)
+	if err != nil {
+		return err
+	}
+	fences := g.fencesOfEither(ctx, p)
+	if !slices.ContainsFunc(fences, func(f storedFence) bool { return f.err == nil || errors.Is(f.err, side.ErrNotPrepared) }) {
+		return fmt.Errorf("neither side shows its fence, so it is not known which is live: %w", fences[0].err)
+	}
+	if !slices.ContainsFunc(fences, func(f storedFence) bool { return f.ahead(state.State) }) {
+		return nil
+	}
+	fences = slices.DeleteFunc(fences, func(f storedFence) bool { return f.err != nil })
+	latest := slices.MaxFunc(fences, func(a, b storedFence) int {
+		_, rankA := a.live()
+		_, rankB := b.live()
+		return cmp.Or(cmp.Compare(a.Attempt, b.Attempt), cmp.Compare(rankA, rankB))
+	})
+	ahead := migration.FencesAhead{Attempt: latest.Attempt, Retired: slices.ContainsFunc(fences, func(f storedFence) bool { return f.Step == side.Retired })}
+	ahead.Live, _ = latest.live()
+	ahead.Decided = latest.Step >= side.Live
+	return g.term.Decide(ctx, schedule.Situation{State: state.State}, ahead)
+}
+
+// fencesOfEither opens each side by itself, so that one which is gone does not hide the other.
+func (g *Guard) fencesOfEither(ctx context.Context, p *plan.Plan) []storedFence {
+	ctx, cancel := context.WithTimeout(ctx, recordPatience)
+	defer cancel()
+	roles, fences := []side.Role{side.Source, side.Target}, make([][]storedFence, 2)
+	fanout.All(len(roles), fanout.NoLimit, func(i int) error {
+		s, err := g.term.Open(ctx, p.Config(roles[i]))
+		if fences[i] = []storedFence{{role: roles[i], err: err}}; err == nil {
+			defer s.Close()
+			fences[i] = readFences(ctx, s, roles[i])
+		}
+		return nil
+	})
+	return slices.Concat(fences...)
+}
