@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,13 +12,15 @@ import (
 )
 
 func finishCommand() *cobra.Command {
-	return verb("finish", `End the migration for good, with the target live.
+	var request api.FinishRequest
+	command := verb("finish", `End the migration for good, with the target live.
 
 Replay to the source stops, so there is no rollback afterwards. Removes what
 Tidemark made in both databases, except the fence that keeps the source closed
 and the validators that unique indexes need, which it names.
-Refuses over drift or a foreign write that has not been dismissed.`, func(ctx context.Context, s cli.Session) error {
-		report, err := api.Finish.Do(ctx, s.Control, api.Nothing{})
+Refuses over drift or a foreign write that has not been dismissed, over a halt
+or a pause, and if one of its checks cannot be made.`, func(ctx context.Context, s cli.Session) error {
+		report, err := api.Finish.Do(ctx, s.Control, request)
 		if err != nil {
 			return err
 		}
@@ -25,6 +28,11 @@ Refuses over drift or a foreign write that has not been dismissed.`, func(ctx co
 		if len(report.Validated) > 0 {
 			done += fmt.Sprintf("\nThe collections %q keep a validator, without which a unique index would take a duplicate that is written in another way.", report.Validated)
 		}
+		if len(report.Unchecked) > 0 {
+			done += "\nNot checked:\n  - " + strings.Join(report.Unchecked, "\n  - ")
+		}
 		return s.Done(done)
 	})
+	command.Flags().BoolVar(&request.AcceptUnchecked, "accept-unchecked", false, "go ahead over the checks that cannot be made, as when the source is gone, and give up whatever only the source holds")
+	return command
 }

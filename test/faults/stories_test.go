@@ -139,7 +139,7 @@ func TestFinishOutlivesItsLeaderAndStopsLateWorkers(t *testing.T) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		s.Run("finish")
+		s.Run("finish", "--accept-unchecked")
 	}()
 	s.awaitPhase(api.Finishing)
 	s.all(s.Role(node.Control), (*local.Node).Kill, (*local.Node).Start)

@@ -242,7 +242,7 @@ func (o *operator) end() {
 	o.dismissForeign()
 	o.insist("end", func() bool {
 		if o.oracle.state().Live == side.Target {
-			_, err := command(o, api.Finish, api.Nothing{})
+			_, err := command(o, api.Finish, api.FinishRequest{})
 			return err == nil
 		}
 		_, err := command(o, api.Abort, api.Nothing{})

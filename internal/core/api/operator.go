@@ -31,16 +31,24 @@ var (
 	Waive = Call[WaiveRequest, Nothing]{"waive"}
 	// Leave lets what was made after the cutover stay where it is.
 	Leave  = Call[LeaveRequest, Nothing]{"leave"}
-	Finish = Call[Nothing, FinishReport]{"finish"}
+	Finish = Call[FinishRequest, FinishReport]{"finish"}
 	Abort  = Call[Nothing, Nothing]{"abort"}
 	// AcceptLoss has the shards in Status.Lost served as they are.
 	AcceptLoss = Call[Nothing, Nothing]{"accept-loss"}
 )
 
+// FinishRequest asks for the migration to end with the target live.
+type FinishRequest struct {
+	// AcceptUnchecked goes ahead over the checks that cannot be made, as when the source is gone.
+	AcceptUnchecked bool `json:"accept_unchecked,omitempty"`
+}
+
 // FinishReport says what stays on the target beside the data and its indexes.
 type FinishReport struct {
 	// Validated lists the collections that keep a validator, because a unique index needs it.
 	Validated []string `json:"validated,omitempty"`
+	// Unchecked says which checks could not be made.
+	Unchecked []string `json:"unchecked,omitempty"`
 }
 
 // CheckReport lists what stands in a migration's way, and estimates it.

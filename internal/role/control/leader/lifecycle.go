@@ -115,24 +115,6 @@ func (l *Leader) prepareSides(ctx context.Context) (side.Positions, error) {
 	return duty.Heads(ctx, now.Sides.Target)
 }
 
-// Finish implements api.Finish.
-func (l *Leader) Finish(ctx context.Context, _ api.Nothing) (report api.FinishReport, err error) {
-	if err := l.Guard.InspectRecord(ctx); err != nil {
-		return report, err
-	}
-	if err := l.Guard.InspectTarget(ctx); err != nil {
-		return report, migration.RefuseFinish(err.Error())
-	}
-	if err := l.inspectSource(ctx); err != nil {
-		return report, err
-	}
-	if now, err := l.term.Running(ctx); err == nil && now.Sides.Target.As.Indexer != nil {
-		report.Validated = now.Sides.Target.As.Indexer.Validated()
-	}
-	_, err = l.end(ctx, migration.Finished{})
-	return report, err
-}
-
 // Abort implements api.Abort.
 func (l *Leader) Abort(ctx context.Context, _ api.Nothing) (api.Nothing, error) {
 	if err := l.Guard.InspectRecord(ctx); err != nil {

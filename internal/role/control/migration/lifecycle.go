@@ -69,13 +69,33 @@ func (e Prepared) apply(c *Change) error {
 }
 
 // Finished ends a migration whose target is live.
-type Finished struct{}
+type Finished struct {
+	// Unchecked says which checks could not be made.
+	Unchecked []string
+}
 
-func (Finished) apply(c *Change) error {
+func (e Finished) apply(c *Change) error {
 	if c.Live == side.Target && c.Halt.Is(plan.LiveDataLost) {
 		return RefuseFinish(c.Halt.String())
 	}
-	return c.end(side.Target, "finished", "the source is live; cut over first, or abort")
+	note := "finished"
+	if len(e.Unchecked) > 0 {
+		note += ", although " + strings.Join(e.Unchecked, "; ")
+	}
+	return c.end(side.Target, note, "the source is live; cut over first, or abort")
+}
+
+// AsChecked is an event that rests on checks, which no longer hold after new orders or a new job.
+type AsChecked struct {
+	Generation, LastJob uint64
+	Event               Event
+}
+
+func (e AsChecked) apply(c *Change) error {
+	if c.Generation != e.Generation || c.LastJob != e.LastJob {
+		return ErrOvertaken
+	}
+	return e.Event.apply(c)
 }
 
 // RefuseFinish is the refusal to let go of a source that may hold the only copy.

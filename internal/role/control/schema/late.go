@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -23,12 +22,8 @@ import (
 // its collection's documents. A collection that is left over blocks the rollback,
 // and a table that is left over blocks finish, until the operator leaves it behind.
 
-const (
-	// comparedBytes is how much of a new table is compared with its collection at a time.
-	comparedBytes = 1 << 20
-	// lastLookTimeout is how long finish waits for a source that is being given up.
-	lastLookTimeout = 10 * time.Second
-)
+// comparedBytes is how much of a new table is compared with its collection at a time.
+const comparedBytes = 1 << 20
 
 // late is what has been made since the cutover and is not in the migration.
 type late struct {
@@ -176,23 +171,6 @@ func (f *Follower) inspectCollections(ctx context.Context, now schedule.Situatio
 		return err
 	}
 	return f.term.Decide(ctx, now, migration.CollectionsSeen{Epoch: now.State.Epoch, Names: names})
-}
-
-// RefuseFinish fails if a table that the file asks for would stay on the source
-// with its rows. It does not depend on a source that no longer answers.
-func (f *Follower) RefuseFinish(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, lastLookTimeout)
-	defer cancel()
-	l, _ := f.followLate(ctx)
-	var reasons []string
-	for _, name := range slices.Sorted(maps.Keys(l.tables)) {
-		reasons = append(reasons, fmt.Sprintf("table %q was made after the cutover and would stay on the source: %s; "+
-			"roll back and cut over again, or leave it with `%s`", name, l.tables[name], leaveCommand(name)))
-	}
-	if len(reasons) == 0 {
-		return f.refuseFinishOverRules(ctx)
-	}
-	return &api.Refusal{Message: "cannot finish while a table has not moved", Reasons: reasons}
 }
 
 // Leave implements api.Leave.

@@ -84,30 +84,6 @@ func (f *Follower) buildIndexes(ctx context.Context, now schedule.Situation) err
 	return nil
 }
 
-// refuseFinishOverRules fails if finish would give up a rule that only the source has enforced so far.
-func (f *Follower) refuseFinishOverRules(ctx context.Context) error {
-	now, err := f.term.Running(ctx)
-	if err != nil || now.State.Live != side.Target {
-		return nil
-	}
-	reasons := migration.Unindexed(now.State)
-	if s, err := readCatalog(ctx, now); err == nil { // finish does not depend on a source that no longer answers
-		reasons = append(reasons, s.unkept(now)...)
-		for _, name := range s.diff(now).Reindex {
-			reasons = append(reasons, fmt.Sprintf("the indexes or columns of table %q have just changed; try again", name))
-		}
-	}
-	if indexer := now.Sides.Target.As.Indexer; len(reasons) == 0 && indexer != nil {
-		if err := indexer.RestoreRules(ctx); err != nil {
-			reasons = append(reasons, err.Error())
-		}
-	}
-	if len(reasons) == 0 {
-		return nil
-	}
-	return &api.Refusal{Message: "cannot finish while the target lacks a rule of the source", Reasons: reasons}
-}
-
 // Waive implements api.Waive.
 func (f *Follower) Waive(ctx context.Context, request api.WaiveRequest) (api.Nothing, error) {
 	for {

@@ -1,0 +1,158 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
+)
+
+const (
+	// finishTries is how often finish makes its checks while the migration changes under them.
+	finishTries = 5
+	// briefLook is how long a check may take once the operator has said to go ahead without it.
+	briefLook = 10 * time.Second
+)
+
+// Finish implements api.Finish.
+func (l *Leader) Finish(ctx context.Context, request api.FinishRequest) (report api.FinishReport, err error) {
+	for range finishTries {
+		if report, err = l.tryToFinish(ctx, request); !errors.Is(err, migration.ErrOvertaken) {
+			break
+		}
+	}
+	return report, err
+}
+
+func (l *Leader) tryToFinish(ctx context.Context, request api.FinishRequest) (report api.FinishReport, err error) {
+	if err := l.Guard.InspectRecord(ctx); err != nil {
+		return report, err
+	}
+	state := l.term.Latest()
+	// What the state itself refuses needs no check, and must not pass once a switch has changed that state.
+	if _, err := migration.Apply(state.State, migration.Finished{}); err != nil {
+		return report, err
+	} else if state.Over() {
+		_, err = l.awaitEnd(ctx, state)
+		return report, err
+	}
+	// A record that is behind has nothing to check against, and finish is its way on.
+	checks := lastChecks{Leader: l, accept: request.AcceptUnchecked || state.Halt.Is(plan.RecordBehind), state: state.State}
+	if err := checks.run(ctx, &report); err != nil {
+		return report, err
+	}
+	if len(report.Unchecked) > 0 && !checks.accept {
+		return report, &api.Refusal{
+			Message: "cannot finish without its checks; remove the cause, or give up whatever only the source holds with --accept-unchecked",
+			Reasons: report.Unchecked,
+		}
+	}
+	_, err = l.end(ctx, migration.AsChecked{Generation: checks.state.Generation, LastJob: checks.state.LastJob, Event: migration.Finished{Unchecked: report.Unchecked}})
+	return report, err
+}
+
+// lastChecks is one round of the checks before finish.
+type lastChecks struct {
+	*Leader
+	accept bool
+	// state is the one for which the checks hold.
+	state *plan.State
+}
+
+// run fails if a check does. It adds to the report each check that could not be made.
+func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
+	unchecked := func(what string, err error) {
+		report.Unchecked = append(report.Unchecked, fmt.Sprintf("%s: %v", what, err))
+	}
+	if _, err := c.term.Running(ctx); err != nil {
+		unchecked("the sides cannot be opened", err)
+		return c.Foreign.RefuseFinish(ctx, c.Drift.Mismatches)
+	}
+	if err := c.Guard.InspectTarget(ctx); err != nil {
+		return migration.RefuseFinish(err.Error())
+	}
+	unseen := c.within(ctx, c.Schema.RefuseFinish)
+	if _, refused := errors.AsType[*api.Refusal](unseen); refused || errors.Is(unseen, migration.ErrOvertaken) {
+		return unseen
+	} else if unseen != nil {
+		unchecked("the source's tables could not be compared with the target's", unseen)
+	}
+	now, err := c.term.Running(ctx)
+	if err != nil {
+		return err
+	} else if now.State.Generation != c.state.Generation {
+		return migration.ErrOvertaken
+	}
+	c.state = now.State
+	if err := c.Schema.RefuseFinishOverIndexes(ctx, now); err != nil {
+		return err
+	}
+	if indexer := now.Sides.Target.As.Indexer; indexer != nil {
+		report.Validated = indexer.Validated()
+	}
+	if stops := c.term.Stops(now.State); len(stops) > 0 {
+		report.Unchecked = append(report.Unchecked, stops...)
+	} else if unseen == nil {
+		if err := c.within(ctx, c.prove); err != nil {
+			unchecked("the proof could not be brought up to date", err)
+		}
+	}
+	if len(report.Unchecked) > 0 && unseen == nil {
+		if err := c.searchSourceLog(ctx, now); err != nil {
+			unchecked("the source's log could not be searched for foreign writes", err)
+		}
+	}
+	if err := c.Foreign.RefuseFinish(ctx, c.Drift.Mismatches); err != nil || len(report.Unchecked) > 0 {
+		return err
+	}
+	// The proof may have taken long.
+	if err := c.within(ctx, c.Schema.RefuseFinish); err != nil {
+		return fmt.Errorf("look at the source's tables once more: %w", err)
+	}
+	return nil
+}
+
+func (c *lastChecks) within(ctx context.Context, check func(context.Context) error) error {
+	limit := duty.LookTimeout
+	if c.accept {
+		limit = briefLook
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	err := check(ctx)
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("it took over %v: %w", limit, err)
+	}
+	return err
+}
+
+// prove has both logs read to their ends: the source's for foreign writes, and the target's for a collection that was dropped.
+func (c *lastChecks) prove(ctx context.Context) error {
+	_, err := c.Drift.BringProofUpToDate(ctx)
+	if err != nil && len(c.term.Latest().Jobs) > 0 {
+		return fmt.Errorf("a sweep is not finished: %w", err)
+	}
+	return err
+}
+
+// searchSourceLog records the foreign writes that no worker will read.
+func (c *lastChecks) searchSourceLog(ctx context.Context, now schedule.Situation) error {
+	var heads side.Positions
+	err := c.within(ctx, func(ctx context.Context) (err error) {
+		heads, err = side.Heads(ctx, now.Direction.Standby)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return side.EachShard(ctx, now.Direction.Standby, func(ctx context.Context, shard int) error {
+		return c.Foreign.CatchUp(ctx, now, shard, heads[shard])
+	})
+}
