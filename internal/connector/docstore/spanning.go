@@ -53,6 +53,7 @@ func (s *Side) executeAcross(ctx context.Context, knownAttempt uint64, txns []si
 			return document, err
 		})
 	}
+	s.nameFirstRefusals(ctx, knownAttempt, txns, outcomes)
 	return outcomes
 }
 
