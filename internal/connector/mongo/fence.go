@@ -83,7 +83,30 @@ func (s *Side) moveFence(ctx context.Context, to side.Fence) (side.Position, err
 	if err := group.Wait(); err != nil {
 		return side.Position{}, err
 	}
+	if to.Step == side.Frozen || to.Step == side.Sealed {
+		if err := s.awaitCommits(ctx); err != nil {
+			return side.Position{}, err
+		}
+	}
 	return s.recordFence(ctx, to)
+}
+
+// awaitCommits waits until every shard has stored its part of the transactions that can still commit.
+// A guard shows only that its own shard has. By then the others have prepared, and their commits may be late.
+func (s *Side) awaitCommits(ctx context.Context) error {
+	if !s.sharded() {
+		return nil
+	}
+	committing := doc("$or", bson.A{call.Prepared, doc("command.commitTransaction", doc("$exists", true))})
+	if err := call.Await(ctx, s.admin, committing); err != nil {
+		return err
+	}
+	// A majority then has those commits. One that a failover has undone is prepared again, and the
+	// second listing finds it, as it does one that the first missed because its commit was just starting.
+	if _, err := s.note(ctx); err != nil {
+		return err
+	}
+	return call.Await(ctx, s.admin, committing)
 }
 
 // open gives the application its rights.

@@ -23,7 +23,7 @@ func (s *Side) access(st *state) access.Users {
 	}
 	return access.Fence{
 		DB: s.db, Routers: s.routers, Config: s.config, Attempt: uint64(st.Attempt), Opened: st.Step == side.Live && st.Granted,
-		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Recorded: st.Users,
+		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Recorded: st.Users, Doubt: access.Doubt,
 		Record: func(ctx context.Context, users []access.User) error {
 			_, err := s.changeState(ctx, func(now *state) error {
 				now.Users = users
@@ -58,6 +58,9 @@ func (s *Side) KeepFence(ctx context.Context) error {
 	changed, err := s.fenceUsers(ctx, &v.state)
 	if changed {
 		s.routers.Reopen(ctx)
+		if v.Access < access.Write {
+			err = errors.Join(err, s.access(&v.state).Expel(ctx))
+		}
 	}
 	if _, moved := errors.AsType[*side.FencedError](err); moved {
 		return nil // the next call sees the new fence

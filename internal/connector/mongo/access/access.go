@@ -25,6 +25,7 @@ import (
 	"cmp"
 	"context"
 	"reflect"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"golang.org/x/sync/errgroup"
@@ -68,6 +69,9 @@ type Fence struct {
 	Opened bool
 	// Collections are those that the fence covers.
 	Collections []string
+	// Doubt is how long a closing gives the transaction of one who cannot write now,
+	// to end or to be shown to hold no covered collection. It is then killed.
+	Doubt time.Duration
 	// Recorded has the roles that each user is owed, and Record replaces it. It is for
 	// lifting the fence by hand, and for the users that an earlier release fenced.
 	Recorded []User
@@ -125,7 +129,7 @@ func (f Fence) Close(ctx context.Context, to Level, last uint64, writing bool) e
 	if err := f.Routers.Refresh(ctx, logins(s.taken())...); err != nil || !writing {
 		return err
 	}
-	if err := f.quiesce(ctx, s.writers()); err != nil {
+	if err := s.quiesce(ctx); err != nil {
 		return err
 	}
 	return call.Refusal(s.beyondReach(true))

@@ -9,6 +9,7 @@ import (
 // Users is what a stored fence does about the database's users.
 type Users interface {
 	Keep(ctx context.Context) (changed bool, err error)
+	Expel(ctx context.Context) error
 	Open(ctx context.Context) error
 	Close(ctx context.Context, to Level, last uint64, writing bool) error
 	Release(ctx context.Context) error
@@ -22,6 +23,9 @@ type GatewayOnly struct{}
 
 // Keep does nothing.
 func (GatewayOnly) Keep(context.Context) (bool, error) { return false, nil }
+
+// Expel does nothing.
+func (GatewayOnly) Expel(context.Context) error { return nil }
 
 // Open does nothing.
 func (GatewayOnly) Open(context.Context) error { return nil }

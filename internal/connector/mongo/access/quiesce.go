@@ -2,68 +2,172 @@ package access
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/routers"
 )
 
-// Grace is how long work under way may take to end by itself when a fence moves.
-const Grace = 40 * time.Millisecond
+const (
+	// Grace is how long work under way may take to end by itself when a fence moves.
+	Grace = 40 * time.Millisecond
+	// Doubt is the Fence.Doubt that leaves a rollback its time.
+	Doubt = 750 * time.Millisecond
+	// lockAfter is how long a transaction in doubt has to end before the collections are locked.
+	lockAfter = 100 * time.Millisecond
+	// listings is how often a freeze looks for transactions. One look can miss a transaction that is just starting a command.
+	listings = 8
+)
 
-// quiesce ends all that the users began while they still had their rights: a
-// command is checked only as it starts, and a commit is not checked at all.
-func (f Fence) quiesce(ctx context.Context, names []UserName) error {
-	if len(names) == 0 {
-		return nil
-	}
-	var digests bson.A
-	for _, name := range names {
-		digests = append(digests, name.digest())
-	}
-	admin, absent := f.admin(), call.Doc("$exists", false)
-	theirs := call.Doc(
-		"$or", bson.A{call.Doc("effectiveUsers", call.Doc("$in", names)), call.Doc("lsid.uid", call.Doc("$in", digests))},
-		"command.hello", absent, "command.isMaster", absent, "command.ismaster", absent,
-		// A change stream's wait need not be sat out. It ends with its session.
-		"$nor", bson.A{call.Doc("op", "getmore", "lsid", call.Doc("$exists", true), "transaction", absent)})
-	killCommands := func(ctx context.Context, _ []call.Operation) error { return f.killCommands(ctx, theirs) }
+var (
+	present = call.Doc("$exists", true)
+	absent  = call.Doc("$exists", false)
+	// servers is who MongoDB's own processes are to each other.
+	servers = UserName{"__system", "local"}
+)
+
+// quiesce ends all that anyone began while it could still write: a command is
+// checked only as it starts, and a commit is not checked at all.
+func (s *survey) quiesce(ctx context.Context) error {
+	writers := s.writers()
+	writing := call.Doc("$or", bson.A{workOf(writers), s.writesUnderWay()})
+	killCommands := func(ctx context.Context, _ []call.Operation) error { return s.killCommands(ctx, writing) }
 	killSessions := func(ctx context.Context) error {
-		return admin.RunCommand(ctx, call.Doc("killAllSessions", names)).Err()
+		if len(writers) == 0 { // An empty list would mean everyone.
+			return nil
+		}
+		return call.Kill(ctx, s.admin(), call.Doc("killAllSessions", writers))
 	}
 	killAll := func(ctx context.Context, _ []call.Operation) error {
 		if err := killSessions(ctx); err != nil {
 			return err
 		}
-		return f.killCommands(ctx, theirs)
+		return s.killCommands(ctx, writing)
 	}
 	// A router's command is ended at the shards. Killed at the router, it could
 	// leave a request on its way to one.
-	if err := call.InParallel(ctx, f.Routers, func(ctx context.Context, r routers.Router) error {
-		return call.Drain(ctx, r.Admin, true, theirs, Grace, killCommands)
+	if err := call.InParallel(ctx, s.Routers, func(ctx context.Context, r routers.Router) error {
+		return call.Drain(ctx, r.Admin, true, writing, Grace, killCommands)
 	}); err != nil {
 		return err
 	}
-	if err := call.Drain(ctx, admin, false, theirs, Grace, killAll); err != nil {
+	if err := call.Drain(ctx, s.admin(), false, writing, Grace, killAll); err != nil {
 		return err
 	}
-	// A listing can miss a transaction that is just starting a command. This cannot.
+	// This reaches what the listing missed, and the writers' cursors.
 	if err := killSessions(ctx); err != nil {
 		return err
 	}
-	// What could not be killed is committing, and makes that step only once.
-	for range 2 {
-		if err := call.Drain(ctx, admin, false, theirs, Grace, killAll); err != nil {
-			return err
+	if err := call.Drain(ctx, s.admin(), false, writing, Grace, killAll); err != nil {
+		return err
+	}
+	return s.endOlderTransactions(ctx)
+}
+
+// Expel ends what users began on a closed side before Keep had brought them under the fence.
+// It leaves their work on other collections alone.
+func (f Fence) Expel(ctx context.Context) error {
+	s, err := f.survey(ctx)
+	if err != nil {
+		return err
+	}
+	if err := f.killCommands(ctx, s.writesUnderWay()); err != nil {
+		return err
+	}
+	return s.endOlderTransactions(ctx)
+}
+
+func digests(names []UserName) bson.A {
+	all := bson.A{}
+	for _, name := range names {
+		all = append(all, name.digest())
+	}
+	return all
+}
+
+// workOf matches the users' commands and transactions.
+func workOf(names []UserName) bson.D {
+	return call.Doc(
+		"$or", bson.A{call.Doc("effectiveUsers", call.Doc("$in", append([]UserName{}, names...))), call.Doc("lsid.uid", call.Doc("$in", digests(names)))},
+		"command.hello", absent, "command.isMaster", absent, "command.ismaster", absent,
+		// A change stream's wait need not be sat out. It ends with its session.
+		"$nor", bson.A{call.Doc("op", "getmore", "lsid", present, "transaction", absent)})
+}
+
+// exempt lists whose work a freeze leaves alone. Tidemark's own obeys the stored fence.
+func (s *survey) exempt() []UserName { return append(slices.Clone(s.login.Users), servers) }
+
+// writesUnderWay matches the commands that write to a covered collection, whatever their users' rights are now.
+func (s *survey) writesUnderWay() bson.D {
+	names, namespaces := bson.A{}, bson.A{}
+	for _, name := range s.Collections {
+		names, namespaces = append(names, name), append(namespaces, s.db+"."+name)
+	}
+	covered := call.Doc("$in", namespaces)
+	writes := bson.A{
+		call.Doc("ns", covered, "op", call.Doc("$in", bson.A{"insert", "update", "remove", "bulkWrite"})),
+		call.Doc("command.nsInfo.ns", covered),
+	}
+	var naming bson.A
+	for _, path := range []string{"insert", "update", "delete", "findAndModify", "pipeline.$merge", "pipeline.$merge.into", "pipeline.$merge.into.coll"} {
+		naming = append(naming, call.Doc("command."+path, call.Doc("$in", names)))
+	}
+	writes = append(writes, call.Doc("ns", call.Doc("$gte", s.db+".", "$lt", s.db+"/"), "$or", naming))
+	return call.Doc("$or", writes, "effectiveUsers.0", present, "effectiveUsers", call.Doc("$nin", s.exempt()))
+}
+
+// endOlderTransactions returns once no transaction that is open now can commit a write to a covered collection,
+// unless it has prepared. Its user may have lost the right since it wrote, and MongoDB lists neither what a
+// transaction has written nor what rights it had.
+func (s *survey) endOlderTransactions(ctx context.Context) error {
+	closed := time.Now()
+	draining, stop := context.WithCancel(ctx)
+	defer stop()
+	unheld := make(chan struct{})
+	go func() {
+		if retry.Sleep(draining, lockAfter) == nil && s.lockCollections(draining, closed.Add(s.Doubt)) == nil {
+			close(unheld)
+			stop()
+		}
+	}()
+	kill := func(ctx context.Context, ops []call.Operation) error {
+		var sessions bson.A
+		for _, op := range ops {
+			sessions = append(sessions, op.Session)
+		}
+		return call.Kill(ctx, s.admin(), call.Doc("killSessions", sessions))
+	}
+	for range listings {
+		older := call.Doc("transaction.timeOpenMicros", call.Doc("$gte", time.Since(closed).Microseconds()),
+			"lsid.uid", call.Doc("$nin", digests(s.exempt())), "$nor", bson.A{call.Prepared})
+		if err := call.Drain(draining, s.admin(), false, older, s.Doubt-time.Since(closed), kill); err != nil {
+			select {
+			case <-unheld:
+				return nil
+			default:
+				return err
+			}
 		}
 	}
 	return nil
 }
 
+// lockCollections has each covered collection to itself for a moment, which shows that no older transaction has used it.
+func (s *survey) lockCollections(ctx context.Context, deadline time.Time) error {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	return call.InParallel(ctx, slices.Compact(slices.Sorted(slices.Values(s.Collections))), func(ctx context.Context, name string) error {
+		_, err := call.Durably(ctx, s.DB, call.Doc("collMod", name))
+		return err
+	})
+}
+
 func (f Fence) killCommands(ctx context.Context, filter bson.D) error {
-	ops, err := call.Operations(ctx, f.admin(), false, call.Doc("$and", bson.A{filter, call.Doc("opid", call.Doc("$exists", true))}))
+	ops, err := call.Operations(ctx, f.admin(), false, call.Doc("$and", bson.A{filter, call.Doc("opid", present)}))
 	if err != nil {
 		return err
 	}

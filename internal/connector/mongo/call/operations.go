@@ -12,7 +12,16 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 )
 
-const drainingPoll = 2 * time.Millisecond
+const (
+	drainingPoll = 2 * time.Millisecond
+	// killTime is how long a kill of sessions is waited for.
+	killTime = 250 * time.Millisecond
+
+	codeHostUnreachable = 6
+)
+
+// Prepared matches the transactions that a shard has promised to commit. Nobody can kill one.
+var Prepared = Doc("transaction.timePreparedMicros", Doc("$exists", true))
 
 // Operation is a command under way, or a transaction between commands, on one server.
 type Operation struct {
@@ -78,4 +87,21 @@ func Drain(ctx context.Context, admin *mongo.Database, local bool, filter bson.D
 			return err
 		}
 	}
+}
+
+// Await is Drain for operations that must end by themselves.
+func Await(ctx context.Context, admin *mongo.Database, filter bson.D) error {
+	return Drain(ctx, admin, false, filter, 0, func(context.Context, []Operation) error { return nil })
+}
+
+// Kill sends a command that kills sessions. Only a listing shows whether it worked: a router passes it
+// to every member of every shard, and then fails if one is down, or waits if one is frozen.
+func Kill(ctx context.Context, admin *mongo.Database, command bson.D) error {
+	killing, cancel := context.WithTimeout(ctx, killTime)
+	defer cancel()
+	err := admin.RunCommand(killing, command).Err()
+	if mongo.IsTimeout(err) {
+		return ctx.Err()
+	}
+	return Ignoring(err, codeHostUnreachable)
 }

@@ -75,7 +75,7 @@ func (p *Pool) Evict(ctx context.Context, patience time.Duration) error {
 		return err
 	}
 	if sessions := p.watch.stalled(ops, asked, time.Now(), patience); len(sessions) > 0 {
-		return p.admin.RunCommand(ctx, call.Doc("killSessions", sessions)).Err()
+		return call.Kill(ctx, p.admin, call.Doc("killSessions", sessions))
 	}
 	return nil
 }
