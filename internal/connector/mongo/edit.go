@@ -28,6 +28,10 @@ func (s *Side) Edit(ctx context.Context, t *record.Table, edits []side.Edit) err
 		}
 		updates = append(updates, update{has(e.From, true), doc("$unset", doc(e.From, true))})
 	}
+	// No document in the old shape can come after this, and so be missed.
+	if _, err := s.currentView(ctx, scope{}); err != nil {
+		return err
+	}
 	c := s.collectionOf(t)
 	admit := func(v *view) error { return v.standingBy(s.config.Migration) }
 	return s.changeAll(ctx, c, admit, func(ctx context.Context, some bson.D) error {

@@ -96,6 +96,8 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 		admit: func(v *view) error {
 			if st = &v.state; s.config.Migration != "" && v.Migration != s.config.Migration {
 				return side.ErrNotPrepared
+			} else if s.outdated(st) {
+				return errOldPlan
 			}
 			return s.admitAny(v, txns, c.knownAttempt)
 		},

@@ -37,9 +37,18 @@ type ticketed struct {
 	work  func(context.Context) error
 }
 
-// withTicket runs the transaction. It commits a refusal too, which proves that
-// the refusal did not come from a deposed primary.
-func (s *Side) withTicket(ctx context.Context, t ticketed) (uint64, error) {
+// withTicket runs the transaction, unless the plan has been revised.
+func (s *Side) withTicket(ctx context.Context, t ticketed) (commit uint64, err error) {
+	t.admit = s.admitPlanned(t.admit)
+	err = s.underPlan(ctx, func() error {
+		commit, err = s.runTicketed(ctx, t)
+		return err
+	})
+	return commit, err
+}
+
+// runTicketed commits a refusal too, which proves that the refusal did not come from a deposed primary.
+func (s *Side) runTicketed(ctx context.Context, t ticketed) (uint64, error) {
 	var refusal error
 	commit, err := s.transact(ctx, t.purpose, func(ctx context.Context, _ int) error {
 		v, err := s.readScope(ctx, t.scope)
@@ -83,9 +92,14 @@ type guarded struct {
 	refused error
 }
 
-// run runs the transaction. Away from home it acts on the latest view that the
-// process has, and reads another only when that or the guard refuses.
+// run runs the transaction, unless the plan has been revised.
 func (s *Side) run(ctx context.Context, t guarded) error {
+	t.admit = s.admitPlanned(t.admit)
+	return s.underPlan(ctx, func() error { return s.runGuarded(ctx, t) })
+}
+
+// runGuarded acts, away from home, on the latest view that the process has, and reads another only when that or the guard refuses.
+func (s *Side) runGuarded(ctx context.Context, t guarded) error {
 	v, fresh := s.known.Load(), false
 	if t.atHome {
 		v = nil

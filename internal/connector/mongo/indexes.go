@@ -28,11 +28,15 @@ func (c *collection) indexPlan() mapping.IndexPlan { return c.Codec.PlanIndexes(
 
 // BuildIndexes implements side.Indexer.
 func (s *Side) BuildIndexes(ctx context.Context, t *record.Table) error {
-	v, err := s.view(ctx, t)
+	v, err := s.currentView(ctx, scope{tables: []*record.Table{t}})
 	if err != nil {
 		return err
 	}
 	if v.Step != side.Standby {
+		// The index of a dropped column would refuse the application for as long as the filling takes.
+		if _, err := s.makeWay(ctx, s.collectionOf(t)); err != nil {
+			return err
+		}
 		if err := s.fillLive(ctx, s.collectionOf(t)); err != nil {
 			return err
 		}
@@ -45,25 +49,80 @@ func (s *Side) BuildIndexes(ctx context.Context, t *record.Table) error {
 
 // RestoreRules implements side.Indexer.
 func (s *Side) RestoreRules(ctx context.Context) error {
+	if err := s.dropGivenUp(ctx); err != nil {
+		return err
+	}
 	ruled := slices.DeleteFunc(slices.Clone(s.config.Tables), func(t *record.Table) bool { return !t.HasUniqueIndex() })
 	return inParallel(ctx, ruled, func(ctx context.Context, t *record.Table) error {
 		c := s.collectionOf(t)
-		found, err := s.db.RunCommandCursor(ctx, doc("listIndexes", c.Name(), "includeBuildUUIDs", true))
-		// One that is still being built has its name under "spec", and so counts as missing.
-		built, err := all[struct{ Name string }](ctx, found, err)
-		if ignoring(err, codeNamespaceNotFound) != nil {
+		r, err := s.readRoster(ctx, c)
+		if err != nil {
 			return err
 		}
-		for _, index := range c.indexPlan().Indexes {
-			if index.Unique && !slices.ContainsFunc(built, func(b struct{ Name string }) bool { return standsFor(b.Name, index) }) {
-				if err := s.BuildIndexes(ctx, t); err != nil {
-					return fmt.Errorf("the unique index %q of collection %q has been dropped, and is not built again yet: %w", index.Name, c.Name(), err)
-				}
-				break
+		built, err := s.builtIndexes(ctx, c)
+		if err != nil {
+			return err
+		}
+		if missing := built.lackedRules(r.enter(c.indexPlan().Indexes)); len(missing) > 0 {
+			if err := s.BuildIndexes(ctx, t); err != nil {
+				return fmt.Errorf("the unique index %q of collection %q has been dropped, and is not built again yet: %w", missing[0].Name, c.Name(), err)
 			}
 		}
 		return nil
 	})
+}
+
+type builtIndex struct {
+	Name string
+	Key  bson.D
+}
+
+type builtIndexes []builtIndex
+
+func (s *Side) builtIndexes(ctx context.Context, c *collection) (builtIndexes, error) {
+	found, err := s.db.RunCommandCursor(ctx, doc("listIndexes", c.Name(), "includeBuildUUIDs", true))
+	// One that is still being built has its name under "spec", and so counts as missing.
+	built, err := all[builtIndex](ctx, found, err)
+	return built, ignoring(err, codeNamespaceNotFound)
+}
+
+// lackedRules returns the unique ones of some indexes that are not among the built.
+func (built builtIndexes) lackedRules(indexes []mapping.Index) []mapping.Index {
+	return slices.DeleteFunc(slices.Clone(indexes), func(index mapping.Index) bool {
+		return !index.Unique || slices.ContainsFunc(built, func(b builtIndex) bool { return standsFor(b.Name, index) })
+	})
+}
+
+// precedes reports whether the index shares a field with another, and so may keep a part of its rule.
+func (b builtIndex) precedes(other mapping.Index) bool {
+	key, _ := other.Options[0].Value.(bson.D)
+	return slices.ContainsFunc(key, func(field bson.E) bool {
+		return slices.ContainsFunc(b.Key, func(own bson.E) bool { return own.Key == field.Key })
+	})
+}
+
+// makeWay returns a table's indexes under the names that they are to have, and drops those of earlier plans.
+// Where the application may write, a unique one stays until those that take its place are built.
+func (s *Side) makeWay(ctx context.Context, c *collection) ([]mapping.Index, error) {
+	indexes := c.indexPlan().Indexes
+	if r, err := s.readRoster(ctx, c); err != nil || len(r.Indexes) == 0 {
+		return indexes, err
+	}
+	built, err := s.builtIndexes(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	var named []mapping.Index
+	err = s.changeRoster(ctx, c, func(r *roster, st *state) {
+		named = r.enter(indexes)
+		lacked := built.lackedRules(named)
+		r.giveUp(indexes, func(l listing) bool {
+			return l.Unique && st.Step != side.Standby && slices.ContainsFunc(built, func(b builtIndex) bool {
+				return l.names(b.Name) && slices.ContainsFunc(lacked, b.precedes)
+			})
+		})
+	})
+	return named, err
 }
 
 // standsFor reports whether a collection's index of this name is the planned one.
@@ -77,15 +136,14 @@ func standsFor(name string, planned mapping.Index) bool {
 // DropIndexes implements side.Indexer.
 func (s *Side) DropIndexes(ctx context.Context, was, now *record.Table) error {
 	c := s.collectionOf(was)
-	kept := s.collectionOf(now).indexPlan().Indexes
-	gone := slices.DeleteFunc(c.indexPlan().Indexes, func(old mapping.Index) bool {
-		return slices.ContainsFunc(kept, func(ix mapping.Index) bool { return reflect.DeepEqual(ix, old) })
-	})
-	if len(gone) == 0 {
+	had, kept := c.indexPlan().Indexes, s.collectionOf(now).indexPlan().Indexes
+	if reflect.DeepEqual(had, kept) {
 		return nil
 	}
-	return s.dropIndexes(ctx, c, func(name string) bool {
-		return slices.ContainsFunc(gone, func(ix mapping.Index) bool { return standsFor(name, ix) })
+	return s.changeRoster(ctx, c, func(r *roster, st *state) {
+		if r.enter(had); st.Step == side.Standby {
+			r.giveUp(kept, noneStays)
+		}
 	})
 }
 
@@ -95,11 +153,11 @@ func (s *Side) buildIndexes(ctx context.Context, c *collection, step gate) error
 
 // buildAll builds all in one pass over the collection, or else one by one to find which fails.
 func (s *Side) buildAll(ctx context.Context, c *collection, step gate) error {
-	indexes := c.indexPlan().Indexes
-	if len(indexes) == 0 {
-		return nil
+	indexes, err := s.makeWay(ctx, c)
+	if err != nil || len(indexes) == 0 {
+		return err
 	}
-	err := s.createIndexes(ctx, c, step.Generation, indexes...)
+	err = s.createIndexes(ctx, c, step.Generation, indexes...)
 	if hasCode(err, codeIndexConflict) || indexFault(err) != "" {
 		for _, index := range indexes {
 			// In a conflict, someone has built it under another name.
@@ -107,6 +165,9 @@ func (s *Side) buildAll(ctx context.Context, c *collection, step gate) error {
 				return haltOver(c.Table, index, err)
 			}
 		}
+	}
+	if err == nil {
+		_, err = s.makeWay(ctx, c)
 	}
 	if err != nil || !indexes[0].Unique {
 		return err
@@ -173,7 +234,7 @@ func haltOver(t *record.Table, index mapping.Index, err error) error {
 }
 
 func (s *Side) dropUniqueIndexes(ctx context.Context, c *collection, stale func(generation int64) bool) error {
-	return s.dropIndexes(ctx, c, func(name string) bool {
+	return s.dropIndexes(ctx, c.Name(), func(name string) bool {
 		match := uniqueName.FindStringSubmatch(name)
 		if match == nil {
 			return false
@@ -183,8 +244,8 @@ func (s *Side) dropUniqueIndexes(ctx context.Context, c *collection, stale func(
 	})
 }
 
-func (s *Side) dropIndexes(ctx context.Context, c *collection, unwanted func(name string) bool) error {
-	indexes, err := c.Indexes().ListSpecifications(ctx)
+func (s *Side) dropIndexes(ctx context.Context, collection string, unwanted func(name string) bool) error {
+	indexes, err := s.db.Collection(collection).Indexes().ListSpecifications(ctx)
 	if err != nil {
 		return ignoring(err, codeNamespaceNotFound)
 	}
@@ -192,7 +253,7 @@ func (s *Side) dropIndexes(ctx context.Context, c *collection, unwanted func(nam
 		if !unwanted(index.Name) {
 			continue
 		}
-		if err := s.alterIndexes(ctx, doc("dropIndexes", c.Name(), "index", index.Name)); ignoring(err, codeIndexNotFound) != nil {
+		if err := s.alterIndexes(ctx, doc("dropIndexes", collection, "index", index.Name)); ignoring(err, codeIndexNotFound) != nil {
 			return err
 		}
 	}

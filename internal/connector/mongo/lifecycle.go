@@ -76,7 +76,7 @@ func (s *Side) begin(st *state) error {
 	case st.Revision > 0 && !st.Ended:
 		return errOtherMigration
 	}
-	next := state{Migration: s.config.Migration, Step: side.Standby}
+	next := state{Migration: s.config.Migration, Step: side.Standby, Plan: int64(s.config.PlanRevision), PlanAlone: int64(s.config.PlanRevision)}
 	if st.Revision > 0 {
 		next.Past = slices.Concat(st.Past, []string{st.Migration})
 	}
@@ -150,11 +150,7 @@ func (s *Side) Rehearse(ctx context.Context) error {
 // ReadyToSeal restores the rules, and turns post-images and validators on. That waits for every transaction on a
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
-	v, err := s.view(ctx)
-	if err == nil {
-		err = v.in(s.config.Migration)
-	}
-	if err != nil {
+	if _, err := s.currentView(ctx, scope{}); err != nil {
 		return err
 	}
 	if err := errors.Join(s.refuseOwnValidators(ctx), s.RestoreRules(ctx)); err != nil {

@@ -26,6 +26,9 @@ func (s *Side) Reshape(ctx context.Context) error {
 		if err := st.in(s.config.Migration); err != nil {
 			return err
 		}
+		if s.outdated(st) {
+			return errOldPlan
+		}
 		joining := slices.DeleteFunc(slices.Clone(s.config.Tables), func(t *record.Table) bool { return slices.Contains(st.Collections, t.Collection) })
 		if st.Step == side.Live {
 			s.claim(st) // what the application has written there is the table's content
@@ -45,8 +48,7 @@ func (s *Side) Reshape(ctx context.Context) error {
 	if err := s.createMissing(ctx, s.config.Tables); err != nil {
 		return err
 	}
-	level := map[bool]vigilance{true: refusesUnfit, false: refusesSourceSpellings}[st.Step == side.Live]
-	if err := s.setValidators(ctx, level, s.tables); err != nil || st.ExactFrom == 0 {
+	if err := s.fitValidators(ctx, s.tables); err != nil || st.ExactFrom == 0 {
 		return err
 	}
 	return s.setImages(ctx, true)

@@ -8,6 +8,7 @@
 //	state                      the format version, the fence and the users' own roles
 //	M/guard/…, M/stamp/        see package guard
 //	M/gate/TABLE               a table's gate
+//	M/indexes/COLLECTION       the names of its indexes, once they have changed
 //	M/wiping/                  the tables that are being wiped, and those in lockstep
 //	M/marks/TABLE/RANDOM       the keys of the markers and stubs that one batch left
 //
@@ -25,6 +26,7 @@
 //
 //	state, view, control, guarded, txn          the documents above, and transactions over package session
 //	lifecycle, check, arrange, collections, indexes  from Check to Retire
+//	revision, roster                            what keeps out work under an old plan
 //	fence                                       the fence, over packages access and routers
 //	gates, load, marks, wipe                    the copy
 //	apply                                       replay into MongoDB, over package documents
@@ -49,6 +51,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/x/mongo/driver/connstring"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/guard"
 	"github.com/tidemark/tidemark/internal/connector/mongo/routers"
@@ -88,6 +91,8 @@ type Side struct {
 	loads    map[int]*semaphore.Weighted
 	sessions *session.Pool
 	rights   knownRights
+	// announcing has one goroutine at a time announce the plan.
+	announcing chansync.Lock
 	// refusing says that the fence refused the whole of the gateway's latest group.
 	refusing atomic.Bool
 	// tables holds Config.Tables by collection name.
@@ -141,7 +146,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to MongoDB: %w", err)
 	}
-	s := &Side{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin")}
+	s := &Side{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin"), announcing: chansync.NewLock()}
 	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
 	s.guards, s.loads = guard.New(s.control, config.Migration, config.Placement), newLoadLimits(config.Placement)
 	err = s.admin.RunCommand(ctx, doc("hello", 1)).Decode(&s.server)

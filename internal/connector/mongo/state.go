@@ -26,6 +26,9 @@ type state struct {
 	Migration string         `bson:"migration"`
 	Attempt   int64          `bson:"attempt"`
 	Step      side.FenceStep `bson:"step"`
+	// Plan is the latest revision of the plan that anyone has worked under. No work under one before PlanAlone can commit.
+	Plan      int64 `bson:"plan"`
+	PlanAlone int64 `bson:"planAlone"`
 	// Prepared and Ended say that Prepare has finished and that Retire has begun.
 	Prepared bool `bson:"prepared"`
 	Ended    bool `bson:"ended"`

@@ -35,15 +35,52 @@ const (
 
 // setValidators gives each collection the validator of its table, or takes it away. It leaves alone one that someone else has made.
 func (s *Side) setValidators(ctx context.Context, level vigilance, collections map[string]*collection) error {
+	v, err := s.viewOf(ctx, scope{})
+	if err != nil {
+		return err
+	}
+	return s.changeValidators(ctx, &v.state, level, collections)
+}
+
+// fitValidators gives each collection the least that the fence calls for. One that is ready for a cutover stays so.
+func (s *Side) fitValidators(ctx context.Context, collections map[string]*collection) error {
+	v, err := s.currentView(ctx, scope{})
+	if err != nil {
+		return err
+	}
+	if v.Step == side.Standby || v.Step == side.Closed {
+		return s.changeValidators(ctx, &v.state, refusesSourceSpellings, collections)
+	}
+	return s.changeValidators(ctx, &v.state, refusesUnfit, collections)
+}
+
+// UndoLateWork implements side.Indexer.
+func (s *Side) UndoLateWork(ctx context.Context) error {
+	v, err := s.currentView(ctx, scope{})
+	if err == nil && v.Step == side.Live {
+		err = s.changeValidators(ctx, &v.state, refusesUnfit, s.tables)
+	}
+	if err != nil {
+		return err
+	}
+	return s.dropGivenUp(ctx)
+}
+
+// changeValidators is setValidators for a level that follows from a state. It fails if that has been overtaken.
+func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilance, collections map[string]*collection) error {
 	catalog, err := s.catalog(ctx)
 	if err != nil {
 		return err
 	}
 	changes := map[string]bson.D{}
 	for name, c := range collections {
-		validator, title := validatorOf(c.Codec, c.spellings(level), level == refusesUnfit)
+		validator, title := c.validator(level)
 		entry, exists := catalog[name]
-		if has, ours := entry.validator(); exists && ours && has != title {
+		has, ours := entry.validator()
+		if !exists || !ours || has == title {
+			continue
+		}
+		if _, full := c.validator(refusesUnfit); level != refusesSourceSpellings || has != full {
 			changes[name] = validator
 		}
 	}
@@ -52,6 +89,9 @@ func (s *Side) setValidators(ctx context.Context, level vigilance, collections m
 	}
 	return s.alter(ctx, func() error {
 		return inParallel(ctx, slices.Collect(maps.Keys(changes)), func(ctx context.Context, name string) error {
+			if err := s.confirmUnchanged(ctx, seen); err != nil {
+				return err
+			}
 			// Under the moderate level, a document that is past help can still be updated.
 			strictness := map[bool]string{true: "moderate", false: "strict"}[len(changes[name]) > 0]
 			if _, err := durably(ctx, s.db, doc("collMod", name, "validator", changes[name], "validationLevel", strictness, "validationAction", "error")); err != nil {
@@ -60,6 +100,22 @@ func (s *Side) setValidators(ctx context.Context, level vigilance, collections m
 			return nil
 		})
 	})
+}
+
+// confirmUnchanged fails if the plan has been revised or the fence has moved since a state was read.
+func (s *Side) confirmUnchanged(ctx context.Context, seen *state) error {
+	v, err := s.viewOf(ctx, scope{})
+	if err != nil {
+		return err
+	}
+	if v.Migration != seen.Migration || v.fence() != seen.fence() || v.Ended != seen.Ended {
+		return &side.FencedError{Fence: v.fence()}
+	}
+	return ignoringErr(s.planned(&v.state), errNewPlan)
+}
+
+func (c *collection) validator(level vigilance) (validator bson.D, title string) {
+	return validatorOf(c.Codec, c.spellings(level), level == refusesUnfit)
 }
 
 func (c *collection) spellings(level vigilance) []mapping.Spelling {
@@ -121,7 +177,7 @@ func (s *Side) requireSpellings(ctx context.Context, c *collection, st *state) e
 		spellings = c.spellings(refusesSpellings)
 	}
 	if st.Step == side.Standby && len(c.spellings(refusesSourceSpellings)) > 0 {
-		if err := s.setValidators(ctx, refusesSourceSpellings, map[string]*collection{c.Name(): c}); err != nil {
+		if err := s.fitValidators(ctx, map[string]*collection{c.Name(): c}); err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,7 @@ func (p *Plan) Config(role side.Role) side.Config {
 	}
 	return side.Config{
 		URL: endpoint.URL, AppUsers: endpoint.AppUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence,
-		Migration: p.Migration, Tables: p.Tables, Placement: p.Placement, Place: place,
+		Migration: p.Migration, Tables: p.Tables, PlanRevision: p.Revision, Placement: p.Placement, Place: place,
 	}
 }
 

@@ -58,6 +58,9 @@ type Config struct {
 	// Tables are the migration's tables, mapped. The fence and the log cover
 	// these alone. The side is opened again when they change.
 	Tables []*record.Table
+	// PlanRevision rises whenever Tables change. A side may refuse for good a lower one
+	// than it has worked under, so it must be one that the control plane has stored.
+	PlanRevision uint64
 	// Placement is the same for both sides.
 	Placement Placement
 	// Witness, if set, makes what has a Witnessed side refuse the application on any

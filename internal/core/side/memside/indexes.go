@@ -12,6 +12,9 @@ func (c *conn) BuildIndexes(context.Context, *record.Table) error { return nil }
 // RestoreRules implements side.Indexer.
 func (c *conn) RestoreRules(context.Context) error { return nil }
 
+// UndoLateWork implements side.Indexer.
+func (c *conn) UndoLateWork(context.Context) error { return nil }
+
 // Validated implements side.Indexer.
 func (c *conn) Validated() []string { return nil }
 

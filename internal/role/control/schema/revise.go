@@ -80,7 +80,7 @@ func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migrat
 		}
 	}
 	revised := *now.Sides.Plan
-	revised.Revision, revised.Tables = revised.Revision+1, nil
+	revised.Tables = nil
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		if tables[name] != nil {
 			revised.Tables = append(revised.Tables, tables[name])
@@ -110,6 +110,7 @@ func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migrat
 			}
 		}
 	}
+	revised.Revision++ // only now, since a side must not hear of a revision that may never be stored
 	return &revised, nil
 }
 

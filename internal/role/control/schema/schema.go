@@ -41,6 +41,7 @@ func New(term *duty.Term, guard *integrity.Guard) *Follower {
 func (f *Follower) Start(ctx context.Context) {
 	f.term.Every(ctx, schemaInterval, "check the schema", f.Inspect)
 	f.term.Every(ctx, buildInterval, "build new indexes", f.buildIndexes)
+	f.term.Every(ctx, schemaInterval, "check the target's indexes and validators", f.undoLateWork)
 }
 
 // catalog is the source's tables as they now are.

@@ -1,0 +1,92 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+)
+
+// This file keeps out work under a plan that has been revised since. The first caller
+// with a later revision stores it, and waits out the transactions that have not seen it.
+
+var (
+	errOldPlan = errors.New("the tables have been redefined since this process read the plan")
+	// errNewPlan asks for announcePlan.
+	errNewPlan = errors.New("work under an earlier plan may still be under way")
+)
+
+// outdated reports whether someone has worked under a later revision of the caller's plan.
+func (s *Side) outdated(st *state) bool {
+	return st.Migration == s.config.Migration && st.Plan > int64(s.config.PlanRevision)
+}
+
+// planned fails unless the state is at the caller's revision of the plan, and no work under an earlier one can commit.
+// Any revision may tidy up after the end, since the control nodes may have gone back to an earlier one.
+func (s *Side) planned(st *state) error {
+	switch {
+	case st.in(s.config.Migration) != nil:
+		return nil
+	case s.outdated(st):
+		return errOldPlan
+	case st.PlanAlone < int64(s.config.PlanRevision):
+		return errNewPlan
+	}
+	return nil
+}
+
+// admitPlanned adds planned to a transaction's own test.
+func (s *Side) admitPlanned(admit func(*view) error) func(*view) error {
+	return func(v *view) error {
+		if err := admit(v); err != nil {
+			return err
+		}
+		return s.planned(&v.state)
+	}
+}
+
+// underPlan runs work, and again after announcing the plan if it asks for that.
+func (s *Side) underPlan(ctx context.Context, work func() error) error {
+	for {
+		if err := work(); !errors.Is(err, errNewPlan) {
+			return err
+		}
+		if err := s.announcePlan(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+// currentView is view, for work outside a transaction. It fails unless the migration is under way with the caller's plan.
+func (s *Side) currentView(ctx context.Context, of scope) (v *view, err error) {
+	admit := s.admitPlanned(func(v *view) error { return v.in(s.config.Migration) })
+	err = s.underPlan(ctx, func() error {
+		if v, err = s.viewOf(ctx, of); err != nil {
+			return err
+		}
+		return admit(v)
+	})
+	return v, err
+}
+
+func (s *Side) announcePlan(ctx context.Context) error {
+	if err := s.announcing.Acquire(ctx); err != nil {
+		return err
+	}
+	defer s.announcing.Release()
+	if v, err := s.refresh(ctx); err != nil || !errors.Is(s.planned(&v.state), errNewPlan) {
+		return err
+	}
+	raise := func(field func(*state) *int64) error {
+		_, err := s.changeState(ctx, func(st *state) error {
+			*field(st) = max(*field(st), int64(s.config.PlanRevision))
+			return st.in(s.config.Migration)
+		})
+		return err
+	}
+	if err := raise(func(st *state) *int64 { return &st.Plan }); err != nil {
+		return err
+	}
+	if err := s.barrier(ctx, abandonedAfter); err != nil {
+		return err
+	}
+	return raise(func(st *state) *int64 { return &st.PlanAlone })
+}

@@ -1,0 +1,115 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/core/mapping"
+)
+
+// roster names the indexes of a table whose indexes have changed. MongoDB cannot refuse a late drop. So a name is
+// first given up here, in a transaction that an old plan cannot commit, and is never used again.
+type roster struct {
+	Collection string
+	Indexes    []listing
+}
+
+// listing is an index that has been asked for, whether or not it exists.
+type listing struct {
+	// Name lacks the ending of a unique index.
+	Name   string
+	Unique bool
+	// Form is a digest of its key and options.
+	Form    string
+	GivenUp bool `bson:"givenUp"`
+}
+
+func formOf(index mapping.Index) string {
+	return fmt.Sprintf("%016x", xxh3.HashString(fmt.Sprint(index.Unique, index.Options)))
+}
+
+func (l listing) is(index mapping.Index) bool { return !l.GivenUp && l.Form == formOf(index) }
+
+func (l listing) names(name string) bool {
+	return standsFor(name, mapping.Index{Name: l.Name, Unique: l.Unique})
+}
+
+// enter lists the indexes that are new, and returns all under the names that they have here.
+func (r *roster) enter(indexes []mapping.Index) []mapping.Index {
+	named := slices.Clone(indexes)
+	for i, index := range indexes {
+		at := slices.IndexFunc(r.Indexes, func(l listing) bool { return l.is(index) })
+		if at < 0 {
+			entry := listing{Name: index.Name, Unique: index.Unique, Form: formOf(index)}
+			for n := 2; slices.ContainsFunc(r.Indexes, func(l listing) bool { return l.Name == entry.Name && l.Unique == entry.Unique }); n++ {
+				entry.Name = fmt.Sprint(index.Name, ".v", n)
+			}
+			at, r.Indexes = len(r.Indexes), append(r.Indexes, entry)
+		}
+		named[i].Name = r.Indexes[at].Name
+	}
+	return named
+}
+
+// giveUp gives up the names of all but the wanted indexes, and those that must stay for now.
+func (r *roster) giveUp(wanted []mapping.Index, stays func(listing) bool) {
+	for i, l := range r.Indexes {
+		r.Indexes[i].GivenUp = l.GivenUp || !slices.ContainsFunc(wanted, l.is) && !stays(l)
+	}
+}
+
+func noneStays(listing) bool { return false }
+
+func (r *roster) hasGivenUp(name string) bool {
+	return slices.ContainsFunc(r.Indexes, func(l listing) bool { return l.GivenUp && l.names(name) })
+}
+
+// readRoster returns an empty one for a table whose indexes have never changed.
+func (s *Side) readRoster(ctx context.Context, c *collection) (r roster, err error) {
+	r.Collection = c.Name()
+	err = s.control.FindOne(ctx, doc("_id", s.id("indexes", c.Name()))).Decode(&r)
+	return r, call.IgnoringError(err, mongo.ErrNoDocuments)
+}
+
+// changeRoster stores what change makes of a roster, and drops the indexes that it has given up.
+func (s *Side) changeRoster(ctx context.Context, c *collection, change func(*roster, *state)) error {
+	var st *state
+	var r roster
+	_, err := s.withTicket(ctx, ticketed{
+		admit: func(v *view) error {
+			st = &v.state
+			return v.in(s.config.Migration)
+		},
+		work: func(ctx context.Context) (err error) {
+			if r, err = s.readRoster(ctx, c); err != nil {
+				return err
+			}
+			before := slices.Clone(r.Indexes)
+			if change(&r, st); !reflect.DeepEqual(before, r.Indexes) {
+				_, err = s.control.ReplaceOne(ctx, doc("_id", s.id("indexes", c.Name())), r, options.Replace().SetUpsert(true))
+			}
+			return err
+		},
+	})
+	if err != nil {
+		return err
+	}
+	return s.dropIndexes(ctx, c.Name(), r.hasGivenUp)
+}
+
+// dropGivenUp drops whatever a late build has made under a name that is given up.
+func (s *Side) dropGivenUp(ctx context.Context) error {
+	found, err := s.control.Find(ctx, doc("_id", under(s.id("indexes", "")), "indexes.givenUp", true))
+	rosters, err := all[roster](ctx, found, err)
+	if err != nil {
+		return err
+	}
+	return inParallel(ctx, rosters, func(ctx context.Context, r roster) error { return s.dropIndexes(ctx, r.Collection, r.hasGivenUp) })
+}
