@@ -237,7 +237,7 @@ func TestARefusalInASequencedGroupStaysWithItsTransaction(t *testing.T) {
 	txns := []side.Txn{
 		{b.add(0, -1), b.add(1, 1)},
 		{b.add(0, -10), b.add(4, 10)},
-		{b.whole(record.Insert, 3), b.add(4, 1)}, // Its insert must not count against the next.
+		{b.add(4, 1), b.whole(record.Insert, 3)}, // Its insert must not count against the next.
 		{b.whole(record.Insert, 3), b.add(1, 100), b.add(2, -100)},
 		{b.whole(record.Insert, 3), b.add(1, 1000), b.add(2, -1000)},
 		{b.add(1, math.MaxInt64), b.add(2, 1)},
