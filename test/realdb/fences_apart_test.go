@@ -59,7 +59,9 @@ func (m *migration) keepControlDisks() (putBack func()) {
 
 func (m *migration) awaitSourceClosed() {
 	m.Helper()
-	clitest.Eventually(m, "the source to be closed", func() bool { return m.pg.Exec(m.Context(), pgtest.App, "SELECT FROM acct") != nil })
+	clitest.Eventually(m, "the source to be closed", func() bool {
+		return m.text("SELECT has_table_privilege('"+pgtest.App+"', 'acct', 'INSERT')") == "(f)"
+	})
 	m.wantSourceClosed()
 }
 

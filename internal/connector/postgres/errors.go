@@ -37,7 +37,7 @@ var badValueClasses = []string{"22", "23", "54", "P0"}
 
 // vetoed reports whether a user's function raised the error, under a code that does not ask for a retry.
 func vetoed(failure *pgconn.PgError) bool {
-	return failure.Routine == "exec_stmt_raise" && !slices.Contains([]string{"40", "TM"}, failure.Code[:2])
+	return failure.Routine == "exec_stmt_raise" && !slices.Contains([]string{"40", "TM"}, failure.Code[:2]) && failure.Hint != state.ClosedHint
 }
 
 // withoutValues translates the error of a statement that was given row values.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -55,6 +57,19 @@ func (s *Side) Reshape(ctx context.Context) error {
 	return s.state.Enlist(ctx, oidsOf(relations))
 }
 
+// Release implements side.Releaser.
+func (s *Side) Release(ctx context.Context, confirm func(context.Context) error) error {
+	return s.state.Release(ctx, s.planned(), confirm)
+}
+
+func (s *Side) planned() (p state.Planned) {
+	for _, t := range s.config.Tables {
+		p.Names = append(p.Names, t.Name)
+	}
+	p.Schemas, p.Names = catalog.SplitNames(p.Names)
+	return p
+}
+
 // RenewLog implements side.Streamer.
 func (s *Side) RenewLog(ctx context.Context, _ int) error {
 	if err := s.Reshape(ctx); err != nil {
@@ -88,10 +103,12 @@ func (s *Side) Rehearse(ctx context.Context) error {
 		if err == nil {
 			err = s.state.Enlist(ctx, tables)
 		}
-		if err != nil || fence.Step != side.Live {
+		if err != nil {
 			return err
+		} else if fence.Step != side.Live {
+			return s.state.RequireGrants(ctx)
 		}
-		return s.requireClosable(ctx, tables)
+		return errors.Join(s.requireClosable(ctx, tables), s.state.RequireNoStrays(ctx, s.planned()))
 	})
 	if err != nil {
 		return err

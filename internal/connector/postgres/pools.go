@@ -56,6 +56,7 @@ var sessionSettings = map[string]string{
 var gatewaySettings = map[string]string{
 	"idle_in_transaction_session_timeout": "1250ms",
 	"lock_timeout":                        "500ms",
+	"tidemark.gateway":                    "on", // the fence's guards then treat it as the application
 }
 
 // byKeySettings make the planner go through the key's index whatever the statistics say.

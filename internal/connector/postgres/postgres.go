@@ -89,7 +89,7 @@ func (s *Side) identify(ctx context.Context) error {
 	}
 	// Slots belong to the whole server, so the name has the database in it.
 	s.slot = wal.Slot{Pool: s.pools.control, Name: fmt.Sprintf("tidemark_%s_%d", s.config.Migration, database)}
-	return s.state.Upgrade(ctx)
+	return s.state.UpgradeAll(ctx)
 }
 
 // Layout implements side.Store.
@@ -226,7 +226,9 @@ func (s *Side) KeepFence(ctx context.Context) error {
 	if fence, err := s.state.Fence(ctx); err != nil || fence.Step != side.Standby {
 		return err
 	}
-	return once(ctx, s.reclosed, s.state, "", func() error { return s.state.Reclose(ctx) })
+	return once(ctx, s.reclosed, s.state, "", func() error {
+		return errors.Join(s.state.Reclose(ctx), s.state.EnlistNamesakes(ctx, s.planned()))
+	})
 }
 
 // EndAbandoned implements side.Evicter.

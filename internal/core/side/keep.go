@@ -10,6 +10,13 @@ type Keeper interface {
 	KeepFence(ctx context.Context) error
 }
 
+// Releaser is a source whose fence would otherwise go on covering a table that has left the plan, or failed to join it.
+type Releaser interface {
+	// Release takes the tables that are not in Config.Tables out of the fence, unless they are in use. If there
+	// are any it calls confirm, which must fail if Config.Tables are not the latest, while no table can join.
+	Release(ctx context.Context, confirm func(context.Context) error) error
+}
+
 // Evicter is a side whose database lets an open transaction outlive its client.
 // The leader calls the live side four times a second.
 type Evicter interface {

@@ -137,10 +137,7 @@ func (t *tableFacts) keyIndex() *indexFacts {
 }
 
 func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts, error) {
-	schemas, tables := make([]string, len(names)), make([]string, len(names))
-	for i, name := range names {
-		schemas[i], tables[i] = splitName(name)
-	}
+	schemas, tables := SplitNames(names)
 	f := &facts{types: map[uint32]typeFacts{}, collations: map[uint32]collationFacts{}}
 	options := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
 	return f, pgx.BeginTxFunc(ctx, pool, options, func(tx pgx.Tx) error {

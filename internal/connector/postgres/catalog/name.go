@@ -47,3 +47,12 @@ func unquote(part string) string {
 
 // Quote returns an identifier, qualified if it has several parts, as SQL.
 func Quote(parts ...string) string { return pgx.Identifier(parts).Sanitize() }
+
+// SplitNames returns the schema and the table of each name.
+func SplitNames(names []string) (schemas, tables []string) {
+	schemas, tables = make([]string, len(names)), make([]string, len(names))
+	for i, name := range names {
+		schemas[i], tables[i] = splitName(name)
+	}
+	return schemas, tables
+}

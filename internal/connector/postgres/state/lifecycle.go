@@ -127,7 +127,7 @@ func (s State) eachTable(ctx context.Context, tables []uint32, rivals, sql strin
 
 // NotePartition records that a partition has held rows of a table.
 func (s State) NotePartition(ctx context.Context, table, partition uint32) error {
-	return s.exec(ctx, "INSERT INTO _tidemark.partitions VALUES ($1, $2) ON CONFLICT DO NOTHING", table, partition)
+	return s.exec(ctx, "INSERT INTO _tidemark.partitions VALUES ($1::oid, $2::oid) ON CONFLICT DO NOTHING", table, partition)
 }
 
 // forgetName removes the setting in which a migration of the first format left its id.
@@ -172,7 +172,7 @@ func (s State) closeForGood(ctx context.Context, last side.Fence) error {
 	if err := s.evict(ctx, last, grace); err != nil {
 		return err
 	}
-	open, err := collect[uint32](ctx, s, "SELECT member FROM _tidemark.members EXCEPT SELECT member FROM _tidemark.row_security")
+	open, err := collect[uint32](ctx, s, "SELECT member FROM _tidemark.members EXCEPT SELECT member::oid FROM _tidemark.row_security")
 	if err != nil {
 		return err
 	}

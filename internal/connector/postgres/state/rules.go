@@ -52,7 +52,7 @@ type Doubts struct {
 // them may have seen it and be about to commit a child.
 func (s State) Doubts(ctx context.Context) (d Doubts, err error) {
 	err = s.Pool.QueryRow(ctx, `
-		SELECT step = $2, pg_current_snapshot()::text, ARRAY(SELECT root FROM _tidemark.tables),
+		SELECT step = $2, pg_current_snapshot()::text, ARRAY(SELECT root::oid FROM _tidemark.tables WHERE NOT released),
 		       (SELECT coalesce(jsonb_agg(g), '[]') FROM (
 		            SELECT DISTINCT foreign_key::int8 AS "ForeignKey", of_parent AS "OfParent" FROM _tidemark.doubts ORDER BY 1, 2) AS g),
 		       ARRAY(SELECT root::regclass::text FROM _tidemark.tables JOIN pg_class c ON c.oid = root WHERE root IN (SELECT root FROM _tidemark.misses))

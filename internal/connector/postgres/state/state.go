@@ -16,12 +16,14 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 )
 
-// The names by which the log knows Tidemark's own entries.
+// The names by which the log and the errors show what is Tidemark's own.
 const (
 	Schema      = "_tidemark"
 	Publication = "tidemark"
 	// FencePrefix is the prefix of the logical message that is a fence record.
 	FencePrefix = "tidemark fence"
+	// ClosedHint tells the read guard's refusal from one that a function of the application raises.
+	ClosedHint = "Tidemark has closed this copy. Use the side that is live."
 )
 
 // State is one migration's view of the database.

@@ -3,7 +3,6 @@ package state
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -44,10 +43,39 @@ func (s State) setAsideFinished(ctx context.Context) error {
 		if finished.RowsAffected() == 0 {
 			return err
 		}
-		// Functions name their schema in their text, so they are defined again.
 		name := Schema + "_" + earlier.Migration
-		_, err = tx.Exec(ctx, fmt.Sprintf(`ALTER SCHEMA _tidemark RENAME TO %s; %s DROP VIEW %[1]s.unlogged_changes`,
-			name, strings.ReplaceAll(defineScript(), Schema, name)))
+		_, err = tx.Exec(ctx, "ALTER SCHEMA _tidemark RENAME TO "+name+";"+defineFinished(name))
 		return err
 	})
+}
+
+// defineFinished defines a finished migration's state again under its own schema, which functions name in their text.
+func defineFinished(schema string) string {
+	return strings.ReplaceAll(defineScript()+"SELECT _tidemark.install_guards(); DROP VIEW _tidemark.unlogged_changes", Schema, schema)
+}
+
+// upgradeFinished brings up from an earlier format the fences of the waves that this user has set aside.
+func (s State) upgradeFinished(ctx context.Context) error {
+	const due = `
+		SELECT nspname::text FROM pg_namespace WHERE nspname ~ '^_tidemark_[a-z0-9]+$' AND pg_has_role(nspowner, 'USAGE')
+		AND obj_description(oid, 'pg_namespace') = ANY ($1)`
+	if schemas, err := collect[string](ctx, s, due, earlierFormats); len(schemas) == 0 {
+		return err
+	}
+	return s.withInstallLock(ctx, func(tx pgx.Tx) error {
+		rows, _ := tx.Query(ctx, due, earlierFormats)
+		schemas, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		for i := 0; i < len(schemas) && err == nil; i++ {
+			_, err = tx.Exec(ctx, defineFinished(schemas[i]))
+		}
+		return err
+	})
+}
+
+// UpgradeAll is Upgrade, and within a migration also brings up the fences of earlier waves.
+func (s State) UpgradeAll(ctx context.Context) error {
+	if err := s.Upgrade(ctx); err != nil || s.Migration == "" {
+		return err
+	}
+	return s.upgradeFinished(ctx)
 }

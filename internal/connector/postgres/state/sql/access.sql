@@ -36,7 +36,7 @@ CREATE OR REPLACE FUNCTION _tidemark.admit(migration_id text, roots oid[], write
 LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;
 BEGIN
-    IF NOT EXISTS (SELECT FROM _tidemark.tables WHERE root = ANY (roots)) AND migration_id = '' THEN
+    IF NOT EXISTS (SELECT FROM _tidemark.tables WHERE root = ANY (roots) AND NOT released) AND migration_id = '' THEN
         RETURN;
     END IF;
     PERFORM pg_advisory_xact_lock_shared(_tidemark.lock_of(CASE WHEN writes THEN 'write' ELSE 'read' END));

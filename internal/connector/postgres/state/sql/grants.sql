@@ -5,12 +5,12 @@ BEGIN
     FOR statement IN
         SELECT format(CASE WHEN give THEN 'GRANT %s ON %s %s TO %s %s' ELSE 'REVOKE %s ON %s %s FROM %s' END,
                    (SELECT string_agg(concat(privilege, '(' || quote_ident(a.attname) || ')'), ', ') FROM unnest(privileges) AS privilege),
-                   kind, string_agg(name, ', '), CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
+                   kind, string_agg(name, ', '), CASE grantee::oid WHEN 0 THEN 'PUBLIC' ELSE grantee::text END,
                    CASE WHEN grantable THEN 'WITH GRANT OPTION' END)
-        FROM (SELECT *, CASE kind WHEN 'TABLE' THEN object::regclass::text ELSE object::regprocedure::text END AS name
+        FROM (SELECT *, CASE kind WHEN 'TABLE' THEN object::text ELSE object::oid::regprocedure::text END AS name
               FROM unnest(grants)) AS g
         LEFT JOIN LATERAL (SELECT * FROM pg_attribute WHERE g.attnum <> 0 AND (attrelid, attnum) = (object, g.attnum) LIMIT 1) AS a ON true
-        WHERE name <> object::text AND grantee::regrole::text <> grantee::text AND a.attisdropped IS NOT TRUE
+        WHERE name <> object::oid::text AND grantee::text <> grantee::oid::text AND a.attisdropped IS NOT TRUE
         GROUP BY kind, a.attname, grantee, grantable, privileges
     LOOP
         EXECUTE statement;
@@ -50,16 +50,16 @@ BEGIN
     PERFORM _tidemark.change_grants(true, _tidemark.placeholders(revoked));
     loans := ARRAY(
         SELECT DISTINCT (kind, object, attnum, r.oid, false, '{SELECT}', true, false)::_tidemark.grants FROM pg_roles r, unnest(revoked)
-        WHERE r.rolname = ANY (readers) AND 'SELECT' = ANY (privileges) AND (grantee = 0 OR pg_has_role(r.oid, grantee, 'MEMBER'))
+        WHERE r.rolname = ANY (readers) AND 'SELECT' = ANY (privileges) AND (grantee::oid = 0 OR pg_has_role(r.oid, grantee, 'MEMBER'))
           AND NOT CASE attnum WHEN 0 THEN has_table_privilege(r.oid, object, 'SELECT') ELSE has_column_privilege(r.oid, object, attnum, 'SELECT') END);
     PERFORM _tidemark.change_grants(true, loans);
     INSERT INTO _tidemark.grants SELECT * FROM unnest(revoked || loans);
 END $$;
 
-CREATE OR REPLACE FUNCTION _tidemark.open_grants() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.open_grants_on(objects oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     readers oid[] := ARRAY(SELECT r.oid FROM _tidemark.migration m JOIN pg_roles r ON rolname = ANY (m.readers));
-    revoked _tidemark.grants[] := ARRAY(SELECT g FROM _tidemark.grants g WHERE NOT lent);
+    revoked _tidemark.grants[] := ARRAY(SELECT g FROM _tidemark.grants g WHERE NOT lent AND object = ANY (objects));
     due _tidemark.grants[] := ARRAY(
         SELECT (kind, object, attnum, grantee, grantable, held, false, false)::_tidemark.grants
         FROM unnest(revoked) AS g, LATERAL (SELECT ARRAY(
@@ -68,10 +68,22 @@ DECLARE
                 SELECT p.privilege_type FROM pg_attribute a, aclexplode(attacl) AS p WHERE (a.attrelid, a.attnum, p.grantee) = (g.object, -6, g.grantee))
         ) OFFSET 0) AS still (held) WHERE held <> '{}');
 BEGIN
-    PERFORM _tidemark.change_grants(false, _tidemark.placeholders(revoked) || ARRAY(SELECT g FROM _tidemark.grants g WHERE lent AND grantee = ANY (readers)));
+    PERFORM _tidemark.change_grants(false, _tidemark.placeholders(revoked) || ARRAY(
+        SELECT g FROM _tidemark.grants g WHERE lent AND grantee = ANY (readers) AND object = ANY (objects)));
     PERFORM _tidemark.change_grants(true, due);
-    DELETE FROM _tidemark.grants WHERE NOT lent OR grantee = ANY (readers);
+    DELETE FROM _tidemark.grants WHERE (NOT lent OR grantee = ANY (readers)) AND object = ANY (objects);
 END $$;
+
+CREATE OR REPLACE FUNCTION _tidemark.open_grants() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM _tidemark.open_grants_on(ARRAY(SELECT DISTINCT object::oid FROM _tidemark.grants));
+END $$;
+
+-- The placeholders that stand for no grant on record, as when a closed table is restored from a dump of it alone.
+CREATE OR REPLACE VIEW _tidemark.forgotten_grants AS
+SELECT DISTINCT member::regclass, CASE p.grantee WHEN 0 THEN 'PUBLIC' ELSE p.grantee::regrole::text END AS grantee
+FROM _tidemark.members JOIN pg_attribute a ON (a.attrelid, a.attnum) = (member, -6), aclexplode(a.attacl) AS p
+WHERE NOT EXISTS (SELECT FROM _tidemark.grants g WHERE (g.object, g.grantee) = (member, p.grantee) AND NOT g.lent);
 
 -- Puts every privilege back as it was before the migration.
 CREATE OR REPLACE FUNCTION _tidemark.restore_privileges() RETURNS void LANGUAGE plpgsql AS $$

@@ -4,10 +4,13 @@
 
 -- A guard runs as the user whom it judges, who cannot name anything in this schema. So it starts with this text.
 -- It takes the login from a setting, since session_user fails once the login is dropped.
+-- The gateway's sessions are never exempt: they run the application's triggers, which may name any table.
 CREATE OR REPLACE FUNCTION _tidemark.unless_exempt(users text[]) RETURNS text LANGUAGE sql STABLE
 RETURN format($$
-    IF current_setting('session_authorization') = ANY (%L::text[]) THEN RETURN NULL; END IF;
-    IF (SELECT rolsuper FROM pg_roles WHERE rolname = coalesce(nullif(current_setting('role'), 'none'), current_setting('session_authorization'))) THEN RETURN NULL; END IF;
+    IF current_setting('tidemark.gateway', true) IS DISTINCT FROM 'on' THEN
+        IF current_setting('session_authorization') = ANY (%L::text[]) THEN RETURN NULL; END IF;
+        IF (SELECT rolsuper FROM pg_roles WHERE rolname = coalesce(nullif(current_setting('role'), 'none'), current_setting('session_authorization'))) THEN RETURN NULL; END IF;
+    END IF;
     $$, users);
 
 -- If lenient, transactions that have already written may go on.
@@ -50,8 +53,9 @@ BEGIN
     GRANT USAGE ON SCHEMA _tidemark TO CURRENT_USER;
 END $$;
 
+-- One that was restored from a dump has the table's old number, and guards nothing.
 CREATE OR REPLACE VIEW _tidemark.read_guarded AS
-SELECT stxrelid AS member FROM pg_statistic_ext WHERE stxnamespace = '_tidemark'::regnamespace;
+SELECT stxrelid AS member FROM pg_statistic_ext WHERE stxnamespace = '_tidemark'::regnamespace AND stxname = 'fence_' || stxrelid;
 
 CREATE OR REPLACE VIEW _tidemark.unguarded AS
 SELECT root, member FROM _tidemark.members
@@ -69,7 +73,7 @@ CREATE OR REPLACE FUNCTION _tidemark.add_guard(member regclass, patience_ms int)
 BEGIN
     PERFORM set_config('lock_timeout', patience_ms::text, true);
     IF NOT EXISTS (SELECT FROM _tidemark.read_guarded g WHERE g.member = add_guard.member) THEN
-        EXECUTE format('CREATE STATISTICS _tidemark.fence_%s ON (_tidemark.read_guard(''%1$s'')) FROM %s;
+        EXECUTE format('DROP STATISTICS IF EXISTS _tidemark.fence_%s; CREATE STATISTICS _tidemark.fence_%1$s ON (_tidemark.read_guard(''%1$s'')) FROM %s;
                         ALTER STATISTICS _tidemark.fence_%1$s SET STATISTICS 0', member::oid, member);
     END IF;
     IF EXISTS (SELECT FROM pg_class WHERE oid = member AND relkind = 'p' AND NOT relispartition) THEN
@@ -113,7 +117,7 @@ DECLARE own _tidemark.row_security;
 BEGIN
     FOR own IN SELECT r.* FROM _tidemark.row_security r JOIN pg_class ON oid = member LOOP
         EXECUTE format('DROP POLICY IF EXISTS tidemark_fence ON %s; ALTER TABLE ONLY %1$s %s ROW LEVEL SECURITY, %s ROW LEVEL SECURITY',
-            own.member::regclass, CASE WHEN own.enabled THEN 'ENABLE' ELSE 'DISABLE' END, CASE WHEN own.forced THEN 'FORCE' ELSE 'NO FORCE' END);
+            own.member, CASE WHEN own.enabled THEN 'ENABLE' ELSE 'DISABLE' END, CASE WHEN own.forced THEN 'FORCE' ELSE 'NO FORCE' END);
     END LOOP;
     DELETE FROM _tidemark.row_security;
 END $$;

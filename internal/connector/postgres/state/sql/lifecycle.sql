@@ -31,7 +31,7 @@ CREATE OR REPLACE FUNCTION _tidemark.unenlisted(roots oid[]) RETURNS SETOF oid L
 BEGIN ATOMIC
     SELECT unnest(roots)
     EXCEPT (
-        SELECT root FROM _tidemark.tables JOIN _tidemark.present USING (root, publication)
+        SELECT root::oid FROM _tidemark.tables JOIN _tidemark.present USING (root, publication, name)
         EXCEPT SELECT root FROM _tidemark.unguarded);
 END;
 
@@ -46,7 +46,7 @@ BEGIN
                WHERE pubname = 'tidemark' AND prrelid = t AND (prqual IS NOT NULL OR prattrs IS NOT NULL)) THEN
         EXECUTE format('ALTER PUBLICATION tidemark DROP TABLE %s', t);
     END IF;
-    IF (SELECT publication IS NULL FROM _tidemark.present WHERE root = t) THEN
+    IF (SELECT publication IS NULL AND relpersistence = 'p' FROM _tidemark.present JOIN pg_class ON oid = root WHERE root = t) THEN
         EXECUTE format('ALTER PUBLICATION tidemark ADD TABLE %s', t);
     END IF;
     PERFORM _tidemark.lend('TABLE', ARRAY[oid], ARRAY(
@@ -54,16 +54,46 @@ BEGIN
         EXCEPT SELECT privilege_type FROM aclexplode(coalesce(relacl, acldefault('r', relowner)))
         WHERE grantee = quote_ident(current_user)::regrole ORDER BY 1))
     FROM pg_class WHERE oid = t AND current_setting('is_superuser') = 'off';
-    INSERT INTO _tidemark.tables AS was (root, publication, filenode, columns)
-    SELECT root, publication, filenode, columns FROM _tidemark.present WHERE root = t
-    ON CONFLICT (root) DO UPDATE SET publication = excluded.publication, gaps = was.gaps + 1
-    WHERE was.publication <> excluded.publication;
+    INSERT INTO _tidemark.tables AS was (root, publication, filenode, columns, name)
+    SELECT root, publication, filenode, columns, name FROM _tidemark.present WHERE root = t
+    ON CONFLICT (root) DO UPDATE SET publication = excluded.publication, name = excluded.name, released = false,
+        gaps = was.gaps + (was.publication IS DISTINCT FROM excluded.publication)::int;
     INSERT INTO _tidemark.partitions SELECT * FROM _tidemark.members_of(ARRAY[t::oid]) WHERE member <> root
     ON CONFLICT DO NOTHING;
     -- The application waits from here to the commit. The triggers' locks also keep a transaction from writing both before and after the table is published.
     PERFORM _tidemark.add_guard(member, patience_ms) FROM _tidemark.members_of(ARRAY[t::oid])
     WHERE NOT published OR NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname, tgenabled) = (member, 'tidemark_fence', 'A'))
-       OR NOT EXISTS (SELECT FROM pg_statistic_ext WHERE (stxrelid, stxnamespace) = (member, '_tidemark'::regnamespace));
+       OR member NOT IN (TABLE _tidemark.read_guarded);
+END $$;
+
+-- The tables that now have these names, each with null if there is none.
+CREATE OR REPLACE FUNCTION _tidemark.planned(schemas text[], names text[]) RETURNS TABLE (name text, root oid) LANGUAGE sql STABLE
+BEGIN ATOMIC
+    SELECT format('%I.%I', schema, p.name), c.oid FROM unnest(schemas, names) AS p (schema, name)
+    LEFT JOIN (pg_class c JOIN pg_namespace n ON n.oid = relnamespace) ON (nspname, relname) = (schema::name, p.name::name) AND relkind IN ('r', 'p');
+END;
+
+-- The tables that are under the fence and no longer in the plan. On a closed side, one that was renamed away from a planned
+-- name is not among them: it holds stale rows of a live table. Nor is any while a planned table is missing, since it may be that one.
+CREATE OR REPLACE FUNCTION _tidemark.strays(schemas text[], names text[]) RETURNS SETOF oid LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN QUERY WITH plan AS (SELECT * FROM _tidemark.planned(schemas, names))
+    SELECT c.oid FROM _tidemark.migration m, _tidemark.tables t JOIN pg_class c ON c.oid = t.root
+    WHERE NOT t.released AND NOT EXISTS (SELECT FROM plan WHERE plan.root = c.oid)
+      AND (m.step IN (4, 5) AND t.name NOT IN (SELECT name FROM plan) OR m.step = 4 AND NOT EXISTS (SELECT FROM plan WHERE root IS NULL));
+END $$;
+
+-- Takes a table out of the fence and the log. Its row stays, so that the gap shows if it ever comes back.
+CREATE OR REPLACE FUNCTION _tidemark.release(t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
+DECLARE members oid[] := ARRAY(SELECT member FROM _tidemark.members_of(ARRAY[t::oid]));
+BEGIN
+    PERFORM set_config('lock_timeout', patience_ms::text, true);
+    UPDATE _tidemark.tables SET released = true WHERE root = t;
+    IF (SELECT publication IS NOT NULL FROM _tidemark.present WHERE root = t) THEN
+        EXECUTE format('ALTER PUBLICATION tidemark DROP TABLE %s', t);
+    END IF;
+    PERFORM _tidemark.open_grants_on(members);
+    PERFORM _tidemark.drop_guard(member, patience_ms) FROM unnest(members) AS member;
 END $$;
 
 -- The server refuses updates of a published table that has lost its replica identity. Such a table is halted anyway.

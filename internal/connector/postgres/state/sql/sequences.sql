@@ -6,10 +6,11 @@ CREATE TABLE IF NOT EXISTS _tidemark.sequence_marks (
     low      bigint NOT NULL,
     high     bigint NOT NULL
 ) WITH (fillfactor = 50);
+DROP FUNCTION IF EXISTS _tidemark.move_sequences; -- it stands in the way of the ALTER, and is made again below
 -- A band has the numbers at about one distance from the sequence. The column can hold those from lowest to highest.
 ALTER TABLE _tidemark.sequence_marks
     ADD IF NOT EXISTS band int NOT NULL DEFAULT 0, ADD IF NOT EXISTS lowest bigint, ADD IF NOT EXISTS highest bigint,
-    DROP CONSTRAINT IF EXISTS sequence_marks_pkey, ADD PRIMARY KEY (stream, lane, sequence, band);
+    ALTER sequence TYPE regclass, DROP CONSTRAINT IF EXISTS sequence_marks_pkey, ADD PRIMARY KEY (stream, lane, sequence, band);
 
 -- Unlike pg_sequence_last_value, it has an answer for a sequence that was restarted and not yet used.
 CREATE OR REPLACE FUNCTION _tidemark.last_value(sequence regclass, OUT value bigint) LANGUAGE plpgsql AS $$

@@ -33,6 +33,10 @@ CREATE TABLE IF NOT EXISTS _tidemark.tables (
     filenode    oid,
     columns     text
 );
+ALTER TABLE _tidemark.tables
+    -- The name under which the table was last planned, and whether it has since left the migration.
+    ADD IF NOT EXISTS name     text,
+    ADD IF NOT EXISTS released boolean NOT NULL DEFAULT false;
 
 -- Partitions that were there when their table joined, or that the log has shown a write to.
 CREATE TABLE IF NOT EXISTS _tidemark.partitions (root oid, member oid, PRIMARY KEY (root, member));
@@ -56,34 +60,45 @@ CREATE TABLE IF NOT EXISTS _tidemark.row_security (member oid PRIMARY KEY, enabl
 -- One row: the timeline that the positions in use belong to. A promotion starts a new one.
 CREATE TABLE IF NOT EXISTS _tidemark.history AS SELECT NULL::bigint AS timeline;
 
+-- A dump holds these as names, so they still mean the same when a restore has given everything a new number.
+-- What is dropped here stands in the way of that, and is made again further on.
+DROP VIEW IF EXISTS _tidemark.members, _tidemark.unlogged_changes CASCADE;
+DROP FUNCTION IF EXISTS _tidemark.rebase, _tidemark.unenlisted, _tidemark.placeholders;
+ALTER TABLE _tidemark.tables ALTER root TYPE regclass;
+ALTER TABLE _tidemark.partitions ALTER root TYPE regclass, ALTER member TYPE regclass;
+ALTER TABLE _tidemark.grants ALTER object TYPE regclass, ALTER grantee TYPE regrole;
+ALTER TABLE _tidemark.row_security ALTER member TYPE regclass;
+
 -- A publication of all tables takes these in, and the server refuses to change a published table that has no identity.
 ALTER TABLE _tidemark.migration REPLICA IDENTITY FULL;
 ALTER TABLE _tidemark.grants REPLICA IDENTITY FULL;
 ALTER TABLE _tidemark.history REPLICA IDENTITY FULL;
 
 CREATE OR REPLACE VIEW _tidemark.members AS
-SELECT root, member FROM _tidemark.members_of(ARRAY(SELECT root FROM _tidemark.tables));
+SELECT root, member FROM _tidemark.members_of(ARRAY(SELECT root::oid FROM _tidemark.tables WHERE NOT released));
 
 -- The present values of what _tidemark.tables remembers. A catalog row's xmin changes with every ALTER of it.
 CREATE OR REPLACE VIEW _tidemark.present AS
 SELECT c.oid AS root, c.relfilenode AS filenode,
        (SELECT p.xmin || ' ' || r.oid FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
         WHERE p.pubname = 'tidemark' AND r.prrelid = c.oid) AS publication,
-       (SELECT string_agg(xmin || '.' || cmin, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) AS columns
+       (SELECT string_agg(xmin || '.' || cmin, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) AS columns,
+       format('%s.%I', c.relnamespace::regnamespace, c.relname) AS name
 FROM pg_class c;
 
 -- What has changed a table's content, since it joined, without a row in the log.
 CREATE OR REPLACE VIEW _tidemark.unlogged_changes (root, change) AS
 -- TRUNCATE and VACUUM FULL change the file alone, and ADD COLUMN the columns alone. ALTER TYPE ... USING changes both.
-SELECT root, 'rewritten ' || now.filenode
+SELECT root::oid, 'rewritten ' || now.filenode
 FROM _tidemark.tables was JOIN _tidemark.present now USING (root)
 WHERE CASE WHEN was.filenode <> now.filenode THEN was.columns <> now.columns END
 UNION ALL
 -- Mending a gap counts it, so the number stays the same.
-SELECT root, 'gaps ' || count
+SELECT root::oid, 'gaps ' || count
 FROM _tidemark.tables was JOIN _tidemark.present now USING (root),
      LATERAL (SELECT gaps + (was.publication IS DISTINCT FROM now.publication)::int) AS gap (count)
 WHERE count > 0
 UNION ALL
 SELECT root, 'lost partition ' || member
-FROM (SELECT root, member FROM _tidemark.partitions EXCEPT SELECT root, member FROM _tidemark.members) AS lost;
+FROM (SELECT root::oid, member::oid FROM _tidemark.partitions
+      EXCEPT SELECT root, member FROM _tidemark.members_of(ARRAY(SELECT root::oid FROM _tidemark.tables))) AS lost;

@@ -1,0 +1,65 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+)
+
+// The fence holds tables by their numbers, and the plan has their names. The functions here keep the two the same.
+
+// Planned has the names of the plan's tables, in two parts.
+type Planned struct{ Schemas, Names []string }
+
+// EnlistNamesakes fences each table that has taken a planned name, whether or not it can be migrated.
+func (s State) EnlistNamesakes(ctx context.Context, p Planned) error {
+	tables, err := collect[uint32](ctx, s, `
+		SELECT root FROM _tidemark.planned($1, $2) WHERE root IS NOT NULL
+		EXCEPT SELECT member FROM _tidemark.members EXCEPT (`+MovedTables+`)`, p.Schemas, p.Names)
+	if len(tables) == 0 {
+		return err
+	}
+	return s.Enlist(ctx, tables)
+}
+
+// Release takes out of the fence the tables that are no longer planned. One that is in use waits for the next call.
+func (s State) Release(ctx context.Context, p Planned, confirm func(context.Context) error) error {
+	strays, err := collect[uint32](ctx, s, "SELECT _tidemark.strays($1, $2)", p.Schemas, p.Names)
+	for i := 0; i < len(strays) && err == nil; i++ {
+		err = unlessBusy(pgx.BeginFunc(ctx, s.Pool, func(tx pgx.Tx) error {
+			// A switch waits behind this, so a caller that stalls is soon cut off.
+			_, err := tx.Exec(ctx, "SELECT set_config('idle_in_transaction_session_timeout', '1s', true), _tidemark.hold($1)", s.Migration)
+			if err == nil {
+				err = confirm(ctx)
+			}
+			if err == nil {
+				_, err = tx.Exec(ctx, "SELECT _tidemark.release(stray, $4) FROM _tidemark.strays($1, $2) AS stray WHERE stray = $3",
+					p.Schemas, p.Names, strays[i], (betweenLockWaits.First / restsPerWait).Milliseconds())
+			}
+			return err
+		}))
+	}
+	return Translate(err)
+}
+
+// RequireNoStrays fails if closing the side would close a table that is not planned.
+func (s State) RequireNoStrays(ctx context.Context, p Planned) error {
+	strays, err := collect[string](ctx, s, "SELECT _tidemark.strays($1, $2)::regclass::text", p.Schemas, p.Names)
+	if len(strays) > 0 {
+		return fmt.Errorf("the table %s is not in the migration, and still has its fence; that is lifted once no transaction is using the table", strays[0])
+	}
+	return err
+}
+
+// RequireGrants fails if opening the side would not give back a right that closing it took.
+func (s State) RequireGrants(ctx context.Context) error {
+	forgotten, err := collect[string](ctx, s, `
+		SELECT format('the table %s was restored without the rights that %s had on it, so a rollback would not let that user in; GRANT them again', member, grantee)
+		FROM _tidemark.forgotten_grants`)
+	if len(forgotten) > 0 {
+		return errors.New(forgotten[0])
+	}
+	return err
+}

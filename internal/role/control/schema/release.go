@@ -1,0 +1,36 @@
+package schema
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
+)
+
+// ReleaseInterval is how often Release is due.
+const ReleaseInterval = time.Second
+
+// Release takes out of the source's fence the tables that have left the plan, or were fenced and then failed to join it.
+func (f *Follower) Release(ctx context.Context, _ schedule.Situation) error {
+	if err := f.revising.Acquire(ctx); err != nil {
+		return err
+	}
+	defer f.revising.Release()
+	now, err := f.term.Situation(ctx)
+	if err != nil || now.Sides == nil || now.State.Switch != nil {
+		return err
+	}
+	source, _ := now.Sides.Source.Store.(side.Releaser)
+	if source == nil {
+		return nil
+	}
+	return source.Release(ctx, func(ctx context.Context) error {
+		latest, err := f.term.Refresh(ctx)
+		if err == nil && !now.Sides.Matches(latest.State) {
+			err = migration.ErrOvertaken
+		}
+		return err
+	})
+}
