@@ -40,7 +40,7 @@ func TestSessionsForgetCachedSequenceValuesAtARollback(t *testing.T) {
 	f.ok(f.apply(f.put("t", 2)))
 	f.move(side.Sealed, side.Live)
 	app.do("INSERT INTO t DEFAULT VALUES")
-	f.want("SELECT seqcache FROM pg_sequence", "100")
+	f.want("SELECT seqcache FROM pg_sequence WHERE seqrelid = 't_id_seq'::regclass", "100")
 }
 
 func TestAddedColumnAndTruncateApartAreNoRewrite(t *testing.T) {

@@ -59,7 +59,7 @@ func (s *Side) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, 
 	rowBytes := s.rowBytes[kind]
 	s.mu.Unlock()
 	var c chunker
-	if request.Sample {
+	if request.Sample && s.config.Migration == "" { // an estimate, for which nothing may be written
 		request.AsOf = side.Positions{0: {}}
 	}
 	err = s.onScanServer(ctx, request.AsOf, func(conn *pgxpool.Conn) error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/standby"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -28,20 +29,33 @@ func (s *Side) onScanServer(ctx context.Context, asOf side.Positions, scan func(
 			return err
 		}
 	}
+	var hungUp bool
 	failure := server.Pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		if err := server.Await(ctx, conn, pglogrepl.LSN(asOf[0].Commit+1)); err != nil {
+		err := server.Await(ctx, conn, pglogrepl.LSN(asOf[0].Commit+1))
+		if err == nil {
+			err = scan(conn)
+		}
+		if hungUp = conn.Conn().IsClosed(); err != nil || hungUp {
 			return err
 		}
-		return scan(conn)
+		return s.vouch(ctx, server, conn)
 	})
-	if failure == nil { // a scan may have hung up
-		failure = server.Pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return server.Await(ctx, conn, 0) })
+	if failure == nil && hungUp {
+		failure = server.Pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return s.vouch(ctx, server, conn) })
 	}
 	if failure == nil || ctx.Err() != nil {
 		return failure
 	}
 	s.pools.standbys.Failed(ctx, server, failure)
 	return s.pools.read.AcquireFunc(ctx, scan)
+}
+
+// vouch fails unless all that has been read on a standby is the primary's. Outside a migration, only estimates are read.
+func (s *Side) vouch(ctx context.Context, server *standby.Server, conn *pgxpool.Conn) error {
+	if s.config.Migration == "" {
+		return nil
+	}
+	return server.Follows(ctx, conn, state.State{Pool: s.pools.read})
 }
 
 // checkStandby says what the primary will have to do itself.

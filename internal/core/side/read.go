@@ -38,7 +38,7 @@ type ScanRequest struct {
 	Abridge []uint32
 	// Sums lets a Keyed side that stored each row's record.Row.Sum as it wrote the row give that, and read no row.
 	Sums bool
-	// Sample says that the chunk needs no watermark, so nothing may be written to get one.
+	// Sample says that the chunk needs no watermark. Outside a migration, nothing may then be written.
 	Sample bool
 	// AsOf, if not empty, is a head of the side, or the High of an earlier chunk. The chunk
 	// then need hold no later commit, so it may come from a checkpoint.

@@ -21,6 +21,8 @@ const (
 	// patience is how long a standby gets to connect, and to catch up.
 	patience = 2 * time.Second
 	pollGap  = 10 * time.Millisecond
+	// A beat has only just been written, so the first look seldom finds it.
+	beatPollGap = 2 * time.Millisecond
 	// Searches come firstRest after a failure, and then at gaps that double up to longestRest.
 	firstRest   = 10 * time.Second
 	longestRest = 80 * time.Second
@@ -37,7 +39,6 @@ type Server struct {
 }
 
 // Await returns once a connection's server has replayed the log up to a place.
-// With no place, it tells whether all that has been read there came from the primary.
 func (s *Server) Await(ctx context.Context, conn *pgxpool.Conn, place pglogrepl.LSN) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -53,6 +54,33 @@ func (s *Server) Await(ctx context.Context, conn *pgxpool.Conn, place pglogrepl.
 	})
 	if errors.Is(err, context.DeadlineExceeded) {
 		return errors.New("it lags by over 2 s")
+	}
+	return err
+}
+
+// Follows returns once a connection's server has replayed something that the primary writes now, which proves that all that has
+// been read there came from the primary. A place in the log does not: one that has forked off has other commits in the same places.
+func (s *Server) Follows(ctx context.Context, conn *pgxpool.Conn, primary state.State) error {
+	beat, err := primary.Beat(ctx)
+	if err != nil {
+		return err
+	}
+	var seen int64
+	waitCtx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err = state.Poll(waitCtx, beatPollGap, func() (bool, error) {
+		err := conn.QueryRow(waitCtx, state.LatestBeat).Scan(&seen)
+		return seen >= beat, err
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errors.New("it lags by over 2 s, or follows another server")
+	}
+	// A later beat is another process's, or else that of a former primary whose clock was ahead.
+	if err == nil && seen > beat {
+		err = primary.Pool.QueryRow(ctx, state.LatestBeat).Scan(&beat)
+	}
+	if err == nil && seen > beat {
+		return errStranger
 	}
 	return err
 }

@@ -43,6 +43,8 @@ var (
 	rulesScript string
 	//go:embed sql/keeper.sql
 	keeperScript string
+	//go:embed sql/history.sql
+	historyScript string
 )
 
 // defineScript fills the schema, or brings it up from an earlier format.
@@ -56,7 +58,7 @@ func defineScript() string {
 		CREATE OR REPLACE FUNCTION _tidemark.fenced_grants(oid[], text[])
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid)
 		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
-		tablesScript + accessScript + grantsScript + guardsScript + sequencesScript + fenceScript + lifecycleScript + rulesScript + keeperScript
+		tablesScript + accessScript + grantsScript + guardsScript + sequencesScript + fenceScript + lifecycleScript + rulesScript + keeperScript + historyScript
 }
 
 // Installed reports whether any migration has its state in the database.
