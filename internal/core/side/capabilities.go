@@ -27,6 +27,7 @@ type Capabilities struct {
 	KeyScrubber KeyScrubber
 	Auditor     Auditor
 	Witnessed   Witnessed
+	Bookmarker  Bookmarker
 	Vetter      Vetter
 
 	// These do in one call what would take many, or read less.
@@ -69,6 +70,7 @@ func Of(store Store) Side {
 	c.KeyScrubber, _ = store.(KeyScrubber)
 	c.Auditor, _ = store.(Auditor)
 	c.Witnessed, _ = store.(Witnessed)
+	c.Bookmarker, _ = store.(Bookmarker)
 	c.Vetter, _ = store.(Vetter)
 	c.Gatherer, _ = store.(Gatherer)
 	c.Projector, _ = store.(Projector)

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/bookmark"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/replay"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -79,15 +81,12 @@ func (f *feed) outrun(order api.FeedOrder) bool {
 
 func (f *feed) run(ctx context.Context) error {
 	direction := f.scope.checker.Direction
-	from, request := direction.Live, side.LogRequest{Stream: f.id.Stream, Slice: f.id.Slice}
+	from := direction.Live
 	if f.id.Watch {
 		from = direction.Standby
-	} else {
-		request.Farthest = func(ctx context.Context) (side.Position, error) { return farthest(ctx, direction.Standby, f.id.Stream) }
 	}
-	var read func(context.Context, side.Log) error
-	request.After, read = f.prepare()
-	log, err := from.OpenLog(ctx, request)
+	after, read := f.prepare()
+	log, err := f.open(ctx, from, side.LogRequest{Stream: f.id.Stream, Slice: f.id.Slice, After: after})
 	if err != nil {
 		return plan.Blame(err, !f.id.Watch, f.id.Stream)
 	}
@@ -113,18 +112,17 @@ func (f *feed) recording(log side.Log) side.Log {
 	}}
 }
 
-// farthest returns the latest position that any lane of a stream has stored.
-func farthest(ctx context.Context, standby side.Side, stream int) (latest side.Position, err error) {
-	for shard := 0; shard < standby.Layout().Shards && err == nil; shard++ {
-		var cursors side.Cursors
-		cursors, err = standby.Cursors(ctx, shard)
-		for lane, cursor := range cursors {
-			if lane.Stream == stream {
-				latest = side.Later(latest, cursor.Position)
-			}
-		}
+// open opens the feed's log. For replay, that must be the history which the standby's cursors belong to.
+func (f *feed) open(ctx context.Context, from side.Side, request side.LogRequest) (side.Log, error) {
+	if f.id.Watch || from.As.Bookmarker == nil {
+		return from.OpenLog(ctx, request)
 	}
-	return latest, err
+	stored, applied, err := bookmark.Farthest(ctx, f.scope.checker.Direction.Standby, f.id.Stream)
+	if err != nil { // it is not the live side's, and must not be blamed on it
+		return nil, fmt.Errorf("read the standby's cursors: %s", err.Error())
+	}
+	request.Farthest = func(context.Context) (side.Position, error) { return stored, nil }
+	return bookmark.Open(ctx, from, request, stored, applied)
 }
 
 // prepare sets up a try from where the last one came to.

@@ -43,11 +43,7 @@ func (s Source) followPromotion(ctx context.Context, conn *pgconn.PgConn, reques
 	case was == 0: // the state is of the first format
 		return s.State.AcceptTimeline(ctx, now)
 	}
-	results, err := conn.Exec(ctx, fmt.Sprint("TIMELINE_HISTORY ", now)).ReadAll()
-	if err != nil {
-		return err
-	}
-	end, err := endOfTimeline(string(results[0].Rows[0][1]), was)
+	end, err := leftAt(ctx, conn, was, now)
 	if err != nil {
 		return err
 	}
@@ -62,7 +58,37 @@ func (s Source) followPromotion(ctx context.Context, conn *pgconn.PgConn, reques
 	if Before(end).Before(read) {
 		return fmt.Errorf("the server was promoted at %v, and the log had been read to %v: %w", Before(end), read, side.ErrHistoryLost)
 	}
+	// The bookmark's last moves need not have reached the standby.
+	if _, err := s.State.MoveBookmark(ctx, 0, read.Commit); err != nil {
+		return err
+	}
 	return s.State.AcceptTimeline(ctx, now)
+}
+
+// Left returns where the server's log left a timeline, or 0 if it is still on that one or does not descend from it.
+func (s Slot) Left(ctx context.Context, timeline int64) (pglogrepl.LSN, error) {
+	conn, err := connectSender(ctx, s.Pool)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close(ctx)
+	now, err := timelineOf(ctx, conn)
+	if err != nil || now <= timeline {
+		return 0, err
+	}
+	end, err := leftAt(ctx, conn, timeline, now)
+	if errors.Is(err, side.ErrHistoryLost) {
+		return 0, nil
+	}
+	return end, err
+}
+
+func leftAt(ctx context.Context, conn *pgconn.PgConn, was, now int64) (pglogrepl.LSN, error) {
+	results, err := conn.Exec(ctx, fmt.Sprint("TIMELINE_HISTORY ", now)).ReadAll()
+	if err != nil {
+		return 0, err
+	}
+	return endOfTimeline(string(results[0].Rows[0][1]), was)
 }
 
 // endOfTimeline reads a history file, each of whose lines starts with a timeline and the place where it was left.

@@ -4,6 +4,7 @@
 //
 //	scrub, damage, lost_rows   the search for damage, and what is done about it
 //	fences, marks, losses      shards that have gone back in time
+//	history                    a live database that has
 //	record                     control nodes that have
 //	retention                  the cap on each side's retained log
 package integrity
@@ -48,6 +49,7 @@ func (g *Guard) Start(ctx context.Context) {
 	g.term.Go(func() { g.keepMarks(ctx) })
 	g.term.Every(ctx, findingsInterval, "close the scrub's findings", g.closeFindings)
 	g.term.Every(ctx, missesInterval, "audit the tables in which replay missed a row", g.AuditMisses)
+	g.term.Every(ctx, fenceInterval, "check the live side's history", g.watchHistory)
 	for _, role := range []side.Role{side.Source, side.Target} {
 		g.term.Every(ctx, fenceInterval, fmt.Sprintf("check the %s's fences", role), func(ctx context.Context, now schedule.Situation) error {
 			return g.inspectFences(ctx, now, role)
@@ -66,6 +68,7 @@ func (g *Guard) InspectTarget(ctx context.Context) (failure error) {
 	if now, err := g.term.Running(ctx); err == nil && now.State.Live == side.Target && now.State.Switch == nil && !now.State.Halt.Is(plan.LiveDataLost) {
 		// The marks that this takes go on guarding the shards that nobody calls.
 		failure = errors.Join(g.inspectLive(ctx, now), g.saveMarks(ctx), g.AskForLostRows(ctx, now, side.Target))
+		failure = errors.Join(failure, g.watchHistory(ctx, now))
 	}
 	return failure
 }

@@ -117,6 +117,9 @@ func (s *Switcher) lookAgain(ctx context.Context, now schedule.Situation, to sid
 	group.Go(func() error {
 		return describeFailure("the live side may have lost data", duty.Persevere(ctx, now.Direction.Live, func() error { return s.guard.WitnessLive(ctx, now) }))
 	})
+	group.Go(func() error {
+		return describeFailure("the live side may have lost data", s.guard.InspectHistory(ctx, now))
+	})
 	group.Go(func() error { return describeFailure("the schema is not as planned", tables.Check(ctx, now)) })
 	group.Go(func() error {
 		err := retry.Until(ctx, func() (bool, error) { return s.term.Board.Hushed(), nil })

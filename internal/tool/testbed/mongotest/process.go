@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -94,3 +95,6 @@ func (p *Process) Resume() error { return p.command.Process.Signal(syscall.SIGCO
 
 // PID returns the id of the latest run of the process.
 func (p *Process) PID() int { return p.command.Process.Pid }
+
+// DataDir returns where a mongod keeps its files.
+func (p *Process) DataDir() string { return p.argv[slices.Index(p.argv, "--dbpath")+1] }

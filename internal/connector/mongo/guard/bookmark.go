@@ -1,0 +1,74 @@
+package guard
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+
+	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// ErrBehind says that a shard's bookmark is short of where a move starts.
+var ErrBehind = errors.New("a shard's bookmark is behind")
+
+// bookmarked returns one lane's guard on each shard. No batch writes them while
+// the side is live, and SetCursors clears their field "bookmark" when it no longer is.
+func (s *Set) bookmarked() (guards []Guard) {
+	p := s.placement
+	for shard := range p.Shards {
+		guards = append(guards, s.Lane(side.Lane{Index: shard * p.ShardLanes}))
+	}
+	if p.Shards == 0 || p.HomeLanes > 0 {
+		guards = append(guards, s.Lane(side.Lane{Index: p.Shards * p.ShardLanes}))
+	}
+	return guards
+}
+
+// Bookmarks returns the least and the greatest of the shards' bookmarks. One that is absent is 0.
+func (s *Set) Bookmarks(ctx context.Context) (least, greatest uint64, err error) {
+	least = math.MaxUint64
+	for _, g := range s.bookmarked() {
+		var found struct{ Bookmark uint64 }
+		if err := call.IgnoringError(g.collection.FindOne(ctx, g.key).Decode(&found), mongo.ErrNoDocuments); err != nil {
+			return 0, 0, err
+		}
+		least, greatest = min(least, found.Bookmark), max(greatest, found.Bookmark)
+	}
+	return least, greatest, nil
+}
+
+// MoveBookmarks raises every shard's bookmark. The first move is atomic, so that a shard which lacks a bookmark has lost it.
+func (s *Set) MoveBookmarks(ctx context.Context, atomically Transactor, from, to uint64) error {
+	var reached bson.D
+	if from > 0 {
+		reached = doc("bookmark", doc("$gte", int64(from)))
+	}
+	writes := map[*mongo.Collection][]mongo.WriteModel{}
+	for _, g := range s.bookmarked() {
+		writes[g.collection] = append(writes[g.collection],
+			mongo.NewUpdateOneModel().SetFilter(slices.Concat(g.key, reached)).SetUpdate(doc("$max", doc("bookmark", int64(to)))))
+	}
+	move := func(ctx context.Context, atOnce int) error {
+		return fanout.Each(ctx, []*mongo.Collection{s.home, s.spread}, atOnce, func(ctx context.Context, c *mongo.Collection) error {
+			if len(writes[c]) == 0 {
+				return nil
+			}
+			result, err := c.BulkWrite(ctx, writes[c], options.BulkWrite().SetOrdered(false))
+			if err == nil && result.MatchedCount < int64(len(writes[c])) {
+				return ErrBehind
+			}
+			return err
+		})
+	}
+	if from > 0 {
+		return move(ctx, fanout.NoLimit)
+	}
+	return atomically(ctx, func(ctx context.Context) error { return move(ctx, 1) })
+}

@@ -1,0 +1,32 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pglogrepl"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+var _ side.Bookmarker = (*Side)(nil)
+
+// Bookmark implements side.Bookmarker. A promoted standby may lack the last moves
+// of the bookmark and nothing else, so there the place of the promotion decides.
+func (s *Side) Bookmark(ctx context.Context, read uint64) (uint64, error) {
+	mark, timeline, err := s.state.Bookmark(ctx)
+	if err != nil || mark == 0 || mark >= read {
+		return mark, err
+	}
+	left, err := s.slot.Left(ctx, timeline)
+	if err != nil || uint64(left) > read {
+		return mark, err
+	}
+	return mark, fmt.Errorf("%w: its log had been read to %v, and is another from about %v on, as after a restore or a failover to a standby that was behind",
+		side.ErrLostData, pglogrepl.LSN(read), max(left, pglogrepl.LSN(mark)))
+}
+
+// MoveBookmark implements side.Bookmarker.
+func (s *Side) MoveBookmark(ctx context.Context, from, to uint64) (bool, error) {
+	return s.state.MoveBookmark(ctx, from, to)
+}

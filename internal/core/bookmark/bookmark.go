@@ -1,0 +1,138 @@
+// Package bookmark shows that a live side's log is still the history that replay has read.
+//
+// Before replay is given a part of the log, the live side stores how far that part goes. The
+// standby's cursors are therefore never past the bookmark, unless the live side has gone back
+// in time. Only a reader that has checked this moves the bookmark, so no later write hides a loss.
+package bookmark
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// idleGap is the least time between moves for batches with no changes. Each move is in the log, and makes another such batch.
+const idleGap = 100 * time.Millisecond
+
+var errWentBack = errors.New("the live side's bookmark has gone back")
+
+// Farthest returns the latest position that any lane of a stream has stored, and the latest that a batch has stored.
+func Farthest(ctx context.Context, standby side.Side, stream int) (stored, applied side.Position, err error) {
+	for shard := 0; shard < standby.Layout().Shards && err == nil; shard++ {
+		var cursors side.Cursors
+		cursors, err = standby.Cursors(ctx, shard)
+		for lane, cursor := range cursors {
+			if lane.Stream != stream {
+				continue
+			}
+			if stored = side.Later(stored, cursor.Position); cursor.Batches > 0 {
+				applied = side.Later(applied, cursor.Position)
+			}
+		}
+	}
+	return stored, applied, err
+}
+
+// Open opens a live side's log for replay, given what Farthest has returned. It fails with
+// side.ErrLostData if the side lacks some of what has been applied.
+func Open(ctx context.Context, live side.Side, request side.LogRequest, stored, applied side.Position) (side.Log, error) {
+	keeper := live.As.Bookmarker
+	mark, err := keeper.Bookmark(ctx, applied.Commit)
+	if err != nil {
+		return nil, err
+	}
+	inner, err := live.OpenLog(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	l := &log{Log: inner, keeper: keeper, mark: mark, ahead: make(chan side.LogBatch)}
+	// An idle lane commits where it stands, which at first is a place that no reader gave it.
+	if err := l.cover(ctx, stored); err != nil {
+		inner.Close()
+		return nil, err
+	}
+	ctx, l.stop = context.WithCancel(ctx)
+	l.reading.Go(func() { l.readAhead(ctx) })
+	return l, nil
+}
+
+// log gives each batch once the bookmark covers it.
+type log struct {
+	side.Log
+	keeper side.Bookmarker
+	mark   uint64
+	moved  time.Time
+
+	ahead chan side.LogBatch
+	// failure is set before ahead is closed.
+	failure error
+	stop    context.CancelFunc
+	reading sync.WaitGroup
+}
+
+func (l *log) readAhead(ctx context.Context) {
+	defer close(l.ahead)
+	for {
+		var batch side.LogBatch
+		if batch, l.failure = l.Log.Next(ctx); l.failure != nil {
+			return
+		}
+		select {
+		case l.ahead <- batch:
+		case <-ctx.Done():
+			l.failure = ctx.Err()
+			return
+		}
+	}
+}
+
+func (l *log) Next(ctx context.Context) (batch side.LogBatch, err error) {
+	var due <-chan time.Time
+	for waiting := true; waiting; {
+		select {
+		case next, open := <-l.ahead:
+			if !open {
+				return side.LogBatch{}, l.failure
+			}
+			batch, waiting = next, len(next.Changes) == 0 && !next.Urgent && time.Since(l.moved) < idleGap
+			due = time.After(idleGap - time.Since(l.moved))
+		case <-due:
+			waiting = false
+		case <-ctx.Done():
+			return side.LogBatch{}, ctx.Err()
+		}
+	}
+	end := batch.Through
+	if len(batch.Changes) > 0 {
+		end = side.Later(end, batch.Changes[len(batch.Changes)-1].Position)
+	}
+	if err := l.cover(ctx, end); err != nil {
+		return side.LogBatch{}, err
+	}
+	return batch, nil
+}
+
+// cover leaves it to the next Open to judge a bookmark that has gone back, since what was lost may not have been applied.
+func (l *log) cover(ctx context.Context, p side.Position) error {
+	if p.Commit <= l.mark {
+		return nil
+	}
+	moved, err := l.keeper.MoveBookmark(ctx, l.mark, p.Commit)
+	if err != nil {
+		return fmt.Errorf("move the live side's bookmark: %w", err)
+	} else if !moved {
+		return errWentBack
+	}
+	l.mark, l.moved = p.Commit, time.Now()
+	return nil
+}
+
+func (l *log) Close() {
+	l.stop()
+	l.reading.Wait()
+	l.Log.Close()
+}

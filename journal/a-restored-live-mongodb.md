@@ -1,0 +1,16 @@
+# A restored live MongoDB went unnoticed
+
+**Found by** the tester of the operator's tools (a model).
+
+**How it showed.** A live MongoDB was put back to a backup. `verify` and `finish` exited 0 with 50 acknowledged rows gone, and `repair` then deleted them from PostgreSQL too.
+
+**Cause.** Positions are clock times, so a restored server is past the cursors as soon as it starts.
+
+**Fix.** The [bookmark](a-restored-live-postgresql.md), stored on each shard in one lane's guard, which nothing else writes while the side is live. The least of them counts.
+The first move is a transaction, so a shard that has none while another has one has gone back to before the cutover. It is read from a snapshot of the present, which a deposed primary cannot give.
+
+**Tests.** `TestRestoredLiveMongoHalts`, running and paused, and `TestOneRestoredShardOfALiveMongoHalts`, which restores the shard that does not hold the fence. Each backup is taken by a crash, which must not halt.
+
+**Left.** The guards lie on the shards that the cluster had at `start`. A restore of only a shard that was added later is not seen.
+
+**Cost.** One majority write on each shard for each batch of the way back, and up to ten a second while idle.
