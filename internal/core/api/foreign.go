@@ -47,9 +47,9 @@ type Dismissal struct {
 	DriftKeys int64  `json:"drift_keys,omitempty"`
 }
 
-// Digest stands for the mismatch's table, key and kind.
+// Digest stands for the mismatch's table, key, kind and episode.
 func (m Mismatch) Digest() uint64 {
 	// Encoding gives a key one spelling, before and after it has crossed the network.
-	text, _ := json.Marshal(Mismatch{Table: m.Table, Key: m.Key, Kind: m.Kind}) // A key is always JSON.
+	text, _ := json.Marshal(Mismatch{Table: m.Table, Key: m.Key, Kind: m.Kind, Episode: m.Episode}) // A key is always JSON.
 	return xxh3.Hash(text)
 }

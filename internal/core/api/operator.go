@@ -131,7 +131,7 @@ type TableProof struct {
 
 // RepairRequest asks for the mismatched keys to be copied again.
 type RepairRequest struct {
-	// AcceptDamage goes ahead although the scrub has found the live side damaged.
+	// AcceptDamage goes ahead although the scrub has found the live side damaged or cannot read it, or a row cannot be kept.
 	AcceptDamage bool `json:"accept_damage,omitempty"`
 }
 
@@ -139,6 +139,8 @@ type RepairRequest struct {
 type RepairReport struct {
 	Tried int64 `json:"tried"`
 	Drift int64 `json:"drift"`
+	// Kept counts the standby's rows that were kept first.
+	Kept int64 `json:"kept,omitempty"`
 	// AcceptedNodes counts the nodes whose lost rows were given up after the migration's end, when nothing is copied.
 	AcceptedNodes int64 `json:"accepted_nodes,omitempty"`
 }
@@ -160,6 +162,8 @@ type Mismatch struct {
 	Key    json.RawMessage   `json:"key"`
 	Kind   plan.MismatchKind `json:"kind"`
 	Detail string            `json:"detail,omitempty"`
+	// Episode tells this mismatch from an earlier one of its key that was mended.
+	Episode int64 `json:"episode,omitempty"`
 }
 
 // SwitchRequest asks for a side to become live.

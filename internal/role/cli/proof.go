@@ -151,5 +151,8 @@ func (s Session) Repair(ctx context.Context, request api.RepairRequest) error {
 	} else if report.Drift > 0 {
 		text = fmt.Sprintf("Copied %s again. Still mismatched: %s. See why with: tidemark verify", human.Plural(report.Tried, "key"), human.Count(report.Drift))
 	}
+	if report.Kept > 0 {
+		text += fmt.Sprintf("\nKept %s that differed. List them with: tidemark kept", human.Plural(report.Kept, "row"))
+	}
 	return s.printVerdict(report, text, report.Drift == 0)
 }

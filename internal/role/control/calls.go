@@ -37,6 +37,8 @@ var endpoints = []endpoint{
 	byLeader(api.Verify, transport.Operator, whole, (*leader.Leader).Verify),
 	byLeader(api.Repair, transport.Operator, whole, (*leader.Leader).Repair),
 	byLeader(api.Mismatches, transport.Operator, keeper, (*drift.Keeper).Mismatches),
+	byLeader(api.KeptRows, transport.Operator, keeper, (*drift.Keeper).KeptRows),
+	byLeader(api.DiscardKept, transport.Operator, keeper, (*drift.Keeper).DiscardKept),
 	byLeader(api.SetAside, transport.Operator, keeper, (*drift.Keeper).SetAside),
 	byLeader(api.Switch, transport.Operator, switcher, (*switches.Switcher).Switch),
 	byLeader(api.Adjust, transport.Operator, whole, (*leader.Leader).Adjust),

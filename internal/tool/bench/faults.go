@@ -86,7 +86,7 @@ func (r *run) drill(ctx context.Context, standby side.Role) (*Drift, error) {
 		return nil, err
 	}
 	if found := page.Mismatches; len(found) != 1 || found[0].Table != table || string(found[0].Key) != key {
-		return nil, fmt.Errorf("drift was made in %s%s alone, and the report has %s", table, key, found)
+		return nil, fmt.Errorf("drift was made in %s%s alone, and the report has %+v", table, key, found)
 	}
 	drift := &Drift{Side: standby, Table: table, Key: key, ReportedSeconds: time.Since(began).Seconds()}
 	r.Say("Changed %s%s on the %s. The proof named it after %s. Repairing it.", table, key, standby, duration(drift.ReportedSeconds))

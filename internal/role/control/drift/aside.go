@@ -40,7 +40,7 @@ func (k *Keeper) SetAside(ctx context.Context, request api.SetAsideRequest) (pla
 		// Only now is it certain that the verdicts, and the source's rows, are of these very documents.
 		_, err := k.BringProofUpToDate(ctx)
 		if err == nil {
-			_, err = k.Recheck(ctx, false)
+			err = k.Recheck(ctx)
 		}
 		if err == nil {
 			_, err = k.refusedKeys(ctx, t, request.Keys)
@@ -60,7 +60,7 @@ func (k *Keeper) SetAside(ctx context.Context, request api.SetAsideRequest) (pla
 	}
 	text := fmt.Sprintf("set aside, in %s, the documents %s of table %q", place, strings.Join(named, ", "), t.Name)
 	if _, err = k.term.Apply(ctx, migration.Noted{By: api.Operator(ctx), Text: text}); err == nil {
-		_, err = k.Recheck(ctx, false)
+		err = k.Recheck(ctx)
 	}
 	return place, err
 }

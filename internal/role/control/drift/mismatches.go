@@ -15,64 +15,76 @@ import (
 
 const mismatchesPerPage = 16384
 
-// Recheck sends every mismatched key to its lane again, and waits for the verdicts.
-func (k *Keeper) Recheck(ctx context.Context, repair bool) (tried int64, err error) {
-	for after, more := "", true; more; more = after != "" {
-		// A store that is busy with much drift times out now and then.
-		err = retry.Until(ctx, func() (bool, error) {
-			count, next, err := k.retryPage(ctx, after, repair)
-			if err == nil {
-				tried, after = tried+count, next
-			}
-			return !errors.Is(err, kv.ErrUnavailable), err
-		})
-		if err != nil {
-			return tried, err
-		}
-	}
-	return tried, k.AwaitVerdicts(ctx)
+// withStore repeats a call, since a store that is busy with much drift times out now and then.
+func withStore(ctx context.Context, call func() error) error {
+	return retry.Until(ctx, func() (bool, error) {
+		err := call()
+		return !errors.Is(err, kv.ErrUnavailable), err
+	})
 }
 
-func (k *Keeper) retryPage(ctx context.Context, after string, repair bool) (tried int64, next string, err error) {
-	verdicts, next, err := k.term.Drift(ctx, after, mismatchesPerPage)
-	if len(verdicts) == 0 || err != nil {
-		return 0, "", err
+// eachPage visits all the drift, in order of table and key.
+func (k *Keeper) eachPage(ctx context.Context, visit func([]plan.Verdict) error) error {
+	for after := ""; ; {
+		var verdicts []plan.Verdict
+		var next string
+		err := withStore(ctx, func() (err error) {
+			verdicts, next, err = k.term.Drift(ctx, after, mismatchesPerPage)
+			return err
+		})
+		if err == nil && len(verdicts) > 0 {
+			err = visit(verdicts)
+		}
+		if after = next; err != nil || after == "" {
+			return err
+		}
 	}
-	suspects := make([]plan.Suspect, len(verdicts))
-	for i, verdict := range verdicts {
-		suspects[i] = verdict.Retrial()
-		suspects[i].Repair = suspects[i].Repair || repair
+}
+
+// Recheck sends every mismatched key to its lane again, and waits for the verdicts.
+func (k *Keeper) Recheck(ctx context.Context) error {
+	_, err := k.retryAll(ctx, false, func([]plan.Verdict) error { return nil })
+	return err
+}
+
+// retryAll sends no page to the lanes unless admit has passed it.
+func (k *Keeper) retryAll(ctx context.Context, repair bool, admit func([]plan.Verdict) error) (tried int64, err error) {
+	err = k.eachPage(ctx, func(verdicts []plan.Verdict) error {
+		if err := admit(verdicts); err != nil {
+			return err
+		}
+		suspects := make([]plan.Suspect, len(verdicts))
+		for i, verdict := range verdicts {
+			suspects[i] = verdict.Retrial()
+			suspects[i].Repair = suspects[i].Repair || repair
+		}
+		tried += int64(len(suspects))
+		return withStore(ctx, func() error {
+			_, err := k.Accuse(ctx, api.Accusation{Migration: k.term.Latest().Migration, Suspects: suspects, Patient: true})
+			return err
+		})
+	})
+	if err != nil {
+		return tried, err
 	}
-	_, err = k.Accuse(ctx, api.Accusation{Migration: k.term.Latest().Migration, Suspects: suspects, Patient: true})
-	return int64(len(suspects)), next, err
+	return tried, k.AwaitVerdicts(ctx)
 }
 
 // Keys returns every mismatched key, in order, by table.
 func (k *Keeper) Keys(ctx context.Context) (map[string][]record.Key, error) {
 	keys := map[string][]record.Key{}
-	for after, more := "", true; more; more = after != "" {
-		// A store that is busy with much drift times out now and then.
-		err := retry.Until(ctx, func() (bool, error) {
-			verdicts, next, err := k.term.Drift(ctx, after, mismatchesPerPage)
-			if err != nil {
-				return !errors.Is(err, kv.ErrUnavailable), err
-			}
-			for _, v := range verdicts {
-				keys[v.Table] = append(keys[v.Table], v.Key)
-			}
-			after = next
-			return true, nil
-		})
-		if err != nil {
-			return nil, err
+	err := k.eachPage(ctx, func(verdicts []plan.Verdict) error {
+		for _, v := range verdicts {
+			keys[v.Table] = append(keys[v.Table], v.Key)
 		}
-	}
-	return keys, nil
+		return nil
+	})
+	return keys, err
 }
 
 // Mismatches implements api.Mismatches.
 func (k *Keeper) Mismatches(ctx context.Context, request api.MismatchesRequest) (api.MismatchPage, error) {
-	verdicts, next, err := k.term.Drift(ctx, string(request.After), mismatchesPerPage)
+	verdicts, episodes, next, err := k.term.DriftWithEpisodes(ctx, string(request.After), mismatchesPerPage)
 	page := api.MismatchPage{Mismatches: []api.Mismatch{}}
 	if len(verdicts) == 0 || err != nil {
 		return page, err
@@ -84,9 +96,11 @@ func (k *Keeper) Mismatches(ctx context.Context, request api.MismatchesRequest) 
 	if next != "" {
 		page.Next = []byte(next)
 	}
-	for _, v := range verdicts {
+	for i, v := range verdicts {
 		if t := now.Sides.Table(v.Table); t != nil {
-			page.Mismatches = append(page.Mismatches, mismatchOf(now.State, t, v))
+			m := mismatchOf(now.State, t, v)
+			m.Episode = episodes[i]
+			page.Mismatches = append(page.Mismatches, m)
 		}
 	}
 	return page, nil

@@ -45,7 +45,7 @@ func (k *Keeper) Verify(ctx context.Context, request api.VerifyRequest) (api.Pro
 	}
 	// A key that has been put right by hand stops being drift only once it is tried.
 	if err == nil && k.Count() <= retriedDrift {
-		_, err = k.Recheck(ctx, false)
+		err = k.Recheck(ctx)
 	}
 	var omitted api.LeftOut
 	if err == nil {

@@ -11,7 +11,9 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/throttle/yield"
 	"github.com/tidemark/tidemark/internal/role/control/cut"
@@ -143,8 +145,8 @@ func (g *Guard) scrubStep(ctx context.Context, now schedule.Situation, n scrubbe
 	}
 }
 
-// scrubDrifted checks the mismatched keys on the live side now. A node that
-// cannot be scrubbed is passed over, since it cannot be read either.
+// scrubDrifted checks the mismatched keys on the live side now. It refuses over
+// a node that cannot be scrubbed, which may be back in time to be read.
 func (g *Guard) scrubDrifted(ctx context.Context, now schedule.Situation) error {
 	live := now.Direction.Live.As.KeyScrubber
 	if live == nil {
@@ -156,25 +158,34 @@ func (g *Guard) scrubDrifted(ctx context.Context, now schedule.Situation) error 
 	if err != nil {
 		return err
 	}
-	nodes := scrubbedOf(now.Sides, now.State.Live)
 	for _, t := range now.Sides.Tables {
 		if drifted[t.Name] == nil {
 			continue
 		}
-		passes, err := live.KeyPasses(ctx, t, drifted[t.Name])
-		if err != nil {
-			return err
+		if err := duty.Outlast(ctx, func() error { return g.scrubKeys(ctx, now, live, t, drifted[t.Name]) }); err != nil {
+			return &api.Refusal{Reasons: []string{err.Error()}, Message: fmt.Sprintf(
+				"the %s, which is live, could not be checked for damage; bring back what is down, or copy from it as it is with --accept-damage", now.State.Live)}
 		}
-		_ = fanout.Each(ctx, slices.Collect(maps.Keys(passes)), fanout.NoLimit, func(ctx context.Context, node int) error {
-			step, err := g.scrubStep(ctx, now, nodes[node], passes[node], nil, scrubStepBytes)
-			for err == nil && len(step.Resume) > 0 {
-				step, err = g.scrubStep(ctx, now, nodes[node], passes[node], step.Resume, scrubStepBytes)
-			}
-			g.term.Note(ctx, "scrub the live side", err)
-			return nil
-		})
 	}
 	return nil
+}
+
+func (g *Guard) scrubKeys(ctx context.Context, now schedule.Situation, live side.KeyScrubber, t *record.Table, keys []record.Key) error {
+	passes, err := live.KeyPasses(ctx, t, keys)
+	if err != nil {
+		return err
+	}
+	nodes := scrubbedOf(now.Sides, now.State.Live)
+	return fanout.Each(ctx, slices.Collect(maps.Keys(passes)), fanout.NoLimit, func(ctx context.Context, node int) error {
+		step, err := g.scrubStep(ctx, now, nodes[node], passes[node], nil, scrubStepBytes)
+		for err == nil && len(step.Resume) > 0 {
+			step, err = g.scrubStep(ctx, now, nodes[node], passes[node], step.Resume, scrubStepBytes)
+		}
+		if err != nil {
+			return fmt.Errorf("scrub node %d: %w", node, err)
+		}
+		return nil
+	})
 }
 
 // repeatSweep starts the next pass of the repeated sweep, if it is due.

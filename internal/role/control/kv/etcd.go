@@ -29,7 +29,7 @@ func (e Etcd) Get(ctx context.Context, key string) (Item, error) {
 	if len(response.Kvs) == 0 {
 		return Item{Key: key}, nil
 	}
-	return Item{Key: key, Value: response.Kvs[0].Value, Revision: response.Kvs[0].ModRevision}, nil
+	return Item{Key: key, Value: response.Kvs[0].Value, Revision: response.Kvs[0].ModRevision, Created: response.Kvs[0].CreateRevision}, nil
 }
 
 // List implements Store.
@@ -43,7 +43,7 @@ func (e Etcd) List(ctx context.Context, prefix, after string, limit int) ([]Item
 	}
 	items := make([]Item, len(response.Kvs))
 	for i, item := range response.Kvs {
-		items[i] = Item{Key: string(item.Key), Value: item.Value, Revision: item.ModRevision}
+		items[i] = Item{Key: string(item.Key), Value: item.Value, Revision: item.ModRevision, Created: item.CreateRevision}
 	}
 	return items, nil
 }

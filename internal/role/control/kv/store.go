@@ -21,6 +21,8 @@ type Item struct {
 	Key      string
 	Value    []byte
 	Revision int64
+	// Created is the revision since which the key has been there.
+	Created int64
 }
 
 // Txn is an atomic, conditional write.

@@ -17,7 +17,13 @@ func (l *Leader) Repair(ctx context.Context, request api.RepairRequest) (api.Rep
 	}
 	// The repeated sweep would accuse the same keys again, and take the repair's turns.
 	defer l.term.Board.Hush()()
-	now, err := l.Drift.BringProofUpToDate(ctx)
+	now, err := l.term.Running(ctx)
+	if err == nil {
+		err = l.Guard.NoticeLoss(ctx, now)
+	}
+	if err == nil {
+		now, err = l.Drift.BringProofUpToDate(ctx)
+	}
 	if err == nil && !request.AcceptDamage && l.Drift.Count() > 0 {
 		err = l.Guard.RefuseToSpread(ctx, now)
 	} else if err == nil && request.AcceptDamage {
@@ -29,6 +35,5 @@ func (l *Leader) Repair(ctx context.Context, request api.RepairRequest) (api.Rep
 	if err != nil {
 		return api.RepairReport{}, err
 	}
-	tried, err := l.Drift.Recheck(ctx, true)
-	return api.RepairReport{Tried: tried, Drift: l.Drift.Count()}, err
+	return l.Drift.Repair(ctx, now, request.AcceptDamage)
 }

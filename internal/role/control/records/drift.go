@@ -136,9 +136,15 @@ func (t *Term) removeAll(ctx context.Context, turn map[string]int64, prefix stri
 // Drift returns the mismatches that follow after, in order of table and key,
 // and what to pass for the next ones: "" if there are no more.
 func (r *Records) Drift(ctx context.Context, after string, limit int) (verdicts []plan.Verdict, next string, err error) {
+	verdicts, _, next, err = r.DriftWithEpisodes(ctx, after, limit)
+	return verdicts, next, err
+}
+
+// DriftWithEpisodes is Drift, with a number for each mismatch that stays the same until its key is found equal.
+func (r *Records) DriftWithEpisodes(ctx context.Context, after string, limit int) (verdicts []plan.Verdict, episodes []int64, next string, err error) {
 	items, err := r.store.List(ctx, driftPrefix, after, limit)
 	if len(items) == 0 {
-		return nil, "", err
+		return nil, nil, "", err
 	}
 	rejections, err := r.store.List(ctx, rejectPrefix, rejectPrefix+strings.TrimPrefix(after, driftPrefix), limit)
 	rejected := map[string][]byte{}
@@ -147,6 +153,7 @@ func (r *Records) Drift(ctx context.Context, after string, limit int) (verdicts 
 	}
 	verdicts = make([]plan.Verdict, len(items))
 	for i, item := range items {
+		episodes = append(episodes, item.Created)
 		var rejection plan.Verdict
 		err = errors.Join(err, decode(item.Key, item.Value, &verdicts[i]), decode(item.Key, rejected[item.Key], &rejection))
 		if rejection.Rejected() {
@@ -156,7 +163,7 @@ func (r *Records) Drift(ctx context.Context, after string, limit int) (verdicts 
 	if len(items) == limit {
 		next = items[limit-1].Key
 	}
-	return verdicts, next, err
+	return verdicts, episodes, next, err
 }
 
 // CountDriftOf counts one table's mismatches.

@@ -3,8 +3,6 @@ package records
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -15,8 +13,6 @@ const (
 	foreignPrefix = "foreign/"
 	writtenPrefix = "written/"
 	dismissedKey  = "dismissed"
-	// partBytes keeps a part within etcd's default limit on a request.
-	partBytes = 1 << 20
 )
 
 // ForeignBatch lists foreign writes that were stored together. Names rise with time.
@@ -36,23 +32,12 @@ type Dismissal struct {
 	Drift uint64 `json:"drift,omitempty"`
 }
 
-func partKey(batch string, part int) string {
-	return fmt.Sprintf("%s%s/%04d", writtenPrefix, batch, part)
-}
-
 // AddForeign stores writes, sealed since they hold users' values, and then the batch that lists them.
 func (t *Term) AddForeign(ctx context.Context, batch ForeignBatch, writes []plan.ForeignWrite) (ForeignBatch, error) {
 	batch.Name = strings.TrimPrefix(t.NextBatchName(), suspectPrefix)
-	plain, err := encode(writes)
-	if err != nil {
+	var err error
+	if batch.Bytes, err = t.putSealed(ctx, writtenPrefix+batch.Name, writes); err != nil {
 		return batch, err
-	}
-	sealed := t.sealer.Seal(plain)
-	batch.Bytes = len(sealed)
-	for i, part := range slices.Collect(slices.Chunk(sealed, partBytes)) {
-		if err := t.commit(ctx, kv.Txn{Put: map[string][]byte{partKey(batch.Name, i): part}}); err != nil {
-			return batch, err
-		}
 	}
 	value, err := encode(batch)
 	if err != nil {
@@ -74,19 +59,8 @@ func (r *Records) ForeignBatches(ctx context.Context, after string, limit int) (
 
 // ForeignWrites reads a batch that has not been dismissed.
 func (r *Records) ForeignWrites(ctx context.Context, batch ForeignBatch) (writes []plan.ForeignWrite, err error) {
-	var sealed []byte
-	for part := 0; part*partBytes < batch.Bytes; part++ {
-		item, err := r.store.Get(ctx, partKey(batch.Name, part))
-		if err != nil {
-			return nil, err
-		}
-		sealed = append(sealed, item.Value...)
-	}
-	plain, err := r.sealer.Open(sealed)
-	if err != nil {
-		return nil, fmt.Errorf("unseal the foreign writes (every control node needs the same secret): %w", err)
-	}
-	return writes, decode(partKey(batch.Name, 0), plain, &writes)
+	err = r.getSealed(ctx, writtenPrefix+batch.Name, batch.Bytes, &writes)
+	return writes, err
 }
 
 // Dismissal reads the latest dismissal.
@@ -109,9 +83,4 @@ func (t *Term) ForgetForeign(ctx context.Context, through string) error {
 		return err
 	}
 	return t.removeThrough(ctx, foreignPrefix, through)
-}
-
-func (t *Term) removeThrough(ctx context.Context, prefix, batch string) error {
-	// A colon sorts after the digits of a part's number.
-	return t.commit(ctx, kv.Txn{DeleteRange: &kv.Range{First: prefix, Last: prefix + batch + "/:"}})
 }

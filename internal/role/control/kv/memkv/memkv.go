@@ -3,6 +3,7 @@
 package memkv
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -74,7 +75,7 @@ func (s *Store) Commit(_ context.Context, txn kv.Txn) (int64, error) {
 	}
 	s.revision++
 	for key, value := range txn.Put {
-		s.items[key] = kv.Item{Key: key, Value: value, Revision: s.revision}
+		s.items[key] = kv.Item{Key: key, Value: value, Revision: s.revision, Created: cmp.Or(s.items[key].Created, s.revision)}
 	}
 	for _, key := range txn.Delete {
 		delete(s.items, key)

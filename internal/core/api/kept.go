@@ -1,0 +1,40 @@
+package api
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// The calls about the rows that were kept before they were deleted or overwritten.
+var (
+	// KeptRows lists them, oldest first, whichever migration kept them.
+	KeptRows = Call[KeptRequest, KeptPage]{"kept-rows"}
+	// DiscardKept removes the pages up to and including the one that it names.
+	DiscardKept = Call[string, Nothing]{"discard-kept"}
+)
+
+// KeptRow is what a side that was not live held for a mismatched key.
+type KeptRow struct {
+	Time time.Time `json:"time"`
+	// Name is the migration's.
+	Name  string          `json:"name"`
+	Side  side.Role       `json:"side"`
+	Table string          `json:"table"`
+	Key   json.RawMessage `json:"key"`
+	// Values is an object with the row's columns. If it is missing, Detail says why what was stored is no row.
+	Values json.RawMessage `json:"values,omitempty"`
+	Detail string          `json:"detail,omitempty"`
+}
+
+// KeptRequest asks for the page that follows After.
+type KeptRequest struct {
+	After string `json:"after,omitempty"`
+}
+
+// KeptPage is some kept rows, or none past the last. Last names the page.
+type KeptPage struct {
+	Rows []KeptRow `json:"rows"`
+	Last string    `json:"last,omitempty"`
+}

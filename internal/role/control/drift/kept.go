@@ -1,0 +1,211 @@
+package drift
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/human"
+	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
+)
+
+// This file keeps the standby's row of a mismatched key before the live side's
+// replaces it. Nothing tells which of the two is right, so it may be the only copy.
+
+const (
+	// maxKeptBytes bounds the store, counted as stored. maxKeptRowBytes keeps a row within one reply.
+	maxKeptBytes    = 512 << 20
+	maxKeptRowBytes = 24 << 20
+	// A batch ends at keptBatchBytes of JSON. A lookup aims at as much, within these counts of keys.
+	keptBatchBytes               = 1 << 20
+	fewestLookedUp, mostLookedUp = 16, 2048
+	keptBatchesPerRead           = 4096
+)
+
+// keeping is one command's keeping of rows.
+type keeping struct {
+	*Keeper
+	now schedule.Situation
+	// lenient passes over the rows that cannot be kept whole.
+	lenient bool
+
+	rows          []api.KeptRow
+	bytes         int
+	stored, count int64
+}
+
+// Repair has each mismatched key copied again, once the standby's row is kept. If lenient, it also copies those whose rows cannot be.
+func (k *Keeper) Repair(ctx context.Context, now schedule.Situation, lenient bool) (report api.RepairReport, err error) {
+	keep, err := k.beginKeeping(ctx, now, lenient)
+	if err != nil {
+		return report, err
+	}
+	report.Tried, err = k.retryAll(ctx, true, func(verdicts []plan.Verdict) error {
+		if err := keep.all(ctx, verdicts); err != nil {
+			return &api.Refusal{Message: "cannot repair what could not first be kept", Reasons: []string{err.Error()}}
+		}
+		return nil
+	})
+	report.Kept, report.Drift = keep.count, k.Count()
+	return report, cmp.Or(err, keep.announce(ctx))
+}
+
+// KeepDrifted keeps the standby's row of each mismatched key of some tables.
+func (k *Keeper) KeepDrifted(ctx context.Context, now schedule.Situation, wanted func(table string) bool) error {
+	keep, err := k.beginKeeping(ctx, now, false)
+	if err != nil {
+		return err
+	}
+	err = k.eachPage(ctx, func(verdicts []plan.Verdict) error {
+		return keep.all(ctx, slices.DeleteFunc(verdicts, func(v plan.Verdict) bool { return !wanted(v.Table) }))
+	})
+	return cmp.Or(err, keep.announce(ctx))
+}
+
+func (k *Keeper) beginKeeping(ctx context.Context, now schedule.Situation, lenient bool) (*keeping, error) {
+	keep := &keeping{Keeper: k, now: now, lenient: lenient}
+	for after := ""; ; {
+		batches, err := k.term.KeptBatches(ctx, after, keptBatchesPerRead)
+		for _, batch := range batches {
+			after, keep.stored = batch.Name, keep.stored+int64(batch.Bytes)
+		}
+		if err != nil || len(batches) < keptBatchesPerRead {
+			return keep, err
+		}
+	}
+}
+
+// all returns once the rows are durable. A key that the standby has refused is
+// passed over: its lane goes on trying to write it, asked or not.
+func (k *keeping) all(ctx context.Context, verdicts []plan.Verdict) error {
+	keys := map[string][]record.Key{}
+	for _, v := range verdicts {
+		if v.Kind != plan.Missing && !v.Rejected() {
+			keys[v.Table] = append(keys[v.Table], v.Key)
+		}
+	}
+	for _, t := range k.now.Sides.Tables {
+		for rest, limit := keys[t.Name], fewestLookedUp; len(rest) > 0; {
+			some := rest[:min(len(rest), limit)]
+			bytes, err := k.some(ctx, t, some)
+			if err != nil {
+				return fmt.Errorf("table %q: %w", t.Name, err)
+			}
+			rest, limit = rest[len(some):], max(fewestLookedUp, min(4*limit, mostLookedUp, keptBatchBytes*len(some)/(bytes+1)))
+		}
+	}
+	return k.store(ctx)
+}
+
+func (k *keeping) some(ctx context.Context, t *record.Table, keys []record.Key) (bytes int, err error) {
+	standby := k.now.State.Live.Other()
+	entries, err := lookUp(ctx, k.now.Direction.Standby, side.LookupRequest{Table: t, Keys: keys})
+	if err == nil && standby == side.Source && !k.lenient {
+		err = k.refuseExcluded(ctx, t, entries)
+	}
+	if err != nil {
+		return 0, err
+	}
+	for _, entry := range slices.DeleteFunc(entries, func(e side.Entry) bool { return !e.Exists() }) {
+		row := api.KeptRow{Time: time.Now().UTC(), Name: k.now.State.Name, Side: standby, Table: t.Name, Key: t.AppendKeyJSON(nil, entry.Key), Detail: entry.Problem}
+		if entry.Row != nil {
+			row.Values = t.AppendRowJSON(nil, entry.Row)
+		}
+		if len(row.Values) > maxKeptRowBytes {
+			if k.lenient {
+				continue
+			}
+			return 0, fmt.Errorf("the row %s takes over %s as JSON; save it from the %s, then run `tidemark repair --accept-damage`", row.Key, human.Size(int64(maxKeptRowBytes)), standby)
+		}
+		size := len(row.Key) + len(row.Values) + len(row.Detail)
+		if k.rows, k.bytes, bytes = append(k.rows, row), k.bytes+size, bytes+size; k.bytes >= keptBatchBytes {
+			if err := k.store(ctx); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return bytes, nil
+}
+
+// refuseExcluded fails if a row would be deleted whose excluded values only the source may hold.
+func (k *keeping) refuseExcluded(ctx context.Context, t *record.Table, rows []side.Entry) error {
+	if !slices.ContainsFunc(t.Columns, func(c record.Column) bool { return c.Excluded }) {
+		return nil
+	}
+	request := side.LookupRequest{Table: t, KeysOnly: true}
+	for _, row := range rows {
+		request.Keys = append(request.Keys, row.Key)
+	}
+	documents, err := lookUp(ctx, k.now.Direction.Live, request)
+	for i, document := range documents {
+		if rows[i].Exists() && !document.Exists() {
+			return fmt.Errorf("the row %s would be deleted, and its excluded columns are never read; write it to the target, or save it from the source and run `tidemark repair --accept-damage`",
+				t.AppendKeyJSON(nil, rows[i].Key))
+		}
+	}
+	return err
+}
+
+// lookUp outlasts a failover.
+func lookUp(ctx context.Context, s side.Side, request side.LookupRequest) (entries []side.Entry, err error) {
+	err = duty.Outlast(ctx, func() (err error) {
+		ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+		defer cancel()
+		entries, _, err = s.Lookup(ctx, request)
+		return err
+	})
+	return entries, err
+}
+
+func (k *keeping) store(ctx context.Context) error {
+	if len(k.rows) == 0 {
+		return nil
+	}
+	if k.stored >= maxKeptBytes {
+		return fmt.Errorf("the rows kept so far take %s, and there is no room for more; save them with `tidemark kept --discard`", human.Size(k.stored))
+	}
+	return withStore(ctx, func() error {
+		batch, err := k.term.AddKept(ctx, k.rows)
+		if err == nil {
+			k.stored, k.count, k.rows, k.bytes = k.stored+int64(batch.Bytes), k.count+int64(len(k.rows)), nil, 0
+		}
+		return err
+	})
+}
+
+func (k *keeping) announce(ctx context.Context) error {
+	if k.count == 0 {
+		return nil
+	}
+	text := fmt.Sprintf("kept %s of the %s that differed; list them with `tidemark kept`", human.Plural(k.count, "row"), k.now.State.Live.Other())
+	_, err := k.term.Apply(ctx, migration.Noted{By: api.Operator(ctx), Text: text})
+	return err
+}
+
+// KeptRows implements api.KeptRows.
+func (k *Keeper) KeptRows(ctx context.Context, request api.KeptRequest) (page api.KeptPage, err error) {
+	batches, err := k.term.KeptBatches(ctx, request.After, 1)
+	if len(batches) == 0 || err != nil {
+		return page, err
+	}
+	page.Last = batches[0].Name
+	page.Rows, err = k.term.KeptRows(ctx, batches[0])
+	return page, err
+}
+
+// DiscardKept implements api.DiscardKept.
+func (k *Keeper) DiscardKept(ctx context.Context, through string) (api.Nothing, error) {
+	if err := k.term.DiscardKept(ctx, through); err != nil {
+		return api.Nothing{}, err
+	}
+	_, err := k.term.Apply(ctx, migration.Noted{By: api.Operator(ctx), Text: "discarded kept rows"})
+	return api.Nothing{}, err
+}

@@ -1,0 +1,23 @@
+package integrity
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
+)
+
+// NoticeLoss halts the migration at once if the live side has gone back in time. It fails if it cannot tell.
+func (g *Guard) NoticeLoss(ctx context.Context, now schedule.Situation) error {
+	if now.State.Halt.Is(plan.LiveDataLost) || now.State.StartingOver() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	if err := duty.Outlast(ctx, func() error { return g.inspectFences(ctx, now, now.State.Live) }); err != nil {
+		return fmt.Errorf("see whether the %s has lost data: %w", now.State.Live, err)
+	}
+	return nil
+}
