@@ -17,6 +17,15 @@ func (m *migration) awaitIndex(keys string, want bool) {
 	clitest.Eventually(m, "a change to the index on "+keys, func() bool { return slices.Contains(m.indexKeys("acct"), keys) == want })
 }
 
+// awaitUniqueIndex waits until a collection has a unique index, and none is being built.
+func (m *migration) awaitUniqueIndex(collection string) {
+	m.Helper()
+	clitest.Eventually(m, "the index to be built", func() bool {
+		listed, err := m.admin.RunCommand(m.Context(), bson.D{{Key: "listIndexes", Value: collection}, {Key: "includeBuildUUIDs", Value: true}}).Raw()
+		return err == nil && strings.Contains(listed.String(), ".unique") && !strings.Contains(listed.String(), "buildUUID")
+	})
+}
+
 func TestIndexesAreFollowedWithoutACopy(t *testing.T) {
 	m := migrate(t, setup{schema: acct + "UPDATE acct SET bal = id"})
 	stop := m.keepWriting("UPDATE acct SET note = 'n#' WHERE id = # % 1000", "INSERT INTO acct VALUES (2000 + #, 2000 + #)")
@@ -92,10 +101,7 @@ func TestUniqueIndexThatIsDroppedOnTheTargetIsBuiltAgain(t *testing.T) {
 	m.insert("pay", bson.M{"_id": 1, "idem": 1})
 	m.awaitHalt("pay")
 	m.cli.Must("recopy", "pay")
-	clitest.Eventually(t, "the index to be built", func() bool {
-		listed, err := m.admin.RunCommand(t.Context(), bson.D{{Key: "listIndexes", Value: "pay"}, {Key: "includeBuildUUIDs", Value: true}}).Raw()
-		return err == nil && strings.Contains(listed.String(), ".unique") && !strings.Contains(listed.String(), "buildUUID")
-	})
+	m.awaitUniqueIndex("pay")
 	m.wantDuplicate("pay", second)
 
 	m.cli.Ready()

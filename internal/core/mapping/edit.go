@@ -31,11 +31,11 @@ func (c *Codec) Filling(column int, value record.Row) (side.Edit, error) {
 	return side.Edit{To: c.Path(column), Set: set}, err
 }
 
-// Unfilled returns the edits that write out what documents stand for in the columns that came while the target was live.
+// Unfilled returns the edits that write out what documents stand for, in the columns that came or got a unique index while the target was live.
 func (c *Codec) Unfilled() (edits []side.Edit, err error) {
 	for i, col := range c.columns {
-		if col.Unfilled && !col.Excluded {
-			edit, err := c.Filling(i, col.Fill)
+		if !col.Excluded && (col.Unfilled || col.Default != nil && isRuled(c.table, i)) {
+			edit, err := c.Filling(i, col.omitted())
 			if edits = append(edits, edit); err != nil {
 				return nil, err
 			}

@@ -15,11 +15,12 @@ func (s State) RulesVersion(ctx context.Context, table uint32) (version int64, e
 	return version, Translate(err)
 }
 
-// LastFilled returns the number of the table's last column that was added with a value for the old rows, or 0.
+// LastFilled returns the number of the table's last column that may have been added with a value for the old rows, or 0.
+// A rewrite erases the record of that value, and leaves the default.
 func (s State) LastFilled(ctx context.Context, table uint32) (number int, err error) {
 	err = s.Pool.QueryRow(ctx, `
 		SELECT coalesce(max(whole.attnum), 0) FROM _tidemark.members_of(ARRAY[$1::oid])
-		JOIN pg_attribute part ON part.attrelid = member AND part.atthasmissing
+		JOIN pg_attribute part ON part.attrelid = member AND (part.atthasmissing OR part.atthasdef AND part.attgenerated = '')
 		JOIN pg_attribute whole ON whole.attrelid = root AND whole.attname = part.attname`, table).Scan(&number)
 	return number, Translate(err)
 }
