@@ -42,7 +42,7 @@ var histories = map[string][]change{
 	"new tables": {
 		{ddl: "CREATE TABLE fee (id int PRIMARY KEY); INSERT INTO fee VALUES (1), (2)"},
 		{ddl: "CREATE SCHEMA more; CREATE TABLE more.fee AS SELECT * FROM acct; ALTER TABLE more.fee ADD PRIMARY KEY (id)"},
-		{ddl: "DROP TABLE fee; CREATE TABLE fee (id int PRIMARY KEY); INSERT INTO fee VALUES (3)"},
+		{ddl: "DROP TABLE fee; CREATE TABLE fee (id int PRIMARY KEY); INSERT INTO fee VALUES (3)", halts: "fee"},
 	},
 	"partitions": {
 		{ddl: "CREATE TABLE pay_c PARTITION OF pay FOR VALUES FROM (20) TO (30); UPDATE pay SET id = 22 WHERE id = 2"},
@@ -79,9 +79,9 @@ var histories = map[string][]change{
 	},
 	"swaps": {
 		{ddl: `CREATE TABLE next (LIKE acct INCLUDING ALL); INSERT INTO next SELECT id, -bal FROM acct WHERE id > 50;
-		       DROP TABLE acct; ALTER TABLE next RENAME TO acct`},
+		       DROP TABLE acct; ALTER TABLE next RENAME TO acct`, halts: "acct"},
 		{ddl: `CREATE TABLE next (LIKE acct INCLUDING ALL); INSERT INTO next VALUES (1, 1);
-		       ALTER TABLE acct RENAME TO acct_old; ALTER TABLE next RENAME TO acct`},
+		       ALTER TABLE acct RENAME TO acct_old; ALTER TABLE next RENAME TO acct`, halts: "acct"},
 	},
 	"gone": {
 		{ddl: "ALTER TABLE acct RENAME TO accounts; UPDATE accounts SET bal = 1", halts: "acct"},

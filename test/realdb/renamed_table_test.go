@@ -19,9 +19,10 @@ func TestRenamedTableKeepsItsExcludedColumnsFromTheTarget(t *testing.T) {
 		CREATE TABLE card (LIKE old_card INCLUDING ALL);
 		CREATE TABLE map (id int PRIMARY KEY, pin text); INSERT INTO map VALUES (1, 'north')`)
 	m.awaitHalt("login")
+	m.awaitHalt("card")
 	m.awaitDocuments(1, "member", bson.M{})
 	m.awaitDocuments(1, "old_card", bson.M{})
-	m.cli.Must("recopy", "login")
+	m.cli.Must("recopy", "login", "card")
 	m.sql("INSERT INTO member VALUES (2, 'b', 'secret'); INSERT INTO old_card VALUES (2, 'b', 'secret')")
 	m.awaitDocuments(1, "map", bson.M{"pin": "north"})
 	m.cli.Ready()

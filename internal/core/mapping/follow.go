@@ -28,8 +28,8 @@ func (r Rules) Follow(planned, described []*record.Table) Rules {
 
 func followColumns(rules map[string]ColumnRule, old, t *record.Table) map[string]ColumnRule {
 	followed := map[string]ColumnRule{}
-	// Under another revision it may be another table, whose numbers mean something else.
-	numbered := t.Revision == old.Revision || slices.Contains(t.Alike, old.Revision)
+	// Another table's numbers mean something else. An older plan knows its table by the revision alone.
+	numbered := old.Identity != "" && t.Identity == old.Identity || t.Revision == old.Revision || slices.Contains(t.Alike, old.Revision)
 	for name, rule := range rules {
 		// A new column under an excluded one's name is excluded too.
 		if t.ColumnIndex(name) >= 0 && rule.Exclude {

@@ -2,6 +2,7 @@ package mapping
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -45,6 +46,32 @@ func (r Rules) Inherit(planned, described []*record.Table) Rules {
 		}
 	}
 	return all
+}
+
+// KeepExcluded returns the rules with every column excluded that the plan excludes, whatever it and its table are now called.
+func (r Rules) KeepExcluded(planned, described []*record.Table) Rules {
+	byIdentity, kept := map[string]*record.Table{}, maps.Clone(r)
+	for _, t := range described {
+		byIdentity[t.Identity] = t
+	}
+	for _, old := range planned {
+		t := byIdentity[old.Identity]
+		for _, was := range old.Columns {
+			if !was.Excluded || t == nil || old.Identity == "" {
+				continue
+			}
+			for _, c := range t.Columns {
+				namesake := t.Name != old.Name && (c.Name == was.Name || c.Name == was.Named)
+				if rule := kept[t.Name]; (c.Number == was.Number || namesake) && !rule.Columns[c.Name].Exclude {
+					columns := map[string]ColumnRule{}
+					maps.Copy(columns, rule.Columns)
+					columns[c.Name], rule.Columns = ColumnRule{Exclude: true}, columns
+					kept[t.Name] = rule
+				}
+			}
+		}
+	}
+	return kept
 }
 
 // forebear is the columns by which a table is recognized under another name.

@@ -24,7 +24,7 @@ func Tables(ctx context.Context, source side.Side, file spec.File, planned ...*r
 	if err != nil {
 		return nil, nil, fmt.Errorf("describe the source's tables: %w", err)
 	}
-	tables, unmappable := mapping.Apply(described, file.Mapping.Inherit(planned, described).Follow(planned, described))
+	tables, unmappable := mapping.Apply(described, file.Mapping.Inherit(planned, described).Follow(planned, described).KeepExcluded(planned, described))
 	problems = append(problems, unmappable...)
 	waive(tables, file.AcceptLost)
 	return slices.DeleteFunc(tables, func(t *record.Table) bool { return ProblemOf(problems, t.Name) != nil }), problems, nil

@@ -77,6 +77,8 @@ type Column struct {
 	Inputs []int `json:"inputs,omitempty"`
 	// Revision changes when the source alters the column's values in a way that its log does not show, such as a renamed label.
 	Revision string `json:"revision,omitempty"`
+	// Touched changes with such an alteration even if it has been undone. The log may then have values from in between.
+	Touched string `json:"touched,omitempty"`
 	// Default, if set, has one value: that of a document with no such field.
 	Default Row `json:"default,omitempty"`
 	// Fill, if set, has one value: that of the rows which were there when the column was added.
@@ -101,6 +103,8 @@ type Table struct {
 	Name    string   `json:"name"`
 	Columns []Column `json:"columns"`
 	Key     []int    `json:"key"`
+	// Identity, if set, stays with the table when it is renamed or rewritten, and passes to no other.
+	Identity string `json:"identity,omitempty"`
 	// KeyName is the source's name for the primary key, if it has one.
 	KeyName string  `json:"key_name,omitempty"`
 	Indexes []Index `json:"indexes,omitempty"`
@@ -146,6 +150,11 @@ func (t *Table) NameOfKey() string { return cmp.Or(t.KeyName, t.Name+"_pkey") }
 // KeyHolds reports whether the columns are all in the primary key.
 func (t *Table) KeyHolds(columns []int) bool {
 	return !slices.ContainsFunc(columns, func(column int) bool { return !slices.Contains(t.Key, column) })
+}
+
+// Excludes reports whether any column is kept from the target.
+func (t *Table) Excludes() bool {
+	return slices.ContainsFunc(t.Columns, func(c Column) bool { return c.Excluded })
 }
 
 // ColumnIndex returns the index of the named column, or -1.

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -112,13 +113,16 @@ func (r *Relation) As(t *record.Table) *Relation {
 	return &view
 }
 
+// Identity returns the record.Table.Identity of the table with an OID.
+func Identity(oid uint32) string { return strconv.FormatUint(uint64(oid), 10) }
+
 // Place returns the index of the named column, or -1.
 func (r *Relation) Place(column string) int {
 	return slices.IndexFunc(r.Table.Columns, func(c record.Column) bool { return c.Name == column })
 }
 
 func (f *facts) relation(t *tableFacts) *Relation {
-	table := &record.Table{Name: Name(t.Schema, t.Name)}
+	table := &record.Table{Name: Name(t.Schema, t.Name), Identity: Identity(t.OID)}
 	r := &Relation{Table: table, OID: t.OID, SQL: t.sql(), Partitioned: t.Kind == "p"}
 	positions := map[int16]int{}
 	for _, a := range t.attributes {

@@ -113,6 +113,8 @@ type typeFacts struct {
 	Definition string
 	// Values are the OIDs of an enum's values, in order.
 	Values []uint32
+	// Renames changes whenever an enum's value is renamed, if only back.
+	Renames string
 }
 
 // changeFacts is something that happened to a table during the migration and

@@ -64,7 +64,11 @@ func (f *facts) setRevisions(t *tableFacts, table *record.Table, collides bool) 
 		a := t.attributes[c.Number-1]
 		table.Columns[i].Revision = f.columnRevision(a, math.MaxUint32)
 		var values []uint32 // later ones have higher OIDs
-		f.visitTypes(a.Type, func(part typeFacts) { values = append(values, part.Values...) })
+		var renames []string
+		f.visitTypes(a.Type, func(part typeFacts) { values, renames = append(values, part.Values...), append(renames, part.Renames) })
+		if len(values) > 0 {
+			table.Columns[i].Touched = digest(renames, false)
+		}
 		slices.Sort(values)
 		for _, oid := range values[max(len(values)-addedParts, 0):] {
 			table.Narrower = append(table.Narrower, f.columnRevision(a, oid-1))

@@ -29,23 +29,30 @@ func placeOf(was record.Column, t *record.Table) int {
 	return slices.IndexFunc(t.Columns, func(c record.Column) bool { return c.Number == was.Number })
 }
 
+// pair finds each of old's columns in t.
+func pair(old, t *record.Table) succession {
+	s := succession{old: old, t: t}
+	for _, was := range old.Columns {
+		s.places = append(s.places, placeOf(was, t))
+	}
+	return s
+}
+
 // succeed pairs the columns. Those without numbers must have kept their places.
 // It fails if rows and documents could not be read as rows of t.
 func succeed(old, t *record.Table) (s succession, ok bool) {
-	s = succession{old: old, t: t}
+	s = pair(old, t)
 	for i, was := range old.Columns {
-		place := placeOf(was, t)
-		if was.Number == 0 && place != i {
-			return s, false
-		}
-		if s.places = append(s.places, place); place != gone && !readsAs(was, t.Columns[place]) {
+		if place := s.places[i]; was.Number == 0 && place != i || place != gone && !readsAs(was, t.Columns[place]) {
 			return s, false
 		}
 	}
-	if t.Collection != old.Collection || !slices.Equal(s.moved(old.Key), t.Key) || !slices.Equal(s.moved(old.ShardKey), t.ShardKey) {
-		return s, false
-	}
-	return s, true
+	return s, s.keepsKeys()
+}
+
+// keepsKeys reports whether every row still belongs in the same document.
+func (s succession) keepsKeys() bool {
+	return s.t.Collection == s.old.Collection && slices.Equal(s.moved(s.old.Key), s.t.Key) && slices.Equal(s.moved(s.old.ShardKey), s.t.ShardKey)
 }
 
 // readsAs reports whether every value of a column is one of its successor's, with the same bytes.
@@ -78,6 +85,19 @@ func (s succession) added() (places []int) {
 		}
 	}
 	return places
+}
+
+// skipped reports whether a column that the plan never had may have come and gone before a new one.
+func (s succession) skipped() bool {
+	last := s.old.Columns[len(s.old.Columns)-1].Number
+	if last == 0 {
+		return false
+	}
+	for _, number := range s.old.Former {
+		last = max(last, number)
+	}
+	added := s.added()
+	return len(added) > 0 && s.t.Columns[added[len(added)-1]].Number > last+len(added)
 }
 
 // inherit gives t what the log's older entries need to be read: the values that old rows got, and

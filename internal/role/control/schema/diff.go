@@ -19,6 +19,9 @@ import (
 // laneSamples is how many keys show whether a table's lanes have changed.
 const laneSamples = 64
 
+// replacedText is why a table halts that was dropped or renamed, and made again.
+const replacedText = "another table has taken its name, as after a restore from a dump, and the target may hold the only copy of some rows: save those first"
+
 // content is what a change has done to a table's rows with nothing in the log, from least to most.
 type content int
 
@@ -37,6 +40,8 @@ func (s catalog) diff(now schedule.Situation) migration.Revision {
 		case now.State.Tables[old.Name].Halt != nil:
 		case t == nil:
 			r.Halt[old.Name] = &plan.Halt{Cause: plan.TableUnfit, Detail: s.why(old.Name)}
+		case replaced(old, t):
+			r.Halt[old.Name] = &plan.Halt{Cause: plan.TableUnfit, Detail: replacedText}
 		default:
 			followed, halt := false, plan.TableRewritten
 			if !s.varied[t.Name] {
@@ -54,8 +59,7 @@ func (s catalog) diff(now schedule.Situation) migration.Revision {
 
 // follow adds to r what makes the plan's table into the described one with no new copy, or says why nothing can.
 func follow(r *migration.Revision, now schedule.Situation, old, described *record.Table) (bool, plan.HaltCause) {
-	t := new(*described)
-	t.Columns, t.Indexes, t.OtherRules = slices.Clone(t.Columns), slices.Clone(t.Indexes), slices.Clone(t.OtherRules)
+	t := copyOf(described)
 	s, ok := succeed(old, t)
 	if !ok {
 		return false, plan.TableRedefined
@@ -65,7 +69,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 		return false, plan.TableRewritten
 	}
 	if s.keepDefaults(takesEdits(now)); now.State.Live == side.Target {
-		if s.keepFields(); len(reusedFields(old, t)) > 0 {
+		if s.keepFields(); len(reusedFields(old, t)) > 0 || s.rescaled() {
 			return false, plan.TableRewritten
 		}
 	}
@@ -100,24 +104,6 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	return true, ""
 }
 
-// definitionToRecopy returns the definition under which a table is brought over again, or nil if that is the plan's.
-func definitionToRecopy(now schedule.Situation, old, t *record.Table) *record.Table {
-	if now.State.Live == side.Target {
-		r := migration.NewRevision()
-		if followed, _ := follow(&r, now, old, t); followed {
-			return r.Define[t.Name]
-		}
-		if s, ok := succeed(old, t); ok && (s.inherit() || s.onlyReplaces()) {
-			s.keepDefaults(false)
-			s.keepFields()
-		}
-	}
-	if alike(t, old) {
-		return nil
-	}
-	return t
-}
-
 // alike compares values as the plan stores them.
 func alike(a, b any) bool {
 	first, _ := json.Marshal(a) // these types always encode
@@ -137,11 +123,17 @@ func (s succession) content() (rows content) {
 		if was.Number != 0 {
 			judge(was.Revision, now.Revision)
 		}
+		if was.Touched != "" && was.Touched != now.Touched {
+			rows = max(rows, doubtful)
+		}
 	})
 	if s.widened() { // the source has rewritten the table, if only to store the same numbers in more bytes
 		rows = max(rows, doubtful)
 	} else if !slices.Contains(s.t.Alike, s.old.Revision) {
 		judge(s.old.Revision, s.t.Revision)
+	}
+	if s.skipped() { // the log knows columns by name, and one that came and went may have had a new one's
+		rows = max(rows, doubtful)
 	}
 	if slices.ContainsFunc(s.added(), func(i int) bool { return s.t.Columns[i].Generated }) {
 		return rewritten

@@ -13,31 +13,38 @@ const sampleBytes = 256 << 10
 
 // recoverFills finds the values that old rows got for the columns that were added just before another was widened.
 // Widening rewrites the table, and the catalog then forgets them. The sweep that follows a widening checks the answer.
-func (c *catalog) recoverFills(ctx context.Context, source side.Side, old *record.Table) error {
+func (c *catalog) recoverFills(ctx context.Context, source side.Side, old *record.Table) (err error) {
 	t := c.tables[old.Name]
-	if t == nil {
+	if t == nil || replaced(old, t) {
 		return nil
 	}
-	s, ok := succeed(old, t)
-	if !ok || !s.widened() {
-		return nil
+	if s, ok := succeed(old, t); ok && s.widened() {
+		c.varied[t.Name], err = s.sampleFills(ctx, source)
 	}
-	unknown := slices.DeleteFunc(s.added(), func(i int) bool { return t.Columns[i].Fill != nil || t.Columns[i].Excluded })
+	return err
+}
+
+// sampleFills gives each new column with no Fill the value that the source's first rows have, and reports whether those vary.
+func (s succession) sampleFills(ctx context.Context, source side.Side) (varied bool, err error) {
+	t := s.t
+	unknown := slices.DeleteFunc(s.added(), func(i int) bool { return t.Columns[i].Fill != nil || t.Columns[i].Excluded || t.Columns[i].Generated })
 	if len(unknown) == 0 {
-		return nil
+		return false, nil
 	}
 	entries, err := firstEntries(ctx, source, side.ScanRequest{Table: t, MaxBytes: sampleBytes})
 	if err != nil {
-		return err
+		return false, err
 	}
 	for _, i := range unknown {
+		common := true
 		if len(entries) == 0 {
 			t.Columns[i].Fill = t.Columns[i].Default
-		} else if t.Columns[i].Fill, ok = commonValue(entries, i); !ok {
-			c.varied[t.Name] = true
+		} else {
+			t.Columns[i].Fill, common = commonValue(entries, i)
 		}
+		varied = varied || !common
 	}
-	return nil
+	return varied, nil
 }
 
 // commonValue returns a row with the value that most entries have in a column, or nil if that is null.

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -42,18 +41,7 @@ func refuseReuse(old, t *record.Table) error {
 	if len(fields) == 0 {
 		return nil
 	}
-	return fmt.Errorf("table %q could get old values back: the fields %q of collection %q may be those of a column that has been dropped or renamed, "+
+	return fmt.Errorf("table %q could get old values back: the fields %q of collection %q may be those of a column that has been dropped, "+
 		"and another column would now be read from them; remove or move the values that it must not get, then run recopy with --reuse-fields",
 		t.Name, fields, t.Collection)
-}
-
-// onlyReplaces reports whether the columns that are still there can keep their fields, because none
-// has a new name and no new column wants one of those fields.
-func (s succession) onlyReplaces() bool {
-	only := true
-	s.pairs(func(was, now *record.Column) {
-		only = only && was.Name == now.Name &&
-			!slices.ContainsFunc(s.added(), func(i int) bool { return len(was.Field) > 0 && slices.Equal(s.t.Columns[i].Field, was.Field) })
-	})
-	return only
 }

@@ -156,7 +156,7 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 			if err := s.findUnfit(ctx, now.Sides.Source); err != nil {
 				return migration.Revision{}, err
 			}
-			r, err := s.recopy(now, request)
+			r, err := s.recopy(ctx, now, request)
 			if first := haltLeavers(now, s, r); len(first.Halt) > 0 {
 				halting, r = true, first
 			}
@@ -169,7 +169,7 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 }
 
 // recopy returns the revision that brings over the named tables, or everything.
-func (s catalog) recopy(now schedule.Situation, request api.RecopyRequest) (migration.Revision, error) {
+func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api.RecopyRequest) (migration.Revision, error) {
 	r, names := migration.NewRevision(), request.Tables
 	if r.Restart = len(names) == 0; r.Restart {
 		for _, t := range now.Sides.Tables {
@@ -190,12 +190,14 @@ func (s catalog) recopy(now schedule.Situation, request api.RecopyRequest) (migr
 		case t == nil:
 			r.Define[name] = nil
 		default:
-			if t := definitionToRecopy(now, old, t); t != nil {
-				if err := refuseReuse(old, t); err != nil && now.State.Live == side.Target && !request.ReuseFields {
-					return r, err
-				}
-				r.Define[name] = t
+			if defined, err := s.definitionToRecopy(ctx, now, old, request); err != nil {
+				return r, err
+			} else if defined != nil {
+				r.Define[name] = defined
 			}
+		}
+		if err := s.refuseForgetting(now, old, names); err != nil {
+			return r, err
 		}
 		if t != nil && !r.Restart && !slices.Contains(r.Recopy, name) {
 			r.Recopy = append(r.Recopy, name)

@@ -13,6 +13,7 @@ SELECT t.oid, format_type(t.oid, -1), t.typtype::text, t.typbasetype, t.typtypmo
        t.typdelim::text, types.parts,
        concat(ARRAY(SELECT (e.oid, e.enumlabel) FROM pg_enum e WHERE e.enumtypid = t.oid ORDER BY e.oid),
               ARRAY(SELECT (attnum, atttypid) FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 ORDER BY attnum)),
-       ARRAY(SELECT e.oid FROM pg_enum e WHERE e.enumtypid = t.oid ORDER BY e.oid)
+       ARRAY(SELECT e.oid FROM pg_enum e WHERE e.enumtypid = t.oid ORDER BY e.oid),
+       array_to_string(ARRAY(SELECT e.xmin FROM pg_enum e WHERE e.enumtypid = t.oid ORDER BY e.oid), ' ')
 FROM types
 JOIN pg_type t USING (oid)

@@ -1,0 +1,70 @@
+package schema
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// compareTime bounds the look at one table's values, during which no other change is followed.
+const compareTime = time.Minute
+
+// check fails unless the stored values bear the definition out. The catalog does
+// not say what a change of type did to them: USING may have been any expression.
+func (d liveDefinition) check(ctx context.Context, sides *plan.Sides) error {
+	if d.rekeyed != "" {
+		return fmt.Errorf("column %q places the documents, and it or its type was made anew or relabeled", d.rekeyed)
+	}
+	if len(d.converted) == 0 && !d.required {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, compareTime)
+	defer cancel()
+	for request := (side.ScanRequest{Table: d.table, MaxBytes: comparedBytes, Sample: true}); ; {
+		chunk, err := sides.Target.Scan(ctx, request)
+		if err == nil {
+			err = d.compare(ctx, sides.Source, chunk.Entries)
+		}
+		if err != nil && ctx.Err() != nil {
+			return fmt.Errorf("its documents could not all be compared with its rows in %v", compareTime)
+		} else if err != nil || chunk.Last {
+			return err
+		}
+		request.Range = chunk.Rest
+	}
+}
+
+func (d liveDefinition) compare(ctx context.Context, source side.Side, documents []side.Entry) error {
+	t := d.table
+	lookup := side.LookupRequest{Table: t, Sample: true}
+	for _, document := range documents {
+		if document.Row == nil {
+			return fmt.Errorf("document %s would be no row: %s", t.AppendKeyJSON(nil, document.Key), document.Problem)
+		}
+		lookup.Keys = append(lookup.Keys, document.Key)
+	}
+	if len(d.converted) == 0 || len(documents) == 0 {
+		return nil
+	}
+	rows, _, err := source.Lookup(ctx, lookup)
+	if err != nil {
+		return err
+	}
+	for i, row := range rows {
+		if row.Row == nil { // it was written after the table halted
+			continue
+		}
+		held, read := row.Row.Values(nil, len(t.Columns)), documents[i].Row.Values(nil, len(t.Columns))
+		for _, column := range d.converted {
+			if held[column].State != read[column].State || !bytes.Equal(held[column].Bytes, read[column].Bytes) {
+				return fmt.Errorf("the sides differ in column %q at %s, so the change may have converted its values, as USING or a renamed label does",
+					t.Columns[column].Name, t.AppendKeyJSON(nil, documents[i].Key))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
+)
+
+// definitionToRecopy returns the definition under which a table is brought over again, or nil if that is the plan's.
+func (s catalog) definitionToRecopy(ctx context.Context, now schedule.Situation, old *record.Table, request api.RecopyRequest) (t *record.Table, err error) {
+	if t = s.tables[old.Name]; now.State.Live == side.Target {
+		t, err = s.liveDefinition(ctx, now, old, request)
+	}
+	if err != nil || t == nil || alike(t, old) {
+		return nil, err
+	}
+	return t, nil
+}
+
+// liveDefinition is definitionToRecopy for a live target.
+func (s catalog) liveDefinition(ctx context.Context, now schedule.Situation, old *record.Table, request api.RecopyRequest) (*record.Table, error) {
+	t := s.tables[old.Name]
+	if replaced(old, t) {
+		old = unnumbered(old)
+	}
+	if varied, err := pair(old, t).sampleFills(ctx, now.Sides.Source); err != nil {
+		return nil, err
+	} else if varied {
+		return nil, changedMeaning(t.Name, errors.New("the source's rows got different values for a new column, and the documents have none"), "")
+	}
+	r := migration.NewRevision()
+	if followed, _ := follow(&r, now, old, t); followed {
+		return r.Define[t.Name], nil
+	}
+	d, err := carryOver(now, old, t)
+	if err != nil {
+		return nil, changedMeaning(t.Name, err, "")
+	}
+	if err := refuseReuse(old, d.table); err != nil && !request.ReuseFields {
+		return nil, err
+	}
+	if err := d.check(ctx, now.Sides); err != nil {
+		return nil, changedMeaning(t.Name, err, "")
+	}
+	return d.table, nil
+}
+
+// refuseForgetting keeps a table's exclusions in the plan until it has been brought over under its new name, if that is another planned table's.
+func (s catalog) refuseForgetting(now schedule.Situation, old *record.Table, names []string) error {
+	if old.Identity == "" || !old.Excludes() {
+		return nil
+	}
+	for name, t := range s.tables {
+		if planned := now.Sides.Table(name); t.Identity == old.Identity && planned != nil && replaced(planned, t) && !slices.Contains(names, name) {
+			return fmt.Errorf("table %q has excluded columns and is now called %q; give recopy both names", old.Name, name)
+		}
+	}
+	return nil
+}
+
+// replaced reports whether another table has taken the planned one's name.
+func replaced(old, t *record.Table) bool { return old.Identity != "" && old.Identity != t.Identity }
+
+// unnumbered returns a table whose columns are known by their names alone, as those of its replacement are.
+func unnumbered(t *record.Table) *record.Table {
+	t = copyOf(t)
+	for i := range t.Columns {
+		t.Columns[i].Number = 0
+	}
+	t.Former = nil
+	return t
+}
+
+// copyOf returns a table that may be changed.
+func copyOf(described *record.Table) *record.Table {
+	t := new(*described)
+	t.Columns, t.Indexes, t.OtherRules = slices.Clone(t.Columns), slices.Clone(t.Indexes), slices.Clone(t.OtherRules)
+	return t
+}
