@@ -144,7 +144,7 @@ func (d *decoder) nextRow(oid uint32) (*layout, error) {
 	}
 	// Before a partition's first row, the server describes its table and then the partition.
 	if d.described != 0 && d.described != oid && l.table != nil {
-		d.batch.partitions = append(d.batch.partitions, partition{oid, d.described})
+		d.batch.partitions = append(d.batch.partitions, partition{oid, d.described, d.txn.id, load{l.table, d.txn.at.Commit}})
 	}
 	d.described = 0
 	if d.txn.at.Index += 2; d.txn.at.Index == math.MaxUint32 {

@@ -20,7 +20,7 @@ const (
 var (
 	table  = &record.Table{Name: "t", Columns: []record.Column{{Name: "k", Type: record.Int64}}, Key: []int{0}}
 	source = Source{Relations: map[string]*catalog.Relation{
-		"t": {Table: table, Columns: []catalog.Column{{Codec: value.Codec{Type: record.Int64}, TypeOID: 7}}},
+		"t": {Table: table, OID: 7, Columns: []catalog.Column{{Codec: value.Codec{Type: record.Int64}, TypeOID: 7}}},
 	}}
 	begin = append(binary.BigEndian.AppendUint64([]byte{'B'}, 100), make([]byte, 12)...)
 )

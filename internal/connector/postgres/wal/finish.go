@@ -33,15 +33,23 @@ type batch struct {
 	partitions []partition
 }
 
-type partition struct{ table, oid uint32 }
+type partition struct {
+	table, oid uint32
+	// writer is the id of the transaction that wrote to it, and first its rows.
+	writer uint32
+	first  load
+}
 
-func (s Source) finish(ctx context.Context, b *batch, last *snapshot) error {
+func (s Source) finish(ctx context.Context, b *batch, last *snapshot, born *births) error {
 	for _, p := range b.partitions {
 		if err := s.State.NotePartition(ctx, p.table, p.oid); err != nil {
 			return err
 		}
 	}
 	if err := s.awaitVisible(ctx, b.transactions, last); err != nil {
+		return err
+	}
+	if err := born.doubt(ctx, s, b); err != nil {
 		return err
 	}
 	byTable := map[*record.Table][]*side.Change{}

@@ -44,7 +44,7 @@ func TestGatheringEndsAsSoonAsABatchIsRipe(t *testing.T) {
 
 func TestGatheringKeepsAllThatCameBeforeTheStreamEnded(t *testing.T) {
 	b, second, third, more := batchOfOne(1), batchOfOne(2), batchOfOne(3), make(chan *batch, 2)
-	second.partitions = []partition{{7, 8}}
+	second.partitions = []partition{{table: 7, oid: 8}}
 	more <- second
 	more <- third
 	close(more)

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -45,18 +46,23 @@ func (s Source) readLayout(oid uint32, m *message) *layout {
 		m.uint32() // the type's modifier
 	}
 	name := catalog.Name(schema, table)
-	if r := s.Relations[name]; r != nil {
+	// Tables may have swapped names and back, so the name alone does not say whose rows follow.
+	identity := catalog.Identity(oid)
+	if r := s.Relations[name]; r != nil && cmp.Or(r.Table.Identity, catalog.Identity(r.OID)) == identity {
 		l := &layout{table: r.Table, relation: r, width: len(logged)}
 		l.problem = l.match(logged)
 		return l
 	}
+	var namesake *record.Table
 	for _, t := range s.Tables {
-		if t.Name == name {
-			return &layout{table: t, problem: catalog.ErrChanged.Error()}
-		}
-		if r := s.Relations[t.Name]; r != nil && r.OID == oid {
+		if r := s.Relations[t.Name]; t.Name == name {
+			namesake = t
+		} else if t.Identity == identity || t.Identity == "" && r != nil && r.OID == oid {
 			return &layout{table: t, problem: fmt.Sprintf("the table was renamed to %q", name)}
 		}
+	}
+	if namesake != nil {
+		return &layout{table: namesake, problem: catalog.ErrChanged.Error()}
 	}
 	return &layout{own: schema == state.Schema}
 }

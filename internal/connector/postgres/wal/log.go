@@ -61,6 +61,7 @@ type Log struct {
 	due time.Time
 	// snapshot is the last that Next took.
 	snapshot snapshot
+	births   births
 	// heldUp says that the queue has been full since the reader last looked how far behind it is.
 	heldUp bool
 
@@ -275,7 +276,7 @@ func (l *Log) Next(ctx context.Context) (side.LogBatch, error) {
 		if err := l.confirm(ctx, b.Through); err != nil {
 			return side.LogBatch{}, err
 		}
-		if err := l.source.finish(ctx, b, &l.snapshot); err != nil {
+		if err := l.source.finish(ctx, b, &l.snapshot, &l.births); err != nil {
 			return side.LogBatch{}, err
 		}
 		return b.LogBatch, nil

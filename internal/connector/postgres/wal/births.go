@@ -1,0 +1,49 @@
+package wal
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// A partition is made by the transaction that is given, or by a later one such as its subtransaction. No ALTER touches a system column's row.
+const madeSinceQuery = `
+	SELECT EXISTS (SELECT FROM pg_catalog.pg_attribute WHERE (attrelid, attnum) = ($1, -1) AND pg_catalog.age(xmin) <= pg_catalog.age($2::int8::text::xid))`
+
+// load is what one transaction wrote to one table.
+type load struct {
+	table  *record.Table
+	commit uint64
+}
+
+// births has the loads of transactions that made a partition of their table and wrote to it. Such a transaction
+// truncates the partition in place, which neither the log nor the catalog shows. So its rows are looked up.
+type births []load
+
+// doubt adds the Puts of such loads to those of the batch that are read from the table.
+func (all *births) doubt(ctx context.Context, s Source, b *batch) error {
+	for _, p := range b.partitions {
+		var made bool
+		if err := s.Slot.Pool.QueryRow(ctx, madeSinceQuery, p.oid, int64(p.writer)).Scan(&made); err != nil {
+			return state.Translate(err)
+		}
+		if made {
+			*all = append(*all, p.first)
+		}
+	}
+	if len(*all) == 0 {
+		return nil
+	}
+	for i, change := range b.Changes {
+		if change.Kind == side.Put && slices.Contains(*all, load{change.Table, change.Position.Commit}) {
+			b.incomplete = append(b.incomplete, i)
+		}
+	}
+	slices.Sort(b.incomplete)
+	b.incomplete = slices.Compact(b.incomplete)
+	*all = slices.DeleteFunc(*all, func(l load) bool { return l.commit < b.Through.Commit })
+	return nil
+}
