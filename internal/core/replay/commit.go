@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -30,15 +31,31 @@ func (by party) commitWithout(ctx context.Context, writes []side.Change, through
 			return refused, err
 		}
 		named := rejected.Names()
-		rest := slices.DeleteFunc(slices.Clone(writes), func(c side.Change) bool { return named(c.Table, c.Key) })
-		if len(rest) == len(writes) {
+		if !slices.ContainsFunc(writes, func(c side.Change) bool { return named(c.Table, c.Key) }) {
 			return nil, fmt.Errorf("the rejection names no row of the batch: %w", err)
 		}
 		if err := note(rejected.Rows); err != nil {
 			return nil, err
 		}
-		writes, refused = rest, append(refused, rejected.Rows...)
+		writes, refused = without(writes, named), append(refused, rejected.Rows...)
 	}
+}
+
+// without returns writes less those to the named keys. Where a row was deleted and its successor is refused, the
+// deletion stays if the table has excluded columns: a later write of the key would otherwise keep their values.
+func without(writes []side.Change, named func(*record.Table, record.Key) bool) (rest []side.Change) {
+	deleted := map[side.RowID]bool{}
+	for _, c := range writes {
+		switch {
+		case !named(c.Table, c.Key):
+			rest = append(rest, c)
+		case c.Kind == side.Delete:
+			deleted[side.IDOf(c.Table, c.Key)] = true
+		case (c.Anew || deleted[side.IDOf(c.Table, c.Key)]) && c.Table.Excludes():
+			rest = append(rest, side.Change{Kind: side.Delete, Table: c.Table, Key: c.Key, Position: c.Position})
+		}
+	}
+	return rest
 }
 
 // commit moves the lanes' cursors in one batch.

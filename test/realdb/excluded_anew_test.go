@@ -1,0 +1,55 @@
+package realdb
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+)
+
+func migrateLogins(t *testing.T) *migration {
+	m := migrate(t, setup{
+		schema: "CREATE TABLE login (id int PRIMARY KEY, age int CHECK (age >= 0), hash text); INSERT INTO login VALUES (1, 1, 'old'), (2, 2, 'kept')",
+		file:   "mapping: {login: {columns: {hash: {exclude: true}}}}",
+	})
+	m.cutover()
+	return m
+}
+
+func TestNewRowThatIsFirstRefusedGetsNoExcludedValue(t *testing.T) {
+	m := migrateLogins(t)
+	session, err := m.app.Client().StartSession()
+	m.ok(err)
+	defer session.EndSession(t.Context())
+	m.did(session.WithTransaction(t.Context(), func(ctx context.Context) (any, error) {
+		if _, err := m.app.Collection("login").DeleteOne(ctx, bson.M{"_id": 1}); err != nil {
+			return nil, err
+		}
+		return m.app.Collection("login").InsertOne(ctx, bson.M{"_id": 1, "age": -1})
+	}))
+	m.set("login", 2, bson.M{"age": -2})
+	m.awaitMismatches("login [1]", "login [2]")
+	m.set("login", 1, bson.M{"age": 30})
+	m.set("login", 2, bson.M{"age": 31})
+	m.awaitMismatches()
+	m.rollback()
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,30,) (2,31,kept)")
+}
+
+func TestNewRowOfAHaltedTableGetsNoExcludedValue(t *testing.T) {
+	m := migrateLogins(t)
+	m.asAdmin("ALTER TABLE login ALTER age TYPE numeric")
+	m.awaitHalt("login")
+	m.remove("login", 1)
+	m.insert("login", bson.M{"_id": 1, "age": 1})
+	m.cli.Must("recopy", "login")
+	m.rollback()
+	var verdict error
+	if row := m.text("SELECT * FROM login WHERE id = 1"); row != "(1,1,)" {
+		verdict = fmt.Errorf("the new row is %s", row)
+	}
+	knownbug.Expect(t, "a row that is made again while its table is halted keeps the old excluded values", "(1,1,old)", verdict)
+}
