@@ -16,7 +16,8 @@ func recopyCommand() *cobra.Command {
 This is the way on from a halt. With no table, it brings over all of them.`, func(ctx context.Context, s cli.Session) error {
 		return cli.Command(ctx, s, api.Recopy, request, "The copy has started again. Follow it with: tidemark status --watch")
 	})
-	command.Flags().BoolVar(&request.ReuseFields, "reuse-fields", false, "let a column take the values in a field that was a dropped or renamed column's")
+	command.Flags().BoolVar(&request.ReuseFields, "reuse-fields", false, "let a column take the values in a field that was a dropped column's")
+	command.Flags().BoolVar(&request.AsStored, "as-stored", false, "take a live target's values as they are stored, whatever a change of type made of them on the source")
 	command.Args = cobra.ArbitraryArgs
 	command.PreRun = func(_ *cobra.Command, tables []string) { request.Tables = tables }
 	return command

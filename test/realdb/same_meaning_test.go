@@ -44,6 +44,7 @@ func TestRecopyRefusesAChangeOfMeaningUntilItIsUndone(t *testing.T) {
 		m.did(m.app.Collection(name).UpdateOne(t.Context(), bson.M{"_id.id": 3}, bson.M{"$set": bson.M{"amt": 7, "state": "paid"}}))
 	}
 	m.cli.Refused("undo the change", "recopy")
+	m.cli.Refused("its key has changed", "recopy", "rekeyed", "--as-stored")
 	for name, change := range changes {
 		m.asAdmin(fmt.Sprintf(change[2], name))
 	}
@@ -82,7 +83,10 @@ func TestRecopyUnderALiveTargetKeepsWhatItsDocumentsMean(t *testing.T) {
 	m.cli.Refused(`column "memo", which the table lacks`, "recopy", "made")
 	m.asAdmin("ALTER TABLE made ADD memo text")
 	m.cli.Must("recopy", "pay", "fee", "usr", "made")
-	m.cli.Must("recopy", "hot")
+	// A write since the halt looks like a conversion.
+	m.set("hot", 1, bson.M{"n": 2})
+	m.cli.Refused("--as-stored", "recopy", "hot")
+	m.cli.Must("recopy", "hot", "--as-stored")
 	m.awaitSchema()
 	m.insert("pay", bson.M{"_id": 3, "memo": "new", "old": "o", "amt": 7, "ref": 3})
 	m.set("usr", 1, bson.M{"email_new": "b"})
@@ -90,7 +94,7 @@ func TestRecopyUnderALiveTargetKeepsWhatItsDocumentsMean(t *testing.T) {
 	m.rollback()
 	m.wantRows("SELECT id, status, note, amt FROM pay ORDER BY id", "(1,paid,m,5.00) (2,pending,,6.00) (3,pending,new,7.00)")
 	m.wantRows("SELECT * FROM fee ORDER BY id", "(1,1.5000,7,8) (2,2.0000,7,8)")
-	m.wantRows("SELECT billing, email, hot.n, made.n, memo FROM usr, hot, made", "(a,b,1,1,n)")
+	m.wantRows("SELECT billing, email, hot.n, made.n, memo FROM usr, hot, made", "(a,b,2,1,n)")
 	m.awaitSchema()
 	m.cutover()
 	m.wantDocuments(1, "usr", bson.M{"billing": "a", "email": "b"})

@@ -209,4 +209,6 @@ type RecopyRequest struct {
 	Tables []string `json:"tables"`
 	// ReuseFields lets a column be read from a field of the live target that was another column's.
 	ReuseFields bool `json:"reuse_fields,omitempty"`
+	// AsStored takes a live target's values as they are, whatever a change of type made of them on the source.
+	AsStored bool `json:"as_stored,omitempty"`
 }

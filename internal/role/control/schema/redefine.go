@@ -46,8 +46,10 @@ func (s catalog) liveDefinition(ctx context.Context, now schedule.Situation, old
 	if err := refuseReuse(old, d.table); err != nil && !request.ReuseFields {
 		return nil, err
 	}
-	if err := d.check(ctx, now.Sides); err != nil {
-		return nil, changedMeaning(t.Name, err, "")
+	if !request.AsStored {
+		if err := d.check(ctx, now.Sides); err != nil {
+			return nil, changedMeaning(t.Name, err, "; if the documents are right as they are stored, run recopy with --as-stored instead")
+		}
 	}
 	return d.table, nil
 }
