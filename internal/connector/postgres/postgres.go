@@ -51,6 +51,7 @@ var (
 	_ side.SourceStore = (*Side)(nil)
 	_ side.Vetter      = (*Side)(nil)
 	_ side.Keeper      = (*Side)(nil)
+	_ side.Releaser    = (*Side)(nil)
 	_ side.Evicter     = (*Side)(nil)
 )
 

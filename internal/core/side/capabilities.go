@@ -13,6 +13,7 @@ type Capabilities struct {
 	Catalog      Catalog
 	Versioned    Versioned
 	TableCreator TableCreator
+	Releaser     Releaser
 
 	// Only a target has these.
 	Loader    Loader
@@ -21,6 +22,7 @@ type Capabilities struct {
 	Editor    Editor
 	Lister    Lister
 	SetAsider SetAsider
+	Holder    Holder
 
 	// These check what only the store can.
 	Scrubber    Scrubber
@@ -60,6 +62,8 @@ func Of(store Store) Side {
 	c.Catalog, _ = store.(Catalog)
 	c.Versioned, _ = store.(Versioned)
 	c.TableCreator, _ = store.(TableCreator)
+	c.Releaser, _ = store.(Releaser)
+	c.Holder, _ = store.(Holder)
 	c.Loader, _ = store.(Loader)
 	c.Arranger, _ = store.(Arranger)
 	c.Indexer, _ = store.(Indexer)

@@ -23,6 +23,12 @@ func (l *Leader) check(ctx context.Context, file spec.File) (api.CheckReport, pl
 		return l.term.Open(ctx, config)
 	}
 	report, p := precheck.Inspect(ctx, open, file, precheck.Cluster{Slots: max(slots, 1), Busy: l.governor.Busy()})
+	if report.OK() {
+		problems, err := l.followWaves(ctx, &p)
+		if report.Problems = append(report.Problems, problems...); err != nil {
+			report.Problems = append(report.Problems, side.Problem{Text: err.Error(), Fix: "try again"})
+		}
+	}
 	if slots == 0 {
 		report.Problems = append(report.Problems, side.Problem{Text: "no worker is running", Fix: "start one with `tidemark node worker`", Warning: true})
 	}

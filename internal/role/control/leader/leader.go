@@ -74,7 +74,6 @@ func (l *Leader) Run(ctx context.Context) {
 	l.term.Every(ctx, duty.Tick, "hand out work", l.handOut)
 	l.term.Every(ctx, saveInterval, "save progress", func(ctx context.Context, _ schedule.Situation) error { return l.term.Save(ctx) })
 	l.term.Every(ctx, doubtInterval, "reach the sides", l.settleDoubts)
-	l.term.Every(ctx, schema.ReleaseInterval, "lift the fence from tables outside the plan", l.Schema.Release)
 	l.term.Go(func() { l.handleFaults(ctx) })
 	l.term.Go(func() { l.follow(ctx) })
 	l.drive(ctx)

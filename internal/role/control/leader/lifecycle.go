@@ -45,13 +45,6 @@ func (l *Leader) Start(ctx context.Context, file spec.File) (api.CheckReport, er
 			return report, nil
 		}
 		p.Migration, p.Revision = strings.ToLower(rand.Text()[:migrationIDLength]), 1
-		if state.Stage != plan.None {
-			earlier, err := l.term.Plan(ctx)
-			if err != nil {
-				return report, err
-			}
-			p.Follow(earlier, state.Live == side.Target)
-		}
 		if state, err = l.term.Apply(ctx, migration.Started{Plan: p, Request: request, At: time.Now()}); err != nil {
 			return report, err
 		}

@@ -4,16 +4,14 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
-// ReleaseInterval is how often Release is due.
-const ReleaseInterval = time.Second
+const releaseInterval = time.Second
 
-// Release takes out of the source's fence the tables that have left the plan, or were fenced and then failed to join it.
-func (f *Follower) Release(ctx context.Context, _ schedule.Situation) error {
+// release takes out of the source's fence the tables that have left the plan, or were fenced and then failed to join it.
+func (f *Follower) release(ctx context.Context, _ schedule.Situation) error {
 	if err := f.revising.Acquire(ctx); err != nil {
 		return err
 	}
@@ -22,7 +20,7 @@ func (f *Follower) Release(ctx context.Context, _ schedule.Situation) error {
 	if err != nil || now.Sides == nil || now.State.Switch != nil {
 		return err
 	}
-	source, _ := now.Sides.Source.Store.(side.Releaser)
+	source := now.Sides.Source.As.Releaser
 	if source == nil {
 		return nil
 	}

@@ -42,6 +42,7 @@ func (f *Follower) Start(ctx context.Context) {
 	f.term.Every(ctx, schemaInterval, "check the schema", f.Inspect)
 	f.term.Every(ctx, buildInterval, "build new indexes", f.buildIndexes)
 	f.term.Every(ctx, schemaInterval, "check the target's indexes and validators", f.undoLateWork)
+	f.term.Every(ctx, releaseInterval, "lift the fence from tables outside the plan", f.release)
 }
 
 // catalog is the source's tables as they now are.
@@ -58,7 +59,11 @@ func readCatalog(ctx context.Context, now schedule.Situation) (catalog, error) {
 	tables, problems, err := precheck.Tables(ctx, now.Sides.Source, now.Sides.File, now.Sides.Tables...)
 	s := catalog{tables: map[string]*record.Table{}, problems: problems, varied: map[string]bool{}}
 	for _, t := range tables {
-		s.tables[t.Name] = t
+		if clash := now.Sides.Clash(t); clash != nil && now.Sides.Table(t.Name) == nil {
+			s.problems = append(s.problems, *clash)
+		} else {
+			s.tables[t.Name] = t
+		}
 	}
 	for _, old := range now.Sides.Tables {
 		if err == nil && now.State.Tables[old.Name].Halt == nil {

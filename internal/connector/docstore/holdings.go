@@ -1,0 +1,23 @@
+package docstore
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+)
+
+var _ side.Holder = (*Side)(nil)
+
+// Holdings knows a collection that has documents by the nodes that the store says it has.
+func (s *Side) Holdings(ctx context.Context) (map[string]string, error) {
+	replies, err := s.statuses(ctx, &pb.StatusRequest{SizesOf: s.collections, Obstacles: true})
+	held := map[string]string{}
+	for _, reply := range replies {
+		for _, name := range reply.GetOccupied() {
+			held[name] = fmt.Sprint(s.replicas)
+		}
+	}
+	return held, err
+}

@@ -1,0 +1,80 @@
+package leader
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/spec"
+)
+
+// holdingsTimeout is how long a target may take to say what it holds.
+const holdingsTimeout = 10 * time.Second
+
+// followWaves has a plan take over what earlier migrations have moved to its target, and returns the problems with that.
+func (l *Leader) followWaves(ctx context.Context, p *plan.Plan) ([]side.Problem, error) {
+	state, err := l.term.Refresh(ctx)
+	if err != nil || state.Stage != plan.Ended {
+		return nil, err
+	}
+	earlier, err := l.term.Plan(ctx)
+	if err != nil {
+		return nil, err
+	}
+	moved := earlier.MovedAfter(state.Live == side.Target)
+	if len(moved) == 0 {
+		return nil, nil
+	}
+	held, err := l.holdings(ctx, p, moved)
+	if err != nil {
+		return nil, fmt.Errorf("ask the target for an earlier migration's collections: %w", err)
+	}
+	if spec.Redact(earlier.File.Target.URL) != spec.Redact(p.File.Target.URL) && !l.sameStore(ctx, earlier, moved, held) {
+		return []side.Problem{{
+			Text: fmt.Sprintf("the target is not the store to which an earlier migration moved table %q, so the gateways will stop serving that migration's tables", moved[0].Name),
+			Fix:  "give target.url that store, if this is to be its next wave", Warning: true,
+		}}, nil
+	}
+	p.Moved, p.TargetPlace = moved, earlier.Config(side.Target).Place
+	var problems []side.Problem
+	for _, t := range p.Tables {
+		if slices.ContainsFunc(moved, func(m *record.Table) bool {
+			return m.Name == t.Name && m.Collection != t.Collection && held[m.Collection] != ""
+		}) {
+			problems = append(problems, *p.Clash(t))
+		}
+	}
+	return problems, nil
+}
+
+// sameStore reports whether the target of the earlier plan is the one that has these holdings.
+// If its URL no longer answers, a store that has its collections is taken for it, since it may have moved.
+func (l *Leader) sameStore(ctx context.Context, earlier *plan.Plan, moved []*record.Table, held map[string]string) bool {
+	if len(held) == 0 {
+		return false
+	}
+	before, err := l.holdings(ctx, earlier, moved)
+	return err != nil || slices.ContainsFunc(moved, func(t *record.Table) bool {
+		return held[t.Collection] != "" && held[t.Collection] == before[t.Collection]
+	})
+}
+
+func (l *Leader) holdings(ctx context.Context, p *plan.Plan, tables []*record.Table) (map[string]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, holdingsTimeout)
+	defer cancel()
+	config := p.Config(side.Target)
+	config.Migration, config.Tables = "", tables
+	target, err := l.term.Open(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	defer target.Close()
+	if target.As.Holder == nil {
+		return nil, nil
+	}
+	return target.As.Holder.Holdings(ctx)
+}
