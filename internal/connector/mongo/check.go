@@ -170,10 +170,7 @@ func (s *Side) contentProblems(ctx context.Context) ([]side.Problem, error) {
 	if v.Revision > 0 && !v.Ended && v.Migration != s.config.Migration {
 		return []side.Problem{{Text: errOtherMigration.Error() + ", " + v.Migration, Fix: "finish or abort that migration"}}, nil
 	}
-	if v.released() {
-		v.Collections = nil // they are the application's now
-	}
-	return s.collectionProblems(ctx, v.Collections)
+	return s.collectionProblems(ctx, v.closed())
 }
 
 func (s *Side) tableWarnings() []side.Problem {

@@ -23,7 +23,8 @@ func (s *Side) access(st *state) access.Users {
 	}
 	return access.Fence{
 		DB: s.db, Routers: s.routers, Config: s.config, Attempt: uint64(st.Attempt), Opened: st.Step == side.Live && st.Granted,
-		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Recorded: st.Users, Doubt: access.Doubt,
+		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Left: st.Left, Past: st.Past,
+		Recorded: st.Users, Doubt: access.Doubt,
 		Record: func(ctx context.Context, users []access.User) error {
 			_, err := s.changeState(ctx, func(now *state) error {
 				now.Users = users
@@ -41,7 +42,7 @@ func (s *Side) access(st *state) access.Users {
 				return err
 			case v.fence() != st.fence():
 				return &side.FencedError{Fence: v.fence()}
-			case len(v.Collections) != len(st.Collections):
+			case len(v.Collections) != len(st.Collections) || len(v.Left) != len(st.Left):
 				return errors.New("a table has just joined the migration")
 			}
 			return nil
@@ -75,7 +76,9 @@ func (s *Side) fenceUsers(ctx context.Context, st *state) (changed bool, err err
 	// A call that was overtaken by Retire has just made roles, or locked users out.
 	v, failure := s.view(ctx)
 	if failure == nil && (v.released() || v.Revision == 0) {
-		return changed, errors.Join(side.ErrNotPrepared, s.access(st).Release(ctx))
+		ended := *st
+		ended.Left = v.Left
+		return changed, errors.Join(side.ErrNotPrepared, s.access(&ended).Release(ctx))
 	}
 	return changed, errors.Join(err, failure)
 }

@@ -80,8 +80,8 @@ func (s *Side) begin(st *state) error {
 	if st.Revision > 0 {
 		next.Past = slices.Concat(st.Past, []string{st.Migration})
 	}
-	if st.Step == side.Retired { // its fence is still up
-		next.Users, next.Collections = st.Users, st.Collections
+	if closed := st.closed(); len(closed) > 0 {
+		next.Users, next.Collections, next.Left = st.Users, slices.Clone(closed), slices.Clone(closed)
 	}
 	*st = next
 	s.claim(st)
@@ -94,6 +94,7 @@ func (s *Side) claim(st *state) {
 	}
 	slices.Sort(st.Collections)
 	st.Collections = slices.Compact(st.Collections)
+	st.Left = slices.DeleteFunc(st.Left, func(name string) bool { return s.tables[name] != nil })
 }
 
 // enrol makes the tables' collections and brings them under the fence.
@@ -167,6 +168,10 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 	if err := s.shutOut(ctx); err != nil {
 		return err
 	}
+	catalog, err := s.catalog(ctx)
+	if err != nil {
+		return err
+	}
 	st, err := s.changeState(ctx, func(st *state) error {
 		if st.Revision == 0 || st.Migration != s.config.Migration {
 			return errOtherMigration
@@ -174,6 +179,8 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 		if !st.Ended {
 			if st.Ended, st.Step = true, side.Retired; live {
 				st.Step = side.Live
+				// The users keep their stand-ins only for a copy that is still there, and only if those are open.
+				st.Left = slices.DeleteFunc(st.Left, func(name string) bool { return catalog[name].Name == "" || !st.Granted })
 			}
 		}
 		return nil
@@ -190,7 +197,7 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 	if err := s.tidy(ctx, st.Step == side.Live); err != nil {
 		return ignoringErr(err, errOtherMigration)
 	}
-	if err := s.sessions.EndAll(ctx, access.Grace); err != nil || !st.released() {
+	if err := s.sessions.EndAll(ctx, access.Grace); err != nil || !st.released() || len(st.Left) > 0 {
 		return err
 	}
 	return s.dropState(ctx)

@@ -42,6 +42,8 @@ type state struct {
 	ExactFrom int64 `bson:"exactFrom"`
 	// Collections are those whose content is Tidemark's to replace.
 	Collections names `bson:"collections"`
+	// Left are those of them that an aborted migration has left. They stay closed until one migrates them again.
+	Left []string `bson:"left,omitempty"`
 	// Users has the roles that the fence has taken from each user.
 	Users []access.User `bson:"users"`
 	// Past names the earlier migrations, which must not be prepared again.
@@ -79,6 +81,14 @@ func (st *state) knows(migration string) error {
 
 // released reports whether the migration has ended and left the side to the application.
 func (st *state) released() bool { return st.Ended && st.Step == side.Live }
+
+// closed lists the collections that are behind the fence, or will be again if the migration rolls back.
+func (st *state) closed() []string {
+	if st.released() {
+		return st.Left
+	}
+	return st.Collections
+}
 
 // in fails unless the migration is under way here.
 func (st *state) in(migration string) error {

@@ -69,6 +69,10 @@ type Fence struct {
 	Opened bool
 	// Collections are those that the fence covers.
 	Collections []string
+	// Left are those of them that an aborted migration has left. No opening reaches them.
+	Left []string
+	// Past names the earlier migrations.
+	Past []string
 	// Doubt is how long a closing gives the transaction of one who cannot write now,
 	// to end or to be shown to hold no covered collection. It is then killed.
 	Doubt time.Duration
@@ -99,13 +103,19 @@ func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
 	return changed, err
 }
 
-// Open gives every stand-in all the rights of its role.
+// Open gives every stand-in the rights of its role to the migration's collections.
 func (f Fence) Open(ctx context.Context) error {
 	roles, err := f.localRoles(ctx)
 	if err != nil {
 		return err
 	}
-	if err := f.open(ctx, roles, roles.standIns()); err != nil {
+	var divided scope
+	if len(f.Left) > 0 {
+		if divided, err = f.readScope(ctx); err != nil {
+			return err
+		}
+	}
+	if err := f.open(ctx, divided, roles, roles.standIns()); err != nil {
 		return err
 	}
 	f.Routers.Reopen(ctx, logins(f.Recorded)...)
@@ -152,8 +162,12 @@ func (f Fence) surveyToClose(ctx context.Context) (s *survey, err error) {
 	return s, err
 }
 
-// Release gives the users their own roles back, and drops Tidemark's.
+// Release gives the users their own roles back, and drops Tidemark's. Their own would
+// reach what an aborted migration has left, so beside that they keep what they hold.
 func (f Fence) Release(ctx context.Context) error {
+	if len(f.Left) > 0 {
+		return nil
+	}
 	s, err := f.survey(ctx)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -101,7 +102,9 @@ type catalogEntry struct {
 type scope struct {
 	db      string
 	covered map[string]bool
-	rest    []string
+	// shut is what of the covered stays closed while the side is live.
+	shut map[string]bool
+	rest []string
 }
 
 // newScope covers the collections, and every view that may show their rows.
@@ -162,6 +165,22 @@ func (s scope) beyond(privileges []Privilege) (kept []Privilege) {
 			}
 		case on == nil || !s.covered[*on]:
 			kept = append(kept, p)
+		}
+	}
+	return kept
+}
+
+// opened returns the part of the privileges that an opening gives. If something stays
+// shut, it spells out rights to the whole database as rights to each other covered collection.
+func (s scope) opened(privileges []Privilege) (kept []Privilege) {
+	if len(s.shut) == 0 {
+		return privileges
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.covered)) {
+		for _, p := range privileges {
+			if on := p.Resource.Collection; !s.shut[name] && on != nil && (*on == "" || *on == name) {
+				kept = append(kept, privilegeOn(s.db, name, p.Actions))
+			}
 		}
 	}
 	return kept

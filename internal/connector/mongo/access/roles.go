@@ -115,7 +115,7 @@ func (r roles) openings(migration string, match func(opening) bool) []string {
 }
 
 // open gives the stand-ins of these roles this attempt's openings, if the fence still stands.
-func (f Fence) open(ctx context.Context, known roles, names []string) error {
+func (f Fence) open(ctx context.Context, divided scope, known roles, names []string) error {
 	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		// The openings are granted together, so one stands for both.
 		return !known.has(name) || slices.ContainsFunc(known[standInPrefix+name].Inherits, func(r RoleName) bool {
@@ -129,11 +129,17 @@ func (f Fence) open(ctx context.Context, known roles, names []string) error {
 		write := opening{f.Attempt, Write}.newName(f.Config.Migration)
 		made := []string{write}
 		var creating errgroup.Group
-		creating.Go(func() error { return f.createRole(ctx, write, nil, []string{name}) })
+		privileges := divided.opened(known[name].Privileges)
+		creating.Go(func() error {
+			if len(divided.shut) > 0 {
+				return f.createRole(ctx, write, privileges, nil)
+			}
+			return f.createRole(ctx, write, nil, []string{name})
+		})
 		if At(side.Frozen, f.Routers) == Read {
 			read := opening{f.Attempt, Read}.newName(f.Config.Migration)
 			made = append(made, read)
-			creating.Go(func() error { return f.createRole(ctx, read, reads(known[name].Privileges), nil) })
+			creating.Go(func() error { return f.createRole(ctx, read, reads(privileges), nil) })
 		}
 		if err := creating.Wait(); err != nil {
 			return err

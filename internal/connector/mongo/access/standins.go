@@ -94,7 +94,7 @@ func (s *survey) settle(ctx context.Context) (changedUsers bool, err error) {
 		}
 	}
 	if s.Opened {
-		if err := s.open(ctx, s.roles, standIns); err != nil {
+		if err := s.open(ctx, s.scope, s.roles, standIns); err != nil {
 			return false, err
 		}
 	}
@@ -135,16 +135,31 @@ func (s *survey) followStandIn(ctx context.Context, own string) error {
 			restrictions = slices.Delete(restrictions, i, i+1)
 		} else if strings.HasPrefix(inherited.Role, restrictionPrefix) {
 			lifted = append(lifted, inherited.Role)
-		} else if o, ok := openingOf(s.Config.Migration, inherited.Role); ok && o.level == Read {
-			if err := s.follow(ctx, inherited.Role, own, reads(s.roles[own].Privileges), nil); err != nil {
-				return err
-			}
+		} else if err := s.followOpening(ctx, inherited.Role, own); err != nil {
+			return err
 		}
 	}
 	if err := s.changeInheritance(ctx, "grantRolesToRole", name, restrictions); err != nil {
 		return err
 	}
 	return s.changeInheritance(ctx, "revokeRolesFromRole", name, lifted)
+}
+
+// followOpening has an opening that spells out the rights of the role own follow that role.
+// It drops one that a finished migration has left, whose rights the stand-in now has itself.
+func (s *survey) followOpening(ctx context.Context, name, own string) error {
+	if slices.ContainsFunc(s.Past, func(migration string) bool { _, its := openingOf(migration, name); return its }) {
+		return s.dropRoles(ctx, []string{name})
+	}
+	o, ok := openingOf(s.Config.Migration, name)
+	if !ok || len(s.roles[name].Inherits) > 0 {
+		return nil
+	}
+	privileges := s.opened(s.roles[own].Privileges)
+	if o.level == Read {
+		privileges = reads(privileges)
+	}
+	return s.follow(ctx, name, own, privileges, nil)
 }
 
 // restrictionRoles returns a role for each list of restrictions that a role is

@@ -92,13 +92,21 @@ func (f Fence) survey(ctx context.Context) (*survey, error) {
 		s.roles, err = f.localRoles(ctx)
 		return err
 	})
-	group.Go(func() error {
-		found, err := f.DB.ListCollections(ctx, call.Doc())
-		catalog, err := call.All[catalogEntry](ctx, found, err)
-		s.scope = newScope(f.DB.Name(), f.Collections, catalog)
+	group.Go(func() (err error) {
+		s.scope, err = f.readScope(ctx)
 		return err
 	})
 	return s, group.Wait()
+}
+
+func (f Fence) readScope(ctx context.Context) (scope, error) {
+	found, err := f.DB.ListCollections(ctx, call.Doc())
+	catalog, err := call.All[catalogEntry](ctx, found, err)
+	s := newScope(f.DB.Name(), f.Collections, catalog)
+	if len(f.Left) > 0 {
+		s.shut = newScope(f.DB.Name(), f.Left, catalog).covered
+	}
+	return s, err
 }
 
 func (s *survey) readUsers(ctx context.Context) (err error) {

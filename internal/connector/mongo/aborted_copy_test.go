@@ -1,0 +1,78 @@
+package mongo
+
+import (
+	"slices"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func TestAbortedCopyStaysClosed(t *testing.T) {
+	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
+		"UntilItsOwnWave":  abortedCopyAwaitsItsWave,
+		"UntilItIsDropped": droppedCopyLeavesNoFence,
+	})
+}
+
+// abortedThenRates aborts a migration of accounts and rates, and then readies one of rates alone.
+func abortedThenRates(t *testing.T, c *mongotest.Cluster) (f *fixture, accountsTable *record.Table) {
+	rates := accounts()
+	rates.Name = "rates"
+	f = withAudit(newFixture(t, c, accounts(), rates)).copying()
+	f.run(f.admin, "create", "recent", "viewOn", "accounts")
+	f.ok(f.apply(f.put(account(1, 1, "stale"))))
+	f.ok(f.side.Retire(f.ctx, false))
+	accountsTable = f.config.Tables[0]
+	return f.nextWave("second", f.config.Tables[1]), accountsTable
+}
+
+func (f *fixture) nextWave(name string, table *record.Table) *fixture {
+	f.config.Migration, f.config.Tables, f.table, f.attempt = name, []*record.Table{table}, table, 0
+	f.config = placed(f.config, f.cluster)
+	f.side = f.open()
+	return f
+}
+
+func (f *fixture) wantRatesWritable(entrances []*mongo.Database) {
+	f.Helper()
+	for _, db := range entrances {
+		f.okay(db.Collection("rates").DeleteOne(f.ctx, doc("_id", -1)))
+	}
+}
+
+func abortedCopyAwaitsItsWave(t *testing.T, c *mongotest.Cluster) {
+	f, accountsTable := abortedThenRates(t, c)
+	entrances := f.entrances()
+	f.live()
+	entrances = slices.Concat(entrances, f.addUser(f.database.Name, "owner", "dbOwner"))
+	f.keep()
+	f.wantAccess("with the next wave live", entrances, access.None)
+	f.wantReads("with the next wave live", entrances, "recent", false)
+	f.wantRatesWritable(entrances)
+	f.moveFence(side.Frozen)
+	f.wantAccess("in the next wave's rollback", entrances, access.None)
+	f.moveFence(side.Live)
+	f.ok(f.side.Retire(f.ctx, true))
+	f.wantAccess("after the next wave", entrances, access.None)
+	f.wantRatesWritable(entrances)
+
+	f.nextWave("third", accountsTable).copying().copied().wantRows()
+	f.wantAccess("in its own wave", entrances, access.None)
+	f.wantRatesWritable(entrances)
+	f.moveFence(side.Sealed, side.Live)
+	f.wantAccess("live", entrances, access.Write)
+	f.ok(f.side.Retire(f.ctx, true))
+	f.wantOwnRolesOnly()
+}
+
+func droppedCopyLeavesNoFence(t *testing.T, c *mongotest.Cluster) {
+	f, _ := abortedThenRates(t, c)
+	f.live().run(f.admin, "drop", "accounts")
+	f.ok(f.side.Retire(f.ctx, true))
+	f.wantOwnRolesOnly()
+}
