@@ -10,6 +10,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -71,12 +72,10 @@ func TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed(t *testing.T) {
 	var acknowledged []int64
 	newcomers := func(first int64) (stop func() int) {
 		return m.repeat(func(ctx context.Context, n int) error {
-			id := first + int64(n)
-			user := m.newTargetUser(fmt.Sprint("user", id), "readWrite")
-			if _, err := user.Collection("acct").InsertOne(ctx, bson.M{"_id": id}); err == nil {
+			if id := first + int64(n); m.insertsAsNewUser(ctx, id) {
 				acknowledged = append(acknowledged, id)
 			}
-			return user.Client().Disconnect(ctx)
+			return nil
 		})
 	}
 	for i, verb := range []string{"cutover", "rollback"} {
@@ -89,16 +88,30 @@ func TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed(t *testing.T) {
 			m.switchOver(verb)
 		}
 	}
-	recorded, foreign := 0, strings.Join(m.foreignWrites("verify"), "\n")
-	for _, id := range acknowledged {
-		if strings.Contains(foreign, fmt.Sprintf("target put [%d]", id)) {
-			recorded++
-		} else if m.text(fmt.Sprint("SELECT count(*) FROM acct WHERE id = ", id)) != "(1)" {
-			t.Errorf("the insert of %d was acknowledged, and is neither on the live side nor on record", id)
+	// A user who writes at once is nearly always ahead of the fence.
+	for n := range int64(100) {
+		if m.insertsAsNewUser(m.Context(), 300_000+n) {
+			acknowledged = append(acknowledged, 300_000+n)
+			break
 		}
 	}
-	if recorded == 0 {
-		t.Skip("the fence saw every user before it wrote")
+	var verdict error
+	foreign := strings.Join(m.foreignWrites("verify"), "\n")
+	for _, id := range acknowledged {
+		if m.text(fmt.Sprint("SELECT count(*) FROM acct WHERE id = ", id)) == "(1)" {
+			continue
+		}
+		if verdict = fmt.Errorf("the insert of %d was acknowledged, and is not on the live side", id); !strings.Contains(foreign, fmt.Sprintf("target put [%d]", id)) {
+			t.Errorf("%v, nor on record", verdict)
+		}
 	}
-	t.Logf("%d inserts were acknowledged, and %d of them are on record", len(acknowledged), recorded)
+	knownbug.Expect(t, "a new MongoDB user writes to a closed side", "is not on the live side", verdict)
+}
+
+// insertsAsNewUser reports whether the target acknowledged the insert.
+func (m *migration) insertsAsNewUser(ctx context.Context, id int64) bool {
+	user := m.newTargetUser(fmt.Sprint("user", id), "readWrite")
+	_, err := user.Collection("acct").InsertOne(ctx, bson.M{"_id": id})
+	_ = user.Client().Disconnect(ctx) // The test's end closes what this leaves.
+	return err == nil
 }

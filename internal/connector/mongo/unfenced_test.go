@@ -1,0 +1,70 @@
+package mongo
+
+import (
+	"errors"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+const acknowledged = "the write was acknowledged"
+
+var errAcknowledged = errors.New(acknowledged)
+
+// refusesWrite is the verdict on a write that must be refused.
+func (f *fixture) refusesWrite(db *mongo.Database) error {
+	if _, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(7)); err != nil {
+		return ignoring(err, codeUnauthorized)
+	}
+	return errAcknowledged
+}
+
+func (f *fixture) rolledBack() *fixture {
+	f.Helper()
+	f.moveFence(side.Frozen, side.Closed, side.Standby)
+	return f
+}
+
+func TestWritersWhomRolesDoNotStop(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25})
+	t.Run("NewUser", func(t *testing.T) {
+		f := newFixture(t, c).live().rolledBack()
+		knownbug.Expect(t, "a new MongoDB user writes to a closed side", acknowledged, f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0]))
+	})
+	t.Run("PlainDriverWithTheGatewayAsFence", func(t *testing.T) {
+		f := newFixture(t, c)
+		f.config.GatewayFence = true
+		f.side = f.open()
+		knownbug.Expect(t, "with `fence: gateway` a plain driver writes to a closed side", acknowledged, f.live().rolledBack().refusesWrite(f.entrances()[0]))
+	})
+	t.Run("UserWhoseRoleWasRevoked", func(t *testing.T) {
+		f := newFixture(t, c).live()
+		f.run(f.admin, "revokeRolesFromUser", mongotest.AppUser, "roles", bson.A{"readWrite"})
+		f.keep()
+		knownbug.Expect(t, "revoking a MongoDB user's own role does nothing", acknowledged, f.refusesWrite(f.entrances()[0]))
+	})
+}
+
+func TestRouterThatCannotReadRightsKeepsAClosedSideClosed(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})
+	f := newFixture(t, c).live()
+	idle := f.entrances()[0]
+	f.okay(idle.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
+	f.rolledBack()
+	f.ok(c.HoldCaches(f.ctx))
+	f.ok(f.side.routers.Refresh(f.ctx)) // The routers forget the application's rights, as they do by themselves.
+	c.Config.Members[0].Kill()
+	verdict := f.refusesWrite(idle)
+	// A write error comes after the check of rights. The router would have made that write had it found the shard.
+	if _, tried := errors.AsType[mongo.WriteException](verdict); tried || errors.Is(verdict, errAcknowledged) {
+		verdict = errors.New("the router let the write through")
+	}
+	knownbug.Expect(t, "without config servers an idle connection writes to a closed side", "let the write through", verdict)
+}
