@@ -40,6 +40,8 @@ type Follower struct {
 	audit        *audit
 	audited      time.Time
 	trials       []*trial
+	// waiting has the trials that have yet to start.
+	waiting []*trial
 	// taken is what take has marked for the next readBack.
 	taken []*version
 	// unsure is the position up to which an earlier owner may have applied other changes than this one is shown.

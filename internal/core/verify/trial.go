@@ -67,10 +67,21 @@ func (t *trial) note(change *side.Change) {
 	}
 }
 
+func (t *trial) supersedes(earlier *trial) bool {
+	return slices.ContainsFunc(earlier.want, func(b belief) bool { _, again := t.notes[b.id()]; return again })
+}
+
 // hearTrials starts the trials that were asked for, and ends those that can be.
 func (f *Follower) hearTrials(ctx context.Context, rewrite replay.Rewrite) error {
-	for len(f.asked) > 0 && len(f.trials) < trialsInFlight {
+	for len(f.asked) > 0 {
+		// A key is asked about again once nobody waits for the earlier answer.
 		t := <-f.asked
+		f.waiting = append(slices.DeleteFunc(f.waiting, t.supersedes), t)
+		f.waiting = slices.Delete(f.waiting, 0, max(len(f.waiting)-MaxWaitingTrials, 0))
+	}
+	for len(f.waiting) > 0 && len(f.trials) < trialsInFlight {
+		t := f.waiting[0]
+		f.waiting = slices.Delete(f.waiting, 0, 1)
 		f.trials = append(f.trials, t)
 		go func() {
 			defer f.wake.Raise()

@@ -34,7 +34,9 @@ func (k *Keeper) gather(ctx context.Context, now schedule.Situation, suspects []
 			byLane[lane] = append(byLane[lane], s)
 		}
 	}
-	open := k.ask(byLane)
+	open, asked := k.ask(byLane), time.Now()
+	changes := time.NewTicker(duty.Tick)
+	defer changes.Stop()
 	for timeout := time.After(roundTimeout + suspectTimeout*time.Duration(len(merged))); len(open) > 0; {
 		select {
 		case answer := <-k.answers:
@@ -45,10 +47,13 @@ func (k *Keeper) gather(ctx context.Context, now schedule.Situation, suspects []
 				}
 			}
 		case <-timeout:
-			return verdicts
+			if len(k.answers) == 0 && !k.pace.slow(open) || time.Since(asked) > longestRound {
+				return verdicts
+			}
+			timeout = time.After(duty.Tick)
 		case <-ctx.Done():
 			return nil
-		case <-time.After(duty.Tick):
+		case <-changes.C:
 			if k.term.Latest().Generation != now.State.Generation {
 				return verdicts
 			}
@@ -59,11 +64,13 @@ func (k *Keeper) gather(ctx context.Context, now schedule.Situation, suspects []
 
 func (k *Keeper) ask(byLane map[side.Lane][]plan.Suspect) (open map[uint64]bool) {
 	open = map[uint64]bool{}
+	k.pace.forgetOld()
 	for lane, suspects := range byLane {
 		for some := range slices.Chunk(suspects, verify.MaxSuspects) {
 			k.lastQuestion++
 			if k.term.Board.Ask(api.Question{ID: k.lastQuestion, Lane: lane, Suspects: some}) {
 				open[k.lastQuestion] = true
+				k.pace.ask(k.lastQuestion, lane)
 			}
 		}
 	}

@@ -28,7 +28,8 @@ import (
 
 const (
 	// One round takes roundBatches of suspects, and waits for the lanes for
-	// roundTimeout, and suspectTimeout more for each key. Later answers are wasted.
+	// roundTimeout, and suspectTimeout more for each key. Later answers are wasted,
+	// but have the next round wait longer.
 	roundBatches   = verify.MaxWaitingTrials / 2
 	roundTimeout   = 3 * time.Second
 	suspectTimeout = 1500 * time.Microsecond
@@ -49,6 +50,7 @@ type Keeper struct {
 	answers chan api.Answer
 	drift   atomic.Int64
 	sample  sample
+	pace    *pace
 	// queued is about how many suspects are stored. Patient accusers hold admitting.
 	queued    atomic.Int64
 	admitting chansync.Lock
@@ -71,14 +73,21 @@ type Keeper struct {
 // New returns a term's keeper.
 func New(ctx context.Context, term *duty.Term) (*Keeper, error) {
 	k := &Keeper{
-		term: term, lastQuestion: uint64(term.Number) << 24,
+		term: term, pace: newPace(), lastQuestion: uint64(term.Number) << 24,
 		accused: chansync.NewSignal(), answers: make(chan api.Answer, 4096), admitting: chansync.NewLock(),
 	}
 	return k, k.recount(ctx)
 }
 
 // Start starts the rounds.
-func (k *Keeper) Start(ctx context.Context) { k.term.Every(ctx, 0, "gather verdicts", k.runRound) }
+func (k *Keeper) Start(ctx context.Context) {
+	k.term.Every(ctx, 0, "gather verdicts", func(_ context.Context, now schedule.Situation) error {
+		// A round may outlast a look at the sides.
+		ctx, cancel := context.WithTimeout(ctx, longestRound+duty.LookTimeout)
+		defer cancel()
+		return k.runRound(ctx, now)
+	})
+}
 
 // Count returns how many keys are known to differ.
 func (k *Keeper) Count() int64 { return k.drift.Load() }
@@ -111,6 +120,7 @@ func (k *Keeper) Hear(answers []api.Answer) {
 		case k.answers <- answer:
 		default:
 		}
+		k.pace.hear(answer.ID)
 	}
 }
 

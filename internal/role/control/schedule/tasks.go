@@ -94,7 +94,8 @@ func (b *Board) pruneTasks() {
 		wanted = wanted && b.State.Covers(job, t.Table)
 		table := b.table(t.Table)
 		if t.Job == repeated {
-			wanted = !table.Repeat.Started.IsZero()
+			// A sweep of ranges compares values only from the side that is live.
+			wanted = !table.Repeat.Started.IsZero() && (t.Kind != plan.SweepRange || t.Side == b.State.Live)
 		}
 		switch {
 		case !wanted || b.Sides.Table(t.Table) == nil || b.State.Tables[t.Table].Halt != nil,
