@@ -23,7 +23,7 @@ func (m *mapper) exclude(column int, rule ColumnRule) {
 		m.refuse("Remove the column's exclude.", "column %q cannot be excluded: the way back to the built-in row store replaces whole rows", c.Name)
 	}
 	c.Excluded, c.NotNull, c.Field, c.Fill = true, false, nil, nil
-	t.OtherRules = slices.Clone(t.OtherRules)
+	t.OtherRules = slices.DeleteFunc(slices.Clone(t.OtherRules), func(r record.Rule) bool { return r == t.LargeObjectsOf(c.Name) })
 	t.Indexes = slices.DeleteFunc(slices.Clone(t.Indexes), func(index record.Index) bool {
 		if index.Uses(column) && index.Unique {
 			t.Lose(record.Rule{Name: index.Name, Reason: fmt.Sprintf("column %q is excluded", c.Name), Collides: true})

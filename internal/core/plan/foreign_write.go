@@ -16,12 +16,14 @@ const maxForeignValuesBytes = 24 << 20
 // ForeignOp is what a foreign write did.
 type ForeignOp string
 
-// The ops. An update gives only some of a row's columns, and a put all of them.
+// The ops. An update gives only some of a row's columns, and a put all of them. A misfit is any
+// write to a table that no longer has its planned shape. It has no Key, and its Values have the "old" key and the "new" row.
 const (
 	ForeignPut      ForeignOp = "put"
 	ForeignUpdate   ForeignOp = "update"
 	ForeignDelete   ForeignOp = "delete"
 	ForeignTruncate ForeignOp = "truncate"
+	ForeignMisfit   ForeignOp = "misfit"
 )
 
 // ForeignWrite is a write that a side took from someone other than Tidemark while it was not live.
@@ -41,14 +43,17 @@ type ForeignWrite struct {
 	Position side.Position `json:"position"`
 }
 
-// ForeignWriteOf describes a change, which is no Reshape, in one of a side's streams.
+// ForeignWriteOf describes a change in one of a side's streams.
 func ForeignWriteOf(role side.Role, stream int, change *side.Change) ForeignWrite {
 	w := ForeignWrite{Side: role, Table: change.Table.Name, Op: ForeignPut, Stream: stream, Position: change.Position}
-	if change.Kind == side.Truncate {
-		w.Op = ForeignTruncate
-		return w
+	if change.Kind != side.Truncate && change.Kind != side.Reshape {
+		w.Key = change.Table.AppendKeyJSON(nil, change.Key)
 	}
-	switch w.Key = change.Table.AppendKeyJSON(nil, change.Key); {
+	switch {
+	case change.Kind == side.Truncate:
+		w.Op = ForeignTruncate
+	case change.Kind == side.Reshape:
+		w.Op, w.Values, w.Detail = ForeignMisfit, json.RawMessage(change.Stored), change.Problem
 	case change.Kind == side.Delete:
 		w.Op = ForeignDelete
 	case change.Kind == side.Unfit:
@@ -66,8 +71,8 @@ func ForeignWriteOf(role side.Role, stream int, change *side.Change) ForeignWrit
 
 // Brief names the write without its values.
 func (w ForeignWrite) Brief() string {
-	if w.Op == ForeignTruncate {
-		return fmt.Sprintf("truncate of table %q on the %s", w.Table, w.Side)
+	if w.Key == nil {
+		return fmt.Sprintf("%s of table %q on the %s", w.Op, w.Table, w.Side)
 	}
 	return fmt.Sprintf("%s of key %s of table %q on the %s", w.Op, w.Key, w.Table, w.Side)
 }

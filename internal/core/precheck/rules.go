@@ -16,7 +16,18 @@ type LostRule struct {
 	record.Rule
 }
 
+// WayOn says what to do before the loss is accepted.
+func (r LostRule) WayOn() string {
+	if r.LargeObjects {
+		return "put their content in a bytea column, or have the application go on reading them from PostgreSQL"
+	}
+	return "have the application keep to it"
+}
+
 func (r LostRule) String() string {
+	if r.LargeObjects {
+		return fmt.Sprintf("the target will not get the large objects that %q may refer to, because %s", r.Name, r.Reason)
+	}
 	return fmt.Sprintf("the target will not enforce the rule %q, because %s", r.Name, r.Reason)
 }
 
@@ -48,7 +59,7 @@ func LostRules(target side.Side, tables []*record.Table, accepted []string) (los
 func ruleProblems(target side.Side, tables []*record.Table, accepted []string) (problems []side.Problem) {
 	names := slices.Clone(accepted)
 	for _, rule := range LostRules(target, tables, accepted) {
-		problems = append(problems, side.Problem{Table: rule.Table, Text: rule.String(), Fix: "have the application keep to it, and name it in accept_lost"})
+		problems = append(problems, side.Problem{Table: rule.Table, Text: rule.String(), Fix: rule.WayOn() + ", and name it in accept_lost"})
 		if !slices.Contains(names, rule.Name) {
 			names = append(names, rule.Name)
 		}

@@ -76,6 +76,13 @@ type Rule struct {
 	Reason string `json:"reason"`
 	// Collides says that it keeps two rows from standing together.
 	Collides bool `json:"collides,omitempty"`
+	// LargeObjects says that what is lost is no rule, but the large objects that the column of this Name refers to.
+	LargeObjects bool `json:"large_objects,omitempty"`
+}
+
+// LargeObjectsOf returns the Rule that stands for a column's large objects.
+func (t *Table) LargeObjectsOf(column string) Rule {
+	return Rule{Name: t.Name + "." + column, Reason: "only their numbers are moved", LargeObjects: true}
 }
 
 // HasUniqueIndex reports whether two of the table's rows can collide on

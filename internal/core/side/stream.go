@@ -100,7 +100,7 @@ type Change struct {
 	Row      record.Row
 	Position Position
 	Problem  string
-	// Stored is the JSON of what an Unfit change wrote, if the log has that.
+	// Stored is the JSON of what an Unfit change or a Reshape wrote, if the log has that.
 	Stored string
 }
 

@@ -106,7 +106,8 @@ func (f *feed) recording(log side.Log) side.Log {
 	if f.id.Watch {
 		role = role.Other()
 	}
-	return verify.ForeignLog{Log: log, Side: role, Stream: f.id.Stream, Record: f.scope.recordForeign, Foreign: func(p side.Position) bool {
+	retried := func(change *side.Change) bool { return !f.state.Skips(role, f.id.Stream, change) }
+	return verify.ForeignLog{Log: log, Side: role, Stream: f.id.Stream, Record: f.scope.recordForeign, Retried: retried, Foreign: func(p side.Position) bool {
 		edge := f.edge.Load()
 		return edge != nil && edge.Before(p) == f.id.Watch
 	}}

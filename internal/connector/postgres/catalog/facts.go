@@ -37,6 +37,8 @@ type facts struct {
 	tables     []*tableFacts
 	types      map[uint32]typeFacts
 	collations map[uint32]collationFacts
+	// largeObjects says that the database has any.
+	largeObjects bool
 }
 
 type tableFacts struct {
@@ -145,10 +147,10 @@ func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts,
 	return f, pgx.BeginTxFunc(ctx, pool, options, func(tx pgx.Tx) error {
 		var prepared bool
 		err := tx.QueryRow(ctx, `
-			SELECT current_schemas(true)::text[], current_user::text, EXISTS (
+			SELECT current_schemas(true)::text[], current_user::text, EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), EXISTS (
 				SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 				WHERE n.nspname = '_tidemark' AND c.relname = 'unlogged_changes' AND has_table_privilege(c.oid, 'SELECT'))`,
-		).Scan(&f.searchPath, &f.user, &prepared)
+		).Scan(&f.searchPath, &f.user, &f.largeObjects, &prepared)
 		if err != nil {
 			return err
 		}

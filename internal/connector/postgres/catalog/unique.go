@@ -60,6 +60,7 @@ func (f *facts) addRules(t *tableFacts, r *Relation) {
 		}
 		table.OtherRules = append(table.OtherRules, rule)
 	}
+	f.addLargeObjects(t, table)
 }
 
 // followsFromKey reports whether rows with different keys can never collide in an index.

@@ -202,7 +202,7 @@ func (d *decoder) decodeRow(kind byte, m *message) error {
 		problem = "a partition's replica identity does not cover the key"
 	}
 	if problem != "" {
-		d.emit(side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: problem})
+		d.emit(side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: problem, Stored: l.misfitJSON(d.old, d.new)})
 		return nil
 	}
 	return d.emitRow(l, kind == 'U', sizeBytes+4*len(l.sources))

@@ -116,7 +116,8 @@ func (s Source) complete(ctx context.Context, t *record.Table, changes []*side.C
 	for i, change := range changes {
 		switch {
 		case err != nil:
-			*change = side.Change{Kind: side.Reshape, Table: t, Position: change.Position, Problem: err.Error()}
+			stored := `{"new":` + string(t.AppendRowJSON(nil, change.Row)) + "}"
+			*change = side.Change{Kind: side.Reshape, Table: t, Position: change.Position, Problem: err.Error(), Stored: stored}
 		case entries[i].Row == nil:
 			change.Kind, change.Row = side.Delete, nil
 		default:

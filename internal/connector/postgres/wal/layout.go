@@ -21,8 +21,8 @@ type layout struct {
 	relation *catalog.Relation
 	// sources has each column's place in a logged row, or one of the constants below.
 	sources []int
-	// width is the number of logged columns.
-	width int
+	// logged has the columns of a logged row.
+	logged []loggedColumn
 }
 
 const (
@@ -49,7 +49,7 @@ func (s Source) readLayout(oid uint32, m *message) *layout {
 	// Tables may have swapped names and back, so the name alone does not say whose rows follow.
 	identity := catalog.Identity(oid)
 	if r := s.Relations[name]; r != nil && cmp.Or(r.Table.Identity, catalog.Identity(r.OID)) == identity {
-		l := &layout{table: r.Table, relation: r, width: len(logged)}
+		l := &layout{table: r.Table, relation: r, logged: logged}
 		l.problem = l.match(logged)
 		return l
 	}
@@ -58,11 +58,11 @@ func (s Source) readLayout(oid uint32, m *message) *layout {
 		if r := s.Relations[t.Name]; t.Name == name {
 			namesake = t
 		} else if t.Identity == identity || t.Identity == "" && r != nil && r.OID == oid {
-			return &layout{table: t, problem: fmt.Sprintf("the table was renamed to %q", name)}
+			return &layout{table: t, logged: logged, problem: fmt.Sprintf("the table was renamed to %q", name)}
 		}
 	}
 	if namesake != nil {
-		return &layout{table: namesake, problem: catalog.ErrChanged.Error()}
+		return &layout{table: namesake, logged: logged, problem: catalog.ErrChanged.Error()}
 	}
 	return &layout{own: schema == state.Schema}
 }
@@ -102,7 +102,7 @@ func (l *layout) match(logged []loggedColumn) (problem string) {
 
 // appendRow converts a logged row. With keyOnly, other columns are left null.
 func (l *layout) appendRow(row record.Row, logged []record.Value, keyOnly bool) (_ record.Row, err error) {
-	if len(logged) != l.width {
+	if len(logged) != len(l.logged) {
 		return nil, errMalformed
 	}
 	for i, source := range l.sources {
@@ -129,7 +129,7 @@ func (l *layout) appendRow(row record.Row, logged []record.Value, keyOnly bool) 
 // them when a partition's replica identity is not its table's.
 func (l *layout) hasKey(logged []record.Value) bool {
 	for _, i := range l.table.Key {
-		if len(logged) != l.width || logged[l.sources[i]].State != record.Present {
+		if len(logged) != len(l.logged) || logged[l.sources[i]].State != record.Present {
 			return false
 		}
 	}

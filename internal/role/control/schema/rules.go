@@ -26,7 +26,7 @@ const buildInterval = 250 * time.Millisecond
 // unkept says which of the source's rules and indexes the target lacks.
 func (s catalog) unkept(now schedule.Situation) (texts []string) {
 	for _, rule := range precheck.LostRules(now.Sides.Target, s.planned(now), now.Sides.File.AcceptLost) {
-		texts = append(texts, fmt.Sprintf("table %q: %v; once the application keeps to it, add it to accept_lost with `tidemark waive %s`", rule.Table, rule, rule.Name))
+		texts = append(texts, fmt.Sprintf("table %q: %v; %s, then add it to accept_lost with `tidemark waive %s`", rule.Table, rule, rule.WayOn(), rule.Name))
 	}
 	return texts
 }
