@@ -78,6 +78,9 @@ func (s *Side) RenewLog(ctx context.Context, _ int) error {
 	if err := s.acceptTimeline(ctx); err != nil {
 		return err
 	}
+	if err := s.state.RewindBookmark(ctx); err != nil {
+		return err
+	}
 	return s.ensureSlot(ctx)
 }
 
