@@ -38,7 +38,7 @@ func (f *fixture) runFixes(problems ...string) {
 
 func TestPrintedFixesRunAndChangeNothingForTheApplication(t *testing.T) {
 	t.Parallel()
-	f := unprepared(t, ownDatabase(t), acct+`CREATE TABLE "Odd ""name" (id int PRIMARY KEY, "a b" int);
+	f := unprepared(t, ownDatabase(t, "max_slot_wal_keep_size = -1"), acct+`CREATE TABLE "Odd ""name" (id int PRIMARY KEY, "a b" int);
 		CREATE FUNCTION veto() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RAISE 'no'; END$$;
 		CREATE TRIGGER idle BEFORE UPDATE ON acct EXECUTE FUNCTION veto(); ALTER TABLE acct ENABLE REPLICA TRIGGER idle;
 		CREATE TRIGGER busy BEFORE DELETE ON acct EXECUTE FUNCTION veto(); ALTER TABLE acct ENABLE ALWAYS TRIGGER busy;

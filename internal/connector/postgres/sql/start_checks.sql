@@ -62,7 +62,7 @@ WHERE attrelid IN (SELECT root FROM members) AND attnum > 0 AND 'oid'::regtype I
 UNION ALL
 SELECT 'the server sets no limit on the log that a slot keeps, so its disk can fill if every Tidemark node is down',
        CASE WHEN EXISTS (TABLE service) THEN 'set max_slot_wal_keep_size to what the disk can spare, in the service''s settings'
-            ELSE 'ALTER SYSTEM SET max_slot_wal_keep_size = ''100GB''; -- or what the disk can spare, and then reload the configuration' END, true
+            ELSE 'ALTER SYSTEM SET max_slot_wal_keep_size = ''100GB''; -- or what the disk can spare, and then reload the configuration' END, false
 WHERE current_setting('max_slot_wal_keep_size') = '-1'
 UNION ALL
 SELECT 'the server has standbys, and promoting one would lose the log''s position, so that everything is copied again',

@@ -76,6 +76,7 @@ var defaultSettings = []string{
 	"wal_level = logical",
 	"max_wal_senders = 32",
 	"max_replication_slots = 32",
+	"max_slot_wal_keep_size = 100GB",
 	"max_prepared_transactions = 10",
 	"fsync = off",
 	"dynamic_shared_memory_type = mmap",
