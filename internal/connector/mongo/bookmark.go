@@ -21,7 +21,7 @@ func (s *Side) Bookmark(ctx context.Context, read uint64) (least uint64, err err
 		return 0, err
 	}
 	var greatest uint64
-	err = s.atCommit(ctx, now, func(ctx context.Context) (err error) {
+	err = s.atReading(ctx, timedReading{now, time.Now()}, func(ctx context.Context) (err error) {
 		least, greatest, err = s.guards.Bookmarks(ctx)
 		return err
 	})

@@ -18,6 +18,8 @@ import (
 
 const (
 	clockTimeout = 5 * time.Second
+	// leastSnapshotLife is far less than a server keeps a snapshot by default.
+	leastSnapshotLife = time.Minute
 )
 
 func operationTime(reply bson.Raw) (uint64, error) {
@@ -133,12 +135,25 @@ func (s *Side) atPresent(ctx context.Context, read func(context.Context) error) 
 	if err != nil {
 		return nil, err
 	}
-	if err = s.atCommit(ctx, now, read); err == nil && s.sharded() {
+	if err = s.atReading(ctx, timedReading{now, time.Now()}, read); err == nil && s.sharded() {
 		// A transaction across shards is visible from its commit time, but each
 		// shard logs its part a little later.
 		now, err = s.clock.now(ctx)
 	}
 	return side.Positions{0: side.EndOf(now)}, err
+}
+
+// atReading is atCommit for a reading of the clock. A server that has already dropped that snapshot will do so every time.
+func (s *Side) atReading(ctx context.Context, r timedReading, read func(context.Context) error) error {
+	const codeSnapshotTooOld = 239
+	err := s.atCommit(ctx, r.commit, read)
+	if hasCode(err, codeSnapshotTooOld) && time.Since(r.at) < leastSnapshotLife {
+		return &side.MigrationError{
+			Cause: "MongoDB drops a snapshot before it can be read", Err: err,
+			WayOn: "set minSnapshotHistoryWindowInSeconds to its default of 300, or more, on every member that holds data",
+		}
+	}
+	return err
 }
 
 // atCommit runs reads on one snapshot of every shard, as of a cluster time.

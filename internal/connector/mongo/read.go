@@ -160,7 +160,7 @@ func (s *Side) atSnapshot(ctx context.Context, sample bool, asOf side.Positions,
 		last = &timedReading{now, time.Now()}
 		s.lastReading.Store(last)
 	}
-	return nil, s.atCommit(ctx, last.commit, read)
+	return nil, s.atReading(ctx, *last, read)
 }
 
 type timedReading struct {

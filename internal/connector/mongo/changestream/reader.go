@@ -311,7 +311,10 @@ func (rd *Reader) Close() {
 }
 
 func logError(err error) error {
-	const codeStreamFatal, codeHistoryLost = 280, 286
+	const codeStreamFatal, codeHistoryLost, codeTooLarge, codeCannotSplit = 280, 286, 10334, 7182500
+	if call.HasCode(err, codeTooLarge, codeCannotSplit) {
+		return &side.MigrationError{Cause: "an update was made whose description is over MongoDB's limit of 16 MiB, and the log cannot be read past it", Recopy: true, Err: err}
+	}
 	if failure, ok := errors.AsType[mongo.ServerError](err); ok && (failure.HasErrorCode(codeHistoryLost) || failure.HasErrorCode(codeStreamFatal)) {
 		return fmt.Errorf("%w: %w", side.ErrHistoryLost, err)
 	}
