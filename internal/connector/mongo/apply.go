@@ -31,6 +31,8 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 		if s.collectionOf(fault.Table).lastDuplicate.Store(new(time.Now())); !vacated[fault.Table] {
 			err = s.apply(ctx, batch, func(*collection) bool { return true })
 		}
+	} else if err != nil {
+		err = s.blameResharding(ctx, err)
 	}
 	return documents.AsRejection(err)
 }

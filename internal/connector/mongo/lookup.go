@@ -73,11 +73,13 @@ func (m *matcher) visit(key record.Key, document bson.Raw) {
 	if m.expect != nil {
 		want = m.expect[i]
 	}
-	if entry := &m.found[i]; entry.Exists() && m.collection.place.Loose {
-		entry.Row, entry.Problem = nil, documents.TwinProblem
-	} else {
-		entry.Row, entry.Problem = m.read(document, want)
+	// A document may be visited twice. Two that differ are twins even where the plan has none, as after a resharding.
+	entry := &m.found[i]
+	row, problem := m.read(document, want)
+	if entry.Exists() && (m.collection.place.Loose || problem != entry.Problem || !slices.Equal(row, entry.Row)) {
+		row, problem = nil, documents.TwinProblem
 	}
+	entry.Row, entry.Problem = row, problem
 }
 
 func (m *matcher) distinct() (keys []record.Key) {

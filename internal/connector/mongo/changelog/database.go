@@ -42,6 +42,8 @@ type Database struct {
 	// AtCommit runs reads on one snapshot of every shard.
 	AtCommit func(ctx context.Context, commit uint64, read func(context.Context) error) error
 	Lookup   func(context.Context, side.LookupRequest) ([]side.Entry, side.Positions, error)
+	// UnplannedKeys lists the collections that are now sharded on a field outside both _id and their planned key.
+	UnplannedKeys func(context.Context) (map[string][]string, error)
 	// Excuse fails unless the log may do without something that is missing of a commit.
 	Excuse func(ctx context.Context, commit uint64, missing string) error
 

@@ -124,7 +124,7 @@ func (m *imager) lacks(e *changestream.Event) bool {
 // concerns reports whether the imager may have anything to do for an event.
 func (m *imager) concerns(e changestream.Event) bool {
 	c := m.db.Tables[e.Collection]
-	return c != nil && e.ChangesRow() && (m.lacks(&e) || mayMeetAnother(c, &e))
+	return c != nil && e.ChangesRow() && (m.lacks(&e) || mayMeetAnother(&e))
 }
 
 // rest closes the scout once the log has caught up with it.

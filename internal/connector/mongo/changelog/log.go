@@ -50,7 +50,9 @@ type Log struct {
 	// imager is nil where the server gives post-images. Otherwise it has completed the first imaged unread events.
 	imager *imager
 	imaged int
-	rows   documents.Arena
+	// loose has the collections that are known to have had a shard key outside _id. It is nil on a replica set.
+	loose map[string]bool
+	rows  documents.Arena
 	// scratch is where a partial row is made.
 	scratch record.Row
 }
@@ -71,6 +73,9 @@ func (d *Database) Open(ctx context.Context, request side.LogRequest) (side.Log,
 	l := &Log{db: d, request: request, through: request.After}
 	fields := call.Doc("fullDocument", 1)
 	if d.Sharded {
+		if l.loose, err = d.looseCollections(ctx); err != nil {
+			return nil, err
+		}
 		l.imager = newImager(d)
 		fields = append(fields, call.Doc("updateDescription", 1)...)
 	} else {
@@ -126,7 +131,7 @@ func (d *Database) logQuery(fields bson.D) changestream.Query {
 	names := slices.AppendSeq([]string{d.Control}, maps.Keys(d.Tables))
 	// The name is computed so that its test stays where it is. The server would
 	// move it to the oplog scan, where it costs time for each table.
-	wanted := call.Doc("operationType", 1, "collection", call.Doc("$ifNull", bson.A{"$ns.coll", ""}), "to", 1, "documentKey._id", 1)
+	wanted := call.Doc("operationType", 1, "collection", call.Doc("$ifNull", bson.A{"$ns.coll", ""}), "to", 1, "documentKey", 1)
 	wanted = append(wanted, fields...)
 	db := d.DB.Client().Database(d.DB.Name(), options.Database().SetReadConcern(readconcern.Majority()))
 	return changestream.Query{DB: db, RoutedShards: d.RoutedShards, Pipeline: bson.A{
@@ -195,6 +200,7 @@ func (l *Log) fill(ctx context.Context, batch *side.LogBatch) (passed uint64, er
 	if len(l.unread.Events) == 0 {
 		l.unread = l.nextReply(ctx)
 		l.describe(l.unread.Events)
+		l.markLoose(l.unread.Events)
 	}
 	batch.Changes = make([]side.Change, 0, len(l.unread.Events))
 	for size := 0; len(l.unread.Events) > 0; l.unread.Events = l.unread.Events[1:] {

@@ -16,15 +16,41 @@ import (
 // last. Both are visible from the earlier time, so a snapshot tells such a delete from a real one.
 // Nor does the server keep such a collection from having twins: one _id on several shards.
 
+// looseCollections returns those whose shard key, as planned or as it now is, has a field outside _id.
+func (d *Database) looseCollections(ctx context.Context) (map[string]bool, error) {
+	unplanned, err := d.UnplannedKeys(ctx)
+	loose := map[string]bool{}
+	for name, c := range d.Tables {
+		loose[name] = unplanned[name] != nil || !c.Table.KeyHolds(c.Table.ShardKey)
+	}
+	return loose, err
+}
+
+// markLoose follows a collection that is resharded while it is read. An event shows the key
+// only if its document has the field, so one that does stands for all of its collection's.
+func (l *Log) markLoose(events []changestream.Event) {
+	if l.loose == nil {
+		return
+	}
+	for i := range events {
+		if events[i].Loose {
+			l.loose[events[i].Collection] = true
+		}
+	}
+	for i := range events {
+		events[i].Loose = l.loose[events[i].Collection]
+	}
+}
+
 // mayMeetAnother reports whether an event inserts or deletes a document whose _id may be on another shard too.
-func mayMeetAnother(c *documents.Collection, e *changestream.Event) bool {
-	return (e.Operation == "delete" || e.Operation == "insert") && !c.Table.KeyHolds(c.Table.ShardKey)
+func mayMeetAnother(e *changestream.Event) bool {
+	return (e.Operation == "delete" || e.Operation == "insert") && e.Loose
 }
 
 // settleMoves marks each insert that made a twin, and undoes each delete whose key holds a document afterwards.
 // If an insert follows, it gives that document, and the delete is overtaken. Otherwise the delete gives what it left.
 func (r *run) settleMoves(ctx context.Context) error {
-	events := slices.DeleteFunc(slices.Clone(r.rows), func(e *rowEvent) bool { return !mayMeetAnother(e.collection, &e.Event) })
+	events := slices.DeleteFunc(slices.Clone(r.rows), func(e *rowEvent) bool { return !mayMeetAnother(&e.Event) })
 	if len(events) == 0 {
 		return nil
 	}

@@ -18,7 +18,9 @@ type Event struct {
 	// Collection is from a field of that name, which the pipeline must add.
 	Collection string
 	ID         bson.RawValue
-	Document   bson.Raw
+	// Loose says that the document's key shows a shard key with a field outside _id.
+	Loose    bool
+	Document bson.Raw
 	// Description is what an update changed.
 	Description bson.Raw
 	// Row and Overtaken are for the reader's caller to set. Row is the partial row of an update
@@ -73,7 +75,7 @@ func parseEvent(raw bson.Raw) (e Event, err error) {
 		case "to":
 			e.renamedTo = inner
 		case "documentKey":
-			e.ID = inner.Lookup("_id")
+			e.ID, e.Loose = parseKey(inner)
 		case "fullDocument":
 			e.Document = inner
 		case "updateDescription":
@@ -82,6 +84,26 @@ func parseEvent(raw bson.Raw) (e Event, err error) {
 	}
 	return e, err
 }
+
+func parseKey(key bson.Raw) (id bson.RawValue, loose bool) {
+	if len(key) == 0 {
+		return id, false
+	}
+	for rest := []byte(key[4 : len(key)-1]); ; {
+		element, after, ok := bsoncore.ReadElement(rest)
+		if !ok {
+			return id, loose
+		}
+		if rest = after; string(element.KeyBytes()) == "_id" {
+			id = bson.RawElement(element).Value()
+		} else if !WithinID(element.Key()) {
+			loose = true
+		}
+	}
+}
+
+// WithinID reports whether a field of a shard key is _id or a part of it.
+func WithinID(path string) bool { return path == "_id" || strings.HasPrefix(path, "_id.") }
 
 // fragments holds the fields of a split event so far.
 type fragments []byte

@@ -16,7 +16,7 @@
 //
 // For migration M, the control collection or else _tidemark.M holds:
 //
-//	M/guard/lane/STREAM/INDEX  a cursor, and whether its lane is waiting for loads
+//	M/guard/lane/STREAM/INDEX  a cursor, whether its lane is waiting for loads, and perhaps a bookmark
 //	M/guard/ticket/N           nothing but a counter
 //	M/stamp/                   the time of the latest barrier, at home alone
 //
