@@ -24,13 +24,14 @@ func TestRecopyRefusesAChangeOfMeaningUntilItIsUndone(t *testing.T) {
 		"drawn":       {"ALTER TABLE %s ADD uid uuid NOT NULL DEFAULT gen_random_uuid()", "different values", "ALTER TABLE %s DROP uid"},
 		"relabeled": {"ALTER TYPE %s_state RENAME VALUE 'open' TO 'due'", `differ in column "state"`,
 			"ALTER TYPE %s_state RENAME VALUE 'due' TO 'open'"},
+		"trimmed": {"ALTER TABLE %s ALTER note TYPE varchar(1) USING left(note, 1)", `differ in column "note"`, "ALTER TABLE %s ALTER note TYPE varchar(9)"},
 		"swapped": {swapLabels, `differ in column "state"`, swapLabels},
 	}
 	names, schema, mapping := slices.Sorted(maps.Keys(changes)), "", ""
 	for _, name := range names {
 		schema += fmt.Sprintf(`CREATE TYPE %[1]s_state AS ENUM ('open', 'paid');
-			CREATE TABLE %[1]s (id int, seq int, meta json, amt int, fee numeric(9, 2), state %[1]s_state, pin text, PRIMARY KEY (id, seq));
-			INSERT INTO %[1]s SELECT g, 1, '{"a": 1}', 150, 1.25, 'open', 'secret' FROM generate_series(1, 3) g;`, name)
+			CREATE TABLE %[1]s (id int, seq int, meta json, amt int, fee numeric(9, 2), state %[1]s_state, pin text, note varchar(9), PRIMARY KEY (id, seq));
+			INSERT INTO %[1]s SELECT g, 1, '{"a": 1}', 150, 1.25, 'open', 'secret', 'long' FROM generate_series(1, 3) g;`, name)
 		mapping += name + ": {columns: {pin: {exclude: true}}}, "
 	}
 	m := migrate(t, setup{schema: schema, file: "mapping: {" + mapping + "}"})
@@ -51,8 +52,8 @@ func TestRecopyRefusesAChangeOfMeaningUntilItIsUndone(t *testing.T) {
 	m.cli.Must(append([]string{"recopy"}, names...)...)
 	m.rollback()
 	for _, name := range names {
-		m.wantRows("SELECT id, meta->>'a', amt, fee, state, pin FROM "+name+" ORDER BY id",
-			"(1,1,150,1.25,open,secret) (2,1,150,1.25,open,secret) (3,1,7,1.25,paid,secret)")
+		m.wantRows("SELECT id, meta->>'a', amt, fee, state, pin, note FROM "+name+" ORDER BY id",
+			"(1,1,150,1.25,open,secret,long) (2,1,150,1.25,open,secret,long) (3,1,7,1.25,paid,secret,long)")
 	}
 }
 

@@ -65,7 +65,7 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 			return d, fmt.Errorf("the documents have key column %q under that name", was.Name)
 		case relabeled && places:
 			d.rekeyed = was.Name
-		case (retyped || relabeled) && !c.Generated:
+		case (retyped || relabeled || was.Type == c.Type && was.Element == c.Element && was.Native != c.Native) && !c.Generated: // a new length or precision may be less
 			d.converted = append(d.converted, place)
 		}
 		d.required = d.required || c.NotNull && !was.NotNull
