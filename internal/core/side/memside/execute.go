@@ -83,6 +83,8 @@ func (c *conn) admit(knownAttempt uint64, txn side.Txn) error {
 			return side.ErrNotPrepared
 		case sh.fenced[name] && !sh.fence.Serves(txn.Writes(), knownAttempt):
 			return &side.FencedError{Fence: sh.fence}
+		case c.table(name) != nil && slices.Contains(sh.closedBy, migration):
+			return side.ErrNotPrepared
 		}
 	}
 	return nil

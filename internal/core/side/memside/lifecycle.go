@@ -121,6 +121,8 @@ func (c *conn) Retire(ctx context.Context, live bool) error {
 			if live {
 				fence = side.Fence{}
 				clear(sh.fenced)
+			} else {
+				sh.closedBy = append(sh.closedBy, c.config.Migration)
 			}
 			sh.setFence(fence)
 		}

@@ -67,6 +67,7 @@ type shard struct {
 
 	migration string
 	left      []string // the migrations that have been retired
+	closedBy  []string // those of them that left the shard closed
 	fence     side.Fence
 	fenced    map[string]bool // the tables that the fence covers
 	cursors   side.Cursors
@@ -88,6 +89,7 @@ func (sh *shard) setFence(fence side.Fence) {
 func (sh *shard) clone() *shard {
 	c := *sh
 	c.cells, c.log, c.left = maps.Clone(sh.cells), slices.Clip(sh.log), slices.Clip(sh.left)
+	c.closedBy = slices.Clip(sh.closedBy)
 	c.fenced, c.cursors, c.gates = maps.Clone(sh.fenced), maps.Clone(sh.cursors), maps.Clone(sh.gates)
 	return &c
 }

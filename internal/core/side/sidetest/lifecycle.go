@@ -225,4 +225,20 @@ func migrationAfterAbort(e *env) {
 	e.ok(e.side.Retire(e.ctx, isSource))
 	second.wantFence(e.firstFence())
 	second.wantRows(account(1, 1, "x"))
+	if isSource {
+		return
+	}
+
+	// A gateway that has missed the abort would write by the old mapping.
+	wantRefused := func(when string) {
+		e.Helper()
+		err := e.try(e.put(2, 2)).Err
+		e.require(side.Refused(err), "Execute in the name of the aborted migration, %s: got error %v, want a refusal", when, err)
+	}
+	second.moveGates(1, side.GateClosed, side.GateClean)
+	second.becomeLive()
+	second.execute(second.put(3, 3))
+	wantRefused("after the next one's cutover")
+	e.ok(second.side.Retire(e.ctx, true))
+	wantRefused("after the next one has finished")
 }

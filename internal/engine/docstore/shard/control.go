@@ -114,6 +114,8 @@ func (c *control) admission(migration string, knownAttempt uint64) func([]wire.I
 	return func(txn []wire.Item) error {
 		for _, op := range txn {
 			switch declared := c.collections[string(op.Collection)]; {
+			case declared != nil && c.Ended[migration].Step == side.Retired: // a later migration may map the collection otherwise
+				return &side.FencedError{Fence: c.Ended[migration]}
 			case c.covers(declared) && !c.Fence.Serves(slices.ContainsFunc(txn, writes), knownAttempt):
 				return &side.FencedError{Fence: c.Fence}
 			case declared != nil && declared.ClosedBy != nil:
