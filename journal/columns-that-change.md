@@ -88,4 +88,4 @@ Writing the default in after the insert would only shorten the time for it. That
 | Option | Cost |
 |---|---|
 | The validator requires the field wherever an update would build on the default: a number other than 0, or an array or object that is not empty (`076cbbf`) | An insert that omits a column with `DEFAULT 1` is refused, although that is an ordinary write |
-| **The field may be omitted, and `$inc` means what it does in MongoDB** | Chosen. The row gets the value that the live side acknowledged, but an application that counts on the default there has to write it |
+| The field may be omitted, and `$inc` means what it does in MongoDB | Chosen at first, and [given up](an-increment-of-an-omitted-default.md). The row gets the value that the live side acknowledged, but an application that counts on the default there has to write it |

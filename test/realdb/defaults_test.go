@@ -3,6 +3,7 @@ package realdb
 import (
 	"context"
 	"fmt"
+	"maps"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -14,10 +15,10 @@ import (
 func TestOmittedFieldTakesItsConstantDefault(t *testing.T) {
 	const values = "SELECT to_jsonb(acct) - 'id' - 'at' - 'live' AS row FROM acct WHERE id = "
 	m := migrate(t, setup{schema: `
-		CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE DOMAIN price AS numeric(5, 2) DEFAULT 1.5;
-		CREATE TABLE acct (id int PRIMARY KEY, n bigint NOT NULL DEFAULT -1, fee numeric(5, 2) NOT NULL DEFAULT 0, p price, f float4 DEFAULT 1.1, g float8 DEFAULT -0.5,
+		CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE DOMAIN price AS numeric(5, 2) DEFAULT 0;
+		CREATE TABLE acct (id int PRIMARY KEY, n bigint NOT NULL DEFAULT 0, fee numeric(5, 2) NOT NULL DEFAULT 0, p price, f float4 DEFAULT 0,
 			s varchar(9) NOT NULL DEFAULT 'it''s', blank text DEFAULT '', c char(3) DEFAULT 'a', b bool DEFAULT true, m mood DEFAULT 'ok',
-			j jsonb NOT NULL DEFAULT '{"b":1, "a":[]}', tags text[] DEFAULT '{}', day date DEFAULT '2020-01-01', span interval DEFAULT '1 hour',
+			j jsonb NOT NULL DEFAULT '{ }', tags text[] DEFAULT '{}', day date DEFAULT '2020-01-01', span interval DEFAULT '1 hour',
 			at timestamptz NOT NULL DEFAULT now(), live bool NOT NULL DEFAULT false);
 		CREATE UNIQUE INDEX ON acct (at) WHERE live;
 		INSERT INTO acct (id) VALUES (1)`})
@@ -35,14 +36,37 @@ func TestOmittedFieldTakesItsConstantDefault(t *testing.T) {
 	m.wantReply(`{"op": "get", "table": "acct", "key": [2]}`, `"fee":"0.00"`)
 	m.rollback()
 	m.wantRows(values+"2", m.text(values+"1"))
-	m.wantRows("SELECT n, b FROM acct WHERE id = 3", "(-1,)")
+	m.wantRows("SELECT n, b FROM acct WHERE id = 3", "(0,)")
 
-	m.sql("ALTER TABLE acct ALTER n SET DEFAULT 9")
+	m.sql("ALTER TABLE acct ALTER s SET DEFAULT 'new'")
 	m.wantSettled()
 	m.cutover()
-	m.wantDocuments(3, "acct", bson.M{"n": -1})
+	m.wantDocuments(3, "acct", bson.M{"s": "it's"})
 	m.insert("acct", bson.M{"_id": 4, "at": noon, "live": false})
-	m.awaitTrue("n = 9 FROM acct WHERE id = 4")
+	m.awaitTrue("s = 'new' FROM acct WHERE id = 4")
+}
+
+// $inc and $push take a missing field as zero or empty, whatever the column's default.
+func TestFieldCannotBeOmittedWhereAnUpdateWouldLoseItsDefault(t *testing.T) {
+	m := migrate(t, setup{schema: `
+		CREATE TABLE acct (id int PRIMARY KEY, credit bigint NOT NULL DEFAULT 100, fee numeric(5, 2) DEFAULT 1.5, rate float8 DEFAULT -0.5,
+			tags text[] DEFAULT '{new}', limits jsonb DEFAULT '{"day": 5}', hits int DEFAULT 0);
+		INSERT INTO acct (id) VALUES (1)`})
+	m.cutover()
+	whole := bson.M{"_id": 2, "credit": 100, "fee": nil, "rate": 1, "tags": bson.A{}, "limits": 1}
+	for field := range whole {
+		if field == "_id" {
+			continue
+		}
+		lacking := maps.Clone(whole)
+		delete(lacking, field)
+		m.wantInvalid(field)(m.app.Collection("acct").InsertOne(t.Context(), lacking))
+		m.wantInvalid(field)(m.app.Collection("acct").UpdateByID(t.Context(), 1, bson.M{"$unset": bson.M{field: true}}))
+	}
+	m.insert("acct", whole)
+	m.did(m.app.Collection("acct").UpdateMany(t.Context(), bson.M{}, bson.M{"$inc": bson.M{"credit": 1, "hits": 1}}))
+	m.rollback()
+	m.wantRows("SELECT credit, hits FROM acct", "(101,1) (101,1)")
 }
 
 func TestDefaultOfAColumnAddedAfterTheCutoverIsWrittenOutBeforeFinish(t *testing.T) {

@@ -1,7 +1,10 @@
 package mapping
 
 import (
+	"bytes"
 	"slices"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 )
@@ -16,15 +19,33 @@ func (col *column) omitted() record.Row {
 
 // mayBeOmitted reports whether an application may write a document that lacks the column's field.
 func (c *Codec) mayBeOmitted(column int) bool {
-	col := &c.columns[column]
-	if col.omitted() == nil {
+	switch col := &c.columns[column]; {
+	case col.omitted() == nil:
 		return !col.NotNull
+	case col.Unfilled: // the application that is running has not heard of it
+		return !isRuled(c.table, column)
+	default:
+		return !col.buildsOn(col.omitted())
 	}
-	return !isRuled(c.table, column) // only an Unfilled column can have both
 }
 
 func isRuled(t *record.Table, column int) bool {
 	return slices.ContainsFunc(t.Indexes, func(index record.Index) bool { return index.Unique && index.Uses(column) })
+}
+
+// buildsOn reports whether an update such as $inc or $push, or one of a path within the field,
+// makes something else of a row's one value than of a missing field, which it takes as zero or empty.
+func (col *column) buildsOn(row record.Row) bool {
+	v, _ := row.Next()
+	b, typ, _ := col.appendValue(nil, v) // a default is a value of its column
+	switch value := (bson.RawValue{Type: typ, Value: b}); {
+	case value.IsNumber():
+		digits, _ := appendNumber(nil, value, nil)
+		return len(bytes.Trim(digits, "-0.")) > 0
+	case typ == bson.TypeArray || typ == bson.TypeEmbeddedDocument:
+		return len(elementsOf(value)) > 0
+	}
+	return false
 }
 
 // requireRuledFields gives no default to a column that MongoDB has to see, to place a document or to keep a rule.
