@@ -4,33 +4,67 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// alter runs commands that need a collection to themselves. MongoDB has such a command wait for every
+const (
+	// A probe holds up a collection that is in use for probeTime, once in each probePause.
+	probeTime  = 100 * time.Millisecond
+	probePause = 2 * time.Second
+	// noIndex is the name of none.
+	noIndex = mapping.ReservedPrefix + "_probe"
+)
+
+// alter runs commands that need some collections to themselves. MongoDB has such a command wait for every
 // open transaction there, and every later call wait behind it. So on a live side this first sits out the
-// application's transactions, holding nothing.
-func (s *Side) alter(ctx context.Context, commands func() error) error {
+// application's transactions.
+func (s *Side) alter(ctx context.Context, collections []string, commands func() error) error {
 	v, err := s.viewOf(ctx, scope{})
+	if err == nil && v.Step == side.Live {
+		err = s.awaitQuiet(ctx, collections)
+	}
 	if err != nil {
 		return err
-	}
-	if v.Step == side.Live {
-		began := time.Now()
-		// If that took long, another long one may have begun meanwhile.
-		if err = s.awaitOthersTransactions(ctx); err == nil && time.Since(began) > abandonedAfter {
-			err = s.awaitOthersTransactions(ctx)
-		}
-		if err != nil {
-			return err
-		}
 	}
 	return s.unblocked(ctx, abandonedAfter, commands)
 }
 
+// awaitQuiet returns once the others' open transactions have ended, or a probe has shown that none of them is on these collections.
+func (s *Side) awaitQuiet(ctx context.Context, collections []string) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	quiet := make(chan error, 2)
+	go func() {
+		began := time.Now()
+		err := s.awaitOthersTransactions(ctx)
+		if err == nil && time.Since(began) > abandonedAfter { // another long one may have begun meanwhile
+			err = s.awaitOthersTransactions(ctx)
+		}
+		quiet <- err
+	}()
+	go func() {
+		for retry.Sleep(ctx, probePause) == nil {
+			if inParallel(ctx, collections, s.probe) == nil {
+				quiet <- nil
+				return
+			}
+		}
+	}()
+	return <-quiet
+}
+
+// probe takes a collection's lock and does nothing. Unlike collMod, which a sharded cluster carries through, it gives up on time.
+func (s *Side) probe(ctx context.Context, collection string) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTime) // which the driver passes on to the server
+	defer cancel()
+	err := s.db.RunCommand(ctx, doc("dropIndexes", collection, "index", noIndex)).Err()
+	return ignoring(ignoring(err, codeIndexNotFound), codeNamespaceNotFound)
+}
+
 // awaitOthersTransactions waits for those of every database, since MongoDB does not list what one has locked.
 func (s *Side) awaitOthersTransactions(ctx context.Context) error {
-	theirs := doc("transaction", doc("$exists", true), "$nor", []any{s.sessions.Open()})
-	return call.Drain(ctx, s.admin, false, theirs, 0, func(context.Context, []call.Operation) error { return nil })
+	return call.Await(ctx, s.admin, doc("transaction", doc("$exists", true), "$nor", []any{s.sessions.Open()}))
 }

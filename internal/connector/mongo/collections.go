@@ -95,7 +95,7 @@ func (s *Side) setImages(ctx context.Context, wanted bool) error {
 	if len(names) == 0 {
 		return nil
 	}
-	return s.alter(ctx, func() error {
+	return s.alter(ctx, names, func() error {
 		return inParallel(ctx, names, func(ctx context.Context, name string) error {
 			_, err := durably(ctx, s.db, doc("collMod", name, "changeStreamPreAndPostImages", doc("enabled", enabled)))
 			return err

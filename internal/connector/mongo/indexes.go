@@ -192,11 +192,11 @@ func (s *Side) createIndexes(ctx context.Context, c *collection, generation int6
 		}
 		specs = append(specs, append(spec, index.Options...))
 	}
-	return s.alterIndexes(ctx, doc("createIndexes", c.Name(), "indexes", specs, "commitQuorum", "majority"))
+	return s.alterIndexes(ctx, c.Name(), doc("createIndexes", c.Name(), "indexes", specs, "commitQuorum", "majority"))
 }
 
-func (s *Side) alterIndexes(ctx context.Context, command bson.D) error {
-	return s.alter(ctx, func() error {
+func (s *Side) alterIndexes(ctx context.Context, collection string, command bson.D) error {
+	return s.alter(ctx, []string{collection}, func() error {
 		_, err := durably(ctx, s.db, command)
 		return err
 	})
@@ -253,7 +253,7 @@ func (s *Side) dropIndexes(ctx context.Context, collection string, unwanted func
 		if !unwanted(index.Name) {
 			continue
 		}
-		if err := s.alterIndexes(ctx, doc("dropIndexes", collection, "index", index.Name)); ignoring(err, codeIndexNotFound) != nil {
+		if err := s.alterIndexes(ctx, collection, doc("dropIndexes", collection, "index", index.Name)); ignoring(err, codeIndexNotFound) != nil {
 			return err
 		}
 	}

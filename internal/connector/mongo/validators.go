@@ -87,8 +87,9 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 	if len(changes) == 0 {
 		return nil
 	}
-	return s.alter(ctx, func() error {
-		return inParallel(ctx, slices.Collect(maps.Keys(changes)), func(ctx context.Context, name string) error {
+	names := slices.Collect(maps.Keys(changes))
+	return s.alter(ctx, names, func() error {
+		return inParallel(ctx, names, func(ctx context.Context, name string) error {
 			if err := s.confirmUnchanged(ctx, seen); err != nil {
 				return err
 			}
