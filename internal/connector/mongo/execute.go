@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
+	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -53,6 +54,11 @@ type caller struct {
 
 func (s *Side) executeGroup(ctx context.Context, c *caller, txns []side.Txn, outcomes []side.Outcome) {
 	commit, err := s.commitGroup(ctx, c, txns, outcomes)
+	if errors.Is(err, keylock.ErrMissing) {
+		if err = keylock.Create(ctx, s.db); err == nil {
+			commit, err = s.commitGroup(ctx, c, txns, outcomes)
+		}
+	}
 	_, faulty := errors.AsType[*documents.Fault](err)
 	_, unknown := errors.AsType[session.UnknownCommit](err)
 	switch {
@@ -102,11 +108,18 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 			return s.admitAny(v, txns, c.knownAttempt)
 		},
 		work: func(ctx context.Context) error {
-			g = group{side: s, roomBytes: c.room.Left(), collections: map[string]*collection{}, stored: map[place]side.Entry{}}
+			g = group{side: s, roomBytes: c.room.Left(), collections: map[string]*collection{}, stored: map[place]side.Entry{}, retired: map[place][]byte{}}
+			var admitted []side.Txn
 			for i, txn := range txns {
 				if outcomes[i] = (side.Outcome{Err: st.serves(txn, c.knownAttempt)}); outcomes[i].Err == nil && len(s.config.AppUsers) > 0 {
 					outcomes[i].Err = s.permit(c.rights, txn)
 				}
+				if outcomes[i].Err == nil {
+					admitted = append(admitted, txn)
+				}
+			}
+			if err := keylock.Take(ctx, s.db, admitted); err != nil {
+				return err
 			}
 			if err := g.read(ctx, txns, outcomes); err != nil {
 				return err
@@ -152,7 +165,9 @@ type group struct {
 	side        *Side
 	collections map[string]*collection
 	stored      map[place]side.Entry
-	writes      documents.Bulk
+	// retired has the fields of dropped columns, which a write must keep.
+	retired map[place][]byte
+	writes  documents.Bulk
 	// What it reads, and what it returns, may each take roomBytes.
 	roomBytes, returnedBytes int
 }
@@ -171,7 +186,7 @@ func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outco
 			if g.collections[name] == nil {
 				g.collections[name] = g.side.collectionOf(op.Table)
 			}
-			if op.Kind != record.Put && op.Kind != record.Delete {
+			if op.Kind != record.Delete && (op.Kind != record.Put || len(op.Table.Retired) > 0) {
 				keys[name] = append(keys[name], op.Key)
 			}
 		}
@@ -190,6 +205,9 @@ func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outco
 			var entry side.Entry
 			entry.Row, entry.Problem = rows.Decode(c.Collection, document, nil)
 			g.stored[place{name, string(key)}] = entry
+			if fields := c.Codec.RetiredFields(document); fields != nil {
+				g.retired[place{name, string(key)}] = fields
+			}
 		})
 		if readBytes > g.roomBytes {
 			return side.ErrNoRoom
@@ -231,10 +249,11 @@ func (g *group) run(txn side.Txn) ([]record.Row, error) {
 	g.returnedBytes = returned
 	maps.Copy(g.stored, written)
 	for i, op := range txn {
-		if c := g.collections[op.Table.Collection]; op.Kind == record.Delete {
+		if c, at := g.collections[op.Table.Collection], (place{op.Table.Collection, string(op.Key)}); op.Kind == record.Delete {
 			g.writes.Delete(c.Collection, op.Key)
+			delete(g.retired, at)
 		} else if op.Kind != record.Get {
-			g.writes.Put(c.Collection, op.Key, rows[i])
+			g.writes.PutWith(c.Collection, op.Key, rows[i], g.retired[at])
 		}
 	}
 	return rows, nil

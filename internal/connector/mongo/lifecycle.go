@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -148,13 +149,13 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	return err
 }
 
-// ReadyToSeal restores the rules, and turns post-images and validators on. That waits for every transaction on a
+// ReadyToSeal restores the rules, makes the gateway's locks, and turns post-images and validators on. That waits for every transaction on a
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
 	if _, err := s.currentView(ctx, scope{}); err != nil {
 		return err
 	}
-	if err := errors.Join(s.refuseOwnValidators(ctx), s.RestoreRules(ctx)); err != nil {
+	if err := errors.Join(s.refuseOwnValidators(ctx), s.RestoreRules(ctx), keylock.Create(ctx, s.db)); err != nil {
 		return err
 	}
 	if err := errors.Join(s.setImages(ctx, true), s.setValidators(ctx, refusesUnfit, s.tables)); err != nil {
@@ -215,7 +216,7 @@ func (s *Side) retireRoles(ctx context.Context, st *state) error {
 	return err
 }
 
-// tidy removes the markers, the post-image setting, the control documents, and what of the validators no live collection's indexes need.
+// tidy removes the markers, the post-image setting, the control documents, the locks, and what of the validators no live collection's indexes need.
 func (s *Side) tidy(ctx context.Context, live bool) error {
 	admit := func(v *view) error {
 		if v.Migration != s.config.Migration {
@@ -238,7 +239,7 @@ func (s *Side) tidy(ctx context.Context, live bool) error {
 		if err != nil {
 			return err
 		}
-		return s.guards.Drop(ctx)
+		return errors.Join(s.guards.Drop(ctx), s.db.Collection(keylock.Collection).Drop(ctx))
 	})
 }
 

@@ -32,7 +32,7 @@
 //	apply                                       replay into MongoDB, over package documents
 //	log                                         replay out of it, over package changelog
 //	read, clock                                 scans, lookups and positions
-//	execute                                     the gateway's transactions
+//	execute                                     the gateway's transactions, over package keylock
 package mongo
 
 import (

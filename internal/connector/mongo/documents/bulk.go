@@ -127,8 +127,17 @@ func (b *Bulk) Vacate(c *Collection, key record.Key) {
 }
 
 // Put stores a whole row, in place of whatever the key holds.
-func (b *Bulk) Put(c *Collection, key record.Key, row record.Row) {
-	b.write(c, key, true, func(dst []byte) ([]byte, error) { return c.appendDocument(dst, row) })
+func (b *Bulk) Put(c *Collection, key record.Key, row record.Row) { b.PutWith(c, key, row, nil) }
+
+// PutWith is Put of a document that also has some encoded fields which are no column's.
+func (b *Bulk) PutWith(c *Collection, key record.Key, row record.Row, fields []byte) {
+	b.write(c, key, true, func(dst []byte) ([]byte, error) {
+		grown, err := c.appendDocument(dst, row)
+		if err != nil || len(fields) == 0 {
+			return grown, err
+		}
+		return endDocument(append(grown[:len(grown)-1], fields...), int32(len(dst)))
+	})
 }
 
 // Replace is Put for a key that is likely to hold a document, which makes it cheaper.

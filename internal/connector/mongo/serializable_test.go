@@ -1,0 +1,99 @@
+package mongo
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
+	"github.com/tidemark/tidemark/internal/connector/mongo/session"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func TestGatewayTransactions(t *testing.T) {
+	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
+		"AreSerializable":              transactionsAreSerializable,
+		"ConflictWithWhatTheyMissed":   lockOutlastsItsCommit,
+		"KeepTheFieldOfADroppedColumn": writesKeepRetiredFields,
+	})
+}
+
+func (f *fixture) op(kind record.OpKind, id int64, row record.Row) record.Op {
+	return record.Op{Kind: kind, Table: f.table, Key: f.key(id), Row: row}
+}
+
+// race runs two transactions at once, on two gateways, and returns their rows.
+func race(gateways [2]*fixture, txn func(me int64) side.Txn) (rows [2][]record.Row) {
+	var outcomes [2]side.Outcome
+	var running sync.WaitGroup
+	for me, f := range gateways {
+		running.Go(func() { outcomes[me] = f.execute(txn(int64(me))...) })
+	}
+	running.Wait()
+	for me, outcome := range outcomes {
+		gateways[0].ok(outcome.Err)
+		rows[me] = outcome.Rows
+	}
+	return rows
+}
+
+func transactionsAreSerializable(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live()
+	other := *f
+	other.side = f.open()
+	gateways := [2]*fixture{f, &other}
+	rounds := func(from int64) {
+		for a := from; a < from+20; a += 2 {
+			// Each reads the key that the other writes, which holds first nothing and then a row.
+			for balance := range int64(2) {
+				rows := race(gateways, func(me int64) side.Txn {
+					return side.Txn{f.op(record.Get, a+1-me, nil), f.op(record.Put, a+me, account(a+me, balance-1, ""))}
+				})
+				saw := func(me int64) bool { return bytes.Equal(rows[me][0], account(a+1-me, balance-1, "")) }
+				f.require(saw(0) != saw(1), "in no serial order do the transactions read %q", rows)
+			}
+			// Each changes one row, and writes the other as it is.
+			race(gateways, func(me int64) side.Txn {
+				return side.Txn{f.op(record.Put, a, account(a, me, "")), f.op(record.Put, a+1, account(a+1, 1-me, ""))}
+			})
+			count, err := f.admin.Collection("accounts").CountDocuments(f.ctx, doc("_id", doc("$in", []int64{a, a + 1}), "balance", 1))
+			f.require(err == nil && count == 1, "%d rows have the balance that each transaction gave to one (%v)", count, err)
+		}
+	}
+	rounds(0)
+	f.ok(f.admin.Collection(keylock.Collection).Indexes().DropAll(f.ctx))
+	rounds(100)
+	f.ok(f.side.Retire(f.ctx, true))
+	f.config.Migration, f.attempt, other.attempt = "", 0, 0
+	f.side, other.side = f.open(), f.open()
+	rounds(200)
+}
+
+// A lock's holder has committed and left nothing in the index, after the other transaction took its snapshot.
+func lockOutlastsItsCommit(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live()
+	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, ""))).Err)
+	_, err := f.side.sessions.Transact(f.ctx, forApplication, func(ctx context.Context) error {
+		f.okay(f.side.readView(ctx))
+		f.ok(f.execute(f.op(record.Get, 2, nil), f.op(record.Put, 1, account(1, 0, ""))).Err)
+		return keylock.Take(ctx, f.side.db, []side.Txn{{f.op(record.Delete, 2, nil)}})
+	})
+	f.require(session.Aborted(err), "got error %v, want a conflict", err)
+}
+
+func writesKeepRetiredFields(t *testing.T, c *mongotest.Cluster) {
+	old := newFixture(t, c).live()
+	for id := range int64(4) {
+		old.ok(old.execute(old.op(record.Put, id, account(id, 0, "kept"))).Err)
+	}
+	dropped := accountsWithoutNotes()
+	dropped.Retired = []string{"note"}
+	f := old.revised(dropped)
+	row := func(id int64) record.Row { return record.NewRow(record.IntValue(id), record.IntValue(5)) }
+	change := record.NewRow(record.Value{State: record.Unchanged}, record.IntValue(5))
+	f.ok(f.execute(f.op(record.Add, 0, change), f.op(record.Update, 1, change), f.op(record.Put, 2, row(2)), f.op(record.Delete, 3, nil), f.op(record.Insert, 3, row(3))).Err)
+	old.wantRows(account(0, 5, "kept"), account(1, 5, "kept"), account(2, 5, "kept"), record.NewRow(record.IntValue(3), record.IntValue(5), record.Value{}))
+}
