@@ -208,17 +208,21 @@ func keepingEndsANewUsersTransaction(t *testing.T, c *mongotest.Cluster) {
 	f.wantRows()
 }
 
+// secondary returns one of the first replica set.
+func (f *fixture) secondary() *mongotest.Process {
+	set := f.cluster.Sets[0]
+	primary, err := set.Primary(f.ctx)
+	if f.ok(err); set.Members[0] == primary {
+		return set.Members[1]
+	}
+	return set.Members[0]
+}
+
 func TestFreezeGoesOnWithoutASecondary(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 1, Members: 3, CacheGiB: 0.25})
 	f := newFixture(t, c).live()
-	primary, err := c.Sets[0].Primary(f.ctx)
-	f.ok(err)
-	secondary := c.Sets[0].Members[0]
-	if secondary == primary {
-		secondary = c.Sets[0].Members[1]
-	}
-	secondary.Kill()
+	f.secondary().Kill()
 	commit := f.inserted(f.entrances()[0], "accounts", 1)
 	f.moveFence(side.Frozen)
 	f.require(commit() != nil, "a transaction committed after the freeze")
