@@ -3,14 +3,20 @@ package mongo
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
+
+// errOpeningUndone is no refusal, so the caller tries again.
+var errOpeningUndone = errors.New("a failover has undone the opening of the fence")
 
 // Fence returns the stored fence.
 func (s *Side) Fence(ctx context.Context, _ int) (side.Fence, error) {
@@ -38,16 +44,22 @@ func (s *Side) confirmFence(ctx context.Context, fence side.Fence) error {
 }
 
 // MoveFence stores the fence and then makes it hold. Only an opening is hedged,
-// since the application waits for it without limit.
+// since the application waits for it without limit, and only behind a router. Hedges
+// would pile up through a replica set's election, and then each make its own roles.
 func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Position, error) {
-	if to.Step != side.Live {
+	if to.Step != side.Live || !s.sharded() {
 		return s.moveFence(ctx, to)
 	}
 	return call.Hedged(ctx, func(ctx context.Context) (side.Position, error) { return s.moveFence(ctx, to) })
 }
 
 func (s *Side) moveFence(ctx context.Context, to side.Fence) (side.Position, error) {
-	st, err := s.changeState(ctx, func(st *state) error {
+	control := s.control
+	if to.Step == side.Live {
+		// Just after an election each wait for a majority can take 2 s. An opening waits once, as it confirms the fence.
+		control = control.Clone(options.Collection().SetWriteConcern(writeconcern.W1()))
+	}
+	st, err := s.changeStateIn(ctx, control, func(st *state) error {
 		if err := st.in(s.config.Migration); err != nil {
 			return err
 		}
@@ -65,7 +77,11 @@ func (s *Side) moveFence(ctx context.Context, to side.Fence) (side.Position, err
 		return side.Position{}, err
 	}
 	if to.Step == side.Live {
-		return side.Position{}, s.open(ctx, st)
+		err := s.open(ctx, st)
+		if fenced, ok := errors.AsType[*side.FencedError](err); ok && fenced.Fence.Admits(to) && fenced.Fence != to {
+			err = errOpeningUndone
+		}
+		return side.Position{}, err
 	}
 	group, closing := errgroup.WithContext(ctx)
 	switch {
@@ -112,7 +128,7 @@ func (s *Side) awaitCommits(ctx context.Context) error {
 // open gives the application its rights.
 func (s *Side) open(ctx context.Context, st *state) error {
 	if st.Granted {
-		return nil
+		return s.confirmFence(ctx, st.fence())
 	}
 	if !st.Quiet {
 		if err := s.barrier(ctx, access.Grace); err != nil {

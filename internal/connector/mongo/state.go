@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -125,6 +126,11 @@ func (s *Side) id(kind, name string) string { return s.config.Migration + "/" + 
 // changeState stores what change makes of the state, unless it fails, as it must
 // if none is stored. It calls change again if another process got there first.
 func (s *Side) changeState(ctx context.Context, change func(*state) error) (*state, error) {
+	return s.changeStateIn(ctx, s.control, change)
+}
+
+// changeStateIn is changeState under the write concern that control has.
+func (s *Side) changeStateIn(ctx context.Context, control *mongo.Collection, change func(*state) error) (*state, error) {
 	// The write proves a plain read right. A refusal needs the read that proves itself.
 	for look, proven := s.readView, false; ; {
 		v, err := look(ctx)
@@ -139,7 +145,7 @@ func (s *Side) changeState(ctx context.Context, change func(*state) error) (*sta
 			continue
 		}
 		st.Format, st.Revision = formatVersion, read+1
-		result, err := s.control.ReplaceOne(ctx, doc("_id", stateID, "revision", read), st)
+		result, err := control.ReplaceOne(ctx, doc("_id", stateID, "revision", read), st)
 		if err != nil {
 			return nil, err
 		}

@@ -132,14 +132,14 @@ func (f Fence) open(ctx context.Context, divided scope, known roles, names []str
 		privileges := divided.opened(known[name].Privileges)
 		creating.Go(func() error {
 			if len(divided.shut) > 0 {
-				return f.createRole(ctx, write, privileges, nil)
+				return f.createOpening(ctx, write, privileges, nil)
 			}
-			return f.createRole(ctx, write, nil, []string{name})
+			return f.createOpening(ctx, write, nil, []string{name})
 		})
 		if At(side.Frozen, f.Routers) == Read {
 			read := opening{f.Attempt, Read}.newName(f.Config.Migration)
 			made = append(made, read)
-			creating.Go(func() error { return f.createRole(ctx, read, reads(privileges), nil) })
+			creating.Go(func() error { return f.createOpening(ctx, read, reads(privileges), nil) })
 		}
 		if err := creating.Wait(); err != nil {
 			return err
@@ -165,10 +165,22 @@ func change(caller context.Context, db *mongo.Database, command bson.D) error {
 	return err
 }
 
+func creation(name string, privileges []Privilege, inherits []string) bson.D {
+	return call.Doc("createRole", name, "privileges", append([]Privilege{}, privileges...), "roles", append([]string{}, inherits...))
+}
+
+// createOpening leaves the wait for a majority to Confirm. A role that a failover has undone cannot be granted.
+// Config servers always wait.
+func (f Fence) createOpening(ctx context.Context, name string, privileges []Privilege, inherits []string) error {
+	if len(f.Routers) > 0 {
+		return f.createRole(ctx, name, privileges, inherits)
+	}
+	return call.Lasting(f.DB.RunCommand(ctx, append(creation(name, privileges, inherits), call.Doc("writeConcern", call.Doc("w", 1))...)).Err())
+}
+
 // createRole does nothing if the role exists. Names without a database are this database's.
 func (f Fence) createRole(ctx context.Context, name string, privileges []Privilege, inherits []string, more ...bson.E) error {
-	command := call.Doc("createRole", name, "privileges", append([]Privilege{}, privileges...), "roles", append([]string{}, inherits...))
-	err := change(ctx, f.DB, append(command, more...))
+	err := change(ctx, f.DB, append(creation(name, privileges, inherits), more...))
 	return call.Ignoring(err, codeRoleExists)
 }
 
