@@ -13,11 +13,14 @@ func recopyCommand() *cobra.Command {
 	var request api.RecopyRequest
 	command := verb("recopy [TABLE...]", `Bring tables over again from the live side.
 
-This is the way on from a halt. With no table, it brings over all of them.`, func(ctx context.Context, s cli.Session) error {
+This is the way on from a halt. With no table, it brings over all of them. It refuses
+if the live side has lost data, until that loss is accepted by name. Rows that are
+known to differ are first kept, for tidemark kept to print.`, func(ctx context.Context, s cli.Session) error {
 		return cli.Command(ctx, s, api.Recopy, request, "The copy has started again. Follow it with: tidemark status --watch")
 	})
 	command.Flags().BoolVar(&request.ReuseFields, "reuse-fields", false, "let a column take the values in a field that was a dropped column's")
 	command.Flags().BoolVar(&request.AsStored, "as-stored", false, "take a live target's values as they are stored, whatever a change of type made of them on the source")
+	command.Flags().StringArrayVar(&request.AcceptLoss, "accept-loss", nil, "overwrite what may be the only copy of a table, or of the live side, that has this `name`; may be repeated")
 	command.Args = cobra.ArbitraryArgs
 	command.PreRun = func(_ *cobra.Command, tables []string) { request.Tables = tables }
 	return command

@@ -79,7 +79,7 @@ func TestOldDisksUnderOtherNamesAreNotMigrated(t *testing.T) {
 	s.Must("start", "-f", s.migrationFile(s.Source, s.Target))
 	s.awaitPhase(api.Halted)
 	s.refusesAll()
-	s.Must("recopy")
+	s.Must("recopy", "--accept-loss", "source")
 	s.servesAgain(old)
 }
 

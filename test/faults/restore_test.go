@@ -82,7 +82,8 @@ func TestLiveSideRestoredFromBackupsIsNotServed(t *testing.T) {
 			if now := s.dump(standby); now != saved {
 				t.Errorf("the only copy changed, from\n%s\nto\n%s", saved, now)
 			}
-			s.Must("recopy")
+			s.Refused("--accept-loss", "recopy")
+			s.Must("recopy", "--accept-loss", string(s.Status().Live))
 			s.servesAgain(old)
 			s.Ready()
 			s.Must("verify", "--full")
@@ -137,7 +138,7 @@ func TestRecopyGoesOnFromABackupOlderThanTheMigration(t *testing.T) {
 	s.all(nodes, (*local.Node).Kill, site.Restore, (*local.Node).Start)
 	s.refusesAll()
 	clitest.Eventually(t, "the halt", func() bool { return strings.Contains(s.Must("history"), "which is live, has lost data") })
-	s.Must("recopy")
+	s.Must("recopy", "--accept-loss", "source")
 	s.servesAgain(old)
 	s.createTable("later")
 	if _, err := s.app.Do(t.Context(), client.Put("lost", client.Values{"balance": 2}, 1)); err == nil {

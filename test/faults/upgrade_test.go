@@ -86,7 +86,7 @@ func TestUpgradeKeepsStoresServedAndGuarded(t *testing.T) {
 			s.upgrade()
 			s.awaitPhase(api.Halted)
 			s.Refused("may hold the only copy", "finish")
-			s.Must("recopy")
+			s.Must("recopy", "--accept-loss", "target")
 			s.Ready()
 			s.Must("finish")
 		})

@@ -45,7 +45,8 @@ func TestRestoredLivePostgresHalts(t *testing.T) {
 // recopyAsItIs takes the way on from a live side's loss.
 func (m *migration) recopyAsItIs() {
 	m.Helper()
-	m.cli.Must("recopy")
+	m.cli.Refused("--accept-loss", "recopy")
+	m.cli.Must("recopy", "--accept-loss", string(m.cli.Status().Live))
 }
 
 func TestRestoredLiveMongoHalts(t *testing.T) {

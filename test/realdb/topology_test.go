@@ -143,7 +143,7 @@ func TestPromotionThatLosesCommitsHaltsUntilARecopy(t *testing.T) {
 		m.sql("UPDATE acct SET bal = 1")
 		m.awaitBlocker("recopy")
 		m.cli.Refused("recopy", "cutover")
-		m.cli.Must("recopy")
+		m.recopyAsItIs()
 		m.prove()
 	})
 }

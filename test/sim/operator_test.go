@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/api"
@@ -139,7 +140,10 @@ func (o *operator) tend() (ready bool) {
 		}
 		o.oracle.allow(gaps|drift, halted...)
 		o.count("halts", 1)
-		_, _ = command(o, api.Recopy, api.RecopyRequest{Tables: halted})
+		// The application may have deleted a table's last row during the halt, which looks like a loss.
+		if _, err := command(o, api.Recopy, api.RecopyRequest{Tables: halted}); err != nil && strings.Contains(err.Error(), "is empty on the target") {
+			_, _ = command(o, api.Recopy, api.RecopyRequest{Tables: halted, AcceptLoss: o.tables()})
+		}
 	case status.Drift > 0 && status.Phase == api.Replicating && o.oracle.allows(drift|repairs):
 		_, _ = command(o, api.Repair, api.RepairRequest{})
 	}

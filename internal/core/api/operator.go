@@ -211,4 +211,6 @@ type RecopyRequest struct {
 	ReuseFields bool `json:"reuse_fields,omitempty"`
 	// AsStored takes a live target's values as they are, whatever a change of type made of them on the source.
 	AsStored bool `json:"as_stored,omitempty"`
+	// AcceptLoss names the live side, or tables of it, whose loss is to be copied over what may be the only copy.
+	AcceptLoss []string `json:"accept_loss,omitempty"`
 }

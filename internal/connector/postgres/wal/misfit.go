@@ -10,13 +10,13 @@ import (
 
 // misfitJSON gives a change that does not fit its table as the log has it: the old row's
 // key, the new row, or both, with each value as PostgreSQL prints it.
-func (l *layout) misfitJSON(old, new []record.Value) string {
+func (l *layout) misfitJSON(old, row []record.Value) string {
 	var members []string
 	if len(old) > 0 {
 		members = append(members, `"old":`+l.loggedJSON(old, func(c loggedColumn) bool { return c.identifies }))
 	}
-	if len(new) > 0 {
-		members = append(members, `"new":`+l.loggedJSON(new, func(loggedColumn) bool { return true }))
+	if len(row) > 0 {
+		members = append(members, `"new":`+l.loggedJSON(row, func(loggedColumn) bool { return true }))
 	}
 	return "{" + strings.Join(members, ",") + "}"
 }

@@ -13,6 +13,22 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 )
 
+func (d *rig) answerSlowly(ctx context.Context, waiting <-chan api.Question, trial time.Duration) {
+	for {
+		select {
+		case question := <-waiting:
+			time.Sleep(trial)
+			answer := api.Answer{ID: question.ID}
+			for _, suspect := range question.Suspects {
+				answer.Verdicts = append(answer.Verdicts, plan.Verdict{Suspect: suspect, Kind: plan.Missing})
+			}
+			d.Hear([]api.Answer{answer})
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 func TestDriftIsReportedHoweverLongALaneTakesOverItsRows(t *testing.T) {
 	for _, trial := range []time.Duration{5 * time.Second, 45 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
@@ -21,20 +37,7 @@ func TestDriftIsReportedHoweverLongALaneTakesOverItsRows(t *testing.T) {
 			var lane sync.WaitGroup
 			defer func() { stop(); lane.Wait(); d.term.Wait() }()
 			waiting := make(chan api.Question, 1)
-			lane.Go(func() {
-				for ctx.Err() == nil {
-					select {
-					case question := <-waiting:
-						time.Sleep(trial)
-						answer := api.Answer{ID: question.ID}
-						for _, suspect := range question.Suspects {
-							answer.Verdicts = append(answer.Verdicts, plan.Verdict{Suspect: suspect, Kind: plan.Missing})
-						}
-						d.Hear([]api.Answer{answer})
-					case <-ctx.Done():
-					}
-				}
-			})
+			lane.Go(func() { d.answerSlowly(ctx, waiting, trial) })
 			d.admits(d.Table.Name, verify.MaxSuspects, false)
 			d.Keeper.Start(ctx)
 			for deadline := time.Now().Add(10 * time.Minute); d.Count() < verify.MaxSuspects; time.Sleep(duty.Tick) {

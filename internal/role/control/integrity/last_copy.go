@@ -2,6 +2,7 @@ package integrity
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -16,7 +17,14 @@ func (g *Guard) NoticeLoss(ctx context.Context, now schedule.Situation) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 	defer cancel()
-	if err := duty.Outlast(ctx, func() error { return g.inspectFences(ctx, now, now.State.Live) }); err != nil {
+	err := duty.Outlast(ctx, func() error {
+		err := errors.Join(g.inspectFences(ctx, now, now.State.Live), g.watchHistory(ctx, now))
+		if g.term.Latest().Halt.Is(plan.LiveDataLost) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
 		return fmt.Errorf("see whether the %s has lost data: %w", now.State.Live, err)
 	}
 	return nil

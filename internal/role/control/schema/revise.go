@@ -159,6 +159,8 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 			r, err := s.recopy(ctx, now, request)
 			if first := haltLeavers(now, s, r); len(first.Halt) > 0 {
 				halting, r = true, first
+			} else if err == nil {
+				err = f.spareLastCopies(ctx, now, s, request)
 			}
 			return r, err
 		})

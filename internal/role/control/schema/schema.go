@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
+	"github.com/tidemark/tidemark/internal/role/control/drift"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
@@ -28,13 +29,14 @@ const schemaInterval = 3 * time.Second
 // Follower follows the schema during one term. It makes one revision at a time.
 type Follower struct {
 	term     *duty.Term
+	drift    *drift.Keeper
 	guard    *integrity.Guard
 	revising chansync.Lock
 }
 
 // New returns a term's follower.
-func New(term *duty.Term, guard *integrity.Guard) *Follower {
-	return &Follower{term: term, guard: guard, revising: chansync.NewLock()}
+func New(term *duty.Term, keeper *drift.Keeper, guard *integrity.Guard) *Follower {
+	return &Follower{term: term, drift: keeper, guard: guard, revising: chansync.NewLock()}
 }
 
 // Start starts the follower's duty.
@@ -183,8 +185,10 @@ func (f *Follower) HandleFault(ctx context.Context, now schedule.Situation, faul
 			r.Recopy = append(r.Recopy, fault.Table)
 		case fault.Kind == plan.Reshaped:
 			r.Halt[fault.Table] = &plan.Halt{Cause: plan.TableRedefined, Detail: fault.Detail}
+		case fault.Live:
+			r.Halt[fault.Table] = &plan.Halt{Cause: plan.TableEmptied, Side: side.Target}
 		default:
-			r.Halt[fault.Table] = &plan.Halt{Cause: plan.TableEmptied}
+			r.Halt[fault.Table] = &plan.Halt{Cause: plan.TableEmptied, Side: side.Source}
 		}
 		return r, nil
 	})

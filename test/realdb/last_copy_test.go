@@ -1,0 +1,49 @@
+package realdb
+
+import (
+	"slices"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+)
+
+func TestRecopyOverADroppedCollectionHasToBeAcceptedByName(t *testing.T) {
+	m := migrate(t, setup{schema: acct + "CREATE TABLE fee (id int PRIMARY KEY); INSERT INTO fee VALUES (1);"})
+	m.cutover()
+	m.ok(m.admin.Collection("acct").Drop(t.Context()))
+	m.insert("acct", bson.M{"_id": int64(5000), "bal": int64(1), "note": "later"})
+	m.awaitBlocker("truncated or dropped")
+	m.cli.Refused(`["acct"]`, "recopy", "acct")
+	m.cli.Refused(`["acct"]`, "recopy", "--accept-loss", "fee", "--accept-loss", "source")
+
+	m.cli.Must("pause")
+	m.ok(m.admin.Collection("fee").Drop(t.Context()))
+	m.cli.Refused(`table "fee" is empty on the target`, "recopy", "--accept-loss", "acct")
+	m.wantRows("SELECT count(*) FROM fee", "(1)")
+	m.cli.Must("recopy", "--accept-loss", "acct", "--accept-loss", "fee")
+	m.cli.Must("resume")
+	m.rollback()
+	m.wantRows("SELECT id FROM acct", "(5000)")
+}
+
+func TestRecopyKeepsTheRowsThatAreKnownToDiffer(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.unlogged("DELETE FROM acct WHERE id = 1")
+	m.cli.Refused("1 mismatched key", "verify", "--full")
+	m.cli.Must("recopy")
+	m.cli.Ready()
+	if got := m.kept(); !slices.Equal(got, []string{`target acct {"id":1,"bal":0,"note":"x"}`}) {
+		t.Errorf("kept %q", got)
+	}
+}
+
+func TestRecopyLooksForALossThatHasYetToHaltTheMigration(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	putBack := m.keepPostgres()
+	m.sql("UPDATE acct SET bal = 7 WHERE id = 1")
+	m.awaitDocuments(1, "acct", bson.M{"bal": 7})
+	m.cli.Must("pause")
+	putBack()
+	m.cli.Refused(`["source"]`, "recopy")
+	m.wantDocuments(1, "acct", bson.M{"bal": 7})
+}
