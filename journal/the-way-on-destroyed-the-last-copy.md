@@ -9,7 +9,7 @@
 **Fix.** The leader reads the standby's row of each mismatched key and stores it in etcd before it asks the lane to repair that key. `tidemark kept` prints them.
 Between the two, only replay or a foreign write can change the row, and neither is then a last copy. `recopy` keeps the known drift likewise.
 It refuses, until `--accept-loss` names the side or the table, after a live side's loss, over known damage, over a collection that was dropped or is empty,
-and over a live table that was made again. Both commands first check the live side's fences and history.
+and over a live table that was made again and is too large to keep (32 MiB). Both commands first check the live side's fences and history.
 
 A collection beside the set-aside documents would have served one direction of one pair. The sealed record of foreign writes already served all.
 

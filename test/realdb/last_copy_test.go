@@ -47,3 +47,13 @@ func TestRecopyLooksForALossThatHasYetToHaltTheMigration(t *testing.T) {
 	m.cli.Refused(`["source"]`, "recopy")
 	m.wantDocuments(1, "acct", bson.M{"bal": 7})
 }
+
+func TestRecopyOfALargeTableThatWasMadeAgainHasToBeAcceptedByName(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE scan (id int PRIMARY KEY, body text); INSERT INTO scan SELECT g, repeat('x', 1 << 20) FROM generate_series(1, 34) g"})
+	m.sql("DROP TABLE scan; CREATE TABLE scan (id int PRIMARY KEY, body text)")
+	m.awaitHalt("scan")
+	m.cli.Refused(`["scan"]`, "recopy", "scan")
+	m.wantDocuments(34, "scan", bson.M{})
+	m.cli.Must("recopy", "scan", "--accept-loss", "scan")
+	m.cutover()
+}

@@ -100,7 +100,7 @@ func TestUniqueIndexThatIsDroppedOnTheTargetIsBuiltAgain(t *testing.T) {
 	m.ok(m.app.Collection("pay").Drop(t.Context()))
 	m.insert("pay", bson.M{"_id": 1, "idem": 1})
 	m.awaitHalt("pay")
-	m.cli.Must("recopy", "pay")
+	m.cli.Must("recopy", "pay", "--accept-loss", "pay")
 	m.awaitUniqueIndex("pay")
 	m.wantDuplicate("pay", second)
 

@@ -16,8 +16,10 @@ func TestTableThatIsMadeAgainLeavesTheTargetItsCopy(t *testing.T) {
 	m.awaitDocuments(1, "fee", bson.M{"n": 2}) // a rewrite halts nothing
 	m.cli.Refused("only copy", "cutover")
 	m.wantDocuments(1000, "acct", bson.M{"_id": bson.M{"$lte": 1000}})
-	m.cli.Refused("--accept-loss", "recopy", "acct")
-	m.cli.Must("recopy", "acct", "--accept-loss", "acct")
+	m.cli.Must("recopy", "acct")
+	if kept := m.kept(); len(kept) != 1000 {
+		t.Errorf("%d rows were kept", len(kept))
+	}
 	m.prove()
 }
 

@@ -27,7 +27,9 @@ const (
 	// A batch ends at keptBatchBytes of JSON. A lookup aims at as much, within these counts of keys.
 	keptBatchBytes               = 1 << 20
 	fewestLookedUp, mostLookedUp = 16, 2048
-	keptBatchesPerRead           = 4096
+	// maxKeptTableBytes bounds a table that is kept as a whole.
+	maxKeptTableBytes  = 32 << 20
+	keptBatchesPerRead = 4096
 )
 
 // keeping is one command's keeping of rows.
@@ -70,6 +72,31 @@ func (k *Keeper) KeepDrifted(ctx context.Context, now schedule.Situation, wanted
 	return cmp.Or(err, keep.announce(ctx))
 }
 
+// KeepTable keeps all the standby's rows of a small table, or fails having kept none.
+func (k *Keeper) KeepTable(ctx context.Context, now schedule.Situation, t *record.Table) error {
+	var entries []side.Entry
+	for chunk, bytes := (side.Chunk{}), 0; !chunk.Last; {
+		var err error
+		if chunk, err = now.Direction.Standby.Scan(ctx, side.ScanRequest{Table: t, Range: chunk.Rest, MaxBytes: keptBatchBytes, Sample: true}); err != nil {
+			return err
+		}
+		for _, entry := range chunk.Entries {
+			entries, bytes = append(entries, entry), bytes+len(entry.Key)+len(entry.Row)
+		}
+		if bytes > maxKeptTableBytes {
+			return fmt.Errorf("they take over %s", human.Size(int64(maxKeptTableBytes)))
+		}
+	}
+	keep, err := k.beginKeeping(ctx, now, false)
+	if err == nil {
+		_, err = keep.add(ctx, t, entries)
+	}
+	if err != nil {
+		return err
+	}
+	return cmp.Or(keep.store(ctx), keep.announce(ctx))
+}
+
 func (k *Keeper) beginKeeping(ctx context.Context, now schedule.Situation, lenient bool) (*keeping, error) {
 	keep := &keeping{Keeper: k, now: now, lenient: lenient}
 	for after := ""; ; {
@@ -106,14 +133,18 @@ func (k *keeping) all(ctx context.Context, verdicts []plan.Verdict) error {
 }
 
 func (k *keeping) some(ctx context.Context, t *record.Table, keys []record.Key) (bytes int, err error) {
-	standby := k.now.State.Live.Other()
 	entries, err := lookUp(ctx, k.now.Direction.Standby, side.LookupRequest{Table: t, Keys: keys})
-	if err == nil && standby == side.Source && !k.lenient {
+	if err == nil && k.now.State.Live == side.Target && !k.lenient {
 		err = k.refuseExcluded(ctx, t, entries)
 	}
 	if err != nil {
 		return 0, err
 	}
+	return k.add(ctx, t, entries)
+}
+
+func (k *keeping) add(ctx context.Context, t *record.Table, entries []side.Entry) (bytes int, err error) {
+	standby := k.now.State.Live.Other()
 	for _, entry := range slices.DeleteFunc(entries, func(e side.Entry) bool { return !e.Exists() }) {
 		row := api.KeptRow{Time: time.Now().UTC(), Name: k.now.State.Name, Side: standby, Table: t.Name, Key: t.AppendKeyJSON(nil, entry.Key), Detail: entry.Problem}
 		if entry.Row != nil {
@@ -185,7 +216,7 @@ func (k *keeping) announce(ctx context.Context) error {
 	if k.count == 0 {
 		return nil
 	}
-	text := fmt.Sprintf("kept %s of the %s that differed; list them with `tidemark kept`", human.Plural(k.count, "row"), k.now.State.Live.Other())
+	text := fmt.Sprintf("kept %s of the %s; list them with `tidemark kept`", human.Plural(k.count, "row"), k.now.State.Live.Other())
 	_, err := k.term.Apply(ctx, migration.Noted{By: api.Operator(ctx), Text: text})
 	return err
 }

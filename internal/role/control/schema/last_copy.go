@@ -30,23 +30,7 @@ func (f *Follower) spareLastCopies(ctx context.Context, now schedule.Situation, 
 	atRisk := func(table string) bool {
 		return (len(request.Tables) == 0 || slices.Contains(request.Tables, table)) && !slices.Contains(request.AcceptLoss, table)
 	}
-	losses := map[string]string{}
-	for _, old := range now.Sides.Tables {
-		if !atRisk(old.Name) || s.tables[old.Name] == nil {
-			continue
-		}
-		if why, err := s.lostWhole(ctx, now, old); err != nil {
-			losses[old.Name] = fmt.Sprintf("it is not known whether the %s has lost table %q: %v", live, old.Name, err)
-		} else if why != "" {
-			losses[old.Name] = fmt.Sprintf("table %q %s, and the %s has rows of it", old.Name, why, live.Other())
-		}
-	}
-	for _, finding := range now.State.LiveDamage() {
-		if atRisk(finding.Table) {
-			losses[finding.Table] = finding.String()
-		}
-	}
-	if len(losses) > 0 {
+	if losses := f.lostTables(ctx, now, s, atRisk); len(losses) > 0 {
 		return refuseRecopy(live, losses)
 	}
 	if err := f.drift.KeepDrifted(ctx, now, atRisk); err != nil {
@@ -55,30 +39,56 @@ func (f *Follower) spareLastCopies(ctx context.Context, now schedule.Situation, 
 	return nil
 }
 
-// lostWhole says how the live side may have lost a whole table of which the standby has rows.
-func (s catalog) lostWhole(ctx context.Context, now schedule.Situation, old *record.Table) (why string, err error) {
-	// Each side is read by the definition that it has.
-	holds := func(role side.Role) (bool, error) {
-		t := map[side.Role]*record.Table{side.Source: s.tables[old.Name], side.Target: old}[role]
-		entries, err := firstEntries(ctx, now.Sides.Side(role), side.ScanRequest{Table: t, MaxBytes: 1, KeysOnly: true, Sample: true})
+// lostTables says, by name, which tables the live side may have lost rows of that cannot be kept.
+func (f *Follower) lostTables(ctx context.Context, now schedule.Situation, s catalog, atRisk func(table string) bool) map[string]string {
+	live, losses := now.State.Live, map[string]string{}
+	for _, old := range now.Sides.Tables {
+		if live != side.Target || !atRisk(old.Name) {
+			continue
+		}
+		if why, err := s.emptiedOnTarget(ctx, now, old); err != nil {
+			losses[old.Name] = fmt.Sprintf("it is not known whether the target has lost table %q: %v", old.Name, err)
+		} else if why != "" {
+			losses[old.Name] = fmt.Sprintf("table %q %s, and the source has rows of it", old.Name, why)
+		}
+	}
+	for _, finding := range now.State.LiveDamage() {
+		if atRisk(finding.Table) {
+			losses[finding.Table] = finding.String()
+		}
+	}
+	for _, old := range now.Sides.Tables {
+		if live != side.Source || len(losses) > 0 || !atRisk(old.Name) || !s.madeAgain(old) {
+			continue
+		}
+		if err := f.drift.KeepTable(ctx, now, old); err != nil {
+			losses[old.Name] = fmt.Sprintf("table %q was made again, and the target's rows of it could not be kept: %v", old.Name, err)
+		}
+	}
+	return losses
+}
+
+// madeAgain reports whether another table has a planned one's name, and that one is gone.
+func (s catalog) madeAgain(old *record.Table) bool {
+	t := s.tables[old.Name]
+	return t != nil && replaced(old, t) && !slices.ContainsFunc(slices.Collect(maps.Values(s.tables)), func(t *record.Table) bool { return t.Identity == old.Identity })
+}
+
+// emptiedOnTarget says how the live target may have lost a whole table of which the source has rows.
+func (s catalog) emptiedOnTarget(ctx context.Context, now schedule.Situation, old *record.Table) (string, error) {
+	holds := func(of side.Side, t *record.Table) (bool, error) {
+		entries, err := firstEntries(ctx, of, side.ScanRequest{Table: t, MaxBytes: 1, KeysOnly: true, Sample: true})
 		return len(entries) > 0, err
 	}
-	switch halt := now.State.Tables[old.Name].Halt; {
-	case now.State.Live == side.Source:
-		if old.Identity == "" || slices.ContainsFunc(slices.Collect(maps.Values(s.tables)), func(t *record.Table) bool { return t.Identity == old.Identity }) {
-			return "", nil
-		}
-		why = "was made again"
-	case halt.Is(plan.TableEmptied) && halt.Side != side.Source:
-		why = "was truncated or dropped"
-	default:
+	why := "was truncated or dropped"
+	if halt := now.State.Tables[old.Name].Halt; !halt.Is(plan.TableEmptied) || halt.Side == side.Source {
 		// No log is read for a collection that is dropped during a halt.
-		if held, err := holds(side.Target); held || err != nil {
+		if held, err := holds(now.Sides.Target, old); held || err != nil {
 			return "", err
 		}
 		why = "is empty on the target"
 	}
-	held, err := holds(now.State.Live.Other())
+	held, err := holds(now.Sides.Source, s.tables[old.Name])
 	if errors.Is(err, side.ErrNotPrepared) || err == nil && !held {
 		return "", nil
 	}
