@@ -48,6 +48,7 @@ func TestCollectionsThatAreResharded(t *testing.T) {
 
 	// Replay and the copy name a document by its planned key, so the standby must have that.
 	const cause = `collection "ord" has been sharded on region`
+	m.cli.Refused(cause, "cutover")
 	m.sql("UPDATE ord SET region = 'moved ' || id; UPDATE acct SET bal = 1")
 	m.awaitBlocker(cause)
 	m.cli.Must("recopy", "ord")

@@ -155,7 +155,7 @@ func (s *Side) ReadyToSeal(ctx context.Context) error {
 	if _, err := s.currentView(ctx, scope{}); err != nil {
 		return err
 	}
-	if err := errors.Join(s.refuseOwnValidators(ctx), s.RestoreRules(ctx), keylock.Create(ctx, s.db)); err != nil {
+	if err := errors.Join(s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx), keylock.Create(ctx, s.db)); err != nil {
 		return err
 	}
 	if err := errors.Join(s.setImages(ctx, true), s.setValidators(ctx, refusesUnfit, s.tables)); err != nil {
