@@ -11,6 +11,9 @@ The first move is a transaction, so a shard that has none while another has one 
 
 **Tests.** `TestRestoredLiveMongoHalts`, running and paused, and `TestOneRestoredShardOfALiveMongoHalts`, which restores the shard that does not hold the fence. Each backup is taken by a crash, which must not halt.
 
+**A wrong turn.** Two sharded tests then halted or stalled with nothing restored. Their helper emptied every collection but `_tidemark`, and so the guards too, which is a real loss.
+It now spares them. It also showed that a missing guard stalled replay even after a `recopy`, so the first move makes one: `TestShardThatLacksItsGuardsHasLostDataAndGetsANewBookmark`.
+
 **Left.** The guards lie on the shards that the cluster had at `start`. A restore of only a shard that was added later is not seen.
 
 **Cost.** One majority write on each shard for each batch of the way back, and up to ten a second while idle.

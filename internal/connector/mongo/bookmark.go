@@ -40,7 +40,16 @@ func (s *Side) Bookmark(ctx context.Context, read uint64) (least uint64, err err
 func (s *Side) MoveBookmark(ctx context.Context, from, to uint64) (bool, error) {
 	err := call.Limited(ctx, func(ctx context.Context) error {
 		return s.guards.MoveBookmarks(ctx, func(ctx context.Context, work func(context.Context) error) error {
-			_, err := s.transact(ctx, forMigration, func(ctx context.Context, _ int) error { return work(ctx) })
+			_, err := s.transact(ctx, forMigration, func(ctx context.Context, _ int) error {
+				v, err := s.readScope(ctx, scope{})
+				if err == nil { // a late call must not make guards after the end
+					err = v.in(s.config.Migration)
+				}
+				if err != nil {
+					return err
+				}
+				return work(ctx)
+			})
 			return err
 		}, from, to)
 	})

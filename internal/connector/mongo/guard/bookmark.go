@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
@@ -18,23 +17,24 @@ import (
 // ErrBehind says that a shard's bookmark is short of where a move starts.
 var ErrBehind = errors.New("a shard's bookmark is behind")
 
-// bookmarked returns one lane's guard on each shard. No batch writes them while
+// bookmarked returns one lane of each shard. No batch writes their guards while
 // the side is live, and SetCursors clears their field "bookmark" when it no longer is.
-func (s *Set) bookmarked() (guards []Guard) {
+func (s *Set) bookmarked() (lanes []side.Lane) {
 	p := s.placement
 	for shard := range p.Shards {
-		guards = append(guards, s.Lane(side.Lane{Index: shard * p.ShardLanes}))
+		lanes = append(lanes, side.Lane{Index: shard * p.ShardLanes})
 	}
 	if p.Shards == 0 || p.HomeLanes > 0 {
-		guards = append(guards, s.Lane(side.Lane{Index: p.Shards * p.ShardLanes}))
+		lanes = append(lanes, side.Lane{Index: p.Shards * p.ShardLanes})
 	}
-	return guards
+	return lanes
 }
 
 // Bookmarks returns the least and the greatest of the shards' bookmarks. One that is absent is 0.
 func (s *Set) Bookmarks(ctx context.Context) (least, greatest uint64, err error) {
 	least = math.MaxUint64
-	for _, g := range s.bookmarked() {
+	for _, lane := range s.bookmarked() {
+		g := s.Lane(lane)
 		var found struct{ Bookmark uint64 }
 		if err := call.IgnoringError(g.collection.FindOne(ctx, g.key).Decode(&found), mongo.ErrNoDocuments); err != nil {
 			return 0, 0, err
@@ -46,14 +46,10 @@ func (s *Set) Bookmarks(ctx context.Context) (least, greatest uint64, err error)
 
 // MoveBookmarks raises every shard's bookmark. The first move is atomic, so that a shard which lacks a bookmark has lost it.
 func (s *Set) MoveBookmarks(ctx context.Context, atomically Transactor, from, to uint64) error {
-	var reached bson.D
-	if from > 0 {
-		reached = doc("bookmark", doc("$gte", int64(from)))
-	}
 	writes := map[*mongo.Collection][]mongo.WriteModel{}
-	for _, g := range s.bookmarked() {
-		writes[g.collection] = append(writes[g.collection],
-			mongo.NewUpdateOneModel().SetFilter(slices.Concat(g.key, reached)).SetUpdate(doc("$max", doc("bookmark", int64(to)))))
+	for _, lane := range s.bookmarked() {
+		g := s.Lane(lane)
+		writes[g.collection] = append(writes[g.collection], g.moveBookmark(lane, from, to))
 	}
 	move := func(ctx context.Context, atOnce int) error {
 		return fanout.Each(ctx, []*mongo.Collection{s.home, s.spread}, atOnce, func(ctx context.Context, c *mongo.Collection) error {
@@ -61,7 +57,7 @@ func (s *Set) MoveBookmarks(ctx context.Context, atomically Transactor, from, to
 				return nil
 			}
 			result, err := c.BulkWrite(ctx, writes[c], options.BulkWrite().SetOrdered(false))
-			if err == nil && result.MatchedCount < int64(len(writes[c])) {
+			if err == nil && result.MatchedCount+result.UpsertedCount < int64(len(writes[c])) {
 				return ErrBehind
 			}
 			return err
@@ -71,4 +67,14 @@ func (s *Set) MoveBookmarks(ctx context.Context, atomically Transactor, from, to
 		return move(ctx, fanout.NoLimit)
 	}
 	return atomically(ctx, func(ctx context.Context) error { return move(ctx, 1) })
+}
+
+// moveBookmark makes a guard that is missing at the first move, as after a loss that the operator has accepted.
+func (g Guard) moveBookmark(lane side.Lane, from, to uint64) mongo.WriteModel {
+	raise := doc("$max", doc("bookmark", int64(to)))
+	if from > 0 {
+		return mongo.NewUpdateOneModel().SetFilter(slices.Concat(g.key, doc("bookmark", doc("$gte", int64(from))))).SetUpdate(raise)
+	}
+	return mongo.NewUpdateOneModel().SetUpsert(true).SetFilter(g.key).
+		SetUpdate(slices.Concat(raise, doc("$setOnInsert", doc("lane", lane, "cursor", cursor{}))))
 }
