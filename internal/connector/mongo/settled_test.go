@@ -57,7 +57,10 @@ func (f *fixture) wantSwitchAfter(step side.FenceStep, commit func(rows []record
 	at := f.moveFence(step)
 	stored, err := f.admin.Collection("accounts").CountDocuments(f.ctx, doc())
 	f.require(err == nil && int(stored) == len(rows), "at the step %v, a plain read finds %d of %d rows (%v)", step, stored, len(rows), err)
-	f.ok(<-committed)
+	// A barrier may end the session of a commit that is this late. The rows are whole all the same.
+	err = <-committed
+	_, unknown := errors.AsType[session.UnknownCommit](err)
+	f.require(err == nil || unknown, "the commit gave %v", err)
 	return at, rows
 }
 
