@@ -64,7 +64,9 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 		if err != nil {
 			rejected = append(rejected, side.Rejection{Table: change.Table, Key: change.Key, Reason: err.Error()})
 		}
-		items = items.Append(item)
+		if items = items.Append(item); len(items) > wire.MaxItemsBytes {
+			return errTxnSize
+		}
 	}
 	if rejected != nil {
 		return &side.RejectedError{Rows: rejected}

@@ -58,13 +58,18 @@ func (s *Side) applyUnderKnownRules(ctx context.Context, batch side.Batch, updat
 	for _, move := range batch.Moves() {
 		begin = append(begin, fromState(s.state.Advance(move)))
 	}
-	if slices.ContainsFunc(steps, func(s step) bool { return catalog.Collides(s.table.Table) }) {
+	collides, waited := slices.ContainsFunc(steps, func(s step) bool { return catalog.Collides(s.table.Table) }), false
+	if collides {
 		// Two lanes that trade unique values wait for each other, which the server notices only after a second.
 		begin = append(begin, query{sql: "SET LOCAL lock_timeout = '50ms'"})
 	}
 	steps = slices.Concat(expected, withSequenceMarks(steps, batch))
 	return s.state.ClaimLanes(ctx, func() error {
-		err := s.replay(ctx, batch, slices.Concat(begin, updates), steps, applyAtOnce)
+		if waited && collides && !batch.Together { // trying again alone, the lanes would lock each other out again
+			return side.ErrBlocked
+		}
+		waited = true
+		err := blamingRows(s.replay(ctx, batch, slices.Concat(begin, updates), steps, applyAtOnce))
 		if isBadValue(err) && len(updates) == 0 {
 			err = s.replay(ctx, batch, begin, steps, applyByParts)
 		}
@@ -148,7 +153,7 @@ func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps 
 			if err = run(ctx, conn, slices.Insert(queries, 0, query{sql: "SAVEPOINT part"})...); err != nil {
 				end, movements = slices.Insert(end, 0, query{sql: "ROLLBACK TO part"}), movements[:before]
 			}
-			return cmp.Or(run(ctx, conn, end...), err)
+			return cmp.Or(run(ctx, conn, end...), blamingRows(err))
 		}
 		more, err := bisect(step.changes, try, func(change side.Change, err error) bool {
 			if step.inserts {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -17,6 +18,8 @@ import (
 type badValueError struct{ code, reason string }
 
 func (e *badValueError) Error() string { return fmt.Sprintf("%s (SQLSTATE %s)", e.reason, e.code) }
+
+const unfitValue = "a value does not fit its column's type or rules"
 
 var badValueReasons = map[string]string{
 	"22001": "a value is too long for its column",
@@ -55,7 +58,7 @@ func withoutValues(err error) error {
 	}
 	reason, known := badValueReasons[failure.Code]
 	if !known {
-		reason = "a value does not fit its column's type or rules"
+		reason = unfitValue
 	}
 	if failure.ColumnName != "" {
 		reason += fmt.Sprintf(": column %q", failure.ColumnName)
@@ -70,6 +73,21 @@ func withoutValues(err error) error {
 func isBadValue(err error) bool {
 	_, refused := errors.AsType[*badValueError](err)
 	return refused || errors.Is(err, value.ErrFormat)
+}
+
+// setupCodes start the codes that blame a table's setup or the server, whichever rows a statement has:
+// a missing feature, function, schema or right, an object in the wrong state, a damaged file, and Tidemark's own.
+var setupCodes = []string{"0A", "2F", "38", "39", "3F", "42", "55", "F0", "XX001", "XX002", "TM"}
+
+// blamingRows takes a refusal of replay's statement for that of a value, unless it is known to be of another kind.
+// Input functions and indexes use all sorts of codes. A row that is blamed wrongly is tried again within seconds.
+func blamingRows(err error) error {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || failure.SeverityUnlocalized != "ERROR" || state.Transient(err) ||
+		slices.ContainsFunc(setupCodes, func(start string) bool { return strings.HasPrefix(failure.Code, start) }) {
+		return err
+	}
+	return &badValueError{failure.Code, unfitValue}
 }
 
 // lasting makes a *side.MigrationError of a server's error that will not pass.

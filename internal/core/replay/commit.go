@@ -18,6 +18,8 @@ type party struct {
 	lanes []*lane
 	// together says that the feed's other lanes wait at the batch's end.
 	together bool
+	// yields says that a batch which other lanes keep waiting is given up, and not tried again.
+	yields bool
 }
 
 func (l *lane) alone() party { return party{lanes: []*lane{l}} }
@@ -71,7 +73,8 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 	started, unknown := time.Now(), false
 	err := retry.Until(ctx, func() (bool, error) {
 		err := first.feed.Direction.Standby.Apply(ctx, batch)
-		done := err == nil || side.Classify(err) != side.Passing || errors.Is(err, side.ErrCursorMoved)
+		done := err == nil || side.Classify(err) != side.Passing || errors.Is(err, side.ErrCursorMoved) ||
+			errors.Is(err, side.ErrTooLarge) || by.yields && errors.Is(err, side.ErrBlocked)
 		unknown = unknown || !done
 		return done, err
 	})

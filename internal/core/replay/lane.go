@@ -136,6 +136,12 @@ func (l *lane) step(ctx context.Context) error {
 	if errors.Is(err, errCollided) {
 		return l.attend(ctx, l.feed.call(), batch)
 	}
+	if errors.Is(err, side.ErrTooLarge) && len(batch.changes) > 1 {
+		if head, tail := batch.cut(batch.changes[len(batch.changes)/2-1].Position); len(tail.changes) > 0 {
+			l.queue.putBack(head, tail)
+			return nil
+		}
+	}
 	l.feed.contention.passed()
 	return err
 }
@@ -183,18 +189,37 @@ func (l *lane) commitAlone(ctx context.Context, writes []side.Change, through si
 	if l.feed.contention.holds(writes) {
 		return nil, errCollided
 	}
-	return l.alone().commitWithout(ctx, writes, through, func(rows []side.Rejection) error {
-		if len(collisions(rows)) > 0 && len(l.feed.lanes) > 1 {
+	by := l.alone()
+	by.yields = len(l.feed.lanes) > 1
+	refused, err := by.commitWithout(ctx, writes, through, func(rows []side.Rejection) error {
+		if len(collisions(rows)) > 0 && by.yields {
 			l.feed.contention.collided(rows)
 			return errCollided
 		}
 		return l.feed.Accuse.Rejections(ctx, rows)
 	})
+	if by.yields && errors.Is(err, side.ErrBlocked) {
+		err = errCollided
+	}
+	return refused, err
 }
 
 func (l *lane) rewrite(ctx context.Context, changes []side.Change) ([]side.Rejection, error) {
 	l.forgetOwed(changes)
-	rejected, err := l.alone().commitWithout(ctx, changes, l.cursor.Position, func([]side.Rejection) error { return nil })
+	rejected, err := l.commitRepairs(ctx, changes)
 	l.owe(changes, rejected)
 	return rejected, err
+}
+
+// commitRepairs halves a batch that is too large. Each repair is of another key, so they need not commit together.
+func (l *lane) commitRepairs(ctx context.Context, repairs []side.Change) ([]side.Rejection, error) {
+	rejected, err := l.alone().commitWithout(ctx, repairs, l.cursor.Position, func([]side.Rejection) error { return nil })
+	if len(repairs) < 2 || !errors.Is(err, side.ErrTooLarge) {
+		return rejected, err
+	}
+	if rejected, err = l.commitRepairs(ctx, repairs[:len(repairs)/2]); err != nil {
+		return nil, err
+	}
+	more, err := l.commitRepairs(ctx, repairs[len(repairs)/2:])
+	return append(rejected, more...), err
 }

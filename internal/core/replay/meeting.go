@@ -117,7 +117,7 @@ func (m *meeting) finish(ctx context.Context, f *Feed, own ...share) error {
 		lanes, writes = append(lanes, s.lane), append(writes, s.writes...)
 	}
 	if lanes != nil {
-		m.refused, m.err = party{lanes, true}.commitWithout(ctx, writes, m.goal, func(rows []side.Rejection) error { return f.Accuse.Rejections(ctx, rows) })
+		m.refused, m.err = party{lanes: lanes, together: true}.commitWithout(ctx, writes, m.goal, func(rows []side.Rejection) error { return f.Accuse.Rejections(ctx, rows) })
 	}
 	f.contention.met(len(f.lanes))
 	f.meeting.Store(nil)

@@ -87,6 +87,16 @@ func (q *queue) push(ctx context.Context, s segment) error {
 	return nil
 }
 
+// putBack puts batches that were taken in front of the rest.
+func (q *queue) putBack(batches ...segment) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.batches = append(batches, q.batches...)
+	for _, s := range batches {
+		q.bytes += s.bytes
+	}
+}
+
 func (q *queue) full() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()

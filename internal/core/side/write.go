@@ -73,7 +73,9 @@ type Receiver interface {
 	// (else ErrCursorMoved). Triggers and foreign keys do not run. If the side
 	// cannot hold some rows, it changes nothing and names at least one of them
 	// in a *RejectedError; values that only change hands within the batch do
-	// not collide. All this holds for the lanes in With too.
+	// not collide. All this holds for the lanes in With too. It also changes
+	// nothing if it fails with ErrTooLarge, or with ErrBlocked, which says that
+	// other lanes' batches are in the way.
 	//
 	// While a table's gate is GateOpen, a Delete leaves a marker, and a partial
 	// Put of a key that has neither row nor marker leaves a stub for Load to

@@ -3,6 +3,7 @@ package documents
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -51,8 +52,16 @@ func (e *WriteError) Error() string {
 	return fmt.Sprintf("a write failed with MongoDB error %d", e.code)
 }
 
-// BlamesRow reports whether the write would fail again, because of its row.
-func (e *WriteError) BlamesRow() bool { return rowFaults[e.code] != "" }
+// firstAssertion is where the codes begin that each stand for one check in the server, as in the making of an index's keys.
+const firstAssertion = 10000
+
+// notAboutRows are the codes among those that tell of the server: an election, a shutdown, an interruption, a stale route, an index build or a full disk.
+var notAboutRows = []int{10107, 11600, 11601, 11602, 12586, 12587, 13388, 13435, 13436, 14031, 46841}
+
+// BlamesRow reports whether the write would fail again, because of its row. A row that is blamed wrongly is tried again within seconds.
+func (e *WriteError) BlamesRow() bool {
+	return rowFaults[e.code] != "" || e.code >= firstAssertion && !slices.Contains(notAboutRows, e.code)
+}
 
 // Fault is a write that failed because of its row.
 type Fault struct{ side.Rejection }

@@ -194,7 +194,7 @@ func asWriteError(err error) *WriteError {
 // blamed says which of a command's n writes failed because of its row.
 func blamed(err error, n int) (index int, ok bool) {
 	failure := asWriteError(err)
-	if failure == nil || rowFaults[failure.code] == "" {
+	if failure == nil || !failure.BlamesRow() {
 		return 0, false
 	}
 	return max(failure.index, 0), failure.index < n && (failure.index >= 0 || n == 1)

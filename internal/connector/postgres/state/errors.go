@@ -57,7 +57,11 @@ func Translate(err error) error {
 		return err
 	}
 	switch failure.Code {
-	case "TM001", InvalidSchemaName:
+	case InvalidSchemaName: // a function of the application's may name another that is missing
+		if strings.Contains(failure.Message, Schema) {
+			return side.ErrNotPrepared
+		}
+	case "TM001":
 		return side.ErrNotPrepared
 	case "TM002":
 		var refusal side.FencedError
