@@ -24,17 +24,17 @@ func TestSparseRowsOfAWideTableAreReplayed(t *testing.T) {
 	cluster.Ready()
 	cluster.Must("pause")
 	var puts []client.Op
-	for id := range 2000 {
+	for id := range 5000 {
 		if puts = append(puts, client.Put("forms", nil, id)); len(puts) == 1000 {
 			must(app.Do(t.Context(), puts...))(t)
 			puts = nil
 		}
 	}
 	cluster.Must("resume")
-	clitest.Eventually(t, "replay", func() bool { return cluster.Status().Replay.Changes >= 2000 })
+	clitest.Eventually(t, "replay", func() bool { return cluster.Status().Replay.Changes >= 5000 })
 	cluster.Ready()
 	cluster.Must("cutover")
-	if row := must(app.Do(t.Context(), client.Get("forms", 1999)))(t).Rows[0]; row.Int("id") != 1999 {
+	if row := must(app.Do(t.Context(), client.Get("forms", 4999)))(t).Rows[0]; row.Int("id") != 4999 {
 		t.Fatal("the last row did not arrive")
 	}
 }
