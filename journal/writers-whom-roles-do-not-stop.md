@@ -7,6 +7,7 @@ These bugs are open. **Found by** the tester of clients' records and the develop
 | A user is made, or granted a role, while MongoDB is closed or closing | Its writes are acknowledged until the fence sees it, and never reach PostgreSQL | `TestWritersWhomRolesDoNotStop`, `TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed` |
 | A plain driver writes under `fence: gateway` | The same, without end | `TestWritersWhomRolesDoNotStop` |
 | A router cannot read fresh rights | It lets a connection go on with its old ones | `TestRouterThatCannotReadRightsKeepsAClosedSideClosed` |
+| A secondary is behind at a rollback | It serves reads of the closed side until it has caught up. Waiting for it would refuse the rollback of applications that never read there | `TestSecondaryThatIsBehindRefusesReadsOfAClosedSide` |
 | A user's own role is revoked | Nothing happens, since the user holds a stand-in | `TestWritersWhomRolesDoNotStop` |
 
 **Cause.** MongoDB can grant a right but cannot deny one, so the fence must find each user, and each router must hear of it.

@@ -104,6 +104,11 @@ func (s *Side) moveFence(ctx context.Context, to side.Fence) (side.Position, err
 			return side.Position{}, err
 		}
 	}
+	if to.Step == side.Sealed {
+		if err := s.access(st).EndSnapshots(ctx); err != nil {
+			return side.Position{}, err
+		}
+	}
 	return s.recordFence(ctx, to)
 }
 
@@ -156,12 +161,15 @@ func (s *Side) restrict(ctx context.Context, st *state) error {
 	if st.Access <= level {
 		return nil
 	}
-	// A late caller must not drop the roles of a Live that has ended this attempt.
-	last := uint64(st.Attempt)
-	if st.Step < side.Live {
-		last--
+	return s.access(st).Close(ctx, level, st.lastClosed(), st.Access == access.Write)
+}
+
+// lastClosed is the last attempt whose openings may be dropped. A late caller must not drop those of a Live that has ended this attempt.
+func (st *state) lastClosed() uint64 {
+	if st.Step < side.Live && st.Attempt > 0 {
+		return uint64(st.Attempt) - 1
 	}
-	return s.access(st).Close(ctx, level, last, st.Access == access.Write)
+	return uint64(st.Attempt)
 }
 
 // recordFence notes that the fence holds, in the only two updates of the state

@@ -23,7 +23,7 @@ func (s *Side) access(st *state) access.Users {
 	}
 	return access.Fence{
 		DB: s.db, Routers: s.routers, Config: s.config, Attempt: uint64(st.Attempt), Opened: st.Step == side.Live && st.Granted,
-		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Left: st.Left, Past: st.Past,
+		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Left: st.Left, Stale: access.Openings{Last: st.lastClosed(), Beyond: st.Access},
 		Recorded: st.Users, Doubt: access.Doubt,
 		Record: func(ctx context.Context, users []access.User) error {
 			_, err := s.changeState(ctx, func(now *state) error {

@@ -6,6 +6,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -67,4 +68,28 @@ func TestRouterThatCannotReadRightsKeepsAClosedSideClosed(t *testing.T) {
 		verdict = errors.New("the router let the write through")
 	}
 	knownbug.Expect(t, "without config servers an idle connection writes to a closed side", "let the write through", verdict)
+}
+
+func TestSecondaryThatIsBehindRefusesReadsOfAClosedSide(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Members: 3, CacheGiB: 0.25, Args: []string{"--setParameter", "enableTestCommands=1"}})
+	f := newFixture(t, c).live()
+	behind := f.secondary()
+	client, err := mongo.Connect(options.Client().ApplyURI(f.database.URLThrough(mongotest.AppUser, behind)).SetDirect(true))
+	f.ok(err)
+	defer func() { _ = client.Disconnect(f.ctx) }()
+	read := func() error {
+		_, err := client.Database(f.database.Name).Collection("accounts").CountDocuments(f.ctx, doc())
+		return err
+	}
+	f.ok(persist(f.ctx, read))
+	f.okay(behind.Run(f.ctx, doc("configureFailPoint", "stopReplProducer", "mode", "alwaysOn")))
+	// The third member may have to find another to follow first.
+	f.ok(persist(f.ctx, func() error { _, err := f.side.note(f.ctx); return err }))
+	f.rolledBack()
+	verdict := errors.New("the read was served")
+	if err := read(); err != nil {
+		verdict = ignoring(err, codeUnauthorized)
+	}
+	knownbug.Expect(t, "a secondary that is behind serves a closed side", "was served", verdict)
 }

@@ -58,6 +58,14 @@ func At(step side.FenceStep, behind routers.Set) Level {
 	}
 }
 
+// Openings are those that the attempts up to and including Last gave beyond a level.
+type Openings struct {
+	Last   uint64
+	Beyond Level
+}
+
+func (which Openings) match(o opening) bool { return o.attempt <= which.Last && o.level > which.Beyond }
+
 // Fence is one database's stored fence, as a caller has read it.
 type Fence struct {
 	DB      *mongo.Database
@@ -67,12 +75,12 @@ type Fence struct {
 	Attempt uint64
 	// Opened says that the fence is Live, and that Open has returned for it.
 	Opened bool
+	// Stale matches the openings that a closing has dropped. Only a restore brings one back.
+	Stale Openings
 	// Collections are those that the fence covers.
 	Collections []string
 	// Left are those of them that an aborted migration has left. No opening reaches them.
 	Left []string
-	// Past names the earlier migrations.
-	Past []string
 	// Doubt is how long a closing gives the transaction of one who cannot write now,
 	// to end or to be shown to hold no covered collection. It is then killed.
 	Doubt time.Duration
@@ -87,8 +95,8 @@ type Fence struct {
 func (f Fence) admin() *mongo.Database { return f.DB.Client().Database("admin") }
 
 // Keep brings under the fence whoever has been given a role since the last
-// call, and has each stand-in follow its role. It reports whether it changed a
-// user. No user's rights to other collections lapse meanwhile.
+// call, has each stand-in follow its role, and drops the openings that should be gone.
+// It reports whether it changed a user or dropped one. No user's rights to other collections lapse meanwhile.
 func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
 	s, err := f.survey(ctx)
 	if err != nil {
@@ -96,6 +104,16 @@ func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
 	}
 	if changed, err = s.settle(ctx); err != nil {
 		return changed, err
+	}
+	// The stand-ins now have the rights that a finished migration's openings gave.
+	if stale := append(s.roles.openings(f.Config.Migration, f.Stale.match), s.roles.othersOpenings(f.Config.Migration)...); len(stale) > 0 {
+		// If the fence still stands, none of them is a later migration's.
+		if err := f.Confirm(ctx); err != nil {
+			return changed, err
+		}
+		if changed, err = true, f.dropRoles(ctx, stale); err != nil {
+			return changed, err
+		}
 	}
 	if taken := s.taken(); !reflect.DeepEqual(taken, f.Recorded) {
 		err = f.Record(ctx, taken)
@@ -133,7 +151,7 @@ func (f Fence) Close(ctx context.Context, to Level, last uint64, writing bool) e
 	if err != nil {
 		return err
 	}
-	if err := f.dropRoles(ctx, s.roles.openings(f.Config.Migration, func(o opening) bool { return o.attempt <= last && o.level > to })); err != nil {
+	if err := f.dropRoles(ctx, s.roles.openings(f.Config.Migration, Openings{last, to}.match)); err != nil {
 		return err
 	}
 	if err := f.Routers.Refresh(ctx, logins(s.taken())...); err != nil || !writing {

@@ -10,6 +10,7 @@ import (
 type Users interface {
 	Keep(ctx context.Context) (changed bool, err error)
 	Expel(ctx context.Context) error
+	EndSnapshots(ctx context.Context) error
 	Open(ctx context.Context) error
 	Close(ctx context.Context, to Level, last uint64, writing bool) error
 	Release(ctx context.Context) error
@@ -26,6 +27,9 @@ func (GatewayOnly) Keep(context.Context) (bool, error) { return false, nil }
 
 // Expel does nothing.
 func (GatewayOnly) Expel(context.Context) error { return nil }
+
+// EndSnapshots does nothing.
+func (GatewayOnly) EndSnapshots(context.Context) error { return nil }
 
 // Open does nothing.
 func (GatewayOnly) Open(context.Context) error { return nil }

@@ -19,7 +19,9 @@ const (
 	Doubt = 750 * time.Millisecond
 	// lockAfter is how long a transaction in doubt has to end before the collections are locked.
 	lockAfter = 100 * time.Millisecond
-	// listings is how often a freeze looks for transactions. One look can miss a transaction that is just starting a command.
+	// snapshotGrace is how long a seal lets a transaction on other collections go on.
+	snapshotGrace = 250 * time.Millisecond
+	// listings is how often a switch looks for transactions. One look can miss a transaction that is just starting a command.
 	listings = 8
 )
 
@@ -134,23 +136,47 @@ func (s *survey) endOlderTransactions(ctx context.Context) error {
 			stop()
 		}
 	}()
+	err := s.endTransactions(draining, call.Doc("$nin", digests(s.exempt())), s.Doubt)
+	select {
+	case <-unheld:
+		return nil
+	default:
+		return err
+	}
+}
+
+// EndSnapshots ends the fenced users' open transactions. One that began on another
+// collection would otherwise read the opened side as replay had left it then.
+func (f Fence) EndSnapshots(ctx context.Context) error {
+	var names []UserName
+	for _, user := range f.Recorded {
+		names = append(names, user.Name)
+	}
+	return f.endTransactions(ctx, call.Doc("$in", digests(names)), snapshotGrace)
+}
+
+// endTransactions waits for the transactions that are open now, have not prepared, and
+// whose user's digest matches. It kills those that outlast the grace, but none in mid-command before Doubt.
+func (f Fence) endTransactions(ctx context.Context, whose bson.D, grace time.Duration) error {
+	began := time.Now()
 	kill := func(ctx context.Context, ops []call.Operation) error {
 		var sessions bson.A
 		for _, op := range ops {
-			sessions = append(sessions, op.Session)
+			// Killed between commands, a transaction fails with an error that drivers retry.
+			working := func(part call.Operation) bool { return part.Active && part.Session.ID.Equal(op.Session.ID) }
+			if time.Since(began) > f.Doubt || !slices.ContainsFunc(ops, working) {
+				sessions = append(sessions, op.Session)
+			}
 		}
-		return call.Kill(ctx, s.admin(), call.Doc("killSessions", sessions))
+		if len(sessions) == 0 { // An empty list would mean all of Tidemark's own.
+			return nil
+		}
+		return call.Kill(ctx, f.admin(), call.Doc("killSessions", sessions))
 	}
 	for range listings {
-		older := call.Doc("transaction.timeOpenMicros", call.Doc("$gte", time.Since(closed).Microseconds()),
-			"lsid.uid", call.Doc("$nin", digests(s.exempt())), "$nor", bson.A{call.Prepared})
-		if err := call.Drain(draining, s.admin(), false, older, s.Doubt-time.Since(closed), kill); err != nil {
-			select {
-			case <-unheld:
-				return nil
-			default:
-				return err
-			}
+		older := call.Doc("transaction.timeOpenMicros", call.Doc("$gte", time.Since(began).Microseconds()), "lsid.uid", whose, "$nor", bson.A{call.Prepared})
+		if err := call.Drain(ctx, f.admin(), false, older, grace-time.Since(began), kill); err != nil {
+			return err
 		}
 	}
 	return nil

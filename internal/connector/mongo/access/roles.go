@@ -114,6 +114,14 @@ func (r roles) openings(migration string, match func(opening) bool) []string {
 	})
 }
 
+// othersOpenings lists the roles that other migrations opened the side with.
+func (r roles) othersOpenings(migration string) []string {
+	return slices.DeleteFunc(r.ours(), func(name string) bool {
+		return slices.ContainsFunc([]string{standInPrefix, readsPrefix, restrictionPrefix, recordedPrefix, rolePrefix + migration + "."},
+			func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	})
+}
+
 // open gives the stand-ins of these roles this attempt's openings, if the fence still stands.
 func (f Fence) open(ctx context.Context, divided scope, known roles, names []string) error {
 	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool {

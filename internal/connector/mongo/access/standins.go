@@ -43,16 +43,25 @@ func (s *survey) swaps() (swaps []swap) {
 		}
 		has := user.rolesIn(s.db)
 		w.grant = slices.DeleteFunc(w.grant, func(name string) bool { return slices.Contains(has, name) })
-		for _, name := range has {
-			if own, ok := strings.CutPrefix(name, readsPrefix); ok && (!reader || !slices.Contains(has, standInPrefix+own)) {
-				w.revoke = append(w.revoke, name)
-			}
-		}
+		w.revoke = append(w.revoke, s.surplus(has, reader)...)
 		if len(w.grant)+len(w.revoke)+len(w.drop) > 0 {
 			swaps = append(swaps, w)
 		}
 	}
 	return swaps
+}
+
+// surplus lists those of a user's roles that are Tidemark's and that it should not hold.
+func (s *survey) surplus(has []string, reader bool) (names []string) {
+	for _, name := range has {
+		own, reading := strings.CutPrefix(name, readsPrefix)
+		// An earlier release gave the user its openings directly, where they would outlast a revoked stand-in.
+		_, opens := openingOf(s.Config.Migration, name)
+		if opens && s.Opened || reading && (!reader || !slices.Contains(has, standInPrefix+own)) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // taken lists, in order, the roles that each user is owed once the swaps are made.
@@ -146,11 +155,7 @@ func (s *survey) followStandIn(ctx context.Context, own string) error {
 }
 
 // followOpening has an opening that spells out the rights of the role own follow that role.
-// It drops one that a finished migration has left, whose rights the stand-in now has itself.
 func (s *survey) followOpening(ctx context.Context, name, own string) error {
-	if slices.ContainsFunc(s.Past, func(migration string) bool { _, its := openingOf(migration, name); return its }) {
-		return s.dropRoles(ctx, []string{name})
-	}
 	o, ok := openingOf(s.Config.Migration, name)
 	if !ok || len(s.roles[name].Inherits) > 0 {
 		return nil

@@ -1,0 +1,79 @@
+package mongo
+
+import (
+	"slices"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/session"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func TestNothingFromBeforeASwitchGetsPastIt(t *testing.T) {
+	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
+		"RestoredOpening":         restoredOpeningIsDropped,
+		"EarlierReleasesOpening":  revokedStandInHoldsAfterAnUpgrade,
+		"SnapshotOfTheStandby":    sealEndsOlderSnapshots,
+		"SnapshotThatTakesTicket": ticketRefusesAnOlderSnapshot,
+	})
+}
+
+const readWriteStandIn = "tidemark_fence.for.readWrite"
+
+func restoredOpeningIsDropped(t *testing.T, c *mongotest.Cluster) {
+	f := withAudit(newFixture(t, c)).live()
+	entrances := f.entrances()
+	openings := slices.DeleteFunc(f.fenceRoles(), func(name string) bool { return name == readWriteStandIn })
+	f.keep()
+	f.wantAccess("live", entrances, access.Write)
+	f.rolledBack()
+	for _, name := range append(openings, "tidemark_fence.earlier.9.2.A") {
+		f.run(f.admin, "createRole", name, "roles", bson.A{"readWrite"}, "privileges", bson.A{})
+		f.run(f.admin, "grantRolesToRole", readWriteStandIn, "roles", bson.A{name})
+		f.keep()
+		f.wantAccess("after "+name+" came back", entrances, access.None)
+	}
+	f.moveFence(side.Sealed, side.Live)
+	f.keep()
+	f.wantAccess("live again", entrances, access.Write)
+}
+
+func revokedStandInHoldsAfterAnUpgrade(t *testing.T, c *mongotest.Cluster) {
+	f := withAudit(newFixture(t, c)).live()
+	f.fenceAsReleased()
+	f.keep()
+	f.wantAccess("upgraded", f.entrances(), access.Write)
+	f.run(f.admin, "revokeRolesFromUser", mongotest.AppUser, "roles", bson.A{readWriteStandIn})
+	f.keep()
+	f.wantReads("after its stand-in was revoked", f.entrances(), "accounts", false)
+}
+
+func sealEndsOlderSnapshots(t *testing.T, c *mongotest.Cluster) {
+	f := withAudit(newFixture(t, c)).copying().copied()
+	other := withAudit(newFixture(t, c))
+	commitElsewhere := other.inserted(other.entrances()[0], "audit", 1)
+	db := f.entrances()[0]
+	older := f.begin(db)
+	f.okay(db.Collection("audit").CountDocuments(older, doc()))
+	f.ok(f.apply(f.put(account(1, 100, "paid"))))
+	f.moveFence(side.Sealed, side.Live)
+	found, err := db.Collection("accounts").CountDocuments(older, doc())
+	f.require(session.Aborted(err), "a transaction from before the cutover found %d rows (%v), want a transient error", found, err)
+	f.ok(commitElsewhere())
+}
+
+// A quiet router takes such a snapshot even for a transaction that begins after the rollback.
+func ticketRefusesAnOlderSnapshot(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c)
+	f.config.GatewayFence = true
+	f.side = f.open()
+	db := f.live().entrances()[0]
+	older, control := f.begin(db), db.Collection("_tidemark")
+	f.ok(control.FindOne(older, doc("_id", stateID, "step", side.Live)).Err())
+	f.rolledBack()
+	_, err := control.UpdateByID(older, f.config.Migration+"/guard/ticket/7", doc("$inc", doc("touched", 1)))
+	f.require(session.Aborted(err), "the ticket gave %v, want a transient error", err)
+}
