@@ -73,19 +73,44 @@ func ruleProblems(target side.Side, tables []*record.Table, accepted []string) (
 	})
 }
 
-// waive makes plain indexes of the unique ones that are accepted as lost although a
+// waived is the reason of a rule that a target could enforce. Stored plans have these words.
+const waived = "accept_lost names it"
+
+// Waive makes plain indexes of the unique ones that are accepted as lost although a
 // target could enforce them. A name that stands for a rule which is lost anyway, in any table, waives no other.
-func waive(tables []*record.Table, accepted []string) {
+func Waive(tables []*record.Table, accepted []string) {
 	accepted = slices.DeleteFunc(slices.Clone(accepted), func(name string) bool {
-		return slices.ContainsFunc(tables, func(t *record.Table) bool { return t.Loses(name) })
+		return slices.ContainsFunc(tables, func(t *record.Table) bool {
+			return slices.ContainsFunc(t.OtherRules, func(r record.Rule) bool { return r.Name == name && r.Reason != waived })
+		})
 	})
 	for _, t := range tables {
-		t.Indexes, t.OtherRules = slices.Clone(t.Indexes), slices.Clip(t.OtherRules)
-		for i, index := range t.Indexes {
-			if index.Unique && slices.Contains(accepted, index.Name) {
-				t.Indexes[i] = record.Index{Name: index.Name, Columns: index.Columns}
-				t.Lose(record.Rule{Name: index.Name, Reason: "accept_lost names it", Collides: true})
-			}
+		makePlain(t, func(name string) bool { return slices.Contains(accepted, name) })
+	}
+}
+
+// keepWaivers binds each waiver to the table for which it was given, whatever has its name since.
+func keepWaivers(tables, planned []*record.Table) {
+	rules := map[string][]record.Rule{}
+	for _, t := range planned {
+		rules[t.Name] = t.OtherRules
+	}
+	for _, t := range tables {
+		makePlain(t, func(name string) bool {
+			return slices.ContainsFunc(rules[t.Name], func(r record.Rule) bool { return r.Name == name && r.Reason == waived })
+		})
+	}
+}
+
+// makePlain keeps a table's waived rules last and in the order of their indexes, so that each description of it is alike.
+func makePlain(t *record.Table, accepted func(name string) bool) {
+	before := t.OtherRules
+	isWaived := func(r record.Rule) bool { return r.Reason == waived }
+	t.Indexes, t.OtherRules = slices.Clone(t.Indexes), slices.DeleteFunc(slices.Clone(before), isWaived)
+	for i, index := range t.Indexes {
+		if index.Unique && accepted(index.Name) || slices.ContainsFunc(before, func(r record.Rule) bool { return isWaived(r) && r.Name == index.Name }) {
+			t.Indexes[i] = record.Index{Name: index.Name, Columns: index.Columns}
+			t.Lose(record.Rule{Name: index.Name, Reason: waived, Collides: true})
 		}
 	}
 }

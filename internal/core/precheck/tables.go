@@ -26,7 +26,10 @@ func Tables(ctx context.Context, source side.Side, file spec.File, planned ...*r
 	}
 	tables, unmappable := mapping.Apply(described, file.Mapping.Inherit(planned, described).Follow(planned, described).KeepExcluded(planned, described))
 	problems = append(problems, unmappable...)
-	waive(tables, file.AcceptLost)
+	if len(planned) == 0 {
+		Waive(tables, file.AcceptLost)
+	}
+	keepWaivers(tables, planned)
 	return slices.DeleteFunc(tables, func(t *record.Table) bool { return ProblemOf(problems, t.Name) != nil }), problems, nil
 }
 

@@ -105,6 +105,7 @@ func (f *Follower) Waive(ctx context.Context, request api.WaiveRequest) (api.Not
 
 // waive returns a revision that defines the tables of some rules anew, so that the plan is stored with its file.
 func (s catalog) waive(now schedule.Situation, names []string) (migration.Revision, error) {
+	precheck.Waive(slices.Collect(maps.Values(s.tables)), names)
 	r := s.diff(now)
 	for _, name := range names {
 		tables := slices.DeleteFunc(slices.Collect(maps.Values(s.tables)), func(t *record.Table) bool { return !t.Loses(name) || now.Sides.Table(t.Name) == nil })
@@ -112,9 +113,9 @@ func (s catalog) waive(now schedule.Situation, names []string) (migration.Revisi
 			return r, fmt.Errorf("%q is no uniqueness, exclusion or row-security rule of a table in the migration", name)
 		}
 		for _, t := range tables {
-			if r.Define[t.Name] == nil {
-				r.Define[t.Name] = now.Sides.Table(t.Name)
-			}
+			// A halted table keeps its old definition, which must carry the waiver to its next copy.
+			r.Define[t.Name] = new(*cmp.Or(r.Define[t.Name], now.Sides.Table(t.Name)))
+			precheck.Waive([]*record.Table{r.Define[t.Name]}, []string{name})
 			r.Followed[t.Name] = fmt.Sprintf("the waiver of the rule %q", name)
 		}
 	}

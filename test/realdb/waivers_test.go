@@ -1,0 +1,24 @@
+package realdb
+
+import (
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+)
+
+func TestWaiverStaysWithItsTable(t *testing.T) {
+	m := migrate(t, setup{schema: `
+		CREATE TABLE users (id int PRIMARY KEY, email text, nick text CONSTRAINT one_nick UNIQUE, tag text CONSTRAINT a_tag UNIQUE);
+		CREATE SCHEMA eu; CREATE TABLE eu.users (id int PRIMARY KEY, email text CONSTRAINT one_email UNIQUE, nick text);
+		INSERT INTO users VALUES (1, 'a', 'n', 't'); INSERT INTO eu.users VALUES (1, 'a', 'n')`})
+	m.cutover()
+	m.asAdmin("CREATE UNIQUE INDEX one_email ON users (lower(email))")
+	m.cli.Must("waive", "one_email", "one_nick")
+	m.cli.Must("waive", "a_tag")
+	m.asAdmin("DROP INDEX one_email; CREATE UNIQUE INDEX one_nick ON eu.users (nick)")
+	m.awaitSchema()
+	m.cli.Ready()
+	m.wantDuplicate("eu.users", bson.M{"_id": 2, "email": "a"})
+	m.wantDuplicate("eu.users", bson.M{"_id": 2, "nick": "n"})
+	m.insert("users", bson.M{"_id": 2, "nick": "n", "tag": "t"})
+}
