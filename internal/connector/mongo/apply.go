@@ -27,15 +27,26 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 		vacated[c.Table] = c.trading()
 		return vacated[c.Table]
 	})
-	if fault, ok := errors.AsType[*documents.Fault](err); ok && fault.Collides {
-		if s.collectionOf(fault.Table).lastDuplicate.Store(new(time.Now())); !vacated[fault.Table] {
-			err = s.apply(ctx, batch, func(*collection) bool { return true })
+	for {
+		fault, ok := errors.AsType[*documents.Fault](err)
+		if !ok || !fault.Collides {
+			break
 		}
-	} else if err != nil {
-		err = s.blameResharding(ctx, err)
+		if s.collectionOf(fault.Table).lastDuplicate.Store(new(time.Now())); vacated[fault.Table] {
+			break
+		}
+		// Vacating shows as a delete, so a table that keeps every version does it only for a collision of its own.
+		for t := range vacated {
+			vacated[t] = vacated[t] || !t.EveryVersion
+		}
+		vacated[fault.Table] = true
+		err = s.apply(ctx, batch, func(c *collection) bool { return vacated[c.Table] })
 	}
 	return documents.AsRejection(err)
 }
+
+// keepsLogOrder reports whether a table's changes could collide in any other order, and cannot be merged to get round that.
+func keepsLogOrder(t *record.Table) bool { return t.EveryVersion && t.HasUniqueIndex() }
 
 // lastKeyFirst sorts so that writes share the server's pages. A key's own changes keep their order.
 //
@@ -49,6 +60,9 @@ func lastKeyFirst(changes []side.Change) []side.Change {
 	}
 	slices.SortFunc(order, func(i, j int) int {
 		a, b := &changes[i], &changes[j]
+		if a.Table == b.Table && keepsLogOrder(a.Table) {
+			return i - j
+		}
 		return cmp.Or(strings.Compare(a.Table.Name, b.Table.Name), documents.CompareKeys(b.Key, a.Key), i-j)
 	})
 	sorted := make([]side.Change, len(changes))
@@ -73,7 +87,7 @@ func (s *Side) apply(outside context.Context, batch side.Batch, vacate func(*col
 				return err
 			}
 			plan := replayPlan{side: s, gates: v.gates, held: map[*collection]map[string]documents.Holding{}, marked: map[*collection][]record.Key{}}
-			plan.writes.AnyOrder = true
+			plan.writes.AnyOrder = !slices.ContainsFunc(batch.Changes, func(c side.Change) bool { return keepsLogOrder(c.Table) })
 			if err := plan.build(ctx, v.outsideWipes(batch.Changes), vacate); err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -21,7 +22,7 @@ func (c *collection) trading() bool {
 
 // vacate has rows give up their unique values before any takes a new one, in the
 // tables that it is asked to. It returns the changes with one for each of their
-// keys. Those that take a value come first, so that a collision ends the transaction early.
+// keys, or for each version where all are kept. Those that take a value come first, so that a collision ends the transaction early.
 func (p *replayPlan) vacate(ctx context.Context, collections map[*record.Table]*collection, changes []side.Change, asked func(*collection) bool) ([]side.Change, error) {
 	byTable := map[*record.Table][]side.Change{}
 	for t, c := range collections {
@@ -50,8 +51,9 @@ func (p *replayPlan) vacate(ctx context.Context, collections map[*record.Table]*
 	return append(takers, rest...), nil
 }
 
-// vacateTable takes changes that are sorted by key, and tells those that take a unique value from the rest.
+// vacateTable tells the changes that take a unique value from the rest.
 func (p *replayPlan) vacateTable(ctx context.Context, c *collection, changes []side.Change) (takers, rest []side.Change, _ error) {
+	slices.SortStableFunc(changes, func(a, b side.Change) int { return documents.CompareKeys(b.Key, a.Key) })
 	keys := make([]record.Key, len(changes))
 	for i, change := range changes {
 		keys[i] = change.Key
@@ -61,24 +63,38 @@ func (p *replayPlan) vacateTable(ctx context.Context, c *collection, changes []s
 		return nil, nil, err
 	}
 	same := sameUniqueValues(c.Table)
+	// A key's earlier versions come and go before any key takes its last, so that no two of them meet.
+	var passing []side.Change
 	for len(changes) > 0 {
-		old, last := stored[string(changes[0].Key)], changes[0]
-		for changes = changes[1:]; len(changes) > 0 && bytes.Equal(changes[0].Key, last.Key); changes = changes[1:] {
-			last.Kind, last.Row = changes[0].Kind, record.Merge(last.Row, changes[0].Row)
+		key, n := changes[0].Key, 1
+		for n < len(changes) && bytes.Equal(changes[n].Key, key) {
+			n++
 		}
-		row := record.Merge(old.Row, last.Row)
-		if old.Problem != "" && last.Row.Partial() || old.Row != nil && row != nil && same(old.Row, row) {
-			rest = append(rest, last)
+		old, own := stored[string(key)], changes[:n]
+		changes = changes[n:]
+		versions, row, keeps := make([]side.Change, n), old.Row, old.Row != nil
+		for i, change := range own {
+			row = record.Merge(row, change.Row)
+			if versions[i] = (side.Change{Kind: side.Put, Table: c.Table, Key: key, Row: row}); row == nil {
+				versions[i].Kind = side.Delete
+			}
+			keeps = keeps && row != nil && same(old.Row, row)
+		}
+		if keeps || old.Problem != "" && !slices.ContainsFunc(own, func(change side.Change) bool { return !isPartial(change) }) {
+			rest = append(rest, own...)
 			continue
 		}
 		if old.Exists() {
-			p.writes.Vacate(c.Collection, last.Key)
+			p.writes.Vacate(c.Collection, key)
+		}
+		if n > 1 {
+			passing = append(append(passing, versions[:n-1]...), side.Change{Kind: side.Delete, Table: c.Table, Key: key})
 		}
 		if row != nil {
-			takers = append(takers, side.Change{Kind: side.Put, Table: c.Table, Key: last.Key, Row: row})
+			takers = append(takers, versions[n-1])
 		}
 	}
-	return takers, rest, nil
+	return append(passing, takers...), rest, nil
 }
 
 // sameUniqueValues returns a test of whether two rows agree on all that the table's unique indexes look at.
