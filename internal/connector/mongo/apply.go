@@ -27,9 +27,10 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 		vacated[c.Table] = c.trading()
 		return vacated[c.Table]
 	})
-	for {
+	for err != nil {
 		fault, ok := errors.AsType[*documents.Fault](err)
 		if !ok || !fault.Collides {
+			err = s.blameResharding(ctx, err)
 			break
 		}
 		if s.collectionOf(fault.Table).lastDuplicate.Store(new(time.Now())); vacated[fault.Table] {
