@@ -32,6 +32,8 @@ var migrationPattern = regexp.MustCompile(`^[a-z0-9]{0,32}$`)
 
 // Side is one PostgreSQL database. It implements side.SourceStore.
 type Side struct {
+	closing standbyClosing
+
 	config side.Config
 	pools  *pools
 	state  state.State
@@ -224,9 +226,13 @@ func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Positi
 
 // KeepFence implements side.Keeper.
 func (s *Side) KeepFence(ctx context.Context) error {
-	if fence, err := s.state.Fence(ctx); err != nil || fence.Step != side.Standby {
+	fence, err := s.state.Fence(ctx)
+	if err == nil && fence.Step == side.Live {
+		return s.state.ForgetOpening(ctx)
+	} else if err != nil || fence.Step != side.Standby {
 		return err
 	}
+	defer s.closeStandbys(ctx, fence)
 	return once(ctx, s.reclosed, s.state, "", func() error {
 		return errors.Join(s.state.Reclose(ctx), s.state.EnlistNamesakes(ctx, s.planned()))
 	})

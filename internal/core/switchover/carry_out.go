@@ -16,33 +16,15 @@ import (
 // A shard that refuses needs nothing more: either its fence is already further
 // on, or it has lost its data, serves nobody, and is dealt with as such.
 func CarryOut(ctx context.Context, d plan.Direction, state *plan.State, opened func()) error {
-	settle := func(s side.Side, do func(ctx context.Context, shard int) error) error {
-		return side.EachShard(ctx, s, func(ctx context.Context, shard int) error {
-			return retry.Until(ctx, func() (bool, error) {
-				if err := do(ctx, shard); !answered(err) {
-					return false, err
-				}
-				return true, nil
-			})
-		})
-	}
-	committed := state.Switch.Decision == plan.Commit
 	var liveErr error
 	var both sync.WaitGroup
 	both.Go(func() {
-		liveErr = settle(d.Live, func(ctx context.Context, shard int) error {
-			if committed {
-				return openSealed(ctx, d.Live, shard, state.Attempt)
-			}
-			_, err := d.Live.MoveFence(ctx, shard, side.Fence{Attempt: state.Attempt, Step: side.Live})
-			return err
-		})
-		if liveErr == nil {
+		if liveErr = OpenLive(ctx, d.Live, state); liveErr == nil {
 			opened()
 		}
 	})
-	standbyErr := settle(d.Standby, func(ctx context.Context, shard int) error {
-		if committed {
+	standbyErr := settle(ctx, d.Standby, func(ctx context.Context, shard int) error {
+		if state.Switch.Decision == plan.Commit {
 			if err := turnCursors(ctx, d, shard, state); err != nil {
 				return err
 			}
@@ -52,6 +34,29 @@ func CarryOut(ctx context.Context, d plan.Direction, state *plan.State, opened f
 	})
 	both.Wait()
 	return errors.Join(liveErr, standbyErr)
+}
+
+// OpenLive is the half of CarryOut that needs only the live side.
+func OpenLive(ctx context.Context, live side.Side, state *plan.State) error {
+	return settle(ctx, live, func(ctx context.Context, shard int) error {
+		if state.Switch.Decision == plan.Commit {
+			return openSealed(ctx, live, shard, state.Attempt)
+		}
+		_, err := live.MoveFence(ctx, shard, side.Fence{Attempt: state.Attempt, Step: side.Live})
+		return err
+	})
+}
+
+// settle repeats a step on each shard until the shard has answered.
+func settle(ctx context.Context, s side.Side, do func(ctx context.Context, shard int) error) error {
+	return side.EachShard(ctx, s, func(ctx context.Context, shard int) error {
+		return retry.Until(ctx, func() (bool, error) {
+			if err := do(ctx, shard); !answered(err) {
+				return false, err
+			}
+			return true, nil
+		})
+	})
 }
 
 // openSealed opens a shard of the new side, unless it has lost its seal, and

@@ -129,13 +129,26 @@ func roundTrip(ctx context.Context, conn *pgxpool.Conn) (least time.Duration, er
 
 // run returns one of the best standbys, at random, or else what was wrong with each.
 func (s *search) run(ctx context.Context) (*Server, []error) {
+	candidates, servers, faults := s.tryAll(ctx)
+	for _, synchronous := range []bool{false, true} {
+		for i, c := range candidates {
+			if faults[i] == nil && c.Synchronous == synchronous {
+				return servers[i], nil
+			}
+		}
+	}
+	return nil, faults
+}
+
+// tryAll returns the candidates in a random order, each with its server and what is wrong with that.
+func (s *search) tryAll(ctx context.Context) ([]candidate, []*Server, []error) {
 	var p primaryFacts
 	err := s.primary.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
 		p, err = s.askPrimary(ctx, conn)
 		return err
 	})
 	if err != nil {
-		return nil, []error{err}
+		return nil, nil, []error{err}
 	}
 	rand.Shuffle(len(p.candidates), func(i, j int) { p.candidates[i], p.candidates[j] = p.candidates[j], p.candidates[i] })
 	servers, faults := make([]*Server, len(p.candidates)), make([]error, len(p.candidates))
@@ -148,14 +161,7 @@ func (s *search) run(ctx context.Context) (*Server, []error) {
 		})
 	}
 	trying.Wait()
-	for _, synchronous := range []bool{false, true} {
-		for i, c := range p.candidates {
-			if faults[i] == nil && c.Synchronous == synchronous {
-				return servers[i], nil
-			}
-		}
-	}
-	return nil, faults
+	return p.candidates, servers, faults
 }
 
 func (s *search) try(ctx context.Context, c candidate, p primaryFacts) (*Server, error) {

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -168,6 +169,15 @@ func (f *Finder) Failed(ctx context.Context, s *Server, why error) {
 
 // Survey searches at once. If it finds no standby, it says what was wrong with each that it tried.
 func (f *Finder) Survey(ctx context.Context) (*Server, []error) { return f.search.run(ctx) }
+
+// All returns every server that may be a standby, fit or not.
+func (f *Finder) All(ctx context.Context) ([]*Server, error) {
+	candidates, servers, faults := f.search.tryAll(ctx)
+	if candidates == nil {
+		return nil, errors.Join(faults...)
+	}
+	return slices.DeleteFunc(servers, func(s *Server) bool { return s == nil }), nil
+}
 
 // Close closes the connections to standbys.
 func (f *Finder) Close() {

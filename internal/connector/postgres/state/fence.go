@@ -65,6 +65,23 @@ func (s State) MoveFence(ctx context.Context, to side.Fence) (end pglogrepl.LSN,
 	return end, Translate(err)
 }
 
+// ForgetOpening stops looking at each query's snapshot, once none is left from before the side became live.
+func (s State) ForgetOpening(ctx context.Context) error {
+	return s.exec(ctx, "SELECT _tidemark.forget_opening($1)", s.Migration)
+}
+
+// EvictOnStandby ends the transactions on a hot standby, to which s connects, that read the tables before it replayed a fence. It fails until it has.
+func (s State) EvictOnStandby(ctx context.Context, at side.Fence) error {
+	replayed, err := s.Fence(ctx)
+	if err == nil && replayed != at {
+		err = errors.New("the standby has yet to replay the fence")
+	}
+	if err != nil {
+		return err
+	}
+	return s.evict(ctx, at, refusalGrace)
+}
+
 // confirmFreeze fails, and so has the switch given up, unless every table kept its trigger throughout the freeze.
 func (s State) confirmFreeze(ctx context.Context) error {
 	var changed bool

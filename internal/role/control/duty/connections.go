@@ -3,6 +3,7 @@ package duty
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
@@ -21,6 +22,8 @@ type Connections struct {
 
 	lock  chansync.Lock
 	sides *plan.Sides
+	// unopened says that the latest try to open the sides failed.
+	unopened atomic.Bool
 }
 
 // NewConnections returns connections that must be closed.
@@ -85,7 +88,24 @@ func (c *Connections) open(ctx context.Context) error {
 		return errors.New("the plan changed while it was being read")
 	}
 	c.sides, err = p.Open(ctx, c.Open)
+	c.unopened.Store(err != nil)
 	return err
+}
+
+// Alone runs do on one side of a state's migration, which it opens by itself. It is for what cannot wait for the other side to be back.
+func (c *Connections) Alone(ctx context.Context, state *plan.State, role side.Role, do func(context.Context, *plan.Plan, side.Side) error) error {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	p, err := c.Records.Plan(ctx)
+	if err != nil || !p.Matches(state) {
+		return err
+	}
+	s, err := c.Open(ctx, p.Config(role))
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	return do(ctx, p, s)
 }
 
 // Close closes the sides.

@@ -54,8 +54,8 @@ func (g *Guard) Start(ctx context.Context) {
 		g.term.Every(ctx, fenceInterval, fmt.Sprintf("check the %s's fences", role), func(ctx context.Context, now schedule.Situation) error {
 			return g.inspectFences(ctx, now, role)
 		})
-		g.term.Every(ctx, retentionInterval, fmt.Sprintf("cap the %s's retained log", role), func(ctx context.Context, now schedule.Situation) error {
-			return g.inspectRetention(ctx, now, role)
+		g.term.EveryOn(ctx, role, retentionInterval, fmt.Sprintf("cap the %s's retained log", role), func(ctx context.Context, state *plan.State, p *plan.Plan, s side.Side) error {
+			return g.inspectRetention(ctx, state, role, s, MaxRetainedBytes(p))
 		})
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
-	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 const (
@@ -18,8 +17,8 @@ const (
 )
 
 // MaxRetainedBytes is the cap on each side's retained log.
-func MaxRetainedBytes(sides *plan.Sides) int64 {
-	return cmp.Or(sides.File.MaxRetainedLogBytes, defaultMaxRetainedBytes)
+func MaxRetainedBytes(p *plan.Plan) int64 {
+	return cmp.Or(p.File.MaxRetainedLogBytes, defaultMaxRetainedBytes)
 }
 
 // retention is how much log the migration keeps on each side.
@@ -38,8 +37,7 @@ func (g *Guard) RetainedBytes(role side.Role) int64 { return g.retained.of(role)
 // inspectRetention lets go of a log that has passed the cap, before it fills
 // its side's disk. Each side has its own duty, so that one which is down, the
 // likeliest cause, does not delay the other.
-func (g *Guard) inspectRetention(ctx context.Context, now schedule.Situation, role side.Role) error {
-	s, limit := now.Sides.Side(role), MaxRetainedBytes(now.Sides)
+func (g *Guard) inspectRetention(ctx context.Context, state *plan.State, role side.Role, s side.Side, limit int64) error {
 	bytes, err := s.RetainedBytes(ctx)
 	if err != nil {
 		return err
@@ -48,7 +46,7 @@ func (g *Guard) inspectRetention(ctx context.Context, now schedule.Situation, ro
 		return nil
 	}
 	halt := plan.Halt{Cause: plan.TooMuchLog, Side: role, Count: bytes, Limit: limit}
-	err = g.term.Decide(ctx, now, migration.Halted{Halt: halt, Generation: now.State.Generation})
+	_, err = g.term.Apply(ctx, migration.During{Migration: state.Migration, Event: migration.Halted{Halt: halt, Generation: state.Generation}})
 	if err != nil || g.term.Latest().Halt == nil {
 		return err
 	}

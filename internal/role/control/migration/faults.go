@@ -86,7 +86,8 @@ type Halted struct {
 }
 
 func (e Halted) apply(c *Change) error {
-	if !c.Steady(e.Generation) {
+	// An attempt that was given up stays open for as long as the standby is down, and the log grows meanwhile.
+	if c.Generation != e.Generation || c.Halt != nil || c.Switch != nil && c.Switch.Decision != plan.Abort {
 		return errNoChange
 	}
 	c.halt(e.Halt)

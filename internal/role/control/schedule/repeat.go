@@ -83,9 +83,15 @@ func (b *Board) RepeatDue(interval time.Duration) (due bool) {
 			t.prove(t.Repeat)
 			t.Repeat = pass{}
 		}
-		due = due || b.State.Tables[planned.Name].Halt == nil && time.Since(t.Proof.Started) > interval
+		due = due || b.State.Tables[planned.Name].Halt == nil && outdated(t.Proof.Started, interval)
 	}
 	return due
+}
+
+// outdated reports whether a stored time is over interval ago, or lies ahead: the clock has then stepped back, and its age is unknown.
+func outdated(started time.Time, interval time.Duration) bool {
+	age := time.Since(started)
+	return age > interval || age < 0
 }
 
 // sweeps describes each table's latest sweep as the pass of a scrub.

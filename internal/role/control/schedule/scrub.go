@@ -91,7 +91,7 @@ func (b *Board) sumUp(scrub api.Scrub, all []Passes) api.Scrub {
 	for _, p := range all {
 		whole = whole && p.Period > 0
 		scrub.Bytes += p.Last.Bytes
-		scrub.AgeSeconds = max(scrub.AgeSeconds, time.Since(cmp.Or(p.Last.Started, b.State.Started)).Seconds())
+		scrub.AgeSeconds = max(scrub.AgeSeconds, time.Since(cmp.Or(p.Last.Started, b.State.Started)).Abs().Seconds())
 		scrub.PeriodSeconds = max(scrub.PeriodSeconds, p.Period.Seconds(), periodSince(p.Last.Finished).Seconds())
 	}
 	if !whole {

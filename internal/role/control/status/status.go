@@ -82,7 +82,7 @@ func (r *Reporter) Status(ctx context.Context, _ api.Nothing) (api.Status, error
 		status.Drift, status.RetainedLogBytes = r.drift.Count(), r.guard.RetainedBytes(state.Live)
 		status.Scrub, status.DriftSample = r.term.Board.Scrubs(), r.drift.Sample(state.State)
 		if sides := r.term.Board.OpenSides(); sides != nil {
-			status.HotKeys, status.MaxRetainedLogBytes = r.governor.HotKeys(sides), integrity.MaxRetainedBytes(sides)
+			status.HotKeys, status.MaxRetainedLogBytes = r.governor.HotKeys(sides), integrity.MaxRetainedBytes(sides.Plan)
 		}
 	}
 	status.ForeignWrites, err = r.foreign.Count(ctx)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/switchover"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
@@ -32,12 +33,16 @@ type Finisher struct{ *duty.Connections }
 
 // CarryOut carries out the decided attempt, if there is one, and calls opened
 // once the live side serves.
-func (f Finisher) CarryOut(ctx context.Context, opened func()) error {
-	ctx, cancel := context.WithTimeout(ctx, carryOutTime)
+func (f Finisher) CarryOut(caller context.Context, opened func()) error {
+	ctx, cancel := context.WithTimeout(caller, carryOutTime)
 	defer cancel()
 	now, err := f.Situation(ctx)
-	if err != nil || now.State.Switch == nil || now.State.Switch.Decision == plan.Undecided {
+	if now.State.Switch == nil || now.State.Switch.Decision == plan.Undecided {
 		return err
+	} else if err != nil { // the live side does not wait for a standby that is down
+		return errors.Join(err, f.Alone(caller, now.State, now.State.Live, func(ctx context.Context, _ *plan.Plan, live side.Side) error {
+			return switchover.OpenLive(ctx, live, now.State)
+		}))
 	}
 	done := migration.SwitchCarriedOut{Attempt: migration.AttemptOf(now.State)}
 	if err := switchover.CarryOut(ctx, now.Direction, now.State, func() { done.Opened = time.Now(); opened() }); err != nil {

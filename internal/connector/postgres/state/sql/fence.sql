@@ -21,7 +21,10 @@ BEGIN
     PERFORM _tidemark.stop('replay') WHERE m.step <> 5;
     PERFORM _tidemark.stop('write') WHERE m.step <> 4;
     PERFORM _tidemark.stop('read') WHERE m.step NOT IN (1, 4);
-    UPDATE _tidemark.migration SET (attempt, step, ending, guards) = (m.attempt, m.step, m.ending, m.guards);
+    IF m.step = 4 AND was IN (2, 5) THEN
+        m.opened := pg_current_xact_id();
+    END IF;
+    UPDATE _tidemark.migration SET (attempt, step, ending, guards, opened) = (m.attempt, m.step, m.ending, m.guards, m.opened);
     PERFORM _tidemark.define_guard(m, lenient);
     IF (was IN (1, 4)) <> (m.step IN (1, 4)) THEN
         PERFORM _tidemark.define_read_guard(m);

@@ -28,16 +28,34 @@ END $$;
 -- Whenever the planner looks at a table, it folds the constants in the expressions of the table's statistics objects.
 -- So it calls this function if it is immutable, whatever the user's rights, and whatever view or function leads to the table.
 -- On an open side it is volatile, and is never called. ANALYZE and index builds also fold it, and hold none of a query's locks.
+-- Just after the side has become live, it refuses the snapshots that were taken while replay was still writing.
 CREATE OR REPLACE FUNCTION _tidemark.define_read_guard(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.read_guard(member oid) RETURNS boolean LANGUAGE plpgsql ' || CASE WHEN m.step IN (1, 4)
-        THEN 'VOLATILE AS ''BEGIN RETURN NULL; END'''
+    EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.read_guard(member oid) RETURNS boolean LANGUAGE plpgsql ' || CASE
+        WHEN m.step IN (1, 4) AND m.opened IS NULL THEN 'VOLATILE AS ''BEGIN RETURN NULL; END'''
+        WHEN m.step IN (1, 4) THEN format('IMMUTABLE SET search_path = pg_catalog, pg_temp AS %L', format($guard$BEGIN
+            IF pg_visible_in_snapshot(%L::xid8, pg_current_snapshot()) THEN RETURN NULL; END IF; %s
+            RAISE 'tidemark: the transaction began before table %% was live', (SELECT relname FROM pg_class WHERE oid = member)
+            USING ERRCODE = 'serialization_failure', HINT = 'Its snapshot may lack writes. Run it again.';
+        END$guard$, m.opened, _tidemark.unless_exempt(m.own_user || m.readers)))
         ELSE format('IMMUTABLE SET search_path = pg_catalog, pg_temp AS %L', format($guard$BEGIN %s
             PERFORM FROM pg_locks WHERE (pid, relation) = (pg_backend_pid(), member) AND mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock');
             IF NOT FOUND THEN RETURN NULL; END IF;
             RAISE 'permission denied for table %%', (SELECT relname FROM pg_class WHERE oid = member)
             USING ERRCODE = 'insufficient_privilege', HINT = 'Tidemark has closed this copy. Use the side that is live.';
         END$guard$, _tidemark.unless_exempt(m.own_user || m.readers))) END;
+END $$;
+
+-- Takes the read guard off a live side once no snapshot from before its opening is left. After a restore, that transaction may lie ahead.
+CREATE OR REPLACE FUNCTION _tidemark.forget_opening(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE m _tidemark.migration := _tidemark.current(migration_id);
+BEGIN
+    IF m.opened IS NULL OR m.opened < pg_snapshot_xmax(pg_current_snapshot()) AND EXISTS (
+        SELECT FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid() AND age(backend_xmin) >= age(m.opened::xid)) THEN
+        RETURN;
+    END IF;
+    UPDATE _tidemark.migration SET opened = NULL WHERE opened = m.opened AND step = 4 RETURNING * INTO m;
+    PERFORM _tidemark.define_read_guard(m) WHERE m.id IS NOT NULL;
 END $$;
 
 -- Defines both guards for the stored fence. Default privileges may have kept them from those whom they judge.

@@ -10,7 +10,9 @@ CREATE TABLE IF NOT EXISTS _tidemark.migration (
 );
 ALTER TABLE _tidemark.migration
     ADD IF NOT EXISTS readers  text[] NOT NULL DEFAULT '{}',
-    ADD IF NOT EXISTS own_user text   NOT NULL DEFAULT session_user;
+    ADD IF NOT EXISTS own_user text   NOT NULL DEFAULT session_user,
+    -- The transaction that made the side live again, for as long as a snapshot from before it may be in use.
+    ADD IF NOT EXISTS opened   xid8;
 
 -- It is published, and every replayed batch changes it first: that is how the log tells replay from other writes.
 CREATE TABLE IF NOT EXISTS _tidemark.cursors (

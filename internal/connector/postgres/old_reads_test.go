@@ -1,0 +1,59 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+)
+
+func TestSnapshotFromBeforeTheOpeningReadsNoMigratedTable(t *testing.T) {
+	onEachVersion(t, func(t *testing.T, d database) {
+		f := prepared(t, d, acct)
+		f.exec("CREATE TABLE settings (id int)")
+		const begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM settings"
+		planned := f.session(pgtest.App).do("PREPARE r AS SELECT FROM acct; EXECUTE r")
+		f.cutOver()
+		old, writer, report := f.session(pgtest.App).do(begin), f.session(pgtest.App).do(begin), f.session(pgtest.App).do(begin)
+		planned.do(begin)
+		fresh := f.session(pgtest.App).do("BEGIN; SELECT FROM settings")
+		f.ok(f.apply(f.put("acct", 0, 500, "paid")))
+		f.move(side.Sealed, side.Live)
+		f.ok(f.side.KeepFence(f.ctx))
+		old.refused(retryable, "SELECT FROM acct")
+		planned.refused(retryable, "EXECUTE r")
+		fresh.do("SELECT 1/count(*) FROM acct WHERE bal = 500; COMMIT").do(begin).do("SELECT FROM acct; COMMIT")
+		f.move(side.Frozen, side.Closed, side.Live) // a cutover that is given up
+		writer.refused(retryable, "UPDATE acct SET bal = 1 WHERE id = 0")
+		report.do("SELECT FROM settings; COMMIT")
+		f.ok(state.Poll(f.ctx, 50*time.Millisecond, func() (bool, error) {
+			return f.text("SELECT provolatile FROM pg_proc WHERE proname = 'read_guard'") == "v", f.side.KeepFence(f.ctx)
+		}))
+	})
+}
+
+func TestOpenTransactionOnAStandbyIsEndedAfterTheClose(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	standbys := []*fixture{f.on(f.server.NewStandby(t, "first")), f.on(f.server.NewStandby(t, "second"))}
+	f.config.URL += fmt.Sprintf("&tidemark_standbys=127.0.0.1:%d,127.0.0.1:%d", standbys[0].server.Port, standbys[1].server.Port)
+	f.side = f.open()
+	var jobs []session
+	for _, standby := range standbys {
+		jobs = append(jobs, standby.session(pgtest.App).do("BEGIN; PREPARE r AS SELECT FROM acct WHERE id = 1; EXECUTE r"))
+	}
+	bystander := standbys[0].session(pgtest.App).do("BEGIN; SELECT FROM pg_class")
+	f.cutOver()
+	deadline := time.Now().Add(time.Minute)
+	for _, job := range jobs {
+		for job.try("EXECUTE r") == nil {
+			f.ok(f.side.KeepFence(f.ctx))
+			f.require(time.Now().Before(deadline), "the closed table is still read on a standby")
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
+	bystander.do("COMMIT")
+}

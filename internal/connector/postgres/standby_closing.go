@@ -1,0 +1,43 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// A standby that lags or cannot be reached is tried again at gaps that double between these.
+const firstClosingGap, longestClosingGap = 250 * time.Millisecond, time.Minute
+
+// standbyClosing is how far the hot standbys have been brought under a fence.
+type standbyClosing struct {
+	mu    sync.Mutex
+	fence side.Fence
+	done  bool
+	due   time.Time
+	gap   time.Duration
+}
+
+// closeStandbys ends the transactions that go on reading on a hot standby after it has replayed the close.
+// A statement that is planned already, on a table that its transaction has locked, meets no guard.
+func (s *Side) closeStandbys(ctx context.Context, fence side.Fence) {
+	c := &s.closing
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.fence != fence {
+		c.fence, c.done, c.due, c.gap = fence, false, time.Time{}, firstClosingGap
+	}
+	if c.done || time.Now().Before(c.due) {
+		return
+	}
+	servers, err := s.pools.standbys.All(ctx)
+	failures := fanout.All(len(servers), fanout.NoLimit, func(i int) error {
+		return state.State{Pool: servers[i].Pool, Migration: s.config.Migration}.EvictOnStandby(ctx, fence)
+	})
+	c.done, c.due, c.gap = errors.Join(append(failures, err)...) == nil, time.Now().Add(c.gap), min(2*c.gap, longestClosingGap)
+}

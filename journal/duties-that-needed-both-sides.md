@@ -1,0 +1,14 @@
+# With the target down, the source stayed frozen and its log had no cap
+
+**Found by** the tester of the operator's tools (a model).
+
+**How it showed.** The control node and MongoDB died in an undecided cutover, and only Tidemark came back. The attempt was given up, but PostgreSQL refused writes until MongoDB returned.
+After such a restart `max_retained_log` was not enforced either, in the very case that it is for.
+
+**Cause.** A control node opens both sides or neither, and every duty waited for both.
+
+**Fix.** While the pair does not open, reopening the live side and capping each log open their one side by themselves.
+
+**Test.** `TestSourceReopensAndItsLogIsCappedWhileTheTargetIsDown`.
+
+**Cost.** None. The source reopens only after the try for both has timed out, in about 10 s.

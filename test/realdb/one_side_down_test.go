@@ -1,0 +1,54 @@
+package realdb
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/role/local"
+	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+)
+
+func (m *migration) onControlNodes(do func(*local.Node) error) {
+	for _, n := range m.cli.Role(node.Control) {
+		m.ok(do(n))
+	}
+}
+
+func (m *migration) killTarget() {
+	for _, process := range m.mongo.Processes() {
+		process.Kill()
+	}
+}
+
+func TestSourceReopensAndItsLogIsCappedWhileTheTargetIsDown(t *testing.T) {
+	m := migrate(t, setup{schema: acct, up: []string{"--control-nodes", "1"}, file: "max_retained_log: 16MiB"})
+	// A freeze waits a second for a superuser's write, which keeps the switch undecided.
+	holder, ended := m.pg.Connect(t, pgtest.Admin), make(chan struct{})
+	m.did(holder.Exec(t.Context(), "BEGIN; UPDATE acct SET bal = 1 WHERE id = 1"))
+	frozen := func() bool { return m.text("SELECT step FROM _tidemark.migration") == "(1)" }
+	for caught := false; !caught; {
+		m.cli.Ready()
+		go func() { m.cli.Run("cutover"); ended <- struct{}{} }()
+		clitest.Eventually(t, "the freeze", frozen)
+		m.onControlNodes((*local.Node).Pause)
+		if caught = frozen(); !caught {
+			m.onControlNodes((*local.Node).Resume)
+			<-ended
+		}
+	}
+	m.onControlNodes((*local.Node).Kill)
+	m.did(holder.Exec(t.Context(), "ROLLBACK"))
+	m.killTarget()
+	m.onControlNodes((*local.Node).Start)
+	m.awaitOpenOnSource("UPDATE acct SET bal = 1")
+
+	m.asAdmin("SELECT pg_logical_emit_message(true, 'other', repeat('x', 1 << 20)) FROM generate_series(1, 40)")
+	m.awaitTrue("count(*) = 0 FROM pg_replication_slots")
+	for _, process := range m.mongo.Processes() {
+		m.ok(process.Start(t.Context()))
+	}
+	clitest.Eventually(t, "the halt", func() bool { return strings.Contains(m.cli.Must("status"), "over max_retained_log") })
+	<-ended
+}
