@@ -45,6 +45,8 @@ type Job struct {
 	LateEdits map[string][]side.Edit `json:"late_edits,omitempty"`
 	// Repair has a Sweep mend what it finds.
 	Repair bool `json:"repair,omitempty"`
+	// Only limits the repairs of a Sweep, or of the one that follows an Edit, by table.
+	Only map[string]Columns `json:"only,omitempty"`
 	// AfterCopy says that a Sweep follows the copy of its tables, which has just read every row.
 	AfterCopy bool `json:"after_copy,omitempty"`
 	// Damage narrows a Sweep to the search for the keys of some damage.

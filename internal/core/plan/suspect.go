@@ -13,6 +13,19 @@ type Suspect struct {
 	Key   record.Key `json:"key"`
 	// Repair has the lane write the live side's row if they do.
 	Repair bool `json:"repair,omitempty"`
+	// Only limits that.
+	Only Columns `json:"only,omitempty"`
+}
+
+// With returns the suspect that asks for all that two of one key do.
+func (s Suspect) With(other Suspect) Suspect {
+	switch {
+	case !other.Repair:
+		return s
+	case s.Repair:
+		other.Only = other.Only.Or(s.Only)
+	}
+	return other
 }
 
 // Accuser makes suspects durable. No switch commits until they are cleared.

@@ -61,9 +61,14 @@ func (c Checker) written(b belief) record.Row {
 	if c.Direction.Standby.As.Loader != nil || b.Row == nil {
 		return b.Row
 	}
+	return without(b, func(column record.Column) bool { return column.Generated })
+}
+
+// without returns a row that matches whatever is stored in some columns.
+func without(b belief, ignored func(record.Column) bool) record.Row {
 	values := b.Row.Values(nil, len(b.table.Columns))
 	for i, column := range b.table.Columns {
-		if column.Generated {
+		if ignored(column) {
 			values[i] = record.Value{State: record.Unchanged}
 		}
 	}
@@ -76,6 +81,8 @@ type Checker struct {
 	Accuse    plan.Accuser
 	// Convict makes wrong versions durable. It fills in their side and time.
 	Convict func(context.Context, []plan.WrongVersion) error
+	// Only limits the repairs that it asks for.
+	Only plan.Columns
 	// Bytes counts what has been read back.
 	Bytes *atomic.Int64
 	// glance has reads only clear beliefs: see side.LookupRequest.
@@ -171,7 +178,7 @@ func (c Checker) accuse(ctx context.Context, beliefs []belief, repair bool) erro
 	}
 	suspects := make([]plan.Suspect, len(beliefs))
 	for i, b := range beliefs {
-		suspects[i] = plan.Suspect{Table: b.table.Name, Key: b.Key, Repair: repair}
+		suspects[i] = plan.Suspect{Table: b.table.Name, Key: b.Key, Repair: repair, Only: c.Only}
 	}
 	return c.Accuse(ctx, suspects)
 }

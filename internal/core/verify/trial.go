@@ -153,8 +153,20 @@ func (t *trial) compare(ctx context.Context, checker Checker) ([]plan.Verdict, e
 	verdicts := make([]plan.Verdict, len(t.want))
 	for i, want := range t.want {
 		verdicts[i] = plan.Verdict{Suspect: t.suspects[i], Kind: checker.mismatch(want, stored[i]), Detail: cmp.Or(want.Problem, stored[i].Problem)}
+		if only := verdicts[i].Only; only != "" && !explains(only, want, stored[i]) {
+			verdicts[i].Repair, verdicts[i].Only = false, ""
+		}
 	}
 	return verdicts, err
+}
+
+// explains reports whether a repair would destroy nothing outside some columns. A document
+// that fits no row has a field that a change of schema has left behind.
+func explains(only plan.Columns, want belief, stored side.Entry) bool {
+	if want.Row == nil || stored.Row == nil {
+		return want.Row != nil || !stored.Exists()
+	}
+	return record.Matches(without(want, func(c record.Column) bool { return only.Has(c.Name) }), stored.Row)
 }
 
 func (t *trial) repairs(verdicts []plan.Verdict) []side.Change {

@@ -54,7 +54,7 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	job, _ := w.state.Job(t.Job)
 	checker, table := w.scope.checker, w.scope.sides.Table(t.Table)
 	// The bytes that a sweep reads are counted in its tally.
-	checker.Bytes = new(atomic.Int64)
+	checker.Bytes, checker.Only = new(atomic.Int64), job.Only[t.Table]
 	direction, sweeper := checker.Direction, verify.Sweeper{Checker: checker, Table: table, Repair: job.Repair}
 	sweeper.Accuse = w.scope.tracker.Behind(sweeper.SecondLook(w.accuser(api.Accusation{Migration: w.scope.sides.Migration, Patient: true})))
 

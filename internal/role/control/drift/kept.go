@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -40,6 +42,7 @@ type keeping struct {
 	lenient bool
 
 	rows          []api.KeptRow
+	ids           []uint64
 	bytes         int
 	stored, count int64
 }
@@ -156,6 +159,11 @@ func (k *keeping) add(ctx context.Context, t *record.Table, entries []side.Entry
 			}
 			return 0, fmt.Errorf("the row %s takes over %s as JSON; save it from the %s, then run `tidemark repair --accept-damage`", row.Key, human.Size(int64(maxKeptRowBytes)), standby)
 		}
+		id := xxh3.HashString(fmt.Sprintf("%s %s %q %s %s", k.now.State.Migration, standby, row.Table, row.Key, row.Values))
+		if _, again := k.kept.Load(id); again {
+			continue
+		}
+		k.ids = append(k.ids, id)
 		size := len(row.Key) + len(row.Values) + len(row.Detail)
 		if k.rows, k.bytes, bytes = append(k.rows, row), k.bytes+size, bytes+size; k.bytes >= keptBatchBytes {
 			if err := k.store(ctx); err != nil {
@@ -205,10 +213,14 @@ func (k *keeping) store(ctx context.Context) error {
 	}
 	return withStore(ctx, func() error {
 		batch, err := k.term.AddKept(ctx, k.rows)
-		if err == nil {
-			k.stored, k.count, k.rows, k.bytes = k.stored+int64(batch.Bytes), k.count+int64(len(k.rows)), nil, 0
+		if err != nil {
+			return err
 		}
-		return err
+		for _, id := range k.ids {
+			k.kept.Store(id, true)
+		}
+		k.stored, k.count, k.rows, k.ids, k.bytes = k.stored+int64(batch.Bytes), k.count+int64(len(k.rows)), nil, nil, 0
+		return nil
 	})
 }
 
@@ -234,6 +246,7 @@ func (k *Keeper) KeptRows(ctx context.Context, request api.KeptRequest) (page ap
 
 // DiscardKept implements api.DiscardKept.
 func (k *Keeper) DiscardKept(ctx context.Context, through string) (api.Nothing, error) {
+	defer k.kept.Clear()
 	if err := k.term.DiscardKept(ctx, through); err != nil {
 		return api.Nothing{}, err
 	}

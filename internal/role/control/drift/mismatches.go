@@ -55,8 +55,9 @@ func (k *Keeper) retryAll(ctx context.Context, repair bool, admit func([]plan.Ve
 		}
 		suspects := make([]plan.Suspect, len(verdicts))
 		for i, verdict := range verdicts {
-			suspects[i] = verdict.Retrial()
-			suspects[i].Repair = suspects[i].Repair || repair
+			if suspects[i] = verdict.Retrial(); repair {
+				suspects[i].Repair, suspects[i].Only = true, ""
+			}
 		}
 		tried += int64(len(suspects))
 		return withStore(ctx, func() error {

@@ -21,8 +21,7 @@ func idOf(s plan.Suspect) suspectID { return suspectID{s.Table, string(s.Key)} }
 func (k *Keeper) gather(ctx context.Context, now schedule.Situation, suspects []plan.Suspect) map[suspectID]plan.Verdict {
 	merged := map[suspectID]plan.Suspect{}
 	for _, s := range suspects {
-		s.Repair = s.Repair || merged[idOf(s)].Repair
-		merged[idOf(s)] = s
+		merged[idOf(s)] = s.With(merged[idOf(s)])
 	}
 	verdicts, byLane := map[suspectID]plan.Verdict{}, map[side.Lane][]plan.Suspect{}
 	unsettled := now.State.Unsettled()

@@ -51,6 +51,8 @@ type Keeper struct {
 	drift   atomic.Int64
 	sample  sample
 	pace    *pace
+	// kept has the digests of the rows that this term has kept, so that work which is tried again keeps none twice.
+	kept sync.Map
 	// queued is about how many suspects are stored. Patient accusers hold admitting.
 	queued    atomic.Int64
 	admitting chansync.Lock

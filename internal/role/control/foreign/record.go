@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -85,9 +86,10 @@ func (r *Record) with(ctx context.Context, do func(*held) error) (err error) {
 	return do(r.held)
 }
 
-// load also removes what earlier migrations left.
+// load also removes what earlier migrations left, once their undismissed writes are among the kept rows.
 func (r *Record) load(ctx context.Context, migration string) (*held, error) {
 	dismissal, err := r.term.Dismissal(ctx)
+	dismissed := dismissal.Through
 	if dismissal.Migration != migration {
 		dismissal = records.Dismissal{Migration: migration}
 	}
@@ -99,7 +101,9 @@ func (r *Record) load(ctx context.Context, migration string) (*held, error) {
 			if after = batch.Name; batch.Migration == migration {
 				h.add(batch)
 			} else if len(h.known) == 0 {
-				earlier = batch.Name
+				if earlier = batch.Name; earlier > dismissed && err == nil {
+					err = r.keep(ctx, batch)
+				}
 			}
 		}
 		more = len(batches) == batchesPerRead
@@ -111,6 +115,19 @@ func (r *Record) load(ctx context.Context, migration string) (*held, error) {
 		return nil, err
 	}
 	return h, nil
+}
+
+func (r *Record) keep(ctx context.Context, batch records.ForeignBatch) error {
+	writes, err := r.term.ForeignWrites(ctx, batch)
+	if err != nil {
+		return err
+	}
+	rows := make([]api.KeptRow, len(writes))
+	for i, w := range writes {
+		rows[i] = api.KeptRow{Time: w.Time, Side: w.Side, Table: w.Table, Key: w.Key, Values: w.Values, Detail: strings.TrimSpace(fmt.Sprintf("a foreign %s of an earlier migration %s", w.Op, w.Detail))}
+	}
+	_, err = r.term.AddKept(ctx, rows)
+	return err
 }
 
 // Add implements api.RecordForeign.

@@ -36,18 +36,18 @@ func (c *Change) bringOver(job plan.Job) {
 
 // addEdits queues a job that edits a table's documents. It takes over from one that has yet to end.
 // A table that is being copied is edited by its copy.
-func (c *Change) addEdits(table string, edits []side.Edit, after side.Positions) {
+func (c *Change) addEdits(table string, edits []side.Edit, only plan.Columns, after side.Positions) {
 	if c.addLateEdits(table, edits) {
 		return
 	}
 	c.Jobs = slices.DeleteFunc(c.Jobs, func(j plan.Job) bool {
 		earlier := j.Kind == plan.Edit && c.Covers(j, table)
 		if earlier {
-			edits = slices.Concat(j.Edits, edits)
+			edits, only = slices.Concat(j.Edits, edits), only.Or(j.Only[table])
 		}
 		return earlier
 	})
-	c.addJobForNewOrders(plan.Job{Kind: plan.Edit, Tables: []string{table}, Edits: edits, After: after})
+	c.addJobForNewOrders(plan.Job{Kind: plan.Edit, Tables: []string{table}, Edits: edits, Only: map[string]plan.Columns{table: only}, After: after})
 }
 
 // addLateEdits reports whether a copy takes care of the edits. One that has yet to be queued begins with a wipe, and needs none.
@@ -102,7 +102,7 @@ func (e JobDone) apply(c *Change) error {
 	case plan.Reset:
 		c.bringOver(plan.Job{Shards: job.Shards})
 	case plan.Edit:
-		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Repair: c.Live == side.Source})
+		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Repair: c.Live == side.Source, Only: job.Only})
 	case plan.Copy, plan.Rewatch:
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, AfterCopy: job.Kind == plan.Copy && job.Shards == nil})
 	}

@@ -18,6 +18,8 @@ type Revision struct {
 	Recopy []string
 	// Resweep has redefined tables that a repairing sweep must go over.
 	Resweep []string
+	// Only has what the sweeps that follow may mend in each table.
+	Only map[string]plan.Columns
 	// Reindex has redefined tables whose indexes the target has to build.
 	Reindex []string
 	// Edits has what makes the documents of redefined tables fit them.
@@ -25,13 +27,15 @@ type Revision struct {
 	// Followed says what has changed in each table that is redefined and not brought over again.
 	Followed map[string]string
 	Halt     map[string]*plan.Halt
+	// Asked says that the operator has asked for it.
+	Asked bool
 	// Restart starts everything again from the head of the log.
 	Restart bool
 }
 
 // NewRevision returns a revision that changes nothing yet.
 func NewRevision() Revision {
-	return Revision{Define: map[string]*record.Table{}, Edits: map[string][]side.Edit{}, Followed: map[string]string{}, Halt: map[string]*plan.Halt{}}
+	return Revision{Define: map[string]*record.Table{}, Edits: map[string][]side.Edit{}, Only: map[string]plan.Columns{}, Followed: map[string]string{}, Halt: map[string]*plan.Halt{}}
 }
 
 // Names lists the tables that the revision touches.
@@ -86,10 +90,10 @@ func (e Revised) apply(c *Change) error {
 		c.bringOver(plan.Job{Tables: e.Recopy, After: e.Heads[c.Live]})
 	}
 	if len(e.Resweep) > 0 {
-		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: e.Resweep, After: e.Heads[c.Live], Repair: c.Live == side.Source})
+		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: e.Resweep, After: e.Heads[c.Live], Repair: c.Live == side.Source, Only: e.Only})
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.Edits)) {
-		c.addEdits(name, e.Edits[name], e.Heads[c.Live])
+		c.addEdits(name, e.Edits[name], e.Only[name], e.Heads[c.Live])
 	}
 	if e.Restart {
 		c.Halt, c.Jobs = nil, nil

@@ -3,6 +3,8 @@ package migration
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -52,8 +54,8 @@ type SwitchFenced struct {
 	Attempt Attempt
 	// Frozen has the positions of the old side's freezes, and Noted those of the new side's seals.
 	Frozen, Noted side.Positions
-	// Stale names tables whose documents lack what the new side has computed for their rows.
-	Stale []string
+	// Stale has, by table, the columns in which documents lack what the new side has computed for their rows.
+	Stale map[string]plan.Columns
 	By    string
 }
 
@@ -71,7 +73,7 @@ func (e SwitchFenced) apply(c *Change) error {
 	c.Origin = plan.Origin{Generation: c.Generation, Positions: e.Noted, Frozen: e.Frozen}
 	c.limitSkips(c.Live, e.Noted)
 	if len(e.Stale) > 0 {
-		c.addJob(plan.Job{Kind: plan.Sweep, Tables: e.Stale, Repair: true, Generation: c.Generation})
+		c.addJob(plan.Job{Kind: plan.Sweep, Tables: slices.Sorted(maps.Keys(e.Stale)), Repair: true, Only: e.Stale, Generation: c.Generation})
 	}
 	c.IfProven = true
 	c.By, c.Note = e.By, fmt.Sprintf("switched to the %s (attempt %d)", c.Live, e.Attempt.Number)

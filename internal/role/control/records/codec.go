@@ -14,8 +14,10 @@
 //	foreign/N      a batch of foreign writes: their ids
 //	written/N/P    part P of those writes, sealed, until they are dismissed
 //	dismissed      how far the operator has dismissed them, and which drift
+//	kept/N         a batch of rows that were kept before they were overwritten; kept-rows/N/P has them, sealed
+//	long/D/P       part P of a key that is too long for the records above, by its digest
 //
-// Every value is one byte for the format and then JSON. Format 1 is plain, and
+// Every value but a part is one byte for the format and then JSON. Format 1 is plain, and
 // format 2 is compressed with zstd.
 package records
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
@@ -20,6 +19,8 @@ const (
 
 	// batchSuspects bounds one stored batch of suspects.
 	batchSuspects = 256
+	// detailBytes is how much of a verdict's reason is stored.
+	detailBytes = 8 << 10
 	// writesInFlight bounds the transactions that record one set of verdicts.
 	writesInFlight = 8
 	// One transaction removes at most forgetKeys of drift, or batches with as many suspects.
@@ -39,7 +40,7 @@ func (t *Term) NextBatchName() string {
 
 // Accuse stores suspects.
 func (t *Term) Accuse(ctx context.Context, suspects []plan.Suspect) error {
-	for some := range slices.Chunk(suspects, batchSuspects) {
+	for _, some := range cutByBytes(suspects, batchSuspects, storedBytes) {
 		if err := t.Rewrite(ctx, Batch{Name: t.NextBatchName(), Suspects: some}); err != nil {
 			return err
 		}
@@ -52,7 +53,14 @@ func (t *Term) Rewrite(ctx context.Context, batch Batch) error {
 	if len(batch.Suspects) == 0 {
 		return t.commit(ctx, kv.Txn{Delete: []string{batch.Name}})
 	}
-	value, err := encode(batch.Suspects)
+	stored := make([]plan.Suspect, len(batch.Suspects))
+	for i, suspect := range batch.Suspects {
+		var err error
+		if stored[i], err = t.shorten(ctx, suspect); err != nil {
+			return err
+		}
+	}
+	value, err := encode(stored)
 	if err != nil {
 		return err
 	}
@@ -66,6 +74,9 @@ func (t *Term) Suspects(ctx context.Context, after string, limit int) ([]Batch, 
 	for i, item := range items {
 		batches[i].Name = item.Key
 		err = errors.Join(err, decode(item.Key, item.Value, &batches[i].Suspects))
+		for j := 0; j < len(batches[i].Suspects) && err == nil; j++ {
+			err = t.lengthen(ctx, &batches[i].Suspects[j])
+		}
 	}
 	return batches, err
 }
@@ -89,9 +100,15 @@ func (t *Term) Record(ctx context.Context, verdicts []plan.Verdict) error {
 	if err != nil {
 		return err
 	}
-	return fanout.Each(ctx, slices.Collect(slices.Chunk(verdicts, kv.MaxOps/2)), writesInFlight, func(ctx context.Context, some []plan.Verdict) (err error) {
+	// A verdict is in two names and two values.
+	size := func(v plan.Verdict) int { return 4*storedBytes(v.Suspect) + 12*min(len(v.Detail), detailBytes) }
+	return fanout.Each(ctx, cutByBytes(verdicts, kv.MaxOps/2, size), writesInFlight, func(ctx context.Context, some []plan.Verdict) (err error) {
 		txn := kv.Txn{Unchanged: maps.Clone(turn), Put: map[string][]byte{}}
 		for _, verdict := range some {
+			if verdict.Suspect, err = t.shorten(ctx, verdict.Suspect); err != nil {
+				return err
+			}
+			verdict.Detail = verdict.Detail[:min(len(verdict.Detail), detailBytes)]
 			key := nameOf(verdict)
 			if verdict.Kind == plan.Equal {
 				txn.Delete = append(txn.Delete, driftPrefix+key, rejectPrefix+key)
@@ -156,6 +173,9 @@ func (r *Records) DriftWithEpisodes(ctx context.Context, after string, limit int
 		episodes = append(episodes, item.Created)
 		var rejection plan.Verdict
 		err = errors.Join(err, decode(item.Key, item.Value, &verdicts[i]), decode(item.Key, rejected[item.Key], &rejection))
+		if err == nil {
+			err = r.lengthen(ctx, &verdicts[i].Suspect)
+		}
 		if rejection.Rejected() {
 			verdicts[i].Repair, verdicts[i].Detail = true, rejection.Detail
 		}

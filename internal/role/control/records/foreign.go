@@ -79,8 +79,8 @@ func (t *Term) Dismiss(ctx context.Context, d Dismissal) error {
 
 // ForgetForeign removes the batches up to and including one.
 func (t *Term) ForgetForeign(ctx context.Context, through string) error {
-	if err := t.removeThrough(ctx, writtenPrefix, through); err != nil {
+	if err := t.removeThrough(ctx, foreignPrefix, through); err != nil {
 		return err
 	}
-	return t.removeThrough(ctx, foreignPrefix, through)
+	return t.removeThrough(ctx, writtenPrefix, through)
 }

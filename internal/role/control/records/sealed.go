@@ -20,22 +20,33 @@ func (t *Term) putSealed(ctx context.Context, name string, values any) (bytes in
 		return 0, err
 	}
 	sealed := t.sealer.Seal(plain)
-	for i, part := range slices.Collect(slices.Chunk(sealed, partBytes)) {
-		if err := t.commit(ctx, kv.Txn{Put: map[string][]byte{partKey(name, i): part}}); err != nil {
-			return 0, err
-		}
-	}
-	return len(sealed), nil
+	return len(sealed), t.putParts(ctx, name, sealed)
 }
 
-func (r *Records) getSealed(ctx context.Context, name string, bytes int, values any) error {
-	var sealed []byte
+func (t *Term) putParts(ctx context.Context, name string, value []byte) error {
+	for i, part := range slices.Collect(slices.Chunk(value, partBytes)) {
+		if err := t.commit(ctx, kv.Txn{Put: map[string][]byte{partKey(name, i): part}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Records) getParts(ctx context.Context, name string, bytes int) (value []byte, err error) {
 	for part := 0; part*partBytes < bytes; part++ {
 		item, err := r.store.Get(ctx, partKey(name, part))
 		if err != nil {
-			return err
+			return nil, err
 		}
-		sealed = append(sealed, item.Value...)
+		value = append(value, item.Value...)
+	}
+	return value, nil
+}
+
+func (r *Records) getSealed(ctx context.Context, name string, bytes int, values any) error {
+	sealed, err := r.getParts(ctx, name, bytes)
+	if err != nil {
+		return err
 	}
 	plain, err := r.sealer.Open(sealed)
 	if err != nil {

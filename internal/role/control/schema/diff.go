@@ -96,9 +96,13 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 		r.Reindex = append(r.Reindex, t.Name)
 	}
 	// A key that moves to a lane which is further on misses the changes in between.
+	moved := !sameLanes(now.Direction.Standby, old, t)
+	if !moved {
+		r.Only[t.Name] = s.explains()
+	}
 	if len(edits) > 0 {
 		r.Edits[t.Name] = edits // a sweep follows those too
-	} else if rows == doubtful || !sameLanes(now.Direction.Standby, old, t) {
+	} else if rows == doubtful || moved {
 		r.Resweep = append(r.Resweep, t.Name)
 	}
 	return true, ""

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -35,6 +36,20 @@ func (f *Follower) spareLastCopies(ctx context.Context, now schedule.Situation, 
 	}
 	if err := f.drift.KeepDrifted(ctx, now, atRisk); err != nil {
 		return refuseRecopy(live, map[string]string{string(live): fmt.Sprintf("the %s's rows that differ could not be kept: %v", live.Other(), err)})
+	}
+	return nil
+}
+
+// keepBeforeFollowing keeps the rows that are known to differ, in the tables that a change of schema has copied or mended.
+func (f *Follower) keepBeforeFollowing(ctx context.Context, now schedule.Situation, r migration.Revision) error {
+	tables := slices.Concat(r.Recopy, r.Resweep, slices.Collect(maps.Keys(r.Edits)))
+	if r.Asked || now.State.Live != side.Source || len(tables) == 0 {
+		return nil
+	}
+	// The drift of a table that is being copied or edited was kept when that began.
+	unsettled := now.State.Unsettled()
+	if err := f.drift.KeepDrifted(ctx, now, func(table string) bool { return slices.Contains(tables, table) && !unsettled(table) }); err != nil {
+		return fmt.Errorf("keep the rows that differ: %w", err)
 	}
 	return nil
 }

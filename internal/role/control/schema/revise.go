@@ -42,6 +42,9 @@ func (f *Follower) revise(ctx context.Context, now schedule.Situation, decide fu
 	if state := f.term.Latest(); state.Generation != now.State.Generation || state.Switch != nil {
 		return migration.ErrOvertaken
 	}
+	if err := f.keepBeforeFollowing(ctx, now, r); err != nil {
+		return err
+	}
 	revised, err := f.reshape(ctx, now, r)
 	if err != nil {
 		return err
@@ -160,7 +163,7 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 			if first := haltLeavers(now, s, r); len(first.Halt) > 0 {
 				halting, r = true, first
 			} else if err == nil {
-				err = f.spareLastCopies(ctx, now, s, request)
+				r.Asked, err = true, f.spareLastCopies(ctx, now, s, request)
 			}
 			return r, err
 		})

@@ -9,12 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/switchover"
@@ -138,7 +138,7 @@ func (s *Switcher) attempt(ctx context.Context, now schedule.Situation, tables *
 	}
 	if err == nil {
 		if now.State.Live == side.Target {
-			fenced.Stale = withGeneratedColumns(now.Sides.Tables)
+			fenced.Stale = generatedColumns(now.Sides.Tables)
 		}
 		_, err = s.finisher.Records.Apply(fenceCtx, fenced)
 	}
@@ -166,14 +166,21 @@ func (s *Switcher) attempt(ctx context.Context, now schedule.Situation, tables *
 	return nil
 }
 
-// withGeneratedColumns names the tables in which the source computes a column.
-func withGeneratedColumns(tables []*record.Table) (names []string) {
+// generatedColumns returns, by table, the columns that the source computes.
+func generatedColumns(tables []*record.Table) map[string]plan.Columns {
+	generated := map[string]plan.Columns{}
 	for _, t := range tables {
-		if slices.ContainsFunc(t.Columns, func(c record.Column) bool { return c.Generated }) {
-			names = append(names, t.Name)
+		var names []string
+		for _, c := range t.Columns {
+			if c.Generated {
+				names = append(names, c.Name)
+			}
+		}
+		if names != nil {
+			generated[t.Name] = plan.ColumnsOf(names...)
 		}
 	}
-	return names
+	return generated
 }
 
 // stopwatch times the steps of a pause, for the log.

@@ -1,0 +1,29 @@
+package schema
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
+)
+
+// explains returns the columns in which the change may have left a document behind its row.
+// It sets no limit if rows may have got other keys, or been changed in a partition that was detached.
+func (s succession) explains() plan.Columns {
+	var names []string
+	// A widening rewrites the table, which hides what was done to its other columns.
+	rewritten, rekeyed := s.widened(), false
+	s.pairs(func(was, now *record.Column) {
+		if rewritten || !alike(was, now) {
+			names = append(names, now.Name)
+		}
+		rekeyed = rekeyed || (was.Type != now.Type || was.Revision != now.Revision || was.Touched != now.Touched) && slices.Contains(s.t.Key, s.t.ColumnIndex(now.Name))
+	})
+	if rekeyed || !rewritten && s.old.Revision != s.t.Revision && !slices.Contains(s.t.Alike, s.old.Revision) {
+		return ""
+	}
+	for _, i := range s.added() {
+		names = append(names, s.t.Columns[i].Name)
+	}
+	return plan.ColumnsOf(names...)
+}
