@@ -9,24 +9,27 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
 
-// release is the commit of the latest release.
-const release = "45c2524"
+// releases are the commits of the latest two releases.
+var releases = []string{"cdd95ac", "45c2524"}
 
 // earlierPrograms returns the builds that $TIDEMARK_EARLIER lists, as $PATH
-// does, or else builds the latest release from the repository's history.
-func earlierPrograms(t *testing.T) []string {
+// does, or else builds the releases from the repository's history.
+func earlierPrograms(t *testing.T) (binaries []string) {
 	if listed := filepath.SplitList(os.Getenv("TIDEMARK_EARLIER")); len(listed) > 0 {
 		return listed
 	}
-	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", release+"^{commit}").Run() != nil {
-		t.Skipf("TIDEMARK_EARLIER names no earlier program, and this copy has no commit %s", release)
+	for _, release := range releases {
+		if exec.CommandContext(t.Context(), "git", "cat-file", "-e", release+"^{commit}").Run() != nil {
+			t.Skipf("TIDEMARK_EARLIER names no earlier program, and this copy has no commit %s", release)
+		}
+		const script = `[ -e "$1" ] || { git -C ../.. archive "$0" | tar -x -C "$2" && go build -C "$2" -trimpath -o "$1" ./cmd/tidemark; }`
+		binary := filepath.Join(filepath.Dir(clitest.Binary), release)
+		if output, err := exec.CommandContext(t.Context(), "sh", "-c", script, release, binary, t.TempDir()).CombinedOutput(); err != nil {
+			t.Fatalf("build %s: %v\n%s", release, err, output)
+		}
+		binaries = append(binaries, binary)
 	}
-	const script = `[ -e "$1" ] || { git -C ../.. archive "$0" | tar -x -C "$2" && go build -C "$2" -trimpath -o "$1" ./cmd/tidemark; }`
-	binary := filepath.Join(filepath.Dir(clitest.Binary), release)
-	if output, err := exec.CommandContext(t.Context(), "sh", "-c", script, release, binary, t.TempDir()).CombinedOutput(); err != nil {
-		t.Fatalf("build %s: %v\n%s", release, err, output)
-	}
-	return []string{binary}
+	return binaries
 }
 
 func TestMigrationThatAnEarlierProgramBeganGoesOnToTheEnd(t *testing.T) {

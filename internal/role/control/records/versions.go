@@ -13,7 +13,8 @@ import (
 //	0  halts are strings, and only their words tell a loss on the live side
 //	1  live_loss tells it
 //	2  halts have causes, and jobs pin their tables
-const stateVersion = 2
+//	3  halts and jobs have kinds that an earlier release would act on wrongly, and a target keeps its place from wave to wave
+const stateVersion = 3
 
 // storedState has a token by which a writer whose answer was lost knows its own write.
 type storedState struct {
