@@ -163,7 +163,7 @@ func (e *txnEncoder) appendOp(items wire.Items, t *table, op record.Op, joined b
 	if err != nil {
 		return nil, fmt.Errorf("%w: table %q: %w", side.ErrInvalid, t.Name, err)
 	}
-	item.Joined = joined
+	item.Joined, item.Capped = joined, op.Kind == record.Update || op.Kind == record.Add
 	return items.Append(item), nil
 }
 

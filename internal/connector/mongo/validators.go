@@ -133,8 +133,9 @@ func (s *Side) Validated() []string {
 // validatorOf also lets a copy's markers through.
 func validatorOf(codec *mapping.Codec, spellings []mapping.Spelling, withSchema bool) (validator bson.D, title string) {
 	var schema bson.D
+	var unfit []mapping.Spelling
 	if withSchema {
-		schema = codec.Schema()
+		schema, unfit = codec.Schema(), codec.Unfit()
 	} else if len(spellings) == 0 {
 		return doc(), ""
 	}
@@ -142,6 +143,9 @@ func validatorOf(codec *mapping.Codec, spellings []mapping.Spelling, withSchema 
 	for _, s := range spellings {
 		// A text is always true, and MongoDB's error quotes it.
 		refusals = append(refusals, doc("$and", bson.A{s.Found, doc("$expr", fmt.Sprintf("for the rule %q, %s", s.Rule, s.Advice))}))
+	}
+	for _, s := range unfit {
+		refusals = append(refusals, doc("$and", bson.A{s.Found, doc("$expr", s.Advice)}))
 	}
 	title = fmt.Sprintf("%s%016x", validatorTitle, xxh3.HashString(fmt.Sprint(schema, refusals)))
 	fit := doc("$jsonSchema", append(doc("title", title), schema...))

@@ -93,6 +93,9 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 	defer stop()
 	var full error
 	queries, err := s.translate(ctx, t, func(op int, row record.Row) error {
+		if err := record.CheckGrowth(row); err != nil && t.Txn[op].Kind != record.Get {
+			return err
+		}
 		if full = t.room.Take(max(len(row)-t.takenBytes[op], 0)); full != nil && len(t.Txn)-op > drainedOps {
 			stop()
 		}

@@ -36,14 +36,6 @@ const (
 		`\x{A7D0}\x{A7D6}\x{A7D8}\x{A7DA}\x{A7DC}\x{A7F5}\x{104B0}-\x{104D3}\x{10570}-\x{10595}\x{10D50}-\x{10D65}\x{16E40}-\x{16E5F}\x{1E900}-\x{1E921}]`
 )
 
-// literalPatterns match all that PostgreSQL prints for a type, and little else that it reads.
-var literalPatterns = map[string]string{
-	"macaddr":                `([0-9a-f]{2}:){5}[0-9a-f]{2}`,
-	"macaddr8":               `([0-9a-f]{2}:){7}[0-9a-f]{2}`,
-	"time without time zone": `\d\d:\d\d:\d\d(\.\d*[1-9])?`,
-	"inet":                   `(?!.*\b0\w)([\d.]+(/(?!32)\d+)?|(?=.*:)[0-9a-f:.]+(/(?!128)\d+)?)`,
-}
-
 // lastMicrosDate is the last date whose microseconds since 1970 all fit an int64.
 const lastMicrosDate = bson.DateTime(math.MaxInt64/1000 - 1)
 
@@ -141,9 +133,7 @@ func (col *column) misspelled(u use) Spelling {
 	case col.form == formMicros:
 		return Spelling{Found: op("$or", where(path, "$type", "date"), where(path+"."+dateName, "$lte", lastMicrosDate)), Advice: "as a number of microseconds"}
 	case col.form == formDate:
-		odd := op("$ne", op("$mod", op("$subtract", "$"+path, bson.DateTime(0)), millisPerDay), 0)
-		finite := op("$nor", where(path, "$in", bson.A{bson.DateTime(math.MinInt64), bson.DateTime(math.MaxInt64)}))
-		return Spelling{Unfit: true, Found: op("$and", finite, ifType("$"+path, "date", odd, false)), Advice: "as a date at midnight UTC"}
+		return Spelling{Unfit: true, Found: dateOffTheTick(path, millisPerDay), Advice: "as a date at midnight UTC"}
 	case col.form == formUUID:
 		bound := func(fill byte) bson.Binary {
 			return bson.Binary{Subtype: bson.TypeBinaryUUID, Data: bytes.Repeat([]byte{fill}, 16)}
@@ -155,8 +145,8 @@ func (col *column) misspelled(u use) Spelling {
 			filled += `|(.*[^ ])?`
 		}
 		return Spelling{Found: otherString(path, filled), Advice: fmt.Sprintf("with the blanks that fill it up to %d characters", col.Width)}
-	case col.Type == record.Literal && literalPatterns[col.Native] != "":
-		return Spelling{Unfit: true, Found: otherString(path, literalPatterns[col.Native]), Advice: "as PostgreSQL prints it"}
+	case col.printedPattern() != "":
+		return Spelling{Unfit: true, Found: otherString(path, col.printedPattern()), Advice: "as PostgreSQL prints it"}
 	case col.form == formDecimal && col.outgrowsDecimal128() && col.Scale == nil:
 		return Spelling{
 			InRows: true, Found: col.hasOtherDigits(0, `-?`+wholeDigits+`(\.\d*[1-9])?`),
@@ -174,8 +164,17 @@ func (col *column) misspelled(u use) Spelling {
 }
 
 func (col *column) outgrowsDecimal128() bool {
-	precision, scale, ok := col.digits()
+	precision, scale, ok := col.Digits()
 	return !ok || precision-min(scale, 0) > decimalDigits
+}
+
+// printedPattern matches a literal as PostgreSQL prints it. It is empty if that is not known.
+func (col *column) printedPattern() string {
+	form, _ := col.PrintedAs()
+	if form.Unlike == "" {
+		return form.Like
+	}
+	return `(?!.*(` + form.Unlike + `))(` + form.Like + `)`
 }
 
 // textPattern matches the one text that each value is written as. It is empty if no other text can be read.

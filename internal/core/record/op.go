@@ -34,7 +34,16 @@ var (
 	ErrExists   = errors.New("the row exists")
 	ErrNotFound = errors.New("the row does not exist")
 	ErrOverflow = errors.New("the sum is out of the column's range")
+	ErrTooLarge = errors.New("the transaction is too large")
 )
+
+// CheckGrowth refuses the row that a write would leave, if that is over the limit.
+func CheckGrowth(row Row) error {
+	if len(row) > MaxRowBytes {
+		return fmt.Errorf("%w: the row would be larger than %d bytes", ErrTooLarge, MaxRowBytes)
+	}
+	return nil
+}
 
 // Apply returns the row as it stands after the op, given the row before it.
 func (op Op) Apply(old Row) (Row, error) {
@@ -54,15 +63,19 @@ func (op Op) Apply(old Row) (Row, error) {
 		if old == nil {
 			return nil, ErrNotFound
 		}
-		if op.Kind == Add {
-			return op.add(old)
+		row, err := op.change(old)
+		if err == nil {
+			err = CheckGrowth(row)
 		}
-		return Merge(old, op.Row), nil
+		return row, err
 	}
 	return nil, fmt.Errorf("%w: operation %d", ErrMalformed, op.Kind)
 }
 
-func (op Op) add(old Row) (Row, error) {
+func (op Op) change(old Row) (Row, error) {
+	if op.Kind == Update {
+		return Merge(old, op.Row), nil
+	}
 	sum, deltas := make(Row, 0, len(old)+len(op.Row)), op.Row
 	for _, column := range op.Table.Columns {
 		var v, delta Value

@@ -66,6 +66,10 @@ type Column struct {
 	Element Type `json:"element,omitempty"`
 	// Native is the source's own name for the type, such as "numeric(12,2)".
 	Native string `json:"native,omitempty"`
+	// Base is that name for the values, or the elements, with domains looked through. It is empty if there are none.
+	Base string `json:"base,omitempty"`
+	// Labels are those of an enum.
+	Labels []string `json:"labels,omitempty"`
 	// Scale, if set, is the number of fraction digits in every Decimal value.
 	Scale *int `json:"scale,omitempty"`
 	// Width, if set, is the number of characters that blanks fill every Text value up to.

@@ -86,7 +86,7 @@ var (
 var (
 	ErrInvalid     = errors.New("the side cannot take the transaction")
 	ErrUnavailable = errors.New("the side did not take the transaction; try again")
-	ErrTooLarge    = errors.New("the transaction is too large")
+	ErrTooLarge    = record.ErrTooLarge
 	ErrNoRoom      = errors.New("the transaction's rows do not fit its call's room")
 	ErrBlocked     = errors.New("another transaction holds one of its keys")
 	ErrForbidden   = errors.New("the application's user may not do this")

@@ -30,7 +30,7 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 		return wire.Errorf(wire.CodeTooLarge, "the transaction has %d ops, and the limit is %d", count, wire.MaxOps)
 	}
 	t.view, t.ops, t.migrated, t.others, t.missing = nil, make(side.Txn, count), false, false, ""
-	t.opsBytes, t.moved = 0, false
+	t.opsBytes, t.moved, t.unlisted = 0, false, nil
 	for i := 0; i < count && !d.Broken(); i++ {
 		kind, name := d.Number(), d.Bytes()
 		if kind > uint64(record.Delete) || len(name) == 0 {
@@ -46,7 +46,11 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 			return nil
 		}
 		t.ops[i] = record.Op{Kind: record.OpKind(kind), Table: table}
-		if err := decodeOp(&d, &t.ops[i]); err != nil && !d.Broken() {
+		err := decodeOp(&d, &t.ops[i])
+		if err == nil && v.mayReachPostgres(table) {
+			err = t.holdToDeclared(&t.ops[i])
+		}
+		if err != nil && !d.Broken() {
 			return badRequest(fmt.Errorf("ops[%d]: %w", i, err))
 		}
 		if t.opsBytes += len(t.ops[i].Key) + len(t.ops[i].Row); t.opsBytes > side.MaxTxnBytes {
@@ -105,7 +109,7 @@ func decodeKey(d *wire.Decoder, table *record.Table, key []record.Value) ([]reco
 		if v.State != record.Present {
 			return nil, fmt.Errorf("key: column %q cannot be null", c.Name)
 		}
-		key = append(key, v)
+		key = append(key, c.Conform(v, true))
 	}
 	return key, nil
 }
@@ -131,7 +135,7 @@ func decodeValues(d *wire.Decoder, op *record.Op) ([]record.Value, error) {
 		if op.Kind == record.Add && (!c.Type.IsInteger() || v.State != record.Present || slices.Contains(table.Key, column)) {
 			return nil, fmt.Errorf("column %q: add takes integers, for integer columns outside the key", c.Name)
 		}
-		if values[column] = v; v.State == record.Null && c.NotNull {
+		if values[column] = c.Conform(v, slices.Contains(table.Key, column)); v.State == record.Null && c.NotNull {
 			return nil, fmt.Errorf("column %q: %w", c.Name, record.ErrNull)
 		}
 	}

@@ -39,6 +39,8 @@ type txn struct {
 	moved bool
 	// missing names a table that the catalog has to look up.
 	missing string
+	// unlisted is why the target may not take it: it has a label that the plan's enum lacks. The source knows of newer ones.
+	unlisted error
 
 	// acceptedBytes and returnedBytes are its shares of the gateway's memory, and opsBytes the size of its keys and rows.
 	acceptedBytes, returnedBytes, opsBytes int
@@ -109,6 +111,10 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 	if t.migrated && t.others && (b.role != side.Source || v.plan.File.Source.URL != g.Source) || t.moved && (t.others || b != v.target) {
 		g.finish(t, wire.Errorf(wire.CodeInvalid,
 			"the transaction has tables in the migration and tables outside it, and they are in different databases"))
+		return nil
+	}
+	if t.unlisted != nil && b.role == side.Target {
+		g.finish(t, badRequest(t.unlisted))
 		return nil
 	}
 	queue, err := b.queueFor(t)

@@ -104,17 +104,19 @@ type memberFacts struct {
 type typeFacts struct {
 	OID       uint32
 	SQL, Kind string
-	// Base and Modifier describe a domain, and Element an array.
+	// Base, Modifier and their name BaseName describe a domain, and Element an array.
 	Base      uint32
 	Modifier  int32
+	BaseName  string
 	Element   uint32
 	Delimiter string
 	// Parts are all the types that this one is made of.
 	Parts []uint32
 	// Definition changes when the text of stored values does.
 	Definition string
-	// Values are the OIDs of an enum's values, in order.
+	// Values are the OIDs of an enum's values, in order, and Labels their texts.
 	Values []uint32
+	Labels []string
 	// Renames changes whenever an enum's value is renamed, if only back.
 	Renames string
 }

@@ -54,6 +54,14 @@ func (f *facts) base(oid uint32, modifier int32) (typeFacts, int32) {
 	return t, modifier
 }
 
+// baseName returns the name of the type under a domain, or else outer.
+func (f *facts) baseName(oid uint32, outer string) string {
+	if t := f.types[oid]; t.Kind == "d" {
+		return f.baseName(t.Base, t.BaseName)
+	}
+	return outer
+}
+
 func scalarType(t typeFacts) record.Type {
 	if typ, ok := scalarTypes[t.OID]; ok {
 		return typ
@@ -73,6 +81,10 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		Name: a.Name, Number: int(a.Number), Type: codec.Type, Element: codec.Element, Native: a.Native,
 		// A document need not have a column that the server computes.
 		NotNull: a.NotNull && a.Generated == "", Generated: a.Generated != "",
+		Base: f.baseName(base.Element, f.baseName(a.Type, "")),
+	}
+	if len(scalar.Labels) > 0 {
+		described.Labels = scalar.Labels
 	}
 	for _, match := range columnInTree.FindAllStringSubmatch(a.Expression, -1) {
 		number, _ := strconv.Atoi(match[1]) // it is a few digits

@@ -195,6 +195,9 @@ func perform(op wire.Item, old []byte) (document []byte, err error) {
 	default:
 		document, err = fields.Set(old, op.Body)
 	}
+	if err == nil && op.Capped && len(document) > len(old) {
+		err = record.CheckGrowth(document) // The store knows no rows, so it goes by the document.
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -34,13 +34,18 @@ const (
 	kinds
 )
 
-const joinedBit = 0x80
+const (
+	joinedBit = 0x80
+	cappedBit = 0x40
+)
 
 // Item is an op on one document, or a change to one.
 type Item struct {
 	Kind Kind
 	// Joined says that the item is in the same transaction as the one before.
-	Joined     bool
+	Joined bool
+	// Capped says that the item may not grow a document past record.MaxRowBytes.
+	Capped     bool
 	Collection []byte
 	Key        record.Key
 	Body       []byte
@@ -55,7 +60,7 @@ func CompareItems(a, b Item) int {
 }
 
 // Items is items in one buffer. Each is a byte that holds Kind, with 0x80 for
-// Joined, and then its collection, key and body as in a record.Pack.
+// Joined and 0x40 for Capped, and then its collection, key and body as in a record.Pack.
 type Items []byte
 
 // Append adds an item.
@@ -63,6 +68,9 @@ func (s Items) Append(item Item) Items {
 	head := byte(item.Kind)
 	if item.Joined {
 		head |= joinedBit
+	}
+	if item.Capped {
+		head |= cappedBit
 	}
 	return Items(record.Pack(append(s, head)).Append(item.Collection).Append(item.Key).Append(item.Body))
 }
@@ -72,7 +80,7 @@ func (s Items) Next() (item Item, rest Items, err error) {
 	if len(s) == 0 {
 		return item, nil, record.ErrMalformed
 	}
-	item.Kind, item.Joined = Kind(s[0]&^joinedBit), s[0]&joinedBit != 0
+	item.Kind, item.Joined, item.Capped = Kind(s[0]&^(joinedBit|cappedBit)), s[0]&joinedBit != 0, s[0]&cappedBit != 0
 	var after record.Pack
 	if item.Collection, after, err = record.Pack(s[1:]).Next(); err == nil {
 		item.Key, item.Body, after, err = after.NextPair()

@@ -25,8 +25,7 @@ const (
 )
 
 var (
-	errMiss    = errors.New("the row is not in the cache")
-	errRowSize = fmt.Errorf("%w: the row would be larger than %d bytes", side.ErrTooLarge, record.MaxRowBytes)
+	errMiss = errors.New("the row is not in the cache")
 )
 
 type op struct {
@@ -205,9 +204,6 @@ func (t *txn) runOp(cache *rowCache, o *op) (err error) {
 		}
 	}
 	o.result, err = record.Op{Kind: o.Flags.Kind(), Table: o.table.Shape, Row: o.Row}.Apply(old)
-	if len(o.result) > record.MaxRowBytes {
-		return errRowSize
-	}
 	return err
 }
 

@@ -8,12 +8,13 @@ WITH RECURSIVE types (oid, parts) AS (
         ORDER BY 1), 0::oid)
     FROM types JOIN pg_type t ON t.oid = ANY (types.parts)
 )
-SELECT t.oid, format_type(t.oid, -1), t.typtype::text, t.typbasetype, t.typtypmod,
+SELECT t.oid, format_type(t.oid, -1), t.typtype::text, t.typbasetype, t.typtypmod, format_type(t.typbasetype, t.typtypmod),
        coalesce((SELECT e.oid FROM pg_type e WHERE e.oid = t.typelem AND e.typarray = t.oid), 0),
        t.typdelim::text, types.parts,
        concat(ARRAY(SELECT (e.oid, e.enumlabel) FROM pg_enum e WHERE e.enumtypid = t.oid ORDER BY e.oid),
               ARRAY(SELECT (attnum, atttypid) FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 ORDER BY attnum)),
        ARRAY(SELECT e.oid FROM pg_enum e WHERE e.enumtypid = t.oid ORDER BY e.oid),
+       ARRAY(SELECT e.enumlabel::text FROM pg_enum e WHERE e.enumtypid = t.oid ORDER BY e.oid),
        array_to_string(ARRAY(SELECT e.xmin FROM pg_enum e WHERE e.enumtypid = t.oid ORDER BY e.oid), ' ')
 FROM types
 JOIN pg_type t USING (oid)

@@ -1,0 +1,132 @@
+package record
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"unicode/utf8"
+)
+
+// ErrBeyondColumn reports a value that is of the column's type, and that no row has because the column is narrower.
+var ErrBeyondColumn = errors.New("the column cannot hold the value")
+
+// PostgreSQL's limits. The ends are the first values past them.
+const (
+	maxNameValueBytes = 63
+	firstDay, endDay  = -2451545, 2145031949
+	firstMicro        = firstDay * secondsPerDay * 1_000_000
+	endMicro          = 9223371331200000000
+)
+
+// Conform returns a value as PostgreSQL would store it: a char(n) with its blanks, and a timestamp
+// rounded to the column's digits. A key is not rounded, since that would make two keys one.
+func (c *Column) Conform(v Value, inKey bool) Value {
+	switch {
+	case v.State != Present || c.Native == "":
+	case c.Type == Array:
+		dimensions, elements, _ := v.Array() // v is canonical
+		element, conformed := c.ElementColumn(), make(Row, 0, len(elements))
+		for len(elements) > 0 {
+			v, elements = elements.Next()
+			conformed = conformed.Append(element.Conform(v, inKey))
+		}
+		return ArrayValue(dimensions, conformed)
+	case c.Width > 0:
+		text := bytes.TrimRight(v.Bytes, " ")
+		return ValueOf(append(bytes.Clone(text), bytes.Repeat([]byte{' '}, max(c.Width-utf8.RuneCount(text), 0))...))
+	case (c.Type == Timestamp || c.Type == LocalTimestamp) && !inKey:
+		if n, tick := v.Int(), c.Tick(); n%tick != 0 && n >= firstMicro && n < endMicro {
+			rest := n % tick // it has n's sign, so halves go away from the year 2000
+			return IntValue(n - rest + 2*rest/tick*tick)
+		}
+	}
+	return v
+}
+
+// CheckDeclared accepts a canonical value that PostgreSQL would store in the column just as it is.
+// It leaves an enum to CheckLabels. The error says what to write, and quotes no value.
+func (c *Column) CheckDeclared(v Value) error {
+	return c.fault(c.eachScalar(v, (*Column).checkDeclared))
+}
+
+// CheckLabels accepts a value unless it is of an enum that has no such label.
+func (c *Column) CheckLabels(v Value) error {
+	if c.Labels == nil {
+		return nil
+	}
+	return c.fault(c.eachScalar(v, func(c *Column, v Value) error {
+		if !slices.Contains(c.Labels, string(v.Bytes)) {
+			return fmt.Errorf("write one of the labels of type %s", c.declared().head)
+		}
+		return nil
+	}))
+}
+
+// eachScalar checks a present value, or each present element of an array.
+func (c *Column) eachScalar(v Value, check func(*Column, Value) error) error {
+	if v.State != Present {
+		return nil
+	} else if c.Type != Array {
+		return check(c, v)
+	}
+	_, elements, err := v.Array()
+	for element := c.ElementColumn(); err == nil && len(elements) > 0; {
+		v, elements = elements.Next()
+		err = element.eachScalar(v, check)
+	}
+	return err
+}
+
+func (c *Column) checkDeclared(v Value) error {
+	switch n := v.Int(); c.Type {
+	case Text:
+		if length, bounded := c.MaxLength(); bounded && len(v.Bytes) > length && utf8.RuneCount(v.Bytes) > length {
+			return fmt.Errorf("%w: write at most %d characters", ErrBeyondColumn, length)
+		}
+		if len(v.Bytes) > maxNameValueBytes && c.declared().head == "name" {
+			return fmt.Errorf("write at most %d bytes", maxNameValueBytes)
+		}
+	case Decimal:
+		return c.checkDigits(v.Bytes)
+	case Timestamp, LocalTimestamp:
+		if !Infinite(n) && (n < firstMicro || n >= endMicro) {
+			return errors.New("write a time from 4714 BC to the year 294276")
+		}
+		if tick := c.Tick(); !Infinite(n) && n%tick != 0 {
+			return fmt.Errorf("%w: write a time with at most %d digits after the second", ErrBeyondColumn, c.declared().size)
+		}
+	case Date:
+		if !Infinite(n) && (n < firstDay || n >= endDay) {
+			return errors.New("write a date from 4714 BC to the year 5874897")
+		}
+	case Literal:
+		return c.checkPrinted(v.Bytes)
+	}
+	return nil
+}
+
+func (c *Column) checkDigits(text []byte) error {
+	precision, scale, bounded := c.Digits()
+	if !bounded || string(text) == "NaN" {
+		return nil
+	}
+	text = bytes.TrimPrefix(text, []byte{'-'})
+	whole, fraction, _ := bytes.Cut(text, []byte{'.'})
+	// magnitude is the least power of ten that the number is below.
+	magnitude := len(whole)
+	if string(whole) == "0" {
+		digits := bytes.TrimLeft(fraction, "0")
+		if len(digits) == 0 {
+			return nil
+		}
+		magnitude = len(digits) - len(fraction)
+	}
+	if string(text) == "Infinity" || magnitude > precision-scale {
+		return fmt.Errorf("%w: write a number between -1e%d and 1e%[2]d", ErrBeyondColumn, precision-scale)
+	}
+	if len(whole)-len(bytes.TrimRight(whole, "0")) < -scale {
+		return fmt.Errorf("%w: write a multiple of 1e%d", ErrBeyondColumn, -scale)
+	}
+	return nil
+}

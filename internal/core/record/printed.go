@@ -1,0 +1,95 @@
+package record
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+)
+
+// Printed is how PostgreSQL prints a type: as Like matches whole, and with nothing in it that Unlike matches.
+// That takes all that it prints, and little else that it reads. Go and MongoDB read the patterns alike.
+type Printed struct{ Like, Unlike, Example string }
+
+// PrintedAs returns the form of a Literal column's values, for the types whose form is known.
+func (c *Column) PrintedAs() (_ Printed, known bool) {
+	const sixty = `:[0-5]\d`
+	d := c.declared()
+	if c.Type != Literal {
+		return Printed{}, false
+	}
+	clock := func(hours string) string {
+		digits := 6
+		if d.sized {
+			digits = d.size
+		}
+		if digits == 0 {
+			return hours + sixty + sixty
+		}
+		return fmt.Sprintf(`%s%s%[2]s(\.\d{0,%d}[1-9])?`, hours, sixty, digits-1)
+	}
+	timeOfDay := func() string { return `(` + clock(`([01]\d|2[0-3])`) + `|24:00:00)` }
+	switch name := d.head + d.tail; {
+	case name == "macaddr":
+		return Printed{Like: `([0-9a-f]{2}:){5}[0-9a-f]{2}`, Example: "08:00:2b:01:02:03"}, true
+	case name == "macaddr8":
+		return Printed{Like: `([0-9a-f]{2}:){7}[0-9a-f]{2}`, Example: "08:00:2b:01:02:03:04:05"}, true
+	case name == "inet":
+		const octet = `(25[0-5]|2[0-4]\d|1?\d?\d)`
+		return Printed{
+			Like:   octet + `(\.` + octet + `){3}(/(3[01]|[12]?\d))?|[0-9a-f]*:[0-9a-f:.]+(/(12[0-7]|1[01]\d|\d?\d))?`,
+			Unlike: `\b0\w`, Example: "10.0.0.1",
+		}, true
+	case name == "time without time zone":
+		return Printed{Like: timeOfDay(), Example: "09:30:00"}, true
+	case name == "time with time zone":
+		return Printed{Like: timeOfDay() + `[+-](0\d|1[0-5])(` + sixty + `){0,2}`, Unlike: `[+-][\d:]*:00$|-00$`, Example: "09:30:00+02"}, true
+	case name == "interval" || strings.HasPrefix(name, "interval "):
+		return Printed{
+			Like: `(-?[1-9]\d* years?( |$))?(-?([1-9]|1[01]) mons?( |$))?([+-]?[1-9]\d* days?( |$))?([+-]?` + clock(`(0\d|[1-9]\d+)`) + `)?|-?infinity`,
+			// Only 1 takes the singular. A plus stands just after a negative part. Years and months have one sign.
+			Unlike: `^$| $|^\+|(^|[ +])1 [a-z]+s\b|(-1|\d\d|[02-9]) (year|mon|day)\b|-\d+ [a-z]+ \d|(^|[ +])\d+ [a-z]+ \+|` +
+				`[ +-]00:00:00$|^\d+ years? -\d+ mon`,
+			Example: "1 day 02:00:00",
+		}, true
+	case name == "bit" && d.sized:
+		return Printed{Like: bits(d.size, ""), Example: "101"}, true
+	case name == "bit varying" && d.sized:
+		return Printed{Like: bits(d.size, "0,"), Example: "101"}, true
+	}
+	return Printed{}, false
+}
+
+// bits matches n bits, or with the prefix "0," up to n. A pattern cannot count far, so past that it matches any number.
+func bits(n int, prefix string) string {
+	if n > 1000 {
+		return `[01]*`
+	}
+	return fmt.Sprintf(`[01]{%s%d}`, prefix, n)
+}
+
+// printedChecks has a func([]byte) error for each declaration that has been met.
+var printedChecks sync.Map
+
+func (c *Column) checkPrinted(text []byte) error {
+	check, met := printedChecks.Load(c.declared())
+	if !met {
+		check, _ = printedChecks.LoadOrStore(c.declared(), c.compilePrinted())
+	}
+	return check.(func([]byte) error)(text)
+}
+
+func (c *Column) compilePrinted() func([]byte) error {
+	form, known := c.PrintedAs()
+	if !known {
+		return func([]byte) error { return nil }
+	}
+	like, unlike := regexp.MustCompile(`^(`+form.Like+`)$`), regexp.MustCompile(form.Unlike)
+	refusal := fmt.Errorf("write it as PostgreSQL prints it, in the style of %q, with no more digits than the column keeps", form.Example)
+	return func(text []byte) error {
+		if !like.Match(text) || form.Unlike != "" && unlike.Match(text) {
+			return refusal
+		}
+		return nil
+	}
+}
