@@ -11,6 +11,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 const narrowColumns = `
@@ -160,4 +161,14 @@ func TestGatewayTakesEveryIntervalAsPostgresPrintsIt(t *testing.T) {
 	row := string(read.Results[0].Row)
 	m.cutover()
 	m.expectReply(row, gatewayOp("put", "spans", 1, row[1:len(row)-1]))
+}
+
+func TestGatewayRefusesARangeThatCannotComeBack(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE TABLE stay (id int PRIMARY KEY, nights int4range)`})
+	m.cutover()
+	var verdict error
+	if reply := m.transact(gatewayOp("put", "stay", 1, `"nights": "[1,3]"`)); !strings.Contains(reply, `"code":"invalid"`) && !strings.Contains(reply, "[1,4)") {
+		verdict = fmt.Errorf("MongoDB took a range that PostgreSQL would reword: %s", reply)
+	}
+	knownbug.Expect(t, "a misspelled literal of a type that only PostgreSQL reads blocks the rollback", `"nights":"[1,3]"`, verdict)
 }

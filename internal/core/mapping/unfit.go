@@ -46,10 +46,11 @@ func offTheTick(path string, tick int64) bson.D {
 }
 
 // dateOffTheTick finds a date that is no multiple of so many milliseconds, and no infinity.
+// It names those as numbers: MongoDB's error quotes the rule, and some drivers cannot read such dates.
 func dateOffTheTick(path string, millis int64) bson.D {
-	odd := op("$ne", op("$mod", op("$subtract", "$"+path, bson.DateTime(0)), millis), 0)
-	finite := op("$nor", where(path, "$in", bson.A{bson.DateTime(math.MinInt64), bson.DateTime(math.MaxInt64)}))
-	return op("$and", finite, ifType("$"+path, "date", odd, false))
+	n := op("$subtract", "$"+path, bson.DateTime(0))
+	infinite := op("$in", n, bson.A{int64(math.MinInt64), int64(math.MaxInt64)})
+	return ifType("$"+path, "date", op("$and", op("$ne", op("$mod", n, millis), 0), op("$not", infinite)), false)
 }
 
 // outgrowsFloat32 finds a finite binary number that is too large, too small, or has over 24 significant bits.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,6 +15,7 @@ import (
 var executePromises = []promise{
 	{"ExecuteReturnsEachRowAsItStands", executeReturnsEachRow},
 	{"ExecuteRefusesTheWholeTransaction", executeRefusesWhole},
+	{"ExecuteKeepsRowsWithinTheLimit", executeKeepsRowsWithinTheLimit},
 	{"ExecuteKeepsTransactionsApart", executeKeepsTransactionsApart},
 	{"ExecuteIsAtomicAcrossShards", executeAcrossShards},
 	{"ConcurrentTransfersAreExact", concurrentTransfersAreExact},
@@ -58,6 +60,22 @@ func executeRefusesWhole(e *env) {
 		e.fails("Execute", e.try(e.put(other, 1), refused.op).Err, refused.err)
 	}
 	e.wantRows(account(full, math.MaxInt64, "x"))
+}
+
+func executeKeepsRowsWithinTheLimit(e *env) {
+	e.live()
+	ids := e.ids(0, 2)
+	e.execute(e.put(ids[0], 1))
+	setNote := func(length int) record.Op {
+		op := e.keyOp(record.Update, ids[0])
+		op.Row = record.NewRow(unchanged, unchanged, record.TextValue(strings.Repeat("n", length)))
+		return op
+	}
+	over := setNote(record.MaxRowBytes - 8) // it is within the limit until it meets the other columns
+	e.fails("Execute", e.try(over).Err, side.ErrTooLarge)
+	e.fails("Execute", e.try(e.put(ids[1], 1), over).Err, side.ErrTooLarge)
+	e.wantRows(account(ids[0], 1, "x"))
+	e.execute(setNote(record.MaxRowBytes - 100))
 }
 
 func executeKeepsTransactionsApart(e *env) {

@@ -1,0 +1,18 @@
+# MongoDB took values that blocked the rollback
+
+**Found by** the tester of MongoDB and the gateway, and an acceptance check (both models).
+
+**How it showed.** Microseconds in a `timestamptz(3)`, an unknown label or `"1 hour"` were acknowledged through the gateway. So were 0.1 in a `real` and a string in a `numeric` through a driver. Each then blocked the rollback.
+
+**Cause.** Only PostgreSQL knew a column's modifiers, and it was not asked while MongoDB was live.
+
+**Fix.** `record.Column` reads the modifiers from the type's name, so the plans of earlier releases have them too. The plan gains the type under a domain, and an enum's labels.
+The gateway rounds times and refuses the rest, and the validator is made from the same facts. Labels are left to PostgreSQL while it is live, because the plan hears of a new one seconds late.
+Times are rounded and not refused, since applications write the clock's time to such columns today.
+
+**Tests.** `TestGatewayGivesOneAnswerOnBothSidesAndWhatItTakesComesBack`, `TestValidatorTakesJustTheValuesThatComeBack`, `TestGatewayTakesEveryIntervalAsPostgresPrintsIt`.
+
+**Left.** Only PostgreSQL can read ranges, composites, `money` and the types of extensions, so a misspelled one is still taken. `TestGatewayRefusesARangeThatCannotComeBack` is expected to fail.
+The validator does not look into `jsonb`, nor at the times and floats in an array.
+
+**Cost.** The validator scans each text for NUL, and has an expression for each `date`, `real` and coarse timestamp. It was not measured.
