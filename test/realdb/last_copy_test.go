@@ -1,10 +1,13 @@
 package realdb
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestRecopyOverADroppedCollectionHasToBeAcceptedByName(t *testing.T) {
@@ -56,4 +59,18 @@ func TestRecopyOfALargeTableThatWasMadeAgainHasToBeAcceptedByName(t *testing.T) 
 	m.wantDocuments(34, "scan", bson.M{})
 	m.cli.Must("recopy", "scan", "--accept-loss", "scan")
 	m.cutover()
+}
+
+func TestRecopyKeepsARowThatTheLiveSideLostUnnoticed(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cli.Must("pause") // no sweep runs
+	m.unlogged("DELETE FROM acct WHERE id = 1")
+	m.cli.Must("recopy")
+	m.cli.Must("resume")
+	m.cli.Ready()
+	var verdict error
+	if m.count("acct", bson.M{"_id": 1}) == 0 && m.kept() == nil {
+		verdict = errors.New("the row is on neither side, and was not kept")
+	}
+	knownbug.Expect(t, "a new copy takes over damage that no sweep has found", "was not kept", verdict)
 }
