@@ -14,19 +14,47 @@ import (
 
 var _ side.Bookmarker = (*Side)(nil)
 
-// Bookmark implements side.Bookmarker. It reads a snapshot of the present, which a deposed primary cannot give.
-func (s *Side) Bookmark(ctx context.Context, read uint64) (least uint64, err error) {
+// bookmarks reads a snapshot of the present, which a deposed primary cannot give.
+func (s *Side) bookmarks(ctx context.Context) (marks []guard.Bookmark, err error) {
 	now, err := s.clock.now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = s.atReading(ctx, timedReading{now, time.Now()}, func(ctx context.Context) (err error) {
+		marks, err = s.guards.Bookmarks(ctx)
+		return err
+	})
+	return marks, err
+}
+
+// requireLastMoves fails unless the oplogs reach back to a position. A bookmark's last move
+// comes after all that replay has read, so an oplog that has that has all that is left to read.
+func (s *Side) requireLastMoves(ctx context.Context, after side.Position) error {
+	marks, err := s.bookmarks(ctx)
+	if err != nil {
+		return err
+	}
+	moves := map[string]uint64{}
+	for _, mark := range marks {
+		if at := changestream.CommitOf(mark.Moved.T, mark.Moved.I); at > after.Commit {
+			moves[mark.ID] = at
+		}
+	}
+	return s.logDatabase().RequireWrites(ctx, guard.MovedField, moves)
+}
+
+// Bookmark implements side.Bookmarker.
+func (s *Side) Bookmark(ctx context.Context, read uint64) (uint64, error) {
+	marks, err := s.bookmarks(ctx)
 	if err != nil {
 		return 0, err
 	}
-	var greatest uint64
-	err = s.atReading(ctx, timedReading{now, time.Now()}, func(ctx context.Context) (err error) {
-		least, greatest, err = s.guards.Bookmarks(ctx)
-		return err
-	})
-	if err != nil || greatest == 0 || least >= read {
-		return least, err
+	least, greatest := marks[0].Commit, marks[0].Commit
+	for _, mark := range marks {
+		least, greatest = min(least, mark.Commit), max(greatest, mark.Commit)
+	}
+	if greatest == 0 || least >= read {
+		return least, nil
 	}
 	kept := "from before it was live"
 	if least > 0 {

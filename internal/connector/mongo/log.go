@@ -12,6 +12,11 @@ import (
 
 // OpenLog opens the change stream of Config.Tables.
 func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, error) {
+	if request.Farthest != nil { // the log is replay's
+		if err := s.requireLastMoves(ctx, request.After); err != nil {
+			return nil, err
+		}
+	}
 	return s.logDatabase().Open(ctx, request)
 }
 

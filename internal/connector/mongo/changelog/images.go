@@ -24,12 +24,6 @@ const (
 	runBytes = 64 << 20
 )
 
-const codePlanKilled, codeSnapshotTooOld, codeSnapshotUnavailable, codeStaleChunkHistory, codeMigrationConflict = 175, 239, 246, 250, 272
-
-// snapshotGone are the codes with which a server refuses to read the past: it is
-// too long ago, or the collection or its chunks have changed since.
-var snapshotGone = []int{codePlanKilled, codeSnapshotTooOld, codeSnapshotUnavailable, codeStaleChunkHistory, codeMigrationConflict}
-
 var errLongRun = errors.New("the events' documents take too much memory")
 
 // imager gives a document to each update that has no partial row, on a sharded cluster.
@@ -181,7 +175,7 @@ func (m *imager) find(ctx context.Context, r *run, next uint64) error {
 			err = r.readEach(ctx)
 		}
 	}
-	if err != nil && !call.HasCode(err, snapshotGone...) {
+	if err != nil && !call.HasCode(err, changestream.SnapshotGone...) {
 		return err
 	}
 	if wanted = r.lacking(); len(wanted) == 0 {

@@ -37,10 +37,9 @@ var byShardRefused = []int{codeUnauthorized, codeFailedToParse, codeInvalidOptio
 // cluster time and its number among the changes of that time, so the stream is
 // always opened at the start of a cluster time.
 type Log struct {
-	db      *Database
-	request side.LogRequest
-	stream  changestream.Stream
-	// stopNudging is set on a sharded cluster.
+	db          *Database
+	request     side.LogRequest
+	stream      changestream.Stream
 	stopNudging func()
 
 	// last is the position of the last change read, and through the last Through.
@@ -81,22 +80,30 @@ func (d *Database) Open(ctx context.Context, request side.LogRequest) (side.Log,
 	} else {
 		fields = append(fields, call.Doc("updateDescription", call.Doc("$cond", bson.A{"$fullDocument", "$$REMOVE", "$updateDescription"}))...)
 	}
-	if l.stream, err = d.openStream(ctx, fields, start); err != nil {
+	q := d.logQuery(fields)
+	q.Images = !d.Sharded
+	if l.stream, err = d.openStream(ctx, q, start); err != nil {
 		return nil, err
 	}
-	if l.ByShard() {
-		l.stopNudging = keepNudging(d.AdvanceShards)
-	} else if d.Sharded {
-		l.stopNudging = keepNudging(d.Advance)
-	}
+	l.stopNudging = d.nudge(l.stream)
 	return l, nil
+}
+
+// nudge keeps a sharded cluster's stream moving until stop.
+func (d *Database) nudge(stream changestream.Stream) (stop func()) {
+	if _, merges := stream.(*changestream.Merge); merges {
+		return keepNudging(d.AdvanceShards)
+	} else if d.Sharded {
+		return keepNudging(d.Advance)
+	}
+	return func() {}
 }
 
 // openStream reads a sharded cluster's shards apart, unless its router refuses that.
 // Either way the events come in one order, and so have the same positions.
-func (d *Database) openStream(ctx context.Context, fields bson.D, start uint64) (changestream.Stream, error) {
-	q, width := d.logQuery(fields), changestream.MaxWindows
-	if q.Images = !d.Sharded; d.Sharded {
+func (d *Database) openStream(ctx context.Context, q changestream.Query, start uint64) (changestream.Stream, error) {
+	width := changestream.MaxWindows
+	if d.Sharded {
 		merge, err := changestream.OpenMerge(ctx, q, start)
 		if err == nil {
 			return merge, nil
@@ -133,13 +140,17 @@ func (d *Database) logQuery(fields bson.D) changestream.Query {
 	// move it to the oplog scan, where it costs time for each table.
 	wanted := call.Doc("operationType", 1, "collection", call.Doc("$ifNull", bson.A{"$ns.coll", ""}), "to", 1, "documentKey", 1)
 	wanted = append(wanted, fields...)
-	db := d.DB.Client().Database(d.DB.Name(), options.Database().SetReadConcern(readconcern.Majority()))
-	return changestream.Query{DB: db, RoutedShards: d.RoutedShards, Pipeline: bson.A{
+	return d.query(
 		call.Doc("$match", call.Doc("lsid.id", call.Doc("$not", d.OwnSessions))),
 		call.Doc("$project", wanted),
 		call.Doc("$match", call.Doc("$or", bson.A{call.Doc("collection", call.Doc("$in", names)), call.Doc("operationType", "rename")})),
 		call.Doc("$changeStreamSplitLargeEvent", call.Doc()),
-	}}
+	)
+}
+
+func (d *Database) query(pipeline ...any) changestream.Query {
+	db := d.DB.Client().Database(d.DB.Name(), options.Database().SetReadConcern(readconcern.Majority()))
+	return changestream.Query{DB: db, RoutedShards: d.RoutedShards, ReadEveryShard: d.readEveryShard, Pipeline: pipeline}
 }
 
 // ByShard reports whether the log reads each shard apart.
@@ -154,8 +165,8 @@ func (l *Log) Release(side.Position) {}
 // Close implements side.Log.
 func (l *Log) Close() {
 	l.stream.Close()
+	l.stopNudging()
 	if l.imager != nil {
-		l.stopNudging()
 		l.imager.scout.close()
 	}
 }

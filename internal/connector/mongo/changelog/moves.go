@@ -57,7 +57,7 @@ func (r *run) settleMoves(ctx context.Context) error {
 	r.twins = map[side.RowID]bool{}
 	at := events[len(events)-1].Commit
 	held, err := r.readAt(ctx, at, events, documents.IDOnly)
-	if call.HasCode(err, snapshotGone...) {
+	if call.HasCode(err, changestream.SnapshotGone...) {
 		if at, err = r.db.Now(ctx); err == nil {
 			held, err = r.readAt(ctx, at, events, documents.IDOnly)
 		}
@@ -77,7 +77,7 @@ func (r *run) settleMoves(ctx context.Context) error {
 			e.lacking, unfollowed.rows = true, append(unfollowed.rows, e)
 		}
 	}
-	if err = unfollowed.readEach(ctx); call.HasCode(err, snapshotGone...) {
+	if err = unfollowed.readEach(ctx); call.HasCode(err, changestream.SnapshotGone...) {
 		r.overtake(at, unfollowed.lacking()...)
 		return nil
 	}

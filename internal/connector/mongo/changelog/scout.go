@@ -129,7 +129,7 @@ func (s *scout) readPresent(ctx context.Context, r *run, events []*rowEvent) (he
 // readThrough notes every change of the events' keys up to a commit.
 func (s *scout) readThrough(ctx context.Context, events []*rowEvent, high uint64) (err error) {
 	if s.stream == nil {
-		if s.stream, err = s.db.openStream(ctx, call.Doc("updateDescription", 1), events[0].Commit); err != nil {
+		if s.stream, err = s.db.openStream(ctx, s.db.logQuery(call.Doc("updateDescription", 1)), events[0].Commit); err != nil {
 			return err
 		}
 		s.fates, s.emptied = map[xxh3.Uint128]fate{}, map[string]uint64{}

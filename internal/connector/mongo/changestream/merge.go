@@ -3,12 +3,9 @@ package changestream
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
-	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 const (
@@ -16,8 +13,6 @@ const (
 	mergedEvents = 8 * ReplyEvents
 	// mergedWindows is about how many windows all the shards' readers have between them.
 	mergedWindows = 24
-	// drainTime is less than MongoDB takes, after a shard's last write, to let it be removed.
-	drainTime = 5 * time.Minute
 )
 
 // Merge reads each shard's events apart, and gives them in the order of their resume
@@ -54,9 +49,8 @@ func OpenMerge(ctx context.Context, q Query, start uint64) (*Merge, error) {
 	}
 	names := first.names
 	m := &Merge{roll: roll{config: config, routed: q.RoutedShards, known: first}, passed: start}
-	// The list does not say which it was, and a shard that is gone has taken its log along.
-	if TimeOf(first.changed).Sub(TimeOf(start)) > drainTime {
-		return nil, fmt.Errorf("%w: a shard was added or removed while replay was far behind", side.ErrHistoryLost)
+	if err := requireNoneTakenAlong(ctx, q, config, first, start); err != nil {
+		return nil, err
 	}
 	for _, name := range names {
 		m.shards = append(m.shards, &shardEvents{name: name})

@@ -71,6 +71,8 @@ type Query struct {
 	Images bool
 	// RoutedShards, if set, names in order the shards that the routers can have written to so far.
 	RoutedShards func(context.Context) ([]string, error)
+	// ReadEveryShard reads the watched collections as of a commit, wherever they then lay.
+	ReadEveryShard func(ctx context.Context, commit uint64) error
 }
 
 // Stream is a Reader or a Merge.

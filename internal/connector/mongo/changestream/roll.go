@@ -31,9 +31,11 @@ type roll struct {
 type listing struct {
 	names []string
 	at    uint64
-	// clock is the latest cluster time that the router told of, and changed the last at which a shard was added or removed.
-	clock, changed uint64
-	err            error
+	// changes has, for each shard, the last cluster time at which it was added or another was removed.
+	changes []uint64
+	// clock is the latest cluster time that the router told of.
+	clock uint64
+	err   error
 }
 
 // requireSame fails unless the shards were still the same at a cluster time that they have all passed.
@@ -81,8 +83,14 @@ func (r *roll) next(ctx context.Context, commit uint64) listing {
 
 // list asks the config servers for the shards as of a cluster time, or a later one.
 func list(ctx context.Context, config *mongo.Database, commit uint64) listing {
-	find := call.Doc("find", "shards", "projection", call.Doc("topologyTime", 1), "batchSize", math.MaxInt32, "singleBatch", true,
-		"readConcern", call.Doc("level", "majority", "afterClusterTime", TimestampOf(commit)))
+	l := listAs(ctx, config, call.Doc("level", "majority", "afterClusterTime", TimestampOf(commit)))
+	l.at = commit
+	return l
+}
+
+func listAs(ctx context.Context, config *mongo.Database, concern bson.D) listing {
+	find := call.Doc("find", "shards", "projection", call.Doc("topologyTime", 1), "sort", call.Doc("_id", 1),
+		"batchSize", math.MaxInt32, "singleBatch", true, "readConcern", concern)
 	var found struct {
 		Cursor struct {
 			Shards []struct {
@@ -95,10 +103,9 @@ func list(ctx context.Context, config *mongo.Database, commit uint64) listing {
 		} `bson:"$clusterTime"`
 	}
 	err := call.Limited(ctx, func(ctx context.Context) error { return config.RunCommand(ctx, find).Decode(&found) })
-	l := listing{at: commit, clock: CommitOf(found.Clock.Time.T, found.Clock.Time.I), err: err}
+	l := listing{clock: CommitOf(found.Clock.Time.T, found.Clock.Time.I), err: err}
 	for _, shard := range found.Cursor.Shards {
-		l.names, l.changed = append(l.names, shard.Name), max(l.changed, CommitOf(shard.Changed.T, shard.Changed.I))
+		l.names, l.changes = append(l.names, shard.Name), append(l.changes, CommitOf(shard.Changed.T, shard.Changed.I))
 	}
-	slices.Sort(l.names)
 	return l
 }

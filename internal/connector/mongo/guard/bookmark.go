@@ -3,9 +3,9 @@ package guard
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
@@ -30,18 +30,27 @@ func (s *Set) bookmarked() (lanes []side.Lane) {
 	return lanes
 }
 
-// Bookmarks returns the least and the greatest of the shards' bookmarks. One that is absent is 0.
-func (s *Set) Bookmarks(ctx context.Context) (least, greatest uint64, err error) {
-	least = math.MaxUint64
-	for _, lane := range s.bookmarked() {
+// MovedField has a cluster time just before that of a bookmark's last move.
+const MovedField = "moved"
+
+// Bookmark is one shard's. One that is absent is zero.
+type Bookmark struct {
+	ID     string         `bson:"_id"`
+	Commit uint64         `bson:"bookmark"`
+	Moved  bson.Timestamp `bson:"moved"`
+}
+
+// Bookmarks returns each shard's bookmark.
+func (s *Set) Bookmarks(ctx context.Context) ([]Bookmark, error) {
+	lanes := s.bookmarked()
+	found := make([]Bookmark, len(lanes))
+	for i, lane := range lanes {
 		g := s.Lane(lane)
-		var found struct{ Bookmark uint64 }
-		if err := call.IgnoringError(g.collection.FindOne(ctx, g.key).Decode(&found), mongo.ErrNoDocuments); err != nil {
-			return 0, 0, err
+		if err := call.IgnoringError(g.collection.FindOne(ctx, g.key).Decode(&found[i]), mongo.ErrNoDocuments); err != nil {
+			return nil, err
 		}
-		least, greatest = min(least, found.Bookmark), max(greatest, found.Bookmark)
 	}
-	return least, greatest, nil
+	return found, nil
 }
 
 // MoveBookmarks raises every shard's bookmark. The first move is atomic, so that a shard which lacks a bookmark has lost it.
@@ -71,7 +80,7 @@ func (s *Set) MoveBookmarks(ctx context.Context, atomically Transactor, from, to
 
 // moveBookmark makes a guard that is missing at the first move, as after a loss that the operator has accepted.
 func (g Guard) moveBookmark(lane side.Lane, from, to uint64) mongo.WriteModel {
-	raise := doc("$max", doc("bookmark", int64(to)))
+	raise := doc("$max", doc("bookmark", int64(to)), "$currentDate", doc(MovedField, doc("$type", "timestamp")))
 	if from > 0 {
 		return mongo.NewUpdateOneModel().SetFilter(slices.Concat(g.key, doc("bookmark", doc("$gte", int64(from))))).SetUpdate(raise)
 	}

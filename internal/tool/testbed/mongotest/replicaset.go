@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -59,20 +60,13 @@ func (s *ReplicaSet) seeds() string { return s.Name + "/" + addresses(s.Members)
 
 func (s *ReplicaSet) start(ctx context.Context) error {
 	group, starting := errgroup.WithContext(ctx)
-	var members bson.A
-	for i, p := range s.Members {
+	for _, p := range s.Members {
 		group.Go(func() error { return p.Start(starting) })
-		members = append(members, bson.M{"_id": i, "host": p.Addr})
 	}
 	if err := group.Wait(); err != nil || s.cluster.options.Standalone {
 		return err
 	}
-	settings := bson.M{"electionTimeoutMillis": 2000, "heartbeatIntervalMillis": 250}
-	if s.cluster.options.Impatient {
-		settings["heartbeatTimeoutSecs"] = 2
-	}
-	config := bson.M{"_id": s.Name, "members": members, "configsvr": s.Name == configSet, "settings": settings}
-	if _, err := s.Members[0].ask(ctx, "", bson.D{{Key: "replSetInitiate", Value: config}}); err != nil {
+	if _, err := s.Members[0].ask(ctx, "", s.initiation()); err != nil {
 		return err
 	}
 	primary, err := s.Primary(ctx)
@@ -83,6 +77,57 @@ func (s *ReplicaSet) start(ctx context.Context) error {
 		{Key: "createUser", Value: adminUser}, {Key: "pwd", Value: s.cluster.password},
 		{Key: "roles", Value: bson.A{"root"}}, {Key: "writeConcern", Value: bson.M{"w": len(s.Members)}},
 	})
+	return err
+}
+
+func (s *ReplicaSet) initiation() bson.D {
+	var members bson.A
+	for i, p := range s.Members {
+		members = append(members, bson.M{"_id": i, "host": p.Addr})
+	}
+	settings := bson.M{"electionTimeoutMillis": 2000, "heartbeatIntervalMillis": 250}
+	if s.cluster.options.Impatient {
+		settings["heartbeatTimeoutSecs"] = 2
+	}
+	config := bson.M{"_id": s.Name, "members": members, "configsvr": s.Name == configSet, "settings": settings}
+	return bson.D{{Key: "replSetInitiate", Value: config}}
+}
+
+// Reinitiate brings a set of one member up from its own data files, with a new oplog.
+func (s *ReplicaSet) Reinitiate(ctx context.Context) error {
+	p := s.Members[0]
+	shutDown := func(url string) {
+		_, _ = p.ask(ctx, url, bson.D{{Key: "shutdown", Value: 1}, {Key: "force", Value: true}, {Key: "timeoutSecs", Value: 0}}) // it hangs up
+		select {
+		case <-p.exited:
+		case <-ctx.Done():
+		}
+	}
+	shutDown(s.cluster.url(adminUser, "admin", p))
+	inSet := p.argv
+	for _, flag := range []string{"--replSet", "--keyFile"} {
+		i := slices.Index(p.argv, flag)
+		p.argv = slices.Concat(p.argv[:i], p.argv[i+2:])
+	}
+	err := p.Start(ctx)
+	if p.argv = inSet; err != nil {
+		return err
+	}
+	alone, err := mongo.Connect(options.Client().ApplyURI("mongodb://" + p.Addr + "/").SetDirect(true))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(alone.Database("local").Drop(ctx), alone.Disconnect(ctx)); err != nil {
+		return err
+	}
+	shutDown("")
+	if err := p.Start(ctx); err != nil {
+		return err
+	}
+	if _, err := p.Run(ctx, s.initiation()); err != nil {
+		return err
+	}
+	_, err = s.Primary(ctx)
 	return err
 }
 

@@ -1,0 +1,61 @@
+package changelog
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// RequireWrites fails with ErrHistoryLost unless the oplogs still hold some writes. Each set a field of the document with
+// an id to a cluster time just before its own. A replica set that was initiated again opens a stream at any time, and says nothing of what it lacks.
+func (d *Database) RequireWrites(ctx context.Context, field string, writes map[string]uint64) error {
+	if len(writes) == 0 {
+		return nil
+	}
+	var wanted bson.A
+	for id, commit := range writes {
+		at := changestream.TimestampOf(commit)
+		wanted = append(wanted, call.Doc("documentKey._id", id, "updateDescription.updatedFields."+field, at), call.Doc("documentKey._id", id, "fullDocument."+field, at))
+	}
+	now, err := d.Now(ctx)
+	if err != nil {
+		return err
+	}
+	q := d.query(call.Doc("$match", call.Doc("$or", wanted)), call.Doc("$project", call.Doc("documentKey", 1)))
+	stream, err := d.openStream(ctx, q, slices.Min(slices.Collect(maps.Values(writes))))
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	defer d.nudge(stream)()
+	for unseen := maps.Clone(writes); ; {
+		r := stream.Next(ctx)
+		for _, e := range r.Events {
+			delete(unseen, e.ID.StringValue())
+		}
+		if r.Err != nil || len(unseen) == 0 {
+			return r.Err
+		} else if r.Passed > now {
+			return fmt.Errorf("%w: an oplog lacks a write that its replica set holds, as when the set has been initiated again", side.ErrHistoryLost)
+		}
+	}
+}
+
+// readEveryShard reads each collection as of a commit, on every shard that then had a part of it.
+func (d *Database) readEveryShard(ctx context.Context, commit uint64) error {
+	return call.InParallel(ctx, slices.Collect(maps.Keys(d.Tables)), func(ctx context.Context, name string) error {
+		return d.AtCommit(ctx, commit, func(ctx context.Context) error {
+			// No shard can be ruled out for a range, and its index answers this one at once.
+			err := d.DB.Collection(name).FindOne(ctx, call.Doc("_id", call.Doc("$gt", bson.MinKey{}, "$lt", bson.MaxKey{}))).Err()
+			return call.IgnoringError(err, mongo.ErrNoDocuments)
+		})
+	})
+}
