@@ -14,6 +14,6 @@ The first move is a transaction, so a shard that has none while another has one 
 **A wrong turn.** Two sharded tests then halted or stalled with nothing restored. Their helper emptied every collection but `_tidemark`, and so the guards too, which is a real loss.
 It now spares them. It also showed that a missing guard stalled replay even after a `recopy`, so the first move makes one: `TestShardThatLacksItsGuardsHasLostDataAndGetsANewBookmark`.
 
-**Left.** The guards lie on the shards that the cluster had at `start`. A restore of only a shard that was added later is not seen.
+The guards lie on the shards that the cluster had at `start`. The others have a [roll call](a-restored-shard-without-a-lane.md).
 
 **Cost.** One majority write on each shard for each batch of the way back, and up to ten a second while idle.

@@ -1,30 +1,51 @@
 package realdb
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
-func TestRestoredShardThatWasAddedAfterTheStartHalts(t *testing.T) {
+// awaitRollCall waits until the shards have answered a roll call that began after now.
+func (m *migration) awaitRollCall() {
+	m.Helper()
+	var reply struct {
+		Time bson.Timestamp `bson:"operationTime"`
+	}
+	m.ok(m.mongo.Admin.Database("admin").RunCommand(m.Context(), bson.D{{Key: "appendOplogNote", Value: 1}, {Key: "data", Value: bson.M{}}}).Decode(&reply))
+	now := int64(reply.Time.T)<<32 | int64(reply.Time.I)
+	clitest.Eventually(m, "a roll call", func() bool { return m.count("_tidemark", bson.M{"called": bson.M{"$gt": now}}) == 1 })
+}
+
+func TestRestoredShardThatWasAddedAfterTheStartIsNoticed(t *testing.T) {
 	m := migrate(t, setup{schema: acct, mongo: mongotest.Options{Shards: 1}})
-	m.cutover()
 	m.ok(m.mongo.AddShard(m.Context()))
 	added := m.mongo.Sets[1]
-	m.reshard("unshardCollection", "acct", bson.E{Key: "toShard", Value: added.Name})
+	gather := func() { m.reshard("unshardCollection", "acct", bson.E{Key: "toShard", Value: added.Name}) }
+	gather()
+
+	// A standby is copied again.
 	putBack := m.keepMongo(added)
+	m.sql("UPDATE acct SET bal = 1")
+	m.awaitDocuments(1000, "acct", bson.M{"bal": 1})
+	m.awaitRollCall()
+	putBack()
+	clitest.Eventually(t, "a second copy", func() bool { return strings.Contains(m.cli.Must("history"), "copying it again") })
+	m.cutover()
+	m.wantDocuments(1000, "acct", bson.M{"bal": 1})
+
+	// A live side halts.
+	gather()
+	putBack = m.keepMongo(added)
 	m.set("acct", 1, bson.M{"bal": 7})
 	m.awaitTrue("(SELECT bal = 7 FROM acct WHERE id = 1)")
+	m.awaitRollCall()
 	putBack()
-	m.wantDocuments(0, "acct", bson.M{"bal": 7})
-	var verdict error
-	if said, _ := m.cli.Run("finish"); !strings.Contains(said, "lost data") {
-		verdict = fmt.Errorf("finish does not name the loss: %s", said)
-	}
-	knownbug.Expect(t, "a restore of only a shard that was added after the start is not noticed", "does not name the loss", verdict)
+	m.awaitBlocker(liveLoss)
+	m.cli.Refused("lost data", "finish")
+	m.wantRows("SELECT bal FROM acct WHERE id = 1", "(7)")
 }

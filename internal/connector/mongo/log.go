@@ -52,7 +52,7 @@ func (s *Side) logWarnings(login access.Login) []side.Problem {
 		return nil
 	}
 	return []side.Problem{{
-		Text: "Tidemark may not list the shards, so the way back reads them through one change stream, which is several times slower",
+		Text: "Tidemark may not list the shards, so the way back reads them through one change stream, which is several times slower, and the removal of a shard or the restore of one that is added can go unnoticed",
 		Fix:  login.Grant("tidemark_shards_"+s.db.Name(), `{resource: {db: "config", collection: "shards"}, actions: ["find"]}`), Warning: true,
 	}}
 }
@@ -62,8 +62,11 @@ func (s *Side) SkippedFor() (p side.Position, skips bool) {
 	return side.EndOf(s.skippedFor.Load()), s.sharded()
 }
 
-// RenewLog turns post-images back on, in case they are what was lost.
+// RenewLog takes every shard as it is, and turns post-images back on, in case they are what was lost.
 func (s *Side) RenewLog(ctx context.Context, _ int) error {
+	if err := s.guards.ForgetCalls(ctx); err != nil {
+		return err
+	}
 	v, err := s.view(ctx)
 	if err != nil || v.ExactFrom == 0 || v.in(s.config.Migration) != nil {
 		return err

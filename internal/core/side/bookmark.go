@@ -12,3 +12,10 @@ type Bookmarker interface {
 	// MoveBookmark raises it. It reports false if some part is short of from.
 	MoveBookmark(ctx context.Context, from, to uint64) (bool, error)
 }
+
+// RollCaller is a side that can have parts in which it keeps no cursor and no bookmark.
+type RollCaller interface {
+	// CallRoll gives a witness to each such part. It fails with ErrLostData, until
+	// RenewLog, if one has gone back to before an earlier call.
+	CallRoll(ctx context.Context) error
+}

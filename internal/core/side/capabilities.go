@@ -30,6 +30,7 @@ type Capabilities struct {
 	Auditor     Auditor
 	Witnessed   Witnessed
 	Bookmarker  Bookmarker
+	RollCaller  RollCaller
 	Vetter      Vetter
 
 	// These do in one call what would take many, or read less.
@@ -75,6 +76,7 @@ func Of(store Store) Side {
 	c.Auditor, _ = store.(Auditor)
 	c.Witnessed, _ = store.(Witnessed)
 	c.Bookmarker, _ = store.(Bookmarker)
+	c.RollCaller, _ = store.(RollCaller)
 	c.Vetter, _ = store.(Vetter)
 	c.Gatherer, _ = store.(Gatherer)
 	c.Projector, _ = store.(Projector)

@@ -14,8 +14,8 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// ErrBehind says that a shard's bookmark is short of where a move starts.
-var ErrBehind = errors.New("a shard's bookmark is behind")
+// ErrBehind says that a shard is short of where a move of its bookmark, or a roll call, starts.
+var ErrBehind = errors.New("a shard is behind what it had stored")
 
 // bookmarked returns one lane of each shard. No batch writes their guards while
 // the side is live, and SetCursors clears their field "bookmark" when it no longer is.

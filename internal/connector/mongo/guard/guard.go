@@ -18,6 +18,7 @@
 //
 //	M/guard/lane/STREAM/INDEX  a cursor, whether its lane is waiting for loads, and perhaps a bookmark
 //	M/guard/ticket/N           nothing but a counter
+//	M/roll/                    the record of a Roll, at home alone
 //	M/stamp/                   the time of the latest barrier, at home alone
 //
 // _tidemark.M is hashed on a field "place", whose value lands a guard on its shard.
@@ -173,8 +174,8 @@ func insertMissing(ctx context.Context, c *mongo.Collection, documents []bson.D)
 
 // Drop removes the guards that are not at home.
 func (s *Set) Drop(ctx context.Context) error {
-	if s.placement.Shards == 0 {
-		return nil
+	if err := s.DropRolls(ctx); err != nil || s.placement.Shards == 0 {
+		return err
 	}
 	return s.spread.Drop(ctx)
 }

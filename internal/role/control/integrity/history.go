@@ -8,35 +8,58 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/bookmark"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
-// InspectHistory fails unless the live side shows that it still holds all that replay has applied, and
-// halts the migration if it does not. It needs no worker, so it also serves a migration that is paused or halted.
+// errStandby marks a failure for the standby's sake, which says nothing of the live side.
+var errStandby = errors.New("the standby does not show what it holds")
+
+// InspectHistory fails unless the live side shows that it still holds all that replay has applied, and no part of the target
+// has gone back. It acts on a loss. It needs no worker, so it also serves a migration that is paused or halted.
 func (g *Guard) InspectHistory(ctx context.Context, now schedule.Situation) error {
-	live := now.Direction.Live.As.Bookmarker
 	// Until a switch or a reset has set them, the cursors may be of an earlier history.
 	resetting := slices.ContainsFunc(now.State.Jobs, func(j plan.Job) bool { return j.Kind == plan.Reset })
-	if live == nil || now.State.Switch != nil || resetting || now.State.Halt.Is(plan.LiveDataLost) || now.State.Halt.Is(plan.RecordBehind) {
+	if now.State.Switch != nil || resetting || now.State.Halt.Is(plan.LiveDataLost) || now.State.Halt.Is(plan.RecordBehind) {
+		return nil
+	}
+	target, live := now.Sides.Target.As.RollCaller, now.State.Live == side.Target
+	var roll error
+	if target != nil {
+		roll = g.actOn(ctx, now, plan.Blame(target.CallRoll(ctx), live, 0))
+	}
+	if roll != nil && live {
+		return roll
+	}
+	if err := g.inspectBookmark(ctx, now); err != nil || roll == nil {
+		return err
+	}
+	return fmt.Errorf("%w: %s", errStandby, roll.Error())
+}
+
+func (g *Guard) inspectBookmark(ctx context.Context, now schedule.Situation) error {
+	live := now.Direction.Live.As.Bookmarker
+	if live == nil {
 		return nil
 	}
 	_, applied, err := bookmark.Farthest(ctx, now.Direction.Standby, 0)
 	if err != nil {
-		return fmt.Errorf("%w: %s", ErrNoCursors, err.Error())
+		return fmt.Errorf("%w: %s", errStandby, err.Error())
 	}
 	_, err = live.Bookmark(ctx, applied.Commit)
-	if fault, ok := errors.AsType[*plan.Fault](plan.Blame(err, true, 0)); ok {
+	return g.actOn(ctx, now, plan.Blame(err, true, 0))
+}
+
+func (g *Guard) actOn(ctx context.Context, now schedule.Situation, err error) error {
+	if fault, ok := errors.AsType[*plan.Fault](err); ok {
 		return errors.Join(fault, g.term.Blame(ctx, now, schedule.Fault{Fault: *fault, Generation: now.State.Generation}))
 	}
 	return err
 }
 
-// ErrNoCursors says that InspectHistory failed for the standby's sake, and so has learnt nothing of the live side.
-var ErrNoCursors = errors.New("the standby does not show how far replay has come")
-
 // watchHistory leaves a standby that cannot be read to the check of its fences.
 func (g *Guard) watchHistory(ctx context.Context, now schedule.Situation) error {
-	if err := g.InspectHistory(ctx, now); !errors.Is(err, ErrNoCursors) {
+	if err := g.InspectHistory(ctx, now); !errors.Is(err, errStandby) {
 		return err
 	}
 	return nil
