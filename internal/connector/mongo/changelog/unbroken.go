@@ -52,10 +52,15 @@ func (d *Database) RequireWrites(ctx context.Context, field string, writes map[s
 // readEveryShard reads each collection as of a commit, on every shard that then had a part of it.
 func (d *Database) readEveryShard(ctx context.Context, commit uint64) error {
 	return call.InParallel(ctx, slices.Collect(maps.Keys(d.Tables)), func(ctx context.Context, name string) error {
-		return d.AtCommit(ctx, commit, func(ctx context.Context) error {
+		read := func(ctx context.Context) error {
 			// No shard can be ruled out for a range, and its index answers this one at once.
 			err := d.DB.Collection(name).FindOne(ctx, call.Doc("_id", call.Doc("$gt", bson.MinKey{}, "$lt", bson.MaxKey{}))).Err()
 			return call.IgnoringError(err, mongo.ErrNoDocuments)
-		})
+		}
+		// A stale router's error would pass for one about the past.
+		if err := call.Limited(ctx, read); err != nil {
+			return fmt.Errorf("read collection %q: %s", name, err.Error())
+		}
+		return d.AtCommit(ctx, commit, read)
 	})
 }
