@@ -15,4 +15,6 @@ A promoted standby may lack the bookmark's last move and nothing else, so after 
 **Not chosen.** A bookmark that is written ahead, or only now and then: a backup from between two moves would hide a write. The slot's confirmed position: it goes back after a plain crash too.
 
 **Cost.** One small commit on the live side for each batch of the log, before replay gets it, and one more in a switch's pause. An idle side gets up to ten a second, since each move is itself in the log.
-A migration that an earlier release began has no bookmark until replay first runs, so a backup from before that is not told apart.
+
+**A gap that a tester found.** A side with no bookmark was taken for one that an earlier release had begun, so a backup from before the upgrade passed. Now each batch under a bookmark sets a bit in its cursor, and such a cursor needs one.
+`TestBackupFromBeforeTheFirstBookmarkHalts` shows it.

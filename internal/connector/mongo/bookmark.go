@@ -49,14 +49,14 @@ func (s *Side) Bookmark(ctx context.Context, read uint64) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
-	least, greatest := marks[0].Commit, marks[0].Commit
+	least := marks[0].Commit
 	for _, mark := range marks {
-		least, greatest = min(least, mark.Commit), max(greatest, mark.Commit)
+		least = min(least, mark.Commit)
 	}
-	if greatest == 0 || least >= read {
+	if least >= read {
 		return least, nil
 	}
-	kept := "from before it was live"
+	kept := "from before replay first read it"
 	if least > 0 {
 		kept = "of about " + changestream.TimeOf(least).UTC().Format(time.RFC3339)
 	}

@@ -14,8 +14,12 @@ var _ side.Bookmarker = (*Side)(nil)
 // Bookmark implements side.Bookmarker. A promoted standby may lack the last moves
 // of the bookmark and nothing else, so there the place of the promotion decides.
 func (s *Side) Bookmark(ctx context.Context, read uint64) (uint64, error) {
+	// A backup from before an upgrade has no bookmark to read.
+	if err := s.state.Upgrade(ctx); err != nil {
+		return 0, err
+	}
 	mark, timeline, err := s.state.Bookmark(ctx)
-	if err != nil || mark == 0 || mark >= read {
+	if err != nil || mark >= read {
 		return mark, err
 	}
 	left, err := s.slot.Left(ctx, timeline)

@@ -20,7 +20,7 @@ const idleGap = 100 * time.Millisecond
 
 var errWentBack = errors.New("the live side's bookmark has gone back")
 
-// Farthest returns the latest position that any lane of a stream has stored, and the latest that a batch has stored.
+// Farthest returns the latest position that any lane of a stream has stored, and the latest that a bookmark must cover.
 func Farthest(ctx context.Context, standby side.Side, stream int) (stored, applied side.Position, err error) {
 	for shard := 0; shard < standby.Layout().Shards && err == nil; shard++ {
 		var cursors side.Cursors
@@ -29,7 +29,7 @@ func Farthest(ctx context.Context, standby side.Side, stream int) (stored, appli
 			if lane.Stream != stream {
 				continue
 			}
-			if stored = side.Later(stored, cursor.Position); cursor.Batches > 0 {
+			if stored = side.Later(stored, cursor.Position); cursor.Batches&side.Bookmarked != 0 {
 				applied = side.Later(applied, cursor.Position)
 			}
 		}

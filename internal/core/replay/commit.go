@@ -68,6 +68,9 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 	first, moves := lanes[0], make([]side.Move, len(lanes))
 	for i, l := range lanes {
 		moves[i] = side.Move{Lane: l.id, From: l.cursor, To: side.Cursor{Generation: l.feed.State.Generation, Position: through, Batches: l.cursor.Batches + 1}}
+		if l.feed.Direction.Live.As.Bookmarker != nil {
+			moves[i].To.Batches |= side.Bookmarked
+		}
 	}
 	batch := side.Batch{Lane: first.id, From: moves[0].From, To: moves[0].To, Changes: writes, With: moves[1:], Together: by.together}
 	started, unknown := time.Now(), false

@@ -2,12 +2,16 @@ package side
 
 import "context"
 
+// Bookmarked is set in Cursor.Batches by each batch from a Bookmarker. So the standby knows
+// that there must be a bookmark, which a backup from before the first one could not tell.
+const Bookmarked = 1 << 62
+
 // Bookmarker is a side with one stream, whose positions do not tell one history from another:
 // after a restore its log grows past them again. So each of its parts stores, beside
 // its rows, how far the log has been read. Package bookmark keeps that ahead of every cursor.
 type Bookmarker interface {
 	// Bookmark returns the least Commit that any part stores, which is 0 at first. It
-	// fails with ErrLostData if the side has had a bookmark, and has not had one at read.
+	// fails with ErrLostData if that is short of read.
 	Bookmark(ctx context.Context, read uint64) (uint64, error)
 	// MoveBookmark raises it. It reports false if some part is short of from.
 	MoveBookmark(ctx context.Context, from, to uint64) (bool, error)
