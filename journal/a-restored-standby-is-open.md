@@ -12,7 +12,9 @@ A source with no state at all is prepared and closed, but only if the target's f
 
 A live side whose fence is behind is *not* opened. It lacks writes that the other side acknowledged, so opening it would trade a refusal for stale reads. `status` names it under `Not served`, and `recopy` opens it.
 
-**Tests.** `TestClosedSourceThatIsRestoredIsClosedAgain` and `TestLiveSourceThatIsRestoredToBeforeItsRollbackSaysThatItIsClosed`.
+The first version left a target to its reset, and looked only while both sides were open. The tester of this fix (a model) showed that with the live side down, the restored one then stayed open. It is now closed as soon as its reset is queued, and each side is opened by itself if need be.
+
+**Tests.** `TestRestoredSourceIsClosedAgainWhileTheTargetIsDown`, `TestRestoredTargetIsClosedAgainWhileTheSourceIsDown`, `TestClosedSourceThatIsRestoredIsClosedAgain` and `TestLiveSourceThatIsRestoredToBeforeItsRollbackSaysThatItIsClosed`.
 
 **What no fix can do.** A restored server is open from when it starts until Tidemark reaches it, about 2 s.
 

@@ -11,6 +11,9 @@
 
 The last had a worse twin: an insert that a trigger dropped gave `exists`, which tells a client that its payment was applied.
 
+The tester of these fixes (a model) found two more. A `BEFORE INSERT` trigger refused a resent payment before the insert met its key, so the second try now reads the key first (`TestResentInsertMeetsItsKeyBeforeAnyTrigger`).
+And a delete that a trigger skipped returned no row. It now returns the row that stays, since refusing it would turn away soft deletes (`TestDeleteThatATriggerSkipsReturnsTheRowThatStays`).
+
 For the first, taking the advisory lock without waiting was considered. It leaves a gap between the snapshot and the lock. Locking the fence's row would make every read a write.
 
-**Cost.** On PostgreSQL, a transaction that ends in `exists` or `not_found`, and a read that ends in `forbidden`, runs twice.
+**Cost.** On PostgreSQL, a transaction that ends in `exists` or `not_found`, an insert that ends in `invalid`, and a read that ends in `forbidden`, runs twice. Each delete is followed by a read of its key, in the same round trip.

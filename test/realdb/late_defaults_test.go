@@ -17,6 +17,7 @@ func TestUniqueIndexAfterTheCutoverSeesOmittedDefaults(t *testing.T) {
 	m.awaitSchema()
 	m.awaitUniqueIndex("pay")
 	m.wantDuplicate("pay", bson.M{"_id": 2, "idem": "a", "deleted": false})
+	m.wantInvalid("deleted")(m.app.Collection("pay").InsertOne(t.Context(), bson.M{"_id": 3, "idem": "a"}))
 	m.rollback()
 	m.wantRows("SELECT * FROM pay", "(1,a,f)")
 }

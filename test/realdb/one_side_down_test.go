@@ -1,8 +1,12 @@
 package realdb
 
 import (
+	"errors"
 	"strings"
 	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/role/node"
@@ -51,4 +55,30 @@ func TestSourceReopensAndItsLogIsCappedWhileTheTargetIsDown(t *testing.T) {
 	}
 	clitest.Eventually(t, "the halt", func() bool { return strings.Contains(m.cli.Must("status"), "over max_retained_log") })
 	<-ended
+}
+
+func TestRestoredSourceIsClosedAgainWhileTheTargetIsDown(t *testing.T) {
+	m := migrate(t, setup{schema: acct, up: []string{"--control-nodes", "1"}})
+	putBack := m.keepPostgres()
+	m.cutover()
+	m.onControlNodes((*local.Node).Kill)
+	m.killTarget()
+	putBack()
+	m.onControlNodes((*local.Node).Start)
+	m.awaitSourceClosed()
+}
+
+func TestRestoredTargetIsClosedAgainWhileTheSourceIsDown(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	m.cli.Ready()
+	putBack := m.keepMongo(m.mongo.Sets[0])
+	m.rollback()
+	m.pg.Stop()
+	putBack()
+	clitest.Eventually(t, "the target to be closed", func() bool {
+		failure, _ := errors.AsType[mongo.ServerError](m.app.Collection("acct").FindOne(t.Context(), bson.M{}).Err())
+		return failure != nil && failure.HasErrorCode(13)
+	})
+	m.wantTargetClosed(m.app)
 }

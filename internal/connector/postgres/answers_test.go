@@ -116,3 +116,25 @@ func TestRefusalSaysTrulyWhetherItWillPass(t *testing.T) {
 		f.replan()
 	}
 }
+
+func TestResentInsertMeetsItsKeyBeforeAnyTrigger(t *testing.T) {
+	f := parallel(t, acct+`UPDATE acct SET bal = 100; CREATE TABLE payment (id bigint PRIMARY KEY, amount bigint);
+		CREATE FUNCTION funds() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+			IF (SELECT bal FROM public.acct WHERE id = 1) < new.amount THEN RAISE 'no funds'; END IF; RETURN new; END$$;
+		CREATE TRIGGER funds BEFORE INSERT ON payment FOR EACH ROW EXECUTE FUNCTION funds()`)
+	pay := func(id int) error {
+		return f.execute(f.op(record.Insert, "payment", id, 70), f.op(record.Add, "acct", 1, -70)).Err
+	}
+	f.ok(pay(1))
+	f.fails(pay(1), record.ErrExists)
+	f.fails(pay(2), side.ErrInvalid)
+}
+
+func TestDeleteThatATriggerSkipsReturnsTheRowThatStays(t *testing.T) {
+	f := parallel(t, acct+`
+		CREATE FUNCTION soften() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN UPDATE public.acct SET note = 'gone' WHERE id = old.id; RETURN NULL; END$$;
+		CREATE TRIGGER soften BEFORE DELETE ON acct FOR EACH ROW WHEN (old.id = 1) EXECUTE FUNCTION soften()`)
+	outcome := f.execute(f.op(record.Delete, "acct", 1), f.op(record.Delete, "acct", 2), f.op(record.Delete, "acct", 0))
+	f.ok(outcome.Err)
+	f.require(slices.Equal(outcome.Rows[0], row(1, 0, "gone")) && outcome.Rows[1] == nil && outcome.Rows[2] == nil, "the rows are %q", outcome.Rows)
+}

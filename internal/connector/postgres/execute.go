@@ -76,7 +76,9 @@ func (t *transaction) triesAgain(err error) bool {
 	switch {
 	case !side.Refused(err):
 		return false
-	case errors.Is(err, errNoRowWritten):
+	case errors.Is(err, errNoRowWritten),
+		// A trigger or a check is run before an insert meets its key, and a resent payment has to hear that it exists.
+		isBadValue(err) && !t.probes && slices.ContainsFunc(t.Txn, func(op record.Op) bool { return op.Kind == record.Insert }):
 		t.probes = true
 		return true
 	case errors.Is(err, side.ErrForbidden) && !t.Writes() && !t.wasForbidden:
@@ -174,7 +176,8 @@ func (s *Side) translate(ctx context.Context, t *transaction, take func(op int, 
 		if err != nil {
 			return nil, err
 		}
-		q := query{returns: projectAll(r), take: func(row record.Row) error { return take(i, row) }}
+		blank := query{returns: projectAll(r), take: func(row record.Row) error { return take(i, row) }}
+		q := blank
 		if err := q.operate(op); err != nil {
 			return nil, err
 		}
@@ -185,7 +188,7 @@ func (s *Side) translate(ctx context.Context, t *transaction, take func(op int, 
 			}
 			shares = append(shares, lock)
 		}
-		judged, err := t.judged(i, q)
+		judged, err := t.judged(i, q, blank)
 		if err != nil {
 			return nil, err
 		}

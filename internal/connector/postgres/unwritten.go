@@ -16,11 +16,20 @@ var (
 	errDropped      = fmt.Errorf("%w: a trigger dropped the write, or the key compares equal to another that is spelled otherwise or hidden", side.ErrInvalid)
 )
 
-// judged returns the statements for an op whose own is q. They fail if the op does.
-func (t *transaction) judged(i int, q query) ([]query, error) {
+// judged returns the statements for an op whose own is q. They fail if the op does. Blank is a query that gives the op its row.
+func (t *transaction) judged(i int, q, blank query) ([]query, error) {
 	op := t.Txn[i]
-	if op.Kind == record.Get || op.Kind == record.Delete {
+	switch op.Kind {
+	case record.Get:
 		return []query{q}, nil
+	case record.Delete: // a trigger may keep the row, as for a soft delete, and that is then the op's result
+		if !t.probes {
+			stays := false
+			blank.returns, blank.take = projectKey(blank.returns.Relation).restyled(), func(record.Row) error { stays = true; return nil }
+			blank.judge = func() error { return errIf(stays, errNoRowWritten) }
+		}
+		err := blank.operate(record.Op{Kind: record.Get, Key: op.Key})
+		return []query{q, blank}, err
 	}
 	var stored record.Row
 	judge := func() error {
@@ -41,11 +50,19 @@ func (t *transaction) judged(i int, q query) ([]query, error) {
 	probe := query{returns: q.returns, take: func(row record.Row) error { stored = row; return nil }}
 	err := probe.operate(record.Op{Kind: record.Get, Key: op.Key})
 	if op.Kind == record.Insert { // it waits for a rival's commit, so the rival's row shows only afterwards
-		probe.judge = judge
-		return []query{q, probe}, err
+		before := probe
+		before.judge, probe.judge = func() error { return errIf(stored != nil, record.ErrExists) }, judge
+		return []query{before, q, probe}, err
 	}
 	probe.sql, q.judge = probe.sql+" FOR NO KEY UPDATE", judge
 	return []query{probe, q}, err
+}
+
+func errIf(condition bool, err error) error {
+	if condition {
+		return err
+	}
+	return nil
 }
 
 // unwritten judges an op that wrote nothing over a stored row, or over none. It has succeeded if it would have changed nothing.

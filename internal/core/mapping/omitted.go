@@ -22,8 +22,10 @@ func (c *Codec) mayBeOmitted(column int) bool {
 	switch col := &c.columns[column]; {
 	case col.omitted() == nil:
 		return !col.NotNull
+	case isRuled(c.table, column): // its index would not see the default
+		return false
 	case col.Unfilled: // the application that is running has not heard of it
-		return !isRuled(c.table, column)
+		return true
 	default:
 		return !col.buildsOn(col.omitted())
 	}

@@ -114,16 +114,21 @@ func (t *Term) Every(ctx context.Context, interval time.Duration, what string, d
 	})
 }
 
-// EveryOn is Every for a duty that needs only one side. While the sides do not both open, it opens that one by itself.
-func (t *Term) EveryOn(ctx context.Context, role side.Role, interval time.Duration, what string, duty func(context.Context, *plan.State, *plan.Plan, side.Side) error) {
-	t.Every(ctx, interval, what, func(ctx context.Context, now schedule.Situation) error {
-		return duty(ctx, now.State, now.Sides.Plan, now.Sides.Side(role))
-	})
+// EveryOn is Every for a duty that needs only one side. While the sides do not both open, it opens that one by itself,
+// and the situation then lacks the other.
+func (t *Term) EveryOn(ctx context.Context, role side.Role, interval time.Duration, what string, duty func(context.Context, schedule.Situation) error) {
+	t.Every(ctx, interval, what, duty)
 	t.Go(func() {
 		for retry.Sleep(ctx, interval) == nil {
 			if state := t.Latest().State; state.Stage == plan.Running && t.connections.unopened.Load() {
 				// The failure to open both is in the status already.
-				_ = t.connections.Alone(ctx, state, role, func(ctx context.Context, p *plan.Plan, s side.Side) error { return duty(ctx, state, p, s) })
+				_ = t.connections.Alone(ctx, state, role, func(ctx context.Context, p *plan.Plan, s side.Side) error {
+					sides := &plan.Sides{Plan: p, Source: s}
+					if role == side.Target {
+						sides = &plan.Sides{Plan: p, Target: s}
+					}
+					return duty(ctx, schedule.Situation{State: state, Sides: sides, Direction: sides.Direction(state.Live)})
+				})
 			}
 		}
 	})

@@ -79,25 +79,33 @@ func (g *Guard) inspectFences(ctx context.Context, now schedule.Situation, role 
 		err = errors.Join(err, g.witness(ctx, now, role))
 	}
 	fault, ok := errors.AsType[*plan.Fault](err)
-	// The operator's reset is how a live side that lost data is taken back in.
-	if !ok || now.State.StartingOver() {
+	if !ok {
 		return err
 	}
-	if err := g.term.Blame(ctx, now, schedule.Fault{Fault: *fault, Generation: now.State.Generation}); err != nil || role == now.State.Live {
+	// The operator's reset is how a live side that lost data is taken back in.
+	if !now.State.StartingOver() && (role == now.State.Live || !g.onRecord(fault.Shard) || len(now.Sides.Moved) > 0) {
+		err = g.term.Blame(ctx, now, schedule.Fault{Fault: *fault, Generation: now.State.Generation})
+	}
+	if role == now.State.Live || !g.onRecord(fault.Shard) {
 		return err
 	}
 	return g.closeAgain(ctx, now, fences)
 }
 
-// closeAgain closes a standby that has gone back to a time when it was open. It
-// waits for the halt, since it wipes out the evidence. With no halt, a reset closes it.
+// onRecord reports whether a standby shard is sure to be copied again. Until then its fence is the evidence of its loss.
+func (g *Guard) onRecord(shard int) bool {
+	state := g.term.Latest()
+	return state.Halt != nil && !state.Halt.Is(plan.RecordBehind) || slices.ContainsFunc(state.Jobs, func(j plan.Job) bool { return j.Kind == plan.Reset && j.HasShard(shard) })
+}
+
+// closeAgain closes a standby that has gone back to a time when it was open. It does not wait for the reset, which needs the live side.
 func (g *Guard) closeAgain(ctx context.Context, now schedule.Situation, fences []storedFence) error {
-	if halt := g.term.Latest().Halt; halt == nil || halt.Is(plan.RecordBehind) {
-		return nil
-	}
 	standby := now.Direction.Standby
 	return fanout.Each(ctx, fences, fanout.NoLimit, func(ctx context.Context, f storedFence) error {
-		if errors.Is(f.err, side.ErrNotPrepared) && f.role == side.Source {
+		if !g.onRecord(f.shard) {
+			return nil
+		}
+		if errors.Is(f.err, side.ErrNotPrepared) && f.role == side.Source && now.Sides.Target.Store != nil {
 			// A source has no fence after an abort either, so the target has to bear the record out.
 			for _, live := range readFences(ctx, now.Sides.Target, side.Target) {
 				if live.err != nil || live.Fence != live.recorded(now.State) {

@@ -51,11 +51,11 @@ func (g *Guard) Start(ctx context.Context) {
 	g.term.Every(ctx, missesInterval, "audit the tables in which replay missed a row", g.AuditMisses)
 	g.term.Every(ctx, fenceInterval, "check the live side's history", g.watchHistory)
 	for _, role := range []side.Role{side.Source, side.Target} {
-		g.term.Every(ctx, fenceInterval, fmt.Sprintf("check the %s's fences", role), func(ctx context.Context, now schedule.Situation) error {
+		g.term.EveryOn(ctx, role, fenceInterval, fmt.Sprintf("check the %s's fences", role), func(ctx context.Context, now schedule.Situation) error {
 			return g.inspectFences(ctx, now, role)
 		})
-		g.term.EveryOn(ctx, role, retentionInterval, fmt.Sprintf("cap the %s's retained log", role), func(ctx context.Context, state *plan.State, p *plan.Plan, s side.Side) error {
-			return g.inspectRetention(ctx, state, role, s, MaxRetainedBytes(p))
+		g.term.EveryOn(ctx, role, retentionInterval, fmt.Sprintf("cap the %s's retained log", role), func(ctx context.Context, now schedule.Situation) error {
+			return g.inspectRetention(ctx, now.State, role, now.Sides.Side(role), MaxRetainedBytes(now.Sides.Plan))
 		})
 	}
 }

@@ -155,7 +155,7 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 			return api.Nothing{}, errors.New("a switch is under way")
 		}
 		halting := false
-		err = f.revise(ctx, now, func(now schedule.Situation, s catalog) (migration.Revision, error) {
+		err = f.reviseIndexes(ctx, now, func(now schedule.Situation, s catalog) (migration.Revision, error) {
 			if err := s.findUnfit(ctx, now.Sides.Source); err != nil {
 				return migration.Revision{}, err
 			}
