@@ -15,13 +15,13 @@ import (
 // markNumbers takes the FROM item, the numbers in it, the test of whether the row has the number already, and then the constants.
 // Eight bands to each doubling of the distance keep a far number apart from the rest.
 const markNumbers = `
-	INSERT INTO _tidemark.sequence_marks AS m (stream, lane, sequence, band, low, high, lowest, highest)
-	SELECT %[4]d, %[5]d, seqrelid, ceil(8 * ln(greatest(ahead, 0) + 1) / ln(2)), min(number), max(number), '%[7]d', '%[8]d'
+	INSERT INTO _tidemark.sequence_marks AS m (stream, lane, sequence, band, low, high, lowest, highest, relation, attribute)
+	SELECT %[4]d, %[5]d, seqrelid, ceil(8 * ln(greatest(ahead, 0) + 1) / ln(2)), min(number), max(number), '%[7]d', '%[8]d', %[9]d::oid, %[10]d
 	FROM %[1]s, pg_catalog.pg_sequence,
 	     LATERAL (SELECT %[2]s, sign(seqincrement) * (%[2]s::numeric - (SELECT _tidemark.last_value(%[6]d)))::float8) AS given (number, ahead)
 	WHERE seqrelid = %[6]d AND number BETWEEN seqmin AND seqmax AND (ahead < 0 OR NOT %[3]s)
 	GROUP BY 3, 4
-	ON CONFLICT (stream, lane, sequence, band) DO UPDATE SET low = least(m.low, excluded.low), high = greatest(m.high, excluded.high)
+	ON CONFLICT (stream, lane, sequence, relation, attribute, band) DO UPDATE SET low = least(m.low, excluded.low), high = greatest(m.high, excluded.high)
 	WHERE excluded.low < m.low OR excluded.high > m.high`
 
 // withSequenceMarks puts before each table's steps one that marks its sequences, while the old rows are still there.
@@ -58,7 +58,8 @@ func (t *replayed) markSequences(lane side.Lane, changes []side.Change) (queries
 		from, given := q.bindVectors(t.Relation, append(slices.Clone(t.Table.Key), counter.Column, counter.Column), append(keyVectors(t.Relation, keys), written, numbers))
 		had := fmt.Sprintf("EXISTS (SELECT FROM %s AS t WHERE %s AND t.%s = %s OFFSET 0)", t.SQL, keyEquals(t.Relation, given), column.SQL, given[len(t.Table.Key)])
 		lowest, highest := counter.Range(column.Codec.Type)
-		q.sql = fmt.Sprintf(markNumbers, from, fmt.Sprintf("u.c%d::int8", len(given)-1), had, lane.Stream, lane.Index, counter.Sequence, lowest, highest)
+		q.sql = fmt.Sprintf(markNumbers, from, fmt.Sprintf("u.c%d::int8", len(given)-1), had, lane.Stream, lane.Index, counter.Sequence, lowest, highest,
+			t.OID, t.Table.Columns[counter.Column].Number)
 		queries = append(queries, q)
 	}
 	return queries, nil

@@ -118,6 +118,14 @@ type TableState struct {
 	// Skip has, for each side, the positions up to which the table's changes are
 	// passed over, because a later copy stands in for them.
 	Skip map[side.Role]side.Positions `json:"skip,omitempty"`
+	// Joined has the source's positions when the table joined, if the source was live. Until then the source served it, whatever its fence.
+	Joined side.Positions `json:"joined,omitempty"`
+}
+
+// Precedes reports whether a change was made to a table that had yet to join the migration.
+func (s *State) Precedes(role side.Role, stream int, change *side.Change) bool {
+	joined, ok := s.Tables[change.Table.Name].Joined[stream]
+	return ok && role == side.Source && !joined.Before(change.Position)
 }
 
 // Skips reports whether readers of a side's stream pass over a change.

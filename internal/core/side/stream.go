@@ -94,7 +94,9 @@ type Change struct {
 	// Anew marks a Put into which a Delete of its key was folded: nothing of the old row is left.
 	Anew bool
 	// Existed says that the key had a row before the change, if the log tells. An Auditor notes a Miss if it finds none.
-	Existed  bool
+	Existed bool
+	// Reread says that the log lacked part of the change, which was taken from the table as it was later. Another reading may differ.
+	Reread   bool
 	Table    *record.Table // one of Config.Tables
 	Key      record.Key
 	Row      record.Row

@@ -46,6 +46,8 @@ type Follower struct {
 	taken []*version
 	// unsure is the position up to which an earlier owner may have applied other changes than this one is shown.
 	unsure side.Position
+	// inherited is the position up to which an earlier owner applied the changes.
+	inherited side.Position
 }
 
 // audit is a read-back under way. Its outcome is valid once done is closed.
@@ -77,6 +79,7 @@ func (f *Follower) Wake() <-chan struct{} { return f.wake }
 
 // Inherit implements replay.Follower.
 func (f *Follower) Inherit(through side.Position) {
+	f.inherited = through
 	if _, skips := f.checker.skippedFor(); skips {
 		f.unsure = through
 	}
@@ -169,7 +172,7 @@ func (f *Follower) judgeVersions(ctx context.Context, due []version, stored []si
 		doubted = append(doubted, v.belief)
 		// A row that the standby cannot hold is no silent fault: it blocks the switch by name.
 		// Nor is a partial row that found none, which follows such a row.
-		if !v.refused && v.Problem == "" && (kind != plan.Missing || !v.Row.Partial()) && f.unsure.Before(v.position) && len(wrong) < plan.MaxWrongVersions {
+		if !v.refused && !v.reread && v.Problem == "" && (kind != plan.Missing || !v.Row.Partial()) && f.unsure.Before(v.position) && len(wrong) < plan.MaxWrongVersions {
 			wrong = append(wrong, plan.WrongVersion{
 				Table: v.table.Name, Key: v.table.AppendKeyJSON(nil, v.Key), Kind: kind, Stream: f.stream, Position: v.position,
 			})
@@ -192,7 +195,7 @@ func (f *Follower) Applied(changes []side.Change, refused []side.Rejection, thro
 		if f.unsettled(change.Table.Name) {
 			continue
 		}
-		f.pending.add(version{belief: beliefOf(change), position: change.Position})
+		f.pending.add(version{belief: beliefOf(change), position: change.Position, reread: change.Reread && !f.inherited.Before(change.Position)})
 		f.pendingBytes += change.Bytes()
 		for _, t := range f.trials {
 			t.note(change)

@@ -19,10 +19,16 @@ type ForeignLog struct {
 	Stream int
 	// Foreign reports whether the side was not live at a position.
 	Foreign func(side.Position) bool
+	// Precedes, if set, reports whether a change is from before its table was in the migration, and so is not foreign.
+	Precedes func(*side.Change) bool
 	// Retried, if set, reports whether a Reshape will be read again under another plan, and so need not go on record yet.
 	Retried func(*side.Change) bool
 	// Record makes writes durable. It may be given the same ones again.
 	Record func(context.Context, []plan.ForeignWrite) error
+}
+
+func (l ForeignLog) records(change *side.Change) bool {
+	return l.Foreign(change.Position) && (l.Precedes == nil || !l.Precedes(change)) && (change.Kind != side.Reshape || l.Retried == nil || !l.Retried(change))
 }
 
 // Next implements side.Log.
@@ -30,7 +36,7 @@ func (l ForeignLog) Next(ctx context.Context) (side.LogBatch, error) {
 	batch, err := l.Log.Next(ctx)
 	var writes []plan.ForeignWrite
 	for i, bytes := 0, 0; i < len(batch.Changes) && err == nil; i++ {
-		if change := &batch.Changes[i]; l.Foreign(change.Position) && (change.Kind != side.Reshape || l.Retried == nil || !l.Retried(change)) {
+		if change := &batch.Changes[i]; l.records(change) {
 			writes, bytes = append(writes, plan.ForeignWriteOf(l.Side, l.Stream, change)), bytes+change.Bytes()
 		}
 		if len(writes) > 0 && (bytes >= foreignBytes || i == len(batch.Changes)-1) {

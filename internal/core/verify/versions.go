@@ -10,6 +10,8 @@ type version struct {
 	position side.Position
 	// read says that it has been read back, and refused that the standby is known not to have taken it.
 	read, refused bool
+	// reread says that it rests on a change which an earlier owner may have read otherwise.
+	reread bool
 }
 
 // versions has the latest version of some keys.
@@ -34,6 +36,7 @@ func (vs *versions) add(v version) {
 
 func (v version) then(later version) version {
 	if !v.read {
+		later.reread = later.reread || v.reread && later.Row.Partial()
 		later.belief, later.refused = v.belief.then(later.belief), later.refused || v.refused && later.Row.Partial()
 	}
 	return later

@@ -107,10 +107,12 @@ func (f *feed) recording(log side.Log) side.Log {
 		role = role.Other()
 	}
 	retried := func(change *side.Change) bool { return !f.state.Skips(role, f.id.Stream, change) }
-	return verify.ForeignLog{Log: log, Side: role, Stream: f.id.Stream, Record: f.scope.recordForeign, Retried: retried, Foreign: func(p side.Position) bool {
+	precedes := func(change *side.Change) bool { return f.state.Precedes(role, f.id.Stream, change) }
+	foreign := func(p side.Position) bool {
 		edge := f.edge.Load()
 		return edge != nil && edge.Before(p) == f.id.Watch
-	}}
+	}
+	return verify.ForeignLog{Log: log, Side: role, Stream: f.id.Stream, Record: f.scope.recordForeign, Foreign: foreign, Precedes: precedes, Retried: retried}
 }
 
 // open opens the feed's log. For replay, that must be the history which the standby's cursors belong to.

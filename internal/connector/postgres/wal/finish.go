@@ -114,7 +114,7 @@ func (s Source) complete(ctx context.Context, t *record.Table, changes []*side.C
 		return err
 	}
 	for i, change := range changes {
-		switch {
+		switch change.Reread = true; {
 		case err != nil:
 			stored := `{"new":` + string(t.AppendRowJSON(nil, change.Row)) + "}"
 			*change = side.Change{Kind: side.Reshape, Table: t, Position: change.Position, Problem: err.Error(), Stored: stored}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -132,20 +133,30 @@ func (s *Shard) Status(request *pb.StatusRequest) (*pb.StatusReply, error) {
 	})
 }
 
-// describe finds a collection by its alias, or else by its name.
-func (c *control) describe(name string) (found *pb.Collection) {
+// describe finds a collection by its alias, or else by its name. Of several with the alias,
+// it takes the migration's, and then one that is served before one that a migration has left closed.
+func (c *control) describe(name string) *pb.Collection {
 	if name == "" {
 		return nil
 	}
+	rank := func(declared *collection) int {
+		if c.covers(declared) {
+			return 0
+		} else if declared.ClosedBy == nil {
+			return 1
+		}
+		return 2
+	}
+	var found *collection
 	for _, declared := range c.collections {
-		if declared.Alias == name && (found == nil || c.covers(declared)) {
-			found = declared.Collection
+		if declared.Alias == name && (found == nil || cmp.Or(rank(declared)-rank(found), cmp.Compare(declared.Name, found.Name)) < 0) {
+			found = declared
 		}
 	}
-	if declared := c.collections[name]; found == nil && declared != nil {
-		return declared.Collection
+	if found = cmp.Or(found, c.collections[name]); found == nil {
+		return nil
 	}
-	return found
+	return found.Collection
 }
 
 func (v view) listCursors(reply *pb.StatusReply) (err error) {

@@ -27,6 +27,8 @@ type Revision struct {
 	// Followed says what has changed in each table that is redefined and not brought over again.
 	Followed map[string]string
 	Halt     map[string]*plan.Halt
+	// Joining says that the tables in Recopy are new to the migration, and that the source has served them so far.
+	Joining bool
 	// Asked says that the operator has asked for it.
 	Asked bool
 	// Restart starts everything again from the head of the log.
@@ -68,15 +70,19 @@ func (e Revised) apply(c *Change) error {
 	}
 	var notes []string
 	for _, name := range e.Names() {
+		joined := c.Tables[name].Joined
+		if e.Joining {
+			joined = e.Heads[side.Source]
+		}
 		switch t, redefined := e.Define[name]; {
 		case e.Halt[name] != nil:
-			c.Tables[name] = plan.TableState{Halt: e.Halt[name]}
+			c.Tables[name] = plan.TableState{Halt: e.Halt[name], Joined: joined}
 			notes = append(notes, fmt.Sprintf("halted table %q: %s", name, e.Halt[name]))
 		case redefined && t == nil:
 			delete(c.Tables, name)
 			notes = append(notes, fmt.Sprintf("left out table %q, which no longer exists, and removed its documents", name))
 		case slices.Contains(e.Recopy, name):
-			c.Tables[name] = plan.TableState{Skip: e.Heads, FirstJob: c.LastJob + 1}
+			c.Tables[name] = plan.TableState{Skip: e.Heads, FirstJob: c.LastJob + 1, Joined: joined}
 			notes = append(notes, fmt.Sprintf("bringing table %q over again", name))
 		case !e.Restart:
 			notes = append(notes, fmt.Sprintf("followed %s of table %q", e.Followed[name], name))

@@ -103,7 +103,7 @@ func (s catalog) additions(now schedule.Situation) migration.Revision {
 	r := migration.NewRevision()
 	for _, t := range s.newcomers(now) {
 		if now.State.Live == side.Source {
-			r.Define[t.Name], r.Recopy = t, append(r.Recopy, t.Name)
+			r.Define[t.Name], r.Recopy, r.Joining = t, append(r.Recopy, t.Name), true
 		}
 	}
 	return r

@@ -7,10 +7,25 @@ CREATE TABLE IF NOT EXISTS _tidemark.sequence_marks (
     high     bigint NOT NULL
 ) WITH (fillfactor = 50);
 DROP FUNCTION IF EXISTS _tidemark.move_sequences; -- it stands in the way of the ALTER, and is made again below
+DROP VIEW IF EXISTS _tidemark.marks_by_sequence;
 -- A band has the numbers at about one distance from the sequence. The column can hold those from lowest to highest.
 ALTER TABLE _tidemark.sequence_marks
     ADD IF NOT EXISTS band int NOT NULL DEFAULT 0, ADD IF NOT EXISTS lowest bigint, ADD IF NOT EXISTS highest bigint,
-    ALTER sequence TYPE regclass, DROP CONSTRAINT IF EXISTS sequence_marks_pkey, ADD PRIMARY KEY (stream, lane, sequence, band);
+    ADD IF NOT EXISTS relation regclass NOT NULL DEFAULT 0, ADD IF NOT EXISTS attribute int NOT NULL DEFAULT 0,
+    ALTER sequence TYPE regclass, DROP CONSTRAINT IF EXISTS sequence_marks_pkey, ADD PRIMARY KEY (stream, lane, sequence, relation, attribute, band);
+-- Earlier formats did not name the column. It is most likely the sequence's owner.
+UPDATE _tidemark.sequence_marks SET relation = refobjid, attribute = refobjsubid FROM pg_depend
+WHERE relation::oid = 0 AND (classid, objid, refclassid) = ('pg_class'::regclass, sequence, 'pg_class'::regclass) AND refobjsubid > 0;
+
+-- A mark holds for its own sequence, and for any that has come to fill its column since, as when a serial becomes an identity.
+CREATE VIEW _tidemark.marks_by_sequence AS
+SELECT filler.sequence, low, high, lowest, highest FROM _tidemark.sequence_marks m, LATERAL (
+    SELECT m.sequence::oid
+    UNION SELECT objid FROM pg_depend
+    WHERE (refclassid, refobjid, refobjsubid, classid) = ('pg_class'::regclass, relation, attribute, 'pg_class'::regclass)
+    UNION SELECT refobjid FROM pg_attrdef d JOIN pg_depend ON (classid, objid, refclassid) = ('pg_attrdef'::regclass, d.oid, 'pg_class'::regclass)
+    WHERE (adrelid, adnum) = (relation, attribute)
+) AS filler (sequence);
 
 -- Unlike pg_sequence_last_value, it has an answer for a sequence that was restarted and not yet used.
 CREATE OR REPLACE FUNCTION _tidemark.last_value(sequence regclass, OUT value bigint) LANGUAGE plpgsql AS $$
@@ -22,7 +37,7 @@ END $$;
 CREATE OR REPLACE FUNCTION _tidemark.empty_sequence_caches() RETURNS void LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
 DECLARE s pg_sequence;
 BEGIN
-    FOR s IN SELECT * FROM pg_sequence WHERE seqcache > 1 AND seqrelid IN (SELECT sequence FROM _tidemark.sequence_marks) LOOP
+    FOR s IN SELECT * FROM pg_sequence WHERE seqcache > 1 AND seqrelid IN (SELECT sequence FROM _tidemark.marks_by_sequence) LOOP
         EXECUTE format('ALTER SEQUENCE %s CACHE %s', s.seqrelid::regclass, s.seqcache);
     END LOOP;
 END $$;
@@ -31,8 +46,10 @@ END $$;
 -- room, it goes to the start of the widest gap between them instead: a sequence at its end stops every insert.
 CREATE OR REPLACE FUNCTION _tidemark.move_sequences() RETURNS void LANGUAGE sql
 BEGIN ATOMIC
-    WITH marks AS (
-        DELETE FROM _tidemark.sequence_marks RETURNING *
+    WITH spent AS (
+        DELETE FROM _tidemark.sequence_marks
+    ), marks AS (
+        TABLE _tidemark.marks_by_sequence
     ), sequences AS MATERIALIZED ( -- distances are counted from the last value, in the sequence's direction
         SELECT seqrelid, seqincrement, last, way,
                way * (CASE WHEN way > 0 THEN least(seqmax, highest) ELSE greatest(seqmin, lowest) END - last) AS reach
