@@ -21,6 +21,6 @@ so rollback stays possible until finish.`)
 func switchVerb(use string, to side.Role, help string) *cobra.Command {
 	request := api.SwitchRequest{To: to}
 	command := verb(use, help, func(ctx context.Context, s cli.Session) error { return s.Switch(ctx, request) })
-	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "make every check, and change nothing")
+	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "make every check and prepare the other side, and move no traffic")
 	return command
 }
