@@ -38,22 +38,24 @@ func TestOmittedFieldTakesItsConstantDefault(t *testing.T) {
 	m.wantRows(values+"2", m.text(values+"1"))
 	m.wantRows("SELECT n, b FROM acct WHERE id = 3", "(0,)")
 
-	m.sql("ALTER TABLE acct ALTER s SET DEFAULT 'new'")
+	m.sql("ALTER TABLE acct ALTER s SET DEFAULT 'new', ALTER n SET DEFAULT 9")
 	m.wantSettled()
 	m.cutover()
-	m.wantDocuments(3, "acct", bson.M{"s": "it's"})
-	m.insert("acct", bson.M{"_id": 4, "at": noon, "live": false})
+	m.wantDocuments(3, "acct", bson.M{"s": "it's", "n": 0})
+	m.insert("acct", bson.M{"_id": 4, "at": noon, "live": false, "n": 9})
 	m.awaitTrue("s = 'new' FROM acct WHERE id = 4")
 }
 
 // $inc and $push take a missing field as zero or empty, whatever the column's default.
 func TestFieldCannotBeOmittedWhereAnUpdateWouldLoseItsDefault(t *testing.T) {
 	m := migrate(t, setup{schema: `
+		CREATE DOMAIN price AS numeric(5, 2) DEFAULT 1.5;
 		CREATE TABLE acct (id int PRIMARY KEY, credit bigint NOT NULL DEFAULT 100, fee numeric(5, 2) DEFAULT 1.5, rate float8 DEFAULT -0.5,
+			n bigint NOT NULL DEFAULT -1, p price, f float4 DEFAULT 1.1,
 			tags text[] DEFAULT '{new}', limits jsonb DEFAULT '{"day": 5}', hits int DEFAULT 0);
 		INSERT INTO acct (id) VALUES (1)`})
 	m.cutover()
-	whole := bson.M{"_id": 2, "credit": 100, "fee": nil, "rate": 1, "tags": bson.A{}, "limits": 1}
+	whole := bson.M{"_id": 2, "credit": 100, "fee": nil, "rate": 1, "tags": bson.A{}, "limits": 1, "n": 1, "p": nil, "f": nil}
 	for field := range whole {
 		if field == "_id" {
 			continue

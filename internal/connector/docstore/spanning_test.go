@@ -233,7 +233,7 @@ func TestAHeadComesAfterATransferThatHasBeenAnswered(t *testing.T) {
 
 func TestARefusalInASequencedGroupStaysWithItsTransaction(t *testing.T) {
 	b := openBank(t, 3, 1, 6)
-	b.must(b.do(b.op(record.Delete, 3, nil), b.op(record.Delete, 4, nil)).Err)
+	b.must(b.do(b.op(record.Delete, 3, nil), b.op(record.Delete, 4, nil), b.op(record.Delete, 5, nil)).Err)
 	txns := []side.Txn{
 		{b.add(0, -1), b.add(1, 1)},
 		{b.add(0, -10), b.add(4, 10)},
@@ -241,9 +241,10 @@ func TestARefusalInASequencedGroupStaysWithItsTransaction(t *testing.T) {
 		{b.whole(record.Insert, 3), b.add(1, 100), b.add(2, -100)},
 		{b.whole(record.Insert, 3), b.add(1, 1000), b.add(2, -1000)},
 		{b.add(1, math.MaxInt64), b.add(2, 1)},
+		{b.whole(record.Insert, 5), b.add(4, 1)}, // Nobody else inserts this row, so the later op fails in any order.
 		{b.add(0, -2), b.add(1, 2)},
 	}
-	want := []error{nil, record.ErrNotFound, record.ErrNotFound, nil, record.ErrExists, record.ErrOverflow, nil}
+	want := []error{nil, record.ErrNotFound, record.ErrNotFound, nil, record.ErrExists, record.ErrOverflow, record.ErrNotFound, nil}
 	for i, outcome := range b.ExecuteClass(b.ctx, sequenced, 0, txns) {
 		if errors.Is(outcome.Err, side.ErrBlocked) {
 			outcome = b.do(txns[i]...)
@@ -253,6 +254,9 @@ func TestARefusalInASequencedGroupStaysWithItsTransaction(t *testing.T) {
 		}
 	}
 	b.wantBalances(-3, 103, -100, 0)
+	if left := b.do(b.get(5)); left.Err != nil || left.Rows[0] != nil {
+		t.Errorf("a refused insert left %v (%v)", left.Rows, left.Err)
+	}
 }
 
 func TestTransfersBetweenSoundShardsOutliveAnother(t *testing.T) {
