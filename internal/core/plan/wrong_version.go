@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -28,6 +29,9 @@ type WrongVersion struct {
 	// Stream and Position name the change, in the log of the side that was live.
 	Stream   int           `json:"stream"`
 	Position side.Position `json:"position"`
+	// Inherited is the key, if an earlier owner of the lane applied the change: only the leader then knows
+	// whether the standby refused it. It is not stored.
+	Inherited record.Key `json:"inherited,omitempty"`
 }
 
 func (w WrongVersion) String() string {

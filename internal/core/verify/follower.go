@@ -173,9 +173,11 @@ func (f *Follower) judgeVersions(ctx context.Context, due []version, stored []si
 		// A row that the standby cannot hold is no silent fault: it blocks the switch by name.
 		// Nor is a partial row that found none, which follows such a row.
 		if !v.refused && !v.reread && v.Problem == "" && (kind != plan.Missing || !v.Row.Partial()) && f.unsure.Before(v.position) && len(wrong) < plan.MaxWrongVersions {
-			wrong = append(wrong, plan.WrongVersion{
-				Table: v.table.Name, Key: v.table.AppendKeyJSON(nil, v.Key), Kind: kind, Stream: f.stream, Position: v.position,
-			})
+			found := plan.WrongVersion{Table: v.table.Name, Key: v.table.AppendKeyJSON(nil, v.Key), Kind: kind, Stream: f.stream, Position: v.position}
+			if v.inherited {
+				found.Inherited = v.Key
+			}
+			wrong = append(wrong, found)
 		}
 	}
 	if err := f.checker.accuse(ctx, doubted, false); err != nil || len(wrong) == 0 || rewrite == nil {
@@ -195,7 +197,8 @@ func (f *Follower) Applied(changes []side.Change, refused []side.Rejection, thro
 		if f.unsettled(change.Table.Name) {
 			continue
 		}
-		f.pending.add(version{belief: beliefOf(change), position: change.Position, reread: change.Reread && !f.inherited.Before(change.Position)})
+		inherited := !f.inherited.Before(change.Position)
+		f.pending.add(version{belief: beliefOf(change), position: change.Position, inherited: inherited, reread: change.Reread && inherited})
 		f.pendingBytes += change.Bytes()
 		for _, t := range f.trials {
 			t.note(change)

@@ -10,6 +10,8 @@ type version struct {
 	position side.Position
 	// read says that it has been read back, and refused that the standby is known not to have taken it.
 	read, refused bool
+	// inherited says that an earlier owner applied it, and may have seen it refused.
+	inherited bool
 	// reread says that it rests on a change which an earlier owner may have read otherwise.
 	reread bool
 }
@@ -36,6 +38,7 @@ func (vs *versions) add(v version) {
 
 func (v version) then(later version) version {
 	if !v.read {
+		later.inherited = later.inherited || v.inherited && later.Row.Partial()
 		later.reread = later.reread || v.reread && later.Row.Partial()
 		later.belief, later.refused = v.belief.then(later.belief), later.refused || v.refused && later.Row.Partial()
 	}

@@ -40,12 +40,37 @@ func (k *Keeper) Accuse(ctx context.Context, accusation api.Accusation) (api.Not
 		return api.Nothing{}, errors.New("that migration is not running")
 	}
 	if len(accusation.Wrong) > 0 {
-		_, err := k.term.Apply(ctx, migration.During{Migration: accusation.Migration, Event: migration.WrongVersionsFound{Found: accusation.Wrong, At: time.Now()}})
-		return api.Nothing{}, err
+		return api.Nothing{}, k.convict(ctx, accusation)
 	}
 	defer k.accused.Raise()
 	k.queued.Add(int64(len(accusation.Suspects)))
 	return api.Nothing{}, k.term.Accuse(ctx, accusation.Suspects)
+}
+
+// convict records wrong versions, less the rows that an earlier owner of their lane saw refused.
+// A refusal is on record before the lane's cursor passes it, and until the key is found equal.
+func (k *Keeper) convict(ctx context.Context, accusation api.Accusation) error {
+	var found, inherited []plan.WrongVersion
+	var keys []plan.Suspect
+	for _, wrong := range accusation.Wrong {
+		if key := wrong.Inherited; key == nil {
+			found = append(found, wrong)
+		} else {
+			wrong.Inherited = nil
+			inherited, keys = append(inherited, wrong), append(keys, plan.Suspect{Table: wrong.Table, Key: key})
+		}
+	}
+	refused, err := k.term.Refused(ctx, keys)
+	if err != nil {
+		return err
+	}
+	for i, wrong := range inherited {
+		if !refused[i] {
+			found = append(found, wrong)
+		}
+	}
+	_, err = k.term.Apply(ctx, migration.During{Migration: accusation.Migration, Event: migration.WrongVersionsFound{Found: found, At: time.Now()}})
+	return err
 }
 
 // awaitRoom admits one patient accuser at a time, once the queue is short. None
