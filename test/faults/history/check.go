@@ -23,6 +23,7 @@ var checks = []struct {
 	{"balances", (*History).checkBalances},
 	{"exact counters", (*History).checkCounters},
 	{"refused writes", (*History).checkRefusals},
+	{"true refusals", (*History).checkFinalRefusals},
 	{"stored order", (*History).checkStoredOrder},
 	{"one writable side", (*History).checkOneSide},
 	{"write pause", (*History).checkPauses},

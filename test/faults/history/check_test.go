@@ -99,6 +99,9 @@ func TestEachCheckFailsOnADoctoredHistory(t *testing.T) {
 		{"exact counters", "half a transaction shows", func(h *History) { h.Ops[lateRead].Row.Torn = true }},
 		{"refused writes", "a refused add lands", func(h *History) { h.Ops[refusedAdd].Value = 4 }},
 		{"refused writes", "a refused insert lands", func(h *History) { h.sample(side.Target, register, holds(3)) }},
+		{"true refusals", "a switch makes a request forbidden", func(h *History) {
+			h.Ops[refusedAdd].Via, h.Ops[refusedAdd].Code = ViaClient, client.CodeForbidden
+		}},
 		{"stored order", "replay moves a counter back", func(h *History) { h.sample(side.Target, counter, count(2, 17)) }},
 		{"stored order", "replay moves a register back", func(h *History) { h.sample(side.Source, register, holds(1)) }},
 		{"stored order", "a row vanishes outside a copy", func(h *History) { h.sample(side.Target, counter, Row{}) }},

@@ -3,6 +3,7 @@ package history
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -142,6 +143,19 @@ func (h *History) checkRefusals(complain complain) {
 			if s.Value == op.Value || s.Table == Counters && s.Value&op.Value != 0 {
 				complain("at %s %s held a write that was refused at %s (%s, %s)", s.at, s.Key, op.End, op.Via, op.Code)
 			}
+		}
+	}
+}
+
+// checkFinalRefusals demands that a sound request be refused for good only over its rows, which
+// checkLinearizable judges. It leaves out HTTP, over which an upgrade also calls the earlier program.
+func (h *History) checkFinalRefusals(complain complain) {
+	allowed := []string{client.CodeExists, client.CodeNotFound, client.CodeSwitching, client.CodeUnavailable, client.CodeOverloaded}
+	for _, op := range h.Ops {
+		// A gateway knows a database's tables only once it has heard of a migration.
+		early := op.Code == client.CodeUnknownTable && (len(h.Switches) == 0 || op.End < h.Switches[0].Start)
+		if op.Via == ViaClient && op.Outcome == Refused && !early && !slices.Contains(allowed, op.Code) {
+			complain("at %s a sound %s of %s was refused for good, as %s", op.End, op.Kind, op.Key, op.Code)
 		}
 	}
 }

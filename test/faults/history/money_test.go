@@ -65,6 +65,14 @@ func crossedWrites(h *History) {
 	}
 }
 
+// writeSkew has each of two transactions miss the other's write.
+func writeSkew(h *History) {
+	for _, i := range []int{transfer, readOfBoth + 1} {
+		h.Ops[i].Kind, h.Ops[i].Value, h.Ops[i].Row = Get, 0, count(0, 0)
+	}
+	h.Ops[readOfBoth].Kind, h.Ops[readOfBoth].Value = Add, 1
+}
+
 // halfApplied has a transfer of unknown outcome reach one key only.
 func halfApplied(h *History) {
 	h.Ops[readOfBoth].Outcome, h.Ops[readOfBoth+1].Outcome = Unknown, Unknown
@@ -113,7 +121,7 @@ func TestSoundBankPasses(t *testing.T) {
 
 func TestOrderIsDemandedAcrossKeysThatAreEachInOrder(t *testing.T) {
 	for name, doctor := range map[string]func(*History){
-		"half a transfer": halfRead, "reads out of time": readsOutOfTime, "crossed writes": crossedWrites, "half applied": halfApplied,
+		"half a transfer": halfRead, "reads out of time": readsOutOfTime, "crossed writes": crossedWrites, "half applied": halfApplied, "write skew": writeSkew,
 	} {
 		h := bank()
 		doctor(h)

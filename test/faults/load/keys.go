@@ -28,14 +28,16 @@ type usage struct{ writes, pending, unknown int }
 type picker struct {
 	mu     sync.Mutex
 	random *rand.Rand
-	keys   int64
-	used   map[history.Key]usage
-	hot    [hotKeys]history.Key
-	recent []history.Key
+	// The first keys of a table are for any call. The kept counters after them are for crossed ones.
+	keys, kept int64
+	used       map[history.Key]usage
+	hot        [hotKeys]history.Key
+	recent     []history.Key
 }
 
 func newPicker(seed uint64, keys int64) *picker {
-	p := &picker{random: rand.New(rand.NewPCG(seed, 1)), keys: keys, used: map[history.Key]usage{}}
+	kept := keys / crossedOneIn
+	p := &picker{random: rand.New(rand.NewPCG(seed, 1)), keys: keys - kept, kept: kept, used: map[history.Key]usage{}}
 	for i := range p.hot {
 		p.hot[i] = p.anyKey()
 	}

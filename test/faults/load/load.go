@@ -137,6 +137,8 @@ func (l *Load) choose(random *rand.Rand) func(way) []history.Op {
 		return func(via way) []history.Op { return l.call(via, l.picker.pair(history.Get)) }
 	case draw < 40:
 		return l.transfer
+	case draw < 43 && l.client != nil:
+		return l.cross
 	}
 	return l.single
 }

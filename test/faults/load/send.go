@@ -47,9 +47,13 @@ func (l *Load) route(random *rand.Rand) way {
 	case draw >= 2 && draw < 4 && len(direct) > 0 && l.joined.Load():
 		return way{history.ViaDirect, direct[random.IntN(len(direct))]}
 	case draw < 2 || l.client == nil:
-		return way{history.ViaHTTP, func(ctx context.Context, steps []client.Op) answer { return l.post(ctx, gateway, steps) }}
+		return l.overHTTP(gateway)
 	}
 	return way{history.ViaClient, l.do}
+}
+
+func (l *Load) overHTTP(gateway string) way {
+	return way{history.ViaHTTP, func(ctx context.Context, steps []client.Op) answer { return l.post(ctx, gateway, steps) }}
 }
 
 func (l *Load) do(ctx context.Context, steps []client.Op) answer {
