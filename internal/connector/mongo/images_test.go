@@ -320,20 +320,25 @@ func (f *fixture) outliveSnapshots() {
 	}
 }
 
+// loseSnapshots lets the snapshots up to the present go, and keeps later ones.
+func (f *fixture) loseSnapshots() {
+	keep := func(window time.Duration) {
+		for _, set := range f.cluster.Sets {
+			f.okay(set.Members[0].Run(f.ctx, doc("setParameter", 1, "minSnapshotHistoryWindowInSeconds", int32(window.Seconds()))))
+		}
+	}
+	keep(0)
+	f.outliveSnapshots()
+	keep(time.Hour)
+}
+
 func TestUpdatesOlderThanAnySnapshot(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 2, CacheGiB: 0.25})
-	keepSnapshots := func(f *fixture, keep time.Duration) {
-		for _, set := range c.Sets {
-			f.okay(set.Members[0].Run(f.ctx, doc("setParameter", 1, "minSnapshotHistoryWindowInSeconds", int32(keep.Seconds()))))
-		}
-	}
 	// age returns the changes as they were read in time, and then lets their snapshots go.
 	age := func(f *fixture, start side.Position) []side.Change {
 		changes := f.changesSince(start)
-		keepSnapshots(f, 0)
-		f.outliveSnapshots()
-		keepSnapshots(f, time.Hour)
+		f.loseSnapshots()
 		return changes
 	}
 	add := func(f *fixture, filter bson.D) {

@@ -42,11 +42,13 @@ type imager struct {
 	// settled is the latest commit whose result has been given for an update. If
 	// more of that commit's events follow, they must not give anything earlier.
 	settled uint64
-	scout   scout
+	// ahead has the keys that were given a version which may be logged later, and a commit by which it has been.
+	ahead map[side.RowID]uint64
+	scout scout
 }
 
 func newImager(d *Database) *imager {
-	return &imager{db: d, length: cmp.Or(d.RunEvents, runEvents), scout: scout{db: d, maxKeys: cmp.Or(d.ScoutKeys, scoutKeys)}}
+	return &imager{db: d, length: cmp.Or(d.RunEvents, runEvents), ahead: map[side.RowID]uint64{}, scout: scout{db: d, maxKeys: cmp.Or(d.ScoutKeys, scoutKeys)}}
 }
 
 // run is some successive events, while their documents are found.
@@ -67,6 +69,8 @@ type rowEvent struct {
 	key        record.Key
 	// lacking says that the event needs a document, and has none so far.
 	lacking bool
+	// undone marks a delete whose key held a document at a later time.
+	undone bool
 }
 
 func (e *rowEvent) row() side.RowID { return side.IDOf(e.collection.Table, e.key) }
@@ -89,10 +93,7 @@ func (m *imager) complete(ctx context.Context, r changestream.Reply) (n int, err
 			return n, nil
 		}
 		found := m.newRun(r.Events[:n])
-		if err = m.find(ctx, found, next); err == nil {
-			err = found.settleMoves(ctx)
-		}
-		if errors.Is(err, errLongRun) {
+		if err = m.settle(ctx, found, next); errors.Is(err, errLongRun) {
 			m.length = n / 2
 			continue
 		} else if err != nil {
@@ -110,6 +111,26 @@ func (m *imager) complete(ctx context.Context, r changestream.Reply) (n int, err
 	}
 }
 
+// settle gives a run its documents. The commit next may have further events.
+func (m *imager) settle(ctx context.Context, r *run, next uint64) error {
+	if err := r.find(ctx, next); err != nil {
+		return err
+	}
+	if err := r.settleMoves(ctx); err != nil {
+		return err
+	}
+	if err := m.orderVersions(ctx, r, next); err != nil {
+		return err
+	}
+	// The others are right as they stand, if no snapshot can say more.
+	unread := slices.DeleteFunc(r.lacking(), func(e *rowEvent) bool { return e.Operation != "update" && !e.undone })
+	if len(unread) == 0 {
+		m.rest(next)
+		return nil
+	}
+	return m.scout.settle(ctx, r, unread)
+}
+
 // lacks reports whether an event of a row needs a document that it does not have.
 func (m *imager) lacks(e *changestream.Event) bool {
 	return e.Row == nil && (e.Operation == "update" || e.Commit == m.settled)
@@ -118,7 +139,7 @@ func (m *imager) lacks(e *changestream.Event) bool {
 // concerns reports whether the imager may have anything to do for an event.
 func (m *imager) concerns(e changestream.Event) bool {
 	c := m.db.Tables[e.Collection]
-	return c != nil && e.ChangesRow() && (m.lacks(&e) || mayMeetAnother(&e))
+	return c != nil && e.ChangesRow() && (m.lacks(&e) || mayMeetAnother(&e) || e.Loose && c.Table.EveryVersion)
 }
 
 // rest closes the scout once the log has caught up with it.
@@ -162,8 +183,8 @@ func (r *run) lacking() []*rowEvent {
 	return slices.DeleteFunc(slices.Clone(r.rows), func(e *rowEvent) bool { return !e.lacking || e.Overtaken })
 }
 
-// find gives a run its documents. The commit next may have further events.
-func (m *imager) find(ctx context.Context, r *run, next uint64) error {
+// find gives the events that lack a document those that a snapshot still has.
+func (r *run) find(ctx context.Context, next uint64) error {
 	wanted := r.lacking()
 	if len(wanted) == 0 {
 		return nil
@@ -175,14 +196,15 @@ func (m *imager) find(ctx context.Context, r *run, next uint64) error {
 			err = r.readEach(ctx)
 		}
 	}
-	if err != nil && !call.HasCode(err, changestream.SnapshotGone...) {
-		return err
-	}
-	if wanted = r.lacking(); len(wanted) == 0 {
-		m.scout.close()
+	return unlessGone(err)
+}
+
+// unlessGone drops the error of a read whose snapshot is no longer kept.
+func unlessGone(err error) error {
+	if call.HasCode(err, changestream.SnapshotGone...) {
 		return nil
 	}
-	return m.scout.settle(ctx, r, wanted)
+	return err
 }
 
 // advance takes the documents that were held after the first commit through the events.

@@ -48,7 +48,8 @@ func mayMeetAnother(e *changestream.Event) bool {
 }
 
 // settleMoves marks each insert that made a twin, and undoes each delete whose key holds a document afterwards.
-// If an insert follows, it gives that document, and the delete is overtaken. Otherwise the delete gives what it left.
+// If an insert follows, it gives that document, and the delete is overtaken. Otherwise the delete gives what it left,
+// which also makes up for any earlier step that was logged with it. If that snapshot is gone, it is left to the scout.
 func (r *run) settleMoves(ctx context.Context) error {
 	events := slices.DeleteFunc(slices.Clone(r.rows), func(e *rowEvent) bool { return !mayMeetAnother(&e.Event) })
 	if len(events) == 0 {
@@ -65,33 +66,31 @@ func (r *run) settleMoves(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	unfollowed, inserted := &run{db: r.db}, map[side.RowID]bool{}
+	unfollowed, inserted, deleted := &run{db: r.db}, map[side.RowID]bool{}, map[side.RowID]bool{}
 	for _, e := range slices.Backward(events) {
-		switch id := e.row(); {
+		id, minds := e.row(), mindsDeletes(e.collection.Table)
+		switch {
 		case e.Operation == "insert":
 			e.Twin, inserted[id] = r.twins[id], true
-		case held[id] == nil:
-		case inserted[id] && !mindsDeletes(e.collection.Table):
-			r.overtake(at, e)
+			continue
+		case held[id] == nil && !(minds && deleted[id]):
+		case inserted[id] && !minds:
+			e.Overtaken = true
+			r.db.skipFor(at)
 		default:
-			e.lacking, unfollowed.rows = true, append(unfollowed.rows, e)
+			e.lacking, e.undone, unfollowed.rows = true, held[id] != nil, append(unfollowed.rows, e)
 		}
+		deleted[id] = true
 	}
-	if err = unfollowed.readEach(ctx); call.HasCode(err, changestream.SnapshotGone...) {
-		r.overtake(at, unfollowed.lacking()...)
-		return nil
-	}
-	return err
+	return unlessGone(unfollowed.readEach(ctx))
 }
 
-// mindsDeletes reports whether a real delete matters to a table even though an insert follows it.
+// mindsDeletes reports whether a table must tell a real delete from a move even though an insert or a delete follows it.
 func mindsDeletes(t *record.Table) bool {
 	return t.EveryVersion || slices.ContainsFunc(t.Columns, func(c record.Column) bool { return c.Excluded })
 }
 
-func (r *run) overtake(at uint64, deletes ...*rowEvent) {
-	for _, e := range deletes {
-		e.Overtaken = true
-		r.db.skipFor(at)
-	}
+// leftDocument reports whether an event is a delete after which its key still held a document.
+func (e *rowEvent) leftDocument() bool {
+	return e.Operation == "delete" && e.Loose && (e.Document != nil || e.lacking && e.undone)
 }

@@ -22,6 +22,7 @@ const scoutKeys = 1 << 20
 // stream up to the present. An update is overtaken if a later event gives its key a whole document, or none.
 // Otherwise it left what the key holds now, but for the columns that later partial rows set.
 // So each change still gives values of its own position, and a column's last is never left out.
+// A delete that may be half of a move is treated as such an update, since it may overtake one.
 type scout struct {
 	db      *Database
 	maxKeys int
@@ -29,7 +30,7 @@ type scout struct {
 	// stream is nil while the scout rests. Nothing more will come before passed.
 	stream changestream.Stream
 	passed uint64
-	// fates has each key that had an update without a partial row before full, or at all if that is zero.
+	// fates has each key that had such an update or delete before full, or at all if that is zero.
 	fates map[xxh3.Uint128]fate
 	full  uint64
 	// emptied has the last commit that dropped or renamed each collection.
@@ -51,10 +52,6 @@ func keyHash(c *documents.Collection, key record.Key) xxh3.Uint128 {
 
 // settle gives each of the events, which are in order, its document, or marks it as overtaken.
 func (s *scout) settle(ctx context.Context, r *run, events []*rowEvent) error {
-	// The rest lack a document only so as not to undo an earlier step of their own transaction.
-	if events = slices.DeleteFunc(events, func(e *rowEvent) bool { return e.Operation != "update" }); len(events) == 0 {
-		return nil
-	}
 	if last := events[len(events)-1].Commit; s.full != 0 && last >= s.full {
 		s.close()
 	}
@@ -73,7 +70,7 @@ func (s *scout) settle(ctx context.Context, r *run, events []*rowEvent) error {
 		if f.set != nil && !e.Overtaken {
 			e.Row = rowWithout(e.collection, e.Document, f.set)
 		}
-		if e.collection.Table.EveryVersion && f.last > e.Commit {
+		if e.collection.Table.EveryVersion && !e.undone && f.last > e.Commit {
 			missing := fmt.Sprintf("table %q has every_version, and MongoDB no longer holds a version of one of its documents; raise minSnapshotHistoryWindowInSeconds", e.collection.Table.Name)
 			if err := s.db.Excuse(ctx, e.Commit, missing); err != nil {
 				return err
@@ -168,7 +165,7 @@ func (s *scout) note(e changestream.Event) {
 			set[i] |= f.set[i]
 		}
 		s.scratch, s.fates[hash] = row, fate{whole: f.whole, last: e.Commit, set: set}
-	case !partial && (known || s.full == 0 && e.Operation == "update"):
+	case !partial && (known || s.full == 0 && (e.Operation == "update" || e.Operation == "delete" && e.Loose)):
 		s.fates[hash] = fate{whole: e.Commit, last: e.Commit}
 	}
 }

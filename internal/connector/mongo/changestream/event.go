@@ -18,7 +18,8 @@ type Event struct {
 	// Collection is from a field of that name, which the pipeline must add.
 	Collection string
 	ID         bson.RawValue
-	// Loose says that the document's key shows a shard key with a field outside _id.
+	// Key is the document's _id and shard key. Loose says that it shows a shard key with a field outside _id.
+	Key      bson.Raw
 	Loose    bool
 	Document bson.Raw
 	// Description is what an update changed.
@@ -75,6 +76,7 @@ func parseEvent(raw bson.Raw) (e Event, err error) {
 		case "to":
 			e.renamedTo = inner
 		case "documentKey":
+			e.Key = inner
 			e.ID, e.Loose = parseKey(inner)
 		case "fullDocument":
 			e.Document = inner

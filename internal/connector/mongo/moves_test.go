@@ -1,0 +1,172 @@
+package mongo
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/mapping"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+// mover has one card, sharded on its balance, which goes from the first shard to the second.
+// Each write raises its extra.n or lengthens its note, so the order of its versions shows.
+type mover struct {
+	*fixture
+	cards    *mongo.Collection
+	from, to int64
+	first    record.Row
+	start    side.Position
+}
+
+func newMover(t *testing.T, c *mongotest.Cluster, everyVersion bool) *mover {
+	table := cards("accounts")
+	table.Columns[1].NotNull = true
+	m := &mover{fixture: newFixture(t, c).remap(table, mapping.TableRule{ShardKey: []string{"balance"}, EveryVersion: everyVersion}).live()}
+	m.cards = m.admin.Collection("accounts")
+	balanceOn := func(set int) int64 {
+		for balance := int64(0); ; balance++ {
+			shard, err := shardOf(m.ctx, m.cards, doc("balance", balance))
+			if m.ok(err); shard == c.Sets[set].Name {
+				return balance
+			}
+		}
+	}
+	m.from, m.to = balanceOn(0), balanceOn(1)
+	m.okay(m.cards.InsertOne(m.ctx, doc("_id", int64(1), "balance", m.from, "note", "x", "extra", doc("n", 0))))
+	m.first, m.start = card(1, m.from, "x", 0), m.head()
+	return m
+}
+
+// update changes the card that has a balance.
+func (m *mover) update(ctx context.Context, balance int64, operator, field string, value any) error {
+	_, err := m.cards.UpdateOne(ctx, doc("_id", int64(1), "balance", balance), doc(operator, doc(field, value)))
+	return err
+}
+
+func (m *mover) move(ctx context.Context) error {
+	return m.update(ctx, m.from, "$set", "balance", m.to)
+}
+
+// commitLate runs a transaction, and holds back its commit on one shard until the other has committed and meanwhile has run.
+func (m *mover) commitLate(late int, meanwhile func(), steps ...func(context.Context) error) {
+	m.Helper()
+	slow, quick := m.cluster.Sets[late].Members[0], m.cluster.Sets[1-late].Members[0]
+	transactions := func(p *mongotest.Process, count string) int64 {
+		status, err := p.Run(m.ctx, doc("serverStatus", 1))
+		m.ok(err)
+		return status.Lookup("transactions", count).AsInt64()
+	}
+	before := transactions(quick, "totalPreparedThenCommitted")
+	m.okay(slow.Run(m.ctx, doc("configureFailPoint", "hangBeforeCommitingTxn", "mode", "alwaysOn")))
+	committed := make(chan error, 1)
+	go func() {
+		committed <- m.cards.Database().Client().UseSession(m.ctx, func(ctx context.Context) error {
+			_, err := mongo.SessionFromContext(ctx).WithTransaction(ctx, func(ctx context.Context) (any, error) {
+				for _, step := range steps {
+					if err := step(ctx); err != nil {
+						return nil, err
+					}
+				}
+				return nil, nil
+			})
+			return err
+		})
+	}()
+	m.ok(retry.Until(m.ctx, func() (bool, error) { return transactions(quick, "totalPreparedThenCommitted") > before, nil }))
+	meanwhile()
+	m.head()
+	m.require(transactions(slow, "currentPrepared") == 1, "the commit was not held back")
+	m.okay(slow.Run(m.ctx, doc("configureFailPoint", "hangBeforeCommitingTxn", "mode", "off")))
+	m.ok(<-committed)
+	m.ok(retry.Until(m.ctx, func() (bool, error) { return transactions(slow, "currentPrepared") == 0, nil }))
+}
+
+// wantVersions reads the log in runs of several lengths. The card must take these versions, in order.
+func (m *mover) wantVersions(want ...record.Row) {
+	m.Helper()
+	for _, runEvents := range []int{0, 1} {
+		got := m.versions(runEvents)
+		m.require(slices.EqualFunc(got, want, record.Matches), "in runs of %d the card is\n%q, want\n%q", runEvents, got, want)
+	}
+}
+
+func (m *mover) wantLast(want record.Row) {
+	m.Helper()
+	for _, runEvents := range []int{0, 1} {
+		got := m.versions(runEvents)
+		m.require(len(got) > 0 && record.Matches(want, got[len(got)-1]), "in runs of %d the card is\n%q, want it to end as\n%q", runEvents, got, want)
+	}
+}
+
+// versions lists the rows that the log's changes make of the card, without repeats.
+func (m *mover) versions(runEvents int) []record.Row {
+	rows := []record.Row{m.first}
+	for _, change := range m.readInRuns(m.start, runEvents, 0) {
+		rows = append(rows, record.Merge(rows[len(rows)-1], change.Row))
+	}
+	return slices.CompactFunc(rows, record.Matches)[1:]
+}
+
+// The cases take turns, since they hold back the cluster's commits.
+func TestDocumentThatMovesWhileAShardCommitsLate(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Shards: 2, CacheGiB: 0.25, Args: []string{"--setParameter", "enableTestCommands=1"}})
+	note := func(m *mover, balance int64, text string) func(context.Context) error {
+		return func(ctx context.Context) error { return m.update(ctx, balance, "$set", "note", text) }
+	}
+	t.Run("KeepsItsNextUpdate", func(t *testing.T) {
+		m := newMover(t, c, false)
+		m.commitLate(0, func() { m.ok(m.update(m.ctx, m.to, "$inc", "extra.n", 1)) }, m.move)
+		m.ok(note(m, m.to, "xx")(m.ctx))
+		m.wantLast(card(1, m.to, "xx", 1))
+		m.loseSnapshots()
+		m.wantLast(card(1, m.to, "xx", 1))
+	})
+	t.Run("IsNotOverwrittenByAStepOnItsOldShard", func(t *testing.T) {
+		m := newMover(t, c, false)
+		m.commitLate(0, func() { m.ok(note(m, m.to, "xxx")(m.ctx)) }, note(m, m.from, "xx"), m.move)
+		m.wantLast(card(1, m.to, "xxx", 0))
+		m.loseSnapshots()
+		m.wantLast(card(1, m.to, "xxx", 0))
+	})
+	t.Run("KeepsItsVersionsInOrderIfTheOldShardIsLate", func(t *testing.T) {
+		m := newMover(t, c, true)
+		m.commitLate(0, func() { m.ok(note(m, m.to, "xxx")(m.ctx)) }, note(m, m.from, "xx"), m.move)
+		m.ok(note(m, m.to, "xxxx")(m.ctx))
+		want := []record.Row{card(1, m.to, "xx", 0), card(1, m.to, "xxx", 0), card(1, m.to, "xxxx", 0)}
+		m.wantVersions(want...)
+		m.loseSnapshots()
+		got := m.versions(0)
+		m.require(slices.EqualFunc(got, want, record.Matches), "past the snapshots the card is\n%q, want\n%q", got, want)
+	})
+	t.Run("KeepsItsVersionsInOrderIfTheNewShardIsLate", func(t *testing.T) {
+		m := newMover(t, c, true)
+		m.commitLate(1, func() {}, m.move, note(m, m.to, "xx"), note(m, m.to, "xxx"))
+		m.wantVersions(card(1, m.to, "xxx", 0))
+	})
+	t.Run("IsDeletedOnlyInItsTurn", func(t *testing.T) {
+		m := newMover(t, c, true)
+		m.commitLate(0, func() {}, m.move)
+		m.ok(note(m, m.to, "xx")(m.ctx))
+		m.okay(m.cards.DeleteOne(m.ctx, doc("_id", int64(1), "balance", m.to)))
+		m.wantVersions(card(1, m.to, "x", 0), card(1, m.to, "xx", 0), nil)
+	})
+	t.Run("GivesEachStepOfATransactionThatDoesNotMoveIt", func(t *testing.T) {
+		m := newMover(t, c, true)
+		other := func(ctx context.Context) error {
+			_, err := m.cards.DeleteOne(ctx, doc("_id", int64(2), "balance", m.to))
+			return err
+		}
+		m.okay(m.cards.InsertOne(m.ctx, doc("_id", int64(2), "balance", m.to, "note", "x", "extra", doc("n", 0))))
+		m.start = m.head()
+		m.commitLate(1, func() {}, note(m, m.from, "xx"), note(m, m.from, "xxx"), other)
+		// The last is the other card's delete.
+		m.wantVersions(card(1, m.from, "xx", 0), card(1, m.from, "xxx", 0), nil)
+	})
+}
