@@ -73,7 +73,7 @@ func (r *run) settleMoves(ctx context.Context) error {
 		case e.Operation == "insert":
 			e.Twin, inserted[id] = r.twins[id], true
 			continue
-		case held[id] == nil && !(minds && deleted[id]):
+		case held[id] == nil && (!minds || !deleted[id]):
 		case inserted[id] && !minds:
 			e.Overtaken = true
 			r.db.skipFor(at)
