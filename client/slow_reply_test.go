@@ -2,25 +2,28 @@ package client
 
 import (
 	"encoding/binary"
+	"errors"
+	"io"
 	"net"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/base/wire"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestGatewayInMidReplyIsNotTakenForSilent(t *testing.T) {
 	t.Parallel()
 	near, far := net.Pipe()
-	s := &stream{link: wire.NewLink(near)}
+	s := newStream(near)
 	defer s.drain()
 	go func() {
 		defer far.Close()
 		_, err := far.Write(binary.BigEndian.AppendUint32(nil, 1<<20))
-		for i := 0; i < 20*lostBeats && err == nil && retry.Sleep(t.Context(), wire.HeartbeatPeriod/2) == nil; i++ {
+		for i := 0; i < 4*lostBeats && err == nil && retry.Sleep(t.Context(), wire.HeartbeatPeriod/2) == nil; i++ {
 			_, err = far.Write([]byte{0})
 		}
 	}()
-	knownbug.Expect(t, "the client drops a gateway that is sending a large reply", errSilent.Error(), s.run(t.Context()))
+	if err := s.run(t.Context()); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("before the gateway hung up, the stream ended with: %v", err)
+	}
 }

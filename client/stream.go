@@ -75,7 +75,7 @@ func (g *gateway) connect(ctx context.Context) (*stream, error) {
 		defer response.Body.Close()
 		return nil, fmt.Errorf("%s: %w", g.url, refusal(response))
 	}
-	return &stream{link: wire.NewLink(conn), calls: map[uint64]*call{}, tables: map[uint64]*record.Table{}}, nil
+	return newStream(conn), nil
 }
 
 // stream is one connection to a gateway.
@@ -87,6 +87,26 @@ type stream struct {
 
 	mu    sync.Mutex
 	calls map[uint64]*call
+}
+
+func newStream(conn io.ReadWriteCloser) *stream {
+	s := &stream{calls: map[uint64]*call{}, tables: map[uint64]*record.Table{}}
+	s.link = wire.NewLink(heard{conn, &s.missedBeats})
+	return s
+}
+
+// heard takes any bytes for a heartbeat, since none can come in the middle of a reply.
+type heard struct {
+	io.ReadWriteCloser
+	missedBeats *atomic.Int32
+}
+
+func (h heard) Read(b []byte) (int, error) {
+	n, err := h.ReadWriteCloser.Read(b)
+	if n > 0 {
+		h.missedBeats.Store(0)
+	}
+	return n, err
 }
 
 func (s *stream) quiet() bool { return s.missedBeats.Load() >= quietBeats }

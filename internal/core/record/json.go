@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/tidemark/tidemark/internal/core/record/jsontext"
@@ -135,23 +136,38 @@ func (c *Column) parseListJSON(builder *ArrayBuilder, list []byte, depth int) er
 }
 
 // AppendJSON appends a value of this column as JSON. One that is not present is null.
-func (c *Column) AppendJSON(dst []byte, v Value) []byte {
+func (c *Column) AppendJSON(dst []byte, v Value) []byte { return c.appendJSON(dst, v, nil) }
+
+// Spill is given the JSON so far, again and again while a row is written, and returns what is to be appended to.
+type Spill func(text []byte) []byte
+
+// spillBytes of a value are turned into JSON at a time. Three bytes are four of base64.
+const spillBytes = 3 * (16 << 10)
+
+func (spill Spill) on(text []byte) []byte {
+	if spill == nil {
+		return text
+	}
+	return spill(text)
+}
+
+func (c *Column) appendJSON(dst []byte, v Value, spill Spill) []byte {
 	if c.Type != Array || v.State != Present {
-		return c.Type.appendJSON(dst, v)
+		return c.Type.appendJSON(dst, v, spill)
 	}
 	dimensions, elements, err := v.CheckedArray()
 	if err != nil {
-		return Bytes.appendJSON(dst, v) // damage is shown, not hidden
+		return Bytes.appendJSON(dst, v, spill) // damage is shown, not hidden
 	}
 	if StartsAtOne(dimensions) {
-		return c.Element.appendListJSON(dst, dimensions, &elements)
+		return c.Element.appendListJSON(dst, dimensions, &elements, spill)
 	}
 	dst = append(dst, `{"`+LowerBoundsName+`":[`...)
 	for i, d := range dimensions {
 		dst = strconv.AppendInt(appendComma(dst, i), int64(d.LowerBound), 10)
 	}
 	dst = append(dst, `],"`+ValuesName+`":`...)
-	return append(c.Element.appendListJSON(dst, dimensions, &elements), '}')
+	return append(c.Element.appendListJSON(dst, dimensions, &elements, spill), '}')
 }
 
 func appendComma(dst []byte, index int) []byte {
@@ -161,27 +177,35 @@ func appendComma(dst []byte, index int) []byte {
 	return append(dst, ',')
 }
 
-func (t Type) appendListJSON(dst []byte, dimensions []Dimension, elements *Row) []byte {
+func (t Type) appendListJSON(dst []byte, dimensions []Dimension, elements *Row, spill Spill) []byte {
 	dst = append(dst, '[')
 	for i := 0; len(dimensions) > 0 && i < int(dimensions[0].Length); i++ {
-		if dst = appendComma(dst, i); len(dimensions) > 1 {
-			dst = t.appendListJSON(dst, dimensions[1:], elements)
+		if dst = appendComma(spill.on(dst), i); len(dimensions) > 1 {
+			dst = t.appendListJSON(dst, dimensions[1:], elements, spill)
 			continue
 		}
 		var v Value
 		v, *elements = elements.Next()
-		dst = t.appendJSON(dst, v)
+		dst = t.appendJSON(dst, v, spill)
 	}
 	return append(dst, ']')
 }
 
-func (t Type) appendJSON(dst []byte, v Value) []byte {
+func (t Type) appendJSON(dst []byte, v Value, spill Spill) []byte {
 	if v.State != Present {
 		return append(dst, "null"...)
 	}
 	switch t {
-	case Text, Literal, JSON, JSONB:
-		return jsontext.AppendQuoted(dst, v.Bytes)
+	case Text, Literal, JSON, JSONB, Bytes:
+		dst = append(dst, '"')
+		for piece := range slices.Chunk(v.Bytes, spillBytes) {
+			if t == Bytes {
+				dst = spill.on(t.AppendText(dst, Value{State: Present, Bytes: piece}))
+			} else {
+				dst = spill.on(jsontext.AppendEscaped(dst, piece))
+			}
+		}
+		return append(dst, '"')
 	case Bool, Int16, Int32, Int64:
 		return t.AppendText(dst, v)
 	case Float32, Float64:

@@ -150,7 +150,10 @@ func (t *Table) fillKey(values []Value, key Key) error {
 
 // AppendRowJSON appends a row as a JSON object that leaves out Unchanged
 // columns, or null for no row.
-func (t *Table) AppendRowJSON(dst []byte, row Row) []byte {
+func (t *Table) AppendRowJSON(dst []byte, row Row) []byte { return t.SpillRowJSON(dst, row, nil) }
+
+// SpillRowJSON is AppendRowJSON for a caller that would not hold all of a wide row's text.
+func (t *Table) SpillRowJSON(dst []byte, row Row, spill Spill) []byte {
 	if row == nil {
 		return append(dst, "null"...)
 	}
@@ -160,7 +163,7 @@ func (t *Table) AppendRowJSON(dst []byte, row Row) []byte {
 		var v Value
 		if v, row = row.Next(); v.State != Unchanged {
 			dst = jsontext.AppendQuoted(appendComma(dst, written), []byte(t.Columns[i].Name))
-			dst = t.Columns[i].AppendJSON(append(dst, ':'), v)
+			dst = spill.on(t.Columns[i].appendJSON(append(dst, ':'), v, spill))
 			written++
 		}
 	}

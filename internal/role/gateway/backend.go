@@ -142,19 +142,35 @@ func (b *backend) queueFor(t *txn) (*batcher, error) {
 // executor is side.Executor's method, or one like it.
 type executor func(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome
 
+// awaitRoom reserves the room of a batch's call. It refuses the transactions whose time runs out first, and returns the rest.
+func (g *gateway) awaitRoom(batch []*txn, large bool) (rest []*txn, roomBytes int) {
+	for len(batch) > 0 {
+		first := slices.MinFunc(batch, func(a, b *txn) int { return a.arrived.Compare(b.arrived) })
+		roomBytes = roomFor(batch)
+		reserved := g.returned.reserve(roomBytes, large, first.arrived.Add(maxWait))
+		now := time.Now()
+		batch = slices.DeleteFunc(batch, func(t *txn) bool {
+			overdue := t.overdue(now)
+			if overdue {
+				g.expire(t)
+			}
+			return overdue
+		})
+		if reserved {
+			return batch, roomBytes
+		}
+	}
+	return nil, 0
+}
+
 // run returns the work that the side served.
 func (b *backend) run(from *batcher, batch []*txn, execute executor) (servedOps int) {
-	g, roomBytes := b.gateway, roomFor(batch)
-	_ = g.returned.Acquire(context.Background(), int64(roomBytes)) // Every holder has a deadline.
-	now, txns := time.Now(), make([]side.Txn, 0, len(batch))
-	batch = slices.DeleteFunc(batch, func(t *txn) bool {
-		if t.overdue(now) {
-			g.expire(t)
-			return true
-		}
-		txns = append(txns, t.ops)
-		return false
-	})
+	g, large := b.gateway, from == b.queues.large
+	batch, roomBytes := g.awaitRoom(batch, large)
+	txns := make([]side.Txn, len(batch))
+	for i, t := range batch {
+		txns[i] = t.ops
+	}
 	outcomes := b.call(execute, txns, roomBytes)
 	room, rows, rowBytes := side.NewRoom(roomBytes), 0, 0
 	for i, t := range batch {
@@ -162,10 +178,10 @@ func (b *backend) run(from *batcher, batch []*txn, execute executor) (servedOps 
 			rows, rowBytes, servedOps = rows+len(t.ops), rowBytes+t.keepRows(&outcomes[i], room), servedOps+t.work()
 		}
 	}
-	if g.giveBack(room.Left()); rows > 0 {
+	if g.returned.endCall(roomBytes, large, roomBytes-room.Left()); rows > 0 {
 		from.rowBytes.Store((3*from.rowBytes.Load() + int64(rowBytes/rows)) / 4)
 	}
-	now = time.Now()
+	now := time.Now()
 	var again []*txn
 	for i, t := range batch {
 		if g.settle(t, b, outcomes[i], now) {

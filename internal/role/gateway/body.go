@@ -9,13 +9,8 @@ import (
 	"github.com/tidemark/tidemark/internal/base/wire"
 )
 
-const (
-	// A request or a reply of up to smallBodyBytes is not worth a deadline.
-	smallBodyBytes = 64 << 10
-	// A row of over wideRowBytes can grow sixfold as JSON, so only wideRowsAtOnce are in that form.
-	wideRowBytes   = 256 << 10
-	wideRowsAtOnce = 2
-)
+// A request or a reply of up to smallBodyBytes is not worth a deadline.
+const smallBodyBytes = 64 << 10
 
 // readBody counts the body among the accepted bytes before it reads it. Unless it fails, the caller must free them.
 func (g *gateway) readBody(w http.ResponseWriter, r *http.Request, maxBytes int) (body []byte, counted int, failure *wire.Error) {
@@ -64,25 +59,23 @@ func fillFrom(r io.Reader, b []byte) (n int, err error) {
 	return n, err
 }
 
-// writeResult sends a transaction's rows as JSON, a few at a time.
-func (g *gateway) writeResult(w http.ResponseWriter, t *txn) {
+// writeResult sends a transaction's rows as JSON, a piece at a time: a row can grow sixfold in that form.
+func writeResult(w http.ResponseWriter, t *txn) {
 	var failure error
+	spill := func(text []byte) []byte {
+		if len(text) <= smallBodyBytes {
+			return text
+		} else if failure == nil {
+			failure = wire.WritePromptly(w, http.NewResponseController(w), text, t.returnedBytes)
+		}
+		return text[:0]
+	}
 	text := append(make([]byte, 0, 1024), `{"results":[`...)
 	for i := 0; i < len(t.ops) && failure == nil; i++ {
-		row := t.outcome.Rows[i]
-		wide := len(row) > wideRowBytes
-		if wide {
-			g.wideRows <- struct{}{}
-		}
 		if i > 0 {
 			text = append(text, ',')
 		}
-		if text = append(t.ops[i].Table.AppendRowJSON(append(text, `{"row":`...), row), '}'); len(text) > smallBodyBytes {
-			failure, text = wire.WritePromptly(w, http.NewResponseController(w), text, t.returnedBytes), nil
-		}
-		if wide {
-			<-g.wideRows
-		}
+		text = append(t.ops[i].Table.SpillRowJSON(append(text, `{"row":`...), t.outcome.Rows[i], spill), '}')
 	}
 	// A client that has gone cannot be told.
 	if text = appendResultEnd(text, t); t.returnedBytes <= smallBodyBytes {

@@ -23,8 +23,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -73,8 +71,7 @@ type gateway struct {
 	openTxns              atomic.Int64
 	// These bound the gateway's memory.
 	accepted account
-	returned *semaphore.Weighted
-	wideRows chan struct{}
+	returned *returns
 
 	meter *meter
 }
@@ -82,7 +79,7 @@ type gateway struct {
 // Run serves until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
-	g := &gateway{Config: config, life: ctx, routes: newRoutes(), returned: semaphore.NewWeighted(maxReturnedBytes), wideRows: make(chan struct{}, wideRowsAtOnce)}
+	g := &gateway{Config: config, life: ctx, routes: newRoutes(), returned: newReturns()}
 	defer g.running.Wait()
 	defer stop()
 	g.heldReads.gateway, g.heldWrites.gateway = g, g

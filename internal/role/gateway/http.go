@@ -76,9 +76,9 @@ func (g *gateway) serveTxn(w http.ResponseWriter, r *http.Request) *wire.Error {
 	t := newTxn(request, counted, answered, time.Now())
 	g.submit(t)
 	if <-answered; t.failure == nil {
-		g.writeResult(w, t)
+		writeResult(w, t)
 	}
-	g.giveBack(t.returnedBytes)
+	g.returned.giveBack(t.returnedBytes)
 	return t.failure
 }
 

@@ -18,7 +18,9 @@ const (
 	// maxLargeAcceptedBytes, which leaves the rest to the small ones.
 	maxLargeAcceptedBytes = 272 << 20
 	largeBytes            = 4 << 20
+	// In the same way, the queue of large transactions leaves the last of maxReturnedBytes to the others.
 	maxReturnedBytes      = 192 << 20
+	maxLargeReturnedBytes = 160 << 20
 
 	// What a transaction and each of its ops take, beside their content.
 	txnBytes, opBytes = 384, 96
@@ -94,11 +96,4 @@ func (t *txn) askForMoreRoom() bool {
 	}
 	t.neededBytes = min(roomGrowth*t.expectedBytes, side.MaxTxnBytes)
 	return true
-}
-
-// giveBack frees the room of rows that have been sent, or never will be.
-func (g *gateway) giveBack(bytes int) {
-	if bytes > 0 {
-		g.returned.Release(int64(bytes))
-	}
 }

@@ -38,7 +38,7 @@ func (g *gateway) serveStream(w http.ResponseWriter, r *http.Request) *wire.Erro
 	}
 	defer conn.Close()
 	if _, err := conn.Write([]byte(upgraded)); err == nil {
-		g.receive(&stream{link: wire.NewGatewayLink(conn, g.giveBack), tables: map[*record.Table]uint64{}})
+		g.receive(&stream{link: wire.NewGatewayLink(conn, g.returned.giveBack), tables: map[*record.Table]uint64{}})
 	}
 	return nil
 }

@@ -172,8 +172,12 @@ func readUnit(text []byte, prefix string) (rune, bool) {
 
 // AppendQuoted appends text as a JSON string, escaped as PostgreSQL escapes it.
 func AppendQuoted(dst, text []byte) []byte {
+	return append(AppendEscaped(append(dst, '"'), text), '"')
+}
+
+// AppendEscaped appends what stands between the quotes. A text may be cut anywhere, and given in pieces.
+func AppendEscaped(dst, text []byte) []byte {
 	const hex = "0123456789abcdef"
-	dst = append(dst, '"')
 	plain := 0
 	for i, c := range text {
 		if c >= ' ' && c != '"' && c != '\\' {
@@ -186,5 +190,5 @@ func AppendQuoted(dst, text []byte) []byte {
 			dst = append(dst, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
 		}
 	}
-	return append(append(dst, text[plain:]...), '"')
+	return append(dst, text[plain:]...)
 }
