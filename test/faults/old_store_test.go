@@ -10,7 +10,7 @@ import (
 
 // The earlier program copies the wallets, replays some changes, takes others as the live side, and is killed.
 func TestStoresThatAnEarlierProgramWroteOpenWholeAndTakeTransfers(t *testing.T) {
-	for _, binary := range earlierPrograms(t) {
+	for _, binary := range clitest.EarlierPrograms(t) {
 		t.Run(filepath.Base(binary), func(t *testing.T) {
 			s := newOldApplication(t, binary)
 			s.createTable("wallets")

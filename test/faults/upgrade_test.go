@@ -2,7 +2,6 @@ package main
 
 import (
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,23 +14,11 @@ import (
 	"github.com/tidemark/tidemark/test/faults/site"
 )
 
-// runAs kills every node, and has it start next as another program.
-func (s *story) runAs(binary string) {
-	s.all(s.Nodes, (*local.Node).Kill)
-	for _, n := range s.Nodes {
-		n.Argv[0] = binary
-		// Earlier programs lack the flag, and this one also finds the token in the environment.
-		if i := slices.Index(n.Argv, "--token-file"); i >= 0 {
-			n.Argv = slices.Delete(n.Argv, i, i+2)
-		}
-	}
-}
-
 // newOldApplication is newApplication, on disks that only another program has written.
 func newOldApplication(t *testing.T, binary string) *story {
 	t.Parallel()
 	s := newApplication(t, 1)
-	s.runAs(binary)
+	s.RunAs(binary)
 	s.all(s.Nodes, (*local.Node).Wipe, (*local.Node).Start)
 	// Each of its gateways refuses calls until it has heard from a control node.
 	for _, gateway := range s.Gateways {
@@ -49,12 +36,12 @@ func newOldApplication(t *testing.T, binary string) *story {
 
 func (s *story) upgrade() {
 	time.Sleep(marksSaved)
-	s.runAs(clitest.Binary)
+	s.RunAs(clitest.Binary)
 	s.all(s.Nodes, (*local.Node).Start)
 }
 
 func TestUpgradeKeepsStoresServedAndGuarded(t *testing.T) {
-	for _, binary := range earlierPrograms(t) {
+	for _, binary := range clitest.EarlierPrograms(t) {
 		t.Run(filepath.Base(binary)+"/source", func(t *testing.T) {
 			s := newOldApplication(t, binary)
 			nodes := s.liveNodes(node.SourcePrimary)
@@ -98,7 +85,7 @@ func TestUpgradeKeepsStoresServedAndGuarded(t *testing.T) {
 			nodes := s.liveNodes(node.SourcePrimary)
 			s.backUpAndWrite(nodes)
 			time.Sleep(marksSaved)
-			s.runAs(clitest.Binary)
+			s.RunAs(clitest.Binary)
 			s.comeBackAt("127.0.0.2", nodes, site.Restore)
 			s.refusesAll()
 		})

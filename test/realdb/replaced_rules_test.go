@@ -1,15 +1,12 @@
 package realdb
 
 import (
-	"errors"
 	"strings"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestRecopyDropsTheUniqueIndexOfADroppedColumn(t *testing.T) {
@@ -25,14 +22,23 @@ func TestRecopyDropsTheUniqueIndexOfADroppedColumn(t *testing.T) {
 }
 
 func TestRuleThatIsReplacedByOneThatMongoDBCannotKeepStillHolds(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TABLE person (id bigint PRIMARY KEY, email text NOT NULL UNIQUE); INSERT INTO person VALUES (1, 'a@x')"})
+	m := migrate(t, setup{schema: `CREATE TABLE person (id bigint PRIMARY KEY, email text NOT NULL UNIQUE, badge int NOT NULL UNIQUE);
+		INSERT INTO person VALUES (1, 'a@x', 1)`})
 	m.cutover()
-	m.sql("CREATE UNIQUE INDEX person_lower ON person (lower(email)); ALTER TABLE person DROP CONSTRAINT person_email_key")
-	var verdict error
-	for deadline := time.Now().Add(time.Minute); verdict == nil && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-		if _, err := m.app.Collection("person").InsertOne(t.Context(), bson.M{"_id": 2, "email": "a@x"}); err == nil {
-			verdict = errors.New("the live side took a duplicate")
-		}
+	m.sql("CREATE UNIQUE INDEX person_lower ON person (lower(email)); ALTER TABLE person DROP CONSTRAINT person_email_key, DROP CONSTRAINT person_badge_key")
+	takes := func(document bson.M) func() bool {
+		return func() bool { _, err := m.app.Collection("person").InsertOne(t.Context(), document); return err == nil }
 	}
-	knownbug.Expect(t, "a rule that is replaced by a stricter one that MongoDB cannot keep", "took a duplicate", verdict)
+	clitest.Eventually(t, "the rule that nothing replaces to go", takes(bson.M{"_id": 2, "email": "b@x", "badge": 1}))
+	m.cli.Refused("person_lower", "finish")
+	m.wantDuplicate("person", bson.M{"_id": 3, "email": "a@x", "badge": 3})
+
+	m.sql("ALTER TABLE person ALTER badge TYPE numeric")
+	m.awaitHalt("person")
+	m.cli.Must("recopy", "person", "--as-stored")
+	m.awaitSchema()
+	m.wantDuplicate("person", bson.M{"_id": 3, "email": "a@x", "badge": 3})
+
+	m.cli.Must("waive", "person_lower")
+	clitest.Eventually(t, "the waiver to end the old rule", takes(bson.M{"_id": 3, "email": "a@x", "badge": 3}))
 }

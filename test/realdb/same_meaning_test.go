@@ -49,7 +49,13 @@ func TestRecopyRefusesAChangeOfMeaningUntilItIsUndone(t *testing.T) {
 	for name, change := range changes {
 		m.asAdmin(fmt.Sprintf(change[2], name))
 	}
-	m.cli.Must(append([]string{"recopy"}, names...)...)
+	// The undoing has rewritten these tables again, and has not brought their values back.
+	converted := []string{"converted", "rounded", "trimmed"}
+	for _, name := range converted {
+		m.cli.Refused("--as-stored", "recopy", name)
+	}
+	m.cli.Must(append([]string{"recopy", "--as-stored"}, converted...)...)
+	m.cli.Must(append([]string{"recopy"}, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(converted, name) })...)...)
 	m.rollback()
 	for _, name := range names {
 		m.wantRows("SELECT id, meta->>'a', amt, fee, state, pin, note FROM "+name+" ORDER BY id",

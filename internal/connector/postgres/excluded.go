@@ -50,8 +50,11 @@ func (s *Side) withExcluded(ctx context.Context, changes []side.Change) ([]side.
 	}
 	var rejected side.RejectedError
 	for t, places := range byTable {
+		if len(places) == 0 { // the table may be halted, and no longer fit
+			continue
+		}
 		r, err := s.relation(ctx, t)
-		if err == nil && len(places) > 0 {
+		if err == nil {
 			_, err = bisect(places, func(places []int) error { return s.fillExcluded(ctx, r, changes, places) }, func(i int, err error) bool {
 				rejected.Rows = append(rejected.Rows, side.Rejection{Table: t, Key: changes[i].Key, Reason: err.Error()})
 				return len(rejected.Rows) < maxRejections

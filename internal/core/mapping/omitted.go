@@ -24,11 +24,39 @@ func (c *Codec) mayBeOmitted(column int) bool {
 		return !col.NotNull
 	case isRuled(c.table, column): // its index would not see the default
 		return false
+	case !col.holds(col.omitted()): // the column's type has changed since
+		return false
 	case col.Unfilled: // the application that is running has not heard of it
 		return true
 	default:
 		return !col.buildsOn(col.omitted())
 	}
+}
+
+func (col *column) holds(row record.Row) bool {
+	v, _ := row.Next()
+	return col.CheckDeclared(v) == nil && col.CheckLabels(v) == nil
+}
+
+// BuildsOnDefault reports whether an update of a document that lacks a column's field would miss its default.
+func BuildsOnDefault(c record.Column) bool {
+	return c.Default != nil && !c.Unfilled && new(newColumn(c, false)).buildsOn(c.Default)
+}
+
+// Reread returns a row's one value as a column reads it from a field that was written for the column's predecessor.
+func Reread(was, now record.Column, row record.Row) (record.Row, error) {
+	v, _ := row.Next()
+	if v.State != record.Present {
+		return row, nil
+	}
+	b, typ, err := new(newColumn(was, false)).appendValue(nil, v)
+	if err == nil {
+		b, err = new(newColumn(now, false)).read(nil, bson.RawValue{Type: typ, Value: b})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return record.NewRow(record.ValueOf(b)), nil
 }
 
 func isRuled(t *record.Table, column int) bool {

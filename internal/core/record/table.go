@@ -83,6 +83,8 @@ type Column struct {
 	Revision string `json:"revision,omitempty"`
 	// Touched changes with such an alteration even if it has been undone. The log may then have values from in between.
 	Touched string `json:"touched,omitempty"`
+	// Version changes when the source alters the column in any way. So it shows which columns a rewrite of the table may have converted.
+	Version string `json:"version,omitempty"`
 	// Default, if set, has one value: that of a document with no such field.
 	Default Row `json:"default,omitempty"`
 	// Fill, if set, has one value: that of the rows which were there when the column was added.
@@ -96,6 +98,8 @@ type Column struct {
 	Named string `json:"named,omitempty"`
 	// Unfilled says that a document with no such field stands for Fill, because the column came while the target was live.
 	Unfilled bool `json:"unfilled,omitempty"`
+	// Omitted says that documents from an earlier release may lack the field, although it is now required.
+	Omitted bool `json:"omitted,omitempty"`
 	// Excluded marks a column that the target never gets. It is null in every row but those that the source gives a gateway.
 	Excluded bool `json:"excluded,omitempty"`
 }
@@ -124,6 +128,8 @@ type Table struct {
 	Narrower []string `json:"-"`
 	// Alike has other revisions that stand for the same content. Only a fresh description has them.
 	Alike []string `json:"-"`
+	// RuleColumns has the columns that each uniqueness or exclusion rule reads, by its name. Only a fresh description has them.
+	RuleColumns map[string][]int `json:"-"`
 
 	// Former has the Number of each column that has been dropped or renamed, by a name that the log may still use.
 	Former map[string]int `json:"former,omitempty"`

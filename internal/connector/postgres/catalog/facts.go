@@ -70,6 +70,8 @@ type attributeFacts struct {
 	// Default is the SQL of its own default or its domain's, or empty.
 	Default    string
 	Expression string
+	// Version is the transaction that last altered it.
+	Version string
 }
 
 type indexFacts struct {

@@ -23,6 +23,8 @@ type uniqueFacts struct {
 	// Expressions lists those of the Keys that are no column, and Conditions all that a row must meet to count.
 	Expressions, Conditions string
 	Keys                    []keyFacts
+	// Reads names every column that it depends on.
+	Reads []string
 }
 
 type keyFacts struct {
@@ -43,7 +45,11 @@ type policyFacts struct {
 // A plain unique index is there already. It stays where the rule is wider than it, and keeps that part.
 func (f *facts) addRules(t *tableFacts, r *Relation) {
 	table := r.Table
+	table.RuleColumns = map[string][]int{}
 	for _, u := range t.uniques {
+		for _, name := range u.Reads {
+			table.RuleColumns[u.Name] = append(table.RuleColumns[u.Name], r.Place(name))
+		}
 		indexes, err := (&ruleReader{facts: f, table: t, relation: r}).indexes(u)
 		if err != nil {
 			table.OtherRules = append(table.OtherRules, record.Rule{Name: u.Name, Reason: err.Error(), Collides: true})

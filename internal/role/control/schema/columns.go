@@ -61,6 +61,15 @@ func readsAs(was, now record.Column) bool {
 		(was.Native == now.Native || was.Type != record.Literal && was.Element != record.Literal)
 }
 
+// carried returns a row's one value as a column's successor has it, or nil if that has no such value.
+func carried(was, now *record.Column, value record.Row) record.Row {
+	if value == nil || readsAs(*was, *now) && !rescaled(*was, *now) {
+		return value
+	}
+	value, _ = mapping.Reread(*was, *now, value)
+	return value
+}
+
 func (s succession) moved(columns []int) (places []int) {
 	for _, column := range columns {
 		places = append(places, s.places[column])
@@ -103,7 +112,7 @@ func (s succession) skipped() bool {
 // inherit gives t what the log's older entries need to be read: the values that old rows got, and
 // the columns' earlier names. It leaves those out, and fails, if a name now stands for another column.
 func (s succession) inherit() bool {
-	s.pairs(func(was, now *record.Column) { now.Fill = was.Fill })
+	s.pairs(func(was, now *record.Column) { now.Fill = carried(was, now, was.Fill) })
 	former := maps.Clone(s.old.Former)
 	for i, was := range s.old.Columns {
 		if place := s.places[i]; place == gone || s.t.Columns[place].Name != was.Name {
@@ -125,7 +134,7 @@ func (s succession) inherit() bool {
 func (s succession) keepDefaults(editable bool) {
 	s.pairs(func(was, now *record.Column) {
 		if !editable || was.Default == nil && !was.Unfilled {
-			now.Default = was.Default
+			now.Default = carried(was, now, was.Default)
 		}
 	})
 	for _, i := range s.added() {
@@ -137,7 +146,9 @@ func (s succession) keepDefaults(editable bool) {
 
 // keepFields makes t read the documents as they are, since nothing but the application writes to a live target.
 func (s succession) keepFields() {
-	s.pairs(func(was, now *record.Column) { now.Field, now.Unfilled = was.Field, was.Unfilled })
+	s.pairs(func(was, now *record.Column) {
+		now.Field, now.Unfilled, now.Omitted = was.Field, was.Unfilled, was.Omitted
+	})
 	s.t.Retired = slices.Clone(s.old.Retired)
 	before := mapping.NewCodec(s.old)
 	for i, place := range s.places {
@@ -149,6 +160,16 @@ func (s succession) keepFields() {
 		s.t.Columns[i].Unfilled = s.t.Columns[i].Fill != nil
 		s.t.Retired = slices.DeleteFunc(s.t.Retired, func(field string) bool { return slices.Contains(mapping.NewCodec(s.t).Fields(i), field) })
 	}
+}
+
+// keepVersions keeps a change that the plan has no other words for, such as a grant, from revising it.
+func (s succession) keepVersions() {
+	s.pairs(func(was, now *record.Column) {
+		same := *now
+		if same.Version = was.Version; was.Version != "" && alike(was, same) {
+			*now = same
+		}
+	})
 }
 
 // edits returns what makes the plan's documents into t's. It fails if a field would change that places them.
@@ -192,7 +213,7 @@ func (s succession) fills() []record.Row {
 	for i, place := range s.places {
 		if was := s.old.Columns[i]; place != gone && was.Unfilled && !s.t.Columns[place].Unfilled {
 			fills[place] = was.Fill
-		} else if place != gone && !bytes.Equal(was.Default, s.t.Columns[place].Default) {
+		} else if place != gone && (was.Omitted && !s.t.Columns[place].Omitted || !bytes.Equal(was.Default, s.t.Columns[place].Default)) {
 			fills[place] = was.Default
 		}
 	}
@@ -217,7 +238,8 @@ func (s succession) aligned(pin record.Pin) *record.Table {
 		for i := range index.Where {
 			index.Where[i] = slices.Clone(index.Where[i])
 			for j, test := range index.Where[i] {
-				index.Where[i][j].Column, kept = s.places[test.Column], kept && s.places[test.Column] != gone
+				moved, ok := s.movedTest(test)
+				index.Where[i][j], kept = moved, kept && ok
 			}
 		}
 		if kept {
@@ -225,4 +247,21 @@ func (s succession) aligned(pin record.Pin) *record.Table {
 		}
 	}
 	return &old
+}
+
+// movedTest returns a test of one of the plan's columns as a test of its successor, if that can be.
+func (s succession) movedTest(test record.Test) (record.Test, bool) {
+	was := &s.old.Columns[test.Column]
+	if test.Column, test.Values = s.places[test.Column], slices.Clone(test.Values); test.Column == gone {
+		return test, false
+	}
+	for i, constant := range test.Values {
+		row := carried(was, &s.t.Columns[test.Column], record.NewRow(record.ValueOf(constant)))
+		if row == nil {
+			return test, false
+		}
+		v, _ := row.Next()
+		test.Values[i] = v.Bytes
+	}
+	return test, true
 }

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -24,14 +25,26 @@ func (d liveDefinition) check(ctx context.Context, sides *plan.Sides) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, compareTime)
 	defer cancel()
+	err := d.compareDocuments(ctx, sides)
+	if err == nil && d.renumbered {
+		var why string
+		if why, err = rowAtRisk(ctx, sides, d.table); why != "" {
+			err = fmt.Errorf("the change may have converted its keys: %s", why)
+		}
+	}
+	if err != nil && ctx.Err() != nil {
+		return fmt.Errorf("its documents could not all be compared with its rows in %v", compareTime)
+	}
+	return err
+}
+
+func (d liveDefinition) compareDocuments(ctx context.Context, sides *plan.Sides) error {
 	for request := (side.ScanRequest{Table: d.table, MaxBytes: comparedBytes, Sample: true}); ; {
 		chunk, err := sides.Target.Scan(ctx, request)
 		if err == nil {
 			err = d.compare(ctx, sides.Source, chunk.Entries)
 		}
-		if err != nil && ctx.Err() != nil {
-			return fmt.Errorf("its documents could not all be compared with its rows in %v", compareTime)
-		} else if err != nil || chunk.Last {
+		if err != nil || chunk.Last {
 			return err
 		}
 		request.Range = chunk.Rest
@@ -55,10 +68,19 @@ func (d liveDefinition) compare(ctx context.Context, source side.Side, documents
 		return err
 	}
 	for i, row := range rows {
+		read := documents[i].Row.Values(nil, len(t.Columns))
 		if row.Row == nil { // it was written after the table halted
+			for _, column := range d.converted {
+				if c := &t.Columns[column]; err == nil {
+					err = cmp.Or(c.CheckLabels(read[column]), c.CheckDeclared(read[column]))
+				}
+			}
+			if err != nil {
+				return fmt.Errorf("document %s would be no row: %w", t.AppendKeyJSON(nil, documents[i].Key), err)
+			}
 			continue
 		}
-		held, read := row.Row.Values(nil, len(t.Columns)), documents[i].Row.Values(nil, len(t.Columns))
+		held := row.Row.Values(nil, len(t.Columns))
 		for _, column := range d.converted {
 			if held[column].State != read[column].State || !bytes.Equal(held[column].Bytes, read[column].Bytes) {
 				return fmt.Errorf("the sides differ in column %q at %s, so the change may have converted its values, as USING or a renamed label does",

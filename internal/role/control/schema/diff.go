@@ -59,6 +59,7 @@ func (s catalog) diff(now schedule.Situation) migration.Revision {
 
 // follow adds to r what makes the plan's table into the described one with no new copy, or says why nothing can.
 func follow(r *migration.Revision, now schedule.Situation, old, described *record.Table) (bool, plan.HaltCause) {
+	old, omissions := markOmissions(now, old, described)
 	t := copyOf(described)
 	s, ok := succeed(old, t)
 	if !ok {
@@ -69,9 +70,15 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 		return false, plan.TableRewritten
 	}
 	if s.keepDefaults(takesEdits(now)); now.State.Live == side.Target {
-		if s.keepFields(); len(reusedFields(old, t)) > 0 || s.rescaled() {
+		if s.keepFields(); s.rescaled() {
 			return false, plan.TableRewritten
 		}
+	}
+	if len(reusedFields(old, t)) > 0 { // nor could an edit tell which column's value such a field has
+		return false, plan.TableRewritten
+	}
+	if !s.widened() {
+		s.keepVersions()
 	}
 	if t.Pin = old.Pin; alike(t, old) && rows == intact {
 		return true, ""
@@ -92,7 +99,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	t.Pin = aligned.Pin
 	r.Define[t.Name], r.Followed[t.Name] = t, s.words(rows)
 	unfilled := slices.ContainsFunc(s.added(), func(i int) bool { return t.Columns[i].Unfilled })
-	if unfilled || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
+	if unfilled || omissions && now.State.Live == side.Target || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
 		r.Reindex = append(r.Reindex, t.Name)
 	}
 	// A key that moves to a lane which is further on misses the changes in between.
@@ -158,7 +165,7 @@ func (s succession) words(rows content) string {
 	changed, refitted := slices.Contains(s.places, gone), len(s.t.Retired) != len(s.old.Retired)
 	s.pairs(func(was, now *record.Column) {
 		changed = changed || was.Name != now.Name || was.Native != now.Native || was.NotNull != now.NotNull
-		refitted = refitted || !slices.Equal(was.Field, now.Field) || was.Unfilled != now.Unfilled || !bytes.Equal(was.Default, now.Default)
+		refitted = refitted || !slices.Equal(was.Field, now.Field) || was.Unfilled != now.Unfilled || was.Omitted != now.Omitted || !bytes.Equal(was.Default, now.Default)
 	})
 	switch {
 	case changed:
@@ -202,13 +209,12 @@ func keepToLiveTarget(now schedule.Situation, old, t *record.Table) {
 	if old.MoneyLocale != "" || len(t.Columns) == len(now.Sides.Table(t.Name).Columns) {
 		t.MoneyLocale = old.MoneyLocale
 	}
-	if fits(now, old, t) {
-		return
-	}
+	fitting := fits(now, old, t)
 	for i, index := range t.Indexes {
-		if index.Unique && !slices.ContainsFunc(old.Indexes, func(kept record.Index) bool { return alike(kept, index) }) {
+		if !fitting && index.Unique && !slices.ContainsFunc(old.Indexes, func(kept record.Index) bool { return alike(kept, index) }) {
 			t.Indexes[i] = record.Index{Name: index.Name, Columns: index.Columns}
 			t.Lose(record.Rule{Name: index.Name, Reason: "the live collection is sharded on other fields", Collides: true})
 		}
 	}
+	holdReplacedRules(now, old, t)
 }

@@ -24,16 +24,19 @@ type liveDefinition struct {
 	required bool
 	// rekeyed names a column that places documents, and may no longer hold what they have.
 	rekeyed string
+	// renumbered says that the source may have converted the values of the key.
+	renumbered bool
 }
 
 // changedMeaning is the refusal of a definition.
 func changedMeaning(table string, cause error, otherWay string) error {
 	return fmt.Errorf("table %q cannot take its new definition while the target is live: %w; "+
-		"undo the change on the source, run `tidemark recopy` with the table's name, roll back, and then make the change%s", table, cause, otherWay)
+		"undo the change on the source, run `tidemark recopy` with the table's name (and --as-stored if that leaves values converted), roll back, and then make the change%s", table, cause, otherWay)
 }
 
 // carryOver returns the described table as it must be defined to read the documents that were written under old.
 func carryOver(now schedule.Situation, old, described *record.Table) (liveDefinition, error) {
+	old, _ = markOmissions(now, old, described)
 	t, pin := copyOf(described), placement.PinOf(old, now.Sides.Placement)
 	d, s := liveDefinition{table: t}, pair(old, t)
 	placing := slices.Concat(old.Key, pin.ShardKey)
@@ -52,6 +55,8 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 		c := t.Columns[place]
 		relabeled := was.Number != 0 && !c.Generated && was.Revision != c.Revision && !slices.Contains(t.Narrower, was.Revision)
 		retyped := !readsAs(was, c) || rescaled(was, c)
+		altered := s.altered(was, c)
+		d.renumbered = d.renumbered || altered && slices.Contains(old.Key, i)
 		switch {
 		case was.Excluded != c.Excluded || was.As != c.As:
 			return d, fmt.Errorf("the file's mapping of column %q would change", was.Name)
@@ -60,12 +65,14 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 		case was.Excluded:
 		case retyped && (places || !keepsForm(was, c)):
 			return d, fmt.Errorf("the documents hold column %q as %s, and would not read the same as %s", was.Name, typeName(was), typeName(c))
+		case !carriesOmitted(was, c):
+			return d, fmt.Errorf("the documents that lack column %q stand for a value that %s does not have", was.Name, typeName(c))
 		case slices.Contains(old.Key, i) && slices.Contains(t.Key, place) && len(old.Key) == len(t.Key) &&
 			(before.Path(i) != after.Path(place) || !slices.Equal(before.Fields(i), after.Fields(place))):
 			return d, fmt.Errorf("the documents have key column %q under that name", was.Name)
 		case relabeled && places:
 			d.rekeyed = was.Name
-		case (retyped || relabeled || was.Type == c.Type && was.Element == c.Element && was.Native != c.Native) && !c.Generated: // a new length or precision may be less
+		case (retyped || relabeled || altered || was.Type == c.Type && was.Element == c.Element && was.Native != c.Native) && !c.Generated: // a new length or precision may be less
 			d.converted = append(d.converted, place)
 		}
 		d.required = d.required || c.NotNull && !was.NotNull
@@ -86,6 +93,20 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 		t.Pin = aligned.Pin
 	}
 	return d, nil
+}
+
+// altered reports whether a rewrite of the table may have converted a column's values.
+func (s succession) altered(was, now record.Column) bool {
+	return was.Number != 0 && was.Version != now.Version && s.old.Revision != s.t.Revision && !slices.Contains(s.t.Alike, s.old.Revision)
+}
+
+// carriesOmitted reports whether a column's successor has the value that a missing field stands for.
+func carriesOmitted(was, now record.Column) bool {
+	value := was.Default
+	if was.Unfilled {
+		value = was.Fill
+	}
+	return value == nil || carried(&was, &now, value) != nil
 }
 
 // rescaled reports whether a column's successor pads or rounds its values in another way.

@@ -1,6 +1,9 @@
 -- The columns of the tables $1, dropped ones included.
 SELECT a.attrelid, a.attnum, a.attname, format_type(a.atttypid, a.atttypmod), a.atttypid, a.atttypmod,
-       a.attisdropped, a.attnotnull, a.attcollation,
+       a.attisdropped,
+       -- Old rows may break a NOT NULL that is not validated.
+       a.attnotnull AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = a.attrelid AND contype = 'n' AND NOT convalidated AND conkey = ARRAY[a.attnum]),
+       a.attcollation,
        a.attgenerated::text, a.attidentity::text,
        CASE WHEN a.attgenerated <> '' THEN ''
             WHEN a.attidentity <> '' THEN (
@@ -10,7 +13,8 @@ SELECT a.attrelid, a.attnum, a.attname, format_type(a.atttypid, a.atttypmod), a.
            (SELECT adbin FROM pg_attrdef WHERE a.atthasdef AND (adrelid, adnum) = (a.attrelid, a.attnum)),
            (SELECT typdefaultbin FROM pg_type WHERE oid = a.atttypid)), 0), '') END,
        CASE WHEN a.attgenerated = '' THEN '' ELSE coalesce(
-           (SELECT adbin::text FROM pg_attrdef WHERE (adrelid, adnum) = (a.attrelid, a.attnum)), '') END
+           (SELECT adbin::text FROM pg_attrdef WHERE (adrelid, adnum) = (a.attrelid, a.attnum)), '') END,
+       a.xmin::text
 FROM pg_attribute a
 WHERE a.attrelid = ANY ($1::oid[]) AND a.attnum > 0
 ORDER BY a.attrelid, a.attnum

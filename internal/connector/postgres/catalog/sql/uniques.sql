@@ -15,7 +15,9 @@ SELECT tree.root, c.relname, NOT i.indimmediate, i.indnullsnotdistinct,
                    'Usual', o.opcdefault OR o.opcnamespace = 'pg_catalog'::regnamespace AND o.opcname ~ '_pattern_ops$|^(varchar|cidr|inet)_ops$') ORDER BY place)
         FROM unnest((i.indkey::int2[])[0:i.indnkeyatts - 1], i.indcollation::oid[], i.indclass::oid[]) WITH ORDINALITY AS k (number, coll, class, place)
         JOIN pg_opclass o ON o.oid = k.class
-        LEFT JOIN pg_attribute a ON (a.attrelid, a.attnum) = (i.indrelid, k.number))
+        LEFT JOIN pg_attribute a ON (a.attrelid, a.attnum) = (i.indrelid, k.number)),
+       ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = i.indrelid AND attnum > 0 AND (attnum = ANY (i.indkey::int2[]) OR attnum IN (
+           SELECT refobjsubid FROM pg_depend WHERE (classid, objid, refclassid, refobjid) = ('pg_class'::regclass, c.oid, 'pg_class'::regclass, i.indrelid))))
 FROM tree
 JOIN pg_index i ON i.indrelid = member AND i.indisvalid AND (i.indisunique OR i.indisexclusion)
 JOIN pg_class c ON c.oid = i.indexrelid
