@@ -1,25 +1,47 @@
 # Writers whom MongoDB's roles do not stop
 
-These bugs are open. **Found by** the tester of clients' records and the developers (models).
+This bug is smaller, and still open. **Found by** the tester of clients' records and the developers (models).
 
-| Trigger | Outcome | Test, expected to fail |
-|---|---|---|
-| A user is made, or granted a role, while MongoDB is closed or closing | Its writes are acknowledged until the fence sees it, and never reach PostgreSQL | `TestWritersWhomRolesDoNotStop`, `TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed` |
-| A plain driver writes under `fence: gateway` | The same, without end | `TestWritersWhomRolesDoNotStop` |
-| A router cannot read fresh rights | It lets a connection go on with its old ones | `TestRouterThatCannotReadRightsKeepsAClosedSideClosed` |
-| A secondary is behind at a rollback | It serves reads of the closed side until it has caught up. Waiting for it would refuse the rollback of applications that never read there | `TestSecondaryThatIsBehindRefusesReadsOfAClosedSide` |
-| A user's own role is revoked | Nothing happens, since the user holds a stand-in | `TestWritersWhomRolesDoNotStop` |
+**How it showed.** After a rollback MongoDB acknowledged writes that never reached PostgreSQL: from a user who had just been made or granted a role,
+through a router that could not read fresh rights, and from a plain driver under `fence: gateway`.
 
 **Cause.** MongoDB can grant a right but cannot deny one, so the fence must find each user, and each router must hear of it.
 
-**Tried** again, as in [the stand-in roles](mongodb-stand-in-roles.md). A lasting validator that admits only writers who hold one of the fence's roles would need no change at a switch. MongoDB 8.3 takes such a validator, and then fails every write with "Builtin variable '$$USER_ROLES' is not available".
+**Fix.** From its first freeze on, a closed side's collections have a validator that refuses everything, which the shards enforce. Earlier attempts had listed five obstacles:
 
-**Not built: a validator that refuses everything, which Tidemark bypasses.** It would stop inserts and updates, but no delete. It needs all of these:
+| Obstacle | Answer |
+|---|---|
+| It needs `bypassDocumentValidation` | `check` asks for it. A migration that began without it goes on unshut, until it is granted |
+| A bypass turns off the rules of spelling, and an operator's own validator | Replay reads back what it wrote to a table with such rules. Commands are cut where a collection has a validator of its own |
+| An older worker sends no bypass | All nodes run one version. The state says when to bypass, and a barrier follows it |
+| A deposed leader's `collMod` could shut a live collection | The sender reads the fence again and undoes its own command, even if it has been cancelled. The leader looks twice a second. The gateway holds a write that meets the validator |
+| In the pause it needs the config servers for each collection | A `collMod` took 4 to 7 ms on a replica set, and 106 to 145 ms on two shards. So the freeze shuts a replica set, and a sharded cluster only if it has no roles for a fence |
 
-- Tidemark's user needs `bypassDocumentValidation`, which the manual's setup does not give.
-- A bypass covers a whole `bulkWrite`, and so also turns off the validators that keep replay from storing what a unique index would misjudge.
-- A worker of the last release sends no bypass, and would have its rows refused.
-- `collMod` cannot be made to depend on the fence, so a deposed leader's could close a live collection.
-- To stop a user who is made during a rollback, it must be set within the pause. On a sharded cluster that needs the config servers once for each collection.
+The freeze shuts last and an opening opens first, so an application that obeys the roles or the tickets meets no new error.
 
-**Not built: letting users of a live side hold their own roles,** so that a revoke shows. A deposed leader's grant could then open a closed side, and nothing could refuse it.
+`check` now also refuses a writing role that is named as an LDAP or OIDC group is. It goes by the name, since the server's settings need further rights. A missing `viewUser` now blocks a switch in a migration under way.
+
+**Tests.** `TestClosedCollectionsRefuseWhomTheRolesMiss`, `TestReadersTransactionDoesNotKeepAShutterDown`, `TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed`.
+
+**Cost.** A new privilege. One `collMod` for each collection in a rollback, and one before the next cutover. An administrator must bypass the validator to write to a side that was rolled back.
+Under `fence: gateway`, any open transaction on a migrated collection makes a rollback give up, and on a sharded cluster a failover in the freeze holds writes until it is over. Replay copies each command once more after a rollback.
+
+## What is left
+
+Each of these writes goes on record as foreign.
+
+| Trigger | Why | Test, expected to fail |
+|---|---|---|
+| A delete by anyone whom the roles miss | See below | `TestWritersWhomRolesDoNotStop`, `TestRouterThatCannotReadRightsKeepsAClosedSideClosed` |
+| A user is made within a sharded rollback's pause | A sharded `collMod` cannot be called off, and waits for prepared transactions. In the pause it would hold up every application through any failover | `TestUserMadeWithinThePauseCannotWriteBehindRouters` |
+| A new user writes before the first cutover, or just before a later one | Not built. It would refuse the administrators, whom the released manual leaves alone, through the whole copy | `TestWritersWhomRolesDoNotStop` |
+
+A secondary that is behind at a rollback also serves reads until it has caught up (`TestSecondaryThatIsBehindRefusesReadsOfAClosedSide`). Waiting for it would refuse the rollback of applications that never read there.
+
+**Tried for deletes,** on 8.3:
+
+| Attempt | Outcome |
+|---|---|
+| A validator that refuses, or one that fails to evaluate, as with `$$USER_ROLES` | Neither runs on a delete |
+| `collMod` to a capped collection or a view | Refused |
+| Renaming the collection, and making a view in its place | The view refuses deletes. But between the two commands the name is free, and a delete is acknowledged that removes nothing. A late rename would take a live collection away |

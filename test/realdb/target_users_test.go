@@ -10,7 +10,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -66,7 +65,7 @@ func TestAReadersOpenTransactionPausesNoWrite(t *testing.T) {
 	m.cutover()
 }
 
-// MongoDB cannot refuse a user until Tidemark has seen it. So new ones keep coming throughout each switch.
+// Until a rollback has shut the collections, MongoDB cannot refuse a user whom Tidemark has not seen. So new ones keep coming throughout each switch.
 func TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed(t *testing.T) {
 	m := migrate(t, setup{schema: acct, mongo: mongotest.Options{Shards: 2}})
 	var acknowledged []int64
@@ -88,24 +87,22 @@ func TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed(t *testing.T) {
 			m.switchOver(verb)
 		}
 	}
-	// A user who writes at once is nearly always ahead of the fence.
-	for n := range int64(100) {
+	clitest.Eventually(t, "the collection to be shut", func() bool {
+		shut, err := m.admin.ListCollectionSpecifications(t.Context(), bson.M{"name": "acct", "options.validationLevel": "strict"})
+		return err == nil && len(shut) == 1
+	})
+	// A user who writes at once is nearly always ahead of the roles.
+	for n := range int64(20) {
 		if m.insertsAsNewUser(m.Context(), 300_000+n) {
-			acknowledged = append(acknowledged, 300_000+n)
-			break
+			t.Fatalf("the closed side acknowledged the insert of %d", 300_000+n)
 		}
 	}
-	var verdict error
 	foreign := strings.Join(m.foreignWrites("verify"), "\n")
 	for _, id := range acknowledged {
-		if m.text(fmt.Sprint("SELECT count(*) FROM acct WHERE id = ", id)) == "(1)" {
-			continue
-		}
-		if verdict = fmt.Errorf("the insert of %d was acknowledged, and is not on the live side", id); !strings.Contains(foreign, fmt.Sprintf("target put [%d]", id)) {
-			t.Errorf("%v, nor on record", verdict)
+		if m.text(fmt.Sprint("SELECT count(*) FROM acct WHERE id = ", id)) != "(1)" && !strings.Contains(foreign, fmt.Sprintf("target put [%d]", id)) {
+			t.Errorf("the insert of %d was acknowledged, and is neither on the live side nor on record", id)
 		}
 	}
-	knownbug.Expect(t, "a new MongoDB user writes to a closed side", "is not on the live side", verdict)
 }
 
 // insertsAsNewUser reports whether the target acknowledged the insert.

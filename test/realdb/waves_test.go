@@ -136,7 +136,12 @@ func TestTheGatewayIsTheFenceWhereRolesCannotBeChanged(t *testing.T) {
 			m.wantRows("SELECT bal FROM acct WHERE id = 3", fmt.Sprintf("(%d)", plainAdds.Load()))
 			m.wantRows("SELECT bal FROM acct WHERE id = 1", fmt.Sprintf("(%d)", added))
 
-			m.set("acct", 2, bson.M{"bal": 5})
+			credit := bson.M{"$set": bson.M{"bal": 5}}
+			if _, err := m.app.Collection("acct").UpdateByID(t.Context(), 2, credit); err == nil {
+				t.Fatal("the closed side acknowledged a plain driver's update")
+			}
+			_, err := m.admin.Collection("acct").UpdateByID(t.Context(), 2, credit, options.UpdateOne().SetBypassDocumentValidation(true))
+			m.ok(err)
 			m.cli.Refused("foreign write", "verify")
 			m.cli.Run("repair")
 			m.cli.Must("dismiss")

@@ -47,7 +47,7 @@ func (s *Side) awaitQuiet(ctx context.Context, collections []string) error {
 	}()
 	go func() {
 		for retry.Sleep(ctx, probePause) == nil {
-			if inParallel(ctx, collections, s.probe) == nil {
+			if s.probe(ctx, collections, probeTime) == nil {
 				quiet <- nil
 				return
 			}
@@ -56,12 +56,13 @@ func (s *Side) awaitQuiet(ctx context.Context, collections []string) error {
 	return <-quiet
 }
 
-// probe takes a collection's lock and does nothing. Unlike collMod, which a sharded cluster carries through, it gives up on time.
-func (s *Side) probe(ctx context.Context, collection string) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTime) // which the driver passes on to the server
-	defer cancel()
-	err := s.db.RunCommand(ctx, doc("dropIndexes", collection, "index", noIndex)).Err()
-	return ignoring(ignoring(err, codeIndexNotFound), codeNamespaceNotFound)
+// probe takes each collection's lock and does nothing. Unlike collMod, which a sharded cluster carries through, it gives up on time.
+func (s *Side) probe(ctx context.Context, collections []string, patience time.Duration) error {
+	return inParallel(ctx, collections, func(ctx context.Context, name string) error {
+		ctx, cancel := context.WithTimeout(ctx, patience) // which the driver passes on to the server
+		defer cancel()
+		return ignoring(s.db.RunCommand(ctx, doc("dropIndexes", name, "index", noIndex)).Err(), codeIndexNotFound, codeNamespaceNotFound)
+	})
 }
 
 // awaitOthersTransactions waits for those of every database, since MongoDB does not list what one has locked.

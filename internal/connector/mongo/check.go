@@ -36,7 +36,8 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 		return problems, nil
 	}
 	for _, check := range []func(context.Context) ([]side.Problem, error){
-		s.accessControlProblems, s.contentProblems, s.routers.Problems, s.userProblems,
+		s.accessControlProblems, s.contentProblems, s.routers.Problems,
+		func(ctx context.Context) ([]side.Problem, error) { return s.userProblems(ctx, login) },
 	} {
 		more, err := check(ctx)
 		if err != nil {
@@ -148,7 +149,7 @@ func (s *Side) rightsProblems(login access.Login, needs ...need) []side.Problem 
 	return []side.Problem{problem}
 }
 
-func (s *Side) userProblems(ctx context.Context) ([]side.Problem, error) {
+func (s *Side) userProblems(ctx context.Context, login access.Login) ([]side.Problem, error) {
 	v, err := s.view(ctx)
 	if err != nil {
 		return nil, err
@@ -156,7 +157,9 @@ func (s *Side) userProblems(ctx context.Context) ([]side.Problem, error) {
 	if v.released() {
 		v.state = state{}
 	}
-	return s.access(&v.state).Problems(ctx, v.knows(s.config.Migration) == nil)
+	running := v.knows(s.config.Migration) == nil
+	problems, err := s.access(&v.state).Problems(ctx, running)
+	return append(problems, s.shutterProblems(login, running)...), err
 }
 
 func (s *Side) contentProblems(ctx context.Context) ([]side.Problem, error) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -36,7 +37,7 @@ func (s *Side) Edit(ctx context.Context, t *record.Table, edits []side.Edit) err
 	admit := func(v *view) error { return v.standingBy(s.config.Migration) }
 	return s.changeAll(ctx, c, admit, func(ctx context.Context, some bson.D) error {
 		for _, u := range updates {
-			if _, err := c.UpdateMany(ctx, slices.Concat(some, u.where), u.do); err != nil {
+			if _, err := c.UpdateMany(ctx, slices.Concat(some, u.where), u.do, options.UpdateMany().SetBypassDocumentValidation(c.Bypassed(ctx))); err != nil {
 				return err
 			}
 		}

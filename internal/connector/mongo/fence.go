@@ -56,6 +56,9 @@ func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Positi
 func (s *Side) moveFence(ctx context.Context, to side.Fence) (side.Position, error) {
 	control := s.control
 	if to.Step == side.Live {
+		if err := s.unshutInPause(ctx, to); err != nil {
+			return side.Position{}, err
+		}
 		// Just after an election each wait for a majority can take 2 s. An opening waits once, as it confirms the fence.
 		control = control.Clone(options.Collection().SetWriteConcern(writeconcern.W1()))
 	}
@@ -68,6 +71,7 @@ func (s *Side) moveFence(ctx context.Context, to side.Fence) (side.Position, err
 		}
 		st.Granted = st.Granted && st.fence() == to
 		st.Attempt, st.Step = int64(to.Attempt), to.Step
+		st.Served = st.Served || to.Step == side.Frozen
 		if st.Quiet = st.Quiet && to.Step != side.Standby; to.Step == side.Live {
 			st.Access = access.Write
 		}
@@ -83,6 +87,12 @@ func (s *Side) moveFence(ctx context.Context, to side.Fence) (side.Position, err
 		}
 		return side.Position{}, err
 	}
+	return s.close(ctx, st)
+}
+
+// close makes a stored fence hold that is not Live.
+func (s *Side) close(ctx context.Context, st *state) (side.Position, error) {
+	to := st.fence()
 	group, closing := errgroup.WithContext(ctx)
 	switch {
 	case !st.Quiet:
@@ -96,8 +106,21 @@ func (s *Side) moveFence(ctx context.Context, to side.Fence) (side.Position, err
 	if to.Step == side.Sealed {
 		group.Go(func() error { return s.setImages(closing, true) })
 	}
+	if to.Step == side.Sealed && st.Served {
+		group.Go(func() error { return s.fitShutters(closing) })
+	}
 	if err := group.Wait(); err != nil {
 		return side.Position{}, err
+	}
+	switch to.Step {
+	case side.Frozen:
+		if err := s.shutInPause(ctx, st); err != nil {
+			return side.Position{}, err
+		}
+	case side.Standby:
+		s.ajarUntil.Store(nil)
+		_ = s.keepShutters(ctx, st) // Replay need not wait. KeepFence goes on with it, and tells of a failure.
+	default:
 	}
 	if to.Step == side.Frozen || to.Step == side.Sealed {
 		if err := s.awaitCommits(ctx); err != nil {
@@ -142,6 +165,11 @@ func (s *Side) open(ctx context.Context, st *state) error {
 	}
 	if st.ExactFrom == 0 {
 		if err := s.setImages(ctx, true); err != nil {
+			return err
+		}
+	}
+	if st.Served && s.shutsInPause() {
+		if err := s.fitShutters(ctx); err != nil {
 			return err
 		}
 	}

@@ -141,7 +141,7 @@ func (s *Side) runUnder(ctx context.Context, t guarded, known *view) (v *view, e
 				return errGuardRefuses
 			}
 		}
-		return t.work(ctx, v, attempt)
+		return t.work(v.bypassing(ctx), v, attempt)
 	})
 	return v, err
 }

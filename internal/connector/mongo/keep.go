@@ -24,7 +24,7 @@ func (s *Side) access(st *state) access.Users {
 	return access.Fence{
 		DB: s.db, Routers: s.routers, Config: s.config, Attempt: uint64(st.Attempt), Opened: st.Step == side.Live && st.Granted,
 		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Left: st.Left, Stale: access.Openings{Last: st.lastClosed(), Beyond: st.Access},
-		Recorded: st.Users, Doubt: access.Doubt,
+		Recorded: st.Users, Doubt: access.Doubt, OwnSessions: s.sessions.IDsUpTo(forApplication),
 		Record: func(ctx context.Context, users []access.User) error {
 			_, err := s.changeState(ctx, func(now *state) error {
 				now.Users = users
@@ -50,17 +50,29 @@ func (s *Side) access(st *state) access.Users {
 	}
 }
 
-// KeepFence brings under the fence the users and roles that are new.
+// KeepFence brings under the fence the users and roles that are new, and mends the shutters.
 func (s *Side) KeepFence(ctx context.Context) error {
+	return s.keeping(ctx, s.keepUsers, s.keepShutters)
+}
+
+// keeping does some duties while the migration is under way.
+func (s *Side) keeping(ctx context.Context, duties ...func(context.Context, *state) error) error {
 	v, err := s.readView(ctx)
 	if err != nil || !v.Prepared || v.in(s.config.Migration) != nil {
 		return err
 	}
-	changed, err := s.fenceUsers(ctx, &v.state)
+	for _, duty := range duties {
+		err = errors.Join(err, duty(ctx, &v.state))
+	}
+	return err
+}
+
+func (s *Side) keepUsers(ctx context.Context, st *state) error {
+	changed, err := s.fenceUsers(ctx, st)
 	if changed {
 		s.routers.Reopen(ctx)
-		if v.Access < access.Write {
-			err = errors.Join(err, s.access(&v.state).Expel(ctx))
+		if st.Access < access.Write {
+			err = errors.Join(err, s.access(st).Expel(ctx))
 		}
 	}
 	if _, moved := errors.AsType[*side.FencedError](err); moved {

@@ -127,7 +127,7 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	if err := s.passes(ctx, s.Check); err != nil {
 		return err
 	}
-	if err := s.KeepFence(ctx); err != nil {
+	if err := s.keeping(ctx, s.keepUsers); err != nil {
 		return err
 	}
 	now, err := s.withTicket(ctx, ticketed{
@@ -149,7 +149,7 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	return err
 }
 
-// ReadyToSeal restores the rules, makes the gateway's locks, and turns post-images and validators on. That waits for every transaction on a
+// ReadyToSeal restores the rules, makes the gateway's locks, raises the shutters, and turns post-images and validators on. That waits for every transaction on a
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
 	if _, err := s.currentView(ctx, scope{}); err != nil {
@@ -158,7 +158,9 @@ func (s *Side) ReadyToSeal(ctx context.Context) error {
 	if err := errors.Join(s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx), keylock.Create(ctx, s.db)); err != nil {
 		return err
 	}
-	if err := errors.Join(s.setImages(ctx, true), s.setValidators(ctx, refusesUnfit, s.tables)); err != nil {
+	if err := s.ajar(ctx, func() error {
+		return errors.Join(s.setImages(ctx, true), s.setValidators(ctx, refusesUnfit, s.tables))
+	}); err != nil {
 		return fmt.Errorf("turn on post-images and validators, which waits for every open transaction on the collections: %w", err)
 	}
 	return nil
@@ -231,7 +233,7 @@ func (s *Side) tidy(ctx context.Context, live bool) error {
 		return err
 	}
 	level := map[bool]vigilance{true: refusesSpellings, false: refusesNothing}[live]
-	if err := errors.Join(s.setImages(ctx, false), s.setValidators(ctx, level, s.tables)); err != nil {
+	if err := errors.Join(s.setImages(ctx, false), s.fitShutters(ctx), s.setValidators(ctx, level, s.tables)); err != nil {
 		return err
 	}
 	return s.unblocked(ctx, abandonedAfter, func() error {

@@ -18,7 +18,7 @@
 // writes them all: see package guard. Lanes and loads each keep to one of
 // MongoDB's shards where they can: see package placement.
 //
-// Applications do not write guards. They are fenced through their roles.
+// Applications do not write guards. They are fenced through their roles, and by shutters.
 //
 // A Side may be used from many goroutines.
 //
@@ -27,7 +27,7 @@
 //	state, view, control, guarded, txn          the documents above, and transactions over package session
 //	lifecycle, check, arrange, collections, indexes  from Check to Retire
 //	revision, roster                            what keeps out work under an old plan
-//	fence                                       the fence, over packages access and routers
+//	fence, shutter                              the fence, over packages access and routers
 //	gates, load, marks, wipe                    the copy
 //	apply                                       replay into MongoDB, over package documents
 //	log                                         replay out of it, over package changelog
@@ -99,6 +99,8 @@ type Side struct {
 	tables map[string]*collection
 	// skippedFor is the latest commit for which a scout has left an update out.
 	skippedFor atomic.Uint64
+	// ajarUntil is how long this process leaves a standby's shutters up.
+	ajarUntil atomic.Pointer[time.Time]
 }
 
 var (
@@ -200,5 +202,6 @@ func (s *Side) collectionOf(t *record.Table) *collection {
 	if c.place = placement.Of(t, c.Codec, s.config.Placement, s.sharded()); c.place.Loose {
 		c.LooseKey = c.place.ShardKey.Paths(c.Codec)
 	}
+	c.Misspellings = sync.OnceValue(c.misspellings)
 	return c
 }

@@ -39,6 +39,11 @@ type state struct {
 	Quiet bool `bson:"quiet"`
 	// Granted says that the roles of a Live fence are in place.
 	Granted bool `bson:"granted"`
+	// Served says that the side has been live, and frozen since. From then on its collections are shut while it is closed.
+	Served bool `bson:"served,omitempty"`
+	// Bypass has replay and the copy bypass the validators, but for those of the Unbypassed collections.
+	Bypass     bool     `bson:"bypass,omitempty"`
+	Unbypassed []string `bson:"unbypassed,omitempty"`
 	// ExactFrom, unless zero, is a commit after which updates are replayed, and so need their own documents.
 	ExactFrom int64 `bson:"exactFrom"`
 	// Collections are those whose content is Tidemark's to replace.

@@ -13,14 +13,17 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
-const acknowledged = "the write was acknowledged"
+const (
+	acknowledged         = "the write was acknowledged"
+	codeValidationFailed = 121
+)
 
 var errAcknowledged = errors.New(acknowledged)
 
 // refusesWrite is the verdict on a write that must be refused.
 func (f *fixture) refusesWrite(db *mongo.Database) error {
 	if _, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(7)); err != nil {
-		return ignoring(err, codeUnauthorized)
+		return ignoring(err, codeUnauthorized, codeValidationFailed)
 	}
 	return errAcknowledged
 }
@@ -34,15 +37,18 @@ func (f *fixture) rolledBack() *fixture {
 func TestWritersWhomRolesDoNotStop(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25})
-	t.Run("NewUser", func(t *testing.T) {
+	t.Run("NewUserWhoDeletes", func(t *testing.T) {
 		f := newFixture(t, c).live().rolledBack()
-		knownbug.Expect(t, "a new MongoDB user writes to a closed side", acknowledged, f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0]))
+		f.ok(f.apply(f.put(account(1, 0, "x"))))
+		result, verdict := f.addUser(f.database.Name, "newcomer", "readWrite")[0].Collection("accounts").DeleteOne(f.ctx, doc("_id", 1))
+		if verdict == nil && result.DeletedCount == 1 {
+			verdict = errAcknowledged
+		}
+		knownbug.Expect(t, "whom MongoDB's roles miss can delete on a closed side", acknowledged, ignoring(verdict, codeUnauthorized))
 	})
-	t.Run("PlainDriverWithTheGatewayAsFence", func(t *testing.T) {
-		f := newFixture(t, c)
-		f.config.GatewayFence = true
-		f.side = f.open()
-		knownbug.Expect(t, "with `fence: gateway` a plain driver writes to a closed side", acknowledged, f.live().rolledBack().refusesWrite(f.entrances()[0]))
+	t.Run("NewUserBeforeTheFirstCutover", func(t *testing.T) {
+		f := newFixture(t, c).copying().copied()
+		knownbug.Expect(t, "a new MongoDB user writes to a side that has never been live", acknowledged, f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0]))
 	})
 	t.Run("UserWhoseRoleWasRevoked", func(t *testing.T) {
 		f := newFixture(t, c).live()
@@ -50,6 +56,14 @@ func TestWritersWhomRolesDoNotStop(t *testing.T) {
 		f.keep()
 		knownbug.Expect(t, "revoking a MongoDB user's own role does nothing", acknowledged, f.refusesWrite(f.entrances()[0]))
 	})
+}
+
+func TestUserMadeWithinThePauseCannotWriteBehindRouters(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})).live()
+	f.moveFence(side.Frozen)
+	verdict := f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0])
+	knownbug.Expect(t, "a new user writes to a sharded MongoDB within a rollback's pause", acknowledged, verdict)
 }
 
 func TestRouterThatCannotReadRightsKeepsAClosedSideClosed(t *testing.T) {
@@ -62,12 +76,12 @@ func TestRouterThatCannotReadRightsKeepsAClosedSideClosed(t *testing.T) {
 	f.ok(c.HoldCaches(f.ctx))
 	f.ok(f.side.routers.Refresh(f.ctx)) // The routers forget the application's rights, as they do by themselves.
 	c.Config.Members[0].Kill()
-	verdict := f.refusesWrite(idle)
+	_, verdict := idle.Collection("accounts").DeleteOne(f.ctx, doc("_id", 1))
 	// A write error comes after the check of rights. The router would have made that write had it found the shard.
-	if _, tried := errors.AsType[mongo.WriteException](verdict); tried || errors.Is(verdict, errAcknowledged) {
+	if _, tried := errors.AsType[mongo.WriteException](verdict); tried || verdict == nil {
 		verdict = errors.New("the router let the write through")
 	}
-	knownbug.Expect(t, "without config servers an idle connection writes to a closed side", "let the write through", verdict)
+	knownbug.Expect(t, "without config servers an idle connection deletes on a closed side", "let the write through", ignoring(verdict, codeUnauthorized))
 }
 
 func TestSecondaryThatIsBehindRefusesReadsOfAClosedSide(t *testing.T) {

@@ -326,19 +326,22 @@ func fenceWorksWithoutListingEveryUser(t *testing.T, c *mongotest.Cluster) {
 			"privileges", bson.A{doc("resource", doc("cluster", true), "actions", bson.A{"viewUser"})})
 		f.ok(f.side.routers.Refresh(f.ctx))
 	}
-	wantProblem := func(warning bool) {
+	wantProblem := func() {
 		problems, err := f.side.Check(f.ctx)
-		asks := func(p side.Problem) bool { return strings.Contains(p.Fix, "viewUser") && p.Warning == warning }
+		asks := func(p side.Problem) bool { return strings.Contains(p.Fix, "viewUser") && !p.Warning }
 		f.require(err == nil && slices.ContainsFunc(problems, asks), "check gave %v, %v", problems, err)
 	}
 	change("revokePrivilegesFromRole")
-	wantProblem(false)
+	wantProblem()
 	// An earlier release began migrations without the right.
 	change("grantPrivilegesToRole")
 	f.copying()
 	change("revokePrivilegesFromRole")
-	wantProblem(true)
+	wantProblem()
+	f.wantText(f.side.Rehearse(f.ctx), "viewUser")
 	users := append(f.addUser("admin", "ops_"+f.database.Name, f.readWrite()), f.addUser(f.database.Name, "batch", "readWrite")...)
 	f.keep()
 	f.wantAccess("closed", users, access.None)
+	change("grantPrivilegesToRole")
+	f.ok(f.side.Rehearse(f.ctx))
 }

@@ -13,6 +13,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -77,7 +78,7 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 		validator, title := c.validator(level)
 		entry, exists := catalog[name]
 		has, ours := entry.validator()
-		if !exists || !ours || has == title {
+		if !exists || !ours || has == title || entry.shut() && seen.Served && !seen.Ended && seen.Step != side.Live {
 			continue
 		}
 		if _, full := c.validator(refusesUnfit); level != refusesSourceSpellings || has != full {
@@ -93,14 +94,21 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 			if err := s.confirmUnchanged(ctx, seen); err != nil {
 				return err
 			}
-			// Under the moderate level, a document that is past help can still be updated.
-			strictness := map[bool]string{true: "moderate", false: "strict"}[len(changes[name]) > 0]
-			if _, err := durably(ctx, s.db, doc("collMod", name, "validator", changes[name], "validationLevel", strictness, "validationAction", "error")); err != nil {
+			if _, err := durably(ctx, s.db, rules(name, changes[name])); err != nil {
 				return fmt.Errorf("set the validator of collection %q: %w", name, err)
 			}
 			return nil
 		})
 	})
+}
+
+func validation(collection string, validator bson.D, level string) bson.D {
+	return doc("collMod", collection, "validator", validator, "validationLevel", level, "validationAction", "error")
+}
+
+// rules is the command that gives a collection its table's validator. Under the moderate level, a document that is past help can still be updated.
+func rules(collection string, validator bson.D) bson.D {
+	return validation(collection, validator, map[bool]string{true: "moderate", false: "strict"}[len(validator) > 0])
 }
 
 // confirmUnchanged fails if the plan has been revised or the fence has moved since a state was read.
@@ -123,6 +131,13 @@ func (c *collection) spellings(level vigilance) []mapping.Spelling {
 	return slices.DeleteFunc(c.Codec.Spellings(c.place.ShardKey...), func(s mapping.Spelling) bool {
 		return level == refusesNothing || level == refusesSourceSpellings && !s.InRows || level == refusesSpellings && s.Unfit
 	})
+}
+
+func (c *collection) misspellings() (filters bson.A) {
+	for _, s := range c.spellings(refusesSourceSpellings) {
+		filters = append(filters, s.Found)
+	}
+	return filters
 }
 
 // Validated implements side.Indexer.
@@ -157,6 +172,9 @@ func validatorOf(codec *mapping.Codec, spellings []mapping.Spelling, withSchema 
 
 // validator returns the title of the collection's validator, and whether it has none or Tidemark's.
 func (e catalogEntry) validator() (title string, ours bool) {
+	if e.shut() {
+		return documents.ShutterTitle, true
+	}
 	title, _ = e.Options.Validator.Lookup("$or", "0", "$jsonSchema", "title").StringValueOK()
 	elements, _ := e.Options.Validator.Elements() // There are none if it is absent.
 	return title, len(elements) == 0 || strings.HasPrefix(title, validatorTitle)

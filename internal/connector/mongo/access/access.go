@@ -27,6 +27,7 @@ import (
 	"reflect"
 	"time"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"golang.org/x/sync/errgroup"
 
@@ -84,6 +85,8 @@ type Fence struct {
 	// Doubt is how long a closing gives the transaction of one who cannot write now,
 	// to end or to be shown to hold no covered collection. It is then killed.
 	Doubt time.Duration
+	// OwnSessions matches the ids of the sessions whose transactions obey the stored fence.
+	OwnSessions bson.D
 	// Recorded has the roles that each user is owed, and Record replaces it. It is for
 	// lifting the fence by hand, and for the users that an earlier release fenced.
 	Recorded []User

@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -21,11 +22,15 @@ func (f Fence) Problems(ctx context.Context, running bool) ([]side.Problem, erro
 	if err != nil {
 		return nil, err
 	}
-	problems := slices.Concat(s.nameProblems(running), s.beyondReach(running), s.sharingProblems(running), s.unnamed())
+	outer, err := listRoles(ctx, s.admin(), call.Doc("rolesInfo", 1))
+	if err != nil {
+		return nil, err
+	}
+	problems := slices.Concat(s.nameProblems(running), s.beyondReach(running), s.groupProblems(outer), s.sharingProblems(running), s.unnamed())
 	if !s.login.seesEveryUser() {
 		problems = append(problems, side.Problem{
 			Text: fmt.Sprintf("Tidemark may list only the users of %q and \"admin\", so the fence would miss any who is defined elsewhere", s.db),
-			Fix:  s.login.Grant("tidemark_users_"+s.db, `{resource: {cluster: true}, actions: ["viewUser"]}`), Warning: running,
+			Fix:  s.login.Grant("tidemark_users_"+s.db, `{resource: {cluster: true}, actions: ["viewUser"]}`),
 		})
 	}
 	return problems, nil
@@ -99,6 +104,28 @@ func (s *survey) beyondReach(running bool) (problems []side.Problem) {
 			}
 			problems = append(problems, p)
 		}
+	}
+	return problems
+}
+
+// groupProblems finds the roles of admin that stand for a group. LDAP and OIDC give those to users of whom MongoDB
+// has no record: the one by a distinguished name, and the other by a prefix and a slash.
+func (s *survey) groupProblems(outer roles) (problems []side.Problem) {
+	for _, name := range slices.Sorted(maps.Keys(outer)) {
+		r := outer[name]
+		if !strings.ContainsAny(name, "=/") || slices.Contains(s.login.Roles, r.Name) || s.reaches(r.Privileges, grantActions) || !s.reaches(r.Privileges, rowActions) {
+			continue
+		}
+		writes, harm := s.reaches(r.Privileges, writeActions), "read old values from"
+		if writes {
+			harm = "write to"
+		}
+		problems = append(problems, side.Problem{
+			Text: fmt.Sprintf("the role %q of admin is named as an LDAP or OIDC group is. The fence cannot see such a group's members, who could %s a closed side", name, harm),
+			Fix: fmt.Sprintf("take its rights to %q away until the migration ends, and give those who need them users with roles of that database. "+
+				`If it is no group, give it a name without "=" and "/"`, s.db),
+			Warning: !writes,
+		})
 	}
 	return problems
 }

@@ -136,7 +136,7 @@ func (s *survey) endOlderTransactions(ctx context.Context) error {
 			stop()
 		}
 	}()
-	err := s.endTransactions(draining, call.Doc("$nin", digests(s.exempt())), s.Doubt)
+	err := s.endTransactions(draining, call.Doc("lsid.uid", call.Doc("$ne", servers.digest()), "lsid.id", call.Doc("$not", s.OwnSessions)), s.Doubt)
 	select {
 	case <-unheld:
 		return nil
@@ -152,11 +152,11 @@ func (f Fence) EndSnapshots(ctx context.Context) error {
 	for _, user := range f.Recorded {
 		names = append(names, user.Name)
 	}
-	return f.endTransactions(ctx, call.Doc("$in", digests(names)), snapshotGrace)
+	return f.endTransactions(ctx, call.Doc("lsid.uid", call.Doc("$in", digests(names))), snapshotGrace)
 }
 
 // endTransactions waits for the transactions that are open now, have not prepared, and
-// whose user's digest matches. It kills those that outlast the grace, but none in mid-command before Doubt.
+// match. It kills those that outlast the grace, but none in mid-command before Doubt.
 func (f Fence) endTransactions(ctx context.Context, whose bson.D, grace time.Duration) error {
 	began := time.Now()
 	kill := func(ctx context.Context, ops []call.Operation) error {
@@ -174,7 +174,7 @@ func (f Fence) endTransactions(ctx context.Context, whose bson.D, grace time.Dur
 		return call.Kill(ctx, f.admin(), call.Doc("killSessions", sessions))
 	}
 	for range listings {
-		older := call.Doc("transaction.timeOpenMicros", call.Doc("$gte", time.Since(began).Microseconds()), "lsid.uid", whose, "$nor", bson.A{call.Prepared})
+		older := call.Doc("transaction.timeOpenMicros", call.Doc("$gte", time.Since(began).Microseconds()), "$and", bson.A{whose}, "$nor", bson.A{call.Prepared})
 		if err := call.Drain(ctx, f.admin(), false, older, grace-time.Since(began), kill); err != nil {
 			return err
 		}

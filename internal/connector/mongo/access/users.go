@@ -54,6 +54,7 @@ func logins(users []User) (names []string) {
 // Login is who Tidemark is to the server. Users is empty if it has not logged in.
 type Login struct {
 	Users      []UserName  `bson:"authenticatedUsers"`
+	Roles      []RoleName  `bson:"authenticatedUserRoles"`
 	Privileges []Privilege `bson:"authenticatedUserPrivileges"`
 }
 
@@ -154,8 +155,10 @@ func (s *survey) among(names []string, user User) bool {
 
 // administers reports whether the user can give itself any role here, by a right that the fence cannot take.
 func (s *survey) administers(user User) bool {
-	return !s.among(s.Config.AppUsers, user) && s.reaches(s.outer.privileges(user.rolesIn("admin")), []string{"anyAction", "grantRole"})
+	return !s.among(s.Config.AppUsers, user) && s.reaches(s.outer.privileges(user.rolesIn("admin")), grantActions)
 }
+
+var grantActions = []string{"anyAction", "grantRole"}
 
 // held lists the user's own roles of the database that it holds as they are.
 func (s *survey) held(user User) []string {

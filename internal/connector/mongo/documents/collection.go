@@ -10,6 +10,7 @@
 package documents
 
 import (
+	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/core/mapping"
@@ -23,6 +24,8 @@ type Collection struct {
 	Codec *mapping.Codec
 	// LooseKey has the fields of the shard key, if any of them lies outside _id.
 	LooseKey []string
+	// Misspellings returns filters for the rows that a unique index would misjudge. Writes that bypass the validator need it.
+	Misspellings func() bson.A
 }
 
 // Of returns a mapped table's collection in a database.

@@ -43,9 +43,16 @@ var rowFaults = map[int]string{
 }
 
 // WriteError is the failure of one write of a command.
-type WriteError struct{ index, code int }
+type WriteError struct {
+	index, code int
+	// shut says that the collection was closed.
+	shut bool
+}
 
 func (e *WriteError) Error() string {
+	if e.shut {
+		return "the collection is closed"
+	}
 	if reason := rowFaults[e.code]; reason != "" {
 		return reason
 	}
@@ -60,7 +67,7 @@ var notAboutRows = []int{10107, 11600, 11601, 11602, 12586, 12587, 13388, 13435,
 
 // BlamesRow reports whether the write would fail again, because of its row. A row that is blamed wrongly is tried again within seconds.
 func (e *WriteError) BlamesRow() bool {
-	return rowFaults[e.code] != "" || e.code >= firstAssertion && !slices.Contains(notAboutRows, e.code)
+	return !e.shut && (rowFaults[e.code] != "" || e.code >= firstAssertion && !slices.Contains(notAboutRows, e.code))
 }
 
 // Fault is a write that failed because of its row.

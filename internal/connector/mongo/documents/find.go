@@ -67,6 +67,10 @@ func (c *Collection) Visit(ctx context.Context, filter any, limit int, projectio
 
 // FindKeys visits the documents that the keys hold. A key that is no _id holds none.
 func (c *Collection) FindKeys(ctx context.Context, keys []record.Key, projection bson.D, visit Visitor) error {
+	return c.findKeysWhere(ctx, keys, nil, projection, visit)
+}
+
+func (c *Collection) findKeysWhere(ctx context.Context, keys []record.Key, where, projection bson.D, visit Visitor) error {
 	var element []byte
 	for len(keys) > 0 {
 		start, list := bsoncore.AppendArrayStart(nil)
@@ -83,7 +87,7 @@ func (c *Collection) FindKeys(ctx context.Context, keys []record.Key, projection
 		if c.LooseKey != nil { // each shard may have a document of one _id
 			limit = math.MaxInt32 - 1
 		}
-		if _, err := c.Visit(ctx, filter, limit, projection, visit); err != nil {
+		if _, err := c.Visit(ctx, append(filter, where...), limit, projection, visit); err != nil {
 			return err
 		}
 	}

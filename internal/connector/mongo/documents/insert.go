@@ -8,6 +8,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -58,5 +59,12 @@ func (c *Collection) Insert(ctx context.Context, in Insertion) error {
 	if i, ok := blamed(err, len(in.Entries)); ok {
 		return c.fault(in.Entries[i].Key, asWriteError(err))
 	}
-	return call.WithoutValues(err)
+	if err != nil || !c.proofreads(ctx) {
+		return call.WithoutValues(err)
+	}
+	keys := make([]record.Key, len(in.Entries))
+	for i, entry := range in.Entries {
+		keys[i] = entry.Key
+	}
+	return c.proofread(ctx, keys)
 }

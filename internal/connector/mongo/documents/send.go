@@ -27,17 +27,16 @@ func (b *Bulk) Send(ctx context.Context, sharded bool) error {
 	if b.err != nil {
 		return b.err
 	}
-	if !sharded {
-		return sendWrites(ctx, b.buffer, b.writes, true)
+	early, ordered, free := []bulkWrite(nil), b.writes, []bulkWrite(nil)
+	if sharded { // A router sends ordered writes one at a time wherever the shard changes.
+		early, ordered, free = b.splitByOrder()
 	}
-	// A router sends ordered writes one at a time wherever the shard changes.
-	early, ordered, free := b.splitByOrder()
 	for i, writes := range [][]bulkWrite{early, ordered, free} {
 		if err := sendWrites(ctx, b.buffer, writes, i == 1); err != nil {
 			return err
 		}
 	}
-	return nil
+	return b.proofread(ctx)
 }
 
 // splitByOrder tells the writes whose order can matter from those that go before them, and from the rest.
@@ -69,7 +68,9 @@ func sendWrites(ctx context.Context, buffer []byte, writes []bulkWrite, ordered 
 			most, send = run, sendUpdate
 		}
 		n, size := 1, writes[0].size()
-		for ; n < most && size+writes[n].size() <= CommandBytes; n++ {
+		// A bypass covers a whole command.
+		bypassed := writes[0].collection.Bypassed(ctx)
+		for ; n < most && size+writes[n].size() <= CommandBytes && writes[n].collection.Bypassed(ctx) == bypassed; n++ {
 			size += writes[n].size()
 		}
 		err := send(ctx, make([]byte, 0, size+32*n+256), buffer, writes[:n], ordered)
@@ -127,7 +128,7 @@ func appendUpdate(dst, buffer []byte, writes []bulkWrite, ordered, hopeful bool)
 // runWrites runs an insert or an update command, and returns how many documents it
 // found or made. The failure of one write gives a *WriteError.
 func (c *Collection) runWrites(ctx context.Context, command bson.Raw) (written int, err error) {
-	reply, err := c.Database().RunCommand(ctx, command).Raw()
+	reply, err := c.Database().RunCommand(ctx, c.withBypass(ctx, command)).Raw()
 	if failure := firstFailure(reply.Lookup("writeErrors", "0"), "index"); failure != nil && !session.Aborted(err) {
 		return 0, failure
 	}
@@ -136,7 +137,8 @@ func (c *Collection) runWrites(ctx context.Context, command bson.Raw) (written i
 }
 
 func sendBulkWrite(ctx context.Context, dst, buffer []byte, writes []bulkWrite, ordered bool) error {
-	reply, err := writes[0].collection.Database().Client().Database("admin").RunCommand(ctx, appendBulkCommand(dst, buffer, writes, ordered)).Raw()
+	c := writes[0].collection
+	reply, err := c.Database().Client().Database("admin").RunCommand(ctx, c.withBypass(ctx, appendBulkCommand(dst, buffer, writes, ordered))).Raw()
 	if err != nil {
 		return err
 	}
@@ -175,7 +177,8 @@ func firstFailure(report bson.RawValue, indexField string) error {
 	}
 	index, _ := failure.Lookup(indexField).AsInt64OK()
 	code, _ := failure.Lookup("code").AsInt64OK()
-	return &WriteError{index: int(index), code: int(code)}
+	title, _ := failure.Lookup("errInfo", "details", "title").StringValueOK()
+	return &WriteError{index: int(index), code: int(code), shut: title == ShutterTitle}
 }
 
 // asWriteError returns the failure of one write that err stands for, or nil.

@@ -1,0 +1,262 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// This file closes the collections themselves, once the side has been live. Roles stop only the users
+// whom the fence has found, behind routers that have heard. A shutter is a validator that
+// refuses every insert and update, from anyone. Replay and the copy bypass it.
+//
+// No validator can be set on a condition. So whoever moves one looks at the
+// fence again afterwards, and the leader keeps looking.
+
+const (
+	bypassAction = "bypassDocumentValidation"
+	// shutterTime bounds a move of the shutters that the next round can finish.
+	shutterTime = 3 * time.Second
+	// ajarTime is how long the shutters stay up for a cutover that does not come.
+	ajarTime = 20 * time.Second
+	// A freeze has time for so many shutters. One takes about 5 ms on a replica set, and 110 ms on a sharded cluster.
+	shuttersInPause, shardedShuttersInPause = 32, 16
+	// lockTime is how long a freeze tries for a sharded collection's lock at once.
+	lockTime = time.Second
+	// expelAfter is how long a switch waits for a collection before it ends the transactions in its way.
+	expelAfter = 100 * time.Millisecond
+)
+
+var shutter = doc("$jsonSchema", doc("title", documents.ShutterTitle, "not", doc(),
+	"description", "MongoDB is not the live side of this collection's migration: ask the gateway's /v1/route, and try again"))
+
+func (e catalogEntry) shut() bool {
+	title, _ := e.Options.Validator.Lookup("$jsonSchema", "title").StringValueOK()
+	return title == documents.ShutterTitle
+}
+
+// shutsInPause reports whether a freeze moves the shutters. Otherwise they come down as the side becomes the standby.
+// Behind routers they would hold the application up through any failover, so there only a side with no other fence does.
+func (s *Side) shutsInPause() bool {
+	if s.sharded() {
+		return s.config.GatewayFence && len(s.tables) <= shardedShuttersInPause
+	}
+	return len(s.tables) <= shuttersInPause
+}
+
+func (s *Side) wantsShut(st *state) bool {
+	if !st.Served || st.in(s.config.Migration) != nil {
+		return false
+	}
+	if st.Step == side.Standby {
+		until := s.ajarUntil.Load()
+		return until == nil || time.Now().After(*until)
+	}
+	return (st.Step == side.Frozen || st.Step == side.Closed) && s.shutsInPause()
+}
+
+// ajar runs the work that readies a cutover, with the shutters up from then on.
+func (s *Side) ajar(ctx context.Context, work func() error) error {
+	s.ajarUntil.Store(new(time.Now().Add(time.Hour)))
+	defer func() { s.ajarUntil.Store(new(time.Now().Add(ajarTime))) }()
+	if err := s.fitShutters(ctx); err != nil {
+		return err
+	}
+	return work()
+}
+
+// keepShutters mends those of a side that is in no switch.
+func (s *Side) keepShutters(ctx context.Context, st *state) error {
+	if !st.Served || st.Step != side.Live && st.Step != side.Standby {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, shutterTime)
+	defer cancel()
+	return s.fitShutters(ctx)
+}
+
+// fitShutters moves the shutters to where the stored fence has them.
+func (s *Side) fitShutters(ctx context.Context) error {
+	v, err := s.readScope(ctx, scope{})
+	if err != nil {
+		return err
+	}
+	shut := s.wantsShut(&v.state)
+	sent, err := s.moveShutters(ctx, &v.state, shut)
+	if !sent {
+		return err
+	}
+	// The commands may have come late, most likely if the caller has been told to stop.
+	mended := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), retryLimit)
+		defer cancel()
+		v, err := s.readScope(ctx, scope{})
+		if err == nil && s.wantsShut(&v.state) != shut {
+			err = s.fitShutters(ctx)
+		}
+		mended <- err
+	}()
+	select {
+	case failure := <-mended:
+		return errors.Join(err, failure)
+	case <-ctx.Done():
+		return errors.Join(err, ctx.Err())
+	}
+}
+
+// moveShutters reports whether it has sent any command.
+func (s *Side) moveShutters(ctx context.Context, st *state, shut bool) (sent bool, err error) {
+	catalog, err := s.catalog(ctx)
+	if err != nil {
+		return false, err
+	}
+	var validators map[string]bson.D
+	if !shut {
+		validators = s.behindShutters(st, catalog)
+	} else if validators, err = s.readyToShut(ctx, st, catalog); err != nil {
+		return false, err
+	}
+	if len(validators) == 0 {
+		return false, nil
+	}
+	return true, s.unblocked(ctx, abandonedAfter, func() error {
+		return inParallel(ctx, slices.Collect(maps.Keys(validators)), func(ctx context.Context, name string) (err error) {
+			if shut {
+				_, err = durably(ctx, s.db, validation(name, shutter, "strict"))
+			} else if command := rules(name, validators[name]); s.sharded() {
+				_, err = durably(ctx, s.db, command)
+			} else { // An opening waits for a majority only once.
+				err = s.db.RunCommand(ctx, append(command, doc("writeConcern", doc("w", 1))...)).Err()
+			}
+			if err = ignoring(err, codeNamespaceNotFound); err != nil {
+				return fmt.Errorf("set the validator of collection %q, which waits for every open transaction on it: %w", name, err)
+			}
+			return nil
+		})
+	})
+}
+
+// behindShutters returns the validator that each shut collection has when it is open.
+func (s *Side) behindShutters(st *state, catalog map[string]catalogEntry) map[string]bson.D {
+	level := refusesSpellings
+	if st.in(s.config.Migration) == nil {
+		level = refusesUnfit
+	} else if st.Step == side.Retired {
+		level = refusesNothing
+	}
+	validators := map[string]bson.D{}
+	for name, entry := range catalog {
+		if c := s.tables[name]; entry.shut() && c != nil {
+			validators[name], _ = c.validator(level)
+		} else if entry.shut() && st.Migration == s.config.Migration { // its table has left the plan
+			validators[name] = doc()
+		}
+	}
+	return validators
+}
+
+// readyToShut has replay bypass every validator but those that someone else has made, and returns the shutters
+// that are missing. There are none while Tidemark's user lacks the right, of which Check tells.
+func (s *Side) readyToShut(ctx context.Context, st *state, catalog map[string]catalogEntry) (map[string]bson.D, error) {
+	var others []string
+	missing := map[string]bson.D{}
+	for _, name := range slices.Sorted(maps.Keys(s.tables)) {
+		if _, ours := catalog[name].validator(); !ours {
+			others = append(others, name)
+		} else if catalog[name].Type == "collection" && !catalog[name].shut() {
+			missing[name] = shutter
+		}
+	}
+	if !st.Bypass {
+		if login, err := access.ReadLogin(ctx, s.admin); err != nil || !login.Allows(s.db.Name(), "", bypassAction) {
+			return nil, err
+		}
+	}
+	if !st.Bypass || !slices.Equal(others, st.Unbypassed) {
+		if _, err := s.changeState(ctx, func(now *state) error {
+			now.Bypass, now.Unbypassed = true, others
+			return now.in(s.config.Migration)
+		}); err != nil {
+			return nil, err
+		}
+	} else if len(missing) == 0 {
+		return nil, nil
+	}
+	if st.Step == side.Standby { // No lane goes on under an earlier view.
+		return missing, s.barrier(ctx, abandonedAfter)
+	}
+	return missing, nil
+}
+
+// bypassing returns the context for the writes of replay or of the copy.
+func (st *state) bypassing(ctx context.Context) context.Context {
+	if !st.Bypass {
+		return ctx
+	}
+	return documents.Bypassing(ctx, st.Unbypassed)
+}
+
+// shutInPause completes a freeze. It comes last, so that those who obey the roles or the tickets never meet a shutter.
+func (s *Side) shutInPause(ctx context.Context, st *state) error {
+	if !s.shutsInPause() {
+		return nil
+	}
+	if s.sharded() { // There a collMod that has to wait would outlast the switch.
+		if err := retry.Until(ctx, func() (bool, error) {
+			err := s.probe(ctx, slices.Collect(maps.Keys(s.tables)), lockTime)
+			return err == nil, err
+		}); err != nil {
+			return fmt.Errorf("wait for the open transactions on the migrated collections: %w", err)
+		}
+	}
+	return s.expelling(ctx, st, func() error { return s.fitShutters(ctx) })
+}
+
+// unshutInPause undoes shutInPause before the fence moves on to Live, for the same reason.
+func (s *Side) unshutInPause(ctx context.Context, to side.Fence) error {
+	if !s.shutsInPause() {
+		return nil
+	}
+	v, err := s.readView(ctx)
+	if err != nil || v.in(s.config.Migration) != nil || v.Step != side.Frozen && v.Step != side.Closed || !v.fence().Admits(to) {
+		return err
+	}
+	return s.expelling(ctx, &v.state, func() error {
+		_, err := s.moveShutters(ctx, &v.state, false)
+		return err
+	})
+}
+
+// expelling runs commands that a reader's transaction would hold up, while nobody may write.
+func (s *Side) expelling(ctx context.Context, st *state, commands func() error) error {
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		for retry.Sleep(waiting, expelAfter) == nil {
+			_ = s.access(st).Expel(waiting) // the commands stay blocked, and this tries again
+		}
+	}()
+	return commands()
+}
+
+// shutterProblems asks for the right to bypass. A migration that began without it goes on with no shutters.
+func (s *Side) shutterProblems(login access.Login, running bool) []side.Problem {
+	if login.Allows(s.db.Name(), "", bypassAction) {
+		return nil
+	}
+	return []side.Problem{{
+		Text: fmt.Sprintf("user %s lacks the privilege %s, so after a rollback the collections would take the writes of anyone whom the roles miss", login.Users[0], bypassAction),
+		Fix:  login.Grant("tidemark_bypass_"+s.db.Name(), fmt.Sprintf(`{resource: {db: %q, collection: ""}, actions: [%q]}`, s.db.Name(), bypassAction)), Warning: running,
+	}}
+}

@@ -1,0 +1,237 @@
+package mongo
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func TestClosedCollectionsRefuseWhomTheRolesMiss(t *testing.T) {
+	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
+		"NewUser":                   shutterStopsANewUser,
+		"PlainDriverAtTheFreeze":    shutterStopsAPlainDriver,
+		"ButNotReplayOrTheCopy":     replayAndCopyPassTheShutter,
+		"AndStillMisspeltRows":      bypassKeepsTheSpellings,
+		"AndKeepOthersValidators":   bypassSparesAnOwnValidator,
+		"AlsoAfterALateCommand":     lateShuttersAreMended,
+		"OnceTheRightIsGranted":     shuttersWaitForTheirRight,
+		"OrCheckRefusesTheirGroups": checkRefusesAGroupsRole,
+	})
+}
+
+// wantShut checks what an administrator's insert and update get, whom no role stops.
+func (f *fixture) wantShut(when string, shut bool) {
+	f.Helper()
+	accounts := f.admin.Collection("accounts")
+	_, inserted := accounts.InsertOne(f.ctx, accountDocument(-7))
+	f.okay(accounts.DeleteOne(f.ctx, doc("_id", -7)))
+	f.require(shut && hasCode(inserted, codeValidationFailed) || !shut && inserted == nil, "%s, an insert gave %v", when, inserted)
+}
+
+func shutterStopsANewUser(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live()
+	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, "x"))).Err)
+	if f.moveFence(side.Frozen); len(c.Routers) == 0 {
+		f.ok(f.refusesWrite(f.addUser(f.database.Name, "early", "readWrite")[0]))
+	}
+	f.moveFence(side.Closed, side.Standby)
+	f.awaitShut()
+	for _, db := range f.addUser(f.database.Name, "newcomer", "readWrite") {
+		f.ok(f.refusesWrite(db))
+		_, err := db.Collection("accounts").UpdateByID(f.ctx, 1, doc("$inc", doc("balance", 7)))
+		f.wantText(err, "/v1/route")
+	}
+	f.wantRows(account(1, 0, "x"))
+
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.keep()
+	f.wantShut("ready for a cutover", false)
+	f.side.ajarUntil.Store(new(time.Now())) // which does not come
+	f.awaitShut()
+	f.moveFence(side.Sealed, side.Live)
+	f.wantShut("live again", false)
+	_, err := f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 2, "stray", true))
+	f.require(hasCode(err, codeValidationFailed), "a document with an unknown field got the error %v", err)
+
+	f.rolledBack().awaitShut()
+	f.ok(f.side.Retire(f.ctx, false))
+	catalog, err := f.side.catalog(f.ctx)
+	title, _ := catalog["accounts"].validator()
+	f.require(err == nil && title == "", "the end left the validator %q (%v)", title, err)
+}
+
+// awaitShut gives a busy machine the further rounds that the leader would.
+func (f *fixture) awaitShut() {
+	f.Helper()
+	v, err := f.side.view(f.ctx)
+	f.ok(err)
+	f.ok(persist(f.ctx, func() error { return f.side.keepShutters(f.ctx, &v.state) }))
+	f.wantShut("closed", true)
+}
+
+func shutterStopsAPlainDriver(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c)
+	f.config.GatewayFence = true
+	f.side = f.open()
+	db, start := f.live().entrances()[0], f.head()
+	f.moveFence(side.Frozen)
+	f.ok(f.refusesWrite(db))
+	f.moveFence(side.Live)
+	writing, acknowledged := make(chan struct{}), make(chan int)
+	go func() {
+		for n := 0; ; n++ {
+			if _, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(int64(n))); err != nil {
+				acknowledged <- n
+				return
+			}
+			if n == 0 {
+				close(writing)
+			}
+		}
+	}()
+	select {
+	case <-writing:
+	case <-acknowledged:
+		t.Fatal("the side that was opened again refuses writes")
+	}
+	frozen := f.moveFence(side.Frozen)
+	count := <-acknowledged
+	changes, err := f.readLog(start, frozen)
+	changes = slices.DeleteFunc(changes, func(change side.Change) bool { return frozen.Before(change.Position) })
+	f.require(err == nil && len(changes) == count, "%d writes were acknowledged, and %d are before the freeze (%v)", count, len(changes), err)
+}
+
+func replayAndCopyPassTheShutter(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live().rolledBack()
+	f.awaitShut()
+	f.ok(f.apply(f.put(account(1, 1, "a")), f.delete(f.key(9))))
+	f.ok(f.apply(f.put(account(1, 2, "b"))))
+	f.ok(f.side.Edit(f.ctx, f.table, []side.Edit{{From: "note", To: "memo"}, {From: "memo", To: "note"}}))
+	f.wantRows(account(1, 2, "b"))
+	f.ok(f.side.Reshape(f.ctx))
+	for _, step := range []side.GateStep{side.GateWiped, side.GateOpen, side.GateClosed, side.GateClean} {
+		f.ok(f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 2, Step: step}))
+		if step == side.GateOpen {
+			f.ok(f.apply(f.delete(f.key(2))))
+			load := f.loadOf(account(2, 0, "gone"), account(3, 3, "c"))
+			load.Generation = 2
+			f.okay(f.side.Load(f.ctx, load))
+		}
+	}
+	f.wantRows(account(3, 3, "c"))
+	f.wantShut("after a new copy", true)
+}
+
+func bypassKeepsTheSpellings(t *testing.T, c *mongotest.Cluster) {
+	table := accountsWithUniqueNotes(true)
+	table.Indexes[0].Collation = &record.Collation{Strength: 2}
+	f := newFixture(t, c, table).live().rolledBack()
+	f.awaitShut()
+	f.wantRejected(f.apply(f.put(account(1, 0, "a")), f.put(account(2, 0, "\u1C90"))), f.key(2))
+	f.ok(f.apply(f.put(account(1, 0, "a"))))
+	f.wantRows(account(1, 0, "a"))
+}
+
+func bypassSparesAnOwnValidator(t *testing.T, c *mongotest.Cluster) {
+	other := accounts()
+	other.Name = "own"
+	f := newFixture(t, c, accounts(), other).live()
+	f.run(f.admin, "collMod", "own", "validator", doc("balance", doc("$gte", 0)))
+	f.rolledBack().awaitShut()
+	both := func(balance int64) error {
+		own := f.put(account(2, balance, "x"))
+		own.Table = f.config.Tables[1]
+		return f.apply(f.put(account(1, 0, "x")), own, f.delete(f.key(9)))
+	}
+	f.wantRejected(both(-1), f.key(2))
+	f.ok(both(1))
+}
+
+func lateShuttersAreMended(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live().rolledBack()
+	f.awaitShut()
+	f.okay(durably(f.ctx, f.admin, rules("accounts", doc())))
+	f.awaitShut()
+
+	f.moveFence(side.Sealed, side.Live)
+	f.okay(durably(f.ctx, f.admin, validation("accounts", shutter, "strict")))
+	// The gateway holds its write, or calls the side unavailable. The row is not to blame.
+	brief, cancel := context.WithTimeout(f.ctx, time.Second)
+	defer cancel()
+	err := f.side.Execute(brief, f.attempt, []side.Txn{{f.op(record.Put, 1, account(1, 0, "x"))}})[0].Err
+	f.require(err != nil && !strings.Contains(err.Error(), side.ErrInvalid.Error()), "a write to a collection that was shut late gave %v", err)
+	f.ok(persist(f.ctx, func() error { return f.side.KeepFence(f.ctx) }))
+	f.wantShut("mended", false)
+
+	// With no leader left, the late caller mends its own command. A reader's transaction makes that late.
+	f.rolledBack().awaitShut()
+	f.okay(durably(f.ctx, f.admin, rules("accounts", doc())))
+	holder := f.begin(f.admin)
+	f.okay(f.admin.Collection("accounts").CountDocuments(holder, doc()))
+	late := make(chan error, 1)
+	go func() { late <- f.side.fitShutters(f.ctx) }()
+	f.awaitOperation(doc("ns", doc("$regex", "^"+f.database.Name+`\.`), "waitingForLock", true))
+	f.okay(f.side.changeState(f.ctx, func(st *state) error {
+		st.Ended, st.Step = true, side.Live
+		return nil
+	}))
+	f.ok(mongo.SessionFromContext(holder).AbortTransaction(f.ctx))
+	f.ok(<-late)
+	f.wantShut("after the end", false)
+}
+
+func shuttersWaitForTheirRight(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c)
+	change := func(command string) {
+		f.run(c.Admin.Database("admin"), command, "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", bypassAction)})
+		f.ok(f.side.routers.Refresh(f.ctx))
+	}
+	change("revokePrivilegesFromRole")
+	f.wantRefused(func(*side.Config) {}, bypassAction)
+	// The last release began migrations without the right.
+	change("grantPrivilegesToRole")
+	f.live()
+	change("revokePrivilegesFromRole")
+	problems, err := f.side.Check(f.ctx)
+	f.require(err == nil && slices.ContainsFunc(problems, func(p side.Problem) bool { return strings.Contains(p.Fix, bypassAction) }), "check gave %v, %v", problems, err)
+	f.ok(f.side.Rehearse(f.ctx))
+	f.rolledBack().keep()
+	f.ok(f.apply(f.put(account(1, 0, "x"))))
+	change("grantPrivilegesToRole")
+	f.awaitShut()
+	f.ok(f.apply(f.put(account(1, 1, "x"))))
+}
+
+func checkRefusesAGroupsRole(t *testing.T, c *mongotest.Cluster) {
+	f, admin := newFixture(t, c), c.Admin.Database("admin")
+	groups := []string{"CN=" + f.database.Name + ",DC=example", "okta/" + f.database.Name}
+	for _, group := range groups {
+		f.run(admin, "createRole", group, "roles", bson.A{f.readWrite()}, "privileges", bson.A{})
+	}
+	f.wantRefused(func(*side.Config) {}, groups...)
+	for _, group := range groups {
+		f.run(admin, "revokeRolesFromRole", group, "roles", bson.A{f.readWrite()})
+	}
+	f.ok(f.live().side.Rehearse(f.ctx))
+	f.run(admin, "grantRolesToRole", groups[0], "roles", bson.A{f.readWrite()})
+	f.wantText(f.side.Rehearse(f.ctx), groups[0])
+}
+
+func TestReadersTransactionDoesNotKeepAShutterDown(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25})).live()
+	db := f.entrances()[0]
+	f.moveFence(side.Frozen)
+	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), doc()))
+	f.moveFence(side.Live)
+	f.okay(db.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
+}
