@@ -91,7 +91,7 @@ Run three, each with the same --peers and --control, or any number with the same
 	flags.StringSliceVar(&config.Peers, "peers", nil, "every control node's peer port, as `NAME=HOST:PORT,...`")
 	flags.StringSliceVar(&config.Etcd, "etcd", nil, "the `endpoints` of an etcd cluster to use in place of the embedded one")
 	flags.StringVar(&config.EtcdCredentials, "etcd-credentials", "", "a `folder` with ca.pem, cert.pem and key.pem for --etcd")
-	flags.StringVar(&config.SecretFile, "secret-file", "", "the key that seals database URLs, the same on every control node; not needed with --credentials")
+	flags.StringVar(&config.SecretFile, "secret-file", "", "the key that seals database URLs, the same on every control node; with --credentials, a former key, which opens what it sealed")
 	c.MarkFlagsOneRequired("peers", "etcd")
 	c.MarkFlagsMutuallyExclusive("peers", "etcd")
 	c.MarkFlagsRequiredTogether("peers", "peer-listen")

@@ -1,20 +1,31 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/transport"
+	"github.com/tidemark/tidemark/internal/connector"
+	"github.com/tidemark/tidemark/internal/role/control"
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/browsertest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 // statusOf returns 0 if the server gives no answer.
@@ -31,7 +42,9 @@ func statusOf(t *testing.T, method, url, authorization string) int {
 	return response.StatusCode
 }
 
-func peerAddress(n *local.Node) string { return n.Argv[slices.Index(n.Argv, "--peer-listen")+1] }
+func flagOf(n *local.Node, flag string) string { return n.Argv[slices.Index(n.Argv, flag)+1] }
+
+func peerAddress(n *local.Node) string { return flagOf(n, "--peer-listen") }
 
 func expectPeersClosed(t *testing.T, cluster *local.Cluster) {
 	t.Helper()
@@ -105,17 +118,28 @@ func TestClusterWithoutATokenResumesWithOne(t *testing.T) {
 	dir := t.TempDir()
 	cluster := up(t, dir, "--workers", "1", "--source-nodes", "1", "--target-shards", "1")
 	must(t, cluster.Down())
-	must(t, os.Remove(filepath.Join(dir, local.TokenFile)))
-	t.Setenv("TIDEMARK_TOKEN", "")
 	t.Setenv("TIDEMARK_CONTROL", strings.Join(cluster.Control, ","))
+	// No command starts such a control node any more, so this process runs them.
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
 	for _, n := range cluster.Nodes {
-		i := slices.Index(n.Argv, "--token-file")
-		n.Argv = slices.Delete(n.Argv, i, i+2)
-		must(t, n.Wipe())
-		must(t, n.Start())
+		if must(t, n.Wipe()); n.Role != node.Control {
+			must(t, n.Start())
+			continue
+		}
+		running.Go(func() {
+			if err := control.Run(ctx, control.Config{
+				Name: n.Name, Dir: node.DataDir(n.Dir), Listen: n.Address, Control: cluster.Control, SecretFile: flagOf(n, "--secret-file"),
+				PeerListen: peerAddress(n), Peers: strings.Split(flagOf(n, "--peers"), ","), Network: transport.WithToken(""), Open: connector.Opener(cluster.Network()),
+			}); err != nil {
+				t.Error(err)
+			}
+		})
 	}
 	clitest.Eventually(t, "the cluster to serve", func() bool {
-		return statusOf(t, "GET", "http://"+cluster.Control[0]+"/readyz", "") == http.StatusOK && statusOf(t, "GET", cluster.Gateways[0]+"/v1/tables", "") == http.StatusOK
+		return statusOf(t, "GET", "http://"+cluster.Control[0]+"/readyz", "") == http.StatusOK && statusOf(t, "GET", cluster.Gateways[0]+"/v1/tables", "Bearer "+cluster.Token) == http.StatusOK
 	})
 	if statusOf(t, "GET", "http://"+peerAddress(cluster.Nodes[0])+"/members", "") != http.StatusOK {
 		t.Fatal("etcd is closed even without a token")
@@ -124,7 +148,10 @@ func TestClusterWithoutATokenResumesWithOne(t *testing.T) {
 	file := filepath.Join(dir, "migration.yaml")
 	must(t, os.WriteFile(file, fmt.Appendf(nil, "name: drill\nsource: {url: %q}\ntarget: {url: %q}\n", cluster.Source, cluster.Target), 0o600))
 	tidemark(t, exitDone, "Started", "start", "-f", file)
+	stop()
+	running.Wait()
 	must(t, cluster.Down())
+	must(t, os.Remove(filepath.Join(dir, local.TokenFile)))
 
 	resumed := up(t, dir)
 	expectPeersClosed(t, resumed)
@@ -133,4 +160,34 @@ func TestClusterWithoutATokenResumesWithOne(t *testing.T) {
 	if resumed.Token == "" || resumed.Token == cluster.Token || runOp(t, resumed, client.Get("t", 1)).Rows[0].Int("n") != 7 {
 		t.Error("the cluster did not resume with a new token and its data")
 	}
+}
+
+func TestANodeWithNeitherTokenNorCredentialsDoesNotStart(t *testing.T) {
+	t.Setenv("TIDEMARK_TOKEN", "")
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	output, err := exec.CommandContext(ctx, os.Args[0], "node", "target", "--dir", t.TempDir(), "--listen", "127.0.0.1:0", "--shard", "127.0.0.1:0").CombinedOutput()
+	if err == nil || ctx.Err() != nil || !strings.Contains(string(output), "neither credentials nor a token") {
+		t.Errorf("the node ended with %v: %s", err, output)
+	}
+}
+
+func TestWhoeverTakesADeadNodesPortLearnsNoToken(t *testing.T) {
+	const token = "THE-CLUSTERS-TOKEN"
+	t.Setenv("TIDEMARK_TOKEN", token)
+	heard := make(chan string, 1)
+	squatter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case heard <- fmt.Sprint(r.Header):
+		default:
+		}
+		_, _ = io.WriteString(w, "[]")
+	}))
+	defer squatter.Close()
+	run(t.Context(), []string{"history", "--control", squatter.Listener.Addr().String()}, io.Discard, io.Discard)
+	var verdict error
+	if len(heard) > 0 && strings.Contains(<-heard, token) {
+		verdict = errors.New("the token was sent in clear")
+	}
+	knownbug.Expect(t, "a local user who takes a dead node's port learns the token", "in clear", verdict)
 }

@@ -32,6 +32,9 @@ Without it, up makes a token, which commands and applications need as $TIDEMARK_
 		if err != nil {
 			return err
 		}
+		for _, what := range cluster.NotServed {
+			cmd.PrintErrf("warning: not served: %s\n", what)
+		}
 		if err = output(cmd).Print(cluster, clusterText(cluster, options.Dir)); detach {
 			return err
 		}

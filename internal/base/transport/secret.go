@@ -19,7 +19,23 @@ const (
 
 // Secret seals what must not be stored in clear. Sealed bytes are a version
 // byte, and then AES-256-GCM's random nonce, ciphertext and tag.
-type Secret struct{ aead cipher.AEAD }
+type Secret struct {
+	aead cipher.AEAD
+	// former, if set, opens what was sealed before aead took its place.
+	former *Secret
+}
+
+// ErrOtherKey is the failure to open a sealed value.
+var ErrOtherKey = errors.New("the value is damaged, or was sealed with another secret key; all nodes need the same one")
+
+// Succeeding returns s as a Secret that also opens what the key in a file has sealed, if there is such a file.
+func (s *Secret) Succeeding(path string) (*Secret, error) {
+	former, err := loadSecret(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return s, nil
+	}
+	return &Secret{aead: s.aead, former: former}, err
+}
 
 // LoadOrCreateSecret returns the key in a file, and makes the file if there is
 // none. Processes that race to make it get the same key.
@@ -70,8 +86,10 @@ func (s *Secret) Open(sealed []byte) ([]byte, error) {
 		return nil, fmt.Errorf("the sealed value has version %d, and this build reads only version %d", sealed[0], sealVersion)
 	}
 	plain, err := s.aead.Open(nil, nil, sealed[1:], sealed[:1])
-	if err != nil {
-		return nil, errors.New("the value is damaged, or was sealed with another secret key; all nodes need the same one")
+	if err != nil && s.former != nil {
+		return s.former.Open(sealed)
+	} else if err != nil {
+		return nil, ErrOtherKey
 	}
 	return plain, nil
 }

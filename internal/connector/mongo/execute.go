@@ -111,7 +111,7 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 			g = group{side: s, roomBytes: c.room.Left(), collections: map[string]*collection{}, stored: map[place]side.Entry{}, retired: map[place][]byte{}}
 			var admitted []side.Txn
 			for i, txn := range txns {
-				if outcomes[i] = (side.Outcome{Err: st.serves(txn, c.knownAttempt)}); outcomes[i].Err == nil && len(s.config.AppUsers) > 0 {
+				if outcomes[i] = (side.Outcome{Err: st.serves(txn, c.knownAttempt)}); outcomes[i].Err == nil {
 					outcomes[i].Err = s.permit(c.rights, txn)
 				}
 				if outcomes[i].Err == nil {

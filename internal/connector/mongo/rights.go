@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -113,16 +114,35 @@ func (r *rightsReading) ended() bool {
 	}
 }
 
+// readRights needs no right to users unless some wave's users bound the gateway.
 func (s *Side) readRights(ctx context.Context) (access.Rights, error) {
+	names := s.gatewayUsers()
+	if len(names) == 0 {
+		return nil, nil
+	}
 	v, err := s.readView(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return s.access(&v.state).ApplicationRights(ctx)
+	return access.Fence{DB: s.db, Recorded: v.Users}.RightsOf(ctx, names)
+}
+
+// gatewayUsers lists the application's users, in this wave and the earlier ones.
+func (s *Side) gatewayUsers() []string {
+	return slices.Concat(append(slices.Collect(maps.Values(s.config.MovedUsers)), s.config.GatewayUsers())...)
+}
+
+// bound reports whether any user's rights bound what the gateway does to a table.
+func (s *Side) bound(t *record.Table) bool {
+	users, moved := s.config.MovedUsers[t.Collection]
+	return len(users) > 0 || !moved && len(s.config.GatewayUsers()) > 0
 }
 
 // permit refuses a transaction unless one of the application's users could run all of it.
 func (s *Side) permit(rights access.Rights, txn side.Txn) error {
+	if !slices.ContainsFunc(txn, func(op record.Op) bool { return s.bound(op.Table) }) {
+		return nil
+	}
 	refusal := errNoUsers
 	for _, own := range rights {
 		if refusal = s.permitOne(own, txn); refusal == nil {
@@ -132,10 +152,16 @@ func (s *Side) permit(rights access.Rights, txn side.Txn) error {
 	return refusal
 }
 
-func (s *Side) permitOne(own []access.Privilege, txn side.Txn) error {
+// permitOne counts an earlier wave's user for that wave's tables alone.
+func (s *Side) permitOne(own access.UserRights, txn side.Txn) error {
+	current := slices.Contains(s.config.GatewayUsers(), own.User)
 	for _, op := range txn {
+		if !s.bound(op.Table) {
+			continue
+		}
+		named := current || slices.Contains(s.config.MovedUsers[op.Table.Collection], own.User)
 		for _, action := range actionsOf[op.Kind] {
-			if !slices.ContainsFunc(own, func(p access.Privilege) bool { return p.Allows(s.db.Name(), op.Table.Collection, action) }) {
+			if !named || !slices.ContainsFunc(own.Privileges, func(p access.Privilege) bool { return p.Allows(s.db.Name(), op.Table.Collection, action) }) {
 				return fmt.Errorf("%w: it needs %q on the collection %q", side.ErrForbidden, action, op.Table.Collection)
 			}
 		}

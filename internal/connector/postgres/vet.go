@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 )
@@ -75,8 +76,8 @@ func (s *Side) settle(ctx context.Context, doubts state.Doubts, group state.Doub
 		return fmt.Errorf("check the foreign key %q: %w", key.Name, withoutValues(err))
 	}
 	if len(orphans) > 0 {
-		return fmt.Errorf("table %s breaks the foreign key %q at %s (fix: on the live side, write what is missing from %s, or change these rows)",
-			key.Child.Name, key.Name, strings.Join(orphans, ", "), key.Parent.Name)
+		return private.Errorf("table %s breaks the foreign key %q at %s (fix: on the live side, write what is missing from %s, or change these rows)",
+			key.Child.Name, key.Name, private.Data(strings.Join(orphans, ", ")), key.Parent.Name)
 	}
 	return nil
 }

@@ -33,6 +33,8 @@ var (
 	Leave  = Call[LeaveRequest, Nothing]{"leave"}
 	Finish = Call[FinishRequest, FinishReport]{"finish"}
 	Abort  = Call[Nothing, Nothing]{"abort"}
+	// ChangePasswords gives the latest migration the passwords in a file's URLs, whether or not it has ended.
+	ChangePasswords = Call[spec.File, Nothing]{"passwords"}
 	// AcceptLoss has the shards in Status.Lost served as they are.
 	AcceptLoss = Call[Nothing, Nothing]{"accept-loss"}
 )

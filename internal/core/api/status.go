@@ -38,7 +38,7 @@ type Status struct {
 	Blockers []string `json:"blockers"`
 	// Errors are failures that are being retried.
 	Errors []string `json:"errors,omitempty"`
-	// Lost names the built-in engines' shards that are not served because they have lost data.
+	// Lost names what is not served until the operator acts, such as the built-in engines' shards that have lost data.
 	Lost []string `json:"lost,omitempty"`
 
 	Copy   Progress `json:"copy"`

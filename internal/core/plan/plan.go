@@ -17,13 +17,17 @@ import (
 type Plan struct {
 	// Migration identifies one run of start.
 	Migration string `json:"migration"`
-	// Revision rises whenever Tables change.
+	// Revision rises whenever Tables or the passwords change.
 	Revision  uint64          `json:"revision"`
 	File      spec.File       `json:"file"`
 	Tables    []*record.Table `json:"tables"`
 	Placement side.Placement  `json:"placement,omitzero"`
 	// Moved has the tables that earlier migrations have finished moving to the same target.
 	Moved []*record.Table `json:"moved,omitempty"`
+	// MovedUsers has, by collection, the app_users of the migration that moved each of those.
+	MovedUsers map[string][]string `json:"moved_users,omitempty"`
+	// Elsewhere is the Legacy of earlier migrations to another target. It stands again if this one is aborted.
+	Elsewhere *Plan `json:"elsewhere,omitempty"`
 	// TargetPlace, if set, is the place that the target has kept from those migrations, and with it the evidence of what it holds.
 	TargetPlace string `json:"target_place,omitempty"`
 }
@@ -35,12 +39,12 @@ func (p *Plan) Matches(state *State) bool {
 
 // Config returns what opens one side.
 func (p *Plan) Config(role side.Role) side.Config {
-	endpoint, place := p.File.Source, Place(p.Migration, role)
+	endpoint, place, movedUsers := p.File.Source, Place(p.Migration, role), map[string][]string(nil)
 	if role == side.Target {
-		endpoint, place = p.File.Target, cmp.Or(p.TargetPlace, place)
+		endpoint, place, movedUsers = p.File.Target, cmp.Or(p.TargetPlace, place), p.MovedUsers
 	}
 	return side.Config{
-		URL: endpoint.URL, AppUsers: endpoint.AppUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence,
+		URL: endpoint.URL, AppUsers: endpoint.AppUsers, MovedUsers: movedUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence,
 		Migration: p.Migration, Tables: p.Tables, PlanRevision: p.Revision, Placement: p.Placement, Place: place,
 	}
 }

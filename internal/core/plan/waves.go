@@ -2,18 +2,30 @@ package plan
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/spec"
 )
 
-// MovedAfter returns the tables that the target serves once p's migration has ended.
-func (p *Plan) MovedAfter(finished bool) []*record.Table {
-	if finished {
-		return slices.Concat(p.Moved, p.Tables)
+// Legacy returns what the next wave takes over once p's migration has ended, as
+// a plan with no tables of its own, or nil if nothing has moved.
+func (p *Plan) Legacy(finished bool) *Plan {
+	if !finished && len(p.Moved) == 0 {
+		return p.Elsewhere
 	}
-	return p.Moved
+	target := p.Config(side.Target)
+	legacy := &Plan{File: spec.File{Target: p.File.Target}, Placement: p.Placement, TargetPlace: target.Place, Moved: p.Moved, MovedUsers: map[string][]string{}}
+	maps.Copy(legacy.MovedUsers, p.MovedUsers)
+	if finished {
+		legacy.Moved = slices.Concat(p.Moved, p.Tables)
+		for _, t := range p.Tables {
+			legacy.MovedUsers[t.Collection] = target.GatewayUsers()
+		}
+	}
+	return legacy
 }
 
 // Clash returns the problem with a table that would take the name or the collection of one of Moved, or nil.

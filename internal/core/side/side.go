@@ -45,6 +45,8 @@ type Config struct {
 	URL string
 	// AppUsers are the database users that the application logs in as.
 	AppUsers []string
+	// MovedUsers has, by collection, the GatewayUsers of the earlier migration that moved it.
+	MovedUsers map[string][]string
 	// Readers are the database users that may read the side while it is not
 	// live. None of them is among AppUsers.
 	Readers []string
@@ -75,6 +77,14 @@ type Config struct {
 	Confirm func(context.Context) error
 	// Processes is how many processes will open the side, if Check is to allow for them.
 	Processes int
+}
+
+// GatewayUsers lists the users whose rights bound Execute on the migration's tables. With none, nothing does.
+func (c Config) GatewayUsers() []string {
+	if c.GatewayFence {
+		return nil
+	}
+	return c.AppUsers
 }
 
 // Pinger is a side of many nodes, which connects to each when it is first used.

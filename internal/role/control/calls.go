@@ -47,6 +47,7 @@ var endpoints = []endpoint{
 	byLeader(api.Leave, transport.Operator, follower, (*schema.Follower).Leave),
 	byLeader(api.Finish, transport.Operator, whole, (*leader.Leader).Finish),
 	byLeader(api.Abort, transport.Operator, whole, (*leader.Leader).Abort),
+	byLeader(api.ChangePasswords, transport.Operator, whole, (*leader.Leader).ChangePasswords),
 	byLeader(api.AcceptLoss, transport.Operator, guard, (*integrity.Guard).AcceptLoss),
 	byLeader(api.TradeMarks, transport.Node, guard, (*integrity.Guard).TradeMarks),
 	byLeader(api.Observe, transport.Node, reporter, (*status.Reporter).Status),

@@ -34,7 +34,7 @@ type Config struct {
 	// EtcdCredentials is a folder with the TLS files for an external etcd.
 	EtcdCredentials string
 	// SecretFile holds the key that seals the plan, where Network has none. All
-	// control nodes need the same.
+	// control nodes need the same. Beside Network's key, it opens what it sealed earlier.
 	SecretFile string
 	Network    *transport.Network
 	Open       side.Opener
@@ -44,9 +44,12 @@ type Config struct {
 func Run(ctx context.Context, config Config) (err error) {
 	s := &server{Config: config, secret: config.Network.Secret(), mux: http.NewServeMux()}
 	if s.secret == nil {
-		if s.secret, err = transport.LoadOrCreateSecret(config.SecretFile); err != nil {
-			return err
-		}
+		s.secret, err = transport.LoadOrCreateSecret(config.SecretFile)
+	} else {
+		s.secret, err = s.secret.Succeeding(config.SecretFile)
+	}
+	if err != nil {
+		return err
 	}
 	listener, err := config.Network.Listen(ctx, config.Listen)
 	if err != nil {

@@ -77,6 +77,9 @@ type Cluster struct {
 	Credentials string `json:"credentials,omitempty"`
 
 	Nodes []*Node `json:"nodes"`
+
+	// NotServed is what Up found to wait for the operator.
+	NotServed []string `json:"-"`
 }
 
 // Open reads the cluster in a directory, running or not.

@@ -22,7 +22,7 @@ const (
 )
 
 // awaitServing returns once every part of the cluster has answered, or as soon
-// as a node has exited.
+// as a node has exited. A gateway may answer with a refusal that only the operator can lift.
 func (c *Cluster) awaitServing(ctx context.Context, network *transport.Network) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -36,7 +36,7 @@ func (c *Cluster) awaitServing(ctx context.Context, network *transport.Network) 
 		probes = append(probes, probeHTTP(network, network.URL(address)+api.HealthPath))
 	}
 	for _, url := range c.Gateways {
-		probes = append(probes, probeHTTP(network, url+"/v1/tables"))
+		probes = append(probes, probeHTTP(network, url+api.HealthPath), c.unlessNotServed(network, probeHTTP(network, url+"/v1/tables")))
 	}
 	for len(probes) > 0 {
 		attempt, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -69,6 +69,17 @@ func (c *Cluster) probeControl(ctx context.Context, network *transport.Network) 
 		}
 	}
 	return nil
+}
+
+// unlessNotServed passes a probe that fails while the control plane knows of something that is not served.
+func (c *Cluster) unlessNotServed(network *transport.Network, probe func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		status, err := api.GetStatus.Do(ctx, api.NewClient(network, c.Control), api.Nothing{})
+		if c.NotServed = status.Lost; err != nil || len(c.NotServed) > 0 {
+			return err
+		}
+		return probe(ctx)
+	}
 }
 
 func probeHTTP(network *transport.Network, url string) func(context.Context) error {

@@ -7,6 +7,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
 )
@@ -57,8 +59,14 @@ func Network(credentials, token string) (*transport.Network, error) {
 	return transport.Load(credentials)
 }
 
+var errUnguarded = errors.New("a node with neither credentials nor a token would serve every user of the machine; give it --credentials, " +
+	"or the cluster's token in " + transport.TokenVariable + " or --token-file. For a new cluster, any long random text will do as the token")
+
 // Run sets the process up, and runs its role until that fails or ctx ends.
 func (p Process) Run(ctx context.Context, network *transport.Network, role func(context.Context) error) error {
+	if network.TLS() == nil && network.Token() == "" {
+		return errUnguarded
+	}
 	if p.Dir != "" {
 		lock, err := Lock(p.Dir)
 		if err != nil {
@@ -79,9 +87,6 @@ func (p Process) Run(ctx context.Context, network *transport.Network, role func(
 		group.Go(func() error { return network.ServeHTTP(ctx, listener, debugHandler(network)) })
 	}
 	slog.Info("starting", "role", p.Role, "pid", os.Getpid())
-	if network.TLS() == nil && network.Token() == "" {
-		slog.Warn("this node has no credentials and no token, so every user of the machine can use it")
-	}
 	group.Go(func() error { return role(ctx) })
 	return group.Wait()
 }
@@ -89,9 +94,10 @@ func (p Process) Run(ctx context.Context, network *transport.Network, role func(
 // openLog moves standard error itself, so that the file also gets what
 // libraries and the runtime write there.
 func (p Process) openLog() error {
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, nil)
+	options := &slog.HandlerOptions{ReplaceAttr: withholdData}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 	if p.LogJSON {
-		handler = slog.NewJSONHandler(os.Stderr, nil)
+		handler = slog.NewJSONHandler(os.Stderr, options)
 	}
 	slog.SetDefault(slog.New(handler).With("node", p.Name))
 	if p.LogFile == "" {
@@ -103,6 +109,13 @@ func (p Process) openLog() error {
 	}
 	defer file.Close()
 	return unix.Dup2(int(file.Fd()), unix.Stderr)
+}
+
+func withholdData(_ []string, attr slog.Attr) slog.Attr {
+	if err, ok := attr.Value.Any().(error); ok {
+		return slog.String(attr.Key, private.Withhold(err))
+	}
+	return attr
 }
 
 // OpenLog opens a log file for appending.

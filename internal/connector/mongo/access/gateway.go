@@ -15,7 +15,6 @@ type Users interface {
 	Close(ctx context.Context, to Level, last uint64, writing bool) error
 	Release(ctx context.Context) error
 	Problems(ctx context.Context, running bool) ([]side.Problem, error)
-	ApplicationRights(ctx context.Context) (Rights, error)
 }
 
 // GatewayOnly stands for a Fence where the server allows no command on users or
@@ -47,11 +46,4 @@ func (GatewayOnly) Problems(context.Context, bool) ([]side.Problem, error) {
 			"what they write while it is not live goes on record as foreign, and is not carried over",
 		Fix: "have the application use the gateway, or check the fence in each of its transactions as docs/mongodb.md shows; until finish give no other user the right to write the migrated collections", Warning: true,
 	}}, nil
-}
-
-// ApplicationRights cannot be read, so only the rights of Tidemark's own user bound the gateway.
-func (GatewayOnly) ApplicationRights(context.Context) (Rights, error) {
-	all := Privilege{Actions: []string{"anyAction"}}
-	all.Resource.AnyResource = true
-	return Rights{{all}}, nil
 }

@@ -5,11 +5,17 @@ import (
 	"slices"
 )
 
-// Rights has each application user's own privileges: those that it holds while the side is live.
-type Rights [][]Privilege
+// Rights has some users' own privileges: those that they hold while the side is live.
+type Rights []UserRights
 
-// ApplicationRights reads the rights of the users that the migration file names.
-func (f Fence) ApplicationRights(ctx context.Context) (rights Rights, err error) {
+// UserRights is one user's entry in Rights.
+type UserRights struct {
+	User       string
+	Privileges []Privilege
+}
+
+// RightsOf reads the rights of users that migration files name.
+func (f Fence) RightsOf(ctx context.Context, names []string) (rights Rights, err error) {
 	s := &survey{Fence: f, scope: newScope(f.DB.Name(), f.Collections, nil)}
 	if err := s.readUsers(ctx); err != nil {
 		return nil, err
@@ -18,8 +24,9 @@ func (f Fence) ApplicationRights(ctx context.Context) (rights Rights, err error)
 		return nil, err
 	}
 	for _, user := range s.users {
-		if s.among(f.Config.AppUsers, user) {
-			rights = append(rights, slices.Concat(s.roles.privileges(append(s.held(user), s.owed(user)...)), s.outer.privileges(user.rolesIn("admin"))))
+		if s.among(names, user) {
+			own := slices.Concat(s.roles.privileges(append(s.held(user), s.owed(user)...)), s.outer.privileges(user.rolesIn("admin")))
+			rights = append(rights, UserRights{user.Name.User, own})
 		}
 	}
 	return rights, nil

@@ -12,6 +12,7 @@ package foreign
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/base/human"
+	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
@@ -93,16 +95,21 @@ func (r *Record) load(ctx context.Context, migration string) (*held, error) {
 	if dismissal.Migration != migration {
 		dismissal = records.Dismissal{Migration: migration}
 	}
-	h, earlier := &held{Dismissal: dismissal, known: map[uint64]struct{}{}}, ""
+	h, earlier, shut := &held{Dismissal: dismissal, known: map[uint64]struct{}{}}, "", false
 	for after, more := "", true; more && err == nil; {
 		var batches []records.ForeignBatch
 		batches, err = r.term.ForeignBatches(ctx, after, batchesPerRead)
 		for _, batch := range batches {
 			if after = batch.Name; batch.Migration == migration {
 				h.add(batch)
-			} else if len(h.known) == 0 {
-				if earlier = batch.Name; earlier > dismissed && err == nil {
+			} else if len(h.known) == 0 && !shut {
+				if batch.Name > dismissed && err == nil {
 					err = r.keep(ctx, batch)
+				}
+				if shut = errors.Is(err, transport.ErrOtherKey); shut {
+					err = nil // They stay where they are, for a control node that has their key.
+				} else {
+					earlier = batch.Name
 				}
 			}
 		}

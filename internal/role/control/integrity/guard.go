@@ -6,6 +6,7 @@
 //	fences, marks, losses      shards that have gone back in time
 //	history                    a live database that has
 //	record                     control nodes that have
+//	sealed                     a plan that the node's key does not open
 //	retention                  the cap on each side's retained log
 package integrity
 
@@ -34,6 +35,8 @@ type Guard struct {
 	retained retention
 	// shut says that the live side is closed, if it is.
 	shut atomic.Pointer[string]
+	// sealedOff names the migration whose plan cannot be unsealed, if there is one.
+	sealedOff atomic.Pointer[string]
 	// auditing keeps two callers from auditing for the same misses.
 	auditing *semaphore.Weighted
 }
@@ -47,6 +50,7 @@ func New(ctx context.Context, term *duty.Term, keeper *drift.Keeper, budget *gov
 // Start starts the guard's duties, but for Scrub, which lasts as long as one plan.
 func (g *Guard) Start(ctx context.Context) {
 	g.term.Go(func() { g.keepMarks(ctx) })
+	g.term.Go(func() { g.tryKey(ctx) })
 	g.term.Every(ctx, findingsInterval, "close the scrub's findings", g.closeFindings)
 	g.term.Every(ctx, missesInterval, "audit the tables in which replay missed a row", g.AuditMisses)
 	g.term.Every(ctx, fenceInterval, "check the live side's history", g.watchHistory)

@@ -78,7 +78,7 @@ func (g *Guard) losses() losses {
 
 // Losses describes all that is not served.
 func (g *Guard) Losses() []string {
-	texts := g.losses().texts
+	texts := slices.Concat(g.losses().texts, g.unopenedPlan())
 	if shut, state := g.shut.Load(), g.term.Latest(); shut != nil && *shut != "" && state.Stage == plan.Running && state.Halt != nil {
 		texts = append(texts, *shut)
 	}

@@ -12,11 +12,16 @@ import (
 
 // Check implements api.Check.
 func (l *Leader) Check(ctx context.Context, file spec.File) (api.CheckReport, error) {
-	report, _ := l.check(ctx, file)
+	state, err := l.term.Refresh(ctx)
+	if err != nil {
+		return api.CheckReport{}, err
+	}
+	report, _ := l.check(ctx, file, state.State)
 	return report, nil
 }
 
-func (l *Leader) check(ctx context.Context, file spec.File) (api.CheckReport, plan.Plan) {
+// check returns the plan that a file has as the next migration after that of a state.
+func (l *Leader) check(ctx context.Context, file spec.File, state *plan.State) (api.CheckReport, plan.Plan) {
 	workers, slots := l.term.Board.Workers()
 	open := func(ctx context.Context, config side.Config) (side.Side, error) {
 		config.Processes = len(workers) + len(l.Reporter.Nodes())
@@ -24,7 +29,7 @@ func (l *Leader) check(ctx context.Context, file spec.File) (api.CheckReport, pl
 	}
 	report, p := precheck.Inspect(ctx, open, file, precheck.Cluster{Slots: max(slots, 1), Busy: l.governor.Busy()})
 	if report.OK() {
-		problems, err := l.followWaves(ctx, &p)
+		problems, err := l.followWaves(ctx, &p, state)
 		if report.Problems = append(report.Problems, problems...); err != nil {
 			report.Problems = append(report.Problems, side.Problem{Text: err.Error(), Fix: "try again"})
 		}

@@ -41,11 +41,11 @@ func (l *Leader) Start(ctx context.Context, file spec.File) (api.CheckReport, er
 			return report, err
 		}
 		p := &plan.Plan{}
-		if report, *p = l.check(ctx, file); !report.OK() {
+		if report, *p = l.check(ctx, file, state.State); !report.OK() {
 			return report, nil
 		}
 		p.Migration, p.Revision = strings.ToLower(rand.Text()[:migrationIDLength]), 1
-		if state, err = l.term.Apply(ctx, migration.Started{Plan: p, Request: request, At: time.Now()}); err != nil {
+		if state, err = l.term.Apply(ctx, migration.Started{Plan: p, After: state.Migration, Request: request, At: time.Now()}); err != nil {
 			return report, err
 		}
 	}

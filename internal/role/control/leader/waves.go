@@ -2,44 +2,53 @@ package leader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
+	"github.com/tidemark/tidemark/internal/role/control/integrity"
 )
 
 // holdingsTimeout is how long a target may take to say what it holds.
 const holdingsTimeout = 10 * time.Second
 
 // followWaves has a plan take over what earlier migrations have moved to its target, and returns the problems with that.
-func (l *Leader) followWaves(ctx context.Context, p *plan.Plan) ([]side.Problem, error) {
-	state, err := l.term.Refresh(ctx)
-	if err != nil || state.Stage != plan.Ended {
-		return nil, err
-	}
-	earlier, err := l.term.Plan(ctx)
-	if err != nil {
-		return nil, err
-	}
-	moved := earlier.MovedAfter(state.Live == side.Target)
-	if len(moved) == 0 {
+func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.State) ([]side.Problem, error) {
+	if state.Stage != plan.Ended {
 		return nil, nil
 	}
+	latest, err := l.term.Plan(ctx)
+	if errors.Is(err, transport.ErrOtherKey) {
+		return []side.Problem{{
+			Text: "the earlier migration's plan was sealed with another key, so the gateways will not serve the tables that it or an earlier one moved",
+			Fix:  "if this is to be its next wave, first " + integrity.FormerKey, Warning: true,
+		}}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	earlier := latest.Legacy(state.Live == side.Target)
+	if earlier == nil {
+		return nil, nil
+	}
+	moved := earlier.Moved
 	held, err := l.holdings(ctx, p, moved)
 	if err != nil {
 		return nil, fmt.Errorf("ask the target for an earlier migration's collections: %w", err)
 	}
 	if spec.Redact(earlier.File.Target.URL) != spec.Redact(p.File.Target.URL) && !l.sameStore(ctx, earlier, moved, held) {
+		p.Elsewhere = earlier
 		return []side.Problem{{
 			Text: fmt.Sprintf("the target is not the store to which an earlier migration moved table %q, so the gateways will stop serving that migration's tables", moved[0].Name),
 			Fix:  "give target.url that store, if this is to be its next wave", Warning: true,
 		}}, nil
 	}
-	p.Moved, p.TargetPlace = moved, earlier.Config(side.Target).Place
+	p.Moved, p.MovedUsers, p.TargetPlace = moved, earlier.MovedUsers, earlier.TargetPlace
 	var problems []side.Problem
 	for _, t := range p.Tables {
 		if slices.ContainsFunc(moved, func(m *record.Table) bool {

@@ -43,7 +43,7 @@ func TestAJobThatEndsAfterARecopyIsNotFollowed(t *testing.T) {
 
 func TestAJobOfAnEarlierMigrationEndsNoneOfTheNext(t *testing.T) {
 	s := copying(t)
-	s.then(migration.Aborted{}, migration.Retired{Migration: "a"}, migration.Started{Plan: &plan.Plan{Migration: "b"}})
+	s.then(migration.Aborted{}, migration.Retired{Migration: "a"}, migration.Started{Plan: &plan.Plan{Migration: "b"}, After: "a"})
 	s.ignores(migration.Prepared{Migration: "a", Failure: errors.New("late")})
 	s.then(migration.Prepared{Migration: "b"})
 	s.refuses(migration.During{Migration: "a", Event: migration.JobDone{ID: 1}}, "no migration is running")

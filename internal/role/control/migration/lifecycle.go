@@ -16,7 +16,9 @@ import (
 
 // Started begins a migration whose plan has passed its check.
 type Started struct {
-	Plan    *plan.Plan
+	Plan *plan.Plan
+	// After is the migration that was the latest during the check, and whose waves the plan has taken over.
+	After   string
 	Request string
 	At      time.Time
 }
@@ -28,6 +30,9 @@ func (e Started) apply(c *Change) error {
 	}
 	if err := RefuseSecond(c.State); err != nil {
 		return err
+	}
+	if c.Migration != e.After {
+		return ErrOvertaken
 	}
 	c.State = &plan.State{
 		Migration: p.Migration, Name: p.File.Name, PlanRevision: p.Revision, Stage: plan.Starting, Started: e.At.UTC(),
@@ -134,6 +139,20 @@ func (e Retired) apply(c *Change) error {
 		return errNoChange
 	}
 	c.Stage = plan.Ended
+	return nil
+}
+
+// PasswordsChanged has a plan that differs from the stored one only in the passwords of its URLs.
+type PasswordsChanged struct{ Plan *plan.Plan }
+
+func (e PasswordsChanged) apply(c *Change) error {
+	if c.Migration != e.Plan.Migration {
+		return ErrOvertaken
+	}
+	if c.Stage == plan.Running && c.Switch == nil {
+		c.Generation++
+	}
+	c.Plan, c.PlanRevision, c.Note = e.Plan, e.Plan.Revision, "changed the databases' passwords"
 	return nil
 }
 

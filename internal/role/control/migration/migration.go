@@ -24,7 +24,7 @@ type Event interface {
 // These are the events, by file.
 var _ = []Event{
 	During{}, Noted{},
-	Started{}, Prepared{}, Adjusted{}, Finished{}, Aborted{}, Retired{},
+	Started{}, Prepared{}, Adjusted{}, PasswordsChanged{}, Finished{}, Aborted{}, Retired{},
 	JobDone{}, SweepAsked{},
 	ShardFaulted{}, FencesAhead{}, Halted{},
 	Revised{}, CollectionsSeen{}, LeftBehind{},
@@ -62,6 +62,8 @@ func Apply(state *plan.State, event Event) (*Change, error) {
 		err = event.apply(change)
 	}
 	switch {
+	case err == nil && change.Plan != nil && change.Migration == state.Migration && change.Plan.Revision <= state.PlanRevision:
+		return nil, ErrOvertaken // The plan was made from one that has been replaced since.
 	case err == nil:
 		return change, nil
 	case errors.Is(err, errNoChange):

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
+	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -144,7 +145,7 @@ func (s *Switcher) attempt(ctx context.Context, now schedule.Situation, tables *
 	}
 	if err != nil {
 		// A commit whose answer was lost stands, and this changes nothing.
-		if _, failure := s.finisher.Records.Apply(ctx, migration.SwitchGivenUp{Attempt: attempt, Why: err}); failure != nil {
+		if _, failure := s.finisher.Records.Apply(ctx, migration.SwitchGivenUp{Attempt: attempt, Why: errors.New(private.Withhold(err))}); failure != nil {
 			return fmt.Errorf("the outcome of the switch is not known; see `tidemark status`: %w", failure)
 		}
 	}

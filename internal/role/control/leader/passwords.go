@@ -1,0 +1,55 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/spec"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+)
+
+// ChangePasswords implements api.ChangePasswords.
+func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothing, error) {
+	p, err := l.term.Plan(ctx)
+	if err != nil {
+		return api.Nothing{}, err
+	} else if p.Migration == "" {
+		return api.Nothing{}, errors.New("no migration has been started")
+	}
+	changed := false
+	for _, e := range []struct {
+		role   side.Role
+		stored *string
+		given  string
+	}{{side.Source, &p.File.Source.URL, file.Source.URL}, {side.Target, &p.File.Target.URL, file.Target.URL}} {
+		if *e.stored == e.given {
+			continue
+		}
+		if spec.Redact(*e.stored) != spec.Redact(e.given) {
+			return api.Nothing{}, fmt.Errorf("only the password of the %s's URL can change; the migration has %s", e.role, spec.Redact(*e.stored))
+		}
+		*e.stored, changed = e.given, true
+		if err := l.tryLogin(ctx, p.Config(e.role)); err != nil {
+			return api.Nothing{}, fmt.Errorf("open the %s with its new password: %w", e.role, err)
+		}
+	}
+	if changed {
+		p.Revision++
+		_, err = l.term.Apply(ctx, migration.PasswordsChanged{Plan: p})
+	}
+	return api.Nothing{}, err
+}
+
+func (l *Leader) tryLogin(ctx context.Context, config side.Config) error {
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	s, err := l.term.Open(ctx, config)
+	if err == nil {
+		s.Close()
+	}
+	return err
+}

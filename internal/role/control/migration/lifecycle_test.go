@@ -1,0 +1,30 @@
+package migration_test
+
+import (
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+)
+
+func TestAStartWhoseCheckMissedAWholeMigrationIsRefused(t *testing.T) {
+	s := copying(t)
+	s.then(migration.Aborted{}, migration.Retired{Migration: "a"})
+	slow := migration.Started{Plan: &plan.Plan{Migration: "c", Revision: 1}, After: "a"}
+	s.then(migration.Started{Plan: &plan.Plan{Migration: "b", Revision: 1}, After: "a"}, migration.Aborted{}, migration.Retired{Migration: "b"})
+	s.refuses(slow, "changed meanwhile")
+	slow.After = "b"
+	s.then(slow)
+}
+
+func TestNewPasswordsAndNewDefinitionsDoNotUndoEachOther(t *testing.T) {
+	second := &plan.Plan{Migration: "a", Revision: 2}
+	s := ready(t)
+	s.then(migration.Revised{Revision: migration.NewRevision(), Generation: s.Generation, Plan: second})
+	s.refuses(migration.PasswordsChanged{Plan: second}, "changed meanwhile")
+
+	s = ready(t)
+	revised := migration.Revised{Revision: migration.NewRevision(), Generation: s.Generation, Plan: second}
+	s.then(migration.PasswordsChanged{Plan: second})
+	s.refuses(revised, "changed meanwhile")
+}
