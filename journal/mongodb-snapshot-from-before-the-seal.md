@@ -6,8 +6,23 @@
 
 **Cause.** Rights are checked at each command, and the snapshot is taken at the first.
 
-**Fix.** Once replay's commits are in, the seal waits for the fenced users' open transactions. It kills one after 250 ms, or after 750 ms if it is in mid-command.
+**Fix.** Once replay's commits are in, the seal waits for the fenced users' open transactions. It kills one after 250 ms, or after 1 s if it is in mid-command.
 
 **Test.** `TestNothingFromBeforeASwitchGetsPastIt/*/SnapshotOfTheStandby`, in which another database's transaction survives.
 
-**Cost.** Eight listings in a cutover's pause, and that wait. A long transaction on an earlier wave's collections must be run again.
+**Cost.** Eight listings in a cutover's pause, and that wait. A long transaction on an earlier wave's collections must be run again. Such a transaction cannot be spared: its user may read the migrated collections as soon as they open.
+
+## Still open: a snapshot session
+
+**Found by** the tester of the core (a model). A session with `snapshot: true` holds nothing on the server. The driver sends the time of its first read with each later one, for up to 300 s, so there is nothing to find or kill.
+
+**Tried,** on 8.3, to make an older snapshot of the collection fail:
+
+| At the seal | Replica set | Sharded |
+|---|---|---|
+| `collMod`, or building and dropping an index | Still served | Still served |
+| Renaming the collection away and back | Still served | Refused, but the name is free in between, and the way back reads a rename as a truncate |
+
+Lowering `minSnapshotHistoryWindowInSeconds` was not tried. It needs a login on each shard's members, and would end the snapshots of every database.
+
+**Test,** expected to fail: `TestSnapshotSessionFromBeforeACutoverMissesNoWrite`.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
-	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -14,8 +13,6 @@ const (
 	// A probe holds up a collection that is in use for probeTime, once in each probePause.
 	probeTime  = 100 * time.Millisecond
 	probePause = 2 * time.Second
-	// noIndex is the name of none.
-	noIndex = mapping.ReservedPrefix + "_probe"
 )
 
 // alter runs commands that need some collections to themselves. MongoDB has such a command wait for every
@@ -47,22 +44,13 @@ func (s *Side) awaitQuiet(ctx context.Context, collections []string) error {
 	}()
 	go func() {
 		for retry.Sleep(ctx, probePause) == nil {
-			if s.probe(ctx, collections, probeTime) == nil {
+			if call.Probe(ctx, s.db, collections, probeTime) == nil {
 				quiet <- nil
 				return
 			}
 		}
 	}()
 	return <-quiet
-}
-
-// probe takes each collection's lock and does nothing. Unlike collMod, which a sharded cluster carries through, it gives up on time.
-func (s *Side) probe(ctx context.Context, collections []string, patience time.Duration) error {
-	return inParallel(ctx, collections, func(ctx context.Context, name string) error {
-		ctx, cancel := context.WithTimeout(ctx, patience) // which the driver passes on to the server
-		defer cancel()
-		return ignoring(s.db.RunCommand(ctx, doc("dropIndexes", name, "index", noIndex)).Err(), codeIndexNotFound, codeNamespaceNotFound)
-	})
 }
 
 // awaitOthersTransactions waits for those of every database, since MongoDB does not list what one has locked.

@@ -1,6 +1,7 @@
 package mongo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +51,12 @@ type caller struct {
 	knownAttempt uint64
 	rights       access.Rights
 	room         *side.Room
+	// settling says that a group is one transaction, which has failed as doubtful.
+	settling bool
 }
+
+// doubtful is an op's failure that follows a write which a unique index may refuse. Only MongoDB can tell, and the first failure counts.
+type doubtful struct{ error }
 
 func (s *Side) executeGroup(ctx context.Context, c *caller, txns []side.Txn, outcomes []side.Outcome) {
 	commit, err := s.commitGroup(ctx, c, txns, outcomes)
@@ -75,6 +81,10 @@ func (s *Side) executeGroup(ctx context.Context, c *caller, txns []side.Txn, out
 	for i := range outcomes {
 		if outcomes[i].Position = side.EndOf(commit); err != nil {
 			outcomes[i] = side.Outcome{Err: err}
+		} else if _, again := errors.AsType[doubtful](outcomes[i].Err); again {
+			settling := *c
+			settling.settling = true
+			s.executeGroup(ctx, &settling, txns[i:i+1], outcomes[i:i+1])
 		}
 	}
 }
@@ -124,12 +134,7 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 			if err := g.read(ctx, txns, outcomes); err != nil {
 				return err
 			}
-			for i, txn := range txns {
-				if outcomes[i].Err == nil {
-					outcomes[i].Rows, outcomes[i].Err = g.run(txn)
-				}
-			}
-			return g.writes.Send(ctx, s.sharded())
+			return g.runAll(ctx, txns, outcomes, c.settling)
 		},
 	})
 }
@@ -218,7 +223,34 @@ func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outco
 	return nil
 }
 
-// run adds a transaction's writes to the group's, unless it is refused.
+// runAll runs the transactions that have no error yet, and sends their writes.
+func (g *group) runAll(ctx context.Context, txns []side.Txn, outcomes []side.Outcome, settling bool) error {
+	for i, txn := range txns {
+		if outcomes[i].Err != nil {
+			continue
+		}
+		rows, err := g.run(txn)
+		switch passed := txn[:len(rows)]; {
+		case err == nil:
+			g.write(txn, rows)
+			outcomes[i].Rows = rows
+		case errors.Is(err, side.ErrNoRoom) || !slices.ContainsFunc(passed, mayCollide):
+			outcomes[i].Err = err
+		case !settling:
+			outcomes[i].Err = doubtful{err}
+		default: // Either error undoes the writes.
+			g.write(passed, rows)
+			return cmp.Or(g.writes.Send(ctx, g.side.sharded()), err)
+		}
+	}
+	return g.writes.Send(ctx, g.side.sharded())
+}
+
+func mayCollide(op record.Op) bool {
+	return op.Kind != record.Get && op.Kind != record.Delete && op.Table.HasUniqueIndex()
+}
+
+// run returns a transaction's rows. If it is refused, they are those of the ops that passed, and the group is as it was.
 func (g *group) run(txn side.Txn) ([]record.Row, error) {
 	rows, written := make([]record.Row, len(txn)), map[place]side.Entry{}
 	returned := g.returnedBytes
@@ -229,25 +261,30 @@ func (g *group) run(txn side.Txn) ([]record.Row, error) {
 			old = g.stored[at]
 		}
 		if old.Problem != "" && op.Kind != record.Put && op.Kind != record.Delete {
-			return nil, fmt.Errorf("%w: the stored document is no row of table %q: %s", side.ErrInvalid, op.Table.Name, old.Problem)
+			return rows[:i], fmt.Errorf("%w: the stored document is no row of table %q: %s", side.ErrInvalid, op.Table.Name, old.Problem)
 		}
 		err := g.collections[op.Table.Collection].Codec.CheckWrite(op)
 		if err != nil {
-			return nil, fmt.Errorf("%w: %w", side.ErrInvalid, err)
+			return rows[:i], fmt.Errorf("%w: %w", side.ErrInvalid, err)
 		}
 		if rows[i], err = op.Apply(old.Row); err != nil {
-			return nil, err
+			return rows[:i], err
 		}
 		if op.Kind == record.Update || op.Kind == record.Add {
 			rows[i] = op.Table.WithoutStale(old.Row, rows[i])
 		}
 		if returned += len(rows[i]); returned > g.roomBytes {
-			return nil, side.ErrNoRoom
+			return rows[:i], side.ErrNoRoom
 		}
 		written[at] = side.Entry{Row: rows[i]}
 	}
 	g.returnedBytes = returned
 	maps.Copy(g.stored, written)
+	return rows, nil
+}
+
+// write adds the writes of some ops to the group's.
+func (g *group) write(txn side.Txn, rows []record.Row) {
 	for i, op := range txn {
 		if c, at := g.collections[op.Table.Collection], (place{op.Table.Collection, string(op.Key)}); op.Kind == record.Delete {
 			g.writes.Delete(c.Collection, op.Key)
@@ -256,5 +293,4 @@ func (g *group) run(txn side.Txn) ([]record.Row, error) {
 			g.writes.PutWith(c.Collection, op.Key, rows[i], g.retired[at])
 		}
 	}
-	return rows, nil
 }

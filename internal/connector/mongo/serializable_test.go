@@ -3,6 +3,7 @@ package mongo
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 	"testing"
 
@@ -18,7 +19,21 @@ func TestGatewayTransactions(t *testing.T) {
 		"AreSerializable":              transactionsAreSerializable,
 		"ConflictWithWhatTheyMissed":   lockOutlastsItsCommit,
 		"KeepTheFieldOfADroppedColumn": writesKeepRetiredFields,
+		"FailAtTheirFirstFailingOp":    firstFailingOpNamesTheError,
 	})
+}
+
+func firstFailingOpNamesTheError(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c, accountsWithUniqueNotes(true)).live()
+	put := func(id int64, note string) record.Op { return f.op(record.Put, id, account(id, 0, note)) }
+	f.ok(f.execute(put(1, "taken")).Err)
+	missing, again := f.op(record.Update, 9, account(9, 0, "z")), f.op(record.Insert, 1, account(1, 0, "y"))
+	txns := []side.Txn{{put(2, "taken"), missing}, {put(2, "taken"), again}, {put(3, "free"), missing}, {missing, put(2, "taken")}, {put(4, "kept")}}
+	wants := []error{side.ErrInvalid, side.ErrInvalid, record.ErrNotFound, record.ErrNotFound, nil}
+	for i, outcome := range f.side.Execute(f.ctx, f.attempt, txns) {
+		f.require(errors.Is(outcome.Err, wants[i]), "transaction %d gave %v, want %v", i, outcome.Err, wants[i])
+	}
+	f.wantRows(account(1, 0, "taken"), account(4, 0, "kept"))
 }
 
 func (f *fixture) op(kind record.OpKind, id int64, row record.Row) record.Op {

@@ -3,11 +3,14 @@ package mongo
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
@@ -144,7 +147,9 @@ func TestFreezeEndsWhatFormerWritersBegan(t *testing.T) {
 		"Transactions":          freezeEndsFormerWritersTransactions,
 		"AlsoOnAClosedSide":     keepingEndsANewUsersTransaction,
 		"ACommand":              freezeEndsFormerWritersCommand,
+		"ALargeCommand":         freezeEndsFormerWritersLargeCommands,
 		"ButNoOtherTransaction": freezeSparesOtherTransactions,
+		"NorBesideAReaders":     freezeEndsOnlyAReadersTransaction,
 	})
 }
 
@@ -191,9 +196,47 @@ func freezeEndsFormerWritersCommand(t *testing.T, c *mongotest.Cluster) {
 	f.wantRows(account(1, 0, "x"))
 }
 
+// MongoDB lists a command of over 1 kB as a text, unless it is asked not to.
+func freezeEndsFormerWritersLargeCommands(t *testing.T, c *mongotest.Cluster) {
+	f := withAudit(newFixture(t, c)).live()
+	db, large := f.addUser(f.database.Name, "demoted", "readWrite")[0], doc("$set", doc("note", strings.Repeat("x", 2000)))
+	f.okay(db.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
+	f.okay(db.Collection("audit").InsertOne(f.ctx, accountDocument(1)))
+	slow := doc("$function", doc("lang", "js", "args", bson.A{"$_id"}, "body", "function(id) { sleep(60000); return true }"))
+	commands := map[string]bson.D{
+		"findAndModify": doc("findAndModify", "accounts", "query", doc("_id", 1, "$expr", slow), "update", large),
+		"findandmodify": doc("findandmodify", "accounts", "query", doc("_id", 1, "$expr", slow), "update", large),
+		"merge":         doc("aggregate", "audit", "cursor", doc(), "pipeline", bson.A{doc("$match", doc("$expr", slow)), large, doc("$merge", "accounts")}),
+	}
+	outcomes := make(chan error, len(commands))
+	for name, command := range commands {
+		go func() {
+			outcomes <- db.RunCommand(f.ctx, append(command, doc("comment", f.database.Name+name)...)).Err()
+		}()
+		f.awaitOperation(doc("command.comment", f.database.Name+name))
+	}
+	f.run(f.admin, "updateUser", "demoted", "roles", bson.A{"read"})
+	f.moveFence(side.Frozen)
+	for range commands {
+		err := <-outcomes
+		f.require(err != nil && !hasCode(err, codeValidationFailed), "a command went on after the freeze, and gave %v", err)
+	}
+	f.wantRows(account(1, 0, "x"))
+}
+
 func freezeSparesOtherTransactions(t *testing.T, c *mongotest.Cluster) {
+	newFixture(t, c).live().wantOthersSpared(t)
+}
+
+func freezeEndsOnlyAReadersTransaction(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).live()
-	other := withAudit(newFixture(t, c))
+	reader := f.addUser(f.database.Name, "report", "read")[0]
+	f.okay(reader.Collection("accounts").CountDocuments(f.begin(reader), doc()))
+	f.wantOthersSpared(t)
+}
+
+func (f *fixture) wantOthersSpared(t *testing.T) {
+	other := withAudit(newFixture(t, f.cluster))
 	commit := other.inserted(other.entrances()[0], "audit", 1)
 	v, err := f.side.view(f.ctx)
 	f.ok(err)
@@ -219,6 +262,47 @@ func (f *fixture) secondary() *mongotest.Process {
 		return set.Members[1]
 	}
 	return set.Members[0]
+}
+
+// Beside a frozen member a kill is put off, so the reader's transaction outlasts the freeze.
+func TestFreezeThatIsGivenUpLeavesNoLock(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Shards: 1, Members: 3, CacheGiB: 0.25})
+	f := newFixture(t, c).live()
+	reader, db := f.addUser(f.database.Name, "report", "read")[0], f.entrances()[0]
+	f.okay(reader.Collection("accounts").CountDocuments(f.begin(reader), doc()))
+	secondary := f.secondary()
+	f.ok(secondary.Pause())
+	defer func() { f.ok(secondary.Resume()) }()
+	freezing, giveUp := context.WithCancel(f.ctx)
+	defer giveUp()
+	f.attempt++
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		_, _ = f.side.MoveFence(freezing, 0, side.Fence{Attempt: f.attempt, Step: side.Frozen})
+	}()
+	waiting, cancel := context.WithTimeout(f.ctx, 15*time.Second)
+	defer cancel()
+	queued := doc("waitingForLock", true)
+	// On a busy machine the freeze may have stopped waiting for the lock before a listing shows it.
+	_ = retry.Until(waiting, func() (bool, error) {
+		found, err := call.Operations(waiting, f.side.admin, false, queued)
+		return len(found) > 0, err
+	})
+	giveUp()
+	<-ended
+	f.ok(persist(f.ctx, func() error {
+		_, err := f.side.MoveFence(f.ctx, 0, side.Fence{Attempt: f.attempt, Step: side.Live})
+		return err
+	}))
+	// A lock that is still asked for would hold this up for as long as the reader likes.
+	writing, stop := context.WithTimeout(f.ctx, 15*time.Second)
+	defer stop()
+	f.ok(persist(writing, func() error {
+		_, err := db.Collection("accounts").DeleteOne(writing, doc("_id", 1))
+		return err
+	}))
 }
 
 func TestFreezeGoesOnWithoutASecondary(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -214,7 +215,7 @@ func (s *Side) shutInPause(ctx context.Context, st *state) error {
 	}
 	if s.sharded() { // There a collMod that has to wait would outlast the switch.
 		if err := retry.Until(ctx, func() (bool, error) {
-			err := s.probe(ctx, slices.Collect(maps.Keys(s.tables)), lockTime)
+			err := call.Probe(ctx, s.db, slices.Collect(maps.Keys(s.tables)), lockTime)
 			return err == nil, err
 		}); err != nil {
 			return fmt.Errorf("wait for the open transactions on the migrated collections: %w", err)

@@ -1,14 +1,18 @@
 package mongo
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -63,6 +67,24 @@ func sealEndsOlderSnapshots(t *testing.T, c *mongotest.Cluster) {
 	found, err := db.Collection("accounts").CountDocuments(older, doc())
 	f.require(session.Aborted(err), "a transaction from before the cutover found %d rows (%v), want a transient error", found, err)
 	f.ok(commitElsewhere())
+}
+
+func TestSnapshotSessionFromBeforeACutoverMissesNoWrite(t *testing.T) {
+	t.Parallel()
+	f := withAudit(newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))).copying().copied()
+	db := f.entrances()[0]
+	report, err := db.Client().StartSession(options.Session().SetSnapshot(true))
+	f.ok(err)
+	defer report.EndSession(f.ctx)
+	older := mongo.NewSessionContext(f.ctx, report)
+	f.okay(db.Collection("audit").CountDocuments(older, doc()))
+	f.ok(f.apply(f.put(account(1, 100, "paid"))))
+	f.moveFence(side.Sealed, side.Live)
+	var verdict error
+	if found, err := db.Collection("accounts").CountDocuments(older, doc()); err == nil && found == 0 {
+		verdict = errors.New("the session read the standby")
+	}
+	knownbug.Expect(t, "a snapshot session from before a cutover reads old rows", "read the standby", verdict)
 }
 
 // A quiet router takes such a snapshot even for a transaction that begins after the rollback.

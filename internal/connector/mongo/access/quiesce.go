@@ -16,9 +16,11 @@ const (
 	// Grace is how long work under way may take to end by itself when a fence moves.
 	Grace = 40 * time.Millisecond
 	// Doubt is the Fence.Doubt that leaves a rollback its time.
-	Doubt = 750 * time.Millisecond
+	Doubt = time.Second
 	// lockAfter is how long a transaction in doubt has to end before the collections are locked.
 	lockAfter = 100 * time.Millisecond
+	// holdersGrace is how long it has if its user has rights to those collections.
+	holdersGrace = 500 * time.Millisecond
 	// snapshotGrace is how long a seal lets a transaction on other collections go on.
 	snapshotGrace = 250 * time.Millisecond
 	// listings is how often a switch looks for transactions. One look can miss a transaction that is just starting a command.
@@ -53,18 +55,18 @@ func (s *survey) quiesce(ctx context.Context) error {
 	// A router's command is ended at the shards. Killed at the router, it could
 	// leave a request on its way to one.
 	if err := call.InParallel(ctx, s.Routers, func(ctx context.Context, r routers.Router) error {
-		return call.Drain(ctx, r.Admin, true, writing, Grace, killCommands)
+		return call.DrainCommands(ctx, r.Admin, true, writing, Grace, killCommands)
 	}); err != nil {
 		return err
 	}
-	if err := call.Drain(ctx, s.admin(), false, writing, Grace, killAll); err != nil {
+	if err := call.DrainCommands(ctx, s.admin(), false, writing, Grace, killAll); err != nil {
 		return err
 	}
 	// This reaches what the listing missed, and the writers' cursors.
 	if err := killSessions(ctx); err != nil {
 		return err
 	}
-	if err := call.Drain(ctx, s.admin(), false, writing, Grace, killAll); err != nil {
+	if err := call.DrainCommands(ctx, s.admin(), false, writing, Grace, killAll); err != nil {
 		return err
 	}
 	return s.endOlderTransactions(ctx)
@@ -115,8 +117,14 @@ func (s *survey) writesUnderWay() bson.D {
 		call.Doc("command.nsInfo.ns", covered),
 	}
 	var naming bson.A
-	for _, path := range []string{"insert", "update", "delete", "findAndModify", "pipeline.$merge", "pipeline.$merge.into", "pipeline.$merge.into.coll"} {
+	for _, path := range []string{
+		"insert", "update", "delete", "findAndModify", "findandmodify", "pipeline.$merge", "pipeline.$merge.into", "pipeline.$out", "out", "out.merge", "out.reduce", "out.replace",
+	} {
 		naming = append(naming, call.Doc("command."+path, call.Doc("$in", names)))
+	}
+	for _, path := range []string{"command.pipeline.$merge.into", "command.pipeline.$out"} {
+		named := call.Doc(path+".coll", call.Doc("$in", names))
+		naming, writes = append(naming, named), append(writes, append(call.Doc(path+".db", s.db), named...))
 	}
 	writes = append(writes, call.Doc("ns", call.Doc("$gte", s.db+".", "$lt", s.db+"/"), "$or", naming))
 	return call.Doc("$or", writes, "effectiveUsers.0", present, "effectiveUsers", call.Doc("$nin", s.exempt()))
@@ -126,17 +134,27 @@ func (s *survey) writesUnderWay() bson.D {
 // unless it has prepared. Its user may have lost the right since it wrote, and MongoDB lists neither what a
 // transaction has written nor what rights it had.
 func (s *survey) endOlderTransactions(ctx context.Context) error {
-	closed := time.Now()
 	draining, stop := context.WithCancel(ctx)
 	defer stop()
+	locking, giveUp := context.WithTimeout(draining, s.Doubt)
+	defer giveUp()
 	unheld := make(chan struct{})
 	go func() {
-		if retry.Sleep(draining, lockAfter) == nil && s.lockCollections(draining, closed.Add(s.Doubt)) == nil {
+		if retry.Sleep(locking, lockAfter) == nil && call.Probe(locking, s.DB, slices.Compact(slices.Sorted(slices.Values(s.Collections))), s.Doubt) == nil {
 			close(unheld)
 			stop()
 		}
 	}()
-	err := s.endTransactions(draining, call.Doc("lsid.uid", call.Doc("$ne", servers.digest()), "lsid.id", call.Doc("$not", s.OwnSessions)), s.Doubt)
+	of := func(users bson.D) bson.D {
+		return call.Doc("lsid.uid", users, "lsid.id", call.Doc("$not", s.OwnSessions))
+	}
+	// Once the likely holders are gone, the locks clear all the others. What this misses is killed with those.
+	go func() {
+		if retry.Sleep(locking, holdersGrace) == nil {
+			_ = s.endTransactions(locking, of(call.Doc("$in", digests(s.holders()))), 0)
+		}
+	}()
+	err := s.endTransactions(draining, of(call.Doc("$ne", servers.digest())), s.Doubt)
 	select {
 	case <-unheld:
 		return nil
@@ -182,18 +200,19 @@ func (f Fence) endTransactions(ctx context.Context, whose bson.D, grace time.Dur
 	return nil
 }
 
-// lockCollections has each covered collection to itself for a moment, which shows that no older transaction has used it.
-func (s *survey) lockCollections(ctx context.Context, deadline time.Time) error {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	return call.InParallel(ctx, slices.Compact(slices.Sorted(slices.Values(s.Collections))), func(ctx context.Context, name string) error {
-		_, err := call.Durably(ctx, s.DB, call.Doc("collMod", name))
-		return err
-	})
+// holders lists the users who can use a covered collection now, or could while the side was live.
+func (s *survey) holders() []UserName {
+	names := slices.Clone(s.login.Users)
+	for _, user := range s.users {
+		if s.could(user, rowActions) || s.reaches(s.outer.privileges(user.rolesIn("admin")), rowActions) {
+			names = append(names, user.Name)
+		}
+	}
+	return names
 }
 
 func (f Fence) killCommands(ctx context.Context, filter bson.D) error {
-	ops, err := call.Operations(ctx, f.admin(), false, call.Doc("$and", bson.A{filter, call.Doc("opid", present)}))
+	ops, err := call.Commands(ctx, f.admin(), false, call.Doc("$and", bson.A{filter, call.Doc("opid", present)}))
 	if err != nil {
 		return err
 	}

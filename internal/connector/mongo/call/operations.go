@@ -51,8 +51,17 @@ func (op Operation) identity() string {
 // Operations lists a router's own commands if local is set, and otherwise the
 // commands and open transactions of the primaries.
 func Operations(ctx context.Context, admin *mongo.Database, local bool, filter bson.D) ([]Operation, error) {
+	return list(ctx, admin, local, true, filter)
+}
+
+// Commands is Operations for a filter that looks into commands. It costs the servers more, since they otherwise cut a large one down to a text.
+func Commands(ctx context.Context, admin *mongo.Database, local bool, filter bson.D) ([]Operation, error) {
+	return list(ctx, admin, local, false, filter)
+}
+
+func list(ctx context.Context, admin *mongo.Database, local, truncate bool, filter bson.D) ([]Operation, error) {
 	found, err := admin.Aggregate(ctx, bson.A{
-		Doc("$currentOp", Doc("allUsers", true, "localOps", local, "idleSessions", !local, "truncateOps", true)),
+		Doc("$currentOp", Doc("allUsers", true, "localOps", local, "idleSessions", !local, "truncateOps", truncate)),
 		Doc("$match", filter),
 		Doc("$project", Doc("host", 1, "opid", 1, "active", 1, "lsid", 1, "transaction.parameters.txnNumber", 1, "transaction.timeActiveMicros", 1)),
 	})
@@ -62,9 +71,18 @@ func Operations(ctx context.Context, admin *mongo.Database, local bool, filter b
 // Drain waits for the operations that are under way now. Once the grace is over
 // it hands those that are left to kill, again and again.
 func Drain(ctx context.Context, admin *mongo.Database, local bool, filter bson.D, grace time.Duration, kill func(context.Context, []Operation) error) error {
+	return drain(ctx, func() ([]Operation, error) { return Operations(ctx, admin, local, filter) }, grace, kill)
+}
+
+// DrainCommands is to Drain as Commands is to Operations.
+func DrainCommands(ctx context.Context, admin *mongo.Database, local bool, filter bson.D, grace time.Duration, kill func(context.Context, []Operation) error) error {
+	return drain(ctx, func() ([]Operation, error) { return Commands(ctx, admin, local, filter) }, grace, kill)
+}
+
+func drain(ctx context.Context, look func() ([]Operation, error), grace time.Duration, kill func(context.Context, []Operation) error) error {
 	var awaited map[string]bool
 	for start := time.Now(); ; {
-		ops, err := Operations(ctx, admin, local, filter)
+		ops, err := look()
 		if err != nil {
 			return err
 		}
