@@ -36,6 +36,13 @@ func (g *Guard) AuditKeys(ctx context.Context, now schedule.Situation, tables []
 	return nil
 }
 
+// keepAuditing has misses audited. That takes as long as their tables are large, so only its steps have a deadline.
+func (g *Guard) keepAuditing(ctx context.Context) {
+	g.term.Every(ctx, missesInterval, "audit the tables in which replay missed a row", func(_ context.Context, now schedule.Situation) error {
+		return g.AuditMisses(ctx, now)
+	})
+}
+
 // AuditMisses audits the standby's tables in which replay did not find a row that the log says was there.
 // It fails, and halts the table, if the index is to blame.
 func (g *Guard) AuditMisses(ctx context.Context, now schedule.Situation) error {
@@ -47,27 +54,33 @@ func (g *Guard) AuditMisses(ctx context.Context, now schedule.Situation) error {
 		return fmt.Errorf("an audit is under way: %w", err)
 	}
 	defer g.auditing.Release(1)
-	misses, err := auditor.Misses(ctx)
+	look, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	misses, err := auditor.Misses(look)
 	var halts error
 	for i := 0; i < len(misses) && err == nil; i++ {
 		var halted error
-		if halted, err = g.auditMiss(ctx, now, auditor, misses[i]); err == nil {
-			halts, err = errors.Join(halts, halted), misses[i].Forget(ctx)
-		}
+		halted, err = g.auditMiss(ctx, now, auditor, misses[i])
+		halts = errors.Join(halts, halted)
 	}
 	return cmp.Or(halts, err)
 }
 
-// auditMiss looks for a rebuild last, since one may come in the middle of the audit.
+// auditMiss settles a miss. It looks for a rebuild last, since one may come in the middle of the audit.
 func (g *Guard) auditMiss(ctx context.Context, now schedule.Situation, auditor side.Auditor, miss side.Miss) (halted, err error) {
-	if halted, err = g.auditTable(ctx, now, auditor, miss.Table); halted != nil || err != nil {
-		return halted, err
+	halted, err = g.auditTable(ctx, now, auditor, miss.Table)
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	if halted == nil && err == nil {
+		var problem string
+		if problem, err = miss.Rebuilt(ctx); problem != "" {
+			halted, err = g.haltOver(ctx, now, miss.Table, problem)
+		}
 	}
-	problem, err := miss.Rebuilt(ctx)
-	if problem == "" {
+	if err != nil {
 		return nil, err
 	}
-	return g.haltOver(ctx, now, miss.Table, problem)
+	return halted, miss.Forget(ctx)
 }
 
 // auditTable halts a table whose index is damaged, and says so in halted once that is stored.

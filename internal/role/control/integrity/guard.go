@@ -52,7 +52,7 @@ func (g *Guard) Start(ctx context.Context) {
 	g.term.Go(func() { g.keepMarks(ctx) })
 	g.term.Go(func() { g.tryKey(ctx) })
 	g.term.Every(ctx, findingsInterval, "close the scrub's findings", g.closeFindings)
-	g.term.Every(ctx, missesInterval, "audit the tables in which replay missed a row", g.AuditMisses)
+	g.keepAuditing(ctx)
 	g.term.Every(ctx, fenceInterval, "check the live side's history", g.watchHistory)
 	for _, role := range []side.Role{side.Source, side.Target} {
 		g.term.EveryOn(ctx, role, fenceInterval, fmt.Sprintf("check the %s's fences", role), func(ctx context.Context, now schedule.Situation) error {
