@@ -30,8 +30,6 @@ const (
 )
 
 const (
-	// An abort is kept for abortLife, which is also how far a gateway's clock may be behind.
-	abortLife    = 10 * time.Minute
 	tidyInterval = time.Second
 	tidyTimeout  = 5 * time.Second
 )
@@ -76,18 +74,18 @@ func (n *node) settleForFence(ctx context.Context, step side.FenceStep) error {
 
 // tidyDecisions removes the decisions that their coordinators have not, while this replica leads.
 func (n *node) tidyDecisions(ctx context.Context) error {
+	var clock wire.Clock
 	for retry.Sleep(ctx, tidyInterval) == nil {
-		if n.log.Status().Leading {
-			n.tidy(ctx)
+		if clock.HearExpired(n.state.ExpiredMicros()); n.log.Status().Leading {
+			n.tidy(ctx, clock.Micros()-uint64(wire.AbortLife.Microseconds()))
 		}
 	}
 	return nil
 }
 
-func (n *node) tidy(ctx context.Context) {
+func (n *node) tidy(ctx context.Context, expiry uint64) {
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
 	defer cancel()
-	expiry := uint64(time.Now().Add(-abortLife).UnixMicro())
 	commits, oldAborts := n.state.Decisions(abandonedAge, expiry)
 	byHolder := map[uint32]wire.TxnIDs{}
 	for id, holders := range commits {

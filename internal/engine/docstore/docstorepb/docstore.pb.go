@@ -2005,7 +2005,9 @@ type Result struct {
 	// The intents that the call waited for in vain, with their deciders.
 	Overdue []*Part `protobuf:"bytes,8,rep,name=overdue,proto3" json:"overdue,omitempty"`
 	// The epoch of index, or 0 if that is not known.
-	Epoch         uint64 `protobuf:"fixed64,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"fixed64,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// If a part was refused for its age: the time before which all are.
+	ExpiredMicros uint64 `protobuf:"varint,11,opt,name=expired_micros,json=expiredMicros,proto3" json:"expired_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2099,6 +2101,13 @@ func (x *Result) GetOverdue() []*Part {
 func (x *Result) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Result) GetExpiredMicros() uint64 {
+	if x != nil {
+		return x.ExpiredMicros
 	}
 	return 0
 }
@@ -3617,7 +3626,7 @@ const file_docstore_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x01(\fR\x05items\"/\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\rR\areplica\"\xb4\x02\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\"\xdb\x02\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x01(\fR\boutcomes\x12\x1c\n" +
@@ -3628,7 +3637,8 @@ const file_docstore_proto_rawDesc = "" +
 	"\tundecided\x18\a \x03(\v2\x1a.tidemark.docstore.v1.PartR\tundecided\x124\n" +
 	"\aoverdue\x18\b \x03(\v2\x1a.tidemark.docstore.v1.PartR\aoverdue\x12\x14\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x06R\x05epoch\"\xd9\x01\n" +
+	" \x01(\x06R\x05epoch\x12%\n" +
+	"\x0eexpired_micros\x18\v \x01(\x04R\rexpiredMicros\"\xd9\x01\n" +
 	"\rStatusRequest\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x12!\n" +
 	"\fwith_cursors\x18\x02 \x01(\bR\vwithCursors\x12\x19\n" +

@@ -242,3 +242,11 @@ func (s *Shard) Decisions(age time.Duration, beforeMicros uint64) (commits map[w
 	}
 	return commits, oldAborts
 }
+
+// ExpiredMicros returns the time before which no transaction that began can commit here.
+func (s *Shard) ExpiredMicros() uint64 {
+	if c := s.control.Load(); c != nil {
+		return c.ExpiredMicros
+	}
+	return 0
+}

@@ -11,7 +11,7 @@ import (
 
 // A chase asks the decider to commit, and a coordinator's abort may be ahead of that in the log.
 func TestAReadTakesAnIntentsEffectsOnlyOnceItsCommitIsCertain(t *testing.T) {
-	r, id, written := prepared(t), wire.NewTxnID(), counter(0x1122334455)
+	r, id, written := prepared(t), wire.NewTxnID(1), counter(0x1122334455)
 	r.run(&pb.Command{Kind: &pb.Command_MoveFence{MoveFence: wire.FenceMessage(side.Fence{Attempt: 1, Step: side.Live})}})
 	r.run(&pb.Command{Kind: &pb.Command_Intend{Intend: &pb.Execute{
 		Items: wire.Items(nil).Append(wire.Item{Kind: wire.Put, Collection: []byte("c"), Key: []byte("k"), Body: written}),

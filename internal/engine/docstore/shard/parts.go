@@ -11,7 +11,7 @@ import (
 
 var (
 	errParts   = fmt.Errorf("%w: the parts do not match the transactions", side.ErrInvalid)
-	errExpired = fmt.Errorf("%w: the transaction began too long ago, or its gateway's clock is far behind", side.ErrUnavailable)
+	errExpired = fmt.Errorf("%w: by the shard's clock, the transaction began too long ago", side.ErrUnavailable)
 )
 
 // slotState is what running a part can change of a slot.
@@ -77,6 +77,7 @@ func (u *update) admitUndecided(migration string, execute *pb.Execute, id *wire.
 		case u.decision(*id) != nil:
 			return wire.ErrAborted
 		case id.Micros() < u.control.ExpiredMicros:
+			u.result.ExpiredMicros = u.control.ExpiredMicros
 			return errExpired
 		}
 		return nil

@@ -70,6 +70,7 @@ type Coordinator struct {
 	outboxes []outbox
 	// write sends the commands that settle intents.
 	write Write
+	clock wire.Clock
 }
 
 // NewCoordinator returns the coordinator of a store of so many shards.
@@ -90,9 +91,9 @@ type run struct {
 // each transaction's outcome. The holders are told afterwards: settled waits for that.
 func (c *Coordinator) Run(ctx context.Context, terms Terms, groups ...*Group) (settled *sync.WaitGroup) {
 	r := &run{Coordinator: c, Terms: terms, room: side.NewRoom(terms.RoomBytes), settled: new(sync.WaitGroup)}
-	intents, decisions := map[int]*call{}, map[int]*call{}
+	intents, decisions, began := map[int]*call{}, map[int]*call{}, c.clock.Micros()
 	for _, g := range groups {
-		g.id = wire.NewTxnID()
+		g.id = wire.NewTxnID(began)
 		for _, t := range g.Txns {
 			t.Documents, t.Err = make([][]byte, len(t.Pieces)), nil
 			for _, piece := range t.Pieces {
@@ -186,6 +187,7 @@ func (r *run) send(ctx context.Context, c *call, command *pb.Command) {
 	if _, untaken := errors.AsType[*raftlog.NotLeaderError](c.err); untaken || errors.Is(c.err, side.ErrAhead) {
 		c.err = fmt.Errorf("%w: %w", side.ErrUnavailable, c.err)
 	}
+	r.clock.HearExpired(c.result.GetExpiredMicros())
 	r.ChaseOverdue(c.shard, c.result)
 	_ = r.room.Take(min(len(c.result.GetOutcomes()), r.room.Left())) // The shard has kept within its share.
 }

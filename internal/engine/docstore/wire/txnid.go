@@ -4,17 +4,16 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"iter"
-	"time"
 )
 
 // TxnID names one try at a transaction across shards: the time at which it began,
 // in microseconds, and a random number. The time only lets a shard forget an
-// aborted one. A wrong clock can have a transaction refused, and nothing worse.
+// aborted one. A wrong clock can have a try refused, and nothing worse: see Clock.
 type TxnID [16]byte
 
 // NewTxnID returns an id that no other transaction has.
-func NewTxnID() (id TxnID) {
-	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMicro()))
+func NewTxnID(micros uint64) (id TxnID) {
+	binary.BigEndian.PutUint64(id[:], micros)
 	_, _ = rand.Read(id[8:]) // It never fails.
 	return id
 }
