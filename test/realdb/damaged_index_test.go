@@ -108,6 +108,9 @@ func TestRowsThatBreakAClaimedRuleHaltTheCopyByName(t *testing.T) {
 	m.behindTheIndex("paid_once", "UPDATE acct SET note = 'paid' WHERE id < 3")
 	m.start()
 	m.awaitBlocker(`the index "paid_once" cannot be built`)
+	if blockers := fmt.Sprint(m.cli.Status().Blockers); !strings.Contains(blockers, "[1]") || !strings.Contains(blockers, "[2]") {
+		t.Errorf("the rows are not named in %s", blockers)
+	}
 	m.cli.Must("waive", "paid_once")
 	m.cutover()
 	m.wantDocuments(2, "acct", bson.M{"note": "paid"})

@@ -11,6 +11,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -162,7 +163,7 @@ func (s *Side) buildAll(ctx context.Context, c *collection, step gate) error {
 		for _, index := range indexes {
 			// In a conflict, someone has built it under another name.
 			if err = ignoring(s.createIndexes(ctx, c, step.Generation, index), codeIndexConflict); err != nil {
-				return haltOver(c.Table, index, err)
+				return c.haltOver(ctx, index, err)
 			}
 		}
 	}
@@ -221,16 +222,25 @@ func indexFault(err error) string {
 	return ""
 }
 
-func haltOver(t *record.Table, index mapping.Index, err error) error {
+func (c *collection) haltOver(ctx context.Context, index mapping.Index, err error) error {
 	fault := indexFault(err)
 	if fault == "" {
 		return err
 	}
-	wayOn := "drop what is in its way on the target, or drop the index on the source"
-	if hasCode(err, codeDuplicateKey) {
-		wayOn = "mend the rows that share its values and REINDEX it, or do without it by `tidemark waive`"
+	halt := &side.MigrationError{
+		Table: c.Table.Name, Cause: fmt.Sprintf("the index %q cannot be built: %s", index.Name, fault),
+		WayOn: "drop what is in its way on the target, or drop the index on the source", Err: err,
 	}
-	return &side.MigrationError{Table: t.Name, Cause: fmt.Sprintf("the index %q cannot be built: %s", index.Name, fault), WayOn: wayOn, Err: err}
+	if !hasCode(err, codeDuplicateKey) {
+		return halt
+	}
+	halt.WayOn = "mend the rows that share its values and REINDEX it, or do without it by `tidemark waive`"
+	// The rows may have been mended meanwhile, and the halt stands without their names.
+	if keys, _ := c.Duplicates(ctx, index); len(keys) > 0 {
+		named := private.Errorf("such as the keys %s and %s", private.Data(c.Table.AppendKeyJSON(nil, keys[0])), private.Data(c.Table.AppendKeyJSON(nil, keys[1])))
+		halt.Cause, halt.Err = halt.Cause+", "+named.Error(), errors.Join(err, named)
+	}
+	return halt
 }
 
 func (s *Side) dropUniqueIndexes(ctx context.Context, c *collection, stale func(generation int64) bool) error {

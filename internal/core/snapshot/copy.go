@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -40,7 +41,8 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) 
 		return plan.Tally{}, nil
 	}
 	if i := slices.IndexFunc(chunk.Entries, func(e side.Entry) bool { return e.Row == nil }); i >= 0 {
-		return plan.Tally{}, fmt.Errorf("table %q has a row that cannot be read: %s", c.Table.Name, chunk.Entries[i].Problem)
+		key := private.Data(c.Table.AppendKeyJSON(nil, chunk.Entries[i].Key))
+		return plan.Tally{}, private.Errorf("key %s of table %q cannot be read: %s", key, c.Table.Name, chunk.Entries[i].Problem)
 	}
 	var discarded atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
