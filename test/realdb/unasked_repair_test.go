@@ -26,6 +26,19 @@ func TestRollbackMendsOnlyTheGeneratedColumns(t *testing.T) {
 	m.wantDocuments(1, "acct", bson.M{"_id": 3, "twice": 42})
 }
 
+func TestRollbackMendsGeneratedColumnsBesideANewColumn(t *testing.T) {
+	m := migrate(t, setup{schema: acct + "ALTER TABLE acct ADD twice bigint GENERATED ALWAYS AS (bal * 2) STORED;"})
+	m.cutover()
+	m.sql("ALTER TABLE acct ADD tier int NOT NULL DEFAULT 5")
+	m.awaitSchema()
+	m.did(m.app.Collection("acct").UpdateMany(t.Context(), bson.M{}, bson.M{"$set": bson.M{"bal": 21}}))
+	m.rollback()
+	// The change is followed at once, and so before the sweep that the rollback has queued can end.
+	m.cli.Run("cutover", "--dry-run")
+	m.awaitDocuments(1000, "acct", bson.M{"twice": 42, "tier": 5})
+	m.wantSettled()
+}
+
 func TestChangeOfSchemaDestroysNoRowThatDiffers(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.unlogged("DELETE FROM acct WHERE id = 1; UPDATE acct SET bal = -1 WHERE id = 2")

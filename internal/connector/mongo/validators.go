@@ -129,8 +129,13 @@ func (c *collection) validator(level vigilance) (validator bson.D, title string)
 
 func (c *collection) spellings(level vigilance) []mapping.Spelling {
 	return slices.DeleteFunc(c.Codec.Spellings(c.place.ShardKey...), func(s mapping.Spelling) bool {
-		return level == refusesNothing || level == refusesSourceSpellings && !s.InRows || level == refusesSpellings && s.Unfit
+		return level == refusesNothing || level == refusesSourceSpellings && !s.InRows
 	})
+}
+
+// fittingSpellings are those that still read as a row, so that the way back would not report them.
+func (c *collection) fittingSpellings() []mapping.Spelling {
+	return slices.DeleteFunc(c.spellings(refusesSpellings), func(s mapping.Spelling) bool { return s.Unfit })
 }
 
 func (c *collection) misspellings() (filters bson.A) {
@@ -184,9 +189,9 @@ func (e catalogEntry) validator() (title string, ours bool) {
 func (s *Side) refuseOwnValidators(ctx context.Context) error {
 	catalog, err := s.catalog(ctx)
 	for name, c := range s.tables {
-		if _, ours := catalog[name].validator(); !ours && len(c.spellings(refusesSpellings)) > 0 {
+		if _, ours := catalog[name].validator(); !ours && len(c.fittingSpellings()) > 0 {
 			return fmt.Errorf("collection %q has a validator of its own, and the rule %q needs Tidemark's: remove it, or `tidemark waive` the rule",
-				name, c.spellings(refusesSpellings)[0].Rule)
+				name, c.fittingSpellings()[0].Rule)
 		}
 	}
 	return err
@@ -197,7 +202,7 @@ func (s *Side) refuseOwnValidators(ctx context.Context) error {
 func (s *Side) requireSpellings(ctx context.Context, c *collection, st *state) error {
 	spellings := c.spellings(refusesSourceSpellings)
 	if st.Attempt > 0 { // the application may have written here
-		spellings = c.spellings(refusesSpellings)
+		spellings = c.fittingSpellings()
 	}
 	if st.Step == side.Standby && len(c.spellings(refusesSourceSpellings)) > 0 {
 		if err := s.fitValidators(ctx, map[string]*collection{c.Name(): c}); err != nil {

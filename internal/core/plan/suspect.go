@@ -15,6 +15,8 @@ type Suspect struct {
 	Repair bool `json:"repair,omitempty"`
 	// Only limits that.
 	Only Columns `json:"only,omitempty"`
+	// Anew has the lane write the row even if they do not, and keep nothing of the one that it replaces.
+	Anew bool `json:"anew,omitempty"`
 }
 
 // With returns the suspect that asks for all that two of one key do.
@@ -25,6 +27,7 @@ func (s Suspect) With(other Suspect) Suspect {
 	case s.Repair:
 		other.Only = other.Only.Or(s.Only)
 	}
+	other.Anew = other.Anew || s.Anew
 	return other
 }
 

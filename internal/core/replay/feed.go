@@ -116,6 +116,9 @@ func (f *Feed) Run(ctx context.Context, log side.Log) error {
 // deal queues a batch on its lanes. No lane passes a change to a whole table
 // until the state says to skip it.
 func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
+	if err := f.noteSkippedDeletions(ctx, batch.Changes); err != nil {
+		return err
+	}
 	parts := make([]segment, len(f.lanes))
 	for i := range parts {
 		share := len(batch.Changes) / len(parts)
@@ -147,6 +150,29 @@ func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
 		err = errors.Join(err, l.queue.push(ctx, parts[i]))
 	}
 	return err
+}
+
+// noteSkippedDeletions comes before any cursor passes them. See side.DeletionNoter.
+func (f *Feed) noteSkippedDeletions(ctx context.Context, changes []side.Change) error {
+	noter := f.Direction.Standby.As.DeletionNoter
+	if noter == nil || len(f.State.Tables) == 0 {
+		return nil
+	}
+	var skipped []side.Change
+	for i := range changes {
+		if c := &changes[i]; c.Kind == side.Delete && f.State.Skips(f.State.Live, f.Feed.Stream, c) && c.Table.Excludes() {
+			skipped = append(skipped, *c)
+		}
+	}
+	if len(skipped) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+	defer cancel()
+	if err := noter.NoteDeletions(ctx, f.State.Epoch, skipped); err != nil { // it is not the live side's, and must not be blamed on it
+		return fmt.Errorf("note the deletions from %s: %s", tablesOf(skipped), err.Error())
+	}
+	return nil
 }
 
 // drain applies the changes that come before a fault. Without it, a table that

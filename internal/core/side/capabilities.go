@@ -10,10 +10,11 @@ type Side struct {
 // The core does without any of them, but for a source's Catalog and a target's Loader.
 type Capabilities struct {
 	// Only a source has these.
-	Catalog      Catalog
-	Versioned    Versioned
-	TableCreator TableCreator
-	Releaser     Releaser
+	Catalog       Catalog
+	Versioned     Versioned
+	TableCreator  TableCreator
+	Releaser      Releaser
+	DeletionNoter DeletionNoter
 
 	// Only a target has these.
 	Loader    Loader
@@ -64,6 +65,7 @@ func Of(store Store) Side {
 	c.Versioned, _ = store.(Versioned)
 	c.TableCreator, _ = store.(TableCreator)
 	c.Releaser, _ = store.(Releaser)
+	c.DeletionNoter, _ = store.(DeletionNoter)
 	c.Holder, _ = store.(Holder)
 	c.Loader, _ = store.(Loader)
 	c.Arranger, _ = store.(Arranger)

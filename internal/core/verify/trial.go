@@ -172,12 +172,13 @@ func explains(only plan.Columns, want belief, stored side.Entry) bool {
 func (t *trial) repairs(verdicts []plan.Verdict) []side.Change {
 	var repairs []side.Change
 	for i, want := range t.want {
-		if verdicts[i].Kind == plan.Equal || !verdicts[i].Repair || want.Problem != "" {
+		v := verdicts[i]
+		if !v.Repair || !v.Anew && (v.Kind == plan.Equal || want.Problem != "") {
 			continue
 		}
-		change := side.Change{Kind: side.Put, Table: want.table, Key: want.Key, Row: want.Row}
+		change := side.Change{Kind: side.Put, Table: want.table, Key: want.Key, Row: want.Row, Anew: v.Anew}
 		if want.Row == nil {
-			change.Kind = side.Delete
+			change.Kind, change.Anew = side.Delete, false
 		}
 		repairs = append(repairs, change)
 	}

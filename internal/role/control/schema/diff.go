@@ -105,7 +105,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	// A key that moves to a lane which is further on misses the changes in between.
 	moved := !sameLanes(now.Direction.Standby, old, t)
 	if !moved {
-		r.Only[t.Name] = s.explains()
+		r.Only[t.Name] = withPendingMends(s.explains(), now.State, t.Name)
 	}
 	if len(edits) > 0 {
 		r.Edits[t.Name] = edits // a sweep follows those too

@@ -7,6 +7,17 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
+// withPendingMends adds to a limit what a table's unfinished jobs may mend. The change can keep them from it: a
+// row may then differ in the columns of both, and an edit keeps their sweeps from the table.
+func withPendingMends(only plan.Columns, state *plan.State, table string) plan.Columns {
+	for _, job := range state.Jobs {
+		if (job.Repair && job.Damage == nil || job.Kind == plan.Edit) && state.Covers(job, table) {
+			only = only.Or(job.Only[table])
+		}
+	}
+	return only
+}
+
 // explains returns the columns in which the change may have left a document behind its row.
 // It sets no limit if rows may have got other keys, or been changed in a partition that was detached.
 func (s succession) explains() plan.Columns {

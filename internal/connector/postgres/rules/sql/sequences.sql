@@ -1,7 +1,7 @@
 -- The sequences that fill the columns of the tables $1. Where a default does more than call nextval, the
 -- last two columns are the default and that call. Otherwise they are empty.
 WITH columns AS (
-    SELECT attrelid, attnum, attname, pg_get_expr(coalesce(adbin, typdefaultbin), 0) AS expression
+    SELECT attrelid, attnum, attname, pg_attrdef.oid AS default_oid, pg_get_expr(coalesce(adbin, typdefaultbin), 0) AS expression
     FROM pg_catalog.pg_attribute
     JOIN pg_catalog.pg_type t ON t.oid = atttypid
     LEFT JOIN pg_catalog.pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
@@ -9,8 +9,32 @@ WITH columns AS (
 ), names (sequence, name) AS ( -- to_regclass would fail in a schema that this user may not use
     SELECT oid, pg_catalog.unnest(ARRAY[oid::regclass::text, format('%s.%I', relnamespace::regnamespace, relname)])
     FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON oid = seqrelid
+), patterns (draws, assigned) AS (
+    VALUES ($$nextval\s*\(\s*'((?:[^']|'')*)'(?:::regclass)?\s*\)$$, $$\mNEW\.(\w+|"[^"]+")$$)
+), drawn (attrelid, attname, expression, call, name) AS (
+    -- A function of a default that only returns a sequence's next number counts as the call to nextval.
+    SELECT attrelid, attname, expression, format('%s()', p.oid::regproc), found[1]
+    FROM columns
+    JOIN pg_catalog.pg_depend ON (classid, objid, refclassid) = ('pg_attrdef'::regclass, default_oid, 'pg_proc'::regclass)
+    JOIN pg_catalog.pg_proc p ON p.oid = refobjid AND pronargs = 0, patterns,
+    regexp_match(coalesce(pg_get_function_sqlbody(p.oid), prosrc),
+                 '^\s*(?:BEGIN\s+(?:ATOMIC\s+)?)?(?:RETURN|SELECT)\s+' || draws || '(?:\s+AS\s+\w+)?[\s;]*(?:END[\s;]*)?$', 'i') AS found
+    UNION ALL
+    -- A trigger that runs before each inserted row, and assigns a sequence's next number to a column.
+    SELECT attrelid, attname, '', '', assignment.name
+    FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc p ON p.oid = tgfoid, patterns, LATERAL (
+        SELECT found[1], found[2]
+        FROM regexp_matches(prosrc, assigned || '\s*:?=\s*(?:coalesce\s*\(\s*NEW\.[^,]+,\s*)?' || draws || '\s*\)?\s*;', 'gi') AS found
+        UNION SELECT found[2], found[1]
+        FROM regexp_matches(prosrc, '\mSELECT\s+' || draws || '\s+INTO\s+' || assigned || '\s*;', 'gi') AS found
+    ) AS assignment (field, name), columns
+    WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND attname = CASE WHEN field LIKE '"%' THEN btrim(field, '"') ELSE lower(field) END
 ), calls AS (
-    SELECT DISTINCT attrelid, attname, expression, found[1] AS call, sequence
+    SELECT attrelid, attname, expression, call, sequence
+    FROM drawn JOIN names ON names.name IN (drawn.name, lower(drawn.name)) JOIN pg_catalog.pg_class c ON c.oid = sequence
+    WHERE pg_has_role(relowner, 'USAGE') AND has_schema_privilege(relnamespace, 'USAGE') -- check asks for no rights on these
+    UNION
+    SELECT attrelid, attname, expression, found[1] AS call, sequence
     FROM columns, regexp_matches(expression, $$(nextval\(\(?'((?:[^']|'')*)'::(?:text\)::)?regclass\))$$, 'g') AS found
     JOIN names ON name = replace(found[2], $$''$$, $$'$$)
 )

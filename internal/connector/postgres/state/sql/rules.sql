@@ -11,6 +11,15 @@ CREATE TABLE IF NOT EXISTS _tidemark.doubts (
 );
 ALTER TABLE _tidemark.doubts REPLICA IDENTITY FULL;
 
+-- The keys whose deletion replay has passed over, in tables with excluded columns. A note counts only in its own epoch.
+CREATE TABLE IF NOT EXISTS _tidemark.deletions (
+    epoch bigint,
+    name  text,
+    id    bigint GENERATED ALWAYS AS IDENTITY,
+    key   bytea NOT NULL,
+    PRIMARY KEY (epoch, name, id)
+);
+
 -- The tables in which replay found no row for a key that the log says had one.
 CREATE TABLE IF NOT EXISTS _tidemark.misses (
     root     oid  NOT NULL,
@@ -20,11 +29,11 @@ CREATE TABLE IF NOT EXISTS _tidemark.misses (
 ALTER TABLE _tidemark.misses ADD IF NOT EXISTS index_files oid[];
 ALTER TABLE _tidemark.misses REPLICA IDENTITY FULL;
 
--- Changes when a default or a foreign key of the tables does, or a column is added. A foreign key has triggers at both its ends.
+-- Changes when a default, a trigger or a foreign key of the tables does, or a column is added. A foreign key has triggers at both its ends.
 CREATE OR REPLACE FUNCTION _tidemark.rules_version(roots oid[]) RETURNS bigint LANGUAGE plpgsql
 SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    RETURN (SELECT coalesce(sum((SELECT sum(oid::int8) FROM pg_trigger WHERE tgrelid = member AND tgisinternal)), 0)
+    RETURN (SELECT coalesce(sum((SELECT sum(oid::int8) FROM pg_trigger WHERE tgrelid = member)), 0)
                  + coalesce(sum((SELECT sum(oid::int8) FROM pg_attrdef WHERE adrelid = member AND member = root)), 0)
                  + coalesce(sum((SELECT relnatts FROM pg_class WHERE oid = member AND member = root)), 0)
             FROM _tidemark.members_of(roots));

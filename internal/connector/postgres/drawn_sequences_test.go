@@ -1,0 +1,69 @@
+package postgres_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+)
+
+func TestSequenceBehindAFunctionOrATriggerMovesPastReplayedValues(t *testing.T) {
+	t.Parallel()
+	trigger := func(body string) string {
+		return `CREATE FUNCTION #_fill() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN ` + body + ` RETURN NEW; END$$;
+			CREATE TRIGGER fill BEFORE INSERT ON # FOR EACH ROW EXECUTE FUNCTION #_fill();`
+	}
+	function := func(body, use string) string {
+		return "CREATE FUNCTION #_draw() RETURNS int8 " + body + "; ALTER TABLE # ALTER v SET DEFAULT " + use + ";"
+	}
+	cases := []struct{ filler, next string }{
+		{function("LANGUAGE sql RETURN nextval('#_seq')", "#_draw()"), "41"},
+		{function("LANGUAGE sql AS $$ select NEXTVAL('public.#_seq') $$", "#_draw() * 10"), "50"},
+		{function("LANGUAGE plpgsql AS $$\nBEGIN\n RETURN nextval('#_seq'::regclass);\nEND;\n$$", "#_draw()"), "41"},
+		{function("LANGUAGE sql BEGIN ATOMIC SELECT nextval('#_seq'); END", "#_draw()"), "41"},
+		{trigger("NEW.v := nextval('#_seq');"), "41"},
+		{trigger(`IF new.v IS NULL THEN SELECT nextval('#_SEQ') INTO new."v"; END IF;`), "41"},
+		{trigger("new.V = coalesce(new.v, nextval('#_seq'));"), "41"},
+		// The column does not hold these sequences' numbers.
+		{trigger("NEW.v := nextval('#_seq') * 100;"), "100"},
+		{function("LANGUAGE sql RETURN nextval('#_seq') * 100", "#_draw()"), "100"},
+	}
+	var schema strings.Builder
+	for i, c := range cases {
+		schema.WriteString(strings.ReplaceAll("CREATE SEQUENCE #_seq; CREATE TABLE # (id int PRIMARY KEY, v int8);"+c.filler, "#", fmt.Sprint("t", i)))
+	}
+	f := prepared(t, sharedDatabase(t), schema.String())
+	f.cutOver()
+	for i := range cases {
+		f.ok(f.apply(f.put(fmt.Sprint("t", i), 1, 40)))
+	}
+	f.move(side.Sealed, side.Live)
+	for i, c := range cases {
+		f.exec(fmt.Sprintf("INSERT INTO t%d VALUES (2)", i))
+		f.want(fmt.Sprintf("SELECT v FROM t%d WHERE id = 2", i), c.next)
+	}
+}
+
+func TestSequenceOfAStrangerBehindAFunctionHoldsUpNoReplay(t *testing.T) {
+	f := parallel(t, "CREATE TABLE t (id int8 PRIMARY KEY)")
+	f.admin(`CREATE SEQUENCE s; CREATE FUNCTION draw() RETURNS int8 LANGUAGE sql SECURITY DEFINER RETURN nextval('s');
+		ALTER TABLE t ALTER id SET DEFAULT draw()`)
+	f.cutOver()
+	f.ok(f.apply(f.put("t", 40)))
+	f.move(side.Sealed, side.Live)
+}
+
+func TestSequenceWhoseNumberIsHiddenGivesOutNoUsedValue(t *testing.T) {
+	f := parallel(t, "CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, token text DEFAULT md5(nextval('s')::text))")
+	f.cutOver()
+	f.ok(f.apply(f.put("t", 1, "c4ca4238a0b923820dcc509a6f75849b"))) // the digest of 1
+	f.move(side.Sealed, side.Live)
+	f.exec("INSERT INTO t VALUES (2)")
+	var verdict error
+	if tokens := f.text("SELECT count(DISTINCT token) FROM t"); tokens != "2" {
+		verdict = fmt.Errorf("two rows have %s token", tokens)
+	}
+	knownbug.Expect(t, "a sequence whose number cannot be read from its column gives out a used value", "1 token", verdict)
+}

@@ -1,0 +1,16 @@
+package side
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+)
+
+// DeletionNoter is a source that has columns which the target lacks. A comparison cannot tell a
+// document that was deleted and made again from one that was updated, and only the first loses their values.
+type DeletionNoter interface {
+	// NoteDeletions makes durable the keys of deletions that replay passes over in an epoch.
+	NoteDeletions(ctx context.Context, epoch uint64, deletions []Change) error
+	// TakeDeletions calls handle with some of a table's keys at a time, and forgets each that it has handled.
+	TakeDeletions(ctx context.Context, epoch uint64, t *record.Table, handle func([]record.Key) error) error
+}

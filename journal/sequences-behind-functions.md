@@ -1,0 +1,17 @@
+# A sequence behind a function or a trigger gave out used numbers
+
+Found by the review of the manual's limits (a model).
+
+**How it showed.** A column was filled by `DEFAULT next_id()`, or by a trigger, from a sequence that it did not own. After a rollback the sequence gave out the numbers that the target had used. `check` only warned.
+
+**Cause.** Only a `nextval` in the default itself was seen.
+
+**Fix.** A function that only returns `nextval` counts as that call, also inside a larger default. So does a trigger's plain assignment of `nextval` to a column.
+The function's text is matched and never run. A sequence on which the migration's user lacks the owner's rights is passed over, since marking it would stop replay.
+
+**Still open.** No number can be read back from a hash, or from what a function computes. Trying values of the sequence against the column has no end that proves anything.
+Refusing at `check` would turn away files that work, and refusing the rollback would take it away when it is needed. So `check` names such a sequence, and the operator calls `setval`.
+
+**Tests.** `TestSequenceBehindAFunctionOrATriggerMovesPastReplayedValues`, `TestSequenceOfAStrangerBehindAFunctionHoldsUpNoReplay`, and `TestSequenceWhoseNumberIsHiddenGivesOutNoUsedValue`, which is expected to fail.
+
+**Cost.** Replay marks these sequences as it does the others.
