@@ -6,7 +6,13 @@
 
 **Fixed** by [the look at the live side's history](the-way-on-destroyed-the-last-copy.md) that `recopy` now takes first. It refuses if it cannot see.
 
-**Still open.** The restore may come after `recopy` has been accepted, and before replay's first batch, which a pause puts off for as long as it lasts.
-The new cursors have no batch, so nothing is compared with the bookmark. `TestRestoreJustAfterARecopyHalts` is expected to fail.
+**What that left.** The restore could come after `recopy` had been accepted, and before replay's first batch, which a pause puts off for as long as it lasts.
+The new cursors had no batch, so nothing was compared with the bookmark.
 
-**Not tried.** Have the reset move the bookmark to the new cursors and count them as applied, and check the history once more before it sets them.
+**Fix.** `recopy` puts the live side's bookmark in the state, where it stays until the next switch. The reset, the readers, the leader's look and a second `recopy` all require it.
+
+**Not chosen.** Marking the new cursors as applied. That leaves out the time before the reset, which waits for both sides.
+
+**Tests.** `TestRestoreJustAfterARecopyHalts` and `TestRestoreBetweenTwoRecopiesHasToBeAcceptedByName`.
+
+**Cost.** Three more reads of the live side in a `recopy`.

@@ -19,4 +19,4 @@ The halt now says which side was emptied.
 **Tests.** `test/realdb/kept_test.go` and `last_copy_test.go`. The tests that recopy after a restore now expect the refusal first.
 
 **Cost.** `repair` reads each row once more, and stops at 512 MiB of kept rows until they are discarded.
-Damage on the live side that no sweep has found yet is still copied by `recopy`; run `verify --full` first where the migration is not halted.
+Damage that no sweep has found yet has [an entry of its own](a-recopy-over-damage-nobody-had-found.md).

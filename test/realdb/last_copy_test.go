@@ -1,13 +1,10 @@
 package realdb
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestRecopyOverADroppedCollectionHasToBeAcceptedByName(t *testing.T) {
@@ -61,16 +58,58 @@ func TestRecopyOfALargeTableThatWasMadeAgainHasToBeAcceptedByName(t *testing.T) 
 	m.cutover()
 }
 
+func (m *migration) wantKeptInAnyOrder(want ...string) {
+	m.Helper()
+	if got := slices.Sorted(slices.Values(m.kept())); !slices.Equal(got, want) {
+		m.Errorf("kept %q, want %q", got, want)
+	}
+}
+
 func TestRecopyKeepsARowThatTheLiveSideLostUnnoticed(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.cli.Must("pause") // no sweep runs
 	m.unlogged("DELETE FROM acct WHERE id = 1")
+	m.unlogged("UPDATE acct SET bal = 9 WHERE id = 2")
 	m.cli.Must("recopy")
+	m.cli.Must("recopy") // it takes over what the first had yet to do
 	m.cli.Must("resume")
 	m.cli.Ready()
-	var verdict error
-	if m.count("acct", bson.M{"_id": 1}) == 0 && m.kept() == nil {
-		verdict = errors.New("the row is on neither side, and was not kept")
+	m.wantDocuments(0, "acct", bson.M{"_id": 1})
+	m.wantKeptInAnyOrder(`target acct {"id":1,"bal":0,"note":"x"}`, `target acct {"id":2,"bal":0,"note":"x"}`)
+}
+
+func TestRecopyOfAChangedTableKeepsOnlyTheRowsThatAreGone(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.sql("ALTER TABLE acct ALTER note TYPE bytea USING 'new'")
+	m.awaitHalt("acct")
+	m.unlogged("DELETE FROM acct WHERE id = 1")
+	m.cli.Must("recopy", "acct")
+	m.cli.Ready()
+	if got := m.kept(); len(got) != 1 {
+		t.Errorf("kept %q", got)
 	}
-	knownbug.Expect(t, "a new copy takes over damage that no sweep has found", "was not kept", verdict)
+}
+
+func TestRecopyAfterACutoverKeepsTheRowsThatItOverwrites(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	m.cli.Must("pause") // the recopy passes over these changes, as over damage
+	m.did(m.admin.Collection("acct").DeleteOne(t.Context(), bson.M{"_id": 1}))
+	m.set("acct", 2, bson.M{"bal": 9})
+	m.cli.Must("recopy", "acct")
+	m.cli.Must("resume")
+	m.rollback()
+	m.wantRows("SELECT id, bal FROM acct WHERE id < 3", "(2,9)")
+	m.wantKeptInAnyOrder(`source acct {"id":1,"bal":0,"note":"x"}`, `source acct {"id":2,"bal":0,"note":"x"}`)
+}
+
+func TestRecopyThatAcceptsALossKeepsNothingMore(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cli.Must("pause")
+	m.unlogged("DELETE FROM acct WHERE id = 1")
+	m.cli.Must("recopy")
+	m.cli.Must("recopy", "acct", "--accept-loss", "acct")
+	m.cli.Must("resume")
+	m.cutover()
+	m.wantKeptInAnyOrder()
 }

@@ -1,16 +1,13 @@
 package realdb
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestRestoreJustAfterARecopyHalts(t *testing.T) {
@@ -27,12 +24,21 @@ func TestRestoreJustAfterARecopyHalts(t *testing.T) {
 	})
 	putBack()
 	m.cli.Must("resume")
-	var verdict error
-	clitest.Eventually(t, "a halt, or the sweep", func() bool {
-		if m.text("SELECT bal FROM acct WHERE id = 1") != "(7)" {
-			verdict = errors.New("the only copy was overwritten")
-		}
-		return verdict != nil || m.cli.Status().Phase == api.Halted
-	})
-	knownbug.Expect(t, "a restore between a recopy and replay's first batch goes unnoticed", "was overwritten", verdict)
+	m.awaitBlocker("which is live, has lost data")
+	m.wantRows("SELECT bal FROM acct WHERE id = 1", "(7)")
+	m.cli.Must("recopy", "--accept-loss", "target")
+	m.rollback()
+	m.wantRows("SELECT bal FROM acct WHERE id = 1", "(0)")
+}
+
+func TestRestoreBetweenTwoRecopiesHasToBeAcceptedByName(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	putBack := m.keepPostgres()
+	m.sql("UPDATE acct SET bal = 7 WHERE id = 1")
+	m.awaitDocuments(1, "acct", bson.M{"bal": 7})
+	m.cli.Must("pause")
+	m.cli.Must("recopy")
+	putBack()
+	m.cli.Refused("has lost data", "recopy")
+	m.wantDocuments(1, "acct", bson.M{"bal": 7})
 }

@@ -37,11 +37,11 @@ func Farthest(ctx context.Context, standby side.Side, stream int) (stored, appli
 	return stored, applied, err
 }
 
-// Open opens a live side's log for replay, given what Farthest has returned. It fails with
-// side.ErrLostData if the side lacks some of what has been applied.
-func Open(ctx context.Context, live side.Side, request side.LogRequest, stored, applied side.Position) (side.Log, error) {
+// Open opens a live side's log for replay, given the farthest position that is stored. It fails with
+// side.ErrLostData if the side lacks some of what has been applied, up to a commit.
+func Open(ctx context.Context, live side.Side, request side.LogRequest, stored side.Position, applied uint64) (side.Log, error) {
 	keeper := live.As.Bookmarker
-	mark, err := keeper.Bookmark(ctx, applied.Commit)
+	mark, err := keeper.Bookmark(ctx, applied)
 	if err != nil {
 		return nil, err
 	}

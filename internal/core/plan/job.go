@@ -47,6 +47,9 @@ type Job struct {
 	Repair bool `json:"repair,omitempty"`
 	// Only limits the repairs of a Sweep, or of the one that follows an Edit, by table.
 	Only map[string]Columns `json:"only,omitempty"`
+	// Spare has the tables whose rows on the standby are kept, before the job overwrites them, if the live side has others.
+	// A Reset passes it on.
+	Spare map[string]Scrutiny `json:"spare,omitempty"`
 	// AfterCopy says that a Sweep follows the copy of its tables, which has just read every row.
 	AfterCopy bool `json:"after_copy,omitempty"`
 	// Damage narrows a Sweep to the search for the keys of some damage.
@@ -54,6 +57,16 @@ type Job struct {
 	// Request identifies the operator's call, if one asked for this Sweep.
 	Request string `json:"request,omitempty"`
 }
+
+// Scrutiny is how much of a table's two copies can be compared. Its number is stored.
+type Scrutiny int
+
+// Each compares more than the one before.
+const (
+	NoScrutiny Scrutiny = iota
+	KeyScrutiny
+	RowScrutiny
+)
 
 // Name is what the operator calls the job.
 func (j Job) Name() string {

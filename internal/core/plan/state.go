@@ -45,6 +45,10 @@ type State struct {
 	Pause Pause `json:"pause,omitzero"`
 	// Origin is where replay started when the live side last changed.
 	Origin Origin `json:"origin,omitzero"`
+	// Bookmark is the live side's at the latest whole recopy, whose new cursors do not show what the standby had from it.
+	Bookmark uint64 `json:"bookmark,omitempty"`
+	// SchemaMark is the bookmark of a source that stands by, from when the plan last took in its tables.
+	SchemaMark uint64 `json:"schema_mark,omitempty"`
 
 	// Generation rises whenever lanes must act differently. A lane stamps it on
 	// its cursor, which shuts out every owner that has yet to hear of it.

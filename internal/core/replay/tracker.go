@@ -102,15 +102,20 @@ func (t *Tracker) Await(ctx context.Context, shard int, generation uint64, high 
 // sweep that ran ahead of a backlog would accuse every key in it.
 func (t *Tracker) Behind(accuse plan.Accuser) plan.Accuser {
 	return func(ctx context.Context, suspects []plan.Suspect) error {
-		present, err := side.Heads(ctx, t.direction.Live)
-		if err == nil {
-			err = side.EachShard(ctx, t.direction.Standby, func(ctx context.Context, shard int) error { return t.Await(ctx, shard, 0, present) })
-		}
-		if err != nil {
+		if err := t.AwaitPresent(ctx); err != nil {
 			return err
 		}
 		return accuse(ctx, suspects)
 	}
+}
+
+// AwaitPresent waits for replay to pass all that the live side has logged so far.
+func (t *Tracker) AwaitPresent(ctx context.Context) error {
+	present, err := side.Heads(ctx, t.direction.Live)
+	if err != nil {
+		return err
+	}
+	return side.EachShard(ctx, t.direction.Standby, func(ctx context.Context, shard int) error { return t.Await(ctx, shard, 0, present) })
 }
 
 func (t *Tracker) refresh(ctx context.Context, shard int) error {

@@ -3,6 +3,7 @@ package drift
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -33,6 +34,9 @@ const (
 	maxKeptTableBytes  = 32 << 20
 	keptBatchesPerRead = 4096
 )
+
+// ErrNoRoom says that the store of kept rows is full.
+var ErrNoRoom = errors.New("there is no room for more")
 
 // keeping is one command's keeping of rows.
 type keeping struct {
@@ -209,7 +213,7 @@ func (k *keeping) store(ctx context.Context) error {
 		return nil
 	}
 	if k.stored >= maxKeptBytes {
-		return fmt.Errorf("the rows kept so far take %s, and there is no room for more; save them with `tidemark kept --discard`", human.Size(k.stored))
+		return fmt.Errorf("the rows kept so far take %s, and %w; save them with `tidemark kept --discard`", human.Size(k.stored), ErrNoRoom)
 	}
 	return withStore(ctx, func() error {
 		batch, err := k.term.AddKept(ctx, k.rows)

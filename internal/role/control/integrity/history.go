@@ -1,6 +1,7 @@
 package integrity
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/bookmark"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -46,8 +48,49 @@ func (g *Guard) inspectBookmark(ctx context.Context, now schedule.Situation) err
 	if err != nil {
 		return fmt.Errorf("%w: %s", errStandby, err.Error())
 	}
-	_, err = live.Bookmark(ctx, applied.Commit)
+	_, err = live.Bookmark(ctx, max(applied.Commit, now.State.Bookmark))
 	return g.actOn(ctx, now, plan.Blame(err, true, 0))
+}
+
+// BookmarkToRecopy returns the bookmark that the live side must go on showing once a recopy has replaced the cursors.
+// Unless the side is taken as it is, it fails if that has gone back.
+func (g *Guard) BookmarkToRecopy(ctx context.Context, now schedule.Situation, asItIs bool) (uint64, error) {
+	live := now.Direction.Live
+	if live.As.Bookmarker == nil {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	var mark uint64
+	err := duty.Outlast(ctx, func() (err error) {
+		if mark, err = live.As.Bookmarker.Bookmark(ctx, 0); err != nil {
+			return err
+		}
+		// One from another server's dump may be past the end of the log, until the reset brings it back.
+		head, err := live.Head(ctx, 0)
+		mark = min(mark, head.Commit)
+		return err
+	})
+	if asItIs && errors.Is(err, side.ErrNotPrepared) {
+		return 0, nil
+	} else if err == nil && !asItIs {
+		// This comes last, so that the bookmark is of the history that the cursors belong to.
+		err = cmp.Or(g.actOn(ctx, now, RequireBookmark(ctx, now)), g.watchHistory(ctx, now))
+	}
+	return mark, err
+}
+
+// RequireBookmark fails if the live side has gone back since a recopy was accepted.
+func RequireBookmark(ctx context.Context, now schedule.Situation) error {
+	live, least := now.Direction.Live.As.Bookmarker, now.State.Bookmark
+	if live == nil || least == 0 {
+		return nil
+	}
+	mark, err := live.Bookmark(ctx, least)
+	if err == nil && mark < least { // a promoted standby lacks the last move, and is about to forget its promotion
+		_, err = live.MoveBookmark(ctx, 0, least)
+	}
+	return plan.Blame(err, true, 0)
 }
 
 func (g *Guard) actOn(ctx context.Context, now schedule.Situation, err error) error {

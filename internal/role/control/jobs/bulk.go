@@ -48,6 +48,9 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 		if err := awaitLanes(ctx, now, job); err != nil {
 			return err
 		}
+		if err := r.spare(ctx, now, job, steps); err != nil {
+			return err
+		}
 		steps.BeginLong(awaitingWipe, r.gateTime())
 		if err := r.moveGates(ctx, now, job, side.GateWiped, side.GateOpen); err != nil {
 			return err
@@ -92,6 +95,9 @@ func (r *Runner) sweep(ctx context.Context, now schedule.Situation, job plan.Job
 		// From then on the lanes read back every change to these tables.
 		steps.Begin(awaitingReplay)
 		if err := awaitLanes(ctx, now, job); err != nil {
+			return err
+		}
+		if err := r.spare(ctx, now, job, steps); err != nil {
 			return err
 		}
 		return settle(ctx, now, steps)

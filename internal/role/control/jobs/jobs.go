@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/drift"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/foreign"
+	"github.com/tidemark/tidemark/internal/role/control/governor"
 	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
@@ -20,15 +21,16 @@ import (
 
 // Runner runs jobs during one term.
 type Runner struct {
-	term    *duty.Term
-	drift   *drift.Keeper
-	foreign *foreign.Record
-	guard   *integrity.Guard
+	term     *duty.Term
+	drift    *drift.Keeper
+	foreign  *foreign.Record
+	guard    *integrity.Guard
+	governor *governor.Governor
 }
 
 // New returns a term's runner.
-func New(term *duty.Term, keeper *drift.Keeper, writes *foreign.Record, guard *integrity.Guard) *Runner {
-	return &Runner{term: term, drift: keeper, foreign: writes, guard: guard}
+func New(term *duty.Term, keeper *drift.Keeper, writes *foreign.Record, guard *integrity.Guard, budget *governor.Governor) *Runner {
+	return &Runner{term: term, drift: keeper, foreign: writes, guard: guard, governor: budget}
 }
 
 // Run takes a migration's job from its beginning to its end, unless the state no longer has it.

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -31,7 +32,10 @@ func restore(ctx context.Context, s side.Side, shard int, fence side.Fence) erro
 func (r *Runner) reset(ctx context.Context, now schedule.Situation, job plan.Job) error {
 	d := now.Direction
 	if job.Shards == nil {
-		// Only the operator asks for this, and so accepts the live side as it is.
+		// Only the operator asks for this, and so accepts the live side as it then was.
+		if err := integrity.RequireBookmark(ctx, now); err != nil {
+			return err
+		}
 		err := duty.EachShard(ctx, d.Live, func(ctx context.Context, shard int) error {
 			return restore(ctx, d.Live, shard, side.Fence{Attempt: now.State.Attempt, Step: side.Live})
 		})

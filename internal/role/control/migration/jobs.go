@@ -100,7 +100,7 @@ func (e JobDone) apply(c *Change) error {
 	}
 	switch job.Kind {
 	case plan.Reset:
-		c.bringOver(plan.Job{Shards: job.Shards})
+		c.bringOver(plan.Job{Shards: job.Shards, Spare: job.Spare})
 	case plan.Edit:
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Repair: c.Live == side.Source, Only: job.Only})
 	case plan.Copy, plan.Rewatch:

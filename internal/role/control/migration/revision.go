@@ -29,8 +29,10 @@ type Revision struct {
 	Halt     map[string]*plan.Halt
 	// Joining says that the tables in Recopy are new to the migration, and that the source has served them so far.
 	Joining bool
-	// Asked says that the operator has asked for it.
-	Asked bool
+	// Asked says that the operator has asked for it, and AsItIs that any loss on the live side is accepted.
+	Asked, AsItIs bool
+	// Spare is that of the job which brings the tables over.
+	Spare map[string]plan.Scrutiny
 	// Restart starts everything again from the head of the log.
 	Restart bool
 }
@@ -55,6 +57,8 @@ type Revised struct {
 	Plan *plan.Plan
 	// Heads are both sides' positions, if any table is to be copied, edited or swept.
 	Heads map[side.Role]side.Positions
+	// Bookmark is the live side's, for a Restart. SchemaMark is the state's next.
+	Bookmark, SchemaMark uint64
 }
 
 func (e Revised) apply(c *Change) error {
@@ -64,6 +68,9 @@ func (e Revised) apply(c *Change) error {
 	c.Generation++
 	if e.Plan != nil {
 		c.Plan, c.PlanRevision = e.Plan, e.Plan.Revision
+	}
+	if e.Plan != nil || e.Restart {
+		c.SchemaMark = e.SchemaMark
 	}
 	if c.Tables == nil || e.Restart {
 		c.Tables = map[string]plan.TableState{}
@@ -93,7 +100,7 @@ func (e Revised) apply(c *Change) error {
 		}
 	}
 	if len(e.Recopy) > 0 {
-		c.bringOver(plan.Job{Tables: e.Recopy, After: e.Heads[c.Live]})
+		c.bringOver(plan.Job{Tables: e.Recopy, After: e.Heads[c.Live], Spare: e.Spare})
 	}
 	if len(e.Resweep) > 0 {
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: e.Resweep, After: e.Heads[c.Live], Repair: c.Live == side.Source, Only: e.Only})
@@ -102,8 +109,8 @@ func (e Revised) apply(c *Change) error {
 		c.addEdits(name, e.Edits[name], e.Only[name], e.Heads[c.Live])
 	}
 	if e.Restart {
-		c.Halt, c.Jobs = nil, nil
-		c.addJobForNewOrders(plan.Job{Kind: plan.Reset})
+		c.Halt, c.Jobs, c.Bookmark = nil, nil, e.Bookmark
+		c.addJobForNewOrders(plan.Job{Kind: plan.Reset, Spare: e.Spare})
 		notes = append(notes, "bringing everything over again")
 	}
 	c.Note = strings.Join(notes, "; ")

@@ -70,7 +70,10 @@ func (e SwitchFenced) apply(c *Change) error {
 	}
 	c.Generation++
 	c.Switch.Decision, c.Live, c.Epoch, c.Request = plan.Commit, c.Live.Other(), e.Attempt.Number, c.Pause.Request
-	c.Origin = plan.Origin{Generation: c.Generation, Positions: e.Noted, Frozen: e.Frozen}
+	c.Origin, c.Bookmark = plan.Origin{Generation: c.Generation, Positions: e.Noted, Frozen: e.Frozen}, 0
+	if c.SchemaMark = 0; c.Live == side.Target {
+		c.SchemaMark = e.Frozen[0].Commit // replay has come this far, and so has the bookmark
+	}
 	c.limitSkips(c.Live, e.Noted)
 	if len(e.Stale) > 0 {
 		c.addJob(plan.Job{Kind: plan.Sweep, Tables: slices.Sorted(maps.Keys(e.Stale)), Repair: true, Only: e.Stale, Generation: c.Generation})

@@ -19,18 +19,13 @@ import (
 // and refuses over any greater loss on the live side that the request does not name.
 func (f *Follower) spareLastCopies(ctx context.Context, now schedule.Situation, s catalog, request api.RecopyRequest) error {
 	live := now.State.Live
-	if slices.Contains(request.AcceptLoss, string(live)) {
-		return nil
-	}
 	if err := f.guard.NoticeLoss(ctx, now); err != nil {
 		return err
 	}
 	if halt := f.term.Latest().Halt; halt.Is(plan.LiveDataLost) {
 		return refuseRecopy(live, map[string]string{string(live): halt.String()})
 	}
-	atRisk := func(table string) bool {
-		return (len(request.Tables) == 0 || slices.Contains(request.Tables, table)) && !slices.Contains(request.AcceptLoss, table)
-	}
+	atRisk := atRiskOf(request)
 	if losses := f.lostTables(ctx, now, s, atRisk); len(losses) > 0 {
 		return refuseRecopy(live, losses)
 	}
@@ -38,6 +33,59 @@ func (f *Follower) spareLastCopies(ctx context.Context, now schedule.Situation, 
 		return refuseRecopy(live, map[string]string{string(live): fmt.Sprintf("the %s's rows that differ could not be kept: %v", live.Other(), err)})
 	}
 	return nil
+}
+
+// atRiskOf returns a test of whether a recopy overwrites a table without accepting a loss in it.
+func atRiskOf(request api.RecopyRequest) func(table string) bool {
+	return func(table string) bool {
+		return (len(request.Tables) == 0 || slices.Contains(request.Tables, table)) && !slices.Contains(request.AcceptLoss, table)
+	}
+}
+
+// scrutinies says how a recopy's job is to look for differences that no sweep has found.
+func (s catalog) scrutinies(now schedule.Situation, r migration.Revision, request api.RecopyRequest) map[string]plan.Scrutiny {
+	spare, atRisk := map[string]plan.Scrutiny{}, atRiskOf(request)
+	for _, old := range now.Sides.Tables {
+		if scrutiny := min(s.scrutinyOf(now.State, r, old), scrutinyLeft(now.State, old.Name)); scrutiny != plan.NoScrutiny && atRisk(old.Name) {
+			spare[old.Name] = scrutiny
+		}
+	}
+	return spare
+}
+
+// scrutinyOf leaves out what is meant to differ, since the table has been changed or emptied.
+func (s catalog) scrutinyOf(state *plan.State, r migration.Revision, old *record.Table) plan.Scrutiny {
+	t, redefined := r.Define[old.Name]
+	halt := state.Tables[old.Name].Halt
+	switch {
+	case halt.Is(plan.TableEmptied), redefined && (t == nil || !sameKeys(old, t) || state.Live == side.Source && s.madeAgain(old)):
+		return plan.NoScrutiny
+	case halt != nil || redefined:
+		return plan.KeyScrutiny
+	}
+	return plan.RowScrutiny
+}
+
+// scrutinyLeft leaves out what the jobs under way are changing, unless they were to spare it themselves.
+func scrutinyLeft(state *plan.State, table string) plan.Scrutiny {
+	left := plan.RowScrutiny
+	for _, job := range state.Jobs {
+		switch {
+		case !state.Covers(job, table) || job.Shards != nil:
+		case job.Kind == plan.Edit || job.Only != nil || len(job.LateEdits[table]) > 0:
+			left = min(left, plan.KeyScrutiny)
+		case job.Kind == plan.Copy || job.Kind == plan.Reset || job.Repair:
+			left = min(left, job.Spare[table])
+		}
+	}
+	return left
+}
+
+// sameKeys reports whether two definitions of a table give each row one key, in one place.
+func sameKeys(old, t *record.Table) bool {
+	return old.Collection == t.Collection && slices.EqualFunc(old.Key, t.Key, func(was, now int) bool {
+		return old.Columns[was].Name == t.Columns[now].Name && old.Columns[was].Type == t.Columns[now].Type
+	})
 }
 
 // keepBeforeFollowing keeps the rows that are known to differ, in the tables that a change of schema has copied or mended.

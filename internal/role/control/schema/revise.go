@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -49,9 +50,19 @@ func (f *Follower) revise(ctx context.Context, now schedule.Situation, decide fu
 	if err != nil {
 		return err
 	}
+	var bookmark uint64
 	if r.Restart {
+		if bookmark, err = f.guard.BookmarkToRecopy(ctx, now, r.AsItIs); err != nil {
+			return err
+		}
 		// The operator accepts the live side as it is.
 		if err := f.guard.AcceptSides(ctx, now); err != nil {
+			return err
+		}
+	}
+	var schemaMark uint64
+	if revised != nil || r.Restart {
+		if schemaMark, err = integrity.MarkSchema(ctx, now, r.Restart); err != nil {
 			return err
 		}
 	}
@@ -64,7 +75,7 @@ func (f *Follower) revise(ctx context.Context, now schedule.Situation, decide fu
 			return err
 		}
 	}
-	return f.term.Decide(ctx, now, migration.Revised{Revision: r, Generation: now.State.Generation, Plan: revised, Heads: heads})
+	return f.term.Decide(ctx, now, migration.Revised{Revision: r, Generation: now.State.Generation, Plan: revised, Heads: heads, Bookmark: bookmark, SchemaMark: schemaMark})
 }
 
 // reshape prepares both sides for the new definitions, and returns the plan
@@ -159,11 +170,18 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 			if err := s.findUnfit(ctx, now.Sides.Source); err != nil {
 				return migration.Revision{}, err
 			}
-			r, err := s.recopy(ctx, now, request)
+			behind, err := f.tablesBehind(ctx, now, s, request)
+			if err != nil {
+				return migration.Revision{}, err
+			}
+			r, err := s.recopy(ctx, now, request, behind)
 			if first := haltLeavers(now, s, r); len(first.Halt) > 0 {
 				halting, r = true, first
 			} else if err == nil {
-				r.Asked, err = true, f.spareLastCopies(ctx, now, s, request)
+				r.Asked, r.AsItIs = true, slices.Contains(request.AcceptLoss, string(now.State.Live))
+				if !r.AsItIs {
+					r.Spare, err = s.scrutinies(now, r, request), f.spareLastCopies(ctx, now, s, request)
+				}
 			}
 			return r, err
 		})
@@ -174,7 +192,8 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 }
 
 // recopy returns the revision that brings over the named tables, or everything.
-func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api.RecopyRequest) (migration.Revision, error) {
+// The columns of those that are behind are known by their names.
+func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api.RecopyRequest, behind []string) (migration.Revision, error) {
 	r, names := migration.NewRevision(), request.Tables
 	if r.Restart = len(names) == 0; r.Restart {
 		for _, t := range now.Sides.Tables {
@@ -195,6 +214,9 @@ func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api
 		case t == nil:
 			r.Define[name] = nil
 		default:
+			if slices.Contains(behind, name) {
+				old = unnumbered(old)
+			}
 			if defined, err := s.definitionToRecopy(ctx, now, old, request); err != nil {
 				return r, err
 			} else if defined != nil {

@@ -44,6 +44,9 @@ func (s catalog) planned(now schedule.Situation) (tables []*record.Table) {
 func (f *Follower) reviseIndexes(ctx context.Context, now schedule.Situation, decide func(schedule.Situation, catalog) (migration.Revision, error)) error {
 	return f.revise(ctx, now, func(now schedule.Situation, s catalog) (migration.Revision, error) {
 		r, err := decide(now, s)
+		if err == nil && !r.Asked && len(r.Define) > 0 {
+			err = f.guard.InspectSource(ctx, now)
+		}
 		indexer := now.Sides.Target.As.Indexer
 		for _, old := range now.Sides.Tables {
 			if t := r.Define[old.Name]; indexer != nil && err == nil && t != nil {

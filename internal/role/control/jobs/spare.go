@@ -1,0 +1,34 @@
+package jobs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/role/control/drift"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
+)
+
+const awaitingSparing = "it compares the two sides, to keep the rows that it would overwrite, and goes on by itself; a recopy with --accept-loss does without that"
+
+// spare keeps the standby's rows that differ from the live side's, before a job overwrites them.
+func (r *Runner) spare(ctx context.Context, now schedule.Situation, job plan.Job, steps *duty.Steps) error {
+	for _, t := range r.term.TablesOf(now, job) {
+		scrutiny := job.Spare[t.Name]
+		if len(job.LateEdits[t.Name]) > 0 {
+			scrutiny = min(scrutiny, plan.KeyScrutiny)
+		}
+		if scrutiny == plan.NoScrutiny {
+			continue
+		}
+		steps.BeginLong(awaitingSparing, r.gateTime())
+		if err := r.drift.KeepDiffering(ctx, now, t, scrutiny, r.governor.PaceScrub); errors.Is(err, drift.ErrNoRoom) {
+			return fmt.Errorf("keep the rows of table %[1]q that differ: %[2]w, or give up the rest with `tidemark recopy %[1]s --accept-loss %[1]s`", t.Name, err)
+		} else if err != nil {
+			return fmt.Errorf("compare table %q before it is overwritten: %w", t.Name, err)
+		}
+	}
+	return nil
+}
