@@ -1,13 +1,11 @@
 package rowstore
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/primary"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowstoretest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestUpdateOfADamagedRowLeavesTheDamageVisible(t *testing.T) {
@@ -23,9 +21,7 @@ func TestUpdateOfADamagedRowLeavesTheDamageVisible(t *testing.T) {
 	if !foundAfterUpdating(80) {
 		t.Fatal("the scrub missed damage that was left alone")
 	}
-	var verdict error
 	if !foundAfterUpdating(10) {
-		verdict = errors.New("the damaged row has a good sum")
+		t.Fatal("the damaged row has a good sum")
 	}
-	knownbug.Expect(t, "an update hides silent damage in the row store", "has a good sum", verdict)
 }

@@ -105,6 +105,17 @@ func (f *Finder) Find(key []byte) (value []byte, found bool, err error) {
 	return value, err == nil, err
 }
 
+// Holds reports whether a key of any space has a value, or has none if that is nil. The last value found stays valid.
+func (f *Finder) Holds(key, want []byte) (bool, error) {
+	value, closer, err := f.reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return want == nil, nil
+	} else if err != nil {
+		return false, err
+	}
+	return want != nil && bytes.Equal(value, want), closer.Close()
+}
+
 func (f *Finder) step(key []byte) (value []byte, found bool, err error) {
 	if f.stepper.Iterator == nil {
 		if f.stepper.Iterator, err = f.reader.NewIter(f.options(false)); err != nil {

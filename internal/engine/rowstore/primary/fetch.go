@@ -11,7 +11,7 @@ import (
 
 // fetch reads, in one batch, the rows of the transactions that missed the cache.
 func (n *node) fetch(ctx context.Context, c *call) {
-	get := wire.Get{View: &rowpb.View{At: c.fetchAt}, Quick: true, Room: side.NewRoom(c.roomBytes)}
+	get := wire.Get{View: &rowpb.View{At: c.fetchAt}, Quick: true, ForUpdate: true, Room: side.NewRoom(c.roomBytes)}
 	var wanted []*op
 	var owners []*txn
 	for i := range c.txns {

@@ -2326,6 +2326,8 @@ type GetRequest struct {
 	// quick lets a recent write answer from its copy in memory. No check of what is stored sets it.
 	// Every read for the application does, and is refused a key whose row a damaged file may have held.
 	Quick bool `protobuf:"varint,6,opt,name=quick,proto3" json:"quick,omitempty"`
+	// for_update says that new rows may be made from these, so each is checked against its sum.
+	ForUpdate bool `protobuf:"varint,7,opt,name=for_update,json=forUpdate,proto3" json:"for_update,omitempty"`
 	// room_bytes, if set, bounds the rows of the reply. The call is refused if the first does not fit.
 	RoomBytes     int64 `protobuf:"varint,20,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2400,6 +2402,13 @@ func (x *GetRequest) GetRun() bool {
 func (x *GetRequest) GetQuick() bool {
 	if x != nil {
 		return x.Quick
+	}
+	return false
+}
+
+func (x *GetRequest) GetForUpdate() bool {
+	if x != nil {
+		return x.ForUpdate
 	}
 	return false
 }
@@ -3553,7 +3562,7 @@ const file_rowstore_proto_rawDesc = "" +
 	"\aflushed\x18\x03 \x01(\x04R\aflushed\"F\n" +
 	"\x04View\x12(\n" +
 	"\x02at\x18\x01 \x01(\v2\x18.tidemark.rowstore.PointR\x02at\x12\x14\n" +
-	"\x05exact\x18\x02 \x01(\bR\x05exact\"\xcd\x01\n" +
+	"\x05exact\x18\x02 \x01(\bR\x05exact\"\xec\x01\n" +
 	"\n" +
 	"GetRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12\x12\n" +
@@ -3562,6 +3571,8 @@ const file_rowstore_proto_rawDesc = "" +
 	"\bexpected\x18\x04 \x01(\fR\bexpected\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\bR\x03run\x12\x14\n" +
 	"\x05quick\x18\x06 \x01(\bR\x05quick\x12\x1d\n" +
+	"\n" +
+	"for_update\x18\a \x01(\bR\tforUpdate\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\x14 \x01(\x03R\troomBytes\"j\n" +
 	"\bGetReply\x124\n" +

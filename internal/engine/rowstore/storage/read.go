@@ -79,6 +79,11 @@ func (n *node) getRows(ctx context.Context, finder *lsm.Finder, request *rowpb.G
 		case request.Quick && n.losses.Missing(address):
 			return nil, loss.ErrUnreadable
 		}
+		if request.ForUpdate {
+			if err := n.checkServed(finder, address, row, found); err != nil {
+				return nil, err
+			}
+		}
 		same := false
 		if len(expected) >= wire.HashBytes {
 			same, expected = wire.RowHash(row) == [wire.HashBytes]byte(expected), expected[wire.HashBytes:]

@@ -22,8 +22,8 @@ import (
 type Get struct {
 	View     *rowpb.View
 	KeysOnly bool
-	// Quick is as in rowpb.GetRequest.
-	Quick bool
+	// Quick and ForUpdate are as in rowpb.GetRequest.
+	Quick, ForUpdate bool
 	// Room, if set, bounds what is read. Rows past it fail with side.ErrNoRoom.
 	Room *side.Room
 	// Grace, if set, is how long the last quarter of the groups get once the others have answered.
@@ -211,7 +211,7 @@ func (p *getPart) isRun() bool {
 
 func (g *Get) request(asks []*ask, run bool) *rowpb.GetRequest {
 	const likelyAddressBytes = 24
-	request := &rowpb.GetRequest{View: g.View, KeysOnly: g.KeysOnly, Quick: g.Quick, Run: run, Keys: make([]byte, 0, likelyAddressBytes*len(asks))}
+	request := &rowpb.GetRequest{View: g.View, KeysOnly: g.KeysOnly, Quick: g.Quick, ForUpdate: g.ForUpdate, Run: run, Keys: make([]byte, 0, likelyAddressBytes*len(asks))}
 	for _, a := range asks {
 		if request.Keys = PackAddress(request.Keys, a.table, a.key); g.expecting {
 			request.Expected = append(request.Expected, a.expected[:]...)
