@@ -1,9 +1,12 @@
 package realdb
 
 import (
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
 
 func TestWaiverStaysWithItsTable(t *testing.T) {
@@ -17,7 +20,10 @@ func TestWaiverStaysWithItsTable(t *testing.T) {
 	m.cli.Must("waive", "a_tag")
 	m.asAdmin("DROP INDEX one_email; CREATE UNIQUE INDEX one_nick ON eu.users (nick)")
 	m.awaitSchema()
-	m.cli.Ready()
+	clitest.Eventually(t, "the new index, for which a live target's readiness does not wait", func() bool {
+		listed, err := m.admin.RunCommand(t.Context(), bson.D{{Key: "listIndexes", Value: "eu.users"}, {Key: "includeBuildUUIDs", Value: true}}).Raw()
+		return err == nil && strings.Contains(listed.String(), "one_nick") && !strings.Contains(listed.String(), "buildUUID")
+	})
 	m.wantDuplicate("eu.users", bson.M{"_id": 2, "email": "a"})
 	m.wantDuplicate("eu.users", bson.M{"_id": 2, "nick": "n"})
 	m.insert("users", bson.M{"_id": 2, "nick": "n", "tag": "t"})
