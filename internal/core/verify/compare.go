@@ -11,6 +11,7 @@ package verify
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -90,6 +91,8 @@ type Checker struct {
 	// sample and asOf spare reads of the standby a watermark and a wait, in the same way.
 	sample bool
 	asOf   side.Positions
+	// sizes has, by table, the size of the largest row lately read for a partial one. Only a follower has those.
+	sizes *sync.Map
 }
 
 // read looks up the beliefs' keys, at most limit at a time, and returns what a
@@ -147,11 +150,14 @@ func (c Checker) doubt(ctx context.Context, beliefs []belief) ([]belief, error) 
 	if err != nil {
 		return nil, err
 	}
-	stored, _, err := c.read(ctx, c.Direction.Standby, beliefs, lookupLimit(beliefs))
+	doubted, beliefs, err := c.doubtPartial(ctx, beliefs)
 	if err != nil {
 		return nil, err
 	}
-	var doubted []belief
+	stored, _, err := c.read(ctx, c.Direction.Standby, beliefs, len(beliefs)+1)
+	if err != nil {
+		return nil, err
+	}
 	for i := range beliefs {
 		if c.mismatch(beliefs[i], stored[i]) != plan.Equal {
 			doubted = append(doubted, beliefs[i])

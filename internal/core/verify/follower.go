@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,7 @@ type audit struct {
 // NewFollower returns the follower of a lane of stream that is proven up to a
 // position. It leaves unsettled tables to the sweep that will follow their copy.
 func NewFollower(checker Checker, stream, auditBytes int, proven side.Position, unsettled func(table string) bool) *Follower {
+	checker.sizes = new(sync.Map)
 	f := &Follower{
 		checker: checker, stream: stream, auditBytes: auditBytes, unsettled: unsettled,
 		wake: chansync.NewSignal(), asked: make(chan *trial, MaxWaitingTrials), pending: newVersions(0),

@@ -2,8 +2,18 @@ package verify
 
 import (
 	"context"
+	"slices"
 
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
+)
+
+const (
+	// Where partial rows have to be read whole, one read brings about partialBytes.
+	partialBytes = 4 << 20
+	// A table's first read has firstPartials keys, and no read has over mostPartials.
+	firstPartials = 4
+	mostPartials  = 8 * lookupKeys
 )
 
 // clearPartial returns the beliefs less those with a partial row whose columns the standby
@@ -45,4 +55,39 @@ func (c Checker) clearPartial(ctx context.Context, beliefs []belief) (rest []bel
 		c.Bytes.Add(int64(bytes))
 	}
 	return rest, nil
+}
+
+// doubtPartial is doubt for the beliefs with a partial row, which it reads whole, a few at a time. It also returns the others.
+func (c Checker) doubtPartial(ctx context.Context, beliefs []belief) (doubted, rest []belief, _ error) {
+	partial := func(b belief) bool { return b.Row.Partial() }
+	if !slices.ContainsFunc(beliefs, partial) {
+		return nil, beliefs, nil
+	}
+	byTable := map[*record.Table][]belief{}
+	for _, b := range beliefs {
+		if partial(b) {
+			byTable[b.table] = append(byTable[b.table], b)
+		} else {
+			rest = append(rest, b)
+		}
+	}
+	for table, group := range byTable {
+		known, _ := c.sizes.LoadOrStore(table, partialBytes/firstPartials)
+		for largest := known.(int); len(group) > 0; {
+			some := group[:min(max(partialBytes/largest, 1), len(group))]
+			stored, _, err := c.read(ctx, c.Direction.Standby, some, lookupKeys)
+			if err != nil {
+				return nil, nil, err
+			}
+			largest = max(largest/4, partialBytes/mostPartials)
+			for i, b := range some {
+				if largest = max(largest, len(stored[i].Row)); c.mismatch(b, stored[i]) != plan.Equal {
+					doubted = append(doubted, b)
+				}
+			}
+			c.sizes.Store(table, largest)
+			group = group[len(some):]
+		}
+	}
+	return doubted, rest, nil
 }
