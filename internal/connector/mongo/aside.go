@@ -20,6 +20,20 @@ import (
 // asideCollection holds {collection, time, document} for each document that was set aside.
 const asideCollection = mapping.ReservedPrefix + "_set_aside"
 
+// asideRecords wraps a document. One that leaves no room for that is kept as its bytes, in parts.
+func asideRecords(collection string, document bson.Raw) (records []bson.D) {
+	const wholeBytes, partBytes = 16<<20 - 1<<10, 8 << 20
+	head := doc("collection", collection, "time", time.Now())
+	if len(document) <= wholeBytes {
+		return []bson.D{append(head, doc("document", document)...)}
+	}
+	whole := bson.NewObjectID()
+	for part := range slices.Chunk([]byte(document), partBytes) {
+		records = append(records, slices.Concat(head, doc("part_of", whole, "part", len(records), "bytes", part)))
+	}
+	return records
+}
+
 // SetAside implements side.SetAsider.
 func (s *Side) SetAside(ctx context.Context, t *record.Table, keys []record.Key, instead func(context.Context) ([]side.Entry, error)) (string, error) {
 	c := s.collectionOf(t)
@@ -60,7 +74,7 @@ func (s *Side) SetAside(ctx context.Context, t *record.Table, keys []record.Key,
 				return errors.New("one of the documents was written meanwhile; look at it again")
 			}
 			for _, document := range held {
-				if _, err := s.db.Collection(asideCollection).InsertOne(ctx, doc("collection", c.Name(), "time", time.Now(), "document", document)); err != nil {
+				if _, err := s.db.Collection(asideCollection).InsertMany(ctx, asideRecords(c.Name(), document)); err != nil {
 					return err
 				}
 			}

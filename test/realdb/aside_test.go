@@ -1,0 +1,34 @@
+package realdb
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+)
+
+func TestDocumentOfTheLargestSizeIsSetAsideWhole(t *testing.T) {
+	m := migrate(t, setup{schema: acct + `ALTER TABLE acct ADD CHECK (bal >= 0)`})
+	m.cutover()
+	noted := func(length int) bson.Raw {
+		document, err := bson.Marshal(bson.D{{Key: "_id", Value: int64(5000)}, {Key: "bal", Value: int64(-1)}, {Key: "note", Value: strings.Repeat("x", length)}})
+		m.ok(err)
+		return document
+	}
+	largest := noted(16<<20 - len(noted(0)))
+	m.did(m.app.Collection("acct").InsertOne(t.Context(), largest))
+	m.cli.Refused("1 mismatched key", "verify")
+	m.cli.Must("set-aside", "acct", "[5000]")
+	var kept []byte
+	for part := range 2 {
+		for _, record := range m.find("_tidemark_set_aside", bson.M{"collection": "acct", "part": part}) {
+			_, data := record.Lookup("bytes").Binary()
+			kept = append(kept, data...)
+		}
+	}
+	if !bytes.Equal(kept, largest) {
+		t.Errorf("%d of the document's %d bytes were kept", len(kept), len(largest))
+	}
+	m.rollback()
+}
