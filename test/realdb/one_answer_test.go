@@ -10,6 +10,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
@@ -20,7 +21,7 @@ const narrowColumns = `
 	CREATE TABLE narrow (id int PRIMARY KEY, milli timestamptz(3), second timestamp(0), times timestamptz(0)[], day date, rate real, wide float8,
 		amount numeric(12,2), large numeric(22,2), free numeric, hundreds numeric(5,-2), tiny numeric(2,4), amounts numeric(4,2)[],
 		code char(3), codes char(2)[], short varchar(3), shorts varchar(3)[], unit currency, units currency[], label name,
-		state state, states state[], span interval, clock time(0), flags bit(3), ref uuid, a text, b text,
+		state state, states state[], span interval, clock time(0), flags bit(3), host inet, ref uuid, a text, b text,
 		twice int GENERATED ALWAYS AS (id * 2) STORED);
 	CREATE TABLE padded (k char(8) PRIMARY KEY, n int);
 	CREATE TABLE bounded (k varchar(3) PRIMARY KEY, n int);
@@ -47,12 +48,12 @@ func TestGatewayGivesOneAnswerOnBothSidesAndWhatItTakesComesBack(t *testing.T) {
 			{`"state": "paid"`, `"paid"`}, {`"state": "lost"`, invalid}, {`"states": ["new", "lost"]`, invalid},
 			{`"span": "1 hour"`, "as PostgreSQL prints it"}, {`"span": "1 days"`, invalid}, {`"span": "-1 days +02:00:00"`, `"-1 days +02:00:00"`},
 			{`"clock": "09:30:00.5"`, invalid}, {`"clock": "09:30:00"`, `"09:30:00"`}, {`"flags": "10"`, invalid},
+			{`"host": "2001:db8::1"`, `"2001:db8::1"`}, {`"host": "2001:db8:0:0:0:0:0:1"`, invalid},
 		} {
 			m.expectReply(c[1], gatewayOp("put", "narrow", firstID+i, c[0]))
 		}
-		if reply := m.transact(gatewayOp("put", "narrow", firstID-1, `"twice": 7`)); strings.Contains(reply, `"twice":7`) || strings.Contains(reply, "error") {
-			t.Errorf("a put with a value for a generated column gave %s", reply)
-		}
+		twice := fmt.Sprintf(`"twice":%d`, 2*(firstID-1))
+		m.expectReply(twice, gatewayOp("put", "narrow", firstID-1, twice))
 		m.expectReply(invalid, gatewayOp("update", "narrow", firstID-1, `"twice": 7`))
 
 		half := strings.Repeat("x", 7<<20)
@@ -98,6 +99,33 @@ func TestGatewayGivesOneAnswerOnBothSidesAndWhatItTakesComesBack(t *testing.T) {
 	m.expectReply(`"AB12    "`, keyed("put", "padded", "AB12", ""))
 }
 
+func TestGatewayLeavesAWidenedColumnToPostgresUntilThePlanFollows(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE TABLE pay (id int PRIMARY KEY, at timestamptz(0), memo varchar(3), amount numeric(4,2))`})
+	m.expectReply(`"code":"invalid"`, gatewayOp("put", "pay", 1, `"memo": "rent"`))
+	for _, control := range m.cli.Role(node.Control) {
+		m.ok(control.Kill())
+	}
+	m.sql("ALTER TABLE pay ALTER at TYPE timestamptz(6), ALTER memo TYPE varchar(9), ALTER amount TYPE numeric(9,2)")
+	m.expectReply(`"results"`, gatewayOp("put", "pay", 1, `"at": "2027-01-31T23:59:59.700001Z", "memo": "rent", "amount": "1200.50"`))
+	m.wantRows("SELECT to_char(at AT TIME ZONE 'UTC', 'DD.SS.US'), memo, amount FROM pay", "(31.59.700001,rent,1200.50)")
+}
+
+func TestPutKeepsAGeneratedValueUntilItsInputChanges(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE TABLE line (id int PRIMARY KEY, qty int, note text, total int GENERATED ALWAYS AS (qty * 5) STORED);
+		INSERT INTO line VALUES (1, 3, 'a')`})
+	m.cutover()
+	for _, c := range [][2]string{
+		{`"qty": 3, "note": "b", "total": 15`, `"total":15`}, {`"qty": 3`, `"total":15`},
+		{`"qty": 4, "total": 15`, `"total":null`}, {`"qty": 5, "total": 25`, `"total":25`},
+	} {
+		m.expectReply(c[1], gatewayOp("put", "line", 1, c[0]))
+	}
+	m.cli.Must("finish")
+	clitest.Eventually(t, "the column to be the application's", func() bool {
+		return strings.Contains(m.transact(gatewayOp("put", "line", 1, `"qty": 5, "total": 25`), gatewayOp("update", "line", 1, `"qty": 6, "total": 25`)), `"qty":6,"note":null,"total":25`)
+	})
+}
+
 func TestValidatorTakesJustTheValuesThatComeBack(t *testing.T) {
 	m := migrate(t, setup{schema: narrowColumns})
 	m.cutover()
@@ -129,6 +157,7 @@ func TestValidatorTakesJustTheValuesThatComeBack(t *testing.T) {
 		{"state", bson.A{"paid", nil}, bson.A{"lost"}},
 		{"states", bson.A{bson.A{bson.A{"new", nil}}}, bson.A{bson.A{"lost"}}},
 		{"span", bson.A{"01:00:00", "-1 years -2 mons +3 days -04:00:00.5"}, bson.A{"1 hour", "1 days", ""}},
+		{"host", bson.A{"2001:db8::1", "1::1:0:0:1:1", "::ffff:10.0.0.1/120", "10.0.0.1"}, bson.A{"2001:db8::0:1", "1:0:0:1::1:1", "::ffff:a00:1"}},
 		{"ref", bson.A{bson.Binary{Subtype: bson.TypeBinaryUUID, Data: make([]byte, 16)}}, bson.A{bson.Binary{Data: make([]byte, 16)}}},
 		{"a", bson.A{"two\nlines"}, bson.A{"a\x00b"}},
 	} {
@@ -164,11 +193,11 @@ func TestGatewayTakesEveryIntervalAsPostgresPrintsIt(t *testing.T) {
 }
 
 func TestGatewayRefusesARangeThatCannotComeBack(t *testing.T) {
-	m := migrate(t, setup{schema: `CREATE TABLE stay (id int PRIMARY KEY, nights int4range)`})
+	m := migrate(t, setup{schema: `CREATE TABLE stay (id int PRIMARY KEY, nights daterange)`})
 	m.cutover()
 	var verdict error
-	if reply := m.transact(gatewayOp("put", "stay", 1, `"nights": "[1,3]"`)); !strings.Contains(reply, `"code":"invalid"`) && !strings.Contains(reply, "[1,4)") {
+	if reply := m.transact(gatewayOp("put", "stay", 1, `"nights": "[2027-01-01,2027-01-03]"`)); !strings.Contains(reply, `"code":"invalid"`) && !strings.Contains(reply, "04)") {
 		verdict = fmt.Errorf("MongoDB took a range that PostgreSQL would reword: %s", reply)
 	}
-	knownbug.Expect(t, "a misspelled literal of a type that only PostgreSQL reads blocks the rollback", `"nights":"[1,3]"`, verdict)
+	knownbug.Expect(t, "a misspelled literal of a type that only PostgreSQL reads blocks the rollback", `2027-01-03]"`, verdict)
 }

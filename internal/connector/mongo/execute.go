@@ -24,6 +24,11 @@ const groupOps = 1000
 // BacklogOps implements side.Narrow.
 func (s *Side) BacklogOps() int { return 2 * groupOps }
 
+// TakesTurns implements side.Narrow. A transaction that writes locks the keys that it reads too, and a group that meets a lock is run again.
+func (s *Side) TakesTurns(txn side.Txn) bool {
+	return slices.ContainsFunc(txn, func(op record.Op) bool { return op.Kind == record.Get })
+}
+
 // Execute runs groups of the transactions one after another, each group as one
 // MongoDB transaction, so that those on a hot key do not conflict with each other.
 func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
@@ -118,7 +123,7 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 			return s.admitAny(v, txns, c.knownAttempt)
 		},
 		work: func(ctx context.Context) error {
-			g = group{side: s, roomBytes: c.room.Left(), collections: map[string]*collection{}, stored: map[place]side.Entry{}, retired: map[place][]byte{}}
+			g = group{side: s, migrating: st.closed(), roomBytes: c.room.Left(), collections: map[string]*collection{}, stored: map[place]side.Entry{}, retired: map[place][]byte{}}
 			var admitted []side.Txn
 			for i, txn := range txns {
 				if outcomes[i] = (side.Outcome{Err: st.serves(txn, c.knownAttempt)}); outcomes[i].Err == nil {
@@ -173,6 +178,8 @@ type group struct {
 	// retired has the fields of dropped columns, which a write must keep.
 	retired map[place][]byte
 	writes  documents.Bulk
+	// migrating lists the collections that can yet go back, in order. In the others, generated columns are the application's to write.
+	migrating []string
 	// What it reads, and what it returns, may each take roomBytes.
 	roomBytes, returnedBytes int
 }
@@ -191,7 +198,7 @@ func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outco
 			if g.collections[name] == nil {
 				g.collections[name] = g.side.collectionOf(op.Table)
 			}
-			if op.Kind != record.Delete && (op.Kind != record.Put || len(op.Table.Retired) > 0) {
+			if op.Kind != record.Delete && (op.Kind != record.Put || len(op.Table.Retired) > 0 || op.Table.HasGenerated()) {
 				keys[name] = append(keys[name], op.Key)
 			}
 		}
@@ -270,9 +277,8 @@ func (g *group) run(txn side.Txn) ([]record.Row, error) {
 		if rows[i], err = op.Apply(old.Row); err != nil {
 			return rows[:i], err
 		}
-		if op.Kind == record.Update || op.Kind == record.Add {
-			rows[i] = op.Table.WithoutStale(old.Row, rows[i])
-		}
+		_, migrating := slices.BinarySearch(g.migrating, op.Table.Collection)
+		rows[i] = op.WithoutStale(old.Row, rows[i], !migrating)
 		if returned += len(rows[i]); returned > g.roomBytes {
 			return rows[:i], side.ErrNoRoom
 		}

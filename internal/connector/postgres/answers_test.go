@@ -138,3 +138,15 @@ func TestDeleteThatATriggerSkipsReturnsTheRowThatStays(t *testing.T) {
 	f.ok(outcome.Err)
 	f.require(slices.Equal(outcome.Rows[0], row(1, 0, "gone")) && outcome.Rows[1] == nil && outcome.Rows[2] == nil, "the rows are %q", outcome.Rows)
 }
+
+// The triggers stand for a rival, whose row comes just before each of the first inserts and goes just after.
+func TestInsertWhoseRivalComesAndGoesIsTriedAgain(t *testing.T) {
+	f := parallel(t, acct+`CREATE SEQUENCE tries;
+		CREATE FUNCTION come() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+			IF nextval('public.tries') <= 3 THEN INSERT INTO public.acct VALUES (0, 0, 'rival'); END IF; RETURN NULL; END$$;
+		CREATE FUNCTION go() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN DELETE FROM public.acct WHERE note = 'rival'; RETURN NULL; END$$;
+		CREATE TRIGGER come BEFORE INSERT ON acct WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION come();
+		CREATE TRIGGER go AFTER INSERT ON acct WHEN (pg_trigger_depth() = 0) EXECUTE FUNCTION go()`)
+	f.ok(f.execute(f.op(record.Insert, "acct", 0, 5, "mine")).Err)
+	f.want("SELECT note || currval FROM acct, (SELECT last_value AS currval FROM tries) AS t WHERE id = 0", "mine4")
+}

@@ -39,6 +39,9 @@ const (
 // BacklogOps implements side.Narrow.
 func (s *Side) BacklogOps() int { return 1024 }
 
+// TakesTurns implements side.Narrow. The server has its own queue for each lock.
+func (s *Side) TakesTurns(side.Txn) bool { return false }
+
 // Execute implements side.Executor. Triggers and foreign keys run.
 func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
 	outcomes := make([]side.Outcome, len(txns))
@@ -69,6 +72,7 @@ type transaction struct {
 	rows []record.Row
 	// probes has each write come with a read of its key, to tell why it wrote nothing.
 	probes, wasForbidden bool
+	passedOver           int
 }
 
 // triesAgain reports whether a try that ended with err is to be followed by another. Only a refusal can be.
@@ -76,6 +80,9 @@ func (t *transaction) triesAgain(err error) bool {
 	switch {
 	case !side.Refused(err):
 		return false
+	case errors.Is(err, errPassedOver):
+		t.passedOver++
+		return t.passedOver < passedOverTries
 	case errors.Is(err, errNoRowWritten),
 		// A trigger or a check is run before an insert meets its key, and a resent payment has to hear that it exists.
 		isBadValue(err) && !t.probes && slices.ContainsFunc(t.Txn, func(op record.Op) bool { return op.Kind == record.Insert }):

@@ -79,6 +79,10 @@ func newDatabase(t testing.TB, server *pgtest.Server) database {
 	if err := server.CreateDatabase(t.Context(), d.name); err != nil {
 		t.Fatal(err)
 	}
+	// The server has fewer slots than the package has tests. One whose reader has yet to go is left.
+	t.Cleanup(func() {
+		_ = d.run(context.Background(), pgtest.Admin, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE database = current_database() AND NOT active")
+	})
 	return d
 }
 

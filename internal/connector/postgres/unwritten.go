@@ -14,7 +14,12 @@ import (
 var (
 	errNoRowWritten = fmt.Errorf("%w: a statement wrote no row", side.ErrUnavailable)
 	errDropped      = fmt.Errorf("%w: a trigger dropped the write, or the key compares equal to another that is spelled otherwise or hidden", side.ErrInvalid)
+	// errPassedOver is also what an insert gets whose rival's row came and went between the two reads of its key.
+	errPassedOver = fmt.Errorf("%w", errDropped)
 )
+
+// passedOverTries is how often that must happen to an insert before it is put down to a trigger.
+const passedOverTries = 8
 
 // judged returns the statements for an op whose own is q. They fail if the op does. Blank is a query that gives the op its row.
 func (t *transaction) judged(i int, q, blank query) ([]query, error) {
@@ -68,9 +73,12 @@ func errIf(condition bool, err error) error {
 // unwritten judges an op that wrote nothing over a stored row, or over none. It has succeeded if it would have changed nothing.
 func unwritten(op record.Op, stored record.Row) error {
 	wanted, err := op.Apply(stored)
-	if errors.Is(err, record.ErrExists) || errors.Is(err, record.ErrNotFound) {
+	switch {
+	case errors.Is(err, record.ErrExists) || errors.Is(err, record.ErrNotFound):
 		return err
-	} else if err != nil || stored == nil {
+	case op.Kind == record.Insert:
+		return errPassedOver
+	case err != nil || stored == nil:
 		return errDropped
 	}
 	count := len(op.Table.Columns)

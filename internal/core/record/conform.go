@@ -11,6 +11,9 @@ import (
 // ErrBeyondColumn reports a value that is of the column's type, and that no row has because the column is narrower.
 var ErrBeyondColumn = errors.New("the column cannot hold the value")
 
+// ErrTooWide is the ErrBeyondColumn of a value that PostgreSQL would refuse, and not trim or round.
+var ErrTooWide = fmt.Errorf("%w", ErrBeyondColumn)
+
 // PostgreSQL's limits. The ends are the first values past them.
 const (
 	maxNameValueBytes = 63
@@ -82,7 +85,11 @@ func (c *Column) checkDeclared(v Value) error {
 	switch n := v.Int(); c.Type {
 	case Text:
 		if length, bounded := c.MaxLength(); bounded && len(v.Bytes) > length && utf8.RuneCount(v.Bytes) > length {
-			return fmt.Errorf("%w: write at most %d characters", ErrBeyondColumn, length)
+			beyond := ErrBeyondColumn
+			if utf8.RuneCount(bytes.TrimRight(v.Bytes, " ")) > length {
+				beyond = ErrTooWide
+			}
+			return fmt.Errorf("%w: write at most %d characters", beyond, length)
 		}
 		if len(v.Bytes) > maxNameValueBytes && c.declared().head == "name" {
 			return fmt.Errorf("write at most %d bytes", maxNameValueBytes)
@@ -123,7 +130,7 @@ func (c *Column) checkDigits(text []byte) error {
 		magnitude = len(digits) - len(fraction)
 	}
 	if string(text) == "Infinity" || magnitude > precision-scale {
-		return fmt.Errorf("%w: write a number between -1e%d and 1e%[2]d", ErrBeyondColumn, precision-scale)
+		return fmt.Errorf("%w: write a number between -1e%d and 1e%[2]d", ErrTooWide, precision-scale)
 	}
 	if len(whole)-len(bytes.TrimRight(whole, "0")) < -scale {
 		return fmt.Errorf("%w: write a multiple of 1e%d", ErrBeyondColumn, -scale)

@@ -5,21 +5,35 @@ import (
 	"slices"
 )
 
-// WithoutStale returns a row with null in each generated column that still has its old
-// value although a column that it is computed from has changed. Only the source can compute the new one.
-func (t *Table) WithoutStale(old, row Row) Row {
-	if old == nil || row == nil || !slices.ContainsFunc(t.Columns, func(c Column) bool { return c.Generated }) {
+// HasGenerated reports whether the source computes any of the columns.
+func (t *Table) HasGenerated() bool {
+	return slices.ContainsFunc(t.Columns, func(c Column) bool { return c.Generated })
+}
+
+// WithoutStale returns the row that the op has made of old, with what a side that computes nothing should hold in the generated columns.
+// One that still has its old value gets null if a column that it is computed from has changed, and a null takes the old value if none has.
+// If trusted, the columns that the op names are left as it has them.
+func (op Op) WithoutStale(old, row Row, trusted bool) Row {
+	t := op.Table
+	if old == nil || row == nil || op.Kind == Get || !t.HasGenerated() {
 		return row
 	}
-	before, after := old.Values(nil, len(t.Columns)), row.Values(nil, len(t.Columns))
+	before, after, given := old.Values(nil, len(t.Columns)), row.Values(nil, len(t.Columns)), op.Row.Values(nil, len(t.Columns))
 	changed := func(i int) bool {
 		return before[i].State != after[i].State || !bytes.Equal(before[i].Bytes, after[i].Bytes)
 	}
 	for i, generated := range t.Columns {
+		if len(generated.Inputs) == 0 || trusted && given[i].State != Unchanged {
+			continue
+		}
+		outdated := false
 		for input, c := range t.Columns {
-			if slices.Contains(generated.Inputs, c.Number) && changed(input) && !changed(i) {
-				after[i] = Value{}
-			}
+			outdated = outdated || slices.Contains(generated.Inputs, c.Number) && changed(input)
+		}
+		if outdated && !changed(i) {
+			after[i] = Value{}
+		} else if !outdated && after[i].State == Null {
+			after[i] = before[i]
 		}
 	}
 	return NewRow(after...)

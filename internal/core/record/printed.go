@@ -35,18 +35,22 @@ func (c *Column) PrintedAs() (_ Printed, known bool) {
 	case name == "macaddr8":
 		return Printed{Like: `([0-9a-f]{2}:){7}[0-9a-f]{2}`, Example: "08:00:2b:01:02:03:04:05"}, true
 	case name == "inet":
-		const octet = `(25[0-5]|2[0-4]\d|1?\d?\d)`
-		return Printed{
-			Like:   octet + `(\.` + octet + `){3}(/(3[01]|[12]?\d))?|[0-9a-f]*:[0-9a-f:.]+(/(12[0-7]|1[01]\d|\d?\d))?`,
-			Unlike: `\b0\w`, Example: "10.0.0.1",
-		}, true
+		return printedAddress(`(/(3[01]|[12]?\d))?`, `(/(12[0-7]|1[01]\d|\d?\d))?`, "10.0.0.1"), true
+	case name == "cidr":
+		return printedAddress(`/(3[0-2]|[12]?\d)`, `/(12[0-8]|1[01]\d|\d?\d)`, "10.0.0.0/8"), true
+	case name == "oid" || name == "xid8":
+		return Printed{Like: `0|[1-9]\d*`, Example: "16384"}, true
+	case name == "pg_lsn":
+		return Printed{Like: `(0|[1-9A-F][0-9A-F]{0,7})/(0|[1-9A-F][0-9A-F]{0,7})`, Example: "16/B374D848"}, true
+	case name == "int4range" || name == "int8range":
+		return Printed{Like: `empty|(\(|\[(0|-?[1-9]\d*)),(0|-?[1-9]\d*)?\)`, Example: "[1,4)"}, true
 	case name == "time without time zone":
 		return Printed{Like: timeOfDay(), Example: "09:30:00"}, true
 	case name == "time with time zone":
 		return Printed{Like: timeOfDay() + `[+-](0\d|1[0-5])(` + sixty + `){0,2}`, Unlike: `[+-][\d:]*:00$|-00$`, Example: "09:30:00+02"}, true
 	case name == "interval" || strings.HasPrefix(name, "interval "):
 		return Printed{
-			Like: `(-?[1-9]\d* years?( |$))?(-?([1-9]|1[01]) mons?( |$))?([+-]?[1-9]\d* days?( |$))?([+-]?` + clock(`(0\d|[1-9]\d+)`) + `)?|-?infinity`,
+			Like: intervalUpTo(name[strings.LastIndexByte(name, ' ')+1:], clock) + `|00:00:00|-?infinity`,
 			// Only 1 takes the singular. A plus stands just after a negative part. Years and months have one sign.
 			Unlike: `^$| $|^\+|(^|[ +])1 [a-z]+s\b|(-1|\d\d|[02-9]) (year|mon|day)\b|-\d+ [a-z]+ \d|(^|[ +])\d+ [a-z]+ \+|` +
 				`[ +-]00:00:00$|^\d+ years? -\d+ mon`,
@@ -56,8 +60,29 @@ func (c *Column) PrintedAs() (_ Printed, known bool) {
 		return Printed{Like: bits(d.size, ""), Example: "101"}, true
 	case name == "bit varying" && d.sized:
 		return Printed{Like: bits(d.size, "0,"), Example: "101"}, true
+	case name == "bit varying":
+		return Printed{Like: `[01]*`, Example: "101"}, true
 	}
 	return Printed{}, false
+}
+
+// intervalUpTo matches an interval whose column keeps no field after the last.
+func intervalUpTo(last string, clock func(hours string) string) string {
+	const years, months, days = `(-?[1-9]\d* years?( |$))?`, `(-?([1-9]|1[01]) mons?( |$))?`, `([+-]?[1-9]\d* days?( |$))?`
+	const hours = `[+-]?(0\d|[1-9]\d+)`
+	switch last {
+	case "year":
+		return years
+	case "month":
+		return years + months
+	case "day":
+		return years + months + days
+	case "hour":
+		return years + months + days + `(` + hours + `:00:00)?`
+	case "minute":
+		return years + months + days + `(` + hours + `:[0-5]\d:00)?`
+	}
+	return years + months + days + `(` + clock(hours) + `)?`
 }
 
 // bits matches n bits, or with the prefix "0," up to n. A pattern cannot count far, so past that it matches any number.

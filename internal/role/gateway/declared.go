@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -13,45 +16,75 @@ func (v *view) mayReachPostgres(table *record.Table) bool {
 	return table.Columns[0].Native != "" && !v.moved[table] && (v.tables[table.Name] != table || v.sides[side.Source] != nil)
 }
 
-// holdToDeclared refuses an op that PostgreSQL would refuse or alter, so that it gets one answer whichever side is live.
-// A key that is too long or too fine for its column may still be read or deleted: no row has it.
-func (t *txn) holdToDeclared(op *record.Op) error {
+// holdToDeclared brings an op's values to their columns' form. If checked, it refuses what PostgreSQL would refuse or alter,
+// so that the op gets one answer whichever side is live. A key that is too long or too fine may still be read or deleted: no row has it.
+func (t *txn) holdToDeclared(at int, checked bool) error {
+	op := t.ops[at]
 	table := op.Table
+	if table.Columns[0].Native == "" {
+		return nil
+	}
 	var space [16]record.Value
 	key, err := table.KeyValues(space[:0], op.Key)
 	if err != nil {
 		return err
 	}
-	for i, v := range key {
-		if err := t.checkDeclared(&table.Columns[table.Key[i]], v); err != nil && (op.Row != nil || !errors.Is(err, record.ErrBeyondColumn)) {
+	for i := 0; checked && i < len(key); i++ {
+		c := &table.Columns[table.Key[i]]
+		if op.Row == nil && errors.Is(c.CheckDeclared(key[i]), record.ErrBeyondColumn) {
+			continue
+		}
+		if err := t.checkDeclared(c, key[i]); err != nil {
 			return fmt.Errorf("key: %w", err)
 		}
 	}
 	if op.Row == nil {
 		return nil
 	}
-	values, dropped := op.Row.Values(space[:0], len(table.Columns)), false
-	for i, v := range values {
-		switch c := &table.Columns[i]; {
-		case !c.Generated:
-			if err := t.checkDeclared(c, v); err != nil {
-				return err
-			}
-		case op.Kind == record.Put || op.Kind == record.Insert: // a row that was read may be written back whole
-			values[i], dropped = record.Value{}, dropped || v.State == record.Present
-		case v.State != record.Unchanged:
+	values, altered := op.Row.Values(space[:0], len(table.Columns)), false
+	for i, given := range values {
+		c := &table.Columns[i]
+		values[i] = c.Conform(given, slices.Contains(table.Key, i))
+		if altered = altered || !bytes.Equal(values[i].Bytes, given.Bytes); !checked {
+			continue
+		}
+		if c.Generated && given.State != record.Unchanged && (op.Kind == record.Update || op.Kind == record.Add) {
 			return fmt.Errorf("column %q is generated: leave it out", c.Name)
 		}
+		if err := t.checkDeclared(c, values[i]); err != nil {
+			return err
+		}
 	}
-	if dropped {
-		op.Row = record.NewRow(values...)
+	if altered {
+		if t.conformed == nil {
+			t.conformed = map[int]record.Row{}
+		}
+		t.conformed[at] = record.NewRow(values...)
+		t.opsBytes += len(t.conformed[at])
 	}
 	return nil
 }
 
+// checkDeclared returns a refusal that holds on either side. It notes one that PostgreSQL would make by itself.
 func (t *txn) checkDeclared(c *record.Column, v record.Value) error {
-	if t.unlisted == nil {
-		t.unlisted = c.CheckLabels(v)
+	err := c.CheckDeclared(v)
+	if err != nil && !errors.Is(err, record.ErrTooWide) {
+		return err
 	}
-	return c.CheckDeclared(v)
+	t.unfit = cmp.Or(t.unfit, err, c.CheckLabels(v))
+	return nil
+}
+
+// readyFor gives the transaction the ops that a side is to get.
+func (t *txn) readyFor(role side.Role) error {
+	if t.ops = t.given; role == side.Source {
+		return nil
+	}
+	if len(t.conformed) > 0 {
+		t.ops = slices.Clone(t.given)
+	}
+	for at, row := range t.conformed {
+		t.ops[at].Row = row
+	}
+	return t.unfit
 }

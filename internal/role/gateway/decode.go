@@ -30,7 +30,7 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 		return wire.Errorf(wire.CodeTooLarge, "the transaction has %d ops, and the limit is %d", count, wire.MaxOps)
 	}
 	t.view, t.ops, t.migrated, t.others, t.missing = nil, make(side.Txn, count), false, false, ""
-	t.opsBytes, t.moved, t.unlisted = 0, false, nil
+	t.opsBytes, t.moved, t.unfit, t.conformed = 0, false, nil, nil
 	for i := 0; i < count && !d.Broken(); i++ {
 		kind, name := d.Number(), d.Bytes()
 		if kind > uint64(record.Delete) || len(name) == 0 {
@@ -47,8 +47,8 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 		}
 		t.ops[i] = record.Op{Kind: record.OpKind(kind), Table: table}
 		err := decodeOp(&d, &t.ops[i])
-		if err == nil && v.mayReachPostgres(table) {
-			err = t.holdToDeclared(&t.ops[i])
+		if err == nil {
+			err = t.holdToDeclared(i, v.mayReachPostgres(table))
 		}
 		if err != nil && !d.Broken() {
 			return badRequest(fmt.Errorf("ops[%d]: %w", i, err))
@@ -63,7 +63,7 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 	if count == 0 {
 		return wire.Errorf(wire.CodeInvalid, "the transaction has no ops")
 	}
-	t.view, t.writes = v, t.ops.Writes()
+	t.view, t.given, t.writes = v, t.ops, t.ops.Writes()
 	return g.recount(t)
 }
 
@@ -135,7 +135,10 @@ func decodeValues(d *wire.Decoder, op *record.Op) ([]record.Value, error) {
 		if op.Kind == record.Add && (!c.Type.IsInteger() || v.State != record.Present || slices.Contains(table.Key, column)) {
 			return nil, fmt.Errorf("column %q: add takes integers, for integer columns outside the key", c.Name)
 		}
-		if values[column] = c.Conform(v, slices.Contains(table.Key, column)); v.State == record.Null && c.NotNull {
+		if slices.Contains(table.Key, column) {
+			v = c.Conform(v, true)
+		}
+		if values[column] = v; v.State == record.Null && c.NotNull {
 			return nil, fmt.Errorf("column %q: %w", c.Name, record.ErrNull)
 		}
 	}

@@ -28,6 +28,10 @@ type queues struct {
 
 	classed side.Classed
 
+	// inTurn has the writes that a narrow side wants in one call at a time.
+	narrow side.Narrow
+	inTurn *batcher
+
 	// The rest is set for a grouped side.
 	grouped side.Grouped
 	// spanningReads have keys in several groups.
@@ -38,8 +42,8 @@ type queues struct {
 
 func (b *backend) newQueues() (q queues) {
 	leastOps := defaultBacklogOps
-	if narrow := b.side.As.Narrow; narrow != nil {
-		leastOps = narrow.BacklogOps()
+	if q.narrow = b.side.As.Narrow; q.narrow != nil {
+		leastOps = q.narrow.BacklogOps()
 	}
 	queue := func(execute executor) *batcher {
 		q := &batcher{most: batchesInFlight, backlog: backlog{least: leastOps}}
@@ -57,7 +61,8 @@ func (b *backend) newQueues() (q queues) {
 	}
 	q.large = queue(b.side.Execute)
 	q.large.most, q.large.backlog.least = largeInFlight, maxLargeAcceptedBytes/2/bytesPerOp
-	q.classed = b.side.As.Classed
+	q.inTurn = queue(b.side.Execute)
+	q.inTurn.most, q.classed = 1, b.side.As.Classed
 	switch grouped := b.side.As.Grouped; {
 	case q.classed != nil:
 		for class := range q.classed.Classes() {
@@ -97,6 +102,8 @@ func (q *queues) usualFor(t *txn) *batcher {
 	switch {
 	case t.writes && t.slow && q.grouped != nil:
 		return q.slowWrites
+	case t.writes && q.narrow != nil && q.narrow.TakesTurns(t.ops):
+		return q.inTurn
 	case t.writes:
 		return q.writes[class]
 	case q.grouped == nil:

@@ -39,8 +39,11 @@ type txn struct {
 	moved bool
 	// missing names a table that the catalog has to look up.
 	missing string
-	// unlisted is why the target may not take it: it has a label that the plan's enum lacks. The source knows of newer ones.
-	unlisted error
+	// The plan hears of a wider column or a new label seconds late, so the source judges the ops as they were given.
+	// The target gets the rows in conformed in place of theirs, or else unfit says why it may not take them.
+	given     side.Txn
+	conformed map[int]record.Row
+	unfit     error
 
 	// acceptedBytes and returnedBytes are its shares of the gateway's memory, and opsBytes the size of its keys and rows.
 	acceptedBytes, returnedBytes, opsBytes int
@@ -113,8 +116,8 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 			"the transaction has tables in the migration and tables outside it, and they are in different databases"))
 		return nil
 	}
-	if t.unlisted != nil && b.role == side.Target {
-		g.finish(t, badRequest(t.unlisted))
+	if err := t.readyFor(b.role); err != nil {
+		g.finish(t, badRequest(err))
 		return nil
 	}
 	queue, err := b.queueFor(t)

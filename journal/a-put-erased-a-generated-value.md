@@ -1,0 +1,14 @@
+# A put erased a generated value
+
+**Found by** the tester of the core and the gateway (a model). It came with [the gateway's checks of values](values-that-could-not-come-back.md).
+
+**How it showed.** While MongoDB was live, a row was read and put back with another note. Its generated column became null, and stayed so after `finish`. The application could no longer supply the value either.
+
+**Cause.** The gateway dropped every generated value of a `put`, as PostgreSQL does. But only PostgreSQL computes it again.
+
+**Fix.** MongoDB stores the given value, as in v0.3.0. A `put` now also reads the old row: a value that is omitted stays while its inputs do, and one that is put back beside a changed input becomes null.
+After `finish`, a value that an op names is always stored. An `update` used to null it if it happened to equal the old one.
+
+**Test.** `TestPutKeepsAGeneratedValueUntilItsInputChanges`. The test of one answer demanded that a put's value be dropped, and now gives the right value and demands it back on both sides.
+
+**Cost.** One read for each `put` on such a table. Before `finish`, a right value that equals the old one beside a changed input cannot be told from a stale one, and becomes null.
