@@ -70,7 +70,7 @@ func (s *Side) executeGroup(ctx context.Context, c *caller, txns []side.Txn, out
 			commit, err = s.commitGroup(ctx, c, txns, outcomes)
 		}
 	}
-	_, faulty := errors.AsType[*documents.Fault](err)
+	fault, faulty := errors.AsType[*documents.Fault](err)
 	_, unknown := errors.AsType[session.UnknownCommit](err)
 	switch {
 	case faulty && len(txns) > 1: // find the one to blame
@@ -78,7 +78,7 @@ func (s *Side) executeGroup(ctx context.Context, c *caller, txns []side.Txn, out
 		s.executeGroup(ctx, c, txns[:half], outcomes[:half])
 		s.executeGroup(ctx, c, txns[half:], outcomes[half:])
 		return
-	case faulty:
+	case faulty && fault.Reason != side.OrphanInTheWay:
 		err = fmt.Errorf("%w: %w", side.ErrInvalid, err)
 	case err != nil && !unknown && !side.Refused(err):
 		err = fmt.Errorf("%w: %w", side.ErrUnavailable, err)

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // listing is what has been printed of the mismatches and the foreign writes.
@@ -29,7 +30,7 @@ func (s Session) list(ctx context.Context, mismatch func(api.Mismatch) error, be
 		return api.Mismatches.Do(ctx, s.Control, request)
 	}
 	l.DriftKeys, err = api.EachMismatch(ctx, mismatches, func(m api.Mismatch) error {
-		l.Drift, l.refused = l.Drift+m.Digest(), l.refused || m.Detail != "" && m.Kind != plan.Extra
+		l.Drift, l.refused = l.Drift+m.Digest(), l.refused || m.Detail != "" && m.Detail != side.OrphanInTheWay && m.Kind != plan.Extra
 		return mismatch(m)
 	})
 	for between(); err == nil; {

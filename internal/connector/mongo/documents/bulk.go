@@ -70,6 +70,8 @@ type bulkWrite struct {
 	early bool
 	// expected marks an upsert whose key is likely to hold a document.
 	expected bool
+	// vacant marks an insert whose _id no read has found on any shard, or is deleted first.
+	vacant bool
 }
 
 func (w bulkWrite) size() int { return w.to - w.from }

@@ -47,6 +47,8 @@ type WriteError struct {
 	index, code int
 	// shut says that the collection was closed.
 	shut bool
+	// ofID says that a duplicate is in the index of _id.
+	ofID bool
 }
 
 func (e *WriteError) Error() string {

@@ -60,6 +60,12 @@ func (b *Bulk) locate(ctx context.Context, c *Collection, writes []looseWrite) e
 	if err != nil {
 		return err
 	}
+	// An equal _id of another type is found under a key that was not asked for.
+	exact := true
+	for key := range stored {
+		_, asked := slices.BinarySearchFunc(keys, record.Key(key), CompareKeys)
+		exact = exact && asked
+	}
 	for _, w := range writes {
 		key := string(w.key)
 		if w.patch != nil {
@@ -75,7 +81,7 @@ func (b *Bulk) locate(ctx context.Context, c *Collection, writes []looseWrite) e
 			}
 			next = []located{{c.filterOf(document), document}}
 		}
-		b.move(c, w.key, stored[key], next, !written[key])
+		b.move(c, w.key, stored[key], next, !written[key], exact)
 		stored[key], written[key] = next, true
 	}
 	return nil
@@ -93,8 +99,8 @@ func (c *Collection) patched(stored []located, patch record.Row) appender {
 	return func(dst []byte) ([]byte, error) { return c.appendDocument(dst, record.Merge(row, patch)) }
 }
 
-// move replaces a key's documents with the next, of which there is one or none.
-func (b *Bulk) move(c *Collection, key record.Key, stored, next []located, first bool) {
+// move replaces a key's documents with the next, of which there is one or none. With exact, its _id has no others.
+func (b *Bulk) move(c *Collection, key record.Key, stored, next []located, first, exact bool) {
 	for _, old := range stored {
 		if len(next) > 0 && bytes.Equal(old.filter, next[0].filter) {
 			continue
@@ -105,6 +111,7 @@ func (b *Bulk) move(c *Collection, key record.Key, stored, next []located, first
 	for _, to := range next {
 		if !slices.ContainsFunc(stored, func(old located) bool { return bytes.Equal(old.filter, to.filter) }) {
 			b.add("insert", c, key, func() { b.field(c, key, "document", verbatim(to.document)) })
+			b.writes[len(b.writes)-1].vacant = exact
 			continue
 		}
 		b.add("update", c, key, func() {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // leastUpdateRun is how many updates of one collection are worth a command of their
@@ -75,13 +76,21 @@ func sendWrites(ctx context.Context, buffer []byte, writes []bulkWrite, ordered 
 		}
 		err := send(ctx, make([]byte, 0, size+32*n+256), buffer, writes[:n], ordered)
 		if i, ok := blamed(err, n); ok {
-			return writes[i].collection.fault(writes[i].key, asWriteError(err))
+			return writes[i].fault(asWriteError(err))
 		} else if err != nil {
 			return err
 		}
 		writes = writes[n:]
 	}
 	return nil
+}
+
+// fault tells an orphan from a row's own fault. Reads and deletes pass over an orphan, but it keeps its place in its shard's _id index.
+func (w bulkWrite) fault(failure *WriteError) *Fault {
+	if w.vacant && failure.code == codeDuplicateKey && failure.ofID {
+		return &Fault{side.Rejection{Table: w.collection.Table, Key: w.key, Reason: side.OrphanInTheWay}}
+	}
+	return w.collection.fault(w.key, failure)
 }
 
 // updateRun counts the writes, from the first, that update one collection.
@@ -178,7 +187,9 @@ func firstFailure(report bson.RawValue, indexField string) error {
 	index, _ := failure.Lookup(indexField).AsInt64OK()
 	code, _ := failure.Lookup("code").AsInt64OK()
 	title, _ := failure.Lookup("errInfo", "details", "title").StringValueOK()
-	return &WriteError{index: int(index), code: int(code), shut: title == ShutterTitle}
+	pattern, _ := failure.Lookup("keyPattern").DocumentOK()
+	fields, _ := pattern.Elements()
+	return &WriteError{index: int(index), code: int(code), shut: title == ShutterTitle, ofID: len(fields) == 1 && fields[0].Key() == "_id"}
 }
 
 // asWriteError returns the failure of one write that err stands for, or nil.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // sampleKeys bounds the keys that the status shows.
@@ -72,6 +73,8 @@ func (k *Keeper) Sample(state *plan.State) (keys []api.DriftedKey) {
 		}
 		key := api.DriftedKey{Mismatch: mismatchOf(state, t, v)}
 		switch live := state.Live; {
+		case v.Detail == side.OrphanInTheWay:
+			key.WayOn = "it is written by itself, once MongoDB has deleted an old copy that a chunk's move left behind"
 		case v.Rejected():
 			key.WayOn = fmt.Sprintf("the %s refuses the row, so correct or delete it on the %s", live.Other(), live)
 			if sides.Side(live).As.SetAsider != nil {
