@@ -44,12 +44,31 @@ func TestNewRowOfAHaltedTableGetsNoExcludedValue(t *testing.T) {
 	m.asAdmin("ALTER TABLE login ALTER age TYPE numeric")
 	m.awaitHalt("login")
 	m.remove("login", 1)
-	m.insert("login", bson.M{"_id": 1, "age": 1})
+	m.insert("login", bson.M{"_id": 1, "age": 1}, bson.M{"_id": 3})
+	m.remove("login", 3)
 	m.cli.Must("recopy", "login")
+	m.rollback()
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,) (2,2,kept)")
+
+	// The deletion is not held against a value that the new row is given later.
+	m.sql("UPDATE login SET hash = 'new' WHERE id = 1")
+	m.cutover()
+	m.cli.Must("recopy", "login")
+	m.rollback()
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,new) (2,2,kept)")
+}
+
+func TestNewRowThatReplayNeverReadsGetsNoExcludedValue(t *testing.T) {
+	m := migrateLogins(t)
+	m.killWorkers()
+	m.remove("login", 1)
+	m.insert("login", bson.M{"_id": 1, "age": 1})
+	m.cli.Must("recopy")
+	m.startWorkers()
 	m.rollback()
 	var verdict error
 	if row := m.text("SELECT * FROM login WHERE id = 1"); row != "(1,1,)" {
 		verdict = fmt.Errorf("the new row is %s", row)
 	}
-	knownbug.Expect(t, "a row that is made again while its table is halted keeps the old excluded values", "(1,1,old)", verdict)
+	knownbug.Expect(t, "a row that is made again in a part of the log that a whole recopy gives up keeps the old excluded values", "(1,1,old)", verdict)
 }

@@ -37,10 +37,25 @@ const (
 // setValidators gives each collection the validator of its table, or takes it away. It leaves alone one that someone else has made.
 func (s *Side) setValidators(ctx context.Context, level vigilance, collections map[string]*collection) error {
 	v, err := s.viewOf(ctx, scope{})
+	if err == nil && level == refusesUnfit && v.Step == side.Standby {
+		v, err = s.exemptReplay(ctx, &v.state)
+	}
 	if err != nil {
 		return err
 	}
 	return s.changeValidators(ctx, &v.state, level, collections)
+}
+
+// exemptReplay has replay bypass the validators. The source's rows may have a new label or a longer text before the plan hears of it.
+func (s *Side) exemptReplay(ctx context.Context, st *state) (*view, error) {
+	catalog, err := s.catalog(ctx)
+	if err == nil {
+		_, err = s.readyToShut(ctx, st, catalog)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.readScope(ctx, scope{})
 }
 
 // fitValidators gives each collection the least that the fence calls for. One that is ready for a cutover stays so.
@@ -75,13 +90,13 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 	}
 	changes := map[string]bson.D{}
 	for name, c := range collections {
-		validator, title := c.validator(level)
+		validator, title := c.validatorUnder(seen, level)
 		entry, exists := catalog[name]
 		has, ours := entry.validator()
 		if !exists || !ours || has == title || entry.shut() && seen.Served && !seen.Ended && seen.Step != side.Live {
 			continue
 		}
-		if _, full := c.validator(refusesUnfit); level != refusesSourceSpellings || has != full {
+		if _, full := c.validatorUnder(seen, refusesUnfit); level != refusesSourceSpellings || has != full {
 			changes[name] = validator
 		}
 	}
@@ -125,6 +140,19 @@ func (s *Side) confirmUnchanged(ctx context.Context, seen *state) error {
 
 func (c *collection) validator(level vigilance) (validator bson.D, title string) {
 	return validatorOf(c.Codec, c.spellings(level), level == refusesUnfit)
+}
+
+// validatorUnder lists no labels for a table with every version while replay cannot bypass it: a refused version is never written.
+func (c *collection) validatorUnder(st *state, level vigilance) (validator bson.D, title string) {
+	if st.Bypass || !c.Table.EveryVersion {
+		return c.validator(level)
+	}
+	unlabeled := *c.Table
+	unlabeled.Columns = slices.Clone(unlabeled.Columns)
+	for i := range unlabeled.Columns {
+		unlabeled.Columns[i].Labels = nil
+	}
+	return validatorOf(mapping.NewCodec(&unlabeled), c.spellings(level), level == refusesUnfit)
 }
 
 func (c *collection) spellings(level vigilance) []mapping.Spelling {

@@ -51,7 +51,9 @@ func (r *Runner) Run(ctx context.Context, migrationID string, job plan.Job, step
 	case plan.Edit:
 		err = r.edit(ctx, now, job, steps)
 	case plan.Sweep:
-		err = r.sweep(ctx, now, job, steps)
+		if err = r.sweep(ctx, now, job, steps); err == nil {
+			err = r.writeAnew(ctx, now, job)
+		}
 	default:
 		err = fmt.Errorf("a later release queued a job of kind %q", job.Kind)
 	}

@@ -1,0 +1,63 @@
+package realdb
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func migrateStates(t *testing.T, options mongotest.Options) *migration {
+	return migrate(t, setup{mongo: options, file: "mapping: {pay: {every_version: true}}", schema: `
+		CREATE TYPE state AS ENUM ('new'); CREATE TABLE pay (id int PRIMARY KEY, state state, step int); INSERT INTO pay VALUES (1, 'new', 0)`})
+}
+
+// useNewLabelsAfterADryRun fails if the target misses a version of the row.
+func (m *migration) useNewLabelsAfterADryRun() error {
+	m.cli.Must("cutover", "--dry-run")
+	stream, err := m.admin.Collection("pay").Watch(m.Context(), bson.A{})
+	m.ok(err)
+	defer stream.Close(m.Context())
+	// Replay meets these within milliseconds, and the plan hears of each label at its next look.
+	for step := 1; step < 6; step += 2 {
+		m.sql(fmt.Sprintf("ALTER TYPE state ADD VALUE 'held%d'", step))
+		m.sql(fmt.Sprintf("UPDATE pay SET state = 'held%d', step = %[1]d; UPDATE pay SET state = 'new', step = %[1]d + 1", step))
+		m.awaitDocuments(1, "pay", bson.M{"step": step + 1})
+	}
+	var steps []int32
+	for !slices.Contains(steps, 6) && stream.Next(m.Context()) {
+		for _, path := range [][]string{{"fullDocument", "step"}, {"updateDescription", "updatedFields", "step"}} {
+			if step, ok := stream.Current.Lookup(path...).Int32OK(); ok {
+				steps = append(steps, step)
+			}
+		}
+	}
+	if !slices.Equal(steps, []int32{1, 2, 3, 4, 5, 6}) {
+		return fmt.Errorf("the target had only the versions %v", steps)
+	}
+	return nil
+}
+
+func TestValidatorOfADryRunCostsNoVersion(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]mongotest.Options{"replica set": {}, "sharded": {Shards: 2}} {
+		t.Run(name, func(t *testing.T) {
+			m := migrateStates(t, options)
+			m.ok(m.useNewLabelsAfterADryRun())
+			m.cutover()
+			m.wantInvalid("state")(m.app.Collection("pay").InsertOne(t.Context(), bson.M{"_id": 2, "state": "lost"}))
+		})
+	}
+}
+
+// The last release began migrations without that right.
+func TestValidatorThatReplayMayNotBypassCostsNoVersion(t *testing.T) {
+	m := migrateStates(t, mongotest.Options{})
+	right := bson.M{"resource": bson.M{"db": m.target.Name, "collection": ""}, "actions": bson.A{"bypassDocumentValidation"}}
+	revoke := bson.D{{Key: "revokePrivilegesFromRole", Value: "tidemark_" + m.target.Name}, {Key: "privileges", Value: bson.A{right}}}
+	m.ok(m.admin.Client().Database("admin").RunCommand(t.Context(), revoke).Err())
+	m.ok(m.useNewLabelsAfterADryRun())
+}
