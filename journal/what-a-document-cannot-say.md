@@ -12,3 +12,7 @@ Once a table with exclusions has left the plan, only the file's columns are know
 
 A fourth case was tried, and loses nothing. A widening after a cutover is followed whatever its `USING` did, and a new column beside it gets the value that most rows have.
 The sweep then reports each row that differs, which blocks the rollback, and `repair` keeps the rows that it overwrites: `TestConversionBesideAWideningIsReportedAndKept`.
+So it is for the rows of an attached partition: `TestRowsOfAPartitionAttachedAfterTheCutoverAreReportedAndKept`.
+
+A generated column also stays stale after a driver's write while MongoDB is live, as `TestGeneratedColumnFollowsADriversWrite` shows, which is expected to fail.
+Only PostgreSQL can compute it, and it hears of the write after the reply. That was not attempted.

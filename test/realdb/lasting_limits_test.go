@@ -3,6 +3,7 @@ package realdb
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -60,4 +61,28 @@ func TestConversionBesideAWideningIsReportedAndKept(t *testing.T) {
 	if got := fmt.Sprint(m.kept()); got != `[source acct {"id":3,"amt":0,"late":true} source acct {"id":4,"amt":500,"late":false}]` {
 		t.Errorf("repair kept %s", got)
 	}
+}
+
+func TestRowsOfAPartitionAttachedAfterTheCutoverAreReportedAndKept(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE acct (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE low PARTITION OF acct FOR VALUES FROM (0) TO (10)"})
+	m.cutover()
+	m.asAdmin("SET ROLE payments; CREATE TABLE high (LIKE acct); INSERT INTO high VALUES (11); RESET ROLE; ALTER TABLE acct ATTACH PARTITION high FOR VALUES FROM (10) TO (20)")
+	m.awaitMismatches("acct [11]")
+	m.cli.Refused("mismatched", "rollback")
+	m.cli.Must("repair")
+	if got := fmt.Sprint(m.kept()); got != `[source acct {"id":11}]` {
+		t.Errorf("repair kept %s", got)
+	}
+}
+
+func TestGeneratedColumnFollowsADriversWrite(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE line (id int PRIMARY KEY, v int, twice int GENERATED ALWAYS AS (v * 2) STORED); INSERT INTO line VALUES (1, 1)"})
+	m.cutover()
+	m.set("line", 1, bson.M{"v": 5})
+	m.awaitTrue("twice = 10 FROM line")
+	var verdict error
+	if reply := m.transact(gatewayOp("get", "line", 1, "")); !strings.Contains(reply, `"twice":10`) {
+		verdict = fmt.Errorf("the gateway gave %s", reply)
+	}
+	knownbug.Expect(t, "a generated column is stale while MongoDB is live", `"twice":2`, verdict)
 }

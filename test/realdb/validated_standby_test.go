@@ -12,19 +12,21 @@ import (
 
 func migrateStates(t *testing.T, options mongotest.Options) *migration {
 	return migrate(t, setup{mongo: options, file: "mapping: {pay: {every_version: true}}", schema: `
-		CREATE TYPE state AS ENUM ('new'); CREATE TABLE pay (id int PRIMARY KEY, state state, step int); INSERT INTO pay VALUES (1, 'new', 0)`})
+		CREATE TYPE state AS ENUM ('new'); CREATE TABLE pay (id int PRIMARY KEY, state state, step int, note varchar(1), amt numeric(1));
+		INSERT INTO pay VALUES (1, 'new', 0)`})
 }
 
-// useNewLabelsAfterADryRun fails if the target misses a version of the row.
-func (m *migration) useNewLabelsAfterADryRun() error {
+// widenAfterADryRun fails if the target misses a version of the row.
+func (m *migration) widenAfterADryRun() error {
 	m.cli.Must("cutover", "--dry-run")
 	stream, err := m.admin.Collection("pay").Watch(m.Context(), bson.A{})
 	m.ok(err)
 	defer stream.Close(m.Context())
-	// Replay meets these within milliseconds, and the plan hears of each label at its next look.
+	// Replay meets these within milliseconds, and the plan hears of each change at its next look.
 	for step := 1; step < 6; step += 2 {
-		m.sql(fmt.Sprintf("ALTER TYPE state ADD VALUE 'held%d'", step))
-		m.sql(fmt.Sprintf("UPDATE pay SET state = 'held%d', step = %[1]d; UPDATE pay SET state = 'new', step = %[1]d + 1", step))
+		m.sql(fmt.Sprintf("ALTER TYPE state ADD VALUE 'held%d'; ALTER TABLE pay ALTER note TYPE varchar(%d), ALTER amt TYPE numeric(%[2]d)", step, step+1))
+		m.sql(fmt.Sprintf(`UPDATE pay SET state = 'held%d', step = %[1]d, note = repeat('x', %[1]d + 1), amt = 10 ^ %[1]d;
+			UPDATE pay SET state = 'new', step = %[1]d + 1, note = NULL, amt = NULL`, step))
 		m.awaitDocuments(1, "pay", bson.M{"step": step + 1})
 	}
 	var steps []int32
@@ -46,7 +48,7 @@ func TestValidatorOfADryRunCostsNoVersion(t *testing.T) {
 	for name, options := range map[string]mongotest.Options{"replica set": {}, "sharded": {Shards: 2}} {
 		t.Run(name, func(t *testing.T) {
 			m := migrateStates(t, options)
-			m.ok(m.useNewLabelsAfterADryRun())
+			m.ok(m.widenAfterADryRun())
 			m.cutover()
 			m.wantInvalid("state")(m.app.Collection("pay").InsertOne(t.Context(), bson.M{"_id": 2, "state": "lost"}))
 		})
@@ -59,5 +61,5 @@ func TestValidatorThatReplayMayNotBypassCostsNoVersion(t *testing.T) {
 	right := bson.M{"resource": bson.M{"db": m.target.Name, "collection": ""}, "actions": bson.A{"bypassDocumentValidation"}}
 	revoke := bson.D{{Key: "revokePrivilegesFromRole", Value: "tidemark_" + m.target.Name}, {Key: "privileges", Value: bson.A{right}}}
 	m.ok(m.admin.Client().Database("admin").RunCommand(t.Context(), revoke).Err())
-	m.ok(m.useNewLabelsAfterADryRun())
+	m.ok(m.widenAfterADryRun())
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/core/mapping"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -142,17 +143,23 @@ func (c *collection) validator(level vigilance) (validator bson.D, title string)
 	return validatorOf(c.Codec, c.spellings(level), level == refusesUnfit)
 }
 
-// validatorUnder lists no labels for a table with every version while replay cannot bypass it: a refused version is never written.
+// validatorUnder leaves out the limits that the source can widen unseen, for a table with
+// every version and while replay cannot bypass it: a refused version is never written.
 func (c *collection) validatorUnder(st *state, level vigilance) (validator bson.D, title string) {
 	if st.Bypass || !c.Table.EveryVersion {
 		return c.validator(level)
 	}
-	unlabeled := *c.Table
-	unlabeled.Columns = slices.Clone(unlabeled.Columns)
-	for i := range unlabeled.Columns {
-		unlabeled.Columns[i].Labels = nil
+	widest := *c.Table
+	widest.Columns = slices.Clone(widest.Columns)
+	for i := range widest.Columns {
+		column := &widest.Columns[i]
+		if column.Labels = nil; column.Type == record.Text && column.Width == 0 {
+			column.Base = "text"
+		} else if column.Type == record.Decimal {
+			column.Base = "numeric"
+		}
 	}
-	return validatorOf(mapping.NewCodec(&unlabeled), c.spellings(level), level == refusesUnfit)
+	return validatorOf(mapping.NewCodec(&widest), c.spellings(level), level == refusesUnfit)
 }
 
 func (c *collection) spellings(level vigilance) []mapping.Spelling {
