@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 // site runs the deployment page's commands with a loopback port for each port
@@ -70,7 +71,7 @@ func TestSeveralControlNodesWithEmbeddedEtcd(t *testing.T) {
 }
 
 func TestSeveralControlNodesWithExternalEtcd(t *testing.T) {
-	need(t, "etcd")
+	prereq.Programs(t, "etcd")
 	s, client, peer := newSite(t), freeAddress(t), freeAddress(t)
 	run(t, s.home, "tidemark credentials --dir other; cp -R other/node etcd-creds")
 	background(t, filepath.Join(s.home, "etcd-creds"), fmt.Sprintf(`etcd --auto-compaction-retention=5m --data-dir ../etcd \

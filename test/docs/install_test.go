@@ -7,11 +7,13 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 func TestReleaseArchiveRunsTheDemoAnywhere(t *testing.T) {
 	t.Parallel()
-	need(t, "shasum")
+	prereq.Programs(t, "shasum")
 	dir, name := t.TempDir(), "tidemark_v9.8.7_"+runtime.GOOS+"_"+runtime.GOARCH
 	run(t, root, "scripts/release v9.8.7 "+runtime.GOOS+"/"+runtime.GOARCH, "DIST="+dir)
 	run(t, dir, "shasum -a 256 -c SHA256SUMS; tar -xzf "+name+".tar.gz")
@@ -34,9 +36,9 @@ func TestReleaseArchiveRunsTheDemoAnywhere(t *testing.T) {
 // other modules come from the local cache, so nothing is fetched.
 func TestGoInstallFromTheGitRepository(t *testing.T) {
 	t.Parallel()
-	need(t, "git")
+	prereq.Programs(t, "git")
 	if _, err := os.Stat(filepath.Join(root, ".git")); err != nil {
-		t.Skip("this is not a git checkout")
+		prereq.Missing(t, "this is not a git checkout")
 	}
 	const module = "github.com/tidemark/tidemark"
 	dir := t.TempDir()

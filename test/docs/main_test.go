@@ -29,15 +29,6 @@ func read(t *testing.T, path ...string) string {
 	return string(text)
 }
 
-func need(t *testing.T, programs ...string) {
-	t.Helper()
-	for _, program := range programs {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not on PATH", program)
-		}
-	}
-}
-
 var fenced = regexp.MustCompile("(?ms)^```(\\w+)\n(.*?)^```")
 
 // blocks returns the texts of a page's code blocks in one language.

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/browsertest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 func (s secured) awaitText(address, path, text string) {
@@ -24,7 +25,7 @@ func (s secured) awaitText(address, path, text string) {
 }
 
 func TestEveryControlNodeShowsThePageToABrowser(t *testing.T) {
-	need(t, "openssl", "certutil", "pk12util")
+	prereq.Programs(t, "openssl", "certutil", "pk12util")
 	browser := browsertest.New(t)
 	s := upSecured(t, "--control-nodes", "3")
 	s.Start(s.file())
@@ -53,7 +54,7 @@ func TestEveryControlNodeShowsThePageToABrowser(t *testing.T) {
 }
 
 func TestPrometheusScrapesAndAlerts(t *testing.T) {
-	need(t, "prometheus", "curl")
+	prereq.Programs(t, "prometheus", "curl")
 	s := upSecured(t)
 	s.Start(s.file())
 	s.Ready()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 var failingLine = regexp.MustCompile(`(?m)^(.*?) +# exits (\d)$`)
@@ -16,7 +17,7 @@ var failingLine = regexp.MustCompile(`(?m)^(.*?) +# exits (\d)$`)
 // output, in order. An ellipsis stands for anything within a line.
 func TestWalkthrough(t *testing.T) {
 	t.Parallel()
-	need(t, "psql", "curl")
+	prereq.Programs(t, "psql", "curl")
 	pg := pgtest.New(t)
 	pg.MustExec(t, pgtest.Admin, "DROP OWNED BY "+pgtest.Migrator+"; DROP ROLE "+pgtest.Migrator)
 	target, err := url.Parse(mongotest.New(t, mongotest.Options{}).Database(t).MigratorURL)

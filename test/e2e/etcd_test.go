@@ -13,13 +13,12 @@ import (
 	"github.com/tidemark/tidemark/internal/base/ports"
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 // startEtcd starts three members, and returns their processes and their URLs.
 func startEtcd(t *testing.T) (members []*exec.Cmd, urls []string) {
-	if _, err := exec.LookPath("etcd"); err != nil {
-		t.Skip("etcd is not on PATH")
-	}
+	prereq.Programs(t, "etcd")
 	run, err := ports.Find(t.Context(), 6)
 	check(t, err)
 	t.Cleanup(run.Release)

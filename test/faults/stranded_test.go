@@ -11,13 +11,14 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 	"github.com/tidemark/tidemark/test/faults/load"
 	"github.com/tidemark/tidemark/test/faults/site"
 )
 
 func needNamespaces(t *testing.T) {
 	if output, err := site.Isolated(t.Context(), "ip", "link", "add", "type", "veth").CombinedOutput(); err != nil {
-		t.Skipf("needs Linux user namespaces, util-linux and iproute2: %v: %s", err, output)
+		prereq.Missing(t, "needs Linux user namespaces, util-linux and iproute2: %v: %s", err, output)
 	}
 }
 

@@ -3,7 +3,6 @@ package realdb
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 const acct = `
@@ -85,10 +85,7 @@ func onEachVersion(t *testing.T, test func(*testing.T, pgtest.Options)) {
 	t.Parallel()
 	t.Run("newest", func(t *testing.T) { test(t, pgtest.Options{}) })
 	t.Run("15", func(t *testing.T) {
-		dir := os.Getenv("TIDEMARK_TEST_POSTGRES_15")
-		if dir == "" {
-			t.Skip("TIDEMARK_TEST_POSTGRES_15 is not set")
-		}
+		dir := prereq.Postgres15(t)
 		test(t, pgtest.Options{BinDir: dir})
 	})
 }

@@ -2,7 +2,6 @@ package realdb
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 func TestLosingTheStandbyThatDecodesCostsNoCopy(t *testing.T) {
@@ -35,10 +35,7 @@ func TestLosingTheStandbyThatDecodesCostsNoCopy(t *testing.T) {
 }
 
 func TestDroppedPublicationHaltsUntilRecopy(t *testing.T) {
-	oldest := os.Getenv("TIDEMARK_TEST_POSTGRES_15")
-	if oldest == "" {
-		t.Skip("TIDEMARK_TEST_POSTGRES_15 is not set")
-	}
+	oldest := prereq.Postgres15(t)
 	m := migrate(t, setup{schema: acct, postgres: pgtest.Options{BinDir: oldest}})
 	m.asAdmin("DROP PUBLICATION tidemark; UPDATE acct SET bal = 7")
 	m.awaitBlocker("publication tidemark was dropped")

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 var hugeRows = flag.Int64("huge-rows", 300_000, "rows in the huge transaction")
@@ -82,7 +83,7 @@ func TestHugeTransactionNeedsBoundedMemory(t *testing.T) {
 	for _, worker := range m.cli.Role(node.Worker) {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", worker.PID))
 		if err != nil {
-			t.Skip("this system does not tell a process's peak memory")
+			prereq.Missing(t, "this system does not tell a process's peak memory")
 		}
 		peakKiB, _ := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
 		if t.Logf("%s peaked at %d MiB", worker.Name, peakKiB>>10); peakKiB > limitKiB {

@@ -20,7 +20,7 @@ var (
 	seeds     = flag.Uint64("seeds", 100, "how many seeds to run")
 	firstSeed = flag.Uint64("first", 1, "the first seed")
 	failures  = flag.Int64("failures", 3, "how many failures to stop at")
-	replays   = flag.Uint64("replays", 8, "how many seeds to play twice")
+	replays   = flag.Uint64("replays", 48, "how many seeds to play twice")
 	showCalls = flag.Bool("calls", false, "put every call and every write in a failure's story")
 )
 
@@ -43,7 +43,8 @@ func playScript(t *testing.T, seed uint64, s settings, script func(*operator)) (
 }
 
 // TestReplay measures how often a seed plays out the same way twice, message
-// for message. The order of goroutines within one instant is not under control.
+// for message. The order of goroutines within one instant is not under control,
+// so about three in four do. Under a third is no chance.
 func TestReplay(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	same := 0
@@ -52,7 +53,7 @@ func TestReplay(t *testing.T) {
 			same++
 		}
 	}
-	if t.Logf("%d of %d seeds played out the same way twice", same, *replays); same == 0 {
+	if t.Logf("%d of %d seeds played out the same way twice", same, *replays); 3*uint64(same) < *replays {
 		t.Error("something that differs from run to run now decides what the network does")
 	}
 }

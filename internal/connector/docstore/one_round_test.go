@@ -43,14 +43,25 @@ func TestATransferOfOneRoundIsWholeWhicheverCallsAreLost(t *testing.T) {
 			t.Run(fmt.Sprintf("%06b, and a lost intent arrives: %t", mask, arrives), func(t *testing.T) {
 				b := &bank{new(*store.fixture), store.ids[3*n:]}
 				b.t = t
-				b.payAndLose(mask, arrives)
+				b.eventually(func() error { return b.payAndLose(mask, arrives) })
 			})
 		})
 	}
 	all.Wait()
 }
 
-func (b *bank) payAndLose(mask int, arrives bool) {
+// timesPaid returns how often payInOneRound has taken effect, which must have been on every shard.
+func (b *bank) timesPaid() int64 {
+	var first side.Outcome
+	b.eventually(func() error { first = b.do(b.get(0)); return first.Err })
+	paid := -columnOf(first.Rows[0], 1) / 2
+	b.wantBalances(-2*paid, paid, paid)
+	return paid
+}
+
+// payAndLose returns an error if it was too slow to judge the coordinator by itself.
+func (b *bank) payAndLose(mask int, arrives bool) error {
+	before := b.timesPaid()
 	began := time.Now()
 	err := b.payInOneRound(func(shard int, command *pb.Command, send func() (*pb.Result, error)) (*pb.Result, error) {
 		switch {
@@ -63,17 +74,19 @@ func (b *bank) payAndLose(mask int, arrives bool) {
 		}
 		return nil, errLost
 	})
-	unchased := time.Since(began) < 2*time.Second // After 3 s the shards take it out of the coordinator's hands.
-	var first side.Outcome
-	b.eventually(func() error { first = b.do(b.get(0)); return first.Err })
-	paid := -columnOf(first.Rows[0], 1) / 2
-	if b.wantBalances(-2*paid, paid, paid); err == nil && paid != 1 || side.Refused(err) && paid != 0 {
+	took := time.Since(began)
+	paid := b.timesPaid() - before
+	if err == nil && paid != 1 || side.Refused(err) && paid != 0 {
 		b.t.Errorf("it was paid %d times, and the coordinator said %v", paid, err)
 	}
+	if took >= 2*time.Second { // After 3 s the shards take it out of the coordinator's hands.
+		return fmt.Errorf("the coordinator took %v", took)
+	}
 	heard, withdrawn := mask&0b111 == 0, mask&0b1000 == 0 && (arrives || mask&1 == 0)
-	if unchased && ((err == nil) != heard || side.Refused(err) != (!heard && withdrawn) || (paid == 1) != (heard || arrives && !withdrawn)) {
+	if (err == nil) != heard || side.Refused(err) != (!heard && withdrawn) || (paid == 1) != (heard || arrives && !withdrawn) {
 		b.t.Errorf("with no chase in its way it was paid %d times, and the coordinator said %v", paid, err)
 	}
+	return nil
 }
 
 func TestAnIntentThatComesAfterItsChaseIsRefused(t *testing.T) {

@@ -217,18 +217,22 @@ func TestAFreezeGivesItsPositionAfterEveryTransferUnderWay(t *testing.T) {
 
 func TestAHeadComesAfterATransferThatHasBeenAnswered(t *testing.T) {
 	b := openBank(t, 2, 1, 2)
-	began := time.Now()
-	s := b.stall(0, 1, beforeSettling)
-	time.AfterFunc(50*time.Millisecond, s.resume)
-	head, err := b.Head(b.ctx, 0)
-	b.must(err)
-	if time.Since(began) >= shard.IntentPatience {
-		t.Skip("this machine took longer to settle than a head waits")
-	}
-	b.must(s.finish())
-	if after, err := b.Head(b.ctx, 0); err != nil || head.Before(after) {
-		t.Errorf("the head was %v, and %v once the transfer was settled: %v", head, after, err)
-	}
+	// A head waits only so long for a transfer, so a try that took longer shows nothing.
+	b.eventually(func() error {
+		began := time.Now()
+		s := b.stall(0, 1, beforeSettling)
+		time.AfterFunc(50*time.Millisecond, s.resume)
+		head, err := b.Head(b.ctx, 0)
+		took := time.Since(began)
+		b.must(errors.Join(err, s.finish()))
+		if took >= shard.IntentPatience {
+			return fmt.Errorf("the head took %v", took)
+		}
+		if after, err := b.Head(b.ctx, 0); err != nil || head.Before(after) {
+			t.Errorf("the head was %v, and %v once the transfer was settled: %v", head, after, err)
+		}
+		return nil
+	})
 }
 
 func TestARefusalInASequencedGroupStaysWithItsTransaction(t *testing.T) {

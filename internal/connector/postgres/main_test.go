@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"os/exec"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 var sharedSettings = []string{"max_connections = 400", "max_replication_slots = 200", "max_wal_senders = 64", "autovacuum = off"}
@@ -53,9 +53,7 @@ func (d database) url(user string) string { return d.server.DatabaseURL(user, d.
 
 func sharedDatabase(t testing.TB) database {
 	t.Helper()
-	if _, err := exec.LookPath("initdb"); err != nil {
-		t.Skip("PostgreSQL's initdb is not on PATH")
-	}
+	prereq.Programs(t, "initdb")
 	if err := launch(); err != nil {
 		t.Fatal(err)
 	}
@@ -65,7 +63,7 @@ func sharedDatabase(t testing.TB) database {
 func oldestDatabase(t testing.TB) database {
 	t.Helper()
 	if oldestBinDir == "" {
-		t.Skip("TIDEMARK_TEST_POSTGRES_15 does not name a directory of PostgreSQL 15's programs")
+		prereq.Missing(t, "TIDEMARK_TEST_POSTGRES_15 does not name a directory of PostgreSQL 15's programs")
 	}
 	if err := launchOldest(); err != nil {
 		t.Fatal(err)

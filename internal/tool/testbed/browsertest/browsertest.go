@@ -10,6 +10,8 @@ import (
 	"regexp"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 const (
@@ -29,9 +31,7 @@ type Browser struct {
 // New skips the test if chromium is not installed.
 func New(t testing.TB) *Browser {
 	t.Helper()
-	if _, err := exec.LookPath("chromium"); err != nil {
-		t.Skip("chromium is not on PATH")
-	}
+	prereq.Programs(t, "chromium")
 	return &Browser{Home: t.TempDir(), t: t}
 }
 

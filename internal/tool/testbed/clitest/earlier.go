@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 // building keeps parallel tests from making one program at once.
@@ -25,7 +27,10 @@ func EarlierPrograms(t testing.TB) (binaries []string) {
 	defer building.Unlock()
 	for _, release := range releases {
 		if exec.CommandContext(t.Context(), "git", "cat-file", "-e", release+"^{commit}").Run() != nil {
-			t.Skipf("TIDEMARK_EARLIER names no earlier program, and this copy has no commit %s", release)
+			if shallow, _ := exec.CommandContext(t.Context(), "git", "rev-parse", "--is-shallow-repository").Output(); string(shallow) == "true\n" {
+				t.Skipf("a shallow clone has no commit %s to build", release)
+			}
+			prereq.Missing(t, "TIDEMARK_EARLIER names no earlier program, and this copy has no commit %s", release)
 		}
 		const script = `[ -e "$1" ] || { git -C ../.. archive "$0" | tar -x -C "$2" && go build -C "$2" -trimpath -o "$1" ./cmd/tidemark; }`
 		binary := filepath.Join(filepath.Dir(Binary), release)

@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/wire"
 	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
 // maxGatewayBytes is the most memory that a gateway may ever hold.
@@ -81,7 +82,7 @@ func (c *Cluster) StrainGateway(table string) {
 
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.Role(node.Gateway)[0].PID))
 	if err != nil {
-		c.t.Skipf("the gateway's memory cannot be read: %v", err)
+		prereq.Missing(c.t, "the gateway's memory cannot be read: %v", err)
 	}
 	kilobytes, _ := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
 	if c.t.Logf("the gateway has held %d MiB at most", kilobytes>>10); kilobytes<<10 > maxGatewayBytes {

@@ -2,19 +2,18 @@ package pgtest
 
 import (
 	"context"
-	"os/exec"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
-// New launches a server from PATH that lasts as long as the test. It skips the
-// test if PostgreSQL is not installed.
+// New launches a server from PATH that lasts as long as the test. It ends the
+// test as package prereq does if PostgreSQL is not installed.
 func New(t testing.TB, settings ...string) *Server {
 	t.Helper()
-	if _, err := exec.LookPath("initdb"); err != nil {
-		t.Skip("PostgreSQL's initdb is not on PATH")
-	}
+	prereq.Programs(t, "initdb")
 	s, err := Launch(t.Context(), Options{Settings: settings})
 	return keep(t, s, err)
 }
