@@ -51,5 +51,4 @@ That lets a second migration start beside the live collections of the first.
 
 ## What is left
 
-`revokeRolesFromUser` of a role that has been swapped does nothing, and gives no error. Giving users their own roles back while the side is live would cure that,
-but a late grant of a built-in role cannot be refused, and would reopen a closed side.
+`revokeRolesFromUser` of a role that has been swapped does nothing, and gives no error, [except on a live side](a-revoked-role-stayed.md).

@@ -15,16 +15,16 @@ through a router that could not read fresh rights, and from a plain driver under
 | A bypass turns off the rules of spelling, and an operator's own validator | Replay reads back what it wrote to a table with such rules. Commands are cut where a collection has a validator of its own |
 | An older worker sends no bypass | All nodes run one version. The state says when to bypass, and a barrier follows it |
 | A deposed leader's `collMod` could shut a live collection | The sender reads the fence again and undoes its own command, even if it has been cancelled. The leader looks twice a second. The gateway holds a write that meets the validator |
-| In the pause it needs the config servers for each collection | A `collMod` took 4 to 7 ms on a replica set, and 106 to 145 ms on two shards. So the freeze shuts a replica set, and a sharded cluster only if it has no roles for a fence |
+| In the pause it needs the config servers for each collection | A `collMod` took 4 to 7 ms on a replica set, and 106 to 145 ms on two shards. So the freeze shuts a replica set, and a sharded cluster is shut once the rollback is decided |
 
 The freeze shuts last and an opening opens first, so an application that obeys the roles or the tickets meets no new error.
 
 `check` now also refuses a writing role that is named as an LDAP or OIDC group is. It goes by the name, since the server's settings need further rights. A missing `viewUser` now blocks a switch in a migration under way.
 
-**Tests.** `TestClosedCollectionsRefuseWhomTheRolesMiss`, `TestReadersTransactionDoesNotKeepAShutterDown`, `TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed`.
+**Tests.** `TestClosedCollectionsRefuseWhomTheRolesMiss`, `TestFreezeOfAReplicaSetLosesNoInsertOfAPlainDriver`, `TestReadersTransactionDoesNotKeepAShutterDown`, `TestCutoverWaitsForAShutterThatIsStillComingDown`, `TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed`.
 
 **Cost.** A new privilege. One `collMod` for each collection in a rollback, and one before the next cutover. An administrator must bypass the validator to write to a side that was rolled back.
-Under `fence: gateway`, any open transaction on a migrated collection makes a rollback give up, and on a sharded cluster a failover in the freeze holds writes until it is over. Replay copies each command once more after a rollback.
+On a replica set under `fence: gateway`, a transaction that stays open on a migrated collection makes a rollback give up. On a sharded cluster a cutover waits for a `collMod` that is still under way. Replay copies each command once more after a rollback.
 
 ## What is left
 
@@ -33,7 +33,7 @@ Each of these writes goes on record as foreign.
 | Trigger | Why | Test, expected to fail |
 |---|---|---|
 | A delete by anyone whom the roles miss | See below | `TestWritersWhomRolesDoNotStop`, `TestRouterThatCannotReadRightsKeepsAClosedSideClosed` |
-| A user is made within a sharded rollback's pause | A sharded `collMod` cannot be called off, and waits for prepared transactions. In the pause it would hold up every application through any failover | `TestUserMadeWithinThePauseCannotWriteBehindRouters` |
+| On a sharded cluster, anyone whom the roles miss writes between the freeze and the shutting. Users made all through four rollbacks still lost 255 of 1,177 inserts | Shutting in the freeze was built for `fence: gateway`, and taken out. With one config secondary locked for a backup, a `collMod` hung for all of 35 s, and cannot be called off: a rollback that was then given up would leave the live side shut. Beside such a secondary, one of two runs still had 2 of 12 writes acknowledged | `TestUserMadeWithinThePauseCannotWriteBehindRouters` |
 | A new user writes before the first cutover, or just before a later one | Not built. It would refuse the administrators, whom the released manual leaves alone, through the whole copy | `TestWritersWhomRolesDoNotStop` |
 
 A secondary that is behind at a rollback also serves reads until it has caught up (`TestSecondaryThatIsBehindRefusesReadsOfAClosedSide`). Waiting for it would refuse the rollback of applications that never read there.

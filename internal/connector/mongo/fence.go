@@ -114,11 +114,10 @@ func (s *Side) close(ctx context.Context, st *state) (side.Position, error) {
 	}
 	switch to.Step {
 	case side.Frozen:
-		if err := s.shutInPause(ctx, st); err != nil {
+		if err := s.shutInPause(ctx); err != nil {
 			return side.Position{}, err
 		}
 	case side.Standby:
-		s.ajarUntil.Store(nil)
 		_ = s.keepShutters(ctx, st) // Replay need not wait. KeepFence goes on with it, and tells of a failure.
 	default:
 	}

@@ -21,14 +21,23 @@ func (s *Side) access(st *state) access.Users {
 	if s.config.GatewayFence {
 		return access.GatewayOnly{}
 	}
+	opened := st.Step == side.Live && st.Granted
 	return access.Fence{
-		DB: s.db, Routers: s.routers, Config: s.config, Attempt: uint64(st.Attempt), Opened: st.Step == side.Live && st.Granted,
+		DB: s.db, Routers: s.routers, Config: s.config, Attempt: uint64(st.Attempt), Opened: opened, Lending: opened && len(st.Left) == 0 && !s.readied(st),
 		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Left: st.Left, Stale: access.Openings{Last: st.lastClosed(), Beyond: st.Access},
 		Recorded: st.Users, Doubt: access.Doubt, OwnSessions: s.sessions.IDsUpTo(forApplication),
 		Record: func(ctx context.Context, users []access.User) error {
 			_, err := s.changeState(ctx, func(now *state) error {
 				now.Users = users
 				return now.knows(s.config.Migration)
+			})
+			return err
+		},
+		Lent: st.Lent,
+		ConfirmLoan: func(ctx context.Context) error {
+			_, err := s.changeState(ctx, func(now *state) error {
+				now.Lent = true
+				return now.at(s.config.Migration, st.fence())
 			})
 			return err
 		},

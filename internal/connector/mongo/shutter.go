@@ -28,13 +28,9 @@ const (
 	bypassAction = "bypassDocumentValidation"
 	// shutterTime bounds a move of the shutters that the next round can finish.
 	shutterTime = 3 * time.Second
-	// ajarTime is how long the shutters stay up for a cutover that does not come.
-	ajarTime = 20 * time.Second
-	// A freeze has time for so many shutters. One takes about 5 ms on a replica set, and 110 ms on a sharded cluster.
-	shuttersInPause, shardedShuttersInPause = 32, 16
-	// lockTime is how long a freeze tries for a sharded collection's lock at once.
-	lockTime = time.Second
-	// expelAfter is how long a switch waits for a collection before it ends the transactions in its way.
+	// A replica set's freeze has time for so many shutters, at about 5 ms each.
+	shuttersInPause = 32
+	// expelAfter is how long a shutter waits for a collection before it ends the transactions in its way.
 	expelAfter = 100 * time.Millisecond
 )
 
@@ -47,33 +43,27 @@ func (e catalogEntry) shut() bool {
 }
 
 // shutsInPause reports whether a freeze moves the shutters. Otherwise they come down as the side becomes the standby.
-// Behind routers they would hold the application up through any failover, so there only a side with no other fence does.
-func (s *Side) shutsInPause() bool {
-	if s.sharded() {
-		return s.config.GatewayFence && len(s.tables) <= shardedShuttersInPause
-	}
-	return len(s.tables) <= shuttersInPause
-}
+// A sharded collMod cannot be called off. It can wait for as long as one config server is behind, and the next waits for it.
+func (s *Side) shutsInPause() bool { return !s.sharded() && len(s.tables) <= shuttersInPause }
 
 func (s *Side) wantsShut(st *state) bool {
 	if !st.Served || st.in(s.config.Migration) != nil {
 		return false
 	}
 	if st.Step == side.Standby {
-		until := s.ajarUntil.Load()
-		return until == nil || time.Now().After(*until)
+		return !s.readied(st)
 	}
 	return (st.Step == side.Frozen || st.Step == side.Closed) && s.shutsInPause()
 }
 
 // ajar runs the work that readies a cutover, with the shutters up from then on.
 func (s *Side) ajar(ctx context.Context, work func() error) error {
-	s.ajarUntil.Store(new(time.Now().Add(time.Hour)))
-	defer func() { s.ajarUntil.Store(new(time.Now().Add(ajarTime))) }()
-	if err := s.fitShutters(ctx); err != nil {
-		return err
-	}
-	return work()
+	return s.readying(ctx, func() error {
+		if err := s.fitShutters(ctx); err != nil {
+			return err
+		}
+		return work()
+	})
 }
 
 // keepShutters mends those of a side that is in no switch.
@@ -118,6 +108,12 @@ func (s *Side) fitShutters(ctx context.Context) error {
 
 // moveShutters reports whether it has sent any command.
 func (s *Side) moveShutters(ctx context.Context, st *state, shut bool) (sent bool, err error) {
+	// While a collMod is under way, the catalog speaks for one shard alone. On a live side the next round looks again.
+	if !shut && s.sharded() && st.Served && (st.Step != side.Live || st.Ended) {
+		if err := call.Await(ctx, s.admin, doc("desc", "CollModCoordinator", "ns", s.namespaces())); err != nil {
+			return false, fmt.Errorf("wait for an earlier change of a validator: %w", err)
+		}
+	}
 	catalog, err := s.catalog(ctx)
 	if err != nil {
 		return false, err
@@ -130,6 +126,12 @@ func (s *Side) moveShutters(ctx context.Context, st *state, shut bool) (sent boo
 	}
 	if len(validators) == 0 {
 		return false, nil
+	}
+	// Only a switch that has yet to pause, or a migration that has ended, can afford to wait for readers.
+	if shut || !st.Ended && st.Step != side.Standby && st.Step != side.Sealed {
+		expelling, stop := context.WithCancel(ctx)
+		defer stop()
+		go s.expelReaders(expelling, st)
 	}
 	return true, s.unblocked(ctx, abandonedAfter, func() error {
 		return inParallel(ctx, slices.Collect(maps.Keys(validators)), func(ctx context.Context, name string) (err error) {
@@ -209,19 +211,11 @@ func (st *state) bypassing(ctx context.Context) context.Context {
 }
 
 // shutInPause completes a freeze. It comes last, so that those who obey the roles or the tickets never meet a shutter.
-func (s *Side) shutInPause(ctx context.Context, st *state) error {
+func (s *Side) shutInPause(ctx context.Context) error {
 	if !s.shutsInPause() {
 		return nil
 	}
-	if s.sharded() { // There a collMod that has to wait would outlast the switch.
-		if err := retry.Until(ctx, func() (bool, error) {
-			err := call.Probe(ctx, s.db, slices.Collect(maps.Keys(s.tables)), lockTime)
-			return err == nil, err
-		}); err != nil {
-			return fmt.Errorf("wait for the open transactions on the migrated collections: %w", err)
-		}
-	}
-	return s.expelling(ctx, st, func() error { return s.fitShutters(ctx) })
+	return s.fitShutters(ctx)
 }
 
 // unshutInPause undoes shutInPause before the fence moves on to Live, for the same reason.
@@ -229,27 +223,27 @@ func (s *Side) unshutInPause(ctx context.Context, to side.Fence) error {
 	if !s.shutsInPause() {
 		return nil
 	}
-	v, err := s.readView(ctx)
+	v, err := s.readScope(ctx, scope{})
 	if err != nil || v.in(s.config.Migration) != nil || v.Step != side.Frozen && v.Step != side.Closed || !v.fence().Admits(to) {
 		return err
 	}
-	return s.expelling(ctx, &v.state, func() error {
-		_, err := s.moveShutters(ctx, &v.state, false)
-		return err
-	})
+	_, err = s.moveShutters(ctx, &v.state, false)
+	return err
 }
 
-// expelling runs commands that a reader's transaction would hold up, while nobody may write.
-func (s *Side) expelling(ctx context.Context, st *state, commands func() error) error {
-	waiting, stop := context.WithCancel(ctx)
-	defer stop()
-	go func() {
-		for retry.Sleep(waiting, expelAfter) == nil {
-			_ = s.access(st).Expel(waiting) // the commands stay blocked, and this tries again
+// expelReaders ends the transactions that a shutter waits for, until ctx ends. Every other call on the collection waits behind it.
+func (s *Side) expelReaders(ctx context.Context, st *state) {
+	exists := doc("$exists", true)
+	queued := doc("waitingForLock", true, "ns", s.namespaces(), "$or", bson.A{doc("command.collMod", exists), doc("command._shardsvrCollModParticipant", exists)})
+	for retry.Sleep(ctx, expelAfter) == nil {
+		if found, err := call.Commands(ctx, s.admin, false, queued); err == nil && len(found) > 0 {
+			_ = s.access(st).Expel(ctx) // the shutter stays blocked, and this tries again
 		}
-	}()
-	return commands()
+	}
 }
+
+// namespaces matches those of the database.
+func (s *Side) namespaces() bson.D { return doc("$gte", s.db.Name()+".", "$lt", s.db.Name()+"/") }
 
 // shutterProblems asks for the right to bypass. A migration that began without it goes on with no shutters.
 func (s *Side) shutterProblems(login access.Login, running bool) []side.Problem {

@@ -18,7 +18,8 @@ import (
 func TestClosedCollectionsRefuseWhomTheRolesMiss(t *testing.T) {
 	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
 		"NewUser":                   shutterStopsANewUser,
-		"PlainDriverAtTheFreeze":    shutterStopsAPlainDriver,
+		"PlainDriver":               shutterStopsAPlainDriver,
+		"WhateverReadersHold":       shutterEndsAReadersTransaction,
 		"ButNotReplayOrTheCopy":     replayAndCopyPassTheShutter,
 		"AndStillMisspeltRows":      bypassKeepsTheSpellings,
 		"AndKeepOthersValidators":   bypassSparesAnOwnValidator,
@@ -55,7 +56,7 @@ func shutterStopsANewUser(t *testing.T, c *mongotest.Cluster) {
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.keep()
 	f.wantShut("ready for a cutover", false)
-	f.side.ajarUntil.Store(new(time.Now())) // which does not come
+	f.side.ready.Load().until = time.Now() // which does not come
 	f.awaitShut()
 	f.moveFence(side.Sealed, side.Live)
 	f.wantShut("live again", false)
@@ -78,8 +79,25 @@ func (f *fixture) awaitShut() {
 	f.wantShut("closed", true)
 }
 
+func shutterEndsAReadersTransaction(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live().rolledBack()
+	f.awaitShut()
+	f.okay(durably(f.ctx, f.admin, rules("accounts", doc())))
+	f.okay(f.admin.Collection("accounts").CountDocuments(f.begin(f.admin), doc()))
+	f.awaitShut()
+}
+
 func shutterStopsAPlainDriver(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c)
+	f.config.GatewayFence = true
+	f.side = f.open()
+	f.live().rolledBack().awaitShut()
+	f.ok(f.refusesWrite(f.entrances()[0]))
+}
+
+func TestFreezeOfAReplicaSetLosesNoInsertOfAPlainDriver(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))
 	f.config.GatewayFence = true
 	f.side = f.open()
 	db, start := f.live().entrances()[0], f.head()
@@ -157,8 +175,10 @@ func bypassSparesAnOwnValidator(t *testing.T, c *mongotest.Cluster) {
 }
 
 func lateShuttersAreMended(t *testing.T, c *mongotest.Cluster) {
-	f := newFixture(t, c).live().rolledBack()
-	f.awaitShut()
+	f := newFixture(t, c)
+	f.config.GatewayFence = true // which kills no reader
+	f.side = f.open()
+	f.live().rolledBack().awaitShut()
 	f.okay(durably(f.ctx, f.admin, rules("accounts", doc())))
 	f.awaitShut()
 
@@ -224,6 +244,26 @@ func checkRefusesAGroupsRole(t *testing.T, c *mongotest.Cluster) {
 	f.ok(f.live().side.Rehearse(f.ctx))
 	f.run(admin, "grantRolesToRole", groups[0], "roles", bson.A{f.readWrite()})
 	f.wantText(f.side.Rehearse(f.ctx), groups[0])
+}
+
+func TestCutoverWaitsForAShutterThatIsStillComingDown(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25}))
+	f.config.GatewayFence = true // which kills no reader
+	f.side = f.open()
+	f.ok(f.copying().copied().side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live, side.Frozen, side.Closed)
+	holder := f.begin(f.admin)
+	f.okay(f.admin.Collection("accounts").CountDocuments(holder, doc()))
+	f.moveFence(side.Standby)
+	f.awaitOperation(doc("desc", "CollModCoordinator"))
+	brief, cancel := context.WithTimeout(f.ctx, 3*time.Second)
+	defer cancel()
+	f.require(f.side.ReadyToSeal(brief) != nil, "the side is called ready, and is about to be shut")
+	f.ok(mongo.SessionFromContext(holder).AbortTransaction(f.ctx))
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live)
+	f.wantShut("live again", false)
 }
 
 func TestReadersTransactionDoesNotKeepAShutterDown(t *testing.T) {

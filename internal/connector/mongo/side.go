@@ -99,8 +99,7 @@ type Side struct {
 	tables map[string]*collection
 	// skippedFor is the latest commit for which a scout has left an update out.
 	skippedFor atomic.Uint64
-	// ajarUntil is how long this process leaves a standby's shutters up.
-	ajarUntil atomic.Pointer[time.Time]
+	ready      atomic.Pointer[readiness]
 }
 
 var (

@@ -51,10 +51,11 @@ func TestWritersWhomRolesDoNotStop(t *testing.T) {
 		knownbug.Expect(t, "a new MongoDB user writes to a side that has never been live", acknowledged, f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0]))
 	})
 	t.Run("UserWhoseRoleWasRevoked", func(t *testing.T) {
-		f := newFixture(t, c).live()
+		f := newFixture(t, c).copying().copied()
 		f.run(f.admin, "revokeRolesFromUser", mongotest.AppUser, "roles", bson.A{"readWrite"})
 		f.keep()
-		knownbug.Expect(t, "revoking a MongoDB user's own role does nothing", acknowledged, f.refusesWrite(f.entrances()[0]))
+		f.moveFence(side.Sealed, side.Live)
+		knownbug.Expect(t, "revoking a MongoDB user's own role does nothing while the side is closed", acknowledged, f.refusesWrite(f.entrances()[0]))
 	})
 }
 

@@ -32,9 +32,11 @@ type Lister interface {
 	Unmigrated(ctx context.Context, known []string) ([]string, error)
 }
 
-// Readier is a standby that has work to do before it is sealed, which would slow
-// replay if it were done long before. MoveFence does whatever is left.
+// Readier is a side that has work to do before a switch, which would do harm
+// if it were done long before. MoveFence does whatever is left.
 type Readier interface {
-	// ReadyToSeal is called just before a switch begins, outside its pause.
+	// ReadyToSeal is called on the standby just before a switch begins, outside its pause.
 	ReadyToSeal(ctx context.Context) error
+	// ReadyToFreeze is the same for the live side.
+	ReadyToFreeze(ctx context.Context) error
 }

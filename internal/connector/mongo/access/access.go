@@ -9,6 +9,7 @@
 //	tidemark_fence.restriction.HASH                inherited: where the role may log in from
 //	tidemark_fence.MIGRATION.ATTEMPT.LEVEL.RANDOM  inherited while open: the role's reads, or all of it
 //	tidemark_fence.reads.ROLE                      held by readers as well: the role's reads
+//	tidemark_fence.lent.ROLE                       held with ROLE itself while the side is live, so that a revoke shows
 //
 // The stand-ins that a user holds say what it is owed. A switch costs commands
 // for each distinct role, however many users there are.
@@ -76,6 +77,11 @@ type Fence struct {
 	Attempt uint64
 	// Opened says that the fence is Live, and that Open has returned for it.
 	Opened bool
+	// Lending says that the users may also hold their own roles.
+	Lending bool
+	// Lent says that a loan may ever have been made. ConfirmLoan stores that, and is otherwise Confirm.
+	Lent        bool
+	ConfirmLoan func(context.Context) error
 	// Stale matches the openings that a closing has dropped. Only a restore brings one back.
 	Stale Openings
 	// Collections are those that the fence covers.
@@ -174,6 +180,9 @@ func (f Fence) surveyToClose(ctx context.Context) (s *survey, err error) {
 		return cmp.Or(err, call.Refusal(problems))
 	})
 	group.Go(func() (err error) {
+		if err = f.stopLending(looking); err != nil {
+			return err
+		}
 		s, err = f.survey(looking)
 		return err
 	})
@@ -194,6 +203,9 @@ func (f Fence) Release(ctx context.Context) error {
 		return err
 	}
 	for _, user := range s.users {
+		if err := f.changeUser(ctx, "revokeRolesFromUser", user.Name, s.forfeited(user)); err != nil {
+			return err
+		}
 		if err := f.changeUser(ctx, "grantRolesToUser", user.Name, s.owed(user)); err != nil {
 			return err
 		}

@@ -117,7 +117,7 @@ func (r roles) openings(migration string, match func(opening) bool) []string {
 // othersOpenings lists the roles that other migrations opened the side with.
 func (r roles) othersOpenings(migration string) []string {
 	return slices.DeleteFunc(r.ours(), func(name string) bool {
-		return slices.ContainsFunc([]string{standInPrefix, readsPrefix, restrictionPrefix, recordedPrefix, rolePrefix + migration + "."},
+		return slices.ContainsFunc([]string{standInPrefix, readsPrefix, lentPrefix, restrictionPrefix, recordedPrefix, rolePrefix + migration + "."},
 			func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 	})
 }

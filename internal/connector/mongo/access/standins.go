@@ -8,12 +8,16 @@ import (
 	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 )
 
 // swap is what must change in one user's roles.
 type swap struct {
 	user          UserName
 	grant, revoke []string
+	// lend has own roles, each with its note.
+	lend []string
 	// drop is the user's role from an earlier release.
 	drop []string
 }
@@ -26,7 +30,7 @@ func (s *survey) swaps() (swaps []swap) {
 		if adopting {
 			w.drop = []string{recordedPrefix + user.Name.String()}
 		}
-		fenced, reader, held := s.fenced(user), s.among(s.Config.Readers, user), s.held(user)
+		fenced, reader, held, has := s.fenced(user), s.among(s.Config.Readers, user), s.held(user), user.rolesIn(s.db)
 		for _, name := range append(held, s.owed(user)...) {
 			if !fenced || !s.reaches(s.roles[name].Privileges, closedActions) {
 				if slices.Contains(recorded, name) {
@@ -37,14 +41,15 @@ func (s *survey) swaps() (swaps []swap) {
 			if w.grant = append(w.grant, standInPrefix+name); reader {
 				w.grant = append(w.grant, readsPrefix+name)
 			}
-			if slices.Contains(held, name) {
+			if s.lendsTo(user) && !slices.Contains(has, lentPrefix+name) {
+				w.lend = append(w.lend, name, lentPrefix+name)
+			} else if slices.Contains(held, name) {
 				w.revoke = append(w.revoke, name)
 			}
 		}
-		has := user.rolesIn(s.db)
 		w.grant = slices.DeleteFunc(w.grant, func(name string) bool { return slices.Contains(has, name) })
-		w.revoke = append(w.revoke, s.surplus(has, reader)...)
-		if len(w.grant)+len(w.revoke)+len(w.drop) > 0 {
+		w.revoke = slices.Concat(w.revoke, s.surplus(has, reader), s.forfeited(user), s.recalled(user))
+		if len(w.grant)+len(w.lend)+len(w.revoke)+len(w.drop) > 0 {
 			swaps = append(swaps, w)
 		}
 	}
@@ -56,8 +61,8 @@ func (s *survey) surplus(has []string, reader bool) (names []string) {
 	for _, name := range has {
 		own, reading := strings.CutPrefix(name, readsPrefix)
 		// An earlier release gave the user its openings directly, where they would outlast a revoked stand-in.
-		_, opens := openingOf(s.Config.Migration, name)
-		if opens && s.Opened || reading && (!reader || !slices.Contains(has, standInPrefix+own)) {
+		o, opens := openingOf(s.Config.Migration, name)
+		if opens && o.level != permit && s.Opened || reading && (!reader || !slices.Contains(has, standInPrefix+own)) {
 			names = append(names, name)
 		}
 	}
@@ -88,7 +93,7 @@ func (s *survey) taken() (users []User) {
 func (s *survey) settle(ctx context.Context) (changedUsers bool, err error) {
 	swaps, wanted := s.swaps(), s.roles.ours()
 	for _, w := range swaps {
-		wanted = append(wanted, w.grant...)
+		wanted = slices.Concat(wanted, w.grant, w.lend)
 	}
 	slices.Sort(wanted)
 	var standIns []string
@@ -97,6 +102,8 @@ func (s *survey) settle(ctx context.Context) (changedUsers bool, err error) {
 			standIns, err = append(standIns, own), s.followStandIn(ctx, own)
 		} else if own, ok := strings.CutPrefix(name, readsPrefix); ok {
 			err = s.follow(ctx, name, own, reads(s.roles[own].Privileges), nil)
+		} else if own, ok := strings.CutPrefix(name, lentPrefix); ok {
+			err = s.follow(ctx, name, own, nil, nil)
 		}
 		if err != nil {
 			return false, err
@@ -114,18 +121,18 @@ func (s *survey) settle(ctx context.Context) (changedUsers bool, err error) {
 	if err := s.Confirm(ctx); err != nil {
 		return false, err
 	}
-	for _, w := range swaps {
+	if err := call.InParallel(ctx, swaps, func(ctx context.Context, w swap) error {
 		if err := s.changeUser(ctx, "grantRolesToUser", w.user, w.grant); err != nil {
-			return true, err
+			return err
 		}
 		if err := s.changeUser(ctx, "revokeRolesFromUser", w.user, w.revoke); err != nil {
-			return true, err
+			return err
 		}
-		if err := s.dropRoles(ctx, w.drop); err != nil {
-			return true, err
-		}
+		return s.dropRoles(ctx, w.drop)
+	}); err != nil {
+		return true, err
 	}
-	return true, nil
+	return true, s.lend(ctx, swaps)
 }
 
 // followStandIn makes a role's stand-in, or has it and its openings follow the role.

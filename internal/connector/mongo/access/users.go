@@ -160,9 +160,12 @@ func (s *survey) administers(user User) bool {
 
 var grantActions = []string{"anyAction", "grantRole"}
 
-// held lists the user's own roles of the database that it holds as they are.
+// held lists the user's own roles of the database that it holds as they are, and not as a loan.
 func (s *survey) held(user User) []string {
-	return slices.DeleteFunc(user.rolesIn(s.db), func(name string) bool { return strings.HasPrefix(name, rolePrefix) })
+	has := user.rolesIn(s.db)
+	return slices.DeleteFunc(slices.Clone(has), func(name string) bool {
+		return strings.HasPrefix(name, rolePrefix) || slices.Contains(has, lentPrefix+name)
+	})
 }
 
 // recorded lists the roles that an earlier release took from the user, if that is still so.
@@ -181,8 +184,9 @@ func (s *survey) recorded(user User) (names []string, ok bool) {
 // owed lists the user's own roles that the fence has taken.
 func (s *survey) owed(user User) []string {
 	names, _ := s.recorded(user)
+	_, revoked := s.loans(user)
 	for _, name := range user.rolesIn(s.db) {
-		if own, ok := strings.CutPrefix(name, standInPrefix); ok && s.roles.has(own) {
+		if own, ok := strings.CutPrefix(name, standInPrefix); ok && s.roles.has(own) && !slices.Contains(revoked, own) {
 			names = append(names, own)
 		}
 	}

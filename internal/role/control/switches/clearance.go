@@ -97,15 +97,19 @@ func (s *Switcher) awaitClearance(ctx context.Context, request api.SwitchRequest
 	return now, nil
 }
 
-// makeReady has the standby do what would slow replay if it were done earlier.
+// makeReady has the sides do what would do harm if it were done earlier.
 func makeReady(ctx context.Context, now schedule.Situation) error {
-	standby := now.Direction.Standby.As.Readier
-	if standby == nil {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, patience+patiencePerTable*time.Duration(len(now.Sides.Tables)))
 	defer cancel()
-	return standby.ReadyToSeal(ctx)
+	if live := now.Direction.Live.As.Readier; live != nil {
+		if err := live.ReadyToFreeze(ctx); err != nil {
+			return fmt.Errorf("the live side: %w", err)
+		}
+	}
+	if standby := now.Direction.Standby.As.Readier; standby != nil {
+		return standby.ReadyToSeal(ctx)
+	}
+	return nil
 }
 
 // lookAgain makes, all at once, the checks that must be fresh.

@@ -1,0 +1,39 @@
+package mongo
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// readyTime is how long a side stays ready for a switch that does not come, as after a dry run.
+const readyTime = 20 * time.Second
+
+// readiness keeps this process from undoing what it has done for a switch. If another does, the switch does it again in its pause.
+type readiness struct {
+	fence side.Fence
+	// until is zero while the work goes on.
+	until time.Time
+}
+
+// readying runs the work that comes just before a switch.
+func (s *Side) readying(ctx context.Context, work func() error) error {
+	v, err := s.readScope(ctx, scope{})
+	if err != nil {
+		return err
+	}
+	s.ready.Store(&readiness{fence: v.fence()})
+	defer func() { s.ready.Store(&readiness{v.fence(), time.Now().Add(readyTime)}) }()
+	return work()
+}
+
+func (s *Side) readied(st *state) bool {
+	r := s.ready.Load()
+	return r != nil && r.fence == st.fence() && (r.until.IsZero() || time.Now().Before(r.until))
+}
+
+// ReadyToFreeze takes back the roles that are lent, at a command for each user.
+func (s *Side) ReadyToFreeze(ctx context.Context) error {
+	return s.readying(ctx, func() error { return s.keeping(ctx, s.keepUsers) })
+}

@@ -1,0 +1,27 @@
+# Revoking a MongoDB user's own role did nothing
+
+This bug is fixed on a live side, and otherwise still open. **Found by** the developers (models).
+
+**How it showed.** `revokeRolesFromUser` was acknowledged. The user went on writing, and got the role back at `finish`.
+
+**Cause.** The user held a stand-in, and MongoDB takes the revoke of a role that is not held for done.
+
+**Fix.** While the side is live, the user is lent its own role, with an empty role as a note of the loan. One who has the note and has lost the role or its stand-in loses all three, at the leader's next look, a freeze or `finish`.
+
+An earlier attempt had stopped at a deposed leader's grant, which could open a closed side. But a grant fails as a whole if one of its roles is gone. So each also names a permit, a role that is made for it before the fence is confirmed, and a closing drops the permits before it lists the users.
+
+Loans are taken back just before a rollback, outside its pause. The freeze takes any that is left.
+
+**Test.** `TestRevokeOnALiveSideHolds`, which also pauses a leader after each of its looks at the fence.
+
+**Cost.** A command for each user after a cutover, and one before a rollback. One more listing of roles in the pause. Revoking a stand-in on a live side used to hold at once, and now needs the leader's next look.
+
+## What is left
+
+| Case | Why |
+|---|---|
+| The side is closed, or about to be, or the migration was aborted | The user cannot hold a built-in role there, since nothing else stops its reads and deletes. The revoke changes nothing in its record, so there is nothing to read |
+| An aborted copy is left beside a live wave | The role would reach that copy |
+| `app_users` on a sharded cluster | Each change of their roles makes the application wait for the config servers, so a loan would add two more moments at which [a failover stops it](mongodb-one-step-needs-the-config-servers.md) |
+
+**Test,** expected to fail: `TestWritersWhomRolesDoNotStop/UserWhoseRoleWasRevoked`.
