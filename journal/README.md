@@ -159,6 +159,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A dismissal covered later drift](a-dismissal-covered-later-drift.md)
 - [A document that changed shards lost an update on the way back](a-move-whose-delete-came-late.md)
 - [A dropped login's open write passed the freeze](a-dropped-login-passes-the-freeze.md)
+- [A dry run's validator cost a table its versions](a-dry-runs-validator-refused-replay.md)
 - [A dump printed an aborted migration's collection](dump-of-an-aborted-collection.md)
 - [A gateway that missed an abort wrote by the old mapping](a-gateway-that-missed-an-abort.md)
 - [A gateway write's trigger changed a finished wave's closed table](a-gateways-trigger-passed-the-fence.md)
@@ -186,6 +187,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A restored shard that had no lane went unnoticed](a-restored-shard-without-a-lane.md)
 - [A rollback left generated columns stale beside a new column](two-mends-of-one-table.md)
 - [A rollback that was given up left a lock behind](a-given-up-rollback-left-a-lock.md)
+- [A row that changed its shard key met its own orphan, and was blamed for it](a-row-that-met-its-own-orphan.md)
 - [A rule that was replaced by a lost one stopped holding](a-rule-replaced-by-a-lost-one.md)
 - [A second database's table took the place of a moved one](a-later-table-took-an-earlier-ones-name.md)
 - [A second wave served the first one's tables from an old disk](a-second-wave-forgot-the-first.md)
@@ -240,6 +242,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [One fix let a new unique index miss omitted fields again](a-late-unique-index-and-omitted-fields.md)
 - [One halted table stopped the way back for all](a-halted-table-stopped-the-way-back.md)
 - [One row, refused under an unlisted code, stopped all replay](one-row-under-an-unlisted-code.md)
+- [One value, refused under a code of the setup, halted the way back](a-value-under-a-code-of-the-setup.md)
 - [Payments that read one common row starved each other](payments-starved-over-a-shared-read.md)
 - [`recopy` overwrote rows that the live side had lost unnoticed](a-recopy-over-damage-nobody-had-found.md)
 - [`recopy` undid a conversion that kept the column's type](recopy-undid-a-conversion.md)
@@ -258,6 +261,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The gateway's transactions on MongoDB allowed write skew](gateway-write-skew-on-mongodb.md)
 - [The largest documents could not be set aside](setting-aside-the-largest-document.md)
 - [The manual's check of the fence let a stale read through](read-check-passes-after-rollback.md)
+- [The tests that had been made easier, run as they were](the-tests-that-were-made-easier.md)
 - [The way on destroyed the last copy](the-way-on-destroyed-the-last-copy.md)
 - [Three wrong values that no check can tell from right ones](what-a-document-cannot-say.md)
 - [Transactions in another database stalled the way back](transactions-elsewhere-stall-a-schema-change.md)

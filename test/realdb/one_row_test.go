@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -66,4 +67,20 @@ func TestRowThatPostgresRefusesUnderAnOddCodeIsNamed(t *testing.T) {
 		m.rollback()
 		m.wantRows("SELECT count(*) FROM item", "(2)")
 	})
+}
+
+// The codes are those of a fault in a table's setup, and only these rows meet them.
+func TestRowThatATypeRefusesUnderACodeOfTheSetupIsNamed(t *testing.T) {
+	m := migrate(t, setup{schema: acct + `CREATE EXTENSION ltree; CREATE TABLE node (id int PRIMARY KEY, path ltree, query jsonpath);
+		INSERT INTO node VALUES (3, 'top', NULL)`})
+	m.cutover()
+	m.insert("node", bson.M{"_id": 1, "path": strings.Repeat("a", 1001)}, bson.M{"_id": 2, "path": "top"})
+	m.set("node", 3, bson.M{"query": `$?(@ like_regex "a" flag "x")`})
+	m.set("acct", 1, bson.M{"bal": 7})
+	m.awaitTrue("bal = 7 FROM acct WHERE id = 1")
+	m.awaitMismatches("node [1]", "node [3]")
+	m.set("node", 1, bson.M{"path": "top.a"})
+	m.set("node", 3, bson.M{"query": nil})
+	m.rollback()
+	m.wantRows("SELECT id, path FROM node ORDER BY id", "(1,top.a) (2,top) (3,top)")
 }

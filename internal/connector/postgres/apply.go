@@ -70,7 +70,7 @@ func (s *Side) applyUnderKnownRules(ctx context.Context, batch side.Batch, updat
 		}
 		waited = true
 		err := blamingRows(s.replay(ctx, batch, slices.Concat(begin, updates), steps, applyAtOnce))
-		if isBadValue(err) && len(updates) == 0 {
+		if (isBadValue(err) || mayBeOfValue(err)) && len(updates) == 0 {
 			err = s.replay(ctx, batch, begin, steps, applyByParts)
 		}
 		return err
@@ -143,7 +143,7 @@ func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps 
 	}
 	var rejected side.RejectedError
 	for _, step := range steps {
-		try := func(changes []side.Change) error {
+		write := func(changes []side.Change) error {
 			before := len(movements)
 			queries, err := step.queries(changes, &movements)
 			if err != nil {
@@ -154,6 +154,13 @@ func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps 
 				end, movements = slices.Insert(end, 0, query{sql: "ROLLBACK TO part"}), movements[:before]
 			}
 			return cmp.Or(run(ctx, conn, end...), blamingRows(err))
+		}
+		try := func(changes []side.Change) error {
+			err := write(changes)
+			if mayBeOfValue(err) && write(nil) == nil {
+				return &badValueError{state.Code(err), unfitValue}
+			}
+			return err
 		}
 		more, err := bisect(step.changes, try, func(change side.Change, err error) bool {
 			if step.inserts {

@@ -90,6 +90,14 @@ func blamingRows(err error) error {
 	return &badValueError{failure.Code, unfitValue}
 }
 
+// mayBeOfValue reports whether an error under one of the setupCodes may yet have come from a type's input function.
+// It did if the statement passes with no rows. One from within a function is taken to meet every row.
+func mayBeOfValue(err error) bool {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (failure.Code[:2] == "42" || failure.Code[:2] == "0A") && failure.Code != state.InsufficientPrivilege &&
+		failure.Position == 0 && !strings.Contains(failure.Where, "function")
+}
+
 // lasting makes a *side.MigrationError of a server's error that will not pass.
 func lasting(table string, err error) error {
 	if failure := state.Lasting(table, err); failure != nil {

@@ -1,0 +1,19 @@
+# The tests that had been made easier, run as they were
+
+**Found by** the review of the tests (a model), which listed seven that were eased after they had failed.
+
+Each was run in its hard form on a machine of 32 cores with a load of 20 to 60. None failed.
+
+| Test | Hard form | Runs |
+|---|---|---|
+| The drill on PostgreSQL and a sharded MongoDB | `-rate 100`, with a frozen primary and config server in rollbacks | 1 |
+| pgbench | `-pgbench-scale 4` | 1 |
+| The MongoDB connector's package | 50 s for each test | 1 |
+| The balancer | MongoDB's own limit on a move's wait for a lock | 2 |
+| Transfers under a partition | A fixed time for all payments | 3 |
+| Excluded columns on the way back | No gap in a sequence | 2 |
+| Those of changes to the schema that had leaned on it | No dry run before a switch | 2 |
+
+So no bug was shown, and so few runs do not show that there is none. The suite keeps the easier forms. Each hard form depends on the machine's speed or on a race that no promise settles, and the commit that eased it says which.
+
+**A test that failed now and then** was found on the way. The PostgreSQL connector's tests share a server with 200 slots, and none dropped its own. With more than 200 tests, a late one found none free. Each now drops its slots.
