@@ -1,11 +1,15 @@
-# A gateway that missed an abort wrote by the old mapping
+# A gateway that missed an `abort` served nothing
 
-**Found by** the tester of the built-in engines (a model). A gateway was cut off from the control nodes through an `abort` and a new migration's cutover. Its insert was acknowledged, no other gateway could read the row, and it blocked the rollback.
+**Found by** the tester of the core (a model).
 
-**Cause.** A document shard admitted any migration that had ended there, and then judged the call by the new migration's fence.
+**How it showed.** A gateway was paused through an `abort`, and woke with no control node to ask. It answered `switching` for the tables of the live PostgreSQL. With the built-in pair it refused an earlier wave's live tables.
 
-**Fix.** A call in the name of a migration that left the shard closed is refused for every declared collection, also once a later migration has finished.
+**Cause.** It still named the migration in each call. The source had no record of that any more, and the target had retired.
 
-**Test.** `TestConformance`'s `MigrationStartsAfreshAfterAnAbort`, for every target.
+**Fix.** A target that has retired from the gateway's own migration proves the abort. The gateway then takes the view that the route would have given it, and the source's fence decides as before. A source with no record proves nothing alone, since it may have been restored.
 
-**Cost.** Such a gateway does not serve an earlier wave's tables either, until it has heard of the abort.
+**Test.** `TestAGatewayThatHasMissedAnAbortServesTheSource`, `TestAGatewayThatHasMissedALaterWavesAbortServesTheEarlierOne`.
+
+**Cost.** A test of each refusal's kind. Served transactions do no more work.
+
+A gateway that misses a `finish` or a `start` still waits for a control node. A retired row store does not show which migration retired it, so it is no such proof.

@@ -2,10 +2,13 @@ package realdb
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -39,7 +42,7 @@ func (m *migration) addUserOf(name, collection string, actions ...string) {
 func TestEachWavesTablesAreServedWithTheRightsOfItsOwnUsers(t *testing.T) {
 	m := prepare(t, setup{schema: twoWaves})
 	m.addUserOf("viewer", "acct", "find")
-	m.moveWave("customers", "app_users: ["+mongotest.AppUser+"]")
+	m.moveWave("customers", appUsers)
 	m.cli.Must("start", "-f", m.waveFile("acct", "app_users: [viewer]"))
 	m.awaitReply(fromSource, getAccount)
 	m.expectReply(fromTarget, countVisit)
@@ -63,13 +66,87 @@ func TestAnEarlierWaveKeepsItsRightsUnderAnotherKindOfFence(t *testing.T) {
 
 func TestAnAbortedMigrationToAnotherTargetLeavesTheWavesAsTheyWere(t *testing.T) {
 	m := prepare(t, setup{schema: twoWaves})
-	users := "app_users: [" + mongotest.AppUser + "]"
-	m.moveWave("customers", users)
+	m.moveWave("customers", appUsers)
 	m.targetURL = m.mongo.Database(t).MigratorURL
-	m.cli.Must("start", "-f", m.waveFile("acct", users))
+	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
 	m.cli.Must("abort")
 	m.targetURL = m.target.MigratorURL
-	m.cli.Must("start", "-f", m.waveFile("acct", users))
+	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
 	m.cutover()
 	m.expectReply(fromTarget, creditAccount, countVisit)
+}
+
+const appUsers = "app_users: [" + mongotest.AppUser + "]"
+
+func TestASourceThatIsRestoredIntoAnEarlierMigrationIsClosedAgain(t *testing.T) {
+	t.Parallel()
+	for name, earlier := range map[string]struct{ table, end string }{"a finished wave": {"customers", "finish"}, "an aborted try": {"acct", "abort"}} {
+		t.Run(name, func(t *testing.T) {
+			m := prepare(t, setup{schema: twoWaves})
+			m.cli.Must("start", "-f", m.waveFile(earlier.table, appUsers))
+			m.cli.Ready()
+			putBack := m.keepPostgres()
+			if earlier.end == "finish" {
+				m.cutover()
+			}
+			m.cli.Must(earlier.end)
+			m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
+			m.cutover()
+			m.set("acct", 1, bson.M{"bal": 500})
+			putBack()
+			m.awaitSourceClosed()
+			m.wantRows("SELECT has_table_privilege('"+pgtest.App+"', 'customers', 'INSERT')", map[string]string{"finish": "(f)", "abort": "(t)"}[earlier.end])
+			m.awaitBlocker("the source has lost data")
+			m.cli.Must("recopy")
+			m.rollback()
+			m.wantRows("SELECT bal FROM acct WHERE id = 1", "(500)")
+			m.wantRows("SELECT count(*) FROM pg_replication_slots WHERE NOT temporary", "(1)")
+		})
+	}
+}
+
+func TestATargetThatIsRestoredIntoAnEarlierWaveHasAWayOn(t *testing.T) {
+	t.Parallel()
+	for _, wayOn := range []string{"recopy", "abort"} {
+		t.Run(wayOn, func(t *testing.T) {
+			m := prepare(t, setup{schema: twoWaves})
+			m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
+			m.cutover()
+			putBack := m.keepMongo(m.mongo.Sets[0])
+			m.cli.Ready()
+			m.cli.Must("finish")
+			second := m.waveFile("acct", appUsers)
+			m.cli.Must("start", "-f", second)
+			m.cli.Ready()
+			putBack()
+			m.awaitBlocker("serves an earlier migration's tables")
+			if m.cli.Must(wayOn); wayOn == "abort" {
+				m.cli.Must("start", "-f", second)
+			}
+			m.cutover()
+			m.awaitReply(fromTarget, getCustomer)
+			m.set("customers", 1, bson.M{"visits": 3})
+			m.wantDocuments(1000, "acct", bson.M{})
+		})
+	}
+}
+
+func TestTheRouteOfATableFollowsItsOwnWave(t *testing.T) {
+	m := prepare(t, setup{schema: twoWaves})
+	wantRoutes := func(latest, customers, acct string) {
+		t.Helper()
+		clitest.Eventually(t, "the route", func() bool { return m.route(-1).Live == latest })
+		for table, live := range map[string]string{"customers": customers, "acct": acct} {
+			if reply := m.ask(http.MethodGet, "/v1/route?table="+table, ""); !strings.Contains(reply, fmt.Sprintf(`"live":%q`, live)) {
+				t.Errorf("the route of %s is %s, want the %s", table, reply, live)
+			}
+		}
+	}
+	wantRoutes("source", "source", "source")
+	m.moveWave("customers", appUsers)
+	wantRoutes("target", "target", "source")
+	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
+	wantRoutes("source", "target", "source")
+	m.cutover()
+	wantRoutes("target", "target", "target")
 }

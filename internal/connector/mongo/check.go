@@ -108,7 +108,10 @@ func (s *Side) needs() []need {
 	}
 	if !s.config.GatewayFence {
 		cluster = append(cluster, "killAnySession", "killop")
-		database = append(database, "createRole", "dropRole", "grantRole", "revokeRole", "setAuthenticationRestriction", "viewRole", "viewUser")
+		database = append(database, "createRole", "dropRole", "grantRole", "revokeRole", "setAuthenticationRestriction")
+	}
+	if !s.config.GatewayFence || len(s.gatewayUsers()) > 0 {
+		database = append(database, "viewRole", "viewUser")
 		others = append(others, need{db: "admin", actions: []string{"viewRole", "viewUser"}})
 	}
 	if len(s.routers) > 0 {
@@ -143,7 +146,7 @@ func (s *Side) rightsProblems(login access.Login, needs ...need) []side.Problem 
 	}
 	if slices.Contains(lacking, "createRole") {
 		problem.Text += "; on a service that allows no role commands, such as Atlas, set `fence: gateway` for the target instead"
-	} else if s.config.GatewayFence {
+	} else if s.config.GatewayFence && len(s.gatewayUsers()) == 0 {
 		problem.Fix = fmt.Sprintf("give it readWrite and dbAdmin on %q, and clusterMonitor, backup and enableSharding on admin", s.db.Name())
 	}
 	return []side.Problem{problem}
@@ -153,6 +156,9 @@ func (s *Side) userProblems(ctx context.Context, login access.Login) ([]side.Pro
 	v, err := s.view(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if problems := s.lingeringProblem(&v.state); problems != nil {
+		return problems, nil
 	}
 	if v.released() {
 		v.state = state{}

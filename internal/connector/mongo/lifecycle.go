@@ -172,6 +172,10 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 		return err
 	}
 	catalog, err := s.catalog(ctx)
+	guardsCopy := true
+	if err == nil && s.config.NeverRan {
+		guardsCopy, err = s.holdsRows(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -184,6 +188,8 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 				st.Step = side.Live
 				// The users keep their stand-ins only for a copy that is still there, and only if those are open.
 				st.Left = slices.DeleteFunc(st.Left, func(name string) bool { return catalog[name].Name == "" || !st.Granted })
+			} else if !guardsCopy && len(st.Left) == 0 {
+				st.Step, st.Collections = side.Live, nil
 			}
 		}
 		return nil
@@ -197,7 +203,7 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 	if err := s.retireRoles(ctx, st); err != nil {
 		return err
 	}
-	if err := s.tidy(ctx, st.Step == side.Live); err != nil {
+	if err := s.tidy(ctx, st.Step == side.Live && len(st.Collections) > 0); err != nil {
 		return ignoringErr(err, errOtherMigration)
 	}
 	if err := s.sessions.EndAll(ctx, access.Grace); err != nil || !st.released() || len(st.Left) > 0 {

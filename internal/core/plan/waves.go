@@ -46,3 +46,34 @@ func (p *Plan) Clash(t *record.Table) *side.Problem {
 	}
 	return nil
 }
+
+// maxPast bounds Plan.Past.
+const maxPast = 64
+
+// Past is what it takes to end a migration once more, on a store that has been restored to before its end.
+type Past struct {
+	Migration    string    `json:"migration"`
+	Live         side.Role `json:"live"`
+	GatewayFence bool      `json:"gateway_fence,omitempty"`
+	// Moved names the tables that it moved.
+	Moved []string `json:"moved,omitempty"`
+}
+
+// PastAfter returns the next plan's Past, once p's migration has ended with a side live.
+func (p *Plan) PastAfter(live side.Role) []Past {
+	own := Past{Migration: p.Migration, Live: live, GatewayFence: p.File.Target.GatewayFence}
+	for _, t := range p.Tables {
+		if live == side.Target {
+			own.Moved = append(own.Moved, t.Name)
+		}
+	}
+	return slices.Concat(p.Past[max(len(p.Past)+1-maxPast, 0):], []Past{own})
+}
+
+// ConfigOf returns what opens one of p's sides as a past migration's.
+func (p *Plan) ConfigOf(past Past, role side.Role) side.Config {
+	config := p.Config(role)
+	config.Migration, config.GatewayFence = past.Migration, role == side.Target && past.GatewayFence
+	config.Tables = slices.DeleteFunc(slices.Concat(p.Moved, p.Tables), func(t *record.Table) bool { return !slices.Contains(past.Moved, t.Name) })
+	return config
+}

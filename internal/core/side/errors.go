@@ -91,6 +91,8 @@ var (
 	ErrBlocked     = errors.New("another transaction holds one of its keys")
 	ErrForbidden   = errors.New("the application's user may not do this")
 	ErrTableExists = errors.New("a different table has that name")
+	// ErrAltered comes with ErrInvalid or ErrUnavailable, if the source's table no longer has the caller's definition.
+	ErrAltered = errors.New("the table was dropped or altered")
 )
 
 // FencedError is a refusal by a shard's fence.

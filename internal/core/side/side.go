@@ -75,6 +75,8 @@ type Config struct {
 	// before any Retire. A side that calls it in Prepare, holding a lock that
 	// Retire takes, refuses a late Prepare and needs no trace of the migration.
 	Confirm func(context.Context) error
+	// NeverRan tells Retire that the migration did not get past its start, so that a target may lift its fence.
+	NeverRan bool
 	// Processes is how many processes will open the side, if Check is to allow for them.
 	Processes int
 }

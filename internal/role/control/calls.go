@@ -42,7 +42,7 @@ var endpoints = []endpoint{
 	byLeader(api.SetAside, transport.Operator, keeper, (*drift.Keeper).SetAside),
 	byLeader(api.Switch, transport.Operator, switcher, (*switches.Switcher).Switch),
 	byLeader(api.Adjust, transport.Operator, whole, (*leader.Leader).Adjust),
-	byLeader(api.Recopy, transport.Operator, follower, (*schema.Follower).Recopy),
+	byLeader(api.Recopy, transport.Operator, whole, (*leader.Leader).Recopy),
 	byLeader(api.Waive, transport.Operator, follower, (*schema.Follower).Waive),
 	byLeader(api.Leave, transport.Operator, follower, (*schema.Follower).Leave),
 	byLeader(api.Finish, transport.Operator, whole, (*leader.Leader).Finish),

@@ -44,9 +44,11 @@ func (a *attempts) hear(attempt uint64) {
 // backend is one side and the queues in front of it. It opens in the
 // background, so that a side that is down keeps no other from serving.
 type backend struct {
-	gateway  *gateway
-	role     side.Role
-	attempts *attempts
+	gateway *gateway
+	role    side.Role
+	// migration is the one that the side was opened in, if any.
+	migration string
+	attempts  *attempts
 	// retire closes the side once the batches under way have ended.
 	retire context.CancelFunc
 
@@ -62,7 +64,7 @@ type backend struct {
 
 func (g *gateway) newBackend(role side.Role, config side.Config, heard *attempts) *backend {
 	ctx, retire := context.WithCancel(g.life)
-	b := &backend{gateway: g, role: role, attempts: heard, retire: retire, opened: make(chan struct{})}
+	b := &backend{gateway: g, role: role, migration: config.Migration, attempts: heard, retire: retire, opened: make(chan struct{})}
 	b.openFailure.Store(new(fmt.Errorf("the %s is not open yet", role)))
 	g.running.Go(func() {
 		if !b.open(ctx, config) {
@@ -205,6 +207,9 @@ func (b *backend) call(execute executor, txns []side.Txn, roomBytes int) []side.
 	for i := range outcomes {
 		if refused, ok := errors.AsType[*side.FencedError](outcomes[i].Err); ok {
 			b.attempts.hear(refused.Fence.Attempt)
+		}
+		if outcomes[i].Err != nil {
+			outcomes[i].Err = b.gateway.clues.note(b, outcomes[i].Err)
 		}
 	}
 	return outcomes

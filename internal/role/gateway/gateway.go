@@ -63,7 +63,10 @@ type gateway struct {
 	home    *backend
 	catalog *catalog
 	view    atomic.Pointer[view]
-	routes  *routes
+	// adopting is held to replace view.
+	adopting sync.Mutex
+	routes   *routes
+	clues    clues
 	// witnesses keeps a built-in engine that has gone back in time from being served.
 	witnesses witness.Witnesses
 
@@ -89,6 +92,7 @@ func Run(ctx context.Context, config Config) error {
 		g.home = g.newBackend(side.Source, side.Config{URL: config.Source, Place: witness.HomePlace}, nil)
 	}
 	g.running.Go(func() { g.follow(ctx) })
+	g.running.Go(func() { g.followClues(ctx) })
 	g.running.Go(func() { g.tradeMarks(ctx) })
 	g.running.Go(func() { g.meter.report(ctx) })
 

@@ -90,8 +90,8 @@ type routeBody struct {
 }
 
 func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error {
-	after := int64(-1)
-	if query := r.URL.Query(); query.Has("after") {
+	after, query := int64(-1), r.URL.Query()
+	if query.Has("after") {
 		var err error
 		if after, err = strconv.ParseInt(query.Get("after"), 10, 64); err != nil {
 			return wire.Errorf(wire.CodeInvalid, "after takes the revision of a route")
@@ -99,10 +99,15 @@ func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), watchWait)
 	defer cancel()
-	state := g.routes.await(ctx, func(s routeState) bool { return s.heard && s.Revision > after })
-	if !state.heard {
+	known := func(s routeState) bool { return s.adopted || s.heard && !query.Has("table") }
+	state := g.routes.await(ctx, func(s routeState) bool { return known(s) && s.Revision > after })
+	if !known(state) {
 		return wire.Errorf(wire.CodeUnavailable, "the gateway has yet to hear from the control plane")
 	}
-	reply(w, routeBody{Revision: state.Revision, Live: state.Live, Switching: state.Switching})
+	body := routeBody{Revision: state.Revision, Live: state.Live, Switching: state.Switching}
+	if query.Has("table") {
+		body = body.of(query.Get("table"), state.plan)
+	}
+	reply(w, body)
 	return nil
 }

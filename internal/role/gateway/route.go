@@ -22,7 +22,9 @@ type view struct {
 	plan   *plan.Plan
 	stage  plan.Stage
 	tables map[string]*record.Table
-	// sides has both while the migration runs, and otherwise the live one.
+	// described, unless nil, has the plan's tables as the source describes them. The target must not see them.
+	described []*record.Table
+	// sides has both while the migration runs with the plan's tables, and otherwise the live one.
 	sides map[side.Role]*backend
 	// live is the side that the gateway takes to be live.
 	live     atomic.Pointer[backend]
@@ -39,6 +41,8 @@ type routeState struct {
 	api.Route
 	// heard is false until there is a route, and adopted until the view matches it.
 	heard, adopted bool
+	// plan is the route's, once that is adopted.
+	plan *plan.Plan
 }
 
 // routes lets others wait for the route to change.
@@ -90,7 +94,7 @@ func (g *gateway) follow(ctx context.Context) {
 		}
 		if err == nil && !state.adopted {
 			if err = g.adopt(ctx, state.Route, state.Attempt != lastAttempt); err == nil {
-				state.adopted, lastAttempt = true, state.Attempt
+				state.adopted, state.plan, lastAttempt = true, g.view.Load().plan, state.Attempt
 				g.routes.publish(state)
 			}
 		}
@@ -107,12 +111,14 @@ func (g *gateway) follow(ctx context.Context) {
 // adopt makes the view match a route. A route with no new switch in it says
 // nothing that the fences have not said first, and leaves the live side alone.
 func (g *gateway) adopt(ctx context.Context, route api.Route, switched bool) error {
-	old := g.view.Load()
-	p, err := g.planOf(ctx, route, old.plan)
+	p, err := g.planOf(ctx, route, g.view.Load().plan)
 	if err != nil {
 		return err
 	}
-	if p == old.plan && route.Stage == old.stage {
+	g.adopting.Lock()
+	defer g.adopting.Unlock()
+	old := g.view.Load()
+	if needsTarget := old.described != nil && (switched || route.Switching); p == old.plan && route.Stage == old.stage && !needsTarget {
 		if switched && old.hasBothSides() {
 			old.attempts.hear(route.Attempt)
 			old.live.Store(old.sides[route.Live])
@@ -120,7 +126,13 @@ func (g *gateway) adopt(ctx context.Context, route api.Route, switched bool) err
 		}
 		return nil
 	}
-	g.view.Store(g.newView(ctx, route, p, old))
+	g.install(g.newView(ctx, route, p, old, nil))
+	slog.Info("adopted a route", "migration", route.Migration, "stage", route.Stage, "live", route.Live)
+	return nil
+}
+
+func (g *gateway) install(v *view) {
+	old := g.view.Swap(v)
 	g.releaseAll()
 	for _, b := range old.sides {
 		b.retire()
@@ -128,8 +140,6 @@ func (g *gateway) adopt(ctx context.Context, route api.Route, switched bool) err
 	if old.target != nil {
 		old.target.retire()
 	}
-	slog.Info("adopted a route", "migration", route.Migration, "stage", route.Stage, "live", route.Live)
-	return nil
 }
 
 // planOf returns the plan that a route names, which may be nil or the known one.
@@ -147,26 +157,32 @@ func (g *gateway) planOf(ctx context.Context, route api.Route, known *plan.Plan)
 	return &p, err
 }
 
-func (g *gateway) newView(ctx context.Context, route api.Route, p *plan.Plan, old *view) *view {
-	v := &view{plan: p, stage: route.Stage, tables: map[string]*record.Table{}, sides: map[side.Role]*backend{}, attempts: &attempts{}}
+func (g *gateway) newView(ctx context.Context, route api.Route, p *plan.Plan, old *view, described []*record.Table) *view {
+	v := &view{plan: p, stage: route.Stage, described: described, tables: map[string]*record.Table{}, sides: map[side.Role]*backend{}, attempts: &attempts{}}
 	if p == nil {
 		return v
 	}
-	for _, t := range p.Tables {
+	config := p.Config(route.Live)
+	if described != nil {
+		config.Tables = described
+	}
+	for _, t := range config.Tables {
 		v.tables[t.Name] = t
 	}
 	if old.plan != nil && old.plan.Migration == p.Migration {
 		v.attempts = old.attempts
 	}
 	v.attempts.hear(route.Attempt)
-	if route.Stage == plan.Running {
+	switch {
+	case route.Stage != plan.Running:
+		config.Migration = ""
+		v.sides[route.Live] = g.newBackend(route.Live, config, nil)
+	case described != nil:
+		v.sides[route.Live] = g.newBackend(route.Live, config, v.attempts)
+	default:
 		for _, role := range []side.Role{side.Source, side.Target} {
 			v.sides[role] = g.newBackend(role, p.Config(role), v.attempts)
 		}
-	} else {
-		config := p.Config(route.Live)
-		config.Migration = ""
-		v.sides[route.Live] = g.newBackend(route.Live, config, nil)
 	}
 	g.addMoved(v)
 	v.live.Store(v.sides[route.Live])

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -24,3 +25,15 @@ func (g *gateway) addMoved(v *view) {
 
 // migrates reports whether a table follows the live side.
 func (v *view) migrates(t *record.Table) bool { return v.tables[t.Name] != nil && !v.moved[t] }
+
+// of returns the route of one table. An earlier wave's is on the target, and one that no wave has taken is on the source.
+func (r routeBody) of(table string, p *plan.Plan) routeBody {
+	named := func(t *record.Table) bool { return t.Name == table }
+	switch {
+	case p != nil && slices.ContainsFunc(p.Tables, named):
+		return r
+	case p != nil && (slices.ContainsFunc(p.Moved, named) || p.Elsewhere != nil && slices.ContainsFunc(p.Elsewhere.Moved, named)):
+		return routeBody{Revision: r.Revision, Live: side.Target}
+	}
+	return routeBody{Revision: r.Revision, Live: side.Source}
+}

@@ -6,7 +6,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,7 +18,7 @@ import (
 )
 
 // ErrChanged says that a table is gone, or no longer has the columns that were asked for.
-var ErrChanged = errors.New("the table was dropped or altered")
+var ErrChanged = side.ErrAltered
 
 // Relation is a table with all that it takes to read and write it.
 type Relation struct {

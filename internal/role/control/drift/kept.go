@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/tidemark/tidemark/internal/base/human"
+	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -190,8 +191,8 @@ func (k *keeping) refuseExcluded(ctx context.Context, t *record.Table, rows []si
 	documents, err := lookUp(ctx, k.now.Direction.Live, request)
 	for i, document := range documents {
 		if rows[i].Exists() && !document.Exists() {
-			return fmt.Errorf("the row %s would be deleted, and its excluded columns are never read; write it to the target, or save it from the source and run `tidemark repair --accept-damage`",
-				t.AppendKeyJSON(nil, rows[i].Key))
+			return private.Errorf("the row %s would be deleted, and its excluded columns are never read; write it to the target, or save it from the source and run `tidemark repair --accept-damage`",
+				private.Data(t.AppendKeyJSON(nil, rows[i].Key)))
 		}
 	}
 	return err

@@ -36,7 +36,11 @@ func NewConnections(r *records.Records, open side.Opener) *Connections {
 			}
 			return err
 		}
-		return open(ctx, config)
+		s, err := open(ctx, config)
+		if err == nil && config.Migration != "" {
+			s.Store = successor{Store: s.Store, config: config, records: r, open: open}
+		}
+		return s, err
 	}}
 }
 

@@ -35,7 +35,7 @@ func (c *Connections) KeepSides(ctx context.Context) {
 			})
 		})
 	}
-	duties.Go(func() { c.evictAfterFinish(ctx) })
+	duties.Go(func() { c.keepAfterEnd(ctx) })
 	c.repeat(ctx, evictInterval, "end abandoned transactions", func(ctx context.Context, now schedule.Situation) error {
 		if evicter := now.Direction.Live.As.Evicter; evicter != nil {
 			return evicter.EndAbandoned(ctx)
@@ -44,32 +44,43 @@ func (c *Connections) KeepSides(ctx context.Context) {
 	})
 }
 
-// evictAfterFinish goes on with a finished migration's target, which the gateways still serve.
-func (c *Connections) evictAfterFinish(ctx context.Context) {
-	for finished := ""; retry.Sleep(ctx, evictInterval) == nil; {
+// keepAfterEnd goes on with an ended migration's target, which the gateways may still serve, and whose fence may stay.
+func (c *Connections) keepAfterEnd(ctx context.Context) {
+	for retry.Sleep(ctx, evictInterval) == nil {
 		state := c.Records.Latest()
-		if !state.Over() || state.Live != side.Target || state.Migration == finished {
+		if !state.Over() {
 			continue
 		}
-		target, err := c.openFinished(ctx)
+		target, err := c.openEnded(ctx)
 		if err != nil {
 			_ = retry.Sleep(ctx, keepTime) // The operator may well have dropped Tidemark's user by now.
 			continue
 		}
-		evicter := target.As.Evicter
-		for evicter != nil && c.Records.Latest().Migration == state.Migration && retry.Sleep(ctx, evictInterval) == nil {
-			round, cancel := context.WithTimeout(ctx, keepTime)
-			if evicter.EndAbandoned(round) != nil {
-				_ = retry.Sleep(ctx, time.Second)
+		var duties sync.WaitGroup
+		repeat := func(interval time.Duration, duty func(context.Context) error) {
+			for retry.Sleep(ctx, interval) == nil && c.Records.Latest().Migration == state.Migration && c.Records.Latest().PlanRevision == state.PlanRevision {
+				round, cancel := context.WithTimeout(ctx, keepTime)
+				if duty(round) != nil {
+					_ = retry.Sleep(ctx, time.Second)
+				}
+				cancel()
 			}
-			cancel()
 		}
-		finished = state.Migration
+		if keeper := target.As.Keeper; keeper != nil {
+			duties.Go(func() { repeat(keepInterval, keeper.KeepFence) })
+		}
+		repeat(evictInterval, func(ctx context.Context) error {
+			if evicter := target.As.Evicter; evicter != nil {
+				return evicter.EndAbandoned(ctx)
+			}
+			return nil
+		})
+		duties.Wait()
 		target.Close()
 	}
 }
 
-func (c *Connections) openFinished(ctx context.Context) (side.Side, error) {
+func (c *Connections) openEnded(ctx context.Context) (side.Side, error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
 	p, err := c.Records.Plan(ctx)

@@ -1,6 +1,7 @@
 package integrity
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/witness"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -98,13 +100,36 @@ func (g *Guard) AcceptLoss(ctx context.Context, _ api.Nothing) (api.Nothing, err
 		}
 		heirs[s.place] = s.Store
 	}
-	if _, err := g.term.Apply(ctx, migration.LossAccepted{Losses: found.texts}); err != nil {
+	state, err := g.term.Apply(ctx, migration.LossAccepted{Losses: found.texts})
+	if err == nil && state.Stage == plan.Ended {
+		err = g.endAgain(ctx, state.State, found)
+	}
+	if err != nil {
 		return api.Nothing{}, err
 	}
 	for place, heir := range heirs {
 		g.marks.Assign(place, heir)
 	}
 	return api.Nothing{}, g.acceptShards(ctx, found)
+}
+
+// endAgain takes the lost shards out of any ended migration that their disks have put them back in.
+func (g *Guard) endAgain(ctx context.Context, state *plan.State, found losses) error {
+	for role, place := range map[side.Role]string{
+		side.Source: plan.Place(state.Migration, side.Source), side.Target: cmp.Or(state.TargetPlace, plan.Place(state.Migration, side.Target)),
+	} {
+		if found.shards[g.marks.Known()[place].Holder] == nil {
+			continue
+		}
+		p, err := g.term.Plan(ctx)
+		if err == nil {
+			_, err = duty.EndAgain(ctx, g.term.Open, p, role, p.PastAfter(state.Live), true)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // acceptShards durably takes the stores with lost shards as they are. One that was

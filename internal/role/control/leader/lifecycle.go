@@ -135,7 +135,9 @@ func (l *Leader) retire(ctx context.Context, state *plan.State) error {
 		return err
 	}
 	err = duty.OnBothSides(func(role side.Role) error {
-		s, err := l.term.Open(ctx, p.Config(role))
+		config := p.Config(role)
+		config.NeverRan = state.LastJob == 0
+		s, err := l.term.Open(ctx, config)
 		if err != nil {
 			return err
 		}

@@ -17,10 +17,10 @@ type CollectionsSeen struct {
 }
 
 func (e CollectionsSeen) apply(c *Change) error {
-	if c.Live != side.Source || c.Epoch != e.Epoch || c.Switch != nil || len(c.Left) == 0 && slices.Equal(c.Earlier, e.Names) {
+	if c.Live != side.Source || c.Epoch != e.Epoch || c.Switch != nil || len(c.Left) == 0 && !c.Unlisted && slices.Equal(c.Earlier, e.Names) {
 		return errNoChange
 	}
-	c.Earlier, c.Left = e.Names, nil
+	c.Earlier, c.Left, c.Unlisted = e.Names, nil, false
 	return nil
 }
 

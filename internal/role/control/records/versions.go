@@ -41,6 +41,7 @@ func decodeState(value []byte) (*storedState, error) {
 			s.Halt.Cause = plan.LiveDataLost
 		}
 		s.pinTables()
+		s.Unlisted = s.Live == side.Target
 	}
 	return s, nil
 }

@@ -70,3 +70,13 @@ func TestALaterReleasesStateIsRefused(t *testing.T) {
 		t.Errorf("it was read with %v", err)
 	}
 }
+
+func TestACutoverThatNotedNoCollectionsIsKnownAsSuch(t *testing.T) {
+	for fields, want := range map[string]bool{`"version":1`: true, `"version":2`: false} {
+		for _, state := range readAndRewritten(t, fields) {
+			if state.Unlisted != want {
+				t.Errorf("with %s, Unlisted is %t", fields, state.Unlisted)
+			}
+		}
+	}
+}

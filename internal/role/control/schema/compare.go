@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -56,7 +57,7 @@ func (d liveDefinition) compare(ctx context.Context, source side.Side, documents
 	lookup := side.LookupRequest{Table: t, Sample: true}
 	for _, document := range documents {
 		if document.Row == nil {
-			return fmt.Errorf("document %s would be no row: %s", t.AppendKeyJSON(nil, document.Key), document.Problem)
+			return private.Errorf("document %s would be no row: %s", private.Data(t.AppendKeyJSON(nil, document.Key)), document.Problem)
 		}
 		lookup.Keys = append(lookup.Keys, document.Key)
 	}
@@ -76,15 +77,15 @@ func (d liveDefinition) compare(ctx context.Context, source side.Side, documents
 				}
 			}
 			if err != nil {
-				return fmt.Errorf("document %s would be no row: %w", t.AppendKeyJSON(nil, documents[i].Key), err)
+				return private.Errorf("document %s would be no row: %v", private.Data(t.AppendKeyJSON(nil, documents[i].Key)), err)
 			}
 			continue
 		}
 		held := row.Row.Values(nil, len(t.Columns))
 		for _, column := range d.converted {
 			if held[column].State != read[column].State || !bytes.Equal(held[column].Bytes, read[column].Bytes) {
-				return fmt.Errorf("the sides differ in column %q at %s, so the change may have converted its values, as USING or a renamed label does",
-					t.Columns[column].Name, t.AppendKeyJSON(nil, documents[i].Key))
+				return private.Errorf("the sides differ in column %q at %s, so the change may have converted its values, as USING or a renamed label does",
+					t.Columns[column].Name, private.Data(t.AppendKeyJSON(nil, documents[i].Key)))
 			}
 		}
 	}

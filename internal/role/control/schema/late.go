@@ -148,9 +148,13 @@ func (f *Follower) followLate(ctx context.Context) (l late, err error) {
 		}
 	}
 	var blockers []string
+	made := "was made after the cutover"
+	if now.State.Unlisted {
+		made = "may have been made after the cutover, before which an earlier release noted no collections,"
+	}
 	for _, name := range slices.Sorted(maps.Keys(l.collections)) {
-		blockers = append(blockers, fmt.Sprintf("collection %q was made after the cutover and would stay on the target: %s; "+
-			"give it a table with no other rows on the source, or leave it with `%s`", name, l.collections[name], leaveCommand(name)))
+		blockers = append(blockers, fmt.Sprintf("collection %q %s and would stay on the target: %s; "+
+			"give it a table with no other rows on the source, or leave it with `%s`", name, made, l.collections[name], leaveCommand(name)))
 	}
 	f.term.Notices.Block("new collections", blockers...)
 	return l, err

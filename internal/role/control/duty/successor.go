@@ -1,0 +1,91 @@
+package duty
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/records"
+)
+
+// successor is a store that a restore may put back in one of the cluster's earlier migrations.
+// It then refuses the present one, until that other has been ended there once more.
+type successor struct {
+	side.Store
+	config  side.Config
+	records *records.Records
+	open    side.Opener
+}
+
+// Prepare implements side.Lifecycle.
+func (s successor) Prepare(ctx context.Context) error {
+	refusal := s.Store.Prepare(ctx)
+	if refusal == nil {
+		return nil
+	}
+	if ended, err := s.endEarlier(ctx, true); err != nil || !ended {
+		return errors.Join(refusal, err)
+	}
+	return s.Store.Prepare(ctx)
+}
+
+// Retire implements side.Lifecycle. It leaves the store free for the next migration, unless
+// that would open a side which went back to before it was live.
+func (s successor) Retire(ctx context.Context, live bool) error {
+	if _, err := s.Fence(ctx, 0); errors.Is(err, side.ErrNotPrepared) {
+		if _, err := s.endEarlier(ctx, false); err != nil {
+			return err
+		}
+	}
+	return s.Store.Retire(ctx, live)
+}
+
+func (s successor) endEarlier(ctx context.Context, mayOpen bool) (ended bool, err error) {
+	p, err := s.records.Plan(ctx)
+	if err != nil || p.Migration != s.config.Migration {
+		return false, err
+	}
+	role := side.Target
+	if s.config.Place == plan.Place(p.Migration, side.Source) {
+		role = side.Source
+	}
+	return EndAgain(ctx, s.open, p, role, p.Past, mayOpen)
+}
+
+// EndAgain ends, as they ended before, those past migrations that one of a plan's sides has a fence of.
+// Unless it mayOpen the side, it passes over one that ended with the side live and that has it closed.
+func EndAgain(ctx context.Context, open side.Opener, p *plan.Plan, role side.Role, past []plan.Past, mayOpen bool) (ended bool, err error) {
+	for _, earlier := range slices.Backward(past) {
+		found, err := endOne(ctx, open, p.ConfigOf(earlier, role), role == earlier.Live, mayOpen)
+		if err != nil {
+			return false, fmt.Errorf("end the earlier migration %s once more: %w", earlier.Migration, err)
+		}
+		ended = ended || found
+	}
+	return ended, nil
+}
+
+func endOne(ctx context.Context, open side.Opener, config side.Config, live, mayOpen bool) (found bool, err error) {
+	s, err := open(ctx, config)
+	if err != nil {
+		return false, err
+	}
+	defer s.Close()
+	for shard := range s.Layout().Shards {
+		fence, err := s.Fence(ctx, shard)
+		switch _, retired := errors.AsType[*side.FencedError](err); {
+		case retired || errors.Is(err, side.ErrNotPrepared):
+		case err != nil || live && fence.Step != side.Live && !mayOpen:
+			return false, err
+		default:
+			found = true
+		}
+	}
+	if !found {
+		return false, nil
+	}
+	return true, s.Retire(ctx, live)
+}

@@ -1,0 +1,44 @@
+package leader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
+)
+
+// Recopy implements api.Recopy.
+func (l *Leader) Recopy(ctx context.Context, request api.RecopyRequest) (api.Nothing, error) {
+	now, err := l.term.Running(ctx)
+	if err == nil && len(request.Tables) == 0 {
+		err = recreateLost(ctx, now)
+	}
+	if err != nil {
+		return api.Nothing{}, err
+	}
+	return l.Schema.Recopy(ctx, request)
+}
+
+// recreateLost makes the plan's tables again in a standby row store that has lost data.
+// Nobody else can, since the gateways refuse that store until it has been taken back in.
+func recreateLost(ctx context.Context, now schedule.Situation) error {
+	creator := now.Sides.Source.As.TableCreator
+	if creator == nil || !now.State.Halt.Is(plan.SourceDataLost) {
+		return nil
+	}
+	for _, t := range now.Sides.Tables {
+		plain := &record.Table{Name: t.Name, Key: t.Key}
+		for _, c := range t.Columns {
+			plain.Columns = append(plain.Columns, record.Column{Name: c.Name, Type: c.Type})
+		}
+		if err := creator.CreateTable(ctx, plain); err != nil && !errors.Is(err, side.ErrTableExists) {
+			return fmt.Errorf("create table %q on the source again: %w", t.Name, err)
+		}
+	}
+	return nil
+}
