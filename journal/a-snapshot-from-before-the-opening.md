@@ -13,3 +13,21 @@ Ending every older transaction was considered. It would end reports and backups 
 **Test.** `TestSnapshotFromBeforeTheOpeningReadsNoMigratedTable`.
 
 **Cost.** After a rollback, one function call whenever a query is planned, for as long as an older transaction is open.
+
+## On a standby
+
+**Found by** the tester of the core (a model). The guard came off as soon as the primary had no old snapshot, and that replicated. A report on a hot standby then read 0 for a payment of 100.
+
+A standby's snapshots show on the primary only with `hot_standby_feedback`, and not at all from a cascade without it. So the guard now stays on a server that has a physical sender, a physical slot or `archive_mode`.
+It costs that function call until the migration ends. A standby with no slot that is disconnected all that time is still missed.
+Test: `TestSnapshotOnAStandbyFromBeforeTheOpeningReadsNoMigratedTable`.
+
+## Still open: `COPY ... TO`
+
+**Found by** the tester of the fences (a model). `COPY` of a table has no plan, so it meets only privileges and row security. `TestSnapshotFromBeforeTheOpeningDumpsNoMigratedTable` is expected to fail. None of these was built:
+
+| Option | Why not |
+|---|---|
+| Keep `SELECT` revoked | Privileges are those of the present, for every transaction of a user alike |
+| Row security while an old snapshot lasts | PostgreSQL then refuses `COPY ... FROM` and `pg_dump` on the live tables, for everyone. It takes an exclusive lock on each table, twice |
+| End the transactions that have an old snapshot | It ends reports on other tables, which work today, and cannot reach every standby |

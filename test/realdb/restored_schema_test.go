@@ -67,3 +67,23 @@ func TestLiveSourceThatIsRestoredToBeforeANewColumnLeavesItsValuesOnTheTarget(t 
 	m.awaitUnfollowed()
 	m.wantDocuments(1, "acct", bson.M{"iban": "DE1"})
 }
+
+func TestLiveTargetThatIsRestoredToBeforeAUniqueIndexGetsItAgain(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE pay (id int PRIMARY KEY, ref text NOT NULL); INSERT INTO pay VALUES (1, 'a');"})
+	m.cutover()
+	m.cli.Ready()
+	putBack := m.keepMongo(m.mongo.Sets[0])
+	m.asAdmin("CREATE UNIQUE INDEX ON pay (ref)")
+	m.sql("CREATE TABLE fee (id int PRIMARY KEY, ref text NOT NULL UNIQUE)")
+	m.awaitUniqueIndex("pay")
+	m.awaitUniqueIndex("fee")
+	m.insert("pay", bson.M{"_id": int32(2), "ref": "b"})
+	m.awaitTrue("(SELECT count(*) = 2 FROM pay)")
+	putBack()
+	m.awaitBlocker(liveLoss)
+	m.recopyAsItIs()
+	m.awaitUniqueIndex("pay")
+	m.awaitUniqueIndex("fee")
+	m.wantDuplicate("pay", bson.M{"_id": int32(3), "ref": "a"})
+	m.rollback()
+}

@@ -1,12 +1,15 @@
 package postgres_test
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -56,4 +59,38 @@ func TestOpenTransactionOnAStandbyIsEndedAfterTheClose(t *testing.T) {
 		}
 	}
 	bystander.do("COMMIT")
+}
+
+func TestSnapshotOnAStandbyFromBeforeTheOpeningReadsNoMigratedTable(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.exec("CREATE TABLE settings (id int)")
+	standby := f.on(f.server.NewStandby(t, "reports"))
+	f.cutOver()
+	old := standby.session(pgtest.App).do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM settings")
+	f.ok(f.apply(f.put("acct", 0, 500, "paid")))
+	f.move(side.Sealed, side.Live)
+	for range 3 { // a passing snapshot of the primary's own would keep the guard on for one look
+		f.ok(f.side.KeepFence(f.ctx))
+	}
+	f.exec("INSERT INTO settings VALUES (1)")
+	f.ok(state.Poll(f.ctx, 50*time.Millisecond, func() (bool, error) { return standby.text("SELECT count(*) FROM settings") == "1", nil }))
+	old.refused(retryable, "SELECT FROM acct")
+	standby.session(pgtest.App).do("SELECT 1/count(*) FROM acct WHERE bal = 500")
+}
+
+func TestSnapshotFromBeforeTheOpeningDumpsNoMigratedTable(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.exec("CREATE TABLE settings (id int)")
+	f.cutOver()
+	old := f.session(pgtest.App).do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM settings")
+	f.ok(f.apply(f.put("acct", 0, 500, "paid")))
+	f.move(side.Sealed, side.Live)
+	var dump strings.Builder
+	var verdict error
+	if _, err := old.conn.PgConn().CopyTo(f.ctx, &dump, "COPY acct TO STDOUT"); err == nil && !strings.Contains(dump.String(), "paid") {
+		verdict = errors.New("the dump lacks a write from before the rollback")
+	}
+	knownbug.Expect(t, "COPY TO in a snapshot from before a rollback reads stale rows", "lacks a write", verdict)
 }

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -20,8 +21,8 @@ const idleGap = 100 * time.Millisecond
 
 var errWentBack = errors.New("the live side's bookmark has gone back")
 
-// Farthest returns the latest position that any lane of a stream has stored, and the latest that a bookmark must cover.
-func Farthest(ctx context.Context, standby side.Side, stream int) (stored, applied side.Position, err error) {
+// Farthest returns the latest position that any lane of a stream has stored, and the latest commit that a bookmark must cover.
+func Farthest(ctx context.Context, standby side.Side, stream int) (stored side.Position, applied uint64, err error) {
 	for shard := 0; shard < standby.Layout().Shards && err == nil; shard++ {
 		var cursors side.Cursors
 		cursors, err = standby.Cursors(ctx, shard)
@@ -29,12 +30,25 @@ func Farthest(ctx context.Context, standby side.Side, stream int) (stored, appli
 			if lane.Stream != stream {
 				continue
 			}
-			if stored = side.Later(stored, cursor.Position); cursor.Batches&side.Bookmarked != 0 {
-				applied = side.Later(applied, cursor.Position)
-			}
+			stored, applied = side.Later(stored, cursor.Position), max(applied, appliedAt(cursor))
 		}
 	}
 	return stored, applied, err
+}
+
+// Applied returns the latest commit that a bookmark must cover by some lanes' checkpoints, which outlast a restore of the standby.
+func Applied(lanes []plan.Checkpoint) (applied uint64) {
+	for _, lane := range lanes {
+		applied = max(applied, appliedAt(lane.Cursor))
+	}
+	return applied
+}
+
+func appliedAt(cursor side.Cursor) uint64 {
+	if cursor.Batches&side.Bookmarked == 0 {
+		return 0
+	}
+	return cursor.Position.Commit
 }
 
 // Open opens a live side's log for replay, given the farthest position that is stored. It fails with

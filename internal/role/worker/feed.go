@@ -125,7 +125,7 @@ func (f *feed) open(ctx context.Context, from side.Side, request side.LogRequest
 		return nil, fmt.Errorf("read the standby's cursors: %s", err.Error())
 	}
 	request.Farthest = func(context.Context) (side.Position, error) { return stored, nil }
-	return bookmark.Open(ctx, from, request, stored, max(applied.Commit, f.state.Bookmark))
+	return bookmark.Open(ctx, from, request, stored, max(applied, bookmark.Applied(f.checkpoints), f.state.Bookmark))
 }
 
 // prepare sets up a try from where the last one came to.

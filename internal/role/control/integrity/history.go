@@ -48,8 +48,16 @@ func (g *Guard) inspectBookmark(ctx context.Context, now schedule.Situation) err
 	if err != nil {
 		return fmt.Errorf("%w: %s", errStandby, err.Error())
 	}
-	_, err = live.Bookmark(ctx, max(applied.Commit, now.State.Bookmark))
+	_, err = live.Bookmark(ctx, max(applied, g.leastBookmark(now)))
 	return g.actOn(ctx, now, plan.Blame(err, true, 0))
+}
+
+// leastBookmark is what the control nodes' own record shows that the live side must have.
+func (g *Guard) leastBookmark(now schedule.Situation) uint64 {
+	if now.State.StartingOver() { // the checkpoints may be of a history that has been given up
+		return now.State.Bookmark
+	}
+	return max(now.State.Bookmark, bookmark.Applied(g.term.Board.Checkpoints(now.State.Epoch)))
 }
 
 // BookmarkToRecopy returns the bookmark that the live side must go on showing once a recopy has replaced the cursors.
@@ -75,14 +83,14 @@ func (g *Guard) BookmarkToRecopy(ctx context.Context, now schedule.Situation, as
 		return 0, nil
 	} else if err == nil && !asItIs {
 		// This comes last, so that the bookmark is of the history that the cursors belong to.
-		err = cmp.Or(g.actOn(ctx, now, RequireBookmark(ctx, now)), g.watchHistory(ctx, now))
+		err = cmp.Or(g.actOn(ctx, now, g.RequireBookmark(ctx, now)), g.watchHistory(ctx, now))
 	}
 	return mark, err
 }
 
-// RequireBookmark fails if the live side has gone back since a recopy was accepted.
-func RequireBookmark(ctx context.Context, now schedule.Situation) error {
-	live, least := now.Direction.Live.As.Bookmarker, now.State.Bookmark
+// RequireBookmark fails if the live side has gone back, as far as that shows without the standby's cursors.
+func (g *Guard) RequireBookmark(ctx context.Context, now schedule.Situation) error {
+	live, least := now.Direction.Live.As.Bookmarker, g.leastBookmark(now)
 	if live == nil || least == 0 {
 		return nil
 	}

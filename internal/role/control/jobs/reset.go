@@ -7,7 +7,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
-	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -31,11 +30,13 @@ func restore(ctx context.Context, s side.Side, shard int, fence side.Fence) erro
 // the present. No worker runs them meanwhile.
 func (r *Runner) reset(ctx context.Context, now schedule.Situation, job plan.Job) error {
 	d := now.Direction
-	if job.Shards == nil {
-		// Only the operator asks for this, and so accepts the live side as it then was.
-		if err := integrity.RequireBookmark(ctx, now); err != nil {
+	if job.Kind == plan.Reset { // it is about to overwrite the evidence
+		if err := r.guard.RequireBookmark(ctx, now); err != nil {
 			return err
 		}
+	}
+	if job.Shards == nil {
+		// Only the operator asks for this, and so accepts the live side as it then was.
 		err := duty.EachShard(ctx, d.Live, func(ctx context.Context, shard int) error {
 			return restore(ctx, d.Live, shard, side.Fence{Attempt: now.State.Attempt, Step: side.Live})
 		})

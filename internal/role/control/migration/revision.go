@@ -20,7 +20,7 @@ type Revision struct {
 	Resweep []string
 	// Only has what the sweeps that follow may mend in each table.
 	Only map[string]plan.Columns
-	// Reindex has redefined tables whose indexes the target has to build.
+	// Reindex has tables whose indexes the target has to build.
 	Reindex []string
 	// Edits has what makes the documents of redefined tables fit them.
 	Edits map[string][]side.Edit
@@ -95,9 +95,12 @@ func (e Revised) apply(c *Change) error {
 			notes = append(notes, fmt.Sprintf("followed %s of table %q", e.Followed[name], name))
 		}
 		// A copy builds the indexes itself, but a live target is not copied, and its collection may have been made anew.
-		if (slices.Contains(e.Reindex, name) || (e.Define[name] != nil && e.Followed[name] == "" || slices.Contains(e.Recopy, name)) && c.Live == side.Target) && !slices.Contains(c.Unindexed, name) {
-			c.Unindexed = append(slices.Clip(c.Unindexed), name)
+		if (e.Define[name] != nil && e.Followed[name] == "" || slices.Contains(e.Recopy, name)) && c.Live == side.Target {
+			c.reindex(name)
 		}
+	}
+	for _, name := range e.Reindex {
+		c.reindex(name)
 	}
 	if len(e.Recopy) > 0 {
 		c.bringOver(plan.Job{Tables: e.Recopy, After: e.Heads[c.Live], Spare: e.Spare})
@@ -115,4 +118,10 @@ func (e Revised) apply(c *Change) error {
 	}
 	c.Note = strings.Join(notes, "; ")
 	return nil
+}
+
+func (c *Change) reindex(table string) {
+	if !slices.Contains(c.Unindexed, table) {
+		c.Unindexed = append(slices.Clip(c.Unindexed), table)
+	}
 }

@@ -139,6 +139,18 @@ func (b *Board) Proven() map[side.Role]side.Positions {
 	return sides
 }
 
+// Checkpoints returns those of replay's lanes, or none unless they are of an epoch.
+func (b *Board) Checkpoints(epoch uint64) (lanes []plan.Checkpoint) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, f := range b.progress.Feeds {
+		if !f.Feed.Watch && b.progress.Epoch == epoch {
+			lanes = append(lanes, f.Lanes...)
+		}
+	}
+	return lanes
+}
+
 // Restart sets where the watch of a standby shard, and any of its lanes, go on
 // from. It does nothing unless the job is still to be done.
 func (b *Board) Restart(job uint64, shard int, watchFrom side.Position, cursors side.Cursors) {

@@ -81,9 +81,12 @@ func (f *Follower) revise(ctx context.Context, now schedule.Situation, decide fu
 // reshape prepares both sides for the new definitions, and returns the plan
 // that has them, or nil if there are none.
 func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migration.Revision) (*plan.Plan, error) {
-	if len(r.Define) == 0 && len(r.Recopy) > 0 {
-		// A collection that was dropped and made again has lost what its log needs.
-		return nil, now.Sides.Target.Reshape(ctx)
+	if len(r.Define) == 0 && len(r.Recopy)+len(r.Reindex) > 0 {
+		// A collection that was dropped and made again has lost what its log needs, and a backup may lack it.
+		if err := now.Sides.Target.Reshape(ctx); !r.Restart || !errors.Is(err, side.ErrNotPrepared) {
+			return nil, err
+		}
+		return nil, nil // the reset prepares it
 	} else if len(r.Define) == 0 {
 		return nil, nil
 	}
@@ -228,6 +231,10 @@ func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api
 		}
 		if t != nil && !r.Restart && !slices.Contains(r.Recopy, name) {
 			r.Recopy = append(r.Recopy, name)
+		}
+		// A live target that has gone back may lack indexes, and no copy builds them.
+		if r.Restart && now.State.Live == side.Target && now.Sides.Target.As.Indexer != nil && slices.Contains(request.AcceptLoss, string(side.Target)) {
+			r.Reindex = append(r.Reindex, name)
 		}
 	}
 	return r, nil

@@ -47,11 +47,15 @@ BEGIN
 END $$;
 
 -- Takes the read guard off a live side once no snapshot from before its opening is left. After a restore, that transaction may lie ahead.
+-- A standby's snapshots cannot be seen from here, so the guard stays on a server that has or may have one.
 CREATE OR REPLACE FUNCTION _tidemark.forget_opening(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration := _tidemark.current(migration_id);
 BEGIN
-    IF m.opened IS NULL OR m.opened < pg_snapshot_xmax(pg_current_snapshot()) AND EXISTS (
-        SELECT FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid() AND age(backend_xmin) >= age(m.opened::xid)) THEN
+    IF m.opened IS NULL OR m.opened < pg_snapshot_xmax(pg_current_snapshot()) AND (
+        EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid() AND age(backend_xmin) >= age(m.opened::xid))
+        OR EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL)
+        OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')
+        OR current_setting('archive_mode') <> 'off') THEN
         RETURN;
     END IF;
     UPDATE _tidemark.migration SET opened = NULL WHERE opened = m.opened AND step = 4 RETURNING * INTO m;
