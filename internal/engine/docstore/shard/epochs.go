@@ -36,6 +36,15 @@ func (u *update) enterEpoch(name uint64) {
 	}
 }
 
+// announceEpoch comes before the commit, since a read may see the entry from then on, and is marked with its epoch.
+func (u *update) announceEpoch() {
+	if known, index := u.shard.control.Load(), u.progress.Applied; known != nil && known.epochAt(index) != u.control.epochAt(index) {
+		next := *known
+		next.Epochs = u.control.Epochs
+		u.shard.control.Store(&next)
+	}
+}
+
 // EpochAt returns the epoch of an entry that has been applied, or 0 if that is not known.
 func (s *Shard) EpochAt(index uint64) uint64 {
 	if c := s.control.Load(); c != nil {

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"errors"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -49,4 +51,27 @@ func TestAMarkOlderThanEveryKnownEpochIsHeld(t *testing.T) {
 	if must(t, r.Holds(first, r.Applied())); r.EpochAt(first.Commit) != 0 {
 		t.Error("the epochs grow without bound")
 	}
+}
+
+// Each entry begins an epoch, named by its index, while reads go on.
+func TestAReadIsMarkedWithTheEpochOfItsOwnEntry(t *testing.T) {
+	r := prepared(t)
+	var done atomic.Bool
+	var readers sync.WaitGroup
+	for range 4 {
+		readers.Go(func() {
+			for !done.Load() {
+				index, err := read(r.Shard, func(v view) (uint64, error) { return v.progress.Applied, nil })
+				if epoch := r.EpochAt(index); err != nil || epoch != 0 && epoch != index {
+					t.Errorf("a read at %d is of epoch %d (%v)", index, epoch, err)
+					return
+				}
+			}
+		})
+	}
+	for i := 0; i < 5000 && !t.Failed(); i++ {
+		r.lead(r.Applied()+1, 0, 0)
+	}
+	done.Store(true)
+	readers.Wait()
 }

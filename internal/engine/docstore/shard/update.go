@@ -130,6 +130,7 @@ func (u *update) commit() error {
 	if u.set(progressSpace.first(), value); u.err != nil {
 		return u.err
 	}
+	u.announceEpoch()
 	u.shard.pending.beforeCommit(&u.pending)
 	if err := u.batch.Commit(); err != nil {
 		return err
