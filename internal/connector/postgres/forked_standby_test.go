@@ -2,8 +2,12 @@ package postgres_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -40,4 +44,27 @@ func TestStandbyOfAnotherHistoryIsNotRead(t *testing.T) {
 	leaf.await("pg_last_wal_replay_lsn() - '0/0' > " + fmt.Sprint(f.head().Commit+1<<20))
 	f.readingFrom(leaf)
 	f.require(len(f.scan("acct")) == 1000, "the scan read a standby of a promoted server")
+}
+
+// A server that is started from a copy of the files keeps the timeline's number.
+func TestLogIsNotDecodedOnAStandbyOfAnotherHistory(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	clone := f.on(f.server.NewStandby(t, "clone"))
+	clone.server.Stop()
+	f.ok(os.Remove(filepath.Join(clone.server.Dir, "data", "standby.signal")))
+	f.ok(clone.server.Start(f.ctx))
+	clone.admin("CREATE TABLE longer AS SELECT repeat('x', 500) FROM generate_series(1, 50000)")
+	leaf := f.on(clone.server.NewStandby(t, "leaf"))
+	f.readingFrom(leaf)
+	log, err := f.side.OpenLog(f.ctx, side.LogRequest{After: f.start})
+	f.ok(err)
+	defer log.Close()
+	// Each try to use the standby begins with a beat.
+	beats := map[string]bool{}
+	f.ok(state.Poll(f.ctx, 20*time.Millisecond, func() (bool, error) {
+		f.require(leaf.text("SELECT count(*) FROM pg_replication_slots") == "0", "the log is about to be decoded on a stranger")
+		beats[f.text(state.LatestBeat)] = true
+		return len(beats) > 2, nil
+	}))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/postgres/standby"
@@ -57,6 +58,10 @@ func (s Source) openTap(ctx context.Context, server *standby.Server) (_ *tap, er
 	}
 	t := &tap{server: server}
 	if t.timeline, err = s.State.Timeline(ctx); err != nil {
+		return nil, err
+	}
+	// The timeline's number shows only a later fork, since another history may have the same.
+	if err := server.Pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return server.Follows(ctx, conn, s.State) }); err != nil {
 		return nil, err
 	}
 	if t.conn, err = connectSender(ctx, server.Pool); err != nil {
