@@ -71,7 +71,7 @@ func (g *Guard) InspectTarget(ctx context.Context) (failure error) {
 	defer cancel()
 	if now, err := g.term.Running(ctx); err == nil && now.State.Live == side.Target && now.State.Switch == nil && !now.State.Halt.Is(plan.LiveDataLost) {
 		// The marks that this takes go on guarding the shards that nobody calls.
-		failure = errors.Join(g.inspectLive(ctx, now), g.saveMarks(ctx), g.AskForLostRows(ctx, now, side.Target))
+		failure = errors.Join(g.inspectLive(ctx, now), g.saveMarks(ctx), g.askForLostRows(ctx, now, side.Target, true))
 		failure = errors.Join(failure, g.watchHistory(ctx, now))
 	}
 	return failure

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -17,14 +18,21 @@ import (
 )
 
 const (
-	lostRowsTimeout = time.Second
-	acceptTimeout   = time.Minute
+	// A node that may be passed over gets lostRowsTimeout to answer, and any other lostRowsPatience.
+	lostRowsTimeout  = time.Second
+	lostRowsPatience = 10 * time.Second
+	acceptTimeout    = time.Minute
 )
 
 // AskForLostRows fails if a node of a side knows that it has lost rows, and puts
 // that on record. The scrub would hear of it only at its next pass, or never if an
-// earlier migration has. A silent node is passed over: no switch waits for all.
+// earlier migration has. A silent node of the live side is passed over, since a switch leaves that side.
 func (g *Guard) AskForLostRows(ctx context.Context, now schedule.Situation, role side.Role) error {
+	return g.askForLostRows(ctx, now, role, role != now.State.Live)
+}
+
+// askForLostRows also fails over a silent node, if all must answer.
+func (g *Guard) askForLostRows(ctx context.Context, now schedule.Situation, role side.Role, all bool) error {
 	for _, f := range now.State.LiveDamage() {
 		if f.Side == role && f.Refusing {
 			return errLostRows(f.Node)
@@ -32,16 +40,27 @@ func (g *Guard) AskForLostRows(ctx context.Context, now schedule.Situation, role
 	}
 	nodes := scrubbedOf(now.Sides, role)
 	lost := make([][]side.Damage, len(nodes))
-	askCtx, cancel := context.WithTimeout(ctx, lostRowsTimeout)
+	limit := lostRowsTimeout
+	if all {
+		limit = lostRowsPatience
+	}
+	askCtx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	fanout.All(len(nodes), fanout.NoLimit, func(i int) (err error) {
-		lost[i], err = nodes[i].Lost(askCtx, nodes[i].node)
-		return err
+	failures := fanout.All(len(nodes), fanout.NoLimit, func(i int) error {
+		return retry.Until(askCtx, func() (_ bool, err error) {
+			lost[i], err = nodes[i].Lost(askCtx, nodes[i].node)
+			return err == nil || !all, err
+		})
 	})
 	for node, parts := range lost {
 		if len(parts) > 0 {
 			err := g.recordDamage(ctx, now, plan.Damage{Side: role, Node: node, Parts: parts[:min(len(parts), damagesPerJob)]})
 			return errors.Join(errLostRows(node), err)
+		}
+	}
+	for node, err := range failures {
+		if err != nil && all {
+			return fmt.Errorf("node %d of the %s does not say whether it has lost rows; try again once it answers: %w", node, role, err)
 		}
 	}
 	return nil
