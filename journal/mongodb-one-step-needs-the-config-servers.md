@@ -17,7 +17,7 @@ We read `cluster_user_management_commands.cpp`, `authorization_session_impl.cpp`
 
 | Option | Outcome |
 |---|---|
-| A fence on the shards: a validator, a rename, `setUserWriteBlockMode` | Each goes through the config servers. Not tried |
+| A fence on the shards: a validator, a rename, `setUserWriteBlockMode` | Each goes through the config servers. With their primary frozen a `collMod` had not been applied after 5 s, so it could no more open a side than a grant can |
 | A hold by locks that lapses by itself | It also lapses in a failover, so safety would rest on it. Not tried |
 | Drop the roles on the config servers directly, before the pause, and then have each router forget only the application's users | Worked, and is unsafe: see below |
 | **Change the roles once, and need no config server afterwards** | Chosen |

@@ -175,8 +175,9 @@ func (s *Side) open(ctx context.Context, st *state) error {
 	if err := s.access(st).Open(ctx); err != nil {
 		return err
 	}
+	untold := s.routers.Reopen(ctx, access.Logins(st.Users)...)
 	_, err := s.changeState(ctx, func(now *state) error {
-		now.Granted = true
+		now.Granted, now.Untold = true, untold
 		return now.at(s.config.Migration, st.fence())
 	})
 	return err

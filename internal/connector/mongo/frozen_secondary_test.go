@@ -2,15 +2,13 @@ package mongo
 
 import (
 	"context"
-	"errors"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/session"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -22,7 +20,6 @@ func TestAbandonedTransactionEndsBesideAFrozenSecondary(t *testing.T) {
 		_, err := f.side.db.Collection("accounts").InsertOne(ctx, accountDocument(1))
 		return err
 	})
-	defer func() { _ = wake() }()
 	secondary := f.secondary()
 	f.ok(secondary.Pause())
 	defer func() { f.ok(secondary.Resume()) }()
@@ -32,13 +29,22 @@ func TestAbandonedTransactionEndsBesideAFrozenSecondary(t *testing.T) {
 			f.ok(call.Kill(f.ctx, router.Admin, doc("killAllSessions", bson.A{doc("user", mongotest.AppUser, "db", f.database.Name)})))
 		}
 	}
-	waiting, cancel := context.WithTimeout(f.ctx, 3*abandonedAfter)
+	// The router puts a kill off for 20 s or more.
+	waiting, cancel := context.WithTimeout(f.ctx, 12*abandonedAfter)
 	defer cancel()
-	began, verdict := time.Now(), f.side.sessions.EndAll(waiting, abandonedAfter)
-	if verdict != nil && time.Since(began) > 2*abandonedAfter {
-		verdict = errors.New("the transaction is still open")
+	f.ok(f.side.sessions.EndAll(waiting, abandonedAfter))
+	f.require(wake() != nil, "the abandoned transaction committed")
+	// The driver hands the same session out again.
+	var err error
+	for range 3 {
+		_, err = f.side.sessions.Transact(f.ctx, forMigration, func(ctx context.Context) error {
+			_, err := f.side.db.Collection("accounts").CountDocuments(ctx, doc())
+			return err
+		})
+		f.require(err == nil || session.Aborted(err), "the owner's next transaction gave %v, want a transient error", err)
 	}
-	knownbug.Expect(t, "beside a frozen secondary a frozen gateway keeps its locks", "still open", verdict)
+	f.ok(err)
+	f.wantRows()
 	// The same kills are no obstacle to a rollback.
 	f.moveFence(side.Frozen)
 }

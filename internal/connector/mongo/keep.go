@@ -61,7 +61,7 @@ func (s *Side) access(st *state) access.Users {
 
 // KeepFence brings under the fence the users and roles that are new, and mends the shutters.
 func (s *Side) KeepFence(ctx context.Context) error {
-	return s.keeping(ctx, s.keepUsers, s.keepShutters)
+	return s.keeping(ctx, s.keepUsers, s.keepRouters, s.keepShutters)
 }
 
 // keeping does some duties while the migration is under way.
@@ -87,6 +87,22 @@ func (s *Side) keepUsers(ctx context.Context, st *state) error {
 	if _, moved := errors.AsType[*side.FencedError](err); moved {
 		return nil // the next call sees the new fence
 	}
+	return err
+}
+
+// keepRouters tells those that missed the opening, since the process that made it may be gone.
+func (s *Side) keepRouters(ctx context.Context, st *state) error {
+	if st.Step != side.Live || !st.Granted || len(st.Untold) == 0 {
+		return nil
+	}
+	untold := s.routers.Tell(ctx, st.Untold, access.Logins(st.Users)...)
+	if len(untold) == len(st.Untold) {
+		return nil
+	}
+	_, err := s.changeState(ctx, func(now *state) error {
+		now.Untold = untold
+		return now.at(s.config.Migration, st.fence())
+	})
 	return err
 }
 

@@ -47,6 +47,30 @@ func TestOpeningWaitsForAMajorityOnlyBeforeItsGrant(t *testing.T) {
 	f.wantAccess("opened", entrances, access.Write)
 }
 
+func TestRouterThatMissedTheOpeningIsToldByTheNextLeader(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})
+	f := withAudit(newFixture(t, c)).copying().copied()
+	f.ok(c.HoldCaches(f.ctx))
+	entrances := f.entrances()
+	f.moveFence(side.Sealed)
+	f.wantAccess("sealed", entrances, access.None)
+	// The leader's commands go through the first router. It never reaches the second.
+	leader := *f
+	leader.config.URL = f.database.URLThrough(mongotest.Migrator, c.Routers[0])
+	leader.side = leader.open()
+	leader.side.routers = append(leader.side.routers, f.open().routers[1])
+	leader.side.routers[1:].Close(f.ctx)
+	leader.moveFence(side.Live)
+	f.wantAccess("missed", entrances[1:], access.None)
+	f.ok(retry.Until(f.ctx, func() (bool, error) {
+		f.keep()
+		v, err := f.side.view(f.ctx)
+		return err == nil && len(v.Untold) == 0, err
+	}))
+	f.wantAccess("told", entrances, access.Write)
+}
+
 func TestOpeningEndsInTimeWithoutTheConfigServers(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})

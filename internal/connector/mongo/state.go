@@ -39,6 +39,8 @@ type state struct {
 	Quiet bool `bson:"quiet"`
 	// Granted says that the roles of a Live fence are in place.
 	Granted bool `bson:"granted"`
+	// Untold are the routers that have yet to hear of that.
+	Untold []string `bson:"untold,omitempty"`
 	// Lent says that users may have been lent their own roles.
 	Lent bool `bson:"lent,omitempty"`
 	// Served says that the side has been live, and frozen since. From then on its collections are shut while it is closed.

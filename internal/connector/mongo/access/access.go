@@ -130,7 +130,7 @@ func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
 	return changed, err
 }
 
-// Open gives every stand-in the rights of its role to the migration's collections.
+// Open gives every stand-in the rights of its role to the migration's collections. The routers have yet to be told.
 func (f Fence) Open(ctx context.Context) error {
 	roles, err := f.localRoles(ctx)
 	if err != nil {
@@ -142,11 +142,7 @@ func (f Fence) Open(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := f.open(ctx, divided, roles, roles.standIns()); err != nil {
-		return err
-	}
-	f.Routers.Reopen(ctx, logins(f.Recorded)...)
-	return nil
+	return f.open(ctx, divided, roles, roles.standIns())
 }
 
 // Close takes away what the attempts up to and including last gave beyond a
@@ -163,7 +159,7 @@ func (f Fence) Close(ctx context.Context, to Level, last uint64, writing bool) e
 	if err := f.dropRoles(ctx, s.roles.openings(f.Config.Migration, Openings{last, to}.match)); err != nil {
 		return err
 	}
-	if err := f.Routers.Refresh(ctx, logins(s.taken())...); err != nil || !writing {
+	if err := f.Routers.Refresh(ctx, Logins(s.taken())...); err != nil || !writing {
 		return err
 	}
 	if err := s.quiesce(ctx); err != nil {

@@ -43,8 +43,8 @@ func (u User) rolesIn(db string) (names []string) {
 	return names
 }
 
-// logins names the users as a router wants them.
-func logins(users []User) (names []string) {
+// Logins names the users as a router wants them.
+func Logins(users []User) (names []string) {
 	for _, user := range users {
 		names = append(names, user.Name.DB+"."+user.Name.User)
 	}

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// noIndex is the name of none.
-	noIndex = "_tidemark_probe"
+	// NoIndex is the name of none.
+	NoIndex = "_tidemark_probe"
 
 	codeNamespaceNotFound, codeIndexNotFound = 26, 27
 )
@@ -20,6 +20,6 @@ func Probe(ctx context.Context, db *mongo.Database, collections []string, patien
 	return InParallel(ctx, collections, func(ctx context.Context, name string) error {
 		ctx, cancel := context.WithTimeout(ctx, patience) // which the driver passes on to the server
 		defer cancel()
-		return Ignoring(db.RunCommand(ctx, Doc("dropIndexes", name, "index", noIndex)).Err(), codeIndexNotFound, codeNamespaceNotFound)
+		return Ignoring(db.RunCommand(ctx, Doc("dropIndexes", name, "index", NoIndex)).Err(), codeIndexNotFound, codeNamespaceNotFound)
 	})
 }

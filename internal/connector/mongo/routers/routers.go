@@ -24,6 +24,8 @@ const (
 	answerTimeout = 5 * time.Second
 	// openingTimeout is how long the opening of the side waits for a mongos.
 	openingTimeout = 500 * time.Millisecond
+	// tellingTimeout is how long the leader's other duties wait for one that missed it.
+	tellingTimeout = time.Second
 	// cacheLifetime is how long a mongos keeps rights that have changed, unless it is told.
 	cacheLifetime = 30 * time.Second
 	// goneAfter is how long a mongos must have been silent to count as gone.
@@ -97,32 +99,52 @@ func (r Router) refresh(ctx context.Context, users []string) error {
 }
 
 // Reopen is Refresh after a grant. A router that misses it only refuses the
-// application, so none may hold up the rest. It is told as soon as it answers again.
-func (s Set) Reopen(ctx context.Context, users ...string) {
-	told := make(chan struct{}, len(s))
+// application, so none may hold up the rest. It is told as soon as it answers again,
+// while this process lives. Reopen returns the addresses of those that have not been told yet.
+func (s Set) Reopen(ctx context.Context, users ...string) (untold []string) {
+	told := make(chan string, len(s))
 	for _, r := range s {
+		untold = append(untold, r.Address)
 		go func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cacheLifetime)
 			defer cancel()
 			for {
 				err := r.refresh(ctx, users)
+				if err == nil {
+					told <- r.Address
+				}
 				if err == nil || errors.Is(err, mongo.ErrClientDisconnected) || retry.Sleep(ctx, openingTimeout) != nil {
-					break
+					return
 				}
 			}
-			told <- struct{}{}
 		}()
 	}
 	ctx, cancel := context.WithTimeout(ctx, openingTimeout)
 	defer cancel()
 	for range s {
 		select {
-		case <-told:
+		case address := <-told:
+			untold = slices.DeleteFunc(untold, func(other string) bool { return other == address })
 		case <-ctx.Done():
 			slog.Warn("a mongos does not answer, and may refuse the application until it has been told of the fence")
-			return
+			return untold
 		}
 	}
+	return nil
+}
+
+// Tell tries once more with the routers that Reopen has returned, and returns those that are left.
+func (s Set) Tell(ctx context.Context, untold []string, users ...string) []string {
+	ctx, cancel := context.WithTimeout(ctx, tellingTimeout)
+	defer cancel()
+	left := make([]string, len(s))
+	s.ask(ctx, func(ctx context.Context, i int) error {
+		if slices.Contains(untold, s[i].Address) && s[i].refresh(ctx, users) != nil {
+			left[i] = s[i].Address
+		}
+		return nil
+	})
+	return slices.DeleteFunc(left, func(address string) bool { return address == "" })
 }
 
 // Shards names, in order, every shard that a router can have written to at a cluster time

@@ -27,6 +27,9 @@ func (p *Pool) end(ctx context.Context, s *named) {
 		p.abandon(ctx, s)
 	}
 	cleanUp(ctx, s.AbortTransaction)
+	if s.superseded {
+		s.renew()
+	}
 	copy(s.id, s.original[:])
 	s.EndSession(ctx)
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -74,10 +75,14 @@ func (p *Pool) Evict(ctx context.Context, patience time.Duration) error {
 	if err != nil {
 		return err
 	}
-	if sessions := p.watch.stalled(ops, asked, time.Now(), patience); len(sessions) > 0 {
-		return call.Kill(ctx, p.admin, call.Doc("killSessions", sessions))
+	answered := time.Now()
+	if sessions := p.watch.stalled(ops, asked, answered, patience); len(sessions) > 0 {
+		err = call.Kill(ctx, p.admin, call.Doc("killSessions", sessions))
 	}
-	return nil
+	if sessions := p.watch.stalled(ops, asked, answered, supersededAfter); len(sessions) > 0 && p.sharded {
+		err = errors.Join(err, p.supersede(ctx, sessions))
+	}
+	return err
 }
 
 // EndAll returns once each of Tidemark's transactions that is open now has

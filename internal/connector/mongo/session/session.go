@@ -39,7 +39,7 @@ const (
 )
 
 const (
-	prefixBytes = 8
+	idBytes, prefixBytes = 16, 8
 	// cancelGrace is how long a transaction's commands may outlast their caller's context.
 	cancelGrace = 250 * time.Millisecond
 )
@@ -93,6 +93,7 @@ type named struct {
 	original [prefixBytes]byte
 	// commitFailed says that a commit was sent, and may or may not have been made.
 	commitFailed bool
+	superseded   bool
 }
 
 func (p *Pool) start(purpose Purpose) (*named, error) {
@@ -117,8 +118,9 @@ func (e UnknownCommit) Unwrap() error { return e.error }
 
 // Aborted reports whether a transaction did not commit and may be run again.
 func Aborted(err error) bool {
+	_, passed := errors.AsType[superseded](err)
 	labeled, ok := errors.AsType[mongo.LabeledError](err)
-	return ok && labeled.HasErrorLabel("TransientTransactionError")
+	return passed || ok && labeled.HasErrorLabel("TransientTransactionError")
 }
 
 // Transact runs work once in a transaction, and returns a commit at or after its
@@ -150,9 +152,13 @@ func (p *Pool) Transact(caller context.Context, purpose Purpose, work func(conte
 		return 0, err
 	}
 	if err := cmp.Or(work(mongo.NewSessionContext(ctx, s.Session)), caller.Err()); err != nil {
+		if s.superseded = tooOld(err); s.superseded {
+			err = superseded{err}
+		}
 		return 0, err
 	}
 	err = s.CommitTransaction(ctx)
+	s.superseded = tooOld(err)
 	if s.commitFailed = err != nil; Aborted(err) {
 		return 0, err
 	} else if err != nil {

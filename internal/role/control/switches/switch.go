@@ -101,10 +101,21 @@ func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.S
 		if err = <-done; err == nil && request.To == side.Source {
 			// Tables that could not join while the target was live do so now, before anybody is told that all is ready.
 			s.term.Note(ctx, "check the schema", s.schema.CatchUp(ctx))
+		} else if err == nil {
+			keepFence(ctx, now.Sides.Target)
 		}
 		return report, err
 	case <-ctx.Done():
 		return report, ctx.Err()
+	}
+}
+
+// keepFence does for a side that has just opened what the leader's next look would, before the operator is told that it is live.
+func keepFence(ctx context.Context, opened side.Side) {
+	ctx, cancel := context.WithTimeout(ctx, fenceTime)
+	defer cancel()
+	if keeper := opened.As.Keeper; keeper != nil {
+		_ = keeper.KeepFence(ctx) // That look tries again.
 	}
 }
 
