@@ -29,21 +29,43 @@ func TestSequenceBehindAFunctionOrATriggerMovesPastReplayedValues(t *testing.T) 
 		// The column does not hold these sequences' numbers.
 		{trigger("NEW.v := nextval('#_seq') * 100;"), "100"},
 		{function("LANGUAGE sql RETURN nextval('#_seq') * 100", "#_draw()"), "100"},
+		{trigger("NEW.v := nextval('#_seq'); NEW.v := NEW.v * 100;"), "100"},
+		// Nor need it hold only theirs.
+		{"CREATE SEQUENCE #_other;" + trigger("IF NEW.id = 1 THEN NEW.v := nextval('#_other'); ELSE NEW.v := nextval('#_seq'); END IF;"), "1"},
+		{trigger("IF NEW.id = 2 THEN NEW.v := nextval('#_seq'); END IF;"), "1"},
+		{trigger("IF NEW.kind IS NULL THEN NEW.v := nextval('#_seq'); END IF;"), "1"},
+		{strings.Replace(trigger("NEW.v := nextval('#_seq');"), "EXECUTE", "WHEN (NEW.id = 2) EXECUTE", 1), "1"},
 	}
 	var schema strings.Builder
 	for i, c := range cases {
-		schema.WriteString(strings.ReplaceAll("CREATE SEQUENCE #_seq; CREATE TABLE # (id int PRIMARY KEY, v int8);"+c.filler, "#", fmt.Sprint("t", i)))
+		schema.WriteString(strings.ReplaceAll("CREATE SEQUENCE #_seq; CREATE TABLE # (id int PRIMARY KEY, v int8, kind int);"+c.filler, "#", fmt.Sprint("t", i)))
 	}
 	f := prepared(t, sharedDatabase(t), schema.String())
 	f.cutOver()
 	for i := range cases {
-		f.ok(f.apply(f.put(fmt.Sprint("t", i), 1, 40)))
+		f.ok(f.apply(f.put(fmt.Sprint("t", i), 1, 40, nil)))
 	}
 	f.move(side.Sealed, side.Live)
 	for i, c := range cases {
 		f.exec(fmt.Sprintf("INSERT INTO t%d VALUES (2)", i))
 		f.want(fmt.Sprintf("SELECT v FROM t%d WHERE id = 2", i), c.next)
 	}
+}
+
+func TestSequenceOfAReplacedFunctionMovesPastLaterValues(t *testing.T) {
+	const draw = "CREATE OR REPLACE FUNCTION draw() RETURNS int8 LANGUAGE sql AS $$SELECT nextval('%s')$$;"
+	const fill = "CREATE OR REPLACE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.v := nextval('%s'); RETURN NEW; END$$;"
+	f := parallel(t, fmt.Sprintf("CREATE SEQUENCE was; CREATE SEQUENCE new_a; CREATE SEQUENCE new_b;"+draw+fill, "was", "was")+`
+		CREATE TABLE a (id int PRIMARY KEY, v int8 DEFAULT draw()); CREATE TABLE b (id int PRIMARY KEY, v int8);
+		CREATE TRIGGER fill BEFORE INSERT ON b FOR EACH ROW EXECUTE FUNCTION fill()`)
+	f.cutOver()
+	for table, function := range map[string]string{"a": draw, "b": fill} {
+		f.ok(f.apply(f.put(table, 1, 5)))
+		f.exec(fmt.Sprintf(function, "new_"+table))
+		f.ok(f.apply(f.put(table, 2, 40)))
+	}
+	f.move(side.Sealed, side.Live)
+	f.want("SELECT (nextval('new_a'), nextval('new_b'))", "(41,41)")
 }
 
 func TestSequenceOfAStrangerBehindAFunctionHoldsUpNoReplay(t *testing.T) {

@@ -31,7 +31,7 @@ FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.
                           WHEN amname NOT IN ('btree', 'hash') THEN 'of the type ' || amname END) AS k (kind)
 WHERE indisvalid AND NOT (indisunique OR indisexclusion) AND kind IS NOT NULL AND indrelid IN (SELECT root FROM members)
 UNION ALL
-SELECT DISTINCT format('the function %s fills %s and calls nextval, and a rollback moves that sequence only if the function gives a column the plain number and the migration''s user has its owner''s rights, or if a column owns it',
+SELECT DISTINCT format('the function %s fills %s and calls nextval, and a rollback moves that sequence only if the function does nothing but give a column the plain number and the migration''s user has its owner''s rights, or if a column owns it',
                        p.oid::regprocedure, rel::regclass),
        'make the column the sequence''s owner, if it holds the plain number; otherwise call setval before a rollback', true
 FROM (SELECT adrelid, refobjid FROM pg_attrdef ad JOIN pg_depend ON (classid, objid, refclassid) = (ad.tableoid, ad.oid, 'pg_proc'::regclass)

@@ -20,15 +20,21 @@ WITH columns AS (
     regexp_match(coalesce(pg_get_function_sqlbody(p.oid), prosrc),
                  '^\s*(?:BEGIN\s+(?:ATOMIC\s+)?)?(?:RETURN|SELECT)\s+' || draws || '(?:\s+AS\s+\w+)?[\s;]*(?:END[\s;]*)?$', 'i') AS found
     UNION ALL
-    -- A trigger that runs before each inserted row, and assigns a sequence's next number to a column.
+    -- A trigger that does nothing but give a column a sequence's next number, in every inserted row or in those that lack one.
+    -- Under any other condition, or beside another sequence, the column's numbers need not be this one's.
     SELECT attrelid, attname, '', '', assignment.name
-    FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc p ON p.oid = tgfoid, patterns, LATERAL (
-        SELECT found[1], found[2]
-        FROM regexp_matches(prosrc, assigned || '\s*:?=\s*(?:coalesce\s*\(\s*NEW\.[^,]+,\s*)?' || draws || '\s*\)?\s*;', 'gi') AS found
-        UNION SELECT found[2], found[1]
-        FROM regexp_matches(prosrc, '\mSELECT\s+' || draws || '\s+INTO\s+' || assigned || '\s*;', 'gi') AS found
-    ) AS assignment (field, name), columns
-    WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND attname = CASE WHEN field LIKE '"%' THEN btrim(field, '"') ELSE lower(field) END
+    FROM pg_catalog.pg_trigger t JOIN pg_catalog.pg_proc p ON p.oid = tgfoid, patterns,
+    regexp_match(prosrc, '^\s*BEGIN\s+(?:IF\s+' || assigned || '\s+IS\s+NULL\s+THEN\s+)?([^;]*);\s*(?:END\s+IF\s*;\s*)?RETURN\s+NEW\s*;\s*END[\s;]*$', 'i') AS body,
+    LATERAL (
+        SELECT found[1], found[3], found[2]
+        FROM regexp_match(body[2], '^\s*' || assigned || '\s*:?=\s*(?:coalesce\s*\(\s*' || assigned || '\s*,\s*)?' || draws || '[\s)]*$', 'i') AS found
+        UNION SELECT found[2], found[1], NULL FROM regexp_match(body[2], '^\s*SELECT\s+' || draws || '\s+INTO\s+' || assigned || '\s*$', 'i') AS found
+    ) AS assignment (field, name, unless), columns
+    WHERE tgrelid = attrelid AND tgtype & 7 = 7 AND tgqual IS NULL AND tgenabled IN ('O', 'A') AND coalesce(expression !~ 'nextval', true)
+      AND attname = ALL (SELECT CASE WHEN word LIKE '"%' THEN btrim(word, '"') ELSE lower(word) END
+                         FROM unnest(ARRAY[field, coalesce(unless, field), coalesce(body[1], field)]) AS word)
+      AND NOT EXISTS (SELECT FROM pg_catalog.pg_trigger other JOIN pg_catalog.pg_proc f ON f.oid = other.tgfoid
+                      WHERE other.tgrelid = attrelid AND other.oid <> t.oid AND other.tgtype & 7 = 7 AND f.prosrc ~* '\mnextval\M')
 ), calls AS (
     SELECT attrelid, attname, expression, call, sequence
     FROM drawn JOIN names ON names.name IN (drawn.name, lower(drawn.name)) JOIN pg_catalog.pg_class c ON c.oid = sequence
