@@ -2,6 +2,8 @@ package realdb
 
 import (
 	"errors"
+	"net/http"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -30,4 +32,34 @@ func TestRecordOfAnEarlierMigrationNamesTheSideThatIsLive(t *testing.T) {
 	m.wantSourceClosed()
 	m.wantDocuments(1, "acct", bson.M{"bal": 7})
 	knownbug.Expect(t, "control disks from an earlier migration name the wrong side as live", "closed source as live", verdict)
+}
+
+func TestRecordThatHasMissedChangesOfSchemaServesAndIsFinished(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		changes []string
+		want    string
+	}{
+		"that lasted":      {[]string{"ALTER TABLE acct ADD iban text", "ALTER TABLE acct RENAME note TO memo"}, `"memo":"x"`},
+		"that were undone": {[]string{"DROP INDEX by_bal"}, `"note":"x"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := migrate(t, setup{schema: acct})
+			m.cutover()
+			putBack := m.keepControlDisks()
+			for _, change := range append([]string{"CREATE INDEX by_bal ON acct (bal)"}, c.changes...) {
+				m.followed(func() { m.asAdmin(change) })
+			}
+			served := func() bool {
+				return strings.Contains(m.ask(http.MethodPost, "/v1/txn", `{"ops": [{"op": "add", "table": "acct", "key": [1], "values": {"bal": 1}}]}`), c.want)
+			}
+			clitest.Eventually(t, "the gateway to have the last plan", served)
+			putBack()
+			m.awaitBlocker("older than the databases")
+			clitest.Eventually(t, "the gateway to serve", served)
+			m.cli.Refused("older than the databases", "recopy")
+			m.finishOnceFollowed()
+			clitest.Eventually(t, "the gateway to serve after the end", served)
+		})
+	}
 }

@@ -3,6 +3,8 @@ package mongo
 import (
 	"context"
 	"errors"
+
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // This file keeps out work under a plan that has been revised since. The first caller
@@ -13,6 +15,17 @@ var (
 	// errNewPlan asks for announcePlan.
 	errNewPlan = errors.New("work under an earlier plan may still be under way")
 )
+
+var _ side.Revised = (*Side)(nil)
+
+// LatestPlanRevision implements side.Revised.
+func (s *Side) LatestPlanRevision(ctx context.Context) (uint64, error) {
+	v, err := s.viewOf(ctx, scope{})
+	if err != nil || v.Migration != s.config.Migration {
+		return 0, err
+	}
+	return uint64(v.Plan), nil
+}
 
 // outdated reports whether someone has worked under a later revision of the caller's plan.
 func (s *Side) outdated(st *state) bool {

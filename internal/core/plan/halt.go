@@ -24,7 +24,7 @@ const (
 	SourceDataLost HaltCause = "source data lost"
 	// MovedDataLost is a loss on a target that stands by for this migration, and serves the tables of an earlier one.
 	MovedDataLost HaltCause = "moved data lost"
-	// RecordBehind is a state that is older than the sides' fences, which have Side as live.
+	// RecordBehind is a state that is older than the sides' fences, which have Side as live, or than the target's Revision of the plan.
 	RecordBehind HaltCause = "record behind"
 	// These are a Count that has passed its Limit.
 	TooMuchLog      HaltCause = "too much log"
@@ -46,13 +46,14 @@ const (
 // Halt is why a migration or a table waits for the operator. Decisions rest on
 // its Cause alone, and String puts it in words.
 type Halt struct {
-	Cause  HaltCause `json:"cause"`
-	Side   side.Role `json:"side,omitempty"`
-	Shard  int       `json:"shard,omitempty"`
-	Table  string    `json:"table,omitempty"`
-	Count  int64     `json:"count,omitempty"`
-	Limit  int64     `json:"limit,omitempty"`
-	Detail string    `json:"detail,omitempty"`
+	Cause    HaltCause `json:"cause"`
+	Side     side.Role `json:"side,omitempty"`
+	Shard    int       `json:"shard,omitempty"`
+	Table    string    `json:"table,omitempty"`
+	Count    int64     `json:"count,omitempty"`
+	Limit    int64     `json:"limit,omitempty"`
+	Detail   string    `json:"detail,omitempty"`
+	Revision uint64    `json:"revision,omitempty"`
 	// Text is all the words of a halt that was stored before halts had causes.
 	Text string `json:"text,omitempty"`
 }
@@ -69,6 +70,14 @@ func (h *Halt) UnmarshalJSON(text []byte) error {
 
 // Is reports whether there is a halt, and it has this cause.
 func (h *Halt) Is(cause HaltCause) bool { return h != nil && h.Cause == cause }
+
+// MissedRevision returns the latest revision of the plan that the target has had and the record has lost, or 0.
+func (s *State) MissedRevision() uint64 {
+	if s.Halt.Is(RecordBehind) && s.Halt.Revision > s.PlanRevision {
+		return s.Halt.Revision
+	}
+	return 0
+}
 
 // String gives the cause, and for a whole migration the way on. It is empty if there is no halt.
 func (h *Halt) String() string {

@@ -32,6 +32,7 @@ type Capabilities struct {
 	Witnessed   Witnessed
 	Bookmarker  Bookmarker
 	RollCaller  RollCaller
+	Revised     Revised
 	Vetter      Vetter
 
 	// These do in one call what would take many, or read less.
@@ -79,6 +80,7 @@ func Of(store Store) Side {
 	c.Witnessed, _ = store.(Witnessed)
 	c.Bookmarker, _ = store.(Bookmarker)
 	c.RollCaller, _ = store.(RollCaller)
+	c.Revised, _ = store.(Revised)
 	c.Vetter, _ = store.(Vetter)
 	c.Gatherer, _ = store.(Gatherer)
 	c.Projector, _ = store.(Projector)

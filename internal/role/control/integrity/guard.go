@@ -54,6 +54,7 @@ func (g *Guard) Start(ctx context.Context) {
 	g.term.Every(ctx, findingsInterval, "close the scrub's findings", g.closeFindings)
 	g.keepAuditing(ctx)
 	g.term.Every(ctx, fenceInterval, "check the live side's history", g.watchHistory)
+	g.term.Every(ctx, fenceInterval, "check the target's revision of the plan", g.inspectRevision)
 	for _, role := range []side.Role{side.Source, side.Target} {
 		g.term.EveryOn(ctx, role, fenceInterval, fmt.Sprintf("check the %s's fences", role), func(ctx context.Context, now schedule.Situation) error {
 			return g.inspectFences(ctx, now, role)

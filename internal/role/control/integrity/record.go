@@ -67,6 +67,24 @@ func (g *Guard) InspectRecord(ctx context.Context) error {
 	return g.term.Decide(ctx, schedule.Situation{State: state.State}, ahead)
 }
 
+// inspectRevision halts the migration if the record has lost revisions of the plan. A side hears only of those that have been stored.
+func (g *Guard) inspectRevision(ctx context.Context, now schedule.Situation) error {
+	target := now.Sides.Target.As.Revised
+	if target == nil {
+		return nil
+	}
+	// A target that cannot be read is left to the check of its fences.
+	revision, err := target.LatestPlanRevision(ctx)
+	if err != nil || revision <= max(now.State.PlanRevision, now.State.MissedRevision()) {
+		return nil
+	}
+	// The plan is about to be made again, for the side that is really live.
+	if err := g.InspectRecord(ctx); err != nil {
+		return err
+	}
+	return g.term.Decide(ctx, now, migration.PlanAhead{Revision: revision})
+}
+
 // fencesOfEither opens each side by itself, so that one which is gone does not hide the other.
 func (g *Guard) fencesOfEither(ctx context.Context, p *plan.Plan) []storedFence {
 	ctx, cancel := context.WithTimeout(ctx, recordPatience)

@@ -79,6 +79,18 @@ func (e FencesAhead) apply(c *Change) error {
 	return nil
 }
 
+// PlanAhead says that the target has had a revision of the plan. If the state lacks that, it has been put back to a backup, as for FencesAhead.
+type PlanAhead struct{ Revision uint64 }
+
+func (e PlanAhead) apply(c *Change) error {
+	if e.Revision <= max(c.PlanRevision, c.MissedRevision()) || c.Switch != nil {
+		return errNoChange
+	}
+	c.Jobs = nil
+	c.halt(plan.Halt{Cause: plan.RecordBehind, Side: c.Live, Revision: e.Revision})
+	return nil
+}
+
 // Halted stops the whole migration for something that was seen under a generation.
 type Halted struct {
 	Halt       plan.Halt

@@ -97,7 +97,7 @@ func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migrat
 		}
 	}
 	revised := *now.Sides.Plan
-	revised.Tables = nil
+	revised.Tables, revised.Revision = nil, max(revised.Revision, now.State.MissedRevision())
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		if tables[name] != nil {
 			revised.Tables = append(revised.Tables, tables[name])

@@ -41,6 +41,7 @@ func (s catalog) planned(now schedule.Situation) (tables []*record.Table) {
 }
 
 // reviseIndexes is revise, and drops from the target the indexes that the revision does away with.
+// If the record has missed revisions, the target has dropped them already.
 func (f *Follower) reviseIndexes(ctx context.Context, now schedule.Situation, decide func(schedule.Situation, catalog) (migration.Revision, error)) error {
 	return f.revise(ctx, now, func(now schedule.Situation, s catalog) (migration.Revision, error) {
 		r, err := decide(now, s)
@@ -49,7 +50,7 @@ func (f *Follower) reviseIndexes(ctx context.Context, now schedule.Situation, de
 		}
 		indexer := now.Sides.Target.As.Indexer
 		for _, old := range now.Sides.Tables {
-			if t := r.Define[old.Name]; indexer != nil && err == nil && t != nil {
+			if t := r.Define[old.Name]; indexer != nil && err == nil && t != nil && now.State.MissedRevision() == 0 {
 				err = indexer.DropIndexes(ctx, old, t)
 			}
 		}

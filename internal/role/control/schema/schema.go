@@ -145,7 +145,13 @@ func (f *Follower) Inspect(ctx context.Context, now schedule.Situation) error {
 	err := f.reviseIndexes(ctx, now, func(now schedule.Situation, s catalog) (migration.Revision, error) {
 		f.term.Notices.Block("schema", s.obstacles(now)...)
 		joining = len(s.additions(now).Names()) > 0
-		return s.diff(now), nil
+		r := s.diff(now)
+		if len(r.Names()) == 0 && len(now.Sides.Tables) > 0 && now.State.MissedRevision() != 0 {
+			// The target serves no plan from before those that the record has lost, even if the tables are the same.
+			t := now.Sides.Tables[0]
+			r.Define[t.Name], r.Followed[t.Name] = t, "the lost revisions"
+		}
+		return r, nil
 	})
 	if err != nil {
 		return err
