@@ -25,6 +25,9 @@ or a pause, and if one of its checks cannot be made.`, func(ctx context.Context,
 			return err
 		}
 		done := "Finished. The target is live, and the source stays closed."
+		if report.SourceLeft {
+			done = "Finished. The target is live. The source could not be cleaned up, so it still keeps its log; until the next start, the cluster does that if it comes back."
+		}
 		if len(report.Validated) > 0 {
 			done += fmt.Sprintf("\nThe collections %q keep a validator, without which a unique index would take a duplicate that is written in another way.", report.Validated)
 		}

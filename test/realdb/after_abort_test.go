@@ -8,6 +8,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -44,6 +45,23 @@ func TestAStartThatFailsGivesTheUsersTheirRolesBack(t *testing.T) {
 	m.start()
 	m.cutover()
 	m.set("acct", 1, bson.M{"bal": 7})
+}
+
+func TestAfterAnAbortTheUsersCanUseANewCollection(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cli.Must("abort")
+	m.ok(m.app.CreateCollection(t.Context(), "made_later"))
+	m.ok(m.admin.CreateView(t.Context(), "peek", "acct", bson.A{}))
+	m.ok(m.admin.CreateCollection(t.Context(), "made_last"))
+	clitest.Eventually(t, "the new collections to take a document", func() bool {
+		_, err := m.app.Collection("made_last").InsertOne(t.Context(), bson.M{})
+		return err == nil
+	})
+	m.insert("made_later", bson.M{"_id": 1})
+	m.wantTargetClosed(m.app)
+	if m.app.Collection("peek").FindOne(t.Context(), bson.M{}).Err() == nil {
+		t.Error("a new view shows the aborted copy")
+	}
 }
 
 func TestAFenceThroughRolesIsNotLeftToOneThatCannotLiftIt(t *testing.T) {

@@ -1,9 +1,30 @@
 package mongo
 
-import "github.com/tidemark/tidemark/internal/core/side"
+import (
+	"context"
+	"errors"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
 
 // lingers reports whether users still hold stand-ins although the migration has ended.
 func (st *state) lingers() bool { return st.Ended && len(st.closed()) > 0 && len(st.Users) > 0 }
+
+// keepLingering has a fence that has outlasted its migration let the users at the collections that are made later.
+func (s *Side) keepLingering(ctx context.Context) error {
+	v, err := s.readView(ctx)
+	if err != nil || !v.lingers() || s.config.GatewayFence {
+		return err
+	}
+	return access.Fence{DB: s.db, Collections: v.Collections, Left: v.Left, Confirm: func(ctx context.Context) error {
+		now, err := s.view(ctx)
+		if err == nil && now.Revision != v.Revision {
+			err = errors.New("the fence has changed")
+		}
+		return err
+	}}.Follow(ctx)
+}
 
 // lingeringProblem refuses to take over a fence through roles with one that could neither open nor lift it.
 func (s *Side) lingeringProblem(st *state) []side.Problem {

@@ -51,6 +51,8 @@ type FinishReport struct {
 	Validated []string `json:"validated,omitempty"`
 	// Unchecked says which checks could not be made.
 	Unchecked []string `json:"unchecked,omitempty"`
+	// SourceLeft says that the source could not be cleaned up.
+	SourceLeft bool `json:"source_left,omitempty"`
 }
 
 // CheckReport lists what stands in a migration's way, and estimates it.

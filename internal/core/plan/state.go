@@ -64,6 +64,8 @@ type State struct {
 	// from after it that the operator has said to leave where they are.
 	Earlier []string `json:"earlier,omitempty"`
 	Left    []string `json:"left,omitempty"`
+	// SourceLeft says that finish does not wait for the source, which has yet to be cleaned up.
+	SourceLeft bool `json:"source_left,omitempty"`
 	// Unlisted says that the release which made the latest cutover noted no Earlier.
 	Unlisted bool `json:"unlisted,omitempty"`
 	// Unindexed has the tables whose indexes have changed or that have new Unfilled columns, until the target has caught up.

@@ -4,7 +4,7 @@ import "context"
 
 // Keeper is a side whose fence does not by itself cover a user who is made, or
 // granted something, after it was set. The leader calls it twice a second while
-// the migration runs, whatever the fence.
+// the migration runs, whatever the fence. After the end it goes on with the target, opened with no migration.
 type Keeper interface {
 	// KeepFence brings every user under the stored fence.
 	KeepFence(ctx context.Context) error

@@ -15,6 +15,7 @@ type work struct {
 	planRevision uint64
 	stage        plan.Stage
 	job, attempt uint64
+	sourceLeft   bool
 }
 
 // drive keeps one goroutine on each piece of work until the state no longer has it.
@@ -82,7 +83,7 @@ func (l *Leader) follow(ctx context.Context) {
 }
 
 func (l *Leader) workOf(state *plan.State) map[work]routine {
-	key := work{migration: state.Migration, planRevision: state.PlanRevision, stage: state.Stage}
+	key := work{migration: state.Migration, planRevision: state.PlanRevision, stage: state.Stage, sourceLeft: state.SourceLeft}
 	wanted := map[work]routine{}
 	switch {
 	case state.Stage == plan.Starting:
@@ -90,7 +91,12 @@ func (l *Leader) workOf(state *plan.State) map[work]routine {
 	case state.Stage == plan.Ending:
 		wanted[key] = afterTransactions("the cleaning up", func(ctx context.Context) error { return l.retire(ctx, state) })
 	case state.Stage == plan.Ended:
-		wanted[key] = oneStep("the removal of the drift", l.term.ForgetDrift)
+		wanted[key] = routine{"what follows the end", func(ctx context.Context, steps *duty.Steps) error {
+			if state.SourceLeft {
+				steps.Delegate()
+			}
+			return l.afterEnd(ctx, state)
+		}}
 	case state.Stage == plan.Running && state.Halt == nil:
 		wanted[key] = routine{"the scrub", l.Guard.Scrub}
 		for _, job := range state.Jobs {

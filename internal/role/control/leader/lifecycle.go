@@ -26,7 +26,10 @@ const (
 	endTimeout = time.Minute
 )
 
-var preparePace = retry.Pace{First: 1500 * time.Millisecond, Longest: 2 * time.Second}
+var (
+	preparePace    = retry.Pace{First: 1500 * time.Millisecond, Longest: 2 * time.Second}
+	leftSourcePace = retry.Pace{First: time.Second, Longest: 10 * time.Second}
+)
 
 // Start implements api.Start.
 func (l *Leader) Start(ctx context.Context, file spec.File) (api.CheckReport, error) {
@@ -134,20 +137,46 @@ func (l *Leader) retire(ctx context.Context, state *plan.State) error {
 	if err != nil || p.Migration != state.Migration {
 		return err
 	}
+	retired := migration.Retired{Migration: state.Migration}
 	err = duty.OnBothSides(func(role side.Role) error {
-		config := p.Config(role)
-		config.NeverRan = state.LastJob == 0
-		s, err := l.term.Open(ctx, config)
-		if err != nil {
-			return err
+		if role == side.Source && state.SourceLeft {
+			brief, cancel := context.WithTimeout(ctx, briefLook)
+			defer cancel()
+			retired.SourceFailure = l.retireSide(brief, state, p, role)
+			return nil
 		}
-		defer s.Close()
-		return s.Retire(ctx, role == state.Live)
+		return l.retireSide(ctx, state, p, role)
 	})
+	if err == nil {
+		_, err = l.term.Apply(ctx, retired)
+	}
+	return err
+}
+
+func (l *Leader) retireSide(ctx context.Context, state *plan.State, p *plan.Plan, role side.Role) error {
+	config := p.Config(role)
+	config.NeverRan = state.LastJob == 0
+	s, err := l.term.Open(ctx, config)
 	if err != nil {
 		return err
 	}
-	_, err = l.term.Apply(ctx, migration.Retired{Migration: state.Migration})
+	defer s.Close()
+	return s.Retire(ctx, role == state.Live)
+}
+
+// afterEnd removes the drift, and cleans up a source that finish has left, if that ever comes back.
+func (l *Leader) afterEnd(ctx context.Context, state *plan.State) error {
+	if err := l.term.ForgetDrift(ctx); err != nil || !state.SourceLeft {
+		return err
+	}
+	p, err := l.term.Plan(ctx)
+	if err != nil || p.Migration != state.Migration {
+		return err
+	}
+	err = leftSourcePace.Until(ctx, func() (bool, error) { return l.retireSide(ctx, state, p, side.Source) == nil, nil })
+	if err == nil {
+		_, err = l.term.Apply(ctx, migration.Retired{Migration: state.Migration})
+	}
 	return err
 }
 

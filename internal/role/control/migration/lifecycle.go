@@ -77,12 +77,19 @@ func (e Prepared) apply(c *Change) error {
 type Finished struct {
 	// Unchecked says which checks could not be made.
 	Unchecked []string
+	// LeaveSource lets the migration end without the source, which may be gone for good.
+	LeaveSource bool
 }
 
 func (e Finished) apply(c *Change) error {
 	if c.Live == side.Target && c.Halt.Is(plan.LiveDataLost) {
 		return RefuseFinish(c.Halt.String())
 	}
+	if e.LeaveSource && c.Live == side.Target && c.Stage == plan.Ending {
+		c.SourceLeft = true
+		return nil
+	}
+	c.SourceLeft = e.LeaveSource
 	note := "finished"
 	if len(e.Unchecked) > 0 {
 		note += ", although " + strings.Join(e.Unchecked, "; ")
@@ -131,14 +138,22 @@ func (c *Change) end(live side.Role, note, wrongSide string) error {
 	return nil
 }
 
-// Retired says that both sides have left the migration.
-type Retired struct{ Migration string }
+// Retired says that both sides have left the migration, or the target alone if the source has failed to.
+type Retired struct {
+	Migration     string
+	SourceFailure error
+}
 
 func (e Retired) apply(c *Change) error {
-	if c.Migration != e.Migration || c.Stage != plan.Ending {
+	switch {
+	case c.Migration != e.Migration || c.Stage != plan.Ending && !c.SourceLeft:
 		return errNoChange
+	case e.SourceFailure != nil:
+		c.Note = "ended without cleaning up the source: " + e.SourceFailure.Error()
+	case c.Stage == plan.Ended:
+		c.Note = "cleaned up the source"
 	}
-	c.Stage = plan.Ended
+	c.Stage, c.SourceLeft = plan.Ended, e.SourceFailure != nil
 	return nil
 }
 

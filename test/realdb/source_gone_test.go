@@ -1,0 +1,27 @@
+package realdb
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+)
+
+func TestFinishEndsWithoutASourceThatIsGone(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	m.pg.Stop()
+	if output := m.cli.Must("finish", "--accept-unchecked"); !strings.Contains(output, "could not be cleaned up") {
+		t.Errorf("finish printed: %s", output)
+	}
+	if phase := m.cli.Status().Phase; phase != api.Finished {
+		t.Fatalf("the phase is %s", phase)
+	}
+	m.awaitReply(fromTarget, getAccount)
+
+	m.ok(m.pg.Start(t.Context()))
+	clitest.Eventually(t, "the source to be cleaned up", func() bool { return strings.Contains(m.cli.Must("history"), "cleaned up the source") })
+	m.wantRows("SELECT count(*) FROM pg_replication_slots", "(0)")
+	m.wantSourceClosed()
+}
