@@ -12,6 +12,6 @@ Parsing in Go would have been shorter, and would not have stopped a plain driver
 **Tests.** `TestLiteralIsTakenJustAsPostgresPrintsIt` has PostgreSQL print every spelling of all 256 patterns of zeros. `TestValidatorTakesJustTheValuesThatComeBack` runs the pattern on MongoDB.
 
 **Left.** `money`, ranges of times, multiranges, `tsvector` and `tid` have no pattern: their spelling depends on a locale, a calendar or an order. `TestGatewayRefusesARangeThatCannotComeBack` now uses a `daterange`.
-A range that runs backwards, an interval past 178 million years and a null in a `NOT NULL` domain are taken too, and block the rollback by their key.
+A range that is empty or runs backwards, a `cidr` with host bits, a number past its type's range, a long `"char"` and a null in a `NOT NULL` domain are taken too, and block the rollback by their key.
 
 **Cost.** A longer pattern for each address that is written.

@@ -10,6 +10,8 @@
 On a machine under a load of 87, the same clients then made 2,555 payments with none refused and waits of up to 1.5 s, and v0.3.0 made 3,199.
 Shared locks were considered: a reader takes one of several stripes of a key, and a writer all. That multiplies the index entries of every write.
 
-**Test.** `TestPaymentsThatReadOneRowDoNotAbortEachOther` counts MongoDB's aborted transactions.
+**The first version caused another stall,** which the tester of this fix (a model) found. A group that waited for a document that a plain driver had locked kept its turn for 5 s, and unrelated payments fell from 1,630 to 9. A group now loses its turn after half a second.
 
-**Cost.** Such a transaction waits for the group before it, also if they share no key. Many gateways still contend for a common row.
+**Tests.** `TestPaymentsThatReadOneRowDoNotAbortEachOther` counts MongoDB's aborted transactions. `TestPaymentThatWaitsForALockedRowHoldsUpNoOther` has the lock.
+
+**Cost.** Such a transaction waits for the group before it, for up to half a second, also if they share no key. Many gateways still contend for a common row.

@@ -25,6 +25,8 @@ type batcher struct {
 	most int
 	// eager starts the next batch n times batchSpacing after the last, and not n² times.
 	eager bool
+	// patience is how long the latest batch, while it runs, keeps the next from starting.
+	patience time.Duration
 	// line, if set, is where a batch that is not full waits for its turn.
 	line *line
 	// rowBytes is the mean size of the rows that its batches have returned lately.
@@ -34,8 +36,9 @@ type batcher struct {
 	queue   []*txn
 	running int
 	backlog backlog
-	// started is when the latest batch did.
+	// started is when the latest batch did, and latest is its first transaction until it ends.
 	started time.Time
+	latest  *txn
 	// turn is the next batch's, once it has joined the line.
 	turn  time.Time
 	timer *time.Timer
@@ -68,14 +71,16 @@ func (b *batcher) startLocked() {
 
 func (b *batcher) work(batch []*txn) {
 	for batch != nil {
-		ops := 0
+		ops, first := 0, batch[0]
 		for _, t := range batch {
 			ops += t.work()
 		}
 		served := b.run(batch)
 		b.mu.Lock()
 		b.backlog.remove(ops, served, time.Now())
-		b.running--
+		if b.running--; b.latest == first {
+			b.latest = nil
+		}
 		batch = b.take()
 		b.startLocked()
 		b.mu.Unlock()
@@ -86,6 +91,12 @@ func (b *batcher) work(batch []*txn) {
 func (b *batcher) take() []*txn {
 	if len(b.queue) == 0 || b.running == b.most || b.backlog.runningOps >= b.backlog.least {
 		return nil
+	}
+	if b.patience > 0 && b.latest != nil {
+		if wait := b.patience - time.Since(b.started); wait > 0 {
+			b.startAfter(wait)
+			return nil
+		}
 	}
 	count, bytes, ops := 0, 0, 0
 	for count < min(len(b.queue), maxBatchTxns) && bytes < maxBatchBytes {
@@ -105,7 +116,7 @@ func (b *batcher) take() []*txn {
 		b.queue = b.queue[count:]
 	}
 	b.backlog.runningOps += ops
-	b.running, b.started, b.turn = b.running+1, now, time.Time{}
+	b.running, b.started, b.latest, b.turn = b.running+1, now, batch[0], time.Time{}
 	return batch
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"runtime"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -11,6 +12,8 @@ const (
 	// batchesInFlight is for each queue.
 	batchesInFlight = 12
 	largeInFlight   = 3
+	// A call that takes longer than turnPatience is taken to wait for a locked row, and loses its turn.
+	turnPatience = 500 * time.Millisecond
 	// firstRowBytes is the guess at a row's size, until a queue has returned some.
 	firstRowBytes = 2 << 10
 	// With manyNodes behind it, a batch of reads is often a single read. Such
@@ -62,7 +65,7 @@ func (b *backend) newQueues() (q queues) {
 	q.large = queue(b.side.Execute)
 	q.large.most, q.large.backlog.least = largeInFlight, maxLargeAcceptedBytes/2/bytesPerOp
 	q.inTurn = queue(b.side.Execute)
-	q.inTurn.most, q.classed = 1, b.side.As.Classed
+	q.inTurn.patience, q.classed = turnPatience, b.side.As.Classed
 	switch grouped := b.side.As.Grouped; {
 	case q.classed != nil:
 		for class := range q.classed.Classes() {
