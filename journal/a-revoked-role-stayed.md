@@ -12,7 +12,9 @@ An earlier attempt had stopped at a deposed leader's grant, which could open a c
 
 Loans are taken back just before a rollback, outside its pause. The freeze takes any that is left.
 
-**Test.** `TestRevokeOnALiveSideHolds`, which also pauses a leader after each of its looks at the fence.
+The first version dropped the stand-ins before the notes at `finish`. The tester of this fix (a model) killed the leader in between, and the next one took that for a revoke: 7 of 13 users lost their roles for good. The notes now go first.
+
+**Tests.** `TestRevokeOnALiveSideHolds`, which also pauses a leader after each of its looks at the fence, and `TestInterruptedReleaseTakesNoLentRole`.
 
 **Cost.** A command for each user after a cutover, and one before a rollback. One more listing of roles in the pause. Revoking a stand-in on a live side used to hold at once, and now needs the leader's next look.
 

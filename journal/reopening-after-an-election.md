@@ -19,6 +19,6 @@ This bug is smaller, and still open. **Found by** an acceptance check (a model),
 
 In the four slow runs the grant now came as soon as MongoDB acknowledged the confirmation. That is still over 5 s. A grant that did not wait would rest on the word of a primary that may have been deposed.
 
-**Test.** `TestOpeningWaitsForAMajorityOnlyBeforeItsGrant`. No test forces a failover between the state's write and its confirmation.
+**Test.** `TestOpeningWaitsForAMajorityOnlyBeforeItsGrant`. `TestOpeningEndsInTimeWithoutThePrimary`, expected to fail, shows that a decided switch waits for as long as MongoDB has no primary. No test forces a failover between the state's write and its confirmation.
 
 **Cost.** None that was measured.

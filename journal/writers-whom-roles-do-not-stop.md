@@ -19,12 +19,22 @@ through a router that could not read fresh rights, and from a plain driver under
 
 The freeze shuts last and an opening opens first, so an application that obeys the roles or the tickets meets no new error.
 
+The tester of this fix (a model) found three stalls that shutting within the freeze had brought:
+
+| Stall | Now |
+|---|---|
+| MongoDB changes no validator during an index build, so every rollback was given up | That collection is shut when the build ends |
+| A build that began on a shut collection kept a rollback that was given up from opening it | The opening calls that build off. It is seconds old |
+| Under `fence: gateway`, which can kill nobody, a report's transaction made the rollback give up, and then held a shut collection | If a long transaction holds any collection, the freeze shuts none, and the rollback goes on as it used to. One that begins within the pause of a rollback that is then given up still holds writes until it ends |
+
+`TestIndexBuildHoldsUpNeitherAFreezeNorAnOpening` and `TestReportUnderTheGatewayAsFenceHoldsUpNoSwitch` show these. The second is expected to fail at that last case, which we kept: without the shutter, plain drivers lose writes in every rollback.
+
 `check` now also refuses a writing role that is named as an LDAP or OIDC group is. It goes by the name, since the server's settings need further rights. A missing `viewUser` now blocks a switch in a migration under way.
 
 **Tests.** `TestClosedCollectionsRefuseWhomTheRolesMiss`, `TestFreezeOfAReplicaSetLosesNoInsertOfAPlainDriver`, `TestReadersTransactionDoesNotKeepAShutterDown`, `TestCutoverWaitsForAShutterThatIsStillComingDown`, `TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed`.
 
 **Cost.** A new privilege. One `collMod` for each collection in a rollback, and one before the next cutover. An administrator must bypass the validator to write to a side that was rolled back.
-On a replica set under `fence: gateway`, a transaction that stays open on a migrated collection makes a rollback give up. On a sharded cluster a cutover waits for a `collMod` that is still under way. Replay copies each command once more after a rollback.
+A later cutover is refused while an index is built on a shut collection, or a sharded `collMod` is still under way. Replay copies each command once more after a rollback.
 
 ## What is left
 

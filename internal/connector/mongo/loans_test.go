@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"fmt"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -53,6 +54,31 @@ func revokesHold(t *testing.T, c *mongotest.Cluster) {
 	}
 	f.wantRoles("stays", "readWrite")
 	f.wantOwnRolesOnly()
+}
+
+// The first caller is cut off after each of its commands in turn, and the next leader releases again.
+func TestInterruptedReleaseTakesNoLentRole(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25, Args: []string{"--setParameter", "enableTestCommands=1"}})
+	failDrops := func(f *fixture, mode any) {
+		f.okay(c.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", mode, "data", doc("failCommands", bson.A{"dropRole"}, "errorCode", 8))))
+	}
+	for _, drops := range []int{1, 16, 25} {
+		f := newFixture(t, c)
+		var roles []string
+		for n := range 20 { // more than are dropped at once
+			roles = append(roles, fmt.Sprintf("role%02d", n))
+			f.run(f.admin, "createRole", roles[n], "roles", bson.A{"readWrite"}, "privileges", bson.A{})
+		}
+		f.run(f.admin, "createUser", "clerk", "pwd", "x", "roles", roles)
+		f.live().keep()
+		failDrops(f, doc("skip", drops))
+		f.require(f.side.Retire(f.ctx, true) != nil, "the release was not cut off")
+		failDrops(f, "off")
+		f.ok(f.side.Retire(f.ctx, true))
+		f.wantRoles("clerk", roles...)
+		f.wantOwnRolesOnly()
+	}
 }
 
 func freezeEndsLoans(t *testing.T, c *mongotest.Cluster) {

@@ -58,7 +58,9 @@ func TestTheManualsScriptsWork(t *testing.T) {
 	f.require(f.touches() == before+1, "the manual's transaction took no ticket")
 	f.ok(f.side.Retire(f.ctx, false))
 	f.wantAccess("retired", f.entrances(), access.None)
+	f.okay(durably(f.ctx, f.admin, validation("accounts", shutter, "strict"))) // as when the cluster is lost after a rollback
 	f.shell(local.Replace(scripts[1][1]))
+	f.wantShut("lifted", false)
 	f.wantAccess("lifted", f.entrances(), access.Write)
 	f.wantRoles("later", "read")
 	f.wantOwnRolesOnly()

@@ -74,14 +74,24 @@ func TestRouterThatMissedTheOpeningIsToldByTheNextLeader(t *testing.T) {
 func TestOpeningEndsInTimeWithoutTheConfigServers(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})
-	f := newFixture(t, c).copying().copied()
-	f.moveFence(side.Sealed)
-	f.ok(c.Config.Members[0].Pause())
+	knownbug.Expect(t, "a switch waits for the config servers' failover", "still closed", newFixture(t, c).opensInTimeWithout(c.Config.Members[0]))
+}
+
+func TestOpeningEndsInTimeWithoutThePrimary(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25})
+	knownbug.Expect(t, "a decided switch waits for MongoDB to have a primary again", "still closed", newFixture(t, c).opensInTimeWithout(c.Sets[0].Members[0]))
+}
+
+// opensInTimeWithout is the verdict on a cutover that loses a process as it is decided.
+func (f *fixture) opensInTimeWithout(lost *mongotest.Process) error {
+	f.copying().copied().moveFence(side.Sealed)
+	f.ok(lost.Pause())
 	promised, cancel := context.WithTimeout(f.ctx, 5*time.Second)
 	defer cancel()
 	_, verdict := f.side.MoveFence(promised, 0, side.Fence{Attempt: f.attempt, Step: side.Live})
 	if verdict != nil {
 		verdict = fmt.Errorf("the side is still closed: %w", verdict)
 	}
-	knownbug.Expect(t, "a switch waits for the config servers' failover", "still closed", verdict)
+	return verdict
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -30,8 +31,12 @@ const (
 	shutterTime = 3 * time.Second
 	// A replica set's freeze has time for so many shutters, at about 5 ms each.
 	shuttersInPause = 32
+	// lockTime is how long a freeze that can kill nobody tries for the collections' locks at once.
+	lockTime = 300 * time.Millisecond
 	// expelAfter is how long a shutter waits for a collection before it ends the transactions in its way.
 	expelAfter = 100 * time.Millisecond
+
+	codeIndexBuilding = 12587
 )
 
 var shutter = doc("$jsonSchema", doc("title", documents.ShutterTitle, "not", doc(),
@@ -118,6 +123,11 @@ func (s *Side) moveShutters(ctx context.Context, st *state, shut bool) (sent boo
 	if err != nil {
 		return false, err
 	}
+	if shut && st.Step == side.Standby && st.Bypass {
+		if err := s.withoutBuilds(ctx, catalog); err != nil {
+			return false, err
+		}
+	}
 	var validators map[string]bson.D
 	if !shut {
 		validators = s.behindShutters(st, catalog)
@@ -127,26 +137,77 @@ func (s *Side) moveShutters(ctx context.Context, st *state, shut bool) (sent boo
 	if len(validators) == 0 {
 		return false, nil
 	}
-	// Only a switch that has yet to pause, or a migration that has ended, can afford to wait for readers.
-	if shut || !st.Ended && st.Step != side.Standby && st.Step != side.Sealed {
+	// Only a switch that has yet to pause, or a migration that has ended, can afford to wait for others.
+	urgent := !st.Ended && st.Step != side.Standby && st.Step != side.Sealed
+	if shut || urgent {
 		expelling, stop := context.WithCancel(ctx)
 		defer stop()
 		go s.expelReaders(expelling, st)
 	}
 	return true, s.unblocked(ctx, abandonedAfter, func() error {
 		return inParallel(ctx, slices.Collect(maps.Keys(validators)), func(ctx context.Context, name string) (err error) {
-			if shut {
+			if shut { // A collection with an index build is left to a later round.
 				_, err = durably(ctx, s.db, validation(name, shutter, "strict"))
-			} else if command := rules(name, validators[name]); s.sharded() {
-				_, err = durably(ctx, s.db, command)
-			} else { // An opening waits for a majority only once.
-				err = s.db.RunCommand(ctx, append(command, doc("writeConcern", doc("w", 1))...)).Err()
+				err = ignoring(err, codeIndexBuilding)
+			} else {
+				err = s.unshut(ctx, name, validators[name], urgent)
 			}
 			if err = ignoring(err, codeNamespaceNotFound); err != nil {
 				return fmt.Errorf("set the validator of collection %q, which waits for every open transaction on it: %w", name, err)
 			}
 			return nil
 		})
+	})
+}
+
+// unshut calls off the index builds in its way, if it is urgent. They began after the collection was shut, a moment ago.
+func (s *Side) unshut(ctx context.Context, name string, validator bson.D, urgent bool) error {
+	// An opening waits for a majority only once.
+	concern := doc("writeConcern", doc("w", map[bool]any{true: "majority", false: 1}[s.sharded()]))
+	for {
+		err := call.Lasting(call.Limited(ctx, func(ctx context.Context) error {
+			return s.db.RunCommand(ctx, append(rules(name, validator), concern...)).Err()
+		}))
+		if !urgent || !hasCode(err, codeIndexBuilding) {
+			return err
+		}
+		indexes, err := s.building(ctx, name)
+		if err == nil && len(indexes) > 0 {
+			err = s.db.RunCommand(ctx, append(doc("dropIndexes", name, "index", indexes), concern...)).Err()
+		}
+		if err = ignoring(err, codeIndexNotFound); err != nil {
+			return err
+		}
+	}
+}
+
+// building names the indexes that are being built. MongoDB changes no validator meanwhile.
+func (s *Side) building(ctx context.Context, collection string) (names []string, err error) {
+	found, err := s.db.RunCommandCursor(ctx, doc("listIndexes", collection, "includeBuildUUIDs", true))
+	listed, err := all[bson.Raw](ctx, found, err)
+	for _, index := range listed {
+		if name, building := index.Lookup("spec", "name").StringValueOK(); building && !index.Lookup("buildUUID").IsZero() {
+			names = append(names, name)
+		}
+	}
+	return names, ignoring(err, codeNamespaceNotFound)
+}
+
+// withoutBuilds leaves out of a catalog the collections that cannot be shut yet, for which no round need disturb replay.
+func (s *Side) withoutBuilds(ctx context.Context, catalog map[string]catalogEntry) error {
+	var mu sync.Mutex
+	open := slices.DeleteFunc(slices.Collect(maps.Keys(s.tables)), func(name string) bool {
+		_, ours := catalog[name].validator()
+		return !ours || catalog[name].shut() || catalog[name].Type != "collection"
+	})
+	return inParallel(ctx, open, func(ctx context.Context, name string) error {
+		indexes, err := s.building(ctx, name)
+		mu.Lock()
+		defer mu.Unlock()
+		if len(indexes) > 0 {
+			delete(catalog, name)
+		}
+		return err
 	})
 }
 
@@ -215,7 +276,27 @@ func (s *Side) shutInPause(ctx context.Context) error {
 	if !s.shutsInPause() {
 		return nil
 	}
+	if s.config.GatewayFence {
+		if held, err := s.heldByOthers(ctx); held || err != nil {
+			return err
+		}
+	}
 	return s.fitShutters(ctx)
+}
+
+// heldByOthers reports whether a long transaction may hold a collection. Where it cannot be killed, a freeze leaves all the shutters
+// for later: the transaction could go on to a collection that had been shut, and keep it so after the rollback was given up.
+func (s *Side) heldByOthers(ctx context.Context) (held bool, err error) {
+	long := doc("transaction.timeOpenMicros", doc("$gte", lockTime.Microseconds()))
+	err = retry.Until(ctx, func() (bool, error) {
+		if call.Probe(ctx, s.db, slices.Collect(maps.Keys(s.tables)), lockTime) == nil {
+			return true, nil
+		}
+		open, err := call.Operations(ctx, s.admin, false, long)
+		held = len(open) > 0
+		return held, err
+	})
+	return held, err
 }
 
 // unshutInPause undoes shutInPause before the fence moves on to Live, for the same reason.

@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -9,9 +10,12 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -264,6 +268,70 @@ func TestCutoverWaitsForAShutterThatIsStillComingDown(t *testing.T) {
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.moveFence(side.Sealed, side.Live)
 	f.wantShut("live again", false)
+}
+
+func TestIndexBuildHoldsUpNeitherAFreezeNorAnOpening(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25, Args: []string{"--setParameter", "enableTestCommands=1"}})
+	other := accounts()
+	other.Name = "fees"
+	f := newFixture(t, c, accounts(), other).live()
+	hang := func(mode string) {
+		f.okay(c.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", "hangAfterStartingIndexBuildUnlocked", "mode", mode)))
+	}
+	built := make(chan error, 2)
+	build := func(collection string) {
+		f.okay(f.admin.Collection(collection).InsertOne(f.ctx, accountDocument(1), options.InsertOne().SetBypassDocumentValidation(true)))
+		go func() {
+			_, err := f.admin.Collection(collection).Indexes().CreateOne(f.ctx, mongo.IndexModel{Keys: doc("balance", 1)})
+			built <- err
+		}()
+		f.ok(retry.Until(f.ctx, func() (bool, error) {
+			names, err := f.side.building(f.ctx, collection)
+			return len(names) > 0, err
+		}))
+	}
+	hang("alwaysOn")
+	build("fees")
+	f.moveFence(side.Frozen)
+	f.wantShut("frozen", true)
+	build("accounts")
+	f.moveFence(side.Live)
+	f.wantShut("opened", false)
+	f.require(<-built != nil, "the build on the shut collection went on")
+	f.rolledBack().awaitShut()
+	hang("off")
+	f.ok(<-built)
+	f.awaitShut()
+	catalog, err := f.side.catalog(f.ctx)
+	f.require(err == nil && catalog["fees"].shut(), "after its build the collection is not shut (%v)", err)
+}
+
+func TestReportUnderTheGatewayAsFenceHoldsUpNoSwitch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))
+	f.config.GatewayFence = true
+	f.side = f.open()
+	db := f.live().entrances()[0]
+	report := func() context.Context {
+		open := f.begin(db)
+		f.okay(db.Collection("accounts").CountDocuments(open, doc()))
+		return open
+	}
+	older := report()
+	f.moveFence(side.Frozen, side.Live)
+	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, "x"))).Err)
+	f.ok(mongo.SessionFromContext(older).AbortTransaction(f.ctx))
+
+	f.moveFence(side.Frozen)
+	report()
+	promised, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+	defer cancel()
+	_, verdict := f.side.MoveFence(promised, 0, side.Fence{Attempt: f.attempt, Step: side.Live})
+	if verdict != nil {
+		verdict = fmt.Errorf("the side is still closed: %w", verdict)
+	}
+	knownbug.Expect(t, "under `fence: gateway` a transaction that begins within a rollback that is given up keeps the side shut", "still closed", verdict)
 }
 
 func TestReadersTransactionDoesNotKeepAShutterDown(t *testing.T) {

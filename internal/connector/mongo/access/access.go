@@ -26,6 +26,8 @@ import (
 	"cmp"
 	"context"
 	"reflect"
+	"slices"
+	"strings"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -206,8 +208,11 @@ func (f Fence) Release(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := f.dropRoles(ctx, s.roles.ours()); err != nil {
-		return err
+	// The notes go first. One that outlasted its stand-in would pass for a revoke, if this were cut off and made again.
+	for _, prefix := range []string{lentPrefix, rolePrefix} {
+		if err := f.dropRoles(ctx, slices.DeleteFunc(s.roles.ours(), func(name string) bool { return !strings.HasPrefix(name, prefix) })); err != nil {
+			return err
+		}
 	}
 	f.Routers.Reopen(ctx)
 	return nil
