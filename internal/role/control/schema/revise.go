@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -138,7 +139,7 @@ func refuseLoss(ctx context.Context, sides *plan.Sides, live side.Role, t *recor
 	}
 	why, err := rowAtRisk(ctx, sides, t)
 	if why != "" {
-		return fmt.Errorf("table %q: %s", t.Name, why)
+		return private.Errorf("table %q: %s", t.Name, private.Data(why))
 	}
 	return err
 }
