@@ -92,6 +92,10 @@ func (s *Side) identify(ctx context.Context) error {
 	}
 	// Slots belong to the whole server, so the name has the database in it.
 	s.slot = wal.Slot{Pool: s.pools.control, Name: fmt.Sprintf("tidemark_%s_%d", s.config.Migration, database)}
+	if s.config.ServeOnly {
+		_, err := s.state.Installed(ctx) // It refuses a later format.
+		return err
+	}
 	return s.state.UpgradeAll(ctx)
 }
 

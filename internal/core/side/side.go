@@ -75,6 +75,8 @@ type Config struct {
 	// before any Retire. A side that calls it in Prepare, holding a lock that
 	// Retire takes, refuses a late Prepare and needs no trace of the migration.
 	Confirm func(context.Context) error
+	// ServeOnly says that the side is opened for the application's calls alone. It then leaves stored state of an earlier format as it is.
+	ServeOnly bool
 	// NeverRan tells Retire that the migration did not get past its start, so that a target may lift its fence.
 	NeverRan bool
 	// Processes is how many processes will open the side, if Check is to allow for them.

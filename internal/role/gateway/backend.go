@@ -63,6 +63,7 @@ type backend struct {
 }
 
 func (g *gateway) newBackend(role side.Role, config side.Config, heard *attempts) *backend {
+	config.ServeOnly = true
 	ctx, retire := context.WithCancel(g.life)
 	b := &backend{gateway: g, role: role, migration: config.Migration, attempts: heard, retire: retire, opened: make(chan struct{})}
 	b.openFailure.Store(new(fmt.Errorf("the %s is not open yet", role)))

@@ -90,10 +90,26 @@ func (s State) Upgrade(ctx context.Context) error {
 			SELECT id = $1 AND obj_description('_tidemark'::regnamespace, 'pg_namespace') = $2 FROM _tidemark.migration`,
 			s.Migration, stored).Scan(&due)
 		if due {
-			_, err = tx.Exec(ctx, defineScript()+"SELECT _tidemark.install_guards()")
+			err = s.redefine(ctx, tx, Schema, defineScript()+"SELECT _tidemark.install_guards()")
 		}
 		return err
 	})
+}
+
+// redefine runs a script that alters a schema's tables, unless a dump holds them. The gateways would wait behind
+// it for as long, so it first tries a table that they do not read.
+func (s State) redefine(ctx context.Context, tx pgx.Tx, schema, script string) error {
+	_, err := tx.Exec(ctx, "SET LOCAL lock_timeout = '200ms'; LOCK "+schema+".grants; SET LOCAL lock_timeout TO DEFAULT")
+	if Code(err) == LockNotAvailable {
+		holders, _ := collect[string](ctx, s, `
+			SELECT DISTINCT format('%s (%s)', pid, application_name) FROM pg_locks JOIN pg_stat_activity USING (pid)
+			WHERE relation = $1::text::regclass AND granted AND datname = current_database()`, schema+".grants")
+		return fmt.Errorf("the schema %s cannot be upgraded while the sessions %v hold its tables, as a dump does; the gateways serve meanwhile, and the rest goes on once those have ended", schema, holders)
+	} else if err == nil {
+		// A gateway's transaction reads these in this order.
+		_, err = tx.Exec(ctx, "LOCK "+schema+".tables, "+schema+".migration;"+script)
+	}
+	return err
 }
 
 func (s State) withInstallLock(ctx context.Context, work func(pgx.Tx) error) error {

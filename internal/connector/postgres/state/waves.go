@@ -66,7 +66,7 @@ func (s State) upgradeFinished(ctx context.Context) error {
 		rows, _ := tx.Query(ctx, due, earlierFormats)
 		schemas, err := pgx.CollectRows(rows, pgx.RowTo[string])
 		for i := 0; i < len(schemas) && err == nil; i++ {
-			_, err = tx.Exec(ctx, defineFinished(schemas[i]))
+			err = s.redefine(ctx, tx, schemas[i], defineFinished(schemas[i]))
 		}
 		return err
 	})
