@@ -49,7 +49,7 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 }
 
 // applyUnderKnownRules runs some updates, looks for the rows that are expected, and then writes a batch of whole rows.
-func (s *Side) applyUnderKnownRules(ctx context.Context, batch side.Batch, updates []query, expected []step) error {
+func (s *Side) applyUnderKnownRules(ctx context.Context, batch side.Batch, turn, updates []query, expected []step) error {
 	steps, err := s.plan(ctx, batch.Changes)
 	if err != nil {
 		return err
@@ -58,6 +58,7 @@ func (s *Side) applyUnderKnownRules(ctx context.Context, batch side.Batch, updat
 	for _, move := range batch.Moves() {
 		begin = append(begin, fromState(s.state.Advance(move)))
 	}
+	begin = append(begin, turn...)
 	collides, waited := slices.ContainsFunc(steps, func(s step) bool { return catalog.Collides(s.table.Table) }), false
 	if collides {
 		// Two lanes that trade unique values wait for each other, which the server notices only after a second.

@@ -49,9 +49,13 @@ func (s *Side) fetch(ctx context.Context, request side.LookupRequest, wanted fun
 	if err != nil {
 		return nil, err
 	}
+	turn, err := s.turnAt(ctx, r)
+	if err != nil {
+		return nil, err
+	}
 	var entries []side.Entry
 	read := func(conn *pgxpool.Conn) (err error) {
-		entries, err = fetchOn(ctx, conn, project(r, wanted), request)
+		entries, err = fetchOn(ctx, conn, turn, project(r, wanted), request)
 		return err
 	}
 	if len(request.Keys) < standbyKeys {
@@ -62,7 +66,7 @@ func (s *Side) fetch(ctx context.Context, request side.LookupRequest, wanted fun
 	return entries, err
 }
 
-func fetchOn(ctx context.Context, conn *pgxpool.Conn, columns projection, request side.LookupRequest) ([]side.Entry, error) {
+func fetchOn(ctx context.Context, conn *pgxpool.Conn, turn []query, columns projection, request side.LookupRequest) ([]side.Entry, error) {
 	r := columns.Relation
 	var arena value.Arena
 	found := make(map[string]record.Row, len(request.Keys))
@@ -78,7 +82,7 @@ func fetchOn(ctx context.Context, conn *pgxpool.Conn, columns projection, reques
 		// LIMIT keeps the planner from turning the join around.
 		q.sql = fmt.Sprintf("SELECT t.* FROM %s, LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t",
 			from, q.returns.list(), r.SQL, keyEquals(r, values))
-		return run(ctx, conn, q)
+		return run(ctx, conn, append(turn, q)...)
 	}
 	// A key that the server cannot parse has no row. A bad value that is not in the key is another matter.
 	absent := func(key record.Key, err error) bool {

@@ -42,7 +42,8 @@ type Side struct {
 	described           *memo[description]
 	rehearsed, reclosed *memo[bool]
 
-	replayed sync.Map // of *record.Table to *replayed
+	replayed   sync.Map // of *record.Table to *replayed
+	lockShares sync.Map // of a table's OID to its lockShare
 
 	mu        sync.Mutex
 	relations map[string]*catalog.Relation // by name; nil until first needed

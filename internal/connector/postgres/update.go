@@ -14,6 +14,10 @@ import (
 // applyWithUpdates writes partial rows by an UPDATE of their columns, which reads nothing first
 // and spares the indexes. Those that an UPDATE cannot take are made whole, and so are all if it is refused or misses a row.
 func (s *Side) applyWithUpdates(ctx context.Context, batch side.Batch) error {
+	turn, err := s.turnFor(ctx, batch.Changes)
+	if err != nil {
+		return err
+	}
 	updates, rest, err := s.planUpdates(ctx, batch.Changes)
 	apply := func(changes []side.Change, first []query) error {
 		expected, err := s.expectRows(ctx, changes)
@@ -27,7 +31,7 @@ func (s *Side) applyWithUpdates(ctx context.Context, batch side.Batch) error {
 		if whole.Changes, err = s.withExcluded(ctx, whole.Changes); err != nil {
 			return err
 		}
-		return s.applyUnderKnownRules(ctx, whole, first, expected)
+		return s.applyUnderKnownRules(ctx, whole, turn, first, expected)
 	}
 	if err == nil {
 		err = apply(rest, updates)

@@ -1,0 +1,76 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// A statement that is given a list of keys locks every partition of its table, and all their indexes. The
+// server has room for only so many locks, its other users' included. So such statements take turns, whichever
+// process sends them, and together keep to about half of that room.
+const (
+	turnLockClass = 0x74696466
+	// No turn is needed where there is room for all of a worker's connections at once.
+	ampleShare = 1.0 / (replayConnections + readConnections)
+	// takeTurn goes ahead without one after a while, since its holder's client may be paused.
+	takeTurn = `DO 'BEGIN SET LOCAL lock_timeout = 5000; PERFORM pg_catalog.pg_advisory_xact_lock(%d, %d); SET LOCAL lock_timeout = 0;
+		EXCEPTION WHEN lock_not_available THEN END'`
+)
+
+// lockShareQuery gives the part of the server's room for locks that a table takes. It locks nothing itself.
+const lockShareQuery = `
+	WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION ALL SELECT inhrelid FROM pg_catalog.pg_inherits JOIN tree ON inhparent = member)
+	SELECT ((SELECT count(*) FROM tree) + (SELECT count(*) FROM pg_catalog.pg_index JOIN tree ON indrelid = member))::float8
+		/ current_setting('max_locks_per_transaction')::int / (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int)`
+
+type lockShare struct {
+	part    float64
+	counted time.Time
+}
+
+// turnFor is turnAt for the tables of some changes.
+func (s *Side) turnFor(ctx context.Context, changes []side.Change) ([]query, error) {
+	var tables []*catalog.Relation
+	seen := map[*record.Table]bool{}
+	for i := range changes {
+		if t := changes[i].Table; !seen[t] {
+			table, err := s.replayedAs(ctx, t)
+			if err != nil {
+				return nil, err
+			}
+			seen[t], tables = true, append(tables, table.Relation)
+		}
+	}
+	return s.turnAt(ctx, tables...)
+}
+
+// turnAt returns what a transaction must run before it locks all of some tables, which for most is nothing.
+func (s *Side) turnAt(ctx context.Context, tables ...*catalog.Relation) ([]query, error) {
+	var sum float64
+	for _, r := range tables {
+		if !r.Partitioned {
+			continue
+		}
+		known, _ := s.lockShares.Load(r.OID)
+		share, _ := known.(lockShare)
+		if time.Since(share.counted) > memoLife {
+			if err := s.pools.control.QueryRow(ctx, lockShareQuery, r.OID).Scan(&share.part); err != nil {
+				return nil, err
+			}
+			share.counted = time.Now()
+			s.lockShares.Store(r.OID, share)
+		}
+		sum += share.part
+	}
+	if sum <= ampleShare {
+		return nil, nil
+	}
+	turns := max(int(1/(2*sum)), 1)
+	return []query{{sql: fmt.Sprintf(takeTurn, turnLockClass, rand.N(turns))}}, nil
+}

@@ -1,0 +1,56 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+func TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks(t *testing.T) {
+	t.Parallel()
+	// The server promises room for 16 × (40 + 10) locks, and the table takes over half. A row is refused while more are held.
+	const partitions, lanes, batches = 100, 8, 2
+	f := unprepared(t, ownDatabase(t, "max_locks_per_transaction = 16", "max_connections = 40"), `
+		CREATE FUNCTION has_room() RETURNS bool LANGUAGE sql AS
+			'SELECT pg_catalog.pg_sleep(0.01); SELECT count(*) <= 800 FROM pg_catalog.pg_locks';
+		CREATE TABLE pay (id int PRIMARY KEY, a int CHECK (has_room()), b int) PARTITION BY HASH (id);
+		CREATE INDEX ON pay (a); CREATE INDEX ON pay (b); CREATE INDEX ON pay (a, b)`)
+	for i := range partitions {
+		f.exec(fmt.Sprintf("CREATE TABLE pay_%d PARTITION OF pay FOR VALUES WITH (MODULUS %d, REMAINDER %[1]d)", i, partitions))
+	}
+	f.prepare()
+	f.cutOver()
+	cursors := side.Cursors{}
+	for lane := range lanes {
+		cursors[side.Lane{Index: lane}] = side.Cursor{Generation: f.attempt}
+	}
+	f.ok(f.side.SetCursors(f.ctx, 0, cursors))
+	var all errgroup.Group
+	for lane, from := range cursors {
+		all.Go(func() error {
+			for n := range batches {
+				batch, keys := side.Batch{Lane: lane, From: from, To: from}, []record.Key{}
+				for i := range 10 {
+					change := f.put("pay", (lane.Index*batches+n)*10+i, 1, 1)
+					change.Existed = true
+					batch.Changes, keys = append(batch.Changes, change), append(keys, change.Key)
+				}
+				batch.To.Batches++
+				if err := f.side.Apply(f.ctx, batch); err != nil {
+					return err
+				}
+				if _, _, err := f.side.Lookup(f.ctx, side.LookupRequest{Table: f.table("pay"), Keys: keys, Glance: true}); err != nil {
+					return err
+				}
+				from = batch.To
+			}
+			return nil
+		})
+	}
+	f.ok(all.Wait())
+	f.want("SELECT count(*) FROM pay", fmt.Sprint(lanes*batches*10))
+}
