@@ -99,9 +99,14 @@ func (c *checker) slotSeconds() float64 {
 	return max(scans*databasePerScan, usual)
 }
 
+func (c *checker) braked() bool {
+	percent := c.plan.File.MaxSlowdownPercent
+	return percent == nil || *percent != 0
+}
+
 // idleSeconds is how long the readers of a built-in source take to send every row in its idle time, or 0 if they need not keep to that.
 func (c *checker) idleSeconds(busy bool) float64 {
-	if percent := c.plan.File.MaxSlowdownPercent; !busy || !c.builtIn() || percent != nil && *percent == 0 {
+	if !busy || !c.builtIn() || !c.braked() {
 		return 0
 	}
 	return float64(c.Bytes) / float64(c.scrubNodes[side.Source]*idleNodeBytesPerSecond)
@@ -127,6 +132,11 @@ func (c *checker) estimate(cluster Cluster) {
 		c.Problems = append(c.Problems, side.Problem{
 			Text: fmt.Sprintf("damage that no log shows would be looked for only every %.0f minutes", c.ScrubSeconds/60),
 			Fix:  "add workers or nodes, or raise max_rate", Warning: true,
+		})
+	} else if c.SlowestScrubSeconds > promisedPeriod.Seconds() && !c.builtIn() && c.braked() {
+		c.Problems = append(c.Problems, side.Problem{
+			Text: fmt.Sprintf("while the throttle holds a busy database to its floor, damage that no log shows would be looked for only every %.0f minutes", c.SlowestScrubSeconds/60),
+			Fix:  "watch the period in `tidemark status`, and raise max_slowdown if it is too long", Warning: true,
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package precheck
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -19,6 +20,21 @@ func TestTheForecastAllowsForABusySource(t *testing.T) {
 		c.sample, c.plan.File.MaxSlowdownPercent = scanSample{estimated: c.Size, bytes: 450e6, scanSeconds: 1.8}, test.maxSlowdown
 		if c.estimate(Cluster{Slots: 16, Busy: test.busy}); c.Seconds < test.latest/2 || c.Seconds > 2*test.fastest {
 			t.Errorf("%+v: %.1f s are foretold", test, c.Seconds)
+		}
+	}
+}
+
+func TestAPeriodThatOnlyTheBrakeMakesTooLongIsNamed(t *testing.T) {
+	for _, test := range []struct {
+		bytes       int64
+		maxSlowdown *int
+		warned      bool
+	}{{3e9, nil, true}, {3e9, new(0), false}, {1e8, nil, false}} {
+		c := checker{scrubNodes: map[side.Role]int{}}
+		c.Size, c.plan.File.MaxSlowdownPercent = side.Size{Rows: test.bytes / 1000, Bytes: test.bytes}, test.maxSlowdown
+		c.estimate(Cluster{Slots: 16})
+		if warned := len(c.Problems) == 1 && strings.Contains(c.Problems[0].Text, "its floor"); warned != test.warned {
+			t.Errorf("%+v: the warnings are %v", test, c.Problems)
 		}
 	}
 }
