@@ -29,7 +29,7 @@ Now another worker must have kept its proof current since the failures began.
 On real processes with dropped packets the feeds moved after 8.9 s (`TestWorkerThatIsCutOffFromTheStoresLosesItsFeeds`, one run). In the simulation, where a lost call fails within a second, the cluster is ready again after 2 to 3.4 s,
 and nothing moves in 40 s with the target or one shard down.
 
-One case is not covered: while some store node is down for everyone, the leader's tries fail, and a worker that is also cut off keeps its work.
+One case was not covered: while some store node was down for everyone, the leader's tries failed, and a worker that was also cut off kept its work. [Each side is now judged by itself](a-cut-off-worker-beside-a-dead-shard.md).
 
 ## A tenth of the workers killed
 

@@ -84,6 +84,26 @@ func TestAWorkerThatCannotReachAStoreLosesItsWork(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatIsCutOffLosesItsWorkWhileAShardIsDown(t *testing.T) {
+	calmCrowd(t, func(o *operator) {
+		stuck, victim := o.ownerOfFirstLane(), ""
+		feeds := o.feedsByWorker()
+		for _, name := range slices.Sorted(maps.Keys(feeds)) {
+			if name != stuck && feeds[name] > 0 {
+				victim = name
+			}
+		}
+		o.severed.Store(new(func(m message) bool {
+			return m.to == string(side.Target) && (m.detail == "0" || strings.HasPrefix(m.detail, "lane 0.0 ")) ||
+				m.from.name == victim && (m.to == string(side.Source) || m.to == string(side.Target))
+		}))
+		if !o.awhile(40*time.Second, func() bool { return o.feedsByWorker()[victim] == 0 }) || o.feedsByWorker()[stuck] < feeds[stuck] {
+			t.Errorf("with %s cut off, the feeds went from %v to %v", victim, feeds, o.feedsByWorker())
+		}
+		o.severed.Store(nil)
+	})
+}
+
 func TestNoWorkMovesWhenMovingCannotHelp(t *testing.T) {
 	for name, lost := range map[string]func(message) bool{
 		"the target is down": func(m message) bool { return m.to == string(side.Target) },

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 const (
@@ -27,7 +28,9 @@ type link struct {
 	sides atomic.Pointer[plan.Sides]
 	// unreached counts the tries that have failed since the last that did not.
 	unreached atomic.Int64
-	trouble   chansync.Signal
+	// silent has the sides that failed the latest try, once there has been one.
+	silent  atomic.Pointer[[]side.Role]
+	trouble chansync.Signal
 }
 
 func (w *worker) newLink(ctx context.Context) *link {
@@ -61,8 +64,8 @@ func (l *link) check(ctx context.Context, w *worker, sides *plan.Sides) error {
 			return ctx.Err()
 		}
 		err := reachPace.Until(ctx, func() (bool, error) {
-			err := sides.Reach(ctx)
-			if err != nil {
+			silent, err := sides.Reach(ctx)
+			if l.silent.Store(&silent); err != nil {
 				l.unreached.Add(1)
 				w.fail(ctx, "reach the sides", err)
 			}

@@ -120,6 +120,9 @@ func (w *worker) heartbeat(ctx context.Context) (api.Orders, error) {
 		report.Tasks, troubled = append(report.Tasks, t.report()), troubled || t.failing()
 	}
 	if w.link != nil {
+		if silent := w.link.silent.Load(); silent != nil {
+			report.Silent = *silent
+		}
 		if report.Unreached = int(w.link.unreached.Load()); troubled {
 			w.link.trouble.Raise()
 		}

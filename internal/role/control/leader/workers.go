@@ -53,8 +53,8 @@ func (l *Leader) settleDoubts(ctx context.Context, now schedule.Situation) error
 		return nil
 	}
 	began := time.Now()
-	err := now.Sides.Reach(ctx)
-	l.term.Board.Reached(began, err == nil)
+	silent, err := now.Sides.Reach(ctx)
+	l.term.Board.Reached(began, silent)
 	return err
 }
 

@@ -3,15 +3,21 @@ package schedule
 import (
 	"slices"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // A worker that cannot reach the sides is benched: it loses its work, and gets
 // none until it can. That helps only if the fault is its own. So one of its tries
-// must have begun, and failed, while the leader reached the sides and another
-// worker kept up.
+// must have begun, and failed, on a side that the leader reached, and while
+// another worker kept up.
 
 // hearReach takes a worker's count of tries that have failed in a row.
-func (b *Board) hearReach(w *worker, unreached int) {
+func (b *Board) hearReach(w *worker, unreached int, silent []side.Role) {
+	if slices.ContainsFunc(w.silent, func(role side.Role) bool { return !slices.Contains(silent, role) }) {
+		w.benchAt = 0 // The side that it was blamed for may be the one that now answers.
+	}
+	w.silent = silent
 	if unreached < w.unreached || unreached == 0 {
 		w.benched, w.unreachedAt, w.benchAt = false, time.Time{}, 0
 	}
@@ -32,7 +38,7 @@ func (b *Board) Doubted() bool {
 }
 
 // Reached takes the outcome of the leader's own try at the sides, which began at some time.
-func (b *Board) Reached(began time.Time, ok bool) {
+func (b *Board) Reached(began time.Time, silent []side.Role) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var latest time.Time
@@ -42,8 +48,9 @@ func (b *Board) Reached(began time.Time, ok bool) {
 		}
 	}
 	for _, w := range b.workers {
+		alone := len(silent) == 0 || slices.ContainsFunc(w.silent, func(role side.Role) bool { return !slices.Contains(silent, role) })
 		switch {
-		case !ok || !latest.After(w.unreachedAt):
+		case !alone || !latest.After(w.unreachedAt):
 			w.benchAt = 0
 		case w.unreached > 0 && w.benchAt == 0 && !w.unreachedAt.After(began):
 			// Its next try may already be under way.

@@ -127,7 +127,7 @@ func (b *Board) Heartbeat(report api.Report) (api.Orders, []Fault) {
 		b.replay.Writes += report.Replay.Writes
 		b.replay.CheckedBytes += report.Replay.CheckedBytes
 	}
-	b.hearReach(w, report.Unreached)
+	b.hearReach(w, report.Unreached, report.Silent)
 	orders := api.Orders{StateRevision: b.Revision, Interval: b.interval()}
 	if len(b.State.Jobs) > 0 && len(w.tasks) == 0 {
 		// It is waiting for a job's next step, and all the others with it.

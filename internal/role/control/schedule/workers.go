@@ -42,7 +42,9 @@ type worker struct {
 	// It is benched once that count is benchAt, if that is set.
 	unreached, benchAt int
 	unreachedAt        time.Time
-	benched            bool
+	// silent has the sides that failed its latest try.
+	silent  []side.Role
+	benched bool
 }
 
 func (b *Board) greet(report api.Report) *worker {
