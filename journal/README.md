@@ -150,6 +150,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../README.md#known-issues).
 
+- [A `start` that failed left MongoDB's users fenced](a-start-that-fails.md)
 - [A batch that was too large was sent again for ever](a-batch-too-large-for-ever.md)
 - [A change that was undone between two looks left wrong documents](undone-unseen.md)
 - [A clock that had been ahead left a shard refusing transfers](a-clock-that-was-ahead.md)
@@ -161,7 +162,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A dropped login's open write passed the freeze](a-dropped-login-passes-the-freeze.md)
 - [A dry run's validator cost a table its versions](a-dry-runs-validator-refused-replay.md)
 - [A dump printed an aborted migration's collection](dump-of-an-aborted-collection.md)
-- [A gateway that missed an abort wrote by the old mapping](a-gateway-that-missed-an-abort.md)
+- [A gateway that missed an `abort` served nothing](a-gateway-that-missed-an-abort.md)
 - [A gateway write's trigger changed a finished wave's closed table](a-gateways-trigger-passed-the-fence.md)
 - [A gateway's write of one row spans two shards](a-gateway-write-spans-two-shards.md)
 - [A gateway's write that changed nothing took no lock](a-write-that-changes-nothing.md)
@@ -171,6 +172,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A live side's rule is built before its predecessor is dropped](a-rule-is-built-before-its-predecessor-goes.md)
 - [A new database password left a migration with no way on](new-database-passwords.md)
 - [A new row could get a deleted row's excluded value](refused-row-inherits-excluded.md)
+- [A node that did not answer was taken to have lost nothing](a-silent-node-passed-for-whole.md)
 - [A node with neither a token nor credentials served every local user](a-node-with-no-token.md)
 - [A payment that was applied, and sent again, was told that it was not](a-resent-payment-was-not-told-exists.md)
 - [A put erased a generated value](a-put-erased-a-generated-value.md)
@@ -180,13 +182,16 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A restart reported wrong versions that replay never wrote](wrong-versions-from-a-second-reading.md)
 - [A restore from a dump wiped the target's copy](table-made-again-halts.md)
 - [A restore just after a `recopy`](a-restore-just-after-a-recopy.md)
+- [A restore of both sides hid the live side's loss](both-sides-restored.md)
 - [A restore of the source was followed as a dropped column](a-restore-taken-for-a-dropped-column.md)
 - [A restore of users and roles reopened the closed MongoDB](restored-roles-reopen-closed-side.md)
+- [A restored live MongoDB never got its indexes back](a-restored-live-target-lacked-its-indexes.md)
 - [A restored live MongoDB went unnoticed](a-restored-live-mongodb.md)
 - [A restored live PostgreSQL went unnoticed](a-restored-live-postgresql.md)
 - [A restored shard that had no lane went unnoticed](a-restored-shard-without-a-lane.md)
 - [A rollback left generated columns stale beside a new column](two-mends-of-one-table.md)
 - [A rollback that was given up left a lock behind](a-given-up-rollback-left-a-lock.md)
+- [A router that missed the opening refused the application](a-router-missed-the-opening.md)
 - [A row that changed its shard key met its own orphan, and was blamed for it](a-row-that-met-its-own-orphan.md)
 - [A rule that was replaced by a lost one stopped holding](a-rule-replaced-by-a-lost-one.md)
 - [A second database's table took the place of a moved one](a-later-table-took-an-earlier-ones-name.md)
@@ -196,6 +201,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A sequence behind a function or a trigger gave out used numbers](sequences-behind-functions.md)
 - [A serial that became an identity gave out used ids after a rollback](a-sequence-that-takes-over.md)
 - [A small update of large rows filled a worker's memory](a-small-update-of-large-rows.md)
+- [A store that was restored into an earlier migration could not be taken back](restored-into-an-earlier-migration.md)
 - [A sweep across a switch compared only keys](a-sweep-across-a-switch.md)
 - [A switch passed a commit that was late on another shard](commit-late-on-another-shard.md)
 - [A table that was made again after a cutover had no fence](a-replaced-table-had-no-fence.md)
@@ -205,28 +211,39 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A user who had lost the right to write committed after a rollback](former-writer-commits-after-rollback.md)
 - [A waiver spread to another table's index](a-waiver-stays-with-its-table.md)
 - [A worker on the old plan completed a stub](a-load-under-an-old-plan.md)
+- [A worker that was cut off kept its work while any store node was down](a-cut-off-worker-beside-a-dead-shard.md)
+- [After `abort`, MongoDB's users could not use a new collection](new-collections-after-an-abort.md)
 - [After `finish`, a key could be stored twice](a-key-in-another-spelling-after-finish.md)
 - [After a change of type, a default kept the old type's bytes](a-default-in-the-old-types-bytes.md)
 - [After a cutover, `recopy` could change what the documents mean](recopy-keeps-the-meaning.md)
 - [After a dump and restore, a rollback opened nothing](a-rollback-that-opened-nothing.md)
 - [After a feed restarted, a refused row counted as a wrong version](a-refused-row-after-a-restart.md)
 - [After an upgrade, an increment still missed an omitted default](omitted-defaults-from-the-last-release.md)
+- [After an upgrade, old collections blocked the rollback as new](collections-from-before-an-old-cutover.md)
 - [After an upgrade, revoking a stand-in did nothing](upgraded-user-keeps-openings.md)
 - [After recopy, a dropped column's unique index refused every second insert](recopy-kept-a-dropped-columns-index.md)
 - [An aborted copy opened with another table's cutover](aborted-copy-opens-with-next-wave.md)
 - [An audit of over 30 s never ended, and blocked the rollback for good](an-audit-that-never-ended.md)
+- [An emptied standby row store had no way on](an-emptied-standby-row-store.md)
 - [An error after the commit ran a payment again](an-error-after-the-commit.md)
 - [An excluded column leaked, or was erased, after a rename](exclusions-follow-identity.md)
 - [An increment missed the default of an omitted field](an-increment-of-an-omitted-default.md)
 - [An insert whose rival had gone was told that a trigger dropped it](an-insert-whose-rival-had-gone.md)
+- [An intact document shard was declared lost after a restart](a-read-marked-with-the-old-epoch.md)
 - [An open transaction on a hot standby went on reading the closed tables](an-open-transaction-on-a-standby.md)
 - [An orphan's key was written to the log](an-orphans-key-in-the-log.md)
 - [An update hid silent damage in the row store](an-update-hid-damage-in-the-row-store.md)
+- [An upgrade during a `pg_dump` stopped the gateway](an-upgrade-during-a-dump.md)
 - [Another spelling of an IPv6 address passed a unique index](another-spelling-of-an-address.md)
-- [Beside a frozen secondary, a frozen gateway keeps its locks](frozen-secondary-keeps-locks.md)
+- [Beside a frozen secondary, a frozen gateway kept its locks](frozen-secondary-keeps-locks.md)
+- [Between waves the route named the wrong side](the-route-between-waves.md)
 - [`check` only warned of two unsafe PostgreSQL servers](postgresql-servers-that-check-only-warned-of.md)
 - [Clients that read slowly stalled a gateway's other clients](slow-readers-stalled-a-gateway.md)
+- [Control disks from an earlier migration](control-disks-of-an-earlier-migration.md)
+- [Control disks that lacked a change of schema left the live tables unserved](a-record-behind-the-plan.md)
 - [`every_version` lost versions when a unique value changed hands](every-version-and-unique-values.md)
+- [`fence: gateway` took over a fence that it could not lift](another-kind-of-fence.md)
+- [`finish --accept-unchecked` never ended without the source](finish-without-a-source.md)
 - [`finish` took a timeout for a pass](finish-took-a-timeout-for-a-pass.md)
 - [Foreign writes to a table that had changed](foreign-writes-to-a-table-that-changed.md)
 - [Just after a column was widened, the gateway rounded by its old width](the-gateway-rounded-by-an-old-width.md)
@@ -247,29 +264,37 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [`recopy` overwrote rows that the live side had lost unnoticed](a-recopy-over-damage-nobody-had-found.md)
 - [`recopy` undid a conversion that kept the column's type](recopy-undid-a-conversion.md)
 - [`repair` passed over a node that was down](repair-passed-over-a-node-that-was-down.md)
+- [Replay to a table of 1,100 partitions used up PostgreSQL's locks](a-table-of-many-partitions.md)
 - [Resharding lost rows on the way back, and stalled replay](a-resharded-collection.md)
+- [Revoking a MongoDB user's own role did nothing](a-revoked-role-stayed.md)
 - [Rows replayed just after `ADD … DEFAULT now()` and a widening got a later time](new-column-beside-a-widening.md)
 - [`start` cleared the foreign writes](foreign-writes-and-the-next-start.md)
 - [`start` forgot earlier waves](start-and-the-waves-before-it.md)
 - [Swapping two unique columns' names stalled the edit](swapped-column-names.md)
 - [Sweeps that repaired unasked](sweeps-that-repaired-unasked.md)
+- [Tests skipped in silence, or gave way on a slow machine](tests-that-skipped-in-silence.md)
 - [The copy and the proof trusted a standby of another history](a-standby-of-another-history.md)
 - [The drill could see neither write skew nor an untrue refusal](the-drill-missed-write-skew.md)
 - [The fence stayed shut long after an election](reopening-after-an-election.md)
 - [The gateway erased fields that its plan did not know](a-gateway-on-an-old-plan.md)
 - [The gateway gave untrue refusals on PostgreSQL](untrue-refusals-on-postgres.md)
+- [The gateway refused a live table whose definition had changed](tables-that-the-plan-does-not-follow.md)
 - [The gateway's transactions on MongoDB allowed write skew](gateway-write-skew-on-mongodb.md)
 - [The largest documents could not be set aside](setting-aside-the-largest-document.md)
+- [The log could be decoded on a standby of another history](decoding-on-a-standby-of-another-history.md)
 - [The manual's check of the fence let a stale read through](read-check-passes-after-rollback.md)
 - [The tests that had been made easier, run as they were](the-tests-that-were-made-easier.md)
 - [The way on destroyed the last copy](the-way-on-destroyed-the-last-copy.md)
 - [Three wrong values that no check can tell from right ones](what-a-document-cannot-say.md)
 - [Transactions in another database stalled the way back](transactions-elsewhere-stall-a-schema-change.md)
+- [Two limits that were looked at again, and stay](limits-that-stay.md)
 - [Two MongoDB errors were retried for ever](mongodb-errors-that-came-back-for-ever.md)
+- [Two stalls of work that is not migrated](work-outside-the-migration.md)
 - [Two updates grew a row past the limit](updates-past-the-row-limit.md)
 - [Unique values that all moved up by one stopped the way back](lanes-that-lock-each-other-out.md)
 - [`up` stopped every node after a restore of the row store](up-after-a-restore.md)
 - [Verdicts that came too late](verdicts-that-came-too-late.md)
+- [What the fixes for correctness cost in speed](what-the-fixes-cost.md)
 - [With restored control disks, abort reopened the stale side](a-record-behind-the-fences.md)
 - [With the target down, the source stayed frozen and its log had no cap](duties-that-needed-both-sides.md)
 - [Writers whom MongoDB's roles do not stop](writers-whom-roles-do-not-stop.md)
