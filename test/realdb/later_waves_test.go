@@ -150,3 +150,22 @@ func TestTheRouteOfATableFollowsItsOwnWave(t *testing.T) {
 	m.cutover()
 	wantRoutes("target", "target", "target")
 }
+
+func TestAnAbortDoesNotLeaveAnEarlierWaveClosed(t *testing.T) {
+	m := prepare(t, setup{schema: twoWaves})
+	m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
+	m.cli.Ready()
+	putBack := m.keepMongo(m.mongo.Sets[0])
+	m.cutover()
+	m.cli.Must("finish")
+	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
+	m.cli.Ready()
+	putBack()
+	m.awaitBlocker("serves an earlier migration's tables")
+	m.cli.Refused("`tidemark recopy`", "abort")
+	m.cli.Must("recopy")
+	m.cli.Ready()
+	m.cli.Must("abort")
+	m.awaitReply(fromTarget, getCustomer)
+	m.set("customers", 1, bson.M{"visits": 3})
+}

@@ -74,18 +74,53 @@ func endOne(ctx context.Context, open side.Opener, config side.Config, live, may
 		return false, err
 	}
 	defer s.Close()
+	found, closed, err := fencesOn(ctx, s)
+	if err != nil || !found || live && closed && !mayOpen {
+		return false, err
+	}
+	return true, s.Retire(ctx, live)
+}
+
+// fencesOn reports whether any shard has a fence of the side's migration, and whether any of those is not open.
+func fencesOn(ctx context.Context, s side.Side) (found, closed bool, err error) {
 	for shard := range s.Layout().Shards {
 		fence, err := s.Fence(ctx, shard)
 		switch _, retired := errors.AsType[*side.FencedError](err); {
 		case retired || errors.Is(err, side.ErrNotPrepared):
-		case err != nil || live && fence.Step != side.Live && !mayOpen:
-			return false, err
+		case err != nil:
+			return false, false, err
 		default:
-			found = true
+			found, closed = true, closed || fence.Step != side.Live
 		}
 	}
-	if !found {
-		return false, nil
+	return found, closed, nil
+}
+
+// RefuseStranding fails if the target is seen to have gone back to a time when an earlier wave had it closed.
+// An abort would leave it so, and only a running migration can take it as it is.
+func (t *Term) RefuseStranding(ctx context.Context) error {
+	if t.Latest().Stage != plan.Running {
+		return nil
 	}
-	return true, s.Retire(ctx, live)
+	p, err := t.Plan(ctx)
+	if err != nil || len(p.Moved) == 0 {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	for _, past := range p.Past {
+		if past.Live != side.Target {
+			continue
+		}
+		target, err := t.Open(ctx, p.ConfigOf(past, side.Target))
+		if err != nil {
+			break // An abort goes ahead while the target is down.
+		}
+		_, closed, _ := fencesOn(ctx, target)
+		if target.Close(); closed {
+			return fmt.Errorf("the target has gone back to a time when it was closed for an earlier wave's tables %q, and after an abort nothing could open it; "+
+				"put its latest disks back, or run `tidemark recopy` to take them as it now has them, and abort once that has begun its copy", past.Moved)
+		}
+	}
+	return nil
 }

@@ -116,6 +116,9 @@ func (l *Leader) Abort(ctx context.Context, _ api.Nothing) (api.Nothing, error) 
 	if err := l.Guard.InspectRecord(ctx); err != nil {
 		return api.Nothing{}, err
 	}
+	if err := l.term.RefuseStranding(ctx); err != nil {
+		return api.Nothing{}, err
+	}
 	return l.end(ctx, migration.Aborted{})
 }
 
