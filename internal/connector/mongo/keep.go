@@ -33,7 +33,7 @@ func (s *Side) access(st *state) access.Users {
 			})
 			return err
 		},
-		Lent: st.Lent,
+		Lent: st.Lent, Retired: st.Step == side.Retired,
 		ConfirmLoan: func(ctx context.Context) error {
 			_, err := s.changeState(ctx, func(now *state) error {
 				now.Lent = true

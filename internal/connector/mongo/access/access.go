@@ -27,7 +27,6 @@ import (
 	"context"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -84,6 +83,8 @@ type Fence struct {
 	// Lent says that a loan may ever have been made. ConfirmLoan stores that, and is otherwise Confirm.
 	Lent        bool
 	ConfirmLoan func(context.Context) error
+	// Retired says that the side is closed for good.
+	Retired bool
 	// Stale matches the openings that a closing has dropped. Only a restore brings one back.
 	Stale Openings
 	// Collections are those that the fence covers.
@@ -117,7 +118,7 @@ func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
 		return changed, err
 	}
 	// The stand-ins now have the rights that a finished migration's openings gave.
-	if stale := append(s.roles.openings(f.Config.Migration, f.Stale.match), s.roles.othersOpenings(f.Config.Migration)...); len(stale) > 0 {
+	if stale := slices.Concat(s.roles.openings(f.Config.Migration, f.Stale.match), s.roles.othersOpenings(f.Config.Migration), s.spentNotes()); len(stale) > 0 {
 		// If the fence still stands, none of them is a later migration's.
 		if err := f.Confirm(ctx); err != nil {
 			return changed, err
@@ -209,8 +210,8 @@ func (f Fence) Release(ctx context.Context) error {
 		}
 	}
 	// The notes go first. One that outlasted its stand-in would pass for a revoke, if this were cut off and made again.
-	for _, prefix := range []string{lentPrefix, rolePrefix} {
-		if err := f.dropRoles(ctx, slices.DeleteFunc(s.roles.ours(), func(name string) bool { return !strings.HasPrefix(name, prefix) })); err != nil {
+	for _, names := range [][]string{s.notes(), s.roles.ours()} {
+		if err := f.dropRoles(ctx, names); err != nil {
 			return err
 		}
 	}
