@@ -13,3 +13,9 @@ A projection in MongoDB's query would also spare the network. It would help one 
 **Test.** `TestASmallUpdateOfLargeRowsIsReadBackAFewRowsAtATime`.
 
 **Cost.** Such reads come one after another, at most 512 keys each. A table whose rows turn from small to large can still bring 512 large ones once, and rows that differ are read again together.
+
+## Rows of many nulls
+
+**Found by** the tester of the core (a model). One transaction of 60,000 rows with 250 null columns took a worker to 730 to 850 MiB.
+A null takes a byte in a row, and its name in a document. A change now counts for at least 32 bytes a column in a batch and in the read-back, and one run peaked at 537 MiB.
+The test is `TestRowsOfManyNullsAreBatchedByTheSizeOfTheirDocuments`. Such rows go in smaller batches. The copy of such rows, which was seen at 845 MiB, has not changed.

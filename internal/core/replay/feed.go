@@ -140,7 +140,7 @@ func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
 			return fmt.Errorf("stream %d gave a key of table %q that is outside the slice", f.Feed.Stream, change.Table.Name)
 		}
 		parts[index].changes = append(parts[index].changes, *change)
-		parts[index].bytes += change.Bytes()
+		parts[index].bytes += change.Weight()
 	}
 	var err error
 	for i, l := range f.lanes {

@@ -42,7 +42,7 @@ func (s segment) cut(at side.Position) (head, tail segment) {
 	n := sort.Search(len(s.changes), func(i int) bool { return at.Before(s.changes[i].Position) })
 	head = segment{changes: slices.Clip(s.changes[:n]), through: at, urgent: s.urgent}
 	for i := range head.changes {
-		head.bytes += head.changes[i].Bytes()
+		head.bytes += head.changes[i].Weight()
 	}
 	s.changes, s.bytes = s.changes[n:], s.bytes-head.bytes
 	return head, s

@@ -112,6 +112,17 @@ const changeOverheadBytes = 128
 // Bytes is about how much memory the change holds.
 func (c *Change) Bytes() int { return changeOverheadBytes + len(c.Key) + len(c.Row) + len(c.Stored) }
 
+// fieldBytes is about what even a null takes in a document, with its name.
+const fieldBytes = 32
+
+// Weight is Bytes, or about the size of the change's document where that is more, as for a row of many nulls.
+func (c *Change) Weight() int {
+	if c.Row == nil {
+		return c.Bytes()
+	}
+	return max(c.Bytes(), fieldBytes*len(c.Table.Columns))
+}
+
 // RowID names a row of a table, as a map key.
 type RowID struct {
 	Table *record.Table

@@ -201,7 +201,7 @@ func (f *Follower) Applied(changes []side.Change, refused []side.Rejection, thro
 		}
 		inherited := !f.inherited.Before(change.Position)
 		f.pending.add(version{belief: beliefOf(change), position: change.Position, inherited: inherited, reread: change.Reread && inherited})
-		f.pendingBytes += change.Bytes()
+		f.pendingBytes += change.Weight()
 		for _, t := range f.trials {
 			t.note(change)
 		}
