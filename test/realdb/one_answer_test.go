@@ -126,6 +126,18 @@ func TestPutKeepsAGeneratedValueUntilItsInputChanges(t *testing.T) {
 	})
 }
 
+func TestPutStoresNoWrongGeneratedValue(t *testing.T) {
+	m := migrate(t, setup{schema: narrowColumns})
+	put := gatewayOp("put", "narrow", 1, `"twice": 7`)
+	m.expectReply(`"twice":2`, put)
+	m.cutover()
+	var verdict error
+	if reply := m.transact(put); strings.Contains(reply, `"twice":7`) || strings.Contains(reply, "error") {
+		verdict = fmt.Errorf("a put with a value for a generated column gave %s", reply)
+	}
+	knownbug.Expect(t, "MongoDB stores whatever a put gives for a generated column", `"twice":7`, verdict)
+}
+
 func TestValidatorTakesJustTheValuesThatComeBack(t *testing.T) {
 	m := migrate(t, setup{schema: narrowColumns})
 	m.cutover()
