@@ -10,6 +10,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -77,6 +78,13 @@ func TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed(t *testing.T) {
 			return nil
 		})
 	}
+	// A user who writes at once is nearly always ahead of the roles.
+	for n := range int64(100) {
+		if m.insertsAsNewUser(m.Context(), 400_000+n) {
+			acknowledged = append(acknowledged, 400_000+n)
+			break
+		}
+	}
 	for i, verb := range []string{"cutover", "rollback"} {
 		stop := newcomers(int64(1+i) * 100_000)
 		_, refused := m.cli.Run(verb) // their writes to a closed side are drift
@@ -91,18 +99,22 @@ func TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed(t *testing.T) {
 		shut, err := m.admin.ListCollectionSpecifications(t.Context(), bson.M{"name": "acct", "options.validationLevel": "strict"})
 		return err == nil && len(shut) == 1
 	})
-	// A user who writes at once is nearly always ahead of the roles.
 	for n := range int64(20) {
 		if m.insertsAsNewUser(m.Context(), 300_000+n) {
 			t.Fatalf("the closed side acknowledged the insert of %d", 300_000+n)
 		}
 	}
+	var verdict error
 	foreign := strings.Join(m.foreignWrites("verify"), "\n")
 	for _, id := range acknowledged {
-		if m.text(fmt.Sprint("SELECT count(*) FROM acct WHERE id = ", id)) != "(1)" && !strings.Contains(foreign, fmt.Sprintf("target put [%d]", id)) {
-			t.Errorf("the insert of %d was acknowledged, and is neither on the live side nor on record", id)
+		if m.text(fmt.Sprint("SELECT count(*) FROM acct WHERE id = ", id)) == "(1)" {
+			continue
+		}
+		if verdict = fmt.Errorf("the insert of %d was acknowledged, and is not on the live side", id); !strings.Contains(foreign, fmt.Sprintf("target put [%d]", id)) {
+			t.Errorf("%v, nor on record", verdict)
 		}
 	}
+	knownbug.Expect(t, "a new MongoDB user writes to a closed side that is not yet shut", "is not on the live side", verdict)
 }
 
 // insertsAsNewUser reports whether the target acknowledged the insert.

@@ -42,16 +42,23 @@ func (f *fixture) wantShut(when string, shut bool) {
 	f.require(shut && hasCode(inserted, codeValidationFailed) || !shut && inserted == nil, "%s, an insert gave %v", when, inserted)
 }
 
+// wantShutTo checks that a user whom the roles let through meets the shutter.
+func (f *fixture) wantShutTo(db *mongo.Database) {
+	f.Helper()
+	_, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(7))
+	f.require(hasCode(err, codeValidationFailed), "an insert into a closed side gave %v", err)
+}
+
 func shutterStopsANewUser(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).live()
 	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, "x"))).Err)
 	if f.moveFence(side.Frozen); len(c.Routers) == 0 {
-		f.ok(f.refusesWrite(f.addUser(f.database.Name, "early", "readWrite")[0]))
+		f.wantShutTo(f.addUser(f.database.Name, "early", "readWrite")[0])
 	}
 	f.moveFence(side.Closed, side.Standby)
 	f.awaitShut()
 	for _, db := range f.addUser(f.database.Name, "newcomer", "readWrite") {
-		f.ok(f.refusesWrite(db))
+		f.wantShutTo(db)
 		_, err := db.Collection("accounts").UpdateByID(f.ctx, 1, doc("$inc", doc("balance", 7)))
 		f.wantText(err, "/v1/route")
 	}
@@ -96,7 +103,7 @@ func shutterStopsAPlainDriver(t *testing.T, c *mongotest.Cluster) {
 	f.config.GatewayFence = true
 	f.side = f.open()
 	f.live().rolledBack().awaitShut()
-	f.ok(f.refusesWrite(f.entrances()[0]))
+	f.wantShutTo(f.entrances()[0])
 }
 
 func TestFreezeOfAReplicaSetLosesNoInsertOfAPlainDriver(t *testing.T) {
@@ -106,7 +113,7 @@ func TestFreezeOfAReplicaSetLosesNoInsertOfAPlainDriver(t *testing.T) {
 	f.side = f.open()
 	db, start := f.live().entrances()[0], f.head()
 	f.moveFence(side.Frozen)
-	f.ok(f.refusesWrite(db))
+	f.wantShutTo(db)
 	f.moveFence(side.Live)
 	writing, acknowledged := make(chan struct{}), make(chan int)
 	go func() {

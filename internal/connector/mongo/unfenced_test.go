@@ -23,7 +23,7 @@ var errAcknowledged = errors.New(acknowledged)
 // refusesWrite is the verdict on a write that must be refused.
 func (f *fixture) refusesWrite(db *mongo.Database) error {
 	if _, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(7)); err != nil {
-		return ignoring(err, codeUnauthorized, codeValidationFailed)
+		return ignoring(err, codeUnauthorized)
 	}
 	return errAcknowledged
 }
