@@ -11,4 +11,4 @@ The column is marked in the plan, so a rollback that overtakes the pass leaves t
 
 **Test.** `TestUpgradeWritesOutTheDefaultsThatAnIncrementWouldMiss`, which runs the last release.
 
-**Cost.** One pass over each such collection after the upgrade, which `finish` and a cutover wait for. An increment that comes before the pass does what it did in the last release.
+**Cost.** One pass over each such collection after the upgrade, which `finish` and a cutover wait for. It does without the 2 s that a new column waits for the other nodes, which would add up over many tables. An increment that comes before the pass does what it did in the last release.

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -28,8 +30,10 @@ func (s *Side) fillLive(ctx context.Context, c *collection) error {
 	if err != nil || len(edits) == 0 {
 		return err
 	}
-	if err := retry.Sleep(ctx, fillGrace); err != nil {
-		return err
+	if slices.ContainsFunc(c.Table.Columns, func(column record.Column) bool { return column.Unfilled }) {
+		if err := retry.Sleep(ctx, fillGrace); err != nil {
+			return err
+		}
 	}
 	var fill func(ids bson.A) error
 	fill = func(ids bson.A) error {

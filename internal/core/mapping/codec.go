@@ -113,6 +113,10 @@ func (c *Codec) Verbatim() (columns []uint32, fields []string) {
 
 func newColumn(c record.Column, inKey bool) column {
 	c.NotNull = c.NotNull || inKey
+	if c.Default != nil { // it may have more digits than the column keeps
+		v, _ := c.Default.Next()
+		c.Default = record.NewRow(c.Conform(v, inKey))
+	}
 	col := column{Column: c, form: formOf(&c, inKey), inKey: inKey}
 	if col.form == formArray {
 		col.element = new(newColumn(c.ElementColumn(), false))

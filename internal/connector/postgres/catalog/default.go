@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"math/big"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/expression"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -31,6 +32,9 @@ func constantDefault(described record.Column, c Column) record.Row {
 	case described.Type == record.Array && (described.Scale != nil || described.Width > 0) && n.Text != "{}":
 		return nil
 	case described.Type == record.Decimal:
+		if exact, finite := new(big.Rat).SetString(n.Text); finite && described.Scale != nil {
+			text = []byte(exact.FloatString(*described.Scale)) // halves go away from zero, as on the server
+		}
 		text, err = record.AppendDecimal(nil, text, described.Scale)
 	case described.Type == record.Text:
 		text = fmt.Appendf(nil, "%-*s", described.Width, text)
