@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
@@ -37,11 +39,28 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 			return api.Nothing{}, fmt.Errorf("open the %s with its new password: %w", e.role, err)
 		}
 	}
-	if changed {
-		p.Revision++
-		_, err = l.term.Apply(ctx, migration.PasswordsChanged{Plan: p})
+	if !changed {
+		return api.Nothing{}, nil
 	}
-	return api.Nothing{}, err
+	p.Revision++
+	return api.Nothing{}, l.applyBetweenSwitches(ctx, migration.PasswordsChanged{Plan: p})
+}
+
+// switchPatience is longer than any attempt takes whose sides answer.
+const switchPatience = 10 * time.Second
+
+func (l *Leader) applyBetweenSwitches(ctx context.Context, event migration.PasswordsChanged) error {
+	var attempt uint64
+	var since time.Time
+	return retry.Until(ctx, func() (bool, error) {
+		state, err := l.term.Apply(ctx, event)
+		if state.Attempt != attempt {
+			attempt, since = state.Attempt, time.Now()
+		} else if time.Since(since) > switchPatience {
+			event.Stuck = attempt
+		}
+		return !errors.Is(err, migration.ErrSwitching), err
+	})
 }
 
 func (l *Leader) tryLogin(ctx context.Context, config side.Config) error {

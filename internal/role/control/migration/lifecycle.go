@@ -127,7 +127,7 @@ func (c *Change) end(live side.Role, note, wrongSide string) error {
 	case c.Stage == plan.None:
 		return NotRunning(c.State)
 	case c.Switch != nil:
-		return errors.New("a switch is under way")
+		return ErrSwitching
 	case c.Live != live:
 		return errors.New(wrongSide)
 	case c.Over():
@@ -158,11 +158,22 @@ func (e Retired) apply(c *Change) error {
 }
 
 // PasswordsChanged has a plan that differs from the stored one only in the passwords of its URLs.
-type PasswordsChanged struct{ Plan *plan.Plan }
+// It closes every node's connections, so it is refused during a switch.
+type PasswordsChanged struct {
+	Plan *plan.Plan
+	// Stuck numbers an attempt that has not ended in its time, perhaps for want of these passwords.
+	Stuck uint64
+}
+
+// ErrSwitching refuses an event that would disturb a switch.
+var ErrSwitching = errors.New("a switch is under way")
 
 func (e PasswordsChanged) apply(c *Change) error {
 	if c.Migration != e.Plan.Migration {
 		return ErrOvertaken
+	}
+	if c.Switch != nil && c.Attempt != e.Stuck {
+		return ErrSwitching
 	}
 	if c.Stage == plan.Running && c.Switch == nil {
 		c.Generation++
