@@ -17,3 +17,6 @@ a row that replay has changed by the time it has caught up is not kept. Where ev
 
 **What is left.** A copy that nobody asked for, as after a rewrite of the table or a loss on the standby, still keeps only the known drift. It must not stop for lack of room, and after a detached partition most rows rightly differ.
 A row of over 24 MiB as JSON is passed over, and so are excluded columns.
+
+**What the tester of this fix (a model) found.** Under a new definition the old documents fit no row, so only their keys were kept. A scan now gives such a document whole, which `TestRecopyOfAChangedTableKeepsOnlyTheRowsThatAreGone` requires.
+The reading also ignored the brake and `pause`. It now takes a worker's share of the budget and stops in a pause. The tester's script shows that, and no test here does.

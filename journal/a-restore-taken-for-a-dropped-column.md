@@ -15,3 +15,6 @@ So each new plan moves the bookmark of a source that stands by, which nothing el
 **Tests.** `test/realdb/restored_schema_test.go`: columns after a cutover, an index during a pause, and a live source.
 
 **Cost.** Three small statements on the source for each change that is followed after a cutover.
+
+**What the tester of this fix (a model) found.** Indexes were paired by name alone, so a rule that had been tightened under its own name was loosened again. A unique one must now be the same in all.
+Test: `TestClosedSourceThatIsRestoredToBeforeARuleWasTightenedLeavesItOnTheTarget`.

@@ -2,6 +2,7 @@ package realdb
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -85,7 +86,7 @@ func TestRecopyOfAChangedTableKeepsOnlyTheRowsThatAreGone(t *testing.T) {
 	m.unlogged("DELETE FROM acct WHERE id = 1")
 	m.cli.Must("recopy", "acct")
 	m.cli.Ready()
-	if got := m.kept(); len(got) != 1 {
+	if got := m.kept(); len(got) != 1 || !strings.Contains(got[0], `"note":"x"`) {
 		t.Errorf("kept %q", got)
 	}
 }

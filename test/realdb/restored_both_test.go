@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 // The standby's cursors go back too, so only the control nodes know how far replay had come.
@@ -21,5 +24,23 @@ func TestBothSidesRestoredHalts(t *testing.T) {
 	m.startWorkers()
 	m.awaitBlocker(liveLoss)
 	m.recopyAsItIs()
+	m.cutover()
+}
+
+func TestLiveSourceThatIsRestoredToBeforeAnEarlierWaveHasThatClosedAgain(t *testing.T) {
+	m := migrate(t, setup{schema: acct + "CREATE TABLE fee (id int PRIMARY KEY);", file: "tables: [acct]"})
+	putBack := m.keepPostgres()
+	m.cutover()
+	m.cli.Must("finish")
+	m.fileLines = "tables: [fee]"
+	m.start()
+	m.cli.Ready()
+	putBack()
+	m.awaitBlocker(liveLoss)
+	clitest.Eventually(t, "the first wave's table to be closed", func() bool {
+		return m.pg.Exec(t.Context(), pgtest.App, "SELECT FROM acct") != nil
+	})
+	m.sql("INSERT INTO fee VALUES (1)")
+	m.recopyAsItIs() // once is enough
 	m.cutover()
 }

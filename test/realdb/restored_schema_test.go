@@ -87,3 +87,17 @@ func TestLiveTargetThatIsRestoredToBeforeAUniqueIndexGetsItAgain(t *testing.T) {
 	m.wantDuplicate("pay", bson.M{"_id": int32(3), "ref": "a"})
 	m.rollback()
 }
+
+func TestClosedSourceThatIsRestoredToBeforeARuleWasTightenedLeavesItOnTheTarget(t *testing.T) {
+	m := migrate(t, setup{schema: acct + "UPDATE acct SET bal = id; ALTER TABLE acct ADD CONSTRAINT once UNIQUE (id, bal, note);"})
+	m.cutover()
+	putBack := m.keepPostgres()
+	const tighten = "ALTER TABLE acct DROP CONSTRAINT once, ADD CONSTRAINT once UNIQUE (id, bal)"
+	m.followed(func() { m.asAdmin(tighten) })
+	putBack()
+	m.awaitBlocker("the source has lost data")
+	m.cli.Refused(`lacks index "once"`, "recopy")
+	m.asAdmin(tighten)
+	m.cli.Must("recopy")
+	m.rollback()
+}

@@ -11,6 +11,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -204,7 +205,11 @@ func (r *reader) scan(ctx context.Context, part side.Range, maxBytes int) (side.
 	chunk := side.Chunk{Entries: make([]side.Entry, 0, min(rows, cursor.RemainingBatchLength()*r.shards)), Last: true}
 	add := func(key record.Key, document bson.Raw) {
 		if row, problem := r.read(document, nil); row != nil || problem != "" {
-			chunk.Entries = append(chunk.Entries, side.Entry{Key: r.Keep(key), Row: row, Problem: problem})
+			entry := side.Entry{Key: r.Keep(key), Row: row, Problem: problem}
+			if problem != "" && !r.keysOnly {
+				entry.Stored = mapping.DocumentJSON(document)
+			}
+			chunk.Entries = append(chunk.Entries, entry)
 		}
 	}
 	var key record.Key

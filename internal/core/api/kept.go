@@ -23,7 +23,7 @@ type KeptRow struct {
 	Side  side.Role       `json:"side"`
 	Table string          `json:"table"`
 	Key   json.RawMessage `json:"key"`
-	// Values is an object with the row's columns. If it is missing, Detail says why what was stored is no row.
+	// Values is an object with the row's columns. If Detail says why what was stored is no row, it is that document, or is missing.
 	Values json.RawMessage `json:"values,omitempty"`
 	Detail string          `json:"detail,omitempty"`
 }

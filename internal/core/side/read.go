@@ -21,6 +21,8 @@ type Entry struct {
 	Row record.Row
 	// Problem says why what is stored is not a whole row of the table.
 	Problem string
+	// Stored is such a document as JSON, if the side gives it. A scan does.
+	Stored string
 }
 
 // Exists reports whether anything is stored under the key.

@@ -157,6 +157,8 @@ func (k *keeping) add(ctx context.Context, t *record.Table, entries []side.Entry
 		row := api.KeptRow{Time: time.Now().UTC(), Name: k.now.State.Name, Side: standby, Table: t.Name, Key: t.AppendKeyJSON(nil, entry.Key), Detail: entry.Problem}
 		if entry.Row != nil {
 			row.Values = t.AppendRowJSON(nil, entry.Row)
+		} else if entry.Stored != "" {
+			row.Values = []byte(entry.Stored)
 		}
 		if len(row.Values) > maxKeptRowBytes {
 			if k.lenient {

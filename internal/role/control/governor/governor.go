@@ -31,8 +31,8 @@ type Governor struct {
 	term *duty.Term
 	hot  hotKeys
 	// epoch is when tick 0 began.
-	epoch      time.Time
-	scrubPacer throttle.Pacer
+	epoch                 time.Time
+	scrubPacer, taskPacer throttle.Pacer
 	// These count the bytes of the current tick.
 	taskBytes, scrubBytes atomic.Int64
 	probes                latency.Histogram
@@ -77,6 +77,19 @@ func (g *Governor) PaceScrub(ctx context.Context, maxBytes int, step func(pieceB
 	read := step(g.scrubPacer.PieceBytes(maxBytes))
 	g.scrubPacer.Settle(charged, int(read))
 	g.scrubBytes.Add(read)
+	return nil
+}
+
+// PaceTask is PaceScrub for bulk work that the leader does itself. That gets a worker's share of the brake's budget.
+func (g *Governor) PaceTask(ctx context.Context, maxBytes int, step func(pieceBytes int) int64) error {
+	g.taskPacer.SetRate(g.workerRate(g.term.Latest().State))
+	charged, err := g.taskPacer.Admit(ctx)
+	if err != nil {
+		return err
+	}
+	read := step(g.taskPacer.PieceBytes(maxBytes))
+	g.taskPacer.Settle(charged, int(read))
+	g.taskBytes.Add(read)
 	return nil
 }
 

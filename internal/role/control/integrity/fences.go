@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -85,6 +86,11 @@ func (g *Guard) inspectFences(ctx context.Context, now schedule.Situation, role 
 	// The operator's reset is how a live side that lost data is taken back in.
 	if !now.State.StartingOver() && (role == now.State.Live || !g.onRecord(fault.Shard) || len(now.Sides.Moved) > 0) {
 		err = g.term.Blame(ctx, now, schedule.Fault{Fault: *fault, Generation: now.State.Generation})
+	}
+	if role == side.Source && now.State.Live == side.Source && len(now.Sides.Moved) > 0 && errors.Is(fences[0].err, side.ErrNotPrepared) {
+		// It may have gone back to before an earlier wave's cutover, and the target serves those tables.
+		_, failure := duty.EndAgain(ctx, g.term.Open, now.Sides.Plan, role, now.Sides.Past, false)
+		return errors.Join(err, failure)
 	}
 	if role == now.State.Live || !g.onRecord(fault.Shard) {
 		return err

@@ -69,6 +69,10 @@ func (g *Guard) BookmarkToRecopy(ctx context.Context, now schedule.Situation, as
 	}
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 	defer cancel()
+	// A backup from before the start may have an earlier migration's bookmark, which the reset replaces.
+	if _, err := live.Fence(ctx, 0); asItIs && errors.Is(err, side.ErrNotPrepared) {
+		return 0, nil
+	}
 	var mark uint64
 	err := duty.Outlast(ctx, func() (err error) {
 		if mark, err = live.As.Bookmarker.Bookmark(ctx, 0); err != nil {
@@ -79,9 +83,7 @@ func (g *Guard) BookmarkToRecopy(ctx context.Context, now schedule.Situation, as
 		mark = min(mark, head.Commit)
 		return err
 	})
-	if asItIs && errors.Is(err, side.ErrNotPrepared) {
-		return 0, nil
-	} else if err == nil && !asItIs {
+	if err == nil && !asItIs {
 		// This comes last, so that the bookmark is of the history that the cursors belong to.
 		err = cmp.Or(g.actOn(ctx, now, g.RequireBookmark(ctx, now)), g.watchHistory(ctx, now))
 	}

@@ -51,9 +51,28 @@ func lacks(planned, t *record.Table) (texts []string) {
 		}
 	}
 	for _, index := range planned.Indexes {
-		if !slices.ContainsFunc(t.Indexes, func(kept record.Index) bool { return kept.Name == index.Name && (kept.Unique || !index.Unique) }) {
-			texts = append(texts, fmt.Sprintf("table %q lacks index %q", t.Name, index.Name))
+		if !slices.ContainsFunc(t.Indexes, func(kept record.Index) bool {
+			return alike(byNames(planned, index), byNames(t, kept)) || !index.Unique && kept.Name == index.Name
+		}) {
+			texts = append(texts, fmt.Sprintf("table %q lacks index %q, as it last was", t.Name, index.Name))
 		}
 	}
 	return texts
+}
+
+// byNames describes an index in a way that does not depend on its columns' places.
+func byNames(t *record.Table, index record.Index) []any {
+	var names []string
+	for _, column := range index.Columns {
+		names = append(names, t.Columns[column].Name)
+	}
+	where := make(record.Condition, len(index.Where))
+	for i, tests := range index.Where {
+		for _, test := range tests {
+			names, test.Column = append(names, t.Columns[test.Column].Name), 0
+			where[i] = append(where[i], test)
+		}
+	}
+	index.Columns, index.Where = nil, where
+	return []any{index, names}
 }
