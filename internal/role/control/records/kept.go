@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/role/control/kv"
 )
@@ -44,16 +45,43 @@ func (r *Records) KeptBatches(ctx context.Context, after string, limit int) ([]K
 	return batches, err
 }
 
-// KeptRows reads a batch.
+// KeptRows reads a batch. One that was sealed with another key gives one row that says so.
 func (r *Records) KeptRows(ctx context.Context, batch KeptBatch) (rows []api.KeptRow, err error) {
-	err = r.getSealed(ctx, keptRowsPrefix+batch.Name, batch.Bytes, &rows)
+	if err = r.getSealed(ctx, keptRowsPrefix+batch.Name, batch.Bytes, &rows); errors.Is(err, transport.ErrOtherKey) {
+		return []api.KeptRow{{Key: []byte("null"), Detail: "rows that were sealed with another key; they stay until a control node that has it lists and discards them"}}, nil
+	}
 	return rows, err
 }
 
-// DiscardKept removes the batches up to and including one.
+// DiscardKept removes the batches up to and including one, but for those that cannot have been listed for lack of their key.
 func (t *Term) DiscardKept(ctx context.Context, through string) error {
-	if err := t.removeThrough(ctx, keptPrefix, through); err != nil {
-		return err
+	const batchesPerRead = 256
+	spared := ""
+	remove := func(last string) error {
+		for _, prefix := range []string{keptPrefix, keptRowsPrefix} {
+			// A colon sorts after the digits of a part's number.
+			if err := t.commit(ctx, kv.Txn{DeleteRange: &kv.Range{First: prefix + spared, Last: prefix + last + "/:"}}); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
-	return t.removeThrough(ctx, keptRowsPrefix, through)
+	for after := ""; ; {
+		batches, err := t.KeptBatches(ctx, after, batchesPerRead)
+		if err != nil || len(batches) == 0 {
+			return err
+		}
+		for _, batch := range batches {
+			if after = batch.Name; after > through {
+				return nil
+			}
+			if err = t.getSealed(ctx, keptRowsPrefix+after, batch.Bytes, new([]api.KeptRow)); errors.Is(err, transport.ErrOtherKey) {
+				spared = after + "/:"
+			} else if err != nil {
+				return err
+			} else if err = remove(after); err != nil {
+				return err
+			}
+		}
+	}
 }
