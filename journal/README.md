@@ -157,6 +157,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A clock that stepped back stopped the search for silent damage](a-clock-that-stepped-back.md)
 - [A closed PostgreSQL that went back in time served beside the live side](a-restored-standby-is-open.md)
 - [A copy halted over rows that it did not name](a-copy-that-named-no-key.md)
+- [A default with more digits than its column](a-default-finer-than-its-column.md)
 - [A dismissal covered later drift](a-dismissal-covered-later-drift.md)
 - [A document that changed shards lost an update on the way back](a-move-whose-delete-came-late.md)
 - [A dropped login's open write passed the freeze](a-dropped-login-passes-the-freeze.md)
@@ -187,6 +188,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A restore of users and roles reopened the closed MongoDB](restored-roles-reopen-closed-side.md)
 - [A restored live MongoDB never got its indexes back](a-restored-live-target-lacked-its-indexes.md)
 - [A restored live MongoDB went unnoticed](a-restored-live-mongodb.md)
+- [A restored live PostgreSQL had an earlier wave's tables open](a-restored-live-source-reopened-an-earlier-wave.md)
 - [A restored live PostgreSQL went unnoticed](a-restored-live-postgresql.md)
 - [A restored shard that had no lane went unnoticed](a-restored-shard-without-a-lane.md)
 - [A rollback left generated columns stale beside a new column](two-mends-of-one-table.md)
@@ -258,6 +260,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [One dead secondary made a rollback impossible](dead-secondary-blocks-rollback.md)
 - [One fix let a new unique index miss omitted fields again](a-late-unique-index-and-omitted-fields.md)
 - [One halted table stopped the way back for all](a-halted-table-stopped-the-way-back.md)
+- [One row under an old key hid every kept row](kept-rows-under-another-key.md)
 - [One row, refused under an unlisted code, stopped all replay](one-row-under-an-unlisted-code.md)
 - [One value, refused under a code of the setup, halted the way back](a-value-under-a-code-of-the-setup.md)
 - [Payments that read one common row starved each other](payments-starved-over-a-shared-read.md)

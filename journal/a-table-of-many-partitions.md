@@ -7,8 +7,10 @@ With two indexes it did not show.
 
 **Cause.** A statement that is given a list of keys locks every partition and index. Eight lanes and their read-backs did that at once.
 
-**Fix.** Where one worker's connections together would pass the server's room for locks, they take turns by an advisory lock, which holds across workers. The same load then gives no such error.
+**Fix.** Where one worker's connections together would pass the server's room for locks, they take turns by an advisory lock, which holds across workers. The same load then gives no further error.
 A turn comes after the lane's cursor, so that a paused owner is ended as before. One that is not had in 5 s is done without.
+
+**The first version took turns wherever the sums said so.** The tester of this fix (a model) found that a table of two indexes, which had never run out, could then not be rolled back under 90 updates a second. Turns now begin only once a worker has had 53200.
 
 **Test.** `TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks`.
 

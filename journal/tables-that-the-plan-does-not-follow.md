@@ -11,3 +11,6 @@
 **Test.** `TestTheGatewayFollowsTheSourcesTablesAfterAnAbort`, `TestTheGatewayServesALiveSourcesTableWhoseChangeThePlanCannotFollow`.
 
 **Cost.** After an `abort`, each gateway reads PostgreSQL's catalog version every 3 s.
+
+**A bug in the first version,** found by the tester of this fix (a model). After `abort`, a change that only a migration would mind, such as a child by `INHERITS`, made a table `unknown_table`. It now keeps its definition unless it is gone.
+As in v0.3.0, a gateway that reads the catalog afresh cannot serve such a table, and answers `unavailable`.

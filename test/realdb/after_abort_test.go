@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
@@ -97,6 +98,11 @@ func TestTheGatewayFollowsTheSourcesTablesAfterAnAbort(t *testing.T) {
 	m.awaitReply(`{"id":1,"bal":0,"owner":"ann"}`, getAccount)
 	m.sql("DROP TABLE customers")
 	m.awaitReply("unknown_table", getCustomer)
+	m.awaitReply(fromSource, getAccount)
+
+	m.sql("CREATE TABLE acct_2027 () INHERITS (acct)") // only a migration would mind
+	time.Sleep(7 * time.Second)                        // the gateway looks twice
+	m.expectReply(`{"id":1,"bal":0,"owner":"ann"}`, getAccount)
 }
 
 func TestTheGatewayServesALiveSourcesTableWhoseChangeThePlanCannotFollow(t *testing.T) {

@@ -39,7 +39,7 @@ func (s *Side) SetCursors(ctx context.Context, _ int, cursors side.Cursors) erro
 func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 	for {
 		err := s.applyWithUpdates(ctx, batch)
-		if !state.Transient(err) || errors.Is(err, catalog.ErrChanged) {
+		if s.noteCrowding(err); !state.Transient(err) || errors.Is(err, catalog.ErrChanged) {
 			s.replayed.Clear() // a table at the other end of a foreign key may have changed, too
 		}
 		if state.Code(err) != state.RulesChanged {

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // A statement that is given a list of keys locks every partition of its table, and all their indexes. The
-// server has room for only so many locks, its other users' included. So such statements take turns, whichever
-// process sends them, and together keep to about half of that room.
+// server has room for only so many locks, its other users' included. So once it has run out, such statements
+// take turns, whichever process sends them, and together keep to about half of that room. Turns are slow, and most servers have more room than they promise.
 const (
 	turnLockClass = 0x74696466
 	// No turn is needed where there is room for all of a worker's connections at once.
@@ -32,6 +33,13 @@ const lockShareQuery = `
 type lockShare struct {
 	part    float64
 	counted time.Time
+}
+
+// noteCrowding starts the turns if err says that the server has run out of room.
+func (s *Side) noteCrowding(err error) {
+	if state.Code(err) == state.OutOfMemory {
+		s.crowded.Store(true)
+	}
 }
 
 // turnFor is turnAt for the tables of some changes.
@@ -54,7 +62,7 @@ func (s *Side) turnFor(ctx context.Context, changes []side.Change) ([]query, err
 func (s *Side) turnAt(ctx context.Context, tables ...*catalog.Relation) ([]query, error) {
 	var sum float64
 	for _, r := range tables {
-		if !r.Partitioned {
+		if !r.Partitioned || !s.crowded.Load() {
 			continue
 		}
 		known, _ := s.lockShares.Load(r.OID)

@@ -6,8 +6,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 func TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks(t *testing.T) {
@@ -17,7 +19,8 @@ func TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks(t *testing.T)
 	f := unprepared(t, ownDatabase(t, "max_locks_per_transaction = 16", "max_connections = 40"), `
 		CREATE FUNCTION has_room() RETURNS bool LANGUAGE sql AS
 			'SELECT pg_catalog.pg_sleep(0.01); SELECT count(*) <= 800 FROM pg_catalog.pg_locks';
-		CREATE TABLE pay (id int PRIMARY KEY, a int CHECK (has_room()), b int) PARTITION BY HASH (id);
+		CREATE FUNCTION has_turn() RETURNS bool LANGUAGE sql AS 'SELECT count(*) > 0 FROM pg_catalog.pg_locks WHERE classid = 1953064038';
+		CREATE TABLE pay (id int PRIMARY KEY, a int CHECK (has_room()), b int CHECK (b <> 0 OR NOT has_turn())) PARTITION BY HASH (id);
 		CREATE INDEX ON pay (a); CREATE INDEX ON pay (b); CREATE INDEX ON pay (a, b)`)
 	for i := range partitions {
 		f.exec(fmt.Sprintf("CREATE TABLE pay_%d PARTITION OF pay FOR VALUES WITH (MODULUS %d, REMAINDER %[1]d)", i, partitions))
@@ -29,6 +32,23 @@ func TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks(t *testing.T)
 		cursors[side.Lane{Index: lane}] = side.Cursor{Generation: f.attempt}
 	}
 	f.ok(f.side.SetCursors(f.ctx, 0, cursors))
+	alone := func(id int) error {
+		lane := side.Lane{}
+		batch := side.Batch{Lane: lane, From: cursors[lane], To: cursors[lane], Changes: []side.Change{f.put("pay", id, 1, 0)}}
+		batch.To.Batches++
+		err := f.side.Apply(f.ctx, batch)
+		if err == nil {
+			cursors[lane] = batch.To
+		}
+		return err
+	}
+	f.ok(alone(-1)) // no turn is taken until the server has run out
+	hog := f.session(pgtest.Admin)
+	hog.refused(state.OutOfMemory, "SELECT pg_advisory_lock(n) FROM generate_series(1, 1000000) AS n")
+	err := alone(-2)
+	f.require(state.Code(err) == state.OutOfMemory, "a batch with no lock to spare gave %v", err)
+	hog.do("DISCARD ALL")
+
 	var all errgroup.Group
 	for lane, from := range cursors {
 		all.Go(func() error {
@@ -52,5 +72,5 @@ func TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks(t *testing.T)
 		})
 	}
 	f.ok(all.Wait())
-	f.want("SELECT count(*) FROM pay", fmt.Sprint(lanes*batches*10))
+	f.want("SELECT count(*) FROM pay WHERE id >= 0", fmt.Sprint(lanes*batches*10))
 }

@@ -63,6 +63,7 @@ func (s *Side) fetch(ctx context.Context, request side.LookupRequest, wanted fun
 	} else {
 		err = s.onScanServer(ctx, nil, read)
 	}
+	s.noteCrowding(err)
 	return entries, err
 }
 

@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
@@ -42,8 +43,9 @@ type Side struct {
 	described           *memo[description]
 	rehearsed, reclosed *memo[bool]
 
-	replayed   sync.Map // of *record.Table to *replayed
-	lockShares sync.Map // of a table's OID to its lockShare
+	replayed   sync.Map    // of *record.Table to *replayed
+	lockShares sync.Map    // of a table's OID to its lockShare
+	crowded    atomic.Bool // whether the server has run out of room for locks
 
 	mu        sync.Mutex
 	relations map[string]*catalog.Relation // by name; nil until first needed

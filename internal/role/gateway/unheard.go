@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,7 +67,8 @@ func (v *view) unplanned() bool {
 	return v.described != nil || v.stage == plan.Ended && slices.ContainsFunc(v.plan.Tables, v.mayReachPostgres)
 }
 
-// describe returns the plan's tables as the source now has them. One that it cannot describe may yet come back while the migration runs.
+// describe returns the plan's tables as the source now has them. One that it cannot describe stays as it was known,
+// unless it is gone and the migration has ended.
 func (v *view) describe(ctx context.Context) ([]*record.Table, error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
@@ -78,11 +80,14 @@ func (v *view) describe(ctx context.Context) ([]*record.Table, error) {
 	for _, t := range v.plan.Tables {
 		names = append(names, t.Name)
 	}
-	found, _, err := source.As.Catalog.Describe(ctx, names)
-	tables := append([]*record.Table{}, found...)
+	found, problems, err := source.As.Catalog.Describe(ctx, names)
+	tables := []*record.Table{}
 	for _, t := range v.plan.Tables {
-		if v.stage == plan.Running && !slices.ContainsFunc(found, func(f *record.Table) bool { return f.Name == t.Name }) {
-			tables = append(tables, t)
+		gone := slices.ContainsFunc(problems, func(p side.Problem) bool { return p.Missing && p.Table == t.Name })
+		if i := slices.IndexFunc(found, func(f *record.Table) bool { return f.Name == t.Name }); i >= 0 {
+			tables = append(tables, found[i])
+		} else if v.stage == plan.Running || !gone {
+			tables = append(tables, cmp.Or(v.tables[t.Name], t))
 		}
 	}
 	return tables, err

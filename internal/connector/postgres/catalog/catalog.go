@@ -86,7 +86,7 @@ func Load(ctx context.Context, pool *pgxpool.Pool, names []string) ([]*Relation,
 	for _, name := range names {
 		if !found[Name(splitName(name))] {
 			problems = append(problems, side.Problem{
-				Table: name, Text: "there is no such table",
+				Table: name, Text: "there is no such table", Missing: true,
 				Fix: "name it as table or schema.table, in its own upper and lower case",
 			})
 		}

@@ -26,6 +26,7 @@ const (
 	UndefinedTable        = "42P01"
 	DuplicateSchema       = "42P06"
 	ObjectInUse           = "55006"
+	OutOfMemory           = "53200"
 	LockNotAvailable      = "55P03"
 	AdminShutdown         = "57P01"
 	// RulesChanged is raised by RequireRules.
