@@ -31,3 +31,6 @@ Test: `TestSnapshotOnAStandbyFromBeforeTheOpeningReadsNoMigratedTable`.
 | Keep `SELECT` revoked | Privileges are those of the present, for every transaction of a user alike |
 | Row security while an old snapshot lasts | PostgreSQL then refuses `COPY ... FROM` and `pg_dump` on the live tables, for everyone. It takes an exclusive lock on each table, twice |
 | End the transactions that have an old snapshot | It ends reports on other tables, which work today, and cannot reach every standby |
+
+**The guard made dumps unreadable,** as the tester of the fix for standbys (a model) found. A dump carries the guard with the opening's transaction id, which on a new server lies ahead, so every read got 40001.
+The guard now passes an id that the server has yet to give out. The system's identifier would be more direct, and a managed service may hide it. `TestDumpThatIsTakenAfterARollbackServesOnANewServer` shows it.

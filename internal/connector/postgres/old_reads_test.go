@@ -1,8 +1,10 @@
 package postgres_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -93,4 +95,19 @@ func TestSnapshotFromBeforeTheOpeningDumpsNoMigratedTable(t *testing.T) {
 		verdict = errors.New("the dump lacks a write from before the rollback")
 	}
 	knownbug.Expect(t, "COPY TO in a snapshot from before a rollback reads stale rows", "lacks a write", verdict)
+}
+
+func TestDumpThatIsTakenAfterARollbackServesOnANewServer(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.admin("DO 'BEGIN FOR i IN 1..5000 LOOP PERFORM pg_current_xact_id(); COMMIT; END LOOP; END'")
+	f.cutOver()
+	f.move(side.Sealed, side.Live)
+	dump, err := exec.CommandContext(f.ctx, "pg_dump", f.url(pgtest.Admin)).Output()
+	f.ok(err)
+	restored := f.on(pgtest.New(t))
+	restore := exec.CommandContext(f.ctx, "psql", "-q", restored.url(pgtest.Admin))
+	restore.Stdin = bytes.NewReader(dump)
+	f.ok(restore.Run())
+	restored.session(pgtest.App).do("SELECT 1/count(*) FROM acct; UPDATE acct SET bal = 1 WHERE id = 1")
 }

@@ -29,12 +29,14 @@ END $$;
 -- So it calls this function if it is immutable, whatever the user's rights, and whatever view or function leads to the table.
 -- On an open side it is volatile, and is never called. ANALYZE and index builds also fold it, and hold none of a query's locks.
 -- Just after the side has become live, it refuses the snapshots that were taken while replay was still writing.
+-- On a server that was filled from a dump, the opening's transaction may lie ahead, and nothing is refused.
 CREATE OR REPLACE FUNCTION _tidemark.define_read_guard(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.read_guard(member oid) RETURNS boolean LANGUAGE plpgsql ' || CASE
         WHEN m.step IN (1, 4) AND m.opened IS NULL THEN 'VOLATILE AS ''BEGIN RETURN NULL; END'''
         WHEN m.step IN (1, 4) THEN format('IMMUTABLE SET search_path = pg_catalog, pg_temp AS %L', format($guard$BEGIN
             IF pg_visible_in_snapshot(%L::xid8, pg_current_snapshot()) THEN RETURN NULL; END IF; %s
+            BEGIN PERFORM pg_xact_status(%1$L::xid8); EXCEPTION WHEN invalid_parameter_value THEN RETURN NULL; END;
             RAISE 'tidemark: the transaction began before table %% was live', (SELECT relname FROM pg_class WHERE oid = member)
             USING ERRCODE = 'serialization_failure', HINT = 'Its snapshot may lack writes. Run it again.';
         END$guard$, m.opened, _tidemark.unless_exempt(m.own_user || m.readers)))
