@@ -111,3 +111,20 @@ func TestDumpThatIsTakenAfterARollbackServesOnANewServer(t *testing.T) {
 	f.ok(restore.Run())
 	restored.session(pgtest.App).do("SELECT 1/count(*) FROM acct; UPDATE acct SET bal = 1 WHERE id = 1")
 }
+
+// The standby has another port than the primary, and the URL does not name it.
+func TestOpenTransactionOnAStandbyOutOfReachIsEndedAfterTheClose(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	standby := f.on(f.server.NewStandby(t, "reports"))
+	job := standby.session(pgtest.App).do("BEGIN; PREPARE r AS SELECT FROM acct WHERE id = 1; EXECUTE r")
+	f.cutOver()
+	fresh := standby.session(pgtest.App)
+	f.ok(state.Poll(f.ctx, 50*time.Millisecond, func() (bool, error) { return fresh.try("SELECT FROM acct") != nil, f.side.KeepFence(f.ctx) }))
+	f.ok(f.side.KeepFence(f.ctx))
+	var verdict error
+	if job.try("EXECUTE r") == nil {
+		verdict = errors.New("the closed table is still read")
+	}
+	knownbug.Expect(t, "an open transaction on a standby out of reach reads a closed table", "still read", verdict)
+}
