@@ -18,10 +18,12 @@ func TestRecopyOverADroppedCollectionHasToBeAcceptedByName(t *testing.T) {
 	m.cli.Refused(`["acct"]`, "recopy", "--accept-loss", "fee", "--accept-loss", "source")
 
 	m.cli.Must("pause")
+	m.killWorkers() // one that has yet to hear of the pause would read of the drop
 	m.ok(m.admin.Collection("fee").Drop(t.Context()))
 	m.cli.Refused(`table "fee" is empty on the target`, "recopy", "--accept-loss", "acct")
 	m.wantRows("SELECT count(*) FROM fee", "(1)")
 	m.cli.Must("recopy", "--accept-loss", "acct", "--accept-loss", "fee")
+	m.startWorkers()
 	m.cli.Must("resume")
 	m.rollback()
 	m.wantRows("SELECT id FROM acct", "(5000)")

@@ -51,7 +51,10 @@ func TestRemovedShardHaltsOnlyIfItTookUnreadChangesAlong(t *testing.T) {
 	home, drained, busy := m.mongo.Sets[0], m.mongo.Sets[1], m.mongo.Sets[2]
 	moveTo := func(command string, set *mongotest.ReplicaSet) {
 		m.reshard(command, "acct", bson.E{Key: "toShard", Value: set.Name})
-		m.wantDocuments(1000, "acct", bson.M{}) // a router that has not heard of the move fails a write once the shard has gone
+		for _, router := range m.mongo.Routers { // one that has not heard of the move fails a write once the shard has gone
+			m.did(router.Run(m.Context(), bson.D{{Key: "flushRouterConfig", Value: 1}}))
+		}
+		m.wantDocuments(1000, "acct", bson.M{})
 	}
 	moveTo("unshardCollection", drained)
 	m.set("acct", 1, bson.M{"bal": 1})
