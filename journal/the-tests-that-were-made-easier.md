@@ -17,3 +17,6 @@ Each was run in its hard form on a machine of 32 cores with a load of 20 to 60. 
 So no bug was shown, and so few runs do not show that there is none. The suite keeps the easier forms. Each hard form depends on the machine's speed or on a race that no promise settles, and the commit that eased it says which.
 
 **A test that failed now and then** was found on the way. The PostgreSQL connector's tests share a server with 200 slots, and none dropped its own. With more than 200 tests, a late one found none free. Each now drops its slots.
+
+Three new tests failed in full runs, by faults of their own. A worker could read a collection's drop before it heard of a pause, which words a refusal otherwise; the test now stops the workers. A second router had not heard of a move, and MongoDB failed its write
+once the shard was gone; every router is now told. And a closed pipe gives either of two errors. With 48 clusters starting at once, a cutover is given up for lack of a core, so the suite needs a machine to itself.
