@@ -10,8 +10,11 @@ import (
 	"github.com/tidemark/tidemark/client"
 )
 
+// It runs alone, since rows of 11 MiB must pass within a call's time.
 func TestGatewayStaysWithinItsMemory(t *testing.T) {
-	m := migrate(t, setup{schema: acct})
+	m := prepareNow(t, setup{schema: acct})
+	m.start()
+	m.cli.Ready()
 	m.cli.StrainGateway("acct")
 	m.cutover()
 	m.cli.StrainGateway("acct")

@@ -80,10 +80,10 @@ func (l *Load) UseDatabases(ctx context.Context, d Databases) error {
 func (l *Load) Intrude(ctx context.Context, live side.Role, key history.Key) bool {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	put := func(through executor, value int64) bool {
+	put := func(ctx context.Context, through executor, value int64) bool {
 		return through(ctx, transaction(history.Op{Key: key, Kind: history.Put, Value: value})).outcome() == history.Done
 	}
-	return put(l.admin.of(live.Other()), maxWrites+1) && put(l.payers.app.of(live), maxWrites+2)
+	return put(context.WithValue(ctx, bypassing{}, true), l.admin.of(live.Other()), maxWrites+1) && put(ctx, l.payers.app.of(live), maxWrites+2)
 }
 
 func (m *mongodb) fillAccounts(ctx context.Context, setup history.Setup) error {

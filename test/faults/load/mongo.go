@@ -175,7 +175,11 @@ func runStep(ctx context.Context, c *mongo.Collection, step client.Op) (*leg, er
 	case client.KindUpdate:
 		return legFrom(c.FindOneAndUpdate(ctx, filter, bson.M{"$set": step.Values}, after))
 	case client.KindPut:
-		return legFrom(c.FindOneAndReplace(ctx, filter, step.Values, options.FindOneAndReplace().SetUpsert(true).SetReturnDocument(options.After)))
+		settings := options.FindOneAndReplace().SetUpsert(true).SetReturnDocument(options.After)
+		if ctx.Value(bypassing{}) != nil {
+			settings.SetBypassDocumentValidation(true)
+		}
+		return legFrom(c.FindOneAndReplace(ctx, filter, step.Values, settings))
 	case client.KindDelete:
 		_, err := c.DeleteOne(ctx, filter)
 		return nil, err
@@ -268,3 +272,6 @@ func (v *mongoViewer) find(ctx context.Context, table string, filter bson.M, fou
 		return cursor.Err()
 	})
 }
+
+// bypassing marks the context of an administrator's put, which passes a shut collection.
+type bypassing struct{}
