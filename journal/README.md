@@ -152,6 +152,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 
 - [A `start` that failed left MongoDB's users fenced](a-start-that-fails.md)
 - [A batch that was too large was sent again for ever](a-batch-too-large-for-ever.md)
+- [A call that ran out of room kept its locks](a-dropped-call-kept-its-locks.md)
 - [A change that was undone between two looks left wrong documents](undone-unseen.md)
 - [A clock that had been ahead left a shard refusing transfers](a-clock-that-was-ahead.md)
 - [A clock that stepped back stopped the search for silent damage](a-clock-that-stepped-back.md)

@@ -22,4 +22,3 @@ Three new tests failed in full runs, by faults of their own. A worker could read
 once the shard was gone; every router is now told. And a closed pipe gives either of two errors. With 48 clusters starting at once, a cutover is given up for lack of a core, so the suite needs a machine to itself.
 
 Shutting the collections broke two more, by chance. The example did not retry the new error 121, which a rollback's pause can give, and the drill's administrator did not bypass it when a run ended on the source.
-`TestGatewayStaysWithinItsMemory` timed out in two of five full runs, on 1,000 updates of a wide row in PostgreSQL. The cause was not found. It now runs apart from its package's other tests, with the same limits.

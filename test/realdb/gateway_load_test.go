@@ -10,11 +10,8 @@ import (
 	"github.com/tidemark/tidemark/client"
 )
 
-// It runs alone, since rows of 11 MiB must pass within a call's time.
 func TestGatewayStaysWithinItsMemory(t *testing.T) {
-	m := prepareNow(t, setup{schema: acct})
-	m.start()
-	m.cli.Ready()
+	m := migrate(t, setup{schema: acct})
 	m.cli.StrainGateway("acct")
 	m.cutover()
 	m.cli.StrainGateway("acct")

@@ -121,6 +121,10 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 	defer release(ctx, conn)
 	conn.Conn().PgConn().Frontend().SetMaxBodyLen(maxResultRowBytes)
 	if err := run(running, conn, queries...); err != nil {
+		if full != nil && running.Err() != nil {
+			// The driver would go on reading, and the server on sending, with the locks that the next try needs.
+			_ = conn.Conn().PgConn().Conn().Close()
+		}
 		return side.Outcome{Err: s.refusal(cmp.Or(full, err), t.Txn)}
 	}
 	position, committed, err := commit(ctx, conn)
