@@ -3,6 +3,7 @@ package realdb
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/lossy"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -83,6 +85,25 @@ func TestFinishWithoutTheSourceHasToBeAskedFor(t *testing.T) {
 	finishing.Wait()
 	if history := m.cli.Must("history"); !strings.Contains(history, "finished, although the source's tables could not be compared") {
 		t.Errorf("the history does not say what was not checked:\n%s", history)
+	}
+}
+
+func TestFinishSearchesTheSourcesLogThoughAConnectionIsCut(t *testing.T) {
+	m := prepare(t, setup{schema: acct})
+	var cuts atomic.Int64
+	m.sourceURL = lossy.Through(t, m.sourceURL, lossy.Rule{
+		Marker: "START_REPLICATION",
+		Skip:   func() int { return int(min(cuts.Load(), 1)) - 1 },
+		Lost:   func() { cuts.Add(-1) },
+	})
+	m.start()
+	m.cutover()
+	m.killWorkers()
+	m.asAdmin("INSERT INTO acct VALUES (7000, 5, 'only here')")
+	cuts.Store(2)
+	m.cli.Refused("1 foreign write", "finish", "--accept-unchecked")
+	if cuts.Load() > 0 {
+		t.Error("the search was not cut")
 	}
 }
 

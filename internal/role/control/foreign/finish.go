@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/verify"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -26,20 +27,31 @@ func (r *Record) CatchUp(ctx context.Context, now schedule.Situation, stream int
 	if !known || !after.Before(through) {
 		return nil
 	}
-	err := r.read(ctx, now.State, now.Direction.Standby, side.LogRequest{Stream: stream, After: after}, through)
-	if err != nil && side.Classify(err) == side.AboutMigration {
-		slog.Warn("a part of the standby's log could not be searched for foreign writes", "stream", stream, "after", after, "error", err)
-		return nil
+	request := side.LogRequest{Stream: stream, After: after}
+	search := func() error {
+		err := r.read(ctx, now.State, now.Direction.Standby, &request, through)
+		if err != nil && side.Classify(err) == side.AboutMigration {
+			slog.Warn("a part of the standby's log could not be searched for foreign writes", "stream", stream, "after", request.After, "error", err)
+			return nil
+		}
+		return err
 	}
-	return err
+	// A worker that tries its watch again takes the log away, if that has room for one reader only. So go on while there is headway.
+	for {
+		from := request.After
+		if err := duty.Outlast(ctx, search); err == nil || request.After == from {
+			return err
+		}
+	}
 }
 
-func (r *Record) read(ctx context.Context, state *plan.State, standby side.Side, request side.LogRequest, through side.Position) error {
+// read moves the request on past what it has recorded.
+func (r *Record) read(ctx context.Context, state *plan.State, standby side.Side, request *side.LogRequest, through side.Position) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	silence := time.AfterFunc(silenceTimeout, func() { stop(errors.New("the log gave nothing for " + silenceTimeout.String())) })
 	defer silence.Stop()
-	opened, err := standby.OpenLog(ctx, request)
+	opened, err := standby.OpenLog(ctx, *request)
 	if err != nil {
 		return errors.Join(err, context.Cause(ctx))
 	}
@@ -59,6 +71,7 @@ func (r *Record) read(ctx context.Context, state *plan.State, standby side.Side,
 		if err != nil {
 			return errors.Join(err, context.Cause(ctx))
 		}
+		request.After = side.Later(request.After, batch.Through)
 		if silence.Reset(silenceTimeout); !batch.Through.Before(through) {
 			return nil
 		}
