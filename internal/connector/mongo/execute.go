@@ -24,7 +24,7 @@ const groupOps = 1000
 // BacklogOps implements side.Narrow.
 func (s *Side) BacklogOps() int { return 2 * groupOps }
 
-// TakesTurns implements side.Narrow. A transaction that writes locks the keys that it reads too, and a group that meets a lock is run again.
+// TakesTurns implements side.TurnTaker. A transaction that writes locks the keys that it reads too, and a group that meets a lock is run again.
 func (s *Side) TakesTurns(txn side.Txn) bool {
 	return slices.ContainsFunc(txn, func(op record.Op) bool { return op.Kind == record.Get })
 }

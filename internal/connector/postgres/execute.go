@@ -39,9 +39,6 @@ const (
 // BacklogOps implements side.Narrow.
 func (s *Side) BacklogOps() int { return 1024 }
 
-// TakesTurns implements side.Narrow. The server has its own queue for each lock.
-func (s *Side) TakesTurns(side.Txn) bool { return false }
-
 // Execute implements side.Executor. Triggers and foreign keys run.
 func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
 	outcomes := make([]side.Outcome, len(txns))

@@ -48,12 +48,13 @@ type Capabilities struct {
 	Readier Readier
 
 	// These say how to spread work over the store, and when to hold it back.
-	Pinger  Pinger
-	Placer  Placer
-	Prober  Prober
-	Grouped Grouped
-	Classed Classed
-	Narrow  Narrow
+	Pinger    Pinger
+	Placer    Placer
+	Prober    Prober
+	Grouped   Grouped
+	Classed   Classed
+	Narrow    Narrow
+	TurnTaker TurnTaker
 
 	// Skipper says that a log may leave changes out.
 	Skipper Skipper
@@ -96,6 +97,7 @@ func Of(store Store) Side {
 	c.Grouped, _ = store.(Grouped)
 	c.Classed, _ = store.(Classed)
 	c.Narrow, _ = store.(Narrow)
+	c.TurnTaker, _ = store.(TurnTaker)
 	c.Skipper, _ = store.(Skipper)
 	return Side{store, c}
 }

@@ -52,6 +52,10 @@ func RoomFor(ctx context.Context) *Room {
 type Narrow interface {
 	// BacklogOps is how many ops to give the side at once. No more wait for it until its speed is known.
 	BacklogOps() int
+}
+
+// TurnTaker is a side whose calls fail, and are run again, where they would otherwise wait for each other.
+type TurnTaker interface {
 	// TakesTurns reports whether a transaction that writes would conflict with other calls over a key that all of them only read.
 	// Such transactions should gather in one call at a time.
 	TakesTurns(txn Txn) bool

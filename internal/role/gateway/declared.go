@@ -31,10 +31,7 @@ func (t *txn) holdToDeclared(at int, checked bool) error {
 	}
 	for i := 0; checked && i < len(key); i++ {
 		c := &table.Columns[table.Key[i]]
-		if op.Row == nil && errors.Is(c.CheckDeclared(key[i]), record.ErrBeyondColumn) {
-			continue
-		}
-		if err := t.checkDeclared(c, key[i]); err != nil {
+		if err := t.checkDeclared(c, key[i], op.Row != nil); err != nil {
 			return fmt.Errorf("key: %w", err)
 		}
 	}
@@ -51,7 +48,7 @@ func (t *txn) holdToDeclared(at int, checked bool) error {
 		if c.Generated && given.State != record.Unchanged && (op.Kind == record.Update || op.Kind == record.Add) {
 			return fmt.Errorf("column %q is generated: leave it out", c.Name)
 		}
-		if err := t.checkDeclared(c, values[i]); err != nil {
+		if err := t.checkDeclared(c, values[i], true); err != nil {
 			return err
 		}
 	}
@@ -66,9 +63,11 @@ func (t *txn) holdToDeclared(at int, checked bool) error {
 }
 
 // checkDeclared returns a refusal that holds on either side. It notes one that PostgreSQL would make by itself.
-func (t *txn) checkDeclared(c *record.Column, v record.Value) error {
+func (t *txn) checkDeclared(c *record.Column, v record.Value, written bool) error {
 	err := c.CheckDeclared(v)
-	if err != nil && !errors.Is(err, record.ErrTooWide) {
+	if !written && errors.Is(err, record.ErrBeyondColumn) {
+		return nil
+	} else if err != nil && !errors.Is(err, record.ErrTooWide) {
 		return err
 	}
 	t.unfit = cmp.Or(t.unfit, err, c.CheckLabels(v))

@@ -31,9 +31,9 @@ type queues struct {
 
 	classed side.Classed
 
-	// inTurn has the writes that a narrow side wants in one call at a time.
-	narrow side.Narrow
-	inTurn *batcher
+	// inTurn has the writes that turnTaker, if there is one, wants in one call at a time.
+	turnTaker side.TurnTaker
+	inTurn    *batcher
 
 	// The rest is set for a grouped side.
 	grouped side.Grouped
@@ -45,8 +45,8 @@ type queues struct {
 
 func (b *backend) newQueues() (q queues) {
 	leastOps := defaultBacklogOps
-	if q.narrow = b.side.As.Narrow; q.narrow != nil {
-		leastOps = q.narrow.BacklogOps()
+	if narrow := b.side.As.Narrow; narrow != nil {
+		leastOps = narrow.BacklogOps()
 	}
 	queue := func(execute executor) *batcher {
 		q := &batcher{most: batchesInFlight, backlog: backlog{least: leastOps}}
@@ -64,8 +64,11 @@ func (b *backend) newQueues() (q queues) {
 	}
 	q.large = queue(b.side.Execute)
 	q.large.most, q.large.backlog.least = largeInFlight, maxLargeAcceptedBytes/2/bytesPerOp
-	q.inTurn = queue(b.side.Execute)
-	q.inTurn.patience, q.classed = turnPatience, b.side.As.Classed
+	if q.turnTaker = b.side.As.TurnTaker; q.turnTaker != nil {
+		q.inTurn = queue(b.side.Execute)
+		q.inTurn.patience = turnPatience
+	}
+	q.classed = b.side.As.Classed
 	switch grouped := b.side.As.Grouped; {
 	case q.classed != nil:
 		for class := range q.classed.Classes() {
@@ -105,7 +108,7 @@ func (q *queues) usualFor(t *txn) *batcher {
 	switch {
 	case t.writes && t.slow && q.grouped != nil:
 		return q.slowWrites
-	case t.writes && q.narrow != nil && q.narrow.TakesTurns(t.ops):
+	case t.writes && q.turnTaker != nil && q.turnTaker.TakesTurns(t.ops):
 		return q.inTurn
 	case t.writes:
 		return q.writes[class]
