@@ -86,10 +86,12 @@ func (d *drill) beginAndUpgrade(ctx context.Context, binary string) error {
 // switchTo lifts the cap on the copy, and switches until a side is live.
 func (d *drill) switchTo(ctx context.Context, to side.Role) error {
 	err := d.insist(ctx, nil, "throttle", "--max-rate", "0")
-	for tries := 0; err == nil && tries < 5; tries++ {
+	for tries := 0; err == nil; tries++ {
 		var status api.Status
 		if status, err = d.awaitReady(ctx); err != nil || status.Live == to {
 			return err
+		} else if tries == 5 {
+			break
 		}
 		d.load.SetCopying(false)
 		err = errors.Join(calm{}.betweenSwitches(ctx, to.Other()), d.switchOver(ctx, calm{}))

@@ -30,7 +30,7 @@ func TestAbandonedTransactionEndsBesideAFrozenSecondary(t *testing.T) {
 		}
 	}
 	// The router puts a kill off for 20 s or more.
-	waiting, cancel := context.WithTimeout(f.ctx, 12*abandonedAfter)
+	waiting, cancel := context.WithTimeout(f.ctx, 6*abandonedAfter)
 	defer cancel()
 	f.ok(f.side.sessions.EndAll(waiting, abandonedAfter))
 	f.require(wake() != nil, "the abandoned transaction committed")
