@@ -21,4 +21,4 @@ So no bug was shown, and so few runs do not show that there is none. The suite k
 Three new tests failed in full runs, by faults of their own. A worker could read a collection's drop before it heard of a pause, which words a refusal otherwise; the test now stops the workers. A second router had not heard of a move, and MongoDB failed its write
 once the shard was gone; every router is now told. And a closed pipe gives either of two errors. With 48 clusters starting at once, a cutover is given up for lack of a core, so the suite needs a machine to itself.
 
-Shutting the collections broke two more, by chance. The example did not retry the new error 121, which a rollback's pause can give, and the drill's administrator did not bypass it when a run ended on the source.
+Shutting the collections broke two more, by chance. The example did not retry the new error 121, which [a rollback's pause gave](a-collection-was-shut-ahead-of-the-roles.md), and the drill's administrator did not bypass it when a run ended on the source.

@@ -71,14 +71,23 @@ func (s *Side) ajar(ctx context.Context, work func() error) error {
 	})
 }
 
-// keepShutters mends those of a side that is in no switch.
+// keepShutters mends those of a side that is in no switch. A freeze that has just begun shuts them itself, after the roles.
 func (s *Side) keepShutters(ctx context.Context, st *state) error {
-	if !st.Served || st.Step != side.Live && st.Step != side.Standby {
+	if !st.settled() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, shutterTime)
 	defer cancel()
-	return s.fitShutters(ctx)
+	v, err := s.readScope(ctx, scope{})
+	if err != nil || !v.settled() {
+		return err
+	}
+	return s.fitShuttersTo(ctx, &v.state)
+}
+
+// settled reports whether the side has been live, and is in no switch.
+func (st *state) settled() bool {
+	return st.Served && (st.Step == side.Live || st.Step == side.Standby)
 }
 
 // fitShutters moves the shutters to where the stored fence has them.
@@ -87,8 +96,12 @@ func (s *Side) fitShutters(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	shut := s.wantsShut(&v.state)
-	sent, err := s.moveShutters(ctx, &v.state, shut)
+	return s.fitShuttersTo(ctx, &v.state)
+}
+
+func (s *Side) fitShuttersTo(ctx context.Context, st *state) error {
+	shut := s.wantsShut(st)
+	sent, err := s.moveShutters(ctx, st, shut)
 	if !sent {
 		return err
 	}

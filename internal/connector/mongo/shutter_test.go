@@ -28,6 +28,7 @@ func TestClosedCollectionsRefuseWhomTheRolesMiss(t *testing.T) {
 		"AndStillMisspeltRows":      bypassKeepsTheSpellings,
 		"AndKeepOthersValidators":   bypassSparesAnOwnValidator,
 		"AlsoAfterALateCommand":     lateShuttersAreMended,
+		"ButNotAheadOfTheRoles":     keeperLeavesAFreezeItsOrder,
 		"OnceTheRightIsGranted":     shuttersWaitForTheirRight,
 		"OrCheckRefusesTheirGroups": checkRefusesAGroupsRole,
 	})
@@ -88,6 +89,21 @@ func (f *fixture) awaitShut() {
 	f.ok(err)
 	f.ok(persist(f.ctx, func() error { return f.side.keepShutters(f.ctx, &v.state) }))
 	f.wantShut("closed", true)
+}
+
+// An application that obeys the roles need not know the shutter's error.
+func keeperLeavesAFreezeItsOrder(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live().rolledBack()
+	f.awaitShut()
+	f.moveFence(side.Sealed, side.Live)
+	before, err := f.side.readView(f.ctx)
+	f.ok(err)
+	f.okay(f.side.changeState(f.ctx, func(st *state) error {
+		st.Attempt, st.Step = st.Attempt+1, side.Frozen
+		return nil
+	}))
+	f.ok(persist(f.ctx, func() error { return f.side.keepShutters(f.ctx, &before.state) }))
+	f.wantShut("before the freeze has taken any right", false)
 }
 
 func shutterEndsAReadersTransaction(t *testing.T, c *mongotest.Cluster) {
