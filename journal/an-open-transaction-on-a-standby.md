@@ -7,10 +7,25 @@
 **Cause.** A statement that is planned already takes no new lock, so the session hears of no new guard. The close ends such sessions only on the primary.
 
 **Fix.** Once the side is closed, Tidemark ends them on every standby that it can find or is given, as soon as that has replayed the close.
-An exclusive lock on the primary would reach every standby, and would stop each one's replay for `max_standby_streaming_delay`.
 
 **Test.** `TestOpenTransactionOnAStandbyIsEndedAfterTheClose`.
 
-**What is left.** A standby that Tidemark cannot reach, and the second or so until it acts. A `WITH HOLD` cursor keeps rows that it read while the side was live.
-
 **Cost.** A connection to each standby after a cutover.
+
+## A standby out of reach
+
+One on another port, or behind a firewall, went on answering for as long as the transaction lasted. Only the log reaches it, and two things in the log reach a session.
+
+| Way | What it does | Its limit |
+|---|---|---|
+| Changes to a catalog | The server signals a session that is 2,048 of them behind, and it reads them even while idle in a transaction. The close now makes 2,560, in ten commits. The next statement is planned again and refused | A session that falls 4,096 behind before its signal gets none: after a close of hundreds of tables, or on a standby that replays the ten at once. A cursor is never planned again |
+| An exclusive lock | Each table's [check](an-insert-past-a-disabled-trigger.md) takes one after every cutover. The standby ends whoever is in its way | It first waits for `max_standby_streaming_delay`, 30 s by default, and replays nothing meanwhile |
+
+Both were built. Refusing the cutover while a standby has not confirmed would turn away every standby on another port, and one that is cascaded does not show at all.
+A lock ahead of the close would hold a standby open for 30 s to every new session too.
+
+**Tests.** `TestOpenTransactionsOnAStandbyOutOfReachHearOfTheClose`, `TestOpenTransactionOnAStandbyOutOfReachIsEndedAfterTheClose`, and `TestCloseLocksNoTableThatAReaderIsDumping`.
+
+**What is left.** A transaction that the first way misses reads until the second ends it. A `WITH HOLD` cursor keeps rows that it read while the side was live.
+
+**Cost.** Ten local commits in a cutover's pause, if a standby is streaming. A standby out of reach stops replaying for as long as it waits, and ends a reader's dump of the tables too.

@@ -148,9 +148,14 @@ func (f *fixture) want(sql, want string) {
 	f.require(got == want, "%s: got %s, want %s", sql, got, want)
 }
 
+func (f *fixture) eventually(holds func() bool) {
+	f.Helper()
+	f.ok(state.Poll(f.ctx, 50*time.Millisecond, func() (bool, error) { return holds(), nil }))
+}
+
 func (f *fixture) await(condition string) {
 	f.Helper()
-	f.ok(state.Poll(f.ctx, 50*time.Millisecond, func() (bool, error) { return f.text(condition) == "true", nil }))
+	f.eventually(func() bool { return f.text(condition) == "true" })
 }
 
 func (f *fixture) table(name string) *record.Table {

@@ -112,19 +112,52 @@ func TestDumpThatIsTakenAfterARollbackServesOnANewServer(t *testing.T) {
 	restored.session(pgtest.App).do("SELECT 1/count(*) FROM acct; UPDATE acct SET bal = 1 WHERE id = 1")
 }
 
-// The standby has another port than the primary, and the URL does not name it.
+// The standby has another port than the primary, and the URL does not name it. It never ends a transaction for a lock.
+func TestOpenTransactionsOnAStandbyOutOfReachHearOfTheClose(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	standby := f.on(f.server.NewStandby(t, "reports", "max_standby_streaming_delay = -1"))
+	var jobs []session
+	for range 20 {
+		jobs = append(jobs, standby.session(pgtest.App).do("BEGIN; PREPARE r AS SELECT FROM acct WHERE id = 1; EXECUTE r"))
+	}
+	f.cutOver()
+	for _, job := range jobs {
+		f.eventually(func() bool { return state.Code(job.try("EXECUTE r")) == denied })
+	}
+}
+
+// A cursor is never planned again.
 func TestOpenTransactionOnAStandbyOutOfReachIsEndedAfterTheClose(t *testing.T) {
 	t.Parallel()
 	f := prepared(t, ownDatabase(t), acct)
-	standby := f.on(f.server.NewStandby(t, "reports"))
-	job := standby.session(pgtest.App).do("BEGIN; PREPARE r AS SELECT FROM acct WHERE id = 1; EXECUTE r")
-	f.cutOver()
-	fresh := standby.session(pgtest.App)
-	f.ok(state.Poll(f.ctx, 50*time.Millisecond, func() (bool, error) { return fresh.try("SELECT FROM acct") != nil, f.side.KeepFence(f.ctx) }))
-	f.ok(f.side.KeepFence(f.ctx))
-	var verdict error
-	if job.try("EXECUTE r") == nil {
-		verdict = errors.New("the closed table is still read")
+	standby := f.on(f.server.NewStandby(t, "reports", "max_standby_streaming_delay = 100ms"))
+	bystander := standby.session(pgtest.App).do("BEGIN; SELECT FROM pg_am")
+	for range 2 {
+		job := standby.session(pgtest.App).do("BEGIN; DECLARE c SCROLL CURSOR FOR SELECT FROM acct")
+		f.cutOver()
+		f.eventually(func() bool { f.ok(f.side.KeepFence(f.ctx)); return job.try("FETCH FIRST FROM c") != nil })
+		f.move(side.Sealed, side.Live)
+		standby.await("SELECT step = 4 AND attempt = " + fmt.Sprint(f.attempt) + " FROM _tidemark.migration")
 	}
-	knownbug.Expect(t, "an open transaction on a standby out of reach reads a closed table", "still read", verdict)
+	bystander.do("COMMIT")
+}
+
+func TestCloseLocksNoTableThatAReaderIsDumping(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, ownDatabase(t), acct+"CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)")
+	backup := f.user("backup", "IN ROLE pg_read_all_data")
+	standby := f.on(f.server.NewStandby(t, "backups", "max_standby_streaming_delay = 0"))
+	f.config.Readers, f.config.URL = []string{backup}, f.config.URL+fmt.Sprintf("&tidemark_standbys=127.0.0.1:%d", standby.server.Port)
+	f.side = f.open()
+	f.prepare()
+	dumps := []session{f.session(backup).do("BEGIN; LOCK a IN ACCESS SHARE MODE"), standby.session(backup).do("BEGIN; LOCK b IN ACCESS SHARE MODE")}
+	f.cutOver()
+	f.keepUntil("SELECT count(*) <= 2 FROM _tidemark.unbarred")
+	f.ok(f.side.KeepFence(f.ctx))
+	f.want("SELECT string_agg(member::regclass::text, ' ' ORDER BY member) FROM _tidemark.unbarred", "a b")
+	for _, dump := range dumps {
+		dump.do("COMMIT")
+	}
+	f.keepUntil("SELECT count(*) = 0 FROM _tidemark.unbarred")
 }

@@ -26,7 +26,7 @@ func TestOwnersRoutineDDLOpensNoClosedTableToWrites(t *testing.T) {
 			}
 			f.ok(f.side.Rehearse(f.ctx))
 			app.refused(denied, "SELECT FROM acct")
-			f.want("SELECT tgenabled FROM pg_trigger WHERE tgrelid = 'acct'::regclass", "A")
+			f.want("SELECT string_agg(tgenabled::text, ' ' ORDER BY tgname) FROM pg_trigger WHERE tgrelid = 'acct'::regclass", "A R")
 			f.move(side.Sealed, side.Live)
 			app.do("UPDATE acct SET bal = bal + 1; TRUNCATE acct")
 		})

@@ -64,7 +64,7 @@ WHERE contype = 'f' AND conparentid = 0 AND ours IN (SELECT oid FROM tables) AND
 UNION ALL
 SELECT format('the trigger %I on %s would fire again during replay', tgname, tgrelid::regclass),
        format('ALTER TABLE %s %s TRIGGER %I', tgrelid::regclass, CASE tgenabled WHEN 'A' THEN 'ENABLE' ELSE 'DISABLE' END, tgname), false
-FROM pg_trigger WHERE tgrelid IN (SELECT oid FROM tables) AND tgenabled IN ('A', 'R') AND tgname <> 'tidemark_fence'
+FROM pg_trigger WHERE tgrelid IN (SELECT oid FROM tables) AND tgenabled IN ('A', 'R') AND NOT tgname ^@ 'tidemark_fence'
 UNION ALL
 SELECT format('the rule %I on %s would rewrite the statements of replay', rulename, ev_class::regclass),
        format('ALTER TABLE %s %s RULE %I', ev_class::regclass, CASE ev_enabled WHEN 'A' THEN 'ENABLE' ELSE 'DISABLE' END, rulename), false

@@ -59,7 +59,10 @@ func (s State) MoveFence(ctx context.Context, to side.Fence) (end pglogrepl.LSN,
 		return 0, err
 	}
 	if to.Step == side.Closed {
-		return 0, s.confirmFreeze(ctx)
+		if err := s.confirmFreeze(ctx); err != nil {
+			return 0, err
+		}
+		return 0, s.exec(ctx, "CALL _tidemark.wake_standby_sessions($1)", s.Migration)
 	}
 	err = s.Pool.QueryRow(ctx, "SELECT _tidemark.mark($1, $2, $3)::text", s.Migration, to.Attempt, int(to.Step)).Scan(&end)
 	return end, Translate(err)

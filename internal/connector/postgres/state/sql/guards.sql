@@ -13,12 +13,13 @@ RETURN format($$
     END IF;
     $$, users);
 
--- If lenient, transactions that have already written may go on.
+-- If lenient, transactions that have already written may go on. A subscription's worker has no query, and is never exempt.
 CREATE OR REPLACE FUNCTION _tidemark.define_guard(m _tidemark.migration, lenient boolean) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.guard() RETURNS trigger LANGUAGE plpgsql ' || CASE WHEN m.step = 4
         THEN 'AS ''BEGIN RETURN NULL; END'''
-        ELSE format('SET search_path = pg_catalog, pg_temp AS %L', format($guard$BEGIN %s
+        ELSE format('SET search_path = pg_catalog, pg_temp AS %L', format($guard$BEGIN
+            IF current_query() IS NOT NULL THEN %s END IF;
             IF pg_current_xact_id_if_assigned() < %L::xid8 THEN RETURN NULL; END IF;
             RAISE 'tidemark: table %% is fenced', TG_TABLE_NAME
             USING ERRCODE = 'serialization_failure', HINT = 'Nothing was written. Retry on the side that is live.';
@@ -48,6 +49,9 @@ BEGIN
         END$guard$, _tidemark.unless_exempt(m.own_user || m.readers))) END;
 END $$;
 
+CREATE OR REPLACE VIEW _tidemark.streaming_standbys AS
+SELECT pid FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL;
+
 -- Takes the read guard off a live side once no snapshot from before its opening is left. After a restore, that transaction may lie ahead.
 -- A standby's snapshots cannot be seen from here, so the guard stays on a server that has or may have one.
 CREATE OR REPLACE FUNCTION _tidemark.forget_opening(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
@@ -55,7 +59,7 @@ DECLARE m _tidemark.migration := _tidemark.current(migration_id);
 BEGIN
     IF m.opened IS NULL OR m.opened < pg_snapshot_xmax(pg_current_snapshot()) AND (
         EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid() AND age(backend_xmin) >= age(m.opened::xid))
-        OR EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL)
+        OR EXISTS (TABLE _tidemark.streaming_standbys)
         OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')
         OR current_setting('archive_mode') <> 'off') THEN
         RETURN;
@@ -77,13 +81,31 @@ BEGIN
     GRANT USAGE ON SCHEMA _tidemark TO CURRENT_USER;
 END $$;
 
+-- A transaction that takes no new lock hears of a new guard only once the server's queue of changes to the catalogs is half
+-- full, at 2,048, and then even while it is idle. Standbys replay that queue, so this reaches those that Tidemark cannot.
+-- It is filled by steps, since a session is not told at all if the queue runs over first.
+CREATE OR REPLACE PROCEDURE _tidemark.wake_standby_sessions(migration_id text) LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT EXISTS (TABLE _tidemark.streaming_standbys) THEN
+        RETURN;
+    END IF;
+    FOR step IN 1..10 LOOP
+        PERFORM set_config('synchronous_commit', 'local', true), pg_sleep(0.001), _tidemark.hold(migration_id);
+        FOR change IN 1..128 LOOP -- each makes two entries
+            ALTER FUNCTION _tidemark.discard_plans() COST 100;
+        END LOOP;
+        COMMIT;
+    END LOOP;
+END $$;
+
 -- One that was restored from a dump has the table's old number, and guards nothing.
 CREATE OR REPLACE VIEW _tidemark.read_guarded AS
 SELECT stxrelid AS member FROM pg_statistic_ext WHERE stxnamespace = '_tidemark'::regnamespace AND stxname = 'fence_' || stxrelid;
 
 CREATE OR REPLACE VIEW _tidemark.unguarded AS
-SELECT root, member FROM _tidemark.members
+SELECT root, member FROM _tidemark.members JOIN pg_class c ON c.oid = member
 WHERE member NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'tidemark_fence' AND tgenabled = 'A')
+   OR relkind = 'r' AND member NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'tidemark_fence_feed' AND tgenabled = 'R')
    OR member NOT IN (SELECT member FROM _tidemark.read_guarded);
 
 CREATE OR REPLACE VIEW _tidemark.guard_versions AS
@@ -91,8 +113,8 @@ SELECT string_agg(concat_ws('.', member, t.xmin, t.cmin), ' ' ORDER BY member) A
 FROM _tidemark.members LEFT JOIN pg_trigger t ON (tgrelid, tgname) = (member, 'tidemark_fence');
 
 -- A statement trigger fires only on the table that the statement names, so each partition has its own. A row trigger
--- passes to new partitions, and covers them until they have. The application's writes queue behind CREATE TRIGGER,
--- so that comes last, and soon gives up.
+-- passes to new partitions, and covers them until they have. A subscription fires only row triggers, in the replica role.
+-- The application's writes queue behind CREATE TRIGGER, so that comes last, and soon gives up.
 CREATE OR REPLACE FUNCTION _tidemark.add_guard(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 BEGIN
     PERFORM set_config('lock_timeout', patience_ms::text, true);
@@ -102,6 +124,10 @@ BEGIN
     END IF;
     IF EXISTS (SELECT FROM pg_class WHERE oid = member AND relkind = 'p' AND NOT relispartition) THEN
         EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence_rows AFTER INSERT ON %s FOR EACH ROW EXECUTE FUNCTION _tidemark.guard()', member);
+    ELSIF EXISTS (SELECT FROM pg_class WHERE oid = member AND relkind = 'r') THEN
+        EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence_feed AFTER INSERT OR UPDATE OR DELETE ON %s
+                        FOR EACH ROW WHEN (pg_catalog.current_query() IS NULL) EXECUTE FUNCTION _tidemark.guard();
+                        ALTER TABLE %1$s ENABLE REPLICA TRIGGER tidemark_fence_feed', member);
     END IF;
     EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
                     FOR EACH STATEMENT EXECUTE FUNCTION _tidemark.guard();
@@ -116,7 +142,8 @@ BEGIN
     IF EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname, tgparentid) = (member, 'tidemark_fence_rows', 0)) THEN
         EXECUTE format('DROP TRIGGER tidemark_fence_rows ON %s', member);
     END IF;
-    EXECUTE format('DROP TRIGGER IF EXISTS tidemark_fence ON %s', member);
+    EXECUTE format('DROP TRIGGER IF EXISTS tidemark_fence ON %s; DROP TRIGGER IF EXISTS tidemark_fence_feed ON %1$s', member);
+    PERFORM _tidemark.drop_bars(member);
 END $$;
 
 -- Nothing watches over a retired table. Row security sends COPY through the planner too, and INSERT past a disabled trigger,

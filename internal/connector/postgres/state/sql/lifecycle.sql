@@ -62,8 +62,7 @@ BEGIN
     ON CONFLICT DO NOTHING;
     -- The application waits from here to the commit. The triggers' locks also keep a transaction from writing both before and after the table is published.
     PERFORM _tidemark.add_guard(member, patience_ms) FROM _tidemark.members_of(ARRAY[t::oid])
-    WHERE NOT published OR NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname, tgenabled) = (member, 'tidemark_fence', 'A'))
-       OR member NOT IN (TABLE _tidemark.read_guarded);
+    WHERE NOT published OR member IN (SELECT member FROM _tidemark.unguarded);
 END $$;
 
 -- The tables that now have these names, each with null if there is none.
