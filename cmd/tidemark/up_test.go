@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +30,7 @@ func up(t *testing.T, dir string, flags ...string) *local.Cluster {
 	var cluster local.Cluster
 	must(t, json.Unmarshal(tidemark(t, exitDone, "", append([]string{"up", "--detach", "--json", "--dir", dir}, flags...)...), &cluster))
 	t.Cleanup(func() { must(t, cluster.Down()) })
+	t.Cleanup(cluster.HoldPorts(t.Context()).Release)
 	t.Setenv("TIDEMARK_TOKEN", cluster.Token)
 	return &cluster
 }
@@ -48,7 +50,6 @@ func runOp(t *testing.T, cluster *local.Cluster, op client.Op) client.Result {
 }
 
 func TestClusterStopsAndResumes(t *testing.T) {
-	// No other test may choose these ports while the cluster is down.
 	reserved, err := ports.Find(t.Context(), 64)
 	must(t, err)
 	t.Cleanup(reserved.Release)
@@ -92,6 +93,17 @@ func TestClusterStopsAndResumes(t *testing.T) {
 	must(t, squatter.Close())
 	if resumed := up(t, dir); resumed.Source != cluster.Source || runOp(t, cluster, client.Get("t", 1)).Rows[0].Int("n") != 7 {
 		t.Error("the cluster did not resume with its ports and its data")
+	}
+}
+
+func TestPortsOfAClusterThatIsDownStayLocked(t *testing.T) {
+	cluster := up(t, t.TempDir(), "--workers", "1", "--source-nodes", "1", "--target-shards", "1")
+	must(t, cluster.Down())
+	for _, address := range slices.Concat(cluster.Control, cluster.Gateways) {
+		if lock, err := net.ListenPacket("udp", address); err == nil {
+			t.Errorf("another test could choose %s", address)
+			must(t, lock.Close())
+		}
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/base/ports"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/role/node"
@@ -37,13 +36,8 @@ func newStory(t *testing.T, replicas int) *story {
 
 // newApplication returns a story whose migration is yet to start.
 func newApplication(t *testing.T, replicas int) *story {
-	// No other cluster may choose these ports, even while this one's nodes are down.
-	run, err := ports.Find(t.Context(), 64)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(run.Release)
-	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", fmt.Sprint(replicas), "--source-nodes", "1", "--base-port", fmt.Sprint(run.Base))}
+	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", fmt.Sprint(replicas), "--source-nodes", "1")}
+	var err error
 	s.app, err = client.Dial(t.Context(), client.Config{Gateways: s.Gateways})
 	s.ok(err)
 	t.Cleanup(func() { s.app.Close() })

@@ -45,8 +45,13 @@ func Take(ctx context.Context, base, count int) (Run, error) {
 	if err := checkFree(ctx, base, count); err != nil {
 		return Run{}, err
 	}
-	run, _ := lockAll(ctx, base, count)
-	return run, nil
+	return Hold(ctx, base, count), nil
+}
+
+// Hold keeps Find away from a run that is in use, whose ports are free while a node is down.
+func Hold(ctx context.Context, base, count int) Run {
+	run, _ := lockAll(ctx, base, count) // Whoever has a lock keeps Find away too.
+	return run
 }
 
 // lockAll takes every lock of a run that it can, and fails if that is not all.

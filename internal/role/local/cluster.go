@@ -180,6 +180,11 @@ func (o *Options) takePorts(ctx context.Context) (ports.Run, error) {
 	return ports.Take(ctx, base, o.Shape.ports())
 }
 
+// HoldPorts keeps other clusters from choosing this one's ports, for a caller that stops its nodes.
+func (c *Cluster) HoldPorts(ctx context.Context) ports.Run {
+	return ports.Hold(ctx, c.Shape.BasePort, c.Shape.ports())
+}
+
 func (c *Cluster) checkStopped() error {
 	for _, n := range c.Nodes {
 		if pid, err := node.Holder(n.Dir); err != nil || pid != 0 {

@@ -87,6 +87,7 @@ func Up(t testing.TB, flags ...string) *Cluster {
 	if c.Cluster, err = local.Open(c.Dir); err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(c.HoldPorts(t.Context()).Release)
 	return c
 }
 
