@@ -9,6 +9,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
@@ -114,8 +115,13 @@ func (s *Side) advanceOplogs(ctx context.Context) error {
 		return err
 	}
 	// Notes do not reach the config servers, but a read from their future makes them write one.
+	return s.awaitConfig(ctx, latest, readpref.Primary())
+}
+
+// awaitConfig returns once one of the config servers has got to a cluster time.
+func (s *Side) awaitConfig(ctx context.Context, commit uint64, which *readpref.ReadPref) error {
 	return s.client.Database("config").RunCommand(ctx, doc("find", "mongos", "limit", 1, "singleBatch", true,
-		"readConcern", doc("level", "local", "afterClusterTime", changestream.TimestampOf(latest)))).Err()
+		"readConcern", doc("level", "local", "afterClusterTime", changestream.TimestampOf(commit))), options.RunCmd().SetReadPreference(which)).Err()
 }
 
 func (s *Side) replicated() bool { return s.sharded() || s.server.SetName != "" }

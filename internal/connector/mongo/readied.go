@@ -33,7 +33,10 @@ func (s *Side) readied(st *state) bool {
 	return r != nil && r.fence == st.fence() && (r.until.IsZero() || time.Now().Before(r.until))
 }
 
-// ReadyToFreeze takes back the roles that are lent, at a command for each user.
+// ReadyToFreeze takes back the roles that are lent, at a command for each user. It fails if the routers could read old roles after the freeze.
 func (s *Side) ReadyToFreeze(ctx context.Context) error {
-	return s.readying(ctx, func() error { return s.keeping(ctx, s.keepUsers) })
+	if err := s.readying(ctx, func() error { return s.keeping(ctx, s.keepUsers) }); err != nil {
+		return err
+	}
+	return s.refuseStaleConfig(ctx)
 }

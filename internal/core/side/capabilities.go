@@ -34,6 +34,7 @@ type Capabilities struct {
 	RollCaller  RollCaller
 	Revised     Revised
 	Vetter      Vetter
+	Porous      Porous
 
 	// These do in one call what would take many, or read less.
 	Gatherer   Gatherer
@@ -83,6 +84,7 @@ func Of(store Store) Side {
 	c.RollCaller, _ = store.(RollCaller)
 	c.Revised, _ = store.(Revised)
 	c.Vetter, _ = store.(Vetter)
+	c.Porous, _ = store.(Porous)
 	c.Gatherer, _ = store.(Gatherer)
 	c.Projector, _ = store.(Projector)
 	c.Comparer, _ = store.(Comparer)

@@ -40,3 +40,16 @@ type Readier interface {
 	// ReadyToFreeze is the same for the live side.
 	ReadyToFreeze(ctx context.Context) error
 }
+
+// Porous is a side whose freeze can miss a writer, whose writes would then be left behind.
+type Porous interface {
+	// PostLookout is called on the live side just before a switch begins, outside its pause. The lookout outlasts ctx.
+	PostLookout(ctx context.Context) (Lookout, error)
+}
+
+// Lookout watches a side of one shard through one attempt at a switch.
+type Lookout interface {
+	// Report fails if the side has taken a write past the position of its freeze, or has a writer whom the freeze missed.
+	Report(ctx context.Context, frozen Position) error
+	Close()
+}

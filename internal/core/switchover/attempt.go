@@ -25,6 +25,8 @@ type Attempt struct {
 	Generation uint64
 	// Inspect runs once replay has drained, and fails the attempt by its error.
 	Inspect func(context.Context) error
+	// Lookout, if set, watches the old side, and has its say at the same time.
+	Lookout side.Lookout
 	// Passed is told of each step as it ends.
 	Passed func(step string)
 }
@@ -64,6 +66,9 @@ func (a Attempt) Fence(ctx context.Context) (frozen, noted side.Positions, err e
 		return err
 	})
 	group.Go(func() error { return a.Inspect(ctx) })
+	if a.Lookout != nil {
+		group.Go(func() error { return a.Lookout.Report(ctx, frozen[0]) })
+	}
 	group.Go(func() error {
 		if _, err := a.moveAll(ctx, a.Direction.Live, side.Closed); err != nil {
 			return fmt.Errorf("close the old side: %w", err)

@@ -25,6 +25,7 @@ package access
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"reflect"
 	"slices"
 	"time"
@@ -189,6 +190,20 @@ func (f Fence) surveyToClose(ctx context.Context) (s *survey, err error) {
 		_, err = s.settle(ctx)
 	}
 	return s, err
+}
+
+// RefuseNewcomers fails if anyone has been given a right to write since a closing.
+func (f Fence) RefuseNewcomers(ctx context.Context) error {
+	s, err := f.survey(ctx)
+	if err != nil {
+		return err
+	}
+	for _, user := range s.users {
+		if s.fenced(user) && s.reaches(s.roles.privileges(s.held(user)), writeActions) {
+			return fmt.Errorf("user %s was given the right to write after the freeze. Try again, and make no user and grant no role meanwhile", user.Name)
+		}
+	}
+	return call.Refusal(s.beyondReach(true))
 }
 
 // Release gives the users their own roles back, and drops Tidemark's. Their own would

@@ -13,6 +13,7 @@ type Users interface {
 	EndSnapshots(ctx context.Context) error
 	Open(ctx context.Context) error
 	Close(ctx context.Context, to Level, last uint64, writing bool) error
+	RefuseNewcomers(ctx context.Context) error
 	Release(ctx context.Context) error
 	Problems(ctx context.Context, running bool) ([]side.Problem, error)
 }
@@ -35,6 +36,9 @@ func (GatewayOnly) Open(context.Context) error { return nil }
 
 // Close does nothing.
 func (GatewayOnly) Close(context.Context, Level, uint64, bool) error { return nil }
+
+// RefuseNewcomers does nothing.
+func (GatewayOnly) RefuseNewcomers(context.Context) error { return nil }
 
 // Release does nothing.
 func (GatewayOnly) Release(context.Context) error { return nil }

@@ -22,6 +22,8 @@ type Merge struct {
 	roll   roll
 	shards []*shardEvents
 	passed uint64
+	// fixed is Query.FirstShards.
+	fixed bool
 }
 
 // shardEvents is one shard's reader, and what is left of its last reply.
@@ -48,7 +50,7 @@ func OpenMerge(ctx context.Context, q Query, start uint64) (*Merge, error) {
 		return nil, first.err
 	}
 	names := first.names
-	m := &Merge{roll: roll{config: config, routed: q.RoutedShards, known: first}, passed: start}
+	m := &Merge{roll: roll{config: config, routed: q.RoutedShards, known: first}, passed: start, fixed: q.FirstShards}
 	if err := requireNoneTakenAlong(ctx, q, config, first, start); err != nil {
 		return nil, err
 	}
@@ -78,7 +80,7 @@ func (m *Merge) Next(ctx context.Context) Reply {
 			r.Err = slowest.Err
 		}
 		// A shard that has been added may have events in this stretch.
-		if r.Err == nil {
+		if r.Err == nil && !m.fixed {
 			r.Err = m.roll.requireSame(ctx, r.Passed)
 		}
 		if r.Err != nil {

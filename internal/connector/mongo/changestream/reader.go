@@ -69,6 +69,8 @@ type Query struct {
 	Pipeline bson.A
 	// Images asks for the server's post-images.
 	Images bool
+	// FirstShards has a Merge read only the shards that there are at its start. It then waits for no config server.
+	FirstShards bool
 	// RoutedShards, if set, names in order the shards that the routers can have written to so far.
 	RoutedShards func(context.Context) ([]string, error)
 	// ReadEveryShard reads the watched collections as of a commit, wherever they then lay.

@@ -43,12 +43,14 @@ func bringingBack(state *plan.State) bool {
 		!slices.ContainsFunc(state.Jobs, func(j plan.Job) bool { return j.Kind != plan.Sweep || !j.Repair })
 }
 
+func refusal(to side.Role, reasons ...string) error {
+	return &api.Refusal{Message: fmt.Sprintf("cannot switch to the %s", to), Reasons: reasons}
+}
+
 // awaitClearance returns a situation in which nothing stands in a switch's way, or
 // refuses with the reasons. All of it happens before the pause.
 func (s *Switcher) awaitClearance(ctx context.Context, request api.SwitchRequest, tables *schema.Guard) (now schedule.Situation, err error) {
-	refuse := func(reasons ...string) error {
-		return &api.Refusal{Message: fmt.Sprintf("cannot switch to the %s", request.To), Reasons: reasons}
-	}
+	refuse := func(reasons ...string) error { return refusal(request.To, reasons...) }
 	unblocked := func() (bool, error) {
 		if now, err = s.term.Running(ctx); err != nil {
 			return true, err
@@ -110,6 +112,17 @@ func makeReady(ctx context.Context, now schedule.Situation) error {
 		return standby.ReadyToSeal(ctx)
 	}
 	return nil
+}
+
+// postLookout comes after all else that precedes the pause, since the lookout must read whatever is written from then on.
+func postLookout(ctx context.Context, live side.Porous, to side.Role) (side.Lookout, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	lookout, err := live.PostLookout(ctx)
+	if err != nil {
+		return nil, refusal(to, fmt.Sprintf("the live side's log cannot be read: %v", err))
+	}
+	return lookout, nil
 }
 
 // lookAgain makes, all at once, the checks that must be fresh.

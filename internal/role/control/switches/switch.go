@@ -95,9 +95,16 @@ func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.S
 	if err != nil || request.DryRun {
 		return report, err
 	}
+	var lookout side.Lookout
+	if live := now.Direction.Live.As.Porous; live != nil {
+		if lookout, err = postLookout(ctx, live, request.To); err != nil {
+			return report, err
+		}
+		defer lookout.Close()
+	}
 	done := make(chan error)
 	select {
-	case s.attempts <- func(ctx context.Context) { done <- s.attempt(ctx, now, tables, id, request.By, &report) }:
+	case s.attempts <- func(ctx context.Context) { done <- s.attempt(ctx, now, tables, lookout, id, request.By, &report) }:
 		if err = <-done; err == nil && request.To == side.Source {
 			// Tables that could not join while the target was live do so now, before anybody is told that all is ready.
 			s.term.Note(ctx, "check the schema", s.schema.CatchUp(ctx))
@@ -129,7 +136,7 @@ func (s *Switcher) SeeThrough(ctx context.Context) error {
 }
 
 // attempt records an attempt, fences, decides and carries out.
-func (s *Switcher) attempt(ctx context.Context, now schedule.Situation, tables *schema.Guard, request, by string, report *api.SwitchReport) error {
+func (s *Switcher) attempt(ctx context.Context, now schedule.Situation, tables *schema.Guard, lookout side.Lookout, request, by string, report *api.SwitchReport) error {
 	attempt := migration.Attempt{Migration: now.State.Migration, Number: now.State.Attempt + 1}
 	report.Attempt = attempt.Number
 	fenceCtx, cancel := context.WithTimeout(ctx, fenceTime)
@@ -145,7 +152,7 @@ func (s *Switcher) attempt(ctx context.Context, now schedule.Situation, tables *
 	if err == nil {
 		fenced.Frozen, fenced.Noted, err = switchover.Attempt{
 			Direction: now.Direction, Number: attempt.Number, Generation: now.State.Generation,
-			Inspect: func(ctx context.Context) error { return tables.Check(ctx, now) }, Passed: steps.lap,
+			Inspect: func(ctx context.Context) error { return tables.Check(ctx, now) }, Lookout: lookout, Passed: steps.lap,
 		}.Fence(fenceCtx)
 	}
 	if err == nil {

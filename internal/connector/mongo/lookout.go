@@ -1,0 +1,62 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/changelog"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// usersTime is how long a pause waits for the list of users. Config servers that
+// are silent make no user, and a rollback that was given up would have to wait for them.
+const usersTime = 300 * time.Millisecond
+
+var _ side.Porous = (*Side)(nil)
+
+// lookout finds whom the roles and the shutters have missed, while their writes can still stay live.
+type lookout struct {
+	*changelog.Tail
+	side *Side
+}
+
+// PostLookout implements side.Porous. A stream needs the config servers to open, and not to go on.
+func (s *Side) PostLookout(ctx context.Context) (side.Lookout, error) {
+	tail, err := s.logDatabase().OpenTail(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return lookout{tail, s}, nil
+}
+
+// Report implements side.Lookout.
+func (l lookout) Report(ctx context.Context, frozen side.Position) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		name, err := l.WrittenAfter(ctx, frozen.Commit)
+		if err != nil {
+			return fmt.Errorf("look for writes after the freeze: %w", err)
+		} else if name != "" {
+			return fmt.Errorf("collection %q was written after the freeze, by a user whom the fence does not stop or a driver that takes no ticket. "+
+				"That write is kept. Stop its writer, or have it obey the fence, and try again", name)
+		}
+		return nil
+	})
+	group.Go(func() error {
+		listing, cancel := context.WithTimeout(ctx, usersTime)
+		defer cancel()
+		if err := l.side.keeping(listing, l.side.refuseNewcomers); !mongo.IsTimeout(err) {
+			return err
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (s *Side) refuseNewcomers(ctx context.Context, st *state) error {
+	return s.access(st).RefuseNewcomers(ctx)
+}

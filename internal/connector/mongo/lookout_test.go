@@ -1,0 +1,124 @@
+package mongo
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func TestLookoutFindsWhomAFreezeMissed(t *testing.T) {
+	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
+		"ByItsWrite":    lookoutFindsAWrite,
+		"OrByItsRole":   lookoutFindsANewcomer,
+		"AndNobodyElse": lookoutPassesOrdinaryWork,
+	})
+}
+
+// watchedFreeze runs some work before a freeze, and returns what gives the lookout's report on it.
+func (f *fixture) watchedFreeze(before func()) (report func() error) {
+	f.Helper()
+	lookout, err := f.side.PostLookout(f.ctx)
+	f.ok(err)
+	f.Cleanup(lookout.Close)
+	before()
+	frozen := f.moveFence(side.Frozen)
+	return func() error { return lookout.Report(f.ctx, frozen) }
+}
+
+func (f *fixture) pay(id int64) {
+	f.Helper()
+	f.ok(f.execute(f.op(record.Put, id, account(id, 0, "x"))).Err)
+}
+
+func lookoutFindsAWrite(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c)
+	f.config.GatewayFence = true
+	f.side = f.open()
+	report := f.live().watchedFreeze(func() { f.pay(1) })
+	f.okay(f.entrances()[0].Collection("accounts").DeleteOne(f.ctx, doc("_id", 1)))
+	f.wantText(report(), `collection "accounts" was written after the freeze`)
+}
+
+func lookoutFindsANewcomer(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live()
+	f.watchedFreeze(func() {})
+	f.addUser(f.database.Name, "newcomer", "readWrite")
+	// The report gives the listing less time than a busy machine may need.
+	f.wantText(f.side.keeping(f.ctx, f.side.refuseNewcomers), "newcomer@")
+}
+
+func lookoutPassesOrdinaryWork(t *testing.T, c *mongotest.Cluster) {
+	f := withAudit(newFixture(t, c)).live()
+	f.addUser(f.database.Name, "lent", "readWrite")
+	f.keep()
+	report := f.watchedFreeze(func() {
+		f.addUser(f.database.Name, "early", "readWrite")
+		f.pay(1)
+	})
+	f.addUser(f.database.Name, "reader", "read")
+	f.okay(f.entrances()[0].Collection("audit").InsertOne(f.ctx, doc()))
+	f.moveFence(side.Closed)
+	f.ok(errors.Join(report(), f.side.keeping(f.ctx, f.side.refuseNewcomers)))
+}
+
+func TestLookoutGoesOnWithoutTheConfigServers(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})
+	f := newFixture(t, c).live()
+	f.ok(c.HoldCaches(f.ctx))
+	report := f.watchedFreeze(func() { f.pay(1) })
+	f.ok(c.Config.Members[0].Pause())
+	f.ok(report())
+}
+
+func TestRollbackWaitsForAConfigSecondaryThatIsBehind(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Shards: 1, ConfigMembers: 3, CacheGiB: 0.25})
+	f := newFixture(t, c).live()
+	ready := func() error { return f.side.ReadyToFreeze(f.ctx) }
+	f.ok(persist(f.ctx, ready))
+	primary, err := c.Config.Primary(f.ctx)
+	f.ok(err)
+	secondaries := slices.DeleteFunc(slices.Clone(c.Config.Members), func(p *mongotest.Process) bool { return p == primary })
+	behind := secondaries[0]
+	// The routers pick by round trips, which a busy machine makes uneven.
+	f.hide(primary, secondaries[1])
+	for _, wayOn := range []func(){func() { f.okay(behind.Run(f.ctx, doc("fsyncUnlock", 1))) }, behind.Kill} {
+		f.okay(behind.Run(f.ctx, doc("fsync", 1, "lock", true)))
+		// The routers take a moment to hear which members there are.
+		var refusal error
+		f.ok(retry.Until(f.ctx, func() (bool, error) { refusal = ready(); return refusal != nil, nil }))
+		f.wantText(refusal, "a config server is behind")
+		wayOn()
+		f.ok(persist(f.ctx, ready))
+	}
+}
+
+// hide keeps a member's vote, and has nobody read from it.
+func (f *fixture) hide(primary, member *mongotest.Process) {
+	f.Helper()
+	reply, err := primary.Run(f.ctx, doc("replSetGetConfig", 1))
+	f.ok(err)
+	var stored struct {
+		Config struct {
+			Version int64
+			Members []bson.M
+			Rest    bson.M `bson:",inline"`
+		}
+	}
+	f.ok(bson.Unmarshal(reply, &stored))
+	stored.Config.Version++
+	for _, m := range stored.Config.Members {
+		if m["host"] == member.Addr {
+			m["hidden"], m["priority"] = true, 0
+		}
+	}
+	f.okay(primary.Run(f.ctx, doc("replSetReconfig", stored.Config)))
+}

@@ -1,0 +1,38 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
+)
+
+const (
+	// A router does not say which config servers there are. For each read it picks one at random among the nearest.
+	configReads = 24
+	// catchUpTime is how long a config secondary has to show the present.
+	catchUpTime = 5 * time.Second
+)
+
+// refuseStaleConfig fails if a config secondary that the routers ask is behind. Without
+// the primary they would read the users' rights there. One that is down is asked by nobody.
+func (s *Side) refuseStaleConfig(ctx context.Context) error {
+	if len(s.routers) == 0 {
+		return nil
+	}
+	now, err := s.note(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	err = inParallel(ctx, make([]struct{}, configReads), func(ctx context.Context, _ struct{}) error {
+		return s.awaitConfig(ctx, now, readpref.SecondaryPreferred())
+	})
+	if mongo.IsTimeout(err) {
+		return fmt.Errorf("a config server is behind, as when it is locked for a backup, and would go on telling the routers that MongoDB is open. Let it catch up, or stop it: %w", err)
+	}
+	return err
+}
