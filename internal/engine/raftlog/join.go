@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,19 +26,18 @@ func (l *Log) join(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var term uint64
-	var floor disk.Mark
+	var peers findings
 	for answered, tries := 0, 0; answered < 2 && !l.config.trustDisk; tries++ {
-		term, floor, err = l.survey(ctx)
-		if err == nil && max(term, vote.Term) == 0 && len(l.peers) > 0 {
-			if term = newLife(); l.config.Self != 0 {
+		peers, err = l.survey(ctx)
+		if err == nil && max(peers.term, vote.Term) == 0 && len(l.peers) > 0 {
+			if peers.term = newLife(); l.config.Self != 0 {
 				err = errUnborn
 			}
 		}
 		if err == nil {
 			answered++
 			continue
-		} else if errors.Is(err, errOtherLife) {
+		} else if errors.Is(err, errOtherLife) || errors.Is(err, errOtherHistory) {
 			return err
 		}
 		if tries%200 == 40 {
@@ -48,8 +48,10 @@ func (l *Log) join(ctx context.Context) error {
 		}
 	}
 	l.mu.Lock()
-	l.term, l.floor = max(l.term, term), &floor
-	term = l.term
+	if l.term, l.floor = max(l.term, peers.term), &peers.floor; peers.recovering == 2 {
+		l.term = termByClock(l.term, time.Now())
+	}
+	term := l.term
 	l.mu.Unlock()
 	if term > vote.Term || vote.For == 0 {
 		// It may have voted in this term already. A vote for itself rules out another.
@@ -58,35 +60,50 @@ func (l *Log) join(ctx context.Context) error {
 	return disk.SaveVote(l.path(voteFile), vote)
 }
 
-// survey returns the highest term and the most up-to-date log of the peers.
-func (l *Log) survey(ctx context.Context) (term uint64, floor disk.Mark, err error) {
+// findings has the peers' highest term and most up-to-date log, and how many of them have just started too.
+type findings struct {
+	term       uint64
+	floor      disk.Mark
+	recovering int
+}
+
+func (l *Log) survey(ctx context.Context) (found findings, err error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	var lastTerms []uint64
+	var parted error
+	ownTerm, applied := l.Status().Term, l.lastApplied()
 	for _, p := range l.peers {
-		d, err := p.client.Describe(ctx, &raftlogpb.DescribeRequest{})
+		d, err := p.client.Describe(ctx, &raftlogpb.DescribeRequest{Term: applied.Term, Index: applied.Index})
 		if err == nil && (len(d.GetBoots()) != len(l.config.Peers) || d.GetBoots()[l.config.Self] != l.boot) {
 			err = errors.New("it has not reached this replica yet")
 		}
 		if err != nil {
-			return 0, floor, fmt.Errorf("replica %d at %s: %w", placeOf(p.id), l.config.Peers[placeOf(p.id)], err)
+			return found, fmt.Errorf("replica %d at %s: %w", placeOf(p.id), l.config.Peers[placeOf(p.id)], err)
 		}
-		term, lastTerms = max(term, d.GetTerm()), append(lastTerms, d.GetLastTerm())
-		if last := (disk.Mark{Term: d.GetLastTerm(), Index: d.GetLastIndex()}); floor.Before(last) {
-			floor = last
+		found.term, lastTerms = max(found.term, d.GetTerm()), append(lastTerms, d.GetLastTerm())
+		if last := (disk.Mark{Term: d.GetLastTerm(), Index: d.GetLastIndex()}); found.floor.Before(last) {
+			found.floor = last
+		}
+		if d.GetRecovering() {
+			found.recovering++
+		}
+		// In one history, a log with an entry of a later term has all that was committed before that term.
+		if d.GetLastTerm() > ownTerm && d.GetLacks() {
+			parted = errOtherHistory
 		}
 	}
-	return term, floor, checkLives(l.store.Last().Term, lastTerms)
+	return found, cmp.Or(checkLives(l.store.Last().Term, lastTerms), parted)
 }
 
 // resurvey lowers the floor if the peer that set it has lost its disk since.
 // Otherwise an entry that never committed could block every election.
 func (s *session) resurvey(ctx context.Context) error {
 	for s.Status().Recovering && retry.Sleep(ctx, surveyTimeout) == nil {
-		_, floor, err := s.survey(ctx)
+		peers, err := s.survey(ctx)
 		s.mu.Lock()
-		if err == nil && floor.Before(*s.floor) {
-			s.floor = &floor
+		if err == nil && peers.floor.Before(*s.floor) {
+			s.floor = &peers.floor
 		}
 		s.mu.Unlock()
 	}

@@ -112,7 +112,7 @@ func (l *Log) openFiles() error {
 	options := l.config.diskOptions(cacheBytes)
 	if len(l.peers) == 0 {
 		// No peer can give the log back, so damage to what has been applied must not cost it all.
-		options.Spent = l.applied
+		options.Spent, options.Alone = l.applied, true
 	}
 	if l.store, err = disk.Open(l.path(segmentsDir), disk.Mark{}, options); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
 )
 
@@ -19,7 +20,7 @@ type service struct {
 	log *Log
 }
 
-func (s *service) Describe(context.Context, *raftlogpb.DescribeRequest) (*raftlogpb.Description, error) {
+func (s *service) Describe(_ context.Context, sought *raftlogpb.DescribeRequest) (*raftlogpb.Description, error) {
 	l := s.log
 	if l.stopped.Err() != nil {
 		return nil, l.refusal(NoLeader)
@@ -29,7 +30,7 @@ func (s *service) Describe(context.Context, *raftlogpb.DescribeRequest) (*raftlo
 	last := l.store.Last()
 	d := &raftlogpb.Description{
 		Term: l.term, Leading: l.elected != 0, LastTerm: last.Term, LastIndex: last.Index, Recovering: l.recovering(),
-		Boots: make([]uint64, len(l.config.Peers)),
+		Boots: make([]uint64, len(l.config.Peers)), Lacks: l.lacks(disk.Mark{Term: sought.GetTerm(), Index: sought.GetIndex()}),
 	}
 	for _, p := range l.peers {
 		d.Boots[placeOf(p.id)] = p.counted

@@ -5,6 +5,7 @@
 // Read and Trim wait for the disk.
 //
 //	vote    "TMVOTE", version u16, self u8, replicas u8, term u64, vote u64, crc u32
+//	end     "TMLEND", version u16, index u64, crc u32; in a group of one, an entry that has been durable
 //	N.seg   a header and then records; N is the first index, in hex
 //	header  "TMRLOG", version u16, salt u32, index u64 and term u64 of the entry before, crc u32
 //	record  size u32, synced u64, index u64, term u64, crc of data u32, crc u32, data
@@ -12,7 +13,7 @@
 // Numbers are little-endian, and checksums are CRC-32C. A record's last crc
 // covers the fields before it and starts from the salt, so that data cannot
 // pass for a record. Synced is how much of the file was durable when the record
-// was written: a bad record is a torn tail unless a later one proves otherwise.
+// was written: a bad record is a torn tail unless a later one, or the end file, proves otherwise.
 package disk
 
 import (

@@ -50,12 +50,12 @@ func createSegment(dir string, base Mark) (*segment, error) {
 }
 
 // openSegment indexes a file. If it is the log's tail, its torn end is cut off.
-func openSegment(path string, tail bool, spent uint64) (*segment, error) {
+func openSegment(path string, tail bool, spent, end uint64) (*segment, error) {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
-	s, err := recoverSegment(file, tail, spent)
+	s, err := recoverSegment(file, tail, spent, end)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
@@ -63,7 +63,7 @@ func openSegment(path string, tail bool, spent uint64) (*segment, error) {
 	return s, nil
 }
 
-func recoverSegment(file *os.File, tail bool, spent uint64) (*segment, error) {
+func recoverSegment(file *os.File, tail bool, spent, end uint64) (*segment, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func recoverSegment(file *os.File, tail bool, spent uint64) (*segment, error) {
 	if _, err := io.ReadFull(file, content); err != nil {
 		return nil, err
 	}
-	s, err := scanTail(content, spent)
+	s, err := scanTail(content, spent, end)
 	if err != nil {
 		return nil, err
 	}
@@ -118,9 +118,9 @@ func scanSealed(file io.ReaderAt, size int64) (*segment, error) {
 }
 
 // scanTail indexes the last file up to its first bad record, which must be part
-// of the writes since the last sync. It steps over bad data in an earlier entry
-// up to spent, which then fails when it is read, as one in a sealed file does.
-func scanTail(content []byte, spent uint64) (s *segment, err error) {
+// of the writes since the last sync, and so come after end. It steps over bad data
+// in an entry up to spent, which then fails when it is read, as one in a sealed file does.
+func scanTail(content []byte, spent, end uint64) (s *segment, err error) {
 	s = new(segment)
 	if s.salt, s.base, err = decodeHeader(content[:min(headerBytes, len(content))]); err != nil {
 		return nil, err
@@ -132,8 +132,10 @@ func scanTail(content []byte, spent uint64) (s *segment, err error) {
 			s.slots = append(s.slots, slot{term: e.Term, end: offset + recordBytes + int64(len(e.Data))})
 			continue
 		}
-		if !s.syncedPast(offset, rest) {
+		if inLastWrite := !s.syncedPast(offset, rest); inLastWrite && index > end {
 			return s, nil
+		} else if inLastWrite && index > spent {
+			return nil, fmt.Errorf("entry %d at byte %d: %w", index, offset, errLastWrite)
 		}
 		r, ok := decodeRecord(rest, s.salt)
 		if !ok || r.Index != index || index > spent || recordBytes+r.size > int64(len(rest)) {

@@ -22,6 +22,8 @@ type Options struct {
 	Sync func(*os.File) error
 	// Spent is the last entry whose data may be damaged without failing Open.
 	Spent uint64
+	// Alone says that no peer has the entries, so none is ever replaced, and even the last write must not pass for a torn one.
+	Alone bool
 }
 
 // Store is a run of entries in a folder of segment files. It shows only
@@ -30,6 +32,7 @@ type Store struct {
 	dir     string
 	options Options
 	out     *bufio.Writer
+	end     *os.File // nil unless Alone
 
 	removing sync.Mutex // held while files are removed from the front
 	staging  sync.Mutex // held while the tail is written or cut back
@@ -49,7 +52,13 @@ func Open(dir string, base Mark, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Store{dir: dir, options: options, segments: segments, out: bufio.NewWriterSize(nil, 64<<10)}, nil
+	s := &Store{dir: dir, options: options, segments: segments, out: bufio.NewWriterSize(nil, 64<<10)}
+	if options.Alone {
+		if s.end, err = openEnd(dir); err != nil {
+			return nil, errors.Join(err, closeAll(segments))
+		}
+	}
+	return s, nil
 }
 
 func load(dir string, base Mark, spent uint64) ([]*segment, error) {
@@ -61,16 +70,22 @@ func load(dir string, base Mark, spent uint64) ([]*segment, error) {
 		return nil, err
 	}
 	files = slices.DeleteFunc(files, func(f os.DirEntry) bool { return !strings.HasSuffix(f.Name(), ".seg") })
-	if len(files) == 0 {
+	end, err := readEnd(dir)
+	if err != nil {
+		return nil, err
+	}
+	if len(files) == 0 && end > base.Index {
+		return nil, withWayOn(errLastWrite, dir)
+	} else if len(files) == 0 {
 		first, err := createSegment(dir, base)
 		return []*segment{first}, err
 	}
 	var segments []*segment
 	for i, file := range files {
 		path := filepath.Join(dir, file.Name())
-		s, err := openSegment(path, i == len(files)-1, spent)
+		s, err := openSegment(path, i == len(files)-1, spent, end)
 		if err != nil {
-			return nil, errors.Join(err, closeAll(segments))
+			return nil, errors.Join(withWayOn(err, dir), closeAll(segments))
 		}
 		segments = append(segments, s)
 		if file.Name() != segmentName(s.base) || i > 0 && segments[i-1].last() != s.base {
@@ -91,7 +106,9 @@ func closeAll(segments []*segment) (err error) {
 func (s *Store) Close() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.closed = true
+	if s.closed = true; s.end != nil {
+		return errors.Join(closeAll(s.segments), s.end.Close())
+	}
 	return closeAll(s.segments)
 }
 

@@ -162,7 +162,7 @@ func FuzzSegment(f *testing.F) {
 	f.Add(content)
 	f.Fuzz(func(t *testing.T, content []byte) {
 		_, _ = scanSealed(bytes.NewReader(content), int64(len(content)))
-		tail, err := scanTail(content, 1)
+		tail, err := scanTail(content, 1, 0)
 		if err != nil {
 			return
 		}

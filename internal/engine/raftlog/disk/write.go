@@ -116,7 +116,10 @@ func (s *Store) Settle() error {
 		defer s.staging.Unlock()
 		return s.fail(err)
 	}
-	return s.publish(count)
+	if err := s.publish(count); err != nil {
+		return err
+	}
+	return s.noteEnd()
 }
 
 // fail cuts off what is not durable: after a failed sync the kernel may show

@@ -68,7 +68,10 @@ func (x *Hello) GetBoot() uint64 {
 }
 
 type DescribeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An entry to look for, if any.
+	Term          uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -103,6 +106,20 @@ func (*DescribeRequest) Descriptor() ([]byte, []int) {
 	return file_raftlog_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *DescribeRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *DescribeRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type Description struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -113,7 +130,9 @@ type Description struct {
 	// For each replica, the only run whose messages count here.
 	Boots []uint64 `protobuf:"varint,5,rep,packed,name=boots,proto3" json:"boots,omitempty"`
 	// The replica has started, and does not yet vote for itself.
-	Recovering    bool `protobuf:"varint,6,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	Recovering bool `protobuf:"varint,6,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// The log is sure not to hold the request's entry.
+	Lacks         bool `protobuf:"varint,7,opt,name=lacks,proto3" json:"lacks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -186,6 +205,13 @@ func (x *Description) GetBoots() []uint64 {
 func (x *Description) GetRecovering() bool {
 	if x != nil {
 		return x.Recovering
+	}
+	return false
+}
+
+func (x *Description) GetLacks() bool {
+	if x != nil {
+		return x.Lacks
 	}
 	return false
 }
@@ -357,8 +383,10 @@ const file_raftlog_proto_rawDesc = "" +
 	"\rraftlog.proto\x12\x13tidemark.raftlog.v1\x1a\n" +
 	"raft.proto\"\x1b\n" +
 	"\x05Hello\x12\x12\n" +
-	"\x04boot\x18\x01 \x01(\x04R\x04boot\"\x11\n" +
-	"\x0fDescribeRequest\"\xad\x01\n" +
+	"\x04boot\x18\x01 \x01(\x04R\x04boot\";\n" +
+	"\x0fDescribeRequest\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc3\x01\n" +
 	"\vDescription\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1b\n" +
@@ -368,7 +396,8 @@ const file_raftlog_proto_rawDesc = "" +
 	"\x05boots\x18\x05 \x03(\x04R\x05boots\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x06 \x01(\bR\n" +
-	"recovering\"\xa5\x01\n" +
+	"recovering\x12\x14\n" +
+	"\x05lacks\x18\a \x01(\bR\x05lacks\"\xa5\x01\n" +
 	"\fSnapshotPart\x12\x1b\n" +
 	"\tbase_term\x18\x01 \x01(\x04R\bbaseTerm\x12\x1d\n" +
 	"\n" +

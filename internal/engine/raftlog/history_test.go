@@ -1,0 +1,74 @@
+package raftlog
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+)
+
+// backUpAll restarts the group, with every engine's state saved, and returns how to put each disk back.
+func (c *cluster) backUpAll() (putBack [3]func()) {
+	c.converge()
+	for place := range c.nodes {
+		must(c.node(place).ledger.flush())(c.t)
+	}
+	c.killAll()
+	for place := range c.nodes {
+		putBack[place] = c.backUp(place)
+	}
+	c.startAll()
+	return putBack
+}
+
+func TestLaterBackupOfAGroupThatWasPutBackIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, writes := range map[string][2]int{"shorter": {2, 10}, "longer": {10, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, nil)
+			earlier := c.backUpAll()
+			for range writes[0] {
+				c.write("given up")
+			}
+			later := c.backUpAll()
+			term := c.node(c.leader()).Status().Term
+			c.killAll()
+			for _, putBack := range earlier {
+				putBack()
+			}
+			eventually(t, "the time that a restore takes", func() bool { return termByClock(term, time.Now()) > term })
+			c.startAll()
+			for range writes[1] {
+				c.write("kept")
+			}
+			c.converge()
+
+			c.kill(1)
+			later[1]()
+			c.start(1)
+			eventually(t, "the replica to join or stop", func() bool { return c.node(1).stopped.Err() != nil || c.node(1).running() })
+			if n := c.node(1); n.running() {
+				t.Fatalf("the replica has joined with %q", n.ledger.state())
+			} else if err := c.failure(1); !errors.Is(err, errOtherHistory) {
+				t.Fatalf("the replica ended with %v", err)
+			}
+
+			// A backup from before the two parted is only an old disk.
+			earlier[1]()
+			c.start(1)
+			if entries := c.converge(); slices.Contains(entries, "given up") || !slices.Contains(entries, "kept") {
+				t.Fatalf("the log holds %q", entries)
+			}
+		})
+	}
+}
+
+func TestNoClockTakesATermBackOrOutOfItsLife(t *testing.T) {
+	const term = 7<<lifeShift + 1000
+	for _, year := range []int{1970, 2026, 2090, 2200, 9999} {
+		if next := termByClock(term, time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)); next < term || next-term >= 1<<(lifeShift-1) {
+			t.Errorf("in %d, term %x becomes %x", year, uint64(term), next)
+		}
+	}
+}

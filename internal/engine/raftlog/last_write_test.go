@@ -1,0 +1,79 @@
+package raftlog
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// loneLogEndingIn stops a group of one whose last write is in a file of its own, which it returns.
+func loneLogEndingIn(t *testing.T, data string, applied bool) (c *cluster, path string) {
+	c = startCluster(t, 1, func(config *Config, _ *ledger) { config.SegmentBytes = 1 })
+	c.write("earlier")
+	c.write(data)
+	if applied {
+		must(c.node(0).ledger.flush())(t)
+	}
+	c.kill(0)
+	return c, slices.Max(must(filepath.Glob(filepath.Join(c.dir(0), "log", segmentsDir, "*.seg")))(t))
+}
+
+func flipIn(path, data string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content[bytes.Index(content, []byte(data))] ^= 1
+	return os.WriteFile(path, content, 0o600)
+}
+
+func TestLoneReplicaDoesNotTakeDamageToItsLastWriteForATornOne(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func(string) error{
+		"flipped bit":  func(path string) error { return flipIn(path, "acknowledged") },
+		"short file":   func(path string) error { return os.Truncate(path, 32) },
+		"missing file": os.Remove,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, path := loneLogEndingIn(t, "acknowledged", false)
+			check(t, damage(path))
+			var err error
+			for range 2 { // The first try must leave the evidence.
+				if _, _, err = c.open(0); !errors.Is(err, ErrCorrupt) {
+					t.Fatalf("the log opened with %v, although an acknowledged entry is gone", err)
+				}
+			}
+			_, named, _ := strings.Cut(err.Error(), "remove ")
+			check(t, os.Remove(named))
+			c.start(0)
+			if entries := c.converge(); !slices.Contains(entries, "earlier") {
+				t.Fatalf("after the way on, the log holds %q", entries)
+			}
+		})
+	}
+}
+
+func TestLoneReplicaGoesOnOverDamageToALastWriteThatItsEngineHas(t *testing.T) {
+	t.Parallel()
+	c, path := loneLogEndingIn(t, "acknowledged", true)
+	check(t, flipIn(path, "acknowledged"))
+	c.start(0)
+	if entries := c.converge(); !slices.Contains(entries, "acknowledged") {
+		t.Fatalf("the engine holds %q", entries)
+	}
+}
+
+func TestLoneReplicaStillCutsOffATornWrite(t *testing.T) {
+	t.Parallel()
+	c, path := loneLogEndingIn(t, "acknowledged", false)
+	check(t, os.WriteFile(path, append(must(os.ReadFile(path))(t), "half a record"...), 0o600))
+	c.start(0)
+	if entries := c.converge(); !slices.Contains(entries, "acknowledged") {
+		t.Fatalf("the log holds %q", entries)
+	}
+}
