@@ -17,7 +17,7 @@ write-ahead log of its own: a crash leaves the state of some earlier command, an
 
 **What it costs in safety.** Replicas agree only while their bytes do. If one has silently lost a document, a
 transaction that needs the document is refused there and commits elsewhere. The scrub reports the lost document's
-collection, but not another collection that the same transaction wrote. Pebble's block checksums stop a replica that
+collection, [and after the mend each other one that differs](what-followed-from-a-lost-document.md). Pebble's block checksums stop a replica that
 reads rotten bytes, so this takes damage that gets past them.
 
 **Lanes.** Replay of distinct keys, in batches of 2,000, ran at 694 / 568 / 327 thousand changes a second with one lane

@@ -9,7 +9,7 @@ Keeping raft's entries in Pebble would write each one to Pebble's own log and ag
 
 - **Segment files**, appended with one sync for all that has queued up. The engine runs without a log of its own, and says at start what it has flushed.
 - **A torn tail is told from damage.** Each record says how much of the file was durable when it was written. A bad record is cut off only if no later one
-  proves that it had been synced. Damage inside the very last write still looks torn; with three replicas that is just an old disk.
+  proves that it had been synced. With three replicas, damage inside the very last write is just an old disk. A group of one [keeps a record of it](damage-in-the-last-write.md).
 - **A failed sync stops the replica**, and cuts the file back, because the kernel may go on showing bytes that the disk never took.
 - **The raft loop never reads the disk.** The library reads old entries for a lagging follower in the goroutine that sends heartbeats. It gets entries of the
   right length that point at untouched memory, and the sender fills them in. The applier reads the files by itself too.

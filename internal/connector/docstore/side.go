@@ -48,6 +48,7 @@ type Side struct {
 
 	coordinator *spanning.Coordinator
 	seen        contention
+	marks       settledMarks
 	// sequencesAll says that the store has fewShards or fewer.
 	sequencesAll bool
 
@@ -84,6 +85,7 @@ func Open(ctx context.Context, network *transport.Network, config side.Config) (
 	}
 	s.coordinator, s.seen.ailing = spanning.NewCoordinator(len(s.groups), s.write), make([]atomic.Bool, len(s.groups))
 	s.seen.shunned, s.sequencesAll = make([]atomic.Pointer[time.Time], len(s.groups)), len(s.groups) <= fewShards
+	s.marks = newSettledMarks(len(s.groups))
 	for _, shape := range config.Tables {
 		t := newTable(shape)
 		s.collections, s.byCollection[t.collection], s.byShape[shape] = append(s.collections, t.collection), t, t
@@ -99,8 +101,8 @@ func parseURL(url string) ([]string, error) {
 	return seeds, nil
 }
 
-// Close does nothing: the connections belong to the network.
-func (s *Side) Close() {}
+// Close leaves the connections, which belong to the network.
+func (s *Side) Close() { s.marks.stop() }
 
 // Ping finds every shard's leader.
 func (s *Side) Ping(ctx context.Context) error {

@@ -47,6 +47,9 @@ func (s *Side) executeAcross(ctx context.Context, knownAttempt uint64, txns []si
 		if outcomes[i].Err = t.Err; t.Err != nil {
 			continue
 		}
+		if txns[i].Writes() {
+			s.oweMarks(t.Pieces)
+		}
 		outcomes[i] = s.readRows(txns[i], t.Index, rows, func(op *record.Op) (document []byte, err error) {
 			place, _ := placeOf(t.Pieces, s.shardOf(op.Table, op.Key))
 			document, t.Documents[place], err = record.Pack(t.Documents[place]).Next()

@@ -2271,7 +2271,9 @@ type StatusReply struct {
 	// What stands in the way of the shard as a whole, if anything.
 	Obstacle string `protobuf:"bytes,7,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// The collections of sizes_of whose documents stand in the way.
-	Occupied      []string `protobuf:"bytes,8,rep,name=occupied,proto3" json:"occupied,omitempty"`
+	Occupied []string `protobuf:"bytes,8,rep,name=occupied,proto3" json:"occupied,omitempty"`
+	// If settled was asked for: the command that made the oldest intent which is left, or 0.
+	OldestIntent  uint64 `protobuf:"varint,9,opt,name=oldest_intent,json=oldestIntent,proto3" json:"oldest_intent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2360,6 +2362,13 @@ func (x *StatusReply) GetOccupied() []string {
 		return x.Occupied
 	}
 	return nil
+}
+
+func (x *StatusReply) GetOldestIntent() uint64 {
+	if x != nil {
+		return x.OldestIntent
+	}
+	return 0
 }
 
 type ScanRequest struct {
@@ -3198,8 +3207,10 @@ type PinnedReply struct {
 	Entries []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	Next    []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// The sum that the replica keeps for the whole collection, and its size.
-	Sum           uint64 `protobuf:"varint,3,opt,name=sum,proto3" json:"sum,omitempty"`
-	Size          *Size  `protobuf:"bytes,4,opt,name=size,proto3" json:"size,omitempty"`
+	Sum  uint64 `protobuf:"varint,3,opt,name=sum,proto3" json:"sum,omitempty"`
+	Size *Size  `protobuf:"bytes,4,opt,name=size,proto3" json:"size,omitempty"`
+	// With the span's last entries: the sum that it keeps for each collection.
+	Sums          map[string]uint64 `protobuf:"bytes,5,rep,name=sums,proto3" json:"sums,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3258,6 +3269,13 @@ func (x *PinnedReply) GetSum() uint64 {
 func (x *PinnedReply) GetSize() *Size {
 	if x != nil {
 		return x.Size
+	}
+	return nil
+}
+
+func (x *PinnedReply) GetSums() map[string]uint64 {
+	if x != nil {
+		return x.Sums
 	}
 	return nil
 }
@@ -3649,7 +3667,7 @@ const file_docstore_proto_rawDesc = "" +
 	"\asettled\x18\a \x01(\bR\asettled\":\n" +
 	"\x04Size\x12\x1c\n" +
 	"\tdocuments\x18\x01 \x01(\x03R\tdocuments\x12\x14\n" +
-	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\xe1\x02\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\"\x86\x03\n" +
 	"\vStatusReply\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x121\n" +
 	"\x05fence\x18\x02 \x01(\v2\x1b.tidemark.docstore.v1.FenceR\x05fence\x12%\n" +
@@ -3660,7 +3678,8 @@ const file_docstore_proto_rawDesc = "" +
 	"collection\x18\x06 \x01(\v2 .tidemark.docstore.v1.CollectionR\n" +
 	"collection\x12\x1a\n" +
 	"\bobstacle\x18\a \x01(\tR\bobstacle\x12\x1a\n" +
-	"\boccupied\x18\b \x03(\tR\boccupied\"\xab\x01\n" +
+	"\boccupied\x18\b \x03(\tR\boccupied\x12#\n" +
+	"\roldest_intent\x18\t \x01(\x04R\foldestIntent\"\xab\x01\n" +
 	"\vScanRequest\x12.\n" +
 	"\x04span\x18\x01 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\x12\x1b\n" +
 	"\tmax_bytes\x18\x02 \x01(\x03R\bmaxBytes\x12\x1b\n" +
@@ -3721,12 +3740,16 @@ const file_docstore_proto_rawDesc = "" +
 	"\ffrom_replica\x18\x02 \x01(\rR\vfromReplica\"O\n" +
 	"\rPinnedRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12.\n" +
-	"\x04span\x18\x02 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\"}\n" +
+	"\x04span\x18\x02 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\"\xf7\x01\n" +
 	"\vPinnedReply\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x10\n" +
 	"\x03sum\x18\x03 \x01(\x04R\x03sum\x12.\n" +
-	"\x04size\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.SizeR\x04size2\x8e\t\n" +
+	"\x04size\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.SizeR\x04size\x12?\n" +
+	"\x04sums\x18\x05 \x03(\v2+.tidemark.docstore.v1.PinnedReply.SumsEntryR\x04sums\x1a7\n" +
+	"\tSumsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x012\x8e\t\n" +
 	"\x05Shard\x12D\n" +
 	"\x05Write\x12\x1d.tidemark.docstore.v1.Command\x1a\x1c.tidemark.docstore.v1.Result\x12C\n" +
 	"\x04Read\x12\x1d.tidemark.docstore.v1.Command\x1a\x1c.tidemark.docstore.v1.Result\x12V\n" +
@@ -3757,7 +3780,7 @@ func file_docstore_proto_rawDescGZIP() []byte {
 	return file_docstore_proto_rawDescData
 }
 
-var file_docstore_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_docstore_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_docstore_proto_goTypes = []any{
 	(*Empty)(nil),                 // 0: tidemark.docstore.v1.Empty
 	(*Topology)(nil),              // 1: tidemark.docstore.v1.Topology
@@ -3809,6 +3832,7 @@ var file_docstore_proto_goTypes = []any{
 	(*SequenceRequest_Txn)(nil),   // 47: tidemark.docstore.v1.SequenceRequest.Txn
 	(*SequenceReply_Outcome)(nil), // 48: tidemark.docstore.v1.SequenceReply.Outcome
 	(*ChangesReply_Run)(nil),      // 49: tidemark.docstore.v1.ChangesReply.Run
+	nil,                           // 50: tidemark.docstore.v1.PinnedReply.SumsEntry
 }
 var file_docstore_proto_depIdxs = []int32{
 	46, // 0: tidemark.docstore.v1.Topology.shards:type_name -> tidemark.docstore.v1.Topology.Group
@@ -3861,44 +3885,45 @@ var file_docstore_proto_depIdxs = []int32{
 	8,  // 47: tidemark.docstore.v1.CopyRequest.span:type_name -> tidemark.docstore.v1.Span
 	8,  // 48: tidemark.docstore.v1.PinnedRequest.span:type_name -> tidemark.docstore.v1.Span
 	29, // 49: tidemark.docstore.v1.PinnedReply.size:type_name -> tidemark.docstore.v1.Size
-	17, // 50: tidemark.docstore.v1.SequenceRequest.Txn.pieces:type_name -> tidemark.docstore.v1.Piece
-	2,  // 51: tidemark.docstore.v1.SequenceReply.Outcome.failure:type_name -> tidemark.docstore.v1.Refusal
-	4,  // 52: tidemark.docstore.v1.ChangesReply.Run.first:type_name -> tidemark.docstore.v1.Position
-	9,  // 53: tidemark.docstore.v1.Shard.Write:input_type -> tidemark.docstore.v1.Command
-	9,  // 54: tidemark.docstore.v1.Shard.Read:input_type -> tidemark.docstore.v1.Command
-	18, // 55: tidemark.docstore.v1.Shard.Sequence:input_type -> tidemark.docstore.v1.SequenceRequest
-	28, // 56: tidemark.docstore.v1.Shard.Status:input_type -> tidemark.docstore.v1.StatusRequest
-	31, // 57: tidemark.docstore.v1.Shard.Scan:input_type -> tidemark.docstore.v1.ScanRequest
-	33, // 58: tidemark.docstore.v1.Shard.Split:input_type -> tidemark.docstore.v1.SplitRequest
-	35, // 59: tidemark.docstore.v1.Shard.Lookup:input_type -> tidemark.docstore.v1.LookupRequest
-	37, // 60: tidemark.docstore.v1.Shard.ReadChanges:input_type -> tidemark.docstore.v1.ChangesRequest
-	0,  // 61: tidemark.docstore.v1.Shard.GetTopology:input_type -> tidemark.docstore.v1.Empty
-	39, // 62: tidemark.docstore.v1.Shard.Scrub:input_type -> tidemark.docstore.v1.ScrubRequest
-	8,  // 63: tidemark.docstore.v1.Shard.Accept:input_type -> tidemark.docstore.v1.Span
-	42, // 64: tidemark.docstore.v1.Shard.Vouch:input_type -> tidemark.docstore.v1.VouchRequest
-	43, // 65: tidemark.docstore.v1.Shard.Copy:input_type -> tidemark.docstore.v1.CopyRequest
-	44, // 66: tidemark.docstore.v1.Shard.ReadPinned:input_type -> tidemark.docstore.v1.PinnedRequest
-	25, // 67: tidemark.docstore.v1.Shard.Corrupt:input_type -> tidemark.docstore.v1.Tamper
-	27, // 68: tidemark.docstore.v1.Shard.Write:output_type -> tidemark.docstore.v1.Result
-	27, // 69: tidemark.docstore.v1.Shard.Read:output_type -> tidemark.docstore.v1.Result
-	19, // 70: tidemark.docstore.v1.Shard.Sequence:output_type -> tidemark.docstore.v1.SequenceReply
-	30, // 71: tidemark.docstore.v1.Shard.Status:output_type -> tidemark.docstore.v1.StatusReply
-	32, // 72: tidemark.docstore.v1.Shard.Scan:output_type -> tidemark.docstore.v1.ScanReply
-	34, // 73: tidemark.docstore.v1.Shard.Split:output_type -> tidemark.docstore.v1.SplitReply
-	36, // 74: tidemark.docstore.v1.Shard.Lookup:output_type -> tidemark.docstore.v1.LookupReply
-	38, // 75: tidemark.docstore.v1.Shard.ReadChanges:output_type -> tidemark.docstore.v1.ChangesReply
-	1,  // 76: tidemark.docstore.v1.Shard.GetTopology:output_type -> tidemark.docstore.v1.Topology
-	40, // 77: tidemark.docstore.v1.Shard.Scrub:output_type -> tidemark.docstore.v1.ScrubReply
-	0,  // 78: tidemark.docstore.v1.Shard.Accept:output_type -> tidemark.docstore.v1.Empty
-	0,  // 79: tidemark.docstore.v1.Shard.Vouch:output_type -> tidemark.docstore.v1.Empty
-	0,  // 80: tidemark.docstore.v1.Shard.Copy:output_type -> tidemark.docstore.v1.Empty
-	45, // 81: tidemark.docstore.v1.Shard.ReadPinned:output_type -> tidemark.docstore.v1.PinnedReply
-	0,  // 82: tidemark.docstore.v1.Shard.Corrupt:output_type -> tidemark.docstore.v1.Empty
-	68, // [68:83] is the sub-list for method output_type
-	53, // [53:68] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	50, // 50: tidemark.docstore.v1.PinnedReply.sums:type_name -> tidemark.docstore.v1.PinnedReply.SumsEntry
+	17, // 51: tidemark.docstore.v1.SequenceRequest.Txn.pieces:type_name -> tidemark.docstore.v1.Piece
+	2,  // 52: tidemark.docstore.v1.SequenceReply.Outcome.failure:type_name -> tidemark.docstore.v1.Refusal
+	4,  // 53: tidemark.docstore.v1.ChangesReply.Run.first:type_name -> tidemark.docstore.v1.Position
+	9,  // 54: tidemark.docstore.v1.Shard.Write:input_type -> tidemark.docstore.v1.Command
+	9,  // 55: tidemark.docstore.v1.Shard.Read:input_type -> tidemark.docstore.v1.Command
+	18, // 56: tidemark.docstore.v1.Shard.Sequence:input_type -> tidemark.docstore.v1.SequenceRequest
+	28, // 57: tidemark.docstore.v1.Shard.Status:input_type -> tidemark.docstore.v1.StatusRequest
+	31, // 58: tidemark.docstore.v1.Shard.Scan:input_type -> tidemark.docstore.v1.ScanRequest
+	33, // 59: tidemark.docstore.v1.Shard.Split:input_type -> tidemark.docstore.v1.SplitRequest
+	35, // 60: tidemark.docstore.v1.Shard.Lookup:input_type -> tidemark.docstore.v1.LookupRequest
+	37, // 61: tidemark.docstore.v1.Shard.ReadChanges:input_type -> tidemark.docstore.v1.ChangesRequest
+	0,  // 62: tidemark.docstore.v1.Shard.GetTopology:input_type -> tidemark.docstore.v1.Empty
+	39, // 63: tidemark.docstore.v1.Shard.Scrub:input_type -> tidemark.docstore.v1.ScrubRequest
+	8,  // 64: tidemark.docstore.v1.Shard.Accept:input_type -> tidemark.docstore.v1.Span
+	42, // 65: tidemark.docstore.v1.Shard.Vouch:input_type -> tidemark.docstore.v1.VouchRequest
+	43, // 66: tidemark.docstore.v1.Shard.Copy:input_type -> tidemark.docstore.v1.CopyRequest
+	44, // 67: tidemark.docstore.v1.Shard.ReadPinned:input_type -> tidemark.docstore.v1.PinnedRequest
+	25, // 68: tidemark.docstore.v1.Shard.Corrupt:input_type -> tidemark.docstore.v1.Tamper
+	27, // 69: tidemark.docstore.v1.Shard.Write:output_type -> tidemark.docstore.v1.Result
+	27, // 70: tidemark.docstore.v1.Shard.Read:output_type -> tidemark.docstore.v1.Result
+	19, // 71: tidemark.docstore.v1.Shard.Sequence:output_type -> tidemark.docstore.v1.SequenceReply
+	30, // 72: tidemark.docstore.v1.Shard.Status:output_type -> tidemark.docstore.v1.StatusReply
+	32, // 73: tidemark.docstore.v1.Shard.Scan:output_type -> tidemark.docstore.v1.ScanReply
+	34, // 74: tidemark.docstore.v1.Shard.Split:output_type -> tidemark.docstore.v1.SplitReply
+	36, // 75: tidemark.docstore.v1.Shard.Lookup:output_type -> tidemark.docstore.v1.LookupReply
+	38, // 76: tidemark.docstore.v1.Shard.ReadChanges:output_type -> tidemark.docstore.v1.ChangesReply
+	1,  // 77: tidemark.docstore.v1.Shard.GetTopology:output_type -> tidemark.docstore.v1.Topology
+	40, // 78: tidemark.docstore.v1.Shard.Scrub:output_type -> tidemark.docstore.v1.ScrubReply
+	0,  // 79: tidemark.docstore.v1.Shard.Accept:output_type -> tidemark.docstore.v1.Empty
+	0,  // 80: tidemark.docstore.v1.Shard.Vouch:output_type -> tidemark.docstore.v1.Empty
+	0,  // 81: tidemark.docstore.v1.Shard.Copy:output_type -> tidemark.docstore.v1.Empty
+	45, // 82: tidemark.docstore.v1.Shard.ReadPinned:output_type -> tidemark.docstore.v1.PinnedReply
+	0,  // 83: tidemark.docstore.v1.Shard.Corrupt:output_type -> tidemark.docstore.v1.Empty
+	69, // [69:84] is the sub-list for method output_type
+	54, // [54:69] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_docstore_proto_init() }
@@ -3930,7 +3955,7 @@ func file_docstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_docstore_proto_rawDesc), len(file_docstore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -117,3 +117,17 @@ func (c *Cluster) Replace(shard, replica int, files fs.FS) {
 		c.t.Fatal(err)
 	}
 }
+
+// BackUp stops a node, copies its files, and starts it again. It returns how to restart the node from that copy.
+func (c *Cluster) BackUp(shard, replica int) (putBack func()) {
+	c.Stop(shard, replica)
+	backup := c.t.TempDir()
+	if err := os.CopyFS(backup, os.DirFS(c.nodeDir(shard, replica))); err != nil {
+		c.t.Fatal(err)
+	}
+	c.Restart(shard, replica)
+	return func() {
+		c.Replace(shard, replica, os.DirFS(backup))
+		c.Restart(shard, replica)
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"math/rand/v2"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tidemark/tidemark/internal/core/record"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 )
@@ -69,7 +71,8 @@ type Source struct {
 // CopyStep replaces the first part of a span by what another replica holds, and
 // returns the key to go on from, or nil. The two must be at the same command, so
 // it logs a Pin: the other takes a snapshot there, and this one waits there.
-// The step that ends a whole collection takes the other's tally too.
+// The step that ends a whole collection takes the other's tally too, and that
+// which ends any span takes its sums.
 func (s *Shard) CopyStep(ctx context.Context, source Source, span *pb.Span, from []byte) (next []byte, err error) {
 	id, done := rand.Uint64(), make(chan error, 1)
 	var reply *pb.PinnedReply
@@ -137,6 +140,11 @@ func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error 
 	if whole && len(reply.Next) == 0 {
 		t.Documents, t.Bytes, t.Sum = reply.Size.GetDocuments(), reply.Size.GetBytes(), reply.Sum
 	}
+	// The damage may have changed what commands did to other documents, under good checksums.
+	// With the other replica's sums, the next scrub finds each collection where it has.
+	for name, sum := range reply.Sums {
+		u.tally(name).Sum = sum
+	}
 	return u.commit()
 }
 
@@ -144,7 +152,7 @@ func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error 
 func (s *Shard) ReadPinned(ctx context.Context, request *pb.PinnedRequest) (*pb.PinnedReply, error) {
 	for {
 		advanced := *s.advanced.Load()
-		reply, err := read(s, func(view) (*pb.PinnedReply, error) { return s.readHeld(request) })
+		reply, err := read(s, func(v view) (*pb.PinnedReply, error) { return s.readHeld(v.control, request) })
 		if reply != nil || err != nil {
 			return reply, err
 		}
@@ -156,7 +164,7 @@ func (s *Shard) ReadPinned(ctx context.Context, request *pb.PinnedRequest) (*pb.
 	}
 }
 
-func (s *Shard) readHeld(request *pb.PinnedRequest) (*pb.PinnedReply, error) {
+func (s *Shard) readHeld(c *control, request *pb.PinnedRequest) (*pb.PinnedReply, error) {
 	snapshot := s.held.take(request.Id)
 	if snapshot == nil {
 		return nil, nil
@@ -172,8 +180,25 @@ func (s *Shard) readHeld(request *pb.PinnedRequest) (*pb.PinnedReply, error) {
 		entries = entries.Append(ownKey(name, key)).Append(f.appendValue(nil, key))
 		return true
 	})
-	return &pb.PinnedReply{
+	reply := &pb.PinnedReply{
 		Entries: entries, Next: bytes.Clone(ownKey(name, next)),
 		Sum: t.Sum, Size: &pb.Size{Documents: t.Documents, Bytes: t.Bytes},
-	}, errors.Join(err, walkErr)
+	}
+	if err = errors.Join(err, walkErr); err == nil && next == nil {
+		reply.Sums, err = keptSums(snapshot, c)
+	}
+	return reply, err
+}
+
+// keptSums returns the sum of each declared collection.
+func keptSums(r pebble.Reader, c *control) (map[string]uint64, error) {
+	sums := make(map[string]uint64, len(c.collections))
+	for name := range c.collections {
+		t, err := readTally(r, name)
+		if err != nil {
+			return nil, err
+		}
+		sums[name] = t.Sum
+	}
+	return sums, nil
 }

@@ -116,6 +116,9 @@ func (s *Shard) Status(request *pb.StatusRequest) (*pb.StatusReply, error) {
 			RetainedBytes: int64(v.progress.Changes.retainedBytes()),
 			Collection:    v.control.describe(request.Describe),
 		}
+		if request.Settled {
+			reply.OldestIntent = s.pending.oldestIntent()
+		}
 		for _, name := range request.SizesOf {
 			t, err := readTally(v, name)
 			if err != nil {

@@ -67,6 +67,18 @@ func (s *Shard) AwaitSettled(ctx context.Context) {
 	}
 }
 
+// oldestIntent returns the command that made the oldest intent, or 0 if there is none.
+func (p *pending) oldestIntent() (index uint64) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, in := range p.intents {
+		if index == 0 || in.Index < index {
+			index = in.Index
+		}
+	}
+	return index
+}
+
 // Want notes that a command waits for an intent, if the shard has that.
 func (s *Shard) Want(id wire.TxnID, by *pb.Execute) {
 	s.pending.mu.RLock()

@@ -1,0 +1,100 @@
+package docstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/witness"
+	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
+	"github.com/tidemark/tidemark/internal/engine/docstore/spanning"
+	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+)
+
+// gateway is the bank as a gateway has it, with what that has seen.
+type gateway struct {
+	*bank
+	seen *witness.Witnesses
+}
+
+// startGateway starts one that has heard so much from the control nodes.
+func (b *bank) startGateway(heard witness.Knowledge) gateway {
+	f, seen := *b.fixture, new(witness.Witnesses)
+	seen.Hear(heard)
+	var err error
+	f.Side, err = Open(b.ctx, b.cluster.Network, seen.Watching(side.Config{URL: b.cluster.URL, Migration: "m1", Tables: b.tables, Place: "the target"}))
+	b.must(err)
+	b.t.Cleanup(f.Close)
+	return gateway{&bank{&f, b.ids}, seen}
+}
+
+// readsOrRefuses fails if an account is served with another balance.
+func (g gateway) readsOrRefuses(account int, want int64) error {
+	var outcome side.Outcome
+	g.eventually(func() error {
+		if outcome = g.do(g.get(account)); errors.Is(outcome.Err, side.ErrLostData) {
+			return nil
+		}
+		return outcome.Err
+	})
+	if outcome.Err == nil && columnOf(outcome.Rows[0], 1) != want {
+		return fmt.Errorf("account %d is served with %d, and was acknowledged with %d", account, columnOf(outcome.Rows[0], 1), want)
+	}
+	return nil
+}
+
+// The backup has the shard's intent, and so the last commit that any call has seen there. The decider then forgets the transfer.
+func TestShardThatIsPutBackToTheMiddleOfATransferIsNotServed(t *testing.T) {
+	b := openBank(t, 2, 1, 2)
+	g, backedUp := b.startGateway(nil), make(chan struct{})
+	g.coordinator = spanning.NewCoordinator(2, func(_ context.Context, shard int, repeat raftlog.Retry, command *pb.Command) (*pb.Result, error) {
+		<-backedUp
+		return b.write(b.ctx, shard, repeat, command)
+	})
+	b.eventually(func() error { return g.ExecuteClass(b.ctx, cold, 0, []side.Txn{{b.add(0, -5), b.add(1, 5)}})[0].Err })
+	putBack := b.cluster.BackUp(0, 0)
+	close(backedUp)
+	b.wantBalances(-5, 5)
+	store, err := g.Identify(b.ctx)
+	b.must(err)
+	restarted, err := b.Show(b.ctx, 0, side.Mark{})
+	b.must(err)
+	b.eventually(func() error {
+		if mark := g.seen.Known()[store].Marks[0]; mark.Epoch != restarted.Epoch {
+			return fmt.Errorf("the gateway's mark %v is from before the transfer was settled", mark)
+		}
+		return nil
+	})
+	putBack()
+	b.eventually(func() error {
+		if err := g.do(g.get(0)).Err; !errors.Is(err, side.ErrLostData) {
+			return fmt.Errorf("a read of the shard that has lost its half gave %v", err) //nolint:errorlint // It may be nil.
+		}
+		return nil
+	})
+}
+
+// In each case another gateway's write is lost, and no word of it has reached the one that is asked.
+func TestRestoredShardIsNotServedByAGatewayThatMissedItsLastWrite(t *testing.T) {
+	for name, asked := range map[string]func(b *bank, running gateway) gateway{
+		"the writer restarted before its mark was saved": func(b *bank, running gateway) gateway { return b.startGateway(running.seen.Known()) },
+		"it is cut off from the control nodes":           func(_ *bank, running gateway) gateway { return running },
+		"the control nodes have lost their disks too":    func(b *bank, _ gateway) gateway { return b.startGateway(nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := openBank(t, 1, 1, 1)
+			running, writer := b.startGateway(nil), b.startGateway(nil)
+			running.wantBalances(0)
+			putBack := b.cluster.BackUp(0, 0)
+			five := b.op(record.Update, 0, b.partial("balance", record.IntValue(5)))
+			b.eventually(func() error { return writer.do(five).Err })
+			putBack()
+			b.must(writer.readsOrRefuses(0, 5))
+			knownbug.Expect(t, "a restore that leaves no trace", "is served with 0", asked(b, running).readsOrRefuses(0, 5))
+		})
+	}
+}
