@@ -12,4 +12,4 @@
 
 **What was rejected.** A view in the copy's place would stay closed without roles. But a view has no UUID, so a late `drop` of it could hit the live collection that has taken its name.
 
-**Cost.** Until the copy is dropped or migrated, users keep their stand-ins after `finish`, and cannot use a collection that is made later. A second wave that an earlier release began has no such list, and opens as it did.
+**Cost.** Until the copy is dropped or migrated, users keep their stand-ins after `finish`, and cannot use a collection that is made later.

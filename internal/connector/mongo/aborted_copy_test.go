@@ -14,8 +14,10 @@ import (
 
 func TestAbortedCopyStaysClosed(t *testing.T) {
 	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
-		"UntilItsOwnWave":  abortedCopyAwaitsItsWave,
-		"UntilItIsDropped": droppedCopyLeavesNoFence,
+		"UntilItsOwnWave":                  abortedCopyAwaitsItsWave,
+		"UntilItIsDropped":                 droppedCopyLeavesNoFence,
+		"WhenATableTakesItsName":           abortedCopyJoinsNoLiveSide,
+		"InAWaveThatAnEarlierReleaseBegan": abortedCopyIsFoundAfterAnUpgrade,
 	})
 }
 
@@ -68,6 +70,37 @@ func abortedCopyAwaitsItsWave(t *testing.T, c *mongotest.Cluster) {
 	f.wantAccess("live", entrances, access.Write)
 	f.ok(f.side.Retire(f.ctx, true))
 	f.wantOwnRolesOnly()
+}
+
+func abortedCopyJoinsNoLiveSide(t *testing.T, c *mongotest.Cluster) {
+	f, accountsTable := abortedThenRates(t, c)
+	f.live()
+	f.config.Tables = append(f.config.Tables, accountsTable)
+	f.config = placed(f.config, f.cluster)
+	f.side = f.open()
+	f.wantText(f.side.Reshape(f.ctx), `collection "accounts" is not empty`)
+	f.keep()
+	f.wantAccess("after the refusal", f.entrances(), access.None)
+
+	f.run(f.admin, "drop", "accounts")
+	f.ok(f.side.Reshape(f.ctx))
+	f.keep()
+	f.wantAccess("once the copy is dropped", f.entrances(), access.Write)
+}
+
+func abortedCopyIsFoundAfterAnUpgrade(t *testing.T, c *mongotest.Cluster) {
+	f, _ := abortedThenRates(t, c)
+	f.copying().copied()
+	f.okay(f.side.changeState(f.ctx, func(st *state) error {
+		st.Left, st.Plan, st.PlanAlone = nil, 0, 0 // as v0.3.0 stores it
+		return nil
+	}))
+	f.config.PlanRevision = 1
+	f.side = f.open()
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live)
+	f.wantAccess("with the wave live", f.entrances(), access.None)
+	f.wantRatesWritable(f.entrances())
 }
 
 func droppedCopyLeavesNoFence(t *testing.T, c *mongotest.Cluster) {

@@ -29,11 +29,17 @@ func (s *Side) Reshape(ctx context.Context) error {
 		if s.outdated(st) {
 			return errOldPlan
 		}
-		joining := slices.DeleteFunc(slices.Clone(s.config.Tables), func(t *record.Table) bool { return slices.Contains(st.Collections, t.Collection) })
+		left := slices.Clone(st.Left)
+		joining := slices.DeleteFunc(slices.Clone(s.config.Tables), func(t *record.Table) bool {
+			return slices.Contains(st.Collections, t.Collection) && !slices.Contains(left, t.Collection)
+		})
+		owned := st.Collections
 		if st.Step == side.Live {
-			s.claim(st) // what the application has written there is the table's content
+			// What the application has written there is the table's content. An aborted copy is not, and no copy will replace it.
+			s.claim(st)
+			owned = slices.DeleteFunc(slices.Clone(st.Collections), func(name string) bool { return slices.Contains(left, name) })
 		}
-		err := s.passes(ctx, func(ctx context.Context) ([]side.Problem, error) { return s.collectionProblems(ctx, st.Collections) })
+		err := s.passes(ctx, func(ctx context.Context) ([]side.Problem, error) { return s.collectionProblems(ctx, owned) })
 		if s.claim(st); err != nil || st.Step != side.Live {
 			return err
 		}
