@@ -58,6 +58,8 @@ type caller struct {
 	room         *side.Room
 	// settling says that a group is one transaction, which has failed as doubtful.
 	settling bool
+	// confirming says that a group is one transaction, which was refused before the latest write to a majority.
+	confirming bool
 }
 
 // doubtful is an op's failure that follows a write which a unique index may refuse. Only MongoDB can tell, and the first failure counts.
@@ -78,6 +80,15 @@ func (s *Side) executeGroup(ctx context.Context, c *caller, txns []side.Txn, out
 		s.executeGroup(ctx, c, txns[:half], outcomes[:half])
 		s.executeGroup(ctx, c, txns[half:], outcomes[half:])
 		return
+	case (faulty || c.settling && side.Refused(err)) && !c.confirming:
+		// A transaction that is aborted may have met a write that a failover undoes. If it meets one after a majority has caught up, too, that one has stayed.
+		if _, err = s.note(ctx); err == nil {
+			confirming := *c
+			confirming.confirming = true
+			s.executeGroup(ctx, &confirming, txns, outcomes)
+			return
+		}
+		err = fmt.Errorf("%w: confirm a refusal: %w", side.ErrUnavailable, err)
 	case faulty && fault.Reason != side.OrphanInTheWay:
 		err = fmt.Errorf("%w: %w", side.ErrInvalid, err)
 	case err != nil && !unknown && !side.Refused(err):
