@@ -10,6 +10,6 @@
 
 **A wrong guess.** The test was first made to run alone, as if it lacked a core. That was undone.
 
-**Test.** `TestGatewayStaysWithinItsMemory`, which shows the bug only by chance.
+**Test.** `TestCallThatRunsOutOfRoomHangsUpOnTheServer`, with a statement that outlives the driver's request to cancel it.
 
 **Cost.** None.

@@ -12,7 +12,7 @@ A turn comes after the lane's cursor, so that a paused owner is ended as before.
 
 **The first version took turns wherever the sums said so.** The tester of this fix (a model) found that a table of two indexes, which had never run out, could then not be rolled back under 90 updates a second. Turns now begin only once a worker has had 53200.
 
-**Test.** `TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks`.
+**Tests.** `TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks` and `TestLookupThatFindsNoRoomForLocksStartsTheTurns`.
 
 **Cost.** Replay of such a table is slower. After 15 s of that load it needed 11 s to be ready in one run, and over 15 s in another on a much busier machine. Before, it had needed under 10 s. A larger `max_locks_per_transaction` gives more turns.
 

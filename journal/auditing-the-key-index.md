@@ -53,6 +53,15 @@ The planner picks the index, and PostgreSQL has no way to name one. That mattere
 A `REINDEX` between a miss and its audit made the audit pass, and the deleted row came back with the rollback. A note now lists the files of the table's indexes. If one of them is gone when the audit
 has ended, the table halts. That can halt a sound table, but only when a needless note and a rebuild meet.
 
-## What it does not cover
+## A second index on the key
 
-- If a second index starts with the key's columns, a scan and the audit may still not pick the same one.
+A reading of this entry (by a model) suspected that a scan and the audit may pick different indexes. They did: with an entry missing from the index that the scan took, it gave 20,000 of 20,001 rows and the audit passed.
+
+| The second index | Why they differed | Fix |
+|---|---|---|
+| Holds all the columns | The scan read it alone. The audit needs the table, and took the smaller one | Tidemark's sessions make no index-only scan |
+| Is a hash, or has only part of the key | The audit searched it, and a scan cannot walk it | On such a table the audit also searches each key as a scan would: as a range, in order, under a limit that the planner cannot see |
+
+`TestSecondIndexOnTheKeyHidesNoRowFromTheAudit` damages either index of seven pairs. Five of the 14 cases failed.
+The audit of such a table takes two to five times as long (200,000 rows, one run on each of PostgreSQL 15 and 18), and a read of keys alone now visits the table.
+Between two ordered indexes that cost nearly the same, the planner could still choose differently. No case showed it.

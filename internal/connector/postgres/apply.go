@@ -71,7 +71,7 @@ func (s *Side) applyUnderKnownRules(ctx context.Context, batch side.Batch, turn,
 		}
 		waited = true
 		err := blamingRows(s.replay(ctx, batch, slices.Concat(begin, updates), steps, applyAtOnce))
-		if (isBadValue(err) || mayBeOfValue(err)) && len(updates) == 0 {
+		if mayBeOfRows(err) && len(updates) == 0 {
 			err = s.replay(ctx, batch, begin, steps, applyByParts)
 		}
 		return err
@@ -136,35 +136,37 @@ func applyAtOnce(ctx context.Context, conn *pgxpool.Conn, begin []query, steps [
 	return movements, err
 }
 
-// applyByParts finds the rows that have bad values. There may be none: a key
+// applyByParts finds the rows that are refused. There may be none: a key
 // that the table cannot hold is rightly absent after a Delete.
 func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps []step) (movements []movement, err error) {
 	if err := run(ctx, conn, begin...); err != nil {
 		return nil, err
 	}
 	var rejected side.RejectedError
+	named := map[side.RowID]bool{}
 	for _, step := range steps {
 		write := func(changes []side.Change) error {
 			before := len(movements)
 			queries, err := step.queries(changes, &movements)
+			if err == nil {
+				err = runPart(ctx, conn, queries...)
+			}
 			if err != nil {
-				return err
+				movements = movements[:before]
 			}
-			end := []query{{sql: "RELEASE part"}}
-			if err = run(ctx, conn, slices.Insert(queries, 0, query{sql: "SAVEPOINT part"})...); err != nil {
-				end, movements = slices.Insert(end, 0, query{sql: "ROLLBACK TO part"}), movements[:before]
-			}
-			return cmp.Or(run(ctx, conn, end...), blamingRows(err))
+			return err
 		}
 		try := func(changes []side.Change) error {
 			err := write(changes)
-			if mayBeOfValue(err) && write(nil) == nil {
+			if blameOf(err) == possible && write(nil) == nil {
 				return &badValueError{state.Code(err), unfitValue}
 			}
 			return err
 		}
 		more, err := bisect(step.changes, try, func(change side.Change, err error) bool {
-			if step.inserts {
+			id := side.IDOf(change.Table, change.Key)
+			if !named[id] && (step.inserts || step.deletes() && !mayBeOfRows(runPart(ctx, conn, parseKey(step.table.Relation, change.Key)))) {
+				named[id] = true
 				rejected.Rows = append(rejected.Rows, side.Rejection{Table: change.Table, Key: change.Key, Reason: err.Error(), Collides: isCollision(err)})
 			}
 			return len(rejected.Rows) < maxRejections
@@ -179,6 +181,16 @@ func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps 
 		return nil, &rejected
 	}
 	return movements, nil
+}
+
+// runPart runs queries whose failure leaves the transaction as it was.
+func runPart(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
+	end := []query{{sql: "RELEASE part"}}
+	err := run(ctx, conn, slices.Insert(queries, 0, query{sql: "SAVEPOINT part"})...)
+	if err != nil {
+		end = slices.Insert(end, 0, query{sql: "ROLLBACK TO part"})
+	}
+	return cmp.Or(run(ctx, conn, end...), blamingRows(err))
 }
 
 // plan orders a batch's work, table by table.

@@ -98,8 +98,12 @@ func (a audit) Scan(ctx context.Context, request side.ScanRequest) (chunk side.C
 		next := min(from+max(pages/files, 1), to, end)
 		chunk.Last, chunk.Rest = next == min(to, end), side.Range{From: pageBound(next), To: request.Range.To}
 		chunk.Omitted = int((next - from) * files * pageBytes)
+		var rivalled bool
+		if err := conn.QueryRow(ctx, rivalQuery, r.OID).Scan(&rivalled); err != nil {
+			return err
+		}
 		var wrong int
-		if err = conn.QueryRow(ctx, auditQuery(r), fmt.Sprintf("(%d,0)", from), fmt.Sprintf("(%d,0)", next)).Scan(&wrong); wrong > 0 {
+		if err = conn.QueryRow(ctx, auditQuery(r, rivalled), fmt.Sprintf("(%d,0)", from), fmt.Sprintf("(%d,0)", next)).Scan(&wrong); wrong > 0 {
 			chunk = damaged(r, "it misses rows that the table has, or holds one key twice")
 		}
 		return err
@@ -117,12 +121,29 @@ func damaged(r *catalog.Relation, how string) side.Chunk {
 	return side.Chunk{Entries: []side.Entry{{Problem: problem}}, Last: true}
 }
 
+// rivalQuery tells whether a table or a partition has a second index that starts with a column of its key.
+const rivalQuery = `
+	SELECT EXISTS (SELECT FROM pg_catalog.pg_index own JOIN pg_catalog.pg_index other USING (indrelid)
+		WHERE indrelid IN (SELECT relid::oid FROM pg_catalog.pg_partition_tree($1::oid) UNION SELECT $1::oid)
+		  AND (own.indisprimary OR own.indisreplident) AND other.indexrelid <> own.indexrelid AND other.indkey[0] = ANY (own.indkey))`
+
 // auditQuery counts the rows whose key leads to no row, or to another. The session's settings leave only the index to join by.
-func auditQuery(r *catalog.Relation) string {
-	var terms []string
+// With a rival, a scan may take another index than a lookup does. So each key is also searched as a scan would: as a range,
+// in the key's order, and under a limit that the planner cannot see.
+func auditQuery(r *catalog.Relation, rivalled bool) string {
+	var equal, within []string
 	for _, column := range keyColumns(r) {
-		terms = append(terms, column+" = stored"+strings.TrimPrefix(column, "t"))
+		stored := "stored" + strings.TrimPrefix(column, "t")
+		equal, within = append(equal, column+" = "+stored), append(within, fmt.Sprintf("%s BETWEEN %s AND %[2]s", column, stored))
+		if r.Partitioned { // a range rules out no partition by hash, and a plain equality would make the order needless
+			within = append(within, fmt.Sprintf("%s IN (%s, %[2]s)", column, stored))
+		}
+	}
+	wrong := "t.ctid IS DISTINCT FROM stored.ctid"
+	if rivalled {
+		wrong += fmt.Sprintf(" OR stored.ctid IS DISTINCT FROM (SELECT t.ctid FROM %s AS t WHERE %s ORDER BY %s LIMIT (SELECT 1))",
+			r.SQL, strings.Join(within, " AND "), list(keyColumns(r)))
 	}
 	return fmt.Sprintf(`SELECT count(*) FROM %[1]s AS stored LEFT JOIN %[1]s AS t ON %s
-		WHERE stored.ctid >= $1::text::tid AND stored.ctid < $2::text::tid AND t.ctid IS DISTINCT FROM stored.ctid`, r.SQL, strings.Join(terms, " AND "))
+		WHERE stored.ctid >= $1::text::tid AND stored.ctid < $2::text::tid AND (%s)`, r.SQL, strings.Join(equal, " AND "), wrong)
 }

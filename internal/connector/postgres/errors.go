@@ -35,25 +35,57 @@ var badValueReasons = map[string]string{
 	"54000": "a value is too large for the server or for an index",
 }
 
-// badValueClasses are data exceptions, broken constraints, limits, and errors that the user's own functions raise.
-var badValueClasses = []string{"22", "23", "54", "P0"}
+// blame is what a server's error says of the rows that its statement was given.
+type blame int
 
-// vetoed reports whether a user's function raised the error, under a code that does not ask for a retry.
-func vetoed(failure *pgconn.PgError) bool {
-	return failure.Routine == "exec_stmt_raise" && !slices.Contains([]string{"40", "TM"}, failure.Code[:2]) && failure.Hint != state.ClosedHint
+const (
+	// blameless errors come from the moment, the server or the table's setup, whichever rows a statement has.
+	blameless blame = iota
+	// possible ones have a code of the setup's, and may yet come from a type's input function. They do if the statement passes with no rows.
+	possible
+	// likely ones have a code of no known kind. Input functions and indexes use all sorts.
+	likely
+	certain
+)
+
+var (
+	// valueClasses are data exceptions, broken constraints, limits, and errors that the user's own functions raise.
+	valueClasses = []string{"22", "23", "54", "P0"}
+	// setupCodes start the codes for a missing feature, function, schema or right, an object in the wrong state, a damaged file, and Tidemark's own.
+	setupCodes = []string{"0A", "2F", "38", "39", "3F", "42", "55", "F0", "XX001", "XX002", "TM"}
+)
+
+func blameOf(err error) blame {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || isUnknownRole(failure) {
+		return blameless
+	}
+	under := func(starts ...string) bool {
+		return slices.ContainsFunc(starts, func(start string) bool { return strings.HasPrefix(failure.Code, start) })
+	}
+	vetoed := failure.Routine == "exec_stmt_raise" && !under("40", "TM") && failure.Hint != state.ClosedHint
+	switch {
+	// The input functions of tsvector and jsonpath report bad text as a syntax error, with no position in the statement.
+	case vetoed, under(valueClasses...), under(state.SyntaxError) && failure.Position == 0:
+		return certain
+	// One from within a function is taken to meet every row.
+	case under("42", "0A") && !under(state.InsufficientPrivilege) && failure.Position == 0 && !strings.Contains(failure.Where, "function"):
+		return possible
+	case failure.SeverityUnlocalized != "ERROR", state.Transient(err), under(setupCodes...):
+		return blameless
+	}
+	return likely
 }
 
 // withoutValues translates the error of a statement that was given row values.
 func withoutValues(err error) error {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	switch {
-	case !ok || isUnknownRole(failure):
+	case !ok:
 		return err
-	case vetoed(failure):
 	case failure.Where == "" && (failure.Code == state.UndefinedTable || failure.Code == state.UndefinedColumn): // and not within a function
 		return fmt.Errorf("%w: %s", catalog.ErrChanged, failure.Message)
-	// The input functions of tsvector and jsonpath report bad text as a syntax error, with no position in the statement.
-	case !slices.Contains(badValueClasses, failure.Code[:2]) && (failure.Code != state.SyntaxError || failure.Position != 0):
+	case blameOf(err) != certain:
 		return state.Translate(err)
 	}
 	reason, known := badValueReasons[failure.Code]
@@ -75,28 +107,16 @@ func isBadValue(err error) bool {
 	return refused || errors.Is(err, value.ErrFormat)
 }
 
-// setupCodes start the codes that blame a table's setup or the server, whichever rows a statement has:
-// a missing feature, function, schema or right, an object in the wrong state, a damaged file, and Tidemark's own.
-var setupCodes = []string{"0A", "2F", "38", "39", "3F", "42", "55", "F0", "XX001", "XX002", "TM"}
-
-// blamingRows takes a refusal of replay's statement for that of a value, unless it is known to be of another kind.
-// Input functions and indexes use all sorts of codes. A row that is blamed wrongly is tried again within seconds.
+// blamingRows gives a likely error of replay's to the rows. A row that is blamed wrongly is tried again within seconds.
 func blamingRows(err error) error {
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok || failure.SeverityUnlocalized != "ERROR" || state.Transient(err) ||
-		slices.ContainsFunc(setupCodes, func(start string) bool { return strings.HasPrefix(failure.Code, start) }) {
-		return err
+	if blameOf(err) == likely {
+		return &badValueError{state.Code(err), unfitValue}
 	}
-	return &badValueError{failure.Code, unfitValue}
+	return err
 }
 
-// mayBeOfValue reports whether an error under one of the setupCodes may yet have come from a type's input function.
-// It did if the statement passes with no rows. One from within a function is taken to meet every row.
-func mayBeOfValue(err error) bool {
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && (failure.Code[:2] == "42" || failure.Code[:2] == "0A") && failure.Code != state.InsufficientPrivilege &&
-		failure.Position == 0 && !strings.Contains(failure.Where, "function")
-}
+// mayBeOfRows reports whether a statement that failed so may pass with some of its rows.
+func mayBeOfRows(err error) bool { return isBadValue(err) || blameOf(err) == possible }
 
 // lasting makes a *side.MigrationError of a server's error that will not pass.
 func lasting(table string, err error) error {

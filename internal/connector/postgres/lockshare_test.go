@@ -12,6 +12,32 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
+func TestLookupThatFindsNoRoomForLocksStartsTheTurns(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, ownDatabase(t, "max_locks_per_transaction = 16", "max_connections = 40"), "CREATE TABLE pay (id int PRIMARY KEY) PARTITION BY HASH (id)")
+	const partitions = 250
+	for i := range partitions {
+		f.exec(fmt.Sprintf("CREATE TABLE pay_%d PARTITION OF pay FOR VALUES WITH (MODULUS %d, REMAINDER %[1]d)", i, partitions))
+	}
+	lookup := func() error {
+		_, _, err := f.side.Lookup(f.ctx, side.LookupRequest{Table: f.table("pay"), Keys: []record.Key{f.put("pay", 1).Key}, Glance: true})
+		return err
+	}
+	f.ok(lookup())
+	hog := f.session(pgtest.Admin)
+	hog.refused(state.OutOfMemory, "SELECT pg_advisory_lock(n) FROM generate_series(1, 1000000) AS n")
+	err := lookup()
+	f.require(state.Code(err) == state.OutOfMemory, "a lookup with no lock to spare gave %v", err)
+	hog.do("DISCARD ALL").do("BEGIN; LOCK pay_0")
+
+	var next errgroup.Group
+	next.Go(lookup)
+	f.await("SELECT count(*) > 0 FROM pg_locks WHERE relation = 'pay_0'::regclass AND NOT granted")
+	f.want("SELECT count(*) FROM pg_locks WHERE classid = 1953064038", "1")
+	hog.do("COMMIT")
+	f.ok(next.Wait())
+}
+
 func TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks(t *testing.T) {
 	t.Parallel()
 	// The server promises room for 16 × (40 + 10) locks, and the table takes over half. A row is refused while more are held.

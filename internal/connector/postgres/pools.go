@@ -63,6 +63,8 @@ var gatewaySettings = map[string]string{
 var byKeySettings = map[string]string{
 	"enable_bitmapscan":               "off",
 	"enable_hashjoin":                 "off",
+	"enable_incremental_sort":         "off",
+	"enable_indexonlyscan":            "off", // or a scan would take a wider index than the audit, which needs the table
 	"enable_memoize":                  "off",
 	"enable_mergejoin":                "off",
 	"enable_seqscan":                  "off",

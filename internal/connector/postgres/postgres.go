@@ -206,7 +206,7 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 	if err != nil {
 		return nil, err
 	}
-	source := wal.Source{Slot: s.slot, State: s.state, Standbys: s.pools.standbys, Tables: s.config.Tables, Relations: relations, Fetch: s.fetchWhole}
+	source := wal.Source{Slot: s.slot, State: s.state, Standbys: s.pools.standbys, Tables: s.config.Tables, Relations: relations, Fetch: s.fetchWhole, Generate: s.generate}
 	log, err := wal.Open(ctx, source, request)
 	if err != nil {
 		return nil, err

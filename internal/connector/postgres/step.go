@@ -24,6 +24,8 @@ type step struct {
 	expects bool
 }
 
+func (s step) deletes() bool { return !s.inserts && !s.expects && s.marks == nil }
+
 // queries returns the statements for some of the step's changes. Running them adds to movements.
 func (s step) queries(changes []side.Change, movements *[]movement) ([]query, error) {
 	if s.marks != nil {
@@ -41,7 +43,7 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 	}
 	if s.expects {
 		return []query{noteMiss(r, keys)}, nil
-	} else if !s.inserts {
+	} else if s.deletes() {
 		q := query{table: r.Table.Name}
 		from, values := q.bindKeys(r, keys)
 		q.sql = fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", r.SQL, from, keyEquals(r, values))

@@ -36,7 +36,7 @@ func (s *Side) applyWithUpdates(ctx context.Context, batch side.Batch) error {
 	if err == nil {
 		err = apply(rest, updates)
 	}
-	if (isBadValue(err) || mayBeOfValue(err)) && len(rest) < len(batch.Changes) {
+	if mayBeOfRows(err) && len(rest) < len(batch.Changes) {
 		return apply(batch.Changes, nil)
 	}
 	return err

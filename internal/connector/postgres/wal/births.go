@@ -39,11 +39,33 @@ func (all *births) doubt(ctx context.Context, s Source, b *batch) error {
 	}
 	for i, change := range b.Changes {
 		if change.Kind == side.Put && slices.Contains(*all, load{change.Table, change.Position.Commit}) {
-			b.incomplete = append(b.incomplete, i)
+			b.incomplete, b.doubted = append(b.incomplete, i), append(b.doubted, change.Position)
 		}
 	}
 	slices.Sort(b.incomplete)
 	b.incomplete = slices.Compact(b.incomplete)
 	*all = slices.DeleteFunc(*all, func(l load) bool { return l.commit < b.Through.Commit })
 	return nil
+}
+
+// undo has a Delete follow each doubted Put whose row is gone. The Put moves to the position before its
+// own, and is left out if the log was opened after that, or the deletion of the row's old key has it.
+func (b *batch) undo(gone map[side.Position]bool, after side.Position) {
+	if len(b.doubted) == 0 {
+		return
+	}
+	changes := make([]side.Change, 0, len(b.Changes))
+	for _, change := range b.Changes {
+		if len(b.doubted) > 0 && b.doubted[0] == change.Position {
+			if b.doubted = b.doubted[1:]; gone[change.Position] {
+				put := change
+				if put.Position.Index--; after.Before(put.Position) {
+					changes = append(changes, put)
+				}
+				change.Kind, change.Row = side.Delete, nil
+			}
+		}
+		changes, after = append(changes, change), change.Position
+	}
+	b.Changes = changes
 }

@@ -29,6 +29,8 @@ type batch struct {
 	transactions []uint32
 	// incomplete indexes the Puts whose Unchanged values must be read from the table.
 	incomplete []int
+	// doubted has the positions of those among them that a truncation may have undone.
+	doubted []side.Position
 	// partitions were written to for the first time that this reader knows of.
 	partitions []partition
 }
@@ -40,7 +42,7 @@ type partition struct {
 	first  load
 }
 
-func (s Source) finish(ctx context.Context, b *batch, last *snapshot, born *births) error {
+func (s Source) finish(ctx context.Context, b *batch, after side.Position, last *snapshot, born *births) error {
 	for _, p := range b.partitions {
 		if err := s.State.NotePartition(ctx, p.table, p.oid); err != nil {
 			return err
@@ -57,11 +59,13 @@ func (s Source) finish(ctx context.Context, b *batch, last *snapshot, born *birt
 		change := &b.Changes[i]
 		byTable[change.Table] = append(byTable[change.Table], change)
 	}
+	gone := map[side.Position]bool{}
 	for t, changes := range byTable {
-		if err := s.complete(ctx, t, changes); err != nil {
+		if err := s.complete(ctx, t, changes, gone); err != nil {
 			return err
 		}
 	}
+	b.undo(gone, after)
 	return nil
 }
 
@@ -103,8 +107,9 @@ func (s Source) awaitVisible(ctx context.Context, transactions []uint32, last *s
 
 // complete fills in rows from the table as it is now. That may be later than
 // the change, but whatever made it differ follows in the log and is whole in
-// what it changed, so the key still ends right.
-func (s Source) complete(ctx context.Context, t *record.Table, changes []*side.Change) error {
+// what it changed, so the key still ends right. A table with every version takes
+// no more from there than it must, and the Puts that it keeps of keys with no row are noted in gone.
+func (s Source) complete(ctx context.Context, t *record.Table, changes []*side.Change, gone map[side.Position]bool) error {
 	keys := make([]record.Key, len(changes))
 	for i, change := range changes {
 		keys[i] = change.Key
@@ -113,16 +118,38 @@ func (s Source) complete(ctx context.Context, t *record.Table, changes []*side.C
 	if err != nil && !errors.Is(err, catalog.ErrChanged) {
 		return err
 	}
+	var kept []*side.Change
+	var logged, present []record.Row
 	for i, change := range changes {
 		switch change.Reread = true; {
 		case err != nil:
 			stored := `{"new":` + string(t.AppendRowJSON(nil, change.Row)) + "}"
 			*change = side.Change{Kind: side.Reshape, Table: t, Position: change.Position, Problem: err.Error(), Stored: stored}
+		case t.EveryVersion && (change.Existed || !lacksWritten(t, change.Row)):
+			kept, logged, present = append(kept, change), append(logged, change.Row), append(present, entries[i].Row)
+			gone[change.Position] = entries[i].Row == nil
 		case entries[i].Row == nil:
 			change.Kind, change.Row = side.Delete, nil
 		default:
 			change.Row = record.Merge(entries[i].Row, change.Row)
 		}
 	}
-	return nil
+	if len(kept) == 0 {
+		return nil
+	}
+	whole, err := s.Generate(ctx, t, logged, present)
+	for i := 0; i < len(kept) && err == nil; i++ {
+		kept[i].Row = whole[i]
+	}
+	return err
+}
+
+// lacksWritten reports whether a row leaves out a value that is not generated.
+func lacksWritten(t *record.Table, row record.Row) bool {
+	for i, v := range row.Values(nil, len(t.Columns)) {
+		if v.State == record.Unchanged && !t.Columns[i].Generated {
+			return true
+		}
+	}
+	return false
 }

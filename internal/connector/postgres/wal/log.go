@@ -47,11 +47,14 @@ type Source struct {
 	Relations map[string]*catalog.Relation
 	// Fetch returns what is now stored under keys.
 	Fetch func(context.Context, *record.Table, []record.Key) ([]side.Entry, error)
+	// Generate gives logged rows their generated values. Each key now holds the row at its place in present, if any.
+	Generate func(ctx context.Context, t *record.Table, logged, present []record.Row) ([]record.Row, error)
 }
 
 // Log is an open stream. It implements side.Log.
 type Log struct {
 	source  Source
+	after   side.Position
 	batches chan *batch
 	// failure is set before batches is closed.
 	failure error
@@ -88,7 +91,7 @@ func Open(ctx context.Context, source Source, request side.LogRequest) (*Log, er
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{source: source, batches: make(chan *batch, queuedBatches), failsOver: status.failover, primaryStarted: status.started}
+	l := &Log{source: source, after: request.After, batches: make(chan *batch, queuedBatches), failsOver: status.failover, primaryStarted: status.started}
 	l.received.Store(uint64(resumeAt(request.After)))
 	ctx, l.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	l.alive = ctx
@@ -276,7 +279,7 @@ func (l *Log) Next(ctx context.Context) (side.LogBatch, error) {
 		if err := l.confirm(ctx, b.Through); err != nil {
 			return side.LogBatch{}, err
 		}
-		if err := l.source.finish(ctx, b, &l.snapshot, &l.births); err != nil {
+		if err := l.source.finish(ctx, b, l.after, &l.snapshot, &l.births); err != nil {
 			return side.LogBatch{}, err
 		}
 		return b.LogBatch, nil

@@ -136,13 +136,13 @@ END $$;
 
 -- The application's reads and writes queue behind DROP TRIGGER, so it soon gives up.
 CREATE OR REPLACE FUNCTION _tidemark.drop_guard(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE own name;
 BEGIN
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE; DROP STATISTICS IF EXISTS _tidemark.fence_%s', member, member::oid);
     PERFORM set_config('lock_timeout', patience_ms::text, true);
-    IF EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname, tgparentid) = (member, 'tidemark_fence_rows', 0)) THEN
-        EXECUTE format('DROP TRIGGER tidemark_fence_rows ON %s', member);
-    END IF;
-    EXECUTE format('DROP TRIGGER IF EXISTS tidemark_fence ON %s; DROP TRIGGER IF EXISTS tidemark_fence_feed ON %1$s', member);
+    FOR own IN SELECT tgname FROM pg_trigger WHERE tgrelid = member AND tgparentid = 0 AND tgname ~ '^tidemark_fence(_rows|_feed|_moves)?$' LOOP
+        EXECUTE format('DROP TRIGGER IF EXISTS %I ON %s', own, member);
+    END LOOP;
     PERFORM _tidemark.drop_bars(member);
 END $$;
 

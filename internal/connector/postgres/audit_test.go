@@ -1,0 +1,64 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// audited returns the first problem that the audit finds.
+func (f *fixture) audited(table string) (problem string) {
+	f.Helper()
+	for request := (side.ScanRequest{Table: f.table(table), MaxBytes: 1 << 20}); ; {
+		chunk, err := f.side.Audits()[0].Scan(f.ctx, request)
+		f.ok(err)
+		if len(chunk.Entries) > 0 {
+			return chunk.Entries[0].Problem
+		} else if request.Range = chunk.Rest; chunk.Last {
+			return ""
+		}
+	}
+}
+
+// The planner may walk one index for a scan, and search another for a key.
+func TestSecondIndexOnTheKeyHidesNoRowFromTheAudit(t *testing.T) {
+	const rows = 20_000
+	const plain, parts = "CREATE TABLE t (id int8 PRIMARY KEY, n int8)", `CREATE TABLE t (id int8, n int8, CONSTRAINT whole PRIMARY KEY (id, n)) PARTITION BY HASH (id);
+		CREATE TABLE u PARTITION OF t FOR VALUES WITH (MODULUS 1, REMAINDER 0); ALTER INDEX u_pkey RENAME TO t_pkey`
+	for _, c := range [][2]string{
+		{plain, "t (id, n)"}, {plain, "t (id) INCLUDE (n)"}, {plain, "t (id DESC)"}, {plain, "t (id) WITH (fillfactor = 100)"}, {plain, "t USING hash (id)"},
+		{parts, "u (id)"}, {parts, "u USING hash (id)"},
+	} {
+		for _, damaged := range []string{"t_pkey", "second"} {
+			t.Run(c[1]+" "+damaged, func(t *testing.T) {
+				f := parallel(t, fmt.Sprintf("%s; INSERT INTO t SELECT 2 * g, g FROM generate_series(1, %d) g ORDER BY hashint4(g); CREATE INDEX second ON %s", c[0], rows, c[1]))
+				f.exec("VACUUM ANALYZE t")
+				f.require(f.audited("t") == "", "a sound table failed its audit")
+				ready := "UPDATE pg_index SET indisready = %t WHERE indexrelid = '" + damaged + "'::regclass"
+				f.admin(fmt.Sprintf(ready, false))
+				f.exec("INSERT INTO t VALUES (5001, 0)")
+				f.admin(fmt.Sprintf(ready, true))
+				scanned := len(f.scan("t"))
+				f.require(scanned == rows+1 || f.audited("t") != "", "a scan gave %d of %d rows, and the audit passed", scanned, rows+1)
+			})
+		}
+	}
+}
+
+func TestSoundTablesWithASecondIndexOnTheKeyPassTheAudit(t *testing.T) {
+	onEachVersion(t, func(t *testing.T, d database) {
+		schema := "CREATE TYPE mood AS ENUM ('a', 'b'); CREATE DOMAIN feeling AS mood; CREATE TYPE pair AS (x int, y text);"
+		keys := [][2]string{{"text", "g::text"}, {"int[]", "ARRAY[g, NULL]"}, {"feeling", "'a'"}, {"pair", "ROW(g, NULL)::pair"}, {"int4range", "int4range(0, g)"}, {"float8", "'NaN'"}}
+		for i, key := range keys {
+			schema += fmt.Sprintf(`CREATE TABLE t%d (k %s, n int, PRIMARY KEY (k, n)) PARTITION BY HASH (n); CREATE INDEX ON t%[1]d (n);
+				CREATE TABLE t%[1]d_a PARTITION OF t%[1]d FOR VALUES WITH (MODULUS 2, REMAINDER 0); CREATE TABLE t%[1]d_b PARTITION OF t%[1]d FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+				INSERT INTO t%[1]d SELECT %[3]s, g FROM generate_series(1, 5000) g;`, i, key[0], key[1])
+		}
+		f := prepared(t, d, schema)
+		for i, key := range keys {
+			problem := f.audited(fmt.Sprint("t", i))
+			f.require(problem == "", "with a key of %s: %s", key[0], problem)
+		}
+	})
+}
