@@ -19,4 +19,4 @@ a row that replay has changed by the time it has caught up is not kept. Where ev
 A row of over 24 MiB as JSON is passed over, and so are excluded columns.
 
 **What the tester of this fix (a model) found.** Under a new definition the old documents fit no row, so only their keys were kept. A scan now gives such a document whole, which `TestRecopyOfAChangedTableKeepsOnlyTheRowsThatAreGone` requires.
-The reading also ignored the brake and `pause`. It now takes a worker's share of the budget and stops in a pause. The tester's script shows that, and no test here does.
+The reading also ignored the brake and `pause`. It now takes a worker's share of the budget and stops in a pause. `TestRecopysComparisonObeysTheBrakeAndThePause` shows both.

@@ -13,3 +13,6 @@
 **Cost.** None.
 
 A collection that no file has named yet cannot be fenced. If something has written to it, `start` refuses it as not empty.
+
+**What a later tester (a model) suspected.** After two waves to another target, the route of the first target's tables was `source` again: a plan handed on only its own target's tables. It now hands on those of each earlier target.
+Test: `TestTheRouteOfATableOutlastsWavesToOtherTargets`. What the last release had forgotten before an upgrade is recorded nowhere.

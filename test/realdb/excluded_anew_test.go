@@ -66,9 +66,22 @@ func TestNewRowThatReplayNeverReadsGetsNoExcludedValue(t *testing.T) {
 	m.cli.Must("recopy")
 	m.startWorkers()
 	m.rollback()
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,) (2,2,kept)")
+}
+
+func TestNewRowWhoseLogIsLostGetsNoExcludedValue(t *testing.T) {
+	m := migrateLogins(t)
+	m.cli.Ready()
+	m.killWorkers()
+	m.remove("login", 1)
+	m.insert("login", bson.M{"_id": 1, "age": 1})
+	m.ok(m.mongo.Sets[0].Reinitiate(m.Context()))
+	m.startWorkers()
+	m.recopyAfterALostLog("initiated again")
+	m.wantRows("SELECT * FROM login WHERE id = 2", "(2,2,kept)")
 	var verdict error
 	if row := m.text("SELECT * FROM login WHERE id = 1"); row != "(1,1,)" {
 		verdict = fmt.Errorf("the new row is %s", row)
 	}
-	knownbug.Expect(t, "a row that is made again in a part of the log that a whole recopy gives up keeps the old excluded values", "(1,1,old)", verdict)
+	knownbug.Expect(t, "a row that is made again in a part of the log that MongoDB has lost keeps the old excluded values", "(1,1,old)", verdict)
 }

@@ -7,6 +7,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -79,7 +80,9 @@ func (m *matcher) visit(key record.Key, document bson.Raw) {
 	if entry.Exists() && (m.collection.place.Loose || problem != entry.Problem || !slices.Equal(row, entry.Row)) {
 		row, problem = nil, documents.TwinProblem
 	}
-	entry.Row, entry.Problem = row, problem
+	if entry.Row, entry.Problem = row, problem; problem != "" && !m.keysOnly {
+		entry.Stored = mapping.DocumentJSON(document)
+	}
 }
 
 func (m *matcher) distinct() (keys []record.Key) {

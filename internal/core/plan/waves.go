@@ -17,7 +17,7 @@ func (p *Plan) Legacy(finished bool) *Plan {
 		return p.Elsewhere
 	}
 	target := p.Config(side.Target)
-	legacy := &Plan{File: spec.File{Target: p.File.Target}, Placement: p.Placement, TargetPlace: target.Place, Moved: p.Moved, MovedUsers: map[string][]string{}}
+	legacy := &Plan{File: spec.File{Target: p.File.Target}, Placement: p.Placement, TargetPlace: target.Place, Moved: p.Moved, MovedUsers: map[string][]string{}, Elsewhere: p.Elsewhere}
 	maps.Copy(legacy.MovedUsers, p.MovedUsers)
 	if finished {
 		legacy.Moved = slices.Concat(p.Moved, p.Tables)

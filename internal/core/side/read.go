@@ -21,7 +21,7 @@ type Entry struct {
 	Row record.Row
 	// Problem says why what is stored is not a whole row of the table.
 	Problem string
-	// Stored is such a document as JSON, if the side gives it. A scan does.
+	// Stored is such a document as JSON, unless only keys were asked for.
 	Stored string
 }
 

@@ -29,11 +29,13 @@ func (v *view) migrates(t *record.Table) bool { return v.tables[t.Name] != nil &
 // of returns the route of one table. An earlier wave's is on the target, and one that no wave has taken is on the source.
 func (r routeBody) of(table string, p *plan.Plan) routeBody {
 	named := func(t *record.Table) bool { return t.Name == table }
-	switch {
-	case p != nil && slices.ContainsFunc(p.Tables, named):
+	if p != nil && slices.ContainsFunc(p.Tables, named) {
 		return r
-	case p != nil && (slices.ContainsFunc(p.Moved, named) || p.Elsewhere != nil && slices.ContainsFunc(p.Elsewhere.Moved, named)):
-		return routeBody{Revision: r.Revision, Live: side.Target}
+	}
+	for ; p != nil; p = p.Elsewhere {
+		if slices.ContainsFunc(p.Moved, named) {
+			return routeBody{Revision: r.Revision, Live: side.Target}
+		}
 	}
 	return routeBody{Revision: r.Revision, Live: side.Source}
 }

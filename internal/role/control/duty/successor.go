@@ -5,11 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/records"
 )
+
+// relapseTimeout is short, since the stores of an ended migration may be gone.
+const relapseTimeout = 5 * time.Second
 
 // successor is a store that a restore may put back in one of the cluster's earlier migrations.
 // It then refuses the present one, until that other has been ended there once more.
@@ -74,27 +78,48 @@ func endOne(ctx context.Context, open side.Opener, config side.Config, live, may
 		return false, err
 	}
 	defer s.Close()
-	found, closed, err := fencesOn(ctx, s)
-	if err != nil || !found || live && closed && !mayOpen {
+	steps, err := fencesOn(ctx, s)
+	if err != nil || len(steps) == 0 || live && slices.ContainsFunc(steps, isClosed) && !mayOpen {
 		return false, err
 	}
 	return true, s.Retire(ctx, live)
 }
 
-// fencesOn reports whether any shard has a fence of the side's migration, and whether any of those is not open.
-func fencesOn(ctx context.Context, s side.Side) (found, closed bool, err error) {
+// Relapse returns a past migration that one of a plan's sides is in once more, or nil.
+func Relapse(ctx context.Context, open side.Opener, p *plan.Plan, role side.Role, past []plan.Past) (*plan.Past, error) {
+	ctx, cancel := context.WithTimeout(ctx, relapseTimeout)
+	defer cancel()
+	for _, earlier := range slices.Backward(past) {
+		s, err := open(ctx, p.ConfigOf(earlier, role))
+		if err != nil {
+			return nil, err
+		}
+		steps, err := fencesOn(ctx, s)
+		if s.Close(); err != nil {
+			return nil, err
+		} else if slices.ContainsFunc(steps, func(step side.FenceStep) bool { return step != side.Retired }) {
+			return &earlier, nil
+		}
+	}
+	return nil, nil
+}
+
+// fencesOn returns the step of each shard that has a fence of the side's migration.
+func fencesOn(ctx context.Context, s side.Side) (steps []side.FenceStep, err error) {
 	for shard := range s.Layout().Shards {
 		fence, err := s.Fence(ctx, shard)
 		switch _, retired := errors.AsType[*side.FencedError](err); {
 		case retired || errors.Is(err, side.ErrNotPrepared):
 		case err != nil:
-			return false, false, err
+			return nil, err
 		default:
-			found, closed = true, closed || fence.Step != side.Live
+			steps = append(steps, fence.Step)
 		}
 	}
-	return found, closed, nil
+	return steps, nil
 }
+
+func isClosed(step side.FenceStep) bool { return step != side.Live }
 
 // RefuseStranding fails if the target is seen to have gone back to a time when an earlier wave had it closed.
 // An abort would leave it so, and only a running migration can take it as it is.
@@ -116,8 +141,8 @@ func (t *Term) RefuseStranding(ctx context.Context) error {
 		if err != nil {
 			break // An abort goes ahead while the target is down.
 		}
-		_, closed, _ := fencesOn(ctx, target)
-		if target.Close(); closed {
+		steps, _ := fencesOn(ctx, target)
+		if target.Close(); slices.ContainsFunc(steps, isClosed) {
 			return fmt.Errorf("the target has gone back to a time when it was closed for an earlier wave's tables %q, and after an abort nothing could open it; "+
 				"put its latest disks back, or run `tidemark recopy` to take them as it now has them, and abort once that has begun its copy", past.Moved)
 		}

@@ -6,6 +6,7 @@
 //	fences, marks, losses      shards that have gone back in time
 //	history                    a live database that has
 //	record                     control nodes that have
+//	between_waves              a store that has, while no migration runs
 //	sealed                     a plan that the node's key does not open
 //	retention                  the cap on each side's retained log
 package integrity
@@ -51,6 +52,7 @@ func New(ctx context.Context, term *duty.Term, keeper *drift.Keeper, budget *gov
 func (g *Guard) Start(ctx context.Context) {
 	g.term.Go(func() { g.keepMarks(ctx) })
 	g.term.Go(func() { g.tryKey(ctx) })
+	g.term.Go(func() { g.keepSourceClosed(ctx) })
 	g.term.Every(ctx, findingsInterval, "close the scrub's findings", g.closeFindings)
 	g.keepAuditing(ctx)
 	g.term.Every(ctx, fenceInterval, "check the live side's history", g.watchHistory)

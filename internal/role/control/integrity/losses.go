@@ -89,8 +89,8 @@ func (g *Guard) Losses() []string {
 
 // AcceptLoss implements api.AcceptLoss.
 func (g *Guard) AcceptLoss(ctx context.Context, _ api.Nothing) (api.Nothing, error) {
-	found := g.losses()
-	if len(found.texts) == 0 {
+	found, relapses := g.losses(), g.Relapses(ctx)
+	if found.texts = append(found.texts, slices.Sorted(maps.Values(relapses))...); len(found.texts) == 0 {
 		return api.Nothing{}, errors.New("no shard is known to have lost data")
 	}
 	heirs := map[string]string{}
@@ -102,7 +102,7 @@ func (g *Guard) AcceptLoss(ctx context.Context, _ api.Nothing) (api.Nothing, err
 	}
 	state, err := g.term.Apply(ctx, migration.LossAccepted{Losses: found.texts})
 	if err == nil && state.Stage == plan.Ended {
-		err = g.endAgain(ctx, state.State, found)
+		err = g.endAgain(ctx, state.State, found, relapses)
 	}
 	if err != nil {
 		return api.Nothing{}, err
@@ -113,12 +113,12 @@ func (g *Guard) AcceptLoss(ctx context.Context, _ api.Nothing) (api.Nothing, err
 	return api.Nothing{}, g.acceptShards(ctx, found)
 }
 
-// endAgain takes the lost shards out of any ended migration that their disks have put them back in.
-func (g *Guard) endAgain(ctx context.Context, state *plan.State, found losses) error {
+// endAgain takes the lost shards and the relapsed sides out of any ended migration that their disks have put them back in.
+func (g *Guard) endAgain(ctx context.Context, state *plan.State, found losses, relapses map[side.Role]string) error {
 	for role, place := range map[side.Role]string{
 		side.Source: plan.Place(state.Migration, side.Source), side.Target: cmp.Or(state.TargetPlace, plan.Place(state.Migration, side.Target)),
 	} {
-		if found.shards[g.marks.Known()[place].Holder] == nil {
+		if found.shards[g.marks.Known()[place].Holder] == nil && relapses[role] == "" {
 			continue
 		}
 		p, err := g.term.Plan(ctx)

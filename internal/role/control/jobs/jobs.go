@@ -45,7 +45,7 @@ func (r *Runner) Run(ctx context.Context, migrationID string, job plan.Job, step
 	slog.Info("a job begins", "job", job.ID, "kind", job.Kind)
 	switch job.Kind {
 	case plan.Reset, plan.Rewatch:
-		err = r.reset(ctx, now, job)
+		err = r.reset(ctx, now, job, steps)
 	case plan.Copy:
 		err = r.copy(ctx, now, job, steps)
 	case plan.Edit:

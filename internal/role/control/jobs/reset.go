@@ -28,7 +28,7 @@ func restore(ctx context.Context, s side.Side, shard int, fence side.Fence) erro
 
 // reset starts some standby shards' watches, and for a Reset their lanes, from
 // the present. No worker runs them meanwhile.
-func (r *Runner) reset(ctx context.Context, now schedule.Situation, job plan.Job) error {
+func (r *Runner) reset(ctx context.Context, now schedule.Situation, job plan.Job, steps *duty.Steps) error {
 	d := now.Direction
 	if job.Kind == plan.Reset { // it is about to overwrite the evidence
 		if err := r.guard.RequireBookmark(ctx, now); err != nil {
@@ -61,11 +61,11 @@ func (r *Runner) reset(ctx context.Context, now schedule.Situation, job plan.Job
 		if !job.HasShard(shard) {
 			return nil
 		}
-		return r.resetShard(ctx, now, job, shard, start)
+		return r.resetShard(ctx, now, job, shard, start, steps)
 	})
 }
 
-func (r *Runner) resetShard(ctx context.Context, now schedule.Situation, job plan.Job, shard int, start side.Positions) error {
+func (r *Runner) resetShard(ctx context.Context, now schedule.Situation, job plan.Job, shard int, start side.Positions, steps *duty.Steps) error {
 	standby := now.Direction.Standby
 	if err := restore(ctx, standby, shard, side.Fence{Attempt: now.State.Attempt, Step: side.Standby}); err != nil {
 		return err
@@ -79,6 +79,9 @@ func (r *Runner) resetShard(ctx context.Context, now schedule.Situation, job pla
 	}
 	var cursors side.Cursors
 	if job.Kind == plan.Reset {
+		if err := noteUnreadDeletions(ctx, now, shard, start, steps); err != nil {
+			return err
+		}
 		wanted := now.Direction.StartCursors(shard, job.Generation, start)
 		if err := standby.SetCursors(ctx, shard, wanted); err != nil {
 			return err

@@ -2,6 +2,8 @@ package leader
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -32,6 +34,10 @@ func (l *Leader) check(ctx context.Context, file spec.File, state *plan.State) (
 		problems, err := l.followWaves(ctx, &p, state)
 		if report.Problems = append(report.Problems, problems...); err != nil {
 			report.Problems = append(report.Problems, side.Problem{Text: err.Error(), Fix: "try again"})
+		}
+	} else {
+		for _, text := range slices.Sorted(maps.Values(l.Guard.Relapses(ctx))) {
+			report.Problems = append(report.Problems, side.Problem{Text: text, Fix: "put its latest disks back, or take it as it now is with `tidemark accept-loss`"})
 		}
 	}
 	if slots == 0 {

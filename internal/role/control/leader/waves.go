@@ -49,7 +49,7 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 			Fix:  "give target.url that store, if this is to be its next wave", Warning: true,
 		}}, nil
 	}
-	p.Moved, p.MovedUsers, p.TargetPlace = moved, earlier.MovedUsers, earlier.TargetPlace
+	p.Moved, p.MovedUsers, p.TargetPlace, p.Elsewhere = moved, earlier.MovedUsers, earlier.TargetPlace, earlier.Elsewhere
 	var problems []side.Problem
 	for _, t := range p.Tables {
 		if slices.ContainsFunc(moved, func(m *record.Table) bool {

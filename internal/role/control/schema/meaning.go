@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/placement"
@@ -87,6 +88,9 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 	s.keepDefaults(false)
 	s.giveWay()
 	s.keepFields()
+	if i := slices.IndexFunc(t.Retired, func(path string) bool { return strings.Contains(path, ".") }); i >= 0 {
+		return d, fmt.Errorf("no column would read the documents' nested field %q", t.Retired[i])
+	}
 	aligned := s.aligned(*pin)
 	keepToLiveTarget(now, aligned, t)
 	if t.Pin = old.Pin; !alike(t, old) {
@@ -148,21 +152,23 @@ func keepsForm(was, now record.Column) bool {
 
 // giveWay gives another field to each new column that would take that of a column which is still there.
 func (s succession) giveWay() {
-	var kept []string
-	s.pairs(func(was, _ *record.Column) {
-		if len(was.Field) > 0 {
-			kept = append(kept, was.Field[0])
-		}
-	})
+	var kept [][]string
+	s.pairs(func(was, _ *record.Column) { kept = append(kept, was.Field) })
+	taken := func(path []string) bool {
+		return slices.ContainsFunc(kept, func(other []string) bool {
+			shared := min(len(path), len(other))
+			return shared > 0 && slices.Equal(path[:shared], other[:shared])
+		})
+	}
 	for _, i := range s.added() {
 		c := &s.t.Columns[i]
-		if len(c.Field) == 0 || !slices.Contains(kept, c.Field[0]) {
+		if !taken(c.Field) {
 			continue
 		}
-		field := c.Field[0]
-		for slices.Contains(kept, field) || s.t.ColumnIndex(field) != gone {
-			field += "_new"
+		field := []string{c.Field[0]}
+		for taken(field) || s.t.ColumnIndex(field[0]) != gone {
+			field[0] += "_new"
 		}
-		c.Field, kept = []string{field}, append(kept, field)
+		c.Field, kept = field, append(kept, field)
 	}
 }

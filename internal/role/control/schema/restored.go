@@ -14,40 +14,51 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
-// tablesBehind lists the tables that differ from the plan on a source that has gone back while it stood by. It refuses
-// the recopy if one lacks what the live target has, unless the request accepts that.
+// tablesBehind lists the tables that may have gone back while the source stood by: those that differ from the plan if all of it has, and those
+// that were made again. It refuses the recopy if one would change what the live target takes, unless the request accepts that.
 func (f *Follower) tablesBehind(ctx context.Context, now schedule.Situation, s catalog, request api.RecopyRequest) (behind []string, err error) {
 	if now.State.Live == side.Source {
 		return nil, nil
 	}
-	if err := f.guard.InspectSource(ctx, now); !errors.Is(err, integrity.ErrSourceWentBack) {
+	err = f.guard.InspectSource(ctx, now)
+	wentBack := errors.Is(err, integrity.ErrSourceWentBack)
+	if err != nil && !wentBack {
 		return nil, err
-	} else if f.term.Latest().Generation != now.State.Generation { // it has only now halted
+	} else if wentBack && f.term.Latest().Generation != now.State.Generation { // it has only now halted
 		return nil, migration.ErrOvertaken
 	}
 	var reasons []string
-	changed := s.diff(now).Names()
+	changed, atRisk := s.diff(now).Names(), atRiskOf(request)
 	for _, old := range now.Sides.Tables {
-		t := s.tables[old.Name]
-		if t == nil || slices.Contains(request.AcceptLoss, old.Name) || !slices.Contains(changed, old.Name) && now.State.Tables[old.Name].Halt == nil {
-			continue
+		differs := slices.Contains(changed, old.Name) || now.State.Tables[old.Name].Halt != nil
+		if t := s.tables[old.Name]; t != nil && atRisk(old.Name) && (wentBack && differs || s.madeAgain(old)) {
+			behind, reasons = append(behind, old.Name), append(reasons, undone(old, t)...)
 		}
-		behind, reasons = append(behind, old.Name), append(reasons, lacks(old, t)...)
 	}
 	if len(reasons) > 0 {
-		return nil, &api.Refusal{Reasons: reasons, Message: "the source has gone back to before changes to its tables, and recopy would undo them on the live target; " +
+		return nil, &api.Refusal{Reasons: reasons, Message: "the source has tables that were restored or made again as they were before some changes, and recopy would undo those on the live target; " +
 			"make them on the source again, or give --accept-loss with the table's name"}
 	}
 	return behind, nil
 }
 
-// lacks says which of a planned table's columns, rules and indexes another definition is without.
-func lacks(planned, t *record.Table) (texts []string) {
+// undone says how another definition would undo a planned table's columns, types, rules and indexes.
+func undone(planned, t *record.Table) (texts []string) {
 	for _, c := range planned.Columns {
-		if i := t.ColumnIndex(c.Name); i == gone {
+		i := t.ColumnIndex(c.Name)
+		if i == gone || typeName(t.Columns[i]) != typeName(c) {
 			texts = append(texts, fmt.Sprintf("table %q lacks column %q, of type %s", t.Name, c.Name, typeName(c)))
-		} else if c.NotNull && !t.Columns[i].NotNull {
+			continue
+		}
+		if required := t.Columns[i].NotNull; c.NotNull && !required {
 			texts = append(texts, fmt.Sprintf("table %q lacks NOT NULL on column %q", t.Name, c.Name))
+		} else if required && !c.NotNull {
+			texts = append(texts, fmt.Sprintf("table %q has NOT NULL on column %q, which takes null on the target", t.Name, c.Name))
+		}
+		for _, label := range c.Labels {
+			if !slices.Contains(t.Columns[i].Labels, label) {
+				texts = append(texts, fmt.Sprintf("table %q lacks the label %q in the type of column %q", t.Name, label, c.Name))
+			}
 		}
 	}
 	for _, index := range planned.Indexes {
@@ -55,6 +66,11 @@ func lacks(planned, t *record.Table) (texts []string) {
 			return alike(byNames(planned, index), byNames(t, kept)) || !index.Unique && kept.Name == index.Name
 		}) {
 			texts = append(texts, fmt.Sprintf("table %q lacks index %q, as it last was", t.Name, index.Name))
+		}
+	}
+	for _, index := range t.Indexes {
+		if index.Unique && !planned.Loses(index.Name) && !slices.ContainsFunc(planned.Indexes, func(was record.Index) bool { return was.Name == index.Name }) {
+			texts = append(texts, fmt.Sprintf("table %q has the unique index %q, which the target has not", t.Name, index.Name))
 		}
 	}
 	return texts

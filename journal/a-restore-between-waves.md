@@ -1,0 +1,16 @@
+# A restore between two waves left both sides open, or neither
+
+**Suspected by** a tester of the operator's tools (a model).
+
+**How it showed.** After a wave's `finish`, PostgreSQL was put back to a backup from before its cutover. It stayed open for the tables that the gateways served from MongoDB.
+MongoDB, restored in the same way, refused the application for good. In both cases the next `start` said to finish or abort a migration that had finished.
+
+**Cause.** Only a running migration looked for the fences of [earlier ones](restored-into-an-earlier-migration.md).
+
+**Fix.** After a `finish` the leader goes on looking at the source's fence, closes it again, and notes that in the history. A side that was live has lost writes, so it is not opened unasked:
+`check` and `start` name the restore, and `accept-loss` ends the migration there once more.
+
+**Tests.** `test/realdb/between_waves_test.go`.
+
+**Cost.** While no migration runs, the leader connects to the source every 2 s for each finished wave, and ever less often, down to twice a minute, if it does not answer.
+Whoever restores the source in order to go back to it must stop the cluster first, or reopen the tables afterwards.
