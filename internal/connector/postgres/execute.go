@@ -122,12 +122,12 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 			// The driver would go on reading, and the server on sending, with the locks that the next try needs.
 			_ = conn.Conn().PgConn().Conn().Close()
 		}
-		return side.Outcome{Err: s.refusal(cmp.Or(full, err), t.Txn)}
+		return side.Outcome{Err: confirm(ctx, conn, s.refusal(cmp.Or(full, err), t.Txn))}
 	}
 	position, committed, err := commit(ctx, conn)
 	if err != nil {
 		if !t.Writes() || !committed && (isBadValue(err) || pgconn.SafeToRetry(err) || neverCommits[state.Code(err)]) {
-			err = s.refusal(err, t.Txn)
+			err = confirm(ctx, conn, s.refusal(err, t.Txn))
 		}
 		return side.Outcome{Err: err}
 	}
@@ -217,7 +217,7 @@ func (s *Side) translate(ctx context.Context, t *transaction, take func(op int, 
 	if migrated {
 		queries = append(queries, fromState(s.state.Admit(tables, writes, t.knownAttempt)))
 	}
-	if writes {
+	if queries = append(queries, logSomething); writes {
 		slices.Sort(locks)
 		queries = append(queries, query{
 			sql:  fmt.Sprintf("SELECT pg_advisory_xact_lock(%d, stripe) FROM pg_catalog.unnest($1::int[]) AS stripe", stripeLockClass),

@@ -1,0 +1,34 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// A commit whose wait for a synchronous standby is cut short becomes visible, and a failover can still undo it.
+// So an answer that rests on rows is given only after a commit has waited for that standby.
+
+// logSomething makes its transaction's commit wait, which that of one with no write would not.
+var logSomething = query{sql: `SELECT FROM pg_catalog.pg_logical_emit_message(true, 'tidemark answer', '')
+	WHERE pg_catalog.current_setting('synchronous_standby_names') <> ''`}
+
+// confirm returns a transaction's refusal once no failover can undo the rows that it met.
+func confirm(ctx context.Context, conn *pgxpool.Conn, refusal error) error {
+	if !errors.Is(refusal, side.ErrInvalid) && !errors.Is(refusal, record.ErrExists) && !errors.Is(refusal, record.ErrNotFound) && !errors.Is(refusal, record.ErrOverflow) {
+		return refusal
+	}
+	queries := []query{{sql: "ROLLBACK"}, logSomething}
+	if conn.Conn().PgConn().TxStatus() == 'I' { // its commit failed
+		queries = queries[1:]
+	}
+	if err := run(ctx, conn, queries...); err != nil {
+		return fmt.Errorf("%w: confirm a refusal: %s", side.ErrUnavailable, err.Error())
+	}
+	return refusal
+}
