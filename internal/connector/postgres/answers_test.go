@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -137,6 +138,35 @@ func TestDeleteThatATriggerSkipsReturnsTheRowThatStays(t *testing.T) {
 	outcome := f.execute(f.op(record.Delete, "acct", 1), f.op(record.Delete, "acct", 2), f.op(record.Delete, "acct", 0))
 	f.ok(outcome.Err)
 	f.require(slices.Equal(outcome.Rows[0], row(1, 0, "gone")) && outcome.Rows[1] == nil && outcome.Rows[2] == nil, "the rows are %q", outcome.Rows)
+	f.ok(f.execute(f.op(record.Delete, "acct", 1)).Err) // the trigger writes the same values again
+}
+
+func TestWriteThatATriggerOrAPolicyOnlySkipsIsRefused(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct+`
+		CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RETURN NULL; END$$;
+		CREATE TRIGGER hold BEFORE DELETE ON acct FOR EACH ROW WHEN (old.id = 1) EXECUTE FUNCTION hold();
+		ALTER TABLE acct ENABLE ROW LEVEL SECURITY; CREATE POLICY see ON acct FOR SELECT USING (id <> 4);
+		CREATE POLICY change ON acct FOR UPDATE USING (id <> 2); CREATE POLICY remove ON acct FOR DELETE USING (id <> 2)`)
+	f.admin("ALTER ROLE " + pgtest.Migrator + " BYPASSRLS; ALTER TABLE acct FORCE ROW LEVEL SECURITY")
+	for _, op := range []record.Op{f.op(record.Delete, "acct", 1), f.op(record.Delete, "acct", 2), f.op(record.Update, "acct", 2, 5, "new")} {
+		err := f.execute(f.op(record.Delete, "acct", 3), op).Err
+		f.require(errors.Is(err, side.ErrInvalid), "op %d gives the error %v", op.Kind, err)
+	}
+	f.want("SELECT count(*) FROM acct WHERE id <= 3", "3")
+	err := f.execute(f.op(record.Update, "acct", 4, 5, "new")).Err
+	f.require(errors.Is(err, record.ErrNotFound), "an update of a hidden row gives the error %v", err)
+}
+
+// The trigger stands for a rival, whose row comes just after each of the first deletes has found none.
+func TestDeleteThatARivalsInsertFollowsIsTriedAgain(t *testing.T) {
+	f := parallel(t, acct+`CREATE SEQUENCE tries;
+		CREATE FUNCTION come() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+			IF nextval('public.tries') <= 3 THEN INSERT INTO public.acct VALUES (0, 0, 'rival'); END IF; RETURN NULL; END$$;
+		CREATE TRIGGER come AFTER DELETE ON acct EXECUTE FUNCTION come()`)
+	outcome := f.execute(f.op(record.Delete, "acct", 0))
+	f.ok(outcome.Err)
+	f.require(outcome.Rows[0] == nil, "the delete gives the row %q", outcome.Rows[0])
 }
 
 // The triggers stand for a rival, whose row comes just before each of the first inserts and goes just after.

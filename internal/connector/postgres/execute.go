@@ -189,7 +189,7 @@ func (s *Side) translate(ctx context.Context, t *transaction, take func(op int, 
 		if err := q.operate(op); err != nil {
 			return nil, err
 		}
-		if used = used.with(r, op.Kind); writes && strings.HasPrefix(q.sql, "SELECT") {
+		if used = used.with(r, op.Kind); writes && strings.HasPrefix(q.sql, "SELECT") || t.probes && op.Kind == record.Delete {
 			lock, err := share(r, op.Key)
 			if err != nil {
 				return nil, err

@@ -2,10 +2,12 @@ package postgres
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -13,12 +15,12 @@ import (
 // A write returns no row if its key is missing or taken, and also if a trigger skips it. A second try tells which.
 var (
 	errNoRowWritten = fmt.Errorf("%w: a statement wrote no row", side.ErrUnavailable)
-	errDropped      = fmt.Errorf("%w: a trigger dropped the write, or the key compares equal to another that is spelled otherwise or hidden", side.ErrInvalid)
-	// errPassedOver is also what an insert gets whose rival's row came and went between the two reads of its key.
+	errDropped      = fmt.Errorf("%w: a trigger dropped the write, a row-security policy did, or the key compares equal to another that is spelled otherwise or hidden", side.ErrInvalid)
+	// errPassedOver is also what a write gets if a rival's row came, or came and went, between the two reads of its key.
 	errPassedOver = fmt.Errorf("%w", errDropped)
 )
 
-// passedOverTries is how often that must happen to an insert before it is put down to a trigger.
+// passedOverTries is how often that must happen before it is put down to a trigger or a policy.
 const passedOverTries = 8
 
 // judged returns the statements for an op whose own is q. They fail if the op does. Blank is a query that gives the op its row.
@@ -27,14 +29,8 @@ func (t *transaction) judged(i int, q, blank query) ([]query, error) {
 	switch op.Kind {
 	case record.Get:
 		return []query{q}, nil
-	case record.Delete: // a trigger may keep the row, as for a soft delete, and that is then the op's result
-		if !t.probes {
-			stays := false
-			blank.returns, blank.take = projectKey(blank.returns.Relation).restyled(), func(record.Row) error { stays = true; return nil }
-			blank.judge = func() error { return errIf(stays, errNoRowWritten) }
-		}
-		err := blank.operate(record.Op{Kind: record.Get, Key: op.Key})
-		return []query{q, blank}, err
+	case record.Delete:
+		return t.judgedDelete(op.Key, q, blank)
 	}
 	var stored record.Row
 	judge := func() error {
@@ -59,8 +55,41 @@ func (t *transaction) judged(i int, q, blank query) ([]query, error) {
 		before.judge, probe.judge = func() error { return errIf(stored != nil, record.ErrExists) }, judge
 		return []query{before, q, probe}, err
 	}
-	probe.sql, q.judge = probe.sql+" FOR NO KEY UPDATE", judge
-	return []query{probe, q}, err
+	if err != nil {
+		return nil, err
+	}
+	probe.sql += " FOR NO KEY UPDATE"
+	// The lock passes over a row that a policy lets this user read and not update.
+	after, err := ifFound(q.returns.Relation, op.Key, func(found bool) error {
+		return cmp.Or(errIf(found && stored == nil && t.rows[i] == nil, errPassedOver), judge())
+	})
+	return []query{probe, q, after}, err
+}
+
+// judgedDelete lets a row stay only if a trigger has updated it instead, as for a soft delete. That is then the op's result.
+func (t *transaction) judgedDelete(key record.Key, q, blank query) ([]query, error) {
+	r := blank.returns.Relation
+	stays, err := ifFound(r, key, func(found bool) error {
+		return cmp.Or(errIf(found && !t.probes, errNoRowWritten), errIf(found, errPassedOver))
+	})
+	if err != nil || !t.probes {
+		return []query{q, stays}, err
+	}
+	const noted = "'tidemark.version_to_delete'"
+	var note query
+	values, err := note.bindKey(r, key)
+	note.sql = fmt.Sprintf("SELECT pg_catalog.set_config(%s, pg_catalog.concat((SELECT t.ctid FROM %s AS t WHERE %s)), true)", noted, r.SQL, keyEquals(r, values))
+	stays.sql += " AND pg_catalog.current_setting(" + noted + ") IN ('', t.ctid::text)"
+	err = cmp.Or(err, blank.operate(record.Op{Kind: record.Get, Key: key}))
+	return []query{note, q, stays, blank}, err
+}
+
+// ifFound returns a query that looks for a key's row, and fails if judge does.
+func ifFound(r *catalog.Relation, key record.Key, judge func(found bool) error) (query, error) {
+	found := false
+	q := query{returns: projectKey(r).restyled(), take: func(record.Row) error { found = true; return nil }, judge: func() error { return judge(found) }}
+	err := q.operate(record.Op{Kind: record.Get, Key: key})
+	return q, err
 }
 
 func errIf(condition bool, err error) error {
