@@ -51,18 +51,33 @@ type Route struct {
 	Switching bool   `json:"switching"`
 }
 
-// Route returns the route as a gateway knows it.
-func (c *Client) Route(ctx context.Context) (route Route, err error) {
-	err = c.request(ctx, http.MethodGet, "/v1/route", nil, &route)
+// Route returns the latest migration's route as a gateway knows it. Where tables move in waves, use RouteOf.
+func (c *Client) Route(ctx context.Context) (Route, error) { return c.RouteOf(ctx, "") }
+
+// NextRoute waits for a route later than the one that Route gave.
+func (c *Client) NextRoute(ctx context.Context, after Route) (Route, error) {
+	return c.NextRouteOf(ctx, "", after)
+}
+
+// RouteOf returns the route of a table, whichever wave it is in.
+func (c *Client) RouteOf(ctx context.Context, table string) (route Route, err error) {
+	err = c.request(ctx, http.MethodGet, routePath(table, url.Values{}), nil, &route)
 	return route, err
 }
 
-// NextRoute waits for a route later than the one given.
-func (c *Client) NextRoute(ctx context.Context, after Route) (route Route, err error) {
+// NextRouteOf waits for a route of a table that is later than the one given.
+func (c *Client) NextRouteOf(ctx context.Context, table string, after Route) (route Route, err error) {
 	for route = after; err == nil && route.Revision <= after.Revision; {
-		err = c.request(ctx, http.MethodGet, fmt.Sprint("/v1/route?after=", after.Revision), nil, &route)
+		err = c.request(ctx, http.MethodGet, routePath(table, url.Values{"after": {fmt.Sprint(after.Revision)}}), nil, &route)
 	}
 	return route, err
+}
+
+func routePath(table string, query url.Values) string {
+	if table != "" {
+		query.Set("table", table)
+	}
+	return "/v1/route?" + query.Encode()
 }
 
 // request asks each gateway in turn, so it must be safe to repeat. Those that

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// route says which side is live. It is only a hint: when it is out of date, the
-// side that it names refuses, and the transfer is tried again.
+// route says which side is live for the accounts, whatever a later migration moves. It is
+// only a hint: when it is out of date, the side that it names refuses, and the transfer is tried again.
 type route struct {
 	mu     sync.Mutex
 	latest routeReply
@@ -60,7 +60,7 @@ func (r *route) watch(gateway string) {
 var watcher = &http.Client{Timeout: 10 * time.Second}
 
 func nextRoute(gateway string, after int64) (reply routeReply, err error) {
-	response, err := watcher.Get(fmt.Sprintf("%s/v1/route?after=%d", gateway, after))
+	response, err := watcher.Get(fmt.Sprintf("%s/v1/route?table=accounts&after=%d", gateway, after))
 	if err != nil {
 		return reply, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
@@ -133,12 +134,20 @@ func TestATargetThatIsRestoredIntoAnEarlierWaveHasAWayOn(t *testing.T) {
 
 func TestTheRouteOfATableFollowsItsOwnWave(t *testing.T) {
 	m := prepare(t, setup{schema: twoWaves})
+	app, err := client.Dial(t.Context(), client.Config{Gateways: m.cli.Gateways})
+	m.ok(err)
+	defer app.Close()
 	wantRoutes := func(latest, customers, acct string) {
 		t.Helper()
 		clitest.Eventually(t, "the route", func() bool { return m.route(-1).Live == latest })
 		for table, live := range map[string]string{"customers": customers, "acct": acct} {
 			if reply := m.ask(http.MethodGet, "/v1/route?table="+table, ""); !strings.Contains(reply, fmt.Sprintf(`"live":%q`, live)) {
 				t.Errorf("the route of %s is %s, want the %s", table, reply, live)
+			}
+			route, err := app.RouteOf(t.Context(), table)
+			m.ok(err)
+			if next, err := app.NextRouteOf(t.Context(), table, client.Route{Revision: -1}); err != nil || route.Live != live || next.Live != live {
+				t.Errorf("the client's routes of %s are %v and %v (%v), want the %s", table, route, next, err, live)
 			}
 		}
 	}
