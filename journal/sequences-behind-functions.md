@@ -12,9 +12,9 @@ The function's text is matched and never run. A sequence on which the migration'
 **A failed attempt.** The first fix took every such assignment in a trigger's text. The tester of the fixes (a model) showed that two sequences in two branches were then each moved past the other's numbers,
 and that a function which was replaced went unnoticed. The whole text must now have the plain form, and each batch checks the functions' versions: `TestSequenceOfAReplacedFunctionMovesPastLaterValues`.
 
-**Still open.** No number can be read back from a hash, or from what a function computes. Trying values of the sequence against the column has no end that proves anything.
-Refusing at `check` would turn away files that work, and refusing the rollback would take it away when it is needed. So `check` names such a sequence, and the operator calls `setval`.
+**Left.** No number can be read back from a hash, or from what a function computes. Trying values of the sequence against the column has no end that proves anything.
+Refusing the rollback would take it away when it is needed. So the file has to [accept such a column by name](takeovers-are-accepted-by-name.md), and the operator calls `setval`.
 
-**Tests.** `TestSequenceBehindAFunctionOrATriggerMovesPastReplayedValues`, `TestSequenceOfAStrangerBehindAFunctionHoldsUpNoReplay`, and `TestSequenceWhoseNumberIsHiddenGivesOutNoUsedValue`, which is expected to fail.
+**Tests.** `TestSequenceBehindAFunctionOrATriggerMovesPastReplayedValues`, `TestSequenceOfAStrangerBehindAFunctionHoldsUpNoReplay`.
 
 **Cost.** Replay marks these sequences as it does the others, and each batch of the way back reads a few more rows of the catalog.

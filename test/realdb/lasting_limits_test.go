@@ -3,7 +3,6 @@ package realdb
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -30,7 +29,10 @@ func TestKeyHasOneSpellingAfterFinish(t *testing.T) {
 func TestDateThatIsSetToItsOwnMillisecondLosesItsMicroseconds(t *testing.T) {
 	m := migrate(t, setup{schema: fmt.Sprintf("CREATE TABLE seen (id int PRIMARY KEY, at timestamptz); INSERT INTO seen VALUES (1, to_timestamp(%d) + '7 us')", noon.Unix())})
 	m.cutover()
-	m.set("seen", 1, bson.M{"at": noon})
+	result, err := m.app.Collection("seen").UpdateByID(t.Context(), 1, bson.M{"$set": bson.M{"at": noon}})
+	if m.ok(err); result.MatchedCount != 1 || result.ModifiedCount != 0 {
+		t.Fatalf("MongoDB was expected to find the document and write nothing, and gave %+v", result)
+	}
 	m.rollback()
 	var verdict error
 	if m.text("SELECT at = date_trunc('second', at) FROM seen") != "(t)" {
@@ -73,16 +75,4 @@ func TestRowsOfAPartitionAttachedAfterTheCutoverAreReportedAndKept(t *testing.T)
 	if got := fmt.Sprint(m.kept()); got != `[source acct {"id":11}]` {
 		t.Errorf("repair kept %s", got)
 	}
-}
-
-func TestGeneratedColumnFollowsADriversWrite(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TABLE line (id int PRIMARY KEY, v int, twice int GENERATED ALWAYS AS (v * 2) STORED); INSERT INTO line VALUES (1, 1)"})
-	m.cutover()
-	m.set("line", 1, bson.M{"v": 5})
-	m.awaitTrue("twice = 10 FROM line")
-	var verdict error
-	if reply := m.transact(gatewayOp("get", "line", 1, "")); !strings.Contains(reply, `"twice":10`) {
-		verdict = fmt.Errorf("the gateway gave %s", reply)
-	}
-	knownbug.Expect(t, "a generated column is stale while MongoDB is live", `"twice":2`, verdict)
 }

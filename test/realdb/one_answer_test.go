@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 const narrowColumns = `
@@ -126,16 +125,17 @@ func TestPutKeepsAGeneratedValueUntilItsInputChanges(t *testing.T) {
 	})
 }
 
-func TestPutStoresNoWrongGeneratedValue(t *testing.T) {
-	m := migrate(t, setup{schema: narrowColumns})
-	put := gatewayOp("put", "narrow", 1, `"twice": 7`)
-	m.expectReply(`"twice":2`, put)
+func TestGeneratedColumnIsAcceptedByNameAndRightAgainAfterARollback(t *testing.T) {
+	m := prepare(t, setup{schema: "CREATE TABLE line (id int PRIMARY KEY, v int, twice int GENERATED ALWAYS AS (v * 2) STORED)"})
+	m.cli.Refused("accept_lost: [line.twice]", "start", "-f", m.file())
+	m.cli.Must("start", "-f", m.fileWith("accept_lost: [line.twice]"))
+	m.cli.Ready()
+	m.expectReply(`"twice":2`, gatewayOp("put", "line", 1, `"v": 1, "twice": 7`))
 	m.cutover()
-	var verdict error
-	if reply := m.transact(put); strings.Contains(reply, `"twice":7`) || strings.Contains(reply, "error") {
-		verdict = fmt.Errorf("a put with a value for a generated column gave %s", reply)
-	}
-	knownbug.Expect(t, "MongoDB stores whatever a put gives for a generated column", `"twice":7`, verdict)
+	m.set("line", 1, bson.M{"v": 5})
+	m.expectReply(`"results"`, gatewayOp("put", "line", 2, `"v": 1, "twice": 7`))
+	m.rollback()
+	m.wantRows("SELECT twice FROM line ORDER BY id", "(10) (2)")
 }
 
 func TestValidatorTakesJustTheValuesThatComeBack(t *testing.T) {
@@ -204,12 +204,42 @@ func TestGatewayTakesEveryIntervalAsPostgresPrintsIt(t *testing.T) {
 	m.expectReply(row, gatewayOp("put", "spans", 1, row[1:len(row)-1]))
 }
 
+// PostgreSQL is the judge: the gateway must take just the texts that it gives back as they are.
 func TestGatewayRefusesARangeThatCannotComeBack(t *testing.T) {
-	m := migrate(t, setup{schema: `CREATE TABLE stay (id int PRIMARY KEY, nights daterange)`})
-	m.cutover()
-	var verdict error
-	if reply := m.transact(gatewayOp("put", "stay", 1, `"nights": "[2027-01-01,2027-01-03]"`)); !strings.Contains(reply, `"code":"invalid"`) && !strings.Contains(reply, "04)") {
-		verdict = fmt.Errorf("MongoDB took a range that PostgreSQL would reword: %s", reply)
+	ranges := func(bounds ...string) (texts []string) {
+		for _, lower := range append(bounds, "") {
+			for _, upper := range append(bounds, "") {
+				for _, ends := range []string{"[)", "[]", "()", "(]"} {
+					texts = append(texts, ends[:1]+lower+","+upper+ends[1:])
+				}
+			}
+		}
+		return append(texts, "empty", "EMPTY", "")
 	}
-	knownbug.Expect(t, "a misspelled literal of a type that only PostgreSQL reads blocks the rollback", `2027-01-03]"`, verdict)
+	m := migrate(t, setup{schema: `CREATE TABLE stay (id int PRIMARY KEY, int4range int4range, int8range int8range, numrange numrange,
+			daterange daterange, tsrange tsrange, tstzrange tstzrange, cidr cidr, "char" "char");
+		CREATE FUNCTION kept(given text, type text) RETURNS bool LANGUAGE plpgsql AS $$
+		DECLARE back text;
+		BEGIN EXECUTE format('SELECT concat(%L::%I)', given, type) INTO back; RETURN back = given; EXCEPTION WHEN data_exception THEN RETURN false; END$$`})
+	m.cutover()
+	for column, texts := range map[string][]string{
+		"int4range": ranges("-1", "5", "05", "2147483647", "2147483648"),
+		"int8range": ranges("5", "10", "9223372036854775808"),
+		"numrange":  ranges("-0", "1.0", "1.00", "10", "-Infinity", "Infinity", "NaN"),
+		"daterange": ranges("2027-01-01", "2027-02-29", "10000-01-01", `"0005-02-29 BC"`, `"4714-11-23 BC"`, "infinity", "-infinity"),
+		"tsrange":   ranges(`"2027-01-01 09:30:00"`, `"2027-01-01 09:30:00.5"`, `"2027-01-01 09:30:00.50"`, "2027-01-01", `"294277-01-01 00:00:00"`, "infinity"),
+		"tstzrange": ranges(`"2027-01-01 09:30:00+00"`, `"2027-01-01 09:30:00+02"`, `"0001-01-01 09:30:00.25+00 BC"`, "-infinity"),
+		"cidr":      {"10.0.0.0/8", "10.0.0.1/8", "10.0.0.1/32", "2001:db8::/32", "2001:db8::1/64", "::ffff:1.2.3.0/120", "::1.2.3.0/120"},
+		"char":      {"", "a", "ab", "é", `\`, `\303`, `\101`},
+	} {
+		judged := strings.Fields(m.text(fmt.Sprintf("SELECT kept(given, '%s') FROM unnest(ARRAY['%s']) AS given", column, strings.Join(texts, "', '"))))
+		for i, text := range texts {
+			reply := m.transact(gatewayOp("put", "stay", 1, fmt.Sprintf("%q: %q", column, text)))
+			if kept := judged[i] == "(t)"; kept == strings.Contains(reply, `"code":"invalid"`) {
+				t.Errorf("PostgreSQL keeps the %s %s: %t, and the gateway gives %.200s", column, text, kept, reply)
+			}
+		}
+	}
+	m.wantInvalid("daterange")(m.app.Collection("stay").InsertOne(t.Context(), bson.M{"_id": 2, "daterange": "[2027-01-01,2027-01-03]"}))
+	m.rollback()
 }

@@ -21,7 +21,7 @@ func (col *column) omitted() record.Row {
 func (c *Codec) mayBeOmitted(column int) bool {
 	switch col := &c.columns[column]; {
 	case col.omitted() == nil:
-		return !col.NotNull
+		return !col.needsValue()
 	case isRuled(c.table, column): // its index would not see the default
 		return false
 	case !col.holds(col.omitted()): // the column's type has changed since
@@ -33,6 +33,9 @@ func (c *Codec) mayBeOmitted(column int) bool {
 	}
 }
 
+// needsValue reports whether the source refuses a write of null.
+func (col *column) needsValue() bool { return col.NotNull || col.RefusesNull }
+
 func (col *column) holds(row record.Row) bool {
 	v, _ := row.Next()
 	return col.CheckDeclared(v) == nil && col.CheckLabels(v) == nil
@@ -41,6 +44,12 @@ func (col *column) holds(row record.Row) bool {
 // BuildsOnDefault reports whether an update of a document that lacks a column's field would miss its default.
 func BuildsOnDefault(c record.Column) bool {
 	return c.Default != nil && !c.Unfilled && new(newColumn(c, false)).buildsOn(c.Default)
+}
+
+// MissesFill reports whether an application may leave out the field of a column that is Unfilled, and an update would then miss its value.
+func (c *Codec) MissesFill(column int) bool {
+	col := &c.columns[column]
+	return col.Unfilled && !col.Excluded && c.mayBeOmitted(column) && col.buildsOn(col.Fill)
 }
 
 // Reread returns a row's one value as a column reads it from a field that was written for the column's predecessor.

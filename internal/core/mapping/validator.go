@@ -75,7 +75,7 @@ func typed(types []string, notNull bool) bson.E {
 
 func (col *column) schema() bson.D {
 	if col.form != formArray || col.element.form == formJSONBElement {
-		return append(bson.D{typed(col.types(), col.NotNull)}, col.limits(nil)...)
+		return append(bson.D{typed(col.types(), col.needsValue())}, col.limits(nil)...)
 	}
 	// An entry is an element, or a list of the next dimension.
 	entry := append(bson.D{typed(append(slices.Clip(col.element.types()), "array"), false)}, col.element.limits([]string{"array"})...)
@@ -84,7 +84,7 @@ func (col *column) schema() bson.D {
 		items = append(slices.Clip(entry), bson.E{Key: "items", Value: items})
 	}
 	list := bson.E{Key: "items", Value: items}
-	return bson.D{typed(col.types(), col.NotNull), list, {Key: "properties", Value: bson.D{{Key: record.ValuesName, Value: bson.D{list}}}}}
+	return bson.D{typed(col.types(), col.needsValue()), list, {Key: "properties", Value: bson.D{{Key: record.ValuesName, Value: bson.D{list}}}}}
 }
 
 func (col *column) types() []string {

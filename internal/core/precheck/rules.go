@@ -57,18 +57,28 @@ func LostRules(target side.Side, tables []*record.Table, accepted []string) (los
 
 // ruleProblems ends with the line that accepts every lost rule.
 func ruleProblems(target side.Side, tables []*record.Table, accepted []string) (problems []side.Problem) {
-	names := slices.Clone(accepted)
+	var lost []string
+	add := func(table string, what fmt.Stringer, wayOn string, names ...string) {
+		problems = append(problems, side.Problem{Table: table, Text: what.String(), Fix: wayOn + ", and name it in accept_lost"})
+		lost = append(lost, names...)
+	}
 	for _, rule := range LostRules(target, tables, accepted) {
-		problems = append(problems, side.Problem{Table: rule.Table, Text: rule.String(), Fix: rule.WayOn() + ", and name it in accept_lost"})
-		if !slices.Contains(names, rule.Name) {
-			names = append(names, rule.Name)
-		}
+		add(rule.Table, rule, rule.WayOn(), rule.Name)
+	}
+	for _, takeovers := range Unaccepted(tables, accepted) {
+		add("", takeovers, takeovers.WayOn, takeovers.Names...)
 	}
 	if len(problems) == 0 {
 		return nil
 	}
+	names := slices.Clone(accepted)
+	for _, name := range lost {
+		if !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
 	return append(problems, side.Problem{
-		Text: human.Plural(len(problems), "rule") + " of the source would vanish at a cutover, which the migration file has to accept by name",
+		Text: human.Plural(len(lost), "rule") + " of the source would vanish at a cutover, which the migration file has to accept by name",
 		Fix:  spec.AcceptLostLine(names),
 	})
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"net/netip"
 	"slices"
 	"strings"
 )
@@ -38,4 +39,10 @@ func printedAddress(mask4, mask6, example string) Printed {
 		}
 	}
 	return Printed{Like: ipv4 + mask4 + `|(` + strings.Join(like, "|") + `)` + mask6, Unlike: strings.Join(unlike, "|"), Example: example}
+}
+
+// isNetwork reports whether an address has no bit set past its mask.
+func isNetwork(text string) bool {
+	prefix, err := netip.ParsePrefix(text)
+	return err == nil && prefix == prefix.Masked()
 }

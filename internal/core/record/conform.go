@@ -50,6 +50,9 @@ func (c *Column) Conform(v Value, inKey bool) Value {
 // CheckDeclared accepts a canonical value that PostgreSQL would store in the column just as it is.
 // It leaves an enum to CheckLabels. The error says what to write, and quotes no value.
 func (c *Column) CheckDeclared(v Value) error {
+	if v.State == Null && c.RefusesNull {
+		return c.fault(fmt.Errorf("%w: its domain takes no null", ErrTooWide))
+	}
 	return c.fault(c.eachScalar(v, (*Column).checkDeclared))
 }
 

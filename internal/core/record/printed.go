@@ -9,7 +9,21 @@ import (
 
 // Printed is how PostgreSQL prints a type: as Like matches whole, and with nothing in it that Unlike matches.
 // That takes all that it prints, and little else that it reads. Go and MongoDB read the patterns alike.
-type Printed struct{ Like, Unlike, Example string }
+type Printed struct {
+	Like, Unlike, Example string
+	// Holds, if set, judges what matches. No pattern can, so MongoDB does not.
+	Holds func(text string) bool
+}
+
+// Judged reports whether both the gateway and a validator can tell which values of the column PostgreSQL keeps as they are.
+func (c *Column) Judged() bool {
+	if c.Type == Array {
+		element := c.ElementColumn()
+		return element.Judged()
+	}
+	form, known := c.PrintedAs()
+	return c.Type != Literal || c.Labels != nil || known && form.Holds == nil
+}
 
 // PrintedAs returns the form of a Literal column's values, for the types whose form is known.
 func (c *Column) PrintedAs() (_ Printed, known bool) {
@@ -37,13 +51,17 @@ func (c *Column) PrintedAs() (_ Printed, known bool) {
 	case name == "inet":
 		return printedAddress(`(/(3[01]|[12]?\d))?`, `(/(12[0-7]|1[01]\d|\d?\d))?`, "10.0.0.1"), true
 	case name == "cidr":
-		return printedAddress(`/(3[0-2]|[12]?\d)`, `/(12[0-8]|1[01]\d|\d?\d)`, "10.0.0.0/8"), true
+		form := printedAddress(`/(3[0-2]|[12]?\d)`, `/(12[0-8]|1[01]\d|\d?\d)`, "10.0.0.0/8")
+		form.Holds = isNetwork
+		return form, true
+	case name == `"char"`:
+		return Printed{Like: `[\x01-\x7f]?|\\[23][0-7][0-7]`, Example: "a"}, true
 	case name == "oid" || name == "xid8":
 		return Printed{Like: `0|[1-9]\d*`, Example: "16384"}, true
 	case name == "pg_lsn":
 		return Printed{Like: `(0|[1-9A-F][0-9A-F]{0,7})/(0|[1-9A-F][0-9A-F]{0,7})`, Example: "16/B374D848"}, true
-	case name == "int4range" || name == "int8range":
-		return Printed{Like: `empty|(\(|\[(0|-?[1-9]\d*)),(0|-?[1-9]\d*)?\)`, Example: "[1,4)"}, true
+	case printedRanges[name].Like != "":
+		return printedRanges[name], true
 	case name == "time without time zone":
 		return Printed{Like: timeOfDay(), Example: "09:30:00"}, true
 	case name == "time with time zone":
@@ -112,7 +130,7 @@ func (c *Column) compilePrinted() func([]byte) error {
 	like, unlike := regexp.MustCompile(`^(`+form.Like+`)$`), regexp.MustCompile(form.Unlike)
 	refusal := fmt.Errorf("write it as PostgreSQL prints it, in the style of %q, with no more digits than the column keeps", form.Example)
 	return func(text []byte) error {
-		if !like.Match(text) || form.Unlike != "" && unlike.Match(text) {
+		if !like.Match(text) || form.Unlike != "" && unlike.Match(text) || form.Holds != nil && !form.Holds(string(text)) {
 			return refusal
 		}
 		return nil

@@ -33,6 +33,8 @@ type Relation struct {
 	// Deferred lists the deferrable unique constraints, which PostgreSQL does
 	// not enforce in the replica role.
 	Deferred []Constraint
+	// Drawn has the columns whose default does more than call nextval, each with a text that changes when that default does.
+	Drawn map[string]string
 }
 
 // Column is the PostgreSQL side of a record.Column.
@@ -161,6 +163,7 @@ func (f *facts) relation(t *tableFacts) *Relation {
 		}
 	}
 	f.addRules(t, r)
+	f.addTakeovers(t, r)
 	f.setRevisions(t, table, collides)
 	return r
 }

@@ -62,6 +62,12 @@ func (f *facts) baseName(oid uint32, outer string) string {
 	return outer
 }
 
+// refusesNull reports whether a type is a NOT NULL domain, or a domain over one.
+func (f *facts) refusesNull(oid uint32) bool {
+	t := f.types[oid]
+	return t.Kind == "d" && (t.NotNull || f.refusesNull(t.Base))
+}
+
 func scalarType(t typeFacts) record.Type {
 	if typ, ok := scalarTypes[t.OID]; ok {
 		return typ
@@ -83,6 +89,7 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		NotNull: a.NotNull && a.Generated == "", Generated: a.Generated != "",
 		Base: f.baseName(base.Element, f.baseName(a.Type, "")), Version: a.Version,
 	}
+	described.RefusesNull = !described.NotNull && !described.Generated && f.refusesNull(a.Type)
 	if len(scalar.Labels) > 0 {
 		described.Labels = scalar.Labels
 	}
@@ -106,7 +113,7 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		Codec:  codec, SQL: Quote(a.Name), TypeOID: a.Type, BaseOID: base.OID, BaseSQL: base.SQL,
 		Alters:  normalizes || modifier >= 0 || codec.Type == record.Decimal || base.OID == pgtype.NameOID,
 		Loose:   normalizes || a.Collation != 0 && !f.collations[a.Collation].Deterministic || base.OID == pgtype.BPCharOID,
-		Default: a.Default, Required: described.NotNull && a.Default == "",
+		Default: a.Default, Required: (described.NotNull || described.RefusesNull) && a.Default == "",
 		AlwaysIdentity: a.Identity == "a",
 	}
 }

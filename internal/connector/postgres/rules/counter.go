@@ -4,9 +4,7 @@ import (
 	"context"
 	_ "embed" // for the query
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -15,7 +13,6 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
-	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 //go:embed sql/sequences.sql
@@ -41,22 +38,19 @@ func (c Counter) Range(typ record.Type) (lowest, highest int64) {
 }
 
 type sequenceFacts struct {
-	Table            uint32
 	Column           string
 	Sequence         uint32
-	SequenceName     string
 	Expression, Call string
 }
 
-// Counters returns those of some tables, and a warning for each default from whose values no number can be had.
-func Counters(ctx context.Context, pool *pgxpool.Pool, tables map[uint32]*catalog.Relation) (counters []Counter, warnings []side.Problem, err error) {
-	rows, _ := pool.Query(ctx, sequencesQuery, slices.Collect(maps.Keys(tables)))
+// Counters returns a table's. A default from whose values no number can be had has none.
+func Counters(ctx context.Context, pool *pgxpool.Pool, r *catalog.Relation) (counters []Counter, err error) {
+	rows, _ := pool.Query(ctx, sequencesQuery, r.OID)
 	all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sequenceFacts])
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for _, facts := range all {
-		r := tables[facts.Table]
 		column := r.Place(facts.Column)
 		if column < 0 {
 			continue
@@ -65,21 +59,15 @@ func Counters(ctx context.Context, pool *pgxpool.Pool, tables map[uint32]*catalo
 		if facts.Expression != "" {
 			samples, err := sample(ctx, pool, facts, r.Columns[column])
 			if err != nil {
-				return nil, nil, err
+				return nil, err
 			}
 			number = invert(r.Columns[column].Codec, samples)
 		}
 		if number != nil {
 			counters = append(counters, Counter{column, facts.Sequence, number})
-			continue
 		}
-		warnings = append(warnings, side.Problem{
-			Text: fmt.Sprintf("the default of %s.%s hides the number that it takes from the sequence %s, which a rollback will not move past the values written on the target",
-				r.Table.Name, facts.Column, facts.SequenceName),
-			Fix: "have the application use other values on the target, or call setval before a rollback", Warning: true,
-		})
 	}
-	return counters, warnings, nil
+	return counters, nil
 }
 
 // sample works out a default with each probe in place of its call to nextval,

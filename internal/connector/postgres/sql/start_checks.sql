@@ -39,17 +39,9 @@ FROM (SELECT adrelid, refobjid FROM pg_attrdef ad JOIN pg_depend ON (classid, ob
 JOIN pg_proc p USING (oid)
 WHERE rel IN (SELECT root FROM members) AND CASE WHEN prokind = 'f' THEN pg_get_functiondef(p.oid) ~* '\mnextval\M' END
 UNION ALL
-SELECT 'these are not moved, and do nothing while the target is live: ' || string_agg(format('%s (%s)', kind, n), ', ' ORDER BY kind),
-       'have the application do their work from the cutover on', true
-FROM (
-    SELECT kind, count(*) FROM (
-        SELECT CASE contype WHEN 'f' THEN 'foreign keys' ELSE 'checks' END, conrelid FROM pg_constraint WHERE contype IN ('f', 'c') AND conparentid = 0
-          AND NOT conname ^@ 'tidemark_fence'
-        UNION ALL SELECT 'triggers', tgrelid FROM pg_trigger WHERE NOT tgisinternal AND NOT tgname ^@ 'tidemark_fence'
-        UNION ALL SELECT 'defaults and generated columns', attrelid FROM pg_attribute WHERE (atthasdef OR attidentity <> '') AND NOT attisdropped
-    ) AS rules (kind, rel)
-    WHERE rel IN (SELECT root FROM members) GROUP BY kind
-) AS counts (kind, n)
+SELECT format('the defaults of columns (%s) are not moved, and do nothing while the target is live', count(*)),
+       'have the application write those values from the cutover on', true
+FROM pg_attribute WHERE attrelid IN (SELECT root FROM members) AND (atthasdef OR attidentity <> '') AND attgenerated = '' AND NOT attisdropped
 HAVING count(*) > 0
 UNION ALL
 SELECT format('the publication %I is for all tables, so its readers will also get those of the schema _tidemark, which stops a subscription that lacks them', pubname),

@@ -98,8 +98,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	}
 	t.Pin = aligned.Pin
 	r.Define[t.Name], r.Followed[t.Name] = t, s.words(rows)
-	unfilled := slices.ContainsFunc(s.added(), func(i int) bool { return t.Columns[i].Unfilled })
-	if unfilled || omissions && now.State.Live == side.Target || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
+	if s.awaitsFilling() || omissions && now.State.Live == side.Target || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
 		r.Reindex = append(r.Reindex, t.Name)
 	}
 	// A key that moves to a lane which is further on misses the changes in between.
@@ -217,4 +216,5 @@ func keepToLiveTarget(now schedule.Situation, old, t *record.Table) {
 		}
 	}
 	holdReplacedRules(now, old, t)
+	withhold(now, t)
 }
