@@ -62,7 +62,7 @@ func (s *Side) access(st *state) access.Users {
 // KeepFence brings under the fence the users and roles that are new, and mends the shutters.
 func (s *Side) KeepFence(ctx context.Context) error {
 	if s.config.Migration == "" {
-		return s.keepLingering(ctx)
+		return s.keepAfterEnd(ctx)
 	}
 	return s.keeping(ctx, s.keepUsers, s.keepRouters, s.keepShutters)
 }

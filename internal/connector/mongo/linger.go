@@ -11,11 +11,21 @@ import (
 // lingers reports whether users still hold stand-ins although the migration has ended.
 func (st *state) lingers() bool { return st.Ended && len(st.closed()) > 0 && len(st.Users) > 0 }
 
-// keepLingering has a fence that has outlasted its migration let the users at the collections that are made later.
-func (s *Side) keepLingering(ctx context.Context) error {
+// keepAfterEnd looks after a database whose migration has ended. It raises a shutter that has come down late,
+// as one does that a frozen router has held.
+func (s *Side) keepAfterEnd(ctx context.Context) error {
 	v, err := s.readView(ctx)
-	if err != nil || !v.lingers() || s.config.GatewayFence {
+	if err != nil || v.Revision > 0 && !v.Ended {
 		return err
+	}
+	v.Ended = true // also where no state is left
+	return errors.Join(s.keepLingering(ctx, v), s.fitShuttersTo(ctx, &v.state))
+}
+
+// keepLingering has a fence that has outlasted its migration let the users at the collections that are made later.
+func (s *Side) keepLingering(ctx context.Context, v *view) error {
+	if !v.lingers() || s.config.GatewayFence {
+		return nil
 	}
 	return access.Fence{DB: s.db, Collections: v.Collections, Left: v.Left, Confirm: func(ctx context.Context) error {
 		now, err := s.view(ctx)

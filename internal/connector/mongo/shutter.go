@@ -18,7 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// This file closes the collections themselves, once the side has been live. Roles stop only the users
+// This file closes the collections themselves, once the side has been live, or from the start under `fence: gateway`. Roles stop only the users
 // whom the fence has found, behind routers that have heard. A shutter is a validator that
 // refuses every insert and update, from anyone. Replay and the copy bypass it.
 //
@@ -72,7 +72,16 @@ func (s *Side) ajar(ctx context.Context, work func() error) error {
 }
 
 // keepShutters mends those of a side that is in no switch. A freeze that has just begun shuts them itself, after the roles.
-func (s *Side) keepShutters(ctx context.Context, st *state) error {
+func (s *Side) keepShutters(ctx context.Context, st *state) (err error) {
+	// Where no role stops anybody, nothing else closes a side that has yet to be live.
+	if s.config.GatewayFence && !st.Served && st.Step == side.Standby {
+		if st, err = s.changeState(ctx, func(now *state) error {
+			now.Served = now.Served || now.Step == side.Standby
+			return now.in(s.config.Migration)
+		}); err != nil {
+			return err
+		}
+	}
 	if !st.settled() {
 		return nil
 	}
@@ -85,7 +94,7 @@ func (s *Side) keepShutters(ctx context.Context, st *state) error {
 	return s.fitShuttersTo(ctx, &v.state)
 }
 
-// settled reports whether the side has been live, and is in no switch.
+// settled reports whether the side has shutters, and is in no switch.
 func (st *state) settled() bool {
 	return st.Served && (st.Step == side.Live || st.Step == side.Standby)
 }

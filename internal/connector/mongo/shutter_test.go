@@ -28,6 +28,7 @@ func TestClosedCollectionsRefuseWhomTheRolesMiss(t *testing.T) {
 		"AndStillMisspeltRows":      bypassKeepsTheSpellings,
 		"AndKeepOthersValidators":   bypassSparesAnOwnValidator,
 		"AlsoAfterALateCommand":     lateShuttersAreMended,
+		"ButNotAfterTheEnd":         lateShutterIsRaisedAfterTheEnd,
 		"ButNotAheadOfTheRoles":     keeperLeavesAFreezeItsOrder,
 		"OnceTheRightIsGranted":     shuttersWaitForTheirRight,
 		"OrCheckRefusesTheirGroups": checkRefusesAGroupsRole,
@@ -118,8 +119,17 @@ func shutterStopsAPlainDriver(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c)
 	f.config.GatewayFence = true
 	f.side = f.open()
-	f.live().rolledBack().awaitShut()
-	f.wantShutTo(f.entrances()[0])
+	db := f.copying().entrances()[0]
+	f.awaitShut()
+	f.wantShutTo(db)
+	f.okay(f.side.Load(f.ctx, f.loadOf(account(1, 0, "x"))))
+	f.ok(f.apply(f.put(account(2, 0, "y"))))
+	f.ok(f.copied().side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live)
+	f.wantShut("live", false)
+	f.wantRows(account(1, 0, "x"), account(2, 0, "y"))
+	f.rolledBack().awaitShut()
+	f.wantShutTo(db)
 }
 
 func TestFreezeOfAReplicaSetLosesNoInsertOfAPlainDriver(t *testing.T) {
@@ -233,6 +243,23 @@ func lateShuttersAreMended(t *testing.T, c *mongotest.Cluster) {
 	}))
 	f.ok(mongo.SessionFromContext(holder).AbortTransaction(f.ctx))
 	f.ok(<-late)
+	f.wantShut("after the end", false)
+}
+
+func lateShutterIsRaisedAfterTheEnd(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live().rolledBack()
+	f.awaitShut()
+	ended := *f
+	ended.config.Migration = ""
+	keeper := ended.open()
+	f.ok(keeper.KeepFence(f.ctx))
+	f.wantShut("while a migration is under way", true)
+
+	f.moveFence(side.Sealed, side.Live)
+	f.pay(1)
+	f.ok(f.side.Retire(f.ctx, true))
+	f.okay(durably(f.ctx, f.admin, validation("accounts", shutter, "strict")))
+	f.ok(keeper.KeepFence(f.ctx))
 	f.wantShut("after the end", false)
 }
 

@@ -43,7 +43,7 @@ type state struct {
 	Untold []string `bson:"untold,omitempty"`
 	// Lent says that users may have been lent their own roles.
 	Lent bool `bson:"lent,omitempty"`
-	// Served says that the side has been live, and frozen since. From then on its collections are shut while it is closed.
+	// Served says that the collections are shut while the side is closed: from its first freeze on, or under `fence: gateway` from the start.
 	Served bool `bson:"served,omitempty"`
 	// Bypass has replay and the copy bypass the validators, but for those of the Unbypassed collections.
 	Bypass     bool     `bson:"bypass,omitempty"`

@@ -46,8 +46,8 @@ func (GatewayOnly) Release(context.Context) error { return nil }
 // Problems says what the file has given up.
 func (GatewayOnly) Problems(context.Context, bool) ([]side.Problem, error) {
 	return []side.Problem{{
-		Text: "with `fence: gateway` the target refuses nobody who connects to it directly; " +
-			"what they write while it is not live goes on record as foreign, and is not carried over",
+		Text: "with `fence: gateway` a target that is not live refuses only the inserts and updates of those who connect to it directly, and not within a switch; " +
+			"what they get past it goes on record as foreign, and is not carried over",
 		Fix: "have the application use the gateway, or check the fence in each of its transactions as docs/mongodb.md shows; until finish give no other user the right to write the migrated collections", Warning: true,
 	}}, nil
 }
