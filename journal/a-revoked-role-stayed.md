@@ -22,7 +22,7 @@ The first version dropped the stand-ins before the notes at `finish`. The tester
 
 | Case | Why |
 |---|---|
-| The side is closed, or about to be, or the migration was aborted | The user cannot hold a built-in role there, since nothing else stops its reads and deletes. The revoke changes nothing in its record, so there is nothing to read |
+| The side is closed, or about to be, or the migration was aborted | The user cannot hold a built-in role there, since nothing else stops its reads and deletes. The revoke changes nothing in its record, so there is nothing to read. We tried to plant a duplicate in its list of roles, which any revoke would remove: MongoDB stores none, and it would not say which role was meant |
 | An aborted copy is left beside a live wave | The role would reach that copy |
 | `app_users` on a sharded cluster | Each change of their roles makes the application wait for the config servers, so a loan would add two more moments at which [a failover stops it](mongodb-one-step-needs-the-config-servers.md) |
 

@@ -23,6 +23,9 @@
 | `collMod`, or building and dropping an index | Still served | Still served |
 | Renaming the collection away and back | Still served | Refused, but the name is free in between, and the way back reads a rename as a truncate |
 
-Lowering `minSnapshotHistoryWindowInSeconds` was not tried. It needs a login on each shard's members, and would end the snapshots of every database.
+`killSessions` on such a session is acknowledged, and its next read is served.
+
+Setting `minSnapshotHistoryWindowInSeconds` to 0 does end it, within 20 ms. But a router does not know that parameter, so it needs a login on every member. It ended the snapshots of another database too,
+and while it stayed at 0, as it would after a leader's crash, the migration halted.
 
 **Test,** expected to fail: `TestSnapshotSessionFromBeforeACutoverMissesNoWrite`.

@@ -43,10 +43,14 @@ Each of these writes goes on record as foreign.
 | Trigger | Why | Test, expected to fail |
 |---|---|---|
 | A delete by anyone whom the roles miss | See below | `TestWritersWhomRolesDoNotStop`, `TestRouterThatCannotReadRightsKeepsAClosedSideClosed` |
-| On a sharded cluster, anyone whom the roles miss writes between the freeze and the shutting. Users made all through four rollbacks still lost 255 of 1,177 inserts | Shutting in the freeze was built for `fence: gateway`, and taken out. With one config secondary locked for a backup, a `collMod` hung for all of 35 s, and cannot be called off: a rollback that was then given up would leave the live side shut. Beside such a secondary, one of two runs still had 2 of 12 writes acknowledged | `TestUserMadeWithinThePauseCannotWriteBehindRouters` |
-| A new user writes before the first cutover, or just before a later one | Not built. It would refuse the administrators, whom the released manual leaves alone, through the whole copy | `TestWritersWhomRolesDoNotStop` |
+| On a sharded cluster, anyone whom the roles miss begins to write between [a rollback's last look](a-write-past-a-rollbacks-freeze.md) and the shutting | Shutting in the freeze was built for `fence: gateway`, and taken out. With one config secondary locked for a backup, a `collMod` hung for all of 35 s, and cannot be called off: a rollback that was then given up would leave the live side shut | `TestUserMadeWithinThePauseCannotWriteBehindRouters` |
+| A new user writes before the first cutover, or anyone whom the roles miss does just before a cutover | Shutting from the start was built, and kept for `fence: gateway`, whose released manual lets nobody else write. Elsewhere it refused the administrators, whom that manual leaves alone, and a validator cannot tell users apart | `TestWritersWhomRolesDoNotStop` |
+| A user who is defined on a shard deletes there | No router lists such a user, and Tidemark has no login on the shards. With two shards MongoDB itself refused one who lacked `directShardOperations`. Its writes in a pause give the rollback up, and its inserts and updates meet the shutter | `TestUserOfOneShardCannotWriteToAClosedSide` |
 
-A secondary that is behind at a rollback also serves reads until it has caught up (`TestSecondaryThatIsBehindRefusesReadsOfAClosedSide`). Waiting for it would refuse the rollback of applications that never read there.
+Shutting from the start costs a `collMod` for each collection as the copy begins, and the copy then copies each command once more.
+
+A secondary that is behind at a rollback also serves reads until it has caught up (`TestSecondaryThatIsBehindRefusesReadsOfAClosedSide`). It checks rights by its own copy, which only its oplog can change.
+One that is cut off from Tidemark and its primary looks like one that is dead. So the only fix is to refuse a rollback without every member, [which was itself a bug](dead-secondary-blocks-rollback.md).
 
 **Tried for deletes,** on 8.3:
 

@@ -28,6 +28,15 @@ func (f *fixture) refusesWrite(db *mongo.Database) error {
 	return errAcknowledged
 }
 
+// refusesDelete is the verdict on a delete of the first account.
+func (f *fixture) refusesDelete(db *mongo.Database) error {
+	result, err := db.Collection("accounts").DeleteOne(f.ctx, doc("_id", 1))
+	if err == nil && result.DeletedCount == 1 {
+		return errAcknowledged
+	}
+	return ignoring(err, codeUnauthorized)
+}
+
 func (f *fixture) rolledBack() *fixture {
 	f.Helper()
 	f.moveFence(side.Frozen, side.Closed, side.Standby)
@@ -40,11 +49,8 @@ func TestWritersWhomRolesDoNotStop(t *testing.T) {
 	t.Run("NewUserWhoDeletes", func(t *testing.T) {
 		f := newFixture(t, c).live().rolledBack()
 		f.ok(f.apply(f.put(account(1, 0, "x"))))
-		result, verdict := f.addUser(f.database.Name, "newcomer", "readWrite")[0].Collection("accounts").DeleteOne(f.ctx, doc("_id", 1))
-		if verdict == nil && result.DeletedCount == 1 {
-			verdict = errAcknowledged
-		}
-		knownbug.Expect(t, "whom MongoDB's roles miss can delete on a closed side", acknowledged, ignoring(verdict, codeUnauthorized))
+		verdict := f.refusesDelete(f.addUser(f.database.Name, "newcomer", "readWrite")[0])
+		knownbug.Expect(t, "whom MongoDB's roles miss can delete on a closed side", acknowledged, verdict)
 	})
 	t.Run("NewUserBeforeTheFirstCutover", func(t *testing.T) {
 		f := newFixture(t, c).copying().copied()
@@ -62,9 +68,25 @@ func TestWritersWhomRolesDoNotStop(t *testing.T) {
 func TestUserMadeWithinThePauseCannotWriteBehindRouters(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})).live()
-	f.moveFence(side.Frozen)
+	f.ok(f.watchedFreeze(func() {})())
 	verdict := f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0])
-	knownbug.Expect(t, "a new user writes to a sharded MongoDB within a rollback's pause", acknowledged, verdict)
+	knownbug.Expect(t, "a new user writes to a sharded MongoDB after a rollback's last look", acknowledged, verdict)
+}
+
+func TestUserOfOneShardCannotWriteToAClosedSide(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})
+	f, shard := newFixture(t, c).live(), c.Sets[0].Members[0]
+	f.okay(shard.Run(f.ctx, doc("createUser", "local", "pwd", "local", "roles", bson.A{f.readWrite(), "directShardOperations"})))
+	db := f.connect("mongodb://local:local@" + shard.Addr + "/?directConnection=true")
+	report := f.watchedFreeze(func() {})
+	f.okay(db.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
+	f.wantText(report(), "was written after the freeze")
+	f.moveFence(side.Live)
+
+	f.rolledBack().awaitShut()
+	f.wantShutTo(db)
+	knownbug.Expect(t, "a user who is defined on a shard can delete on a closed side", acknowledged, f.refusesDelete(db))
 }
 
 func TestRouterThatCannotReadRightsKeepsAClosedSideClosed(t *testing.T) {
