@@ -32,16 +32,16 @@ func (f *fixture) watchedFreeze(before func()) (report func() error) {
 	return func() error { return lookout.Report(f.ctx, frozen) }
 }
 
-func (f *fixture) pay(id int64) {
+func (f *fixture) pay() {
 	f.Helper()
-	f.ok(f.execute(f.op(record.Put, id, account(id, 0, "x"))).Err)
+	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, "x"))).Err)
 }
 
 func lookoutFindsAWrite(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c)
 	f.config.GatewayFence = true
 	f.side = f.open()
-	report := f.live().watchedFreeze(func() { f.pay(1) })
+	report := f.live().watchedFreeze(func() { f.pay() })
 	f.okay(f.entrances()[0].Collection("accounts").DeleteOne(f.ctx, doc("_id", 1)))
 	f.wantText(report(), `collection "accounts" was written after the freeze`)
 }
@@ -60,7 +60,7 @@ func lookoutPassesOrdinaryWork(t *testing.T, c *mongotest.Cluster) {
 	f.keep()
 	report := f.watchedFreeze(func() {
 		f.addUser(f.database.Name, "early", "readWrite")
-		f.pay(1)
+		f.pay()
 	})
 	f.addUser(f.database.Name, "reader", "read")
 	f.okay(f.entrances()[0].Collection("audit").InsertOne(f.ctx, doc()))
@@ -73,7 +73,7 @@ func TestLookoutGoesOnWithoutTheConfigServers(t *testing.T) {
 	c := mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})
 	f := newFixture(t, c).live()
 	f.ok(c.HoldCaches(f.ctx))
-	report := f.watchedFreeze(func() { f.pay(1) })
+	report := f.watchedFreeze(func() { f.pay() })
 	f.ok(c.Config.Members[0].Pause())
 	f.ok(report())
 }

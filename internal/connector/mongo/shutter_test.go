@@ -256,7 +256,7 @@ func lateShutterIsRaisedAfterTheEnd(t *testing.T, c *mongotest.Cluster) {
 	f.wantShut("while a migration is under way", true)
 
 	f.moveFence(side.Sealed, side.Live)
-	f.pay(1)
+	f.pay()
 	f.ok(f.side.Retire(f.ctx, true))
 	f.okay(durably(f.ctx, f.admin, validation("accounts", shutter, "strict")))
 	f.ok(keeper.KeepFence(f.ctx))
