@@ -16,5 +16,5 @@ even if the first has committed and left nothing there. Commits thus have a seri
 
 **Tests.** `TestGatewayTransactions`: `AreSerializable` and `ConflictWithWhatTheyMissed`.
 
-**Cost.** One more round trip for each group that writes, and an index entry for each key, on the database's primary shard. A row that writing transactions only read now has them take turns between gateways.
+**Cost.** One more round trip for each group that writes, and an index entry for each key, on [its document's shard](a-gateway-write-spans-two-shards.md). A row that writing transactions only read now has them take turns between gateways.
 Plain drivers take no such locks, so towards them the gateway is one more transaction of MongoDB's.

@@ -7,13 +7,16 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -29,15 +32,31 @@ func (s *Side) TakesTurns(txn side.Txn) bool {
 	return slices.ContainsFunc(txn, func(op record.Op) bool { return op.Kind == record.Get })
 }
 
-// Execute runs groups of the transactions one after another, each group as one
-// MongoDB transaction, so that those on a hot key do not conflict with each other.
+// Execute runs each shard's transactions at once, and then those that span shards.
 func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
 	outcomes := make([]side.Outcome, len(txns))
-	c := &caller{knownAttempt: knownAttempt, room: side.RoomFor(ctx)}
-	var err error
-	if c.rights, err = s.rights.current(ctx, s.readRights); err != nil {
+	rights, err := s.rights.current(ctx, s.readRights)
+	if err != nil {
 		return slices.Repeat([]side.Outcome{{Err: fmt.Errorf("%w: %w", side.ErrUnavailable, err)}}, len(txns))
 	}
+	note, room := sync.OnceValues(func() (uint64, error) { return s.note(ctx) }), side.RoomFor(ctx).Left()
+	for _, shares := range s.divide(txns) {
+		fanout.All(len(shares), fanout.NoLimit, func(n int) error {
+			p := shares[n]
+			c := &caller{knownAttempt: knownAttempt, rights: rights, note: note, shard: p.shard, room: side.NewRoom(room * len(p.txns) / len(txns))}
+			for i, outcome := range s.executeShare(ctx, c, p.txns) {
+				outcomes[p.at[i]] = outcome
+			}
+			return nil
+		})
+	}
+	return outcomes
+}
+
+// executeShare runs groups of the transactions one after another, each group as one
+// MongoDB transaction, so that those on a hot key do not conflict with each other.
+func (s *Side) executeShare(ctx context.Context, c *caller, txns []side.Txn) []side.Outcome {
+	outcomes := make([]side.Outcome, len(txns))
 	for first := 0; first < len(txns); {
 		end := first
 		for ops, size := 0, 0; end < len(txns) && ops < groupOps && size < documents.CommandBytes; end++ {
@@ -51,11 +70,14 @@ func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn
 	return outcomes
 }
 
-// caller is what holds for all the groups of one call.
+// caller is what holds for all the groups of one share of a call.
 type caller struct {
 	knownAttempt uint64
 	rights       access.Rights
 	room         *side.Room
+	shard        int
+	// note writes to each shard's oplog, once in the call.
+	note func() (uint64, error)
 	// settling says that a group is one transaction, which has failed as doubtful.
 	settling bool
 	// confirming says that a group is one transaction, which was refused before the latest write to a majority.
@@ -68,7 +90,7 @@ type doubtful struct{ error }
 func (s *Side) executeGroup(ctx context.Context, c *caller, txns []side.Txn, outcomes []side.Outcome) {
 	commit, err := s.commitGroup(ctx, c, txns, outcomes)
 	if errors.Is(err, keylock.ErrMissing) {
-		if err = keylock.Create(ctx, s.db); err == nil {
+		if err = s.locks.Create(ctx); err == nil {
 			commit, err = s.commitGroup(ctx, c, txns, outcomes)
 		}
 	}
@@ -116,7 +138,7 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 	}
 	if s.sharded() {
 		// A router takes its snapshot at the latest time that it has heard of.
-		if _, err := s.note(ctx); err != nil {
+		if _, err := c.note(); err != nil {
 			return 0, err
 		}
 	}
@@ -124,7 +146,7 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 	var g group
 	defer func() { _ = c.room.Take(g.returnedBytes) }() // The group has kept within it.
 	return s.withTicket(ctx, ticketed{
-		purpose: forApplication, scope: scope{lists: true},
+		purpose: forApplication, scope: scope{lists: true}, shard: &c.shard,
 		admit: func(v *view) error {
 			if st = &v.state; s.config.Migration != "" && v.Migration != s.config.Migration {
 				return side.ErrNotPrepared
@@ -144,7 +166,7 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 					admitted = append(admitted, txn)
 				}
 			}
-			if err := keylock.Take(ctx, s.db, admitted); err != nil {
+			if err := s.locks.Take(ctx, admitted, s.codecOf); err != nil {
 				return err
 			}
 			if err := g.read(ctx, txns, outcomes); err != nil {
@@ -154,6 +176,8 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 		},
 	})
 }
+
+func (s *Side) codecOf(t *record.Table) *mapping.Codec { return s.collectionOf(t).Codec }
 
 // admitAny refuses a group if the fence lets none of it through. The group then takes no ticket, for which a barrier would have to wait.
 func (s *Side) admitAny(v *view, txns []side.Txn, knownAttempt uint64) (refusal error) {

@@ -17,9 +17,9 @@ func (s *Side) barrier(ctx context.Context, patience time.Duration) error {
 	return s.unblocked(ctx, patience, func() error { return s.guards.Barrier(ctx, s.atomically) })
 }
 
-// homeBarrier is barrier for a side on which replay and the copy cannot write, since all other transactions hold a ticket at home.
+// homeBarrier is barrier for a side on which replay and the copy cannot write. The gateways hold tickets on every shard.
 func (s *Side) homeBarrier(ctx context.Context, patience time.Duration) error {
-	return s.unblocked(ctx, patience, func() error { return s.guards.HomeBarrier(ctx, s.atomically) })
+	return s.barrier(ctx, patience)
 }
 
 func (s *Side) atomically(ctx context.Context, work func(context.Context) error) error {
@@ -27,9 +27,11 @@ func (s *Side) atomically(ctx context.Context, work func(context.Context) error)
 	return err
 }
 
-// ticketed is a transaction at home that has no cursor for a guard.
+// ticketed is a transaction that reads the state at home, and has no cursor for a guard.
 type ticketed struct {
 	purpose session.Purpose
+	// shard, if set, is where it writes, and so takes its ticket. Its purpose must give it one snapshot of every shard.
+	shard *int
 	// scope is what admit needs.
 	scope scope
 	// admit refuses the transaction, or lets work run.
@@ -59,7 +61,11 @@ func (s *Side) runTicketed(ctx context.Context, t ticketed) (uint64, error) {
 			return nil
 		}
 		if v.Revision > 0 {
-			held, err := s.guards.HomeTicket(v.Migration).Touch(ctx, v.stamp)
+			ticket := s.guards.HomeTicket(v.Migration)
+			if t.shard != nil && v.Migration == s.config.Migration {
+				ticket = s.guards.Ticket(*t.shard)
+			}
+			held, err := ticket.Touch(ctx, guard.InSnapshot)
 			if err != nil {
 				return err
 			}

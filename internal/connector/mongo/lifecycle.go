@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
-	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -155,7 +154,7 @@ func (s *Side) ReadyToSeal(ctx context.Context) error {
 	if _, err := s.currentView(ctx, scope{}); err != nil {
 		return err
 	}
-	if err := errors.Join(s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx), keylock.Create(ctx, s.db)); err != nil {
+	if err := errors.Join(s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx), s.locks.Create(ctx)); err != nil {
 		return err
 	}
 	if err := s.ajar(ctx, func() error {
@@ -247,7 +246,7 @@ func (s *Side) tidy(ctx context.Context, live bool) error {
 		if err != nil {
 			return err
 		}
-		return errors.Join(s.guards.Drop(ctx), s.db.Collection(keylock.Collection).Drop(ctx))
+		return errors.Join(s.guards.Drop(ctx), s.locks.Drop(ctx))
 	})
 }
 

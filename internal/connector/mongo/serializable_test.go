@@ -80,11 +80,18 @@ func transactionsAreSerializable(t *testing.T, c *mongotest.Cluster) {
 	}
 	rounds(0)
 	f.ok(f.admin.Collection(keylock.Collection).Indexes().DropAll(f.ctx))
+	if f.side.sharded() {
+		f.ok(f.admin.Collection(keylock.Spread).Indexes().DropAll(f.ctx))
+	}
 	rounds(100)
 	f.ok(f.side.Retire(f.ctx, true))
 	f.config.Migration, f.attempt, other.attempt = "", 0, 0
 	f.side, other.side = f.open(), f.open()
 	rounds(200)
+	// One gateway has heard of a later wave, which has found more shards.
+	f.config.Placement.Shards += 3
+	other.side = f.open()
+	rounds(300)
 }
 
 // A lock's holder has committed and left nothing in the index, after the other transaction took its snapshot.
@@ -94,7 +101,7 @@ func lockOutlastsItsCommit(t *testing.T, c *mongotest.Cluster) {
 	_, err := f.side.sessions.Transact(f.ctx, forApplication, func(ctx context.Context) error {
 		f.okay(f.side.readView(ctx))
 		f.ok(f.execute(f.op(record.Get, 2, nil), f.op(record.Put, 1, account(1, 0, ""))).Err)
-		return keylock.Take(ctx, f.side.db, []side.Txn{{f.op(record.Delete, 2, nil)}})
+		return f.side.locks.Take(ctx, []side.Txn{{f.op(record.Delete, 2, nil)}}, f.side.codecOf)
 	})
 	f.require(session.Aborted(err), "got error %v, want a conflict", err)
 }

@@ -32,7 +32,7 @@
 //	apply                                       replay into MongoDB, over package documents
 //	log                                         replay out of it, over package changelog
 //	read, clock                                 scans, lookups and positions
-//	execute                                     the gateway's transactions, over package keylock
+//	execute, shares                             the gateway's transactions, over package keylock
 package mongo
 
 import (
@@ -54,6 +54,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/guard"
+	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
 	"github.com/tidemark/tidemark/internal/connector/mongo/routers"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
 	"github.com/tidemark/tidemark/internal/connector/mongo/silence"
@@ -84,6 +85,7 @@ type Side struct {
 	// lastReading is the clock's, for reads that need not be at the present.
 	lastReading atomic.Pointer[timedReading]
 	guards      *guard.Set
+	locks       *keylock.Locks
 	hollows     hollows
 	// known is a recent view, for the transactions that stay away from home.
 	known atomic.Pointer[view]
@@ -158,6 +160,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 		s.Close()
 		return nil, fmt.Errorf("connect to MongoDB: %w", err)
 	}
+	s.locks = keylock.New(s.db, s.sharded(), config.Placement.Shards)
 	widest := s.control
 	s.tables = make(map[string]*collection, len(config.Tables))
 	for _, t := range config.Tables {

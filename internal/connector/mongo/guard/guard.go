@@ -10,7 +10,8 @@
 // transaction stay there, which saves a commit in two phases. That transaction
 // acts on an earlier read of the control collection, and shows the Stamp that
 // came with it. Barrier takes a new stamp and makes it each such guard's floor,
-// below which the guard refuses.
+// below which the guard refuses. A transaction with one snapshot of every shard may
+// instead read at home, since MongoDB commits in one phase if only one shard is written.
 //
 // # Stored state
 //
@@ -29,6 +30,7 @@ package guard
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -63,6 +65,9 @@ var (
 
 // Stamp tells which barrier a read of the control collection came after.
 type Stamp = bson.Timestamp
+
+// InSnapshot is the Stamp of a transaction that reads the control collection itself. Every guard admits it.
+var InSnapshot = Stamp{T: math.MaxUint32, I: math.MaxUint32}
 
 // Set is the guards of one migration.
 type Set struct {
@@ -187,7 +192,7 @@ type Transactor func(ctx context.Context, work func(context.Context) error) erro
 // can commit any more. It waits for those that hold a guard.
 func (s *Set) Barrier(ctx context.Context, atomically Transactor) error {
 	if s.placement.Shards == 0 {
-		return s.HomeBarrier(ctx, atomically)
+		return s.homeBarrier(ctx, atomically)
 	}
 	var stamp struct{ At Stamp }
 	err := s.home.FindOneAndUpdate(ctx, doc("_id", s.StampID()), doc("$currentDate", doc("at", doc("$type", "timestamp"))),
@@ -197,7 +202,7 @@ func (s *Set) Barrier(ctx context.Context, atomically Transactor) error {
 	}
 	err = fanout.Run(ctx, s.placement.Shards+1, s.placement.Shards+1, func(ctx context.Context, shard int) error {
 		if shard == s.placement.Shards {
-			return s.HomeBarrier(ctx, atomically)
+			return s.homeBarrier(ctx, atomically)
 		}
 		collection, every := s.On(shard)
 		_ = updateAll(ctx, atomically, collection, every, doc("$max", doc("floor", stamp.At))) // raise does what is left
@@ -259,8 +264,8 @@ func (s *Set) below(ctx context.Context, floor Stamp) ([]bson.Raw, error) {
 	return call.All[bson.Raw](ctx, found, err)
 }
 
-// HomeBarrier is Barrier for the transactions that write a guard at home.
-func (s *Set) HomeBarrier(ctx context.Context, atomically Transactor) error {
+// homeBarrier is Barrier for the transactions that write a guard at home.
+func (s *Set) homeBarrier(ctx context.Context, atomically Transactor) error {
 	every := doc("_id", call.Under(s.migration+"/guard/"))
 	if updateAll(ctx, atomically, s.home, every, touch) == nil {
 		return nil
