@@ -6,8 +6,8 @@
 
 **Cause.** A worker lost its work only if the leader reached every node of both sides.
 
-**Fix.** Each side is judged by itself: it is enough that the leader reaches a side which the worker does not.
+**Fix.** Each shard is judged by itself: it is enough that the leader reaches one which the worker does not. The first fix went by sides, and missed a worker that was cut off only from the side with the dead node.
 
 **Test.** `TestAWorkerThatIsCutOffLosesItsWorkWhileAShardIsDown`.
 
-**Not covered.** A worker that is cut off only from the side that has the dead node.
+**Cost.** A worker in trouble also asks each shard for its head.

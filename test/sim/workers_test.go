@@ -85,6 +85,11 @@ func TestAWorkerThatCannotReachAStoreLosesItsWork(t *testing.T) {
 }
 
 func TestAWorkerThatIsCutOffLosesItsWorkWhileAShardIsDown(t *testing.T) {
+	t.Run("from both sides", func(t *testing.T) { cutOffBesideADeadShard(t, side.Source, side.Target) })
+	t.Run("from that shard's side", func(t *testing.T) { cutOffBesideADeadShard(t, side.Target) })
+}
+
+func cutOffBesideADeadShard(t *testing.T, from ...side.Role) {
 	calmCrowd(t, func(o *operator) {
 		stuck, victim := o.ownerOfFirstLane(), ""
 		feeds := o.feedsByWorker()
@@ -95,7 +100,7 @@ func TestAWorkerThatIsCutOffLosesItsWorkWhileAShardIsDown(t *testing.T) {
 		}
 		o.severed.Store(new(func(m message) bool {
 			return m.to == string(side.Target) && (m.detail == "0" || strings.HasPrefix(m.detail, "lane 0.0 ")) ||
-				m.from.name == victim && (m.to == string(side.Source) || m.to == string(side.Target))
+				m.from.name == victim && slices.Contains(from, side.Role(m.to))
 		}))
 		if !o.awhile(40*time.Second, func() bool { return o.feedsByWorker()[victim] == 0 }) || o.feedsByWorker()[stuck] < feeds[stuck] {
 			t.Errorf("with %s cut off, the feeds went from %v to %v", victim, feeds, o.feedsByWorker())

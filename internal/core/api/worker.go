@@ -45,8 +45,8 @@ type Report struct {
 	// its tries to reach them that have failed in a row.
 	Opening   bool `json:"opening,omitempty"`
 	Unreached int  `json:"unreached,omitempty"`
-	// Silent has the sides that failed the latest of those tries.
-	Silent []side.Role `json:"silent,omitempty"`
+	// Silent has what failed the latest of those tries.
+	Silent []plan.Silence `json:"silent,omitempty"`
 
 	Feeds   []FeedReport `json:"feeds,omitempty"`
 	Tasks   []TaskReport `json:"tasks,omitempty"`

@@ -8,7 +8,6 @@ import (
 	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
-	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 const (
@@ -28,8 +27,8 @@ type link struct {
 	sides atomic.Pointer[plan.Sides]
 	// unreached counts the tries that have failed since the last that did not.
 	unreached atomic.Int64
-	// silent has the sides that failed the latest try, once there has been one.
-	silent  atomic.Pointer[[]side.Role]
+	// silent has what failed the latest try, once there has been one.
+	silent  atomic.Pointer[[]plan.Silence]
 	trouble chansync.Signal
 }
 

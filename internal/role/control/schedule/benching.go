@@ -4,18 +4,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/plan"
 )
 
 // A worker that cannot reach the sides is benched: it loses its work, and gets
 // none until it can. That helps only if the fault is its own. So one of its tries
-// must have begun, and failed, on a side that the leader reached, and while
+// must have begun, and failed, on a shard that the leader reached, and while
 // another worker kept up.
 
 // hearReach takes a worker's count of tries that have failed in a row.
-func (b *Board) hearReach(w *worker, unreached int, silent []side.Role) {
-	if slices.ContainsFunc(w.silent, func(role side.Role) bool { return !slices.Contains(silent, role) }) {
-		w.benchAt = 0 // The side that it was blamed for may be the one that now answers.
+func (b *Board) hearReach(w *worker, unreached int, silent []plan.Silence) {
+	if w.missedMoreThan(silent) {
+		w.benchAt = 0 // The shard that it was blamed for may be the one that now answers.
 	}
 	w.silent = silent
 	if unreached < w.unreached || unreached == 0 {
@@ -30,6 +30,11 @@ func (b *Board) hearReach(w *worker, unreached int, silent []side.Role) {
 	}
 }
 
+// missedMoreThan reports whether something failed the worker's latest try that did not fail another.
+func (w *worker) missedMoreThan(silent []plan.Silence) bool {
+	return slices.ContainsFunc(w.silent, func(s plan.Silence) bool { return !slices.Contains(silent, s) })
+}
+
 // Doubted reports whether some worker that is not benched cannot reach the sides.
 func (b *Board) Doubted() bool {
 	b.mu.Lock()
@@ -38,7 +43,7 @@ func (b *Board) Doubted() bool {
 }
 
 // Reached takes the outcome of the leader's own try at the sides, which began at some time.
-func (b *Board) Reached(began time.Time, silent []side.Role) {
+func (b *Board) Reached(began time.Time, silent []plan.Silence) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var latest time.Time
@@ -48,7 +53,7 @@ func (b *Board) Reached(began time.Time, silent []side.Role) {
 		}
 	}
 	for _, w := range b.workers {
-		alone := len(silent) == 0 || slices.ContainsFunc(w.silent, func(role side.Role) bool { return !slices.Contains(silent, role) })
+		alone := len(silent) == 0 || w.missedMoreThan(silent)
 		switch {
 		case !alone || !latest.After(w.unreachedAt):
 			w.benchAt = 0

@@ -42,8 +42,8 @@ type worker struct {
 	// It is benched once that count is benchAt, if that is set.
 	unreached, benchAt int
 	unreachedAt        time.Time
-	// silent has the sides that failed its latest try.
-	silent  []side.Role
+	// silent has what failed its latest try.
+	silent  []plan.Silence
 	benched bool
 }
 
