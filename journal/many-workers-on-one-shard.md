@@ -35,6 +35,6 @@ These are 4 M rows, 15 workers and one shard, on 24 machines of one core, in tur
 
 MongoDB is not limited so, since one of its "shards" here is a whole cluster.
 
-## Left
+## Reads
 
-A shard has no bound on the application's reads that wait there, as [a storage node has](an-overloaded-storage-node.md). No run has filled one that way.
+A shard [bounds the application's reads that wait there](reads-that-wait-at-a-document-shard.md), as a storage node does.

@@ -42,6 +42,9 @@ const (
 	loadCreditBytes = 16 << 20
 	maxWaitingBytes = 128 << 20
 	leastLoadBytes  = 32 << 10
+	// Reads are turned away while others of maxHeldReadBytes run or wait. Each counts for leastReadBytes or more.
+	maxHeldReadBytes = 64 << 20
+	leastReadBytes   = 32 << 10
 	// Loads add little to the memtables, so those are flushed once a restart would apply this much log again.
 	maxUnflushedLogBytes = 256 << 20
 	// Every worker's sweep ends up at the slowest shard, and replay gets no more of it than any one running scan.
@@ -80,6 +83,7 @@ type node struct {
 	scans        *semaphore.Weighted
 	loads        *semaphore.Weighted // holds the bytes of the loads in the log
 	waitingBytes atomic.Int64
+	readBytes    atomic.Int64
 	busy         atomic.Bool
 	durable      atomic.Uint64
 }

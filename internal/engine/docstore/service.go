@@ -188,6 +188,11 @@ func fromLeader[Request, Reply any](ctx context.Context, n *node, request Reques
 }
 
 func (n *node) Read(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+	bytes := int64(max(len(command.GetExecute().GetItems()), leastReadBytes))
+	defer n.readBytes.Add(-bytes)
+	if n.readBytes.Add(bytes)-bytes >= maxHeldReadBytes {
+		return nil, wire.ToStatus(fmt.Errorf("%w: the shard has too many reads waiting", side.ErrUnavailable))
+	}
 	if err := n.checkSeen(ctx, command.GetExecute()); err != nil {
 		return nil, err
 	}
