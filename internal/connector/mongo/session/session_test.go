@@ -16,16 +16,28 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
-// The coordinator has decided to commit, and the router tells the client of a timeout. An abort would reach only one shard.
-func TestCommitThatTimesOutIsNeverHalfUndone(t *testing.T) {
-	t.Parallel()
-	c := mongotest.New(t, mongotest.Options{Shards: 2, CacheGiB: 0.25, Args: []string{"--setParameter", "enableTestCommands=1"}})
-	ok := func(_ any, err error) {
+func must(t *testing.T) func(any, error) {
+	return func(_ any, err error) {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)
 		}
 	}
+}
+
+// heldCommit is a cluster whose coordinator decides to commit, while the router tells the client of a timeout.
+// An abort would reach only one shard.
+type heldCommit struct {
+	t         *testing.T
+	ok        func(any, error)
+	cluster   *mongotest.Cluster
+	halves    []*mongo.Collection
+	impatient *mongo.Client
+}
+
+func holdCommit(t *testing.T) *heldCommit {
+	c := mongotest.New(t, mongotest.Options{Shards: 2, CacheGiB: 0.25, Args: []string{"--setParameter", "enableTestCommands=1"}})
+	ok := must(t)
 	var halves []*mongo.Collection
 	for i, set := range c.Sets {
 		db := c.Admin.Database(fmt.Sprint("half", i))
@@ -40,31 +52,46 @@ func TestCommitThatTimesOutIsNeverHalfUndone(t *testing.T) {
 
 	impatient, err := mongo.Connect(options.Client().ApplyURI(c.Database(t).AdminURL).SetHosts([]string{c.Routers[0].Addr}).SetTimeout(3 * time.Second))
 	ok(nil, err)
-	defer func() { _ = impatient.Disconnect(context.Background()) }()
+	t.Cleanup(func() { _ = impatient.Disconnect(context.Background()) })
 	// A router that has not heard from the shards takes a snapshot from before the databases were made.
 	for _, half := range halves {
 		ok(nil, impatient.Database(half.Database().Name()).Collection(half.Name()).FindOne(t.Context(), bson.M{}).Err())
 	}
-	_, err = NewPool(impatient.Database("half0").Collection("entries"), true).Transact(t.Context(), ForApplication, func(ctx context.Context) (err error) {
-		for _, half := range halves {
-			if err == nil {
-				_, err = impatient.Database(half.Database().Name()).Collection(half.Name()).InsertOne(ctx, bson.M{"_id": 1})
-			}
+	return &heldCommit{t, ok, c, halves, impatient}
+}
+
+func (h *heldCommit) writeBoth(ctx context.Context) (err error) {
+	for _, half := range h.halves {
+		if err == nil {
+			_, err = h.impatient.Database(half.Database().Name()).Collection(half.Name()).InsertOne(ctx, bson.M{"_id": 1})
 		}
-		return err
-	})
+	}
+	return err
+}
+
+func (h *heldCommit) release() {
+	h.ok(h.cluster.Sets[0].Members[0].Run(h.t.Context(), call.Doc("configureFailPoint", "hangBeforeSendingCommit", "mode", "off")))
+}
+
+func (h *heldCommit) awaitHalf(i int) {
+	ctx, cancel := context.WithTimeout(h.t.Context(), 30*time.Second)
+	defer cancel()
+	h.ok(nil, retry.Until(ctx, func() (bool, error) {
+		err := h.halves[i].FindOne(ctx, bson.M{"_id": 1}).Err()
+		return err == nil, err
+	}))
+}
+
+func TestCommitThatTimesOutIsNeverHalfUndone(t *testing.T) {
+	t.Parallel()
+	h := holdCommit(t)
+	_, err := NewPool(h.impatient.Database("half0").Collection("entries"), true).Transact(t.Context(), ForApplication, h.writeBoth)
 	if _, unknown := errors.AsType[UnknownCommit](err); !unknown {
 		t.Fatalf("the commit gave %v", err)
 	}
-	ok(coordinator.Run(t.Context(), call.Doc("configureFailPoint", "hangBeforeSendingCommit", "mode", "off")))
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	for _, half := range halves {
-		ok(nil, retry.Until(ctx, func() (bool, error) {
-			err := half.FindOne(ctx, bson.M{"_id": 1}).Err()
-			return err == nil, err
-		}))
-	}
+	h.release()
+	h.awaitHalf(0)
+	h.awaitHalf(1)
 }
 
 func TestAFrozenShardLeavesNoLockOnAnother(t *testing.T) {
