@@ -98,10 +98,13 @@ func fenceGovernsPlainDrivers(t *testing.T, c *mongotest.Cluster) {
 // A gateway keeps asking during a seal, whose barrier would have to wait for each ticket that it took.
 func fenceRefusesWithoutAWrite(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).copying().copied()
-	tickets := func() []bson.Raw {
-		found, err := f.side.control.Find(f.ctx, doc("_id", under(f.config.Migration+"/guard/ticket/")))
-		stored, err := all[bson.Raw](f.ctx, found, err)
-		f.ok(err)
+	tickets := func() (stored []bson.Raw) {
+		for _, name := range []string{"_tidemark", "_tidemark." + f.config.Migration} {
+			found, err := f.side.db.Collection(name).Find(f.ctx, doc("_id", under(f.config.Migration+"/guard/ticket/"), "touched", doc("$exists", true)))
+			some, err := all[bson.Raw](f.ctx, found, err)
+			f.ok(err)
+			stored = append(stored, some...)
+		}
 		return stored
 	}
 	read := func() error {

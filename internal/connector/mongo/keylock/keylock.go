@@ -40,9 +40,10 @@ import (
 )
 
 const (
-	// Collection is the name of the locks at home, and Spread that of the others.
+	// Collection is the name of the locks at home.
 	Collection = mapping.ReservedPrefix + "_locks"
-	Spread     = mapping.ReservedPrefix + ".locks"
+	// Spread is that of the locks on each shard.
+	Spread = mapping.ReservedPrefix + ".locks"
 	// There are enough slots in a place that transactions seldom pick the same one.
 	slots = 1024
 	// keysField also names the index.
