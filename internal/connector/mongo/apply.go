@@ -89,10 +89,7 @@ func (s *Side) apply(outside context.Context, batch side.Batch, vacate func(*col
 			}
 			plan := replayPlan{side: s, gates: v.gates, held: map[*collection]map[string]documents.Holding{}, marked: map[*collection][]record.Key{}}
 			plan.writes.AnyOrder = !slices.ContainsFunc(batch.Changes, func(c side.Change) bool { return keepsLogOrder(c.Table) })
-			if err := plan.build(ctx, v.outsideWipes(batch.Changes), vacate); err != nil {
-				return err
-			}
-			if err := plan.writes.Send(ctx, s.sharded()); err != nil {
+			if err := plan.send(ctx, v.outsideWipes(batch.Changes), vacate); err != nil {
 				return err
 			}
 			return s.listMarks(ctx, plan.marked)
@@ -144,7 +141,7 @@ type replayPlan struct {
 	marked map[*collection][]record.Key
 }
 
-func (p *replayPlan) build(ctx context.Context, changes []side.Change, vacate func(*collection) bool) error {
+func (p *replayPlan) send(ctx context.Context, changes []side.Change, vacate func(*collection) bool) error {
 	collections := map[*record.Table]*collection{}
 	for _, change := range changes {
 		if collections[change.Table] == nil {
@@ -155,9 +152,8 @@ func (p *replayPlan) build(ctx context.Context, changes []side.Change, vacate fu
 	if err != nil {
 		return err
 	}
-	unsure, size := map[*collection][]record.Key{}, 0
+	unsure := map[*collection][]record.Key{}
 	for _, change := range changes {
-		size += 2*len(change.Key) + len(change.Row) + 16*len(change.Table.Columns) + 64
 		if !p.gates[change.Table.Name].clean() && isPartial(change) {
 			c := collections[change.Table]
 			unsure[c] = append(unsure[c], change.Key)
@@ -168,9 +164,16 @@ func (p *replayPlan) build(ctx context.Context, changes []side.Change, vacate fu
 			return err
 		}
 	}
-	p.writes.Grow(len(changes), size)
-	for _, change := range changes {
-		p.add(collections[change.Table], change)
+	for more := true; more; more = len(changes) > 0 {
+		count, size := nextRun(collections, changes)
+		p.writes.Grow(count, size)
+		for _, change := range changes[:count] {
+			p.add(collections[change.Table], change)
+		}
+		if err := p.writes.Send(ctx, p.side.sharded()); err != nil {
+			return err
+		}
+		p.writes, changes = documents.Bulk{AnyOrder: p.writes.AnyOrder}, changes[count:]
 	}
 	return nil
 }

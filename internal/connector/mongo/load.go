@@ -82,11 +82,16 @@ type part struct {
 // Load stores the rows whose keys replay has not written.
 func (s *Side) Load(ctx context.Context, load side.Load) (int, error) {
 	l := &loader{side: s, collection: s.collectionOf(load.Table), open: side.Gate{Generation: load.Generation, Step: side.GateOpen}}
-	// Every document is made first, so that a rejection stores nothing.
+	// Every document is made first, so that a rejection stores nothing. Those of sparse rows are made again when their turn comes.
 	var parts []part
 	var rejected []side.Rejection
+	keep := !l.collection.sparse(load.Entries)
 	for p, group := range l.scatter(load.Entries) {
 		for _, entries := range l.cut(group) {
+			if !keep {
+				parts, rejected = append(parts, part{documents.Insertion{Entries: entries}, p.shard, p.lane}), append(rejected, l.collection.Unfit(entries)...)
+				continue
+			}
 			encoded, unfit := l.collection.EncodeInsertion(entries)
 			defer encoded.Release()
 			parts, rejected = append(parts, part{encoded, p.shard, p.lane}), append(rejected, unfit...)
@@ -104,6 +109,10 @@ func (s *Side) Load(ctx context.Context, load side.Load) (int, error) {
 				return err
 			}
 			defer s.loads[p.shard].Release(weight)
+			if !keep {
+				p.Insertion = l.collection.InsertionOf(p.Entries)
+				defer p.Release()
+			}
 			return l.store(ctx, p)
 		})
 	}
@@ -142,11 +151,11 @@ type loader struct {
 func (l *loader) cut(entries []side.Entry) (parts [][]side.Entry) {
 	most := l.collection.loadSize.rows()
 	count := max((len(entries)+most-1)/most, 1)
-	each, first, size := (len(entries)+count-1)/count, 0, 0
+	each, first, size, excess := (len(entries)+count-1)/count, 0, 0, 0
 	for i, entry := range entries {
-		bytes := l.collection.EstimateBytes(entry.Row)
-		if size += bytes; i > first && (i-first == each || size > loadBytes) {
-			parts, first, size = append(parts, entries[first:i]), i, bytes
+		bytes, over := l.collection.EstimateBytes(entry.Row), l.collection.excess(entry.Key, entry.Row)
+		if size, excess = size+bytes, excess+over; i > first && (i-first == each || size > loadBytes || excess > runExcessBytes) {
+			parts, first, size, excess = append(parts, entries[first:i]), i, bytes, over
 		}
 	}
 	return append(parts, entries[first:])

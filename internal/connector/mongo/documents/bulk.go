@@ -38,10 +38,7 @@ func (b *Bulk) Grow(writes, bytes int) {
 }
 
 // EstimateBytes is about the size of a row's document.
-func (c *Collection) EstimateBytes(row record.Row) int {
-	const bytesPerField = 16
-	return len(row) + bytesPerField*len(c.Table.Columns)
-}
+func (c *Collection) EstimateBytes(row record.Row) int { return len(row) + c.fieldBytes }
 
 func (c *Collection) fault(key record.Key, err error) *Fault {
 	failure, _ := errors.AsType[*WriteError](err)

@@ -26,9 +26,17 @@ type Collection struct {
 	LooseKey []string
 	// Misspellings returns filters for the rows that a unique index would misjudge. Writes that bypass the validator need it.
 	Misspellings func() bson.A
+
+	// fieldBytes is about what a document takes for its fields' names and types.
+	fieldBytes int
 }
 
 // Of returns a mapped table's collection in a database.
 func Of(db *mongo.Database, t *record.Table) *Collection {
-	return &Collection{Collection: db.Collection(t.Collection), Table: t, Codec: mapping.NewCodec(t)}
+	const besideName = 8
+	c := &Collection{Collection: db.Collection(t.Collection), Table: t, Codec: mapping.NewCodec(t)}
+	for column := range t.Columns {
+		c.fieldBytes += len(c.Codec.Path(column)) + besideName
+	}
+	return c
 }

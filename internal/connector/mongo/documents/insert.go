@@ -41,6 +41,18 @@ func (c *Collection) EncodeInsertion(entries []side.Entry) (_ Insertion, rejecte
 	return Insertion{Entries: entries, command: buffer}, rejected
 }
 
+// Unfit names the rows that EncodeInsertion would, and holds only one document at a time.
+func (c *Collection) Unfit(entries []side.Entry) (rejected []side.Rejection) {
+	var document []byte
+	for _, entry := range entries {
+		var err error
+		if document, err = c.appendDocument(document[:0], entry.Row); err != nil {
+			rejected = append(rejected, c.fault(entry.Key, err).Rejection)
+		}
+	}
+	return rejected
+}
+
 // InsertionOf encodes rows that have been encoded before, and so are known to fit.
 func (c *Collection) InsertionOf(entries []side.Entry) Insertion {
 	part, _ := c.EncodeInsertion(entries)

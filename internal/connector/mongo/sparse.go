@@ -1,0 +1,42 @@
+package mongo
+
+import (
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// A worker bounds its memory by the size of its rows, in which a null takes a byte. A document names every
+// column. So the documents of sparse rows are made only as they are sent.
+
+const (
+	// mostGrowth is how many times the size of its row a document may be without counting as excess.
+	mostGrowth = 5
+	// runExcessBytes bounds the excess of the documents that are sent together.
+	runExcessBytes = 1 << 20
+)
+
+// excess is what a row's document takes beyond mostGrowth. It is negative for an ordinary row.
+func (c *collection) excess(key record.Key, row record.Row) int {
+	return c.EstimateBytes(row) - mostGrowth*(len(key)+len(row))
+}
+
+func (c *collection) sparse(entries []side.Entry) bool {
+	excess := 0
+	for _, entry := range entries {
+		excess += c.excess(entry.Key, entry.Row)
+	}
+	return excess > 0
+}
+
+// nextRun returns how many changes to encode at once, which is all unless they are sparse, and about their size.
+func nextRun(collections map[*record.Table]*collection, changes []side.Change) (count, bytes int) {
+	const writeBytes = 64
+	for excess := 0; count < len(changes) && excess < runExcessBytes; count++ {
+		change := &changes[count]
+		if bytes += 2*len(change.Key) + writeBytes; change.Row != nil {
+			c := collections[change.Table]
+			bytes, excess = bytes+c.EstimateBytes(change.Row), excess+c.excess(change.Key, change.Row)
+		}
+	}
+	return count, bytes
+}
