@@ -19,7 +19,10 @@ type badValueError struct{ code, reason string }
 
 func (e *badValueError) Error() string { return fmt.Sprintf("%s (SQLSTATE %s)", e.reason, e.code) }
 
-const unfitValue = "a value does not fit its column's type or rules"
+const (
+	unfitValue         = "a value does not fit its column's type or rules"
+	exclusionViolation = "23P01"
+)
 
 var badValueReasons = map[string]string{
 	"22001": "a value is too long for its column",
@@ -137,7 +140,7 @@ func readFailure(table string, err error) error {
 // isCollision reports whether err comes from a unique index or an exclusion constraint.
 func isCollision(err error) bool {
 	refused, ok := errors.AsType[*badValueError](err)
-	return ok && (refused.code == "23505" || refused.code == "23P01")
+	return ok && (refused.code == state.UniqueViolation || refused.code == exclusionViolation)
 }
 
 // bisect calls try on all items, and then on halves of any part that has a bad

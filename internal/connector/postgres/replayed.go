@@ -14,9 +14,10 @@ import (
 type replayed struct {
 	*catalog.Relation
 	// version is that of the rules. Each batch checks it while it holds the table's lock.
-	version  int64
-	links    []*link
-	counters []rules.Counter
+	version    int64
+	links      []*link
+	counters   []rules.Counter
+	deferrable []deferrable
 	// upsert, if set, ends an INSERT so that it replaces a row in place, with no DELETE before it.
 	upsert string
 }
@@ -47,6 +48,9 @@ func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, erro
 		return nil, err
 	}
 	table := &replayed{Relation: r, version: version, links: linksOf(r, set.ForeignKeys), counters: set.Counters}
+	if table.deferrable, err = s.loadDeferrable(ctx, r); err != nil {
+		return nil, err
+	}
 	if !set.Rewrites { // the server refuses ON CONFLICT beside them, even where they do not run
 		table.upsert = table.onConflict()
 	}
@@ -57,7 +61,7 @@ func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, erro
 // onConflict returns nothing for a table whose old rows must go first: so that
 // values can change hands, an identity be set, or a foreign key's old values be seen.
 func (t *replayed) onConflict() string {
-	if catalog.Collides(t.Table) || t.Table.EveryVersion || slices.ContainsFunc(t.links, func(l *link) bool { return !l.parent }) {
+	if catalog.Collides(t.Table) || t.Table.EveryVersion || len(t.deferrable) > 0 || slices.ContainsFunc(t.links, func(l *link) bool { return !l.parent }) {
 		return ""
 	}
 	// ON CONFLICT searches the key's own index, which may be damaged while expectRows and the audit go through another.

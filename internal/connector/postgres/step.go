@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
-	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -60,11 +58,7 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 		insert.returning(projectStored(r, func(column int) bool { return alters(column) || s.table.linked(column) }),
 			func(row record.Row) error { moved(row); return compare(row) })
 	}
-	queries := []query{insert}
-	for _, constraint := range r.Deferred {
-		queries = append(queries, findDuplicates(r, constraint, keys))
-	}
-	return queries, err
+	return append([]query{insert}, s.table.checkDeferrable(keys)...), err
 }
 
 func (q *query) returning(p projection, take func(record.Row) error) {
@@ -115,23 +109,4 @@ func compareStored(p projection, changes []side.Change) func(record.Row) error {
 		}
 		return nil
 	}
-}
-
-// findDuplicates fails if one of these keys' rows breaks a deferrable unique constraint.
-func findDuplicates(r *catalog.Relation, constraint catalog.Constraint, keys []record.Key) query {
-	q := query{returns: projectKey(r).restyled(), take: func(record.Row) error {
-		return &badValueError{state.UniqueViolation, fmt.Sprintf("%s: constraint %q", badValueReasons[state.UniqueViolation], constraint.Name)}
-	}}
-	from, values := q.bindKeys(r, keys)
-	var same []string
-	for _, i := range constraint.Columns {
-		term := "other.%[1]s::%[2]s = t.%[1]s::%[2]s"
-		if !constraint.NullsDistinct {
-			term = "(" + term + " OR other.%[1]s IS NULL AND t.%[1]s IS NULL)"
-		}
-		same = append(same, fmt.Sprintf(term, r.Columns[i].SQL, r.Columns[i].BaseSQL))
-	}
-	q.sql = fmt.Sprintf("SELECT %s FROM %s, %s AS t WHERE %s AND (SELECT count(*) FROM %[3]s AS other WHERE %[5]s) > 1 LIMIT 1",
-		q.returns.list(), from, r.SQL, keyEquals(r, values), strings.Join(same, " AND "))
-	return q
 }

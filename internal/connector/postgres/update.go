@@ -90,7 +90,7 @@ func (s *Side) planUpdates(ctx context.Context, changes []side.Change) (queries 
 // updatable returns the columns that a partial row sets, unless replay has to
 // watch one of them for a unique index, a foreign key, a sequence or an identity.
 func (t *replayed) updatable(known []byte) (sets []int) {
-	if t.Table.EveryVersion || len(t.Deferred) > 0 {
+	if t.Table.EveryVersion || len(t.deferrable) > 0 {
 		return nil
 	}
 	for i, column := range t.Table.Columns {

@@ -1,0 +1,84 @@
+package postgres
+
+import (
+	"context"
+	_ "embed" // for the query
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/core/record"
+)
+
+// PostgreSQL enforces a deferrable unique or exclusion constraint by a trigger, which does not fire in the replica role. So replay checks it.
+
+const checkLockClass = 0x74696467
+
+//go:embed sql/deferrable.sql
+var deferrableQuery string
+
+// deferrable is such a constraint. Its SQL names columns with no table.
+type deferrable struct {
+	Name                 string
+	Excludes, NullsEqual bool
+	Parts                []struct{ Column, SQL, Collation, Operator string }
+	Condition            string
+}
+
+func (s *Side) loadDeferrable(ctx context.Context, r *catalog.Relation) (all []deferrable, err error) {
+	err = pgx.BeginFunc(ctx, s.pools.control, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, "SET LOCAL search_path = pg_catalog"); err != nil { // so that names are printed with their schemas
+			return err
+		}
+		rows, _ := tx.Query(ctx, deferrableQuery, r.OID)
+		all, err = pgx.CollectRows(rows, pgx.RowToStructByPos[deferrable])
+		return err
+	})
+	return all, err
+}
+
+// checkDeferrable returns the queries that fail if one of these keys' rows breaks a constraint.
+// No lane sees another's rows before they commit, so the lanes take turns from their first check to their commit.
+func (t *replayed) checkDeferrable(keys []record.Key) []query {
+	if len(t.deferrable) == 0 {
+		return nil
+	}
+	queries := []query{{sql: fmt.Sprintf("SELECT pg_catalog.pg_advisory_xact_lock(%d, %d)", checkLockClass, int32(t.OID))}}
+	for _, d := range t.deferrable {
+		queries = append(queries, d.findConflict(t.Relation, keys))
+	}
+	return queries
+}
+
+func (d deferrable) findConflict(r *catalog.Relation, keys []record.Key) query {
+	code := state.UniqueViolation
+	if d.Excludes {
+		code = exclusionViolation
+	}
+	q := query{table: r.Table.Name, returns: projectKey(r).restyled(), take: func(record.Row) error {
+		return &badValueError{code, fmt.Sprintf("%s: constraint %q", badValueReasons[code], d.Name)}
+	}}
+	from, values := q.bindKeys(r, keys)
+	var own, conflicts []string
+	for i, part := range d.Parts {
+		value := "(" + part.SQL + ")"
+		if column := r.Place(part.Column); column >= 0 {
+			value += "::" + r.Columns[column].BaseSQL
+		}
+		term := "%[1]s %[2]s own.tidemark_%[3]d"
+		if d.NullsEqual {
+			term = "(" + term + " OR %[1]s IS NULL AND own.tidemark_%[3]d IS NULL)"
+		}
+		own = append(own, fmt.Sprintf("%s AS tidemark_%d", value+part.Collation, i))
+		conflicts = append(conflicts, fmt.Sprintf(term, value+part.Collation, part.Operator, i))
+	}
+	// In each subquery, a column with no table is that subquery's. LIMIT keeps the planner from joining them.
+	q.sql = fmt.Sprintf(`
+		SELECT %[1]s FROM %[2]s, LATERAL (SELECT t.*, t.tableoid, t.ctid, %[3]s FROM %[4]s AS t WHERE %[5]s AND %[6]s LIMIT 1) AS own, LATERAL (SELECT own.*) AS t
+		WHERE EXISTS (SELECT FROM %[4]s AS other WHERE %[7]s AND %[6]s AND (other.tableoid, other.ctid) <> (own.tableoid, own.ctid) OFFSET 0) LIMIT 1`,
+		q.returns.list(), from, list(own), r.SQL, keyEquals(r, values), d.Condition, strings.Join(conflicts, " AND "))
+	return q
+}
