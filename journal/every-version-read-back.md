@@ -55,5 +55,6 @@ That was not built. It would lose a finding to a crash in between.
 A lookup on MongoDB writes one to four notes to the oplog, to be sure of the present, and one on PostgreSQL may write to the WAL. A read that only
 clears a version needs no such proof, since it found the very value. So the first read is a plain one, and only a mismatch is read again in full.
 
-A switch does not wait for these reads. A fence record cuts one short, and the batch that reaches it goes unchecked
-for what it replaces. That is the one hole left, and [the manual](../docs/proof.md#what-the-proof-cannot-see) says so.
+At first a switch did not wait for these reads at all, and the batch that reached its fence went unchecked for what it replaced.
+A reading of this entry (by a model) listed that, and `TestTheBatchThatReachesAFenceIsCheckedForWhatItReplaces` showed it: a bad write was overwritten, and left no record.
+A lane's reads now get 100 ms of the pause. A slower one is still cut short, since the pause has a limit and the key ends right. [The manual](../docs/proof.md#what-the-proof-cannot-see) says so.

@@ -30,7 +30,7 @@ import (
 type Follower interface {
 	// Inherit is called first. Earlier owners applied the changes up to a position.
 	Inherit(through side.Position)
-	// Replacing is called before a batch of writes, unless a switch awaits it.
+	// Replacing is called before a batch of writes.
 	// The standby holds exactly the changes given so far.
 	Replacing(ctx context.Context, writes []side.Change, rewrite Rewrite) error
 	// Applied is given, in order, every change that the lane's cursor has passed,

@@ -165,10 +165,8 @@ func (l *lane) replay(ctx context.Context, batch segment, commit func(context.Co
 	if err := l.feed.Accuse.Rejections(ctx, unfit); err != nil {
 		return err
 	}
-	if !batch.urgent {
-		if err := l.follower.Replacing(ctx, writes, l.rewrite); err != nil {
-			return err
-		}
+	if err := l.follower.Replacing(ctx, writes, l.rewrite); err != nil {
+		return err
 	}
 	l.forgetOwed(batch.changes)
 	l.absent.excuse(batch.changes, writes)

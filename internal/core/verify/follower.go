@@ -121,7 +121,7 @@ func (f *Follower) take(id side.RowID) (taken version, unread bool) {
 }
 
 // readBack reads and judges versions while the lane stands still. If a switch
-// comes to wait for the lane, it leaves them unread and is not done.
+// has waited too long for the lane, it leaves them unread and is not done.
 func (f *Follower) readBack(ctx context.Context, due []version, glance bool, rewrite replay.Rewrite) (done bool, err error) {
 	taken := f.taken
 	if f.taken = nil; len(due) == 0 {

@@ -58,3 +58,26 @@ func TestAReadThatASwitchCutShortIsMadeAgain(t *testing.T) {
 		r.expect(&r.drift, drift{2: plan.Different})
 	})
 }
+
+func TestTheBatchThatReachesAFenceIsCheckedForWhatItReplaces(t *testing.T) {
+	run(t, 10, func(r *rig) {
+		r.Put(2, 100) // Its audit puts the next one off.
+		time.Sleep(50 * time.Millisecond)
+		r.sabotage.Store(new(func([]side.Change) []side.Change { return nil }))
+		// The next write and the fence queue up behind this one.
+		r.Target.Intercept(func(ctx context.Context, call memside.Call, deliver func(context.Context) error) error {
+			if call.Method == "Apply" {
+				time.Sleep(80 * time.Millisecond)
+			}
+			return deliver(ctx)
+		})
+		r.Put(1, 100)
+		time.Sleep(50 * time.Millisecond)
+		r.sabotage.Store(nil)
+		r.Put(1, 101)
+		_, err := r.Live.MoveFence(r.t.Context(), 0, side.Fence{Attempt: 1, Step: side.Frozen})
+		r.Must(err)
+		time.Sleep(promise)
+		r.expect(&r.wrong, drift{1: plan.Different})
+	})
+}
