@@ -24,13 +24,13 @@ Test: `TestSnapshotOnAStandbyFromBeforeTheOpeningReadsNoMigratedTable`.
 
 ## Still open: `COPY ... TO`
 
-**Found by** the tester of the fences (a model). `COPY` of a table has no plan, so it meets only privileges and row security. `TestSnapshotFromBeforeTheOpeningDumpsNoMigratedTable` is expected to fail. None of these was built:
+**Found by** the tester of the fences (a model). `COPY` of a table has no plan, so it meets only privileges and row security. `TestSnapshotFromBeforeTheOpeningDumpsNoMigratedTable` is expected to fail. The last two options were built, and undone:
 
 | Option | Why not |
 |---|---|
 | Keep `SELECT` revoked | Privileges are those of the present, for every transaction of a user alike |
-| Row security while an old snapshot lasts | PostgreSQL then refuses `COPY ... FROM` and `pg_dump` on the live tables, for everyone. It takes an exclusive lock on each table, twice |
-| End the transactions that have an old snapshot | It ends reports on other tables, which work today, and cannot reach every standby |
+| Row security while an old snapshot lasts | `COPY ... FROM` and `pg_dump` then failed on the live table, for new sessions too. It takes an exclusive lock on each table, twice |
+| End the transactions that have an old snapshot | It passed this test and failed `TestSnapshotFromBeforeTheOpeningReadsNoMigratedTable`. A report on other tables is in the very state of a transaction that will dump this one, so every such report and statement is ended at each rollback. It reaches no standby |
 
 **The guard made dumps unreadable,** as the tester of the fix for standbys (a model) found. A dump carries the guard with the opening's transaction id, which on a new server lies ahead, so every read got 40001.
 The guard now passes an id that the server has yet to give out. The system's identifier would be more direct, and a managed service may hide it. `TestDumpThatIsTakenAfterARollbackServesOnANewServer` shows it.

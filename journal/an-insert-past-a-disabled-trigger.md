@@ -12,5 +12,6 @@ Adding it at `start` would make that wait for every report on a live table.
 **Test.** `TestOwnerWhoDisablesTheTriggersAndGrantsInsertsNothing`.
 
 **What is left.** The half second until the check is there, or as long as a dump has the table locked. And an owner who drops Tidemark's check by name: an owner may drop whatever is attached to its table, or the table, and only a superuser's event trigger can refuse that.
+`TestOwnerInsertsNothingPastDisabledTriggersBeforeTheCheckIsThere` is expected to fail.
 
 **Cost.** A short exclusive lock on each closed table, for which replay waits. One call of the guard for each of replay's statements, and for each written row after a rollback.

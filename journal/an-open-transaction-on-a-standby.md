@@ -26,6 +26,6 @@ A lock ahead of the close would hold a standby open for 30 s to every new sessio
 
 **Tests.** `TestOpenTransactionsOnAStandbyOutOfReachHearOfTheClose`, `TestOpenTransactionOnAStandbyOutOfReachIsEndedAfterTheClose`, and `TestCloseLocksNoTableThatAReaderIsDumping`.
 
-**What is left.** A transaction that the first way misses reads until the second ends it. A `WITH HOLD` cursor keeps rows that it read while the side was live.
+**What is left.** A transaction that the first way misses reads until the second ends it: `TestCursorOnAStandbyOutOfReachEndsWithTheClose` is expected to fail. A `WITH HOLD` cursor keeps rows that it read while the side was live.
 
 **Cost.** Ten local commits in a cutover's pause, if a standby is streaming. A standby out of reach stops replaying for as long as it waits, and ends a reader's dump of the tables too.

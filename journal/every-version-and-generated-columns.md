@@ -13,5 +13,6 @@
 **Tests.** `TestLogHasEveryVersionOfARowWithGeneratedColumns`, `TestVersionWhoseVirtualColumnCannotBeComputedStopsNoLog`, `TestLogHasTheFirstRowOfANewPartitionThatIsSoonDeleted`.
 
 **What is left.** The log does not have all inputs if one is excluded, or if one is a large value that stayed as it was while another is not. That version gets the present row's generated value, or null.
+The value is in neither the log nor the table. `REPLICA IDENTITY FULL` logs it, but is refused beside a virtual column. `TestEarlierVersionHasItsOwnValueOfAColumnGeneratedFromALargeOne` is expected to fail.
 
 **Cost.** One query of the catalog for each batch of such a table, and one for each generated column if the batch has a version that is no longer the latest.

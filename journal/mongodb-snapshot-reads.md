@@ -29,6 +29,6 @@ We guessed wrong once more on the way. The check was first changed to a plain `f
 ## What follows
 
 - **The check is strict again.** It reads one snapshot in one batch, and fails on any wrong total. The second read had been no sound test either: it too was sometimes wrong.
-- **Tidemark's own reads** ask for everything in one batch, and the gateway's run in transactions. A lookup whose reply passes 16 MiB does take a `getMore`, and could
-  miss a commit that a shard has yet to log. By reasoning, that is harmless: the change stream has yet to return that commit, and the key is replayed or checked again when it does.
+- **Tidemark's own reads** ask for everything in one batch, and the gateway's run in transactions. A lookup whose reply passes 16 MiB does take a `getMore`, and does
+  miss a commit that a shard has yet to log: `TestOrderAcrossShards` holds one back under a lookup of 24 MiB. It also checks that the log gives that commit after the lookup's position, which makes it harmless: the change stream has yet to return that commit, and the key is replayed or checked again when it does.
 - **The manual** tells applications to add up money in a transaction.

@@ -48,9 +48,10 @@ Until the next revoke, about half a second later, `COPY table TO` works. The com
 | Option | Verdict |
 |---|---|
 | An event trigger that revokes within the `GRANT`'s own transaction | Built. It needs a superuser |
-| Row security, forced on after a cutover and taken off before a rollback, both outside the pause | Not built. While it is on, the owner's own `ENABLE` or `FORCE ROW LEVEL SECURITY` leaves no trace, so the rollback would take that off too and show rows to users who must not see them. It also stops the readers' `pg_dump` |
+| Row security, forced on after a cutover and taken off before a rollback, both outside the pause | Built later as a trial, and undone. It stopped `COPY`, but also the readers' `pg_dump` and replay itself, and left on, it refused `COPY FROM` after the rollback. While it is on, the owner's own `ENABLE` or `FORCE ROW LEVEL SECURITY` leaves no trace, so the rollback would take that off too and show rows to users who must not see them. |
 
 A member of `pg_read_all_data` needs no grant at all. That was a warning, and is now a refusal until the file names the user as a reader.
+One who joins after the cutover still dumps the tables, since no event trigger sees a change of roles. `TestClosedTableIsNotDumpedUnderANewRight` is expected to fail on both gaps.
 
 ## A revoke must outlast a rollback
 

@@ -30,9 +30,6 @@ type Relation struct {
 	Columns     []Column
 	// HoldsMoney says that some column is made of the type money.
 	HoldsMoney bool
-	// Deferred lists the deferrable unique constraints, which PostgreSQL does
-	// not enforce in the replica role.
-	Deferred []Constraint
 	// Drawn has the columns whose default does more than call nextval, each with a text that changes when that default does.
 	Drawn map[string]string
 }
@@ -58,13 +55,6 @@ type Column struct {
 	Required bool
 	// AlwaysIdentity marks a column that no UPDATE may set.
 	AlwaysIdentity bool
-}
-
-// Constraint is a unique constraint.
-type Constraint struct {
-	Name          string
-	Columns       []int
-	NullsDistinct bool
 }
 
 // Load describes the named tables, or all when names is empty, sorted by name.
@@ -154,10 +144,7 @@ func (f *facts) relation(t *tableFacts) *Relation {
 		case ix.Plain:
 			// A deferrable constraint need not hold within a transaction, where a batch may end.
 			table.Indexes = append(table.Indexes, record.Index{Name: ix.Name, Columns: columnsOf(ix), Unique: ix.Unique && !ix.Deferrable})
-			if ix.Deferrable {
-				collides = true
-				r.Deferred = append(r.Deferred, Constraint{ix.Name, columnsOf(ix), ix.NullsDistinct})
-			}
+			collides = collides || ix.Deferrable
 		case ix.Unique || ix.Exclusion:
 			collides = true
 		}

@@ -89,9 +89,9 @@ type indexFacts struct {
 	Name       string
 	Attributes []int16
 	// Plain says that it is a B-tree or hash index of whole columns and all rows.
-	Plain, Primary, Identity, Unique     bool
-	Exclusion, Deferrable, NullsDistinct bool
-	OperatorSchemas                      []string
+	Plain, Primary, Identity, Unique bool
+	Exclusion, Deferrable            bool
+	OperatorSchemas                  []string
 	// Finer says that a replica identity may tell apart values which the columns' own operators take as equal.
 	Finer bool
 }

@@ -2,7 +2,7 @@
 SELECT i.indrelid, c.relname, (i.indkey::int2[])[0:i.indnkeyatts - 1],
        i.indexprs IS NULL AND i.indpred IS NULL AND NOT i.indisexclusion
            AND c.relam IN (SELECT oid FROM pg_am WHERE amname IN ('btree', 'hash')),
-       i.indisprimary, i.indisreplident, i.indisunique, i.indisexclusion, NOT i.indimmediate, NOT i.indnullsnotdistinct,
+       i.indisprimary, i.indisreplident, i.indisunique, i.indisexclusion, NOT i.indimmediate,
        ARRAY(SELECT n.nspname::text
              FROM unnest(i.indclass::oid[]) AS class
              JOIN pg_opclass o ON o.oid = class

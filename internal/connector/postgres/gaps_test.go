@@ -1,0 +1,62 @@
+package postgres_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+)
+
+// succeeded is the verdict on a statement that should have been refused.
+func succeeded(err error) error {
+	if err == nil {
+		return errors.New("it was not refused")
+	}
+	return nil
+}
+
+func TestClosedTableIsNotDumpedUnderANewRight(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.cutOver()
+	late := f.session(f.user("late", "IN ROLE pg_read_all_data"))
+	f.keepUntil("SELECT count(*) = 0 FROM _tidemark.unbarred")
+	knownbug.Expect(t, "a new member of pg_read_all_data dumps a closed table", "not refused", succeeded(late.dump("acct")))
+	app := f.session(pgtest.App).do("GRANT SELECT ON acct TO payments")
+	knownbug.Expect(t, "a closed table is dumped just after a GRANT", "not refused", succeeded(app.dump("acct")))
+}
+
+func TestOwnerInsertsNothingPastDisabledTriggersBeforeTheCheckIsThere(t *testing.T) {
+	f := parallel(t, acct)
+	f.cutOver()
+	app := f.session(pgtest.App).do("GRANT ALL ON acct TO payments; ALTER TABLE acct DISABLE TRIGGER USER")
+	knownbug.Expect(t, "an owner inserts past disabled triggers while a closed table lacks its check", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
+}
+
+func TestCursorOnAStandbyOutOfReachEndsWithTheClose(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	standby := f.on(f.server.NewStandby(t, "reports", "max_standby_streaming_delay = -1"))
+	job := standby.session(pgtest.App).do("BEGIN; DECLARE c CURSOR FOR SELECT FROM acct")
+	f.cutOver()
+	f.keepUntil("SELECT count(*) = 0 FROM _tidemark.unbarred")
+	standby.await("SELECT count(*) > 0 FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND NOT granted")
+	knownbug.Expect(t, "a cursor on a standby out of reach is read for max_standby_streaming_delay", "not refused", succeeded(job.try("FETCH c")))
+}
+
+func TestEarlierVersionHasItsOwnValueOfAColumnGeneratedFromALargeOne(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, sharedDatabase(t), `CREATE TABLE doc (id int PRIMARY KEY, n int, body text STORAGE EXTERNAL, size int GENERATED ALWAYS AS (n + length(body)) VIRTUAL);
+		INSERT INTO doc VALUES (1, 0, repeat('a', 50000))`)
+	f.table("doc").EveryVersion = true
+	f.prepare()
+	f.exec("UPDATE doc SET n = 1")
+	f.exec("UPDATE doc SET body = ''")
+	var verdict error
+	if !strings.HasPrefix(f.versions(), "1 1 = 50001,") {
+		verdict = errors.New("it has a later version's value: " + f.versions())
+	}
+	knownbug.Expect(t, "every_version gives a later generated value beside a large input that is not logged", "1 1 = 1,", verdict)
+}
