@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -48,14 +49,15 @@ func TestSecondIndexOnTheKeyHidesNoRowFromTheAudit(t *testing.T) {
 
 func TestSoundTablesWithASecondIndexOnTheKeyPassTheAudit(t *testing.T) {
 	onEachVersion(t, func(t *testing.T, d database) {
-		schema := "CREATE TYPE mood AS ENUM ('a', 'b'); CREATE DOMAIN feeling AS mood; CREATE TYPE pair AS (x int, y text);"
+		var schema strings.Builder
+		schema.WriteString("CREATE TYPE mood AS ENUM ('a', 'b'); CREATE DOMAIN feeling AS mood; CREATE TYPE pair AS (x int, y text);")
 		keys := [][2]string{{"text", "g::text"}, {"int[]", "ARRAY[g, NULL]"}, {"feeling", "'a'"}, {"pair", "ROW(g, NULL)::pair"}, {"int4range", "int4range(0, g)"}, {"float8", "'NaN'"}}
 		for i, key := range keys {
-			schema += fmt.Sprintf(`CREATE TABLE t%d (k %s, n int, PRIMARY KEY (k, n)) PARTITION BY HASH (n); CREATE INDEX ON t%[1]d (n);
+			fmt.Fprintf(&schema, `CREATE TABLE t%d (k %s, n int, PRIMARY KEY (k, n)) PARTITION BY HASH (n); CREATE INDEX ON t%[1]d (n);
 				CREATE TABLE t%[1]d_a PARTITION OF t%[1]d FOR VALUES WITH (MODULUS 2, REMAINDER 0); CREATE TABLE t%[1]d_b PARTITION OF t%[1]d FOR VALUES WITH (MODULUS 2, REMAINDER 1);
 				INSERT INTO t%[1]d SELECT %[3]s, g FROM generate_series(1, 5000) g;`, i, key[0], key[1])
 		}
-		f := prepared(t, d, schema)
+		f := prepared(t, d, schema.String())
 		for i, key := range keys {
 			problem := f.audited(fmt.Sprint("t", i))
 			f.require(problem == "", "with a key of %s: %s", key[0], problem)
