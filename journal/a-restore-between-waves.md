@@ -14,3 +14,5 @@ MongoDB, restored in the same way, refused the application for good. In both cas
 
 **Cost.** While no migration runs, the leader connects to the source every 2 s for each finished wave, and ever less often, down to twice a minute, if it does not answer.
 Whoever restores the source in order to go back to it must stop the cluster first, or reopen the tables afterwards.
+
+A backup from before the wave's `start` has no fence, and is the same as a source whose tables were reopened on purpose. It is left as it is.

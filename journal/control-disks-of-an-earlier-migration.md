@@ -6,5 +6,13 @@
 
 **Nothing is lost.** Neither database knows the first migration, so each refuses its work. MongoDB kept a write made after the cutover, and went on serving, in all four runs.
 
-**Still open.** The record cannot read another migration's fence. So it halts as if the source had lost data, and `status`, the route and `abort` say that the source is live, which refuses the application.
-`TestRecordOfAnEarlierMigrationNamesTheSideThatIsLive` is expected to fail. No fix was tried. It needs a side to tell its fence whatever the migration.
+**How it showed.** The record could not read another migration's fence. So it halted as if the source had lost data, and `status`, the route and `abort` said that the source was live, which refused the application.
+
+**Fix.** Each database tells which migration it was last in, and PostgreSQL whether the plan's tables are closed. If neither knows the record's migration, one names another that the record has never heard of, and the other side is live,
+the record takes that side and halts as [one that is behind](a-record-behind-the-fences.md). `finish` or `abort` then changes only the record, and the gateways serve the live side again.
+
+**Tests.** `TestRecordOfAnEarlierMigrationNamesTheSideThatIsLive`, `TestRecordOfAnEarlierMigrationThatWasRolledBackNamesTheSource`.
+
+**Cost.** None.
+
+**What is left.** A later migration that was still running stays on the databases, and only the latest disks can end it. The built-in engines do not tell their migration, and were not tried.

@@ -12,9 +12,9 @@ Found by the tester of schema changes (a model).
 and the sweep that brings the table over ends by having the lanes write each as a new row. A note counts only until the next switch, after which the row may have a value of its own.
 Replaying the deletions at once was the other way. It would change a copy that a halt is meant to keep, and make every table wait for one that is locked or has another key.
 
-**A `recopy` of everything** starts from the head of the log, and so missed the deletions that replay had yet to read. Its reset now first reads the log from the old cursors, and notes them in the same way.
+**A `recopy` of everything** starts from the head of the log, and so missed the deletions that replay had yet to read. Its reset now first reads the log from the old cursors, or from the cutover if a restore has removed them, and notes them in the same way.
 
-**Still open.** If that part of the log is lost, or the source's backup is from before the cutover and has no cursors, nothing shows the deletion. A document that was deleted and made again then leaves both databases as an update to the same values would.
+**Still open.** If that part of the log is lost, nothing shows the deletion. A document that was deleted and made again then leaves both databases as an update to the same values would.
 The update must keep the excluded values, which have no other copy, so no rule is right for both. They are kept.
 
 **Tests.** `TestNewRowThatIsFirstRefusedGetsNoExcludedValue`, `TestNewRowOfAHaltedTableGetsNoExcludedValue`, `TestNewRowThatReplayNeverReadsGetsNoExcludedValue`, and `TestNewRowWhoseLogIsLostGetsNoExcludedValue`, which is expected to fail.

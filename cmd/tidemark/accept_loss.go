@@ -10,12 +10,13 @@ import (
 )
 
 func acceptLossCommand() *cobra.Command {
-	return verb("accept-loss", `Serve a built-in engine again after it has lost data.
+	return verb("accept-loss", `Serve a store again after it has lost data.
 
 A shard that comes back with nothing but old or empty disks is not served, and
 status names it. First give it the best disks that you have. Whatever they lack
 stays lost. This also lets a new row store take the place of the one that the
-gateways served. While a migration is running, recopy does this instead.`, func(ctx context.Context, s cli.Session) error {
+gateways served, and frees a database that was restored to before the end of a
+migration. While a migration is running, recopy does this instead.`, func(ctx context.Context, s cli.Session) error {
 		return cli.Command(ctx, s, api.AcceptLoss, api.Nothing{}, "Accepted. The shards serve what they now hold.")
 	})
 }

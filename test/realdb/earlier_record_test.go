@@ -1,17 +1,14 @@
 package realdb
 
 import (
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestRecordOfAnEarlierMigrationNamesTheSideThatIsLive(t *testing.T) {
@@ -23,15 +20,31 @@ func TestRecordOfAnEarlierMigrationNamesTheSideThatIsLive(t *testing.T) {
 	m.cutover()
 	m.set("acct", 1, bson.M{"bal": 7})
 	putBack()
-	clitest.Eventually(t, "a halt", func() bool { return m.cli.Status().Phase == api.Halted })
-	var verdict error
-	if m.cli.Status().Live != side.Target {
-		verdict = errors.New("the status has the closed source as live")
+	m.awaitBlocker("by which the target is live")
+	if live := m.cli.Status().Live; live != side.Target {
+		t.Errorf("the status has the %s as live", live)
 	}
-	m.cli.Run("abort")
+	clitest.Eventually(t, "the route", func() bool { return m.route(-1).Live == "target" })
+	m.cli.Refused("", "abort")
+	m.cli.Must("finish")
 	m.wantSourceClosed()
 	m.wantDocuments(1, "acct", bson.M{"bal": 7})
-	knownbug.Expect(t, "control disks from an earlier migration name the wrong side as live", "closed source as live", verdict)
+	m.awaitReply(`"bal":7`, getAccount)
+}
+
+func TestRecordOfAnEarlierMigrationThatWasRolledBackNamesTheSource(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	putBack := m.keepControlDisks()
+	m.rollback()
+	m.cli.Must("abort")
+	m.start()
+	m.cli.Must("abort") // the source has no fence at all
+	putBack()
+	m.awaitBlocker("by which the source is live")
+	m.cli.Must("abort")
+	m.sql("UPDATE acct SET bal = 7 WHERE id = 1")
+	m.awaitReply(`"bal":7`, getAccount)
 }
 
 func TestRecordThatHasMissedChangesOfSchemaServesAndIsFinished(t *testing.T) {

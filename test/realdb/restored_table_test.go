@@ -55,8 +55,9 @@ func TestClosedSourceThatIsRestoredToNarrowerTypesLeavesTheTargetItsOwn(t *testi
 func TestSequenceOfARestoredSourceGivesOutNoUsedKey(t *testing.T) {
 	t.Parallel()
 	for name, keep := range map[string]func(*migration) func(){
-		"disk": (*migration).keepPostgres,
-		"dump": func(m *migration) func() { return m.dumpSource() },
+		"disk":  (*migration).keepPostgres,
+		"dump":  func(m *migration) func() { return m.dumpSource() },
+		"table": func(m *migration) func() { return m.dumpSource("--table", "pay", "--no-publications") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := migrate(t, setup{schema: acct + "CREATE TABLE pay (id serial PRIMARY KEY, n int); INSERT INTO pay (n) VALUES (1)"})

@@ -57,6 +57,9 @@ func (t *replayed) markSequences(lane side.Lane, changes []side.Change) (queries
 		q := query{table: t.Table.Name}
 		from, given := q.bindVectors(t.Relation, append(slices.Clone(t.Table.Key), counter.Column, counter.Column), append(keyVectors(t.Relation, keys), written, numbers))
 		had := fmt.Sprintf("EXISTS (SELECT FROM %s AS t WHERE %s AND t.%s = %s OFFSET 0)", t.SQL, keyEquals(t.Relation, given), column.SQL, given[len(t.Table.Key)])
+		if lane == recountLane {
+			had = "false"
+		}
 		lowest, highest := counter.Range(column.Codec.Type)
 		q.sql = fmt.Sprintf(markNumbers, from, fmt.Sprintf("u.c%d::int8", len(given)-1), had, lane.Stream, lane.Index, counter.Sequence, lowest, highest,
 			t.OID, t.Table.Columns[counter.Column].Number)

@@ -22,12 +22,13 @@ const idleGap = 100 * time.Millisecond
 var errWentBack = errors.New("the live side's bookmark has gone back")
 
 // Farthest returns the latest position that any lane of a stream has stored, and the latest commit that a bookmark must cover.
-func Farthest(ctx context.Context, standby side.Side, stream int) (stored side.Position, applied uint64, err error) {
+// It leaves out the cursors of generations before since, which a restore of the standby has brought back.
+func Farthest(ctx context.Context, standby side.Side, stream int, since uint64) (stored side.Position, applied uint64, err error) {
 	for shard := 0; shard < standby.Layout().Shards && err == nil; shard++ {
 		var cursors side.Cursors
 		cursors, err = standby.Cursors(ctx, shard)
 		for lane, cursor := range cursors {
-			if lane.Stream != stream {
+			if lane.Stream != stream || cursor.Generation < since {
 				continue
 			}
 			stored, applied = side.Later(stored, cursor.Position), max(applied, appliedAt(cursor))

@@ -47,6 +47,8 @@ type State struct {
 	Origin Origin `json:"origin,omitzero"`
 	// Bookmark is the live side's at the latest whole recopy, whose new cursors do not show what the standby had from it.
 	Bookmark uint64 `json:"bookmark,omitempty"`
+	// History is the generation of the latest whole recopy that took the live side as it was. Older cursors are of a history that was given up.
+	History uint64 `json:"history,omitempty"`
 	// SchemaMark is the bookmark of a source that stands by, from when the plan last took in its tables.
 	SchemaMark uint64 `json:"schema_mark,omitempty"`
 

@@ -15,6 +15,7 @@ type Capabilities struct {
 	TableCreator  TableCreator
 	Releaser      Releaser
 	DeletionNoter DeletionNoter
+	Recounter     Recounter
 
 	// Only a target has these.
 	Loader    Loader
@@ -33,6 +34,7 @@ type Capabilities struct {
 	Bookmarker  Bookmarker
 	RollCaller  RollCaller
 	Revised     Revised
+	Occupied    Occupied
 	Vetter      Vetter
 	Porous      Porous
 
@@ -69,6 +71,8 @@ func Of(store Store) Side {
 	c.TableCreator, _ = store.(TableCreator)
 	c.Releaser, _ = store.(Releaser)
 	c.DeletionNoter, _ = store.(DeletionNoter)
+	c.Recounter, _ = store.(Recounter)
+	c.Occupied, _ = store.(Occupied)
 	c.Holder, _ = store.(Holder)
 	c.Loader, _ = store.(Loader)
 	c.Arranger, _ = store.(Arranger)

@@ -18,8 +18,8 @@ const openTimeout = 15 * time.Second
 // Connections keeps both sides open on one control node, whether it leads or not.
 type Connections struct {
 	Records *records.Records
-	Open    side.Opener
 
+	plain side.Opener
 	lock  chansync.Lock
 	sides *plan.Sides
 	// unopened says that the latest try to open the sides failed.
@@ -28,20 +28,27 @@ type Connections struct {
 
 // NewConnections returns connections that must be closed.
 func NewConnections(r *records.Records, open side.Opener) *Connections {
-	return &Connections{Records: r, lock: chansync.NewLock(), Open: func(ctx context.Context, config side.Config) (side.Side, error) {
-		config.Confirm = func(ctx context.Context) error {
-			state, err := r.Refresh(ctx)
-			if err == nil && (state.Migration != config.Migration || !underWay(state.State)) {
-				err = errors.New("the migration has ended")
-			}
-			return err
+	return &Connections{Records: r, lock: chansync.NewLock(), plain: open}
+}
+
+// Open is a side.Opener, whose sides can be prepared only while their migration is under way.
+func (c *Connections) Open(ctx context.Context, config side.Config) (side.Side, error) {
+	config.Confirm = c.confirmation(config.Migration)
+	s, err := c.plain(ctx, config)
+	if err == nil && config.Migration != "" {
+		s.Store = successor{Store: s.Store, config: config, connections: c}
+	}
+	return s, err
+}
+
+func (c *Connections) confirmation(migration string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		state, err := c.Records.Refresh(ctx)
+		if err == nil && (state.Migration != migration || !underWay(state.State)) {
+			err = errors.New("the migration has ended")
 		}
-		s, err := open(ctx, config)
-		if err == nil && config.Migration != "" {
-			s.Store = successor{Store: s.Store, config: config, records: r, open: open}
-		}
-		return s, err
-	}}
+		return err
+	}
 }
 
 func underWay(state *plan.State) bool {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/role/control/records"
 )
 
 // relapseTimeout is short, since the stores of an ended migration may be gone.
@@ -19,9 +18,8 @@ const relapseTimeout = 5 * time.Second
 // It then refuses the present one, until that other has been ended there once more.
 type successor struct {
 	side.Store
-	config  side.Config
-	records *records.Records
-	open    side.Opener
+	config      side.Config
+	connections *Connections
 }
 
 // Prepare implements side.Lifecycle.
@@ -48,7 +46,7 @@ func (s successor) Retire(ctx context.Context, live bool) error {
 }
 
 func (s successor) endEarlier(ctx context.Context, mayOpen bool) (ended bool, err error) {
-	p, err := s.records.Plan(ctx)
+	p, err := s.connections.Records.Plan(ctx)
 	if err != nil || p.Migration != s.config.Migration {
 		return false, err
 	}
@@ -56,7 +54,7 @@ func (s successor) endEarlier(ctx context.Context, mayOpen bool) (ended bool, er
 	if s.config.Place == plan.Place(p.Migration, side.Source) {
 		role = side.Source
 	}
-	return EndAgain(ctx, s.open, p, role, p.Past, mayOpen)
+	return EndAgain(ctx, s.connections.plain, p, role, p.Past, mayOpen)
 }
 
 // EndAgain ends, as they ended before, those past migrations that one of a plan's sides has a fence of.

@@ -10,7 +10,6 @@ import (
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -73,6 +72,11 @@ func (g *Guard) inspectFences(ctx context.Context, now schedule.Situation, role 
 		return g.InspectRecord(ctx)
 	}
 	err := failureOf(fences, now.State)
+	if role == side.Target && errors.Is(fences[0].err, side.ErrNotPrepared) { // it may have gone on to a later migration
+		if failure := g.InspectRecord(ctx); g.term.Latest().Generation != now.State.Generation {
+			return failure
+		}
+	}
 	if role == now.State.Live {
 		g.noteShut(now.State, fences)
 	}
@@ -89,8 +93,7 @@ func (g *Guard) inspectFences(ctx context.Context, now schedule.Situation, role 
 	}
 	if role == side.Source && now.State.Live == side.Source && len(now.Sides.Moved) > 0 && errors.Is(fences[0].err, side.ErrNotPrepared) {
 		// It may have gone back to before an earlier wave's cutover, and the target serves those tables.
-		_, failure := duty.EndAgain(ctx, g.term.Open, now.Sides.Plan, role, now.Sides.Past, false)
-		return errors.Join(err, failure)
+		return errors.Join(err, g.term.RecloseMoved(ctx, now.Sides))
 	}
 	if role == now.State.Live || !g.onRecord(fault.Shard) {
 		return err
@@ -118,7 +121,7 @@ func (g *Guard) closeAgain(ctx context.Context, now schedule.Situation, fences [
 					return live.err
 				}
 			}
-			if err := standby.Prepare(ctx); err != nil {
+			if err := g.term.PrepareAsItIs(ctx, now.Sides); err != nil {
 				return fmt.Errorf("close the source again: %w", err)
 			}
 		} else if !f.behind(now.State) {

@@ -73,6 +73,9 @@ func (g *Guard) InspectTarget(ctx context.Context) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 	defer cancel()
 	if now, err := g.term.Running(ctx); err == nil && now.State.Live == side.Target && now.State.Switch == nil && !now.State.Halt.Is(plan.LiveDataLost) {
+		if now.State.Halt.Is(plan.RecordBehind) && noneKnows(g.fencesOfEither(ctx, now.Sides.Plan)) {
+			return nil // they are in a later migration, and finish changes only the record
+		}
 		// The marks that this takes go on guarding the shards that nobody calls.
 		failure = errors.Join(g.inspectLive(ctx, now), g.saveMarks(ctx), g.askForLostRows(ctx, now, side.Target, true))
 		failure = errors.Join(failure, g.watchHistory(ctx, now))

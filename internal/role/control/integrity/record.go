@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -53,7 +54,7 @@ func (g *Guard) InspectRecord(ctx context.Context) error {
 		return fmt.Errorf("neither side shows its fence, so it is not known which is live: %w", fences[0].err)
 	}
 	if !slices.ContainsFunc(fences, func(f storedFence) bool { return f.ahead(state.State) }) {
-		return nil
+		return g.inspectOccupant(ctx, p, state.State, fences)
 	}
 	fences = slices.DeleteFunc(fences, func(f storedFence) bool { return f.err != nil })
 	latest := slices.MaxFunc(fences, func(a, b storedFence) int {
@@ -65,6 +66,47 @@ func (g *Guard) InspectRecord(ctx context.Context) error {
 	ahead.Live, _ = latest.live()
 	ahead.Decided = latest.Step >= side.Live
 	return g.term.Decide(ctx, schedule.Situation{State: state.State}, ahead)
+}
+
+// noneKnows reports whether every shard says that it has no record of the migration.
+func noneKnows(fences []storedFence) bool {
+	return !slices.ContainsFunc(fences, func(f storedFence) bool { return !errors.Is(f.err, side.ErrNotPrepared) })
+}
+
+// inspectOccupant halts the migration if both sides have gone on to a later one, which has the other side live for its tables.
+func (g *Guard) inspectOccupant(ctx context.Context, p *plan.Plan, state *plan.State, fences []storedFence) error {
+	if !noneKnows(fences) {
+		return nil
+	}
+	source, err := g.occupantOf(ctx, p, side.Source)
+	target, failure := g.occupantOf(ctx, p, side.Target)
+	if err = cmp.Or(err, failure); err != nil { // its state may be another user's, and the way on from this loss must not depend on it
+		slog.Debug("cannot tell which migration the sides are in", "error", err)
+		return nil
+	}
+	later := func(o side.Occupant) bool {
+		return o.Migration != "" && !slices.ContainsFunc(p.PastAfter(state.Live), func(past plan.Past) bool { return past.Migration == o.Migration })
+	}
+	live := side.Source
+	if source.Closed {
+		live = side.Target
+	}
+	if live == state.Live || !later(source) && !later(target) {
+		return nil
+	}
+	return g.term.Decide(ctx, schedule.Situation{State: state}, migration.FencesAhead{Attempt: state.Attempt, Live: live, Decided: true})
+}
+
+func (g *Guard) occupantOf(ctx context.Context, p *plan.Plan, role side.Role) (side.Occupant, error) {
+	s, err := g.term.Open(ctx, p.Config(role))
+	if err != nil {
+		return side.Occupant{}, err
+	}
+	defer s.Close()
+	if s.As.Occupied == nil {
+		return side.Occupant{}, errors.ErrUnsupported
+	}
+	return s.As.Occupied.Occupant(ctx)
 }
 
 // inspectRevision halts the migration if the record has lost revisions of the plan. A side hears only of those that have been stored.

@@ -29,9 +29,11 @@ func noteUnreadDeletions(ctx context.Context, now schedule.Situation, shard int,
 	for stream, head := range start {
 		after := head
 		for _, lane := range now.Direction.LanesOn(stream, shard) {
-			if cursor, ok := cursors[lane]; ok {
-				after = side.Earlier(after, cursor.Position)
+			cursor, ok := cursors[lane]
+			if !ok { // the source has gone back to before the cutover
+				cursor.Position = now.State.Origin.Positions[stream]
 			}
+			after = side.Earlier(after, cursor.Position)
 		}
 		err := noteDeletions(ctx, now, side.LogRequest{Stream: stream, After: after}, head, steps)
 		if _, unreadable := errors.AsType[*plan.Fault](plan.Blame(err, true, stream)); unreadable {

@@ -36,6 +36,12 @@ func (r *Runner) reset(ctx context.Context, now schedule.Situation, job plan.Job
 		}
 	}
 	if job.Shards == nil {
+		if _, err := now.Sides.Source.Fence(ctx, 0); errors.Is(err, side.ErrNotPrepared) {
+			// Once the source is back in this migration, it can be in no earlier one.
+			if err := r.term.RecloseMoved(ctx, now.Sides); err != nil {
+				return err
+			}
+		}
 		// Only the operator asks for this, and so accepts the live side as it then was.
 		err := duty.EachShard(ctx, d.Live, func(ctx context.Context, shard int) error {
 			return restore(ctx, d.Live, shard, side.Fence{Attempt: now.State.Attempt, Step: side.Live})

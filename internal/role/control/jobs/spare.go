@@ -14,16 +14,20 @@ import (
 
 const awaitingSparing = "it compares the two sides, to keep the rows that it would overwrite, and goes on by itself; a recopy with --accept-loss does without that"
 
-// spare keeps the standby's rows that differ from the live side's, before a job overwrites them.
-func (r *Runner) spare(ctx context.Context, now schedule.Situation, job plan.Job, steps *duty.Steps) error {
-	pace := func(ctx context.Context, maxBytes int, step func(int) int64) error {
-		for steps.BeginLong(awaitingSparing, r.gateTime()); r.term.Latest().Paused; {
+// pace holds a job's own reading to the throttle and the pause.
+func (r *Runner) pace(steps *duty.Steps, waiting string) drift.Pace {
+	return func(ctx context.Context, maxBytes int, step func(int) int64) error {
+		for steps.BeginLong(waiting, r.gateTime()); r.term.Latest().Paused; {
 			if err := retry.Sleep(ctx, duty.Tick); err != nil {
 				return err
 			}
 		}
 		return r.governor.PaceTask(ctx, maxBytes, step)
 	}
+}
+
+// spare keeps the standby's rows that differ from the live side's, before a job overwrites them.
+func (r *Runner) spare(ctx context.Context, now schedule.Situation, job plan.Job, steps *duty.Steps) error {
 	for _, t := range r.term.TablesOf(now, job) {
 		scrutiny := job.Spare[t.Name]
 		if len(job.LateEdits[t.Name]) > 0 {
@@ -32,7 +36,7 @@ func (r *Runner) spare(ctx context.Context, now schedule.Situation, job plan.Job
 		if scrutiny == plan.NoScrutiny {
 			continue
 		}
-		if err := r.drift.KeepDiffering(ctx, now, t, scrutiny, pace); errors.Is(err, drift.ErrNoRoom) {
+		if err := r.drift.KeepDiffering(ctx, now, t, scrutiny, r.pace(steps, awaitingSparing)); errors.Is(err, drift.ErrNoRoom) {
 			return fmt.Errorf("keep the rows of table %[1]q that differ: %[2]w, or give up the rest with `tidemark recopy %[1]s --accept-loss %[1]s`", t.Name, err)
 		} else if err != nil {
 			return fmt.Errorf("compare table %q before it is overwritten: %w", t.Name, err)

@@ -114,6 +114,9 @@ func (e Revised) apply(c *Change) error {
 	if e.Restart {
 		c.Halt, c.Jobs, c.Bookmark = nil, nil, e.Bookmark
 		c.addJobForNewOrders(plan.Job{Kind: plan.Reset, Spare: e.Spare})
+		if e.AsItIs {
+			c.History = c.Generation
+		}
 		notes = append(notes, "bringing everything over again")
 	}
 	c.Note = strings.Join(notes, "; ")

@@ -31,7 +31,10 @@ func (f *Follower) tablesBehind(ctx context.Context, now schedule.Situation, s c
 	changed, atRisk := s.diff(now).Names(), atRiskOf(request)
 	for _, old := range now.Sides.Tables {
 		differs := slices.Contains(changed, old.Name) || now.State.Tables[old.Name].Halt != nil
-		if t := s.tables[old.Name]; t != nil && atRisk(old.Name) && (wentBack && differs || s.madeAgain(old)) {
+		t := s.tables[old.Name]
+		// One that was made again and lacks a column is refused by carryOver, which takes no acceptance.
+		remade := s.madeAgain(old) && !slices.ContainsFunc(old.Columns, func(c record.Column) bool { return t.ColumnIndex(c.Name) == gone })
+		if t != nil && atRisk(old.Name) && (wentBack && differs || remade) {
 			behind, reasons = append(behind, old.Name), append(reasons, undone(old, t)...)
 		}
 	}

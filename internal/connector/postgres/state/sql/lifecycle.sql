@@ -54,8 +54,8 @@ BEGIN
         EXCEPT SELECT privilege_type FROM aclexplode(coalesce(relacl, acldefault('r', relowner)))
         WHERE grantee = quote_ident(current_user)::regrole ORDER BY 1))
     FROM pg_class WHERE oid = t AND current_setting('is_superuser') = 'off';
-    INSERT INTO _tidemark.tables AS was (root, publication, filenode, columns, name)
-    SELECT root, publication, filenode, columns, name FROM _tidemark.present WHERE root = t
+    INSERT INTO _tidemark.tables AS was (root, publication, filenode, columns, name, uncounted)
+    SELECT root, publication, filenode, columns, name, (SELECT step = 5 FROM _tidemark.migration) FROM _tidemark.present WHERE root = t
     ON CONFLICT (root) DO UPDATE SET publication = excluded.publication, name = excluded.name, released = false,
         gaps = was.gaps + (was.publication IS DISTINCT FROM excluded.publication)::int;
     INSERT INTO _tidemark.partitions SELECT * FROM _tidemark.members_of(ARRAY[t::oid]) WHERE member <> root

@@ -38,7 +38,9 @@ CREATE TABLE IF NOT EXISTS _tidemark.tables (
 ALTER TABLE _tidemark.tables
     -- The name under which the table was last planned, and whether it has since left the migration.
     ADD IF NOT EXISTS name     text,
-    ADD IF NOT EXISTS released boolean NOT NULL DEFAULT false;
+    ADD IF NOT EXISTS released boolean NOT NULL DEFAULT false,
+    -- It joined a side that stood by, and its sequences have no marks for the rows that it came with.
+    ADD IF NOT EXISTS uncounted boolean NOT NULL DEFAULT false;
 
 -- Partitions that were there when their table joined, or that the log has shown a write to.
 CREATE TABLE IF NOT EXISTS _tidemark.partitions (root oid, member oid, PRIMARY KEY (root, member));

@@ -1,0 +1,14 @@
+# The sequence of a restored table gave out used keys
+
+**Suspected by** a tester of the operator's tools (a model).
+
+**How it showed.** After a cutover one table of the closed PostgreSQL was dumped and restored, with rows that had been made on MongoDB. After `recopy` and a rollback, inserts failed on those keys.
+A restore of the whole server, from its disk or a dump, did no such harm.
+
+**Cause.** A sequence is moved at the rollback, by marks that replay leaves for the numbers it brings. The marks were the old table's, and the new one's rows needed no replay.
+
+**Fix.** A table that joins a closed source is noted as uncounted, and the sweep that brings it over ends by marking the numbers in all its rows. Other tables are not read, since an imported number that is far ahead [must not move a sequence](sequences-and-far-numbers.md).
+
+**Test.** `TestSequenceOfARestoredSourceGivesOutNoUsedKey`.
+
+**Cost.** One more reading of such a table, under the throttle. A number whose row is on neither side any more can be given out again, as after any restore.
