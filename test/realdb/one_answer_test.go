@@ -225,7 +225,7 @@ func TestGatewayRefusesARangeThatCannotComeBack(t *testing.T) {
 	for column, texts := range map[string][]string{
 		"int4range": ranges("-1", "5", "05", "2147483647", "2147483648"),
 		"int8range": ranges("5", "10", "9223372036854775808"),
-		"numrange":  ranges("-0", "1.0", "1.00", "10", "-Infinity", "Infinity", "NaN"),
+		"numrange":  append(ranges("-0", "1.0", "1.00", "10", "-Infinity", "Infinity", "NaN"), "[0."+strings.Repeat("1", 16384)+",)"),
 		"daterange": ranges("2027-01-01", "2027-02-29", "10000-01-01", `"0005-02-29 BC"`, `"4714-11-23 BC"`, "infinity", "-infinity"),
 		"tsrange":   ranges(`"2027-01-01 09:30:00"`, `"2027-01-01 09:30:00.5"`, `"2027-01-01 09:30:00.50"`, "2027-01-01", `"294277-01-01 00:00:00"`, "infinity"),
 		"tstzrange": ranges(`"2027-01-01 09:30:00+00"`, `"2027-01-01 09:30:00+02"`, `"0001-01-01 09:30:00.25+00 BC"`, "-infinity"),

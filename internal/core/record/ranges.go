@@ -62,10 +62,10 @@ func integerBound(bits int) func(string) *big.Rat {
 }
 
 func decimalBound(bound string) *big.Rat {
-	n, _ := new(big.Rat).SetString(bound)
-	if n != nil && n.Sign() == 0 && bound[0] == '-' {
+	if printed, err := AppendDecimal(nil, []byte(bound), nil); err != nil || string(printed) != bound {
 		return nil
 	}
+	n, _ := new(big.Rat).SetString(bound)
 	return n
 }
 
