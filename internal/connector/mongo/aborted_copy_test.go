@@ -16,6 +16,7 @@ func TestAbortedCopyStaysClosed(t *testing.T) {
 	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
 		"UntilItsOwnWave":                  abortedCopyAwaitsItsWave,
 		"UntilItIsDropped":                 droppedCopyLeavesNoFence,
+		"OrGoesWhereNoRoleClosesIt":        abortedCopyBarsTheGatewayAsFence,
 		"WhenATableTakesItsName":           abortedCopyJoinsNoLiveSide,
 		"InAWaveThatAnEarlierReleaseBegan": abortedCopyIsFoundAfterAnUpgrade,
 	})
@@ -108,4 +109,32 @@ func droppedCopyLeavesNoFence(t *testing.T, c *mongotest.Cluster) {
 	f.live().run(f.admin, "drop", "accounts")
 	f.ok(f.side.Retire(f.ctx, true))
 	f.wantOwnRolesOnly()
+}
+
+func abortedCopyBarsTheGatewayAsFence(t *testing.T, c *mongotest.Cluster) {
+	rates := accounts()
+	rates.Name = "rates"
+	f := newFixture(t, c, accounts(), rates)
+	f.config.GatewayFence = true
+	f.side = f.open()
+	f.ok(f.copying().apply(f.put(account(1, 1, "stale"))))
+	f.ok(f.side.Retire(f.ctx, false))
+	tables := f.config.Tables
+	f.config.Migration = "all again"
+	f.ok(f.side.passes(f.ctx, f.open().Check))
+
+	f.nextWave("second", tables[1]).wantRefused(func(*side.Config) {}, `getCollection("accounts").drop()`)
+	f.run(f.admin, "drop", "accounts")
+	f.copying().copied()
+	// An earlier release began such a wave beside the copy.
+	f.run(f.admin, "create", "accounts")
+	f.wantText(f.side.Rehearse(f.ctx), "stale copy")
+	f.moveFence(side.Sealed, side.Live)
+	f.ok(f.side.Rehearse(f.ctx))
+
+	f.run(f.admin, "drop", "accounts")
+	f.ok(persist(f.ctx, func() error { return f.side.KeepFence(f.ctx) }))
+	f.okay(f.entrances()[0].Collection("accounts").InsertOne(f.ctx, accountDocument(2)))
+	f.ok(f.side.Retire(f.ctx, true))
+	f.nextWave("third", tables[0]).wantRefused(func(*side.Config) {}, "not empty")
 }

@@ -33,7 +33,7 @@ func (s *Side) access(st *state) access.Users {
 			})
 			return err
 		},
-		Lent: st.Lent, Retired: st.Step == side.Retired,
+		Prepared: st.Prepared, Lent: st.Lent, Retired: st.Step == side.Retired,
 		ConfirmLoan: func(ctx context.Context) error {
 			_, err := s.changeState(ctx, func(now *state) error {
 				now.Lent = true
@@ -64,7 +64,7 @@ func (s *Side) KeepFence(ctx context.Context) error {
 	if s.config.Migration == "" {
 		return s.keepAfterEnd(ctx)
 	}
-	return s.keeping(ctx, s.keepUsers, s.keepRouters, s.keepShutters)
+	return s.keeping(ctx, s.keepUsers, s.keepRouters, s.forgetDropped, s.keepShutters)
 }
 
 // keeping does some duties while the migration is under way.

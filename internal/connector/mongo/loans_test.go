@@ -16,6 +16,7 @@ func TestRevokeOnALiveSideHolds(t *testing.T) {
 	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
 		"ThroughSwitchesAndTheEnd": revokesHold,
 		"AndNoLoanOutlastsAFreeze": freezeEndsLoans,
+		"AndALateDropIsNoRevoke":   droppedStandInComesBack,
 	})
 }
 
@@ -109,4 +110,27 @@ func freezeEndsLoans(t *testing.T, c *mongotest.Cluster) {
 		}
 		f.require(paused || pauseAt > 2, "the leader looked only %d times", looks)
 	}
+}
+
+// The drops are those of an earlier wave's leader, who was paused as it gave the users their roles back.
+func droppedStandInComesBack(t *testing.T, c *mongotest.Cluster) {
+	f := withAudit(newFixture(t, c))
+	users := append(f.addUser(f.database.Name, "clerk", "readWrite"), f.entrances()...)
+	f.addUser(f.database.Name, "demoted", "readWrite")
+	f.copying().copied()
+	f.run(f.admin, "revokeRolesFromUser", "demoted", "roles", bson.A{readWriteStandIn})
+	f.keep()
+	f.run(f.admin, "dropRole", readWriteStandIn)
+	f.keep()
+	f.wantRoles("clerk", readWriteStandIn)
+	f.wantAccess("closed", users, access.None)
+
+	f.moveFence(side.Sealed, side.Live)
+	f.keep()
+	f.run(f.admin, "dropRole", readWriteStandIn)
+	f.keep()
+	f.wantAccess("live", users, access.Write)
+	f.ok(f.side.Retire(f.ctx, true))
+	f.wantRoles("clerk", "readWrite")
+	f.wantRoles("demoted")
 }

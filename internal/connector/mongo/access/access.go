@@ -77,6 +77,8 @@ type Fence struct {
 	// Config gives the migration and the users that its file names.
 	Config  side.Config
 	Attempt uint64
+	// Prepared says that this migration has brought the users under the fence, and made Recorded its own.
+	Prepared bool
 	// Opened says that the fence is Live, and that Open has returned for it.
 	Opened bool
 	// Lending says that the users may also hold their own roles.
@@ -98,7 +100,7 @@ type Fence struct {
 	// OwnSessions matches the ids of the sessions whose transactions obey the stored fence.
 	OwnSessions bson.D
 	// Recorded has the roles that each user is owed, and Record replaces it. It is for
-	// lifting the fence by hand, and for the users that an earlier release fenced.
+	// lifting the fence by hand, for a stand-in that has been dropped, and for the users that an earlier release fenced.
 	Recorded []User
 	Record   func(context.Context, []User) error
 	// Confirm fails unless all this is still what is stored.
@@ -115,7 +117,14 @@ func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if changed, err = s.settle(ctx); err != nil {
+	regranted, err := s.regrantDropped(ctx)
+	if regranted && err == nil {
+		s, err = f.survey(ctx)
+	}
+	if err == nil {
+		changed, err = s.settle(ctx)
+	}
+	if changed = changed || regranted; err != nil {
 		return changed, err
 	}
 	// The stand-ins now have the rights that a finished migration's openings gave.

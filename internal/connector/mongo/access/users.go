@@ -173,12 +173,17 @@ func (s *survey) recorded(user User) (names []string, ok bool) {
 	if !slices.Contains(user.rolesIn(s.db), recordedPrefix+user.Name.String()) {
 		return nil, false
 	}
+	return s.recordedRoles(user), true
+}
+
+// recordedRoles lists the roles that the record owes the user, and that still exist.
+func (s *survey) recordedRoles(user User) (names []string) {
 	for _, r := range s.Recorded {
 		if r.Name == user.Name {
 			names = r.rolesIn(s.db)
 		}
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !s.roles.has(name) }), true
+	return slices.DeleteFunc(names, func(name string) bool { return !s.roles.has(name) })
 }
 
 // owed lists the user's own roles that the fence has taken.
