@@ -94,13 +94,9 @@ func (s *Side) moveFence(ctx context.Context, to side.Fence) (side.Position, err
 func (s *Side) close(ctx context.Context, st *state) (side.Position, error) {
 	to := st.fence()
 	group, closing := errgroup.WithContext(ctx)
-	switch {
-	case !st.Quiet:
+	// After a freeze that held, only reads are under way, each of a snapshot from before the close.
+	if held := st.Quiet && to.Step == side.Closed && st.Access < access.Write; !held {
 		group.Go(func() error { return s.barrier(closing, access.Grace) })
-	case to.Step == side.Closed && st.Access < access.Write:
-		// After a freeze that held, only reads are under way, each of a snapshot from before the close.
-	default:
-		group.Go(func() error { return s.homeBarrier(closing, access.Grace) })
 	}
 	group.Go(func() error { return s.restrict(closing, st) })
 	if to.Step == side.Sealed {

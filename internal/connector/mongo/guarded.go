@@ -17,11 +17,6 @@ func (s *Side) barrier(ctx context.Context, patience time.Duration) error {
 	return s.unblocked(ctx, patience, func() error { return s.guards.Barrier(ctx, s.atomically) })
 }
 
-// homeBarrier is barrier for a side on which replay and the copy cannot write. The gateways hold tickets on every shard.
-func (s *Side) homeBarrier(ctx context.Context, patience time.Duration) error {
-	return s.barrier(ctx, patience)
-}
-
 func (s *Side) atomically(ctx context.Context, work func(context.Context) error) error {
 	_, err := s.sessions.Transact(ctx, forMigration, work)
 	return err
