@@ -13,7 +13,7 @@ The rule under the old name then blocked the cutover for good, since a running m
 | By the name of the excluded column alone | Not tried. An unrelated table with a column `pin` would lose it |
 | By having all the column names of a table with exclusions | Chosen. It needs no history, and also covers backups and tables that are built beside the old one and swapped in |
 
-The price is that an unrelated table of the very same shape loses the column too. `verify` lists it as left out, and PostgreSQL still has the values.
+The price is that an unrelated table of the very same shape has the column excluded too, and so [the operator has to say which it is](a-table-taken-for-a-copy.md).
 A leak cannot be taken back, so that is the better mistake. A table that is renamed and loses a column at once is not recognized while its old name is in the plan.
 
 ## A new row inherited from a deleted one

@@ -11,7 +11,7 @@ A mapped column that was renamed beside a widening halted its table for good.
 **Fix.** Both go by the table's identity. `KeepExcluded` excludes every column that the plan excludes, by identity and number.
 Where two tables have swapped names, `recopy` takes both at once, since the first alone would drop the exclusions from the plan.
 
-The match by column names stays for copies such as backups, which have no other mark. So an unrelated table with all the same column names still has the column excluded.
+The match by column names stays for copies such as backups, which have no other mark. It [waits for the operator](a-table-taken-for-a-copy.md).
 
 **Test.** `TestMappingFollowsItsColumnThroughRenamesAndRewrites`.
 

@@ -41,17 +41,6 @@ func TestDateThatIsSetToItsOwnMillisecondLosesItsMicroseconds(t *testing.T) {
 	knownbug.Expect(t, "a date that is set to its companion's millisecond keeps the old microseconds", "old microseconds", verdict)
 }
 
-func TestUnrelatedTableWithTheSameColumnNamesKeepsThemAll(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TABLE login (id int PRIMARY KEY, hash text)", file: "mapping: {login: {columns: {hash: {exclude: true}}}}"})
-	m.sql("CREATE TABLE upload (id int PRIMARY KEY, hash text); INSERT INTO upload VALUES (1, 'sha')")
-	m.awaitDocuments(1, "upload", bson.M{})
-	var verdict error
-	if m.count("upload", bson.M{"hash": "sha"}) == 0 {
-		verdict = errors.New("the column is left out")
-	}
-	knownbug.Expect(t, "a new table with the column names of another gets its exclusions", "left out", verdict)
-}
-
 // The source's rows are all that shows what a widening has done, so the sweep that follows it must get them reported and kept.
 func TestConversionBesideAWideningIsReportedAndKept(t *testing.T) {
 	m := migrate(t, setup{schema: "CREATE TABLE acct (id int PRIMARY KEY, amt int); INSERT INTO acct VALUES (1, 0), (2, 0), (3, 0), (4, 5)"})

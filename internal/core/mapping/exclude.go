@@ -25,6 +25,9 @@ func (m *mapper) exclude(column int, rule ColumnRule) {
 	c.Excluded, c.NotNull, c.RefusesNull, c.Field, c.Fill = true, false, false, nil, nil
 	t.OtherRules = slices.DeleteFunc(slices.Clone(t.OtherRules), func(r record.Rule) bool { return r == t.LargeObjectsOf(c.Name) })
 	t.Takeovers = slices.DeleteFunc(slices.Clone(t.Takeovers), func(other record.Takeover) bool { return other == t.Takeover(other.Kind, c.Name) && other.OfColumn() })
+	if rule.guessed {
+		t.Lose(guessOf(t, *c))
+	}
 	t.Indexes = slices.DeleteFunc(slices.Clone(t.Indexes), func(index record.Index) bool {
 		if index.Uses(column) && index.Unique {
 			t.Lose(record.Rule{Name: index.Name, Reason: fmt.Sprintf("column %q is excluded", c.Name), Collides: true})

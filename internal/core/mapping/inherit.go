@@ -24,6 +24,9 @@ func (r Rules) Inherit(planned, described []*record.Table) Rules {
 		for _, c := range t.Columns {
 			f.add(c.Name, c.Excluded)
 		}
+		if !slices.ContainsFunc(t.OtherRules, func(r record.Rule) bool { return r.Guessed }) {
+			f.identity = t.Identity
+		}
 		if f.excluded != nil {
 			forebears = append(forebears, f)
 		}
@@ -75,7 +78,11 @@ func (r Rules) KeepExcluded(planned, described []*record.Table) Rules {
 }
 
 // forebear is the columns by which a table is recognized under another name.
-type forebear struct{ columns, excluded []string }
+type forebear struct {
+	columns, excluded []string
+	// identity is set if the exclusions are known to be that table's.
+	identity string
+}
 
 func (f *forebear) add(column string, excluded bool) {
 	if f.columns = append(f.columns, column); excluded {
@@ -89,17 +96,23 @@ func inherited(t, planned *record.Table, forebears []forebear) map[string]Column
 	if planned != nil {
 		for _, c := range planned.Columns {
 			if c.Excluded {
-				columns[cmp.Or(c.Named, c.Name)] = ColumnRule{Exclude: true}
+				columns[cmp.Or(c.Named, c.Name)] = ColumnRule{Exclude: true, guessed: slices.Contains(planned.OtherRules, guessOf(planned, c))}
 			}
 		}
 		return columns
 	}
+	renamed := t.Identity != "" && slices.ContainsFunc(forebears, func(f forebear) bool { return f.identity == t.Identity })
 	for _, f := range forebears {
 		if !slices.ContainsFunc(f.columns, func(name string) bool { return t.ColumnIndex(name) < 0 }) {
 			for _, name := range f.excluded {
-				columns[name] = ColumnRule{Exclude: true}
+				columns[name] = ColumnRule{Exclude: true, guessed: !renamed}
 			}
 		}
 	}
 	return columns
+}
+
+// guessOf returns the loss that the operator has to accept, since nothing tells a copy from an unrelated table.
+func guessOf(t *record.Table, c record.Column) record.Rule {
+	return record.Rule{Name: t.Name + "." + cmp.Or(c.Named, c.Name), Reason: "its table has all the column names of one that excludes it, and may be a copy", Guessed: true}
 }

@@ -32,6 +32,8 @@ type ColumnRule struct {
 	Exclude bool `json:"exclude,omitempty"`
 	// named is what the file calls a column that has since been renamed.
 	named string
+	// guessed marks an exclusion that rests on the names of the columns alone.
+	guessed bool
 }
 
 // The representations that a column can have besides its default.

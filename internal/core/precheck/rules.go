@@ -21,12 +21,18 @@ func (r LostRule) WayOn() string {
 	if r.LargeObjects {
 		return "put their content in a bytea column, or have the application go on reading them from PostgreSQL"
 	}
+	if r.Guessed {
+		return "to move its values, put them in a new column of another name and drop it; or to leave them, see that the application needs none"
+	}
 	return "have the application keep to it"
 }
 
 func (r LostRule) String() string {
 	if r.LargeObjects {
 		return fmt.Sprintf("the target will not get the large objects that %q may refer to, because %s", r.Name, r.Reason)
+	}
+	if r.Guessed {
+		return fmt.Sprintf("the target will not get the column %q, because %s", r.Name, r.Reason)
 	}
 	return fmt.Sprintf("the target will not enforce the rule %q, because %s", r.Name, r.Reason)
 }

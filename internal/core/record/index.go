@@ -78,6 +78,8 @@ type Rule struct {
 	Collides bool `json:"collides,omitempty"`
 	// LargeObjects says that what is lost is no rule, but the large objects that the column of this Name refers to.
 	LargeObjects bool `json:"large_objects,omitempty"`
+	// Guessed says that what is lost is the column of this Name, which is excluded only because its table looks like another's copy.
+	Guessed bool `json:"guessed,omitempty"`
 }
 
 // LargeObjectsOf returns the Rule that stands for a column's large objects.
