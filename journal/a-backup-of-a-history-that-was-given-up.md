@@ -17,4 +17,4 @@ If the peers have trimmed that entry, the replica gets a snapshot in place of al
 
 **Test.** `TestLaterBackupOfAGroupThatWasPutBackIsRefused`, with a shorter and a longer log. A backup from before the two parted still joins.
 
-**Not covered.** A restore under a clock that is behind the group's earlier start. No clock can make a healthy replica stop.
+**Not covered.** A restore under a clock that is behind the group's earlier start: `TestLaterBackupIsRefusedThoughTheClockWasAheadThen`, expected to fail. No clock can make a healthy replica stop.

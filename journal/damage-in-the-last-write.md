@@ -12,4 +12,5 @@ If the engine has it the replica goes on. Otherwise it does not start, leaves th
 
 **Tests.** `TestLoneReplicaDoesNotTakeDamageToItsLastWriteForATornOne`, which follows that way on, `…GoesOnOverDamageToALastWriteThatItsEngineHas` and `…StillCutsOffATornWrite`.
 
-**Cost.** One write of 20 bytes for each sync, with one replica only. It is not synced, so after a power failure the file may be some seconds old. Damage in the last write is then [left to the callers' marks](a-shard-that-goes-back-in-time.md).
+**Cost.** One write of 20 bytes for each sync, with one replica only. It is not synced, so after a power failure the file may be some seconds old. Damage in the last write is then [left to the callers' marks](a-shard-that-goes-back-in-time.md):
+`TestLoneReplicaNoticesDamageToItsLastWriteAfterAPowerFailure`, expected to fail. A second sync before each answer would close that, and was not built.

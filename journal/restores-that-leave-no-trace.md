@@ -16,4 +16,4 @@ Only other rules of service can change that:
 
 A live PostgreSQL or MongoDB that loses a write before replay has read it is the last case too.
 
-**Not tried.** A disk of another store whose log has no epoch at the mark. A healthy replica that was upgraded from the first release looks the same, so the log cannot refuse it.
+**Not tried.** A disk of another store whose log has no epoch at the mark. A healthy replica that was upgraded from the first release looks the same, so the log cannot refuse it: `TestLongerLogOfTheFirstReleaseLacksAnotherStoresMark`, expected to fail.

@@ -2,9 +2,13 @@ package raftlog
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 // backUpAll restarts the group, with every engine's state saved, and returns how to put each disk back.
@@ -19,6 +23,16 @@ func (c *cluster) backUpAll() (putBack [3]func()) {
 	}
 	c.startAll()
 	return putBack
+}
+
+// joinsWith restarts a replica from a backup, and waits until it has joined or stopped.
+func (c *cluster) joinsWith(place int, putBack func()) bool {
+	c.kill(place)
+	putBack()
+	c.start(place)
+	n := c.node(place)
+	eventually(c.t, "the replica to join or stop", func() bool { return n.stopped.Err() != nil || n.running() })
+	return n.running()
 }
 
 func TestLaterBackupOfAGroupThatWasPutBackIsRefused(t *testing.T) {
@@ -44,12 +58,8 @@ func TestLaterBackupOfAGroupThatWasPutBackIsRefused(t *testing.T) {
 			}
 			c.converge()
 
-			c.kill(1)
-			later[1]()
-			c.start(1)
-			eventually(t, "the replica to join or stop", func() bool { return c.node(1).stopped.Err() != nil || c.node(1).running() })
-			if n := c.node(1); n.running() {
-				t.Fatalf("the replica has joined with %q", n.ledger.state())
+			if c.joinsWith(1, later[1]) {
+				t.Fatalf("the replica has joined with %q", c.node(1).ledger.state())
 			} else if err := c.failure(1); !errors.Is(err, errOtherHistory) {
 				t.Fatalf("the replica ended with %v", err)
 			}
@@ -62,6 +72,30 @@ func TestLaterBackupOfAGroupThatWasPutBackIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLaterBackupIsRefusedThoughTheClockWasAheadThen(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	earlier := c.backUpAll()
+	ahead := termByClock(c.node(c.leader()).Status().Term, time.Now().Add(24*time.Hour))
+	c.killAll()
+	check(t, disk.SaveVote(filepath.Join(c.dir(0), "log", voteFile), disk.Vote{Replicas: 3, Term: ahead}))
+	c.startAll()
+	c.write("given up")
+	later := c.backUpAll()
+	c.killAll()
+	for _, putBack := range earlier {
+		putBack()
+	}
+	c.startAll()
+	c.converge()
+	c.isolate(1) // Keep raft from meeting the two histories.
+	var verdict error
+	if c.joinsWith(1, later[1]) {
+		verdict = errors.New("the replica has joined with a history that was given up")
+	}
+	knownbug.Expect(t, "a later backup is not refused after a clock has gone back", "has joined", verdict)
 }
 
 func TestNoClockTakesATermBackOrOutOfItsLife(t *testing.T) {

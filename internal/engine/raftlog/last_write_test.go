@@ -8,13 +8,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
-// loneLogEndingIn stops a group of one whose last write is in a file of its own, which it returns.
-func loneLogEndingIn(t *testing.T, data string, applied bool) (c *cluster, path string) {
+// stoppedLoneLog stops a group of one whose last write, "acknowledged", is in a file of its own, which it returns.
+func stoppedLoneLog(t *testing.T, applied bool) (c *cluster, path string) {
 	c = startCluster(t, 1, func(config *Config, _ *ledger) { config.SegmentBytes = 1 })
 	c.write("earlier")
-	c.write(data)
+	c.write("acknowledged")
 	if applied {
 		must(c.node(0).ledger.flush())(t)
 	}
@@ -22,25 +24,25 @@ func loneLogEndingIn(t *testing.T, data string, applied bool) (c *cluster, path 
 	return c, slices.Max(must(filepath.Glob(filepath.Join(c.dir(0), "log", segmentsDir, "*.seg")))(t))
 }
 
-func flipIn(path, data string) error {
+func flipLastWrite(path string) error {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	content[bytes.Index(content, []byte(data))] ^= 1
+	content[bytes.Index(content, []byte("acknowledged"))] ^= 1
 	return os.WriteFile(path, content, 0o600)
 }
 
 func TestLoneReplicaDoesNotTakeDamageToItsLastWriteForATornOne(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(string) error{
-		"flipped bit":  func(path string) error { return flipIn(path, "acknowledged") },
+		"flipped bit":  flipLastWrite,
 		"short file":   func(path string) error { return os.Truncate(path, 32) },
 		"missing file": os.Remove,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, path := loneLogEndingIn(t, "acknowledged", false)
+			c, path := stoppedLoneLog(t, false)
 			check(t, damage(path))
 			var err error
 			for range 2 { // The first try must leave the evidence.
@@ -58,10 +60,23 @@ func TestLoneReplicaDoesNotTakeDamageToItsLastWriteForATornOne(t *testing.T) {
 	}
 }
 
+// A power failure takes what the record of the log's end had gained since the kernel last wrote it.
+func TestLoneReplicaNoticesDamageToItsLastWriteAfterAPowerFailure(t *testing.T) {
+	t.Parallel()
+	c, path := stoppedLoneLog(t, false)
+	check(t, errors.Join(flipLastWrite(path), os.Truncate(filepath.Join(filepath.Dir(path), "end"), 0)))
+	var verdict error
+	if l, _, err := c.open(0); err == nil {
+		verdict = errors.New("the log opened without an acknowledged entry")
+		check(t, l.store.Close())
+	}
+	knownbug.Expect(t, "damage to the last write passes for a torn one after a power failure", "opened without", verdict)
+}
+
 func TestLoneReplicaGoesOnOverDamageToALastWriteThatItsEngineHas(t *testing.T) {
 	t.Parallel()
-	c, path := loneLogEndingIn(t, "acknowledged", true)
-	check(t, flipIn(path, "acknowledged"))
+	c, path := stoppedLoneLog(t, true)
+	check(t, flipLastWrite(path))
 	c.start(0)
 	if entries := c.converge(); !slices.Contains(entries, "acknowledged") {
 		t.Fatalf("the engine holds %q", entries)
@@ -70,7 +85,7 @@ func TestLoneReplicaGoesOnOverDamageToALastWriteThatItsEngineHas(t *testing.T) {
 
 func TestLoneReplicaStillCutsOffATornWrite(t *testing.T) {
 	t.Parallel()
-	c, path := loneLogEndingIn(t, "acknowledged", false)
+	c, path := stoppedLoneLog(t, false)
 	check(t, os.WriteFile(path, append(must(os.ReadFile(path))(t), "half a record"...), 0o600))
 	c.start(0)
 	if entries := c.converge(); !slices.Contains(entries, "acknowledged") {

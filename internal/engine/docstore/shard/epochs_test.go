@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 // lead logs a new leader's empty entry if it has a term, and then some commands of one run.
@@ -51,6 +52,17 @@ func TestAMarkOlderThanEveryKnownEpochIsHeld(t *testing.T) {
 	if must(t, r.Holds(first, r.Applied())); r.EpochAt(first.Commit) != 0 {
 		t.Error("the epochs grow without bound")
 	}
+}
+
+// The first release's commands have no epoch.
+func TestLongerLogOfTheFirstReleaseLacksAnotherStoresMark(t *testing.T) {
+	mark, stranger := prepared(t).lead(1, 111, 1)[0], prepared(t)
+	stranger.lead(0, 0, 20)
+	var verdict error
+	if stranger.Holds(mark, stranger.Applied()) == nil {
+		verdict = errors.New("the log of another store holds the mark")
+	}
+	knownbug.Expect(t, "a restore that leaves no trace", "holds the mark", verdict)
 }
 
 // Each entry begins an epoch, named by its index, while reads go on.
