@@ -10,6 +10,6 @@
 After `finish`, a value that an op names is always stored. An `update` used to null it if it happened to equal the old one.
 
 **Test.** `TestPutKeepsAGeneratedValueUntilItsInputChanges`. The test of one answer demanded that a put's value be dropped, and now gives the right value and demands it back on both sides.
-The tester of this fix (a model) judged that weaker, since MongoDB now stores a wrong value too. Without computing it, a wrong value cannot be told from a right one, so the file has to [accept the column by name](takeovers-are-accepted-by-name.md).
+The tester of this fix (a model) judged that weaker, since MongoDB now stores a wrong value too. The old demand stands in `TestPutStoresNoWrongGeneratedValue`, which is expected to fail: without computing it, a wrong value cannot be told from a right one.
 
 **Cost.** One read for each `put` on such a table. Before `finish`, a right value that equals the old one beside a changed input cannot be told from a stale one, and becomes null.

@@ -10,4 +10,9 @@
 
 **Cost.** The application must write those fields.
 
-A column that is added while the target is live is [withheld](a-new-default-is-withheld.md) instead.
+**Still open** for a column that is added while the target is live, as `TestIncrementCountsOnTheDefaultOfAColumnAddedAfterTheCutover` shows. Withholding the column was [built and undone](what-only-postgresql-does.md). Two other ways were not built:
+
+| Way | Why not |
+|---|---|
+| Require the field at once | The running application has not heard of the column, so one `ALTER TABLE` would have all its inserts refused |
+| Allow only the default until the old documents are filled in | It refuses every other value for as long, passes an increment by the default itself, and does nothing for documents that are inserted later |

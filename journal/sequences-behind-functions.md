@@ -13,7 +13,7 @@ The function's text is matched and never run. A sequence on which the migration'
 and that a function which was replaced went unnoticed. The whole text must now have the plain form, and each batch checks the functions' versions: `TestSequenceOfAReplacedFunctionMovesPastLaterValues`.
 
 **Left.** No number can be read back from a hash, or from what a function computes. Trying values of the sequence against the column has no end that proves anything.
-Refusing the rollback would take it away when it is needed. So the file has to [accept such a column by name](takeovers-are-accepted-by-name.md), and the operator calls `setval`.
+Refusing the rollback would take it away when it is needed. So the file has to [accept such a column by name](what-only-postgresql-does.md), and the operator calls `setval`.
 
 **Tests.** `TestSequenceBehindAFunctionOrATriggerMovesPastReplayedValues`, `TestSequenceOfAStrangerBehindAFunctionHoldsUpNoReplay`.
 

@@ -12,7 +12,7 @@ Times are rounded and not refused, since applications write the clock's time to 
 
 **Tests.** `TestGatewayGivesOneAnswerOnBothSidesAndWhatItTakesComesBack`, `TestValidatorTakesJustTheValuesThatComeBack`, `TestGatewayTakesEveryIntervalAsPostgresPrintsIt`.
 
-**Left.** Only PostgreSQL can read composites, `money` and the types of extensions, so the file has to [accept those by name](takeovers-are-accepted-by-name.md).
+**Left.** Only PostgreSQL can read composites, `money` and the types of extensions, so a misspelled one is still taken. `TestGatewayRefusesMoneyThatCannotComeBack` is expected to fail. Ranges [came later](what-only-postgresql-does.md).
 The validator does not look into `jsonb`, nor at the times and floats in an array.
 
 **Cost.** The validator scans each text for NUL, and has an expression for each `date`, `real` and coarse timestamp. It was not measured.

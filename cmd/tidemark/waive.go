@@ -15,7 +15,6 @@ func waiveCommand() *cobra.Command {
 
 A uniqueness, exclusion or row-security rule that the target cannot enforce
 blocks a cutover, and finish, until it is named here or in the migration file.
-So does a foreign key, a check, a trigger or the like, which the refusal names.
 From then on the application has to keep to it.`, func(ctx context.Context, s cli.Session) error {
 		return cli.Command(ctx, s, api.Waive, request, "The target will not enforce them.")
 	})

@@ -134,7 +134,7 @@ func TestPasswordsAndRowValuesStayOutOfSight(t *testing.T) {
 		return code
 	}
 	fileOf := func(source, target string) string {
-		return cluster.File(fmt.Sprintf("name: x\nsource: {url: %q, app_users: [payments]}\ntarget: {url: %q, app_users: [payments]}\naccept_lost: [t.t_note_check]\n", source, target))
+		return cluster.File(fmt.Sprintf("name: x\nsource: {url: %q, app_users: [payments]}\ntarget: {url: %q, app_users: [payments]}\n", source, target))
 	}
 	sourceURL, err := url.Parse(pg.URL(pgtest.Migrator))
 	must(t, err)

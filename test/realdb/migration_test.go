@@ -110,24 +110,14 @@ func (m *migration) did(_ any, err error) {
 	m.ok(err)
 }
 
-func (m *migration) file() string { return m.fileWith(m.fileLines) }
-
-func (m *migration) fileWith(lines string) string {
+func (m *migration) file() string {
 	return m.cli.File(fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s]}\n%s\n",
-		m.sourceURL, pgtest.App, m.targetURL, mongotest.AppUser, lines))
+		m.sourceURL, pgtest.App, m.targetURL, mongotest.AppUser, m.fileLines))
 }
 
-// start accepts all that the application takes over, beside what the test's file does.
 func (m *migration) start() {
 	m.Helper()
-	const list = "accept_lost: ["
-	const takeovers = "every foreign key, every check, every trigger, every generated column, every unchecked literal, " +
-		"every hidden sequence, every unowned sequence, every encoding, every new default"
-	lines := m.fileLines + "\n" + list + takeovers + "]"
-	if strings.Contains(m.fileLines, list) {
-		lines = strings.Replace(m.fileLines, list, list+takeovers+", ", 1)
-	}
-	m.cli.Must("start", "-f", m.fileWith(lines))
+	m.cli.Must("start", "-f", m.file())
 }
 
 func (m *migration) cutover()  { m.Helper(); m.switchOver("cutover") }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 const narrowColumns = `
@@ -125,17 +126,16 @@ func TestPutKeepsAGeneratedValueUntilItsInputChanges(t *testing.T) {
 	})
 }
 
-func TestGeneratedColumnIsAcceptedByNameAndRightAgainAfterARollback(t *testing.T) {
-	m := prepare(t, setup{schema: "CREATE TABLE line (id int PRIMARY KEY, v int, twice int GENERATED ALWAYS AS (v * 2) STORED)"})
-	m.cli.Refused("accept_lost: [line.twice]", "start", "-f", m.file())
-	m.cli.Must("start", "-f", m.fileWith("accept_lost: [line.twice]"))
-	m.cli.Ready()
-	m.expectReply(`"twice":2`, gatewayOp("put", "line", 1, `"v": 1, "twice": 7`))
+func TestPutStoresNoWrongGeneratedValue(t *testing.T) {
+	m := migrate(t, setup{schema: narrowColumns})
+	put := gatewayOp("put", "narrow", 1, `"twice": 7`)
+	m.expectReply(`"twice":2`, put)
 	m.cutover()
-	m.set("line", 1, bson.M{"v": 5})
-	m.expectReply(`"results"`, gatewayOp("put", "line", 2, `"v": 1, "twice": 7`))
-	m.rollback()
-	m.wantRows("SELECT twice FROM line ORDER BY id", "(10) (2)")
+	var verdict error
+	if reply := m.transact(put); strings.Contains(reply, `"twice":7`) || strings.Contains(reply, "error") {
+		verdict = fmt.Errorf("a put with a value for a generated column gave %s", reply)
+	}
+	knownbug.Expect(t, "MongoDB stores whatever a put gives for a generated column", `"twice":7`, verdict)
 }
 
 func TestValidatorTakesJustTheValuesThatComeBack(t *testing.T) {

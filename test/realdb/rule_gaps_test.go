@@ -39,6 +39,7 @@ func TestLiveTargetKeepsARuleWhileItsIndexChanges(t *testing.T) {
 	m.awaitSchema()
 	m.cli.Ready()
 	m.insert("pay", bson.M{"_id": 2, "ref": "b"}, bson.M{"_id": 3, "ref": "c"})
+	m.awaitTrue("count(*) = 3 FROM pay")
 
 	// This is what a deposed leader may still send.
 	m.ok(m.admin.RunCommand(t.Context(), bson.D{{Key: "collMod", Value: "pay"}, {Key: "validator", Value: bson.M{}}}).Err())

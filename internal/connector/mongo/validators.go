@@ -153,7 +153,7 @@ func (c *collection) validatorUnder(st *state, level vigilance) (validator bson.
 	widest.Columns = slices.Clone(widest.Columns)
 	for i := range widest.Columns {
 		column := &widest.Columns[i]
-		if column.Labels, column.RefusesNull, column.Withheld = nil, false, false; column.Type == record.Text && column.Width == 0 {
+		if column.Labels, column.RefusesNull = nil, false; column.Type == record.Text && column.Width == 0 {
 			column.Base = "text"
 		} else if column.Type == record.Decimal {
 			column.Base = "numeric"

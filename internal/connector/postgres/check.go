@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -95,7 +96,12 @@ func (s *Side) checkStart(ctx context.Context, relations map[string]*catalog.Rel
 	if err != nil {
 		return nil, err
 	}
-	return slices.Concat(problems, connections, settings, s.checkStandby(ctx), excludedProblems(relations)), nil
+	byOID := map[uint32]*catalog.Relation{}
+	for _, r := range relations {
+		byOID[r.OID] = r
+	}
+	_, sequences, err := rules.Counters(ctx, s.pools.control, byOID)
+	return slices.Concat(problems, connections, settings, s.checkStandby(ctx), sequences, excludedProblems(relations)), err
 }
 
 // checkStanding also returns the tables that fit.

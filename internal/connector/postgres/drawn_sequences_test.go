@@ -75,18 +75,3 @@ func TestSequenceOfAStrangerBehindAFunctionHoldsUpNoReplay(t *testing.T) {
 	f.ok(f.apply(f.put("t", 40)))
 	f.move(side.Sealed, side.Live)
 }
-
-func (f *fixture) wantTakeovers(table, want string) {
-	f.Helper()
-	tables, _, err := f.side.Describe(f.ctx, []string{table})
-	f.ok(err)
-	f.require(fmt.Sprint(tables[0].Takeovers) == want, "the takeovers are %v, want %s", tables[0].Takeovers, want)
-}
-
-func TestSequenceIsATakeoverOnceItsFunctionHidesTheNumber(t *testing.T) {
-	const draw = "CREATE OR REPLACE FUNCTION draw() RETURNS int8 LANGUAGE sql AS $$SELECT nextval('s')%s$$;"
-	f := parallel(t, fmt.Sprintf("CREATE SEQUENCE s;"+draw, "")+"CREATE TABLE t (id int8 PRIMARY KEY DEFAULT draw())")
-	f.wantTakeovers("t", "[]")
-	f.exec(fmt.Sprintf(draw, " # 21845"))
-	f.wantTakeovers("t", "[{hidden sequence t.id}]")
-}

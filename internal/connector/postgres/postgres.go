@@ -45,7 +45,6 @@ type Side struct {
 
 	replayed   sync.Map    // of *record.Table to *replayed
 	lockShares sync.Map    // of a table's OID to its lockShare
-	counted    sync.Map    // of a drawing to whether its number can be read
 	crowded    atomic.Bool // whether the server has run out of room for locks
 
 	mu        sync.Mutex
@@ -119,12 +118,7 @@ func (s *Side) Describe(ctx context.Context, names []string) ([]*record.Table, [
 	}
 	tables := make([]*record.Table, len(relations))
 	for i, r := range relations {
-		hidden, failure := s.hiddenSequences(ctx, r)
-		if failure != nil {
-			return nil, nil, failure
-		}
 		own := *r.Table
-		own.Takeovers = slices.Concat(own.Takeovers, hidden)
 		own.Columns, own.Indexes, own.OtherRules = slices.Clone(own.Columns), slices.Clone(own.Indexes), slices.Clone(own.OtherRules)
 		if tables[i] = &own; r.HoldsMoney {
 			own.MoneyLocale = locale

@@ -164,8 +164,9 @@ func TestSequenceWhoseNumberIsHiddenIsNamedAndLeftAlone(t *testing.T) {
 			drawn int8 DEFAULT draw(), plain text DEFAULT 'n' || nextval('s'))`)
 	problems, err := f.side.Check(f.ctx)
 	f.ok(err)
-	f.require(strings.Contains(fmt.Sprint(problems), "draw() fills t"), "the problems are %+v", problems)
-	f.wantTakeovers("t", "[{hidden sequence t.digest} {hidden sequence t.id}]")
+	for words, want := range map[string]bool{"t.id hides": true, "t.digest hides": true, "draw() fills t": true, "t.plain": false} {
+		f.require(strings.Contains(fmt.Sprint(problems), words) == want, "%q in %+v", words, problems)
+	}
 	f.cutOver()
 	f.ok(f.apply(f.put("t", 1<<55, "77", nil, nil)))
 	f.move(side.Sealed, side.Live)

@@ -64,7 +64,6 @@ func TestDatabaseInAnotherEncodingGivesUTF8(t *testing.T) {
 	put := f.put("café", "ÿ")
 	f.same("the scan", f.scan("café"), content{string(put.Key): put.Row})
 	f.same("the log", f.replay(content{}, "café", f.changes(f.start)), f.scan("café"))
-	f.wantTakeovers("café", "[{encoding LATIN1}]")
 	f.cutOver()
 	f.ok(f.apply(f.put("café", "é")))
 	f.want(`SELECT min(ascii(k)) FROM U&"caf\00E9"`, "233")

@@ -24,7 +24,6 @@ func (m *mapper) exclude(column int, rule ColumnRule) {
 	}
 	c.Excluded, c.NotNull, c.RefusesNull, c.Field, c.Fill = true, false, false, nil, nil
 	t.OtherRules = slices.DeleteFunc(slices.Clone(t.OtherRules), func(r record.Rule) bool { return r == t.LargeObjectsOf(c.Name) })
-	t.Takeovers = slices.DeleteFunc(slices.Clone(t.Takeovers), func(other record.Takeover) bool { return other == t.Takeover(other.Kind, c.Name) && other.OfColumn() })
 	if rule.guessed {
 		t.Lose(guessOf(t, *c))
 	}

@@ -46,12 +46,6 @@ func BuildsOnDefault(c record.Column) bool {
 	return c.Default != nil && !c.Unfilled && new(newColumn(c, false)).buildsOn(c.Default)
 }
 
-// MissesFill reports whether an application may leave out the field of a column that is Unfilled, and an update would then miss its value.
-func (c *Codec) MissesFill(column int) bool {
-	col := &c.columns[column]
-	return col.Unfilled && !col.Excluded && c.mayBeOmitted(column) && col.buildsOn(col.Fill)
-}
-
 // Reread returns a row's one value as a column reads it from a field that was written for the column's predecessor.
 func Reread(was, now record.Column, row record.Row) (record.Row, error) {
 	v, _ := row.Next()

@@ -16,10 +16,6 @@ func (c *Codec) Unfit() (unfit []Spelling) {
 		if s := col.unfit(); s.Found != nil && !col.Excluded {
 			unfit = append(unfit, Spelling{Unfit: true, Found: s.Found, Advice: fmt.Sprintf("write field %q %s", col.field.path, s.Advice)})
 		}
-		if col.Withheld {
-			written := bson.D{{Key: "$expr", Value: op("$not", op("$in", op("$type", "$"+col.field.path), bson.A{"missing", "null"}))}}
-			unfit = append(unfit, Spelling{Unfit: true, Found: written, Advice: fmt.Sprintf("write field %q %s", col.field.path, c.table.WithheldAdvice(&col.Column))})
-		}
 	}
 	return unfit
 }

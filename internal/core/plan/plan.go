@@ -22,8 +22,6 @@ type Plan struct {
 	File      spec.File       `json:"file"`
 	Tables    []*record.Table `json:"tables"`
 	Placement side.Placement  `json:"placement,omitzero"`
-	// NamesTakeovers says that the file has to accept each record.Takeover. It need not if an earlier release began the migration.
-	NamesTakeovers bool `json:"names_takeovers,omitempty"`
 	// Moved has the tables that earlier migrations have finished moving to the same target.
 	Moved []*record.Table `json:"moved,omitempty"`
 	// MovedUsers has, by collection, the app_users of the migration that moved each of those.

@@ -30,6 +30,8 @@ type checker struct {
 	replicas int
 	sample   scanSample
 	sizes    []side.Size
+	// losses are the source's problems that accept_lost can remove.
+	losses []side.Problem
 }
 
 // Cluster is what an estimate needs to know beside the databases.
@@ -44,7 +46,7 @@ type Cluster struct {
 func Inspect(ctx context.Context, open side.Opener, file spec.File, cluster Cluster) (api.CheckReport, plan.Plan) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	c := checker{CheckReport: api.CheckReport{Problems: []side.Problem{}}, plan: plan.Plan{File: file, Placement: side.Placement{ByKey: true}, NamesTakeovers: true}, open: open, scrubNodes: map[side.Role]int{}}
+	c := checker{CheckReport: api.CheckReport{Problems: []side.Problem{}}, plan: plan.Plan{File: file, Placement: side.Placement{ByKey: true}}, open: open, scrubNodes: map[side.Role]int{}}
 	if c.with(ctx, side.Source, func(source side.Side) error { return c.describe(ctx, source) }) {
 		c.with(ctx, side.Source, func(source side.Side) error { return c.checkSource(ctx, source) })
 	}
@@ -54,7 +56,7 @@ func Inspect(ctx context.Context, open side.Opener, file spec.File, cluster Clus
 			return nil
 		}
 		problems, err := target.Check(ctx)
-		c.Problems = slices.Concat(c.Problems, problems, ruleProblems(target, c.plan.Tables, file.AcceptLost))
+		c.Problems = slices.Concat(c.Problems, problems, ruleProblems(target, c.plan.Tables, file.AcceptLost, c.losses))
 		if err != nil {
 			return err
 		}
@@ -104,7 +106,14 @@ func (c *checker) checkSource(ctx context.Context, source side.Side) error {
 	problems, err := source.Check(ctx)
 	// A table that the file asks for is missing only until its own problem is mended.
 	problems = slices.DeleteFunc(problems, func(p side.Problem) bool { return p.Lacks != "" && ProblemOf(c.Problems, p.Lacks) != nil })
-	if c.Problems = append(c.Problems, problems...); err != nil {
+	for _, p := range problems {
+		if p.Lost != "" {
+			c.losses = append(c.losses, p)
+		} else {
+			c.Problems = append(c.Problems, p)
+		}
+	}
+	if err != nil {
 		return err
 	}
 	sizes, err := source.Sizes(ctx)

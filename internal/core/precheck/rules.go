@@ -61,30 +61,23 @@ func LostRules(target side.Side, tables []*record.Table, accepted []string) (los
 	return lost
 }
 
-// ruleProblems ends with the line that accepts every lost rule.
-func ruleProblems(target side.Side, tables []*record.Table, accepted []string) (problems []side.Problem) {
-	var lost []string
-	add := func(table string, what fmt.Stringer, wayOn string, names ...string) {
-		problems = append(problems, side.Problem{Table: table, Text: what.String(), Fix: wayOn + ", and name it in accept_lost"})
-		lost = append(lost, names...)
-	}
+// ruleProblems ends with the line that accepts every lost rule, and the other losses that the source has found.
+func ruleProblems(target side.Side, tables []*record.Table, accepted []string, others []side.Problem) (problems []side.Problem) {
 	for _, rule := range LostRules(target, tables, accepted) {
-		add(rule.Table, rule, rule.WayOn(), rule.Name)
+		problems = append(problems, side.Problem{Table: rule.Table, Text: rule.String(), Fix: rule.WayOn(), Lost: rule.Name})
 	}
-	for _, takeovers := range Unaccepted(tables, accepted) {
-		add("", takeovers, takeovers.WayOn, takeovers.Names...)
+	problems = slices.DeleteFunc(append(problems, others...), func(p side.Problem) bool { return slices.Contains(accepted, p.Lost) })
+	names := slices.Clone(accepted)
+	for i, p := range problems {
+		if problems[i].Fix += ", and name it in accept_lost"; !slices.Contains(names, p.Lost) {
+			names = append(names, p.Lost)
+		}
 	}
 	if len(problems) == 0 {
 		return nil
 	}
-	names := slices.Clone(accepted)
-	for _, name := range lost {
-		if !slices.Contains(names, name) {
-			names = append(names, name)
-		}
-	}
 	return append(problems, side.Problem{
-		Text: human.Plural(len(lost), "rule") + " of the source would vanish at a cutover, which the migration file has to accept by name",
+		Text: human.Plural(len(problems), "rule") + " of the source would vanish at a cutover, which the migration file has to accept by name",
 		Fix:  spec.AcceptLostLine(names),
 	})
 }

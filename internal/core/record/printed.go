@@ -15,16 +15,6 @@ type Printed struct {
 	Holds func(text string) bool
 }
 
-// Judged reports whether both the gateway and a validator can tell which values of the column PostgreSQL keeps as they are.
-func (c *Column) Judged() bool {
-	if c.Type == Array {
-		element := c.ElementColumn()
-		return element.Judged()
-	}
-	form, known := c.PrintedAs()
-	return c.Type != Literal || c.Labels != nil || known && form.Holds == nil
-}
-
 // PrintedAs returns the form of a Literal column's values, for the types whose form is known.
 func (c *Column) PrintedAs() (_ Printed, known bool) {
 	const sixty = `:[0-5]\d`

@@ -100,8 +100,6 @@ type Column struct {
 	Named string `json:"named,omitempty"`
 	// Unfilled says that a document with no such field stands for Fill, because the column came while the target was live.
 	Unfilled bool `json:"unfilled,omitempty"`
-	// Withheld says that an Unfilled column may be given no other value than Fill or null, and that no document has Fill written out. See NewDefaultTakeover.
-	Withheld bool `json:"withheld,omitempty"`
 	// Omitted says that documents from an earlier release may lack the field, although it is now required.
 	Omitted bool `json:"omitted,omitempty"`
 	// Excluded marks a column that the target never gets. It is null in every row but those that the source gives a gateway.
@@ -134,8 +132,6 @@ type Table struct {
 	Alike []string `json:"-"`
 	// RuleColumns has the columns that each uniqueness or exclusion rule reads, by its name. Only a fresh description has them.
 	RuleColumns map[string][]int `json:"-"`
-	// Takeovers are what the source does for the table and no target does. Only a fresh description has them.
-	Takeovers []Takeover `json:"-"`
 
 	// Former has the Number of each column that has been dropped or renamed, by a name that the log may still use.
 	Former map[string]int `json:"former,omitempty"`

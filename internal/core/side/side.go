@@ -159,6 +159,8 @@ type Problem struct {
 	Warning bool `json:"warning,omitempty"`
 	// Lacks, if set, names one of the tables that would have to join the migration to remove the problem.
 	Lacks string `json:"-" db:"-"`
+	// Lost, if set, is the name by which accept_lost removes the problem.
+	Lost string `json:"-" db:"-"`
 	// Missing says that the table does not exist.
 	Missing bool `json:"-" db:"-"`
 }

@@ -51,7 +51,6 @@ func (t *txn) holdToDeclared(at int, checked bool) error {
 		if err := t.checkDeclared(c, values[i], true); err != nil {
 			return err
 		}
-		t.unfit = cmp.Or(t.unfit, op.CheckWithheld(c, values[i]))
 	}
 	if altered {
 		if t.conformed == nil {

@@ -30,8 +30,6 @@ type Relation struct {
 	Columns     []Column
 	// HoldsMoney says that some column is made of the type money.
 	HoldsMoney bool
-	// Drawn has the columns whose default does more than call nextval, each with a text that changes when that default does.
-	Drawn map[string]string
 }
 
 // Column is the PostgreSQL side of a record.Column.
@@ -150,7 +148,6 @@ func (f *facts) relation(t *tableFacts) *Relation {
 		}
 	}
 	f.addRules(t, r)
-	f.addTakeovers(t, r)
 	f.setRevisions(t, table, collides)
 	return r
 }

@@ -7,8 +7,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
-
-	"github.com/tidemark/tidemark/internal/core/record"
 )
 
 // Each query fills the struct of the same name, by position.
@@ -29,10 +27,6 @@ var (
 	policiesQuery string
 	//go:embed sql/collations.sql
 	collationsQuery string
-	//go:embed sql/takeovers.sql
-	takeoversQuery string
-	//go:embed sql/unowned_sequences.sql
-	unownedSequencesQuery string
 )
 
 // facts is what the catalogs said at one moment.
@@ -40,14 +34,11 @@ type facts struct {
 	// searchPath is the session's own, which the queries here do not use.
 	searchPath []string
 	user       string
-	encoding   string
 	tables     []*tableFacts
 	types      map[uint32]typeFacts
 	collations map[uint32]collationFacts
 	// largeObjects says that the database has any.
 	largeObjects bool
-	// unownedSequences may each number any table's rows.
-	unownedSequences []record.Takeover
 }
 
 type tableFacts struct {
@@ -63,7 +54,6 @@ type tableFacts struct {
 	indexes    []indexFacts
 	uniques    []uniqueFacts
 	policies   []policyFacts
-	takeovers  []takeoverFacts
 	members    []memberFacts
 	unlogged   []changeFacts
 }
@@ -162,10 +152,10 @@ func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts,
 	return f, pgx.BeginTxFunc(ctx, pool, options, func(tx pgx.Tx) error {
 		var prepared bool
 		err := tx.QueryRow(ctx, `
-			SELECT current_schemas(true)::text[], current_user::text, current_setting('server_encoding'), EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), EXISTS (
+			SELECT current_schemas(true)::text[], current_user::text, EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), EXISTS (
 				SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 				WHERE n.nspname = '_tidemark' AND c.relname = 'unlogged_changes' AND has_table_privilege(c.oid, 'SELECT'))`,
-		).Scan(&f.searchPath, &f.user, &f.encoding, &f.largeObjects, &prepared)
+		).Scan(&f.searchPath, &f.user, &f.largeObjects, &prepared)
 		if err != nil {
 			return err
 		}
@@ -193,16 +183,7 @@ func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, prepared bool) error
 	queue(batch, typesQuery, oids, func(t typeFacts) { f.types[t.OID] = t })
 	queue(batch, uniquesQuery, oids, func(u uniqueFacts) { t := byOID[u.Table]; t.uniques = append(t.uniques, u) })
 	queue(batch, policiesQuery, oids, func(p policyFacts) { t := byOID[p.Table]; t.policies = append(t.policies, p) })
-	queue(batch, takeoversQuery, oids, func(o takeoverFacts) { t := byOID[o.Table]; t.takeovers = append(t.takeovers, o) })
 	queue(batch, collationsQuery, oids, func(c collationFacts) { f.collations[c.OID] = c })
-	batch.Queue(unownedSequencesQuery).Query(func(rows pgx.Rows) error {
-		var schema, name string
-		_, err := pgx.ForEachRow(rows, []any{&schema, &name}, func() error {
-			f.unownedSequences = append(f.unownedSequences, record.Takeover{Kind: record.UnownedSequenceTakeover, Name: Name(schema, name)})
-			return nil
-		})
-		return err
-	})
 	if prepared {
 		queue(batch, "SELECT root, change FROM _tidemark.unlogged_changes WHERE root = ANY ($1) ORDER BY 2", oids,
 			func(c changeFacts) { t := byOID[c.Table]; t.unlogged = append(t.unlogged, c) })

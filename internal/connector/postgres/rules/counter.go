@@ -4,7 +4,9 @@ import (
 	"context"
 	_ "embed" // for the query
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -13,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 //go:embed sql/sequences.sql
@@ -38,36 +41,47 @@ func (c Counter) Range(typ record.Type) (lowest, highest int64) {
 }
 
 type sequenceFacts struct {
+	Table            uint32
 	Column           string
 	Sequence         uint32
+	SequenceName     string
 	Expression, Call string
 }
 
-// Counters returns a table's. A default from whose values no number can be had has none.
-func Counters(ctx context.Context, pool *pgxpool.Pool, r *catalog.Relation) (counters []Counter, err error) {
-	rows, _ := pool.Query(ctx, sequencesQuery, r.OID)
+// Counters returns those of some tables, and a problem for each default from whose values no number can be had.
+func Counters(ctx context.Context, pool *pgxpool.Pool, tables map[uint32]*catalog.Relation) (counters []Counter, hidden []side.Problem, err error) {
+	rows, _ := pool.Query(ctx, sequencesQuery, slices.Collect(maps.Keys(tables)))
 	all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sequenceFacts])
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, facts := range all {
+		r := tables[facts.Table]
 		column := r.Place(facts.Column)
 		if column < 0 {
 			continue
 		}
 		number := r.Columns[column].Codec.Integer
-		if facts.Expression != "" {
+		if facts.Sequence == 0 {
+			number = nil
+		} else if facts.Expression != "" {
 			samples, err := sample(ctx, pool, facts, r.Columns[column])
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			number = invert(r.Columns[column].Codec, samples)
 		}
 		if number != nil {
 			counters = append(counters, Counter{column, facts.Sequence, number})
+		} else if name := r.Table.Name + "." + facts.Column; !r.Table.Columns[column].Excluded {
+			hidden = append(hidden, side.Problem{
+				Text: fmt.Sprintf("the default of %s hides the number that it takes from the sequence %s, which a rollback will not move past the values written on the target",
+					name, facts.SequenceName),
+				Fix: "have the application use other values on the target or call setval before a rollback", Lost: name,
+			})
 		}
 	}
-	return counters, nil
+	return counters, hidden, nil
 }
 
 // sample works out a default with each probe in place of its call to nextval,

@@ -2,7 +2,10 @@
 WITH others AS (
     SELECT r.oid, rolname FROM pg_roles r
     WHERE rolcanlogin AND NOT rolsuper AND rolname <> current_user AND rolname NOT IN (TABLE app_users UNION TABLE readers)
-      AND EXISTS (SELECT FROM members WHERE has_any_column_privilege(r.oid, member, 'SELECT, INSERT, UPDATE') OR has_table_privilege(r.oid, member, 'DELETE')))
+      AND EXISTS (SELECT FROM members WHERE has_any_column_privilege(r.oid, member, 'SELECT, INSERT, UPDATE') OR has_table_privilege(r.oid, member, 'DELETE'))),
+fillers (rel, oid) AS (
+    SELECT adrelid, refobjid FROM pg_attrdef ad JOIN pg_depend ON (classid, objid, refclassid) = (ad.tableoid, ad.oid, 'pg_proc'::regclass)
+    UNION SELECT tgrelid, tgfoid FROM pg_trigger WHERE tgtype & 7 = 7) -- before each inserted row
 
 SELECT 'every replication slot is in use', 'raise max_replication_slots and restart the server, or drop a slot', false
 WHERE (SELECT count(*) FROM pg_replication_slots) >= current_setting('max_replication_slots')::int
@@ -34,14 +37,34 @@ UNION ALL
 SELECT DISTINCT format('the function %s fills %s and calls nextval, and a rollback moves that sequence only if the function does nothing but give a column the plain number and the migration''s user has its owner''s rights, or if a column owns it',
                        p.oid::regprocedure, rel::regclass),
        'make the column the sequence''s owner, if it holds the plain number; otherwise call setval before a rollback', true
-FROM (SELECT adrelid, refobjid FROM pg_attrdef ad JOIN pg_depend ON (classid, objid, refclassid) = (ad.tableoid, ad.oid, 'pg_proc'::regclass)
-      UNION SELECT tgrelid, tgfoid FROM pg_trigger WHERE tgtype & 7 = 7) AS fillers (rel, oid) -- before each inserted row
-JOIN pg_proc p USING (oid)
+FROM fillers JOIN pg_proc p USING (oid)
 WHERE rel IN (SELECT root FROM members) AND CASE WHEN prokind = 'f' THEN pg_get_functiondef(p.oid) ~* '\mnextval\M' END
 UNION ALL
-SELECT format('the defaults of columns (%s) are not moved, and do nothing while the target is live', count(*)),
-       'have the application write those values from the cutover on', true
-FROM pg_attribute WHERE attrelid IN (SELECT root FROM members) AND (atthasdef OR attidentity <> '') AND attgenerated = '' AND NOT attisdropped
+-- A partition's own defaults and triggers do not count, since a rollback goes by its table's.
+SELECT format('nothing ties the sequence %s to a column, so a rollback will not move it past the values written on the target', s.oid::regclass),
+       'if it numbers a column of the migration, make that its owner with ALTER SEQUENCE … OWNED BY', true
+FROM pg_class s
+WHERE relkind = 'S' AND relpersistence <> 't' AND NOT relnamespace::regnamespace::text ^@ '_tidemark'
+  AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (s.tableoid, s.oid) AND deptype IN ('a', 'i', 'e'))
+  AND NOT EXISTS (
+      SELECT FROM pg_depend WHERE (refclassid, refobjid) = (s.tableoid, s.oid) AND (classid = 'pg_type'::regclass OR EXISTS (
+          SELECT FROM pg_attrdef ad JOIN pg_class c ON c.oid = adrelid WHERE (ad.tableoid, ad.oid) = (classid, objid) AND NOT c.relispartition)))
+  AND NOT EXISTS (
+      SELECT FROM fillers JOIN pg_proc p USING (oid) JOIN pg_class c ON c.oid = rel AND NOT c.relispartition,
+                  unnest(ARRAY[$$'%s'$$, $$.%s'$$, $$"%s"'$$]) AS spelling
+      WHERE strpos(lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc)), format(spelling, lower(s.relname))) > 0)
+UNION ALL
+SELECT 'these are not moved, and do nothing while the target is live: ' || string_agg(format('%s (%s)', kind, n), ', ' ORDER BY kind),
+       'have the application do their work from the cutover on', true
+FROM (
+    SELECT kind, count(*) FROM (
+        SELECT CASE contype WHEN 'f' THEN 'foreign keys' ELSE 'checks' END, conrelid FROM pg_constraint WHERE contype IN ('f', 'c') AND conparentid = 0
+          AND NOT conname ^@ 'tidemark_fence'
+        UNION ALL SELECT 'triggers', tgrelid FROM pg_trigger WHERE NOT tgisinternal AND NOT tgname ^@ 'tidemark_fence'
+        UNION ALL SELECT 'defaults and generated columns', attrelid FROM pg_attribute WHERE (atthasdef OR attidentity <> '') AND NOT attisdropped
+    ) AS rules (kind, rel)
+    WHERE rel IN (SELECT root FROM members) GROUP BY kind
+) AS counts (kind, n)
 HAVING count(*) > 0
 UNION ALL
 SELECT format('the publication %I is for all tables, so its readers will also get those of the schema _tidemark, which stops a subscription that lacks them', pubname),

@@ -98,7 +98,8 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	}
 	t.Pin = aligned.Pin
 	r.Define[t.Name], r.Followed[t.Name] = t, s.words(rows)
-	if s.awaitsFilling() || omissions && now.State.Live == side.Target || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
+	unfilled := slices.ContainsFunc(s.added(), func(i int) bool { return t.Columns[i].Unfilled })
+	if unfilled || omissions && now.State.Live == side.Target || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
 		r.Reindex = append(r.Reindex, t.Name)
 	}
 	// A key that moves to a lane which is further on misses the changes in between.
@@ -216,5 +217,4 @@ func keepToLiveTarget(now schedule.Situation, old, t *record.Table) {
 		}
 	}
 	holdReplacedRules(now, old, t)
-	withhold(now, t)
 }

@@ -28,17 +28,7 @@ func (s catalog) unkept(now schedule.Situation) (texts []string) {
 	for _, rule := range precheck.LostRules(now.Sides.Target, s.planned(now), now.Sides.File.AcceptLost) {
 		texts = append(texts, fmt.Sprintf("table %q: %v; %s, then add it to accept_lost with `tidemark waive %s`", rule.Table, rule, rule.WayOn(), rule.Name))
 	}
-	if now.Sides.NamesTakeovers {
-		for _, t := range precheck.Unaccepted(s.described(now), now.Sides.File.AcceptLost) {
-			texts = append(texts, fmt.Sprintf("%v; %s, then add it to accept_lost with `tidemark waive %s`", t, t.WayOn, t.Names[0]))
-		}
-	}
 	return texts
-}
-
-// described returns the plan's tables as the source has them.
-func (s catalog) described(now schedule.Situation) []*record.Table {
-	return slices.DeleteFunc(slices.Collect(maps.Values(s.tables)), func(t *record.Table) bool { return now.Sides.Table(t.Name) == nil })
 }
 
 // planned returns the plan's tables as they will be once their changes have been followed.
@@ -122,11 +112,9 @@ func (s catalog) waive(now schedule.Situation, names []string) (migration.Revisi
 	precheck.Waive(slices.Collect(maps.Values(s.tables)), names)
 	r := s.diff(now)
 	for _, name := range names {
-		tables := slices.DeleteFunc(s.described(now), func(t *record.Table) bool {
-			return !t.Loses(name) && !slices.ContainsFunc(t.Takeovers, func(takeover record.Takeover) bool { return takeover.AcceptedBy(name) })
-		})
+		tables := slices.DeleteFunc(slices.Collect(maps.Values(s.tables)), func(t *record.Table) bool { return !t.Loses(name) || now.Sides.Table(t.Name) == nil })
 		if len(tables) == 0 {
-			return r, fmt.Errorf("%q is no uniqueness, exclusion or row-security rule of a table in the migration, and nothing that the application takes over", name)
+			return r, fmt.Errorf("%q is no uniqueness, exclusion or row-security rule of a table in the migration", name)
 		}
 		for _, t := range tables {
 			// A halted table keeps its old definition, which must carry the waiver to its next copy.

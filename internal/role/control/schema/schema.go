@@ -68,7 +68,6 @@ func readCatalog(ctx context.Context, now schedule.Situation) (catalog, error) {
 		}
 	}
 	for _, old := range now.Sides.Tables {
-		s.noteNewDefaults(now, old)
 		if err == nil && now.State.Tables[old.Name].Halt == nil {
 			err = s.recoverFills(ctx, now.Sides.Source, old)
 		}

@@ -1,11 +1,11 @@
--- The sequences that fill the columns of the table $1. Where a default does more than call nextval, the
--- last two columns are the default and that call. Otherwise they are empty.
+-- The sequences that fill the columns of the tables $1. Where a default does more than call nextval, the
+-- last two columns are the default and that call. Otherwise they are empty. The sequence is 0 if a function hides which it is.
 WITH columns AS (
     SELECT attrelid, attnum, attname, pg_attrdef.oid AS default_oid, pg_get_expr(coalesce(adbin, typdefaultbin), 0) AS expression
     FROM pg_catalog.pg_attribute
     JOIN pg_catalog.pg_type t ON t.oid = atttypid
     LEFT JOIN pg_catalog.pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
-    WHERE attrelid = $1::oid AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
+    WHERE attrelid = ANY ($1::oid[]) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
 ), names (sequence, name) AS ( -- to_regclass would fail in a schema that this user may not use
     SELECT oid, pg_catalog.unnest(ARRAY[oid::regclass::text, format('%s.%I', relnamespace::regnamespace, relname)])
     FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON oid = seqrelid
@@ -44,12 +44,20 @@ WITH columns AS (
     FROM columns, regexp_matches(expression, $$(nextval\(\(?'((?:[^']|'')*)'::(?:text\)::)?regclass\))$$, 'g') AS found
     JOIN names ON name = replace(found[2], $$''$$, $$'$$)
 )
-SELECT attname::text, sequence,
+SELECT attrelid, attname::text, sequence, sequence::regclass::text,
        CASE WHEN expression = call THEN '' ELSE expression END, CASE WHEN expression = call THEN '' ELSE call END
 FROM calls
 UNION ALL
+SELECT attrelid, attname::text, 0::oid, format('behind %s', p.oid::regprocedure), '', ''
+FROM columns
+JOIN pg_catalog.pg_depend ON (classid, objid, refclassid) = ('pg_attrdef'::regclass, default_oid, 'pg_proc'::regclass)
+JOIN pg_catalog.pg_proc p ON p.oid = refobjid
+WHERE coalesce(pg_get_function_sqlbody(p.oid), prosrc) ~* '\mnextval\M' AND (attrelid, attname) NOT IN (SELECT attrelid, attname FROM calls)
+  AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend d JOIN pg_catalog.pg_sequence ON seqrelid = d.objid
+                  WHERE (d.classid, d.refobjid, d.refobjsubid) = ('pg_class'::regclass, attrelid, attnum))
+UNION ALL
 -- An identity, or a sequence that a column owns and that a trigger or the application draws on.
-SELECT attname::text, seqrelid, '', ''
+SELECT attrelid, attname::text, seqrelid, seqrelid::regclass::text, '', ''
 FROM columns
 JOIN pg_catalog.pg_depend ON (classid, refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, 'pg_class'::regclass, attrelid, attnum)
 JOIN pg_catalog.pg_sequence ON seqrelid = objid

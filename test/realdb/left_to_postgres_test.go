@@ -1,0 +1,111 @@
+package realdb
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/role/local"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+)
+
+const hiddenSequences = `
+	CREATE SEQUENCE s;
+	CREATE FUNCTION mixed() RETURNS int8 LANGUAGE sql RETURN nextval('s') * 7919 % 10007;
+	CREATE FUNCTION plain() RETURNS int8 LANGUAGE sql RETURN nextval('s');
+	CREATE TABLE line (id serial PRIMARY KEY, ref text DEFAULT 'INV-' || nextval('s'), n int8 DEFAULT plain(),
+		token text DEFAULT md5(nextval('s')::text), code int8 DEFAULT mixed(), secret int8 DEFAULT mixed())`
+
+func TestSequenceWhoseNumberIsHiddenIsRefusedUntilAccepted(t *testing.T) {
+	const mapping = "mapping: {line: {columns: {secret: {exclude: true}}}}\n"
+	m := prepare(t, setup{schema: hiddenSequences, file: mapping})
+	m.cli.Refused("accept_lost: [line.token, line.code]", "start", "-f", m.file())
+	m.fileLines = mapping + "accept_lost: [line.token]"
+	m.cli.Refused("line.code hides", "start", "-f", m.file())
+	m.fileLines = mapping + "accept_lost: [line.token, line.code]"
+	m.start()
+	m.cutover()
+	m.rollback()
+}
+
+func TestMigrationOfTheLastReleaseGoesOnWithAHiddenSequence(t *testing.T) {
+	m := prepare(t, setup{schema: hiddenSequences})
+	m.restartAs(clitest.EarlierPrograms(t)[0], (*local.Node).Wipe)
+	m.start()
+	m.cli.Ready()
+	m.restartAs(clitest.Binary)
+	m.awaitSchema()
+	m.cutover()
+	m.finishOnceFollowed()
+}
+
+func TestSequenceThatNoColumnOwnsGivesOutNoUsedValue(t *testing.T) {
+	m := prepare(t, setup{schema: `
+		CREATE SEQUENCE pay_seq; CREATE TABLE pay (id int8 PRIMARY KEY);
+		CREATE SEQUENCE event_seq; CREATE SEQUENCE "Note"; CREATE SEQUENCE tickets; CREATE DOMAIN ticket AS int8 DEFAULT nextval('tickets');
+		CREATE TABLE event (id int8 PRIMARY KEY) PARTITION BY HASH (id); CREATE TABLE event_0 PARTITION OF event FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+		CREATE TABLE note (id int8 PRIMARY KEY, ticket ticket);
+		CREATE FUNCTION number_event() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.id := nextval('event_seq'); RETURN NEW; END$$;
+		CREATE FUNCTION number_note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.id := nextval('"Note"'); RETURN NEW; END$$;
+		CREATE TRIGGER number BEFORE INSERT ON event_0 FOR EACH ROW EXECUTE FUNCTION number_event();
+		CREATE TRIGGER number BEFORE INSERT ON note FOR EACH ROW EXECUTE FUNCTION number_note()`})
+	warnings := m.cli.Must("check", "-f", m.file())
+	if strings.Count(warnings, "nothing ties") != 2 || !strings.Contains(warnings, "pay_seq to a column") || !strings.Contains(warnings, "event_seq to a column") {
+		t.Errorf("check does not name just the two sequences:\n%s", warnings)
+	}
+	m.sql("ALTER SEQUENCE event_seq OWNED BY event.id")
+	m.start()
+	m.cutover()
+	for _, table := range []string{"pay", "event", "note"} {
+		m.insert(table, bson.M{"_id": 1})
+	}
+	m.rollback()
+	m.wantRows(`SELECT nextval('event_seq') AS a, nextval('"Note"') AS b`, "(2,2)")
+	var verdict error
+	if m.text("SELECT nextval('pay_seq')") == "(1)" {
+		verdict = errors.New("the sequence gives a used number")
+	}
+	knownbug.Expect(t, "a sequence that no column owns gives out a used value", "used number", verdict)
+}
+
+func TestGatewayRefusesMoneyThatCannotComeBack(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE pay (id int PRIMARY KEY, price money)"})
+	m.cutover()
+	var verdict error
+	if reply := m.transact(gatewayOp("put", "pay", 1, `"price": "1.5"`)); strings.Contains(reply, `"1.5"`) {
+		verdict = fmt.Errorf("MongoDB took money that PostgreSQL would reword: %s", reply)
+	}
+	knownbug.Expect(t, "a misspelled literal of a type that only PostgreSQL reads blocks the rollback", "would reword", verdict)
+}
+
+func TestDeleteCascadesWhileMongoDBIsLive(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE TABLE bill (id int PRIMARY KEY); INSERT INTO bill VALUES (1);
+		CREATE TABLE line (id int PRIMARY KEY, bill int REFERENCES bill ON DELETE CASCADE); INSERT INTO line VALUES (1, 1)`})
+	m.cutover()
+	m.remove("bill", 1)
+	var verdict error
+	if m.count("line", bson.M{}) > 0 {
+		verdict = errors.New("the orphan stays")
+	}
+	knownbug.Expect(t, "foreign keys, checks and triggers do nothing while MongoDB is live", "orphan", verdict)
+}
+
+func TestNullInADomainThatTakesNoneIsRefusedOnBothSides(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE DOMAIN given AS int NOT NULL; CREATE DOMAIN amount AS given;
+		CREATE TABLE pay (id int PRIMARY KEY, amount amount);
+		INSERT INTO pay VALUES (1, 1); INSERT INTO pay VALUES (2, (SELECT amount FROM pay WHERE false))`}) // which is how a null gets in
+	m.expectReply(`"code":"invalid"`, gatewayOp("put", "pay", 3, ""))
+	m.cutover()
+	m.expectReply(`"code":"invalid"`, gatewayOp("put", "pay", 3, ""))
+	m.expectReply(`"code":"invalid"`, gatewayOp("update", "pay", 1, `"amount": null`))
+	m.wantInvalid("amount")(m.app.Collection("pay").InsertOne(t.Context(), bson.M{"_id": 3}))
+	m.wantInvalid("amount")(m.app.Collection("pay").InsertOne(t.Context(), bson.M{"_id": 3, "amount": nil}))
+	m.expectReply(`"amount":null`, gatewayOp("get", "pay", 2, ""))
+	m.insert("pay", bson.M{"_id": 3, "amount": 3})
+	m.rollback()
+	m.cli.Must("verify", "--full")
+}
