@@ -121,12 +121,16 @@ func (h *hold) probed(served bool) {
 	}
 }
 
-func (h *hold) scout(v *view, ops side.Txn) {
+// readOf returns a read that meets the same fence as a transaction.
+func (v *view) readOf(ops side.Txn) side.Txn {
 	op := ops[slices.IndexFunc(ops, func(op record.Op) bool { return v.migrates(op.Table) })]
+	return side.Txn{{Kind: record.Get, Table: op.Table, Key: op.Key}}
+}
+
+func (h *hold) scout(v *view, ops side.Txn) {
 	refusing := v.live.Load()
 	other := v.sides[refusing.role.Other()]
-	read := side.Txn{{Kind: record.Get, Table: op.Table, Key: op.Key}}
-	if other.isOpen() && passedFence(other.call(other.side.Execute, []side.Txn{read}, spareRoomBytes)[0].Err) && v.live.CompareAndSwap(refusing, other) {
+	if other.isOpen() && passedFence(other.call(other.side.Execute, []side.Txn{v.readOf(ops)}, spareRoomBytes)[0].Err) && v.live.CompareAndSwap(refusing, other) {
 		h.gateway.releaseAll()
 	}
 	h.mu.Lock()

@@ -44,6 +44,8 @@ type txn struct {
 	given     side.Txn
 	conformed map[int]record.Row
 	unfit     error
+	// verdict is a refusal that holds if the side taken to be live is so. The ops are then a read that asks.
+	verdict *wire.Error
 
 	// acceptedBytes and returnedBytes are its shares of the gateway's memory, and opsBytes the size of its keys and rows.
 	acceptedBytes, returnedBytes, opsBytes int
@@ -111,20 +113,29 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 		}
 	}
 	b := g.backendFor(v, t)
-	if t.migrated && t.others && (b.role != side.Source || v.plan.File.Source.URL != g.Source) || t.moved && (t.others || b != v.target) {
-		g.finish(t, wire.Errorf(wire.CodeInvalid,
-			"the transaction has tables in the migration and tables outside it, and they are in different databases"))
-		return nil
-	}
-	if err := t.readyFor(b.role); err != nil {
-		g.finish(t, badRequest(err))
-		return nil
+	if t.verdict = g.judge(v, t, b); t.verdict != nil {
+		if !t.migrated || !v.hasBothSides() {
+			g.finish(t, t.verdict)
+			return nil
+		}
+		t.ops = v.readOf(t.given)
 	}
 	queue, err := b.queueFor(t)
 	if err != nil {
 		g.holdFor(t).add(t, err)
 	}
 	return queue
+}
+
+// judge readies a transaction for a backend, or says why that cannot take it.
+func (g *gateway) judge(v *view, t *txn, b *backend) *wire.Error {
+	if t.migrated && t.others && (b.role != side.Source || v.plan.File.Source.URL != g.Source) || t.moved && (t.others || b != v.target) {
+		return wire.Errorf(wire.CodeInvalid, "the transaction has tables in the migration and tables outside it, and they are in different databases")
+	}
+	if err := t.readyFor(b.role); err != nil {
+		return badRequest(err)
+	}
+	return nil
 }
 
 func (g *gateway) backendFor(v *view, t *txn) *backend {
@@ -155,6 +166,8 @@ func (g *gateway) settle(t *txn, from *backend, outcome side.Outcome, now time.T
 		h.probed(final)
 	}
 	switch {
+	case final && t.verdict != nil:
+		g.finish(t, t.verdict)
 	case err == nil:
 		t.side, t.outcome = from.role, outcome
 		g.meter.served(t.writes, now.Sub(t.started))
@@ -177,7 +190,7 @@ func (g *gateway) settle(t *txn, from *backend, outcome side.Outcome, now time.T
 		g.holdFor(t).add(t, err)
 	case final:
 		g.finish(t, refusal(err))
-	case t.writes:
+	case t.writes && t.verdict == nil:
 		g.finish(t, wire.Errorf(wire.CodeUnknown, "the %s did not say what became of the transaction: %v", from.role, err))
 	case t.resent:
 		g.finish(t, wire.Errorf(wire.CodeUnavailable, "the %s did not answer: %v", from.role, err))
