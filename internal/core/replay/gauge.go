@@ -45,6 +45,10 @@ func (g *Gauge) Sample(head side.Position) {
 		}
 		g.waiting = g.waiting[:maxSamples/2]
 	}
+	// A failover takes away the end of the log that no standby had.
+	for i := len(g.waiting) - 1; i >= 0 && head.Before(g.waiting[i].head); i-- {
+		g.waiting[i].head = head
+	}
 	g.waiting = append(g.waiting, sample{at: g.asked, head: head})
 	g.asked = time.Time{}
 	g.settle()
