@@ -6,6 +6,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -19,6 +20,25 @@ func (m *migration) awaitRollCall() {
 	m.ok(m.mongo.Admin.Database("admin").RunCommand(m.Context(), bson.D{{Key: "appendOplogNote", Value: 1}, {Key: "data", Value: bson.M{}}}).Decode(&reply))
 	now := int64(reply.Time.T)<<32 | int64(reply.Time.I)
 	clitest.Eventually(m, "a roll call", func() bool { return m.count("_tidemark", bson.M{"called": bson.M{"$gt": now}}) == 1 })
+}
+
+func TestShardThatIsRestoredToBeforeItsFirstRollCallIsNoticed(t *testing.T) {
+	m := migrate(t, setup{schema: acct, mongo: mongotest.Options{Shards: 1}})
+	m.onControlNodes((*local.Node).Pause)
+	m.ok(m.mongo.AddShard(m.Context()))
+	added := m.mongo.Sets[1]
+	m.reshard("unshardCollection", "acct", bson.E{Key: "toShard", Value: added.Name})
+	putBack := m.keepMongo(added)
+	m.onControlNodes((*local.Node).Resume)
+	m.sql("UPDATE acct SET bal = 1")
+	m.awaitDocuments(1000, "acct", bson.M{"bal": 1})
+	m.awaitRollCall()
+	putBack()
+	clitest.Eventually(t, "a second copy", func() bool { return strings.Contains(m.cli.Must("history"), "copying it again") })
+	m.cutover()
+	m.wantDocuments(1000, "acct", bson.M{"bal": 1})
+	m.awaitRollCall()
+	m.rollback()
 }
 
 func TestRestoredShardThatWasAddedAfterTheStartIsNoticed(t *testing.T) {

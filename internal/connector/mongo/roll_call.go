@@ -14,6 +14,8 @@ import (
 
 var _ side.RollCaller = (*Side)(nil)
 
+const codeSnapshotUnavailable = 246
+
 // CallRoll implements side.RollCaller. It calls the old roll first, since a new one takes the shards as they are.
 func (s *Side) CallRoll(ctx context.Context) error {
 	if !s.sharded() {
@@ -53,6 +55,10 @@ func (s *Side) callRoll(ctx context.Context) error {
 		roll, behind, err = s.guards.Roll(ctx)
 		return err
 	})
+	// A shard that has gone back to before the roll was made has no snapshot of it.
+	if hasCode(err, codeSnapshotUnavailable) {
+		roll, behind, err = s.guards.Roll(ctx)
+	}
 	if err != nil {
 		return err
 	} else if behind > 0 {

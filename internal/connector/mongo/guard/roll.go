@@ -36,7 +36,7 @@ func (s *Set) Enrolled(ctx context.Context) (r Roll, err error) {
 	return r, call.IgnoringError(err, mongo.ErrNoDocuments)
 }
 
-// Roll reads the record, and counts the shards that are behind it. Its context must have a snapshot.
+// Roll reads the record, and counts the shards that are behind it. Without a snapshot, a deposed primary can seem so.
 func (s *Set) Roll(ctx context.Context) (r Roll, behind int, err error) {
 	if r, err = s.Enrolled(ctx); err != nil || r.Called == 0 {
 		return r, 0, err
