@@ -1,6 +1,7 @@
 package mongo
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -102,6 +103,30 @@ func abortedCopyIsFoundAfterAnUpgrade(t *testing.T, c *mongotest.Cluster) {
 	f.moveFence(side.Sealed, side.Live)
 	f.wantAccess("with the wave live", f.entrances(), access.None)
 	f.wantRatesWritable(f.entrances())
+}
+
+func TestLateTidyingLeavesTheNextMigrationAlone(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25})).copying()
+	late := f.side
+	f.ok(late.Retire(f.ctx, false))
+	f.nextWave("second", f.table).copying().copied()
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live)
+	wantKept := func(when string) {
+		f.Helper()
+		catalog, err := f.side.catalog(f.ctx)
+		f.ok(err)
+		title, _ := catalog["accounts"].validator()
+		f.require(title != "" && catalog["accounts"].Options.Images.Enabled, "%s, the live collection has the validator %q, and the options %+v", when, title, catalog["accounts"].Options)
+	}
+	_ = errors.Join(late.setImages(f.ctx, false), late.setValidators(f.ctx, refusesNothing, late.tables))
+	wantKept("after the aborted migration's tidying")
+
+	// Its command may have been on its way.
+	f.run(f.admin, "collMod", "accounts", "changeStreamPreAndPostImages", doc("enabled", false))
+	f.ok(f.side.UndoLateWork(f.ctx))
+	wantKept("after a late command")
 }
 
 func droppedCopyLeavesNoFence(t *testing.T, c *mongotest.Cluster) {

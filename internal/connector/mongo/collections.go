@@ -97,6 +97,11 @@ func (s *Side) setImages(ctx context.Context, wanted bool) error {
 	}
 	return s.alter(ctx, names, func() error {
 		return inParallel(ctx, names, func(ctx context.Context, name string) error {
+			if v, err := s.viewOf(ctx, scope{}); err != nil {
+				return err
+			} else if v.Migration != s.config.Migration {
+				return errOtherMigration
+			}
 			_, err := durably(ctx, s.db, doc("collMod", name, "changeStreamPreAndPostImages", doc("enabled", enabled)))
 			return err
 		})

@@ -75,7 +75,7 @@ func (s *Side) fitValidators(ctx context.Context, collections map[string]*collec
 func (s *Side) UndoLateWork(ctx context.Context) error {
 	v, err := s.currentView(ctx, scope{})
 	if err == nil && v.Step == side.Live {
-		err = s.changeValidators(ctx, &v.state, refusesUnfit, s.tables)
+		err = errors.Join(s.changeValidators(ctx, &v.state, refusesUnfit, s.tables), s.setImages(ctx, true))
 	}
 	if err != nil {
 		return err
@@ -133,7 +133,10 @@ func (s *Side) confirmUnchanged(ctx context.Context, seen *state) error {
 	if err != nil {
 		return err
 	}
-	if v.Migration != seen.Migration || v.fence() != seen.fence() || v.Ended != seen.Ended {
+	if v.Migration != s.config.Migration {
+		return errOtherMigration
+	}
+	if v.fence() != seen.fence() || v.Ended != seen.Ended {
 		return &side.FencedError{Fence: v.fence()}
 	}
 	return ignoringErr(s.planned(&v.state), errNewPlan)
