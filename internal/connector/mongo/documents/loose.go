@@ -106,7 +106,7 @@ func (b *Bulk) move(c *Collection, key record.Key, stored, next []located, first
 			continue
 		}
 		b.add("delete", c, key, func() { b.field(c, key, "filter", verbatim(old.filter)) })
-		b.writes[len(b.writes)-1].early = first
+		b.writes[len(b.writes)-1].early = first && !b.keepsOrder(c)
 	}
 	for _, to := range next {
 		if !slices.ContainsFunc(stored, func(old located) bool { return bytes.Equal(old.filter, to.filter) }) {

@@ -40,6 +40,9 @@ func (b *Bulk) Send(ctx context.Context, sharded bool) error {
 	return b.proofread(ctx)
 }
 
+// keepsOrder reports whether a unique index must judge a collection's writes in the order in which they came.
+func (b *Bulk) keepsOrder(c *Collection) bool { return !b.AnyOrder && c.Table.HasUniqueIndex() }
+
 // splitByOrder tells the writes whose order can matter from those that go before them, and from the rest.
 func (b *Bulk) splitByOrder() (early, ordered, free []bulkWrite) {
 	counts := make(map[uint64]int, len(b.writes))
@@ -52,7 +55,7 @@ func (b *Bulk) splitByOrder() (early, ordered, free []bulkWrite) {
 		switch {
 		case w.early:
 			early = append(early, w)
-		case counts[w.fingerprint()] > 1 || !b.AnyOrder && w.collection.Table.HasUniqueIndex():
+		case counts[w.fingerprint()] > 1 || b.keepsOrder(w.collection):
 			ordered = append(ordered, w)
 		default:
 			free = append(free, w)
