@@ -37,7 +37,8 @@ func TestLiveTargetKeepsARuleWhileItsIndexChanges(t *testing.T) {
 
 	m.asAdmin("ALTER TABLE pay DROP till")
 	m.awaitSchema()
-	m.cli.Ready()
+	// A rollback does not wait for indexes, so the status may be ready before this.
+	clitest.Eventually(t, "the column's index to go", func() bool { return !strings.Contains(fmt.Sprint(m.indexKeys("pay")), "till") })
 	m.insert("pay", bson.M{"_id": 2, "ref": "b"}, bson.M{"_id": 3, "ref": "c"})
 	m.awaitTrue("count(*) = 3 FROM pay")
 
