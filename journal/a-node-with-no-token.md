@@ -13,3 +13,7 @@
 **Cost.** A cluster that was started by hand without a token needs one, and so do its clients.
 
 **Still open.** The token travels in clear, so whoever takes the port of a node that is down learns it: `TestWhoeverTakesADeadNodesPortLearnsNoToken`. `Authorization: Bearer` over plain HTTP is the documented API, and a caller such as curl cannot make a server prove anything before it sends that. Only TLS closes the gap, and credentials give that on loopback too.
+
+**What was built, and taken out.** Every port also took TLS under a key derived from the token, told apart by the first byte, and the commands, the nodes and the Go client sent the token only within that. The test above then passed.
+But no such caller can reach a node of the last release (`first record does not look like a TLS handshake`), which an application with the new client must do until the upgrade, and a caller that falls back to clear gives the token to anyone who refuses TLS.
+A wrong token also no longer gave the Go client the documented `unauthorized`. Leaving applications in clear leaves the leak, since they dial a dead gateway's port as eagerly as a node does.

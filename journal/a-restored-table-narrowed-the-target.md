@@ -15,3 +15,6 @@ A tester then showed the same with a `NOT NULL` that had been dropped, after whi
 **Tests.** `TestTableThatIsRestoredOnAClosedSourceTakesNoColumnOrRuleAlong`, `TestClosedSourceThatIsRestoredToNarrowerTypesLeavesTheTargetItsOwn`.
 
 **Cost.** After a cutover, a table that is dropped and made again on purpose, with other types or rules, needs `--accept-loss`.
+
+**What the next tester (a model) found.** A table that `--accept-loss` named was paired by column number again. A column that had been made again had the number of one that was given up, and got its values on both sides.
+The acceptance now lifts only the refusal. Test: `TestColumnThatIsGivenUpAfterARestoreLeavesItsValuesToNoOther`.

@@ -13,6 +13,7 @@ import (
 // Legacy returns what the next wave takes over once p's migration has ended, as
 // a plan with no tables of its own, or nil if nothing has moved.
 func (p *Plan) Legacy(finished bool) *Plan {
+	p = p.StillMoved()
 	if !finished && len(p.Moved) == 0 {
 		return p.Elsewhere
 	}
@@ -26,6 +27,23 @@ func (p *Plan) Legacy(finished bool) *Plan {
 		}
 	}
 	return legacy
+}
+
+// StillMoved returns p without the earlier waves' tables that it migrates again, since those waves have been undone.
+func (p *Plan) StillMoved() *Plan { return p.without(p.Tables) }
+
+func (p *Plan) without(tables []*record.Table) *Plan {
+	if p == nil {
+		return nil
+	}
+	rest := *p
+	rest.Moved = slices.DeleteFunc(slices.Clone(p.Moved), func(moved *record.Table) bool {
+		return slices.ContainsFunc(tables, func(t *record.Table) bool { return t.Name == moved.Name })
+	})
+	if rest.Elsewhere = p.Elsewhere.without(tables); rest.Elsewhere != nil && len(rest.Elsewhere.Moved) == 0 {
+		rest.Elsewhere = rest.Elsewhere.Elsewhere
+	}
+	return &rest
 }
 
 // Clash returns the problem with a table that would take the name or the collection of one of Moved, or nil.

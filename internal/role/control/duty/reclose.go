@@ -23,7 +23,7 @@ func (t *Term) RecloseMoved(ctx context.Context, sides *plan.Sides) error {
 	}
 	// They are closed in a past wave's name, so that the next try finishes what this one leaves.
 	config := sides.ConfigOf(sides.Past[wave], side.Source)
-	config.Tables, config.Confirm = sides.Moved, t.connections.confirmation(sides.Migration)
+	config.Tables, config.Confirm = sides.StillMoved().Moved, t.connections.confirmation(sides.Migration)
 	if err := describeAgain(ctx, sides.Source, &config); err != nil || len(config.Tables) == 0 {
 		return err
 	}

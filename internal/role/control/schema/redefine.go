@@ -27,7 +27,10 @@ func (s catalog) definitionToRecopy(ctx context.Context, now schedule.Situation,
 // liveDefinition is definitionToRecopy for a live target.
 func (s catalog) liveDefinition(ctx context.Context, now schedule.Situation, old *record.Table, request api.RecopyRequest) (*record.Table, error) {
 	t := s.tables[old.Name]
-	if replaced(old, t) {
+	if name := renumbered(old, t); name != "" && !request.ReuseFields {
+		return nil, fmt.Errorf("table %q has column %q in another place than before, and an earlier release did not note whether it is the same table; "+
+			"if it was made again, run recopy with --reuse-fields, which gives each column the values of its name; if columns were renamed or made again, undo that first", t.Name, name)
+	} else if name != "" || replaced(old, t) {
 		old = unnumbered(old)
 	}
 	if varied, err := pair(old, t).sampleFills(ctx, now.Sides.Source); err != nil {
@@ -69,6 +72,19 @@ func (s catalog) refuseForgetting(now schedule.Situation, old *record.Table, nam
 
 // replaced reports whether another table has taken the planned one's name.
 func replaced(old, t *record.Table) bool { return old.Identity != "" && old.Identity != t.Identity }
+
+// renumbered names a column that has another number in a table that may or may not be the planned one.
+func renumbered(old, t *record.Table) string {
+	if old.Identity != "" || old.Revision == t.Revision || slices.Contains(t.Alike, old.Revision) {
+		return ""
+	}
+	for _, was := range old.Columns {
+		if i := t.ColumnIndex(was.Name); i != gone && was.Number != 0 && t.Columns[i].Number != was.Number {
+			return was.Name
+		}
+	}
+	return ""
+}
 
 // unnumbered returns a table whose columns are known by their names alone, as those of its replacement are.
 func unnumbered(t *record.Table) *record.Table {

@@ -34,8 +34,11 @@ func (f *Follower) tablesBehind(ctx context.Context, now schedule.Situation, s c
 		t := s.tables[old.Name]
 		// One that was made again and lacks a column is refused by carryOver, which takes no acceptance.
 		remade := s.madeAgain(old) && !slices.ContainsFunc(old.Columns, func(c record.Column) bool { return t.ColumnIndex(c.Name) == gone })
-		if t != nil && atRisk(old.Name) && (wentBack && differs || remade) {
-			behind, reasons = append(behind, old.Name), append(reasons, undone(old, t)...)
+		if t == nil || !(wentBack && differs || remade) {
+			continue
+		}
+		if behind = append(behind, old.Name); atRisk(old.Name) {
+			reasons = append(reasons, undone(old, t)...)
 		}
 	}
 	if len(reasons) > 0 {
@@ -43,6 +46,23 @@ func (f *Follower) tablesBehind(ctx context.Context, now schedule.Situation, s c
 			"make them on the source again, or give --accept-loss with the table's name"}
 	}
 	return behind, nil
+}
+
+// byName returns a planned table whose columns pair with a restored one's by name, since those that are made again may get each other's numbers.
+// One that has no namesake has been given up, unless it is there under a name that it is known to have had.
+func byName(planned, t *record.Table) *record.Table {
+	const givenUp = -1 // no column has this number
+	paired := unnumbered(planned)
+	for i, was := range planned.Columns {
+		if t.ColumnIndex(was.Name) != gone || was.Number == 0 {
+			continue
+		}
+		paired.Columns[i].Number = givenUp
+		if place := placeOf(was, t); place != gone && planned.Former[t.Columns[place].Name] == was.Number && planned.ColumnIndex(t.Columns[place].Name) == gone {
+			paired.Columns[i].Number = was.Number
+		}
+	}
+	return paired
 }
 
 // undone says how another definition would undo a planned table's columns, types, rules and indexes.

@@ -219,7 +219,7 @@ func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api
 			r.Define[name] = nil
 		default:
 			if slices.Contains(behind, name) {
-				old = unnumbered(old)
+				old = byName(old, t)
 			}
 			if defined, err := s.definitionToRecopy(ctx, now, old, request); err != nil {
 				return r, err
