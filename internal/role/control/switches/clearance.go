@@ -25,7 +25,8 @@ import (
 const (
 	patience        = 5 * time.Second
 	patiencePerNode = 30 * time.Millisecond
-	// Making a side ready may take a call for each table.
+	// Making a side ready takes several changes of its catalog in a row, each of seconds on a busy cluster, and may take a call for each table.
+	readyPatience    = 15 * time.Second
 	patiencePerTable = time.Second / 2
 )
 
@@ -101,7 +102,7 @@ func (s *Switcher) awaitClearance(ctx context.Context, request api.SwitchRequest
 
 // makeReady has the sides do what would do harm if it were done earlier.
 func makeReady(ctx context.Context, now schedule.Situation) error {
-	ctx, cancel := context.WithTimeout(ctx, patience+patiencePerTable*time.Duration(len(now.Sides.Tables)))
+	ctx, cancel := context.WithTimeout(ctx, readyPatience+patiencePerTable*time.Duration(len(now.Sides.Tables)))
 	defer cancel()
 	if live := now.Direction.Live.As.Readier; live != nil {
 		if err := live.ReadyToFreeze(ctx); err != nil {
