@@ -10,6 +10,6 @@ A deferrable unique or exclusion constraint that a partition had of its own need
 **Fix.** The check now covers every partition's constraints, with their operators, expressions and conditions. Lanes take a lock for the table from their first check to their commit.
 The constraints are read with the table's other rules, so one that is added during a migration counts from the next batch.
 
-**Tests.** `TestLanesDoNotBothTakeOneValueOfADeferrableConstraint` and `TestDeferrableConstraintsOfAPartitionAreChecked`.
+**Tests.** `TestLanesDoNotBothTakeOneValueOfADeferrableConstraint`, `TestDeferrableConstraintCountsFromTheNextBatch` and `TestDeferrableConstraintsOfAPartitionAreChecked`.
 
 **Cost.** On such a table, lanes commit one after another, and each batch has a query for each constraint. For a constraint of one hash partition, that query reads the others in full.

@@ -23,19 +23,24 @@ type link struct {
 	columns  []int
 }
 
-func linksOf(r *catalog.Relation, keys []*rules.ForeignKey) (links []*link) {
+// linksOf fails if a foreign key has a column that the plan has yet to learn of, or knows by another name.
+func linksOf(r *catalog.Relation, keys []*rules.ForeignKey) (links []*link, err error) {
 	for _, key := range keys {
 		for _, parent := range []bool{false, true} {
+			if key.End(parent).Table != r.OID {
+				continue
+			}
 			l := &link{key: key, parent: parent, relation: r}
 			for _, name := range key.End(parent).Columns {
 				l.columns = append(l.columns, r.Place(name))
 			}
-			if key.End(parent).Table == r.OID && !slices.Contains(l.columns, -1) {
-				links = append(links, l)
+			if slices.Contains(l.columns, -1) {
+				return nil, fmt.Errorf("table %q has a new or renamed column in the foreign key %q: %w", r.Table.Name, key.Name, catalog.ErrChanged)
 			}
+			links = append(links, l)
 		}
 	}
-	return links
+	return links, nil
 }
 
 // movement is a row that a batch has deleted or inserted, with only its key and its links' columns.

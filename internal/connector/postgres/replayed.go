@@ -47,7 +47,10 @@ func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, erro
 	if err != nil {
 		return nil, err
 	}
-	table := &replayed{Relation: r, version: version, links: linksOf(r, set.ForeignKeys), counters: set.Counters}
+	table := &replayed{Relation: r, version: version, counters: set.Counters}
+	if table.links, err = linksOf(r, set.ForeignKeys); err != nil {
+		return nil, err
+	}
 	if table.deferrable, err = s.loadDeferrable(ctx, r); err != nil {
 		return nil, err
 	}
