@@ -11,6 +11,7 @@ package verify
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -42,6 +43,20 @@ func beliefOf(change *side.Change) belief {
 }
 
 func (b belief) id() side.RowID { return side.IDOf(b.table, b.Key) }
+
+// predatesNotNull reports whether what is stored is no row only for a null that this version has too, or leaves as it was.
+// The plan takes up a NOT NULL at once, while replay may still have versions from before the column was filled in.
+func (b belief) predatesNotNull(stored side.Entry) bool {
+	if b.Row == nil || !strings.HasSuffix(stored.Problem, record.ErrNull.Error()) {
+		return false
+	}
+	for i, v := range b.Row.Values(nil, len(b.table.Columns)) {
+		if b.table.Columns[i].NotNull && v.State != record.Present {
+			return true
+		}
+	}
+	return false
+}
 
 // mismatch compares what the standby stores with what it should.
 func (c Checker) mismatch(want belief, stored side.Entry) plan.MismatchKind {

@@ -174,7 +174,8 @@ func (f *Follower) judgeVersions(ctx context.Context, due []version, stored []si
 		doubted = append(doubted, v.belief)
 		// A row that the standby cannot hold is no silent fault: it blocks the switch by name.
 		// Nor is a partial row that found none, which follows such a row.
-		if !v.refused && !v.reread && v.Problem == "" && (kind != plan.Missing || !v.Row.Partial()) && f.unsure.Before(v.position) && len(wrong) < plan.MaxWrongVersions {
+		if !v.refused && !v.reread && v.Problem == "" && (kind != plan.Missing || !v.Row.Partial()) && !v.predatesNotNull(stored[i]) &&
+			f.unsure.Before(v.position) && len(wrong) < plan.MaxWrongVersions {
 			found := plan.WrongVersion{Table: v.table.Name, Key: v.table.AppendKeyJSON(nil, v.Key), Kind: kind, Stream: f.stream, Position: v.position}
 			if v.inherited {
 				found.Inherited = v.Key
