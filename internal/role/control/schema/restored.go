@@ -34,7 +34,7 @@ func (f *Follower) tablesBehind(ctx context.Context, now schedule.Situation, s c
 		t := s.tables[old.Name]
 		// One that was made again and lacks a column is refused by carryOver, which takes no acceptance.
 		remade := s.madeAgain(old) && !slices.ContainsFunc(old.Columns, func(c record.Column) bool { return t.ColumnIndex(c.Name) == gone })
-		if t == nil || !(wentBack && differs || remade) {
+		if t == nil || !remade && (!wentBack || !differs) {
 			continue
 		}
 		if behind = append(behind, old.Name); atRisk(old.Name) {
