@@ -198,14 +198,13 @@ func (s State) remove(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return pgx.BeginFunc(ctx, s.Pool, func(tx pgx.Tx) error {
-		ours, err := tx.Exec(ctx, "DELETE FROM _tidemark.migration WHERE id = $1", s.Migration)
-		if ours.RowsAffected() > 0 {
-			_, err = tx.Exec(ctx, "DROP SCHEMA _tidemark CASCADE")
-		}
-		return err
-	})
+	return s.exec(ctx, fmt.Sprintf(dropSchema, s.Migration))
 }
+
+// dropSchema is one statement, so that a caller that is paused holds no lock. A migration's id is letters and digits.
+const dropSchema = `DO $$BEGIN
+	DELETE FROM _tidemark.migration WHERE id = '%s';
+	IF FOUND THEN DROP SCHEMA _tidemark CASCADE; END IF; END$$`
 
 func collect[T any](ctx context.Context, s State, sql string, args ...any) ([]T, error) {
 	rows, _ := s.Pool.Query(ctx, sql, args...)
