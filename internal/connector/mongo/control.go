@@ -38,7 +38,7 @@ func (s *Side) createState(ctx context.Context) error {
 		return err
 	}
 	// Any Retire is then yet to come, and will find the collection.
-	if err := s.confirm(ctx); err != nil {
+	if err := s.readyToBegin(ctx, id); err != nil {
 		return err
 	}
 	var first state
@@ -48,11 +48,23 @@ func (s *Side) createState(ctx context.Context) error {
 	return s.insertState(ctx, id, first)
 }
 
-func (s *Side) confirm(ctx context.Context) error {
-	if s.config.Confirm == nil {
-		return nil
+// readyToSucceed is readyToBegin beside the state of an earlier migration.
+func (s *Side) readyToSucceed(ctx context.Context) error {
+	id, err := s.controlUUID(ctx)
+	if err != nil || id == nil {
+		return err
 	}
-	return s.config.Confirm(ctx)
+	return s.readyToBegin(ctx, id)
+}
+
+// readyToBegin comes just before the state names this migration. From then on the gateway needs a ticket, for an earlier wave's tables too.
+func (s *Side) readyToBegin(ctx context.Context, collection *bson.Binary) error {
+	if s.config.Confirm != nil {
+		if err := s.config.Confirm(ctx); err != nil {
+			return err
+		}
+	}
+	return s.insertMissing(ctx, collection, s.guards.HomeTickets())
 }
 
 // shutOut keeps a Prepare that is still on its way from recording the migration.
@@ -87,7 +99,11 @@ func (s *Side) insertState(ctx context.Context, collection *bson.Binary, st stat
 		State state  `bson:",inline"`
 	}{ID: stateID, State: st}
 	first.State.Format, first.State.Revision = formatVersion, 1+rand.Int64N(1<<62)
-	_, err := durably(ctx, s.db, doc("insert", s.control.Name(), "documents", bson.A{first}, "collectionUUID", collection))
+	return s.insertMissing(ctx, collection, bson.A{first})
+}
+
+func (s *Side) insertMissing(ctx context.Context, collection *bson.Binary, documents any) error {
+	_, err := durably(ctx, s.db, doc("insert", s.control.Name(), "documents", documents, "ordered", false, "collectionUUID", collection))
 	return ignoring(err, codeDuplicateKey)
 }
 

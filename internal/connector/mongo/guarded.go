@@ -57,7 +57,7 @@ func (s *Side) runTicketed(ctx context.Context, t ticketed) (uint64, error) {
 		}
 		if v.Revision > 0 {
 			ticket := s.guards.HomeTicket(v.Migration)
-			if t.shard != nil && v.Migration == s.config.Migration {
+			if t.shard != nil && v.Migration == s.config.Migration && v.Prepared {
 				ticket = s.guards.Ticket(*t.shard)
 			}
 			held, err := ticket.Touch(ctx, guard.InSnapshot)

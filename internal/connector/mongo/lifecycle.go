@@ -28,25 +28,7 @@ func (s *Side) Prepare(ctx context.Context) error {
 	if v.Migration == s.config.Migration && v.Prepared {
 		return v.in(s.config.Migration)
 	}
-	if v.Migration != s.config.Migration {
-		if err := s.passes(ctx, s.Check); err != nil {
-			return err
-		}
-	}
-	if v.Revision == 0 {
-		err = s.createState(ctx)
-	} else if v.Migration != s.config.Migration {
-		err = s.confirm(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	st, err := s.changeState(ctx, func(st *state) error {
-		if st.Revision == 0 || st.Migration != s.config.Migration && st.Revision != v.Revision {
-			return errOtherMigration // what Check saw is no longer so
-		}
-		return s.begin(st)
-	})
+	st, err := s.takeOver(ctx, v)
 	if err != nil {
 		return err
 	}
@@ -64,6 +46,30 @@ func (s *Side) Prepare(ctx context.Context) error {
 		return st.in(s.config.Migration)
 	})
 	return err
+}
+
+// takeOver stores the state of this migration in place of the one that v shows.
+func (s *Side) takeOver(ctx context.Context, v *view) (*state, error) {
+	if v.Migration != s.config.Migration {
+		if err := s.passes(ctx, s.Check); err != nil {
+			return nil, err
+		}
+	}
+	var err error
+	if v.Revision == 0 {
+		err = s.createState(ctx)
+	} else if v.Migration != s.config.Migration {
+		err = s.readyToSucceed(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.changeState(ctx, func(st *state) error {
+		if st.Revision == 0 || st.Migration != s.config.Migration && st.Revision != v.Revision {
+			return errOtherMigration // what Check saw is no longer so
+		}
+		return s.begin(st)
+	})
 }
 
 // begin makes the state this migration's, unless it is already.

@@ -148,15 +148,21 @@ func (g Guard) admitting(seen Stamp) bson.D {
 	return slices.Concat(g.key, doc("floor", doc("$lte", seen)))
 }
 
-// Create makes the tickets, unless they exist.
-func (s *Set) Create(ctx context.Context) error {
-	var home, spread []bson.D
+// HomeTickets returns the documents of the tickets at home.
+func (s *Set) HomeTickets() (home []bson.D) {
 	for n := range homeTickets {
 		home = append(home, doc("_id", ticketID(s.migration, n), "group", n%groups, "touched", int64(0)))
 	}
+	return home
+}
+
+// Create makes the tickets, unless they exist.
+func (s *Set) Create(ctx context.Context) error {
+	home := s.HomeTickets()
 	if s.placement.Shards == 0 {
 		return insertMissing(ctx, s.home, home)
 	}
+	var spread []bson.D
 	// A stored stamp is never zero, which MongoDB would replace with the present.
 	first := Stamp{T: 1}
 	for n := range s.placement.Shards * shardTickets {
