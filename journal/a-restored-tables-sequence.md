@@ -11,4 +11,7 @@ A restore of the whole server, from its disk or a dump, did no such harm.
 
 **Test.** `TestSequenceOfARestoredSourceGivesOutNoUsedKey`.
 
-**Cost.** One more reading of such a table, under the throttle. A number whose row is on neither side any more can be given out again, as after any restore.
+**Cost.** One more reading of such a table, under the throttle.
+
+**What the next tester (a model) found.** After a restore of the whole server, the keys of rows that had been made and deleted on MongoDB were given out again: their marks had gone back with it, and no sweep sees such a row.
+The reset now marks the keys of [the deletions in the log that it gives up](refused-row-inherits-excluded.md). Test: `TestRestoredSourceGivesOutNoKeyOfADeletedRow`. A key that only a lost part of the log had can still be given again.

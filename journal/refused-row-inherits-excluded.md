@@ -19,4 +19,4 @@ The update must keep the excluded values, which have no other copy, so no rule i
 
 **Tests.** `TestNewRowThatIsFirstRefusedGetsNoExcludedValue`, `TestNewRowOfAHaltedTableGetsNoExcludedValue`, `TestNewRowThatReplayNeverReadsGetsNoExcludedValue`, and `TestNewRowWhoseLogIsLostGetsNoExcludedValue`, which is expected to fail.
 
-**Cost.** A row in PostgreSQL for each such deletion from a table with excluded columns, and a write for each at its `recopy`. With such a table, a `recopy` of everything after a cutover reads the backlog once.
+**Cost.** A row in PostgreSQL for each such deletion from a table with excluded columns, and a write for each at its `recopy`. A `recopy` of everything after a cutover reads the backlog once.

@@ -34,6 +34,9 @@ func (s *Side) BuildIndexes(ctx context.Context, t *record.Table) error {
 		return err
 	}
 	if v.Step != side.Standby {
+		if err := s.enterStrayRules(ctx, s.collectionOf(t)); err != nil {
+			return err
+		}
 		// The index of a dropped column would refuse the application for as long as the filling takes.
 		if _, err := s.makeWay(ctx, s.collectionOf(t)); err != nil {
 			return err

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -11,8 +10,8 @@ import (
 
 var _ side.Recounter = (*Side)(nil)
 
-// recountLane has the marks of a recount, apart from those of replay's lanes.
-var recountLane = side.Lane{Stream: -1}
+// These have the marks that no lane of replay makes.
+var recountLane, deletedLane = side.Lane{Stream: -1}, side.Lane{Stream: -1, Index: 1}
 
 // Uncounted implements side.Recounter.
 func (s *Side) Uncounted(ctx context.Context, t *record.Table) (uncounted bool, err error) {
@@ -30,29 +29,39 @@ func (s *Side) Uncounted(ctx context.Context, t *record.Table) (uncounted bool, 
 
 // Recount implements side.Recounter.
 func (s *Side) Recount(ctx context.Context, t *record.Table, chunk side.Chunk) error {
-	table, err := s.replayedAs(ctx, t)
-	if err != nil {
-		return err
-	}
 	var rows []side.Change
 	for _, entry := range chunk.Entries {
 		if entry.Row != nil {
 			rows = append(rows, side.Change{Kind: side.Put, Table: t, Key: entry.Key, Row: entry.Row})
 		}
 	}
-	queries, err := table.markSequences(recountLane, rows)
-	if err != nil {
-		return err
+	oid, err := s.markApart(ctx, t, recountLane, rows)
+	if err == nil && chunk.Last {
+		_, err = s.pools.control.Exec(ctx, "UPDATE _tidemark.tables SET uncounted = false WHERE root = $1::oid", oid)
 	}
-	if chunk.Last {
-		queries = append(queries, query{table: t.Name, sql: fmt.Sprintf("UPDATE _tidemark.tables SET uncounted = false WHERE root = %d::oid", table.OID)})
-	} else if len(queries) == 0 {
-		return nil
+	return state.Translate(err)
+}
+
+// CountDeleted implements side.Recounter.
+func (s *Side) CountDeleted(ctx context.Context, t *record.Table, deletions []side.Change) error {
+	_, err := s.markApart(ctx, t, deletedLane, deletions)
+	return state.Translate(err)
+}
+
+// markApart marks a table's sequences outside any batch, and returns its OID.
+func (s *Side) markApart(ctx context.Context, t *record.Table, lane side.Lane, changes []side.Change) (uint32, error) {
+	table, err := s.replayedAs(ctx, t)
+	if err != nil {
+		return 0, err
+	}
+	queries, err := table.markSequences(lane, changes)
+	if err != nil || len(queries) == 0 {
+		return table.OID, err
 	}
 	conn, err := s.pools.replay.Acquire(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer conn.Release()
-	return state.Translate(run(ctx, conn, queries...))
+	return table.OID, run(ctx, conn, queries...)
 }

@@ -13,4 +13,6 @@ type Recounter interface {
 	Uncounted(ctx context.Context, t *record.Table) (bool, error)
 	// Recount takes each chunk of a scan of it, as if replay had brought those rows.
 	Recount(ctx context.Context, t *record.Table, chunk Chunk) error
+	// CountDeleted takes deletions from a table that replay will never bring. Their keys have been used all the same.
+	CountDeleted(ctx context.Context, t *record.Table, deletions []Change) error
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -15,11 +14,12 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
-const awaitingDeletions = "it searches the log that replay had yet to read for deletions from tables with excluded columns, and goes on by itself"
+const awaitingDeletions = "it searches the log that replay had yet to read for deletions, and goes on by itself"
 
-// noteUnreadDeletions comes before a reset moves a shard's cursors to start. It gives up what the log no longer has.
+// noteUnreadDeletions comes before a reset moves a shard's cursors to start. No comparison shows what
+// a deletion does to excluded values, or that its key was used. It gives up what the log no longer has.
 func noteUnreadDeletions(ctx context.Context, now schedule.Situation, shard int, start side.Positions, steps *duty.Steps) error {
-	if now.Direction.Standby.As.DeletionNoter == nil || !slices.ContainsFunc(now.Sides.Tables, (*record.Table).Excludes) {
+	if can := now.Direction.Standby.As; can.DeletionNoter == nil || can.Recounter == nil {
 		return nil
 	}
 	cursors, err := now.Direction.Standby.Cursors(ctx, shard)
@@ -35,7 +35,12 @@ func noteUnreadDeletions(ctx context.Context, now schedule.Situation, shard int,
 			}
 			after = side.Earlier(after, cursor.Position)
 		}
-		err := noteDeletions(ctx, now, side.LogRequest{Stream: stream, After: after}, head, steps)
+		request := side.LogRequest{Stream: stream, After: after}
+		// A log ends at some of its entries, such as a new shard's, and goes on if it is opened from there.
+		for err = noteDeletions(ctx, now, &request, head, steps); err != nil && after.Before(request.After); {
+			after = request.After
+			err = noteDeletions(ctx, now, &request, head, steps)
+		}
 		if _, unreadable := errors.AsType[*plan.Fault](plan.Blame(err, true, stream)); unreadable {
 			slog.Warn("a part of the log could not be searched for deletions", "stream", stream, "after", after, "error", err)
 		} else if err != nil {
@@ -45,23 +50,41 @@ func noteUnreadDeletions(ctx context.Context, now schedule.Situation, shard int,
 	return nil
 }
 
-func noteDeletions(ctx context.Context, now schedule.Situation, request side.LogRequest, through side.Position, steps *duty.Steps) error {
-	log, err := now.Direction.Live.OpenLog(ctx, request)
+// noteDeletions moves the request past what it has read.
+func noteDeletions(ctx context.Context, now schedule.Situation, request *side.LogRequest, through side.Position, steps *duty.Steps) error {
+	log, err := now.Direction.Live.OpenLog(ctx, *request)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	for batch := (side.LogBatch{Through: request.After}); batch.Through.Before(through); {
+	for request.After.Before(through) {
 		steps.Begin(awaitingDeletions)
-		if batch, err = log.Next(ctx); err != nil {
+		batch, err := log.Next(ctx)
+		if err != nil {
 			return err
 		}
-		deletions := slices.DeleteFunc(batch.Changes, func(c side.Change) bool { return c.Kind != side.Delete || !c.Table.Excludes() })
-		if len(deletions) == 0 {
-			continue
-		}
-		if err := now.Direction.Standby.As.DeletionNoter.NoteDeletions(ctx, now.State.Epoch, deletions); err != nil {
+		if err := handOverDeletions(ctx, now, batch.Changes); err != nil {
 			return fmt.Errorf("note the deletions: %s", err.Error()) // it is not the live side's failure
+		}
+		request.After = batch.Through
+	}
+	return nil
+}
+
+func handOverDeletions(ctx context.Context, now schedule.Situation, changes []side.Change) error {
+	source, byTable := now.Direction.Standby.As, map[*record.Table][]side.Change{}
+	for _, c := range changes {
+		if c.Kind == side.Delete {
+			byTable[c.Table] = append(byTable[c.Table], c)
+		}
+	}
+	for t, deletions := range byTable {
+		err := source.Recounter.CountDeleted(ctx, t, deletions)
+		if err == nil && t.Excludes() {
+			err = source.DeletionNoter.NoteDeletions(ctx, now.State.Epoch, deletions)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

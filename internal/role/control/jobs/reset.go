@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -100,8 +101,26 @@ func (r *Runner) resetShard(ctx context.Context, now schedule.Situation, job pla
 			if cursors[lane].Generation < job.Generation {
 				return errors.New("the standby did not keep its cursors")
 			}
+			if err := r.haltIfBehind(ctx, cursors[lane].Generation); err != nil {
+				return err
+			}
 		}
 	}
 	r.term.Board.Restart(job.ID, shard, watchFrom, cursors)
 	return nil
+}
+
+// haltIfBehind halts the migration, and fails, if a cursor has a generation that the record has yet to reach.
+// The record has then been put back to a backup, and no lane would take its orders, nor any gate its jobs.
+func (r *Runner) haltIfBehind(ctx context.Context, met uint64) error {
+	if met <= r.term.Latest().Generation {
+		return nil
+	}
+	state, err := r.term.Refresh(ctx)
+	if err != nil || met <= state.Generation {
+		return err
+	}
+	halt := plan.Halt{Cause: plan.RecordBehind, Side: state.Live}
+	_, err = r.term.Apply(ctx, migration.Halted{Halt: halt, Generation: state.Generation})
+	return errors.Join(errors.New(halt.String()), err)
 }

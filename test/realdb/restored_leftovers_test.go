@@ -1,0 +1,117 @@
+package realdb
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func TestLiveTargetThatIsRestoredToBeforeARuleWasDroppedLosesItAgain(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE pay (id int PRIMARY KEY, ref int UNIQUE, seat int UNIQUE); INSERT INTO pay VALUES (1, 1, 1)"})
+	m.cutover()
+	m.cli.Ready()
+	putBack := m.keepMongo(m.mongo.Sets[0])
+	takesTheSameRef := func() bool {
+		_, err := m.app.Collection("pay").InsertOne(t.Context(), bson.M{"_id": int32(2), "ref": int32(1), "seat": int32(2)})
+		return err == nil
+	}
+	m.asAdmin("ALTER TABLE pay DROP CONSTRAINT pay_ref_key")
+	clitest.Eventually(t, "the rule to go", takesTheSameRef)
+	m.awaitTrue("(SELECT count(*) = 2 FROM pay)")
+	putBack()
+	m.awaitBlocker(liveLoss)
+	m.recopyAsItIs()
+	clitest.Eventually(t, "the rule to go again", takesTheSameRef)
+	m.wantDuplicate("pay", bson.M{"_id": int32(3), "ref": int32(3), "seat": int32(1)})
+	m.rollback()
+}
+
+func TestRestoredSourceGivesOutNoKeyOfADeletedRow(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE pay (id serial PRIMARY KEY, n int); INSERT INTO pay (n) VALUES (1)"})
+	m.cutover()
+	putBack := m.keepPostgres()
+	m.insert("pay", bson.M{"_id": int32(2)}, bson.M{"_id": int32(3)})
+	m.awaitTrue("(SELECT count(*) = 3 FROM pay)")
+	m.remove("pay", 3)
+	m.awaitTrue("(SELECT count(*) = 2 FROM pay)")
+	putBack()
+	m.awaitBlocker("the source has lost data")
+	m.cli.Must("recopy")
+	m.rollback()
+	m.sql("INSERT INTO pay (n) VALUES (4)")
+	m.wantRows("SELECT id FROM pay WHERE n = 4", "(4)")
+}
+
+func TestRecopyReadsTheDeletionsPastANewShard(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE pay (id serial PRIMARY KEY, n int)", mongo: mongotest.Options{Shards: 1}})
+	m.cutover()
+	m.killWorkers()
+	m.ok(m.mongo.AddShard(t.Context()))
+	m.reshard("unshardCollection", "pay", bson.E{Key: "toShard", Value: m.mongo.Sets[1].Name})
+	m.insert("pay", bson.M{"_id": int32(3)})
+	m.remove("pay", 3)
+	m.cli.Must("recopy")
+	m.startWorkers()
+	m.rollback()
+	m.sql("INSERT INTO pay (n) VALUES (4)")
+	m.wantRows("SELECT id FROM pay", "(4)")
+}
+
+func TestRecordThatHasMissedRecopiesHalts(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	putBack := m.keepControlDisks()
+	for range 3 {
+		m.cli.Must("recopy")
+		m.cli.Ready()
+	}
+	putBack()
+	m.cli.Run("recopy", "--accept-loss", "source")
+	m.awaitBlocker("older than the databases")
+	m.cli.Must("abort")
+	m.start()
+	m.cutover()
+	m.wantDocuments(1000, "acct", bson.M{})
+}
+
+func TestLiveTargetThatIsRestoredToBeforeARenameServesItsRows(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE acct (id bigint PRIMARY KEY, note text); INSERT INTO acct VALUES (1, 'x')"})
+	putBack := m.keepMongo(m.mongo.Sets[0])
+	m.sql("ALTER TABLE acct RENAME note TO memo")
+	m.awaitDocuments(1, "acct", bson.M{"memo": "x"})
+	m.cutover()
+	m.set("acct", 1, bson.M{"memo": "y"})
+	m.awaitTrue("(SELECT memo = 'y' FROM acct)")
+	putBack()
+	m.awaitBlocker(liveLoss)
+	m.recopyAsItIs()
+	var reply string
+	clitest.Eventually(t, "a final answer", func() bool {
+		reply = m.transact(getAccount)
+		return strings.Contains(reply, fromTarget) || strings.Contains(reply, `"invalid"`)
+	})
+	var verdict error
+	if !strings.Contains(reply, `"memo":"x"`) {
+		verdict = errors.New(reply)
+	}
+	knownbug.Expect(t, "a live target that is restored to before a rename serves no row of that table", "no column is mapped", verdict)
+}
+
+func TestTablesOfAnAbortedMigrationStayOnTheGateway(t *testing.T) {
+	m := migrate(t, setup{schema: twoWaves})
+	m.cli.Must("abort")
+	m.awaitReply(fromSource, getAccount)
+	m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
+	m.cutover()
+	m.awaitReply(fromTarget, getCustomer)
+	var verdict error
+	if reply := m.transact(getAccount); !strings.Contains(reply, fromSource) {
+		verdict = errors.New(reply)
+	}
+	knownbug.Expect(t, "the next start takes an aborted migration's tables off the gateway", "unknown_table", verdict)
+}
