@@ -83,6 +83,7 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		scalar, modifier = f.base(base.Element, modifier)
 		codec = value.Codec{Type: record.Array, Element: scalarType(scalar), Delimiter: base.Delimiter[0]}
 	}
+	codec.XML = scalar.OID == pgtype.XMLOID
 	described := record.Column{
 		Name: a.Name, Number: int(a.Number), Type: codec.Type, Element: codec.Element, Native: a.Native,
 		// A document need not have a column that the server computes.

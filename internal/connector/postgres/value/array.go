@@ -129,7 +129,7 @@ func (c Codec) appendNested(dst []byte, dimensions []record.Dimension, elements 
 		if element.State != record.Present {
 			return append(dst, "NULL"...), rest, nil
 		}
-		text, err := Codec{Type: c.Element}.AppendText(nil, element)
+		text, err := Codec{Type: c.Element, XML: c.XML}.AppendText(nil, element)
 		dst = append(dst, '"')
 		for _, b := range text {
 			if b == '"' || b == '\\' {

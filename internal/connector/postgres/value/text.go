@@ -66,6 +66,9 @@ func (c Codec) AppendText(dst []byte, v record.Value) ([]byte, error) {
 	case record.Array:
 		return c.appendArrayText(dst, v)
 	default:
+		if c.XML && bytes.HasPrefix(v.Bytes, []byte("\n")) {
+			dst = append(dst, '\n') // the server prints xml without its first newline
+		}
 		return append(dst, v.Bytes...), nil
 	}
 }

@@ -23,6 +23,8 @@ type Codec struct {
 	// Element and Delimiter describe an Array.
 	Element   record.Type
 	Delimiter byte
+	// XML says that the values, or their elements, are of that type.
+	XML bool
 }
 
 // The wire's format codes.
