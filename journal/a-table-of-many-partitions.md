@@ -10,10 +10,14 @@ With two indexes it did not show.
 **Fix.** Where one worker's connections together would pass the server's room for locks, they take turns by an advisory lock, which holds across workers. The same load then gives no further error.
 A turn comes after the lane's cursor, so that a paused owner is ended as before. One that is not had in 5 s is done without.
 
-**The first version took turns wherever the sums said so.** The tester of this fix (a model) found that a table of two indexes, which had never run out, could then not be rolled back under 90 updates a second. Turns now begin only once a worker has had 53200.
+**The first version took turns wherever the sums said so.** The tester of this fix (a model) found that a table of two indexes, which had never run out, could then not be rolled back under 90 updates a second. The second version began them only once a worker had had 53200.
 
-**Tests.** `TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks` and `TestLookupThatFindsNoRoomForLocksStartsTheTurns`.
+**Waiting for a 53200 let the application have it too.** The tester of the core (a model) saw 17 of 144,569 writes to a live table fail, anew after each revision of the plan.
+So turns begin at once again, within the room for holders that the server sets aside, twice its promised locks. After a 53200 they keep to a quarter of that.
+By itself this left the table of two indexes 1.4 to 2.7 s behind. So a statement on a table of over 1,000 locks now also names its keys' values of the partition columns, and the planner leaves out the other partitions. The lag was then 0.1 s.
 
-**Cost.** Replay of such a table is slower. After 15 s of that load it needed 11 s to be ready in one run, and over 15 s in another on a much busier machine. Before, it had needed under 10 s. A larger `max_locks_per_transaction` gives more turns.
+**Tests.** `TestReplayToManyPartitionsLocksOnlyThoseOfItsKeys`, `TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks` and `TestLookupThatFindsNoRoomForLocksStartsTheTurns`.
 
-**Not covered.** The gateway's statements take no turn. Nor do tables just under the limit, which several workers together can pass.
+**Cost.** Fewer lanes write such a table at once. A batch with over 256 values of a partition column still locks every partition. A larger `max_locks_per_transaction` gives more turns.
+
+**Not covered.** The gateway's statements take no turn, and the application's own locks are not counted.

@@ -12,13 +12,15 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// A statement that is given a list of keys locks every partition of its table, and all their indexes. The
-// server has room for only so many locks, its other users' included. So once it has run out, such statements
-// take turns, whichever process sends them, and together keep to about half of that room. Turns are slow, and most servers have more room than they promise.
+// A statement that is given a list of keys may lock every partition of its table, and all their indexes. The
+// server has room for only so many locks, its other users' included. So such statements take turns, whichever process sends them.
 const (
 	turnLockClass = 0x74696466
+	// Turns are slow, so they use the room for two holders that the server sets aside for each lock.
+	// Once it has run out all the same, they keep to half of the locks that it promises.
+	usualRoom, crowdedRoom = 2.0, 0.5
 	// No turn is needed where there is room for all of a worker's connections at once.
-	ampleShare = 1.0 / (replayConnections + readConnections)
+	ampleTurns = replayConnections + readConnections
 	// takeTurn goes ahead without one after a while, since its holder's client may be paused.
 	takeTurn = `DO 'BEGIN SET LOCAL lock_timeout = 5000; PERFORM pg_catalog.pg_advisory_xact_lock(%d, %d); SET LOCAL lock_timeout = 0;
 		EXCEPTION WHEN lock_not_available THEN END'`
@@ -35,7 +37,7 @@ type lockShare struct {
 	counted time.Time
 }
 
-// noteCrowding starts the turns if err says that the server has run out of room.
+// noteCrowding makes the turns fewer if err says that the server has run out of room.
 func (s *Side) noteCrowding(err error) {
 	if state.Code(err) == state.OutOfMemory {
 		s.crowded.Store(true)
@@ -62,7 +64,7 @@ func (s *Side) turnFor(ctx context.Context, changes []side.Change) ([]query, err
 func (s *Side) turnAt(ctx context.Context, tables ...*catalog.Relation) ([]query, error) {
 	var sum float64
 	for _, r := range tables {
-		if !r.Partitioned || !s.crowded.Load() {
+		if !r.Partitioned {
 			continue
 		}
 		known, _ := s.lockShares.Load(r.OID)
@@ -76,9 +78,13 @@ func (s *Side) turnAt(ctx context.Context, tables ...*catalog.Relation) ([]query
 		}
 		sum += share.part
 	}
-	if sum <= ampleShare {
+	room := usualRoom
+	if s.crowded.Load() {
+		room = crowdedRoom
+	}
+	if sum*ampleTurns <= room {
 		return nil, nil
 	}
-	turns := max(int(1/(2*sum)), 1)
+	turns := max(int(room/sum), 1)
 	return []query{{sql: fmt.Sprintf(takeTurn, turnLockClass, rand.N(turns))}}, nil
 }

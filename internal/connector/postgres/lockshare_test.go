@@ -15,7 +15,7 @@ import (
 func TestLookupThatFindsNoRoomForLocksStartsTheTurns(t *testing.T) {
 	t.Parallel()
 	f := unprepared(t, ownDatabase(t, "max_locks_per_transaction = 16", "max_connections = 40"), "CREATE TABLE pay (id int PRIMARY KEY) PARTITION BY HASH (id)")
-	const partitions = 250
+	const partitions = 60 // too few for turns until the server has run out
 	for i := range partitions {
 		f.exec(fmt.Sprintf("CREATE TABLE pay_%d PARTITION OF pay FOR VALUES WITH (MODULUS %d, REMAINDER %[1]d)", i, partitions))
 	}
@@ -46,7 +46,7 @@ func TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks(t *testing.T)
 		CREATE FUNCTION has_room() RETURNS bool LANGUAGE sql AS
 			'SELECT pg_catalog.pg_sleep(0.01); SELECT count(*) <= 800 FROM pg_catalog.pg_locks';
 		CREATE FUNCTION has_turn() RETURNS bool LANGUAGE sql AS 'SELECT count(*) > 0 FROM pg_catalog.pg_locks WHERE classid = 1953064038';
-		CREATE TABLE pay (id int PRIMARY KEY, a int CHECK (has_room()), b int CHECK (b <> 0 OR NOT has_turn())) PARTITION BY HASH (id);
+		CREATE TABLE pay (id int PRIMARY KEY, a int CHECK (has_room()), b int CHECK (b <> 0 OR has_turn())) PARTITION BY HASH (id);
 		CREATE INDEX ON pay (a); CREATE INDEX ON pay (b); CREATE INDEX ON pay (a, b)`)
 	for i := range partitions {
 		f.exec(fmt.Sprintf("CREATE TABLE pay_%d PARTITION OF pay FOR VALUES WITH (MODULUS %d, REMAINDER %[1]d)", i, partitions))
@@ -68,7 +68,7 @@ func TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks(t *testing.T)
 		}
 		return err
 	}
-	f.ok(alone(-1)) // no turn is taken until the server has run out
+	f.ok(alone(-1)) // it takes a turn before the server has run out, too
 	hog := f.session(pgtest.Admin)
 	hog.refused(state.OutOfMemory, "SELECT pg_advisory_lock(n) FROM generate_series(1, 1000000) AS n")
 	err := alone(-2)
