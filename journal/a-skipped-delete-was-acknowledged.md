@@ -10,9 +10,12 @@
 
 **Cause.** Any row that was there after a delete was taken for a soft delete. And the read that tells why an update wrote nothing takes a lock, to which the `UPDATE` policy applies.
 
-**Fix.** On its second try a delete locks the row and notes its version. A row may stay only as a new version of one that was there, which is what a soft delete leaves, even one that is sent twice.
+**Fix.** On its second try a delete locks the row. A row may stay only if it was there before, and not if row security is active and the table has no trigger or rule that could have kept it.
 An update that locks nothing reads the key again with no lock. Both cases can also be a rival's insert, so they are tried eight times and are then `invalid`.
 
-**Tests.** `TestWriteThatATriggerOrAPolicyOnlySkipsIsRefused`, `TestDeleteThatARivalsInsertFollowsIsTriedAgain`, `TestDeleteThatATriggerSkipsReturnsTheRowThatStays`.
+**Tests.** `TestWriteThatAPolicyPassesOverIsRefused`, `TestDeleteThatARivalsInsertFollowsIsTriedAgain`, `TestDeleteThatATriggerSkipsReturnsTheRowThatStays`.
+
+**What is left.** A delete that a trigger only skips is acknowledged, with the row that stays as its result. So is one that a policy skips on a table with such a trigger. Refusing it was [undone](a-resent-soft-delete-was-invalid.md).
+`TestDeleteThatATriggerOnlySkipsIsRefused` is expected to fail.
 
 **Cost.** None for a write that succeeds at its first try.

@@ -6,12 +6,11 @@
 
 **Cause.** `INSERT ... VALUES` and `COPY ... FROM` do not have the planner look at their table, so they meet only the trigger and the revoked right. Without a superuser, nothing keeps the owner from undoing both.
 
-**Fix.** After a cutover, outside the pause, each table gets a check that calls the read guard. It is `NOT VALID`, so no row is read. It stays through a rollback, when the guard lets everything by.
-Adding it at `start` would make that wait for every report on a live table.
+**Fix.** None stays. A check that calls the read guard was built, and added to each table after a cutover. It stopped the insert, and was [undone](a-check-on-each-closed-table.md): its lock stalled other commits, and `LIKE` copied it.
+Adding it at `start` would take the same lock on a live table. An owner may also drop whatever is attached to its table, and only a superuser's event trigger can refuse that.
 
-**Test.** `TestOwnerWhoDisablesTheTriggersAndGrantsInsertsNothing`.
+**Test.** `TestOwnerInsertsNothingPastDisabledTriggers` is expected to fail.
 
-**What is left.** The half second until the check is there, or as long as a dump has the table locked. And an owner who drops Tidemark's check by name: an owner may drop whatever is attached to its table, or the table, and only a superuser's event trigger can refuse that.
-`TestOwnerInsertsNothingPastDisabledTriggersBeforeTheCheckIsThere` is expected to fail.
+**What is left.** The insert is taken until Tidemark revokes the right again, within about a second, and is recorded as a foreign write.
 
-**Cost.** A short exclusive lock on each closed table, for which replay waits. One call of the guard for each of replay's statements, and for each written row after a rollback.
+**Cost.** None.

@@ -19,13 +19,13 @@ One on another port, or behind a firewall, went on answering for as long as the 
 | Way | What it does | Its limit |
 |---|---|---|
 | Changes to a catalog | The server signals a session that is 2,048 of them behind, and it reads them even while idle in a transaction. The close now makes 2,560, in ten commits. The next statement is planned again and refused | A session that falls 4,096 behind before its signal gets none: after a close of hundreds of tables, or on a standby that replays the ten at once. A cursor is never planned again |
-| An exclusive lock | Each table's [check](an-insert-past-a-disabled-trigger.md) takes one after every cutover. The standby ends whoever is in its way | It first waits for `max_standby_streaming_delay`, 30 s by default, and replays nothing meanwhile |
+| An exclusive lock | The standby ends whoever is in its way | It first waits for `max_standby_streaming_delay`, 30 s by default, and replays nothing meanwhile |
 
-Both were built. Refusing the cutover while a standby has not confirmed would turn away every standby on another port, and one that is cascaded does not show at all.
+Both were built, and the lock was [undone](a-check-on-each-closed-table.md). Refusing the cutover while a standby has not confirmed would turn away every standby on another port, and one that is cascaded does not show at all.
 A lock ahead of the close would hold a standby open for 30 s to every new session too.
 
-**Tests.** `TestOpenTransactionsOnAStandbyOutOfReachHearOfTheClose`, `TestOpenTransactionOnAStandbyOutOfReachIsEndedAfterTheClose`, and `TestCloseLocksNoTableThatAReaderIsDumping`.
+**Test.** `TestOpenTransactionsOnAStandbyOutOfReachHearOfTheClose`.
 
-**What is left.** A transaction that the first way misses reads until the second ends it: `TestCursorOnAStandbyOutOfReachEndsWithTheClose` is expected to fail. A `WITH HOLD` cursor keeps rows that it read while the side was live.
+**What is left.** A transaction that the first way misses reads until it ends: `TestOpenTransactionOnAStandbyOutOfReachIsEndedAfterTheClose` is expected to fail. A `WITH HOLD` cursor keeps rows that it read while the side was live.
 
-**Cost.** Ten local commits in a cutover's pause, if a standby is streaming. A standby out of reach stops replaying for as long as it waits, and ends a reader's dump of the tables too.
+**Cost.** Ten local commits in a cutover's pause, if a standby is streaming.

@@ -1,19 +1,17 @@
-# A key change beside a large value lost versions
+# A key change beside a large value loses versions
 
 **Found by** the tester of the core (a model).
 
 **Cause.** The log leaves out the large value, and it is read from the table as it is later.
 
-**Fix.** A table with `every_version` gets a trigger that reads in the large values of a row whose key changes. The server then stores them anew, and logs them.
+**Fix.** None stays. Under `REPLICA IDENTITY FULL` the log has the value.
 
 | Option | Why not |
 |---|---|
 | Take the value from the standby, under the old key | Another lane may have deleted it |
 | Set `REPLICA IDENTITY FULL` | It logs every old row whole, takes the key from a table that has no primary one, and makes updates fail beside a virtual column or a publication of some columns |
-| Name the key in the trigger's `WHEN` | The key's type could then not be changed |
+| A trigger that stores a moved row's large values anew | It was built, kept every version, and was [undone](every-version-deadlocked-payments.md): it made the application deadlock |
 
-**Tests.** `TestLogHasEveryVersionOfAMovedRowWithALargeValue`, and `TestTableWithEveryVersionTakesUpdatesThroughChangesOfSchema`.
+**Test.** `TestLogHasEveryVersionOfAMovedRowWithALargeValue` is expected to fail under the default identity.
 
-**What is left.** An update that the trigger does not see: while the owner has it disabled, in the replica role, or if a later trigger changes the key. The value is then read from the table as before.
-
-**Cost.** On those tables, each update locks its row first and calls a small function. A change of key writes the large values again.
+**Cost.** None.

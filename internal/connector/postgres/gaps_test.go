@@ -22,28 +22,28 @@ func TestClosedTableIsNotDumpedUnderANewRight(t *testing.T) {
 	f := prepared(t, ownDatabase(t), acct)
 	f.cutOver()
 	late := f.session(f.user("late", "IN ROLE pg_read_all_data"))
-	f.keepUntil("SELECT count(*) = 0 FROM _tidemark.unbarred")
+	f.ok(f.side.KeepFence(f.ctx))
 	knownbug.Expect(t, "a new member of pg_read_all_data dumps a closed table", "not refused", succeeded(late.dump("acct")))
 	app := f.session(pgtest.App).do("GRANT SELECT ON acct TO payments")
 	knownbug.Expect(t, "a closed table is dumped just after a GRANT", "not refused", succeeded(app.dump("acct")))
 }
 
-func TestOwnerInsertsNothingPastDisabledTriggersBeforeTheCheckIsThere(t *testing.T) {
+func TestOwnerInsertsNothingPastDisabledTriggers(t *testing.T) {
 	f := parallel(t, acct)
 	f.cutOver()
 	app := f.session(pgtest.App).do("GRANT ALL ON acct TO payments; ALTER TABLE acct DISABLE TRIGGER USER")
-	knownbug.Expect(t, "an owner inserts past disabled triggers while a closed table lacks its check", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
+	knownbug.Expect(t, "an owner inserts past disabled triggers just after a GRANT", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
 }
 
-func TestCursorOnAStandbyOutOfReachEndsWithTheClose(t *testing.T) {
+func TestOpenTransactionOnAStandbyOutOfReachIsEndedAfterTheClose(t *testing.T) {
 	t.Parallel()
 	f := prepared(t, ownDatabase(t), acct)
-	standby := f.on(f.server.NewStandby(t, "reports", "max_standby_streaming_delay = -1"))
+	standby := f.on(f.server.NewStandby(t, "reports"))
 	job := standby.session(pgtest.App).do("BEGIN; DECLARE c CURSOR FOR SELECT FROM acct")
 	f.cutOver()
-	f.keepUntil("SELECT count(*) = 0 FROM _tidemark.unbarred")
-	standby.await("SELECT count(*) > 0 FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND NOT granted")
-	knownbug.Expect(t, "a cursor on a standby out of reach is read for max_standby_streaming_delay", "not refused", succeeded(job.try("FETCH c")))
+	f.ok(f.side.KeepFence(f.ctx))
+	standby.awaitReplayOf(f)
+	knownbug.Expect(t, "a cursor on a standby out of reach reads a closed table", "not refused", succeeded(job.try("FETCH c")))
 }
 
 func TestEarlierVersionHasItsOwnValueOfAColumnGeneratedFromALargeOne(t *testing.T) {

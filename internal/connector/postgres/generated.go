@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
 )
@@ -43,7 +44,8 @@ func (s *Side) generate(ctx context.Context, t *record.Table, logged, present []
 	for i := range logged {
 		versions[i] = newVersion(t, logged[i], present[i])
 	}
-	err = s.pools.read.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+	// Replay's sessions have the application's settings, such as the search path that its functions need.
+	err = s.pools.replay.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		rows, _ := conn.Query(ctx, generationsQuery, r.OID)
 		generations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[generation])
 		for i := 0; i < len(generations) && err == nil; i++ {
@@ -107,6 +109,9 @@ func (g generation) fill(ctx context.Context, conn *pgxpool.Conn, r *catalog.Rel
 	}
 	// A virtual column is not computed when its row is written, so a version may have no value for it.
 	_, err := bisect(due, func(some []version) error { return g.compute(ctx, conn, r, column, inputs, some) }, func(version, error) bool { return true })
+	if state.Lasting(r.Table.Name, err) != nil { // as for a function that only the application may call, which must not stop the log
+		return nil
+	}
 	return err
 }
 
@@ -121,7 +126,7 @@ func (g generation) compute(ctx context.Context, conn *pgxpool.Conn, r *catalog.
 			}
 		}
 	}
-	q := query{table: r.Table.Name, returns: projection{Relation: r, chosen: []int{column}}, take: func(row record.Row) error {
+	q := query{table: r.Table.Name, returns: projection{Relation: r, chosen: []int{column}}.restyled(), take: func(row record.Row) error {
 		versions[0].values[column], versions = row.Values(nil, len(r.Columns))[column], versions[1:]
 		return nil
 	}}
@@ -130,6 +135,6 @@ func (g generation) compute(ctx context.Context, conn *pgxpool.Conn, r *catalog.
 	for i, input := range inputs {
 		named = append(named, casts[i]+g.Collations[i]+" AS "+r.Columns[input].SQL)
 	}
-	q.sql = fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s) AS t", g.Expression, list(named), from)
+	q.sql = fmt.Sprintf("SELECT %s FROM (SELECT %s AS %s FROM (SELECT %s FROM %s) AS t) AS t", q.returns.list(), g.Expression, r.Columns[column].SQL, list(named), from)
 	return run(ctx, conn, q)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
@@ -31,7 +30,7 @@ func (s *Side) Prepare(ctx context.Context) error {
 		return err
 	}
 	// The publication must be older than the slot, which reads it as of each commit.
-	if err := s.enlist(ctx, tables); err != nil {
+	if err := s.state.Enlist(ctx, tables); err != nil {
 		return err
 	}
 	return s.ensureSlot(ctx)
@@ -55,20 +54,7 @@ func (s *Side) Reshape(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return s.enlist(ctx, oidsOf(relations))
-}
-
-// enlist puts tables into the log and under the fence, and has the log keep all versions of those that need them.
-func (s *Side) enlist(ctx context.Context, tables []uint32) error {
-	if err := s.state.Enlist(ctx, tables); err != nil {
-		return err
-	}
-	relations, _, err := s.describeConfigured(ctx)
-	if err != nil {
-		return err
-	}
-	maps.DeleteFunc(relations, func(_ string, r *catalog.Relation) bool { return !r.Table.EveryVersion })
-	return s.state.LogMoves(ctx, oidsOf(relations))
+	return s.state.Enlist(ctx, oidsOf(relations))
 }
 
 // Release implements side.Releaser.
@@ -118,7 +104,7 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	err = once(ctx, s.rehearsed, s.state, fence.Step.String(), func() error {
 		tables, err := s.requireSound(ctx)
 		if err == nil {
-			err = s.enlist(ctx, tables)
+			err = s.state.Enlist(ctx, tables)
 		}
 		if err != nil {
 			return err

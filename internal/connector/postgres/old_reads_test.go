@@ -127,37 +127,22 @@ func TestOpenTransactionsOnAStandbyOutOfReachHearOfTheClose(t *testing.T) {
 	}
 }
 
-// A cursor is never planned again.
-func TestOpenTransactionOnAStandbyOutOfReachIsEndedAfterTheClose(t *testing.T) {
+// Under remote_apply, every commit on the primary would wait with the standby.
+func TestReportOnAStandbyOutOfReachHoldsUpNoReplayAfterTheClose(t *testing.T) {
 	t.Parallel()
 	f := prepared(t, ownDatabase(t), acct)
-	standby := f.on(f.server.NewStandby(t, "reports", "max_standby_streaming_delay = 100ms"))
-	bystander := standby.session(pgtest.App).do("BEGIN; SELECT FROM pg_am")
-	for range 2 {
-		job := standby.session(pgtest.App).do("BEGIN; DECLARE c SCROLL CURSOR FOR SELECT FROM acct")
-		f.cutOver()
-		f.eventually(func() bool { f.ok(f.side.KeepFence(f.ctx)); return job.try("FETCH FIRST FROM c") != nil })
-		f.move(side.Sealed, side.Live)
-		standby.await("SELECT step = 4 AND attempt = " + fmt.Sprint(f.attempt) + " FROM _tidemark.migration")
-	}
-	bystander.do("COMMIT")
+	standby := f.on(f.server.NewStandby(t, "reports", "max_standby_streaming_delay = -1"))
+	report := standby.session(pgtest.App).do("BEGIN; SELECT count(*) FROM acct")
+	f.cutOver()
+	f.ok(f.side.KeepFence(f.ctx))
+	standby.awaitReplayOf(f)
+	report.do("COMMIT")
 }
 
-func TestCloseLocksNoTableThatAReaderIsDumping(t *testing.T) {
-	t.Parallel()
-	f := unprepared(t, ownDatabase(t), acct+"CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int PRIMARY KEY)")
-	backup := f.user("backup", "IN ROLE pg_read_all_data")
-	standby := f.on(f.server.NewStandby(t, "backups", "max_standby_streaming_delay = 0"))
-	f.config.Readers, f.config.URL = []string{backup}, f.config.URL+fmt.Sprintf("&tidemark_standbys=127.0.0.1:%d", standby.server.Port)
-	f.side = f.open()
-	f.prepare()
-	dumps := []session{f.session(backup).do("BEGIN; LOCK a IN ACCESS SHARE MODE"), standby.session(backup).do("BEGIN; LOCK b IN ACCESS SHARE MODE")}
-	f.cutOver()
-	f.keepUntil("SELECT count(*) <= 2 FROM _tidemark.unbarred")
-	f.ok(f.side.KeepFence(f.ctx))
-	f.want("SELECT string_agg(member::regclass::text, ' ' ORDER BY member) FROM _tidemark.unbarred", "a b")
-	for _, dump := range dumps {
-		dump.do("COMMIT")
-	}
-	f.keepUntil("SELECT count(*) = 0 FROM _tidemark.unbarred")
+// awaitReplayOf waits until a standby has all that its primary has committed, and fails if it waits for a lock instead.
+func (f *fixture) awaitReplayOf(primary *fixture) {
+	f.Helper()
+	const blocked = "EXISTS (SELECT FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND NOT granted)"
+	f.await(blocked + " OR pg_last_wal_replay_lsn() >= '" + primary.text("SELECT pg_current_wal_flush_lsn()") + "'")
+	f.want("SELECT "+blocked, "false")
 }

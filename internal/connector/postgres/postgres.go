@@ -239,10 +239,10 @@ func (s *Side) KeepFence(ctx context.Context) error {
 	} else if err != nil || fence.Step != side.Standby {
 		return err
 	}
-	err = once(ctx, s.reclosed, s.state, "", func() error {
+	defer s.closeStandbys(ctx, fence)
+	return once(ctx, s.reclosed, s.state, "", func() error {
 		return errors.Join(s.state.Reclose(ctx), s.state.EnlistNamesakes(ctx, s.planned()))
 	})
-	return errors.Join(err, s.completeClose(ctx, fence))
 }
 
 // EndAbandoned implements side.Evicter.

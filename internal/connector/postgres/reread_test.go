@@ -1,12 +1,14 @@
 package postgres_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -22,47 +24,37 @@ func TestChangeThatIsCompletedFromTheTableSaysSo(t *testing.T) {
 
 // A table with every_version needs each of them.
 func TestLogHasEveryVersionOfAMovedRowWithALargeValue(t *testing.T) {
-	const large = "CREATE TABLE doc (id int PRIMARY KEY, gone int, body text)"
-	const stored = "; ALTER TABLE doc DROP gone, ALTER body SET STORAGE EXTERNAL"
-	for name, c := range map[string]struct{ schema, later string }{
-		"plain":       {schema: large},
-		"full":        {schema: large + "; ALTER TABLE doc REPLICA IDENTITY FULL"},
-		"by an index": {schema: "CREATE TABLE doc (id int NOT NULL UNIQUE, gone int, body text); ALTER TABLE doc REPLICA IDENTITY USING INDEX doc_id_key"},
-		"partitioned": {large + " PARTITION BY RANGE (id)", "CREATE TABLE doc_new PARTITION OF doc DEFAULT"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			onEachVersion(t, func(t *testing.T, d database) {
-				f := unprepared(t, d, c.schema+stored)
-				f.table("doc").EveryVersion = true
-				f.prepare()
-				f.exec(c.later)
-				f.exec("INSERT INTO doc VALUES (1, repeat('a', 50000))")
-				f.exec("UPDATE doc SET id = 1")
-				f.exec("UPDATE doc SET id = 2")
-				f.exec("UPDATE doc SET body = repeat('b', 50000)")
-				f.exec("UPDATE doc SET id = 3")
-				f.exec("DELETE FROM doc")
-				// An update that keeps the key still leaves the large value alone.
-				want := "1 aaaa, 1 " + map[bool]string{false: "=", true: "aaaa"}[name == "full"] + ", deleted, 2 aaaa, 2 bbbb, deleted, 3 bbbb, deleted"
-				f.require(f.versions() == want, "got the versions %s, want %s", f.versions(), want)
-				f.ok(f.side.Retire(f.ctx, true))
-				f.want(leftovers, "")
-			})
+	for _, identity := range []string{"FULL", "DEFAULT"} {
+		t.Run(identity, func(t *testing.T) {
+			t.Parallel()
+			f := unprepared(t, sharedDatabase(t), toasted+"ALTER TABLE acct REPLICA IDENTITY "+identity)
+			f.table("acct").EveryVersion = true
+			f.prepare()
+			f.exec(`UPDATE acct SET id = 3000 WHERE id = 9`)
+			f.exec(`DELETE FROM acct WHERE id = 3000`)
+			var verdict error
+			if moved := f.changes(f.start)[1]; moved.Kind != side.Put {
+				verdict = errors.New("the version under the new key is missing from the log")
+			}
+			if identity == "FULL" {
+				f.ok(verdict)
+			} else {
+				knownbug.Expect(t, "every_version misses versions of a row with a large value whose key changes", "is missing", verdict)
+			}
 		})
 	}
 }
 
-func TestTableWithEveryVersionTakesUpdatesThroughChangesOfSchema(t *testing.T) {
+// A row trigger before the update would lock the row against foreign keys, since the statement names a unique column.
+func TestSavingAWholeRowWithEveryVersionWaitsForNoForeignKey(t *testing.T) {
 	onEachVersion(t, func(t *testing.T, d database) {
-		f := unprepared(t, d, toasted+"ALTER TABLE acct ADD twice bigint GENERATED ALWAYS AS (bal * 2) STORED")
+		f := unprepared(t, d, `CREATE TABLE acct (id int PRIMARY KEY, iban text UNIQUE, bal int); INSERT INTO acct VALUES (1, 'a', 0);
+			CREATE TABLE entry (id int PRIMARY KEY, acct int REFERENCES acct)`)
 		f.table("acct").EveryVersion = true
 		f.prepare()
-		app := f.session(pgtest.App)
-		for i, ddl := range []string{"", "ALTER TABLE acct ADD extra int DEFAULT 7", "ALTER TABLE acct ALTER id TYPE numeric", "ALTER TABLE acct RENAME id TO number"} {
-			key := map[bool]string{false: "id", true: "number"}[i == 3]
-			app.do(ddl).do("UPDATE acct SET " + key + " = -" + key + ", bal = bal + 1").do("UPDATE acct SET bal = bal + 1")
-		}
-		f.want("SELECT (number, bal, twice, extra, note = repeat('9', 50000)) FROM acct WHERE number = 9", "(9,8,16,7,t)")
+		payment := f.session(pgtest.App).do("BEGIN; INSERT INTO entry VALUES (1, 1)")
+		f.session(pgtest.App).do("SET lock_timeout = '5s'; UPDATE acct SET id = 1, iban = 'a', bal = 5")
+		payment.do("COMMIT")
 	})
 }
 
@@ -116,6 +108,35 @@ func TestVersionWhoseVirtualColumnCannotBeComputedStopsNoLog(t *testing.T) {
 	f.prepare()
 	f.exec("INSERT INTO job VALUES (1, 2); UPDATE job SET n = 0; UPDATE job SET n = 3; DELETE FROM job")
 	f.require(f.versions() == "1 2 3, 1 0 null, 1 3 2, deleted", "got the versions %s", f.versions())
+}
+
+func TestGeneratedColumnThatCallsTheApplicationsFunctionsStopsNoLog(t *testing.T) {
+	for name, c := range map[string]struct{ setup, want string }{
+		"on its search path": {"", "1 1 2, 1 2 4"},
+		"out of reach":       {"REVOKE EXECUTE ON FUNCTION util.twice FROM PUBLIC", "1 1 4, 1 2 4"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onEachVersion(t, func(t *testing.T, d database) {
+				f := unprepared(t, d, `CREATE SCHEMA util; GRANT USAGE ON SCHEMA util TO PUBLIC;
+					CREATE FUNCTION util.twice(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 2 * n; END';
+					CREATE FUNCTION doubled(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN twice(n); END';
+					CREATE TABLE job (id int PRIMARY KEY, n int, total int GENERATED ALWAYS AS (doubled(n)) STORED)`)
+				f.admin("ALTER ROLE " + pgtest.App + " IN DATABASE " + f.text("SELECT quote_ident(current_database())") + " SET search_path = public, util")
+				f.table("job").EveryVersion = true
+				f.side = f.open()
+				f.prepare()
+				if c.setup != "" {
+					f.admin("ALTER FUNCTION util.twice OWNER TO " + pgtest.Admin + "; " + c.setup)
+				}
+				f.admin("SET search_path = public, util; INSERT INTO job VALUES (1, 1); UPDATE job SET n = 2")
+				want := c.want
+				if d.server != oldest { // the log has the values
+					want = "1 1 2, 1 2 4"
+				}
+				f.require(f.versions() == want, "got the versions %s, want %s", f.versions(), want)
+			})
+		})
+	}
 }
 
 // The log does not show whether the row went with its partition, which is truncated in place, or by the delete.

@@ -30,7 +30,7 @@ func (t *transaction) judged(i int, q, blank query) ([]query, error) {
 	case record.Get:
 		return []query{q}, nil
 	case record.Delete:
-		return t.judgedDelete(op.Key, q, blank)
+		return t.judgedDelete(i, q, blank)
 	}
 	var stored record.Row
 	judge := func() error {
@@ -66,22 +66,27 @@ func (t *transaction) judged(i int, q, blank query) ([]query, error) {
 	return []query{probe, q, after}, err
 }
 
-// judgedDelete lets a row stay only if a trigger has updated it instead, as for a soft delete. That is then the op's result.
-func (t *transaction) judgedDelete(key record.Key, q, blank query) ([]query, error) {
-	r := blank.returns.Relation
+// keptByPolicy holds for a row t that only row security can have kept from a delete: it has no trigger before that, and no rule.
+const keptByPolicy = `pg_catalog.row_security_active(%d::oid)
+	AND NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = t.tableoid AND tgtype & 11 = 11)
+	AND NOT EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = %[1]d AND ev_type = '4')`
+
+// judgedDelete lets a row stay that was there before, as for a soft delete, unless a policy has kept it. That is then the op's result.
+// It need not have changed: a soft delete that is sent again may find nothing to do.
+func (t *transaction) judgedDelete(i int, q, blank query) ([]query, error) {
+	r, key := blank.returns.Relation, t.Txn[i].Key
 	stays, err := ifFound(r, key, func(found bool) error {
 		return cmp.Or(errIf(found && !t.probes, errNoRowWritten), errIf(found, errPassedOver))
 	})
 	if err != nil || !t.probes {
 		return []query{q, stays}, err
 	}
-	const noted = "'tidemark.version_to_delete'"
-	var note query
-	values, err := note.bindKey(r, key)
-	note.sql = fmt.Sprintf("SELECT pg_catalog.set_config(%s, pg_catalog.concat((SELECT t.ctid FROM %s AS t WHERE %s)), true)", noted, r.SQL, keyEquals(r, values))
-	stays.sql += " AND pg_catalog.current_setting(" + noted + ") IN ('', t.ctid::text)"
+	var existed bool
+	before, err := ifFound(r, key, func(found bool) error { existed = found; return nil })
+	blank.judge = func() error { return errIf(t.rows[i] != nil && !existed, errPassedOver) }
+	stays.sql += " AND " + fmt.Sprintf(keptByPolicy, r.OID)
 	err = cmp.Or(err, blank.operate(record.Op{Kind: record.Get, Key: key}))
-	return []query{note, q, stays, blank}, err
+	return []query{before, q, stays, blank}, err
 }
 
 // ifFound returns a query that looks for a key's row, and fails if judge does.

@@ -59,7 +59,6 @@ SELECT 'these are not moved, and do nothing while the target is live: ' || strin
 FROM (
     SELECT kind, count(*) FROM (
         SELECT CASE contype WHEN 'f' THEN 'foreign keys' ELSE 'checks' END, conrelid FROM pg_constraint WHERE contype IN ('f', 'c') AND conparentid = 0
-          AND NOT conname ^@ 'tidemark_fence'
         UNION ALL SELECT 'triggers', tgrelid FROM pg_trigger WHERE NOT tgisinternal AND NOT tgname ^@ 'tidemark_fence'
         UNION ALL SELECT 'defaults and generated columns', attrelid FROM pg_attribute WHERE (atthasdef OR attidentity <> '') AND NOT attisdropped
     ) AS rules (kind, rel)

@@ -33,10 +33,6 @@ var (
 	grantsScript string
 	//go:embed sql/guards.sql
 	guardsScript string
-	//go:embed sql/bars.sql
-	barsScript string
-	//go:embed sql/moves.sql
-	movesScript string
 	//go:embed sql/sequences.sql
 	sequencesScript string
 	//go:embed sql/fence.sql
@@ -62,7 +58,7 @@ func defineScript() string {
 		CREATE OR REPLACE FUNCTION _tidemark.fenced_grants(oid[], text[])
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid)
 		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
-		tablesScript + accessScript + grantsScript + guardsScript + barsScript + movesScript + sequencesScript + fenceScript + lifecycleScript + rulesScript + keeperScript + historyScript
+		tablesScript + accessScript + grantsScript + guardsScript + sequencesScript + fenceScript + lifecycleScript + rulesScript + keeperScript + historyScript
 }
 
 // Installed reports whether any migration has its state in the database.

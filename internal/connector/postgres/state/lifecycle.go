@@ -55,15 +55,6 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 	return unlessOvertaken(err)
 }
 
-// LogMoves has the log hold the whole of each row of these tables whose key changes. It waits as Enlist does.
-func (s State) LogMoves(ctx context.Context, tables []uint32) error {
-	missing, err := collect[uint32](ctx, s, "SELECT _tidemark.moves_unlogged($1)", tables)
-	if err != nil {
-		return err
-	}
-	return s.eachTable(ctx, missing, writers, "SELECT _tidemark.log_moves($1, $2::oid, $3)")
-}
-
 // Reclose revokes what has been granted on a closed side, and guards its new partitions.
 // It ends no session, since the owner may be in the middle of a schema change.
 func (s State) Reclose(ctx context.Context) error {

@@ -140,10 +140,9 @@ DECLARE own name;
 BEGIN
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE; DROP STATISTICS IF EXISTS _tidemark.fence_%s', member, member::oid);
     PERFORM set_config('lock_timeout', patience_ms::text, true);
-    FOR own IN SELECT tgname FROM pg_trigger WHERE tgrelid = member AND tgparentid = 0 AND tgname ~ '^tidemark_fence(_rows|_feed|_moves)?$' LOOP
+    FOR own IN SELECT tgname FROM pg_trigger WHERE tgrelid = member AND tgparentid = 0 AND tgname ~ '^tidemark_fence(_rows|_feed)?$' LOOP
         EXECUTE format('DROP TRIGGER IF EXISTS %I ON %s', own, member);
     END LOOP;
-    PERFORM _tidemark.drop_bars(member);
 END $$;
 
 -- Nothing watches over a retired table. Row security sends COPY through the planner too, and INSERT past a disabled trigger,
