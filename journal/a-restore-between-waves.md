@@ -15,4 +15,7 @@ MongoDB, restored in the same way, refused the application for good. In both cas
 **Cost.** While no migration runs, the leader connects to the source every 2 s for each finished wave, and ever less often, down to twice a minute, if it does not answer.
 Whoever restores the source in order to go back to it must stop the cluster first, or reopen the tables afterwards.
 
+**What the tester of this fix (a model) found.** Stopping the cluster only put the closing off until its next start. A leader now closes only a source that it has itself seen as the migration left it.
+So a restore that spans a change of leader is not closed unasked, and `check` names it. And only the wave that the backup was taken in was closed; the later ones now are too.
+
 A backup from before the wave's `start` has no fence, and is the same as a source whose tables were reopened on purpose. It is left as it is.

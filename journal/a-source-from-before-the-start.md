@@ -11,4 +11,8 @@ In a second wave, a backup from before the first wave left that wave's tables op
 
 **Tests.** `TestSourceThatIsRestoredToBeforeItsStartAndItsSchemaIsClosedAgain`, `TestSourceThatIsRestoredToBeforeTheFirstWaveHasThatClosedAgain`.
 
-**Cost.** A moved table that was reopened on purpose is closed again by such a restore during a later wave.
+**Cost.** `start` describes the moved tables on the source once.
+
+**What the tester of this fix (a model) found.** It closed every table with a moved one's name, also one that had been reopened or was another database's. The plan now notes which of them the source did not have open at `start`, and only those are closed.
+And in a third wave it stalled, since it used the first wave's name, which the backup had ended. It uses the last wave's.
+Tests: `TestReopenedTableStaysOnTheSourceThroughALaterWavesRestore`, `TestRestoreIntoTheFirstWaveClosesTheSecondToo`.

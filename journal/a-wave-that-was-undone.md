@@ -6,7 +6,7 @@
 
 **Cause.** The table stayed among those that earlier waves had moved, although a later migration had taken it again.
 
-**Fix.** A migration that has a table of its own does not hand it on as moved, unless it finishes.
+**Fix.** A migration that has a table of its own does not hand it on as moved, unless it finishes. Nor does `start` take over one that is open on the source and gone from the target.
 
 **Test.** `TestTableThatIsMigratedAgainAndAbortedIsNoLongerMoved`.
 

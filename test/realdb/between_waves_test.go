@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -24,6 +26,14 @@ func restoreAfterAWave(t *testing.T, keep func(*migration) (putBack func())) *mi
 	return m
 }
 
+func (m *migration) awaitRelapse() {
+	m.Helper()
+	clitest.Eventually(m, "the way on", func() bool {
+		output, code := m.cli.Run("check", "-f", m.waveFile("acct", appUsers))
+		return code != 0 && strings.Contains(output, "`tidemark accept-loss`")
+	})
+}
+
 func TestSourceThatIsRestoredBetweenWavesIsClosedAgain(t *testing.T) {
 	m := restoreAfterAWave(t, (*migration).keepPostgres)
 	clitest.Eventually(t, "the note", func() bool { return strings.Contains(fmt.Sprint(m.cli.Status().History), "closed the source again") })
@@ -35,13 +45,49 @@ func TestSourceThatIsRestoredBetweenWavesIsClosedAgain(t *testing.T) {
 
 func TestTargetThatIsRestoredBetweenWavesServesOnceItsLossIsAccepted(t *testing.T) {
 	m := restoreAfterAWave(t, func(m *migration) func() { return m.keepMongo(m.mongo.Sets[0]) })
-	clitest.Eventually(t, "the way on", func() bool {
-		output, code := m.cli.Run("check", "-f", m.waveFile("acct", appUsers))
-		return code != 0 && strings.Contains(output, "`tidemark accept-loss`")
-	})
+	m.awaitRelapse()
 	m.cli.Must("accept-loss")
 	m.awaitReply(fromTarget, getCustomer)
 	m.set("customers", 1, bson.M{"visits": 3})
 	m.moveWave("acct", appUsers)
 	m.expectReply(fromTarget, creditAccount, countVisit)
+}
+
+func TestSourceThatIsRestoredWhileTheClusterIsDownStaysOpen(t *testing.T) {
+	m := restoreAfterAWave(t, func(m *migration) func() {
+		putBack := m.keepPostgres()
+		return func() {
+			m.onControlNodes((*local.Node).Kill)
+			putBack()
+			m.onControlNodes((*local.Node).Start)
+		}
+	})
+	m.awaitRelapse()
+	time.Sleep(6 * time.Second) // three of the leader's looks
+	m.sql("UPDATE customers SET visits = 1")
+}
+
+func TestRestoreIntoTheFirstWaveClosesTheSecondToo(t *testing.T) {
+	t.Parallel()
+	for _, third := range []bool{false, true} {
+		t.Run(fmt.Sprint("in a third wave ", third), func(t *testing.T) {
+			m := prepare(t, setup{schema: twoWaves + "; CREATE TABLE rates (id int PRIMARY KEY)"})
+			m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
+			m.cli.Ready()
+			putBack := m.keepPostgres()
+			m.cutover()
+			m.cli.Must("finish")
+			if m.moveWave("acct", appUsers); third {
+				m.cli.Must("start", "-f", m.waveFile("rates", appUsers))
+				m.cli.Ready()
+			}
+			putBack()
+			m.awaitTrue(fmt.Sprintf("NOT has_table_privilege('%s', 'customers', 'INSERT') AND NOT has_table_privilege('%[1]s', 'acct', 'INSERT')", pgtest.App))
+			if m.sql("INSERT INTO rates VALUES (1)"); third {
+				m.awaitBlocker(liveLoss)
+				m.recopyAsItIs()
+				m.cutover()
+			}
+		})
+	}
 }

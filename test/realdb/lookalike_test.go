@@ -27,3 +27,15 @@ func TestTableThatLooksLikeACopyLosesNoColumnUnasked(t *testing.T) {
 		t.Errorf("the backup has %v", found)
 	}
 }
+
+func TestRenamedTableLosesNoColumnThatOnlyAnotherExcludes(t *testing.T) {
+	m := migrate(t, setup{
+		schema: "CREATE TABLE login (id int PRIMARY KEY, hash text); CREATE TABLE file (id int PRIMARY KEY, hash text, secret text)",
+		file:   "mapping: {login: {columns: {hash: {exclude: true}}}, file: {columns: {secret: {exclude: true}}}}",
+	})
+	m.sql("ALTER TABLE file RENAME TO upload")
+	m.awaitBlocker("`tidemark waive upload.hash`")
+	m.cli.Must("recopy", "file")
+	m.cli.Must("waive", "upload.hash") // its own exclusion needs none
+	m.cutover()
+}

@@ -101,11 +101,12 @@ func inherited(t, planned *record.Table, forebears []forebear) map[string]Column
 		}
 		return columns
 	}
-	renamed := t.Identity != "" && slices.ContainsFunc(forebears, func(f forebear) bool { return f.identity == t.Identity })
 	for _, f := range forebears {
 		if !slices.ContainsFunc(f.columns, func(name string) bool { return t.ColumnIndex(name) < 0 }) {
 			for _, name := range f.excluded {
-				columns[name] = ColumnRule{Exclude: true, guessed: !renamed}
+				if rule := columns[name]; !rule.Exclude || rule.guessed {
+					columns[name] = ColumnRule{Exclude: true, guessed: f.identity == "" || f.identity != t.Identity}
+				}
 			}
 		}
 	}

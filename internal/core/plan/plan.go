@@ -26,6 +26,8 @@ type Plan struct {
 	Moved []*record.Table `json:"moved,omitempty"`
 	// MovedUsers has, by collection, the app_users of the migration that moved each of those.
 	MovedUsers map[string][]string `json:"moved_users,omitempty"`
+	// Closed names those of Moved that the source did not have open at the start. The others have been reopened, or came from another source.
+	Closed []string `json:"closed,omitempty"`
 	// Past has the cluster's latest migrations before this one, oldest first.
 	Past []Past `json:"past,omitempty"`
 	// Elsewhere is the Legacy of earlier migrations to another target. It stands again if this one is aborted.

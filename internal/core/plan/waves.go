@@ -13,7 +13,7 @@ import (
 // Legacy returns what the next wave takes over once p's migration has ended, as
 // a plan with no tables of its own, or nil if nothing has moved.
 func (p *Plan) Legacy(finished bool) *Plan {
-	p = p.StillMoved()
+	p = p.without(p.Tables) // those waves have been undone
 	if !finished && len(p.Moved) == 0 {
 		return p.Elsewhere
 	}
@@ -29,9 +29,7 @@ func (p *Plan) Legacy(finished bool) *Plan {
 	return legacy
 }
 
-// StillMoved returns p without the earlier waves' tables that it migrates again, since those waves have been undone.
-func (p *Plan) StillMoved() *Plan { return p.without(p.Tables) }
-
+// without returns p with no earlier wave's table that has the name of one of these.
 func (p *Plan) without(tables []*record.Table) *Plan {
 	if p == nil {
 		return nil

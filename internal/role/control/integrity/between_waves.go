@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
@@ -18,18 +19,28 @@ import (
 // goneSourceInterval spares a source that may well have been given up.
 const goneSourceInterval = 30 * time.Second
 
-// keepSourceClosed closes again a source that has gone back to before a finish, since the target serves those tables.
+// sourceWatch is what one term has seen of the source since a migration ended.
+type sourceWatch struct {
+	// whole says that it was seen as the migrations had left it. One that was restored while no leader looked may be in use on purpose.
+	whole bool
+	// relapsed says that it has gone back since, and is not yet closed.
+	relapsed bool
+}
+
+// keepSourceClosed closes again a source that goes back to before a finish, since the target serves those tables.
 func (g *Guard) keepSourceClosed(ctx context.Context) {
-	for wait, failures := fenceInterval, 0; retry.Sleep(ctx, wait) == nil; wait = min(fenceInterval*time.Duration(1+failures/10), goneSourceInterval) {
-		if failures++; g.closeRestoredSource(ctx) == nil {
+	var watch sourceWatch
+	for wait, failures := time.Duration(0), 0; retry.Sleep(ctx, wait) == nil; wait = min(fenceInterval*time.Duration(1+failures/10), goneSourceInterval) {
+		if failures++; g.closeRestoredSource(ctx, &watch) == nil {
 			failures = 0
 		}
 	}
 }
 
-func (g *Guard) closeRestoredSource(ctx context.Context) error {
+func (g *Guard) closeRestoredSource(ctx context.Context, watch *sourceWatch) error {
 	state := g.term.Latest()
 	if state.Stage != plan.Ended || state.SourceLeft {
+		*watch = sourceWatch{whole: state.Stage != plan.Ended}
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
@@ -38,14 +49,34 @@ func (g *Guard) closeRestoredSource(ctx context.Context) error {
 	if err != nil || p.Migration != state.Migration {
 		return err
 	}
-	finished := slices.DeleteFunc(p.PastAfter(state.Live), func(past plan.Past) bool { return past.Live != side.Target })
-	if past, err := duty.Relapse(ctx, g.term.Open, p, side.Source, finished); past == nil {
+	past, closed := p.PastAfter(state.Live), p.Closed
+	if state.Live == side.Target {
+		closed = slices.Concat(closed, record.Names(p.Tables))
+	}
+	if len(closed) == 0 {
+		return nil
+	}
+	if !watch.relapsed {
+		found, err := duty.Relapse(ctx, g.term.Open, p, side.Source, past)
+		watch.whole = watch.whole || found == nil && err == nil
+		if watch.relapsed = watch.whole && found != nil; !watch.relapsed {
+			return err
+		}
+	}
+	err = g.term.Reclose(ctx, p, past, closed, func(context.Context) error {
+		if g.term.Latest().Migration != state.Migration {
+			return migration.ErrOvertaken
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	if _, err := duty.EndAgain(ctx, g.term.Open, p, side.Source, finished, false); err != nil {
-		return err
+	if found, err := duty.Relapse(ctx, g.term.Open, p, side.Source, past); found != nil || err != nil {
+		return err // an aborted migration has it closed, which only the operator ends
 	}
-	_, err = g.term.Apply(ctx, migration.Noted{Text: "closed the source again, which had gone back to before a finish; what it took meanwhile is not on the target"})
+	watch.relapsed = false
+	_, err = g.term.Apply(ctx, migration.Noted{Text: "closed the source again, which had gone back into an ended migration; what its moved tables took meanwhile is not on the target"})
 	return err
 }
 

@@ -37,7 +37,7 @@ func (l *Leader) check(ctx context.Context, file spec.File, state *plan.State) (
 		}
 	} else {
 		for _, text := range slices.Sorted(maps.Values(l.Guard.Relapses(ctx))) {
-			report.Problems = append(report.Problems, side.Problem{Text: text, Fix: "put its latest disks back, or take it as it now is with `tidemark accept-loss`"})
+			report.Problems = append(report.Problems, side.Problem{Text: text, Fix: "put its latest disks back, or have `tidemark accept-loss` end that migration there as it ended before: after a finish, that closes the source's tables"})
 		}
 	}
 	if slots == 0 {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/integrity"
 )
 
@@ -50,6 +51,9 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 		}}, nil
 	}
 	p.Moved, p.MovedUsers, p.TargetPlace, p.Elsewhere = moved, earlier.MovedUsers, earlier.TargetPlace, earlier.Elsewhere
+	if err := l.noteClosed(ctx, p, held); err != nil {
+		return nil, fmt.Errorf("ask the source for an earlier migration's tables: %w", err)
+	}
 	var problems []side.Problem
 	for _, t := range p.Tables {
 		if slices.ContainsFunc(moved, func(m *record.Table) bool {
@@ -59,6 +63,27 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 		}
 	}
 	return problems, nil
+}
+
+// noteClosed fills in a plan's Closed. A table that is open on the source and gone from the target is no longer moved.
+func (l *Leader) noteClosed(ctx context.Context, p *plan.Plan, held map[string]string) error {
+	ctx, cancel := context.WithTimeout(ctx, holdingsTimeout)
+	defer cancel()
+	config := p.Config(side.Source)
+	config.Migration, config.Tables = "", nil
+	source, err := l.term.Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if source.As.Occupied == nil {
+		return nil
+	}
+	tables, err := duty.OpenNamesakes(ctx, source, record.Names(p.Moved))
+	open := record.Names(tables)
+	p.Closed = slices.DeleteFunc(record.Names(p.Moved), func(name string) bool { return slices.Contains(open, name) })
+	p.Moved = slices.DeleteFunc(slices.Clone(p.Moved), func(t *record.Table) bool { return held[t.Collection] == "" && !slices.Contains(p.Closed, t.Name) })
+	return err
 }
 
 // sameStore reports whether the target of the earlier plan is the one that has these holdings.
