@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -73,4 +75,20 @@ func TestStandbyFromBeforeAnAcceptedLossIsCopiedAgain(t *testing.T) {
 	clitest.Eventually(t, "another copy", func() bool { return strings.Contains(fmt.Sprint(m.cli.Status().History), "copying it again") })
 	m.cutover()
 	m.wantDocuments(1000, "acct", bson.M{"bal": 0})
+}
+
+func TestMovedTableThatIsRestoredWithoutItsKeyIsClosedAgain(t *testing.T) {
+	m := prepare(t, setup{schema: acct + "CREATE TABLE note (id int)"})
+	putBack := m.keepPostgres()
+	m.sql("ALTER TABLE note ADD PRIMARY KEY (id)")
+	m.moveWave("note", appUsers)
+	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
+	m.cutover()
+	putBack()
+	m.awaitSourceClosed() // the earlier waves come first
+	var verdict error
+	if m.pg.Exec(t.Context(), pgtest.App, "INSERT INTO note VALUES (1)") == nil {
+		verdict = errors.New("the moved table took a write")
+	}
+	knownbug.Expect(t, "a moved table that a restore brings back unfit to migrate stays open", "took a write", verdict)
 }
