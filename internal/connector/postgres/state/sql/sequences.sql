@@ -42,6 +42,20 @@ BEGIN
     END LOOP;
 END $$;
 
+-- A live table may share the sequence and draw past the goal meanwhile, which setval would take back. So the last steps are drawn.
+-- One with a cache takes no single steps, and has been locked by empty_sequence_caches.
+CREATE OR REPLACE FUNCTION _tidemark.raise_sequence(sequence regclass, goal bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE s pg_sequence;
+BEGIN
+    SELECT * INTO s FROM pg_sequence WHERE seqrelid = sequence;
+    IF s.seqcache > 1 OR (goal - _tidemark.last_value(sequence)::numeric) / s.seqincrement > 100 THEN
+        PERFORM setval(sequence, goal);
+    END IF;
+    WHILE coalesce((goal - pg_sequence_last_value(sequence)::numeric) * s.seqincrement > 0, true) LOOP
+        PERFORM nextval(sequence);
+    END LOOP;
+END $$;
+
 -- Moves each sequence past the numbers that replay has brought. Where that would leave it next to no
 -- room, it goes to the start of the widest gap between them instead: a sequence at its end stops every insert.
 CREATE OR REPLACE FUNCTION _tidemark.move_sequences() RETURNS void LANGUAGE sql
@@ -66,7 +80,7 @@ BEGIN ATOMIC
         SELECT seqrelid, max(far) OVER onward AS passed, lead(near) OVER onward AS next
         FROM runs WINDOW onward AS (PARTITION BY seqrelid ORDER BY near, far ROWS UNBOUNDED PRECEDING)
     )
-    SELECT setval(seqrelid, (last + div(passed, abs(seqincrement::numeric)) * seqincrement)::bigint)
+    SELECT _tidemark.raise_sequence(seqrelid, (last + div(passed, abs(seqincrement::numeric)) * seqincrement)::bigint)
     FROM (SELECT DISTINCT ON (seqrelid) * FROM gaps JOIN sequences USING (seqrelid)
           ORDER BY seqrelid, coalesce(next - passed - 1, 16 * (reach - passed)) DESC, passed DESC) AS widest
     WHERE passed >= 0;
