@@ -17,7 +17,7 @@ var VersionedCatalogs = []string{
 // Every change to a catalog removes a row or gives one a new xmin. That of roles and subscriptions is hidden.
 var versionQuery = `
 	SELECT concat_ws(' ', count(*), sum(xmin::text::int8), current_setting('synchronous_standby_names'), (SELECT sum(hashtext(r::text)) FROM pg_roles r),
-	                 ARRAY(SELECT subname FROM pg_subscription WHERE subenabled ORDER BY 1)),
+	                 ARRAY(SELECT subname FROM pg_subscription WHERE subenabled ORDER BY 1), EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata)),
 	       EXISTS (SELECT FROM pg_class WHERE relname = 'partitions' AND relnamespace = to_regnamespace('_tidemark') AND has_table_privilege(oid, 'SELECT'))
 	FROM (SELECT xmin FROM pg_catalog.` + strings.Join(VersionedCatalogs, " UNION ALL SELECT xmin FROM pg_catalog.") + `) AS catalogs`
 
