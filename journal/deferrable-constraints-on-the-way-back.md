@@ -13,3 +13,4 @@ The constraints are read with the table's other rules, so one that is added duri
 **Tests.** `TestLanesDoNotBothTakeOneValueOfADeferrableConstraint`, `TestDeferrableConstraintCountsFromTheNextBatch` and `TestDeferrableConstraintsOfAPartitionAreChecked`.
 
 **Cost.** On such a table, lanes commit one after another, and each batch has a query for each constraint. For a constraint of one hash partition, that query reads the others in full.
+A lane that waits 50 ms for its turn tries again. With six such tables and 1,000 inserts a second, on a loaded machine, replay stayed about 0.4 s behind, where it had been under 0.1 s, and the server logged about 1,300 lock timeouts in 20 s.
