@@ -14,10 +14,13 @@ A turn comes after the lane's cursor, so that a paused owner is ended as before.
 
 **Waiting for a 53200 let the application have it too.** The tester of the core (a model) saw 17 of 144,569 writes to a live table fail, anew after each revision of the plan.
 So turns begin at once again, within the room for holders that the server sets aside, twice its promised locks. After a 53200 they keep to a quarter of that.
-By itself this left the table of two indexes 1.4 to 2.7 s behind. So a statement on a table of over 1,000 locks now also names its keys' values of the partition columns, and the planner leaves out the other partitions. The lag was then 0.1 s.
+The table of two indexes is then 1.1 to 2.7 s behind, where it was 0.3 s with no turns, and rolled back in 2 of 2 runs.
 
-**Tests.** `TestReplayToManyPartitionsLocksOnlyThoseOfItsKeys`, `TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks` and `TestLookupThatFindsNoRoomForLocksStartsTheTurns`.
+**Naming the partitions was built and undone.** Each statement also listed its keys' values of the partition columns, so that the planner left out the other partitions, and the lag was 0.1 s.
+The tester of that change (a model) found that the planner, seeing a day that its statistics lack, scanned all of that day's rows for each key. The lag then grew without bound.
 
-**Cost.** Fewer lanes write such a table at once. A batch with over 256 values of a partition column still locks every partition. A larger `max_locks_per_transaction` gives more turns.
+**Tests.** `TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks` and `TestLookupThatFindsNoRoomForLocksStartsTheTurns`.
+
+**Cost.** Fewer lanes write such a table at once, so the way back lags more, and a heavier load may keep a rollback from being accepted. A larger `max_locks_per_transaction` gives more turns.
 
 **Not covered.** The gateway's statements take no turn, and the application's own locks are not counted.

@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// A statement that is given a list of keys may lock every partition of its table, and all their indexes. The
+// A statement that is given a list of keys locks every partition of its table, and all their indexes. The
 // server has room for only so many locks, its other users' included. So such statements take turns, whichever process sends them.
 const (
 	turnLockClass = 0x74696466

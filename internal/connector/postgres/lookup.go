@@ -82,7 +82,7 @@ func fetchOn(ctx context.Context, conn *pgxpool.Conn, turn []query, columns proj
 		from, values := q.bindKeys(r, keys)
 		// LIMIT keeps the planner from turning the join around.
 		q.sql = fmt.Sprintf("SELECT t.* FROM %s, LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t",
-			from, q.returns.list(), r.SQL, keyEquals(r, values)+q.pruning(r, keys))
+			from, q.returns.list(), r.SQL, keyEquals(r, values))
 		return run(ctx, conn, append(turn, q)...)
 	}
 	// A key that the server cannot parse has no row. A bad value that is not in the key is another matter.

@@ -21,9 +21,8 @@ import (
 type query struct {
 	sql  string
 	args [][]byte
-	// argFormat is that of every argument but the last textArgs.
+	// argFormat is that of every argument.
 	argFormat int16
-	textArgs  int
 	// returns describes the result, and take is given each of its rows, which it
 	// may keep. A query without them has its result dropped.
 	returns projection
@@ -37,14 +36,6 @@ type query struct {
 }
 
 func fromState(s state.Statement) query { return query{sql: s.SQL, args: s.Args} }
-
-func (q *query) argFormats() []int16 {
-	formats := make([]int16, len(q.args))
-	for i := range len(q.args) - q.textArgs {
-		formats[i] = q.argFormat
-	}
-	return formats
-}
 
 // bind adds a value as a text argument, and returns the SQL for it.
 func (q *query) bind(column catalog.Column, v record.Value) (string, error) {
@@ -235,7 +226,7 @@ func (q *query) read(result *pgconn.ResultReader, arena *value.Arena) error {
 func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 	var batch pgconn.Batch
 	for _, q := range queries {
-		batch.ExecParams(q.sql, q.args, nil, q.argFormats(), q.returns.formats())
+		batch.ExecParams(q.sql, q.args, nil, []int16{q.argFormat}, q.returns.formats())
 	}
 	results := conn.Conn().PgConn().ExecBatch(ctx, &batch)
 	var arena value.Arena

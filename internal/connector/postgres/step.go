@@ -35,13 +35,16 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 			*movements = append(*movements, movement{s.table, row, s.inserts})
 		}
 	}
-	keys := keysOf(changes)
+	keys := make([]record.Key, len(changes))
+	for i, change := range changes {
+		keys[i] = change.Key
+	}
 	if s.expects {
 		return []query{noteMiss(r, keys)}, nil
 	} else if s.deletes() {
 		q := query{table: r.Table.Name}
 		from, values := q.bindKeys(r, keys)
-		q.sql = fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", r.SQL, from, keyEquals(r, values)+q.pruning(r, keys))
+		q.sql = fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", r.SQL, from, keyEquals(r, values))
 		if len(s.table.links) > 0 {
 			q.returning(projectStored(r, s.table.linked), func(row record.Row) error { moved(row); return nil })
 		}
@@ -56,14 +59,6 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 			func(row record.Row) error { moved(row); return compare(row) })
 	}
 	return append([]query{insert}, s.table.checkDeferrable(keys)...), err
-}
-
-func keysOf(changes []side.Change) []record.Key {
-	keys := make([]record.Key, len(changes))
-	for i, change := range changes {
-		keys[i] = change.Key
-	}
-	return keys
 }
 
 func (q *query) returning(p projection, take func(record.Row) error) {
