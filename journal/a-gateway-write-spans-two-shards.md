@@ -14,7 +14,7 @@ Two gateways must lock a key in the same place, even if one has heard of a later
 `TestGatewayTransactions` races two gateways that count different numbers of shards.
 
 **Cost.** A call makes a MongoDB transaction for each shard that it writes, and then one for those that span shards, where it made one in all. A rollback's pause has the full barrier, which took 46 to 95 ms in [a seal](mongodb-where-each-limit-is.md).
-The first write after `finish` shards the locks' collection again.
+The locks [outlast `finish`](the-gateways-locks-waited-for-a-config-backup.md).
 
 **Still open.** A transaction that writes on two shards has a coordinator, with or without Tidemark: `TestGatewayPaysAcrossShardsWithoutPreparing`, expected to fail.
 So has a write of one row whose shard does not follow from its key: under a shard key outside the primary key, in a large whole table that was moved, or in a chunk that has moved.

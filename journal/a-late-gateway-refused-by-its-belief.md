@@ -8,6 +8,8 @@
 
 **Fix.** Such a refusal now waits for a read of one of the transaction's keys on that side. If the fence refuses the read, the gateway finds the live side, and judges again.
 
-**Test.** `TestGatewayThatMissedASwitchRefusesNothingThatTheLiveSideTakes`.
+The tester of that fix (a model) showed the same with a gateway that had missed the wave's `start` too, and so took its tables to be in no migration. A transaction that has an earlier wave's table and one of the source's now always asks the source first.
+
+**Tests.** `TestGatewayThatMissedASwitchRefusesNothingThatTheLiveSideTakes`, `TestAGatewayThatHasMissedAWholeWaveRefusesNothingThatTheTargetTakes`.
 
 **Cost.** Those refusals take a read, and wait through a switch.

@@ -12,5 +12,7 @@ It served stale rows and took an insert that reached nothing.
 **Test.** `TestAbortedCopyStaysClosed`, its case `InAWaveThatAnEarlierReleaseBegan`.
 
 **Not covered.** A copy that v0.3.0 itself has opened, by a cutover before the upgrade. By then it cannot be told from the collection of a table that was dropped while the application goes on using it.
+The tester of this fix (a model) showed that a rollback closes such a copy, and the next cutover opens it again: `TestAbortedCopyStaysClosedInAWaveThatAnEarlierReleaseCutOver`, expected to fail.
+Listing it as left at that rollback was not built. It would also shut the application out of a dropped table's collection, and let a later wave wipe what was written there.
 
 **Cost.** As for the first fix.

@@ -3,6 +3,7 @@ package realdb
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -108,4 +109,41 @@ func TestNullInADomainThatTakesNoneIsRefusedOnBothSides(t *testing.T) {
 	m.insert("pay", bson.M{"_id": 3, "amount": 3})
 	m.rollback()
 	m.cli.Must("verify", "--full")
+}
+
+func TestNullInAnArrayOfADomainThatTakesNoneIsRefusedOnBothSides(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE DOMAIN given AS int NOT NULL; CREATE TABLE pay (id int PRIMARY KEY, parts given[])"})
+	put := gatewayOp("put", "pay", 1, `"parts": [1, null]`)
+	m.expectReply(`"code":"invalid"`, put)
+	m.cutover()
+	var verdict error
+	if reply := m.transact(put); strings.Contains(reply, "[1,null]") {
+		verdict = fmt.Errorf("MongoDB took a null that PostgreSQL refuses: %s", reply)
+	}
+	knownbug.Expect(t, "a null element of a NOT NULL domain blocks the rollback", "took a null", verdict)
+}
+
+func TestLivePostgresRewordsARangeForTheGateway(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE stay (id int PRIMARY KEY, slot tstzrange, nights daterange)"})
+	put := gatewayOp("put", "stay", 1, `"slot": "[2027-01-01T09:00:00Z,2027-01-01T10:00:00Z)", "nights": "[2027-01-01,2027-01-03]"`)
+	m.expectReply(`"side":"source"`, put)
+	m.expectReply(`"code":"invalid"`, gatewayOp("put", "stay", 2, `"nights": "[2027-01-03,2027-01-01)"`))
+	m.cutover()
+	m.expectReply(`"nights":"[2027-01-01,2027-01-04)"`, gatewayOp("get", "stay", 1, ""))
+	var verdict error
+	if reply := m.transact(put); strings.Contains(reply, `"code":"invalid"`) {
+		verdict = fmt.Errorf("only PostgreSQL took it: %s", reply)
+	}
+	knownbug.Expect(t, "a range in other words gets another answer after the cutover", "as PostgreSQL prints it", verdict)
+}
+
+func TestFixForAnExcludedDomainThatTakesNoNullEndsTheRefusal(t *testing.T) {
+	m := prepare(t, setup{
+		schema: "CREATE DOMAIN given AS text NOT NULL; CREATE TABLE pay (id int PRIMARY KEY, secret given)",
+		file:   "mapping: {pay: {columns: {secret: {exclude: true}}}}",
+	})
+	refusal, _ := m.cli.Run("start", "-f", m.file())
+	m.sql(regexp.MustCompile(`ALTER TABLE [^;]*`).FindString(refusal))
+	m.wantRows("SELECT atttypid::regtype FROM pg_attribute WHERE attrelid = 'pay'::regclass AND attname = 'secret'", "(text)")
+	m.start()
 }

@@ -229,7 +229,7 @@ func (s *Side) retireRoles(ctx context.Context, st *state) error {
 	return err
 }
 
-// tidy removes the markers, the post-image setting, the control documents, the locks, and what of the validators no live collection's indexes need.
+// tidy removes the markers, the post-image setting, the control documents, locks that are idle or quick to make, and what of the validators no live collection's indexes need.
 func (s *Side) tidy(ctx context.Context, live bool) error {
 	admit := func(v *view) error {
 		if v.Migration != s.config.Migration {
@@ -251,6 +251,10 @@ func (s *Side) tidy(ctx context.Context, live bool) error {
 		_, err := s.control.DeleteMany(ctx, doc("_id", under(s.config.Migration+"/")))
 		if err != nil {
 			return err
+		}
+		// The gateway goes on writing, and a sharded cluster makes no collection while a config server is behind.
+		if s.sharded() && (live || len(s.config.MovedUsers) > 0) {
+			return s.guards.Drop(ctx)
 		}
 		return errors.Join(s.guards.Drop(ctx), s.locks.Drop(ctx))
 	})

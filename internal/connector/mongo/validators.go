@@ -146,17 +146,20 @@ func (c *collection) validator(level vigilance) (validator bson.D, title string)
 	return validatorOf(c.Codec, c.spellings(level), level == refusesUnfit)
 }
 
-// validatorUnder leaves out the limits that the source can widen unseen, for a table with
-// every version and while replay cannot bypass it: a refused version is never written.
+// validatorUnder leaves out, while replay cannot bypass it, the nulls that a domain refuses, since the source can hold one. For a table
+// with every version it also leaves out the limits that the source can widen unseen: a refused version is never written.
 func (c *collection) validatorUnder(st *state, level vigilance) (validator bson.D, title string) {
-	if st.Bypass || !c.Table.EveryVersion {
+	if st.Bypass {
 		return c.validator(level)
 	}
 	widest := *c.Table
 	widest.Columns = slices.Clone(widest.Columns)
 	for i := range widest.Columns {
 		column := &widest.Columns[i]
-		if column.Labels, column.RefusesNull = nil, false; column.Type == record.Text && column.Width == 0 {
+		if column.RefusesNull = false; !widest.EveryVersion {
+			continue
+		}
+		if column.Labels = nil; column.Type == record.Text && column.Width == 0 {
 			column.Base = "text"
 		} else if column.Type == record.Decimal {
 			column.Base = "numeric"

@@ -109,9 +109,13 @@ func excludedProblems(relations map[string]*catalog.Relation) (problems []side.P
 	for name, r := range relations {
 		for _, i := range excludedColumns(r.Table) {
 			if c := r.Columns[i]; c.Required {
+				change := "DROP NOT NULL"
+				if c.ByDomain {
+					change = "TYPE " + c.BaseSQL
+				}
 				problems = append(problems, side.Problem{
 					Table: name, Text: fmt.Sprintf("column %q is excluded, NOT NULL and has no default, so no row made on the target could come back", r.Table.Columns[i].Name),
-					Fix: fmt.Sprintf("ALTER TABLE %s ALTER %s DROP NOT NULL; -- or give it a default", r.SQL, c.SQL),
+					Fix: fmt.Sprintf("ALTER TABLE %s ALTER %s %s; -- or give it a default", r.SQL, c.SQL, change),
 				})
 			}
 		}

@@ -1,11 +1,15 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
 	"sync"
 )
+
+// ErrReworded reports a literal that PostgreSQL may take, and would then store in other words.
+var ErrReworded = errors.New("only PostgreSQL reads other forms")
 
 // Printed is how PostgreSQL prints a type: as Like matches whole, and with nothing in it that Unlike matches.
 // That takes all that it prints, and little else that it reads. Go and MongoDB read the patterns alike.
@@ -13,6 +17,8 @@ type Printed struct {
 	Like, Unlike, Example string
 	// Holds, if set, judges what matches. No pattern can, so MongoDB does not.
 	Holds func(text string) bool
+	// Reworded makes the refusal an ErrReworded.
+	Reworded bool
 }
 
 // PrintedAs returns the form of a Literal column's values, for the types whose form is known.
@@ -119,6 +125,9 @@ func (c *Column) compilePrinted() func([]byte) error {
 	}
 	like, unlike := regexp.MustCompile(`^(`+form.Like+`)$`), regexp.MustCompile(form.Unlike)
 	refusal := fmt.Errorf("write it as PostgreSQL prints it, in the style of %q, with no more digits than the column keeps", form.Example)
+	if form.Reworded {
+		refusal = fmt.Errorf("%w: %w", ErrReworded, refusal)
+	}
 	return func(text []byte) error {
 		if !like.Match(text) || form.Unlike != "" && unlike.Match(text) || form.Holds != nil && !form.Holds(string(text)) {
 			return refusal

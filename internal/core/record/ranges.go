@@ -32,7 +32,7 @@ var unordered = map[string]int{"-infinity": -1, "-Infinity": -1, "infinity": 1, 
 
 // printedRange takes the pattern of a range that is not empty, and what gives a finite bound's place, or nil if it has none.
 func printedRange(pattern, example string, place func(bound string) *big.Rat) Printed {
-	return Printed{Like: `empty|` + pattern, Example: example, Holds: func(text string) bool {
+	return Printed{Like: `empty|` + pattern, Example: example, Reworded: true, Holds: func(text string) bool {
 		lower, upper, bounded := strings.Cut(text[1:len(text)-1], ",")
 		if !bounded {
 			return true

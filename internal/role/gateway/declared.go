@@ -17,7 +17,7 @@ func (v *view) mayReachPostgres(table *record.Table) bool {
 }
 
 // holdToDeclared brings an op's values to their columns' form. If checked, it refuses what PostgreSQL would refuse or alter,
-// so that the op gets one answer whichever side is live. A key that is too long or too fine may still be read or deleted: no row has it.
+// so that the op gets one answer whichever side is live, but for a range, which a live PostgreSQL may reword. A key that is too long or too fine may still be read or deleted: no row has it.
 func (t *txn) holdToDeclared(at int, checked bool) error {
 	op := t.ops[at]
 	table := op.Table
@@ -48,7 +48,9 @@ func (t *txn) holdToDeclared(at int, checked bool) error {
 		if c.Generated && given.State != record.Unchanged && (op.Kind == record.Update || op.Kind == record.Add) {
 			return fmt.Errorf("column %q is generated: leave it out", c.Name)
 		}
-		if err := t.checkDeclared(c, values[i], true); err != nil {
+		if err := t.checkDeclared(c, values[i], true); errors.Is(err, record.ErrReworded) {
+			t.unfit = cmp.Or(t.unfit, err)
+		} else if err != nil {
 			return err
 		}
 	}

@@ -121,16 +121,16 @@ func (h *hold) probed(served bool) {
 	}
 }
 
-// readOf returns a read that meets the same fence as a transaction.
-func (v *view) readOf(ops side.Txn) side.Txn {
-	op := ops[slices.IndexFunc(ops, func(op record.Op) bool { return v.migrates(op.Table) })]
+// readOf returns a read that meets the same fence as a transaction's ops on some tables.
+func readOf(ops side.Txn, among func(*record.Table) bool) side.Txn {
+	op := ops[slices.IndexFunc(ops, func(op record.Op) bool { return among(op.Table) })]
 	return side.Txn{{Kind: record.Get, Table: op.Table, Key: op.Key}}
 }
 
 func (h *hold) scout(v *view, ops side.Txn) {
 	refusing := v.live.Load()
 	other := v.sides[refusing.role.Other()]
-	if other.isOpen() && passedFence(other.call(other.side.Execute, []side.Txn{v.readOf(ops)}, spareRoomBytes)[0].Err) && v.live.CompareAndSwap(refusing, other) {
+	if other.isOpen() && passedFence(other.call(other.side.Execute, []side.Txn{readOf(ops, v.migrates)}, spareRoomBytes)[0].Err) && v.live.CompareAndSwap(refusing, other) {
 		h.gateway.releaseAll()
 	}
 	h.mu.Lock()

@@ -114,11 +114,15 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 	}
 	b := g.backendFor(v, t)
 	if t.verdict = g.judge(v, t, b); t.verdict != nil {
-		if !t.migrated || !v.hasBothSides() {
+		switch {
+		case v.asksHome(t):
+			t.ops = readOf(t.given, func(table *record.Table) bool { return v.tables[table.Name] == nil })
+		case t.migrated && (v.hasBothSides() || t.moved && b != v.target):
+			t.ops = readOf(t.given, v.migrates)
+		default:
 			g.finish(t, t.verdict)
 			return nil
 		}
-		t.ops = v.readOf(t.given)
 	}
 	queue, err := b.queueFor(t)
 	if err != nil {
@@ -129,7 +133,7 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 
 // judge readies a transaction for a backend, or says why that cannot take it.
 func (g *gateway) judge(v *view, t *txn, b *backend) *wire.Error {
-	if t.migrated && t.others && (b.role != side.Source || v.plan.File.Source.URL != g.Source) || t.moved && (t.others || b != v.target) {
+	if v.asksHome(t) || t.migrated && t.others && (b.role != side.Source || v.plan.File.Source.URL != g.Source) || t.moved && (t.others || b != v.target) {
 		return wire.Errorf(wire.CodeInvalid, "the transaction has tables in the migration and tables outside it, and they are in different databases")
 	}
 	if err := t.readyFor(b.role); err != nil {
@@ -138,7 +142,19 @@ func (g *gateway) judge(v *view, t *txn, b *backend) *wire.Error {
 	return nil
 }
 
+// asksHome reports whether a transaction has tables that are on the target for good, and others. Only the
+// row store's fence can tell whether a wave that the view has missed has moved those too.
+func (v *view) asksHome(t *txn) bool {
+	if t.migrated {
+		return t.others && !v.hasBothSides() && v.live.Load().role == side.Target
+	}
+	return t.others && t.moved
+}
+
 func (g *gateway) backendFor(v *view, t *txn) *backend {
+	if v.asksHome(t) {
+		return g.home
+	}
 	if t.migrated {
 		return v.live.Load()
 	}

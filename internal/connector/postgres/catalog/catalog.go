@@ -56,6 +56,8 @@ type Column struct {
 	// Default is the SQL for a new row's value, or empty. Required says that it takes no null and has none.
 	Default  string
 	Required bool
+	// ByDomain says that only its domain takes no null.
+	ByDomain bool
 	// AlwaysIdentity marks a column that no UPDATE may set.
 	AlwaysIdentity bool
 }

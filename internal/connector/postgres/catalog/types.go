@@ -115,7 +115,7 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		Alters:  normalizes || modifier >= 0 || codec.Type == record.Decimal || base.OID == pgtype.NameOID,
 		Loose:   normalizes || a.Collation != 0 && !f.collations[a.Collation].Deterministic || base.OID == pgtype.BPCharOID,
 		Default: a.Default, Required: (described.NotNull || described.RefusesNull) && a.Default == "",
-		AlwaysIdentity: a.Identity == "a",
+		ByDomain: described.RefusesNull, AlwaysIdentity: a.Identity == "a",
 	}
 }
 
