@@ -25,4 +25,26 @@ realdb --rounds 1 --scale 0.08 backlog return
 tidemark bench migrate --rows 2000000 --tables 50 --writes 20000 --reads 50000 --warmup 2s --switches 2 --max-slowdown off
 ```
 
-A sharded MongoDB was not timed. Its switches gained the most steps.
+## With the later fixes
+
+v0.3.0 and 872e6f5 took turns in the same way, on a machine whose host was busy in v0.3.0's second run and in the other's third. Those runs are the worst of each.
+The table had 300,000 rows. The sharded cluster had two shards of one member. Times and rates are for six clients, as above.
+
+| | v0.3.0 | With the fixes | Median | Likely cause |
+|---|---|---|---|---|
+| A plain driver on PostgreSQL, updates of 100 rows a second | 6,112, 3,328, 6,160 | 4,514, 4,896, 3,956 | **26% fewer** | The row trigger that stops subscriptions |
+| Gateway on PostgreSQL, `add` | 1,595, 953, 1,502 | 1,386, 1,375, 1,196 | **8% fewer** | That, and [one more statement](exists-for-a-payment-that-no-standby-had.md) |
+| The same, `get` | 2,104, 1,180, 2,063 | 1,786, 1,843, 1,816 | **12% fewer** | That statement |
+| The same after a rollback | 1,887, 1,744, 1,813 | 1,872, 2,138, 1,699 | No difference | |
+| Gateway on MongoDB, `add` | 709, 544, 680 | 566, 540, 512 | **21% fewer** | The key locks |
+| The same, two rows | 495, 542, 641 | 512, 514, 465 | 6% fewer | |
+| Gateway on two shards, `add` | 252, 202, 143 | 203, 208, 217 | No difference | |
+| The same, two rows | 207, 193, 94 | 132, 119, 138 | **32% fewer** | Locks on both shards |
+| From `start` to ready, s | 3.8, 5.4, 3.9 | 4.7, 4.7, 4.0 | 0.8 s longer | |
+| The same on two shards | 3.8, 4.0, 5.0 | 4.1, 4.0, 4.2 | No difference | |
+| Pause of a cutover, ms | 82, 172, 86 | 93, 102, 115 | 16 ms longer | |
+| Pause of a rollback | 108, 63, 59 | 65, 54, 70 | No difference | |
+| Pause of a cutover to two shards | 162, 197, 298 | 208, 184, 191 | No difference | |
+| Pause of a rollback from them | 258, 261, 386 | 369, 396, 374 | **113 ms longer** | Settling, and a barrier on every shard |
+| Built-in: a write's p50 in the copy, ms | 9.9, 17.7, 8.6 | 14.5, 9.6, 48.6 | 4.6 ms longer | Not known. The spread is wider than that |
+| Built-in: longest pause, ms | 31, 129, 29 | 69, 28, 262 | 38 ms longer | The same |
