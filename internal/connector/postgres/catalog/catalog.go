@@ -20,9 +20,6 @@ import (
 // ErrChanged says that a table is gone, or no longer has the columns that were asked for.
 var ErrChanged = side.ErrAltered
 
-// manyLocks is a sixth of the locks that a server has room for by default.
-const manyLocks = 1000
-
 // Relation is a table with all that it takes to read and write it.
 type Relation struct {
 	Table *record.Table
@@ -30,9 +27,7 @@ type Relation struct {
 	// SQL is the table's quoted and qualified name.
 	SQL         string
 	Partitioned bool
-	// SplitBy has the places in the key of the columns that pick a partition, but only if the table takes over manyLocks.
-	SplitBy []int
-	Columns []Column
+	Columns     []Column
 	// HoldsMoney says that some column is made of the type money.
 	HoldsMoney bool
 }
@@ -141,12 +136,6 @@ func (f *facts) relation(t *tableFacts) *Relation {
 	}
 	key := t.keyIndex()
 	table.Key, table.KeyName = columnsOf(*key), key.Name
-	for place, i := range table.Key {
-		picks := func(m memberFacts) bool { return slices.Contains(m.PartitionedBy, table.Columns[i].Name) }
-		if len(t.members)*(1+len(t.indexes)) > manyLocks && slices.ContainsFunc(t.members, picks) {
-			r.SplitBy = append(r.SplitBy, place)
-		}
-	}
 	collides := slices.ContainsFunc(table.Key, func(i int) bool { return r.Columns[i].Loose }) ||
 		slices.ContainsFunc(t.members, func(m memberFacts) bool { return m.OwnConstraints })
 	for _, ix := range t.indexes {
