@@ -152,48 +152,77 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 
 - [A `start` that failed left MongoDB's users fenced](a-start-that-fails.md)
 - [A batch that was too large was sent again for ever](a-batch-too-large-for-ever.md)
+- [A busy sharded MongoDB could not be made ready for a cutover](a-busy-cluster-was-never-made-ready.md)
 - [A call that ran out of room kept its locks](a-dropped-call-kept-its-locks.md)
 - [A change that was undone between two looks left wrong documents](undone-unseen.md)
+- [A check on each closed table stalled every commit, and outlived a rollback](a-check-on-each-closed-table.md)
 - [A clock that had been ahead left a shard refusing transfers](a-clock-that-was-ahead.md)
 - [A clock that stepped back stopped the search for silent damage](a-clock-that-stepped-back.md)
 - [A closed PostgreSQL that went back in time served beside the live side](a-restored-standby-is-open.md)
+- [A config secondary that was behind opened a closed side](a-config-secondary-that-was-behind.md)
 - [A copy halted over rows that it did not name](a-copy-that-named-no-key.md)
+- [A database's first large object went unseen for a minute](a-first-large-object-went-unseen.md)
 - [A default with more digits than its column](a-default-finer-than-its-column.md)
+- [A delete that did nothing was acknowledged](a-skipped-delete-was-acknowledged.md)
 - [A dismissal covered later drift](a-dismissal-covered-later-drift.md)
+- [A document shard held any number of waiting reads](reads-that-wait-at-a-document-shard.md)
 - [A document that changed shards lost an update on the way back](a-move-whose-delete-came-late.md)
 - [A dropped login's open write passed the freeze](a-dropped-login-passes-the-freeze.md)
 - [A dry run's validator cost a table its versions](a-dry-runs-validator-refused-replay.md)
 - [A dump printed an aborted migration's collection](dump-of-an-aborted-collection.md)
+- [A gateway that had missed a switch refused sound transactions for good](a-late-gateway-refused-by-its-belief.md)
 - [A gateway that missed an `abort` served nothing](a-gateway-that-missed-an-abort.md)
 - [A gateway write's trigger changed a finished wave's closed table](a-gateways-trigger-passed-the-fence.md)
-- [A gateway's write of one row spans two shards](a-gateway-write-spans-two-shards.md)
+- [A gateway's delete overtook an insert of its unique value](a-delete-that-overtook-an-insert.md)
+- [A gateway's write of one row spanned two shards](a-gateway-write-spans-two-shards.md)
 - [A gateway's write that changed nothing took no lock](a-write-that-changes-nothing.md)
+- [A generated column cost a short-lived row all its versions](every-version-and-generated-columns.md)
+- [A generated column's function halted the log](a-generated-columns-function-halted-the-log.md)
 - [A key change beside a large value loses versions](every-version-across-a-key-change.md)
 - [A key that the gateway had just written could not be found](keys-in-their-columns-form.md)
 - [A large command of a former writer outlived the freeze](a-large-command-outlived-the-freeze.md)
+- [A late `abort` took the validator from the next migration's live collection](a-late-abort-lowered-the-next-validator.md)
+- [A late `finish` took the next wave's stand-ins](a-late-finish-dropped-a-stand-in.md)
+- [A leader that was paused in `abort` stopped the gateway for 10 s](a-paused-abort-held-the-schema.md)
+- [A live MongoDB that is restored to before a rename](a-live-target-from-before-a-rename.md)
 - [A live side's rule is built before its predecessor is dropped](a-rule-is-built-before-its-predecessor-goes.md)
+- [A nested column that was made again left every document unreadable](a-nested-column-made-again.md)
 - [A new database password left a migration with no way on](new-database-passwords.md)
 - [A new row could get a deleted row's excluded value](refused-row-inherits-excluded.md)
 - [A node that did not answer was taken to have lost nothing](a-silent-node-passed-for-whole.md)
 - [A node with neither a token nor credentials served every local user](a-node-with-no-token.md)
+- [A null in a NOT NULL domain blocked a cutover after an upgrade](a-null-in-a-domain-blocked-a-cutover.md)
 - [A payment that was applied, and sent again, was told that it was not](a-resent-payment-was-not-told-exists.md)
+- [A payment with a soft delete was `invalid` when it was sent again](a-resent-soft-delete-was-invalid.md)
 - [A put erased a generated value](a-put-erased-a-generated-value.md)
 - [A recopy that lost to a cutover took the validator away](a-validator-lowered-late.md)
+- [A refusal on MongoDB rested on a write that a failover undid](a-refusal-rested-on-a-write-that-was-undone.md)
 - [A removed shard took its unread writes along](a-removed-shard-took-writes-along.md)
+- [A renamed column hid an orphan from the rollback](a-renamed-column-hid-an-orphan.md)
+- [A replica joined with a backup of a history that its group had given up](a-backup-of-a-history-that-was-given-up.md)
 - [A replica set that was initiated again skipped unread writes](a-new-oplog-skipped-writes.md)
+- [A replica that had lost a document stayed wrong in other collections](what-followed-from-a-lost-document.md)
+- [A resent payment was told `exists` for a commit that no standby had](exists-for-a-payment-that-no-standby-had.md)
 - [A restart reported wrong versions that replay never wrote](wrong-versions-from-a-second-reading.md)
+- [A restore between two waves left both sides open, or neither](a-restore-between-waves.md)
 - [A restore from a dump wiped the target's copy](table-made-again-halts.md)
 - [A restore just after a `recopy`](a-restore-just-after-a-recopy.md)
 - [A restore of both sides hid the live side's loss](both-sides-restored.md)
 - [A restore of the source was followed as a dropped column](a-restore-taken-for-a-dropped-column.md)
 - [A restore of users and roles reopened the closed MongoDB](restored-roles-reopen-closed-side.md)
+- [A restored live MongoDB kept a unique index that had been dropped](a-dropped-rule-came-back.md)
 - [A restored live MongoDB never got its indexes back](a-restored-live-target-lacked-its-indexes.md)
 - [A restored live MongoDB went unnoticed](a-restored-live-mongodb.md)
 - [A restored live PostgreSQL had an earlier wave's tables open](a-restored-live-source-reopened-an-earlier-wave.md)
 - [A restored live PostgreSQL went unnoticed](a-restored-live-postgresql.md)
+- [A restored shard lost its half of a transfer, and was served](half-a-transfer-after-a-restore.md)
 - [A restored shard that had no lane went unnoticed](a-restored-shard-without-a-lane.md)
+- [A restored standby made a healthy source look as if it had lost data](cursors-of-a-history-given-up.md)
+- [A rollback could move back a sequence that a live table shares](a-shared-sequence-was-moved-back.md)
 - [A rollback left generated columns stale beside a new column](two-mends-of-one-table.md)
+- [A rollback shut a collection ahead of the roles, and the example gave up](a-collection-was-shut-ahead-of-the-roles.md)
 - [A rollback that was given up left a lock behind](a-given-up-rollback-left-a-lock.md)
+- [A rollback went ahead over writes that its freeze had missed](a-write-past-a-rollbacks-freeze.md)
 - [A router that missed the opening refused the application](a-router-missed-the-opening.md)
 - [A row that changed its shard key met its own orphan, and was blamed for it](a-row-that-met-its-own-orphan.md)
 - [A rule that was replaced by a lost one stopped holding](a-rule-replaced-by-a-lost-one.md)
@@ -203,16 +232,24 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A second wave's users decided who could use the first wave's tables](each-waves-users.md)
 - [A sequence behind a function or a trigger gave out used numbers](sequences-behind-functions.md)
 - [A serial that became an identity gave out used ids after a rollback](a-sequence-that-takes-over.md)
+- [A shard that was restored to before its first roll call went unnoticed](a-shard-from-before-its-first-roll-call.md)
+- [A shutter that came after `finish` stayed down](a-shutter-that-came-after-the-end.md)
 - [A small update of large rows filled a worker's memory](a-small-update-of-large-rows.md)
+- [A source that was restored to before a `start` stayed open](a-source-from-before-the-start.md)
 - [A store that was restored into an earlier migration could not be taken back](restored-into-an-earlier-migration.md)
+- [A subscription wrote to a frozen or closed PostgreSQL](a-subscription-enabled-late.md)
 - [A sweep across a switch compared only keys](a-sweep-across-a-switch.md)
 - [A switch passed a commit that was late on another shard](commit-late-on-another-shard.md)
 - [A table that was made again after a cutover had no fence](a-replaced-table-had-no-fence.md)
+- [A table that was made again before an upgrade got its neighbours' values](a-table-halted-across-an-upgrade.md)
+- [A test lost the port of a node that it had stopped](a-stopped-nodes-port-was-taken.md)
 - [A transaction that began on the closed PostgreSQL read it after the rollback](a-snapshot-from-before-the-opening.md)
 - [A transaction that began on the standby read MongoDB after it opened](mongodb-snapshot-from-before-the-seal.md)
+- [A trigger for `every_version` made the application's payments deadlock](every-version-deadlocked-payments.md)
 - [A unique index made after the cutover missed documents that omit a default](late-unique-index-and-defaults.md)
 - [A user who had lost the right to write committed after a rollback](former-writer-commits-after-rollback.md)
 - [A waiver spread to another table's index](a-waiver-stays-with-its-table.md)
+- [A widening hides a dropped or truncated partition (open)](a-widening-hides-a-lost-partition.md)
 - [A worker on the old plan completed a stub](a-load-under-an-old-plan.md)
 - [A worker that was cut off kept its work while any store node was down](a-cut-off-worker-beside-a-dead-shard.md)
 - [After `abort`, MongoDB's users could not use a new collection](new-collections-after-an-abort.md)
@@ -221,10 +258,14 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [After a cutover, `recopy` could change what the documents mean](recopy-keeps-the-meaning.md)
 - [After a dump and restore, a rollback opened nothing](a-rollback-that-opened-nothing.md)
 - [After a feed restarted, a refused row counted as a wrong version](a-refused-row-after-a-restart.md)
+- [After a restore of the control nodes, `recopy` never ended](a-record-behind-the-cursors.md)
+- [After an upgrade in mid-wave, the cutover opened an aborted copy](an-upgrade-in-a-wave-opened-an-aborted-copy.md)
 - [After an upgrade, an increment still missed an omitted default](omitted-defaults-from-the-last-release.md)
 - [After an upgrade, old collections blocked the rollback as new](collections-from-before-an-old-cutover.md)
 - [After an upgrade, revoking a stand-in did nothing](upgraded-user-keeps-openings.md)
 - [After recopy, a dropped column's unique index refused every second insert](recopy-kept-a-dropped-columns-index.md)
+- [An `xml` value with a blank line after its declaration could not come back](xml-that-starts-with-a-newline.md)
+- [An aborted copy became the content of a new table](an-aborted-copy-joined-a-live-side.md)
 - [An aborted copy opened with another table's cutover](aborted-copy-opens-with-next-wave.md)
 - [An audit of over 30 s never ended, and blocked the rollback for good](an-audit-that-never-ended.md)
 - [An emptied standby row store had no way on](an-emptied-standby-row-store.md)
@@ -235,6 +276,8 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [An intact document shard was declared lost after a restart](a-read-marked-with-the-old-epoch.md)
 - [An open transaction on a hot standby went on reading the closed tables](an-open-transaction-on-a-standby.md)
 - [An orphan's key was written to the log](an-orphans-key-in-the-log.md)
+- [An owner inserted into a closed table past a disabled trigger](an-insert-past-a-disabled-trigger.md)
+- [An unrelated table lost a column to another's exclusion](a-table-taken-for-a-copy.md)
 - [An update hid silent damage in the row store](an-update-hid-damage-in-the-row-store.md)
 - [An upgrade during a `pg_dump` stopped the gateway](an-upgrade-during-a-dump.md)
 - [Another spelling of an IPv6 address passed a unique index](another-spelling-of-an-address.md)
@@ -244,13 +287,16 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [Clients that read slowly stalled a gateway's other clients](slow-readers-stalled-a-gateway.md)
 - [Control disks from an earlier migration](control-disks-of-an-earlier-migration.md)
 - [Control disks that lacked a change of schema left the live tables unserved](a-record-behind-the-plan.md)
+- [Damage in a lone replica's last write passed for a torn write](damage-in-the-last-write.md)
 - [`every_version` lost versions when a unique value changed hands](every-version-and-unique-values.md)
 - [`fence: gateway` took over a fence that it could not lift](another-kind-of-fence.md)
+- [`finish --accept-unchecked` gave up its search for foreign writes at the first error](finish-gave-up-a-search-at-the-first-error.md)
 - [`finish --accept-unchecked` never ended without the source](finish-without-a-source.md)
 - [`finish` took a timeout for a pass](finish-took-a-timeout-for-a-pass.md)
 - [Foreign writes to a table that had changed](foreign-writes-to-a-table-that-changed.md)
 - [Just after a column was widened, the gateway rounded by its old width](the-gateway-rounded-by-an-old-width.md)
 - [Large objects were left behind](large-objects-left-behind.md)
+- [Limits that were looked at again, and stay](limits-that-stay.md)
 - [Long keys stopped all drift reports](long-keys-stopped-drift-reports.md)
 - [MongoDB refuses work under an old plan](a-deposed-leaders-edit.md)
 - [MongoDB took values that blocked the rollback](values-that-could-not-come-back.md)
@@ -265,15 +311,23 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [One row, refused under an unlisted code, stopped all replay](one-row-under-an-unlisted-code.md)
 - [One value, refused under a code of the setup, halted the way back](a-value-under-a-code-of-the-setup.md)
 - [Payments that read one common row starved each other](payments-starved-over-a-shared-read.md)
+- [`recopy` after a restore took rules and widths from the live target](a-restored-table-narrowed-the-target.md)
 - [`recopy` overwrote rows that the live side had lost unnoticed](a-recopy-over-damage-nobody-had-found.md)
 - [`recopy` undid a conversion that kept the column's type](recopy-undid-a-conversion.md)
+- [`repair` kept only the key of a document that fits no row](repair-kept-only-a-key.md)
+- [`repair` makes no headway once one page of keys fills the store of kept rows](the-kept-rows-fill-their-store.md)
 - [`repair` passed over a node that was down](repair-passed-over-a-node-that-was-down.md)
+- [Replay passed over a delete that PostgreSQL refused](a-refused-delete-was-passed-over.md)
 - [Replay to a table of 1,100 partitions used up PostgreSQL's locks](a-table-of-many-partitions.md)
 - [Resharding lost rows on the way back, and stalled replay](a-resharded-collection.md)
+- [Restores of a live built-in shard that leave no trace](restores-that-leave-no-trace.md)
 - [Revoking a MongoDB user's own role did nothing](a-revoked-role-stayed.md)
 - [Rows replayed just after `ADD … DEFAULT now()` and a widening got a later time](new-column-beside-a-widening.md)
+- [`SET NOT NULL` put right versions on record as wrong](not-null-gave-false-wrong-versions.md)
+- [Sparse rows took a worker past its memory](sparse-rows-and-a-workers-memory.md)
 - [`start` cleared the foreign writes](foreign-writes-and-the-next-start.md)
 - [`start` forgot earlier waves](start-and-the-waves-before-it.md)
+- [Suspected: a delete that goes first undoes a write](deletes-that-go-first.md)
 - [Swapping two unique columns' names stalled the edit](swapped-column-names.md)
 - [Sweeps that repaired unasked](sweeps-that-repaired-unasked.md)
 - [Tests skipped in silence, or gave way on a slow machine](tests-that-skipped-in-silence.md)
@@ -283,21 +337,32 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The gateway erased fields that its plan did not know](a-gateway-on-an-old-plan.md)
 - [The gateway gave untrue refusals on PostgreSQL](untrue-refusals-on-postgres.md)
 - [The gateway refused a live table whose definition had changed](tables-that-the-plan-does-not-follow.md)
+- [The gateway refused every write while a config secondary was locked for a backup](the-gateways-locks-waited-for-a-config-backup.md)
+- [The gateway refused ranges that a live PostgreSQL takes](ranges-that-postgresql-rewords.md)
+- [The gateway wrote to an aborted copy](a-wave-that-was-undone.md)
 - [The gateway's transactions on MongoDB allowed write skew](gateway-write-skew-on-mongodb.md)
+- [The Go client and the example watched the latest wave's route](the-client-watched-the-latest-wave.md)
+- [The lag went on rising after a failover that lost nothing](a-lag-that-outlived-a-failover.md)
 - [The largest documents could not be set aside](setting-aside-the-largest-document.md)
 - [The log could be decoded on a standby of another history](decoding-on-a-standby-of-another-history.md)
 - [The manual's check of the fence let a stale read through](read-check-passes-after-rollback.md)
+- [The next `start` takes an aborted migration's tables off the gateway](aborted-tables-leave-the-gateway.md)
+- [The next wave's `start` stopped the gateway for a finished wave](the-next-start-stopped-a-finished-wave.md)
+- [The sequence of a restored table gave out used keys](a-restored-tables-sequence.md)
 - [The tests that had been made easier, run as they were](the-tests-that-were-made-easier.md)
+- [The ticket check let a driver into an aborted copy](a-ticket-for-an-aborted-copy.md)
+- [The way back broke deferrable constraints](deferrable-constraints-on-the-way-back.md)
 - [The way on destroyed the last copy](the-way-on-destroyed-the-last-copy.md)
 - [Three wrong values that no check can tell from right ones](what-a-document-cannot-say.md)
 - [Transactions in another database stalled the way back](transactions-elsewhere-stall-a-schema-change.md)
-- [Two limits that were looked at again, and stay](limits-that-stay.md)
+- [Two faults that are MongoDB's and its driver's](what-mongodb-does-by-itself.md)
 - [Two MongoDB errors were retried for ever](mongodb-errors-that-came-back-for-ever.md)
 - [Two stalls of work that is not migrated](work-outside-the-migration.md)
 - [Two updates grew a row past the limit](updates-past-the-row-limit.md)
 - [Unique values that all moved up by one stopped the way back](lanes-that-lock-each-other-out.md)
 - [`up` stopped every node after a restore of the row store](up-after-a-restore.md)
 - [Verdicts that came too late](verdicts-that-came-too-late.md)
+- [What only PostgreSQL does stops at the cutover](what-only-postgresql-does.md)
 - [What the fixes for correctness cost in speed](what-the-fixes-cost.md)
 - [With restored control disks, abort reopened the stale side](a-record-behind-the-fences.md)
 - [With the target down, the source stayed frozen and its log had no cap](duties-that-needed-both-sides.md)
