@@ -312,6 +312,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [One value, refused under a code of the setup, halted the way back](a-value-under-a-code-of-the-setup.md)
 - [Payments that read one common row starved each other](payments-starved-over-a-shared-read.md)
 - [`recopy` after a restore took rules and widths from the live target](a-restored-table-narrowed-the-target.md)
+- [`recopy` of a restored source cleared excluded values, and could stall](a-recopy-took-foreign-deletions-for-real.md)
 - [`recopy` overwrote rows that the live side had lost unnoticed](a-recopy-over-damage-nobody-had-found.md)
 - [`recopy` undid a conversion that kept the column's type](recopy-undid-a-conversion.md)
 - [`repair` kept only the key of a document that fits no row](repair-kept-only-a-key.md)
@@ -353,12 +354,12 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The ticket check let a driver into an aborted copy](a-ticket-for-an-aborted-copy.md)
 - [The way back broke deferrable constraints](deferrable-constraints-on-the-way-back.md)
 - [The way on destroyed the last copy](the-way-on-destroyed-the-last-copy.md)
-- [Three wrong values that no check can tell from right ones](what-a-document-cannot-say.md)
 - [Transactions in another database stalled the way back](transactions-elsewhere-stall-a-schema-change.md)
 - [Two faults that are MongoDB's and its driver's](what-mongodb-does-by-itself.md)
 - [Two MongoDB errors were retried for ever](mongodb-errors-that-came-back-for-ever.md)
 - [Two stalls of work that is not migrated](work-outside-the-migration.md)
 - [Two updates grew a row past the limit](updates-past-the-row-limit.md)
+- [Two wrong values that no check can tell from right ones](what-a-document-cannot-say.md)
 - [Unique values that all moved up by one stopped the way back](lanes-that-lock-each-other-out.md)
 - [`up` stopped every node after a restore of the row store](up-after-a-restore.md)
 - [Verdicts that came too late](verdicts-that-came-too-late.md)

@@ -1,11 +1,10 @@
-# Three wrong values that no check can tell from right ones
+# Two wrong values that no check can tell from right ones
 
 Found by the review of the manual's limits (a model). Each has two histories that leave Tidemark the same evidence, and need different answers.
 
 | Case | The two histories | What would close it, and why it was not done | Test, expected to fail |
 |---|---|---|---|
 | A date is set to the millisecond that its companion names, and keeps the old microseconds | That `$set`, and no write at all. The document keeps its bytes, so no validator runs and nothing is logged | Only a form with no companion, which `as: micros` is. Changing the default form would break every query on stored dates | `TestDateThatIsSetToItsOwnMillisecondLosesItsMicroseconds` |
-| A new table with all the column names of one that has exclusions loses those columns | An unrelated table, and one that is built to take the other's place. Both begin empty, with the same entry in the catalog | Asking the operator, which would block the cutover over every backup table. The values stay in PostgreSQL and `verify` lists the column, while a leak cannot be taken back | `TestUnrelatedTableWithTheSameColumnNamesKeepsThemAll` |
 | `$inc` of a column that was added after the cutover, in a document that was inserted without it | `$inc` by 1, and `$set` to 1. The validator and the log see the same document | Requiring the field refuses every insert of the running application. Requiring a mark beside it, which only the filling sets, refuses every insert that has the field | `TestIncrementCountsOnTheDefaultOfAColumnAddedAfterTheCutover` |
 
 Once a table with exclusions has left the plan, only the file's columns are known of it. A new table then needs only those to lose them.

@@ -85,3 +85,34 @@ func TestNewRowWhoseLogIsLostGetsNoExcludedValue(t *testing.T) {
 	}
 	knownbug.Expect(t, "a row that is made again in a part of the log that MongoDB has lost keeps the old excluded values", "(1,1,old)", verdict)
 }
+
+func TestRecopyOfARestoredSourceTakesNoForeignDeletionForTheApplications(t *testing.T) {
+	m := migrateLogins(t)
+	m.rollback()
+	m.did(m.admin.Collection("login").DeleteOne(t.Context(), bson.M{"_id": 1}))
+	m.awaitMismatches("login [1]")
+	m.cli.Must("repair")
+	putBack := m.keepPostgres()
+	m.cutover()
+	putBack()
+	m.awaitBlocker("lost data")
+	m.cli.Must("recopy")
+	m.rollback()
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,old) (2,2,kept)")
+}
+
+func TestRecopyPassesOverADeletedKeyThatPostgresCannotRead(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE fee (id serial, amount money, PRIMARY KEY (id, amount)); INSERT INTO fee (amount) VALUES (1)"})
+	m.cutover()
+	m.cli.Ready()
+	m.killWorkers()
+	for id, amount := range map[int32]string{5: "lots", 7: "$2.00"} {
+		key := bson.D{{Key: "id", Value: id}, {Key: "amount", Value: amount}}
+		m.insert("fee", bson.M{"_id": key})
+		m.remove("fee", key)
+	}
+	m.cli.Must("recopy")
+	m.startWorkers()
+	m.rollback()
+	m.wantRows("SELECT nextval('fee_id_seq') > 7", "(t)")
+}

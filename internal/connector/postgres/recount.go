@@ -54,14 +54,21 @@ func (s *Side) markApart(ctx context.Context, t *record.Table, lane side.Lane, c
 	if err != nil {
 		return 0, err
 	}
-	queries, err := table.markSequences(lane, changes)
-	if err != nil || len(queries) == 0 {
-		return table.OID, err
+	if len(table.counters) == 0 || len(changes) == 0 {
+		return table.OID, nil
 	}
 	conn, err := s.pools.replay.Acquire(ctx)
 	if err != nil {
 		return 0, err
 	}
 	defer conn.Release()
-	return table.OID, run(ctx, conn, queries...)
+	// A key that the table cannot hold is passed over, as by replay.
+	_, err = bisect(changes, func(some []side.Change) error {
+		queries, err := table.markSequences(lane, some)
+		if err != nil || len(queries) == 0 {
+			return err
+		}
+		return blamingRows(run(ctx, conn, queries...))
+	}, func(side.Change, error) bool { return true })
+	return table.OID, err
 }

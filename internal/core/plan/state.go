@@ -84,6 +84,9 @@ type State struct {
 	MaxSlowdownPercent int `json:"max_slowdown_percent,omitempty"`
 }
 
+// OldestCursors is the first generation whose cursors say what the live side must have. A restore of the standby can bring earlier ones back.
+func (s *State) OldestCursors() uint64 { return max(s.History, s.Origin.Generation) }
+
 // Origin is the positions noted at a seal, and the generation of the cursors
 // that start from them.
 type Origin struct {

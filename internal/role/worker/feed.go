@@ -120,7 +120,7 @@ func (f *feed) open(ctx context.Context, from side.Side, request side.LogRequest
 	if f.id.Watch || from.As.Bookmarker == nil {
 		return from.OpenLog(ctx, request)
 	}
-	stored, applied, err := bookmark.Farthest(ctx, f.scope.checker.Direction.Standby, f.id.Stream, f.state.History)
+	stored, applied, err := bookmark.Farthest(ctx, f.scope.checker.Direction.Standby, f.id.Stream, f.state.OldestCursors())
 	if err != nil { // it is not the live side's, and must not be blamed on it
 		return nil, fmt.Errorf("read the standby's cursors: %s", err.Error())
 	}

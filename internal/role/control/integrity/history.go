@@ -44,7 +44,7 @@ func (g *Guard) inspectBookmark(ctx context.Context, now schedule.Situation) err
 	if live == nil {
 		return nil
 	}
-	_, applied, err := bookmark.Farthest(ctx, now.Direction.Standby, 0, now.State.History)
+	_, applied, err := bookmark.Farthest(ctx, now.Direction.Standby, 0, now.State.OldestCursors())
 	if err != nil {
 		return fmt.Errorf("%w: %s", errStandby, err.Error())
 	}

@@ -29,11 +29,8 @@ func noteUnreadDeletions(ctx context.Context, now schedule.Situation, shard int,
 	for stream, head := range start {
 		after := head
 		for _, lane := range now.Direction.LanesOn(stream, shard) {
-			cursor, ok := cursors[lane]
-			if !ok { // the source has gone back to before the cutover
-				cursor.Position = now.State.Origin.Positions[stream]
-			}
-			after = side.Earlier(after, cursor.Position)
+			// A source that has gone back to before the cutover has an older cursor, or none. What was deleted before then was not the application's.
+			after = side.Earlier(after, side.Later(cursors[lane].Position, now.State.Origin.Positions[stream]))
 		}
 		request := side.LogRequest{Stream: stream, After: after}
 		// A log ends at some of its entries, such as a new shard's, and goes on if it is opened from there.
