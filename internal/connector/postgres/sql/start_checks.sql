@@ -42,7 +42,7 @@ WHERE rel IN (SELECT root FROM members) AND CASE WHEN prokind = 'f' THEN pg_get_
 UNION ALL
 -- A partition's own defaults and triggers do not count, since a rollback goes by its table's.
 SELECT format('nothing ties the sequence %s to a column, so a rollback will not move it past the values written on the target', s.oid::regclass),
-       'if it numbers a column of the migration, make that its owner with ALTER SEQUENCE … OWNED BY', true
+       'if it numbers a column of the migration, make that its owner with ALTER SEQUENCE ... OWNED BY', true
 FROM pg_class s
 WHERE relkind = 'S' AND relpersistence <> 't' AND NOT relnamespace::regnamespace::text ^@ '_tidemark'
   AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (s.tableoid, s.oid) AND deptype IN ('a', 'i', 'e'))
