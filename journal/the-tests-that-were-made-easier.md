@@ -22,3 +22,6 @@ Three new tests failed in full runs, by faults of their own. A worker could read
 once the shard was gone; every router is now told. And a closed pipe gives either of two errors. With 48 clusters starting at once, a cutover is given up for lack of a core, so the suite needs a machine to itself.
 
 Shutting the collections broke two more, by chance. The example did not retry the new error 121, which [a rollback's pause gave](a-collection-was-shut-ahead-of-the-roles.md), and the drill's administrator did not bypass it when a run ended on the source.
+
+Two more failed by chance on a loaded machine, by faults of their own. `TestIndexBuildHoldsUpNeitherAFreezeNorAnOpening` held a build at a fail point where MongoDB cannot call it off, and passed only if the opening came first.
+It now waits until the build is held, at a point where it can. And `pg_restore --clean` of a whole database can deadlock with any session that reads two of its tables, so the tests run it again if it was the one given up.

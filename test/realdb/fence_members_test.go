@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"bytes"
 	"path/filepath"
 	"testing"
 
@@ -83,7 +84,12 @@ func (m *migration) dumpSource(flags ...string) (restore func()) {
 	dump, url := filepath.Join(m.TempDir(), "dump"), m.pg.URL(pgtest.Admin)
 	run := func(program string, args ...string) {
 		m.Helper()
-		if output, err := m.pg.Command(m.Context(), program, args...).CombinedOutput(); err != nil {
+		output, err := m.pg.Command(m.Context(), program, args...).CombinedOutput()
+		// A restore drops the tables that Tidemark is reading, and either may be the one that the server gives up. It has then changed nothing.
+		for tries := 1; tries < 3 && bytes.Contains(output, []byte("deadlock detected")); tries++ {
+			output, err = m.pg.Command(m.Context(), program, args...).CombinedOutput()
+		}
+		if err != nil {
 			m.Fatalf("%s: %v\n%s", program, err, output)
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -326,20 +325,19 @@ func TestIndexBuildHoldsUpNeitherAFreezeNorAnOpening(t *testing.T) {
 	other := accounts()
 	other.Name = "fees"
 	f := newFixture(t, c, accounts(), other).live()
+	const failPoint = "hangAfterIndexBuildFirstDrain" // a build that waits there can be called off, as a real one can
 	hang := func(mode string) {
-		f.okay(c.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", "hangAfterStartingIndexBuildUnlocked", "mode", mode)))
+		f.okay(c.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", failPoint, "mode", mode)))
 	}
-	built := make(chan error, 2)
+	built, builds := make(chan error, 2), 0
 	build := func(collection string) {
 		f.okay(f.admin.Collection(collection).InsertOne(f.ctx, accountDocument(1), options.InsertOne().SetBypassDocumentValidation(true)))
 		go func() {
 			_, err := f.admin.Collection(collection).Indexes().CreateOne(f.ctx, mongo.IndexModel{Keys: doc("balance", 1)})
 			built <- err
 		}()
-		f.ok(retry.Until(f.ctx, func() (bool, error) {
-			names, err := f.side.building(f.ctx, collection)
-			return len(names) > 0, err
-		}))
+		builds++
+		f.okay(c.Sets[0].Members[0].Run(f.ctx, doc("waitForFailPoint", failPoint, "timesEntered", builds, "maxTimeMS", 60_000)))
 	}
 	hang("alwaysOn")
 	build("fees")
