@@ -2,6 +2,7 @@ package realdb
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -52,7 +53,9 @@ func TestRollbackIsGivenUpOverADeleteInItsPause(t *testing.T) {
 	if <-ended; code == 0 {
 		t.Fatalf("the rollback went ahead: %s", output)
 	}
-	t.Log(output)
+	if !strings.Contains(output, "was written after the freeze") && !strings.Contains(output, "deadline exceeded") {
+		t.Fatalf("the rollback was given up for another reason: %s", output)
+	}
 
 	m.rollback()
 	m.wantRows("SELECT id, bal FROM acct WHERE id <= 2", "(1,5)")

@@ -336,8 +336,10 @@ func TestIndexBuildHoldsUpNeitherAFreezeNorAnOpening(t *testing.T) {
 			_, err := f.admin.Collection(collection).Indexes().CreateOne(f.ctx, mongo.IndexModel{Keys: doc("balance", 1)})
 			built <- err
 		}()
-		builds++
+		builds += 2 // a build enters the fail point twice
 		f.okay(c.Sets[0].Members[0].Run(f.ctx, doc("waitForFailPoint", failPoint, "timesEntered", builds, "maxTimeMS", 60_000)))
+		names, err := f.side.building(f.ctx, collection)
+		f.require(err == nil && len(names) > 0, "no build is listed (%v)", err)
 	}
 	hang("alwaysOn")
 	build("fees")

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestSequenceBehindAFunctionOrATriggerMovesPastReplayedValues(t *testing.T) {
@@ -74,4 +75,17 @@ func TestSequenceOfAStrangerBehindAFunctionHoldsUpNoReplay(t *testing.T) {
 	f.cutOver()
 	f.ok(f.apply(f.put("t", 40)))
 	f.move(side.Sealed, side.Live)
+}
+
+func TestSequenceWhoseNumberIsHiddenGivesOutNoUsedValue(t *testing.T) {
+	f := parallel(t, "CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, token text DEFAULT md5(nextval('s')::text))")
+	f.cutOver()
+	f.ok(f.apply(f.put("t", 1, "c4ca4238a0b923820dcc509a6f75849b"))) // the digest of 1
+	f.move(side.Sealed, side.Live)
+	f.exec("INSERT INTO t VALUES (2)")
+	var verdict error
+	if tokens := f.text("SELECT count(DISTINCT token) FROM t"); tokens != "2" {
+		verdict = fmt.Errorf("two rows have %s token", tokens)
+	}
+	knownbug.Expect(t, "a sequence whose number cannot be read from its column gives out a used value", "1 token", verdict)
 }

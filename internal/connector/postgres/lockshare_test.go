@@ -25,17 +25,21 @@ func TestLookupThatFindsNoRoomForLocksStartsTheTurns(t *testing.T) {
 	}
 	f.ok(lookup())
 	hog := f.session(pgtest.Admin)
+	wantTurns := func(want string) {
+		hog.do("BEGIN; LOCK pay_0")
+		var next errgroup.Group
+		next.Go(lookup)
+		f.await("SELECT count(*) > 0 FROM pg_locks WHERE relation = 'pay_0'::regclass AND NOT granted")
+		f.want("SELECT count(*) FROM pg_locks WHERE classid = 1953064038", want)
+		hog.do("COMMIT")
+		f.ok(next.Wait())
+	}
+	wantTurns("0")
 	hog.refused(state.OutOfMemory, "SELECT pg_advisory_lock(n) FROM generate_series(1, 1000000) AS n")
 	err := lookup()
 	f.require(state.Code(err) == state.OutOfMemory, "a lookup with no lock to spare gave %v", err)
-	hog.do("DISCARD ALL").do("BEGIN; LOCK pay_0")
-
-	var next errgroup.Group
-	next.Go(lookup)
-	f.await("SELECT count(*) > 0 FROM pg_locks WHERE relation = 'pay_0'::regclass AND NOT granted")
-	f.want("SELECT count(*) FROM pg_locks WHERE classid = 1953064038", "1")
-	hog.do("COMMIT")
-	f.ok(next.Wait())
+	hog.do("DISCARD ALL")
+	wantTurns("1")
 }
 
 func TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks(t *testing.T) {

@@ -111,10 +111,7 @@ func TestVersionWhoseVirtualColumnCannotBeComputedStopsNoLog(t *testing.T) {
 }
 
 func TestGeneratedColumnThatCallsTheApplicationsFunctionsStopsNoLog(t *testing.T) {
-	for name, c := range map[string]struct{ setup, want string }{
-		"on its search path": {"", "1 1 2, 1 2 4"},
-		"out of reach":       {"REVOKE EXECUTE ON FUNCTION util.twice FROM PUBLIC", "1 1 4, 1 2 4"},
-	} {
+	for name, setup := range map[string]string{"on its search path": "", "out of reach": "REVOKE EXECUTE ON FUNCTION util.twice FROM PUBLIC"} {
 		t.Run(name, func(t *testing.T) {
 			onEachVersion(t, func(t *testing.T, d database) {
 				f := unprepared(t, d, `CREATE SCHEMA util; GRANT USAGE ON SCHEMA util TO PUBLIC;
@@ -125,15 +122,19 @@ func TestGeneratedColumnThatCallsTheApplicationsFunctionsStopsNoLog(t *testing.T
 				f.table("job").EveryVersion = true
 				f.side = f.open()
 				f.prepare()
-				if c.setup != "" {
-					f.admin("ALTER FUNCTION util.twice OWNER TO " + pgtest.Admin + "; " + c.setup)
+				if setup != "" {
+					f.admin("ALTER FUNCTION util.twice OWNER TO " + pgtest.Admin + "; " + setup)
 				}
 				f.admin("SET search_path = public, util; INSERT INTO job VALUES (1, 1); UPDATE job SET n = 2")
-				want := c.want
-				if d.server != oldest { // the log has the values
-					want = "1 1 2, 1 2 4"
+				var verdict error
+				if got := f.versions(); got != "1 1 2, 1 2 4" {
+					verdict = fmt.Errorf("got the versions %s", got)
 				}
-				f.require(f.versions() == want, "got the versions %s, want %s", f.versions(), want)
+				if setup == "" || d.server != oldest { // a later server's log has the values
+					f.ok(verdict)
+				} else {
+					knownbug.Expect(t, "every_version gives a later generated value if Tidemark's user may not compute it", "versions 1 1 4, 1 2 4", verdict)
+				}
 			})
 		})
 	}
