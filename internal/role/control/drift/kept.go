@@ -58,11 +58,15 @@ func (k *Keeper) Repair(ctx context.Context, now schedule.Situation, lenient boo
 	if err != nil {
 		return report, err
 	}
-	report.Tried, err = k.retryAll(ctx, true, func(verdicts []plan.Verdict) error {
-		if err := keep.all(ctx, verdicts); err != nil {
-			return &api.Refusal{Message: "cannot repair what could not first be kept", Reasons: []string{err.Error()}}
+	report.Tried, err = k.retryAll(ctx, true, func(verdicts []plan.Verdict) ([]plan.Verdict, error) {
+		durable, err := keep.all(ctx, verdicts)
+		if err == nil {
+			return verdicts, nil
 		}
-		return nil
+		if !errors.Is(err, ErrNoRoom) {
+			durable = nil // only a full store needs headway, since a discard forgets which rows were kept
+		}
+		return durable, &api.Refusal{Message: "cannot repair what could not first be kept", Reasons: []string{err.Error()}}
 	})
 	report.Kept, report.Drift = keep.count, k.Count()
 	return report, cmp.Or(err, keep.announce(ctx))
@@ -75,7 +79,8 @@ func (k *Keeper) KeepDrifted(ctx context.Context, now schedule.Situation, wanted
 		return err
 	}
 	err = k.eachPage(ctx, func(verdicts []plan.Verdict) error {
-		return keep.all(ctx, slices.DeleteFunc(verdicts, func(v plan.Verdict) bool { return !wanted(v.Table) }))
+		_, err := keep.all(ctx, slices.DeleteFunc(verdicts, func(v plan.Verdict) bool { return !wanted(v.Table) }))
+		return err
 	})
 	return cmp.Or(err, keep.announce(ctx))
 }
@@ -120,27 +125,39 @@ func (k *Keeper) beginKeeping(ctx context.Context, now schedule.Situation, lenie
 
 // all returns once the rows are durable. A key that the standby has refused is
 // passed over: its lane goes on trying to write it, asked or not.
-func (k *keeping) all(ctx context.Context, verdicts []plan.Verdict) error {
-	keys := map[string][]record.Key{}
+// With an error, it returns verdicts whose rows are durable all the same.
+func (k *keeping) all(ctx context.Context, verdicts []plan.Verdict) (durable []plan.Verdict, err error) {
+	var read []plan.Verdict
+	byTable := map[string][]plan.Verdict{}
 	for _, v := range verdicts {
 		if v.Kind != plan.Missing && !v.Rejected() {
-			keys[v.Table] = append(keys[v.Table], v.Key)
+			byTable[v.Table] = append(byTable[v.Table], v)
 		}
 	}
 	for _, t := range k.now.Sides.Tables {
-		for rest, limit := keys[t.Name], fewestLookedUp; len(rest) > 0; {
-			some := rest[:min(len(rest), limit)]
+		for rest, limit := byTable[t.Name], fewestLookedUp; len(rest) > 0; {
+			some, before := rest[:min(len(rest), limit)], k.count
 			bytes, err := k.some(ctx, t, some)
+			if k.count > before { // a batch takes along all that earlier lookups left waiting
+				durable = read
+			}
 			if err != nil {
-				return fmt.Errorf("table %q: %w", t.Name, err)
+				return durable, fmt.Errorf("table %q: %w", t.Name, err)
+			}
+			if read = append(read, some...); len(k.rows) == 0 {
+				durable = read
 			}
 			rest, limit = rest[len(some):], max(fewestLookedUp, min(4*limit, mostLookedUp, keptBatchBytes*len(some)/(bytes+1)))
 		}
 	}
-	return k.store(ctx)
+	return durable, k.store(ctx)
 }
 
-func (k *keeping) some(ctx context.Context, t *record.Table, keys []record.Key) (bytes int, err error) {
+func (k *keeping) some(ctx context.Context, t *record.Table, verdicts []plan.Verdict) (bytes int, err error) {
+	keys := make([]record.Key, len(verdicts))
+	for i, v := range verdicts {
+		keys[i] = v.Key
+	}
 	entries, err := lookUp(ctx, k.now.Direction.Standby, side.LookupRequest{Table: t, Keys: keys})
 	if err == nil && k.now.State.Live == side.Target && !k.lenient {
 		err = k.refuseExcluded(ctx, t, entries)
@@ -215,7 +232,7 @@ func (k *keeping) store(ctx context.Context) error {
 	if len(k.rows) == 0 {
 		return nil
 	}
-	if k.stored >= maxKeptBytes {
+	if k.stored >= k.keptLimit {
 		return fmt.Errorf("the rows kept so far take %s, and %w; save them with `tidemark kept --discard`", human.Size(k.stored), ErrNoRoom)
 	}
 	return withStore(ctx, func() error {

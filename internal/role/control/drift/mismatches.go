@@ -43,15 +43,16 @@ func (k *Keeper) eachPage(ctx context.Context, visit func([]plan.Verdict) error)
 
 // Recheck sends every mismatched key to its lane again, and waits for the verdicts.
 func (k *Keeper) Recheck(ctx context.Context) error {
-	_, err := k.retryAll(ctx, false, func([]plan.Verdict) error { return nil })
+	_, err := k.retryAll(ctx, false, func(page []plan.Verdict) ([]plan.Verdict, error) { return page, nil })
 	return err
 }
 
-// retryAll sends no page to the lanes unless admit has passed it.
-func (k *Keeper) retryAll(ctx context.Context, repair bool, admit func([]plan.Verdict) error) (tried int64, err error) {
-	err = k.eachPage(ctx, func(verdicts []plan.Verdict) error {
-		if err := admit(verdicts); err != nil {
-			return err
+// retryAll sends to the lanes only what admit returns of each page. If that comes with an error, it is the last.
+func (k *Keeper) retryAll(ctx context.Context, repair bool, admit func([]plan.Verdict) ([]plan.Verdict, error)) (tried int64, err error) {
+	err = k.eachPage(ctx, func(page []plan.Verdict) error {
+		verdicts, refusal := admit(page)
+		if len(verdicts) == 0 {
+			return refusal
 		}
 		suspects := make([]plan.Suspect, len(verdicts))
 		for i, verdict := range verdicts {
@@ -60,10 +61,14 @@ func (k *Keeper) retryAll(ctx context.Context, repair bool, admit func([]plan.Ve
 			}
 		}
 		tried += int64(len(suspects))
-		return withStore(ctx, func() error {
+		err := withStore(ctx, func() error {
 			_, err := k.Accuse(ctx, api.Accusation{Migration: k.term.Latest().Migration, Suspects: suspects, Patient: true})
 			return err
 		})
+		if err == nil && refusal != nil {
+			err = k.AwaitVerdicts(ctx) // so that the next try does not keep these rows again
+		}
+		return cmp.Or(refusal, err)
 	})
 	if err != nil {
 		return tried, err

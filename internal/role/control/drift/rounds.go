@@ -53,6 +53,8 @@ type Keeper struct {
 	pace    *pace
 	// kept has the digests of the rows that this term has kept, so that work which is tried again keeps none twice.
 	kept sync.Map
+	// keptLimit is how many bytes of kept rows fill their store.
+	keptLimit int64
 	// queued is about how many suspects are stored. Patient accusers hold admitting.
 	queued    atomic.Int64
 	admitting chansync.Lock
@@ -75,7 +77,7 @@ type Keeper struct {
 // New returns a term's keeper.
 func New(ctx context.Context, term *duty.Term) (*Keeper, error) {
 	k := &Keeper{
-		term: term, pace: newPace(), lastQuestion: uint64(term.Number) << 24,
+		term: term, pace: newPace(), lastQuestion: uint64(term.Number) << 24, keptLimit: maxKeptBytes,
 		accused: chansync.NewSignal(), answers: make(chan api.Answer, 4096), admitting: chansync.NewLock(),
 	}
 	return k, k.recount(ctx)
