@@ -34,13 +34,34 @@ func (m *migration) awaitRelapse() {
 	})
 }
 
+func (m *migration) awaitClosedAgain() {
+	m.Helper()
+	clitest.Eventually(m, "the note", func() bool { return strings.Contains(fmt.Sprint(m.cli.Status().History), "closed the source again") })
+}
+
 func TestSourceThatIsRestoredBetweenWavesIsClosedAgain(t *testing.T) {
 	m := restoreAfterAWave(t, (*migration).keepPostgres)
-	clitest.Eventually(t, "the note", func() bool { return strings.Contains(fmt.Sprint(m.cli.Status().History), "closed the source again") })
+	m.awaitClosedAgain()
 	m.wantRows(fmt.Sprintf("SELECT has_table_privilege('%s', 'customers', 'INSERT'), has_table_privilege('%[1]s', 'acct', 'INSERT')", pgtest.App), "(f,t)")
 	m.wantRows("SELECT count(*) FROM pg_replication_slots", "(0)")
 	m.moveWave("acct", appUsers)
 	m.expectReply(fromTarget, creditAccount, countVisit)
+}
+
+// The backup has a trigger that cancels the first try after the fence has moved, as a timeout behind a dump does.
+func TestClosingOfARestoredSourceIsFinishedAfterItFailsHalfWay(t *testing.T) {
+	m := restoreAfterAWave(t, func(m *migration) func() {
+		m.asAdmin(`CREATE SEQUENCE tries;
+			CREATE FUNCTION cancel_once() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS
+				$$BEGIN IF nextval('public.tries') = 1 THEN RAISE query_canceled; END IF; END$$;
+			CREATE EVENT TRIGGER cancel_once ON ddl_command_start WHEN TAG IN ('CREATE POLICY') EXECUTE FUNCTION cancel_once();
+			ALTER EVENT TRIGGER cancel_once ENABLE ALWAYS`)
+		putBack := m.keepPostgres()
+		m.asAdmin("DROP EVENT TRIGGER cancel_once")
+		return putBack
+	})
+	m.awaitClosedAgain()
+	m.wantRows("SELECT last_value > 1, (SELECT count(*) FROM pg_policy), (SELECT count(*) FROM pg_publication) FROM tries", "(t,1,0)")
 }
 
 func TestTargetThatIsRestoredBetweenWavesServesOnceItsLossIsAccepted(t *testing.T) {
