@@ -25,3 +25,6 @@ Shutting the collections broke two more, by chance. The example did not retry th
 
 Two more failed by chance on a loaded machine, by faults of their own. `TestIndexBuildHoldsUpNeitherAFreezeNorAnOpening` held a build at a fail point where MongoDB cannot call it off, and passed only if the opening came first.
 It now waits until the build is held, at a point where it can. And `pg_restore --clean` of a whole database can deadlock with any session that reads two of its tables, so the tests run it again if it was the one given up.
+
+The drills of upgrades failed in two runs of the suite that had other work beside them, at load averages over 300. Their switches were given up or they never got ready, and no check of an answer failed.
+`test/realdb` had grown to take every core by itself, so `scripts/test` now runs it after the drills. No test's limits, timing or workload changed.
