@@ -27,4 +27,4 @@ Two more failed by chance on a loaded machine, by faults of their own. `TestInde
 It now waits until the build is held, at a point where it can. And `pg_restore --clean` of a whole database can deadlock with any session that reads two of its tables, so the tests run it again if it was the one given up.
 
 The drills of upgrades failed in two runs of the suite that had other work beside them, at load averages over 300. Their switches were given up or they never got ready, and no check of an answer failed.
-`test/realdb` had grown to take every core by itself, so `scripts/test` now runs it after the drills. No test's limits, timing or workload changed.
+`scripts/test` now runs `test/realdb` after the drills, with twice as many tests at once. No test's limits, timing or workload changed.
