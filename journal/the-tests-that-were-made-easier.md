@@ -26,5 +26,5 @@ Shutting the collections broke two more, by chance. The example did not retry th
 Two more failed by chance on a loaded machine, by faults of their own. `TestIndexBuildHoldsUpNeitherAFreezeNorAnOpening` held a build at a fail point where MongoDB cannot call it off, and passed only if the opening came first.
 It now waits until the build is held, at a point where it can. And `pg_restore --clean` of a whole database can deadlock with any session that reads two of its tables, so the tests run it again if it was the one given up.
 
-The drills of upgrades failed in two runs of the suite that had other work beside them, at load averages over 300. Their switches were given up or they never got ready, and no check of an answer failed.
-`scripts/test` now runs `test/realdb` after the drills, with twice as many tests at once. No test's limits, timing or workload changed.
+The drills of upgrades failed in three runs of the suite that had other work beside them, at load averages of 270 to 430. Their switches were given up or they never got ready, and no check of an answer failed.
+`scripts/test` now runs them alone, and more of `test/realdb` at once. Whether the fixes have made the drills need more of the machine is not known. No test's limits, timing or workload changed.
