@@ -14,7 +14,11 @@ var _ side.Bookmarker = (*Side)(nil)
 // Bookmark implements side.Bookmarker. A promoted standby may lack the last moves
 // of the bookmark and nothing else, so there the place of the promotion decides.
 func (s *Side) Bookmark(ctx context.Context, read uint64) (uint64, error) {
-	// A backup from before an upgrade has no bookmark to read.
+	// A backup from before the start has no bookmark, or an earlier wave's.
+	if _, err := s.state.Fence(ctx); err != nil {
+		return 0, err
+	}
+	// One from before an upgrade has none yet.
 	if err := s.state.Upgrade(ctx); err != nil {
 		return 0, err
 	}
