@@ -12,4 +12,8 @@ After `finish`, a value that an op names is always stored. An `update` used to n
 **Test.** `TestPutKeepsAGeneratedValueUntilItsInputChanges`. The test of one answer demanded that a put's value be dropped, and now gives the right value and demands it back on both sides.
 The tester of this fix (a model) judged that weaker, since MongoDB now stores a wrong value too. The old demand stands in `TestPutStoresNoWrongGeneratedValue`, which is expected to fail: without computing it, a wrong value cannot be told from a right one.
 
+**Narrowed later.** Until `finish`, a row that has a value keeps it while its inputs stay, whatever a `put` gives. That is PostgreSQL's answer too, and `TestPutStoresNoWrongGeneratedValue` now demands it.
+The test is still expected to fail for a new row, and the same holds for changed inputs. Only PostgreSQL can compute those, and asking it in each write would make the live side depend on the standby, so that was not built.
+In return, a `put` can no longer correct a value that a plain driver has left stale. A driver or a rollback can.
+
 **Cost.** One read for each `put` on such a table. Before `finish`, a right value that equals the old one beside a changed input cannot be told from a stale one, and becomes null.

@@ -24,6 +24,6 @@ After a rollback, a sequence behind a hash gave a used value. So did one that no
 `TestGatewayRefusesMoneyThatCannotComeBack` and `TestSequenceThatNoColumnOwnsGivesOutNoUsedValue`. `check` now names such a sequence, and it is moved once its column owns it.
 No pattern sees the order of a range's bounds or a `cidr`'s host bits, so a driver can still write those wrongly.
 
-A null element in an array of a `NOT NULL` domain is still taken on MongoDB, and blocks the rollback: `TestNullInAnArrayOfADomainThatTakesNoneIsRefusedOnBothSides`, found by the tester of these fixes (a model). Nothing was built for it.
+[A null element of such a domain](a-null-element-of-a-domain.md) was fixed later.
 
 Two parts harmed ordinary use, and were taken back: [ranges while PostgreSQL is live](ranges-that-postgresql-rewords.md), and [a domain's null in a validator that replay cannot bypass](a-null-in-a-domain-blocked-a-cutover.md).

@@ -112,15 +112,18 @@ func TestNullInADomainThatTakesNoneIsRefusedOnBothSides(t *testing.T) {
 }
 
 func TestNullInAnArrayOfADomainThatTakesNoneIsRefusedOnBothSides(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE DOMAIN given AS int NOT NULL; CREATE TABLE pay (id int PRIMARY KEY, parts given[])"})
+	m := migrate(t, setup{schema: `CREATE DOMAIN given AS int NOT NULL; CREATE TABLE pay (id int PRIMARY KEY, parts given[], plain int[]);
+		INSERT INTO pay VALUES (2, ARRAY[(SELECT 1::given WHERE false)])`}) // which is how a null gets in
 	put := gatewayOp("put", "pay", 1, `"parts": [1, null]`)
 	m.expectReply(`"code":"invalid"`, put)
 	m.cutover()
-	var verdict error
-	if reply := m.transact(put); strings.Contains(reply, "[1,null]") {
-		verdict = fmt.Errorf("MongoDB took a null that PostgreSQL refuses: %s", reply)
-	}
-	knownbug.Expect(t, "a null element of a NOT NULL domain blocks the rollback", "took a null", verdict)
+	m.expectReply(`"code":"invalid"`, put)
+	m.wantInvalid("parts")(m.app.Collection("pay").InsertOne(t.Context(), bson.M{"_id": 3, "parts": bson.A{bson.A{1, nil}}}))
+	m.expectReply(`"parts":[null]`, gatewayOp("get", "pay", 2, ""))
+	m.expectReply(`"parts":null,"plain":[1,null]`, gatewayOp("put", "pay", 1, `"plain": [1, null]`))
+	m.insert("pay", bson.M{"_id": 3, "parts": bson.A{1, 2}})
+	m.rollback()
+	m.cli.Must("verify", "--full")
 }
 
 func TestLivePostgresRewordsARangeForTheGateway(t *testing.T) {

@@ -115,7 +115,7 @@ func TestPutKeepsAGeneratedValueUntilItsInputChanges(t *testing.T) {
 		INSERT INTO line VALUES (1, 3, 'a')`})
 	m.cutover()
 	for _, c := range [][2]string{
-		{`"qty": 3, "note": "b", "total": 15`, `"total":15`}, {`"qty": 3`, `"total":15`},
+		{`"qty": 3, "note": "b", "total": 15`, `"total":15`}, {`"qty": 3`, `"total":15`}, {`"qty": 3, "total": 0`, `"total":15`},
 		{`"qty": 4, "total": 15`, `"total":null`}, {`"qty": 5, "total": 25`, `"total":25`},
 	} {
 		m.expectReply(c[1], gatewayOp("put", "line", 1, c[0]))
@@ -131,11 +131,13 @@ func TestPutStoresNoWrongGeneratedValue(t *testing.T) {
 	put := gatewayOp("put", "narrow", 1, `"twice": 7`)
 	m.expectReply(`"twice":2`, put)
 	m.cutover()
+	m.expectReply(`"twice":2`, put)
+
 	var verdict error
-	if reply := m.transact(put); strings.Contains(reply, `"twice":7`) || strings.Contains(reply, "error") {
-		verdict = fmt.Errorf("a put with a value for a generated column gave %s", reply)
+	if reply := m.transact(gatewayOp("put", "narrow", 2, `"twice": 7`)); strings.Contains(reply, `"twice":7`) || strings.Contains(reply, "error") {
+		verdict = fmt.Errorf("a put of a new row with a value for a generated column gave %s", reply)
 	}
-	knownbug.Expect(t, "MongoDB stores whatever a put gives for a generated column", `"twice":7`, verdict)
+	knownbug.Expect(t, "MongoDB stores whatever a put gives for a generated column whose inputs are new", `"twice":7`, verdict)
 }
 
 func TestValidatorTakesJustTheValuesThatComeBack(t *testing.T) {

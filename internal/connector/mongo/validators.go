@@ -156,7 +156,7 @@ func (c *collection) validatorUnder(st *state, level vigilance) (validator bson.
 	widest.Columns = slices.Clone(widest.Columns)
 	for i := range widest.Columns {
 		column := &widest.Columns[i]
-		if column.RefusesNull = false; !widest.EveryVersion {
+		if column.RefusesNull, column.ElementRefusesNull = false, false; !widest.EveryVersion {
 			continue
 		}
 		if column.Labels = nil; column.Type == record.Text && column.Width == 0 {

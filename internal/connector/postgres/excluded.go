@@ -108,14 +108,10 @@ func (s *Side) fillExcluded(ctx context.Context, r *catalog.Relation, changes []
 func excludedProblems(relations map[string]*catalog.Relation) (problems []side.Problem) {
 	for name, r := range relations {
 		for _, i := range excludedColumns(r.Table) {
-			if c := r.Columns[i]; c.Required {
-				change := "DROP NOT NULL"
-				if c.ByDomain {
-					change = "TYPE " + c.BaseSQL
-				}
+			if c := r.Columns[i]; c.ToAllowNull != "" && c.Default == "" {
 				problems = append(problems, side.Problem{
 					Table: name, Text: fmt.Sprintf("column %q is excluded, NOT NULL and has no default, so no row made on the target could come back", r.Table.Columns[i].Name),
-					Fix: fmt.Sprintf("ALTER TABLE %s ALTER %s %s; -- or give it a default", r.SQL, c.SQL, change),
+					Fix: fmt.Sprintf("ALTER TABLE %s ALTER %s %s; -- or give it a default", r.SQL, c.SQL, c.ToAllowNull),
 				})
 			}
 		}

@@ -78,7 +78,7 @@ func (col *column) schema() bson.D {
 		return append(bson.D{typed(col.types(), col.needsValue())}, col.limits(nil)...)
 	}
 	// An entry is an element, or a list of the next dimension.
-	entry := append(bson.D{typed(append(slices.Clip(col.element.types()), "array"), false)}, col.element.limits([]string{"array"})...)
+	entry := append(bson.D{typed(append(slices.Clip(col.element.types()), "array"), col.element.needsValue())}, col.element.limits([]string{"array"})...)
 	items := entry
 	for range record.MaxDimensions - 1 {
 		items = append(slices.Clip(entry), bson.E{Key: "items", Value: items})

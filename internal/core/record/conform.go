@@ -50,9 +50,6 @@ func (c *Column) Conform(v Value, inKey bool) Value {
 // CheckDeclared accepts a canonical value that PostgreSQL would store in the column just as it is.
 // It leaves an enum to CheckLabels. The error says what to write, and quotes no value.
 func (c *Column) CheckDeclared(v Value) error {
-	if v.State == Null && c.RefusesNull {
-		return c.fault(fmt.Errorf("%w: its domain takes no null", ErrTooWide))
-	}
 	return c.fault(c.eachScalar(v, (*Column).checkDeclared))
 }
 
@@ -62,18 +59,16 @@ func (c *Column) CheckLabels(v Value) error {
 		return nil
 	}
 	return c.fault(c.eachScalar(v, func(c *Column, v Value) error {
-		if !slices.Contains(c.Labels, string(v.Bytes)) {
+		if v.State == Present && !slices.Contains(c.Labels, string(v.Bytes)) {
 			return fmt.Errorf("write one of the labels of type %s", c.declared().head)
 		}
 		return nil
 	}))
 }
 
-// eachScalar checks a present value, or each present element of an array.
+// eachScalar checks each element of a present array, and any other value itself.
 func (c *Column) eachScalar(v Value, check func(*Column, Value) error) error {
-	if v.State != Present {
-		return nil
-	} else if c.Type != Array {
+	if v.State != Present || c.Type != Array {
 		return check(c, v)
 	}
 	_, elements, err := v.Array()
@@ -85,6 +80,11 @@ func (c *Column) eachScalar(v Value, check func(*Column, Value) error) error {
 }
 
 func (c *Column) checkDeclared(v Value) error {
+	if v.State == Null && c.RefusesNull {
+		return fmt.Errorf("%w: its domain takes no null", ErrTooWide)
+	} else if v.State != Present {
+		return nil
+	}
 	switch n := v.Int(); c.Type {
 	case Text:
 		if length, bounded := c.MaxLength(); bounded && len(v.Bytes) > length && utf8.RuneCount(v.Bytes) > length {

@@ -11,7 +11,7 @@ func (t *Table) HasGenerated() bool {
 }
 
 // WithoutStale returns the row that the op has made of old, with what a side that computes nothing should hold in the generated columns.
-// One that still has its old value gets null if a column that it is computed from has changed, and a null takes the old value if none has.
+// One that still has its old value gets null if a column that it is computed from has changed, and one that had a value keeps it if none has.
 // If trusted, the columns that the op names are left as it has them.
 func (op Op) WithoutStale(old, row Row, trusted bool) Row {
 	t := op.Table
@@ -32,7 +32,7 @@ func (op Op) WithoutStale(old, row Row, trusted bool) Row {
 		}
 		if outdated && !changed(i) {
 			after[i] = Value{}
-		} else if !outdated && after[i].State == Null {
+		} else if !outdated && before[i].State == Present {
 			after[i] = before[i]
 		}
 	}

@@ -77,6 +77,8 @@ type Column struct {
 	NotNull bool `json:"not_null,omitempty"`
 	// RefusesNull says that its domain does. Unlike with NotNull, a row may have one all the same.
 	RefusesNull bool `json:"refuses_null,omitempty"`
+	// ElementRefusesNull says the same of an Array's elements.
+	ElementRefusesNull bool `json:"element_refuses_null,omitempty"`
 	// Generated marks a column that the source computes from the others.
 	Generated bool `json:"generated,omitempty"`
 	// Inputs are the Numbers of those others.

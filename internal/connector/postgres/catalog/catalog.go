@@ -48,11 +48,10 @@ type Column struct {
 	Styled bool
 	// Loose says that values with different bytes may compare equal.
 	Loose bool
-	// Default is the SQL for a new row's value, or empty. Required says that it takes no null and has none.
-	Default  string
-	Required bool
-	// ByDomain says that only its domain takes no null.
-	ByDomain bool
+	// Default is the SQL for a new row's value, or empty.
+	Default string
+	// ToAllowNull is the clause of ALTER COLUMN after which it takes a null. It is empty if it takes one already.
+	ToAllowNull string
 	// AlwaysIdentity marks a column that no UPDATE may set.
 	AlwaysIdentity bool
 }

@@ -91,6 +91,7 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		Base: f.baseName(base.Element, f.baseName(a.Type, "")), Version: a.Version,
 	}
 	described.RefusesNull = !described.NotNull && !described.Generated && f.refusesNull(a.Type)
+	described.ElementRefusesNull = !described.Generated && f.refusesNull(base.Element)
 	if len(scalar.Labels) > 0 {
 		described.Labels = scalar.Labels
 	}
@@ -114,9 +115,18 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		Codec:  codec, SQL: Quote(a.Name), TypeOID: a.Type, BaseOID: base.OID, BaseSQL: base.SQL,
 		Alters:  normalizes || modifier >= 0 || codec.Type == record.Decimal || base.OID == pgtype.NameOID,
 		Loose:   normalizes || a.Collation != 0 && !f.collations[a.Collation].Deterministic || base.OID == pgtype.BPCharOID,
-		Default: a.Default, Required: (described.NotNull || described.RefusesNull) && a.Default == "",
-		ByDomain: described.RefusesNull, AlwaysIdentity: a.Identity == "a",
+		Default: a.Default, ToAllowNull: toAllowNull(described, base), AlwaysIdentity: a.Identity == "a",
 	}
+}
+
+func toAllowNull(c record.Column, base typeFacts) string {
+	switch {
+	case c.NotNull:
+		return "DROP NOT NULL"
+	case c.RefusesNull:
+		return "TYPE " + base.SQL
+	}
+	return ""
 }
 
 // visitTypes calls visit for a type and all that it is made of.
