@@ -8,13 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 // stoppedLoneLog stops a group of one whose last write, "acknowledged", is in a file of its own, which it returns.
-func stoppedLoneLog(t *testing.T, applied bool) (c *cluster, path string) {
-	c = startCluster(t, 1, func(config *Config, _ *ledger) { config.SegmentBytes = 1 })
+func stoppedLoneLog(t *testing.T, applied bool, sync func(*os.File) error) (c *cluster, path string) {
+	c = startCluster(t, 1, func(config *Config, _ *ledger) { config.SegmentBytes, config.sync = 1, sync })
 	c.write("earlier")
 	c.write("acknowledged")
 	if applied {
@@ -42,7 +40,7 @@ func TestLoneReplicaDoesNotTakeDamageToItsLastWriteForATornOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, path := stoppedLoneLog(t, false)
+			c, path := stoppedLoneLog(t, false, nil)
 			check(t, damage(path))
 			var err error
 			for range 2 { // The first try must leave the evidence.
@@ -60,22 +58,25 @@ func TestLoneReplicaDoesNotTakeDamageToItsLastWriteForATornOne(t *testing.T) {
 	}
 }
 
-// A power failure takes what the record of the log's end had gained since the kernel last wrote it.
+// A power failure takes what the record of the log's end had gained since it was last synced.
 func TestLoneReplicaNoticesDamageToItsLastWriteAfterAPowerFailure(t *testing.T) {
 	t.Parallel()
-	c, path := stoppedLoneLog(t, false)
-	check(t, errors.Join(flipLastWrite(path), os.Truncate(filepath.Join(filepath.Dir(path), "end"), 0)))
-	var verdict error
-	if l, _, err := c.open(0); err == nil {
-		verdict = errors.New("the log opened without an acknowledged entry")
-		check(t, l.store.Close())
+	var durableEnd []byte
+	c, path := stoppedLoneLog(t, false, func(f *os.File) (err error) {
+		if filepath.Base(f.Name()) == "end" {
+			durableEnd, err = os.ReadFile(f.Name())
+		}
+		return errors.Join(err, f.Sync())
+	})
+	check(t, errors.Join(flipLastWrite(path), os.WriteFile(filepath.Join(filepath.Dir(path), "end"), durableEnd, 0o600)))
+	if _, _, err := c.open(0); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("the log opened with %v, although an acknowledged entry is gone", err)
 	}
-	knownbug.Expect(t, "damage to the last write passes for a torn one after a power failure", "opened without", verdict)
 }
 
 func TestLoneReplicaGoesOnOverDamageToALastWriteThatItsEngineHas(t *testing.T) {
 	t.Parallel()
-	c, path := stoppedLoneLog(t, true)
+	c, path := stoppedLoneLog(t, true, nil)
 	check(t, flipLastWrite(path))
 	c.start(0)
 	if entries := c.converge(); !slices.Contains(entries, "acknowledged") {
@@ -85,7 +86,7 @@ func TestLoneReplicaGoesOnOverDamageToALastWriteThatItsEngineHas(t *testing.T) {
 
 func TestLoneReplicaStillCutsOffATornWrite(t *testing.T) {
 	t.Parallel()
-	c, path := stoppedLoneLog(t, false)
+	c, path := stoppedLoneLog(t, false, nil)
 	check(t, os.WriteFile(path, append(must(os.ReadFile(path))(t), "half a record"...), 0o600))
 	c.start(0)
 	if entries := c.converge(); !slices.Contains(entries, "acknowledged") {

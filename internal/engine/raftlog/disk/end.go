@@ -30,16 +30,25 @@ func readEnd(dir string) (uint64, error) {
 }
 
 func openEnd(dir string) (*os.File, error) {
-	return os.OpenFile(filepath.Join(dir, endFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, endFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := syncPath(dir); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
-// noteEnd follows a sync. It needs none itself, since what a power failure leaves of it is only too low.
+// noteEnd follows the sync of the entries, and has its own. If one served both, a torn write could pass for a damaged one.
 func (s *Store) noteEnd() error {
 	if s.end == nil {
 		return nil
 	}
-	_, err := s.end.WriteAt(encodeEnd(s.Last().Index), 0)
-	return err
+	if _, err := s.end.WriteAt(encodeEnd(s.Last().Index), 0); err != nil {
+		return err
+	}
+	return s.options.Sync(s.end)
 }
 
 // withWayOn says how to give up the last write, if that is all that is damaged.
