@@ -12,9 +12,18 @@ If the peers have trimmed that entry, the replica gets a snapshot in place of al
 
 | Not chosen | Why |
 |---|---|
-| A random step in the term | The old history may then have the later term, and looks like a leader that was cut off |
+| A random step in the term, always | The old history may then have the later term, and only peers that are running can tell it from a leader that was cut off |
 | A new life at each start of all three | An ordinary old disk would be refused too |
 
 **Test.** `TestLaterBackupOfAGroupThatWasPutBackIsRefused`, with a shorter and a longer log. A backup from before the two parted still joins.
 
-**Not covered.** A restore under a clock that is behind the group's earlier start: `TestLaterBackupIsRefusedThoughTheClockWasAheadThen`, expected to fail. No clock can make a healthy replica stop.
+**Under a clock that is behind.** The history that was given up then has the later terms, or the same, and the replica joined. Two rules close that:
+
+- Of two peers that have caught up, one has every committed entry and one has the term of every leader. So the replica stops if both lack its last applied entry, or its log ends in a term past both of theirs.
+- If the clock is more than a minute behind the term, a group that starts together takes a random step of up to 65,535 terms, so that two histories are unlikely to share a term.
+
+`TestLaterBackupIsRefusedThoughTheClockWasAheadThen` has four cases, and each failed before. No clock can make a healthy replica stop.
+
+**Not covered.** The same, when a peer starts at the same time as the replica with the later backup: `TestLaterBackupIsRefusedThoughItsPeersStartWithIt`, expected to fail.
+A peer that starts may have an old disk, so its lower term proves nothing. If its engine had stored an entry of the new history, the peer stops instead. Otherwise the history that was given up wins.
+Refusing a log that lacks an entry which both peers hold was considered, and not built: raft may rightly overwrite such an entry, if it is of an earlier term than the leader that spread it.

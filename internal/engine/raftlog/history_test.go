@@ -74,14 +74,71 @@ func TestLaterBackupOfAGroupThatWasPutBackIsRefused(t *testing.T) {
 	}
 }
 
+// restartADayAhead restarts the group as under a clock that is a day ahead.
+func (c *cluster) restartADayAhead() {
+	ahead := termByClock(c.node(c.leader()).Status().Term, time.Now().Add(24*time.Hour))
+	c.killAll()
+	check(c.t, disk.SaveVote(filepath.Join(c.dir(0), "log", voteFile), disk.Vote{Replicas: 3, Term: ahead}))
+	c.startAll()
+}
+
 func TestLaterBackupIsRefusedThoughTheClockWasAheadThen(t *testing.T) {
+	t.Parallel()
+	for name, given := range map[string]struct{ aheadBeforeBoth, engineBehind, trimmed bool }{
+		"between the backups":                {},
+		"before both backups":                {aheadBeforeBoth: true},
+		"only its log has what was given up": {engineBehind: true},
+		"the peers have trimmed their logs":  {trimmed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 3, nil)
+			if given.aheadBeforeBoth {
+				c.restartADayAhead()
+			}
+			earlier := c.backUpAll()
+			if !given.aheadBeforeBoth {
+				c.restartADayAhead()
+			}
+			c.write("given up")
+			if c.converge(); !given.engineBehind {
+				must(c.node(1).ledger.flush())(t)
+			}
+			c.killAll()
+			later := c.backUp(1)
+			for _, putBack := range earlier {
+				putBack()
+			}
+			c.startAll()
+			last := c.fill()
+			c.converge()
+			for place := 0; place < 3 && given.trimmed; place++ {
+				c.trim(place)
+				eventually(t, "the trim", func() bool { return c.node(place).Status().First > last/2+1 })
+			}
+			c.isolate(1) // Keep raft from meeting the two histories.
+			if c.joinsWith(1, later) {
+				t.Fatal("the replica has joined with a history that was given up")
+			} else if err := c.failure(1); !errors.Is(err, errOtherHistory) {
+				t.Fatalf("the replica ended with %v", err)
+			}
+
+			// A backup from before the two parted is only an old disk.
+			c.heal()
+			earlier[1]()
+			c.start(1)
+			if entries := c.converge(); slices.Contains(entries, "given up") {
+				t.Fatalf("the log holds %q", entries)
+			}
+		})
+	}
+}
+
+func TestLaterBackupIsRefusedThoughItsPeersStartWithIt(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, nil)
 	earlier := c.backUpAll()
-	ahead := termByClock(c.node(c.leader()).Status().Term, time.Now().Add(24*time.Hour))
-	c.killAll()
-	check(t, disk.SaveVote(filepath.Join(c.dir(0), "log", voteFile), disk.Vote{Replicas: 3, Term: ahead}))
-	c.startAll()
+	c.restartADayAhead()
 	c.write("given up")
 	later := c.backUpAll()
 	c.killAll()
@@ -90,12 +147,15 @@ func TestLaterBackupIsRefusedThoughTheClockWasAheadThen(t *testing.T) {
 	}
 	c.startAll()
 	c.converge()
+	c.killAll()
 	c.isolate(1) // Keep raft from meeting the two histories.
+	c.start(0)
+	c.start(2)
 	var verdict error
 	if c.joinsWith(1, later[1]) {
 		verdict = errors.New("the replica has joined with a history that was given up")
 	}
-	knownbug.Expect(t, "a later backup is not refused after a clock has gone back", "has joined", verdict)
+	knownbug.Expect(t, "after a clock has gone back, a later backup is not refused by peers that start too", "has joined", verdict)
 }
 
 func TestNoClockTakesATermBackOrOutOfItsLife(t *testing.T) {

@@ -60,11 +60,12 @@ func (l *Log) join(ctx context.Context) error {
 	return disk.SaveVote(l.path(voteFile), vote)
 }
 
-// findings has the peers' highest term and most up-to-date log, and how many of them have just started too.
+// findings has the peers' highest term and most up-to-date log, how many of
+// them have just started too, and how many lack this replica's last applied entry.
 type findings struct {
-	term       uint64
-	floor      disk.Mark
-	recovering int
+	term                uint64
+	floor               disk.Mark
+	recovering, lacking int
 }
 
 func (l *Log) survey(ctx context.Context) (found findings, err error) {
@@ -88,10 +89,16 @@ func (l *Log) survey(ctx context.Context) (found findings, err error) {
 		if d.GetRecovering() {
 			found.recovering++
 		}
-		// In one history, a log with an entry of a later term has all that was committed before that term.
-		if d.GetLastTerm() > ownTerm && d.GetLacks() {
-			parted = errOtherHistory
+		if d.GetLacks() {
+			found.lacking++
+			// In one history, a log with an entry of a later term has all that was committed before that term.
+			if d.GetLastTerm() > ownTerm {
+				parted = errOtherHistory
+			}
 		}
+	}
+	if l.outOfHistory(found) {
+		parted = errOtherHistory
 	}
 	return found, cmp.Or(checkLives(l.store.Last().Term, lastTerms), parted)
 }
