@@ -16,4 +16,11 @@ Only other rules of service can change that:
 
 A live PostgreSQL or MongoDB that loses a write before replay has read it is the last case too.
 
-**Not tried.** A disk of another store whose log has no epoch at the mark. A healthy replica that was upgraded from the first release looks the same, so the log cannot refuse it: `TestLongerLogOfTheFirstReleaseLacksAnotherStoresMark`, expected to fail.
+**The proof.** Take two runs that are alike until a backup is made of every replica of a shard. In the first, a gateway then has a write acknowledged, and in the second nobody writes. In both the shard is then stopped and put back.
+The write changed only the shard's disks and the writer's memory, and whatever the writer has told since. The restore undoes the first, and each case above erases the rest or puts it out of the reader's reach.
+So the reader gets the same messages in both runs, and gives the same answer. In the second run the old balance is right, and the rules in the table's last column demand that it is served.
+
+Nor can the shard see the restore itself, by its files' inodes or times. A snapshot of a volume keeps those, and a healthy store that is moved changes them.
+
+So the third case has no fix. The first two have one only at the price in the table, which is that a healthy store stops serving whenever no control node can be reached. That was not built.
+A disk of another store is [another matter](a-log-without-epochs-held-every-mark.md).

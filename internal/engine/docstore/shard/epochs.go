@@ -27,6 +27,11 @@ func (c *control) epochAt(index uint64) uint64 {
 	return c.Epochs[i-1].Name
 }
 
+// forgot reports whether an index may have had an epoch that is no longer kept. Any other without one is the first release's.
+func (c *control) forgot(index uint64) bool {
+	return len(c.Epochs) > maxEpochs && index < c.Epochs[0].Start
+}
+
 // enterEpoch records the epoch of the entry being applied, if it names one.
 func (u *update) enterEpoch(name uint64) {
 	if index := u.progress.Applied; name != 0 && name != u.control.epochAt(index) {
@@ -58,7 +63,7 @@ func (s *Shard) Holds(mark side.Mark, applied uint64) error {
 	if mark.Commit > applied {
 		return fmt.Errorf("%w, which is at %d", side.ErrAhead, applied)
 	}
-	if own := s.EpochAt(mark.Commit); own != 0 && mark.Epoch != 0 && own != mark.Epoch {
+	if c := s.control.Load(); c != nil && mark.Epoch != 0 && !c.forgot(mark.Commit) && c.epochAt(mark.Commit) != mark.Epoch {
 		return fmt.Errorf("%w: the log has lost the entry at %d, and used its place again", side.ErrAhead, mark.Commit)
 	}
 	return nil

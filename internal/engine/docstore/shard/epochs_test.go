@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 // lead logs a new leader's empty entry if it has a term, and then some commands of one run.
@@ -54,15 +53,17 @@ func TestAMarkOlderThanEveryKnownEpochIsHeld(t *testing.T) {
 	}
 }
 
-// The first release's commands have no epoch.
+// The first release's commands have no epoch, and nor has any mark that was taken of them.
 func TestLongerLogOfTheFirstReleaseLacksAnotherStoresMark(t *testing.T) {
 	mark, stranger := prepared(t).lead(1, 111, 1)[0], prepared(t)
-	stranger.lead(0, 0, 20)
-	var verdict error
-	if stranger.Holds(mark, stranger.Applied()) == nil {
-		verdict = errors.New("the log of another store holds the mark")
+	own := stranger.lead(0, 0, 20)
+	own = append(own, stranger.lead(2, 222, 3)...)
+	if err := stranger.Holds(mark, stranger.Applied()); !errors.Is(err, side.ErrAhead) {
+		t.Errorf("the log gives %v for the mark of another store", err)
 	}
-	knownbug.Expect(t, "a restore that leaves no trace", "holds the mark", verdict)
+	for _, mark := range own {
+		must(t, stranger.Holds(mark, stranger.Applied()))
+	}
 }
 
 // Each entry begins an epoch, named by its index, while reads go on.
