@@ -10,6 +10,4 @@
 
 **Test.** `TestWhatFollowedFromALostDocumentIsReportedAndMended`, on each replica.
 
-**Still open.** Until the scrub has found the loss, a leader that has it answers from its own bytes. It can refuse a write that its peers apply: `TestLeaderThatHasLostADocumentRefusesNothingThatItsPeersApply`, expected to fail.
-Nothing on that replica tells a lost document from one that never was. Only a second replica's answer to every miss could, and that was not built.
-Pebble's and the pages' checksums stop a replica that reads rotten bytes, so this takes damage that gets past them.
+What such a replica answers while it leads is in [another entry](a-refusal-that-the-peers-did-not-share.md).

@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
+	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
@@ -23,30 +25,38 @@ func startWithTwoTables(t *testing.T) *fixture {
 	return f
 }
 
-// payFromALostAccount has a node silently lose an account, and then makes a payment that needs it.
-func (f *fixture) payFromALostAccount(node int) error {
-	accounts, payments, id := f.tables[0], f.tables[1], record.IntValue(int64(node))
+// loseAccount has a node silently lose the account of its own number, whose key and row it returns.
+func (f *fixture) loseAccount(node int) (record.Key, record.Row) {
+	accounts, id := f.tables[0], record.IntValue(int64(node))
 	key, row := accounts.AppendKey(nil, id), record.NewRow(id, record.IntValue(5))
-	f.eventually(func() error {
-		return f.Execute(f.ctx, 1, []side.Txn{{{Kind: record.Put, Table: accounts, Key: key, Row: row}}})[0].Err
-	})
+	f.eventually(func() error { return f.run(record.Op{Kind: record.Put, Table: accounts, Key: key, Row: row}).Err })
 	lose := &pb.Tamper{Items: wire.Items{}.Append(wire.Item{Kind: wire.Delete, Collection: f.table(accounts).nameBytes, Key: key})}
 	f.eventually(func() error {
 		_, err := callReplica(f.ctx, f.Side, replica{0, node}, pb.ShardClient.Corrupt, lose)
 		return err
 	})
-	var answer error
+	return key, row
+}
+
+func (f *fixture) run(ops ...record.Op) side.Outcome { return f.Execute(f.ctx, 1, []side.Txn{ops})[0] }
+
+// pay makes a payment that needs its account, until the shard's leader has run it, and returns the answer.
+func (f *fixture) pay(key record.Key, row record.Row) (answer error) {
 	f.eventually(func() error {
-		answer = f.Execute(f.ctx, 1, []side.Txn{{
-			{Kind: record.Update, Table: accounts, Key: key, Row: f.partial("amount", record.IntValue(0))},
-			{Kind: record.Put, Table: payments, Key: key, Row: row},
-		}})[0].Err
-		if errors.Is(answer, record.ErrNotFound) {
+		answer = f.run(
+			record.Op{Kind: record.Update, Table: f.tables[0], Key: key, Row: f.partial("amount", record.IntValue(0))},
+			record.Op{Kind: record.Put, Table: f.tables[1], Key: key, Row: row},
+		).Err
+		if errors.Is(answer, record.ErrNotFound) || unconfirmed(answer) {
 			return nil
 		}
 		return answer
 	})
 	return answer
+}
+
+func unconfirmed(err error) bool {
+	return errors.Is(err, raftlog.ErrUnknown) && strings.Contains(err.Error(), "no peer confirms")
 }
 
 // mendAll scrubs and mends a node until it is sound, and returns the tables that were reported.
@@ -69,7 +79,7 @@ func (f *fixture) mendAll(node int) (reported []string) {
 func TestWhatFollowedFromALostDocumentIsReportedAndMended(t *testing.T) {
 	f := startWithTwoTables(t)
 	for node := range 3 {
-		_ = f.payFromALostAccount(node) // The answer depends on who leads.
+		_ = f.pay(f.loseAccount(node)) // The answer depends on who leads.
 		if reported := f.mendAll(node); !slices.Equal(reported, []string{"accounts", "payments"}) {
 			t.Errorf("node %d reported %v", node, reported)
 		}
@@ -82,19 +92,52 @@ func TestWhatFollowedFromALostDocumentIsReportedAndMended(t *testing.T) {
 
 func TestLeaderThatHasLostADocumentRefusesNothingThatItsPeersApply(t *testing.T) {
 	f := startWithTwoTables(t)
-	var verdict error
-	// Each replica takes turns, so that one of them is the leader.
-	for turn := 0; turn < 30 && verdict == nil; turn++ {
-		node, payment := turn%3, side.Txn{{Kind: record.Get, Table: f.tables[1], Key: f.tables[1].AppendKey(nil, record.IntValue(int64(turn%3)))}}
-		refusal := f.payFromALostAccount(node)
-		f.mendAll(node)
-		var found side.Outcome
-		f.eventually(func() error { found = f.Execute(f.ctx, 1, []side.Txn{payment})[0]; return found.Err })
-		if refusal != nil && found.Rows[0] != nil {
-			verdict = fmt.Errorf("a payment was applied after the answer: %w", refusal)
+	// Each replica takes turns, until one of them has been the leader.
+	for turn, answer := 0, error(nil); answer == nil; turn++ {
+		if turn == 30 {
+			t.Fatal("no replica led while it lacked the account")
 		}
-		payment[0].Kind = record.Delete
-		f.eventually(func() error { return f.Execute(f.ctx, 1, []side.Txn{payment})[0].Err })
+		key, row := f.loseAccount(turn % 3)
+		if answer = f.pay(key, row); side.Refused(answer) {
+			t.Fatalf("a payment that two replicas applied was refused: %v", answer)
+		}
+		f.mendAll(turn % 3)
+		f.eventually(func() error {
+			found := f.run(record.Op{Kind: record.Get, Table: f.tables[1], Key: key})
+			if found.Err == nil && found.Rows[0] == nil {
+				t.Fatal("the payment was not applied")
+			}
+			return found.Err
+		})
 	}
-	knownbug.Expect(t, "a leader answers from a document that it has silently lost", "was applied after", verdict)
+}
+
+func TestWriteOfADocumentThatNeverWasIsRefusedWhicheverReplicaIsDown(t *testing.T) {
+	f := startWithTwoTables(t)
+	id := record.IntValue(7)
+	refused := func() error {
+		if err := f.pay(f.tables[0].AppendKey(nil, id), record.NewRow(id, id)); !errors.Is(err, record.ErrNotFound) {
+			return fmt.Errorf("a payment from no account gave %w", err)
+		}
+		return nil
+	}
+	f.eventually(refused)
+	for node := range 3 {
+		f.cluster.Stop(0, node)
+		f.eventually(refused)
+		f.cluster.Restart(0, node)
+		f.settled()
+	}
+}
+
+func TestLeaderThatHasLostADocumentAcceptsNoInsertThatItsPeersRefuse(t *testing.T) {
+	f := startWithTwoTables(t)
+	var verdict error
+	for turn := 0; turn < 30 && verdict == nil; turn++ {
+		key, row := f.loseAccount(turn % 3)
+		if f.run(record.Op{Kind: record.Insert, Table: f.tables[0], Key: key, Row: row}).Err == nil {
+			verdict = errors.New("an account that two replicas hold was inserted again")
+		}
+	}
+	knownbug.Expect(t, "a leader answers from a document that it has silently lost", "inserted again", verdict)
 }

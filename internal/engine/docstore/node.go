@@ -16,6 +16,7 @@ import (
 	"net"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -116,6 +117,10 @@ func Run(ctx context.Context, config Config) error {
 func (n *node) peers() []string { return n.config.Shards[n.config.Shard] }
 func (n *node) dataDir() string { return filepath.Join(n.config.Dir, "data") }
 func (n *node) logDir() string  { return filepath.Join(n.config.Dir, "log") }
+
+func (n *node) otherPeers() []string {
+	return slices.Delete(slices.Clone(n.peers()), n.config.Replica, n.config.Replica+1)
+}
 
 func (n *node) run(ctx context.Context) (err error) {
 	config := n.config

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
@@ -29,8 +28,7 @@ func (n *node) salvage(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerPatience)
 	defer cancel()
-	others := slices.Delete(slices.Clone(n.peers()), n.config.Replica, n.config.Replica+1)
-	for _, peer := range raftlog.NewGroup(n.config.Network, others).Standings(ctx) {
+	for _, peer := range raftlog.NewGroup(n.config.Network, n.otherPeers()).Standings(ctx) {
 		if peer.Behind != nil {
 			return fmt.Errorf("the replica at %s cannot stand in: %w", peer.Address, peer.Behind)
 		}

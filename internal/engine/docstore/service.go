@@ -96,7 +96,11 @@ func (n *node) propose(ctx context.Context, command *pb.Command, t *turn) (*pb.R
 	if refusal, refused := result.(error); refused {
 		return nil, wire.ToStatus(refusal)
 	}
-	return n.marked(result.(*pb.Result)), nil
+	applied := result.(*pb.Result)
+	if err := n.confirmMisses(ctx, applied); err != nil {
+		return nil, err
+	}
+	return n.marked(applied), nil
 }
 
 // patienceFor is how long a command may wait to share a sync. Among many shards the

@@ -34,6 +34,7 @@ const (
 	Shard_Copy_FullMethodName        = "/tidemark.docstore.v1.Shard/Copy"
 	Shard_ReadPinned_FullMethodName  = "/tidemark.docstore.v1.Shard/ReadPinned"
 	Shard_Corrupt_FullMethodName     = "/tidemark.docstore.v1.Shard/Corrupt"
+	Shard_Confirm_FullMethodName     = "/tidemark.docstore.v1.Shard/Confirm"
 )
 
 // ShardClient is the client API for Shard service.
@@ -60,6 +61,7 @@ type ShardClient interface {
 	Copy(ctx context.Context, in *CopyRequest, opts ...grpc.CallOption) (*Empty, error)
 	ReadPinned(ctx context.Context, in *PinnedRequest, opts ...grpc.CallOption) (*PinnedReply, error)
 	Corrupt(ctx context.Context, in *Tamper, opts ...grpc.CallOption) (*Empty, error)
+	Confirm(ctx context.Context, in *Misses, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type shardClient struct {
@@ -220,6 +222,16 @@ func (c *shardClient) Corrupt(ctx context.Context, in *Tamper, opts ...grpc.Call
 	return out, nil
 }
 
+func (c *shardClient) Confirm(ctx context.Context, in *Misses, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Shard_Confirm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ShardServer is the server API for Shard service.
 // All implementations must embed UnimplementedShardServer
 // for forward compatibility.
@@ -244,6 +256,7 @@ type ShardServer interface {
 	Copy(context.Context, *CopyRequest) (*Empty, error)
 	ReadPinned(context.Context, *PinnedRequest) (*PinnedReply, error)
 	Corrupt(context.Context, *Tamper) (*Empty, error)
+	Confirm(context.Context, *Misses) (*Empty, error)
 	mustEmbedUnimplementedShardServer()
 }
 
@@ -298,6 +311,9 @@ func (UnimplementedShardServer) ReadPinned(context.Context, *PinnedRequest) (*Pi
 }
 func (UnimplementedShardServer) Corrupt(context.Context, *Tamper) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method Corrupt not implemented")
+}
+func (UnimplementedShardServer) Confirm(context.Context, *Misses) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Confirm not implemented")
 }
 func (UnimplementedShardServer) mustEmbedUnimplementedShardServer() {}
 func (UnimplementedShardServer) testEmbeddedByValue()               {}
@@ -590,6 +606,24 @@ func _Shard_Corrupt_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Shard_Confirm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Misses)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ShardServer).Confirm(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Shard_Confirm_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ShardServer).Confirm(ctx, req.(*Misses))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Shard_ServiceDesc is the grpc.ServiceDesc for Shard service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -656,6 +690,10 @@ var Shard_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Corrupt",
 			Handler:    _Shard_Corrupt_Handler,
+		},
+		{
+			MethodName: "Confirm",
+			Handler:    _Shard_Confirm_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

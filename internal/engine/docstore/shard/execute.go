@@ -26,6 +26,8 @@ type executor struct {
 	losses  *loss.Record
 	// metLoss says that a transaction was refused for a document that may have been lost.
 	metLoss bool
+	// misses is as in docstorepb.Result.
+	misses uint64
 
 	// inParts says that it runs parts, and intending that their effects go into intents.
 	inParts, intending bool
@@ -136,6 +138,9 @@ func (e *executor) try(ops []wire.Item, slots []*slot) error {
 			return loss.ErrUnreadable
 		}
 		document, err := perform(op, s.document)
+		if errors.Is(err, record.ErrNotFound) {
+			e.misses = withMiss(e.misses, e.next)
+		}
 		if err != nil && s.tentative {
 			return wire.ErrEntangled
 		} else if err != nil {
@@ -219,7 +224,8 @@ func (u *update) runExecutor(execute *pb.Execute, admit func([]wire.Item) error,
 		return errors.New("it may have been acknowledged, and needs a document that a damaged file held")
 	}
 	u.store(w)
-	u.result.Outcomes = e.outcomes
+	u.result.Outcomes, u.result.Misses = e.outcomes, e.misses
+	u.shard.misses.note(u.progress.Applied, e.misses)
 	return u.logChanges(e.changes)
 }
 

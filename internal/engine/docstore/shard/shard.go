@@ -68,6 +68,7 @@ type Shard struct {
 
 	losses *loss.Record
 	held   heldSnapshots
+	misses recentMisses
 	// pinned holds, by id, what to do under mu when a Pin is applied.
 	pinned sync.Map
 }
