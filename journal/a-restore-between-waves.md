@@ -21,4 +21,4 @@ So a restore that spans a change of leader is not closed unasked, and `check` na
 A backup from before the wave's `start` has no fence, and is the same as a source whose tables were reopened on purpose. It is left as it is.
 
 A closing that timed out behind a dump, after the fence had moved, was taken for done: the policy was never made, and the history said nothing. The leader now remembers the relapse until a try succeeds.
-`TestClosingOfARestoredSourceIsFinishedAfterItFailsHalfWay` cancels the first try at that point. It remembers only within its term, so by the code a change of leader between two tries still leaves the closing half done.
+`TestClosingOfARestoredSourceIsFinishedAfterItFailsHalfWay` cancels the first try at that point. It remembered only within its term, and [now keeps that on record](a-new-leader-left-a-closing-half-done.md).

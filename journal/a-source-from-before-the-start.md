@@ -17,5 +17,4 @@ In a second wave, a backup from before the first wave left that wave's tables op
 And in a third wave it stalled, since it used the first wave's name, which the backup had ended. It uses the last wave's.
 Tests: `TestReopenedTableStaysOnTheSourceThroughALaterWavesRestore`, `TestRestoreIntoTheFirstWaveClosesTheSecondToo`.
 
-**Still open.** A moved table that the backup has in a form that cannot be migrated, such as with no key, is not described, and so not closed. If the migration's user does not own it there, the running wave's tables stay open too, and `recopy` fails.
-No fix was tried. The first needs the table enlisted by name alone, as a closed side's namesakes are. `TestMovedTableThatIsRestoredWithoutItsKeyIsClosedAgain` is expected to fail.
+A moved table that the backup has with no key or another owner has [an entry of its own](a-moved-table-restored-unfit.md).

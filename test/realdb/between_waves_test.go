@@ -64,6 +64,27 @@ func TestClosingOfARestoredSourceIsFinishedAfterItFailsHalfWay(t *testing.T) {
 	m.wantRows("SELECT last_value > 1, (SELECT count(*) FROM pg_policy), (SELECT count(*) FROM pg_publication) FROM tries", "(t,1,0)")
 }
 
+// The backup has a trigger that cancels every try after the fence has moved, until the leader has changed.
+func TestClosingOfARestoredSourceIsFinishedByTheNextLeader(t *testing.T) {
+	m := restoreAfterAWave(t, func(m *migration) func() {
+		m.asAdmin(`CREATE SEQUENCE tries;
+			CREATE FUNCTION cancel() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS
+				$$BEGIN PERFORM nextval('public.tries'); RAISE query_canceled; END$$;
+			CREATE EVENT TRIGGER cancel ON ddl_command_start WHEN TAG IN ('CREATE POLICY') EXECUTE FUNCTION cancel();
+			ALTER EVENT TRIGGER cancel ENABLE ALWAYS`)
+		putBack := m.keepPostgres()
+		m.asAdmin("DROP EVENT TRIGGER cancel")
+		return putBack
+	})
+	m.awaitTrue("is_called FROM tries")
+	m.onControlNodes((*local.Node).Kill)
+	m.asAdmin("DROP EVENT TRIGGER cancel")
+	m.onControlNodes((*local.Node).Start)
+	m.awaitTrue("NOT EXISTS (SELECT FROM pg_publication)")
+	m.awaitClosedAgain()
+	m.wantClosedForGood("customers")
+}
+
 func TestTargetThatIsRestoredBetweenWavesServesOnceItsLossIsAccepted(t *testing.T) {
 	m := restoreAfterAWave(t, func(m *migration) func() { return m.keepMongo(m.mongo.Sets[0]) })
 	m.awaitRelapse()

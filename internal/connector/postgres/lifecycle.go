@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -62,13 +62,7 @@ func (s *Side) Release(ctx context.Context, confirm func(context.Context) error)
 	return s.state.Release(ctx, s.planned(), confirm)
 }
 
-func (s *Side) planned() (p state.Planned) {
-	for _, t := range s.config.Tables {
-		p.Names = append(p.Names, t.Name)
-	}
-	p.Schemas, p.Names = catalog.SplitNames(p.Names)
-	return p
-}
+func (s *Side) planned() state.Planned { return inParts(record.Names(s.config.Tables)) }
 
 // RenewLog implements side.Streamer.
 func (s *Side) RenewLog(ctx context.Context, _ int) error {

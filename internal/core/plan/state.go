@@ -68,6 +68,8 @@ type State struct {
 	Left    []string `json:"left,omitempty"`
 	// SourceLeft says that finish does not wait for the source, which has yet to be cleaned up.
 	SourceLeft bool `json:"source_left,omitempty"`
+	// Reclosing says that a restore has opened tables that finished migrations had closed on the source, and that not all are closed again.
+	Reclosing bool `json:"reclosing,omitempty"`
 	// Unlisted says that the release which made the latest cutover noted no Earlier.
 	Unlisted bool `json:"unlisted,omitempty"`
 	// Unindexed has the tables whose indexes have changed or that have new Unfilled columns, until the target has caught up.

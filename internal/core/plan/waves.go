@@ -86,6 +86,14 @@ func (p *Plan) PastAfter(live side.Role) []Past {
 	return slices.Concat(p.Past[max(len(p.Past)+1-maxPast, 0):], []Past{own})
 }
 
+// ClosedAfter names the tables that are closed on the source for good, once p's migration has ended with a side live.
+func (p *Plan) ClosedAfter(live side.Role) []string {
+	if live != side.Target {
+		return p.Closed
+	}
+	return slices.Concat(p.Closed, record.Names(p.Tables))
+}
+
 // ConfigOf returns what opens one of p's sides as a past migration's.
 func (p *Plan) ConfigOf(past Past, role side.Role) side.Config {
 	config := p.Config(role)

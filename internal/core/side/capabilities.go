@@ -16,6 +16,7 @@ type Capabilities struct {
 	Releaser      Releaser
 	DeletionNoter DeletionNoter
 	Recounter     Recounter
+	Recloser      Recloser
 
 	// Only a target has these.
 	Loader    Loader
@@ -72,6 +73,7 @@ func Of(store Store) Side {
 	c.Releaser, _ = store.(Releaser)
 	c.DeletionNoter, _ = store.(DeletionNoter)
 	c.Recounter, _ = store.(Recounter)
+	c.Recloser, _ = store.(Recloser)
 	c.Occupied, _ = store.(Occupied)
 	c.Holder, _ = store.(Holder)
 	c.Loader, _ = store.(Loader)

@@ -31,7 +31,7 @@ var errUnguarded = errors.New("a fence trigger or a partition changed during the
 
 // Fence returns the stored fence.
 func (s State) Fence(ctx context.Context) (fence side.Fence, err error) {
-	err = s.Pool.QueryRow(ctx, "SELECT attempt, step FROM _tidemark.current($1)", s.Migration).Scan(&fence.Attempt, &fence.Step)
+	err = s.Pool.QueryRow(ctx, s.own("SELECT attempt, step FROM _tidemark.current($1)"), s.Migration).Scan(&fence.Attempt, &fence.Step)
 	return fence, Translate(err)
 }
 
@@ -127,8 +127,8 @@ func (t trespasser) obstacle() error {
 // If before is not nil, it leaves out sessions that are not in it: they came
 // after the fence, and hold a lock only while they are being refused.
 func (s State) remaining(ctx context.Context, at side.Fence, before []trespasser) ([]trespasser, error) {
-	rows, _ := s.Pool.Query(ctx, `
-		SELECT virtualtransaction, coalesce(pid, 0), login, endable FROM _tidemark.trespassers WHERE (attempt, step) = ($1, $2)`,
+	rows, _ := s.Pool.Query(ctx, s.own(`
+		SELECT virtualtransaction, coalesce(pid, 0), login, endable FROM _tidemark.trespassers WHERE (attempt, step) = ($1, $2)`),
 		at.Attempt, int(at.Step))
 	now, err := pgx.CollectRows(rows, pgx.RowToStructByPos[trespasser])
 	return slices.DeleteFunc(now, func(t trespasser) bool {

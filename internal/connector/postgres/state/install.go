@@ -141,9 +141,12 @@ func (s State) install(ctx context.Context, tx pgx.Tx, config side.Config) error
 	if _, err := tx.Exec(ctx, "CREATE SCHEMA _tidemark;"+defineScript()); err != nil {
 		return err
 	}
-	var taken bool
-	if err := tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)", Publication).Scan(&taken); err != nil {
+	var taken, finished bool
+	if err := tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1), EXISTS (SELECT FROM pg_namespace WHERE nspname = $2)",
+		Publication, s.asideName()).Scan(&taken, &finished); err != nil {
 		return err
+	} else if finished {
+		return errLeft
 	} else if taken {
 		return fmt.Errorf("a publication named %s exists, and no migration made it", Publication)
 	}

@@ -198,7 +198,7 @@ const dropSchema = `DO $$BEGIN
 	IF FOUND THEN DROP SCHEMA _tidemark CASCADE; END IF; END$$`
 
 func collect[T any](ctx context.Context, s State, sql string, args ...any) ([]T, error) {
-	rows, _ := s.Pool.Query(ctx, sql, args...)
+	rows, _ := s.Pool.Query(ctx, s.own(sql), args...)
 	all, err := pgx.CollectRows(rows, pgx.RowTo[T])
 	return all, Translate(err)
 }

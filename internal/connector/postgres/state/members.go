@@ -14,14 +14,20 @@ import (
 type Planned struct{ Schemas, Names []string }
 
 // EnlistNamesakes fences each table that has taken a planned name, whether or not it can be migrated.
+// Those of this user come first, since it fails on another's.
 func (s State) EnlistNamesakes(ctx context.Context, p Planned) error {
-	tables, err := collect[uint32](ctx, s, `
-		SELECT root FROM _tidemark.planned($1, $2) WHERE root IS NOT NULL
-		EXCEPT SELECT member FROM _tidemark.members EXCEPT (`+MovedTables+`)`, p.Schemas, p.Names)
-	if len(tables) == 0 {
-		return err
+	for _, own := range []bool{true, false} {
+		tables, err := collect[uint32](ctx, s, `
+			SELECT root FROM _tidemark.planned($1, $2) JOIN pg_class ON oid = root WHERE pg_has_role(relowner, 'USAGE') = $3
+			EXCEPT SELECT member FROM _tidemark.members EXCEPT (`+MovedTables+`)`, p.Schemas, p.Names, own)
+		if len(tables) > 0 {
+			err = s.Enlist(ctx, tables)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return s.Enlist(ctx, tables)
+	return nil
 }
 
 // Release takes out of the fence the tables that are no longer planned. One that is in use waits for the next call.

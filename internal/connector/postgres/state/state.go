@@ -9,6 +9,7 @@ package state
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -30,10 +31,22 @@ const (
 type State struct {
 	Pool      *pgxpool.Pool
 	Migration string
+	// aside says that the migration has finished, and that its schema has been given asideName.
+	aside bool
+}
+
+func (s State) asideName() string { return Schema + "_" + s.Migration }
+
+// own has a statement name this migration's schema.
+func (s State) own(sql string) string {
+	if !s.aside {
+		return sql
+	}
+	return strings.ReplaceAll(sql, Schema+".", s.asideName()+".")
 }
 
 func (s State) exec(ctx context.Context, sql string, args ...any) error {
-	_, err := s.Pool.Exec(ctx, sql, args...)
+	_, err := s.Pool.Exec(ctx, s.own(sql), args...)
 	return Translate(err)
 }
 

@@ -43,7 +43,7 @@ func (s State) setAsideFinished(ctx context.Context) error {
 		if finished.RowsAffected() == 0 {
 			return err
 		}
-		name := Schema + "_" + earlier.Migration
+		name := earlier.asideName()
 		_, err = tx.Exec(ctx, "ALTER SCHEMA _tidemark RENAME TO "+name+";"+defineFinished(name))
 		return err
 	})

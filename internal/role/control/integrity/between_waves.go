@@ -3,12 +3,10 @@ package integrity
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
-	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
@@ -19,28 +17,46 @@ import (
 // goneSourceInterval spares a source that may well have been given up.
 const goneSourceInterval = 30 * time.Second
 
-// sourceWatch is what one term has seen of the source since a migration ended.
-type sourceWatch struct {
-	// whole says that it was seen as the migrations had left it. One that was restored while no leader looked may be in use on purpose.
-	whole bool
-	// relapsed says that it has gone back since, and is not yet closed.
-	relapsed bool
-}
-
 // keepSourceClosed closes again a source that goes back to before a finish, since the target serves those tables.
+// It also finishes a closing that is on record, whoever began it, and whether or not a migration runs.
 func (g *Guard) keepSourceClosed(ctx context.Context) {
-	var watch sourceWatch
+	var whole bool
 	for wait, failures := time.Duration(0), 0; retry.Sleep(ctx, wait) == nil; wait = min(fenceInterval*time.Duration(1+failures/10), goneSourceInterval) {
-		if failures++; g.closeRestoredSource(ctx, &watch) == nil {
+		err := g.noticeRelapse(ctx, &whole)
+		if err == nil {
+			err = g.finishReclosing(ctx)
+			g.term.Keep(ctx, "close the source's moved tables again", err)
+		}
+		if failures++; err == nil {
 			failures = 0
 		}
 	}
 }
 
-func (g *Guard) closeRestoredSource(ctx context.Context, watch *sourceWatch) error {
+// noticeRelapse puts on record a source that has gone back, if this term has seen it whole, as the migrations had left it.
+// One that was restored while no leader looked may be in use on purpose.
+func (g *Guard) noticeRelapse(ctx context.Context, whole *bool) error {
 	state := g.term.Latest()
-	if state.Stage != plan.Ended || state.SourceLeft {
-		*watch = sourceWatch{whole: state.Stage != plan.Ended}
+	if state.Stage != plan.Ended || state.SourceLeft || state.Reclosing {
+		*whole = state.Stage != plan.Ended || state.Reclosing
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	p, err := g.term.Plan(ctx)
+	if err != nil || p.Migration != state.Migration || len(p.ClosedAfter(state.Live)) == 0 {
+		return err
+	}
+	found, err := duty.Relapse(ctx, g.term.Open, p, side.Source, p.PastAfter(state.Live))
+	if *whole = *whole || found == nil && err == nil; *whole && found != nil {
+		_, err = g.term.Apply(ctx, migration.Reclosing{Migration: state.Migration})
+	}
+	return err
+}
+
+func (g *Guard) finishReclosing(ctx context.Context) error {
+	state := g.term.Latest()
+	if !state.Reclosing || state.SourceLeft {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
@@ -49,19 +65,9 @@ func (g *Guard) closeRestoredSource(ctx context.Context, watch *sourceWatch) err
 	if err != nil || p.Migration != state.Migration {
 		return err
 	}
-	past, closed := p.PastAfter(state.Live), p.Closed
-	if state.Live == side.Target {
-		closed = slices.Concat(closed, record.Names(p.Tables))
-	}
-	if len(closed) == 0 {
-		return nil
-	}
-	if !watch.relapsed {
-		found, err := duty.Relapse(ctx, g.term.Open, p, side.Source, past)
-		watch.whole = watch.whole || found == nil && err == nil
-		if watch.relapsed = watch.whole && found != nil; !watch.relapsed {
-			return err
-		}
+	past, closed := p.Past, p.Closed
+	if state.Stage == plan.Ended {
+		past, closed = p.PastAfter(state.Live), p.ClosedAfter(state.Live)
 	}
 	err = g.term.Reclose(ctx, p, past, closed, func(context.Context) error {
 		if g.term.Latest().Migration != state.Migration {
@@ -75,8 +81,7 @@ func (g *Guard) closeRestoredSource(ctx context.Context, watch *sourceWatch) err
 	if found, err := duty.Relapse(ctx, g.term.Open, p, side.Source, past); found != nil || err != nil {
 		return err // an aborted migration has it closed, which only the operator ends
 	}
-	watch.relapsed = false
-	_, err = g.term.Apply(ctx, migration.Noted{Text: "closed the source again, which had gone back into an ended migration; what its moved tables took meanwhile is not on the target"})
+	_, err = g.term.Apply(ctx, migration.Reclosing{Migration: state.Migration, Done: true})
 	return err
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
-	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/integrity"
 )
 
@@ -51,7 +50,11 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 		}}, nil
 	}
 	p.Moved, p.MovedUsers, p.TargetPlace, p.Elsewhere = moved, earlier.MovedUsers, earlier.TargetPlace, earlier.Elsewhere
-	if err := l.noteClosed(ctx, p, held); err != nil {
+	var reclosing []string
+	if state.Reclosing {
+		reclosing = latest.ClosedAfter(state.Live)
+	}
+	if err := l.noteClosed(ctx, p, held, reclosing); err != nil {
 		return nil, fmt.Errorf("ask the source for an earlier migration's tables: %w", err)
 	}
 	var problems []side.Problem
@@ -66,7 +69,8 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 }
 
 // noteClosed fills in a plan's Closed. A table that is open on the source and gone from the target is no longer moved.
-func (l *Leader) noteClosed(ctx context.Context, p *plan.Plan, held map[string]string) error {
+// Those that are still to be closed again after a restore count as closed.
+func (l *Leader) noteClosed(ctx context.Context, p *plan.Plan, held map[string]string, reclosing []string) error {
 	ctx, cancel := context.WithTimeout(ctx, holdingsTimeout)
 	defer cancel()
 	config := p.Config(side.Source)
@@ -76,12 +80,11 @@ func (l *Leader) noteClosed(ctx context.Context, p *plan.Plan, held map[string]s
 		return err
 	}
 	defer source.Close()
-	if source.As.Occupied == nil {
+	if source.As.Recloser == nil {
 		return nil
 	}
-	tables, err := duty.OpenNamesakes(ctx, source, record.Names(p.Moved))
-	open := record.Names(tables)
-	p.Closed = slices.DeleteFunc(record.Names(p.Moved), func(name string) bool { return slices.Contains(open, name) })
+	open, err := source.As.Recloser.StillOpen(ctx, record.Names(p.Moved))
+	p.Closed = slices.DeleteFunc(record.Names(p.Moved), func(name string) bool { return slices.Contains(open, name) && !slices.Contains(reclosing, name) })
 	p.Moved = slices.DeleteFunc(slices.Clone(p.Moved), func(t *record.Table) bool { return held[t.Collection] == "" && !slices.Contains(p.Closed, t.Name) })
 	return err
 }

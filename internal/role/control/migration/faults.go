@@ -110,3 +110,21 @@ func (c *Change) halt(halt plan.Halt) {
 	c.Generation++
 	c.Halt, c.Note = &halt, "halted: "+halt.String()
 }
+
+// Reclosing begins or ends the closing of moved tables that a restore has opened, so that a new leader goes on with it.
+type Reclosing struct {
+	Migration string
+	Done      bool
+}
+
+func (e Reclosing) apply(c *Change) error {
+	if c.Migration != e.Migration {
+		return ErrOvertaken
+	} else if c.Reclosing != e.Done {
+		return errNoChange
+	}
+	if c.Reclosing = !e.Done; e.Done {
+		c.Note = "closed the source again, which had gone back into an ended migration; what its moved tables took meanwhile is not on the target"
+	}
+	return nil
+}

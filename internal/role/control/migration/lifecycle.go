@@ -36,7 +36,7 @@ func (e Started) apply(c *Change) error {
 	}
 	c.State = &plan.State{
 		Migration: p.Migration, Name: p.File.Name, PlanRevision: p.Revision, Stage: plan.Starting, Started: e.At.UTC(),
-		Request: e.Request, Live: side.Source, TargetPlace: p.TargetPlace, MaxBytesPerSecond: p.File.MaxBytesPerSecond,
+		Request: e.Request, Live: side.Source, Reclosing: c.Reclosing, TargetPlace: p.TargetPlace, MaxBytesPerSecond: p.File.MaxBytesPerSecond,
 		MaxSlowdownPercent: *cmp.Or(p.File.MaxSlowdownPercent, new(plan.DefaultSlowdownPercent)),
 	}
 	c.Plan, c.Note = p, fmt.Sprintf("started %q", p.File.Name)

@@ -35,6 +35,15 @@ BEGIN ATOMIC
         EXCEPT SELECT root FROM _tidemark.unguarded);
 END;
 
+CREATE OR REPLACE FUNCTION _tidemark.lend_table(t regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM _tidemark.lend('TABLE', ARRAY[oid], ARRAY(
+        SELECT unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[])
+        EXCEPT SELECT privilege_type FROM aclexplode(coalesce(relacl, acldefault('r', relowner)))
+        WHERE grantee = quote_ident(current_user)::regrole ORDER BY 1))
+    FROM pg_class WHERE oid = t AND current_setting('is_superuser') = 'off';
+END $$;
+
 CREATE OR REPLACE FUNCTION _tidemark.enlist(migration_id text, t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE published boolean;
 BEGIN
@@ -49,11 +58,7 @@ BEGIN
     IF (SELECT publication IS NULL AND relpersistence = 'p' FROM _tidemark.present JOIN pg_class ON oid = root WHERE root = t) THEN
         EXECUTE format('ALTER PUBLICATION tidemark ADD TABLE %s', t);
     END IF;
-    PERFORM _tidemark.lend('TABLE', ARRAY[oid], ARRAY(
-        SELECT unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[])
-        EXCEPT SELECT privilege_type FROM aclexplode(coalesce(relacl, acldefault('r', relowner)))
-        WHERE grantee = quote_ident(current_user)::regrole ORDER BY 1))
-    FROM pg_class WHERE oid = t AND current_setting('is_superuser') = 'off';
+    PERFORM _tidemark.lend_table(t);
     INSERT INTO _tidemark.tables AS was (root, publication, filenode, columns, name, uncounted)
     SELECT root, publication, filenode, columns, name, (SELECT step = 5 FROM _tidemark.migration) FROM _tidemark.present WHERE root = t
     ON CONFLICT (root) DO UPDATE SET publication = excluded.publication, name = excluded.name, released = false,
@@ -63,6 +68,16 @@ BEGIN
     -- The application waits from here to the commit. The triggers' locks also keep a transaction from writing both before and after the table is published.
     PERFORM _tidemark.add_guard(member, patience_ms) FROM _tidemark.members_of(ARRAY[t::oid])
     WHERE NOT published OR member IN (SELECT member FROM _tidemark.unguarded);
+END $$;
+
+-- Puts a table under the guards of a migration that has finished.
+CREATE OR REPLACE FUNCTION _tidemark.add_to_finished(migration_id text, t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t);
+    PERFORM _tidemark.current(migration_id), _tidemark.lend_table(t);
+    INSERT INTO _tidemark.tables (root, name) SELECT root, name FROM _tidemark.present WHERE root = t
+    ON CONFLICT (root) DO UPDATE SET name = excluded.name, released = false;
+    PERFORM _tidemark.add_guard(member, patience_ms) FROM _tidemark.members_of(ARRAY[t::oid]);
 END $$;
 
 -- The tables that now have these names, each with null if there is none.

@@ -1,0 +1,30 @@
+package postgres
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+var _ side.Recloser = (*Side)(nil)
+
+// StillOpen implements side.Recloser.
+func (s *Side) StillOpen(ctx context.Context, names []string) (open []string, err error) {
+	tables, err := s.state.OpenTables(ctx, inParts(names))
+	for _, t := range tables {
+		open = append(open, names[t.Place])
+	}
+	return open, err
+}
+
+// CloseForGood implements side.Recloser.
+func (s *Side) CloseForGood(ctx context.Context, names []string) error {
+	return s.state.CloseForGood(ctx, s.config, inParts(names))
+}
+
+func inParts(names []string) (p state.Planned) {
+	p.Schemas, p.Names = catalog.SplitNames(names)
+	return p
+}
