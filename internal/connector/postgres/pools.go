@@ -113,6 +113,7 @@ func parseURL(url string) (*pgxpool.Config, error) {
 	}
 	config.MinConns, config.MinIdleConns = 0, 0
 	config.MaxConnIdleTime, config.HealthCheckPeriod, config.PingTimeout = idleConnectionLife, time.Second, time.Second
+	config.ShouldPing = mayHaveEnded
 	config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
 	// These two hooks also run for the log's connection, which is in no pool.
 	config.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
