@@ -62,6 +62,9 @@ func TestTableThatHasLeftTheMigrationStaysOpen(t *testing.T) {
 	m.wantSourceClosed()
 }
 
+// watchingALock holds while Tidemark waits for the writers of a table that it is to fence.
+const watchingALock = "count(*) > 0 FROM pg_stat_activity WHERE usename = 'tidemark' AND query ~ 'ShareUpdateExclusiveLock'', ''AccessShareLock'"
+
 func TestLateTableThatFailsToJoinIsOpenedAgain(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.cutover()
@@ -69,7 +72,7 @@ func TestLateTableThatFailsToJoinIsOpenedAgain(t *testing.T) {
 	filler := m.pg.Connect(t, pgtest.App)
 	m.did(filler.Exec(t.Context(), "BEGIN; CREATE TABLE rates (id bigint PRIMARY KEY); COMMIT AND CHAIN; INSERT INTO rates VALUES (1), (2)"))
 	// Only a table that looked empty is given the fence, for which Tidemark first tries for the lock and then watches who has it.
-	m.awaitTrue("count(*) > 0 FROM pg_stat_activity WHERE usename = 'tidemark' AND query ~ 'ShareUpdateExclusiveLock'', ''AccessShareLock'")
+	m.awaitTrue(watchingALock)
 	m.did(filler.Exec(t.Context(), "COMMIT"))
 	m.cli.Refused(`table "rates"`, "finish")
 	m.awaitOpenOnSource("INSERT INTO rates SELECT max(id) + 1 FROM rates")

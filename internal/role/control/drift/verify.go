@@ -74,7 +74,7 @@ func (k *Keeper) queueSweep(ctx context.Context, now schedule.Situation) error {
 // BringProofUpToDate waits for the jobs, and then until everything that was
 // committed on either side has been checked and judged.
 func (k *Keeper) BringProofUpToDate(ctx context.Context) (now schedule.Situation, err error) {
-	for settled := false; !settled; settled = len(k.term.Latest().Jobs) == 0 {
+	for {
 		err = k.term.Await(ctx, func() (bool, error) {
 			state := k.term.Latest()
 			return len(state.Jobs) == 0 && len(k.term.Stops(state.State)) == 0, nil
@@ -82,17 +82,17 @@ func (k *Keeper) BringProofUpToDate(ctx context.Context) (now schedule.Situation
 		if err == nil {
 			now, err = k.term.Running(ctx)
 		}
-		if err == nil {
-			err = k.awaitBatches(ctx, now)
-		}
-		if err == nil {
-			err = k.AwaitProof(ctx, now, side.Source, side.Target)
-		}
 		if err != nil {
 			return now, err
 		}
+		if err = k.awaitBatches(ctx, now); err == nil {
+			err = k.AwaitProof(ctx, now, side.Source, side.Target)
+		}
+		// A revision of the plan closes these sides.
+		if state := k.term.Latest(); now.Sides.Matches(state.State) && (err != nil || len(state.Jobs) == 0) {
+			return now, err
+		}
 	}
-	return now, nil
 }
 
 // awaitBatches waits until every lane has committed once more, or the lanes have

@@ -16,6 +16,11 @@ const (
 func (f *Follower) CatchUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
 	defer cancel()
+	return f.inspectLatest(ctx)
+}
+
+// inspectLatest tries again if another revision comes first.
+func (f *Follower) inspectLatest(ctx context.Context) error {
 	return retry.Quick.Times(ctx, catchUpTries, func() error {
 		now, err := f.term.Running(ctx)
 		if err == nil {

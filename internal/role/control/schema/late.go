@@ -185,6 +185,9 @@ func (f *Follower) Leave(ctx context.Context, request api.LeaveRequest) (api.Not
 	}
 	// A failure to join is no reason to refuse: leaving is the way on from it.
 	l, failure := f.followLate(ctx)
+	for tries := 1; tries < catchUpTries && errors.Is(failure, migration.ErrOvertaken); tries++ {
+		l, failure = f.followLate(ctx)
+	}
 	for _, name := range request.Names {
 		if now.State.Live == side.Target && l.tables[name]+l.collections[name] == "" && !slices.Contains(now.State.Left, name) {
 			return api.Nothing{}, errors.Join(fmt.Errorf("%q is no table or collection that would be left behind", name), failure)

@@ -19,7 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
-// readTries outlasts the pooled connections that a restart of the source has broken.
+// readTries outlasts the pooled connections that a restart of the source's machine has broken.
 const readTries = 5
 
 // revise reads the schema, asks decide what to do, and does it, all under the
@@ -29,6 +29,9 @@ func (f *Follower) revise(ctx context.Context, now schedule.Situation, decide fu
 		return err
 	}
 	defer f.revising.Release()
+	if !now.Sides.Matches(f.term.Latest().State) { // it waited for another revision, which has closed these sides
+		return migration.ErrOvertaken
+	}
 	var s catalog
 	err := retry.Quick.Times(ctx, readTries, func() (err error) {
 		s, err = readCatalog(ctx, now)

@@ -102,7 +102,7 @@ func (f *Follower) Waive(ctx context.Context, request api.WaiveRequest) (api.Not
 			return s.waive(now, request.Names)
 		})
 		if !errors.Is(err, migration.ErrOvertaken) || now.State.Switch != nil {
-			return api.Nothing{}, errors.Join(err, f.noteUnkept(ctx))
+			return api.Nothing{}, errors.Join(err, f.inspectLatest(ctx)) // which brings the blockers up to date
 		}
 	}
 }
@@ -124,13 +124,4 @@ func (s catalog) waive(now schedule.Situation, names []string) (migration.Revisi
 		}
 	}
 	return r, nil
-}
-
-// noteUnkept brings the blockers up to date, as the next inspection would.
-func (f *Follower) noteUnkept(ctx context.Context) error {
-	now, err := f.term.Running(ctx)
-	if err != nil {
-		return err
-	}
-	return f.Inspect(ctx, now)
 }
