@@ -54,7 +54,7 @@ var endpoints = []endpoint{
 	byLeader(api.Heartbeat, transport.Node, whole, (*leader.Leader).Heartbeat),
 	byLeader(api.Accuse, transport.Node, keeper, (*drift.Keeper).Accuse),
 	byLeader(api.ReportTraffic, transport.Node, whole, (*leader.Leader).Traffic),
-	byLeader(api.RecordForeign, transport.Node, foreignWrites, (*foreign.Record).Add),
+	byLeader(api.RecordForeign, transport.Node, whole, (*leader.Leader).RecordForeign),
 	byLeader(api.ForeignWrites, transport.Operator, foreignWrites, (*foreign.Record).List),
 	byLeader(api.Dismiss, transport.Operator, foreignWrites, (*foreign.Record).Dismiss),
 	byAnyNode(api.GetHistory, transport.Operator, (*Node).history),

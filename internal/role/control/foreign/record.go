@@ -137,7 +137,7 @@ func (r *Record) keep(ctx context.Context, batch records.ForeignBatch) error {
 	return err
 }
 
-// Add implements api.RecordForeign.
+// Add records the writes that are new, unless the report is outdated.
 func (r *Record) Add(ctx context.Context, report api.ForeignReport) (outdated bool, err error) {
 	err = r.with(ctx, func(h *held) error {
 		// A watch that has yet to hear of a switch takes the application's first writes for foreign.

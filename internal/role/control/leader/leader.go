@@ -41,6 +41,9 @@ type Leader struct {
 	handedOut time.Time
 	// preparing keeps an abort from cleaning up ahead of the start that it cuts short.
 	preparing chansync.Lock
+	// inspecting guards inspected, which says that the record has been compared with the fences.
+	inspecting chansync.Lock
+	inspected  bool
 }
 
 // New returns the leader of a term, going on from the saved progress.
@@ -51,7 +54,7 @@ func New(ctx context.Context, connections *duty.Connections, stored *records.Ter
 	}
 	l := &Leader{
 		term: term, Foreign: foreign.New(term), governor: governor.New(term), rehearser: rehearsal.New(term),
-		faults: make(chan schedule.Fault, waitingFaults), preparing: chansync.NewLock(),
+		faults: make(chan schedule.Fault, waitingFaults), preparing: chansync.NewLock(), inspecting: chansync.NewLock(),
 	}
 	if l.Drift, err = drift.New(ctx, term); err != nil {
 		return nil, err
