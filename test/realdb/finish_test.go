@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -80,7 +81,7 @@ func TestFinishWithoutTheSourceHasToBeAskedFor(t *testing.T) {
 	m.cli.Refused("--accept-unchecked", "finish")
 	var finishing sync.WaitGroup
 	finishing.Go(func() { m.cli.Run("finish", "--accept-unchecked") })
-	clitest.Eventually(t, "the migration to end", func() bool { return m.cli.Status().Phase == api.Finishing })
+	clitest.Eventually(t, "the migration to end", func() bool { return slices.Contains([]api.Phase{api.Finishing, api.Finished}, m.cli.Status().Phase) })
 	m.ok(m.pg.Start(t.Context()))
 	finishing.Wait()
 	if history := m.cli.Must("history"); !strings.Contains(history, "finished, although the source's tables could not be compared") {

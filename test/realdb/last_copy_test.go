@@ -96,11 +96,11 @@ func TestRecopyOfAChangedTableKeepsOnlyTheRowsThatAreGone(t *testing.T) {
 func TestRecopyAfterACutoverKeepsTheRowsThatItOverwrites(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.cutover()
-	m.cli.Must("pause") // the recopy passes over these changes, as over damage
+	m.killWorkers() // the recopy passes over these changes, as over damage
 	m.did(m.admin.Collection("acct").DeleteOne(t.Context(), bson.M{"_id": 1}))
 	m.set("acct", 2, bson.M{"bal": 9})
 	m.cli.Must("recopy", "acct")
-	m.cli.Must("resume")
+	m.startWorkers()
 	m.rollback()
 	m.wantRows("SELECT id, bal FROM acct WHERE id < 3", "(2,9)")
 	m.wantKeptInAnyOrder(`source acct {"id":1,"bal":0,"note":"x"}`, `source acct {"id":2,"bal":0,"note":"x"}`)

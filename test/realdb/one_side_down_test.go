@@ -29,13 +29,16 @@ func (m *migration) killTarget() {
 func TestSourceReopensAndItsLogIsCappedWhileTheTargetIsDown(t *testing.T) {
 	m := migrate(t, setup{schema: acct, up: []string{"--control-nodes", "1"}, file: "max_retained_log: 16MiB"})
 	// A freeze waits a second for a superuser's write, which keeps the switch undecided.
-	holder, ended := m.pg.Connect(t, pgtest.Admin), make(chan struct{})
+	holder, ended := m.pg.Connect(t, pgtest.Admin), make(chan struct{}, 1)
 	m.did(holder.Exec(t.Context(), "BEGIN; UPDATE acct SET bal = 1 WHERE id = 1"))
 	frozen := func() bool { return m.text("SELECT step FROM _tidemark.migration") == "(1)" }
-	for caught := false; !caught; {
+	for tries, caught := 0, false; !caught; tries++ {
+		if tries == 10 {
+			t.Fatal("no cutover was seen to freeze the source")
+		}
 		m.cli.Ready()
 		go func() { m.cli.Run("cutover"); ended <- struct{}{} }()
-		clitest.Eventually(t, "the freeze", frozen)
+		clitest.Eventually(t, "the freeze", func() bool { return frozen() || len(ended) > 0 })
 		m.onControlNodes((*local.Node).Pause)
 		if caught = frozen(); !caught {
 			m.onControlNodes((*local.Node).Resume)
