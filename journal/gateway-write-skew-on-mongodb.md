@@ -14,6 +14,8 @@ even if the first has committed and left nothing there. Commits thus have a seri
 | A fixed set of lock documents | Two groups of 1,000 keys would nearly always share one |
 | A document for each key | Two entries of the oplog for each key, where this has two for each group |
 
+The index [did not outlast a failover](a-failover-forgot-the-gateways-locks.md), and has given way to a document for each key.
+
 **Tests.** `TestGatewayTransactions`: `AreSerializable` and `ConflictWithWhatTheyMissed`.
 
 **Cost.** One more round trip for each group that writes, and an index entry for each key, on [its document's shard](a-gateway-write-spans-two-shards.md). A row that writing transactions only read now has them take turns between gateways.

@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -17,20 +18,12 @@ const noMigration = "-"
 // Prepare. So making the first state and dropping the last both name the
 // collection by its UUID: a call that slept through a finish finds another, or none.
 
-func (s *Side) controlUUID(ctx context.Context) (id *bson.Binary, err error) {
-	specifications, err := s.db.ListCollectionSpecifications(ctx, doc("name", s.control.Name()))
-	if len(specifications) > 0 {
-		id = specifications[0].UUID
-	}
-	return id, err
-}
-
 // createState stores this migration's state, unless there is one.
 func (s *Side) createState(ctx context.Context) error {
 	if _, err := durably(ctx, s.db, doc("create", s.control.Name())); ignoring(err, codeNamespaceExists) != nil {
 		return err
 	}
-	id, err := s.controlUUID(ctx)
+	id, err := call.UUID(ctx, s.control)
 	if err != nil || id == nil {
 		return err
 	}
@@ -50,7 +43,7 @@ func (s *Side) createState(ctx context.Context) error {
 
 // readyToSucceed is readyToBegin beside the state of an earlier migration.
 func (s *Side) readyToSucceed(ctx context.Context) error {
-	id, err := s.controlUUID(ctx)
+	id, err := call.UUID(ctx, s.control)
 	if err != nil || id == nil {
 		return err
 	}
@@ -75,7 +68,7 @@ func (s *Side) shutOut(ctx context.Context) error {
 		return err
 	}
 	if v.Revision == 0 {
-		id, err := s.controlUUID(ctx)
+		id, err := call.UUID(ctx, s.control)
 		if err != nil || id == nil {
 			return err
 		}
@@ -109,7 +102,7 @@ func (s *Side) insertMissing(ctx context.Context, collection *bson.Binary, docum
 
 // dropState drops the control collection of a released side, if there are rows to take its place.
 func (s *Side) dropState(ctx context.Context) error {
-	id, err := s.controlUUID(ctx)
+	id, err := call.UUID(ctx, s.control)
 	if err != nil || id == nil {
 		return err
 	}

@@ -8,10 +8,10 @@ const (
 	codeAlreadySharded    = 23
 	codeNamespaceNotFound = 26
 	codeIndexNotFound     = 27
-	codeNamespaceExists   = 48
+	codeNamespaceExists   = call.CodeNamespaceExists
 	codeInvalidOptions    = 72
 	codeIndexConflict     = 85
-	codeOtherCollection   = 361
+	codeOtherCollection   = call.CodeOtherCollection
 	codeUnknownStage      = 40324
 	codeDuplicateKey      = call.CodeDuplicateKey
 )

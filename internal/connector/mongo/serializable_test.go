@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
+	"github.com/tidemark/tidemark/internal/core/placement"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -79,10 +81,9 @@ func transactionsAreSerializable(t *testing.T, c *mongotest.Cluster) {
 		}
 	}
 	rounds(0)
-	f.ok(f.admin.Collection(keylock.Collection).Indexes().DropAll(f.ctx))
-	if f.side.sharded() {
-		f.ok(f.admin.Collection(keylock.Spread).Indexes().DropAll(f.ctx))
-	}
+	f.ok(f.admin.Collection(keylock.Collection).Drop(f.ctx))
+	rounds(50)
+	f.ok(f.admin.Collection(keylock.Spread).Drop(f.ctx))
 	rounds(100)
 	f.ok(f.side.Retire(f.ctx, true))
 	f.config.Migration, f.attempt, other.attempt = "", 0, 0
@@ -92,18 +93,47 @@ func transactionsAreSerializable(t *testing.T, c *mongotest.Cluster) {
 	f.config.Placement.Shards += 3
 	other.side = f.open()
 	rounds(300)
+	for _, name := range []string{keylock.Collection, keylock.Spread} {
+		left, err := f.admin.Collection(name).CountDocuments(f.ctx, doc("_id", doc("$type", "long")))
+		f.require(err == nil && left == 0, "%d locks are left in %s (%v)", left, name, err)
+	}
 }
 
-// A lock's holder has committed and left nothing in the index, after the other transaction took its snapshot.
-func lockOutlastsItsCommit(t *testing.T, c *mongotest.Cluster) {
-	f := newFixture(t, c).live()
-	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, ""))).Err)
+// lockAfterItsHolder has a lock's holder commit and leave nothing, after another transaction took its snapshot.
+func (f *fixture) lockAfterItsHolder(id int64, meanwhile func()) {
+	f.Helper()
+	f.ok(f.execute(f.op(record.Put, -1, account(-1, 0, ""))).Err)
 	_, err := f.side.sessions.Transact(f.ctx, forApplication, func(ctx context.Context) error {
 		f.okay(f.side.readView(ctx))
-		f.ok(f.execute(f.op(record.Get, 2, nil), f.op(record.Put, 1, account(1, 0, ""))).Err)
-		return f.side.locks.Take(ctx, []side.Txn{{f.op(record.Delete, 2, nil)}}, f.side.codecOf)
+		f.ok(f.execute(f.op(record.Get, id, nil), f.op(record.Put, -1, account(-1, 0, ""))).Err)
+		meanwhile()
+		return f.side.locks.Take(ctx, []side.Txn{{f.op(record.Delete, id, nil)}}, f.side.codecOf)
 	})
-	f.require(session.Aborted(err), "got error %v, want a conflict", err)
+	f.require(session.Aborted(err) && hasCode(err, 112), "got error %v, want a write conflict", err)
+}
+
+func lockOutlastsItsCommit(t *testing.T, c *mongotest.Cluster) {
+	newFixture(t, c).live().lockAfterItsHolder(2, func() {})
+}
+
+// The later transaction has yet to reach the shard whose primary changes, so it survives that.
+func TestGatewaysLockOutlastsAFailover(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Shards: 2, Members: 2, CacheGiB: 0.25})
+	f := newFixture(t, c).live()
+	var database struct{ Primary string }
+	f.ok(f.admin.Client().Database("config").Collection("databases").FindOne(f.ctx, doc("_id", f.admin.Name())).Decode(&database))
+	f.ok(f.side.locks.Create(f.ctx))
+	away := slices.IndexFunc(c.Sets, func(s *mongotest.ReplicaSet) bool { return s.Name != database.Primary })
+	place := slices.IndexFunc(placement.Samples(2), func(place int64) bool {
+		plan, err := f.admin.RunCommand(f.ctx, doc("explain", doc("find", keylock.Spread, "filter", doc("place", place)))).Raw()
+		f.ok(err)
+		return plan.Lookup("queryPlanner", "winningPlan", "shards", "0", "shardName").StringValue() == c.Sets[away].Name
+	})
+	f.lockAfterItsHolder(f.onShard(place), func() {
+		f.ok(c.Sets[away].StepDown(f.ctx))
+		f.okay(f.side.note(f.ctx))
+	})
 }
 
 func writesKeepRetiredFields(t *testing.T, c *mongotest.Cluster) {

@@ -9,6 +9,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -80,7 +81,7 @@ func finishLeavesNothing(t *testing.T, c *mongotest.Cluster) {
 	f.live().okay(entrances[0].Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
 	live, err := f.side.view(f.ctx)
 	f.ok(err)
-	control, err := f.side.controlUUID(f.ctx)
+	control, err := call.UUID(f.ctx, f.side.control)
 	f.ok(err)
 	f.ok(f.side.Retire(f.ctx, true))
 	f.require(f.side.Prepare(f.ctx) != nil, "a late Prepare was not refused")

@@ -18,6 +18,10 @@ const (
 	// parallelCalls bounds the commands that one method has in flight.
 	parallelCalls = 16
 
+	// CodeNamespaceExists answers the making of a collection that is there.
+	CodeNamespaceExists = 48
+	// CodeOtherCollection says that a command's collectionUUID is not that of its collection.
+	CodeOtherCollection = 361
 	// CodeDuplicateKey is the one error whose message from the server quotes a row.
 	CodeDuplicateKey = 11000
 	// DuplicateKey stands in for that message.
@@ -49,6 +53,15 @@ func Durably(ctx context.Context, db *mongo.Database, command bson.D) (reply bso
 		return nil, fmt.Errorf("%s: %w", command[0].Key, Lasting(WithoutValues(err)))
 	}
 	return reply, nil
+}
+
+// UUID returns a collection's, or nil if there is no such collection.
+func UUID(ctx context.Context, c *mongo.Collection) (id *bson.Binary, err error) {
+	specifications, err := c.Database().ListCollectionSpecifications(ctx, Doc("name", c.Name()))
+	if len(specifications) > 0 {
+		id = specifications[0].UUID
+	}
+	return id, err
 }
 
 // All decodes every document of a query.

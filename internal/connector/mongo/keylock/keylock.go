@@ -1,9 +1,10 @@
 // Package keylock makes the gateway's transactions serializable. MongoDB has two of them conflict only if
 // both change one document. A read, a key that holds nothing and a write that changes nothing take no conflict.
 //
-// So a transaction that writes also puts a hash of each of its keys into a unique index, and takes them out again.
+// So a transaction that writes also inserts a document for a hash of each of its keys, and deletes them again.
 // Of two that overlap in time and share a key, MongoDB lets only one commit. Those that only read need no
-// locks, since they see one snapshot of commits whose order is serial.
+// locks, since they see one snapshot of commits whose order is serial. Entries of a unique index would
+// not do: only the member that was primary at their writing knows that they conflict.
 //
 // A key is locked on the shard that its document is likely to be on, so that a transaction can stay there.
 // Every gateway must pick the same place. So that follows from the table and from a number
@@ -11,10 +12,10 @@
 //
 // # Stored state
 //
-// A slot is a document with no keys outside a transaction. Either collection may be dropped at any time.
+// No lock is seen outside its transaction. Either collection may be dropped at any time.
 //
-//	_tidemark_locks  the slots at home, and their number of places, which is 1
-//	_tidemark.locks  on a sharded cluster: the same with a place for each shard, hashed on the field "place"
+//	_tidemark_locks  the locks at home
+//	_tidemark.locks  on a sharded cluster: those of each shard, hashed on the field "place", and their number of places
 //
 // Locks may be used from many goroutines.
 package keylock
@@ -23,14 +24,12 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
-	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/mapping"
@@ -44,45 +43,32 @@ const (
 	Collection = mapping.ReservedPrefix + "_locks"
 	// Spread is that of the locks on each shard.
 	Spread = mapping.ReservedPrefix + ".locks"
-	// There are enough slots in a place that transactions seldom pick the same one.
-	slots = 1024
-	// keysField also names the index.
-	keysField = "keys"
-	// codeBadValue is MongoDB's answer to a hint of an index that does not exist.
-	codeBadValue = 2
 )
 
 // ErrMissing asks for Create, outside the transaction.
-var ErrMissing = errors.New("the collection of the gateway's locks is not complete")
+var ErrMissing = errors.New("the collections of the gateway's locks have not been found")
 
 var doc = call.Doc
 
 // Locks is those of one database.
 type Locks struct {
-	// spread is nil unless the cluster is sharded.
-	home, spread *shelf
+	db      *mongo.Database
+	sharded bool
+	shards  int
+	// found is nil until Create has run.
+	found atomic.Pointer[layout]
 }
 
-// shelf is one collection of slots.
-type shelf struct {
-	*mongo.Collection
-	// places has a value of the field "place" for each place that the collection is thought to have.
-	places atomic.Pointer[[]int64]
-}
-
-func newShelf(c *mongo.Collection, places int) *shelf {
-	s := &shelf{Collection: c}
-	s.places.Store(new(placement.Samples(places)))
-	return s
+// layout is what was last found. Each command names its collection's UUID, and so fails if that is out of date.
+type layout struct {
+	home, spread *bson.Binary
+	// places has a value of the field "place" for each place of the spread locks.
+	places []int64
 }
 
 // New returns a database's locks. The number of shards counts only if none is stored.
 func New(db *mongo.Database, sharded bool, shards int) *Locks {
-	l := &Locks{home: newShelf(db.Collection(Collection), 1)}
-	if sharded {
-		l.spread = newShelf(db.Collection(Spread), max(shards, 1))
-	}
-	return l
+	return &Locks{db: db, sharded: sharded, shards: max(shards, 1)}
 }
 
 // Take locks the keys of some transactions until the context's transaction ends, unless none of them writes.
@@ -90,106 +76,101 @@ func (l *Locks) Take(ctx context.Context, txns []side.Txn, codecOf func(*record.
 	if !slices.ContainsFunc(txns, side.Txn.Writes) {
 		return nil
 	}
-	var places []int64
-	if l.spread != nil {
-		places = *l.spread.places.Load()
+	found := l.found.Load()
+	if found == nil {
+		return ErrMissing
 	}
 	tables, byShard := map[*record.Table]*placement.Table{}, map[int][]int64{}
 	for _, txn := range txns {
 		for _, op := range txn {
 			if tables[op.Table] == nil {
-				tables[op.Table] = placement.Of(op.Table, codecOf(op.Table), side.Placement{ByKey: true, Shards: len(places)}, l.spread != nil)
+				tables[op.Table] = placement.Of(op.Table, codecOf(op.Table), side.Placement{ByKey: true, Shards: len(found.places)}, l.sharded)
 			}
 			shard := tables[op.Table].Shard(op.Key)
 			byShard[shard] = append(byShard[shard], int64(xxh3.HashSeed(op.Key, xxh3.HashString(op.Table.Collection))))
 		}
 	}
-	var atHome, away []mongo.WriteModel
+	var err error
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		if shard == placement.Home {
-			atHome = inAndOut(*l.home.places.Load(), 0, byShard[shard])
+			err = l.inAndOut(ctx, Collection, found.home, 0, byShard[shard])
 		} else {
-			away = append(away, inAndOut(places, shard, byShard[shard])...)
+			err = l.inAndOut(ctx, Spread, found.spread, found.places[shard], byShard[shard])
+		}
+		if call.HasCode(err, call.CodeOtherCollection) {
+			return ErrMissing
+		} else if err != nil {
+			return err
 		}
 	}
-	if err := l.home.write(ctx, atHome); err != nil {
-		return err
-	}
-	return l.spread.write(ctx, away)
+	return nil
 }
 
-func slot(places []int64, place, n int) bson.D {
-	return doc("_id", place*slots+n, "place", places[place], "of", len(places))
-}
-
-// inAndOut puts hashes into a slot of one place, and takes them out again.
-func inAndOut(places []int64, place int, hashes []int64) []mongo.WriteModel {
+// inAndOut inserts a document for each hash in one place, and deletes them again.
+func (l *Locks) inAndOut(ctx context.Context, name string, id *bson.Binary, place int64, hashes []int64) error {
 	slices.Sort(hashes)
-	return []mongo.WriteModel{
-		mongo.NewUpdateOneModel().SetFilter(slot(places, place, rand.N(slots))).SetUpdate(doc("$set", doc(keysField, slices.Compact(hashes)))),
-		// The hint proves that the index is there.
-		mongo.NewUpdateOneModel().SetFilter(doc("place", places[place], keysField, hashes[0])).SetHint(keysField).SetUpdate(doc("$unset", doc(keysField, true))),
+	hashes = slices.Compact(hashes)
+	locks := make([]bson.D, len(hashes))
+	for i, hash := range hashes {
+		locks[i] = doc("_id", hash, "place", place)
 	}
-}
-
-func (s *shelf) write(ctx context.Context, writes []mongo.WriteModel) error {
-	if writes == nil {
-		return nil
-	}
-	result, err := s.BulkWrite(ctx, writes)
-	if call.HasCode(err, codeBadValue) || err == nil && int(result.ModifiedCount) != len(writes) {
-		return ErrMissing
-	}
-	return err
-}
-
-// Create makes what the collections lack.
-func (l *Locks) Create(ctx context.Context) error {
-	if err := l.home.fill(ctx); err != nil || l.spread == nil {
+	if err := l.db.RunCommand(ctx, doc("insert", name, "documents", locks, "collectionUUID", id)).Err(); err != nil {
 		return err
 	}
-	db := l.spread.Database()
-	names, err := db.ListCollectionNames(ctx, doc("name", Spread))
-	if err == nil && len(names) == 0 {
-		_, err = call.Durably(ctx, db.Client().Database("admin"), doc("shardCollection", db.Name()+"."+Spread, "key", doc("place", "hashed")))
-	}
-	if err != nil {
-		return err
-	}
-	return l.spread.fill(ctx)
+	all := doc("q", doc("_id", doc("$in", hashes), "place", place), "limit", 0, "hint", "_id_")
+	return l.db.RunCommand(ctx, doc("delete", name, "deletes", bson.A{all}, "collectionUUID", id)).Err()
 }
 
-func (s *shelf) fill(ctx context.Context) error {
-	index := doc("name", keysField, "key", doc("place", 1, keysField, 1), "unique", true, "partialFilterExpression", doc(keysField, doc("$exists", true)))
-	if _, err := call.Durably(ctx, s.Database(), doc("createIndexes", s.Name(), "indexes", bson.A{index}, "commitQuorum", "majority")); err != nil {
+// Create finds the collections, and makes what is missing.
+func (l *Locks) Create(ctx context.Context) (err error) {
+	var found layout
+	if found.home, err = l.collection(ctx, Collection, l.db, doc("create", Collection)); err != nil {
 		return err
 	}
-	layout := doc("_id", "places", "place", int64(0))
-	_, err := s.InsertOne(ctx, slices.Concat(layout, doc("places", len(*s.places.Load()))))
+	if l.sharded {
+		shard := doc("shardCollection", l.db.Name()+"."+Spread, "key", doc("place", "hashed"))
+		if found.spread, err = l.collection(ctx, Spread, l.db.Client().Database("admin"), shard); err != nil {
+			return err
+		}
+		if found.places, err = l.places(ctx, found.spread); err != nil {
+			return err
+		}
+	}
+	l.found.Store(&found)
+	return nil
+}
+
+// collection returns the UUID of a collection, which it makes with a command if there is none.
+func (l *Locks) collection(ctx context.Context, name string, on *mongo.Database, create bson.D) (*bson.Binary, error) {
+	id, err := call.UUID(ctx, l.db.Collection(name))
+	if id != nil || err != nil {
+		return id, err
+	}
+	if _, err := call.Durably(ctx, on, create); call.Ignoring(err, call.CodeNamespaceExists) != nil {
+		return nil, err
+	}
+	if id, err = call.UUID(ctx, l.db.Collection(name)); id == nil && err == nil {
+		err = ErrMissing
+	}
+	return id, err
+}
+
+// places returns those of the spread locks. The first caller's number of shards is stored.
+func (l *Locks) places(ctx context.Context, id *bson.Binary) ([]int64, error) {
+	key := doc("_id", "places", "place", int64(0))
+	first := bson.A{slices.Concat(key, doc("places", l.shards))}
+	_, err := call.Durably(ctx, l.db, doc("insert", Spread, "documents", first, "collectionUUID", id))
 	var stored struct{ Places int }
 	if err = call.Ignoring(err, call.CodeDuplicateKey); err == nil {
-		err = s.FindOne(ctx, layout).Decode(&stored)
+		err = l.db.Collection(Spread).FindOne(ctx, key).Decode(&stored)
 	}
-	if err != nil {
-		return err
-	}
-	places := placement.Samples(stored.Places)
-	s.places.Store(&places)
-	if have, err := s.CountDocuments(ctx, doc("of", len(places))); err != nil || int(have) == len(places)*slots {
-		return err
-	}
-	empty := make([]bson.D, len(places)*slots)
-	for n := range empty {
-		empty[n] = slot(places, n/slots, n%slots)
-	}
-	_, err = s.InsertMany(ctx, empty, options.InsertMany().SetOrdered(false))
-	return call.Ignoring(err, call.CodeDuplicateKey)
+	return placement.Samples(stored.Places), err
 }
 
 // Drop removes the collections.
 func (l *Locks) Drop(ctx context.Context) error {
-	if err := l.home.Drop(ctx); err != nil || l.spread == nil {
+	if err := l.db.Collection(Collection).Drop(ctx); err != nil || !l.sharded {
 		return err
 	}
-	return l.spread.Drop(ctx)
+	return l.db.Collection(Spread).Drop(ctx)
 }
