@@ -1,11 +1,17 @@
-# A widening hides a dropped or truncated partition (open)
+# A widening hid a dropped partition, and still hides a truncated one
 
 **Found by** the tester of the core (a model).
 
-**How it shows.** One deployment drops a partition and widens an integer. The table is not copied again. Its sweep reports the stale documents, and the migration waits for `repair`. Nothing is lost.
+**How it showed.** One deployment dropped a partition and widened an integer. The table was not copied again. Its sweep reported the stale documents, and the migration waited for `repair`. Nothing was lost.
 
 **Cause.** A widening rewrites every partition, so the table's revision, which is one digest, changes anyway. The sweep after it [deletes nothing](sweeps-that-repaired-unasked.md).
 
-**Considered, and not built.** Letting that sweep delete would again destroy the only copy of a row that PostgreSQL has lost. A digest of the lost partitions alone, stored in the plan, would show a drop. It would not show a truncation, which changes a partition's file just as the rewrite does.
+**Fix.** The plan keeps a second digest, of the unlogged changes that no rewrite makes: partitions that were dropped or detached, and gaps in the publication.
+If that changes beside a widening, the table is copied again, or halts after a cutover, as it does with no widening. Letting the sweep delete would again destroy the only copy of a row that PostgreSQL has lost.
 
-**Test.** `TestPartitionThatIsDroppedBesideAWideningLeavesTheTarget` is expected to fail, and then follows the way on.
+**Test.** `TestPartitionThatIsDroppedBesideAWideningLeavesTheTarget`, in which a later plain widening still needs no copy.
+
+**Cost.** One more field for each table in the plan. A plan from an earlier release gains it at the first check of the schema.
+
+**Still open.** A truncation changes a partition's file just as the rewrite does, and a publication through the root leaves it out of the log. Only a trigger on every partition of the live side could record it, and that was not built.
+`TestPartitionThatIsTruncatedBesideAWideningLeavesTheTarget` is expected to fail, and then follows the way on.

@@ -15,4 +15,4 @@ In those cases, and in a new copy, damage that no sweep has yet found is still c
 
 **Tests.** `TestRollbackMendsOnlyTheGeneratedColumns`, `TestChangeOfSchemaDestroysNoRowThatDiffers`.
 
-**Cost.** Rows that leave a table unlogged beside a widening now wait for `repair`.
+**Cost.** The rows of a partition that is [truncated beside a widening](a-widening-hides-a-lost-partition.md) now wait for `repair`.

@@ -125,6 +125,8 @@ type Table struct {
 	// Revision changes when the source alters the table's content in a way
 	// that its log does not show, such as a rewrite or a detached partition.
 	Revision string `json:"revision,omitempty"`
+	// Unlogged, if set, changes with those alterations that can be told from a rewrite, such as a dropped partition.
+	Unlogged string `json:"unlogged,omitempty"`
 	// MoneyLocale is the locale that its values of PostgreSQL's type money are written in. Empty is C.
 	MoneyLocale string `json:"money_locale,omitempty"`
 	// Narrower has revisions, of the table or of its columns, that differ from the present ones only in

@@ -48,6 +48,7 @@ func digest(marks []string, collides bool) string {
 // setRevisions digests all that changes the content of a table, or of one column, without a row in the log.
 func (f *facts) setRevisions(t *tableFacts, table *record.Table, collides bool) {
 	table.Revision = digest(t.marks(t.members, nil), collides)
+	table.Unlogged = digest(t.marksBesideRewrites(), false)
 	former := t.marks(t.members, f.formerColumnMarks(t))
 	table.Alike = []string{digest(t.marks(t.members, nil), !collides), digest(former, true), digest(former, false)}
 
@@ -86,6 +87,16 @@ func (t *tableFacts) marks(members []memberFacts, columns []string) []string {
 	marks = append(marks, columns...)
 	for _, c := range t.unlogged {
 		marks = append(marks, c.Change)
+	}
+	return marks
+}
+
+// marksBesideRewrites are the unlogged changes that no rewrite of the table makes.
+func (t *tableFacts) marksBesideRewrites() (marks []string) {
+	for _, c := range t.unlogged {
+		if !strings.HasPrefix(c.Change, "rewritten ") {
+			marks = append(marks, c.Change)
+		}
 	}
 	return marks
 }

@@ -140,6 +140,9 @@ func (s succession) content() (rows content) {
 	})
 	if s.widened() { // the source has rewritten the table, if only to store the same numbers in more bytes
 		rows = max(rows, doubtful)
+		if s.old.Unlogged != "" {
+			judge(s.old.Unlogged, s.t.Unlogged)
+		}
 	} else if !slices.Contains(s.t.Alike, s.old.Revision) {
 		judge(s.old.Revision, s.t.Revision)
 	}
