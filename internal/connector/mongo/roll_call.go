@@ -8,13 +8,12 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/connector/mongo/guard"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 var _ side.RollCaller = (*Side)(nil)
-
-const codeSnapshotUnavailable = 246
 
 // CallRoll implements side.RollCaller. It calls the old roll first, since a new one takes the shards as they are.
 func (s *Side) CallRoll(ctx context.Context) error {
@@ -56,7 +55,7 @@ func (s *Side) callRoll(ctx context.Context) error {
 		return err
 	})
 	// A shard that has gone back to before the roll was made has no snapshot of it.
-	if hasCode(err, codeSnapshotUnavailable) {
+	if hasCode(err, changestream.CodeSnapshotUnavailable) {
 		roll, behind, err = s.guards.Roll(ctx)
 	}
 	if err != nil {

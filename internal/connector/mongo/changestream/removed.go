@@ -45,8 +45,11 @@ func requireNoneTakenAlong(ctx context.Context, q Query, config *mongo.Database,
 	return err
 }
 
-const codePlanKilled, codeSnapshotTooOld, codeSnapshotUnavailable, codeStaleChunkHistory, codeMigrationConflict = 175, 239, 246, 250, 272
+const codePlanKilled, codeSnapshotTooOld, codeStaleChunkHistory, codeMigrationConflict = 175, 239, 250, 272
+
+// CodeSnapshotUnavailable refuses a read at a time for which the server has no snapshot of the collection.
+const CodeSnapshotUnavailable = 246
 
 // SnapshotGone are the codes with which a server refuses to read the past: it is
 // too long ago, or the collection or its chunks have changed since.
-var SnapshotGone = []int{codePlanKilled, codeSnapshotTooOld, codeSnapshotUnavailable, codeStaleChunkHistory, codeMigrationConflict}
+var SnapshotGone = []int{codePlanKilled, codeSnapshotTooOld, CodeSnapshotUnavailable, codeStaleChunkHistory, codeMigrationConflict}
