@@ -27,37 +27,27 @@ func (r *Record) CatchUp(ctx context.Context, now schedule.Situation, stream int
 	if !known || !after.Before(through) {
 		return nil
 	}
-	request := side.LogRequest{Stream: stream, After: after}
+	unread := duty.Stretch{LogRequest: side.LogRequest{Stream: stream, After: after}, Through: through}
 	search := func() error {
-		err := r.read(ctx, now.State, now.Direction.Standby, &request, through)
+		err := r.read(ctx, now.State, now.Direction.Standby, &unread)
 		if err != nil && side.Classify(err) == side.AboutMigration {
-			slog.Warn("a part of the standby's log could not be searched for foreign writes", "stream", stream, "after", request.After, "error", err)
+			slog.Warn("a part of the standby's log could not be searched for foreign writes", "stream", stream, "after", unread.After, "error", err)
 			return nil
 		}
 		return err
 	}
 	// A worker that tries its watch again takes the log away, if that has room for one reader only. So go on while there is headway.
-	for {
-		from := request.After
-		if err := duty.Outlast(ctx, search); err == nil || request.After == from {
-			return err
-		}
-	}
+	return unread.WhileMoving(func() error { return duty.Outlast(ctx, search) })
 }
 
-// read moves the request on past what it has recorded.
-func (r *Record) read(ctx context.Context, state *plan.State, standby side.Side, request *side.LogRequest, through side.Position) error {
+// read moves the stretch on past what it has recorded.
+func (r *Record) read(ctx context.Context, state *plan.State, standby side.Side, unread *duty.Stretch) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	silence := time.AfterFunc(silenceTimeout, func() { stop(errors.New("the log gave nothing for " + silenceTimeout.String())) })
 	defer silence.Stop()
-	opened, err := standby.OpenLog(ctx, *request)
-	if err != nil {
-		return errors.Join(err, context.Cause(ctx))
-	}
-	defer opened.Close()
 	log := verify.ForeignLog{
-		Log: opened, Side: state.Live.Other(), Stream: request.Stream, Foreign: request.After.Before,
+		Side: state.Live.Other(), Stream: unread.Stream, Foreign: unread.After.Before,
 		Record: func(ctx context.Context, writes []plan.ForeignWrite) error {
 			outdated, err := r.Add(ctx, api.ForeignReport{Migration: state.Migration, Epoch: state.Epoch, Writes: writes})
 			if outdated {
@@ -66,16 +56,15 @@ func (r *Record) read(ctx context.Context, state *plan.State, standby side.Side,
 			return err
 		},
 	}
-	for {
-		batch, err := log.Next(ctx)
-		if err != nil {
-			return errors.Join(err, context.Cause(ctx))
-		}
-		request.After = side.Later(request.After, batch.Through)
-		if silence.Reset(silenceTimeout); !batch.Through.Before(through) {
-			return nil
-		}
+	err := unread.Read(ctx, standby, func(opened side.Log) (side.LogBatch, error) {
+		defer silence.Reset(silenceTimeout)
+		log.Log = opened
+		return log.Next(ctx)
+	})
+	if err != nil {
+		return errors.Join(err, context.Cause(ctx))
 	}
+	return nil
 }
 
 // RefuseFinish fails if a foreign write or a mismatch has not been dismissed.

@@ -32,14 +32,11 @@ func noteUnreadDeletions(ctx context.Context, now schedule.Situation, shard int,
 			// A source that has gone back to before the cutover has an older cursor, or none. What was deleted before then was not the application's.
 			after = side.Earlier(after, side.Later(cursors[lane].Position, now.State.Origin.Positions[stream]))
 		}
-		request := side.LogRequest{Stream: stream, After: after}
+		unread := duty.Stretch{LogRequest: side.LogRequest{Stream: stream, After: after}, Through: head}
 		// A log ends at some of its entries, such as a new shard's, and goes on if it is opened from there.
-		for err = noteDeletions(ctx, now, &request, head, steps); err != nil && after.Before(request.After); {
-			after = request.After
-			err = noteDeletions(ctx, now, &request, head, steps)
-		}
+		err := unread.WhileMoving(func() error { return noteDeletions(ctx, now, &unread, steps) })
 		if _, unreadable := errors.AsType[*plan.Fault](plan.Blame(err, true, stream)); unreadable {
-			slog.Warn("a part of the log could not be searched for deletions", "stream", stream, "after", after, "error", err)
+			slog.Warn("a part of the log could not be searched for deletions", "stream", stream, "after", unread.After, "error", err)
 		} else if err != nil {
 			return err
 		}
@@ -47,25 +44,18 @@ func noteUnreadDeletions(ctx context.Context, now schedule.Situation, shard int,
 	return nil
 }
 
-// noteDeletions moves the request past what it has read.
-func noteDeletions(ctx context.Context, now schedule.Situation, request *side.LogRequest, through side.Position, steps *duty.Steps) error {
-	log, err := now.Direction.Live.OpenLog(ctx, *request)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	for request.After.Before(through) {
+func noteDeletions(ctx context.Context, now schedule.Situation, unread *duty.Stretch, steps *duty.Steps) error {
+	return unread.Read(ctx, now.Direction.Live, func(log side.Log) (side.LogBatch, error) {
 		steps.Begin(awaitingDeletions)
 		batch, err := log.Next(ctx)
 		if err != nil {
-			return err
+			return batch, err
 		}
 		if err := handOverDeletions(ctx, now, batch.Changes); err != nil {
-			return fmt.Errorf("note the deletions: %s", err.Error()) // it is not the live side's failure
+			return batch, fmt.Errorf("note the deletions: %s", err.Error()) // it is not the live side's failure
 		}
-		request.After = batch.Through
-	}
-	return nil
+		return batch, nil
+	})
 }
 
 func handOverDeletions(ctx context.Context, now schedule.Situation, changes []side.Change) error {
