@@ -88,7 +88,9 @@ func (r *rowReader) entry(t *table, key record.Key, document []byte) side.Entry 
 	}
 	row, err := t.codec.AppendRow(r.space, document)
 	if err != nil {
-		return side.Entry{Key: key, Problem: err.Error(), Stored: mapping.DocumentJSON(document)}
+		entry := side.Unreadable(err)
+		entry.Key, entry.Stored = key, mapping.DocumentJSON(document)
+		return entry
 	}
 	if r.key = t.AppendKeyOf(r.key[:0], row); !bytes.Equal(r.key, key) {
 		return side.Entry{Key: key, Problem: "the document's _id is not the one that it is stored under"}

@@ -249,9 +249,7 @@ func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outco
 				stop()
 				return
 			}
-			var entry side.Entry
-			entry.Row, entry.Problem = rows.Decode(c.Collection, document, nil)
-			g.stored[place{name, string(key)}] = entry
+			g.stored[place{name, string(key)}] = rows.Decode(c.Collection, document, nil)
 			if fields := c.Codec.RetiredFields(document); fields != nil {
 				g.retired[place{name, string(key)}] = fields
 			}

@@ -75,14 +75,14 @@ func (m *matcher) visit(key record.Key, document bson.Raw) {
 		want = m.expect[i]
 	}
 	// A document may be visited twice. Two that differ are twins even where the plan has none, as after a resharding.
-	entry := &m.found[i]
-	row, problem := m.read(document, want)
-	if entry.Exists() && (m.collection.place.Loose || problem != entry.Problem || !slices.Equal(row, entry.Row)) {
-		row, problem = nil, documents.TwinProblem
+	earlier, entry := &m.found[i], m.read(document, want)
+	if earlier.Exists() && (m.collection.place.Loose || entry.Problem != earlier.Problem || !slices.Equal(entry.Row, earlier.Row)) {
+		entry = side.Entry{Problem: documents.TwinProblem}
 	}
-	if entry.Row, entry.Problem = row, problem; problem != "" && !m.keysOnly {
+	if entry.Key = earlier.Key; entry.Problem != "" && !m.keysOnly {
 		entry.Stored = mapping.DocumentJSON(document)
 	}
+	m.found[i] = entry
 }
 
 func (m *matcher) distinct() (keys []record.Key) {

@@ -133,16 +133,16 @@ func (r *reader) projection() bson.D {
 	}
 }
 
-func (r *reader) read(document bson.Raw, expect record.Row) (row record.Row, problem string) {
+func (r *reader) read(document bson.Raw, expect record.Row) side.Entry {
 	if r.marks {
 		if h := documents.HoldingOf(document); h.Marker() {
-			return nil, ""
+			return side.Entry{}
 		} else if h.Marked {
-			return nil, stubProblem
+			return side.Entry{Problem: stubProblem}
 		}
 	}
 	if r.keysOnly {
-		return record.Row{}, ""
+		return side.Entry{Row: record.Row{}}
 	}
 	return r.Decode(r.collection.Collection, document, expect)
 }
@@ -204,9 +204,9 @@ func (r *reader) scan(ctx context.Context, part side.Range, maxBytes int) (side.
 	defer cursor.Close(ctx)
 	chunk := side.Chunk{Entries: make([]side.Entry, 0, min(rows, cursor.RemainingBatchLength()*r.shards)), Last: true}
 	add := func(key record.Key, document bson.Raw) {
-		if row, problem := r.read(document, nil); row != nil || problem != "" {
-			entry := side.Entry{Key: r.Keep(key), Row: row, Problem: problem}
-			if problem != "" && !r.keysOnly {
+		if entry := r.read(document, nil); entry.Exists() {
+			entry.Key = r.Keep(key)
+			if entry.Problem != "" && !r.keysOnly {
 				entry.Stored = mapping.DocumentJSON(document)
 			}
 			chunk.Entries = append(chunk.Entries, entry)

@@ -45,7 +45,7 @@ func (s *Side) ReadSpan(ctx context.Context, request side.LookupRequest, bounds 
 		}
 		m, limit := r.match(request.Keys, request.Expect), len(request.Keys)+spanOthers
 		m.other = func(key record.Key, document bson.Raw) {
-			if row, problem := r.read(document, nil); row != nil || problem != "" {
+			if r.read(document, nil).Exists() {
 				span.Others = append(span.Others, r.Keep(key))
 			}
 		}

@@ -78,7 +78,7 @@ func TestAScanOfSumsHasOneForEachRowAsItWasWritten(t *testing.T) {
 		for _, entry := range chunk.Entries {
 			seeded := f.spec.AppendRow(nil, i).Sum()
 			if !chunk.Sums || string(entry.Key) != string(f.key(i)) || (string(entry.Row) == string(seeded[:])) != (i > 0) {
-				t.Fatalf("row %d has the entry %x", i, entry)
+				t.Fatalf("row %d has the entry %v", i, entry)
 			}
 			i++
 		}
@@ -112,7 +112,7 @@ func TestAScanOfTheFilesHasRowsFromDiskAndFromMemory(t *testing.T) {
 					want++
 				}
 				if string(entry.Key) != string(f.key(i)) || f.balanceOf(entry.Row) != want {
-					t.Fatalf("in pass %d, row %d has the entry %x", pass, i, entry)
+					t.Fatalf("in pass %d, row %d has the entry %v", pass, i, entry)
 				}
 				i++
 			}

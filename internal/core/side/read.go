@@ -2,6 +2,7 @@ package side
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 )
@@ -21,8 +22,15 @@ type Entry struct {
 	Row record.Row
 	// Problem says why what is stored is not a whole row of the table.
 	Problem string
+	// Null says that the Problem is a null in a column that takes none.
+	Null bool
 	// Stored is such a document as JSON, unless only keys were asked for.
 	Stored string
+}
+
+// Unreadable returns the entry, less its key, of a document that is no row for a cause.
+func Unreadable(cause error) Entry {
+	return Entry{Problem: cause.Error(), Null: errors.Is(cause, record.ErrNull)}
 }
 
 // Exists reports whether anything is stored under the key.

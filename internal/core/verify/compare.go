@@ -11,7 +11,6 @@ package verify
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -47,7 +46,7 @@ func (b belief) id() side.RowID { return side.IDOf(b.table, b.Key) }
 // predatesNotNull reports whether what is stored is no row only for a null that this version has too, or leaves as it was.
 // The plan takes up a NOT NULL at once, while replay may still have versions from before the column was filled in.
 func (b belief) predatesNotNull(stored side.Entry) bool {
-	if b.Row == nil || !strings.HasSuffix(stored.Problem, record.ErrNull.Error()) {
+	if b.Row == nil || !stored.Null {
 		return false
 	}
 	for i, v := range b.Row.Values(nil, len(b.table.Columns)) {

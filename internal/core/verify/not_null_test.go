@@ -2,6 +2,8 @@ package verify_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -14,20 +16,22 @@ import (
 // unreadable has a document with one problem under every key.
 type unreadable struct {
 	side.Store
-	problem string
+	problem error
 }
 
 func (u unreadable) Lookup(_ context.Context, request side.LookupRequest) (entries []side.Entry, _ side.Positions, _ error) {
 	for _, key := range request.Keys {
-		entries = append(entries, side.Entry{Key: key, Problem: u.problem})
+		entry := side.Unreadable(u.problem)
+		entry.Key = key
+		entries = append(entries, entry)
 	}
 	return entries, nil, nil
 }
 
 func TestAVersionFromBeforeANotNullIsNotAWrongVersion(t *testing.T) {
-	for problem, want := range map[string]drift{
-		`field "note": ` + record.ErrNull.Error(): {3: plan.Different},
-		`field "x": no column is mapped to it`:    {1: plan.Different, 2: plan.Different, 3: plan.Different},
+	for problem, want := range map[error]drift{
+		fmt.Errorf(`field "note": %w`, record.ErrNull):     {3: plan.Different},
+		errors.New(`field "x": no column is mapped to it`): {1: plan.Different, 2: plan.Different, 3: plan.Different},
 	} {
 		run(t, 0, func(r *rig) {
 			table, checker := *r.Table, r.checker

@@ -82,7 +82,8 @@ func (l *Log) rowChange(ctx context.Context, c *documents.Collection, e changest
 	case e.Row != nil:
 		change.Row = e.Row
 	case e.Document != nil:
-		change.Row, change.Problem = l.rows.Decode(c, e.Document, nil)
+		entry := l.rows.Decode(c, e.Document, nil)
+		change.Row, change.Problem = entry.Row, entry.Problem
 	case e.Operation != "delete" && l.imager == nil:
 		entry, err := l.db.withoutImage(ctx, c, change.Key, e.Commit)
 		if err != nil {

@@ -128,8 +128,8 @@ func (c *Collection) Entries(ctx context.Context, keys []record.Key) (map[string
 	entries := make(map[string]side.Entry, len(keys))
 	var rows Arena
 	return entries, c.FindKeys(ctx, keys, nil, func(key record.Key, document bson.Raw) {
-		entry := side.Entry{Key: rows.Keep(key)}
-		entry.Row, entry.Problem = rows.Decode(c, document, nil)
+		entry := rows.Decode(c, document, nil)
+		entry.Key = rows.Keep(key)
 		entries[string(key)] = entry
 	})
 }
@@ -153,13 +153,13 @@ func (a *Arena) Keep(b []byte) []byte {
 
 // Decode maps a document back to its row, or says why no row can hold it. A row
 // that turns out equal to expect shares its memory.
-func (a *Arena) Decode(c *Collection, document bson.Raw, expect record.Row) (row record.Row, problem string) {
+func (a *Arena) Decode(c *Collection, document bson.Raw, expect record.Row) side.Entry {
 	row, err := c.Codec.AppendRow(a.scratch[:0], document)
 	if err != nil {
-		return nil, err.Error()
+		return side.Unreadable(err)
 	}
 	if a.scratch = row; expect != nil && bytes.Equal(row, expect) {
-		return expect, ""
+		return side.Entry{Row: expect}
 	}
-	return a.Keep(row), ""
+	return side.Entry{Row: a.Keep(row)}
 }
