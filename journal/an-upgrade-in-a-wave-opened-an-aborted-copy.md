@@ -11,8 +11,12 @@ It served stale rows and took an insert that reached nothing.
 
 **Test.** `TestAbortedCopyStaysClosed`, its case `InAWaveThatAnEarlierReleaseBegan`.
 
-**Not covered.** A copy that v0.3.0 itself has opened, by a cutover before the upgrade. By then it cannot be told from the collection of a table that was dropped while the application goes on using it.
-The tester of this fix (a model) showed that a rollback closes such a copy, and the next cutover opens it again: `TestAbortedCopyStaysClosedInAWaveThatAnEarlierReleaseCutOver`, expected to fail.
-Listing it as left at that rollback was not built. It would also shut the application out of a dropped table's collection, and let a later wave wipe what was written there.
+**What the tester of this fix (a model) found.** A copy that v0.3.0 itself had opened, by a cutover before the upgrade, stayed open, and opened again at each cutover.
+It had seemed impossible to tell it from the collection of a table that was dropped while the application goes on using it. The validator tells them apart: v0.3.0 gives one to each collection at a cutover and leaves it on a dropped table's, and an abort removes it.
 
-**Cost.** As for the first fix.
+So a live side's state gets the list too, of the collections outside the plan that exist and have no validator. The keeper then spells out each opening that inherits a whole role, granting before it revokes, so the wave's own collections stay open throughout.
+What the application wrote to such a copy is nowhere else. Its own wave therefore refuses it as not empty, where it wipes any other aborted copy.
+
+Tests: `TestAbortedCopyStaysClosedInAWaveThatAnEarlierReleaseCutOver`, `TestCollectionOfATableThatWasDroppedUnderAnEarlierReleaseStaysOpen`.
+
+**Cost.** As for the first fix. A collection that was dropped and made again under such a name before the upgrade has no validator, and is closed too.

@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -54,6 +55,8 @@ type state struct {
 	Collections names `bson:"collections"`
 	// Left are those of them that an aborted migration has left. They stay closed until one migrates them again.
 	Left []string `bson:"left,omitempty"`
+	// Exposed are those of Left that a cutover of v0.3.0 may have opened. What was written there is nowhere else, so they are not replaced.
+	Exposed []string `bson:"exposed,omitempty"`
 	// Users has the roles that the fence has taken from each user.
 	Users []access.User `bson:"users"`
 	// Past names the earlier migrations, which must not be prepared again.
@@ -100,6 +103,11 @@ func (st *state) closed() []string {
 	return st.Collections
 }
 
+// replaceable lists those of them that a copy may wipe.
+func (st *state) replaceable() []string {
+	return slices.DeleteFunc(slices.Clone(st.closed()), func(name string) bool { return slices.Contains(st.Exposed, name) })
+}
+
 // in fails unless the migration is under way here.
 func (st *state) in(migration string) error {
 	if err := st.knows(migration); err != nil || !st.Ended {
@@ -109,8 +117,10 @@ func (st *state) in(migration string) error {
 }
 
 // standingBy fails unless the migration may write rows.
-func (st *state) standingBy(migration string) error {
-	if err := st.in(migration); err != nil || st.Step == side.Standby {
+func (st *state) standingBy(migration string) error { return st.atStep(migration, side.Standby) }
+
+func (st *state) atStep(migration string, step side.FenceStep) error {
+	if err := st.in(migration); err != nil || st.Step == step {
 		return err
 	}
 	return &side.FencedError{Fence: st.fence()}
