@@ -15,3 +15,7 @@ A restore of the whole server, from its disk or a dump, did no such harm.
 
 **What the next tester (a model) found.** After a restore of the whole server, the keys of rows that had been made and deleted on MongoDB were given out again: their marks had gone back with it, and no sweep sees such a row.
 The reset now marks the keys of [the deletions in the log that it gives up](refused-row-inherits-excluded.md). Test: `TestRestoredSourceGivesOutNoKeyOfADeletedRow`. A key that only a lost part of the log had can still be given again.
+
+**Still open.** A later tester (a model) restored a table that had one imported row at 1,000,000,000, and after the rollback its sequence went on from there. No key is given twice.
+The rows of a restored table do not say which numbers the target gave out. The old table's marks do, but only since the latest cutover: with a dump from an earlier one, going by them would give out used keys.
+A fix would also have to note each sequence's position at the cutover, by table and column name. None was built. `TestSequenceOfARestoredTableStaysShortOfItsImportedRows` is expected to fail.

@@ -1,10 +1,12 @@
 package realdb
 
 import (
+	"errors"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -76,4 +78,20 @@ func TestSequenceOfARestoredSourceGivesOutNoUsedKey(t *testing.T) {
 			m.wantRows("SELECT id FROM pay WHERE n = 4", "(4)")
 		})
 	}
+}
+
+func TestSequenceOfARestoredTableStaysShortOfItsImportedRows(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE pay (id serial PRIMARY KEY, n int); INSERT INTO pay (n) VALUES (1); INSERT INTO pay VALUES (1000000000, 0)"})
+	m.cutover()
+	m.dumpSource("--table", "pay", "--no-publications")()
+	m.awaitHalt("pay")
+	m.asAdmin("GRANT ALL ON pay, pay_id_seq TO " + pgtest.App)
+	m.cli.Must("recopy", "pay")
+	m.rollback()
+	m.sql("INSERT INTO pay (n) VALUES (2)")
+	var verdict error
+	if id := m.text("SELECT id FROM pay WHERE n = 2"); id != "(2)" {
+		verdict = errors.New("the next id is " + id)
+	}
+	knownbug.Expect(t, "the sequence of a table that is restored on a closed source jumps to its imported rows", "(1000000001)", verdict)
 }
