@@ -67,6 +67,9 @@ func handOverDeletions(ctx context.Context, now schedule.Situation, changes []si
 	}
 	for t, deletions := range byTable {
 		err := source.Recounter.CountDeleted(ctx, t, deletions)
+		if errors.Is(err, side.ErrAltered) && now.State.Tables[t.Name].Halt != nil {
+			err = nil // replay passes over a halted table too
+		}
 		if err == nil && t.Excludes() {
 			err = source.DeletionNoter.NoteDeletions(ctx, now.State.Epoch, deletions)
 		}
