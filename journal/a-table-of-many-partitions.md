@@ -19,7 +19,12 @@ The table of two indexes is then 1.1 to 2.7 s behind, where it was 0.3 s with no
 **Naming the partitions was built and undone.** Each statement also listed its keys' values of the partition columns, so that the planner left out the other partitions, and the lag was 0.1 s.
 The tester of that change (a model) found that the planner, seeing a day that its statistics lack, scanned all of that day's rows for each key. The lag then grew without bound.
 
-**Tests.** `TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks` and `TestLookupThatFindsNoRoomForLocksStartsTheTurns`.
+**The turns then refused a rollback that v0.3.0 made.** The tester of the last fixes (a model) ran 300 updates a second on the table of two indexes. With its three turns the lag was 2.1 to 3.7 s, and 1.3 to 2.0 s in a later run.
+A lane waited for a turn that it picked at random, while others were free. And the server has more room than was assumed. On PostgreSQL 18, sessions that each took the same half of the promised locks got
+5.5 times that promise by default, 9 times with 40 connections of 32 locks, and 4 times with 400 connections. So a statement now takes any free turn, and the turns use three times the promise.
+Both together gave a lag of 0.5 to 1.1 s, a rollback in 2 of 2 runs, and no 53200. v0.3.0, with no turns, had 0.3 s.
+
+**Tests.** `TestStatementWaitsForNoTurnWhileTheServerHasRoomForIt`, `TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks` and `TestLookupThatFindsNoRoomForLocksStartsTheTurns`.
 
 **Cost.** Fewer lanes write such a table at once, so the way back lags more, and a heavier load may keep a rollback from being accepted. A larger `max_locks_per_transaction` gives more turns.
 

@@ -16,13 +16,14 @@ import (
 // server has room for only so many locks, its other users' included. So such statements take turns, whichever process sends them.
 const (
 	turnLockClass = 0x74696466
-	// Turns are slow, so they use the room for two holders that the server sets aside for each lock.
+	// Turns are slow, so they use three holders for each lock that the server promises. It was measured to have room for four or more.
 	// Once it has run out all the same, they keep to half of the locks that it promises.
-	usualRoom, crowdedRoom = 2.0, 0.5
+	usualRoom, crowdedRoom = 3.0, 0.5
 	// No turn is needed where there is room for all of a worker's connections at once.
 	ampleTurns = replayConnections + readConnections
-	// takeTurn goes ahead without one after a while, since its holder's client may be paused.
-	takeTurn = `DO 'BEGIN SET LOCAL lock_timeout = 5000; PERFORM pg_catalog.pg_advisory_xact_lock(%d, %d); SET LOCAL lock_timeout = 0;
+	// takeTurn takes any turn that is free, or else waits for one. It goes ahead without after a while, since the holder's client may be paused.
+	takeTurn = `DO 'BEGIN FOR turn IN 0..%[2]d LOOP IF pg_catalog.pg_try_advisory_xact_lock(%[1]d, turn) THEN RETURN; END IF; END LOOP;
+		SET LOCAL lock_timeout = 5000; PERFORM pg_catalog.pg_advisory_xact_lock(%[1]d, %[3]d); SET LOCAL lock_timeout = 0;
 		EXCEPTION WHEN lock_not_available THEN END'`
 )
 
@@ -86,5 +87,5 @@ func (s *Side) turnAt(ctx context.Context, tables ...*catalog.Relation) ([]query
 		return nil, nil
 	}
 	turns := max(int(room/sum), 1)
-	return []query{{sql: fmt.Sprintf(takeTurn, turnLockClass, rand.N(turns))}}, nil
+	return []query{{sql: fmt.Sprintf(takeTurn, turnLockClass, turns-1, rand.N(turns))}}, nil
 }
