@@ -1,10 +1,16 @@
-# The next `start` takes an aborted migration's tables off the gateway
+# The next `start` took an aborted migration's tables off the gateway
 
 **Found by** the tester of the clients' record (a model).
 
-**How it showed.** After an `abort` the gateway serves the tables from PostgreSQL. Once a wave of other tables is started, they get `unknown_table`. Nothing is lost, and the refusal is final.
+**How it showed.** After an `abort` the gateway serves the tables from PostgreSQL. Once a wave of other tables was started, they got `unknown_table`. Nothing was lost, and the refusal was final.
 
-**Cause.** A gateway serves the latest plan's tables, and those that finished waves have moved.
+**Cause.** A gateway served only the latest plan's tables, and those that finished waves had moved.
 
-**Still open.** No fix was tried. The plan would have to keep those tables with their source's URL and users, and the gateway serve them from there while the target is live for the wave.
-`TestTablesOfAnAbortedMigrationStayOnTheGateway` is expected to fail.
+**Fix.** The next plan keeps those tables and their `app_users`, from wave to wave, until one takes them. The gateway serves them from the source whichever side is live, and follows their columns as it does after an `abort`.
+The source's fence still refuses a table that a later wave has closed, should a gateway miss that wave.
+
+**Test.** `TestTablesOfAnAbortedMigrationStayOnTheGateway`.
+
+**Cost.** Each gateway has a second set of connections to PostgreSQL meanwhile, and reads those tables' definitions every 3 s.
+
+**Not covered.** A transaction that names such a table and any other is refused as `invalid`. A wave with another `source.url` lets the tables go, and one that an earlier release started never had them.

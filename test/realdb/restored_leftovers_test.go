@@ -109,9 +109,18 @@ func TestTablesOfAnAbortedMigrationStayOnTheGateway(t *testing.T) {
 	m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
 	m.cutover()
 	m.awaitReply(fromTarget, getCustomer)
-	var verdict error
-	if reply := m.transact(getAccount); !strings.Contains(reply, fromSource) {
-		verdict = errors.New(reply)
+	m.awaitReply(fromSource, getAccount)
+	m.expectReply(fromSource, creditAccount)
+	m.wantRows("SELECT bal FROM acct WHERE id = 1", "(1)")
+	if reply := m.transact(creditAccount, countVisit); !strings.Contains(reply, "served apart") {
+		t.Errorf("a transaction on both sides gave %s", reply)
 	}
-	knownbug.Expect(t, "the next start takes an aborted migration's tables off the gateway", "unknown_table", verdict)
+	m.sql("ALTER TABLE acct DROP note, ADD owner text DEFAULT 'ann'")
+	m.awaitReply(`{"id":1,"bal":1,"owner":"ann"}`, getAccount)
+
+	m.cli.Must("finish")
+	m.awaitReply(fromSource, getAccount)
+	m.moveWave("acct", appUsers)
+	m.awaitReply(fromTarget, getAccount)
+	m.expectReply(`"bal":2`, creditAccount)
 }

@@ -49,7 +49,10 @@ type backend struct {
 	// migration is the one that the side was opened in, if any.
 	migration string
 	attempts  *attempts
-	// retire closes the side once the batches under way have ended.
+	// unplanned says that its tables are not the plan's, so that a change to them is no clue.
+	unplanned bool
+	// retire ends life, and closes the side once the batches under way have ended.
+	life   context.Context
 	retire context.CancelFunc
 
 	// opened is closed once side and queues are set.
@@ -65,7 +68,7 @@ type backend struct {
 func (g *gateway) newBackend(role side.Role, config side.Config, heard *attempts) *backend {
 	config.ServeOnly = true
 	ctx, retire := context.WithCancel(g.life)
-	b := &backend{gateway: g, role: role, migration: config.Migration, attempts: heard, retire: retire, opened: make(chan struct{})}
+	b := &backend{gateway: g, role: role, migration: config.Migration, attempts: heard, life: ctx, retire: retire, opened: make(chan struct{})}
 	b.openFailure.Store(new(fmt.Errorf("the %s is not open yet", role)))
 	g.running.Go(func() {
 		if !b.open(ctx, config) {

@@ -50,7 +50,7 @@ func (c *catalog) lookUp(batch []*txn) (servedOps int) {
 	c.known.Store(&known)
 	g.dispatch(slices.DeleteFunc(batch, func(t *txn) bool {
 		switch {
-		case known[t.missing] != nil || g.view.Load().tables[t.missing] != nil:
+		case known[t.missing] != nil || g.view.Load().table(t.missing) != nil:
 			return false
 		case failure != nil:
 			g.finish(t, failure)
@@ -75,7 +75,10 @@ func (c *catalog) describe(ctx context.Context, names []string) (found listing, 
 	g := c.gateway
 	state := g.routes.await(ctx, func(s routeState) bool { return s.adopted || !s.heard })
 	v := g.view.Load()
-	for name, table := range v.tables {
+	served := map[string]*record.Table{}
+	maps.Copy(served, v.aborted.known())
+	maps.Copy(served, v.tables)
+	for name, table := range served {
 		if len(names) == 0 || slices.Contains(names, name) {
 			found.migrated = append(found.migrated, table)
 		}
@@ -86,7 +89,7 @@ func (c *catalog) describe(ctx context.Context, names []string) (found listing, 
 		if err != nil {
 			return found, wire.Errorf(wire.CodeUnavailable, "the row store did not list its tables: %v", err)
 		}
-		found.others = slices.DeleteFunc(tables, func(t *record.Table) bool { return v.tables[t.Name] != nil })
+		found.others = slices.DeleteFunc(tables, func(t *record.Table) bool { return served[t.Name] != nil })
 	}
 	if !state.adopted && lacking() {
 		return found, wire.Errorf(wire.CodeUnavailable, "the gateway cannot learn the migration's tables from the control plane")
@@ -113,7 +116,7 @@ func (c *catalog) create(ctx context.Context, table *record.Table) *wire.Error {
 	if g.home == nil {
 		return noStore
 	}
-	if v := g.view.Load(); v.tables[table.Name] != nil && v.plan.File.Source.URL != g.Source {
+	if v := g.view.Load(); v.table(table.Name) != nil && v.plan.File.Source.URL != g.Source {
 		return wire.Errorf(wire.CodeTableExists, "the migration has a table %q", table.Name)
 	}
 	home, err := g.home.await(ctx)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -30,8 +31,14 @@ type view struct {
 	live     atomic.Pointer[backend]
 	attempts *attempts
 	// moved has those of tables that earlier waves left on the target.
-	moved  map[*record.Table]bool
-	target *backend
+	moved   map[*record.Table]bool
+	target  *backend
+	aborted aborted
+}
+
+// table returns the table of that name which the view serves, or nil.
+func (v *view) table(name string) *record.Table {
+	return cmp.Or(v.tables[name], v.aborted.known()[name])
 }
 
 func (v *view) hasBothSides() bool { return len(v.sides) == 2 }
@@ -137,8 +144,10 @@ func (g *gateway) install(v *view) {
 	for _, b := range old.sides {
 		b.retire()
 	}
-	if old.target != nil {
-		old.target.retire()
+	for _, b := range []*backend{old.target, old.aborted.source} {
+		if b != nil {
+			b.retire()
+		}
 	}
 }
 
@@ -185,6 +194,7 @@ func (g *gateway) newView(ctx context.Context, route api.Route, p *plan.Plan, ol
 		}
 	}
 	g.addMoved(v)
+	g.addAborted(v, old)
 	v.live.Store(v.sides[route.Live])
 	ctx, cancel := context.WithTimeout(ctx, swapWait)
 	defer cancel()

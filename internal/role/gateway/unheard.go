@@ -39,7 +39,9 @@ func (c *clues) note(from *backend, err error) error {
 	if !errors.Is(err, side.ErrAltered) || !side.Refused(err) {
 		return err
 	}
-	c.altered.Store(true)
+	if !from.unplanned {
+		c.altered.Store(true)
+	}
 	return fmt.Errorf("%w: %w", side.ErrUnavailable, side.ErrAltered)
 }
 
@@ -55,7 +57,7 @@ func (g *gateway) followClues(ctx context.Context) {
 			slog.Info("the target shows that the migration was aborted", "migration", *aborted)
 		case v.live.Load().role == side.Source && (altered || v.unplanned() && time.Since(described) > describePeriod):
 			described = time.Now()
-			if tables, err := v.describe(ctx); err == nil && !reflect.DeepEqual(tables, v.described) {
+			if tables, err := v.sides[side.Source].describe(ctx, v.plan.Tables, v.tables, v.stage == plan.Running); err == nil && !reflect.DeepEqual(tables, v.described) {
 				g.replace(ctx, v, api.Route{Stage: v.stage, Live: side.Source}, tables)
 			}
 		}
@@ -67,27 +69,23 @@ func (v *view) unplanned() bool {
 	return v.described != nil || v.stage == plan.Ended && slices.ContainsFunc(v.plan.Tables, v.mayReachPostgres)
 }
 
-// describe returns the plan's tables as the source now has them. One that it cannot describe stays as it was known,
-// unless it is gone and the migration has ended.
-func (v *view) describe(ctx context.Context) ([]*record.Table, error) {
+// describe returns some tables as the source now has them. One that it cannot describe stays as it was known,
+// and one that is gone does so only with keepGone.
+func (b *backend) describe(ctx context.Context, planned []*record.Table, known map[string]*record.Table, keepGone bool) ([]*record.Table, error) {
 	ctx, cancel := context.WithTimeout(ctx, openTimeout)
 	defer cancel()
-	source, err := v.sides[side.Source].await(ctx)
+	source, err := b.await(ctx)
 	if err != nil {
 		return nil, err
 	}
-	var names []string
-	for _, t := range v.plan.Tables {
-		names = append(names, t.Name)
-	}
-	found, problems, err := source.As.Catalog.Describe(ctx, names)
+	found, problems, err := source.As.Catalog.Describe(ctx, record.Names(planned))
 	tables := []*record.Table{}
-	for _, t := range v.plan.Tables {
+	for _, t := range planned {
 		gone := slices.ContainsFunc(problems, func(p side.Problem) bool { return p.Missing && p.Table == t.Name })
 		if i := slices.IndexFunc(found, func(f *record.Table) bool { return f.Name == t.Name }); i >= 0 {
 			tables = append(tables, found[i])
-		} else if v.stage == plan.Running || !gone {
-			tables = append(tables, cmp.Or(v.tables[t.Name], t))
+		} else if keepGone || !gone {
+			tables = append(tables, cmp.Or(known[t.Name], t))
 		}
 	}
 	return tables, err

@@ -32,7 +32,7 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 	} else if err != nil {
 		return nil, err
 	}
-	p.Past = latest.PastAfter(state.Live)
+	p.Past, p.Aborted = latest.PastAfter(state.Live), latest.AbortedAfter(state.Live, p)
 	earlier := latest.Legacy(state.Live == side.Target)
 	if earlier == nil {
 		return nil, nil

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+	"reflect"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// aborted serves the tables of aborted migrations from the source, whichever side is live.
+// No plan follows them, so it does. The zero value has no tables.
+type aborted struct {
+	source *backend
+	// tables is replaced, and never changed.
+	tables atomic.Pointer[map[string]*record.Table]
+}
+
+// addAborted has a view serve its plan's Aborted, as the view before it last knew them.
+func (g *gateway) addAborted(v, old *view) {
+	left := v.plan.Aborted
+	if left == nil {
+		return
+	}
+	config := v.plan.Config(side.Source)
+	config.Migration, config.Tables, config.AppUsers = "", left.Tables, left.Users
+	a := &v.aborted
+	a.source = g.newBackend(side.Source, config, nil)
+	a.source.unplanned = true
+	if a.learn(left.Tables); old.plan != nil && old.plan.Migration == v.plan.Migration {
+		a.tables.Store(old.aborted.tables.Load())
+	}
+	g.running.Go(func() { a.follow(a.source.life, left.Tables) })
+}
+
+func (a *aborted) follow(ctx context.Context, planned []*record.Table) {
+	for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; pause = describePeriod {
+		if tables, err := a.source.describe(ctx, planned, a.known(), false); err == nil {
+			a.learn(tables)
+		}
+	}
+}
+
+// learn keeps each table that has not changed, since a client is told of every new one.
+func (a *aborted) learn(tables []*record.Table) {
+	known, byName := a.known(), map[string]*record.Table{}
+	for _, t := range tables {
+		if byName[t.Name] = t; reflect.DeepEqual(t, known[t.Name]) {
+			byName[t.Name] = known[t.Name]
+		}
+	}
+	a.tables.Store(&byName)
+}
+
+func (a *aborted) known() map[string]*record.Table {
+	if tables := a.tables.Load(); tables != nil {
+		return *tables
+	}
+	return nil
+}
