@@ -52,6 +52,10 @@ Shutting from the start costs a `collMod` for each collection as the copy begins
 A secondary that is behind at a rollback also serves reads until it has caught up (`TestSecondaryThatIsBehindRefusesReadsOfAClosedSide`). It checks rights by its own copy, which only its oplog can change.
 One that is cut off from Tidemark and its primary looks like one that is dead. So the only fix is to refuse a rollback without every member, [which was itself a bug](dead-secondary-blocks-rollback.md).
 
+A narrower refusal was built and not kept. Before a rollback it asked each secondary whether the application was logged in there, and refused only if such a one stayed behind for 5 s. A member that was silent for 1 s counted as down.
+It never refused: on 8.3, `$currentOp` names the user only of a connection that is running a command, so a reader between two reads is unseen. Listing sessions needs a privilege that the manual does not ask for.
+Refusing for every secondary that is behind would take the rollback from an application that reads only the primary, whenever a member is locked for a backup.
+
 **Tried for deletes,** on 8.3:
 
 | Attempt | Outcome |
