@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"regexp"
 	"slices"
 	"strconv"
@@ -33,22 +32,19 @@ func (s *Side) BuildIndexes(ctx context.Context, t *record.Table) error {
 	if err != nil {
 		return err
 	}
+	c, step := s.collectionOf(t), v.gates[t.Name]
+	if step != (gate{}) && (step.Step != side.GateClean || !step.Done) {
+		return fmt.Errorf("table %q: %w", t.Name, errCopying)
+	}
 	if v.Step != side.Standby {
-		if err := s.enterStrayRules(ctx, s.collectionOf(t)); err != nil {
+		if err := s.relaxBeforeFilling(ctx, c, step); err != nil {
 			return err
 		}
-		// The index of a dropped column would refuse the application for as long as the filling takes.
-		if _, err := s.makeWay(ctx, s.collectionOf(t)); err != nil {
-			return err
-		}
-		if err := s.fillLive(ctx, s.collectionOf(t)); err != nil {
+		if err := s.fillLive(ctx, c); err != nil {
 			return err
 		}
 	}
-	if step := v.gates[t.Name]; step == (gate{}) || step.Step == side.GateClean && step.Done {
-		return s.buildIndexes(ctx, s.collectionOf(t), step)
-	}
-	return fmt.Errorf("table %q: %w", t.Name, errCopying)
+	return s.buildIndexes(ctx, c, step)
 }
 
 // RestoreRules implements side.Indexer.
@@ -97,38 +93,6 @@ func (built builtIndexes) lackedRules(indexes []mapping.Index) []mapping.Index {
 	})
 }
 
-// precedes reports whether the index shares a field with another, and so may keep a part of its rule.
-func (b builtIndex) precedes(other mapping.Index) bool {
-	key, _ := other.Options[0].Value.(bson.D)
-	return slices.ContainsFunc(key, func(field bson.E) bool {
-		return slices.ContainsFunc(b.Key, func(own bson.E) bool { return own.Key == field.Key })
-	})
-}
-
-// makeWay returns a table's indexes under the names that they are to have, and drops those of earlier plans.
-// Where the application may write, a unique one stays until those that take its place are built.
-func (s *Side) makeWay(ctx context.Context, c *collection) ([]mapping.Index, error) {
-	indexes := c.indexPlan().Indexes
-	if r, err := s.readRoster(ctx, c); err != nil || len(r.Indexes) == 0 {
-		return indexes, err
-	}
-	built, err := s.builtIndexes(ctx, c)
-	if err != nil {
-		return nil, err
-	}
-	var named []mapping.Index
-	err = s.changeRoster(ctx, c, func(r *roster, st *state) {
-		named = r.enter(indexes)
-		lacked := built.lackedRules(named)
-		r.giveUp(indexes, func(l listing) bool {
-			return l.Unique && st.Step != side.Standby && slices.ContainsFunc(built, func(b builtIndex) bool {
-				return l.names(b.Name) && slices.ContainsFunc(lacked, b.precedes)
-			})
-		})
-	})
-	return named, err
-}
-
 // standsFor reports whether a collection's index of this name is the planned one.
 func standsFor(name string, planned mapping.Index) bool {
 	if match := uniqueName.FindStringSubmatch(name); planned.Unique {
@@ -137,31 +101,16 @@ func standsFor(name string, planned mapping.Index) bool {
 	return name == planned.Name
 }
 
-// DropIndexes implements side.Indexer.
-func (s *Side) DropIndexes(ctx context.Context, was, now *record.Table) error {
-	c := s.collectionOf(was)
-	had, kept := c.indexPlan().Indexes, s.collectionOf(now).indexPlan().Indexes
-	if reflect.DeepEqual(had, kept) {
-		return nil
-	}
-	return s.changeRoster(ctx, c, func(r *roster, st *state) {
-		if r.enter(had); st.Step == side.Standby {
-			r.giveUp(kept, noneStays)
-		}
-	})
-}
-
 func (s *Side) buildIndexes(ctx context.Context, c *collection, step gate) error {
 	return s.inLockstepIfNeeded(ctx, c, func() error { return s.buildAll(ctx, c, step) })
 }
 
-// buildAll builds all in one pass over the collection, or else one by one to find which fails.
-func (s *Side) buildAll(ctx context.Context, c *collection, step gate) error {
-	indexes, err := s.makeWay(ctx, c)
-	if err != nil || len(indexes) == 0 {
-		return err
+// build builds indexes in one pass over the collection, or else one by one to find which fails. Their predecessors then go.
+func (s *Side) build(ctx context.Context, c *collection, step gate, indexes []mapping.Index) error {
+	if len(indexes) == 0 {
+		return nil
 	}
-	err = s.createIndexes(ctx, c, step.Generation, indexes...)
+	err := s.createIndexes(ctx, c, step.Generation, indexes...)
 	if hasCode(err, codeIndexConflict) || indexFault(err) != "" {
 		for _, index := range indexes {
 			// In a conflict, someone has built it under another name.
@@ -171,8 +120,17 @@ func (s *Side) buildAll(ctx context.Context, c *collection, step gate) error {
 		}
 	}
 	if err == nil {
-		_, err = s.makeWay(ctx, c)
+		_, _, err = s.makeWay(ctx, c)
 	}
+	return err
+}
+
+func (s *Side) buildAll(ctx context.Context, c *collection, step gate) error {
+	indexes, _, err := s.makeWay(ctx, c)
+	if err != nil || len(indexes) == 0 {
+		return err
+	}
+	err = s.build(ctx, c, step, indexes)
 	if err != nil || !indexes[0].Unique {
 		return err
 	}

@@ -65,8 +65,6 @@ func (r *roster) giveUp(wanted []mapping.Index, stays func(listing) bool) {
 	}
 }
 
-func noneStays(listing) bool { return false }
-
 func (r *roster) hasGivenUp(name string) bool {
 	return slices.ContainsFunc(r.Indexes, func(l listing) bool { return l.GivenUp && l.names(name) })
 }

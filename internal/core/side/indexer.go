@@ -20,7 +20,10 @@ type Indexer interface {
 	Validated() []string
 	// Fits reports whether a table's documents can stay where they are, and be held to its new unique indexes.
 	Fits(was, now *record.Table) bool
-	// DropIndexes drops those that a table had and has no more. A live target leaves that
-	// to BuildIndexes, which first builds the rules that take their place.
+	// DropIndexes drops those that a table had and has no more. It comes before the revision is decided,
+	// so a live target drops only those of dropped columns, and leaves the others to RelaxRules.
 	DropIndexes(ctx context.Context, was, now *record.Table) error
+	// RelaxRules drops a live table's indexes of earlier plans, and builds nothing. It reports whether
+	// a stricter rule still holds, because BuildIndexes has yet to build the one that takes its place.
+	RelaxRules(ctx context.Context, t *record.Table) (stricter bool, err error)
 }

@@ -21,5 +21,8 @@ func (c *conn) Validated() []string { return nil }
 // DropIndexes implements side.Indexer.
 func (c *conn) DropIndexes(context.Context, *record.Table, *record.Table) error { return nil }
 
+// RelaxRules implements side.Indexer.
+func (c *conn) RelaxRules(context.Context, *record.Table) (bool, error) { return false, nil }
+
 // Fits implements side.Indexer.
 func (c *conn) Fits(*record.Table, *record.Table) bool { return true }

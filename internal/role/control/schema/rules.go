@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/precheck"
 	"github.com/tidemark/tidemark/internal/core/record"
-	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -20,8 +18,6 @@ import (
 // This file deals with indexes and rules that change during a migration. An index
 // is built beside replay, and a rule that the target cannot enforce waits for the
 // operator. Until then neither a cutover nor finish goes ahead. A rollback does.
-
-const buildInterval = 250 * time.Millisecond
 
 // unkept says which of the source's rules and indexes the target lacks.
 func (s catalog) unkept(now schedule.Situation) (texts []string) {
@@ -56,36 +52,6 @@ func (f *Follower) reviseIndexes(ctx context.Context, now schedule.Situation, de
 		}
 		return r, err
 	})
-}
-
-// buildIndexes is a duty. A build that outlasts it goes on in the target, and the next call waits for the same one.
-func (f *Follower) buildIndexes(ctx context.Context, now schedule.Situation) error {
-	var failures []string
-	defer func() { f.term.Notices.Block("indexes", failures...) }()
-	indexer := now.Sides.Target.As.Indexer
-	unsettled := now.State.Unsettled()
-	for _, name := range now.State.Unindexed {
-		if unsettled(name) { // its documents may lack the fields
-			continue
-		}
-		var err error
-		if t := now.Sides.Table(name); indexer != nil && t != nil {
-			err = indexer.BuildIndexes(ctx, t)
-		}
-		switch {
-		case err == nil:
-			if err := f.term.Decide(ctx, now, migration.IndexesBuilt{Table: name, PlanRevision: now.State.PlanRevision}); err != nil {
-				return err
-			}
-		case side.Classify(err) == side.AboutMigration && now.State.Live == side.Source:
-			failures = append(failures, err.Error())
-		case ctx.Err() != nil:
-			return nil
-		default:
-			return err
-		}
-	}
-	return nil
 }
 
 // Waive implements api.Waive.

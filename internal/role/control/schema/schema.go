@@ -42,7 +42,8 @@ func New(term *duty.Term, keeper *drift.Keeper, guard *integrity.Guard) *Followe
 // Start starts the follower's duty.
 func (f *Follower) Start(ctx context.Context) {
 	f.term.Every(ctx, schemaInterval, "check the schema", f.Inspect)
-	f.term.Every(ctx, buildInterval, "build new indexes", f.buildIndexes)
+	builds := &builder{term: f.term, relaxed: map[string]uint64{}}
+	f.term.Every(ctx, buildInterval, "build new indexes", builds.round)
 	f.term.Every(ctx, schemaInterval, "check the target's indexes and validators", f.undoLateWork)
 	f.term.Every(ctx, releaseInterval, "lift the fence from tables outside the plan", f.release)
 }

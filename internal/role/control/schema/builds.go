@@ -1,0 +1,117 @@
+package schema
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
+)
+
+const (
+	buildInterval = 250 * time.Millisecond
+	// parallelBuilds leaves connections to the target for the other duties.
+	parallelBuilds = 16
+)
+
+// builder brings the target's indexes up to the plan, one table after another. A live table
+// that is held to a stricter rule than the source's does not wait for its turn.
+type builder struct {
+	term *duty.Term
+	// relaxed has the generation in which each table was last found free of old rules.
+	relaxed map[string]uint64
+}
+
+// round is a duty. A build that outlasts it goes on in the target, and the next round waits for the same one.
+func (b *builder) round(ctx context.Context, now schedule.Situation) error {
+	var blockers []string
+	defer func() { b.term.Notices.Block("indexes", blockers...) }()
+	if len(now.State.Unindexed) == 0 {
+		return nil
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() { // A revision may relax a rule, and must not wait for this round's builds.
+		defer stop()
+		_ = retry.Until(ctx, func() (bool, error) { return b.term.Latest().PlanRevision != now.State.PlanRevision, nil })
+	}()
+
+	urgent, failure := b.relax(ctx, now)
+	queues := make([][]string, 1)
+	unsettled := now.State.Unsettled()
+	for _, name := range now.State.Unindexed {
+		switch {
+		case unsettled(name): // its documents may lack the fields
+		case slices.Contains(urgent, name):
+			queues = append(queues, []string{name})
+		default:
+			queues[0] = append(queues[0], name)
+		}
+	}
+	for _, err := range b.buildQueues(ctx, now, queues) {
+		if side.Classify(err) == side.AboutMigration && now.State.Live == side.Source {
+			blockers = append(blockers, err.Error())
+		} else {
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return failure
+}
+
+// relax has a live target drop the rules that need wait for no build, and returns the tables that have others.
+func (b *builder) relax(ctx context.Context, now schedule.Situation) (urgent []string, err error) {
+	indexer := now.Sides.Target.As.Indexer
+	if indexer == nil || now.State.Live != side.Target {
+		return nil, nil
+	}
+	names := slices.DeleteFunc(slices.Clone(now.State.Unindexed), func(name string) bool {
+		return now.Sides.Table(name) == nil || b.relaxed[name] == now.State.Generation
+	})
+	stricter := make([]bool, len(names))
+	errs := fanout.All(len(names), parallelBuilds, func(i int) (err error) {
+		stricter[i], err = indexer.RelaxRules(ctx, now.Sides.Table(names[i]))
+		return err
+	})
+	if ctx.Err() != nil {
+		return nil, nil
+	}
+	for i, name := range names {
+		if stricter[i] {
+			urgent = append(urgent, name)
+		} else if errs[i] == nil {
+			b.relaxed[name] = now.State.Generation
+		}
+	}
+	return urgent, cmp.Or(errs...)
+}
+
+// buildQueues works through the queues side by side. A table that fails holds up no other.
+func (b *builder) buildQueues(ctx context.Context, now schedule.Situation, queues [][]string) []error {
+	failures := make([][]error, len(queues))
+	fanout.All(len(queues), parallelBuilds, func(i int) error {
+		for _, name := range queues[i] {
+			if err := b.build(ctx, now, name); ctx.Err() != nil {
+				break
+			} else if err != nil {
+				failures[i] = append(failures[i], err)
+			}
+		}
+		return nil
+	})
+	return slices.Concat(failures...)
+}
+
+func (b *builder) build(ctx context.Context, now schedule.Situation, name string) error {
+	if indexer, t := now.Sides.Target.As.Indexer, now.Sides.Table(name); indexer != nil && t != nil {
+		if err := indexer.BuildIndexes(ctx, t); err != nil {
+			return err
+		}
+	}
+	return b.term.Decide(ctx, now, migration.IndexesBuilt{Table: name, PlanRevision: now.State.PlanRevision})
+}
