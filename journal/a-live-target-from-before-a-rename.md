@@ -7,5 +7,13 @@
 **No value is lost.** Each document has the old field, and so fits no row. The gateway refuses it and names the field, `verify` lists it, `repair` leaves it and PostgreSQL's row alone, and a rollback is refused until it is corrected or set aside.
 A column that is renamed after the cutover keeps its field, so a backup from then has no such documents.
 
-**Still open.** The next tester (a model) counted that as a stall: the table serves no row, and the advice is to correct each key, where one `$rename` of the field would do.
-The edits of a revision are not kept once its job has ended, and a live target takes none. No fix was tried. `TestLiveTargetThatIsRestoredToBeforeARenameServesItsRows` is expected to fail.
+**A stall all the same.** The next tester (a model) showed that the table serves no row, and that the advice is to correct each key, where one `$rename` of the field would do. A column that was dropped since the backup did the same.
+
+**Cause.** The edits of a revision were not kept once its job had ended, and a live target took none.
+
+**Fix.** The state keeps each field that an edit has renamed or removed, with the field that now has its value. Once a live target's loss has been accepted, a whole `recopy` makes those edits there again, before replay starts.
+A field that the table has again is left alone, and so is a value that the application has written under the new name. A table that was copied again under a new definition starts with no such history, as does a migration of v0.3.0.
+
+**Test.** `TestLiveTargetThatIsRestoredToBeforeARenameServesItsRows`, with a column that is renamed twice, one that gets its name back, and one that is dropped.
+
+**Cost.** Such a `recopy` makes one more pass over each table that has had a field renamed or removed. The pass is not throttled.

@@ -12,4 +12,4 @@
 
 **Cost.** `finish` waits for those builds.
 
-**What is left.** MongoDB serves without the rule from its restore until the build ends. A backup from before a rename that was followed has the old field: its documents are mismatches until the field is renamed by hand.
+**What is left.** MongoDB serves without the rule from its restore until the build ends. A backup from before a rename has [an entry of its own](a-live-target-from-before-a-rename.md).

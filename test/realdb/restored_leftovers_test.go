@@ -1,14 +1,12 @@
 package realdb
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -80,26 +78,26 @@ func TestRecordThatHasMissedRecopiesHalts(t *testing.T) {
 }
 
 func TestLiveTargetThatIsRestoredToBeforeARenameServesItsRows(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TABLE acct (id bigint PRIMARY KEY, note text); INSERT INTO acct VALUES (1, 'x')"})
+	m := migrate(t, setup{schema: `CREATE TABLE acct (id bigint PRIMARY KEY, note text UNIQUE, fee int, bal int);
+		INSERT INTO acct VALUES (1, 'x', 5, 6), (2, 'z', 7, 8)`})
 	putBack := m.keepMongo(m.mongo.Sets[0])
-	m.sql("ALTER TABLE acct RENAME note TO memo")
-	m.awaitDocuments(1, "acct", bson.M{"memo": "x"})
+	m.sql("ALTER TABLE acct RENAME note TO remark; ALTER TABLE acct RENAME bal TO total; ALTER TABLE acct DROP fee")
+	m.awaitDocuments(1, "acct", bson.M{"remark": "x", "total": 6})
+	m.sql("ALTER TABLE acct RENAME remark TO memo; ALTER TABLE acct RENAME total TO bal")
+	m.awaitDocuments(1, "acct", bson.M{"memo": "x", "bal": 6})
 	m.cutover()
 	m.set("acct", 1, bson.M{"memo": "y"})
-	m.awaitTrue("(SELECT memo = 'y' FROM acct)")
+	m.awaitTrue("(SELECT memo = 'y' FROM acct WHERE id = 1)")
 	putBack()
 	m.awaitBlocker(liveLoss)
 	m.recopyAsItIs()
-	var reply string
-	clitest.Eventually(t, "a final answer", func() bool {
-		reply = m.transact(getAccount)
-		return strings.Contains(reply, fromTarget) || strings.Contains(reply, `"invalid"`)
-	})
-	var verdict error
-	if !strings.Contains(reply, `"memo":"x"`) {
-		verdict = errors.New(reply)
-	}
-	knownbug.Expect(t, "a live target that is restored to before a rename serves no row of that table", "no column is mapped", verdict)
+	m.awaitReply(`"memo":"x"`, getAccount)
+	m.cli.Ready()
+	m.awaitUniqueIndex("acct")
+	m.set("acct", 2, bson.M{"memo": "w"})
+	m.cli.Must("recopy") // it edits again, and finds nothing to do
+	m.rollback()
+	m.wantRows("SELECT * FROM acct ORDER BY id", "(1,x,6) (2,w,8)")
 }
 
 func TestTablesOfAnAbortedMigrationStayOnTheGateway(t *testing.T) {

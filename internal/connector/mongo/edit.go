@@ -16,6 +16,15 @@ var _ side.Editor = (*Side)(nil)
 // Edit implements side.Editor. What replay has written since the change is in the
 // new shape, so no filter matches it, and a hot key causes no conflict.
 func (s *Side) Edit(ctx context.Context, t *record.Table, edits []side.Edit) error {
+	return s.edit(ctx, t, edits, side.Standby)
+}
+
+// EditLive implements side.Editor. A field that the application has written under its new name keeps that value.
+func (s *Side) EditLive(ctx context.Context, t *record.Table, edits []side.Edit) error {
+	return s.edit(ctx, t, edits, side.Live)
+}
+
+func (s *Side) edit(ctx context.Context, t *record.Table, edits []side.Edit, at side.FenceStep) error {
 	type update struct{ where, do bson.D }
 	has := func(field string, exists bool) bson.D { return doc(field, doc("$exists", exists)) }
 	var updates []update
@@ -34,7 +43,7 @@ func (s *Side) Edit(ctx context.Context, t *record.Table, edits []side.Edit) err
 		return err
 	}
 	c := s.collectionOf(t)
-	admit := func(v *view) error { return v.standingBy(s.config.Migration) }
+	admit := func(v *view) error { return v.atStep(s.config.Migration, at) }
 	return s.changeAll(ctx, c, admit, func(ctx context.Context, some bson.D) error {
 		for _, u := range updates {
 			if _, err := c.UpdateMany(ctx, slices.Concat(some, u.where), u.do, options.UpdateMany().SetBypassDocumentValidation(c.Bypassed(ctx))); err != nil {

@@ -2,9 +2,15 @@ package jobs
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -28,4 +34,39 @@ func (r *Runner) edit(ctx context.Context, now schedule.Situation, job plan.Job,
 		}
 	}
 	return nil
+}
+
+// editAgain renames and removes fields once more on a live target whose loss has been accepted, since its backup may be from before the edits.
+func (r *Runner) editAgain(ctx context.Context, now schedule.Situation, steps *duty.Steps) error {
+	if now.State.Live != side.Target || now.State.History == 0 {
+		return nil
+	}
+	for _, t := range now.Sides.Tables {
+		edits := editsToRedo(t, now.State.FormerFields[t.Name])
+		if len(edits) == 0 {
+			continue
+		}
+		steps.BeginLong(awaitingEdits, r.gateTime())
+		if err := now.Sides.Target.As.Editor.EditLive(ctx, t, edits); err != nil {
+			return fmt.Errorf("bring the fields of table %q up to date: %w", t.Name, err)
+		}
+	}
+	return nil
+}
+
+// editsToRedo leaves alone a former field that the table has come to have again.
+func editsToRedo(t *record.Table, former map[string]string) (edits []side.Edit) {
+	if len(former) == 0 {
+		return nil
+	}
+	codec, present := mapping.NewCodec(t), slices.Clone(t.Retired)
+	for column := range t.Columns {
+		present = append(present, codec.Fields(column)...)
+	}
+	for _, from := range slices.Sorted(maps.Keys(former)) {
+		if !slices.ContainsFunc(present, func(field string) bool { return strings.HasPrefix(field+".", from+".") }) {
+			edits = append(edits, side.Edit{From: from, To: former[from]})
+		}
+	}
+	return edits
 }

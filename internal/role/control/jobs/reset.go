@@ -48,6 +48,9 @@ func (r *Runner) reset(ctx context.Context, now schedule.Situation, job plan.Job
 			return restore(ctx, d.Live, shard, side.Fence{Attempt: now.State.Attempt, Step: side.Live})
 		})
 		if err == nil {
+			err = r.editAgain(ctx, now, steps)
+		}
+		if err == nil {
 			err = r.term.ForgetDrift(ctx)
 		}
 		if err != nil {

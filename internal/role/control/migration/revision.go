@@ -94,6 +94,9 @@ func (e Revised) apply(c *Change) error {
 		case !e.Restart:
 			notes = append(notes, fmt.Sprintf("followed %s of table %q", e.Followed[name], name))
 		}
+		if _, redefined := e.Define[name]; redefined && e.Followed[name] == "" && c.Live == side.Source {
+			delete(c.FormerFields, name) // no edits lead to the new definition
+		}
 		// A copy builds the indexes itself, but a live target is not copied, and its collection may have been made anew.
 		if (e.Define[name] != nil && e.Followed[name] == "" || slices.Contains(e.Recopy, name)) && c.Live == side.Target {
 			c.reindex(name)
@@ -110,6 +113,7 @@ func (e Revised) apply(c *Change) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.Edits)) {
 		c.addEdits(name, e.Edits[name], e.Only[name], e.Heads[c.Live])
+		c.noteFormerFields(name, e.Edits[name])
 	}
 	if e.Restart {
 		c.Halt, c.Jobs, c.Bookmark = nil, nil, e.Bookmark
@@ -126,5 +130,26 @@ func (e Revised) apply(c *Change) error {
 func (c *Change) reindex(table string) {
 	if !slices.Contains(c.Unindexed, table) {
 		c.Unindexed = append(slices.Clip(c.Unindexed), table)
+	}
+}
+
+func (c *Change) noteFormerFields(table string, edits []side.Edit) {
+	for _, edit := range edits {
+		if edit.From == "" {
+			continue
+		}
+		former := map[string]string{edit.From: edit.To}
+		for from, to := range c.FormerFields[table] {
+			if to == edit.From {
+				to = edit.To
+			}
+			if from != edit.From {
+				former[from] = to
+			}
+		}
+		if c.FormerFields == nil {
+			c.FormerFields = map[string]map[string]string{}
+		}
+		c.FormerFields[table] = former
 	}
 }
