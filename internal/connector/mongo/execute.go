@@ -143,7 +143,7 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 		}
 	}
 	var st *state
-	var g group
+	g := new(group)
 	defer func() { _ = c.room.Take(g.returnedBytes) }() // The group has kept within it.
 	return s.withTicket(ctx, ticketed{
 		purpose: forApplication, scope: scope{lists: true}, shard: &c.shard,
@@ -156,23 +156,13 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 			return s.admitAny(v, txns, c.knownAttempt)
 		},
 		work: func(ctx context.Context) error {
-			g = group{side: s, migrating: st.closed(), roomBytes: c.room.Left(), collections: map[string]*collection{}, stored: map[place]side.Entry{}, retired: map[place][]byte{}}
-			var admitted []side.Txn
 			for i, txn := range txns {
 				if outcomes[i] = (side.Outcome{Err: st.serves(txn, c.knownAttempt)}); outcomes[i].Err == nil {
 					outcomes[i].Err = s.permit(c.rights, txn)
 				}
-				if outcomes[i].Err == nil {
-					admitted = append(admitted, txn)
-				}
 			}
-			if err := s.locks.Take(ctx, admitted, s.codecOf); err != nil {
-				return err
-			}
-			if err := g.read(ctx, txns, outcomes); err != nil {
-				return err
-			}
-			return g.runAll(ctx, txns, outcomes, c.settling)
+			g = s.newGroup(st, c.room.Left())
+			return g.execute(ctx, txns, outcomes, c.settling)
 		},
 	})
 }
@@ -213,10 +203,35 @@ type group struct {
 	// retired has the fields of dropped columns, which a write must keep.
 	retired map[place][]byte
 	writes  documents.Bulk
+	// written has the whole row of each write but a delete.
+	written []record.Op
 	// migrating lists the collections that can yet go back, in order. In the others, generated columns are the application's to write.
 	migrating []string
 	// What it reads, and what it returns, may each take roomBytes.
 	roomBytes, returnedBytes int
+}
+
+func (s *Side) newGroup(st *state, roomBytes int) *group {
+	return &group{side: s, migrating: st.closed(), roomBytes: roomBytes, collections: map[string]*collection{}, stored: map[place]side.Entry{}, retired: map[place][]byte{}}
+}
+
+// execute runs the transactions that have no error yet, within the context's transaction.
+func (g *group) execute(ctx context.Context, txns []side.Txn, outcomes []side.Outcome, settling bool) error {
+	var admitted []side.Txn
+	for i, txn := range txns {
+		if outcomes[i].Err == nil {
+			admitted = append(admitted, txn)
+		}
+	}
+	if err := g.read(ctx, txns, outcomes); err != nil {
+		return err
+	}
+	refusal := g.runAll(txns, outcomes, settling)
+	if err := g.side.locks.Take(ctx, admitted, g.written, g.side.codecOf); err != nil {
+		return err
+	}
+	// Either error undoes the writes.
+	return cmp.Or(g.writes.Send(ctx, g.side.sharded()), refusal)
 }
 
 func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outcome) error {
@@ -263,8 +278,8 @@ func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outco
 	return nil
 }
 
-// runAll runs the transactions that have no error yet, and sends their writes.
-func (g *group) runAll(ctx context.Context, txns []side.Txn, outcomes []side.Outcome, settling bool) error {
+// runAll gathers the writes of the transactions that have no error yet. It returns the refusal of one that is settling.
+func (g *group) runAll(txns []side.Txn, outcomes []side.Outcome, settling bool) error {
 	for i, txn := range txns {
 		if outcomes[i].Err != nil {
 			continue
@@ -278,12 +293,12 @@ func (g *group) runAll(ctx context.Context, txns []side.Txn, outcomes []side.Out
 			outcomes[i].Err = err
 		case !settling:
 			outcomes[i].Err = doubtful{err}
-		default: // Either error undoes the writes.
+		default:
 			g.write(passed, rows)
-			return cmp.Or(g.writes.Send(ctx, g.side.sharded()), err)
+			return err
 		}
 	}
-	return g.writes.Send(ctx, g.side.sharded())
+	return nil
 }
 
 func mayCollide(op record.Op) bool {
@@ -330,6 +345,7 @@ func (g *group) write(txn side.Txn, rows []record.Row) {
 			delete(g.retired, at)
 		} else if op.Kind != record.Get {
 			g.writes.PutWith(c.Collection, op.Key, rows[i], g.retired[at])
+			g.written = append(g.written, record.Op{Table: op.Table, Key: op.Key, Row: rows[i]})
 		}
 	}
 }

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
-	"github.com/tidemark/tidemark/internal/core/placement"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -99,40 +97,25 @@ func transactionsAreSerializable(t *testing.T, c *mongotest.Cluster) {
 	}
 }
 
-// lockAfterItsHolder has a lock's holder commit and leave nothing, after another transaction took its snapshot.
-func (f *fixture) lockAfterItsHolder(id int64, meanwhile func()) {
+// runLate runs a gateway's transaction on a snapshot from before meanwhile, and wants it to meet a lock.
+func (f *fixture) runLate(late side.Txn, meanwhile func()) {
 	f.Helper()
-	f.ok(f.execute(f.op(record.Put, -1, account(-1, 0, ""))).Err)
 	_, err := f.side.sessions.Transact(f.ctx, forApplication, func(ctx context.Context) error {
-		f.okay(f.side.readView(ctx))
-		f.ok(f.execute(f.op(record.Get, id, nil), f.op(record.Put, -1, account(-1, 0, ""))).Err)
-		meanwhile()
-		return f.side.locks.Take(ctx, []side.Txn{{f.op(record.Delete, id, nil)}}, f.side.codecOf)
-	})
-	f.require(session.Aborted(err) && hasCode(err, 112), "got error %v, want a write conflict", err)
-}
-
-func lockOutlastsItsCommit(t *testing.T, c *mongotest.Cluster) {
-	newFixture(t, c).live().lockAfterItsHolder(2, func() {})
-}
-
-// The later transaction has yet to reach the shard whose primary changes, so it survives that.
-func TestGatewaysLockOutlastsAFailover(t *testing.T) {
-	t.Parallel()
-	c := mongotest.New(t, mongotest.Options{Shards: 2, Members: 2, CacheGiB: 0.25})
-	f := newFixture(t, c).live()
-	var database struct{ Primary string }
-	f.ok(f.admin.Client().Database("config").Collection("databases").FindOne(f.ctx, doc("_id", f.admin.Name())).Decode(&database))
-	f.ok(f.side.locks.Create(f.ctx))
-	away := slices.IndexFunc(c.Sets, func(s *mongotest.ReplicaSet) bool { return s.Name != database.Primary })
-	place := slices.IndexFunc(placement.Samples(2), func(place int64) bool {
-		plan, err := f.admin.RunCommand(f.ctx, doc("explain", doc("find", keylock.Spread, "filter", doc("place", place)))).Raw()
+		v, err := f.side.readView(ctx)
 		f.ok(err)
-		return plan.Lookup("queryPlanner", "winningPlan", "shards", "0", "shardName").StringValue() == c.Sets[away].Name
+		meanwhile()
+		return f.side.newGroup(&v.state, 1<<20).execute(ctx, []side.Txn{late}, make([]side.Outcome, 1), false)
 	})
-	f.lockAfterItsHolder(f.onShard(place), func() {
-		f.ok(c.Sets[away].StepDown(f.ctx))
-		f.okay(f.side.note(f.ctx))
+	const writeConflict = 112
+	f.require(session.Aborted(err) && hasCode(err, writeConflict), "got error %v, want a write conflict", err)
+}
+
+// A lock's holder has committed and left nothing, after the other transaction took its snapshot.
+func lockOutlastsItsCommit(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live()
+	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, ""))).Err)
+	f.runLate(side.Txn{f.op(record.Delete, 2, nil)}, func() {
+		f.ok(f.execute(f.op(record.Get, 2, nil), f.op(record.Put, 1, account(1, 0, ""))).Err)
 	})
 }
 

@@ -3,8 +3,10 @@
 //
 // So a transaction that writes also inserts a document for a hash of each of its keys, and deletes them again.
 // Of two that overlap in time and share a key, MongoDB lets only one commit. Those that only read need no
-// locks, since they see one snapshot of commits whose order is serial. Entries of a unique index would
-// not do: only the member that was primary at their writing knows that they conflict.
+// locks, since they see one snapshot of commits whose order is serial.
+//
+// Only the member that was primary at its writing knows that an entry of a unique index conflicts with another,
+// and a transaction can outlast a shard's failover. So on a sharded cluster the unique values that are written are locked too.
 //
 // A key is locked on the shard that its document is likely to be on, so that a transaction can stay there.
 // Every gateway must pick the same place. So that follows from the table and from a number
@@ -71,8 +73,8 @@ func New(db *mongo.Database, sharded bool, shards int) *Locks {
 	return &Locks{db: db, sharded: sharded, shards: max(shards, 1)}
 }
 
-// Take locks the keys of some transactions until the context's transaction ends, unless none of them writes.
-func (l *Locks) Take(ctx context.Context, txns []side.Txn, codecOf func(*record.Table) *mapping.Codec) error {
+// Take locks the keys of some transactions until the context's transaction ends, unless none of them writes. It is also given the rows that they write, whole.
+func (l *Locks) Take(ctx context.Context, txns []side.Txn, written []record.Op, codecOf func(*record.Table) *mapping.Codec) error {
 	if !slices.ContainsFunc(txns, side.Txn.Writes) {
 		return nil
 	}
@@ -81,13 +83,22 @@ func (l *Locks) Take(ctx context.Context, txns []side.Txn, codecOf func(*record.
 		return ErrMissing
 	}
 	tables, byShard := map[*record.Table]*placement.Table{}, map[int][]int64{}
-	for _, txn := range txns {
-		for _, op := range txn {
-			if tables[op.Table] == nil {
-				tables[op.Table] = placement.Of(op.Table, codecOf(op.Table), side.Placement{ByKey: true, Shards: len(found.places)}, l.sharded)
+	lock := func(op record.Op, name []byte) {
+		if tables[op.Table] == nil {
+			tables[op.Table] = placement.Of(op.Table, codecOf(op.Table), side.Placement{ByKey: true, Shards: len(found.places)}, l.sharded)
+		}
+		// Rows that collide have one shard key, and so one place.
+		shard := tables[op.Table].Shard(op.Key)
+		byShard[shard] = append(byShard[shard], int64(xxh3.HashSeed(name, xxh3.HashString(op.Table.Collection))))
+	}
+	for _, op := range slices.Concat(txns...) {
+		lock(op, op.Key)
+	}
+	for _, op := range written {
+		if l.sharded && op.Table.HasUniqueIndex() {
+			for _, claim := range op.Table.Claims(op.Row) {
+				lock(op, claim)
 			}
-			shard := tables[op.Table].Shard(op.Key)
-			byShard[shard] = append(byShard[shard], int64(xxh3.HashSeed(op.Key, xxh3.HashString(op.Table.Collection))))
 		}
 	}
 	var err error
