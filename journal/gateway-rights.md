@@ -14,5 +14,4 @@ A `get` in a writing transaction used `FOR SHARE`, which needs the right to upda
 **MongoDB** has no way to act as another user. The gateway reads the users' own roles, through the fence's stand-ins, and judges each op.
 It reads them beside the traffic once a second, since three more commands in every transaction would about double its cost.
 
-**Still open.** While it cannot read them, it goes by the last ones for a minute, so a right that is revoked through another router still works. `TestGatewayThatCannotReadRightsHonoursNoRevokedOne` is expected to fail.
-The gateway cannot tell that from an election of the config servers, so refusing sooner would stop all its traffic at each one. That was not built.
+While it could not read them, it [went by the last ones for a minute](revoked-rights-were-honoured.md). It no longer does.

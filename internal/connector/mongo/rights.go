@@ -14,13 +14,11 @@ import (
 )
 
 // The application's rights are read again, beside the traffic, once they are rightsRefresh old.
-// Past rightsStale a call waits for that, but for no more than rightsPatience, so that gateways serve
-// while the config servers fail over. Rights older than rightsLife are not used.
+// Past rightsStale a call waits for that. A reading that takes rightsTimeout would be too old for any call.
 const (
-	rightsRefresh  = time.Second
-	rightsStale    = 5 * time.Second
-	rightsPatience = time.Second
-	rightsLife     = time.Minute
+	rightsRefresh = time.Second
+	rightsStale   = 5 * time.Second
+	rightsTimeout = 2 * rightsStale
 )
 
 var errNoUsers = fmt.Errorf("%w: none of app_users exists", side.ErrForbidden)
@@ -48,10 +46,8 @@ type rightsReading struct {
 	err  error
 }
 
-// Ping implements side.Pinger. It also keeps an idle gateway's rights in date, so that
-// its first transactions after a cutover need no config server.
+// Ping implements side.Pinger.
 func (s *Side) Ping(ctx context.Context) error {
-	s.rights.latest(ctx, s.readRights)
 	_, err := s.clock.now(ctx)
 	return err
 }
@@ -60,39 +56,34 @@ type rightsReader func(context.Context) (access.Rights, error)
 
 // current returns the rights by which to judge a transaction now.
 func (k *knownRights) current(ctx context.Context, read rightsReader) (access.Rights, error) {
-	rights, age, reading := k.latest(ctx, read)
-	if age <= rightsStale {
-		return rights, nil
-	}
-	var enough <-chan time.Time
-	if age <= rightsLife {
-		enough = time.After(time.Until(reading.began.Add(rightsPatience)))
-	}
-	select {
-	case <-enough:
-		return rights, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	case <-reading.done:
-		if reading.err != nil && age > rightsLife {
-			return nil, reading.err
+	for oldest := time.Now().Add(-rightsStale); ; {
+		rights, asOf, reading := k.latest(ctx, read)
+		if !asOf.Before(oldest) {
+			return rights, nil
 		}
-		k.mu.Lock()
-		defer k.mu.Unlock()
-		return k.rights, nil
+		select {
+		case <-time.After(rightsRefresh):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("read the application's rights: %w", ctx.Err())
+		case <-reading.done:
+			if reading.err != nil {
+				return nil, fmt.Errorf("read the application's rights: %w", reading.err)
+			}
+		}
 	}
 }
 
-// latest returns what is known, and starts a reading if one is due. One that hangs is not waited out.
-func (k *knownRights) latest(ctx context.Context, read rightsReader) (access.Rights, time.Duration, *rightsReading) {
+// latest returns what is known, and as of when. It starts a reading if one is due. One that hangs
+// is not waited out: it may be at a frozen primary, whose successor would answer.
+func (k *knownRights) latest(ctx context.Context, read rightsReader) (access.Rights, time.Time, *rightsReading) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.reading == nil || time.Since(k.read) > rightsRefresh && (k.reading.ended() || time.Since(k.reading.began) > rightsStale) {
+	if k.reading == nil || time.Since(k.read) > rightsRefresh && (k.reading.ended() || time.Since(k.reading.began) >= rightsRefresh) {
 		r := &rightsReading{began: time.Now(), done: make(chan struct{})}
 		k.reading = r
 		go func() {
 			defer close(r.done)
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rightsLife)
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rightsTimeout)
 			defer cancel()
 			rights, err := read(ctx)
 			k.mu.Lock()
@@ -102,7 +93,7 @@ func (k *knownRights) latest(ctx context.Context, read rightsReader) (access.Rig
 			}
 		}()
 	}
-	return k.rights, time.Since(k.read), k.reading
+	return k.rights, k.read, k.reading
 }
 
 func (r *rightsReading) ended() bool {
