@@ -55,14 +55,18 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 	return unlessOvertaken(err)
 }
 
-// Reclose revokes what has been granted on a closed side, and guards its new partitions.
+// Reclose revokes what has been granted on a closed side, guards its new partitions, and notes its columns' new names.
 // It ends no session, since the owner may be in the middle of a schema change.
 func (s State) Reclose(ctx context.Context) error {
-	return unlessOvertaken(s.exec(ctx, `
+	err := unlessOvertaken(s.exec(ctx, `
 		SELECT _tidemark.move($1, attempt, step) FROM _tidemark.current($1)
 		WHERE CASE WHEN step = $2 THEN EXISTS (SELECT FROM _tidemark.unguarded)
 		           OR EXISTS (SELECT FROM _tidemark.fenced_grants(ARRAY(SELECT member FROM _tidemark.members), readers)) END`,
 		s.Migration, int(side.Standby)))
+	if err != nil {
+		return err
+	}
+	return s.exec(ctx, "SELECT _tidemark.follow_columns() FROM _tidemark.current($1)", s.Migration)
 }
 
 // unlessOvertaken drops the refusal of a move that a later one has made needless.

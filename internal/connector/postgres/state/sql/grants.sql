@@ -10,17 +10,32 @@ BEGIN
         FROM (SELECT *, CASE kind WHEN 'TABLE' THEN object::text ELSE object::oid::regprocedure::text END AS name
               FROM unnest(grants)) AS g
         LEFT JOIN LATERAL (SELECT * FROM pg_attribute WHERE g.attnum <> 0 AND (attrelid, attnum) = (object, g.attnum) LIMIT 1) AS a ON true
-        WHERE name <> object::oid::text AND grantee::text <> grantee::oid::text AND a.attisdropped IS NOT TRUE
+        WHERE name <> object::oid::text AND grantee::text <> grantee::oid::text AND (g.attnum = 0 OR NOT a.attisdropped)
         GROUP BY kind, a.attname, grantee, grantable, privileges
     LOOP
         EXECUTE statement;
     END LOOP;
 END $$;
 
+CREATE OR REPLACE FUNCTION _tidemark.describe_column(relation oid, number int2) RETURNS jsonb LANGUAGE sql STABLE
+RETURN (SELECT jsonb_build_object('table', relation, 'name', min(attname::text) FILTER (WHERE attnum = number), 'gaps', count(*) FILTER (WHERE attisdropped))
+        FROM pg_attribute WHERE attrelid = relation);
+
+-- A column keeps its number when it is renamed, and its name when a dump is restored, which closes the gaps that dropped ones have left.
+CREATE OR REPLACE FUNCTION _tidemark.follow_columns() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    UPDATE _tidemark.grants
+    SET attnum = coalesce((SELECT a.attnum FROM pg_attribute a WHERE (attrelid, attname) = (object, seen ->> 'name')), 32767) -- which no column has
+    WHERE attnum > 0 AND (seen -> 'table' <> _tidemark.describe_column(object, attnum) -> 'table'
+                          OR seen -> 'gaps' > _tidemark.describe_column(object, attnum) -> 'gaps');
+    UPDATE _tidemark.grants SET seen = _tidemark.describe_column(object, attnum)
+    WHERE attnum > 0 AND seen IS DISTINCT FROM _tidemark.describe_column(object, attnum);
+END $$;
+
 -- This user may be working through grants that the fence revokes, so it is lent some of its own until the end.
 CREATE OR REPLACE FUNCTION _tidemark.lend(kind text, objects oid[], privileges text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE lent _tidemark.grants[] := ARRAY(
-    SELECT (kind, object, 0, quote_ident(current_user)::regrole, false, privileges, true, false)::_tidemark.grants
+    SELECT (kind, object, 0, quote_ident(current_user)::regrole, false, privileges, true, false, null)::_tidemark.grants
     FROM unnest(objects) AS object WHERE cardinality(privileges) > 0);
 BEGIN
     PERFORM _tidemark.change_grants(true, lent);
@@ -31,7 +46,7 @@ END $$;
 -- A REVOKE on the table takes that too. So what an administrator revokes from a closed side is not granted again.
 CREATE OR REPLACE FUNCTION _tidemark.placeholders(grants _tidemark.grants[]) RETURNS _tidemark.grants[] LANGUAGE sql STABLE
 RETURN ARRAY(
-    SELECT DISTINCT (kind, object, -6, grantee, false, array_remove(privileges, 'TRUNCATE'), false, false)::_tidemark.grants
+    SELECT DISTINCT (kind, object, -6, grantee, false, array_remove(privileges, 'TRUNCATE'), false, false, null)::_tidemark.grants
     FROM unnest(grants) WHERE placeheld AND privileges <> '{TRUNCATE}');
 
 -- Readers are lent what they could read through a grant that goes.
@@ -41,7 +56,7 @@ DECLARE
     loans _tidemark.grants[];
     stuck bigint;
 BEGIN
-    SELECT array_agg(('TABLE', object, attnum, grantee, grantable, privileges, false, true)::_tidemark.grants), count(passed_on_by) INTO revoked, stuck
+    SELECT array_agg(('TABLE', object, attnum, grantee, grantable, privileges, false, true, null)::_tidemark.grants), count(passed_on_by) INTO revoked, stuck
     FROM _tidemark.fenced_grants(ARRAY(SELECT member FROM _tidemark.members), readers);
     IF stuck > 0 THEN
         RAISE '% grants on the tables were not made by their owner, and this user cannot revoke them: run check', stuck;
@@ -49,25 +64,29 @@ BEGIN
     PERFORM _tidemark.change_grants(false, revoked);
     PERFORM _tidemark.change_grants(true, _tidemark.placeholders(revoked));
     loans := ARRAY(
-        SELECT DISTINCT (kind, object, attnum, r.oid, false, '{SELECT}', true, false)::_tidemark.grants FROM pg_roles r, unnest(revoked)
+        SELECT DISTINCT (kind, object, attnum, r.oid, false, '{SELECT}', true, false, null)::_tidemark.grants FROM pg_roles r, unnest(revoked)
         WHERE r.rolname = ANY (readers) AND 'SELECT' = ANY (privileges) AND (grantee::oid = 0 OR pg_has_role(r.oid, grantee, 'MEMBER'))
           AND NOT CASE attnum WHEN 0 THEN has_table_privilege(r.oid, object, 'SELECT') ELSE has_column_privilege(r.oid, object, attnum, 'SELECT') END);
     PERFORM _tidemark.change_grants(true, loans);
     INSERT INTO _tidemark.grants SELECT * FROM unnest(revoked || loans);
+    PERFORM _tidemark.follow_columns();
 END $$;
 
 CREATE OR REPLACE FUNCTION _tidemark.open_grants_on(objects oid[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     readers oid[] := ARRAY(SELECT r.oid FROM _tidemark.migration m JOIN pg_roles r ON rolname = ANY (m.readers));
-    revoked _tidemark.grants[] := ARRAY(SELECT g FROM _tidemark.grants g WHERE NOT lent AND object = ANY (objects));
-    due _tidemark.grants[] := ARRAY(
-        SELECT (kind, object, attnum, grantee, grantable, held, false, false)::_tidemark.grants
+    revoked _tidemark.grants[];
+    due _tidemark.grants[];
+BEGIN
+    PERFORM _tidemark.follow_columns();
+    revoked := ARRAY(SELECT g FROM _tidemark.grants g WHERE NOT lent AND object = ANY (objects));
+    due := ARRAY(
+        SELECT (kind, object, attnum, grantee, grantable, held, false, false, null)::_tidemark.grants
         FROM unnest(revoked) AS g, LATERAL (SELECT ARRAY(
             SELECT privilege FROM unnest(privileges) AS privilege
             WHERE NOT placeheld OR privilege = 'TRUNCATE' OR privilege IN (
                 SELECT p.privilege_type FROM pg_attribute a, aclexplode(attacl) AS p WHERE (a.attrelid, a.attnum, p.grantee) = (g.object, -6, g.grantee))
         ) OFFSET 0) AS still (held) WHERE held <> '{}');
-BEGIN
     PERFORM _tidemark.change_grants(false, _tidemark.placeholders(revoked) || ARRAY(
         SELECT g FROM _tidemark.grants g WHERE lent AND grantee = ANY (readers) AND object = ANY (objects)));
     PERFORM _tidemark.change_grants(true, due);

@@ -55,8 +55,11 @@ CREATE TABLE IF NOT EXISTS _tidemark.grants (
     privileges text[]  NOT NULL,
     lent       boolean NOT NULL
 );
--- Whether a placeholder stands for the revoked grant.
-ALTER TABLE _tidemark.grants ADD IF NOT EXISTS placeheld boolean NOT NULL DEFAULT false;
+ALTER TABLE _tidemark.grants
+    -- Whether a placeholder stands for the revoked grant.
+    ADD IF NOT EXISTS placeheld boolean NOT NULL DEFAULT false,
+    -- What describe_column last said of the column, if the grant is on one.
+    ADD IF NOT EXISTS seen      jsonb;
 
 -- The row security that each retired table had of its own.
 CREATE TABLE IF NOT EXISTS _tidemark.row_security (member oid PRIMARY KEY, enabled boolean NOT NULL, forced boolean NOT NULL);
