@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -74,6 +75,8 @@ type Feed struct {
 	// meeting is the one that has been called, if any.
 	meeting    atomic.Pointer[meeting]
 	contention contention
+	// repairing is held by the lane whose turn it is to commit repairs that were kept waiting.
+	repairing chansync.Lock
 
 	mu      sync.Mutex
 	cursors []side.Cursor
@@ -81,7 +84,7 @@ type Feed struct {
 
 // NewFeed returns a feed that can be run once.
 func NewFeed(config Config) *Feed {
-	f := &Feed{Config: config}
+	f := &Feed{Config: config, repairing: chansync.NewLock()}
 	for i, id := range config.Direction.Lanes(config.Feed) {
 		f.cursors = append(f.cursors, config.Checkpoints[i].Cursor)
 		f.lanes = append(f.lanes, newLane(f, i, id))

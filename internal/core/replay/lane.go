@@ -32,6 +32,7 @@ type lane struct {
 	follower Follower
 	seen     coalescer
 	owed     map[side.RowID]owed
+	owesMore bool // than at its last meeting
 	absent   absentRows
 	interval time.Duration
 
@@ -203,21 +204,34 @@ func (l *lane) commitAlone(ctx context.Context, writes []side.Change, through si
 }
 
 func (l *lane) rewrite(ctx context.Context, changes []side.Change) ([]side.Rejection, error) {
-	l.forgetOwed(changes)
-	rejected, err := l.commitRepairs(ctx, changes)
+	by := l.alone()
+	by.yields = len(l.feed.lanes) > 1 && len(changes) > 0
+	rejected, err := l.commitRepairs(ctx, by, changes)
+	if by.yields && errors.Is(err, side.ErrBlocked) {
+		rejected, err = l.commitRepairsInTurn(ctx, changes)
+	}
 	l.owe(changes, rejected)
 	return rejected, err
 }
 
+// commitRepairsInTurn is for repairs that were kept waiting. Lanes whose rows hold each other's unique values would lock each other out again.
+func (l *lane) commitRepairsInTurn(ctx context.Context, repairs []side.Change) ([]side.Rejection, error) {
+	if err := l.feed.repairing.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer l.feed.repairing.Release()
+	return l.commitRepairs(ctx, l.alone(), repairs)
+}
+
 // commitRepairs halves a batch that is too large. Each repair is of another key, so they need not commit together.
-func (l *lane) commitRepairs(ctx context.Context, repairs []side.Change) ([]side.Rejection, error) {
-	rejected, err := l.alone().commitWithout(ctx, repairs, l.cursor.Position, func([]side.Rejection) error { return nil })
+func (l *lane) commitRepairs(ctx context.Context, by party, repairs []side.Change) ([]side.Rejection, error) {
+	rejected, err := by.commitWithout(ctx, repairs, l.cursor.Position, func([]side.Rejection) error { return nil })
 	if len(repairs) < 2 || !errors.Is(err, side.ErrTooLarge) {
 		return rejected, err
 	}
-	if rejected, err = l.commitRepairs(ctx, repairs[:len(repairs)/2]); err != nil {
+	if rejected, err = l.commitRepairs(ctx, by, repairs[:len(repairs)/2]); err != nil {
 		return nil, err
 	}
-	more, err := l.commitRepairs(ctx, repairs[len(repairs)/2:])
+	more, err := l.commitRepairs(ctx, by, repairs[len(repairs)/2:])
 	return append(rejected, more...), err
 }

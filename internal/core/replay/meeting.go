@@ -12,10 +12,13 @@ import (
 )
 
 const (
-	// A lane brings at most maxOwed repairs to a meeting, each for owedTime. The
-	// proof asks again for those that are still needed.
-	maxOwed  = 256
-	owedTime = 5 * time.Second
+	// A lane brings at most maxOwed repairs to a meeting, each for owedTime. The proof
+	// asks again for those that are still needed, but only for so many in a round.
+	maxOwed  = 2048
+	owedTime = time.Minute
+	// Only fewOwed of them may be larger than smallBytes, or go into a batch that is expected to be refused in part.
+	fewOwed    = 256
+	smallBytes = 1 << 10
 )
 
 // errCollided says that a lane's row has a unique value that another row holds,
@@ -30,10 +33,12 @@ var errCollided = errors.New("a row collides with another")
 // one batch. The live side held those very rows at the goal, so what the standby
 // then refuses is truly a row that it cannot hold.
 type meeting struct {
-	// agreed is closed once goal is set, and over once refused and err are.
+	// agreed is closed once goal is set, and over once refused, taken and err are.
 	agreed, over chan struct{}
 	refused      []side.Rejection
-	err          error
+	// taken is the most repairs of one lane that the batch had.
+	taken int
+	err   error
 
 	mu sync.Mutex
 	// absent counts the lanes that have yet to arrive, and busy those that have yet to finish.
@@ -44,8 +49,10 @@ type meeting struct {
 
 // share is a lane's part of the joint batch.
 type share struct {
-	lane   *lane
-	writes []side.Change
+	lane            *lane
+	repairs, writes []side.Change
+	// grown says that some of the repairs have been to no meeting.
+	grown bool
 }
 
 // call returns the meeting that is being called, which it starts if there is none.
@@ -76,10 +83,11 @@ func (l *lane) attend(ctx context.Context, m *meeting, batch segment) error {
 		}
 		switch {
 		case errors.Is(err, errCollided):
-			if err := m.finish(ctx, l.feed, share{l, append(owed, writes...)}); err != nil {
+			if err := m.finish(ctx, l.feed, share{l, owed, writes, l.owesMore}); err != nil {
 				return nil, err
 			}
-			l.keepOwed(m.refused)
+			l.owesMore = false
+			l.keepOwed(owed[:min(len(owed), m.taken)], m.refused)
 			return m.refused, nil
 		case err != nil:
 			return nil, err
@@ -110,19 +118,47 @@ func (m *meeting) finish(ctx context.Context, f *Feed, own ...share) error {
 		}
 		return m.err
 	}
-	slices.SortFunc(m.shares, func(a, b share) int { return a.lane.number - b.lane.number })
-	var lanes []*lane
-	var writes []side.Change
-	for _, s := range m.shares {
-		lanes, writes = append(lanes, s.lane), append(writes, s.writes...)
-	}
-	if lanes != nil {
-		m.refused, m.err = party{lanes: lanes, together: true}.commitWithout(ctx, writes, m.goal, func(rows []side.Rejection) error { return f.Accuse.Rejections(ctx, rows) })
+	if m.shares != nil {
+		m.err = m.commit(ctx, f)
 	}
 	f.contention.met(len(f.lanes))
 	f.meeting.Store(nil)
 	close(m.over)
 	return m.err
+}
+
+// commit commits the shares, with all their repairs if those fit together. Finding out which do is slow, since a chain of
+// rows that lacks its end is refused one link at a time. So that is done for a few, and not while the rest may be on their way.
+func (m *meeting) commit(ctx context.Context, f *Feed) error {
+	slices.SortFunc(m.shares, func(a, b share) int { return a.lane.number - b.lane.number })
+	accuse := func(rows []side.Rejection) error { return f.Accuse.Rejections(ctx, rows) }
+	if slices.ContainsFunc(m.shares, func(s share) bool { return len(s.repairs) > 0 }) {
+		err := m.commitTaking(ctx, maxOwed, func(rows []side.Rejection) error {
+			if len(collisions(rows)) > 0 {
+				return errCollided
+			}
+			return accuse(rows)
+		})
+		if !errors.Is(err, errCollided) {
+			return err
+		}
+	}
+	if slices.ContainsFunc(m.shares, func(s share) bool { return s.grown }) {
+		return m.commitTaking(ctx, 0, accuse)
+	}
+	return m.commitTaking(ctx, fewOwed, accuse)
+}
+
+// commitTaking commits each share's writes, and at most so many of its repairs.
+func (m *meeting) commitTaking(ctx context.Context, repairs int, note func([]side.Rejection) error) (err error) {
+	by := party{together: true}
+	var writes []side.Change
+	for _, s := range m.shares {
+		by.lanes, writes = append(by.lanes, s.lane), append(append(writes, s.repairs[:min(len(s.repairs), repairs)]...), s.writes...)
+	}
+	m.taken = repairs
+	m.refused, err = by.commitWithout(ctx, writes, m.goal, note)
+	return err
 }
 
 func wait(ctx context.Context, signal <-chan struct{}) error {
@@ -141,18 +177,23 @@ type owed struct {
 	since time.Time
 }
 
-// owe calls a meeting for the repairs that collided.
+// owe calls a meeting for the repairs that collided, and forgets the others.
 func (l *lane) owe(repairs []side.Change, rejected []side.Rejection) {
-	collided := collisions(rejected)
-	if len(collided) == 0 || len(l.feed.lanes) == 1 {
+	if len(l.feed.lanes) == 1 {
 		return
 	}
+	collided := collisions(rejected)
 	for _, repair := range repairs {
-		if id := side.IDOf(repair.Table, repair.Key); collided[id] && (len(l.owed) < maxOwed || l.owed[id].Table != nil) {
-			l.owed[id] = owed{repair, time.Now()}
+		id := side.IDOf(repair.Table, repair.Key)
+		if _, known := l.owed[id]; !collided[id] {
+			delete(l.owed, id)
+		} else if known || len(l.owed) < fewOwed || len(l.owed) < maxOwed && repair.Bytes() <= smallBytes {
+			l.owed[id], l.owesMore = owed{repair, time.Now()}, l.owesMore || !known
 		}
 	}
-	l.feed.call()
+	if len(collided) > 0 {
+		l.feed.call()
+	}
 }
 
 func collisions(rejected []side.Rejection) map[side.RowID]bool {
@@ -165,21 +206,23 @@ func collisions(rejected []side.Rejection) map[side.RowID]bool {
 	return collided
 }
 
-// forgetOwed drops the repairs of keys that are about to change.
+// forgetOwed drops the repairs of keys that have been written, or are about to be.
 func (l *lane) forgetOwed(changes []side.Change) {
 	for i := 0; i < len(changes) && len(l.owed) > 0; i++ {
 		delete(l.owed, side.IDOf(changes[i].Table, changes[i].Key))
 	}
 }
 
-func (l *lane) keepOwed(refused []side.Rejection) {
+// keepOwed keeps, of the repairs that a meeting has tried, those that collided again.
+func (l *lane) keepOwed(tried []side.Change, refused []side.Rejection) {
 	collided := collisions(refused)
-	maps.DeleteFunc(l.owed, func(id side.RowID, _ owed) bool { return !collided[id] })
+	l.forgetOwed(slices.DeleteFunc(tried, func(repair side.Change) bool { return collided[side.IDOf(repair.Table, repair.Key)] }))
 }
 
+// owedRows has the latest first, since rows that were asked about together are likely to need each other.
 func (l *lane) owedRows() (repairs []side.Change) {
 	maps.DeleteFunc(l.owed, func(_ side.RowID, o owed) bool { return time.Since(o.since) > owedTime })
-	for _, o := range l.owed {
+	for _, o := range slices.SortedFunc(maps.Values(l.owed), func(a, b owed) int { return b.since.Compare(a.since) }) {
 		repairs = append(repairs, o.Change)
 	}
 	return repairs

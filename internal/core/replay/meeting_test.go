@@ -2,6 +2,7 @@ package replay_test
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"reflect"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/side/memside"
 	"github.com/tidemark/tidemark/internal/core/side/memside/memtest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 // uniqueStory has a target of four lanes that refuses two rows with one value.
@@ -110,41 +112,110 @@ func TestValuesChangeHandsUnderLateCallsAndNewOwners(t *testing.T) {
 	}
 }
 
-// repairer is a follower that rewrites a row whenever it is woken.
+// repairer is a follower that rewrites some rows whenever it is woken.
 type repairer struct {
 	replay.Follower
 	wake   chansync.Signal
-	repair atomic.Pointer[side.Change]
+	repair atomic.Pointer[[]side.Change]
 }
 
 func (r *repairer) Wake() <-chan struct{} { return r.wake }
 
 func (r *repairer) Turn(ctx context.Context, rewrite replay.Rewrite) (err error) {
-	if change := r.repair.Swap(nil); change != nil {
-		_, err = rewrite(ctx, []side.Change{*change})
+	if changes := r.repair.Swap(nil); changes != nil {
+		_, err = rewrite(ctx, *changes)
 	}
 	return err
+}
+
+// startRepairers runs a feed, and returns how to have the lanes give rows some values, by id.
+func startRepairers(t *testing.T, p *memtest.Pair) (repair func(map[int64]int64)) {
+	config, repairers := p.FeedConfig(), map[int]*repairer{}
+	for lane, follower := range config.Followers {
+		repairers[lane] = &repairer{Follower: follower, wake: chansync.NewSignal()}
+		config.Followers[lane] = repairers[lane]
+	}
+	go func() { _ = p.Run(t.Context(), replay.NewFeed(config)) }()
+	return func(values map[int64]int64) {
+		byLane := map[int][]side.Change{}
+		for id, value := range values {
+			lane := p.LaneOf(p.Table, p.Key(id)).Index
+			byLane[lane] = append(byLane[lane], side.Change{Kind: side.Put, Table: p.Table, Key: p.Key(id), Row: p.Row(id, value)})
+		}
+		for lane, changes := range byLane {
+			repairers[lane].repair.Store(&changes)
+			repairers[lane].wake.Raise()
+		}
+		time.Sleep(aWhile)
+	}
 }
 
 func TestTwoRepairsThatNeedEachOtherAreMadeTogether(t *testing.T) {
 	uniqueStory(t, func(t *testing.T, p *memtest.Pair) {
 		a, b := apart(p)
-		config, repairers := p.FeedConfig(), map[int]*repairer{}
-		for lane, follower := range config.Followers {
-			repairers[lane] = &repairer{Follower: follower, wake: chansync.NewSignal()}
-			config.Followers[lane] = repairers[lane]
-		}
-		go func() { _ = p.Run(t.Context(), replay.NewFeed(config)) }()
+		repair := startRepairers(t, p)
 		p.Do(p.PutOp(a, 10), p.PutOp(b, 20))
 		time.Sleep(aWhile)
 		p.Target.Write(p.Table, p.Key(a), p.Row(a, 20))
 		p.Target.Write(p.Table, p.Key(b), p.Row(b, 10))
 		for id, value := range map[int64]int64{a: 10, b: 20} {
-			r := repairers[p.LaneOf(p.Table, p.Key(id)).Index]
-			r.repair.Store(&side.Change{Kind: side.Put, Table: p.Table, Key: p.Key(id), Row: p.Row(id, value)})
-			r.wake.Raise()
-			time.Sleep(aWhile)
+			repair(map[int64]int64{id: value})
 		}
 		wantSameRows(t, p)
 	})
+}
+
+func TestRepairsThatNeedEachOtherAreMadeBesideOneThatCannotBe(t *testing.T) {
+	uniqueStory(t, func(t *testing.T, p *memtest.Pair) {
+		a, b := apart(p)
+		repair := startRepairers(t, p)
+		p.Do(p.PutOp(a, 10), p.PutOp(b, 20), p.PutOp(100, 30))
+		time.Sleep(aWhile)
+		p.Target.Write(p.Table, p.Key(a), p.Row(a, 20))
+		p.Target.Write(p.Table, p.Key(b), p.Row(b, 10))
+		repair(map[int64]int64{101: 30})
+		repair(map[int64]int64{a: 10})
+		repair(map[int64]int64{b: 20})
+		repair(map[int64]int64{101: 30}) // The proof asks again.
+		wantSameRows(t, p)
+	})
+}
+
+// repairRing fails unless rows are repaired which each need the value that the next one holds. The target
+// refuses any part of the ring by its size, since its own search for collisions is too slow for so many rows.
+func repairRing(t *testing.T, rows int) (verdict error) {
+	story(t, memside.Options{}, memside.Options{Lanes: 4}, func(t *testing.T, p *memtest.Pair) {
+		p.Target.Intercept(func(ctx context.Context, call memside.Call, deliver func(context.Context) error) error {
+			batch, _ := call.Request.(side.Batch)
+			if len(batch.Changes) == 0 || len(batch.Changes) == rows {
+				return deliver(ctx)
+			}
+			rejected := new(side.RejectedError)
+			for _, c := range batch.Changes {
+				rejected.Rows = append(rejected.Rows, side.Rejection{Table: c.Table, Key: c.Key, Reason: "it collides", Collides: true})
+			}
+			return rejected
+		})
+		repair, values := startRepairers(t, p), map[int64]int64{}
+		for id := range int64(rows) {
+			values[id] = (id + 1) % int64(rows)
+		}
+		time.Sleep(aWhile)
+		repair(values)
+		repair(values)
+		if len(p.Target.Entries(p.Table)) != rows {
+			verdict = errors.New("the ring is not repaired")
+		}
+	})
+	return verdict
+}
+
+func TestRingOfRepairsIsMadeTogether(t *testing.T) {
+	if err := repairRing(t, 2000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRingOfMoreRepairsThanTheLanesKeepIsMadeTogether(t *testing.T) {
+	knownbug.Expect(t, "unique values that have gone round very many rows cannot be repaired", "not repaired", repairRing(t, 8400))
 }

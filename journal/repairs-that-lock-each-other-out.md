@@ -1,0 +1,18 @@
+# A recopy wedged the way back where unique values had changed hands
+
+**Found by** the tester of the operator's tools (a model).
+
+**How it showed.** While MongoDB was live, 400 rows swapped a unique value in pairs, and a `recopy` had to bring that to PostgreSQL. No row was mended, `rollback` was refused, and replay of other tables stood still for 25 s at a time.
+
+**Causes.** The [fix for lanes that lock each other out](lanes-that-lock-each-other-out.md) left out repairs, which kept trying side by side.
+With that mended, a shuffle of 3,000 rows still never ended. Its rows can be repaired only all at once, and a lane kept 256 for 5 s. Each meeting also spent 9 s on finding, link by link, that none of the part it had could be written.
+
+**Fix.** Repairs that were kept waiting are tried again by one lane at a time. A lane keeps up to 2,048 repairs that collided, for a minute.
+A meeting tries them all at once. If they collide, it looks for those that fit only when no new ones have come, and among each lane's latest 256.
+
+**Tests.** `TestRecopyBringsBackUniqueValuesThatHaveChangedHands`, `TestRingOfRepairsIsMadeTogether`, `TestRepairsThatNeedEachOtherAreMadeBesideOneThatCannotBe`.
+
+**Cost.** A lane that waits for its turn replays nothing, which took some seconds for the shuffle. A meeting with repairs that collide tries one more batch. Beside a true duplicate, a swap waits until the proof asks again.
+
+**Still open.** One ring of more rows than the lanes keep is never mended: about 16,000 on PostgreSQL, or 2,000 if they are over 1 KiB. It stays reported, and `rollback` is refused. `TestRingOfMoreRepairsThanTheLanesKeepIsMadeTogether` is expected to fail.
+Deleting the stale rows first would mend a ring of any size. That was not built, since it would destroy their excluded values.
