@@ -29,6 +29,22 @@ func (s *Side) alter(ctx context.Context, collections []string, commands func() 
 	return s.unblocked(ctx, abandonedAfter, commands)
 }
 
+// modify is alter for a collMod of each collection, which MongoDB does not run during an index build.
+func (s *Side) modify(ctx context.Context, collections []string, collMod func(ctx context.Context, collection string) error) error {
+	if len(collections) == 0 {
+		return nil
+	}
+	if err := inParallel(ctx, collections, s.refuseOthersBuild); err != nil {
+		return err
+	}
+	return s.alter(ctx, collections, func() error {
+		if err := s.callOffBuilds(ctx, collections...); err != nil {
+			return err
+		}
+		return inParallel(ctx, collections, collMod)
+	})
+}
+
 // awaitQuiet returns once the others' open transactions have ended, or a probe has shown that none of them is on these collections.
 func (s *Side) awaitQuiet(ctx context.Context, collections []string) error {
 	ctx, stop := context.WithCancel(ctx)

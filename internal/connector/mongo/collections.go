@@ -92,19 +92,14 @@ func (s *Side) setImages(ctx context.Context, wanted bool) error {
 			names = append(names, name)
 		}
 	}
-	if len(names) == 0 {
-		return nil
-	}
-	return s.alter(ctx, names, func() error {
-		return inParallel(ctx, names, func(ctx context.Context, name string) error {
-			if v, err := s.viewOf(ctx, scope{}); err != nil {
-				return err
-			} else if v.Migration != s.config.Migration {
-				return errOtherMigration
-			}
-			_, err := durably(ctx, s.db, doc("collMod", name, "changeStreamPreAndPostImages", doc("enabled", enabled)))
+	return s.modify(ctx, names, func(ctx context.Context, name string) error {
+		if v, err := s.viewOf(ctx, scope{}); err != nil {
 			return err
-		})
+		} else if v.Migration != s.config.Migration {
+			return errOtherMigration
+		}
+		_, err := durably(ctx, s.db, doc("collMod", name, "changeStreamPreAndPostImages", doc("enabled", enabled)))
+		return err
 	})
 }
 

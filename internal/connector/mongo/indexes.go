@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/core/mapping"
@@ -147,14 +148,18 @@ func (s *Side) buildAll(ctx context.Context, c *collection, step gate) error {
 // createIndexes waits for a majority of members. The default is all, so that one that is down would hold up the copy.
 func (s *Side) createIndexes(ctx context.Context, c *collection, generation int64, indexes ...mapping.Index) error {
 	var specs bson.A
+	var names []string
 	for _, index := range indexes {
-		spec := doc("name", index.Name)
+		name, unique := index.Name, doc()
 		if index.Unique {
-			spec = doc("name", fmt.Sprint(index.Name, ".unique", generation), "unique", true)
+			name, unique = fmt.Sprint(name, ".unique", generation), doc("unique", true)
 		}
-		specs = append(specs, append(spec, index.Options...))
+		names, specs = append(names, name), append(specs, slices.Concat(doc("name", name), unique, index.Options))
 	}
-	return s.alterIndexes(ctx, c.Name(), doc("createIndexes", c.Name(), "indexes", specs, "commitQuorum", "majority"))
+	if err := s.awaitBuilds(ctx, c.Name(), names); err != nil {
+		return err
+	}
+	return s.alterIndexes(ctx, c.Name(), doc("createIndexes", c.Name(), "indexes", specs, "commitQuorum", "majority", "comment", buildComment))
 }
 
 func (s *Side) alterIndexes(ctx context.Context, collection string, command bson.D) error {
@@ -220,10 +225,18 @@ func (s *Side) dropIndexes(ctx context.Context, collection string, unwanted func
 	if err != nil {
 		return ignoring(err, codeNamespaceNotFound)
 	}
+	if indexes = slices.DeleteFunc(indexes, func(index mongo.IndexSpecification) bool { return !unwanted(index.Name) }); len(indexes) == 0 {
+		return nil
+	}
+	// MongoDB drops no index out of a build of several.
+	building, err := s.building(ctx, collection)
+	if err == nil && slices.ContainsFunc(building, unwanted) {
+		err = s.callOffBuilds(ctx, collection)
+	}
+	if err != nil {
+		return err
+	}
 	for _, index := range indexes {
-		if !unwanted(index.Name) {
-			continue
-		}
 		if err := s.alterIndexes(ctx, collection, doc("dropIndexes", collection, "index", index.Name)); ignoring(err, codeIndexNotFound) != nil {
 			return err
 		}

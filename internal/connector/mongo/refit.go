@@ -91,6 +91,9 @@ func (s *Side) replace(ctx context.Context, c *collection, old bson.Binary, step
 	if err := s.createCollection(ctx, spare.Name(), c.shardKey()); err != nil {
 		return err
 	}
+	if err := s.callOffBuilds(ctx, c.Name()); err != nil {
+		return err
+	}
 	_, err := durably(ctx, s.admin, doc("renameCollection", s.namespace(spare.Name()), "to", s.namespace(c.Name()), "dropTarget", old))
 	if hasCode(err, codeOtherCollection) {
 		return spare.Drop(ctx)

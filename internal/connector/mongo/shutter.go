@@ -203,18 +203,6 @@ func (s *Side) unshut(ctx context.Context, name string, validator bson.D, urgent
 	}
 }
 
-// building names the indexes that are being built. MongoDB changes no validator meanwhile.
-func (s *Side) building(ctx context.Context, collection string) (names []string, err error) {
-	found, err := s.db.RunCommandCursor(ctx, doc("listIndexes", collection, "includeBuildUUIDs", true))
-	listed, err := all[bson.Raw](ctx, found, err)
-	for _, index := range listed {
-		if name, building := index.Lookup("spec", "name").StringValueOK(); building && !index.Lookup("buildUUID").IsZero() {
-			names = append(names, name)
-		}
-	}
-	return names, ignoring(err, codeNamespaceNotFound)
-}
-
 // withoutBuilds leaves out of a catalog the collections that cannot be shut yet, for which no round need disturb replay.
 func (s *Side) withoutBuilds(ctx context.Context, catalog map[string]catalogEntry) error {
 	var mu sync.Mutex

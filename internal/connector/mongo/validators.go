@@ -97,24 +97,26 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 		if !exists || !ours || has == title || entry.shut() && seen.Served && !seen.Ended && seen.Step != side.Live {
 			continue
 		}
-		if _, full := c.validatorUnder(seen, refusesUnfit); level != refusesSourceSpellings || has != full {
-			changes[name] = validator
+		if _, full := c.validatorUnder(seen, refusesUnfit); level == refusesSourceSpellings && has == full {
+			continue
 		}
-	}
-	if len(changes) == 0 {
-		return nil
-	}
-	names := slices.Collect(maps.Keys(changes))
-	return s.alter(ctx, names, func() error {
-		return inParallel(ctx, names, func(ctx context.Context, name string) error {
-			if err := s.confirmUnchanged(ctx, seen); err != nil {
+		if level == refusesSourceSpellings && seen.Bypass { // replay passes any validator, and a cutover sets the right one
+			if indexes, err := s.building(ctx, name); err != nil {
 				return err
+			} else if len(indexes) > 0 {
+				continue
 			}
-			if _, err := durably(ctx, s.db, rules(name, changes[name])); err != nil {
-				return fmt.Errorf("set the validator of collection %q: %w", name, err)
-			}
-			return nil
-		})
+		}
+		changes[name] = validator
+	}
+	return s.modify(ctx, slices.Collect(maps.Keys(changes)), func(ctx context.Context, name string) error {
+		if err := s.confirmUnchanged(ctx, seen); err != nil {
+			return err
+		}
+		if _, err := durably(ctx, s.db, rules(name, changes[name])); err != nil {
+			return fmt.Errorf("set the validator of collection %q: %w", name, err)
+		}
+		return nil
 	})
 }
 

@@ -3,6 +3,7 @@
 package call
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,14 +39,20 @@ func Doc(pairs ...any) bson.D {
 }
 
 // Durably runs a command, outside a transaction, that a majority must store.
-// Only an index build may take longer than Limit.
+// Only an index build may take longer than Limit, and it goes on when ctx ends.
 func Durably(ctx context.Context, db *mongo.Database, command bson.D) (reply bson.Raw, err error) {
 	run := func(ctx context.Context) error {
 		reply, err = db.RunCommand(ctx, append(command, Doc("writeConcern", Doc("w", "majority"))...)).Raw()
 		return err
 	}
 	if command[0].Key == "createIndexes" {
-		err = run(ctx)
+		// The driver would pass on a deadline, at which the server throws the build away.
+		building, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		defer context.AfterFunc(ctx, stop)()
+		if err = ctx.Err(); err == nil && run(building) != nil {
+			err = cmp.Or(ctx.Err(), err)
+		}
 	} else {
 		err = Limited(ctx, run)
 	}

@@ -3,11 +3,13 @@ package schema
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
@@ -26,20 +28,27 @@ type builder struct {
 	term *duty.Term
 	// relaxed has the generation in which each table was last found free of old rules.
 	relaxed map[string]uint64
+	// overtime doubles with each round that runs out of time. Only the round that began a build hears why it failed, so one must see it through.
+	overtime time.Duration
 }
 
-// round is a duty. A build that outlasts it goes on in the target, and the next round waits for the same one.
+// round is a duty that sets its own time limit. A build that outlasts it goes on in the target, and the next round waits for the same one.
 func (b *builder) round(ctx context.Context, now schedule.Situation) error {
 	var blockers []string
 	defer func() { b.term.Notices.Block("indexes", blockers...) }()
 	if len(now.State.Unindexed) == 0 {
+		b.overtime = 0
 		return nil
 	}
-	ctx, stop := context.WithCancel(ctx)
+	ctx, stop := context.WithTimeout(ctx, duty.LookTimeout+b.overtime)
 	defer stop()
-	go func() { // A revision may relax a rule, and must not wait for this round's builds.
+	go func() {
 		defer stop()
-		_ = retry.Until(ctx, func() (bool, error) { return b.term.Latest().PlanRevision != now.State.PlanRevision, nil })
+		for retry.Sleep(ctx, buildInterval) == nil {
+			if b.outdated(now.State) {
+				return
+			}
+		}
 	}()
 
 	urgent, failure := b.relax(ctx, now)
@@ -61,7 +70,20 @@ func (b *builder) round(ctx context.Context, now schedule.Situation) error {
 			failure = cmp.Or(failure, err)
 		}
 	}
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		b.overtime = 2*b.overtime + duty.LookTimeout
+	}
 	return failure
+}
+
+// outdated reports whether there is work that a round has not heard of. That may relax a rule, and must not wait for its builds.
+func (b *builder) outdated(seen *plan.State) bool {
+	latest := b.term.Latest().State
+	if latest.Generation != seen.Generation {
+		return true
+	}
+	was, is := seen.Unsettled(), latest.Unsettled()
+	return slices.ContainsFunc(seen.Unindexed, func(name string) bool { return was(name) != is(name) })
 }
 
 // relax has a live target drop the rules that need wait for no build, and returns the tables that have others.
@@ -91,8 +113,11 @@ func (b *builder) relax(ctx context.Context, now schedule.Situation) (urgent []s
 	return urgent, cmp.Or(errs...)
 }
 
-// buildQueues works through the queues side by side. A table that fails holds up no other.
+// buildQueues works through the queues side by side. A table that fails holds up no other,
+// and no other holds up its next try for long.
 func (b *builder) buildQueues(ctx context.Context, now schedule.Situation, queues [][]string) []error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	failures := make([][]error, len(queues))
 	fanout.All(len(queues), parallelBuilds, func(i int) error {
 		for _, name := range queues[i] {
@@ -100,6 +125,7 @@ func (b *builder) buildQueues(ctx context.Context, now schedule.Situation, queue
 				break
 			} else if err != nil {
 				failures[i] = append(failures[i], err)
+				time.AfterFunc(duty.LookTimeout, stop)
 			}
 		}
 		return nil

@@ -1,0 +1,75 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+)
+
+// This file deals with index builds that are under way. One may take hours, and outlasts the call that began it.
+
+const (
+	// buildComment marks Tidemark's own builds.
+	buildComment = "tidemark"
+	buildPoll    = 500 * time.Millisecond
+)
+
+// building names the indexes that are being built. MongoDB changes no validator meanwhile.
+func (s *Side) building(ctx context.Context, collection string) (names []string, err error) {
+	found, err := s.db.RunCommandCursor(ctx, doc("listIndexes", collection, "includeBuildUUIDs", true))
+	listed, err := all[bson.Raw](ctx, found, err)
+	for _, index := range listed {
+		if name, building := index.Lookup("spec", "name").StringValueOK(); building && !index.Lookup("buildUUID").IsZero() {
+			names = append(names, name)
+		}
+	}
+	return names, ignoring(err, codeNamespaceNotFound)
+}
+
+// awaitBuilds waits until none of some indexes is being built. A second createIndexes would wait as well,
+// but it would stay on the server when its caller has gone, and begin the build again if that failed.
+func (s *Side) awaitBuilds(ctx context.Context, collection string, indexes []string) error {
+	return retry.Pace{First: buildPoll, Longest: buildPoll}.Until(ctx, func() (bool, error) {
+		building, err := s.building(ctx, collection)
+		return err != nil || !slices.ContainsFunc(building, func(name string) bool { return slices.Contains(indexes, name) }), err
+	})
+}
+
+// ownBuilds matches the commands with which Tidemark has begun builds on some collections.
+func (s *Side) ownBuilds(collections ...string) bson.D {
+	return doc("command.createIndexes", doc("$in", collections), "command.comment", buildComment, "ns", s.namespaces(), "lsid", doc("$exists", true))
+}
+
+// callOffBuilds ends Tidemark's own builds, which whoever wants them begins again.
+// It ends their commands, since a drop could come late and hit an index that is complete.
+func (s *Side) callOffBuilds(ctx context.Context, collections ...string) error {
+	return call.DrainCommands(ctx, s.admin, false, s.ownBuilds(collections...), 0, func(ctx context.Context, builds []call.Operation) error {
+		var sessions bson.A
+		for _, build := range builds {
+			sessions = append(sessions, doc("id", build.Session.ID))
+		}
+		return call.Kill(ctx, s.admin, doc("killSessions", sessions))
+	})
+}
+
+// refuseOthersBuild fails if a build that Tidemark cannot call off is under way. A replica set
+// would refuse a collMod too, but only after it had held up the collection's writes.
+func (s *Side) refuseOthersBuild(ctx context.Context, collection string) error {
+	if s.sharded() {
+		return nil
+	}
+	indexes, err := s.building(ctx, collection)
+	if err != nil || len(indexes) == 0 {
+		return err
+	}
+	if own, err := call.Commands(ctx, s.admin, false, s.ownBuilds(collection)); err != nil || len(own) > 0 {
+		return err
+	}
+	return fmt.Errorf("MongoDB changes no option of collection %q while it builds the indexes %q: wait for that, or end it with dropIndexes", collection, indexes)
+}
