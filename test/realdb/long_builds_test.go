@@ -109,7 +109,9 @@ func TestStandbyFollowsColumnsDuringAnIndexBuild(t *testing.T) {
 	m.awaitSchema() // whose dry run puts the validators on
 	finish := m.ownersBuild()
 	m.sql("ALTER TABLE docs ADD title text; ALTER TABLE pay ADD fee int NOT NULL DEFAULT 0; INSERT INTO docs VALUES (101, 1, 'new')")
-	clitest.Eventually(t, "replay to go on", func() bool { return m.admin.Collection("docs").FindOne(t.Context(), bson.M{"title": "new"}).Err() == nil })
+	clitest.Eventually(t, "replay to go on", func() bool {
+		return m.admin.Collection("docs").FindOne(t.Context(), bson.M{"title": "new"}).Err() == nil
+	})
 	finish()
 	m.awaitSchema()
 	m.cutover()

@@ -77,3 +77,21 @@ func TestRulesAreRelaxedWhileAnotherTablesBuildKeepsFailing(t *testing.T) {
 	m.rollback()
 	m.wantRows("SELECT count(*) FROM users", "(2)")
 }
+
+func TestRollbackEndsARuleThatAwaitedItsSuccessor(t *testing.T) {
+	m := migrate(t, setup{mongo: mongotest.Options{Args: []string{"--setParameter", "enableTestCommands=1"}}, schema: relaxedSchema})
+	m.cutover()
+	m.holdBuilds("alwaysOn")
+	m.sql("CREATE INDEX ON accounts (tag); ALTER TABLE users ALTER mail DROP NOT NULL, DROP login")
+	clitest.Eventually(t, "the build to begin", func() bool { return slices.Contains(m.indexKeys("accounts"), "tag") })
+	m.rollback()
+	m.sql("INSERT INTO users (id) VALUES (2), (3)")
+	clitest.Eventually(t, "replay to store a second null", func() bool {
+		n, err := m.admin.Collection("users").CountDocuments(t.Context(), bson.M{})
+		return err == nil && n == 3
+	})
+	m.holdBuilds("off")
+	m.awaitSchema()
+	m.cutover()
+	m.wantDuplicate("users", bson.M{"_id": 4, "mail": "a"})
+}

@@ -38,7 +38,7 @@ func (s *Side) Prepare(ctx context.Context) error {
 	if err := making.Wait(); err != nil {
 		return err
 	}
-	if err := s.clearLeftovers(ctx); err != nil {
+	if err := s.clearLeftovers(ctx, v.closed()); err != nil {
 		return err
 	}
 	_, err = s.changeState(ctx, func(st *state) error {
@@ -116,14 +116,18 @@ func (s *Side) enrol(ctx context.Context, st *state, tables []*record.Table) err
 }
 
 // clearLeftovers drops the unique indexes of an earlier migration, whose
-// generations mean nothing to this one.
-func (s *Side) clearLeftovers(ctx context.Context) error {
+// generations mean nothing to this one, and the plain ones of an aborted copy that are in the way.
+func (s *Side) clearLeftovers(ctx context.Context, aborted []string) error {
 	v, err := s.view(ctx)
 	if err != nil || v.Prepared || len(v.Past) == 0 {
 		return err
 	}
 	return inParallel(ctx, s.config.Tables, func(ctx context.Context, t *record.Table) error {
-		return s.dropUniqueIndexes(ctx, s.collectionOf(t), func(int64) bool { return true })
+		c := s.collectionOf(t)
+		if err := s.dropUniqueIndexes(ctx, c, func(int64) bool { return true }); err != nil || !slices.Contains(aborted, c.Name()) {
+			return err
+		}
+		return s.dropNamesakes(ctx, c)
 	})
 }
 

@@ -23,7 +23,7 @@ type Indexer interface {
 	// DropIndexes drops those that a table had and has no more. It comes before the revision is decided,
 	// so a live target drops only those of dropped columns, and leaves the others to RelaxRules.
 	DropIndexes(ctx context.Context, was, now *record.Table) error
-	// RelaxRules drops a live table's indexes of earlier plans, and builds nothing. It reports whether
-	// a stricter rule still holds, because BuildIndexes has yet to build the one that takes its place.
+	// RelaxRules drops a table's indexes of earlier plans, and builds nothing. It reports whether a live
+	// target still has a stricter rule, because BuildIndexes has yet to build the one that takes its place.
 	RelaxRules(ctx context.Context, t *record.Table) (stricter bool, err error)
 }

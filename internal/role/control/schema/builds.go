@@ -79,17 +79,18 @@ func (b *builder) round(ctx context.Context, now schedule.Situation) error {
 // outdated reports whether there is work that a round has not heard of. That may relax a rule, and must not wait for its builds.
 func (b *builder) outdated(seen *plan.State) bool {
 	latest := b.term.Latest().State
-	if latest.Generation != seen.Generation {
+	if latest.Generation != seen.Generation || (latest.Switch == nil) != (seen.Switch == nil) {
 		return true
 	}
 	was, is := seen.Unsettled(), latest.Unsettled()
 	return slices.ContainsFunc(seen.Unindexed, func(name string) bool { return was(name) != is(name) })
 }
 
-// relax has a live target drop the rules that need wait for no build, and returns the tables that have others.
+// relax has the target drop the rules that need wait for no build, and returns the tables that have others.
+// After a rollback those are all, and they would stop replay and the edits.
 func (b *builder) relax(ctx context.Context, now schedule.Situation) (urgent []string, err error) {
 	indexer := now.Sides.Target.As.Indexer
-	if indexer == nil || now.State.Live != side.Target {
+	if indexer == nil {
 		return nil, nil
 	}
 	names := slices.DeleteFunc(slices.Clone(now.State.Unindexed), func(name string) bool {
