@@ -92,6 +92,17 @@ func TestRehearsalNamesAnOrphanOnceEveryLaneHasPassedIt(t *testing.T) {
 	f.ok(f.side.Rehearse(f.ctx))
 }
 
+// pg_upgrade gives a constraint a new number too, and checks no row either.
+func TestOrphanIsNamedThoughItsForeignKeyHasANewNumber(t *testing.T) {
+	f := parallel(t, family+"CREATE TABLE child (id int PRIMARY KEY, p int CONSTRAINT fk REFERENCES parent)")
+	f.cutOver()
+	f.ok(f.apply(f.put("child", 7, 9)))
+	f.admin("ALTER TABLE child DROP CONSTRAINT fk, ADD CONSTRAINT fk FOREIGN KEY (p) REFERENCES parent NOT VALID")
+	f.vetted(`"fk" at [7]`)
+	f.admin("ALTER TABLE child DROP CONSTRAINT fk, ADD CONSTRAINT fk FOREIGN KEY (id) REFERENCES parent NOT VALID")
+	f.vetted("")
+}
+
 // The child's batch sees the parent and notes nothing. The parent's is vetted before the child is visible.
 func TestParentRemovedBesideANewChildIsNotForgotten(t *testing.T) {
 	f := parallel(t, family+"CREATE TABLE child (id int PRIMARY KEY, p int REFERENCES parent)")

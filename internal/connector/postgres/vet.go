@@ -34,16 +34,27 @@ func (s *Side) Vet(ctx context.Context) error {
 	}
 	for _, group := range doubts.Groups {
 		i := slices.IndexFunc(keys, func(k *rules.ForeignKey) bool { return k.OID == group.ForeignKey })
-		if i < 0 { // the constraint has been dropped
-			_, err = s.pools.control.Exec(ctx, "DELETE FROM _tidemark.doubts WHERE foreign_key = $1", group.ForeignKey)
-		} else {
-			err = s.settle(ctx, doubts, group, keys[i])
+		if i < 0 {
+			if err := s.passOn(ctx, group.ForeignKey, keys); err != nil {
+				return err
+			}
+			return s.Vet(ctx)
 		}
-		if err != nil {
+		if err := s.settle(ctx, doubts, group, keys[i]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// passOn gives the doubts about a constraint that is gone to one that is the same but for its number, or else forgets them.
+func (s *Side) passOn(ctx context.Context, gone uint32, keys []*rules.ForeignKey) error {
+	batch := &pgx.Batch{}
+	for _, key := range keys {
+		batch.Queue("UPDATE _tidemark.doubts SET foreign_key = $1 WHERE (foreign_key, signature) = ($2, $3)", key.OID, gone, key.Signature())
+	}
+	batch.Queue("DELETE FROM _tidemark.doubts WHERE foreign_key = $1", gone)
+	return s.pools.control.SendBatch(ctx, batch).Close()
 }
 
 // settle forgets a group's doubts that have come to nothing, and names the rows that bear out the others.

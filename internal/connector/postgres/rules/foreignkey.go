@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/zeebo/xxh3"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 )
@@ -50,6 +51,11 @@ func ForeignKeys(ctx context.Context, pool *pgxpool.Pool, tables []uint32) (keys
 	})
 	err = pool.SendBatch(ctx, batch).Close()
 	return keys, err
+}
+
+// Signature is a hash of the constraint's name and columns, which holds no object's number.
+func (k *ForeignKey) Signature() int64 {
+	return int64(xxh3.HashString(fmt.Sprintf("%q", []any{k.Name, k.Child.Name, k.Child.Columns, k.Child.Types, k.Parent.Name, k.Parent.Columns})))
 }
 
 // End returns the parent or the child.

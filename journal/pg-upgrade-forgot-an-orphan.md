@@ -1,0 +1,15 @@
+# After `pg_upgrade`, an orphan no longer blocked the rollback
+
+**Found by** the tester of the operator's tools (a model).
+
+**How it showed.** An orphan on MongoDB blocked the rollback. The closed PostgreSQL went from 15 to 18, and after `recopy` the rollback passed, with a row that broke a valid foreign key. v0.3.0 does the same.
+
+**Cause.** Replay notes a doubt by its constraint's number, which `pg_upgrade` does not keep. The constraint seemed dropped, so its doubts were forgotten.
+
+**Fix.** A doubt also has a hash of the constraint's name and columns. If its number is gone, it passes to a constraint with that hash.
+
+**Test.** `TestOrphanIsNamedThoughItsForeignKeyHasANewNumber`.
+
+**What is left.** A doubt that v0.3.0 noted has no hash, and one that was noted before its table or constraint was renamed has another.
+
+**Cost.** Eight bytes for each doubt. A constraint that is dropped and added again at once, `NOT VALID`, keeps blocking the rollback with its orphans.
