@@ -162,7 +162,11 @@ func (s *Side) Rehearse(ctx context.Context) error {
 // ReadyToSeal restores the rules, makes the gateway's locks, raises the shutters, and turns post-images and validators on. That waits for every transaction on a
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
-	if _, err := s.currentView(ctx, scope{}); err != nil {
+	v, err := s.currentView(ctx, scope{})
+	if err == nil && s.wantsShut(&v.state) {
+		err = s.refuseStaleConfig(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx), s.locks.Create(ctx)); err != nil {

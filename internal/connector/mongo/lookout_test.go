@@ -84,12 +84,7 @@ func TestRollbackWaitsForAConfigSecondaryThatIsBehind(t *testing.T) {
 	f := newFixture(t, c).live()
 	ready := func() error { return f.side.ReadyToFreeze(f.ctx) }
 	f.ok(persist(f.ctx, ready))
-	primary, err := c.Config.Primary(f.ctx)
-	f.ok(err)
-	secondaries := slices.DeleteFunc(slices.Clone(c.Config.Members), func(p *mongotest.Process) bool { return p == primary })
-	behind := secondaries[0]
-	// The routers pick by round trips, which a busy machine makes uneven.
-	f.hide(primary, secondaries[1])
+	behind := f.onlyConfigSecondary()
 	for _, wayOn := range []func(){func() { f.okay(behind.Run(f.ctx, doc("fsyncUnlock", 1))) }, behind.Kill} {
 		f.okay(behind.Run(f.ctx, doc("fsync", 1, "lock", true)))
 		// The routers take a moment to hear which members there are.
@@ -99,6 +94,28 @@ func TestRollbackWaitsForAConfigSecondaryThatIsBehind(t *testing.T) {
 		wayOn()
 		f.ok(persist(f.ctx, ready))
 	}
+}
+
+// Opening the collections that a rollback has shut would wait for that member, and could not be called off.
+func TestCutoverAfterARollbackNamesAConfigSecondaryThatIsBehind(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Shards: 1, ConfigMembers: 3, CacheGiB: 0.25})
+	f := newFixture(t, c).live().rolledBack()
+	behind := f.onlyConfigSecondary()
+	f.okay(behind.Run(f.ctx, doc("fsync", 1, "lock", true)))
+	f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.refuseStaleConfig(f.ctx) != nil, nil }))
+	f.wantText(f.side.ReadyToSeal(f.ctx), "a config server is behind")
+	behind.Kill()
+	f.ok(persist(f.ctx, func() error { return f.side.ReadyToSeal(f.ctx) }))
+}
+
+// onlyConfigSecondary hides one of the two, and returns the other. The routers pick by round trips, which a busy machine makes uneven.
+func (f *fixture) onlyConfigSecondary() *mongotest.Process {
+	primary, err := f.cluster.Config.Primary(f.ctx)
+	f.ok(err)
+	secondaries := slices.DeleteFunc(slices.Clone(f.cluster.Config.Members), func(p *mongotest.Process) bool { return p == primary })
+	f.hide(primary, secondaries[1])
+	return secondaries[0]
 }
 
 // hide keeps a member's vote, and has nobody read from it.

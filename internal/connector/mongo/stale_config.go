@@ -17,7 +17,7 @@ const (
 )
 
 // refuseStaleConfig fails if a config secondary that the routers ask is behind. Without
-// the primary they would read the users' rights there. One that is down is asked by nobody.
+// the primary they would read the users' rights there, and a collMod waits for it. One that is down is asked by nobody.
 func (s *Side) refuseStaleConfig(ctx context.Context) error {
 	if len(s.routers) == 0 {
 		return nil
@@ -32,7 +32,7 @@ func (s *Side) refuseStaleConfig(ctx context.Context) error {
 		return s.awaitConfig(ctx, now, readpref.SecondaryPreferred())
 	})
 	if mongo.IsTimeout(err) {
-		return fmt.Errorf("a config server is behind, as when it is locked for a backup, and would go on telling the routers that MongoDB is open. Let it catch up, or stop it: %w", err)
+		return fmt.Errorf("a config server is behind, as when it is locked for a backup, and a switch needs each one that the routers ask. Let it catch up, or stop it: %w", err)
 	}
 	return err
 }

@@ -1,0 +1,22 @@
+package postgres_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+)
+
+func TestChangeOfOneTableIsFollowedWhileAnothersNewPartitionIsLoaded(t *testing.T) {
+	f := parallel(t, "CREATE TABLE pay (id int PRIMARY KEY); CREATE TABLE log (id int PRIMARY KEY) PARTITION BY RANGE (id)")
+	f.admin("CREATE TABLE log1 PARTITION OF log FOR VALUES FROM (0) TO (10); ALTER TABLE log1 OWNER TO " + pgtest.Migrator)
+	load := f.session(pgtest.Admin).do("BEGIN; INSERT INTO log VALUES (1)")
+	ctx, cancel := context.WithTimeout(f.ctx, 3*time.Second)
+	defer cancel()
+	verdict := f.side.Reshape(ctx)
+	load.do("COMMIT")
+	f.ok(f.side.Reshape(f.ctx))
+	knownbug.Expect(t, "a long load of a new partition holds up every change of the plan", "transaction", verdict)
+}

@@ -1,0 +1,14 @@
+# A frozen config secondary blocked a cutover, which blamed open transactions
+
+**Found by** the tester of clients' records (a model). It came with [the validators that shut a closed side](writers-whom-roles-do-not-stop.md).
+
+**How it showed.** After a rollback, one config secondary was frozen. Each cutover was refused after about 18 s, for "every open transaction on the collections". v0.3.0 cut over in 0.4 s.
+
+**Cause.** A cutover first opens the collections that the rollback has shut. A sharded `collMod` waits for a config server that is behind.
+
+**Fix.** Such a cutover first looks for that member, as a rollback does. Its refusal names the cause, and the way on: let the member catch up, or stop it.
+The refusal itself stays, since without those validators a closed side takes writes that are lost.
+
+**Test.** `TestCutoverAfterARollbackNamesAConfigSecondaryThatIsBehind`.
+
+**Cost.** A few reads before such a cutover, outside its pause.
