@@ -121,15 +121,16 @@ func (l *Locks) Take(ctx context.Context, txns []side.Txn, written []record.Op, 
 func (l *Locks) inAndOut(ctx context.Context, name string, id *bson.Binary, place int64, hashes []int64) error {
 	slices.Sort(hashes)
 	hashes = slices.Compact(hashes)
-	locks := make([]bson.D, len(hashes))
+	locks, deletes := make([]bson.D, len(hashes)), make([]bson.D, len(hashes))
 	for i, hash := range hashes {
 		locks[i] = doc("_id", hash, "place", place)
+		// A delete with no limit would look on for the next entry of the index, through every lock of the last minutes.
+		deletes[i] = doc("q", locks[i], "limit", 1, "hint", "_id_")
 	}
 	if err := l.db.RunCommand(ctx, doc("insert", name, "documents", locks, "collectionUUID", id)).Err(); err != nil {
 		return err
 	}
-	all := doc("q", doc("_id", doc("$in", hashes), "place", place), "limit", 0, "hint", "_id_")
-	return l.db.RunCommand(ctx, doc("delete", name, "deletes", bson.A{all}, "collectionUUID", id)).Err()
+	return l.db.RunCommand(ctx, doc("delete", name, "deletes", deletes, "collectionUUID", id)).Err()
 }
 
 // Create finds the collections, and makes what is missing.

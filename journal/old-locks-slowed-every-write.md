@@ -1,0 +1,13 @@
+# Old locks slowed every write of the gateway
+
+**Found by** the tester of the gateway's fixes (a model), in [the locks that outlast a failover](a-failover-forgot-the-gateways-locks.md). It was never released.
+
+**How it showed.** A payment took 10 ms at first, and 96 ms once 400,000 other rows had been written.
+
+**Cause.** The locks were deleted by one `$in`. After each match the scan looks for the index's next entry, and steps over every deleted one, which MongoDB keeps for five minutes.
+
+**Fix.** Each lock has its own delete, which stops at its match. The same payment then took 12 to 16 ms throughout.
+
+**Test.** `TestGatewaysWriteStepsOverNoOldLocks`.
+
+**Cost.** On a busy machine, puts of 500 rows ran at about 17,000 rows a second. The tester had 30,000 to 35,000 with the locks in an index.
