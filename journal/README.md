@@ -150,15 +150,18 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../README.md#known-issues).
 
+- [A `recopy` right after a restore failed, or led to a false halt](recopy-came-before-the-state.md)
 - [A `start` that failed left MongoDB's users fenced](a-start-that-fails.md)
 - [A batch that was too large was sent again for ever](a-batch-too-large-for-ever.md)
 - [A busy sharded MongoDB could not be made ready for a cutover](a-busy-cluster-was-never-made-ready.md)
+- [A call right after a restart of PostgreSQL failed on a connection that had ended](connections-that-a-restart-ended.md)
 - [A call that ran out of room kept its locks](a-dropped-call-kept-its-locks.md)
 - [A change that was undone between two looks left wrong documents](undone-unseen.md)
 - [A check on each closed table stalled every commit, and outlived a rollback](a-check-on-each-closed-table.md)
 - [A clock that had been ahead left a shard refusing transfers](a-clock-that-was-ahead.md)
 - [A clock that stepped back stopped the search for silent damage](a-clock-that-stepped-back.md)
 - [A closed PostgreSQL that went back in time served beside the live side](a-restored-standby-is-open.md)
+- [A command that met a revision of the plan failed with "closed pool"](commands-beside-a-revision.md)
 - [A config secondary that was behind opened a closed side](a-config-secondary-that-was-behind.md)
 - [A copy halted over rows that it did not name](a-copy-that-named-no-key.md)
 - [A database's first large object went unseen for a minute](a-first-large-object-went-unseen.md)
@@ -170,6 +173,8 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A dropped login's open write passed the freeze](a-dropped-login-passes-the-freeze.md)
 - [A dry run's validator cost a table its versions](a-dry-runs-validator-refused-replay.md)
 - [A dump printed an aborted migration's collection](dump-of-an-aborted-collection.md)
+- [A frozen config secondary blocked a cutover, which blamed open transactions](a-config-secondary-blocked-a-second-cutover.md)
+- [A gateway that could not read MongoDB's users honoured revoked rights](revoked-rights-were-honoured.md)
 - [A gateway that had missed a switch refused sound transactions for good](a-late-gateway-refused-by-its-belief.md)
 - [A gateway that missed an `abort` served nothing](a-gateway-that-missed-an-abort.md)
 - [A gateway write's trigger changed a finished wave's closed table](a-gateways-trigger-passed-the-fence.md)
@@ -183,19 +188,26 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A large command of a former writer outlived the freeze](a-large-command-outlived-the-freeze.md)
 - [A late `abort` took the validator from the next migration's live collection](a-late-abort-lowered-the-next-validator.md)
 - [A late `finish` took the next wave's stand-ins](a-late-finish-dropped-a-stand-in.md)
+- [A leader refused a write that its peers applied](a-refusal-that-the-peers-did-not-share.md)
 - [A leader that was paused in `abort` stopped the gateway for 10 s](a-paused-abort-held-the-schema.md)
 - [A live MongoDB that is restored to before a rename](a-live-target-from-before-a-rename.md)
 - [A live side's rule is built before its predecessor is dropped](a-rule-is-built-before-its-predecessor-goes.md)
+- [A log of the first release passed for holding another store's commit](a-log-without-epochs-held-every-mark.md)
+- [A long load of a new partition stops replay once another table changes](a-busy-new-partition-stops-replay.md)
+- [A moved table that a restore brought back unfit stayed open](a-moved-table-restored-unfit.md)
 - [A nested column that was made again left every document unreadable](a-nested-column-made-again.md)
 - [A new database password left a migration with no way on](new-database-passwords.md)
+- [A new leader left the closing of a restored source half done](a-new-leader-left-a-closing-half-done.md)
 - [A new row could get a deleted row's excluded value](refused-row-inherits-excluded.md)
 - [A node that did not answer was taken to have lost nothing](a-silent-node-passed-for-whole.md)
 - [A node with neither a token nor credentials served every local user](a-node-with-no-token.md)
 - [A null in a NOT NULL domain blocked a cutover after an upgrade](a-null-in-a-domain-blocked-a-cutover.md)
+- [A null in an array of a NOT NULL domain blocked a rollback](a-null-element-of-a-domain.md)
 - [A payment that was applied, and sent again, was told that it was not](a-resent-payment-was-not-told-exists.md)
 - [A payment with a soft delete was `invalid` when it was sent again](a-resent-soft-delete-was-invalid.md)
 - [A put erased a generated value](a-put-erased-a-generated-value.md)
 - [A recopy that lost to a cutover took the validator away](a-validator-lowered-late.md)
+- [A recopy wedged the way back where unique values had changed hands](repairs-that-lock-each-other-out.md)
 - [A refusal on MongoDB rested on a write that a failover undid](a-refusal-rested-on-a-write-that-was-undone.md)
 - [A removed shard took its unread writes along](a-removed-shard-took-writes-along.md)
 - [A renamed column hid an orphan from the rollback](a-renamed-column-hid-an-orphan.md)
@@ -218,6 +230,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A restored shard lost its half of a transfer, and was served](half-a-transfer-after-a-restore.md)
 - [A restored shard that had no lane went unnoticed](a-restored-shard-without-a-lane.md)
 - [A restored standby made a healthy source look as if it had lost data](cursors-of-a-history-given-up.md)
+- [A rollback before an old unique index had gone wedged the migration](a-rollback-before-an-old-rule-had-gone.md)
 - [A rollback could move back a sequence that a live table shares](a-shared-sequence-was-moved-back.md)
 - [A rollback left generated columns stale beside a new column](two-mends-of-one-table.md)
 - [A rollback shut a collection ahead of the roles, and the example gave up](a-collection-was-shut-ahead-of-the-roles.md)
@@ -225,6 +238,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A rollback went ahead over writes that its freeze had missed](a-write-past-a-rollbacks-freeze.md)
 - [A router that missed the opening refused the application](a-router-missed-the-opening.md)
 - [A row that changed its shard key met its own orphan, and was blamed for it](a-row-that-met-its-own-orphan.md)
+- [A rule that the source had relaxed waited for another table](a-relaxed-rule-waited-for-another-table.md)
 - [A rule that was replaced by a lost one stopped holding](a-rule-replaced-by-a-lost-one.md)
 - [A second database's table took the place of a moved one](a-later-table-took-an-earlier-ones-name.md)
 - [A second wave served the first one's tables from an old disk](a-second-wave-forgot-the-first.md)
@@ -233,6 +247,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A sequence behind a function or a trigger gave out used numbers](sequences-behind-functions.md)
 - [A serial that became an identity gave out used ids after a rollback](a-sequence-that-takes-over.md)
 - [A shard that was restored to before its first roll call went unnoticed](a-shard-from-before-its-first-roll-call.md)
+- [A shard's failover forgot the gateway's locks](a-failover-forgot-the-gateways-locks.md)
 - [A shutter that came after `finish` stayed down](a-shutter-that-came-after-the-end.md)
 - [A small update of large rows filled a worker's memory](a-small-update-of-large-rows.md)
 - [A source that was restored to before a `start` stayed open](a-source-from-before-the-start.md)
@@ -240,6 +255,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A subscription wrote to a frozen or closed PostgreSQL](a-subscription-enabled-late.md)
 - [A sweep across a switch compared only keys](a-sweep-across-a-switch.md)
 - [A switch passed a commit that was late on another shard](commit-late-on-another-shard.md)
+- [A table that was dropped just after a `recopy` stopped all replay](a-table-dropped-just-after-a-recopy.md)
 - [A table that was made again after a cutover had no fence](a-replaced-table-had-no-fence.md)
 - [A table that was made again before an upgrade got its neighbours' values](a-table-halted-across-an-upgrade.md)
 - [A test lost the port of a node that it had stopped](a-stopped-nodes-port-was-taken.md)
@@ -247,16 +263,19 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A transaction that began on the standby read MongoDB after it opened](mongodb-snapshot-from-before-the-seal.md)
 - [A trigger for `every_version` made the application's payments deadlock](every-version-deadlocked-payments.md)
 - [A unique index made after the cutover missed documents that omit a default](late-unique-index-and-defaults.md)
+- [A unique value was taken twice across a shard's failover](a-unique-value-was-taken-twice.md)
 - [A user who had lost the right to write committed after a rollback](former-writer-commits-after-rollback.md)
 - [A waiver spread to another table's index](a-waiver-stays-with-its-table.md)
-- [A widening hides a dropped or truncated partition (open)](a-widening-hides-a-lost-partition.md)
+- [A widening hid a dropped partition, and still hides a truncated one](a-widening-hides-a-lost-partition.md)
 - [A worker on the old plan completed a stub](a-load-under-an-old-plan.md)
 - [A worker that was cut off kept its work while any store node was down](a-cut-off-worker-beside-a-dead-shard.md)
 - [After `abort`, MongoDB's users could not use a new collection](new-collections-after-an-abort.md)
 - [After `finish`, a key could be stored twice](a-key-in-another-spelling-after-finish.md)
+- [After `pg_upgrade`, an orphan no longer blocked the rollback](pg-upgrade-forgot-an-orphan.md)
 - [After a change of type, a default kept the old type's bytes](a-default-in-the-old-types-bytes.md)
 - [After a cutover, `recopy` could change what the documents mean](recopy-keeps-the-meaning.md)
 - [After a dump and restore, a rollback opened nothing](a-rollback-that-opened-nothing.md)
+- [After a dump, a rollback granted another column](a-dump-gave-a-grant-to-another-column.md)
 - [After a feed restarted, a refused row counted as a wrong version](a-refused-row-after-a-restart.md)
 - [After a restore of the control nodes, `recopy` never ended](a-record-behind-the-cursors.md)
 - [After an upgrade in mid-wave, the cutover opened an aborted copy](an-upgrade-in-a-wave-opened-an-aborted-copy.md)
@@ -264,14 +283,18 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [After an upgrade, old collections blocked the rollback as new](collections-from-before-an-old-cutover.md)
 - [After an upgrade, revoking a stand-in did nothing](upgraded-user-keeps-openings.md)
 - [After recopy, a dropped column's unique index refused every second insert](recopy-kept-a-dropped-columns-index.md)
+- [After the control nodes' disks were put back, the application's writes went on record as foreign](foreign-writes-under-an-old-record.md)
 - [An `xml` value with a blank line after its declaration could not come back](xml-that-starts-with-a-newline.md)
 - [An aborted copy became the content of a new table](an-aborted-copy-joined-a-live-side.md)
 - [An aborted copy opened with another table's cutover](aborted-copy-opens-with-next-wave.md)
+- [An aborted copy's plain index halted the next migration](an-aborted-copys-index-was-in-the-way.md)
 - [An audit of over 30 s never ended, and blocked the rollback for good](an-audit-that-never-ended.md)
 - [An emptied standby row store had no way on](an-emptied-standby-row-store.md)
 - [An error after the commit ran a payment again](an-error-after-the-commit.md)
 - [An excluded column leaked, or was erased, after a rename](exclusions-follow-identity.md)
 - [An increment missed the default of an omitted field](an-increment-of-an-omitted-default.md)
+- [An index build held up every schema change, replay and the rollback](an-index-build-held-up-schema-changes.md)
+- [An index that took over 30 s to build was begun again for ever](an-index-build-that-never-ended.md)
 - [An insert whose rival had gone was told that a trigger dropped it](an-insert-whose-rival-had-gone.md)
 - [An intact document shard was declared lost after a restart](a-read-marked-with-the-old-epoch.md)
 - [An open transaction on a hot standby went on reading the closed tables](an-open-transaction-on-a-standby.md)
@@ -302,6 +325,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [MongoDB took values that blocked the rollback](values-that-could-not-come-back.md)
 - [New credentials left a cluster unusable](new-credentials.md)
 - [Nothing took a table out of the fence again](tables-that-no-side-served.md)
+- [Old locks slowed every write of the gateway](old-locks-slowed-every-write.md)
 - [Old nulls under `NOT NULL ... NOT VALID` halted the copy](not-null-that-is-not-valid.md)
 - [On MongoDB a later op named a transaction's error](a-later-op-named-the-error.md)
 - [One dead secondary made a rollback impossible](dead-secondary-blocks-rollback.md)
@@ -347,7 +371,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The largest documents could not be set aside](setting-aside-the-largest-document.md)
 - [The log could be decoded on a standby of another history](decoding-on-a-standby-of-another-history.md)
 - [The manual's check of the fence let a stale read through](read-check-passes-after-rollback.md)
-- [The next `start` takes an aborted migration's tables off the gateway](aborted-tables-leave-the-gateway.md)
+- [The next `start` took an aborted migration's tables off the gateway](aborted-tables-leave-the-gateway.md)
 - [The next wave's `start` stopped the gateway for a finished wave](the-next-start-stopped-a-finished-wave.md)
 - [The sequence of a restored table gave out used keys](a-restored-tables-sequence.md)
 - [The tests that had been made easier, run as they were](the-tests-that-were-made-easier.md)
