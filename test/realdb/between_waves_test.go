@@ -48,14 +48,16 @@ func TestSourceThatIsRestoredBetweenWavesIsClosedAgain(t *testing.T) {
 	m.expectReply(fromTarget, creditAccount, countVisit)
 }
 
+const cancelFirstPolicy = `CREATE SEQUENCE tries;
+	CREATE FUNCTION cancel_once() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS
+		$$BEGIN IF nextval('public.tries') = 1 THEN RAISE query_canceled; END IF; END$$;
+	CREATE EVENT TRIGGER cancel_once ON ddl_command_start WHEN TAG IN ('CREATE POLICY') EXECUTE FUNCTION cancel_once();
+	ALTER EVENT TRIGGER cancel_once ENABLE ALWAYS`
+
 // The backup has a trigger that cancels the first try after the fence has moved, as a timeout behind a dump does.
 func TestClosingOfARestoredSourceIsFinishedAfterItFailsHalfWay(t *testing.T) {
 	m := restoreAfterAWave(t, func(m *migration) func() {
-		m.asAdmin(`CREATE SEQUENCE tries;
-			CREATE FUNCTION cancel_once() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS
-				$$BEGIN IF nextval('public.tries') = 1 THEN RAISE query_canceled; END IF; END$$;
-			CREATE EVENT TRIGGER cancel_once ON ddl_command_start WHEN TAG IN ('CREATE POLICY') EXECUTE FUNCTION cancel_once();
-			ALTER EVENT TRIGGER cancel_once ENABLE ALWAYS`)
+		m.asAdmin(cancelFirstPolicy)
 		putBack := m.keepPostgres()
 		m.asAdmin("DROP EVENT TRIGGER cancel_once")
 		return putBack

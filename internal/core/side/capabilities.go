@@ -38,6 +38,7 @@ type Capabilities struct {
 	Occupied    Occupied
 	Vetter      Vetter
 	Porous      Porous
+	Gradual     Gradual
 
 	// These do in one call what would take many, or read less.
 	Gatherer   Gatherer
@@ -91,6 +92,7 @@ func Of(store Store) Side {
 	c.Revised, _ = store.(Revised)
 	c.Vetter, _ = store.(Vetter)
 	c.Porous, _ = store.(Porous)
+	c.Gradual, _ = store.(Gradual)
 	c.Gatherer, _ = store.(Gatherer)
 	c.Projector, _ = store.(Projector)
 	c.Comparer, _ = store.(Comparer)

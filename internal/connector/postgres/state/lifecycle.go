@@ -172,6 +172,18 @@ func (s State) Retire(ctx context.Context, live bool, release func() error) erro
 	return s.remove(ctx)
 }
 
+// Retiring reports whether a Retire has yet to drop a live side's state, or a closed side's publication.
+func (s State) Retiring(ctx context.Context) (retiring bool, err error) {
+	if installed, err := s.Installed(ctx); err != nil || !installed {
+		return false, err
+	}
+	err = s.Pool.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM _tidemark.migration WHERE id = $1 AND ending AND (step = $2 OR EXISTS (
+			SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname = $3 AND prrelid = '_tidemark.cursors'::regclass)))`,
+		s.Migration, int(side.Live), Publication).Scan(&retiring)
+	return retiring, err
+}
+
 func (s State) closeForGood(ctx context.Context, last side.Fence) error {
 	if err := s.evict(ctx, last, grace); err != nil {
 		return err

@@ -57,7 +57,7 @@ func (s successor) endEarlier(ctx context.Context, mayOpen bool) (ended bool, er
 	return EndAgain(ctx, s.connections.plain, p, role, p.Past, mayOpen)
 }
 
-// EndAgain ends, as they ended before, those past migrations that one of a plan's sides has a fence of.
+// EndAgain ends, as they ended before, those past migrations that one of a plan's sides has a fence of or has only half left.
 // Unless it mayOpen the side, it passes over one that ended with the side live and that has it closed.
 func EndAgain(ctx context.Context, open side.Opener, p *plan.Plan, role side.Role, past []plan.Past, mayOpen bool) (ended bool, err error) {
 	for _, earlier := range slices.Backward(past) {
@@ -77,13 +77,16 @@ func endOne(ctx context.Context, open side.Opener, config side.Config, live, may
 	}
 	defer s.Close()
 	steps, err := fencesOn(ctx, s)
-	if err != nil || len(steps) == 0 || live && slices.ContainsFunc(steps, isClosed) && !mayOpen {
+	if found = len(steps) > 0; err == nil && !found {
+		found, err = s.Unfinished(ctx)
+	}
+	if err != nil || !found || live && slices.ContainsFunc(steps, isClosed) && !mayOpen {
 		return false, err
 	}
 	return true, s.Retire(ctx, live)
 }
 
-// Relapse returns a past migration that one of a plan's sides is in once more, or nil.
+// Relapse returns a past migration that one of a plan's sides is in once more or has only half left, or nil.
 func Relapse(ctx context.Context, open side.Opener, p *plan.Plan, role side.Role, past []plan.Past) (*plan.Past, error) {
 	ctx, cancel := context.WithTimeout(ctx, relapseTimeout)
 	defer cancel()
@@ -93,9 +96,13 @@ func Relapse(ctx context.Context, open side.Opener, p *plan.Plan, role side.Role
 			return nil, err
 		}
 		steps, err := fencesOn(ctx, s)
+		found := slices.ContainsFunc(steps, func(step side.FenceStep) bool { return step != side.Retired })
+		if err == nil && !found {
+			found, err = s.Unfinished(ctx)
+		}
 		if s.Close(); err != nil {
 			return nil, err
-		} else if slices.ContainsFunc(steps, func(step side.FenceStep) bool { return step != side.Retired }) {
+		} else if found {
 			return &earlier, nil
 		}
 	}

@@ -83,6 +83,9 @@ func (g *Guard) inspectFences(ctx context.Context, now schedule.Situation, role 
 	if role == now.State.Live || role == side.Target && len(now.Sides.Moved) > 0 {
 		err = errors.Join(err, g.witness(ctx, now, role))
 	}
+	if err == nil && role != now.State.Live {
+		return g.closeAgain(ctx, now, fences)
+	}
 	fault, ok := errors.AsType[*plan.Fault](err)
 	if !ok {
 		return err
@@ -107,14 +110,16 @@ func (g *Guard) onRecord(shard int) bool {
 	return state.Halt != nil && !state.Halt.Is(plan.RecordBehind) || slices.ContainsFunc(state.Jobs, func(j plan.Job) bool { return j.Kind == plan.Reset && j.HasShard(shard) })
 }
 
-// closeAgain closes a standby that has gone back to a time when it was open. It does not wait for the reset, which needs the live side.
+// closeAgain closes a standby that has gone back to a time when it was open, or finishes a closing that was cut off.
+// It does not wait for the reset, which needs the live side.
 func (g *Guard) closeAgain(ctx context.Context, now schedule.Situation, fences []storedFence) error {
 	standby := now.Direction.Standby
 	return fanout.Each(ctx, fences, fanout.NoLimit, func(ctx context.Context, f storedFence) error {
 		if !g.onRecord(f.shard) {
 			return nil
 		}
-		if errors.Is(f.err, side.ErrNotPrepared) && f.role == side.Source && now.Sides.Target.Store != nil {
+		switch {
+		case errors.Is(f.err, side.ErrNotPrepared) && f.role == side.Source && now.Sides.Target.Store != nil:
 			// A source has no fence after an abort either, so the target has to bear the record out.
 			for _, live := range readFences(ctx, now.Sides.Target, side.Target) {
 				if live.err != nil || live.Fence != live.recorded(now.State) {
@@ -124,8 +129,12 @@ func (g *Guard) closeAgain(ctx context.Context, now schedule.Situation, fences [
 			if err := g.term.PrepareAsItIs(ctx, now.Sides); err != nil {
 				return fmt.Errorf("close the source again: %w", err)
 			}
-		} else if !f.behind(now.State) {
+		case f.err != nil:
 			return nil
+		case !f.behind(now.State):
+			if unfinished, err := standby.Unfinished(ctx); err != nil || !unfinished {
+				return err
+			}
 		}
 		_, err := standby.MoveFence(ctx, f.shard, f.recorded(now.State))
 		return err

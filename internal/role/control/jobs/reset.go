@@ -15,10 +15,14 @@ import (
 // have, with a log that can be read from now on.
 func restore(ctx context.Context, s side.Side, shard int, fence side.Fence) error {
 	stored, err := s.Fence(ctx, shard)
-	if errors.Is(err, side.ErrNotPrepared) {
+	unfinished := errors.Is(err, side.ErrNotPrepared)
+	if err == nil {
+		unfinished, err = s.Unfinished(ctx)
+	}
+	if unfinished {
 		err = s.Prepare(ctx)
 	}
-	if err == nil && stored != fence {
+	if err == nil && (unfinished || stored != fence) {
 		_, err = s.MoveFence(ctx, shard, fence)
 	}
 	if err == nil {
