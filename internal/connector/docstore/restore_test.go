@@ -55,10 +55,13 @@ func TestShardThatIsPutBackToTheMiddleOfATransferIsNotServed(t *testing.T) {
 		<-backedUp
 		return b.write(b.ctx, shard, repeat, command)
 	})
+	heal := b.cluster.Cut(0, 1) // or the shard would settle an old intent by itself
 	b.eventually(func() error { return g.ExecuteClass(b.ctx, cold, 0, []side.Txn{{b.add(0, -5), b.add(1, 5)}})[0].Err })
 	putBack := b.cluster.BackUp(0, 0)
 	close(backedUp)
+	heal()
 	b.wantBalances(-5, 5)
+	b.eventually(func() error { return b.markSettled(0) }) // a read sees the transfer before the log has its settling
 	store, err := g.Identify(b.ctx)
 	b.must(err)
 	restarted, err := b.Show(b.ctx, 0, side.Mark{})
