@@ -103,6 +103,7 @@ func standsFor(name string, planned mapping.Index) bool {
 }
 
 func (s *Side) buildIndexes(ctx context.Context, c *collection, step gate) error {
+	defer s.leaveGaps(ctx, c.Name())()
 	return s.inLockstepIfNeeded(ctx, c, func() error { return s.buildAll(ctx, c, step) })
 }
 
