@@ -17,3 +17,6 @@ A field that the table has again is left alone, and so is a value that the appli
 **Test.** `TestLiveTargetThatIsRestoredToBeforeARenameServesItsRows`, with a column that is renamed twice, one that gets its name back, and one that is dropped.
 
 **Cost.** Such a `recopy` makes one more pass over each table that has had a field renamed or removed. The pass is not throttled.
+
+**What is left.** The gateway serves again as soon as the loss is accepted, and answers `invalid` for each row that the pass has yet to reach. Nothing is applied, but the refusal is final.
+The test holds the pass back to show that, and expects it to fail. No fix has been tried: the side would have to stay refused until the pass ends.

@@ -1,12 +1,14 @@
 package realdb
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -78,7 +80,8 @@ func TestRecordThatHasMissedRecopiesHalts(t *testing.T) {
 }
 
 func TestLiveTargetThatIsRestoredToBeforeARenameServesItsRows(t *testing.T) {
-	m := migrate(t, setup{schema: `CREATE TABLE acct (id bigint PRIMARY KEY, note text UNIQUE, fee int, bal int);
+	const writeConflict = 112
+	m := migrate(t, setup{mongo: mongotest.Options{Args: []string{"--setParameter", "enableTestCommands=1"}}, schema: `CREATE TABLE acct (id bigint PRIMARY KEY, note text UNIQUE, fee int, bal int);
 		INSERT INTO acct VALUES (1, 'x', 5, 6), (2, 'z', 7, 8)`})
 	putBack := m.keepMongo(m.mongo.Sets[0])
 	m.sql("ALTER TABLE acct RENAME note TO remark; ALTER TABLE acct RENAME bal TO total; ALTER TABLE acct DROP fee")
@@ -90,7 +93,20 @@ func TestLiveTargetThatIsRestoredToBeforeARenameServesItsRows(t *testing.T) {
 	m.awaitTrue("(SELECT memo = 'y' FROM acct WHERE id = 1)")
 	putBack()
 	m.awaitBlocker(liveLoss)
+	// The recopy gets no further than its first edit, until a client has asked.
+	m.failCommands("alwaysOn", bson.M{"failCommands": bson.A{"update"}, "namespace": m.app.Name() + ".acct", "errorCode": writeConflict})
 	m.recopyAsItIs()
+	var reply string
+	clitest.Eventually(t, "a final answer", func() bool {
+		reply = m.transact(getAccount)
+		return strings.Contains(reply, fromTarget) || strings.Contains(reply, `"invalid"`)
+	})
+	var verdict error
+	if !strings.Contains(reply, `"memo":"x"`) {
+		verdict = errors.New(reply)
+	}
+	knownbug.Expect(t, "a live target that is restored to before a rename refuses its rows as invalid until the recopy has edited them", "no column is mapped", verdict)
+	m.failCommands("off", bson.M{})
 	m.awaitReply(`"memo":"x"`, getAccount)
 	m.cli.Ready()
 	m.awaitUniqueIndex("acct")
@@ -107,7 +123,7 @@ func TestTablesOfAnAbortedMigrationStayOnTheGateway(t *testing.T) {
 	m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
 	m.cutover()
 	m.awaitReply(fromTarget, getCustomer)
-	m.awaitReply(fromSource, getAccount)
+	m.expectReply(fromSource, getAccount)
 	m.expectReply(fromSource, creditAccount)
 	m.wantRows("SELECT bal FROM acct WHERE id = 1", "(1)")
 	if reply := m.transact(creditAccount, countVisit); !strings.Contains(reply, "served apart") {
