@@ -10,4 +10,4 @@
 
 **Test.** `TestGatewaysWriteStepsOverNoOldLocks`.
 
-**Cost.** On a busy machine, puts of 500 rows ran at about 17,000 rows a second. The tester had 30,000 to 35,000 with the locks in an index.
+**Cost.** Large transactions run at [about half the rate of v0.3.0](what-the-fixes-cost.md#with-locks-that-are-documents), which took no locks.

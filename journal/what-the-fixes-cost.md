@@ -48,3 +48,17 @@ The table had 300,000 rows. The sharded cluster had two shards of one member. Ti
 | Pause of a rollback from them | 258, 261, 386 | 369, 396, 374 | **113 ms longer** | Settling, and a barrier on every shard |
 | Built-in: a write's p50 in the copy, ms | 9.9, 17.7, 8.6 | 14.5, 9.6, 48.6 | 4.6 ms longer | Not known. The spread is wider than that |
 | Built-in: longest pause, ms | 31, 129, 29 | 69, 28, 262 | 38 ms longer | The same |
+
+## With locks that are documents
+
+v0.3.0 and a662160 took turns in the same way, on an idle machine. The figures are the gateway's transactions a second, from six clients. A payment is one insert with a unique value, and two `add`s.
+
+| | v0.3.0 | With the fixes | Median | Likely cause |
+|---|---|---|---|---|
+| PostgreSQL, `add` | 1,308, 1,195, 1,175 | 1,224, 1,208, 1,320 | No difference | |
+| MongoDB, `add` | 767, 625, 669 | 520, 543, 591 | **19% fewer** | [The locks](a-failover-forgot-the-gateways-locks.md) |
+| The same, a payment | 569, 515, 528 | 424, 445, 447 | **16% fewer** | The same |
+| The same, 100 `put`s | 244, 235, 240 | 124, 126, 126 | **48% fewer** | An insert and a delete for each lock |
+| Two shards, `add` | 231, 246, 237 | 208, 204, 210 | **12% fewer** | The locks |
+| The same, a payment | 155, 152, 159 | 114, 113, 125 | **26% fewer** | Those of [unique values](a-unique-value-was-taken-twice.md) too |
+| The same, 100 `put`s | 102, 104, 112 | 55, 53, 59 | **47% fewer** | An insert and a delete for each lock |
