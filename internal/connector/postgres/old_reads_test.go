@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -117,16 +115,6 @@ func TestDumpThatIsTakenAfterARollbackServesOnANewServer(t *testing.T) {
 // The standby has another port than the primary, and the URL does not name it. It never ends a transaction for a lock.
 func TestOpenTransactionsOnAStandbyOutOfReachHearOfTheClose(t *testing.T) {
 	t.Parallel()
-	// A standby that is kept from its core replays the whole call at once, and some sessions then miss it. Without the call none hears.
-	for range 3 {
-		if openTransactionsHear(t) {
-			return
-		}
-	}
-	t.Error("open transactions went on reading after each of three closings")
-}
-
-func openTransactionsHear(t *testing.T) bool {
 	f := prepared(t, ownDatabase(t), acct)
 	standby := f.on(f.server.NewStandby(t, "reports", "max_standby_streaming_delay = -1"))
 	var jobs []session
@@ -134,10 +122,9 @@ func openTransactionsHear(t *testing.T) bool {
 		jobs = append(jobs, standby.session(pgtest.App).do("BEGIN; PREPARE r AS SELECT FROM acct WHERE id = 1; EXECUTE r"))
 	}
 	f.cutOver()
-	return retry.Within(20*time.Second, func() bool {
-		jobs = slices.DeleteFunc(jobs, func(job session) bool { return state.Code(job.try("EXECUTE r")) == denied })
-		return len(jobs) == 0
-	})
+	for _, job := range jobs {
+		f.eventually(func() bool { return state.Code(job.try("EXECUTE r")) == denied })
+	}
 }
 
 // Under remote_apply, every commit on the primary would wait with the standby.
