@@ -12,7 +12,7 @@ func TestColumnsKeepTheirGrantsThroughADump(t *testing.T) {
 	m.cutover()
 	m.sql("ALTER TABLE person RENAME name TO called; ALTER TABLE person DROP gone")
 	m.awaitSchema()
-	m.awaitTrue("count(*) = 0 FROM _tidemark.grants g WHERE to_jsonb(g) #>> '{seen,name}' IN ('name', 'gone')")
+	m.awaitTrue("count(*) = 0 FROM _tidemark.grants g WHERE to_jsonb(g) ->> 'seen_name' IN ('name', 'gone')")
 	m.dumpSource()()
 	m.awaitBlocker("recopy")
 	m.cli.Must("recopy", "--reuse-fields")

@@ -17,25 +17,29 @@ BEGIN
     END LOOP;
 END $$;
 
-CREATE OR REPLACE FUNCTION _tidemark.describe_column(relation oid, number int2) RETURNS jsonb LANGUAGE sql STABLE
-RETURN (SELECT jsonb_build_object('table', relation, 'name', min(attname::text) FILTER (WHERE attnum = number), 'gaps', count(*) FILTER (WHERE attisdropped))
-        FROM pg_attribute WHERE attrelid = relation);
+-- The columns of each table with a column's grant on record. Its gaps are those that dropped columns have left in the numbers.
+CREATE OR REPLACE VIEW _tidemark.granted_columns AS
+SELECT attrelid, attnum, attname, count(*) FILTER (WHERE attisdropped) OVER (PARTITION BY attrelid) AS gaps
+FROM pg_attribute WHERE attrelid = ANY (ARRAY(SELECT DISTINCT object::oid FROM _tidemark.grants WHERE attnum > 0));
 
--- A column keeps its number when it is renamed, and its name when a dump is restored, which closes the gaps that dropped ones have left.
-CREATE OR REPLACE FUNCTION _tidemark.follow_columns() RETURNS void LANGUAGE plpgsql AS $$
+-- A column keeps its number when it is renamed, and its name when a dump is restored, which closes the gaps.
+-- The planner has no statistics on these rows, and would compare each with every other.
+CREATE OR REPLACE FUNCTION _tidemark.follow_columns() RETURNS void LANGUAGE plpgsql SET enable_nestloop = off SET jit = off AS $$
 BEGIN
-    UPDATE _tidemark.grants
-    SET attnum = coalesce((SELECT a.attnum FROM pg_attribute a WHERE (attrelid, attname) = (object, seen ->> 'name')), 32767) -- which no column has
-    WHERE attnum > 0 AND (seen -> 'table' <> _tidemark.describe_column(object, attnum) -> 'table'
-                          OR seen -> 'gaps' > _tidemark.describe_column(object, attnum) -> 'gaps');
-    UPDATE _tidemark.grants SET seen = _tidemark.describe_column(object, attnum)
-    WHERE attnum > 0 AND seen IS DISTINCT FROM _tidemark.describe_column(object, attnum);
+    UPDATE _tidemark.grants g
+    SET attnum = coalesce((SELECT a.attnum FROM pg_attribute a WHERE (a.attrelid, a.attname) = (object, seen_name)), 32767), -- which no column has
+        seen_table = NULL
+    FROM (SELECT DISTINCT attrelid, gaps FROM _tidemark.granted_columns) AS t
+    WHERE t.attrelid = object::oid AND (seen_table <> t.attrelid OR seen_table = t.attrelid AND seen_gaps > t.gaps);
+    UPDATE _tidemark.grants g SET (seen_table, seen_name, seen_gaps) = (c.attrelid, c.attname, c.gaps)
+    FROM _tidemark.granted_columns c
+    WHERE (c.attrelid, c.attnum) = (object::oid, g.attnum) AND g.attnum > 0 AND (seen_table, seen_name, seen_gaps) IS DISTINCT FROM (c.attrelid, c.attname, c.gaps);
 END $$;
 
 -- This user may be working through grants that the fence revokes, so it is lent some of its own until the end.
 CREATE OR REPLACE FUNCTION _tidemark.lend(kind text, objects oid[], privileges text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE lent _tidemark.grants[] := ARRAY(
-    SELECT (kind, object, 0, quote_ident(current_user)::regrole, false, privileges, true, false, null)::_tidemark.grants
+    SELECT (kind, object, 0, quote_ident(current_user)::regrole, false, privileges, true, false, null, null, null)::_tidemark.grants
     FROM unnest(objects) AS object WHERE cardinality(privileges) > 0);
 BEGIN
     PERFORM _tidemark.change_grants(true, lent);
@@ -46,7 +50,7 @@ END $$;
 -- A REVOKE on the table takes that too. So what an administrator revokes from a closed side is not granted again.
 CREATE OR REPLACE FUNCTION _tidemark.placeholders(grants _tidemark.grants[]) RETURNS _tidemark.grants[] LANGUAGE sql STABLE
 RETURN ARRAY(
-    SELECT DISTINCT (kind, object, -6, grantee, false, array_remove(privileges, 'TRUNCATE'), false, false, null)::_tidemark.grants
+    SELECT DISTINCT (kind, object, -6, grantee, false, array_remove(privileges, 'TRUNCATE'), false, false, null, null, null)::_tidemark.grants
     FROM unnest(grants) WHERE placeheld AND privileges <> '{TRUNCATE}');
 
 -- Readers are lent what they could read through a grant that goes.
@@ -56,7 +60,7 @@ DECLARE
     loans _tidemark.grants[];
     stuck bigint;
 BEGIN
-    SELECT array_agg(('TABLE', object, attnum, grantee, grantable, privileges, false, true, null)::_tidemark.grants), count(passed_on_by) INTO revoked, stuck
+    SELECT array_agg(('TABLE', object, attnum, grantee, grantable, privileges, false, true, null, null, null)::_tidemark.grants), count(passed_on_by) INTO revoked, stuck
     FROM _tidemark.fenced_grants(ARRAY(SELECT member FROM _tidemark.members), readers);
     IF stuck > 0 THEN
         RAISE '% grants on the tables were not made by their owner, and this user cannot revoke them: run check', stuck;
@@ -64,7 +68,7 @@ BEGIN
     PERFORM _tidemark.change_grants(false, revoked);
     PERFORM _tidemark.change_grants(true, _tidemark.placeholders(revoked));
     loans := ARRAY(
-        SELECT DISTINCT (kind, object, attnum, r.oid, false, '{SELECT}', true, false, null)::_tidemark.grants FROM pg_roles r, unnest(revoked)
+        SELECT DISTINCT (kind, object, attnum, r.oid, false, '{SELECT}', true, false, null, null, null)::_tidemark.grants FROM pg_roles r, unnest(revoked)
         WHERE r.rolname = ANY (readers) AND 'SELECT' = ANY (privileges) AND (grantee::oid = 0 OR pg_has_role(r.oid, grantee, 'MEMBER'))
           AND NOT CASE attnum WHEN 0 THEN has_table_privilege(r.oid, object, 'SELECT') ELSE has_column_privilege(r.oid, object, attnum, 'SELECT') END);
     PERFORM _tidemark.change_grants(true, loans);
@@ -81,7 +85,7 @@ BEGIN
     PERFORM _tidemark.follow_columns();
     revoked := ARRAY(SELECT g FROM _tidemark.grants g WHERE NOT lent AND object = ANY (objects));
     due := ARRAY(
-        SELECT (kind, object, attnum, grantee, grantable, held, false, false, null)::_tidemark.grants
+        SELECT (kind, object, attnum, grantee, grantable, held, false, false, null, null, null)::_tidemark.grants
         FROM unnest(revoked) AS g, LATERAL (SELECT ARRAY(
             SELECT privilege FROM unnest(privileges) AS privilege
             WHERE NOT placeheld OR privilege = 'TRUNCATE' OR privilege IN (

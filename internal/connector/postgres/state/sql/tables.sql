@@ -58,8 +58,8 @@ CREATE TABLE IF NOT EXISTS _tidemark.grants (
 ALTER TABLE _tidemark.grants
     -- Whether a placeholder stands for the revoked grant.
     ADD IF NOT EXISTS placeheld boolean NOT NULL DEFAULT false,
-    -- What describe_column last said of the column, if the grant is on one.
-    ADD IF NOT EXISTS seen      jsonb;
+    -- What granted_columns last had for the column, if the grant is on one.
+    ADD IF NOT EXISTS seen_table oid, ADD IF NOT EXISTS seen_name name, ADD IF NOT EXISTS seen_gaps int;
 
 -- The row security that each retired table had of its own.
 CREATE TABLE IF NOT EXISTS _tidemark.row_security (member oid PRIMARY KEY, enabled boolean NOT NULL, forced boolean NOT NULL);
@@ -69,7 +69,7 @@ CREATE TABLE IF NOT EXISTS _tidemark.history AS SELECT NULL::bigint AS timeline;
 
 -- A dump holds these as names, so they still mean the same when a restore has given everything a new number.
 -- What is dropped here stands in the way of that, and is made again further on.
-DROP VIEW IF EXISTS _tidemark.members, _tidemark.unlogged_changes CASCADE;
+DROP VIEW IF EXISTS _tidemark.members, _tidemark.unlogged_changes, _tidemark.granted_columns CASCADE;
 DROP FUNCTION IF EXISTS _tidemark.rebase, _tidemark.unenlisted, _tidemark.placeholders;
 ALTER TABLE _tidemark.tables ALTER root TYPE regclass;
 ALTER TABLE _tidemark.partitions ALTER root TYPE regclass, ALTER member TYPE regclass;
