@@ -24,6 +24,9 @@ A lane waited for a turn that it picked at random, while others were free. And t
 5.5 times that promise by default, 9 times with 40 connections of 32 locks, and 4 times with 400 connections. So a statement now takes any free turn, and the turns use three times the promise.
 Both together gave a lag of 0.5 to 1.1 s, a rollback in 2 of 2 runs, and no 53200. v0.3.0, with no turns, had 0.3 s.
 
+The tester of that change (a model) had eleven sessions of the application query another table of 1,100 partitions meanwhile, and one query failed with 53200 in 2 of 2 runs.
+Going back to twice the promise was tried: queries still failed in 1 of 2 runs, and the rollback was refused in 2 of 2. So three stays, and such a server needs a larger `max_locks_per_transaction`.
+
 **Tests.** `TestStatementWaitsForNoTurnWhileTheServerHasRoomForIt`, `TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks` and `TestLookupThatFindsNoRoomForLocksStartsTheTurns`.
 
 **Cost.** Fewer lanes write such a table at once, so the way back lags more, and a heavier load may keep a rollback from being accepted. A larger `max_locks_per_transaction` gives more turns.

@@ -16,3 +16,6 @@ A meeting tries them all at once. If they collide, it looks for those that fit o
 
 **Still open.** One ring of more rows than the lanes keep is never mended: about 16,000 on PostgreSQL, or 2,000 if they are over 1 KiB. It stays reported, and `rollback` is refused. `TestRingOfMoreRepairsThanTheLanesKeepIsMadeTogether` is expected to fail.
 Deleting the stale rows first would mend a ring of any size. That was not built, since it would destroy their excluded values.
+
+**Also open.** The tester of this fix (a model) shuffled 6,000 values and went on writing those rows, 17 times a second. `recopy` had not mended them after 100 s, and held up other tables' replay. Without the writes it took 23 s.
+By reading, each write drops its row's repair, so the ring is never whole at a meeting. No fix was built.

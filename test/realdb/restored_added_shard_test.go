@@ -47,6 +47,7 @@ func TestRestoredShardThatWasAddedAfterTheStartIsNoticed(t *testing.T) {
 	added := m.mongo.Sets[1]
 	gather := func() { m.reshard("unshardCollection", "acct", bson.E{Key: "toShard", Value: added.Name}) }
 	gather()
+	m.awaitRollCall() // A backup from before the roll, and one from its making, have tests of their own.
 
 	// A standby is copied again.
 	putBack := m.keepMongo(added)
