@@ -11,12 +11,10 @@ It served stale rows and took an insert that reached nothing.
 
 **Test.** `TestAbortedCopyStaysClosed`, its case `InAWaveThatAnEarlierReleaseBegan`.
 
-**What the tester of this fix (a model) found.** A copy that v0.3.0 itself had opened, by a cutover before the upgrade, stayed open, and opened again at each cutover.
-It had seemed impossible to tell it from the collection of a table that was dropped while the application goes on using it. The validator tells them apart: v0.3.0 gives one to each collection at a cutover and leaves it on a dropped table's, and an abort removes it.
+**Not covered.** A copy that v0.3.0 itself has opened, by a cutover before the upgrade.
+The tester of this fix (a model) showed that a rollback closes such a copy, and the next cutover opens it again: `TestAbortedCopyStaysClosedInAWaveThatAnEarlierReleaseCutOver`, expected to fail.
 
-So a live side's state gets the list too, of the collections outside the plan that exist and have no validator. The keeper then spells out each opening that inherits a whole role, granting before it revokes, so the wave's own collections stay open throughout.
-What the application wrote to such a copy is nowhere else. Its own wave therefore refuses it as not empty, where it wipes any other aborted copy.
+**Closing it at the upgrade was built and undone.** A validator told such a copy from a dropped table's collection, and the application's role was spelled out for each other collection.
+The tester of that change (a model) showed that the live MongoDB then refused inserts into any new collection, which it had taken before the upgrade. MongoDB cannot deny one collection to a role that covers the database.
 
-Tests: `TestAbortedCopyStaysClosedInAWaveThatAnEarlierReleaseCutOver`, `TestCollectionOfATableThatWasDroppedUnderAnEarlierReleaseStaysOpen`.
-
-**Cost.** As for the first fix. A collection that was dropped and made again under such a name before the upgrade has no validator, and is closed too.
+**Cost.** As for the first fix.

@@ -87,7 +87,7 @@ func (s *Side) begin(st *state) error {
 		next.Past = slices.Concat(st.Past, []string{st.Migration})
 	}
 	if closed := st.closed(); len(closed) > 0 {
-		next.Users, next.Collections, next.Left, next.Exposed = st.Users, slices.Clone(closed), slices.Clone(closed), st.Exposed
+		next.Users, next.Collections, next.Left = st.Users, slices.Clone(closed), slices.Clone(closed)
 	}
 	*st = next
 	s.claim(st)
@@ -100,8 +100,7 @@ func (s *Side) claim(st *state) {
 	}
 	slices.Sort(st.Collections)
 	st.Collections = slices.Compact(st.Collections)
-	planned := func(name string) bool { return s.tables[name] != nil }
-	st.Left, st.Exposed = slices.DeleteFunc(st.Left, planned), slices.DeleteFunc(st.Exposed, planned)
+	st.Left = slices.DeleteFunc(st.Left, func(name string) bool { return s.tables[name] != nil })
 }
 
 // enrol makes the tables' collections and brings them under the fence.

@@ -33,7 +33,7 @@ func (s *Side) Reshape(ctx context.Context) error {
 		joining := slices.DeleteFunc(slices.Clone(s.config.Tables), func(t *record.Table) bool {
 			return slices.Contains(st.Collections, t.Collection) && !slices.Contains(left, t.Collection)
 		})
-		owned := st.replaceable()
+		owned := st.Collections
 		if st.Step == side.Live {
 			// What the application has written there is the table's content. An aborted copy is not, and no copy will replace it.
 			s.claim(st)

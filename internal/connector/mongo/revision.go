@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -80,6 +81,13 @@ func (s *Side) currentView(ctx context.Context, of scope) (v *view, err error) {
 	return v, err
 }
 
+// findLeft completes a state that v0.3.0 began after an abort, which has no revision and does not say what the abort left.
+func (s *Side) findLeft(st *state) {
+	if st.Plan == 0 && len(st.Past) > 0 && st.Step == side.Standby {
+		st.Left = slices.DeleteFunc(slices.Clone(st.Collections), func(name string) bool { return s.tables[name] != nil })
+	}
+}
+
 func (s *Side) announcePlan(ctx context.Context) error {
 	if err := s.announcing.Acquire(ctx); err != nil {
 		return err
@@ -90,9 +98,7 @@ func (s *Side) announcePlan(ctx context.Context) error {
 	}
 	raise := func(field func(*state) *int64) error {
 		_, err := s.changeState(ctx, func(st *state) error {
-			if err := s.findLeft(ctx, st); err != nil {
-				return err
-			}
+			s.findLeft(st)
 			*field(st) = max(*field(st), int64(s.config.PlanRevision))
 			return st.in(s.config.Migration)
 		})

@@ -3,7 +3,6 @@ package mongo
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -55,8 +54,6 @@ type state struct {
 	Collections names `bson:"collections"`
 	// Left are those of them that an aborted migration has left. They stay closed until one migrates them again.
 	Left []string `bson:"left,omitempty"`
-	// Exposed are those of Left that a cutover of v0.3.0 may have opened. What was written there is nowhere else, so they are not replaced.
-	Exposed []string `bson:"exposed,omitempty"`
 	// Users has the roles that the fence has taken from each user.
 	Users []access.User `bson:"users"`
 	// Past names the earlier migrations, which must not be prepared again.
@@ -101,11 +98,6 @@ func (st *state) closed() []string {
 		return st.Left
 	}
 	return st.Collections
-}
-
-// replaceable lists those of them that a copy may wipe.
-func (st *state) replaceable() []string {
-	return slices.DeleteFunc(slices.Clone(st.closed()), func(name string) bool { return slices.Contains(st.Exposed, name) })
 }
 
 // in fails unless the migration is under way here.

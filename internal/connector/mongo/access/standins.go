@@ -162,21 +162,16 @@ func (s *survey) followStandIn(ctx context.Context, own string) error {
 }
 
 // followOpening has an opening that spells out the rights of the role own follow that role.
-// One that inherits the whole role, as v0.3.0 made it beside an aborted copy, is spelled out.
 func (s *survey) followOpening(ctx context.Context, name, own string) error {
 	o, ok := openingOf(s.Config.Migration, name)
-	whole := len(s.roles[name].Inherits) > 0
-	if !ok || whole && len(s.shut) == 0 {
+	if !ok || len(s.roles[name].Inherits) > 0 {
 		return nil
 	}
 	privileges := s.opened(s.roles[own].Privileges)
 	if o.level == Read {
 		privileges = reads(privileges)
 	}
-	if err := s.follow(ctx, name, own, privileges, nil); err != nil || !whole {
-		return err
-	}
-	return s.changeInheritance(ctx, "revokeRolesFromRole", name, []string{own})
+	return s.follow(ctx, name, own, privileges, nil)
 }
 
 // restrictionRoles returns a role for each list of restrictions that a role is
