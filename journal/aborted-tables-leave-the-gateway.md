@@ -9,8 +9,10 @@
 **Fix.** The next plan keeps those tables and their `app_users`, from wave to wave, until one takes them. The gateway serves them from the source whichever side is live, and follows their columns as it does after an `abort`.
 The source's fence still refuses a table that a later wave has closed, should a gateway miss that wave.
 
-**Test.** `TestTablesOfAnAbortedMigrationStayOnTheGateway`.
+**The first version let users in,** as the tester of the gateway's fixes (a model) found. It pooled the users of all aborted waves, so one wave's tables were served as another's user, and a forbidden delete went through. Each set of users now has its own tables and connections.
 
-**Cost.** Each gateway has a second set of connections to PostgreSQL meanwhile, and reads those tables' definitions every 3 s.
+**Tests.** `TestTablesOfAnAbortedMigrationStayOnTheGateway`, `TestEachAbortedWaveIsServedAsItsOwnUsers`.
+
+**Cost.** Each gateway has another set of connections to PostgreSQL for each such set of users, and reads those tables' definitions every 3 s.
 
 **Not covered.** A transaction that names such a table and any other is refused as `invalid`. A wave with another `source.url` lets the tables go, and one that an earlier release started never had them.

@@ -95,3 +95,20 @@ func TestRollbackEndsARuleThatAwaitedItsSuccessor(t *testing.T) {
 	m.cutover()
 	m.wantDuplicate("users", bson.M{"_id": 4, "mail": "a"})
 }
+
+func TestRuleThatLosesAColumnHoldsUntilItsSuccessorIsBuilt(t *testing.T) {
+	m := migrate(t, setup{
+		mongo:  mongotest.Options{Args: []string{"--setParameter", "enableTestCommands=1"}},
+		schema: "CREATE TABLE users (id int PRIMARY KEY, tenant int NOT NULL, mail text NOT NULL, UNIQUE (tenant, mail)); INSERT INTO users VALUES (0, 0, 'old')",
+	})
+	m.cutover()
+	m.holdBuilds("alwaysOn")
+	m.sql("ALTER TABLE users DROP tenant, ADD UNIQUE (mail)")
+	clitest.Eventually(t, "the build to begin", func() bool { return slices.Contains(m.indexKeys("users"), "mail unique") })
+	m.insert("users", bson.M{"_id": 1, "mail": "a"})
+	m.wantDuplicate("users", bson.M{"_id": 2, "mail": "a"})
+	m.holdBuilds("off")
+	m.awaitSchema()
+	m.wantDuplicate("users", bson.M{"_id": 2, "mail": "a"})
+	m.rollback()
+}

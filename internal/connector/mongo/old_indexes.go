@@ -16,7 +16,8 @@ import (
 // source now allows, so it goes as soon as it can, but not before the rules that take its place are built.
 
 // DropIndexes implements side.Indexer. The revision may yet fail, and the source may then make
-// an index again with no change to the plan. A dropped column cannot come back so.
+// an index again with no change to the plan. A dropped column cannot come back so,
+// but its index may keep a part of a rule that has yet to be built.
 func (s *Side) DropIndexes(ctx context.Context, was, now *record.Table) error {
 	c := s.collectionOf(was)
 	had, kept := c.indexPlan().Indexes, s.collectionOf(now).indexPlan().Indexes
@@ -25,7 +26,8 @@ func (s *Side) DropIndexes(ctx context.Context, was, now *record.Table) error {
 	}
 	ofDroppedColumn := func(l listing) bool {
 		return slices.ContainsFunc(had, func(index mapping.Index) bool {
-			return l.is(index) && slices.ContainsFunc(keyOf(index), func(field bson.E) bool { return slices.Contains(now.Retired, field.Key) })
+			return l.is(index) && slices.ContainsFunc(keyOf(index), func(field bson.E) bool { return slices.Contains(now.Retired, field.Key) }) &&
+				!slices.ContainsFunc(kept, func(rule mapping.Index) bool { return rule.Unique && builtIndex{Key: keyOf(index)}.precedes(rule) })
 		})
 	}
 	return s.changeRoster(ctx, c, func(r *roster, st *state) {

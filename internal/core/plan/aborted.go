@@ -8,41 +8,31 @@ import (
 	"github.com/tidemark/tidemark/internal/core/spec"
 )
 
-// Aborted is what aborted migrations have left on a PostgreSQL source, where the gateways go on serving it.
+// Aborted is what aborted migrations with the same app_users have left on a PostgreSQL source, where the gateways go on serving it.
 type Aborted struct {
 	Tables []*record.Table `json:"tables"`
-	// Users are those migrations' app_users.
-	Users []string `json:"users"`
+	Users  []string        `json:"users"`
 }
 
-// AbortedAfter returns the next plan's Aborted, once p's migration has ended with a side live.
-// It is nil if there are no such tables, or if next has another source.
-func (p *Plan) AbortedAfter(live side.Role, next *Plan) *Aborted {
+// AbortedAfter returns the next plan's Aborted, once p's migration has ended with a side live. There are none if next has another source.
+func (p *Plan) AbortedAfter(live side.Role, next *Plan) (left []Aborted) {
 	if spec.Redact(p.File.Source.URL) != spec.Redact(next.File.Source.URL) {
 		return nil
 	}
-	var left Aborted
 	keep := func(tables, taken []*record.Table, users []string) {
 		names := record.Names(taken)
 		tables = slices.DeleteFunc(slices.Clone(tables), func(t *record.Table) bool { return t.Columns[0].Native == "" || slices.Contains(names, t.Name) })
-		if len(tables) == 0 {
-			return
-		}
-		left.Tables = append(left.Tables, tables...)
-		for _, user := range users {
-			if !slices.Contains(left.Users, user) {
-				left.Users = append(left.Users, user)
-			}
+		if i := slices.IndexFunc(left, func(a Aborted) bool { return slices.Equal(a.Users, users) }); i >= 0 {
+			left[i].Tables = append(left[i].Tables, tables...)
+		} else if len(tables) > 0 {
+			left = append(left, Aborted{tables, users})
 		}
 	}
 	if live == side.Source {
 		keep(p.Tables, next.Tables, p.File.Source.AppUsers)
 	}
-	if p.Aborted != nil {
-		keep(p.Aborted.Tables, slices.Concat(p.Tables, next.Tables), p.Aborted.Users)
+	for _, earlier := range p.Aborted {
+		keep(earlier.Tables, slices.Concat(p.Tables, next.Tables), earlier.Users)
 	}
-	if len(left.Tables) == 0 {
-		return nil
-	}
-	return &left
+	return left
 }

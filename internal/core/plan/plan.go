@@ -28,8 +28,8 @@ type Plan struct {
 	MovedUsers map[string][]string `json:"moved_users,omitempty"`
 	// Closed names those of Moved that the source did not have open at the start. The others have been reopened, or came from another source.
 	Closed []string `json:"closed,omitempty"`
-	// Aborted, if set, has the tables of aborted migrations from the same source, which no later one has taken.
-	Aborted *Aborted `json:"aborted,omitempty"`
+	// Aborted has the tables of aborted migrations from the same source, which no later one has taken.
+	Aborted []Aborted `json:"aborted,omitempty"`
 	// Past has the cluster's latest migrations before this one, oldest first.
 	Past []Past `json:"past,omitempty"`
 	// Elsewhere is the Legacy of earlier migrations to another target. It stands again if this one is aborted.

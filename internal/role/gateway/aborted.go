@@ -11,8 +11,8 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// aborted serves the tables of aborted migrations from the source, whichever side is live.
-// No plan follows them, so it does. The zero value has no tables.
+// aborted serves the tables of aborted migrations from the source, as their own users, whichever side is live.
+// No plan follows them, so it does.
 type aborted struct {
 	source *backend
 	// tables is replaced, and never changed.
@@ -21,19 +21,27 @@ type aborted struct {
 
 // addAborted has a view serve its plan's Aborted, as the view before it last knew them.
 func (g *gateway) addAborted(v, old *view) {
-	left := v.plan.Aborted
-	if left == nil {
-		return
+	for i, left := range v.plan.Aborted {
+		config := v.plan.Config(side.Source)
+		config.Migration, config.Tables, config.AppUsers = "", left.Tables, left.Users
+		a := &aborted{source: g.newBackend(side.Source, config, nil)}
+		a.source.unplanned = true
+		if a.learn(left.Tables); old.plan != nil && old.plan.Migration == v.plan.Migration {
+			a.tables.Store(old.aborted[i].tables.Load())
+		}
+		v.aborted = append(v.aborted, a)
+		g.running.Go(func() { a.follow(a.source.life, left.Tables) })
 	}
-	config := v.plan.Config(side.Source)
-	config.Migration, config.Tables, config.AppUsers = "", left.Tables, left.Users
-	a := &v.aborted
-	a.source = g.newBackend(side.Source, config, nil)
-	a.source.unplanned = true
-	if a.learn(left.Tables); old.plan != nil && old.plan.Migration == v.plan.Migration {
-		a.tables.Store(old.aborted.tables.Load())
+}
+
+// abortedTable returns the aborted table of that name and what serves it, or nil.
+func (v *view) abortedTable(name string) (*record.Table, *backend) {
+	for _, a := range v.aborted {
+		if table := a.known()[name]; table != nil {
+			return table, a.source
+		}
 	}
-	g.running.Go(func() { a.follow(a.source.life, left.Tables) })
+	return nil, nil
 }
 
 func (a *aborted) follow(ctx context.Context, planned []*record.Table) {

@@ -76,7 +76,9 @@ func (c *catalog) describe(ctx context.Context, names []string) (found listing, 
 	state := g.routes.await(ctx, func(s routeState) bool { return s.adopted || !s.heard })
 	v := g.view.Load()
 	served := map[string]*record.Table{}
-	maps.Copy(served, v.aborted.known())
+	for _, a := range v.aborted {
+		maps.Copy(served, a.known())
+	}
 	maps.Copy(served, v.tables)
 	for name, table := range served {
 		if len(names) == 0 || slices.Contains(names, name) {

@@ -30,7 +30,8 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 		return wire.Errorf(wire.CodeTooLarge, "the transaction has %d ops, and the limit is %d", count, wire.MaxOps)
 	}
 	t.view, t.ops, t.migrated, t.others, t.missing = nil, make(side.Txn, count), false, false, ""
-	t.opsBytes, t.moved, t.aborted, t.unfit, t.conformed = 0, false, false, nil, nil
+	t.opsBytes, t.moved, t.aborted, t.unfit, t.conformed = 0, false, nil, nil, nil
+	apart := false
 	for i := 0; i < count && !d.Broken(); i++ {
 		kind, name := d.Number(), d.Bytes()
 		if kind > uint64(record.Delete) || len(name) == 0 {
@@ -41,8 +42,9 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 			t.moved = true
 		} else if table != nil {
 			t.migrated = true
-		} else if table = v.aborted.known()[string(name)]; table != nil {
-			t.aborted = true
+		} else if left, source := v.abortedTable(string(name)); left != nil {
+			apart = apart || t.aborted != nil && t.aborted != source
+			table, t.aborted = left, source
 		} else if table, t.others = (*g.catalog.known.Load())[string(name)], true; table == nil {
 			t.missing = string(name)
 			return nil
@@ -65,7 +67,7 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 	if count == 0 {
 		return wire.Errorf(wire.CodeInvalid, "the transaction has no ops")
 	}
-	if t.aborted && (t.migrated || t.moved || t.others) {
+	if apart || t.aborted != nil && (t.migrated || t.moved || t.others) {
 		return wire.Errorf(wire.CodeInvalid, "the transaction has tables of an aborted migration and other tables, which are served apart")
 	}
 	t.view, t.given, t.writes = v, t.ops, t.ops.Writes()

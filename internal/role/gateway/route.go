@@ -33,12 +33,13 @@ type view struct {
 	// moved has those of tables that earlier waves left on the target.
 	moved   map[*record.Table]bool
 	target  *backend
-	aborted aborted
+	aborted []*aborted
 }
 
 // table returns the table of that name which the view serves, or nil.
 func (v *view) table(name string) *record.Table {
-	return cmp.Or(v.tables[name], v.aborted.known()[name])
+	left, _ := v.abortedTable(name)
+	return cmp.Or(v.tables[name], left)
 }
 
 func (v *view) hasBothSides() bool { return len(v.sides) == 2 }
@@ -144,10 +145,11 @@ func (g *gateway) install(v *view) {
 	for _, b := range old.sides {
 		b.retire()
 	}
-	for _, b := range []*backend{old.target, old.aborted.source} {
-		if b != nil {
-			b.retire()
-		}
+	if old.target != nil {
+		old.target.retire()
+	}
+	for _, a := range old.aborted {
+		a.source.retire()
 	}
 }
 

@@ -35,8 +35,10 @@ type txn struct {
 	writes bool
 	// migrated and others say whether it has tables in the migration, and outside it.
 	migrated, others bool
-	// moved and aborted say whether it has tables of an earlier wave that was finished, and of one that was aborted.
-	moved, aborted bool
+	// moved says whether it has tables of an earlier wave that was finished.
+	moved bool
+	// aborted, if set, serves its tables, which are of waves that were aborted.
+	aborted *backend
 	// missing names a table that the catalog has to look up.
 	missing string
 	// The plan hears of a wider column or a new label seconds late, so the source judges the ops as they were given.
@@ -103,7 +105,7 @@ func (g *gateway) dispatch(txns ...*txn) {
 
 // place returns the queue for a transaction, or deals with it and returns nil.
 func (g *gateway) place(v *view, t *txn) *batcher {
-	if t.view != v || t.aborted { // such tables change within a view
+	if t.view != v || t.aborted != nil { // such tables change within a view
 		if err := g.decode(v, t); err != nil {
 			g.finish(t, err)
 			return nil
@@ -161,8 +163,8 @@ func (g *gateway) backendFor(v *view, t *txn) *backend {
 	if t.moved {
 		return v.target
 	}
-	if t.aborted {
-		return v.aborted.source
+	if t.aborted != nil {
+		return t.aborted
 	}
 	return g.home
 }
