@@ -12,7 +12,7 @@ A column that is renamed after the cutover keeps its field, so a backup from the
 **Cause.** The edits of a revision were not kept once its job had ended, and a live target took none.
 
 **Fix.** The state keeps each field that an edit has renamed or removed, with the field that now has its value. Once a live target's loss has been accepted, a whole `recopy` makes those edits there again, before replay starts.
-A field that the table has again is left alone, and so is a value that the application has written under the new name. A table that was copied again under a new definition starts with no such history, as does a migration of v0.3.0.
+A field that the table has again is left alone, and so is a value that the application has written under the new name. A table that was replaced or got another key starts with no such history, as does a migration of v0.3.0. A field that went to another column has [an entry of its own](a-restored-field-was-another-columns.md).
 
 **Test.** `TestLiveTargetThatIsRestoredToBeforeARenameServesItsRows`, with a column that is renamed twice, one that gets its name back, and one that is dropped.
 

@@ -74,8 +74,8 @@ type State struct {
 	Unlisted bool `json:"unlisted,omitempty"`
 	// Unindexed has the tables whose indexes have changed or that have new Unfilled columns, until the target has caught up.
 	Unindexed []string `json:"unindexed,omitempty"`
-	// FormerFields has, by table, each field that edits have taken from its documents, and the one that now has the value, if any.
-	FormerFields map[string]map[string]string `json:"former_fields,omitempty"`
+	// FieldMoves has, by table and oldest first, what has become of the fields that a backup of the target may still have.
+	FieldMoves map[string][]FieldMove `json:"field_moves,omitempty"`
 	// Findings are the latest of the scrub, oldest first.
 	Findings []Finding `json:"findings,omitempty"`
 	// WrongVersions are the latest that the lanes have found, oldest first.

@@ -42,7 +42,7 @@ func (r *Runner) editAgain(ctx context.Context, now schedule.Situation, steps *d
 		return nil
 	}
 	for _, t := range now.Sides.Tables {
-		edits := editsToRedo(t, now.State.FormerFields[t.Name])
+		edits := editsToRedo(t, now.State.FormerFields(t.Name))
 		if len(edits) == 0 {
 			continue
 		}

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -109,7 +110,24 @@ func (e JobDone) apply(c *Change) error {
 	if len(job.LateEdits) > 0 {
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: slices.Sorted(maps.Keys(job.LateEdits)), Repair: c.Live == side.Source})
 	}
+	if job.Kind == plan.Edit || job.Kind == plan.Copy {
+		c.noteMovesDone()
+	}
 	return nil
+}
+
+// noteMovesDone dates the moves of each table that awaits no edit or copy.
+func (c *Change) noteMovesDone() {
+	for table, moves := range c.FieldMoves {
+		if slices.ContainsFunc(c.Jobs, func(j plan.Job) bool {
+			return (j.Kind == plan.Edit || j.Kind == plan.Copy || j.Kind == plan.Reset) && c.Covers(j, table)
+		}) {
+			continue
+		}
+		for i := range moves {
+			moves[i].Done = cmp.Or(moves[i].Done, c.Generation)
+		}
+	}
 }
 
 // SweepAsked queues a sweep in place of any that an earlier request asked for.

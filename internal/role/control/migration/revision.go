@@ -59,6 +59,8 @@ type Revised struct {
 	Heads map[side.Role]side.Positions
 	// Bookmark is the live side's, for a Restart. SchemaMark is the state's next.
 	Bookmark, SchemaMark uint64
+	// Moves is the state's next FieldMoves, if there is a Plan.
+	Moves map[string][]plan.FieldMove
 }
 
 func (e Revised) apply(c *Change) error {
@@ -67,7 +69,7 @@ func (e Revised) apply(c *Change) error {
 	}
 	c.Generation++
 	if e.Plan != nil {
-		c.Plan, c.PlanRevision = e.Plan, e.Plan.Revision
+		c.Plan, c.PlanRevision, c.FieldMoves = e.Plan, e.Plan.Revision, e.Moves
 	}
 	if e.Plan != nil || e.Restart {
 		c.SchemaMark = e.SchemaMark
@@ -94,9 +96,6 @@ func (e Revised) apply(c *Change) error {
 		case !e.Restart:
 			notes = append(notes, fmt.Sprintf("followed %s of table %q", e.Followed[name], name))
 		}
-		if _, redefined := e.Define[name]; redefined && e.Followed[name] == "" && c.Live == side.Source {
-			delete(c.FormerFields, name) // no edits lead to the new definition
-		}
 		// A copy builds the indexes itself, but a live target is not copied, and its collection may have been made anew.
 		if (e.Define[name] != nil && e.Followed[name] == "" || slices.Contains(e.Recopy, name)) && c.Live == side.Target {
 			c.reindex(name)
@@ -113,7 +112,6 @@ func (e Revised) apply(c *Change) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.Edits)) {
 		c.addEdits(name, e.Edits[name], e.Only[name], e.Heads[c.Live])
-		c.noteFormerFields(name, e.Edits[name])
 	}
 	if e.Restart {
 		c.Halt, c.Jobs, c.Bookmark = nil, nil, e.Bookmark
@@ -130,26 +128,5 @@ func (e Revised) apply(c *Change) error {
 func (c *Change) reindex(table string) {
 	if !slices.Contains(c.Unindexed, table) {
 		c.Unindexed = append(slices.Clip(c.Unindexed), table)
-	}
-}
-
-func (c *Change) noteFormerFields(table string, edits []side.Edit) {
-	for _, edit := range edits {
-		if edit.From == "" {
-			continue
-		}
-		former := map[string]string{edit.From: edit.To}
-		for from, to := range c.FormerFields[table] {
-			if to == edit.From {
-				to = edit.To
-			}
-			if from != edit.From {
-				former[from] = to
-			}
-		}
-		if c.FormerFields == nil {
-			c.FormerFields = map[string]map[string]string{}
-		}
-		c.FormerFields[table] = former
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/placement"
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -175,26 +176,13 @@ func (s succession) keepVersions() {
 // edits returns what makes the plan's documents into t's. It fails if a field would change that places them.
 func (s succession) edits(placing []int) (edits []side.Edit, ok bool) {
 	before, after := mapping.NewCodec(s.old), mapping.NewCodec(s.t)
-	for _, field := range s.old.Retired {
-		if !slices.Contains(s.t.Retired, field) {
-			edits = append(edits, side.Edit{From: field})
-		}
-	}
-	for i, place := range s.places {
-		from, to := before.Fields(i), []string(nil)
-		if place != gone {
-			to = after.Fields(place)
-		}
-		if slices.Contains(placing, i) && (place == gone || before.Path(i) != after.Path(place)) {
+	for _, i := range placing {
+		if i != placement.WholeID && (s.places[i] == gone || before.Path(i) != after.Path(s.places[i])) {
 			return nil, false
 		}
-		for n, field := range from {
-			if n >= len(to) && !slices.Contains(s.t.Retired, field) {
-				edits = append(edits, side.Edit{From: field})
-			} else if n < len(to) && to[n] != field {
-				edits = append(edits, side.Edit{From: field, To: to[n]})
-			}
-		}
+	}
+	for _, move := range s.moves() {
+		edits = append(edits, side.Edit{From: move.From, To: move.To})
 	}
 	for place, value := range s.fills() {
 		if value != nil {
@@ -205,6 +193,30 @@ func (s succession) edits(placing []int) (edits []side.Edit, ok bool) {
 		}
 	}
 	return edits, true
+}
+
+// moves returns the fields that are renamed or removed on the way from the plan's documents to t's.
+func (s succession) moves() (moves []plan.FieldMove) {
+	before, after := mapping.NewCodec(s.old), mapping.NewCodec(s.t)
+	for _, field := range s.old.Retired {
+		if !slices.Contains(s.t.Retired, field) {
+			moves = append(moves, plan.FieldMove{From: field, Column: gone})
+		}
+	}
+	for i, place := range s.places {
+		var to []string
+		if place != gone {
+			to = after.Fields(place)
+		}
+		for n, field := range before.Fields(i) {
+			if n >= len(to) && !slices.Contains(s.t.Retired, field) {
+				moves = append(moves, plan.FieldMove{From: field, Column: s.old.Columns[i].Number})
+			} else if n < len(to) && to[n] != field {
+				moves = append(moves, plan.FieldMove{From: field, To: to[n], Column: s.old.Columns[i].Number})
+			}
+		}
+	}
+	return moves
 }
 
 // fills returns, for each of t's columns, the value to write into the documents that lack its field, if any.

@@ -79,7 +79,7 @@ func (f *Follower) revise(ctx context.Context, now schedule.Situation, decide fu
 			return err
 		}
 	}
-	return f.term.Decide(ctx, now, migration.Revised{Revision: r, Generation: now.State.Generation, Plan: revised, Heads: heads, Bookmark: bookmark, SchemaMark: schemaMark})
+	return f.term.Decide(ctx, now, migration.Revised{Revision: r, Generation: now.State.Generation, Plan: revised, Heads: heads, Bookmark: bookmark, SchemaMark: schemaMark, Moves: fieldMoves(now, r)})
 }
 
 // reshape prepares both sides for the new definitions, and returns the plan
@@ -188,6 +188,8 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 				r.Asked, r.AsItIs = true, slices.Contains(request.AcceptLoss, string(now.State.Live))
 				if !r.AsItIs {
 					r.Spare, err = s.scrutinies(now, r, request), f.spareLastCopies(ctx, now, s, request)
+				} else if r.Restart && !request.ReuseFields {
+					err = refuseOlderFields(ctx, now)
 				}
 			}
 			return r, err
