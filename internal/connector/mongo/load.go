@@ -44,7 +44,7 @@ const (
 )
 
 var (
-	errHalve = errors.New("the load keeps meeting replay")
+	errHalve = errors.New("the transaction is to be tried in halves")
 	errYield = errors.New("a lane is losing its conflicts with loads")
 )
 

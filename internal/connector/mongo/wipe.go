@@ -3,8 +3,10 @@ package mongo
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
@@ -18,6 +20,12 @@ const wipeRows = 1000
 
 // codeRunTooLarge is MongoDB's TransactionTooLargeForCache.
 const codeRunTooLarge = 388
+
+// rolledBackForRoom reports whether MongoDB ended a transaction to free its cache. The code is that of any write conflict.
+func rolledBackForRoom(err error) bool {
+	failure, ok := errors.AsType[mongo.ServerError](err)
+	return ok && failure.HasErrorMessage("oldest pinned transaction ID")
+}
 
 // wipe deletes in guarded transactions, where a late drop could not be refused.
 func (s *Side) wipe(ctx context.Context, c *collection, admit func(*view) error) error {
@@ -39,10 +47,14 @@ func (s *Side) changeAll(ctx context.Context, c *collection, admit func(*view) e
 				if err := held(s.guards.Ticket(shard).Touch(ctx, v.stamp)); err != nil {
 					return err
 				}
-				return change(ctx, doc("_id", doc("$in", ids)))
+				err := change(ctx, doc("_id", doc("$in", ids)))
+				if len(ids) > 1 && rolledBackForRoom(err) {
+					return errHalve
+				}
+				return err
 			},
 		})
-		if half := len(ids) / 2; half > 0 && hasCode(err, codeRunTooLarge) {
+		if half := len(ids) / 2; half > 0 && (errors.Is(err, errHalve) || hasCode(err, codeRunTooLarge)) {
 			return cmp.Or(run(shard, ids[:half]), run(shard, ids[half:]))
 		}
 		return err

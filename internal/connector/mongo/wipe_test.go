@@ -43,3 +43,24 @@ func TestWipeGoesOnPastATransactionThatWaits(t *testing.T) {
 		f.require(err == nil && left == 0, "%d documents are left (%v)", left, err)
 	})
 }
+
+// Each run of these documents has more index entries than the cache can hold for one transaction.
+func TestWipeHalvesRunsThatTheCacheRollsBack(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25})).copying()
+	accounts := f.admin.Collection("accounts")
+	var documents []bson.D
+	for id := range int64(4 * wipeRows) {
+		words := make([]int64, 150)
+		for i := range words {
+			words[i] = 7*id + int64(i)
+		}
+		documents = append(documents, append(accountDocument(id), bson.E{Key: "words", Value: words}))
+	}
+	f.okay(accounts.InsertMany(f.ctx, documents))
+	f.okay(accounts.Indexes().CreateMany(f.ctx, []mongo.IndexModel{{Keys: doc("words", 1)}, {Keys: doc("words", 1, "_id", 1)}}))
+
+	f.ok(f.side.MoveGates(f.ctx, 0, f.config.Tables, side.Gate{Generation: 2, Step: side.GateWiped}))
+	left, err := accounts.CountDocuments(f.ctx, doc())
+	f.require(err == nil && left == 0, "%d documents are left (%v)", left, err)
+}
