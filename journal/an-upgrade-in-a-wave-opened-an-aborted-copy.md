@@ -16,5 +16,6 @@ The tester of this fix (a model) showed that a rollback closes such a copy, and 
 
 **Closing it at the upgrade was built and undone.** A validator told such a copy from a dropped table's collection, and the application's role was spelled out for each other collection.
 The tester of that change (a model) showed that the live MongoDB then refused inserts into any new collection, which it had taken before the upgrade. MongoDB cannot deny one collection to a role that covers the database.
+It does the same beside any aborted copy that is kept closed, which is the price of that: `TestInsertMakesACollectionBesideAnAbortedCopy` is expected to fail.
 
 **Cost.** As for the first fix.

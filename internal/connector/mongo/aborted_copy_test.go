@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -103,6 +104,20 @@ func abortedCopyIsFoundAfterAnUpgrade(t *testing.T, c *mongotest.Cluster) {
 	f.moveFence(side.Sealed, side.Live)
 	f.wantAccess("with the wave live", f.entrances(), access.None)
 	f.wantRatesWritable(f.entrances())
+}
+
+func TestInsertMakesACollectionBesideAnAbortedCopy(t *testing.T) {
+	t.Parallel()
+	f, _ := abortedThenRates(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))
+	f.live().keep()
+	insert := func() error {
+		_, err := f.entrances()[0].Collection("today").InsertOne(f.ctx, doc())
+		return err
+	}
+	knownbug.Expect(t, "beside an aborted copy, a live side refuses an insert that would make a collection", "not authorized", insert())
+	f.run(f.admin, "drop", "accounts")
+	f.ok(f.side.Retire(f.ctx, true))
+	f.ok(insert())
 }
 
 func TestLateTidyingLeavesTheNextMigrationAlone(t *testing.T) {
