@@ -8,4 +8,3 @@
 
 **Still open.** No fix was tried. A collection's builds would have to wait from the calling off until its `collMod` has ended, and one that was already on its way be called off again.
 `TestBuildThatWasCalledOffWaitsForTheCollModBehindARouter` is expected to fail. It holds the `collMod` and sees the build begin again.
-The sharded case of `TestColumnsAreFollowedAndRollbackAndAbortWorkDuringAnIndexBuild` left the same order to chance. Its shards now refuse a new build until each step is over, so it shows only that the running build is called off and later begun again.

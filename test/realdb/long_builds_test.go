@@ -75,27 +75,16 @@ func TestColumnsAreFollowedAndRollbackAndAbortWorkDuringAnIndexBuild(t *testing.
 			m.cutover()
 			m.holdBuilds("alwaysOn")
 			m.sql("CREATE INDEX ON docs (n)")
-			// Behind a mongos a build that begins again can overtake a collMod, which has a test of its own. Here none does.
-			duringBuild := func(step func()) {
-				m.awaitBuild()
-				if shards > 0 {
-					const interrupted = 11601
-					m.failCommands("alwaysOn", bson.M{
-						"failCommands": bson.A{"createIndexes"}, "namespace": m.app.Name() + ".docs", "failInternalCommands": true, "errorCode": interrupted,
-					})
-					defer m.failCommands("off", bson.M{})
-				}
-				step()
-			}
-			duringBuild(func() {
-				m.sql("ALTER TABLE docs ADD title text; ALTER TABLE pay ADD fee int NOT NULL DEFAULT 0")
-				m.awaitInserts("the new column", "docs", bson.M{"_id": 101, "title": "new"})
-				m.awaitInserts("the other table's new column", "pay", bson.M{"_id": 1, "fee": 2})
-				m.awaitTrue("count(*) = 1 FROM pay WHERE fee = 2")
-			})
-			duringBuild(m.rollback)
+			m.awaitBuild()
+			m.sql("ALTER TABLE docs ADD title text; ALTER TABLE pay ADD fee int NOT NULL DEFAULT 0")
+			m.awaitInserts("the new column", "docs", bson.M{"_id": 101, "title": "new"})
+			m.awaitInserts("the other table's new column", "pay", bson.M{"_id": 1, "fee": 2})
+			m.awaitTrue("count(*) = 1 FROM pay WHERE fee = 2")
+			m.awaitBuild()
+			m.rollback()
 			m.wantRows("SELECT title FROM docs WHERE id = 101", "(new)")
-			duringBuild(func() { m.cli.Must("abort") })
+			m.awaitBuild()
+			m.cli.Must("abort")
 			m.holdBuilds("off")
 		})
 	}
