@@ -58,6 +58,23 @@ func (s *Side) callOffBuilds(ctx context.Context, collections ...string) error {
 	})
 }
 
+// collMods matches those that are under way on a sharded cluster, which tries each again for as long as a build is in its way.
+func collMods(namespaces any) bson.D { return doc("desc", "CollModCoordinator", "ns", namespaces) }
+
+// yieldToCollMods calls off some collections' builds whenever a collMod is under way in their namespaces, until it is stopped.
+// The leader may have begun a build again after it was called off, and before the collMod reached the shards.
+func (s *Side) yieldToCollMods(ctx context.Context, namespaces any, collections ...string) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for s.sharded() && retry.Sleep(ctx, buildPoll) == nil {
+			if waiting, _ := call.Operations(ctx, s.admin, false, collMods(namespaces)); len(waiting) > 0 {
+				_ = s.callOffBuilds(ctx, collections...) // the next look tries again
+			}
+		}
+	}()
+	return stop
+}
+
 // refuseOthersBuild fails if a build that Tidemark cannot call off is under way. A replica set
 // would refuse a collMod too, but only after it had held up the collection's writes.
 func (s *Side) refuseOthersBuild(ctx context.Context, collection string) error {

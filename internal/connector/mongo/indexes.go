@@ -12,6 +12,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/base/private"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -157,7 +158,12 @@ func (s *Side) createIndexes(ctx context.Context, c *collection, generation int6
 		}
 		names, specs = append(names, name), append(specs, slices.Concat(doc("name", name), unique, index.Options))
 	}
-	if err := s.awaitBuilds(ctx, c.Name(), names); err != nil {
+	defer s.yieldToCollMods(ctx, s.namespace(c.Name()), c.Name())()
+	err := s.awaitBuilds(ctx, c.Name(), names)
+	if err == nil && s.sharded() {
+		err = call.Await(ctx, s.admin, collMods(s.namespace(c.Name())))
+	}
+	if err != nil {
 		return err
 	}
 	return s.alterIndexes(ctx, c.Name(), doc("createIndexes", c.Name(), "indexes", specs, "commitQuorum", "majority", "comment", buildComment))

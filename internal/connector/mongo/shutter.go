@@ -137,7 +137,10 @@ func (s *Side) fitShuttersTo(ctx context.Context, st *state) error {
 func (s *Side) moveShutters(ctx context.Context, st *state, shut bool) (sent bool, err error) {
 	// While a collMod is under way, the catalog speaks for one shard alone. On a live side the next round looks again.
 	if !shut && s.sharded() && st.Served && (st.Step != side.Live || st.Ended) {
-		if err := call.Await(ctx, s.admin, doc("desc", "CollModCoordinator", "ns", s.namespaces())); err != nil {
+		if st.Ended { // No builder is left to do this.
+			defer s.yieldToCollMods(ctx, s.namespaces(), slices.Collect(maps.Keys(s.tables))...)()
+		}
+		if err := call.Await(ctx, s.admin, collMods(s.namespaces())); err != nil {
 			return false, fmt.Errorf("wait for an earlier change of a validator: %w", err)
 		}
 	}
