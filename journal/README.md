@@ -227,9 +227,11 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A restored live MongoDB went unnoticed](a-restored-live-mongodb.md)
 - [A restored live PostgreSQL had an earlier wave's tables open](a-restored-live-source-reopened-an-earlier-wave.md)
 - [A restored live PostgreSQL went unnoticed](a-restored-live-postgresql.md)
+- [A restored MongoDB gave one column's values to another](a-restored-field-was-another-columns.md)
 - [A restored shard lost its half of a transfer, and was served](half-a-transfer-after-a-restore.md)
 - [A restored shard that had no lane went unnoticed](a-restored-shard-without-a-lane.md)
 - [A restored standby made a healthy source look as if it had lost data](cursors-of-a-history-given-up.md)
+- [A restored standby stayed open if the leader died while taking it back in](half-prepared-target.md)
 - [A rollback before an old unique index had gone wedged the migration](a-rollback-before-an-old-rule-had-gone.md)
 - [A rollback could move back a sequence that a live table shares](a-shared-sequence-was-moved-back.md)
 - [A rollback left generated columns stale beside a new column](two-mends-of-one-table.md)
@@ -238,6 +240,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A rollback went ahead over writes that its freeze had missed](a-write-past-a-rollbacks-freeze.md)
 - [A router that missed the opening refused the application](a-router-missed-the-opening.md)
 - [A row that changed its shard key met its own orphan, and was blamed for it](a-row-that-met-its-own-orphan.md)
+- [A rule that lost a column had a gap, and took duplicates](a-narrowed-rule-had-a-gap.md)
 - [A rule that the source had relaxed waited for another table](a-relaxed-rule-waited-for-another-table.md)
 - [A rule that was replaced by a lost one stopped holding](a-rule-replaced-by-a-lost-one.md)
 - [A second database's table took the place of a moved one](a-later-table-took-an-earlier-ones-name.md)
@@ -246,6 +249,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A second wave's users decided who could use the first wave's tables](each-waves-users.md)
 - [A sequence behind a function or a trigger gave out used numbers](sequences-behind-functions.md)
 - [A serial that became an identity gave out used ids after a rollback](a-sequence-that-takes-over.md)
+- [A shard that is restored to the making of its roll is not noticed](a-backup-from-the-making-of-a-roll.md)
 - [A shard that was restored to before its first roll call went unnoticed](a-shard-from-before-its-first-roll-call.md)
 - [A shard's failover forgot the gateway's locks](a-failover-forgot-the-gateways-locks.md)
 - [A shutter that came after `finish` stayed down](a-shutter-that-came-after-the-end.md)
@@ -259,6 +263,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A table that was made again after a cutover had no fence](a-replaced-table-had-no-fence.md)
 - [A table that was made again before an upgrade got its neighbours' values](a-table-halted-across-an-upgrade.md)
 - [A test lost the port of a node that it had stopped](a-stopped-nodes-port-was-taken.md)
+- [A test took a read of a transfer as proof that it was settled](a-test-that-took-a-read-for-a-settled-transfer.md)
 - [A transaction that began on the closed PostgreSQL read it after the rollback](a-snapshot-from-before-the-opening.md)
 - [A transaction that began on the standby read MongoDB after it opened](mongodb-snapshot-from-before-the-seal.md)
 - [A trigger for `every_version` made the application's payments deadlock](every-version-deadlocked-payments.md)
@@ -267,6 +272,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A user who had lost the right to write committed after a rollback](former-writer-commits-after-rollback.md)
 - [A waiver spread to another table's index](a-waiver-stays-with-its-table.md)
 - [A widening hid a dropped partition, and still hides a truncated one](a-widening-hides-a-lost-partition.md)
+- [A wipe retried for good a transaction that was too large for MongoDB's cache](a-wipe-outgrew-the-cache.md)
 - [A worker on the old plan completed a stub](a-load-under-an-old-plan.md)
 - [A worker that was cut off kept its work while any store node was down](a-cut-off-worker-beside-a-dead-shard.md)
 - [After `abort`, MongoDB's users could not use a new collection](new-collections-after-an-abort.md)
@@ -278,6 +284,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [After a dump, a rollback granted another column](a-dump-gave-a-grant-to-another-column.md)
 - [After a feed restarted, a refused row counted as a wrong version](a-refused-row-after-a-restart.md)
 - [After a restore of the control nodes, `recopy` never ended](a-record-behind-the-cursors.md)
+- [After a restore, a fence that was stored but not yet enforced stayed so](half-moved-fence.md)
 - [After an upgrade in mid-wave, the cutover opened an aborted copy](an-upgrade-in-a-wave-opened-an-aborted-copy.md)
 - [After an upgrade, an increment still missed an omitted default](omitted-defaults-from-the-last-release.md)
 - [After an upgrade, old collections blocked the rollback as new](collections-from-before-an-old-cutover.md)
@@ -297,6 +304,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [An index that took over 30 s to build was begun again for ever](an-index-build-that-never-ended.md)
 - [An insert whose rival had gone was told that a trigger dropped it](an-insert-whose-rival-had-gone.md)
 - [An intact document shard was declared lost after a restart](a-read-marked-with-the-old-epoch.md)
+- [An interrupted `accept-loss` locked the application out](interrupted-accept-loss.md)
 - [An open transaction on a hot standby went on reading the closed tables](an-open-transaction-on-a-standby.md)
 - [An orphan's key was written to the log](an-orphans-key-in-the-log.md)
 - [An owner inserted into a closed table past a disabled trigger](an-insert-past-a-disabled-trigger.md)
@@ -304,6 +312,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [An update hid silent damage in the row store](an-update-hid-damage-in-the-row-store.md)
 - [An upgrade during a `pg_dump` stopped the gateway](an-upgrade-during-a-dump.md)
 - [Another spelling of an IPv6 address passed a unique index](another-spelling-of-an-address.md)
+- [Behind a mongos, Tidemark's own index build held up schema changes](a-build-overtakes-a-collmod-behind-a-router.md)
 - [Beside a frozen secondary, a frozen gateway kept its locks](frozen-secondary-keeps-locks.md)
 - [Between waves the route named the wrong side](the-route-between-waves.md)
 - [`check` only warned of two unsafe PostgreSQL servers](postgresql-servers-that-check-only-warned-of.md)
@@ -342,6 +351,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [`repair` kept only the key of a document that fits no row](repair-kept-only-a-key.md)
 - [`repair` makes no headway once one page of keys fills the store of kept rows](the-kept-rows-fill-their-store.md)
 - [`repair` passed over a node that was down](repair-passed-over-a-node-that-was-down.md)
+- [Replay kept an index build from ending](replay-kept-an-index-build-from-ending.md)
 - [Replay passed over a delete that PostgreSQL refused](a-refused-delete-was-passed-over.md)
 - [Replay to a table of 1,100 partitions used up PostgreSQL's locks](a-table-of-many-partitions.md)
 - [Resharding lost rows on the way back, and stalled replay](a-resharded-collection.md)

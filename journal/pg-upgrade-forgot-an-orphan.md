@@ -6,9 +6,10 @@
 
 **Cause.** Replay notes a doubt by its constraint's number, which `pg_upgrade` does not keep. The constraint seemed dropped, so its doubts were forgotten.
 
-**Fix.** A doubt also has a hash of the constraint's name and columns. If its number is gone, it passes to a constraint with that hash.
+**Fix.** A doubt also has a hash of the constraint's name and columns. It passes to a constraint with that hash.
+The first fix did so only if its number was gone. The tester of that fix (a model) showed that another constraint often has the old number by then.
 
-**Test.** `TestOrphanIsNamedThoughItsForeignKeyHasANewNumber`.
+**Tests.** `TestOrphanIsNamedThoughItsForeignKeyHasANewNumber`, `TestOrphanIsNamedThoughAnotherForeignKeyHasTakenItsNumber`.
 
 **What is left.** A doubt that v0.3.0 noted has no hash, and one that was noted before its table or constraint was renamed has another.
 

@@ -143,6 +143,11 @@ func TestBuildThatWasCalledOffWaitsForTheCollModBehindARouter(t *testing.T) {
 	m.failCommands("alwaysOn", bson.M{"failCommands": bson.A{"_shardsvrCollMod"}, "failInternalCommands": true, "blockConnection": true, "blockTimeMS": 3000})
 	m.sql("ALTER TABLE docs ADD title text")
 	m.awaitInserts("the new column", "docs", bson.M{"_id": 101, "title": "new"})
+	off, err := m.mongo.Sets[0].Members[0].Run(t.Context(), bson.D{{Key: "configureFailPoint", Value: "failCommand"}, {Key: "mode", Value: "off"}})
+	m.ok(err)
+	if sent := off.Lookup("count").AsInt64(); sent != 1 {
+		t.Errorf("the collMod was sent %d times, so the first did not get through", sent)
+	}
 	m.awaitBuild()
 	m.holdBuilds("off")
 }

@@ -103,6 +103,14 @@ func TestOrphanIsNamedThoughItsForeignKeyHasANewNumber(t *testing.T) {
 	f.vetted("")
 }
 
+func TestOrphanIsNamedThoughAnotherForeignKeyHasTakenItsNumber(t *testing.T) {
+	f := parallel(t, family+"CREATE TABLE child (id int PRIMARY KEY, p int CONSTRAINT fk REFERENCES parent); CREATE TABLE other (id int PRIMARY KEY REFERENCES parent)")
+	f.cutOver()
+	f.ok(f.apply(f.put("child", 7, 9)))
+	f.admin("UPDATE _tidemark.doubts SET foreign_key = (SELECT oid FROM pg_constraint WHERE conname = 'other_id_fkey')") // as pg_upgrade may leave it
+	f.vetted(`"fk" at [7]`)
+}
+
 // The child's batch sees the parent and notes nothing. The parent's is vetted before the child is visible.
 func TestParentRemovedBesideANewChildIsNotForgotten(t *testing.T) {
 	f := parallel(t, family+"CREATE TABLE child (id int PRIMARY KEY, p int REFERENCES parent)")

@@ -32,29 +32,38 @@ func (s *Side) Vet(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var renumbered []*rules.ForeignKey
+	var dropped []uint32
+	var settling []func() error
 	for _, group := range doubts.Groups {
-		i := slices.IndexFunc(keys, func(k *rules.ForeignKey) bool { return k.OID == group.ForeignKey })
-		if i < 0 {
-			if err := s.passOn(ctx, group.ForeignKey, keys); err != nil {
-				return err
-			}
-			return s.Vet(ctx)
+		// pg_upgrade gives a constraint another number, and may give its old one to another.
+		same := slices.IndexFunc(keys, func(k *rules.ForeignKey) bool { return k.Signature() == group.Signature })
+		switch i := slices.IndexFunc(keys, func(k *rules.ForeignKey) bool { return k.OID == group.ForeignKey }); {
+		case same >= 0 && (i < 0 || keys[i].Signature() != group.Signature):
+			renumbered = append(renumbered, keys[same])
+		case i < 0:
+			dropped = append(dropped, group.ForeignKey)
+		default:
+			settling = append(settling, func() error { return s.settle(ctx, doubts, group, keys[i]) })
 		}
-		if err := s.settle(ctx, doubts, group, keys[i]); err != nil {
+	}
+	batch := &pgx.Batch{}
+	for _, key := range renumbered {
+		batch.Queue("UPDATE _tidemark.doubts SET foreign_key = $1 WHERE signature = $2", key.OID, key.Signature())
+	}
+	if len(renumbered)+len(dropped) > 0 {
+		batch.Queue("DELETE FROM _tidemark.doubts WHERE foreign_key = ANY ($1)", dropped)
+		if err := s.pools.control.SendBatch(ctx, batch).Close(); err != nil {
+			return err
+		}
+		return s.Vet(ctx)
+	}
+	for _, settle := range settling {
+		if err := settle(); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// passOn gives the doubts about a constraint that is gone to one that is the same but for its number, or else forgets them.
-func (s *Side) passOn(ctx context.Context, gone uint32, keys []*rules.ForeignKey) error {
-	batch := &pgx.Batch{}
-	for _, key := range keys {
-		batch.Queue("UPDATE _tidemark.doubts SET foreign_key = $1 WHERE (foreign_key, signature) = ($2, $3)", key.OID, gone, key.Signature())
-	}
-	batch.Queue("DELETE FROM _tidemark.doubts WHERE foreign_key = $1", gone)
-	return s.pools.control.SendBatch(ctx, batch).Close()
 }
 
 // settle forgets a group's doubts that have come to nothing, and names the rows that bear out the others.
