@@ -8,6 +8,7 @@
 
 **Fix.** Such a cutover first looks for that member, as a rollback does. Its refusal names the cause, and the way on: let the member catch up, or stop it.
 The refusal itself stays, since without those validators a closed side takes writes that are lost.
+The tester of this fix (a model) found that it also refused a migration of v0.3.0 that may shut nothing. That one is let through again.
 
 **Test.** `TestCutoverAfterARollbackNamesAConfigSecondaryThatIsBehind`.
 

@@ -162,7 +162,7 @@ func (s *Side) Rehearse(ctx context.Context) error {
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
 	v, err := s.currentView(ctx, scope{})
-	if err == nil && s.wantsShut(&v.state) {
+	if err == nil && v.Bypass && s.wantsShut(&v.state) {
 		err = s.refuseStaleConfig(ctx)
 	}
 	if err != nil {

@@ -1,8 +1,11 @@
 package mongo
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -100,11 +103,20 @@ func TestRollbackWaitsForAConfigSecondaryThatIsBehind(t *testing.T) {
 func TestCutoverAfterARollbackNamesAConfigSecondaryThatIsBehind(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 1, ConfigMembers: 3, CacheGiB: 0.25})
-	f := newFixture(t, c).live().rolledBack()
+	f, neverShut := newFixture(t, c).live().rolledBack(), newFixture(t, c).live()
+	f.run(c.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+neverShut.database.Name, "privileges", bson.A{neverShut.on("", bypassAction)})
+	f.ok(neverShut.side.routers.Refresh(f.ctx))
+	f.ok(neverShut.side.ReadyToSeal(f.ctx)) // as its cutover would have
+	neverShut.rolledBack()
 	behind := f.onlyConfigSecondary()
 	f.okay(behind.Run(f.ctx, doc("fsync", 1, "lock", true)))
 	f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.refuseStaleConfig(f.ctx) != nil, nil }))
 	f.wantText(f.side.ReadyToSeal(f.ctx), "a config server is behind")
+	// A router that has a collection's chunks to look up may wait for that member by itself.
+	ctx, cancel := context.WithTimeout(f.ctx, 2*catchUpTime)
+	defer cancel()
+	err := neverShut.side.ReadyToSeal(ctx)
+	f.require(!strings.Contains(fmt.Sprint(err), "a config server is behind"), "with nothing to open, it gave %v", err)
 	behind.Kill()
 	f.ok(persist(f.ctx, func() error { return f.side.ReadyToSeal(f.ctx) }))
 }
