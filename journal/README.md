@@ -384,6 +384,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The next `start` took an aborted migration's tables off the gateway](aborted-tables-leave-the-gateway.md)
 - [The next wave's `start` stopped the gateway for a finished wave](the-next-start-stopped-a-finished-wave.md)
 - [The sequence of a restored table gave out used keys](a-restored-tables-sequence.md)
+- [The suite starved itself](the-suite-starved-itself.md)
 - [The tests that had been made easier, run as they were](the-tests-that-were-made-easier.md)
 - [The ticket check let a driver into an aborted copy](a-ticket-for-an-aborted-copy.md)
 - [The way back broke deferrable constraints](deferrable-constraints-on-the-way-back.md)
