@@ -154,3 +154,6 @@ func (s *Side) MoveFence(ctx context.Context, shard int, to side.Fence) (side.Po
 	}
 	return side.EndOf(result.Index), nil
 }
+
+// Risks implements side.Lifecycle. The store enforces its fence on everyone, so it has none.
+func (*Side) Risks(context.Context) ([]side.Problem, error) { return nil, nil }

@@ -136,3 +136,6 @@ func (s *Store) MoveFence(ctx context.Context, shard int, to side.Fence) (side.P
 	}
 	return side.EndOf(index), nil
 }
+
+// Risks implements side.Lifecycle. The store enforces its fence on everyone, so it has none.
+func (*Store) Risks(context.Context) ([]side.Problem, error) { return nil, nil }

@@ -30,8 +30,8 @@ type checker struct {
 	replicas int
 	sample   scanSample
 	sizes    []side.Size
-	// losses are the source's problems that accept_lost can remove.
-	losses []side.Problem
+	// losses are the source's problems that accept_lost can remove, and risks those of either side's setup.
+	losses, risks []side.Problem
 }
 
 // Cluster is what an estimate needs to know beside the databases.
@@ -56,7 +56,10 @@ func Inspect(ctx context.Context, open side.Opener, file spec.File, cluster Clus
 			return nil
 		}
 		problems, err := target.Check(ctx)
-		c.Problems = slices.Concat(c.Problems, problems, ruleProblems(target, c.plan.Tables, file.AcceptLost, c.losses))
+		if err == nil {
+			err = c.findRisks(ctx, target, problems)
+		}
+		c.Problems = slices.Concat(c.Problems, problems, ruleProblems(target, c.plan.Tables, file.AcceptLost, c.losses, c.risks))
 		if err != nil {
 			return err
 		}
@@ -113,6 +116,9 @@ func (c *checker) checkSource(ctx context.Context, source side.Side) error {
 			c.Problems = append(c.Problems, p)
 		}
 	}
+	if err == nil {
+		err = c.findRisks(ctx, source, problems)
+	}
 	if err != nil {
 		return err
 	}
@@ -124,6 +130,16 @@ func (c *checker) checkSource(ctx context.Context, source side.Side) error {
 	}
 	if err == nil {
 		c.sample = takeSample(ctx, source, c.plan.Tables, sizes)
+	}
+	return err
+}
+
+// findRisks asks a side for its risks. A failure adds nothing to a refusal that is known, such as a missing right, which may be its cause.
+func (c *checker) findRisks(ctx context.Context, s side.Side, known []side.Problem) error {
+	risks, err := s.Risks(ctx)
+	c.risks = append(c.risks, risks...)
+	if slices.ContainsFunc(known, func(p side.Problem) bool { return !p.Warning && p.Lost == "" }) {
+		return nil
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package precheck
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -61,23 +62,42 @@ func LostRules(target side.Side, tables []*record.Table, accepted []string) (los
 	return lost
 }
 
-// ruleProblems ends with the line that accepts every lost rule, and the other losses that the source has found.
-func ruleProblems(target side.Side, tables []*record.Table, accepted []string, others []side.Problem) (problems []side.Problem) {
+// Unaccepted returns the problems whose Lost names are not among the accepted.
+func Unaccepted(problems []side.Problem, accepted []string) []side.Problem {
+	return slices.DeleteFunc(slices.Clone(problems), func(p side.Problem) bool { return slices.Contains(accepted, p.Lost) })
+}
+
+// ruleProblems ends with the line that accepts every lost rule, the other losses that the source has found, and the risks.
+func ruleProblems(target side.Side, tables []*record.Table, accepted []string, others, risks []side.Problem) (problems []side.Problem) {
 	for _, rule := range LostRules(target, tables, accepted) {
 		problems = append(problems, side.Problem{Table: rule.Table, Text: rule.String(), Fix: rule.WayOn(), Lost: rule.Name})
 	}
-	problems = slices.DeleteFunc(append(problems, others...), func(p side.Problem) bool { return slices.Contains(accepted, p.Lost) })
-	names := slices.Clone(accepted)
-	for i, p := range problems {
-		if problems[i].Fix += ", and name it in accept_lost"; !slices.Contains(names, p.Lost) {
-			names = append(names, p.Lost)
-		}
+	problems, risks = Unaccepted(append(problems, others...), accepted), Unaccepted(risks, accepted)
+	var summary []string
+	for i := range problems {
+		problems[i].Fix += ", and name it in accept_lost"
+	}
+	if len(problems) > 0 {
+		summary = append(summary, human.Plural(len(problems), "rule")+" of the source would vanish at a cutover")
+	}
+	for _, risk := range risks {
+		risk.Fix += fmt.Sprintf("; or accept the risk by naming %q in accept_lost", risk.Lost)
+		problems = append(problems, risk)
+	}
+	if len(risks) > 0 {
+		summary = append(summary, "the setup has "+human.Plural(len(risks), "risk"))
 	}
 	if len(problems) == 0 {
 		return nil
 	}
+	names := slices.Clone(accepted)
+	for _, p := range problems {
+		if !slices.Contains(names, p.Lost) {
+			names = append(names, p.Lost)
+		}
+	}
 	return append(problems, side.Problem{
-		Text: human.Plural(len(problems), "rule") + " of the source would vanish at a cutover, which the migration file has to accept by name",
+		Text: strings.Join(summary, ", and ") + ", which the migration file has to accept by name",
 		Fix:  spec.AcceptLostLine(names),
 	})
 }

@@ -173,6 +173,11 @@ type Lifecycle interface {
 	// be migrated from or to this side and back.
 	Check(ctx context.Context) ([]Problem, error)
 
+	// Risks changes nothing, and lists what this setup could lose, get wrong or leak once the side has been
+	// switched, though nothing stops the migration. The operator must accept each by its Lost name,
+	// before a start and before a cutover. It is called every few seconds while the source is live.
+	Risks(ctx context.Context) ([]Problem, error)
+
 	// Prepare records the migration on every shard that has no record of it,
 	// with the fence at attempt 0: Live on a source, Standby on a target. From
 	// then on the log is kept until it is released. Prepare refuses a shard

@@ -20,6 +20,13 @@ func (c *conn) Check(ctx context.Context) ([]side.Problem, error) {
 	})
 }
 
+func (c *conn) Risks(context.Context) ([]side.Problem, error) {
+	if risks := c.store.options.Risks; risks != nil {
+		return risks(), nil
+	}
+	return nil, nil
+}
+
 func (c *conn) canPrepare() error {
 	for _, sh := range c.store.shards {
 		switch {

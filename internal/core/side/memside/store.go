@@ -54,6 +54,8 @@ type Options struct {
 	UniqueIndexes bool
 	// Reject, if set, says why the store cannot hold a row, or returns "".
 	Reject func(t *record.Table, row record.Row) string
+	// Risks, if set, lists the risks of the setup.
+	Risks func() []side.Problem
 	// Observer, if set, is told of each change as it happens.
 	Observer Observer
 	// Without breaks the store, so that a test can show that a rule matters.

@@ -49,6 +49,7 @@ type outcome struct {
 	migration string
 	at        time.Time
 	err       error
+	risks     []side.Problem
 }
 
 // rehearse tries on both sides what a switch and the way back will need.
@@ -58,8 +59,12 @@ func (r *Rehearser) rehearse(ctx context.Context, now schedule.Situation) error 
 		return nil
 	}
 	err := duty.OnBothSides(func(role side.Role) error { return now.Sides.Side(role).Rehearse(ctx) })
+	var risks []side.Problem
+	if err == nil {
+		risks, err = findRisks(ctx, now)
+	}
 	if !errors.Is(ctx.Err(), context.Canceled) {
-		r.rehearsed.Store(&outcome{migration: now.State.Migration, at: time.Now(), err: err})
+		r.rehearsed.Store(&outcome{migration: now.State.Migration, at: time.Now(), err: err, risks: risks})
 	}
 	return err
 }
@@ -90,7 +95,11 @@ func (r *Rehearser) BeforeSwitch(ctx context.Context, now schedule.Situation) er
 
 // keepRehearsing rehearses as soon as it can, and then now and then.
 func (r *Rehearser) keepRehearsing(ctx context.Context, now schedule.Situation) error {
-	if r.rehearsedWithin(now, rehearsalInterval) {
+	interval := rehearsalInterval
+	if len(r.Risks(now.State)) > 0 { // The operator may be removing their cause.
+		interval = time.Second
+	}
+	if r.rehearsedWithin(now, interval) {
 		return nil
 	}
 	err := r.rehearse(ctx, now)

@@ -5,10 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
-	"strings"
 
+	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -112,15 +111,8 @@ func rowAtRisk(ctx context.Context, sides *plan.Sides, t *record.Table) (string,
 	}
 }
 
-var plainName = regexp.MustCompile(`^\w[\w.-]*$`)
-
 // leaveCommand is safe to paste, although the application chose the name.
-func leaveCommand(name string) string {
-	if !plainName.MatchString(name) {
-		name = "-- '" + strings.ReplaceAll(name, "'", `'\''`) + "'"
-	}
-	return "tidemark leave " + name
-}
+func leaveCommand(name string) string { return human.Command("leave", name) }
 
 // followLate takes in the new tables that can join, and returns what is left over.
 func (f *Follower) followLate(ctx context.Context) (l late, err error) {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/precheck"
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -65,7 +66,7 @@ func (f *Follower) Waive(ctx context.Context, request api.WaiveRequest) (api.Not
 		revised.File.AcceptLost = slices.Compact(slices.Sorted(slices.Values(slices.Concat(revised.File.AcceptLost, request.Names))))
 		sides.Plan, now.Sides = &revised, &sides
 		err = f.reviseIndexes(ctx, now, func(now schedule.Situation, s catalog) (migration.Revision, error) {
-			return s.waive(now, request.Names)
+			return s.waive(ctx, now, request.Names)
 		})
 		if !errors.Is(err, migration.ErrOvertaken) || now.State.Switch != nil {
 			return api.Nothing{}, errors.Join(err, f.inspectLatest(ctx)) // which brings the blockers up to date
@@ -74,13 +75,15 @@ func (f *Follower) Waive(ctx context.Context, request api.WaiveRequest) (api.Not
 }
 
 // waive returns a revision that defines the tables of some rules anew, so that the plan is stored with its file.
-func (s catalog) waive(now schedule.Situation, names []string) (migration.Revision, error) {
+func (s catalog) waive(ctx context.Context, now schedule.Situation, names []string) (migration.Revision, error) {
 	precheck.Waive(slices.Collect(maps.Values(s.tables)), names)
 	r := s.diff(now)
 	for _, name := range names {
 		tables := slices.DeleteFunc(slices.Collect(maps.Values(s.tables)), func(t *record.Table) bool { return !t.Loses(name) || now.Sides.Table(t.Name) == nil })
 		if len(tables) == 0 {
-			return r, fmt.Errorf("%q is no uniqueness, exclusion or row-security rule of a table in the migration", name)
+			if err := acceptRisk(ctx, now, &r, name); err != nil {
+				return r, err
+			}
 		}
 		for _, t := range tables {
 			// A halted table keeps its old definition, which must carry the waiver to its next copy.
@@ -90,4 +93,19 @@ func (s catalog) waive(now schedule.Situation, names []string) (migration.Revisi
 		}
 	}
 	return r, nil
+}
+
+// acceptRisk has a revision store the plan, whose file now names a risk of the setup.
+func acceptRisk(ctx context.Context, now schedule.Situation, r *migration.Revision, name string) error {
+	risks, err := now.Sides.Risks(ctx)
+	if err != nil {
+		return err
+	} else if !slices.ContainsFunc(risks, func(p side.Problem) bool { return p.Lost == name }) {
+		return fmt.Errorf("%q is no uniqueness rule or other rule of a table in the migration, and no risk that `tidemark status` names", name)
+	}
+	if len(r.Define) == 0 && len(now.Sides.Tables) > 0 {
+		t := now.Sides.Tables[0]
+		r.Define[t.Name], r.Followed[t.Name] = t, fmt.Sprintf("the acceptance of the risk %q, with no change", name)
+	}
+	return nil
 }

@@ -56,7 +56,7 @@ func (r *Reporter) Blockers(state *plan.State) (lasting, passing []string) {
 	when(&passing, r.drift.Late(), "some keys are still being checked")
 	when(&passing, !tried && !copying, "the way back has not been tried yet")
 	when(&passing, wayBack != nil, "the way back cannot be used: %v", wayBack)
-	return lasting, passing
+	return lasting, append(passing, r.rehearser.Risks(state)...)
 }
 
 // mending says what to do about so many mismatched keys, of which these are a sample.

@@ -92,6 +92,7 @@ func (s *Switcher) awaitClearance(ctx context.Context, request api.SwitchRequest
 	var reasons []string
 	_ = retry.Until(checkCtx, func() (bool, error) {
 		reasons, _ = s.status.Blockers(now.State)
+		reasons = append(reasons, s.rehearser.Risks(now.State)...)
 		return len(reasons) > 0 || s.term.Board.Replication().Lag <= status.MaxLag, nil
 	})
 	if len(reasons) > 0 {

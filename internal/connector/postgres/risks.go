@@ -1,0 +1,12 @@
+package postgres
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// Risks implements side.Lifecycle.
+func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
+	return side.FindProblems(ctx) // One finder a line.
+}
