@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/ports"
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 )
 
 func must(t *testing.T, err error) {
@@ -27,6 +28,7 @@ func must(t *testing.T, err error) {
 
 func up(t *testing.T, dir string, flags ...string) *local.Cluster {
 	t.Helper()
+	evidence.Keep(t, "nodes", dir, "*/node.log")
 	var cluster local.Cluster
 	must(t, json.Unmarshal(tidemark(t, exitDone, "", append([]string{"up", "--detach", "--json", "--dir", dir}, flags...)...), &cluster))
 	t.Cleanup(func() { must(t, cluster.Down()) })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/ports"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 )
 
 const root = "../.."
@@ -76,6 +77,7 @@ func background(t *testing.T, dir, line string, env ...string) *exec.Cmd {
 	t.Helper()
 	log, err := os.CreateTemp(t.TempDir(), "log")
 	must(t, err)
+	evidence.Keep(t, "background", filepath.Dir(log.Name()), "*")
 	command := shell(dir, "exec "+line, env...)
 	command.Stdout, command.Stderr = log, log
 	must(t, command.Start())

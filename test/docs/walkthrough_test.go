@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
@@ -26,6 +27,7 @@ func TestWalkthrough(t *testing.T) {
 	must(t, err)
 	mongoPassword, _ := target.User.Password()
 	dir := t.TempDir()
+	evidence.Keep(t, "nodes", dir, "cluster/*/node.log")
 	t.Cleanup(func() { _ = shell(dir, "tidemark down --dir cluster").Run() })
 
 	script := failingLine.ReplaceAllString(strings.Join(blocks(t, "walkthrough.md", "sh"), ""), `code=0; $1 || code=$$?; [ $$code = $2 ]`)

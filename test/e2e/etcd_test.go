@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/ports"
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
@@ -24,11 +27,15 @@ func startEtcd(t *testing.T) (members []*exec.Cmd, urls []string) {
 	t.Cleanup(run.Release)
 	url := func(i int) string { return "http://" + ports.Address(run.Base+i) }
 	dir := t.TempDir()
+	evidence.Keep(t, "etcd", dir, "*.log")
 	for i := range 3 {
 		member := exec.CommandContext(t.Context(), "etcd", "--name", fmt.Sprint(i), "--data-dir", filepath.Join(dir, fmt.Sprint(i)),
 			"--listen-client-urls", url(i), "--advertise-client-urls", url(i), "--listen-peer-urls", url(3+i), "--initial-advertise-peer-urls", url(3+i),
 			"--initial-cluster", fmt.Sprintf("0=%s,1=%s,2=%s", url(3), url(4), url(5)))
-		check(t, member.Start())
+		log, err := os.Create(filepath.Join(dir, fmt.Sprint(i, ".log")))
+		check(t, err)
+		member.Stdout, member.Stderr = log, log
+		check(t, errors.Join(member.Start(), log.Close()))
 		t.Cleanup(func() { _ = member.Wait() }) // The test's context has killed it.
 		members, urls = append(members, member), append(urls, url(i))
 	}

@@ -19,16 +19,13 @@ import (
 // noEngines are up's flags for PostgreSQL and MongoDB.
 var noEngines = []string{"--source-nodes", "0", "--target-shards", "0"}
 
-// inMemory gives a run a disk in memory, and keeps the logs from there if it fails.
+// inMemory gives a run a disk in memory, and keeps the logs from there.
 func inMemory(dir string, run func() error) error {
 	disk := filepath.Join(dir, "disk")
 	if err := pair.Prepare(disk); err != nil {
 		return err
 	}
-	if err := run(); err != nil {
-		return errors.Join(err, pair.SaveLogs(disk, dir))
-	}
-	return nil
+	return errors.Join(run(), pair.SaveLogs(disk, dir))
 }
 
 // up starts or resumes the run's local cluster, and returns its operator.

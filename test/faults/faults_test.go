@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/test/faults/history"
 )
@@ -31,6 +32,8 @@ func runDrillBut(t *testing.T, left []string, args ...string) (h *history.Histor
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) }) // The nodes' disks are too large to keep.
+	evidence.Keep(t, "drill", dir, "*.log", "*/*log", "*/record.jsonl", "*/*/node.log")
 	output, err := exec.CommandContext(t.Context(), "go", slices.Concat([]string{"run", "."}, args, []string{"-dir", dir, "-binary", clitest.Binary})...).CombinedOutput()
 	h, unread := history.Read(recordIn(filepath.Join(dir, "seed-1")))
 	if unread == nil {
@@ -53,9 +56,6 @@ func runDrillBut(t *testing.T, left []string, args ...string) (h *history.Histor
 		t.Fatalf("%v\n%s\n%s", err, log, output)
 	}
 	t.Logf("%s", output)
-	if err := os.RemoveAll(dir); err != nil {
-		t.Fatal(err)
-	}
 	return h, verdict
 }
 

@@ -55,7 +55,7 @@ func prepare(t *testing.T, s setup) *migration {
 
 func prepareNow(t *testing.T, s setup) *migration {
 	m := &migration{T: t, fileLines: s.file, mongo: mongotest.New(t, s.mongo)}
-	m.pg, m.target = launchPostgres(t, s.postgres), m.mongo.Database(t)
+	m.pg, m.target = pgtest.NewWith(t, s.postgres), m.mongo.Database(t)
 	m.sourceURL, m.targetURL = m.pg.URL(pgtest.Migrator), m.target.MigratorURL
 	m.app, m.admin = m.connect(m.target.AppURL), m.connect(m.target.AdminURL)
 	m.sql(s.schema)
@@ -69,15 +69,6 @@ func migrate(t *testing.T, s setup) *migration {
 	m.start()
 	m.cli.Ready()
 	return m
-}
-
-func launchPostgres(t *testing.T, o pgtest.Options) *pgtest.Server {
-	pg, err := pgtest.Launch(t.Context(), o)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _ = pg.Close() })
-	return pg
 }
 
 // onEachVersion runs a test on the PostgreSQL of PATH, and on 15 if its place is known.

@@ -13,7 +13,7 @@ import (
 
 func TestPostgresOverTLSIsVerified(t *testing.T) {
 	m := prepare(t, setup{schema: acct, postgres: pgtest.Options{TLS: true}})
-	verified, stranger := m.sourceURL, launchPostgres(t, pgtest.Options{TLS: true})
+	verified, stranger := m.sourceURL, pgtest.NewWith(t, pgtest.Options{TLS: true})
 	address, _, _ := strings.Cut(verified, "?")
 	for why, query := range map[string]string{
 		"unknown authority": "?sslmode=verify-full&sslrootcert=" + stranger.AuthorityFile(),

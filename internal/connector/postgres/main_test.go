@@ -73,6 +73,7 @@ func oldestDatabase(t testing.TB) database {
 
 func newDatabase(t testing.TB, server *pgtest.Server) database {
 	t.Helper()
+	server.KeepLog(t)
 	d := database{server, fmt.Sprint("test", databases.Add(1))}
 	if err := server.CreateDatabase(t.Context(), d.name); err != nil {
 		t.Fatal(err)

@@ -162,11 +162,7 @@ func TestStandbyIsFoundWithoutBeingNamed(t *testing.T) {
 		t.Skip("it needs a second loopback address")
 	}
 	sharedDatabase(t) // skips without PostgreSQL
-	server, err := pgtest.Launch(t.Context(), pgtest.Options{Apart: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { server.Close() })
+	server := pgtest.NewWith(t, pgtest.Options{Apart: true})
 	f := prepared(t, database{server, pgtest.Database}, acct)
 	says := func(words string) bool { return strings.Contains(fmt.Sprint(f.check()), words) }
 	f.require(says("no standby to use"), "check does not say what a lone server costs")

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/role/local"
+	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 )
 
 // Binary is the path of the program, once Main has built it.
@@ -69,17 +70,19 @@ type Cluster struct {
 	t   testing.TB
 }
 
-// Up runs `up` with these flags. If the test fails, the nodes' warnings are logged.
+// Up runs `up` with these flags. If the test fails, the status is logged and the nodes' logs are kept.
 func Up(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
 	c := &Cluster{Cluster: &local.Cluster{}, Dir: t.TempDir(), t: t}
 	if err := os.WriteFile(filepath.Join(c.Dir, local.TokenFile), []byte(Token), 0o600); err != nil {
 		t.Fatal(err)
 	}
+	evidence.Keep(t, "nodes", c.Dir, "*/node.log")
 	c.Must(append([]string{"up", "--dir", c.Dir, "--detach"}, flags...)...)
 	t.Cleanup(func() {
 		if t.Failed() {
-			c.logTrouble()
+			status, _ := c.Run("status")
+			t.Logf("status:\n%s", status)
 		}
 		c.Must("down", "--dir", c.Dir)
 	})
@@ -89,17 +92,6 @@ func Up(t testing.TB, flags ...string) *Cluster {
 	}
 	t.Cleanup(c.HoldPorts(t.Context()).Release)
 	return c
-}
-
-func (c *Cluster) logTrouble() {
-	const lastLines = 12
-	status, _ := c.Run("status")
-	c.t.Logf("status:\n%s", status)
-	for _, node := range c.Nodes {
-		log, _ := os.ReadFile(node.LogFile())
-		lines := strings.Split(strings.TrimSpace(string(log)), "\n")
-		c.t.Logf("%s:\n%s", node.Name, strings.Join(lines[max(len(lines)-lastLines, 0):], "\n"))
-	}
 }
 
 func (c *Cluster) run(args []string) (stdout, stderr string, code int) {

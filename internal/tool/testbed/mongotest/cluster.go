@@ -70,17 +70,21 @@ type Cluster struct {
 
 // Start returns once the cluster takes writes.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
-	o.Members, o.CacheGiB, o.OplogMiB = cmp.Or(o.Members, 1), cmp.Or(o.CacheGiB, 1), cmp.Or(o.OplogMiB, 1024)
-	dir, err := os.MkdirTemp("", "mongotest")
+	c, err := newCluster(o)
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{options: o, dir: dir, password: rand.Text()}
 	if err := c.start(ctx); err != nil {
 		c.Stop()
 		return nil, fmt.Errorf("start MongoDB: %w", err)
 	}
 	return c, nil
+}
+
+func newCluster(o Options) (*Cluster, error) {
+	o.Members, o.CacheGiB, o.OplogMiB = cmp.Or(o.Members, 1), cmp.Or(o.CacheGiB, 1), cmp.Or(o.OplogMiB, 1024)
+	dir, err := os.MkdirTemp("", "mongotest")
+	return &Cluster{options: o, dir: dir, password: rand.Text()}, err
 }
 
 // Stop ends every process and removes the data.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 )
 
 // New starts a cluster that stops when the test ends. The test fails if MongoDB is not on PATH.
@@ -11,11 +13,15 @@ func New(t testing.TB, o Options) *Cluster {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	c, err := Start(ctx, o)
+	c, err := newCluster(o)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(c.Stop)
+	evidence.Keep(t, "mongodb", c.dir, "*.log")
+	if err := c.start(ctx); err != nil {
+		t.Fatalf("start MongoDB: %v", err)
+	}
 	return c
 }
 

@@ -2,10 +2,12 @@ package pgtest
 
 import (
 	"context"
+	"path/filepath"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
 
@@ -14,7 +16,13 @@ import (
 func New(t testing.TB, settings ...string) *Server {
 	t.Helper()
 	prereq.Programs(t, "initdb")
-	s, err := Launch(t.Context(), Options{Settings: settings})
+	return NewWith(t, Options{Settings: settings})
+}
+
+// NewWith launches any server that lasts as long as the test.
+func NewWith(t testing.TB, o Options) *Server {
+	t.Helper()
+	s, err := Launch(t.Context(), o)
 	return keep(t, s, err)
 }
 
@@ -35,7 +43,14 @@ func keep(t testing.TB, s *Server, err error) *Server {
 			t.Error(err)
 		}
 	})
+	s.KeepLog(t)
 	return s
+}
+
+// KeepLog keeps the server's log if the test fails. A test that shares a server calls it.
+func (s *Server) KeepLog(t testing.TB) {
+	t.Helper()
+	evidence.Keep(t, "postgres", s.Dir, filepath.Base(s.logPath()))
 }
 
 // MustExec is Exec that fails the test on an error.
