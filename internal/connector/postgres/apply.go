@@ -15,9 +15,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// maxRejections bounds the search for the rows that a batch is refused for.
-const maxRejections = 32
-
 // LaneOf implements side.Receiver.
 func (s *Side) LaneOf(t *record.Table, key record.Key) int {
 	if s.config.Placement.OneLane(t) && t.Collided() {
@@ -34,8 +31,7 @@ func (s *Side) SetCursors(ctx context.Context, _ int, cursors side.Cursors) erro
 	return s.state.SetCursors(ctx, cursors)
 }
 
-// Apply implements side.Receiver. Unless a table's rows can be replaced in place,
-// it deletes every key of the batch and then inserts the rows.
+// Apply implements side.Receiver. A row that exists is updated, since the database's other subscribers see what replay does.
 func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 	for {
 		err := s.applyWithUpdates(ctx, batch)
@@ -136,63 +132,6 @@ func applyAtOnce(ctx context.Context, conn *pgxpool.Conn, begin []query, steps [
 	return movements, err
 }
 
-// applyByParts finds the rows that are refused. There may be none: a key
-// that the table cannot hold is rightly absent after a Delete.
-func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps []step) (movements []movement, err error) {
-	if err := run(ctx, conn, begin...); err != nil {
-		return nil, err
-	}
-	var rejected side.RejectedError
-	named := map[side.RowID]bool{}
-	for _, step := range steps {
-		write := func(changes []side.Change) error {
-			before := len(movements)
-			queries, err := step.queries(changes, &movements)
-			if err == nil {
-				err = runPart(ctx, conn, queries...)
-			}
-			if err != nil {
-				movements = movements[:before]
-			}
-			return err
-		}
-		try := func(changes []side.Change) error {
-			err := write(changes)
-			if blameOf(err) == possible && write(nil) == nil {
-				return &badValueError{state.Code(err), unfitValue}
-			}
-			return err
-		}
-		more, err := bisect(step.changes, try, func(change side.Change, err error) bool {
-			id := side.IDOf(change.Table, change.Key)
-			if !named[id] && (step.inserts || step.deletes() && !mayBeOfRows(runPart(ctx, conn, parseKey(step.table.Relation, change.Key)))) {
-				named[id] = true
-				rejected.Rows = append(rejected.Rows, side.Rejection{Table: change.Table, Key: change.Key, Reason: err.Error(), Collides: isCollision(err)})
-			}
-			return len(rejected.Rows) < maxRejections
-		})
-		if err != nil {
-			return nil, err
-		} else if !more {
-			break
-		}
-	}
-	if len(rejected.Rows) > 0 {
-		return nil, &rejected
-	}
-	return movements, nil
-}
-
-// runPart runs queries whose failure leaves the transaction as it was.
-func runPart(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
-	end := []query{{sql: "RELEASE part"}}
-	err := run(ctx, conn, slices.Insert(queries, 0, query{sql: "SAVEPOINT part"})...)
-	if err != nil {
-		end = slices.Insert(end, 0, query{sql: "ROLLBACK TO part"})
-	}
-	return cmp.Or(run(ctx, conn, end...), blamingRows(err))
-}
-
 // plan orders a batch's work, table by table.
 func (s *Side) plan(ctx context.Context, changes []side.Change) (steps []step, err error) {
 	var tables []*record.Table
@@ -220,18 +159,17 @@ func (s *Side) plan(ctx context.Context, changes []side.Change) (steps []step, e
 func (t *replayed) appendSteps(steps []step, changes []side.Change) []step {
 	for rest := changes; len(rest) > 0; {
 		round := rest[:roundLength(t.Table, rest)]
-		deletes := round
-		if t.upsert != "" {
-			deletes = ofKind(side.Delete, round)
-		} else if len(rest) == len(changes) {
-			deletes = changes
+		rest = rest[len(round):]
+		puts := ofKind(side.Put, round)
+		planned := []step{{table: t, changes: ofKind(side.Delete, round)}}
+		if identities := t.fixedColumns(); len(identities) > 0 { // Only a new row can have another number there.
+			planned = append(planned, step{table: t, changes: puts, ifChanged: identities})
 		}
-		for _, s := range []step{{table: t, changes: deletes}, {table: t, changes: ofKind(side.Put, round), inserts: true}} {
+		for _, s := range append(planned, step{table: t, changes: puts, inserts: true, later: rest}) {
 			if len(s.changes) > 0 {
 				steps = append(steps, s)
 			}
 		}
-		rest = rest[len(round):]
 	}
 	return steps
 }

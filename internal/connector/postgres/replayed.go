@@ -18,8 +18,10 @@ type replayed struct {
 	links      []*link
 	counters   []rules.Counter
 	deferrable []deferrable
-	// upsert, if set, ends an INSERT so that it replaces a row in place, with no DELETE before it.
+	// upsert, if set, ends an INSERT so that it also updates the rows which exist.
 	upsert string
+	// contested has the columns outside the key on which a unique or exclusion rule depends.
+	contested []int
 }
 
 // replayedAs returns what is known of a table, and reads it if nothing is.
@@ -65,6 +67,9 @@ func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, erro
 	if table.deferrable, err = s.loadDeferrable(ctx, r); err != nil {
 		return nil, err
 	}
+	if table.contested, err = s.contestedColumns(ctx, r); err != nil {
+		return nil, err
+	}
 	if !set.Rewrites { // the server refuses ON CONFLICT beside them, even where they do not run
 		table.upsert = table.onConflict()
 	}
@@ -72,7 +77,7 @@ func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, erro
 	return table, nil
 }
 
-// onConflict returns nothing for a table whose old rows must go first: so that
+// onConflict returns nothing for a table whose rows need more care: so that
 // values can change hands, an identity be set, or a foreign key's old values be seen.
 func (t *replayed) onConflict() string {
 	if t.Table.MayCollide() || t.Table.EveryVersion || len(t.deferrable) > 0 || slices.ContainsFunc(t.links, func(l *link) bool { return !l.parent }) {
@@ -102,4 +107,32 @@ func (t *replayed) onConflict() string {
 // linked reports whether a column is part of a foreign key, at either end.
 func (t *replayed) linked(column int) bool {
 	return slices.ContainsFunc(t.links, func(l *link) bool { return slices.Contains(l.columns, column) })
+}
+
+// fixedColumns returns those outside the key that no UPDATE may set.
+func (t *replayed) fixedColumns() (columns []int) {
+	for i, column := range t.Columns {
+		if column.AlwaysIdentity && !slices.Contains(t.Table.Key, i) {
+			columns = append(columns, i)
+		}
+	}
+	return columns
+}
+
+// contestedQuery names the columns that the unique and exclusion indexes of a table and its partitions hold, or use in an expression or a condition.
+const contestedQuery = `
+	SELECT ARRAY(SELECT DISTINCT attname::text FROM _tidemark.members_of(ARRAY[$1::oid])
+		JOIN pg_catalog.pg_index i ON indrelid = member AND (indisunique OR indisexclusion)
+		JOIN pg_catalog.pg_attribute ON attrelid = member AND attnum > 0 AND NOT attisdropped
+		WHERE attnum = ANY (indkey::int2[]) OR EXISTS (SELECT FROM pg_catalog.pg_depend
+			WHERE (classid, objid, refobjid) = ('pg_catalog.pg_class'::regclass, indexrelid, member) AND refobjsubid = attnum))`
+
+// contestedColumns counts every column if a rule depends on a generated one, which any of them may feed.
+func (s *Side) contestedColumns(ctx context.Context, r *catalog.Relation) ([]int, error) {
+	var names []string
+	err := s.pools.control.QueryRow(ctx, contestedQuery, r.OID).Scan(&names)
+	ruled := func(c record.Column) bool { return slices.Contains(names, c.Name) }
+	all := slices.ContainsFunc(r.Table.Columns, func(c record.Column) bool { return c.Generated && ruled(c) })
+	columns, _ := writable(r)
+	return slices.DeleteFunc(columns, func(i int) bool { return slices.Contains(r.Table.Key, i) || !all && !ruled(r.Table.Columns[i]) }), err
 }

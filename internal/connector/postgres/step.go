@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
@@ -11,11 +12,15 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// step is part of a batch: it deletes its changes' keys from one table, or inserts their rows.
+// step is part of a batch: it deletes its changes' keys from one table, or writes their rows.
 type step struct {
 	table   *replayed
 	changes []side.Change
 	inserts bool
+	// later has the table's changes that follow those which the step writes.
+	later []side.Change
+	// ifChanged, if set, has the step delete only the rows that differ from their changes in one of these columns.
+	ifChanged []int
 	// marks, if set, has the step only note for this lane the sequences' numbers that the rows bring.
 	marks *side.Lane
 	// expects has the step only note a miss if one of the keys has no row.
@@ -30,35 +35,61 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 		return s.table.markSequences(*s.marks, changes)
 	}
 	r := s.table.Relation
-	moved := func(row record.Row) {
-		if len(s.table.links) > 0 {
-			*movements = append(*movements, movement{s.table, row, s.inserts})
-		}
-	}
 	keys := make([]record.Key, len(changes))
 	for i, change := range changes {
 		keys[i] = change.Key
 	}
+	moved := func(row record.Row, inserted bool) {
+		if len(s.table.links) > 0 {
+			*movements = append(*movements, movement{s.table, row, inserted})
+		}
+	}
+	linked, removed := projectStored(r, s.table.linked), func(row record.Row) error { moved(row, false); return nil }
 	if s.expects {
 		return []query{noteMiss(r, keys)}, nil
 	} else if s.deletes() {
-		q := query{table: r.Table.Name}
-		from, values := q.bindKeys(r, keys)
-		q.sql = fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", r.SQL, from, keyEquals(r, values))
+		q, err := deleteRows(r, keys, changes, s.ifChanged)
 		if len(s.table.links) > 0 {
-			q.returning(projectStored(r, s.table.linked), func(row record.Row) error { moved(row); return nil })
+			q.returning(linked, removed)
 		}
-		return []query{q}, nil
+		return []query{q}, err
 	}
-	insert, err := insertRows(r, changes)
-	insert.sql, insert.table = insert.sql+s.table.upsert, r.Table.Name
+	var queries []query
+	if len(s.table.links) > 0 && s.table.upsert == "" {
+		old := query{table: r.Table.Name, returns: linked.restyled(), take: removed}
+		from, values := old.bindKeys(r, keys)
+		old.sql = fmt.Sprintf("SELECT %s FROM %s JOIN %s AS t ON %s", old.returns.list(), from, r.SQL, keyEquals(r, values))
+		queries = append(queries, old)
+	}
+	write := query{table: r.Table.Name}
 	alters := func(column int) bool { return r.Columns[column].Alters && !r.Table.Columns[column].Generated }
-	if columns, _ := writable(r); len(s.table.links) > 0 || slices.ContainsFunc(columns, alters) {
-		compare := compareStored(project(r, alters), changes)
-		insert.returning(projectStored(r, func(column int) bool { return alters(column) || s.table.linked(column) }),
-			func(row record.Row) error { moved(row); return compare(row) })
+	columns, _ := writable(r)
+	if compares := slices.ContainsFunc(columns, alters); compares || len(s.table.links) > 0 {
+		compare := func(record.Row) error { return nil }
+		if compares {
+			compare = compareStored(project(r, alters), changes)
+		}
+		write.returns = projectStored(r, func(column int) bool { return alters(column) || s.table.linked(column) }).restyled()
+		write.take = func(row record.Row) error { moved(row, true); return compare(row) }
 	}
-	return append([]query{insert}, s.table.checkDeferrable(keys)...), err
+	err := write.putRows(s.table, changes)
+	return slices.Concat(queries, []query{write}, s.table.checkDeferrable(keys)), err
+}
+
+// deleteRows deletes some keys. Given columns, it spares the rows that have their changes' values in all of them.
+func deleteRows(r *catalog.Relation, keys []record.Key, changes []side.Change, ifChanged []int) (query, error) {
+	q := query{table: r.Table.Name}
+	vectors, err := rowVectors(r, ifChanged, changes)
+	from, values := q.bindVectors(r, slices.Concat(r.Table.Key, ifChanged), append(keyVectors(r, keys), vectors...))
+	q.sql = fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", r.SQL, from, keyEquals(r, values))
+	if len(ifChanged) > 0 {
+		var stored []string
+		for _, i := range ifChanged {
+			stored = append(stored, "t."+r.Columns[i].SQL+"::"+r.Columns[i].BaseSQL)
+		}
+		q.sql += fmt.Sprintf(" AND pg_catalog.record_image_ne(ROW(%s), ROW(%s))", list(stored), list(values[len(r.Table.Key):]))
+	}
+	return q, err
 }
 
 func (q *query) returning(p projection, take func(record.Row) error) {
@@ -75,36 +106,93 @@ func writable(r *catalog.Relation) (columns []int, names []string) {
 	return columns, names
 }
 
-func insertRows(r *catalog.Relation, changes []side.Change) (q query, err error) {
-	columns, names := writable(r)
-	vectors := make([]value.Vector, len(columns))
+// rowVectors returns some columns of the changes' rows.
+func rowVectors(r *catalog.Relation, columns []int, changes []side.Change) (vectors []value.Vector, err error) {
+	vectors = make([]value.Vector, len(columns))
 	var values []record.Value
-	for _, change := range changes {
-		if _, foreign := change.Key.Foreign(); foreign {
-			return q, fmt.Errorf("the key: %w", value.ErrFormat)
+	for n := 0; n < len(changes) && len(columns) > 0; n++ {
+		if _, foreign := changes[n].Key.Foreign(); foreign {
+			return vectors, fmt.Errorf("the key: %w", value.ErrFormat)
 		}
-		values = change.Row.Values(values[:0], len(r.Columns))
+		values = changes[n].Row.Values(values[:0], len(r.Columns))
 		for i, column := range columns {
 			if vectors[i], err = vectors[i].Append(r.Columns[column].Codec, values[column]); err != nil {
-				return q, fmt.Errorf("column %s: %w", names[i], err)
+				return vectors, fmt.Errorf("column %s: %w", r.Columns[column].SQL, err)
 			}
 		}
 	}
-	from, casts := q.bindVectors(r, columns, vectors)
-	q.sql = fmt.Sprintf("INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s", r.SQL, list(names), list(casts), from)
-	return q, nil
+	return vectors, nil
 }
 
-// compareStored checks that the rows which an INSERT returns are those that it was given.
-// They come in the order given; if they did not, the batch would be refused, not misjudged.
+// putRows makes q the statement that updates the rows which exist, and inserts the others. It returns q.returns of each.
+func (q *query) putRows(t *replayed, changes []side.Change) error {
+	r := t.Relation
+	columns, names := writable(r)
+	vectors, err := rowVectors(r, columns, changes)
+	from, casts := q.bindVectors(r, columns, vectors)
+	insert := fmt.Sprintf("INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM ", r.SQL, list(names), list(casts))
+	if t.upsert != "" {
+		if q.sql = insert + from + t.upsert; q.take != nil {
+			q.sql += " RETURNING " + q.returns.list()
+		}
+		return err
+	}
+	key := make([]string, len(r.Table.Key))
+	var assignments []string
+	for i, column := range columns {
+		if place := slices.Index(r.Table.Key, column); place >= 0 {
+			key[place] = casts[i]
+		} else if !r.Columns[column].AlwaysIdentity {
+			assignments = append(assignments, names[i]+" = "+casts[i])
+		}
+	}
+	returned, kept := "NULL", []string{"c"}
+	if q.take != nil {
+		returned, kept = q.returns.list(), nil
+		for i := range q.returns.chosen {
+			kept = append(kept, fmt.Sprint("c", i))
+		}
+	}
+	update := fmt.Sprintf("SELECT u.n, %s FROM u JOIN %s AS t ON %s", returned, r.SQL, keyEquals(r, key))
+	if len(assignments) > 0 {
+		update = fmt.Sprintf("UPDATE %s AS t SET %s FROM u WHERE %s RETURNING u.n, %s", r.SQL, list(assignments), keyEquals(r, key), returned)
+	}
+	// The insert reads all that the update returns before it writes, so it may take a value that the update frees.
+	given := fmt.Sprintf("WITH u AS MATERIALIZED (SELECT u.*, pg_catalog.row_number() OVER () AS n FROM %s), updated (n, %s) AS (%s)", from, list(kept), update)
+	insert += "u WHERE u.n NOT IN (SELECT n FROM updated)"
+	if q.sql = given + " " + insert; q.take != nil {
+		q.sql = fmt.Sprintf("%s, inserted AS (%s RETURNING %s) SELECT %s FROM updated UNION ALL SELECT * FROM inserted", given, insert, returned, list(kept))
+	}
+	return err
+}
+
+// compareStored checks that the rows which a statement returns are those that it was given.
 func compareStored(p projection, changes []side.Change) func(record.Row) error {
+	rows := make(map[string]record.Row, len(changes))
+	for _, change := range changes {
+		rows[string(change.Key)] = change.Row
+	}
+	altered := func(columns ...int) error {
+		var names []string
+		for _, i := range columns {
+			if p.Columns[i].Alters || len(columns) == 1 {
+				names = append(names, p.Columns[i].SQL)
+			}
+		}
+		return &badValueError{"22000", fmt.Sprintf("column %s would round, trim, pad or reword its value", strings.Join(names, " or "))}
+	}
 	var given, stored []record.Value
+	var key []byte
 	return func(row record.Row) error {
-		given, stored = changes[0].Row.Values(given[:0], len(p.Columns)), row.Values(stored[:0], len(p.Columns))
-		changes = changes[1:]
+		key = p.Table.AppendKeyOf(key[:0], row)
+		sent, ok := rows[string(key)]
+		if !ok {
+			return altered(p.Table.Key...)
+		}
+		given, stored = sent.Values(given[:0], len(p.Columns)), row.Values(stored[:0], len(p.Columns))
 		for _, i := range p.chosen {
 			if !bytes.Equal(given[i].Bytes, stored[i].Bytes) {
-				return &badValueError{"22000", fmt.Sprintf("column %s would round, trim, pad or reword its value", p.Columns[i].SQL)}
+				return altered(i)
 			}
 		}
 		return nil
