@@ -19,6 +19,4 @@ And I had left out the look for a lone op. A lone `delete` of a row that drivers
 
 **Cost.** One more round trip if a `get` beside a write finds no row, and one more statement for a `delete` that is not the last op. Beside two drivers that replaced the row without a pause, 39 transactions ended in 4 s, where about 500 had, most of them wrong.
 
-**What is left.** A write of that key that follows in the same transaction makes the driver's new row its own, so the second look passes. `TestPutOverwritesNoDriversRowThatItsTransactionReadAsAbsent` shows it. `RETURNING` cannot tell an insert from an update on a partitioned table before PostgreSQL 18, and I built nothing for it.
-Two transactions whose triggers each insert what the other reads can both look before either commits (`TestTriggersInsertsAllowNoWriteSkew`). Only a lock on the whole table, or one that each trigger takes, would stop that.
-From reading, a row that comes and goes again between the two looks is missed too.
+**Later.** Three holes in the second look were closed: [keys that have no row to lock](keys-that-have-no-row-to-lock.md).

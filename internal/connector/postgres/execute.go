@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -71,8 +70,12 @@ type transaction struct {
 	takenBytes []int
 	// rows has each op's row in the present try.
 	rows []record.Row
-	// secondLooks has a statement for each key that the present try found no row to lock for. actAs takes the application's role.
-	secondLooks, actAs []query
+	// relations has each op's table, and actAs takes the application's role.
+	relations []*catalog.Relation
+	actAs     []query
+	// unlocked has an op for each key that the present try found no row to lock for. overtaken is its error if a rival gives one a row.
+	unlocked  map[side.RowID]int
+	overtaken error
 	// probes has each write come with a read of its key, to tell why it wrote nothing.
 	probes, wasForbidden bool
 	passedOver           int
@@ -108,11 +111,11 @@ func (t *transaction) triesAgain(err error) bool {
 }
 
 func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
-	t.rows, t.secondLooks = make([]record.Row, len(t.Txn)), nil
+	t.rows, t.unlocked, t.overtaken = make([]record.Row, len(t.Txn)), map[side.RowID]int{}, errOvertaken
 	running, stop := context.WithCancel(ctx)
 	defer stop()
 	var full error
-	queries, err := s.translate(ctx, t, func(op int, row record.Row) error {
+	take := func(op int, row record.Row) error {
 		if err := record.CheckGrowth(row); err != nil && t.Txn[op].Kind != record.Get {
 			return err
 		}
@@ -121,7 +124,8 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 		}
 		t.rows[op], t.takenBytes[op] = row, max(len(row), t.takenBytes[op])
 		return full
-	})
+	}
+	opening, shares, err := s.begin(ctx, t)
 	if err != nil {
 		return side.Outcome{Err: s.refusal(err, t.Txn)}
 	}
@@ -131,10 +135,7 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 	}
 	defer release(ctx, conn)
 	conn.Conn().PgConn().Frontend().SetMaxBodyLen(maxResultRowBytes)
-	if err = run(running, conn, queries...); err == nil {
-		err = t.lookAgain(running, conn)
-	}
-	if err != nil {
+	if err = t.runOps(running, conn, opening, shares, take); err != nil {
 		if full != nil && running.Err() != nil {
 			// The driver would go on reading, and the server on sending, with the locks that the next try needs.
 			_ = conn.Conn().PgConn().Conn().Close()
@@ -145,7 +146,7 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 		}
 		return side.Outcome{Err: confirm(ctx, conn, s.refusal(cmp.Or(full, err), t.Txn))}
 	}
-	position, committed, err := commit(ctx, conn)
+	position, committed, err := commit(ctx, conn, t.Writes())
 	if err != nil {
 		if !t.Writes() || !committed && (isBadValue(err) || pgconn.SafeToRetry(err) || neverCommits[state.Code(err)]) {
 			err = confirm(ctx, conn, s.refusal(err, t.Txn))
@@ -159,10 +160,14 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 var neverCommits = map[string]bool{state.IdleInTransaction: true, state.LockNotAvailable: true}
 
 // commit returns a position that is not before the commit. An error that comes with committed is from asking for that.
-func commit(ctx context.Context, conn *pgxpool.Conn) (_ side.Position, committed bool, _ error) {
+func commit(ctx context.Context, conn *pgxpool.Conn, writes bool) (_ side.Position, committed bool, _ error) {
 	const askPosition = "SELECT pg_catalog.pg_current_wal_flush_lsn()"
-	results, err := conn.Conn().PgConn().Exec(ctx, "COMMIT; "+askPosition).ReadAll()
-	if len(results) == 0 || results[0].Err != nil {
+	statements := []string{"COMMIT", askPosition}
+	if writes {
+		statements = slices.Insert(statements, 0, commitBesideOthers)
+	}
+	results, err := conn.Conn().PgConn().Exec(ctx, strings.Join(statements, "; ")).ReadAll()
+	if at := len(statements) - 2; len(results) <= at || results[at].Err != nil {
 		return side.Position{}, false, withoutValues(err)
 	}
 	for state.Code(err) == state.LockNotAvailable { // planning it waits behind a lock on a catalog
@@ -194,66 +199,48 @@ func (s *Side) refusal(err error, txn side.Txn) error {
 	return fmt.Errorf("%w: %w", side.ErrUnavailable, err)
 }
 
-// translate returns all of a transaction but its COMMIT. Running it passes each op's row to take.
-func (s *Side) translate(ctx context.Context, t *transaction, take func(op int, row record.Row) error) ([]query, error) {
+// begin returns the statements that precede a transaction's ops: those that admit it, and those that lock the rows which it only reads.
+func (s *Side) begin(ctx context.Context, t *transaction) (opening, shares []query, err error) {
 	if err := s.forgetFormerIdentities(ctx, t.Txn); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	var shares, ops []query
 	var used needs
-	var relations []*catalog.Relation
 	var tables, locks []int64
-	stays := deletedKeys{}
 	writes, migrated := t.Writes(), false
+	t.relations = make([]*catalog.Relation, len(t.Txn))
 	for i, op := range t.Txn {
 		r, err := s.relation(ctx, op.Table)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		blank := query{returns: projectAll(r), take: func(row record.Row) error { return take(i, row) }}
-		q := blank
-		if err := q.operate(op); err != nil {
-			return nil, err
-		}
-		if used = used.with(r, op.Kind); writes && strings.HasPrefix(q.sql, "SELECT") || t.probes && op.Kind == record.Delete {
-			lock, err := t.share(r, op.Key)
+		if t.relations[i], used = r, used.with(r, op.Kind); writes && onlyReads(op) || t.probes && op.Kind == record.Delete {
+			lock, err := t.share(i)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			shares = append(shares, lock)
 		}
-		judged, err := t.judged(i, q, blank)
-		if err != nil {
-			return nil, err
-		}
-		stays.note(t, i, judged)
-		if ops = append(ops, judged...); !slices.Contains(tables, int64(r.OID)) {
-			relations, tables = append(relations, r), append(tables, int64(r.OID))
+		if !slices.Contains(tables, int64(r.OID)) {
+			tables = append(tables, int64(r.OID))
 		}
 		locks = append(locks, int64(xxh3.HashSeed(op.Key, uint64(r.OID))%stripes))
 		migrated = migrated || s.migrates(op.Table)
 	}
-	queries := []query{{sql: "BEGIN"}}
-	switch {
-	case writes: // It may have waited for a table's lock while that was replaced.
-		ops = slices.Concat(ops, slices.Collect(maps.Values(stays)), []query{checkIdentity(relations)})
-	case len(t.Txn) > 1 || t.missed:
-		queries[0].sql, ops = "BEGIN ISOLATION LEVEL REPEATABLE READ", append(ops, checkSnapshot(relations)...)
-	case len(t.Txn) == 1 && relations[0].Partitioned:
-		ops[0].judge = t.doubtMiss
+	opening = []query{{sql: "BEGIN"}}
+	if t.needsSnapshot() {
+		opening[0].sql = "BEGIN ISOLATION LEVEL REPEATABLE READ"
 	}
 	if s.config.Migration == "" {
-		var err error
 		if migrated, err = s.state.Installed(ctx); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if migrated {
-		queries = append(queries, fromState(s.state.Admit(tables, writes, t.knownAttempt)))
+		opening = append(opening, fromState(s.state.Admit(tables, writes, t.knownAttempt)))
 	}
-	if queries = append(queries, checkIdentity(relations), logSomething); writes {
+	if opening = append(opening, checkIdentity(t.tables()), logSomething); writes {
 		slices.Sort(locks)
-		queries = append(queries, query{
+		opening = append(opening, query{
 			sql:  fmt.Sprintf("SELECT pg_advisory_xact_lock(%d, stripe) FROM pg_catalog.unnest($1::int[]) AS stripe", stripeLockClass),
 			args: [][]byte{[]byte(state.ArrayText(slices.Compact(locks)))},
 		})
@@ -261,7 +248,63 @@ func (s *Side) translate(ctx context.Context, t *transaction, take func(op int, 
 	if len(s.config.AppUsers) > 0 {
 		t.actAs = []query{used.actAs(s.config.AppUsers)}
 	}
-	return slices.Concat(queries, shares, t.actAs, ops), nil
+	return opening, shares, nil
+}
+
+func (t *transaction) needsSnapshot() bool { return !t.Writes() && (len(t.Txn) > 1 || t.missed) }
+
+// tables returns each of the transaction's relations once.
+func (t *transaction) tables() (distinct []*catalog.Relation) {
+	for _, r := range t.relations {
+		if !slices.ContainsFunc(distinct, func(seen *catalog.Relation) bool { return seen.OID == r.OID }) {
+			distinct = append(distinct, r)
+		}
+	}
+	return distinct
+}
+
+// runOps runs all of a transaction but its COMMIT, and passes each op's row to take.
+func (t *transaction) runOps(ctx context.Context, conn *pgxpool.Conn, opening, shares []query, take func(op int, row record.Row) error) error {
+	if len(shares) > 0 { // The ops' statements depend on which rows there are to lock.
+		if err := run(ctx, conn, append(opening, shares...)...); err != nil {
+			return err
+		}
+		opening = nil
+	}
+	ops, err := t.translate(take)
+	if err == nil {
+		err = run(ctx, conn, slices.Concat(opening, t.actAs, ops)...)
+	}
+	if err != nil {
+		return err
+	}
+	return t.lookAgain(ctx, conn)
+}
+
+// translate returns the statements of the ops.
+func (t *transaction) translate(take func(op int, row record.Row) error) (ops []query, _ error) {
+	for i, op := range t.Txn {
+		blank := query{returns: projectAll(t.relations[i]), take: func(row record.Row) error { return take(i, row) }}
+		before, err := t.passOverRivals(i, &blank)
+		q := blank
+		if err := cmp.Or(err, q.operate(op)); err != nil {
+			return nil, err
+		}
+		judged, err := t.judged(i, q, blank)
+		if err != nil {
+			return nil, err
+		}
+		ops = append(append(ops, before...), judged...)
+	}
+	switch {
+	case t.Writes(): // It may have waited for a table's lock while that was replaced.
+		ops = append(ops, checkIdentity(t.tables()))
+	case t.needsSnapshot():
+		ops = append(ops, checkSnapshot(t.tables())...)
+	case len(t.Txn) == 1 && t.relations[0].Partitioned:
+		ops[0].judge = t.doubtMiss
+	}
+	return ops, nil
 }
 
 func (s *Side) migrates(t *record.Table) bool {

@@ -22,7 +22,7 @@ func (q *query) operate(op record.Op) error {
 	switch op.Kind {
 	case record.Get:
 	case record.Delete:
-		q.sql = fmt.Sprintf("DELETE FROM %s AS t WHERE %s", r.SQL, keyEquals(r, key))
+		q.sql = fmt.Sprintf("DELETE FROM %s AS t WHERE %s", r.SQL, keyEquals(r, key)+q.only)
 		q.returns, q.take = projection{}, nil
 		return nil
 	case record.Update, record.Add:
@@ -31,18 +31,31 @@ func (q *query) operate(op record.Op) error {
 		err = fmt.Errorf("%w: operation %d", side.ErrInvalid, op.Kind)
 	}
 	if len(assignments) > 0 {
-		q.sql = fmt.Sprintf("UPDATE %s AS t SET %s WHERE %s RETURNING %s", r.SQL, list(assignments), keyEquals(r, key), q.returns.list())
+		q.sql = fmt.Sprintf("UPDATE %s AS t SET %s WHERE %s RETURNING %s", r.SQL, list(assignments), keyEquals(r, key)+q.only, q.returns.list())
 		return err
 	}
-	q.sql = fmt.Sprintf("SELECT %s FROM %s AS t WHERE %s", q.returns.list(), r.SQL, keyEquals(r, key))
+	q.sql = fmt.Sprintf("SELECT %s FROM %s AS t WHERE %s", q.returns.list(), r.SQL, keyEquals(r, key)+q.only)
 	return err
+}
+
+// onlyReads reports whether an op's statement is a SELECT.
+func onlyReads(op record.Op) bool {
+	if op.Kind != record.Update && op.Kind != record.Add {
+		return op.Kind == record.Get
+	}
+	return !slices.ContainsFunc(op.Row.Values(nil, len(op.Table.Columns)), func(v record.Value) bool { return sets(op, v) })
+}
+
+// sets reports whether an update or an add sets the column for which it has v.
+func sets(op record.Op, v record.Value) bool {
+	return v.State == record.Present || v.State == record.Null && op.Kind == record.Update
 }
 
 func (q *query) assign(op record.Op) (assignments []string, err error) {
 	r := q.returns.Relation
 	for i, v := range op.Row.Values(nil, len(r.Columns)) {
 		column := r.Columns[i]
-		if v.State == record.Unchanged || op.Kind == record.Add && v.State == record.Null {
+		if !sets(op, v) {
 			continue
 		}
 		if r.Table.Columns[i].Generated || column.AlwaysIdentity {
@@ -89,7 +102,7 @@ func (q *query) insert(op record.Op) error {
 	}
 	onConflict := "NOTHING"
 	if op.Kind == record.Put && len(assignments) > 0 {
-		onConflict = "UPDATE SET " + list(assignments) + " WHERE " + keyEquals(r, proposedKey)
+		onConflict = "UPDATE SET " + list(assignments) + " WHERE " + keyEquals(r, proposedKey) + q.only
 	}
 	q.sql = fmt.Sprintf("INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE VALUES (%s) ON CONFLICT (%s) DO %s RETURNING %s",
 		r.SQL, list(names), list(parameters), list(key), onConflict, q.returns.list())

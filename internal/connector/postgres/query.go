@@ -35,6 +35,10 @@ type query struct {
 	judge func() error
 	// ifAny stands for a judge that gives this error if the statement has found a row.
 	ifAny error
+	// ifNone, if set, is called if the statement has found no row.
+	ifNone func()
+	// only is added to the condition by which an application's op finds its row.
+	only string
 }
 
 func fromState(s state.Statement) query { return query{sql: s.SQL, args: s.Args} }
@@ -225,6 +229,9 @@ func (q *query) read(result *pgconn.ResultReader, arena *value.Arena) error {
 }
 
 func (q *query) verdict(tag pgconn.CommandTag) error {
+	if q.ifNone != nil && tag.RowsAffected() == 0 {
+		q.ifNone()
+	}
 	if q.judge != nil {
 		return q.judge()
 	}

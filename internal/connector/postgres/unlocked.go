@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -13,24 +14,34 @@ import (
 )
 
 // Each statement of a transaction that writes has its own snapshot, so it locks the rows that it reads. Where there is no row,
-// only the gateway's transactions are kept out. A driver or a trigger may insert one, and later statements then see half of its transaction.
+// only the gateway's ops are kept out, and a driver or a trigger may insert one. So the ops on such a key pass over any row but
+// the transaction's own, and it commits only if all those keys are free of others' rows at one instant, after its last op.
 
 // notOwn holds for a visible row t that another transaction wrote. Its xmin is widened to the nearest full id, since a subtransaction has its own.
 const notOwn = `(SELECT pg_catalog.pg_xact_status((own + ((t.xmin::text::int8 - own + 2147483648) & 4294967295) - 2147483648)::text::xid8)
 	FROM (SELECT pg_catalog.pg_current_xact_id()::text::int8) AS x (own)) IS DISTINCT FROM 'in progress'`
 
-// share returns the statement that keeps a row as it is until the transaction ends, or notes that there is none.
+// ownRowSetting says whether the next op's key has a row of the transaction's own. The application may lack the right to read xmin.
+const ownRowSetting = "tidemark.own_row"
+
+// A look cannot see what a trigger has inserted and not yet committed. So every writer commits under a shared lock, and one that
+// has to look takes it alone first, in a database that has anything which may give a key a row unasked.
+var (
+	commitBesideOthers = fmt.Sprintf("SELECT pg_catalog.pg_advisory_xact_lock_shared(%d, %d)", stripeLockClass, stripes)
+	commitAlone        = query{sql: fmt.Sprintf(`SELECT pg_catalog.pg_advisory_xact_lock(%d, %d)
+		WHERE EXISTS (SELECT FROM pg_catalog.pg_trigger t JOIN pg_catalog.pg_proc p ON p.oid = tgfoid JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
+		              WHERE NOT tgisinternal AND nspname !~ '^_tidemark' OR proname IN ('RI_FKey_cascade_upd', 'RI_FKey_setdefault_upd', 'RI_FKey_setdefault_del'))
+		   OR EXISTS (SELECT FROM pg_catalog.pg_rewrite JOIN pg_catalog.pg_class c ON c.oid = ev_class WHERE relkind IN ('r', 'p'))`, stripeLockClass, stripes)}
+)
+
+func (t *transaction) keyOf(op int) side.RowID { return side.IDOf(t.Txn[op].Table, t.Txn[op].Key) }
+
+// share returns the statement that keeps an op's row as it is until the transaction ends, or notes that there is none.
 // It is apart from the read, since it needs the right to update, which the application may lack.
-func (t *transaction) share(r *catalog.Relation, key record.Key) (query, error) {
-	look := query{ifAny: errOvertaken}
-	values, err := look.bindKey(r, key)
-	if err != nil {
-		return query{}, err
-	}
-	look.sql = fmt.Sprintf("SELECT FROM %s AS t WHERE %s AND %s", r.SQL, keyEquals(r, values), notOwn)
-	q, err := ifFound(r, key, func(found bool) error {
+func (t *transaction) share(op int) (query, error) {
+	q, err := query{}.ifFound(t.relations[op], t.Txn[op].Key, func(found bool) error {
 		if !found {
-			t.secondLooks = append(t.secondLooks, look)
+			t.unlocked[t.keyOf(op)] = op
 		}
 		return nil
 	})
@@ -38,24 +49,64 @@ func (t *transaction) share(r *catalog.Relation, key record.Key) (query, error) 
 	return q, err
 }
 
-// deletedKeys has the looks for a row that follow a first try's deletes. They are repeated at the end, since a delete that finds no row locks none.
-type deletedKeys map[side.RowID]query
-
-// note takes the statements of an op. A later op on the key takes the place of an earlier one.
-func (d deletedKeys) note(t *transaction, i int, judged []query) {
-	op := t.Txn[i]
-	id := side.IDOf(op.Table, op.Key)
-	if delete(d, id); op.Kind == record.Delete && !t.probes && i < len(t.Txn)-1 {
-		d[id] = judged[len(judged)-1]
+// noteDelete has a first try's delete note its key if it finds no row, since it then locks none.
+// Only a try with probes can tell a rival's row from one that a policy hides.
+func (t *transaction) noteDelete(op int, q *query) {
+	q.ifNone = func() {
+		if _, noted := t.unlocked[t.keyOf(op)]; !noted && !t.probes {
+			t.unlocked[t.keyOf(op)], t.overtaken = op, errNoRowWritten
+		}
 	}
+}
+
+// passOverRivals returns what must precede an op on a key that could not be locked, and has q find only the transaction's own row.
+func (t *transaction) passOverRivals(op int, q *query) ([]query, error) {
+	if _, unlocked := t.unlocked[t.keyOf(op)]; !unlocked {
+		return nil, nil
+	} else if !t.Txn[:op].Writes() {
+		q.only = " AND false"
+		return nil, nil
+	}
+	q.only = " AND pg_catalog.current_setting('" + ownRowSetting + "')::bool"
+	var ask query
+	own, err := ask.rowAt(t.relations[op], t.Txn[op].Key, "NOT "+notOwn)
+	ask.sql = fmt.Sprintf("SELECT pg_catalog.set_config('%s', EXISTS (%s)::text, true)", ownRowSetting, own)
+	return t.withOwnRights(ask), err
+}
+
+// rowAt binds a key, and returns the SQL that finds its row t if that meets a condition.
+func (q *query) rowAt(r *catalog.Relation, key record.Key, condition string) (string, error) {
+	values, err := q.bindKey(r, key)
+	if err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("SELECT FROM %s AS t WHERE %s AND %s", r.SQL, keyEquals(r, values), condition), nil
+}
+
+// withOwnRights has queries run with the rights that took the locks. What follows, such as a deferred trigger, has the application's again.
+func (t *transaction) withOwnRights(queries ...query) []query {
+	return slices.Concat([]query{{sql: "SET LOCAL role TO DEFAULT"}, {sql: "SET LOCAL row_security TO off"}}, queries, t.actAs)
 }
 
 // lookAgain fails if another transaction has given a row to a key that this one could not lock. It follows the last op, when every other lock is held.
 func (t *transaction) lookAgain(ctx context.Context, conn *pgxpool.Conn) error {
-	if len(t.secondLooks) == 0 || len(t.Txn) == 1 && !t.probes {
+	for i, op := range t.Txn {
+		if op.Kind == record.Put || op.Kind == record.Insert { // its row keeps rivals out
+			delete(t.unlocked, t.keyOf(i))
+		}
+	}
+	if len(t.unlocked) == 0 || len(t.Txn) == 1 && !t.probes {
 		return nil
 	}
-	// It looks with the rights that took the locks. Deferred triggers have yet to run, with the application's.
-	own := []query{{sql: "SET LOCAL role TO DEFAULT"}, {sql: "SET LOCAL row_security TO off"}}
-	return run(ctx, conn, slices.Concat(own, t.secondLooks, t.actAs)...)
+	look := query{ifAny: t.overtaken}
+	var rivals []string
+	for _, op := range t.unlocked {
+		rival, err := look.rowAt(t.relations[op], t.Txn[op].Key, notOwn)
+		if err != nil {
+			return err
+		}
+		rivals = append(rivals, rival)
+	}
+	look.sql = strings.Join(rivals, " UNION ALL ")
+	return run(ctx, conn, t.withOwnRights(commitAlone, look)...)
 }

@@ -2,13 +2,13 @@ package postgres_test
 
 import (
 	"errors"
+	"fmt"
 	"net/url"
 	"sync"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -99,14 +99,13 @@ func TestDeleteOfARowThatDriversKeepReplacingIsNotDropped(t *testing.T) {
 	}
 }
 
-// Both have looked again before either commits.
+// Each has run its ops before either commits.
 func TestTriggersInsertsAllowNoWriteSkew(t *testing.T) {
 	f := parallel(t, legs+`CREATE TABLE pay (id int PRIMARY KEY);
 		CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO leg VALUES (NEW.id, 5); RETURN NEW; END';
 		CREATE TRIGGER book AFTER INSERT ON pay FOR EACH ROW EXECUTE FUNCTION book();
 		CREATE CONSTRAINT TRIGGER await AFTER INSERT ON pay INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION await()`)
 	gate := f.session(pgtest.Admin)
-	var verdict error
 	for id := 0; id < 6; id += 2 { // the keys of one pair may share a stripe
 		gate.do("SELECT pg_advisory_lock(1)")
 		one := f.executeLater(f.op(record.Get, "leg", id+1), f.op(record.Insert, "pay", id))
@@ -116,19 +115,53 @@ func TestTriggersInsertsAllowNoWriteSkew(t *testing.T) {
 		gate.do("SELECT pg_advisory_unlock(1)")
 		first, second := <-one, <-other
 		f.ok(errors.Join(first.Err, second.Err))
-		if first.Rows[0] == nil && second.Rows[0] == nil {
-			verdict = errors.New("each missed the other's leg")
-		}
+		f.require(first.Rows[0] != nil || second.Rows[0] != nil, "each missed the other's leg")
 	}
-	knownbug.Expect(t, "a trigger's insert takes none of the gateway's locks", "each missed", verdict)
 }
 
 func TestPutOverwritesNoDriversRowThatItsTransactionReadAsAbsent(t *testing.T) {
 	f := parallel(t, legs)
 	got := f.around(f.op(record.Get, "leg", 1), "INSERT INTO leg VALUES (1, -5)", f.op(record.Put, "leg", 1, 7))
-	var verdict error
-	if got.Rows[0] == nil && f.text("SELECT amount::text FROM leg") != "-5" {
-		verdict = errors.New("the driver's row was overwritten unread")
+	f.require(got.Rows[0] != nil, "the driver's row was overwritten unread")
+	f.want("SELECT amount::text FROM leg", "7")
+}
+
+func TestNoWriteTakesOverADriversRowThatItsTransactionReadAsAbsent(t *testing.T) {
+	f := parallel(t, legs)
+	for id, kind := range []record.OpKind{record.Update, record.Add, record.Delete} {
+		write := f.op(record.Delete, "leg", id)
+		if kind != record.Delete {
+			write = f.op(kind, "leg", id, 7)
+		}
+		f.exec("UPDATE gate SET n = 0")
+		got := f.around(f.op(record.Get, "leg", id), fmt.Sprintf("INSERT INTO leg VALUES (%d, -5)", id), write)
+		f.require(got.Rows[0] != nil, "op %d changed a row that the transaction read as absent", kind)
 	}
-	knownbug.Expect(t, "a put after a get of no row", "overwritten unread", verdict)
+}
+
+func TestTransactionThatWritesSeesNoHalfOfAPaymentThatComesAndGoes(t *testing.T) {
+	f := parallel(t, legs+`CREATE TABLE exit (id int PRIMARY KEY, n int); INSERT INTO exit VALUES (1, 0);
+		CREATE FUNCTION linger() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0 AS 'BEGIN PERFORM pg_advisory_xact_lock(2); RETURN NEW; END';
+		CREATE TRIGGER linger BEFORE UPDATE ON exit FOR EACH ROW EXECUTE FUNCTION linger()`)
+	gate := f.session(pgtest.Admin).do("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+	later := f.executeLater(f.op(record.Get, "leg", 1), f.op(record.Add, "gate", 1, 1), f.op(record.Get, "leg", 2), f.op(record.Add, "exit", 1, 1))
+	f.awaitWaiters(1)
+	f.exec("INSERT INTO leg VALUES (1, -5), (2, 5)")
+	gate.do("SELECT pg_advisory_unlock(1)")
+	f.await("EXISTS (SELECT FROM pg_locks JOIN pg_database AS d ON d.oid = database WHERE NOT granted AND objid = 2 AND datname = current_database())")
+	f.exec("DELETE FROM leg")
+	gate.do("SELECT pg_advisory_unlock(2)")
+	got := <-later
+	f.ok(got.Err)
+	f.require(got.Rows[0] == nil && got.Rows[2] == nil, "it read %q", got.Rows)
+}
+
+func TestTransactionReadsItsOwnNewRowUnderGrantsOnColumns(t *testing.T) {
+	f := parallel(t, legs)
+	f.admin("GRANT " + pgtest.App + " TO " + pgtest.Migrator)
+	f.admin("REVOKE SELECT ON leg FROM " + pgtest.App + "; GRANT SELECT (id, amount) ON leg TO " + pgtest.App)
+	got := f.execute(f.op(record.Get, "leg", 1), f.op(record.Put, "leg", 1, 5), f.op(record.Add, "leg", 1, 2), f.op(record.Get, "leg", 1))
+	f.ok(got.Err)
+	f.require(got.Rows[0] == nil && got.Rows[3] != nil, "it read %q", got.Rows)
+	f.want("SELECT amount::text FROM leg", "7")
 }

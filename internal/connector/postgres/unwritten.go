@@ -48,7 +48,7 @@ func (t *transaction) judged(i int, q, blank query) ([]query, error) {
 		q.judge = judge
 		return []query{q}, nil
 	}
-	probe := query{returns: q.returns, take: func(row record.Row) error { stored = row; return nil }}
+	probe := query{returns: q.returns, only: q.only, take: func(row record.Row) error { stored = row; return nil }}
 	err := probe.operate(record.Op{Kind: record.Get, Key: op.Key})
 	if op.Kind == record.Insert { // it waits for a rival's commit, so the rival's row shows only afterwards
 		before := probe
@@ -60,7 +60,7 @@ func (t *transaction) judged(i int, q, blank query) ([]query, error) {
 	}
 	probe.sql += " FOR NO KEY UPDATE"
 	// The lock passes over a row that a policy lets this user read and not update.
-	after, err := ifFound(q.returns.Relation, op.Key, func(found bool) error {
+	after, err := query{}.ifFound(q.returns.Relation, op.Key, func(found bool) error {
 		return cmp.Or(errIf(found && stored == nil && t.rows[i] == nil, errPassedOver), judge())
 	})
 	return []query{probe, q, after}, err
@@ -75,24 +75,25 @@ const keptByPolicy = `pg_catalog.row_security_active(%d::oid)
 // It need not have changed: a soft delete that is sent again may find nothing to do.
 func (t *transaction) judgedDelete(i int, q, blank query) ([]query, error) {
 	r, key := blank.returns.Relation, t.Txn[i].Key
-	stays, err := ifFound(r, key, func(found bool) error {
+	t.noteDelete(i, &q)
+	stays, err := query{}.ifFound(r, key, func(found bool) error {
 		return cmp.Or(errIf(found && !t.probes, errNoRowWritten), errIf(found, errPassedOver))
 	})
 	if err != nil || !t.probes {
 		return []query{q, stays}, err
 	}
 	var existed bool
-	before, err := ifFound(r, key, func(found bool) error { existed = found; return nil })
+	before, err := query{only: q.only}.ifFound(r, key, func(found bool) error { existed = found; return nil })
 	blank.judge = func() error { return errIf(t.rows[i] != nil && !existed, errPassedOver) }
 	stays.sql += " AND " + fmt.Sprintf(keptByPolicy, r.OID)
 	err = cmp.Or(err, blank.operate(record.Op{Kind: record.Get, Key: key}))
 	return []query{before, q, stays, blank}, err
 }
 
-// ifFound returns a query that looks for a key's row, and fails if judge does.
-func ifFound(r *catalog.Relation, key record.Key, judge func(found bool) error) (query, error) {
+// ifFound makes q a query that looks for a key's row, and fails if judge does.
+func (q query) ifFound(r *catalog.Relation, key record.Key, judge func(found bool) error) (query, error) {
 	found := false
-	q := query{returns: projectKey(r).restyled(), take: func(record.Row) error { found = true; return nil }, judge: func() error { return judge(found) }}
+	q.returns, q.take, q.judge = projectKey(r).restyled(), func(record.Row) error { found = true; return nil }, func() error { return judge(found) }
 	err := q.operate(record.Op{Kind: record.Get, Key: key})
 	return q, err
 }
