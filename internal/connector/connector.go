@@ -29,17 +29,31 @@ func schemeOf(url string) string {
 // Opener opens any database that Tidemark supports.
 func Opener(network *transport.Network) side.Opener {
 	return func(ctx context.Context, config side.Config) (side.Side, error) {
-		switch schemeOf(config.URL) {
-		case rowstore.Scheme:
-			return side.Opened(rowstore.Open(ctx, network, config))
-		case docstore.Scheme:
-			return side.Opened(docstore.Open(ctx, network, config))
-		case "postgres", "postgresql":
-			return side.Opened(postgres.Open(ctx, config))
-		case "mongodb", "mongodb+srv":
-			return side.Opened(mongo.Open(ctx, config))
-		default:
-			return side.Side{}, errors.New("the URL must start with postgres://, mongodb://, mongodb+srv://, rowstore:// or docstore://")
-		}
+		return showingRestores(open(ctx, network, config))
 	}
+}
+
+func open(ctx context.Context, network *transport.Network, config side.Config) (side.Side, error) {
+	switch schemeOf(config.URL) {
+	case rowstore.Scheme:
+		return side.Opened(rowstore.Open(ctx, network, config))
+	case docstore.Scheme:
+		return side.Opened(docstore.Open(ctx, network, config))
+	case "postgres", "postgresql":
+		return side.Opened(postgres.Open(ctx, config))
+	case "mongodb", "mongodb+srv":
+		return side.Opened(mongo.Open(ctx, config))
+	default:
+		return side.Side{}, errors.New("the URL must start with postgres://, mongodb://, mongodb+srv://, rowstore:// or docstore://")
+	}
+}
+
+// showingRestores refuses a side that has no way to show that it has gone back in time. The
+// leader makes the checks that a side offers, so one that offered none would pass for whole.
+func showingRestores(s side.Side, err error) (side.Side, error) {
+	if err == nil && s.As.Bookmarker == nil && s.As.Witnessed == nil {
+		s.Close()
+		return side.Side{}, errors.New("the database's connector cannot show whether it has been restored: it is neither a Bookmarker nor Witnessed")
+	}
+	return s, err
 }

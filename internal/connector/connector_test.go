@@ -16,3 +16,18 @@ func TestUnknownSchemeIsRefusedWithoutItsPassword(t *testing.T) {
 		}
 	}
 }
+
+// traceless is a store with no optional interface.
+type traceless struct {
+	side.Store
+	closed bool
+}
+
+func (s *traceless) Close() { s.closed = true }
+
+func TestSideThatCannotShowARestoreIsRefused(t *testing.T) {
+	store := new(traceless)
+	if opened, err := showingRestores(side.Of(store), nil); opened.Store != nil || err == nil || !strings.Contains(err.Error(), "restored") || !store.closed {
+		t.Errorf("it gave %v, %v, and closed is %v", opened, err, store.closed)
+	}
+}

@@ -64,8 +64,12 @@ func (s *Side) Bookmark(ctx context.Context, read uint64) (uint64, error) {
 		side.ErrLostData, changestream.TimeOf(read).UTC().Format(time.RFC3339), kept)
 }
 
-// MoveBookmark implements side.Bookmarker.
+// MoveBookmark implements side.Bookmarker. The shards that have no bookmark answer a roll call first,
+// so a backup that has this move also has the record of that call.
 func (s *Side) MoveBookmark(ctx context.Context, from, to uint64) (bool, error) {
+	if err := s.markReadShards(ctx); err != nil {
+		return false, err
+	}
 	err := call.Limited(ctx, func(ctx context.Context) error {
 		return s.guards.MoveBookmarks(ctx, func(ctx context.Context, work func(context.Context) error) error {
 			_, err := s.transact(ctx, forMigration, func(ctx context.Context, _ int) error {

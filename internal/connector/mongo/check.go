@@ -45,7 +45,7 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 		}
 		problems = append(problems, more...)
 	}
-	return append(append(problems, s.logWarnings(login)...), s.tableWarnings()...), nil
+	return append(problems, s.tableWarnings()...), nil
 }
 
 var noAccessControl = side.Problem{

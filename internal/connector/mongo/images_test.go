@@ -207,10 +207,12 @@ func updatesGiveEveryCommit(t *testing.T, c *mongotest.Cluster) {
 
 	// A user who may not list the shards gets the router's own stream, whose positions are the same.
 	f.require(f.readsByShard(), "the log reads one stream")
+	f.require(!f.risksUnlistedShards(), "a user who may list the shards is a risk")
 	f.okay(durably(f.ctx, c.Admin.Database("admin"), doc("revokePrivilegesFromRole", "tidemark_"+f.database.Name,
 		"privileges", bson.A{doc("resource", doc("db", "config", "collection", "shards"), "actions", bson.A{"find"})})))
 	f.ok(f.side.routers.Refresh(f.ctx))
 	f.require(!f.readsByShard(), "the log reads the shards apart")
+	f.require(f.risksUnlistedShards(), "a user who may not list the shards is no risk")
 	merged := f.changesSince(start)
 	f.wantEveryCommit(merged)
 	f.require(slices.EqualFunc(byShard, merged, func(a, b side.Change) bool {

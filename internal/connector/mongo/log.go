@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/changelog"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -12,12 +11,21 @@ import (
 
 // OpenLog opens the change stream of Config.Tables.
 func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, error) {
-	if request.Farthest != nil { // the log is replay's
-		if err := s.requireLastMoves(ctx, request.After); err != nil {
-			return nil, err
-		}
+	if request.Farthest == nil { // the log is not replay's
+		return s.logDatabase().Open(ctx, request)
 	}
-	return s.logDatabase().Open(ctx, request)
+	if err := s.requireLastMoves(ctx, request.After); err != nil {
+		return nil, err
+	}
+	log, err := s.logDatabase().Open(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.enrollReadShards(ctx, log.(*changelog.Log).ByShard()); err != nil {
+		log.Close()
+		return nil, err
+	}
+	return log, nil
 }
 
 func (s *Side) logDatabase() *changelog.Database {
@@ -44,17 +52,6 @@ func (s *Side) excuse(ctx context.Context, commit uint64, missing string) error 
 		return fmt.Errorf("%w: %s", side.ErrHistoryLost, missing)
 	}
 	return err
-}
-
-// logWarnings tells a user who may not list the shards what that costs.
-func (s *Side) logWarnings(login access.Login) []side.Problem {
-	if !s.sharded() || login.Allows("config", "shards", "find") {
-		return nil
-	}
-	return []side.Problem{{
-		Text: "Tidemark may not list the shards, so the way back reads them through one change stream, which is several times slower, and the removal of a shard or the restore of one that is added can go unnoticed",
-		Fix:  login.Grant("tidemark_shards_"+s.db.Name(), `{resource: {db: "config", collection: "shards"}, actions: ["find"]}`), Warning: true,
-	}}
 }
 
 // SkippedFor implements side.Skipper.

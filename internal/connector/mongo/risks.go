@@ -8,5 +8,7 @@ import (
 
 // Risks implements side.Lifecycle.
 func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
-	return side.FindProblems(ctx) // One finder a line.
+	return side.FindProblems(ctx, // One finder a line.
+		s.unlistedShards,
+	)
 }

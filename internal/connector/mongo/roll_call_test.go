@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/guard"
@@ -64,4 +65,11 @@ func restoreToTheMakingOfARoll(t *testing.T, twin int) {
 	f.ok(f.side.Retire(f.ctx, true))
 	left, err := f.side.db.ListCollectionNames(f.ctx, doc("name", doc("$regex", "roll")))
 	f.require(err == nil && len(left) == 1, "the rolls %q are left, want only the one that the shard holds back: %v", left, err)
+}
+
+func (f *fixture) risksUnlistedShards() bool {
+	f.Helper()
+	risks, err := f.side.Risks(f.ctx)
+	f.ok(err)
+	return slices.ContainsFunc(risks, func(p side.Problem) bool { return p.Lost == "unlisted_shards" })
 }

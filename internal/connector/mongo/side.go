@@ -85,6 +85,7 @@ type Side struct {
 	// lastReading is the clock's, for reads that need not be at the present.
 	lastReading atomic.Pointer[timedReading]
 	guards      *guard.Set
+	rolls       rollCalls
 	locks       *keylock.Locks
 	hollows     hollows
 	// known is a recent view, for the transactions that stay away from home.
@@ -150,6 +151,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 		return nil, fmt.Errorf("connect to MongoDB: %w", err)
 	}
 	s := &Side{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin"), announcing: chansync.NewLock()}
+	s.rolls.marking = chansync.NewLock()
 	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
 	s.guards, s.loads = guard.New(s.control, config.Migration, config.Placement), newLoadLimits(config.Placement)
 	err = s.admin.RunCommand(ctx, doc("hello", 1)).Decode(&s.server)

@@ -22,4 +22,16 @@ type RollCaller interface {
 	// CallRoll gives a witness to each such part. It fails with ErrLostData, until
 	// RenewLog, if one has gone back to before an earlier call.
 	CallRoll(ctx context.Context) error
+	// MarkWrites makes sure that CallRoll notices the loss of any write so far, and fails
+	// as that does. It is cheap while there is no such part.
+	MarkWrites(ctx context.Context) error
+}
+
+// MarkWrites comes between writes to a standby and the reads that prove them. A
+// restore then either shows in those reads, or in the next roll call.
+func (s Side) MarkWrites(ctx context.Context) error {
+	if s.As.RollCaller == nil {
+		return nil
+	}
+	return s.As.RollCaller.MarkWrites(ctx)
 }

@@ -264,8 +264,14 @@ func (f *Follower) startAudit(ctx context.Context) {
 	go func() {
 		defer f.wake.Raise()
 		defer close(a.done)
-		a.doubted, a.err = f.checker.doubt(ctx, beliefs)
+		if a.err = f.checker.markWrites(ctx); a.err == nil {
+			a.doubted, a.err = f.checker.doubt(ctx, beliefs)
+		}
 	}()
+}
+
+func (c Checker) markWrites(ctx context.Context) error {
+	return plan.Blame(c.Direction.Standby.MarkWrites(ctx), false, 0)
 }
 
 // endAudit brings the doubted keys up to the lane's cursor, and reads them there.

@@ -136,6 +136,9 @@ func (t *trial) judge(ctx context.Context, checker Checker, rewrite replay.Rewri
 	if err != nil || len(repairs) == 0 {
 		return verdicts, err
 	}
+	if err := checker.markWrites(ctx); err != nil {
+		return nil, err
+	}
 	if verdicts, err = t.compare(ctx, checker); err != nil {
 		return nil, err
 	}

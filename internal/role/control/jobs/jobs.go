@@ -51,6 +51,9 @@ func (r *Runner) Run(ctx context.Context, migrationID string, job plan.Job, step
 	case plan.Edit:
 		err = r.edit(ctx, now, job, steps)
 	case plan.Sweep:
+		if err = plan.Blame(now.Direction.Standby.MarkWrites(ctx), false, 0); err != nil {
+			break
+		}
 		if err = r.sweep(ctx, now, job, steps); err == nil {
 			err = errors.Join(r.writeAnew(ctx, now, job), r.recount(ctx, now, job, steps), r.dateMoves(ctx, now, job, steps))
 		}
