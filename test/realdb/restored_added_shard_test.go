@@ -53,6 +53,7 @@ func TestShardThatIsRestoredToBeforeItsFirstRollCallIsNoticed(t *testing.T) {
 func TestRestoredShardThatWasAddedAfterTheStartIsNoticed(t *testing.T) {
 	m := migrate(t, setup{schema: acct, mongo: mongotest.Options{Shards: 1}})
 	restoreAround := func(write func()) {
+		m.cli.Ready() // the workers have their orders
 		m.onControlNodes((*local.Node).Pause)
 		m.ok(m.mongo.AddShard(m.Context()))
 		added := m.mongo.Sets[len(m.mongo.Sets)-1]
