@@ -53,12 +53,11 @@ func TestCheckWarnsOfWhatStaysBehind(t *testing.T) {
 		CREATE TABLE invoices (name text PRIMARY KEY DEFAULT md5('INV-' || nextval('numbers')), person int REFERENCES people, open bool);
 		CREATE UNIQUE INDEX one_open ON invoices (person) WHERE open`)
 	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, "m.yaml"), fmt.Appendf(nil, "name: x\nsource: {url: %q, app_users: [payments]}\ntarget: {url: %q, app_users: [payments]}\naccept_lost: [one_email, invoices.name]",
+	must(t, os.WriteFile(filepath.Join(dir, "m.yaml"), fmt.Appendf(nil, "name: x\nsource: {url: %q, app_users: [payments]}\ntarget: {url: %q, app_users: [payments]}\naccept_lost: [one_email, invoices.name, invoices_person_fkey, people.tags.values]",
 		pg.URL(pgtest.Migrator), target.MigratorURL), 0o600))
 	text := run(t, dir, "tidemark check -f m.yaml")
 	for words, want := range map[string]bool{
 		"by_tag on people is of the type gin, so the target will not have it": true,
-		"defaults and generated columns (2), foreign keys (1)":                true,
 		"one_email":     false,
 		"one_open":      false,
 		"by_email":      false,

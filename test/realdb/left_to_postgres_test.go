@@ -106,18 +106,6 @@ func TestGatewayRefusesACompositeThatCannotComeBack(t *testing.T) {
 	knownbug.Expect(t, "a misspelled literal of a type that only PostgreSQL reads blocks the rollback", "would reword", verdict)
 }
 
-func TestDeleteCascadesWhileMongoDBIsLive(t *testing.T) {
-	m := migrate(t, setup{schema: `CREATE TABLE bill (id int PRIMARY KEY); INSERT INTO bill VALUES (1);
-		CREATE TABLE line (id int PRIMARY KEY, bill int REFERENCES bill ON DELETE CASCADE); INSERT INTO line VALUES (1, 1)`})
-	m.cutover()
-	m.remove("bill", 1)
-	var verdict error
-	if m.count("line", bson.M{}) > 0 {
-		verdict = errors.New("the orphan stays")
-	}
-	knownbug.Expect(t, "foreign keys, checks and triggers do nothing while MongoDB is live", "orphan", verdict)
-}
-
 func TestNullInADomainThatTakesNoneIsRefusedOnBothSides(t *testing.T) {
 	m := migrate(t, setup{schema: `CREATE DOMAIN given AS int NOT NULL; CREATE DOMAIN amount AS given;
 		CREATE TABLE pay (id int PRIMARY KEY, amount amount);

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
 )
@@ -70,7 +71,9 @@ type AbortReport struct {
 // CheckReport lists what stands in a migration's way, and estimates it.
 type CheckReport struct {
 	Problems []side.Problem `json:"problems"`
-	Tables   int            `json:"tables"`
+	// Takeover is all that the application takes over, whether or not the file has accepted it.
+	Takeover []record.Takeover `json:"takeover"`
+	Tables   int               `json:"tables"`
 	side.Size
 	// Seconds estimates the time to ready, and SweepSeconds that of one sweep.
 	Seconds      float64 `json:"estimated_seconds"`

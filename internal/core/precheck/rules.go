@@ -64,10 +64,10 @@ func LostRules(target side.Side, tables []*record.Table, accepted []string) (los
 
 // Unaccepted returns the problems whose Lost names are not among the accepted.
 func Unaccepted(problems []side.Problem, accepted []string) []side.Problem {
-	return slices.DeleteFunc(slices.Clone(problems), func(p side.Problem) bool { return slices.Contains(accepted, p.Lost) })
+	return slices.DeleteFunc(slices.Clone(problems), func(p side.Problem) bool { return p.AsTakeover().AcceptedBy(accepted...) })
 }
 
-// ruleProblems ends with the line that accepts every lost rule, the other losses that the source has found, and the risks.
+// ruleProblems ends with the line that accepts every lost rule, the other losses that the source has found, the risks and the takeovers.
 func ruleProblems(target side.Side, tables []*record.Table, accepted []string, others, risks []side.Problem) (problems []side.Problem) {
 	for _, rule := range LostRules(target, tables, accepted) {
 		problems = append(problems, side.Problem{Table: rule.Table, Text: rule.String(), Fix: rule.WayOn(), Lost: rule.Name})
@@ -87,14 +87,22 @@ func ruleProblems(target side.Side, tables []*record.Table, accepted []string, o
 	if len(risks) > 0 {
 		summary = append(summary, "the setup has "+human.Plural(len(risks), "risk"))
 	}
-	if len(problems) == 0 {
-		return nil
-	}
 	names := slices.Clone(accepted)
 	for _, p := range problems {
 		if !slices.Contains(names, p.Lost) {
 			names = append(names, p.Lost)
 		}
+	}
+	known := len(names)
+	for _, duty := range Duties(tables, accepted) {
+		problems = append(problems, side.Problem{Text: duty.String(), Fix: "have the application " + duty.Task + ", and name it in accept_lost"})
+		names = append(names, duty.Names...)
+	}
+	if len(names) > known {
+		summary = append(summary, "the application takes over "+human.Plural(len(names)-known, "task"))
+	}
+	if len(problems) == 0 {
+		return nil
 	}
 	return append(problems, side.Problem{
 		Text: strings.Join(summary, ", and ") + ", which the migration file has to accept by name",

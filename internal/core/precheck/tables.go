@@ -30,6 +30,7 @@ func Tables(ctx context.Context, source side.Side, file spec.File, planned ...*r
 		Waive(tables, file.AcceptLost)
 	}
 	keepWaivers(tables, planned)
+	settleTakeovers(tables)
 	return slices.DeleteFunc(tables, func(t *record.Table) bool { return ProblemOf(problems, t.Name) != nil }), problems, nil
 }
 

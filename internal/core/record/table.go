@@ -139,6 +139,8 @@ type Table struct {
 	Alike []string `json:"-"`
 	// RuleColumns has the columns that each uniqueness or exclusion rule reads, by its name. Only a fresh description has them.
 	RuleColumns map[string][]int `json:"-"`
+	// Takeovers are what the source does for the table and the target will not. Only a fresh description has them.
+	Takeovers []Takeover `json:"-"`
 
 	// Former has the Number of each column that has been dropped or renamed, by a name that the log may still use.
 	Former map[string]int `json:"former,omitempty"`

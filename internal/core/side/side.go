@@ -163,6 +163,8 @@ type Problem struct {
 	Lacks string `json:"-" db:"-"`
 	// Lost, if set, is the name by which accept_lost removes the problem.
 	Lost string `json:"-" db:"-"`
+	// Takeover, if set, makes a risk a duty of the application's, which init accepts. It is never set for a lost write or a leak.
+	Takeover record.TakeoverKind `json:"-" db:"-"`
 	// Missing says that the table does not exist.
 	Missing bool `json:"-" db:"-"`
 }

@@ -153,13 +153,13 @@ func TestStarterParsesAndShowsTheDefaultMapping(t *testing.T) {
 	}
 	text := string(spec.Starter(spec.File{
 		Name: "k", Source: spec.Endpoint{URL: "postgres://u:s3cret@h/d", AppUsers: []string{"a, b"}}, Target: spec.Endpoint{URL: "mongodb://u:${SOURCE_PASSWORD}@t/d"},
-	}, tables))
+	}, tables, []record.Takeover{{Name: tables[2].Name, Kind: record.CheckTakeover, Table: tables[2].Name}}))
 	head, rest, _ := strings.Cut(text, "# tables:")
 	listed, _, _ := strings.Cut(rest, "\n\n")
 	_, rules, _ := strings.Cut(rest, "# mapping:")
 	for uncommented, text := range []string{text, head + strings.ReplaceAll("tables:"+listed+"\nmapping:"+rules, "\n# ", "\n")} {
 		file, err := spec.Parse([]byte(text), env)
-		if err != nil || strings.Contains(text, "s3cret") || strings.Contains(text, "TARGET_PASSWORD") || file.Source.AppUsers[0] != "a, b" ||
+		if err != nil || strings.Contains(text, "s3cret") || strings.Contains(text, "TARGET_PASSWORD") || file.Source.AppUsers[0] != "a, b" || file.AcceptLost[0] != tables[2].Name ||
 			uncommented == 1 && file.Tables[2] != tables[2].Name {
 			t.Fatalf("%s\ngives %+v, %v", text, file, err)
 		}

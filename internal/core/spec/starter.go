@@ -30,13 +30,13 @@ target:
 `
 
 // Starter returns a commented migration file with the name and the endpoints of
-// seed, for these tables. A password that is not a ${NAME} already is replaced by
+// seed, for these tables, which accepts these takeovers. A password that is not a ${NAME} already is replaced by
 // ${SOURCE_PASSWORD} or ${TARGET_PASSWORD}.
-func Starter(seed File, tables []*record.Table) []byte {
+func Starter(seed File, tables []*record.Table, takeovers []record.Takeover) []byte {
 	file := fmt.Appendf(nil, starterHead, quoteValue(seed.Name),
 		starterURL(seed.Source.URL, "${SOURCE_PASSWORD}"), quoteList(seed.Source.AppUsers),
 		starterURL(seed.Target.URL, "${TARGET_PASSWORD}"), quoteList(seed.Target.AppUsers))
-	if len(tables) == 0 {
+	if file = appendTakeovers(file, takeovers); len(tables) == 0 {
 		return file
 	}
 	file = append(file, "\n# Every table is migrated, new ones too, unless you list some.\n# tables:\n"...)
@@ -47,6 +47,24 @@ func Starter(seed File, tables []*record.Table) []byte {
 	mapped, _ := mapping.Apply(tables, nil) // check reports the problems
 	for _, t := range mapped {
 		file = appendTableRule(file, t)
+	}
+	return file
+}
+
+// appendTakeovers gives each a line, under its kind's duty.
+func appendTakeovers(file []byte, takeovers []record.Takeover) []byte {
+	if len(takeovers) > 0 {
+		file = append(file, "\n# From the cutover on, the application takes these over from the source. Read them\n# before you start: each line says that it will.\naccept_lost:\n"...)
+	}
+	written := map[string]bool{}
+	for _, duty := range record.Duties {
+		heading := fmt.Sprintf("  # For each %s, the application has to %s:\n  # %s.\n", duty.Kind, duty.Task, duty.Harm)
+		for _, t := range takeovers {
+			if t.Kind == duty.Kind && !written[t.Name] {
+				file = fmt.Appendf(file, "%s  - %s  # %s\n", heading, quoteValue(t.Name), strings.TrimSuffix(string(t.Kind)+" of "+quote(t.Table), ` of ""`))
+				heading, written[t.Name] = "", true
+			}
+		}
 	}
 	return file
 }

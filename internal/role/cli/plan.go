@@ -29,12 +29,18 @@ func (p Planner) Init(ctx context.Context, seed spec.File) error {
 	if err != nil {
 		return fmt.Errorf("--source: %w", err)
 	}
-	tables, problems, err := precheck.Describe(ctx, p.Open, spec.File{Source: spec.Endpoint{URL: url}})
+	file := seed
+	file.Source.URL = url
+	tables, problems, err := precheck.Describe(ctx, p.Open, file)
 	if err != nil {
 		return err
 	}
+	takeovers, err := precheck.Takeovers(ctx, p.Open, file, tables)
+	if err != nil {
+		problems = append(problems, side.Problem{Text: "the file may lack some of what the application takes over: " + err.Error(), Fix: "run `tidemark check`", Warning: true})
+	}
 	fmt.Fprint(p.Err, printable(problemsText(problems)))
-	text := string(spec.Starter(seed, tables))
+	text := string(spec.Starter(seed, tables, takeovers))
 	return p.Print(map[string]any{"file": text}, strings.TrimSuffix(text, "\n"))
 }
 

@@ -149,6 +149,7 @@ func (f *facts) relation(t *tableFacts) *Relation {
 		}
 	}
 	f.addRules(t, r)
+	f.addTakeovers(t, r)
 	f.setRevisions(t, table, collides)
 	return r
 }

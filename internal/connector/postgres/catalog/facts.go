@@ -27,6 +27,10 @@ var (
 	policiesQuery string
 	//go:embed sql/collations.sql
 	collationsQuery string
+	//go:embed sql/constraints.sql
+	constraintsQuery string
+	//go:embed sql/domain_checks.sql
+	domainChecksQuery string
 )
 
 // facts is what the catalogs said at one moment.
@@ -34,9 +38,12 @@ type facts struct {
 	// searchPath is the session's own, which the queries here do not use.
 	searchPath []string
 	user       string
+	encoding   string
 	tables     []*tableFacts
 	types      map[uint32]typeFacts
 	collations map[uint32]collationFacts
+	// domainChecks has them by their domain.
+	domainChecks map[uint32][]domainCheckFacts
 	// largeObjects says that the database has any.
 	largeObjects bool
 }
@@ -50,12 +57,13 @@ type tableFacts struct {
 	// Stranger is its owner, quoted, unless this user has the owner's rights.
 	Stranger string
 
-	attributes []attributeFacts
-	indexes    []indexFacts
-	uniques    []uniqueFacts
-	policies   []policyFacts
-	members    []memberFacts
-	unlogged   []changeFacts
+	attributes  []attributeFacts
+	indexes     []indexFacts
+	uniques     []uniqueFacts
+	policies    []policyFacts
+	constraints []constraintFacts
+	members     []memberFacts
+	unlogged    []changeFacts
 }
 
 type attributeFacts struct {
@@ -147,15 +155,15 @@ func (t *tableFacts) keyIndex() *indexFacts {
 
 func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts, error) {
 	schemas, tables := SplitNames(names)
-	f := &facts{types: map[uint32]typeFacts{}, collations: map[uint32]collationFacts{}}
+	f := &facts{types: map[uint32]typeFacts{}, collations: map[uint32]collationFacts{}, domainChecks: map[uint32][]domainCheckFacts{}}
 	options := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
 	return f, pgx.BeginTxFunc(ctx, pool, options, func(tx pgx.Tx) error {
 		var prepared bool
 		err := tx.QueryRow(ctx, `
-			SELECT current_schemas(true)::text[], current_user::text, EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), EXISTS (
+			SELECT current_schemas(true)::text[], current_user::text, current_setting('server_encoding'), EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), EXISTS (
 				SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 				WHERE n.nspname = '_tidemark' AND c.relname = 'unlogged_changes' AND has_table_privilege(c.oid, 'SELECT'))`,
-		).Scan(&f.searchPath, &f.user, &f.largeObjects, &prepared)
+		).Scan(&f.searchPath, &f.user, &f.encoding, &f.largeObjects, &prepared)
 		if err != nil {
 			return err
 		}
@@ -184,6 +192,8 @@ func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, prepared bool) error
 	queue(batch, uniquesQuery, oids, func(u uniqueFacts) { t := byOID[u.Table]; t.uniques = append(t.uniques, u) })
 	queue(batch, policiesQuery, oids, func(p policyFacts) { t := byOID[p.Table]; t.policies = append(t.policies, p) })
 	queue(batch, collationsQuery, oids, func(c collationFacts) { f.collations[c.OID] = c })
+	queue(batch, constraintsQuery, oids, func(c constraintFacts) { t := byOID[c.Table]; t.constraints = append(t.constraints, c) })
+	queue(batch, domainChecksQuery, oids, func(c domainCheckFacts) { f.domainChecks[c.Type] = append(f.domainChecks[c.Type], c) })
 	if prepared {
 		queue(batch, "SELECT root, change FROM _tidemark.unlogged_changes WHERE root = ANY ($1) ORDER BY 2", oids,
 			func(c changeFacts) { t := byOID[c.Table]; t.unlogged = append(t.unlogged, c) })

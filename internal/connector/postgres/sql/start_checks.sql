@@ -54,18 +54,6 @@ WHERE relkind = 'S' AND relpersistence <> 't' AND NOT relnamespace::regnamespace
                   unnest(ARRAY[$$'%s'$$, $$.%s'$$, $$"%s"'$$]) AS spelling
       WHERE strpos(lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc)), format(spelling, lower(s.relname))) > 0)
 UNION ALL
-SELECT 'these are not moved, and do nothing while the target is live: ' || string_agg(format('%s (%s)', kind, n), ', ' ORDER BY kind),
-       'have the application do their work from the cutover on', true
-FROM (
-    SELECT kind, count(*) FROM (
-        SELECT CASE contype WHEN 'f' THEN 'foreign keys' ELSE 'checks' END, conrelid FROM pg_constraint WHERE contype IN ('f', 'c') AND conparentid = 0
-        UNION ALL SELECT 'triggers', tgrelid FROM pg_trigger WHERE NOT tgisinternal AND NOT tgname ^@ 'tidemark_fence'
-        UNION ALL SELECT 'defaults and generated columns', attrelid FROM pg_attribute WHERE (atthasdef OR attidentity <> '') AND NOT attisdropped
-    ) AS rules (kind, rel)
-    WHERE rel IN (SELECT root FROM members) GROUP BY kind
-) AS counts (kind, n)
-HAVING count(*) > 0
-UNION ALL
 SELECT format('the publication %I is for all tables, so its readers will also get those of the schema _tidemark, which stops a subscription that lacks them', pubname),
        'have its readers ignore that schema, or publish by table or by schema', true
 FROM pg_publication WHERE puballtables

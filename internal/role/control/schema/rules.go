@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/precheck"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -25,7 +26,17 @@ func (s catalog) unkept(now schedule.Situation) (texts []string) {
 	for _, rule := range precheck.LostRules(now.Sides.Target, s.planned(now), now.Sides.File.AcceptLost) {
 		texts = append(texts, fmt.Sprintf("table %q: %v; %s, then add it to accept_lost with `tidemark waive %s`", rule.Table, rule, rule.WayOn(), rule.Name))
 	}
+	for _, duty := range precheck.Duties(s.described(now), now.Sides.File.AcceptLost) {
+		if now.Sides.NamesTakeovers {
+			texts = append(texts, fmt.Sprintf("%v; have the application %s, then add it to accept_lost with `%s`", duty, duty.Task, human.Command("waive", duty.Names[0])))
+		}
+	}
 	return texts
+}
+
+// described returns the plan's tables as the source has them.
+func (s catalog) described(now schedule.Situation) []*record.Table {
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.tables)), func(t *record.Table) bool { return now.Sides.Table(t.Name) == nil })
 }
 
 // planned returns the plan's tables as they will be once their changes have been followed.
@@ -79,7 +90,9 @@ func (s catalog) waive(ctx context.Context, now schedule.Situation, names []stri
 	precheck.Waive(slices.Collect(maps.Values(s.tables)), names)
 	r := s.diff(now)
 	for _, name := range names {
-		tables := slices.DeleteFunc(slices.Collect(maps.Values(s.tables)), func(t *record.Table) bool { return !t.Loses(name) || now.Sides.Table(t.Name) == nil })
+		tables := slices.DeleteFunc(s.described(now), func(t *record.Table) bool {
+			return !t.Loses(name) && !slices.ContainsFunc(t.Takeovers, func(takeover record.Takeover) bool { return takeover.AcceptedBy(name) })
+		})
 		if len(tables) == 0 {
 			if err := acceptRisk(ctx, now, &r, name); err != nil {
 				return r, err
@@ -100,7 +113,7 @@ func acceptRisk(ctx context.Context, now schedule.Situation, r *migration.Revisi
 	risks, err := now.Sides.Risks(ctx)
 	if err != nil {
 		return err
-	} else if !slices.ContainsFunc(risks, func(p side.Problem) bool { return p.Lost == name }) {
+	} else if !slices.ContainsFunc(risks, func(p side.Problem) bool { return p.AsTakeover().AcceptedBy(name) }) {
 		return fmt.Errorf("%q is no uniqueness rule or other rule of a table in the migration, and no risk that `tidemark status` names", name)
 	}
 	if len(r.Define) == 0 && len(now.Sides.Tables) > 0 {

@@ -112,10 +112,10 @@ func (c *Cluster) Run(args ...string) (output string, code int) {
 	return stdout + stderr, code
 }
 
-// Must runs a command that has to succeed.
+// Must runs a command that has to succeed. To start and check it adds the acceptance of what the application takes over.
 func (c *Cluster) Must(args ...string) string {
 	c.t.Helper()
-	output, code := c.Run(args...)
+	output, code := c.Run(c.takingOver(args)...)
 	if code != 0 {
 		c.t.Fatalf("tidemark %s: exit %d\n%s", strings.Join(args, " "), code, output)
 	}
