@@ -24,7 +24,7 @@ func TestLargeObjectsStayBehindOnlyIfTheyAreNamed(t *testing.T) {
 		file: "mapping: {doc: {columns: {hidden: {exclude: true}}}}",
 	})
 	output, code := m.cli.Run("start", "-f", m.file())
-	if code == 0 || !strings.Contains(output, "large objects") || !strings.Contains(output, "accept_lost: [doc.body, doc.pages]") {
+	if code == 0 || !strings.Contains(output, "large objects") || !strings.Contains(output, "accept_lost: [doc.body, doc.pages, doc.body.values, doc.pages.values]") {
 		t.Fatalf("start exits %d:\n%s", code, output)
 	}
 	m.fileLines += "\naccept_lost: [doc.body, doc.pages]"

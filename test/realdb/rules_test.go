@@ -184,7 +184,8 @@ func TestRulesThatWouldVanishAreRefusedUntilAccepted(t *testing.T) {
 	m.cli.Refused("row-security", "start", "-f", m.file())
 	output, _ := m.cli.Run("check", "-f", m.file())
 	const want = `citext_key, "only, mine", in_hash_partition, shut, by_cut_text, by_pattern, by_text_order, deferred, on_citext, on_generated, ` +
-		`on_interval, on_jsonb, on_lower, on_path, overlap, tailored, two_columns, unpadded, as_string, on_array, by_array`
+		`on_interval, on_jsonb, on_lower, on_path, overlap, tailored, two_columns, unpadded, as_string, on_array, by_array, ` +
+		`t.g.generated, t.a.values, t.i.values, t.j.values, t.r.values, pay.partitions`
 	line := acceptLostLine.FindStringSubmatch(output)
 	if line == nil || line[1] != want {
 		t.Fatalf("check does not offer to accept %s:\n%s", want, output)
