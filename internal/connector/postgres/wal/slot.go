@@ -37,12 +37,12 @@ func resumeAt(p side.Position) pglogrepl.LSN {
 // which the log is on disk. A reader gets only what is on disk, and the server
 // may leave the log's tail unwritten for many seconds. So if there is such a
 // tail, Head commits an empty message after it.
+// Aurora's pg_logical_emit_message may return another position than the log's, so its result is not used.
 func Head(ctx context.Context, pool *pgxpool.Pool) (side.Position, error) {
 	var end pglogrepl.LSN
 	err := pool.QueryRow(ctx, `
-		SELECT CASE WHEN head <= pg_current_wal_flush_lsn() THEN head
-		            ELSE pg_logical_emit_message(true, 'tidemark head', '') END::text
-		FROM pg_current_wal_insert_lsn() AS head, set_config('synchronous_commit', 'local', true)`).Scan(&end)
+		SELECT head::text, CASE WHEN head > pg_current_wal_flush_lsn() THEN pg_logical_emit_message(true, 'tidemark head', '') END
+		FROM pg_current_wal_insert_lsn() AS head, set_config('synchronous_commit', 'local', true)`).Scan(&end, nil)
 	return Before(end), err
 }
 

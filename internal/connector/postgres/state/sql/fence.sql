@@ -85,10 +85,13 @@ WHERE m.step <> 4 AND l.granted AND l.relation IN (SELECT member FROM _tidemark.
 
 -- Writes a fence record to the log, if this is still the fence, and returns where the record ends.
 CREATE OR REPLACE FUNCTION _tidemark.mark(migration_id text, at_attempt bigint, at_step int) RETURNS pg_lsn LANGUAGE plpgsql AS $$
-DECLARE m _tidemark.migration := _tidemark.hold(migration_id);
+DECLARE m _tidemark.migration := _tidemark.hold(migration_id); place pg_lsn;
 BEGIN
     IF (m.attempt, m.step) <> (at_attempt, at_step) THEN
         PERFORM _tidemark.refuse(m);
     END IF;
-    RETURN pg_logical_emit_message(false, 'tidemark fence', '');
+    -- The message's own position is not to be trusted on Aurora.
+    place := pg_current_wal_insert_lsn();
+    PERFORM pg_logical_emit_message(false, 'tidemark fence', '');
+    RETURN place;
 END $$;
