@@ -34,10 +34,10 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The standby did not hold what replay wrote. tidemark verify names the keys."}
       - alert: TidemarkLogNearItsCap
-        expr: max(tidemark_retained_log_bytes) > 0.5 * max(tidemark_max_retained_log_bytes)
+        expr: max(tidemark_retained_log_bytes) > 0.5 * max(tidemark_max_retained_log_bytes) or max(tidemark_lag_seconds) > 0.5 * (max(tidemark_log_window_seconds) > 0)
         for: 1m
         labels: {severity: page}
-        annotations: {summary: "The migration holds back over half of max_retained_log. At the cap it halts."}
+        annotations: {summary: "The migration has used over half of the log that it can keep. At the cap it halts."}
       - alert: TidemarkLagging
         expr: max(tidemark_lag_seconds) > 10 unless on () tidemark_phase{phase="paused"} == 1
         for: 2m

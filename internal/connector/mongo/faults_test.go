@@ -43,6 +43,10 @@ func TestIdleLogOutlivesTheOplog(t *testing.T) {
 		f.ok(retry.Sleep(f.ctx, 100*time.Millisecond))
 	}
 	f.wantLogged(f.changesSince(running))
+	outlook, err := f.side.TendLog(f.ctx)
+	if gone := time.Duration(f.head().Commit>>32-stopped.Commit>>32+1) * time.Second; err != nil || outlook.Window <= 0 || outlook.Window > gone {
+		t.Errorf("the oplog lacks what is %v old, and its window is given as %v (%v)", gone, outlook.Window, err)
+	}
 }
 
 // persist repeats a call, as the core does, until it succeeds.

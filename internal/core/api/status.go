@@ -38,6 +38,8 @@ type Status struct {
 	Blockers []string `json:"blockers"`
 	// Errors are failures that are being retried.
 	Errors []string `json:"errors,omitempty"`
+	// Warnings are things to know that block nothing.
+	Warnings []string `json:"warnings,omitempty"`
 	// Lost names what is not served until the operator acts, such as the built-in engines' shards that have lost data.
 	Lost []string `json:"lost,omitempty"`
 
@@ -47,8 +49,10 @@ type Status struct {
 
 	LagSeconds       float64 `json:"lag_seconds"`
 	RetainedLogBytes int64   `json:"retained_log_bytes"`
-	// MaxRetainedLogBytes is where the migration lets go of the log, and halts.
+	// MaxRetainedLogBytes is where the migration or the database, whichever is first, lets go of the log. The migration then halts.
 	MaxRetainedLogBytes int64 `json:"max_retained_log_bytes,omitempty"`
+	// LogWindowSeconds is about how far back the live side's log reaches, if it cannot be held back. A greater lag halts the migration.
+	LogWindowSeconds float64 `json:"log_window_seconds,omitempty"`
 	// ProofAgeSeconds is the age of the oldest change not yet read back.
 	ProofAgeSeconds float64 `json:"proof_age_seconds"`
 	Drift           int64   `json:"drift"`

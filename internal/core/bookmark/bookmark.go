@@ -19,7 +19,7 @@ import (
 // idleGap is the least time between moves for batches with no changes. Each move is in the log, and makes another such batch.
 const idleGap = 100 * time.Millisecond
 
-var errWentBack = errors.New("the live side's bookmark has gone back")
+var errWentBack = errors.New("the bookmark is not where this reader left it, so the log is opened and checked again")
 
 // Farthest returns the latest position that any lane of a stream has stored, and the latest commit that a bookmark must cover.
 // It leaves out the cursors of generations before since, which a restore of the standby has brought back.

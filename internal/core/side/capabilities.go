@@ -50,9 +50,10 @@ type Capabilities struct {
 	SealedOpener SealedOpener
 
 	// These are chores that the leader must do for the store.
-	Keeper  Keeper
-	Evicter Evicter
-	Readier Readier
+	Keeper    Keeper
+	Evicter   Evicter
+	Readier   Readier
+	LogTender LogTender
 
 	// These say how to spread work over the store, and when to hold it back.
 	Pinger    Pinger
@@ -105,6 +106,7 @@ func Of(store Store) Side {
 	c.Keeper, _ = store.(Keeper)
 	c.Evicter, _ = store.(Evicter)
 	c.Readier, _ = store.(Readier)
+	c.LogTender, _ = store.(LogTender)
 	c.Pinger, _ = store.(Pinger)
 	c.Placer, _ = store.(Placer)
 	c.Prober, _ = store.(Prober)

@@ -61,6 +61,9 @@ func (s *sheet) addMigration(status api.Status) {
 	if status.MaxRetainedLogBytes > 0 {
 		retained += " of at most " + human.Size(status.MaxRetainedLogBytes)
 	}
+	if status.LogWindowSeconds > 0 {
+		retained = "the last " + human.Estimate(status.LogWindowSeconds) + ", which the lag must not pass"
+	}
 	s.add("Replay", fmt.Sprintf("lag %s, %s in %s, log retained: %s", human.Duration(status.LagSeconds),
 		human.Plural(status.Replay.Changes, "change"), human.Plural(status.Replay.Writes, "write"), retained))
 	s.add("Hot keys", each(first(status.HotKeys), func(k api.HotKey) string {
@@ -74,6 +77,7 @@ func (s *sheet) addMigration(status api.Status) {
 	s.add("Damage", each(latest(status.Damage), plan.Finding.String)...)
 	s.add("Was wrong", each(latest(status.WrongVersions), plan.WrongVersion.String)...)
 	s.add("Throttle", throttleText(status))
+	s.add("Warning", status.Warnings...)
 	if status.Ready {
 		s.add("Ready", fmt.Sprintf("a switch to the %s would be accepted now", status.Live.Other()))
 	}

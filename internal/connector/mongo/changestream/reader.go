@@ -314,12 +314,15 @@ func (rd *Reader) Close() {
 	rd.readers.Wait()
 }
 
+// CodeHistoryLost is the server's error for a stream whose start has left the oplog.
+const CodeHistoryLost = 286
+
 func logError(err error) error {
-	const codeStreamFatal, codeHistoryLost, codeTooLarge, codeCannotSplit = 280, 286, 10334, 7182500
+	const codeStreamFatal, codeTooLarge, codeCannotSplit = 280, 10334, 7182500
 	if call.HasCode(err, codeTooLarge, codeCannotSplit) {
 		return &side.MigrationError{Cause: "an update was made whose description is over MongoDB's limit of 16 MiB, and the log cannot be read past it", Recopy: true, Err: err}
 	}
-	if failure, ok := errors.AsType[mongo.ServerError](err); ok && (failure.HasErrorCode(codeHistoryLost) || failure.HasErrorCode(codeStreamFatal)) {
+	if failure, ok := errors.AsType[mongo.ServerError](err); ok && (failure.HasErrorCode(CodeHistoryLost) || failure.HasErrorCode(codeStreamFatal)) {
 		return fmt.Errorf("%w: %w", side.ErrHistoryLost, err)
 	}
 	return call.Lasting(err)

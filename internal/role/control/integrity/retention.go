@@ -13,6 +13,7 @@ import (
 
 const (
 	retentionInterval       = 2 * time.Second
+	tendingInterval         = 15 * time.Second
 	defaultMaxRetainedBytes = 64 << 30
 )
 
@@ -21,10 +22,23 @@ func MaxRetainedBytes(p *plan.Plan) int64 {
 	return cmp.Or(p.File.MaxRetainedLogBytes, defaultMaxRetainedBytes)
 }
 
-// retention is how much log the migration keeps on each side.
-type retention struct{ source, target atomic.Int64 }
+// retention is what is known of each side's log.
+type retention struct{ source, target retained }
 
-func (r *retention) of(role side.Role) *atomic.Int64 {
+type retained struct {
+	bytes  atomic.Int64
+	tended atomic.Pointer[tending]
+}
+
+// tending is what a side said of its log, while one side of a migration was live.
+type tending struct {
+	side.LogOutlook
+	migration string
+	live      side.Role
+	at        time.Time
+}
+
+func (r *retention) of(role side.Role) *retained {
 	if role == side.Source {
 		return &r.source
 	}
@@ -32,7 +46,27 @@ func (r *retention) of(role side.Role) *atomic.Int64 {
 }
 
 // RetainedBytes is how much log the migration last kept on a side.
-func (g *Guard) RetainedBytes(role side.Role) int64 { return g.retained.of(role).Load() }
+func (g *Guard) RetainedBytes(role side.Role) int64 { return g.retained.of(role).bytes.Load() }
+
+// LogOutlook is what a side last said of its log, in the migration of a state.
+func (g *Guard) LogOutlook(state *plan.State, role side.Role) side.LogOutlook {
+	if last := g.retained.of(role).tended.Load(); last != nil && last.migration == state.Migration {
+		return last.LogOutlook
+	}
+	return side.LogOutlook{}
+}
+
+// TendLog has a side tend its log now.
+func (g *Guard) TendLog(ctx context.Context, state *plan.State, role side.Role, s side.Side) error {
+	if s.As.LogTender == nil {
+		return nil
+	}
+	outlook, err := s.As.LogTender.TendLog(ctx)
+	if err == nil {
+		g.retained.of(role).tended.Store(&tending{outlook, state.Migration, state.Live, time.Now()})
+	}
+	return err
+}
 
 // inspectRetention lets go of a log that has passed the cap, before it fills
 // its side's disk. Each side has its own duty, so that one which is down, the
@@ -42,8 +76,12 @@ func (g *Guard) inspectRetention(ctx context.Context, state *plan.State, role si
 	if err != nil {
 		return err
 	}
-	if g.retained.of(role).Store(bytes); bytes <= limit {
-		return nil
+	if g.retained.of(role).bytes.Store(bytes); bytes <= limit {
+		last := g.retained.of(role).tended.Load()
+		if last != nil && last.migration == state.Migration && last.live == state.Live && time.Since(last.at) < tendingInterval {
+			return nil
+		}
+		return g.TendLog(ctx, state, role, s)
 	}
 	halt := plan.Halt{Cause: plan.TooMuchLog, Side: role, Count: bytes, Limit: limit}
 	_, err = g.term.Apply(ctx, migration.During{Migration: state.Migration, Event: migration.Halted{Halt: halt, Generation: state.Generation}})

@@ -60,7 +60,7 @@ func oneStep(name string, do func(context.Context) error) routine {
 // afterTransactions makes a routine of work that needs each table to itself for a moment.
 func afterTransactions(name string, do func(context.Context) error) routine {
 	return routine{name, func(ctx context.Context, steps *duty.Steps) error {
-		steps.Begin("it waits for the databases' open transactions, prepared ones too; commit or end the oldest, and it goes on by itself")
+		steps.Begin("it takes a moment for each table, and waits for the databases' open transactions, prepared ones too; if one is old, commit or end it, and it goes on by itself")
 		return do(ctx)
 	}}
 }

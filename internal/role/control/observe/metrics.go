@@ -73,7 +73,8 @@ func (m emitter) migration(s api.Status) {
 	m.emit("retrying_errors", "Failures that are being retried.", float64(len(s.Errors)))
 	m.emit("lag_seconds", "Age of the oldest commit that has not been replayed.", s.LagSeconds)
 	m.emit("retained_log_bytes", "Log that the migration holds back on the live side.", float64(s.RetainedLogBytes))
-	m.emit("max_retained_log_bytes", "Where the migration lets go of the log, and halts.", float64(s.MaxRetainedLogBytes))
+	m.emit("max_retained_log_bytes", "Where the migration or the database lets go of the log, which halts the migration.", float64(s.MaxRetainedLogBytes))
+	m.emit("log_window_seconds", "How far back a live log reaches that cannot be held back, or 0.", s.LogWindowSeconds)
 	m.emit("replay_changes_total", "Changes read from the log.", float64(s.Replay.Changes))
 	m.emit("replay_writes_total", "Writes that coalescing left of the changes.", float64(s.Replay.Writes))
 	hottest := 0.0

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/drift"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/foreign"
@@ -84,7 +85,17 @@ func (r *Reporter) Status(ctx context.Context, _ api.Nothing) (api.Status, error
 		if sides := r.term.Board.OpenSides(); sides != nil {
 			status.HotKeys, status.MaxRetainedLogBytes = r.governor.HotKeys(sides), integrity.MaxRetainedBytes(sides.Plan)
 		}
+		r.addLogOutlook(state.State, &status)
 	}
 	status.ForeignWrites, err = r.foreign.Count(ctx)
 	return status, err
+}
+
+// addLogOutlook adds the databases' own limits on their logs.
+func (r *Reporter) addLogOutlook(state *plan.State, status *api.Status) {
+	live, source := r.guard.LogOutlook(state, state.Live), r.guard.LogOutlook(state, side.Source)
+	if live.MaxBytes > 0 {
+		status.MaxRetainedLogBytes = min(status.MaxRetainedLogBytes, live.MaxBytes)
+	}
+	status.LogWindowSeconds, status.Warnings = live.Window.Seconds(), slices.Concat(source.Warnings, source.Leftovers)
 }

@@ -1,0 +1,91 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/connector/postgres/standby"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// A standby may have a slot of the migration's name. It is either a copy that the server keeps in step, for a failover, or is left
+// from when that server was the primary. Such a slot holds its log for good, and stops the vacuum of the new primary's catalogs.
+
+// standbyPatience is how long the standbys have to answer.
+const standbyPatience = 5 * time.Second
+
+var _ side.LogTender = (*Side)(nil)
+
+// TendLog implements side.LogTender.
+func (s *Side) TendLog(ctx context.Context) (outlook side.LogOutlook, err error) {
+	var promoted bool
+	err = s.pools.control.QueryRow(ctx, `
+		SELECT greatest(setting::int8, 0) << 20, NOT pg_walfile_name(pg_current_wal_lsn()) ^@ '00000001'
+		FROM pg_catalog.pg_settings WHERE name = 'max_slot_wal_keep_size'`).Scan(&outlook.MaxBytes, &promoted)
+	if err != nil {
+		return outlook, err
+	}
+	copies, err := s.dropLeftSlots(ctx)
+	for _, c := range copies {
+		switch {
+		case errors.Is(c.err, pgconn.ErrPrimaryConnection):
+		case c.err != nil && promoted:
+			outlook.Leftovers = append(outlook.Leftovers, fmt.Sprintf(
+				"%s cannot be reached. If it has been the primary during the migration, run this there: SELECT pg_drop_replication_slot('%s')", c.address, s.slot.Name))
+		case c.err == nil && c.lack != "":
+			outlook.Warnings = append(outlook.Warnings, fmt.Sprintf("after a promotion of %s everything would be copied again, because %s", c.address, c.lack))
+		}
+	}
+	return outlook, err
+}
+
+// slotCopy is how the slot stands on one standby.
+type slotCopy struct {
+	address string
+	// lack says why the slot would not outlive its promotion.
+	lack string
+	err  error
+}
+
+// dropLeftSlots drops the slot on each standby that has it from its time as the primary.
+func (s *Side) dropLeftSlots(ctx context.Context) ([]slotCopy, error) {
+	ctx, cancel := context.WithTimeout(ctx, standbyPatience)
+	defer cancel()
+	servers, err := s.pools.standbys.All(ctx)
+	copies := make([]slotCopy, len(servers))
+	fanout.All(len(servers), fanout.NoLimit, func(i int) error {
+		copies[i] = s.dropLeftSlot(ctx, servers[i])
+		return nil
+	})
+	return copies, err
+}
+
+func (s *Side) dropLeftSlot(ctx context.Context, server *standby.Server) slotCopy {
+	c := slotCopy{address: server.Address}
+	_, c.err = server.Pool.Exec(ctx, `
+		SELECT pg_drop_replication_slot(slot_name) FROM pg_catalog.pg_replication_slots s
+		WHERE slot_name = $1 AND pg_is_in_recovery() AND to_jsonb(s) ->> 'synced' IS DISTINCT FROM 'true'`, s.slot.Name)
+	if c.err != nil {
+		return c
+	}
+	c.err = server.Pool.QueryRow(ctx, `
+		SELECT CASE WHEN slot_name IS NULL THEN 'it has no copy of the replication slot; see Failover in docs/postgres.md'
+		            WHEN temporary THEN 'its copy of the replication slot is still temporary, until the primary''s has moved on'
+		            WHEN to_jsonb(s) ->> 'invalidation_reason' <> '' THEN 'its copy of the replication slot is invalid' ELSE '' END
+		FROM (SELECT) AS one LEFT JOIN pg_catalog.pg_replication_slots s ON slot_name = $1`, s.slot.Name).Scan(&c.lack)
+	return c
+}
+
+// dropSlot drops the slot on the primary, and on the standbys that answer. TendLog names those that do not.
+func (s *Side) dropSlot(ctx context.Context) error {
+	if err := s.slot.Drop(ctx); err != nil {
+		return err
+	}
+	_, _ = s.dropLeftSlots(ctx)
+	return nil
+}
