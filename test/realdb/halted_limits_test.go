@@ -2,7 +2,6 @@ package realdb
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 
@@ -28,11 +27,7 @@ func TestTableThatIsHaltedAsUnfitGivesOutNoKeyOfADeletedRow(t *testing.T) {
 	m.cli.Must("recopy", "pay")
 	m.awaitSchema()
 	m.rollback()
-	var verdict error
-	if next := m.text("SELECT nextval('pay_id_seq')"); next != "(8)" {
-		verdict = fmt.Errorf("after the key 7 the sequence gives %s", next)
-	}
-	knownbug.Expect(t, "a table that was halted as unfit gives out a deleted row's key", "gives (1)", verdict)
+	m.wantRows("SELECT nextval('pay_id_seq')", "(8)")
 }
 
 func TestVacuumFullOfAPartitionHaltsNothing(t *testing.T) {

@@ -1,12 +1,10 @@
 package realdb
 
 import (
-	"errors"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -89,11 +87,7 @@ func TestSequenceOfARestoredTableStaysShortOfItsImportedRows(t *testing.T) {
 	m.cli.Must("recopy", "pay")
 	m.rollback()
 	m.sql("INSERT INTO pay (n) VALUES (2)")
-	var verdict error
-	if id := m.text("SELECT id FROM pay WHERE n = 2"); id != "(2)" {
-		verdict = errors.New("the next id is " + id)
-	}
-	knownbug.Expect(t, "the sequence of a table that is restored on a closed source jumps to its imported rows", "(1000000001)", verdict)
+	m.wantRows("SELECT id FROM pay WHERE n = 2", "(2)")
 }
 
 func TestMarksOfADumpedSourceStayWithTheirColumn(t *testing.T) {

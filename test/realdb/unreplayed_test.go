@@ -100,11 +100,7 @@ func TestHaltedTablesThatAreLockedHoldUpNoOther(t *testing.T) {
 	m.cli.Must(append([]string{"recopy"}, tables...)...)
 	m.awaitSchema()
 	m.rollback()
-	var verdict error
-	if next := m.text("SELECT nextval('a_id_seq')"); next != "(8)" {
-		verdict = fmt.Errorf("after the key 7 the sequence gives %s", next)
-	}
-	knownbug.Expect(t, "a table that was halted and locked gives out a deleted row's key", "gives (1)", verdict)
+	m.wantRows("SELECT nextval('a_id_seq')", "(8)")
 }
 
 func TestOmittedFieldStandsForADefaultThatIsCast(t *testing.T) {
@@ -119,4 +115,20 @@ func TestOmittedFieldStandsForADefaultThatIsCast(t *testing.T) {
 		verdict = fmt.Errorf("the omitted fee is %s", fee)
 	}
 	knownbug.Expect(t, "a constant default of another type than its column is taken for an expression", "is ()", verdict)
+}
+
+func TestSerialOutsideTheKeyGivesOutNoNumberOfAFoldedVersion(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE TABLE deleted (id int PRIMARY KEY, no serial); CREATE TABLE renumbered (id int PRIMARY KEY, no serial);
+		INSERT INTO deleted VALUES (9, 9000); INSERT INTO renumbered VALUES (1)`})
+	m.cutover()
+	m.killWorkers() // so that the changes fall in one batch
+	m.insert("deleted", bson.M{"_id": 1, "no": 50})
+	m.set("deleted", 9, bson.M{"no": 9000})
+	m.remove("deleted", 1)
+	m.remove("deleted", 9)
+	m.set("renumbered", 1, bson.M{"no": 60})
+	m.set("renumbered", 1, bson.M{"no": 1})
+	m.startWorkers()
+	m.rollback()
+	m.wantRows("SELECT nextval('deleted_no_seq'), nextval('renumbered_no_seq')", "(51,61)")
 }

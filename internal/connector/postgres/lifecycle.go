@@ -103,6 +103,9 @@ func (s *Side) Rehearse(ctx context.Context) error {
 		return err
 	}
 	err = once(ctx, s.rehearsed, s.state, fence.Step.String(), func() error {
+		if fence.Step == side.Standby {
+			s.tryToNoteCounters(ctx)
+		}
 		tables, err := s.requireSound(ctx)
 		if err == nil {
 			err = s.state.Enlist(ctx, tables)

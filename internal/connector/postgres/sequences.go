@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -28,7 +30,7 @@ const markNumbers = `
 func withSequenceMarks(steps []step, batch side.Batch) (all []step) {
 	for i, s := range steps {
 		if len(s.table.counters) > 0 && (i == 0 || s.table != steps[i-1].table) {
-			own := slices.DeleteFunc(slices.Clone(batch.Changes), func(c side.Change) bool { return c.Table != s.table.Table })
+			own := slices.DeleteFunc(slices.Concat(batch.Changes, s.table.unwritten(batch)), func(c side.Change) bool { return c.Table != s.table.Table })
 			all = append(all, step{table: s.table, changes: own, marks: &batch.Lane})
 		}
 		all = append(all, s)
@@ -36,49 +38,80 @@ func withSequenceMarks(steps []step, batch side.Batch) (all []step) {
 	return all
 }
 
+// unwritten returns the versions whose numbers the batch's writes may lack. A write always has its key.
+func (t *replayed) unwritten(batch side.Batch) []side.Change {
+	if slices.ContainsFunc(t.counters, func(c rules.Counter) bool { return !slices.Contains(t.Table.Key, c.Column) }) {
+		return batch.Passed
+	}
+	return nil
+}
+
 func (t *replayed) markSequences(lane side.Lane, changes []side.Change) (queries []query, err error) {
 	for _, counter := range t.counters {
-		column := t.Columns[counter.Column]
-		var keys []record.Key
-		var written, numbers value.Vector
-		for _, change := range changes {
-			v := numbered(change, counter.Column)
-			if n, ok := counter.Number(v); ok {
-				if written, err = written.Append(column.Codec, v); err != nil {
-					return nil, err
-				}
-				numbers, _ = numbers.Append(value.Codec{Type: record.Int64}, record.IntValue(n))
-				keys = append(keys, change.Key)
-			}
-		}
-		if len(keys) == 0 {
+		given := numbersOf(changes, counter)
+		if len(given) == 0 {
 			continue
 		}
 		q := query{table: t.Table.Name}
-		from, given := q.bindVectors(t.Relation, append(slices.Clone(t.Table.Key), counter.Column, counter.Column), append(keyVectors(t.Relation, keys), written, numbers))
-		had := fmt.Sprintf("EXISTS (SELECT FROM %s AS t WHERE %s AND t.%s = %s OFFSET 0)", t.SQL, keyEquals(t.Relation, given), column.SQL, given[len(t.Table.Key)])
-		if lane == recountLane {
-			had = "false"
+		from, number, had, err := q.bindNumbers(t.Relation, counter.Column, given)
+		if err != nil {
+			return nil, err
 		}
-		q.args = append(q.args, []byte(t.Table.Columns[counter.Column].Name))
-		lowest, highest := counter.Range(column.Codec.Type)
-		q.sql = fmt.Sprintf(markNumbers, from, fmt.Sprintf("u.c%d::int8", len(given)-1), had, lane.Stream, lane.Index, counter.Sequence, lowest, highest,
-			t.OID, t.Table.Columns[counter.Column].Number, fmt.Sprintf("$%d::name", len(q.args)))
+		column := t.Table.Columns[counter.Column]
+		q.args = append(q.args, []byte(column.Name))
+		lowest, highest := counter.Range(column.Type)
+		q.sql = fmt.Sprintf(markNumbers, from, number, had, lane.Stream, lane.Index, counter.Sequence, lowest, highest,
+			t.OID, column.Number, fmt.Sprintf("$%d::name", len(q.args)))
 		queries = append(queries, q)
 	}
 	return queries, nil
 }
 
-// numbered returns what a change has in a column, or null. A delete has its key: if there
-// is no such row, the target gave out that number and deleted the row before replay wrote it.
-func numbered(change side.Change, column int) record.Value {
+// numbered is a change that has one of a sequence's numbers, as a value in the sequence's column.
+type numbered struct {
+	*side.Change
+	value  record.Value
+	number int64
+}
+
+// numbersOf gives each number of a row once. A delete has its key: if there is
+// no such row, the target gave out that number and deleted the row before replay wrote it.
+func numbersOf(changes []side.Change, counter rules.Counter) (given []numbered) {
+	type rowNumber struct {
+		row    side.RowID
+		number int64
+	}
+	seen := map[rowNumber]bool{}
 	var space [16]record.Value
-	if change.Kind == side.Put {
-		return change.Row.Values(space[:0], column+1)[column]
+	for i := range changes {
+		c, v := &changes[i], record.Value{State: record.Null}
+		if place := slices.Index(c.Table.Key, counter.Column); place >= 0 {
+			if key, foreign := c.Table.KeyValues(space[:0], c.Key); foreign == nil {
+				v = key[place]
+			}
+		} else if c.Kind == side.Put {
+			v = c.Row.Values(space[:0], counter.Column+1)[counter.Column]
+		}
+		n, ok := counter.Number(v)
+		if id := (rowNumber{side.IDOf(c.Table, c.Key), n}); ok && !seen[id] {
+			seen[id], given = true, append(given, numbered{c, v, n})
+		}
 	}
-	key, foreign := change.Table.KeyValues(space[:0], change.Key)
-	if i := slices.Index(change.Table.Key, column); i >= 0 && foreign == nil {
-		return key[i]
+	return given
+}
+
+// bindNumbers returns a FROM item, the number in it, and the test of whether its row has that number already.
+func (q *query) bindNumbers(r *catalog.Relation, column int, given []numbered) (from, number, had string, err error) {
+	var keys []record.Key
+	var written, numbers value.Vector
+	for _, g := range given {
+		if written, err = written.Append(r.Columns[column].Codec, g.value); err != nil {
+			return "", "", "", err
+		}
+		numbers, _ = numbers.Append(value.Codec{Type: record.Int64}, record.IntValue(g.number))
+		keys = append(keys, g.Key)
 	}
-	return record.Value{State: record.Null}
+	from, values := q.bindVectors(r, append(slices.Clone(r.Table.Key), column, column), append(keyVectors(r, keys), written, numbers))
+	had = fmt.Sprintf("EXISTS (SELECT FROM %s AS t WHERE %s AND t.%s = %s OFFSET 0)", r.SQL, keyEquals(r, values), r.Columns[column].SQL, values[len(r.Table.Key)])
+	return from, fmt.Sprintf("u.c%d::int8", len(values)-1), had, nil
 }

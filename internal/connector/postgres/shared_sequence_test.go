@@ -3,10 +3,10 @@ package postgres_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -81,8 +81,38 @@ func TestSharedSequenceIsLockedAheadOfManyOthers(t *testing.T) {
 }
 
 func TestSequenceThatCanBeNeitherLockedNorDrawnIsNotMovedBack(t *testing.T) {
-	knownbug.Expect(t, "a rollback can move a shared sequence that it cannot lock back past a burst of over a million draws", "given twice",
-		rollBackBesideDraws(t, strangers, 3_500_000, 1_200_000))
+	if err := rollBackBesideDraws(t, strangers, 3_500_000, 1_200_000); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestSequenceThatCannotBeLockedIsDrawnBeforeTheSeal(t *testing.T) {
+	f := parallel(t, "CREATE SEQUENCE ids; CREATE TABLE pay (id int8 PRIMARY KEY DEFAULT nextval('ids'))")
+	strangers(f)
+	f.cutOver()
+	refused := func(err error) {
+		t.Helper()
+		f.require(err != nil && strings.Contains(err.Error(), "ids is too far behind"), "it is not refused as too far: %v", err)
+	}
+	advance := func(want bool) {
+		t.Helper()
+		advanced, err := f.side.Advance(f.ctx)
+		f.require(err == nil && advanced == want, "Advance gave %v, %v", advanced, err)
+	}
+	f.ok(f.apply(f.put("pay", 4_200_000)))
+	_, err := f.side.MoveFence(f.ctx, 0, side.Fence{Attempt: f.attempt + 1, Step: side.Sealed})
+	refused(err)
+	advance(true)
+	f.want("SELECT last_value FROM ids", "4200000")
+	advance(false)
+
+	f.ok(f.apply(f.put("pay", 1<<40)))
+	_, err = f.side.Advance(f.ctx)
+	refused(err)
+	f.admin("ALTER SEQUENCE ids OWNER TO " + pgtest.App)
+	advance(true)
+	f.move(side.Sealed, side.Live)
+	f.want("SELECT nextval('ids') - 1", fmt.Sprint(1<<40))
 }
 
 func TestSequenceThatALiveTableWrapsDuringARollbackGoesRoundOnce(t *testing.T) {

@@ -72,7 +72,10 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 			moves[i].To.Batches |= side.Bookmarked
 		}
 	}
-	batch := side.Batch{Lane: first.id, From: moves[0].From, To: moves[0].To, Changes: writes, With: moves[1:], Together: by.together}
+	batch := side.Batch{Lane: first.id, From: moves[0].From, To: moves[0].To, Changes: writes, With: moves[1:], Together: by.together, Passed: first.passing}
+	for _, l := range lanes[1:] {
+		batch.Passed = append(slices.Clip(batch.Passed), l.passing...)
+	}
 	started, unknown := time.Now(), false
 	err := retry.Until(ctx, func() (bool, error) {
 		err := first.feed.Direction.Standby.Apply(ctx, batch)

@@ -119,7 +119,7 @@ func (f *Feed) Run(ctx context.Context, log side.Log) error {
 // deal queues a batch on its lanes. No lane passes a change to a whole table
 // until the state says to skip it.
 func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
-	if err := f.noteSkippedDeletions(ctx, batch.Changes); err != nil {
+	if err := f.handOverSkipped(ctx, batch.Changes); err != nil {
 		return err
 	}
 	parts := make([]segment, len(f.lanes))
@@ -155,14 +155,14 @@ func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
 	return err
 }
 
-// noteSkippedDeletions comes before any cursor passes them. See side.DeletionNoter.
-func (f *Feed) noteSkippedDeletions(ctx context.Context, changes []side.Change) error {
+// handOverSkipped comes before any cursor passes the changes that the state says to skip.
+func (f *Feed) handOverSkipped(ctx context.Context, changes []side.Change) error {
 	if can := f.Direction.Standby.As; can.DeletionNoter == nil || can.Recounter == nil || len(f.State.Tables) == 0 {
 		return nil
 	}
 	var skipped []side.Change
 	for i := range changes {
-		if c := &changes[i]; c.Kind == side.Delete && f.State.Skips(f.State.Live, f.Feed.Stream, c) {
+		if c := &changes[i]; f.State.Skips(f.State.Live, f.Feed.Stream, c) {
 			skipped = append(skipped, *c)
 		}
 	}
@@ -171,8 +171,8 @@ func (f *Feed) noteSkippedDeletions(ctx context.Context, changes []side.Change) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
 	defer cancel()
-	if err := HandOverDeletions(ctx, f.Direction, f.State, f.Feed.Stream, skipped); err != nil { // it is not the live side's, and must not be blamed on it
-		return fmt.Errorf("note the deletions from %s: %s", tablesOf(skipped), err.Error())
+	if err := HandOver(ctx, f.Direction, f.State, f.Feed.Stream, skipped); err != nil { // it is not the live side's, and must not be blamed on it
+		return fmt.Errorf("note the skipped changes of %s: %s", tablesOf(skipped), err.Error())
 	}
 	return nil
 }

@@ -35,6 +35,8 @@ type lane struct {
 	owesMore bool // than at its last meeting
 	absent   absentRows
 	interval time.Duration
+	// passing has the changes of the batch that is being committed, as the log gave them.
+	passing []side.Change
 
 	// cursor is the last that the standby is known to have stored, and read is
 	// how far this owner has read. Until read reaches it, the lane only shows
@@ -171,7 +173,9 @@ func (l *lane) replay(ctx context.Context, batch segment, commit func(context.Co
 	}
 	l.forgetOwed(batch.changes)
 	l.absent.excuse(batch.changes, writes)
+	l.passing = batch.changes
 	refused, err := commit(ctx, writes)
+	l.passing = nil
 	if err != nil {
 		return err
 	}

@@ -95,6 +95,8 @@ type Change struct {
 	Anew bool
 	// Existed says that the key had a row before the change, if the log tells. An Auditor notes a Miss if it finds none.
 	Existed bool
+	// Inserted says that it had none, if the log tells. Only a target's log need.
+	Inserted bool
 	// Reread says that the log lacked part of the change, which was taken from the table as it was later. Another reading may differ.
 	Reread   bool
 	Table    *record.Table // one of Config.Tables

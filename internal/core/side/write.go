@@ -38,6 +38,8 @@ type Batch struct {
 	// Changes are Puts and Deletes. A key appears once, unless its table has
 	// EveryVersion: then its changes are applied one by one, in order.
 	Changes []Change
+	// Passed has all that the log gave between the cursors, with the versions that were folded away and the rows that were refused. See Recounter.
+	Passed []Change
 	// With has further lanes of the same shard that move in the same atomic step,
 	// in the order of their indexes, which are above Lane's. Changes has theirs too.
 	// Only lanes whose rows have collided are joined so.

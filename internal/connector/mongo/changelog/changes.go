@@ -79,7 +79,8 @@ func (l *Log) truncate(batch *side.LogBatch, c *documents.Collection, commit uin
 
 func (l *Log) rowChange(ctx context.Context, c *documents.Collection, e changestream.Event) (side.Change, error) {
 	var space [64]byte
-	change := side.Change{Kind: side.Put, Table: c.Table, Key: l.rows.Keep(c.Codec.AppendKey(space[:0], e.ID)), Existed: e.Operation != "insert"}
+	change := side.Change{Kind: side.Put, Table: c.Table, Key: l.rows.Keep(c.Codec.AppendKey(space[:0], e.ID)), Inserted: e.Operation == "insert"}
+	change.Existed = !change.Inserted
 	switch {
 	case e.Twin:
 		change.Problem = documents.TwinProblem

@@ -51,8 +51,8 @@ func noteDeletions(ctx context.Context, now schedule.Situation, unread *duty.Str
 		if err != nil {
 			return batch, err
 		}
-		if err := replay.HandOverDeletions(ctx, now.Direction, now.State, unread.Stream, batch.Changes); err != nil {
-			return batch, fmt.Errorf("note the deletions: %s", err.Error()) // it is not the live side's failure
+		if err := replay.HandOver(ctx, now.Direction, now.State, unread.Stream, batch.Changes); err != nil {
+			return batch, fmt.Errorf("note the unread changes: %s", err.Error()) // it is not the live side's failure
 		}
 		return batch, nil
 	})

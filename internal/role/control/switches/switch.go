@@ -85,6 +85,12 @@ func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.S
 	_ = s.schema.CatchUp(ctx) // If this fails, awaitClearance still finds the change.
 	tables := new(schema.Guard)
 	now, err := s.awaitClearance(ctx, request, tables)
+	if err == nil && !request.DryRun && now.Direction.Standby.As.Recounter != nil {
+		var advanced bool
+		if advanced, err = now.Direction.Standby.As.Recounter.Advance(ctx); advanced && err == nil { // it may have taken a while
+			now, err = s.awaitClearance(ctx, request, tables)
+		}
+	}
 	report := api.SwitchReport{Live: request.To, DryRun: request.DryRun}
 	if state := s.term.Latest(); id != "" && state.Request == id {
 		// An earlier leader committed this very request.

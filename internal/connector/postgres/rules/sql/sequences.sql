@@ -1,7 +1,7 @@
--- The sequences that fill the columns of the tables $1. Where a default does more than call nextval, the
--- last two columns are the default and that call. Otherwise they are empty. The sequence is 0 if a function hides which it is.
+-- The sequences that fill the columns of the tables $1. Where a default does more than call nextval, the columns expression
+-- and call are the default and that call. Otherwise they are empty. The sequence is 0 if a function hides which it is.
 WITH columns AS (
-    SELECT attrelid, attnum, attname, pg_attrdef.oid AS default_oid, pg_get_expr(coalesce(adbin, typdefaultbin), 0) AS expression
+    SELECT attrelid, attnum, attname, atttypid, pg_attrdef.oid AS default_oid, pg_get_expr(coalesce(adbin, typdefaultbin), 0) AS expression
     FROM pg_catalog.pg_attribute
     JOIN pg_catalog.pg_type t ON t.oid = atttypid
     LEFT JOIN pg_catalog.pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
@@ -43,22 +43,30 @@ WITH columns AS (
     SELECT attrelid, attname, expression, found[1] AS call, sequence
     FROM columns, regexp_matches(expression, $$(nextval\(\(?'((?:[^']|'')*)'::(?:text\)::)?regclass\))$$, 'g') AS found
     JOIN names ON name = replace(found[2], $$''$$, $$'$$)
+), fillers (attrelid, attname, sequence, name, expression, call) AS (
+    SELECT attrelid, attname, sequence, sequence::regclass::text,
+           CASE WHEN expression = call THEN '' ELSE expression END, CASE WHEN expression = call THEN '' ELSE call END
+    FROM calls
+    UNION ALL
+    SELECT attrelid, attname, 0::oid, format('behind %s', p.oid::regprocedure), '', ''
+    FROM columns
+    JOIN pg_catalog.pg_depend ON (classid, objid, refclassid) = ('pg_attrdef'::regclass, default_oid, 'pg_proc'::regclass)
+    JOIN pg_catalog.pg_proc p ON p.oid = refobjid
+    WHERE coalesce(pg_get_function_sqlbody(p.oid), prosrc) ~* '\mnextval\M' AND (attrelid, attname) NOT IN (SELECT attrelid, attname FROM calls)
+      AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend d JOIN pg_catalog.pg_sequence ON seqrelid = d.objid
+                      WHERE (d.classid, d.refobjid, d.refobjsubid) = ('pg_class'::regclass, attrelid, attnum))
+    UNION ALL
+    -- An identity, or a sequence that a column owns and that a trigger or the application draws on.
+    SELECT attrelid, attname, seqrelid, seqrelid::regclass::text, '', ''
+    FROM columns
+    JOIN pg_catalog.pg_depend ON (classid, refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, 'pg_class'::regclass, attrelid, attnum)
+    JOIN pg_catalog.pg_sequence ON seqrelid = objid
+    WHERE (attrelid, attname, seqrelid) NOT IN (SELECT attrelid, attname, sequence FROM calls)
 )
-SELECT attrelid, attname::text, sequence, sequence::regclass::text,
-       CASE WHEN expression = call THEN '' ELSE expression END, CASE WHEN expression = call THEN '' ELSE call END
-FROM calls
-UNION ALL
-SELECT attrelid, attname::text, 0::oid, format('behind %s', p.oid::regprocedure), '', ''
-FROM columns
-JOIN pg_catalog.pg_depend ON (classid, objid, refclassid) = ('pg_attrdef'::regclass, default_oid, 'pg_proc'::regclass)
-JOIN pg_catalog.pg_proc p ON p.oid = refobjid
-WHERE coalesce(pg_get_function_sqlbody(p.oid), prosrc) ~* '\mnextval\M' AND (attrelid, attname) NOT IN (SELECT attrelid, attname FROM calls)
-  AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend d JOIN pg_catalog.pg_sequence ON seqrelid = d.objid
-                  WHERE (d.classid, d.refobjid, d.refobjsubid) = ('pg_class'::regclass, attrelid, attnum))
-UNION ALL
--- An identity, or a sequence that a column owns and that a trigger or the application draws on.
-SELECT attrelid, attname::text, seqrelid, seqrelid::regclass::text, '', ''
-FROM columns
-JOIN pg_catalog.pg_depend ON (classid, refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, 'pg_class'::regclass, attrelid, attnum)
-JOIN pg_catalog.pg_sequence ON seqrelid = objid
-WHERE (attrelid, attname, seqrelid) NOT IN (SELECT attrelid, attname, sequence FROM calls)
+SELECT attrelid, attnum, attname::text, sequence, name, f.expression, call, (
+    WITH RECURSIVE beneath (type, base) AS (
+        SELECT oid, typbasetype FROM pg_catalog.pg_type WHERE oid = atttypid
+        UNION ALL SELECT oid, typbasetype FROM pg_catalog.pg_type JOIN beneath ON oid = base)
+    SELECT pg_catalog.format_type(type, -1) FROM beneath WHERE base = 0)
+FROM fillers f JOIN columns USING (attrelid, attname)
+ORDER BY attrelid, attnum, sequence

@@ -1,4 +1,4 @@
--- The runs of numbers that replay has brought into each sequence's column. Lanes have rows of their own, and never wait for each other.
+-- The runs of numbers that the target has given out in each sequence's column. Lanes have rows of their own, and never wait for each other.
 CREATE TABLE IF NOT EXISTS _tidemark.sequence_marks (
     stream   int    NOT NULL,
     lane     int    NOT NULL,
@@ -6,8 +6,8 @@ CREATE TABLE IF NOT EXISTS _tidemark.sequence_marks (
     low      bigint NOT NULL,
     high     bigint NOT NULL
 ) WITH (fillfactor = 50);
-DROP FUNCTION IF EXISTS _tidemark.move_sequences; -- it stands in the way of the ALTER, and is made again below
-DROP VIEW IF EXISTS _tidemark.marks_by_sequence;
+DROP FUNCTION IF EXISTS _tidemark.move_sequences, _tidemark.raise_sequence, _tidemark.outside_use;
+DROP VIEW IF EXISTS _tidemark.sequence_goals, _tidemark.marks_by_sequence; -- they stand in the way of the ALTER, and are made again below
 -- A band has the numbers at about one distance from the sequence. The column can hold those from lowest to highest.
 ALTER TABLE _tidemark.sequence_marks
     ADD IF NOT EXISTS band int NOT NULL DEFAULT 0, ADD IF NOT EXISTS lowest bigint, ADD IF NOT EXISTS highest bigint,
@@ -19,6 +19,26 @@ ALTER TABLE _tidemark.sequence_marks
 UPDATE _tidemark.sequence_marks SET relation = refobjid, attribute = refobjsubid FROM pg_depend
 WHERE relation::oid = 0 AND (classid, objid, refclassid) = ('pg_class'::regclass, sequence, 'pg_class'::regclass) AND refobjsubid > 0;
 
+-- The columns that sequences have filled since the side was closed. Their rows outlive them, so a table that takes the name inherits their marks.
+CREATE TABLE IF NOT EXISTS _tidemark.counters (
+    relation    regclass,
+    column_name name,
+    sequence    regclass,
+    table_name  text NOT NULL,
+    -- What the default makes of some numbers, unless the column holds them as they are.
+    samples     jsonb,
+    -- The sequence's direction, and the last number that it has given. That is null until the table's rows are known to be counted.
+    way         int NOT NULL,
+    given       numeric,
+    PRIMARY KEY (relation, column_name, sequence)
+);
+
+-- Each numbered column of a table that has had a name, with the sequence that now fills it in a later table of that name.
+CREATE OR REPLACE VIEW _tidemark.heirs AS
+SELECT was.*, heir.relation AS heir_relation, heir.sequence AS heir
+FROM _tidemark.counters was JOIN _tidemark.counters heir USING (table_name, column_name, way)
+WHERE heir.relation <> was.relation AND heir.relation IN (SELECT root FROM _tidemark.present WHERE name = heir.table_name);
+
 -- What a column owns or its default names. Its sequences are among those.
 CREATE OR REPLACE FUNCTION _tidemark.fillers(relation oid, number int) RETURNS SETOF oid LANGUAGE sql STABLE
 BEGIN ATOMIC
@@ -29,10 +49,17 @@ BEGIN ATOMIC
 END;
 
 -- A mark holds for its own sequence, and for any that has come to fill its column since, as when a serial becomes an identity.
+-- An heir must also pass all that its forerunner had given.
 CREATE VIEW _tidemark.marks_by_sequence AS
 SELECT filler.sequence, low, high, lowest, highest FROM _tidemark.sequence_marks m
 LEFT JOIN pg_attribute ON (attrelid, attname) = (relation, seen_name) AND attrelid <> seen_table,
-LATERAL (SELECT m.sequence::oid UNION SELECT * FROM _tidemark.fillers(relation, coalesce(attnum, attribute))) AS filler (sequence);
+LATERAL (SELECT m.sequence::oid UNION SELECT * FROM _tidemark.fillers(relation, coalesce(attnum, attribute))) AS filler (sequence)
+UNION ALL
+SELECT heir, low, high, lowest, highest FROM _tidemark.sequence_marks m
+JOIN _tidemark.heirs h ON (h.relation, h.column_name, h.sequence) = (m.relation, m.seen_name, m.sequence)
+UNION ALL
+SELECT heir, CASE WHEN way > 0 THEN seqmin ELSE given END, CASE WHEN way > 0 THEN given ELSE seqmax END, NULL, NULL
+FROM _tidemark.heirs JOIN pg_sequence ON seqrelid = heir WHERE given IS NOT NULL AND (heir <> sequence OR NOT seqcycle);
 
 -- Unlike pg_sequence_last_value, it has an answer for a sequence that was restarted and not yet used.
 CREATE OR REPLACE FUNCTION _tidemark.last_value(sequence regclass, OUT value bigint) LANGUAGE plpgsql AS $$
@@ -64,21 +91,18 @@ EXCEPTION WHEN OTHERS THEN -- an event trigger may refuse the ALTER too
     RETURN false;
 END $$;
 
--- A live table may share the sequence and draw past the goal meanwhile, which a bare setval would take back. So it is locked or
--- drawn, within its share of the pause, which may be 0. One with a cache takes no single steps, and has been locked by empty_sequence_caches.
-CREATE OR REPLACE FUNCTION _tidemark.raise_sequence(sequence regclass, last bigint, goal bigint, share float8) RETURNS void LANGUAGE plpgsql AS $$
+-- Takes a sequence towards its goal, and returns the steps that are left. A live table may share it and draw past the goal meanwhile,
+-- which a bare setval would take back. So it is set under a lock, or else drawn, at most so many times. One with a cache takes no single steps.
+CREATE FUNCTION _tidemark.raise_sequence(sequence regclass, last bigint, goal bigint, most bigint) RETURNS numeric LANGUAGE plpgsql AS $$
 DECLARE
     s pg_sequence := (SELECT p FROM pg_sequence p WHERE seqrelid = sequence);
     ahead numrange := CASE WHEN s.seqincrement > 0 THEN numrange(last, goal, '[)') ELSE numrange(goal, last, '(]') END;
-    steps bigint;
+    steps numeric := _tidemark.steps_left(s, ahead, goal, _tidemark.last_value(sequence));
 BEGIN
-    IF s.seqcache > 1 THEN
-        PERFORM setval(sequence, goal);
-    ELSIF _tidemark.steps_left(s, ahead, goal, _tidemark.last_value(sequence)) > 100 THEN
-        IF share = 0 THEN
-            PERFORM setval(sequence, goal);
-        ELSIF NOT _tidemark.set_locked(s, ahead, goal, least(20, 200 * share)::int) THEN
-            PERFORM setval(sequence, goal) WHERE _tidemark.steps_left(s, ahead, goal, _tidemark.last_value(sequence)) > 1000000 * share;
+    -- A lock takes about as long as 2,000 draws, and is waited for no longer than the draws would take.
+    IF s.seqcache > 1 OR steps > 2000 THEN
+        IF NOT _tidemark.set_locked(s, ahead, goal, least(20, 1 + steps / 2000)::int) AND s.seqcache > 1 THEN
+            RAISE 'the sequence % has a cache, and cannot be locked', sequence USING ERRCODE = 'lock_not_available';
         END IF;
     END IF;
     IF pg_sequence_last_value(sequence) IS NULL THEN -- it has yet to give out the value that it stands at
@@ -86,45 +110,55 @@ BEGIN
     END IF;
     steps := _tidemark.steps_left(s, ahead, goal, pg_sequence_last_value(sequence));
     -- Each draw of another session saves one of these, which would otherwise take the sequence past its goal.
-    PERFORM FROM (SELECT generate_series(1, steps)) AS step WHERE NOT ahead @> nextval(sequence)::numeric LIMIT 1;
+    PERFORM FROM (SELECT generate_series(1, least(steps, most)::bigint)) AS step WHERE NOT ahead @> nextval(sequence)::numeric LIMIT 1;
+    RETURN CASE WHEN FOUND THEN 0 ELSE greatest(steps - most, 0) END;
 END $$;
 
--- It is 2 if a default outside the migration draws on the sequence, and 1 more if no column owns that.
-CREATE OR REPLACE FUNCTION _tidemark.outside_use(sequence oid) RETURNS int LANGUAGE sql STABLE AS $$
-SELECT 2 * EXISTS (SELECT FROM pg_depend JOIN pg_attrdef d ON (classid, objid) = ('pg_attrdef'::regclass, d.oid)
-                   WHERE (refclassid, refobjid) = ('pg_class'::regclass, sequence)
-                     AND NOT EXISTS (SELECT FROM _tidemark.tables WHERE root = coalesce(pg_partition_root(adrelid), adrelid) AND NOT released))::int
-       + (NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = ('pg_class'::regclass, sequence) AND deptype IN ('a', 'i')))::int
-$$;
+-- Each sequence's goal is past the numbers that the target has given out. Where that would leave it next to no
+-- room, it is the start of the widest gap between them instead: a sequence at its end stops every insert.
+CREATE VIEW _tidemark.sequence_goals AS
+WITH marks AS (
+    TABLE _tidemark.marks_by_sequence
+), sequences AS MATERIALIZED ( -- distances are counted from the last value, in the sequence's direction
+    SELECT seqrelid, seqincrement, seqcache, seqcycle, last, way,
+           way * (CASE WHEN way > 0 THEN least(seqmax, highest) ELSE greatest(seqmin, lowest) END - last) AS reach
+    FROM (SELECT sequence, max(lowest) AS lowest, min(highest) AS highest FROM marks GROUP BY 1) AS marked
+    JOIN pg_sequence ON seqrelid = sequence,
+    LATERAL (SELECT _tidemark.last_value(seqrelid)::numeric, sign(seqincrement::numeric)) AS now (last, way)
+), runs AS (
+    SELECT seqrelid, near, least(far, reach) AS far
+    FROM marks JOIN sequences ON seqrelid = sequence,
+    LATERAL (SELECT least(way * (low - last), way * (high - last)), greatest(way * (low - last), way * (high - last))) AS run (near, far)
+    WHERE far >= 0 AND near <= reach AND low <= high
+    UNION ALL SELECT seqrelid, '-Infinity', -1 FROM sequences -- where it stays as it is
+), gaps AS (
+    SELECT seqrelid, max(far) OVER onward AS passed, lead(near) OVER onward AS next
+    FROM runs WINDOW onward AS (PARTITION BY seqrelid ORDER BY near, far ROWS UNBOUNDED PRECEDING)
+)
+SELECT seqrelid::regclass AS sequence, seqcache, seqcycle, last::bigint, (last + steps * seqincrement)::bigint AS goal, steps
+FROM (SELECT DISTINCT ON (seqrelid) * FROM gaps JOIN sequences USING (seqrelid)
+      ORDER BY seqrelid, coalesce(next - passed - 1, 16 * (reach - passed)) DESC, passed DESC) AS widest,
+LATERAL div(passed, abs(seqincrement::numeric)) AS steps
+WHERE passed >= 0;
 
--- Moves each sequence past the numbers that replay has brought. Where that would leave it next to no
--- room, it goes to the start of the widest gap between them instead: a sequence at its end stops every insert.
-CREATE OR REPLACE FUNCTION _tidemark.move_sequences() RETURNS void LANGUAGE sql
-BEGIN ATOMIC
-    WITH spent AS (
-        DELETE FROM _tidemark.sequence_marks
-    ), marks AS (
-        TABLE _tidemark.marks_by_sequence
-    ), sequences AS MATERIALIZED ( -- distances are counted from the last value, in the sequence's direction
-        SELECT seqrelid, seqincrement, last, way,
-               way * (CASE WHEN way > 0 THEN least(seqmax, highest) ELSE greatest(seqmin, lowest) END - last) AS reach
-        FROM (SELECT sequence, max(lowest) AS lowest, min(highest) AS highest FROM marks GROUP BY 1) AS marked
-        JOIN pg_sequence ON seqrelid = sequence,
-        LATERAL (SELECT _tidemark.last_value(seqrelid)::numeric, sign(seqincrement::numeric)) AS now (last, way)
-    ), runs AS (
-        SELECT seqrelid, near, least(far, reach) AS far
-        FROM marks JOIN sequences ON seqrelid = sequence,
-        LATERAL (SELECT least(way * (low - last), way * (high - last)), greatest(way * (low - last), way * (high - last))) AS run (near, far)
-        WHERE far >= 0
-        UNION ALL SELECT seqrelid, '-Infinity', -1 FROM sequences -- where it stays as it is
-    ), gaps AS (
-        SELECT seqrelid, max(far) OVER onward AS passed, lead(near) OVER onward AS next
-        FROM runs WINDOW onward AS (PARTITION BY seqrelid ORDER BY near, far ROWS UNBOUNDED PRECEDING)
-    )
-    SELECT _tidemark.raise_sequence(seqrelid, last::bigint, (last + div(passed, abs(seqincrement::numeric)) * seqincrement)::bigint,
-        -- A lock takes about a millisecond, so they go to the sequences that are likeliest to be shared.
-        CASE WHEN row_number() OVER (ORDER BY _tidemark.outside_use(seqrelid) DESC) <= 32 THEN 1.0 / least(count(*) OVER (), 32) ELSE 0 END)
-    FROM (SELECT DISTINCT ON (seqrelid) * FROM gaps JOIN sequences USING (seqrelid)
-          ORDER BY seqrelid, coalesce(next - passed - 1, 16 * (reach - passed)) DESC, passed DESC) AS widest
-    WHERE passed >= 0;
-END;
+-- It fails for a sequence that is too far from its goal to be drawn there in time.
+CREATE OR REPLACE FUNCTION _tidemark.require_within(sequence regclass, goal bigint, steps numeric, most bigint) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF steps > most THEN
+        RAISE 'the sequence % is too far behind the numbers that the target has given out to be drawn past them, and cannot be locked (fix: make the migration''s user a member of its owner, and end the transactions that have drawn from it; or while nothing draws from it, run SELECT setval(%, %))',
+            sequence, quote_literal(sequence), goal USING ERRCODE = 'object_not_in_prerequisite_state';
+    END IF;
+END $$;
+
+-- Takes each sequence to its goal. A seal has a deadline, and may still fail. A side that opens without one has no deadline.
+CREATE FUNCTION _tidemark.move_sequences() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    opens boolean := (SELECT step = 4 FROM _tidemark.migration);
+    g record;
+BEGIN
+    FOR g IN TABLE _tidemark.sequence_goals LOOP
+        PERFORM _tidemark.require_within(g.sequence, g.goal, _tidemark.raise_sequence(g.sequence, g.last, g.goal, CASE WHEN opens THEN 100000000 ELSE 2000000 END), 0);
+    END LOOP;
+    DELETE FROM _tidemark.sequence_marks;
+    DELETE FROM _tidemark.counters WHERE opens;
+END $$;
