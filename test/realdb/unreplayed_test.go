@@ -117,8 +117,9 @@ func TestOmittedFieldStandsForADefaultThatIsCast(t *testing.T) {
 	knownbug.Expect(t, "a constant default of another type than its column is taken for an expression", "is ()", verdict)
 }
 
-func TestSerialOutsideTheKeyGivesOutNoNumberOfAFoldedVersion(t *testing.T) {
+func TestSerialOutsideTheKeyGivesOutNoNumberOfAnUnwrittenVersion(t *testing.T) {
 	m := migrate(t, setup{schema: `CREATE TABLE deleted (id int PRIMARY KEY, no serial); CREATE TABLE renumbered (id int PRIMARY KEY, no serial);
+		CREATE TABLE refused (id int PRIMARY KEY, no serial, during int4range);
 		INSERT INTO deleted VALUES (9, 9000); INSERT INTO renumbered VALUES (1)`})
 	m.cutover()
 	m.killWorkers() // so that the changes fall in one batch
@@ -128,7 +129,10 @@ func TestSerialOutsideTheKeyGivesOutNoNumberOfAFoldedVersion(t *testing.T) {
 	m.remove("deleted", 9)
 	m.set("renumbered", 1, bson.M{"no": 60})
 	m.set("renumbered", 1, bson.M{"no": 1})
+	m.insert("refused", bson.M{"_id": 1, "no": 70, "during": "[5,2)"})
 	m.startWorkers()
+	m.awaitBlocker("refused")
+	m.remove("refused", 1)
 	m.rollback()
-	m.wantRows("SELECT nextval('deleted_no_seq'), nextval('renumbered_no_seq')", "(51,61)")
+	m.wantRows("SELECT nextval('deleted_no_seq') AS a, nextval('renumbered_no_seq') AS b, nextval('refused_no_seq') AS c", "(51,61,71)")
 }

@@ -60,7 +60,11 @@ func (s *Side) applyUnderKnownRules(ctx context.Context, batch side.Batch, turn,
 		// Two lanes that trade unique values wait for each other, which the server notices only after a second.
 		begin = append(begin, query{sql: "SET LOCAL lock_timeout = '50ms'"})
 	}
-	steps = slices.Concat(expected, withSequenceMarks(steps, batch))
+	marks, err := s.planMarks(ctx, batch)
+	if err != nil {
+		return err
+	}
+	steps = slices.Concat(expected, marks, steps)
 	return s.state.ClaimLanes(ctx, func() error {
 		if waited && collides && !batch.Together { // trying again alone, the lanes would lock each other out again
 			return side.ErrBlocked

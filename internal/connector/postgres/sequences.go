@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
@@ -26,24 +27,30 @@ const markNumbers = `
 	ON CONFLICT (stream, lane, sequence, relation, attribute, band) DO UPDATE SET low = least(m.low, excluded.low), high = greatest(m.high, excluded.high)
 	WHERE excluded.low < m.low OR excluded.high > m.high`
 
-// withSequenceMarks puts before each table's steps one that marks its sequences, while the old rows are still there.
-func withSequenceMarks(steps []step, batch side.Batch) (all []step) {
-	for i, s := range steps {
-		if len(s.table.counters) > 0 && (i == 0 || s.table != steps[i-1].table) {
-			own := slices.DeleteFunc(slices.Concat(batch.Changes, s.table.unwritten(batch)), func(c side.Change) bool { return c.Table != s.table.Table })
-			all = append(all, step{table: s.table, changes: own, marks: &batch.Lane})
+// planMarks returns the steps that mark a batch's sequences. They come first, while the old rows are still there.
+func (s *Side) planMarks(ctx context.Context, batch side.Batch) (steps []step, _ error) {
+	places := map[*record.Table]int{}
+	for i, changes := range [][]side.Change{batch.Changes, batch.Passed} {
+		for _, c := range changes {
+			passed := i > 0
+			if passed && c.Kind != side.Put {
+				continue
+			}
+			place, known := places[c.Table]
+			if !known {
+				table, err := s.replayedAs(ctx, c.Table)
+				if err != nil {
+					return nil, err
+				}
+				place, places[c.Table], steps = len(steps), len(steps), append(steps, step{table: table, marks: &batch.Lane})
+			}
+			// A key is marked by its write or its delete, whatever was folded into that.
+			if slices.ContainsFunc(steps[place].table.counters, func(n rules.Counter) bool { return !passed || !slices.Contains(c.Table.Key, n.Column) }) {
+				steps[place].changes = append(steps[place].changes, c)
+			}
 		}
-		all = append(all, s)
 	}
-	return all
-}
-
-// unwritten returns the versions whose numbers the batch's writes may lack. A write always has its key.
-func (t *replayed) unwritten(batch side.Batch) []side.Change {
-	if slices.ContainsFunc(t.counters, func(c rules.Counter) bool { return !slices.Contains(t.Table.Key, c.Column) }) {
-		return batch.Passed
-	}
-	return nil
+	return slices.DeleteFunc(steps, func(s step) bool { return len(s.changes) == 0 }), nil
 }
 
 func (t *replayed) markSequences(lane side.Lane, changes []side.Change) (queries []query, err error) {
