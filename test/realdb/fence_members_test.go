@@ -82,22 +82,26 @@ func TestLateTableThatFailsToJoinIsOpenedAgain(t *testing.T) {
 	m.wantRows("SELECT count(*) FROM rates", "(4)")
 }
 
+// runTool runs one of PostgreSQL's programs.
+func (m *migration) runTool(program string, args ...string) {
+	m.Helper()
+	output, err := m.pg.Command(m.Context(), program, args...).CombinedOutput()
+	// A restore drops the tables that Tidemark is reading, and either may be the one that the server gives up. It has then changed nothing.
+	for tries := 1; tries < 3 && bytes.Contains(output, []byte("deadlock detected")); tries++ {
+		output, err = m.pg.Command(m.Context(), program, args...).CombinedOutput()
+	}
+	if err != nil {
+		m.Fatalf("%s: %v\n%s", program, err, output)
+	}
+}
+
 // dumpSource dumps the source, and returns what restores it in place.
 func (m *migration) dumpSource(flags ...string) (restore func()) {
 	dump, url := filepath.Join(m.TempDir(), "dump"), m.pg.URL(pgtest.Admin)
-	run := func(program string, args ...string) {
-		m.Helper()
-		output, err := m.pg.Command(m.Context(), program, args...).CombinedOutput()
-		// A restore drops the tables that Tidemark is reading, and either may be the one that the server gives up. It has then changed nothing.
-		for tries := 1; tries < 3 && bytes.Contains(output, []byte("deadlock detected")); tries++ {
-			output, err = m.pg.Command(m.Context(), program, args...).CombinedOutput()
-		}
-		if err != nil {
-			m.Fatalf("%s: %v\n%s", program, err, output)
-		}
+	m.runTool("pg_dump", append(flags, "--format", "custom", "--file", dump, url)...)
+	return func() {
+		m.runTool("pg_restore", "--clean", "--if-exists", "--single-transaction", "--dbname", url, dump)
 	}
-	run("pg_dump", append(flags, "--format", "custom", "--file", dump, url)...)
-	return func() { run("pg_restore", "--clean", "--if-exists", "--single-transaction", "--dbname", url, dump) }
 }
 
 func TestRollbackOpensASourceThatWasRestoredFromADump(t *testing.T) {

@@ -13,9 +13,14 @@ import (
 
 func (f *fixture) installOld(format string) session {
 	f.Helper()
+	return f.installOldAs(pgtest.Migrator, format)
+}
+
+func (f *fixture) installOldAs(user, format string) session {
+	f.Helper()
 	script, err := os.ReadFile("testdata/" + format + ".sql")
 	f.ok(err)
-	return f.session(pgtest.Migrator).do(string(script))
+	return f.session(user).do(string(script))
 }
 
 // slotCreation returns a statement that makes the migration's slot. It reads no table, since PostgreSQL can lose track of that table's buffer meanwhile.

@@ -45,6 +45,8 @@ var (
 	keeperScript string
 	//go:embed sql/history.sql
 	historyScript string
+	//go:embed sql/dumps.sql
+	dumpsScript string
 )
 
 // defineScript fills the schema, or brings it up from an earlier format.
@@ -58,7 +60,7 @@ func defineScript() string {
 		CREATE OR REPLACE FUNCTION _tidemark.fenced_grants(oid[], text[])
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid)
 		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
-		tablesScript + accessScript + grantsScript + guardsScript + sequencesScript + fenceScript + lifecycleScript + rulesScript + keeperScript + historyScript
+		tablesScript + accessScript + grantsScript + guardsScript + sequencesScript + fenceScript + lifecycleScript + rulesScript + keeperScript + historyScript + dumpsScript
 }
 
 // Installed reports whether any migration has its state in the database.

@@ -30,6 +30,8 @@ BEGIN
         PERFORM _tidemark.define_read_guard(m);
         PERFORM _tidemark.discard_plans() WHERE was IN (1, 4);
     END IF;
+    PERFORM _tidemark.forget_keys() WHERE was IN (2, 3, 5) AND m.step IN (1, 4, 6);
+    PERFORM _tidemark.set_keepers(m.step <> 4), _tidemark.admit_dumps();
     IF m.step = 4 THEN
         PERFORM _tidemark.open_grants();
         PERFORM _tidemark.move_sequences();

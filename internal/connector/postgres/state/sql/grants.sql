@@ -7,7 +7,9 @@ BEGIN
                    (SELECT string_agg(concat(privilege, '(' || quote_ident(a.attname) || ')'), ', ') FROM unnest(privileges) AS privilege),
                    kind, string_agg(name, ', '), CASE grantee::oid WHEN 0 THEN 'PUBLIC' ELSE grantee::text END,
                    CASE WHEN grantable THEN 'WITH GRANT OPTION' END)
-        FROM (SELECT *, CASE kind WHEN 'TABLE' THEN object::text ELSE object::oid::regprocedure::text END AS name
+        FROM (SELECT kind, object, attnum, grantable, privileges,
+                     coalesce(grantee, (SELECT to_regrole(quote_ident(own_user)) FROM _tidemark.migration)) AS grantee,
+                     CASE kind WHEN 'TABLE' THEN object::text ELSE object::oid::regprocedure::text END AS name
               FROM unnest(grants)) AS g
         LEFT JOIN LATERAL (SELECT * FROM pg_attribute WHERE g.attnum <> 0 AND (attrelid, attnum) = (object, g.attnum) LIMIT 1) AS a ON true
         WHERE name <> object::oid::text AND grantee::text <> grantee::oid::text AND (g.attnum = 0 OR NOT a.attisdropped)
@@ -39,8 +41,8 @@ END $$;
 -- This user may be working through grants that the fence revokes, so it is lent some of its own until the end.
 CREATE OR REPLACE FUNCTION _tidemark.lend(kind text, objects oid[], privileges text[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE lent _tidemark.grants[] := ARRAY(
-    SELECT (kind, object, 0, quote_ident(current_user)::regrole, false, privileges, true, false, null, null, null)::_tidemark.grants
-    FROM unnest(objects) AS object WHERE cardinality(privileges) > 0);
+    SELECT (kind, object, 0, quote_ident(nullif(current_user::text, own_user))::regrole, false, privileges, true, false, null, null, null)::_tidemark.grants
+    FROM _tidemark.migration, unnest(objects) AS object WHERE cardinality(privileges) > 0);
 BEGIN
     PERFORM _tidemark.change_grants(true, lent);
     INSERT INTO _tidemark.grants SELECT * FROM unnest(lent);

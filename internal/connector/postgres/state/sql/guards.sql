@@ -2,7 +2,7 @@
 -- The fence is in the text of those functions, not in a table: that costs a live side no query, and a transaction
 -- with an old snapshot still gets the new definitions.
 
--- A guard runs as the user whom it judges, who cannot name anything in this schema. So it starts with this text.
+-- A guard runs as the user whom it judges, who may have no rights in this schema. So it starts with this text.
 -- It takes the login from a setting, since session_user fails once the login is dropped.
 -- The gateway's sessions are never exempt: they run the application's triggers, which may name any table.
 CREATE OR REPLACE FUNCTION _tidemark.unless_exempt(users text[]) RETURNS text LANGUAGE sql STABLE
@@ -68,11 +68,12 @@ BEGIN
     PERFORM _tidemark.define_read_guard(m) WHERE m.id IS NOT NULL;
 END $$;
 
--- Defines both guards for the stored fence. Default privileges may have kept them from those whom they judge.
+-- Defines both guards for the stored fence, and what goes with them. Default privileges may have kept them from those whom they judge.
 CREATE OR REPLACE FUNCTION _tidemark.install_guards() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM _tidemark.define_guard(m, false), _tidemark.define_read_guard(m) FROM _tidemark.migration m;
     GRANT EXECUTE ON FUNCTION _tidemark.guard, _tidemark.read_guard TO PUBLIC;
+    PERFORM _tidemark.set_keepers(step NOT IN (4, 6)), _tidemark.admit_dumps() FROM _tidemark.migration;
 END $$;
 
 -- Any change to a schema's row makes every session plan its prepared statements again.

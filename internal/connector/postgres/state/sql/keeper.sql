@@ -1,4 +1,4 @@
--- An owner may disable or drop a trigger. Only an event trigger can stop that, and only a superuser can make one.
+-- An owner may disable or drop a trigger. Only an event trigger can stop that.
 CREATE OR REPLACE FUNCTION _tidemark.keep_guards() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
 DECLARE harmed boolean;
 BEGIN
@@ -27,17 +27,24 @@ BEGIN
     PERFORM _tidemark.close_grants(m.readers) WHERE m.id IS NOT NULL;
 END $$;
 
--- Their names carry the schema's number, since those of a finished migration stay beside those of the next.
-DO $$
+-- Makes or drops the event triggers. They are there only between a freeze and the opening or the end, because only a superuser could
+-- restore a dump that has them. A managed service may let another user make them, so the server is asked.
+CREATE OR REPLACE FUNCTION _tidemark.set_keepers(wanted boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE statement text;
 BEGIN
-    IF current_setting('is_superuser') = 'on' AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = '_tidemark.keep_guards'::regproc) THEN
-        EXECUTE format($triggers$
-            CREATE EVENT TRIGGER tidemark_fence_enabled_%s ON ddl_command_end WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION _tidemark.keep_guards();
-            CREATE EVENT TRIGGER tidemark_fence_kept_%1$s ON sql_drop WHEN TAG IN ('DROP TRIGGER') EXECUTE FUNCTION _tidemark.keep_guards()
-        $triggers$, '_tidemark'::regnamespace::oid);
-    END IF;
-    IF current_setting('is_superuser') = 'on' AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = '_tidemark.keep_grants'::regproc) THEN
-        EXECUTE format('CREATE EVENT TRIGGER tidemark_fence_granted_%s ON ddl_command_end WHEN TAG IN (''GRANT'') EXECUTE FUNCTION _tidemark.keep_grants()',
-                       '_tidemark'::regnamespace::oid);
-    END IF;
+    FOR statement IN
+        SELECT CASE WHEN wanted
+            THEN format('CREATE EVENT TRIGGER tidemark_fence_%s_%s ON %s WHEN TAG IN (%s) EXECUTE FUNCTION %s()', k.name, '_tidemark'::regnamespace::oid, event, tags, keeper)
+            ELSE format('DROP EVENT TRIGGER %I', evtname) END
+        FROM (VALUES
+            ('enabled', 'ddl_command_end', $tags$'ALTER TABLE'$tags$, '_tidemark.keep_guards'::regproc),
+            ('kept', 'sql_drop', $tags$'DROP TRIGGER'$tags$, '_tidemark.keep_guards'),
+            ('granted', 'ddl_command_end', $tags$'GRANT'$tags$, '_tidemark.keep_grants')
+        ) AS k (name, event, tags, keeper) LEFT JOIN pg_event_trigger ON (evtfoid, evtevent) = (keeper, event)
+        WHERE wanted = (evtname IS NULL)
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+EXCEPTION WHEN insufficient_privilege THEN
+    RETURN;
 END $$;

@@ -5,6 +5,7 @@ DECLARE
     options text := 'publish = ''insert, update, delete, truncate'', publish_via_partition_root = true';
 BEGIN
     PERFORM _tidemark.hold(migration_id);
+    PERFORM _tidemark.admit_dumps(); -- a restore may have left the grants out
     IF current_setting('server_version_num')::int >= 180000 THEN
         wanted := wanted || '{"pubgencols": "s"}';
         options := options || ', publish_generated_columns = stored';
@@ -153,5 +154,6 @@ BEGIN
     DROP PUBLICATION IF EXISTS tidemark;
     DROP VIEW IF EXISTS _tidemark.unlogged_changes;
     DELETE FROM _tidemark.cursors;
+    PERFORM _tidemark.set_keepers(false);
     PERFORM _tidemark.restore_privileges() WHERE m.step = 4;
 END $$;

@@ -80,10 +80,16 @@ ALTER TABLE _tidemark.partitions ALTER root TYPE regclass, ALTER member TYPE reg
 ALTER TABLE _tidemark.grants ALTER object TYPE regclass, ALTER grantee TYPE regrole;
 ALTER TABLE _tidemark.row_security ALTER member TYPE regclass;
 
+-- A loan to the migration's own user has no grantee, so that a dump of a live side restores on a server without that user.
+ALTER TABLE _tidemark.grants ALTER grantee DROP NOT NULL;
+
 -- A publication of all tables takes these in, and the server refuses to change a published table that has no identity.
 ALTER TABLE _tidemark.migration REPLICA IDENTITY FULL;
 ALTER TABLE _tidemark.grants REPLICA IDENTITY FULL;
 ALTER TABLE _tidemark.history REPLICA IDENTITY FULL;
+
+-- Earlier formats named the user.
+UPDATE _tidemark.grants SET grantee = NULL FROM _tidemark.migration WHERE lent AND grantee = to_regrole(quote_ident(own_user));
 
 CREATE OR REPLACE VIEW _tidemark.members AS
 SELECT root, member FROM _tidemark.members_of(ARRAY(SELECT root::oid FROM _tidemark.tables WHERE NOT released));
