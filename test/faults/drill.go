@@ -32,6 +32,8 @@ type drill struct {
 	load     *load.Load
 	trouble  trouble
 	aborts   int
+	// firstWave has the rows of the table that an earlier wave has moved.
+	firstWave []int64
 }
 
 // trouble is what befalls the cluster at each stage of a round.

@@ -35,8 +35,8 @@ type options struct {
 	keys                     int64
 
 	// These are for an upgrade.
-	earlier               string
-	builtIn, afterCutover bool
+	earlier                           string
+	builtIn, afterCutover, secondWave bool
 
 	// These are for PostgreSQL and MongoDB.
 	shards, members         int
@@ -88,6 +88,7 @@ func dispatch(ctx context.Context, args []string) error {
 	flags.StringVar(&o.earlier, "earlier", "", "for upgrade: the earlier program")
 	flags.BoolVar(&o.builtIn, "built-in", false, "for upgrade: use the built-in engines, and not the databases")
 	flags.BoolVar(&o.afterCutover, "after-cutover", false, "for upgrade: upgrade after a cutover, and not in mid-copy")
+	flags.BoolVar(&o.secondWave, "second-wave", false, "for upgrade: have the earlier program first finish the migration of another table")
 	dir := flags.String("dir", "", "where records and the nodes' folders go (default: a new temporary folder)")
 	binary := flags.String("binary", "", "the tidemark program (default: build it)")
 	credentials := flags.String("credentials", "", "for layout: the folder that tidemark credentials made")

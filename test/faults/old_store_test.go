@@ -14,6 +14,7 @@ import (
 
 // The earlier program copies the wallets, replays some changes, takes others as the live side, and is killed.
 func TestStoresThatAnEarlierProgramWroteOpenWholeAndTakeTransfers(t *testing.T) {
+	t.Parallel()
 	for _, binary := range clitest.EarlierPrograms(t) {
 		t.Run(filepath.Base(binary), func(t *testing.T) {
 			s := newOldApplication(t, binary)
@@ -76,7 +77,7 @@ func TestStoresThatAnEarlierProgramWroteOpenWholeAndTakeTransfers(t *testing.T) 
 
 // It would pass over the entries of the log that it does not understand, and so lose their writes.
 func TestLastReleaseRefusesAStoreThatThisProgramHasWritten(t *testing.T) {
-	earlier := clitest.EarlierPrograms(t)[0]
+	earlier := clitest.Release(t, "v0.3.0")
 	s := newOldApplication(t, earlier)
 	s.migrate()
 	s.Must("cutover")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
@@ -15,7 +16,7 @@ import (
 // upgradeDrill has an earlier program begin a migration under load, kills every
 // node in mid-copy or after a cutover, and has this program take it to its end.
 func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error) {
-	o.unlisted = false // The last release fences only app_users.
+	o.unlisted = false // Some releases fence only app_users.
 	var p *pair.Pair
 	var flags []string
 	if !o.builtIn {
@@ -32,13 +33,16 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 	if config.Shards, config.ChurnBytesPerSecond = 1, 0; p != nil {
 		op.sides = p.Sides()
 	} else {
-		config.Accounts = 0 // The last release has no transactions across its own shards.
+		config.Accounts = 0 // Some releases have no transactions across their own shards.
 	}
 	return recordDrill(op, o, config, func(d *drill) (err error) {
 		if p == nil {
 			err = d.load.FillRowStore(ctx)
 		} else {
 			err = d.useDatabases(ctx, p)
+		}
+		if err == nil && o.secondWave {
+			err = d.finishFirstWave(ctx, p)
 		}
 		if err == nil {
 			err = d.beginAndUpgrade(ctx, binary)
@@ -54,9 +58,15 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 }
 
 func (d *drill) beginAndUpgrade(ctx context.Context, binary string) error {
-	stop := d.startLoad(ctx)
+	// Between two waves the route names the first one's side, which the load's payers would follow.
+	startLoad := sync.OnceValue(func() func() { return d.startLoad(ctx) })
+	stop := func() { startLoad()() }
 	defer stop()
+	if !d.secondWave {
+		startLoad()
+	}
 	migration, err := d.start(ctx, d.pace(5*copySeconds))
+	startLoad()
 	if err := errors.Join(err, d.load.Join(ctx, migration)); err != nil {
 		return err
 	}
@@ -105,8 +115,14 @@ func (d *drill) goOnToTheEnd(ctx context.Context) error {
 		return err
 	}
 	defer d.startLoad(ctx)()
+	if err := d.useFirstWave(ctx); err != nil {
+		return err
+	}
 	for _, to := range []side.Role{side.Target, side.Source, side.Target} {
 		if err := d.switchTo(ctx, to); err != nil {
+			return err
+		}
+		if err := d.useFirstWave(ctx); err != nil {
 			return err
 		}
 	}
@@ -114,11 +130,8 @@ func (d *drill) goOnToTheEnd(ctx context.Context) error {
 	if err := errors.Join(d.insist(ctx, nil, "verify", "--full"), d.audit(ctx)); err != nil {
 		return err
 	}
-	if err := d.insist(ctx, []api.Phase{api.Finishing, api.Finished}, "finish"); err != nil {
+	if err := d.finish(ctx); err != nil {
 		return err
 	}
-	if _, err := d.awaitStatus(ctx, "the end", func(s api.Status) bool { return s.Phase == api.Finished }); err != nil {
-		return err
-	}
-	return await(ctx, "the target alone to serve", d.load.OnlyTargetServes)
+	return errors.Join(await(ctx, "the target alone to serve", d.load.OnlyTargetServes), d.useFirstWave(ctx))
 }

@@ -35,7 +35,7 @@ func TestSequenceWhoseNumberIsHiddenIsRefusedUntilAccepted(t *testing.T) {
 
 func TestMigrationOfTheLastReleaseGoesOnWithAHiddenSequence(t *testing.T) {
 	m := prepare(t, setup{schema: hiddenSequences})
-	m.restartAs(clitest.EarlierPrograms(t)[0], (*local.Node).Wipe)
+	m.restartAs(clitest.Release(t, "v0.3.0"), (*local.Node).Wipe)
 	m.start()
 	m.cli.Ready()
 	m.restartAs(clitest.Binary)

@@ -28,7 +28,7 @@ func TestColumnThatIsGivenUpAfterARestoreLeavesItsValuesToNoOther(t *testing.T) 
 }
 
 func TestTableThatWasMadeAgainBeforeAnUpgradeKeepsEachColumnsValues(t *testing.T) {
-	earlier := clitest.EarlierPrograms(t)[0]
+	earlier := clitest.Release(t, "v0.3.0")
 	m := prepare(t, setup{schema: "CREATE TABLE pay (id int PRIMARY KEY, x int, fee int, amount int); ALTER TABLE pay DROP x; INSERT INTO pay VALUES (1, 1, 500)"})
 	m.restartAs(earlier, (*local.Node).Wipe)
 	m.start()

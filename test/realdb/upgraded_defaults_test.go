@@ -23,7 +23,7 @@ func (m *migration) restartAs(binary string, steps ...func(*local.Node) error) {
 
 func TestUpgradeWritesOutTheDefaultsThatAnIncrementWouldMiss(t *testing.T) {
 	t.Parallel()
-	earlier := clitest.EarlierPrograms(t)[0]
+	earlier := clitest.Release(t, "v0.3.0")
 	for name, rolledBack := range map[string]bool{"while the target is live": false, "after a rollback": true} {
 		t.Run(name, func(t *testing.T) {
 			m := prepare(t, setup{schema: "CREATE TABLE acct (id int PRIMARY KEY, credit int NOT NULL DEFAULT 100, hits int DEFAULT 0)"})

@@ -14,7 +14,7 @@ import (
 
 func prepareAsLastRelease(t *testing.T, schema string) *migration {
 	m := prepare(t, setup{schema: schema})
-	m.restartAs(clitest.EarlierPrograms(t)[0], (*local.Node).Wipe)
+	m.restartAs(clitest.Release(t, "v0.3.0"), (*local.Node).Wipe)
 	return m
 }
 
