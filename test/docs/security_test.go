@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
@@ -122,6 +123,7 @@ docstore://tidemark:WRONG@ADDRESS`), "\n")
 }
 
 func TestPasswordsAndRowValuesStayOutOfSight(t *testing.T) {
+	budget.Admit(t, 2)
 	pg, target := pgtest.New(t), mongotest.New(t, mongotest.Options{}).Database(t)
 	pg.MustExec(t, pgtest.App, `CREATE TABLE t (id bigint PRIMARY KEY, note text CHECK (length(note) < 20), short varchar(3), span interval);
 		INSERT INTO t VALUES (1, '`+rowValue+`')`)

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
@@ -19,6 +20,7 @@ var failingLine = regexp.MustCompile(`(?m)^(.*?) +# exits (\d)$`)
 func TestWalkthrough(t *testing.T) {
 	t.Parallel()
 	prereq.Programs(t, "psql", "curl")
+	budget.Admit(t, 2)
 	pg := pgtest.New(t)
 	pg.MustExec(t, pgtest.Admin, "DROP OWNED BY "+pgtest.Migrator+"; DROP ROLE "+pgtest.Migrator)
 	target, err := url.Parse(mongotest.New(t, mongotest.Options{}).Database(t).MigratorURL)

@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
 
 func TestGatewayStaysWithinItsMemory(t *testing.T) {
+	budget.Admit(t, 4)
 	c := clitest.Up(t)
 	app := must(client.Dial(t.Context(), client.Config{Gateways: c.Gateways}))(t)
 	defer app.Close()

@@ -13,12 +13,14 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/bench"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
 
 // standalone returns a command that runs outside the checkout, and that must
 // leave no file and no process behind.
 func standalone(t *testing.T, line string) *exec.Cmd {
+	budget.Admit(t, 4)
 	dir := t.TempDir()
 	command := exec.Command(clitest.Binary, strings.Fields(line)...)
 	command.Dir, command.Env, command.Stderr = dir, append(os.Environ(), "TMPDIR="+dir), t.Output()
@@ -118,6 +120,7 @@ func TestBenchBacklog(t *testing.T) {
 }
 
 func TestLedgerOnARunningCluster(t *testing.T) {
+	budget.Admit(t, 4)
 	c := clitest.Up(t)
 	share := func(command string) []string {
 		return append(strings.Fields(command+" --rows 20000 --tables 8 --writes 500 --reads 1000 --shares 2 --scan --timeout 5m"),

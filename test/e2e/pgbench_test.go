@@ -14,6 +14,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
@@ -31,6 +32,7 @@ func (b books) balance() bool {
 }
 
 func TestPgbenchMigratesAndRollsBack(t *testing.T) {
+	budget.Admit(t, 6)
 	pg := pgtest.New(t)
 	target := mongotest.New(t, mongotest.Options{}).Database(t)
 	if output, err := pg.Command(t.Context(), "pgbench", "-i", "-q", "-s", strconv.Itoa(*pgbenchScale), pg.URL(pgtest.App)).CombinedOutput(); err != nil {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
@@ -18,6 +19,7 @@ import (
 // startDatabases starts a migration from PostgreSQL to MongoDB, with more of the file.
 func startDatabases(t testing.TB, more string, flags ...string) (*proofRig, *pgtest.Server) {
 	inParallel(t)
+	budget.Admit(t, 2)
 	pg, documents := pgtest.New(t), mongotest.New(t, mongotest.Options{})
 	target := documents.Database(t)
 	pg.MustExec(t, pgtest.App, fmt.Sprintf(

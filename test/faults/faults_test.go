@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -18,16 +19,17 @@ import (
 
 // runDrill runs this program on the tests' build of Tidemark, and returns the record of a run that passed.
 // It lets two documented misses through, for which the program itself fails: a fault causes them only by chance.
-func runDrill(t *testing.T, args ...string) *history.History {
+func runDrill(t *testing.T, cores float64, args ...string) *history.History {
 	t.Helper()
-	h, _ := runDrillBut(t, nil, args...)
+	h, _ := runDrillBut(t, cores, nil, args...)
 	return h
 }
 
 // runDrillBut leaves some checks for the caller to judge, and returns what those found.
-func runDrillBut(t *testing.T, left []string, args ...string) (h *history.History, verdict error) {
+func runDrillBut(t *testing.T, cores float64, left []string, args ...string) (h *history.History, verdict error) {
 	t.Helper()
 	needNamespaces(t)
+	budget.Admit(t, cores)
 	dir, err := os.MkdirTemp("", "tidemark-faults")
 	if err != nil {
 		t.Fatal(err)
@@ -62,7 +64,8 @@ func runDrillBut(t *testing.T, left []string, args ...string) (h *history.Histor
 // Two migrations: the first loses every node during its copy and is aborted
 // behind a paused node's back, and the second loses a whole shard.
 func TestShortRun(t *testing.T) {
-	h := runDrill(t, "run", "-duration", "0s", "-switches", "5", "-sleep", "30s", "-keys", "10000")
+	t.Parallel()
+	h := runDrill(t, 5, "run", "-duration", "0s", "-switches", "5", "-sleep", "30s", "-keys", "10000")
 	var kinds []string
 	for _, f := range h.Faults {
 		kinds = append(kinds, f.Kind)
@@ -93,7 +96,7 @@ func wantFault(t *testing.T, h *history.History, kind string, role node.Role, ph
 
 func TestShortRunOnPostgresAndShardedMongoDB(t *testing.T) {
 	t.Parallel()
-	h := runDrill(t, shortRun("-switches", "6", "-etcd", "-standby", "-first-rollbacks", "pause (primary|config server)")...)
+	h := runDrill(t, 6, shortRun("-switches", "6", "-etcd", "-standby", "-first-rollbacks", "pause (primary|config server)")...)
 	wantFault(t, h, "pause", primary, "rollback")
 	wantFault(t, h, "pause", config, "rollback")
 	if h.Committed() < 1 || len(h.Faults) < 9 || len(h.Payments) == 0 || len(h.Planted) == 0 {
@@ -104,7 +107,7 @@ func TestShortRunOnPostgresAndShardedMongoDB(t *testing.T) {
 // Only the limits on waiting may be missed. Every answer must be right.
 func TestSwitchThatLosesTheConfigPrimaryKeepsPaymentsGoing(t *testing.T) {
 	t.Parallel()
-	h, verdict := runDrillBut(t, []string{"write pause", "application's wait"},
+	h, verdict := runDrillBut(t, 5, []string{"write pause", "application's wait"},
 		shortRun("-shards", "1", "-switches", "1", "-only", "kill gateway", "-first-rollbacks", "pause config server", "-scene", "config-in-opening")...)
 	wantFault(t, h, "pause", config, "cutover")
 	wantFault(t, h, "pause", config, "rollback")
@@ -113,7 +116,7 @@ func TestSwitchThatLosesTheConfigPrimaryKeepsPaymentsGoing(t *testing.T) {
 
 func TestShortRunWithALateCommitAndASchemaChange(t *testing.T) {
 	t.Parallel()
-	h := runDrill(t, shortRun("-members", "1", "-switches", "1", "-only", "kill gateway", "-scene", "schema-change", "-scene", "late-commit")...)
+	h := runDrill(t, 4, shortRun("-members", "1", "-switches", "1", "-only", "kill gateway", "-scene", "schema-change", "-scene", "late-commit")...)
 	wantFault(t, h, "pause", node.Control, "schema change")
 	wantFault(t, h, "late commit", primary, "rollback")
 }

@@ -2,28 +2,38 @@ package main
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
 
 func TestMigrationThatAnEarlierProgramBeganGoesOnToTheEnd(t *testing.T) {
-	stores := map[string][]string{
-		"built-in": {"-built-in"}, "replica set": {"-shards", "0", "-members", "1"}, "sharded": {"-shards", "2", "-members", "1"},
+	t.Parallel()
+	stores := map[string]struct {
+		cores float64
+		flags []string
+	}{
+		"built-in":    {1.5, []string{"-built-in"}},
+		"replica set": {2, []string{"-shards", "0", "-members", "1"}},
+		"sharded":     {3, []string{"-shards", "2", "-members", "1"}},
 	}
-	for _, binary := range clitest.EarlierPrograms(t) {
-		// The releases take turns, since each drill is a cluster under load.
-		t.Run(filepath.Base(binary), func(t *testing.T) {
-			for store, flags := range stores {
-				for moment, flag := range map[string]string{"mid-copy": "-after-cutover=false", "after a cutover": "-after-cutover"} {
-					t.Run(store+"/"+moment, func(t *testing.T) {
-						t.Parallel()
-						if h := runDrill(t, append([]string{"upgrade", "-earlier", binary, flag, "-keys", "3000", "-rate", "50"}, flags...)...); h.Committed() != 3 {
-							t.Errorf("%d switches committed", h.Committed())
-						}
-					})
-				}
+	for age, binary := range clitest.EarlierPrograms(t) {
+		moments := map[string][]string{"mid-copy": nil, "after a cutover": {"-after-cutover"}}
+		if age == 0 {
+			moments["mid-copy of a second wave"] = []string{"-second-wave"}
+			moments["after a second wave's cutover"] = []string{"-second-wave", "-after-cutover"}
+		}
+		for name, store := range stores {
+			for moment, flags := range moments {
+				t.Run(filepath.Base(binary)+"/"+name+"/"+moment, func(t *testing.T) {
+					t.Parallel()
+					args := slices.Concat([]string{"upgrade", "-earlier", binary, "-keys", "3000", "-rate", "50"}, flags, store.flags)
+					if h := runDrill(t, store.cores, args...); h.Committed() != 3 {
+						t.Errorf("%d switches committed", h.Committed())
+					}
+				})
 			}
-		})
+		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/test/faults/site"
 )
@@ -36,6 +37,7 @@ func newStory(t *testing.T, replicas int) *story {
 
 // newApplication returns a story whose migration is yet to start.
 func newApplication(t *testing.T, replicas int) *story {
+	budget.Admit(t, 1+float64(replicas)/2)
 	s := &story{t: t, Cluster: clitest.Up(t, "--replicas", fmt.Sprint(replicas), "--source-nodes", "1")}
 	var err error
 	s.app, err = client.Dial(t.Context(), client.Config{Gateways: s.Gateways})

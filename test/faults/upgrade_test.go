@@ -41,6 +41,7 @@ func (s *story) upgrade() {
 }
 
 func TestUpgradeKeepsStoresServedAndGuarded(t *testing.T) {
+	t.Parallel()
 	for _, binary := range clitest.EarlierPrograms(t) {
 		t.Run(filepath.Base(binary)+"/source", func(t *testing.T) {
 			s := newOldApplication(t, binary)

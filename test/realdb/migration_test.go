@@ -11,6 +11,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
@@ -20,6 +21,9 @@ import (
 const acct = `
 	CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, note text);
 	INSERT INTO acct SELECT g, 0, 'x' FROM generate_series(1, 1000) g;`
+
+// coresBesideMongoDB is about what PostgreSQL and the nodes keep busy.
+const coresBesideMongoDB = 0.75
 
 // setup is what a test needs beyond the usual.
 type setup struct {
@@ -54,6 +58,7 @@ func prepare(t *testing.T, s setup) *migration {
 }
 
 func prepareNow(t *testing.T, s setup) *migration {
+	budget.Admit(t, coresBesideMongoDB+s.mongo.Cores())
 	m := &migration{T: t, fileLines: s.file, mongo: mongotest.New(t, s.mongo)}
 	m.pg, m.target = pgtest.NewWith(t, s.postgres), m.mongo.Database(t)
 	m.sourceURL, m.targetURL = m.pg.URL(pgtest.Migrator), m.target.MigratorURL

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
@@ -31,7 +32,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	code := m.Run()
+	code := budget.Run(m)
 	for _, server := range []*pgtest.Server{shared, oldest} {
 		if server == nil {
 			continue
@@ -73,6 +74,7 @@ func oldestDatabase(t testing.TB) database {
 
 func newDatabase(t testing.TB, server *pgtest.Server) database {
 	t.Helper()
+	budget.Admit(t, pgtest.Cores)
 	server.KeepLog(t)
 	d := database{server, fmt.Sprint("test", databases.Add(1))}
 	if err := server.CreateDatabase(t.Context(), d.name); err != nil {

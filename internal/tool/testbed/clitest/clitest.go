@@ -6,13 +6,10 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/role/local"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 )
 
@@ -49,9 +47,7 @@ func buildAndRun(m *testing.M) int {
 		return 1
 	}
 	defer os.RemoveAll(dir)
-	// Each test starts a dozen processes. The command line can still ask for more at once.
-	atOnce := strconv.Itoa(max(runtime.GOMAXPROCS(0)/5, 2))
-	if err := errors.Join(flag.Set("test.parallel", atOnce), os.Setenv(transport.TokenVariable, Token)); err != nil {
+	if err := os.Setenv(transport.TokenVariable, Token); err != nil {
 		fmt.Println(err)
 		return 1
 	}
@@ -60,8 +56,11 @@ func buildAndRun(m *testing.M) int {
 		fmt.Printf("build: %v\n%s", err, output)
 		return 1
 	}
-	return m.Run()
+	return budget.Run(m)
 }
+
+// cores is about what a test keeps busy with a cluster of the usual shape.
+const cores = 1.5
 
 // Cluster is a local cluster that lasts as long as its test.
 type Cluster struct {
@@ -73,6 +72,7 @@ type Cluster struct {
 // Up runs `up` with these flags. If the test fails, the status is logged and the nodes' logs are kept.
 func Up(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
+	budget.Admit(t, cores)
 	c := &Cluster{Cluster: &local.Cluster{}, Dir: t.TempDir(), t: t}
 	if err := os.WriteFile(filepath.Join(c.Dir, local.TokenFile), []byte(Token), 0o600); err != nil {
 		t.Fatal(err)

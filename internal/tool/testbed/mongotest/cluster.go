@@ -24,6 +24,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// routers is how many a sharded cluster has.
+const routers = 2
+
 // Options shape a cluster. The zero value is a replica set of one member.
 type Options struct {
 	// Members is the size of each replica set that holds data.
@@ -196,7 +199,7 @@ func (c *Cluster) plan(ctx context.Context) ([]*ReplicaSet, error) {
 		return nil, err
 	}
 	c.Config = config
-	for i := range 2 {
+	for i := range routers {
 		router, err := c.newProcess(ctx, "mongos", fmt.Sprint("router", i), "--configdb", config.seeds())
 		if err != nil {
 			return nil, err

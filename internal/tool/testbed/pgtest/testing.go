@@ -7,9 +7,13 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
+
+// Cores is about what a test keeps busy with a server, whether its own or a shared one.
+const Cores = 0.5
 
 // New launches a server from PATH that lasts as long as the test. It ends the
 // test as package prereq does if PostgreSQL is not installed.
@@ -22,6 +26,7 @@ func New(t testing.TB, settings ...string) *Server {
 // NewWith launches any server that lasts as long as the test.
 func NewWith(t testing.TB, o Options) *Server {
 	t.Helper()
+	budget.Admit(t, Cores)
 	s, err := Launch(t.Context(), o)
 	return keep(t, s, err)
 }

@@ -1,0 +1,162 @@
+// Command suite runs every test of the module within the machine's budget of cores, and sums the run up.
+//
+// All packages start at once. In one that has rigs, each test waits for its own cores. Any other package waits for
+// its cores as a whole, and runs under the race detector.
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+)
+
+const module = "github.com/tidemark/tidemark/"
+
+// job is one run of go test.
+type job struct {
+	pkg   string
+	flags []string
+	// cores is 0 if the tests wait for their own.
+	cores int
+}
+
+func (j job) String() string { return strings.Join(append([]string{j.pkg}, j.flags...), " ") }
+
+// raced is the job of a package that has no rigs and is not among the exceptions.
+func raced(pkg string) job { return job{pkg, []string{"-race"}, 2} }
+
+var exceptions = []job{
+	// The simulation computes all the time, and ten times as long under the race detector.
+	{"test/sim", nil, 8},
+	{"test/sim", []string{"-race", "-short", "-seeds=10", "-skip=TestReplay"}, 4},
+	// These start clusters of their own test program.
+	{"cmd/tidemark", nil, 3},
+	{"internal/tool/bench", nil, 4},
+	// This one has no rig, but tests the budget.
+	raced("internal/tool/testbed/budget"),
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := run(ctx)
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "suite:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context) error {
+	began := time.Now()
+	jobs, err := prepare(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("built in %.0f s; %d jobs share %d cores\n", time.Since(began).Seconds(), len(jobs), budget.Machine().Cores())
+	results := make([]*result, len(jobs))
+	var running sync.WaitGroup
+	for i, j := range jobs {
+		running.Go(func() {
+			results[i] = j.run(ctx)
+			results[i].ended = time.Since(began)
+			fmt.Print(results[i].report())
+		})
+	}
+	load := watchLoad()
+	running.Wait()
+	fmt.Println("\nThe load average, minute by minute:", strings.Join(load(), " "))
+	if !summarize(os.Stdout, results, time.Since(began), budget.Machine().Cores()) {
+		return errors.New("some tests failed")
+	}
+	return nil
+}
+
+// prepare lists the jobs, and builds what they share while no test has a deadline running.
+func prepare(ctx context.Context) (jobs []job, err error) {
+	for _, args := range [][]string{{"build", "./..."}, {"build", "-race", "./..."}} {
+		if _, err := goOutput(ctx, args...); err != nil {
+			return nil, err
+		}
+	}
+	if err := clitest.BuildReleases(ctx); err != nil {
+		fmt.Println("the tests of upgrades will lack a program:", err)
+	}
+	listed, err := goOutput(ctx, "list", "-test", "-f", `{{.ImportPath}} {{join .Deps " "}}`, "./...")
+	jobs = slices.Clone(exceptions)
+	for line := range strings.Lines(listed) {
+		words := strings.Fields(strings.ReplaceAll(line, module, ""))
+		switch pkg, hasTests := strings.CutSuffix(words[0], ".test"); {
+		case !hasTests, slices.ContainsFunc(exceptions, func(j job) bool { return j.pkg == pkg }):
+		case slices.Contains(words, "internal/tool/testbed/budget"):
+			jobs = append(jobs, job{pkg: pkg})
+		default:
+			jobs = append(jobs, raced(pkg))
+		}
+	}
+	return jobs, err
+}
+
+// watchLoad notes the load average every minute, where the system shows it, until stop is called.
+func watchLoad() (stop func() []string) {
+	var averages []string
+	ctx, cancel := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for retry.Sleep(ctx, time.Minute) == nil {
+			text, _ := os.ReadFile("/proc/loadavg")
+			whole, _, _ := strings.Cut(string(text), ".")
+			averages = append(averages, whole)
+		}
+	})
+	return func() []string {
+		cancel()
+		watching.Wait()
+		return averages
+	}
+}
+
+func goOutput(ctx context.Context, args ...string) (string, error) {
+	command := exec.CommandContext(ctx, "go", args...)
+	command.Stderr = os.Stderr
+	output, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("go %s: %w", strings.Join(args, " "), err)
+	}
+	return string(output), nil
+}
+
+func (j job) run(ctx context.Context) *result {
+	// A package's time includes its tests' waits, which are longer with fewer cores.
+	timeout := time.Hour * time.Duration(max(32/budget.Machine().Cores(), 1))
+	command := exec.CommandContext(ctx, "go", slices.Concat([]string{"test", "-json", "-count=1", "-timeout", timeout.String(), "./" + j.pkg}, j.flags)...)
+	if j.cores > 0 {
+		release, err := budget.Machine().Take(ctx, float64(j.cores))
+		if err != nil {
+			return &result{job: j, err: err}
+		}
+		defer release()
+		// Most parallel tests here wait for timers, so more may run than there are cores.
+		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", j.cores))
+		command.Args = append(command.Args, fmt.Sprint("-parallel=", 4*j.cores))
+	}
+	var output bytes.Buffer
+	command.Stdout, command.Stderr = &output, &output
+	began := time.Now()
+	r := &result{job: j, err: command.Run()}
+	if r.took = time.Since(began); command.ProcessState != nil {
+		r.computed = command.ProcessState.UserTime() + command.ProcessState.SystemTime()
+	}
+	r.read(output.String())
+	return r
+}
