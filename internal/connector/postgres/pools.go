@@ -111,6 +111,9 @@ func parseURL(url string) (*pgxpool.Config, error) {
 		// The parser's own error quotes the URL, and cannot find the password in every malformed one.
 		return nil, errors.New("the PostgreSQL URL is malformed, or names a certificate file that cannot be read")
 	}
+	if err := takeLibpqOptions(&config.ConnConfig.Config); err != nil {
+		return nil, err
+	}
 	config.MinConns, config.MinIdleConns = 0, 0
 	config.MaxConnIdleTime, config.HealthCheckPeriod, config.PingTimeout = idleConnectionLife, time.Second, time.Second
 	config.ShouldPing = mayHaveEnded

@@ -88,7 +88,7 @@ func (s *Side) identify(ctx context.Context) error {
 		SELECT current_setting('server_version_num')::int, oid FROM pg_database WHERE datname = current_database()`,
 	).Scan(&version, &database)
 	if err != nil {
-		return err
+		return blamingPooler(err)
 	}
 	if version < oldestVersion {
 		return errors.New("the server is older than PostgreSQL 15")

@@ -2,7 +2,9 @@
 WITH RECURSIVE moved (oid) AS (%s),
 keys AS (
     SELECT conname, conrelid, coalesce(pg_partition_root(conrelid), conrelid) AS child, coalesce(pg_partition_root(confrelid), confrelid) AS parent
-    FROM pg_constraint WHERE contype = 'f' AND conparentid = 0
+    -- A key that is not enforced stops no write. An extension's table, such as spatial_ref_sys, is a list to look things up in, and stays.
+    FROM pg_constraint k WHERE contype = 'f' AND conparentid = 0 AND to_jsonb(k) ->> 'conenforced' IS DISTINCT FROM 'false'
+      AND confrelid NOT IN (SELECT objid FROM pg_depend WHERE classid = 'pg_class'::regclass AND deptype = 'e' AND objid <> ALL ($1::oid[]))
 ), joined (oid) AS (
     SELECT pg_catalog.unnest($1::oid[])
     UNION

@@ -10,6 +10,8 @@ SELECT format('the user %I is in pg_read_all_data, so it could dump a closed tab
 FROM pg_roles r
 WHERE rolcanlogin AND NOT rolsuper AND rolname <> current_user AND rolname NOT IN (TABLE app_users UNION TABLE readers)
   AND pg_has_role(r.oid, 'pg_read_all_data', 'MEMBER') AND has_database_privilege(r.oid, current_database(), 'CONNECT')
+  -- A managed service's administrator cannot give that role up, and is trusted as a superuser is.
+  AND NOT EXISTS (SELECT FROM pg_roles admin WHERE admin.rolname IN ('rds_superuser', 'cloudsqlsuperuser', 'azure_pg_admin') AND pg_has_role(r.oid, admin.oid, 'MEMBER'))
 UNION ALL
 SELECT format('the unique index %s is marked invalid, so the target would not get it, although it refuses duplicates here', indexrelid::regclass),
        'let its build end; if that has failed, drop the index, or remove the duplicates and REINDEX it', false
