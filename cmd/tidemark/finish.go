@@ -31,6 +31,9 @@ or a pause, and if one of its checks cannot be made.`, func(ctx context.Context,
 		if len(report.Validated) > 0 {
 			done += fmt.Sprintf("\nThe collections %q keep a validator, without which a unique index would take a duplicate that is written in another way.", report.Validated)
 		}
+		for _, leftover := range report.Leftovers {
+			done += "\n" + leftover
+		}
 		if len(report.Unchecked) > 0 {
 			done += "\nNot checked:\n  - " + strings.Join(report.Unchecked, "\n  - ")
 		}

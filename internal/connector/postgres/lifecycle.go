@@ -133,7 +133,7 @@ func (s *Side) Rehearse(ctx context.Context) error {
 func (s *Side) Retire(ctx context.Context, live bool) error {
 	for {
 		// Dropping the state locks its tables in another order than late work on them does.
-		if err := s.state.Retire(ctx, live, func() error { return s.slot.Drop(ctx) }); state.Code(err) != state.Deadlock {
+		if err := s.state.Retire(ctx, live, func() error { return s.dropSlot(ctx) }); state.Code(err) != state.Deadlock {
 			return err
 		}
 	}

@@ -54,6 +54,8 @@ type FinishReport struct {
 	Unchecked []string `json:"unchecked,omitempty"`
 	// SourceLeft says that the source could not be cleaned up.
 	SourceLeft bool `json:"source_left,omitempty"`
+	// Leftovers name what may stay on those of the source's servers that could not be reached.
+	Leftovers []string `json:"leftovers,omitempty"`
 }
 
 // AbortRequest asks for the migration to end with the source live.

@@ -28,7 +28,8 @@ func (l *Leader) Finish(ctx context.Context, request api.FinishRequest) (report 
 			break
 		}
 	}
-	report.SourceLeft = l.term.Latest().SourceLeft
+	state := l.term.Latest()
+	report.SourceLeft, report.Leftovers = state.SourceLeft, l.Guard.LogOutlook(state.State, side.Source).Leftovers
 	return report, err
 }
 
@@ -98,6 +99,9 @@ func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
 		return migration.ErrOvertaken
 	}
 	c.state = now.State
+	if unseen == nil { // What it cannot see, it has said before.
+		_ = c.within(ctx, func(ctx context.Context) error { return c.Guard.TendLog(ctx, now.State, side.Source, now.Sides.Source) })
+	}
 	if err := c.Schema.RefuseFinishOverIndexes(ctx, now); err != nil {
 		return err
 	}
