@@ -32,7 +32,14 @@ func (s State) EnlistNamesakes(ctx context.Context, p Planned) error {
 
 // Release takes out of the fence the tables that are no longer planned. One that is in use waits for the next call.
 func (s State) Release(ctx context.Context, p Planned, confirm func(context.Context) error) error {
-	strays, err := collect[uint32](ctx, s, "SELECT _tidemark.strays($1, $2)", p.Schemas, p.Names)
+	// One that was dropped leaves too, or an event trigger would close the next table of its name.
+	strays, err := collect[uint32](ctx, s, `
+		WITH dropped AS (
+			UPDATE _tidemark.tables SET released = true
+			WHERE NOT released AND NOT EXISTS (SELECT FROM pg_class WHERE oid = root) AND name NOT IN (SELECT name FROM _tidemark.planned($1, $2))
+			  AND EXISTS (SELECT FROM _tidemark.migration WHERE id = $3)
+		)
+		SELECT _tidemark.strays($1, $2)`, p.Schemas, p.Names, s.Migration)
 	for i := 0; i < len(strays) && err == nil; i++ {
 		err = unlessBusy(pgx.BeginFunc(ctx, s.Pool, func(tx pgx.Tx) error {
 			// A switch waits behind this, so a caller that stalls is soon cut off.

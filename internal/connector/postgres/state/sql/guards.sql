@@ -73,6 +73,7 @@ CREATE OR REPLACE FUNCTION _tidemark.install_guards() RETURNS void LANGUAGE plpg
 BEGIN
     PERFORM _tidemark.define_guard(m, false), _tidemark.define_read_guard(m) FROM _tidemark.migration m;
     GRANT EXECUTE ON FUNCTION _tidemark.guard, _tidemark.read_guard TO PUBLIC;
+    PERFORM _tidemark.set_keepers(false); -- earlier formats had others
     PERFORM _tidemark.set_keepers(step NOT IN (4, 6)), _tidemark.admit_dumps() FROM _tidemark.migration;
 END $$;
 
@@ -113,16 +114,21 @@ CREATE OR REPLACE VIEW _tidemark.guard_versions AS
 SELECT string_agg(concat_ws('.', member, t.xmin, t.cmin), ' ' ORDER BY member) AS guards
 FROM _tidemark.members LEFT JOIN pg_trigger t ON (tgrelid, tgname) = (member, 'tidemark_fence');
 
+CREATE OR REPLACE FUNCTION _tidemark.add_read_guard(member regclass) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM _tidemark.read_guarded g WHERE g.member = add_read_guard.member) THEN
+        EXECUTE format('DROP STATISTICS IF EXISTS _tidemark.fence_%s; CREATE STATISTICS _tidemark.fence_%1$s ON (_tidemark.read_guard(''%1$s'')) FROM %s;
+                        ALTER STATISTICS _tidemark.fence_%1$s SET STATISTICS 0', member::oid, member);
+    END IF;
+END $$;
+
 -- A statement trigger fires only on the table that the statement names, so each partition has its own. A row trigger
 -- passes to new partitions, and covers them until they have. A subscription fires only row triggers, in the replica role.
 -- The application's writes queue behind CREATE TRIGGER, so that comes last, and soon gives up.
 CREATE OR REPLACE FUNCTION _tidemark.add_guard(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 BEGIN
     PERFORM set_config('lock_timeout', patience_ms::text, true);
-    IF NOT EXISTS (SELECT FROM _tidemark.read_guarded g WHERE g.member = add_guard.member) THEN
-        EXECUTE format('DROP STATISTICS IF EXISTS _tidemark.fence_%s; CREATE STATISTICS _tidemark.fence_%1$s ON (_tidemark.read_guard(''%1$s'')) FROM %s;
-                        ALTER STATISTICS _tidemark.fence_%1$s SET STATISTICS 0', member::oid, member);
-    END IF;
+    PERFORM _tidemark.add_read_guard(member);
     IF EXISTS (SELECT FROM pg_class WHERE oid = member AND relkind = 'p' AND NOT relispartition) THEN
         EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence_rows AFTER INSERT ON %s FOR EACH ROW EXECUTE FUNCTION _tidemark.guard()', member);
     ELSIF EXISTS (SELECT FROM pg_class WHERE oid = member AND relkind = 'r') THEN
@@ -141,7 +147,7 @@ DECLARE own name;
 BEGIN
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE; DROP STATISTICS IF EXISTS _tidemark.fence_%s', member, member::oid);
     PERFORM set_config('lock_timeout', patience_ms::text, true);
-    FOR own IN SELECT tgname FROM pg_trigger WHERE tgrelid = member AND tgparentid = 0 AND tgname ~ '^tidemark_fence(_rows|_feed)?$' LOOP
+    FOR own IN SELECT tgname FROM pg_trigger WHERE tgrelid = member AND tgparentid = 0 AND tgname ~ '^tidemark_fence(_rows|_feed|_[0-9]+)?$' LOOP
         EXECUTE format('DROP TRIGGER IF EXISTS %I ON %s', own, member);
     END LOOP;
 END $$;

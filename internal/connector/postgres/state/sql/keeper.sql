@@ -2,14 +2,18 @@
 CREATE OR REPLACE FUNCTION _tidemark.keep_guards() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
 DECLARE harmed boolean;
 BEGIN
-    IF NOT EXISTS (SELECT FROM _tidemark.migration WHERE step <> 4) OR (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
+    IF TG_EVENT = 'sql_drop' AND TG_TAG = 'ALTER TABLE' THEN
+        -- A restore in place drops this schema's constraints first. If its dump is of the live side, it knows of no event trigger.
+        PERFORM _tidemark.set_keepers(false) WHERE EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE schema_name = '_tidemark' AND object_type = 'table constraint');
+        RETURN;
+    ELSIF NOT EXISTS (SELECT FROM _tidemark.migration WHERE step <> 4) OR (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
         RETURN;
     ELSIF TG_EVENT = 'sql_drop' THEN
-        harmed := EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'trigger' AND address_names[3] = 'tidemark_fence'
+        harmed := EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE object_type = 'trigger' AND address_names[3] ~ '^tidemark_fence(_[0-9]+)?$'
                           AND to_regclass(format('%I.%I', address_names[1], address_names[2])) IN (SELECT member FROM _tidemark.members));
     ELSE
         harmed := EXISTS (SELECT FROM pg_event_trigger_ddl_commands() JOIN pg_trigger ON tgrelid = objid
-                          WHERE tgname = 'tidemark_fence' AND tgfoid = '_tidemark.guard'::regproc AND tgenabled IN ('D', 'R'));
+                          WHERE tgname ~ '^tidemark_fence(_[0-9]+)?$' AND tgfoid = '_tidemark.guard'::regproc AND tgenabled IN ('D', 'R'));
     END IF;
     IF harmed THEN
         RAISE 'tidemark: the table is fenced, and its trigger tidemark_fence must stay' USING ERRCODE = 'insufficient_privilege';
@@ -27,6 +31,41 @@ BEGIN
     PERFORM _tidemark.close_grants(m.readers) WHERE m.id IS NOT NULL;
 END $$;
 
+-- A new partition, and a table that takes a planned name, come under the fence within their own transaction. The leader adds
+-- the usual triggers later. This one has another name, since the transaction may be restoring those from a dump.
+CREATE OR REPLACE FUNCTION _tidemark.keep_members() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+DECLARE
+    m _tidemark.migration;
+    replication_role text := current_setting('session_replication_role');
+    touched oid[] := ARRAY(
+        SELECT coalesce(pg_partition_root(objid), objid) FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass
+        UNION SELECT c.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON relnamespace = objid WHERE classid = 'pg_namespace'::regclass);
+    namesakes oid[] := ARRAY(
+        SELECT root FROM _tidemark.present JOIN pg_class ON oid = root
+        WHERE root = ANY (touched) AND relkind IN ('r', 'p') AND pg_has_role(relowner, 'USAGE')
+          AND name IN (SELECT name FROM _tidemark.tables WHERE NOT released)
+          AND NOT EXISTS (SELECT FROM pg_policy WHERE (polrelid, polname) = (root, 'tidemark_fence')) -- an earlier wave's
+        EXCEPT SELECT root::oid FROM _tidemark.tables WHERE NOT released);
+    open oid[] := ARRAY(
+        SELECT member FROM _tidemark.members_of(namesakes || ARRAY(SELECT root::oid FROM _tidemark.tables WHERE root = ANY (touched) AND NOT released)) AS t
+        JOIN pg_class ON oid = member
+        WHERE relkind IN ('r', 'p') AND pg_has_role(relowner, 'USAGE') AND NOT EXISTS (SELECT FROM _tidemark.read_guarded g WHERE g.member = t.member));
+BEGIN
+    SELECT * INTO m FROM _tidemark.migration WHERE step NOT IN (4, 6) AND namesakes || open <> '{}' FOR UPDATE;
+    IF NOT FOUND THEN
+        RETURN;
+    END IF;
+    PERFORM set_config('session_replication_role', 'replica', true); -- so that what follows fires no event trigger
+    PERFORM _tidemark.enrol(t) FROM unnest(namesakes) AS t;
+    FOR i IN 1..cardinality(open) LOOP
+        PERFORM _tidemark.add_read_guard(open[i]);
+        EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence_%s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
+                        FOR EACH STATEMENT EXECUTE FUNCTION _tidemark.guard()', open[i], open[i]::regclass);
+    END LOOP;
+    PERFORM _tidemark.close_grants(m.readers) WHERE m.step <> 1;
+    PERFORM set_config('session_replication_role', replication_role, true);
+END $$;
+
 -- Makes or drops the event triggers. They are there only between a freeze and the opening or the end, because only a superuser could
 -- restore a dump that has them. A managed service may let another user make them, so the server is asked.
 CREATE OR REPLACE FUNCTION _tidemark.set_keepers(wanted boolean) RETURNS void LANGUAGE plpgsql AS $$
@@ -38,8 +77,9 @@ BEGIN
             ELSE format('DROP EVENT TRIGGER %I', evtname) END
         FROM (VALUES
             ('enabled', 'ddl_command_end', $tags$'ALTER TABLE'$tags$, '_tidemark.keep_guards'::regproc),
-            ('kept', 'sql_drop', $tags$'DROP TRIGGER'$tags$, '_tidemark.keep_guards'),
-            ('granted', 'ddl_command_end', $tags$'GRANT'$tags$, '_tidemark.keep_grants')
+            ('kept', 'sql_drop', $tags$'DROP TRIGGER', 'ALTER TABLE'$tags$, '_tidemark.keep_guards'),
+            ('granted', 'ddl_command_end', $tags$'GRANT'$tags$, '_tidemark.keep_grants'),
+            ('joined', 'ddl_command_end', $tags$'CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA'$tags$, '_tidemark.keep_members')
         ) AS k (name, event, tags, keeper) LEFT JOIN pg_event_trigger ON (evtfoid, evtevent) = (keeper, event)
         WHERE wanted = (evtname IS NULL)
     LOOP

@@ -45,13 +45,9 @@ BEGIN
     FROM pg_class WHERE oid = t AND current_setting('is_superuser') = 'off';
 END $$;
 
-CREATE OR REPLACE FUNCTION _tidemark.enlist(migration_id text, t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE published boolean;
+-- Publishes a table, and counts it among the migration's.
+CREATE OR REPLACE FUNCTION _tidemark.enrol(t regclass) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    -- This lock lets the application through. Waiting for it, with no timeout, makes autovacuum give way.
-    EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t);
-    PERFORM _tidemark.hold(migration_id);
-    published := EXISTS (SELECT FROM _tidemark.tables JOIN _tidemark.present USING (root, publication) WHERE root = t);
     IF EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
                WHERE pubname = 'tidemark' AND prrelid = t AND (prqual IS NOT NULL OR prattrs IS NOT NULL)) THEN
         EXECUTE format('ALTER PUBLICATION tidemark DROP TABLE %s', t);
@@ -66,6 +62,16 @@ BEGIN
         gaps = was.gaps + (was.publication IS DISTINCT FROM excluded.publication)::int;
     INSERT INTO _tidemark.partitions SELECT * FROM _tidemark.members_of(ARRAY[t::oid]) WHERE member <> root
     ON CONFLICT DO NOTHING;
+END $$;
+
+CREATE OR REPLACE FUNCTION _tidemark.enlist(migration_id text, t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE published boolean;
+BEGIN
+    -- This lock lets the application through. Waiting for it, with no timeout, makes autovacuum give way.
+    EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t);
+    PERFORM _tidemark.hold(migration_id);
+    published := EXISTS (SELECT FROM _tidemark.tables JOIN _tidemark.present USING (root, publication) WHERE root = t);
+    PERFORM _tidemark.enrol(t);
     -- The application waits from here to the commit. The triggers' locks also keep a transaction from writing both before and after the table is published.
     PERFORM _tidemark.add_guard(member, patience_ms) FROM _tidemark.members_of(ARRAY[t::oid])
     WHERE NOT published OR member IN (SELECT member FROM _tidemark.unguarded);
