@@ -20,5 +20,5 @@ func TestAbortFreesTheSourceWhileItWaitsForTheTarget(t *testing.T) {
 	m.restartMongo(m.mongo.Sets[0])
 	<-ended
 	clitest.Eventually(t, "the end", func() bool { return m.cli.Status().Phase == api.Aborted })
-	m.wantTargetClosed(m.app)
+	m.wantAbortedCopyClosed(m.app)
 }

@@ -7,11 +7,24 @@ import (
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/role/node"
-	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
+
+func refusedAsAborted(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "The migration of this collection was aborted")
+}
+
+// wantAbortedCopyClosed checks that the view which an abort leaves refuses a user.
+func (m *migration) wantAbortedCopyClosed(user *mongo.Database) {
+	m.Helper()
+	read := user.Collection("acct").FindOne(m.Context(), bson.M{}).Err()
+	if _, write := user.Collection("acct").InsertOne(m.Context(), bson.M{"_id": -1}); write == nil || !refusedAsAborted(read) {
+		m.Fatalf("in the aborted copy's place, a write gave %v and a read %v", write, read)
+	}
+}
 
 // failToStart has PostgreSQL refuse the slot, which waits for an open transaction, once MongoDB's users are fenced.
 func (m *migration) failToStart() {
@@ -42,7 +55,7 @@ func TestAStartThatFailsGivesTheUsersTheirRolesBack(t *testing.T) {
 	m.cli.Ready()
 	m.cli.Must("abort")
 	m.failToStart()
-	m.wantTargetClosed(m.app)
+	m.wantAbortedCopyClosed(m.app)
 	m.start()
 	m.cutover()
 	m.set("acct", 1, bson.M{"bal": 7})
@@ -51,25 +64,18 @@ func TestAStartThatFailsGivesTheUsersTheirRolesBack(t *testing.T) {
 func TestAfterAnAbortTheUsersCanUseANewCollection(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.cli.Must("abort")
-	m.ok(m.app.CreateCollection(t.Context(), "made_later"))
 	m.ok(m.admin.CreateView(t.Context(), "peek", "acct", bson.A{}))
-	m.ok(m.admin.CreateCollection(t.Context(), "made_last"))
-	clitest.Eventually(t, "the new collections to take a document", func() bool {
-		_, err := m.app.Collection("made_last").InsertOne(t.Context(), bson.M{})
-		return err == nil
-	})
 	m.insert("made_later", bson.M{"_id": 1})
-	m.wantTargetClosed(m.app)
-	if m.app.Collection("peek").FindOne(t.Context(), bson.M{}).Err() == nil {
+	m.wantAbortedCopyClosed(m.app)
+	if !refusedAsAborted(m.app.Collection("peek").FindOne(t.Context(), bson.M{}).Err()) {
 		t.Error("a new view shows the aborted copy")
 	}
 }
 
-func TestAFenceThroughRolesIsNotLeftToOneThatCannotLiftIt(t *testing.T) {
+func TestAnotherKindOfFenceCanFollowAnAbort(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.cli.Must("abort")
-	m.cli.Refused("remove `fence: gateway`", "start", "-f", m.waveFile("acct", "fence: gateway"))
-	m.moveWave("acct", appUsers)
+	m.moveWave("acct", "fence: gateway")
 	m.set("acct", 1, bson.M{"bal": 7})
 }
 

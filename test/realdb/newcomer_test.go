@@ -117,7 +117,10 @@ func (m *migration) footprint() []string {
 	for _, name := range imaged {
 		all = append(all, "images of "+name)
 	}
-	if m.count("acct", bson.M{"_tidemark": bson.M{"$exists": true}}) > 0 || m.count("_tidemark", bson.M{}) > 1 {
+	copies, err := m.admin.ListCollectionNames(m.Context(), bson.M{"type": "collection", "name": bson.M{"$regex": "acct"}}) // an abort renames it
+	m.ok(err)
+	marked := func(name string) bool { return m.count(name, bson.M{"_tidemark": bson.M{"$exists": true}}) > 0 }
+	if slices.ContainsFunc(copies, marked) || m.count("_tidemark", bson.M{}) > 1 {
 		all = append(all, "markers or cursors")
 	}
 	slices.Sort(all)
@@ -141,8 +144,8 @@ func TestAbortStartAgainAndFinishLeaveOnlyAFence(t *testing.T) {
 	abort := func() {
 		t.Helper()
 		m.cli.Must("abort")
-		m.wantFootprint(before, "role tidemark_fence.for.", "user with")
-		m.wantTargetClosed(m.app)
+		m.wantFootprint(before)
+		m.wantAbortedCopyClosed(m.app)
 	}
 	m.start()
 	m.awaitCopying()

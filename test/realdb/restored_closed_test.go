@@ -4,10 +4,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -39,7 +37,7 @@ func TestAbortedTargetThatIsRestoredToWhenItWasLiveIsClosedAgain(t *testing.T) {
 	m.awaitTargetReads(false)
 	m.cli.Refused("has gone back to before the end", "start", "-f", m.file())
 	m.cli.Must("accept-loss")
-	m.wantTargetClosed(m.app)
+	m.wantAbortedCopyClosed(m.app)
 	m.start()
 	m.cutover()
 	m.set("acct", 1, bson.M{"bal": 7})
@@ -67,18 +65,10 @@ func TestAbortedCopyIsClosedToUsersWhoComeLater(t *testing.T) {
 	m.cli.Must("abort")
 	later := m.newTargetUser("later", "readWrite")
 	m.ok(m.admin.RunCommand(t.Context(), bson.D{{Key: "updateUser", Value: "rewritten"}, {Key: "roles", Value: bson.A{"read"}}}).Err())
-	for _, user := range []*mongo.Database{later, rewritten} {
-		clitest.Eventually(t, "the user to be fenced", func() bool { return user.Collection("acct").FindOne(t.Context(), bson.M{}).Err() != nil })
-		m.wantTargetClosed(user)
-	}
-	m.ok(m.admin.RunCommand(t.Context(), bson.D{{Key: "grantRolesToUser", Value: "later"}, {Key: "roles", Value: bson.A{"readWrite"}}}).Err())
-	last := m.newTargetUser("last", "read")
-	clitest.Eventually(t, "another look at the users", func() bool { return last.Collection("acct").FindOne(t.Context(), bson.M{}).Err() != nil })
-	var open error
-	if later.Collection("acct").FindOne(t.Context(), bson.M{}).Err() == nil {
-		open = errors.New("the user read the aborted copy")
-	}
-	knownbug.Expect(t, "after an abort, a role that is granted beside its stand-in opens the copy", "read the aborted copy", open)
+	m.wantAbortedCopyClosed(later)
+	m.wantAbortedCopyClosed(rewritten)
+	m.ok(m.admin.RunCommand(t.Context(), bson.D{{Key: "grantRolesToUser", Value: "rewritten"}, {Key: "roles", Value: bson.A{"readWrite"}}}).Err())
+	m.wantAbortedCopyClosed(rewritten)
 	m.start()
 	m.cutover()
 	m.cli.Must("finish")
@@ -118,7 +108,7 @@ func TestTargetThatIsRestoredToAnEarlierTrialRunIsClosedAgain(t *testing.T) {
 	m.awaitTargetReads(false)
 	m.awaitRelapse()
 	m.cli.Must("accept-loss")
-	m.wantTargetClosed(m.app)
+	m.wantAbortedCopyClosed(m.app)
 }
 
 func TestTargetThatIsRestoredToATrialRunAfterAFinishIsClosedAgain(t *testing.T) {
@@ -143,15 +133,7 @@ func TestRestoredTrialRunIsClosedToUsersWhoComeLater(t *testing.T) {
 	putBack()
 	m.awaitTargetReads(false)
 	m.awaitRelapse()
-	var open error
-	// The closing may still be under way, and fence the first ones itself.
-	for _, name := range []string{"first", "second", "third", "fourth"} {
-		user := m.newTargetUser(name, "readWrite")
-		time.Sleep(5 * time.Second) // A second is promised.
-		if user.Collection("acct").FindOne(t.Context(), bson.M{}).Err() == nil {
-			open = errors.New("the user read the restored copy")
-			break
-		}
-	}
-	knownbug.Expect(t, "nobody keeps the fence of a restored trial run", "read the restored copy", open)
+	clitest.Eventually(t, "the copy to be shelved", func() bool { return refusedAsAborted(m.admin.Collection("acct").FindOne(t.Context(), bson.M{}).Err()) })
+	m.wantAbortedCopyClosed(m.newTargetUser("later", "readWrite"))
+	m.awaitRelapse()
 }

@@ -63,9 +63,13 @@ func TestTargetThatComesBackAfterAnAbortWithoutItIsClosedAndCleanedUp(t *testing
 	m.rollback()
 	m.abortWithoutTarget()
 	m.restartMongo(m.mongo.Sets[0])
-	m.wantTargetClosed(m.app)
-	clitest.Eventually(t, "the target to be cleaned up", func() bool { return strings.Contains(m.cli.Must("history"), "cleaned up the target") })
-	m.wantTargetClosed(m.app)
+	clitest.Eventually(t, "the target to be cleaned up", func() bool {
+		if _, err := m.app.Collection("acct").CountDocuments(t.Context(), bson.M{}); err == nil {
+			t.Fatal("the application reads the target that has come back")
+		}
+		return strings.Contains(m.cli.Must("history"), "cleaned up the target")
+	})
+	m.wantAbortedCopyClosed(m.app)
 	m.start()
 }
 

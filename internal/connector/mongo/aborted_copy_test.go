@@ -5,33 +5,47 @@ import (
 	"slices"
 	"testing"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
 func TestAbortedCopyStaysClosed(t *testing.T) {
 	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
-		"UntilItsOwnWave":                  abortedCopyAwaitsItsWave,
-		"UntilItIsDropped":                 droppedCopyLeavesNoFence,
-		"OrGoesWhereNoRoleClosesIt":        abortedCopyBarsTheGatewayAsFence,
-		"WhenATableTakesItsName":           abortedCopyJoinsNoLiveSide,
-		"WhenABackupOfItsWaveIsFinished":   abortedCopyOutlastsASecondFinish,
-		"InAWaveThatAnEarlierReleaseBegan": abortedCopyIsFoundAfterAnUpgrade,
+		"UntilItsOwnWave":                abortedCopyAwaitsItsWave,
+		"WhateverRolesAreGivenLater":     abortedCopyIgnoresRoles,
+		"UntilItsViewIsDropped":          collectionInAPlaceholdersPlaceIsOpen,
+		"WhereNoRoleClosesIt":            abortedCopyIsClosedWithTheGatewayAsFence,
+		"WhenATableTakesItsName":         abortedCopyJoinsNoLiveSide,
+		"WhenABackupOfItsWaveIsFinished": abortedCopyOutlastsASecondFinish,
+		"WhenTheAbortIsCutOff":           abortGoesOnAfterARename,
+		"WhenARestoreBringsItBack":       restoredCopyIsShelved,
 	})
+}
+
+func accountsAndRates() []*record.Table {
+	rates := accounts()
+	rates.Name = "rates"
+	return []*record.Table{accounts(), rates}
+}
+
+// withStaleCopy has a migration of accounts and rates under way, with a row in accounts.
+func withStaleCopy(t *testing.T, c *mongotest.Cluster, gatewayFence bool) *fixture {
+	f := withAudit(newFixture(t, c, accountsAndRates()...))
+	f.config.GatewayFence = gatewayFence
+	f.side = f.open()
+	f.copying().run(f.admin, "create", "recent", "viewOn", "accounts")
+	f.ok(f.apply(f.put(account(1, 1, "stale"))))
+	return f
 }
 
 // abortedThenRates aborts a migration of accounts and rates, and then readies one of rates alone.
 func abortedThenRates(t *testing.T, c *mongotest.Cluster) (f *fixture, accountsTable *record.Table) {
-	rates := accounts()
-	rates.Name = "rates"
-	f = withAudit(newFixture(t, c, accounts(), rates)).copying()
-	f.run(f.admin, "create", "recent", "viewOn", "accounts")
-	f.ok(f.apply(f.put(account(1, 1, "stale"))))
+	f = withStaleCopy(t, c, false)
 	f.ok(f.side.Retire(f.ctx, false))
 	accountsTable = f.config.Tables[0]
 	return f.nextWave("second", f.config.Tables[1]), accountsTable
@@ -51,23 +65,63 @@ func (f *fixture) wantRatesWritable(entrances []*mongo.Database) {
 	}
 }
 
+// wantPlaceholder checks that the users, and an administrator too, can neither read nor write accounts.
+func (f *fixture) wantPlaceholder(when string, users ...*mongo.Database) {
+	f.Helper()
+	for i, db := range append(slices.Clone(users), f.admin) {
+		c := db.Collection("accounts")
+		_, count := c.CountDocuments(f.ctx, doc())
+		_, estimate := c.EstimatedDocumentCount(f.ctx)
+		_, insert := c.InsertOne(f.ctx, accountDocument(99))
+		_, update := c.UpdateMany(f.ctx, doc(), doc("$inc", doc("balance", 1)))
+		_, remove := c.DeleteMany(f.ctx, doc())
+		_, watch := c.Watch(f.ctx, bson.A{})
+		for call, err := range map[string]error{
+			"find": c.FindOne(f.ctx, doc("_id", 1)).Err(), "count": count, "estimate": estimate, "insert": insert, "update": update, "delete": remove, "watch": watch,
+		} {
+			_, refused := errors.AsType[mongo.ServerError](err)
+			f.require(refused, "%s, the %s of user %d gave %v", when, call, i, err)
+		}
+	}
+	f.wantText(f.admin.Collection("accounts").FindOne(f.ctx, doc()).Err(), placeholderText)
+}
+
+// wantShelved checks how many documents of accounts a shelf has.
+func (f *fixture) wantShelved(on shelf, documents int64) {
+	f.Helper()
+	catalog, err := f.side.catalog(f.ctx)
+	f.ok(err)
+	var sum int64
+	for _, c := range on.holding(catalog, "accounts") {
+		count, err := f.admin.Collection(c.Name).CountDocuments(f.ctx, doc())
+		f.ok(err)
+		sum += count
+	}
+	f.require(sum == documents, "%s has %d documents, want %d", on, sum, documents)
+}
+
 func abortedCopyAwaitsItsWave(t *testing.T, c *mongotest.Cluster) {
 	f, accountsTable := abortedThenRates(t, c)
+	f.wantOwnRolesOnly()
 	entrances := f.entrances()
 	f.live()
 	entrances = slices.Concat(entrances, f.addUser(f.database.Name, "owner", "dbOwner"))
 	f.keep()
-	f.wantAccess("with the next wave live", entrances, access.None)
-	f.wantReads("with the next wave live", entrances, "recent", false)
+	f.wantPlaceholder("with the next wave live", entrances...)
+	f.wantText(entrances[0].Collection("recent").FindOne(f.ctx, doc()).Err(), placeholderText)
 	f.wantRatesWritable(entrances)
+	f.okay(entrances[0].Collection("made_by_an_insert").InsertOne(f.ctx, doc()))
 	f.moveFence(side.Frozen)
-	f.wantAccess("in the next wave's rollback", entrances, access.None)
+	f.wantPlaceholder("in the next wave's rollback", entrances...)
 	f.moveFence(side.Live)
 	f.ok(f.side.Retire(f.ctx, true))
-	f.wantAccess("after the next wave", entrances, access.None)
+	f.wantPlaceholder("after the next wave", entrances...)
 	f.wantRatesWritable(entrances)
+	f.wantOwnRolesOnly()
+	f.wantShelved(abortedShelf, 1)
 
 	f.nextWave("third", accountsTable).copying().copied().wantRows()
+	f.wantShelved(abortedShelf, 0)
 	f.wantAccess("in its own wave", entrances, access.None)
 	f.wantRatesWritable(entrances)
 	f.moveFence(side.Sealed, side.Live)
@@ -76,12 +130,44 @@ func abortedCopyAwaitsItsWave(t *testing.T, c *mongotest.Cluster) {
 	f.wantOwnRolesOnly()
 }
 
+func abortedCopyIgnoresRoles(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c)
+	makeRole := func() {
+		f.run(f.admin, "createRole", "payments", "privileges", bson.A{}, "roles", bson.A{"readWrite"})
+		f.run(f.admin, "updateUser", mongotest.AppUser, "roles", bson.A{"payments"})
+	}
+	makeRole()
+	f.ok(f.live().side.Retire(f.ctx, false))
+	f.wantRoles(mongotest.AppUser, "payments")
+	f.run(f.admin, "dropRole", "payments")
+	makeRole()
+	f.wantPlaceholder("after the abort", slices.Concat(f.entrances(), f.addUser(f.database.Name, "later", "readWrite"))...)
+}
+
+func collectionInAPlaceholdersPlaceIsOpen(t *testing.T, c *mongotest.Cluster) {
+	f, accountsTable := abortedThenRates(t, c)
+	f.ok(f.live().side.Retire(f.ctx, true))
+	f.run(f.admin, "drop", "accounts")
+	f.okay(f.entrances()[0].Collection("accounts").InsertOne(f.ctx, accountDocument(2)))
+	f.keepAfterEnd()
+	f.wantAccess("in the view's place", f.entrances(), access.Write)
+	f.nextWave("third", accountsTable).wantRefused(func(*side.Config) {}, "not empty")
+}
+
+// keepAfterEnd does what the control nodes do while no migration runs.
+func (f *fixture) keepAfterEnd() {
+	f.Helper()
+	f.config.Migration = ""
+	f.side = f.open()
+	f.ok(f.side.KeepFence(f.ctx))
+}
+
 // A backup from before the cutover is restored after finish, and so is ended as live while it stands by.
 func abortedCopyOutlastsASecondFinish(t *testing.T, c *mongotest.Cluster) {
 	f, accountsTable := abortedThenRates(t, c)
 	f.copying().copied()
 	f.ok(f.side.Retire(f.ctx, true))
-	f.wantAccess("after the wave", f.entrances(), access.None)
+	f.wantPlaceholder("after the wave", f.entrances()...)
 	f.wantRatesWritable(f.entrances())
 	f.nextWave("third", accountsTable).copying().copied().wantRows()
 }
@@ -92,43 +178,52 @@ func abortedCopyJoinsNoLiveSide(t *testing.T, c *mongotest.Cluster) {
 	f.config.Tables = append(f.config.Tables, accountsTable)
 	f.config = placed(f.config, f.cluster)
 	f.side = f.open()
-	f.wantText(f.side.Reshape(f.ctx), `collection "accounts" is not empty`)
+	f.wantText(f.side.Reshape(f.ctx), `"accounts" is the view that an aborted migration has left`)
 	f.keep()
-	f.wantAccess("after the refusal", f.entrances(), access.None)
+	f.wantPlaceholder("after the refusal", f.entrances()...)
 
 	f.run(f.admin, "drop", "accounts")
 	f.ok(f.side.Reshape(f.ctx))
 	f.keep()
-	f.wantAccess("once the copy is dropped", f.entrances(), access.Write)
+	f.wantAccess("once the view is dropped", f.entrances(), access.Write)
 }
 
-func abortedCopyIsFoundAfterAnUpgrade(t *testing.T, c *mongotest.Cluster) {
-	f, _ := abortedThenRates(t, c)
-	f.copying().copied()
-	f.okay(f.side.changeState(f.ctx, func(st *state) error {
-		st.Left, st.Plan, st.PlanAlone = nil, 0, 0 // as v0.3.0 stores it
-		return nil
-	}))
-	f.config.PlanRevision = 1
-	f.side = f.open()
-	f.ok(f.side.ReadyToSeal(f.ctx))
-	f.moveFence(side.Sealed, side.Live)
-	f.wantAccess("with the wave live", f.entrances(), access.None)
-	f.wantRatesWritable(f.entrances())
-}
-
-func TestInsertMakesACollectionBesideAnAbortedCopy(t *testing.T) {
-	t.Parallel()
-	f, _ := abortedThenRates(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))
-	f.live().keep()
-	insert := func() error {
-		_, err := f.entrances()[0].Collection("today").InsertOne(f.ctx, doc())
-		return err
-	}
-	knownbug.Expect(t, "beside an aborted copy, a live side refuses an insert that would make a collection", "not authorized", insert())
-	f.run(f.admin, "drop", "accounts")
+func abortedCopyIsClosedWithTheGatewayAsFence(t *testing.T, c *mongotest.Cluster) {
+	f := withStaleCopy(t, c, true)
+	f.ok(f.side.Retire(f.ctx, false))
+	tables := f.config.Tables
+	f.nextWave("second", tables[1]).live()
+	f.wantPlaceholder("with the next wave live", f.entrances()...)
 	f.ok(f.side.Retire(f.ctx, true))
-	f.ok(insert())
+	f.nextWave("third", tables[0]).copying().copied().wantRows()
+}
+
+func abortGoesOnAfterARename(t *testing.T, c *mongotest.Cluster) {
+	f := withStaleCopy(t, c, false)
+	f.okay(f.side.end(f.ctx, false))
+	catalog, err := f.side.catalog(f.ctx)
+	f.ok(err)
+	f.ok(f.side.moveTo(f.ctx, abortedShelf, catalog["accounts"]))
+	f.ok(f.side.Retire(f.ctx, false))
+	f.wantPlaceholder("after the second try", f.entrances()...)
+	f.wantShelved(abortedShelf, 1)
+	f.wantOwnRolesOnly()
+
+	f.nextWave("second", f.table).copying()
+	f.require(f.side.moveTo(f.ctx, abortedShelf, catalog["accounts"]) != nil, "a late rename took the next migration's collection")
+}
+
+func restoredCopyIsShelved(t *testing.T, c *mongotest.Cluster) {
+	f := withStaleCopy(t, c, false)
+	f.ok(f.apply(f.delete(f.key(2)))) // which leaves a marker
+	f.config.Aborted = true
+	f.ok(f.open().KeepFence(f.ctx))
+	f.wantPlaceholder("after the restore", f.addUser(f.database.Name, "later", "readWrite")...)
+	fence, err := f.side.Fence(f.ctx, 0)
+	f.require(err == nil && fence.Step == side.Standby, "the fence that shows the restore is %v (%v)", fence, err)
+	f.ok(f.side.Retire(f.ctx, false))
+	f.wantPlaceholder("after the end", f.entrances()...)
+	f.wantOwnRolesOnly()
 }
 
 func TestLateTidyingLeavesTheNextMigrationAlone(t *testing.T) {
@@ -146,7 +241,8 @@ func TestLateTidyingLeavesTheNextMigrationAlone(t *testing.T) {
 		title, _ := catalog["accounts"].validator()
 		f.require(title != "" && catalog["accounts"].Options.Images.Enabled, "%s, the live collection has the validator %q, and the options %+v", when, title, catalog["accounts"].Options)
 	}
-	_ = errors.Join(late.setImages(f.ctx, false), late.setValidators(f.ctx, refusesNothing, late.tables))
+	_ = errors.Join(late.setImages(f.ctx, false), late.setValidators(f.ctx, refusesNothing, late.tables),
+		late.shelve(f.ctx, &state{Migration: late.config.Migration}), late.dropPlaceholder(f.ctx, f.table))
 	wantKept("after the aborted migration's tidying")
 
 	// Its command may have been on its way.
@@ -155,38 +251,26 @@ func TestLateTidyingLeavesTheNextMigrationAlone(t *testing.T) {
 	wantKept("after a late command")
 }
 
-func droppedCopyLeavesNoFence(t *testing.T, c *mongotest.Cluster) {
-	f, _ := abortedThenRates(t, c)
-	f.live().run(f.admin, "drop", "accounts")
-	f.ok(f.side.Retire(f.ctx, true))
-	f.wantOwnRolesOnly()
-}
-
-func abortedCopyBarsTheGatewayAsFence(t *testing.T, c *mongotest.Cluster) {
-	rates := accounts()
-	rates.Name = "rates"
-	f := newFixture(t, c, accounts(), rates)
-	f.config.GatewayFence = true
-	f.side = f.open()
-	f.ok(f.copying().apply(f.put(account(1, 1, "stale"))))
+func TestNoCollectionIsMadeWhileADropOfItsViewMayYetCome(t *testing.T) {
+	t.Parallel()
+	f := withStaleCopy(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25, FailPoints: true}), false)
 	f.ok(f.side.Retire(f.ctx, false))
-	tables := f.config.Tables
-	f.config.Migration = "all again"
-	f.ok(f.side.passes(f.ctx, f.open().Check))
+	failDrop := func(how ...any) {
+		data := append(doc("failCommands", bson.A{"drop"}), doc(how...)...)
+		f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", doc("times", 1), "data", data)))
+	}
+	f.nextWave("second", f.table)
+	failDrop("errorCode", codeUnauthorized)
+	f.wantText(f.side.Prepare(f.ctx), "refuses Tidemark's user")
+	failDrop("closeConnection", true) // A refused drop is over, so it is sent again.
+	f.require(mongo.IsNetworkError(f.side.Prepare(f.ctx)), "the drop was not sent again")
+	f.wantText(f.side.Prepare(f.ctx), "has had no answer")
+	f.config.NeverRan = true
+	f.ok(f.open().Retire(f.ctx, false))
+	f.wantPlaceholder("after the failed start", f.entrances()...)
+	f.wantOwnRolesOnly()
 
-	f.nextWave("second", tables[1]).wantRefused(func(*side.Config) {}, `getCollection("accounts").drop()`)
+	f.nextWave("third", f.table).wantRefused(func(*side.Config) {}, `getCollection("accounts").drop()`)
 	f.run(f.admin, "drop", "accounts")
-	f.copying().copied()
-	// An earlier release began such a wave beside the copy, whose UUID it had not noted.
-	f.okay(f.side.changeState(f.ctx, func(st *state) error { st.Copies = nil; return nil }))
-	f.run(f.admin, "create", "accounts")
-	f.wantText(f.side.Rehearse(f.ctx), "stale copy")
-	f.moveFence(side.Sealed, side.Live)
-	f.ok(f.side.Rehearse(f.ctx))
-
-	f.run(f.admin, "drop", "accounts")
-	f.ok(persist(f.ctx, func() error { return f.side.KeepFence(f.ctx) }))
-	f.okay(f.entrances()[0].Collection("accounts").InsertOne(f.ctx, accountDocument(2)))
-	f.ok(f.side.Retire(f.ctx, true))
-	f.nextWave("third", tables[0]).wantRefused(func(*side.Config) {}, "not empty")
+	f.copying().copied().wantRows()
 }

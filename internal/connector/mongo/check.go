@@ -36,7 +36,7 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 		return problems, nil
 	}
 	for _, check := range []func(context.Context) ([]side.Problem, error){
-		s.accessControlProblems, s.contentProblems, s.leftProblems, s.routers.Problems,
+		s.accessControlProblems, s.contentProblems, s.routers.Problems,
 		func(ctx context.Context) ([]side.Problem, error) { return s.userProblems(ctx, login) },
 	} {
 		more, err := check(ctx)
@@ -103,7 +103,8 @@ func (s *Side) needs() []need {
 	}
 	var others []need
 	if s.sharded() {
-		database = append(database, "enableSharding", "dbStats", "dropCollection", "renameCollectionSameDB")
+		database = append(database, "enableSharding", "dbStats")
+		database = append(database, shelvingActions...)
 		others = append(others, need{db: "config", collection: "mongos", actions: []string{"find"}})
 	}
 	if !s.config.GatewayFence {
@@ -160,11 +161,15 @@ func (s *Side) userProblems(ctx context.Context, login access.Login) ([]side.Pro
 	if problems := s.lingeringProblem(&v.state); problems != nil {
 		return problems, nil
 	}
-	if v.released() {
+	if v.Ended && !v.lingers() {
 		v.state = state{}
 	}
 	running := v.knows(s.config.Migration) == nil
 	problems, err := s.access(&v.state).Problems(ctx, running)
+	for _, p := range s.rightsProblems(login, need{db: s.db.Name(), actions: shelvingActions}) {
+		p.Text, p.Warning = p.Text+", which an abort needs", running
+		problems = append(problems, p)
+	}
 	return append(problems, s.shutterProblems(login, running)...), err
 }
 
@@ -179,7 +184,7 @@ func (s *Side) contentProblems(ctx context.Context) ([]side.Problem, error) {
 	if v.Revision > 0 && !v.Ended && v.Migration != s.config.Migration {
 		return []side.Problem{{Text: errOtherMigration.Error() + ", " + v.Migration, Fix: "finish or abort that migration"}}, nil
 	}
-	return s.collectionProblems(ctx, &v.state, v.closed())
+	return s.collectionProblems(ctx, &v.state)
 }
 
 func (s *Side) tableWarnings() []side.Problem {

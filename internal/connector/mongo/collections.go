@@ -17,6 +17,7 @@ type catalogEntry struct {
 	Type    string
 	Info    struct{ UUID bson.Binary }
 	Options struct {
+		ViewOn    string `bson:"viewOn"`
 		Capped    bool
 		Collation bson.Raw
 		Validator bson.Raw
@@ -25,7 +26,11 @@ type catalogEntry struct {
 }
 
 func (s *Side) catalog(ctx context.Context) (map[string]catalogEntry, error) {
-	found, err := s.db.ListCollections(ctx, doc())
+	return s.catalogOf(ctx, doc())
+}
+
+func (s *Side) catalogOf(ctx context.Context, filter bson.D) (map[string]catalogEntry, error) {
+	found, err := s.db.ListCollections(ctx, filter)
 	entries, err := all[catalogEntry](ctx, found, err)
 	byName := make(map[string]catalogEntry, len(entries))
 	for _, entry := range entries {
@@ -104,12 +109,8 @@ func (s *Side) setImages(ctx context.Context, wanted bool) error {
 	})
 }
 
-// collectionProblems lists the collections that are in the way. Those in owned may hold documents, unless they have been made again.
-func (s *Side) collectionProblems(ctx context.Context, st *state, owned []string) ([]side.Problem, error) {
-	owned, err := s.withoutRemade(ctx, st, owned)
-	if err != nil {
-		return nil, err
-	}
+// collectionProblems lists the collections that are in the way. Those of the migration under way, and aborted copies, may hold documents.
+func (s *Side) collectionProblems(ctx context.Context, st *state) ([]side.Problem, error) {
 	catalog, err := s.catalog(ctx)
 	if err != nil {
 		return nil, err
@@ -120,8 +121,14 @@ func (s *Side) collectionProblems(ctx context.Context, st *state, owned []string
 		if !exists {
 			continue
 		}
+		if entry.placeholder() {
+			problems = append(problems, s.placeholderProblems(st, t, entry)...)
+			continue
+		}
+		owned := !st.Ended && slices.Contains(st.Collections, t.Collection) ||
+			slices.Contains(st.unshelved(), t.Collection) && st.shelfFor(catalog, t.Collection) != ""
 		fault := entry.obstacle()
-		if fault == "" && !slices.Contains(owned, t.Collection) {
+		if fault == "" && !owned {
 			if fault, err = s.obstacle(ctx, s.collectionOf(t), entry); err != nil {
 				return nil, err
 			}

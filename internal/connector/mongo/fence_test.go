@@ -248,9 +248,8 @@ func fenceOutlastsAbort(t *testing.T, c *mongotest.Cluster) {
 	entrances := f.entrances()
 	f.ok(f.apply(f.delete(f.key(1)), f.put(account(2, 2, "x"))))
 	f.ok(f.side.Retire(f.ctx, false))
-	f.wantAccess("after an abort", entrances, access.None)
-	left, err := f.admin.Collection("accounts").CountDocuments(f.ctx, doc())
-	f.require(err == nil && left == 1, "%d documents are left (%v), want the row without the marker", left, err)
+	f.wantPlaceholder("after an abort", entrances...)
+	f.wantShelved(abortedShelf, 1) // the row without the marker
 
 	f.config.Migration = "second"
 	f.side = f.open()

@@ -31,6 +31,11 @@ func (s *Side) MoveGates(ctx context.Context, _ int, tables []*record.Table, to 
 		}
 	}
 	err = s.unblocked(ctx, abandonedAfter, func() error {
+		if to.Step == side.GateWiped {
+			if err := s.dropShelved(ctx, tables); err != nil {
+				return err
+			}
+		}
 		if to.Step == side.GateWiped && s.sharded() {
 			if err := s.refit(ctx, tables, started); err != nil {
 				return err

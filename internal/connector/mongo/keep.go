@@ -23,17 +23,17 @@ func (s *Side) access(st *state) access.Users {
 	}
 	opened := st.Step == side.Live && st.Granted
 	return access.Fence{
-		DB: s.db, Routers: s.routers, Config: s.config, Attempt: uint64(st.Attempt), Opened: opened, Lending: opened && len(st.Left) == 0 && !s.readied(st),
-		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Left: st.Left, Stale: access.Openings{Last: st.lastClosed(), Beyond: st.Access},
+		DB: s.db, Routers: s.routers, Config: s.config, Attempt: uint64(st.Attempt), Opened: opened, Lending: opened && !s.readied(st),
+		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Stale: access.Openings{Last: st.lastClosed(), Beyond: st.Access},
 		Recorded: st.Users, Doubt: access.Doubt, OwnSessions: s.sessions.IDsUpTo(forApplication),
 		Record: func(ctx context.Context, users []access.User) error {
 			_, err := s.changeState(ctx, func(now *state) error {
 				now.Users = users
-				return now.knows(s.config.Migration)
+				return now.in(s.config.Migration)
 			})
 			return err
 		},
-		Prepared: st.Prepared, Lent: st.Lent, Retired: st.Step == side.Retired,
+		Prepared: st.Prepared, Lent: st.Lent,
 		ConfirmLoan: func(ctx context.Context) error {
 			_, err := s.changeState(ctx, func(now *state) error {
 				now.Lent = true
@@ -44,14 +44,14 @@ func (s *Side) access(st *state) access.Users {
 		Confirm: func(ctx context.Context) error {
 			v, err := s.view(ctx)
 			if err == nil {
-				err = v.knows(s.config.Migration)
+				err = v.in(s.config.Migration)
 			}
 			switch {
 			case err != nil:
 				return err
 			case v.fence() != st.fence():
 				return &side.FencedError{Fence: v.fence()}
-			case !slices.Equal(v.Collections, st.Collections) || len(v.Left) != len(st.Left):
+			case !slices.Equal(v.Collections, st.Collections):
 				return errors.New("a table has just joined or left the migration")
 			}
 			return nil
@@ -64,12 +64,20 @@ func (s *Side) KeepFence(ctx context.Context) error {
 	if s.config.Migration == "" {
 		return s.keepAfterEnd(ctx)
 	}
-	return s.keeping(ctx, s.keepUsers, s.keepRouters, s.forgetDropped, s.keepShutters)
+	if s.config.Aborted {
+		return s.keeping(ctx, s.shelveRestored)
+	}
+	return s.keeping(ctx, s.keepUsers, s.keepRouters, s.keepShutters)
 }
 
 // keeping does some duties while the migration is under way.
 func (s *Side) keeping(ctx context.Context, duties ...func(context.Context, *state) error) error {
 	v, err := s.readView(ctx)
+	if err == nil && len(v.Left) > 0 {
+		if err = s.shelveLeft(ctx); err == nil {
+			v, err = s.readView(ctx)
+		}
+	}
 	if err != nil || !v.Prepared || v.in(s.config.Migration) != nil {
 		return err
 	}
@@ -110,15 +118,14 @@ func (s *Side) keepRouters(ctx context.Context, st *state) error {
 }
 
 func (s *Side) fenceUsers(ctx context.Context, st *state) (changed bool, err error) {
-	if changed, err = s.access(st).Keep(ctx); !changed && !errors.Is(err, side.ErrNotPrepared) {
+	changed, err = s.access(st).Keep(ctx)
+	if fenced, ok := errors.AsType[*side.FencedError](err); !changed && !errors.Is(err, side.ErrNotPrepared) && (!ok || fenced.Fence.Step != side.Retired) {
 		return false, err
 	}
 	// A call that was overtaken by Retire has just made roles, or locked users out.
 	v, failure := s.view(ctx)
-	if failure == nil && (v.released() || v.Revision == 0) {
-		ended := *st
-		ended.Left = v.Left
-		return changed, errors.Join(side.ErrNotPrepared, s.access(&ended).Release(ctx))
+	if failure == nil && (v.Revision == 0 || v.Ended && len(v.unshelved()) == 0) {
+		return changed, errors.Join(side.ErrNotPrepared, s.access(st).Release(ctx))
 	}
 	return changed, errors.Join(err, failure)
 }

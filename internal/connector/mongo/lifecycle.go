@@ -28,6 +28,14 @@ func (s *Side) Prepare(ctx context.Context) error {
 	if v.Migration == s.config.Migration && v.Prepared {
 		return v.in(s.config.Migration)
 	}
+	if v.Migration != s.config.Migration && v.Ended {
+		if err := s.completeAbort(ctx, &v.state); err != nil {
+			return err
+		}
+		if v, err = s.view(ctx); err != nil {
+			return err
+		}
+	}
 	st, err := s.takeOver(ctx, v)
 	if err != nil {
 		return err
@@ -36,9 +44,6 @@ func (s *Side) Prepare(ctx context.Context) error {
 	making.Go(func() error { return s.guards.Create(ctx) })
 	making.Go(func() error { return s.enrol(ctx, st, s.config.Tables) })
 	if err := making.Wait(); err != nil {
-		return err
-	}
-	if err := s.clearLeftovers(ctx, v.closed()); err != nil {
 		return err
 	}
 	_, err = s.changeState(ctx, func(st *state) error {
@@ -86,9 +91,7 @@ func (s *Side) begin(st *state) error {
 	if st.Revision > 0 {
 		next.Past = slices.Concat(st.Past, []string{st.Migration})
 	}
-	if closed := st.closed(); len(closed) > 0 {
-		next.Users, next.Collections, next.Left, next.Copies = st.Users, slices.Clone(closed), slices.Clone(closed), st.Copies
-	}
+	next.Dropping = st.Dropping
 	*st = next
 	s.claim(st)
 	return nil
@@ -100,7 +103,6 @@ func (s *Side) claim(st *state) {
 	}
 	slices.Sort(st.Collections)
 	st.Collections = slices.Compact(st.Collections)
-	st.Left = slices.DeleteFunc(st.Left, func(name string) bool { return s.tables[name] != nil })
 }
 
 // enrol makes the tables' collections and brings them under the fence.
@@ -111,23 +113,12 @@ func (s *Side) enrol(ctx context.Context, st *state, tables []*record.Table) err
 	if err := s.routers.Refresh(ctx); err != nil {
 		return err
 	}
-	return s.createCollections(ctx, tables)
-}
-
-// clearLeftovers drops the unique indexes of an earlier migration, whose
-// generations mean nothing to this one, and the plain ones of an aborted copy that are in the way.
-func (s *Side) clearLeftovers(ctx context.Context, aborted []string) error {
-	v, err := s.view(ctx)
-	if err != nil || v.Prepared || len(v.Past) == 0 {
-		return err
-	}
-	return inParallel(ctx, s.config.Tables, func(ctx context.Context, t *record.Table) error {
-		c := s.collectionOf(t)
-		if err := s.dropUniqueIndexes(ctx, c, func(int64) bool { return true }); err != nil || !slices.Contains(aborted, c.Name()) {
+	if st.Step == side.Standby {
+		if err := s.dropPlaceholders(ctx); err != nil {
 			return err
 		}
-		return s.dropNamesakes(ctx, c)
-	})
+	}
+	return s.createCollections(ctx, tables)
 }
 
 // Rehearse checks the rights and the routers, and tries a transaction and the
@@ -162,6 +153,9 @@ func (s *Side) Rehearse(ctx context.Context) error {
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
 	v, err := s.currentView(ctx, scope{})
+	if err == nil {
+		err = s.shelveLeft(ctx)
+	}
 	if err == nil && v.Bypass && s.wantsShut(&v.state) {
 		err = s.refuseStaleConfig(ctx)
 	}
@@ -184,85 +178,79 @@ func (s *Side) Retire(ctx context.Context, live bool) error {
 	if err := s.shutOut(ctx); err != nil {
 		return err
 	}
-	if live {
-		if err := s.openStandIns(ctx); err != nil {
-			return err
-		}
+	st, err := s.end(ctx, live)
+	if err == nil {
+		err = s.cleanUp(ctx, st)
 	}
-	catalog, err := s.catalog(ctx)
-	guardsCopy := true
-	if err == nil && s.config.NeverRan {
-		guardsCopy, err = s.holdsRows(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	st, err := s.changeState(ctx, func(st *state) error {
-		if st.Revision == 0 || st.Migration != s.config.Migration {
-			return errOtherMigration
-		}
-		if !st.Ended {
-			if st.Ended, st.Step = true, side.Retired; live {
-				st.Step = side.Live
-				// The users keep their stand-ins only for a copy that is still there.
-				st.Left = slices.DeleteFunc(st.Left, func(name string) bool { return catalog[name].Name == "" })
-			} else if !guardsCopy && len(st.Left) == 0 {
-				st.Step, st.Collections = side.Live, nil
-			} else {
-				st.noteCopies(catalog)
-			}
-		}
-		return nil
-	})
 	if err != nil {
 		return ignoringErr(err, errOtherMigration)
 	}
-	if err := s.barrier(ctx, access.Grace); err != nil {
-		return err
-	}
-	if err := s.retireRoles(ctx, st); err != nil {
-		return err
-	}
-	if err := s.tidy(ctx, st.Step == side.Live && len(st.Collections) > 0); err != nil {
-		return ignoringErr(err, errOtherMigration)
-	}
-	if err := s.sessions.EndAll(ctx, access.Grace); err != nil || !st.released() || len(st.Left) > 0 {
+	if err := s.sessions.EndAll(ctx, access.Grace); err != nil || !st.released() {
 		return err
 	}
 	return s.dropState(ctx)
 }
 
-// openStandIns opens a side that is to end as live beside an aborted copy, and that a backup has put back to standing by
-// or a failover may yet close. The users' own roles would open that copy too, and after the end nobody makes an opening.
-func (s *Side) openStandIns(ctx context.Context) error {
-	v, err := s.view(ctx)
-	if err != nil || v.in(s.config.Migration) != nil || len(v.Left) == 0 {
-		return err
+// end stores that the migration has ended, and how.
+func (s *Side) end(ctx context.Context, live bool) (*state, error) {
+	catalog, err := s.catalog(ctx)
+	leavesCopy := true
+	if err == nil && s.config.NeverRan && !slices.ContainsFunc(s.config.Tables, func(t *record.Table) bool {
+		return catalog[t.Collection].placeholder() || wasShelved(catalog, t.Collection)
+	}) {
+		leavesCopy, err = s.holdsRows(ctx)
 	}
-	if !v.Granted {
-		if _, err := s.MoveFence(ctx, 0, side.Fence{Attempt: v.fence().Attempt + 1, Step: side.Live}); err != nil {
-			return err
-		}
-		if v, err = s.view(ctx); err != nil {
-			return err
-		}
+	if err != nil {
+		return nil, err
 	}
-	return s.access(&v.state).OpenForGood(ctx)
+	return s.changeState(ctx, func(st *state) error {
+		if st.Revision == 0 || st.Migration != s.config.Migration {
+			return errOtherMigration
+		}
+		switch {
+		case st.Ended:
+		case live:
+			st.Step = side.Live
+		case leavesCopy:
+			st.Step = side.Retired
+			s.noteCopies(st, catalog)
+		default:
+			st.Step, st.Collections = side.Live, nil
+		}
+		st.Ended = true
+		return nil
+	})
 }
 
-func (s *Side) retireRoles(ctx context.Context, st *state) error {
-	if st.Step == side.Live {
-		return s.access(st).Release(ctx)
-	}
-	if err := s.restrict(ctx, st); err != nil {
+// cleanUp leaves the users their own roles, and the collections open if the side is live, and otherwise shelved.
+func (s *Side) cleanUp(ctx context.Context, st *state) error {
+	if err := s.barrier(ctx, access.Grace); err != nil {
 		return err
 	}
-	_, err := s.access(st).Keep(ctx)
-	s.routers.Reopen(ctx)
-	return err
+	live := st.released() && len(st.Collections) > 0
+	if !st.released() && !st.Shelved {
+		if err := s.restrict(ctx, st); err != nil {
+			return err
+		}
+		if err := s.tidy(ctx, false); err != nil {
+			return err
+		}
+	}
+	if err := s.completeAbort(ctx, st); err != nil {
+		return err
+	}
+	if err := s.access(st).Release(ctx); err != nil {
+		return err
+	}
+	if st.released() {
+		if err := s.tidy(ctx, live); err != nil {
+			return err
+		}
+	}
+	return s.removeControl(ctx, live)
 }
 
-// tidy removes the markers, the post-image setting, the control documents, locks that are idle or quick to make, and what of the validators no live collection's indexes need.
+// tidy removes the markers, the post-image setting, and what of the validators no live collection's indexes need.
 func (s *Side) tidy(ctx context.Context, live bool) error {
 	admit := func(v *view) error {
 		if v.Migration != s.config.Migration {
@@ -270,16 +258,25 @@ func (s *Side) tidy(ctx context.Context, live bool) error {
 		}
 		return nil
 	}
+	catalog, err := s.catalog(ctx)
+	if err != nil {
+		return err
+	}
 	if err := inParallel(ctx, s.config.Tables, func(ctx context.Context, t *record.Table) error {
+		if catalog[t.Collection].placeholder() {
+			return nil
+		}
 		// With no tickets left, another call has done all this.
 		return ignoringErr(s.removeMarks(ctx, s.collectionOf(t), admit), side.ErrNotPrepared)
 	}); err != nil {
 		return err
 	}
 	level := map[bool]vigilance{true: refusesSpellings, false: refusesNothing}[live]
-	if err := errors.Join(s.setImages(ctx, false), s.fitShutters(ctx), s.setValidators(ctx, level, s.tables)); err != nil {
-		return err
-	}
+	return errors.Join(s.setImages(ctx, false), s.fitShutters(ctx), s.setValidators(ctx, level, s.tables))
+}
+
+// removeControl removes the control documents, and locks that are idle or quick to make.
+func (s *Side) removeControl(ctx context.Context, live bool) error {
 	return s.unblocked(ctx, abandonedAfter, func() error {
 		_, err := s.control.DeleteMany(ctx, doc("_id", under(s.config.Migration+"/")))
 		if err != nil {

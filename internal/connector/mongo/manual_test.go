@@ -64,8 +64,7 @@ func TestTheManualsScriptsWork(t *testing.T) {
 	before := f.touches()
 	f.shell("const session = db.getMongo().startSession()\nsession.startTransaction()\n" + ticket + "session.commitTransaction()\n")
 	f.require(f.touches() == before+1, "the manual's transaction took no ticket")
-	f.ok(f.side.Retire(f.ctx, false))
-	f.wantAccess("retired", f.entrances(), access.None)
+	f.rolledBack().wantAccess("rolled back", f.entrances(), access.None)
 	f.okay(durably(f.ctx, f.admin, validation("accounts", shutter, "strict"))) // as when the cluster is lost after a rollback
 	f.shell(lifting)
 	f.wantShut("lifted", false)
@@ -79,8 +78,8 @@ func TestLiftingByHandGoesByWhatTheUsersHoldNow(t *testing.T) {
 	t.Parallel()
 	cluster := mongotest.New(t, mongotest.Options{})
 	for name, since := range map[string]func(f *fixture){
-		"AfterAnAbort": func(f *fixture) {
-			f.ok(f.side.Retire(f.ctx, false))
+		"AfterARollback": func(f *fixture) {
+			f.rolledBack()
 			f.run(f.admin, "dropUser", "analyst")
 			f.run(f.admin, "updateUser", "batch", "roles", bson.A{})
 		},

@@ -104,20 +104,6 @@ func (s *Side) makeWay(ctx context.Context, c *collection) (named, awaited []map
 	return named, awaited, err
 }
 
-// dropNamesakes drops the indexes that have the name of a planned one, and other fields.
-func (s *Side) dropNamesakes(ctx context.Context, c *collection) error {
-	built, err := s.builtIndexes(ctx, c)
-	if err != nil {
-		return err
-	}
-	planned := c.indexPlan().Indexes
-	return s.dropIndexes(ctx, c.Name(), func(name string) bool {
-		b := slices.IndexFunc(built, func(b builtIndex) bool { return b.Name == name })
-		p := slices.IndexFunc(planned, func(index mapping.Index) bool { return standsFor(name, index) })
-		return b >= 0 && p >= 0 && !slices.EqualFunc(built[b].Key, keyOf(planned[p]), func(x, y bson.E) bool { return x.Key == y.Key })
-	})
-}
-
 // precedes reports whether the index shares a field with another, and so may keep a part of its rule.
 func (b builtIndex) precedes(other mapping.Index) bool {
 	return slices.ContainsFunc(keyOf(other), func(field bson.E) bool {

@@ -22,6 +22,9 @@ var (
 
 // Reshape takes in new tables. Documents need nothing for new columns.
 func (s *Side) Reshape(ctx context.Context) error {
+	if err := s.shelveLeft(ctx); err != nil {
+		return err
+	}
 	st, err := s.changeState(ctx, func(st *state) error {
 		if err := st.in(s.config.Migration); err != nil {
 			return err
@@ -29,14 +32,11 @@ func (s *Side) Reshape(ctx context.Context) error {
 		if s.outdated(st) {
 			return errOldPlan
 		}
-		left, joining := slices.Clone(st.Left), s.joining(st)
-		owned := st.Collections
-		if st.Step == side.Live {
-			// What the application has written there is the table's content. An aborted copy is not, and no copy will replace it.
+		joining := s.joining(st)
+		if st.Step == side.Live { // What the application has written there is the table's content.
 			s.claim(st)
-			owned = slices.DeleteFunc(slices.Clone(st.Collections), func(name string) bool { return slices.Contains(left, name) })
 		}
-		err := s.passes(ctx, func(ctx context.Context) ([]side.Problem, error) { return s.collectionProblems(ctx, st, owned) })
+		err := s.passes(ctx, func(ctx context.Context) ([]side.Problem, error) { return s.collectionProblems(ctx, st) })
 		s.claim(st)
 		st.Departed = slices.DeleteFunc(slices.Clone(st.Collections), func(name string) bool { return s.tables[name] != nil || slices.Contains(st.Left, name) })
 		if err != nil || st.Step != side.Live {
@@ -62,7 +62,7 @@ func (s *Side) Reshape(ctx context.Context) error {
 // joining returns the tables that a state has yet to take in.
 func (s *Side) joining(st *state) []*record.Table {
 	return slices.DeleteFunc(slices.Clone(s.config.Tables), func(t *record.Table) bool {
-		return slices.Contains(st.Collections, t.Collection) && !slices.Contains(st.Left, t.Collection)
+		return slices.Contains(st.Collections, t.Collection)
 	})
 }
 

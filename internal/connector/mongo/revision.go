@@ -82,10 +82,20 @@ func (s *Side) currentView(ctx context.Context, of scope) (v *view, err error) {
 }
 
 // findLeft completes a state that v0.3.0 began after an abort, which has no revision and does not say what the abort left.
-func (s *Side) findLeft(st *state) {
-	if st.Plan == 0 && len(st.Past) > 0 && st.Step == side.Standby {
-		st.Left = slices.DeleteFunc(slices.Clone(st.Collections), func(name string) bool { return s.tables[name] != nil })
+// A table that has left this migration has no place in the plan either, but it has a gate.
+func (s *Side) findLeft(ctx context.Context, st *state) error {
+	if st.Plan != 0 || len(st.Past) == 0 {
+		return nil
 	}
+	found, err := s.control.Find(ctx, doc("_id", under(s.id("gate", ""))))
+	type stored struct {
+		ID string `bson:"_id"`
+	}
+	gates, err := all[stored](ctx, found, err)
+	st.Left = slices.DeleteFunc(slices.Clone(st.Collections), func(name string) bool {
+		return s.tables[name] != nil || slices.Contains(gates, stored{s.id("gate", name)})
+	})
+	return err
 }
 
 func (s *Side) announcePlan(ctx context.Context) error {
@@ -98,7 +108,9 @@ func (s *Side) announcePlan(ctx context.Context) error {
 	}
 	raise := func(field func(*state) *int64) error {
 		_, err := s.changeState(ctx, func(st *state) error {
-			s.findLeft(st)
+			if err := s.findLeft(ctx, st); err != nil {
+				return err
+			}
 			*field(st) = max(*field(st), int64(s.config.PlanRevision))
 			return st.in(s.config.Migration)
 		})

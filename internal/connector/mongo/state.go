@@ -52,12 +52,17 @@ type state struct {
 	ExactFrom int64 `bson:"exactFrom"`
 	// Collections are those whose content is Tidemark's to replace.
 	Collections names `bson:"collections"`
-	// Left are those of them that an aborted migration has left. They stay closed until one migrates them again.
+	// Left are those of them that an earlier release has taken over from an aborted migration, until they are shelved.
 	Left []string `bson:"left,omitempty"`
 	// Departed are those of them that the latest Reshape had no table for, and that are not Left.
 	Departed []string `bson:"departed,omitempty"`
 	// Copies has UUID/NAME for each collection as it was at its abort.
 	Copies names `bson:"copies,omitempty"`
+	// Shelving says that Copies has this migration's own, and Shelved that no copy is left under its name.
+	Shelving bool `bson:"shelving,omitempty"`
+	Shelved  bool `bson:"shelved,omitempty"`
+	// Dropping has the sources of the placeholders whose drops may be on their way.
+	Dropping []string `bson:"dropping,omitempty"`
 	// Users has the roles that the fence has taken from each user.
 	Users []access.User `bson:"users"`
 	// Past names the earlier migrations, which must not be prepared again.

@@ -166,11 +166,11 @@ func readersRead(t *testing.T, c *mongotest.Cluster) {
 		f.moveFence(step)
 		f.wantAccess(step.String(), analyst, max(access.At(step, f.side.routers), access.Read))
 	}
-	f.ok(f.side.Retire(f.ctx, false))
-	f.wantAccess("aborted", analyst, access.Read)
 	v, err := f.side.view(f.ctx)
 	want := fmt.Sprintf("[{analyst@%s [{readWrite %[1]s}]} {payments@%[1]s [{readWrite %[1]s}]}]", f.database.Name)
 	f.require(err == nil && fmt.Sprint(v.Users) == want, "the record for lifting the fence by hand is %v (%v)", v.Users, err)
+	f.ok(f.side.Retire(f.ctx, false))
+	f.wantRoles("analyst", "readWrite")
 
 	f.config.Migration, f.config.Readers = "second", nil
 	f.side = f.open()

@@ -81,6 +81,8 @@ type Config struct {
 	DescribeMoved bool
 	// NeverRan tells Retire that the migration did not get past its start, so that a target may lift its fence.
 	NeverRan bool
+	// Aborted tells KeepFence that the migration has been aborted, whatever the store says, so that a target may close its copy for good.
+	Aborted bool
 	// Processes is how many processes will open the side, if Check is to allow for them.
 	Processes int
 }

@@ -25,7 +25,6 @@ package access
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -87,14 +86,10 @@ type Fence struct {
 	// Lent says that a loan may ever have been made. ConfirmLoan stores that, and is otherwise Confirm.
 	Lent        bool
 	ConfirmLoan func(context.Context) error
-	// Retired says that the covered collections are closed for good.
-	Retired bool
 	// Stale matches the openings that a closing has dropped. Only a restore brings one back.
 	Stale Openings
 	// Collections are those that the fence covers.
 	Collections []string
-	// Left are those of them that an aborted migration has left. No opening reaches them.
-	Left []string
 	// Doubt is how long a closing gives the transaction of one who cannot write now,
 	// to end or to be shown to hold no covered collection. It is then killed.
 	Doubt time.Duration
@@ -129,7 +124,7 @@ func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
 		return changed, err
 	}
 	// The stand-ins now have the rights that a finished migration's openings gave.
-	if stale := slices.Concat(s.roles.openings(f.Config.Migration, f.Stale.match), s.roles.othersOpenings(f.Config.Migration), s.spentNotes(), f.spareOpenings(s.roles)); len(stale) > 0 {
+	if stale := slices.Concat(s.roles.openings(f.Config.Migration, f.Stale.match), s.roles.othersOpenings(f.Config.Migration), f.spareOpenings(s.roles)); len(stale) > 0 {
 		// If the fence still stands, none of them is a later migration's.
 		if err := f.Confirm(ctx); err != nil {
 			return changed, err
@@ -150,38 +145,7 @@ func (f Fence) Open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var divided scope
-	if len(f.Left) > 0 {
-		if divided, err = f.readScope(ctx); err != nil {
-			return err
-		}
-	}
-	return f.open(ctx, divided, roles, f.unopened(roles, roles.standIns()))
-}
-
-// OpenForGood is Open, and returns once no failover can undo it. Open takes for done the grant that another caller
-// has made on the primary alone, so each is made once more. It tells the routers.
-func (f Fence) OpenForGood(ctx context.Context) error {
-	if err := f.Open(ctx); err != nil {
-		return err
-	}
-	roles, err := f.localRoles(ctx)
-	if err != nil {
-		return err
-	}
-	if len(f.unopened(roles, roles.standIns())) > 0 {
-		return errors.New("a failover has undone the opening of a role")
-	}
-	err = call.InParallel(ctx, roles.standIns(), func(ctx context.Context, own string) error {
-		granted := slices.DeleteFunc(roles.openings(f.Config.Migration, func(o opening) bool { return o.attempt == f.Attempt }), func(name string) bool {
-			return !slices.Contains(roles[standInPrefix+own].Inherits, RoleName{name, f.DB.Name()})
-		})
-		return f.changeInheritance(ctx, "grantRolesToRole", standInPrefix+own, granted)
-	})
-	if err == nil {
-		f.Routers.Reopen(ctx)
-	}
-	return err
+	return f.open(ctx, roles, f.unopened(roles, roles.standIns()))
 }
 
 // Close takes away what the attempts up to and including last gave beyond a
@@ -241,12 +205,8 @@ func (f Fence) RefuseNewcomers(ctx context.Context) error {
 	return call.Refusal(s.beyondReach(true))
 }
 
-// Release gives the users their own roles back, and drops Tidemark's. Their own would
-// reach what an aborted migration has left, so beside that they keep what they hold.
+// Release gives the users their own roles back, and drops Tidemark's.
 func (f Fence) Release(ctx context.Context) error {
-	if len(f.Left) > 0 {
-		return nil
-	}
 	s, err := f.survey(ctx)
 	if err != nil {
 		return err

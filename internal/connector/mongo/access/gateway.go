@@ -12,7 +12,6 @@ type Users interface {
 	Expel(ctx context.Context) error
 	EndSnapshots(ctx context.Context) error
 	Open(ctx context.Context) error
-	OpenForGood(ctx context.Context) error
 	Close(ctx context.Context, to Level, last uint64, writing bool) error
 	RefuseNewcomers(ctx context.Context) error
 	Release(ctx context.Context) error
@@ -34,9 +33,6 @@ func (GatewayOnly) EndSnapshots(context.Context) error { return nil }
 
 // Open does nothing.
 func (GatewayOnly) Open(context.Context) error { return nil }
-
-// OpenForGood does nothing.
-func (GatewayOnly) OpenForGood(context.Context) error { return nil }
 
 // Close does nothing.
 func (GatewayOnly) Close(context.Context, Level, uint64, bool) error { return nil }

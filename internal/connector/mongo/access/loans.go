@@ -61,14 +61,6 @@ func (s *survey) notes() []string {
 	return slices.DeleteFunc(s.roles.ours(), func(name string) bool { return !strings.HasPrefix(name, lentPrefix) })
 }
 
-// spentNotes lists those that no loan will need again.
-func (s *survey) spentNotes() []string {
-	if !s.Retired {
-		return nil
-	}
-	return s.notes()
-}
-
 // lend makes the swaps' loans, if the fence still stands.
 func (s *survey) lend(ctx context.Context, swaps []swap) error {
 	if !slices.ContainsFunc(swaps, func(w swap) bool { return len(w.lend) > 0 }) {

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -102,11 +101,7 @@ type catalogEntry struct {
 type scope struct {
 	db      string
 	covered map[string]bool
-	// shut is what of the covered stays closed while the side is live.
-	shut map[string]bool
 	rest []string
-	// exists says that the database has one of the collections.
-	exists bool
 }
 
 // newScope covers the collections, and every view that may show their rows.
@@ -124,7 +119,6 @@ func newScope(db string, collections []string, catalog []catalogEntry) scope {
 		}
 	}
 	for _, entry := range catalog {
-		s.exists = s.exists || s.covered[entry.Name] && entry.Type != "view" && entry.Name != mapping.ReservedPrefix
 		if !s.covered[entry.Name] && !strings.HasPrefix(entry.Name, "system.") && !strings.HasPrefix(entry.Name, mapping.ReservedPrefix) {
 			s.rest = append(s.rest, entry.Name)
 		}
@@ -168,22 +162,6 @@ func (s scope) beyond(privileges []Privilege) (kept []Privilege) {
 			}
 		case on == nil || !s.covered[*on]:
 			kept = append(kept, p)
-		}
-	}
-	return kept
-}
-
-// opened returns the part of the privileges that an opening gives. If something stays
-// shut, it spells out rights to the whole database as rights to each other covered collection.
-func (s scope) opened(privileges []Privilege) (kept []Privilege) {
-	if len(s.shut) == 0 {
-		return privileges
-	}
-	for _, name := range slices.Sorted(maps.Keys(s.covered)) {
-		for _, p := range privileges {
-			if on := p.Resource.Collection; !s.shut[name] && on != nil && (*on == "" || *on == name) {
-				kept = append(kept, privilegeOn(s.db, name, p.Actions))
-			}
 		}
 	}
 	return kept

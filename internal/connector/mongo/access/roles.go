@@ -26,8 +26,6 @@ const (
 	restrictionPrefix = rolePrefix + "restriction."
 	// recordedPrefix starts the role that earlier releases made for each user.
 	recordedPrefix = rolePrefix + "other."
-	// liftingRole is made by the manual's script before it changes any user. If that is cut off, the next migration's Keep drops it.
-	liftingRole = rolePrefix + "lifting"
 )
 
 // The server's error codes.
@@ -137,11 +135,11 @@ func (f Fence) unopened(known roles, names []string) []string {
 }
 
 // open gives the stand-ins of some unopened roles this attempt's openings, if the fence still stands.
-func (f Fence) open(ctx context.Context, divided scope, known roles, names []string) error {
+func (f Fence) open(ctx context.Context, known roles, names []string) error {
 	// Callers that open at once then share the work, where they would repeat it.
 	random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	return call.InParallel(ctx, names, func(ctx context.Context, name string) error {
-		openings, err := f.openingsFor(ctx, divided, known, name)
+		openings, err := f.openingsFor(ctx, known, name)
 		if err != nil {
 			return err
 		}
@@ -160,24 +158,18 @@ func (f Fence) open(ctx context.Context, divided scope, known roles, names []str
 //
 // The config servers answer createRole only once a majority has it, up to 8 s after an election. So behind routers
 // a caller takes the role that another is waiting for. If a failover undoes that role, it undoes the grant too.
-func (f Fence) openingsFor(ctx context.Context, divided scope, known roles, own string) ([]string, error) {
+func (f Fence) openingsFor(ctx context.Context, known roles, own string) ([]string, error) {
 	if begun := f.wholeOpenings(known, own); len(begun) > 0 && len(f.Routers) > 0 && !f.Opened {
 		return begun[:1], nil
 	}
 	write := opening{f.Attempt, Write}.newName(f.Config.Migration)
 	made := []string{write}
 	var creating errgroup.Group
-	privileges := divided.opened(known[own].Privileges)
-	creating.Go(func() error {
-		if len(divided.shut) > 0 {
-			return f.createOpening(ctx, write, privileges, nil)
-		}
-		return f.createOpening(ctx, write, nil, []string{own})
-	})
+	creating.Go(func() error { return f.createOpening(ctx, write, nil, []string{own}) })
 	if At(side.Frozen, f.Routers) == Read {
 		read := opening{f.Attempt, Read}.newName(f.Config.Migration)
 		made = append(made, read)
-		creating.Go(func() error { return f.createOpening(ctx, read, reads(privileges), nil) })
+		creating.Go(func() error { return f.createOpening(ctx, read, reads(known[own].Privileges), nil) })
 	}
 	return made, creating.Wait()
 }

@@ -70,13 +70,10 @@ func (s *survey) surplus(has []string, reader bool) (names []string) {
 }
 
 // taken lists, in order, the roles that each user is owed once the swaps are made.
-func (s *survey) taken() []User { return s.takenFrom(s.fenced) }
-
-// takenFrom is taken where only some users' roles are to be swapped.
-func (s *survey) takenFrom(swapped func(User) bool) (users []User) {
+func (s *survey) taken() (users []User) {
 	for _, user := range s.users {
 		names := s.owed(user)
-		if swapped(user) {
+		if s.fenced(user) {
 			names = append(names, slices.DeleteFunc(s.held(user), func(name string) bool { return !s.reaches(s.roles[name].Privileges, closedActions) })...)
 		}
 		slices.Sort(names)
@@ -115,7 +112,7 @@ func (s *survey) settle(ctx context.Context) (changed bool, err error) {
 	// A failover of the config servers may have undone an opening, and the routers must hear that it is back.
 	unopened := s.unopened(s.roles, standIns)
 	if changed = s.Opened && len(unopened) > 0; changed {
-		err = s.open(ctx, s.scope, s.roles, unopened)
+		err = s.open(ctx, s.roles, unopened)
 	}
 	if err != nil || len(swaps) == 0 {
 		return changed, err
@@ -170,7 +167,7 @@ func (s *survey) followOpening(ctx context.Context, name, own string) error {
 	if !ok || len(s.roles[name].Inherits) > 0 {
 		return nil
 	}
-	privileges := s.opened(s.roles[own].Privileges)
+	privileges := s.roles[own].Privileges
 	if o.level == Read {
 		privileges = reads(privileges)
 	}

@@ -103,11 +103,7 @@ func (f Fence) survey(ctx context.Context) (*survey, error) {
 func (f Fence) readScope(ctx context.Context) (scope, error) {
 	found, err := f.DB.ListCollections(ctx, call.Doc())
 	catalog, err := call.All[catalogEntry](ctx, found, err)
-	s := newScope(f.DB.Name(), f.Collections, catalog)
-	if len(f.Left) > 0 {
-		s.shut = newScope(f.DB.Name(), f.Left, catalog).covered
-	}
-	return s, err
+	return newScope(f.DB.Name(), f.Collections, catalog), err
 }
 
 func (s *survey) readUsers(ctx context.Context) (err error) {

@@ -41,6 +41,7 @@ func (g *Guard) closeAborted(ctx context.Context, whole *bool) error {
 		if past.Migration != p.Migration {
 			config = p.ConfigOf(past, side.Target)
 		}
+		config.Aborted = true
 		// The target is in one migration at a time.
 		if err := g.closeIn(ctx, config, state.State, whole); !errors.Is(err, side.ErrNotPrepared) {
 			return err
@@ -77,10 +78,16 @@ func (g *Guard) closeIn(ctx context.Context, config side.Config, state *plan.Sta
 		}
 		closing, err = target.Unfinished(ctx)
 	}
-	if closing && err == nil {
-		_, err = target.MoveFence(ctx, 0, closed)
-		g.term.Keep(ctx, "close the ended migration's target again", err)
+	if err != nil || !closing && fence != closed {
+		return err
 	}
+	if closing {
+		_, err = target.MoveFence(ctx, 0, closed)
+	}
+	if keeper := target.As.Keeper; err == nil && keeper != nil && config.Aborted {
+		err = keeper.KeepFence(ctx)
+	}
+	g.term.Keep(ctx, "close the ended migration's target again", err)
 	return err
 }
 
