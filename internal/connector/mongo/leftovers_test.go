@@ -29,9 +29,12 @@ func (f *fixture) wantNoTransaction() {
 // A transaction that has only read holds no guard, and so is in no barrier's way.
 func abortEndsEveryTransaction(t *testing.T, c *mongotest.Cluster) {
 	f := newFixture(t, c).copying()
-	for range 5 { // a slow barrier evicts it too, by chance
+	for round := range 5 { // a slow barrier evicts it too, by chance
 		wake := f.abandon(func(ctx context.Context) error {
-			_, err := f.side.collectionOf(f.table).Entries(ctx, []record.Key{f.key(1)})
+			_, err := f.side.readView(ctx)
+			if err == nil && round == 0 { // and it is in the way of the copy's rename
+				_, err = f.side.collectionOf(f.table).Entries(ctx, []record.Key{f.key(1)})
+			}
 			return err
 		})
 		defer func() { _ = wake() }()

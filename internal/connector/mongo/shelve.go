@@ -91,8 +91,8 @@ func (st *state) unshelved() []string {
 func (st *state) shelfFor(catalog map[string]catalogEntry, name string) shelf {
 	noted := slices.IndexFunc(st.Copies, func(noted string) bool { return nameOfCopy(noted) == name })
 	same := noted >= 0 && st.Copies[noted] == copyOf(catalog, name)
-	// What roles have kept closed is in no application's use. But an earlier release's abort may be long ago.
-	closed := len(st.Users) > 0 && (noted < 0 || st.Shelving && !slices.Contains(st.Left, name))
+	// What a fence has kept closed until now is in no application's use. Of an earlier release's abort, only roles show that.
+	closed := st.Shelving && !slices.Contains(st.Left, name) || len(st.Users) > 0 && noted < 0
 	switch {
 	case catalog[name].Type != "collection":
 		return ""
