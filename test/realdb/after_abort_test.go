@@ -26,6 +26,16 @@ func (m *migration) wantAbortedCopyClosed(user *mongo.Database) {
 	}
 }
 
+// countInCopies counts documents of acct, under whichever name an abort has left it.
+func (m *migration) countInCopies(filter bson.M) (sum int) {
+	names, err := m.admin.ListCollectionNames(m.Context(), bson.M{"type": "collection", "name": bson.M{"$regex": "acct"}})
+	m.ok(err)
+	for _, name := range names {
+		sum += int(m.count(name, filter))
+	}
+	return sum
+}
+
 // failToStart has PostgreSQL refuse the slot, which waits for an open transaction, once MongoDB's users are fenced.
 func (m *migration) failToStart() {
 	m.Helper()

@@ -134,7 +134,7 @@ func (m *migration) proveByTheWayBack() {
 // source, and then write it again. The source then holds only what they held.
 func (m *migration) rewriteDocuments() {
 	m.Helper()
-	names, err := m.app.ListCollectionNames(m.Context(), bson.M{"name": bson.M{"$not": bson.M{"$regex": `^_tidemark($|\.|_locks$)`}}})
+	names, err := m.app.ListCollectionNames(m.Context(), bson.M{"name": bson.M{"$not": bson.M{"$regex": `^(_tidemark($|\.|_locks$)|system\.views$)`}}})
 	m.ok(err)
 	saved := map[string][]bson.Raw{}
 	for _, name := range names {

@@ -117,10 +117,7 @@ func (m *migration) footprint() []string {
 	for _, name := range imaged {
 		all = append(all, "images of "+name)
 	}
-	copies, err := m.admin.ListCollectionNames(m.Context(), bson.M{"type": "collection", "name": bson.M{"$regex": "acct"}}) // an abort renames it
-	m.ok(err)
-	marked := func(name string) bool { return m.count(name, bson.M{"_tidemark": bson.M{"$exists": true}}) > 0 }
-	if slices.ContainsFunc(copies, marked) || m.count("_tidemark", bson.M{}) > 1 {
+	if m.countInCopies(bson.M{"_tidemark": bson.M{"$exists": true}}) > 0 || m.count("_tidemark", bson.M{}) > 1 {
 		all = append(all, "markers or cursors")
 	}
 	slices.Sort(all)

@@ -53,8 +53,13 @@ func TestAbortEndsWithoutATargetThatIsGone(t *testing.T) {
 	m.cli.Must("cutover")
 	m.awaitReply(fromTarget, getAccount)
 	m.expectReply(`"bal":7`, getAccount)
-	m.wantTargetClosed(m.app)
-	m.wantDocuments(0, "acct", bson.M{"bal": 7})
+	// A look that had begun before the start may have shelved the copy.
+	if _, err := m.app.Collection("acct").CountDocuments(t.Context(), bson.M{}); err == nil {
+		t.Error("the application reads the old target")
+	}
+	if m.countInCopies(bson.M{"bal": 7}) > 0 {
+		t.Error("replay has written to the old target")
+	}
 }
 
 func TestTargetThatComesBackAfterAnAbortWithoutItIsClosedAndCleanedUp(t *testing.T) {

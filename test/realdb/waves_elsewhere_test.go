@@ -65,7 +65,7 @@ func TestTargetFromATrialRunServesTheTableThatMovedAfterIt(t *testing.T) {
 	m.awaitRelapse()
 	m.cli.Must("accept-loss")
 	_, verdict := m.app.Collection("customers").CountDocuments(t.Context(), bson.M{})
-	knownbug.Expect(t, "a target that is restored into an aborted migration keeps closed what a later one moved", "not authorized", verdict)
+	knownbug.Expect(t, "a target that is restored into an aborted migration keeps closed what a later one moved", "was aborted", verdict)
 }
 
 func TestWavesToATargetGoOnAfterAFinishedOneToAnother(t *testing.T) {
