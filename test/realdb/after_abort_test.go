@@ -27,11 +27,11 @@ func (m *migration) wantAbortedCopyClosed(user *mongo.Database) {
 }
 
 // countInCopies counts documents of acct, under whichever name an abort has left it.
-func (m *migration) countInCopies(filter bson.M) (sum int) {
+func (m *migration) countInCopies(filter bson.M) (sum int64) {
 	names, err := m.admin.ListCollectionNames(m.Context(), bson.M{"type": "collection", "name": bson.M{"$regex": "acct"}})
 	m.ok(err)
 	for _, name := range names {
-		sum += int(m.count(name, filter))
+		sum += m.count(name, filter)
 	}
 	return sum
 }

@@ -101,7 +101,7 @@ type catalogEntry struct {
 type scope struct {
 	db      string
 	covered map[string]bool
-	rest []string
+	rest    []string
 }
 
 // newScope covers the collections, and every view that may show their rows.
