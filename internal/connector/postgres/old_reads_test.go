@@ -2,41 +2,38 @@ package postgres_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os/exec"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
+const beginReport = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM settings"
+
+// The migration's user may not end these sessions.
 func TestSnapshotFromBeforeTheOpeningReadsNoMigratedTable(t *testing.T) {
 	onEachVersion(t, func(t *testing.T, d database) {
 		f := prepared(t, d, acct)
 		f.exec("CREATE TABLE settings (id int)")
-		const begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM settings"
-		planned := f.session(pgtest.App).do("PREPARE r AS SELECT FROM acct; EXECUTE r")
+		user := f.user("stranger", "IN ROLE payments")
+		planned := f.session(user).do("PREPARE r AS SELECT FROM acct; EXECUTE r")
 		f.cutOver()
-		old, writer, report := f.session(pgtest.App).do(begin), f.session(pgtest.App).do(begin), f.session(pgtest.App).do(begin)
-		planned.do(begin)
-		fresh := f.session(pgtest.App).do("BEGIN; SELECT FROM settings")
+		old, writer, report := f.session(user).do(beginReport), f.session(user).do(beginReport), f.session(user).do(beginReport)
+		planned.do(beginReport)
+		fresh := f.session(user).do("BEGIN; SELECT FROM settings")
 		f.ok(f.apply(f.put("acct", 0, 500, "paid")))
 		f.move(side.Sealed, side.Live)
 		f.ok(f.side.KeepFence(f.ctx))
 		old.refused(retryable, "SELECT FROM acct")
 		planned.refused(retryable, "EXECUTE r")
-		fresh.do("SELECT 1/count(*) FROM acct WHERE bal = 500; COMMIT").do(begin).do("SELECT FROM acct; COMMIT")
+		fresh.do("SELECT 1/count(*) FROM acct WHERE bal = 500; COMMIT").do(beginReport).do("SELECT FROM acct; COMMIT")
 		f.move(side.Frozen, side.Closed, side.Live) // a cutover that is given up
 		writer.refused(retryable, "UPDATE acct SET bal = 1 WHERE id = 0")
 		report.do("SELECT FROM settings; COMMIT")
-		f.ok(state.Poll(f.ctx, 50*time.Millisecond, func() (bool, error) {
-			return f.text("SELECT provolatile FROM pg_proc WHERE proname = 'read_guard'") == "v", f.side.KeepFence(f.ctx)
-		}))
 	})
 }
 
@@ -69,32 +66,79 @@ func TestSnapshotOnAStandbyFromBeforeTheOpeningReadsNoMigratedTable(t *testing.T
 	f.exec("CREATE TABLE settings (id int)")
 	standby := f.on(f.server.NewStandby(t, "reports"))
 	f.cutOver()
-	old := standby.session(pgtest.App).do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM settings")
+	old := standby.session(pgtest.App).do(beginReport)
 	f.ok(f.apply(f.put("acct", 0, 500, "paid")))
 	f.move(side.Sealed, side.Live)
-	for range 3 { // a passing snapshot of the primary's own would keep the guard on for one look
-		f.ok(f.side.KeepFence(f.ctx))
-	}
+	f.ok(f.side.KeepFence(f.ctx))
 	f.exec("INSERT INTO settings VALUES (1)")
 	f.ok(state.Poll(f.ctx, 50*time.Millisecond, func() (bool, error) { return standby.text("SELECT count(*) FROM settings") == "1", nil }))
 	old.refused(retryable, "SELECT FROM acct")
 	standby.session(pgtest.App).do("SELECT 1/count(*) FROM acct WHERE bal = 500")
 }
 
+// The standby has no slot, and is disconnected from before the rollback until after it.
+func TestSnapshotOnAStandbyThatWasAwayReadsNoMigratedTable(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t, "wal_keep_size = 1GB"), acct)
+	f.exec("CREATE TABLE settings (id int)")
+	standby := f.on(f.server.NewStandby(t, "reports"))
+	f.cutOver()
+	standby.awaitReplayOf(f)
+	old, link := standby.session(pgtest.App).do(beginReport), standby.text("SELECT quote_literal(current_setting('primary_conninfo'))")
+	standby.session(pgtest.Admin).do("ALTER SYSTEM SET primary_conninfo = ''").do("SELECT pg_reload_conf()")
+	f.await("NOT EXISTS (SELECT FROM pg_stat_replication)")
+	f.admin("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_type = 'physical'")
+	f.ok(f.apply(f.put("acct", 0, 500, "paid")))
+	f.move(side.Sealed, side.Live)
+	for range 3 {
+		f.ok(f.side.KeepFence(f.ctx))
+	}
+	standby.session(pgtest.Admin).do("ALTER SYSTEM SET primary_slot_name = ''").do("ALTER SYSTEM SET primary_conninfo = " + link).do("SELECT pg_reload_conf()")
+	standby.awaitReplayOf(f)
+	old.refused(retryable, "SELECT FROM acct")
+}
+
 func TestSnapshotFromBeforeTheOpeningDumpsNoMigratedTable(t *testing.T) {
+	onEachVersion(t, func(t *testing.T, d database) {
+		f := unprepared(t, d, acct)
+		reader, outsider := f.user("reader", "IN ROLE payments"), f.user("outsider", "")
+		f.config.Readers = []string{reader}
+		f.side = f.open()
+		f.prepare()
+		f.exec("CREATE TABLE settings (id int); GRANT SELECT ON settings TO PUBLIC")
+		f.admin("GRANT " + reader + ", " + outsider + " TO tidemark")
+		report := f.session(pgtest.App).do(beginReport)
+		f.move(side.Frozen, side.Closed, side.Live) // a cutover that is given up
+		report.do("COMMIT")
+
+		f.cutOver()
+		old := f.session(pgtest.App).do(beginReport)
+		spared := []session{f.session(reader).do(beginReport), f.session(outsider).do(beginReport), f.session(pgtest.App).do("BEGIN; SELECT FROM settings")}
+		f.ok(f.apply(f.put("acct", 0, 500, "paid")))
+		f.move(side.Sealed, side.Live)
+		f.require(old.dump("acct") != nil, "a snapshot that lacks a write was dumped")
+		for _, s := range spared {
+			s.do("SELECT FROM settings; COMMIT")
+		}
+	})
+}
+
+func TestSnapshotOnAStandbyFromBeforeTheOpeningIsEnded(t *testing.T) {
 	t.Parallel()
 	f := prepared(t, ownDatabase(t), acct)
 	f.exec("CREATE TABLE settings (id int)")
+	standby := f.on(f.server.NewStandby(t, "reports"))
+	f.config.URL += fmt.Sprintf("&tidemark_standbys=127.0.0.1:%d", standby.server.Port)
+	f.side = f.open()
 	f.cutOver()
-	old := f.session(pgtest.App).do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM settings")
+	old := standby.session(pgtest.App).do(beginReport)
 	f.ok(f.apply(f.put("acct", 0, 500, "paid")))
 	f.move(side.Sealed, side.Live)
-	var dump strings.Builder
-	var verdict error
-	if _, err := old.conn.PgConn().CopyTo(f.ctx, &dump, "COPY acct TO STDOUT"); err == nil && !strings.Contains(dump.String(), "paid") {
-		verdict = errors.New("the dump lacks a write from before the rollback")
-	}
-	knownbug.Expect(t, "COPY TO in a snapshot from before a rollback reads stale rows", "lacks a write", verdict)
+	standby.awaitReplayOf(f)
+	fresh := standby.session(pgtest.App).do(beginReport)
+	f.ok(f.side.KeepFence(f.ctx))
+	f.require(old.dump("acct") != nil, "a snapshot that lacks a write was dumped")
+	f.ok(fresh.dump("acct"))
 }
 
 func TestDumpThatIsTakenAfterARollbackServesOnANewServer(t *testing.T) {

@@ -238,7 +238,11 @@ func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Positi
 func (s *Side) KeepFence(ctx context.Context) error {
 	fence, err := s.state.Fence(ctx)
 	if err == nil && fence.Step == side.Live {
-		return s.state.ForgetOpening(ctx)
+		reopened, err := s.state.Reopened(ctx)
+		if reopened {
+			s.closeStandbys(ctx, fence)
+		}
+		return err
 	} else if err != nil || fence.Step != side.Standby {
 		return err
 	}

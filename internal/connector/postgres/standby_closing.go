@@ -25,6 +25,7 @@ type standbyClosing struct {
 
 // closeStandbys ends the transactions that go on reading on a hot standby after it has replayed the close.
 // A statement that is planned already, on a table that its transaction has locked, meets no guard.
+// After an opening it ends those with a snapshot from before it, since COPY TO meets none either.
 func (s *Side) closeStandbys(ctx context.Context, fence side.Fence) {
 	c := &s.closing
 	c.mu.Lock()

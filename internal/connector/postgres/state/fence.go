@@ -89,12 +89,16 @@ func (s State) closeBefore(ctx context.Context, standby side.Fence) error {
 	return s.evict(ctx, at, grace)
 }
 
-// ForgetOpening stops looking at each query's snapshot, once none is left from before the side became live.
-func (s State) ForgetOpening(ctx context.Context) error {
-	return s.exec(ctx, "SELECT _tidemark.forget_opening($1)", s.Migration)
+// Reopened reports whether a live side has stood by, so lately that a snapshot from then may be in use. After a restore, the opening may lie ahead.
+func (s State) Reopened(ctx context.Context) (reopened bool, err error) {
+	err = s.Pool.QueryRow(ctx, `
+		SELECT (pg_snapshot_xmax(pg_current_snapshot())::text::int8 - opened::text::int8 BETWEEN 1 AND 1e9) IS TRUE FROM _tidemark.current($1)`,
+		s.Migration).Scan(&reopened)
+	return reopened, Translate(err)
 }
 
-// EvictOnStandby ends the transactions on a hot standby, to which s connects, that read the tables before it replayed a fence. It fails until it has.
+// EvictOnStandby ends the transactions on a hot standby, to which s connects, that read the tables before it replayed a
+// closed fence, or took their snapshots before it replayed a live one. It fails until it has.
 func (s State) EvictOnStandby(ctx context.Context, at side.Fence) error {
 	replayed, err := s.Fence(ctx)
 	if err == nil && replayed != at {
@@ -102,6 +106,8 @@ func (s State) EvictOnStandby(ctx context.Context, at side.Fence) error {
 	}
 	if err != nil {
 		return err
+	} else if at.Step == side.Live {
+		return s.exec(ctx, "SELECT _tidemark.end_old_snapshots(m) FROM _tidemark.current($1) AS m", s.Migration)
 	}
 	return s.evict(ctx, at, refusalGrace)
 }

@@ -34,6 +34,7 @@ BEGIN
     PERFORM _tidemark.set_keepers(m.step <> 4), _tidemark.admit_dumps();
     IF m.step = 4 THEN
         PERFORM _tidemark.open_grants();
+        PERFORM _tidemark.end_old_snapshots(m) WHERE was IN (2, 5); -- replay has stopped, so a snapshot from now on lacks nothing
         PERFORM _tidemark.move_sequences();
         RETURN;
     END IF;

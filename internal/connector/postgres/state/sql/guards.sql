@@ -28,8 +28,9 @@ END $$;
 
 -- Whenever the planner looks at a table, it folds the constants in the expressions of the table's statistics objects.
 -- So it calls this function if it is immutable, whatever the user's rights, and whatever view or function leads to the table.
--- On an open side it is volatile, and is never called. ANALYZE and index builds also fold it, and hold none of a query's locks.
--- Just after the side has become live, it refuses the snapshots that were taken while replay was still writing.
+-- On a side that has never stood by it is volatile, and is never called. ANALYZE and index builds also fold it, and hold none of a query's locks.
+-- Once the side has become live again, it refuses the snapshots that were taken while replay was still writing. That lasts
+-- until the migration ends, since a standby that is away may have one, and nothing here shows that there is such a standby.
 -- On a server that was filled from a dump, the opening's transaction may lie ahead, and nothing is refused.
 CREATE OR REPLACE FUNCTION _tidemark.define_read_guard(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
@@ -52,20 +53,33 @@ END $$;
 CREATE OR REPLACE VIEW _tidemark.streaming_standbys AS
 SELECT pid FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL;
 
--- Takes the read guard off a live side once no snapshot from before its opening is left. After a restore, that transaction may lie ahead.
--- A standby's snapshots cannot be seen from here, so the guard stays on a server that has or may have one.
-CREATE OR REPLACE FUNCTION _tidemark.forget_opening(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE m _tidemark.migration := _tidemark.current(migration_id);
+DROP FUNCTION IF EXISTS _tidemark.forget_opening;
+
+-- COPY TO meets no guard, and would read a snapshot from before the opening. So this ends the transactions that keep such a one for
+-- 100 ms, if their users are fenced and could read a table. It passes over a session that it may not end, whose queries the guard still refuses.
+CREATE OR REPLACE FUNCTION _tidemark.end_old_snapshots(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    deadline timestamptz := clock_timestamp() + interval '100 ms';
+    users oid[];
+    snapshots text[];
+    sessions int[];
 BEGIN
-    IF m.opened IS NULL OR m.opened < pg_snapshot_xmax(pg_current_snapshot()) AND (
-        EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND pid <> pg_backend_pid() AND age(backend_xmin) >= age(m.opened::xid))
-        OR EXISTS (TABLE _tidemark.streaming_standbys)
-        OR EXISTS (SELECT FROM pg_replication_slots WHERE slot_type = 'physical')
-        OR current_setting('archive_mode') <> 'off') THEN
-        RETURN;
-    END IF;
-    UPDATE _tidemark.migration SET opened = NULL WHERE opened = m.opened AND step = 4 RETURNING * INTO m;
-    PERFORM _tidemark.define_read_guard(m) WHERE m.id IS NOT NULL;
+    PERFORM pg_stat_clear_snapshot();
+    users := ARRAY(
+        SELECT u.oid FROM pg_roles u
+        WHERE CASE WHEN u.oid IN (SELECT usesysid FROM pg_stat_activity WHERE datname = current_database() AND backend_xmin IS NOT NULL)
+                    AND NOT rolsuper AND rolname <> ALL (m.own_user || m.readers) AND (pg_has_role(u.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
+              THEN EXISTS (SELECT FROM pg_roles r WHERE CASE WHEN pg_has_role(u.oid, r.oid, 'MEMBER')
+                           THEN EXISTS (SELECT FROM _tidemark.members WHERE has_any_column_privilege(r.oid, member, 'SELECT')) END) END);
+    WHILE users <> '{}' LOOP
+        SELECT array_agg(snapshot), array_agg(pid) INTO snapshots, sessions
+        FROM pg_stat_activity JOIN pg_locks USING (pid), concat_ws(' ', virtualtransaction, backend_xmin) AS snapshot
+        WHERE locktype = 'virtualxid' AND granted AND datname = current_database() AND usesysid = ANY (users)
+          AND age(backend_xmin) >= age(m.opened::xid) AND (snapshots IS NULL OR snapshot = ANY (snapshots));
+        EXIT WHEN snapshots IS NULL OR clock_timestamp() > deadline;
+        PERFORM pg_sleep(0.002), pg_stat_clear_snapshot();
+    END LOOP;
+    PERFORM pg_terminate_backend(pid) FROM unnest(sessions) AS pid;
 END $$;
 
 -- Defines both guards for the stored fence, and what goes with them. Default privileges may have kept them from those whom they judge.

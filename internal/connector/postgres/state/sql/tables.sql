@@ -11,7 +11,7 @@ CREATE TABLE IF NOT EXISTS _tidemark.migration (
 ALTER TABLE _tidemark.migration
     ADD IF NOT EXISTS readers  text[] NOT NULL DEFAULT '{}',
     ADD IF NOT EXISTS own_user text   NOT NULL DEFAULT session_user,
-    -- The transaction that made the side live again, for as long as a snapshot from before it may be in use.
+    -- The transaction that last made the side live again.
     ADD IF NOT EXISTS opened   xid8;
 
 -- It is published, and every replayed batch changes it first: that is how the log tells replay from other writes.
