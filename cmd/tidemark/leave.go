@@ -11,7 +11,11 @@ import (
 
 func leaveCommand() *cobra.Command {
 	var request api.LeaveRequest
-	command := verb("leave NAME...", `Let collections or tables that were made after the cutover stay where they are.
+	command := verb("leave NAME...", `Take tables out of the migration, or let what was made after the cutover stay where it is.
+
+The source serves a table that is taken out from then on, and a target that is
+not live loses its copy. A live target keeps its documents, but no later write
+to them comes back, so stop writing there first.
 
 A new collection with no table blocks a rollback, and a new table whose rows the
 target lacks blocks finish. This lifts either. It deletes nothing, and the

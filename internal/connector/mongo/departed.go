@@ -7,11 +7,11 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// releaseDeparted gives the application the collections of the tables that have left the plan, which were wiped then.
+// releaseDeparted gives the application the collections of the tables that have left the plan. A standby's were wiped then.
 // From a cutover on it can write there, and neither a rollback's fence nor a later copy may take that for Tidemark's.
 func (s *Side) releaseDeparted(ctx context.Context) error {
 	seen, err := s.readView(ctx)
-	if err != nil || seen.Step != side.Standby {
+	if err != nil || seen.Step != side.Standby && seen.Step != side.Live {
 		return err
 	}
 	var departed []string
@@ -21,7 +21,7 @@ func (s *Side) releaseDeparted(ctx context.Context) error {
 		}
 		if empty, err := s.isEmpty(ctx, name); err != nil {
 			return err
-		} else if empty {
+		} else if empty || seen.Step == side.Live {
 			departed = append(departed, name)
 		}
 	}

@@ -29,7 +29,7 @@ type LeftBehind struct{ Names []string }
 
 func (e LeftBehind) apply(c *Change) error {
 	if c.Live != side.Target {
-		return errors.New("the source is live, so nothing would be left behind")
+		return errors.New("that is no table of the migration, and while the source is live nothing would be left behind")
 	}
 	c.Left = slices.Compact(slices.Sorted(slices.Values(append(c.Left, e.Names...))))
 	c.Note = fmt.Sprintf("left behind what was made after the cutover: %s", strings.Join(e.Names, ", "))

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,9 +25,11 @@ type Revision struct {
 	Reindex []string
 	// Edits has what makes the documents of redefined tables fit them.
 	Edits map[string][]side.Edit
-	// Followed says what has changed in each table that is redefined and not brought over again.
+	// Followed says what has changed in each table that is redefined and not brought over again, or why one leaves.
 	Followed map[string]string
 	Halt     map[string]*plan.Halt
+	// Left has the collections that stay on a live target, of tables that leave.
+	Left []string
 	// Joining says that the tables in Recopy are new to the migration, and that the source has served them so far.
 	Joining bool
 	// Asked says that the operator has asked for it, and AsItIs that any loss on the live side is accepted.
@@ -89,7 +92,7 @@ func (e Revised) apply(c *Change) error {
 			notes = append(notes, fmt.Sprintf("halted table %q: %s", name, e.Halt[name]))
 		case redefined && t == nil:
 			delete(c.Tables, name)
-			notes = append(notes, fmt.Sprintf("left out table %q, which no longer exists, and removed its documents", name))
+			notes = append(notes, fmt.Sprintf("left out table %q, %s", name, cmp.Or(e.Followed[name], "which no longer exists, and removed its documents")))
 		case slices.Contains(e.Recopy, name):
 			c.Tables[name] = plan.TableState{Skip: e.Heads, FirstJob: c.LastJob + 1, Joined: joined}
 			notes = append(notes, fmt.Sprintf("bringing table %q over again", name))
@@ -100,6 +103,9 @@ func (e Revised) apply(c *Change) error {
 		if (e.Define[name] != nil && e.Followed[name] == "" || slices.Contains(e.Recopy, name)) && c.Live == side.Target {
 			c.reindex(name)
 		}
+	}
+	if len(e.Left) > 0 {
+		c.Left = slices.Compact(slices.Sorted(slices.Values(slices.Concat(c.Left, e.Left))))
 	}
 	for _, name := range e.Reindex {
 		c.reindex(name)

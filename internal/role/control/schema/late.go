@@ -7,8 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/base/human"
-	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -111,9 +109,6 @@ func rowAtRisk(ctx context.Context, sides *plan.Sides, t *record.Table) (string,
 	}
 }
 
-// leaveCommand is safe to paste, although the application chose the name.
-func leaveCommand(name string) string { return human.Command("leave", name) }
-
 // followLate takes in the new tables that can join, and returns what is left over.
 func (f *Follower) followLate(ctx context.Context) (l late, err error) {
 	now, err := f.term.Running(ctx)
@@ -169,25 +164,21 @@ func (f *Follower) inspectCollections(ctx context.Context, now schedule.Situatio
 	return f.term.Decide(ctx, now, migration.CollectionsSeen{Epoch: now.State.Epoch, Names: names})
 }
 
-// Leave implements api.Leave.
-func (f *Follower) Leave(ctx context.Context, request api.LeaveRequest) (api.Nothing, error) {
-	now, err := f.term.Running(ctx)
-	if err != nil {
-		return api.Nothing{}, err
-	}
+// leaveLate lets tables and collections that were made after the cutover stay where they are.
+func (f *Follower) leaveLate(ctx context.Context, now schedule.Situation, names []string) error {
 	// A failure to join is no reason to refuse: leaving is the way on from it.
 	l, failure := f.followLate(ctx)
 	for tries := 1; tries < catchUpTries && errors.Is(failure, migration.ErrOvertaken); tries++ {
 		l, failure = f.followLate(ctx)
 	}
-	for _, name := range request.Names {
+	for _, name := range names {
 		if now.State.Live == side.Target && l.tables[name]+l.collections[name] == "" && !slices.Contains(now.State.Left, name) {
-			return api.Nothing{}, errors.Join(fmt.Errorf("%q is no table or collection that would be left behind", name), failure)
+			return errors.Join(fmt.Errorf("%q is no table or collection that would be left behind", name), failure)
 		}
 	}
-	if err := f.term.Decide(ctx, now, migration.LeftBehind{Names: request.Names}); err != nil {
-		return api.Nothing{}, err
+	if err := f.term.Decide(ctx, now, migration.LeftBehind{Names: names}); err != nil {
+		return err
 	}
 	_, _ = f.followLate(ctx) // The next inspection also lifts the blocker.
-	return api.Nothing{}, nil
+	return nil
 }

@@ -23,22 +23,22 @@ func leavers(now schedule.Situation, r migration.Revision) []*record.Table {
 
 // haltLeavers returns the revision that must come before r. Only a new copy ends
 // a halt, so a halted table may be wiped whether or not it then leaves the plan.
-func haltLeavers(now schedule.Situation, s catalog, r migration.Revision) migration.Revision {
+func haltLeavers(now schedule.Situation, why func(table string) string, r migration.Revision) migration.Revision {
 	first := migration.NewRevision()
 	for _, t := range leavers(now, r) {
-		if now.State.Halt == nil && now.State.Tables[t.Name].Halt == nil {
-			first.Halt[t.Name] = &plan.Halt{Cause: plan.TableUnfit, Detail: s.why(t.Name)}
+		if now.State.Live == side.Source && now.State.Halt == nil && now.State.Tables[t.Name].Halt == nil {
+			first.Halt[t.Name] = &plan.Halt{Cause: plan.TableUnfit, Detail: why(t.Name)}
 		}
 	}
 	return first
 }
 
-// wipeLeavers removes the documents of tables that are gone from the source. It
+// wipeLeavers removes the documents that a standby has of tables that leave the plan. It
 // uses the generation of the next job, so that it cannot harm any later copy.
 func wipeLeavers(ctx context.Context, now schedule.Situation, r migration.Revision) error {
 	tables := leavers(now, r)
 	loader := now.Sides.Target.As.Loader
-	if loader == nil || len(tables) == 0 {
+	if loader == nil || len(tables) == 0 || now.State.Live == side.Target {
 		return nil
 	}
 	return side.EachShard(ctx, now.Sides.Target, func(ctx context.Context, shard int) error {

@@ -195,7 +195,7 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 				return migration.Revision{}, err
 			}
 			r, err := s.recopy(ctx, now, request, behind)
-			if first := haltLeavers(now, s, r); len(first.Halt) > 0 {
+			if first := haltLeavers(now, s.why, r); len(first.Halt) > 0 {
 				halting, r = true, first
 			} else if err == nil {
 				r.Asked, r.AsItIs = true, slices.Contains(request.AcceptLoss, string(now.State.Live))
@@ -245,7 +245,7 @@ func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api
 		case t == nil && s.unfit[name]:
 			return r, fmt.Errorf("table %q cannot be migrated: %s", name, s.why(name))
 		case t == nil && now.State.Live == side.Target:
-			return r, fmt.Errorf("table %q is live on the target and gone from the source; create it there again", name)
+			return r, fmt.Errorf("table %q is live on the target and gone from the source; create it there again, or leave its documents on the target with `%s`", name, leaveCommand(name))
 		case t == nil:
 			r.Define[name] = nil
 		default:

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/precheck"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/spec"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -73,9 +74,9 @@ func (f *Follower) Waive(ctx context.Context, request api.WaiveRequest) (api.Not
 		if err != nil {
 			return api.Nothing{}, err
 		}
-		sides, revised := *now.Sides, *now.Sides.Plan
-		revised.File.AcceptLost = slices.Compact(slices.Sorted(slices.Values(slices.Concat(revised.File.AcceptLost, request.Names))))
-		sides.Plan, now.Sides = &revised, &sides
+		now = withFile(now, func(file *spec.File) {
+			file.AcceptLost = slices.Compact(slices.Sorted(slices.Values(slices.Concat(file.AcceptLost, request.Names))))
+		})
 		err = f.reviseIndexes(ctx, now, func(now schedule.Situation, s catalog) (migration.Revision, error) {
 			return s.waive(ctx, now, request.Names)
 		})

@@ -152,8 +152,9 @@ func (f *Follower) Inspect(ctx context.Context, now schedule.Situation) error {
 		r := s.diff(now)
 		if now.State.MissedRevision() != 0 {
 			withLostRevisions(&r, now)
+			return r, nil
 		}
-		return r, nil
+		return r, s.dropScratchTables(ctx, now, &r)
 	})
 	if err != nil {
 		return err
