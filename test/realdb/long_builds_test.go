@@ -3,14 +3,12 @@ package realdb
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -123,14 +121,10 @@ func TestLiveTargetFollowsColumnsDuringItsOwnersIndexBuild(t *testing.T) {
 	m.cutover()
 	finish := m.ownersBuild()
 	m.sql("ALTER TABLE docs ADD title text; ALTER TABLE pay ADD fee int")
-	var verdict error
-	clitest.Eventually(t, "the other table's column, or a reason", func() bool {
-		_, verdict = m.app.Collection("pay").InsertOne(t.Context(), bson.M{"_id": 1, "fee": 2})
-		return verdict == nil || strings.Contains(m.cli.Must("status"), "dropIndexes")
-	})
+	m.awaitInserts("the other table's column", "pay", bson.M{"_id": 1, "fee": 2})
+	m.awaitTrue("fee = 2 FROM pay")
 	finish()
 	m.awaitInserts("the new column", "docs", bson.M{"_id": 101, "title": "new"})
-	knownbug.Expect(t, "someone else's index build holds up every schema change", "failed validation", verdict)
 }
 
 // The collMod is late on its way to the shard, so the build that was called off for it has begun again.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/core/record"
 )
 
 // This file deals with index builds that are under way. One may take hours, and outlasts the call that began it.
@@ -30,6 +31,12 @@ func (s *Side) building(ctx context.Context, collection string) (names []string,
 		}
 	}
 	return names, ignoring(err, codeNamespaceNotFound)
+}
+
+// Building implements side.Indexer.
+func (s *Side) Building(ctx context.Context, t *record.Table) (bool, error) {
+	indexes, err := s.building(ctx, t.Collection)
+	return len(indexes) > 0, err
 }
 
 // awaitBuilds waits until none of some indexes is being built. A second createIndexes would wait as well,

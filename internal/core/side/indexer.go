@@ -12,6 +12,8 @@ type Indexer interface {
 	// BuildIndexes builds those that a copied table lacks, whichever side is live.
 	// A live target first writes out the values of Unfilled columns. A call that is cut off leaves less for the next.
 	BuildIndexes(ctx context.Context, t *record.Table) error
+	// Building reports whether anyone is building an index of a table. A live target may be unable to change that table meanwhile.
+	Building(ctx context.Context, t *record.Table) (bool, error)
 	// RestoreRules builds again the unique indexes of copied tables that someone has dropped.
 	RestoreRules(ctx context.Context) error
 	// UndoLateWork puts right what a deposed leader has done to the indexes and validators, where the target could not refuse it.

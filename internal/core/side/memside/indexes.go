@@ -10,6 +10,8 @@ import (
 func (c *conn) BuildIndexes(context.Context, *record.Table) error { return nil }
 
 // RestoreRules implements side.Indexer.
+func (c *conn) Building(context.Context, *record.Table) (bool, error) { return false, nil }
+
 func (c *conn) RestoreRules(context.Context) error { return nil }
 
 // UndoLateWork implements side.Indexer.

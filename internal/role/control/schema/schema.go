@@ -154,7 +154,8 @@ func (f *Follower) Inspect(ctx context.Context, now schedule.Situation) error {
 			withLostRevisions(&r, now)
 			return r, nil
 		}
-		return r, s.dropScratchTables(ctx, now, &r)
+		err := errors.Join(s.dropScratchTables(ctx, now, &r), postponeBusy(ctx, now, &r))
+		return r, err
 	})
 	if err != nil {
 		return err
