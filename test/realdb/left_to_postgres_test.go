@@ -1,9 +1,9 @@
 package realdb
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,6 +40,8 @@ func TestMigrationOfTheLastReleaseGoesOnWithAHiddenSequence(t *testing.T) {
 	m.cli.Ready()
 	m.restartAs(clitest.Binary)
 	m.awaitSchema()
+	m.cli.Refused("tidemark waive line.token", "cutover")
+	m.cli.Must("waive", "line.token", "line.code", "line.secret")
 	m.cutover()
 	m.finishOnceFollowed()
 }
@@ -54,23 +56,23 @@ func TestSequenceThatNoColumnOwnsGivesOutNoUsedValue(t *testing.T) {
 		CREATE FUNCTION number_note() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.id := nextval('"Note"'); RETURN NEW; END$$;
 		CREATE TRIGGER number BEFORE INSERT ON event_0 FOR EACH ROW EXECUTE FUNCTION number_event();
 		CREATE TRIGGER number BEFORE INSERT ON note FOR EACH ROW EXECUTE FUNCTION number_note()`})
-	warnings := m.cli.Must("check", "-f", m.file())
-	if strings.Count(warnings, "nothing ties") != 2 || !strings.Contains(warnings, "pay_seq to a column") || !strings.Contains(warnings, "event_seq to a column") {
-		t.Errorf("check does not name just the two sequences:\n%s", warnings)
+	m.cli.Refused("nothing ties the sequence pay_seq", "start", "-f", m.file())
+	sequences := slices.DeleteFunc(m.takeovers(), func(listed string) bool { return !strings.HasPrefix(listed, "sequence") })
+	if want := []string{"sequence: event.number.nextval", "sequence: event_seq", "sequence: pay_seq"}; !slices.Equal(sequences, want) {
+		t.Errorf("check lists %q, want %q", sequences, want)
 	}
-	m.sql("ALTER SEQUENCE event_seq OWNED BY event.id")
-	m.start()
+	m.sql("ALTER SEQUENCE event_seq OWNED BY event.id; ALTER SEQUENCE pay_seq OWNED BY pay.id; CREATE SEQUENCE early")
+	m.startFromInit()
+	m.cli.Ready()
+	m.sql("CREATE SEQUENCE late")
+	m.cli.Refused("tidemark waive late", "cutover")
+	m.cli.Must("waive", "late")
 	m.cutover()
 	for _, table := range []string{"pay", "event", "note"} {
 		m.insert(table, bson.M{"_id": 1})
 	}
 	m.rollback()
-	m.wantRows(`SELECT nextval('event_seq') AS a, nextval('"Note"') AS b`, "(2,2)")
-	var verdict error
-	if m.text("SELECT nextval('pay_seq')") == "(1)" {
-		verdict = errors.New("the sequence gives a used number")
-	}
-	knownbug.Expect(t, "a sequence that no column owns gives out a used value", "used number", verdict)
+	m.wantRows(`SELECT nextval('event_seq') AS a, nextval('"Note"') AS b, nextval('pay_seq') AS c`, "(2,2,2)")
 }
 
 func TestGatewayRefusesMoneyThatCannotComeBack(t *testing.T) {

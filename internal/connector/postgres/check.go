@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
-	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -93,15 +92,7 @@ func (s *Side) checkStart(ctx context.Context, relations map[string]*catalog.Rel
 		return nil, err
 	}
 	settings, err := s.checkSettings(ctx, relations)
-	if err != nil {
-		return nil, err
-	}
-	byOID := map[uint32]*catalog.Relation{}
-	for _, r := range relations {
-		byOID[r.OID] = r
-	}
-	_, sequences, err := rules.Counters(ctx, s.pools.control, byOID)
-	return slices.Concat(problems, connections, settings, s.checkStandby(ctx), sequences, excludedProblems(relations)), err
+	return slices.Concat(problems, connections, settings, s.checkStandby(ctx), excludedProblems(relations)), err
 }
 
 // checkStanding also returns the tables that fit.

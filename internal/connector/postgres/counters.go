@@ -78,7 +78,7 @@ func (s *Side) countersOf(ctx context.Context, t *record.Table) (counters []fill
 		return nil, err
 	}
 	rows, _ := s.pools.control.Query(ctx, `
-		SELECT relation::oid, 0, column_name::text, sequence::oid, '', samples FROM _tidemark.counters
+		SELECT relation::oid, 0, column_name::text, sequence::oid, '', false, samples FROM _tidemark.counters
 		WHERE table_name = $1 AND (SELECT count(*) FROM pg_catalog.pg_class WHERE oid IN (relation, sequence)) < 2`, name)
 	gone, err := pgx.CollectRows(rows, pgx.RowToStructByPos[rules.Filler])
 	for _, filler := range slices.Concat(present, gone) {

@@ -2,11 +2,11 @@ package postgres_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestSequenceBehindAFunctionOrATriggerMovesPastReplayedValues(t *testing.T) {
@@ -77,15 +77,41 @@ func TestSequenceOfAStrangerBehindAFunctionHoldsUpNoReplay(t *testing.T) {
 	f.move(side.Sealed, side.Live)
 }
 
-func TestSequenceWhoseNumberIsHiddenGivesOutNoUsedValue(t *testing.T) {
-	f := parallel(t, "CREATE SEQUENCE s; CREATE TABLE t (id int PRIMARY KEY, token text DEFAULT md5(nextval('s')::text))")
-	f.cutOver()
-	f.ok(f.apply(f.put("t", 1, "c4ca4238a0b923820dcc509a6f75849b"))) // the digest of 1
-	f.move(side.Sealed, side.Live)
-	f.exec("INSERT INTO t VALUES (2)")
-	var verdict error
-	if tokens := f.text("SELECT count(DISTINCT token) FROM t"); tokens != "2" {
-		verdict = fmt.Errorf("two rows have %s token", tokens)
+// wantRisks compares the names of the side's risks. A takeover's ends with an asterisk.
+func (f *fixture) wantRisks(want ...string) {
+	f.Helper()
+	risks, err := f.side.Risks(f.ctx)
+	f.ok(err)
+	var names []string
+	for _, risk := range risks {
+		if names = append(names, risk.Lost); risk.Takeover != "" {
+			names[len(names)-1] += "*"
+		}
 	}
-	knownbug.Expect(t, "a sequence whose number cannot be read from its column gives out a used value", "1 token", verdict)
+	slices.Sort(names)
+	f.require(slices.Equal(names, want), "the risks are %q, want %q: %+v", names, want, risks)
+}
+
+func TestEverySequenceThatARollbackCannotMoveIsARisk(t *testing.T) {
+	trigger := func(table, body string) string {
+		return strings.ReplaceAll(`CREATE FUNCTION #_fill() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN `+body+` RETURN NEW; END$$;
+			CREATE TRIGGER fill BEFORE INSERT ON # FOR EACH ROW EXECUTE FUNCTION #_fill();`, "#", table)
+	}
+	f := parallel(t, `CREATE TABLE a (id serial PRIMARY KEY, n int GENERATED ALWAYS AS IDENTITY, v int8, ref text);
+		CREATE TABLE b (LIKE a); ALTER TABLE b ADD PRIMARY KEY (id); CREATE TABLE c (LIKE b INCLUDING ALL); CREATE TABLE d (LIKE b INCLUDING ALL);
+		CREATE TABLE p (LIKE b INCLUDING ALL) PARTITION BY HASH (id); CREATE TABLE p0 PARTITION OF p FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+		CREATE SEQUENCE plain; CREATE SEQUENCE owned OWNED BY b.v; CREATE SEQUENCE refs; ALTER TABLE a ALTER ref SET DEFAULT 'R' || nextval('refs');
+		CREATE SEQUENCE tickets; CREATE DOMAIN ticket AS int8 DEFAULT nextval('tickets'); CREATE TABLE e (id ticket PRIMARY KEY);`+
+		trigger("a", "NEW.v := nextval('plain');")+trigger("b", "IF NEW.id > 0 THEN NEW.v := nextval('owned'); END IF;"))
+	f.exec(`CREATE SEQUENCE others; CREATE SEQUENCE behind; CREATE TABLE outside (id serial, n int DEFAULT nextval('others'));` +
+		trigger("outside", "NEW.n := nextval('behind') * 2;"))
+	f.wantRisks()
+
+	f.exec(`CREATE SEQUENCE free; CREATE SCHEMA "x.y"; CREATE SEQUENCE "x.y".free; CREATE SEQUENCE hashed; CREATE SEQUENCE nested; CREATE SEQUENCE parts;
+		CREATE SEQUENCE worded OWNED BY c.ref; ALTER TABLE b ALTER ref SET DEFAULT md5(nextval('hashed')::text); ALTER TABLE p0 ALTER v SET DEFAULT nextval('parts');
+		CREATE FUNCTION deep() RETURNS int8 LANGUAGE plpgsql AS $$BEGIN RETURN nextval('nested'); END$$;
+		CREATE FUNCTION shallow() RETURNS int8 LANGUAGE plpgsql AS $$BEGIN RETURN deep(); END$$; ALTER TABLE c ALTER v SET DEFAULT shallow();` +
+		trigger("c", "NEW.ref := 'C' || nextval('worded');") + trigger("d", "NEW.v := nextval('outside_id_seq') + 1;") +
+		trigger("p0", "NEW.n := nextval(TG_TABLE_NAME || '_seq');"))
+	f.wantRisks(`"x.y".free*`, "b.ref", "c.fill.nextval*", "d.fill.nextval*", "free*", "nested*", "p.fill.nextval*", "parts*", "worded*")
 }

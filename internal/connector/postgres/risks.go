@@ -3,10 +3,28 @@ package postgres
 import (
 	"context"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // Risks implements side.Lifecycle.
 func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
-	return side.FindProblems(ctx) // One finder a line.
+	return side.FindProblems(ctx, // One finder a line.
+		s.ofTables(s.sequenceRisks),
+	)
+}
+
+// ofTables gives a finder the migration's tables that fit their plan, by their OIDs.
+func (s *Side) ofTables(find func(context.Context, map[uint32]*catalog.Relation) ([]side.Problem, error)) func(context.Context) ([]side.Problem, error) {
+	return func(ctx context.Context) ([]side.Problem, error) {
+		relations, _, err := s.describeConfigured(ctx)
+		if err != nil {
+			return nil, err
+		}
+		tables := map[uint32]*catalog.Relation{}
+		for _, r := range relations {
+			tables[r.OID] = r
+		}
+		return find(ctx, tables)
+	}
 }

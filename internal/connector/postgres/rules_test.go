@@ -226,11 +226,7 @@ func TestSequenceWhoseNumberIsHiddenIsNamedAndLeftAlone(t *testing.T) {
 	f := parallel(t, `CREATE SEQUENCE s; CREATE FUNCTION draw() RETURNS int8 LANGUAGE sql RETURN nextval('s');
 		CREATE TABLE t (id int8 PRIMARY KEY DEFAULT (1::int8 << 50) + nextval('s') % 1024, digest text DEFAULT md5(nextval('s')::text),
 			drawn int8 DEFAULT draw(), plain text DEFAULT 'n' || nextval('s'))`)
-	problems, err := f.side.Check(f.ctx)
-	f.ok(err)
-	for words, want := range map[string]bool{"t.id hides": true, "t.digest hides": true, "draw() fills t": true, "t.plain": false} {
-		f.require(strings.Contains(fmt.Sprint(problems), words) == want, "%q in %+v", words, problems)
-	}
+	f.wantRisks("t.digest", "t.id")
 	f.cutOver()
 	f.ok(f.apply(f.put("t", 1<<55, "77", nil, nil)))
 	f.move(side.Sealed, side.Live)

@@ -30,8 +30,8 @@ type checker struct {
 	replicas int
 	sample   scanSample
 	sizes    []side.Size
-	// losses are the source's problems that accept_lost can remove, and risks those of either side's setup.
-	losses, risks []side.Problem
+	// risks are those of either side's setup.
+	risks []side.Problem
 }
 
 // Cluster is what an estimate needs to know beside the databases.
@@ -59,7 +59,7 @@ func Inspect(ctx context.Context, open side.Opener, file spec.File, cluster Clus
 		if err == nil {
 			err = c.findRisks(ctx, target, problems)
 		}
-		c.Problems = slices.Concat(c.Problems, problems, ruleProblems(target, c.plan.Tables, file.AcceptLost, c.losses, c.risks))
+		c.Problems = slices.Concat(c.Problems, problems, ruleProblems(target, c.plan.Tables, file.AcceptLost, c.risks))
 		if err != nil {
 			return err
 		}
@@ -110,13 +110,7 @@ func (c *checker) checkSource(ctx context.Context, source side.Side) error {
 	problems, err := source.Check(ctx)
 	// A table that the file asks for is missing only until its own problem is mended.
 	problems = slices.DeleteFunc(problems, func(p side.Problem) bool { return p.Lacks != "" && ProblemOf(c.Problems, p.Lacks) != nil })
-	for _, p := range problems {
-		if p.Lost != "" {
-			c.losses = append(c.losses, p)
-		} else {
-			c.Problems = append(c.Problems, p)
-		}
-	}
+	c.Problems = append(c.Problems, problems...)
 	if err == nil {
 		err = c.findRisks(ctx, source, problems)
 	}
@@ -139,7 +133,7 @@ func (c *checker) checkSource(ctx context.Context, source side.Side) error {
 func (c *checker) findRisks(ctx context.Context, s side.Side, known []side.Problem) error {
 	risks, err := s.Risks(ctx)
 	c.risks = append(c.risks, risks...)
-	if slices.ContainsFunc(known, func(p side.Problem) bool { return !p.Warning && p.Lost == "" }) {
+	if slices.ContainsFunc(known, func(p side.Problem) bool { return !p.Warning }) {
 		return nil
 	}
 	return err

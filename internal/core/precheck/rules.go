@@ -67,12 +67,12 @@ func Unaccepted(problems []side.Problem, accepted []string) []side.Problem {
 	return slices.DeleteFunc(slices.Clone(problems), func(p side.Problem) bool { return p.AsTakeover().AcceptedBy(accepted...) })
 }
 
-// ruleProblems ends with the line that accepts every lost rule, the other losses that the source has found, the risks and the takeovers.
-func ruleProblems(target side.Side, tables []*record.Table, accepted []string, others, risks []side.Problem) (problems []side.Problem) {
+// ruleProblems ends with the line that accepts every lost rule, the risks and the takeovers.
+func ruleProblems(target side.Side, tables []*record.Table, accepted []string, risks []side.Problem) (problems []side.Problem) {
 	for _, rule := range LostRules(target, tables, accepted) {
 		problems = append(problems, side.Problem{Table: rule.Table, Text: rule.String(), Fix: rule.WayOn(), Lost: rule.Name})
 	}
-	problems, risks = Unaccepted(append(problems, others...), accepted), Unaccepted(risks, accepted)
+	risks = Unaccepted(risks, accepted)
 	var summary []string
 	for i := range problems {
 		problems[i].Fix += ", and name it in accept_lost"

@@ -25,6 +25,7 @@ const (
 	ValuesTakeover     TakeoverKind = "unchecked column"
 	BoundsTakeover     TakeoverKind = "partition bound"
 	EncodingTakeover   TakeoverKind = "encoding"
+	SequenceTakeover   TakeoverKind = "sequence"
 )
 
 // Duty says what goes wrong with a kind of takeover unless the application does something, and what that is.
@@ -43,6 +44,7 @@ var Duties = []Duty{
 	{ValuesTakeover, "only PostgreSQL can judge its values, so the target takes a driver's unfit one, which blocks a rollback", "write only values that PostgreSQL stores as they are"},
 	{BoundsTakeover, "the target takes a row that fits no partition, which blocks a rollback", "write only rows that have a partition"},
 	{EncodingTakeover, "the target takes characters that the source cannot store, which blocks a rollback", "write no such character"},
+	{SequenceTakeover, "a rollback cannot tell which of its numbers were used on the target, and it would give those again", "move it past them with setval before a rollback"},
 }
 
 // Duty returns the kind's entry in Duties.

@@ -4,9 +4,7 @@ import (
 	"context"
 	_ "embed" // for the query
 	"fmt"
-	"maps"
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -16,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
-	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 //go:embed sql/sequences.sql
@@ -50,6 +47,8 @@ type Filler struct {
 	// Sequence is 0 if a function hides which it is.
 	Sequence     uint32
 	SequenceName string
+	// Drawn says that the column is seen to get the sequence's number. Otherwise it only owns the sequence.
+	Drawn bool
 	// Samples has what the default makes of some numbers. It is nil if the column holds them as they are.
 	Samples map[int64]string
 }
@@ -73,7 +72,7 @@ func Fillers(ctx context.Context, pool *pgxpool.Pool, tables []uint32) ([]Filler
 	rows, _ := pool.Query(ctx, sequencesQuery, tables)
 	fillers, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (f Filler, err error) {
 		var d drawing
-		err = row.Scan(&f.Table, &f.Attribute, &f.Column, &f.Sequence, &f.SequenceName, &d.expression, &d.call, &d.baseType)
+		err = row.Scan(&f.Table, &f.Attribute, &f.Column, &f.Sequence, &f.SequenceName, &f.Drawn, &d.expression, &d.call, &d.baseType)
 		drawings = append(drawings, d)
 		return f, err
 	})
@@ -85,29 +84,20 @@ func Fillers(ctx context.Context, pool *pgxpool.Pool, tables []uint32) ([]Filler
 	return fillers, err
 }
 
-// Counters returns those of some tables, and a problem for each default from whose values no number can be had.
-func Counters(ctx context.Context, pool *pgxpool.Pool, tables map[uint32]*catalog.Relation) (counters []Counter, hidden []side.Problem, err error) {
-	fillers, err := Fillers(ctx, pool, slices.Collect(maps.Keys(tables)))
+// counters returns those of a table from whose values a number can be had.
+func counters(ctx context.Context, pool *pgxpool.Pool, r *catalog.Relation) (counters []Counter, _ error) {
+	fillers, err := Fillers(ctx, pool, []uint32{r.OID})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for _, filler := range fillers {
-		r := tables[filler.Table]
-		column := r.Place(filler.Column)
-		if column < 0 {
-			continue
-		}
-		if counter, ok := filler.Counter(r.Table, column); ok {
-			counters = append(counters, counter)
-		} else if name := r.Table.Name + "." + filler.Column; !r.Table.Columns[column].Excluded {
-			hidden = append(hidden, side.Problem{
-				Text: fmt.Sprintf("the default of %s hides the number that it takes from the sequence %s, which a rollback will not move past the values written on the target",
-					name, filler.SequenceName),
-				Fix: "have the application use other values on the target or call setval before a rollback", Lost: name,
-			})
+		if column := r.Place(filler.Column); column >= 0 {
+			if counter, ok := filler.Counter(r.Table, column); ok {
+				counters = append(counters, counter)
+			}
 		}
 	}
-	return counters, hidden, nil
+	return counters, nil
 }
 
 // sample works out a default with each probe in place of its call to nextval,

@@ -30,6 +30,6 @@ func Load(ctx context.Context, pool *pgxpool.Pool, r *catalog.Relation) (set Set
 	if err = pool.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = $1)", r.OID).Scan(&set.Rewrites); err != nil {
 		return set, err
 	}
-	set.Counters, _, err = Counters(ctx, pool, map[uint32]*catalog.Relation{r.OID: r})
+	set.Counters, err = counters(ctx, pool, r)
 	return set, err
 }

@@ -2,10 +2,7 @@
 WITH others AS (
     SELECT r.oid, rolname FROM pg_roles r
     WHERE rolcanlogin AND NOT rolsuper AND rolname <> current_user AND rolname NOT IN (TABLE app_users UNION TABLE readers)
-      AND EXISTS (SELECT FROM members WHERE has_any_column_privilege(r.oid, member, 'SELECT, INSERT, UPDATE') OR has_table_privilege(r.oid, member, 'DELETE'))),
-fillers (rel, oid) AS (
-    SELECT adrelid, refobjid FROM pg_attrdef ad JOIN pg_depend ON (classid, objid, refclassid) = (ad.tableoid, ad.oid, 'pg_proc'::regclass)
-    UNION SELECT tgrelid, tgfoid FROM pg_trigger WHERE tgtype & 7 = 7) -- before each inserted row
+      AND EXISTS (SELECT FROM members WHERE has_any_column_privilege(r.oid, member, 'SELECT, INSERT, UPDATE') OR has_table_privilege(r.oid, member, 'DELETE')))
 
 SELECT 'every replication slot is in use', 'raise max_replication_slots and restart the server, or drop a slot', false
 WHERE (SELECT count(*) FROM pg_replication_slots) >= current_setting('max_replication_slots')::int
@@ -33,26 +30,6 @@ FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.
      LATERAL (SELECT CASE WHEN indexprs IS NOT NULL THEN 'on an expression' WHEN indpred IS NOT NULL THEN 'partial'
                           WHEN amname NOT IN ('btree', 'hash') THEN 'of the type ' || amname END) AS k (kind)
 WHERE indisvalid AND NOT (indisunique OR indisexclusion) AND kind IS NOT NULL AND indrelid IN (SELECT root FROM members)
-UNION ALL
-SELECT DISTINCT format('the function %s fills %s and calls nextval, and a rollback moves that sequence only if the function does nothing but give a column the plain number and the migration''s user has its owner''s rights, or if a column owns it',
-                       p.oid::regprocedure, rel::regclass),
-       'make the column the sequence''s owner, if it holds the plain number; otherwise call setval before a rollback', true
-FROM fillers JOIN pg_proc p USING (oid)
-WHERE rel IN (SELECT root FROM members) AND CASE WHEN prokind = 'f' THEN pg_get_functiondef(p.oid) ~* '\mnextval\M' END
-UNION ALL
--- A partition's own defaults and triggers do not count, since a rollback goes by its table's.
-SELECT format('nothing ties the sequence %s to a column, so a rollback will not move it past the values written on the target', s.oid::regclass),
-       'if it numbers a column of the migration, make that its owner with ALTER SEQUENCE ... OWNED BY', true
-FROM pg_class s
-WHERE relkind = 'S' AND relpersistence <> 't' AND NOT relnamespace::regnamespace::text ^@ '_tidemark'
-  AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid) = (s.tableoid, s.oid) AND deptype IN ('a', 'i', 'e'))
-  AND NOT EXISTS (
-      SELECT FROM pg_depend WHERE (refclassid, refobjid) = (s.tableoid, s.oid) AND (classid = 'pg_type'::regclass OR EXISTS (
-          SELECT FROM pg_attrdef ad JOIN pg_class c ON c.oid = adrelid WHERE (ad.tableoid, ad.oid) = (classid, objid) AND NOT c.relispartition)))
-  AND NOT EXISTS (
-      SELECT FROM fillers JOIN pg_proc p USING (oid) JOIN pg_class c ON c.oid = rel AND NOT c.relispartition,
-                  unnest(ARRAY[$$'%s'$$, $$.%s'$$, $$"%s"'$$]) AS spelling
-      WHERE strpos(lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc)), format(spelling, lower(s.relname))) > 0)
 UNION ALL
 SELECT format('the publication %I is for all tables, so its readers will also get those of the schema _tidemark, which stops a subscription that lacks them', pubname),
        'have its readers ignore that schema, or publish by table or by schema', true

@@ -43,12 +43,12 @@ WITH columns AS (
     SELECT attrelid, attname, expression, found[1] AS call, sequence
     FROM columns, regexp_matches(expression, $$(nextval\(\(?'((?:[^']|'')*)'::(?:text\)::)?regclass\))$$, 'g') AS found
     JOIN names ON name = replace(found[2], $$''$$, $$'$$)
-), fillers (attrelid, attname, sequence, name, expression, call) AS (
-    SELECT attrelid, attname, sequence, sequence::regclass::text,
+), fillers (attrelid, attname, sequence, name, drawn, expression, call) AS (
+    SELECT attrelid, attname, sequence, sequence::regclass::text, true,
            CASE WHEN expression = call THEN '' ELSE expression END, CASE WHEN expression = call THEN '' ELSE call END
     FROM calls
     UNION ALL
-    SELECT attrelid, attname, 0::oid, format('behind %s', p.oid::regprocedure), '', ''
+    SELECT attrelid, attname, 0::oid, format('behind %s', p.oid::regprocedure), true, '', ''
     FROM columns
     JOIN pg_catalog.pg_depend ON (classid, objid, refclassid) = ('pg_attrdef'::regclass, default_oid, 'pg_proc'::regclass)
     JOIN pg_catalog.pg_proc p ON p.oid = refobjid
@@ -57,13 +57,13 @@ WITH columns AS (
                       WHERE (d.classid, d.refobjid, d.refobjsubid) = ('pg_class'::regclass, attrelid, attnum))
     UNION ALL
     -- An identity, or a sequence that a column owns and that a trigger or the application draws on.
-    SELECT attrelid, attname, seqrelid, seqrelid::regclass::text, '', ''
+    SELECT attrelid, attname, seqrelid, seqrelid::regclass::text, false, '', ''
     FROM columns
     JOIN pg_catalog.pg_depend ON (classid, refclassid, refobjid, refobjsubid) = ('pg_class'::regclass, 'pg_class'::regclass, attrelid, attnum)
     JOIN pg_catalog.pg_sequence ON seqrelid = objid
     WHERE (attrelid, attname, seqrelid) NOT IN (SELECT attrelid, attname, sequence FROM calls)
 )
-SELECT attrelid, attnum, attname::text, sequence, name, f.expression, call, (
+SELECT attrelid, attnum, attname::text, sequence, name, drawn, f.expression, call, (
     WITH RECURSIVE beneath (type, base) AS (
         SELECT oid, typbasetype FROM pg_catalog.pg_type WHERE oid = atttypid
         UNION ALL SELECT oid, typbasetype FROM pg_catalog.pg_type JOIN beneath ON oid = base)

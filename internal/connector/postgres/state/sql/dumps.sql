@@ -1,5 +1,5 @@
 -- pg_dump reads every table and sequence, so whoever could back the database up has to be able to read this schema's.
--- They are granted to PUBLIC, since a grant to a role would keep that role from being dropped. Two tables hold keys
+-- They are granted to PUBLIC, since a grant to a role would keep that role from being dropped. Some tables hold keys
 -- of a closed side's rows. While they may, only the database's owner and the readers can read them.
 CREATE OR REPLACE FUNCTION _tidemark.admit_dumps() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE statement text;
@@ -10,7 +10,7 @@ BEGIN
     FOR statement IN
         SELECT format(CASE WHEN wanted THEN 'GRANT SELECT ON %s TO %s' ELSE 'REVOKE SELECT ON %s FROM %s' END, c.oid::regclass, name)
         FROM _tidemark.migration m, pg_class c,
-        LATERAL (SELECT relname IN ('doubts', 'deletions') AND m.step IN (2, 3, 5)) AS holds (keys),
+        LATERAL (SELECT relname IN ('doubts', 'deletions', 'sequence_marks', 'counters') AND m.step IN (2, 3, 5)) AS holds (keys),
         LATERAL (SELECT 0::oid, 'PUBLIC', NOT keys
                  UNION ALL SELECT r.oid, quote_ident(rolname), keys FROM pg_roles r WHERE rolname = ANY (m.readers || 'pg_database_owner'::text)
         ) AS who (role, name, wanted)
@@ -28,6 +28,9 @@ CREATE OR REPLACE FUNCTION _tidemark.forget_keys() RETURNS void LANGUAGE plpgsql
 BEGIN
     DELETE FROM _tidemark.doubts;
     DELETE FROM _tidemark.deletions;
+    -- A side that opens spends these itself.
+    DELETE FROM _tidemark.sequence_marks USING _tidemark.migration WHERE step = 6;
+    DELETE FROM _tidemark.counters USING _tidemark.migration WHERE step = 6;
 END $$;
 -- Earlier formats kept them.
 SELECT _tidemark.forget_keys() FROM _tidemark.migration WHERE step IN (1, 4, 6);
