@@ -39,9 +39,9 @@ func TestMigrationOfTheLastReleaseGoesOnWithAHiddenSequence(t *testing.T) {
 	m.start()
 	m.cli.Ready()
 	m.restartAs(clitest.Binary)
-	m.awaitSchema()
-	m.cli.Refused("tidemark waive line.token", "cutover")
+	m.awaitBlocker("tidemark waive line.token")
 	m.cli.Must("waive", "line.token", "line.code", "line.secret")
+	m.awaitSchema()
 	m.cutover()
 	m.finishOnceFollowed()
 }
