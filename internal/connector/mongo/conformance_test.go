@@ -47,7 +47,7 @@ func placed(config side.Config, c *mongotest.Cluster) side.Config {
 }
 
 func conformanceDatabase(t *testing.T, c *mongotest.Cluster) sidetest.Database {
-	d := c.Database(t)
+	d := c.SharedDatabase(t)
 	db := c.Admin.Database(d.Name)
 	return sidetest.Database{
 		URL: d.MigratorURL, AppUsers: []string{mongotest.AppUser}, UniqueIndexes: true, UnreadableOnceRetired: true,

@@ -59,7 +59,7 @@ func newFixture(t testing.TB, c *mongotest.Cluster, tables ...*record.Table) *fi
 		stop := time.AfterFunc(testLimit, cancel)
 		t.Cleanup(func() { stop.Stop() })
 	}
-	d := c.Database(t)
+	d := c.SharedDatabase(t)
 	f := &fixture{TB: t, ctx: ctx, cluster: c, database: d, admin: c.Admin.Database(d.Name)}
 	f.ok(refusal(problems))
 	// No test may pass because MongoDB has ended a transaction by itself.

@@ -26,6 +26,22 @@ type Database struct {
 
 // NewDatabase makes a database under a name that the cluster has not used.
 func (c *Cluster) NewDatabase(ctx context.Context) (*Database, error) {
+	d, err := c.newSharedDatabase(ctx)
+	if err != nil || c.options.NoAuth {
+		return d, err
+	}
+	return d, d.GrantWriteBlock(ctx)
+}
+
+// GrantWriteBlock lets the Migrator work MongoDB's write block.
+func (d *Database) GrantWriteBlock(ctx context.Context) error {
+	return run(ctx, d.cluster.Admin, "admin", bson.D{{Key: "grantPrivilegesToRole", Value: "tidemark_" + d.Name}, {Key: "privileges", Value: bson.A{
+		on(bson.M{"cluster": true}, "bypassWriteBlockingMode", "listDatabases", "setUserWriteBlockMode"),
+		on(bson.M{"db": "config", "collection": "user_writes_critical_sections"}, "find"),
+	}}})
+}
+
+func (c *Cluster) newSharedDatabase(ctx context.Context) (*Database, error) {
 	name := fmt.Sprint("ledger", c.databases.Add(1))
 	d := &Database{
 		Name: name, cluster: c,
@@ -67,10 +83,11 @@ func (d *Database) URLThrough(user string, hosts ...*Process) string {
 	return d.cluster.url(user, d.Name, hosts...)
 }
 
+func on(resource bson.M, actions ...string) bson.M {
+	return bson.M{"resource": resource, "actions": actions}
+}
+
 func migratorPrivileges(database string) bson.A {
-	on := func(resource bson.M, actions ...string) bson.M {
-		return bson.M{"resource": resource, "actions": actions}
-	}
 	return bson.A{
 		on(bson.M{"cluster": true}, "appendOplogNote", "inprog", "invalidateUserCache", "killAnySession", "killop", "viewUser"),
 		on(bson.M{"db": database, "collection": ""}, "bypassDocumentValidation", "collMod", "enableSharding"),

@@ -34,3 +34,13 @@ func (c *Cluster) Database(t testing.TB) *Database {
 	}
 	return d
 }
+
+// SharedDatabase is Database for tests that share a cluster. Its Migrator may not set the write block, which would stop the others.
+func (c *Cluster) SharedDatabase(t testing.TB) *Database {
+	t.Helper()
+	d, err := c.newSharedDatabase(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return d
+}
