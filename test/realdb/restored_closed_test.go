@@ -1,14 +1,11 @@
 package realdb
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestStandbyThatIsRestoredToBeforeALaterWaveIsClosedAgain(t *testing.T) {
@@ -76,24 +73,31 @@ func TestAbortedCopyIsClosedToUsersWhoComeLater(t *testing.T) {
 }
 
 func TestRestoredStandbyThatHasGotADocumentIsClosedAgain(t *testing.T) {
-	m := prepare(t, setup{schema: twoWaves})
-	m.moveWave("customers", appUsers)
-	m.insert("acct", bson.M{"_id": 1})
-	putBack := m.keepMongo(m.mongo.Sets[0])
-	m.ok(m.admin.Collection("acct").Drop(t.Context()))
-	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
-	m.cli.Ready()
-	putBack()
-	m.awaitBlocker("serves an earlier migration's tables")
-	var open error
-	clitest.Eventually(t, "a try to close the target", func() bool {
-		if open = nil; m.app.Collection("acct").FindOne(t.Context(), bson.M{}).Err() == nil {
-			open = errors.New("the application read the standby")
-		}
-		output, _ := m.cli.Run("status")
-		return open == nil || strings.Contains(output, "close the target again")
-	})
-	knownbug.Expect(t, "a standby from before a later wave stays open once it has a document", "read the standby", open)
+	t.Parallel()
+	for _, wave := range []string{"first", "later"} {
+		t.Run("in the "+wave+" wave", func(t *testing.T) {
+			m := prepare(t, setup{schema: twoWaves})
+			if wave == "later" {
+				m.moveWave("customers", appUsers)
+			}
+			m.insert("acct", bson.M{"_id": 1, "own": true})
+			putBack := m.keepMongo(m.mongo.Sets[0])
+			m.ok(m.admin.Collection("acct").Drop(t.Context()))
+			m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
+			m.cli.Ready()
+			putBack()
+			m.awaitTargetReads(false)
+			if m.wantTargetClosed(m.app); wave == "later" {
+				m.awaitBlocker("serves an earlier migration's tables")
+				m.cli.Must("recopy")
+			}
+			m.cutover()
+			m.wantDocuments(1000, "acct", bson.M{})
+			if kept := m.countInCopies(bson.M{"own": true}); kept != 1 {
+				t.Errorf("%d of the application's documents are kept, want 1", kept)
+			}
+		})
+	}
 }
 
 func TestTargetThatIsRestoredToAnEarlierTrialRunIsClosedAgain(t *testing.T) {

@@ -36,7 +36,7 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 		return problems, nil
 	}
 	for _, check := range []func(context.Context) ([]side.Problem, error){
-		s.accessControlProblems, s.contentProblems, s.routers.Problems,
+		s.accessControlProblems, s.contentProblems, s.keptWarnings, s.arbiterProblems, s.routers.Problems,
 		func(ctx context.Context) ([]side.Problem, error) { return s.userProblems(ctx, login) },
 	} {
 		more, err := check(ctx)
@@ -146,11 +146,30 @@ func (s *Side) rightsProblems(login access.Login, needs ...need) []side.Problem 
 		Fix:  login.Grant("tidemark_rights_"+s.db.Name(), strings.Join(grants, ", ")),
 	}
 	if slices.Contains(lacking, "createRole") {
-		problem.Text += "; on a service that allows no role commands, such as Atlas, set `fence: gateway` for the target instead"
+		problem.Text += "; on a service that allows no role commands, such as Atlas from M10 up, set `fence: gateway` for the target instead"
 	} else if s.config.GatewayFence && len(s.gatewayUsers()) == 0 {
-		problem.Fix = fmt.Sprintf("give it readWrite and dbAdmin on %q, and clusterMonitor, backup and enableSharding on admin", s.db.Name())
+		problem.Fix = s.managedFix(login, lacking)
 	}
 	return []side.Problem{problem}
+}
+
+// managedFix advises a user of a service that may allow no role commands. Atlas's built-in roles are narrower than
+// MongoDB's of the same names, so this never advises a role that the user has.
+func (s *Side) managedFix(login access.Login, lacking []string) string {
+	var roles []string
+	for _, role := range []access.RoleName{
+		{Role: "readWrite", DB: s.db.Name()}, {Role: "dbAdmin", DB: s.db.Name()},
+		{Role: "clusterMonitor", DB: "admin"}, {Role: "backup", DB: "admin"}, {Role: "enableSharding", DB: "admin"},
+	} {
+		if !slices.Contains(login.Roles, role) {
+			roles = append(roles, fmt.Sprintf("%s on %q", role.Role, role.DB))
+		}
+	}
+	fix := "give it a custom role with " + strings.Join(lacking, ", ")
+	if len(roles) > 0 {
+		fix = fmt.Sprintf("give it %s; if it then still lacks a privilege, add a custom role with that", strings.Join(roles, ", "))
+	}
+	return fix + ". On Atlas the cluster must be M10 or larger"
 }
 
 func (s *Side) userProblems(ctx context.Context, login access.Login) ([]side.Problem, error) {

@@ -36,6 +36,11 @@ func (s *Side) Prepare(ctx context.Context) error {
 			return err
 		}
 	}
+	if s.config.Restored {
+		if err := s.keepIntruders(ctx); err != nil {
+			return err
+		}
+	}
 	st, err := s.takeOver(ctx, v)
 	if err != nil {
 		return err
@@ -112,6 +117,11 @@ func (s *Side) enrol(ctx context.Context, st *state, tables []*record.Table) err
 	}
 	if err := s.routers.Refresh(ctx); err != nil {
 		return err
+	}
+	if !st.Prepared {
+		if err := s.keepIntruders(ctx); err != nil {
+			return err
+		}
 	}
 	if st.Step == side.Standby {
 		if err := s.dropPlaceholders(ctx); err != nil {

@@ -37,6 +37,7 @@ package mongo
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"sync"
@@ -79,6 +80,7 @@ type Side struct {
 	admin   *mongo.Database
 	control *mongo.Collection
 	server  hello
+	tls     *tls.Config
 	// routers has a client for each mongos in the URL.
 	routers routers.Set
 	clock   clock
@@ -150,7 +152,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to MongoDB: %w", err)
 	}
-	s := &Side{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin"), announcing: chansync.NewLock()}
+	s := &Side{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin"), tls: settings.TLSConfig, announcing: chansync.NewLock()}
 	s.rolls.marking = chansync.NewLock()
 	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
 	s.guards, s.loads = guard.New(s.control, config.Migration, config.Placement), newLoadLimits(config.Placement)

@@ -83,6 +83,8 @@ type Config struct {
 	NeverRan bool
 	// Aborted tells KeepFence that the migration has been aborted, whatever the store says, so that a target may close its copy for good.
 	Aborted bool
+	// Restored tells Prepare that the store stood by in this migration and has lost its record of that, so that a target may put aside what it would refuse.
+	Restored bool
 	// Processes is how many processes will open the side, if Check is to allow for them.
 	Processes int
 }

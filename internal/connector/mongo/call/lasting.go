@@ -14,6 +14,7 @@ const remakeCollection = "see that each migrated collection is a plain one, neit
 var lasting = map[int]side.MigrationError{
 	13:    {Cause: "MongoDB refuses Tidemark's user", WayOn: "grant it what `tidemark check` prints"},
 	100:   {Cause: "MongoDB has too few members that hold data to make a majority", WayOn: "replace its arbiters with such members"},
+	148:   {Cause: "a shard has an arbiter, so MongoDB refuses transactions that span the shards", WayOn: "replace it with a member that holds data"},
 	166:   {Cause: "a migrated collection has become a view", WayOn: remakeCollection},
 	263:   {Cause: "MongoDB allows no transaction on a migrated collection", WayOn: remakeCollection},
 	371:   {Cause: "MongoDB blocks all users' writes", WayOn: "lift that with setUserWriteBlockMode"},

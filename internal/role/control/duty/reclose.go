@@ -86,7 +86,7 @@ func (t *Term) PrepareTarget(ctx context.Context, sides *plan.Sides) error {
 		return err
 	}
 	config := sides.Config(side.Target)
-	config.Confirm = t.connections.confirmation(sides.Migration)
+	config.Confirm, config.Restored = t.connections.confirmation(sides.Migration), true
 	target, err := t.connections.plain(ctx, config)
 	if err != nil {
 		return err

@@ -148,14 +148,13 @@ func (g *Guard) onRecord(shard int) bool {
 // closeAgain closes a standby that has gone back to a time when it was open, or finishes a closing that was cut off.
 // It does not wait for the reset, which needs the live side.
 func (g *Guard) closeAgain(ctx context.Context, now schedule.Situation, fences []storedFence) error {
-	// Without a halt, the reset prepares a target.
-	standby, halted := now.Direction.Standby, g.term.Latest().Halt != nil
+	standby := now.Direction.Standby
 	return fanout.Each(ctx, fences, fanout.NoLimit, func(ctx context.Context, f storedFence) error {
 		if !g.onRecord(f.shard) {
 			return nil
 		}
 		switch {
-		case errors.Is(f.err, side.ErrNotPrepared) && now.Direction.Live.Store != nil && (f.role == side.Source || halted && reachedDirectly(standby)):
+		case errors.Is(f.err, side.ErrNotPrepared) && now.Direction.Live.Store != nil && (f.role == side.Source || reachedDirectly(standby)):
 			// A side has no fence once the migration has ended there either, so the live one has to bear the record out.
 			for _, live := range readFences(ctx, now.Direction.Live, now.State.Live) {
 				if live.err != nil || live.Fence != live.recorded(now.State) {

@@ -1,0 +1,63 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
+
+	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// arbiterPatience is how long a shard has to say who its members are.
+const arbiterPatience = time.Second
+
+// arbiterProblems refuses a shard that has an arbiter, since MongoDB commits no transaction that writes there and on another shard.
+// No router tells of arbiters, so this asks the shards. One that is out of reach shows its arbiter by halting that transaction's work.
+func (s *Side) arbiterProblems(ctx context.Context) (problems []side.Problem, err error) {
+	if !s.sharded() {
+		return nil, nil
+	}
+	found, err := s.client.Database("config").Collection("shards").Find(ctx, doc())
+	shards, err := all[struct {
+		Name string `bson:"_id"`
+		Host string
+	}](ctx, found, err)
+	if err != nil || len(shards) < 2 {
+		return nil, ignoring(err, codeUnauthorized)
+	}
+	arbiters := make([][]string, len(shards))
+	fanout.All(len(shards), fanout.NoLimit, func(i int) error {
+		arbiters[i] = s.arbitersOf(ctx, shards[i].Host)
+		return nil
+	})
+	for i, shard := range shards {
+		if len(arbiters[i]) > 0 {
+			problems = append(problems, side.Problem{
+				Text: fmt.Sprintf("shard %q has the arbiter %s, so MongoDB refuses every transaction that writes there and on another shard", shard.Name, strings.Join(arbiters[i], ", ")),
+				Fix:  "replace it with a member that holds data",
+			})
+		}
+	}
+	return problems, nil
+}
+
+// arbitersOf asks any member of a replica set that is given as NAME/HOST,HOST. That needs no login.
+func (s *Side) arbitersOf(ctx context.Context, set string) []string {
+	ctx, cancel := context.WithTimeout(ctx, arbiterPatience)
+	defer cancel()
+	name, hosts, _ := strings.Cut(set, "/")
+	client, err := mongo.Connect(options.Client().SetReplicaSet(name).SetHosts(strings.Split(hosts, ",")).SetTLSConfig(s.tls))
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = client.Disconnect(ctx) }()
+	var reply struct{ Arbiters []string }
+	_ = client.Database("admin").RunCommand(ctx, doc("hello", 1), options.RunCmd().SetReadPreference(readpref.Nearest())).Decode(&reply)
+	return reply.Arbiters
+}

@@ -1,0 +1,82 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// This file keeps from the copy's wipe what others have written under a table's name while no fence stood there:
+// between the check of a start and its fence, or around a restore to before the start.
+
+// keepIntruders moves to the kept shelf the collections in a copy's way, and leaves placeholders, unless the migration has been prepared here.
+func (s *Side) keepIntruders(ctx context.Context) error {
+	catalog, err := s.catalog(ctx)
+	if err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	var intruders []catalogEntry
+	if err := inParallel(ctx, s.config.Tables, func(ctx context.Context, t *record.Table) error {
+		found, err := s.intrudes(ctx, s.collectionOf(t), catalog[t.Collection])
+		mu.Lock()
+		defer mu.Unlock()
+		if found {
+			intruders = append(intruders, catalog[t.Collection])
+		}
+		return err
+	}); err != nil || len(intruders) == 0 {
+		return err
+	}
+	// These come last, so what was found is from before any copy. After a finish there may be no state to say so.
+	v, err := s.view(ctx)
+	if err != nil || v.Migration == s.config.Migration && (v.Prepared || v.Ended) || slices.Contains(v.Past, s.config.Migration) {
+		return err
+	}
+	if s.config.Confirm != nil {
+		if err := s.config.Confirm(ctx); err != nil {
+			return err
+		}
+	}
+	return inParallel(ctx, intruders, func(ctx context.Context, c catalogEntry) error {
+		if v.Migration != s.config.Migration && slices.Contains(v.closed(), c.Name) {
+			return nil // another migration's fence covers it
+		}
+		if err := s.moveTo(ctx, keptShelf, c); err != nil {
+			return err
+		}
+		return s.createPlaceholder(ctx, c.Name)
+	})
+}
+
+// intrudes looks only for documents at a start, whose check has refused the rest.
+func (s *Side) intrudes(ctx context.Context, c *collection, entry catalogEntry) (bool, error) {
+	if entry.Type != "collection" {
+		return false, nil
+	} else if !s.config.Restored {
+		return c.holdsRows(ctx)
+	}
+	fault, err := s.obstacle(ctx, c, entry)
+	return fault != "" || entry.obstacle() != "", err
+}
+
+// keptWarnings tells of the collections that only the operator drops.
+func (s *Side) keptWarnings(ctx context.Context) ([]side.Problem, error) {
+	catalog, err := s.catalog(ctx)
+	var warnings []side.Problem
+	for _, name := range slices.Sorted(maps.Keys(catalog)) {
+		if strings.HasPrefix(name, string(keptShelf)) {
+			warnings = append(warnings, side.Problem{
+				Text: fmt.Sprintf("collection %q was renamed to make room for a copy, and may hold documents that exist nowhere else", name),
+				Fix:  fmt.Sprintf("take from it what you need, and run %s.getCollection(%q).drop()", s.shellDB(), name), Warning: true,
+			})
+		}
+	}
+	return warnings, err
+}
