@@ -10,8 +10,10 @@
 
 **Not chosen.** Checking as the storage node applies a write, which would put two reads for each row on its one thread. Checking every read of the application's, which took about 40% more CPU for plain gets.
 
-**Test.** `TestUpdateOfADamagedRowLeavesTheDamageVisible`.
+**Test.** `TestUpdateOfADamagedRowIsRefusedAndLeavesTheDamageVisible`.
 
 **Cost.** One more point read for each row that an update fetches. `BenchmarkExecute/Add` took 82 s of CPU against 59 s for 1.5 M rows, in one pair of runs on a loaded machine. Hot rows are in the primary's cache, and cost nothing.
 
-**What is left.** The update is still made from the wrong row. An application that reads a damaged row, and puts a whole row in another transaction, still hides it.
+**Later.** The update was still made from the wrong row. It is now `unavailable` until the row is mended or put again. The storage node marks that one row in its reply, since an error would have refused every transaction of the batch.
+
+**What is left.** An application that reads a damaged row, and puts a whole row in another transaction, still hides it.

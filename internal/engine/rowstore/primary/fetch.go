@@ -2,12 +2,15 @@ package primary
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 )
+
+var errDamagedRow = fmt.Errorf("%w: the stored row is damaged; put it again, or run `tidemark repair`", side.ErrUnavailable)
 
 // fetch reads, in one batch, the rows of the transactions that missed the cache.
 func (n *node) fetch(ctx context.Context, c *call) {
@@ -33,6 +36,8 @@ func (n *node) fetch(ctx context.Context, c *call) {
 		wanted[i].fetched, t.fetchedAt, t.missed = got.Rows[i], got.Low, false
 		if err := got.ErrAt(i); err != nil {
 			t.err = wire.Unavailable(err)
+		} else if row := got.Rows[i]; row != nil && len(row) == 0 {
+			t.err = errDamagedRow
 		}
 	}
 }

@@ -80,8 +80,10 @@ func (n *node) getRows(ctx context.Context, finder *lsm.Finder, request *rowpb.G
 			return nil, loss.ErrUnreadable
 		}
 		if request.ForUpdate {
-			if err := n.checkServed(finder, address, row, found); err != nil {
+			if sound, err := n.checkServed(finder, address, row, found); err != nil {
 				return nil, err
+			} else if !sound { // The primary refuses its transaction, and no other.
+				row = omitted
 			}
 		}
 		same := false

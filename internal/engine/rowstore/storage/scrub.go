@@ -177,26 +177,26 @@ func scrubRows(view *pebble.Iterator, request *rowpb.ScrubRequest, pace *yield.R
 	return reply, nil
 }
 
-// checkServed notes a row that is read for an update and disagrees with its sum.
-// The update's result gets a good sum, so the scrub would come too late.
-func (n *node) checkServed(finder *lsm.Finder, address wire.Address, row record.Row, found bool) error {
+// checkServed reports whether a row that is read for an update agrees with its sum, and leaves the scrub's note if not.
+// The update's result would get a good sum, so the scrub would come too late.
+func (n *node) checkServed(finder *lsm.Finder, address wire.Address, row record.Row, found bool) (sound bool, _ error) {
 	var want []byte
 	if found {
 		sum := row.Sum()
 		want = sum[:]
 	}
 	if sound, err := finder.Holds(sumSpace.at(nil, address), want); sound || err != nil {
-		return err
+		return sound, err
 	}
 	if _, closer, err := n.db.Get(damageSpace.at(nil, address)); err == nil { // a longer span may start here
-		return closer.Close()
+		return false, closer.Close()
 	} else if !errors.Is(err, pebble.ErrNotFound) {
-		return err
+		return false, err
 	}
 	// It needs no flush, since no later write reaches the disk before it.
 	w := &writer{Batch: n.db.NewBatch(0)}
 	w.put(damageSpace, address, append(bytes.Clone(address.Key()), 0))
-	return w.commit()
+	return false, w.commit()
 }
 
 // remember stores new damage, and returns all that starts in a span and has
