@@ -211,6 +211,9 @@ func (t *table) rulesOf(op record.Op) (rules fields.Rules) {
 	}
 	given := op.Row.Values(nil, len(t.Columns))
 	for i, generated := range t.Columns {
+		if generated.AlwaysIdentity {
+			rules = rules.Keep(t.codec.Fields(i))
+		}
 		if len(generated.Inputs) == 0 {
 			continue
 		}

@@ -25,7 +25,7 @@ type table struct {
 
 func newTable(shape *record.Table) *table {
 	name := collectionOf(shape)
-	return &table{Table: shape, codec: mapping.NewCodec(shape), collection: name, nameBytes: []byte(name), ruled: shape.KeepsKeySpelling() || shape.HasGenerated()}
+	return &table{Table: shape, codec: mapping.NewCodec(shape), collection: name, nameBytes: []byte(name), ruled: shape.KeepsKeySpelling() || shape.KeepsValues()}
 }
 
 // note is what the connector keeps with a collection, so that Tamper needs no

@@ -230,6 +230,7 @@ type group struct {
 	written []record.Op
 	// migrating lists the collections that can yet go back, in order. In the others, generated columns are the application's to write.
 	migrating []string
+	trials    trials
 	// What it reads, and what it returns, may each take roomBytes.
 	roomBytes, returnedBytes int
 }
@@ -249,6 +250,7 @@ func (g *group) execute(ctx context.Context, txns []side.Txn, outcomes []side.Ou
 	if err := g.read(ctx, txns, outcomes); err != nil {
 		return err
 	}
+	g.askSource(ctx, admitted)
 	refusal := g.runAll(txns, outcomes, settling)
 	if err := g.side.locks.Take(ctx, admitted, g.written, g.side.codecOf); err != nil {
 		return err
@@ -271,7 +273,7 @@ func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outco
 			if g.collections[name] == nil {
 				g.collections[name] = g.side.collectionOf(op.Table)
 			}
-			if op.Kind != record.Delete && (op.Kind != record.Put || len(op.Table.Retired) > 0 || op.Table.HasGenerated() || op.Table.KeepsKeySpelling()) {
+			if op.Kind != record.Delete && (op.Kind != record.Put || len(op.Table.Retired) > 0 || op.Table.KeepsValues() || op.Table.KeepsKeySpelling()) {
 				keys[name] = append(keys[name], op.Key)
 			}
 		}
@@ -312,7 +314,7 @@ func (g *group) runAll(txns []side.Txn, outcomes []side.Outcome, settling bool) 
 		case err == nil:
 			g.write(txn, rows)
 			outcomes[i].Rows = rows
-		case errors.Is(err, side.ErrNoRoom) || !slices.ContainsFunc(passed, mayCollide):
+		case errors.Is(err, side.ErrNoRoom) || errors.Is(err, side.ErrUnavailable) || errors.Is(err, side.ErrBlocked) || !slices.ContainsFunc(passed, mayCollide):
 			outcomes[i].Err = err
 		case !settling:
 			outcomes[i].Err = doubtful{err}
@@ -349,7 +351,11 @@ func (g *group) run(txn side.Txn) ([]record.Row, error) {
 			return rows[:i], err
 		}
 		_, migrating := slices.BinarySearch(g.migrating, op.Table.Collection)
-		rows[i] = op.WithoutStale(old.Row, rows[i], !migrating)
+		if rows[i] = op.WithoutStale(old.Row, rows[i], !migrating); migrating {
+			if rows[i], err = g.trials.tried(op, old.Row, rows[i]); err != nil {
+				return rows[:i], err
+			}
+		}
 		if returned += len(rows[i]); returned > g.roomBytes {
 			return rows[:i], side.ErrNoRoom
 		}

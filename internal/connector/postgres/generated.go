@@ -34,6 +34,11 @@ const generationsQuery = `
 	) AS inputs (names, collations)
 	WHERE a.attrelid = $1 AND a.attgenerated <> ''`
 
+func readGenerations(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation) ([]generation, error) {
+	rows, _ := conn.Query(ctx, generationsQuery, r.OID)
+	return pgx.CollectRows(rows, pgx.RowToStructByPos[generation])
+}
+
 // generate returns logged rows with their generated values. Each key now holds the row at its place in present, if any.
 func (s *Side) generate(ctx context.Context, t *record.Table, logged, present []record.Row) ([]record.Row, error) {
 	r, err := s.relation(ctx, t)
@@ -46,8 +51,7 @@ func (s *Side) generate(ctx context.Context, t *record.Table, logged, present []
 	}
 	// Replay's sessions have the application's settings, such as the search path that its functions need.
 	err = s.pools.replay.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		rows, _ := conn.Query(ctx, generationsQuery, r.OID)
-		generations, err := pgx.CollectRows(rows, pgx.RowToStructByPos[generation])
+		generations, err := readGenerations(ctx, conn, r)
 		for i := 0; i < len(generations) && err == nil; i++ {
 			err = generations[i].fill(ctx, conn, r, versions)
 		}

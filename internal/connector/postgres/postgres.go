@@ -43,9 +43,11 @@ type Side struct {
 	described           *memo[description]
 	rehearsed, reclosed *memo[bool]
 
-	replayed   sync.Map    // of *record.Table to *replayed
-	lockShares sync.Map    // of a table's OID to its lockShare
-	crowded    atomic.Bool // whether the server has run out of room for locks
+	replayed   sync.Map // of *record.Table to *replayed
+	lockShares sync.Map // of a table's OID to its lockShare
+	// generations has the []generation of each *record.Table that has been tried.
+	generations sync.Map
+	crowded     atomic.Bool // whether the server has run out of room for locks
 
 	mu        sync.Mutex
 	relations map[string]*catalog.Relation // by name; nil until first needed

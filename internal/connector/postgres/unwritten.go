@@ -119,7 +119,7 @@ func unwritten(op record.Op, stored record.Row) error {
 	count := len(op.Table.Columns)
 	have, want := stored.Values(nil, count), wanted.Values(nil, count)
 	for i, column := range op.Table.Columns {
-		if column.Generated {
+		if column.Generated || column.AlwaysIdentity {
 			want[i] = have[i]
 		}
 	}

@@ -39,7 +39,9 @@ type column struct {
 	// element converts the elements of an array.
 	element *column
 	inKey   bool
-	field   *field
+	// vector says that its text is read as the source would print it.
+	vector bool
+	field  *field
 	// micros and exact are the companions, or nil.
 	micros, exact *field
 }
@@ -104,7 +106,7 @@ func NewCodec(t *record.Table) *Codec {
 func (c *Codec) Verbatim() (columns []uint32, fields []string) {
 	for i := range c.columns {
 		col := &c.columns[i]
-		if !col.inKey && len(col.Field) <= 1 && (col.form == formText || col.form == formBinary) {
+		if !col.inKey && len(col.Field) <= 1 && (col.form == formText && !col.vector || col.form == formBinary) {
 			columns, fields = append(columns, uint32(i)), append(fields, col.field.name)
 		}
 	}
@@ -117,7 +119,7 @@ func newColumn(c record.Column, inKey bool) column {
 		v, _ := c.Default.Next()
 		c.Default = record.NewRow(c.Conform(v, inKey))
 	}
-	col := column{Column: c, form: formOf(&c, inKey), inKey: inKey}
+	col := column{Column: c, form: formOf(&c, inKey), inKey: inKey, vector: c.IsVector() && !inKey}
 	if col.form == formArray {
 		col.element = new(newColumn(c.ElementColumn(), false))
 		if col.element.form == formJSONB {

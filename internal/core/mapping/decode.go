@@ -154,7 +154,7 @@ func (col *column) appendColumn(dst, doc []byte, all found) ([]byte, error) {
 	v, at := all.value(doc, col.field), len(dst)
 	var err error
 	switch {
-	case col.form == formText && v.Type == bson.TypeString && col.Width == 0:
+	case col.form == formText && v.Type == bson.TypeString && col.Width == 0 && !col.vector:
 		return record.Row(dst).Append(record.ValueOf(stringOf(v))), col.CheckText(stringOf(v))
 	case col.form == formInt64 && v.Type == bson.TypeInt64:
 		return appendRowInt(append(dst, 8+byte(record.Present)), int64Of(v)), nil
@@ -221,6 +221,8 @@ func (col *column) readString(dst []byte, v bson.RawValue) ([]byte, error) {
 		text := stringOf(v)
 		if col.Width > 0 && !col.inKey { // two _ids must not come to one key
 			text = fmt.Appendf(nil, "%-*s", col.Width, text)
+		} else if col.vector {
+			text, _ = col.RewordVector(text) // the source refuses any other by its key
 		}
 		return col.AppendParsed(dst, text)
 	}

@@ -23,12 +23,15 @@ const (
 )
 
 // Conform returns a value as PostgreSQL would store it: a char(n) with its blanks, a timestamp rounded to the
-// column's digits, and a range in its words. A key is not rounded or reworded, since that would make two keys one.
+// column's digits, and a range or a vector in its words. A key is not rounded or reworded, since that would make two keys one.
 func (c *Column) Conform(v Value, inKey bool) Value {
 	switch {
 	case v.State != Present || c.Native == "":
 	case c.Type == Array:
 		return c.mapElements(v, func(element *Column, v Value) Value { return element.Conform(v, inKey) })
+	case c.IsVector() && !inKey:
+		printed, _ := c.RewordVector(v.Bytes)
+		return ValueOf(printed)
 	case c.Type == Literal && !inKey:
 		return ValueOf(rewordRange(c.declared().head, v.Bytes))
 	case c.Width > 0:

@@ -84,6 +84,10 @@ type Column struct {
 	Generated bool `json:"generated,omitempty"`
 	// Inputs are the Numbers of those others.
 	Inputs []int `json:"inputs,omitempty"`
+	// AlwaysIdentity marks a column outside the key that keeps the value which its row was made with.
+	AlwaysIdentity bool `json:"always_identity,omitempty"`
+	// InOtherIndex says that it decides the entries of an index that limits their size, in a way that the table's Indexes do not show.
+	InOtherIndex bool `json:"in_other_index,omitempty"`
 	// Revision changes when the source alters the column's values in a way that its log does not show, such as a renamed label.
 	Revision string `json:"revision,omitempty"`
 	// Touched changes with such an alteration even if it has been undone. The log may then have values from in between.
@@ -132,6 +136,8 @@ type Table struct {
 	Unlogged string `json:"unlogged,omitempty"`
 	// MoneyLocale is the locale that its values of PostgreSQL's type money are written in. Empty is C.
 	MoneyLocale string `json:"money_locale,omitempty"`
+	// Encoding is the one that the source keeps text in, which may lack some characters. Empty is UTF-8.
+	Encoding string `json:"encoding,omitempty"`
 	// Narrower has revisions, of the table or of its columns, that differ from the present ones only in
 	// that types had fewer values, or small partitions were missing. Only a fresh description has them.
 	Narrower []string `json:"-"`

@@ -18,6 +18,7 @@ type Capabilities struct {
 	Recounter     Recounter
 	Recloser      Recloser
 	Instance      Instance
+	Trier         Trier
 
 	// Only a target has these.
 	Loader    Loader
@@ -79,6 +80,7 @@ func Of(store Store) Side {
 	c.Recounter, _ = store.(Recounter)
 	c.Recloser, _ = store.(Recloser)
 	c.Instance, _ = store.(Instance)
+	c.Trier, _ = store.(Trier)
 	c.Occupied, _ = store.(Occupied)
 	c.Holder, _ = store.(Holder)
 	c.Loader, _ = store.(Loader)

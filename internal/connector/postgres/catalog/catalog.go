@@ -135,6 +135,12 @@ func (f *facts) relation(t *tableFacts) *Relation {
 	}
 	key := t.keyIndex()
 	table.Key, table.KeyName = columnsOf(*key), key.Name
+	for i, column := range r.Columns {
+		table.Columns[i].AlwaysIdentity = column.AlwaysIdentity && !slices.Contains(table.Key, i)
+	}
+	if f.encoding != "UTF8" {
+		table.Encoding = f.encoding
+	}
 	collides := slices.ContainsFunc(table.Key, func(i int) bool { return r.Columns[i].Loose }) ||
 		slices.ContainsFunc(t.members, func(m memberFacts) bool { return m.OwnConstraints })
 	for _, ix := range t.indexes {

@@ -37,6 +37,8 @@ func (c Codec) AppendParsed(row record.Row, text []byte) (record.Row, error) {
 		return appendInt(row, n), formatError(!ok)
 	case record.Array:
 		return c.appendArray(row, text)
+	case record.JSONB:
+		return appendJSONB(row, text)
 	default:
 		return row.Append(record.ValueOf(text)), nil
 	}

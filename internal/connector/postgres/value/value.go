@@ -67,10 +67,20 @@ func (c Codec) AppendResult(row record.Row, wire []byte) (record.Row, error) {
 		if len(wire) == 8 {
 			return appendFloat(row, math.Float64frombits(binary.BigEndian.Uint64(wire))), nil
 		}
+	case record.JSONB:
+		return appendJSONB(row, wire)
 	default:
 		return row.Append(record.ValueOf(wire)), nil
 	}
 	return nil, ErrFormat
+}
+
+// appendJSONB puts names in the order that they have in UTF-8. The server orders them by their bytes in its own encoding.
+func appendJSONB(row record.Row, text []byte) (_ record.Row, err error) {
+	if !record.IsASCII(text) {
+		text, err = record.AppendJSONB(make([]byte, 0, len(text)), text)
+	}
+	return row.Append(record.ValueOf(text)), formatError(err != nil)
 }
 
 // widen keeps a date's infinities at the extremes.

@@ -1,0 +1,73 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// The row that a write leaves is known only once the old one has been read. So a group that needs the source's word
+// on some rows is run in memory to find them, asks about all at once, and is then run with the answers.
+
+// trialRounds bounds the rounds of questions. A refusal changes what the transactions after it leave, which takes another.
+const trialRounds = 3
+
+// trials has a group's questions to the source.
+type trials struct {
+	// try is nil if there is no source to ask.
+	try      func(context.Context, []*side.Trial)
+	answered map[place]*side.Trial // by collection and row
+	// open has those of the present round. It is nil once there are no more.
+	open map[place]*side.Trial
+}
+
+// askSource gets the answers that the transactions will need.
+func (g *group) askSource(ctx context.Context, txns []side.Txn) {
+	mayNeed := func(op record.Op) bool {
+		return op.Kind == record.Update || op.Kind == record.Add && len(g.stored[place{op.Table.Collection, string(op.Key)}].Row) > record.SafeIndexBytes ||
+			op.Row != nil && op.Table.HasGenerated()
+	}
+	if g.trials.try = side.TrierFor(ctx); g.trials.try == nil || !slices.ContainsFunc(txns, func(txn side.Txn) bool { return slices.ContainsFunc(txn, mayNeed) }) {
+		return
+	}
+	g.trials.answered = map[place]*side.Trial{}
+	for range trialRounds {
+		rehearsal := *g
+		rehearsal.stored, rehearsal.trials.open = maps.Clone(g.stored), map[place]*side.Trial{}
+		for _, txn := range txns {
+			_, _ = rehearsal.run(txn) // The run that counts meets the same errors.
+		}
+		if len(rehearsal.trials.open) == 0 {
+			return
+		}
+		g.trials.try(ctx, slices.Collect(maps.Values(rehearsal.trials.open)))
+		maps.Copy(g.trials.answered, rehearsal.trials.open)
+	}
+}
+
+// tried returns the row that an op has made of old as the source would store it.
+func (t trials) tried(op record.Op, old, row record.Row) (record.Row, error) {
+	if t.try == nil || op.Row == nil {
+		return row, nil
+	}
+	generates, large := op.Table.NeedsComputing(old, row), op.Row.Partial() && op.Table.MayOverfillIndex(old, row)
+	if !generates && !large {
+		return row, nil
+	}
+	question := place{op.Table.Collection, string(row)}
+	switch answer := t.answered[question]; {
+	case answer == nil && t.open == nil:
+		return nil, side.ErrBlocked
+	case answer == nil:
+		t.open[question] = &side.Trial{Table: op.Table, Row: row, Generate: generates}
+		return row, nil
+	case errors.Is(answer.Err, side.ErrUnavailable) && !large: // The application has accepted the generated columns as its own duty.
+		return row, nil
+	default:
+		return answer.Row, answer.Err
+	}
+}

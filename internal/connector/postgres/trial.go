@@ -1,0 +1,141 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// A trial is a SELECT of a row's values, cast to their columns' types. It needs no table of its own, which would depend on the application's types.
+
+var _ side.Trier = (*Side)(nil)
+
+// Try implements side.Trier.
+func (s *Side) Try(ctx context.Context, trials []*side.Trial) error {
+	byTable := map[*record.Table][]*side.Trial{}
+	for _, trial := range trials {
+		byTable[trial.Table] = append(byTable[trial.Table], trial)
+	}
+	return s.pools.gateway.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		if len(trials) == 0 {
+			return conn.Ping(ctx)
+		}
+		for t, some := range byTable {
+			err := s.tryRows(ctx, conn, t, some)
+			if err != nil && (ctx.Err() != nil || conn.Conn().IsClosed()) {
+				return err
+			}
+			for i := 0; err != nil && i < len(some); i++ {
+				some[i].Err = fmt.Errorf("%w: PostgreSQL cannot try a row of table %q: %s", side.ErrUnavailable, t.Name, err.Error())
+			}
+		}
+		return nil
+	})
+}
+
+// tryRows answers the trials of one table.
+func (s *Side) tryRows(ctx context.Context, conn *pgxpool.Conn, t *record.Table, trials []*side.Trial) error {
+	r, err := s.relation(ctx, t)
+	if err != nil {
+		return err
+	}
+	var generations []generation
+	if slices.ContainsFunc(trials, func(trial *side.Trial) bool { return trial.Generate }) {
+		if generations, err = s.generationsOf(ctx, conn, r); err != nil {
+			return err
+		}
+	}
+	refuse := func(trial *side.Trial, err error) bool {
+		trial.Err = fmt.Errorf("%w: %w", side.ErrInvalid, err)
+		return true
+	}
+	_, err = bisect(trials, func(some []*side.Trial) error {
+		queries := make([]query, len(some))
+		for i, trial := range some {
+			if err := queries[i].try(r, trial, generations); err != nil {
+				return err
+			}
+		}
+		return blamingRows(run(ctx, conn, queries...))
+	}, refuse)
+	large := slices.DeleteFunc(slices.Clone(trials), func(trial *side.Trial) bool {
+		return trial.Err != nil || trial.Row.Partial() || !t.MayOverfillIndex(nil, trial.Row)
+	})
+	if err != nil || len(large) == 0 {
+		return err
+	}
+	return tryIndexes(ctx, conn, r, large, refuse)
+}
+
+// generationsOf reads a table's generations once for each definition, since that waits for any lock on the table.
+func (s *Side) generationsOf(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation) ([]generation, error) {
+	if known, ok := s.generations.Load(r.Table); ok {
+		return known.([]generation), nil
+	}
+	generations, err := readGenerations(ctx, conn, r)
+	if err == nil {
+		s.generations.Store(r.Table, generations)
+	}
+	return generations, err
+}
+
+// bindRow adds a row's values. It returns a FROM item t that has each under its column's name, and null for those that the row lacks.
+func (q *query) bindRow(r *catalog.Relation, values []record.Value) (string, error) {
+	columns := make([]string, len(values))
+	for i, v := range values {
+		parameter, err := q.bind(r.Columns[i], v)
+		if err != nil {
+			return "", err
+		}
+		if c := r.Table.Columns[i]; v.State == record.Present && c.HasLiterals() {
+			parameter += "::" + c.Native
+		}
+		columns[i] = parameter + " AS " + r.Columns[i].SQL
+	}
+	return "(SELECT " + list(columns) + ") AS t", nil
+}
+
+// try makes q the statement that gives a trial its answer. Other values than literals are known to be stored as they are.
+func (q *query) try(r *catalog.Relation, trial *side.Trial, generations []generation) error {
+	values := trial.Row.Values(nil, len(r.Columns))
+	given := slices.Clone(values)
+	columns := make([]string, len(values))
+	for i, c := range r.Table.Columns {
+		if columns[i] = "t." + r.Columns[i].SQL; c.Generated {
+			given[i] = record.Value{}
+		}
+	}
+	var computed []int
+	for _, g := range generations {
+		if i := r.Place(g.Column); trial.Generate && i >= 0 && r.Table.Computable(i) {
+			var inputs []string
+			for n, input := range g.Inputs {
+				inputs = append(inputs, fmt.Sprintf("t.%s%s AS %[1]s", catalog.Quote(input), g.Collations[n]))
+			}
+			columns[i] = fmt.Sprintf("(SELECT %s FROM (SELECT %s) AS t) AS %s", g.Expression, list(inputs), r.Columns[i].SQL)
+			computed = append(computed, i)
+		}
+	}
+	q.returns = project(r, func(i int) bool {
+		return given[i].State == record.Present && r.Table.Columns[i].HasLiterals() || slices.Contains(computed, i)
+	}).restyled()
+	q.take = func(row record.Row) error {
+		stored := row.Values(nil, len(values))
+		for _, i := range q.returns.chosen {
+			if r.Table.Columns[i].HasLiterals() && !r.Table.Columns[i].Generated || slices.Contains(computed, i) {
+				values[i] = stored[i]
+			}
+		}
+		trial.Row = record.NewRow(values...)
+		return nil
+	}
+	from, err := q.bindRow(r, given)
+	q.sql = fmt.Sprintf("SELECT %s FROM (SELECT %s FROM %s) AS t", q.returns.list(), list(columns), from)
+	return err
+}

@@ -1,0 +1,78 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// An index limits the size of an entry once it is compressed, and only an index compresses so.
+// A large entry is therefore put in one of its own, in a transaction that is rolled back.
+
+// boundedIndex is an index that limits the size of its entries.
+type boundedIndex struct {
+	Method, Where string
+	// Values are the expressions of an entry, of which the first Keys are searched.
+	Values []string
+	Keys   int
+}
+
+const boundedIndexesQuery = `
+	SELECT amname::text, coalesce(pg_get_expr(indpred, indrelid), 'true'),
+	       ARRAY(SELECT pg_get_indexdef(indexrelid, k, false) FROM generate_series(1, indnatts) AS k), indnkeyatts
+	FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.relam
+	WHERE indrelid = $1 AND indisready AND (amname = 'btree' OR amname = 'gin' AND indclass::oid[] <@ ARRAY(SELECT oid FROM pg_opclass WHERE opcname = 'array_ops'))`
+
+// tryIndexes refuses the whole rows that are too large for an index of their table.
+func tryIndexes(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, trials []*side.Trial, refuse func(*side.Trial, error) bool) error {
+	rows, _ := conn.Query(ctx, boundedIndexesQuery, r.OID)
+	indexes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[boundedIndex])
+	if err != nil {
+		return err
+	}
+	for _, trial := range trials {
+		for i := 0; i < len(indexes) && trial.Err == nil; i++ {
+			if err := indexes[i].try(ctx, conn, r, trial.Row); isBadValue(err) {
+				refuse(trial, err)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (ix boundedIndex) try(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, row record.Row) error {
+	var q query
+	from, err := q.bindRow(r, row.Values(nil, len(r.Columns)))
+	if err != nil {
+		return err
+	}
+	var values, names []string
+	size := "0"
+	for i, value := range ix.Values {
+		values, names = append(values, fmt.Sprintf("%s AS c%d", value, i)), append(names, fmt.Sprint("c", i))
+		size += fmt.Sprintf(" + coalesce(pg_catalog.pg_column_size(c%d), 0)", i)
+	}
+	// OFFSET keeps the server from working out the entry of a row that the index leaves out.
+	entry := fmt.Sprintf("SELECT %s FROM (SELECT * FROM %s WHERE %s OFFSET 0) AS t", list(values), from, ix.Where)
+	fits := false
+	q.sql, q.ifNone = fmt.Sprintf("SELECT FROM (%s) AS entry WHERE %s > %d", entry, size, record.SafeIndexBytes), func() { fits = true }
+	if err := run(ctx, conn, q); err != nil || fits {
+		return err
+	}
+	table := fmt.Sprint("_tidemark.trial_", conn.Conn().PgConn().PID())
+	index := fmt.Sprintf("CREATE INDEX ON %s USING %s (%s)", table, ix.Method, list(names[:ix.Keys]))
+	if len(names) > ix.Keys {
+		index += " INCLUDE (" + list(names[ix.Keys:]) + ")"
+	}
+	err = run(ctx, conn, query{sql: "BEGIN"}, query{sql: silenceTriggers}, query{sql: "CREATE UNLOGGED TABLE " + table + " AS " + entry, args: q.args}, query{sql: index})
+	return errors.Join(err, run(ctx, conn, query{sql: "ROLLBACK"}))
+}
