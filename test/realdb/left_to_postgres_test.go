@@ -1,7 +1,6 @@
 package realdb
 
 import (
-	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 const hiddenSequences = `
@@ -85,8 +83,8 @@ func TestGatewayRefusesMoneyThatCannotComeBack(t *testing.T) {
 	m.cutover()
 	m.expectReply(`"code":"invalid"`, gatewayOp("put", "pay", 3, `"price": "1.5"`)) // the other row has it
 	m.expectReply(`"code":"invalid"`, gatewayOp("put", "pay", 3, `"price": "five"`))
-	m.expectReply(`"code":"invalid"`, `{"op": "delete", "table": "fee", "key": ["8.00"]}`)
-	m.expectReply(`"row":null`, `{"op": "delete", "table": "fee", "key": ["$8.00"]}`)
+	m.expectReply(`"price":"$8.00"`, `{"op": "put", "table": "fee", "key": ["8"]}`)
+	m.expectReply(`[{"row":null},{"row":null}]`, `{"op": "delete", "table": "fee", "key": ["8.00"]}`, `{"op": "get", "table": "fee", "key": ["$8.00"]}`)
 	m.expectReply(`"price":"$2.50"`, gatewayOp("update", "pay", 1, `"price": "2.5"`))
 	m.expectReply(`"prices":[["$1.50"],[null],["$2.00"]]`, prices)
 	m.expectReply(`"code":"invalid"`, gatewayOp("put", "pay", 4, `"prices": ["$1.00", "five"]`))
@@ -94,18 +92,6 @@ func TestGatewayRefusesMoneyThatCannotComeBack(t *testing.T) {
 	m.expectReply(`"list":["$1.50"],"lists":["{$1.50,$2.00}"]`, gatewayOp("put", "pay", 5, `"list": ["1.5"], "lists": ["{$1.50,$2.00}"]`))
 	m.rollback()
 	m.cli.Must("verify", "--full")
-}
-
-func TestGatewayRefusesACompositeThatCannotComeBack(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TYPE pair AS (a int, b int); CREATE TABLE pay (id int PRIMARY KEY, parts pair)"})
-	put := gatewayOp("put", "pay", 1, `"parts": "(1, 2)"`)
-	m.expectReply(`"(1,2)"`, put)
-	m.cutover()
-	var verdict error
-	if reply := m.transact(put); strings.Contains(reply, `"(1, 2)"`) {
-		verdict = fmt.Errorf("MongoDB took a composite that PostgreSQL would reword: %s", reply)
-	}
-	knownbug.Expect(t, "a misspelled literal of a type that only PostgreSQL reads blocks the rollback", "would reword", verdict)
 }
 
 func TestNullInADomainThatTakesNoneIsRefusedOnBothSides(t *testing.T) {
@@ -139,7 +125,7 @@ func TestNullInAnArrayOfADomainThatTakesNoneIsRefusedOnBothSides(t *testing.T) {
 	m.cli.Must("verify", "--full")
 }
 
-func TestLivePostgresRewordsARangeForTheGateway(t *testing.T) {
+func TestRangeIsRewordedForTheGatewayOnBothSides(t *testing.T) {
 	m := migrate(t, setup{schema: "CREATE TABLE stay (id int PRIMARY KEY, slot tstzrange, nights daterange)"})
 	put := gatewayOp("put", "stay", 1, `"slot": "[2027-01-01T09:00:00Z,2027-01-01T10:00:00Z)", "nights": "[2027-01-01,2027-01-03]"`)
 	rare := gatewayOp("put", "stay", 3, `"nights": "[Jan 1 2027,)"`)
@@ -148,11 +134,7 @@ func TestLivePostgresRewordsARangeForTheGateway(t *testing.T) {
 	m.cutover()
 	m.expectReply(`"nights":"[2027-01-01,2027-01-04)"`, gatewayOp("get", "stay", 1, ""))
 	m.expectReply(`"slot":"[\"2027-01-01 09:00:00+00\",\"2027-01-01 10:00:00+00\")","nights":"[2027-01-01,2027-01-04)"`, put)
-	var verdict error
-	if reply := m.transact(rare); strings.Contains(reply, `"code":"invalid"`) {
-		verdict = fmt.Errorf("only PostgreSQL took it: %s", reply)
-	}
-	knownbug.Expect(t, "a range in a rare form gets another answer after the cutover", "as PostgreSQL prints it", verdict)
+	m.expectReply(`"nights":"[2027-01-01,)"`, rare)
 }
 
 func TestFixForAnExcludedDomainThatTakesNoNullEndsTheRefusal(t *testing.T) {

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 const narrowColumns = `
@@ -117,7 +116,7 @@ func TestPutKeepsAGeneratedValueUntilItsInputChanges(t *testing.T) {
 	m.cutover()
 	for _, c := range [][2]string{
 		{`"qty": 3, "note": "b", "total": 15`, `"total":15`}, {`"qty": 3`, `"total":15`}, {`"qty": 3, "total": 0`, `"total":15`},
-		{`"qty": 4, "total": 15`, `"total":null`}, {`"qty": 5, "total": 25`, `"total":25`},
+		{`"qty": 4, "total": 15`, `"total":20`}, {`"qty": 5, "total": 25`, `"total":25`},
 	} {
 		m.expectReply(c[1], gatewayOp("put", "line", 1, c[0]))
 	}
@@ -134,11 +133,7 @@ func TestPutStoresNoWrongGeneratedValue(t *testing.T) {
 	m.cutover()
 	m.expectReply(`"twice":2`, put)
 
-	var verdict error
-	if reply := m.transact(gatewayOp("put", "narrow", 2, `"twice": 7`)); strings.Contains(reply, `"twice":7`) || strings.Contains(reply, "error") {
-		verdict = fmt.Errorf("a put of a new row with a value for a generated column gave %s", reply)
-	}
-	knownbug.Expect(t, "MongoDB stores whatever a put gives for a generated column whose inputs are new", `"twice":7`, verdict)
+	m.expectReply(`"twice":4`, gatewayOp("put", "narrow", 2, `"twice": 7`))
 }
 
 func TestValidatorTakesJustTheValuesThatComeBack(t *testing.T) {
@@ -224,8 +219,8 @@ func TestGatewayRefusesARangeThatCannotComeBack(t *testing.T) {
 		CREATE FUNCTION printed(given text, type text) RETURNS text LANGUAGE plpgsql SET timezone = UTC AS $$
 		DECLARE back text;
 		BEGIN EXECUTE format('SELECT concat(%L::%I)', given, type) INTO back; RETURN back; EXCEPTION WHEN data_exception THEN RETURN NULL; END$$`})
-	// The gateway may refuse these where PostgreSQL would reword them.
-	rare := regexp.MustCompile(`^(cidr|char|xid8) |(?i:infinity)|NaN|EMPTY|BC|10000-|^tsrange .*2027-01-01[^ T]|1234567|^tstzrange .*:00"|^money \(`)
+	// Either side's gateway may refuse these where PostgreSQL would reword them.
+	rare := regexp.MustCompile(`^(cidr|char|xid8) `)
 	m.cutover()
 	for column, texts := range map[string][]string{
 		"int4range": ranges("-1", "5", "05", " +6", "2147483647", "2147483648"),

@@ -106,7 +106,7 @@ func TestGatewayGivesNoOutdatedGeneratedValue(t *testing.T) {
 		INSERT INTO line VALUES (1, 5)`})
 	m.cutover()
 	m.wantReply(`{"op": "update", "table": "line", "key": [1], "values": {"note": "x"}}`, `"twice":10`)
-	m.wantReply(`{"op": "add", "table": "line", "key": [1], "values": {"n": 1}}`, `"twice":null`)
+	m.wantReply(`{"op": "add", "table": "line", "key": [1], "values": {"n": 1}}`, `"twice":12`)
 	m.rollback()
 	m.cutover()
 	m.wantReply(`{"op": "get", "table": "line", "key": [1]}`, `"twice":12`)

@@ -10,21 +10,26 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/role/local"
-	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestAlwaysIdentityGetsOneAnswerOnBothSides(t *testing.T) {
-	const invalid = `"code":"invalid"`
-	m := migrate(t, setup{schema: "CREATE TABLE pay (id int PRIMARY KEY, n int GENERATED ALWAYS AS IDENTITY); INSERT INTO pay VALUES (1)"})
-	update := gatewayOp("update", "pay", 1, `"n": 7`)
-	m.awaitReply(invalid, update)
-	m.cutover()
-	var verdict error
-	if reply := m.transact(update); !strings.Contains(reply, invalid) {
-		verdict = fmt.Errorf("MongoDB answered %s", reply)
+	m := migrate(t, setup{schema: `CREATE TABLE pay (id int PRIMARY KEY, n int GENERATED ALWAYS AS IDENTITY); INSERT INTO pay VALUES (1);
+		CREATE TABLE fee (id int PRIMARY KEY, n int GENERATED ALWAYS AS IDENTITY, note text); INSERT INTO fee VALUES (1)`})
+	ask := func(newID int) {
+		for _, table := range []string{"pay", "fee"} {
+			m.expectReply(`"code":"invalid"`, gatewayOp("update", table, 1, `"n": 7`))
+			m.expectReply(`"code":"invalid"`, gatewayOp("add", table, 1, `"n": 7`))
+			m.expectReply(`"n":1`, gatewayOp("put", table, 1, `"n": 7`))
+			m.expectReply(`"n":70`, gatewayOp("put", table, newID, `"n": 70`))
+		}
 	}
-	knownbug.Expect(t, "only PostgreSQL keeps the gateway from changing an identity", `"n":7`, verdict)
+	m.awaitReply(`"side":"source"`, gatewayOp("get", "pay", 1, ""))
+	ask(2)
+	m.cutover()
+	ask(3)
+	m.rollback()
+	m.cli.Must("verify", "--full")
 }
 
 func TestNumberReadsTheSameOnceItsColumnHasNoScale(t *testing.T) {
@@ -56,33 +61,46 @@ func TestDriversNumberIsMendedWhenItsColumnLosesItsScaleAfterARollback(t *testin
 }
 
 func TestTextTooLongForAnIndexGetsOneAnswerOnBothSides(t *testing.T) {
-	const invalid = `"code":"invalid"`
-	m := migrate(t, setup{schema: "CREATE TABLE pay (id int PRIMARY KEY, note text); CREATE INDEX ON pay (note)"})
+	m := migrate(t, setup{schema: `CREATE TABLE pay (id int PRIMARY KEY, note text, a text, b text, mail text, gone bool, tags text[], doc jsonb, free text);
+		CREATE INDEX ON pay (note); CREATE INDEX ON pay (a, b); CREATE INDEX ON pay (lower(mail)) WHERE gone IS NULL;
+		CREATE INDEX ON pay USING gin (tags); CREATE INDEX ON pay ((doc ->> 'ref')); CREATE TABLE named (k text PRIMARY KEY)`})
 	noise := make([]byte, 3000) // which does not compress
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
-	put := gatewayOp("put", "pay", 1, fmt.Sprintf(`"note": %q`, base64.StdEncoding.EncodeToString(noise)))
-	m.awaitReply("54000", put)
-	m.cutover()
-	var verdict error
-	if reply := m.transact(put); !strings.Contains(reply, invalid) {
-		verdict = fmt.Errorf("MongoDB answered %.300s", reply)
+	long := base64.StdEncoding.EncodeToString(noise)
+	const refused, taken = "54000", `"results"`
+	ask := func(id int) {
+		for _, c := range [][3]string{
+			{"put", `"note": "LONG"`, refused}, {"put", `"note": "` + strings.Repeat("ab", 20000) + `"`, taken}, {"put", `"free": "LONG"`, taken},
+			{"update", `"note": "LONG"`, refused}, {"update", `"a": "` + long[:1800] + `"`, taken}, {"update", `"b": "` + long[1800:3600] + `"`, refused},
+		} {
+			m.expectReply(c[2], gatewayOp(c[0], "pay", id, strings.ReplaceAll(c[1], "LONG", long)))
+		}
+		m.expectReply(refused, fmt.Sprintf(`{"op": "put", "table": "named", "key": [%q]}`, long[:3500]))
 	}
-	knownbug.Expect(t, "only PostgreSQL refuses a value that is too long for its index", `"results"`, verdict)
+	m.awaitReply(`"side":"source"`, gatewayOp("get", "pay", 1, ""))
+	ask(1)
+	m.cutover()
+	ask(2)
+	m.rollback()
+	m.wantRows("SELECT count(*) FROM pg_class WHERE relname LIKE 'trial%'", "(0)")
 }
 
 func TestGatewayTakesANumberForAColumnThatWasJustWidened(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TABLE pay (id int PRIMARY KEY, n int)"})
+	m := migrate(t, setup{schema: "CREATE TABLE pay (id int PRIMARY KEY, n int, amount numeric(6,2), memo varchar(3))"})
 	m.awaitReply(`"side":"source"`, gatewayOp("put", "pay", 1, `"n": 1`))
-	m.onControlNodes((*local.Node).Pause) // so that the change is not followed yet
-	defer m.onControlNodes((*local.Node).Resume)
-	m.sql("ALTER TABLE pay ALTER n TYPE bigint")
-	var verdict error
-	clitest.Eventually(t, "a final answer", func() bool {
-		reply := m.transact(gatewayOp("put", "pay", 1, `"n": 3000000000`))
-		if strings.Contains(reply, `"code":"invalid"`) {
-			verdict = fmt.Errorf("the gateway answered %s", reply)
-		}
-		return verdict != nil || strings.Contains(reply, `"results"`)
-	})
-	knownbug.Expect(t, "the gateway judges a number by its column's former type", "range", verdict)
+	// unfollowed makes a change that the plan has yet to follow, and sends a put that needs it.
+	unfollowed := func(change, values, want string) {
+		m.onControlNodes((*local.Node).Pause)
+		defer m.onControlNodes((*local.Node).Resume)
+		put := gatewayOp("put", "pay", 1, values)
+		m.expectReply(`"code":"invalid"`, put)
+		m.sql("ALTER TABLE pay " + change)
+		m.expectReply(want, put)
+		m.expectReply(`"code":"invalid"`, gatewayOp("put", "pay", 1, `"n": 1e30`))
+	}
+	unfollowed("ALTER n TYPE bigint, ALTER amount TYPE numeric, ADD extra int", `"n": 3000000000, "amount": "1.234", "extra": 1`, `"results"`)
+	m.awaitSchema()
+	m.cutover()
+	unfollowed("ALTER memo TYPE varchar(9)", `"memo": "rent"`, `"code":"unavailable"`)
+	m.awaitReply(`"memo":"rent"`, gatewayOp("put", "pay", 1, `"memo": "rent"`))
 }

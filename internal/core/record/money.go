@@ -1,7 +1,6 @@
 package record
 
 import (
-	"bytes"
 	"fmt"
 	"math/big"
 	"regexp"
@@ -12,34 +11,23 @@ var (
 	// dollarLocales print money as C does. Only the server knows how another does.
 	dollarLocales = regexp.MustCompile(`^(|C|POSIX|en_US)(\.|$)`)
 	plainMoney    = regexp.MustCompile(`^(-?)\$?(\d[\d,]{0,30})(?:\.(\d*))?$`)
-
-	errMoney = fmt.Errorf(`%w: write money that the type can hold, in the style of "-$1,234.50"`, ErrReworded)
 )
 
-// ConformMoney returns a value of one of the table's columns as PostgreSQL would store it, if that is money, or an array of it, in a locale whose form is known.
-// A key must be in that form already, since it would otherwise name two rows.
-func (t *Table) ConformMoney(c *Column, v Value, inKey bool) (Value, error) {
-	if c.Type != Literal && c.Element != Literal || v.State != Present || c.declared().head != "money" || !dollarLocales.MatchString(t.MoneyLocale) {
-		return v, nil
+// ConformMoney returns a value of one of the table's columns as PostgreSQL would store it, if that is money, or an array of it, in a locale and a form that are known.
+func (t *Table) ConformMoney(c *Column, v Value) Value {
+	if !c.HasLiterals() || v.State != Present || c.declared().head != "money" || !dollarLocales.MatchString(t.MoneyLocale) {
+		return v
 	}
-	var err error
 	conform := func(_ *Column, amount Value) Value {
-		if amount.State != Present {
-			return amount
+		if printed := printMoney(amount.Bytes); printed != nil {
+			return ValueOf(printed)
 		}
-		printed := printMoney(amount.Bytes)
-		if printed == nil || inKey && !bytes.Equal(printed, amount.Bytes) {
-			err = c.fault(errMoney)
-			return amount
-		}
-		return ValueOf(printed)
+		return amount
 	}
 	if c.Type == Array {
-		v = c.mapElements(v, conform)
-	} else {
-		v = conform(c, v)
+		return c.mapElements(v, conform)
 	}
-	return v, err
+	return conform(c, v)
 }
 
 // printMoney rounds half a cent away from zero. It returns nil for a form that it does not read, or an amount that does not fit.

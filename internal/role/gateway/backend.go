@@ -61,6 +61,10 @@ type backend struct {
 	side        side.Side
 	queues      queues
 
+	// source, if set, answers a target's trials. silent is why a source's last question failed, until it answers again.
+	source atomic.Pointer[backend]
+	silent atomic.Pointer[error]
+
 	inUse  sync.RWMutex
 	closed bool
 }
@@ -207,6 +211,9 @@ func (b *backend) call(execute executor, txns []side.Txn, roomBytes int) []side.
 	}
 	ctx, cancel := context.WithTimeout(side.WithRoom(b.gateway.life, roomBytes), executeTimeout)
 	defer cancel()
+	if source := b.source.Load(); source != nil {
+		ctx = side.WithTrier(ctx, source.try)
+	}
 	outcomes := execute(ctx, b.attempts.known(), txns)
 	for i := range outcomes {
 		if refused, ok := errors.AsType[*side.FencedError](outcomes[i].Err); ok {

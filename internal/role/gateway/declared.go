@@ -16,8 +16,8 @@ func (v *view) mayReachPostgres(table *record.Table) bool {
 	return table.Columns[0].Native != "" && !v.moved[table] && (v.tables[table.Name] != table || v.sides[side.Source] != nil)
 }
 
-// holdToDeclared brings an op's values to their columns' form. If checked, it refuses what PostgreSQL would refuse or alter,
-// so that the op gets one answer whichever side is live, but for a rare form of a range or of money, which a live PostgreSQL may reword. A key that is too long or too fine may still be read or deleted: no row has it.
+// holdToDeclared brings an op's values to their columns' form. If checked, it refuses what PostgreSQL would refuse or alter, and notes what only
+// PostgreSQL can judge, so that the op gets one answer whichever side is live. A key that is too long or too fine may still be read or deleted: no row has it.
 func (t *txn) holdToDeclared(at int, checked bool) error {
 	op := t.ops[at]
 	table := op.Table
@@ -29,51 +29,62 @@ func (t *txn) holdToDeclared(at int, checked bool) error {
 	if err != nil {
 		return err
 	}
+	whole := op.Kind == record.Put || op.Kind == record.Insert
+	doubted := whole && table.MayOverfillIndex(nil, op.Row)
 	for i := 0; checked && i < len(key); i++ {
 		c := &table.Columns[table.Key[i]]
 		if err := t.checkDeclared(c, key[i], op.Row != nil); err != nil {
 			return fmt.Errorf("key: %w", err)
 		}
-		if _, err := table.ConformMoney(c, key[i], true); err != nil {
-			t.unfit = cmp.Or(t.unfit, err)
-		}
+		doubted = doubted || table.Doubts(c, key[i], whole)
 	}
-	if op.Row == nil {
-		return nil
+	var values []record.Value
+	if op.Row != nil {
+		values = op.Row.Values(space[:0], len(table.Columns))
 	}
-	values, altered := op.Row.Values(space[:0], len(table.Columns)), false
+	altered := false
 	for i, given := range values {
 		c := &table.Columns[i]
 		inKey := slices.Contains(table.Key, i)
-		if values[i], err = table.ConformMoney(c, c.Conform(given, inKey), inKey); checked {
-			t.unfit = cmp.Or(t.unfit, err)
+		if values[i] = c.Conform(given, inKey); !inKey {
+			values[i] = table.ConformMoney(c, values[i])
 		}
 		if altered = altered || !bytes.Equal(values[i].Bytes, given.Bytes); !checked {
 			continue
 		}
-		if c.Generated && given.State != record.Unchanged && (op.Kind == record.Update || op.Kind == record.Add) {
+		if named := given.State != record.Unchanged && !whole; named && c.Generated {
 			return fmt.Errorf("column %q is generated: leave it out", c.Name)
+		} else if named && c.AlwaysIdentity {
+			t.unfit = cmp.Or(t.unfit, fmt.Errorf("column %q is generated always, as an identity: leave it out", c.Name))
 		}
-		if err := t.checkDeclared(c, values[i], true); errors.Is(err, record.ErrReworded) {
-			t.unfit = cmp.Or(t.unfit, err)
-		} else if err != nil {
+		if err := t.checkDeclared(c, values[i], true); err != nil {
 			return err
 		}
+		doubted = doubted || !c.Generated && table.Doubts(c, values[i], true)
 	}
 	if altered {
-		if t.conformed == nil {
-			t.conformed = map[int]record.Row{}
-		}
-		t.conformed[at] = record.NewRow(values...)
-		t.opsBytes += len(t.conformed[at])
+		op.Row = record.NewRow(values...)
+		t.conform(at, op)
+		t.opsBytes += len(op.Row)
+	}
+	if checked && doubted {
+		t.doubted = append(t.doubted, at)
 	}
 	return nil
+}
+
+// conform has the target get op in place of the one that was given.
+func (t *txn) conform(at int, op record.Op) {
+	if t.conformed == nil {
+		t.conformed = map[int]record.Op{}
+	}
+	t.conformed[at] = op
 }
 
 // checkDeclared returns a refusal that holds on either side. It notes one that PostgreSQL would make by itself.
 func (t *txn) checkDeclared(c *record.Column, v record.Value, written bool) error {
 	err := c.CheckDeclared(v)
-	if !written && errors.Is(err, record.ErrBeyondColumn) {
+	if !written && errors.Is(err, record.ErrBeyondColumn) || errors.Is(err, record.ErrReworded) {
 		return nil
 	} else if err != nil && !errors.Is(err, record.ErrTooWide) {
 		return err
@@ -90,8 +101,8 @@ func (t *txn) readyFor(role side.Role) error {
 	if len(t.conformed) > 0 {
 		t.ops = slices.Clone(t.given)
 	}
-	for at, row := range t.conformed {
-		t.ops[at].Row = row
+	for at, op := range t.conformed {
+		t.ops[at] = op
 	}
 	return t.unfit
 }

@@ -30,7 +30,7 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 		return wire.Errorf(wire.CodeTooLarge, "the transaction has %d ops, and the limit is %d", count, wire.MaxOps)
 	}
 	t.view, t.ops, t.migrated, t.others, t.missing = nil, make(side.Txn, count), false, false, ""
-	t.opsBytes, t.moved, t.aborted, t.unfit, t.conformed = 0, false, nil, nil, nil
+	t.opsBytes, t.moved, t.aborted, t.unfit, t.conformed, t.doubted, t.misfit = 0, false, nil, nil, nil, nil, nil
 	apart := false
 	for i := 0; i < count && !d.Broken(); i++ {
 		kind, name := d.Number(), d.Bytes()
@@ -50,12 +50,20 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 			return nil
 		}
 		t.ops[i] = record.Op{Kind: record.OpKind(kind), Table: table}
+		rest, wasFit := d, t.unfit == nil
 		err := decodeOp(&d, &t.ops[i])
 		if err == nil {
 			err = t.holdToDeclared(i, v.mayReachPostgres(table))
 		}
+		var refusal *wire.Error
 		if err != nil && !d.Broken() {
-			return badRequest(fmt.Errorf("ops[%d]: %w", i, err))
+			refusal = badRequest(fmt.Errorf("ops[%d]: %w", i, err))
+		}
+		if (refusal != nil || wasFit && t.unfit != nil) && v.tables[table.Name] == table && v.mayReachPostgres(table) {
+			t.misfit = &misfit{view: v, op: t.ops[i], rest: rest, refusal: refusal}
+		}
+		if refusal != nil {
+			return refusal
 		}
 		if t.opsBytes += len(t.ops[i].Key) + len(t.ops[i].Row); t.opsBytes > side.MaxTxnBytes {
 			return wire.Errorf(wire.CodeTooLarge, "the transaction's rows are over the limit of %d MiB", side.MaxTxnBytes>>20)

@@ -11,13 +11,14 @@
 // A transaction belongs to one place at a time, and so needs no lock:
 //
 //	submit ─► dispatch ─► a backend's batcher ─► settle ─► finish
-//	            ▲  └─► the catalog's batcher ─┐     │
+//	            ▲  └─► a question's batcher ──┐     │
 //	            ├─────────────────────────────┘     │
 //	            └────────────── hold ◄──────────────┘
 package gateway
 
 import (
 	"context"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -62,7 +63,9 @@ type gateway struct {
 	// home is nil if Source is empty.
 	home    *backend
 	catalog *catalog
-	view    atomic.Pointer[view]
+	// trials and rechecks have the transactions that wait for the source's word.
+	trials, rechecks *batcher
+	view             atomic.Pointer[view]
 	// adopting is held to replace view.
 	adopting sync.Mutex
 	routes   *routes
@@ -87,6 +90,8 @@ func Run(ctx context.Context, config Config) error {
 	defer stop()
 	g.heldReads.gateway, g.heldWrites.gateway = g, g
 	g.catalog, g.meter = newCatalog(g), newMeter(g)
+	g.trials = &batcher{run: g.runTrials, most: questionsInFlight, backlog: backlog{least: math.MaxInt}}
+	g.rechecks = &batcher{run: g.runRechecks, most: questionsInFlight, backlog: backlog{least: math.MaxInt}}
 	g.view.Store(&view{})
 	if config.Source != "" {
 		g.home = g.newBackend(side.Source, side.Config{URL: config.Source, Place: witness.HomePlace}, nil)

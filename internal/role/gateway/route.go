@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -193,6 +194,9 @@ func (g *gateway) newView(ctx context.Context, route api.Route, p *plan.Plan, ol
 	default:
 		for _, role := range []side.Role{side.Source, side.Target} {
 			v.sides[role] = g.newBackend(role, p.Config(role), v.attempts)
+		}
+		if slices.ContainsFunc(p.Tables, v.mayReachPostgres) {
+			v.sides[side.Target].source.Store(v.sides[side.Source])
 		}
 	}
 	g.addMoved(v)

@@ -42,10 +42,14 @@ type txn struct {
 	// missing names a table that the catalog has to look up.
 	missing string
 	// The plan hears of a wider column or a new label seconds late, so the source judges the ops as they were given.
-	// The target gets the rows in conformed in place of theirs, or else unfit says why it may not take them.
+	// The target gets the ops in conformed in place of theirs, or else unfit says why it may not take them.
 	given     side.Txn
-	conformed map[int]record.Row
+	conformed map[int]record.Op
 	unfit     error
+	// doubted has the ops that the source must try before the target gets them.
+	doubted []int
+	// misfit is the op that was refused, until the source has been asked whether its table has changed.
+	misfit *misfit
 	// verdict is a refusal that holds if the side taken to be live is so. The ops are then a read that asks.
 	verdict *wire.Error
 
@@ -106,7 +110,9 @@ func (g *gateway) dispatch(txns ...*txn) {
 // place returns the queue for a transaction, or deals with it and returns nil.
 func (g *gateway) place(v *view, t *txn) *batcher {
 	if t.view != v || t.aborted != nil { // such tables change within a view
-		if err := g.decode(v, t); err != nil {
+		if err := g.decode(v, t); err != nil && t.misfit != nil && t.misfit.refusal == err {
+			return g.rechecks
+		} else if err != nil {
 			g.finish(t, err)
 			return nil
 		}
@@ -115,7 +121,11 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 		}
 	}
 	b := g.backendFor(v, t)
-	if t.verdict = g.judge(v, t, b); t.verdict != nil {
+	t.verdict = g.judge(v, t, b)
+	if queue := g.question(v, t); queue != nil && b == v.sides[side.Target] {
+		return queue
+	}
+	if t.verdict != nil {
 		switch {
 		case v.asksHome(t):
 			t.ops = readOf(t.given, func(table *record.Table) bool { return v.tables[table.Name] == nil })
