@@ -34,6 +34,7 @@ var endpoints = []endpoint{
 	byLeader(api.Check, transport.Operator, whole, (*leader.Leader).Check),
 	byLeader(api.Start, transport.Operator, whole, (*leader.Leader).Start),
 	byLeader(api.GetStatus, transport.Operator, reporter, (*status.Reporter).Status),
+	byLeader(api.Barrier, transport.Operator, whole, (*leader.Leader).Barrier),
 	byLeader(api.Verify, transport.Operator, whole, (*leader.Leader).Verify),
 	byLeader(api.Repair, transport.Operator, whole, (*leader.Leader).Repair),
 	byLeader(api.Mismatches, transport.Operator, keeper, (*drift.Keeper).Mismatches),

@@ -19,6 +19,7 @@ const openTimeout = 15 * time.Second
 // Connections keeps both sides open on one control node, whether it leads or not.
 type Connections struct {
 	Records *records.Records
+	Rounds  Rounds
 
 	plain side.Opener
 	lock  chansync.Lock

@@ -108,7 +108,9 @@ func (c *Connections) repeat(ctx context.Context, role side.Role, interval time.
 	var alone sync.WaitGroup
 	defer alone.Wait()
 	alone.Go(func() { c.whileUnopened(ctx, role, interval, round) })
-	for retry.Sleep(ctx, interval) == nil {
+	loop := c.Rounds.Join(what)
+	defer loop.Leave()
+	for loop.Next(ctx, interval) == nil {
 		if now, err := c.Situation(ctx); err == nil && now.State.Stage == plan.Running {
 			round(ctx, now)
 		}

@@ -41,6 +41,7 @@ type Term struct {
 	Board    *schedule.Board
 	Notices  *Notices
 	Progress *Progress
+	Rounds   *Rounds
 	// Open opens a side apart from those of the Situation.
 	Open side.Opener
 
@@ -60,8 +61,8 @@ func NewTerm(ctx context.Context, connections *Connections, term *records.Term) 
 	}
 	return &Term{
 		Term: term, Board: schedule.NewBoard(term.Number, saved), Open: connections.Open, connections: connections, saving: chansync.NewLock(),
-		Progress: &Progress{work: map[any]*tracked{}},
-		Notices:  &Notices{failed: map[string]notice{}, blocked: map[string][]string{}},
+		Progress: &Progress{work: map[any]*tracked{}}, Rounds: &connections.Rounds,
+		Notices: &Notices{failed: map[string]notice{}, blocked: map[string][]string{}},
 	}, nil
 }
 
@@ -95,8 +96,10 @@ func (t *Term) Running(ctx context.Context) (schedule.Situation, error) {
 
 // Every does a duty over and over while a migration is running.
 func (t *Term) Every(ctx context.Context, interval time.Duration, what string, duty func(context.Context, schedule.Situation) error) {
+	loop := t.Rounds.Join(what)
 	t.Go(func() {
-		for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; {
+		defer loop.Leave()
+		for pause := time.Duration(0); loop.Next(ctx, pause) == nil; {
 			now, err := t.Situation(ctx)
 			if pause = Tick / 4; err != nil || now.State.Stage != plan.Running {
 				t.Keep(ctx, what, nil)

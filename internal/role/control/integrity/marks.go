@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/witness"
@@ -43,8 +42,11 @@ func (g *Guard) TradeMarks(_ context.Context, heard witness.Knowledge) (witness.
 }
 
 func (g *Guard) keepMarks(ctx context.Context) {
-	for retry.Sleep(ctx, marksInterval) == nil {
-		g.term.Note(ctx, "save the engines' marks", g.saveMarks(ctx))
+	const what = "save the engines' marks"
+	loop := g.term.Rounds.Join(what)
+	defer loop.Leave()
+	for loop.Next(ctx, marksInterval) == nil {
+		g.term.Note(ctx, what, g.saveMarks(ctx))
 	}
 }
 

@@ -37,6 +37,8 @@ type Leader struct {
 	rehearser *rehearsal.Rehearser
 	jobs      *jobs.Runner
 	faults    chan schedule.Fault
+	// started is closed once every duty has been.
+	started chan struct{}
 	// handedOut belongs to the duty that hands out work.
 	handedOut time.Time
 	// preparing keeps an abort from cleaning up ahead of the start that it cuts short.
@@ -53,7 +55,7 @@ func New(ctx context.Context, connections *duty.Connections, stored *records.Ter
 		return nil, err
 	}
 	l := &Leader{
-		term: term, Foreign: foreign.New(term), governor: governor.New(term), rehearser: rehearsal.New(term),
+		term: term, Foreign: foreign.New(term), governor: governor.New(term), rehearser: rehearsal.New(term), started: make(chan struct{}),
 		faults: make(chan schedule.Fault, waitingFaults), preparing: chansync.NewLock(), inspecting: chansync.NewLock(),
 	}
 	if l.Drift, err = drift.New(ctx, term); err != nil {
@@ -79,6 +81,7 @@ func (l *Leader) Run(ctx context.Context) {
 	l.term.Every(ctx, doubtInterval, "reach the sides", l.settleDoubts)
 	l.term.Go(func() { l.handleFaults(ctx) })
 	l.term.Go(func() { l.follow(ctx) })
+	close(l.started)
 	l.drive(ctx)
 }
 

@@ -26,6 +26,8 @@ const (
 type Rehearser struct {
 	term      *duty.Term
 	rehearsed atomic.Pointer[outcome]
+	// barriers is how many the duty has seen.
+	barriers uint64
 }
 
 // New returns a term's rehearser.
@@ -99,7 +101,9 @@ func (r *Rehearser) keepRehearsing(ctx context.Context, now schedule.Situation) 
 	if len(r.Risks(now.State)) > 0 { // The operator may be removing their cause.
 		interval = time.Second
 	}
-	if r.rehearsedWithin(now, interval) {
+	if barriers := r.term.Rounds.Calls(); barriers != r.barriers {
+		r.barriers = barriers
+	} else if r.rehearsedWithin(now, interval) {
 		return nil
 	}
 	err := r.rehearse(ctx, now)

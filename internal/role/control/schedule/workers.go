@@ -33,6 +33,8 @@ type worker struct {
 	questions      []api.Question
 	// watches counts the feeds that watch.
 	watches, reportedTasks int
+	// revision is that of the state which the worker has.
+	revision int64
 	// ready says that the worker has the sides open.
 	ready bool
 	// reserved says that it is kept for feeds.
@@ -57,7 +59,7 @@ func (b *Board) greet(report api.Report) *worker {
 		b.release(w)
 	}
 	w.instance, w.slots, w.heard, w.lost = report.Instance, report.Slots, time.Now(), false
-	w.reportedTasks, w.ready = len(report.Tasks), !report.Opening
+	w.reportedTasks, w.ready, w.revision = len(report.Tasks), !report.Opening, report.StateRevision
 	return w
 }
 
@@ -93,6 +95,20 @@ func (b *Board) present() []*worker {
 	}
 	slices.SortFunc(present, func(v, w *worker) int { return cmp.Compare(v.name, w.name) })
 	return present
+}
+
+// Behind names the workers that are present, and lack a revision of the state or have yet to open a running migration's sides.
+func (b *Board) Behind(revision int64) (names []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, w := range b.present() {
+		// Only a running migration's workers are ever lost.
+		silent := time.Since(w.heard) > b.interval()+silenceLimit
+		if running := b.State.Stage == plan.Running; running && !w.ready || w.revision < revision && (running || !silent) {
+			names = append(names, w.name)
+		}
+	}
+	return names
 }
 
 // Workers lists the workers, and counts the slots of those that are present.
