@@ -18,7 +18,6 @@ import (
 )
 
 // runDrill runs this program on the tests' build of Tidemark, and returns the record of a run that passed.
-// It lets two documented misses through, for which the program itself fails: a fault causes them only by chance.
 func runDrill(t *testing.T, cores float64, args ...string) *history.History {
 	t.Helper()
 	h, _ := runDrillBut(t, cores, nil, args...)
@@ -47,9 +46,6 @@ func runDrillBut(t *testing.T, cores float64, left []string, args ...string) (h 
 			delete(found, check)
 		}
 		if verdict != nil && len(found) == 0 {
-			err = nil
-		} else if len(found) > 0 && h.PassesButForKnownMisses() {
-			t.Log("KNOWN MISS: payments waited too long for a frozen primary of MongoDB; see docs/guarantees.md")
 			err = nil
 		}
 	}
@@ -94,9 +90,10 @@ func wantFault(t *testing.T, h *history.History, kind string, role node.Role, ph
 	}
 }
 
+// The one step that is known to need the config servers' primary has the next test.
 func TestShortRunOnPostgresAndShardedMongoDB(t *testing.T) {
 	t.Parallel()
-	h := runDrill(t, 6, shortRun("-switches", "6", "-etcd", "-standby", "-first-rollbacks", "pause (primary|config server)")...)
+	h := runDrill(t, 6, shortRun("-switches", "6", "-etcd", "-standby", "-spare-roles", "-first-rollbacks", "pause (primary|config server)")...)
 	wantFault(t, h, "pause", primary, "rollback")
 	wantFault(t, h, "pause", config, "rollback")
 	if h.Committed() < 1 || len(h.Faults) < 9 || len(h.Payments) == 0 || len(h.Planted) == 0 {
@@ -104,13 +101,17 @@ func TestShortRunOnPostgresAndShardedMongoDB(t *testing.T) {
 	}
 }
 
-// Only the limits on waiting may be missed. Every answer must be right.
+// The primary is frozen within a cutover's change of roles, and at any moment of a rollback. Only the limits on
+// waiting may be missed, and only by as long as a router was seen to lack the config servers. Every answer must be right.
 func TestSwitchThatLosesTheConfigPrimaryKeepsPaymentsGoing(t *testing.T) {
 	t.Parallel()
 	h, verdict := runDrillBut(t, 5, []string{"write pause", "application's wait"},
 		shortRun("-shards", "1", "-switches", "1", "-only", "kill gateway", "-first-rollbacks", "pause config server", "-scene", "config-in-opening")...)
 	wantFault(t, h, "pause", config, "cutover")
 	wantFault(t, h, "pause", config, "rollback")
+	if found := h.CheckBeyondRights(); len(found) > 0 {
+		t.Errorf("the wait for the config servers does not explain %q", found)
+	}
 	knownbug.Expect(t, "a switch waits for the config servers' failover", "longer than the databases were out, under pause config server (cutover decided)", verdict)
 }
 

@@ -377,8 +377,19 @@ func (s *siege) duringSwitch(ctx context.Context, to side.Role, begin, _ func(),
 	} else if !early {
 		s.switchTime = time.Since(seen)
 	}
+	phase := verbOf(to) + " " + moment
+	if s.spareRoles && f.Role == string(config) {
+		// A rollback changes the roles before its decision. A cutover does so last, as does a rollback that is given up.
+		until(func() bool { return s.load.Live() == side.Source && to == side.Source })
+		if phase = verbOf(to) + " decided"; s.load.Live() == side.Target {
+			phase, to, err = verbOf(to)+" ended", "", s.awaitRecovery(ctx)
+		}
+	}
+	if err != nil {
+		return err
+	}
 	defer s.watchOutages(ctx, f, to)()
-	return s.suffer(ctx, f, verbOf(to)+" "+moment, func() { s.hold(ctx, f, done, time.Second) }, s.recover)
+	return s.suffer(ctx, f, phase, func() { s.hold(ctx, f, done, time.Second) }, s.recover)
 }
 
 func (s *siege) afterAbort(ctx context.Context) error { return retry.Sleep(ctx, time.Second) }

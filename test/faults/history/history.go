@@ -275,8 +275,8 @@ type History struct {
 	Outages  []Outage
 	Planted  []Planted
 
-	// lenient excuses the misses that docs/guarantees.md lists.
-	lenient bool
+	// rightsCount is set only by CheckBeyondRights.
+	rightsCount bool
 }
 
 // Read reads a record.

@@ -156,19 +156,21 @@ func TestAPreparedTransactionExcusesAWaitBesideIt(t *testing.T) {
 func TestTheWaitForTheConfigServersIsToldFromOtherFailures(t *testing.T) {
 	for end, known := range map[time.Duration]bool{12: false, 18: true} {
 		h := bank()
-		if waitOnTarget(Rights, between(10, end))(h); h.PassesButForKnownMisses() != known || len(h.Check()) == 0 {
+		if waitOnTarget(Rights, between(10, end))(h); (len(h.CheckBeyondRights()) == 0) != known || len(h.Check()) == 0 {
 			t.Errorf("with the config servers lacking until %d s: want %v, found %q", end, known, h.Check())
 		}
-		if h.Totals[0].Sum = 5; h.PassesButForKnownMisses() {
+		if h.Totals[0].Sum = 5; len(h.CheckBeyondRights()) == 0 {
 			t.Error("a wrong balance passes")
 		}
 	}
 }
 
-func TestAPreparedTransactionExcusesNoMoreThanMongoDBAloneTakes(t *testing.T) {
-	h := bank()
-	waitOnTarget(Prepared, between(1, 30))(h)
-	if h.Payments[0].Span = between(1, 30); h.Check()["application's wait"] == nil || !h.PassesButForKnownMisses() {
-		t.Errorf("found %q", h.Check())
+func TestAPreparedTransactionExcusesOnlyTheTimeForWhichItWasSeen(t *testing.T) {
+	for end, excused := range map[time.Duration]bool{24: false, 25: true} {
+		h := bank()
+		waitOnTarget(Prepared, between(1, end))(h)
+		if h.Payments[0].Span = between(1, 30); (h.Check()["application's wait"] == nil) != excused {
+			t.Errorf("with a transaction prepared until %d s: found %q", end, h.Check())
+		}
 	}
 }

@@ -23,26 +23,17 @@ type Outage struct {
 // The causes of outages that the drill sees on MongoDB's servers.
 const (
 	// Prepared is part of MongoDB's own failover, which the twin meets only by chance. It is never a transaction of the migration's.
+	// With no Tidemark, one stays prepared for as long as a shard's former primary stays frozen.
 	Prepared = "an application's transaction stayed prepared on the live side"
 	// Rights excuses nothing: an application that is in no switch would not have waited.
 	Rights = "a router lacked the config servers in a switch"
 )
 
-// longestPrepared is how long a frozen shard was seen to keep a transaction prepared with no Tidemark.
-const longestPrepared = 20 * time.Second
-
 // outageIn returns how much of a span the own failover of these sides excuses.
 func (h *History) outageIn(span Span, sides ...side.Role) (longest time.Duration) {
 	for _, o := range h.Outages {
-		shared := min(o.End, span.End) - max(o.Start, span.Start)
-		switch {
-		case !o.overlaps(span) || !slices.Contains(sides, o.Side) || h.lacksRights(o) && !h.lenient:
-		case o.Cause == Prepared && !h.lenient:
-			longest = max(longest, min(shared, longestPrepared))
-		case o.Cause != Prepared && h.lenient:
-			longest = max(longest, o.length())
-		default:
-			longest = max(longest, shared)
+		if o.overlaps(span) && slices.Contains(sides, o.Side) && (h.rightsCount || !h.lacksRights(o)) {
+			longest = max(longest, min(o.End, span.End)-max(o.Start, span.Start))
 		}
 	}
 	return longest
@@ -54,11 +45,11 @@ func (h *History) lacksRights(o Outage) bool {
 	return o.Side == side.Target && slices.ContainsFunc(h.Outages, func(r Outage) bool { return r.Cause == Rights && r.overlaps(o.Span) })
 }
 
-// PassesButForKnownMisses reports whether every check would pass if Rights, Prepared of any length and the twin's whole wait were excuses.
-func (h *History) PassesButForKnownMisses() bool {
-	excused := *h
-	excused.lenient = true
-	return len(excused.Check()) == 0
+// CheckBeyondRights returns what Check finds, but for the waits that an outage for Rights explains.
+func (h *History) CheckBeyondRights() map[string][]string {
+	explained := *h
+	explained.rightsCount = true
+	return explained.Check()
 }
 
 // excess is how much longer a payment waited than the databases that it needed were out.
