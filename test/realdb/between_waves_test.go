@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
@@ -107,7 +106,7 @@ func TestSourceThatIsRestoredWhileTheClusterIsDownStaysOpen(t *testing.T) {
 		}
 	})
 	m.awaitRelapse()
-	time.Sleep(6 * time.Second) // three of the leader's looks
+	m.awaitLooks(3)
 	m.sql("UPDATE customers SET visits = 1")
 }
 
@@ -137,16 +136,7 @@ func TestRestoreIntoTheFirstWaveClosesTheSecondToo(t *testing.T) {
 }
 
 // awaitLooksAtSource waits until the leader has twice come to read the fence of a migration that has ended.
-func (m *migration) awaitLooksAtSource() {
-	m.Helper()
-	holder := m.judge()
-	defer holder.Close(m.Context())
-	for range 2 {
-		m.did(holder.Exec(m.Context(), "BEGIN; LOCK _tidemark.migration"))
-		m.awaitTrue("EXISTS (SELECT FROM pg_stat_activity WHERE wait_event_type = 'Lock' AND query ~ '_tidemark.current')")
-		m.did(holder.Exec(m.Context(), "COMMIT"))
-	}
-}
+func (m *migration) awaitLooksAtSource() { m.Helper(); m.awaitLooks(2) }
 
 // Neither backup has a fence of the last wave, and so far they are like a source that has been reopened on purpose.
 func TestSourceThatIsRestoredToBeforeAFinishedWaveIsClosedAgain(t *testing.T) {
@@ -167,7 +157,7 @@ func TestSourceThatIsRestoredToBeforeAFinishedWaveIsClosedAgain(t *testing.T) {
 	m.asAdmin("SELECT _tidemark.restore_privileges(); DROP SCHEMA _tidemark CASCADE")
 	m.pg.Stop()
 	m.ok(m.pg.Start(t.Context()))
-	time.Sleep(6 * time.Second) // three of the leader's looks
+	m.awaitLooks(3)
 	m.sql("UPDATE customers SET visits = 1; UPDATE acct SET bal = 1")
 }
 

@@ -26,7 +26,7 @@ const routineSchema = `
 func (m *migration) awaitSchema() {
 	m.Helper()
 	clitest.Eventually(m, "a switch to be possible", func() bool {
-		m.cli.Ready()
+		m.settle()
 		verb := map[bool]string{true: "cutover", false: "rollback"}[m.cli.Status().Live == "source"]
 		_, code := m.cli.Run(verb, "--dry-run")
 		return code == 0

@@ -124,8 +124,25 @@ func (m *migration) rollback() { m.Helper(); m.switchOver("rollback") }
 func (m *migration) switchOver(verb string) {
 	m.Helper()
 	m.cli.Run(verb, "--dry-run")
-	m.cli.Ready()
+	m.settle()
 	m.cli.Must(verb)
+}
+
+// settle waits until the leader has acted on all that has been done so far, and the migration is ready.
+func (m *migration) settle() {
+	m.Helper()
+	if !m.cli.RunsEarlierProgram() {
+		m.cli.Barrier()
+	}
+	m.cli.Ready()
+}
+
+// awaitLooks waits until the leader has looked so often at all that it watches.
+func (m *migration) awaitLooks(count int) {
+	m.Helper()
+	for range count {
+		m.cli.Barrier()
+	}
 }
 
 // awaitBlocker waits until the status gives a reason not to switch that has these words.

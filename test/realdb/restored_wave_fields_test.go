@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
@@ -111,7 +110,7 @@ func TestFinishedWaveThatChangedOnTheLiveTargetStaysOpen(t *testing.T) {
 	m.sql("ALTER TABLE acct ADD tax int NOT NULL DEFAULT 1")
 	m.awaitReply(`"tax":1`, getAccount)
 	clitest.Eventually(t, "the column to be filled in", func() bool { _, code := m.cli.Run("finish"); return code == 0 })
-	time.Sleep(4 * time.Second) // two of the leader's looks
+	m.awaitLooks(2)
 	m.set("acct", 1, bson.M{"fee": 101})
 	m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
 	m.cli.Ready()
@@ -128,7 +127,7 @@ func TestOneShardFromBeforeAFinishedWavesRenameIsClosed(t *testing.T) {
 	m.cli.Must("finish")
 	putBack()
 	m.awaitDocuments(sevens, "acct", bson.M{})
-	time.Sleep(6 * time.Second) // three of the leader's looks
+	m.awaitLooks(3)
 	var verdict error
 	clitest.Eventually(t, "an answer or a refusal", func() bool {
 		err := m.app.Collection("acct").FindOne(t.Context(), bson.M{"a": 7}).Err()

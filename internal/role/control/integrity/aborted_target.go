@@ -14,7 +14,7 @@ import (
 // So it does one from before a finished migration's move of fields. It only moves the fence, so that check still names the restore.
 func (g *Guard) keepAbortedClosed(ctx context.Context) {
 	whole := false
-	watch(ctx, func() error { return g.closeAborted(ctx, &whole) })
+	g.watch(ctx, "keep an ended migration's target closed", func() error { return g.closeAborted(ctx, &whole) })
 }
 
 // closeAborted begins a closing only if this term has seen the target whole. One that was restored while no leader looked may be in use on purpose.

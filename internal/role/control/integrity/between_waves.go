@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
@@ -18,8 +17,10 @@ import (
 const goneStoreInterval = 30 * time.Second
 
 // watch repeats a look at a store that no migration is using, and less often while that fails.
-func watch(ctx context.Context, look func() error) {
-	for wait, failures := time.Duration(0), 0; retry.Sleep(ctx, wait) == nil; wait = min(fenceInterval*time.Duration(1+failures/10), goneStoreInterval) {
+func (g *Guard) watch(ctx context.Context, what string, look func() error) {
+	loop := g.term.Rounds.Join(what)
+	defer loop.Leave()
+	for wait, failures := time.Duration(0), 0; loop.Next(ctx, wait) == nil; wait = min(fenceInterval*time.Duration(1+failures/10), goneStoreInterval) {
 		if failures++; look() == nil {
 			failures = 0
 		}
@@ -30,7 +31,7 @@ func watch(ctx context.Context, look func() error) {
 // It also finishes a closing that is on record, whoever began it, and whether or not a migration runs.
 func (g *Guard) keepSourceClosed(ctx context.Context) {
 	var seen sourceSeen
-	watch(ctx, func() error {
+	g.watch(ctx, "keep the source closed", func() error {
 		err := g.noticeRelapse(ctx, &seen)
 		if err == nil {
 			err = g.finishReclosing(ctx)
