@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 )
 
 // New starts a cluster that stops when the test ends. The test fails if MongoDB is not on PATH.
 func New(t testing.TB, o Options) *Cluster {
 	t.Helper()
+	budget.Admit(t, o.Cores())
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	c, err := newCluster(o)
