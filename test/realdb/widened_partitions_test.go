@@ -1,14 +1,12 @@
 package realdb
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestPartitionThatIsDroppedBesideAWideningLeavesTheTarget(t *testing.T) {
@@ -30,14 +28,20 @@ func TestPartitionThatIsTruncatedBesideAWideningLeavesTheTarget(t *testing.T) {
 	m := migrate(t, setup{schema: ddlSchema})
 	m.cli.Ready()
 	m.sql("TRUNCATE pay_a; ALTER TABLE pay ALTER n TYPE bigint")
-	var verdict error
-	clitest.Eventually(t, "the partition's documents to go, or to be reported", func() bool {
-		if m.cli.Status().Drift == 10 {
-			verdict = errors.New("10 documents of the truncated partition are left")
-		}
-		return verdict != nil || m.count("pay", bson.M{"_id": bson.M{"$lt": 10}}) == 0
-	})
-	knownbug.Expect(t, "a widening hides a truncated partition, whose rows then wait for repair", "10 documents", verdict)
-	m.cli.Must("repair")
+	m.awaitDocuments(0, "pay", bson.M{"_id": bson.M{"$lt": 10}})
 	m.awaitDocuments(10, "pay", bson.M{})
+	m.cli.Ready()
+}
+
+func TestVacuumFullOfAPartitionHaltsNothing(t *testing.T) {
+	m := migrate(t, setup{schema: ddlSchema})
+	m.cutover()
+	m.sql("VACUUM FULL pay_a")
+	m.rollback()
+	if history := m.cli.Must("history"); strings.Contains(history, "halt") {
+		t.Fatal(history)
+	}
+	m.cutover()
+	m.asAdmin("TRUNCATE pay_a")
+	m.awaitHalt("pay")
 }

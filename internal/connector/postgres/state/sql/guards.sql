@@ -2,7 +2,7 @@
 -- The fence is in the text of those functions, not in a table: that costs a live side no query, and a transaction
 -- with an old snapshot still gets the new definitions.
 
--- A guard runs as the user whom it judges, who may have no rights in this schema. So it starts with this text.
+-- The read guard runs as the user whom it judges, who may have no rights in this schema. So each guard has this text.
 -- It takes the login from a setting, since session_user fails once the login is dropped.
 -- The gateway's sessions are never exempt: they run the application's triggers, which may name any table.
 CREATE OR REPLACE FUNCTION _tidemark.unless_exempt(users text[]) RETURNS text LANGUAGE sql STABLE
@@ -13,12 +13,19 @@ RETURN format($$
     END IF;
     $$, users);
 
+CREATE OR REPLACE FUNCTION _tidemark.note_truncation(t oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    INSERT INTO _tidemark.truncations (member) SELECT member FROM _tidemark.partitions WHERE member = t LIMIT 1;
+END $$;
+
+-- The write guard has its owner's rights, to note a TRUNCATE. On a live side it sets no search path, which would slow each statement.
 -- If lenient, transactions that have already written may go on. A subscription's worker has no query, and is never exempt.
 CREATE OR REPLACE FUNCTION _tidemark.define_guard(m _tidemark.migration, lenient boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE note text := 'BEGIN IF TG_OP OPERATOR(pg_catalog.=) ''TRUNCATE''::pg_catalog.text THEN PERFORM _tidemark.note_truncation(TG_RELID); END IF;';
 BEGIN
-    EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.guard() RETURNS trigger LANGUAGE plpgsql ' || CASE WHEN m.step = 4
-        THEN 'AS ''BEGIN RETURN NULL; END'''
-        ELSE format('SET search_path = pg_catalog, pg_temp AS %L', format($guard$BEGIN
+    EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.guard() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ' || CASE WHEN m.step = 4
+        THEN format('AS %L', note || ' RETURN NULL; END')
+        ELSE format('SET search_path = pg_catalog, pg_temp AS %L', note || format($guard$
             IF current_query() IS NOT NULL THEN %s END IF;
             IF pg_current_xact_id_if_assigned() < %L::xid8 THEN RETURN NULL; END IF;
             RAISE 'tidemark: table %% is fenced', TG_TABLE_NAME
