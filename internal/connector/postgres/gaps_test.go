@@ -35,17 +35,6 @@ func TestOwnerInsertsNothingPastDisabledTriggers(t *testing.T) {
 	knownbug.Expect(t, "an owner inserts past disabled triggers just after a GRANT", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
 }
 
-func TestOpenTransactionOnAStandbyOutOfReachIsEndedAfterTheClose(t *testing.T) {
-	t.Parallel()
-	f := prepared(t, ownDatabase(t), acct)
-	standby := f.on(f.server.NewStandby(t, "reports"))
-	job := standby.session(pgtest.App).do("BEGIN; DECLARE c CURSOR FOR SELECT FROM acct")
-	f.cutOver()
-	f.ok(f.side.KeepFence(f.ctx))
-	standby.awaitReplayOf(f)
-	knownbug.Expect(t, "a cursor on a standby out of reach reads a closed table", "not refused", succeeded(job.try("FETCH c")))
-}
-
 func TestEarlierVersionHasItsOwnValueOfAColumnGeneratedFromALargeOne(t *testing.T) {
 	t.Parallel()
 	f := unprepared(t, sharedDatabase(t), `CREATE TABLE doc (id int PRIMARY KEY, n int, body text STORAGE EXTERNAL, size int GENERATED ALWAYS AS (n + length(body)) VIRTUAL);

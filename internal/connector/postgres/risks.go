@@ -10,6 +10,7 @@ import (
 // Risks implements side.Lifecycle.
 func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 	return side.FindProblems(ctx, // One finder a line.
+		s.freshStandbysOutOfReach,
 		s.ofTables(s.sequenceRisks),
 	)
 }

@@ -52,7 +52,7 @@ func (c candidate) address() string { return net.JoinHostPort(c.Host, strconv.It
 type search struct {
 	primary *pgxpool.Pool
 	config  *pgxpool.Config
-	// listed are the only ones to try, unless it is nil.
+	// listed are the only ones to give work to, unless it is nil.
 	listed []candidate
 
 	mu      sync.Mutex
@@ -84,8 +84,8 @@ type primaryFacts struct {
 	candidates []candidate
 }
 
-func (s *search) askPrimary(ctx context.Context, conn *pgxpool.Conn) (p primaryFacts, err error) {
-	if p.candidates = slices.Clone(s.listed); s.listed == nil {
+func (s *search) askPrimary(ctx context.Context, conn *pgxpool.Conn, unlisted bool) (p primaryFacts, err error) {
+	if unlisted {
 		dialled, _, _ := net.SplitHostPort(conn.Conn().PgConn().Conn().RemoteAddr().String())
 		rows, _ := conn.Query(ctx, followers, dialled)
 		p.candidates, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (c candidate, err error) {
@@ -94,7 +94,9 @@ func (s *search) askPrimary(ctx context.Context, conn *pgxpool.Conn) (p primaryF
 		})
 		p.candidates = append(p.candidates, hostsOf(s.config.ConnConfig)...)
 	}
-	if err != nil || len(p.candidates) == 0 {
+	// One that is both reported and listed counts as listed, and so is trusted with the password.
+	p.candidates = slices.DeleteFunc(p.candidates, func(c candidate) bool { return slices.Contains(s.listed, candidate{Host: c.Host, Port: c.Port}) })
+	if p.candidates = append(p.candidates, s.listed...); err != nil || len(p.candidates) == 0 {
 		return p, err
 	}
 	if p.roundTrip, err = roundTrip(ctx, conn); err != nil {
@@ -129,7 +131,7 @@ func roundTrip(ctx context.Context, conn *pgxpool.Conn) (least time.Duration, er
 
 // run returns one of the best standbys, at random, or else what was wrong with each.
 func (s *search) run(ctx context.Context) (*Server, []error) {
-	candidates, servers, faults := s.tryAll(ctx)
+	candidates, servers, faults := s.tryAll(ctx, s.listed == nil)
 	for _, synchronous := range []bool{false, true} {
 		for i, c := range candidates {
 			if faults[i] == nil && c.Synchronous == synchronous {
@@ -141,10 +143,10 @@ func (s *search) run(ctx context.Context) (*Server, []error) {
 }
 
 // tryAll returns the candidates in a random order, each with its server and what is wrong with that.
-func (s *search) tryAll(ctx context.Context) ([]candidate, []*Server, []error) {
+func (s *search) tryAll(ctx context.Context, unlisted bool) ([]candidate, []*Server, []error) {
 	var p primaryFacts
 	err := s.primary.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
-		p, err = s.askPrimary(ctx, conn)
+		p, err = s.askPrimary(ctx, conn, unlisted)
 		return err
 	})
 	if err != nil {

@@ -59,6 +59,18 @@ func (s *Server) Await(ctx context.Context, conn *pgxpool.Conn, place pglogrepl.
 	return err
 }
 
+// Ask runs a query with one argument and one result, unless the server is slow to answer or is of another system.
+func (s *Server) Ask(ctx context.Context, query string, argument, result any) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return s.Pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
+		if err := s.Await(ctx, conn, 0); err != nil {
+			return err
+		}
+		return conn.QueryRow(ctx, query, argument).Scan(result)
+	})
+}
+
 // Follows returns once a connection's server has replayed something that the primary writes now, which proves that all that has
 // been read there came from the primary. A place in the log does not: one that has forked off has other commits in the same places.
 func (s *Server) Follows(ctx context.Context, conn *pgxpool.Conn, primary state.State) error {
@@ -170,9 +182,9 @@ func (f *Finder) Failed(ctx context.Context, s *Server, why error) {
 // Survey searches at once. If it finds no standby, it says what was wrong with each that it tried.
 func (f *Finder) Survey(ctx context.Context) (*Server, []error) { return f.search.run(ctx) }
 
-// All returns every server that may be a standby, fit or not.
+// All returns every server that may be a standby, fit or not, and listed or not.
 func (f *Finder) All(ctx context.Context) ([]*Server, error) {
-	candidates, servers, faults := f.search.tryAll(ctx)
+	candidates, servers, faults := f.search.tryAll(ctx, true)
 	if candidates == nil {
 		return nil, errors.Join(faults...)
 	}
