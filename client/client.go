@@ -38,6 +38,9 @@ type Config struct {
 	TLS *tls.Config
 	// Token is the token of a cluster without credentials. Empty means $TIDEMARK_TOKEN.
 	Token string
+	// TokenInClear sends the token to an http:// gateway that has not proved that it knows it. Set it only for a gateway behind
+	// an HTTP proxy, or of v0.4.0 or earlier: whoever takes the port of a gateway that is down then learns the token.
+	TokenInClear bool
 }
 
 // LoadCredentials reads the application folder that tidemark credentials made.
@@ -65,9 +68,8 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Gateways) == 0 {
 		return nil, errors.New("no gateway given")
 	}
-	c := &Client{http: &http.Client{Transport: transport.BearerTransport{
-		Transport: &http.Transport{TLSClientConfig: config.TLS}, Token: cmp.Or(config.Token, os.Getenv(transport.TokenVariable)),
-	}}}
+	network := transport.WithToken(cmp.Or(config.Token, os.Getenv(transport.TokenVariable)))
+	c := &Client{http: &http.Client{Transport: network.Bearing(&http.Transport{TLSClientConfig: config.TLS}, config.TokenInClear)}}
 	for _, base := range config.Gateways {
 		if u, err := url.Parse(base); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("gateway %q is not an http or https URL", base)

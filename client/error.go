@@ -1,6 +1,11 @@
 package client
 
-import "github.com/tidemark/tidemark/internal/base/wire"
+import (
+	"errors"
+
+	"github.com/tidemark/tidemark/internal/base/transport"
+	"github.com/tidemark/tidemark/internal/base/wire"
+)
 
 // The codes of an Error.
 const (
@@ -52,6 +57,9 @@ func newError(code string, cause error) *Error {
 
 // lost is the error of a request that got no answer.
 func lost(writes bool, cause error) *Error {
+	if errors.Is(cause, transport.ErrToken) { // The gateway was sent nothing.
+		return &Error{Code: "unauthorized", Message: cause.Error(), Applied: AppliedNo, cause: cause}
+	}
 	if writes {
 		return newError(CodeUnknown, cause)
 	}

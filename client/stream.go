@@ -68,7 +68,7 @@ func (g *gateway) connect(ctx context.Context) (*stream, error) {
 	request.Header.Set("Upgrade", wire.Protocol)
 	response, err := g.client.http.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, lost(false, err)
 	}
 	conn, upgraded := response.Body.(io.ReadWriteCloser)
 	if response.StatusCode != http.StatusSwitchingProtocols || !upgraded {

@@ -3,9 +3,9 @@ package main
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,7 +26,6 @@ import (
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/browsertest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 // statusOf returns 0 if the server gives no answer.
@@ -119,6 +119,7 @@ func TestClusterWithoutATokenResumesWithOne(t *testing.T) {
 	cluster := up(t, dir, "--workers", "1", "--source-nodes", "1", "--target-shards", "1")
 	must(t, cluster.Down())
 	t.Setenv("TIDEMARK_CONTROL", strings.Join(cluster.Control, ","))
+	t.Setenv(transport.ClearVariable, "1")
 	// No command starts such a control node any more, so this process runs them.
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -153,6 +154,7 @@ func TestClusterWithoutATokenResumesWithOne(t *testing.T) {
 	must(t, cluster.Down())
 	must(t, os.Remove(filepath.Join(dir, local.TokenFile)))
 
+	t.Setenv(transport.ClearVariable, "")
 	resumed := up(t, dir)
 	expectPeersClosed(t, resumed)
 	tidemark(t, exitDone, "Ready", "wait", "--for", "ready", "--timeout", "1m")
@@ -175,19 +177,46 @@ func TestANodeWithNeitherTokenNorCredentialsDoesNotStart(t *testing.T) {
 func TestWhoeverTakesADeadNodesPortLearnsNoToken(t *testing.T) {
 	const token = "THE-CLUSTERS-TOKEN"
 	t.Setenv("TIDEMARK_TOKEN", token)
-	heard := make(chan string, 1)
-	squatter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		select {
-		case heard <- fmt.Sprint(r.Header):
-		default:
+	// overhears reports whether some port, in clear or with a key of its own, is told the token by a command, a node's call or the Go client.
+	overhears := func(secured bool) (told [3]bool) {
+		var heard atomic.Bool
+		squatter := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			heard.CompareAndSwap(false, strings.Contains(fmt.Sprint(r.Header), token))
+		}))
+		defer squatter.Close()
+		squatter.Config.ErrorLog, squatter.Config.Protocols = log.New(io.Discard, "", 0), new(http.Protocols)
+		squatter.Config.Protocols.SetHTTP1(true)
+		squatter.Config.Protocols.SetHTTP2(true)
+		squatter.Config.Protocols.SetUnencryptedHTTP2(true)
+		if squatter.EnableHTTP2 = true; secured {
+			squatter.StartTLS()
+		} else {
+			squatter.Start()
 		}
-		_, _ = io.WriteString(w, "[]")
-	}))
-	defer squatter.Close()
-	run(t.Context(), []string{"history", "--control", squatter.Listener.Addr().String()}, io.Discard, io.Discard)
-	var verdict error
-	if len(heard) > 0 && strings.Contains(<-heard, token) {
-		verdict = errors.New("the token was sent in clear")
+		address := squatter.Listener.Addr().String()
+		for i, call := range []func(context.Context){
+			func(ctx context.Context) { run(ctx, []string{"history", "--control", address}, io.Discard, io.Discard) },
+			func(ctx context.Context) {
+				run(ctx, []string{"engine", "dump", "--table", "t", "--url", "docstore://" + address}, io.Discard, io.Discard)
+			},
+			func(ctx context.Context) {
+				_, _ = client.Dial(ctx, client.Config{Gateways: []string{"http://" + address}})
+			},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			call(ctx)
+			cancel()
+			told[i] = heard.Swap(false)
+		}
+		return told
 	}
-	knownbug.Expect(t, "a local user who takes a dead node's port learns the token", "in clear", verdict)
+	for _, secured := range []bool{false, true} {
+		if told := overhears(secured); told != [3]bool{} {
+			t.Errorf("a port that does not know the token was told it (with TLS: %v): %v", secured, told)
+		}
+	}
+	t.Setenv(transport.ClearVariable, "1")
+	if told := overhears(false); told != [3]bool{true, true, true} {
+		t.Errorf("the port does not overhear a token that is sent in clear: %v", told)
+	}
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/test/faults/history"
@@ -24,6 +26,10 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 			return err
 		}
 		flags = noEngines
+	}
+	// The drill has a process of its own. Earlier programs take the token only in clear.
+	if err := os.Setenv(transport.ClearVariable, "1"); err != nil {
+		return err
 	}
 	op, err := up(ctx, o.earlier, dir, flags...)
 	if err != nil {
@@ -83,6 +89,7 @@ func (d *drill) beginAndUpgrade(ctx context.Context, binary string) error {
 	for _, n := range d.Nodes {
 		err = errors.Join(err, n.Kill())
 	}
+	err = errors.Join(err, os.Unsetenv(transport.ClearVariable))
 	upgraded, upErr := up(ctx, binary, d.dir)
 	if stop(); errors.Join(err, upErr) != nil {
 		return errors.Join(err, upErr)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -20,9 +21,15 @@ func newOldApplication(t *testing.T, binary string) *story {
 	s := newApplication(t, 1)
 	s.RunAs(binary)
 	s.all(s.Nodes, (*local.Node).Wipe, (*local.Node).Start)
+	s.app.Close()
+	clitest.Eventually(t, "a gateway to answer", func() bool {
+		app, err := client.Dial(t.Context(), client.Config{Gateways: s.Gateways, TokenInClear: true})
+		s.app = cmp.Or(app, s.app)
+		return err == nil
+	})
 	// Each of its gateways refuses calls until it has heard from a control node.
 	for _, gateway := range s.Gateways {
-		app, err := client.Dial(t.Context(), client.Config{Gateways: []string{gateway}})
+		app, err := client.Dial(t.Context(), client.Config{Gateways: []string{gateway}, TokenInClear: true})
 		s.ok(err)
 		clitest.Eventually(t, "the earlier program to serve", func() bool {
 			_, err := app.Do(t.Context(), client.Get("accounts", 0))

@@ -34,7 +34,7 @@ func (n *Network) HTTPClient() *http.Client {
 		return n.http
 	}
 	dialer := &net.Dialer{Timeout: connectTimeout, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: pingAfter, Interval: deadAfter / 2, Count: 2}}
-	n.http = &http.Client{Transport: BearerTransport{Token: n.token, Transport: &http.Transport{
+	n.http = &http.Client{Transport: n.Bearing(&http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 			if err := n.CheckAddress(address); err != nil {
 				return nil, &net.OpError{Op: "dial", Net: network, Err: err}
@@ -45,7 +45,7 @@ func (n *Network) HTTPClient() *http.Client {
 		TLSClientConfig: n.TLS(), TLSHandshakeTimeout: headerTimeout,
 		MaxIdleConns: 1024, MaxIdleConnsPerHost: 256, IdleConnTimeout: clientIdleTimeout,
 		DisableCompression: true,
-	}}}
+	}, false)}
 	return n.http
 }
 
@@ -88,6 +88,8 @@ func (n *Network) ServeHTTP(ctx context.Context, listener net.Listener, handler 
 	}
 	if n.identity != nil {
 		listener = tls.NewListener(listener, n.identity.serverTLS(n.identity.everyone))
+	} else if n.token != "" {
+		listener = eitherWayListener{listener, n.eitherWayServer()}
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); ctx.Err() == nil {

@@ -58,6 +58,8 @@ type Network struct {
 
 	identity *identity
 	token    string
+	// clear says that the token is sent to any server.
+	clear bool
 
 	mu    sync.Mutex
 	conns map[string]*grpc.ClientConn
@@ -122,9 +124,11 @@ func (n *Network) dial(name, address string, more ...grpc.DialOption) (*grpc.Cli
 	security := insecure.NewCredentials()
 	if n.identity != nil {
 		security = credentials.NewTLS(n.TLS())
+	} else if n.guardsToken() {
+		security = credentials.NewTLS(uncheckedTLS())
 	}
 	conn, err := grpc.NewClient("passthrough:///"+address, append(more,
-		grpc.WithTransportCredentials(security), grpc.WithNoProxy(), grpc.WithPerRPCCredentials(bearer{"authorization": "Bearer " + n.token}),
+		grpc.WithTransportCredentials(security), grpc.WithNoProxy(), grpc.WithPerRPCCredentials(n.bearer()),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageBytes), grpc.ForceCodecV2(bulk.Codec())),
 		grpc.WithStaticStreamWindowSize(streamWindowBytes), grpc.WithStaticConnWindowSize(connWindowBytes),
 		grpc.WithReadBufferSize(readBufferBytes), grpc.WithWriteBufferSize(writeBufferBytes),
@@ -160,6 +164,8 @@ func (n *Network) NewServer() *grpc.Server {
 	security := insecure.NewCredentials()
 	if n.identity != nil {
 		security = credentials.NewTLS(n.ServerTLS())
+	} else if n.token != "" {
+		security = n.eitherWayCredentials()
 	}
 	return grpc.NewServer(
 		grpc.NumStreamWorkers(streamWorkers), grpc.ForceServerCodecV2(bulk.Codec()), grpc.InTapHandle(n.admitCall),

@@ -2,28 +2,27 @@ package transport
 
 import (
 	"context"
-	"crypto/ed25519"
-	"crypto/hkdf"
 	"crypto/rand"
-	"crypto/sha256"
 	"crypto/subtle"
-	"crypto/x509"
 	"errors"
-	"math/big"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 )
 
-// TokenVariable is the environment variable that holds a cluster's token.
-const TokenVariable = "TIDEMARK_TOKEN"
+const (
+	// TokenVariable is the environment variable that holds a cluster's token.
+	TokenVariable = "TIDEMARK_TOKEN"
+	// ClearVariable, if set, has a process send the token to a server that has not proved that it knows it. That lets it call
+	// through an HTTP proxy, or call nodes of v0.4.0. It is off because whoever takes a dead node's port would learn
+	// the token. See journal/a-node-with-no-token.md.
+	ClearVariable = "TIDEMARK_TOKEN_IN_CLEAR"
+)
 
 // ErrToken is the answer to a caller that lacks the cluster's token.
 var ErrToken = errors.New("the cluster's token is missing or wrong: run the export line that `tidemark up` printed, or set " +
@@ -34,7 +33,9 @@ var openPaths = []string{"/v1/route", "/healthz", "/readyz", "/metrics"}
 
 // WithToken returns a Network without credentials that sends a token with every
 // call, and serves only callers that send it. An empty token guards nothing.
-func WithToken(token string) *Network { return &Network{token: token} }
+func WithToken(token string) *Network {
+	return &Network{token: token, clear: os.Getenv(ClearVariable) != ""}
+}
 
 // Token returns the Network's token, if it has one.
 func (n *Network) Token() string { return n.token }
@@ -84,59 +85,4 @@ func (n *Network) admitCall(ctx context.Context, call *tap.Info) (context.Contex
 		return nil, status.Error(codes.Unauthenticated, ErrToken.Error())
 	}
 	return ctx, nil
-}
-
-// bearer adds a token to each gRPC call.
-type bearer map[string]string
-
-func (b bearer) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return b, nil
-}
-
-func (bearer) RequireTransportSecurity() bool { return false }
-
-// BearerTransport adds a token, unless that is empty, to each HTTP request.
-type BearerTransport struct {
-	*http.Transport
-	Token string
-}
-
-// RoundTrip implements http.RoundTripper.
-func (b BearerTransport) RoundTrip(r *http.Request) (*http.Response, error) {
-	// A request with a Response follows a redirect, which may lead to another server.
-	if b.Token != "" && r.Response == nil {
-		r = r.Clone(r.Context())
-		r.Header.Set("Authorization", "Bearer "+b.Token)
-	}
-	return b.Transport.RoundTrip(r)
-}
-
-// PeerCredentials returns a folder with a node's CertificateFile, KeyFile and
-// AuthorityFile, for a library that can check certificates but no token. With a
-// token it writes them in dir: a certificate that is its own authority, and the
-// same for all who know the token. With neither credentials nor a token it returns "".
-func (n *Network) PeerCredentials(dir string) (string, error) {
-	if n.identity != nil {
-		return n.identity.dir, nil
-	}
-	if n.token == "" {
-		return "", nil
-	}
-	seed, err := hkdf.Key(sha256.New, []byte(n.token), nil, "tidemark peer key", ed25519.SeedSize)
-	if err != nil {
-		return "", err
-	}
-	private, template := ed25519.NewKeyFromSeed(seed), roleTemplate(Node, nil)
-	template.NotBefore, template.NotAfter = time.Unix(0, 0), time.Date(9999, time.December, 31, 0, 0, 0, 0, time.UTC)
-	template.IsCA, template.BasicConstraintsValid, template.KeyUsage = true, true, template.KeyUsage|x509.KeyUsageCertSign
-	template.SerialNumber = big.NewInt(1)
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, private.Public(), private)
-	if err != nil {
-		return "", err
-	}
-	key, err := x509.MarshalPKCS8PrivateKey(private)
-	return dir, errors.Join(err,
-		writePrivate(filepath.Join(dir, KeyFile), keyPEM(key), os.Rename),
-		writePrivate(filepath.Join(dir, CertificateFile), certificatePEM(certificate), os.Rename),
-		writePrivate(filepath.Join(dir, AuthorityFile), certificatePEM(certificate), os.Rename))
 }

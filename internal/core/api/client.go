@@ -106,7 +106,9 @@ func (c *Client) post(ctx context.Context, address, name, id string, body []byte
 	request.Header.Set(RequestHeader, id)
 	request.Header.Set(OperatorHeader, Operator(ctx))
 	response, err := (&http.Client{Transport: gzhttp.Transport(c.network.HTTPClient().Transport)}).Do(request)
-	if err != nil {
+	if errors.Is(err, transport.ErrToken) {
+		return &Refusal{Message: transport.ErrToken.Error()}
+	} else if err != nil {
 		return err
 	}
 	defer response.Body.Close()

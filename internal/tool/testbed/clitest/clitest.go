@@ -66,7 +66,9 @@ const cores = 1.5
 type Cluster struct {
 	*local.Cluster
 	Dir string
-	t   testing.TB
+	// earlier says that the nodes run an earlier program, which takes the token only in clear.
+	earlier bool
+	t       testing.TB
 }
 
 // Up runs `up` with these flags. If the test fails, the status is logged and the nodes' logs are kept.
@@ -98,6 +100,9 @@ func (c *Cluster) run(args []string) (stdout, stderr string, code int) {
 	var out, errOut bytes.Buffer
 	command := exec.Command(Binary, args...)
 	command.Env = append(os.Environ(), "TIDEMARK_CONTROL="+strings.Join(c.Control, ","))
+	if c.earlier {
+		command.Env = append(command.Env, transport.ClearVariable+"=1")
+	}
 	command.Stdout, command.Stderr = &out, &errOut
 	err := command.Run()
 	if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited {

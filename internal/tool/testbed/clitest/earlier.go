@@ -80,6 +80,7 @@ func buildRelease(ctx context.Context, version string) (binary string, err error
 // RunAs kills every node, and has it start next as another program.
 func (c *Cluster) RunAs(binary string) {
 	c.t.Helper()
+	c.earlier = binary != Binary
 	for _, n := range c.Nodes {
 		if err := n.Kill(); err != nil {
 			c.t.Fatal(err)
