@@ -7,7 +7,6 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -16,8 +15,6 @@ const (
 	handovers = 20
 	passing   = "passing"
 )
-
-const lateRule = "a unique index that came after the start refuses the versions of a lane that is behind"
 
 func migrateSeats(t *testing.T) *migration {
 	return migrate(t, setup{file: "mapping: {acct: {every_version: true}}",
@@ -45,11 +42,9 @@ func TestUniqueIndexThatCameAfterTheStartCostsMongoDBNoVersion(t *testing.T) {
 	for stream.Next(t.Context()) && !strings.Contains(stream.Current.String(), "the end") {
 		seen += min(1, strings.Count(stream.Current.String(), passing))
 	}
-	var verdict error
 	if m.ok(stream.Err()); seen != 2*handovers {
-		verdict = fmt.Errorf("MongoDB had %d of %d versions", seen, 2*handovers)
+		t.Errorf("MongoDB had %d of %d versions", seen, 2*handovers)
 	}
-	knownbug.Expect(t, lateRule, "versions", verdict)
 }
 
 // handOverOnTheWayBack holds all lanes but one, until that has run ahead and meanwhile has returned. It fails if PostgreSQL misses a version.
@@ -63,8 +58,12 @@ func (m *migration) handOverOnTheWayBack(meanwhile func()) error {
 		m.set("acct", id, bson.M{"seat": nil, "step": "left"})
 		m.set("acct", id+handovers, bson.M{"seat": id})
 	}
+	var written struct {
+		At bson.Timestamp `bson:"operationTime"`
+	}
+	m.ok(m.admin.RunCommand(m.Context(), bson.M{"ping": 1}).Decode(&written))
 	m.startWorkers()
-	m.awaitTrue("EXISTS (SELECT FROM acct taker JOIN acct giver ON giver.id = taker.seat WHERE giver.step IS NULL)")
+	m.awaitTrue(fmt.Sprintf("(SELECT commit_number >= %d FROM _tidemark.cursors WHERE lane = 0)", int64(written.At.T)<<32|int64(written.At.I)))
 	meanwhile()
 	m.did(holder.Exec(m.Context(), "ROLLBACK"))
 	m.awaitTrue(fmt.Sprintf("(SELECT count(seat) FROM acct WHERE id > %d) = %[1]d", handovers))
@@ -84,7 +83,7 @@ func TestUniqueIndexThatCameAfterTheStartCostsPostgresNoVersion(t *testing.T) {
 			m.followed(func() { m.sql("CREATE UNIQUE INDEX ON acct (seat) " + where) })
 			m.awaitSchema()
 			m.cutover()
-			knownbug.Expect(t, lateRule, "versions", m.handOverOnTheWayBack(func() {}))
+			m.ok(m.handOverOnTheWayBack(func() {}))
 		})
 	}
 }
@@ -92,6 +91,5 @@ func TestUniqueIndexThatCameAfterTheStartCostsPostgresNoVersion(t *testing.T) {
 func TestUniqueIndexThatIsMadeWhileLanesAreApartCostsPostgresNoVersion(t *testing.T) {
 	m := migrateSeats(t)
 	m.cutover()
-	verdict := m.handOverOnTheWayBack(func() { m.asAdmin("CREATE UNIQUE INDEX ON acct (seat)") })
-	knownbug.Expect(t, "a unique index that is made on the standby refuses the versions of a lane that was behind", "versions", verdict)
+	m.ok(m.handOverOnTheWayBack(func() { m.asAdmin("CREATE UNIQUE INDEX ON acct (seat)") }))
 }

@@ -17,7 +17,7 @@ import (
 
 // LaneOf implements side.Receiver.
 func (s *Side) LaneOf(t *record.Table, key record.Key) int {
-	if s.config.Placement.OneLane(t) && t.Collided() {
+	if s.config.Placement.OneLane(t, t.Collided()) {
 		return int(xxh3.HashString(t.Name) % lanes)
 	}
 	return record.PartOf(t.Slot(key), lanes)

@@ -20,7 +20,7 @@ const (
 // Arrange returns the placement of tables of these sizes on a cluster of so many
 // shards. The whole tables that are worth moving go, largest first, to the shard that has least.
 func Arrange(tables []*record.Table, sizes []side.Size, shards int) side.Placement {
-	p := side.Placement{ByKey: true}
+	p := side.NewPlacement()
 	if shards < 2 {
 		return p
 	}

@@ -69,7 +69,7 @@ type Table struct {
 // Of returns the placement of a mapped table, on a target that is sharded or not.
 func Of(t *record.Table, codec *mapping.Codec, p side.Placement, sharded bool) *Table {
 	pin := PinOf(t, p)
-	placed := &Table{table: t, codec: codec, placement: p, shard: Home, oneLane: pin.Unique && p.OneLane(t)}
+	placed := &Table{table: t, codec: codec, placement: p, shard: Home, oneLane: p.OneLane(t, pin.Unique)}
 	if sharded && len(pin.ShardKey) > 0 {
 		placed.ShardKey = pin.ShardKey
 		placed.Loose = placed.ShardKey.isLoose(t)

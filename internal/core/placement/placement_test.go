@@ -80,6 +80,16 @@ func TestLanesNeverChange(t *testing.T) {
 	}
 }
 
+func TestTableWithEveryVersionHasOneLaneUnlessItsMigrationIsOlder(t *testing.T) {
+	table := users("users", []int{id}, nil)
+	table.EveryVersion = true
+	for want, p := range map[string]side.Placement{"[9 9 9 9 9 9 9 9]": side.NewPlacement(), "[9 14 11 13 9 15 10 3]": {ByKey: true}} {
+		if got := fmt.Sprint(lanesOf(table, p)); got != want {
+			t.Errorf("under %+v got %s, want %s", p, got, want)
+		}
+	}
+}
+
 func TestAPinOutlivesTheIndexThatKeptATableWhole(t *testing.T) {
 	for _, p := range []side.Placement{{}, eightShards} {
 		was, now := users("users", []int{id}, nil, []int{email}), users("users", []int{id}, nil)
@@ -99,7 +109,7 @@ func TestLargeWholeTablesGoToTheEmptiestShard(t *testing.T) {
 		tables = append(tables, users(fmt.Sprint("t", i), []int{id}, nil, []int{email}))
 		sizes = append(sizes, side.Size{Bytes: times * placement.MovedBytes})
 	}
-	want := side.Placement{ByKey: true, Shards: 2, ShardLanes: 8, HomeLanes: 16, Moved: map[string]int{"t1": 0, "t3": 1, "t0": 1, "t4": 0}}
+	want := side.Placement{ByKey: true, Ordered: true, Shards: 2, ShardLanes: 8, HomeLanes: 16, Moved: map[string]int{"t1": 0, "t3": 1, "t0": 1, "t4": 0}}
 	if got := placement.Arrange(tables, sizes, 2); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

@@ -46,7 +46,7 @@ type Cluster struct {
 func Inspect(ctx context.Context, open side.Opener, file spec.File, cluster Cluster) (api.CheckReport, plan.Plan) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	c := checker{CheckReport: api.CheckReport{Problems: []side.Problem{}}, plan: plan.Plan{File: file, NamesTakeovers: true, Placement: side.Placement{ByKey: true}}, open: open, scrubNodes: map[side.Role]int{}}
+	c := checker{CheckReport: api.CheckReport{Problems: []side.Problem{}}, plan: plan.Plan{File: file, NamesTakeovers: true, Placement: side.NewPlacement()}, open: open, scrubNodes: map[side.Role]int{}}
 	if c.with(ctx, side.Source, func(source side.Side) error { return c.describe(ctx, source) }) {
 		c.with(ctx, side.Source, func(source side.Side) error { return c.checkSource(ctx, source) })
 	}

@@ -13,6 +13,8 @@ type Placement struct {
 	// ByKey says that a table whose rows can collide is dealt out by key like any
 	// other. Otherwise it has one lane.
 	ByKey bool `json:"by_key,omitempty"`
+	// Ordered says that a table with EveryVersion has one lane even if its rows cannot collide, since a rule may come at any time.
+	Ordered bool `json:"ordered,omitempty"`
 	// Shards is how many shards the target has within its one Layout shard, if
 	// lanes are to follow them. Each has ShardLanes lanes of its own.
 	Shards     int `json:"shards,omitempty"`
@@ -23,9 +25,14 @@ type Placement struct {
 	Moved map[string]int `json:"moved,omitempty"`
 }
 
-// OneLane reports whether a table must keep to one lane if its rows can collide.
+// NewPlacement returns that of a migration that begins now, before any shards have lanes of their own.
+func NewPlacement() Placement { return Placement{ByKey: true, Ordered: true} }
+
+// OneLane reports whether a table must keep to one lane, given whether its rows could collide when it was placed.
 // The versions that a row passes through are free of collisions only in the log's own order.
-func (p Placement) OneLane(t *record.Table) bool { return !p.ByKey || t.EveryVersion }
+func (p Placement) OneLane(t *record.Table, collides bool) bool {
+	return t.EveryVersion && (p.Ordered || collides) || collides && !p.ByKey
+}
 
 // Arranger is a target that has shards within one Layout shard.
 type Arranger interface {

@@ -11,7 +11,7 @@ import (
 )
 
 func (c *conn) LaneOf(t *record.Table, key record.Key) int {
-	if c.store.options.UniqueIndexes && t.HasUniqueIndex() && c.config.Placement.OneLane(t) {
+	if c.store.options.UniqueIndexes && c.config.Placement.OneLane(t, t.HasUniqueIndex()) {
 		return 0
 	}
 	return record.PartOf(t.Slot(key), c.store.options.Lanes)
