@@ -1,14 +1,13 @@
 package realdb
 
 import (
-	"errors"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -52,17 +51,41 @@ func TestRestoreToAfterTheChangesThatTheLastReleaseFollowedIsTaken(t *testing.T)
 }
 
 func TestRestoredSourceHasTheWavesOfTheLastReleaseClosedAgain(t *testing.T) {
-	m := prepareAsLastRelease(t, twoWaves)
-	putBack := m.keepPostgres()
-	m.moveWave("customers", appUsers)
-	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
-	m.cutover()
-	m.restartAs(clitest.Binary)
-	putBack()
-	m.awaitSourceClosed() // the earlier waves come first
-	var verdict error
-	if m.pg.Exec(t.Context(), pgtest.App, "UPDATE customers SET visits = 1") == nil {
-		verdict = errors.New("the moved table took a write")
+	t.Parallel()
+	for _, backup := range []string{"before the waves", "within the first wave", "within an aborted try"} {
+		t.Run(backup, func(t *testing.T) {
+			m := prepareAsLastRelease(t, twoWaves)
+			var putBack func()
+			keep := func(when string) {
+				if when == backup {
+					putBack = m.keepPostgres()
+				}
+			}
+			keep("before the waves")
+			m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
+			m.cli.Ready()
+			keep("within the first wave")
+			m.cutover()
+			m.cli.Must("finish")
+			if backup == "within an aborted try" {
+				m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
+				keep(backup)
+				m.cli.Must("abort")
+			}
+			m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
+			m.cutover()
+			m.set("acct", 1, bson.M{"bal": 500})
+			m.restartAs(clitest.Binary)
+			clitest.Eventually(t, "the plan to be completed", func() bool { return strings.Contains(m.cli.Must("history"), "read the earlier migrations") })
+			putBack()
+			m.awaitSourceClosed() // the earlier waves come first
+			if m.pg.Exec(t.Context(), pgtest.App, "UPDATE customers SET visits = 1") == nil {
+				t.Error("the moved table took a write")
+			}
+			m.awaitBlocker("the source has lost data")
+			m.cli.Must("recopy")
+			m.rollback()
+			m.wantRows("SELECT bal FROM acct WHERE id = 1", "(500)")
+		})
 	}
-	knownbug.Expect(t, "a wave that the last release began does not know the earlier ones", "took a write", verdict)
 }

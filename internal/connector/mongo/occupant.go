@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -14,5 +15,5 @@ func (s *Side) Occupant(ctx context.Context) (side.Occupant, error) {
 	if err != nil || v.Revision == 0 {
 		return side.Occupant{}, err
 	}
-	return side.Occupant{Migration: v.Migration}, nil
+	return side.Occupant{Migration: v.Migration, Earlier: slices.DeleteFunc(v.Past, func(id string) bool { return id == noMigration })}, nil
 }

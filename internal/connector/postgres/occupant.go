@@ -11,6 +11,10 @@ var _ side.Occupied = (*Side)(nil)
 
 // Occupant implements side.Occupied.
 func (s *Side) Occupant(ctx context.Context) (o side.Occupant, err error) {
+	const setAside = "SELECT array(SELECT substr(nspname, length($1) + 1) FROM pg_namespace WHERE nspname ~ ('^' || $1 || '[a-z0-9]+$') ORDER BY oid)"
+	if err := s.pools.control.QueryRow(ctx, setAside, state.Schema+"_").Scan(&o.Earlier); err != nil {
+		return o, err
+	}
 	if installed, err := s.state.Installed(ctx); !installed {
 		return o, err
 	}

@@ -16,6 +16,7 @@ type work struct {
 	stage        plan.Stage
 	job, attempt uint64
 	standbyLeft  bool
+	past         bool
 }
 
 // drive keeps one goroutine on each piece of work until the state no longer has it.
@@ -105,6 +106,9 @@ func (l *Leader) workOf(state *plan.State) map[work]routine {
 				return l.jobs.Run(ctx, state.Migration, job, steps)
 			}}
 		}
+	}
+	if state.Stage == plan.Ended || state.Stage == plan.Running && state.Halt == nil {
+		wanted[work{migration: state.Migration, stage: state.Stage, past: true}] = routine{"reading the earlier migrations", l.findPast}
 	}
 	if state.Switch != nil && state.Switch.Decision != plan.Undecided {
 		wanted[work{migration: state.Migration, attempt: state.Attempt}] = oneStep("the switch", l.Switcher.SeeThrough)

@@ -25,6 +25,7 @@ type Event interface {
 var _ = []Event{
 	During{}, Noted{},
 	Started{}, Prepared{}, Adjusted{}, PasswordsChanged{}, Finished{}, Aborted{}, Retired{},
+	PastFound{},
 	JobDone{}, SweepAsked{}, Swept{},
 	ShardFaulted{}, FencesAhead{}, Halted{},
 	Revised{}, CollectionsSeen{}, LeftBehind{},
