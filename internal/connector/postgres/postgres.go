@@ -42,6 +42,7 @@ type Side struct {
 
 	described           *memo[description]
 	rehearsed, reclosed *memo[bool]
+	risked              *memo[[]side.Problem]
 
 	replayed   sync.Map // of *record.Table to *replayed
 	lockShares sync.Map // of a table's OID to its lockShare
@@ -73,7 +74,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	}
 	s := &Side{
 		config: config, pools: pools, rowBytes: map[scanKind]int{},
-		described: newMemo[description](), rehearsed: newMemo[bool](), reclosed: newMemo[bool](),
+		described: newMemo[description](), rehearsed: newMemo[bool](), reclosed: newMemo[bool](), risked: newMemo[[]side.Problem](),
 		state: state.State{Pool: pools.control, Migration: config.Migration},
 	}
 	if err := s.identify(ctx); err != nil {

@@ -19,7 +19,11 @@ import (
 var unmovedSequences string
 
 // sequenceRisks lists the sequences that a rollback may leave behind the numbers that the target has given out.
-func (s *Side) sequenceRisks(ctx context.Context, tables map[uint32]*catalog.Relation) (risks []side.Problem, err error) {
+func (s *Side) sequenceRisks(ctx context.Context, tables map[uint32]*catalog.Relation) ([]side.Problem, error) {
+	return s.risked.get(ctx, s.state, "sequences", func() ([]side.Problem, error) { return s.findSequenceRisks(ctx, tables) })
+}
+
+func (s *Side) findSequenceRisks(ctx context.Context, tables map[uint32]*catalog.Relation) (risks []side.Problem, err error) {
 	oids := slices.Collect(maps.Keys(tables))
 	fillers, err := rules.Fillers(ctx, s.pools.control, oids)
 	if err != nil {
