@@ -14,4 +14,4 @@ A standby whose replay bypasses the validators leaves such a collection's alone,
 **Cost.** A change to a live table's validator throws away what has been built of its indexes.
 
 **Still open.** On a live target, a build that the application began, or one of Tidemark's whose command was lost in an election, still holds up the whole revision. A replica set's writes no longer wait behind it, and `status` names the indexes and `dropIndexes`.
-Following the change without the validator would be worse: the old one refuses the new field, which a gateway writes. Following the other tables apart needs a revision that can be split, and was not tried. `TestLiveTargetFollowsColumnsDuringItsOwnersIndexBuild` is expected to fail.
+Following the change without the validator would be worse: the old one refuses the new field, which a gateway writes. The other tables have since been [followed in a revision of their own](tables-that-leave.md), so only that table waits.

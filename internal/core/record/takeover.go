@@ -24,6 +24,7 @@ const (
 	DefaultTakeover    TakeoverKind = "default"
 	ValuesTakeover     TakeoverKind = "unchecked column"
 	BoundsTakeover     TakeoverKind = "partition bound"
+	SubscriberTakeover TakeoverKind = "publication"
 	EncodingTakeover   TakeoverKind = "encoding"
 	SequenceTakeover   TakeoverKind = "sequence"
 )
@@ -43,6 +44,7 @@ var Duties = []Duty{
 	{DefaultTakeover, "the target does not fill it in, so its queries and its updates find nothing in a document that lacks the field", "write the field in every insert"},
 	{ValuesTakeover, "only PostgreSQL can judge its values, so the target takes a driver's unfit one, which blocks a rollback", "write only values that PostgreSQL stores as they are"},
 	{BoundsTakeover, "the target takes a row that fits no partition, which blocks a rollback", "write only rows that have a partition"},
+	{SubscriberTakeover, "rows that swap unique values on the target come back deleted and inserted again, in one transaction, and its subscribers see that", "have its subscribers take that for an update"},
 	{EncodingTakeover, "the target takes characters that the source cannot store, which blocks a rollback", "write no such character"},
 	{SequenceTakeover, "a rollback cannot tell which of its numbers were used on the target, and it would give those again", "move it past them with setval before a rollback"},
 }
