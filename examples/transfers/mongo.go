@@ -48,6 +48,7 @@ const (
 	unauthorized = 13  // the fence refuses
 	invalid      = 121 // with the title below, the collection is shut
 	shut         = "tidemark: closed"
+	blocked      = 371   // MongoDB's write block refuses
 	interrupted  = 11601 // the fence ended the command
 	// The fence ended the transaction. This does not always come with a label.
 	noSuchTransaction = 251
@@ -58,6 +59,6 @@ const (
 func (mongoLedger) retryable(err error) bool {
 	failure, answered := errors.AsType[mongo.ServerError](err)
 	return !answered || mongo.IsNetworkError(err) || mongo.IsTimeout(err) || failure.HasErrorCode(invalid) && strings.Contains(err.Error(), shut) ||
-		slices.ContainsFunc([]int{unauthorized, interrupted, noSuchTransaction, maxTimeExpired, exceededTimeLimit}, failure.HasErrorCode) ||
+		slices.ContainsFunc([]int{unauthorized, blocked, interrupted, noSuchTransaction, maxTimeExpired, exceededTimeLimit}, failure.HasErrorCode) ||
 		slices.ContainsFunc([]string{"TransientTransactionError", "UnknownTransactionCommitResult"}, failure.HasErrorLabel)
 }

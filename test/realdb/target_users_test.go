@@ -10,7 +10,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -66,55 +65,34 @@ func TestAReadersOpenTransactionPausesNoWrite(t *testing.T) {
 	m.cutover()
 }
 
-// Until a rollback has shut the collections, MongoDB cannot refuse a user whom Tidemark has not seen. So new ones keep coming throughout each switch.
-func TestNoWriteOfAUserMadeDuringASwitchGoesUnnoticed(t *testing.T) {
+// The roles cannot refuse a user whom Tidemark has not seen. So new ones keep coming throughout each switch.
+func TestNoWriteOfAUserMadeDuringASwitchIsLost(t *testing.T) {
 	m := migrate(t, setup{schema: acct, mongo: mongotest.Options{Shards: 2}})
-	var acknowledged []int64
-	newcomers := func(first int64) (stop func() int) {
-		return m.repeat(func(ctx context.Context, n int) error {
-			if id := first + int64(n); m.insertsAsNewUser(ctx, id) {
-				acknowledged = append(acknowledged, id)
+	wantRefused := func(first int64) {
+		for id := first; id < first+20; id++ {
+			if m.insertsAsNewUser(m.Context(), id) {
+				t.Fatalf("the closed side acknowledged the insert of %d", id)
+			}
+		}
+	}
+	wantRefused(400_000)
+	acknowledged := []string{"0"}
+	for i, verb := range []string{"cutover", "rollback"} {
+		m.cli.Ready()
+		stop := m.repeat(func(ctx context.Context, n int) error {
+			if id := int64((1+i)*100_000 + n); m.insertsAsNewUser(ctx, id) {
+				acknowledged = append(acknowledged, fmt.Sprint(id))
 			}
 			return nil
 		})
-	}
-	// A user who writes at once is nearly always ahead of the roles.
-	for n := range int64(100) {
-		if m.insertsAsNewUser(m.Context(), 400_000+n) {
-			acknowledged = append(acknowledged, 400_000+n)
-			break
-		}
-	}
-	for i, verb := range []string{"cutover", "rollback"} {
-		stop := newcomers(int64(1+i) * 100_000)
-		_, refused := m.cli.Run(verb) // their writes to a closed side are drift
+		_, refused := m.cli.Run(verb) // a rollback is given up for a user who is made in its pause
 		stop()
 		if refused != 0 {
-			m.cli.Run("verify")
-			m.cli.Must("repair")
 			m.switchOver(verb)
 		}
 	}
-	clitest.Eventually(t, "the collection to be shut", func() bool {
-		shut, err := m.admin.ListCollectionSpecifications(t.Context(), bson.M{"name": "acct", "options.validationLevel": "strict"})
-		return err == nil && len(shut) == 1
-	})
-	for n := range int64(20) {
-		if m.insertsAsNewUser(m.Context(), 300_000+n) {
-			t.Fatalf("the closed side acknowledged the insert of %d", 300_000+n)
-		}
-	}
-	var verdict error
-	foreign := strings.Join(m.foreignWrites("verify"), "\n")
-	for _, id := range acknowledged {
-		if m.text(fmt.Sprint("SELECT count(*) FROM acct WHERE id = ", id)) == "(1)" {
-			continue
-		}
-		if verdict = fmt.Errorf("the insert of %d was acknowledged, and is not on the live side", id); !strings.Contains(foreign, fmt.Sprintf("target put [%d]", id)) {
-			t.Errorf("%v, nor on record", verdict)
-		}
-	}
-	knownbug.Expect(t, "a new MongoDB user writes to a closed side that is not yet shut", "is not on the live side", verdict)
+	wantRefused(300_000)
+	m.wantRows("SELECT count(*) FROM acct WHERE id IN ("+strings.Join(acknowledged, ",")+")", fmt.Sprintf("(%d)", len(acknowledged)-1))
 }
 
 // insertsAsNewUser reports whether the target acknowledged the insert.

@@ -109,7 +109,7 @@ func (s *Side) dropState(ctx context.Context) error {
 	if holdsRows, err := s.holdsRows(ctx); err != nil || !holdsRows {
 		return err
 	}
-	if v, err := s.view(ctx); err != nil || v.Migration != s.config.Migration {
+	if v, err := s.view(ctx); err != nil || v.Migration != s.config.Migration || v.Block.ours() { // A block may yet come late.
 		return err
 	}
 	return s.unblocked(ctx, abandonedAfter, func() error {

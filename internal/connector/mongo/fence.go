@@ -132,11 +132,14 @@ func (s *Side) close(ctx context.Context, st *state) (side.Position, error) {
 	}
 	switch to.Step {
 	case side.Frozen:
-		if err := s.shutInPause(ctx); err != nil {
+		if err := s.blockInPause(ctx, st); err != nil {
+			return side.Position{}, err
+		}
+		if err := s.shutInPause(ctx, st); err != nil {
 			return side.Position{}, err
 		}
 	case side.Standby:
-		_ = s.keepShutters(ctx, st) // Replay need not wait. KeepFence goes on with it, and tells of a failure.
+		_, _ = s.keepBlock(ctx, st), s.keepShutters(ctx, st) // Replay need not wait. KeepFence goes on with them, and tells of a failure.
 	default:
 	}
 	if to.Step == side.Frozen || to.Step == side.Sealed {
@@ -149,7 +152,11 @@ func (s *Side) close(ctx context.Context, st *state) (side.Position, error) {
 			return side.Position{}, err
 		}
 	}
-	return s.recordFence(ctx, to)
+	at, err := s.recordFence(ctx, to)
+	if err == nil && to.Step == side.Sealed && s.liftsAtSeal() { // What is written from here on is on the way back.
+		err = s.unblock(ctx, st)
+	}
+	return at, err
 }
 
 // awaitCommits waits until every shard has stored its part of the transactions that can still commit.
@@ -189,6 +196,9 @@ func (s *Side) open(ctx context.Context, st *state) error {
 		if err := s.fitShutters(ctx); err != nil {
 			return err
 		}
+	}
+	if err := s.unblock(ctx, st); err != nil {
+		return err
 	}
 	if err := s.access(st).Open(ctx); err != nil {
 		return err

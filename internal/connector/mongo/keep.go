@@ -59,15 +59,15 @@ func (s *Side) access(st *state) access.Users {
 	}
 }
 
-// KeepFence brings under the fence the users and roles that are new, and mends the shutters.
+// KeepFence brings under the fence the users and roles that are new, and mends the write block and the shutters.
 func (s *Side) KeepFence(ctx context.Context) error {
 	if s.config.Migration == "" {
-		return s.keepAfterEnd(ctx)
+		return errors.Join(s.keepLiftedAfterEnd(ctx), s.keepAfterEnd(ctx))
 	}
 	if s.config.Aborted {
-		return s.keeping(ctx, s.shelveRestored)
+		return s.keeping(ctx, s.shelveRestored, s.keepBlock)
 	}
-	return s.keeping(ctx, s.keepUsers, s.keepRouters, s.keepShutters)
+	return s.keeping(ctx, s.keepUsers, s.keepRouters, s.keepBlock, s.keepShutters)
 }
 
 // keeping does some duties while the migration is under way.

@@ -51,6 +51,9 @@ func (s *Side) Prepare(ctx context.Context) error {
 	if err := making.Wait(); err != nil {
 		return err
 	}
+	if err := s.fitBlock(ctx, st); err != nil {
+		return err
+	}
 	_, err = s.changeState(ctx, func(st *state) error {
 		st.Prepared = true
 		return st.in(s.config.Migration)
@@ -93,6 +96,7 @@ func (s *Side) begin(st *state) error {
 		return errOtherMigration
 	}
 	next := state{Migration: s.config.Migration, Step: side.Standby, Plan: int64(s.config.PlanRevision), PlanAlone: int64(s.config.PlanRevision)}
+	next.Block, next.Asked = st.Block, true
 	if st.Revision > 0 {
 		next.Past = slices.Concat(st.Past, []string{st.Migration})
 	}
@@ -172,7 +176,7 @@ func (s *Side) ReadyToSeal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx), s.locks.Create(ctx)); err != nil {
+	if err := errors.Join(s.refuseOthersBlock(ctx, &v.state), s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx), s.locks.Create(ctx)); err != nil {
 		return err
 	}
 	if err := s.ajar(ctx, func() error {
@@ -185,7 +189,7 @@ func (s *Side) ReadyToSeal(ctx context.Context) error {
 
 // Retire ends the migration.
 func (s *Side) Retire(ctx context.Context, live bool) error {
-	if err := s.shutOut(ctx); err != nil {
+	if err := errors.Join(s.liftForgotten(ctx), s.shutOut(ctx)); err != nil {
 		return err
 	}
 	st, err := s.end(ctx, live)
@@ -235,6 +239,9 @@ func (s *Side) end(ctx context.Context, live bool) (*state, error) {
 // cleanUp leaves the users their own roles, and the collections open if the side is live, and otherwise shelved.
 func (s *Side) cleanUp(ctx context.Context, st *state) error {
 	if err := s.barrier(ctx, access.Grace); err != nil {
+		return err
+	}
+	if err := s.unblock(ctx, st); err != nil {
 		return err
 	}
 	live := st.released() && len(st.Collections) > 0

@@ -35,7 +35,16 @@ func (s *Side) readied(st *state) bool {
 
 // ReadyToFreeze takes back the roles that are lent, at a command for each user. It fails if the routers could read old roles after the freeze.
 func (s *Side) ReadyToFreeze(ctx context.Context) error {
+	if err := s.releaseDeparted(ctx); err != nil {
+		return err
+	}
 	if err := s.readying(ctx, func() error { return s.keeping(ctx, s.keepUsers) }); err != nil {
+		return err
+	}
+	if err := s.keeping(ctx, func(ctx context.Context, st *state) error {
+		_, err := s.noteNeighbors(ctx, st)
+		return err
+	}); err != nil {
 		return err
 	}
 	return s.refuseStaleConfig(ctx)

@@ -18,8 +18,8 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// This file closes the collections themselves, once the side has been live, or from the start under `fence: gateway`. Roles stop only the users
-// whom the fence has found, behind routers that have heard. A shutter is a validator that
+// This file closes the collections themselves where the write block cannot be used: once the side has been live, or from the start
+// under `fence: gateway`. Roles stop only the users whom the fence has found, behind routers that have heard. A shutter is a validator that
 // refuses every insert and update, from anyone. Replay and the copy bypass it.
 //
 // No validator can be set on a condition. So whoever moves one looks at the
@@ -52,7 +52,7 @@ func (e catalogEntry) shut() bool {
 func (s *Side) shutsInPause() bool { return !s.sharded() && len(s.tables) <= shuttersInPause }
 
 func (s *Side) wantsShut(st *state) bool {
-	if !st.Served || st.in(s.config.Migration) != nil {
+	if !st.Served || st.Block.Sole || st.in(s.config.Migration) != nil {
 		return false
 	}
 	if st.Step == side.Standby {
@@ -157,10 +157,14 @@ func (s *Side) moveShutters(ctx context.Context, st *state, shut bool) (sent boo
 		}
 	}
 	var validators map[string]bson.D
+	// Behind the write block too, replay must bypass Tidemark's validators and no others.
+	if shut || st.Served && st.Step == side.Standby && st.wantsBlock() {
+		if validators, err = s.readyToShut(ctx, st, catalog); err != nil {
+			return false, err
+		}
+	}
 	if !shut {
 		validators = s.behindShutters(st, catalog)
-	} else if validators, err = s.readyToShut(ctx, st, catalog); err != nil {
-		return false, err
 	}
 	if len(validators) == 0 {
 		return false, nil
@@ -254,7 +258,7 @@ func (s *Side) readyToShut(ctx context.Context, st *state, catalog map[string]ca
 	for _, name := range slices.Sorted(maps.Keys(s.tables)) {
 		if _, ours := catalog[name].validator(); !ours {
 			others = append(others, name)
-		} else if catalog[name].Type == "collection" && !catalog[name].shut() {
+		} else if catalog[name].Type == "collection" && !catalog[name].shut() && !st.Block.Sole {
 			missing[name] = shutter
 		}
 	}
@@ -288,8 +292,8 @@ func (st *state) bypassing(ctx context.Context) context.Context {
 }
 
 // shutInPause completes a freeze. It comes last, so that those who obey the roles or the tickets never meet a shutter.
-func (s *Side) shutInPause(ctx context.Context) error {
-	if !s.shutsInPause() {
+func (s *Side) shutInPause(ctx context.Context, st *state) error {
+	if !s.shutsInPause() || st.Block.Sole {
 		return nil
 	}
 	if s.config.GatewayFence {
@@ -303,25 +307,27 @@ func (s *Side) shutInPause(ctx context.Context) error {
 // heldByOthers reports whether a long transaction may hold a collection. Where it cannot be killed, a freeze leaves all the shutters
 // for later: the transaction could go on to a collection that had been shut, and keep it so after the rollback was given up.
 func (s *Side) heldByOthers(ctx context.Context) (held bool, err error) {
-	long := doc("transaction.timeOpenMicros", doc("$gte", lockTime.Microseconds()))
 	err = retry.Until(ctx, func() (bool, error) {
 		if call.Probe(ctx, s.db, slices.Collect(maps.Keys(s.tables)), lockTime) == nil {
 			return true, nil
 		}
-		open, err := call.Operations(ctx, s.admin, false, long)
+		open, err := call.Operations(ctx, s.admin, false, openFor(lockTime))
 		held = len(open) > 0
 		return held, err
 	})
 	return held, err
 }
 
-// unshutInPause undoes shutInPause before the fence moves on to Live, for the same reason.
+// unshutInPause undoes blockInPause and shutInPause before the fence moves on to Live, for the same reason.
 func (s *Side) unshutInPause(ctx context.Context, to side.Fence) error {
-	if !s.shutsInPause() {
+	if s.sharded() {
 		return nil
 	}
 	v, err := s.readScope(ctx, scope{})
 	if err != nil || v.in(s.config.Migration) != nil || v.Step != side.Frozen && v.Step != side.Closed || !v.fence().Admits(to) {
+		return err
+	}
+	if err := s.unblock(ctx, &v.state); err != nil || !s.shutsInPause() {
 		return err
 	}
 	_, err = s.moveShutters(ctx, &v.state, false)

@@ -2,7 +2,6 @@ package mongo
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -359,7 +357,7 @@ func TestIndexBuildHoldsUpNeitherAFreezeNorAnOpening(t *testing.T) {
 
 func TestReportUnderTheGatewayAsFenceHoldsUpNoSwitch(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))
+	f := soleFixture(t, mongotest.Options{})
 	f.config.GatewayFence = true
 	f.side = f.open()
 	db := f.live().entrances()[0]
@@ -374,14 +372,24 @@ func TestReportUnderTheGatewayAsFenceHoldsUpNoSwitch(t *testing.T) {
 	f.ok(mongo.SessionFromContext(older).AbortTransaction(f.ctx))
 
 	f.moveFence(side.Frozen)
+	f.wantBlockedTo("frozen", db)
 	report()
 	promised, cancel := context.WithTimeout(f.ctx, 5*time.Second)
 	defer cancel()
-	_, verdict := f.side.MoveFence(promised, 0, side.Fence{Attempt: f.attempt, Step: side.Live})
-	if verdict != nil {
-		verdict = fmt.Errorf("the side is still closed: %w", verdict)
-	}
-	knownbug.Expect(t, "under `fence: gateway` a transaction that begins within a rollback that is given up keeps the side shut", "still closed", verdict)
+	f.okay(f.side.MoveFence(promised, 0, side.Fence{Attempt: f.attempt, Step: side.Live}))
+	f.okay(db.Collection("accounts").InsertOne(promised, accountDocument(2)))
+}
+
+// Where the write block cannot be used, a freeze that cannot have the collections at once shuts none.
+func TestOlderReportUnderTheGatewayAsFenceKeepsNoShutterDown(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))
+	f.config.GatewayFence = true
+	f.side = f.open()
+	db := f.live().entrances()[0]
+	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), doc()))
+	f.moveFence(side.Frozen, side.Live)
+	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, "x"))).Err)
 }
 
 func TestReadersTransactionDoesNotKeepAShutterDown(t *testing.T) {

@@ -18,7 +18,7 @@
 // writes them all: see package guard. Lanes and loads each keep to one of
 // MongoDB's shards where they can: see package placement.
 //
-// Applications do not write guards. They are fenced through their roles, and by shutters.
+// Applications do not write guards. They are fenced through their roles, and by the write block or else by shutters.
 //
 // A Side may be used from many goroutines.
 //
@@ -27,7 +27,7 @@
 //	state, view, control, guarded, txn          the documents above, and transactions over package session
 //	lifecycle, check, arrange, collections, indexes  from Check to Retire
 //	revision, roster                            what keeps out work under an old plan
-//	fence, shutter                              the fence, over packages access and routers
+//	fence, block, neighbors, shutter            the fence, over packages access and routers
 //	gates, load, marks, wipe                    the copy
 //	apply                                       replay into MongoDB, over package documents
 //	log                                         replay out of it, over package changelog
@@ -105,6 +105,8 @@ type Side struct {
 	// skippedFor is the latest commit for which a scout has left an update out.
 	skippedFor atomic.Uint64
 	ready      atomic.Pointer[readiness]
+	// relifted is when this process last lifted the write block of a live side, in seconds.
+	relifted atomic.Int64
 }
 
 var (

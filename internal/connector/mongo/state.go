@@ -45,6 +45,10 @@ type state struct {
 	Lent bool `bson:"lent,omitempty"`
 	// Served says that the collections are shut while the side is closed: from its first freeze on, or under `fence: gateway` from the start.
 	Served bool `bson:"served,omitempty"`
+	// Block is MongoDB's write block, which outlasts a migration if it comes late.
+	Block writeBlock `bson:"block"`
+	// Asked says that the migration began under a release that has the fence's risks accepted by name.
+	Asked bool `bson:"asked,omitempty"`
 	// Bypass has replay and the copy bypass the validators, but for those of the Unbypassed collections.
 	Bypass     bool     `bson:"bypass,omitempty"`
 	Unbypassed []string `bson:"unbypassed,omitempty"`

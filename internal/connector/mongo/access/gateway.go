@@ -15,6 +15,7 @@ type Users interface {
 	Close(ctx context.Context, to Level, last uint64, writing bool) error
 	RefuseNewcomers(ctx context.Context) error
 	Release(ctx context.Context) error
+	WrittenDatabases(ctx context.Context) ([]string, error)
 	Problems(ctx context.Context, running bool) ([]side.Problem, error)
 }
 
@@ -42,6 +43,9 @@ func (GatewayOnly) RefuseNewcomers(context.Context) error { return nil }
 
 // Release does nothing.
 func (GatewayOnly) Release(context.Context) error { return nil }
+
+// WrittenDatabases knows of none.
+func (GatewayOnly) WrittenDatabases(context.Context) ([]string, error) { return nil, nil }
 
 // Problems says what the file has given up.
 func (GatewayOnly) Problems(context.Context, bool) ([]side.Problem, error) {

@@ -1,0 +1,334 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// This file works MongoDB's write block, with which the data nodes refuse every write of anyone but Tidemark and
+// the administrators. It covers the whole cluster, so it takes the shutters' place only where the migration has that to itself.
+//
+// It is set after the roles have closed and lifted before they open, so whoever obeys those never meets it.
+// Its command takes no condition. So each one is counted in the state before it is sent, its sender looks at the
+// fence again afterwards, and the leader keeps looking for as long as one is unanswered.
+
+const (
+	blockCommand = "setUserWriteBlockMode"
+	// blockRecords is the collection of config in which MongoDB keeps the block.
+	blockRecords = "user_writes_critical_sections"
+	// blockTime is how long a replica set works on one command, and blockRound how long a keeper waits for it.
+	blockTime, blockRound = 2 * time.Second, 3 * time.Second
+	// reliftInterval is how often the shards of a live side are told again. One that is restored alone brings its old block back.
+	reliftInterval = 5 * time.Second
+
+	// codeOtherReason answers a command about a block that someone has set with a reason. Tidemark gives none.
+	codeOtherReason = 20
+	codeOutOfTime   = 50
+	// codeUnderWay says that the shards are still carrying out the opposite command, which cannot be called off.
+	codeUnderWay = 117
+)
+
+// writeBlock is what the state knows of the block.
+type writeBlock struct {
+	// Sole says that the migration had the cluster to itself at the last look, and Tidemark the rights.
+	Sole bool `bson:"sole"`
+	// Sent counts the commands that set it, and Answered those that can no longer come late.
+	// Lifted is what Answered was before the latest lifting.
+	Sent     int64 `bson:"sent"`
+	Answered int64 `bson:"answered"`
+	Lifted   int64 `bson:"lifted"`
+}
+
+// ours reports whether a block of Tidemark's may be on, or on its way. Any other is left alone.
+func (b writeBlock) ours() bool { return b.Sent > b.Lifted }
+
+// liftsAtSeal reports whether the block goes while a cutover can still be given up. Lifting it needs every shard, and
+// a plain driver under `fence: gateway` goes by the stored fence, which moves before the opening.
+func (s *Side) liftsAtSeal() bool { return s.sharded() || s.config.GatewayFence }
+
+func (st *state) wantsBlock() bool { return st.Block.Sole && !st.Ended && st.Step != side.Live }
+
+type blockRecord struct {
+	On     bool          `bson:"blockUserWrites"`
+	Reason bson.RawValue `bson:"blockUserWritesReason"`
+}
+
+// reasoned reports whether someone else has set the block, and said why.
+func (r blockRecord) reasoned() bool {
+	text, _ := r.Reason.StringValueOK()
+	number, _ := r.Reason.AsInt64OK()
+	return number != 0 || text != "" && text != "Unspecified"
+}
+
+func (s *Side) readBlock(ctx context.Context) (r blockRecord, err error) {
+	err = s.client.Database("config").Collection(blockRecords).FindOne(ctx, doc()).Decode(&r)
+	return r, ignoringErr(err, mongo.ErrNoDocuments)
+}
+
+// keepBlock has the block follow the fence of a side that is in no switch, and the cluster's other users.
+func (s *Side) keepBlock(ctx context.Context, st *state) error {
+	ctx, cancel := context.WithTimeout(ctx, blockRound)
+	defer cancel()
+	return s.fitBlock(ctx, st)
+}
+
+func (s *Side) fitBlock(ctx context.Context, st *state) (err error) {
+	switch st.Step {
+	case side.Live:
+		return s.keepLifted(ctx, st)
+	case side.Standby:
+		if st, err = s.noteNeighbors(ctx, st); err != nil {
+			return err
+		}
+	default:
+		return nil
+	}
+	if !st.wantsBlock() {
+		return s.unblock(ctx, st)
+	}
+	r, err := s.readBlock(ctx)
+	switch {
+	case err != nil || r.On && (st.Block.ours() || r.reasoned()):
+		return err
+	case r.On: // The state has been restored, or dropped, without it.
+		return s.countBlock(ctx, st, 1)
+	}
+	// MongoDB would call off every index build, and under `fence: gateway` nobody can end a transaction in the way.
+	obstacles := bson.A{doc("command.createIndexes", doc("$exists", true))}
+	if s.config.GatewayFence {
+		obstacles = append(obstacles, openFor(lockTime))
+	}
+	if found, err := call.Commands(ctx, s.admin, false, doc("$or", obstacles)); err != nil || len(found) > 0 {
+		return err
+	}
+	return s.block(ctx, st)
+}
+
+func openFor(d time.Duration) bson.D {
+	return doc("transaction.timeOpenMicros", doc("$gte", d.Microseconds()))
+}
+
+func (s *Side) keepLifted(ctx context.Context, st *state) error {
+	due := s.sharded() && !s.readied(st) && time.Since(time.Unix(s.relifted.Load(), 0)) > reliftInterval
+	if st.Block.Sent == 0 || !st.Block.ours() && !due {
+		return nil
+	}
+	if r, err := s.readBlock(ctx); err != nil || r.On && !st.Block.ours() || !r.On && !due && st.Block.Lifted == st.Block.Answered {
+		return err
+	}
+	s.relifted.Store(time.Now().Unix())
+	return s.lift(ctx, st.fence())
+}
+
+// blockInPause completes a freeze.
+func (s *Side) blockInPause(ctx context.Context, st *state) error {
+	if !st.wantsBlock() {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() {
+		r, err := s.readBlock(ctx)
+		if err == nil && !r.On {
+			err = s.block(ctx, st)
+		}
+		done <- err
+	}()
+	for {
+		select {
+		case err := <-done:
+			if s.config.GatewayFence { // The keeper sets it once the transaction in its way has ended.
+				return ignoring(err, codeOutOfTime)
+			}
+			return err
+		case <-time.After(usersTime):
+		}
+		if s.sharded() && s.configIsSilent(ctx) { // Then no user can be made, and a rollback that was given up could not open the side.
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *Side) configIsSilent(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, usersTime)
+	defer cancel()
+	_, err := s.readBlock(ctx)
+	return err != nil
+}
+
+// countBlock records one more command, if the fence still stands as a state has it.
+func (s *Side) countBlock(ctx context.Context, st *state, answered int64) error {
+	_, err := s.changeState(ctx, func(now *state) error {
+		now.Block.Sent, now.Block.Answered = now.Block.Sent+1, now.Block.Answered+answered
+		if err := now.at(s.config.Migration, st.fence()); err != nil || now.Block.Sole {
+			return err
+		}
+		return errors.New("the cluster has just got other users")
+	})
+	return err
+}
+
+// block sets the block. That goes on to its end when ctx ends, since only an answer shows that the command cannot come late.
+func (s *Side) block(ctx context.Context, st *state) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	done := make(chan error, 1)
+	go func() {
+		done <- call.Limited(context.WithoutCancel(ctx), func(ctx context.Context) error { return s.blockAndMend(ctx, st) })
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return fmt.Errorf("set MongoDB's write block: %w", ctx.Err())
+	}
+}
+
+func (s *Side) blockAndMend(ctx context.Context, st *state) error {
+	if err := s.countBlock(ctx, st, 0); err != nil {
+		return err
+	}
+	sending := s.sendBlock(ctx, true)
+	refused, _ := errors.AsType[mongo.CommandError](sending)
+	now, err := s.changeState(ctx, func(now *state) error {
+		if now.Block.Answered >= now.Block.Sent { // The state is no longer the one that counted it.
+			return side.ErrNotPrepared
+		}
+		// A router that has given up may still have its request on the way.
+		if sending == nil || refused.Code == codeUnderWay || refused.Code != 0 && !s.sharded() {
+			now.Block.Answered++
+		}
+		return nil
+	})
+	if errors.Is(err, side.ErrNotPrepared) || err == nil && !now.wantsBlock() {
+		err = errors.Join(err, s.lift(ctx, side.Fence{Step: side.Retired}))
+	}
+	return errors.Join(sending, err)
+}
+
+// unblock lifts the block, if a state shows that it may be Tidemark's.
+func (s *Side) unblock(ctx context.Context, st *state) error {
+	if !st.Block.ours() {
+		return nil
+	}
+	return s.lift(ctx, st.fence())
+}
+
+// lift does nothing if the fence has left the one that its caller saw for one that wants the block.
+func (s *Side) lift(ctx context.Context, seen side.Fence) error {
+	before, err := s.readScope(ctx, scope{})
+	if err != nil || before.wantsBlock() && before.fence() != seen {
+		return err
+	}
+	if err := retry.Until(ctx, func() (bool, error) {
+		err := s.sendBlock(ctx, false)
+		if hasCode(err, codeUnderWay) {
+			s.clearWay(ctx)
+		}
+		return !hasCode(err, codeUnderWay), err
+	}); err != nil || before.Block.Lifted == before.Block.Answered {
+		return err
+	}
+	_, err = s.changeState(ctx, func(now *state) error {
+		if now.Revision == 0 {
+			return side.ErrNotPrepared
+		}
+		now.Block.Lifted = max(now.Block.Lifted, min(before.Block.Answered, now.Block.Answered))
+		return nil
+	})
+	return ignoringErr(err, side.ErrNotPrepared)
+}
+
+func (s *Side) sendBlock(ctx context.Context, on bool) error {
+	command, verb := doc(blockCommand, 1, "global", on), "lift"
+	if on {
+		if verb = "set"; s.config.GatewayFence {
+			command = append(command, doc("maxTimeMS", lockTime.Milliseconds())...)
+		} else if !s.sharded() {
+			command = append(command, doc("maxTimeMS", blockTime.Milliseconds())...)
+		}
+		clearing, stop := context.WithCancel(ctx)
+		defer stop()
+		go func() {
+			for retry.Sleep(clearing, expelAfter) == nil {
+				s.clearWay(clearing)
+			}
+		}()
+	}
+	if err := ignoring(s.admin.RunCommand(ctx, command).Err(), codeOtherReason); err != nil {
+		return fmt.Errorf("%s MongoDB's write block: %w", verb, call.Lasting(err))
+	}
+	return nil
+}
+
+// clearWay ends the transactions that a block waits for, since every other write waits behind it. Its caller tries again.
+func (s *Side) clearWay(ctx context.Context) {
+	exists := doc("$exists", true)
+	queued := doc("waitingForLock", true, "$or", bson.A{doc("command."+blockCommand, exists), doc("command._shardsvrSetUserWriteBlockMode", exists)})
+	if s.config.GatewayFence {
+		return
+	}
+	if waiting, _ := call.Commands(ctx, s.admin, false, queued); len(waiting) == 0 {
+		return
+	}
+	open, _ := call.Operations(ctx, s.admin, false, append(openFor(expelAfter), doc("$nor", bson.A{call.Prepared})...))
+	var sessions bson.A
+	for _, op := range open {
+		sessions = append(sessions, op.Session)
+	}
+	if len(sessions) > 0 { // An empty list would mean all of Tidemark's own.
+		_ = call.Kill(ctx, s.admin, doc("killSessions", sessions))
+	}
+	if !s.sharded() {
+		return
+	}
+	// An abort, or the commit of what has prepared, can itself be queued behind the block. A shard whose wait is killed lets those pass, and is asked again.
+	waiting, _ := call.Commands(ctx, s.admin, false, append(queued, doc("microsecs_running", doc("$gte", expelAfter.Microseconds()))...))
+	for _, op := range waiting {
+		_ = s.admin.RunCommand(ctx, doc("killOp", 1, "op", op.ID)).Err()
+	}
+}
+
+// keepLiftedAfterEnd lifts a block that has come late.
+func (s *Side) keepLiftedAfterEnd(ctx context.Context) error {
+	v, err := s.readScope(ctx, scope{})
+	if err != nil || !v.Ended || !v.Block.ours() {
+		return err
+	}
+	return s.keepLifted(ctx, &v.state)
+}
+
+// liftForgotten lifts the block of a migration whose state has been dropped, with its database perhaps.
+func (s *Side) liftForgotten(ctx context.Context) error {
+	v, err := s.readView(ctx)
+	if err != nil || v.Revision > 0 || s.config.NeverRan {
+		return err
+	}
+	if sole, err := s.sole(ctx, &v.state); err != nil || !sole {
+		return err
+	}
+	if r, err := s.readBlock(ctx); err != nil || !r.On {
+		return err
+	}
+	return s.lift(ctx, v.fence())
+}
+
+// refuseOthersBlock keeps a cutover from opening a side on which only Tidemark could write.
+func (s *Side) refuseOthersBlock(ctx context.Context, st *state) error {
+	r, err := s.readBlock(ctx)
+	if err == nil && r.On && (!st.Block.ours() || r.reasoned()) {
+		return fmt.Errorf("MongoDB blocks all users' writes, and not for this migration. Find out why, and lift that with %s", blockCommand)
+	}
+	return ignoring(err, codeUnauthorized) // Without that right Tidemark does not bypass it either, and replay halts.
+}

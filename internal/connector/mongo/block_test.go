@@ -1,0 +1,248 @@
+package mongo
+
+import (
+	"crypto/rand"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+const codeWritesBlocked = 371
+
+// soleFixture has a cluster to itself, and the rights to its write block.
+func soleFixture(t *testing.T, o mongotest.Options) *fixture {
+	o.CacheGiB = 0.25
+	return newFixture(t, mongotest.New(t, o)).granted()
+}
+
+func (f *fixture) granted() *fixture {
+	f.ok(f.database.GrantWriteBlock(f.ctx))
+	f.ok(f.side.routers.Refresh(f.ctx))
+	return f
+}
+
+// runAlone is runAll for tests that each need an otherwise empty cluster.
+func runAlone(t *testing.T, tests map[string]func(*fixture)) {
+	onEachTopology(t, func(t *testing.T, c *mongotest.Cluster) {
+		for name, test := range tests {
+			t.Run(name, func(t *testing.T) {
+				f := newFixture(t, c).granted()
+				defer func() {
+					f.setBlockByHand(false)
+					f.run(f.admin, "dropAllUsersFromDatabase", 1)
+					f.ok(f.admin.Drop(f.ctx))
+				}()
+				test(f)
+			})
+		}
+	})
+}
+
+func (f *fixture) setBlockByHand(on bool) {
+	f.Helper()
+	f.ok(f.cluster.Admin.Database("admin").RunCommand(f.ctx, doc(blockCommand, 1, "global", on)).Err())
+}
+
+// wantBlockedTo checks that a user whom the roles let through can neither insert nor delete.
+func (f *fixture) wantBlockedTo(when string, db *mongo.Database) {
+	f.Helper()
+	_, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(-7))
+	f.require(hasCode(err, codeWritesBlocked), "%s, an insert gave %v", when, err)
+	result, err := db.Collection("accounts").DeleteMany(f.ctx, doc())
+	f.require(hasCode(err, codeWritesBlocked) || err == nil && result.DeletedCount == 0, "%s, a delete gave %v", when, err)
+}
+
+// wantBlocked checks what a user gets who has just been made.
+func (f *fixture) wantBlocked(when string, blocked bool) {
+	f.Helper()
+	name := rand.Text()
+	db := f.addUser(f.database.Name, name, "readWrite")[0]
+	defer f.run(f.admin, "dropUser", name)
+	if blocked {
+		f.wantBlockedTo(when, db)
+		return
+	}
+	_, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(-7))
+	f.require(ignoring(err, codeValidationFailed) == nil, "%s, an insert gave %v", when, err)
+	f.okay(db.Collection("accounts").DeleteOne(f.ctx, doc("_id", -7)))
+}
+
+func TestWriteBlock(t *testing.T) {
+	runAlone(t, map[string]func(*fixture){
+		"StopsWhomTheRolesMiss":     blockFollowsTheFence,
+		"GoesAtAnAbort":             blockGoesAtAnAbort,
+		"GoesWithItsState":          blockGoesWithItsState,
+		"SparesNeighbors":           blockSparesNeighbors,
+		"IsLiftedWhenItComesLate":   lateBlockIsLifted,
+		"OfAnOperatorStays":         operatorsBlockStays,
+		"EndsTheTransactionsInWay":  blockEndsTransactions,
+		"KeepsAnOperatorsValidator": blockKeepsAnOwnValidator,
+	})
+}
+
+func blockFollowsTheFence(f *fixture) {
+	f.copying().wantBlocked("from the start", true)
+	f.okay(f.side.Load(f.ctx, f.loadOf(account(1, 0, "x"))))
+	f.ok(f.copied().side.ReadyToSeal(f.ctx))
+	f.wantBlocked("ready for a cutover", true)
+	f.moveFence(side.Sealed, side.Standby)
+	f.wantBlocked("after a cutover that was given up", true)
+	f.moveFence(side.Sealed, side.Live)
+	f.wantBlocked("live", false)
+	f.moveFence(side.Frozen, side.Live)
+	f.wantBlocked("after a rollback that was given up", false)
+	f.ok(f.watchedFreeze(func() {})())
+	f.wantBlocked("after a rollback's last look", true)
+	f.moveFence(side.Closed, side.Standby)
+	f.wantBlocked("rolled back", true)
+	f.setBlockByHand(false) // as a late opening does
+	f.keep()
+	f.wantBlocked("mended", true)
+	f.ok(f.apply(f.put(account(2, 0, "y"))))
+	f.wantRows(account(1, 0, "x"), account(2, 0, "y"))
+	f.wantShut("behind the block", false)
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live)
+	f.ok(f.side.Retire(f.ctx, true))
+	f.wantBlocked("finished", false)
+	f.require(!f.hasState(), "the finish left the state")
+}
+
+func (f *fixture) hasState() bool {
+	v, err := f.side.view(f.ctx)
+	f.ok(err)
+	return v.Revision > 0
+}
+
+func (f *fixture) blockIsOn() bool {
+	r, err := f.side.readBlock(f.ctx)
+	f.ok(err)
+	return r.On
+}
+
+func blockGoesAtAnAbort(f *fixture) {
+	f.copying()
+	f.ok(f.side.Retire(f.ctx, false))
+	f.require(!f.blockIsOn(), "the abort left the block")
+}
+
+func blockGoesWithItsState(f *fixture) {
+	f.copying()
+	f.ok(f.admin.Collection("_tidemark").Drop(f.ctx))
+	f.ok(f.side.Retire(f.ctx, false))
+	f.require(!f.blockIsOn(), "the abort left the block")
+}
+
+func blockSparesNeighbors(f *fixture) {
+	f.copying().copied()
+	other := f.cluster.Admin.Database("other")
+	for what, step := range map[string]struct{ come, leave func() }{
+		"collection": {func() { withAudit(f) }, func() { f.run(f.admin, "drop", "audit") }},
+		"database":   {func() { f.run(other, "create", "runs") }, func() { f.ok(other.Drop(f.ctx)) }},
+		"user":       {func() { f.ok(f.database.AddUserIn(f.ctx, "other", "shop", "readWrite")) }, func() { f.run(other, "dropUser", "shop") }},
+	} {
+		step.come()
+		f.keep()
+		f.require(!f.blockIsOn(), "the block stays beside another %s", what)
+		f.moveFence(side.Sealed, side.Live)
+		step.leave()
+		f.ok(f.side.ReadyToFreeze(f.ctx))
+		f.rolledBack().require(f.blockIsOn(), "no block once the other %s has gone", what)
+		f.moveFence(side.Sealed, side.Live)
+		step.come()
+		f.ok(f.side.ReadyToFreeze(f.ctx))
+		f.rolledBack().require(!f.blockIsOn(), "a rollback blocks another %s", what)
+		step.leave()
+		f.keep()
+		f.require(f.blockIsOn(), "no block once the other %s has gone", what)
+	}
+}
+
+func lateBlockIsLifted(f *fixture) {
+	f.copying().copied()
+	stale, err := f.side.view(f.ctx)
+	f.ok(err)
+	f.ok(f.side.countBlock(f.ctx, &stale.state, 0)) // Its sender is paused here, and then dies just after the command.
+	f.moveFence(side.Sealed, side.Live)
+	f.require(f.side.block(f.ctx, &stale.state) != nil && !f.blockIsOn(), "a caller that saw the standby has blocked the live side")
+	f.setBlockByHand(true)
+	f.keep()
+	f.wantBlocked("on a live side", false)
+
+	f.pay()
+	f.ok(f.side.Retire(f.ctx, true))
+	f.setBlockByHand(true)
+	ended := *f
+	ended.config.Migration = ""
+	f.ok(ended.open().KeepFence(f.ctx))
+	f.wantBlocked("after the end", false)
+}
+
+func operatorsBlockStays(f *fixture) {
+	f.live().setBlockByHand(true)
+	f.keep()
+	f.require(f.blockIsOn(), "the keeper of a live side has lifted an operator's block")
+	withAudit(f).ok(f.side.ReadyToFreeze(f.ctx))
+	f.rolledBack().keep()
+	f.wantText(f.side.ReadyToSeal(f.ctx), "not for this migration")
+	f.ok(f.side.Retire(f.ctx, false))
+	f.require(f.blockIsOn(), "the abort has lifted an operator's block")
+}
+
+// Administrators' transactions go on through a freeze. Behind a router, one that aborts waits for the block that waits for it.
+func blockEndsTransactions(f *fixture) {
+	f.live()
+	var busy sync.WaitGroup
+	var stopped atomic.Bool
+	defer busy.Wait()
+	defer stopped.Store(true)
+	for n := range int64(4) {
+		busy.Go(func() {
+			session, err := f.cluster.Admin.StartSession()
+			if err != nil {
+				f.Error(err)
+				return
+			}
+			defer session.EndSession(f.ctx)
+			for ctx := mongo.NewSessionContext(f.ctx, session); !stopped.Load() && session.StartTransaction() == nil; {
+				_, err := f.admin.Collection("accounts").InsertMany(ctx, bson.A{accountDocument(10 * n), accountDocument(10*n + 1), accountDocument(10*n + 2)})
+				if err == nil {
+					_, err = f.admin.Collection("accounts").DeleteMany(ctx, doc("_id", doc("$gte", 10*n, "$lt", 10*n+3)))
+				}
+				if err != nil || n%2 == 0 || session.CommitTransaction(ctx) != nil {
+					_ = session.AbortTransaction(ctx)
+				}
+			}
+		})
+	}
+	for range 3 {
+		// Left alone, the block would wait for the limit on a transaction's life, which outlasts the test.
+		f.okay(f.admin.Collection("accounts").CountDocuments(f.begin(f.admin), doc()))
+		f.ok(persist(f.ctx, func() error { return f.side.sendBlock(f.ctx, true) }))
+		f.ok(f.side.lift(f.ctx, side.Fence{}))
+	}
+}
+
+func blockKeepsAnOwnValidator(f *fixture) {
+	f.copying().copied().ok(f.side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live)
+	f.run(f.admin, "collMod", "accounts", "validator", doc("balance", doc("$gte", 0)))
+	f.rolledBack().keep()
+	f.wantRejected(f.apply(f.put(account(2, -1, "x"))), f.key(2))
+}
+
+func TestShardThatIsRestoredWithTheBlockLosesIt(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{Shards: 1}).live()
+	f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, doc("bulkWrite", 1, "nsInfo", bson.A{doc("ns", "config."+blockRecords)},
+		"ops", bson.A{doc("insert", 0, "document", doc("_id", "", "blockNewUserShardedDDL", true, "blockUserWrites", true))})))
+	f.wantBlocked("restored", true)
+	f.keep()
+	f.wantBlocked("kept", false)
+}

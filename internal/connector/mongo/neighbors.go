@@ -1,0 +1,147 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/core/mapping"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// This file finds who else uses the cluster, and whom the write block would therefore harm.
+
+// blockNeeds are the rights to work the write block.
+var blockNeeds = []need{
+	{actions: []string{"bypassWriteBlockingMode", "listDatabases", blockCommand}},
+	{db: "config", collection: blockRecords, actions: []string{"find"}},
+}
+
+// otherCollections lists those of the database that are not behind the fence.
+func (s *Side) otherCollections(ctx context.Context, st *state) ([]string, error) {
+	catalog, err := s.catalog(ctx)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(catalog)), func(name string) bool {
+		return s.tables[name] != nil || slices.Contains(st.closed(), name) || catalog[name].Type == "view" ||
+			strings.HasPrefix(name, "system.") || strings.HasPrefix(name, mapping.ReservedPrefix)
+	}), err
+}
+
+// otherDatabases lists those that exist, and those in which a user may write. The block would keep that user from making them.
+func (s *Side) otherDatabases(ctx context.Context, st *state) ([]string, error) {
+	names, err := s.client.ListDatabaseNames(ctx, doc(), options.ListDatabases().SetAuthorizedDatabases(false))
+	if err != nil {
+		return nil, err
+	}
+	granted, err := s.access(st).WrittenDatabases(ctx)
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(append(names, granted...)))), func(name string) bool {
+		return name == s.db.Name() || slices.Contains(access.OwnDatabases, name)
+	}), err
+}
+
+// sole reports whether the write block can be used, and would harm nobody.
+func (s *Side) sole(ctx context.Context, st *state) (bool, error) {
+	// Behind routers it waits for every transaction and cannot be called off, so it needs the right to end them.
+	if s.config.Aborted || len(s.config.MovedUsers) > 0 || s.config.GatewayFence && s.sharded() {
+		return false, nil
+	}
+	login, err := access.ReadLogin(ctx, s.admin)
+	if err != nil || len(login.Users) == 0 || s.rightsProblems(login, blockNeeds...) != nil {
+		return false, err
+	}
+	for _, list := range []func(context.Context, *state) ([]string, error){s.otherCollections, s.otherDatabases} {
+		if others, err := list(ctx, st); err != nil || len(others) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// noteNeighbors stores whether the migration has the cluster to itself, so that a pause need not look.
+func (s *Side) noteNeighbors(ctx context.Context, st *state) (*state, error) {
+	sole, err := s.sole(ctx, st)
+	if err != nil || sole == st.Block.Sole {
+		return st, err
+	}
+	return s.changeState(ctx, func(now *state) error {
+		now.Block.Sole = sole
+		return now.at(s.config.Migration, st.fence())
+	})
+}
+
+// fenceRisks lists what keeps the fence from stopping everyone. A migration that an earlier release began was never asked, and goes on.
+func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
+	v, err := s.readView(ctx)
+	running := err == nil && v.in(s.config.Migration) == nil
+	if err != nil || running && !v.Asked {
+		return nil, err
+	}
+	if s.config.GatewayFence {
+		return []side.Problem{{
+			Lost: "gateway_fence", Fix: "remove `fence: gateway` where MongoDB allows commands on roles, and otherwise have the application use the gateway",
+			Text: "with `fence: gateway` any user who connects to MongoDB directly can read old values while it is not live, and can have writes acknowledged that are not carried over",
+		}}, nil
+	}
+	if len(s.config.MovedUsers) > 0 { // An earlier wave's collections are live here, and nothing can change that.
+		return nil, nil
+	}
+	const unblocked = "without MongoDB's write block a user whom the roles have yet to stop, such as one that has just been made, can have writes to the closed side acknowledged that are not carried over"
+	collections, err := s.usedCollections(ctx, &v.state, running)
+	if err != nil {
+		return nil, err
+	}
+	if len(collections) > 0 {
+		return []side.Problem{{
+			Lost: "shared_database", Fix: "migrate into a cluster that holds nothing else",
+			Text: fmt.Sprintf("the database has other collections, %s. A snapshot session that begins on one before a cutover reads old values after it, "+
+				"and a rollback ends the application's cursors and transactions there. And %s", someOf(collections), unblocked),
+		}}, nil
+	}
+	login, err := access.ReadLogin(ctx, s.admin)
+	if err != nil || len(login.Users) == 0 {
+		return nil, err
+	}
+	if lacking := s.rightsProblems(login, blockNeeds...); lacking != nil {
+		return []side.Problem{{
+			Lost: "no_write_block", Text: lacking[0].Text + ", and " + unblocked, Fix: strings.ReplaceAll(lacking[0].Fix, "tidemark_rights_", "tidemark_block_"),
+		}}, nil
+	}
+	databases, err := s.otherDatabases(ctx, &v.state)
+	if err != nil || len(databases) == 0 {
+		return nil, err
+	}
+	return []side.Problem{{
+		Lost: "shared_cluster", Fix: "migrate into a cluster that holds nothing else",
+		Text: fmt.Sprintf("the cluster has other databases, or users who may write in them: %s. The write block would stop those too, and %s", someOf(databases), unblocked),
+	}}, nil
+}
+
+// usedCollections leaves out, once the migration runs, the other collections that are empty, as a table's is that has left the plan.
+func (s *Side) usedCollections(ctx context.Context, st *state, running bool) (used []string, err error) {
+	others, err := s.otherCollections(ctx, st)
+	if err != nil || !running {
+		return others, err
+	}
+	for _, name := range others {
+		if empty, err := s.isEmpty(ctx, name); err != nil {
+			return nil, err
+		} else if !empty {
+			used = append(used, name)
+		}
+	}
+	return used, nil
+}
+
+// someOf quotes the first few names.
+func someOf(names []string) string {
+	const most = 3
+	text := strings.Trim(fmt.Sprintf("%q", names[:min(len(names), most)]), "[]")
+	if len(names) > most {
+		text += fmt.Sprintf(" and %d more", len(names)-most)
+	}
+	return text
+}
