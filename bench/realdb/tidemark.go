@@ -97,7 +97,7 @@ func (m *tidemark) await(ctx context.Context, done func(status) bool) error {
 
 func (m *tidemark) copy(ctx context.Context) error {
 	t, path := m.trial, filepath.Join(m.dir, "migration.yaml")
-	file := fmt.Sprintf("name: realdb\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%[2]s]}\n%[4]s\n",
+	file := fmt.Sprintf("name: realdb\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%[2]s]}\naccept_lost: [shared_cluster]\n%[4]s\n",
 		strings.TrimSuffix(t.sourceURL, "?"), t.name, t.targetURL, strings.Join(t.fileLines, "\n"))
 	if err := os.WriteFile(path, []byte(file), 0o600); err != nil {
 		return err

@@ -10,15 +10,21 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
-func TestARollbackSparesACursorOutsideTheMigration(t *testing.T) {
+func TestWhatARollbackEndsOutsideTheMigrationIsAcceptedFirst(t *testing.T) {
 	m := prepare(t, setup{schema: acct})
 	m.insert("reports", bson.M{"_id": 1}, bson.M{"_id": 2}, bson.M{"_id": 3})
+	m.cli.Refused("a rollback ends the application's cursors", "start", "-f", m.file())
+	m.fileLines = "accept_lost: [shared_database]"
 	m.start()
+	m.insert("reports", bson.M{"_id": 4})
 	m.cutover()
 	cursor, err := m.app.Collection("reports").Find(t.Context(), bson.M{}, options.Find().SetBatchSize(1))
 	m.ok(err)
 	m.rollback()
-	knownbug.Expect(t, "a rollback ends its writers' work outside the migration", "Cursor", cursor.All(t.Context(), new([]bson.M)))
+	if err := cursor.All(t.Context(), new([]bson.M)); err == nil {
+		t.Error("the cursor outlasted the rollback, so the refusal is needless")
+	}
+	m.insert("reports", bson.M{"_id": 5})
 }
 
 func TestATableThatHasJustLostItsKeyTakesAnUpdate(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -132,26 +131,31 @@ func TestUniqueIndexThatIsDroppedAndMadeAgainCostsNoVersion(t *testing.T) {
 func TestValidatorThatReplayMayNotBypassCostsNoVersion(t *testing.T) {
 	m := migrateStates(t, mongotest.Options{})
 	m.revokeBypass()
+	m.cli.Must("waive", "no_bypass")
 	m.ok(m.widenAfterADryRun())
 }
 
-func TestValidatorThatReplayMayNotBypassTakesANullInADomain(t *testing.T) {
+func TestCutoverWaitsForTheRightThatKeepsANullOutOfADomain(t *testing.T) {
 	m := migrate(t, setup{schema: "CREATE DOMAIN given AS int NOT NULL; CREATE TABLE pay (id int PRIMARY KEY, amount given)"})
 	m.revokeBypass()
+	m.awaitBlocker("waive no_bypass")
+	m.cli.Refused("bypassDocumentValidation", "cutover")
+	m.changeBypass("grantPrivilegesToRole")
+	m.cli.Ready()
 	m.cli.Must("cutover", "--dry-run")
 	m.sql("INSERT INTO pay VALUES (1, (SELECT amount FROM pay WHERE false))")
 	m.awaitDocuments(1, "pay", bson.M{"_id": 1})
 	m.cutover()
 	m.expectReply(`"code":"invalid"`, gatewayOp("put", "pay", 2, ""))
-	var verdict error
 	if _, err := m.app.Collection("pay").InsertOne(t.Context(), bson.M{"_id": 2}); err == nil {
-		verdict = errors.New("a driver's null was taken")
+		t.Error("a driver's null was taken")
 	}
-	knownbug.Expect(t, "without the right to bypass it, the validator takes a null that blocks the rollback", "was taken", verdict)
 }
 
-func (m *migration) revokeBypass() {
+func (m *migration) revokeBypass() { m.changeBypass("revokePrivilegesFromRole") }
+
+func (m *migration) changeBypass(command string) {
 	right := bson.M{"resource": bson.M{"db": m.target.Name, "collection": ""}, "actions": bson.A{"bypassDocumentValidation"}}
-	revoke := bson.D{{Key: "revokePrivilegesFromRole", Value: "tidemark_" + m.target.Name}, {Key: "privileges", Value: bson.A{right}}}
-	m.ok(m.admin.Client().Database("admin").RunCommand(m.Context(), revoke).Err())
+	change := bson.D{{Key: command, Value: "tidemark_" + m.target.Name}, {Key: "privileges", Value: bson.A{right}}}
+	m.ok(m.admin.Client().Database("admin").RunCommand(m.Context(), change).Err())
 }

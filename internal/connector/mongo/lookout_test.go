@@ -1,11 +1,8 @@
 package mongo
 
 import (
-	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -13,7 +10,6 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -100,25 +96,29 @@ func TestRollbackWaitsForAConfigSecondaryThatIsBehind(t *testing.T) {
 	}
 }
 
-// Opening the collections that a rollback has shut would wait for that member, and could not be called off.
-// So the cutover is refused, with the cause and a way on.
+// Opening the collections that a rollback has shut would wait for that member, and could not be called off. The write block does not.
 func TestCutoverAfterARollbackGoesAheadBesideAConfigSecondaryThatIsBehind(t *testing.T) {
 	t.Parallel()
-	c := mongotest.New(t, mongotest.Options{Shards: 1, ConfigMembers: 3, CacheGiB: 0.25})
-	f, neverShut := newFixture(t, c).live().rolledBack(), newFixture(t, c).live()
-	f.run(c.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+neverShut.database.Name, "privileges", bson.A{neverShut.on("", bypassAction)})
-	f.ok(neverShut.side.routers.Refresh(f.ctx))
-	f.ok(neverShut.side.ReadyToSeal(f.ctx)) // as its cutover would have
-	neverShut.rolledBack()
+	f := soleFixture(t, mongotest.Options{Shards: 1, ConfigMembers: 3}).copying().copied()
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live)
+	f.rolledBack().keep()
 	behind := f.onlyConfigSecondary()
-	f.okay(behind.Run(f.ctx, doc("fsync", 1, "lock", true)))
-	f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.refuseStaleConfig(f.ctx) != nil, nil }))
-	knownbug.Expect(t, "a cutover after a rollback needs every config secondary", "a config server is behind", f.side.ReadyToSeal(f.ctx))
-	// A router that has a collection's chunks to look up may wait for that member by itself.
-	ctx, cancel := context.WithTimeout(f.ctx, 2*catchUpTime)
-	defer cancel()
-	err := neverShut.side.ReadyToSeal(ctx)
-	f.require(!strings.Contains(fmt.Sprint(err), "a config server is behind"), "with nothing to open, it gave %v", err)
+	lock := func() {
+		f.okay(behind.Run(f.ctx, doc("fsync", 1, "lock", true)))
+		f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.refuseStaleConfig(f.ctx) != nil, nil }))
+	}
+	lock()
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live)
+	f.require(!f.blockIsOn(), "the side is live and blocked")
+
+	// Beside another collection there are shutters, so the cutover is refused, with the cause and a way on.
+	f.okay(behind.Run(f.ctx, doc("fsyncUnlock", 1)))
+	withAudit(f).ok(persist(f.ctx, func() error { return f.side.ReadyToFreeze(f.ctx) }))
+	f.rolledBack().awaitShut()
+	lock()
+	f.wantText(f.side.ReadyToSeal(f.ctx), "a config server is behind")
 	behind.Kill()
 	f.ok(persist(f.ctx, func() error { return f.side.ReadyToSeal(f.ctx) }))
 }

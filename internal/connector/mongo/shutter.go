@@ -348,13 +348,30 @@ func (s *Side) expelReaders(ctx context.Context, st *state) {
 // namespaces matches those of the database.
 func (s *Side) namespaces() bson.D { return doc("$gte", s.db.Name()+".", "$lt", s.db.Name()+"/") }
 
-// shutterProblems asks for the right to bypass. A migration that began without it goes on with no shutters.
+// shutterProblems asks for the right to bypass. A migration that began without it goes on with no shutters, if it accepts that.
 func (s *Side) shutterProblems(login access.Login, running bool) []side.Problem {
 	if login.Allows(s.db.Name(), "", bypassAction) {
 		return nil
 	}
 	return []side.Problem{{
-		Text: fmt.Sprintf("user %s lacks the privilege %s, so after a rollback the collections would take the writes of anyone whom the roles miss", login.Users[0], bypassAction),
+		Text: fmt.Sprintf("user %s lacks the privilege %s, so the validators would take values that block a rollback, and after one the writes of anyone whom the roles miss", login.Users[0], bypassAction),
 		Fix:  login.Grant("tidemark_bypass_"+s.db.Name(), fmt.Sprintf(`{resource: {db: %q, collection: ""}, actions: [%q]}`, s.db.Name(), bypassAction)), Warning: running,
 	}}
+}
+
+// bypassRisks refuses the next cutover of a migration that began without the right to bypass.
+func (s *Side) bypassRisks(ctx context.Context) ([]side.Problem, error) {
+	v, err := s.readScope(ctx, scope{})
+	if err != nil || v.in(s.config.Migration) != nil || v.Bypass {
+		return nil, err
+	}
+	login, err := access.ReadLogin(ctx, s.admin)
+	if err != nil || len(login.Users) == 0 {
+		return nil, err
+	}
+	risks := s.shutterProblems(login, false)
+	for i := range risks {
+		risks[i].Lost = "no_bypass"
+	}
+	return risks, nil
 }

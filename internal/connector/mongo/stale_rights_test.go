@@ -69,10 +69,15 @@ func sealEndsOlderSnapshots(t *testing.T, c *mongotest.Cluster) {
 	f.ok(commitElsewhere())
 }
 
-func TestSnapshotSessionFromBeforeACutoverMissesNoWrite(t *testing.T) {
+// A snapshot session must begin on a collection that its user may read. Any but an earlier wave's is refused as a risk.
+func TestSnapshotSessionFromBeforeALaterWavesCutoverMissesNoWrite(t *testing.T) {
 	t.Parallel()
-	f := withAudit(newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))).copying().copied()
-	db := f.entrances()[0]
+	f := withAudit(soleFixture(t, mongotest.Options{}))
+	f.wantRisks("beside another collection", "shared_database")
+	f.config.MovedUsers = map[string][]string{"audit": f.config.AppUsers}
+	f.wantRisks("in a later wave")
+	f.side = f.open()
+	db := f.copying().copied().entrances()[0]
 	report, err := db.Client().StartSession(options.Session().SetSnapshot(true))
 	f.ok(err)
 	defer report.EndSession(f.ctx)
@@ -84,7 +89,7 @@ func TestSnapshotSessionFromBeforeACutoverMissesNoWrite(t *testing.T) {
 	if found, err := db.Collection("accounts").CountDocuments(older, doc()); err == nil && found == 0 {
 		verdict = errors.New("the session read the standby")
 	}
-	knownbug.Expect(t, "a snapshot session from before a cutover reads old rows", "read the standby", verdict)
+	knownbug.Expect(t, "a snapshot session from before a later wave's cutover reads old rows", "read the standby", verdict)
 }
 
 // A quiet router takes such a snapshot even for a transaction that begins after the rollback.

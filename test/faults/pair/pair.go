@@ -126,13 +126,13 @@ func (p *Pair) admin(ctx context.Context, command bson.D) error {
 	return p.Mongo.Admin.Database("admin").RunCommand(ctx, command).Err()
 }
 
-// Sides is the part of the migration file that names the databases.
+// Sides is the part of the migration file that names the databases. The twin shares their cluster.
 func (p *Pair) Sides() string {
 	source := p.Postgres.URL(pgtest.Migrator)
 	if p.Standby != nil {
 		source += "&tidemark_standbys=" + ports.Address(p.Standby.Port) // Only one at the primary's port is found unasked.
 	}
-	return fmt.Sprintf("source: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s]}\n",
+	return fmt.Sprintf("source: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s]}\naccept_lost: [shared_cluster]\n",
 		source, pgtest.App, p.target.MigratorURL, mongotest.AppUser)
 }
 

@@ -10,6 +10,7 @@ import (
 
 // takingOver returns the arguments of a command, with a copy of its migration file that accepts
 // all that the application takes over, now and later. A file from init has that already.
+// It also accepts the collections and databases that tests keep beside a migration, and their choice of fence.
 func (c *Cluster) takingOver(args []string) []string {
 	c.t.Helper()
 	if len(args) < 3 || args[0] != "start" && args[0] != "check" || args[1] != "-f" {
@@ -20,7 +21,7 @@ func (c *Cluster) takingOver(args []string) []string {
 		c.t.Fatal(err)
 	}
 	const field = "accept_lost:"
-	text, list := string(data), field+" ["
+	text, list := string(data), field+" [shared_database, shared_cluster, gateway_fence, "
 	for _, duty := range record.Duties {
 		list += duty.Kind.Every() + ", "
 	}
