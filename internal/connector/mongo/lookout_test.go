@@ -103,6 +103,15 @@ func TestCutoverAfterARollbackGoesAheadBesideAConfigSecondaryThatIsBehind(t *tes
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.moveFence(side.Sealed, side.Live)
 	f.rolledBack().keep()
+	// A router that has a collection's chunks to look up waits for that member by itself.
+	for _, router := range f.cluster.Routers {
+		db := f.connect(f.database.URLThrough(mongotest.Migrator, router))
+		names, err := db.ListCollectionNames(f.ctx, doc())
+		f.ok(err)
+		for _, name := range names {
+			f.okay(db.Collection(name).CountDocuments(f.ctx, doc()))
+		}
+	}
 	behind := f.onlyConfigSecondary()
 	lock := func() {
 		f.okay(behind.Run(f.ctx, doc("fsync", 1, "lock", true)))
