@@ -113,18 +113,29 @@ func (m *meeting) finish(ctx context.Context, f *Feed, own ...share) error {
 	last := m.busy == 0
 	m.mu.Unlock()
 	if !last {
-		if err := wait(ctx, m.over); err != nil {
+		if err := wait(ctx, m.over); err != nil && m.abandon(err) {
 			return err
 		}
+		<-m.over
 		return m.err
 	}
-	if m.shares != nil {
+	if m.shares != nil && m.err == nil {
 		m.err = m.commit(ctx, f)
 	}
 	f.contention.met(len(f.lanes))
 	f.meeting.Store(nil)
 	close(m.over)
 	return m.err
+}
+
+// abandon keeps the shares from being committed, unless that has begun. The commit uses the lanes, so none may then go on before it ends.
+func (m *meeting) abandon(why error) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.busy > 0 {
+		m.err = why
+	}
+	return m.busy > 0
 }
 
 // commit commits the shares, with all their repairs if those fit together. Finding out which do is slow, since a chain of
