@@ -34,18 +34,28 @@ type job struct {
 
 func (j job) String() string { return strings.Join(append([]string{j.pkg}, j.flags...), " ") }
 
-// raced is the job of a package that has no rigs and is not among the exceptions.
-func raced(pkg string) job { return job{pkg, []string{"-race"}, 2} }
+// raced is the job of a package that has no rigs.
+func raced(pkg string, cores int) job { return job{pkg, []string{"-race"}, cores} }
+
+// bubbleCores is for a package that uses testing/synctest under the race detector. In Go 1.26 all the timers of a
+// bubble share one context of the detector, which crashes if two threads use that at once. It finds races with one too.
+const bubbleCores = 1
 
 var exceptions = []job{
 	// The simulation computes all the time, and ten times as long under the race detector.
 	{"test/sim", nil, 8},
-	{"test/sim", []string{"-race", "-short", "-seeds=10", "-skip=TestReplay"}, 4},
+	{"test/sim", []string{"-race", "-short", "-seeds=10", "-skip=TestReplay"}, bubbleCores},
 	// These start clusters of their own test program.
 	{"cmd/tidemark", nil, 3},
 	{"internal/tool/bench", nil, 4},
-	// This one has no rig, but tests the budget.
-	raced("internal/tool/testbed/budget"),
+	// These start the built-in stores' servers, which miss their elections' deadlines under the race detector.
+	{"internal/connector/docstore", nil, 3},
+	{"internal/connector/rowstore", nil, 3},
+	{"internal/role/gateway", nil, 2},
+	{"internal/tool/ledger", nil, 2},
+	// These import the budget, and have no rig.
+	raced("internal/tool/testbed/suite", 1),
+	raced("internal/tool/testbed/budget", 1),
 }
 
 func main() {
@@ -100,8 +110,10 @@ func prepare(ctx context.Context) (jobs []job, err error) {
 		case !hasTests, slices.ContainsFunc(exceptions, func(j job) bool { return j.pkg == pkg }):
 		case slices.Contains(words, "internal/tool/testbed/budget"):
 			jobs = append(jobs, job{pkg: pkg})
+		case slices.Contains(words, "testing/synctest"):
+			jobs = append(jobs, raced(pkg, bubbleCores))
 		default:
-			jobs = append(jobs, raced(pkg))
+			jobs = append(jobs, raced(pkg, 2))
 		}
 	}
 	return jobs, err
