@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"context"
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
@@ -10,7 +11,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/role/local"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestAlwaysIdentityGetsOneAnswerOnBothSides(t *testing.T) {
@@ -33,20 +33,25 @@ func TestAlwaysIdentityGetsOneAnswerOnBothSides(t *testing.T) {
 }
 
 func TestNumberReadsTheSameOnceItsColumnHasNoScale(t *testing.T) {
-	const padded = `"bal":"5.00"`
-	m := migrate(t, setup{schema: "CREATE TABLE acct (id int PRIMARY KEY, bal numeric(10,2))"})
+	const padded = `"bal":"5.00","fees":["0.50",null]`
+	m := migrate(t, setup{schema: "CREATE TABLE acct (id int PRIMARY KEY, bal numeric(10,2), fees numeric(4,2)[])"})
 	m.cutover()
 	get := gatewayOp("get", "acct", 1, "")
-	m.insert("acct", bson.M{"_id": 1, "bal": 5})
+	m.insert("acct", bson.M{"_id": 1, "bal": 5, "fees": bson.A{0.5, nil}})
 	m.awaitTrue("EXISTS (SELECT FROM acct)")
 	m.expectReply(padded, get)
-	m.followed(func() { m.sql("ALTER TABLE acct ALTER bal TYPE numeric") })
+	stop := m.repeat(func(ctx context.Context, n int) error { // all through the change
+		_, err := m.app.Collection("acct").InsertOne(ctx, bson.M{"_id": 10 + n, "bal": 7})
+		return err
+	})
+	m.followed(func() { m.sql("ALTER TABLE acct ALTER bal TYPE numeric, ALTER fees TYPE numeric[]") })
 	m.awaitReply(`"bal":"1.234"`, gatewayOp("put", "acct", 2, `"bal": "1.234"`)) // the gateway has the new definition
-	var verdict error
-	if reply := m.transact(get); !strings.Contains(reply, padded) {
-		verdict = fmt.Errorf("with no write, the row became %s", reply)
-	}
-	knownbug.Expect(t, "a driver's number loses its zeros when its column loses its scale", `"bal":"5"`, verdict)
+	stop()
+	m.expectReply(padded, get)
+	m.insert("acct", bson.M{"_id": 3, "bal": 5})
+	m.rollback()
+	m.wantRows("SELECT string_agg(bal::text, ' ' ORDER BY id) FROM acct WHERE id < 10", `("5.00 1.234 5")`)
+	m.cli.Must("verify", "--full")
 }
 
 func TestDriversNumberIsMendedWhenItsColumnLosesItsScaleAfterARollback(t *testing.T) {

@@ -19,6 +19,8 @@ type Revision struct {
 	Recopy []string
 	// Resweep has redefined tables that a repairing sweep must go over.
 	Resweep []string
+	// Unscaled has those that it may mend although the target is live, since replay has padded numbers that their columns no longer pad.
+	Unscaled []string
 	// Only has what the sweeps that follow may mend in each table.
 	Only map[string]plan.Columns
 	// Reindex has tables whose indexes the target has to build.
@@ -116,8 +118,11 @@ func (e Revised) apply(c *Change) error {
 	if len(e.Recopy) > 0 {
 		c.bringOver(plan.Job{Tables: e.Recopy, After: e.Heads[c.Live], Spare: e.Spare})
 	}
-	if len(e.Resweep) > 0 {
-		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: e.Resweep, After: e.Heads[c.Live], Repair: c.Live == side.Source, Only: e.Only})
+	if rest := slices.DeleteFunc(slices.Clone(e.Resweep), func(name string) bool { return slices.Contains(e.Unscaled, name) }); len(rest) > 0 {
+		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: rest, After: e.Heads[c.Live], Repair: c.Live == side.Source, Only: e.Only})
+	}
+	if len(e.Unscaled) > 0 {
+		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: e.Unscaled, After: e.Heads[c.Live], Repair: true, Only: e.Only})
 	}
 	for _, name := range slices.Sorted(maps.Keys(e.Edits)) {
 		c.addEdits(name, e.Edits[name], e.Only[name], e.Heads[c.Live])

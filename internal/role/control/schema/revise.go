@@ -50,6 +50,9 @@ func (f *Follower) revise(ctx context.Context, now schedule.Situation, decide fu
 	if err := f.keepBeforeFollowing(ctx, now, r); err != nil {
 		return err
 	}
+	if err := f.padBeforeFollowing(ctx, now, &r); err != nil {
+		return err
+	}
 	revised, err := f.reshape(ctx, now, r)
 	if err != nil {
 		return err

@@ -32,11 +32,13 @@ type Follower struct {
 	drift    *drift.Keeper
 	guard    *integrity.Guard
 	revising chansync.Lock
+	// unpadded has, for each change that is being padded, the rest of its table. It is used while revising.
+	unpadded map[string]side.Range
 }
 
 // New returns a term's follower.
 func New(term *duty.Term, keeper *drift.Keeper, guard *integrity.Guard) *Follower {
-	return &Follower{term: term, drift: keeper, guard: guard, revising: chansync.NewLock()}
+	return &Follower{term: term, drift: keeper, guard: guard, revising: chansync.NewLock(), unpadded: map[string]side.Range{}}
 }
 
 // Start starts the follower's duty.
