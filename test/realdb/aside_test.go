@@ -9,7 +9,7 @@ import (
 )
 
 func TestDocumentOfTheLargestSizeIsSetAsideWhole(t *testing.T) {
-	m := migrate(t, setup{schema: acct + `ALTER TABLE acct ADD CHECK (bal >= 0)`})
+	m := migrate(t, setup{schema: acctWithLostCheck})
 	m.cutover()
 	noted := func(length int) bson.Raw {
 		document, err := bson.Marshal(bson.D{{Key: "_id", Value: int64(5000)}, {Key: "bal", Value: int64(-1)}, {Key: "note", Value: strings.Repeat("x", length)}})

@@ -196,7 +196,7 @@ func TestSoundIndexBesideADamagedKeyIndexLetsNoRowDouble(t *testing.T) {
 }
 
 func TestSoundTrafficOnTheWayBackAsksForNoAudit(t *testing.T) {
-	m := migrate(t, setup{schema: acct + "ALTER TABLE acct ADD CHECK (bal >= 0)"})
+	m := migrate(t, setup{schema: acctWithLostCheck})
 	m.cutover()
 	m.asAdmin(`CREATE SEQUENCE _tidemark.noted; GRANT ALL ON _tidemark.noted TO PUBLIC;
 		ALTER TABLE _tidemark.misses ADD n int8 DEFAULT nextval('_tidemark.noted')`)

@@ -12,7 +12,7 @@ import (
 
 func migrateLogins(t *testing.T) *migration {
 	m := migrate(t, setup{
-		schema: "CREATE TABLE login (id int PRIMARY KEY, age int CHECK (age >= 0), hash text); INSERT INTO login VALUES (1, 1, 'old'), (2, 2, 'kept')",
+		schema: "CREATE TABLE login (id int PRIMARY KEY, age int CHECK (age / 1 >= 0), hash text); INSERT INTO login VALUES (1, 1, 'old'), (2, 2, 'kept')",
 		file:   "mapping: {login: {columns: {hash: {exclude: true}}}}",
 	})
 	m.cutover()

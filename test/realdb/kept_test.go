@@ -71,7 +71,7 @@ func TestRepairDeletesNoExcludedValueUnasked(t *testing.T) {
 }
 
 func TestDismissalDoesNotCoverAKeyThatDriftsAgain(t *testing.T) {
-	m := migrate(t, setup{schema: acct + "ALTER TABLE acct ADD CHECK (bal < 10);"})
+	m := migrate(t, setup{schema: acct + "ALTER TABLE acct ADD CHECK (bal / 1 < 10);"})
 	m.cutover()
 	m.set("acct", 1, bson.M{"bal": 11})
 	m.awaitDrift(1)

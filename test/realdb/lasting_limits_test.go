@@ -3,7 +3,6 @@ package realdb
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -65,16 +64,4 @@ func TestRowsOfAPartitionAttachedAfterTheCutoverAreReportedAndKept(t *testing.T)
 	if got := fmt.Sprint(m.kept()); got != `[source acct {"id":11}]` {
 		t.Errorf("repair kept %s", got)
 	}
-}
-
-func TestGeneratedColumnFollowsADriversWrite(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TABLE line (id int PRIMARY KEY, v int, twice int GENERATED ALWAYS AS (v * 2) STORED); INSERT INTO line VALUES (1, 1)"})
-	m.cutover()
-	m.set("line", 1, bson.M{"v": 5})
-	m.awaitTrue("twice = 10 FROM line")
-	var verdict error
-	if reply := m.transact(gatewayOp("get", "line", 1, "")); !strings.Contains(reply, `"twice":10`) {
-		verdict = fmt.Errorf("the gateway gave %s", reply)
-	}
-	knownbug.Expect(t, "a generated column is stale while MongoDB is live", `"twice":2`, verdict)
 }

@@ -15,7 +15,7 @@ func (m *migration) wantMismatches(want ...string) {
 }
 
 func TestRollbackMendsOnlyTheGeneratedColumns(t *testing.T) {
-	m := migrate(t, setup{schema: acct + "ALTER TABLE acct ADD twice bigint GENERATED ALWAYS AS (bal * 2) STORED;"})
+	m := migrate(t, setup{schema: acct + "ALTER TABLE acct ADD twice bigint GENERATED ALWAYS AS (bal * 2 / 1) STORED;"})
 	m.cutover()
 	m.set("acct", 3, bson.M{"bal": 21})
 	m.cli.Must("verify")
@@ -27,7 +27,7 @@ func TestRollbackMendsOnlyTheGeneratedColumns(t *testing.T) {
 }
 
 func TestRollbackMendsGeneratedColumnsBesideANewColumn(t *testing.T) {
-	m := migrate(t, setup{schema: acct + "ALTER TABLE acct ADD twice bigint GENERATED ALWAYS AS (bal * 2) STORED;"})
+	m := migrate(t, setup{schema: acct + "ALTER TABLE acct ADD twice bigint GENERATED ALWAYS AS (bal * 2 / 1) STORED;"})
 	m.cutover()
 	m.sql("ALTER TABLE acct ADD tier int NOT NULL DEFAULT 5")
 	m.awaitSchema()

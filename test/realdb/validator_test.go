@@ -68,7 +68,7 @@ func TestTheTargetRefusesWhatNoRowCanHoldUntilFinish(t *testing.T) {
 }
 
 func TestDocumentsThatAreSetAsideStayWholeAndLetARollbackGoAhead(t *testing.T) {
-	m := migrate(t, setup{mongo: mongotest.Options{Shards: 2}, schema: acct + `ALTER TABLE acct ADD CHECK (bal >= 0)`})
+	m := migrate(t, setup{mongo: mongotest.Options{Shards: 2}, schema: acctWithLostCheck})
 	m.cutover()
 	stray := bson.NewObjectID()
 	m.forceInsert("acct", bson.M{"_id": stray, "bal": 1})

@@ -102,7 +102,7 @@ type caller struct {
 	singly bool
 }
 
-// doubtful is an op's failure that follows a write which a unique index may refuse. Only MongoDB can tell, and the first failure counts.
+// doubtful is an op's failure that follows a write which a unique index or a check may refuse. Only MongoDB can tell, and the first failure counts.
 type doubtful struct{ error }
 
 func (s *Side) executeGroup(ctx context.Context, c *caller, txns []side.Txn, outcomes []side.Outcome) {
@@ -314,7 +314,7 @@ func (g *group) runAll(txns []side.Txn, outcomes []side.Outcome, settling bool) 
 		case err == nil:
 			g.write(txn, rows)
 			outcomes[i].Rows = rows
-		case errors.Is(err, side.ErrNoRoom) || errors.Is(err, side.ErrUnavailable) || errors.Is(err, side.ErrBlocked) || !slices.ContainsFunc(passed, mayCollide):
+		case errors.Is(err, side.ErrNoRoom) || errors.Is(err, side.ErrUnavailable) || errors.Is(err, side.ErrBlocked) || !slices.ContainsFunc(passed, mayBeRefused):
 			outcomes[i].Err = err
 		case !settling:
 			outcomes[i].Err = doubtful{err}
@@ -326,8 +326,9 @@ func (g *group) runAll(txns []side.Txn, outcomes []side.Outcome, settling bool) 
 	return nil
 }
 
-func mayCollide(op record.Op) bool {
-	return op.Kind != record.Get && op.Kind != record.Delete && op.Table.HasUniqueIndex()
+// mayBeRefused reports whether a unique index or a check may refuse an op's write.
+func mayBeRefused(op record.Op) bool {
+	return op.Kind != record.Get && op.Kind != record.Delete && (op.Table.HasUniqueIndex() || len(op.Table.Checks) > 0)
 }
 
 // run returns a transaction's rows. If it is refused, they are those of the ops that passed, and the group is as it was.

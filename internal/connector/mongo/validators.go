@@ -29,7 +29,7 @@ const (
 	refusesNothing vigilance = iota
 	// refusesSourceSpellings keeps replay from storing a row that a unique index would misjudge.
 	refusesSourceSpellings
-	// refusesSpellings keeps the application from it too. It is part of the unique indexes, and outlasts the migration with them.
+	// refusesSpellings keeps the application from it too. It is part of the unique indexes, and outlasts the migration with them. So do the checks.
 	refusesSpellings
 	// refusesUnfit is for as long as there is a way back.
 	refusesUnfit
@@ -145,10 +145,10 @@ func (s *Side) confirmUnchanged(ctx context.Context, seen *state) error {
 }
 
 func (c *collection) validator(level vigilance) (validator bson.D, title string) {
-	return validatorOf(c.Codec, c.spellings(level), level == refusesUnfit)
+	return validatorOf(c.Codec, c.spellings(level), level == refusesUnfit, breaches(c.Codec, c.Table.Checks, level)...)
 }
 
-// validatorUnder leaves out, while replay cannot bypass it, the nulls that a domain refuses, since the source can hold one. For a table
+// validatorUnder leaves out, while replay cannot bypass it, the nulls that a domain refuses and the checks that are not valid, since the source can hold such a row. For a table
 // with every version it also leaves out the limits that the source can widen unseen: a refused version is never written.
 func (c *collection) validatorUnder(st *state, level vigilance) (validator bson.D, title string) {
 	if st.Bypass {
@@ -167,7 +167,8 @@ func (c *collection) validatorUnder(st *state, level vigilance) (validator bson.
 			column.Base = "numeric"
 		}
 	}
-	return validatorOf(mapping.NewCodec(&widest), c.spellings(level), level == refusesUnfit)
+	valid := slices.DeleteFunc(slices.Clone(c.Table.Checks), func(check record.Check) bool { return check.NotValid })
+	return validatorOf(mapping.NewCodec(&widest), c.spellings(level), level == refusesUnfit, breaches(c.Codec, valid, level)...)
 }
 
 func (c *collection) spellings(level vigilance) []mapping.Spelling {
@@ -190,32 +191,38 @@ func (c *collection) misspellings() (filters bson.A) {
 
 // Validated implements side.Indexer.
 func (s *Side) Validated() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.tables)), func(name string) bool { return len(s.tables[name].spellings(refusesSpellings)) == 0 })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.tables)), func(name string) bool {
+		_, title := s.tables[name].validator(refusesSpellings)
+		return title == ""
+	})
 }
 
 // validatorOf also lets a copy's markers through.
-func validatorOf(codec *mapping.Codec, spellings []mapping.Spelling, withSchema bool) (validator bson.D, title string) {
+func validatorOf(codec *mapping.Codec, spellings []mapping.Spelling, withSchema bool, refusals ...any) (validator bson.D, title string) {
 	var schema bson.D
 	var unfit []mapping.Spelling
 	if withSchema {
 		schema, unfit = codec.Schema(), codec.Unfit()
-	} else if len(spellings) == 0 {
+	} else if len(spellings)+len(refusals) == 0 {
 		return doc(), ""
 	}
-	var refusals bson.A
 	for _, s := range spellings {
-		// A text is always true, and MongoDB's error quotes it.
-		refusals = append(refusals, doc("$and", bson.A{s.Found, doc("$expr", fmt.Sprintf("for the rule %q, %s", s.Rule, s.Advice))}))
+		refusals = append(refusals, withReason(s.Found, fmt.Sprintf("for the rule %q, %s", s.Rule, s.Advice)))
 	}
 	for _, s := range unfit {
-		refusals = append(refusals, doc("$and", bson.A{s.Found, doc("$expr", s.Advice)}))
+		refusals = append(refusals, withReason(s.Found, s.Advice))
 	}
-	title = fmt.Sprintf("%s%016x", validatorTitle, xxh3.HashString(fmt.Sprint(schema, refusals)))
+	title = fmt.Sprintf("%s%016x", validatorTitle, xxh3.HashString(fmt.Sprint(schema, bson.A(refusals))))
 	fit := doc("$jsonSchema", append(doc("title", title), schema...))
-	if refusals != nil {
-		fit = append(fit, doc("$nor", refusals)...)
+	if len(refusals) > 0 {
+		fit = append(fit, doc("$nor", bson.A(refusals))...)
 	}
 	return doc("$or", bson.A{fit, doc(mapping.ReservedPrefix, doc("$exists", true))}), title
+}
+
+// withReason adds to a filter why its documents are refused. A text is always true, and MongoDB's error quotes it.
+func withReason(found bson.D, reason string) bson.D {
+	return doc("$and", bson.A{found, doc("$expr", reason)})
 }
 
 // validator returns the title of the collection's validator, and whether it has none or Tidemark's.

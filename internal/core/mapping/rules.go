@@ -125,7 +125,9 @@ func (m *mapper) apply(rule TableRule) {
 		}
 	}
 	m.requireRuledFields()
-	m.refuseOverlaps()
+	if m.refuseOverlaps(); len(m.problems) == 0 && len(t.Checks) > 0 {
+		m.keepChecks()
+	}
 	if len(m.problems) == 0 && t.HasUniqueIndex() {
 		t.OtherRules = slices.Clone(t.OtherRules)
 		for _, lost := range NewCodec(t).PlanIndexes().Lost {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -30,7 +31,11 @@ func Tables(ctx context.Context, source side.Side, file spec.File, planned ...*r
 		Waive(tables, file.AcceptLost)
 	}
 	keepWaivers(tables, planned)
+	if strings.HasPrefix(file.Target.URL, "docstore:") { // init knows the target by its URL alone
+		giveUpChecks(tables)
+	}
 	settleTakeovers(tables)
+	keepWithheld(tables, planned)
 	return slices.DeleteFunc(tables, func(t *record.Table) bool { return ProblemOf(problems, t.Name) != nil }), problems, nil
 }
 

@@ -60,6 +60,18 @@ func takeovers(tables []*record.Table, risks []side.Problem) []record.Takeover {
 	return all
 }
 
+// giveUpChecks is for a target that has no validators.
+func giveUpChecks(tables []*record.Table) {
+	for _, t := range tables {
+		for _, check := range t.Checks {
+			if !check.OfGenerated() {
+				t.TakeOver(record.CheckTakeover, check.Name)
+			}
+		}
+		t.Checks = nil
+	}
+}
+
 // settleTakeovers drops those that the mapping has done away with. It renames one that has the name of
 // a uniqueness or row-security rule, since accepting a duty must not give up such a rule.
 func settleTakeovers(tables []*record.Table) {
@@ -84,6 +96,25 @@ func settleTakeovers(tables []*record.Table) {
 		for i, takeover := range t.Takeovers {
 			if ruled[takeover.Name] {
 				t.Takeovers[i].Name = fmt.Sprintf("%s (%s of %s)", takeover.Name, takeover.Kind, t.Name)
+			}
+		}
+	}
+}
+
+// keepWithheld keeps a withheld column among its table's takeovers, even if the source has dropped its default.
+func keepWithheld(tables, planned []*record.Table) {
+	withheld := map[string][]int{}
+	for _, old := range planned {
+		for _, c := range old.Columns {
+			if c.Withheld {
+				withheld[old.Name] = append(withheld[old.Name], c.Number)
+			}
+		}
+	}
+	for _, t := range tables {
+		for _, c := range t.Columns {
+			if slices.Contains(withheld[t.Name], c.Number) && !slices.Contains(t.Takeovers, t.ColumnTakeover(record.DefaultTakeover, c.Name)) {
+				t.Takeovers = append(t.Takeovers, t.ColumnTakeover(record.DefaultTakeover, c.Name))
 			}
 		}
 	}

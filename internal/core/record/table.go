@@ -107,6 +107,8 @@ type Column struct {
 	Named string `json:"named,omitempty"`
 	// Unfilled says that a document with no such field stands for Fill, because the column came while the target was live.
 	Unfilled bool `json:"unfilled,omitempty"`
+	// Withheld says that an Unfilled column may be given no other value than Fill or null, and that no document has Fill written out. That lasts until its DefaultTakeover is accepted.
+	Withheld bool `json:"withheld,omitempty"`
 	// Omitted says that documents from an earlier release may lack the field, although it is now required.
 	Omitted bool `json:"omitted,omitempty"`
 	// Excluded marks a column that the target never gets. It is null in every row but those that the source gives a gateway.
@@ -127,6 +129,8 @@ type Table struct {
 	Indexes []Index `json:"indexes,omitempty"`
 	// RuleIDs has, by its name, a number that each unique index keeps for as long as it stands. A plan has them only for a table with EveryVersion.
 	RuleIDs map[string]uint32 `json:"rule_ids,omitempty"`
+	// Checks are the conditions on each row that the target keeps, in the order in which the source tests them.
+	Checks []Check `json:"checks,omitempty"`
 	// OtherRules are those of the source that no Index stands for in full.
 	OtherRules []Rule `json:"other_rules,omitempty"`
 	// Revision changes when the source alters the table's content in a way

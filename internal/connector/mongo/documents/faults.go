@@ -1,11 +1,14 @@
 package documents
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -43,6 +46,9 @@ var rowFaults = map[int]string{
 	codeDuplicateKey:        call.DuplicateKey,
 }
 
+// breachReason finds a record.Check's Reason among the parts of a validator that MongoDB's error quotes.
+var breachReason = regexp.MustCompile(regexp.QuoteMeta(record.CheckReason) + `[^\x00]*`)
+
 // WriteError is the failure of one write of a command.
 type WriteError struct {
 	index, code int
@@ -50,13 +56,15 @@ type WriteError struct {
 	shut bool
 	// ofID says that a duplicate is in the index of _id.
 	ofID bool
+	// breach is the reason of the first check that the validator found broken.
+	breach string
 }
 
 func (e *WriteError) Error() string {
 	if e.shut {
 		return "the collection is closed"
 	}
-	if reason := rowFaults[e.code]; reason != "" {
+	if reason := cmp.Or(e.breach, rowFaults[e.code]); reason != "" {
 		return reason
 	}
 	return fmt.Sprintf("a write failed with MongoDB error %d", e.code)

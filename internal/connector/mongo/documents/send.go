@@ -196,7 +196,8 @@ func firstFailure(report bson.RawValue, indexField string) error {
 	title, _ := failure.Lookup("errInfo", "details", "title").StringValueOK()
 	pattern, _ := failure.Lookup("keyPattern").DocumentOK()
 	fields, _ := pattern.Elements()
-	return &WriteError{index: int(index), code: int(code), shut: title == ShutterTitle, ofID: len(fields) == 1 && fields[0].Key() == "_id"}
+	breach := breachReason.Find(failure.Lookup("errInfo", "details").Value)
+	return &WriteError{index: int(index), code: int(code), breach: string(breach), shut: title == ShutterTitle, ofID: len(fields) == 1 && fields[0].Key() == "_id"}
 }
 
 // asWriteError returns the failure of one write that err stands for, or nil.

@@ -4,14 +4,18 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/expression"
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
-// constraintFacts is a foreign key, a check, a trigger or a rewriting rule.
+// constraintFacts is a foreign key, a check, a trigger, a rewriting rule or a generated column.
 type constraintFacts struct {
-	Table uint32
-	Kind  record.TakeoverKind
-	Name  string
+	Table            uint32
+	Kind             record.TakeoverKind
+	Name, Expression string
+	NotValid         bool
+	// Numbers has each column's number, by its name in Expression.
+	Numbers map[string]int
 }
 
 type domainCheckFacts struct {
@@ -20,15 +24,55 @@ type domainCheckFacts struct {
 	NotValid         bool
 }
 
+// addConstraints gives a table the checks that have a record.Expr, in the order in which the server tests them. It lists the rest, and its other constraints, as takeovers.
+func (f *facts) addConstraints(t *tableFacts, r *Relation) {
+	table := r.Table
+	reader := func(numbers map[string]int) *checkReader {
+		return &checkReader{ruleReader: ruleReader{facts: f, table: t, relation: r}, numbers: numbers}
+	}
+	addCheck := func(name, text string, notValid bool, numbers map[string]int) {
+		if holds, ok := reader(numbers).read(text); ok {
+			table.Checks = append(table.Checks, record.Check{Name: name, Holds: holds.Expr, NotValid: notValid})
+		} else {
+			table.TakeOver(record.CheckTakeover, name)
+		}
+	}
+	for i, c := range table.Columns {
+		// A domain within an array, a range or a composite is about no column.
+		for _, check := range f.checksOf(r.Columns[i].TypeOID) {
+			numbers := map[string]int{}
+			if domain, _ := f.base(check.Type, 0); domain.OID == r.Columns[i].BaseOID {
+				numbers[expression.DomainValue] = c.Number
+			}
+			addCheck(check.Name, check.Expression, check.NotValid, numbers)
+		}
+	}
+	for _, c := range t.constraints {
+		switch c.Kind {
+		case record.CheckTakeover:
+			addCheck(c.Name, c.Expression, c.NotValid, c.Numbers)
+		case record.GeneratedTakeover:
+			if holds, ok := reader(c.Numbers).computed(r.Place(c.Name), c.Expression); ok {
+				table.Checks = append(table.Checks, record.Check{Name: c.Name, Holds: holds.Expr})
+			}
+		case record.TriggerTakeover: // many tables have triggers of one name
+			table.TakeOver(c.Kind, table.Name+"."+c.Name)
+		default:
+			table.TakeOver(c.Kind, c.Name)
+		}
+	}
+}
+
+// checksOf returns those of the domains that a type is made of.
+func (f *facts) checksOf(typ uint32) (checks []domainCheckFacts) {
+	f.visitTypes(typ, func(part typeFacts) { checks = append(slices.Clone(f.domainChecks[part.OID]), checks...) })
+	return checks
+}
+
 // addTakeovers lists what only PostgreSQL does for a table.
 func (f *facts) addTakeovers(t *tableFacts, r *Relation) {
+	f.addConstraints(t, r)
 	table := r.Table
-	for _, c := range t.constraints {
-		if c.Kind == record.TriggerTakeover { // many tables have triggers of one name
-			c.Name = table.Name + "." + c.Name
-		}
-		table.TakeOver(c.Kind, c.Name)
-	}
 	for i, c := range table.Columns {
 		column := r.Columns[i]
 		add := func(kind record.TakeoverKind) {
@@ -44,11 +88,6 @@ func (f *facts) addTakeovers(t *tableFacts, r *Relation) {
 		if !c.Judged() && !isCitext(column.BaseSQL) { // that keeps any text as it is
 			add(record.ValuesTakeover)
 		}
-		f.visitTypes(column.TypeOID, func(part typeFacts) {
-			for _, check := range f.domainChecks[part.OID] {
-				table.TakeOver(record.CheckTakeover, check.Name)
-			}
-		})
 	}
 	if r.Partitioned {
 		table.TakeOver(record.BoundsTakeover, table.Name+".partitions")

@@ -32,12 +32,17 @@ const (
 	Array    = "array"
 )
 
+// DomainValue is the Column that a domain's check is about.
+const DomainValue = "VALUE"
+
 var (
 	tokenPattern = regexp.MustCompile(`'(?:[^']|'')*'|"(?:[^"]|"")*"|\d[\d.]*|\w+|::|[-+*/<>=~!@#%^&|?]+|\S`)
 	namePattern  = regexp.MustCompile(`^["a-z_]`)
 
 	comparisons = []string{"=", "<>", "<", "<=", ">", ">="}
-	afterIs     = []string{"NOT", "NULL", "TRUE", "FALSE", "DISTINCT", "FROM"}
+	// infixes are the other operators.
+	infixes = []string{"+", "-", "*", "||", "~", "!~"}
+	afterIs = []string{"NOT", "NULL", "TRUE", "FALSE", "DISTINCT", "FROM"}
 )
 
 // Parse reads a list of expressions with commas between them. Empty text has none.
@@ -99,7 +104,7 @@ func (p *parser) operation() Node {
 		if strings.HasSuffix(n.Form, "FROM") {
 			n.Operands = append(n.Operands, p.operand())
 		}
-	case slices.Contains(comparisons, n.Form):
+	case slices.Contains(comparisons, n.Form) || slices.Contains(infixes, n.Form):
 		if p.next(); p.peek() == "ANY" || p.peek() == "ALL" {
 			n.Form += " " + p.next()
 		}
@@ -134,8 +139,15 @@ func (p *parser) primary() Node {
 	case token == "ARRAY":
 		p.expect("[")
 		return Node{Form: Array, Operands: p.list("]")}
+	case token == "TRIM":
+		for _, word := range []string{"(", "BOTH", "FROM"} {
+			p.expect(word)
+		}
+		return Node{Form: Call, Text: "btrim", Operands: p.list(")")}
+	case token == DomainValue:
+		return Node{Form: Column, Text: token}
 	case token == "true" || token == "false":
-		return Node{Form: Constant, Text: token[:1]}
+		return Node{Form: Cast, Text: "boolean", Operands: []Node{{Form: Constant, Text: token[:1]}}}
 	case len(token) > 1 && token[0] == '\'':
 		return Node{Form: Constant, Text: unquote(token)}
 	case token != "" && '0' <= token[0] && token[0] <= '9':

@@ -1,15 +1,27 @@
--- The foreign keys, checks, triggers and rewriting rules of the tables $1 and their partitions.
+-- The foreign keys, checks, triggers and rewriting rules of the tables $1 and their partitions, and their generated columns.
+-- A table's own check and a generated column come with their expression, and with the number of each column by the name that it has there.
 WITH RECURSIVE tree (root, member) AS (
     SELECT root, root FROM unnest($1::oid[]) AS root
     UNION ALL
     SELECT tree.root, i.inhrelid FROM tree JOIN pg_inherits i ON i.inhparent = tree.member
+), found (root, kind, name, expression, not_valid) AS (
+    SELECT root, CASE contype WHEN 'f' THEN 'foreign key' ELSE 'check' END, conname, CASE WHEN member = root THEN conbin END, NOT convalidated
+    FROM tree JOIN pg_constraint c ON conrelid = member
+    WHERE contype IN ('f', 'c') AND conparentid = 0 AND (conislocal OR member = root) AND NOT conname ^@ 'tidemark_'
+      AND to_jsonb(c) -> 'conenforced' IS DISTINCT FROM 'false' -- which came with PostgreSQL 18
+    UNION ALL
+    SELECT root, 'trigger', tgname, NULL, false FROM tree JOIN pg_trigger ON tgrelid = member
+    WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT tgname ^@ 'tidemark_'
+    UNION ALL
+    SELECT root, 'trigger', rulename, NULL, false FROM tree JOIN pg_rewrite ON ev_class = member WHERE ev_enabled IN ('O', 'A')
+    UNION ALL
+    SELECT attrelid, 'generated column', attname, adbin, false
+    FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = ANY ($1::oid[]) AND attgenerated <> ''
 )
-SELECT root, CASE contype WHEN 'f' THEN 'foreign key' ELSE 'check' END, conname::text
-FROM tree JOIN pg_constraint ON conrelid = member
-WHERE contype IN ('f', 'c') AND conparentid = 0 AND (conislocal OR member = root) AND NOT conname ^@ 'tidemark_'
-UNION
-SELECT root, 'trigger', tgname::text FROM tree JOIN pg_trigger ON tgrelid = member
-WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT tgname ^@ 'tidemark_'
-UNION
-SELECT root, 'trigger', rulename::text FROM tree JOIN pg_rewrite ON ev_class = member WHERE ev_enabled IN ('O', 'A')
-ORDER BY 1, 2, 3
+SELECT root, kind, name::text, coalesce(pg_get_expr(expression, namer), ''), not_valid,
+       (SELECT jsonb_object_agg(attname, attnum) FROM pg_attribute WHERE expression IS NOT NULL AND attrelid = namer AND attnum BETWEEN 1 AND own.relnatts)
+FROM found
+JOIN pg_class own ON own.oid = root,
+-- Printing locks the relation that it takes the columns' names from, and would wait for an ALTER TABLE. So it takes those of a wide view that nobody locks.
+LATERAL (SELECT CASE WHEN own.relnatts <= relnatts THEN oid ELSE root END FROM pg_class WHERE relname = 'routines' AND relnamespace = 'information_schema'::regnamespace) AS names (namer)
+ORDER BY root, kind, name

@@ -1,0 +1,48 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/core/mapping"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// breaches returns the refusals that keep a table's checks at a level. They outlast the migration, but for those of the generated columns, which are then the application's own.
+func breaches(codec *mapping.Codec, checks []record.Check, level vigilance) (refusals bson.A) {
+	for _, check := range checks {
+		reason := check.Reason()
+		if check.OfGenerated() {
+			reason = fmt.Sprintf("write the generated column %q as PostgreSQL would compute it, or as null", check.Name)
+		}
+		if found := codec.Breach(check); found != nil && (level == refusesUnfit || level == refusesSpellings && !check.OfGenerated()) {
+			refusals = append(refusals, withReason(found, reason))
+		}
+	}
+	return refusals
+}
+
+// unkeptChecks finds the checks that no validator keeps, because their collection has someone else's.
+func (s *Side) unkeptChecks(ctx context.Context) (risks []side.Problem, err error) {
+	if !slices.ContainsFunc(s.config.Tables, func(t *record.Table) bool { return len(t.Checks) > 0 }) {
+		return nil, nil
+	}
+	catalog, err := s.catalog(ctx)
+	for _, t := range s.config.Tables {
+		_, ours := catalog[t.Collection].validator()
+		for _, check := range t.Checks {
+			if !ours && !check.OfGenerated() {
+				risks = append(risks, side.Problem{
+					Table: t.Name, Lost: check.Name, Takeover: record.CheckTakeover,
+					Text: fmt.Sprintf("the target will not keep the check %q, because collection %q has a validator of its own", check.Name, t.Collection),
+					Fix:  "remove that validator",
+				})
+			}
+		}
+	}
+	return risks, err
+}
