@@ -34,7 +34,7 @@ func (c *Codec) Filling(column int, value record.Row) (side.Edit, error) {
 // Unfilled returns the edits that write out what documents stand for, in the columns that came, got a unique index or became required while the target was live.
 func (c *Codec) Unfilled() (edits []side.Edit, err error) {
 	for i, col := range c.columns {
-		if !col.Excluded && (col.Unfilled || col.Omitted || col.Default != nil && isRuled(c.table, i)) {
+		if !col.Excluded && !col.Withheld && (col.Unfilled || col.Omitted || col.Default != nil && isRuled(c.table, i)) {
 			edit, err := c.Filling(i, col.omitted())
 			if edits = append(edits, edit); err != nil {
 				return nil, err

@@ -76,7 +76,11 @@ func (c *Codec) appendElement(dst []byte, f *field, values []record.Value) ([]by
 	if f.role == holdsFields {
 		return c.appendFields(appendHeader(dst, bson.TypeEmbeddedDocument, f.name), f, values)
 	}
-	return c.columns[f.column].appendField(dst, f, f.name, values[f.column])
+	col, v := &c.columns[f.column], values[f.column]
+	if col.withholds(v) {
+		return dst, nil
+	}
+	return col.appendField(dst, f, f.name, v)
 }
 
 // appendField appends the column's field, or one of its companions if that has anything to hold.

@@ -45,7 +45,7 @@ func (c *Codec) refuseExcluded(values []record.Value) error {
 	return nil
 }
 
-// CheckWrite refuses an op that would change an excluded column, if only to null.
+// CheckWrite refuses an op that would change an excluded column, if only to null, or a withheld one.
 func (c *Codec) CheckWrite(op record.Op) error {
 	for _, i := range c.excluded {
 		if op.Row == nil {
@@ -55,5 +55,5 @@ func (c *Codec) CheckWrite(op record.Op) error {
 			return c.columns[i].fault(errExcluded)
 		}
 	}
-	return nil
+	return c.checkWithheld(op)
 }

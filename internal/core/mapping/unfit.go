@@ -16,6 +16,9 @@ func (c *Codec) Unfit() (unfit []Spelling) {
 		if s := col.unfit(); s.Found != nil && !col.Excluded {
 			unfit = append(unfit, Spelling{Unfit: true, Found: s.Found, Advice: fmt.Sprintf("write field %q %s", col.field.path, s.Advice)})
 		}
+		if col.Withheld {
+			unfit = append(unfit, c.withheld(col))
+		}
 	}
 	return unfit
 }

@@ -153,7 +153,7 @@ func (s succession) keepDefaults(editable bool) {
 // keepFields makes t read the documents as they are, since nothing but the application writes to a live target.
 func (s succession) keepFields() {
 	s.pairs(func(was, now *record.Column) {
-		now.Field, now.Unfilled, now.Omitted = was.Field, was.Unfilled, was.Omitted
+		now.Field, now.Unfilled, now.Withheld, now.Omitted = was.Field, was.Unfilled, was.Withheld, was.Omitted
 	})
 	s.t.Retired = slices.Clone(s.old.Retired)
 	before := mapping.NewCodec(s.old)
@@ -163,7 +163,7 @@ func (s succession) keepFields() {
 		}
 	}
 	for _, i := range s.added() {
-		s.t.Columns[i].Unfilled = s.t.Columns[i].Fill != nil
+		s.t.Columns[i].Unfilled, s.t.Columns[i].Withheld = s.t.Columns[i].Fill != nil, s.t.Columns[i].Fill != nil
 		s.t.Retired = slices.DeleteFunc(s.t.Retired, func(field string) bool { return slices.Contains(mapping.NewCodec(s.t).Fields(i), field) })
 	}
 }

@@ -80,7 +80,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	if !s.widened() {
 		s.keepVersions()
 	}
-	if t.Pin = old.Pin; alike(t, old) && rows == intact {
+	if t.Pin = old.Pin; alike(t, old) && rows == intact && !withholds(t) {
 		return true, ""
 	}
 	pin := placement.PinOf(old, now.Sides.Placement)
@@ -98,9 +98,8 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	}
 	t.Pin = aligned.Pin
 	r.Define[t.Name], r.Followed[t.Name] = t, s.words(rows)
-	unfilled := slices.ContainsFunc(s.added(), func(i int) bool { return t.Columns[i].Unfilled })
 	remade := now.State.Live == side.Source && slices.ContainsFunc(t.Indexes, t.MadeSince(old))
-	if unfilled || remade || omissions && now.State.Live == side.Target || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
+	if s.awaitsFilling() || remade || omissions && now.State.Live == side.Target || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
 		r.Reindex = append(r.Reindex, t.Name)
 	}
 	// A key that moves to a lane which is further on misses the changes in between.
@@ -170,7 +169,7 @@ func (s succession) words(rows content) string {
 	changed, refitted := slices.Contains(s.places, gone), len(s.t.Retired) != len(s.old.Retired)
 	s.pairs(func(was, now *record.Column) {
 		changed = changed || was.Name != now.Name || was.Native != now.Native || was.NotNull != now.NotNull
-		refitted = refitted || !slices.Equal(was.Field, now.Field) || was.Unfilled != now.Unfilled || was.Omitted != now.Omitted || !bytes.Equal(was.Default, now.Default)
+		refitted = refitted || !slices.Equal(was.Field, now.Field) || was.Unfilled != now.Unfilled || was.Withheld != now.Withheld || was.Omitted != now.Omitted || !bytes.Equal(was.Default, now.Default)
 	})
 	switch {
 	case changed:
@@ -181,6 +180,8 @@ func (s succession) words(rows content) string {
 		return "new partitions, or new values in the types,"
 	case !alike(s.t.Indexes, s.old.Indexes) || slices.ContainsFunc(s.t.Indexes, s.t.MadeSince(s.old)):
 		return "a change to the indexes"
+	case !alike(s.t.Checks, s.old.Checks):
+		return "a change to the checks"
 	case refitted:
 		return "a change to the fields or their defaults"
 	}
@@ -222,4 +223,5 @@ func keepToLiveTarget(now schedule.Situation, old, t *record.Table) {
 		}
 	}
 	holdReplacedRules(now, old, t)
+	withhold(now, t)
 }
