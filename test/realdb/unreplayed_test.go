@@ -6,7 +6,6 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -105,16 +104,13 @@ func TestHaltedTablesThatAreLockedHoldUpNoOther(t *testing.T) {
 
 func TestOmittedFieldStandsForADefaultThatIsCast(t *testing.T) {
 	m := migrate(t, setup{schema: `CREATE TABLE post (id int PRIMARY KEY, tags text[] DEFAULT ARRAY[]::text[], codes varchar(3)[] NOT NULL DEFAULT ARRAY[]::varchar[],
-		fee money DEFAULT 0)`})
+		fee money DEFAULT 0, flags int[] DEFAULT ARRAY[0, 1 - 1], meta jsonb DEFAULT '{}'::json, zero numeric(5, 2) DEFAULT 0::numeric(9, 1), code text DEFAULT upper('x'),
+		day date DEFAULT 'today'::text::date, luck float8 DEFAULT random(), broken int2 DEFAULT 40000 + 1)`})
 	m.cutover()
-	m.insert("post", bson.M{"_id": 1})
+	m.wantInvalid("flags")(m.app.Collection("post").InsertOne(t.Context(), bson.M{"_id": 1}))
+	m.insert("post", bson.M{"_id": 1, "flags": nil})
 	m.rollback()
-	m.wantRows("SELECT tags, codes FROM post", "({},{})")
-	var verdict error
-	if fee := m.text("SELECT fee::numeric FROM post"); fee != "(0.00)" {
-		verdict = fmt.Errorf("the omitted fee is %s", fee)
-	}
-	knownbug.Expect(t, "a constant default of another type than its column is taken for an expression", "is ()", verdict)
+	m.wantRows("SELECT tags, codes, fee::numeric, meta, zero, code, day, luck, broken FROM post", "({},{},0.00,{},0.00,X,,,)")
 }
 
 func TestSerialOutsideTheKeyGivesOutNoNumberOfAnUnwrittenVersion(t *testing.T) {

@@ -1,6 +1,6 @@
 // Package catalog describes PostgreSQL tables from the system catalogs.
 //
-// Load takes a fixed number of queries however many tables it describes. It locks
+// Load takes a fixed number of queries however many tables it describes, and one for each distinct default that the server has to compute. It locks
 // only those with a rule that the server has to print. A Relation is never changed once it is returned.
 package catalog
 
@@ -119,7 +119,7 @@ func (f *facts) relation(t *tableFacts) *Relation {
 		if !a.Dropped {
 			positions[a.Number] = len(r.Columns)
 			described, column := f.column(a)
-			described.Default = constantDefault(described, column)
+			described.Default = f.defaultOf(a, described, column)
 			if text, filled := t.fill(a.Name); filled {
 				described.Fill = column.Codec.ParseSole(text)
 			}

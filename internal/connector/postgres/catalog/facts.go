@@ -45,6 +45,8 @@ type facts struct {
 	collations map[uint32]collationFacts
 	// domainChecks has them by their domain.
 	domainChecks map[uint32][]domainCheckFacts
+	// computed has the text of each default that the server had to compute, by its query.
+	computed map[string][]byte
 	// largeObjects says that the database has any.
 	largeObjects bool
 }
@@ -63,8 +65,11 @@ type tableFacts struct {
 	uniques     []uniqueFacts
 	policies    []policyFacts
 	constraints []constraintFacts
-	members     []memberFacts
-	unlogged    []changeFacts
+	// constants has the numbers of the columns whose default always gives one value.
+	constants []int16
+	keyless   keylessFacts
+	members   []memberFacts
+	unlogged  []changeFacts
 }
 
 type attributeFacts struct {
@@ -199,12 +204,17 @@ func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, views []string) erro
 	queue(batch, policiesQuery, oids, func(p policyFacts) { t := byOID[p.Table]; t.policies = append(t.policies, p) })
 	queue(batch, collationsQuery, oids, func(c collationFacts) { f.collations[c.OID] = c })
 	queue(batch, constraintsQuery, oids, func(c constraintFacts) { t := byOID[c.Table]; t.constraints = append(t.constraints, c) })
+	queue(batch, constantDefaultsQuery, oids, func(c constantFacts) { t := byOID[c.Table]; t.constants = append(t.constants, c.Number) })
+	queue(batch, keylessQuery, oids, func(k keylessFacts) { byOID[k.Table].keyless = k })
 	queue(batch, domainChecksQuery, oids, func(c domainCheckFacts) { f.domainChecks[c.Type] = append(f.domainChecks[c.Type], c) })
 	if slices.Contains(views, "unlogged_changes") {
 		queue(batch, "SELECT root, change FROM _tidemark.unlogged_changes WHERE root = ANY ($1) ORDER BY 2", oids,
 			func(c changeFacts) { t := byOID[c.Table]; t.unlogged = append(t.unlogged, c) })
 	}
-	return tx.SendBatch(ctx, batch).Close()
+	if err := tx.SendBatch(ctx, batch).Close(); err != nil {
+		return err
+	}
+	return f.computeDefaults(ctx, tx)
 }
 
 func queue[T any](batch *pgx.Batch, query string, oids []uint32, take func(T)) {
