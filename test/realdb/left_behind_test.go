@@ -24,14 +24,23 @@ func TestLargeObjectsStayBehindOnlyIfTheyAreNamed(t *testing.T) {
 		file: "mapping: {doc: {columns: {hidden: {exclude: true}}}}",
 	})
 	output, code := m.cli.Run("start", "-f", m.file())
-	if code == 0 || !strings.Contains(output, "large objects") || !strings.Contains(output, "accept_lost: [doc.body, doc.pages, doc.body.values, doc.pages.values]") {
+	if code == 0 || !strings.Contains(output, "large objects") || !strings.Contains(output, "accept_lost: [doc.body, doc.pages, large_objects, doc.body.values, doc.pages.values]") {
 		t.Fatalf("start exits %d:\n%s", code, output)
 	}
-	m.fileLines += "\naccept_lost: [doc.body, doc.pages]"
+	m.fileLines += "\naccept_lost: [doc.body, doc.pages, large_objects]"
 	m.start()
 	m.cutover()
 	m.sql("ALTER TABLE doc ADD cover oid")
 	m.cli.Refused("doc.cover", "finish")
 	m.cli.Must("waive", "doc.cover")
 	m.finishOnceFollowed()
+}
+
+func TestLargeObjectsWhoseNumbersAreTextBlockACutover(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE doc (id int PRIMARY KEY, body text)"})
+	m.sql("INSERT INTO doc VALUES (1, lo_from_bytea(0, 'contract'))")
+	m.cli.Barrier()
+	m.cli.Refused("tidemark waive large_objects", "cutover")
+	m.cli.Must("waive", "large_objects")
+	m.cutover()
 }
