@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
+
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -76,4 +78,16 @@ func TestWhatTheApplicationTakesOverIsRefusedUntilAccepted(t *testing.T) {
 	m.awaitBlocker("bill.later")
 	m.cli.Must("waive", "every trigger")
 	m.cli.Ready()
+}
+
+func TestFileFromInitLeavesSchemaToolsTheirTables(t *testing.T) {
+	m := prepare(t, setup{schema: acct + `CREATE TABLE gorp_migrations (id text PRIMARY KEY, applied_at timestamptz DEFAULT now());
+		CREATE SCHEMA ops; CREATE TABLE ops.databasechangelog (id text); CREATE TABLE migrations (id int PRIMARY KEY, bird text)`})
+	if text := m.startFromInit(); strings.Count(text, "gorp_migrations") != 1 {
+		t.Errorf("the file does more with the tool's table than to leave it out:\n%s", text)
+	}
+	m.cutover()
+	m.sql("INSERT INTO gorp_migrations VALUES ('1_add_note.sql'); INSERT INTO ops.databasechangelog VALUES ('1')")
+	m.insert("migrations", bson.M{"_id": 1, "bird": "swift"})
+	m.awaitTrue("count(*) = 1 FROM migrations")
 }

@@ -112,19 +112,23 @@ func syntaxError(data []byte, err error) *LineError {
 
 func (r *reader) file(root *yaml.Node) *File {
 	var f File
+	var excluded *yaml.Node
 	r.fields(root, "the file", handlers{
 		"name":             func(n *yaml.Node) { f.Name = r.name(n) },
 		"source":           func(n *yaml.Node) { f.Source = r.endpoint(n, "source") },
 		"target":           func(n *yaml.Node) { f.Target = r.endpoint(n, "target") },
 		"tables":           func(n *yaml.Node) { f.Tables = r.filledList(n, "tables", "leave it out to migrate every table") },
 		"mapping":          func(n *yaml.Node) { f.Mapping = r.rules(n) },
-		"exclude_tables":   func(n *yaml.Node) { f.ExcludeTables = r.list(n, "exclude_tables") },
+		"exclude_tables":   func(n *yaml.Node) { f.ExcludeTables, excluded = r.list(n, "exclude_tables"), n },
 		"accept_lost":      func(n *yaml.Node) { f.AcceptLost = r.list(n, "accept_lost") },
 		"max_rate":         func(n *yaml.Node) { f.MaxBytesPerSecond = r.size(n, "max_rate", "/s") },
 		"max_slowdown":     func(n *yaml.Node) { f.MaxSlowdownPercent = r.slowdown(n) },
 		"max_retained_log": func(n *yaml.Node) { f.MaxRetainedLogBytes = r.size(n, "max_retained_log", "") },
 		"max_mismatches":   func(n *yaml.Node) { f.MaxMismatches = r.count(n, "max_mismatches") },
 	}, "name", "source", "target")
+	if i := slices.IndexFunc(f.Tables, func(entry string) bool { return !IsPattern(entry) && f.Excludes(entry) }); i >= 0 {
+		r.fail(excluded, "exclude_tables leaves out the table that item %d of tables names; remove one of the two", i+1)
+	}
 	return &f
 }
 
@@ -167,6 +171,9 @@ func (r *reader) endpoint(n *yaml.Node, role string) (e Endpoint) {
 			}
 		},
 	}, "url")
+	if e.Readers != nil && (strings.HasPrefix(e.URL, "rowstore:") || strings.HasPrefix(e.URL, "docstore:")) {
+		r.fail(readers, "%s.readers cannot be obeyed, since a built-in engine has no users; remove it, and read that side with `tidemark engine dump`", role)
+	}
 	if slices.ContainsFunc(e.Readers, func(user string) bool { return slices.Contains(e.AppUsers, user) }) {
 		r.fail(readers, "%s.readers names one of app_users, who would then read stale data from a side that is not live", role)
 	}
@@ -187,7 +194,7 @@ func (r *reader) tableRule(n *yaml.Node, path string) (rule mapping.TableRule) {
 	r.fields(n, path, handlers{
 		"collection": func(n *yaml.Node) { rule.Collection = r.text(n, path+".collection") },
 		"shard_key": func(n *yaml.Node) {
-			rule.ShardKey = r.filledList(n, path+".shard_key", "leave it out to use the whole primary key")
+			rule.ShardKey = r.filledList(n, path+".shard_key", "leave it out for the default")
 		},
 		"every_version": func(n *yaml.Node) { rule.EveryVersion = r.flag(n, path+".every_version") },
 		"columns": func(n *yaml.Node) {

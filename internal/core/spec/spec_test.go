@@ -153,7 +153,7 @@ func TestStarterParsesAndShowsTheDefaultMapping(t *testing.T) {
 	}
 	text := string(spec.Starter(spec.File{
 		Name: "k", Source: spec.Endpoint{URL: "postgres://u:s3cret@h/d", AppUsers: []string{"a, b"}}, Target: spec.Endpoint{URL: "mongodb://u:${SOURCE_PASSWORD}@t/d"},
-	}, tables, []record.Takeover{{Name: tables[2].Name, Kind: record.CheckTakeover, Table: tables[2].Name}}))
+	}, tables, nil, []record.Takeover{{Name: tables[2].Name, Kind: record.CheckTakeover, Table: tables[2].Name}}))
 	head, rest, _ := strings.Cut(text, "# tables:")
 	listed, _, _ := strings.Cut(rest, "\n\n")
 	_, rules, _ := strings.Cut(rest, "# mapping:")
@@ -165,7 +165,7 @@ func TestStarterParsesAndShowsTheDefaultMapping(t *testing.T) {
 		}
 		got, problems := mapping.Apply(tables, file.Mapping)
 		want, _ := mapping.Apply(tables, nil)
-		if len(problems) > 0 || !reflect.DeepEqual(got[2].Columns, want[2].Columns) || got[2].Collection != want[2].Collection {
+		if len(problems) > 0 || !reflect.DeepEqual(got[2].Columns, want[2].Columns) || got[2].Collection != want[2].Collection || got[2].ShardKey != nil {
 			t.Errorf("%s\nmaps to %+v, %+v", text, got[2], problems)
 		}
 	}

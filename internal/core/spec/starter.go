@@ -30,12 +30,18 @@ target:
 `
 
 // Starter returns a commented migration file with the name and the endpoints of
-// seed, for these tables, which accepts these takeovers. A password that is not a ${NAME} already is replaced by
+// seed, for these tables, which leaves out the tools' tables and accepts the takeovers. A password that is not a ${NAME} already is replaced by
 // ${SOURCE_PASSWORD} or ${TARGET_PASSWORD}.
-func Starter(seed File, tables []*record.Table, takeovers []record.Takeover) []byte {
+func Starter(seed File, tables []*record.Table, tools []ToolTable, takeovers []record.Takeover) []byte {
 	file := fmt.Appendf(nil, starterHead, quoteValue(seed.Name),
 		starterURL(seed.Source.URL, "${SOURCE_PASSWORD}"), quoteList(seed.Source.AppUsers),
 		starterURL(seed.Target.URL, "${TARGET_PASSWORD}"), quoteList(seed.Target.AppUsers))
+	if len(tools) > 0 {
+		file = append(file, "\n# These stay open on the source, where their tools go on changing the schema.\nexclude_tables:\n"...)
+	}
+	for _, t := range tools {
+		file = fmt.Appendf(file, "  - %s  # %s\n", quoteValue(t.Entry), t.Tool)
+	}
 	if file = appendTakeovers(file, takeovers); len(tables) == 0 {
 		return file
 	}
@@ -43,7 +49,7 @@ func Starter(seed File, tables []*record.Table, takeovers []record.Takeover) []b
 	for _, t := range tables {
 		file = fmt.Appendf(file, "#   - %s\n", quoteValue(t.Name))
 	}
-	file = append(file, "\n# This is the default mapping. Uncomment and edit what should differ.\n# mapping:\n"...)
+	file = append(file, "\n# This is the default mapping. Uncomment and edit what should differ. A table with no\n# shard_key gets one under which its uniqueness rules hold, or stays on one shard.\n# mapping:\n"...)
 	mapped, _ := mapping.Apply(tables, nil) // check reports the problems
 	for _, t := range mapped {
 		file = appendTableRule(file, t)
@@ -87,12 +93,8 @@ func quoteList(names []string) string {
 }
 
 func appendTableRule(file []byte, t *record.Table) []byte {
-	var key []string
-	for _, column := range t.Key {
-		key = append(key, t.Columns[column].Name)
-	}
-	file = fmt.Appendf(file, "#   %s:\n#     collection: %s\n#     shard_key: [%s]\n#     every_version: false\n#     columns:\n",
-		quote(t.Name), quoteValue(t.Collection), quoteList(key))
+	file = fmt.Appendf(file, "#   %s:\n#     collection: %s\n#     every_version: false\n#     columns:\n",
+		quote(t.Name), quoteValue(t.Collection))
 	for i, c := range t.Columns {
 		rule, note := "", strings.Join(strings.Fields(cmp.Or(c.Native, string(c.Type))), " ")
 		if slices.Contains(t.Key, i) {

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/precheck"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
 )
@@ -35,12 +37,22 @@ func (p Planner) Init(ctx context.Context, seed spec.File) error {
 	if err != nil {
 		return err
 	}
+	named := slices.Clone(tables)
+	for _, problem := range problems {
+		named = append(named, &record.Table{Name: problem.Table})
+	}
+	tools := spec.ToolTables(named)
+	for _, t := range tools {
+		file.ExcludeTables = append(file.ExcludeTables, t.Entry)
+	}
+	tables = slices.DeleteFunc(tables, func(t *record.Table) bool { return file.Excludes(t.Name) })
+	problems = slices.DeleteFunc(problems, func(p side.Problem) bool { return file.Excludes(p.Table) })
 	takeovers, err := precheck.Takeovers(ctx, p.Open, file, tables)
 	if err != nil {
 		problems = append(problems, side.Problem{Text: "the file may lack some of what the application takes over: " + err.Error(), Fix: "run `tidemark check`", Warning: true})
 	}
 	fmt.Fprint(p.Err, printable(problemsText(problems)))
-	text := string(spec.Starter(seed, tables, takeovers))
+	text := string(spec.Starter(seed, tables, tools, takeovers))
 	return p.Print(map[string]any{"file": text}, strings.TrimSuffix(text, "\n"))
 }
 
