@@ -93,3 +93,13 @@ func TestEventTriggersSpareANameThatHasLeftThePlan(t *testing.T) {
 	f.ok(f.side.Release(f.ctx, func(context.Context) error { return nil }))
 	f.exec("CREATE TABLE scratch (id int PRIMARY KEY); INSERT INTO scratch VALUES (1); TABLE scratch")
 }
+
+// They run with a superuser's rights, and a search path that leaves out the temporary schema looks there first.
+func TestEventTriggersTakeNoTemporaryTableForACatalog(t *testing.T) {
+	t.Parallel()
+	f := closedBySuperuser(t, sharedDatabase(t), acct+pay)
+	app := f.session(pgtest.App).do("CREATE TEMP TABLE pg_trigger (); CREATE TEMP TABLE pg_roles (); CREATE TEMP TABLE pg_class (); CREATE TEMP TABLE pg_attribute ()")
+	app.refused(denied, "ALTER TABLE acct DISABLE TRIGGER USER")
+	app.do("GRANT ALL ON acct TO payments; CREATE TABLE pay_b PARTITION OF pay DEFAULT").fenced("TABLE pay_b")
+	f.require(app.dump("acct") != nil, "a closed table was dumped")
+}

@@ -1,5 +1,5 @@
 -- An owner may disable or drop a trigger. Only an event trigger can stop that.
-CREATE OR REPLACE FUNCTION _tidemark.keep_guards() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+CREATE OR REPLACE FUNCTION _tidemark.keep_guards() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE harmed boolean;
 BEGIN
     IF TG_EVENT = 'sql_drop' AND TG_TAG = 'ALTER TABLE' THEN
@@ -21,7 +21,7 @@ BEGIN
 END $$;
 
 -- COPY TO meets no guard, so a GRANT on a closed table is held back within its own transaction.
-CREATE OR REPLACE FUNCTION _tidemark.keep_grants() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+CREATE OR REPLACE FUNCTION _tidemark.keep_grants() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE m _tidemark.migration;
 BEGIN
     SELECT * INTO m FROM _tidemark.migration
@@ -33,7 +33,7 @@ END $$;
 
 -- A new partition, and a table that takes a planned name, come under the fence within their own transaction. The leader adds
 -- the usual triggers later. This one has another name, since the transaction may be restoring those from a dump.
-CREATE OR REPLACE FUNCTION _tidemark.keep_members() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog AS $$
+CREATE OR REPLACE FUNCTION _tidemark.keep_members() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     m _tidemark.migration;
     replication_role text := current_setting('session_replication_role');
