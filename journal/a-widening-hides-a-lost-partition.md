@@ -1,4 +1,4 @@
-# A widening hid a dropped partition, and still hides a truncated one
+# A widening hid a dropped partition, and a truncated one
 
 **Found by** the tester of the core (a model).
 
@@ -13,5 +13,5 @@ If that changes beside a widening, the table is copied again, or halts after a c
 
 **Cost.** One more field for each table in the plan. A plan from an earlier release gains it at the first check of the schema.
 
-**Still open.** A truncation changes a partition's file just as the rewrite does, and a publication through the root leaves it out of the log. Only a trigger on every partition of the live side could record it, and that was not built.
-`TestPartitionThatIsTruncatedBesideAWideningLeavesTheTarget` is expected to fail, and then follows the way on.
+**A truncation** changes a partition's file just as the rewrite does, and a publication through the root leaves it out of the log. It stayed hidden until the fence's trigger came to [note it](a-vacuumed-partition-halts.md).
+The note is in the second digest too. `TestPartitionThatIsTruncatedBesideAWideningLeavesTheTarget` covers that. A partition that is so new as to have no trigger is still missed, and its documents are reported.

@@ -26,6 +26,20 @@ A lock ahead of the close would hold a standby open for 30 s to every new sessio
 
 **Test.** `TestOpenTransactionsOnAStandbyOutOfReachHearOfTheClose`.
 
-**What is left.** A transaction that the first way misses reads until it ends: `TestOpenTransactionOnAStandbyOutOfReachIsEndedAfterTheClose` is expected to fail. A `WITH HOLD` cursor keeps rows that it read while the side was live.
-
 **Cost.** Ten local commits in a cutover's pause, if a standby is streaming.
+
+## What the first way misses
+
+A cursor on such a standby reads until its transaction ends, and under lag so does a prepared statement.
+
+**With no Tidemark,** on PostgreSQL 18 with one asynchronous standby: a transaction there opened a cursor and ran a prepared statement. The primary then set each balance from 0 to 5 and revoked the user's rights, and the standby replayed both.
+The cursor gave 0, and the prepared statement was still answered. With replay paused and the balances set to 9, a new session read 5. So a cursor keeps its snapshot, and such a standby promises nobody an acknowledged write.
+
+**One kind of standby does promise that:** a synchronous one under `remote_apply`. If Tidemark cannot reach it, that is now a risk, which `check` and a cutover refuse until it is accepted.
+A standby is matched to its row in `pg_stat_replication` by the name that it gives in `pg_stat_wal_receiver`. The setting is read from the server, the databases and the roles. One that a client sets for itself cannot be seen.
+
+Refusing every standby out of reach was weighed again. It turns away one on another port, as in the script that first showed this bug, and a managed service's replicas.
+
+`tidemark_standbys` was also a hole. The manual offers it to spare a standby that serves the application, and that very standby was then never closed. A switch now goes to every standby that it can find.
+
+**Tests.** `TestStandbyThatPromisesFreshReadsHasToBeWithinReach`, `TestStandbyThatIsSparedTidemarksWorkIsClosedToo`. They replace the test that expected a cursor on any standby to be ended.

@@ -16,7 +16,8 @@ The check of the fences also finishes the closing of a standby, since no reset r
 
 **Tests.** `TestClosingOfARestoredTargetIsFinishedByTheNextLeader`, with the source up and down, and `TestOpeningOfARestoredLiveTargetIsFinishedByTheNextLeader`.
 
-**What is left.** PostgreSQL stores a fence and changes the rights in one commit, and then ends the transactions that were open. From reading, if the closing of a restored one is cut off between the two, such a transaction can still commit what it had written.
-That is then a foreign write, like those that the side took before it was closed.
+**PostgreSQL** stores a fence and changes the rights in one commit, and then ends the transactions that were open. If the closing of a restored one was cut off between the two, such a transaction could still commit.
+So it first stores the step before, ends them, and only then stores the standby's fence. A call that is cut off leaves a fence that is behind, and is made again. That needs no report through `side.Gradual`, and no new state.
+`TestClosingOfARestoredSourceEndsItsTransactionsThoughTheLeaderChanges` and `TestClosingThatIsCutOffShowsAsUnfinished` cover it. The second fails with that order taken out.
 
 **Cost.** One more read of the state in each reset, and of the standby's every 2 s while a reset or a halt is on record.
