@@ -1,8 +1,10 @@
 package postgres_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -19,6 +21,11 @@ const published = `
 func TestOtherSubscribersSeeAnUpdateAsAnUpdate(t *testing.T) {
 	f := parallel(t, published)
 	f.admin("CREATE PUBLICATION theirs FOR TABLE shop, paid, seat, card, bill")
+	f.admin("CREATE PUBLICATION plain FOR TABLE paid")
+	risks, err := f.side.Risks(f.ctx)
+	f.ok(err)
+	risks = slices.DeleteFunc(risks, func(p side.Problem) bool { return p.Takeover != record.SubscriberTakeover })
+	f.require(len(risks) == 1 && risks[0].Lost == "publication.theirs", "only the publication with unique values should be named: %+v", risks)
 	f.cutOver()
 	theirs := f.session(pgtest.Admin).do("SELECT pg_create_logical_replication_slot('theirs_' || md5(current_database()), 'pgoutput')")
 	defer theirs.do("SELECT pg_drop_replication_slot('theirs_' || md5(current_database()))")

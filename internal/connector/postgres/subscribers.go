@@ -1,0 +1,43 @@
+package postgres
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// publicationsQuery names the others' publications that carry deletes of the tables $1. It takes no lock, as pg_publication_tables would.
+const publicationsQuery = `
+	WITH RECURSIVE tree (member) AS (SELECT pg_catalog.unnest($1::oid[]) UNION SELECT inhrelid FROM pg_catalog.pg_inherits JOIN tree ON inhparent = member)
+	SELECT pubname::text FROM pg_catalog.pg_publication p WHERE pubname <> 'tidemark' AND pubdelete AND (puballtables
+		OR EXISTS (SELECT FROM pg_catalog.pg_publication_rel JOIN tree ON prrelid = member WHERE prpubid = p.oid)
+		OR EXISTS (SELECT FROM pg_catalog.pg_publication_namespace JOIN pg_catalog.pg_class c ON c.relnamespace = pnnspid JOIN tree ON c.oid = member WHERE pnpubid = p.oid))
+	ORDER BY 1`
+
+// subscriberRisks names each publication that would show a swap of unique values as a delete and an insert.
+func (s *Side) subscriberRisks(ctx context.Context, tables map[uint32]*catalog.Relation) ([]side.Problem, error) {
+	var contested []uint32
+	for oid, r := range tables {
+		if r.Table.MayCollide() {
+			contested = append(contested, oid)
+		}
+	}
+	if len(contested) == 0 {
+		return nil, nil
+	}
+	duty := record.SubscriberTakeover.Duty()
+	rows, _ := s.pools.control.Query(ctx, publicationsQuery, contested)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (side.Problem, error) {
+		var name string
+		err := row.Scan(&name)
+		return side.Problem{
+			Text: fmt.Sprintf("the publication %q has a table with a uniqueness rule: %s", name, duty.Harm), Fix: duty.Task,
+			Lost: "publication." + name, Takeover: duty.Kind,
+		}, err
+	})
+}
