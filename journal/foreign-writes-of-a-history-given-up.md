@@ -1,6 +1,6 @@
 # A standby row store that is put back to a history that was given up shows false foreign writes
 
-**Found by** a tester (a model), once, and reproduced on the real programs by a developer (a model). It is open.
+**Found by** a tester (a model), once, and reproduced on the real programs by a developer (a model). [It has since been dealt with](what-the-record-of-foreign-writes-missed.md).
 
 **How it shows.** A live row store is restored, and the loss accepted. After a cutover it is put back to a later backup of the history that was given up, whose log is the longer one.
 The migration halts for the standby's loss, and `recopy` mends it. But the writes in that log past the watch's last position go on record as foreign, though the store was live when it took them.

@@ -13,6 +13,7 @@ func dismissCommand() *cobra.Command {
 
 A foreign write is one that a side took from anyone but Tidemark while it was not
 live. It stays on record, with what was written, until it is dismissed, so keep
-what this prints. Whatever comes later is not dismissed. Drift still blocks a switch.`,
+what this prints. Until then it blocks a cutover, but never a rollback. Whatever
+comes later is not dismissed. Drift still blocks a switch.`,
 		func(ctx context.Context, s cli.Session) error { return s.Dismiss(ctx) })
 }

@@ -15,6 +15,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/internal/role/cli"
 )
 
 // The exit codes.
@@ -22,6 +24,8 @@ const (
 	exitDone   = 0
 	exitFailed = 1
 	exitUsage  = 2
+	// exitForeign is verify's, for equal sides with foreign writes on record.
+	exitForeign = 3
 )
 
 func main() {
@@ -38,7 +42,8 @@ func rootCommand() *cobra.Command {
 To see it work:  tidemark demo
 To migrate:      init, check, up, start, wait, cutover, then finish or rollback
 
-Exit codes: 0 done, 1 refused or failed (drift included), 2 wrong usage.`
+Exit codes: 0 done, 1 refused or failed (drift included), 2 wrong usage,
+3 from verify if the sides are equal and foreign writes await dismissal.`
 	root.Version = version()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	addGlobalFlags(root)
@@ -115,7 +120,9 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		out.Fail(fmt.Errorf("%w\nSee: %s --help", err, command.CommandPath()))
 		return exitUsage
 	}
-	out.Fail(err)
+	if out.Fail(err); errors.Is(err, cli.ErrForeignWrites) {
+		return exitForeign
+	}
 	return exitFailed
 }
 

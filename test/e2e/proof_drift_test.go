@@ -46,6 +46,7 @@ func TestTooMuchDriftHaltsUntilARecopy(t *testing.T) {
 			t.Fatalf("under the halt, verify exits %d with %+v", code, known)
 		}
 		r.Must("recopy")
+		r.Must("dismiss")
 		r.Ready()
 		r.Must("verify", "--full")
 		switchOver(t, r.Cluster, verb)

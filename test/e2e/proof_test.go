@@ -42,6 +42,7 @@ func (r *proofRig) driftBothWays() {
 		r.t.Logf("all were named %v after the first was made on the %s", time.Since(began).Round(time.Millisecond), standby)
 		r.Refused("6 mismatched keys", verb)
 		r.Must("repair")
+		r.Must("dismiss")
 		r.Must("verify", "--full")
 		switchOver(r.t, r.Cluster, verb)
 	}
@@ -108,6 +109,7 @@ func TestReportHasWhatAnAuditorNeeds(t *testing.T) {
 			r.Ready()
 			r.checkReport()
 			r.Must("repair")
+			r.Must("dismiss")
 			switchOver(t, r.Cluster, verb)
 		}
 	})

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/test/faults/site"
 )
 
@@ -41,11 +39,14 @@ func TestStandbyFromAHistoryThatWasGivenUpHasNoForeignWrites(t *testing.T) {
 		return os.CopyFS(node.DataDir(n.Dir), os.DirFS(later[n]))
 	}, (*local.Node).Start)
 	s.awaitPhase(api.Halted)
+	// Nothing tells them from writes that it took after the restore, so they are shown before they are overwritten.
+	clitest.Eventually(t, "that history's writes to be on record", func() bool { return s.Status().ForeignWrites > 0 })
+	s.Refused("dismiss", "recopy")
+	listed := s.Must("dismiss")
+	if strings.Contains(listed, "put on the source") || !strings.Contains(listed, "in a history that was given up") {
+		t.Errorf("writes that the source took while it was live are listed as those of a standby:\n%.1000s", listed)
+	}
 	clitest.Eventually(t, "recopy to be accepted", func() bool { _, code := s.Run("recopy"); return code == 0 })
 	s.Ready()
-	var verdict error
-	if strings.Contains(s.Must("verify", "--full"), "put on the source") {
-		verdict = errors.New("writes that the source took while it was live are listed as foreign")
-	}
-	knownbug.Expect(t, "a standby row store is put back to a history that was given up", "listed as foreign", verdict)
+	s.Must("verify", "--full")
 }

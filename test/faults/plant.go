@@ -95,7 +95,7 @@ func (s *siege) plantDrift(ctx context.Context) error {
 	if err := s.spoil(ctx, 0); err != nil || s.latest.Load().Live == side.Target {
 		return err
 	}
-	for _, command := range []string{"repair", "cutover"} {
+	for _, command := range []string{"repair", "dismiss", "cutover"} {
 		if err := s.insist(ctx, nil, command); err != nil {
 			return err
 		}

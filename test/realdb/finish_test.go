@@ -110,8 +110,11 @@ func TestFinishSearchesTheSourcesLogThoughAConnectionIsCut(t *testing.T) {
 
 func TestFinishBesideACutoverMakesItsChecks(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
-	m.did(m.admin.Collection("acct").UpdateByID(t.Context(), int64(1), bson.M{"$set": bson.M{"bal": int64(77)}}))
-	m.cli.Must("repair")
+	// A gap in the standby's log blocks finish, and no cutover.
+	m.killWorkers()
+	m.ok(m.mongo.Sets[0].Reinitiate(m.Context()))
+	m.startWorkers()
+	clitest.Eventually(t, "the gap", func() bool { return len(m.foreignWrites("verify")) > 0 })
 	stop := make(chan struct{})
 	var callers sync.WaitGroup
 	for range 4 {
@@ -129,5 +132,5 @@ func TestFinishBesideACutoverMakesItsChecks(t *testing.T) {
 	m.cutover()
 	close(stop)
 	callers.Wait()
-	m.cli.Refused("1 foreign write", "finish")
+	m.cli.Refused("lost a part of its log", "finish")
 }

@@ -52,18 +52,19 @@ func TestForeignWritesOutliveWhatOverwritesThem(t *testing.T) {
 	m.did(accounts.UpdateByID(t.Context(), int64(1), bson.M{"$set": bson.M{"bal": int64(77)}}))
 	m.did(accounts.InsertOne(t.Context(), bson.M{"_id": int64(5000), "memo": "fits no row"}))
 	m.cli.Must("repair")
+	m.wantForeign("dismiss", 2, `"bal":77`, `"memo":"fits no row"`)
 	m.cutover()
 	stop()
-	m.wantForeign("verify", 2, `"bal":77`, `"memo":"fits no row"`)
+	m.wantForeign("verify", 0)
 
 	m.asAdmin(`UPDATE acct SET bal = bal + 500 WHERE id BETWEEN 101 AND 200`)
 	m.did(m.app.Collection("acct").UpdateMany(t.Context(), bson.M{"_id": bson.M{"$gt": 100, "$lte": 200}}, bson.M{"$set": bson.M{"bal": int64(1), "note": "y"}}))
 	clitest.Eventually(t, "replay to overwrite the credits", func() bool { return len(m.mismatches()) == 0 })
-	m.cli.Refused("102 foreign writes", "finish")
+	m.cli.Refused("100 foreign writes", "finish")
 	if history := m.cli.Must("history"); !strings.Contains(history, "foreign write") {
 		t.Errorf("the history has no foreign write:\n%s", history)
 	}
-	m.wantForeign("dismiss", 102, `source put [150] {"id":150,"bal":500,"note":"x"}`)
+	m.wantForeign("dismiss", 100, `source put [150] {"id":150,"bal":500,"note":"x"}`)
 	m.wantForeign("verify", 0)
 
 	// No worker reads the log meanwhile, and recopy would start past it.

@@ -98,6 +98,7 @@ func TestWritesPastTheFenceAreFoundAndRepaired(t *testing.T) {
 	m.cli.Refused("cannot switch", "cutover")
 	m.awaitMismatches("acct [1] different", "acct [2] missing", "acct [2000] extra")
 	m.cli.Must("repair")
+	m.cli.Must("dismiss")
 	m.cutover()
 	want := m.rows()
 	m.asAdmin("UPDATE acct SET bal = 1 WHERE id = 3; DELETE FROM acct WHERE id = 4; INSERT INTO acct VALUES (3000)")

@@ -19,36 +19,38 @@ func (o *operator) wroteForeign(role side.Role, table string, key ...any) {
 	o.foreign[foreignWrite{role, o.oracle.state().Migration, table, fmt.Sprint(key...)}] = true
 }
 
-// dismissForeign demands that the record has the operator's foreign writes and no
-// others, although each has long been overwritten, and then dismisses them.
-func (o *operator) dismissForeign() {
-	var recorded []plan.ForeignWrite
+// dismissForeign demands that the record has only the operator's foreign writes, notes them, and dismisses them.
+func (o *operator) dismissForeign() (done bool) {
 	var seen api.Dismissal
-	o.insist("list the foreign writes", func() bool {
+	for {
 		page, err := command(o, api.ForeignWrites, api.ForeignRequest{After: seen.Through})
-		if len(page.Writes) > 0 {
-			recorded, seen.Through = append(recorded, page.Writes...), page.Last
+		if err != nil {
+			return false
+		} else if len(page.Writes) == 0 {
+			break
 		}
-		return err == nil && len(page.Writes) == 0
-	})
-	listed := map[foreignWrite]bool{}
-	for _, w := range recorded {
-		write := foreignWrite{w.Side, o.oracle.state().Migration, w.Table, strings.Trim(string(w.Key), `[]"`)}
-		if listed[write] = true; !o.foreign[write] {
-			o.violate("false alarm", "nobody made the foreign %s", w.Brief())
+		seen.Through = page.Last
+		for _, w := range page.Writes {
+			write := foreignWrite{w.Side, o.oracle.state().Migration, w.Table, strings.Trim(string(w.Key), `[]"`)}
+			if o.listed[write] = true; !o.foreign[write] && (w.Op != plan.ForeignGap || !o.lostLog()) {
+				o.violate("false alarm", "nobody made the foreign %s", w.Brief())
+			}
 		}
 	}
+	_, err := command(o, api.Dismiss, seen)
+	return err == nil
+}
+
+// accountForForeign demands that each of the operator's foreign writes has been on record, although it has long been overwritten.
+func (o *operator) accountForForeign() {
+	o.insist("dismiss", o.dismissForeign)
 	for write := range o.foreign {
-		if listed[write] {
+		if o.listed[write] {
 			o.count("foreign writes on record", 1)
 		} else if write.migration == o.oracle.state().Migration && !o.lostLog() {
 			o.violate("missed foreign write", "%v is not on record", write)
 		}
 	}
-	o.insist("dismiss", func() bool {
-		_, err := command(o, api.Dismiss, seen)
-		return err == nil
-	})
 }
 
 // lostLog reports whether a side may have lost a part of its log before it was read.

@@ -29,10 +29,12 @@ type operator struct {
 	caller  *caller
 	storm   *storm
 	foreign map[foreignWrite]bool
+	// listed has those that have been seen on record.
+	listed map[foreignWrite]bool
 }
 
 func newOperator(w *world) *operator {
-	return &operator{world: w, foreign: map[foreignWrite]bool{}, dice: newDice(w.seed, "operator"), caller: w.newCaller(w.newProcess("operator"))}
+	return &operator{world: w, foreign: map[foreignWrite]bool{}, listed: map[foreignWrite]bool{}, dice: newDice(w.seed, "operator"), caller: w.newCaller(w.newProcess("operator"))}
 }
 
 func (w *world) file() spec.File {
@@ -129,6 +131,8 @@ func (o *operator) tend() (ready bool) {
 	status, err := o.status()
 	switch {
 	case err != nil:
+	case status.ForeignWrites > 0 && (status.Live == side.Source || status.Phase == api.Halted):
+		o.dismissForeign()
 	case status.Phase == api.Paused:
 		_, _ = command(o, api.Adjust, api.Adjustment{Paused: new(false)})
 	case status.Phase == api.Halted:
@@ -243,10 +247,13 @@ func (o *operator) poisoned() bool {
 }
 
 func (o *operator) end() {
-	o.dismissForeign()
+	o.accountForForeign()
 	o.insist("end", func() bool {
 		if o.oracle.state().Live == side.Target {
 			_, err := command(o, api.Finish, api.FinishRequest{})
+			if err != nil && strings.Contains(err.Error(), "lost a part of its log") {
+				o.dismissForeign()
+			}
 			return err == nil
 		}
 		_, err := command(o, api.Abort, api.AbortRequest{})

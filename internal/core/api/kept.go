@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -25,7 +26,9 @@ type KeptRow struct {
 	Key   json.RawMessage `json:"key"`
 	// Values is an object with the row's columns. If Detail says why what was stored is no row, it is that document, or is missing.
 	Values json.RawMessage `json:"values,omitempty"`
-	Detail string          `json:"detail,omitempty"`
+	// In a Piece, Values is a string.
+	plan.Piece
+	Detail string `json:"detail,omitempty"`
 }
 
 // KeptRequest asks for the page that follows After.

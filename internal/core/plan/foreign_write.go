@@ -3,27 +3,24 @@ package plan
 import (
 	"encoding/json"
 	"fmt"
-	"strings"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/core/record/jsontext"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
-
-// maxForeignValuesBytes keeps one foreign write within a request to a control node.
-const maxForeignValuesBytes = 24 << 20
 
 // ForeignOp is what a foreign write did.
 type ForeignOp string
 
 // The ops. An update gives only some of a row's columns, and a put all of them. A misfit is any
 // write to a table that no longer has its planned shape. It has no Key, and its Values have the "old" key and the "new" row.
+// A gap stands for whatever was written in a part of the log that was lost unread, from Position on. It has no Table.
 const (
 	ForeignPut      ForeignOp = "put"
 	ForeignUpdate   ForeignOp = "update"
 	ForeignDelete   ForeignOp = "delete"
 	ForeignTruncate ForeignOp = "truncate"
 	ForeignMisfit   ForeignOp = "misfit"
+	ForeignGap      ForeignOp = "gap"
 )
 
 // ForeignWrite is a write that a side took from someone other than Tidemark while it was not live.
@@ -34,14 +31,20 @@ type ForeignWrite struct {
 	Table string          `json:"table"`
 	Op    ForeignOp       `json:"op"`
 	Key   json.RawMessage `json:"key,omitempty"`
-	// Values is an object: the row's columns, or the document if it fits no row. Past
-	// maxForeignValuesBytes it is a string with the start of that object's text.
+	// Values is an object: the row's columns, or the document if it fits no row. In a Piece it is a string.
 	Values json.RawMessage `json:"values,omitempty"`
+	Piece
 	// Detail says why no row can hold what was written.
 	Detail   string        `json:"detail,omitempty"`
 	Stream   int           `json:"stream"`
 	Position side.Position `json:"position"`
+	// Unfenced says that the side had lost its fence, or gone back to a backup in which it was live. Its
+	// log does not tell what it has taken since from the end of a history that was given up.
+	Unfenced bool `json:"unfenced,omitempty"`
 }
+
+// Counts reports whether the entry begins a write, and so is neither a gap nor a later piece.
+func (w ForeignWrite) Counts() bool { return w.Op != ForeignGap && w.Part <= 1 }
 
 // ForeignWriteOf describes a change in one of a side's streams.
 func ForeignWriteOf(role side.Role, stream int, change *side.Change) ForeignWrite {
@@ -63,15 +66,14 @@ func ForeignWriteOf(role side.Role, stream int, change *side.Change) ForeignWrit
 	default:
 		w.Values = change.Table.AppendRowJSON(nil, change.Row)
 	}
-	if len(w.Values) > maxForeignValuesBytes {
-		w.Values = jsontext.AppendQuoted(nil, []byte(strings.ToValidUTF8(string(w.Values[:maxForeignValuesBytes/4]), "")))
-	}
 	return w
 }
 
 // Brief names the write without its values.
 func (w ForeignWrite) Brief() string {
-	if w.Key == nil {
+	if w.Op == ForeignGap {
+		return fmt.Sprintf("gap in the %s's log", w.Side)
+	} else if w.Key == nil {
 		return fmt.Sprintf("%s of table %q on the %s", w.Op, w.Table, w.Side)
 	}
 	return fmt.Sprintf("%s of key %s of table %q on the %s", w.Op, w.Key, w.Table, w.Side)

@@ -97,7 +97,8 @@ func (h *Halt) String() string {
 	case LogUnreadable:
 		return fmt.Sprintf("the %s's log cannot be read any further (stream %d: %s); %s", h.Side, h.Shard, h.Detail, mendAndRecopy)
 	case SourceDataLost:
-		return fmt.Sprintf("the source has lost data (%s); run `tidemark recopy` to mend it from the target", h.Detail)
+		return fmt.Sprintf("the source has lost data or was reopened by hand (%s); once the target answers, it is closed again and the writes that it took go on record: "+
+			"list them with `tidemark verify`, make those that matter on the target and run `tidemark dismiss`, and only then `tidemark recopy`, which mends it from the target", h.Detail)
 	case MovedDataLost:
 		return fmt.Sprintf("the target, which serves an earlier migration's tables, has lost data (shard %d: %s); put its latest disks back if you have them, then run `tidemark recopy`, which takes those tables as they now are",
 			h.Shard, h.Detail)

@@ -34,17 +34,36 @@ func (l ForeignLog) records(change *side.Change) bool {
 // Next implements side.Log.
 func (l ForeignLog) Next(ctx context.Context) (side.LogBatch, error) {
 	batch, err := l.Log.Next(ctx)
+	if err != nil {
+		return batch, err
+	}
+	if err = l.recordAll(ctx, batch.Changes); err != nil {
+		err = fmt.Errorf("record the %s's foreign writes: %w", l.Side, err)
+	}
+	return batch, err
+}
+
+func (l ForeignLog) recordAll(ctx context.Context, changes []side.Change) error {
 	var writes []plan.ForeignWrite
-	for i, bytes := 0, 0; i < len(batch.Changes) && err == nil; i++ {
-		if change := &batch.Changes[i]; l.records(change) {
-			writes, bytes = append(writes, plan.ForeignWriteOf(l.Side, l.Stream, change)), bytes+change.Bytes()
+	bytes := 0
+	for i := range changes {
+		if !l.records(&changes[i]) {
+			continue
 		}
-		if len(writes) > 0 && (bytes >= foreignBytes || i == len(batch.Changes)-1) {
-			if err = l.Record(ctx, writes); err != nil {
-				err = fmt.Errorf("record the %s's foreign writes: %w", l.Side, err)
+		write := plan.ForeignWriteOf(l.Side, l.Stream, &changes[i])
+		for piece, values := range plan.Pieces(write.Values) {
+			write.Piece, write.Values = piece, values
+			if writes, bytes = append(writes, write), bytes+changes[i].Bytes(); bytes < foreignBytes {
+				continue
+			}
+			if err := l.Record(ctx, writes); err != nil {
+				return err
 			}
 			writes, bytes = nil, 0
 		}
 	}
-	return batch, err
+	if len(writes) == 0 {
+		return nil
+	}
+	return l.Record(ctx, writes)
 }

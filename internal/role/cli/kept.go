@@ -42,7 +42,7 @@ func (s Session) Kept(ctx context.Context, discard bool) error {
 }
 
 func writeKept(out io.Writer, row api.KeptRow) error {
-	line := fmt.Sprintf("%s  %s  on the %s until %s  %s  %s", row.Table, row.Key, row.Side, row.Time.Format(time.RFC3339), escapeControls(row.Values), row.Detail)
+	line := fmt.Sprintf("%s  %s  on the %s until %s  %s  %s%s", row.Table, row.Key, row.Side, row.Time.Format(time.RFC3339), escapeControls(row.Values), row.Label(), row.Detail)
 	_, err := fmt.Fprintln(out, printable(strings.TrimSpace(line)))
 	return err
 }
@@ -69,8 +69,10 @@ func (s Session) eachKept(ctx context.Context, visit func(api.KeptRow) error) (c
 		for _, row := range page.Rows {
 			if err := visit(row); err != nil {
 				return count, last, err
+			} else if row.Part <= 1 {
+				count++
 			}
 		}
-		count, last = count+int64(len(page.Rows)), page.Last
+		last = page.Last
 	}
 }

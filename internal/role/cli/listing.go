@@ -42,9 +42,11 @@ func (s Session) list(ctx context.Context, mismatch func(api.Mismatch) error, be
 			break
 		}
 		for _, write := range page.Writes {
-			err = cmp.Or(err, foreign(write))
+			if err = cmp.Or(err, foreign(write)); write.Counts() {
+				l.foreignWrites++
+			}
 		}
-		l.Through, l.foreignWrites = page.Last, l.foreignWrites+int64(len(page.Writes))
+		l.Through = page.Last
 	}
 	return l, err
 }
@@ -57,7 +59,13 @@ func (s Session) listText(ctx context.Context, out io.Writer) (listing, error) {
 	}
 	return s.list(ctx, func(m api.Mismatch) error { return line("%-9s  %s  %s  %s", m.Kind, m.Table, m.Key, m.Detail) }, func() {},
 		func(w plan.ForeignWrite) error {
-			return line("%-9s  %s  %s  %s on the %s, seen at %s  %s  %s", "foreign", w.Table, w.Key, w.Op, w.Side, w.Time.Format(time.RFC3339), w.Values, w.Detail)
+			seen, where := w.Time.Format(time.RFC3339), "on the "+string(w.Side)
+			if w.Op == plan.ForeignGap {
+				return line("%-9s  the %s lost a part of its log unread, seen at %s; finish waits for: tidemark dismiss", w.Op, w.Side, seen)
+			} else if w.Unfenced {
+				where = fmt.Sprintf("while the %s was open, or in a history that was given up", w.Side)
+			}
+			return line("%-9s  %s  %s  %s %s, seen at %s  %s  %s%s", "foreign", w.Table, w.Key, w.Op, where, seen, w.Values, w.Label(), w.Detail)
 		})
 }
 

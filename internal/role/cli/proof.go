@@ -18,6 +18,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 )
 
+// ErrForeignWrites fails a Verify that has found the sides equal, and has listed foreign writes.
+var ErrForeignWrites = fmt.Errorf("%w: there are foreign writes", ErrShown)
+
 // Verify brings the proof up to date and prints every mismatched key, holding
 // one page of them at a time. It fails if there is any. With a reportPath, it
 // also writes the JSON form there.
@@ -38,8 +41,10 @@ func (s Session) Verify(ctx context.Context, full bool, reportPath string) error
 		write = s.writeProofJSON
 	}
 	listed, err := write(ctx, out, report)
-	if err = cmp.Or(out.Flush(), err); err == nil && max(listed, report.Drift) > 0 {
+	if err = cmp.Or(out.Flush(), err); err == nil && max(listed.DriftKeys, report.Drift) > 0 {
 		return ErrShown
+	} else if err == nil && listed.foreignWrites > 0 {
+		return ErrForeignWrites
 	}
 	return err
 }
@@ -101,10 +106,10 @@ func (s Session) saveProof(ctx context.Context, path string, report api.ProofRep
 	return nil
 }
 
-func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.ProofReport) (int64, error) {
+func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.ProofReport) (listing, error) {
 	l, err := s.listText(ctx, out)
 	if err != nil {
-		return l.DriftKeys, err
+		return l, err
 	}
 	var rows int64
 	for _, table := range report.Tables {
@@ -126,17 +131,17 @@ func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.P
 	}
 	_, err = fmt.Fprintf(out, "The proof covers a sweep of %s in %s, and every change since.\n%s\n",
 		human.Plural(rows, "row"), human.Plural(len(report.Tables), "table"), verdict)
-	return l.DriftKeys, err
+	return l, err
 }
 
-func (s Session) writeProofJSON(ctx context.Context, out io.Writer, report api.ProofReport) (int64, error) {
+func (s Session) writeProofJSON(ctx context.Context, out io.Writer, report api.ProofReport) (listing, error) {
 	head, err := json.Marshal(report)
 	if err != nil {
-		return 0, err
+		return listing{}, err
 	}
 	fmt.Fprintf(out, "%s,", bytes.TrimSuffix(head, []byte("}")))
 	l, err := s.listJSON(ctx, out)
-	return l.DriftKeys, endObject(out, err)
+	return l, endObject(out, err)
 }
 
 // Repair copies every mismatched key again, and fails if any still differs.

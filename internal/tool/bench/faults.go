@@ -91,6 +91,16 @@ func (r *run) drill(ctx context.Context, standby side.Role) (*Drift, error) {
 	drift := &Drift{Side: standby, Table: table, Key: key, ReportedSeconds: time.Since(began).Seconds()}
 	r.Say("Changed %s%s on the %s. The proof named it after %s. Repairing it.", table, key, standby, duration(drift.ReportedSeconds))
 	// The drill knows which side is wrong. A scrub of the other would leave the drift standing for minutes.
-	_, err = api.Repair.Do(ctx, r.Control, api.RepairRequest{AcceptDamage: true})
+	if _, err = api.Repair.Do(ctx, r.Control, api.RepairRequest{AcceptDamage: true}); err != nil {
+		return nil, err
+	}
+	// Its write is on record as a foreign one, which blocks a cutover.
+	foreign, err := api.ForeignWrites.Do(ctx, r.Control, api.ForeignRequest{})
+	if err != nil {
+		return nil, err
+	} else if len(foreign.Writes) != 1 || string(foreign.Writes[0].Key) != key {
+		return nil, fmt.Errorf("a foreign write was made to %s%s alone, and %d are on record", table, key, len(foreign.Writes))
+	}
+	_, err = api.Dismiss.Do(ctx, r.Control, api.Dismissal{Through: foreign.Last})
 	return drift, err
 }

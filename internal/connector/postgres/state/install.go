@@ -144,13 +144,17 @@ func (s State) install(ctx context.Context, tx pgx.Tx, config side.Config) error
 		return err
 	}
 	var taken, finished bool
-	if err := tx.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1), EXISTS (SELECT FROM pg_namespace WHERE nspname = $2)",
-		Publication, s.asideName()).Scan(&taken, &finished); err != nil {
+	// Where only the schema was dropped, the slot shows whose the publication is, and reads through it what the tables have taken since.
+	if err := tx.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM pg_publication WHERE pubname = $1)
+		       AND NOT EXISTS (SELECT FROM pg_replication_slots WHERE database = current_database() AND split_part(slot_name, '_', 2) = $3),
+		       EXISTS (SELECT FROM pg_namespace WHERE nspname = $2)`,
+		Publication, s.asideName(), s.Migration).Scan(&taken, &finished); err != nil {
 		return err
 	} else if finished {
 		return errLeft
 	} else if taken {
-		return fmt.Errorf("a publication named %s exists, and no migration made it", Publication)
+		return fmt.Errorf("a publication named %s exists, and no migration made it; drop it, or give it another name", Publication)
 	}
 	_, err := tx.Exec(ctx, "INSERT INTO _tidemark.migration (id, app_users, readers, attempt, step) VALUES ($1, $2, coalesce($3::text[], '{}'), 0, $4)",
 		s.Migration, config.AppUsers, config.Readers, int(side.Live))

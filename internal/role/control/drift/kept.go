@@ -24,9 +24,8 @@ import (
 // replaces it. Nothing tells which of the two is right, so it may be the only copy.
 
 const (
-	// maxKeptBytes bounds the store, counted as stored. maxKeptRowBytes keeps a row within one reply.
-	maxKeptBytes    = 512 << 20
-	maxKeptRowBytes = 24 << 20
+	// maxKeptBytes bounds the store, counted as stored.
+	maxKeptBytes = 512 << 20
 	// A batch ends at keptBatchBytes of JSON. A lookup aims at as much, within these counts of keys.
 	keptBatchBytes               = 1 << 20
 	fewestLookedUp, mostLookedUp = 16, 2048
@@ -42,7 +41,7 @@ var ErrNoRoom = errors.New("there is no room for more")
 type keeping struct {
 	*Keeper
 	now schedule.Situation
-	// lenient passes over the rows that cannot be kept whole.
+	// lenient passes over the excluded columns of a row that is about to be deleted.
 	lenient bool
 
 	rows          []api.KeptRow
@@ -176,21 +175,19 @@ func (k *keeping) add(ctx context.Context, t *record.Table, entries []side.Entry
 		} else if entry.Stored != "" {
 			row.Values = []byte(entry.Stored)
 		}
-		if len(row.Values) > maxKeptRowBytes {
-			if k.lenient {
-				continue
-			}
-			return 0, fmt.Errorf("the row %s takes over %s as JSON; save it from the %s, then run `tidemark repair --accept-damage`", row.Key, human.Size(int64(maxKeptRowBytes)), standby)
-		}
 		id := xxh3.HashString(fmt.Sprintf("%s %s %q %s %s", k.now.State.Migration, standby, row.Table, row.Key, row.Values))
 		if _, again := k.kept.Load(id); again {
 			continue
 		}
-		k.ids = append(k.ids, id)
-		size := len(row.Key) + len(row.Values) + len(row.Detail)
-		if k.rows, k.bytes, bytes = append(k.rows, row), k.bytes+size, bytes+size; k.bytes >= keptBatchBytes {
-			if err := k.store(ctx); err != nil {
-				return 0, err
+		for piece, values := range plan.Pieces(row.Values) {
+			if row.Piece, row.Values = piece, values; piece.Part == piece.Parts {
+				k.ids = append(k.ids, id)
+			}
+			size := len(row.Key) + len(row.Values) + len(row.Detail)
+			if k.rows, k.bytes, bytes = append(k.rows, row), k.bytes+size, bytes+size; k.bytes >= keptBatchBytes {
+				if err := k.store(ctx); err != nil {
+					return 0, err
+				}
 			}
 		}
 	}
@@ -212,7 +209,7 @@ func (k *keeping) store(ctx context.Context) error {
 	if len(k.rows) == 0 {
 		return nil
 	}
-	if k.stored >= k.keptLimit {
+	if k.stored >= k.keptLimit && k.rows[0].Part <= 1 { // a row that is begun is kept whole
 		return fmt.Errorf("the rows kept so far take %s, and %w; save them with `tidemark kept --discard`", human.Size(k.stored), ErrNoRoom)
 	}
 	return withStore(ctx, func() error {
@@ -223,7 +220,7 @@ func (k *keeping) store(ctx context.Context) error {
 		for _, id := range k.ids {
 			k.kept.Store(id, true)
 		}
-		k.stored, k.count, k.rows, k.ids, k.bytes = k.stored+int64(batch.Bytes), k.count+int64(len(k.rows)), nil, nil, 0
+		k.stored, k.count, k.rows, k.ids, k.bytes = k.stored+int64(batch.Bytes), k.count+int64(len(k.ids)), nil, nil, 0
 		return nil
 	})
 }

@@ -20,24 +20,52 @@ import (
 const silenceTimeout = 10 * time.Second
 
 // CatchUp records the foreign writes that a standby shard's watch has yet to read,
-// for when no worker will read that far. A stretch that the standby no
-// longer has, because it lost its log or its data, is passed over.
+// for when no worker will read that far. A stretch that the standby no longer has
+// is passed over. If it has lost only its log, that gap goes on record.
 func (r *Record) CatchUp(ctx context.Context, now schedule.Situation, stream int, through side.Position) error {
 	after, known := r.term.Board.Unwatched(stream)
+	if last, ok := r.searched.Load(stream); ok && last.(search).of == ordersOf(now.State) {
+		after = side.Later(after, last.(search).through)
+	}
 	if !known || !after.Before(through) {
 		return nil
 	}
 	unread := duty.Stretch{LogRequest: side.LogRequest{Stream: stream, After: after}, Through: through}
-	search := func() error {
+	defer func() { r.searched.Store(stream, search{ordersOf(now.State), unread.After}) }()
+	read := func() error {
 		err := r.read(ctx, now.State, now.Direction.Standby, &unread)
-		if err != nil && side.Classify(err) == side.AboutMigration {
-			slog.Warn("a part of the standby's log could not be searched for foreign writes", "stream", stream, "after", unread.After, "error", err)
+		if err == nil || side.Classify(err) != side.AboutMigration {
+			return err
+		}
+		slog.Warn("a part of the standby's log could not be searched for foreign writes", "stream", stream, "after", unread.After, "error", err)
+		if !errors.Is(err, side.ErrHistoryLost) {
 			return nil
 		}
-		return err
+		return r.put(ctx, now.State, []plan.ForeignWrite{{Side: now.State.Live.Other(), Op: plan.ForeignGap, Stream: stream, Position: unread.After}})
 	}
 	// A worker that tries its watch again takes the log away, if that has room for one reader only. So go on while there is headway.
-	return unread.WhileMoving(func() error { return duty.Outlast(ctx, search) })
+	return unread.WhileMoving(func() error { return duty.Outlast(ctx, read) })
+}
+
+// search is how far a stream has been read. New orders may have it in another history.
+type search struct {
+	of      orders
+	through side.Position
+}
+
+type orders struct {
+	migration  string
+	generation uint64
+}
+
+func ordersOf(state *plan.State) orders { return orders{state.Migration, state.Generation} }
+
+func (r *Record) put(ctx context.Context, state *plan.State, writes []plan.ForeignWrite) error {
+	outdated, err := r.Add(ctx, api.ForeignReport{Migration: state.Migration, Epoch: state.Epoch, Writes: writes})
+	if outdated {
+		return errors.New("the live side changed meanwhile")
+	}
+	return err
 }
 
 // read moves the stretch on past what it has recorded.
@@ -48,13 +76,7 @@ func (r *Record) read(ctx context.Context, state *plan.State, standby side.Side,
 	defer silence.Stop()
 	log := verify.ForeignLog{
 		Side: state.Live.Other(), Stream: unread.Stream, Foreign: unread.After.Before,
-		Record: func(ctx context.Context, writes []plan.ForeignWrite) error {
-			outdated, err := r.Add(ctx, api.ForeignReport{Migration: state.Migration, Epoch: state.Epoch, Writes: writes})
-			if outdated {
-				return errors.New("the live side changed meanwhile")
-			}
-			return err
-		},
+		Record: func(ctx context.Context, writes []plan.ForeignWrite) error { return r.put(ctx, state, writes) },
 	}
 	err := unread.Read(ctx, standby, func(opened side.Log) (side.LogBatch, error) {
 		defer silence.Reset(silenceTimeout)
@@ -67,7 +89,7 @@ func (r *Record) read(ctx context.Context, state *plan.State, standby side.Side,
 	return nil
 }
 
-// RefuseFinish fails if a foreign write or a mismatch has not been dismissed.
+// RefuseFinish fails if a foreign write, a gap or a mismatch has not been dismissed.
 func (r *Record) RefuseFinish(ctx context.Context, mismatches func(context.Context, api.MismatchesRequest) (api.MismatchPage, error)) error {
 	var drift uint64
 	driftKeys, err := api.EachMismatch(ctx, mismatches, func(m api.Mismatch) error { drift += m.Digest(); return nil })
@@ -77,8 +99,9 @@ func (r *Record) RefuseFinish(ctx context.Context, mismatches func(context.Conte
 	return r.with(ctx, func(h *held) error {
 		var reasons []string
 		if h.writes > 0 {
-			reasons = append(reasons, fmt.Sprintf("%s on record, made on a side that was not live; list them with `tidemark verify`, make those that matter on the target, then run `tidemark dismiss`",
-				human.Plural(h.writes, "foreign write")))
+			reasons = append(reasons, Advice(h.writes, side.Target))
+		} else if len(h.open) > 0 {
+			reasons = append(reasons, "a side lost a part of its log while it was not live, so any foreign write in that part is not on record; see `tidemark verify`, then run `tidemark dismiss`")
 		}
 		if driftKeys > 0 && drift != h.Drift {
 			reasons = append(reasons, fmt.Sprintf("drift: %s; list with `tidemark verify`, then run `tidemark repair`, or `tidemark dismiss` to leave the sides as they are",

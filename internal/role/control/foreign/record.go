@@ -17,6 +17,8 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -51,6 +53,15 @@ type Record struct {
 	// held is nil until it has been read from the store, and after a write whose outcome is unknown.
 	held      *held
 	announced time.Time
+	// counted is what held last had.
+	counted atomic.Pointer[count]
+	// searched has, for each stream, how far CatchUp has read under the present orders.
+	searched sync.Map
+}
+
+type count struct {
+	migration string
+	writes    int64
 }
 
 // held is what the store holds for one migration.
@@ -67,7 +78,7 @@ func (h *held) add(batch records.ForeignBatch) {
 		h.known[id] = struct{}{}
 	}
 	if batch.Name > h.Through {
-		h.open, h.writes, h.bytes = append(h.open, batch), h.writes+int64(len(batch.IDs)), h.bytes+int64(batch.Bytes)
+		h.open, h.writes, h.bytes = append(h.open, batch), h.writes+int64(batch.Writes()), h.bytes+int64(batch.Bytes)
 	}
 }
 
@@ -85,7 +96,9 @@ func (r *Record) with(ctx context.Context, do func(*held) error) (err error) {
 			return err
 		}
 	}
-	return do(r.held)
+	h := r.held
+	defer func() { r.counted.Store(&count{h.Migration, h.writes}) }()
+	return do(h)
 }
 
 // load also removes what earlier migrations left, once their undismissed writes are among the kept rows.
@@ -129,9 +142,13 @@ func (r *Record) keep(ctx context.Context, batch records.ForeignBatch) error {
 	if err != nil {
 		return err
 	}
+	writes = slices.DeleteFunc(writes, func(w plan.ForeignWrite) bool { return w.Op == plan.ForeignGap })
+	if len(writes) == 0 {
+		return nil
+	}
 	rows := make([]api.KeptRow, len(writes))
 	for i, w := range writes {
-		rows[i] = api.KeptRow{Time: w.Time, Side: w.Side, Table: w.Table, Key: w.Key, Values: w.Values, Detail: strings.TrimSpace(fmt.Sprintf("a foreign %s of an earlier migration %s", w.Op, w.Detail))}
+		rows[i] = api.KeptRow{Time: w.Time, Side: w.Side, Table: w.Table, Key: w.Key, Values: w.Values, Piece: w.Piece, Detail: strings.TrimSpace(fmt.Sprintf("a foreign %s of an earlier migration %s", w.Op, w.Detail))}
 	}
 	_, err = r.term.AddKept(ctx, rows)
 	return err
@@ -139,6 +156,8 @@ func (r *Record) keep(ctx context.Context, batch records.ForeignBatch) error {
 
 // Add records the writes that are new, unless the report is outdated.
 func (r *Record) Add(ctx context.Context, report api.ForeignReport) (outdated bool, err error) {
+	// A report is of one stream.
+	unfenced := len(report.Writes) > 0 && report.Writes[0].Side != r.term.Latest().Live && r.unfenced(ctx, report.Writes[0].Stream)
 	err = r.with(ctx, func(h *held) error {
 		// A watch that has yet to hear of a switch takes the application's first writes for foreign.
 		state, err := r.term.Refresh(ctx)
@@ -156,7 +175,10 @@ func (r *Record) Add(ctx context.Context, report api.ForeignReport) (outdated bo
 				return err
 			}
 			if _, known := h.known[xxh3.Hash(text)]; !known {
-				write.Time = time.Now().UTC()
+				write.Time, write.Unfenced = time.Now().UTC(), unfenced && write.Op != plan.ForeignGap
+				if !write.Counts() {
+					batch.Uncounted++
+				}
 				batch.IDs, fresh = append(batch.IDs, xxh3.Hash(text)), append(fresh, write)
 			}
 		}
@@ -170,7 +192,7 @@ func (r *Record) Add(ctx context.Context, report api.ForeignReport) (outdated bo
 			r.held = nil
 			return err
 		}
-		if h.add(batch); time.Since(r.announced) > announceInterval {
+		if h.add(batch); batch.Writes() > 0 && time.Since(r.announced) > announceInterval {
 			r.announced = time.Now()
 			r.announce(ctx, "the proof", fmt.Sprintf("%s, the latest being the %s while it was not live; list them with `tidemark verify`",
 				human.Plural(h.writes, "foreign write"), fresh[len(fresh)-1].Brief()))
@@ -192,6 +214,14 @@ func (r *Record) announce(ctx context.Context, by, text string) {
 func (r *Record) Count(ctx context.Context) (writes int64, err error) {
 	err = r.with(ctx, func(h *held) error { writes = h.writes; return nil })
 	return writes, err
+}
+
+// Awaiting is Count without I/O. It is known once the term has read a migration's record.
+func (r *Record) Awaiting(migration string) (writes int64, known bool) {
+	if last := r.counted.Load(); last != nil && last.migration == migration {
+		return last.writes, true
+	}
+	return 0, false
 }
 
 // List implements api.ForeignWrites.
@@ -216,7 +246,7 @@ func (r *Record) Dismiss(ctx context.Context, seen api.Dismissal) (api.Nothing, 
 		next, writes := h.Dismissal, 0
 		for _, batch := range h.open {
 			if batch.Name <= seen.Through {
-				next.Through, writes = batch.Name, writes+len(batch.IDs)
+				next.Through, writes = batch.Name, writes+batch.Writes()
 			}
 		}
 		if next.Drift = seen.Drift; next == h.Dismissal {
@@ -226,6 +256,7 @@ func (r *Record) Dismiss(ctx context.Context, seen api.Dismissal) (api.Nothing, 
 		if err := r.term.Dismiss(ctx, next); err != nil {
 			return err
 		}
+		h.writes -= int64(writes)
 		r.announce(ctx, api.Operator(ctx), fmt.Sprintf("dismissed %s and %s", human.Plural(writes, "foreign write"), human.Plural(seen.DriftKeys, "mismatched key")))
 		return nil
 	})

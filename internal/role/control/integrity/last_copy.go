@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -28,4 +29,11 @@ func (g *Guard) NoticeLoss(ctx context.Context, now schedule.Situation) error {
 		return fmt.Errorf("see whether the %s has lost data: %w", now.State.Live, err)
 	}
 	return nil
+}
+
+// CloseSource does at once what the next check of a standby source's fences would do. That check reports any failure.
+func (g *Guard) CloseSource(ctx context.Context, now schedule.Situation) {
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	_ = g.inspectFences(ctx, now, side.Source)
 }

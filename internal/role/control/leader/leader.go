@@ -73,7 +73,7 @@ func New(ctx context.Context, connections *duty.Connections, stored *records.Ter
 // Run does the leader's duties until ctx ends.
 func (l *Leader) Run(ctx context.Context) {
 	defer l.term.Wait()
-	for _, part := range []interface{ Start(context.Context) }{l.Switcher, l.Drift, l.Guard, l.Schema, l.Reporter, l.governor, l.rehearser} {
+	for _, part := range []interface{ Start(context.Context) }{l.Switcher, l.Drift, l.Foreign, l.Guard, l.Schema, l.Reporter, l.governor, l.rehearser} {
 		part.Start(ctx)
 	}
 	l.term.Every(ctx, duty.Tick, "hand out work", l.handOut)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
@@ -17,10 +18,23 @@ func (l *Leader) Recopy(ctx context.Context, request api.RecopyRequest) (api.Not
 	if err == nil && len(request.Tables) == 0 {
 		err = recreateLost(ctx, now)
 	}
+	if err == nil && now.State.Live == side.Target {
+		err = l.spareOpenSource(ctx, now)
+	}
 	if err != nil {
 		return api.Nothing{}, err
 	}
 	return l.Schema.Recopy(ctx, request)
+}
+
+// spareOpenSource fails if the source has been open, and has taken writes that the operator has yet to see.
+func (l *Leader) spareOpenSource(ctx context.Context, now schedule.Situation) error {
+	l.Guard.CloseSource(ctx, now)
+	now, err := l.term.Running(ctx)
+	if err != nil || !now.State.Halt.Is(plan.SourceDataLost) {
+		return err
+	}
+	return l.Foreign.RefuseOverwrite(ctx, now)
 }
 
 // recreateLost makes the plan's tables again in a standby row store that has lost them, whatever the halt says.

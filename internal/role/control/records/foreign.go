@@ -21,7 +21,12 @@ type ForeignBatch struct {
 	Migration string   `json:"migration"`
 	IDs       []uint64 `json:"ids"`
 	Bytes     int      `json:"bytes"`
+	// Uncounted is how many of the IDs begin no write.
+	Uncounted int `json:"uncounted,omitempty"`
 }
+
+// Writes counts the batch's writes.
+func (b ForeignBatch) Writes() int { return len(b.IDs) - b.Uncounted }
 
 // Dismissal is what the operator has dismissed in one migration.
 type Dismissal struct {

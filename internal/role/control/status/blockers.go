@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/foreign"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 )
 
@@ -45,6 +46,10 @@ func (r *Reporter) Blockers(state *plan.State) (lasting, passing []string) {
 	}
 	if state.Live == side.Source {
 		passing = append(passing, migration.Unindexed(state)...)
+		// A rollback in an emergency does not wait for an audit.
+		writes, known := r.foreign.Awaiting(state.Migration)
+		when(&lasting, writes > 0, "%s", foreign.Advice(writes, state.Live))
+		when(&passing, !known, "the record of foreign writes has not been read yet")
 	}
 	lasting = append(lasting, r.term.Notices.Blockers()...)
 
