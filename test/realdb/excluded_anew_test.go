@@ -92,6 +92,7 @@ func TestRecopyOfARestoredSourceTakesNoForeignDeletionForTheApplications(t *test
 	m.did(m.admin.Collection("login").DeleteOne(t.Context(), bson.M{"_id": 1}))
 	m.awaitMismatches("login [1]")
 	m.cli.Must("repair")
+	m.cli.Must("dismiss")
 	putBack := m.keepPostgres()
 	m.cutover()
 	putBack()
