@@ -216,6 +216,9 @@ func (s *Side) tableWarnings() []side.Problem {
 		if s.sharded() && s.collectionOf(t).place.ShardKey == nil {
 			gaps = append(gaps, "the collection stays on one shard, because no shard key lets MongoDB keep all its uniqueness rules")
 		}
+		if !s.sharded() && len(t.ShardKey) > 0 {
+			gaps = append(gaps, "the target is a replica set, so the whole collection is on one shard whatever its shard_key")
+		}
 		if s.sharded() && t.EveryVersion {
 			warnings = append(warnings, side.Problem{
 				Table: t.Name, Text: "with every_version, the way back halts if replay falls further behind than the shards keep snapshots, 5 minutes by default",

@@ -60,6 +60,13 @@ func TestShardKeysAndTheRulesThatTheyGiveUp(t *testing.T) {
 	}
 }
 
+func TestShardKeyOfTheWholePrimaryKeyIsTakenAsNamedUnlessItsMigrationIsOlder(t *testing.T) {
+	table := users("users", []int{tenant, id}, []int{id, tenant})
+	if now, old := of(table, side.NewPlacement()).ShardKey, of(table, eightShards).ShardKey; fmt.Sprint(now, old) != "[1 0] [-1]" {
+		t.Errorf("the shard key is %v, and %v in an older migration", now, old)
+	}
+}
+
 // Stored cursors rest on these numbers.
 func TestLanesNeverChange(t *testing.T) {
 	plain, unique := users("users", []int{id}, nil), users("users", []int{id}, nil, []int{email})
@@ -109,7 +116,7 @@ func TestLargeWholeTablesGoToTheEmptiestShard(t *testing.T) {
 		tables = append(tables, users(fmt.Sprint("t", i), []int{id}, nil, []int{email}))
 		sizes = append(sizes, side.Size{Bytes: times * placement.MovedBytes})
 	}
-	want := side.Placement{ByKey: true, Ordered: true, Shards: 2, ShardLanes: 8, HomeLanes: 16, Moved: map[string]int{"t1": 0, "t3": 1, "t0": 1, "t4": 0}}
+	want := side.Placement{ByKey: true, Ordered: true, AsNamed: true, Shards: 2, ShardLanes: 8, HomeLanes: 16, Moved: map[string]int{"t1": 0, "t3": 1, "t0": 1, "t4": 0}}
 	if got := placement.Arrange(tables, sizes, 2); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

@@ -44,7 +44,7 @@ func shardKeyOf(t *record.Table, p side.Placement) ShardKey {
 	switch {
 	case unique && !p.ByKey:
 		return nil
-	case !unique && (len(t.ShardKey) == 0 || len(t.ShardKey) == len(t.Key) && t.KeyHolds(t.ShardKey)):
+	case !unique && (len(t.ShardKey) == 0 || len(t.ShardKey) == len(t.Key) && t.KeyHolds(t.ShardKey) && (len(t.Key) == 1 || !p.AsNamed)):
 		return ShardKey{WholeID}
 	case len(t.ShardKey) > 0:
 		return t.ShardKey

@@ -15,6 +15,8 @@ type Placement struct {
 	ByKey bool `json:"by_key,omitempty"`
 	// Ordered says that a table with EveryVersion has one lane even if its rows cannot collide, since a rule may come at any time.
 	Ordered bool `json:"ordered,omitempty"`
+	// AsNamed says that a shard key of all the primary key's columns is taken as the file names it. Up to v0.4.0 it became a hash of _id.
+	AsNamed bool `json:"as_named,omitempty"`
 	// Shards is how many shards the target has within its one Layout shard, if
 	// lanes are to follow them. Each has ShardLanes lanes of its own.
 	Shards     int `json:"shards,omitempty"`
@@ -26,7 +28,7 @@ type Placement struct {
 }
 
 // NewPlacement returns that of a migration that begins now, before any shards have lanes of their own.
-func NewPlacement() Placement { return Placement{ByKey: true, Ordered: true} }
+func NewPlacement() Placement { return Placement{ByKey: true, Ordered: true, AsNamed: true} }
 
 // OneLane reports whether a table must keep to one lane, given whether its rows could collide when it was placed.
 // The versions that a row passes through are free of collisions only in the log's own order.
