@@ -11,6 +11,9 @@ func initCommand() *cobra.Command {
 	var seed spec.File
 	command := leaf("init --source URL --target URL", `Print a starting migration file, from the source's schema.
 
+It leaves out the tables of the usual schema tools, and lists under accept_lost
+what the application takes over, such as foreign keys and triggers.
+
 Needs no cluster, and changes nothing. Write a password as ${NAME}, in single
 quotes, to keep it off the command line. No password is written to the file.`, func(cmd *cobra.Command) error {
 		seed.Target.AppUsers = seed.Source.AppUsers

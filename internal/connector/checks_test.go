@@ -1,6 +1,7 @@
 package connector
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -51,7 +52,7 @@ var keptChecks = []string{
 	"d >= 0", "d <= 100", "d <> 'NaN'", "d = e", "d > e", "d IN (0.25, 1)", "i <= d", "d > -0.01",
 	"n >= 0", "n > 0", "n <= 1", "n < 1", "n = 1", "1 <= n", "n >= -500", "n <> 0.5", "n < 'Infinity'", "n > '-Infinity'", "n <> 'NaN'",
 	"f >= 0", "f < 0.1", "f <> 'NaN'", "r <= 0.1", "r = 0.1::real", "f > r", "f > -1",
-	"b + i >= 0", "i + i > 0", "s + s <> 0", "b - i <= 100", "b * b >= 0", "b * b * d > 0", "s * i < 100", "d + e >= 0", "d - e = 0", "d * i <= 100", "d * e > 0.0001", "b - 0.5 > 0",
+	"b + i >= 0", strings.Repeat("d + ", 15) + "e > 0", "i + i > 0", "s + s <> 0", "b - i <= 100", "b * b >= 0", "b * b * d > 0", "s * i < 100", "d + e >= 0", "d - e = 0", "d * i <= 100", "d * e > 0.0001", "b - 0.5 > 0",
 	"i < 0 OR i + i > 0", "i > 0 AND i * i > 0", "COALESCE(s, i + i) > 0", "COALESCE(d, 0) + COALESCE(e, 0) <= 100",
 	"t <> ''", "t = 'new'", "t IN ('new', '$t')", "v IN ('new', 'USD')", "v NOT IN ('USD')", "t = v", "c = 'US'", "c IN ('USD', 'US ')", "c = v", "c::text = t", "t || v <> 'USD'",
 	"length(t) = 3", "char_length(c) = 2", "length(btrim(t)) > 0", "trim(v) <> 'USD'",
@@ -66,7 +67,7 @@ var keptChecks = []string{
 var lostChecks = []string{
 	"t > 'a'", "t = lower(t)", "t <> true::text", "b / 2 > 0", "f + f > 0", "b > f", "n + 1 > 0", "n >= d", "n IN (0, 1)", "d * d * d > 0", "b::int > 0", "d::int > 0", "m > 'sad'",
 	"t ~* 'usd'", "t ~ '^\\w+$'", "t ~ '^(a+)+$'", "t LIKE 'U%'", "day < since", "since < now()", "t COLLATE \"C\" <> 'a'", "j <> '{}'", "i IN (1, NULL)", "v::varchar(2) = 'US'",
-	"CASE WHEN y THEN b > 0 ELSE true END",
+	strings.Repeat("s + ", 60) + "s > 0", "CASE WHEN y THEN b > 0 ELSE true END",
 }
 
 func TestValidatorJudgesEachCheckAsPostgresDoes(t *testing.T) {
@@ -96,13 +97,16 @@ func TestValidatorJudgesEachCheckAsPostgresDoes(t *testing.T) {
 		if len(problems) > 0 {
 			t.Fatal(problems)
 		}
-		table, codec := tables[0], mapping.NewCodec(tables[0])
+		stored, err := json.Marshal(tables[0]) // as a plan is
+		table := &record.Table{Takeovers: tables[0].Takeovers}
+		must(t, errors.Join(err, json.Unmarshal(stored, table)))
+		codec := mapping.NewCodec(table)
 		if table.Name == "base" {
 			documents[false], documents[true] = documentsOf(t, pool, r, codec)
 			continue
 		}
 		var n int
-		_, err := fmt.Sscanf(table.Name, "t%d", &n)
+		_, err = fmt.Sscanf(table.Name, "t%d", &n)
 		must(t, err)
 		listed := slices.ContainsFunc(table.Takeovers, func(takeover record.Takeover) bool { return takeover.Kind == record.CheckTakeover })
 		if listed != (n >= kept) {

@@ -100,10 +100,12 @@ func TestCheckBlocksACutoverWhereTheValidatorIsTheUsersOwn(t *testing.T) {
 	m.cli.Must("waive", "covered")
 	m.cutover()
 
-	// Reading the check waits for no lock on its table.
+	// The built-in target has no validators. Reading the check waits for no lock on its table.
 	locker := m.pg.Connect(t, pgtest.App)
 	m.did(locker.Exec(t.Context(), "BEGIN; LOCK TABLE acct"))
-	m.cli.Must("init", "--source", m.sourceURL, "--target", m.targetURL)
+	if text := m.cli.Must("init", "--source", m.sourceURL, "--target", "docstore://127.0.0.1:1"); !strings.Contains(text, "- covered") {
+		t.Errorf("init does not list the check:\n%s", text)
+	}
 }
 
 func TestMigrationOfTheLastReleaseGetsItsChecksAndNamesNoTakeover(t *testing.T) {

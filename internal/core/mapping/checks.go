@@ -37,11 +37,31 @@ func (m *mapper) keepChecks() {
 	codec := NewCodec(t)
 	t.Checks = slices.DeleteFunc(slices.Clone(t.Checks), func(check record.Check) bool {
 		filter, whole := codec.breach(check)
+		if depthOf(filter) > deepestFilter {
+			filter, whole = nil, false
+		}
 		if !whole && !check.OfGenerated() {
 			t.TakeOver(record.CheckTakeover, check.Name)
 		}
 		return filter == nil
 	})
+}
+
+// deepestFilter leaves room, within the 180 levels that MongoDB stores, for the validator around a filter and for the report of a refusal.
+const deepestFilter = 100
+
+func depthOf(value any) (depth int) {
+	switch value := value.(type) {
+	case bson.D:
+		for _, e := range value {
+			depth = max(depth, 1+depthOf(e.Value))
+		}
+	case bson.A:
+		for _, element := range value {
+			depth = max(depth, 1+depthOf(element))
+		}
+	}
+	return depth
 }
 
 type compiler struct {

@@ -101,6 +101,9 @@ func TestFaultsNameTheirLinesAndNoPassword(t *testing.T) {
 		"name: k\nsource: {url: x://h, app_users: [a], readers: [b, a]}\ntarget: {url: x://h, readers: [a]}": {
 			"line 2: source.readers names one of app_users",
 		},
+		"name: k\nsource: {url: x://h}\ntarget: {url: docstore://h, readers: [a]}\ntables: [a, b_log]\nexclude_tables: [\"*_log\"]": {
+			"line 3: target.readers cannot be obeyed", "line 5: exclude_tables leaves out the table that item 2 of tables names",
+		},
 		"name: k\nsource: {url: x://u:a,s3cret,b@h}\ntarget: x://u:s3cret@h": {
 			"line 2: unknown field at column", "line 2: unknown field at column", "line 3: target must hold fields",
 		},
