@@ -13,9 +13,10 @@ import (
 func TestWhatARollbackEndsOutsideTheMigrationIsAcceptedFirst(t *testing.T) {
 	m := prepare(t, setup{schema: acct})
 	m.insert("reports", bson.M{"_id": 1}, bson.M{"_id": 2}, bson.M{"_id": 3})
-	m.cli.Refused("a rollback ends the application's cursors", "start", "-f", m.file())
-	m.fileLines = "accept_lost: [shared_database]"
-	m.start()
+	m.startFromInit()
+	m.awaitBlocker("waive shared_database")
+	m.cli.Refused("a rollback ends the application's cursors", "cutover")
+	m.cli.Must("waive", "shared_database")
 	m.insert("reports", bson.M{"_id": 4})
 	m.cutover()
 	cursor, err := m.app.Collection("reports").Find(t.Context(), bson.M{}, options.Find().SetBatchSize(1))

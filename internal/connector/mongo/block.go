@@ -25,10 +25,11 @@ const (
 	blockCommand = "setUserWriteBlockMode"
 	// blockRecords is the collection of config in which MongoDB keeps the block.
 	blockRecords = "user_writes_critical_sections"
-	// blockTime is how long a replica set works on one command, and blockRound how long a keeper waits for it.
+	// blockTime is how long a replica set works on one command, or an opening waits behind routers, and
+	// blockRound how long a keeper waits for it.
 	blockTime, blockRound = 2 * time.Second, 3 * time.Second
 	// reliftInterval is how often the shards of a live side are told again. One that is restored alone brings its old block back.
-	reliftInterval = 5 * time.Second
+	reliftInterval = time.Minute
 
 	// codeOtherReason answers a command about a block that someone has set with a reason. Tidemark gives none.
 	codeOtherReason = 20
@@ -150,10 +151,12 @@ func (s *Side) blockInPause(ctx context.Context, st *state) error {
 			if s.config.GatewayFence { // The keeper sets it once the transaction in its way has ended.
 				return ignoring(err, codeOutOfTime)
 			}
-			return err
+			return ignoring(err, codeUnderWay)
 		case <-time.After(usersTime):
 		}
-		if s.sharded() && s.configIsSilent(ctx) { // Then no user can be made, and a rollback that was given up could not open the side.
+		// No rollback waits for an earlier command, which a frozen server may hold. Nor for config servers
+		// that are silent: they make no user, and a rollback that was given up could not open the side.
+		if s.sharded() && (st.Block.Sent > st.Block.Answered || s.configIsSilent(ctx)) {
 			return ctx.Err()
 		}
 	}
@@ -164,6 +167,15 @@ func (s *Side) configIsSilent(ctx context.Context) bool {
 	defer cancel()
 	_, err := s.readBlock(ctx)
 	return err != nil
+}
+
+// awaitPrimaries comes before each command. The config servers wait for a shard's primary that has frozen until it wakes, whoever has been elected meanwhile.
+func (s *Side) awaitPrimaries(ctx context.Context) error {
+	if !s.sharded() {
+		return ctx.Err()
+	}
+	_, err := call.Hedged(ctx, s.note)
+	return err
 }
 
 // countBlock records one more command, if the fence still stands as a state has it.
@@ -180,7 +192,7 @@ func (s *Side) countBlock(ctx context.Context, st *state, answered int64) error 
 
 // block sets the block. That goes on to its end when ctx ends, since only an answer shows that the command cannot come late.
 func (s *Side) block(ctx context.Context, st *state) error {
-	if err := ctx.Err(); err != nil {
+	if err := s.awaitPrimaries(ctx); err != nil {
 		return err
 	}
 	done := make(chan error, 1)
@@ -225,8 +237,24 @@ func (s *Side) unblock(ctx context.Context, st *state) error {
 	return s.lift(ctx, st.fence())
 }
 
+// unblockInPause comes before the roles open. Behind routers it leaves to the keeper what takes long, so that the gateway and the other shards serve meanwhile.
+func (s *Side) unblockInPause(ctx context.Context, st *state) error {
+	if !s.sharded() {
+		return s.unblock(ctx, st)
+	}
+	brief, cancel := context.WithTimeout(ctx, blockTime)
+	defer cancel()
+	if err := s.unblock(brief, st); !mongo.IsTimeout(err) {
+		return err
+	}
+	return ctx.Err()
+}
+
 // lift does nothing if the fence has left the one that its caller saw for one that wants the block.
 func (s *Side) lift(ctx context.Context, seen side.Fence) error {
+	if err := s.awaitPrimaries(ctx); err != nil {
+		return err
+	}
 	before, err := s.readScope(ctx, scope{})
 	if err != nil || before.wantsBlock() && before.fence() != seen {
 		return err

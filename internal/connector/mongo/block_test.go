@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"crypto/rand"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -245,4 +246,23 @@ func TestShardThatIsRestoredWithTheBlockLosesIt(t *testing.T) {
 	f.wantBlocked("restored", true)
 	f.keep()
 	f.wantBlocked("kept", false)
+}
+
+func TestBlockIsLiftedPastAShardsPrimaryThatHasFrozen(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{Shards: 2, Members: 3, Impatient: true}).copying().copied()
+	var home struct{ Primary string }
+	f.ok(f.cluster.Admin.Database("config").Collection("databases").FindOne(f.ctx, doc("_id", f.database.Name)).Decode(&home))
+	away := slices.IndexFunc(f.cluster.Sets, func(set *mongotest.ReplicaSet) bool { return set.Name != home.Primary })
+	primary, err := f.cluster.Sets[away].Primary(f.ctx)
+	f.ok(err)
+	st, err := f.side.changeState(f.ctx, func(st *state) error { // as when a rollback has just been given up
+		st.Step = side.Live
+		return nil
+	})
+	f.ok(err)
+	f.ok(primary.Pause())
+	defer func() { f.ok(primary.Resume()) }()
+	f.ok(persist(f.ctx, func() error { return f.side.keepBlock(f.ctx, st) }))
+	f.require(!f.blockIsOn(), "the live side is still blocked")
 }

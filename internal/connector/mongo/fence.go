@@ -197,7 +197,7 @@ func (s *Side) open(ctx context.Context, st *state) error {
 			return err
 		}
 	}
-	if err := s.unblock(ctx, st); err != nil {
+	if err := s.unblockInPause(ctx, st); err != nil {
 		return err
 	}
 	if err := s.access(st).Open(ctx); err != nil {

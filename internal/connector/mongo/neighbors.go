@@ -90,8 +90,11 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 		return nil, nil
 	}
 	const unblocked = "without MongoDB's write block a user whom the roles have yet to stop, such as one that has just been made, can have writes to the closed side acknowledged that are not carried over"
-	collections, err := s.usedCollections(ctx, &v.state, running)
-	if err != nil {
+	collections, err := s.otherCollections(ctx, &v.state)
+	if err != nil || len(collections) > 0 && !running { // Only a migration's plan says whether they are an earlier wave's.
+		return nil, err
+	}
+	if collections, err = s.withoutEmpty(ctx, collections); err != nil {
 		return nil, err
 	}
 	if len(collections) > 0 {
@@ -120,13 +123,9 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 	}}, nil
 }
 
-// usedCollections leaves out, once the migration runs, the other collections that are empty, as a table's is that has left the plan.
-func (s *Side) usedCollections(ctx context.Context, st *state, running bool) (used []string, err error) {
-	others, err := s.otherCollections(ctx, st)
-	if err != nil || !running {
-		return others, err
-	}
-	for _, name := range others {
+// withoutEmpty leaves out the collections that are empty, as a table's is that has left the plan.
+func (s *Side) withoutEmpty(ctx context.Context, collections []string) (used []string, err error) {
+	for _, name := range collections {
 		if empty, err := s.isEmpty(ctx, name); err != nil {
 			return nil, err
 		} else if !empty {

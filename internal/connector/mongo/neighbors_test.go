@@ -40,7 +40,7 @@ func TestOnlyWhatWeakensTheFenceIsARisk(t *testing.T) {
 	f.run(other, "create", "runs")
 	f.wantRisks("beside another database", "shared_cluster")
 	f.ok(other.Drop(f.ctx))
-	withAudit(f).wantRisks("beside another collection", "shared_database")
+	withAudit(f).wantRisks("before the start, beside what may be an earlier wave")
 	f.run(f.admin, "drop", "audit")
 	f.config.GatewayFence = true
 	f.wantRisks("with the gateway as the fence", "gateway_fence")
@@ -49,7 +49,7 @@ func TestOnlyWhatWeakensTheFenceIsARisk(t *testing.T) {
 	f.side = f.open()
 	f.copying().copied().wantRisks("under way")
 	f.okay(f.admin.Collection("audit").InsertOne(f.ctx, doc()))
-	f.wantRisks("beside a collection that came later", "shared_database")
+	f.wantRisks("beside another collection", "shared_database")
 	f.okay(f.admin.Collection("_tidemark").UpdateByID(f.ctx, stateID, doc("$unset", doc("asked", 1, "block", 1))))
 	f.wantRisks("in a migration that an earlier release began")
 	f.run(admin, "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", bypassAction)})

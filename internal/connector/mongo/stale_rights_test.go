@@ -72,12 +72,13 @@ func sealEndsOlderSnapshots(t *testing.T, c *mongotest.Cluster) {
 // A snapshot session must begin on a collection that its user may read. Any but an earlier wave's is refused as a risk.
 func TestSnapshotSessionFromBeforeALaterWavesCutoverMissesNoWrite(t *testing.T) {
 	t.Parallel()
-	f := withAudit(soleFixture(t, mongotest.Options{}))
+	f := soleFixture(t, mongotest.Options{}).copying().copied()
+	f.okay(f.admin.Collection("audit").InsertOne(f.ctx, doc()))
+	f.keep()
 	f.wantRisks("beside another collection", "shared_database")
 	f.config.MovedUsers = map[string][]string{"audit": f.config.AppUsers}
 	f.wantRisks("in a later wave")
-	f.side = f.open()
-	db := f.copying().copied().entrances()[0]
+	db := f.entrances()[0]
 	report, err := db.Client().StartSession(options.Session().SetSnapshot(true))
 	f.ok(err)
 	defer report.EndSession(f.ctx)
