@@ -96,7 +96,15 @@ func (t *Term) Running(ctx context.Context) (schedule.Situation, error) {
 
 // Every does a duty over and over while a migration is running.
 func (t *Term) Every(ctx context.Context, interval time.Duration, what string, duty func(context.Context, schedule.Situation) error) {
-	loop := t.Rounds.Join(what)
+	t.every(ctx, t.Rounds.Join(what), interval, what, duty)
+}
+
+// EveryLong is Every for a duty whose round takes as long as a table is large. Like a job, it is outside the Rounds.
+func (t *Term) EveryLong(ctx context.Context, interval time.Duration, what string, duty func(context.Context, schedule.Situation) error) {
+	t.every(ctx, new(Rounds).Join(what), interval, what, duty)
+}
+
+func (t *Term) every(ctx context.Context, loop *Loop, interval time.Duration, what string, duty func(context.Context, schedule.Situation) error) {
 	t.Go(func() {
 		defer loop.Leave()
 		for pause := time.Duration(0); loop.Next(ctx, pause) == nil; {

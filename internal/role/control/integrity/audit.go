@@ -38,7 +38,7 @@ func (g *Guard) AuditKeys(ctx context.Context, now schedule.Situation, tables []
 
 // keepAuditing has misses audited. That takes as long as their tables are large, so only its steps have a deadline.
 func (g *Guard) keepAuditing(ctx context.Context) {
-	g.term.Every(ctx, missesInterval, "audit the tables in which replay missed a row", func(_ context.Context, now schedule.Situation) error {
+	g.term.EveryLong(ctx, missesInterval, "audit the tables in which replay missed a row", func(_ context.Context, now schedule.Situation) error {
 		return g.AuditMisses(ctx, now)
 	})
 }

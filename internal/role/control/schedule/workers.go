@@ -104,7 +104,7 @@ func (b *Board) Behind(revision int64) (names []string) {
 	for _, w := range b.present() {
 		// Only a running migration's workers are ever lost.
 		silent := time.Since(w.heard) > b.interval()+silenceLimit
-		if running := b.State.Stage == plan.Running; running && !w.ready || w.revision < revision && (running || !silent) {
+		if running := b.State.Stage == plan.Running; running && !w.ready && !w.benched || w.revision < revision && (running || !silent) {
 			names = append(names, w.name)
 		}
 	}

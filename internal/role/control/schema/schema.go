@@ -45,7 +45,7 @@ func New(term *duty.Term, keeper *drift.Keeper, guard *integrity.Guard) *Followe
 func (f *Follower) Start(ctx context.Context) {
 	f.term.Every(ctx, schemaInterval, "check the schema", f.Inspect)
 	builds := &builder{term: f.term, relaxed: map[string]uint64{}}
-	f.term.Every(ctx, buildInterval, "build new indexes", func(_ context.Context, now schedule.Situation) error { return builds.round(ctx, now) })
+	f.term.EveryLong(ctx, buildInterval, "build new indexes", func(_ context.Context, now schedule.Situation) error { return builds.round(ctx, now) })
 	f.term.Every(ctx, schemaInterval, "check the target's indexes and validators", f.undoLateWork)
 	f.term.Every(ctx, releaseInterval, "lift the fence from tables outside the plan", f.release)
 }

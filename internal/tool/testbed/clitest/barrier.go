@@ -6,8 +6,8 @@ import (
 )
 
 // Barrier returns once the leader has looked at all that it watches, as that now is, and the workers have heard
-// what came of it. So what the leader has not done by then, it is not about to do. A job that it has queued may
-// still be running, and the gateways look for themselves.
+// what came of it. So what the leader has not done by then, it is not about to do. A job, an index build or an audit
+// may still be running, and the gateways look for themselves.
 func (c *Cluster) Barrier() {
 	c.t.Helper()
 	network := c.Network()
