@@ -81,6 +81,7 @@ func TestUpgradeLetsTheOwnerDumpAgain(t *testing.T) {
 
 func TestStateThatOthersCanReadTakesNoChangeOfTheirs(t *testing.T) {
 	f := parallel(t, acct)
+	f.admin("CREATE TABLE _tidemark.notes ()") // which the migration's user may not grant
 	f.cutOver()
 	app := f.session(pgtest.App)
 	for _, sql := range []string{

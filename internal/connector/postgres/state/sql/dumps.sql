@@ -16,7 +16,7 @@ BEGIN
         ) AS who (role, name, wanted)
         WHERE c.oid = ANY (ARRAY(SELECT objid FROM pg_depend -- pg_class has no index by schema
                                  WHERE (refclassid, refobjid, classid) = ('pg_namespace'::regclass, '_tidemark'::regnamespace, 'pg_class'::regclass)))
-          AND relkind IN ('r', 'p', 'S') AND role <> relowner
+          AND relkind IN ('r', 'p', 'S') AND role <> relowner AND pg_has_role(relowner, 'USAGE')
           AND wanted <> EXISTS (SELECT FROM aclexplode(relacl) WHERE grantee = role AND privilege_type = 'SELECT')
     LOOP
         EXECUTE statement;
