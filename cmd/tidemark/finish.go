@@ -17,7 +17,7 @@ func finishCommand() *cobra.Command {
 
 Replay to the source stops, so there is no rollback afterwards. Removes what
 Tidemark made in both databases, except the fence that keeps the source closed
-and the validators that unique indexes need, which it names.
+and the validators that checks and unique indexes need, which it names.
 Refuses over drift or a foreign write that has not been dismissed, over a halt
 or a pause, and if one of its checks cannot be made.`, func(ctx context.Context, s cli.Session) error {
 		report, err := api.Finish.Do(ctx, s.Control, request)
@@ -29,7 +29,7 @@ or a pause, and if one of its checks cannot be made.`, func(ctx context.Context,
 			done = "Finished. The target is live. The source could not be cleaned up, so it still keeps its log; until the next start, the cluster does that if it comes back."
 		}
 		if len(report.Validated) > 0 {
-			done += fmt.Sprintf("\nThe collections %q keep a validator, without which a unique index would take a duplicate that is written in another way.", report.Validated)
+			done += fmt.Sprintf("\nThe collections %q keep a validator. It keeps their checks, and stops a duplicate that a unique index would miss because it is written in another way.", report.Validated)
 		}
 		for _, leftover := range report.Leftovers {
 			done += "\n" + leftover

@@ -18,7 +18,7 @@ type Indexer interface {
 	RestoreRules(ctx context.Context) error
 	// UndoLateWork puts right what a deposed leader has done to the indexes and validators, where the target could not refuse it.
 	UndoLateWork(ctx context.Context) error
-	// Validated lists the collections whose unique indexes need a validator, which outlasts the migration.
+	// Validated lists the collections whose checks or unique indexes need a validator, which outlasts the migration.
 	Validated() []string
 	// Fits reports whether a table's documents can stay where they are, and be held to its new unique indexes.
 	Fits(was, now *record.Table) bool
