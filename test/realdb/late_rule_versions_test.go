@@ -17,7 +17,7 @@ const (
 )
 
 func migrateSeats(t *testing.T) *migration {
-	return migrate(t, setup{file: "mapping: {acct: {every_version: true}}",
+	return migrate(t, setup{file: "mapping: {acct: {every_version: true}}\naccept_lost: [acct.large_values]",
 		schema: fmt.Sprintf("CREATE TABLE acct (id int PRIMARY KEY, seat int, step text); INSERT INTO acct SELECT generate_series(1, %d)", 2*handovers)})
 }
 

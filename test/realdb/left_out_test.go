@@ -91,7 +91,7 @@ func TestDocumentWrittenAgainInheritsNoExcludedValue(t *testing.T) {
 		CREATE TABLE badge (LIKE login INCLUDING ALL);
 		ALTER TABLE badge ALTER name SET NOT NULL;
 		INSERT INTO badge TABLE login`,
-		file: `accept_lost: [badge_pkey]
+		file: `accept_lost: [badge_pkey, badge.inherited_values, card.large_values]
 mapping:
   login: {columns: {hash: {exclude: true}}}
   card: {columns: {hash: {exclude: true}}, every_version: true}

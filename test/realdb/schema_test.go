@@ -39,6 +39,7 @@ func TestMappedTablesComeBack(t *testing.T) {
 		ALTER TABLE entries ALTER memo SET STORAGE EXTERNAL;
 		INSERT INTO entries SELECT g % 7, g, g, now(), repeat('m', 5000) FROM generate_series(1, 100) g`,
 		file: `
+accept_lost: [entries.large_values]
 mapping:
   entries:
     collection: ledger_entries

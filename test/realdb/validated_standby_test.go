@@ -70,7 +70,7 @@ func TestUniqueIndexThatHasJustBeenRelaxedCostsNoVersion(t *testing.T) {
 	t.Parallel()
 	for name, shards := range map[string]int{"replica set": 0, "sharded": 2} {
 		t.Run(name, func(t *testing.T) {
-			m := migrate(t, setup{mongo: mongotest.Options{Shards: shards}, file: "mapping: {pay: {every_version: true}, fee: {every_version: true}}", schema: `
+			m := migrate(t, setup{mongo: mongotest.Options{Shards: shards}, file: "mapping: {pay: {every_version: true}, fee: {every_version: true}}\naccept_lost: [pay.large_values, fee.large_values]", schema: `
 				CREATE TABLE fee (id int PRIMARY KEY, ref text); CREATE UNIQUE INDEX ON fee (ref) WHERE ref IN ('taken', 'free');
 				CREATE TABLE pay (id int PRIMARY KEY, ref text, step int); CREATE UNIQUE INDEX once ON pay (ref); INSERT INTO pay VALUES (0, 'a', 0)`})
 			for i, relax := range []string{"DROP INDEX once; CREATE UNIQUE INDEX once ON pay (ref, step)", "DROP INDEX once"} {
@@ -93,7 +93,7 @@ func TestUniqueIndexThatHasJustBeenRelaxedCostsNoVersion(t *testing.T) {
 
 func TestUniqueIndexThatIsDroppedAndMadeAgainCostsNoVersion(t *testing.T) {
 	const rule = "CREATE UNIQUE INDEX once ON pay (ref);"
-	m := migrate(t, setup{file: "mapping: {pay: {every_version: true}}",
+	m := migrate(t, setup{file: "mapping: {pay: {every_version: true}}\naccept_lost: [pay.large_values]",
 		schema: "CREATE TABLE pay (id int PRIMARY KEY, ref text, step int); INSERT INTO pay VALUES (0, 'a', 0);" + rule})
 	for id, lags := range []bool{false, true} {
 		m.cli.Ready()

@@ -10,6 +10,7 @@ import (
 func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 	return side.FindProblems(ctx, // One finder a line.
 		s.unlistedShards,
+		s.movingDocuments,
 		s.unkeptChecks,
 		s.fenceRisks,
 		s.bypassRisks,

@@ -2,7 +2,6 @@ package postgres_test
 
 import (
 	"errors"
-	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -35,17 +34,11 @@ func TestOwnerInsertsNothingPastDisabledTriggers(t *testing.T) {
 	knownbug.Expect(t, "an owner inserts past disabled triggers just after a GRANT", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
 }
 
-func TestEarlierVersionHasItsOwnValueOfAColumnGeneratedFromALargeOne(t *testing.T) {
+func TestVirtualColumnBesideALargeInputIsARiskToEveryVersion(t *testing.T) {
 	t.Parallel()
 	f := unprepared(t, sharedDatabase(t), `CREATE TABLE doc (id int PRIMARY KEY, n int, body text STORAGE EXTERNAL, size int GENERATED ALWAYS AS (n + length(body)) VIRTUAL);
 		INSERT INTO doc VALUES (1, 0, repeat('a', 50000))`)
 	f.table("doc").EveryVersion = true
 	f.prepare()
-	f.exec("UPDATE doc SET n = 1")
-	f.exec("UPDATE doc SET body = ''")
-	var verdict error
-	if !strings.HasPrefix(f.versions(), "1 1 = 50001,") {
-		verdict = errors.New("it has a later version's value: " + f.versions())
-	}
-	knownbug.Expect(t, "every_version gives a later generated value beside a large input that is not logged", "1 1 = 1,", verdict)
+	f.wantRisks("doc.large_values", "doc.size.versions")
 }

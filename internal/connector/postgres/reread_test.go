@@ -1,14 +1,12 @@
 package postgres_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -30,17 +28,14 @@ func TestLogHasEveryVersionOfAMovedRowWithALargeValue(t *testing.T) {
 			f := unprepared(t, sharedDatabase(t), toasted+"ALTER TABLE acct REPLICA IDENTITY "+identity)
 			f.table("acct").EveryVersion = true
 			f.prepare()
+			if identity == "DEFAULT" {
+				f.wantRisks("acct.large_values")
+				return
+			}
+			f.wantRisks()
 			f.exec(`UPDATE acct SET id = 3000 WHERE id = 9`)
 			f.exec(`DELETE FROM acct WHERE id = 3000`)
-			var verdict error
-			if moved := f.changes(f.start)[1]; moved.Kind != side.Put {
-				verdict = errors.New("the version under the new key is missing from the log")
-			}
-			if identity == "FULL" {
-				f.ok(verdict)
-			} else {
-				knownbug.Expect(t, "every_version misses versions of a row with a large value whose key changes", "is missing", verdict)
-			}
+			f.require(f.changes(f.start)[1].Kind == side.Put, "the version under the new key is missing from the log")
 		})
 	}
 }
@@ -126,14 +121,12 @@ func TestGeneratedColumnThatCallsTheApplicationsFunctionsStopsNoLog(t *testing.T
 					f.admin("ALTER FUNCTION util.twice OWNER TO " + pgtest.Admin + "; " + setup)
 				}
 				f.admin("SET search_path = public, util; INSERT INTO job VALUES (1, 1); UPDATE job SET n = 2")
-				var verdict error
-				if got := f.versions(); got != "1 1 2, 1 2 4" {
-					verdict = fmt.Errorf("got the versions %s", got)
-				}
-				if setup == "" || d.server != oldest { // a later server's log has the values
-					f.ok(verdict)
+				if got := f.versions(); setup == "" || d.server != oldest { // a later server's log has the values
+					f.require(got == "1 1 2, 1 2 4", "got the versions %s", got)
+					f.wantRisks()
 				} else {
-					knownbug.Expect(t, "every_version gives a later generated value if Tidemark's user may not compute it", "versions 1 1 4, 1 2 4", verdict)
+					f.require(strings.HasSuffix(got, "1 2 4"), "got the versions %s", got)
+					f.wantRisks("job.total.versions")
 				}
 			})
 		})

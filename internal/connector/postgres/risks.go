@@ -12,6 +12,7 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 	return side.FindProblems(ctx, // One finder a line.
 		s.freshStandbysOutOfReach,
 		s.ofTables(s.sequenceRisks),
+		s.ofTables(s.versionRisks),
 		s.ofTables(s.subscriberRisks),
 		s.largeObjectRisks,
 	)
