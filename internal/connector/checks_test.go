@@ -138,27 +138,28 @@ func must(t *testing.T, err error) {
 
 func randomRows(random *rand.Rand) (rows []string) {
 	for id := range 250 {
-		row := fmt.Sprint(id)
+		row := []string{fmt.Sprint(id)}
 		for _, c := range checkedColumns {
 			values := strings.Split(c.values, "|")
 			if i := random.IntN(len(values) + 1); i < len(values) {
-				row += ", '" + values[i] + "'"
+				row = append(row, "'"+values[i]+"'")
 			} else {
-				row += ", NULL"
+				row = append(row, "NULL")
 			}
 		}
-		rows = append(rows, "("+row+")")
+		rows = append(rows, "("+strings.Join(row, ", ")+")")
 	}
 	return rows
 }
 
 // checkedSchema has the rows in the table base, a table for each check, and a function that lists the rows which one of those refuses.
 func checkedSchema(checks, rows []string) string {
-	schema := "CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TABLE base (id int PRIMARY KEY"
+	var schema strings.Builder
+	schema.WriteString("CREATE TYPE mood AS ENUM ('sad', 'ok'); CREATE TABLE base (id int PRIMARY KEY")
 	for _, c := range checkedColumns {
-		schema += ", " + c.name + " " + c.typ
+		fmt.Fprintf(&schema, ", %s %s", c.name, c.typ)
 	}
-	schema += "); INSERT INTO base VALUES " + strings.Join(rows, ", ") + `;
+	schema.WriteString("); INSERT INTO base VALUES " + strings.Join(rows, ", ") + `;
 		CREATE FUNCTION refused(name text, OUT ids int[]) LANGUAGE plpgsql AS $$
 		DECLARE id int;
 		BEGIN
@@ -166,11 +167,11 @@ func checkedSchema(checks, rows []string) string {
 				BEGIN EXECUTE format('INSERT INTO %I SELECT * FROM base WHERE id = %s', name, id);
 				EXCEPTION WHEN check_violation OR data_exception THEN ids := ids || id; END;
 			END LOOP;
-		END $$;`
+		END $$;`)
 	for n, check := range checks {
-		schema += fmt.Sprintf("CREATE TABLE t%d (LIKE base INCLUDING ALL, CHECK (%s));", n, check)
+		fmt.Fprintf(&schema, "CREATE TABLE t%d (LIKE base INCLUDING ALL, CHECK (%s));", n, check)
 	}
-	return schema
+	return schema.String()
 }
 
 // documentsOf returns a table's rows as the mapping writes them, and as a driver might.
