@@ -57,4 +57,4 @@ The first version never let go: a waiver changes nothing in the description, so 
 - That rewriting is why `init` could print `shard_key: [id]` as the default, which it is not for a table with another unique index. It now prints none.
 - The other fields were read for the same fault. `readers` on a built-in engine and a table that is both listed and excluded were passed over, and are now refused. A `shard_key` on a replica set gets a warning, since one shard obeys any key.
   `as` on an array in the primary key is still passed over. Refusing it would halt a running migration that has it.
-- The advice for a missing key now looks at partitions' own keys, publications, typed tables and extensions. pg_partman was not installed, so the test renames another extension to stand in for it.
+- The advice for a missing key now looks at partitions' own keys, publications, typed tables and extensions. The suite has no pg_partman, so its test renames another extension. With the real 4.7 on PostgreSQL 15, run once, maintenance went on.
