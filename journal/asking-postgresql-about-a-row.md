@@ -25,6 +25,8 @@ A value that cannot be judged is then `unavailable`. A generated column is not: 
 My first guess was that Go's shortest digits are PostgreSQL's. They are not. The server leaves out a decimal that lies just halfway to the next `real`, so it prints 9e9 as `8.999999e+09`.
 With that mended, 3 of 200,000 numbers still differed, all powers of two. A wrong digit would make drift of a healthy row, so `TestVectorsNumbersArePrintedAsTheServersReals` has the server judge them all.
 
+One run against pgvector itself, with 500 random rows from a driver and 20 through the gateway, found no row of those that differed.
+
 **`jsonb` in another encoding.** The server orders names by their length in its own encoding, and Tidemark by their length in UTF-8, so a row that was copied rightly was drift for good.
 Text outside ASCII is now put in UTF-8's order as it is read from PostgreSQL, in any database. The other way, to order by the server's encoding everywhere, needs a table for each encoding.
 
@@ -34,7 +36,7 @@ Text outside ASCII is now put in UTF-8's order as it is read from PostgreSQL, in
 
 **Cost.** A round trip to PostgreSQL for each batch with such rows, and one for each batch of refused requests. Neither was timed. A migration under way revises, once, the tables that have one of the new flags.
 
-**What is left.** An index that only one partition has is not tried. A driver's other literals are on the list that the application takes over.
+**What is left.** An index that only one partition has is not tried, nor is a small row for which an index's expression fails. A driver's other literals are on the list that the application takes over.
 
 **Tests.** `TestGatewayHasPostgresTryWhatOnlyThatCanJudge`, `TestTextTooLongForAnIndexGetsOneAnswerOnBothSides`, `TestDatabaseInAnotherEncodingGivesOneAnswer`, `TestDriversVectorReadsAsPostgresStoresIt`,
 `TestGatewayTakesANumberForAColumnThatWasJustWidened` and `TestAlwaysIdentityGetsOneAnswerOnBothSides`.

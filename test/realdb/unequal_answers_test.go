@@ -77,6 +77,9 @@ func TestTextTooLongForAnIndexGetsOneAnswerOnBothSides(t *testing.T) {
 		for _, c := range [][3]string{
 			{"put", `"note": "LONG"`, refused}, {"put", `"note": "` + strings.Repeat("ab", 20000) + `"`, taken}, {"put", `"free": "LONG"`, taken},
 			{"update", `"note": "LONG"`, refused}, {"update", `"a": "` + long[:1800] + `"`, taken}, {"update", `"b": "` + long[1800:3600] + `"`, refused},
+			{"put", `"mail": "LONG"`, refused}, {"put", `"mail": "LONG", "gone": true`, taken}, {"update", `"mail": "LONGx"`, taken}, {"update", `"gone": null`, refused},
+			{"put", `"tags": ["LONG"]`, refused}, {"put", `"tags": ["` + long[:1800] + `", "` + long[1800:3600] + `"]`, taken},
+			{"put", `"doc": "{\"ref\": \"LONG\"}"`, refused}, {"put", `"doc": "{\"ref\": 1, \"body\": \"LONG\"}"`, taken},
 		} {
 			m.expectReply(c[2], gatewayOp(c[0], "pay", id, strings.ReplaceAll(c[1], "LONG", long)))
 		}

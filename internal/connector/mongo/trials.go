@@ -20,24 +20,40 @@ const trialRounds = 3
 type trials struct {
 	// try is nil if there is no source to ask.
 	try      func(context.Context, []*side.Trial)
-	answered map[place]*side.Trial // by collection and row
+	answered map[question]*side.Trial
 	// open has those of the present round. It is nil once there are no more.
-	open map[place]*side.Trial
+	open map[question]*side.Trial
+}
+
+// question is a whole row of a collection, and whether its generated columns are wanted.
+type question struct {
+	collection, row string
+	generate        bool
+}
+
+// mayNeedTrial reports whether a transaction writes to a table with generated columns, or could leave a large row.
+func (g *group) mayNeedTrial(txn side.Txn) bool {
+	size := 0
+	for _, op := range txn {
+		if op.Row != nil && op.Table.HasGenerated() {
+			return true
+		}
+		if size += len(op.Row); op.Row.Partial() && size+len(g.stored[place{op.Table.Collection, string(op.Key)}].Row) > record.SafeIndexBytes {
+			return true
+		}
+	}
+	return false
 }
 
 // askSource gets the answers that the transactions will need.
 func (g *group) askSource(ctx context.Context, txns []side.Txn) {
-	mayNeed := func(op record.Op) bool {
-		return op.Kind == record.Update || op.Kind == record.Add && len(g.stored[place{op.Table.Collection, string(op.Key)}].Row) > record.SafeIndexBytes ||
-			op.Row != nil && op.Table.HasGenerated()
-	}
-	if g.trials.try = side.TrierFor(ctx); g.trials.try == nil || !slices.ContainsFunc(txns, func(txn side.Txn) bool { return slices.ContainsFunc(txn, mayNeed) }) {
+	if g.trials.try = side.TrierFor(ctx); g.trials.try == nil || !slices.ContainsFunc(txns, g.mayNeedTrial) {
 		return
 	}
-	g.trials.answered = map[place]*side.Trial{}
+	g.trials.answered = map[question]*side.Trial{}
 	for range trialRounds {
 		rehearsal := *g
-		rehearsal.stored, rehearsal.trials.open = maps.Clone(g.stored), map[place]*side.Trial{}
+		rehearsal.stored, rehearsal.trials.open = maps.Clone(g.stored), map[question]*side.Trial{}
 		for _, txn := range txns {
 			_, _ = rehearsal.run(txn) // The run that counts meets the same errors.
 		}
@@ -58,12 +74,12 @@ func (t trials) tried(op record.Op, old, row record.Row) (record.Row, error) {
 	if !generates && !large {
 		return row, nil
 	}
-	question := place{op.Table.Collection, string(row)}
-	switch answer := t.answered[question]; {
+	asked := question{op.Table.Collection, string(row), generates}
+	switch answer := t.answered[asked]; {
 	case answer == nil && t.open == nil:
 		return nil, side.ErrBlocked
 	case answer == nil:
-		t.open[question] = &side.Trial{Table: op.Table, Row: row, Generate: generates}
+		t.open[asked] = &side.Trial{Table: op.Table, Row: row, Generate: generates}
 		return row, nil
 	case errors.Is(answer.Err, side.ErrUnavailable) && !large: // The application has accepted the generated columns as its own duty.
 		return row, nil

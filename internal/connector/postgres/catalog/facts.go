@@ -86,6 +86,8 @@ type attributeFacts struct {
 	Expression string
 	// Version is the transaction that last altered it.
 	Version string
+	// InOtherIndex is that of record.Column.
+	InOtherIndex bool
 }
 
 type indexFacts struct {

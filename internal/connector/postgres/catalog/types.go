@@ -95,7 +95,7 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		Name: a.Name, Number: int(a.Number), Type: codec.Type, Element: codec.Element, Native: a.Native,
 		// A document need not have a column that the server computes.
 		NotNull: a.NotNull && a.Generated == "", Generated: a.Generated != "",
-		Base: f.baseName(base.Element, f.baseName(a.Type, "")), Version: a.Version,
+		Base: f.baseName(base.Element, f.baseName(a.Type, "")), Version: a.Version, InOtherIndex: a.InOtherIndex,
 	}
 	if scalar.Element != 0 {
 		described.Base += "[]"

@@ -14,7 +14,13 @@ SELECT a.attrelid, a.attnum, a.attname, format_type(a.atttypid, a.atttypmod), a.
            (SELECT typdefaultbin FROM pg_type WHERE oid = a.atttypid)), 0), '') END,
        CASE WHEN a.attgenerated = '' THEN '' ELSE coalesce(
            (SELECT adbin::text FROM pg_attrdef WHERE (adrelid, adnum) = (a.attrelid, a.attnum)), '') END,
-       a.xmin::text
+       a.xmin::text,
+       EXISTS (
+           SELECT FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid JOIN pg_am am ON am.oid = c.relam
+           WHERE i.indrelid = a.attrelid AND i.indisready AND (a.attnum = ANY (i.indkey) OR concat(i.indexprs, i.indpred) LIKE '%:varattno ' || a.attnum || ' %')
+             AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = i.indexrelid AND attlen < 0)
+             AND (am.amname = 'btree' AND (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL OR i.indisexclusion OR i.indnatts > i.indnkeyatts)
+                  OR am.amname = 'gin' AND i.indclass::oid[] <@ ARRAY(SELECT oid FROM pg_opclass WHERE opcname = 'array_ops')))
 FROM pg_attribute a
 WHERE a.attrelid = ANY ($1::oid[]) AND a.attnum > 0
 ORDER BY a.attrelid, a.attnum
