@@ -26,4 +26,24 @@ The first version dropped the stand-ins before the notes at `finish`. The tester
 | An aborted copy is left beside a live wave | The role would reach that copy |
 | `app_users` on a sharded cluster | Each change of their roles makes the application wait for the config servers, so a loan would add two more moments at which [a failover stops it](mongodb-one-step-needs-the-config-servers.md) |
 
-**Test,** expected to fail: `TestWritersWhomRolesDoNotStop/UserWhoseRoleWasRevoked`.
+## A second attempt: the revoke does leave a trace
+
+We had held that such a revoke leaves no trace. That is wrong for a user with several roles: MongoDB writes the list back in a new order. On 8.3, of 200 revokes of a role that the user did not hold:
+
+| Roles that the user holds | Order changed by the revoke | By a grant of a role that it has |
+|---|---|---|
+| 1 | 0 | 0 |
+| 2 | 1 | 199 |
+| 4 | 200 | 200 |
+| 12 | 200 | 200 |
+
+So three empty roles beside each stand-in would show that someone had tried something. It was not built, for these reasons:
+
+- The trace does not say which role was meant, or that it was a revoke. Neither does the oplog entry, which has only the new list, nor the server's log. A counter in `serverStatus` rises, but names no user.
+- Tidemark's own commands leave the same trace when two callers swap one user, or one is late. Taking the user's rights away on that evidence would stop a healthy application.
+- Refusing a cutover on it would be safe but for those false alarms. It would leave the leak at `abort`, and for `app_users` on a live sharded cluster.
+- The order comes from a hash table, and nothing promises it.
+
+[The write block](the-write-block.md) does not let a user keep its own role either, since it stops no read.
+
+**Test,** expected to fail: `TestRevokeOfAUsersOwnRoleHoldsOnAClosedSide`.

@@ -28,4 +28,6 @@
 Setting `minSnapshotHistoryWindowInSeconds` to 0 does end it, within 20 ms. But a router does not know that parameter, so it needs a login on every member. It ended the snapshots of another database too,
 and while it stayed at 0, as it would after a leader's crash, the migration halted.
 
-**Test,** expected to fail: `TestSnapshotSessionFromBeforeACutoverMissesNoWrite`.
+Such a session needs another collection to begin on, so a database that has one [is now a risk](the-write-block.md#the-refusals), except in a later wave.
+
+**Test,** expected to fail: `TestSnapshotSessionFromBeforeALaterWavesCutoverMissesNoWrite`.

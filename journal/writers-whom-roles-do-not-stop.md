@@ -1,6 +1,6 @@
 # Writers whom MongoDB's roles do not stop
 
-This bug is smaller, and still open. **Found by** the tester of clients' records and the developers (models).
+[The write block](the-write-block.md) has since closed what this entry leaves open, where a migration has the cluster to itself. **Found by** the tester of clients' records and the developers (models).
 
 **How it showed.** After a rollback MongoDB acknowledged writes that never reached PostgreSQL: from a user who had just been made or granted a role,
 through a router that could not read fresh rights, and from a plain driver under `fence: gateway`.

@@ -322,7 +322,7 @@ func (s *Side) clearWay(ctx context.Context) {
 		return
 	}
 	// An abort, or the commit of what has prepared, can itself be queued behind the block. A shard whose wait is killed lets those pass, and is asked again.
-	waiting, _ := call.Commands(ctx, s.admin, false, append(queued, doc("microsecs_running", doc("$gte", expelAfter.Microseconds()))...))
+	waiting, _ := call.Commands(ctx, s.admin, false, append(queued, doc("microsecs_running", doc("$gte", lockTime.Microseconds()))...))
 	for _, op := range waiting {
 		_ = s.admin.RunCommand(ctx, doc("killOp", 1, "op", op.ID)).Err()
 	}

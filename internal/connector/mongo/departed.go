@@ -37,7 +37,7 @@ func (s *Side) releaseDeparted(ctx context.Context) error {
 		}
 		// One that is no longer among the departed is joining again.
 		released := func(name string) bool { return slices.Contains(departed, name) && slices.Contains(st.Departed, name) }
-		st.Collections = slices.DeleteFunc(st.Collections, released)
+		st.Collections, st.Released = slices.DeleteFunc(st.Collections, released), append(st.Released, departed...)
 		st.Departed = slices.DeleteFunc(slices.Clone(st.Departed), released)
 		return st.at(s.config.Migration, seen.fence())
 	})

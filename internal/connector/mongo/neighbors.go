@@ -94,7 +94,7 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 	if err != nil || len(collections) > 0 && !running { // Only a migration's plan says whether they are an earlier wave's.
 		return nil, err
 	}
-	if collections, err = s.withoutEmpty(ctx, collections); err != nil {
+	if collections, err = s.withoutUnused(ctx, &v.state, collections); err != nil {
 		return nil, err
 	}
 	if len(collections) > 0 {
@@ -123,12 +123,12 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 	}}, nil
 }
 
-// withoutEmpty leaves out the collections that are empty, as a table's is that has left the plan.
-func (s *Side) withoutEmpty(ctx context.Context, collections []string) (used []string, err error) {
+// withoutUnused leaves out the empty collections of the tables that have left the plan.
+func (s *Side) withoutUnused(ctx context.Context, st *state, collections []string) (used []string, err error) {
 	for _, name := range collections {
 		if empty, err := s.isEmpty(ctx, name); err != nil {
 			return nil, err
-		} else if !empty {
+		} else if !empty || !slices.Contains(st.Released, name) {
 			used = append(used, name)
 		}
 	}

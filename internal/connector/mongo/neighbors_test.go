@@ -48,8 +48,7 @@ func TestOnlyWhatWeakensTheFenceIsARisk(t *testing.T) {
 
 	f.side = f.open()
 	f.copying().copied().wantRisks("under way")
-	f.okay(f.admin.Collection("audit").InsertOne(f.ctx, doc()))
-	f.wantRisks("beside another collection", "shared_database")
+	withAudit(f).wantRisks("beside another collection", "shared_database")
 	f.okay(f.admin.Collection("_tidemark").UpdateByID(f.ctx, stateID, doc("$unset", doc("asked", 1, "block", 1))))
 	f.wantRisks("in a migration that an earlier release began")
 	f.run(admin, "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", bypassAction)})

@@ -300,7 +300,7 @@ func largeWholeTablesAreSpread(t *testing.T, c *mongotest.Cluster) {
 	_, problems, err = f.side.Arrange(f.ctx, large)
 	f.wantText(errors.Join(err, refusal(problems)), "moveCollection")
 
-	f.config.URL = f.database.AdminURL
+	withAudit(f).config.URL = f.database.AdminURL // Alone on the cluster, an administrator would leave the write block to the next test.
 	f.config.Placement, _, err = f.open().Arrange(f.ctx, large)
 	f.ok(err)
 	f.side = f.open()

@@ -73,8 +73,7 @@ func sealEndsOlderSnapshots(t *testing.T, c *mongotest.Cluster) {
 func TestSnapshotSessionFromBeforeALaterWavesCutoverMissesNoWrite(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{}).copying().copied()
-	f.okay(f.admin.Collection("audit").InsertOne(f.ctx, doc()))
-	f.keep()
+	withAudit(f).keep()
 	f.wantRisks("beside another collection", "shared_database")
 	f.config.MovedUsers = map[string][]string{"audit": f.config.AppUsers}
 	f.wantRisks("in a later wave")

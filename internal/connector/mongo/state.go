@@ -60,6 +60,8 @@ type state struct {
 	Left []string `bson:"left,omitempty"`
 	// Departed are those of them that the latest Reshape had no table for, and that are not Left.
 	Departed []string `bson:"departed,omitempty"`
+	// Released are those that the application has been given since.
+	Released []string `bson:"released,omitempty"`
 	// Copies has UUID/NAME for each collection as it was at its abort.
 	Copies names `bson:"copies,omitempty"`
 	// Shelving says that Copies has this migration's own, and Shelved that no copy is left under its name.
