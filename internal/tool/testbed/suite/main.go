@@ -41,6 +41,7 @@ func raced(pkg string, cores int) job { return job{pkg, []string{"-race"}, cores
 // bubble share one context of the detector, which crashes if two threads use that at once. It finds races with one too.
 const bubbleCores = 1
 
+// exceptions has the longest first.
 var exceptions = []job{
 	// The simulation computes all the time, and ten times as long under the race detector.
 	{"test/sim", nil, 8},
@@ -76,14 +77,21 @@ func run(ctx context.Context) error {
 	fmt.Printf("built in %.0f s; %d jobs share %d cores\n", time.Since(began).Seconds(), len(jobs), budget.Machine().Cores())
 	results := make([]*result, len(jobs))
 	var running sync.WaitGroup
+	load := watchLoad()
 	for i, j := range jobs {
+		release := func() {}
+		if j.cores > 0 {
+			if release, err = budget.Machine().Take(ctx, float64(j.cores)); err != nil {
+				return err
+			}
+		}
 		running.Go(func() {
+			defer release()
 			results[i] = j.run(ctx)
 			results[i].ended = time.Since(began)
 			fmt.Print(results[i].report())
 		})
 	}
-	load := watchLoad()
 	running.Wait()
 	fmt.Println("\nThe load average, minute by minute:", strings.Join(load(), " "))
 	if !summarize(os.Stdout, results, time.Since(began), budget.Machine().Cores()) {
@@ -92,7 +100,7 @@ func run(ctx context.Context) error {
 	return nil
 }
 
-// prepare lists the jobs, and builds what they share while no test has a deadline running.
+// prepare lists the jobs in the order in which they start, and builds what they share while no test has a deadline running.
 func prepare(ctx context.Context) (jobs []job, err error) {
 	for _, args := range [][]string{{"build", "./..."}, {"build", "-race", "./..."}} {
 		if _, err := goOutput(ctx, args...); err != nil {
@@ -109,7 +117,7 @@ func prepare(ctx context.Context) (jobs []job, err error) {
 		switch pkg, hasTests := strings.CutSuffix(words[0], ".test"); {
 		case !hasTests, slices.ContainsFunc(exceptions, func(j job) bool { return j.pkg == pkg }):
 		case slices.Contains(words, "internal/tool/testbed/budget"):
-			jobs = append(jobs, job{pkg: pkg})
+			jobs = slices.Insert(jobs, 0, job{pkg: pkg})
 		case slices.Contains(words, "testing/synctest"):
 			jobs = append(jobs, raced(pkg, bubbleCores))
 		default:
@@ -153,11 +161,6 @@ func (j job) run(ctx context.Context) *result {
 	timeout := time.Hour * time.Duration(max(32/budget.Machine().Cores(), 1))
 	command := exec.CommandContext(ctx, "go", slices.Concat([]string{"test", "-json", "-count=1", "-timeout", timeout.String(), "./" + j.pkg}, j.flags)...)
 	if j.cores > 0 {
-		release, err := budget.Machine().Take(ctx, float64(j.cores))
-		if err != nil {
-			return &result{job: j, err: err}
-		}
-		defer release()
 		// Most parallel tests here wait for timers, so more may run than there are cores.
 		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", j.cores))
 		command.Args = append(command.Args, fmt.Sprint("-parallel=", 4*j.cores))
