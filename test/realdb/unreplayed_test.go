@@ -123,12 +123,12 @@ func TestSerialOutsideTheKeyGivesOutNoNumberOfAnUnwrittenVersion(t *testing.T) {
 	m.set("deleted", 9, bson.M{"no": 9000})
 	m.remove("deleted", 1)
 	m.remove("deleted", 9)
-	m.set("renumbered", 1, bson.M{"no": 60})
+	m.set("renumbered", 1, bson.M{"no": 60000}) // so far ahead that it is moved before the pause
 	m.set("renumbered", 1, bson.M{"no": 1})
 	m.insert("refused", bson.M{"_id": 1, "no": 70, "during": "[5,2)"})
 	m.startWorkers()
 	m.awaitBlocker("refused")
 	m.remove("refused", 1)
 	m.rollback()
-	m.wantRows("SELECT nextval('deleted_no_seq') AS a, nextval('renumbered_no_seq') AS b, nextval('refused_no_seq') AS c", "(51,61,71)")
+	m.wantRows("SELECT nextval('deleted_no_seq') AS a, nextval('renumbered_no_seq') AS b, nextval('refused_no_seq') AS c", "(51,60001,71)")
 }
