@@ -2,12 +2,9 @@ package realdb
 
 import (
 	"context"
-	"fmt"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func migrateLogins(t *testing.T) *migration {
@@ -71,19 +68,33 @@ func TestNewRowThatReplayNeverReadsGetsNoExcludedValue(t *testing.T) {
 
 func TestNewRowWhoseLogIsLostGetsNoExcludedValue(t *testing.T) {
 	m := migrateLogins(t)
-	m.cli.Ready()
-	m.killWorkers()
-	m.remove("login", 1)
-	m.insert("login", bson.M{"_id": 1, "age": 1})
-	m.ok(m.mongo.Sets[0].Reinitiate(m.Context()))
-	m.startWorkers()
-	m.recopyAfterALostLog("initiated again")
-	m.wantRows("SELECT * FROM login WHERE id = 2", "(2,2,kept)")
-	var verdict error
-	if row := m.text("SELECT * FROM login WHERE id = 1"); row != "(1,1,)" {
-		verdict = fmt.Errorf("the new row is %s", row)
+	loseLogOf := func(write func()) {
+		m.cli.Ready()
+		m.killWorkers()
+		write()
+		m.ok(m.mongo.Sets[0].Reinitiate(m.Context()))
 	}
-	knownbug.Expect(t, "a row that is made again in a part of the log that MongoDB has lost keeps the old excluded values", "(1,1,old)", verdict)
+	// With no worker, it is the recopy's job that finds the loss.
+	loseLogOf(func() { m.set("login", 2, bson.M{"age": 3}) })
+	m.cli.Must("recopy")
+	m.startWorkers()
+	m.awaitBlocker("--keep-excluded")
+	m.cli.Refused("both kept and reset", "recopy", "--keep-excluded", "login", "--reset-excluded", "login")
+	m.cli.Refused("no table \"other\"", "recopy", "--reset-excluded", "other")
+	m.cli.Must("recopy", "--keep-excluded", "login")
+	m.cli.Ready()
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,old) (2,3,kept)")
+
+	loseLogOf(func() {
+		m.remove("login", 1)
+		m.insert("login", bson.M{"_id": 1, "age": 1})
+	})
+	m.startWorkers()
+	m.awaitBlocker("initiated again")
+	m.cli.Refused("--reset-excluded", "recopy")
+	m.cli.Must("recopy", "--reset-excluded", "login")
+	m.rollback()
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,) (2,3,)")
 }
 
 func TestRecopyOfARestoredSourceTakesNoForeignDeletionForTheApplications(t *testing.T) {

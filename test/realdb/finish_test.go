@@ -110,11 +110,10 @@ func TestFinishSearchesTheSourcesLogThoughAConnectionIsCut(t *testing.T) {
 
 func TestFinishBesideACutoverMakesItsChecks(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
-	// A gap in the standby's log blocks finish, and no cutover.
-	m.killWorkers()
-	m.ok(m.mongo.Sets[0].Reinitiate(m.Context()))
-	m.startWorkers()
-	clitest.Eventually(t, "the gap", func() bool { return len(m.foreignWrites("verify")) > 0 })
+	// The gap blocks finish, and no switch.
+	m.cutover()
+	m.loseSourceLogOf(func() {})
+	m.rollback()
 	stop := make(chan struct{})
 	var callers sync.WaitGroup
 	for range 4 {

@@ -47,17 +47,25 @@ func TestForeignWriteThatWasOverwrittenFailsVerify(t *testing.T) {
 	m.cli.Refused("1 foreign write on record", "cutover")
 }
 
+// loseSourceLogOf has a source that stands by lose its log before some work is read, and waits until that is on record.
+func (m *migration) loseSourceLogOf(work func()) {
+	m.Helper()
+	m.cli.Ready()
+	m.killWorkers()
+	work()
+	clitest.Eventually(m, "the slot to go", func() bool {
+		return m.pg.Exec(m.Context(), pgtest.Admin, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots") == nil
+	})
+	m.startWorkers()
+	clitest.Eventually(m, "the gap", func() bool { return len(m.foreignWrites("verify")) > 0 })
+}
+
 func TestLostLogOfAStandbyBlocksFinishUntilItIsDismissed(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.cutover()
-	m.cli.Ready()
-	m.killWorkers()
-	m.ok(m.pg.Exec(t.Context(), pgtest.Admin, "UPDATE acct SET bal = bal + 1 WHERE id = 1; UPDATE acct SET bal = bal - 1 WHERE id = 1"))
-	clitest.Eventually(t, "the slot to go", func() bool {
-		return m.pg.Exec(t.Context(), pgtest.Admin, "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots") == nil
+	m.loseSourceLogOf(func() {
+		m.asAdmin("UPDATE acct SET bal = bal + 1 WHERE id = 1; UPDATE acct SET bal = bal - 1 WHERE id = 1")
 	})
-	m.startWorkers()
-	clitest.Eventually(t, "the gap", func() bool { return len(m.foreignWrites("verify")) > 0 })
 	m.wantForeign("verify", 1, "source gap")
 	m.cli.Must("verify")
 	m.cli.Refused("lost a part of its log", "finish")

@@ -240,4 +240,6 @@ type RecopyRequest struct {
 	AsStored bool `json:"as_stored,omitempty"`
 	// AcceptLoss names the live side, or tables of it, whose loss is to be copied over what may be the only copy.
 	AcceptLoss []string `json:"accept_loss,omitempty"`
+	// Excluded is for a recopy of everything.
+	Excluded plan.ExcludedChoice `json:"excluded,omitzero"`
 }

@@ -50,6 +50,8 @@ type Job struct {
 	// Spare has the tables whose rows on the standby are kept, before the job overwrites them, if the live side has others.
 	// A Reset passes it on.
 	Spare map[string]Scrutiny `json:"spare,omitempty"`
+	// Excluded is a Reset's.
+	Excluded ExcludedChoice `json:"excluded,omitzero"`
 	// AfterCopy says that a Sweep follows the copy of its tables, which has just read every row.
 	AfterCopy bool `json:"after_copy,omitempty"`
 	// Damage narrows a Sweep to the search for the keys of some damage.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -17,8 +18,11 @@ import (
 
 const awaitingDeletions = "it searches the log that replay had yet to read for deletions, and goes on by itself"
 
-// noteUnreadDeletions comes before a reset moves a shard's cursors to start. It gives up what the log no longer has.
-func noteUnreadDeletions(ctx context.Context, now schedule.Situation, shard int, start side.Positions, steps *duty.Steps) error {
+// presumedBytes is how much of a table is read for one call that notes its keys.
+const presumedBytes = 1 << 20
+
+// noteUnreadDeletions comes before a reset moves a shard's cursors to start. For what the log no longer has, it needs the job's choice.
+func noteUnreadDeletions(ctx context.Context, now schedule.Situation, job plan.Job, shard int, start side.Positions, steps *duty.Steps) error {
 	if can := now.Direction.Standby.As; can.DeletionNoter == nil || can.Recounter == nil {
 		return nil
 	}
@@ -35,10 +39,49 @@ func noteUnreadDeletions(ctx context.Context, now schedule.Situation, shard int,
 		unread := duty.Stretch{LogRequest: side.LogRequest{Stream: stream, After: after}, Through: head}
 		// A log ends at some of its entries, such as a new shard's, and goes on if it is opened from there.
 		err := unread.WhileMoving(func() error { return noteDeletions(ctx, now, &unread, steps) })
+		if err == nil && slices.ContainsFunc(now.Sides.Tables, (*record.Table).Excludes) {
+			err = requireWhole(ctx, now.Direction.Live, stream, after)
+		}
 		if _, unreadable := errors.AsType[*plan.Fault](plan.Blame(err, true, stream)); unreadable {
 			slog.Warn("a part of the log could not be searched for deletions", "stream", stream, "after", unread.After, "error", err)
-		} else if err != nil {
+			err = presumeDeletions(ctx, now, job.Excluded, steps)
+		}
+		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// requireWhole opens a log as replay does, which also shows one that has been begun anew since a position.
+func requireWhole(ctx context.Context, live side.Side, stream int, after side.Position) error {
+	log, err := live.OpenLog(ctx, side.LogRequest{Stream: stream, After: after, Farthest: func(context.Context) (side.Position, error) { return after, nil }})
+	if err == nil {
+		log.Close()
+	}
+	return err
+}
+
+// presumeDeletions notes every row as deleted, in the tables whose excluded columns are to be reset.
+func presumeDeletions(ctx context.Context, now schedule.Situation, choice plan.ExcludedChoice, steps *duty.Steps) error {
+	if err := choice.Require(now.Sides.Tables); err != nil {
+		return err
+	}
+	source := now.Direction.Standby
+	for _, t := range now.Sides.Tables {
+		for chunk := (side.Chunk{}); !chunk.Last && slices.Contains(choice.Reset, t.Name); {
+			steps.Begin(awaitingDeletions)
+			var err error
+			if chunk, err = source.Scan(ctx, side.ScanRequest{Table: t, Range: chunk.Rest, MaxBytes: presumedBytes, KeysOnly: true, Sample: true}); err != nil {
+				return err
+			}
+			deletions := make([]side.Change, len(chunk.Entries))
+			for i, entry := range chunk.Entries {
+				deletions[i] = side.Change{Kind: side.Delete, Table: t, Key: entry.Key}
+			}
+			if err := source.As.DeletionNoter.NoteDeletions(ctx, now.State.Epoch, deletions); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -122,7 +122,7 @@ func (r *Runner) resetShard(ctx context.Context, now schedule.Situation, job pla
 	}
 	var cursors side.Cursors
 	if job.Kind == plan.Reset {
-		if err := noteUnreadDeletions(ctx, now, shard, start, steps); err != nil {
+		if err := noteUnreadDeletions(ctx, now, job, shard, start, steps); err != nil {
 			return err
 		}
 		wanted := now.Direction.StartCursors(shard, job.Generation, start)

@@ -39,7 +39,8 @@ type Revision struct {
 	// Spare is that of the job which brings the tables over.
 	Spare map[string]plan.Scrutiny
 	// Restart starts everything again from the head of the log.
-	Restart bool
+	Restart  bool
+	Excluded plan.ExcludedChoice
 }
 
 // NewRevision returns a revision that changes nothing yet.
@@ -129,7 +130,7 @@ func (e Revised) apply(c *Change) error {
 	}
 	if e.Restart {
 		c.Halt, c.Jobs, c.Bookmark = nil, nil, e.Bookmark
-		c.addJobForNewOrders(plan.Job{Kind: plan.Reset, Spare: e.Spare})
+		c.addJobForNewOrders(plan.Job{Kind: plan.Reset, Spare: e.Spare, Excluded: e.Excluded})
 		if e.AsItIs {
 			c.History = c.Generation
 		}

@@ -35,6 +35,18 @@ func (f *Follower) spareLastCopies(ctx context.Context, now schedule.Situation, 
 	return nil
 }
 
+// refuseOverExcluded asks at once for the choice that the reset would stop for, if the log is known to be lost.
+func refuseOverExcluded(now schedule.Situation, request api.RecopyRequest) error {
+	choice := request.Excluded
+	if len(request.Tables) > 0 && len(choice.Keep)+len(choice.Reset) > 0 {
+		return errors.New("--keep-excluded and --reset-excluded are for a recopy with no table")
+	}
+	if err := choice.Check(now.Sides.Tables); err != nil || len(request.Tables) > 0 || now.State.Live != side.Target || !now.State.Halt.Is(plan.LiveLogLost) || now.Sides.Source.As.DeletionNoter == nil {
+		return err
+	}
+	return choice.Require(now.Sides.Tables)
+}
+
 // atRiskOf returns a test of whether a recopy overwrites a table without accepting a loss in it.
 func atRiskOf(request api.RecopyRequest) func(table string) bool {
 	return func(table string) bool {

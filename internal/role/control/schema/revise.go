@@ -202,6 +202,7 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 				halting, r = true, first
 			} else if err == nil {
 				r.Asked, r.AsItIs = true, slices.Contains(request.AcceptLoss, string(now.State.Live))
+				r.Excluded = request.Excluded
 				if !r.AsItIs {
 					r.Spare, err = s.scrutinies(now, r, request), f.spareLastCopies(ctx, now, s, request)
 				} else if r.Restart {
@@ -218,6 +219,9 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 
 // refuseRecopy has the refusals that need no look at the migration's tables.
 func (f *Follower) refuseRecopy(ctx context.Context, now schedule.Situation, request api.RecopyRequest) error {
+	if err := refuseOverExcluded(now, request); err != nil {
+		return err
+	}
 	switch {
 	case now.State.Halt.Is(plan.RecordBehind):
 		return errors.New(now.State.Halt.String())

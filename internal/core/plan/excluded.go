@@ -1,0 +1,45 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// ExcludedChoice says, by table, what becomes of the source's excluded columns if the live target has lost a part of its log.
+// A document that was deleted and made again in that part looks like one that was updated, and only the second should keep them.
+type ExcludedChoice struct {
+	Keep  []string `json:"keep,omitempty"`
+	Reset []string `json:"reset,omitempty"`
+}
+
+// Check fails if the choice names a table that it does not apply to, or one both ways.
+func (c ExcludedChoice) Check(tables []*record.Table) error {
+	for _, name := range slices.Concat(c.Keep, c.Reset) {
+		if !slices.ContainsFunc(tables, func(t *record.Table) bool { return t.Name == name && t.Excludes() }) {
+			return fmt.Errorf("the migration has no table %q with excluded columns", name)
+		} else if slices.Contains(c.Keep, name) && slices.Contains(c.Reset, name) {
+			return fmt.Errorf("the excluded columns of table %q cannot be both kept and reset", name)
+		}
+	}
+	return nil
+}
+
+// Require fails unless there is a choice for each table that has excluded columns.
+func (c ExcludedChoice) Require(tables []*record.Table) error {
+	var open []string
+	for _, t := range tables {
+		if t.Excludes() && !slices.Contains(c.Keep, t.Name) && !slices.Contains(c.Reset, t.Name) {
+			open = append(open, t.Name)
+		}
+	}
+	if len(open) == 0 {
+		return nil
+	}
+	return &side.MigrationError{
+		Cause: fmt.Sprintf("the target has lost a part of its log, so a document of %q that was deleted and made again would get the old row's excluded columns", open),
+		WayOn: "give `tidemark recopy`, for each table with such columns, --keep-excluded TABLE to leave them as they are, or --reset-excluded TABLE to give them their defaults in every row",
+	}
+}
