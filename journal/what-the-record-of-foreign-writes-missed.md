@@ -24,3 +24,7 @@ Raising the limit would only have moved it. Test: `TestLargeForeignWriteIsKeptWh
 It would not show where the backup ends and the writes after the restore begin, and those are truly foreign. So they cannot be left out.
 The side's fence shows the other history as well as an epoch would. A write that is read while the standby is off its fence is marked `unfenced`, and its line names both possibilities. It still needs `dismiss`.
 Test: `TestStandbyFromAHistoryThatWasGivenUpHasNoForeignWrites`.
+
+## What the stricter rule turned up
+
+On a restored standby, Tidemark renames a collection that is in a copy's way, and later drops the placeholder. Both went on record as foreign truncations, which had only blocked `finish` and now blocked the cutover. The log leaves them out.

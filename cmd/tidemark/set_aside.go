@@ -16,7 +16,8 @@ func setAsideCommand() *cobra.Command {
 
 Give each key as verify prints it. Its document moves, whole, to a collection that
 outlasts the migration, and the history names it. The key then holds the row that
-the source last took for it, or nothing, and the application sees that at once.`, func(ctx context.Context, s cli.Session) error {
+the source last took for it, or nothing, and the application sees that at once.
+The key of an orphan, which breaks a foreign key of the source, then holds nothing.`, func(ctx context.Context, s cli.Session) error {
 		place, err := api.SetAside.Do(ctx, s.Control, request)
 		if err != nil {
 			return err

@@ -14,7 +14,9 @@ func verifyCommand() *cobra.Command {
 	command := verb("verify", `Print every key whose two copies differ.
 
 Waits until the proof covers every commit made before the command, and exits 1 if
-there is drift. With none, it exits 3 while a foreign write awaits tidemark dismiss.
+there is drift, or an orphan that blocks a rollback. With neither, it exits 3
+while a foreign write awaits tidemark dismiss.
+
 --report writes a record to keep: the positions on both sides, each
 table's counts, what was read and when, every mismatch, and what the proof cannot
 see. --json prints the same. If the migration is halted or paused, it lists the keys

@@ -66,35 +66,38 @@ func TestNewRowThatReplayNeverReadsGetsNoExcludedValue(t *testing.T) {
 	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,) (2,2,kept)")
 }
 
+func (m *migration) loseTargetLogOf(write func()) {
+	m.cli.Ready()
+	m.killWorkers()
+	write()
+	m.ok(m.mongo.Sets[0].Reinitiate(m.Context()))
+}
+
 func TestNewRowWhoseLogIsLostGetsNoExcludedValue(t *testing.T) {
 	m := migrateLogins(t)
-	loseLogOf := func(write func()) {
-		m.cli.Ready()
-		m.killWorkers()
-		write()
-		m.ok(m.mongo.Sets[0].Reinitiate(m.Context()))
-	}
-	// With no worker, it is the recopy's job that finds the loss.
-	loseLogOf(func() { m.set("login", 2, bson.M{"age": 3}) })
-	m.cli.Must("recopy")
-	m.startWorkers()
-	m.awaitBlocker("--keep-excluded")
-	m.cli.Refused("both kept and reset", "recopy", "--keep-excluded", "login", "--reset-excluded", "login")
-	m.cli.Refused("no table \"other\"", "recopy", "--reset-excluded", "other")
-	m.cli.Must("recopy", "--keep-excluded", "login")
-	m.cli.Ready()
-	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,old) (2,3,kept)")
-
-	loseLogOf(func() {
+	m.loseTargetLogOf(func() {
 		m.remove("login", 1)
 		m.insert("login", bson.M{"_id": 1, "age": 1})
 	})
 	m.startWorkers()
 	m.awaitBlocker("initiated again")
 	m.cli.Refused("--reset-excluded", "recopy")
+	m.cli.Refused("both kept and reset", "recopy", "--keep-excluded", "login", "--reset-excluded", "login")
+	m.cli.Refused(`no table "other"`, "recopy", "--reset-excluded", "other")
 	m.cli.Must("recopy", "--reset-excluded", "login")
 	m.rollback()
-	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,) (2,3,)")
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,) (2,2,)")
+}
+
+func TestRecopyThatFindsTheLogLostAsksAboutExcludedValues(t *testing.T) {
+	m := migrateLogins(t)
+	m.loseTargetLogOf(func() { m.set("login", 2, bson.M{"age": 3}) })
+	m.cli.Must("recopy")
+	m.startWorkers()
+	m.awaitBlocker("--keep-excluded")
+	m.cli.Must("recopy", "--keep-excluded", "login")
+	m.rollback()
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,old) (2,3,kept)")
 }
 
 func TestRecopyOfARestoredSourceTakesNoForeignDeletionForTheApplications(t *testing.T) {

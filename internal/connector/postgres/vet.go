@@ -22,15 +22,23 @@ const ripe = `noted < clock_timestamp() - interval '2 s' AND NOT EXISTS (
 
 // Vet implements side.Vetter. It settles the doubts that replay has noted about foreign keys.
 func (s *Side) Vet(ctx context.Context) error {
-	doubts, err := s.state.Doubts(ctx)
+	doubts, keys, err := s.doubts(ctx)
 	if err == nil && doubts.Sealed && len(doubts.Missed) > 0 {
 		return fmt.Errorf("replay did not find a row of %s, and the index of its key has yet to be audited", list(doubts.Missed))
-	} else if err != nil || len(doubts.Groups) == 0 {
-		return err
 	}
-	keys, err := rules.ForeignKeys(ctx, s.pools.control, doubts.Tables)
-	if err != nil {
-		return err
+	for i := 0; i < len(doubts.Groups) && err == nil; i++ {
+		err = s.settle(ctx, doubts, doubts.Groups[i], keyOf(doubts.Groups[i], keys))
+	}
+	return err
+}
+
+// doubts returns what replay has noted, once each group has the present number of one of the foreign keys.
+func (s *Side) doubts(ctx context.Context) (doubts state.Doubts, keys []*rules.ForeignKey, err error) {
+	if doubts, err = s.state.Doubts(ctx); err != nil || len(doubts.Groups) == 0 {
+		return doubts, nil, err
+	}
+	if keys, err = rules.ForeignKeys(ctx, s.pools.control, doubts.Tables); err != nil {
+		return doubts, nil, err
 	}
 	const inGroup = " WHERE (foreign_key, coalesce(signature, 0), coalesce(anchor, 0)) = ($1, $2, $3)"
 	batch := &pgx.Batch{}
@@ -42,18 +50,12 @@ func (s *Side) Vet(ctx context.Context) error {
 				group.ForeignKey, group.Signature, group.Anchor, key.OID, key.Signature(), key.Anchors[0])
 		}
 	}
-	if batch.Len() > 0 {
-		if err := s.pools.control.SendBatch(ctx, batch).Close(); err != nil {
-			return err
-		}
-		return s.Vet(ctx)
+	if batch.Len() == 0 {
+		return doubts, keys, nil
+	} else if err := s.pools.control.SendBatch(ctx, batch).Close(); err != nil {
+		return doubts, nil, err
 	}
-	for _, group := range doubts.Groups {
-		if err := s.settle(ctx, doubts, group, keyOf(group, keys)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.doubts(ctx)
 }
 
 // keyOf returns the foreign key that a group's doubts are about, or nil if it has been dropped.
@@ -72,28 +74,36 @@ func keyOf(group state.DoubtGroup, keys []*rules.ForeignKey) *rules.ForeignKey {
 	return nil
 }
 
+// doubted returns SQL for those of a group's doubts that meet a condition, which are named d, and for their values.
+func doubted(group state.DoubtGroup, key *rules.ForeignKey, condition string) (each string, values []string) {
+	for i := range key.Operators {
+		values = append(values, fmt.Sprintf("d.vals[%d]", i+1))
+	}
+	// OFFSET keeps the server from casting another group's values.
+	each = fmt.Sprintf("(SELECT ctid AS place, * FROM _tidemark.doubts AS d WHERE d.foreign_key = %d AND d.of_parent = %t AND %s OFFSET 0) AS d", key.OID, group.OfParent, condition)
+	return each, key.End(group.OfParent).Cast(values)
+}
+
+// orphansOf returns a query for some columns of the rows, named child, that bear out such doubts.
+func orphansOf(group state.DoubtGroup, key *rules.ForeignKey, selected, condition string) string {
+	each, values := doubted(group, key, condition)
+	return fmt.Sprintf("SELECT c.* FROM %s, LATERAL (SELECT %s %s) AS c WHERE NOT %s", each, selected, key.Children(values), key.HasParent(values))
+}
+
 // settle forgets a group's doubts that have come to nothing, and names the rows that bear out the others.
 func (s *Side) settle(ctx context.Context, doubts state.Doubts, group state.DoubtGroup, key *rules.ForeignKey) error {
-	values := make([]string, len(key.Operators))
-	for i := range values {
-		values[i] = fmt.Sprintf("d.vals[%d]", i+1)
-	}
-	values = key.End(group.OfParent).Cast(values)
-	inGroup := fmt.Sprintf("d.foreign_key = %d AND d.of_parent = %t", key.OID, group.OfParent)
-	// OFFSET keeps the server from casting another group's values.
-	each := "(SELECT ctid AS place, * FROM _tidemark.doubts AS d WHERE " + inGroup + " AND %s OFFSET 0) AS d"
 	batch, counts := &pgx.Batch{}, "true"
 	if !doubts.Sealed {
 		counts = ripe
 		batch.Queue("SELECT pg_advisory_xact_lock(_tidemark.lock_of('vet'))")
+		each, values := doubted(group, key, "pg_visible_in_snapshot(noted_by, $1::text::pg_snapshot)")
 		for _, harmless := range []string{key.HasParent(values), "NOT EXISTS (SELECT " + key.Children(values) + ")"} {
-			batch.Queue("DELETE FROM _tidemark.doubts WHERE ctid = ANY (ARRAY(SELECT d.place FROM "+
-				fmt.Sprintf(each, "pg_visible_in_snapshot(noted_by, $1::text::pg_snapshot)")+" WHERE "+harmless+"))", doubts.Snapshot)
+			batch.Queue("DELETE FROM _tidemark.doubts WHERE ctid = ANY (ARRAY(SELECT d.place FROM "+each+" WHERE "+harmless+"))", doubts.Snapshot)
 		}
 	}
 	var orphans []string
-	batch.Queue(fmt.Sprintf("SELECT DISTINCT name FROM (SELECT name FROM %s, LATERAL (SELECT %s AS name %s) AS c WHERE NOT %s LIMIT %d) AS some_names ORDER BY 1",
-		fmt.Sprintf(each, counts), key.ChildName(), key.Children(values), key.HasParent(values), namedOrphans),
+	batch.Queue(fmt.Sprintf("SELECT DISTINCT name FROM (%s LIMIT %d) AS some_names ORDER BY 1",
+		orphansOf(group, key, key.ChildName()+" AS name", counts), namedOrphans),
 	).Query(func(rows pgx.Rows) (err error) {
 		orphans, err = pgx.CollectRows(rows, pgx.RowTo[string])
 		return err
@@ -102,7 +112,7 @@ func (s *Side) settle(ctx context.Context, doubts state.Doubts, group state.Doub
 		return fmt.Errorf("check the foreign key %q: %w", key.Name, withoutValues(err))
 	}
 	if len(orphans) > 0 {
-		return private.Errorf("table %s breaks the foreign key %q at %s (fix: on the live side, write what is missing from %s, or change these rows)",
+		return private.Errorf("table %s breaks the foreign key %q at %s (fix: list all such rows with `tidemark verify`; on the live side, write what is missing from %s or change them, or use `tidemark set-aside`)",
 			key.Child.Name, key.Name, private.Data(strings.Join(orphans, ", ")), key.Parent.Name)
 	}
 	return nil

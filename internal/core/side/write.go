@@ -92,6 +92,16 @@ type Vetter interface {
 	// that all lanes have passed. On a Sealed side it is exact. It costs only
 	// what has been noted since the last call, and Rehearse calls it.
 	Vet(ctx context.Context) error
+	// Orphans visits, always in the same order, every row over which Vet fails before the seal.
+	Orphans(ctx context.Context, visit func(Orphan)) error
+}
+
+// Orphan is a row that breaks a Rule. Name is its key as JSON, and Key is nil if its table is not in the migration.
+type Orphan struct {
+	Table string
+	Name  []byte
+	Key   record.Key
+	Rule  string
 }
 
 // GateStep is a stage of one table's copy on one shard.

@@ -13,10 +13,13 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 )
 
-// script answers calls in turn, and repeats its last answer.
+// script answers calls in turn, and repeats its last answer. It has no orphans.
 type script []any
 
-func (s *script) Call(_ context.Context, _ string, _, reply any) error {
+func (s *script) Call(_ context.Context, name string, _, reply any) error {
+	if name == api.Orphans.Name {
+		return nil
+	}
 	answer := (*s)[0]
 	if len(*s) > 1 {
 		*s = (*s)[1:]

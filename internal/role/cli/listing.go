@@ -19,7 +19,7 @@ import (
 // listing is what has been printed of the mismatches and the foreign writes.
 type listing struct {
 	api.Dismissal
-	foreignWrites int64
+	foreignWrites, orphans int64
 	// refused says that a mismatch is one that repair cannot mend.
 	refused bool
 }

@@ -41,7 +41,7 @@ func (s Session) Verify(ctx context.Context, full bool, reportPath string) error
 		write = s.writeProofJSON
 	}
 	listed, err := write(ctx, out, report)
-	if err = cmp.Or(out.Flush(), err); err == nil && max(listed.DriftKeys, report.Drift) > 0 {
+	if err = cmp.Or(out.Flush(), err); err == nil && max(listed.DriftKeys, report.Drift, listed.orphans) > 0 {
 		return ErrShown
 	} else if err == nil && listed.foreignWrites > 0 {
 		return ErrForeignWrites
@@ -108,6 +108,12 @@ func (s Session) saveProof(ctx context.Context, path string, report api.ProofRep
 
 func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.ProofReport) (listing, error) {
 	l, err := s.listText(ctx, out)
+	if err == nil {
+		l.orphans, err = s.eachOrphan(ctx, func(o api.Orphan) error {
+			_, err := fmt.Fprintln(out, printable(fmt.Sprintf("%-9s  %s  %s  %s", "orphan", o.Table, o.Key, o.Detail)))
+			return err
+		})
+	}
 	if err != nil {
 		return l, err
 	}
@@ -121,6 +127,9 @@ func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.P
 	}
 	if l.refused {
 		verdict += fmt.Sprintf("\nRepair cannot mend a value that is refused for the reason shown: correct or delete it on the %s. On MongoDB there is also: tidemark set-aside", report.Live)
+	}
+	if l.orphans > 0 {
+		verdict += fmt.Sprintf("\nA rollback is blocked by %s. On the %s, write what they refer to, or change or delete them. There is also: tidemark set-aside", human.Plural(l.orphans, "orphan"), report.Live)
 	}
 	verdict += foreignAdvice(l) + leftOutText(report.LeftOut)
 	for _, finding := range report.Damage {
@@ -141,7 +150,28 @@ func (s Session) writeProofJSON(ctx context.Context, out io.Writer, report api.P
 	}
 	fmt.Fprintf(out, "%s,", bytes.TrimSuffix(head, []byte("}")))
 	l, err := s.listJSON(ctx, out)
+	if err == nil {
+		items := jsonItems{out: out}
+		fmt.Fprint(out, `,"orphans":[`)
+		l.orphans, err = s.eachOrphan(ctx, func(o api.Orphan) error { return items.write(o) })
+		fmt.Fprint(out, "]")
+	}
 	return l, endObject(out, err)
+}
+
+func (s Session) eachOrphan(ctx context.Context, visit func(api.Orphan) error) (count int64, err error) {
+	for {
+		page, err := api.Orphans.Do(ctx, s.Control, int(count))
+		if err != nil {
+			return count, fmt.Errorf("the list of orphans is incomplete: %w", err)
+		}
+		for _, orphan := range page {
+			err = cmp.Or(err, visit(orphan))
+		}
+		if count += int64(len(page)); err != nil || len(page) == 0 {
+			return count, err
+		}
+	}
 }
 
 // Repair copies every mismatched key again, and fails if any still differs.

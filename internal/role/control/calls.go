@@ -38,6 +38,7 @@ var endpoints = []endpoint{
 	byLeader(api.Verify, transport.Operator, whole, (*leader.Leader).Verify),
 	byLeader(api.Repair, transport.Operator, whole, (*leader.Leader).Repair),
 	byLeader(api.Mismatches, transport.Operator, keeper, (*drift.Keeper).Mismatches),
+	byLeader(api.Orphans, transport.Operator, keeper, (*drift.Keeper).Orphans),
 	byLeader(api.KeptRows, transport.Operator, keeper, (*drift.Keeper).KeptRows),
 	byLeader(api.DiscardKept, transport.Operator, keeper, (*drift.Keeper).DiscardKept),
 	byLeader(api.SetAside, transport.Operator, keeper, (*drift.Keeper).SetAside),

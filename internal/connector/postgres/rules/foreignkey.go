@@ -115,3 +115,8 @@ func (k *ForeignKey) ChildName() string {
 	}
 	return "pg_catalog.jsonb_build_array(" + strings.Join(qualify("child", columns), ", ") + ")::text"
 }
+
+// ChildKeyColumns lists the primary key's columns of the row named child.
+func (k *ForeignKey) ChildKeyColumns() string {
+	return strings.Join(qualify("child", k.ChildKey), ", ")
+}

@@ -5,18 +5,20 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 // maxAsideKeys bounds one transaction, and one event of the history.
 const maxAsideKeys = 100
 
-// SetAside implements api.SetAside. Each key goes back to the row that the source has, or to none.
+// SetAside implements api.SetAside. A refused key goes back to the row that the source has, or to none. An orphan goes.
 func (k *Keeper) SetAside(ctx context.Context, request api.SetAsideRequest) (place string, err error) {
 	now, err := k.BringProofUpToDate(ctx)
 	if err != nil {
@@ -32,7 +34,7 @@ func (k *Keeper) SetAside(ctx context.Context, request api.SetAsideRequest) (pla
 	case len(request.Keys) == 0 || len(request.Keys) > maxAsideKeys:
 		return "", fmt.Errorf("name 1 to %d keys at a time", maxAsideKeys)
 	}
-	keys, err := k.refusedKeys(ctx, t, request.Keys)
+	keys, orphaned, err := k.keysInTheWay(ctx, now, t, request.Keys)
 	if err != nil {
 		return "", err
 	}
@@ -43,12 +45,17 @@ func (k *Keeper) SetAside(ctx context.Context, request api.SetAsideRequest) (pla
 			err = k.Recheck(ctx)
 		}
 		if err == nil {
-			_, err = k.refusedKeys(ctx, t, request.Keys)
+			_, orphaned, err = k.keysInTheWay(ctx, now, t, request.Keys)
 		}
 		if err != nil {
 			return nil, err
 		}
 		entries, _, err := now.Direction.Standby.Lookup(ctx, side.LookupRequest{Table: t, Keys: keys})
+		for i := range entries {
+			if orphaned[string(entries[i].Key)] {
+				entries[i].Row = nil
+			}
+		}
 		return entries, err
 	})
 	if err != nil {
@@ -65,8 +72,8 @@ func (k *Keeper) SetAside(ctx context.Context, request api.SetAsideRequest) (pla
 	return place, err
 }
 
-// refusedKeys returns the named keys, and fails unless each is on record as one that the standby cannot hold.
-func (k *Keeper) refusedKeys(ctx context.Context, t *record.Table, named []json.RawMessage) (keys []record.Key, err error) {
+// keysInTheWay returns the named keys, and fails unless each is on record as one that the standby cannot hold, or is an orphan there.
+func (k *Keeper) keysInTheWay(ctx context.Context, now schedule.Situation, t *record.Table, named []json.RawMessage) (keys []record.Key, orphaned map[string]bool, err error) {
 	wanted := map[uint64]json.RawMessage{}
 	for _, key := range named {
 		wanted[api.Mismatch{Key: key}.Digest()] = key
@@ -74,7 +81,7 @@ func (k *Keeper) refusedKeys(ctx context.Context, t *record.Table, named []json.
 	for after, more := "", true; more && len(wanted) > 0; more = after != "" {
 		verdicts, next, err := k.term.Drift(ctx, after, mismatchesPerPage)
 		if after = next; err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for _, v := range verdicts {
 			if v.Table != t.Name || v.Detail == "" {
@@ -86,8 +93,22 @@ func (k *Keeper) refusedKeys(ctx context.Context, t *record.Table, named []json.
 			}
 		}
 	}
-	for _, key := range wanted {
-		return nil, fmt.Errorf("the source does not refuse the key %s of table %q; `tidemark verify` lists those that it does, each with a reason", key, t.Name)
+	if orphaned = map[string]bool{}; len(wanted) > 0 {
+		err = eachOrphan(ctx, now, func(o side.Orphan) {
+			if id := (api.Mismatch{Key: o.Name}).Digest(); o.Table == t.Name && o.Key != nil && wanted[id] != nil {
+				keys, orphaned[string(o.Key)] = append(keys, slices.Clone(o.Key)), true
+				delete(wanted, id)
+			}
+		})
 	}
-	return keys, nil
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, key := range wanted {
+		return nil, nil, fmt.Errorf("the source does not refuse the key %s of table %q; `tidemark verify` lists those that it does, each with a reason", key, t.Name)
+	}
+	if len(orphaned) > 0 && t.Excludes() {
+		return nil, nil, fmt.Errorf("an orphan of table %q would be deleted from the source with the only copy of its excluded columns; save those, then change or delete the document yourself", t.Name)
+	}
+	return keys, orphaned, nil
 }
