@@ -66,6 +66,9 @@ An administrator's write to a side that was rolled back is no longer refused by 
 `shared_cluster`, `shared_database`, `no_write_block`, `gateway_fence` and `no_bypass` are risks that the operator accepts by name. A cluster that holds only the migration meets none.
 `shared_database` was first refused at `start`. That turned away every later wave, since only the stored plan says that a collection is an earlier wave's. It now blocks the cutover.
 
+`gateway_fence` is asked only where Tidemark's user can make no role, as on Atlas, where `check` sends the operator to that setting. At first it was asked of every file with `fence: gateway`.
+That turned away a reproduction of an earlier bug, which chooses the setting on a server that has roles. Such a file has given the roles up by name, and still gets only a warning.
+
 The validator that does without `bypassDocumentValidation` was to be deleted. It stays, because a migration without that right may be live already, and its rollback must go on.
 
 ## What is left

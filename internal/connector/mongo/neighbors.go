@@ -80,9 +80,16 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 	if err != nil || running && !v.Asked {
 		return nil, err
 	}
+	login, err := access.ReadLogin(ctx, s.admin)
+	if err != nil || len(login.Users) == 0 {
+		return nil, err
+	}
 	if s.config.GatewayFence {
+		if login.Allows(s.db.Name(), "", "createRole") { // The roles would have served, and the file has given them up by name.
+			return nil, nil
+		}
 		return []side.Problem{{
-			Lost: "gateway_fence", Fix: "remove `fence: gateway` where MongoDB allows commands on roles, and otherwise have the application use the gateway",
+			Lost: "gateway_fence", Fix: "where MongoDB allows commands on roles, grant those and remove `fence: gateway`",
 			Text: "with `fence: gateway` any user who connects to MongoDB directly can read old values while it is not live, and can have writes acknowledged that are not carried over",
 		}}, nil
 	}
@@ -103,10 +110,6 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 			Text: fmt.Sprintf("the database has other collections, %s. A snapshot session that begins on one before a cutover reads old values after it, "+
 				"and a rollback ends the application's cursors and transactions there. And %s", someOf(collections), unblocked),
 		}}, nil
-	}
-	login, err := access.ReadLogin(ctx, s.admin)
-	if err != nil || len(login.Users) == 0 {
-		return nil, err
 	}
 	if lacking := s.rightsProblems(login, blockNeeds...); lacking != nil {
 		return []side.Problem{{

@@ -43,7 +43,10 @@ func TestOnlyWhatWeakensTheFenceIsARisk(t *testing.T) {
 	withAudit(f).wantRisks("before the start, beside what may be an earlier wave")
 	f.run(f.admin, "drop", "audit")
 	f.config.GatewayFence = true
-	f.wantRisks("with the gateway as the fence", "gateway_fence")
+	f.wantRisks("with the gateway as the fence by choice")
+	f.run(f.admin, "revokeRolesFromUser", mongotest.Migrator, "roles", bson.A{"userAdmin"})
+	f.wantRisks("where no role can be changed", "gateway_fence")
+	f.run(f.admin, "grantRolesToUser", mongotest.Migrator, "roles", bson.A{"userAdmin"})
 	f.config.GatewayFence = false
 
 	f.side = f.open()

@@ -50,7 +50,7 @@ func (GatewayOnly) WrittenDatabases(context.Context) ([]string, error) { return 
 // Problems says what the file has given up.
 func (GatewayOnly) Problems(context.Context, bool) ([]side.Problem, error) {
 	return []side.Problem{{
-		Text: "with `fence: gateway` a target that is not live refuses only the inserts and updates of those who connect to it directly, and not within a switch; " +
+		Text: "with `fence: gateway` those who connect to a target directly can read it while it is not live, and without the write block it refuses only their inserts and updates, and not within a switch; " +
 			"what they get past it goes on record as foreign, and is not carried over",
 		Fix: "have the application use the gateway, or check the fence in each of its transactions as docs/mongodb.md shows; until finish give no other user the right to write the migrated collections", Warning: true,
 	}}, nil
