@@ -143,7 +143,7 @@ func (s *Side) moveTo(ctx context.Context, on shelf, c catalogEntry) error {
 	}
 	shelved := fmt.Sprintf("%s%x", on.stem(c.Name), c.Info.UUID.Data[:shelvedIDBytes])
 	if _, err := durably(ctx, s.admin, doc("renameCollection", s.namespace(c.Name), "to", s.namespace(shelved), "collectionUUID", c.Info.UUID)); err != nil {
-		return fmt.Errorf("put collection %q away, which waits for every open transaction on it: %w", c.Name, err)
+		return fmt.Errorf("put collection %q away, which waits for every open transaction and index build on it: %w", c.Name, err)
 	}
 	return nil
 }
