@@ -10,6 +10,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -132,4 +133,17 @@ func TestTheGatewayServesALiveSourcesTableWhoseChangeThePlanCannotFollow(t *test
 	m.cutover()
 	m.awaitReply(fromTarget, getAccount)
 	m.expectReply(`"bal":5000000001`, creditAccount)
+}
+
+func TestTableJoinsUnderTheNameOfAnAbortedCopy(t *testing.T) {
+	m := migrate(t, setup{schema: twoWaves})
+	m.cli.Must("abort")
+	m.sql("DROP TABLE customers")
+	m.start()
+	m.cli.Ready()
+	m.sql("CREATE TABLE customers (id int PRIMARY KEY); INSERT INTO customers VALUES (7)")
+	clitest.Eventually(t, "the table to join", func() bool { return m.admin.Collection("customers").FindOne(t.Context(), bson.M{"_id": 7}).Err() == nil })
+	m.cli.Must("verify")
+	m.cutover()
+	m.wantDocuments(1, "customers", bson.M{})
 }

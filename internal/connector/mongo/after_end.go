@@ -64,8 +64,10 @@ func (s *Side) shelveLeft(ctx context.Context) error {
 		return err
 	}
 	_, err = s.changeState(ctx, func(st *state) error {
-		st.Collections = slices.DeleteFunc(st.Collections, func(name string) bool { return slices.Contains(v.Left, name) && slices.Contains(st.Left, name) })
-		st.Left = slices.DeleteFunc(st.Left, func(name string) bool { return slices.Contains(v.Left, name) })
+		// A Reshape may have taken one for a table that has left, before it was found.
+		shelved := func(name string) bool { return slices.Contains(v.Left, name) && slices.Contains(st.Left, name) }
+		st.Collections, st.Departed = slices.DeleteFunc(st.Collections, shelved), slices.DeleteFunc(st.Departed, shelved)
+		st.Left = slices.DeleteFunc(slices.Clone(st.Left), shelved)
 		return st.in(s.config.Migration)
 	})
 	return err
