@@ -1,6 +1,6 @@
 # A wave that v0.3.0 began does not know the earlier ones
 
-This bug is open. **Found by** the tester of the operator's tools (a model).
+This bug has [since been fixed](the-past-of-an-upgraded-plan.md). **Found by** the tester of the operator's tools (a model).
 
 **How it shows.** v0.3.0 finishes one wave and starts the next, and is upgraded. PostgreSQL is then restored. From a backup older than the first wave, that wave's tables stay open beside MongoDB, and nothing says so.
 From one within the first wave, the second's stay open too, and `recopy` stalls with "the database is in the migration …". The built-in engines stall likewise. An upgrade between the waves is safe.

@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -91,13 +92,28 @@ func TestRestoredStandbyThatHasGotADocumentIsClosedAgain(t *testing.T) {
 				m.awaitBlocker("serves an earlier migration's tables")
 				m.cli.Must("recopy")
 			}
+			m.awaitBlocker("foreign write") // the rename, which is how the operator hears of the document
+			m.awaitDocuments(1000, "acct", bson.M{})
+			m.cli.Run("verify")
+			m.cli.Must("dismiss")
 			m.cutover()
-			m.wantDocuments(1000, "acct", bson.M{})
 			if kept := m.countInCopies(bson.M{"own": true}); kept != 1 {
 				t.Errorf("%d of the application's documents are kept, want 1", kept)
 			}
 		})
 	}
+}
+
+func TestStandbyThatIsRestoredToJustAfterAnAbortIsCopiedAgain(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cli.Must("abort")
+	putBack := m.keepMongo(m.mongo.Sets[0])
+	m.start()
+	m.cli.Ready()
+	putBack()
+	clitest.Eventually(t, "another copy", func() bool { return strings.Contains(m.cli.Must("history"), "copying it again") })
+	m.cutover() // The drop of the view is no foreign write.
+	m.wantDocuments(1000, "acct", bson.M{})
 }
 
 func TestTargetThatIsRestoredToAnEarlierTrialRunIsClosedAgain(t *testing.T) {

@@ -145,6 +145,8 @@ func (d *Database) logQuery(fields bson.D) changestream.Query {
 	wanted = append(wanted, fields...)
 	return d.query(
 		call.Doc("$match", call.Doc("lsid.id", call.Doc("$not", d.OwnSessions))),
+		// The drop of a view, which has no UUID, removes no document.
+		call.Doc("$match", call.Doc("$or", bson.A{call.Doc("operationType", call.Doc("$ne", "drop")), call.Doc("collectionUUID", call.Doc("$exists", true))})),
 		call.Doc("$project", wanted),
 		call.Doc("$match", call.Doc("$or", bson.A{call.Doc("collection", call.Doc("$in", names)), call.Doc("operationType", "rename")})),
 		call.Doc("$changeStreamSplitLargeEvent", call.Doc()),
