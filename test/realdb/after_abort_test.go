@@ -142,7 +142,9 @@ func TestTableJoinsUnderTheNameOfAnAbortedCopy(t *testing.T) {
 	m.start()
 	m.cli.Ready()
 	m.sql("CREATE TABLE customers (id int PRIMARY KEY); INSERT INTO customers VALUES (7)")
-	clitest.Eventually(t, "the table to join", func() bool { return m.admin.Collection("customers").FindOne(t.Context(), bson.M{"_id": 7}).Err() == nil })
+	clitest.Eventually(t, "the table to join", func() bool {
+		return m.admin.Collection("customers").FindOne(t.Context(), bson.M{"_id": 7}).Err() == nil
+	})
 	m.cli.Must("verify")
 	m.cutover()
 	m.wantDocuments(1, "customers", bson.M{})
