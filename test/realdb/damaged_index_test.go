@@ -100,6 +100,7 @@ func TestDamagedKeyIndexDeletesNoDocument(t *testing.T) {
 	}
 	m.sql("REINDEX TABLE word")
 	m.cli.Must("recopy", "word")
+	m.wantForeign("dismiss", 500)
 	m.prove()
 }
 

@@ -193,6 +193,7 @@ func TestSchemaChangesAfterTheCutover(t *testing.T) {
 	m.set("pay", 5, bson.M{"n": 56})
 	m.rollback()
 	m.wantRows("SELECT * FROM pay", "(5,56)")
+	m.wantForeign("dismiss", 1, "source truncate")
 	m.prove()
 }
 
