@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -55,16 +56,15 @@ func (ix boundedIndex) try(ctx context.Context, conn *pgxpool.Conn, r *catalog.R
 	if err != nil {
 		return err
 	}
-	var values, names []string
-	size := "0"
+	var values, names, sizes []string
 	for i, value := range ix.Values {
 		values, names = append(values, fmt.Sprintf("%s AS c%d", value, i)), append(names, fmt.Sprint("c", i))
-		size += fmt.Sprintf(" + coalesce(pg_catalog.pg_column_size(c%d), 0)", i)
+		sizes = append(sizes, fmt.Sprintf("coalesce(pg_catalog.pg_column_size(c%d), 0)", i))
 	}
 	// OFFSET keeps the server from working out the entry of a row that the index leaves out.
 	entry := fmt.Sprintf("SELECT %s FROM (SELECT * FROM %s WHERE %s OFFSET 0) AS t", list(values), from, ix.Where)
 	fits := false
-	q.sql, q.ifNone = fmt.Sprintf("SELECT FROM (%s) AS entry WHERE %s > %d", entry, size, record.SafeIndexBytes), func() { fits = true }
+	q.sql, q.ifNone = fmt.Sprintf("SELECT FROM (%s) AS entry WHERE %s > %d", entry, strings.Join(sizes, " + "), record.SafeIndexBytes), func() { fits = true }
 	if err := run(ctx, conn, q); err != nil || fits {
 		return err
 	}

@@ -50,19 +50,7 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 			return nil
 		}
 		t.ops[i] = record.Op{Kind: record.OpKind(kind), Table: table}
-		rest, wasFit := d, t.unfit == nil
-		err := decodeOp(&d, &t.ops[i])
-		if err == nil {
-			err = t.holdToDeclared(i, v.mayReachPostgres(table))
-		}
-		var refusal *wire.Error
-		if err != nil && !d.Broken() {
-			refusal = badRequest(fmt.Errorf("ops[%d]: %w", i, err))
-		}
-		if (refusal != nil || wasFit && t.unfit != nil) && v.tables[table.Name] == table && v.mayReachPostgres(table) {
-			t.misfit = &misfit{view: v, op: t.ops[i], rest: rest, refusal: refusal}
-		}
-		if refusal != nil {
+		if refusal := t.readOp(v, &d, i); refusal != nil {
 			return refusal
 		}
 		if t.opsBytes += len(t.ops[i].Key) + len(t.ops[i].Row); t.opsBytes > side.MaxTxnBytes {
@@ -80,6 +68,22 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 	}
 	t.view, t.given, t.writes = v, t.ops, t.ops.Writes()
 	return g.recount(t)
+}
+
+// readOp decodes an op that has its kind and its table, and notes if only that table's definition may stand in its way.
+func (t *txn) readOp(v *view, d *wire.Decoder, at int) (refusal *wire.Error) {
+	table, rest, wasFit := t.ops[at].Table, *d, t.unfit == nil
+	err := decodeOp(d, &t.ops[at])
+	if err == nil {
+		err = t.holdToDeclared(at, v.mayReachPostgres(table))
+	}
+	if err != nil && !d.Broken() {
+		refusal = badRequest(fmt.Errorf("ops[%d]: %w", at, err))
+	}
+	if (refusal != nil || wasFit && t.unfit != nil) && v.tables[table.Name] == table && v.mayReachPostgres(table) {
+		t.misfit = &misfit{view: v, op: t.ops[at], rest: rest, refusal: refusal}
+	}
+	return refusal
 }
 
 // decodeOp sets the key and the row of an op that has its kind and its table.
