@@ -20,3 +20,6 @@ A row of over 24 MiB as JSON is passed over. Excluded columns have [an entry of 
 
 **What the tester of this fix (a model) found.** Under a new definition the old documents fit no row, so only their keys were kept. A scan now gives such a document whole, which `TestRecopyOfAChangedTableKeepsOnlyTheRowsThatAreGone` requires.
 The reading also ignored the brake and `pause`. It now takes a worker's share of the budget and stops in a pause. `TestRecopysComparisonObeysTheBrakeAndThePause` shows both.
+
+**Later.** Large rows are [kept in parts](what-the-record-of-foreign-writes-missed.md). The copy that nobody asked for was looked at again, and nothing was built. It follows a truncation, a detached partition or a restored standby, where the live side rightly lacks rows.
+Keeping those would store what the application has deleted, and stopping at 512 MiB would halt a healthy migration. A row that the live side lost with nothing in its log, since the scrub last passed, cannot be told from them.

@@ -28,3 +28,7 @@ Test: `TestStandbyFromAHistoryThatWasGivenUpHasNoForeignWrites`.
 ## What the stricter rule turned up
 
 On a restored standby, Tidemark renames a collection that is in a copy's way, and later drops the placeholder. Both went on record as foreign truncations, which had only blocked `finish` and now blocked the cutover. The log leaves them out.
+
+## Still open
+
+A standby MongoDB whose replica set is initiated again gets no gap. A run showed it: the watch reads the new oplog and meets no error, since only a live side has a bookmark to look for. The scrub still finds a write that stands.
