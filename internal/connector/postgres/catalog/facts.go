@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	_ "embed" // for the queries
-	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -166,12 +165,12 @@ func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts,
 	f := &facts{types: map[uint32]typeFacts{}, collations: map[uint32]collationFacts{}, domainChecks: map[uint32][]domainCheckFacts{}}
 	options := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
 	return f, pgx.BeginTxFunc(ctx, pool, options, func(tx pgx.Tx) error {
-		var views []string
+		var prepared bool
 		err := tx.QueryRow(ctx, `
-			SELECT current_schemas(true)::text[], current_user::text, current_setting('server_encoding'), EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), ARRAY(
-				SELECT relname::text FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
-				WHERE n.nspname = '_tidemark' AND c.relname IN ('unlogged_changes', 'partition_files') AND has_table_privilege(c.oid, 'SELECT'))`,
-		).Scan(&f.searchPath, &f.user, &f.encoding, &f.largeObjects, &views)
+			SELECT current_schemas(true)::text[], current_user::text, current_setting('server_encoding'), EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), EXISTS (
+				SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
+				WHERE n.nspname = '_tidemark' AND c.relname = 'unlogged_changes' AND has_table_privilege(c.oid, 'SELECT'))`,
+		).Scan(&f.searchPath, &f.user, &f.encoding, &f.largeObjects, &prepared)
 		if err != nil {
 			return err
 		}
@@ -182,12 +181,11 @@ func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts,
 		if f.tables, err = pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[tableFacts]); err != nil {
 			return err
 		}
-		return f.readDetails(ctx, tx, views)
+		return f.readDetails(ctx, tx, prepared)
 	})
 }
 
-// readDetails is told which views of a migration's state there are.
-func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, views []string) error {
+func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, prepared bool) error {
 	byOID := map[uint32]*tableFacts{}
 	oids := []uint32{}
 	for _, t := range f.tables {
@@ -196,11 +194,7 @@ func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, views []string) erro
 	batch := &pgx.Batch{}
 	queue(batch, attributesQuery, oids, func(a attributeFacts) { t := byOID[a.Table]; t.attributes = append(t.attributes, a) })
 	queue(batch, indexesQuery, oids, func(ix indexFacts) { t := byOID[ix.Table]; t.indexes = append(t.indexes, ix) })
-	vacuumed := "SELECT 0::oid, 0::oid WHERE false"
-	if slices.Contains(views, "partition_files") {
-		vacuumed = "SELECT member::oid, first_file FROM _tidemark.partition_files WHERE root = ANY ($1::oid[]) AND first_file <> file"
-	}
-	queue(batch, fmt.Sprintf(membersQuery, vacuumed), oids, func(m memberFacts) { t := byOID[m.Table]; t.members = append(t.members, m) })
+	queue(batch, membersQuery, oids, func(m memberFacts) { t := byOID[m.Table]; t.members = append(t.members, m) })
 	queue(batch, typesQuery, oids, func(t typeFacts) { f.types[t.OID] = t })
 	queue(batch, uniquesQuery, oids, func(u uniqueFacts) { t := byOID[u.Table]; t.uniques = append(t.uniques, u) })
 	queue(batch, policiesQuery, oids, func(p policyFacts) { t := byOID[p.Table]; t.policies = append(t.policies, p) })
@@ -209,7 +203,7 @@ func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, views []string) erro
 	queue(batch, constantDefaultsQuery, oids, func(c constantFacts) { t := byOID[c.Table]; t.constants = append(t.constants, c.Number) })
 	queue(batch, keylessQuery, oids, func(k keylessFacts) { byOID[k.Table].keyless = k })
 	queue(batch, domainChecksQuery, oids, func(c domainCheckFacts) { f.domainChecks[c.Type] = append(f.domainChecks[c.Type], c) })
-	if slices.Contains(views, "unlogged_changes") {
+	if prepared {
 		queue(batch, "SELECT root, change FROM _tidemark.unlogged_changes WHERE root = ANY ($1) ORDER BY 2", oids,
 			func(c changeFacts) { t := byOID[c.Table]; t.unlogged = append(t.unlogged, c) })
 	}

@@ -42,11 +42,6 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 	if err := s.eachTable(ctx, missing, writers, "SELECT _tidemark.enlist($1, $2::oid, $3)"); err != nil {
 		return err
 	}
-	if len(missing) > 0 { // so that their partitions' files are known from now on
-		if err := s.exec(ctx, "SELECT _tidemark.rebase()"); err != nil {
-			return err
-		}
-	}
 	fence, err := s.Fence(ctx)
 	switch {
 	case err != nil:

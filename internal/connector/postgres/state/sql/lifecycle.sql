@@ -20,13 +20,11 @@ BEGIN
     END IF;
 END $$;
 
--- Accepts a change to a table's file alone or to its columns alone, so that two such are not taken for a rewrite. Partitions get the same.
+-- Accepts a change to a table's file alone or to its columns alone, so that two such are not taken for a rewrite. It keeps each partition's last truncation.
 CREATE OR REPLACE FUNCTION _tidemark.rebase() RETURNS void LANGUAGE sql
 BEGIN ATOMIC
     UPDATE _tidemark.tables was SET filenode = now.filenode, columns = now.columns FROM _tidemark.present now
     WHERE was.root = now.root AND (was.filenode <> now.filenode) <> (was.columns <> now.columns);
-    UPDATE _tidemark.partitions was SET (file, witness, first_file) = (now.file, now.witness, now.first_file) FROM _tidemark.partition_files now
-    WHERE (was.root, was.member) = (now.root, now.member) AND (was.file, was.witness) IS DISTINCT FROM (now.file, now.witness);
     DELETE FROM _tidemark.truncations t WHERE number < (SELECT max(number) FROM _tidemark.truncations WHERE member = t.member);
 END;
 

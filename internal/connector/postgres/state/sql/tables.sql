@@ -47,9 +47,7 @@ CREATE TABLE IF NOT EXISTS _tidemark.partitions (root oid, member oid, PRIMARY K
 ALTER TABLE _tidemark.partitions
     -- A position in the log by which it had left its table, and how often the log has shown a write to it after such a one.
     ADD IF NOT EXISTS lost_by pg_lsn,
-    ADD IF NOT EXISTS returns int NOT NULL DEFAULT 0,
-    -- Its file and its witness at the last look, and the first file that had those rows.
-    ADD IF NOT EXISTS file oid, ADD IF NOT EXISTS witness text, ADD IF NOT EXISTS first_file oid;
+    ADD IF NOT EXISTS returns int NOT NULL DEFAULT 0;
 
 -- The log leaves out the TRUNCATE of a partition, so its trigger notes that here. The partition's lock keeps its numbers in order.
 CREATE TABLE IF NOT EXISTS _tidemark.truncations (member regclass, number bigint GENERATED ALWAYS AS IDENTITY, PRIMARY KEY (member, number));
@@ -78,7 +76,7 @@ CREATE TABLE IF NOT EXISTS _tidemark.history AS SELECT NULL::bigint AS timeline;
 
 -- A dump holds these as names, so they still mean the same when a restore has given everything a new number.
 -- What is dropped here stands in the way of that, and is made again further on.
-DROP VIEW IF EXISTS _tidemark.members, _tidemark.lost_partitions, _tidemark.unlogged_changes, _tidemark.granted_columns, _tidemark.partition_files CASCADE;
+DROP VIEW IF EXISTS _tidemark.members, _tidemark.lost_partitions, _tidemark.unlogged_changes, _tidemark.granted_columns CASCADE;
 DROP FUNCTION IF EXISTS _tidemark.rebase, _tidemark.unenlisted, _tidemark.placeholders;
 ALTER TABLE _tidemark.tables ALTER root TYPE regclass;
 ALTER TABLE _tidemark.partitions ALTER root TYPE regclass, ALTER member TYPE regclass;
@@ -107,15 +105,6 @@ SELECT c.oid AS root, c.relfilenode AS filenode,
        (SELECT string_agg(xmin || '.' || cmin, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) AS columns,
        format('%s.%I', c.relnamespace::regnamespace, c.relname) AS name
 FROM pg_class c;
-
--- A partition's witness changes whenever a new file may have other rows: with its columns, a TRUNCATE, or the trigger that notes one.
--- It is null without that trigger. A new file under the same witness comes from VACUUM FULL, CLUSTER or SET TABLESPACE.
-CREATE OR REPLACE VIEW _tidemark.partition_files AS
-SELECT was.root, was.member, now.filenode AS file, seen.witness,
-       CASE WHEN was.file = now.filenode THEN was.first_file WHEN was.witness = seen.witness THEN was.first_file ELSE now.filenode END AS first_file
-FROM _tidemark.partitions was JOIN _tidemark.present now ON now.root = was.member, LATERAL (SELECT (
-    SELECT concat_ws(' ', t.xmin, t.cmin, (SELECT max(number) FROM _tidemark.truncations WHERE member = was.member), now.columns)
-    FROM pg_trigger t WHERE (tgrelid, tgname, tgenabled) = (was.member, 'tidemark_fence', 'A'))) AS seen (witness);
 
 CREATE OR REPLACE VIEW _tidemark.lost_partitions AS
 SELECT * FROM _tidemark.partitions
