@@ -58,7 +58,7 @@ Five switches each way with and without the block, in turns, on two shards and f
 | Rollback | 545, 577, 635, 856, 918 | 413, 419, 437, 639, 730 |
 | Cutover | 190, 222, 272, 407, 1,400 (the first) | 425, 468, 492, 508, 563 |
 
-It needs four more privileges. Setting it calls off index builds, so the keeper waits for those, and only a freeze does not. While it is on, only an administrator can make a collection.
+It needs four more privileges. Setting it calls off index builds, so while one runs the shutters stand in for a block that is not yet set. Only a replica set's freeze goes ahead and calls it off. While it is on, only an administrator can make a collection.
 An administrator's write to a side that was rolled back is no longer refused by a validator. It goes on record as foreign, as before the first cutover.
 
 ## The refusals

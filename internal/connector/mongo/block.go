@@ -38,6 +38,9 @@ const (
 	codeUnderWay = 117
 )
 
+// indexBuilds matches what a block calls off. On shards that can take longer than a pause.
+var indexBuilds = doc("command.createIndexes", doc("$exists", true))
+
 // writeBlock is what the state knows of the block.
 type writeBlock struct {
 	// Sole says that the migration had the cluster to itself at the last look, and Tidemark the rights.
@@ -103,9 +106,8 @@ func (s *Side) fitBlock(ctx context.Context, st *state) (err error) {
 	case r.On: // The state has been restored, or dropped, without it.
 		return s.countBlock(ctx, st, 1)
 	}
-	// MongoDB would call off every index build, and under `fence: gateway` nobody can end a transaction in the way.
-	obstacles := bson.A{doc("command.createIndexes", doc("$exists", true))}
-	if s.config.GatewayFence {
+	obstacles := bson.A{indexBuilds}
+	if s.config.GatewayFence { // Nobody can end a transaction in the way.
 		obstacles = append(obstacles, openFor(lockTime))
 	}
 	if found, err := call.Commands(ctx, s.admin, false, doc("$or", obstacles)); err != nil || len(found) > 0 {
