@@ -18,7 +18,7 @@ import (
 const (
 	// TokenVariable is the environment variable that holds a cluster's token.
 	TokenVariable = "TIDEMARK_TOKEN"
-	// ClearVariable, if set, has a process send the token to a server that has not proved that it knows it. That lets it call
+	// ClearVariable can be set to have a process send the token to a server that has not proved that it knows it. That lets it call
 	// through an HTTP proxy, or call nodes of v0.4.0. It is off because whoever takes a dead node's port would learn
 	// the token. See journal/a-node-with-no-token.md.
 	ClearVariable = "TIDEMARK_TOKEN_IN_CLEAR"
