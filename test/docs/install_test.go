@@ -2,20 +2,29 @@ package docs
 
 import (
 	"debug/elf"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 )
+
+// admitBuild waits for the cores of a build that compiles every dependency, and returns the setting that keeps it to those.
+func admitBuild(t *testing.T) (env string) {
+	const cores = 4
+	budget.Admit(t, cores)
+	return fmt.Sprint("GOMAXPROCS=", cores)
+}
 
 func TestReleaseArchiveRunsTheDemoAnywhere(t *testing.T) {
 	t.Parallel()
 	prereq.Programs(t, "shasum")
 	dir, name := t.TempDir(), "tidemark_v9.8.7_"+runtime.GOOS+"_"+runtime.GOARCH
-	run(t, root, "scripts/release v9.8.7 "+runtime.GOOS+"/"+runtime.GOARCH, "DIST="+dir)
+	run(t, root, "scripts/release v9.8.7 "+runtime.GOOS+"/"+runtime.GOARCH, "DIST="+dir, admitBuild(t))
 	run(t, dir, "shasum -a 256 -c SHA256SUMS; tar -xzf "+name+".tar.gz")
 	dir = filepath.Join(dir, name)
 	if !strings.Contains(read(t, dir, "LICENSE"), "Apache License") || !strings.Contains(run(t, dir, "./tidemark --version"), "v9.8.7") {
@@ -45,7 +54,7 @@ func TestGoInstallFromTheGitRepository(t *testing.T) {
 	cache := strings.TrimSpace(run(t, root, "go env GOMODCACHE"))
 	run(t, root, `git clone --quiet --no-tags . "$DIR/repository"; git -C "$DIR/repository" tag v0.98.7`, "DIR="+dir)
 	install, _, _ := strings.Cut(blockWith(t, "deployment.md", "sh", "go install"), "\n")
-	run(t, dir, install,
+	run(t, dir, install, admitBuild(t),
 		"GOBIN="+dir, "GOMODCACHE="+filepath.Join(dir, "modules"), "GOFLAGS=-modcacherw -trimpath",
 		"GOPRIVATE="+module, "GOPROXY=file://"+cache+"/cache/download", "GOSUMDB=off", "GIT_ALLOW_PROTOCOL=file",
 		"GIT_CONFIG_COUNT=1", "GIT_CONFIG_KEY_0=url.file://"+dir+"/repository.insteadOf", "GIT_CONFIG_VALUE_0=https://"+module)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
@@ -37,7 +38,7 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 	}
 	config := op.loadConfig(o)
 	if config.Shards, config.ChurnBytesPerSecond = 1, 0; p != nil {
-		op.sides = p.Sides()
+		op.sides, _, _ = strings.Cut(p.Sides(), "accept_lost:") // The releases know no risks of the setup, and the oldest not the field.
 	} else {
 		config.Accounts = 0 // Some releases have no transactions across their own shards.
 	}
