@@ -4,6 +4,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 ## The control plane and replay
 
+- [One way to refuse a setup that could go wrong](risks-accepted-by-name.md)
 - [A worker's window, and workers kept for replay](a-workers-window.md)
 - [A control node never trusts its own disk](control-node-disks.md)
 - [The control plane: one leader hands out work, and etcd keeps the record](control-plane.md)
@@ -40,6 +41,8 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 ## The gateway
 
+- [Keys that have no row to lock](keys-that-have-no-row-to-lock.md)
+- [Asking PostgreSQL about a row](asking-postgresql-about-a-row.md)
 - [A local cluster asks for one token on every port](a-token-on-every-port.md)
 - [The Go client's binary form](gateway-binary-form.md)
 - [How a gateway finds the live side](gateway-finding-the-live-side.md)
@@ -48,6 +51,9 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 ## Rows, documents and schemas
 
+- [A balance went to -95 past `CHECK (bal >= 0)`](the-sources-rules-on-the-target.md)
+- [A table can leave a running migration](tables-that-leave.md)
+- [`every_version`: a contract that is checked beforehand](every-version-as-a-contract.md)
 - [Routine changes to columns are edits, and a live target is only filled in](columns-that-change.md)
 - [An exclusion follows a table's columns, and a deleted row's excluded values go with it](excluded-values-follow-the-shape.md)
 - [Decimals, and one _id for each key](mapping-decimals-and-keys.md)
@@ -57,6 +63,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 ## PostgreSQL
 
+- [Sequences: count where the numbers are given, and only move forward](numbers-from-the-targets-log.md)
 - [The heap audits the index that the copy and the proof both use](auditing-the-key-index.md)
 - [A backlog in windows, and slots for parts of the keys](postgres-backlog-in-windows.md)
 - [Noticing changes that the log does not show](postgres-changes-without-rows.md)
@@ -74,6 +81,8 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 ## MongoDB
 
+- [MongoDB's write block stands behind the roles](the-write-block.md)
+- [An abort leaves a view in the copy's place](a-view-in-an-aborted-copys-place.md)
 - [`Unauthorized` proves nothing about a write that the driver sent twice](an-error-after-a-lost-reply.md)
 - [A table made after the cutover joins only if that loses none of its rows](made-after-the-cutover.md)
 - [The seal was slow on a busy machine because its barrier made hundreds of commits](mongodb-a-seal-on-a-busy-machine.md)
@@ -134,6 +143,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 ## Tests and first uses
 
+- [One budget of cores admits the tests' rigs](one-budget-of-cores.md)
 - [The PostgreSQL and MongoDB connectors against their servers](connector-review.md)
 - [What the fault tests found](fault-tests.md)
 - [A first use, from the manual alone](first-use.md)
@@ -148,8 +158,18 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 ## Bugs
 
-Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../README.md#known-issues).
+Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../docs/known-issues.md).
 
+- [What the record of foreign writes let pass](what-the-record-of-foreign-writes-missed.md)
+- [A plan of v0.3.0 reads its past from the databases](the-past-of-an-upgraded-plan.md)
+- [The owner's `pg_dump` stopped at `start`](the-owners-backup-stopped.md)
+- [Status gave a cap on the log that was not the real one](the-logs-real-limits.md)
+- [The orphans that blocked a rollback could not be listed](orphans-could-not-be-listed.md)
+- [Excluded values after a lost log need the operator's choice](excluded-values-after-a-lost-log.md)
+- [What `check` missed about arbiters and Atlas](arbiters-and-atlas-in-check.md)
+- [The way back published an update as a delete and an insert](an-update-came-back-as-a-delete.md)
+- [An added shard is marked with the writes, and not by the clock](an-added-shard-is-marked-with-the-writes.md)
+- [A source that was reopened by hand stayed open, and `recopy` was advised](a-source-that-was-reopened-by-hand.md)
 - [A gateway on an old plan wrote documents to the built-in store that nobody could read](a-gateway-on-an-old-plan-and-the-built-in-store.md)
 - [A gateway that missed a wave answered `forbidden`](a-gateway-that-missed-a-wave.md)
 - [A table's description went stale over identities, sequences and defaults](a-description-that-went-stale.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Only the scale padded the document's number. PostgreSQL rewrites nothing for this change, so it was followed with no sweep.
 
-**Fix.** A column that loses its scale has its table swept, which mends such documents while PostgreSQL is live. The same change while the target is live is still a [known issue](../README.md#known-issues).
+**Fix.** A column that loses its scale has its table swept, which mends such documents while PostgreSQL is live. The same change while the target is live was [fixed later](a-number-lost-its-zeros.md).
 
 **Test.** `TestDriversNumberIsMendedWhenItsColumnLosesItsScaleAfterARollback`.
 
