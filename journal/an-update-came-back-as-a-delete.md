@@ -25,6 +25,12 @@ A chain too long and too shuffled for eight passes is treated as a ring. Since t
 
 A `GENERATED ALWAYS` identity cannot be set by an update. If it differs, the row really was made anew, and is deleted first.
 
+## The key is set too
+
+The first version set only the columns outside the key. But a delete of `1.0` and an insert of `1.00` reach replay as one write, so PostgreSQL kept the old spelling.
+A `numeric` key then counted as a row that the source refuses, which blocked the rollback and which `repair` could not mend. A float's `-0` was drift.
+It was found by sending the same 4,000 random transactions through the gateway on each side. `TestReplayedUpdateRespellsItsKey` has both keys.
+
 **Test.** `TestOtherSubscribersSeeAnUpdateAsAnUpdate` counts what a second slot gets.
 
 **Cost.** A batch that collides is now bisected before its values are vacated, so a workload that keeps swapping values makes more round trips.

@@ -142,7 +142,8 @@ func (q *query) putRows(t *replayed, changes []side.Change) error {
 	for i, column := range columns {
 		if place := slices.Index(r.Table.Key, column); place >= 0 {
 			key[place] = casts[i]
-		} else if !r.Columns[column].AlwaysIdentity {
+		}
+		if !r.Columns[column].AlwaysIdentity { // A key is set too, since 1.00 may have taken the place of 1.0.
 			assignments = append(assignments, names[i]+" = "+casts[i])
 		}
 	}

@@ -1,6 +1,7 @@
 package postgres_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -51,4 +52,17 @@ func TestOtherSubscribersSeeAnUpdateAsAnUpdate(t *testing.T) {
 	// Only a ring has no order. The rows beside it are still updated.
 	sees("D2 I2 U1", f.put("seat", 1, 3), f.put("seat", 2, 2), f.put("seat", 3, 4, "beside"))
 	f.want("SELECT string_agg(seat::text, '' ORDER BY id) FROM seat WHERE id < 5", "(0,201,)(1,3,)(2,2,)(3,4,beside)(4,5,)")
+}
+
+// A delete and an insert under another spelling of the key reach replay as one write.
+func TestReplayedUpdateRespellsItsKey(t *testing.T) {
+	f := parallel(t, `
+		CREATE TABLE rate (id numeric PRIMARY KEY, place int UNIQUE); INSERT INTO rate VALUES (1.0, 1);
+		CREATE TABLE level (id float8 PRIMARY KEY, place int UNIQUE); INSERT INTO level VALUES (0, 1);`)
+	f.cutOver()
+	level, minusZero := f.table("level"), record.NewRow(record.FloatValue(math.Copysign(0, -1)), record.IntValue(2))
+	f.ok(f.apply(side.Change{Kind: side.Put, Table: level, Key: level.AppendKeyOf(nil, minusZero), Row: minusZero}))
+	f.want("SELECT level::text FROM level", "(-0,2)")
+	f.ok(f.apply(f.put("rate", "1.00", 2)))
+	f.want("SELECT rate::text FROM rate", "(1.00,2)")
 }
