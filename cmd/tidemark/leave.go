@@ -20,7 +20,7 @@ to them comes back, so stop writing there first.
 A new collection with no table blocks a rollback, and a new table whose rows the
 target lacks blocks finish. This lifts either. It deletes nothing, and the
 application keeps its rights to what is left.`, func(ctx context.Context, s cli.Session) error {
-		return cli.Command(ctx, s, api.Leave, request, "They stay where they are.")
+		return cli.Command(ctx, s, api.Leave, request, "They are outside the migration.")
 	})
 	command.Args = cobra.MinimumNArgs(1)
 	command.PreRun = func(_ *cobra.Command, names []string) { request.Names = names }

@@ -40,3 +40,32 @@ func TestTablesLeaveARunningMigration(t *testing.T) {
 	m.wantDocuments(2, "used", bson.M{})
 	m.wantDocuments(2, "versions", bson.M{})
 }
+
+func TestTableThatLeavesAfterACutoverIsReadyForUse(t *testing.T) {
+	m := migrate(t, setup{schema: acct + `
+		CREATE TABLE near (id serial PRIMARY KEY); CREATE TABLE far (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY);
+		CREATE TABLE cached (id bigint GENERATED ALWAYS AS IDENTITY (CACHE 20) PRIMARY KEY); CREATE TABLE stays (id serial PRIMARY KEY)`})
+	m.cutover()
+	for collection, id := range map[string]int{"near": 1, "far": 50_000, "cached": 3, "stays": 7} {
+		m.insert(collection, bson.M{"_id": id})
+	}
+	m.cli.Must("leave", "near", "far", "cached")
+	m.sql("INSERT INTO near DEFAULT VALUES; INSERT INTO far DEFAULT VALUES; INSERT INTO cached DEFAULT VALUES")
+	m.wantRows("SELECT (SELECT max(id) FROM near), (SELECT max(id) FROM far), (SELECT max(id) > 3 FROM cached)", "(2,50001,t)")
+
+	m.rollback()
+	m.sql("INSERT INTO stays DEFAULT VALUES")
+	m.wantRows("SELECT max(id) FROM stays", "(8)")
+}
+
+func TestFinishLeavesNothingOnTheCollectionOfATableThatHasLeft(t *testing.T) {
+	m := migrate(t, setup{schema: acct + "CREATE TABLE versions (id int PRIMARY KEY)"})
+	m.cutover()
+	m.cli.Must("leave", "versions")
+	m.cli.Must("finish")
+	m.insert("versions", bson.M{"_id": "any", "field": 1})
+	images, err := m.app.ListCollectionNames(t.Context(), bson.M{"options.changeStreamPreAndPostImages.enabled": true})
+	if m.ok(err); len(images) > 0 {
+		t.Errorf("post-images are still on for %q", images)
+	}
+}

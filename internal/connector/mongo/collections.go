@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -87,13 +88,17 @@ func (s *Side) createMissing(ctx context.Context, tables []*record.Table) error 
 // they are off until a switch is in sight. On a sharded cluster they can keep a
 // member from starting, so there it only ever turns them off: see imager.
 func (s *Side) setImages(ctx context.Context, wanted bool) error {
+	return s.setImagesOf(ctx, slices.Collect(maps.Keys(s.tables)), wanted)
+}
+
+func (s *Side) setImagesOf(ctx context.Context, collections []string, wanted bool) error {
 	enabled := wanted && !s.sharded()
 	catalog, err := s.catalog(ctx)
 	if err != nil {
 		return err
 	}
 	var names []string
-	for name := range s.tables {
+	for _, name := range collections {
 		if entry, exists := catalog[name]; exists && entry.Options.Images.Enabled != enabled {
 			names = append(names, name)
 		}

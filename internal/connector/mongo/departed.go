@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -45,6 +46,15 @@ func (s *Side) releaseDeparted(ctx context.Context) error {
 		return err
 	}
 	return s.enrol(ctx, st, nil)
+}
+
+// tidyDeparted takes Tidemark's settings from the collections of the tables that have left since the last switch.
+func (s *Side) tidyDeparted(ctx context.Context, st *state) error {
+	departed := slices.DeleteFunc(slices.Clone(st.Departed), func(name string) bool { return s.tables[name] != nil })
+	if len(departed) == 0 {
+		return nil
+	}
+	return errors.Join(s.setImagesOf(ctx, departed, false), s.removeValidators(ctx, departed))
 }
 
 // removeValidators takes Tidemark's own from some collections.

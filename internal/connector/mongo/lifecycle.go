@@ -260,7 +260,7 @@ func (s *Side) cleanUp(ctx context.Context, st *state) error {
 		return err
 	}
 	if st.released() {
-		if err := s.tidy(ctx, live); err != nil {
+		if err := errors.Join(s.tidy(ctx, live), s.tidyDeparted(ctx, st)); err != nil {
 			return err
 		}
 	}

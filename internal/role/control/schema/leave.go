@@ -45,7 +45,13 @@ func (f *Follower) Leave(ctx context.Context, request api.LeaveRequest) (api.Not
 	for again := len(planned) > 0 && err == nil; again; {
 		again, err = f.takeOut(ctx, planned)
 	}
-	return api.Nothing{}, err
+	if err != nil || len(planned) == 0 {
+		return api.Nothing{}, err
+	}
+	if err := f.release(ctx, now); err != nil && !errors.Is(err, migration.ErrOvertaken) {
+		return api.Nothing{}, fmt.Errorf("the tables have left, but the source has yet to lift their fence, which the leader keeps trying: %w", err)
+	}
+	return api.Nothing{}, nil
 }
 
 // takeOut makes the next revision that some tables need to leave the plan, and reports whether there is another to make.

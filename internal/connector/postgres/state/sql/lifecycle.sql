@@ -110,6 +110,7 @@ CREATE OR REPLACE FUNCTION _tidemark.release(t regclass, patience_ms int) RETURN
 DECLARE members oid[] := ARRAY(SELECT member FROM _tidemark.members_of(ARRAY[t::oid]));
 BEGIN
     PERFORM set_config('lock_timeout', patience_ms::text, true);
+    PERFORM _tidemark.move_sequences_of(t);
     UPDATE _tidemark.tables SET released = true WHERE root = t;
     IF (SELECT publication IS NOT NULL FROM _tidemark.present WHERE root = t) THEN
         EXECUTE format('ALTER PUBLICATION tidemark DROP TABLE %s', t);

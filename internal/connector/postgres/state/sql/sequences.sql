@@ -6,7 +6,7 @@ CREATE TABLE IF NOT EXISTS _tidemark.sequence_marks (
     low      bigint NOT NULL,
     high     bigint NOT NULL
 ) WITH (fillfactor = 50);
-DROP FUNCTION IF EXISTS _tidemark.move_sequences, _tidemark.raise_sequence, _tidemark.outside_use;
+DROP FUNCTION IF EXISTS _tidemark.move_sequences, _tidemark.raise_sequence, _tidemark.outside_use, _tidemark.empty_sequence_caches;
 DROP VIEW IF EXISTS _tidemark.sequence_goals, _tidemark.marks_by_sequence; -- they stand in the way of the ALTER, and are made again below
 -- A band has the numbers at about one distance from the sequence. The column can hold those from lowest to highest.
 ALTER TABLE _tidemark.sequence_marks
@@ -67,11 +67,11 @@ BEGIN
     EXECUTE format('SELECT last_value FROM %s', sequence) INTO value;
 END $$;
 
--- Any ALTER gives a sequence a new file, and a session then forgets the values that it had taken ahead.
-CREATE OR REPLACE FUNCTION _tidemark.empty_sequence_caches() RETURNS void LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
+-- Any ALTER gives a sequence a new file, and a session then forgets the values that it had taken ahead. Null chooses all.
+CREATE FUNCTION _tidemark.empty_sequence_caches(chosen oid[] DEFAULT NULL) RETURNS void LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
 DECLARE s pg_sequence;
 BEGIN
-    FOR s IN SELECT * FROM pg_sequence WHERE seqcache > 1 AND seqrelid IN (SELECT sequence FROM _tidemark.marks_by_sequence) LOOP
+    FOR s IN SELECT * FROM pg_sequence WHERE seqcache > 1 AND seqrelid IN (SELECT sequence FROM _tidemark.marks_by_sequence) AND (seqrelid = ANY (chosen)) IS NOT FALSE LOOP
         EXECUTE format('ALTER SEQUENCE %s CACHE %s', s.seqrelid::regclass, s.seqcache);
     END LOOP;
 END $$;
@@ -161,4 +161,18 @@ BEGIN
     END LOOP;
     DELETE FROM _tidemark.sequence_marks;
     DELETE FROM _tidemark.counters WHERE opens;
+END $$;
+
+-- Does what a seal would for one table, which is about to open on a closed side. A call that fails keeps the steps that it has drawn.
+CREATE OR REPLACE FUNCTION _tidemark.move_sequences_of(t regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    own oid[] := ARRAY(SELECT sequence::oid FROM _tidemark.sequence_marks WHERE relation = t
+                       UNION SELECT _tidemark.fillers(t, attnum) FROM pg_attribute WHERE attrelid = t AND attnum > 0);
+    g record;
+BEGIN
+    PERFORM _tidemark.empty_sequence_caches(own);
+    FOR g IN SELECT * FROM _tidemark.sequence_goals WHERE sequence::oid = ANY (own) LOOP
+        PERFORM _tidemark.require_within(g.sequence, g.goal, _tidemark.raise_sequence(g.sequence, g.last, g.goal, 2000000), 0);
+    END LOOP;
+    DELETE FROM _tidemark.sequence_marks WHERE relation = t;
 END $$;
