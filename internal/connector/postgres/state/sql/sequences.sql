@@ -37,7 +37,7 @@ CREATE TABLE IF NOT EXISTS _tidemark.counters (
 CREATE OR REPLACE VIEW _tidemark.heirs AS
 SELECT was.*, heir.relation AS heir_relation, heir.sequence AS heir
 FROM _tidemark.counters was JOIN _tidemark.counters heir USING (table_name, column_name, way)
-WHERE heir.relation <> was.relation AND heir.relation IN (SELECT root FROM _tidemark.present WHERE name = heir.table_name);
+WHERE heir.relation <> was.relation AND heir.table_name = (SELECT name FROM _tidemark.present WHERE root = heir.relation);
 
 -- What a column owns or its default names. Its sequences are among those.
 CREATE OR REPLACE FUNCTION _tidemark.fillers(relation oid, number int) RETURNS SETOF oid LANGUAGE sql STABLE
