@@ -82,6 +82,7 @@ func TestWriteBlock(t *testing.T) {
 		"SparesNeighbors":           blockSparesNeighbors,
 		"IsLiftedWhenItComesLate":   lateBlockIsLifted,
 		"OfAnOperatorStays":         operatorsBlockStays,
+		"ThatCannotGoStopsACutover": stuckBlockStopsACutover,
 		"EndsTheTransactionsInWay":  blockEndsTransactions,
 		"KeepsAnOperatorsValidator": blockKeepsAnOwnValidator,
 	})
@@ -265,4 +266,17 @@ func TestBlockIsLiftedPastAShardsPrimaryThatHasFrozen(t *testing.T) {
 	defer func() { f.ok(primary.Resume()) }()
 	f.ok(persist(f.ctx, func() error { return f.side.keepBlock(f.ctx, st) }))
 	f.require(!f.blockIsOn(), "the live side is still blocked")
+}
+
+// A cutover that was decided could open neither side.
+func stuckBlockStopsACutover(f *fixture) {
+	f.copying().copied()
+	f.run(f.cluster.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+f.database.Name,
+		"privileges", bson.A{doc("resource", doc("cluster", true), "actions", bson.A{blockCommand})})
+	f.ok(f.side.routers.Refresh(f.ctx))
+	f.require(f.side.KeepFence(f.ctx) != nil && f.blockIsOn(), "the block went without the right to lift it")
+	f.require(f.side.ReadyToSeal(f.ctx) != nil, "a cutover could begin")
+	f.ok(f.granted().side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live)
+	f.wantBlocked("live", false)
 }

@@ -173,6 +173,9 @@ func (s *Side) ReadyToSeal(ctx context.Context) error {
 	if err == nil && v.Bypass && s.wantsShut(&v.state) {
 		err = s.refuseStaleConfig(ctx)
 	}
+	if err == nil && !v.wantsBlock() { // If Tidemark has lost the right to lift it, the opening would fail after the decision.
+		err = s.unblock(ctx, &v.state)
+	}
 	if err != nil {
 		return err
 	}
