@@ -16,9 +16,10 @@ const (
 	passing   = "passing"
 )
 
+var seats = fmt.Sprintf("CREATE TABLE acct (id int PRIMARY KEY, seat int, step text); INSERT INTO acct SELECT generate_series(1, %d)", 2*handovers)
+
 func migrateSeats(t *testing.T) *migration {
-	return migrate(t, setup{file: "mapping: {acct: {every_version: true}}\naccept_lost: [acct.large_values]",
-		schema: fmt.Sprintf("CREATE TABLE acct (id int PRIMARY KEY, seat int, step text); INSERT INTO acct SELECT generate_series(1, %d)", 2*handovers)})
+	return migrate(t, setup{file: "mapping: {acct: {every_version: true}}\naccept_lost: [acct.large_values]", schema: seats})
 }
 
 func TestUniqueIndexThatCameAfterTheStartCostsMongoDBNoVersion(t *testing.T) {

@@ -1,0 +1,50 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{Shards: 2, Members: 3, Impatient: true}).copying().copied()
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.require(f.blockIsOn(), "the standby is not blocked")
+	var home struct{ Primary string }
+	f.ok(f.cluster.Admin.Database("config").Collection("databases").FindOne(f.ctx, doc("_id", f.database.Name)).Decode(&home))
+	away := slices.IndexFunc(f.cluster.Sets, func(set *mongotest.ReplicaSet) bool { return set.Name != home.Primary })
+	primary, err := f.cluster.Sets[away].Primary(f.ctx)
+	f.ok(err)
+	seal := func(ctx context.Context) error {
+		f.attempt++
+		_, err := f.side.MoveFence(ctx, 0, side.Fence{Attempt: f.attempt, Step: side.Sealed})
+		return err
+	}
+	within := func(limit time.Duration, call func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(f.ctx, limit)
+		defer cancel()
+		return call(ctx)
+	}
+
+	// A lifting has heard from every primary, and one of them freezes before the command arrives.
+	f.ok(primary.Pause())
+	f.require(within(time.Second, func(ctx context.Context) error { return f.side.sendBlock(ctx, false) }) != nil, "the command needed no frozen primary")
+	f.ok(persist(f.ctx, func() error { return f.side.awaitPrimaries(f.ctx) }))
+	verdict := within(10*time.Second, seal)
+	if verdict != nil {
+		verdict = fmt.Errorf("every shard has a primary, and the seal fails: %w", verdict)
+	}
+	f.ok(primary.Resume())
+	knownbug.Expect(t, "a shard's primary that freezes within a change of the write block holds up cutovers", "lift MongoDB's write block", verdict)
+	f.moveFence(side.Standby)
+	f.ok(seal(f.ctx))
+	f.moveFence(side.Live)
+	f.wantBlocked("once the primary has woken", false)
+}
