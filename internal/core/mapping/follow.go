@@ -50,6 +50,7 @@ func followColumns(rules map[string]ColumnRule, old, t *record.Table) map[string
 				continue
 			}
 		}
+		rule.begun = true
 		if rule.named = cmp.Or(was.Named, was.Name); rule.named == name {
 			rule.named = ""
 		}

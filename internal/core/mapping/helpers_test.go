@@ -33,7 +33,7 @@ func drawMapped(t *rapid.T) (*record.Table, *mapping.Codec) {
 	rule := mapping.TableRule{Columns: map[string]mapping.ColumnRule{}}
 	defaults, _ := mapped(t, table, rule)
 	for i, c := range defaults.Columns {
-		column := mapping.ColumnRule{As: rapid.SampledFrom(append([]string{"", ""}, mapping.Representations(&c)...)).Draw(t, "as")}
+		column := mapping.ColumnRule{As: rapid.SampledFrom(append([]string{"", ""}, mapping.Representations(&c, c.Field == nil)...)).Draw(t, "as")}
 		if outer := rapid.SampledFrom([]string{"", "x.", "x.y.", "z."}).Draw(t, "nest"); outer != "" && c.Field != nil {
 			column.Field = outer + string(rune('a'+i))
 		}

@@ -32,6 +32,8 @@ type ColumnRule struct {
 	Exclude bool `json:"exclude,omitempty"`
 	// named is what the file calls a column that has since been renamed.
 	named string
+	// begun marks the rule of a column that a migration under way has mapped.
+	begun bool
 	// guessed marks an exclusion that rests on the names of the columns alone.
 	guessed bool
 }
@@ -43,7 +45,10 @@ const (
 )
 
 // Representations lists what As may be for a column. An array's As applies to its elements.
-func Representations(c *record.Column) []string {
+func Representations(c *record.Column, inKey bool) []string {
+	if formOf(c, inKey) == formArrayText {
+		return nil
+	}
 	switch cmp.Or(c.Element, c.Type) {
 	case record.Timestamp, record.LocalTimestamp:
 		return []string{AsMicros, AsString}
@@ -116,7 +121,7 @@ func (m *mapper) apply(rule TableRule) {
 		c := &t.Columns[i]
 		c.Named = rule.Columns[c.Name].named
 		m.setField(c, rule.Columns[c.Name].Field, slices.Contains(t.Key, i))
-		m.setRepresentation(c, rule.Columns[c.Name].As)
+		m.setRepresentation(c, rule.Columns[c.Name], slices.Contains(t.Key, i))
 	}
 	m.setShardKey(rule.ShardKey)
 	for i, c := range t.Columns {
@@ -151,17 +156,22 @@ func (m *mapper) setField(c *record.Column, field string, inKey bool) {
 	}
 }
 
-func (m *mapper) setRepresentation(c *record.Column, as string) {
-	c.As = as
-	allowed := Representations(c)
-	if as == "" || slices.Contains(allowed, as) {
+func (m *mapper) setRepresentation(c *record.Column, rule ColumnRule, inKey bool) {
+	c.As = rule.As
+	// The mapping of a migration under way is fixed, and may have an as from before its column was in the key, or from v0.4.0.
+	allowed := Representations(c, inKey && !rule.begun)
+	if c.As == "" || slices.Contains(allowed, c.As) {
 		return
 	}
 	fix := "Remove the column's as."
+	if formOf(c, inKey) == formArrayText {
+		m.refuse(fix, "column %q is an array in the primary key, which is stored as its JSON text and takes no as", c.Name)
+		return
+	}
 	if len(allowed) > 0 {
 		fix = "Remove the column's as, or use " + strings.Join(allowed, " or ") + "."
 	}
-	m.refuse(fix, "%q is not a lossless representation of column %q, whose type is %s", as, c.Name, c.Type)
+	m.refuse(fix, "%q is not a lossless representation of column %q, whose type is %s", c.As, c.Name, c.Type)
 }
 
 func (m *mapper) setShardKey(names []string) {

@@ -88,3 +88,20 @@ func TestDefaultNamesAreSafeAndDistinct(t *testing.T) {
 		t.Errorf("long names give %q and %+v", tables[0].Collection, problems)
 	}
 }
+
+func TestAsOnAnArrayInTheKeyIsRefusedUnlessAMigrationBeganWithIt(t *testing.T) {
+	times := record.Column{Type: record.Array, Element: record.Timestamp}
+	table := &record.Table{Name: "t", Key: []int{0}, Columns: []record.Column{times, times}}
+	table.Columns[0].Name, table.Columns[1].Name = "k", "v"
+	tables := []*record.Table{table}
+	for _, as := range []string{mapping.AsString, mapping.AsMicros} {
+		rules := mapping.Rules{"t": {Columns: columns{"k": {As: as}, "v": {As: as}}}}
+		planned, problems := mapping.Apply(tables, rules)
+		if len(problems) != 1 || !strings.Contains(problems[0].Text, `column "k" is an array in the primary key`) {
+			t.Errorf("as: %s gives %+v", as, problems)
+		}
+		if again, problems := mapping.Apply(tables, rules.Follow(planned, tables)); len(problems) > 0 || again[0].Columns[0].As != as {
+			t.Errorf("in a migration under way, as: %s gives %+v and %+v", as, again[0].Columns[0], problems)
+		}
+	}
+}

@@ -102,7 +102,7 @@ func appendTableRule(file []byte, t *record.Table) []byte {
 		} else {
 			rule = "field: " + quoteValue(c.Field[0])
 		}
-		if others := mapping.Representations(&c); len(others) > 0 {
+		if others := mapping.Representations(&c, slices.Contains(t.Key, i)); len(others) > 0 {
 			note += "; as: " + strings.Join(others, " or ")
 		}
 		file = fmt.Appendf(file, "#       %s: {%s}  # %s\n", quote(c.Name), rule, note)
