@@ -65,13 +65,18 @@ func TestDriversNumberIsMendedWhenItsColumnLosesItsScaleAfterARollback(t *testin
 	m.expectReply(`"bal":"5.00"`, gatewayOp("get", "acct", 1, ""))
 }
 
+// incompressible returns 4,000 characters, which no index takes.
+func incompressible() string {
+	noise := make([]byte, 3000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	return base64.StdEncoding.EncodeToString(noise)
+}
+
 func TestTextTooLongForAnIndexGetsOneAnswerOnBothSides(t *testing.T) {
 	m := migrate(t, setup{schema: `CREATE TABLE pay (id int PRIMARY KEY, note text, a text, b text, mail text, gone bool, tags text[], doc jsonb, free text);
 		CREATE INDEX ON pay (note); CREATE INDEX ON pay (a, b); CREATE INDEX ON pay (lower(mail)) WHERE gone IS NULL;
 		CREATE INDEX ON pay USING gin (tags); CREATE INDEX ON pay ((doc ->> 'ref')); CREATE TABLE named (k text PRIMARY KEY)`})
-	noise := make([]byte, 3000) // which does not compress
-	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
-	long := base64.StdEncoding.EncodeToString(noise)
+	long := incompressible()
 	const refused, taken = "54000", `"results"`
 	ask := func(id int) {
 		for _, c := range [][3]string{

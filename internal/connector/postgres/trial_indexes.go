@@ -25,15 +25,29 @@ type boundedIndex struct {
 	Keys   int
 }
 
+// boundedIndexesQuery takes as one the indexes that have the same entries, so that a table of many partitions needs few trials.
+// A partition's bounds need the declared types and collations of the key's columns, $2.
 const boundedIndexesQuery = `
-	SELECT amname::text, coalesce(pg_get_expr(indpred, indrelid), 'true'),
+	WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = member)
+	SELECT amname::text,
+	       format('(SELECT %s FROM (SELECT %s) AS key)',
+	              string_agg(format('(%s AND %s)', coalesce(CASE WHEN member <> $1 THEN pg_get_partition_constraintdef(member) END, 'true'),
+	                                coalesce(pg_get_expr(indpred, indrelid), 'true')), ' OR '),
+	              (SELECT string_agg(format('t.%1$I::%2$s%3$s AS %1$I', attname, format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation), ', ')
+	               FROM pg_attribute WHERE attrelid = $1 AND attname = ANY ($2::text[]))),
 	       ARRAY(SELECT pg_get_indexdef(indexrelid, k, false) FROM generate_series(1, indnatts) AS k), indnkeyatts
-	FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.relam
-	WHERE indrelid = $1 AND indisready AND (amname = 'btree' OR amname = 'gin' AND indclass::oid[] <@ ARRAY(SELECT oid FROM pg_opclass WHERE opcname = 'array_ops'))`
+	FROM tree JOIN pg_index ON indrelid = member JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.relam
+	WHERE indisready AND (member = $1 OR NOT c.relispartition)
+	  AND (amname = 'btree' OR amname = 'gin' AND indclass::oid[] <@ ARRAY(SELECT oid FROM pg_opclass WHERE opcname = 'array_ops'))
+	GROUP BY 1, 3, 4`
 
-// tryIndexes refuses the whole rows that are too large for an index of their table.
+// tryIndexes refuses the whole rows that are too large for an index of their table or partition.
 func tryIndexes(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, trials []*side.Trial, refuse func(*side.Trial, error) bool) error {
-	rows, _ := conn.Query(ctx, boundedIndexesQuery, r.OID)
+	var key []string
+	for _, i := range r.Table.Key {
+		key = append(key, r.Table.Columns[i].Name)
+	}
+	rows, _ := conn.Query(ctx, boundedIndexesQuery, r.OID, key)
 	indexes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[boundedIndex])
 	if err != nil {
 		return err

@@ -1,4 +1,16 @@
 -- The columns of the tables $1, dropped ones included.
+WITH RECURSIVE tree (root, member) AS (
+    SELECT root, root FROM unnest($1::oid[]) AS root
+    UNION ALL
+    SELECT root, inhrelid FROM tree JOIN pg_inherits ON inhparent = member
+), in_other_index AS (
+    SELECT root, a.attname
+    FROM tree JOIN pg_index i ON i.indrelid = member JOIN pg_class c ON c.oid = i.indexrelid JOIN pg_am am ON am.oid = c.relam
+    JOIN pg_attribute a ON a.attrelid = member AND (a.attnum = ANY (i.indkey) OR concat(i.indexprs, i.indpred) LIKE '%:varattno ' || a.attnum || ' %')
+    WHERE i.indisready AND (member = root OR NOT c.relispartition) AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = i.indexrelid AND attlen < 0)
+      AND (am.amname = 'btree' AND (member <> root OR i.indexprs IS NOT NULL OR i.indpred IS NOT NULL OR i.indisexclusion OR i.indnatts > i.indnkeyatts)
+           OR am.amname = 'gin' AND i.indclass::oid[] <@ ARRAY(SELECT oid FROM pg_opclass WHERE opcname = 'array_ops'))
+)
 SELECT a.attrelid, a.attnum, a.attname, format_type(a.atttypid, a.atttypmod), a.atttypid, a.atttypmod,
        a.attisdropped,
        -- Old rows may break a NOT NULL that is not validated.
@@ -15,12 +27,7 @@ SELECT a.attrelid, a.attnum, a.attname, format_type(a.atttypid, a.atttypmod), a.
        CASE WHEN a.attgenerated = '' THEN '' ELSE coalesce(
            (SELECT adbin::text FROM pg_attrdef WHERE (adrelid, adnum) = (a.attrelid, a.attnum)), '') END,
        a.xmin::text,
-       EXISTS (
-           SELECT FROM pg_index i JOIN pg_class c ON c.oid = i.indexrelid JOIN pg_am am ON am.oid = c.relam
-           WHERE i.indrelid = a.attrelid AND i.indisready AND (a.attnum = ANY (i.indkey) OR concat(i.indexprs, i.indpred) LIKE '%:varattno ' || a.attnum || ' %')
-             AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = i.indexrelid AND attlen < 0)
-             AND (am.amname = 'btree' AND (i.indexprs IS NOT NULL OR i.indpred IS NOT NULL OR i.indisexclusion OR i.indnatts > i.indnkeyatts)
-                  OR am.amname = 'gin' AND i.indclass::oid[] <@ ARRAY(SELECT oid FROM pg_opclass WHERE opcname = 'array_ops')))
+       (a.attrelid, a.attname) IN (TABLE in_other_index)
 FROM pg_attribute a
 WHERE a.attrelid = ANY ($1::oid[]) AND a.attnum > 0
 ORDER BY a.attrelid, a.attnum
