@@ -31,5 +31,8 @@ on PostgreSQL 18 and a table of 2 million rows, against `GRANT ALL`, `DISABLE TR
 
 The exclusive lock is what [stalled every commit](a-check-on-each-closed-table.md) beside a synchronous standby, and the owner can drop each of the first three. So the bug stays open for that setup, with its tests. The insert is recorded as a foreign write.
 
+In that setup nothing runs between the owner's `CREATE TABLE` and its next statement either. So a table that is made again is open until the next look, and a new partition can be read by its own name. An insert into that partition is refused.
+`TestNewTableIsClosedAtOnceWithoutEventTriggers` is expected to fail.
+
 No event trigger fires for a change of roles, so a user who joins `pg_read_all_data` after a cutover can dump a closed table in any setup. Only row security stops that, from `finish` on.
 A blocker was advised for it, and was not built: after a cutover it could block only the rollback, which is what ends the exposure.

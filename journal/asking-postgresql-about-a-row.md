@@ -36,7 +36,11 @@ Text outside ASCII is now put in UTF-8's order as it is read from PostgreSQL, in
 
 **Cost.** A round trip to PostgreSQL for each batch with such rows, and one for each batch of refused requests. Neither was timed. A migration under way revises, once, the tables that have one of the new flags.
 
-**What is left.** An index that only one partition has is not tried, nor is a small row for which an index's expression fails. A driver's other literals are on the list that the application takes over.
+**A partition's own index** was at first not tried, so such a row blocked the rollback. It now counts as a partial index whose condition is the partition's bounds.
+Those need the key's declared type and collation, where a trial's values have only the base type. Indexes with the same entries are tried as one, so a thousand partitions need no thousand round trips.
+Reading them waits for a lock on any partition that has an index of its own. `TestTextTooLongForOnePartitionsIndexGetsOneAnswerOnBothSides` covers it.
+
+**What is left.** A small row for which an index's expression fails is not tried. A driver's other literals are on the list that the application takes over.
 
 **Tests.** `TestGatewayHasPostgresTryWhatOnlyThatCanJudge`, `TestTextTooLongForAnIndexGetsOneAnswerOnBothSides`, `TestDatabaseInAnotherEncodingGivesOneAnswer`, `TestDriversVectorReadsAsPostgresStoresIt`,
 `TestGatewayTakesANumberForAColumnThatWasJustWidened` and `TestAlwaysIdentityGetsOneAnswerOnBothSides`.

@@ -43,3 +43,6 @@ Each needs a mapping that `init` never writes. The first is kept narrow by askin
 For a function's rights the expression is run on one row, since no catalog shows what a function goes on to call. A call that only other rows reach is not seen.
 
 Tests: `TestTableWhoseLogLacksPartsOfVersionsIsARisk`, `TestMappingThatTheLogsCannotServeIsRefusedUntilAccepted`, `TestLateRuleInAMigrationOfManyLanesBlocksTheCutoverUntilRecopied`.
+
+Two tests are expected to fail. In `TestLateRuleInAMigrationOfManyLanesCostsPostgresNoVersion` PostgreSQL got 12 of 20 versions; a fix would have to change the lanes under the cursors of a live way back.
+`TestFunctionOutOfReachThatOnlySomeRowsCallCostsNoVersionItsValue` has the call that only other rows reach. Running the expression on every row would read the whole table, and still miss a row that is yet to be written.

@@ -10,6 +10,7 @@ The leader reads both once, with the moved tables that the source has closed, an
 **Test.** `TestRestoredSourceHasTheWavesOfTheLastReleaseClosedAgain` restores to before the waves, into the first, and into an aborted try, and goes on to a rollback. It waits until `history` shows the new revision.
 
 **What is left.** A source that is restored before the new leader has once reached both sides shows no past. An open table there may have been reopened on purpose, or be another database's, so none is closed.
+`TestSourceThatIsRestoredJustBeforeTheUpgradeHasEarlierWavesClosedAgain` is expected to fail for that.
 No store names a migration that was aborted before the last finish, and the built-in engines name none. A restore into one of those still stalls.
 
 **The gateway's locks** were to be made or refused by the same check, for a sharded MongoDB that is live at the upgrade from v0.3.0. That stall stays.

@@ -56,5 +56,5 @@ The first version never let go: a waiver changes nothing in the description, so 
 - `shard_key` of a whole composite key became a hash of `_id`. Lanes follow the shard key, so a stored placement says whether it is taken as named, and an older migration keeps its hash.
 - That rewriting is why `init` could print `shard_key: [id]` as the default, which it is not for a table with another unique index. It now prints none.
 - The other fields were read for the same fault. `readers` on a built-in engine and a table that is both listed and excluded were passed over, and are now refused. A `shard_key` on a replica set gets a warning, since one shard obeys any key.
-  `as` on an array in the primary key is still passed over. Refusing it would halt a running migration that has it.
+  `as` on an array in the primary key was passed over too. To obey it would change the `_id` of stored rows, so it is refused, but not in a running migration that has it, which would halt.
 - The advice for a missing key now looks at partitions' own keys, publications, typed tables and extensions. The suite has no pg_partman, so its test renames another extension. With the real 4.7 on PostgreSQL 15, run once, maintenance went on.
