@@ -21,6 +21,10 @@ That is an ordinary write, so it is atomic beside the application's and reaches 
 **The first try was not enough.** With a driver inserting all through the change, the migration never became ready again. Replay goes on under the old plan until the new one is stored, so it pads what is written behind the pass.
 Holding replay for the whole pass would stop every table's way back. So the sweep that follows now mends the source in just those columns, once the rows that were already known to differ have been kept.
 
+**A review found that sweep too free.** It overwrote any difference in those columns. PostgreSQL's 100.00, beside a document's 10.00, was replaced with no report, though it may have been the last good copy.
+A repair that nobody has asked for now changes nothing on a source that stands by but the zeros of a number, and the rest is drift (`TestLossOfAScaleMendsNothingButZeros`).
+The rows that are known to differ were also kept only after the pass, whose writes had by then been replayed over them. They are now kept first.
+
 **Cost.** One scan of the table before the change is followed, at full speed. No other change of schema is followed meanwhile. Change streams see the rewritten documents.
 
 **What is left.** A 5 that a driver writes after the `ALTER`, and behind the scan, reads as `5.00` until the change is followed and as `5` afterwards, which is what PostgreSQL would have stored. A row that the application's user may not update is passed over.

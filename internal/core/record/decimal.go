@@ -97,3 +97,18 @@ func appendZeros(dst []byte, n int) []byte {
 	}
 	return dst
 }
+
+// SameNumbers reports whether two values have the same decimals, but for the zeros that end their fractions.
+func (c *Column) SameNumbers(a, b Value) bool {
+	trimmed := func(v Value) (row Row) {
+		_ = c.eachScalar(v, func(c *Column, v Value) error {
+			if c.Type == Decimal && bytes.ContainsRune(v.Bytes, '.') {
+				v.Bytes = bytes.TrimSuffix(bytes.TrimRight(v.Bytes, "0"), []byte("."))
+			}
+			row = row.Append(v)
+			return nil
+		})
+		return row
+	}
+	return bytes.Equal(trimmed(a), trimmed(b))
+}

@@ -156,7 +156,7 @@ func (t *trial) compare(ctx context.Context, checker Checker) ([]plan.Verdict, e
 	verdicts := make([]plan.Verdict, len(t.want))
 	for i, want := range t.want {
 		verdicts[i] = plan.Verdict{Suspect: t.suspects[i], Kind: checker.mismatch(want, stored[i]), Detail: cmp.Or(want.Problem, stored[i].Problem)}
-		if only := verdicts[i].Only; only != "" && !explains(only, want, stored[i]) {
+		if only := verdicts[i].Only; only != "" && !checker.explains(only, want, stored[i]) {
 			verdicts[i].Repair, verdicts[i].Only = false, ""
 		}
 	}
@@ -165,11 +165,17 @@ func (t *trial) compare(ctx context.Context, checker Checker) ([]plan.Verdict, e
 
 // explains reports whether a repair would destroy nothing outside some columns. A document
 // that fits no row has a field that a change of schema has left behind.
-func explains(only plan.Columns, want belief, stored side.Entry) bool {
+// A source that stands by may have the last good copy of a value, so nothing but a number's zeros is mended there.
+func (c Checker) explains(only plan.Columns, want belief, stored side.Entry) bool {
 	if want.Row == nil || stored.Row == nil {
 		return want.Row != nil || !stored.Exists()
 	}
-	return record.Matches(without(want, func(c record.Column) bool { return only.Has(c.Name) }), stored.Row)
+	onSource := c.Direction.Standby.As.Catalog != nil
+	wanted, found := want.Row.Values(nil, len(want.table.Columns)), stored.Row.Values(nil, len(want.table.Columns))
+	return record.Matches(without(want, func(column record.Column) bool {
+		i := want.table.ColumnIndex(column.Name)
+		return only.Has(column.Name) && (!onSource || column.SameNumbers(wanted[i], found[i]))
+	}), stored.Row)
 }
 
 func (t *trial) repairs(verdicts []plan.Verdict) []side.Change {

@@ -17,7 +17,7 @@ import (
 
 // A driver may store 5 in a column with a scale, which reads as 5.00. Once the column has none, that document would read as 5.
 // So before a live target follows such a change, each such row is written again as it now reads, as the gateway would write it.
-// A 5 that is written behind that pass is rightly 5, but replay may still pad it. The sweep that follows mends those columns on the source.
+// A 5 that is written behind that pass is rightly 5, but replay may still pad it. The sweep that follows mends those zeros on the source.
 
 // rewrittenAtOnce is how many rows share a call. The application waits for those.
 const rewrittenAtOnce = 100
@@ -38,7 +38,14 @@ func (f *Follower) padBeforeFollowing(ctx context.Context, now schedule.Situatio
 				names = append(names, t.Columns[place].Name)
 			}
 		}
-		for done := len(columns) == 0; !done; {
+		if len(columns) == 0 {
+			continue
+		}
+		// Replay takes each row that is written again to the source, whatever that has.
+		if err := f.drift.KeepDrifted(ctx, now, func(table string) bool { return table == name }); err != nil {
+			return fmt.Errorf("keep the rows that differ: %w", err)
+		}
+		for done := false; !done; {
 			chunk, err := now.Sides.Target.Scan(ctx, side.ScanRequest{Table: loose, Range: f.unpadded[change], MaxBytes: sampleBytes, Sample: true})
 			if err == nil {
 				err = rewrite(ctx, now.Sides.Target, old, slices.DeleteFunc(chunk.Entries, func(e side.Entry) bool { return !lacksScale(old, loose, columns, e.Row) }))
@@ -48,14 +55,11 @@ func (f *Follower) padBeforeFollowing(ctx context.Context, now schedule.Situatio
 			}
 			f.unpadded[change], done = chunk.Rest, chunk.Last
 		}
-		if delete(f.unpadded, change); len(columns) > 0 && slices.Contains(r.Resweep, name) {
+		if delete(f.unpadded, change); slices.Contains(r.Resweep, name) {
 			r.Unscaled, r.Only[name] = append(r.Unscaled, name), plan.ColumnsOf(names...)
 		}
 	}
-	if len(r.Unscaled) == 0 {
-		return nil
-	}
-	return f.drift.KeepDrifted(ctx, now, func(table string) bool { return slices.Contains(r.Unscaled, table) })
+	return nil
 }
 
 // lacksScale reports whether a row of loose has a number in some columns that t reads with other digits.
