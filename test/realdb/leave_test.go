@@ -1,10 +1,15 @@
 package realdb
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
 
@@ -67,5 +72,41 @@ func TestFinishLeavesNothingOnTheCollectionOfATableThatHasLeft(t *testing.T) {
 	images, err := m.app.ListCollectionNames(t.Context(), bson.M{"options.changeStreamPreAndPostImages.enabled": true})
 	if m.ok(err); len(images) > 0 {
 		t.Errorf("post-images are still on for %q", images)
+	}
+}
+
+func TestTableThatIsStillBeingWrittenDoesNotLeaveALiveTarget(t *testing.T) {
+	m := migrate(t, setup{schema: acct + "CREATE TABLE busy (id int PRIMARY KEY); CREATE TABLE idle (id int PRIMARY KEY)"})
+	m.cutover()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	written := make(chan int, 1)
+	go func() {
+		n := 0
+		for ; retry.Sleep(ctx, 20*time.Millisecond) == nil; n++ {
+			if _, err := m.app.Collection("busy").InsertOne(t.Context(), bson.M{"_id": n}); err != nil {
+				break
+			}
+		}
+		written <- n
+	}()
+	m.cli.Refused(`table "busy" is still being written`, "leave", "busy", "idle")
+	m.cli.Must("leave", "idle")
+	stop()
+	want := fmt.Sprintf("(%d)", <-written)
+	m.cli.Must("leave", "busy")
+	m.wantRows("SELECT count(*) FROM busy", want)
+}
+
+func TestLeaveKeepsTheRowsThatOnlyTheCopyHas(t *testing.T) {
+	m := migrate(t, setup{schema: acct + `
+		CREATE TABLE damaged (id int PRIMARY KEY); CREATE TABLE remade (id int PRIMARY KEY); INSERT INTO damaged VALUES (1), (2); INSERT INTO remade VALUES (3)`})
+	m.unlogged("DELETE FROM damaged WHERE id = 1")
+	m.cli.Refused("1 mismatched key", "verify", "--full")
+	m.sql("DROP TABLE remade; CREATE TABLE remade (id int PRIMARY KEY)")
+	m.awaitHalt("remade")
+	m.cli.Must("leave", "damaged", "remade")
+	if got, want := slices.Sorted(slices.Values(m.kept())), []string{`target damaged {"id":1}`, `target remade {"id":3}`}; !slices.Equal(got, want) {
+		t.Errorf("kept %q, want %q", got, want)
 	}
 }

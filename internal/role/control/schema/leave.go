@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/base/human"
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/precheck"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -21,6 +23,9 @@ import (
 
 // This file takes tables out of a running migration. The source serves such a table from then on. A standby
 // target loses its copy, and a live one keeps its collection, which becomes the application's own.
+
+// quietTime is how long a table must go unwritten on a live target before it leaves. No fence keeps its writers out from then on.
+const quietTime = 2 * time.Second
 
 // leaveCommand is safe to paste, although the application chose the name.
 func leaveCommand(name string) string { return human.Command("leave", name) }
@@ -42,8 +47,8 @@ func (f *Follower) Leave(ctx context.Context, request api.LeaveRequest) (api.Not
 	if len(others) > 0 {
 		err = f.leaveLate(ctx, now, others)
 	}
-	for again := len(planned) > 0 && err == nil; again; {
-		again, err = f.takeOut(ctx, planned)
+	for first, again := true, len(planned) > 0 && err == nil; again; first = false {
+		again, err = f.takeOut(ctx, planned, first)
 	}
 	if err != nil || len(planned) == 0 {
 		return api.Nothing{}, err
@@ -55,10 +60,13 @@ func (f *Follower) Leave(ctx context.Context, request api.LeaveRequest) (api.Not
 }
 
 // takeOut makes the next revision that some tables need to leave the plan, and reports whether there is another to make.
-func (f *Follower) takeOut(ctx context.Context, names []string) (again bool, err error) {
+func (f *Follower) takeOut(ctx context.Context, names []string, first bool) (again bool, err error) {
 	now, err := f.term.Running(ctx)
 	if err == nil {
 		err = f.refuseLeaving(ctx, now, names)
+	}
+	if err == nil && first && now.State.Live == side.Source {
+		err = f.spareLeavers(ctx, now, names)
 	}
 	if err != nil {
 		return false, err
@@ -67,8 +75,8 @@ func (f *Follower) takeOut(ctx context.Context, names []string) (again bool, err
 	for _, name := range names {
 		r.Define[name], r.Followed[name] = nil, "which the operator has taken out"
 	}
-	if first := haltLeavers(now, func(string) string { return "it is being taken out of the migration" }, r); len(first.Halt) > 0 {
-		r, again = first, true
+	if halting := haltLeavers(now, func(string) string { return "it is being taken out of the migration" }, r); len(halting.Halt) > 0 {
+		r, again = halting, true
 	} else if now.State.Live == side.Target {
 		r.Left = collectionsOf(leavers(now, r))
 	}
@@ -78,6 +86,19 @@ func (f *Follower) takeOut(ctx context.Context, names []string) (again bool, err
 		return true, nil
 	}
 	return again && err == nil, err
+}
+
+// spareLeavers keeps what a recopy would of the copies that are about to be wiped.
+func (f *Follower) spareLeavers(ctx context.Context, now schedule.Situation, names []string) error {
+	s, err := readCatalog(ctx, now)
+	if err != nil {
+		return err
+	}
+	err = f.spareLastCopies(ctx, now, s, api.RecopyRequest{Tables: names})
+	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
+		refusal.Message = "the target may hold the only copy of rows that leave would remove; save what you need from it, and `tidemark recopy` those tables first"
+	}
+	return err
 }
 
 func collectionsOf(tables []*record.Table) (names []string) {
@@ -117,12 +138,37 @@ func (f *Follower) refuseLeaving(ctx context.Context, now schedule.Situation, na
 	}
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 	defer cancel()
-	if _, err := f.drift.BringProofUpToDate(ctx); err != nil {
+	since, err := duty.Heads(ctx, now.Sides.Target)
+	if err == nil {
+		err = retry.Sleep(ctx, quietTime)
+	}
+	if err == nil {
+		now, err = f.drift.BringProofUpToDate(ctx)
+	}
+	if err != nil {
 		return fmt.Errorf("see that the source has every write to table %q: %w", served[0], err)
 	} else if f.drift.Count() > 0 {
 		return fmt.Errorf("the source may lack writes to table %q, since there is drift; list it with `tidemark verify`", served[0])
 	}
-	return nil
+	return refuseWritten(ctx, now.Sides.Target, served, since)
+}
+
+// refuseWritten fails if the target has taken a write to one of some tables since a position.
+func refuseWritten(ctx context.Context, target side.Side, names []string, since side.Positions) error {
+	heads, err := duty.Heads(ctx, target)
+	for stream := 0; stream < len(heads) && err == nil; stream++ {
+		stretch := duty.Stretch{LogRequest: side.LogRequest{Stream: stream, After: since[stream]}, Through: heads[stream]}
+		err = stretch.Read(ctx, target, func(log side.Log) (side.LogBatch, error) {
+			batch, err := log.Next(ctx)
+			for _, c := range batch.Changes {
+				if slices.Contains(names, c.Table.Name) {
+					return batch, fmt.Errorf("table %q is still being written on the target, and no later write there would come back; stop its writers first", c.Table.Name)
+				}
+			}
+			return batch, err
+		})
+	}
+	return err
 }
 
 // refuseCrossings fails if a foreign key would lead from the tables that stay to one that leaves, or back.
