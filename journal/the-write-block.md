@@ -87,6 +87,7 @@ The fault drill keeps a twin database on its cluster, so it runs with shutters. 
 ## Tried afterwards
 
 The block was where the fence had it after each of 20 switches with the leader killed, half of them on a sharded cluster, and after `abort` and `finish` with the leader killed.
+So it was after 14 switches that were given up because a replica set's primary was killed or frozen, 8 of them rollbacks.
 
 One case failed. With `setUserWriteBlockMode` revoked on a blocked standby, the cutover was refused as `no_write_block`, and offered `waive`.
 After that it was decided, and neither side was open until the right was granted again. A block that should be gone is now lifted before the switch begins, which fails while that is harmless.
