@@ -58,3 +58,5 @@ A barrier that only watched would not have touched the product's timing, but wou
 It stands before each switch of the real pair's rig, in the wait for a change of schema, and in place of four sleeps and a trick with a table lock. It is not in the helper that starts a migration, where it would hide what a fault does before the leader's first look.
 
 **Left.** About 200 polls remain. Most wait for replay, a job or a gateway, which the barrier does not cover, and they fail only after a minute. So do the sleeps that wait for a gateway's marks.
+
+**A gap that was none.** In the first run of the whole suite, two tests of restored control disks could not `finish`. The old record asked for a part of PostgreSQL's log that the later one had searched and let go, and that went on record as a gap, but only if the slot had moved by then. Under such a record `finish` now lists that part as not checked, as it does its other checks.

@@ -49,16 +49,27 @@ func TestShardThatIsRestoredToBeforeItsFirstRollCallIsNoticed(t *testing.T) {
 	m.rollback()
 }
 
-// No leader runs from before the shard is added until it has been restored, so only the workers can leave a trace.
+// snapshotMongo is keepMongo without a restart, which would outlast the few seconds for which workers go on without a leader.
+func (m *migration) snapshotMongo(set *mongotest.ReplicaSet) (putBack func()) {
+	member := set.Members[0]
+	stop := func() { m.did(member.Run(m.Context(), bson.D{{Key: "fsync", Value: 1}, {Key: "lock", Value: true}})) }
+	start := func() { m.did(member.Run(m.Context(), bson.D{{Key: "fsyncUnlock", Value: 1}})) }
+	restore := m.keepCopy(func() { stop() }, func() { start() }, member.DataDir())
+	stop, start = member.Kill, func() { m.restartMongo(set) }
+	return restore
+}
+
+// No leader runs from before the shard's backup until it has been restored, so only the workers can leave a trace.
 func TestRestoredShardThatWasAddedAfterTheStartIsNoticed(t *testing.T) {
 	m := migrate(t, setup{schema: acct, mongo: mongotest.Options{Shards: 1}})
 	restoreAround := func(write func()) {
-		m.cli.Ready() // the workers have their orders
-		m.onControlNodes((*local.Node).Pause)
 		m.ok(m.mongo.AddShard(m.Context()))
 		added := m.mongo.Sets[len(m.mongo.Sets)-1]
 		m.reshard("unshardCollection", "acct", bson.E{Key: "toShard", Value: added.Name})
-		putBack := m.keepMongo(added)
+		m.cli.Ready() // the workers have their orders
+		m.cli.Barrier()
+		m.onControlNodes((*local.Node).Pause)
+		putBack := m.snapshotMongo(added)
 		write()
 		putBack()
 		m.onControlNodes((*local.Node).Resume)

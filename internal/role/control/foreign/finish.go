@@ -40,6 +40,8 @@ func (r *Record) CatchUp(ctx context.Context, now schedule.Situation, stream int
 		slog.Warn("a part of the standby's log could not be searched for foreign writes", "stream", stream, "after", unread.After, "error", err)
 		if !errors.Is(err, side.ErrHistoryLost) {
 			return nil
+		} else if now.State.Halt.Is(plan.RecordBehind) { // That part was searched, under the record that has been lost. Finish says so, and is the way on.
+			return err
 		}
 		return r.put(ctx, now.State, []plan.ForeignWrite{{Side: now.State.Live.Other(), Op: plan.ForeignGap, Stream: stream, Position: unread.After}})
 	}
