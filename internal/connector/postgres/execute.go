@@ -127,11 +127,11 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 	}
 	opening, shares, err := s.begin(ctx, t)
 	if err != nil {
-		return side.Outcome{Err: s.refusal(err, t.Txn)}
+		return side.Outcome{Err: s.refusal(err)}
 	}
 	conn, err := s.pools.gateway.Acquire(ctx)
 	if err != nil {
-		return side.Outcome{Err: s.refusal(err, t.Txn)}
+		return side.Outcome{Err: s.refusal(err)}
 	}
 	defer release(ctx, conn)
 	conn.Conn().PgConn().Frontend().SetMaxBodyLen(maxResultRowBytes)
@@ -144,12 +144,12 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 			s.forget(t.Txn)
 			t.wasForbidden = false
 		}
-		return side.Outcome{Err: confirm(ctx, conn, s.refusal(cmp.Or(full, err), t.Txn))}
+		return side.Outcome{Err: confirm(ctx, conn, s.refusal(cmp.Or(full, err)))}
 	}
 	position, committed, err := commit(ctx, conn, t.Writes())
 	if err != nil {
 		if !t.Writes() || !committed && (isBadValue(err) || pgconn.SafeToRetry(err) || neverCommits[state.Code(err)]) {
-			err = confirm(ctx, conn, s.refusal(err, t.Txn))
+			err = confirm(ctx, conn, s.refusal(err))
 		}
 		return side.Outcome{Err: err}
 	}
@@ -181,8 +181,7 @@ func commit(ctx context.Context, conn *pgxpool.Conn, writes bool) (_ side.Positi
 }
 
 // refusal names the failure of a transaction that certainly did not commit.
-func (s *Side) refusal(err error, txn side.Txn) error {
-	bad, _ := errors.AsType[*badValueError](err)
+func (s *Side) refusal(err error) error {
 	switch {
 	case side.Refused(err):
 		return err
@@ -190,8 +189,6 @@ func (s *Side) refusal(err error, txn side.Txn) error {
 		return forbidden(err)
 	case errors.As(err, new(*pgproto3.ExceededMaxBodyLenErr)):
 		return fmt.Errorf("%w: a row has over %d MiB", side.ErrTooLarge, maxResultRowBytes>>20)
-	case bad != nil && bad.code == state.NumericOutOfRange && slices.ContainsFunc(txn, func(op record.Op) bool { return op.Kind == record.Add }):
-		return record.ErrOverflow
 	case errors.Is(err, catalog.ErrChanged) && s.config.Migration != "": // the plan will follow
 	case isBadValue(err) || errors.Is(err, record.ErrMalformed) || errors.Is(err, catalog.ErrChanged) || state.Code(err) == state.FeatureNotSupported:
 		return fmt.Errorf("%w: %w", side.ErrInvalid, err)

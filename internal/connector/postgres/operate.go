@@ -26,6 +26,7 @@ func (q *query) operate(op record.Op) error {
 		q.returns, q.take = projection{}, nil
 		return nil
 	case record.Update, record.Add:
+		q.adds = op.Kind == record.Add
 		assignments, err = q.assign(op)
 	default:
 		err = fmt.Errorf("%w: operation %d", side.ErrInvalid, op.Kind)

@@ -39,6 +39,8 @@ type query struct {
 	ifNone func()
 	// only is added to the condition by which an application's op finds its row.
 	only string
+	// adds says that it is an application's add, so that a number out of range is an overflow.
+	adds bool
 }
 
 func fromState(s state.Statement) query { return query{sql: s.SQL, args: s.Args} }
@@ -265,5 +267,9 @@ func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 		}
 		done++
 	}
-	return lasting(queries[min(done, len(queries)-1)].table, withoutValues(errors.Join(err, results.Close())))
+	last, err := queries[min(done, len(queries)-1)], errors.Join(err, results.Close())
+	if last.adds && state.Code(err) == state.NumericOutOfRange {
+		return record.ErrOverflow
+	}
+	return lasting(last.table, withoutValues(err))
 }

@@ -27,7 +27,7 @@ func (s *Side) fenceOfMoved(ctx context.Context, txn side.Txn) error {
 	for _, op := range txn {
 		r, err := s.relation(ctx, op.Table)
 		if err != nil {
-			return s.refusal(err, txn)
+			return s.refusal(err)
 		}
 		tables = append(tables, r.OID)
 	}
