@@ -10,6 +10,14 @@ WITH RECURSIVE tree (root, member) AS (
     WHERE contype IN ('f', 'c') AND conparentid = 0 AND (conislocal OR member = root) AND NOT conname ^@ 'tidemark_'
       AND to_jsonb(c) -> 'conenforced' IS DISTINCT FROM 'false' -- which came with PostgreSQL 18
     UNION ALL
+    -- An index refuses a row, as a check does, if its expression fails: in parsing a value, in a division, or in a function of the application's.
+    SELECT root, 'check', relname, NULL, false FROM tree JOIN pg_index ON indrelid = member JOIN pg_class c ON c.oid = indexrelid, concat(indexprs, indpred) AS nodes
+    WHERE nodes <> '' AND indisready AND NOT indisunique AND NOT indisexclusion AND NOT relispartition
+      AND (nodes ~ ':resulttype (?!(25|1043) )\d+ :resultcollid \d+ :coerceformat|\{COERCETODOMAIN ' OR EXISTS (
+          SELECT FROM regexp_matches(nodes, ':(?:op)?funcid (\d+)', 'g') AS called, LATERAL (SELECT * FROM pg_proc WHERE oid = called[1]::oid OFFSET 0) AS p
+          WHERE CASE WHEN pronamespace = 'pg_catalog'::regnamespace THEN prosrc ~ '(div|mod)$|^jsonb_(bool|numeric|int.|float.|array_length)$'
+                     ELSE prolang NOT IN (12, 13) END)) -- internal and C, whose OIDs are fixed
+    UNION ALL
     SELECT root, 'trigger', tgname, NULL, false FROM tree JOIN pg_trigger ON tgrelid = member
     WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT tgname ^@ 'tidemark_'
     UNION ALL
