@@ -1,10 +1,12 @@
 package realdb
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
@@ -42,6 +44,20 @@ func (m *migration) abortWithoutTarget() {
 	m.awaitReply(fromSource, getAccount)
 }
 
+// wantClosedOrShelved checks that either the roles or an abort's view refuse the application's read and write.
+func (m *migration) wantClosedOrShelved() {
+	m.Helper()
+	const unauthorized, notOnAView = 13, 166
+	accounts := m.app.Collection("acct")
+	_, write := accounts.InsertOne(m.Context(), bson.M{"_id": -1})
+	for _, err := range []error{write, accounts.FindOne(m.Context(), bson.M{}).Err()} {
+		failure, ok := errors.AsType[mongo.ServerError](err)
+		if !ok || !failure.HasErrorCode(unauthorized) && !failure.HasErrorCode(notOnAView) && !refusedAsAborted(err) {
+			m.Fatalf("on the aborted target: %v, want a refusal by the roles or the view", err)
+		}
+	}
+}
+
 func TestAbortEndsWithoutATargetThatIsGone(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
 	m.abortWithoutTarget()
@@ -53,10 +69,7 @@ func TestAbortEndsWithoutATargetThatIsGone(t *testing.T) {
 	m.cli.Must("cutover")
 	m.awaitReply(fromTarget, getAccount)
 	m.expectReply(`"bal":7`, getAccount)
-	// A look that had begun before the start may have shelved the copy.
-	if _, err := m.app.Collection("acct").CountDocuments(t.Context(), bson.M{}); err == nil {
-		t.Error("the application reads the old target")
-	}
+	m.wantClosedOrShelved() // A look that had begun before the start may have shelved the copy.
 	if m.countInCopies(bson.M{"bal": 7}) > 0 {
 		t.Error("replay has written to the old target")
 	}
@@ -69,9 +82,7 @@ func TestTargetThatComesBackAfterAnAbortWithoutItIsClosedAndCleanedUp(t *testing
 	m.abortWithoutTarget()
 	m.restartMongo(m.mongo.Sets[0])
 	clitest.Eventually(t, "the target to be cleaned up", func() bool {
-		if _, err := m.app.Collection("acct").CountDocuments(t.Context(), bson.M{}); err == nil {
-			t.Fatal("the application reads the target that has come back")
-		}
+		m.wantClosedOrShelved()
 		return strings.Contains(m.cli.Must("history"), "cleaned up the target")
 	})
 	m.wantAbortedCopyClosed(m.app)

@@ -1,8 +1,11 @@
 package mongo
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -10,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -127,9 +131,26 @@ func TestCutoverAfterARollbackGoesAheadBesideAConfigSecondaryThatIsBehind(t *tes
 	withAudit(f).ok(persist(f.ctx, func() error { return f.side.ReadyToFreeze(f.ctx) }))
 	f.rolledBack().awaitShut()
 	lock()
-	f.wantText(f.side.ReadyToSeal(f.ctx), "a config server is behind")
+	knownbug.Expect(t, "without the write block, a cutover after a rollback needs every config secondary", "a config server is behind", f.side.ReadyToSeal(f.ctx))
 	behind.Kill()
 	f.ok(persist(f.ctx, func() error { return f.side.ReadyToSeal(f.ctx) }))
+}
+
+// Without the right to bypass a validator, nothing is ever shut.
+func TestCutoverWithNothingToOpenIsNotRefusedForAConfigSecondaryThatIsBehind(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Shards: 1, ConfigMembers: 3, CacheGiB: 0.25})
+	f := newFixture(t, c).live()
+	f.run(c.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", bypassAction)})
+	f.ok(f.side.routers.Refresh(f.ctx))
+	f.ok(f.side.ReadyToSeal(f.ctx)) // as its cutover would have
+	f.okay(f.rolledBack().onlyConfigSecondary().Run(f.ctx, doc("fsync", 1, "lock", true)))
+	f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.refuseStaleConfig(f.ctx) != nil, nil }))
+	// A router that has a collection's chunks to look up may wait for that member by itself.
+	ctx, cancel := context.WithTimeout(f.ctx, 2*catchUpTime)
+	defer cancel()
+	err := f.side.ReadyToSeal(ctx)
+	f.require(!strings.Contains(fmt.Sprint(err), "a config server is behind"), "with nothing to open, it gave %v", err)
 }
 
 // onlyConfigSecondary hides one of the two, and returns the other. The routers pick by round trips, which a busy machine makes uneven.

@@ -1,36 +1,65 @@
 package mongo
 
 import (
+	"fmt"
+	"regexp"
 	"testing"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
-// A move is held before its last phase, while replay writes to its chunk.
+var twoShardsThatCanHang = mongotest.Options{Shards: 2, Args: []string{"--setParameter", "enableTestCommands=1"}}
+
+// moveDuringAWrite holds a move of the seventh account's chunk before its last phase, while replay writes to that chunk.
+func (f *fixture) moveDuringAWrite(to *mongotest.ReplicaSet) error {
+	const caughtUp = "migrateThreadHangAtStep5"
+	recipient := to.Members[0]
+	reply, err := recipient.Run(f.ctx, doc("configureFailPoint", caughtUp, "mode", "alwaysOn"))
+	f.ok(err)
+	moved := make(chan error, 1)
+	go func() {
+		moved <- f.cluster.Admin.Database("admin").RunCommand(f.ctx,
+			doc("moveChunk", f.side.namespace("accounts"), "find", doc("_id", int64(7)), "to", to.Name, "_waitForDelete", true)).Err()
+	}()
+	f.okay(recipient.Run(f.ctx, doc("waitForFailPoint", caughtUp, "timesEntered", reply.Lookup("count").AsInt64()+1, "maxTimeMS", 120_000)))
+	f.ok(f.apply(f.put(account(7, 1, to.Name))))
+	f.okay(recipient.Run(f.ctx, doc("configureFailPoint", caughtUp, "mode", "off")))
+	return <-moved
+}
+
 func TestChunkOfAShutCollectionMovesWhileReplayWritesIt(t *testing.T) {
 	t.Parallel()
-	const caughtUp = "migrateThreadHangAtStep5"
-	f := soleFixture(t, mongotest.Options{Shards: 2, Args: []string{"--setParameter", "enableTestCommands=1"}}).live().rolledBack()
+	f := soleFixture(t, twoShardsThatCanHang).live().rolledBack()
 	c := f.cluster
 	f.keep()
 	f.ok(f.apply(f.put(account(7, 0, "x"))))
 	f.moveChunk(7) // It ends on the last shard.
-	moveDuringAWrite := func(to *mongotest.ReplicaSet) error {
-		recipient := to.Members[0]
-		reply, err := recipient.Run(f.ctx, doc("configureFailPoint", caughtUp, "mode", "alwaysOn"))
-		f.ok(err)
-		moved := make(chan error, 1)
-		go func() {
-			moved <- c.Admin.Database("admin").RunCommand(f.ctx,
-				doc("moveChunk", f.side.namespace("accounts"), "find", doc("_id", int64(7)), "to", to.Name, "_waitForDelete", true)).Err()
-		}()
-		f.okay(recipient.Run(f.ctx, doc("waitForFailPoint", caughtUp, "timesEntered", reply.Lookup("count").AsInt64()+1, "maxTimeMS", 120_000)))
-		f.ok(f.apply(f.put(account(7, 1, to.Name))))
-		f.okay(recipient.Run(f.ctx, doc("configureFailPoint", caughtUp, "mode", "off")))
-		return <-moved
-	}
-	f.ok(moveDuringAWrite(c.Sets[0]))
-	f.ok(moveDuringAWrite(c.Sets[1]))
+	f.ok(f.moveDuringAWrite(c.Sets[0]))
+	f.ok(f.moveDuringAWrite(c.Sets[1]))
 	f.wantRows(account(7, 1, c.Sets[1].Name))
 	f.wantBlocked("after the moves", true)
+}
+
+func TestChunkMovesBehindAShutterWhileReplayWritesIt(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, twoShardsThatCanHang)
+	f := newFixture(t, c).live().rolledBack()
+	f.ok(f.apply(f.put(account(7, 0, "x"))))
+	f.moveChunk(7) // It ends on the last shard.
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.wantShut("ready for a cutover", false)
+	f.ok(f.moveDuringAWrite(c.Sets[0]))
+
+	f.side.ready.Load().until = time.Now() // which does not come
+	f.awaitShut()
+	verdict := f.moveDuringAWrite(c.Sets[1])
+	if verdict != nil { // Only the recipient's log says why.
+		log, err := c.Sets[1].Members[0].Run(f.ctx, doc("getLog", "global"))
+		f.ok(err)
+		verdict = fmt.Errorf("%w: %s", verdict, regexp.MustCompile(`migrate failed: \w+`).Find(log))
+	}
+	f.wantRows(account(7, 1, c.Sets[1].Name))
+	knownbug.Expect(t, "without the write block, a chunk of a shut collection cannot move while replay writes it", "DocumentValidationFailure", verdict)
 }

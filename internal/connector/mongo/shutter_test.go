@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -381,15 +383,27 @@ func TestReportUnderTheGatewayAsFenceHoldsUpNoSwitch(t *testing.T) {
 }
 
 // Where the write block cannot be used, a freeze that cannot have the collections at once shuts none.
-func TestOlderReportUnderTheGatewayAsFenceKeepsNoShutterDown(t *testing.T) {
+func TestReportUnderTheGatewayAsFenceKeepsNoShutterDown(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))
 	f.config.GatewayFence = true
 	f.side = f.open()
 	db := f.live().entrances()[0]
-	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), doc()))
+	older := f.begin(db)
+	f.okay(db.Collection("accounts").CountDocuments(older, doc()))
 	f.moveFence(side.Frozen, side.Live)
 	f.ok(f.execute(f.op(record.Put, 1, account(1, 0, "x"))).Err)
+	f.ok(mongo.SessionFromContext(older).AbortTransaction(f.ctx))
+
+	f.moveFence(side.Frozen)
+	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), doc()))
+	promised, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+	defer cancel()
+	_, verdict := f.side.MoveFence(promised, 0, side.Fence{Attempt: f.attempt, Step: side.Live})
+	if verdict != nil {
+		verdict = fmt.Errorf("the side is still closed: %w", verdict)
+	}
+	knownbug.Expect(t, "under `fence: gateway` without the write block, a transaction that begins within a rollback that is given up keeps the side shut", "still closed", verdict)
 }
 
 func TestReadersTransactionDoesNotKeepAShutterDown(t *testing.T) {

@@ -52,16 +52,45 @@ func TestRevokeOfAUsersOwnRoleHoldsOnAClosedSide(t *testing.T) {
 	knownbug.Expect(t, "revoking a MongoDB user's own role does nothing while the side is closed", acknowledged, f.refusesWrite(f.entrances()[0]))
 }
 
-// An earlier wave's collections are live, so the write block cannot be used.
-func TestNewUserCannotDeleteInALaterWave(t *testing.T) {
-	t.Parallel()
-	f := soleFixture(t, mongotest.Options{})
+// laterWave has an earlier wave's collection, which is live, so the write block cannot be used.
+func laterWave(t *testing.T, o mongotest.Options) *fixture {
+	f := soleFixture(t, o)
 	f.config.MovedUsers = map[string][]string{"audit": f.config.AppUsers}
 	f.side = withAudit(f).open()
-	f.live().rolledBack()
+	return f
+}
+
+func TestNewUserCannotDeleteInALaterWave(t *testing.T) {
+	t.Parallel()
+	f := laterWave(t, mongotest.Options{}).live().rolledBack()
 	f.ok(f.apply(f.put(account(1, 0, "x"))))
 	verdict := f.refusesDelete(f.addUser(f.database.Name, "newcomer", "readWrite")[0])
 	knownbug.Expect(t, "in a later wave, whom MongoDB's roles miss can delete on a closed side", acknowledged, verdict)
+}
+
+func TestWritersWhomRolesDoNotStopInALaterWave(t *testing.T) {
+	t.Parallel()
+	f := laterWave(t, mongotest.Options{Shards: 1}).copying().copied()
+	knownbug.Expect(t, "a new MongoDB user writes to a later wave that has never been live", acknowledged, f.refusesWrite(f.addUser(f.database.Name, "early", "readWrite")[0]))
+	f.run(f.admin, "delete", "accounts", "deletes", bson.A{doc("q", doc(), "limit", 0)})
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.moveFence(side.Sealed, side.Live)
+	idle := f.entrances()[0]
+	f.okay(idle.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
+
+	f.ok(f.watchedFreeze(func() {})())
+	knownbug.Expect(t, "a new user writes to a later wave after a sharded rollback's last look", acknowledged, f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0]))
+
+	f.moveFence(side.Closed, side.Standby)
+	f.ok(f.cluster.HoldCaches(f.ctx))
+	f.ok(f.side.routers.Refresh(f.ctx)) // The routers forget the application's rights, as they do by themselves.
+	f.cluster.Config.Members[0].Kill()
+	_, verdict := idle.Collection("accounts").DeleteOne(f.ctx, doc("_id", 1))
+	// A write error comes after the check of rights. The router would have made that write had it found the shard.
+	if _, tried := errors.AsType[mongo.WriteException](verdict); tried || verdict == nil {
+		verdict = errors.New("the router let the write through")
+	}
+	knownbug.Expect(t, "without config servers an idle connection deletes on a later wave's closed side", "let the write through", ignoring(verdict, codeUnauthorized))
 }
 
 func TestUserOfOneShardCannotWriteToAClosedSide(t *testing.T) {
@@ -80,6 +109,7 @@ func TestUserOfOneShardCannotWriteToAClosedSide(t *testing.T) {
 	withAudit(f).keep()
 	f.awaitShut()
 	f.wantShutTo(db)
+	knownbug.Expect(t, "without the write block, a user who is defined on a shard can delete on a closed side", acknowledged, f.refusesDelete(db))
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.moveFence(side.Sealed, side.Live)
 	report := f.watchedFreeze(func() {})
