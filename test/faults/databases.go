@@ -65,7 +65,7 @@ func useEtcd(c *local.Cluster) ([]*pair.EtcdMember, error) {
 
 // onDatabases runs the drill on PostgreSQL and MongoDB.
 func onDatabases(ctx context.Context, o options, binary, dir string) error {
-	p, err := pair.Start(ctx, o.shards, o.members)
+	p, err := pair.Start(ctx, o.shards, o.members, o.sole)
 	if err == nil && o.standby {
 		err = p.AddStandby(ctx)
 	}

@@ -41,7 +41,7 @@ type options struct {
 	// These are for PostgreSQL and MongoDB.
 	shards, members         int
 	etcd, standby, unlisted bool
-	spareRoles              bool
+	spareRoles, sole        bool
 	only, firstRollbacks    string
 	scenes                  []func(*siege, context.Context) error
 }
@@ -81,6 +81,7 @@ func dispatch(ctx context.Context, args []string) error {
 	flags.StringVar(&o.only, "only", "", "for databases: a pattern for the faults to make, such as \"pause (mongos|primary)\"")
 	flags.StringVar(&o.firstRollbacks, "first-rollbacks", "", "for databases: a pattern for the whole names of faults that the first rollbacks meet, one each")
 	flags.BoolVar(&o.spareRoles, "spare-roles", false, "for databases: in a switch, lose the config servers' primary only once the routers have read the change of roles")
+	flags.BoolVar(&o.sole, "sole", false, "for databases: keep no twin on MongoDB, so that its write block is used and its own failover excuses no wait")
 	flags.Func("scene", "for databases on a sharded MongoDB: late-commit, schema-change or config-in-opening, to force before the first switch; may be repeated", func(name string) error {
 		if o.scenes = append(o.scenes, scenes[name]); scenes[name] == nil {
 			return errors.New("there is no such scene")

@@ -23,7 +23,7 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 	var p *pair.Pair
 	var flags []string
 	if !o.builtIn {
-		if p, err = pair.Start(ctx, o.shards, o.members); err != nil {
+		if p, err = pair.Start(ctx, o.shards, o.members, o.sole); err != nil {
 			return err
 		}
 		flags = noEngines

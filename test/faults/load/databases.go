@@ -26,7 +26,7 @@ type Databases struct {
 	App, Admin Login
 	// Others may use the tables too, and call as the application does when it ignores the route.
 	Others []Login
-	// Twin is a user of databases that are in no migration, on the same servers.
+	// Twin is a user of databases that are in no migration, on the same servers. It may have none on MongoDB.
 	Twin Login
 }
 
@@ -36,7 +36,7 @@ type drivers struct {
 }
 
 func (l Login) open(ctx context.Context) (d drivers, err error) {
-	if d.postgres, err = openPostgres(ctx, l.Postgres); err == nil {
+	if d.postgres, err = openPostgres(ctx, l.Postgres); err == nil && l.Mongo != "" {
 		d.mongo, err = openMongo(l)
 	}
 	return d, err
@@ -72,7 +72,11 @@ func (l *Load) UseDatabases(ctx context.Context, d Databases) error {
 	l.stored = slices.Insert(l.stored, len(tables), history.Seats, history.Payments)
 	l.payers = &payers{Load: l, app: users[0], twin: twin}
 	twinSetup := history.Setup{Accounts: l.Accounts}
-	return errors.Join(users[0].postgres.fill(ctx, l.Setup), twin.postgres.fill(ctx, twinSetup), twin.mongo.fillAccounts(ctx, twinSetup))
+	err := errors.Join(users[0].postgres.fill(ctx, l.Setup), twin.postgres.fill(ctx, twinSetup))
+	if twin.mongo != nil {
+		err = errors.Join(err, twin.mongo.fillAccounts(ctx, twinSetup))
+	}
+	return err
 }
 
 // Intrude has an administrator put a register on the standby, and the application then

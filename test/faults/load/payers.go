@@ -56,8 +56,9 @@ func (p *payers) run(ctx context.Context) {
 	running.Go(func() { p.swapSeats(ctx) })
 	for i := range payerCount {
 		running.Go(func() { p.makePayments(ctx, i) })
-		for role := range p.viewers {
-			running.Go(func() { p.measureOutages(ctx, role) })
+		running.Go(func() { p.measureOutages(ctx, side.Source) })
+		if p.twin.mongo != nil {
+			running.Go(func() { p.measureOutages(ctx, side.Target) })
 		}
 	}
 }

@@ -64,15 +64,16 @@ type Pair struct {
 	Postgres, Standby *pgtest.Server
 	Mongo             *mongotest.Cluster
 
+	// twin is nil if the migration has the cluster to itself.
 	target, twin *mongotest.Database
 }
 
-// Start starts the servers. With no shards, MongoDB is a replica set.
-func Start(ctx context.Context, shards, members int) (*Pair, error) {
+// Start starts the servers. With no shards, MongoDB is a replica set. With sole, it has no twin.
+func Start(ctx context.Context, shards, members int, sole bool) (*Pair, error) {
 	p := &Pair{}
 	var group errgroup.Group
 	group.Go(func() error { return p.startPostgres(ctx) })
-	group.Go(func() error { return p.startMongo(ctx, shards, members) })
+	group.Go(func() error { return p.startMongo(ctx, shards, members, sole) })
 	return p, group.Wait()
 }
 
@@ -105,7 +106,7 @@ func (p *Pair) PostgresAddresses() []string {
 	return addresses
 }
 
-func (p *Pair) startMongo(ctx context.Context, shards, members int) (err error) {
+func (p *Pair) startMongo(ctx context.Context, shards, members int, sole bool) (err error) {
 	o := mongotest.Options{Shards: shards, Members: members, ConfigMembers: members, CacheGiB: 0.25, FailPoints: true}
 	if shards > 0 {
 		o.Args = []string{"--setParameter", "orphanCleanupDelaySecs=0"} // So that a chunk can move back.
@@ -113,7 +114,7 @@ func (p *Pair) startMongo(ctx context.Context, shards, members int) (err error) 
 	if p.Mongo, err = mongotest.Start(ctx, o); err != nil {
 		return err
 	}
-	if p.target, err = p.Mongo.NewDatabase(ctx); err != nil {
+	if p.target, err = p.Mongo.NewDatabase(ctx); err != nil || sole {
 		return err
 	}
 	if p.twin, err = p.Mongo.NewDatabase(ctx); err != nil || shards == 0 {
@@ -126,14 +127,18 @@ func (p *Pair) admin(ctx context.Context, command bson.D) error {
 	return p.Mongo.Admin.Database("admin").RunCommand(ctx, command).Err()
 }
 
-// Sides is the part of the migration file that names the databases. The twin shares their cluster.
+// Sides is the part of the migration file that names the databases. Any twin shares their cluster.
 func (p *Pair) Sides() string {
 	source := p.Postgres.URL(pgtest.Migrator)
 	if p.Standby != nil {
 		source += "&tidemark_standbys=" + ports.Address(p.Standby.Port) // Only one at the primary's port is found unasked.
 	}
-	return fmt.Sprintf("source: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s]}\naccept_lost: [shared_cluster]\n",
+	sides := fmt.Sprintf("source: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s]}\n",
 		source, pgtest.App, p.target.MigratorURL, mongotest.AppUser)
+	if p.twin != nil {
+		sides += "accept_lost: [shared_cluster]\n"
+	}
+	return sides
 }
 
 // Databases returns the load's logins. With unlisted, one is of a writer whom the migration file does not name.
@@ -151,6 +156,9 @@ func (p *Pair) Databases(ctx context.Context, unlisted bool) (load.Databases, er
 }
 
 func (p *Pair) login(postgres string, database *mongotest.Database, user, query string) load.Login {
+	if database == nil {
+		return load.Login{Postgres: postgres}
+	}
 	login := load.Login{Postgres: postgres, Database: database.Name, Mongo: database.URLThrough(user, p.Mongo.Routers...) + query}
 	for _, router := range p.Mongo.Routers {
 		login.Routers = append(login.Routers, database.URLThrough(user, router)+query)
