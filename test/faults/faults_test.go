@@ -90,10 +90,13 @@ func wantFault(t *testing.T, h *history.History, kind string, role node.Role, ph
 	}
 }
 
-// The one step that is known to need the config servers' primary has the next test.
-func TestShortRunOnPostgresAndShardedMongoDB(t *testing.T) {
-	t.Parallel()
-	h := runDrill(t, 6, shortRun("-switches", "6", "-etcd", "-standby", "-spare-roles", "-first-rollbacks", "pause (primary|config server)")...)
+// everyServerRun is a short run in which any process can be lost.
+func everyServerRun(more ...string) []string {
+	return append(shortRun("-switches", "6", "-etcd", "-standby", "-first-rollbacks", "pause (primary|config server)"), more...)
+}
+
+func wantEveryServerRun(t *testing.T, h *history.History) {
+	t.Helper()
 	wantFault(t, h, "pause", primary, "rollback")
 	wantFault(t, h, "pause", config, "rollback")
 	if h.Committed() < 1 || len(h.Faults) < 9 || len(h.Payments) == 0 || len(h.Planted) == 0 {
@@ -101,17 +104,37 @@ func TestShortRunOnPostgresAndShardedMongoDB(t *testing.T) {
 	}
 }
 
-// The primary is frozen within a cutover's change of roles, and at any moment of a rollback. Only the limits on
-// waiting may be missed, and only by as long as a router was seen to lack the config servers. Every answer must be right.
-func TestSwitchThatLosesTheConfigPrimaryKeepsPaymentsGoing(t *testing.T) {
-	t.Parallel()
-	h, verdict := runDrillBut(t, 5, []string{"write pause", "application's wait"},
-		shortRun("-shards", "1", "-switches", "1", "-only", "kill gateway", "-first-rollbacks", "pause config server", "-scene", "config-in-opening")...)
-	wantFault(t, h, "pause", config, "cutover")
-	wantFault(t, h, "pause", config, "rollback")
+// runDrillBeyondRights runs a drill that may lose the config servers' primary within a change of roles. Every answer must be right.
+// The limits on waiting may be missed only by as long as a router was seen to lack the config servers, and the verdict has those misses.
+func runDrillBeyondRights(t *testing.T, cores float64, args ...string) (h *history.History, verdict error) {
+	t.Helper()
+	h, verdict = runDrillBut(t, cores, []string{"write pause", "application's wait"}, args...)
 	if found := h.CheckBeyondRights(); len(found) > 0 {
 		t.Errorf("the wait for the config servers does not explain %q", found)
 	}
+	return h, verdict
+}
+
+// The one step that is known to need the config servers' primary has the next two tests.
+func TestShortRunOnPostgresAndShardedMongoDB(t *testing.T) {
+	t.Parallel()
+	wantEveryServerRun(t, runDrill(t, 6, everyServerRun("-spare-roles")...))
+}
+
+// This run meets the next test's bug only by chance, and so cannot expect it.
+func TestShortRunThatLosesTheConfigPrimaryAtAnyMoment(t *testing.T) {
+	t.Parallel()
+	h, _ := runDrillBeyondRights(t, 6, everyServerRun()...)
+	wantEveryServerRun(t, h)
+}
+
+// The primary is frozen within a cutover's change of roles, and at any moment of a rollback.
+func TestSwitchThatLosesTheConfigPrimaryKeepsPaymentsGoing(t *testing.T) {
+	t.Parallel()
+	h, verdict := runDrillBeyondRights(t, 5,
+		shortRun("-shards", "1", "-switches", "1", "-only", "kill gateway", "-first-rollbacks", "pause config server", "-scene", "config-in-opening")...)
+	wantFault(t, h, "pause", config, "cutover")
+	wantFault(t, h, "pause", config, "rollback")
 	knownbug.Expect(t, "a switch waits for the config servers' failover", "longer than the databases were out, under pause config server (cutover decided)", verdict)
 }
 
