@@ -462,6 +462,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [The copy and the proof trusted a standby of another history](a-standby-of-another-history.md)
 - [The drill could see neither write skew nor an untrue refusal](the-drill-missed-write-skew.md)
 - [The drill passed over known misses](the-drill-passed-over-known-misses.md)
+- [The tests that changed with the fixes](the-tests-that-changed-with-the-fixes.md)
 - [The fence stayed shut long after an election](reopening-after-an-election.md)
 - [The gateway erased fields that its plan did not know](a-gateway-on-an-old-plan.md)
 - [The gateway found no row while PostgreSQL rewrote its table](a-read-that-waited-for-a-rewrite.md)

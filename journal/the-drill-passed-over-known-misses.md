@@ -33,4 +33,4 @@ A fault that hits a known miss in 3 of 39 tries cannot stay in a test that must 
 That alone is the easing that was undone above, for nothing would then limit the wait under that fault at any other moment of a rollback. The forced test has that fault at a random moment, and used to accept any wait.
 It now fails on every wait that is over 5 s longer than a router was seen to lack the config servers, or the twin waited. So the old short run's demand has moved there.
 
-**Not covered any more.** A config primary that is killed, or frozen in a cutover before its decision, which the short run drew by chance. `go run ./test/faults databases` still does both.
+That left out a config primary that is killed, or frozen in a cutover before its decision, which the short run drew by chance. So [the review](the-tests-that-changed-with-the-fixes.md) brought the old run back beside it, as `TestShortRunThatLosesTheConfigPrimaryAtAnyMoment`.
