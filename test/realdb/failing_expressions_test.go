@@ -1,8 +1,12 @@
 package realdb
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestIndexThatCanFailForARowIsACheckToTakeOver(t *testing.T) {
@@ -34,4 +38,21 @@ func TestOverflowInACheckIsNotBlamedOnAnotherOpsAdd(t *testing.T) {
 	ask()
 	m.cutover()
 	ask()
+}
+
+func TestOverflowInAnExpressionGetsOneAnswerOnBothSides(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE TABLE plot (id int PRIMARY KEY, side smallint CHECK (side * side < 100), n smallint);
+		CREATE INDEX ON plot ((n * n)); INSERT INTO plot VALUES (1, 1, 1)`})
+	inCheck, inIndex := gatewayOp("add", "plot", 1, `"side": 200`), gatewayOp("put", "plot", 2, `"n": 200`)
+	m.awaitReply(`"code":"overflow"`, inCheck)
+	m.expectReply(`"code":"invalid"`, inIndex)
+	m.cutover()
+	verdict := func(want, op string) error {
+		if reply := m.transact(op); !strings.Contains(reply, want) {
+			return errors.New(reply)
+		}
+		return nil
+	}
+	knownbug.Expect(t, "an add that overflows within a check has two codes", `"code":"invalid"`, verdict(`"code":"overflow"`, inCheck))
+	knownbug.Expect(t, "MongoDB takes a row that overflows an index's expression", `"results"`, verdict(`"code":"invalid"`, inIndex))
 }
