@@ -16,6 +16,9 @@ The simulation's operator dismisses early, and still fails on a foreign write th
 | A chunk's move while the shutters are ajar, and a cutover with no shutter to open | Both are asserted again |
 | Two tests of an aborted target took any error for a refusal, and tried no write | They want the roles' or the view's refusal of a read and a write |
 
+**What a run found.** On two crowded cores `TestNoWriteOfAUserMadeDuringASwitchIsLost` lost seven inserts, in a first wave with the cluster to itself. A sharded cutover lifts the block at its seal.
+The proof saw the new users' writes and gave the cutover up, so they stayed behind, on record. The gap was known, but was thought to need another cause of giving up. That test is right to fail there, and does so by chance. `TestNewUserCannotWriteInAShardedCutoverThatIsGivenUp` forces it.
+
 **Left as it is.**
 
 - The drill's program counts an application's prepared transaction for as long as it was seen, and no longer for at most 20 s. The tests already allowed any length, and a plain driver alone waits 59 s. So only a run by hand is easier.

@@ -8,6 +8,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
@@ -91,6 +92,20 @@ func TestWritersWhomRolesDoNotStopInALaterWave(t *testing.T) {
 		verdict = errors.New("the router let the write through")
 	}
 	knownbug.Expect(t, "without config servers an idle connection deletes on a later wave's closed side", "let the write through", ignoring(verdict, codeUnauthorized))
+}
+
+// Behind routers the write block is lifted at the seal, while the cutover can still be given up. Such a write is itself a cause of that.
+func TestNewUserCannotWriteInAShardedCutoverThatIsGivenUp(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{Shards: 1}).copying().copied()
+	f.ok(retry.Until(f.ctx, func() (bool, error) { f.keep(); return f.blockIsOn(), nil })) // Any index build puts the block off.
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.wantBlocked("ready for a cutover", true)
+	f.moveFence(side.Sealed)
+	verdict := ignoring(f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0]), codeWritesBlocked)
+	f.moveFence(side.Standby)
+	f.wantBlocked("after the cutover was given up", true)
+	knownbug.Expect(t, "a new user writes to a sharded MongoDB between a cutover's seal and its being given up", acknowledged, verdict)
 }
 
 func TestUserOfOneShardCannotWriteToAClosedSide(t *testing.T) {
