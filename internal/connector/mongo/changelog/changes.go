@@ -3,8 +3,6 @@ package changelog
 import (
 	"context"
 	"fmt"
-	"slices"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
@@ -37,14 +35,7 @@ func (l *Log) add(ctx context.Context, batch *side.LogBatch, e changestream.Even
 		batch.Urgent = batch.Urgent || id == d.FenceID && e.Operation == "update"
 		return nil
 	}
-	emptied := e.Emptied(d.DB.Name())
-	// Neither of these is anyone's write.
-	if len(emptied) == 2 && strings.HasPrefix(emptied[1], d.Shelf) {
-		l.shelved, emptied = append(l.shelved, e.Collection), nil
-	} else if i := slices.Index(l.shelved, e.Collection); i >= 0 && e.Operation == "drop" {
-		l.shelved, emptied = slices.Delete(l.shelved, i, i+1), nil
-	}
-	for _, name := range emptied {
+	for _, name := range e.Emptied(d.DB.Name()) {
 		l.truncate(batch, d.Tables[name], e.Commit)
 	}
 	if !e.ChangesRow() {

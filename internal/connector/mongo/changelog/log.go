@@ -52,8 +52,6 @@ type Log struct {
 	// loose has the collections that are known to have had a shard key outside _id. It is nil on a replica set.
 	loose   map[string]bool
 	rowless rowless
-	// shelved has the collections that Tidemark has just renamed, and whose placeholders it is about to drop.
-	shelved []string
 	rows    documents.Arena
 	// scratch is where a partial row is made.
 	scratch record.Row
