@@ -108,3 +108,19 @@ v0.3.0 and 4f0c421 took turns in the same way, on an idle machine.
 | The document store with three replicas, `add` | 2,116, 2,037, 2,124 | 2,020, 2,073, 2,033 | 4% fewer, and not in every pair |
 | The same, `put` | 2,091, 2,013, 2,124 | 2,047, 2,114, 2,082 | No difference |
 | The same, transfers and `put`s of one of their keys in turn | 1,625, 1,560, 1,647 | 1,618, 1,672, 1,615 | No difference |
+
+## After v0.4.0: checks in the validator, updates as updates, and TLS under the token
+
+v0.4.0 and 6d0710c5 took turns three times, on an idle machine of 32 cores, with the throttle off. These time the fixes together, and none alone.
+The real pair was PostgreSQL 18 and a replica set of one member. It had 300 small tables with serial keys, and one of 200,000 rows of 300 B with a second unique column and a check. `verify` passed after each run.
+
+| | v0.4.0 | With the fixes | Median |
+|---|---|---|---|
+| Built-in engines, 10 M rows from `start` to a verified cutover, s | 10.7, 7.6, 7.3 | 8.3, 8.0, 8.3 | 9% longer, but within the old range. TLS between nodes is the likely cause |
+| A plain driver inserts those rows into a live MongoDB, s | 4.7, 5.0, 5.0 | 6.1, 5.6, 5.5 | **12% longer**, most likely by the check in the validator |
+| It updates them all, s | 20.6, 21.7, 20.6 | 23.8, 23.2, 25.6 | **16% longer** |
+| The way back drains the inserts, s | 1.9, 2.2, 1.9 | 2.1, 2.1, 1.9 | No clear difference |
+| It drains the updates of the unique column, s | 3.6, 3.7, 3.6 | 4.0, 3.6, 4.1 | 11% longer, and not in every pair |
+| A rollback's pause, which moves 300 sequences, ms | 150, 172, 201 | 221, 226, 260 | **31% longer** |
+
+The gateway's new round trips on PostgreSQL, and a workload that keeps swapping unique values, were not timed.
