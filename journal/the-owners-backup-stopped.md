@@ -38,3 +38,15 @@ So they now remove themselves when a constraint of `_tidemark` is dropped, which
   Plain numbers would cure the first, and need a step that maps them after each restore, before the fence is next read. That was not built.
 
 **Cost.** Every user can read the migration's id, step, tables and positions. A close and an opening each change a few grants, and make or drop four event triggers.
+
+## What a tester (a model) then saw through the open schema
+
+A user with no right to any table could change nothing, and read no key in the state's tables. Keys showed in two other ways.
+
+| Leak | Cause | Fix |
+|---|---|---|
+| After a rollback, and for good after `finish`, every user saw card numbers in `pg_stats` | `ANALYZE` had sampled `doubts` and `sequence_marks` while they were private. Statistics outlast the rows, since `ANALYZE` of an empty table leaves them, and the view shows them to whoever may read the table now | The columns that hold keys get no statistics. The upgrade drops the old ones by giving each column its own type again, which works on 15 too |
+| While the side was closed, a reader of one table saw the keys of all, and so did a database's owner with no right to any | The grant went by the role alone | It needs a right to every row of every migrated table, which a whole dump needs anyway. That is judged when the fence moves |
+
+Row security would also hide the statistics, but `pg_dump` refuses a table that has it.
+Tests: `TestClosedSidesKeysAreShownOnlyToThoseWhoMayReadEveryTable`, `TestUpgradeForgetsTheStatisticsOfKeys`.

@@ -92,3 +92,47 @@ func TestStateThatOthersCanReadTakesNoChangeOfTheirs(t *testing.T) {
 	}
 	app.fenced(append(acctReads, acctWrites...)...)
 }
+
+// keysShownTo has a user read all that it may of the state and of its statistics.
+func (f *fixture) keysShownTo(user string) (shown bool) {
+	f.Helper()
+	s := f.session(user)
+	for _, rows := range []string{"_tidemark.doubts", "_tidemark.deletions", "_tidemark.sequence_marks", `pg_stats WHERE schemaname = '_tidemark'
+		AND attname IN ('vals', 'key', 'low', 'high')`} {
+		shown = shown || s.try("SELECT 1/count(*) FROM "+rows) == nil
+	}
+	return shown
+}
+
+// noteKeys stands for replay, and then for autovacuum.
+const noteKeys = `INSERT INTO _tidemark.doubts (foreign_key, of_parent, vals, stream, commit_number) VALUES (1, false, '{4111}', 0, 1);
+	INSERT INTO _tidemark.sequence_marks (stream, lane, sequence, low, high) VALUES (0, 0, 1, 7, 7); ANALYZE`
+
+func TestClosedSidesKeysAreShownOnlyToThoseWhoMayReadEveryTable(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, sharedDatabase(t), acct+pay+"CREATE TABLE card (id int PRIMARY KEY); ALTER TABLE card ENABLE ROW LEVEL SECURITY;")
+	backup, some, policed, stranger := f.user("backup", "BYPASSRLS"), f.user("some", "BYPASSRLS"), f.user("policed", ""), f.user("stranger", "")
+	f.admin("ALTER DATABASE " + f.name + " OWNER TO " + stranger + "; GRANT SELECT ON ALL TABLES IN SCHEMA public TO " + backup + ", " + policed + "; GRANT SELECT ON acct TO " + some)
+	f.config.Readers = []string{backup, some, policed}
+	f.side = f.open()
+	f.prepare()
+	f.cutOver()
+	f.ok(f.side.NoteDeletions(f.ctx, 1, []side.Change{f.remove("acct", 1)}))
+	f.admin(noteKeys)
+	for _, user := range []string{backup, some, policed, stranger} {
+		if shown := f.keysShownTo(user); shown != (user == backup) {
+			t.Errorf("the closed side shows keys to %s: %t", user, shown)
+		}
+	}
+	f.tool(backup, "pg_dump")
+	f.move(side.Sealed, side.Live)
+	f.require(!f.keysShownTo(stranger), "the keys are still shown after a rollback")
+}
+
+func TestUpgradeForgetsTheStatisticsOfKeys(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, sharedDatabase(t), acct)
+	f.installOld("format4").do("SELECT _tidemark.publish('m1'); SELECT _tidemark.enlist('m1', 'public.acct', 0)").do(noteKeys).do("DELETE FROM _tidemark.sequence_marks")
+	f.open()
+	f.require(!f.keysShownTo(f.user("stranger", "")), "the keys from before a rollback are shown")
+}

@@ -1,8 +1,16 @@
 -- pg_dump reads every table and sequence, so whoever could back the database up has to be able to read this schema's.
 -- They are granted to PUBLIC, since a grant to a role would keep that role from being dropped. Some tables hold keys
--- of a closed side's rows. While they may, only the database's owner and the readers can read them.
+-- of a closed side's rows. While they may, only the database's owner and the readers can read them, and only if they have a right to every row.
 CREATE OR REPLACE FUNCTION _tidemark.admit_dumps() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE statement text;
+DECLARE
+    statement text;
+    entitled oid[] := ARRAY(
+        SELECT r.oid FROM _tidemark.migration m JOIN pg_roles r ON rolname = ANY (m.readers || 'pg_database_owner'::text)
+        JOIN pg_roles u ON u.oid = CASE r.rolname WHEN 'pg_database_owner' THEN (SELECT datdba FROM pg_database WHERE datname = current_database()) ELSE r.oid END
+        WHERE m.step IN (2, 3, 5) AND NOT EXISTS (
+            SELECT FROM _tidemark.tables JOIN pg_class c ON c.oid = root
+            WHERE NOT released AND NOT pg_has_role(u.oid, relowner, 'USAGE')
+              AND (relrowsecurity AND NOT u.rolbypassrls OR NOT has_table_privilege(u.oid, c.oid, 'SELECT'))));
 BEGIN
     IF NOT has_schema_privilege('public', '_tidemark', 'USAGE') THEN
         GRANT USAGE ON SCHEMA _tidemark TO PUBLIC;
@@ -12,7 +20,7 @@ BEGIN
         FROM _tidemark.migration m, pg_class c,
         LATERAL (SELECT relname IN ('doubts', 'deletions', 'sequence_marks', 'counters') AND m.step IN (2, 3, 5)) AS holds (keys),
         LATERAL (SELECT 0::oid, 'PUBLIC', NOT keys
-                 UNION ALL SELECT r.oid, quote_ident(rolname), keys FROM pg_roles r WHERE rolname = ANY (m.readers || 'pg_database_owner'::text)
+                 UNION ALL SELECT r.oid, quote_ident(rolname), keys AND r.oid = ANY (entitled) FROM pg_roles r WHERE rolname = ANY (m.readers || 'pg_database_owner'::text)
         ) AS who (role, name, wanted)
         WHERE c.oid = ANY (ARRAY(SELECT objid FROM pg_depend -- pg_class has no index by schema
                                  WHERE (refclassid, refobjid, classid) = ('pg_namespace'::regclass, '_tidemark'::regnamespace, 'pg_class'::regclass)))
@@ -22,6 +30,13 @@ BEGIN
         EXECUTE statement;
     END LOOP;
 END $$;
+
+-- A table's statistics outlast its rows, and pg_stats shows them to whoever may read it later. So the keys get none.
+-- Giving a column its own type again drops those that an earlier format had gathered.
+ALTER TABLE _tidemark.doubts ALTER vals TYPE text[], ALTER vals SET STATISTICS 0;
+ALTER TABLE _tidemark.deletions ALTER key TYPE bytea, ALTER key SET STATISTICS 0;
+ALTER TABLE _tidemark.sequence_marks ALTER low SET STATISTICS 0, ALTER high SET STATISTICS 0;
+ALTER TABLE _tidemark.counters ALTER samples SET STATISTICS 0, ALTER given SET STATISTICS 0;
 
 -- Empties the tables that hold keys, which only a side that stands by has a use for.
 CREATE OR REPLACE FUNCTION _tidemark.forget_keys() RETURNS void LANGUAGE plpgsql AS $$

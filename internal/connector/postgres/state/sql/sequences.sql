@@ -14,6 +14,7 @@ ALTER TABLE _tidemark.sequence_marks
     ADD IF NOT EXISTS relation regclass NOT NULL DEFAULT 0, ADD IF NOT EXISTS attribute int NOT NULL DEFAULT 0,
     -- A dump gives the table another OID and closes the gaps between its columns' numbers. The column is then known by its name.
     ADD IF NOT EXISTS seen_table oid, ADD IF NOT EXISTS seen_name name,
+    ALTER low TYPE bigint, ALTER high TYPE bigint, -- which drops the statistics that an earlier format had of them
     ALTER sequence TYPE regclass, DROP CONSTRAINT IF EXISTS sequence_marks_pkey, ADD PRIMARY KEY (stream, lane, sequence, relation, attribute, band);
 -- Earlier formats did not name the column. It is most likely the sequence's owner.
 UPDATE _tidemark.sequence_marks SET relation = refobjid, attribute = refobjsubid FROM pg_depend
