@@ -32,3 +32,5 @@ A wrong token also no longer gave the Go client the documented `unauthorized`. L
 
 A challenge with no encryption was weighed, to spare the data path: the server proves the token by a hash of a nonce. A squatter can relay that to a live node, unless the hash covers both ends' addresses, which breaks every forwarded port and would be a protocol of our own.
 curl and browsers still send the token in clear, which is in the limits.
+
+**A tester's find (a model).** `TIDEMARK_TOKEN_IN_CLEAR=0` and `=false` sent the token in clear, since any value counted. Now only a true one does: `TestTokenIsSentInClearOnlyIfTheVariableSaysYes`.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -34,7 +35,8 @@ var openPaths = []string{"/v1/route", "/healthz", "/readyz", "/metrics"}
 // WithToken returns a Network without credentials that sends a token with every
 // call, and serves only callers that send it. An empty token guards nothing.
 func WithToken(token string) *Network {
-	return &Network{token: token, clear: os.Getenv(ClearVariable) != ""}
+	inClear, _ := strconv.ParseBool(os.Getenv(ClearVariable)) // Anything else leaves it guarded.
+	return &Network{token: token, clear: inClear}
 }
 
 // Token returns the Network's token, if it has one.
