@@ -29,6 +29,14 @@ Test: `TestStandbyFromAHistoryThatWasGivenUpHasNoForeignWrites`.
 
 On a restored standby, Tidemark renames a collection that is in a copy's way, and later drops the placeholder. Both went on record as foreign truncations, which had only blocked `finish` and now blocked the cutover. The log leaves them out.
 
-## Still open
+## A standby replica set that is initiated again
 
-A standby MongoDB whose replica set is initiated again gets no gap. A run showed it: the watch reads the new oplog and meets no error, since only a live side has a bookmark to look for. The scrub still finds a write that stands.
+It got no gap. The watch read the new oplog and met no error, since only a live side has a bookmark to look for.
+Now the first watch makes one stamped write, the *landmark*, and each later one looks for it in the oplog. If the server says that it has dropped that time, its own check of a stream's start can be trusted.
+If it takes the time and lacks the write, the set was initiated again. A new landmark then says from when the oplog is whole, so that the leader's search meets the same loss as the watch and records the gap.
+The search asks for one event at a time, so that the server need not read on to fill a reply. Test: `TestStandbyReplicaSetThatIsInitiatedAgainLeavesAGap`.
+
+**Left.** A sharded cluster has no landmark: a shard that is removed takes its oplog along, and would look like a loss. The check is made when a watch opens, so a stream that the driver resumes by itself is judged only at the next opening. Neither has a test.
+
+**Seen on the way.** `TestReplicaSetThatIsInitiatedAgainHaltsUntilARecopy` failed once on a loaded machine with `ReplicaSetNoPrimary, Servers: []`. The rig ran the set's only member as a standalone on its usual port, and a driver that sees that forgets the server for good.
+The rig now uses another port for that step. Tidemark does not make a new client in that state, so its nodes have to be restarted.

@@ -12,6 +12,9 @@ import (
 // OpenLog opens the change stream of Config.Tables.
 func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, error) {
 	if request.Farthest == nil { // the log is not replay's
+		if err := s.requireWhole(ctx, request.After); err != nil {
+			return nil, err
+		}
 		return s.logDatabase().Open(ctx, request)
 	}
 	if err := s.requireLastMoves(ctx, request.After); err != nil {
@@ -63,6 +66,9 @@ func (s *Side) SkippedFor() (p side.Position, skips bool) {
 // It turns post-images back on, in case they are what was lost.
 func (s *Side) RenewLog(ctx context.Context, _ int) error {
 	if err := s.guards.ForgetCalls(ctx); err != nil {
+		return err
+	}
+	if _, err := s.wholeFrom(ctx); err != nil {
 		return err
 	}
 	v, err := s.view(ctx)

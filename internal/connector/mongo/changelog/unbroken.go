@@ -14,6 +14,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
+// ErrWriteMissing says that an oplog lacks a write, although it claims to reach back to it.
+var ErrWriteMissing = fmt.Errorf("%w: an oplog lacks a write that its replica set holds, as when the set has been initiated again", side.ErrHistoryLost)
+
 // RequireWrites fails with ErrHistoryLost unless the oplogs still hold some writes. Each set a field of the document with
 // an id to a cluster time just before its own. A replica set that was initiated again opens a stream at any time, and says nothing of what it lacks.
 func (d *Database) RequireWrites(ctx context.Context, field string, writes map[string]uint64) error {
@@ -30,6 +33,7 @@ func (d *Database) RequireWrites(ctx context.Context, field string, writes map[s
 		return err
 	}
 	q := d.query(call.Doc("$match", call.Doc("$or", wanted)), call.Doc("$project", call.Doc("documentKey", 1)))
+	q.OneByOne = !d.Sharded
 	stream, err := d.openStream(ctx, q, slices.Min(slices.Collect(maps.Values(writes))))
 	if err != nil {
 		return err
@@ -44,7 +48,7 @@ func (d *Database) RequireWrites(ctx context.Context, field string, writes map[s
 		if r.Err != nil || len(unseen) == 0 {
 			return r.Err
 		} else if r.Passed > now {
-			return fmt.Errorf("%w: an oplog lacks a write that its replica set holds, as when the set has been initiated again", side.ErrHistoryLost)
+			return ErrWriteMissing
 		}
 	}
 }

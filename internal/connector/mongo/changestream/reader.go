@@ -69,6 +69,8 @@ type Query struct {
 	Pipeline bson.A
 	// Images asks for the server's post-images.
 	Images bool
+	// OneByOne has the server send each event at once. Otherwise it searches on, to the oplog's end, for enough to fill a reply.
+	OneByOne bool
 	// FirstShards has a Merge read only the shards that there are at its start. It then waits for no config server.
 	FirstShards bool
 	// RoutedShards, if set, names in order the shards that the routers can have written to so far.
@@ -141,6 +143,9 @@ func (rd *Reader) watch(ctx context.Context, start uint64) (stream *mongo.Change
 	// Only expanded events say what an update's dotted paths mean.
 	settings := options.ChangeStream().SetStartAtOperationTime(new(TimestampOf(start))).
 		SetShowExpandedEvents(true).SetMaxAwaitTime(replyWait).SetBatchSize(ReplyEvents)
+	if rd.query.OneByOne {
+		settings.SetBatchSize(1)
+	}
 	if rd.query.Images {
 		settings.SetFullDocument(options.WhenAvailable)
 	}
