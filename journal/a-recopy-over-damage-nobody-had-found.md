@@ -23,3 +23,6 @@ The reading also ignored the brake and `pause`. It now takes a worker's share of
 
 **Later.** Large rows are [kept in parts](what-the-record-of-foreign-writes-missed.md). The copy that nobody asked for was looked at again, and nothing was built. It follows a truncation, a detached partition or a restored standby, where the live side rightly lacks rows.
 Keeping those would store what the application has deleted, and stopping at 512 MiB would halt a healthy migration. A row that the live side lost with nothing in its log, since the scrub last passed, cannot be told from them.
+
+`TestCopyAfterARewriteKeepsARowThatTheLiveSideLostUnnoticed` forces that loss, and is expected to fail. A rewrite is the one cause after which the keys should be equal, so the job could compare them first.
+That needs the cause in the revision, an end to the comparison at 512 MiB that does not halt, and a second reading before every such copy. It was not built.
