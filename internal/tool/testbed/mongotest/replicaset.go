@@ -129,6 +129,10 @@ func (s *ReplicaSet) Reinitiate(ctx context.Context) error {
 		return err
 	}
 	shutDown(outside, "")
+	// The server aborts if its new oplog begins in the second in which the old one ended.
+	if err := retry.Sleep(ctx, time.Second); err != nil {
+		return err
+	}
 	if err := p.Start(ctx); err != nil {
 		return err
 	}
