@@ -95,6 +95,9 @@ func onDatabases(ctx context.Context, o options, binary, dir string) error {
 		if err := d.run(ctx); err != nil {
 			return err
 		}
+		if err := s.checkBlock(ctx); err != nil {
+			return err
+		}
 		if err := s.plantForeignWrites(ctx); err != nil {
 			return err
 		}

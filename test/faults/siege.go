@@ -326,6 +326,9 @@ func (s *siege) whileCopying(ctx context.Context) error {
 
 // betweenSwitches plays the scenes, once. It then makes in peace a switch that a fault has thwarted, so that both sides get their share.
 func (s *siege) betweenSwitches(ctx context.Context, live side.Role) error {
+	if err := s.checkBlock(ctx); err != nil {
+		return err
+	}
 	for ; len(s.scenes) > 0; s.scenes = s.scenes[1:] {
 		if err := s.scenes[0](s, ctx); err != nil {
 			return err

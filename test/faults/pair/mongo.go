@@ -18,6 +18,8 @@ const (
 	askTimeout = 3 * time.Second
 	// exceededTimeLimit is the code of an error after which a caller may try again.
 	exceededTimeLimit = 262
+	// blockEnabled is how a server's status shows a write block.
+	blockEnabled = 2
 )
 
 // Sets returns every replica set, that of the config servers included.
@@ -51,6 +53,24 @@ func (p *Pair) Healthy(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// Blocked counts the members of the shards, or of the replica set, that enforce a write block, and all of them.
+func (p *Pair) Blocked(ctx context.Context) (blocked, members int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	for _, set := range p.Mongo.Sets {
+		for _, member := range set.Members {
+			reply, err := member.Run(ctx, bson.D{{Key: "serverStatus", Value: 1}})
+			if err != nil {
+				return 0, 0, err
+			}
+			if members++; reply.Lookup("repl", "userWriteBlockMode").AsInt64() == blockEnabled {
+				blocked++
+			}
+		}
+	}
+	return blocked, members, nil
 }
 
 // ConfigWrites reports whether the config servers take a write through a router.
