@@ -152,6 +152,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [Judging a migration between real databases](realdb-judging-a-migration.md)
 - [The simulation](simulation.md)
 - [The drill judges PostgreSQL and MongoDB from outside, against a twin](the-drill-on-real-databases.md)
+- [After the fixes, faults behind the write block gave no wrong answer, and two more ways to wait](the-promises-after-the-fixes.md)
 - [Two waves can be run from the manual, which lacked four steps](two-waves-from-the-manual.md)
 - [Under writers that never stop, two waves first went wrong in three ways, and now match their record](two-waves-under-plain-drivers.md)
 - [Tests that switch get a quiet machine, and their flakes are hunted on a loud one](tests-that-share-a-machine.md)
