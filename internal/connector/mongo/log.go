@@ -37,7 +37,7 @@ func (s *Side) logDatabase() *changelog.Database {
 		tables[name] = c.Collection
 	}
 	d := &changelog.Database{
-		DB: s.db, Sharded: s.sharded(), Tables: tables, Control: s.control.Name(), FenceID: stateID, Shelf: string(keptShelf),
+		DB: s.db, Sharded: s.sharded(), Tables: tables, Control: s.control.Name(), FenceID: stateID,
 		OwnSessions: s.sessions.IDsUpTo(forMigration), SkippedFor: &s.skippedFor,
 		Now: s.clock.now, Advance: s.advanceOplogs, AtCommit: s.atCommit, Lookup: s.Lookup, Excuse: s.excuse, UnplannedKeys: s.unplannedKeys,
 		AdvanceShards: func(ctx context.Context) error { _, err := s.note(ctx); return err },

@@ -27,8 +27,6 @@ type Database struct {
 	Tables map[string]*documents.Collection
 	// The fence is the document FenceID in the collection Control.
 	Control, FenceID string
-	// Shelf starts the names under which Tidemark keeps the collections that it finds on a restored standby.
-	Shelf string
 	// OwnSessions matches the ids of the sessions whose writes are left out.
 	OwnSessions bson.D
 	// SkippedFor is raised to each commit for which a change is left out, as side.Skipper has it.
