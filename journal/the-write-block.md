@@ -91,3 +91,9 @@ So it was after 14 switches that were given up because a replica set's primary w
 
 One case failed. With `setUserWriteBlockMode` revoked on a blocked standby, the cutover was refused as `no_write_block`, and offered `waive`.
 After that it was decided, and neither side was open until the right was granted again. A block that should be gone is now lifted before the switch begins, which fails while that is harmless.
+
+## Two things seen once
+
+A fresh sharded cluster was prepared with the block still off, and an insert was taken. The likely cause is the index builds that a new cluster runs on `config`, since any build put the block off. Builds in MongoDB's own databases, which the block spares, no longer do. It was not forced.
+
+Two of the tests that take turns on one cluster found that they did not have it to themselves, just after the test of neighbors had dropped its databases. Five more runs did not show it. Each now waits until the cluster is its own, and logs what else it lists.

@@ -39,7 +39,8 @@ const (
 )
 
 // indexBuilds matches what a block calls off. On shards that can take longer than a pause.
-var indexBuilds = doc("command.createIndexes", doc("$exists", true))
+// It spares the builds in MongoDB's own databases, which a new cluster makes by itself.
+var indexBuilds = doc("command.createIndexes", doc("$exists", true), "ns", doc("$not", bson.Regex{Pattern: `^(admin|config|local)\.`}))
 
 // writeBlock is what the state knows of the block.
 type writeBlock struct {

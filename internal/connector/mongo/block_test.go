@@ -2,10 +2,12 @@ package mongo
 
 import (
 	"crypto/rand"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -39,10 +41,22 @@ func runAlone(t *testing.T, tests map[string]func(*fixture)) {
 					f.run(f.admin, "dropAllUsersFromDatabase", 1)
 					f.ok(f.admin.Drop(f.ctx))
 				}()
+				f.ok(persist(f.ctx, f.hasClusterToItself)) // What the last test has dropped may still be listed.
 				test(f)
 			})
 		}
 	})
+}
+
+func (f *fixture) hasClusterToItself() error {
+	sole, err := f.side.sole(f.ctx, &state{})
+	if err != nil || sole {
+		return err
+	}
+	others, err := f.side.otherDatabases(f.ctx, &state{})
+	f.Logf("the cluster is not yet the test's own: it has %q (%v)", others, err)
+	time.Sleep(time.Second)
+	return errors.New("the cluster has other users")
 }
 
 func (f *fixture) setBlockByHand(on bool) {
