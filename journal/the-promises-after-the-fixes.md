@@ -41,6 +41,7 @@ One more run planted faults: a block on the live side, both gateways frozen for 
 
 **A silent secondary can stop a majority.** An earlier run had seen this once, "for a reason that is not known". In all three cases here the other secondary was copying from the silent one, and took up to 14 s to choose again.
 No write reaches a majority meanwhile, so a rollback is given up, and the roles cannot open again. `settings.chainingAllowed: false` has each secondary copy from the primary.
+Two later runs of 072710b3 had it, with 54,892 requests, 39 faults and 36 switches of 49. No answer was wrong, and three silent secondaries paused writes for at most 1.1 s.
 
 **A silent config secondary can stop a router.** The cutover itself paused writes for 0.6 s. A second later one router looked up the list of shards on the member that was cut off, and every call there waited 20 s for that lookup.
 The other router did the same 2 s later, when a shard's member changed its state. So it can happen with no Tidemark. But the first lookup began 4 ms after Tidemark opened a change stream, and with no Tidemark ten such openings caused ten lookups.
