@@ -59,4 +59,11 @@ It stands before each switch of the real pair's rig, in the wait for a change of
 
 **Left.** About 200 polls remain. Most wait for replay, a job or a gateway, which the barrier does not cover, and they fail only after a minute. So do the sleeps that wait for a gateway's marks.
 
-**A gap that was none.** In the first run of the whole suite, two tests of restored control disks could not `finish`. The old record asked for a part of PostgreSQL's log that the later one had searched and let go, and that went on record as a gap, but only if the slot had moved by then. Under such a record `finish` now lists that part as not checked, as it does its other checks.
+## The first whole runs
+
+| Run | Cores | Time | Load average | Failures |
+|---|---|---|---|---|
+| c19793e4, beside other work | 24 | 26.8 min | 40 to 225 | Seven tests. Four were the product's, two a test's file or list, and one raced a timeout of the workers. No switch was given up for want of a core |
+| 326acd08, on a quiet machine | 32 | 18.7 min | 21 to 87 | None |
+
+The weights were left as guessed. `test/realdb` holds over half of all the cores' time, and ends last.

@@ -40,3 +40,7 @@ The search asks for one event at a time, so that the server need not read on to 
 
 **Seen on the way.** `TestReplicaSetThatIsInitiatedAgainHaltsUntilARecopy` failed once on a loaded machine with `ReplicaSetNoPrimary, Servers: []`. The rig ran the set's only member as a standalone on its usual port, and a driver that sees that forgets the server for good.
 The rig now uses another port for that step. Tidemark does not make a new client in that state, so its nodes have to be restarted.
+
+**A gap that was none.** In the first run of the whole suite, two tests of restored control disks could not `finish`. The old record asked for a part of PostgreSQL's log that the later one had searched and let go, and that went on record as a gap, but only if the slot had moved by then. Under such a record `finish` now lists that part as not checked, as it does its other checks.
+
+**A record that was wanted.** Tidemark's own renaming of a restored standby's collection was at first left off the record, as a false alarm. But that collection holds documents which a closed side acknowledged, and the record is the only thing that makes the operator look, so it was put back.
