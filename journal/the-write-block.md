@@ -96,4 +96,8 @@ After that it was decided, and neither side was open until the right was granted
 
 A fresh sharded cluster was prepared with the block still off, and an insert was taken. The likely cause is the index builds that a new cluster runs on `config`, since any build put the block off. Builds in MongoDB's own databases, which the block spares, no longer do. It was not forced.
 
-Two of the tests that take turns on one cluster found that they did not have it to themselves, just after the test of neighbors had dropped its databases. Five more runs did not show it. Each now waits until the cluster is its own, and logs what else it lists.
+Two of the tests that take turns on one cluster found that they did not have it to themselves, just after the test of neighbors had dropped its databases. Five more runs did not show it. Making each wait until the cluster was its own did not help: in a later run a router went on listing a dropped database to the end. Why is not shown. In production such a listing counts as a neighbor, so the block is not used. Each test now has a cluster of its own.
+
+## A router's own wait for a config server
+
+One cutover beside a locked config secondary was refused with the router's bare timeout, "could not get updated shard list from config server", and no way on. Which command set that read off is not shown. The refusal now names the cause wherever in the readying it comes from. `TestRoutersOwnWaitForAConfigServerIsNamedOnce` holds the message that was seen; the race was not forced.

@@ -2,12 +2,10 @@ package mongo
 
 import (
 	"crypto/rand"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -32,31 +30,18 @@ func (f *fixture) granted() *fixture {
 
 // runAlone is runAll for tests that each need an otherwise empty cluster.
 func runAlone(t *testing.T, tests map[string]func(*fixture)) {
-	onEachTopology(t, func(t *testing.T, c *mongotest.Cluster) {
-		for name, test := range tests {
-			t.Run(name, func(t *testing.T) {
-				f := newFixture(t, c).granted()
-				defer func() {
-					f.setBlockByHand(false)
-					f.run(f.admin, "dropAllUsersFromDatabase", 1)
-					f.ok(f.admin.Drop(f.ctx))
-				}()
-				f.ok(persist(f.ctx, f.hasClusterToItself)) // What the last test has dropped may still be listed.
-				test(f)
-			})
-		}
-	})
-}
-
-func (f *fixture) hasClusterToItself() error {
-	sole, err := f.side.sole(f.ctx, &state{})
-	if err != nil || sole {
-		return err
+	t.Parallel()
+	for topology, o := range topologies {
+		t.Run(topology, func(t *testing.T) {
+			t.Parallel()
+			for name, test := range tests {
+				t.Run(name, func(t *testing.T) {
+					t.Parallel()
+					test(soleFixture(t, o))
+				})
+			}
+		})
 	}
-	others, err := f.side.otherDatabases(f.ctx, &state{})
-	f.Logf("the cluster is not yet the test's own: it has %q (%v)", others, err)
-	time.Sleep(time.Second)
-	return errors.New("the cluster has other users")
 }
 
 func (f *fixture) setBlockByHand(on bool) {

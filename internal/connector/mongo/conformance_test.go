@@ -14,10 +14,12 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
+var topologies = map[string]mongotest.Options{"ReplicaSet": {}, "Sharded": {Shards: 2}}
+
 // onEachTopology runs a test on a replica set and on a sharded cluster.
 func onEachTopology(t *testing.T, test func(*testing.T, *mongotest.Cluster)) {
 	t.Parallel()
-	for name, o := range map[string]mongotest.Options{"ReplicaSet": {}, "Sharded": {Shards: 2}} {
+	for name, o := range topologies {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, mongotest.New(t, o))

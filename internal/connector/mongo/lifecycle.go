@@ -166,6 +166,10 @@ func (s *Side) Rehearse(ctx context.Context) error {
 // ReadyToSeal restores the rules, makes the gateway's locks, raises the shutters, and turns post-images and validators on. That waits for every transaction on a
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
+	return blameStaleConfig(s.readyToSeal(ctx))
+}
+
+func (s *Side) readyToSeal(ctx context.Context) error {
 	v, err := s.currentView(ctx, scope{})
 	if err == nil {
 		err = s.shelveLeft(ctx)

@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -16,6 +17,8 @@ const (
 	catchUpTime = 5 * time.Second
 )
 
+var errStaleConfig = errors.New("a config server is behind, as when it is locked for a backup, and a switch needs each one that the routers ask. Let it catch up, or stop it")
+
 // refuseStaleConfig fails if a config secondary that the routers ask is behind. Without
 // the primary they would read the users' rights there, and a collMod waits for it. One that is down is asked by nobody.
 func (s *Side) refuseStaleConfig(ctx context.Context) error {
@@ -24,7 +27,7 @@ func (s *Side) refuseStaleConfig(ctx context.Context) error {
 	}
 	now, err := s.note(ctx)
 	if err != nil {
-		return err
+		return blameStaleConfig(err)
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
 	defer cancel()
@@ -32,7 +35,16 @@ func (s *Side) refuseStaleConfig(ctx context.Context) error {
 		return s.awaitConfig(ctx, now, readpref.SecondaryPreferred())
 	})
 	if mongo.IsTimeout(err) {
-		return fmt.Errorf("a config server is behind, as when it is locked for a backup, and a switch needs each one that the routers ask. Let it catch up, or stop it: %w", err)
+		return fmt.Errorf("%w: %w", errStaleConfig, err)
 	}
 	return err
+}
+
+// blameStaleConfig names the cause if a router ran out of time in a read of its own there, which any command may set off.
+func blameStaleConfig(err error) error {
+	refusal, ok := errors.AsType[mongo.ServerError](err)
+	if !ok || errors.Is(err, errStaleConfig) || !refusal.HasErrorMessage("from config server") || !refusal.HasErrorMessage("waiting for snapshot") {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errStaleConfig, err)
 }
