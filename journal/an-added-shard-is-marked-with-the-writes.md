@@ -30,6 +30,6 @@ A new roll used to get its first call 2 s after its making, and both twins were 
 
 **A side with no witness.** The leader passed a live side that has no bookmark, since the built-in stores have marks instead. A connector with neither is now refused when it is opened. The in-memory side of the tests does not come that way.
 
-**Tests.** `TestRestoredShardThatWasAddedAfterTheStartIsNoticed` has no leader from before each shard is added until after its restore. `TestSideThatCannotShowARestoreIsRefused`.
+**Tests.** `TestRestoredShardThatWasAddedAfterTheStartIsNoticed` has no leader from before each shard's backup until after its restore. `TestSideThatCannotShowARestoreIsRefused`.
 
-**The test raced the workers.** It paused the control nodes, and then added a shard, moved a collection and restarted a server for the backup. Workers stop after 4 s without a leader, so on a busy machine nothing replayed the write, and it failed twice. It now pauses them just before a backup under `fsync` with a lock, which takes no restart. It still waits for no call of the leader's after the backup.
+**The test raced the workers.** It paused the control nodes, and then added a shard, moved a collection and restarted a server for the backup. Workers stop after 4 s without a leader, so on a busy machine nothing replayed the write, and it failed twice. It now pauses them just before a backup under `fsync` with a lock, which takes no restart. It still waits for no call of the leader's after the backup. A review found that weaker, since the leader can now enroll the shard. `TestWorkerAloneGivesAnAddedShardItsWitness` covers the enrolling in `MarkWrites`; no test singles out that in `OpenLog`.

@@ -96,8 +96,10 @@ After that it was decided, and neither side was open until the right was granted
 
 A fresh sharded cluster was prepared with the block still off, and an insert was taken. The likely cause is the index builds that a new cluster runs on `config`, since any build put the block off. Builds in MongoDB's own databases, which the block spares, no longer do. It was not forced.
 
-Two of the tests that take turns on one cluster found that they did not have it to themselves, just after the test of neighbors had dropped its databases. Five more runs did not show it. Making each wait until the cluster was its own did not help: in a later run a router went on listing a dropped database to the end. Why is not shown. In production such a listing counts as a neighbor, so the block is not used. Each test now has a cluster of its own.
+Two of the tests that take turns on one cluster found that they did not have it to themselves, just after the test of neighbors had dropped its databases. Five more runs did not show it. Making each wait until the cluster was its own did not help, and a dropped database was blamed wrongly. In a later run one test failed in its setup, before it had arranged its cleanup, so its users stayed and the next rightly saw a neighbor. Each test now has a cluster of its own.
+
+That first failure is not explained: a fresh direct client could not select a running router within the 5 s of `answerTimeout`. It may be a fault of ours, and it can recur.
 
 ## A router's own wait for a config server
 
-One cutover beside a locked config secondary was refused with the router's bare timeout, "could not get updated shard list from config server", and no way on. Which command set that read off is not shown. The refusal now names the cause wherever in the readying it comes from. `TestRoutersOwnWaitForAConfigServerIsNamedOnce` holds the message that was seen; the race was not forced.
+One cutover beside a locked config secondary was refused with the router's bare timeout, "could not get updated shard list from config server", and no way on. Which command set that read off is not shown. The refusal now names the cause at any step of a cutover's readying, if it is the first server error reported. A rollback's readying does so only in its look at the config servers. `TestRoutersOwnWaitForAConfigServerIsNamedOnce` holds the message that was seen; the race was not forced.

@@ -73,3 +73,30 @@ func (f *fixture) risksUnlistedShards() bool {
 	f.ok(err)
 	return slices.ContainsFunc(risks, func(p side.Problem) bool { return p.Lost == "unlisted_shards" })
 }
+
+// The leader never calls the roll between the adding of the shard and its restore.
+func TestWorkerAloneGivesAnAddedShardItsWitness(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})
+	f := newFixture(t, c).live()
+	mark := func() error { return f.side.MarkWrites(f.ctx) }
+	f.ok(persist(f.ctx, mark))
+	f.ok(c.AddShard(f.ctx))
+	added := c.Sets[1].Members[0]
+	restart := func(meanwhile func() error) {
+		added.Kill()
+		f.ok(errors.Join(meanwhile(), added.Start(f.ctx)))
+		f.okay(c.Sets[1].Primary(f.ctx))
+	}
+	backup := t.TempDir() + "/data"
+	restart(func() error { return os.CopyFS(backup, os.DirFS(added.DataDir())) })
+	f.ok(persist(f.ctx, mark))
+	restart(func() error {
+		return errors.Join(os.RemoveAll(added.DataDir()), os.CopyFS(added.DataDir(), os.DirFS(backup)))
+	})
+	f.ok(persist(f.ctx, func() error {
+		err := f.side.CallRoll(f.ctx)
+		f.require(err != nil, "the restored shard passed the roll call")
+		return ignoringErr(err, side.ErrLostData)
+	}))
+}
