@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
@@ -34,8 +35,11 @@ var migrationPattern = regexp.MustCompile(`^[a-z0-9]{0,32}$`)
 // Side is one PostgreSQL database. It implements side.SourceStore.
 type Side struct {
 	closing standbyClosing
+	staged  atomic.Pointer[state.Stage]
 
+	// config has the embedded tables among its Tables, since the fence and the log cover them. roots has only those that it was given.
 	config side.Config
+	roots  []*record.Table
 	pools  *pools
 	state  state.State
 	slot   wal.Slot
@@ -44,8 +48,9 @@ type Side struct {
 	rehearsed, reclosed *memo[bool]
 	risked              *memo[[]side.Problem]
 
-	replayed   sync.Map // of *record.Table to *replayed
-	lockShares sync.Map // of a table's OID to its lockShare
+	readingRules chansync.Lock
+	replayed     sync.Map // of *record.Table to *replayed
+	lockShares   sync.Map // of a table's OID to its lockShare
 	// generations has the []generation of each *record.Table that has been tried.
 	generations sync.Map
 	crowded     atomic.Bool // whether the server has run out of room for locks
@@ -57,10 +62,9 @@ type Side struct {
 
 var (
 	_ side.SourceStore = (*Side)(nil)
+	_ side.Gatherer    = (*Side)(nil)
 	_ side.Vetter      = (*Side)(nil)
 	_ side.Keeper      = (*Side)(nil)
-	_ side.Releaser    = (*Side)(nil)
-	_ side.Evicter     = (*Side)(nil)
 )
 
 // Open connects to the database that a postgres:// or postgresql:// URL names.
@@ -68,12 +72,14 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	if !migrationPattern.MatchString(config.Migration) {
 		return nil, fmt.Errorf("the migration id %q is not up to 32 lower-case letters and digits", config.Migration)
 	}
+	roots := config.Tables
+	config.Tables = record.WithEmbedded(roots)
 	pools, err := openPools(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	s := &Side{
-		config: config, pools: pools, rowBytes: map[scanKind]int{},
+		config: config, roots: roots, pools: pools, rowBytes: map[scanKind]int{}, readingRules: chansync.NewLock(),
 		described: newMemo[description](), rehearsed: newMemo[bool](), reclosed: newMemo[bool](), risked: newMemo[[]side.Problem](),
 		state: state.State{Pool: pools.control, Migration: config.Migration},
 	}
@@ -106,10 +112,15 @@ func (s *Side) identify(ctx context.Context) error {
 }
 
 // Layout implements side.Store.
-func (s *Side) Layout() side.Layout { return side.Layout{Shards: 1, Lanes: lanes, KeyBounds: true} }
+func (s *Side) Layout() side.Layout {
+	return side.Layout{Shards: 1, Direct: true, BacklogOps: 1024, Lanes: lanes, KeyBounds: true, Projects: true}
+}
 
 // Close closes the connections, once the calls that use them have returned.
-func (s *Side) Close() { s.pools.close() }
+func (s *Side) Close() {
+	s.staged.Load().Drop()
+	s.pools.close()
+}
 
 // Describe implements side.Catalog. A migration calls it every few seconds, so it
 // is also where a table that has lost its key is taken out of the publication.
@@ -209,7 +220,7 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 	if err != nil {
 		return nil, err
 	}
-	source := wal.Source{Slot: s.slot, State: s.state, Standbys: s.pools.standbys, Tables: s.config.Tables, Relations: relations, Fetch: s.fetchWhole, Generate: s.generate}
+	source := wal.Source{Slot: s.slot, State: s.state, Standbys: s.pools.standbys, Tables: s.config.Tables, Relations: relations, Lookup: s.Lookup, Generate: s.generate}
 	log, err := wal.Open(ctx, source, request)
 	if err != nil {
 		return nil, err
@@ -227,7 +238,9 @@ func (s *Side) Fence(ctx context.Context, _ int) (side.Fence, error) { return s.
 
 // MoveFence implements side.Fencer.
 func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Position, error) {
-	end, err := s.state.MoveFence(ctx, to)
+	db := s.state
+	db.Staged = s.staged.Load()
+	end, err := db.MoveFence(ctx, to)
 	if err == nil && to.Step == side.Standby {
 		s.tryToNoteCounters(ctx)
 	}
@@ -255,5 +268,5 @@ func (s *Side) KeepFence(ctx context.Context) error {
 	})
 }
 
-// EndAbandoned implements side.Evicter.
+// EndAbandoned implements side.Keeper.
 func (s *Side) EndAbandoned(ctx context.Context) error { return s.state.EndAbandoned(ctx) }

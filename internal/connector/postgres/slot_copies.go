@@ -19,9 +19,7 @@ import (
 // standbyPatience is how long the standbys have to answer.
 const standbyPatience = 5 * time.Second
 
-var _ side.LogTender = (*Side)(nil)
-
-// TendLog implements side.LogTender.
+// TendLog implements side.Keeper.
 func (s *Side) TendLog(ctx context.Context) (outlook side.LogOutlook, err error) {
 	var promoted bool
 	err = s.pools.control.QueryRow(ctx, `

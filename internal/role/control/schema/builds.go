@@ -45,19 +45,15 @@ func (b *builder) round(ctx context.Context, now schedule.Situation) error {
 	defer stop()
 	go func() {
 		defer stop()
-		for retry.Sleep(ctx, buildInterval) == nil {
-			if b.outdated(now.State) {
-				return
-			}
-		}
+		_ = retry.Fixed(buildInterval).Until(ctx, func() (bool, error) { return b.outdated(now.State), nil })
 	}()
 
 	urgent, failure := b.relax(ctx, now)
 	queues := make([][]string, 1)
-	unsettled := now.State.Unsettled()
+	unfinished := now.State.Unfinished()
 	for _, name := range now.State.Unindexed {
 		switch {
-		case unsettled(name): // its documents may lack the fields
+		case unfinished(name): // its documents may lack the fields
 		case slices.Contains(urgent, name):
 			queues = append(queues, []string{name})
 		default:
@@ -83,7 +79,7 @@ func (b *builder) outdated(seen *plan.State) bool {
 	if latest.Generation != seen.Generation || (latest.Switch == nil) != (seen.Switch == nil) {
 		return true
 	}
-	was, is := seen.Unsettled(), latest.Unsettled()
+	was, is := seen.Unfinished(), latest.Unfinished()
 	return slices.ContainsFunc(seen.Unindexed, func(name string) bool { return was(name) != is(name) })
 }
 
