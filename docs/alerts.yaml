@@ -32,7 +32,7 @@ groups:
       - alert: TidemarkWrongVersion
         expr: max(delta(tidemark_wrong_versions[10m])) > 0
         labels: {severity: page}
-        annotations: {summary: "The closed side did not hold what replay wrote. tidemark verify names the keys."}
+        annotations: {summary: "The standby did not hold what replay wrote. tidemark verify names the keys."}
       - alert: TidemarkLogNearItsCap
         expr: max(tidemark_retained_log_bytes) > 0.5 * max(tidemark_max_retained_log_bytes) or max(tidemark_lag_seconds) > 0.5 * (max(tidemark_log_window_seconds) > 0)
         for: 1m

@@ -26,9 +26,6 @@ var asText = strings.NewReplacer("|", `\|`, "$", `\$`, "<", "&lt;", "*", `\*`)
 
 func flagTable(flags *pflag.FlagSet) (table string) {
 	flags.VisitAll(func(f *pflag.Flag) {
-		if f.Hidden {
-			return
-		}
 		value, usage := pflag.UnquoteUsage(f)
 		name := strings.TrimSpace("--" + f.Name + " " + value)
 		if f.Shorthand != "" {
@@ -56,7 +53,7 @@ func reference(command *cobra.Command) (text string) {
 	}
 	for _, child := range command.Commands() {
 		if child.Name() == "bench" || child.Name() == "load" {
-			text += fmt.Sprintf("\n## %s\n\n%s. See [benchmarks](internals/benchmarks.md), and `--help` for the flags.\n", child.Name(), child.Short)
+			text += fmt.Sprintf("\n## %s\n\n%s. See [benchmarks](benchmarks.md), and `--help` for the flags.\n", child.Name(), child.Short)
 		} else {
 			text += reference(child)
 		}

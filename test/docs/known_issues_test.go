@@ -16,7 +16,7 @@ var (
 
 func TestEveryExpectedFailureHasItsRowAndEveryRowItsTest(t *testing.T) {
 	var listed, expected []string
-	for _, match := range testName.FindAllStringSubmatch(read(t, root, "docs", "known-issues.md"), -1) {
+	for _, match := range testName.FindAllStringSubmatch(read(t, root, "docs", "known-issues.md")+read(t, root, "docs", "limits.md"), -1) {
 		listed = append(listed, match[1])
 	}
 	must(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
@@ -31,7 +31,7 @@ func TestEveryExpectedFailureHasItsRowAndEveryRowItsTest(t *testing.T) {
 	}))
 	for _, name := range expected {
 		if !slices.Contains(listed, name) {
-			t.Errorf("%s is expected to fail, and has no row in the known issues", name)
+			t.Errorf("%s is expected to fail, and has no row in the known issues or the limits", name)
 		}
 	}
 	for _, name := range listed {

@@ -34,7 +34,7 @@ func TestEveryControlNodeShowsThePageToABrowser(t *testing.T) {
 	if strings.Contains(browser.Load("https://"+s.Control[0]+"/?still"), "Who is live") {
 		t.Error("a browser with no certificate saw the page")
 	}
-	run(t, s.home, blockWith(t, "deployment.md", "sh", "pk12util"), "HOME="+browser.Home)
+	run(t, s.home, blockWith(t, "security.md", "sh", "pk12util"), "HOME="+browser.Home)
 	for _, address := range s.Control {
 		s.awaitText(address, "/", "switched to the target")
 		document := browser.Load("https://" + address + "/?still")
@@ -59,7 +59,7 @@ func TestPrometheusScrapesAndAlerts(t *testing.T) {
 	s.Start(s.file())
 	s.Ready()
 	s.Must("engine", "tamper", "--url", s.Target, "--table", "accounts", "--key", "[1]", "--delete")
-	config := regexp.MustCompile(`targets: .*`).ReplaceAllString(blockWith(t, "deployment.md", "yaml", "scrape_configs"), `targets: ["`+s.Control[0]+`"]`)
+	config := regexp.MustCompile(`targets: .*`).ReplaceAllString(blockWith(t, "monitoring.md", "yaml", "scrape_configs"), `targets: ["`+s.Control[0]+`"]`)
 	must(t, os.WriteFile(filepath.Join(s.home, "prometheus.yml"), []byte(config), 0o600))
 	must(t, os.WriteFile(filepath.Join(s.home, "alerts.yaml"), []byte(read(t, root, "docs", "alerts.yaml")), 0o600))
 	address := freeAddress(t)

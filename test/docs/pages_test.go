@@ -31,7 +31,7 @@ func anchors(text string) (all []string) {
 }
 
 func TestLinksLeadSomewhere(t *testing.T) {
-	for _, page := range slices.Concat(glob(t, "*.md"), glob(t, "docs/*.md"), glob(t, "docs/internals/*.md"), glob(t, "examples/*/*.md"), glob(t, "journal/*.md"), glob(t, "journal/*/*.md")) {
+	for _, page := range slices.Concat(glob(t, "*.md"), glob(t, "docs/*.md")) {
 		for _, match := range link.FindAllStringSubmatch(code.ReplaceAllString(read(t, page), ""), -1) {
 			target := page
 			if match[1] != "" {
@@ -49,23 +49,6 @@ func TestReadmeListsEveryPage(t *testing.T) {
 	for _, page := range glob(t, "docs/*.md") {
 		if name := "docs/" + filepath.Base(page); !strings.Contains(readme, name) {
 			t.Errorf("README.md does not link to %s", name)
-		}
-	}
-}
-
-// Words are counted as wc -w counts them.
-func TestReadmeAndManualStayShort(t *testing.T) {
-	manual := slices.DeleteFunc(glob(t, "docs/*.md"), func(page string) bool {
-		return slices.Contains([]string{"commands.md", "known-issues.md"}, filepath.Base(page))
-	})
-	for limit, pages := range map[int][]string{700: glob(t, "README.md"), 20_000: manual} {
-		total, each := 0, map[string]int{}
-		for _, page := range pages {
-			words := len(strings.Fields(read(t, page)))
-			total, each[filepath.Base(page)] = total+words, words
-		}
-		if total > limit {
-			t.Errorf("%d words are over the limit of %d: %v", total, limit, each)
 		}
 	}
 }

@@ -24,7 +24,7 @@ type secured struct {
 func upSecured(t *testing.T, flags ...string) secured {
 	t.Helper()
 	s := secured{t: t, home: t.TempDir()}
-	run(t, s.home, blockWith(t, "deployment.md", "sh", "tidemark credentials"))
+	run(t, s.home, blockWith(t, "security.md", "sh", "tidemark credentials"))
 	t.Setenv("TIDEMARK_CREDENTIALS", s.credentials(transport.Operator))
 	s.Cluster = clitest.Up(t, append(flags, "--allow-tamper", "--workers", "1", "--source-nodes", "1", "--target-shards", "1")...)
 	app, err := client.Dial(t.Context(), client.Config{Gateways: s.Gateways, TLS: s.network(transport.Application).TLS()})

@@ -126,16 +126,13 @@ func TestRollbackOpensASourceThatWasRestoredFromADump(t *testing.T) {
 
 func TestRollbackIsRefusedWhileARestoredTableHasLostItsGrants(t *testing.T) {
 	m := migrate(t, setup{schema: acct})
-	// The owner's rights are not lost, since the event triggers note them as the table is made.
-	m.asAdmin("CREATE USER clerk PASSWORD '"+pgtest.Password+"'", "GRANT SELECT ON acct TO clerk")
 	m.cutover()
 	m.dumpSource("--table", "acct")()
 	m.awaitHalt("acct")
 	m.cli.Must("recopy", "acct", "--reuse-fields")
 	m.awaitBlocker("was restored without the rights")
 	m.cli.Refused("was restored without the rights", "rollback")
-	m.sql("GRANT SELECT ON acct TO clerk")
+	m.sql("GRANT ALL ON acct TO " + pgtest.App)
 	m.rollback()
-	m.pg.MustExec(t, "clerk", "TABLE acct")
 	m.sql("UPDATE acct SET bal = bal + 1 WHERE id = 1")
 }

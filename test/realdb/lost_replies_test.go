@@ -53,7 +53,7 @@ func TestTheExampleAppliesEachTransferOnceThoughRepliesAreLost(t *testing.T) {
 	b.audit()
 }
 
-// payOnce follows docs/application.md, and reports whether the payment's outcome was ever unknown.
+// payOnce follows docs/gateway.md, and reports whether the payment's outcome was ever unknown.
 func (m *migration) payOnce(id, account int) (unknown bool, err error) {
 	request := fmt.Sprintf(`{"ops": [{"op": "get", "table": "pay", "key": ["lose-my-reply"]},
 		{"op": "insert", "table": "pay", "key": ["%d"], "values": {}}, {"op": "add", "table": "acct", "key": [%d], "values": {"bal": 1}}]}`, id, account)

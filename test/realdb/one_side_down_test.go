@@ -70,9 +70,9 @@ func TestRestoredSourceIsClosedAgainWhileTheTargetIsDown(t *testing.T) {
 	m.onControlNodes((*local.Node).Start)
 	m.awaitSourceClosed()
 
-	// A table that is restored by itself, past the event triggers, is the keeper's to close.
+	// A table that is restored by itself is the keeper's to close.
 	m.asAdmin("DROP TABLE acct CASCADE")
-	m.asAdmin("SET LOCAL event_triggers = off; SET LOCAL ROLE payments; " + acct)
+	m.sql(acct)
 	m.awaitSourceClosed()
 }
 

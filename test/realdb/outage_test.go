@@ -15,33 +15,28 @@ func TestRollbackAfterAnOutageThatOutlastsMongoDBsSnapshots(t *testing.T) {
 	b := m.openBank(m.pg.URL(pgtest.App))
 	m.start()
 	b.switchTo("target")
-
-	heal := killing(workers)(m)
-	b.awaitTransfers("target")
-	m.loseSnapshots()
-	heal()
-
-	b.switchTo("source")
-	b.audit()
-}
-
-// loseSnapshots returns once MongoDB can no longer show the accounts as they now are.
-func (m *migration) loseSnapshots() {
 	keepSnapshots := func(seconds int32) {
 		for _, set := range m.mongo.Sets {
-			_, err := set.Members[0].Run(m.Context(), bson.D{{Key: "setParameter", Value: 1}, {Key: "minSnapshotHistoryWindowInSeconds", Value: seconds}})
+			_, err := set.Members[0].Run(t.Context(), bson.D{{Key: "setParameter", Value: 1}, {Key: "minSnapshotHistoryWindowInSeconds", Value: seconds}})
 			m.ok(err)
 		}
 	}
+
+	heal := killing(workers)(m)
+	b.awaitTransfers("target")
 	var stopped struct {
 		At bson.Timestamp `bson:"operationTime"`
 	}
-	m.ok(m.admin.RunCommand(m.Context(), bson.M{"find": "accounts"}).Decode(&stopped))
+	m.ok(m.admin.RunCommand(t.Context(), bson.M{"find": "accounts"}).Decode(&stopped))
 	keepSnapshots(1)
 	clitest.Eventually(m, "MongoDB to let go of the snapshot", func() bool {
-		return m.admin.RunCommand(m.Context(), bson.D{
+		return m.admin.RunCommand(t.Context(), bson.D{
 			{Key: "find", Value: "accounts"}, {Key: "readConcern", Value: bson.M{"level": "snapshot", "atClusterTime": stopped.At}},
 		}).Err() != nil
 	})
 	keepSnapshots(300)
+	heal()
+
+	b.switchTo("source")
+	b.audit()
 }

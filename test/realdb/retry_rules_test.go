@@ -50,7 +50,7 @@ func TestNoErrorThatTheManualCallsNotAppliedFollowsAnAppliedWrite(t *testing.T) 
 	if failure, ok := errors.AsType[mongo.ServerError](retried); !ok || !failure.HasErrorCode(unauthorized) {
 		t.Fatalf("a write that the driver sent again gave %v, want Unauthorized", retried)
 	}
-	manual, err := os.ReadFile("../../docs/application.md")
+	manual, err := os.ReadFile("../../docs/mongodb.md")
 	m.ok(err)
 	// The table's last column is for a driver's defaults.
 	if row := regexp.MustCompile("(?m)^\\| `Unauthorized` .*").Find(manual); !regexp.MustCompile(`\| Unknown \|$`).Match(row) {

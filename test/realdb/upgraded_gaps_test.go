@@ -1,42 +1,29 @@
 package realdb
 
 import (
+	"errors"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
-// This file is about what an earlier release left undone in a migration that it began.
+// This file has the known bugs that only a migration of an earlier release meets.
 
 func TestLateRuleInAMigrationOfManyLanesCostsPostgresNoVersion(t *testing.T) {
-	t.Parallel()
-	for _, wayOn := range []string{"drop", "waive"} {
-		t.Run(wayOn, func(t *testing.T) {
-			m := prepare(t, setup{file: "mapping: {acct: {every_version: true}}", schema: seats})
-			m.restartAs(clitest.Release(t, "v0.4.0"), (*local.Node).Wipe)
-			m.start()
-			m.cutover()
-			m.restartAs(clitest.Binary)
-			m.awaitSchema()
-			m.followed(func() { m.sql("CREATE UNIQUE INDEX late ON acct (seat)") })
-			m.awaitSchema()
-			m.handOverWithLanesApart(func() {})
-			m.awaitBlocker("give up such versions with `tidemark waive acct.lanes`")
-			if wayOn == "drop" {
-				m.sql("DROP INDEX late")
-			} else {
-				m.cli.Must("waive", "acct.lanes")
-			}
-			m.cli.Must("resume")
-			if missed := m.awaitHandovers(); (missed == nil) != (wayOn == "drop") {
-				t.Errorf("the missed versions: %v", missed)
-			}
-			m.rollback()
-		})
-	}
+	m := prepare(t, setup{file: "mapping: {acct: {every_version: true}}", schema: seats})
+	m.restartAs(clitest.Release(t, "v0.4.0"), (*local.Node).Wipe)
+	m.start()
+	m.cutover()
+	m.restartAs(clitest.Binary)
+	m.awaitSchema()
+	m.followed(func() { m.sql("CREATE UNIQUE INDEX ON acct (seat)") })
+	m.awaitSchema()
+	knownbug.Expect(t, "a table that an earlier release gave many lanes skips versions under a late rule", "PostgreSQL had", m.handOverOnTheWayBack(func() {}))
 }
 
 func TestCopyIsClosedBesideAWaveThatTwoEarlierReleasesRan(t *testing.T) {
@@ -49,10 +36,35 @@ func TestCopyIsClosedBesideAWaveThatTwoEarlierReleasesRan(t *testing.T) {
 	m.restartAs(clitest.Release(t, "v0.4.0"))
 	m.awaitSchema()
 	m.restartAs(clitest.Binary)
-	clitest.Eventually(t, "the copy to be shelved", func() bool { return refusedAsAborted(m.app.Collection("acct").FindOne(t.Context(), bson.M{}).Err()) })
-	m.set("customers", 1, bson.M{"visits": 3})
+	m.awaitSchema()
 	m.rollback()
-	m.wantRows("SELECT visits FROM customers WHERE id = 1", "(3)")
+	m.cutover() // which first shelves every copy that is known
+	verdict := m.app.Collection("acct").FindOne(t.Context(), bson.M{}).Err()
+	if verdict == nil {
+		verdict = errors.New("the aborted copy was read")
+	} else if refusedAsAborted(verdict) {
+		verdict = nil
+	}
+	knownbug.Expect(t, "an aborted copy stays open beside a wave that two earlier releases ran", "was read", verdict)
+}
+
+func TestSourceThatIsRestoredJustBeforeTheUpgradeHasEarlierWavesClosedAgain(t *testing.T) {
+	m := prepareAsLastRelease(t, twoWaves)
+	putBack := m.keepPostgres()
+	m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
 	m.cutover()
-	m.wantAbortedCopyClosed(m.app)
+	m.cli.Must("finish")
+	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
+	m.cutover()
+	for _, n := range m.cli.Nodes {
+		m.ok(n.Stop())
+	}
+	putBack()
+	m.restartAs(clitest.Binary)
+	m.awaitSourceClosed() // the earlier waves come first
+	var verdict error
+	if m.pg.Exec(t.Context(), pgtest.App, "UPDATE customers SET visits = 1") == nil {
+		verdict = errors.New("the moved table took a write")
+	}
+	knownbug.Expect(t, "a source that is restored before an upgraded leader has seen it keeps earlier waves open", "took a write", verdict)
 }

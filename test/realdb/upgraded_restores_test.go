@@ -51,27 +51,8 @@ func TestRestoreToAfterTheChangesThatTheLastReleaseFollowedIsTaken(t *testing.T)
 }
 
 func TestRestoredSourceHasTheWavesOfTheLastReleaseClosedAgain(t *testing.T) {
-	restoreAcrossOldWaves(t, []string{"before the waves", "within the first wave", "within an aborted try"}, func(m *migration, putBack func()) {
-		m.restartAs(clitest.Binary)
-		clitest.Eventually(m.T, "the plan to be completed", func() bool { return strings.Contains(m.cli.Must("history"), "read the earlier migrations") })
-		putBack()
-	})
-}
-
-func TestSourceThatIsRestoredJustBeforeTheUpgradeHasEarlierWavesClosedAgain(t *testing.T) {
-	restoreAcrossOldWaves(t, []string{"before the waves", "within the first wave", "after the first cutover"}, func(m *migration, putBack func()) {
-		for _, n := range m.cli.Nodes {
-			m.ok(n.Stop())
-		}
-		putBack()
-		m.restartAs(clitest.Binary)
-	})
-}
-
-// restoreAcrossOldWaves has v0.3.0 cut a second wave over, upgrades it with each of some backups put back, and rolls back.
-func restoreAcrossOldWaves(t *testing.T, backups []string, upgrade func(m *migration, putBack func())) {
 	t.Parallel()
-	for _, backup := range backups {
+	for _, backup := range []string{"before the waves", "within the first wave", "within an aborted try"} {
 		t.Run(backup, func(t *testing.T) {
 			m := prepareAsLastRelease(t, twoWaves)
 			var putBack func()
@@ -85,7 +66,6 @@ func restoreAcrossOldWaves(t *testing.T, backups []string, upgrade func(m *migra
 			m.cli.Ready()
 			keep("within the first wave")
 			m.cutover()
-			keep("after the first cutover")
 			m.cli.Must("finish")
 			if backup == "within an aborted try" {
 				m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
@@ -95,7 +75,9 @@ func restoreAcrossOldWaves(t *testing.T, backups []string, upgrade func(m *migra
 			m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
 			m.cutover()
 			m.set("acct", 1, bson.M{"bal": 500})
-			upgrade(m, putBack)
+			m.restartAs(clitest.Binary)
+			clitest.Eventually(t, "the plan to be completed", func() bool { return strings.Contains(m.cli.Must("history"), "read the earlier migrations") })
+			putBack()
 			m.awaitSourceClosed() // the earlier waves come first
 			if m.pg.Exec(t.Context(), pgtest.App, "UPDATE customers SET visits = 1") == nil {
 				t.Error("the moved table took a write")

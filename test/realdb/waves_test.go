@@ -76,7 +76,7 @@ func TestASecondWaveLeavesTheFirstOneLive(t *testing.T) {
 
 var errNotLive = errors.New("MongoDB is not live")
 
-// addIfLive adds 1 to an account with a plain driver, and checks the fence itself, as docs/application.md shows.
+// addIfLive adds 1 to an account with a plain driver, and checks the fence itself, as docs/mongodb.md shows.
 func (m *migration) addIfLive(ctx context.Context, id int) error {
 	control := m.app.Collection("_tidemark")
 	return m.app.Client().UseSession(ctx, func(ctx context.Context) error {

@@ -27,7 +27,7 @@ func calm(t *testing.T, script func(*operator)) {
 func calmToItsEnd(t *testing.T, script func(*operator)) {
 	t.Parallel()
 	s := settings{workers: 2, options: map[side.Role]memside.Options{
-		side.Source: {Role: side.Source, Sliced: true, Reject: rejects(side.Source)}, side.Target: {Role: side.Target, Shards: 2, Reject: rejects(side.Target)},
+		side.Source: {Role: side.Source, Sliced: true}, side.Target: {Role: side.Target, Shards: 2, Reject: rejects(side.Target)},
 	}}
 	w := playScript(t, 1, s, func(o *operator) {
 		o.sleep(time.Second)
@@ -44,7 +44,7 @@ func (o *operator) startAndGetReady() {
 }
 
 func buildsIndexes(m message) bool {
-	return m.method == "MoveGates" && strings.HasSuffix(m.detail, " 4 false}")
+	return m.method == "MoveGates" && strings.HasSuffix(m.detail, " 4}")
 }
 
 // The oracle objects if a shard is copied again.
@@ -93,7 +93,7 @@ func TestVerifyCoversATableThatWasRewrittenAMomentAgo(t *testing.T) {
 	calm(t, func(o *operator) {
 		o.startAndGetReady()
 		(&storm{world: o.world, dice: o.dice}).rewriteTable()
-		if report, err := command(o, api.Verify, api.VerifyRequest{}); err != nil || report.Drift == 0 && len(o.coldWrong(side.Target)) > 0 {
+		if report, err := command(o, api.Verify, api.VerifyRequest{}); err != nil || report.Drift == 0 && o.coldWrong(side.Target) != nil {
 			t.Errorf("verify finds no drift, and the target has %v wrong (%v)", o.coldWrong(side.Target), err)
 		}
 	})

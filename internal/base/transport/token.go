@@ -21,7 +21,7 @@ const (
 	TokenVariable = "TIDEMARK_TOKEN"
 	// ClearVariable can be set to have a process send the token to a server that has not proved that it knows it. That lets it call
 	// through an HTTP proxy, or call nodes of v0.4.0. It is off because whoever takes a dead node's port would learn
-	// the token. See journal/bugs/a-node-with-no-token.md.
+	// the token. See journal/a-node-with-no-token.md.
 	ClearVariable = "TIDEMARK_TOKEN_IN_CLEAR"
 )
 

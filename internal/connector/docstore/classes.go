@@ -34,7 +34,7 @@ const blockedPause = 2 * time.Millisecond
 
 // On a store of fewShards or fewer, the sequencer takes every small transaction that spans shards. On a larger one it takes
 // only those with hot keys on several shards, since each of its groups calls every shard that it touches, and is as
-// slow as the slowest. See journal/decisions/transfers-in-one-round.md.
+// slow as the slowest. See journal/transfers-in-one-round.md.
 const (
 	fewShards  = 15
 	smallOps   = 64

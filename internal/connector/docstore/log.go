@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -42,9 +41,7 @@ type changeLog struct {
 	items   []wire.Item
 
 	stop    context.CancelFunc
-	running sync.WaitGroup
-	// fenced is raised when the log reaches a fence record.
-	fenced chansync.Signal
+	stopped chan struct{}
 
 	mu sync.Mutex
 	// No reader needs the log up to releasable. This one has seen nothing in it after newest.
@@ -53,15 +50,13 @@ type changeLog struct {
 
 // OpenLog opens a shard's change log. Any number of readers may do so.
 func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, error) {
-	l := &changeLog{side: s, request: request, newest: request.After, fenced: chansync.NewSignal()}
+	l := &changeLog{side: s, request: request, newest: request.After, stopped: make(chan struct{})}
 	var err error
 	if l.first, err = l.fetch(ctx, false); err != nil {
 		return nil, err
 	}
 	ctx, l.stop = context.WithCancel(context.WithoutCancel(ctx))
-	if l.running.Go(func() { l.sendReleases(ctx) }); request.Stamps != nil {
-		l.running.Go(func() { l.keepTicking(ctx) })
-	}
+	go l.sendReleases(ctx)
 	return l, nil
 }
 
@@ -78,10 +73,7 @@ func (l *changeLog) Next(ctx context.Context) (batch side.LogBatch, err error) {
 			return batch, err
 		}
 	}
-	batch = side.LogBatch{Through: wire.Position(reply.Through), Urgent: reply.Urgent, Horizon: side.Stamp(reply.Horizon)}
-	if reply.Urgent {
-		l.fenced.Raise()
-	}
+	batch = side.LogBatch{Through: wire.Position(reply.Through), Urgent: reply.Urgent}
 	for _, run := range reply.Runs {
 		if err := l.decode(run, &batch); err != nil {
 			return side.LogBatch{}, err
@@ -100,11 +92,7 @@ func (l *changeLog) decode(run *pb.ChangesReply_Run, batch *side.LogBatch) (err 
 		return err
 	}
 	rows := newRowReader(len(run.Items))
-	var heading wire.Heading
 	for i, item := range l.items {
-		if next, heads := item.Heading(); heads && l.request.Stamps != nil {
-			heading, batch.Horizon = next, max(batch.Horizon, side.Stamp(next.Horizon))
-		}
 		t := l.side.byCollection[string(item.Collection)]
 		if t == nil {
 			continue
@@ -115,7 +103,7 @@ func (l *changeLog) decode(run *pb.ChangesReply_Run, batch *side.LogBatch) (err 
 		}
 		entry := rows.entry(t, item.Key, item.Body)
 		change := side.Change{Kind: side.Put, Table: t.Table, Key: item.Key, Row: entry.Row, Position: position, Problem: entry.Problem}
-		if change.Stamp, change.Txn = side.Stamp(heading.Stamp), heading.Txn; entry.Problem != "" {
+		if entry.Problem != "" {
 			change.Kind, change.Stored = side.Unfit, mapping.DocumentJSON(item.Body)
 		} else if entry.Row == nil {
 			change.Kind = side.Delete
@@ -134,6 +122,7 @@ func (l *changeLog) Release(p side.Position) {
 // sendReleases is silent while there is nothing to remove, since a release is
 // itself a command, and moves the log on.
 func (l *changeLog) sendReleases(ctx context.Context) {
+	defer close(l.stopped)
 	var released side.Position
 	for retry.Sleep(ctx, releaseInterval) == nil {
 		l.mu.Lock()
@@ -153,7 +142,7 @@ func (l *changeLog) sendReleases(ctx context.Context) {
 
 func (l *changeLog) Close() {
 	l.stop()
-	l.running.Wait()
+	<-l.stopped
 }
 
 // DropLog releases a shard's change log up to its head.

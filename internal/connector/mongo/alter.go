@@ -18,27 +18,27 @@ const (
 // alter runs commands that need some collections to themselves. MongoDB has such a command wait for every
 // open transaction there, and every later call wait behind it. So on a live side this first sits out the
 // application's transactions.
-func (d *database) alter(ctx context.Context, collections []string, commands func() error) error {
-	v, err := d.viewOf(ctx, scope{})
+func (s *Side) alter(ctx context.Context, collections []string, commands func() error) error {
+	v, err := s.viewOf(ctx, scope{})
 	if err == nil && v.Step == side.Live {
-		err = d.awaitQuiet(ctx, collections)
+		err = s.awaitQuiet(ctx, collections)
 	}
 	if err != nil {
 		return err
 	}
-	return d.unblocked(ctx, abandonedAfter, commands)
+	return s.unblocked(ctx, abandonedAfter, commands)
 }
 
 // modify is alter for a collMod of each collection, which MongoDB does not run during an index build.
-func (d *database) modify(ctx context.Context, collections []string, collMod func(ctx context.Context, collection string) error) error {
+func (s *Side) modify(ctx context.Context, collections []string, collMod func(ctx context.Context, collection string) error) error {
 	if len(collections) == 0 {
 		return nil
 	}
-	if err := inParallel(ctx, collections, d.refuseOthersBuild); err != nil {
+	if err := inParallel(ctx, collections, s.refuseOthersBuild); err != nil {
 		return err
 	}
-	return d.alter(ctx, collections, func() error {
-		if err := d.callOffBuilds(ctx, collections...); err != nil {
+	return s.alter(ctx, collections, func() error {
+		if err := s.callOffBuilds(ctx, collections...); err != nil {
 			return err
 		}
 		return inParallel(ctx, collections, collMod)
@@ -46,21 +46,21 @@ func (d *database) modify(ctx context.Context, collections []string, collMod fun
 }
 
 // awaitQuiet returns once the others' open transactions have ended, or a probe has shown that none of them is on these collections.
-func (d *database) awaitQuiet(ctx context.Context, collections []string) error {
+func (s *Side) awaitQuiet(ctx context.Context, collections []string) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	quiet := make(chan error, 2)
 	go func() {
 		began := time.Now()
-		err := d.awaitOthersTransactions(ctx)
+		err := s.awaitOthersTransactions(ctx)
 		if err == nil && time.Since(began) > abandonedAfter { // another long one may have begun meanwhile
-			err = d.awaitOthersTransactions(ctx)
+			err = s.awaitOthersTransactions(ctx)
 		}
 		quiet <- err
 	}()
 	go func() {
 		for retry.Sleep(ctx, probePause) == nil {
-			if call.Probe(ctx, d.db, collections, probeTime) == nil {
+			if call.Probe(ctx, s.db, collections, probeTime) == nil {
 				quiet <- nil
 				return
 			}
@@ -70,6 +70,6 @@ func (d *database) awaitQuiet(ctx context.Context, collections []string) error {
 }
 
 // awaitOthersTransactions waits for those of every database, since MongoDB does not list what one has locked.
-func (d *database) awaitOthersTransactions(ctx context.Context) error {
-	return call.Await(ctx, d.admin, doc("transaction", doc("$exists", true), "$nor", []any{d.sessions.Open()}))
+func (s *Side) awaitOthersTransactions(ctx context.Context) error {
+	return call.Await(ctx, s.admin, doc("transaction", doc("$exists", true), "$nor", []any{s.sessions.Open()}))
 }

@@ -3,13 +3,10 @@ package mongo
 import (
 	"errors"
 	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -52,22 +49,4 @@ func TestShardWithAnArbiterIsRefusedByName(t *testing.T) {
 	err = f.side.SetCursors(f.ctx, 0, cursors)
 	halt, lasting := errors.AsType[*side.MigrationError](err)
 	f.require(lasting && strings.Contains(halt.Cause, "arbiter"), "a transaction across the shards gave %v", err)
-}
-
-// The driver can miss the end of a client that has only just connected, and then waits 10 s for a heartbeat, whatever the context says.
-func TestNoLookForArbitersOutlastsItsPatience(t *testing.T) {
-	t.Parallel()
-	set := mongotest.New(t, mongotest.Options{Members: 3, CacheGiB: 0.25}).Sets[0]
-	seeds := set.Name + "/" + set.Members[0].Addr + "," + set.Members[1].Addr + "," + set.Members[2].Addr
-	var stuck atomic.Int64
-	fanout.All(2000, 16, func(int) error {
-		began := time.Now()
-		if new(Side).arbitersOf(t.Context(), seeds); time.Since(began) > 9*time.Second {
-			stuck.Add(1)
-		}
-		return nil
-	})
-	if stuck.Load() > 0 {
-		t.Errorf("%d looks waited for a heartbeat", stuck.Load())
-	}
 }

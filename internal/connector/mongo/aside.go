@@ -34,7 +34,7 @@ func asideRecords(collection string, document bson.Raw) (records []bson.D) {
 	return records
 }
 
-// SetAside implements side.Schemaless.
+// SetAside implements side.SetAsider.
 func (s *Side) SetAside(ctx context.Context, t *record.Table, keys []record.Key, instead func(context.Context) ([]side.Entry, error)) (string, error) {
 	c := s.collectionOf(t)
 	read := func(ctx context.Context) (map[string]bson.Raw, error) {
@@ -86,10 +86,7 @@ func (s *Side) SetAside(ctx context.Context, t *record.Table, keys []record.Key,
 					writes.Put(c.Collection, entry.Key, entry.Row)
 				}
 			}
-			if err := writes.Send(ctx, s.sharded()); err != nil {
-				return err
-			}
-			return c.claimFor(ctx, entries)
+			return writes.Send(ctx, s.sharded())
 		},
 	})
 	return "the collection " + asideCollection, err

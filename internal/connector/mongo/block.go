@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
@@ -20,7 +18,6 @@ import (
 // the administrators. It covers the whole cluster, so it takes the shutters' place only where the migration has that to itself.
 //
 // It is set after the roles have closed and lifted before they open, so whoever obeys those never meets it.
-// It stays until a cutover is decided, and calls off any index build in its way.
 // Its command takes no condition. So each one is counted in the state before it is sent, its sender looks at the
 // fence again afterwards, and the leader keeps looking for as long as one is unanswered.
 
@@ -31,8 +28,6 @@ const (
 	// blockTime is how long a replica set works on one command, or an opening waits behind routers, and
 	// blockRound how long a keeper waits for it.
 	blockTime, blockRound = 2 * time.Second, 3 * time.Second
-	// lastCall is the least time in which a freeze sets the block, and its switch is then decided.
-	lastCall = 300 * time.Millisecond
 	// reliftInterval is how often the shards of a live side are told again. One that is restored alone brings its old block back.
 	reliftInterval = time.Minute
 
@@ -42,6 +37,10 @@ const (
 	// codeUnderWay says that the shards are still carrying out the opposite command, which cannot be called off.
 	codeUnderWay = 117
 )
+
+// indexBuilds matches what a block calls off. On shards that can take longer than a pause.
+// It spares the builds in MongoDB's own databases, which a new cluster makes by itself.
+var indexBuilds = doc("command.createIndexes", doc("$exists", true), "ns", doc("$not", bson.Regex{Pattern: `^(admin|config|local)\.`}))
 
 // writeBlock is what the state knows of the block.
 type writeBlock struct {
@@ -57,6 +56,10 @@ type writeBlock struct {
 // ours reports whether a block of Tidemark's may be on, or on its way. Any other is left alone.
 func (b writeBlock) ours() bool { return b.Sent > b.Lifted }
 
+// liftsAtSeal reports whether the block goes while a cutover can still be given up. Lifting it needs every shard, and
+// a plain driver under `fence: gateway` goes by the stored fence, which moves before the opening.
+func (s *Side) liftsAtSeal() bool { return s.sharded() || s.config.GatewayFence }
+
 func (st *state) wantsBlock() bool { return st.Block.Sole && !st.Ended && st.Step != side.Live }
 
 type blockRecord struct {
@@ -71,86 +74,84 @@ func (r blockRecord) reasoned() bool {
 	return number != 0 || text != "" && text != "Unspecified"
 }
 
-func (f *fence) readBlock(ctx context.Context) (r blockRecord, err error) {
-	err = f.client.Database("config").Collection(blockRecords).FindOne(ctx, doc()).Decode(&r)
+func (s *Side) readBlock(ctx context.Context) (r blockRecord, err error) {
+	err = s.client.Database("config").Collection(blockRecords).FindOne(ctx, doc()).Decode(&r)
 	return r, ignoringErr(err, mongo.ErrNoDocuments)
 }
 
 // keepBlock has the block follow the fence of a side that is in no switch, and the cluster's other users.
-func (f *fence) keepBlock(ctx context.Context, st *state) error {
+func (s *Side) keepBlock(ctx context.Context, st *state) error {
 	ctx, cancel := context.WithTimeout(ctx, blockRound)
 	defer cancel()
-	return f.fitBlock(ctx, st)
+	return s.fitBlock(ctx, st)
 }
 
-func (f *fence) fitBlock(ctx context.Context, st *state) (err error) {
+func (s *Side) fitBlock(ctx context.Context, st *state) (err error) {
 	switch st.Step {
 	case side.Live:
-		return f.keepLifted(ctx, st)
+		return s.keepLifted(ctx, st)
 	case side.Standby:
-		if st, err = f.noteNeighbors(ctx, st); err != nil {
+		if st, err = s.noteNeighbors(ctx, st); err != nil {
 			return err
 		}
 	default:
 		return nil
 	}
 	if !st.wantsBlock() {
-		return f.unblock(ctx, st)
+		return s.unblock(ctx, st)
 	}
-	r, err := f.readBlock(ctx)
+	r, err := s.readBlock(ctx)
 	switch {
 	case err != nil || r.On && (st.Block.ours() || r.reasoned()):
 		return err
 	case r.On: // The state has been restored, or dropped, without it.
-		return f.countBlock(ctx, st, 1)
+		return s.countBlock(ctx, st, 1)
 	}
-	if f.config.GatewayFence { // Nobody can end a transaction in the way.
-		if found, err := call.Commands(ctx, f.admin, false, openFor(lockTime)); err != nil || len(found) > 0 {
-			return err
-		}
+	obstacles := bson.A{indexBuilds}
+	if s.config.GatewayFence { // Nobody can end a transaction in the way.
+		obstacles = append(obstacles, openFor(lockTime))
 	}
-	return f.block(ctx, st)
+	if found, err := call.Commands(ctx, s.admin, false, doc("$or", obstacles)); err != nil || len(found) > 0 {
+		return err
+	}
+	return s.block(ctx, st)
 }
 
 func openFor(d time.Duration) bson.D {
 	return doc("transaction.timeOpenMicros", doc("$gte", d.Microseconds()))
 }
 
-func (f *fence) keepLifted(ctx context.Context, st *state) error {
-	due := f.sharded() && !f.readied(st) && time.Since(time.Unix(f.relifted.Load(), 0)) > reliftInterval
+func (s *Side) keepLifted(ctx context.Context, st *state) error {
+	due := s.sharded() && !s.readied(st) && time.Since(time.Unix(s.relifted.Load(), 0)) > reliftInterval
 	if st.Block.Sent == 0 || !st.Block.ours() && !due {
 		return nil
 	}
-	if r, err := f.readBlock(ctx); err != nil || r.On && !st.Block.ours() || !r.On && !due && st.Block.Lifted == st.Block.Answered {
+	if r, err := s.readBlock(ctx); err != nil || r.On && !st.Block.ours() || !r.On && !due && st.Block.Lifted == st.Block.Answered {
 		return err
 	}
-	f.relifted.Store(time.Now().Unix())
-	return f.lift(ctx, st.fence())
+	s.relifted.Store(time.Now().Unix())
+	return s.lift(ctx, st.fence())
 }
 
-// blockInPause completes a freeze, but for a hasty one: a block that meets a dying shard sticks, and would outlast an attempt that is given up.
-func (f *fence) blockInPause(ctx context.Context, st *state) error {
-	if !st.wantsBlock() || side.Hasty(ctx) {
+// blockInPause completes a freeze.
+func (s *Side) blockInPause(ctx context.Context, st *state) error {
+	if !st.wantsBlock() {
 		return nil
-	}
-	if deadline, ok := ctx.Deadline(); ok && f.sharded() && time.Until(deadline) < lastCall { // The reopening would wait for it, and then for its lifting.
-		<-ctx.Done()
-		return fmt.Errorf("no time is left to set MongoDB's write block: %w", ctx.Err())
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan error, 1)
 	go func() {
-		r, err := f.readBlock(ctx)
+		r, err := s.readBlock(ctx)
 		if err == nil && !r.On {
-			err = f.block(ctx, st)
+			err = s.block(ctx, st)
 		}
 		done <- err
 	}()
 	for {
 		select {
 		case err := <-done:
-			if f.config.GatewayFence { // The keeper sets it once the transaction in its way has ended.
+			if s.config.GatewayFence { // The keeper sets it once the transaction in its way has ended.
 				return ignoring(err, codeOutOfTime)
 			}
 			return ignoring(err, codeUnderWay)
@@ -158,33 +159,33 @@ func (f *fence) blockInPause(ctx context.Context, st *state) error {
 		}
 		// No rollback waits for an earlier command, which a frozen server may hold. Nor for config servers
 		// that are silent: they make no user, and a rollback that was given up could not open the side.
-		if f.sharded() && (st.Block.Sent > st.Block.Answered || f.configIsSilent(ctx)) {
+		if s.sharded() && (st.Block.Sent > st.Block.Answered || s.configIsSilent(ctx)) {
 			return ctx.Err()
 		}
 	}
 }
 
-func (f *fence) configIsSilent(ctx context.Context) bool {
+func (s *Side) configIsSilent(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, usersTime)
 	defer cancel()
-	_, err := f.readBlock(ctx)
+	_, err := s.readBlock(ctx)
 	return err != nil
 }
 
 // awaitPrimaries comes before each command. The config servers wait for a shard's primary that has frozen until it wakes, whoever has been elected meanwhile.
-func (f *fence) awaitPrimaries(ctx context.Context) error {
-	if !f.sharded() {
+func (s *Side) awaitPrimaries(ctx context.Context) error {
+	if !s.sharded() {
 		return ctx.Err()
 	}
-	_, err := call.Hedged(ctx, f.note)
+	_, err := call.Hedged(ctx, s.note)
 	return err
 }
 
 // countBlock records one more command, if the fence still stands as a state has it.
-func (f *fence) countBlock(ctx context.Context, st *state, answered int64) error {
-	_, err := f.changeState(ctx, func(now *state) error {
+func (s *Side) countBlock(ctx context.Context, st *state, answered int64) error {
+	_, err := s.changeState(ctx, func(now *state) error {
 		now.Block.Sent, now.Block.Answered = now.Block.Sent+1, now.Block.Answered+answered
-		if err := now.at(f.config.Migration, st.fence()); err != nil || now.Block.Sole {
+		if err := now.at(s.config.Migration, st.fence()); err != nil || now.Block.Sole {
 			return err
 		}
 		return errors.New("the cluster has just got other users")
@@ -193,13 +194,13 @@ func (f *fence) countBlock(ctx context.Context, st *state, answered int64) error
 }
 
 // block sets the block. That goes on to its end when ctx ends, since only an answer shows that the command cannot come late.
-func (f *fence) block(ctx context.Context, st *state) error {
-	if err := f.awaitPrimaries(ctx); err != nil {
+func (s *Side) block(ctx context.Context, st *state) error {
+	if err := s.awaitPrimaries(ctx); err != nil {
 		return err
 	}
 	done := make(chan error, 1)
 	go func() {
-		done <- call.Limited(context.WithoutCancel(ctx), func(ctx context.Context) error { return f.blockAndMend(ctx, st) })
+		done <- call.Limited(context.WithoutCancel(ctx), func(ctx context.Context) error { return s.blockAndMend(ctx, st) })
 	}()
 	select {
 	case err := <-done:
@@ -209,179 +210,154 @@ func (f *fence) block(ctx context.Context, st *state) error {
 	}
 }
 
-func (f *fence) blockAndMend(ctx context.Context, st *state) error {
-	if err := f.countBlock(ctx, st, 0); err != nil {
+func (s *Side) blockAndMend(ctx context.Context, st *state) error {
+	if err := s.countBlock(ctx, st, 0); err != nil {
 		return err
 	}
-	sending := f.sendBlock(ctx, true)
+	sending := s.sendBlock(ctx, true)
 	refused, _ := errors.AsType[mongo.CommandError](sending)
-	now, err := f.changeState(ctx, func(now *state) error {
+	now, err := s.changeState(ctx, func(now *state) error {
 		if now.Block.Answered >= now.Block.Sent { // The state is no longer the one that counted it.
 			return side.ErrNotPrepared
 		}
 		// A router that has given up may still have its request on the way.
-		if sending == nil || refused.Code == codeUnderWay || refused.Code != 0 && !f.sharded() {
+		if sending == nil || refused.Code == codeUnderWay || refused.Code != 0 && !s.sharded() {
 			now.Block.Answered++
 		}
 		return nil
 	})
 	if errors.Is(err, side.ErrNotPrepared) || err == nil && !now.wantsBlock() {
-		err = errors.Join(err, f.lift(ctx, side.Fence{Step: side.Retired}))
+		err = errors.Join(err, s.lift(ctx, side.Fence{Step: side.Retired}))
 	}
 	return errors.Join(sending, err)
 }
 
 // unblock lifts the block, if a state shows that it may be Tidemark's.
-func (f *fence) unblock(ctx context.Context, st *state) error {
+func (s *Side) unblock(ctx context.Context, st *state) error {
 	if !st.Block.ours() {
 		return nil
 	}
-	return f.lift(ctx, st.fence())
+	return s.lift(ctx, st.fence())
 }
 
-// unblockInPause starts to lift the block for an opening. lifted waits for that, which comes before the roles are granted, and recorded for its record too.
-// Behind routers it leaves to the keeper what takes long, so that the gateway and the other shards serve meanwhile.
-func (f *fence) unblockInPause(ctx context.Context, st *state) (lifted, recorded func() error) {
-	var lifting, recording errgroup.Group
-	var covered writeBlock
-	lifting.Go(func() (err error) {
-		if !st.Block.ours() {
-			return nil
-		}
-		brief := ctx
-		if f.sharded() {
-			var cancel context.CancelFunc
-			brief, cancel = context.WithTimeout(ctx, blockTime)
-			defer cancel()
-		}
-		if covered, err = f.sendLift(brief, st.fence()); f.sharded() && mongo.IsTimeout(err) {
-			return ctx.Err()
-		}
+// unblockInPause comes before the roles open. Behind routers it leaves to the keeper what takes long, so that the gateway and the other shards serve meanwhile.
+func (s *Side) unblockInPause(ctx context.Context, st *state) error {
+	if !s.sharded() {
+		return s.unblock(ctx, st)
+	}
+	brief, cancel := context.WithTimeout(ctx, blockTime)
+	defer cancel()
+	if err := s.unblock(brief, st); !mongo.IsTimeout(err) {
 		return err
-	})
-	lifted = sync.OnceValue(lifting.Wait)
-	recording.Go(func() error {
-		if err := lifted(); err != nil {
-			return err
-		}
-		return f.recordLift(ctx, covered)
-	})
-	return lifted, recording.Wait
+	}
+	return ctx.Err()
 }
 
 // lift does nothing if the fence has left the one that its caller saw for one that wants the block.
-func (f *fence) lift(ctx context.Context, seen side.Fence) error {
-	covered, err := f.sendLift(ctx, seen)
-	if err != nil {
+func (s *Side) lift(ctx context.Context, seen side.Fence) error {
+	if err := s.awaitPrimaries(ctx); err != nil {
 		return err
 	}
-	return f.recordLift(ctx, covered)
-}
-
-// sendLift returns the counts from before its command, if that has been carried out.
-func (f *fence) sendLift(ctx context.Context, seen side.Fence) (covered writeBlock, _ error) {
-	if err := f.awaitPrimaries(ctx); err != nil {
-		return covered, err
-	}
-	before, err := f.readScope(ctx, scope{})
+	before, err := s.readScope(ctx, scope{})
 	if err != nil || before.wantsBlock() && before.fence() != seen {
-		return covered, err
+		return err
 	}
 	if err := retry.Until(ctx, func() (bool, error) {
-		err := f.sendBlock(ctx, false)
+		err := s.sendBlock(ctx, false)
 		if hasCode(err, codeUnderWay) {
-			call.Advanced(ctx) // The config servers do answer.
-			f.clearWay(ctx)
+			s.clearWay(ctx)
 		}
 		return !hasCode(err, codeUnderWay), err
-	}); err != nil {
-		return covered, err
+	}); err != nil || before.Block.Lifted == before.Block.Answered {
+		return err
 	}
-	return before.Block, nil
-}
-
-func (f *fence) recordLift(ctx context.Context, covered writeBlock) error {
-	if covered.Lifted == covered.Answered {
-		return nil
-	}
-	_, err := f.changeState(ctx, func(now *state) error {
+	_, err = s.changeState(ctx, func(now *state) error {
 		if now.Revision == 0 {
 			return side.ErrNotPrepared
 		}
-		now.Block.Lifted = max(now.Block.Lifted, min(covered.Answered, now.Block.Answered))
+		now.Block.Lifted = max(now.Block.Lifted, min(before.Block.Answered, now.Block.Answered))
 		return nil
 	})
 	return ignoringErr(err, side.ErrNotPrepared)
 }
 
-func (f *fence) sendBlock(ctx context.Context, on bool) error {
+func (s *Side) sendBlock(ctx context.Context, on bool) error {
 	command, verb := doc(blockCommand, 1, "global", on), "lift"
 	if on {
-		if verb = "set"; f.config.GatewayFence {
+		if verb = "set"; s.config.GatewayFence {
 			command = append(command, doc("maxTimeMS", lockTime.Milliseconds())...)
-		} else if !f.sharded() {
+		} else if !s.sharded() {
 			command = append(command, doc("maxTimeMS", blockTime.Milliseconds())...)
 		}
 		clearing, stop := context.WithCancel(ctx)
 		defer stop()
 		go func() {
 			for retry.Sleep(clearing, expelAfter) == nil {
-				f.clearWay(clearing)
+				s.clearWay(clearing)
 			}
 		}()
 	}
-	if err := ignoring(f.admin.RunCommand(ctx, command).Err(), codeOtherReason); err != nil {
+	if err := ignoring(s.admin.RunCommand(ctx, command).Err(), codeOtherReason); err != nil {
 		return fmt.Errorf("%s MongoDB's write block: %w", verb, call.Lasting(err))
 	}
 	return nil
 }
 
 // clearWay ends the transactions that a block waits for, since every other write waits behind it. Its caller tries again.
-func (f *fence) clearWay(ctx context.Context) {
+func (s *Side) clearWay(ctx context.Context) {
 	exists := doc("$exists", true)
 	queued := doc("waitingForLock", true, "$or", bson.A{doc("command."+blockCommand, exists), doc("command._shardsvrSetUserWriteBlockMode", exists)})
-	if f.config.GatewayFence {
+	if s.config.GatewayFence {
 		return
 	}
-	if waiting, _ := call.Commands(ctx, f.admin, false, queued); len(waiting) == 0 {
+	if waiting, _ := call.Commands(ctx, s.admin, false, queued); len(waiting) == 0 {
 		return
 	}
-	open, _ := call.Operations(ctx, f.admin, false, append(openFor(expelAfter), doc("$nor", bson.A{call.Prepared})...))
+	open, _ := call.Operations(ctx, s.admin, false, append(openFor(expelAfter), doc("$nor", bson.A{call.Prepared})...))
 	var sessions bson.A
 	for _, op := range open {
 		sessions = append(sessions, op.Session)
 	}
 	if len(sessions) > 0 { // An empty list would mean all of Tidemark's own.
-		_ = call.Kill(ctx, f.admin, doc("killSessions", sessions))
+		_ = call.Kill(ctx, s.admin, doc("killSessions", sessions))
 	}
-	if !f.sharded() {
+	if !s.sharded() {
 		return
 	}
 	// An abort, or the commit of what has prepared, can itself be queued behind the block. A shard whose wait is killed lets those pass, and is asked again.
-	waiting, _ := call.Commands(ctx, f.admin, false, append(queued, doc("microsecs_running", doc("$gte", lockTime.Microseconds()))...))
+	waiting, _ := call.Commands(ctx, s.admin, false, append(queued, doc("microsecs_running", doc("$gte", lockTime.Microseconds()))...))
 	for _, op := range waiting {
-		_ = f.admin.RunCommand(ctx, doc("killOp", 1, "op", op.ID)).Err()
+		_ = s.admin.RunCommand(ctx, doc("killOp", 1, "op", op.ID)).Err()
 	}
+}
+
+// keepLiftedAfterEnd lifts a block that has come late.
+func (s *Side) keepLiftedAfterEnd(ctx context.Context) error {
+	v, err := s.readScope(ctx, scope{})
+	if err != nil || !v.Ended || !v.Block.ours() {
+		return err
+	}
+	return s.keepLifted(ctx, &v.state)
 }
 
 // liftForgotten lifts the block of a migration whose state has been dropped, with its database perhaps.
-func (f *fence) liftForgotten(ctx context.Context) error {
-	v, err := f.readView(ctx)
-	if err != nil || v.Revision > 0 || f.config.NeverRan {
+func (s *Side) liftForgotten(ctx context.Context) error {
+	v, err := s.readView(ctx)
+	if err != nil || v.Revision > 0 || s.config.NeverRan {
 		return err
 	}
-	if sole, _, err := f.sole(ctx, &v.state); err != nil || !sole {
+	if sole, err := s.sole(ctx, &v.state); err != nil || !sole {
 		return err
 	}
-	if r, err := f.readBlock(ctx); err != nil || !r.On {
+	if r, err := s.readBlock(ctx); err != nil || !r.On {
 		return err
 	}
-	return f.lift(ctx, v.fence())
+	return s.lift(ctx, v.fence())
 }
 
 // refuseOthersBlock keeps a cutover from opening a side on which only Tidemark could write.
-func (f *fence) refuseOthersBlock(ctx context.Context, st *state) error {
-	r, err := f.readBlock(ctx)
+func (s *Side) refuseOthersBlock(ctx context.Context, st *state) error {
+	r, err := s.readBlock(ctx)
 	if err == nil && r.On && (!st.Block.ours() || r.reasoned()) {
 		return fmt.Errorf("MongoDB blocks all users' writes, and not for this migration. Find out why, and lift that with %s", blockCommand)
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/changelog"
-	"github.com/tidemark/tidemark/internal/connector/mongo/claims"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
@@ -25,6 +24,9 @@ import (
 
 // groupOps is about the most operations that share one MongoDB transaction.
 const groupOps = 1000
+
+// BacklogOps implements side.Narrow.
+func (s *Side) BacklogOps() int { return 2 * groupOps }
 
 // TakesTurns implements side.TurnTaker. A transaction that writes locks the keys that it reads too, and a group that meets a lock is run again.
 func (s *Side) TakesTurns(txn side.Txn) bool {
@@ -69,7 +71,7 @@ func (s *Side) executeShare(ctx context.Context, c *caller, txns []side.Txn) []s
 func (s *Side) groupLength(txns []side.Txn) (n int) {
 	deleted := map[place]bool{}
 	renews := func(op record.Op) bool {
-		return op.Kind != record.Get && op.Kind != record.Delete && deleted[placeOf(op.Table, op.Key)]
+		return op.Kind != record.Get && op.Kind != record.Delete && deleted[place{op.Table.Collection, string(op.Key)}]
 	}
 	for ops, size := 0, 0; n < len(txns) && ops < groupOps && size < documents.CommandBytes; n++ {
 		if len(deleted) > 0 && slices.ContainsFunc(txns[n], renews) {
@@ -77,7 +79,7 @@ func (s *Side) groupLength(txns []side.Txn) (n int) {
 		}
 		for _, op := range txns[n] {
 			if ops, size = ops+1, size+len(op.Row); op.Kind == record.Delete && s.sharded() && changelog.MindsDeletes(op.Table) {
-				deleted[placeOf(op.Table, op.Key)] = true
+				deleted[place{op.Table.Collection, string(op.Key)}] = true
 			}
 		}
 	}
@@ -181,10 +183,6 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 					outcomes[i].Err = s.permit(c.rights, txn)
 				}
 			}
-			txns, err := s.withKeys(ctx, txns, outcomes)
-			if err != nil {
-				return err
-			}
 			g = s.newGroup(st, c.room.Left())
 			g.writes.Singly = c.singly
 			return g.execute(ctx, txns, outcomes, c.settling)
@@ -218,25 +216,14 @@ func (st *state) serves(txn side.Txn, knownAttempt uint64) error {
 	return nil
 }
 
-// place is that of a row. One that is embedded also has its table's name.
-type place struct{ collection, embedded, key string }
-
-func placeOf(t *record.Table, key record.Key) place {
-	if t.Member.IsChild() {
-		return place{t.Collection, t.Name, string(key)}
-	}
-	return place{collection: t.Collection, key: string(key)}
-}
+type place struct{ collection, key string }
 
 // group runs transactions in memory, against rows read from one snapshot.
 type group struct {
-	side         *Side
-	collectionOf func(*record.Table) *collection
-	stored       map[place]side.Entry
-	families
-	// unsought has the parents that transactions were found to need, and that have not been looked for.
-	unsought []memberRow
-	// retired has the fields of dropped columns and the ignored ones, which a write must keep.
+	side        *Side
+	collections map[string]*collection
+	stored      map[place]side.Entry
+	// retired has the fields of dropped columns, which a write must keep.
 	retired map[place][]byte
 	writes  documents.Bulk
 	// written has the whole row of each write but a delete.
@@ -244,16 +231,12 @@ type group struct {
 	// migrating lists the collections that can yet go back, in order. In the others, generated columns are the application's to write.
 	migrating []string
 	trials    trials
-	book      claims.Book
 	// What it reads, and what it returns, may each take roomBytes.
-	roomBytes, readBytes, returnedBytes int
+	roomBytes, returnedBytes int
 }
 
 func (s *Side) newGroup(st *state, roomBytes int) *group {
-	return &group{
-		side: s, migrating: st.closed(), roomBytes: roomBytes, collectionOf: s.collectionCache(), stored: map[place]side.Entry{}, retired: map[place][]byte{},
-		families: families{sought: map[memberRow]bool{}, under: map[memberRow]map[memberRow]bool{}},
-	}
+	return &group{side: s, migrating: st.closed(), roomBytes: roomBytes, collections: map[string]*collection{}, stored: map[place]side.Entry{}, retired: map[place][]byte{}}
 }
 
 // execute runs the transactions that have no error yet, within the context's transaction.
@@ -267,19 +250,9 @@ func (g *group) execute(ctx context.Context, txns []side.Txn, outcomes []side.Ou
 	if err := g.read(ctx, txns, outcomes); err != nil {
 		return err
 	}
-	if err := g.readFamilies(ctx, admitted); err != nil {
-		return err
-	}
-	if err := g.readClaims(ctx, admitted); err != nil {
-		return err
-	}
 	g.askSource(ctx, admitted)
-	locked := append(slices.Clip(admitted), g.rootsOf(admitted))
 	refusal := g.runAll(txns, outcomes, settling)
-	if err := g.book.Write(&g.writes); err != nil {
-		return err
-	}
-	if err := g.side.locks.Take(ctx, locked, g.written, g.side.codecOf); err != nil {
+	if err := g.side.locks.Take(ctx, admitted, g.written, g.side.codecOf); err != nil {
 		return err
 	}
 	// Either error undoes the writes.
@@ -287,52 +260,47 @@ func (g *group) execute(ctx context.Context, txns []side.Txn, outcomes []side.Ou
 }
 
 func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outcome) error {
-	keys := map[*record.Table][]record.Key{}
+	keys := map[string][]record.Key{}
 	for i, txn := range txns {
 		for _, op := range txn {
-			if op.Table.Collection == "" {
+			name := op.Table.Collection
+			if name == "" {
 				outcomes[i].Err = fmt.Errorf("%w: table %q has no collection", side.ErrInvalid, op.Table.Name)
 			}
 			if outcomes[i].Err != nil {
 				break
 			}
-			if op.Table.Member != nil {
-				continue
+			if g.collections[name] == nil {
+				g.collections[name] = g.side.collectionOf(op.Table)
 			}
-			if op.Table.HasClaims() || op.Kind != record.Delete && (op.Kind != record.Put || len(op.Table.Retired)+len(op.Table.Ignored) > 0 || op.Table.KeepsValues() || op.Table.KeepsKeySpelling()) {
-				keys[op.Table] = append(keys[op.Table], op.Key)
+			if op.Kind != record.Delete && (op.Kind != record.Put || len(op.Table.Retired) > 0 || op.Table.KeepsValues() || op.Table.KeepsKeySpelling()) {
+				keys[name] = append(keys[name], op.Key)
 			}
 		}
 	}
-	for t := range keys {
-		c := g.collectionOf(t)
-		find := func(ctx context.Context, visit documents.Visitor) error { return c.FindKeys(ctx, keys[t], nil, visit) }
-		if err := g.load(ctx, c, find, func(at place, entry side.Entry) { g.stored[at] = entry }); err != nil {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var rows documents.Arena
+	readBytes := 0
+	for name := range keys {
+		c := g.collections[name]
+		err := c.FindKeys(ctx, keys[name], nil, func(key record.Key, document bson.Raw) {
+			if readBytes += len(document); readBytes > g.roomBytes {
+				stop()
+				return
+			}
+			g.stored[place{name, string(key)}] = rows.Decode(c.Collection, document, nil)
+			if fields := c.Codec.RetiredFields(document); fields != nil {
+				g.retired[place{name, string(key)}] = fields
+			}
+		})
+		if readBytes > g.roomBytes {
+			return side.ErrNoRoom
+		} else if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// load gives keep the row of each document that find visits.
-func (g *group) load(ctx context.Context, c *collection, find func(context.Context, documents.Visitor) error, keep func(place, side.Entry)) error {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	var rows documents.Arena
-	err := find(ctx, func(key record.Key, document bson.Raw) {
-		if g.readBytes += len(document); g.readBytes > g.roomBytes {
-			stop()
-			return
-		}
-		keep(placeOf(c.Table, key), rows.Decode(c.Collection, document, nil))
-		if fields := c.Codec.RetiredFields(document); fields != nil {
-			g.retired[placeOf(c.Table, key)] = fields
-		}
-	})
-	if g.readBytes > g.roomBytes {
-		return side.ErrNoRoom
-	}
-	return err
 }
 
 // runAll gathers the writes of the transactions that have no error yet. It returns the refusal of one that is settling.
@@ -341,17 +309,17 @@ func (g *group) runAll(txns []side.Txn, outcomes []side.Outcome, settling bool) 
 		if outcomes[i].Err != nil {
 			continue
 		}
-		d, err := g.run(txn)
-		switch passed := txn[:len(d.rows)]; {
+		rows, err := g.run(txn)
+		switch passed := txn[:len(rows)]; {
 		case err == nil:
-			g.write(d.documents)
-			outcomes[i].Rows = d.rows
+			g.write(txn, rows)
+			outcomes[i].Rows = rows
 		case errors.Is(err, side.ErrNoRoom) || errors.Is(err, side.ErrUnavailable) || errors.Is(err, side.ErrBlocked) || !slices.ContainsFunc(passed, mayBeRefused):
 			outcomes[i].Err = err
 		case !settling:
 			outcomes[i].Err = doubtful{err}
 		default:
-			g.write(d.documents)
+			g.write(passed, rows)
 			return err
 		}
 	}
@@ -360,67 +328,54 @@ func (g *group) runAll(txns []side.Txn, outcomes []side.Outcome, settling bool) 
 
 // mayBeRefused reports whether a unique index or a check may refuse an op's write.
 func mayBeRefused(op record.Op) bool {
-	return op.Kind != record.Get && op.Kind != record.Delete && (op.Table.HasIndexedRule() || len(op.Table.Checks) > 0)
+	return op.Kind != record.Get && op.Kind != record.Delete && (op.Table.HasUniqueIndex() || len(op.Table.Checks) > 0)
 }
 
-// run returns what a transaction reads and writes. If it is refused, that is of the ops that passed, and the group is as it was.
-func (g *group) run(txn side.Txn) (_ *draft, err error) {
-	d := &draft{group: g, changed: map[place]side.Entry{}, rows: make([]record.Row, 0, len(txn))}
-	moves := claims.Moves{}
-	for i := 0; i < len(txn) && err == nil; i++ {
-		err = d.run(txn[i], moves)
-	}
-	if err = cmp.Or(err, d.settleDeferred(), d.writeTouched()); err == nil {
-		g.returnedBytes += d.heldBytes
-		maps.Copy(g.stored, d.changed)
-		g.book.Commit(moves)
-	}
-	return d, err
-}
-
-func (d *draft) run(op record.Op, moves claims.Moves) error {
-	at, member := placeOf(op.Table, op.Key), op.Table.Member
-	if err := d.readable(op.Table, at); err != nil && (op.Kind != record.Put && op.Kind != record.Delete || member != nil) {
-		return err
-	}
-	if err := d.collectionOf(op.Table).Codec.CheckWrite(op); err != nil {
-		return fmt.Errorf("%w: %w", side.ErrInvalid, err)
-	}
-	old := d.entry(at).Row
-	row, err := op.Apply(old)
-	if err != nil {
-		return err
-	}
-	_, migrating := slices.BinarySearch(d.migrating, op.Table.Collection)
-	if row = op.WithoutStale(old, row, !migrating); migrating {
-		if row, err = d.trials.tried(op, old, row); err != nil {
-			return err
+// run returns a transaction's rows. If it is refused, they are those of the ops that passed, and the group is as it was.
+func (g *group) run(txn side.Txn) ([]record.Row, error) {
+	rows, written := make([]record.Row, len(txn)), map[place]side.Entry{}
+	returned := g.returnedBytes
+	for i, op := range txn {
+		at := place{op.Table.Collection, string(op.Key)}
+		old, ok := written[at]
+		if !ok {
+			old = g.stored[at]
 		}
-	}
-	switch err = d.hold(len(row)); {
-	case err != nil || op.Kind == record.Get:
-	case member != nil:
-		err = d.writeMember(memberRow{member, at.key}, row)
-	default:
-		if err = d.book.Move(moves, d.collectionOf(op.Table).rules(), op.Key, old, row); err == nil {
-			d.changed[at], d.documents = side.Entry{Row: row}, append(d.documents, record.Op{Table: op.Table, Key: op.Key, Row: row})
+		if old.Problem != "" && op.Kind != record.Put && op.Kind != record.Delete {
+			return rows[:i], fmt.Errorf("%w: the stored document is no row of table %q: %s", side.ErrInvalid, op.Table.Name, old.Problem)
 		}
+		err := g.collections[op.Table.Collection].Codec.CheckWrite(op)
+		if err != nil {
+			return rows[:i], fmt.Errorf("%w: %w", side.ErrInvalid, err)
+		}
+		if rows[i], err = op.Apply(old.Row); err != nil {
+			return rows[:i], err
+		}
+		_, migrating := slices.BinarySearch(g.migrating, op.Table.Collection)
+		if rows[i] = op.WithoutStale(old.Row, rows[i], !migrating); migrating {
+			if rows[i], err = g.trials.tried(op, old.Row, rows[i]); err != nil {
+				return rows[:i], err
+			}
+		}
+		if returned += len(rows[i]); returned > g.roomBytes {
+			return rows[:i], side.ErrNoRoom
+		}
+		written[at] = side.Entry{Row: rows[i]}
 	}
-	if err == nil {
-		d.rows = append(d.rows, row)
-	}
-	return err
+	g.returnedBytes = returned
+	maps.Copy(g.stored, written)
+	return rows, nil
 }
 
-// write adds some documents, or with no row their deletions, to the group's writes.
-func (g *group) write(documents []record.Op) {
-	for _, op := range documents {
-		if c, at := g.collectionOf(op.Table), placeOf(op.Table, op.Key); op.Row == nil {
+// write adds the writes of some ops to the group's.
+func (g *group) write(txn side.Txn, rows []record.Row) {
+	for i, op := range txn {
+		if c, at := g.collections[op.Table.Collection], (place{op.Table.Collection, string(op.Key)}); op.Kind == record.Delete {
 			g.writes.Delete(c.Collection, op.Key)
 			delete(g.retired, at)
-		} else {
-			g.writes.PutWith(c.Collection, op.Key, op.Row, g.retired[at])
-			g.written = append(g.written, op)
+		} else if op.Kind != record.Get {
+			g.writes.PutWith(c.Collection, op.Key, rows[i], g.retired[at])
+			g.written = append(g.written, record.Op{Table: op.Table, Key: op.Key, Row: rows[i]})
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (s *Side) MoveGates(ctx context.Context, _ int, tables []*record.Table, to 
 			}
 		}
 		return inParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
-			err := s.doStep(ctx, s.collectionOf(t), started, to.Indexless)
+			err := s.doStep(ctx, s.collectionOf(t), started)
 			if halt, ok := errors.AsType[*side.MigrationError](err); ok && halt.Table != "" {
 				return err
 			} else if err != nil && !errors.Is(err, errGateMoved) {
@@ -54,16 +54,13 @@ func (s *Side) MoveGates(ctx context.Context, _ int, tables []*record.Table, to 
 			return nil
 		})
 	})
-	if err != nil || to.Indexless {
+	if err != nil {
 		return err
 	}
 	done := started
 	done.Done = true
-	if _, err = s.setGates(ctx, tables, done); err != nil || to.Step != side.GateClean {
-		return err
-	}
-	// Lanes keep their view until a barrier, and would go on taking the care that only a copy needs.
-	return s.barrier(ctx, abandonedAfter)
+	_, err = s.setGates(ctx, tables, done)
+	return err
 }
 
 // setGates stores the gate for the tables that have yet to finish its step, and returns them.
@@ -146,19 +143,16 @@ func (s *Side) admitStep(c *collection, step gate) func(*view) error {
 	}
 }
 
-func (s *Side) doStep(ctx context.Context, c *collection, step gate, indexless bool) error {
+func (s *Side) doStep(ctx context.Context, c *collection, step gate) error {
 	admit := s.admitStep(c, step)
 	switch step.Step {
 	case side.GateWiped:
 		if err := s.dropUniqueIndexes(ctx, c, func(generation int64) bool { return generation < step.Generation }); err != nil {
 			return err
 		}
-		if err := s.dropShardIndex(ctx, c); err != nil {
-			return err
-		}
 		return s.wipe(ctx, c, admit)
 	case side.GateClean:
-		if err := s.removeMarks(ctx, c, admit); err != nil || indexless {
+		if err := s.removeMarks(ctx, c, admit); err != nil {
 			return err
 		}
 		return s.buildIndexes(ctx, c, step)

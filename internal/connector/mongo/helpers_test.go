@@ -70,7 +70,6 @@ func newFixture(t testing.TB, c *mongotest.Cluster, tables ...*record.Table) *fi
 	}
 	f.table = mapped[0]
 	f.config = side.Config{URL: d.MigratorURL, AppUsers: []string{mongotest.AppUser}, Migration: strings.ToLower(rand.Text()), Tables: mapped}
-	f.config.AcceptLost = []string{"shared_database", "shared_cluster", "no_write_block"}
 	f.config = placed(f.config, c)
 	f.side = f.open()
 	return f

@@ -7,44 +7,44 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
-	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 var (
 	_ side.Keeper  = (*Side)(nil)
 	_ side.Readier = (*Side)(nil)
+	_ side.Evicter = (*Side)(nil)
 )
 
 // access returns the users' side of a state's fence.
-func (f *fence) access(st *state) access.Users {
-	if f.config.GatewayFence {
+func (s *Side) access(st *state) access.Users {
+	if s.config.GatewayFence {
 		return access.GatewayOnly{}
 	}
 	opened := st.Step == side.Live && st.Granted
 	return access.Fence{
-		DB: f.db, Routers: f.routers, Aliases: st.Routers, Config: f.config, Attempt: uint64(st.Attempt), Opened: opened, Lending: opened && !f.readied(st),
-		Collections: slices.AppendSeq(slices.Concat(st.Collections, claimsOf(f.claimed()...)), maps.Keys(f.tables)), Stale: access.Openings{Last: st.lastClosed(), Beyond: st.Access},
-		Recorded: st.Users, Doubt: access.Doubt, OwnSessions: f.sessions.IDsUpTo(forApplication),
+		DB: s.db, Routers: s.routers, Config: s.config, Attempt: uint64(st.Attempt), Opened: opened, Lending: opened && !s.readied(st),
+		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Stale: access.Openings{Last: st.lastClosed(), Beyond: st.Access},
+		Recorded: st.Users, Doubt: access.Doubt, OwnSessions: s.sessions.IDsUpTo(forApplication),
 		Record: func(ctx context.Context, users []access.User) error {
-			_, err := f.changeState(ctx, func(now *state) error {
+			_, err := s.changeState(ctx, func(now *state) error {
 				now.Users = users
-				return now.in(f.config.Migration)
+				return now.in(s.config.Migration)
 			})
 			return err
 		},
 		Prepared: st.Prepared, Lent: st.Lent,
 		ConfirmLoan: func(ctx context.Context) error {
-			_, err := f.changeState(ctx, func(now *state) error {
+			_, err := s.changeState(ctx, func(now *state) error {
 				now.Lent = true
-				return now.at(f.config.Migration, st.fence())
+				return now.at(s.config.Migration, st.fence())
 			})
 			return err
 		},
 		Confirm: func(ctx context.Context) error {
-			v, err := f.view(ctx)
+			v, err := s.view(ctx)
 			if err == nil {
-				err = v.in(f.config.Migration)
+				err = v.in(s.config.Migration)
 			}
 			switch {
 			case err != nil:
@@ -59,26 +59,26 @@ func (f *fence) access(st *state) access.Users {
 	}
 }
 
-// keep brings under the fence the users and roles that are new, and mends the write block and the shutters.
-func (f *fence) keep(ctx context.Context) error {
-	if f.config.Migration == "" {
-		return f.keepAfterEnd(ctx)
+// KeepFence brings under the fence the users and roles that are new, and mends the write block and the shutters.
+func (s *Side) KeepFence(ctx context.Context) error {
+	if s.config.Migration == "" {
+		return errors.Join(s.keepLiftedAfterEnd(ctx), s.keepAfterEnd(ctx))
 	}
-	if f.config.Aborted {
-		return f.keeping(ctx, f.shelveRestored, f.keepBlock)
+	if s.config.Aborted {
+		return s.keeping(ctx, s.shelveRestored, s.keepBlock)
 	}
-	return f.keeping(call.SharingListing(ctx), f.keepUsers, f.keepRouters, f.keepBlock, f.keepShutters)
+	return s.keeping(ctx, s.keepUsers, s.keepRouters, s.keepBlock, s.keepShutters)
 }
 
 // keeping does some duties while the migration is under way.
-func (f *fence) keeping(ctx context.Context, duties ...func(context.Context, *state) error) error {
-	v, err := f.readView(ctx)
+func (s *Side) keeping(ctx context.Context, duties ...func(context.Context, *state) error) error {
+	v, err := s.readView(ctx)
 	if err == nil && len(v.Left) > 0 {
-		if err = f.shelveLeft(ctx); err == nil {
-			v, err = f.readView(ctx)
+		if err = s.shelveLeft(ctx); err == nil {
+			v, err = s.readView(ctx)
 		}
 	}
-	if err != nil || !v.Prepared || v.in(f.config.Migration) != nil {
+	if err != nil || !v.Prepared || v.in(s.config.Migration) != nil {
 		return err
 	}
 	for _, duty := range duties {
@@ -87,12 +87,12 @@ func (f *fence) keeping(ctx context.Context, duties ...func(context.Context, *st
 	return err
 }
 
-func (f *fence) keepUsers(ctx context.Context, st *state) error {
-	changed, err := f.fenceUsers(ctx, st)
+func (s *Side) keepUsers(ctx context.Context, st *state) error {
+	changed, err := s.fenceUsers(ctx, st)
 	if changed {
-		f.routers.Reopen(ctx)
+		s.routers.Reopen(ctx)
 		if st.Access < access.Write {
-			err = errors.Join(err, f.access(st).Expel(ctx))
+			err = errors.Join(err, s.access(st).Expel(ctx))
 		}
 	}
 	if _, moved := errors.AsType[*side.FencedError](err); moved {
@@ -102,30 +102,30 @@ func (f *fence) keepUsers(ctx context.Context, st *state) error {
 }
 
 // keepRouters tells those that missed the opening, since the process that made it may be gone.
-func (f *fence) keepRouters(ctx context.Context, st *state) error {
+func (s *Side) keepRouters(ctx context.Context, st *state) error {
 	if st.Step != side.Live || !st.Granted || len(st.Untold) == 0 {
 		return nil
 	}
-	untold := f.routers.Tell(ctx, st.Untold, access.Logins(st.Users)...)
+	untold := s.routers.Tell(ctx, st.Untold, access.Logins(st.Users)...)
 	if len(untold) == len(st.Untold) {
 		return nil
 	}
-	_, err := f.changeState(ctx, func(now *state) error {
+	_, err := s.changeState(ctx, func(now *state) error {
 		now.Untold = untold
-		return now.at(f.config.Migration, st.fence())
+		return now.at(s.config.Migration, st.fence())
 	})
 	return err
 }
 
-func (f *fence) fenceUsers(ctx context.Context, st *state) (changed bool, err error) {
-	changed, err = f.access(st).Keep(ctx)
+func (s *Side) fenceUsers(ctx context.Context, st *state) (changed bool, err error) {
+	changed, err = s.access(st).Keep(ctx)
 	if fenced, ok := errors.AsType[*side.FencedError](err); !changed && !errors.Is(err, side.ErrNotPrepared) && (!ok || fenced.Fence.Step != side.Retired) {
 		return false, err
 	}
 	// A call that was overtaken by Retire has just made roles, or locked users out.
-	v, failure := f.view(ctx)
+	v, failure := s.view(ctx)
 	if failure == nil && (v.Revision == 0 || v.Ended && len(v.unshelved()) == 0) {
-		return changed, errors.Join(side.ErrNotPrepared, f.access(st).Release(ctx))
+		return changed, errors.Join(side.ErrNotPrepared, s.access(st).Release(ctx))
 	}
 	return changed, errors.Join(err, failure)
 }

@@ -1,7 +1,6 @@
 package mongo
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -18,16 +17,14 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 		}
 		return s.logDatabase().Open(ctx, request)
 	}
-	// The log is opened first, so that the shards work on its first replies during the check.
-	log, failure := s.logDatabase().Open(ctx, request)
-	err := s.requireLastMoves(ctx, request.After)
-	if failure != nil {
-		return nil, cmp.Or(err, failure)
+	if err := s.requireLastMoves(ctx, request.After); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		err = s.enrollReadShards(ctx, log.(*changelog.Log).ByShard())
-	}
+	log, err := s.logDatabase().Open(ctx, request)
 	if err != nil {
+		return nil, err
+	}
+	if err := s.enrollReadShards(ctx, log.(*changelog.Log).ByShard()); err != nil {
 		log.Close()
 		return nil, err
 	}
@@ -40,8 +37,8 @@ func (s *Side) logDatabase() *changelog.Database {
 		tables[name] = c.Collection
 	}
 	d := &changelog.Database{
-		DB: s.db, Sharded: s.sharded(), Tables: tables, Control: s.control.Name(), FenceID: stateID, SettledID: s.id("settled", ""),
-		OwnSessions: s.sessions.IDsUpTo(forMigration), SkippedFor: &s.skippedFor, AwaitCommits: s.fence.awaitCommits,
+		DB: s.db, Sharded: s.sharded(), Tables: tables, Control: s.control.Name(), FenceID: stateID,
+		OwnSessions: s.sessions.IDsUpTo(forMigration), SkippedFor: &s.skippedFor,
 		Now: s.clock.now, Advance: s.advanceOplogs, AtCommit: s.atCommit, Lookup: s.Lookup, Excuse: s.excuse, UnplannedKeys: s.unplannedKeys,
 		AdvanceShards: func(ctx context.Context) error { _, err := s.note(ctx); return err },
 	}
@@ -49,14 +46,6 @@ func (s *Side) logDatabase() *changelog.Database {
 		d.RoutedShards = s.routers.Shards
 	}
 	return d
-}
-
-// NoteHorizon implements side.Keeper.
-func (s *Side) NoteHorizon(ctx context.Context) error {
-	if !s.sharded() {
-		return nil
-	}
-	return s.logDatabase().NoteSettlement(ctx)
 }
 
 // excuse accepts what is missing of a commit from before the seal. After it, that is lost history.

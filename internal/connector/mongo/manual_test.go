@@ -40,18 +40,15 @@ func (f *fixture) touches() (sum int64) {
 	return sum
 }
 
-// manualsScripts returns the manual's scripts for the fence, for this database.
+// manualsScripts returns those of docs/mongodb.md, for this database.
 func (f *fixture) manualsScripts() (privileges, lifting, ticket string) {
-	var scripts [][]string
-	for _, page := range []string{"mongodb.md", "application.md"} {
-		text, err := os.ReadFile("../../../docs/" + page)
-		f.ok(err)
-		scripts = append(scripts, regexp.MustCompile("(?s)```js\n(.*?)```").FindAllStringSubmatch(string(text), -1)...)
-	}
-	f.require(len(scripts) == 4, "the manual has %d scripts, want the privileges, lifting the fence, taking a claim, and taking a ticket", len(scripts))
+	manual, err := os.ReadFile("../../../docs/mongodb.md")
+	f.ok(err)
+	scripts := regexp.MustCompile("(?s)```js\n(.*?)```").FindAllStringSubmatch(string(manual), -1)
+	f.require(len(scripts) == 3, "the manual has %d scripts, want the privileges, lifting the fence, and taking a ticket", len(scripts))
 	password := regexp.MustCompile(`:([^:]*)@`).FindStringSubmatch(f.database.AppURL)[1]
 	local := strings.NewReplacer("tidemark_ledger", "manual", "ledger", f.database.Name, "passwordPrompt()", `"`+password+`"`)
-	return local.Replace(scripts[0][1]), local.Replace(scripts[1][1]), local.Replace(scripts[3][1])
+	return local.Replace(scripts[0][1]), local.Replace(scripts[1][1]), local.Replace(scripts[2][1])
 }
 
 func TestTheManualsScriptsWork(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
-	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/mapping"
@@ -24,125 +23,125 @@ var blockNeeds = []need{
 	{db: "config", collection: blockRecords, actions: []string{"find"}},
 }
 
-// otherCollections lists those of the database that are not behind the fence, an earlier wave's too.
-// That of a table which has left the plan counts only once it has a document.
-func (f *fence) otherCollections(ctx context.Context, st *state) ([]string, error) {
-	listing, err := call.ListOnce(ctx, f.db)
-	if err != nil {
-		return nil, err
-	}
-	var others []string
-	for _, c := range listing {
-		skip := f.tables[c.Name] != nil || slices.Contains(st.closed(), c.Name) || c.Type == "view" ||
-			strings.HasPrefix(c.Name, "system.") || strings.HasPrefix(c.Name, mapping.ReservedPrefix)
-		if !skip && slices.Contains(st.Released, c.Name) {
-			if skip, err = f.isEmpty(ctx, c.Name); err != nil {
-				return nil, err
-			}
-		}
-		if !skip {
-			others = append(others, c.Name)
-		}
-	}
-	others = slices.AppendSeq(others, maps.Keys(f.config.MovedUsers))
-	slices.Sort(others)
-	return slices.Compact(others), nil
-}
-
-// otherDatabases lists those that exist, and those in which a user may write. The block would keep that user from making them.
-func (f *fence) otherDatabases(ctx context.Context, st *state) ([]string, error) {
-	names, err := f.client.ListDatabaseNames(ctx, doc(), options.ListDatabases().SetAuthorizedDatabases(false))
-	if err != nil {
-		return nil, err
-	}
-	granted, err := f.access(st).WrittenDatabases(ctx)
-	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(append(names, granted...)))), func(name string) bool {
-		return name == f.db.Name() || slices.Contains(access.OwnDatabases, name)
+// otherCollections lists those of the database that are not behind the fence.
+func (s *Side) otherCollections(ctx context.Context, st *state) ([]string, error) {
+	catalog, err := s.catalog(ctx)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(catalog)), func(name string) bool {
+		return s.tables[name] != nil || slices.Contains(st.closed(), name) || catalog[name].Type == "view" ||
+			strings.HasPrefix(name, "system.") || strings.HasPrefix(name, mapping.ReservedPrefix)
 	}), err
 }
 
-// blockObstacles names what keeps the migration from using the write block, as a risk. It gives only the first,
-// since whoever accepts that has accepted all the harm of the later ones.
-func (f *fence) blockObstacles(ctx context.Context, st *state, login access.Login) ([]side.Problem, error) {
-	const unblocked = "without MongoDB's write block the closed side can acknowledge writes that are not carried over: " +
-		"those of a user who has just been made or is defined on a shard, and any through a router that has lost the config servers"
-	const alone = "migrate in one wave, into a cluster that holds nothing else"
-	collections, err := f.otherCollections(ctx, st)
+// otherDatabases lists those that exist, and those in which a user may write. The block would keep that user from making them.
+func (s *Side) otherDatabases(ctx context.Context, st *state) ([]string, error) {
+	names, err := s.client.ListDatabaseNames(ctx, doc(), options.ListDatabases().SetAuthorizedDatabases(false))
 	if err != nil {
 		return nil, err
 	}
-	if len(collections) > 0 {
-		return []side.Problem{{
-			Lost: "shared_database", Fix: alone,
-			Text: fmt.Sprintf("the database has other collections, %s. A snapshot session that begins on one before a cutover reads old values after it, "+
-				"and a rollback ends the application's cursors and transactions there. And %s", someOf(collections), unblocked),
-		}}, nil
-	}
-	if lacking := f.rightsProblems(login, blockNeeds...); lacking != nil {
-		return []side.Problem{{
-			Lost: "no_write_block", Text: lacking[0].Text + ", and " + unblocked, Fix: strings.ReplaceAll(lacking[0].Fix, "tidemark_rights_", "tidemark_block_"),
-		}}, nil
-	}
-	databases, err := f.otherDatabases(ctx, st)
-	if err != nil || len(databases) == 0 {
-		return nil, err
-	}
-	return []side.Problem{{
-		Lost: "shared_cluster", Fix: alone,
-		Text: fmt.Sprintf("the cluster has other databases, or users who may write in them: %s. The write block would stop those too, and %s", someOf(databases), unblocked),
-	}}, nil
+	granted, err := s.access(st).WrittenDatabases(ctx)
+	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(append(names, granted...)))), func(name string) bool {
+		return name == s.db.Name() || slices.Contains(access.OwnDatabases, name)
+	}), err
 }
 
-// sole reports whether the write block can be used, and would harm nobody. If not, it returns the risk in that.
-func (f *fence) sole(ctx context.Context, st *state) (bool, []side.Problem, error) {
+// sole reports whether the write block can be used, and would harm nobody.
+func (s *Side) sole(ctx context.Context, st *state) (bool, error) {
 	// Behind routers it waits for every transaction and cannot be called off, so it needs the right to end them.
-	if f.config.Aborted || f.config.GatewayFence && f.sharded() {
-		return false, nil, nil
+	if s.config.Aborted || len(s.config.MovedUsers) > 0 || s.config.GatewayFence && s.sharded() {
+		return false, nil
 	}
-	login, err := access.ReadLogin(ctx, f.admin)
-	if err != nil || len(login.Users) == 0 {
-		return false, nil, err
+	login, err := access.ReadLogin(ctx, s.admin)
+	if err != nil || len(login.Users) == 0 || s.rightsProblems(login, blockNeeds...) != nil {
+		return false, err
 	}
-	obstacles, err := f.blockObstacles(ctx, st, login)
-	return err == nil && len(obstacles) == 0, obstacles, err
+	for _, list := range []func(context.Context, *state) ([]string, error){s.otherCollections, s.otherDatabases} {
+		if others, err := list(ctx, st); err != nil || len(others) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // noteNeighbors stores whether the migration has the cluster to itself, so that a pause need not look.
-// The block is given up only once that is accepted. Until then a closed side keeps it, and a live one cannot be frozen.
-func (f *fence) noteNeighbors(ctx context.Context, st *state) (*state, error) {
-	sole, risks, err := f.sole(ctx, st)
+func (s *Side) noteNeighbors(ctx context.Context, st *state) (*state, error) {
+	sole, err := s.sole(ctx, st)
+	if sole && !st.Block.ours() && (s.sharded() || st.Step == side.Standby) { // The shutters stand in until the block can be set.
+		var builds []call.Operation
+		builds, err = call.Commands(ctx, s.admin, false, indexBuilds)
+		sole = len(builds) == 0
+	}
 	if err != nil || sole == st.Block.Sole {
 		return st, err
 	}
-	if len(risks) > 0 && !f.config.GatewayFence && !slices.Contains(f.config.AcceptLost, risks[0].Lost) {
-		if st.Step == side.Standby {
-			return st, nil
-		}
-		return st, fmt.Errorf("%s; remove the cause, or accept the risk with `%s`", risks[0].Text, human.Command("waive", risks[0].Lost))
-	}
-	return f.changeState(ctx, func(now *state) error {
+	return s.changeState(ctx, func(now *state) error {
 		now.Block.Sole = sole
-		return now.at(f.config.Migration, st.fence())
+		return now.at(s.config.Migration, st.fence())
 	})
 }
 
-// fenceRisks lists what keeps the fence from stopping everyone.
-func (f *fence) fenceRisks(ctx context.Context) ([]side.Problem, error) {
-	login, err := access.ReadLogin(ctx, f.admin)
+// fenceRisks lists what keeps the fence from stopping everyone. A migration that an earlier release began was never asked, and goes on.
+func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
+	v, err := s.readView(ctx)
+	running := err == nil && v.in(s.config.Migration) == nil
+	if err != nil || running && !v.Asked {
+		return nil, err
+	}
+	login, err := access.ReadLogin(ctx, s.admin)
 	if err != nil || len(login.Users) == 0 {
 		return nil, err
 	}
-	if f.config.GatewayFence {
+	if s.config.GatewayFence {
+		if login.Allows(s.db.Name(), "", "createRole") { // The roles would have served, and the file has given them up by name.
+			return nil, nil
+		}
 		return []side.Problem{{
 			Lost: "gateway_fence", Fix: "where MongoDB allows commands on roles, grant those and remove `fence: gateway`",
 			Text: "with `fence: gateway` any user who connects to MongoDB directly can read old values while it is not live, and can have writes acknowledged that are not carried over",
 		}}, nil
 	}
-	v, err := f.readView(ctx)
-	if err != nil {
+	if len(s.config.MovedUsers) > 0 { // An earlier wave's collections are live here, and nothing can change that.
+		return nil, nil
+	}
+	const unblocked = "without MongoDB's write block a user whom the roles have yet to stop, such as one that has just been made, can have writes to the closed side acknowledged that are not carried over"
+	collections, err := s.otherCollections(ctx, &v.state)
+	if err != nil || len(collections) > 0 && !running { // Only a migration's plan says whether they are an earlier wave's.
 		return nil, err
 	}
-	return f.blockObstacles(ctx, &v.state, login)
+	if collections, err = s.withoutUnused(ctx, &v.state, collections); err != nil {
+		return nil, err
+	}
+	if len(collections) > 0 {
+		return []side.Problem{{
+			Lost: "shared_database", Fix: "migrate into a cluster that holds nothing else",
+			Text: fmt.Sprintf("the database has other collections, %s. A snapshot session that begins on one before a cutover reads old values after it, "+
+				"and a rollback ends the application's cursors and transactions there. And %s", someOf(collections), unblocked),
+		}}, nil
+	}
+	if lacking := s.rightsProblems(login, blockNeeds...); lacking != nil {
+		return []side.Problem{{
+			Lost: "no_write_block", Text: lacking[0].Text + ", and " + unblocked, Fix: strings.ReplaceAll(lacking[0].Fix, "tidemark_rights_", "tidemark_block_"),
+		}}, nil
+	}
+	databases, err := s.otherDatabases(ctx, &v.state)
+	if err != nil || len(databases) == 0 {
+		return nil, err
+	}
+	return []side.Problem{{
+		Lost: "shared_cluster", Fix: "migrate into a cluster that holds nothing else",
+		Text: fmt.Sprintf("the cluster has other databases, or users who may write in them: %s. The write block would stop those too, and %s", someOf(databases), unblocked),
+	}}, nil
+}
+
+// withoutUnused leaves out the empty collections of the tables that have left the plan.
+func (s *Side) withoutUnused(ctx context.Context, st *state, collections []string) (used []string, err error) {
+	for _, name := range collections {
+		if empty, err := s.isEmpty(ctx, name); err != nil {
+			return nil, err
+		} else if !empty || !slices.Contains(st.Released, name) {
+			used = append(used, name)
+		}
+	}
+	return used, nil
 }
 
 // someOf quotes the first few names.

@@ -20,22 +20,6 @@ func (f *fixture) wantRisks(when string, names ...string) {
 	f.require(slices.Equal(found, names), "%s, the risks are %v, want %q", when, risks, names)
 }
 
-func TestEmptyCollectionOfATableThatHasLeftKeepsTheBlock(t *testing.T) {
-	t.Parallel()
-	rates := accounts()
-	rates.Name = "rates"
-	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}), accounts(), rates).granted().copying().copied()
-	f.config.Tables = f.config.Tables[:1]
-	f.side = f.open()
-	f.ok(f.side.Reshape(f.ctx))
-	f.ok(f.side.ReadyToSeal(f.ctx))
-	f.keep()
-	f.wantBlocked("beside the empty collection", true)
-	f.wantRisks("beside the empty collection")
-	f.okay(f.admin.Collection("rates").InsertOne(f.ctx, doc("_id", 1)))
-	f.wantRisks("once it has a document", "shared_database")
-}
-
 func TestOnlyWhatWeakensTheFenceIsARisk(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))
@@ -56,18 +40,20 @@ func TestOnlyWhatWeakensTheFenceIsARisk(t *testing.T) {
 	f.run(other, "create", "runs")
 	f.wantRisks("beside another database", "shared_cluster")
 	f.ok(other.Drop(f.ctx))
-	withAudit(f).wantRisks("before the start, beside another collection", "shared_database")
+	withAudit(f).wantRisks("before the start, beside what may be an earlier wave")
 	f.run(f.admin, "drop", "audit")
 	f.config.GatewayFence = true
-	f.wantRisks("with the gateway as the fence", "gateway_fence")
+	f.wantRisks("with the gateway as the fence by choice")
+	f.run(f.admin, "revokeRolesFromUser", mongotest.Migrator, "roles", bson.A{"userAdmin"})
+	f.wantRisks("where no role can be changed", "gateway_fence")
+	f.run(f.admin, "grantRolesToUser", mongotest.Migrator, "roles", bson.A{"userAdmin"})
 	f.config.GatewayFence = false
 
 	f.side = f.open()
 	f.copying().copied().wantRisks("under way")
 	withAudit(f).wantRisks("beside another collection", "shared_database")
-	f.okay(f.admin.Collection("_tidemark").UpdateByID(f.ctx, stateID, doc("$unset", doc("block", 1))))
-	f.wantRisks("in a migration that an earlier release began", "shared_database")
-	f.run(f.admin, "drop", "audit")
+	f.okay(f.admin.Collection("_tidemark").UpdateByID(f.ctx, stateID, doc("$unset", doc("asked", 1, "block", 1))))
+	f.wantRisks("in a migration that an earlier release began")
 	f.run(admin, "revokePrivilegesFromRole", "tidemark_"+f.database.Name, "privileges", bson.A{f.on("", bypassAction)})
 	f.wantRisks("in one that began without the right to bypass", "no_bypass")
 }

@@ -18,37 +18,34 @@ type readiness struct {
 }
 
 // readying runs the work that comes just before a switch.
-func (f *fence) readying(ctx context.Context, work func() error) error {
-	v, err := f.readScope(ctx, scope{})
+func (s *Side) readying(ctx context.Context, work func() error) error {
+	v, err := s.readScope(ctx, scope{})
 	if err != nil {
 		return err
 	}
-	f.ready.Store(&readiness{fence: v.fence()})
-	defer func() { f.ready.Store(&readiness{v.fence(), time.Now().Add(readyTime)}) }()
+	s.ready.Store(&readiness{fence: v.fence()})
+	defer func() { s.ready.Store(&readiness{v.fence(), time.Now().Add(readyTime)}) }()
 	return work()
 }
 
-func (f *fence) readied(st *state) bool {
-	r := f.ready.Load()
+func (s *Side) readied(st *state) bool {
+	r := s.ready.Load()
 	return r != nil && r.fence == st.fence() && (r.until.IsZero() || time.Now().Before(r.until))
 }
 
 // ReadyToFreeze takes back the roles that are lent, at a command for each user. It fails if the routers could read old roles after the freeze.
 func (s *Side) ReadyToFreeze(ctx context.Context) error {
-	if err := s.refuseUnfenceable(ctx); err != nil {
-		return err
-	}
 	if err := s.releaseDeparted(ctx); err != nil {
 		return err
 	}
-	if err := s.fence.readying(ctx, func() error { return s.fence.keeping(ctx, s.fence.keepUsers) }); err != nil {
+	if err := s.readying(ctx, func() error { return s.keeping(ctx, s.keepUsers) }); err != nil {
 		return err
 	}
-	if err := s.fence.keeping(ctx, func(ctx context.Context, st *state) error {
-		_, err := s.fence.noteNeighbors(ctx, st)
+	if err := s.keeping(ctx, func(ctx context.Context, st *state) error {
+		_, err := s.noteNeighbors(ctx, st)
 		return err
 	}); err != nil {
 		return err
 	}
-	return s.fence.refuseStaleConfig(ctx)
+	return s.refuseStaleConfig(ctx)
 }

@@ -41,7 +41,7 @@ func creditAtomically(ctx context.Context, db *mongo.Database, id int) error {
 
 // saysNotApplied looks an error up in the manual's table.
 func (f *fixture) saysNotApplied(kind writeKind, err error) bool {
-	manual, failure := os.ReadFile("../../../docs/application.md")
+	manual, failure := os.ReadFile("../../../docs/mongodb.md")
 	f.ok(failure)
 	_, section, _ := strings.Cut(string(manual), "### Errors to retry")
 	section, _, _ = strings.Cut(section, "\n#")

@@ -119,8 +119,8 @@ func (s *Side) readRights(ctx context.Context) (access.Rights, error) {
 }
 
 // gatewayUsers lists the application's users, in this wave and the earlier ones.
-func (d *database) gatewayUsers() []string {
-	return slices.Concat(append(slices.Collect(maps.Values(d.config.MovedUsers)), d.config.GatewayUsers())...)
+func (s *Side) gatewayUsers() []string {
+	return slices.Concat(append(slices.Collect(maps.Values(s.config.MovedUsers)), s.config.GatewayUsers())...)
 }
 
 // bound reports whether any user's rights bound what the gateway does to a table.
@@ -151,9 +151,6 @@ func (s *Side) permitOne(own access.UserRights, txn side.Txn) error {
 			continue
 		}
 		named := current || slices.Contains(s.config.MovedUsers[op.Table.Collection], own.User)
-		if op.Table.Member.IsChild() && op.Kind != record.Get { // It changes its root's document.
-			op.Kind = record.Update
-		}
 		for _, action := range actionsOf[op.Kind] {
 			if !named || !slices.ContainsFunc(own.Privileges, func(p access.Privilege) bool { return p.Allows(s.db.Name(), op.Table.Collection, action) }) {
 				return fmt.Errorf("%w: it needs %q on the collection %q", side.ErrForbidden, action, op.Table.Collection)

@@ -12,7 +12,7 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 		s.unlistedShards,
 		s.movingDocuments,
 		s.unkeptChecks,
-		s.fence.fenceRisks,
-		s.fence.bypassRisks,
+		s.fenceRisks,
+		s.bypassRisks,
 	)
 }

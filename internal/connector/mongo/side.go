@@ -9,7 +9,6 @@
 //	M/guard/…, M/stamp/        see package guard
 //	M/gate/TABLE               a table's gate
 //	M/indexes/COLLECTION       the names of its indexes, once they have changed
-//	M/claims/TABLE             how far a table's claims are filled in and checked
 //	M/wiping/                  the tables that are being wiped, and those in lockstep
 //	M/marks/TABLE/RANDOM       the keys of the markers and stubs that one batch left
 //
@@ -28,12 +27,11 @@
 //	state, view, control, guarded, txn          the documents above, and transactions over package session
 //	lifecycle, check, arrange, collections, indexes  from Check to Retire
 //	revision, roster                            what keeps out work under an old plan
-//	fence, keep, block, neighbors, shutter      the type fence, over packages access and routers
+//	fence, block, neighbors, shutter            the fence, over packages access and routers
 //	gates, load, marks, wipe                    the copy
 //	apply                                       replay into MongoDB, over package documents
-//	claims_fill, claims_due, claims_check       rules that span shards, over package claims
 //	log                                         replay out of it, over package changelog
-//	read, clock, parts                          scans, lookups and positions
+//	read, clock                                 scans, lookups and positions
 //	execute, shares                             the gateway's transactions, over package keylock
 package mongo
 
@@ -55,7 +53,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
-	"github.com/tidemark/tidemark/internal/connector/mongo/claims"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/guard"
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
@@ -75,48 +72,41 @@ const (
 	connecting = 16
 )
 
-// database is what a Side and its fence both stand on: the connection, the stored state, and the plain commands on collections.
-type database struct {
+// Side is one MongoDB database.
+type Side struct {
 	config  side.Config
 	client  *mongo.Client
 	db      *mongo.Database
 	admin   *mongo.Database
 	control *mongo.Collection
 	server  hello
+	tls     *tls.Config
 	// routers has a client for each mongos in the URL.
 	routers routers.Set
 	clock   clock
-	guards  *guard.Set
-	// lastCommit is at or after that of each of this Side's transactions.
-	lastCommit  atomic.Uint64
-	sessions    *session.Pool
-	acquainting atomic.Bool
-	// tables holds Config.Tables by collection name.
-	tables map[string]*collection
-}
-
-// Side is one MongoDB database.
-type Side struct {
-	*database
-	fence *fence
-	tls   *tls.Config
 	// lastReading is the clock's, for reads that need not be at the present.
 	lastReading atomic.Pointer[timedReading]
-	secondaries secondaries
+	guards      *guard.Set
 	rolls       rollCalls
 	locks       *keylock.Locks
 	hollows     hollows
 	// known is a recent view, for the transactions that stay away from home.
 	known atomic.Pointer[view]
 	// loads admits the transactions of loads and wipes on each shard, by their rows.
-	loads  map[int]*semaphore.Weighted
-	rights knownRights
+	loads    map[int]*semaphore.Weighted
+	sessions *session.Pool
+	rights   knownRights
 	// announcing has one goroutine at a time announce the plan.
 	announcing chansync.Lock
 	// refusing says that the fence refused the whole of the gateway's latest group.
 	refusing atomic.Bool
+	// tables holds Config.Tables by collection name.
+	tables map[string]*collection
 	// skippedFor is the latest commit for which a scout has left an update out.
 	skippedFor atomic.Uint64
+	ready      atomic.Pointer[readiness]
+	// relifted is when this process last lifted the write block of a live side, in seconds.
+	relifted atomic.Int64
 }
 
 var (
@@ -136,8 +126,6 @@ type hello struct {
 type collection struct {
 	*documents.Collection
 	place *placement.Table
-	// rules are those that claims keep.
-	rules func() []*claims.Rule
 	// documentBytes is the mean size of the documents that were last scanned.
 	documentBytes atomic.Int64
 	loadSize      loadSize
@@ -166,8 +154,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to MongoDB: %w", err)
 	}
-	d := &database{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin")}
-	s := &Side{database: d, fence: &fence{database: d}, tls: settings.TLSConfig, announcing: chansync.NewLock()}
+	s := &Side{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin"), tls: settings.TLSConfig, announcing: chansync.NewLock()}
 	s.rolls.marking = chansync.NewLock()
 	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
 	s.guards, s.loads = guard.New(s.control, config.Migration, config.Placement), newLoadLimits(config.Placement)
@@ -207,19 +194,13 @@ func (s *Side) Close() {
 
 // Layout is one shard, since transactions and the change stream span MongoDB's own.
 func (s *Side) Layout() side.Layout {
-	p := s.config.Placement
-	layout := side.Layout{Shards: 1, Direct: true, Stamped: true, BacklogOps: 2 * groupOps, Lanes: placement.Lanes(p), Parts: p.Shards}
-	// Up to v0.4.0 there might be no home lanes. A whole table that joins is then dealt to the lanes of every shard.
-	if p.HomeLanes > 0 {
-		layout.PartLanes = p.ShardLanes
-	}
-	return layout
+	return side.Layout{Shards: 1, Lanes: placement.Lanes(s.config.Placement), Parts: s.config.Placement.Shards}
 }
 
 // LaneOf implements side.Receiver.
 func (s *Side) LaneOf(t *record.Table, key record.Key) int { return s.collectionOf(t).place.Lane(key) }
 
-func (d *database) sharded() bool { return d.server.Msg == "isdbgrid" }
+func (s *Side) sharded() bool { return s.server.Msg == "isdbgrid" }
 
 func (s *Side) collectionOf(t *record.Table) *collection {
 	if c := s.tables[t.Collection]; c != nil && c.Table == t {
@@ -228,10 +209,7 @@ func (s *Side) collectionOf(t *record.Table) *collection {
 	c := &collection{Collection: documents.Of(s.db, t)}
 	if c.place = placement.Of(t, c.Codec, s.config.Placement, s.sharded()); c.place.Loose {
 		c.LooseKey = c.place.ShardKey.Paths(c.Codec)
-	} else if paths := c.place.ShardKey.Paths(c.Codec); len(paths) > 0 && paths[0] != "_id" {
-		c.Route = paths[0]
 	}
 	c.Misspellings = sync.OnceValue(c.misspellings)
-	c.rules = sync.OnceValue(func() []*claims.Rule { return claims.RulesOf(c.Collection) })
 	return c
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -68,10 +69,14 @@ func sealEndsOlderSnapshots(t *testing.T, c *mongotest.Cluster) {
 	f.ok(commitElsewhere())
 }
 
-// A snapshot session must begin on a collection that its user may read, as an earlier wave's is.
-func TestSnapshotSessionMissesALaterWavesWriteOnlyIfThatIsAccepted(t *testing.T) {
+// A snapshot session must begin on a collection that its user may read. Any but an earlier wave's is refused as a risk.
+func TestSnapshotSessionFromBeforeALaterWavesCutoverMissesNoWrite(t *testing.T) {
 	t.Parallel()
-	f := laterWave(t, mongotest.Options{}).copying().copied()
+	f := soleFixture(t, mongotest.Options{}).copying().copied()
+	withAudit(f).keep()
+	f.wantRisks("beside another collection", "shared_database")
+	f.config.MovedUsers = map[string][]string{"audit": f.config.AppUsers}
+	f.wantRisks("in a later wave")
 	db := f.entrances()[0]
 	report, err := db.Client().StartSession(options.Session().SetSnapshot(true))
 	f.ok(err)
@@ -84,7 +89,7 @@ func TestSnapshotSessionMissesALaterWavesWriteOnlyIfThatIsAccepted(t *testing.T)
 	if found, err := db.Collection("accounts").CountDocuments(older, doc()); err == nil && found == 0 {
 		verdict = errors.New("the session read the standby")
 	}
-	f.wantOnlyIfAccepted("read the standby", verdict)
+	knownbug.Expect(t, "a snapshot session from before a later wave's cutover reads old rows", "read the standby", verdict)
 }
 
 // A quiet router takes such a snapshot even for a transaction that begins after the rollback.

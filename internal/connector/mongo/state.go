@@ -8,7 +8,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
-	"github.com/tidemark/tidemark/internal/connector/mongo/routers"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -42,14 +41,14 @@ type state struct {
 	Granted bool `bson:"granted"`
 	// Untold are the routers that have yet to hear of that.
 	Untold []string `bson:"untold,omitempty"`
-	// Routers has what each called itself at that time, since one that is down cannot tell a later leader.
-	Routers []routers.Alias `bson:"routers,omitempty"`
 	// Lent says that users may have been lent their own roles.
 	Lent bool `bson:"lent,omitempty"`
 	// Served says that the collections are shut while the side is closed: from its first freeze on, or under `fence: gateway` from the start.
 	Served bool `bson:"served,omitempty"`
 	// Block is MongoDB's write block, which outlasts a migration if it comes late.
 	Block writeBlock `bson:"block"`
+	// Asked says that the migration began under a release that has the fence's risks accepted by name.
+	Asked bool `bson:"asked,omitempty"`
 	// Bypass has replay and the copy bypass the validators, but for those of the Unbypassed collections.
 	Bypass     bool     `bson:"bypass,omitempty"`
 	Unbypassed []string `bson:"unbypassed,omitempty"`
@@ -146,18 +145,18 @@ func (g gate) marking() bool { return g.Step == side.GateOpen || g.Step == side.
 
 func (g gate) clean() bool { return g.Step == side.GateClean && g.Done }
 
-func (d *database) id(kind, name string) string { return d.config.Migration + "/" + kind + "/" + name }
+func (s *Side) id(kind, name string) string { return s.config.Migration + "/" + kind + "/" + name }
 
 // changeState stores what change makes of the state, unless it fails, as it must
 // if none is stored. It calls change again if another process got there first.
-func (d *database) changeState(ctx context.Context, change func(*state) error) (*state, error) {
-	return d.changeStateIn(ctx, d.control, change)
+func (s *Side) changeState(ctx context.Context, change func(*state) error) (*state, error) {
+	return s.changeStateIn(ctx, s.control, change)
 }
 
 // changeStateIn is changeState under the write concern that control has.
-func (d *database) changeStateIn(ctx context.Context, control *mongo.Collection, change func(*state) error) (*state, error) {
+func (s *Side) changeStateIn(ctx context.Context, control *mongo.Collection, change func(*state) error) (*state, error) {
 	// The write proves a plain read right. A refusal needs the read that proves itself.
-	for look, proven := d.readView, false; ; {
+	for look, proven := s.readView, false; ; {
 		v, err := look(ctx)
 		if err != nil {
 			return nil, err
@@ -166,7 +165,7 @@ func (d *database) changeStateIn(ctx context.Context, control *mongo.Collection,
 		if err := change(st); err != nil && proven {
 			return nil, err
 		} else if err != nil {
-			look, proven = d.view, true
+			look, proven = s.view, true
 			continue
 		}
 		st.Format, st.Revision = formatVersion, read+1

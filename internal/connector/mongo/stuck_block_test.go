@@ -22,7 +22,11 @@ func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testin
 	away := slices.IndexFunc(f.cluster.Sets, func(set *mongotest.ReplicaSet) bool { return set.Name != home.Primary })
 	primary, err := f.cluster.Sets[away].Primary(f.ctx)
 	f.ok(err)
-	f.moveFence(side.Sealed)
+	seal := func(ctx context.Context) error {
+		f.attempt++
+		_, err := f.side.MoveFence(ctx, 0, side.Fence{Attempt: f.attempt, Step: side.Sealed})
+		return err
+	}
 	within := func(limit time.Duration, call func(context.Context) error) error {
 		ctx, cancel := context.WithTimeout(f.ctx, limit)
 		defer cancel()
@@ -31,15 +35,16 @@ func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testin
 
 	// A lifting has heard from every primary, and one of them freezes before the command arrives.
 	f.ok(primary.Pause())
-	f.require(within(time.Second, func(ctx context.Context) error { return f.side.fence.sendBlock(ctx, false) }) != nil, "the command needed no frozen primary")
-	f.ok(persist(f.ctx, func() error { return f.side.fence.awaitPrimaries(f.ctx) }))
-	f.moveFence(side.Live)
-	verdict := within(10*time.Second, func(ctx context.Context) error { return f.side.fence.lift(ctx, side.Fence{}) })
+	f.require(within(time.Second, func(ctx context.Context) error { return f.side.sendBlock(ctx, false) }) != nil, "the command needed no frozen primary")
+	f.ok(persist(f.ctx, func() error { return f.side.awaitPrimaries(f.ctx) }))
+	verdict := within(10*time.Second, seal)
 	if verdict != nil {
-		verdict = fmt.Errorf("every shard has a primary, and the block stays: %w", verdict)
+		verdict = fmt.Errorf("every shard has a primary, and the seal fails: %w", verdict)
 	}
 	f.ok(primary.Resume())
-	knownbug.Expect(t, "a shard's primary that freezes within a change of the write block keeps it on a live side", "lift MongoDB's write block", verdict)
-	f.ok(persist(f.ctx, func() error { return f.side.KeepFence(f.ctx) }))
+	knownbug.Expect(t, "a shard's primary that freezes within a change of the write block holds up cutovers", "lift MongoDB's write block", verdict)
+	f.moveFence(side.Standby)
+	f.ok(seal(f.ctx))
+	f.moveFence(side.Live)
 	f.wantBlocked("once the primary has woken", false)
 }

@@ -25,10 +25,10 @@ type trials struct {
 	open map[question]*side.Trial
 }
 
-// question is a whole row of a table, and whether its generated columns are wanted.
+// question is a whole row of a collection, and whether its generated columns are wanted.
 type question struct {
-	table, row string
-	generate   bool
+	collection, row string
+	generate        bool
 }
 
 // mayNeedTrial reports whether a transaction writes to a table with generated columns, or could leave a large row.
@@ -38,7 +38,7 @@ func (g *group) mayNeedTrial(txn side.Txn) bool {
 		if op.Row != nil && op.Table.HasGenerated() {
 			return true
 		}
-		if size += len(op.Row); op.Row.Partial() && size+len(g.stored[placeOf(op.Table, op.Key)].Row) > record.SafeIndexBytes {
+		if size += len(op.Row); op.Row.Partial() && size+len(g.stored[place{op.Table.Collection, string(op.Key)}].Row) > record.SafeIndexBytes {
 			return true
 		}
 	}
@@ -74,7 +74,7 @@ func (t trials) tried(op record.Op, old, row record.Row) (record.Row, error) {
 	if !generates && !large {
 		return row, nil
 	}
-	asked := question{op.Table.Name, string(row), generates}
+	asked := question{op.Table.Collection, string(row), generates}
 	switch answer := t.answered[asked]; {
 	case answer == nil && t.open == nil:
 		return nil, side.ErrBlocked

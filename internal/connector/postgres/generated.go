@@ -113,9 +113,8 @@ func (g generation) fill(ctx context.Context, conn *pgxpool.Conn, r *catalog.Rel
 	}
 	// A virtual column is not computed when its row is written, so a version may have no value for it.
 	_, err := bisect(due, func(some []version) error { return g.compute(ctx, conn, r, column, inputs, some) }, func(version, error) bool { return true })
-	if halt := state.Lasting(r.Table.Name, err); halt != nil { // as for a function that only the application may call
-		halt.Cause = fmt.Sprintf("the generated column %q cannot be computed for an earlier version of a row, of which %s", g.Column, halt.Cause)
-		return halt
+	if state.Lasting(r.Table.Name, err) != nil { // as for a function that only the application may call, which must not stop the log
+		return nil
 	}
 	return err
 }

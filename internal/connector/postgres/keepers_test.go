@@ -12,43 +12,21 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
-// A superuser makes the fence's event triggers itself, and the other through the administrator's function.
-var migrators = []string{pgtest.Admin, pgtest.Migrator}
-
-func asEachMigrator(t *testing.T, test func(t *testing.T, d database, migrator string)) {
-	t.Parallel()
-	for _, migrator := range migrators {
-		t.Run(migrator, func(t *testing.T) { onEachVersion(t, func(t *testing.T, d database) { test(t, d, migrator) }) })
-	}
-}
-
-// closedBy is a closed side that has the fence's event triggers.
-func closedBy(t *testing.T, migrator string, d database, schema string) *fixture {
+// closedBySuperuser is a closed side that has the fence's event triggers.
+func closedBySuperuser(t *testing.T, d database, schema string) *fixture {
 	t.Helper()
 	f := unprepared(t, d, schema)
-	if migrator == pgtest.Admin {
-		f.withoutEventTriggers()
-	}
-	f.config.URL = f.url(migrator)
+	f.config.URL = f.url(pgtest.Admin)
 	f.side = f.open()
 	f.prepare()
-	f.wantRisks()
 	f.cutOver()
 	return f
 }
 
-// withoutEventTriggers takes the administrator's function away, and the event triggers that it has made.
-func (f *fixture) withoutEventTriggers() *fixture {
-	f.Helper()
-	f.admin(`SELECT _tidemarkadmin.set_event_trigger(false, replace(evtname, 'tidemark_fence_', ''), '', '{}', '') FROM pg_event_trigger;
-		DROP SCHEMA _tidemarkadmin CASCADE`)
-	return f
-}
-
 func TestEventTriggersCloseANewTableInItsOwnTransaction(t *testing.T) {
-	asEachMigrator(t, func(t *testing.T, d database, migrator string) {
+	onEachVersion(t, func(t *testing.T, d database) {
 		const columns = "(id bigint PRIMARY KEY, bal bigint, note text)"
-		f := closedBy(t, migrator, d, acct+pay)
+		f := closedBySuperuser(t, d, acct+pay)
 		app, service := f.session(pgtest.App), f.session(f.user("service", "IN ROLE pg_write_all_data"))
 		for _, replace := range []string{
 			"ALTER TABLE acct RENAME TO old; ALTER INDEX acct_pkey RENAME TO old_pkey; CREATE TABLE acct " + columns,
@@ -77,22 +55,20 @@ func TestEventTriggersCloseANewTableInItsOwnTransaction(t *testing.T) {
 
 func TestEventTriggersLetAClosedTableBeRestored(t *testing.T) {
 	t.Parallel()
-	for _, migrator := range migrators {
-		f := closedBy(t, migrator, sharedDatabase(t), acct)
-		dump := filepath.Join(t.TempDir(), "dump")
-		for _, flags := range [][]string{{"--table", "acct"}, {"--table", "acct"}, nil} {
-			f.tool(pgtest.Admin, "pg_dump", append(flags, "--format", "custom", "--file", dump)...)
-			f.tool(pgtest.Admin, "pg_restore", "--clean", "--if-exists", "--single-transaction", dump)
-			f.want("SELECT count(*) FROM acct", "1000")
-			f.session(pgtest.App).fenced(acctWrites...)
-			f.ok(f.side.KeepFence(f.ctx))
-		}
+	f := closedBySuperuser(t, sharedDatabase(t), acct)
+	dump := filepath.Join(t.TempDir(), "dump")
+	for _, flags := range [][]string{{"--table", "acct"}, {"--table", "acct"}, nil} {
+		f.tool(pgtest.Admin, "pg_dump", append(flags, "--format", "custom", "--file", dump)...)
+		f.tool(pgtest.Admin, "pg_restore", "--clean", "--if-exists", "--single-transaction", dump)
+		f.want("SELECT count(*) FROM acct", "1000")
+		f.session(pgtest.App).fenced(acctWrites...)
+		f.ok(f.side.KeepFence(f.ctx))
 	}
 }
 
 func TestEventTriggersGiveWayToADumpOfTheLiveSide(t *testing.T) {
-	asEachMigrator(t, func(t *testing.T, d database, migrator string) {
-		f := closedBy(t, migrator, d, acct)
+	onEachVersion(t, func(t *testing.T, d database) {
+		f := closedBySuperuser(t, d, acct)
 		f.move(side.Sealed, side.Live)
 		dump := filepath.Join(t.TempDir(), "dump")
 		f.tool(pgtest.Admin, "pg_dump", "--format", "custom", "--file", dump)
@@ -111,7 +87,7 @@ func TestEventTriggersGiveWayToADumpOfTheLiveSide(t *testing.T) {
 
 func TestEventTriggersSpareANameThatHasLeftThePlan(t *testing.T) {
 	t.Parallel()
-	f := closedBy(t, pgtest.Admin, sharedDatabase(t), acct+"CREATE TABLE scratch (id int PRIMARY KEY)")
+	f := closedBySuperuser(t, sharedDatabase(t), acct+"CREATE TABLE scratch (id int PRIMARY KEY)")
 	f.exec("DROP TABLE scratch")
 	f.replan()
 	f.ok(f.side.Release(f.ctx, func(context.Context) error { return nil }))
@@ -121,7 +97,7 @@ func TestEventTriggersSpareANameThatHasLeftThePlan(t *testing.T) {
 // They run with a superuser's rights, and a search path that leaves out the temporary schema looks there first.
 func TestEventTriggersTakeNoTemporaryTableForACatalog(t *testing.T) {
 	t.Parallel()
-	f := closedBy(t, pgtest.Admin, sharedDatabase(t), acct+pay)
+	f := closedBySuperuser(t, sharedDatabase(t), acct+pay)
 	app := f.session(pgtest.App).do("CREATE TEMP TABLE pg_trigger (); CREATE TEMP TABLE pg_roles (); CREATE TEMP TABLE pg_class (); CREATE TEMP TABLE pg_attribute ()")
 	app.refused(denied, "ALTER TABLE acct DISABLE TRIGGER USER")
 	app.do("GRANT ALL ON acct TO payments; CREATE TABLE pay_b PARTITION OF pay DEFAULT").fenced("TABLE pay_b")

@@ -1,7 +1,6 @@
 package postgres
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +16,8 @@ import (
 )
 
 const (
-	// keysPerLookup bounds one round trip, and tablesPerLookup one of its transactions, which keeps their locks.
-	keysPerLookup   = 10_000
-	tablesPerLookup = 16
+	// keysPerLookup bounds one statement.
+	keysPerLookup = 10_000
 	// Looking a key up takes about as long as scanning lookupBytes.
 	lookupBytes = 256
 	// Fewer than standbyKeys cost the primary less than it would to say how far a standby must be.
@@ -29,162 +27,81 @@ const (
 // Lookup implements side.Reader. It has nothing to wait for, because a Log
 // returns no change until queries can see it.
 func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
-	return s.Gather(ctx, []side.LookupRequest{request})
-}
-
-// Gather implements side.Gatherer. The statements for all its tables go in one round trip.
-func (s *Side) Gather(ctx context.Context, requests []side.LookupRequest) (entries []side.Entry, high side.Positions, err error) {
-	if len(requests) == 0 {
-		return nil, nil, nil
+	entries, err := s.fetch(ctx, request, func(int) bool { return !request.KeysOnly })
+	if err != nil || request.Glance || request.Sample {
+		return entries, nil, err
 	}
-	lookups, readBytes := make([]lookup, len(requests)), 0
-	for i, request := range requests {
-		r, err := s.relation(ctx, request.Table)
-		if err != nil {
-			return nil, nil, err
-		}
-		wanted := func(column int) bool {
-			return !request.KeysOnly && (column >= len(request.Columns) || request.Columns[column] != 0)
-		}
-		lookups[i] = lookup{LookupRequest: request, found: make(map[string]record.Row, len(request.Keys)), columns: project(r, wanted), readBytes: &readBytes}
-		if lookups[i].families, err = s.familiesOf(ctx, lookups[i].columns, wanted); err != nil {
-			return nil, nil, err
-		}
-	}
-	surplus := false
-	read := func(conn *pgxpool.Conn) error {
-		readBytes = 0
-		for _, trip := range inTrips(lookups, yield.Rows(ctx, lookupBytes, keysPerLookup)) {
-			err := s.fetch(ctx, conn, trip)
-			if surplus = errors.Is(err, errSurplus); surplus {
-				break // which is no fault of the server's
-			} else if err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	if slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return len(r.Keys) >= standbyKeys }) {
-		err = s.onScanServer(ctx, nil, read)
-	} else {
-		err = s.pools.read.AcquireFunc(ctx, read)
-	}
-	if s.noteCrowding(err); err != nil {
-		return nil, nil, err
-	} else if surplus {
-		return nil, nil, side.ErrTooLarge
-	}
-	for _, l := range lookups {
-		entries = slices.Grow(entries, len(l.Keys))
-		for _, key := range l.Keys {
-			row, found := l.found[string(key)]
-			if entries = append(entries, side.Entry{Key: key, Row: row}); found && row == nil {
-				entries[len(entries)-1].Problem = oversized
-			}
-		}
-	}
-	if slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return !r.Glance && !r.Sample }) {
-		high, err = s.highWatermark(ctx)
-	}
+	high, err := s.highWatermark(ctx)
 	return entries, high, err
 }
 
-// lookup is a request, or some of its keys. All its parts share found, which has nil for a family that is too large.
-type lookup struct {
-	side.LookupRequest
-	columns  projection
-	families *families
-	found    map[string]record.Row
-	// readBytes is shared by all that are gathered together.
-	readBytes *int
+func (s *Side) fetchWhole(ctx context.Context, t *record.Table, keys []record.Key) ([]side.Entry, error) {
+	return s.LookupColumns(ctx, t, keys, nil)
 }
 
-func (l lookup) of(keys []record.Key) lookup {
-	l.Keys = keys
-	return l
+// LookupColumns implements side.Projector.
+func (s *Side) LookupColumns(ctx context.Context, t *record.Table, keys []record.Key, known []byte) ([]side.Entry, error) {
+	return s.fetch(ctx, side.LookupRequest{Table: t, Keys: keys}, func(column int) bool { return column >= len(known) || known[column] != 0 })
 }
 
-// inTrips cuts lookups into round trips that have at most so many keys.
-func inTrips(lookups []lookup, mostKeys int) (trips [][]lookup) {
-	room := 0
-	for _, l := range lookups {
-		for keys := range slices.Chunk(l.Keys, mostKeys) {
-			if len(keys) > room {
-				trips, room = append(trips, nil), mostKeys
-			}
-			trips[len(trips)-1], room = append(trips[len(trips)-1], l.of(keys)), room-len(keys)
-		}
+func (s *Side) fetch(ctx context.Context, request side.LookupRequest, wanted func(column int) bool) ([]side.Entry, error) {
+	r, err := s.relation(ctx, request.Table)
+	if err != nil {
+		return nil, err
 	}
-	return trips
-}
-
-// fetch makes one round trip, and takes it apart if that meets a bad value.
-func (s *Side) fetch(ctx context.Context, conn *pgxpool.Conn, trip []lookup) error {
-	var unreadable error
-	_, err := bisect(trip, func(some []lookup) error { return s.fetchAtOnce(ctx, conn, some...) }, func(l lookup, _ error) bool {
-		// A key that the server cannot parse has no row. A bad value that is not in the key is another matter.
-		_, err := bisect(l.Keys, func(keys []record.Key) error { return s.fetchAtOnce(ctx, conn, l.of(keys)) }, func(key record.Key, err error) bool {
-			if !isBadValue(run(ctx, conn, parseKey(l.columns.Relation, key))) {
-				unreadable = err
-			}
-			return unreadable == nil
-		})
-		if err != nil || unreadable != nil {
-			unreadable = readFailure(l.Table.Name, errors.Join(err, unreadable))
-		}
-		return unreadable == nil
-	})
-	return cmp.Or(err, unreadable)
-}
-
-func (s *Side) fetchAtOnce(ctx context.Context, conn *pgxpool.Conn, lookups ...lookup) error {
-	var arena value.Arena
-	var queries []query
-	done := 0
-	for some := range slices.Chunk(lookups, tablesPerLookup) {
-		tables := make([]*catalog.Relation, 0, len(some))
-		for _, l := range some {
-			tables = append(append(tables, l.columns.Relation), l.families.embedded()...)
-		}
-		turn, err := s.turnAt(ctx, tables...)
-		if err != nil {
-			return err
-		}
-		if len(queries) > 0 { // This ends the transaction that the statements so far have shared.
-			queries = append(queries, query{sql: "BEGIN"}, query{sql: "COMMIT"})
-		}
-		if queries = append(queries, turn...); len(lookups) >= manyStatements {
-			queries = append(queries, keepPlans)
-		}
-		for _, l := range some {
-			q := l.query(conn, &arena)
-			q.judge = func() error { done++; return nil }
-			queries = append(queries, q)
-		}
+	turn, err := s.turnAt(ctx, r)
+	if err != nil {
+		return nil, err
 	}
-	err := run(ctx, conn, queries...)
-	if err == nil || isBadValue(err) {
+	var entries []side.Entry
+	read := func(conn *pgxpool.Conn) (err error) {
+		entries, err = fetchOn(ctx, conn, turn, project(r, wanted), request)
 		return err
 	}
-	return readFailure(lookups[min(done, len(lookups)-1)].Table.Name, err)
+	if len(request.Keys) < standbyKeys {
+		err = s.pools.read.AcquireFunc(ctx, read)
+	} else {
+		err = s.onScanServer(ctx, nil, read)
+	}
+	s.noteCrowding(err)
+	return entries, err
 }
 
-func (l lookup) query(conn *pgxpool.Conn, arena *value.Arena) query {
-	r := l.columns.Relation
-	q := query{table: l.Table.Name, recurs: true, returns: l.columns, take: func(row record.Row) error {
-		if *l.readBytes += len(row); l.MaxBytes > 0 && *l.readBytes > l.MaxBytes {
-			conn.Conn().PgConn().Conn().Close() // The rest may be any size.
-			return errSurplus
+func fetchOn(ctx context.Context, conn *pgxpool.Conn, turn []query, columns projection, request side.LookupRequest) ([]side.Entry, error) {
+	r := columns.Relation
+	var arena value.Arena
+	found := make(map[string]record.Row, len(request.Keys))
+	var unreadable error
+	try := func(keys []record.Key) error {
+		q := query{returns: columns, take: func(row record.Row) error {
+			entry := entryOf(&arena, request.Table, row, request.KeysOnly)
+			found[string(entry.Key)] = entry.Row
+			return nil
+		}}
+		q.table = request.Table.Name
+		from, values := q.bindKeys(r, keys)
+		// LIMIT keeps the planner from turning the join around.
+		q.sql = fmt.Sprintf("SELECT t.* FROM %s, LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t",
+			from, q.returns.list(), r.SQL, keyEquals(r, values))
+		return run(ctx, conn, append(turn, q)...)
+	}
+	// A key that the server cannot parse has no row. A bad value that is not in the key is another matter.
+	absent := func(key record.Key, err error) bool {
+		if !isBadValue(run(ctx, conn, parseKey(r, key))) {
+			unreadable = err
 		}
-		entry := entryOf(arena, l.Table, row, l.KeysOnly, l.families)
-		l.found[string(entry.Key)] = entry.Row
-		return nil
-	}}
-	from, values := q.bindKeys(r, l.Keys)
-	// LIMIT keeps the planner from turning the join around.
-	q.sql = fmt.Sprintf("SELECT t.* FROM %s, LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t", from, q.returns.list(), r.SQL, keyEquals(r, values))
-	l.families.extend(&q)
-	return q
+		return unreadable == nil
+	}
+	for keys := range slices.Chunk(request.Keys, yield.Rows(ctx, lookupBytes, keysPerLookup)) {
+		if _, err := bisect(keys, try, absent); err != nil || unreadable != nil {
+			return nil, readFailure(request.Table.Name, errors.Join(err, unreadable))
+		}
+	}
+	entries := make([]side.Entry, len(request.Keys))
+	for i, key := range request.Keys {
+		entries[i] = side.Entry{Key: key, Row: found[string(key)]}
+	}
+	return entries, nil
 }
 
 // parseKey returns a query that fails with a bad value if no row can have the key.

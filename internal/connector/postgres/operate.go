@@ -13,8 +13,6 @@ func (q *query) operate(op record.Op) error {
 	r := q.returns.Relation
 	if op.Kind == record.Put || op.Kind == record.Insert {
 		return q.insert(op)
-	} else if op.By != nil {
-		return q.lookUp(op.By)
 	}
 	key, err := q.bindKey(r, op.Key)
 	if err != nil {
@@ -22,12 +20,13 @@ func (q *query) operate(op record.Op) error {
 	}
 	var assignments []string
 	switch op.Kind {
-	case record.Get, record.Expect:
+	case record.Get:
 	case record.Delete:
 		q.sql = fmt.Sprintf("DELETE FROM %s AS t WHERE %s", r.SQL, keyEquals(r, key)+q.only)
 		q.returns, q.take = projection{}, nil
 		return nil
 	case record.Update, record.Add:
+		q.adds = op.Kind == record.Add
 		assignments, err = q.assign(op)
 	default:
 		err = fmt.Errorf("%w: operation %d", side.ErrInvalid, op.Kind)
@@ -43,7 +42,7 @@ func (q *query) operate(op record.Op) error {
 // onlyReads reports whether an op's statement is a SELECT.
 func onlyReads(op record.Op) bool {
 	if op.Kind != record.Update && op.Kind != record.Add {
-		return op.Kind == record.Get || op.Kind == record.Expect
+		return op.Kind == record.Get
 	}
 	return !slices.ContainsFunc(op.Row.Values(nil, len(op.Table.Columns)), func(v record.Value) bool { return sets(op, v) })
 }
@@ -63,16 +62,15 @@ func (q *query) assign(op record.Op) (assignments []string, err error) {
 		if r.Table.Columns[i].Generated || column.AlwaysIdentity {
 			return nil, fmt.Errorf("%w: column %s is generated", side.ErrInvalid, column.SQL)
 		}
-		var assigned string
+		format := "%[1]s = %[2]s"
 		if op.Kind == record.Add {
-			assigned, err = q.bindSum(column, r.Table.Columns[i].Type, v)
-		} else {
-			assigned, err = q.bind(column, v)
+			format, column.BaseSQL = "%[1]s = coalesce(t.%[1]s, 0) + %[2]s", "int8"
 		}
+		parameter, err := q.bind(column, v)
 		if err != nil {
 			return nil, err
 		}
-		assignments = append(assignments, column.SQL+" = "+assigned)
+		assignments = append(assignments, fmt.Sprintf(format, column.SQL, parameter))
 	}
 	return assignments, nil
 }

@@ -36,7 +36,7 @@ func (s *Side) Orphans(ctx context.Context, visit func(side.Orphan)) error {
 		orphans := func(selected string) string {
 			var each []string
 			for _, group := range groups {
-				each = append(each, orphansOf(group, key, selected, counting(doubts)))
+				each = append(each, orphansOf(group, key, selected, ripe))
 			}
 			return "(" + strings.Join(each, " UNION ALL ") + ") AS t"
 		}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"regexp"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -24,7 +23,6 @@ import (
 const (
 	controlConnections = 3
 	readConnections    = 2
-	scanConnections    = 8
 	replayConnections  = lanes
 	gatewayConnections = 8
 )
@@ -34,15 +32,8 @@ const idleConnectionLife = 5 * time.Second
 // pools keeps kinds of work apart, so that a switch never queues behind a copy.
 // Each connects on first use.
 type pools struct {
-	control, read, scan, replay, gateway *pgxpool.Pool
-	standbys                             *standby.Finder
-	primaryTurns                         *scanTurns
-	standbyTurns                         sync.Map // of *standby.Server to *scanTurns
-}
-
-func (p *pools) turnsOn(server *standby.Server) *scanTurns {
-	turns, _ := p.standbyTurns.LoadOrStore(server, newScanTurns(server.Pool, server.Pool))
-	return turns.(*scanTurns)
+	control, read, replay, gateway *pgxpool.Pool
+	standbys                       *standby.Finder
 }
 
 // sessionSettings override whatever the server, the database or the user has.
@@ -159,16 +150,14 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 	}
 	bulk := config.Copy()
 	bulk.ConnConfig.BuildFrontend = wal.BulkFrontend
-	bulk.MaxConns = scanConnections
+	bulk.MaxConns = readConnections
 	pin(bulk, byKeySettings)
 	p := &pools{
 		control: open(afterConnect(config, silenceTriggers), controlConnections),
 		read:    open(bulk, readConnections),
-		scan:    open(bulk, scanConnections),
 		replay:  open(asApplication(afterConnect(config, replicaRole), migration), replayConnections, byKeySettings),
 		gateway: open(asApplication(config, migration), gatewayConnections, gatewaySettings),
 	}
-	p.primaryTurns = newScanTurns(p.read, p.scan)
 	var listErr error
 	p.standbys, listErr = standby.NewFinder(p.control, bulk, standbys)
 	if err = errors.Join(err, listErr); err != nil {
@@ -179,7 +168,7 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 
 func (p *pools) close() {
 	p.standbys.Close()
-	for _, pool := range []*pgxpool.Pool{p.control, p.read, p.scan, p.replay, p.gateway} {
+	for _, pool := range []*pgxpool.Pool{p.control, p.read, p.replay, p.gateway} {
 		if pool != nil {
 			pool.Close()
 		}

@@ -17,7 +17,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
@@ -35,11 +34,8 @@ var migrationPattern = regexp.MustCompile(`^[a-z0-9]{0,32}$`)
 // Side is one PostgreSQL database. It implements side.SourceStore.
 type Side struct {
 	closing standbyClosing
-	staged  atomic.Pointer[state.Stage]
 
-	// config has the embedded tables among its Tables, since the fence and the log cover them. roots has only those that it was given.
 	config side.Config
-	roots  []*record.Table
 	pools  *pools
 	state  state.State
 	slot   wal.Slot
@@ -48,9 +44,8 @@ type Side struct {
 	rehearsed, reclosed *memo[bool]
 	risked              *memo[[]side.Problem]
 
-	readingRules chansync.Lock
-	replayed     sync.Map // of *record.Table to *replayed
-	lockShares   sync.Map // of a table's OID to its lockShare
+	replayed   sync.Map // of *record.Table to *replayed
+	lockShares sync.Map // of a table's OID to its lockShare
 	// generations has the []generation of each *record.Table that has been tried.
 	generations sync.Map
 	crowded     atomic.Bool // whether the server has run out of room for locks
@@ -62,9 +57,10 @@ type Side struct {
 
 var (
 	_ side.SourceStore = (*Side)(nil)
-	_ side.Gatherer    = (*Side)(nil)
 	_ side.Vetter      = (*Side)(nil)
 	_ side.Keeper      = (*Side)(nil)
+	_ side.Releaser    = (*Side)(nil)
+	_ side.Evicter     = (*Side)(nil)
 )
 
 // Open connects to the database that a postgres:// or postgresql:// URL names.
@@ -72,14 +68,12 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	if !migrationPattern.MatchString(config.Migration) {
 		return nil, fmt.Errorf("the migration id %q is not up to 32 lower-case letters and digits", config.Migration)
 	}
-	roots := config.Tables
-	config.Tables = record.WithEmbedded(roots)
 	pools, err := openPools(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	s := &Side{
-		config: config, roots: roots, pools: pools, rowBytes: map[scanKind]int{}, readingRules: chansync.NewLock(),
+		config: config, pools: pools, rowBytes: map[scanKind]int{},
 		described: newMemo[description](), rehearsed: newMemo[bool](), reclosed: newMemo[bool](), risked: newMemo[[]side.Problem](),
 		state: state.State{Pool: pools.control, Migration: config.Migration},
 	}
@@ -112,15 +106,10 @@ func (s *Side) identify(ctx context.Context) error {
 }
 
 // Layout implements side.Store.
-func (s *Side) Layout() side.Layout {
-	return side.Layout{Shards: 1, Direct: true, BacklogOps: 1024, Lanes: lanes, KeyBounds: true, Projects: true}
-}
+func (s *Side) Layout() side.Layout { return side.Layout{Shards: 1, Lanes: lanes, KeyBounds: true} }
 
 // Close closes the connections, once the calls that use them have returned.
-func (s *Side) Close() {
-	s.staged.Load().Drop()
-	s.pools.close()
-}
+func (s *Side) Close() { s.pools.close() }
 
 // Describe implements side.Catalog. A migration calls it every few seconds, so it
 // is also where a table that has lost its key is taken out of the publication.
@@ -220,7 +209,7 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 	if err != nil {
 		return nil, err
 	}
-	source := wal.Source{Slot: s.slot, State: s.state, Standbys: s.pools.standbys, Tables: s.config.Tables, Relations: relations, Lookup: s.Lookup, Generate: s.generate}
+	source := wal.Source{Slot: s.slot, State: s.state, Standbys: s.pools.standbys, Tables: s.config.Tables, Relations: relations, Fetch: s.fetchWhole, Generate: s.generate}
 	log, err := wal.Open(ctx, source, request)
 	if err != nil {
 		return nil, err
@@ -238,9 +227,7 @@ func (s *Side) Fence(ctx context.Context, _ int) (side.Fence, error) { return s.
 
 // MoveFence implements side.Fencer.
 func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Position, error) {
-	db := s.state
-	db.Staged = s.staged.Load()
-	end, err := db.MoveFence(ctx, to)
+	end, err := s.state.MoveFence(ctx, to)
 	if err == nil && to.Step == side.Standby {
 		s.tryToNoteCounters(ctx)
 	}
@@ -268,5 +255,5 @@ func (s *Side) KeepFence(ctx context.Context) error {
 	})
 }
 
-// EndAbandoned implements side.Keeper.
+// EndAbandoned implements side.Evicter.
 func (s *Side) EndAbandoned(ctx context.Context) error { return s.state.EndAbandoned(ctx) }

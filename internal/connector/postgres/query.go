@@ -21,17 +21,12 @@ import (
 type query struct {
 	sql  string
 	args [][]byte
-	// recurs says that the same SQL is sent again and again. It then may get the name of a prepared statement.
-	recurs bool
-	name   string
 	// argFormat is that of every argument.
 	argFormat int16
 	// returns describes the result, and take is given each of its rows, which it
 	// may keep. A query without them has its result dropped.
 	returns projection
 	take    func(record.Row) error
-	// families, if set, describes the result instead, and makes one row of each family.
-	families *families
 	// table, if set, is named in an error that will not pass.
 	table string
 	// writes is how many rows the statement must write, or else fail as for a bad value.
@@ -44,6 +39,8 @@ type query struct {
 	ifNone func()
 	// only is added to the condition by which an application's op finds its row.
 	only string
+	// adds says that it is an application's add, so that a number out of range is an overflow.
+	adds bool
 }
 
 func fromState(s state.Statement) query { return query{sql: s.SQL, args: s.Args} }
@@ -109,36 +106,26 @@ func keyVectors(r *catalog.Relation, keys []record.Key) []value.Vector {
 func list(items []string) string { return strings.Join(items, ", ") }
 
 // keyColumns returns the key's columns of the table named t, as their base types.
-func keyColumns(r *catalog.Relation) []string { return baseColumns(r, "t", r.Table.Key) }
-
-func baseColumns(r *catalog.Relation, name string, places []int) (columns []string) {
-	for _, i := range places {
+func keyColumns(r *catalog.Relation) (columns []string) {
+	for _, i := range r.Table.Key {
 		column := r.Columns[i]
 		if column.TypeOID == column.BaseOID {
-			columns = append(columns, name+"."+column.SQL)
+			columns = append(columns, "t."+column.SQL)
 		} else { // a domain over an enum has no operators of its own
-			columns = append(columns, name+"."+column.SQL+"::"+column.BaseSQL)
+			columns = append(columns, "t."+column.SQL+"::"+column.BaseSQL)
 		}
 	}
 	return columns
 }
 
-func baseColumn(r *catalog.Relation, i int) string { return baseColumns(r, "t", []int{i})[0] }
-
-// equals returns the condition that the table named t has exactly this value in a column.
-func equals(r *catalog.Relation, i int, value string) string {
-	column := baseColumn(r, i)
-	if r.Columns[i].Loose {
-		return fmt.Sprintf(`%[1]s = %[2]s AND pg_catalog.concat(%[1]s) COLLATE "C" = pg_catalog.concat(%[2]s)`, column, value)
-	}
-	return column + " = " + value
-}
-
-// keyEquals is equals for a key.
+// keyEquals returns the condition that the table named t has exactly this key.
 func keyEquals(r *catalog.Relation, values []string) string {
 	var terms []string
-	for place, i := range r.Table.Key {
-		terms = append(terms, equals(r, i, values[place]))
+	for i, column := range keyColumns(r) {
+		terms = append(terms, column+" = "+values[i])
+		if r.Columns[r.Table.Key[i]].Loose {
+			terms = append(terms, fmt.Sprintf(`pg_catalog.concat(%s) COLLATE "C" = pg_catalog.concat(%s)`, column, values[i]))
+		}
 	}
 	return strings.Join(terms, " AND ")
 }
@@ -221,29 +208,15 @@ func (p projection) decode(arena *value.Arena, wire [][]byte) (_ record.Row, err
 	return arena.Keep(row), nil
 }
 
-// fits reports whether a result's first fields have the types of the chosen columns.
-func (p projection) fits(fields []pgconn.FieldDescription) bool {
-	for i, field := range fields[:min(len(fields), len(p.chosen))] {
-		if column := p.Columns[p.chosen[i]]; field.DataTypeOID != column.BaseOID && (!styledText(column) || field.DataTypeOID != pgtype.TextOID) {
-			return false
-		}
-	}
-	return true
-}
-
-func (q *query) formats() []int16 {
-	if q.families != nil {
-		return q.families.formats()
-	}
-	return q.returns.formats()
-}
-
-// read passes a result's rows to q.take. The caller closes the result.
+// read passes a result's rows to q.take. It leaves the result open.
 func (q *query) read(result *pgconn.ResultReader, arena *value.Arena) error {
-	if q.families != nil {
-		return q.families.read(result, arena, q.take)
-	} else if q.take != nil && !q.returns.fits(result.FieldDescriptions()) {
-		return catalog.ErrChanged
+	for i, field := range result.FieldDescriptions() {
+		if q.take == nil {
+			break
+		}
+		if column := q.returns.Columns[q.returns.chosen[i]]; field.DataTypeOID != column.BaseOID && (!styledText(column) || field.DataTypeOID != pgtype.TextOID) {
+			return catalog.ErrChanged
+		}
 	}
 	for q.take != nil && result.NextRow() {
 		row, err := q.returns.decode(arena, result.Values())
@@ -270,14 +243,8 @@ func (q *query) verdict(tag pgconn.CommandTag) error {
 // run sends queries in one round trip. After one fails, the server skips the rest.
 func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 	var batch pgconn.Batch
-	statements := preparedOn(conn.Conn().PgConn())
-	queries = statements.name(queries)
 	for _, q := range queries {
-		if q.name != "" {
-			batch.ExecPrepared(q.name, q.args, []int16{q.argFormat}, q.formats())
-		} else {
-			batch.ExecParams(q.sql, q.args, nil, []int16{q.argFormat}, q.formats())
-		}
+		batch.ExecParams(q.sql, q.args, nil, []int16{q.argFormat}, q.returns.formats())
 	}
 	results := conn.Conn().PgConn().ExecBatch(ctx, &batch)
 	var arena value.Arena
@@ -301,12 +268,8 @@ func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 		done++
 	}
 	last, err := queries[min(done, len(queries)-1)], errors.Join(err, results.Close())
-	if isOverflow(err) {
+	if last.adds && state.Code(err) == state.NumericOutOfRange {
 		return record.ErrOverflow
-	}
-	if isStalePlan(err) {
-		clear(statements.names)
-		return errStalePlan
 	}
 	return lasting(last.table, withoutValues(err))
 }

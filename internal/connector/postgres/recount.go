@@ -15,7 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-var _ side.Noter = (*Side)(nil)
+var _ side.Recounter = (*Side)(nil)
 
 // askingPatience is how long replay waits for all the tables together to say which numbers their rows had.
 const askingPatience = 10 * time.Second
@@ -28,10 +28,10 @@ const markApart = `
 	ON CONFLICT (stream, lane, sequence, relation, attribute, band) DO UPDATE SET low = least(m.low, excluded.low), high = greatest(m.high, excluded.high)
 	WHERE excluded.low < m.low OR excluded.high > m.high`
 
-// Count implements side.Noter.
+// Count implements side.Recounter.
 func (s *Side) Count(ctx context.Context, changes []side.Change) error {
 	byTable := map[*record.Table][]side.Change{}
-	for _, c := range withChildren(changes) {
+	for _, c := range changes {
 		byTable[c.Table] = append(byTable[c.Table], c)
 	}
 	brief, cancel := context.WithTimeout(ctx, askingPatience)
@@ -132,7 +132,7 @@ func keyedAlike(old, t *record.Table) bool {
 	})
 }
 
-// Uncounted implements side.Noter.
+// Uncounted implements side.Recounter.
 func (s *Side) Uncounted(ctx context.Context, t *record.Table) (uncounted bool, err error) {
 	r, err := s.relation(ctx, t)
 	if err != nil {
@@ -158,7 +158,7 @@ func (s *Side) noteCounted(ctx context.Context, table uint32) error {
 	return err
 }
 
-// Recount implements side.Noter.
+// Recount implements side.Recounter.
 func (s *Side) Recount(ctx context.Context, t *record.Table, chunk side.Chunk) error {
 	var rows []side.Change
 	for _, entry := range chunk.Entries {

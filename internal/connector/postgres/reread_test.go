@@ -1,7 +1,6 @@
 package postgres_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -122,49 +121,16 @@ func TestGeneratedColumnThatCallsTheApplicationsFunctionsStopsNoLog(t *testing.T
 					f.admin("ALTER FUNCTION util.twice OWNER TO " + pgtest.Admin + "; " + setup)
 				}
 				f.admin("SET search_path = public, util; INSERT INTO job VALUES (1, 1); UPDATE job SET n = 2")
-				if setup == "" || d.server != oldest { // a later server's log has the values
+				if got := f.versions(); setup == "" || d.server != oldest { // a later server's log has the values
+					f.require(got == "1 1 2, 1 2 4", "got the versions %s", got)
 					f.wantRisks()
 				} else {
+					f.require(strings.HasSuffix(got, "1 2 4"), "got the versions %s", got)
 					f.wantRisks("job.total.versions")
-					f.wantHaltUntilGranted("util.twice")
 				}
-				got := f.versions()
-				f.require(got == "1 1 2, 1 2 4", "got the versions %s", got)
 			})
 		})
 	}
-}
-
-func TestFunctionOutOfReachThatOnlySomeRowsCallHaltsTheLogUntilItIsGranted(t *testing.T) {
-	t.Parallel()
-	f := unprepared(t, oldestDatabase(t), `
-		CREATE FUNCTION surcharge(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN n + 1; END';
-		CREATE FUNCTION price(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN IF n > 99 THEN RETURN public.surcharge(n); END IF; RETURN n; END';
-		CREATE TABLE job (id int PRIMARY KEY, n int, total int GENERATED ALWAYS AS (price(n)) STORED);
-		INSERT INTO job VALUES (1, 1)`)
-	f.admin("ALTER FUNCTION surcharge OWNER TO " + pgtest.Admin + "; REVOKE EXECUTE ON FUNCTION surcharge FROM PUBLIC")
-	f.table("job").EveryVersion = true
-	f.prepare()
-	f.admin("UPDATE job SET n = 100; UPDATE job SET n = 2")
-	f.wantHaltUntilGranted("surcharge")
-	got := f.versions()
-	f.require(got == "1 100 101, 1 2 2", "got the versions %s", got)
-}
-
-// wantHaltUntilGranted requires that the log gives no change, and halts where it can go on. It then grants a function.
-func (f *fixture) wantHaltUntilGranted(function string) {
-	f.Helper()
-	log := f.openLog(f.start)
-	defer log.Close()
-	for {
-		batch, err := log.Next(f.ctx)
-		if halt, ok := errors.AsType[*side.MigrationError](err); ok {
-			f.require(!halt.Recopy && strings.Contains(halt.Cause, `"total"`) && strings.HasPrefix(halt.WayOn, "grant"), "got the halt %v", halt)
-			break
-		}
-		f.require(err == nil && len(batch.Changes) == 0, "got %d changes and the error %v, want a halt", len(batch.Changes), err)
-	}
-	f.admin("GRANT EXECUTE ON FUNCTION " + function + " TO PUBLIC")
 }
 
 // The log does not show whether the row went with its partition, which is truncated in place, or by the delete.

@@ -19,7 +19,9 @@ import (
 // standbyPatience is how long the standbys have to answer.
 const standbyPatience = 5 * time.Second
 
-// TendLog implements side.Keeper.
+var _ side.LogTender = (*Side)(nil)
+
+// TendLog implements side.LogTender.
 func (s *Side) TendLog(ctx context.Context) (outlook side.LogOutlook, err error) {
 	var promoted bool
 	err = s.pools.control.QueryRow(ctx, `

@@ -79,15 +79,10 @@ func (s *Side) planUpdates(ctx context.Context, changes []side.Change) (queries 
 			u.changes = append(u.changes, change)
 		}
 	}
-	var updated []step
 	for _, u := range updates {
 		if len(u.changes) > 0 && err == nil {
 			queries, err = u.appendQueries(queries)
-			updated = append(updated, step{table: u.table})
 		}
-	}
-	if len(updated) > 0 {
-		queries = append(queries, requireRules(updated))
 	}
 	return queries, rest, err
 }
@@ -98,7 +93,7 @@ func (t *replayed) updatable(known []byte) (sets []int) {
 	if t.Table.EveryVersion || len(t.deferrable) > 0 {
 		return nil
 	}
-	for i, column := range t.Table.Columns[:len(t.Columns)] {
+	for i, column := range t.Table.Columns {
 		if !column.Generated && i < len(known) && known[i] == 0 || slices.Contains(t.Table.Key, i) {
 			continue
 		}
@@ -137,7 +132,7 @@ func (u *update) appendQueries(queries []query) (_ []query, err error) {
 			u.changes[n].Row = record.NewRow(values...)
 		}
 	}
-	q := query{table: r.Table.Name, writes: len(u.changes), recurs: true}
+	q := query{table: r.Table.Name, writes: len(u.changes)}
 	from, casts := q.bindVectors(r, columns, vectors)
 	var assignments []string
 	for i, column := range u.sets {
@@ -147,5 +142,5 @@ func (u *update) appendQueries(queries []query) (_ []query, err error) {
 	if compares {
 		q.returning(project(r, alters), compareStored(project(r, alters), u.changes))
 	}
-	return append(queries, q), nil
+	return append(queries, q, requireRules([]step{{table: u.table}})), nil
 }

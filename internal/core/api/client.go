@@ -22,9 +22,7 @@ import (
 const (
 	// probeTimeout is how long a control node may take to show that it is awake.
 	probeTimeout = 500 * time.Millisecond
-	// asleepAfter is how long it takes to notice a frozen node. One that holds a call for longer is working on it.
-	asleepAfter = 3 * probeTimeout
-	// searchTimeout is how long a call looks for a leader, apart from such work.
+	// searchTimeout is how long a call looks for a leader.
 	searchTimeout = 5 * time.Second
 )
 
@@ -60,22 +58,15 @@ func (c *Client) Call(ctx context.Context, name string, request, reply any) erro
 		return err
 	}
 	id := rand.Text()
-	return c.onLeader(ctx, func(address string) error { return c.post(ctx, address, name, id, body, reply) })
-}
-
-// onLeader sends a call to one node after another, until one answers it or the search has run out of time.
-func (c *Client) onLeader(ctx context.Context, send func(address string) error) error {
 	var giveUp time.Time
 	return search.Until(ctx, func() (bool, error) {
-		address, sent := c.pick(), time.Now()
-		err := send(address)
+		address := c.pick()
+		err := c.post(ctx, address, name, id, body, reply)
 		if _, refused := errors.AsType[*Refusal](err); err == nil || refused {
 			return true, err
 		}
 		if c.passOver(address, err); giveUp.IsZero() {
 			giveUp = time.Now().Add(searchTimeout)
-		} else {
-			giveUp = giveUp.Add(max(time.Since(sent)-asleepAfter, 0))
 		}
 		return time.Now().After(giveUp), fmt.Errorf("no control node of %s answered; %s: %w", strings.Join(c.addresses, ","), address, err)
 	})

@@ -32,8 +32,9 @@ func (c *Codec) breach(check record.Check) (filter bson.D, whole bool) {
 }
 
 // keepChecks leaves the table the checks that a validator can keep. Any that it cannot keep in full falls to the application.
-func (m *mapper) keepChecks(codec *Codec) {
+func (m *mapper) keepChecks() {
 	t := &m.table
+	codec := NewCodec(t)
 	t.Checks = slices.DeleteFunc(slices.Clone(t.Checks), func(check record.Check) bool {
 		filter, whole := codec.breach(check)
 		if depthOf(filter) > deepestFilter {

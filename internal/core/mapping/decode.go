@@ -64,10 +64,7 @@ func (c *Codec) AppendRow(dst, doc []byte) (record.Row, error) {
 			return nil, fieldError(col.field.path, err)
 		}
 	}
-	if err := c.checkCopies(doc, all); err != nil {
-		return nil, err
-	}
-	if !c.plainID && c.id != nil {
+	if !c.plainID {
 		var values [stackColumns]record.Value
 		if dst, ok = c.isIDOf(dst, all.value(doc, c.id), record.Row(dst[start:]).Values(values[:0], slices.Max(c.table.Key)+1)); !ok {
 			return nil, fieldError(idField, errors.New("its fields are in another order, or spelled in another way, than the mapping writes them"))
@@ -145,9 +142,6 @@ func (all found) descend(doc []byte, f *field) error {
 
 // appendColumn appends the column's value as it stands in a row.
 func (col *column) appendColumn(dst, doc []byte, all found) ([]byte, error) {
-	if col.form == formRows {
-		return col.readRows(dst, all.value(doc, col.field))
-	}
 	if all[col.field.number].typ == 0 && col.omitted() != nil {
 		return append(dst, col.omitted()...), nil
 	}
@@ -195,7 +189,7 @@ func (col *column) read(dst []byte, v bson.RawValue) ([]byte, error) {
 	var n int64
 	var err error
 	switch col.form {
-	case formInt32, formInt64, formWholeDecimal:
+	case formInt32, formInt64:
 		if n, err = readInteger(v); err == nil && !col.Type.Holds(n) {
 			err = record.ErrRange
 		}
@@ -208,7 +202,7 @@ func (col *column) read(dst []byte, v bson.RawValue) ([]byte, error) {
 	case formDecimal:
 		return readDecimal(dst, v, col.Scale)
 	case formJSONB, formJSONBElement:
-		return col.readNested(dst, v)
+		return readJSONB(dst, v)
 	case formArray:
 		return col.element.readArray(dst, v)
 	case formText, formString, formArrayText:

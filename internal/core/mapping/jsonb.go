@@ -151,7 +151,7 @@ func (r *jsonbReader) value(dst []byte, v bson.RawValue, depth int) ([]byte, err
 	case bson.TypeEmbeddedDocument, bson.TypeArray:
 		return r.entries(dst, v, depth)
 	case bson.TypeString:
-		return appendJSONString(dst, stringOf(v))
+		return jsontext.AppendQuoted(dst, stringOf(v)), jsonbText.CheckText(stringOf(v))
 	case bson.TypeNull:
 		return append(dst, "null"...), nil
 	case bson.TypeBoolean:
@@ -196,8 +196,7 @@ func (r *jsonbReader) entries(dst []byte, v bson.RawValue, depth int) ([]byte, e
 		if dst = append(dst, separator...); err == nil && object {
 			name = jsonName(name)
 			ordered = ordered && (separator == "" || record.CompareJSONBNames(previous, name) < 0)
-			dst, err = appendJSONString(dst, name)
-			dst, previous = append(dst, ':', ' '), name
+			dst, previous, err = append(jsontext.AppendQuoted(dst, name), ": "...), name, jsonbText.CheckText(name)
 		}
 		if err == nil {
 			dst, err = r.value(dst, entry, depth+1)
@@ -211,13 +210,6 @@ func (r *jsonbReader) entries(dst []byte, v bson.RawValue, depth int) ([]byte, e
 	}
 	r.unordered = r.unordered || !ordered
 	return append(dst, brackets[1]), nil
-}
-
-func appendJSONString(dst, text []byte) ([]byte, error) {
-	if jsontext.IsPlain(text) {
-		return append(append(append(dst, '"'), text...), '"'), nil
-	}
-	return jsontext.AppendQuoted(dst, text), jsonbText.CheckText(text)
 }
 
 func jsonName(name []byte) []byte {

@@ -10,16 +10,11 @@ import (
 )
 
 // Unfit lists the values that fit no row and that Schema cannot describe. They have no Rule.
-func (c *Codec) Unfit() []Spelling { return append(c.unfitValues(), c.unfitElements()...) }
-
-func (c *Codec) unfitValues() (unfit []Spelling) {
+func (c *Codec) Unfit() (unfit []Spelling) {
 	for i := range c.columns {
 		col := &c.columns[i]
 		if s := col.unfit(); s.Found != nil && !col.Excluded {
 			unfit = append(unfit, Spelling{Unfit: true, Found: s.Found, Advice: fmt.Sprintf("write field %q %s", col.field.path, s.Advice)})
-		}
-		if col.copy != nil {
-			unfit = append(unfit, col.strayCopy())
 		}
 		if col.Withheld {
 			unfit = append(unfit, c.withheld(col))

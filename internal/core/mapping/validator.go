@@ -25,7 +25,7 @@ var numberTypes = []string{"int", "long", "double", "decimal"}
 var bsonTypes = map[form][]string{
 	formText: {"string"}, formString: {"string"}, formArrayText: {"string"}, formBool: {"bool"},
 	formInt32: numberTypes, formInt64: numberTypes, formDouble: numberTypes, formDecimal: append([]string{"string"}, numberTypes...),
-	formWholeDecimal: numberTypes, formBinary: {"binData"}, formUUID: {"binData"},
+	formBinary: {"binData"}, formUUID: {"binData"},
 	formTimestamp: {"date", "object"}, formMicros: append([]string{"date", "object"}, numberTypes...), formDate: {"date"},
 	formJSONB: append([]string{"object", "array", "string", "bool", "binData"}, numberTypes...), formArray: {"array", "object"},
 }
@@ -63,7 +63,7 @@ func (c *Codec) schemaOf(f *field) bson.D {
 
 // requires reports whether a document must have a field.
 func (c *Codec) requires(f *field) bool {
-	return f.role == holdsCopy || f.role == holdsValue && !c.mayBeOmitted(f.column) || slices.ContainsFunc(f.children, c.requires)
+	return f.role == holdsValue && !c.mayBeOmitted(f.column) || slices.ContainsFunc(f.children, c.requires)
 }
 
 func typed(types []string, notNull bool) bson.E {
@@ -74,9 +74,6 @@ func typed(types []string, notNull bool) bson.E {
 }
 
 func (col *column) schema() bson.D {
-	if col.form == formRows {
-		return col.rowsSchema()
-	}
 	if col.form != formArray || col.element.form == formJSONBElement {
 		return append(bson.D{typed(col.types(), col.needsValue())}, col.limits(nil)...)
 	}
@@ -101,7 +98,7 @@ func (col *column) types() []string {
 func (col *column) limits(others []string) (schema bson.D) {
 	add := func(keyword string, value any) { schema = append(schema, bson.E{Key: keyword, Value: value}) }
 	switch col.form {
-	case formInt32, formInt64, formWholeDecimal:
+	case formInt32, formInt64:
 		most := map[record.Type]int64{record.Int16: math.MaxInt16, record.Int32: math.MaxInt32, record.Int64: math.MaxInt64}[col.Type]
 		return bson.D{{Key: "minimum", Value: -most - 1}, {Key: "maximum", Value: most}, {Key: "multipleOf", Value: 1}}
 	case formDouble:

@@ -43,8 +43,6 @@ type Job struct {
 	// LateEdits has a Copy's edits for each table whose columns have changed under it.
 	// They wait for its last load, since until then one may come in the old shape.
 	LateEdits map[string][]side.Edit `json:"late_edits,omitempty"`
-	// Loaded has, sorted, the tables of a Copy that lack only their indexes, and whose sweep is queued. Late edits empty it.
-	Loaded []string `json:"loaded,omitempty"`
 	// Repair has a Sweep mend what it finds.
 	Repair bool `json:"repair,omitempty"`
 	// Only limits the repairs of a Sweep, or of the one that follows an Edit, by table.
@@ -56,8 +54,6 @@ type Job struct {
 	Excluded ExcludedChoice `json:"excluded,omitzero"`
 	// AfterCopy says that a Sweep follows the copy of its tables, which has just read every row.
 	AfterCopy bool `json:"after_copy,omitempty"`
-	// Repeated marks the Sweep that stands in for a scrub, which is never in a state.
-	Repeated bool `json:"-"`
 	// Damage narrows a Sweep to the search for the keys of some damage.
 	Damage *Damage `json:"damage,omitempty"`
 	// Request identifies the operator's call, if one asked for this Sweep.
@@ -85,19 +81,6 @@ func (j Job) Name() string {
 		return fmt.Sprintf("the %s of table %q and %d more", j.Kind, j.Tables[0], len(j.Tables)-1)
 	}
 	return "the " + string(j.Kind)
-}
-
-// Trailed reports whether the job is a copy whose tables are swept as soon as they are loaded.
-func (j Job) Trailed() bool { return j.Kind == Copy && j.Shards == nil && len(j.LateEdits) == 0 }
-
-// NotLoaded returns the tables that are not among Loaded.
-func (j Job) NotLoaded(tables []string) []string {
-	return slices.DeleteFunc(slices.Clone(tables), j.hasLoaded)
-}
-
-func (j Job) hasLoaded(table string) bool {
-	_, loaded := slices.BinarySearch(j.Loaded, table)
-	return loaded
 }
 
 // HasShard reports whether the job covers a standby shard.

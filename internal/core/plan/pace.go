@@ -21,29 +21,9 @@ const (
 	// These are the same for the sweep that stands in for a scrub.
 	RepeatInterval            = 30 * time.Second
 	leastRepeatBytesPerSecond = 4 << 20
-	// mostAssuredBytesPerSecond costs PostgreSQL about a tenth of a core.
-	mostAssuredBytesPerSecond = 32 << 20
-	// inlineBytes is about the most of a row that lies in the pages which an audit reads.
-	inlineBytes = 2 << 10
-
-	// PromisedPeriod is how soon damage is to be found.
-	PromisedPeriod = 10 * time.Minute
-	// ToEaseTheBrake is the advice for a period that the brake makes longer.
-	ToEaseTheBrake = "give the live side a standby or secondaries to read, or raise max_slowdown"
 )
 
-// RepeatCost is what a pass of the repeated sweep takes of the budget, for the rows, their keys and the audit.
-// Rows that are stored compressed come to more than their size: to rowBytes, if that is known.
-func RepeatCost(size side.Size, rowBytes int64) float64 {
-	return float64(max(size.Bytes, rowBytes) + size.Rows*KeyCostBytes + min(size.Bytes, size.Rows*inlineBytes))
-}
-
-// RepeatRate is the pace of a repeated sweep whose pass has this cost.
-func RepeatRate(cost float64) float64 {
-	return max(cost/ScrubPeriod.Seconds(), leastRepeatBytesPerSecond)
-}
-
-// AssuredRepeatRate is the part of that which the brake leaves alone.
-func AssuredRepeatRate(cost float64) float64 {
-	return min(cost/ScrubPeriod.Seconds(), mostAssuredBytesPerSecond)
+// RepeatRate is the budget that a repeated sweep of so much data needs.
+func RepeatRate(size side.Size) float64 {
+	return max(float64(size.Bytes+size.Rows*KeyCostBytes)/ScrubPeriod.Seconds(), leastRepeatBytesPerSecond)
 }

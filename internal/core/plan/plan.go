@@ -34,8 +34,6 @@ type Plan struct {
 	Aborted []Aborted `json:"aborted,omitempty"`
 	// Past has the cluster's latest migrations before this one, oldest first.
 	Past []Past `json:"past,omitempty"`
-	// PastRead says that Past and Closed have been read from the databases, for a plan of v0.3.0.
-	PastRead bool `json:"past_read,omitempty"`
 	// Elsewhere is the Legacy of earlier migrations to another target. It stands again if this one is aborted.
 	Elsewhere *Plan `json:"elsewhere,omitempty"`
 	// TargetPlace, if set, is the place that the target has kept from those migrations, and with it the evidence of what it holds.
@@ -47,9 +45,6 @@ func (p *Plan) Matches(state *State) bool {
 	return p.Migration == state.Migration && p.Revision == state.PlanRevision
 }
 
-// KnowsPast reports whether Past and Closed can be relied on. v0.3.0 noted neither.
-func (p *Plan) KnowsPast() bool { return p.NamesTakeovers || p.PastRead || len(p.Past) > 0 }
-
 // Config returns what opens one side.
 func (p *Plan) Config(role side.Role) side.Config {
 	endpoint, place, movedUsers := p.File.Source, Place(p.Migration, role), map[string][]string(nil)
@@ -58,8 +53,7 @@ func (p *Plan) Config(role side.Role) side.Config {
 	}
 	return side.Config{
 		URL: endpoint.URL, AppUsers: endpoint.AppUsers, MovedUsers: movedUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence,
-		AcceptLost: p.File.AcceptLost,
-		Migration:  p.Migration, Tables: p.Tables, PlanRevision: p.Revision, Placement: p.Placement, Place: place,
+		Migration: p.Migration, Tables: p.Tables, PlanRevision: p.Revision, Placement: p.Placement, Place: place,
 	}
 }
 
@@ -86,16 +80,11 @@ func (p *Plan) Open(ctx context.Context, open side.Opener) (*Sides, error) {
 		source.Close()
 		return nil, fmt.Errorf("open the target: %w", err)
 	}
-	return p.With(source, target), nil
-}
-
-// With returns the plan with sides that have been opened for it. One that is not needed may be zero.
-func (p *Plan) With(source, target side.Side) *Sides {
 	s := &Sides{Plan: p, Source: source, Target: target, byName: map[string]*record.Table{}}
 	for _, t := range p.Tables {
 		s.byName[t.Name] = t
 	}
-	return s
+	return s, nil
 }
 
 // Side returns the side in a role.
@@ -111,7 +100,7 @@ func (s *Sides) Table(name string) *record.Table { return s.byName[name] }
 
 // Direction returns the sides as they stand while live is live.
 func (s *Sides) Direction(live side.Role) Direction {
-	return Direction{Live: s.Side(live), Standby: s.Side(live.Other()), plan: s.Plan}
+	return Direction{Live: s.Side(live), Standby: s.Side(live.Other())}
 }
 
 // Close closes both sides.

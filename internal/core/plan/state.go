@@ -41,8 +41,6 @@ type State struct {
 	Attempt uint64  `json:"attempt"`
 	Epoch   uint64  `json:"epoch"`
 	Switch  *Switch `json:"switch,omitempty"`
-	// Rescue is set from the commit of a rollback without the target.
-	Rescue *Rescue `json:"rescue,omitempty"`
 	// Pause is that of the latest request for a switch.
 	Pause Pause `json:"pause,omitzero"`
 	// Origin is where replay started when the live side last changed.
@@ -121,8 +119,6 @@ type Switch struct {
 	Decision   Decision `json:"decision,omitempty"`
 	// Began is by the clock of the node that began it. It serves only to report the pause.
 	Began time.Time `json:"began,omitzero"`
-	// Overtime is how much longer than usual the operator lets the attempt take.
-	Overtime time.Duration `json:"overtime,omitempty"`
 }
 
 // Pause sums up the attempts that have been carried out for one request. A
@@ -168,29 +164,18 @@ func (s *State) Unsettled() func(table string) bool {
 	for name, table := range s.Tables {
 		unsettled[name] = table.Halt != nil
 	}
-	var whole []Job
 	for _, job := range s.Jobs {
 		if job.Kind != Copy && job.Kind != Reset && job.Kind != Edit {
 			continue
 		}
 		if job.Tables == nil {
-			whole = append(whole, job)
+			return func(string) bool { return true }
 		}
-		for _, name := range job.NotLoaded(job.Tables) {
+		for _, name := range job.Tables {
 			unsettled[name] = true
 		}
 	}
-	return func(table string) bool {
-		return unsettled[table] || slices.ContainsFunc(whole, func(j Job) bool { return !j.hasLoaded(table) })
-	}
-}
-
-// Unfinished is Unsettled, and also holds for a table whose copy may still be building its indexes.
-func (s *State) Unfinished() func(table string) bool {
-	unsettled := s.Unsettled()
-	return func(table string) bool {
-		return unsettled(table) || slices.ContainsFunc(s.Jobs, func(j Job) bool { return j.hasLoaded(table) })
-	}
+	return func(table string) bool { return unsettled[table] }
 }
 
 // Covers reports whether a job has a table. A job's tables are pinned when it is

@@ -59,7 +59,7 @@ func (p *Plan) without(tables []*record.Table) *Plan {
 
 // Clash returns the problem with a table that would take the name or the collection of one of Moved, or nil.
 func (p *Plan) Clash(t *record.Table) *side.Problem {
-	for _, moved := range record.WithEmbedded(p.Moved) {
+	for _, moved := range p.Moved {
 		if moved.Name == t.Name {
 			return &side.Problem{
 				Table: t.Name, Text: "an earlier migration moved a table of that name, which the gateways serve from the target",

@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// The times are those of docs/internals/throttle.md's narrow rows.
+// The times are those of docs/throttle.md's narrow rows.
 func TestTheForecastAllowsForABusySource(t *testing.T) {
 	for _, test := range []struct {
 		busy            bool
@@ -29,7 +29,7 @@ func TestAPeriodThatOnlyTheBrakeMakesTooLongIsNamed(t *testing.T) {
 		bytes       int64
 		maxSlowdown *int
 		warned      bool
-	}{{30e9, nil, true}, {30e9, new(0), false}, {3e9, nil, false}} {
+	}{{3e9, nil, true}, {3e9, new(0), false}, {1e8, nil, false}} {
 		c := checker{scrubNodes: map[side.Role]int{}}
 		c.Size, c.plan.File.MaxSlowdownPercent = side.Size{Rows: test.bytes / 1000, Bytes: test.bytes}, test.maxSlowdown
 		c.estimate(Cluster{Slots: 16})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -24,26 +25,19 @@ func Tables(ctx context.Context, source side.Side, file spec.File, planned ...*r
 	if err != nil {
 		return nil, nil, fmt.Errorf("describe the source's tables: %w", err)
 	}
-	planned = record.WithEmbedded(planned)
-	roots, unmappable := file.Mapping.Map(planned, described)
-	tables, problems := record.WithEmbedded(roots), append(problems, unmappable...)
+	tables, unmappable := mapping.Apply(described, file.Mapping.Inherit(planned, described).Follow(planned, described).KeepExcluded(planned, described))
+	problems = append(problems, unmappable...)
 	if len(planned) == 0 {
 		Waive(tables, file.AcceptLost)
 	}
 	keepWaivers(tables, planned)
-	if builtInTarget(file) {
-		for _, t := range tables {
-			t.GiveUpChecks() // it has no validators
-		}
+	if strings.HasPrefix(file.Target.URL, "docstore:") { // init knows the target by its URL alone
+		giveUpChecks(tables)
 	}
 	settleTakeovers(tables)
 	keepWithheld(tables, planned)
-	answerForChildren(roots)
-	return slices.DeleteFunc(roots, func(t *record.Table) bool { return ProblemOf(problems, t.Name) != nil }), problems, nil
+	return slices.DeleteFunc(tables, func(t *record.Table) bool { return ProblemOf(problems, t.Name) != nil }), problems, nil
 }
-
-// builtInTarget goes by the URL, which is all that init knows of the target.
-func builtInTarget(file spec.File) bool { return strings.HasPrefix(file.Target.URL, "docstore:") }
 
 // ProblemOf returns the first problem that keeps a table out, if any.
 func ProblemOf(problems []side.Problem, table string) *side.Problem {

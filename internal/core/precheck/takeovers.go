@@ -60,6 +60,18 @@ func takeovers(tables []*record.Table, risks []side.Problem) []record.Takeover {
 	return all
 }
 
+// giveUpChecks is for a target that has no validators.
+func giveUpChecks(tables []*record.Table) {
+	for _, t := range tables {
+		for _, check := range t.Checks {
+			if !check.OfGenerated() {
+				t.TakeOver(record.CheckTakeover, check.Name)
+			}
+		}
+		t.Checks = nil
+	}
+}
+
 // settleTakeovers drops those that the mapping has done away with. It renames one that has the name of
 // a uniqueness or row-security rule, since accepting a duty must not give up such a rule.
 func settleTakeovers(tables []*record.Table) {

@@ -59,13 +59,3 @@ const CheckReason = "it breaks a check, or fits no partition"
 
 // Reason is CheckReason, with the check's name.
 func (c Check) Reason() string { return fmt.Sprintf("%s: constraint %q", CheckReason, c.Name) }
-
-// GiveUpChecks leaves the table's checks to the application.
-func (t *Table) GiveUpChecks() {
-	for _, check := range t.Checks {
-		if !check.OfGenerated() {
-			t.TakeOver(CheckTakeover, check.Name)
-		}
-	}
-	t.Checks = nil
-}

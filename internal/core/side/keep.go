@@ -1,22 +1,35 @@
 package side
 
-import (
-	"context"
-	"time"
-)
+import "context"
 
-// Keeper is a side whose database knows nothing of migrations, so that the leader has chores to do for it.
+// Keeper is a side whose fence does not by itself cover a user who is made, or
+// granted something, after it was set. The leader calls it twice a second while
+// the migration runs, whatever the fence. After the end it goes on with the target, opened with no migration.
 type Keeper interface {
-	// KeepFence brings under the stored fence every user who was made, or granted something, after it was set. The leader calls it
-	// while the migration runs, whatever the fence. After the end it goes on with the target, opened with no migration.
+	// KeepFence brings every user under the stored fence.
 	KeepFence(ctx context.Context) error
-	// EndAbandoned ends the transactions of Tidemark's processes that its calls have
-	// found waiting for their clients for a second. The leader calls it on the live side.
+}
+
+// Releaser is a source whose fence would otherwise go on covering a table that has left the plan, or failed to join it.
+type Releaser interface {
+	// Release takes the tables that are not in Config.Tables out of the fence, unless they are in use. If there
+	// are any it calls confirm, which must fail if Config.Tables are not the latest, while no table can join.
+	Release(ctx context.Context, confirm func(context.Context) error) error
+}
+
+// Evicter is a side whose database lets an open transaction outlive its client.
+// The leader calls the live side four times a second.
+type Evicter interface {
+	// EndAbandoned ends the transactions of Tidemark's processes that its calls
+	// have found waiting for their clients for a second.
 	EndAbandoned(ctx context.Context) error
-	// TendLog says how safe the log is. It also removes what the migration has left on a server that no longer needs it.
-	TendLog(ctx context.Context) (LogOutlook, error)
-	// NoteHorizon lets a log that reads the present much later give a horizon there. The leader calls it on a live target while replay stands still.
-	NoteHorizon(ctx context.Context) error
+}
+
+// Lister is a target in which the application can make collections by itself.
+type Lister interface {
+	// Unmigrated lists, in order, the collections that hold documents and belong to
+	// none of Config.Tables. One of known is taken to hold some if it exists.
+	Unmigrated(ctx context.Context, known []string) ([]string, error)
 }
 
 // Readier is a side that has work to do before a switch, which would do harm
@@ -26,17 +39,12 @@ type Readier interface {
 	ReadyToSeal(ctx context.Context) error
 	// ReadyToFreeze is the same for the live side.
 	ReadyToFreeze(ctx context.Context) error
-
-	// PostLookout is called on the live side after those, since a freeze that rests on them can miss a
-	// writer who has come meanwhile, and whose writes would be left behind. The lookout outlasts ctx.
-	PostLookout(ctx context.Context) (Lookout, error)
 }
 
-// Stager is a side that takes long to close or open, and can do most of that beforehand without anybody seeing it.
-type Stager interface {
-	// Stage works ahead for this process's next move to Closed or Live, and keeps that until ctx ends. MoveFence does whatever
-	// is left, also if the work is lost. Stage returns about how long the side's moves will still take in the pause.
-	Stage(ctx context.Context, step FenceStep) (left time.Duration, err error)
+// Porous is a side whose freeze can miss a writer, whose writes would then be left behind.
+type Porous interface {
+	// PostLookout is called on the live side just before a switch begins, outside its pause. The lookout outlasts ctx.
+	PostLookout(ctx context.Context) (Lookout, error)
 }
 
 // Lookout watches a side of one shard through one attempt at a switch.

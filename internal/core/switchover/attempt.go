@@ -27,8 +27,6 @@ type Attempt struct {
 	Inspect func(context.Context) error
 	// Lookout, if set, watches the old side, and has its say at the same time.
 	Lookout side.Lookout
-	// AcceptOrphans lets the new side open with rows that break its rules.
-	AcceptOrphans bool
 	// Passed is told of each step as it ends.
 	Passed func(step string)
 }
@@ -50,7 +48,7 @@ func (a Attempt) Fence(ctx context.Context) (frozen, noted side.Positions, err e
 			return insist(ctx, func() (side.Position, error) { return sealer.SealAt(ctx, shard, a.Number, least) })
 		})
 	} else {
-		err = a.drainAll(ctx, frozen)
+		err = side.EachShard(ctx, standby, func(ctx context.Context, shard int) error { return a.drain(ctx, shard, frozen) })
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("drain replay: %w", err)
@@ -62,8 +60,8 @@ func (a Attempt) Fence(ctx context.Context) (frozen, noted side.Positions, err e
 		if sealer == nil {
 			noted, err = a.seal(ctx, frozen)
 		}
-		if err == nil {
-			err = a.vet(ctx)
+		if vetter := standby.As.Vetter; vetter != nil && err == nil {
+			err = vetter.Vet(ctx)
 		}
 		return err
 	})
@@ -79,19 +77,6 @@ func (a Attempt) Fence(ctx context.Context) (frozen, noted side.Positions, err e
 	})
 	err = group.Wait()
 	return frozen, noted, err
-}
-
-func (a Attempt) vet(ctx context.Context) (err error) {
-	if vetter := a.Direction.Standby.As.Vetter; vetter != nil {
-		if err = vetter.Vet(ctx); a.AcceptOrphans {
-			err = side.IgnoringOrphans(err)
-		}
-	}
-	return err
-}
-
-func (a Attempt) drainAll(ctx context.Context, frozen side.Positions) error {
-	return side.EachShard(ctx, a.Direction.Standby, func(ctx context.Context, shard int) error { return a.drain(ctx, shard, frozen) })
 }
 
 func (a Attempt) drain(ctx context.Context, shard int, frozen side.Positions) error {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
-	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 const (
@@ -20,7 +19,8 @@ const (
 // clearPartial returns the beliefs less those with a partial row whose columns the standby
 // bears out, if it can read just those. The rest of such a row may have any size.
 func (c Checker) clearPartial(ctx context.Context, beliefs []belief) (rest []belief, err error) {
-	if !c.Direction.Standby.Layout().Projects {
+	standby := c.Direction.Standby.As.Projector
+	if standby == nil {
 		return beliefs, nil
 	}
 	type shape struct {
@@ -37,24 +37,24 @@ func (c Checker) clearPartial(ctx context.Context, beliefs []belief) (rest []bel
 		known = b.Row.AppendKnown(known[:0])
 		groups[shape{b.table, string(known)}] = append(groups[shape{b.table, string(known)}], b)
 	}
-	var requests []side.LookupRequest
-	var asked []belief
 	for s, group := range groups {
 		keys := make([]record.Key, len(group))
 		for i := range group {
 			keys[i] = group[i].Key
 		}
-		requests, asked = append(requests, side.LookupRequest{Table: s.table, Keys: keys, Columns: []byte(s.known), Glance: true}), append(asked, group...)
-	}
-	stored, _, err := side.LookupAll(ctx, c.Direction.Standby, requests)
-	bytes := 0
-	for i, entry := range stored {
-		if bytes += len(entry.Row); !asked[i].table.Matches(asked[i].Row, entry.Row) {
-			rest = append(rest, asked[i])
+		stored, err := standby.LookupColumns(ctx, s.table, keys, []byte(s.known))
+		if err != nil {
+			return nil, err
 		}
+		bytes := 0
+		for i, b := range group {
+			if bytes += len(stored[i].Row); !record.Matches(b.Row, stored[i].Row) {
+				rest = append(rest, b)
+			}
+		}
+		c.Bytes.Add(int64(bytes))
 	}
-	c.Bytes.Add(int64(bytes))
-	return rest, err
+	return rest, nil
 }
 
 // doubtPartial is doubt for the beliefs with a partial row, which it reads whole, a few at a time. It also returns the others.

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/idle"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/throttle/yield"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
@@ -25,11 +24,7 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 	if command.GetTamper() != nil && !n.config.AllowTamper {
 		return nil, wire.ToStatus(errNoTampering)
 	}
-	if command.Executed() != nil {
-		idle.KeepPlace()
-	}
 	if load := command.GetLoad(); load != nil {
-		yield.FollowAside(ctx)
 		bytes := int64(min(max(len(load.Items), leastLoadBytes), loadBytesInLog))
 		if err := n.admitLoad(ctx, bytes); err != nil {
 			return nil, wire.ToStatus(err)
@@ -92,7 +87,7 @@ func (n *node) propose(ctx context.Context, command *pb.Command, t *turn) (*pb.R
 
 // logCommand ends the command's turn, if it has one, unless that lasts until it is settled.
 func (n *node) logCommand(ctx context.Context, command *pb.Command, t *turn) (*pb.Result, error) {
-	command.Epoch, command.Clock = n.epoch, max(command.Clock, uint64(side.StampAt(time.Now())))
+	command.Epoch = n.epoch
 	data, err := shard.Encode(command)
 	if err != nil {
 		return nil, err
@@ -209,7 +204,6 @@ func fromLeader[Request, Reply any](ctx context.Context, n *node, request Reques
 }
 
 func (n *node) Read(ctx context.Context, command *pb.Command) (*pb.Result, error) {
-	idle.KeepPlace()
 	bytes := int64(max(len(command.GetExecute().GetItems()), leastReadBytes))
 	defer n.readBytes.Add(-bytes)
 	if n.readBytes.Add(bytes)-bytes >= maxHeldReadBytes {
@@ -248,7 +242,6 @@ func (n *node) Status(ctx context.Context, request *pb.StatusRequest) (*pb.Statu
 }
 
 func (n *node) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanReply, error) {
-	yield.FollowAside(ctx)
 	pace := yield.For(ctx)
 	defer pace.Close()
 	// A paced scan takes turns by itself.

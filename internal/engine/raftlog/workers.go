@@ -3,7 +3,6 @@ package raftlog
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
@@ -91,8 +90,7 @@ func (s *session) takeLead(applied disk.Mark) bool {
 
 // trim removes files, which is too slow to do between two syncs.
 func (s *session) trim(ctx context.Context) error {
-	const trimEvery = 250 * time.Millisecond
-	for retry.Sleep(ctx, trimEvery) == nil {
+	for retry.Sleep(ctx, tickEvery) == nil {
 		if err := s.store.Trim(s.trimmable.Load()); err != nil {
 			return fmt.Errorf("trim: %w", err)
 		}

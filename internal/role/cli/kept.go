@@ -23,7 +23,7 @@ func (s Session) Kept(ctx context.Context, discard bool) error {
 		visit = func(row api.KeptRow) error { return items.write(row) }
 		fmt.Fprint(out, `{"kept":[`)
 	}
-	count, last, _, err := s.eachKept(ctx, api.KeptRequest{}, visit)
+	count, last, err := s.eachKept(ctx, visit)
 	if s.JSON {
 		fmt.Fprint(out, "]")
 	}
@@ -60,19 +60,19 @@ func escapeControls(values []byte) string {
 	return text.String()
 }
 
-func (s Session) eachKept(ctx context.Context, request api.KeptRequest, visit func(api.KeptRow) error) (count int64, last string, torn []api.StrandedTxn, err error) {
+func (s Session) eachKept(ctx context.Context, visit func(api.KeptRow) error) (count int64, last string, err error) {
 	for {
-		page, err := api.KeptRows.Do(ctx, s.Control, request)
+		page, err := api.KeptRows.Do(ctx, s.Control, api.KeptRequest{After: last})
 		if err != nil || len(page.Rows) == 0 {
-			return count, last, torn, err
+			return count, last, err
 		}
 		for _, row := range page.Rows {
 			if err := visit(row); err != nil {
-				return count, last, torn, err
+				return count, last, err
 			} else if row.Part <= 1 {
 				count++
 			}
 		}
-		last, request.After, torn = page.Last, page.Last, append(torn, page.Torn...)
+		last = page.Last
 	}
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/kv"
 	"github.com/tidemark/tidemark/internal/role/control/leader"
 	"github.com/tidemark/tidemark/internal/role/control/records"
-	"github.com/tidemark/tidemark/internal/role/control/schedule"
 	"github.com/tidemark/tidemark/internal/role/control/status"
 	"github.com/tidemark/tidemark/internal/role/control/switches"
 )
@@ -30,8 +29,6 @@ const (
 	// A leader that has not managed a beat for stepDownAfter stops.
 	stepDownAfter = 2500 * time.Millisecond
 )
-
-var pulsePace = retry.Fixed(pulseInterval)
 
 // Node is a control node, less its network and its store.
 type Node struct {
@@ -64,51 +61,48 @@ func (n *Node) Run(ctx context.Context) {
 	var duties sync.WaitGroup
 	defer duties.Wait()
 	duties.Go(func() { switches.Finisher{Connections: n.sides}.Oversee(ctx) })
-	// The election reports a store that cannot be read, and the status shows a node that does not attend as silent.
-	for _, chore := range []duty.Chore{
-		{What: "read the state", Needs: duty.NoSide, Every: pulseInterval, Do: func(ctx context.Context, _ schedule.Situation) error {
+	duties.Go(func() {
+		for retry.Sleep(ctx, pulseInterval) == nil {
+			// The election reports a store that cannot be read.
 			_, _ = n.records.Refresh(ctx)
-			return nil
-		}},
-		{What: "attend", Needs: duty.NoSide, Every: status.AttendanceInterval, Do: func(ctx context.Context, _ schedule.Situation) error {
-			_ = n.records.Attend(ctx, n.address)
-			return nil
-		}},
-	} {
-		duties.Go(func() { n.sides.Loop(ctx, chore) })
-	}
-	_ = pulsePace.Until(ctx, func() (bool, error) {
+		}
+	})
+	duties.Go(func() {
+		for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; pause = status.AttendanceInterval {
+			_ = n.records.Attend(ctx, n.address) // The status then shows this node as silent.
+		}
+	})
+	for ctx.Err() == nil {
 		term, err := n.campaign(ctx)
 		if err == nil {
 			err = n.lead(ctx, term, &duties)
 		}
 		if ctx.Err() == nil {
 			slog.Warn("not leading", "error", err)
+			_ = retry.Sleep(ctx, pulseInterval)
 		}
-		return false, nil
-	})
+	}
 }
 
 // campaign waits until the leader has gone quiet, and then tries to take over.
 func (n *Node) campaign(ctx context.Context) (*records.Term, error) {
-	var pulse, last records.Pulse
+	var last records.Pulse
 	var since time.Time
-	err := pulsePace.Until(ctx, func() (quiet bool, err error) {
-		switch pulse, err = n.records.Pulse(ctx); {
+	for {
+		pulse, err := n.records.Pulse(ctx)
+		switch {
 		case err != nil:
 			slog.Warn("cannot read the control state", "error", err)
 		case pulse.Address == "" || pulse.Address == n.address || pulse == last && time.Since(since) > takeOverAfter:
-			return true, nil
+			return n.records.TakeOver(ctx, pulse, n.address)
 		case pulse != last:
 			last, since = pulse, time.Now()
-			n.leaderAddress.Store(new(pulse.Address))
+			n.leaderAddress.Store(&pulse.Address)
 		}
-		return false, nil
-	})
-	if err != nil {
-		return nil, err
+		if err := retry.Sleep(ctx, pulseInterval); err != nil {
+			return nil, err
+		}
 	}
-	return n.records.TakeOver(ctx, pulse, n.address)
 }
 
 // lead leads until another node has taken over, or may have.
@@ -124,20 +118,21 @@ func (n *Node) lead(ctx context.Context, term *records.Term, duties *sync.WaitGr
 	n.leading.Store(&leading{Leader: l, ctx: ctx})
 	defer n.leading.Store(nil)
 	duties.Go(func() { l.Run(ctx) })
+	duties.Go(func() { n.sides.KeepSides(ctx) })
 	<-ctx.Done()
 	return context.Cause(ctx)
 }
 
-// beat says that this node leads, until it no longer can.
 func beat(ctx context.Context, term *records.Term) error {
-	beaten := time.Now()
-	return pulsePace.Until(ctx, func() (bool, error) {
-		err := term.Beat(ctx)
-		if errors.Is(err, kv.ErrConflict) {
-			return true, errors.New("another control node took over")
-		} else if err == nil {
+	for beaten := time.Now(); retry.Sleep(ctx, pulseInterval) == nil; {
+		switch err := term.Beat(ctx); {
+		case err == nil:
 			beaten = time.Now()
+		case errors.Is(err, kv.ErrConflict):
+			return errors.New("another control node took over")
+		case time.Since(beaten) > stepDownAfter:
+			return err
 		}
-		return err != nil && time.Since(beaten) > stepDownAfter, err
-	})
+	}
+	return ctx.Err()
 }

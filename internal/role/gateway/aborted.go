@@ -24,14 +24,13 @@ func (g *gateway) addAborted(v, old *view) {
 	for i, left := range v.plan.Aborted {
 		config := v.plan.Config(side.Source)
 		config.Migration, config.Tables, config.AppUsers = "", left.Tables, left.Users
-		tables := record.Apart(left.Tables)
 		a := &aborted{source: g.newBackend(side.Source, config, nil)}
 		a.source.unplanned = true
-		if a.learn(tables); old.plan != nil && old.plan.Migration == v.plan.Migration {
+		if a.learn(left.Tables); old.plan != nil && old.plan.Migration == v.plan.Migration {
 			a.tables.Store(old.aborted[i].tables.Load())
 		}
 		v.aborted = append(v.aborted, a)
-		g.running.Go(func() { a.follow(a.source.life, tables) })
+		g.running.Go(func() { a.follow(a.source.life, left.Tables) })
 	}
 }
 

@@ -34,10 +34,6 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 	apart := false
 	for i := 0; i < count && !d.Broken(); i++ {
 		kind, name := d.Number(), d.Bytes()
-		var by *record.Lookup
-		if kind == wire.KindGetBy {
-			kind, by = uint64(record.Get), new(record.Lookup)
-		}
 		if kind > uint64(record.Delete) || len(name) == 0 {
 			return wire.Errorf(wire.CodeInvalid, "ops[%d] needs a known kind and a table", i)
 		}
@@ -53,7 +49,7 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 			t.missing = string(name)
 			return nil
 		}
-		t.ops[i] = record.Op{Kind: record.OpKind(kind), Table: table, By: by}
+		t.ops[i] = record.Op{Kind: record.OpKind(kind), Table: table}
 		if refusal := t.readOp(v, &d, i); refusal != nil {
 			return refusal
 		}
@@ -69,9 +65,6 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 	}
 	if apart || t.aborted != nil && (t.migrated || t.moved || t.others) {
 		return wire.Errorf(wire.CodeInvalid, "the transaction has tables of an aborted migration and other tables, which are served apart")
-	}
-	if t.ops.LooksUp() && t.ops.Writes() {
-		return wire.Errorf(wire.CodeInvalid, "a transaction that gets a row by a rule cannot write")
 	}
 	t.view, t.given, t.writes = v, t.ops, t.ops.Writes()
 	return g.recount(t)
@@ -95,9 +88,6 @@ func (t *txn) readOp(v *view, d *wire.Decoder, at int) (refusal *wire.Error) {
 
 // decodeOp sets the key and the row of an op that has its kind and its table.
 func decodeOp(d *wire.Decoder, op *record.Op) error {
-	if op.By != nil {
-		return decodeLookup(d, op)
-	}
 	var space [4]record.Value
 	key, err := decodeKey(d, op.Table, space[:0])
 	if err != nil {

@@ -79,17 +79,13 @@ type gateway struct {
 	accepted account
 	returned *returns
 
-	meter    *meter
-	valve    valve
-	comparer *comparer
-	// writableUntil, if set, is when max_unspooled runs out.
-	writableUntil atomic.Pointer[time.Time]
+	meter *meter
 }
 
 // Run serves until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
-	g := &gateway{Config: config, life: ctx, routes: newRoutes(), returned: newReturns(), comparer: newComparer()}
+	g := &gateway{Config: config, life: ctx, routes: newRoutes(), returned: newReturns()}
 	defer g.running.Wait()
 	defer stop()
 	g.heldReads.gateway, g.heldWrites.gateway = g, g
@@ -102,13 +98,8 @@ func Run(ctx context.Context, config Config) error {
 	}
 	g.running.Go(func() { g.follow(ctx) })
 	g.running.Go(func() { g.followClues(ctx) })
-	g.running.Go(func() { g.scoutSource(ctx) })
-	g.running.Go(func() { g.followCut(ctx) })
 	g.running.Go(func() { g.tradeMarks(ctx) })
 	g.running.Go(func() { g.meter.report(ctx) })
-	for range comparisonsInFlight {
-		g.running.Go(func() { g.comparer.work(ctx) })
-	}
 
 	boot, cancel := context.WithTimeout(ctx, bootWait)
 	g.routes.await(boot, func(s routeState) bool { return s.adopted })

@@ -169,7 +169,7 @@ type misfit struct {
 
 // fits reports whether the op is taken under another definition of its table.
 func (m *misfit) fits(table *record.Table) bool {
-	rest, t := m.rest, txn{ops: side.Txn{{Kind: m.op.Kind, Table: table, By: m.op.By}}}
+	rest, t := m.rest, txn{ops: side.Txn{{Kind: m.op.Kind, Table: table}}}
 	return decodeOp(&rest, &t.ops[0]) == nil && t.holdToDeclared(0, true) == nil && (t.unfit == nil || m.refusal != nil)
 }
 

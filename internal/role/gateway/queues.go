@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"runtime"
 	"time"
@@ -45,7 +44,10 @@ type queues struct {
 }
 
 func (b *backend) newQueues() (q queues) {
-	leastOps := cmp.Or(b.side.Layout().BacklogOps, defaultBacklogOps)
+	leastOps := defaultBacklogOps
+	if narrow := b.side.As.Narrow; narrow != nil {
+		leastOps = narrow.BacklogOps()
+	}
 	queue := func(execute executor) *batcher {
 		q := &batcher{most: batchesInFlight, backlog: backlog{least: leastOps}}
 		q.run = func(batch []*txn) int { return b.run(q, batch, execute) }

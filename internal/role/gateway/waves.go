@@ -11,7 +11,7 @@ import (
 // addMoved has a view serve the tables of earlier waves from the target, whichever side is live.
 func (g *gateway) addMoved(v *view) {
 	v.moved = map[*record.Table]bool{}
-	for _, t := range slices.Backward(record.Apart(v.plan.Moved)) {
+	for _, t := range slices.Backward(v.plan.Moved) {
 		if v.tables[t.Name] == nil {
 			v.tables[t.Name], v.moved[t] = t, true
 		}
@@ -29,11 +29,11 @@ func (v *view) migrates(t *record.Table) bool { return v.tables[t.Name] != nil &
 // of returns the route of one table. An earlier wave's is on the target, and one that no wave has taken is on the source.
 func (r routeBody) of(table string, p *plan.Plan) routeBody {
 	named := func(t *record.Table) bool { return t.Name == table }
-	if p != nil && slices.ContainsFunc(record.WithEmbedded(p.Tables), named) {
+	if p != nil && slices.ContainsFunc(p.Tables, named) {
 		return r
 	}
 	for ; p != nil; p = p.Elsewhere {
-		if slices.ContainsFunc(record.WithEmbedded(p.Moved), named) {
+		if slices.ContainsFunc(p.Moved, named) {
 			return routeBody{Revision: r.Revision, Live: side.Target}
 		}
 	}

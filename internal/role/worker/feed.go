@@ -23,27 +23,19 @@ import (
 const (
 	lagSampleInterval   = 100 * time.Millisecond
 	watchSampleInterval = 500 * time.Millisecond
-	// Each sample in a lull costs every lane a batch. This comes just before an idle lane's fourth, and so takes its place.
-	lullSampleInterval = 3750 * time.Millisecond
 )
 
 // feed runs one feed under one generation.
 type feed struct {
 	routine
-	id               plan.Feed
-	scope            *scope
-	state            *plan.State
-	counts           *replay.Counts
-	hot              *sketch
-	copying          *atomic.Bool
-	lag, near, proof replay.Gauge
-	lull             side.Lull
-	outlast          replay.Outlaster
-	// held is that of the next report.
-	held atomic.Bool
+	id         plan.Feed
+	scope      *scope
+	state      *plan.State
+	counts     *replay.Counts
+	hot        *sketch
+	lag, proof replay.Gauge
 	// edge is the latest order's.
-	edge        atomic.Pointer[side.Position]
-	earlierEdge side.Position
+	edge atomic.Pointer[side.Position]
 
 	mu          sync.Mutex
 	checkpoints []plan.Checkpoint
@@ -68,28 +60,14 @@ func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
 	for _, order := range orders {
 		f := w.feeds[order.Feed]
 		if f == nil {
-			f = &feed{id: order.Feed, scope: w.scope, state: w.state, counts: &w.counts, hot: &w.hot, copying: &w.copying, checkpoints: order.Lanes, earlierEdge: order.EarlierEdge}
+			f = &feed{id: order.Feed, scope: w.scope, state: w.state, counts: &w.counts, hot: &w.hot, checkpoints: order.Lanes}
 			w.feeds[order.Feed] = f
-			f.reached, f.outlast = f.slowest(), f.outlaster(ctx, w)
+			f.reached = f.slowest()
 			f.edge.Store(order.Edge)
 			f.start(ctx, w, f.id.Name(f.state.Live), f.run)
 		}
 		f.edge.Store(order.Edge)
 		f.release(order.Release)
-	}
-}
-
-// outlaster lets the lanes of one part fail while the others go on. The feed is not cut
-// off meanwhile, since they try again by themselves, and no new feed could begin without them.
-func (f *feed) outlaster(ctx context.Context, w *worker) replay.Outlaster {
-	direction := f.scope.checker.Direction
-	lanes, layout := direction.Lanes(f.id), direction.Standby.Layout()
-	if len(lanes) == 0 || layout.PartOf(lanes[0].Index) == layout.PartOf(lanes[len(lanes)-1].Index) {
-		return nil
-	}
-	return func(err error) {
-		f.fail(ctx, w, f.id.Name(f.state.Live), err)
-		f.loop.Progress()
 	}
 }
 
@@ -108,8 +86,7 @@ func (f *feed) run(ctx context.Context) error {
 		from = direction.Standby
 	}
 	after, read := f.prepare()
-	f.lull.Stir()
-	log, err := f.openSpooled(ctx, from, side.LogRequest{Stream: f.id.Stream, Slice: f.id.Slice, After: after, Lull: &f.lull})
+	log, err := f.open(ctx, from, side.LogRequest{Stream: f.id.Stream, Slice: f.id.Slice, After: after})
 	if err != nil {
 		return plan.Blame(err, !f.id.Watch, f.id.Stream)
 	}
@@ -120,20 +97,6 @@ func (f *feed) run(ctx context.Context) error {
 	group.Go(func() error { return read(ctx, f.recording(log)) })
 	group.Go(func() error { return f.sample(ctx, from) })
 	return group.Wait()
-}
-
-// lulled is a log that tells its lull of each batch.
-type lulled struct {
-	side.Log
-	lull *side.Lull
-}
-
-func (l lulled) Next(ctx context.Context) (side.LogBatch, error) {
-	batch, err := l.Log.Next(ctx)
-	if err == nil {
-		l.lull.Give(batch)
-	}
-	return batch, err
 }
 
 // recording has a log put its foreign writes on record. Replay has some too: it starts
@@ -147,7 +110,7 @@ func (f *feed) recording(log side.Log) side.Log {
 	precedes := func(change *side.Change) bool { return f.state.Precedes(role, f.id.Stream, change) }
 	foreign := func(p side.Position) bool {
 		edge := f.edge.Load()
-		return edge != nil && edge.Before(p) == f.id.Watch && f.earlierEdge.Before(p)
+		return edge != nil && edge.Before(p) == f.id.Watch
 	}
 	return verify.ForeignLog{Log: log, Side: role, Stream: f.id.Stream, Record: f.scope.recordForeign, Foreign: foreign, Precedes: precedes, Retried: retried}
 }
@@ -159,13 +122,10 @@ func (f *feed) open(ctx context.Context, from side.Side, request side.LogRequest
 	}
 	stored, applied, err := bookmark.Farthest(ctx, f.scope.checker.Direction.Standby, f.id.Stream, f.state.OldestCursors())
 	if err != nil { // it is not the live side's, and must not be blamed on it
-		return nil, fmt.Errorf("read replay's positions on the closed side: %s", err.Error())
+		return nil, fmt.Errorf("read the standby's cursors: %s", err.Error())
 	}
 	request.Farthest = func(context.Context) (side.Position, error) { return stored, nil }
-	f.mu.Lock()
-	applied = max(applied, bookmark.Applied(f.checkpoints), f.state.Bookmark)
-	f.mu.Unlock()
-	return bookmark.Open(ctx, from, request, stored, applied)
+	return bookmark.Open(ctx, from, request, stored, max(applied, bookmark.Applied(f.checkpoints), f.state.Bookmark))
 }
 
 // prepare sets up a try from where the last one came to.
@@ -174,17 +134,13 @@ func (f *feed) prepare() (after side.Position, read func(context.Context, side.L
 	defer f.mu.Unlock()
 	f.gather()
 	checker := f.scope.checker
-	if checker.Outlast = f.outlast; f.id.Watch {
+	if f.id.Watch {
 		f.watch = verify.NewWatch(checker, f.state, f.id.Stream, f.checkpoints[0].Proven)
-		if edge := f.edge.Load(); edge != nil {
-			f.watch.Edge = *edge
-		}
-		return f.checkpoints[0].Proven, f.watch.Run
+		return f.watch.Proven(), f.watch.Run
 	}
-	checker.Convict = f.convict
 	config := replay.Config{
 		Direction: checker.Direction, Feed: f.id, State: f.state, Checkpoints: slices.Clone(f.checkpoints),
-		Accuse: checker.Accuse, Lag: &f.lag, Counts: f.counts, Copying: f.copying, Outlast: f.outlast,
+		Accuse: checker.Accuse, Lag: &f.lag, Counts: f.counts,
 	}
 	unsettled := f.state.Unsettled()
 	f.followers = nil
@@ -199,22 +155,10 @@ func (f *feed) prepare() (after side.Position, read func(context.Context, side.L
 	return f.lanes.Start(), f.lanes.Run
 }
 
-// convict leaves out the versions from before the side became live. Replay did not write them, and the other side may have later ones.
-func (f *feed) convict(ctx context.Context, wrong []plan.WrongVersion) error {
-	if edge := f.edge.Load(); edge != nil {
-		wrong = slices.DeleteFunc(wrong, func(v plan.WrongVersion) bool { return !edge.Before(v.Position) })
-	}
-	if len(wrong) == 0 {
-		return nil
-	}
-	return f.scope.checker.Convict(ctx, wrong)
-}
-
 // gather brings the checkpoints up to the latest try.
 func (f *feed) gather() {
 	if f.watch != nil {
-		f.checkpoints[0].Cursor.Position, f.checkpoints[0].Proven = f.watch.Progress()
-		f.lag.Reach(f.checkpoints[0].Cursor.Position)
+		f.checkpoints[0].Proven = f.watch.Proven()
 	}
 	if f.lanes != nil {
 		for i, cursor := range f.lanes.Cursors() {
@@ -239,9 +183,9 @@ func (f *feed) release(p side.Position) {
 
 // sample feeds the gauges. While the head cannot be read, they only rise.
 func (f *feed) sample(ctx context.Context, from side.Side) error {
-	gauges, interval := []*replay.Gauge{&f.proof, &f.lag, &f.near}, lagSampleInterval
+	gauges, interval := []*replay.Gauge{&f.proof, &f.lag}, lagSampleInterval
 	if f.id.Watch {
-		interval = watchSampleInterval
+		gauges, interval = gauges[:1], watchSampleInterval
 	}
 	for {
 		for _, gauge := range gauges {
@@ -250,18 +194,14 @@ func (f *feed) sample(ctx context.Context, from side.Side) error {
 		headCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		head, err := from.Head(headCtx, f.id.Stream)
 		cancel()
-		if err != nil {
-			f.lull.Stir()
-		} else {
-			f.lull.Want(head)
-			for _, gauge := range gauges {
+		for _, gauge := range gauges {
+			if err == nil {
 				gauge.Sample(head)
 			}
 		}
 		if err := retry.Sleep(ctx, interval); err != nil {
 			return err
 		}
-		side.Rest(ctx, f.lull.Lasts(), lullSampleInterval-interval)
 	}
 }
 
@@ -270,18 +210,15 @@ func (f *feed) report() api.FeedReport {
 	defer f.mu.Unlock()
 	f.gather()
 	f.proof.Reach(plan.LeastProven(f.checkpoints))
-	report := api.FeedReport{Feed: f.id, Lanes: slices.Clone(f.checkpoints), Lag: f.lag.Age(), SpoolLag: f.near.Age(), ProofAge: f.proof.Age(), Fault: f.fault.Swap(nil), Held: f.held.Swap(false)}
+	report := api.FeedReport{Feed: f.id, Lanes: slices.Clone(f.checkpoints), Lag: f.lag.Age(), ProofAge: f.proof.Age(), Fault: f.fault.Swap(nil)}
 	reached, idle := f.reached, report.ProofAge != nil && *report.ProofAge < troubleTime && !f.failedWithin(failureMemory)
 	f.reached = f.slowest()
-	report.Health = f.health(f.reached != reached || idle || report.Held)
+	report.Health = f.health(f.reached != reached || idle)
 	return report
 }
 
 // slowest returns how far the slowest lanes have replayed, and have proven.
 func (f *feed) slowest() [2]side.Position {
-	if f.id.Watch { // Its search goes on while a read hangs.
-		return [2]side.Position{1: f.checkpoints[0].Proven}
-	}
 	last := slices.MinFunc(f.checkpoints, func(a, b plan.Checkpoint) int { return a.Cursor.Position.Compare(b.Cursor.Position) })
 	return [2]side.Position{last.Cursor.Position, plan.LeastProven(f.checkpoints)}
 }

@@ -6,7 +6,6 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -16,7 +15,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
-	"github.com/tidemark/tidemark/internal/base/idle"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/replay"
@@ -25,8 +23,7 @@ import (
 )
 
 const (
-	// A database reads a range one page at a time, so it takes more ranges at once to keep its disks busy.
-	defaultSlots, databaseSlots = 4, 8
+	defaultSlots = 4
 	// A worker that has had no orders for orphanTime stops its work, which would
 	// only get in the way of whoever has it now.
 	orphanTime = 4 * time.Second
@@ -56,7 +53,6 @@ type worker struct {
 	counts         replay.Counts
 	checked, paced atomic.Int64
 	hot            sketch
-	copying        atomic.Bool
 	// news asks for a report ahead of time.
 	news    chansync.Signal
 	running sync.WaitGroup
@@ -77,6 +73,9 @@ type worker struct {
 
 // Run runs a worker until ctx ends.
 func Run(ctx context.Context, config Config) error {
+	if config.Slots == 0 {
+		config.Slots = min(defaultSlots, runtime.GOMAXPROCS(0)+2)
+	}
 	w := &worker{
 		Config: config, instance: rand.Text(), news: chansync.NewSignal(),
 		state: &plan.State{}, feeds: map[plan.Feed]*feed{}, tasks: map[uint64]*task{},
@@ -105,24 +104,12 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-// slotsFor returns how many tasks to run at once between some sides, which are nil until they are open.
-func (w *worker) slotsFor(sides *plan.Sides) int {
-	if sides != nil && sides.Source.Layout().Nodes == 0 {
-		return cmp.Or(w.Slots, min(databaseSlots, 2*runtime.GOMAXPROCS(0)+2))
-	}
-	return cmp.Or(w.Slots, min(defaultSlots, runtime.GOMAXPROCS(0)+2))
-}
-
 func (w *worker) heartbeat(ctx context.Context) (api.Orders, error) {
-	var sides *plan.Sides
-	if w.scope != nil {
-		sides = w.scope.sides
-	}
 	report := api.Report{
-		Worker: w.Name, Instance: w.instance, Slots: w.slotsFor(sides),
+		Worker: w.Name, Instance: w.instance, Slots: w.Slots,
 		StateRevision: w.revision, Migration: w.state.Migration, Generation: w.state.Generation,
 		Replay:  api.Replay{Changes: w.counts.Changes.Swap(0), Writes: w.counts.Writes.Swap(0), CheckedBytes: w.checked.Swap(0)},
-		Opening: w.scope == nil, PacedBytes: w.paced.Swap(0), Room: idle.Room(), Hot: w.hot.take(),
+		Opening: w.scope == nil, PacedBytes: w.paced.Swap(0), Hot: w.hot.take(),
 	}
 	troubled := false
 	for _, f := range w.feeds {
@@ -159,7 +146,6 @@ func (w *worker) obey(ctx context.Context, orders api.Orders) {
 			w.obeyFeeds(ctx, nil)
 		}
 		w.state, w.revision = orders.State, orders.StateRevision
-		w.copying.Store(w.state.Copying())
 	}
 	// The sides are opened while the leader prepares them.
 	if w.state.Stage != plan.Running && w.state.Stage != plan.Starting {
@@ -174,9 +160,6 @@ func (w *worker) obey(ctx context.Context, orders api.Orders) {
 		w.scope.tracker.Announce(*orders.Front)
 	}
 	w.obeyFeeds(ctx, orders.Feeds)
-	for _, f := range w.feeds {
-		f.lull.Allow(orders.Idle || orders.WatchIdle && f.id.Watch)
-	}
 	w.obeyTasks(ctx, orders.Tasks)
 	for _, question := range orders.Questions {
 		w.ask(question)

@@ -79,7 +79,7 @@ func mongoCode(err error) string {
 	return NoAnswer
 }
 
-// execute takes a failure for a refusal as docs/application.md does.
+// execute takes a failure for a refusal as docs/mongodb.md does.
 func (m *mongodb) execute(ctx context.Context, steps []client.Op) (a answer) {
 	if len(steps) == 1 && (steps[0].Kind == client.KindPut || steps[0].Kind == client.KindDelete) {
 		return m.command(ctx, steps)
@@ -225,8 +225,7 @@ func legIn(document bson.Raw) *leg {
 // mongoViewer reads what a majority has, and never goes back in time.
 type mongoViewer struct {
 	*mongodb
-	seen     atomic.Pointer[mongo.Session]
-	aborting atomic.Bool
+	seen atomic.Pointer[mongo.Session]
 }
 
 func (v *mongoViewer) lookup(ctx context.Context, table string, ids []int64) ([]*leg, error) {
@@ -244,7 +243,7 @@ func (v *mongoViewer) scan(ctx context.Context, table string, found func(id, num
 }
 
 func (v *mongoViewer) find(ctx context.Context, table string, filter bson.M, found func(id, number int64, row *leg)) error {
-	return v.withCopy(ctx, table, func(db *mongo.Database, collection string) error {
+	return v.through(func(db *mongo.Database) error {
 		session, err := db.Client().StartSession()
 		if err != nil {
 			return err
@@ -256,7 +255,7 @@ func (v *mongoViewer) find(ctx context.Context, table string, filter bson.M, fou
 			}
 		}
 		ctx := mongo.NewSessionContext(ctx, session)
-		cursor, err := db.Collection(collection, options.Collection().SetReadConcern(readconcern.Majority())).Find(ctx, filter)
+		cursor, err := db.Collection(table, options.Collection().SetReadConcern(readconcern.Majority())).Find(ctx, filter)
 		if err != nil {
 			return err
 		}

@@ -56,7 +56,7 @@ func (p postgres) fill(ctx context.Context, setup history.Setup) error {
 	return err
 }
 
-// execute takes a failure for a refusal as docs/application.md does.
+// execute takes a failure for a refusal as docs/postgres.md does.
 func (p postgres) execute(ctx context.Context, steps []client.Op) (a answer) {
 	var options pgx.TxOptions
 	if steps[0].Kind == client.KindGet {

@@ -74,7 +74,6 @@ func (which Openings) match(o opening) bool { return o.attempt <= which.Last && 
 type Fence struct {
 	DB      *mongo.Database
 	Routers routers.Set
-	Aliases []routers.Alias
 	// Config gives the migration and the users that its file names.
 	Config  side.Config
 	Attempt uint64
@@ -141,13 +140,12 @@ func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
 }
 
 // Open gives every stand-in the rights of its role to the migration's collections. The routers have yet to be told.
-// It makes the openings at once, and grants them once cleared has returned nil.
-func (f Fence) Open(ctx context.Context, cleared func() error) error {
+func (f Fence) Open(ctx context.Context) error {
 	roles, err := f.localRoles(ctx)
 	if err != nil {
 		return err
 	}
-	return f.open(ctx, roles, f.unopened(roles, roles.standIns()), cleared)
+	return f.open(ctx, roles, f.unopened(roles, roles.standIns()))
 }
 
 // Close takes away what the attempts up to and including last gave beyond a
@@ -177,7 +175,7 @@ func (f Fence) Close(ctx context.Context, to Level, last uint64, writing bool) e
 func (f Fence) surveyToClose(ctx context.Context) (s *survey, err error) {
 	group, looking := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		problems, err := f.Routers.Problems(looking, f.Aliases...)
+		problems, err := f.Routers.Problems(looking)
 		return cmp.Or(err, call.Refusal(problems))
 	})
 	group.Go(func() (err error) {

@@ -11,7 +11,7 @@ type Users interface {
 	Keep(ctx context.Context) (changed bool, err error)
 	Expel(ctx context.Context) error
 	EndSnapshots(ctx context.Context) error
-	Open(ctx context.Context, cleared func() error) error
+	Open(ctx context.Context) error
 	Close(ctx context.Context, to Level, last uint64, writing bool) error
 	RefuseNewcomers(ctx context.Context) error
 	Release(ctx context.Context) error
@@ -33,7 +33,7 @@ func (GatewayOnly) Expel(context.Context) error { return nil }
 func (GatewayOnly) EndSnapshots(context.Context) error { return nil }
 
 // Open does nothing.
-func (GatewayOnly) Open(context.Context, func() error) error { return nil }
+func (GatewayOnly) Open(context.Context) error { return nil }
 
 // Close does nothing.
 func (GatewayOnly) Close(context.Context, Level, uint64, bool) error { return nil }
@@ -52,6 +52,6 @@ func (GatewayOnly) Problems(context.Context, bool) ([]side.Problem, error) {
 	return []side.Problem{{
 		Text: "with `fence: gateway` those who connect to a target directly can read it while it is not live, and without the write block it refuses only their inserts and updates, and not within a switch; " +
 			"what they get past it goes on record as foreign, and is not carried over",
-		Fix: "have the application use the gateway, or check the fence in each of its transactions as docs/application.md shows; until finish give no other user the right to write the migrated collections", Warning: true,
+		Fix: "have the application use the gateway, or check the fence in each of its transactions as docs/mongodb.md shows; until finish give no other user the right to write the migrated collections", Warning: true,
 	}}, nil
 }

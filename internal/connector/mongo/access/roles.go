@@ -135,7 +135,7 @@ func (f Fence) unopened(known roles, names []string) []string {
 }
 
 // open gives the stand-ins of some unopened roles this attempt's openings, if the fence still stands.
-func (f Fence) open(ctx context.Context, known roles, names []string, cleared func() error) error {
+func (f Fence) open(ctx context.Context, known roles, names []string) error {
 	// Callers that open at once then share the work, where they would repeat it.
 	random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	return call.InParallel(ctx, names, func(ctx context.Context, name string) error {
@@ -143,7 +143,6 @@ func (f Fence) open(ctx context.Context, known roles, names []string, cleared fu
 		if err != nil {
 			return err
 		}
-		call.Advanced(ctx)
 		if err := f.Confirm(ctx); err != nil {
 			// Until the fence has moved on, another caller may grant them. The next closing drops what is left.
 			if fenced, ok := errors.AsType[*side.FencedError](err); ok && !fenced.Fence.Admits(side.Fence{Attempt: f.Attempt, Step: side.Live}) || errors.Is(err, side.ErrNotPrepared) {
@@ -151,10 +150,6 @@ func (f Fence) open(ctx context.Context, known roles, names []string, cleared fu
 			}
 			return err
 		}
-		if err := cleared(); err != nil {
-			return err
-		}
-		call.Advanced(ctx)
 		return f.changeInheritance(ctx, "grantRolesToRole", standInPrefix+name, openings)
 	})
 }

@@ -112,7 +112,7 @@ func (s *survey) settle(ctx context.Context) (changed bool, err error) {
 	// A failover of the config servers may have undone an opening, and the routers must hear that it is back.
 	unopened := s.unopened(s.roles, standIns)
 	if changed = s.Opened && len(unopened) > 0; changed {
-		err = s.open(ctx, s.roles, unopened, ctx.Err)
+		err = s.open(ctx, s.roles, unopened)
 	}
 	if err != nil || len(swaps) == 0 {
 		return changed, err

@@ -101,7 +101,8 @@ func (f Fence) survey(ctx context.Context) (*survey, error) {
 }
 
 func (f Fence) readScope(ctx context.Context) (scope, error) {
-	catalog, err := call.List(ctx, f.DB)
+	found, err := f.DB.ListCollections(ctx, call.Doc())
+	catalog, err := call.All[catalogEntry](ctx, found, err)
 	return newScope(f.DB.Name(), f.Collections, catalog), err
 }
 

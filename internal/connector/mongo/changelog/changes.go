@@ -3,8 +3,6 @@ package changelog
 import (
 	"context"
 	"fmt"
-	"strconv"
-	"strings"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
@@ -33,11 +31,9 @@ func partialRow(c *documents.Collection, dst record.Row, e *changestream.Event) 
 func (l *Log) add(ctx context.Context, batch *side.LogBatch, e changestream.Event) error {
 	d := l.db
 	if e.Collection == d.Control {
-		l.heed(batch, e)
+		id, _ := e.ID.StringValueOK()
+		batch.Urgent = batch.Urgent || id == d.FenceID && e.Operation == "update"
 		return nil
-	}
-	if l.stamper != nil {
-		l.stamper.avoid(gap{e.Stamp, e.Until})
 	}
 	for _, name := range e.Emptied(d.DB.Name()) {
 		l.truncate(batch, d.Tables[name], e.Commit)
@@ -47,10 +43,6 @@ func (l *Log) add(ctx context.Context, batch *side.LogBatch, e changestream.Even
 	}
 	position, wanted := l.advance(e.Commit)
 	c := d.Tables[e.Collection]
-	if l.stamper != nil && e.Loose {
-		var space [64]byte
-		l.stamper.follow(keyHash(c, c.Codec.AppendKey(space[:0], e.ID)), &e)
-	}
 	if e.Overtaken && e.Operation == "insert" {
 		l.rowless.add(side.IDOf(c.Table, c.Codec.AppendKey(nil, e.ID)))
 	}
@@ -61,28 +53,10 @@ func (l *Log) add(ctx context.Context, batch *side.LogBatch, e changestream.Even
 	if err != nil {
 		return err
 	}
-	if change.Position = position; l.stamper != nil {
-		change.Stamp, change.Txn = side.Stamp(e.Stamp), e.Txn
-	} else if l.request.Stamps != nil {
-		change.Stamp, change.Txn = side.Stamp(e.Commit), e.Commit
-	}
+	change.Position = position
 	l.rowless.follow(&e, &change)
 	batch.Changes = append(batch.Changes, change)
 	return nil
-}
-
-// heed takes in an event of the control collection.
-func (l *Log) heed(batch *side.LogBatch, e changestream.Event) {
-	id, _ := e.ID.StringValueOK()
-	settled := settlement{ended: e.Commit - 1}
-	if began, notes := strings.CutPrefix(id, l.db.SettledID); notes {
-		settled.began, _ = strconv.ParseUint(began, 10, 64) // 0 settles nothing
-	} else if id == l.db.FenceID && e.Operation == "update" {
-		batch.Urgent, settled.began = true, settled.ended // a freeze has waited for every transaction
-	}
-	if l.stamper != nil {
-		l.stamper.settle(settled)
-	}
 }
 
 // advance numbers the next change, and says whether it is after the request's position.
@@ -99,7 +73,7 @@ func (l *Log) truncate(batch *side.LogBatch, c *documents.Collection, commit uin
 		return
 	}
 	if position, wanted := l.advance(commit); wanted {
-		batch.Changes = append(batch.Changes, side.Change{Kind: side.Truncate, Table: c.Table, Position: position, Stamp: side.Stamp(commit)})
+		batch.Changes = append(batch.Changes, side.Change{Kind: side.Truncate, Table: c.Table, Position: position})
 	}
 }
 
@@ -113,7 +87,7 @@ func (l *Log) rowChange(ctx context.Context, c *documents.Collection, e changest
 	case e.Row != nil:
 		change.Row = e.Row
 	case e.Document != nil:
-		entry := l.decode(c, e)
+		entry := l.rows.Decode(c, e.Document, nil)
 		change.Row, change.Problem = entry.Row, entry.Problem
 	case e.Operation != "delete" && l.imager == nil:
 		entry, err := l.db.withoutImage(ctx, c, change.Key, e.Commit)

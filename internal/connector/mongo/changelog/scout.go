@@ -71,8 +71,7 @@ func (s *scout) settle(ctx context.Context, r *run, events []*rowEvent) error {
 		}
 		f := s.fates[hash]
 		if e.Document, e.Overtaken = held[e.row()], s.overtakes(e); e.Overtaken || f.set != nil {
-			e.Until = max(f.last, s.emptied[e.collection.Name()])
-			s.db.skipFor(e.Until)
+			s.db.skipFor(max(f.last, s.emptied[e.collection.Name()]))
 		}
 		if f.set != nil && !e.Overtaken {
 			e.Row = rowWithout(e.collection, e.Document, f.set)
@@ -132,7 +131,7 @@ func (s *scout) readPresent(ctx context.Context, r *run, events []*rowEvent) (he
 // readThrough notes every change of the events' keys up to a commit.
 func (s *scout) readThrough(ctx context.Context, events []*rowEvent, high uint64) (err error) {
 	if s.stream == nil {
-		if s.stream, err = s.db.openStream(ctx, s.db.logQuery(append(call.Doc("updateDescription", 1), txnFields...)), events[0].Commit); err != nil {
+		if s.stream, err = s.db.openStream(ctx, s.db.logQuery(call.Doc("updateDescription", 1, "lsid.id", 1, "txnNumber", 1)), events[0].Commit); err != nil {
 			return err
 		}
 		s.fates, s.trails, s.emptied = map[xxh3.Uint128]fate{}, map[xxh3.Uint128]trail{}, map[string]uint64{}

@@ -223,7 +223,7 @@ func (s *Set) Barrier(ctx context.Context, atomically Transactor) error {
 
 // updateAll writes guards in one transaction, which fails if any of them is held at each of its tries.
 // Writes that can wait commit one by one, and on a busy server each loses its turn on the
-// CPU: see journal/decisions/mongodb-a-seal-on-a-busy-machine.md.
+// CPU: see journal/mongodb-a-seal-on-a-busy-machine.md.
 func updateAll(ctx context.Context, atomically Transactor, guards *mongo.Collection, filter, update bson.D) error {
 	return retry.Quick.Times(ctx, atOnceTries, func() error {
 		return atomically(ctx, func(ctx context.Context) error {

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -38,8 +37,6 @@ const (
 type Router struct {
 	Address string
 	Admin   *mongo.Database
-	// name is what it last called itself, as the config servers list it.
-	name *atomic.Pointer[string]
 }
 
 // Set is the routers of a URL. It is empty for a replica set.
@@ -54,23 +51,14 @@ func Connect(settings *options.ClientOptions) (set Set, err error) {
 		if err != nil {
 			return set, err
 		}
-		set = append(set, Router{Address: address, Admin: client.Database("admin"), name: new(atomic.Pointer[string])})
+		set = append(set, Router{Address: address, Admin: client.Database("admin")})
 	}
 	return set, nil
 }
 
 // Close ends the connections.
 func (s Set) Close(ctx context.Context) {
-	s.ask(ctx, func(ctx context.Context, i int) error { call.Disconnect(ctx, s[i].Admin.Client()); return nil })
-}
-
-// Awaited returns the routers that ctx does not leave out.
-func (s Set) Awaited(ctx context.Context) Set {
-	return slices.DeleteFunc(slices.Clone(s), func(r Router) bool { return side.LeavesOutRouter(ctx, r.Address) })
-}
-
-func doWithout(router string) string {
-	return "; a rollback can do without it, with `--without-router " + router + "`"
+	s.ask(ctx, func(ctx context.Context, i int) error { return s[i].Admin.Client().Disconnect(ctx) })
 }
 
 // ask calls every router, whatever becomes of the others, and lists those that fail.
@@ -83,24 +71,12 @@ func (s Set) ask(ctx context.Context, ask func(ctx context.Context, i int) error
 		asking.Go(func() {
 			if err := ask(ctx, i); err != nil {
 				problems[i].Text = fmt.Sprintf("mongos %s cannot be told of the fence: %v", r.Address, err)
-				problems[i].Fix = "start it, or make it reachable" + doWithout(r.Address)
+				problems[i].Fix = "start it, or make it reachable"
 			}
 		})
 	}
 	asking.Wait()
 	return slices.DeleteFunc(problems, func(p side.Problem) bool { return p.Text == "" })
-}
-
-// Silent names the routers that do not answer.
-func (s Set) Silent(ctx context.Context) []side.Part {
-	parts := make([]side.Part, len(s))
-	s.ask(ctx, func(ctx context.Context, i int) error {
-		if err := s[i].Admin.Client().Ping(ctx, nil); mongo.IsTimeout(err) || mongo.IsNetworkError(err) {
-			parts[i] = side.Part{Name: "mongos " + s[i].Address, Spare: true}
-		}
-		return nil
-	})
-	return slices.DeleteFunc(parts, func(p side.Part) bool { return p.Name == "" })
 }
 
 // Refresh makes every router forget the rights that it has cached, and read those of some
@@ -109,11 +85,7 @@ func (s Set) Silent(ctx context.Context) []side.Part {
 // Forgetting is not enough. If a router then cannot read a user's rights, it lets
 // each of that user's connections go on with the rights that it had.
 func (s Set) Refresh(ctx context.Context, users ...string) error {
-	awaited := s.Awaited(ctx)
-	if others := slices.DeleteFunc(slices.Clone(s), func(r Router) bool { return slices.Contains(awaited, r) }); len(others) > 0 {
-		go others.Reopen(ctx, users...) // They are told as soon as they answer.
-	}
-	return call.Refusal(awaited.ask(ctx, func(ctx context.Context, i int) error { return awaited[i].refresh(ctx, users) }))
+	return call.Refusal(s.ask(ctx, func(ctx context.Context, i int) error { return s[i].refresh(ctx, users) }))
 }
 
 func (r Router) refresh(ctx context.Context, users []string) error {
@@ -205,57 +177,29 @@ type named struct {
 	Name string `bson:"_id"`
 }
 
-// Alias is a router's address in the URL, with the name that it gives itself.
-type Alias struct {
-	Address string `bson:"address"`
-	Name    string `bson:"name"`
-}
-
-// Aliases returns those that this process has learned, and the recorded ones of the other routers.
-func (s Set) Aliases(recorded []Alias) (known []Alias) {
-	for _, r := range s {
-		if name := r.name.Load(); name != nil {
-			known = append(known, Alias{r.Address, *name})
-		} else if i := slices.IndexFunc(recorded, func(a Alias) bool { return a.Address == r.Address }); i >= 0 {
-			known = append(known, recorded[i])
-		}
-	}
-	return known
-}
-
 // Problems lists the running routers that the fence would not reach.
-func (s Set) Problems(ctx context.Context, recorded ...Alias) ([]side.Problem, error) {
+func (s Set) Problems(ctx context.Context) ([]side.Problem, error) {
 	if len(s) == 0 {
 		return nil, nil
 	}
-	awaited := s.Awaited(ctx)
-	if len(awaited) == 0 {
-		return []side.Problem{{Text: "--without-router names every mongos", Fix: "bring one back"}}, nil
-	}
-	problems := awaited.ask(ctx, func(ctx context.Context, i int) error {
-		ops, err := call.Operations(ctx, awaited[i].Admin, true, call.Doc("active", true))
+	names := make([]string, len(s))
+	problems := s.ask(ctx, func(ctx context.Context, i int) error {
+		ops, err := call.Operations(ctx, s[i].Admin, true, call.Doc("active", true))
 		if len(ops) > 0 { // the question itself is one
-			awaited[i].name.Store(&ops[0].Host)
+			names[i] = ops[0].Host
 		}
 		return err
 	})
 	if len(problems) > 0 {
 		return problems, nil
 	}
-	names := []string{}
-	for _, alias := range s.Aliases(recorded) {
-		names = append(names, alias.Name)
-	}
 	recent := call.Doc("$gt", []any{"$ping", call.Doc("$subtract", []any{"$$NOW", goneAfter.Milliseconds()})})
-	found, err := awaited[0].Admin.Client().Database("config").Collection("mongos").Find(ctx, call.Doc("_id", call.Doc("$nin", names), "$expr", recent))
+	found, err := s[0].Admin.Client().Database("config").Collection("mongos").Find(ctx, call.Doc("_id", call.Doc("$nin", names), "$expr", recent))
 	unlisted, err := call.All[named](ctx, found, err)
 	for _, r := range unlisted {
-		if side.LeavesOutRouter(ctx, r.Name) {
-			continue
-		}
 		problems = append(problems, side.Problem{
 			Text: fmt.Sprintf("mongos %s is not in the URL, so the fence would not reach it", r.Name),
-			Fix:  "list every mongos in target.url, or stop this one and wait a minute" + doWithout(r.Name),
+			Fix:  "list every mongos in target.url, or stop this one and wait a minute",
 		})
 	}
 	return problems, err

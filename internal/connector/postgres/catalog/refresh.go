@@ -11,36 +11,16 @@ import (
 // Refreshed returns the relation with the defaults and identities that its columns now have.
 // Those can change while its record.Table stays the same, so no new plan tells of them.
 func (r *Relation) Refreshed(ctx context.Context, pool *pgxpool.Pool) (*Relation, error) {
-	fresh, err := Refresh(ctx, pool, []*Relation{r})
-	return fresh[0], err
-}
-
-// Refresh is Refreshed for many relations, in one round trip. No two may be of one table.
-func Refresh(ctx context.Context, pool *pgxpool.Pool, relations []*Relation) (fresh []*Relation, _ error) {
-	byOID := map[uint32]*Relation{}
-	for _, r := range relations {
-		own := *r
-		own.Columns = slices.Clone(r.Columns)
-		byOID[r.OID], fresh = &own, append(fresh, &own)
-	}
+	fresh := *r
+	fresh.Columns = slices.Clone(r.Columns)
 	batch := &pgx.Batch{}
 	batch.Queue("SELECT pg_catalog.set_config('search_path', 'pg_catalog', true)") // so that names are printed with their schemas
-	queue(batch, attributesQuery, OIDs(relations), func(a attributeFacts) {
-		r := byOID[a.Table]
+	queue(batch, attributesQuery, []uint32{r.OID}, func(a attributeFacts) {
 		if i := r.Place(a.Name); i >= 0 {
-			r.Columns[i].Default, r.Columns[i].AlwaysIdentity = a.Default, a.alwaysIdentity()
+			fresh.Columns[i].Default, fresh.Columns[i].AlwaysIdentity = a.Default, a.alwaysIdentity()
 		}
 	})
-	return fresh, pool.SendBatch(ctx, batch).Close()
-}
-
-// OIDs returns those of some relations, in order.
-func OIDs(relations []*Relation) []uint32 {
-	oids := make([]uint32, len(relations))
-	for i, r := range relations {
-		oids[i] = r.OID
-	}
-	return oids
+	return &fresh, pool.SendBatch(ctx, batch).Close()
 }
 
 func (a attributeFacts) alwaysIdentity() bool { return a.Identity == "a" }

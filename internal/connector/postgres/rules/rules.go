@@ -7,7 +7,6 @@ package rules
 
 import (
 	"context"
-	"slices"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -23,36 +22,14 @@ type Set struct {
 	Rewrites bool
 }
 
-// Load reads the rules of each of some tables.
-func Load(ctx context.Context, pool *pgxpool.Pool, relations []*catalog.Relation) ([]Set, error) {
-	tables := catalog.OIDs(relations)
-	keys, err := ForeignKeys(ctx, pool, tables)
-	if err != nil {
-		return nil, err
+// Load reads a table's rules.
+func Load(ctx context.Context, pool *pgxpool.Pool, r *catalog.Relation) (set Set, err error) {
+	if set.ForeignKeys, err = ForeignKeys(ctx, pool, []uint32{r.OID}); err != nil {
+		return set, err
 	}
-	var rewritten []uint32
-	if err = pool.QueryRow(ctx, "SELECT ARRAY(SELECT ev_class FROM pg_rewrite WHERE ev_class = ANY ($1))", tables).Scan(&rewritten); err != nil {
-		return nil, err
+	if err = pool.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = $1)", r.OID).Scan(&set.Rewrites); err != nil {
+		return set, err
 	}
-	fillers, err := Fillers(ctx, pool, tables)
-	sets, places := make([]Set, len(tables)), map[uint32]int{}
-	for i, table := range tables {
-		sets[i].Rewrites, places[table] = slices.Contains(rewritten, table), i
-	}
-	for _, key := range keys {
-		for _, table := range slices.Compact([]uint32{key.Child.Table, key.Parent.Table}) {
-			if i, wanted := places[table]; wanted {
-				sets[i].ForeignKeys = append(sets[i].ForeignKeys, key)
-			}
-		}
-	}
-	for _, filler := range fillers {
-		i := places[filler.Table]
-		if column := relations[i].Place(filler.Column); column >= 0 {
-			if counter, ok := filler.Counter(relations[i].Table, column); ok {
-				sets[i].Counters = append(sets[i].Counters, counter)
-			}
-		}
-	}
-	return sets, err
+	set.Counters, err = counters(ctx, pool, r)
+	return set, err
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-const format = "Tidemark state, format 6"
+const format = "Tidemark state, format 5"
 
 // earlierFormats lack some tables and columns, and have other functions and views.
-var earlierFormats = []string{"Tidemark state, format 1", "Tidemark state, format 2", "Tidemark state, format 3", "Tidemark state, format 4", "Tidemark state, format 5"}
+var earlierFormats = []string{"Tidemark state, format 1", "Tidemark state, format 2", "Tidemark state, format 3", "Tidemark state, format 4"}
 
 // takeInstallLock is held from before a migration is confirmed until its state has been committed.
 const takeInstallLock = "SELECT pg_advisory_xact_lock(x'746964656d6b0000'::bigint)"
@@ -45,8 +45,6 @@ var (
 	keeperScript string
 	//go:embed sql/history.sql
 	historyScript string
-	//go:embed sql/spool.sql
-	spoolScript string
 	//go:embed sql/dumps.sql
 	dumpsScript string
 )
@@ -61,9 +59,8 @@ func defineScript() string {
 		DROP FUNCTION IF EXISTS _tidemark.app_grants, _tidemark.close_grants, _tidemark.present_timeline;
 		CREATE OR REPLACE FUNCTION _tidemark.fenced_grants(oid[], text[])
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid)
-		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;
-		CREATE OR REPLACE FUNCTION _tidemark.has_deputy() RETURNS boolean LANGUAGE sql STABLE RETURN ` + hasDeputy + `;` +
-		tablesScript + accessScript + grantsScript + guardsScript + sequencesScript + fenceScript + lifecycleScript + rulesScript + keeperScript + historyScript + spoolScript + dumpsScript
+		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
+		tablesScript + accessScript + grantsScript + guardsScript + sequencesScript + fenceScript + lifecycleScript + rulesScript + keeperScript + historyScript + dumpsScript
 }
 
 // Installed reports whether any migration has its state in the database.

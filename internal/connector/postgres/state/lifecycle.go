@@ -89,11 +89,7 @@ func (s State) Reclose(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// An administrator may have allowed the event triggers only since the close.
-	return errors.Join(s.exec(ctx, "SELECT _tidemark.follow_columns() FROM _tidemark.current($1)", s.Migration), unlessOvertaken(s.exec(ctx, `
-		SELECT _tidemark.set_keepers((_tidemark.hold($1)).step <> $2)
-		WHERE _tidemark.has_deputy() AND NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = '_tidemark.keep_members'::regproc)`,
-		s.Migration, int(side.Live))))
+	return s.exec(ctx, "SELECT _tidemark.follow_columns() FROM _tidemark.current($1)", s.Migration)
 }
 
 // unlessOvertaken drops the refusal of a move that a later one has made needless.

@@ -31,8 +31,6 @@ const (
 type State struct {
 	Pool      *pgxpool.Pool
 	Migration string
-	// Staged, if not nil, is joined by the move that it was made for.
-	Staged *Stage
 	// aside says that the migration has finished, and that its schema has been given asideName.
 	aside bool
 }

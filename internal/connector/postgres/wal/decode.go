@@ -170,9 +170,9 @@ func (d *decoder) decodeTruncate(m *message) error {
 			return err
 		}
 		if l != nil && l.problem != "" {
-			d.emit(l, side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: l.problem})
+			d.emit(side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: l.problem})
 		} else if l != nil {
-			d.emit(l, side.Change{Kind: side.Truncate, Table: l.table, Position: d.txn.at})
+			d.emit(side.Change{Kind: side.Truncate, Table: l.table, Position: d.txn.at})
 		}
 	}
 	return nil
@@ -202,7 +202,7 @@ func (d *decoder) decodeRow(kind byte, m *message) error {
 		problem = "a partition's replica identity does not cover the key"
 	}
 	if problem != "" {
-		d.emit(l, side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: problem, Stored: l.misfitJSON(d.old, d.new)})
+		d.emit(side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: problem, Stored: l.misfitJSON(d.old, d.new)})
 		return nil
 	}
 	return d.emitRow(l, kind == 'U', sizeBytes+4*len(l.sources))
@@ -210,19 +210,16 @@ func (d *decoder) decodeRow(kind byte, m *message) error {
 
 // emitRow turns the old and the new tuple, either of which may be absent, into changes.
 func (d *decoder) emitRow(l *layout, updated bool, sizeBytes int) error {
-	deletion := side.Change{Kind: side.Delete, Table: l.table, Position: d.txn.at}
+	var oldKey record.Key
 	if len(d.old) > 0 {
 		old, err := l.appendRow(d.arena.Begin(128), d.old, true)
 		if err != nil {
 			return err
 		}
-		old = d.arena.Keep(old)
-		if deletion.Key = d.arena.KeyOf(l.table, old); l.root != nil {
-			deletion.Row = old
-		}
+		oldKey = d.arena.KeyOf(l.table, d.arena.Keep(old))
 	}
 	if len(d.new) == 0 {
-		d.emit(l, deletion)
+		d.emit(side.Change{Kind: side.Delete, Table: l.table, Key: oldKey, Position: d.txn.at})
 		return nil
 	}
 	partial := false
@@ -236,30 +233,20 @@ func (d *decoder) emitRow(l *layout, updated bool, sizeBytes int) error {
 	if err != nil {
 		return err
 	}
-	own := len(row)
-	for range len(l.table.Columns) - len(l.sources) {
-		row = row.Append(record.Value{State: record.Unchanged})
-	}
 	row = d.arena.Keep(row)
 	key := d.arena.KeyOf(l.table, row)
-	moved := deletion.Key != nil && (!bytes.Equal(deletion.Key, key) || l.relinked(deletion.Row, row))
-	if moved || !updated {
-		clear(row[own:]) // A new row marks all its embedded ones. They may have been logged before it, or have outlived a row with its key.
+	moved := oldKey != nil && !bytes.Equal(oldKey, key)
+	if before := (side.Position{Commit: d.txn.at.Commit, Index: d.txn.at.Index - 1}); moved && d.request.After.Before(before) {
+		d.emit(side.Change{Kind: side.Delete, Table: l.table, Key: oldKey, Position: before})
 	}
-	if deletion.Position.Index--; moved && d.request.After.Before(deletion.Position) {
-		d.emit(l, deletion)
-	}
-	if moved && partial && l.root == nil || slices.Contains(l.sources, notLogged) {
+	if moved && partial || slices.Contains(l.sources, notLogged) {
 		d.batch.incomplete = append(d.batch.incomplete, len(d.batch.Changes))
 	}
-	d.emit(l, side.Change{Kind: side.Put, Table: l.table, Key: key, Row: row, Position: d.txn.at, Existed: updated && !moved})
+	d.emit(side.Change{Kind: side.Put, Table: l.table, Key: key, Row: row, Position: d.txn.at, Existed: updated && !moved})
 	return nil
 }
 
-func (d *decoder) emit(l *layout, change side.Change) {
-	if l.root != nil {
-		change = l.onRoot(change)
-	}
+func (d *decoder) emit(change side.Change) {
 	d.batch.Changes = append(d.batch.Changes, change)
 	d.batch.sizeBytes += change.Bytes()
 }

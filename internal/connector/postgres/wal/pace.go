@@ -43,7 +43,7 @@ const (
 // The server sends each message by itself, and a send that makes a packet costs it
 // more than decoding does. A small window that stays shut during a long rest turns
 // most sends into appends to the server's own buffer. A distant link is left as it is,
-// since the window would bound its rate. See journal/decisions/postgres-a-shut-window.md.
+// since the window would bound its rate. See journal/postgres-a-shut-window.md.
 type pacedConn struct {
 	net.Conn
 	// loopback is nil on any other link.

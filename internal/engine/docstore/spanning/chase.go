@@ -1,7 +1,6 @@
 package spanning
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -41,15 +40,19 @@ func Chase(ctx context.Context, write Write, holder, decider int, ids wire.TxnID
 			return err
 		}
 	}
-	stamps, undecided := maps.Collect(wire.TxnIDs(result.Committed).With(result.Stamps)), map[wire.TxnID]bool{}
+	fates := map[wire.TxnID]bool{}
+	for id := range ids.All() {
+		fates[id] = false
+	}
+	for id := range wire.TxnIDs(result.Committed).All() {
+		fates[id] = true
+	}
 	for _, part := range result.Undecided {
-		undecided[wire.TxnID(part.Id)] = true
+		delete(fates, wire.TxnID(part.Id))
 	}
 	settle := new(pb.Settle)
-	for id := range ids.All() {
-		if stamp, committed := stamps[id]; !undecided[id] {
-			settle.Add(id, committed, stamp)
-		}
+	for id, committed := range fates {
+		settle.Add(id, committed)
 	}
 	_, err = write.Settle(ctx, holder, settle)
 	return errors.Join(err, unpolled)
@@ -61,13 +64,8 @@ var errLacking = errors.New("a shard has aborted the transaction")
 // poll asks the other shards of a transaction of one round whether they have taken it, and adds its fate to a command.
 func poll(ctx context.Context, write Write, decider int, part *pb.Part, into *pb.Settle) error {
 	others := slices.DeleteFunc(slices.Clone(part.Shards), func(shard uint32) bool { return int(shard) == decider })
-	stamps := make([]uint64, len(others))
-	err := fanout.Run(ctx, len(others), fanout.NoLimit, func(ctx context.Context, i int) error {
-		result, err := write.Settle(ctx, int(others[i]), &pb.Settle{Demand: part.Id})
-		stamps[i] = cmp.Or(result.GetStamps()...)
-		for _, theirs := range result.GetUndecided() {
-			stamps[i] = theirs.Stamp
-		}
+	err := fanout.Each(ctx, others, fanout.NoLimit, func(ctx context.Context, shard uint32) error {
+		result, err := write.Settle(ctx, int(shard), &pb.Settle{Demand: part.Id})
 		if err == nil && len(result.Committed)+len(result.Undecided) == 0 {
 			return errLacking
 		}
@@ -76,7 +74,7 @@ func poll(ctx context.Context, write Write, decider int, part *pb.Part, into *pb
 	if err != nil && !errors.Is(err, errLacking) {
 		return err
 	}
-	into.Add(wire.TxnID(part.Id), err == nil, slices.Max(append(stamps, part.Stamp)))
+	into.Add(wire.TxnID(part.Id), err == nil)
 	return nil
 }
 

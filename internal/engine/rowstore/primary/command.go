@@ -34,8 +34,7 @@ func (n *node) Command(ctx context.Context, request *rowpb.CommandRequest) (*row
 		if err != nil {
 			return nil, err
 		}
-		horizons := n.state.Load().spool.Horizons(int(request.GetAppendSpool().GetStreams()))
-		reply.Index, reply.Cut, reply.Highest = r.index, uint64(horizons.Cut), uint64(horizons.Highest)
+		reply.Index = r.index
 	}
 	reply.Refusal = wire.Refuse(refusal)
 	return reply, nil
@@ -71,10 +70,6 @@ func (n *node) workOf(request *rowpb.CommandRequest, reply *rowpb.CommandReply) 
 	case *rowpb.CommandRequest_Apply:
 		changes, err := n.decodeWrites(c.Apply.GetChanges(), reply)
 		return migrating(func(r *round) error { return r.replay(c.Apply, changes) }), err
-	case *rowpb.CommandRequest_AppendSpool:
-		return migrating(func(r *round) error { return r.appendSpool(c.AppendSpool) }), nil
-	case *rowpb.CommandRequest_CloseSpool, *rowpb.CommandRequest_DropSpool:
-		return migrating(func(r *round) error { r.endSpool(request.GetCloseSpool(), request.GetDropSpool()); return nil }), nil
 	case *rowpb.CommandRequest_Tamper:
 		if !n.config.AllowTamper {
 			return nil, wire.ErrNoTamper
@@ -150,7 +145,6 @@ func (r *round) prepare(id string, tables []uint32) error {
 		return fmt.Errorf("the row store has left migration %s", id)
 	}
 	control.Migration, control.Fence = id, wire.FromFence(side.Fence{Step: side.Live})
-	control.SpoolClosedBy, control.SpoolDropped = 0, 0
 	r.release(r.state.index)
 	return r.cover(control, tables)
 }

@@ -31,11 +31,6 @@ func (g *Guard) AskForLostRows(ctx context.Context, now schedule.Situation, role
 	return g.askForLostRows(ctx, now, role, role != now.State.Live)
 }
 
-// AskTargetForLostRows is AskForLostRows before finish, when every node of the live target must answer.
-func (g *Guard) AskTargetForLostRows(ctx context.Context, now schedule.Situation) error {
-	return g.askForLostRows(ctx, now, side.Target, true)
-}
-
 // askForLostRows also fails over a silent node, if all must answer.
 func (g *Guard) askForLostRows(ctx context.Context, now schedule.Situation, role side.Role, all bool) error {
 	for _, f := range now.State.LiveDamage() {

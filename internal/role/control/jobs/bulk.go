@@ -54,7 +54,7 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 			return err
 		}
 		steps.BeginLong(awaitingWipe, r.gateTime())
-		if err := moveGates(ctx, now, job, r.term.TablesOf(now, job), gate(job, side.GateWiped), gate(job, side.GateOpen)); err != nil {
+		if err := r.moveGates(ctx, now, job, side.GateWiped, side.GateOpen); err != nil {
 			return err
 		}
 		// Whatever replay applied without leaving markers is then in every chunk.
@@ -63,16 +63,13 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 	if err != nil {
 		return err
 	}
-	if job.Trailed() {
-		return r.trail(ctx, now, job, steps)
-	}
 	steps.Delegate()
 	if err := r.awaitTasks(ctx, job); err != nil {
 		return err
 	}
 	if len(job.LateEdits) > 0 {
 		steps.BeginLong(awaitingEdits, r.gateTime())
-		if err := moveGates(ctx, now, job, r.term.TablesOf(now, job), gate(job, side.GateClosed)); err != nil {
+		if err := r.moveGates(ctx, now, job, side.GateClosed); err != nil {
 			return err
 		}
 		// The indexes are on the new fields, so they come after.
@@ -81,7 +78,7 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 		}
 	}
 	steps.BeginLong(awaitingIndexes, r.gateTime())
-	return moveGates(ctx, now, job, r.term.TablesOf(now, job), gate(job, side.GateClosed), gate(job, side.GateClean))
+	return r.moveGates(ctx, now, job, side.GateClosed, side.GateClean)
 }
 
 // sweep compares a job's tables, and ends once its suspects have their verdicts.
@@ -117,9 +114,6 @@ func (r *Runner) sweep(ctx context.Context, now schedule.Situation, job plan.Job
 	}
 	steps.Delegate()
 	if err := r.awaitTasks(ctx, job); err != nil {
-		return err
-	}
-	if err := r.awaitTrailed(ctx, job); err != nil {
 		return err
 	}
 	steps.Begin(awaitingVerdicts)
@@ -161,28 +155,27 @@ func awaitLanes(ctx context.Context, now schedule.Situation, job plan.Job) error
 }
 
 func (r *Runner) awaitTasks(ctx context.Context, job plan.Job) error {
-	if err := retry.Fixed(duty.Tick/10).Until(ctx, func() (bool, error) { return r.term.Board.Done(job.ID), nil }); err != nil {
-		return err
+	for !r.term.Board.Done(job.ID) {
+		if err := retry.Sleep(ctx, duty.Tick/10); err != nil {
+			return err
+		}
 	}
 	slog.Info("a job's tasks are done", "job", job.ID, "kind", job.Kind)
 	return nil
 }
 
-func gate(job plan.Job, step side.GateStep) side.Gate {
-	return side.Gate{Generation: job.ID, Step: step}
-}
-
-func moveGates(ctx context.Context, now schedule.Situation, job plan.Job, tables []*record.Table, gates ...side.Gate) error {
+func (r *Runner) moveGates(ctx context.Context, now schedule.Situation, job plan.Job, steps ...side.GateStep) error {
 	loader := now.Direction.Standby.As.Loader
 	if loader == nil {
-		return errors.New("the closed side takes no copy")
+		return errors.New("the standby takes no copy")
 	}
+	tables := r.term.TablesOf(now, job)
 	return duty.EachShard(ctx, now.Direction.Standby, func(ctx context.Context, shard int) error {
 		if !job.HasShard(shard) {
 			return nil
 		}
-		for _, to := range gates {
-			if err := loader.MoveGates(ctx, shard, tables, to); err != nil {
+		for _, step := range steps {
+			if err := loader.MoveGates(ctx, shard, tables, side.Gate{Generation: job.ID, Step: step}); err != nil {
 				return plan.Blame(err, false, shard)
 			}
 		}

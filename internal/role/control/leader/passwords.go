@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
@@ -33,8 +31,8 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 		if *e.stored == e.given {
 			continue
 		}
-		if fixedPart(*e.stored) != fixedPart(e.given) {
-			return api.Nothing{}, fmt.Errorf("only the password and the standbys of the %s's URL can change; the migration has %s", e.role, spec.Redact(*e.stored))
+		if spec.Redact(*e.stored) != spec.Redact(e.given) {
+			return api.Nothing{}, fmt.Errorf("only the password of the %s's URL can change; the migration has %s", e.role, spec.Redact(*e.stored))
 		}
 		*e.stored, changed = e.given, true
 		if err := l.tryLogin(ctx, p.Config(e.role)); err != nil {
@@ -46,13 +44,6 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 	}
 	p.Revision++
 	return api.Nothing{}, l.applyBetweenSwitches(ctx, migration.PasswordsChanged{Plan: p})
-}
-
-// fixedPart returns a URL less its passwords and its list of standbys, none of which says what database it is.
-func fixedPart(url string) string {
-	address, query, _ := strings.Cut(spec.Redact(url), "?")
-	options := slices.DeleteFunc(strings.Split(query, "&"), func(option string) bool { return strings.HasPrefix(option, "tidemark_standbys=") })
-	return address + "?" + strings.Join(options, "&")
 }
 
 // switchPatience is longer than any attempt takes whose sides answer.

@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
-	"github.com/tidemark/tidemark/internal/role/control/warden"
+	"github.com/tidemark/tidemark/internal/role/control/integrity"
 )
 
 // holdingsTimeout is how long a store may take to say what it holds.
@@ -27,7 +27,7 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 	if errors.Is(err, transport.ErrOtherKey) {
 		return []side.Problem{{
 			Text: "the earlier migration's plan was sealed with another key, so the gateways will not serve the tables that it or an earlier one moved",
-			Fix:  "if this is to be its next wave, first " + warden.FormerKey, Warning: true,
+			Fix:  "if this is to be its next wave, first " + integrity.FormerKey, Warning: true,
 		}}, nil
 	} else if err != nil {
 		return nil, err
@@ -119,10 +119,10 @@ func (l *Leader) clashes(ctx context.Context, p, latest *plan.Plan, live side.Ro
 // Those that are still to be closed again after a restore count as closed.
 func (l *Leader) noteClosed(ctx context.Context, p *plan.Plan, held map[string]string, reclosing []string) error {
 	return l.askSource(ctx, p, func(ctx context.Context, source *side.Capabilities) error {
-		if source.TableFencer == nil {
+		if source.Recloser == nil {
 			return nil
 		}
-		open, err := source.TableFencer.StillOpen(ctx, record.Names(p.Moved))
+		open, err := source.Recloser.StillOpen(ctx, record.Names(p.Moved))
 		p.Closed = slices.DeleteFunc(record.Names(p.Moved), func(name string) bool { return slices.Contains(open, name) && !slices.Contains(reclosing, name) })
 		p.Moved = slices.DeleteFunc(slices.Clone(p.Moved), func(t *record.Table) bool { return held[t.Collection] == "" && !slices.Contains(p.Closed, t.Name) })
 		return err
@@ -147,10 +147,10 @@ func (l *Leader) noteClosedElsewhere(ctx context.Context, p, latest *plan.Plan, 
 		return err
 	}
 	err := l.askSource(ctx, p, func(ctx context.Context, source *side.Capabilities) error {
-		if source.TableFencer == nil {
+		if source.Recloser == nil {
 			return nil
 		}
-		open, err := source.TableFencer.StillOpen(ctx, record.Names(tables))
+		open, err := source.Recloser.StillOpen(ctx, record.Names(tables))
 		for _, t := range tables {
 			if !slices.Contains(p.Closed, t.Name) && !slices.Contains(record.Names(p.Tables), t.Name) && (state.Reclosing || !slices.Contains(open, t.Name)) {
 				p.Closed = append(p.Closed, t.Name)

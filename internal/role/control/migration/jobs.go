@@ -61,7 +61,6 @@ func (c *Change) addLateEdits(table string, edits []side.Edit) (copying bool) {
 				job.LateEdits = map[string][]side.Edit{}
 			}
 			job.LateEdits[table], job.Generation = append(job.LateEdits[table], edits...), c.Generation
-			job.Loaded = nil
 			c.Jobs[i] = job
 		}
 	}
@@ -104,10 +103,8 @@ func (e JobDone) apply(c *Change) error {
 		c.bringOver(plan.Job{Shards: job.Shards, Spare: job.Spare})
 	case plan.Edit:
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, Repair: c.Live == side.Source, Only: job.Only})
-	case plan.Copy:
-		c.sweepAfterCopy(job)
-	case plan.Rewatch:
-		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables})
+	case plan.Copy, plan.Rewatch:
+		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: job.Tables, AfterCopy: job.Kind == plan.Copy && job.Shards == nil})
 	}
 	if len(job.LateEdits) > 0 {
 		c.addJobForNewOrders(plan.Job{Kind: plan.Sweep, Tables: slices.Sorted(maps.Keys(job.LateEdits)), Repair: c.Live == side.Source})
@@ -127,10 +124,8 @@ func (e SweepAsked) apply(c *Change) error {
 	if stops := Stops(c.State); len(stops) > 0 {
 		return &api.Refusal{Message: "cannot sweep", Reasons: stops}
 	}
-	// A whole copy is followed by a sweep of its own, which will do until it has begun.
-	if c.StartingOver() || slices.ContainsFunc(c.Jobs, func(j plan.Job) bool {
-		return j.Request == e.Request || j.Kind == plan.Copy && j.Tables == nil && j.Loaded == nil
-	}) {
+	// A whole copy is followed by a sweep of its own.
+	if c.StartingOver() || slices.ContainsFunc(c.Jobs, func(j plan.Job) bool { return j.Request == e.Request || j.Kind == plan.Copy && j.Tables == nil }) {
 		return errNoChange
 	}
 	c.Jobs = slices.DeleteFunc(c.Jobs, func(j plan.Job) bool { return j.Request != "" })

@@ -45,8 +45,7 @@ type Revision struct {
 
 // NewRevision returns a revision that changes nothing yet.
 func NewRevision() Revision {
-	return Revision{Define: map[string]*record.Table{}, Edits: map[string][]side.Edit{}, Only: map[string]plan.Columns{}, Followed: map[string]string{}, Halt: map[string]*plan.Halt{},
-		Spare: map[string]plan.Scrutiny{}}
+	return Revision{Define: map[string]*record.Table{}, Edits: map[string][]side.Edit{}, Only: map[string]plan.Columns{}, Followed: map[string]string{}, Halt: map[string]*plan.Halt{}}
 }
 
 // Names lists the tables that the revision touches.
@@ -71,9 +70,6 @@ type Revised struct {
 }
 
 func (e Revised) apply(c *Change) error {
-	if c.Rescue.LeftTarget() { // The target's log is still to be read under this plan.
-		return RefuseDuringRescue(c.State, "change the tables")
-	}
 	if c.Generation != e.Generation || c.Switch != nil {
 		return ErrOvertaken
 	}

@@ -150,7 +150,7 @@ func TestDocsAndAlertsNameTheRealMetrics(t *testing.T) {
 		return namesIn(string(text))
 	}
 	served := namesIn(get(fresh(largeStatus()), "/metrics").Body.String())
-	if documented := read("deployment.md"); !slices.Equal(documented, served) {
+	if documented := read("monitoring.md"); !slices.Equal(documented, served) {
 		t.Errorf("documented: %v\nserved: %v", documented, served)
 	}
 	for _, name := range read("alerts.yaml") {

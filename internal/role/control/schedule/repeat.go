@@ -52,7 +52,7 @@ func (b *Board) restRepeated(w *worker) {
 }
 
 // Repeat queues a pass of the repeated sweep, which reads the rows of one side
-// and the keys of the other. A table's tasks may turn that round.
+// and the keys of the other.
 func (b *Board) Repeat(revision int64, rows side.Role, sizes map[string]side.Size, tasks []plan.Task) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -65,9 +65,7 @@ func (b *Board) Repeat(revision int64, rows side.Role, sizes map[string]side.Siz
 	}
 	b.sumSizes()
 	for _, t := range tasks {
-		if b.add(t); t.Kind == plan.SweepRows {
-			b.table(t.Table).Repeat.Rows = t.Side
-		}
+		b.add(t)
 	}
 }
 

@@ -134,8 +134,6 @@ type Demand struct {
 	// Size is that of all the tables, and Interval the time between a worker's reports.
 	Size     side.Size
 	Interval time.Duration
-	// SweptBytes is what the rows came to in their latest sweeps.
-	SweptBytes int64
 }
 
 // Demand sums up the tasks.
@@ -143,9 +141,6 @@ func (b *Board) Demand() Demand {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	d, present := Demand{Interval: b.interval(), Size: b.size}, 0
-	for _, t := range b.progress.Tables {
-		d.SweptBytes += t.Proof.Bytes
-	}
 	for _, w := range b.workers {
 		if !w.lost {
 			present++

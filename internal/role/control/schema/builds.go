@@ -45,15 +45,19 @@ func (b *builder) round(ctx context.Context, now schedule.Situation) error {
 	defer stop()
 	go func() {
 		defer stop()
-		_ = retry.Fixed(buildInterval).Until(ctx, func() (bool, error) { return b.outdated(now.State), nil })
+		for retry.Sleep(ctx, buildInterval) == nil {
+			if b.outdated(now.State) {
+				return
+			}
+		}
 	}()
 
 	urgent, failure := b.relax(ctx, now)
 	queues := make([][]string, 1)
-	unfinished := now.State.Unfinished()
+	unsettled := now.State.Unsettled()
 	for _, name := range now.State.Unindexed {
 		switch {
-		case unfinished(name): // its documents may lack the fields
+		case unsettled(name): // its documents may lack the fields
 		case slices.Contains(urgent, name):
 			queues = append(queues, []string{name})
 		default:
@@ -79,7 +83,7 @@ func (b *builder) outdated(seen *plan.State) bool {
 	if latest.Generation != seen.Generation || (latest.Switch == nil) != (seen.Switch == nil) {
 		return true
 	}
-	was, is := seen.Unfinished(), latest.Unfinished()
+	was, is := seen.Unsettled(), latest.Unsettled()
 	return slices.ContainsFunc(seen.Unindexed, func(name string) bool { return was(name) != is(name) })
 }
 

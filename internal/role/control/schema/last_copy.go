@@ -19,7 +19,7 @@ import (
 // and refuses over any greater loss on the live side that the request does not name.
 func (f *Follower) spareLastCopies(ctx context.Context, now schedule.Situation, s catalog, request api.RecopyRequest) error {
 	live := now.State.Live
-	if err := f.warden.NoticeLoss(ctx, now); err != nil {
+	if err := f.guard.NoticeLoss(ctx, now); err != nil {
 		return err
 	}
 	if halt := f.term.Latest().Halt; halt.Is(plan.LiveDataLost) {
@@ -41,7 +41,7 @@ func refuseOverExcluded(now schedule.Situation, request api.RecopyRequest) error
 	if len(request.Tables) > 0 && len(choice.Keep)+len(choice.Reset) > 0 {
 		return errors.New("--keep-excluded and --reset-excluded are for a recopy with no table")
 	}
-	if err := choice.Check(now.Sides.Tables); err != nil || len(request.Tables) > 0 || now.State.Live != side.Target || !now.State.Halt.Is(plan.LiveLogLost) || now.Sides.Source.As.Noter == nil {
+	if err := choice.Check(now.Sides.Tables); err != nil || len(request.Tables) > 0 || now.State.Live != side.Target || !now.State.Halt.Is(plan.LiveLogLost) || now.Sides.Source.As.DeletionNoter == nil {
 		return err
 	}
 	return choice.Require(now.Sides.Tables)
@@ -76,14 +76,6 @@ func (s catalog) scrutinyOf(state *plan.State, r migration.Revision, old *record
 		return plan.KeyScrutiny
 	}
 	return plan.RowScrutiny
-}
-
-// spareUnasked has a copy that nobody asked for keep the rows that the live side lacks, unless
-// the application has removed some with nothing in the log, as by dropping a partition.
-func spareUnasked(r *migration.Revision, state *plan.State, old, t *record.Table) {
-	if sameKeys(old, t) && old.Unlogged == t.Unlogged && scrutinyLeft(state, old.Name) != plan.NoScrutiny {
-		r.Spare[old.Name] = plan.KeyScrutiny
-	}
 }
 
 // scrutinyLeft leaves out what the jobs under way are changing, unless they were to spare it themselves.

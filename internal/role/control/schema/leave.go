@@ -38,9 +38,7 @@ func (f *Follower) Leave(ctx context.Context, request api.LeaveRequest) (api.Not
 	}
 	var planned, others []string
 	for _, name := range request.Names {
-		if root, levels := now.Sides.File.Mapping.RootOf(name); levels > 0 {
-			return api.Nothing{}, fmt.Errorf("table %q is embedded, and leaves only with table %q; name that alone", name, root)
-		} else if now.Sides.Table(name) != nil {
+		if now.Sides.Table(name) != nil {
 			planned = append(planned, name)
 		} else {
 			others = append(others, name)
@@ -82,11 +80,7 @@ func (f *Follower) takeOut(ctx context.Context, names []string, first bool) (aga
 	} else if now.State.Live == side.Target {
 		r.Left = collectionsOf(leavers(now, r))
 	}
-	var excluded []string
-	for _, name := range names {
-		excluded = append(excluded, record.Names(now.Sides.Table(name).Family())...)
-	}
-	now = withFile(now, func(file *spec.File) { file.ExcludeTables = slices.Concat(file.ExcludeTables, excluded) })
+	now = withFile(now, func(file *spec.File) { file.ExcludeTables = slices.Concat(file.ExcludeTables, names) })
 	err = f.revise(ctx, now, func(schedule.Situation, catalog) (migration.Revision, error) { return r, nil })
 	if errors.Is(err, migration.ErrOvertaken) {
 		return true, nil
@@ -126,7 +120,7 @@ func (f *Follower) refuseLeaving(ctx context.Context, now schedule.Situation, na
 		return errors.New("no table would be left; end the migration with `tidemark abort`")
 	case len(staying)+len(slices.Compact(slices.Sorted(slices.Values(names)))) != len(now.Sides.Tables):
 		return errors.New("a name with a * in it cannot be told from a pattern for other tables; rename the table")
-	case now.Sides.Source.As.TableFencer == nil || now.State.Live == side.Target && !now.Sides.Target.Layout().Direct:
+	case now.Sides.Source.As.Releaser == nil || now.State.Live == side.Target && now.Sides.Target.As.Lister == nil:
 		return errors.New("a built-in store cannot lift its fence from one table; abort, and start again with exclude_tables")
 	}
 	if err := f.refuseCrossings(ctx, now, staying); err != nil || now.State.Live == side.Source {
@@ -146,7 +140,7 @@ func (f *Follower) refuseLeaving(ctx context.Context, now schedule.Situation, na
 	defer cancel()
 	since, err := duty.Heads(ctx, now.Sides.Target)
 	if err == nil {
-		err = retry.Sleep(ctx, quietTime) //nolint:forbidigo // one wait
+		err = retry.Sleep(ctx, quietTime)
 	}
 	if err == nil {
 		now, err = f.drift.BringProofUpToDate(ctx)
@@ -201,7 +195,7 @@ func (s catalog) lacks(table string) bool {
 
 // dropScratchTables has r take out each table that is gone from a standby source, has no documents, and is unknown to the file.
 func (s catalog) dropScratchTables(ctx context.Context, now schedule.Situation, r *migration.Revision) error {
-	if now.State.Live != side.Target || !now.Sides.Target.Layout().Direct || len(s.tables) == 0 {
+	if now.State.Live != side.Target || now.Sides.Target.As.Lister == nil || len(s.tables) == 0 {
 		return nil
 	}
 	for _, old := range now.Sides.Tables {

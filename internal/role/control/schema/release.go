@@ -20,7 +20,7 @@ func (f *Follower) release(ctx context.Context, _ schedule.Situation) error {
 	if err != nil || now.Sides == nil || now.State.Switch != nil {
 		return err
 	}
-	source := now.Sides.Source.As.TableFencer
+	source := now.Sides.Source.As.Releaser
 	if source == nil {
 		return nil
 	}

@@ -9,9 +9,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
-	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // tablesBehind lists the tables that may have gone back while the source stood by: those that differ from the plan if all of it has, and those
@@ -20,8 +20,8 @@ func (f *Follower) tablesBehind(ctx context.Context, now schedule.Situation, s c
 	if now.State.Live == side.Source {
 		return nil, nil
 	}
-	err = f.warden.InspectSource(ctx, now)
-	wentBack := errors.Is(err, warden.ErrSourceWentBack)
+	err = f.guard.InspectSource(ctx, now)
+	wentBack := errors.Is(err, integrity.ErrSourceWentBack)
 	if err != nil && !wentBack {
 		return nil, err
 	} else if wentBack && f.term.Latest().Generation != now.State.Generation { // it has only now halted

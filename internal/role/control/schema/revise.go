@@ -14,9 +14,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
-	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // readTries outlasts the pooled connections that a restart of the source's machine has broken.
@@ -64,17 +64,17 @@ func (f *Follower) revise(ctx context.Context, now schedule.Situation, decide fu
 	}
 	var bookmark uint64
 	if r.Restart {
-		if bookmark, err = f.warden.BookmarkToRecopy(ctx, now, r.AsItIs); err != nil {
+		if bookmark, err = f.guard.BookmarkToRecopy(ctx, now, r.AsItIs); err != nil {
 			return err
 		}
 		// The operator accepts the live side as it is.
-		if err := f.warden.AcceptSides(ctx, now); err != nil {
+		if err := f.guard.AcceptSides(ctx, now); err != nil {
 			return err
 		}
 	}
 	var schemaMark uint64
 	if revised != nil || r.Restart {
-		if schemaMark, err = warden.MarkSchema(ctx, now, r.Restart); err != nil {
+		if schemaMark, err = integrity.MarkSchema(ctx, now, r.Restart); err != nil {
 			return err
 		}
 	}
@@ -116,7 +116,7 @@ func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migrat
 		err := s.Reshape(ctx)
 		if errors.Is(err, side.ErrNotPrepared) && r.Restart {
 			// While the migration is halted, nothing else takes back a shard that lost its disk.
-			err = errors.Join(f.warden.Enlist(ctx, sides, role), s.Reshape(ctx))
+			err = errors.Join(s.Prepare(ctx), s.Reshape(ctx))
 		}
 		return err
 	})
@@ -175,18 +175,15 @@ func refuseOccupied(ctx context.Context, target side.Side, t *record.Table) erro
 // Recopy implements api.Recopy.
 func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.Nothing, error) {
 	if request.AsStored {
-		defer f.warden.LetOpen()()
+		defer f.guard.LetOpen()()
 	}
 	for {
-		if err := f.warden.InspectRecord(ctx); err != nil {
+		if err := f.guard.InspectRecord(ctx); err != nil {
 			return api.Nothing{}, err
 		}
 		now, err := f.term.Running(ctx)
 		if err != nil {
 			return api.Nothing{}, err
-		}
-		for i, name := range request.Tables {
-			request.Tables[i], _ = now.Sides.File.Mapping.RootOf(name)
 		}
 		if err := f.refuseRecopy(ctx, now, request); err != nil {
 			return api.Nothing{}, err
@@ -233,7 +230,7 @@ func (f *Follower) refuseRecopy(ctx context.Context, now schedule.Situation, req
 	case len(request.Tables) > 0 || request.AsStored:
 		return nil
 	}
-	return f.warden.RefuseOlderWaves(ctx, now.Sides.Plan, now.Sides.Past)
+	return f.guard.RefuseOlderWaves(ctx, now.Sides.Plan, now.Sides.Past)
 }
 
 // recopy returns the revision that brings over the named tables, or everything.

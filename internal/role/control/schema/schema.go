@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/precheck"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -20,9 +19,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/spec"
 	"github.com/tidemark/tidemark/internal/role/control/drift"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
-	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 const schemaInterval = 3 * time.Second
@@ -31,25 +30,24 @@ const schemaInterval = 3 * time.Second
 type Follower struct {
 	term     *duty.Term
 	drift    *drift.Keeper
-	warden   *warden.Warden
+	guard    *integrity.Guard
 	revising chansync.Lock
 	// unpadded has, for each change that is being padded, the rest of its table. It is used while revising.
 	unpadded map[string]side.Range
 }
 
 // New returns a term's follower.
-func New(term *duty.Term, keeper *drift.Keeper, sides *warden.Warden) *Follower {
-	return &Follower{term: term, drift: keeper, warden: sides, revising: chansync.NewLock(), unpadded: map[string]side.Range{}}
+func New(term *duty.Term, keeper *drift.Keeper, guard *integrity.Guard) *Follower {
+	return &Follower{term: term, drift: keeper, guard: guard, revising: chansync.NewLock(), unpadded: map[string]side.Range{}}
 }
 
-// Start starts the follower's duties. Those of the first loop would wait for each other anyway, to revise.
+// Start starts the follower's duty.
 func (f *Follower) Start(ctx context.Context) {
-	f.term.Loop(ctx,
-		duty.Chore{What: "check the schema", Every: schemaInterval, Do: f.Inspect},
-		duty.Chore{What: "check the target's indexes and validators", Every: schemaInterval, Do: f.undoLateWork},
-		duty.Chore{What: "lift the fence from tables outside the plan", Every: releaseInterval, ByTables: true, Do: f.release})
+	f.term.Every(ctx, schemaInterval, "check the schema", f.Inspect)
 	builds := &builder{term: f.term, relaxed: map[string]uint64{}}
-	f.term.Loop(ctx, duty.Chore{What: "build new indexes", Every: buildInterval, Limit: retry.Forever, Do: builds.round})
+	f.term.EveryLong(ctx, buildInterval, "build new indexes", func(_ context.Context, now schedule.Situation) error { return builds.round(ctx, now) })
+	f.term.Every(ctx, schemaInterval, "check the target's indexes and validators", f.undoLateWork)
+	f.term.Every(ctx, releaseInterval, "lift the fence from tables outside the plan", f.release)
 }
 
 // catalog is the source's tables as they now are.
@@ -146,9 +144,6 @@ func (s catalog) obstacles(now schedule.Situation) (texts []string) {
 
 // Inspect follows the changes to tables that no log shows.
 func (f *Follower) Inspect(ctx context.Context, now schedule.Situation) error {
-	if now.State.Rescue.LeftTarget() { // It is followed once the target has rejoined.
-		return nil
-	}
 	if err := f.followPastFinish(ctx, now); err != nil {
 		return err
 	}
@@ -209,18 +204,12 @@ func (f *Follower) HandleFault(ctx context.Context, now schedule.Situation, faul
 		case halted, redefined:
 		case now.State.Live == side.Source: // also for a change of columns that was undone before the catalog was read
 			r.Recopy = append(r.Recopy, fault.Table)
-			if old := now.Sides.Table(fault.Table); old != nil {
-				spareUnasked(&r, now.State, old, old)
-			}
 		case fault.Kind == plan.Reshaped:
 			r.Halt[fault.Table] = &plan.Halt{Cause: plan.TableRedefined, Detail: fault.Detail}
 		case fault.Live:
 			r.Halt[fault.Table] = &plan.Halt{Cause: plan.TableEmptied, Side: side.Target}
 		default:
 			r.Halt[fault.Table] = &plan.Halt{Cause: plan.TableEmptied, Side: side.Source}
-		}
-		if fault.Kind == plan.Truncated {
-			delete(r.Spare, fault.Table)
 		}
 		return r, nil
 	})

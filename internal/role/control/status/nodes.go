@@ -6,9 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
-	"github.com/tidemark/tidemark/internal/role/control/duty"
-	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 const (
@@ -43,10 +42,10 @@ func (r *Reporter) Nodes() []api.Node {
 	return list
 }
 
-// Attendance is the chore that hears of the control nodes, through the store.
-func (r *Reporter) Attendance() duty.Chore {
+// takeAttendance hears of the control nodes, through the store.
+func (r *Reporter) takeAttendance(ctx context.Context) {
 	seen := map[string]int64{}
-	return duty.Chore{What: "take attendance", Needs: duty.NoSide, Every: AttendanceInterval / 2, Do: func(ctx context.Context, _ schedule.Situation) error {
+	for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; pause = AttendanceInterval / 2 {
 		attendance, _ := r.term.Attendance(ctx) // A store that fails is reported by other duties.
 		for address, revision := range attendance {
 			if revision > seen[address] {
@@ -54,6 +53,5 @@ func (r *Reporter) Attendance() duty.Chore {
 				r.HearFrom("control", address)
 			}
 		}
-		return nil
-	}}
+	}
 }

@@ -3,7 +3,6 @@ package switches
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -49,75 +48,37 @@ func refusal(to side.Role, reasons ...string) error {
 	return &api.Refusal{Message: fmt.Sprintf("cannot switch to the %s", to), Reasons: reasons}
 }
 
-// awaitUnblocked waits a little for the status to show nothing in a switch's way.
-func (s *Switcher) awaitUnblocked(ctx context.Context, request api.SwitchRequest) (now schedule.Situation, err error) {
+// awaitClearance returns a situation in which nothing stands in a switch's way, or
+// refuses with the reasons. All of it happens before the pause.
+func (s *Switcher) awaitClearance(ctx context.Context, request api.SwitchRequest, tables *schema.Guard) (now schedule.Situation, err error) {
 	refuse := func(reasons ...string) error { return refusal(request.To, reasons...) }
 	unblocked := func() (bool, error) {
 		if now, err = s.term.Running(ctx); err != nil {
-			if state := s.term.Latest(); state.Stage == plan.Running && state.Live == side.Target && request.To == side.Source {
-				err = refuse(fmt.Sprintf("%v; if it is the target that is down: %v", err, api.ErrWithoutTarget))
-			}
 			return true, err
 		}
 		if now.State.Live == request.To && now.State.Switch == nil {
 			return true, refuse(fmt.Sprintf("the %s is already live", request.To))
 		}
-		if wrong := checkLossNames(now.Sides, request.Waivers); wrong != nil {
-			return true, refuse(wrong.Error())
-		}
-		lasting, passing := s.status.Blockers(now.State, request.Waivers)
+		lasting, passing := s.status.Blockers(now.State)
 		if len(lasting)+len(passing) == 0 {
 			return true, nil
 		}
 		err = refuse(append(lasting, passing...)...)
 		return len(lasting) > 0 && !bringingBack(now.State), err
 	}
-	waitCtx, cancel := context.WithTimeout(ctx, patienceWith(s.term.Board.OpenSides()))
+	limit := patienceWith(s.term.Board.OpenSides())
+	waitCtx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	if failure := retry.Until(waitCtx, unblocked); failure != nil {
 		return now, cmp.Or(err, failure)
 	}
-	return now, nil
-}
-
-func checkLossNames(sides *plan.Sides, waivers api.Waivers) error {
-	for _, name := range waivers.AcceptLoss {
-		switch {
-		case sides.Table(name) != nil:
-		case name != string(side.Target):
-			return fmt.Errorf("--accept-loss names %q, and the migration has no such table", name)
-		case !waivers.WithoutTarget:
-			return api.ErrWithoutTarget
-		}
+	if err := makeReady(ctx, now); err != nil {
+		return now, refuse(fmt.Sprintf("the %s cannot be made ready: %v", request.To, err))
 	}
-	return nil
-}
-
-// awaitClearance returns a situation in which nothing stands in a switch's way, or
-// refuses with the reasons. All of it happens before the pause.
-func (s *Switcher) awaitClearance(ctx context.Context, request api.SwitchRequest, tables *schema.Guard, report *api.SwitchReport) (schedule.Situation, error) {
-	refuse := func(reasons ...string) error { return refusal(request.To, reasons...) }
-	now, err := s.awaitUnblocked(ctx, request)
-	if err == nil && request.To == side.Source {
-		if report.Accepted, err = s.drift.Preview(ctx, now, request.Waivers); err != nil {
-			return now, refuse(err.Error())
-		}
-	}
-	if err == nil && request.SlowWrites && !request.DryRun {
-		if err = s.slowWrites(ctx, request); err == nil {
-			now, err = s.awaitUnblocked(ctx, request)
-		}
-	}
-	if err != nil {
-		return now, err
-	}
-	if err := makeReady(ctx, now, overtime(request)); err != nil {
-		return now, refuse(fmt.Sprintf("the %s cannot be made ready: %v", request.To, ifSlow(request, err)))
-	}
-	checkCtx, cancel := context.WithTimeout(ctx, patienceWith(now.Sides)+overtime(request))
+	checkCtx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	if err := s.lookAgain(checkCtx, now, request, tables); err != nil {
-		return now, refuse(ifSlow(request, err).Error())
+	if err := s.lookAgain(checkCtx, now, request.To, tables); err != nil {
+		return now, refuse(err.Error())
 	}
 	// This comes last, since those checks wait for a node that is replacing its files.
 	if err := duty.OnBothSides(func(role side.Role) error { return s.guard.AskForLostRows(ctx, now, role) }); err != nil {
@@ -129,11 +90,10 @@ func (s *Switcher) awaitClearance(ctx context.Context, request api.SwitchRequest
 	}
 	// Lag that has built up meanwhile would have to drain in the pause.
 	var reasons []string
-	anyLag := request.MaxPause > 0 || request.SlowWrites && request.DryRun
 	_ = retry.Until(checkCtx, func() (bool, error) {
-		reasons, _ = s.status.Blockers(now.State, request.Waivers)
+		reasons, _ = s.status.Blockers(now.State)
 		reasons = append(reasons, s.rehearser.Risks(now.State)...)
-		return len(reasons) > 0 || anyLag || s.term.Board.Replication().DrainLag <= status.MaxLag, nil
+		return len(reasons) > 0 || s.term.Board.Replication().Lag <= status.MaxLag, nil
 	})
 	if len(reasons) > 0 {
 		return now, refuse(reasons...)
@@ -141,25 +101,9 @@ func (s *Switcher) awaitClearance(ctx context.Context, request api.SwitchRequest
 	return now, nil
 }
 
-// overtime is how much longer than usual the checks may take, and then the pause.
-func overtime(request api.SwitchRequest) time.Duration {
-	if request.WithoutTarget && request.MaxPause == 0 {
-		return rescueTime
-	}
-	return max(request.MaxPause-api.UsualPause, 0)
-}
-
-// ifSlow names the way through a rollback's check that has run out of time.
-func ifSlow(request api.SwitchRequest, err error) error {
-	if request.To == side.Source && errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Errorf("%w; to give the checks more time, %s", err, status.LongerPause)
-	}
-	return err
-}
-
 // makeReady has the sides do what would do harm if it were done earlier.
-func makeReady(ctx context.Context, now schedule.Situation, overtime time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, readyPatience+overtime+patiencePerTable*time.Duration(len(now.Sides.Tables)))
+func makeReady(ctx context.Context, now schedule.Situation) error {
+	ctx, cancel := context.WithTimeout(ctx, readyPatience+patiencePerTable*time.Duration(len(now.Sides.Tables)))
 	defer cancel()
 	if live := now.Direction.Live.As.Readier; live != nil {
 		if err := live.ReadyToFreeze(ctx); err != nil {
@@ -173,61 +117,43 @@ func makeReady(ctx context.Context, now schedule.Situation, overtime time.Durati
 }
 
 // postLookout comes after all else that precedes the pause, since the lookout must read whatever is written from then on.
-func postLookout(ctx context.Context, live side.Readier, request api.SwitchRequest) (side.Lookout, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience+overtime(request))
+func postLookout(ctx context.Context, live side.Porous, to side.Role) (side.Lookout, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	lookout, err := live.PostLookout(ctx)
 	if err != nil {
-		return nil, refusal(request.To, fmt.Sprintf("the live side's log cannot be read: %v", ifSlow(request, err)))
+		return nil, refusal(to, fmt.Sprintf("the live side's log cannot be read: %v", err))
 	}
 	return lookout, nil
 }
 
 // lookAgain makes, all at once, the checks that must be fresh.
-func (s *Switcher) lookAgain(ctx context.Context, now schedule.Situation, request api.SwitchRequest, tables *schema.Guard) error {
+func (s *Switcher) lookAgain(ctx context.Context, now schedule.Situation, to side.Role, tables *schema.Guard) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return describeFailure("the way back cannot be used", s.rehearser.BeforeSwitch(ctx, now, request.Waivers))
+		return describeFailure("the way back cannot be used", s.rehearser.BeforeSwitch(ctx, now))
 	})
 	group.Go(func() error {
-		return describeFailure("the live side may have lost data", s.warden.Vouch(ctx, now, now.State.Live))
+		return describeFailure("the live side may have lost data", duty.Persevere(ctx, now.Direction.Live, func() error { return s.guard.WitnessLive(ctx, now) }))
 	})
 	group.Go(func() error {
-		return describeFailure("the closed side may have lost data", s.warden.Vouch(ctx, now, now.State.Live.Other()))
+		return describeFailure("the standby may have lost data", duty.Persevere(ctx, now.Direction.Standby, func() error { return s.guard.WitnessStandby(ctx, now) }))
 	})
-	group.Go(func() error { // With a shard down, the others would be frozen for nothing.
-		_, err := duty.Heads(ctx, now.Direction.Live)
-		return describeFailure("the live side does not answer", err)
+	group.Go(func() error {
+		return describeFailure("the live side may have lost data", s.guard.InspectHistory(ctx, now))
 	})
 	group.Go(func() error { return describeFailure("the schema is not as planned", tables.Check(ctx, now)) })
 	group.Go(func() error {
-		err := s.awaitProof(ctx, now, request)
+		err := retry.Until(ctx, func() (bool, error) { return s.term.Board.Hushed(), nil })
+		if err == nil {
+			err = s.drift.AwaitProof(ctx, now, to)
+		}
 		if err == nil {
 			err = s.guard.AuditMisses(ctx, now)
 		}
 		return describeFailure("the proof is not current", err)
 	})
 	return group.Wait()
-}
-
-// awaitProof waits for as much of the proof as a switch needs. A rollback rests on the drain, and so only asks what else has written to the source.
-func (s *Switcher) awaitProof(ctx context.Context, now schedule.Situation, request api.SwitchRequest) error {
-	if request.To == side.Target {
-		if err := retry.Until(ctx, func() (bool, error) { return s.term.Board.Hushed(), nil }); err != nil {
-			return err
-		}
-		return s.drift.AwaitProof(ctx, now, side.Target)
-	} else if request.AcceptUnchecked {
-		return nil
-	}
-	err := s.drift.AwaitSearch(ctx, now)
-	if err == nil && s.term.Board.Replication().Lag <= status.MaxLag { // A verdict takes as long as the lag.
-		err = s.drift.AwaitPressing(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("the source may have foreign writes that have yet to be checked: %w; %s", err, status.AcceptUnchecked)
-	}
-	return nil
 }
 
 func describeFailure(what string, err error) error {

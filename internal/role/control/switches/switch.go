@@ -9,9 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
@@ -30,8 +27,6 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 	"github.com/tidemark/tidemark/internal/role/control/schema"
 	"github.com/tidemark/tidemark/internal/role/control/status"
-	"github.com/tidemark/tidemark/internal/role/control/stranded"
-	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // Switcher makes one attempt at a time.
@@ -40,24 +35,20 @@ type Switcher struct {
 	finisher  Finisher
 	drift     *drift.Keeper
 	guard     *integrity.Guard
-	warden    *warden.Warden
 	schema    *schema.Follower
 	rehearser *rehearsal.Rehearser
 	status    *status.Reporter
 
-	valve valve
-	// onSource has each gateway's latest api.Traffic.OnSource, by its name.
-	onSource  sync.Map
 	switching chansync.Lock
 	// attempts are run under the term's context, so that they outlive their callers.
 	attempts chan func(context.Context)
 }
 
 // New returns a term's switcher.
-func New(term *duty.Term, finisher Finisher, keeper *drift.Keeper, guard *integrity.Guard, sides *warden.Warden, tables *schema.Follower, rehearser *rehearsal.Rehearser, reporter *status.Reporter) *Switcher {
+func New(term *duty.Term, finisher Finisher, keeper *drift.Keeper, guard *integrity.Guard, tables *schema.Follower, rehearser *rehearsal.Rehearser, reporter *status.Reporter) *Switcher {
 	return &Switcher{
-		term: term, finisher: finisher, drift: keeper, guard: guard, warden: sides, schema: tables, rehearser: rehearser, status: reporter,
-		switching: chansync.NewLock(), attempts: make(chan func(context.Context)), valve: valve{demands: map[string]demand{}},
+		term: term, finisher: finisher, drift: keeper, guard: guard, schema: tables, rehearser: rehearser, status: reporter,
+		switching: chansync.NewLock(), attempts: make(chan func(context.Context)),
 	}
 }
 
@@ -82,106 +73,54 @@ func (s *Switcher) Start(ctx context.Context) {
 
 // Switch implements api.Switch. Once begun, it does not depend on its caller.
 func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.SwitchReport, error) {
-	if err := request.Validate(); err != nil {
-		return api.SwitchReport{}, err
+	if request.To != side.Source && request.To != side.Target {
+		return api.SwitchReport{}, fmt.Errorf("there is no side %q", request.To)
 	}
 	if err := s.switching.Acquire(ctx); err != nil {
 		return api.SwitchReport{}, err
 	}
 	defer s.switching.Release()
 	defer s.term.Board.Hush()()
-	defer s.valve.set(0)
-	ctx = side.WithoutRouters(ctx, request.WithoutRouters)
-	id, report := api.RequestID(ctx), api.SwitchReport{Live: request.To, DryRun: request.DryRun}
-	if request.WithoutTarget {
-		err := s.rescue(ctx, request, &report)
-		return report, err
-	} else if err := migration.RefuseDuringRescue(s.term.Latest().State, "switch"); err != nil {
-		return report, s.noteRefusal(ctx, request, err)
-	}
+	id := api.RequestID(ctx)
 	_ = s.schema.CatchUp(ctx) // If this fails, awaitClearance still finds the change.
 	tables := new(schema.Guard)
-	now, err := s.awaitClearance(ctx, request, tables, &report)
-	staged, unstage := context.WithTimeout(context.WithoutCancel(ctx), stageTime)
-	defer unstage()
-	if cleared := time.Now(); err == nil {
+	now, err := s.awaitClearance(ctx, request, tables)
+	if err == nil && !request.DryRun && now.Direction.Standby.As.Recounter != nil {
 		var advanced bool
-		if recounter := now.Direction.Standby.As.Noter; recounter != nil && !request.DryRun {
-			advanced, err = recounter.Advance(ctx)
-		}
-		if err == nil {
-			err = stage(staged, now, request.To)
-		}
-		if err == nil && (advanced || time.Since(cleared) > clearanceLife) {
-			now, err = s.awaitClearance(ctx, request, tables, &report)
+		if advanced, err = now.Direction.Standby.As.Recounter.Advance(ctx); advanced && err == nil { // it may have taken a while
+			now, err = s.awaitClearance(ctx, request, tables)
 		}
 	}
+	report := api.SwitchReport{Live: request.To, DryRun: request.DryRun}
 	if state := s.term.Latest(); id != "" && state.Request == id {
 		// An earlier leader committed this very request.
 		err := s.finisher.CarryOut(ctx, func() {})
 		report.Attempt, report.PauseSeconds = state.Epoch, s.term.Latest().Pause.Length.Seconds()
 		return report, err
 	}
-	if err != nil {
-		return report, s.noteRefusal(ctx, request, err)
-	}
-	report.Warnings = s.status.Warnings(now.State, request.Waivers)
-	if lag := s.term.Board.Replication().Lag; request.DryRun {
-		if lag > status.MaxLag {
-			report.Warnings = append(report.Warnings, fmt.Sprintf("lag is %.1f s, and a dry run cannot tell how soon replay would catch up", lag.Seconds()))
-		}
-		return report, nil
+	if err != nil || request.DryRun {
+		return report, err
 	}
 	var lookout side.Lookout
-	if live := now.Direction.Live.As.Readier; live != nil {
-		if lookout, err = postLookout(ctx, live, request); err != nil {
-			return report, s.noteRefusal(ctx, request, err)
+	if live := now.Direction.Live.As.Porous; live != nil {
+		if lookout, err = postLookout(ctx, live, request.To); err != nil {
+			return report, err
 		}
 		defer lookout.Close()
 	}
-	err = s.detach(ctx, func(ctx context.Context) error { return s.attempt(ctx, now, tables, lookout, id, request, &report) })
-	if err == nil && request.To == side.Source {
-		// Tables that could not join while the target was live do so now, before anybody is told that all is ready.
-		s.term.Note(ctx, "check the schema", s.schema.CatchUp(ctx))
-	} else if err == nil {
-		keepFence(ctx, now.Sides.Target)
-	}
-	return report, err
-}
-
-// detach runs an attempt under the term's context, unless ctx ends before it has begun.
-func (s *Switcher) detach(ctx context.Context, attempt func(context.Context) error) error {
 	done := make(chan error)
 	select {
-	case s.attempts <- func(ctx context.Context) { done <- attempt(ctx) }:
-		return <-done
+	case s.attempts <- func(ctx context.Context) { done <- s.attempt(ctx, now, tables, lookout, id, request.By, &report) }:
+		if err = <-done; err == nil && request.To == side.Source {
+			// Tables that could not join while the target was live do so now, before anybody is told that all is ready.
+			s.term.Note(ctx, "check the schema", s.schema.CatchUp(ctx))
+		} else if err == nil {
+			keepFence(ctx, now.Sides.Target)
+		}
+		return report, err
 	case <-ctx.Done():
-		return ctx.Err()
+		return report, ctx.Err()
 	}
-}
-
-// noteRefusal returns a refusal with any outage first, and puts it in the history.
-// It notes the first clause of each reason, since the rest may name a user's keys.
-func (s *Switcher) noteRefusal(ctx context.Context, request api.SwitchRequest, err error) error {
-	refused, ok := errors.AsType[*api.Refusal](err)
-	if !ok {
-		return err
-	} else if !request.WithoutTarget {
-		refused.Reasons = append(s.status.Outage(s.term.Latest().State), refused.Reasons...)
-	}
-	if request.DryRun {
-		return err
-	}
-	var clauses []string
-	for _, reason := range refused.Reasons {
-		clauses = append(clauses, reason[:strings.IndexAny(reason+";", ":;")])
-	}
-	text := fmt.Sprintf("refused to switch to the %s: %s", request.To, strings.Join(clauses, "; "))
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	_, failure := s.term.Apply(ctx, migration.Noted{By: request.By, Text: text})
-	s.term.Note(ctx, "record a refused switch", failure)
-	return err
 }
 
 // keepFence does for a side that has just opened what the leader's next look would, before the operator is told that it is live.
@@ -196,63 +135,37 @@ func keepFence(ctx context.Context, opened side.Side) {
 // SeeThrough joins in carrying out a decided attempt that is taking long, so
 // that the leader learns what holds it up.
 func (s *Switcher) SeeThrough(ctx context.Context) error {
-	if err := retry.Sleep(ctx, abortAfter); err != nil { //nolint:forbidigo // one wait
+	if err := retry.Sleep(ctx, abortAfter); err != nil {
 		return err
 	}
 	return s.finisher.CarryOut(ctx, func() {})
 }
 
-// attempt is one in which both sides take part.
-func (s *Switcher) attempt(ctx context.Context, now schedule.Situation, tables *schema.Guard, lookout side.Lookout, id string, request api.SwitchRequest, report *api.SwitchReport) error {
-	var refused drift.Refused
-	served := stranded.Served{After: now.State.Origin.Positions, Cut: math.MaxUint64}
-	err := s.run(ctx, now, id, request, report, func(ctx context.Context, attempt switchover.Attempt, fenced *migration.SwitchFenced) (err error) {
-		attempt.Inspect, attempt.Lookout = func(ctx context.Context) error { return tables.Check(ctx, now) }, lookout
-		fenced.Frozen, fenced.Noted, err = attempt.Fence(ctx)
-		if s.valve.set(0); err == nil && request.To == side.Source {
-			fenced.Stale, fenced.Judged = generatedColumns(now.Sides.Tables), true
-			report.Accepted, refused, err = s.drift.Settle(ctx, now, request.Waivers)
-			fenced.Stranded, served.Through = refused.Batches, fenced.Frozen
-			attempt.Passed("judge")
-		}
-		return err
-	})
-	if err == nil {
-		stranded.KeepTorn(ctx, s.term, now.Sides, served, refused)
-	}
-	return err
-}
-
-// fencing is the first half of an attempt. It fills in the event that commits it.
-type fencing func(context.Context, switchover.Attempt, *migration.SwitchFenced) error
-
-// run records an attempt, fences, decides and carries out.
-func (s *Switcher) run(ctx context.Context, now schedule.Situation, id string, request api.SwitchRequest, report *api.SwitchReport, fence fencing) error {
-	ctx = side.WithoutRouters(ctx, request.WithoutRouters)
+// attempt records an attempt, fences, decides and carries out.
+func (s *Switcher) attempt(ctx context.Context, now schedule.Situation, tables *schema.Guard, lookout side.Lookout, request, by string, report *api.SwitchReport) error {
 	attempt := migration.Attempt{Migration: now.State.Migration, Number: now.State.Attempt + 1}
 	report.Attempt = attempt.Number
-	fenceCtx, cancel := context.WithTimeout(ctx, fenceTime+overtime(request))
+	fenceCtx, cancel := context.WithTimeout(ctx, fenceTime)
 	defer cancel()
-	err := s.begin(fenceCtx, now, migration.SwitchBegun{
-		Number: attempt.Number, Generation: now.State.Generation, Request: id, At: time.Now(), Overtime: overtime(request), WithoutTarget: request.WithoutTarget,
-	})
+	err := s.term.Decide(fenceCtx, now, migration.SwitchBegun{Number: attempt.Number, Generation: now.State.Generation, Request: request, At: time.Now()})
 	if errors.Is(err, migration.ErrOvertaken) {
 		return err
 	}
 	started := time.Now()
 	steps := &stopwatch{last: started}
 	defer func() { slog.Info("an attempt to switch has ended", steps.laps...) }()
-	fenced := migration.SwitchFenced{Attempt: attempt, By: request.By, Waivers: request.Flags()}
+	fenced := migration.SwitchFenced{Attempt: attempt, By: by}
 	if err == nil {
-		err = fence(fenceCtx, switchover.Attempt{
-			Direction: now.Direction, Number: attempt.Number, Generation: now.State.Generation, AcceptOrphans: request.AcceptDrift, Passed: steps.lap,
-		}, &fenced)
+		fenced.Frozen, fenced.Noted, err = switchover.Attempt{
+			Direction: now.Direction, Number: attempt.Number, Generation: now.State.Generation,
+			Inspect: func(ctx context.Context) error { return tables.Check(ctx, now) }, Lookout: lookout, Passed: steps.lap,
+		}.Fence(fenceCtx)
 	}
 	if err == nil {
+		if now.State.Live == side.Target {
+			fenced.Stale = generatedColumns(now.Sides.Tables)
+		}
 		_, err = s.finisher.Records.Apply(fenceCtx, fenced)
-	}
-	if deadline, _ := fenceCtx.Deadline(); err != nil && request.To == side.Source && time.Until(deadline) < duty.Tick {
-		err = fmt.Errorf("%w; %s", err, status.LongerPause)
 	}
 	if err != nil {
 		// A commit whose answer was lost stands, and this changes nothing.
@@ -270,20 +183,12 @@ func (s *Switcher) run(ctx context.Context, now schedule.Situation, id string, r
 		return fmt.Errorf("the switch is decided, and the cluster keeps trying to open the %s: %w", report.Live, failure)
 	}
 	pause := cmp.Or(opened, time.Now()).Sub(started)
-	if earlier := now.State.Pause; id != "" && earlier.Request == id {
+	if earlier := now.State.Pause; request != "" && earlier.Request == request {
 		// The request's first attempt lost its leader, and held writes until it was given up.
 		pause += earlier.Length
 	}
 	report.PauseSeconds = pause.Seconds()
 	return nil
-}
-
-func (s *Switcher) begin(ctx context.Context, now schedule.Situation, begun migration.SwitchBegun) error {
-	if !begun.WithoutTarget {
-		return s.term.Decide(ctx, now, begun)
-	}
-	_, err := s.term.Apply(ctx, migration.During{Migration: now.State.Migration, Event: begun}) // Decide would wait for both sides to open.
-	return err
 }
 
 // generatedColumns returns, by table, the columns that the source computes.

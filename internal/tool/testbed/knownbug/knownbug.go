@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail, for a row of docs/known-issues.md.
+// Package knownbug marks a test as expected to fail, for a row of docs/known-issues.md or docs/limits.md.
 //
 // The test sets its scene as any other does, and fails as usual if it cannot. It forces the bug's trigger,
 // judges the outcome as it would if the bug were gone, and passes the verdict to Expect.

@@ -4,29 +4,29 @@ WITH RECURSIVE tree (root, member) AS (
     SELECT root, root FROM unnest($1::oid[]) AS root
     UNION ALL
     SELECT tree.root, i.inhrelid FROM tree JOIN pg_inherits i ON i.inhparent = tree.member
-), found (root, kind, name, expression, not_valid, events) AS (
-    SELECT root, CASE contype WHEN 'f' THEN 'foreign key' ELSE 'check' END, conname, CASE WHEN member = root THEN conbin END, NOT convalidated, 0
+), found (root, kind, name, expression, not_valid) AS (
+    SELECT root, CASE contype WHEN 'f' THEN 'foreign key' ELSE 'check' END, conname, CASE WHEN member = root THEN conbin END, NOT convalidated
     FROM tree JOIN pg_constraint c ON conrelid = member
     WHERE contype IN ('f', 'c') AND conparentid = 0 AND (conislocal OR member = root) AND NOT conname ^@ 'tidemark_'
       AND to_jsonb(c) -> 'conenforced' IS DISTINCT FROM 'false' -- which came with PostgreSQL 18
     UNION ALL
     -- An index refuses a row, as a check does, if its expression fails: in parsing a value, in a division, or in a function of the application's.
-    SELECT root, 'check', relname, NULL, false, 0 FROM tree JOIN pg_index ON indrelid = member JOIN pg_class c ON c.oid = indexrelid, concat(indexprs, indpred) AS nodes
+    SELECT root, 'check', relname, NULL, false FROM tree JOIN pg_index ON indrelid = member JOIN pg_class c ON c.oid = indexrelid, concat(indexprs, indpred) AS nodes
     WHERE nodes <> '' AND indisready AND NOT indisunique AND NOT indisexclusion AND NOT relispartition
       AND (nodes ~ ':resulttype (?!(25|1043) )\d+ :resultcollid \d+ :coerceformat|\{COERCETODOMAIN ' OR EXISTS (
           SELECT FROM regexp_matches(nodes, ':(?:op)?funcid (\d+)', 'g') AS called, LATERAL (SELECT * FROM pg_proc WHERE oid = called[1]::oid OFFSET 0) AS p
           WHERE CASE WHEN pronamespace = 'pg_catalog'::regnamespace THEN prosrc ~ '(div|mod)$|^jsonb_(bool|numeric|int.|float.|array_length)$'
                      ELSE prolang NOT IN (12, 13) END)) -- internal and C, whose OIDs are fixed
     UNION ALL
-    SELECT root, 'trigger', tgname, NULL, false, tgtype FROM tree JOIN pg_trigger ON tgrelid = member
+    SELECT root, 'trigger', tgname, NULL, false FROM tree JOIN pg_trigger ON tgrelid = member
     WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT tgname ^@ 'tidemark_'
     UNION ALL
-    SELECT root, 'trigger', rulename, NULL, false, -1 FROM tree JOIN pg_rewrite ON ev_class = member WHERE ev_enabled IN ('O', 'A')
+    SELECT root, 'trigger', rulename, NULL, false FROM tree JOIN pg_rewrite ON ev_class = member WHERE ev_enabled IN ('O', 'A')
     UNION ALL
-    SELECT attrelid, 'generated column', attname, adbin, false, 0
+    SELECT attrelid, 'generated column', attname, adbin, false
     FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = ANY ($1::oid[]) AND attgenerated <> ''
 )
-SELECT root, kind, name::text, coalesce(pg_get_expr(expression, namer), ''), not_valid, events,
+SELECT root, kind, name::text, coalesce(pg_get_expr(expression, namer), ''), not_valid,
        (SELECT jsonb_object_agg(attname, attnum) FROM pg_attribute WHERE expression IS NOT NULL AND attrelid = namer AND attnum BETWEEN 1 AND own.relnatts)
 FROM found
 JOIN pg_class own ON own.oid = root,

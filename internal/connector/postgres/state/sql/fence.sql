@@ -38,9 +38,7 @@ BEGIN
         PERFORM _tidemark.move_sequences();
         RETURN;
     END IF;
-    IF m.step <> 1 OR m.guards IS NULL THEN -- one that has lost its guard since the freeze began makes the switch give up
-        PERFORM _tidemark.add_guard(member, 20) FROM _tidemark.unguarded;
-    END IF;
+    PERFORM _tidemark.add_guard(member, 20) FROM _tidemark.unguarded;
     IF m.step = 2 THEN -- this waits for locks, so it is done while the switch can still give up
         PERFORM _tidemark.empty_sequence_caches();
         PERFORM _tidemark.move_sequences();

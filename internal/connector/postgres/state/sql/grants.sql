@@ -1,21 +1,19 @@
--- Grants or revokes, with one statement for all the objects that have the same grantees, so that each object's row is written once.
--- What has been dropped since is left out: its name reads as its number.
+-- Grants or revokes, with one statement for each grantee. What has been dropped since is left out: its name reads as its number.
 CREATE OR REPLACE FUNCTION _tidemark.change_grants(give boolean, grants _tidemark.grants[]) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE statement text;
 BEGIN
     FOR statement IN
         SELECT format(CASE WHEN give THEN 'GRANT %s ON %s %s TO %s %s' ELSE 'REVOKE %s ON %s %s FROM %s' END,
                    (SELECT string_agg(concat(privilege, '(' || quote_ident(a.attname) || ')'), ', ') FROM unnest(privileges) AS privilege),
-                   kind, string_agg(name, ', '), grantees, CASE WHEN grantable THEN 'WITH GRANT OPTION' END)
+                   kind, string_agg(name, ', '), CASE grantee::oid WHEN 0 THEN 'PUBLIC' ELSE grantee::text END,
+                   CASE WHEN grantable THEN 'WITH GRANT OPTION' END)
         FROM (SELECT kind, object, attnum, grantable, privileges,
-                     string_agg(CASE role::oid WHEN 0 THEN 'PUBLIC' ELSE role::text END, ', ' ORDER BY role) AS grantees,
+                     coalesce(grantee, (SELECT to_regrole(quote_ident(own_user)) FROM _tidemark.migration)) AS grantee,
                      CASE kind WHEN 'TABLE' THEN object::text ELSE object::oid::regprocedure::text END AS name
-              FROM unnest(grants), coalesce(grantee, (SELECT to_regrole(quote_ident(own_user)) FROM _tidemark.migration)) AS role
-              WHERE role::text <> role::oid::text
-              GROUP BY kind, object, attnum, grantable, privileges) AS g
+              FROM unnest(grants)) AS g
         LEFT JOIN LATERAL (SELECT * FROM pg_attribute WHERE g.attnum <> 0 AND (attrelid, attnum) = (object, g.attnum) LIMIT 1) AS a ON true
-        WHERE name <> object::oid::text AND (g.attnum = 0 OR NOT a.attisdropped)
-        GROUP BY kind, a.attname, grantees, grantable, privileges
+        WHERE name <> object::oid::text AND grantee::text <> grantee::oid::text AND (g.attnum = 0 OR NOT a.attisdropped)
+        GROUP BY kind, a.attname, grantee, grantable, privileges
     LOOP
         EXECUTE statement;
     END LOOP;
@@ -115,7 +113,6 @@ WHERE NOT EXISTS (SELECT FROM _tidemark.grants g WHERE (g.object, g.grantee) = (
 -- Puts every privilege back as it was before the migration.
 CREATE OR REPLACE FUNCTION _tidemark.restore_privileges() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM _tidemark.set_keepers(false); -- They would take back what any other user than the migration's grants here.
     PERFORM _tidemark.restore_row_security();
     PERFORM _tidemark.open_grants();
     PERFORM _tidemark.change_grants(false, ARRAY(SELECT g FROM _tidemark.grants g));

@@ -42,29 +42,19 @@ DECLARE
         UNION SELECT c.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON relnamespace = objid WHERE classid = 'pg_namespace'::regclass);
     namesakes oid[] := ARRAY(
         SELECT root FROM _tidemark.present JOIN pg_class ON oid = root
-        WHERE root = ANY (touched) AND relkind IN ('r', 'p')
+        WHERE root = ANY (touched) AND relkind IN ('r', 'p') AND pg_has_role(relowner, 'USAGE')
           AND name IN (SELECT name FROM _tidemark.tables WHERE NOT released)
           AND NOT EXISTS (SELECT FROM pg_policy WHERE (polrelid, polname) = (root, 'tidemark_fence')) -- an earlier wave's
         EXCEPT SELECT root::oid FROM _tidemark.tables WHERE NOT released);
     open oid[] := ARRAY(
         SELECT member FROM _tidemark.members_of(namesakes || ARRAY(SELECT root::oid FROM _tidemark.tables WHERE root = ANY (touched) AND NOT released)) AS t
         JOIN pg_class ON oid = member
-        WHERE relkind IN ('r', 'p') AND NOT EXISTS (SELECT FROM _tidemark.read_guarded g WHERE g.member = t.member));
-    alien record;
+        WHERE relkind IN ('r', 'p') AND pg_has_role(relowner, 'USAGE') AND NOT EXISTS (SELECT FROM _tidemark.read_guarded g WHERE g.member = t.member));
 BEGIN
     SELECT * INTO m FROM _tidemark.migration WHERE step NOT IN (4, 6) AND namesakes || open <> '{}' FOR UPDATE;
     IF NOT FOUND THEN
         RETURN;
     END IF;
-    -- A table that this user cannot close is refused. A superuser's is not: a restore gives it its owner next, and it is closed then.
-    FOR alien IN SELECT oid, relowner FROM pg_class WHERE oid = ANY (namesakes || open) AND NOT pg_has_role(relowner, 'USAGE') LOOP
-        IF NOT (SELECT rolsuper FROM pg_roles WHERE oid = alien.relowner) THEN
-            RAISE 'tidemark: table % must be fenced, and the migration''s user lacks the role of its owner', alien.oid::regclass
-            USING ERRCODE = 'insufficient_privilege', HINT = format('Make it as the owner of the other tables, or first GRANT %s TO %I.', alien.relowner::regrole, current_user);
-        END IF;
-        namesakes := array_remove(namesakes, alien.oid);
-        open := array_remove(open, alien.oid);
-    END LOOP;
     PERFORM set_config('session_replication_role', 'replica', true); -- so that what follows fires no event trigger
     PERFORM _tidemark.enrol(t) FROM unnest(namesakes) AS t;
     FOR i IN 1..cardinality(open) LOOP
@@ -79,26 +69,21 @@ END $$;
 -- Makes or drops the event triggers. They are there only between a freeze and the opening or the end, because only a superuser could
 -- restore a dump that has them. A managed service may let another user make them, so the server is asked.
 CREATE OR REPLACE FUNCTION _tidemark.set_keepers(wanted boolean) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE k record;
+DECLARE statement text;
 BEGIN
-    FOR k IN
-        SELECT coalesce(substring(evtname FROM '^tidemark_fence_(.*)'), due.name || '_' || '_tidemark'::regnamespace::oid) AS suffix, event, tags, keeper
+    FOR statement IN
+        SELECT CASE WHEN wanted
+            THEN format('CREATE EVENT TRIGGER tidemark_fence_%s_%s ON %s WHEN TAG IN (%s) EXECUTE FUNCTION %s()', k.name, '_tidemark'::regnamespace::oid, event, tags, keeper)
+            ELSE format('DROP EVENT TRIGGER %I', evtname) END
         FROM (VALUES
-            ('enabled', 'ddl_command_end', ARRAY['ALTER TABLE'], 'keep_guards'),
-            ('kept', 'sql_drop', ARRAY['DROP TRIGGER', 'ALTER TABLE'], 'keep_guards'),
-            ('granted', 'ddl_command_end', ARRAY['GRANT'], 'keep_grants'),
-            ('joined', 'ddl_command_end', ARRAY['CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA'], 'keep_members')
-        ) AS due (name, event, tags, keeper) LEFT JOIN pg_event_trigger ON (evtfoid, evtevent) = (('_tidemark.' || keeper)::regproc, event)
+            ('enabled', 'ddl_command_end', $tags$'ALTER TABLE'$tags$, '_tidemark.keep_guards'::regproc),
+            ('kept', 'sql_drop', $tags$'DROP TRIGGER', 'ALTER TABLE'$tags$, '_tidemark.keep_guards'),
+            ('granted', 'ddl_command_end', $tags$'GRANT'$tags$, '_tidemark.keep_grants'),
+            ('joined', 'ddl_command_end', $tags$'CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA'$tags$, '_tidemark.keep_members')
+        ) AS k (name, event, tags, keeper) LEFT JOIN pg_event_trigger ON (evtfoid, evtevent) = (keeper, event)
         WHERE wanted = (evtname IS NULL)
     LOOP
-        IF _tidemark.has_deputy() THEN
-            PERFORM _tidemarkadmin.set_event_trigger(wanted, k.suffix, k.event, k.tags, k.keeper);
-        ELSIF wanted THEN
-            EXECUTE format('CREATE EVENT TRIGGER tidemark_fence_%s ON %s WHEN TAG IN (''%s'') EXECUTE FUNCTION _tidemark.%s()',
-                           k.suffix, k.event, array_to_string(k.tags, $comma$', '$comma$), k.keeper);
-        ELSE
-            EXECUTE format('DROP EVENT TRIGGER %I', 'tidemark_fence_' || k.suffix);
-        END IF;
+        EXECUTE statement;
     END LOOP;
 EXCEPTION WHEN insufficient_privilege THEN
     RETURN;

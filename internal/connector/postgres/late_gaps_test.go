@@ -1,0 +1,42 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+)
+
+// This file has the known bugs that come of what appears only after Tidemark has looked.
+
+func TestNewTableIsClosedAtOnceWithoutEventTriggers(t *testing.T) {
+	f := parallel(t, acct+pay)
+	f.cutOver()
+	app := f.session(pgtest.App).do("DROP TABLE acct; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, note text)")
+	knownbug.Expect(t, "a remade table is open until Tidemark's next look", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
+	app.do("CREATE TABLE pay_b PARTITION OF pay FOR VALUES FROM (1000) TO (2000)")
+	knownbug.Expect(t, "a new partition is open until Tidemark's next look", "not refused", succeeded(app.try("TABLE pay_b")))
+	f.ok(f.side.KeepFence(f.ctx))
+	app.fenced("TABLE acct", "INSERT INTO acct VALUES (1)", "TABLE pay_b", "INSERT INTO pay_b VALUES (1000)")
+}
+
+func TestFunctionOutOfReachThatOnlySomeRowsCallCostsNoVersionItsValue(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, oldestDatabase(t), `
+		CREATE FUNCTION surcharge(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN n + 1; END';
+		CREATE FUNCTION price(n int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN IF n > 99 THEN RETURN public.surcharge(n); END IF; RETURN n; END';
+		CREATE TABLE job (id int PRIMARY KEY, n int, total int GENERATED ALWAYS AS (price(n)) STORED);
+		INSERT INTO job VALUES (1, 1)`)
+	f.admin("ALTER FUNCTION surcharge OWNER TO " + pgtest.Admin + "; REVOKE EXECUTE ON FUNCTION surcharge FROM PUBLIC")
+	f.table("job").EveryVersion = true
+	f.prepare()
+	risks, err := f.side.Risks(f.ctx)
+	f.ok(err)
+	f.admin("UPDATE job SET n = 100; UPDATE job SET n = 2")
+	var verdict error
+	if got := f.versions(); len(risks) == 0 && got != "1 100 101, 1 2 2" {
+		verdict = fmt.Errorf("no risk was named, and the versions are %s", got)
+	}
+	knownbug.Expect(t, "a version gets a later generated value if only some rows call a function out of reach", "1 100 2, 1 2 2", verdict)
+}

@@ -1,0 +1,95 @@
+package integrity
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
+)
+
+// keepAbortedClosed closes again an aborted migration's target that goes back to when it was live, since the source serves those tables.
+// So it does one from before a finished migration's move of fields. It only moves the fence, so that check still names the restore.
+func (g *Guard) keepAbortedClosed(ctx context.Context) {
+	whole := false
+	g.watch(ctx, "keep an ended migration's target closed", func() error { return g.closeAborted(ctx, &whole) })
+}
+
+// closeAborted begins a closing only if this term has seen the target whole. One that was restored while no leader looked may be in use on purpose.
+func (g *Guard) closeAborted(ctx context.Context, whole *bool) error {
+	state := g.term.Latest()
+	if state.Stage != plan.Ended {
+		*whole = true
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	p, err := g.term.Plan(ctx)
+	if err != nil || p.Migration != state.Migration {
+		return err
+	}
+	for _, past := range slices.Backward(p.PastAfter(state.State)) {
+		if past.Live != side.Source {
+			if found, err := g.closeOlderWave(ctx, p, past, whole); found || err != nil {
+				return err
+			}
+			continue
+		}
+		config := p.Config(side.Target)
+		if past.Migration != p.Migration {
+			config = p.ConfigOf(past, side.Target)
+		}
+		config.Aborted = true
+		// The target is in one migration at a time.
+		if err := g.closeIn(ctx, config, state.State, whole); !errors.Is(err, side.ErrNotPrepared) {
+			return err
+		}
+	}
+	*whole = true
+	return nil
+}
+
+// closeIn has the target stand by, if it is in the ended migration of a config.
+func (g *Guard) closeIn(ctx context.Context, config side.Config, state *plan.State, whole *bool) error {
+	target, err := g.term.Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	if !reachedDirectly(target) {
+		return nil
+	}
+	fence, err := target.Fence(ctx, 0)
+	if err != nil {
+		return err
+	}
+	closed := side.Fence{Attempt: state.Attempt, Step: side.Standby}
+	if config.Migration != state.Migration || state.Live == side.Target { // The record has no attempt that closed it, so the nearest fence will do.
+		if closed.Attempt = fence.Attempt; fence.Step == side.Live {
+			closed.Attempt++
+		}
+	}
+	closing := *whole
+	if fence == closed || !fence.Admits(closed) {
+		if *whole = true; fence != closed {
+			return nil
+		}
+		closing, err = target.Unfinished(ctx)
+	}
+	if err != nil || !closing && fence != closed {
+		return err
+	}
+	if closing {
+		_, err = target.MoveFence(ctx, 0, closed)
+	}
+	if keeper := target.As.Keeper; err == nil && keeper != nil && config.Aborted {
+		err = keeper.KeepFence(ctx)
+	}
+	g.term.Keep(ctx, "close the ended migration's target again", err)
+	return err
+}
+
+// reachedDirectly reports whether applications can use a target other than through the gateways.
+func reachedDirectly(target side.Side) bool { return target.As.Lister != nil }

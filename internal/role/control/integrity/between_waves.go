@@ -1,0 +1,144 @@
+package integrity
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+)
+
+// While no migration runs, a restore can put a store back in one that has ended.
+
+// goneStoreInterval spares a store that may well have been given up.
+const goneStoreInterval = 30 * time.Second
+
+// watch repeats a look at a store that no migration is using, and less often while that fails.
+func (g *Guard) watch(ctx context.Context, what string, look func() error) {
+	loop := g.term.Rounds.Join(what)
+	defer loop.Leave()
+	for wait, failures := time.Duration(0), 0; loop.Next(ctx, wait) == nil; wait = min(fenceInterval*time.Duration(1+failures/10), goneStoreInterval) {
+		if failures++; look() == nil {
+			failures = 0
+		}
+	}
+}
+
+// keepSourceClosed closes again a source that goes back to before a finish, since the target serves those tables.
+// It also finishes a closing that is on record, whoever began it, and whether or not a migration runs.
+func (g *Guard) keepSourceClosed(ctx context.Context) {
+	var seen sourceSeen
+	g.watch(ctx, "keep the source closed", func() error {
+		err := g.noticeRelapse(ctx, &seen)
+		if err == nil {
+			err = g.finishReclosing(ctx)
+			g.term.Keep(ctx, "close the source's moved tables again", err)
+		}
+		return err
+	})
+}
+
+// sourceSeen is what this term knows of the source.
+type sourceSeen struct {
+	// whole says that it has been as the migrations had left it.
+	whole bool
+	// tables is the latest sighting of the moved tables, if there is one.
+	tables side.Sighting
+}
+
+// noticeRelapse puts on record a source that has gone back, if this term has seen it whole, as the migrations had left it.
+// One that was restored while no leader looked may be in use on purpose.
+func (g *Guard) noticeRelapse(ctx context.Context, seen *sourceSeen) error {
+	state := g.term.Latest()
+	if state.Stage != plan.Ended || state.SourceLeft || state.Reclosing {
+		*seen = sourceSeen{whole: state.Stage != plan.Ended || state.Reclosing}
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	p, err := g.term.Plan(ctx)
+	if err != nil || p.Migration != state.Migration || len(p.ClosedAfter(state.Live)) == 0 {
+		return err
+	}
+	// A backup from before a wave's start has no fence of it, so only the tables can tell.
+	tables, err := g.sightSource(ctx, p, p.ClosedAfter(state.Live))
+	if err != nil {
+		return err
+	}
+	if tables == nil || !tables.Undoes(seen.tables) {
+		seen.tables = tables
+		found, err := duty.Relapse(ctx, g.term.Open, p, side.Source, p.PastAfter(state.State))
+		if seen.whole = seen.whole || found == nil && err == nil; !seen.whole || found == nil {
+			return err
+		}
+	}
+	_, err = g.term.Apply(ctx, migration.Reclosing{Migration: state.Migration})
+	return err
+}
+
+// sightSource returns nil for a source that applications reach only through the gateways.
+func (g *Guard) sightSource(ctx context.Context, p *plan.Plan, names []string) (side.Sighting, error) {
+	config := p.Config(side.Source)
+	config.Migration, config.Tables = "", nil
+	source, err := g.term.Open(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	if source.As.Recloser == nil {
+		return nil, nil
+	}
+	return source.As.Recloser.Sight(ctx, names)
+}
+
+func (g *Guard) finishReclosing(ctx context.Context) error {
+	state := g.term.Latest()
+	if !state.Reclosing || state.SourceLeft {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	p, err := g.term.Plan(ctx)
+	if err != nil || p.Migration != state.Migration {
+		return err
+	}
+	past, closed := p.Past, p.Closed
+	if state.Stage == plan.Ended {
+		past, closed = p.PastAfter(state.State), p.ClosedAfter(state.Live)
+	}
+	err = g.term.Reclose(ctx, p, past, closed, func(context.Context) error {
+		if g.term.Latest().Migration != state.Migration {
+			return migration.ErrOvertaken
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if found, err := duty.Relapse(ctx, g.term.Open, p, side.Source, past); found != nil || err != nil {
+		return err // an aborted migration has it closed, which only the operator ends
+	}
+	_, err = g.term.Apply(ctx, migration.Reclosing{Migration: state.Migration, Done: true})
+	return err
+}
+
+// Relapses says which sides are seen to be in a migration that has ended. One that does not answer may be gone for good.
+func (g *Guard) Relapses(ctx context.Context) map[side.Role]string {
+	state, texts := g.term.Latest(), map[side.Role]string{}
+	if state.Stage != plan.Ended {
+		return nil
+	}
+	p, err := g.term.Plan(ctx)
+	if err != nil {
+		return nil
+	}
+	for _, role := range []side.Role{side.Source, side.Target} {
+		if past, _ := duty.Relapse(ctx, g.term.Open, p, role, p.PastAfter(state.State)); past != nil {
+			texts[role] = fmt.Sprintf("the %s has gone back to before the end of migration %s, as after a restore", role, past.Migration)
+		}
+	}
+	return texts
+}

@@ -1,357 +1,0 @@
-# Bugs
-
-Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../../docs/known-issues.md).
-
-- [A feed that opened beside its rival lost the cut, and two tests that assumed an order](a-feed-that-opens-beside-its-rival.md)
-- [What the record of foreign writes let pass](what-the-record-of-foreign-writes-missed.md)
-- [A plan of v0.3.0 reads its past from the databases](the-past-of-an-upgraded-plan.md)
-- [The owner's `pg_dump` stopped at `start`](the-owners-backup-stopped.md)
-- [Status gave a cap on the log that was not the real one](the-logs-real-limits.md)
-- [The orphans that blocked a rollback could not be listed](orphans-could-not-be-listed.md)
-- [Excluded values after a lost log need the operator's choice](excluded-values-after-a-lost-log.md)
-- [What `check` missed about arbiters and Atlas](arbiters-and-atlas-in-check.md)
-- [The way back published an update as a delete and an insert](an-update-came-back-as-a-delete.md)
-- [An added shard is marked with the writes, and not by the clock](an-added-shard-is-marked-with-the-writes.md)
-- [A source that was reopened by hand stayed open, and `recopy` was advised](a-source-that-was-reopened-by-hand.md)
-- [A gateway on an old plan wrote documents to the built-in store that nobody could read](a-gateway-on-an-old-plan-and-the-built-in-store.md)
-- [A gateway that missed a wave answered `forbidden`](a-gateway-that-missed-a-wave.md)
-- [A table's description went stale over identities, sequences and defaults](a-description-that-went-stale.md)
-- [A driver's number lost its zeros when its column lost its scale after a rollback](a-scale-that-went-after-a-rollback.md)
-- [The gateway refuses a number for a column that was just widened](a-number-for-a-column-just-widened.md)
-- [MongoDB takes a value that is too long for PostgreSQL's index](a-value-too-long-for-an-index.md)
-- [A null sub-document stopped fills and edits](a-null-sub-document.md)
-- [A shut collection's busy chunks cannot move](a-shutter-stops-chunk-moves.md)
-- [A unique index that came after `start` cost versions](a-late-unique-index-cost-versions.md)
-- [A skipped deletion moved a sequence, and locked tables stopped the way back](a-skipped-deletion-moved-a-sequence.md)
-- [A halted table's keys were given again, and a default was missed](halted-keys-and-a-cast-default.md)
-- [A column that was added and written during `start` was not copied](a-column-from-before-the-log.md)
-- [A later wave took over an earlier one's empty collection](an-empty-collection-was-taken-over.md)
-- [A `recopy` right after a restore failed, or led to a false halt](recopy-came-before-the-state.md)
-- [A new row got a deleted row's excluded value while replay was far behind](a-new-row-past-the-snapshot-window.md)
-- [A put respelled a key on one side only](a-put-respelled-a-key.md)
-- [A restored MongoDB stayed open in a later wave, and after `abort`](a-restored-standby-in-a-later-wave.md)
-- [A MongoDB that was restored to an earlier trial run stayed open](a-target-restored-to-an-earlier-trial-run.md)
-- [A rollback took a cycling sequence round again](a-cycling-sequence-went-round-again.md)
-- [A rollback went to a row store that the gateways refused](a-rollback-to-a-store-that-was-not-served.md)
-- [A row store that lacked a table had no way on under another halt](no-way-on-for-a-source-without-a-table.md)
-- [A `start` that failed left MongoDB's users fenced](a-start-that-fails.md)
-- [A batch that was too large was sent again for ever](a-batch-too-large-for-ever.md)
-- [A busy sharded MongoDB could not be made ready for a cutover](a-busy-cluster-was-never-made-ready.md)
-- [A call right after a restart of PostgreSQL failed on a connection that had ended](connections-that-a-restart-ended.md)
-- [A call that ran out of room kept its locks](a-dropped-call-kept-its-locks.md)
-- [A change during the copy was followed, and never mended](a-mend-was-dropped-during-a-copy.md)
-- [A change that was undone between two looks left wrong documents](undone-unseen.md)
-- [A check on each closed table stalled every commit, and outlived a rollback](a-check-on-each-closed-table.md)
-- [A clock that had been ahead left a shard refusing transfers](a-clock-that-was-ahead.md)
-- [A clock that stepped back stopped the search for silent damage](a-clock-that-stepped-back.md)
-- [A closed PostgreSQL that went back in time served beside the live side](a-restored-standby-is-open.md)
-- [A closing that was cut off left a transaction open on a restored source](a-closing-left-a-transaction-open.md)
-- [A collection that was left behind was closed, and then wiped](a-collection-outlived-its-table.md)
-- [A command that met a revision of the plan failed with "closed pool"](commands-beside-a-revision.md)
-- [A config secondary that was behind opened a closed side](a-config-secondary-that-was-behind.md)
-- [A copy halted over rows that it did not name](a-copy-that-named-no-key.md)
-- [A database's first large object went unseen for a minute](a-first-large-object-went-unseen.md)
-- [A default with more digits than its column](a-default-finer-than-its-column.md)
-- [A delete that did nothing was acknowledged](a-skipped-delete-was-acknowledged.md)
-- [A dismissal covered later drift](a-dismissal-covered-later-drift.md)
-- [A document shard held any number of waiting reads](reads-that-wait-at-a-document-shard.md)
-- [A document that changed shards lost an update on the way back](a-move-whose-delete-came-late.md)
-- [A dropped login's open write passed the freeze](a-dropped-login-passes-the-freeze.md)
-- [A dry run's validator cost a table its versions](a-dry-runs-validator-refused-replay.md)
-- [A dump printed an aborted migration's collection](dump-of-an-aborted-collection.md)
-- [A frozen config secondary blocked a cutover, which blamed open transactions](a-config-secondary-blocked-a-second-cutover.md)
-- [A gateway that could not read MongoDB's users honoured revoked rights](revoked-rights-were-honoured.md)
-- [A gateway that had missed a switch refused sound transactions for good](a-late-gateway-refused-by-its-belief.md)
-- [A gateway that missed an `abort` served nothing](a-gateway-that-missed-an-abort.md)
-- [A gateway transaction that wrote saw half of a driver's payment on PostgreSQL](a-writing-transaction-saw-half-a-payment.md)
-- [A gateway write's trigger changed a finished wave's closed table](a-gateways-trigger-passed-the-fence.md)
-- [A gateway's delete overtook an insert of its unique value](a-delete-that-overtook-an-insert.md)
-- [A gateway's write of one row spanned two shards](a-gateway-write-spans-two-shards.md)
-- [A gateway's write that changed nothing took no lock](a-write-that-changes-nothing.md)
-- [A generated column cost a short-lived row all its versions](every-version-and-generated-columns.md)
-- [A generated column's function halted the log](a-generated-columns-function-halted-the-log.md)
-- [A key change beside a large value loses versions](every-version-across-a-key-change.md)
-- [A key that the gateway had just written could not be found](keys-in-their-columns-form.md)
-- [A large command of a former writer outlived the freeze](a-large-command-outlived-the-freeze.md)
-- [A late `abort` took the validator from the next migration's live collection](a-late-abort-lowered-the-next-validator.md)
-- [A late `finish` took the next wave's stand-ins](a-late-finish-dropped-a-stand-in.md)
-- [A leader refused a write that its peers applied](a-refusal-that-the-peers-did-not-share.md)
-- [A mend under transfers left a replica wrong for good](a-mend-under-transfers.md)
-- [Half of a resent payment was applied again](half-of-a-resent-payment.md)
-- [A replica that was refilled from a damaged leader confirmed the damage](a-refill-from-a-damaged-leader.md)
-- [A leader that was paused in `abort` stopped the gateway for 10 s](a-paused-abort-held-the-schema.md)
-- [A leader that woke after `finish` dropped a live unique index](a-late-build-dropped-a-live-rule.md)
-- [A live MongoDB that is restored to before a rename](a-live-target-from-before-a-rename.md)
-- [A live side's rule is built before its predecessor is dropped](a-rule-is-built-before-its-predecessor-goes.md)
-- [A log of the first release passed for holding another store's commit](a-log-without-epochs-held-every-mark.md)
-- [A long load of a new partition stops replay once another table changes](a-busy-new-partition-stops-replay.md)
-- [A moved collection halted the way back over another](a-moved-collection-cost-another-its-versions.md)
-- [A loss that was accepted just after a `recopy` was not honoured](a-loss-accepted-during-a-reset.md)
-- [A moved table that a restore brought back unfit stayed open](a-moved-table-restored-unfit.md)
-- [A nested column that was made again left every document unreadable](a-nested-column-made-again.md)
-- [A new database password left a migration with no way on](new-database-passwords.md)
-- [A new leader left the closing of a restored source half done](a-new-leader-left-a-closing-half-done.md)
-- [A new row could get a deleted row's excluded value](refused-row-inherits-excluded.md)
-- [The gateway joined two clients' transactions, and a new row got a deleted row's excluded value](a-group-joined-a-delete-and-an-insert.md)
-- [A node that did not answer was taken to have lost nothing](a-silent-node-passed-for-whole.md)
-- [A node with neither a token nor credentials served every local user](a-node-with-no-token.md)
-- [A null in a NOT NULL domain blocked a cutover after an upgrade](a-null-in-a-domain-blocked-a-cutover.md)
-- [A null in an array of a NOT NULL domain blocked a rollback](a-null-element-of-a-domain.md)
-- [A number lost its zeros with its column's scale](a-number-lost-its-zeros.md)
-- [A payment that was applied, and sent again, was told that it was not](a-resent-payment-was-not-told-exists.md)
-- [A payment with a soft delete was `invalid` when it was sent again](a-resent-soft-delete-was-invalid.md)
-- [A put beside a new partition was refused for good](a-put-beside-a-new-partition.md)
-- [A put erased a generated value](a-put-erased-a-generated-value.md)
-- [A recopy that lost to a cutover took the validator away](a-validator-lowered-late.md)
-- [A recopy wedged the way back where unique values had changed hands](repairs-that-lock-each-other-out.md)
-- [A refusal on MongoDB rested on a write that a failover undid](a-refusal-rested-on-a-write-that-was-undone.md)
-- [A removed shard took its unread writes along](a-removed-shard-took-writes-along.md)
-- [A renamed column hid an orphan from the rollback](a-renamed-column-hid-an-orphan.md)
-- [A replica joined with a backup of a history that its group had given up](a-backup-of-a-history-that-was-given-up.md)
-- [A replica set that was initiated again skipped unread writes](a-new-oplog-skipped-writes.md)
-- [A replica that had lost a document stayed wrong in other collections](what-followed-from-a-lost-document.md)
-- [A resent payment was told `exists` for a commit that no standby had](exists-for-a-payment-that-no-standby-had.md)
-- [A restart reported wrong versions that replay never wrote](wrong-versions-from-a-second-reading.md)
-- [A restore between two waves left both sides open, or neither](a-restore-between-waves.md)
-- [A restore from a dump wiped the target's copy](table-made-again-halts.md)
-- [A restore just after a `recopy`](a-restore-just-after-a-recopy.md)
-- [A restore of both sides hid the live side's loss](both-sides-restored.md)
-- [A restore of the source was followed as a dropped column](a-restore-taken-for-a-dropped-column.md)
-- [A restore of users and roles reopened the closed MongoDB](restored-roles-reopen-closed-side.md)
-- [A restore to before a finished wave's `start` left the source open](a-restore-to-before-a-finished-wave.md)
-- [A restored live MongoDB kept a unique index that had been dropped](a-dropped-rule-came-back.md)
-- [A restored live MongoDB never got its indexes back](a-restored-live-target-lacked-its-indexes.md)
-- [A restored live MongoDB went unnoticed](a-restored-live-mongodb.md)
-- [A restored live PostgreSQL had an earlier wave's tables open](a-restored-live-source-reopened-an-earlier-wave.md)
-- [A restored live PostgreSQL went unnoticed](a-restored-live-postgresql.md)
-- [A restored MongoDB gave one column's values to another](a-restored-field-was-another-columns.md)
-- [A restored MongoDB undid a conversion on both sides](a-restored-target-from-before-a-conversion.md)
-- [A restored MongoDB undid a change that v0.3.0 had followed](a-restore-to-before-the-last-releases-changes.md)
-- [A wave that v0.3.0 began does not know the earlier ones](a-wave-of-the-last-release-knows-no-earlier-one.md)
-- [A restored PostgreSQL kept a wave to another target open](a-wave-to-another-target-stayed-open.md)
-- [A finished wave to another target hid the first target's waves](a-wave-elsewhere-hid-the-earlier-ones.md)
-- [A MongoDB that is restored into a trial run serves no moved table](a-backup-from-a-trial-run.md)
-- [A partition that was made on the closed side could be dropped unseen](a-guarded-partition-was-not-noted.md)
-- [A partition's second detachment went unseen](a-partition-was-detached-twice.md)
-- [A restored shard lost its half of a transfer, and was served](half-a-transfer-after-a-restore.md)
-- [A restored shard that had no lane went unnoticed](a-restored-shard-without-a-lane.md)
-- [A restored standby made a healthy source look as if it had lost data](cursors-of-a-history-given-up.md)
-- [A restored standby stayed open if the leader died while taking it back in](half-prepared-target.md)
-- [A rollback before an old unique index had gone wedged the migration](a-rollback-before-an-old-rule-had-gone.md)
-- [A rollback could move back a sequence that a live table shares](a-shared-sequence-was-moved-back.md)
-- [A rollback left generated columns stale beside a new column](two-mends-of-one-table.md)
-- [A rollback shut a collection ahead of the roles, and the example gave up](a-collection-was-shut-ahead-of-the-roles.md)
-- [A rollback that was given up left a lock behind](a-given-up-rollback-left-a-lock.md)
-- [A rollback went ahead over writes that its freeze had missed](a-write-past-a-rollbacks-freeze.md)
-- [A router that missed the opening refused the application](a-router-missed-the-opening.md)
-- [After `abort`, the copy was open to MongoDB's later users](later-users-after-an-abort.md)
-- [After a `finish` beside an aborted copy, new users could use that copy](later-users-after-a-finish.md)
-- [`finish` left a live MongoDB closed](finish-before-the-opening-had-lasted.md)
-- [A row that changed its shard key met its own orphan, and was blamed for it](a-row-that-met-its-own-orphan.md)
-- [A rule that lost a column had a gap, and took duplicates](a-narrowed-rule-had-a-gap.md)
-- [A rule that the source had relaxed waited for another table](a-relaxed-rule-waited-for-another-table.md)
-- [A rule that was replaced by a lost one stopped holding](a-rule-replaced-by-a-lost-one.md)
-- [A second database's table took the place of a moved one](a-later-table-took-an-earlier-ones-name.md)
-- [A second wave served the first one's tables from an old disk](a-second-wave-forgot-the-first.md)
-- [A second wave with a respelled URL took the first one off the gateway](a-wave-known-by-its-url.md)
-- [A second wave's users decided who could use the first wave's tables](each-waves-users.md)
-- [A sequence behind a function or a trigger gave out used numbers](sequences-behind-functions.md)
-- [A serial that became an identity gave out used ids after a rollback](a-sequence-that-takes-over.md)
-- [A shard that was restored to before its first roll call went unnoticed](a-shard-from-before-its-first-roll-call.md)
-- [A shard that was restored to the making of its roll was not noticed](a-backup-from-the-making-of-a-roll.md)
-- [A shard's failover forgot the gateway's locks](a-failover-forgot-the-gateways-locks.md)
-- [A shutter that came after `finish` stayed down](a-shutter-that-came-after-the-end.md)
-- [A small update of large rows filled a worker's memory](a-small-update-of-large-rows.md)
-- [A source that was restored to before a `start` stayed open](a-source-from-before-the-start.md)
-- [A standby row store that is put back to a history that was given up shows false foreign writes](foreign-writes-of-a-history-given-up.md)
-- [A storage node that had lost its only disk blocked the rollback for good](a-standby-storage-node-could-not-be-refilled.md)
-- [A store that was restored into an earlier migration could not be taken back](restored-into-an-earlier-migration.md)
-- [A subscription wrote to a frozen or closed PostgreSQL](a-subscription-enabled-late.md)
-- [A sweep across a switch compared only keys](a-sweep-across-a-switch.md)
-- [A switch passed a commit that was late on another shard](commit-late-on-another-shard.md)
-- [A table that had joined since a backup was left out when its store was taken back in](a-restored-store-lacked-a-joined-table.md)
-- [A table that was dropped just after a `recopy` stopped all replay](a-table-dropped-just-after-a-recopy.md)
-- [A table that was made again after a cutover had no fence](a-replaced-table-had-no-fence.md)
-- [A table that was made again before an upgrade got its neighbours' values](a-table-halted-across-an-upgrade.md)
-- [A test lost the port of a node that it had stopped](a-stopped-nodes-port-was-taken.md)
-- [A test that made a slot within a scan failed now and then](a-test-made-a-slot-within-a-scan.md)
-- [A test took a read of a transfer as proof that it was settled](a-test-that-took-a-read-for-a-settled-transfer.md)
-- [A transaction that began on the closed PostgreSQL read it after the rollback](a-snapshot-from-before-the-opening.md)
-- [A transaction that began on the standby read MongoDB after it opened](mongodb-snapshot-from-before-the-seal.md)
-- [A trigger for `every_version` made the application's payments deadlock](every-version-deadlocked-payments.md)
-- [A unique index made after the cutover missed documents that omit a default](late-unique-index-and-defaults.md)
-- [A unique index's build blamed sound rows while a lane lagged](a-build-blamed-rows-of-lanes-that-lagged.md)
-- [A unique value was taken twice across a shard's failover](a-unique-value-was-taken-twice.md)
-- [A user who had lost the right to write committed after a rollback](former-writer-commits-after-rollback.md)
-- [A waiver spread to another table's index](a-waiver-stays-with-its-table.md)
-- [A widened key hid every row](a-widened-key-had-another-id.md)
-- [A widening hid a dropped partition, and still hides a truncated one](a-widening-hides-a-lost-partition.md)
-- [A wipe retried for good a transaction that was too large for MongoDB's cache](a-wipe-outgrew-the-cache.md)
-- [A worker on the old plan completed a stub](a-load-under-an-old-plan.md)
-- [A worker that was cut off kept its work while any store node was down](a-cut-off-worker-beside-a-dead-shard.md)
-- [After a reshard, the gateway could not change the new key in several rows](the-gateway-after-a-reshard.md)
-- [After `abort`, MongoDB's users could not use a new collection](new-collections-after-an-abort.md)
-- [After `finish`, a closing failed in silence, and another closed too much](a-closing-that-failed-in-silence.md)
-- [After `finish`, a restored MongoDB gave one column's values to another](older-fields-of-a-finished-wave.md)
-- [After `finish --accept-unchecked`, a restored source served beside the target](a-lost-source-came-back-open.md)
-- [After `finish`, a key could be stored twice](a-key-in-another-spelling-after-finish.md)
-- [After `pg_upgrade`, an orphan no longer blocked the rollback](pg-upgrade-forgot-an-orphan.md)
-- [After a rename and a widening, an orphan no longer blocked the rollback](a-rename-and-a-widening-forgot-an-orphan.md)
-- [After a change of type, a default kept the old type's bytes](a-default-in-the-old-types-bytes.md)
-- [After a cutover, `recopy` could change what the documents mean](recopy-keeps-the-meaning.md)
-- [After a dump and restore, a rollback opened nothing](a-rollback-that-opened-nothing.md)
-- [After a dump, a rollback granted another column](a-dump-gave-a-grant-to-another-column.md)
-- [After a feed restarted, a refused row counted as a wrong version](a-refused-row-after-a-restart.md)
-- [After a restore of the control nodes, `recopy` never ended](a-record-behind-the-cursors.md)
-- [After a restore, a fence that was stored but not yet enforced stayed so](half-moved-fence.md)
-- [After an upgrade in mid-wave, the cutover opened an aborted copy](an-upgrade-in-a-wave-opened-an-aborted-copy.md)
-- [After an upgrade, an increment still missed an omitted default](omitted-defaults-from-the-last-release.md)
-- [After an upgrade, old collections blocked the rollback as new](collections-from-before-an-old-cutover.md)
-- [After an upgrade, revoking a stand-in did nothing](upgraded-user-keeps-openings.md)
-- [After recopy, a dropped column's unique index refused every second insert](recopy-kept-a-dropped-columns-index.md)
-- [After `recopy`, an emptied row store had each table's rows in another](an-emptied-source-swapped-its-tables.md)
-- [After the control nodes' disks were put back, the application's writes went on record as foreign](foreign-writes-under-an-old-record.md)
-- [An `xml` value with a blank line after its declaration could not come back](xml-that-starts-with-a-newline.md)
-- [An aborted copy became the content of a new table](an-aborted-copy-joined-a-live-side.md)
-- [An aborted copy opened with another table's cutover](aborted-copy-opens-with-next-wave.md)
-- [An aborted copy's plain index halted the next migration](an-aborted-copys-index-was-in-the-way.md)
-- [An audit of over 30 s never ended, and blocked the rollback for good](an-audit-that-never-ended.md)
-- [An emptied standby row store had no way on](an-emptied-standby-row-store.md)
-- [An error after the commit ran a payment again](an-error-after-the-commit.md)
-- [An excluded column leaked, or was erased, after a rename](exclusions-follow-identity.md)
-- [An increment missed the default of an omitted field](an-increment-of-an-omitted-default.md)
-- [An index build held up every schema change, replay and the rollback](an-index-build-held-up-schema-changes.md)
-- [An index that took over 30 s to build was begun again for ever](an-index-build-that-never-ended.md)
-- [An insert whose rival had gone was told that a trigger dropped it](an-insert-whose-rival-had-gone.md)
-- [An intact document shard was declared lost after a restart](a-read-marked-with-the-old-epoch.md)
-- [An interrupted `accept-loss` locked the application out](interrupted-accept-loss.md)
-- [An open transaction on a hot standby went on reading the closed tables](an-open-transaction-on-a-standby.md)
-- [An orphan's key was written to the log](an-orphans-key-in-the-log.md)
-- [An owner inserted into a closed table past a disabled trigger](an-insert-past-a-disabled-trigger.md)
-- [The fence has its event triggers without a superuser](event-triggers-without-a-superuser.md)
-- [An unrelated table lost a column to another's exclusion](a-table-taken-for-a-copy.md)
-- [An update hid silent damage in the row store](an-update-hid-damage-in-the-row-store.md)
-- [An upgrade during a `pg_dump` stopped the gateway](an-upgrade-during-a-dump.md)
-- [Another spelling of an IPv6 address passed a unique index](another-spelling-of-an-address.md)
-- [Behind a mongos, Tidemark's own index build held up schema changes](a-build-overtakes-a-collmod-behind-a-router.md)
-- [Beside a frozen secondary, a frozen gateway kept its locks](frozen-secondary-keeps-locks.md)
-- [Between waves the route named the wrong side](the-route-between-waves.md)
-- [`check` only warned of two unsafe PostgreSQL servers](postgresql-servers-that-check-only-warned-of.md)
-- [Clients that read slowly stalled a gateway's other clients](slow-readers-stalled-a-gateway.md)
-- [Control disks from an earlier migration](control-disks-of-an-earlier-migration.md)
-- [Control disks that lacked a change of schema left the live tables unserved](a-record-behind-the-plan.md)
-- [Control disks from before `finish` left the live tables unserved](a-record-from-before-the-finish.md)
-- [Control disks from before `finish` and a later wave left a table unreadable](a-record-from-before-a-later-wave.md)
-- [Under restored control disks, `abort` took a retired row store for live](a-retired-row-store-showed-no-fence.md)
-- [Restored control disks can leave a live table unserved](a-plan-that-cannot-be-made-again.md)
-- [The end of a migration lost a deadlock to a late Prepare](the-end-deadlocked-with-late-work.md)
-- [Damage in a lone replica's last write passed for a torn write](damage-in-the-last-write.md)
-- [`every_version` lost versions just after a unique index was dropped](every-version-and-a-dropped-unique-index.md)
-- [`every_version` lost versions when a unique value changed hands](every-version-and-unique-values.md)
-- [`fence: gateway` took over a fence that it could not lift](another-kind-of-fence.md)
-- [`finish --accept-unchecked` gave up its search for foreign writes at the first error](finish-gave-up-a-search-at-the-first-error.md)
-- [`finish --accept-unchecked` never ended without the source](finish-without-a-source.md)
-- [A side that was lost in a switch kept the migration from ending](a-side-that-was-lost-in-a-switch.md)
-- [`finish` took a timeout for a pass](finish-took-a-timeout-for-a-pass.md)
-- [Foreign writes to a table that had changed](foreign-writes-to-a-table-that-changed.md)
-- [Just after a column was widened, the gateway rounded by its old width](the-gateway-rounded-by-an-old-width.md)
-- [Going back to v0.3.0 after a crash lost acknowledged writes](the-last-release-misread-the-log.md)
-- [Large objects were left behind](large-objects-left-behind.md)
-- [Limits that were looked at again, and stay](limits-that-stay.md)
-- [Long keys stopped all drift reports](long-keys-stopped-drift-reports.md)
-- [MongoDB refuses work under an old plan](a-deposed-leaders-edit.md)
-- [MongoDB took values that blocked the rollback](values-that-could-not-come-back.md)
-- [New credentials left a cluster unusable](new-credentials.md)
-- [Nothing took a table out of the fence again](tables-that-no-side-served.md)
-- [Old locks slowed every write of the gateway](old-locks-slowed-every-write.md)
-- [Old nulls under `NOT NULL ... NOT VALID` halted the copy](not-null-that-is-not-valid.md)
-- [On MongoDB a later op named a transaction's error](a-later-op-named-the-error.md)
-- [One dead secondary made a rollback impossible](dead-secondary-blocks-rollback.md)
-- [One fix let a new unique index miss omitted fields again](a-late-unique-index-and-omitted-fields.md)
-- [One halted table stopped the way back for all](a-halted-table-stopped-the-way-back.md)
-- [One row under an old key hid every kept row](kept-rows-under-another-key.md)
-- [One row, refused under an unlisted code, stopped all replay](one-row-under-an-unlisted-code.md)
-- [One value, refused under a code of the setup, halted the way back](a-value-under-a-code-of-the-setup.md)
-- [Only PostgreSQL keeps the gateway from changing an identity](an-identity-that-only-postgresql-keeps.md)
-- [Payments that read one common row starved each other](payments-starved-over-a-shared-read.md)
-- [`recopy` after a restore took rules and widths from the live target](a-restored-table-narrowed-the-target.md)
-- [`recopy` failed for good on a source from before `start` whose tables had changed](recopy-of-a-source-with-no-state.md)
-- [`recopy` of a restored source cleared excluded values, and could stall](a-recopy-took-foreign-deletions-for-real.md)
-- [`recopy` overwrote rows that the live side had lost unnoticed](a-recopy-over-damage-nobody-had-found.md)
-- [`recopy` deleted the only copy of excluded values](recopy-deleted-excluded-values.md)
-- [`recopy` undid a conversion that kept the column's type](recopy-undid-a-conversion.md)
-- [`repair` kept only the key of a document that fits no row](repair-kept-only-a-key.md)
-- [`repair` makes no headway once one page of keys fills the store of kept rows](the-kept-rows-fill-their-store.md)
-- [`repair` passed over a node that was down](repair-passed-over-a-node-that-was-down.md)
-- [Replay erased an excluded column whose name another had taken](replay-erased-a-renamed-column.md)
-- [Replay kept an index build from ending](replay-kept-an-index-build-from-ending.md)
-- [Replay missed a row that MongoDB's log had never given it](replay-missed-a-row-that-it-was-never-given.md)
-- [Replay passed over a delete that PostgreSQL refused](a-refused-delete-was-passed-over.md)
-- [Replay to a table of 1,100 partitions used up PostgreSQL's locks](a-table-of-many-partitions.md)
-- [Resharding lost rows on the way back, and stalled replay](a-resharded-collection.md)
-- [Restores of a live built-in shard that leave no trace](restores-that-leave-no-trace.md)
-- [Revoking a MongoDB user's own role did nothing](a-revoked-role-stayed.md)
-- [Rows replayed just after `ADD … DEFAULT now()` and a widening got a later time](new-column-beside-a-widening.md)
-- [Rows replayed just after `ADD COLUMN … DEFAULT` got null](a-version-newer-than-its-columns.md)
-- [`SET NOT NULL` put right versions on record as wrong](not-null-gave-false-wrong-versions.md)
-- [Sparse rows took a worker past its memory](sparse-rows-and-a-workers-memory.md)
-- [`start` cleared the foreign writes](foreign-writes-and-the-next-start.md)
-- [`start` wiped a collection that was made in an aborted copy's place](a-collection-in-an-aborted-copys-place.md)
-- [`start` forgot earlier waves](start-and-the-waves-before-it.md)
-- [Suspected: a delete that goes first undoes a write](deletes-that-go-first.md)
-- [Swapping two unique columns' names stalled the edit](swapped-column-names.md)
-- [Sweeps that repaired unasked](sweeps-that-repaired-unasked.md)
-- [Tests skipped in silence, or gave way on a slow machine](tests-that-skipped-in-silence.md)
-- [Telling the routers of an opening had a data race](a-race-in-telling-the-routers.md)
-- [The application's transactions kept an index from being built](the-application-kept-an-index-build-out.md)
-- [The copy and the proof trusted a standby of another history](a-standby-of-another-history.md)
-- [A lost standby sent the copy to the primary](a-lost-standby-sent-the-copy-to-the-primary.md)
-- [The drill could see neither write skew nor an untrue refusal](the-drill-missed-write-skew.md)
-- [The drill passed over known misses](the-drill-passed-over-known-misses.md)
-- [The tests that changed with the fixes](the-tests-that-changed-with-the-fixes.md)
-- [The fence stayed shut long after an election](reopening-after-an-election.md)
-- [The gateway erased fields that its plan did not know](a-gateway-on-an-old-plan.md)
-- [The gateway found no row while PostgreSQL rewrote its table](a-read-that-waited-for-a-rewrite.md)
-- [The gateway gave untrue refusals on PostgreSQL](untrue-refusals-on-postgres.md)
-- [The gateway judged a replaced table by its predecessor](the-gateway-knew-a-replaced-table-by-its-old-oid.md)
-- [The gateway kept three rules on MongoDB, and not on the document store](what-the-gateway-did-only-on-mongodb.md)
-- [The gateway refused a live table whose definition had changed](tables-that-the-plan-does-not-follow.md)
-- [The gateway refused every write while a config secondary was locked for a backup](the-gateways-locks-waited-for-a-config-backup.md)
-- [The gateway refused ranges that a live PostgreSQL takes](ranges-that-postgresql-rewords.md)
-- [The gateway wrote to an aborted copy](a-wave-that-was-undone.md)
-- [The gateway's transactions on MongoDB allowed write skew](gateway-write-skew-on-mongodb.md)
-- [The Go client and the example watched the latest wave's route](the-client-watched-the-latest-wave.md)
-- [The lag went on rising after a failover that lost nothing](a-lag-that-outlived-a-failover.md)
-- [The largest documents could not be set aside](setting-aside-the-largest-document.md)
-- [The log could be decoded on a standby of another history](decoding-on-a-standby-of-another-history.md)
-- [The manual's check of the fence let a stale read through](read-check-passes-after-rollback.md)
-- [The next `start` took an aborted migration's tables off the gateway](aborted-tables-leave-the-gateway.md)
-- [The next wave's `start` stopped the gateway for a finished wave](the-next-start-stopped-a-finished-wave.md)
-- [The script that lifts MongoDB's fence went by an old record](lifting-by-an-old-record.md)
-- [The sequence of a restored table gave out used keys](a-restored-tables-sequence.md)
-- [The suite starved itself](the-suite-starved-itself.md)
-- [The tests that had been made easier, run as they were](the-tests-that-were-made-easier.md)
-- [The ticket check let a driver into an aborted copy](a-ticket-for-an-aborted-copy.md)
-- [The way back broke deferrable constraints](deferrable-constraints-on-the-way-back.md)
-- [The way back skipped writes when a new index moved a table to other lanes](a-table-that-changed-lanes.md)
-- [The way on after a restore opened an aborted copy](a-restored-wave-opened-an-aborted-copy.md)
-- [The runbook gave one disk to every replica](one-disk-for-every-replica.md)
-- [The way on destroyed the last copy](the-way-on-destroyed-the-last-copy.md)
-- [Transactions in another database stalled the way back](transactions-elsewhere-stall-a-schema-change.md)
-- [Two faults that are MongoDB's and its driver's](what-mongodb-does-by-itself.md)
-- [Two MongoDB errors were retried for ever](mongodb-errors-that-came-back-for-ever.md)
-- [Two stalls of work that is not migrated](work-outside-the-migration.md)
-- [Two updates grew a row past the limit](updates-past-the-row-limit.md)
-- [Two wrong values that no check can tell from right ones](what-a-document-cannot-say.md)
-- [Unique values that all moved up by one stopped the way back](lanes-that-lock-each-other-out.md)
-- [`up` stopped every node after a restore of the row store](up-after-a-restore.md)
-- [`VACUUM FULL` of a partition halts its table after a cutover](a-vacuumed-partition-halts.md)
-- [Closing a client took 10 s, and refused a cutover](a-disconnect-that-waited-for-a-heartbeat.md)
-- [Verdicts that came too late](verdicts-that-came-too-late.md)
-- [What only PostgreSQL does stops at the cutover](what-only-postgresql-does.md)
-- [What the fixes for correctness cost in speed](what-the-fixes-cost.md)
-- [Widening `real` to `double precision` replayed a value that never was](a-logged-real-read-as-a-double.md)
-- [With restored control disks, abort reopened the stale side](a-record-behind-the-fences.md)
-- [With the target down, the source stayed frozen and its log had no cap](duties-that-needed-both-sides.md)
-- [Writers whom MongoDB's roles do not stop](writers-whom-roles-do-not-stop.md)
-- [Writes to a table made after the cutover were called foreign](writes-before-a-table-joined.md)
