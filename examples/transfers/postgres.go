@@ -26,7 +26,13 @@ func openPostgres(ctx context.Context, url string, clients int) (ledger, error) 
 func (p postgresLedger) record(ctx context.Context, t transfer) error {
 	return pgx.BeginFunc(ctx, p.pool, func(tx pgx.Tx) error {
 		inserted, err := tx.Exec(ctx, "INSERT INTO transfers VALUES ($1, $2, $3, $4) ON CONFLICT (id) DO NOTHING", t.ID, t.Payer, t.Payee, t.Amount)
-		if err != nil || inserted.RowsAffected() == 0 {
+		if err != nil {
+			return err
+		}
+		if inserted.RowsAffected() == 0 {
+			// An earlier try that gave up in its commit is visible before a synchronous standby has it.
+			// Locking its row is a write to the log, so this commit waits for that standby.
+			_, err := tx.Exec(ctx, "SELECT FROM transfers WHERE id = $1 FOR UPDATE", t.ID)
 			return err
 		}
 		const add = "UPDATE accounts SET balance = balance + $2 WHERE id = $1"

@@ -26,7 +26,8 @@ const (
 // Settings has a client leave a frozen server after 3 s, where the driver would take over a minute.
 // The URL should list every router.
 func Settings(url string) *options.ClientOptions {
-	return options.Client().SetHeartbeatInterval(time.Second).SetConnectTimeout(2 * time.Second).ApplyURI(url).SetWriteConcern(writeconcern.Majority())
+	return options.Client().SetHeartbeatInterval(time.Second).SetConnectTimeout(2 * time.Second).ApplyURI(url).
+		SetWriteConcern(&writeconcern.WriteConcern{W: "majority", Journal: new(true)})
 }
 
 // Run makes one try at a transaction, and returns by the deadline of ctx.
