@@ -45,10 +45,6 @@ import (
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
-	"go.mongodb.org/mongo-driver/v2/mongo/options"
-	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
-	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
-	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
 	"go.mongodb.org/mongo-driver/v2/x/mongo/driver/connstring"
 	"golang.org/x/sync/semaphore"
 
@@ -58,7 +54,6 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
 	"github.com/tidemark/tidemark/internal/connector/mongo/routers"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
-	"github.com/tidemark/tidemark/internal/connector/mongo/silence"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/placement"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -116,12 +111,6 @@ var (
 	_ side.Pinger      = (*Side)(nil)
 )
 
-type hello struct {
-	Msg            string `bson:"msg"`
-	SetName        string `bson:"setName"`
-	MaxWireVersion int    `bson:"maxWireVersion"`
-}
-
 // collection is a table and the place of its documents.
 type collection struct {
 	*documents.Collection
@@ -146,20 +135,16 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	if parsed.Database == "" {
 		return nil, errors.New("the MongoDB URL names no database: end it with /NAME")
 	}
-	settings := options.Client().SetAppName("tidemark").SetMaxConnecting(connecting).ApplyURI(config.URL).
-		SetReadPreference(readpref.Primary()).SetReadConcern(readconcern.Local()).SetWriteConcern(writeconcern.Majority())
-	settings.Timeout = nil // the URL's would end an index build; each call has its context
-	silence.Watch(settings)
-	client, err := mongo.Connect(settings)
+	client, server, err := connect(ctx, config.URL)
 	if err != nil {
 		return nil, fmt.Errorf("connect to MongoDB: %w", err)
 	}
-	s := &Side{config: config, client: client, db: client.Database(parsed.Database), admin: client.Database("admin"), tls: settings.TLSConfig, announcing: chansync.NewLock()}
+	settings := clientSettings(config.URL)
+	s := &Side{config: config, client: client, server: server, db: client.Database(parsed.Database), admin: client.Database("admin"), tls: settings.TLSConfig, announcing: chansync.NewLock()}
 	s.rolls.marking = chansync.NewLock()
 	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
 	s.guards, s.loads = guard.New(s.control, config.Migration, config.Placement), newLoadLimits(config.Placement)
-	err = s.admin.RunCommand(ctx, doc("hello", 1)).Decode(&s.server)
-	if err == nil && s.sharded() && !config.GatewayFence {
+	if s.sharded() && !config.GatewayFence {
 		s.routers, err = routers.Connect(settings)
 	}
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
 )
@@ -29,6 +30,9 @@ const (
 	DuplicateKey = "another document has the same value in a unique index"
 )
 
+// Durable asks for the journal too, since a replica set may be set to acknowledge a majority from memory.
+var Durable = &writeconcern.WriteConcern{W: "majority", Journal: new(true)}
+
 // Doc makes an ordered document of alternating names and values.
 func Doc(pairs ...any) bson.D {
 	d := make(bson.D, 0, len(pairs)/2)
@@ -42,7 +46,7 @@ func Doc(pairs ...any) bson.D {
 // Only an index build may take longer than Limit, and it goes on when ctx ends.
 func Durably(ctx context.Context, db *mongo.Database, command bson.D) (reply bson.Raw, err error) {
 	run := func(ctx context.Context) error {
-		reply, err = db.RunCommand(ctx, append(command, Doc("writeConcern", Doc("w", "majority"))...)).Raw()
+		reply, err = db.RunCommand(ctx, append(command, Doc("writeConcern", Doc("w", Durable.W, "j", *Durable.Journal))...)).Raw()
 		return err
 	}
 	if command[0].Key == "createIndexes" {

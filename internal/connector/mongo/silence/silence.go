@@ -25,15 +25,15 @@ const (
 )
 
 // Watch has the client of these settings cut off a server that is silent for 1.5 to 2 s.
-func Watch(settings *options.ClientOptions) {
-	w := &watcher{servers: map[string]*server{}}
+func Watch(settings *options.ClientOptions, dialer options.ContextDialer) {
+	w := &watcher{dialer: dialer, servers: map[string]*server{}}
 	settings.SetDialer(w).SetHeartbeatInterval(heartbeat).SetServerMonitor(&event.ServerMonitor{
 		ServerHeartbeatSucceeded: func(e *event.ServerHeartbeatSucceededEvent) { w.heard(e.Reply.Addr.String()) },
 	})
 }
 
 type watcher struct {
-	net.Dialer
+	dialer  options.ContextDialer
 	mu      sync.Mutex
 	servers map[string]*server
 }
@@ -79,7 +79,7 @@ func (w *watcher) look(s *server) {
 
 // DialContext implements options.ContextDialer.
 func (w *watcher) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	dialed, err := w.Dialer.DialContext(ctx, network, address)
+	dialed, err := w.dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,69 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/address"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
+	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/silence"
+)
+
+type hello struct {
+	Msg            string `bson:"msg"`
+	SetName        string `bson:"setName"`
+	MaxWireVersion int    `bson:"maxWireVersion"`
+	// These name the members of a replica set, but for hidden ones.
+	Me                        string
+	Hosts, Passives, Arbiters []string
+}
+
+func clientSettings(url string) *options.ClientOptions {
+	settings := options.Client().SetAppName("tidemark").SetMaxConnecting(connecting).ApplyURI(url).
+		SetReadPreference(readpref.Primary()).SetReadConcern(readconcern.Local()).SetWriteConcern(call.Durable)
+	settings.Timeout = nil // the URL's would end an index build; each call has its context
+	return settings
+}
+
+// connect returns a client that follows a replica set's primary, even if the URL holds it to one member.
+func connect(ctx context.Context, url string) (*mongo.Client, hello, error) {
+	settings := clientSettings(url)
+	client, server, err := greet(ctx, settings, &net.Dialer{})
+	if err != nil || settings.Direct == nil || !*settings.Direct || !slices.ContainsFunc(server.Hosts, func(host string) bool { return host != server.Me }) {
+		return client, server, err
+	}
+	if err := client.Disconnect(ctx); err != nil {
+		return nil, server, err
+	}
+	return greet(ctx, clientSettings(url).SetDirect(false).SetReplicaSet(server.SetName), memberDialer{member: server.Me, address: settings.Hosts[0]})
+}
+
+func greet(ctx context.Context, settings *options.ClientOptions, dialer options.ContextDialer) (client *mongo.Client, server hello, err error) {
+	silence.Watch(settings, dialer)
+	if client, err = mongo.Connect(settings); err != nil {
+		return nil, server, err
+	}
+	if err := client.Database("admin").RunCommand(ctx, doc("hello", 1)).Decode(&server); err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+		defer cancel()
+		return nil, server, errors.Join(err, client.Disconnect(ctx))
+	}
+	return client, server, nil
+}
+
+// memberDialer reaches one member at the URL's address, which may be a tunnel to it, and not at the name that its set has for it.
+type memberDialer struct{ member, address string }
+
+func (d memberDialer) DialContext(ctx context.Context, network, name string) (net.Conn, error) {
+	if address.Address(name).Canonicalize() == address.Address(d.member).Canonicalize() {
+		network, name = address.Address(d.address).Network(), address.Address(d.address).String()
+	}
+	return new(net.Dialer).DialContext(ctx, network, name)
+}
