@@ -11,6 +11,38 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
+// reconfigure changes a replica set's configuration.
+func (f *fixture) reconfigure(set *mongotest.ReplicaSet, change func(config bson.M)) {
+	f.Helper()
+	f.ok(persist(f.ctx, func() error {
+		primary, err := set.Primary(f.ctx)
+		if err != nil {
+			return err
+		}
+		reply, err := primary.Run(f.ctx, doc("replSetGetConfig", 1))
+		if err != nil {
+			return err
+		}
+		var config bson.M
+		f.ok(reply.Lookup("config").Unmarshal(&config))
+		change(config)
+		config["version"] = reply.Lookup("config", "version").AsInt64() + 1
+		_, err = primary.Run(f.ctx, doc("replSetReconfig", config))
+		return err
+	}))
+}
+
+// makeLastAnArbiter returns that member's address.
+func (f *fixture) makeLastAnArbiter(set *mongotest.ReplicaSet) string {
+	f.Helper()
+	last := len(set.Members) - 1
+	f.reconfigure(set, func(config bson.M) { config["members"] = config["members"].(bson.A)[:last] })
+	f.reconfigure(set, func(config bson.M) {
+		config["members"] = append(config["members"].(bson.A), doc("_id", 9, "host", set.Members[last].Addr, "arbiterOnly", true))
+	})
+	return set.Members[last].Addr
+}
+
 func TestShardWithAnArbiterIsRefusedByName(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 2, Members: 2, CacheGiB: 0.25})
@@ -18,26 +50,7 @@ func TestShardWithAnArbiterIsRefusedByName(t *testing.T) {
 	f.ok(f.side.Rehearse(f.ctx))
 
 	f.ok(c.Admin.Database("admin").RunCommand(f.ctx, doc("setDefaultRWConcern", 1, "defaultWriteConcern", doc("w", 1))).Err())
-	primary, err := c.Sets[1].Primary(f.ctx)
-	f.ok(err)
-	reconfigure := func(change func(members bson.A) bson.A) {
-		f.ok(persist(f.ctx, func() error {
-			reply, err := primary.Run(f.ctx, doc("replSetGetConfig", 1))
-			if err != nil {
-				return err
-			}
-			var config bson.M
-			f.ok(reply.Lookup("config").Unmarshal(&config))
-			config["members"], config["version"] = change(config["members"].(bson.A)), reply.Lookup("config", "version").AsInt64()+1
-			_, err = primary.Run(f.ctx, doc("replSetReconfig", config))
-			return err
-		}))
-	}
-	arbiter := c.Sets[1].Members[1].Addr
-	reconfigure(func(members bson.A) bson.A { return members[:1] })
-	reconfigure(func(members bson.A) bson.A {
-		return append(members, doc("_id", 9, "host", arbiter, "arbiterOnly", true))
-	})
+	arbiter := f.makeLastAnArbiter(c.Sets[1])
 
 	f.wantText(f.side.Rehearse(f.ctx), "has the arbiter "+arbiter)
 	unstarted.wantRefused(func(*side.Config) {}, "has the arbiter "+arbiter)
@@ -46,7 +59,7 @@ func TestShardWithAnArbiterIsRefusedByName(t *testing.T) {
 	for index := range f.side.Layout().Lanes {
 		cursors[side.Lane{Index: index}] = side.Cursor{Generation: 2}
 	}
-	err = f.side.SetCursors(f.ctx, 0, cursors)
+	err := f.side.SetCursors(f.ctx, 0, cursors)
 	halt, lasting := errors.AsType[*side.MigrationError](err)
 	f.require(lasting && strings.Contains(halt.Cause, "arbiter"), "a transaction across the shards gave %v", err)
 }

@@ -36,7 +36,7 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 		return problems, nil
 	}
 	for _, check := range []func(context.Context) ([]side.Problem, error){
-		s.accessControlProblems, s.contentProblems, s.keptWarnings, s.arbiterProblems, s.routers.Problems,
+		s.accessControlProblems, s.contentProblems, s.keptWarnings, s.arbiterProblems, s.durabilityProblems, s.routers.Problems,
 		func(ctx context.Context) ([]side.Problem, error) { return s.userProblems(ctx, login) },
 	} {
 		more, err := check(ctx)

@@ -1,0 +1,79 @@
+package mongo
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// codeRefusedByService is how Atlas refuses a command.
+const codeRefusedByService = 8000
+
+const defaultToMajority = `db.adminCommand({setDefaultRWConcern: 1, defaultWriteConcern: {w: "majority"}})`
+
+// durabilityProblems refuses defaults under which a crash or a failover undoes what MongoDB has acknowledged to a driver,
+// and has perhaps shown to replay. Once the side has opened they only warn, so that they block no rollback.
+func (s *Side) durabilityProblems(ctx context.Context) ([]side.Problem, error) {
+	problems, err := side.FindProblems(ctx, s.weakDefaultConcern, s.unjournaledMajority)
+	if err != nil || len(problems) == 0 {
+		return nil, err
+	}
+	v, err := s.view(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for i := range problems {
+		problems[i].Warning = v.knows(s.config.Migration) == nil && v.Step != side.Standby
+	}
+	return problems, nil
+}
+
+func (s *Side) weakDefaultConcern(ctx context.Context) ([]side.Problem, error) {
+	var reply struct {
+		Concern bson.Raw `bson:"defaultWriteConcern"`
+	}
+	if err := s.admin.RunCommand(ctx, doc("getDefaultRWConcern", 1)).Decode(&reply); hasCode(err, codeUnauthorized, codeRefusedByService) {
+		return s.arbitersMayWeakenDefault(ctx)
+	} else if err != nil {
+		return nil, err
+	}
+	w := reply.Concern.Lookup("w") // With none, it is 1.
+	if members, _ := w.AsInt64OK(); w.Type == bson.TypeString || members > 1 {
+		return nil, nil
+	}
+	return []side.Problem{{
+		Text: "MongoDB's default write concern is w: 1, as it is in most sets with an arbiter, so a failover would undo writes that it has acknowledged to drivers",
+		Fix:  defaultToMajority,
+	}}, nil
+}
+
+// arbitersMayWeakenDefault is for a user who may not read the default. Unless that has been set, it is w: 1 where a majority needs every member that holds data.
+func (s *Side) arbitersMayWeakenDefault(ctx context.Context) ([]side.Problem, error) {
+	var set hello
+	err := s.admin.RunCommand(ctx, doc("hello", 1)).Decode(&set)
+	if holders := len(set.Hosts) + len(set.Passives); err != nil || len(set.Arbiters) == 0 || holders > (holders+len(set.Arbiters))/2+1 {
+		return nil, err
+	}
+	return []side.Problem{{
+		Text: fmt.Sprintf("the replica set has the arbiter %s, so its default write concern may be w: 1, under which a failover undoes acknowledged writes", strings.Join(set.Arbiters, ", ")),
+		Fix:  "run " + defaultToMajority + ", and give Tidemark's user getDefaultRWConcern on the cluster, so that it can see that",
+	}}, nil
+}
+
+func (s *Side) unjournaledMajority(ctx context.Context) ([]side.Problem, error) {
+	if s.sharded() {
+		return nil, nil
+	}
+	reply, err := s.admin.RunCommand(ctx, doc("replSetGetConfig", 1)).Raw()
+	if journaled, set := reply.Lookup("config", "writeConcernMajorityJournalDefault").BooleanOK(); journaled || !set {
+		return nil, ignoring(err, codeUnauthorized, codeRefusedByService)
+	}
+	return []side.Problem{{
+		Text: "the replica set has writeConcernMajorityJournalDefault: false, so a crash would undo writes that it has acknowledged to drivers",
+		Fix:  "rs.reconfig({...rs.conf(), writeConcernMajorityJournalDefault: true})",
+	}}, nil
+}
