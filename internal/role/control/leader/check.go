@@ -2,6 +2,7 @@ package leader
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -32,7 +33,10 @@ func (l *Leader) check(ctx context.Context, file spec.File, state *plan.State) (
 	report, p := precheck.Inspect(ctx, open, file, precheck.Cluster{Slots: max(slots, 1), Busy: l.governor.Busy()})
 	if report.OK() {
 		problems, err := l.followWaves(ctx, &p, state)
-		if report.Problems = append(report.Problems, problems...); err != nil {
+		report.Problems = append(report.Problems, problems...)
+		if doubt, ok := errors.AsType[doubtError](err); ok {
+			report.Problems = append(report.Problems, doubt.problem())
+		} else if err != nil {
 			report.Problems = append(report.Problems, side.Problem{Text: err.Error(), Fix: "try again"})
 		}
 	} else {

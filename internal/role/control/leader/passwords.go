@@ -31,7 +31,7 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 		if *e.stored == e.given {
 			continue
 		}
-		if spec.Redact(*e.stored) != spec.Redact(e.given) {
+		if !spec.SameButForSecrets(*e.stored, e.given) {
 			return api.Nothing{}, fmt.Errorf("only the password of the %s's URL can change; the migration has %s", e.role, spec.Redact(*e.stored))
 		}
 		*e.stored, changed = e.given, true

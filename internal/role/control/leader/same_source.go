@@ -36,9 +36,9 @@ func (l *Leader) followAborted(ctx context.Context, p, latest *plan.Plan, live s
 }
 
 // sameSource reports whether a plan has the source of the latest one, which had these tables.
-// If that one's URL no longer answers, as after a failover, a database that has one of those very tables is taken for it.
+// If that one's URL no longer answers, as after a failover, a database that has one of those very tables has to be vouched for.
 func (l *Leader) sameSource(ctx context.Context, p, latest *plan.Plan, tables []*record.Table) (same bool, err error) {
-	if spec.Redact(latest.File.Source.URL) == spec.Redact(p.File.Source.URL) {
+	if spec.SamePlace(latest.File.Source.URL, p.File.Source.URL) {
 		return true, nil
 	}
 	var before string
@@ -61,7 +61,10 @@ func (l *Leader) sameSource(ctx context.Context, p, latest *plan.Plan, tables []
 	if err != nil {
 		return false, fmt.Errorf("ask the source whether it is the earlier migration's: %w", err)
 	}
-	return same, nil
+	if same && unanswered != nil {
+		err = unlessVouchedFor(p, side.Source, unanswered)
+	}
+	return same, err
 }
 
 // askSource opens a plan's source for one question, as no migration.

@@ -77,13 +77,17 @@ func (l *Leader) followMoved(ctx context.Context, p, latest *plan.Plan, state *p
 // A URL counts first, since sameStore may take the target for one that is gone.
 func (l *Leader) wavesToTarget(ctx context.Context, p, legacy *plan.Plan) (*plan.Plan, map[string]string, error) {
 	for earlier := legacy; earlier != nil; earlier = earlier.Elsewhere {
-		if spec.Redact(earlier.File.Target.URL) == spec.Redact(p.File.Target.URL) {
+		if spec.SamePlace(earlier.File.Target.URL, p.File.Target.URL) {
 			held, err := l.holdings(ctx, p, earlier.Moved)
 			return earlier, held, err
 		}
 	}
 	for earlier := legacy; earlier != nil; earlier = earlier.Elsewhere {
-		if held, err := l.holdings(ctx, p, earlier.Moved); err != nil || l.sameStore(ctx, earlier, earlier.Moved, held) {
+		held, err := l.holdings(ctx, p, earlier.Moved)
+		if err != nil {
+			return nil, nil, err
+		}
+		if same, err := l.sameStore(ctx, p, earlier, held); same || err != nil {
 			return earlier, held, err
 		}
 	}
@@ -164,16 +168,19 @@ func (l *Leader) noteClosedElsewhere(ctx context.Context, p, latest *plan.Plan, 
 	return nil
 }
 
-// sameStore reports whether the target of the earlier plan is the one that has these holdings.
-// If its URL no longer answers, a store that has its collections is taken for it, since it may have moved.
-func (l *Leader) sameStore(ctx context.Context, earlier *plan.Plan, moved []*record.Table, held map[string]string) bool {
+// sameStore reports whether a plan's target, which has these holdings, is that of the earlier plan.
+// If the earlier URL no longer answers, a store that has its collections has to be vouched for.
+func (l *Leader) sameStore(ctx context.Context, p, earlier *plan.Plan, held map[string]string) (bool, error) {
 	if len(held) == 0 {
-		return false
+		return false, nil
 	}
-	before, err := l.holdings(ctx, earlier, moved)
-	return err != nil || slices.ContainsFunc(moved, func(t *record.Table) bool {
+	before, err := l.holdings(ctx, earlier, earlier.Moved)
+	if err != nil {
+		return true, unlessVouchedFor(p, side.Target, err)
+	}
+	return slices.ContainsFunc(earlier.Moved, func(t *record.Table) bool {
 		return held[t.Collection] != "" && held[t.Collection] == before[t.Collection]
-	})
+	}), nil
 }
 
 func (l *Leader) holdings(ctx context.Context, p *plan.Plan, tables []*record.Table) (map[string]string, error) {
