@@ -12,10 +12,10 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-const format = "Tidemark state, format 5"
+const format = "Tidemark state, format 6"
 
 // earlierFormats lack some tables and columns, and have other functions and views.
-var earlierFormats = []string{"Tidemark state, format 1", "Tidemark state, format 2", "Tidemark state, format 3", "Tidemark state, format 4"}
+var earlierFormats = []string{"Tidemark state, format 1", "Tidemark state, format 2", "Tidemark state, format 3", "Tidemark state, format 4", "Tidemark state, format 5"}
 
 // takeInstallLock is held from before a migration is confirmed until its state has been committed.
 const takeInstallLock = "SELECT pg_advisory_xact_lock(x'746964656d6b0000'::bigint)"
