@@ -103,11 +103,12 @@ func (s *Side) storeFence(ctx context.Context, control *mongo.Collection, to sid
 			return &side.FencedError{Fence: st.fence()}
 		}
 		st.Granted = st.Granted && st.fence() == to
-		st.Attempt, st.Step = int64(to.Attempt), to.Step
-		st.Served = st.Served || to.Step == side.Frozen
-		if st.Quiet = st.Quiet && to.Step != side.Standby; to.Step == side.Live {
+		if st.Step == side.Live || to.Step == side.Live { // A live side's users can have edited this.
 			st.Access = access.Write
 		}
+		st.Attempt, st.Step = int64(to.Attempt), to.Step
+		st.Served = st.Served || to.Step == side.Frozen
+		st.Quiet = st.Quiet && to.Step != side.Standby
 		return nil
 	})
 }

@@ -33,7 +33,7 @@ func (s *Side) access(st *state) access.Users {
 			})
 			return err
 		},
-		Prepared: st.Prepared, Lent: st.Lent,
+		Lent: st.Lent,
 		ConfirmLoan: func(ctx context.Context) error {
 			_, err := s.changeState(ctx, func(now *state) error {
 				now.Lent = true

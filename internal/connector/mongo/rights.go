@@ -115,7 +115,7 @@ func (s *Side) readRights(ctx context.Context) (access.Rights, error) {
 	if err != nil {
 		return nil, err
 	}
-	return access.Fence{DB: s.db, Recorded: v.Users}.RightsOf(ctx, names)
+	return access.Fence{DB: s.db, Config: s.config, Recorded: v.Users}.RightsOf(ctx, names)
 }
 
 // gatewayUsers lists the application's users, in this wave and the earlier ones.

@@ -3,6 +3,7 @@ package mongo
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -30,7 +31,7 @@ const readWriteStandIn = "tidemark_fence.for.readWrite"
 func restoredOpeningIsDropped(t *testing.T, c *mongotest.Cluster) {
 	f := withAudit(newFixture(t, c)).live()
 	entrances := f.entrances()
-	openings := slices.DeleteFunc(f.fenceRoles(), func(name string) bool { return name == readWriteStandIn })
+	openings := slices.DeleteFunc(f.fenceRoles(), func(name string) bool { return name == readWriteStandIn || strings.Contains(name, ".witness.") })
 	f.keep()
 	f.wantAccess("live", entrances, access.Write)
 	f.rolledBack()

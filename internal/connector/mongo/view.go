@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
@@ -94,5 +95,13 @@ func (s *Side) addTo(v *view, raw bson.Raw) error {
 	if format, _ := raw.Lookup("format").AsInt64OK(); format != formatVersion {
 		return fmt.Errorf("format version %d is unknown; this Tidemark reads version %d", format, formatVersion)
 	}
-	return bson.Unmarshal(raw, &v.state)
+	err := bson.Unmarshal(raw, &v.state)
+	if v.Migration == s.config.Migration { // Any writer can edit the lists, and Tidemark would then strip or shelve an earlier wave's collection.
+		moved := func(name string) bool {
+			_, earlier := s.config.MovedUsers[name]
+			return earlier
+		}
+		v.Left, v.Departed = slices.DeleteFunc(v.Left, moved), slices.DeleteFunc(v.Departed, moved)
+	}
+	return err
 }

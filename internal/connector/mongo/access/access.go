@@ -10,6 +10,7 @@
 //	tidemark_fence.MIGRATION.ATTEMPT.LEVEL.RANDOM  inherited while open: the role's reads, or all of it
 //	tidemark_fence.reads.ROLE                      held by readers as well: the role's reads
 //	tidemark_fence.lent.ROLE                       held with ROLE itself while the side is live, so that a revoke shows
+//	tidemark_fence.MIGRATION.witness.DIGESTS       held by nobody: who is owed a role, and that it has not been dropped
 //
 // The stand-ins that a user holds say what it is owed. A switch costs commands
 // for each distinct role, however many users there are.
@@ -26,7 +27,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -77,8 +77,6 @@ type Fence struct {
 	// Config gives the migration and the users that its file names.
 	Config  side.Config
 	Attempt uint64
-	// Prepared says that this migration has brought the users under the fence, and made Recorded its own.
-	Prepared bool
 	// Opened says that the fence is Live, and that Open has returned for it.
 	Opened bool
 	// Lending says that the users may also hold their own roles.
@@ -109,18 +107,11 @@ func (f Fence) admin() *mongo.Database { return f.DB.Client().Database("admin") 
 // call, has each stand-in follow its role, and drops the openings that should be gone.
 // It reports whether it changed a user, or made or dropped an opening. No user's rights to other collections lapse meanwhile.
 func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
-	s, err := f.survey(ctx)
-	if err != nil {
-		return false, err
-	}
-	regranted, err := s.regrantDropped(ctx)
-	if regranted && err == nil {
-		s, err = f.survey(ctx)
-	}
+	s, mended, err := f.surveyToSettle(ctx)
 	if err == nil {
 		changed, err = s.settle(ctx)
 	}
-	if changed = changed || regranted; err != nil {
+	if changed = changed || mended; err != nil {
 		return changed, err
 	}
 	// The stand-ins now have the rights that a finished migration's openings gave.
@@ -133,10 +124,7 @@ func (f Fence) Keep(ctx context.Context) (changed bool, err error) {
 			return changed, err
 		}
 	}
-	if taken := s.taken(); !reflect.DeepEqual(taken, f.Recorded) {
-		err = f.Record(ctx, taken)
-	}
-	return changed, err
+	return changed, s.record(ctx)
 }
 
 // Open gives every stand-in the rights of its role to the migration's collections. The routers have yet to be told.
@@ -182,7 +170,7 @@ func (f Fence) surveyToClose(ctx context.Context) (s *survey, err error) {
 		if err = f.stopLending(looking); err != nil {
 			return err
 		}
-		s, err = f.survey(looking)
+		s, _, err = f.surveyToSettle(looking)
 		return err
 	})
 	if err = group.Wait(); err == nil && len(s.swaps()) > 0 {

@@ -127,7 +127,7 @@ func (r roles) othersOpenings(migration string) []string {
 func (f Fence) unopened(known roles, names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		// The openings are granted together, so one stands for both.
-		return !known.has(name) || slices.ContainsFunc(known[standInPrefix+name].Inherits, func(r RoleName) bool {
+		return !f.stands(known, name) || slices.ContainsFunc(known[standInPrefix+name].Inherits, func(r RoleName) bool {
 			held, ok := openingOf(f.Config.Migration, r.Role)
 			return ok && held == opening{f.Attempt, Write}
 		})

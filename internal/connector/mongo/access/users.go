@@ -169,17 +169,18 @@ func (s *survey) recorded(user User) (names []string, ok bool) {
 	if !slices.Contains(user.rolesIn(s.db), recordedPrefix+user.Name.String()) {
 		return nil, false
 	}
-	return s.recordedRoles(user), true
-}
-
-// recordedRoles lists the roles that the record owes the user, and that still exist.
-func (s *survey) recordedRoles(user User) (names []string) {
 	for _, r := range s.Recorded {
 		if r.Name == user.Name {
 			names = r.rolesIn(s.db)
 		}
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !s.roles.has(name) })
+	// On a live side the user can edit the record, but not its opening, which inherits the same roles.
+	for _, name := range user.rolesIn(s.db) {
+		if _, opens := openingOf(s.Config.Migration, name); opens && len(s.roles[name].Inherits) > 0 {
+			names = User{Roles: s.roles[name].Inherits}.rolesIn(s.db)
+		}
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !s.roles.has(name) }), true
 }
 
 // owed lists the user's own roles that the fence has taken.
@@ -187,7 +188,7 @@ func (s *survey) owed(user User) []string {
 	names, _ := s.recorded(user)
 	_, revoked := s.loans(user)
 	for _, name := range user.rolesIn(s.db) {
-		if own, ok := strings.CutPrefix(name, standInPrefix); ok && s.roles.has(own) && !slices.Contains(revoked, own) {
+		if own, ok := strings.CutPrefix(name, standInPrefix); ok && s.stands(s.roles, own) && !slices.Contains(revoked, own) {
 			names = append(names, own)
 		}
 	}
