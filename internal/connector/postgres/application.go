@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/primary"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -112,9 +113,9 @@ func (s *Side) appMoneyLocale(ctx context.Context) (string, error) {
 // checkSettings refuses what keeps a session from being like the application's.
 func (s *Side) checkSettings(ctx context.Context, relations map[string]*catalog.Relation) ([]side.Problem, error) {
 	_, holdsMoney := moneyLocale(s.config.Tables)
-	config := s.pools.gateway.Config().ConnConfig
-	config.AfterConnect = nil // pg_settings tells where a value came from only until it is set
-	conn, err := pgx.ConnectConfig(ctx, config)
+	conn, err := primary.Connect(ctx, s.pools.gateway, func(config *pgx.ConnConfig) {
+		config.AfterConnect = nil // pg_settings tells where a value came from only until it is set
+	})
 	if err != nil {
 		return nil, err
 	}

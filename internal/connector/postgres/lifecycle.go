@@ -98,6 +98,9 @@ func (s *Side) DropLog(ctx context.Context, _ int) error { return s.slot.Drop(ct
 
 // Rehearse implements side.Lifecycle. It also gives new partitions their triggers, outside the pause.
 func (s *Side) Rehearse(ctx context.Context) error {
+	if err := s.pools.primary.Confirm(ctx, s.pools.standbys.Known()); err != nil {
+		return err
+	}
 	fence, err := s.state.Fence(ctx)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -12,11 +13,13 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/primary"
 	"github.com/tidemark/tidemark/internal/connector/postgres/silence"
 	"github.com/tidemark/tidemark/internal/connector/postgres/standby"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/witness"
 )
 
 // The most connections that one Side opens for each kind of work. An open log has one more, and its helpers.
@@ -33,6 +36,7 @@ const idleConnectionLife = 5 * time.Second
 // Each connects on first use.
 type pools struct {
 	control, read, replay, gateway *pgxpool.Pool
+	primary                        *primary.Finder
 	standbys                       *standby.Finder
 }
 
@@ -118,8 +122,7 @@ func parseURL(url string) (*pgxpool.Config, error) {
 	config.MaxConnIdleTime, config.HealthCheckPeriod, config.PingTimeout = idleConnectionLife, time.Second, time.Second
 	config.ShouldPing = mayHaveEnded
 	config.ConnConfig.DefaultQueryExecMode = pgx.QueryExecModeCacheStatement
-	// These two hooks also run for the log's connection, which is in no pool.
-	config.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
+	// This hook also runs for the log's connection, which is in no pool.
 	config.ConnConfig.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		return conn.Exec(ctx, adjustSession).Close()
 	}
@@ -137,6 +140,7 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 	pinMoney(config, migration.Tables)
 	standbys := config.ConnConfig.RuntimeParams[standby.Parameter]
 	delete(config.ConnConfig.RuntimeParams, standby.Parameter)
+	finder := primary.NewFinder(&config.ConnConfig.Config, cmp.Or(migration.Reigns, side.Reigns(witness.Alone())), migration.ServeOnly)
 	open := func(config *pgxpool.Config, size int32, settings ...map[string]string) *pgxpool.Pool {
 		config = config.Copy()
 		config.MaxConns = size
@@ -144,6 +148,7 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 			pin(config, more)
 		}
 		silence.Watch(&config.ConnConfig.Config)
+		finder.Bind(config)
 		pool, poolErr := pgxpool.NewWithConfig(ctx, config)
 		err = errors.Join(err, poolErr)
 		return pool
@@ -153,6 +158,7 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 	bulk.MaxConns = readConnections
 	pin(bulk, byKeySettings)
 	p := &pools{
+		primary: finder,
 		control: open(afterConnect(config, silenceTriggers), controlConnections),
 		read:    open(bulk, readConnections),
 		replay:  open(asApplication(afterConnect(config, replicaRole), migration), replayConnections, byKeySettings),
@@ -167,6 +173,7 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 }
 
 func (p *pools) close() {
+	defer p.primary.Close()
 	p.standbys.Close()
 	for _, pool := range []*pgxpool.Pool{p.control, p.read, p.replay, p.gateway} {
 		if pool != nil {

@@ -228,6 +228,9 @@ func (s *Side) Fence(ctx context.Context, _ int) (side.Fence, error) { return s.
 // MoveFence implements side.Fencer.
 func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Position, error) {
 	end, err := s.state.MoveFence(ctx, to)
+	if err == nil && (to.Step == side.Closed || to.Step == side.Sealed) { // the last steps before a switch is decided
+		err = s.pools.primary.Confirm(ctx, nil)
+	}
 	if err == nil && to.Step == side.Standby {
 		s.tryToNoteCounters(ctx)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/throttle"
+	"github.com/tidemark/tidemark/internal/core/witness"
 )
 
 // The workers' calls.
@@ -47,6 +48,8 @@ type Report struct {
 	Unreached int  `json:"unreached,omitempty"`
 	// Silent has what failed the latest of those tries.
 	Silent []plan.Silence `json:"silent,omitempty"`
+	// Reigns is what the worker knows of the databases' primaries.
+	Reigns witness.Knowledge `json:"reigns,omitempty"`
 
 	Feeds   []FeedReport `json:"feeds,omitempty"`
 	Tasks   []TaskReport `json:"tasks,omitempty"`
@@ -119,6 +122,8 @@ type Orders struct {
 	// Front is set while there are tasks.
 	Front     *plan.Front `json:"front,omitempty"`
 	Questions []Question  `json:"questions,omitempty"`
+	// Reigns is what all processes know of the databases' primaries.
+	Reigns witness.Knowledge `json:"reigns,omitempty"`
 	// Rate is the worker's share of the budget.
 	Rate     throttle.Rate `json:"rate,omitzero"`
 	Interval time.Duration `json:"interval"`

@@ -68,6 +68,8 @@ type Config struct {
 	// Witness, if set, makes what has a Witnessed side refuse the application on any
 	// shard that has gone back in time.
 	Witness func(Witnessed) Witness
+	// Reigns, if set, is shared by all the sides that the process opens, and traded with the other processes.
+	Reigns Reigns
 	// Place is the one that the store fills for the witnesses, in which they
 	// refuse any other. It stays the same when a migration has ended.
 	Place string

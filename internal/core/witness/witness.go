@@ -52,6 +52,7 @@ func (ws *Witnesses) Of(config side.Config, store side.Witnessed) *Witness {
 
 // Watching returns a configuration whose side has a witness.
 func (ws *Witnesses) Watching(config side.Config) side.Config {
+	config.Reigns = ws
 	config.Witness = func(store side.Witnessed) side.Witness { return ws.Of(config, store) }
 	return config
 }

@@ -54,7 +54,10 @@ func (w *worker) open(ctx context.Context, state *plan.State) (*plan.Sides, erro
 	if !p.Matches(state) {
 		return nil, errors.New("the plan changed while it was being fetched")
 	}
-	return p.Open(ctx, w.Open)
+	return p.Open(ctx, func(ctx context.Context, config side.Config) (side.Side, error) {
+		config.Reigns = &w.witnesses
+		return w.Open(ctx, config)
+	})
 }
 
 func (w *worker) newScope(sides *plan.Sides) *scope {

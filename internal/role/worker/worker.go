@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/replay"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/throttle"
+	"github.com/tidemark/tidemark/internal/core/witness"
 )
 
 const (
@@ -53,6 +54,7 @@ type worker struct {
 	counts         replay.Counts
 	checked, paced atomic.Int64
 	hot            sketch
+	witnesses      witness.Witnesses
 	// news asks for a report ahead of time.
 	news    chansync.Signal
 	running sync.WaitGroup
@@ -87,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 		orders, err := w.heartbeat(ctx)
 		if err == nil {
 			ordered = time.Now()
+			w.witnesses.Hear(orders.Reigns)
 			w.obey(ctx, orders)
 		} else if time.Since(ordered) > orphanTime {
 			w.stopAll()
@@ -109,7 +112,7 @@ func (w *worker) heartbeat(ctx context.Context) (api.Orders, error) {
 		Worker: w.Name, Instance: w.instance, Slots: w.Slots,
 		StateRevision: w.revision, Migration: w.state.Migration, Generation: w.state.Generation,
 		Replay:  api.Replay{Changes: w.counts.Changes.Swap(0), Writes: w.counts.Writes.Swap(0), CheckedBytes: w.checked.Swap(0)},
-		Opening: w.scope == nil, PacedBytes: w.paced.Swap(0), Hot: w.hot.take(),
+		Opening: w.scope == nil, PacedBytes: w.paced.Swap(0), Hot: w.hot.take(), Reigns: w.witnesses.Reigns(),
 	}
 	troubled := false
 	for _, f := range w.feeds {

@@ -199,6 +199,20 @@ func (s *search) server(ctx context.Context, c candidate, system int64) (*Server
 	return s.servers[c.address()], nil
 }
 
+func (s *search) known() map[string]*pgconn.Config {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	configs := map[string]*pgconn.Config{}
+	for address, server := range s.servers {
+		configs[address] = &server.Pool.Config().ConnConfig.Config
+	}
+	for _, c := range s.listed {
+		configs[c.address()] = s.config.ConnConfig.Config.Copy()
+		aim(configs[c.address()], c)
+	}
+	return configs
+}
+
 // aim points a configuration at one standby, and keeps its ways of trying TLS.
 func aim(config *pgconn.Config, c candidate) {
 	config.Fallbacks = slices.DeleteFunc(config.Fallbacks, func(f *pgconn.FallbackConfig) bool { return f.Host != config.Host || f.Port != config.Port })

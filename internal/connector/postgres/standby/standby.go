@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
@@ -190,6 +191,9 @@ func (f *Finder) All(ctx context.Context) ([]*Server, error) {
 	}
 	return slices.DeleteFunc(servers, func(s *Server) bool { return s == nil }), nil
 }
+
+// Known returns, by address, how to connect to each server that is listed as a standby or has been tried as one.
+func (f *Finder) Known() map[string]*pgconn.Config { return f.search.known() }
 
 // Close closes the connections to standbys.
 func (f *Finder) Close() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
@@ -66,12 +67,12 @@ type helper struct {
 }
 
 func (s Slot) newHelper(ctx context.Context) (*helper, error) {
-	config := s.Pool.Config().ConnConfig.Config.Copy()
-	for _, timeout := range []string{"statement_timeout", "idle_session_timeout", "tcp_user_timeout"} {
-		config.RuntimeParams[timeout] = fmt.Sprint(windowPatience.Milliseconds())
-	}
-	config.BuildFrontend = BulkFrontend
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	conn, err := connectApart(ctx, s.Pool, func(config *pgx.ConnConfig) {
+		for _, timeout := range []string{"statement_timeout", "idle_session_timeout", "tcp_user_timeout"} {
+			config.RuntimeParams[timeout] = fmt.Sprint(windowPatience.Milliseconds())
+		}
+		config.BuildFrontend = BulkFrontend
+	})
 	if err != nil {
 		return nil, err
 	}

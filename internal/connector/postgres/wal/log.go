@@ -23,6 +23,7 @@ import (
 	"github.com/jackc/pglogrepl"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/primary"
 	"github.com/tidemark/tidemark/internal/connector/postgres/standby"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -53,7 +54,9 @@ type Source struct {
 
 // Log is an open stream. It implements side.Log.
 type Log struct {
-	source  Source
+	source Source
+	// term is that of the primary whose log it is.
+	term    context.Context
 	after   side.Position
 	batches chan *batch
 	// failure is set before batches is closed.
@@ -83,6 +86,10 @@ type Log struct {
 
 // Open starts to read after request.After.
 func Open(ctx context.Context, source Source, request side.LogRequest) (*Log, error) {
+	term, err := primary.Term(ctx, source.Slot.Pool)
+	if err != nil {
+		return nil, err
+	}
 	status, err := source.Slot.status(ctx)
 	if err != nil {
 		return nil, err
@@ -91,11 +98,12 @@ func Open(ctx context.Context, source Source, request side.LogRequest) (*Log, er
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{source: source, after: request.After, batches: make(chan *batch, queuedBatches), failsOver: status.failover, primaryStarted: status.started}
+	l := &Log{source: source, term: term, after: request.After, batches: make(chan *batch, queuedBatches), failsOver: status.failover, primaryStarted: status.started}
 	l.received.Store(uint64(resumeAt(request.After)))
 	ctx, l.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	l.alive = ctx
 	l.running.Go(func() {
+		defer context.AfterFunc(term, func() { l.stop(context.Cause(term)) })()
 		l.stop(l.read(ctx, newDecoder(source, request), l.attach(ctx, stream)))
 		l.failure = context.Cause(ctx)
 		close(l.batches)
@@ -280,6 +288,9 @@ func (l *Log) Next(ctx context.Context) (side.LogBatch, error) {
 			return side.LogBatch{}, err
 		}
 		if err := l.source.finish(ctx, b, l.after, &l.snapshot, &l.births); err != nil {
+			return side.LogBatch{}, err
+		}
+		if err := context.Cause(l.term); err != nil {
 			return side.LogBatch{}, err
 		}
 		return b.LogBatch, nil

@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/primary"
 	"github.com/tidemark/tidemark/internal/connector/postgres/silence"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -61,9 +63,21 @@ func (s Source) start(ctx context.Context, request side.LogRequest) (started *st
 	return started, err
 }
 
+// connectApart opens a connection to a pool's server that is not the pool's.
+func connectApart(ctx context.Context, pool *pgxpool.Pool, adjust func(*pgx.ConnConfig)) (*pgconn.PgConn, error) {
+	conn, err := primary.Connect(ctx, pool, adjust)
+	if err != nil {
+		return nil, err
+	}
+	return conn.PgConn(), nil
+}
+
 // connectSender opens a replication connection to a pool's server.
 func connectSender(ctx context.Context, pool *pgxpool.Pool) (*pgconn.PgConn, error) {
-	config := pool.Config().ConnConfig.Config.Copy()
+	return connectApart(ctx, pool, asSender)
+}
+
+func asSender(config *pgx.ConnConfig) {
 	config.BuildFrontend = pgproto3.NewFrontend
 	config.RuntimeParams["replication"] = "database"
 	delete(config.RuntimeParams, "tcp_user_timeout")
@@ -76,7 +90,6 @@ func connectSender(ctx context.Context, pool *pgxpool.Pool) (*pgconn.PgConn, err
 		}
 		return newPacedConn(conn)
 	}
-	return pgconn.ConnectConfig(ctx, config)
 }
 
 func (s Source) connect(ctx context.Context, request side.LogRequest, status slotStatus) (*stream, error) {

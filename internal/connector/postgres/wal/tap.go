@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jackc/pglogrepl"
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -91,7 +92,7 @@ func (s Source) openTap(ctx context.Context, server *standby.Server) (_ *tap, er
 // nudge has the primary log which transactions are running, until the context ends. A new slot on a standby needs up to three
 // such records, which otherwise come 15 s apart. Making a slot writes them, and needs no right that the migration's user lacks.
 func (s Slot) nudge(ctx context.Context) {
-	conn, err := pgconn.ConnectConfig(ctx, &s.Pool.Config().ConnConfig.Config)
+	conn, err := connectApart(ctx, s.Pool, func(*pgx.ConnConfig) {})
 	if err != nil {
 		return
 	}

@@ -20,6 +20,7 @@ const openTimeout = 15 * time.Second
 type Connections struct {
 	Records *records.Records
 	Rounds  Rounds
+	reigns  reigns
 
 	plain side.Opener
 	lock  chansync.Lock
@@ -30,12 +31,12 @@ type Connections struct {
 
 // NewConnections returns connections that must be closed.
 func NewConnections(r *records.Records, open side.Opener) *Connections {
-	return &Connections{Records: r, lock: chansync.NewLock(), plain: open}
+	return &Connections{Records: r, reigns: reigns{records: r}, lock: chansync.NewLock(), plain: open}
 }
 
 // Open is a side.Opener, whose sides can be prepared only while their migration is under way.
 func (c *Connections) Open(ctx context.Context, config side.Config) (side.Side, error) {
-	config.Confirm = c.confirmation(config.Migration)
+	config.Confirm, config.Reigns = c.confirmation(config.Migration), &c.reigns
 	s, err := c.plain(ctx, config)
 	if err == nil && config.Migration != "" {
 		s.Store = successor{Store: s.Store, config: config, connections: c}

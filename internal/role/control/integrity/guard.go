@@ -49,7 +49,7 @@ type Guard struct {
 // New returns a term's guard.
 func New(ctx context.Context, term *duty.Term, keeper *drift.Keeper, budget *governor.Governor) (*Guard, error) {
 	g := &Guard{term: term, drift: keeper, governor: budget, auditing: semaphore.NewWeighted(1)}
-	return g, g.marks.load(ctx, term.Term)
+	return g, g.marks.load(ctx, term)
 }
 
 // Start starts the guard's duties, but for Scrub, which lasts as long as one plan.

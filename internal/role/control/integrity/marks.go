@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/witness"
-	"github.com/tidemark/tidemark/internal/role/control/records"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -28,10 +28,13 @@ type marks struct {
 	saved  witness.Knowledge
 }
 
-func (m *marks) load(ctx context.Context, term *records.Term) (err error) {
+func (m *marks) load(ctx context.Context, term *duty.Term) (err error) {
 	m.saving = chansync.NewLock()
 	m.saved, err = term.LoadMarks(ctx)
 	m.Hear(m.saved)
+	if err == nil {
+		term.Reigns().Hear(m.Reigns())
+	}
 	return err
 }
 
@@ -56,6 +59,8 @@ func (g *Guard) saveMarks(ctx context.Context) error {
 		return err
 	}
 	defer m.saving.Release()
+	m.Hear(g.term.Reigns().Reigns())
+	g.term.Reigns().Hear(m.Reigns())
 	now := m.Known()
 	if reflect.DeepEqual(now, m.saved) {
 		return nil

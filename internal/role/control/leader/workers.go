@@ -34,7 +34,8 @@ func (l *Leader) Heartbeat(_ context.Context, report api.Report) (api.Orders, er
 	if report.Error != "" && l.term.Latest().Stage == plan.Running {
 		l.term.Notices.Fail(report.Worker, report.Error)
 	}
-	orders.Rate = l.governor.Hear(report)
+	l.term.Reigns().Hear(report.Reigns)
+	orders.Rate, orders.Reigns = l.governor.Hear(report), l.term.Reigns().Reigns()
 	return orders, nil
 }
 

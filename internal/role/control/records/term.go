@@ -98,9 +98,9 @@ func (t *Term) SaveProgress(ctx context.Context, stateRevision int64, progress a
 }
 
 // LoadMarks reads the saved marks.
-func (t *Term) LoadMarks(ctx context.Context) (witness.Knowledge, error) {
+func (r *Records) LoadMarks(ctx context.Context) (witness.Knowledge, error) {
 	marks := witness.Knowledge{}
-	item, err := t.store.Get(ctx, marksKey)
+	item, err := r.store.Get(ctx, marksKey)
 	err = errors.Join(err, decode(marksKey, item.Value, &marks))
 	return marks, err
 }

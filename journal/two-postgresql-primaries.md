@@ -1,0 +1,27 @@
+# Any server that was not in recovery passed for the primary
+
+**Found by** the tester of links and failovers (a model).
+
+**How it showed.** A standby was promoted while the old primary ran on, and the application moved. `cutover` and `verify --full` exited 0 from the old one, and MongoDB lacked every later commit.
+After a sound failover, the old primary had only to be started again for the gateway to read and write it.
+
+**Cause.** Each connection took the first host of the URL that was not in recovery, and kept it. Nothing compared the hosts, or remembered a promotion.
+
+**Ways that were weighed and dropped.**
+
+| Way | Why not |
+|---|---|
+| Always follow the highest timeline | A standby may be promoted as a copy while the application stays. The two cases look the same from here |
+| Refuse only while both answer | A restart of the new primary would hand the migration back to the old one |
+| Keep the timeline in `_tidemark` | The old primary's copy of that is as old as the rest of it |
+| A setting by which the operator names the real one | Only a superuser may store an unknown setting. The migration's user may always make a schema |
+
+**Fix.** Package `primary` asks every host who it is, and each new connection too. A later timeline puts the earlier primary in doubt for good. It is ruled out once Tidemark has followed the later one, which it does when that alone takes writes.
+Doubt ends the open connections and the log. Each process keeps what it has seen, and trades it with the leader, which saves it with the marks. A switch asks again before it is decided.
+
+**Cost.** One more query for each new connection. With several hosts, each process keeps a connection to each standby and asks it four times a second. A gateway, and each process with several hosts, connects to the primary every 5 s.
+While two primaries are unsettled, PostgreSQL is not served at all. A database that is restored to an earlier timeline needs one statement.
+
+**What is left.** The gateway may write to the old primary for about a quarter of a second after a promotion. One that is cut off together with the old primary, from the new one and from the control nodes, cannot learn of it. Only a synchronous standby stops those writes, as it does the application's own.
+
+**Tests.** `two_primaries_test.go` in the connector and in `test/realdb`.
