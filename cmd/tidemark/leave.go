@@ -14,8 +14,8 @@ func leaveCommand() *cobra.Command {
 	command := verb("leave NAME...", `Take tables out of the migration, or let what was made after the cutover stay where it is.
 
 The source serves a table that is taken out from then on, and a target that is
-not live loses its copy. A live target keeps its documents, but no later write
-to them comes back, so stop writing there first.
+not live loses its copy. A live target gives it back as in a rollback: all
+writes pause, and its collection is closed once the source has the last one.
 
 A new collection with no table blocks a rollback, and a new table whose rows the
 target lacks blocks finish. This lifts either. It deletes nothing, and the

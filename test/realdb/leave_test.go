@@ -1,17 +1,21 @@
 package realdb
 
 import (
-	"context"
-	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
+
+// giveBack takes tables out of a migration whose target is live.
+func (m *migration) giveBack(tables ...string) {
+	m.Helper()
+	m.cli.Run("rollback", "--dry-run")
+	m.settle()
+	m.cli.Must(append([]string{"leave"}, tables...)...)
+}
 
 func TestTablesLeaveARunningMigration(t *testing.T) {
 	m := migrate(t, setup{schema: acct + `
@@ -24,7 +28,7 @@ func TestTablesLeaveARunningMigration(t *testing.T) {
 	m.sql("INSERT INTO early VALUES (2)")
 
 	m.insert("versions", bson.M{"_id": 2})
-	m.cli.Must("leave", "versions")
+	m.giveBack("versions")
 	m.awaitOpenOnSource("INSERT INTO versions VALUES (3)")
 	m.wantRows("SELECT sum(id) FROM versions", "(6)")
 
@@ -43,7 +47,7 @@ func TestTablesLeaveARunningMigration(t *testing.T) {
 	m.cli.Must("abort")
 	m.insert("used", bson.M{"_id": 2})
 	m.wantDocuments(2, "used", bson.M{})
-	m.wantDocuments(2, "versions", bson.M{})
+	m.wantYielded("versions")
 }
 
 func TestTableThatLeavesAfterACutoverIsReadyForUse(t *testing.T) {
@@ -54,7 +58,7 @@ func TestTableThatLeavesAfterACutoverIsReadyForUse(t *testing.T) {
 	for collection, id := range map[string]int{"near": 1, "far": 50_000, "cached": 3, "stays": 7} {
 		m.insert(collection, bson.M{"_id": id})
 	}
-	m.cli.Must("leave", "near", "far", "cached")
+	m.giveBack("near", "far", "cached")
 	m.sql("INSERT INTO near DEFAULT VALUES; INSERT INTO far DEFAULT VALUES; INSERT INTO cached DEFAULT VALUES")
 	m.wantRows("SELECT (SELECT max(id) FROM near), (SELECT max(id) FROM far), (SELECT max(id) > 3 FROM cached)", "(2,50001,t)")
 
@@ -64,38 +68,20 @@ func TestTableThatLeavesAfterACutoverIsReadyForUse(t *testing.T) {
 }
 
 func TestFinishLeavesNothingOnTheCollectionOfATableThatHasLeft(t *testing.T) {
-	m := migrate(t, setup{schema: acct + "CREATE TABLE versions (id int PRIMARY KEY)"})
+	m := migrate(t, setup{schema: acct + "CREATE TABLE versions (id int PRIMARY KEY); CREATE TABLE dropped (id int PRIMARY KEY)"})
 	m.cutover()
-	m.cli.Must("leave", "versions")
+	m.giveBack("versions")
+	m.insert("dropped", bson.M{"_id": 1})
+	m.sql("DROP TABLE dropped")
+	m.awaitHalt("dropped")
+	m.cli.Must("leave", "dropped")
 	m.cli.Must("finish")
-	m.insert("versions", bson.M{"_id": "any", "field": 1})
+	m.wantYielded("versions")
+	m.insert("dropped", bson.M{"_id": "any", "field": 1})
 	images, err := m.app.ListCollectionNames(t.Context(), bson.M{"options.changeStreamPreAndPostImages.enabled": true})
 	if m.ok(err); len(images) > 0 {
 		t.Errorf("post-images are still on for %q", images)
 	}
-}
-
-func TestTableThatIsStillBeingWrittenDoesNotLeaveALiveTarget(t *testing.T) {
-	m := migrate(t, setup{schema: acct + "CREATE TABLE busy (id int PRIMARY KEY); CREATE TABLE idle (id int PRIMARY KEY)"})
-	m.cutover()
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	written := make(chan int, 1)
-	go func() {
-		n := 0
-		for ; retry.Sleep(ctx, 20*time.Millisecond) == nil; n++ {
-			if _, err := m.app.Collection("busy").InsertOne(t.Context(), bson.M{"_id": n}); err != nil {
-				break
-			}
-		}
-		written <- n
-	}()
-	m.cli.Refused(`table "busy" is still being written`, "leave", "busy", "idle")
-	m.cli.Must("leave", "idle")
-	stop()
-	want := fmt.Sprintf("(%d)", <-written)
-	m.cli.Must("leave", "busy")
-	m.wantRows("SELECT count(*) FROM busy", want)
 }
 
 func TestLeaveKeepsTheRowsThatOnlyTheCopyHas(t *testing.T) {

@@ -20,11 +20,14 @@ func (s *Side) releaseDeparted(ctx context.Context) error {
 		if s.tables[name] != nil { // the revision that left it out was not stored
 			continue
 		}
-		if empty, err := s.isEmpty(ctx, name); err != nil {
-			return err
-		} else if empty || seen.Step == side.Live {
-			departed = append(departed, name)
+		if seen.Step == side.Standby {
+			if empty, err := s.isEmpty(ctx, name); err != nil {
+				return err
+			} else if !empty {
+				continue
+			}
 		}
+		departed = append(departed, name)
 	}
 	if len(departed) == 0 {
 		return nil
@@ -48,11 +51,20 @@ func (s *Side) releaseDeparted(ctx context.Context) error {
 	return s.enrol(ctx, st, nil)
 }
 
-// tidyDeparted takes Tidemark's settings from the collections of the tables that have left since the last switch.
+// tidyDeparted takes Tidemark's settings from the collections of the tables that have left since the last switch, and from those that were yielded.
 func (s *Side) tidyDeparted(ctx context.Context, st *state) error {
 	departed := slices.DeleteFunc(slices.Clone(st.Departed), func(name string) bool { return s.tables[name] != nil })
-	if len(departed) == 0 {
+	if len(departed)+len(st.Released) == 0 {
 		return nil
+	}
+	catalog, err := s.catalog(ctx)
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Concat(departed, st.Released) {
+		for _, kept := range keptShelf.holding(catalog, name) {
+			departed = append(departed, kept.Name)
+		}
 	}
 	return errors.Join(s.setImagesOf(ctx, departed, false), s.removeValidators(ctx, departed))
 }

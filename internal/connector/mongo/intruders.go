@@ -51,7 +51,7 @@ func (s *Side) keepIntruders(ctx context.Context) error {
 		if err := s.moveTo(ctx, keptShelf, c); err != nil {
 			return err
 		}
-		return s.createPlaceholder(ctx, c.Name)
+		return s.createPlaceholder(ctx, c.Name, placeholderText)
 	})
 }
 
@@ -73,7 +73,7 @@ func (s *Side) keptWarnings(ctx context.Context) ([]side.Problem, error) {
 	for _, name := range slices.Sorted(maps.Keys(catalog)) {
 		if strings.HasPrefix(name, string(keptShelf)) {
 			warnings = append(warnings, side.Problem{
-				Text: fmt.Sprintf("collection %q was renamed to make room for a copy, and may hold documents that exist nowhere else", name),
+				Text: fmt.Sprintf("collection %q was renamed to make room for a copy or as its table left a migration, and may hold documents that exist nowhere else", name),
 				Fix:  fmt.Sprintf("take from it what you need, and run %s.getCollection(%q).drop()", s.shellDB(), name), Warning: true,
 			})
 		}

@@ -16,7 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// A placeholder is a view under an aborted copy's name. No view takes a write, and this one fails every read, whoever asks.
+// A placeholder is a view under the name of an aborted copy, or of a collection whose table has gone back. No view takes a write, and this one fails every read, whoever asks.
 //
 // A view has no UUID, so a drop that came late would hit the next migration's collection. Each placeholder is therefore
 // the view of a random name, which has no collection. Whoever is to send its drop first puts that name in the state, and nobody else sends one.
@@ -30,8 +30,8 @@ func (e catalogEntry) placeholder() bool {
 	return strings.HasPrefix(e.Options.ViewOn, placeholderSource)
 }
 
-func (s *Side) createPlaceholder(ctx context.Context, name string) error {
-	refusing := bson.A{doc("$match", doc("$expr", doc("$toInt", placeholderText)))}
+func (s *Side) createPlaceholder(ctx context.Context, name, text string) error {
+	refusing := bson.A{doc("$match", doc("$expr", doc("$toInt", text)))}
 	_, err := durably(ctx, s.db, doc("create", name, "viewOn", placeholderSource+rand.Text(), "pipeline", refusing))
 	return err
 }

@@ -127,7 +127,7 @@ func (s *Side) shelve(ctx context.Context, st *state) error {
 			} else if catalog[name].Name != "" || !wasShelved(catalog, name) {
 				return nil
 			}
-			return s.createPlaceholder(ctx, name)
+			return s.createPlaceholder(ctx, name, placeholderText)
 		})
 	})
 }

@@ -117,6 +117,8 @@ type Switch struct {
 	// Generation is the one that was found ready. Any other aborts the attempt.
 	Generation uint64   `json:"generation"`
 	Decision   Decision `json:"decision,omitempty"`
+	// Yielded has the collections whose tables the attempt has given back to the source. The target closes them before it opens again.
+	Yielded []string `json:"yielded,omitempty"`
 	// Began is by the clock of the node that began it. It serves only to report the pause.
 	Began time.Time `json:"began,omitzero"`
 }

@@ -26,6 +26,7 @@ type Capabilities struct {
 	Indexer   Indexer
 	Editor    Editor
 	Lister    Lister
+	Yielder   Yielder
 	SetAsider SetAsider
 	Holder    Holder
 
@@ -88,6 +89,7 @@ func Of(store Store) Side {
 	c.Indexer, _ = store.(Indexer)
 	c.Editor, _ = store.(Editor)
 	c.Lister, _ = store.(Lister)
+	c.Yielder, _ = store.(Yielder)
 	c.SetAsider, _ = store.(SetAsider)
 	c.Scrubber, _ = store.(Scrubber)
 	c.KeyScrubber, _ = store.(KeyScrubber)

@@ -17,6 +17,15 @@ type Releaser interface {
 	Release(ctx context.Context, confirm func(context.Context) error) error
 }
 
+// Yielder is a target that can give single tables back to the source while it stays live.
+type Yielder interface {
+	// CanYield fails if Yield would be refused, or kept waiting. It is called in the pause, before the decision.
+	CanYield(ctx context.Context, collections []string) error
+	// Yield closes some collections to everybody, for good, and keeps their documents. It is called once
+	// the attempt under which the side is Closed has been decided, and does nothing if the fence has moved on.
+	Yield(ctx context.Context, attempt uint64, collections []string) error
+}
+
 // Evicter is a side whose database lets an open transaction outlive its client.
 // The leader calls the live side four times a second.
 type Evicter interface {

@@ -42,6 +42,11 @@ func OpenLive(ctx context.Context, live side.Side, state *plan.State) error {
 		if state.Switch.Decision == plan.Commit {
 			return openSealed(ctx, live, shard, state.Attempt)
 		}
+		if yielded := state.Switch.Yielded; len(yielded) > 0 {
+			if err := live.As.Yielder.Yield(ctx, state.Attempt, yielded); err != nil {
+				return err
+			}
+		}
 		_, err := live.MoveFence(ctx, shard, side.Fence{Attempt: state.Attempt, Step: side.Live})
 		return err
 	})

@@ -46,7 +46,7 @@ var endpoints = []endpoint{
 	byLeader(api.Adjust, transport.Operator, whole, (*leader.Leader).Adjust),
 	byLeader(api.Recopy, transport.Operator, whole, (*leader.Leader).Recopy),
 	byLeader(api.Waive, transport.Operator, follower, (*schema.Follower).Waive),
-	byLeader(api.Leave, transport.Operator, follower, (*schema.Follower).Leave),
+	byLeader(api.Leave, transport.Operator, switcher, (*switches.Switcher).Leave),
 	byLeader(api.Finish, transport.Operator, whole, (*leader.Leader).Finish),
 	byLeader(api.Abort, transport.Operator, whole, (*leader.Leader).Abort),
 	byLeader(api.ChangePasswords, transport.Operator, whole, (*leader.Leader).ChangePasswords),

@@ -73,6 +73,11 @@ func (e Revised) apply(c *Change) error {
 	if c.Generation != e.Generation || c.Switch != nil {
 		return ErrOvertaken
 	}
+	e.revise(c)
+	return nil
+}
+
+func (e Revised) revise(c *Change) {
 	c.Generation++
 	if e.Plan != nil {
 		c.Plan, c.PlanRevision, c.FieldMoves = e.Plan, e.Plan.Revision, e.Moves
@@ -137,7 +142,6 @@ func (e Revised) apply(c *Change) error {
 		notes = append(notes, "bringing everything over again")
 	}
 	c.Note = strings.Join(notes, "; ")
-	return nil
 }
 
 // limitSpare has the job that follows a reset keep no more of some tables than the operator has asked for since.

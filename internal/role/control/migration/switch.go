@@ -62,6 +62,9 @@ type SwitchFenced struct {
 	// Stale has, by table, the columns in which documents lack what the new side has computed for their rows.
 	Stale map[string]plan.Columns
 	By    string
+	// Leaving, if set, takes out the only tables that go back, whose collections are Yielded. The target stays live for the rest.
+	Leaving *Revised
+	Yielded []string
 }
 
 func (e SwitchFenced) apply(c *Change) error {
@@ -72,6 +75,11 @@ func (e SwitchFenced) apply(c *Change) error {
 		return errors.New("another control node gave the attempt up")
 	case c.Generation != c.Switch.Generation || c.Halt != nil || len(c.Jobs) > 0:
 		return errors.New("the migration changed during the attempt")
+	}
+	if c.IfProven, c.By = true, e.By; e.Leaving != nil {
+		c.Switch.Decision, c.Switch.Yielded = plan.Abort, e.Yielded
+		e.Leaving.revise(c)
+		return nil
 	}
 	c.noteMovesDone(0) // those that needed no job, or were made on a live target
 	c.Generation++
@@ -84,8 +92,7 @@ func (e SwitchFenced) apply(c *Change) error {
 	if len(e.Stale) > 0 {
 		c.addJob(plan.Job{Kind: plan.Sweep, Tables: slices.Sorted(maps.Keys(e.Stale)), Repair: true, Only: e.Stale, Generation: c.Generation})
 	}
-	c.IfProven = true
-	c.By, c.Note = e.By, fmt.Sprintf("switched to the %s (attempt %d)", c.Live, e.Attempt.Number)
+	c.Note = fmt.Sprintf("switched to the %s (attempt %d)", c.Live, e.Attempt.Number)
 	return nil
 }
 

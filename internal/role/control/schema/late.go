@@ -172,7 +172,7 @@ func (f *Follower) leaveLate(ctx context.Context, now schedule.Situation, names 
 		l, failure = f.followLate(ctx)
 	}
 	for _, name := range names {
-		if now.State.Live == side.Target && l.tables[name]+l.collections[name] == "" && !slices.Contains(now.State.Left, name) {
+		if now.State.Live == side.Target && l.tables[name]+l.collections[name] == "" && !hasLeft(now, name) {
 			return errors.Join(fmt.Errorf("%q is no table or collection that would be left behind", name), failure)
 		}
 	}

@@ -7,61 +7,96 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/base/human"
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/precheck"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
-	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 // This file takes tables out of a running migration. The source serves such a table from then on. A standby
-// target loses its copy, and a live one keeps its collection, which becomes the application's own.
-
-// quietTime is how long a table must go unwritten on a live target before it leaves. No fence keeps its writers out from then on.
-const quietTime = 2 * time.Second
+// target loses its copy. A live one gives the table back in the pause of a rollback, which is package switches' to make,
+// unless the table is gone from the source: its collection then becomes the application's own.
 
 // leaveCommand is safe to paste, although the application chose the name.
 func leaveCommand(name string) string { return human.Command("leave", name) }
 
-// Leave implements api.Leave.
-func (f *Follower) Leave(ctx context.Context, request api.LeaveRequest) (api.Nothing, error) {
+// Leave does all of api.Leave that needs no pause, and returns the tables that a live target has yet to give back.
+func (f *Follower) Leave(ctx context.Context, names []string) (served []string, _ error) {
 	now, err := f.term.Running(ctx)
 	if err != nil {
-		return api.Nothing{}, err
+		return nil, err
 	}
 	var planned, others []string
-	for _, name := range request.Names {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		if now.Sides.Table(name) != nil {
 			planned = append(planned, name)
-		} else {
+		} else if now.State.Live == side.Target || !hasLeft(now, name) {
 			others = append(others, name)
 		}
 	}
 	if len(others) > 0 {
 		err = f.leaveLate(ctx, now, others)
 	}
+	if err == nil && len(planned) > 0 && now.State.Live == side.Target {
+		served, err = f.stillOnSource(ctx, planned)
+		planned = slices.DeleteFunc(planned, func(name string) bool { return slices.Contains(served, name) })
+	}
 	for first, again := true, len(planned) > 0 && err == nil; again; first = false {
-		again, err = f.takeOut(ctx, planned, first)
+		again, err = f.takeOut(ctx, planned, now.State.Live, first)
 	}
-	if err != nil || len(planned) == 0 {
-		return api.Nothing{}, err
+	return served, err
+}
+
+// hasLeft reports whether an earlier leave has dealt with a name.
+func hasLeft(now schedule.Situation, name string) bool {
+	return slices.Contains(now.State.Left, name) || slices.Contains(now.Sides.File.ExcludeTables, name)
+}
+
+// stillOnSource returns those of some tables that the source has, unless they cannot leave together.
+func (f *Follower) stillOnSource(ctx context.Context, names []string) ([]string, error) {
+	now, err := f.term.Running(ctx)
+	if err == nil {
+		err = f.refuseLeaving(ctx, now, names)
 	}
-	if err := f.release(ctx, now); err != nil && !errors.Is(err, migration.ErrOvertaken) {
-		return api.Nothing{}, fmt.Errorf("the tables have left, but the source has yet to lift their fence, which the leader keeps trying: %w", err)
+	if err != nil {
+		return nil, err
 	}
-	return api.Nothing{}, nil
+	s, err := readCatalog(ctx, now)
+	return slices.DeleteFunc(slices.Clone(names), s.lacks), err
+}
+
+// GiveBack readies both sides for the revision in which a live target gives some tables back. It is for pause to store it.
+func (f *Follower) GiveBack(ctx context.Context, now schedule.Situation, names []string, pause func(_ migration.Revised, collections []string) error) error {
+	now, r := without(now, names, takenOut)
+	return f.reviseBy(ctx, now, decided(r), func(revised migration.Revised) error { return pause(revised, collectionsOf(leavers(now, r))) })
+}
+
+const takenOut = "which the operator has taken out"
+
+// without returns the revision that takes some tables out, and the situation in which to make it, so that they do not join again.
+func without(now schedule.Situation, names []string, why string) (schedule.Situation, migration.Revision) {
+	r := migration.NewRevision()
+	for _, name := range names {
+		r.Define[name], r.Followed[name] = nil, why
+	}
+	return withFile(now, func(file *spec.File) { file.ExcludeTables = slices.Concat(file.ExcludeTables, names) }), r
+}
+
+func decided(r migration.Revision) func(schedule.Situation, catalog) (migration.Revision, error) {
+	return func(schedule.Situation, catalog) (migration.Revision, error) { return r, nil }
 }
 
 // takeOut makes the next revision that some tables need to leave the plan, and reports whether there is another to make.
-func (f *Follower) takeOut(ctx context.Context, names []string, first bool) (again bool, err error) {
+func (f *Follower) takeOut(ctx context.Context, names []string, live side.Role, first bool) (again bool, err error) {
 	now, err := f.term.Running(ctx)
+	if err == nil && now.State.Live != live {
+		err = migration.ErrOvertaken
+	}
 	if err == nil {
 		err = f.refuseLeaving(ctx, now, names)
 	}
@@ -71,17 +106,13 @@ func (f *Follower) takeOut(ctx context.Context, names []string, first bool) (aga
 	if err != nil {
 		return false, err
 	}
-	r := migration.NewRevision()
-	for _, name := range names {
-		r.Define[name], r.Followed[name] = nil, "which the operator has taken out"
-	}
+	now, r := without(now, names, takenOut)
 	if halting := haltLeavers(now, func(string) string { return "it is being taken out of the migration" }, r); len(halting.Halt) > 0 {
 		r, again = halting, true
 	} else if now.State.Live == side.Target {
 		r.Left = collectionsOf(leavers(now, r))
 	}
-	now = withFile(now, func(file *spec.File) { file.ExcludeTables = slices.Concat(file.ExcludeTables, names) })
-	err = f.revise(ctx, now, func(schedule.Situation, catalog) (migration.Revision, error) { return r, nil })
+	err = f.revise(ctx, now, decided(r))
 	if errors.Is(err, migration.ErrOvertaken) {
 		return true, nil
 	}
@@ -108,7 +139,7 @@ func collectionsOf(tables []*record.Table) (names []string) {
 	return names
 }
 
-// refuseLeaving fails unless the source can serve some tables with every write that they have had.
+// refuseLeaving fails unless the migration can go on without some tables.
 func (f *Follower) refuseLeaving(ctx context.Context, now schedule.Situation, names []string) error {
 	staying := slices.DeleteFunc(slices.Clone(now.Sides.Tables), func(t *record.Table) bool { return spec.File{ExcludeTables: names}.Excludes(t.Name) })
 	switch {
@@ -118,57 +149,12 @@ func (f *Follower) refuseLeaving(ctx context.Context, now schedule.Situation, na
 		return errors.New(now.State.Halt.String())
 	case len(staying) == 0:
 		return errors.New("no table would be left; end the migration with `tidemark abort`")
-	case len(staying)+len(slices.Compact(slices.Sorted(slices.Values(names)))) != len(now.Sides.Tables):
+	case len(staying)+len(names) != len(now.Sides.Tables):
 		return errors.New("a name with a * in it cannot be told from a pattern for other tables; rename the table")
-	case now.Sides.Source.As.Releaser == nil || now.State.Live == side.Target && now.Sides.Target.As.Lister == nil:
+	case now.Sides.Source.As.Releaser == nil || now.State.Live == side.Target && now.Sides.Target.As.Yielder == nil:
 		return errors.New("a built-in store cannot lift its fence from one table; abort, and start again with exclude_tables")
 	}
-	if err := f.refuseCrossings(ctx, now, staying); err != nil || now.State.Live == side.Source {
-		return err
-	}
-	s, err := readCatalog(ctx, now)
-	if err != nil {
-		return err
-	}
-	served := slices.DeleteFunc(slices.Clone(names), s.lacks)
-	if len(served) == 0 {
-		return nil
-	} else if stops := f.term.Stops(now.State); len(stops) > 0 {
-		return &api.Refusal{Message: fmt.Sprintf("the source may lack writes to table %q, and would serve it again", served[0]), Reasons: stops}
-	}
-	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
-	defer cancel()
-	since, err := duty.Heads(ctx, now.Sides.Target)
-	if err == nil {
-		err = retry.Sleep(ctx, quietTime)
-	}
-	if err == nil {
-		now, err = f.drift.BringProofUpToDate(ctx)
-	}
-	if err != nil {
-		return fmt.Errorf("see that the source has every write to table %q: %w", served[0], err)
-	} else if f.drift.Count() > 0 {
-		return fmt.Errorf("the source may lack writes to table %q, since there is drift; list it with `tidemark verify`", served[0])
-	}
-	return refuseWritten(ctx, now.Sides.Target, served, since)
-}
-
-// refuseWritten fails if the target has taken a write to one of some tables since a position.
-func refuseWritten(ctx context.Context, target side.Side, names []string, since side.Positions) error {
-	heads, err := duty.Heads(ctx, target)
-	for stream := 0; stream < len(heads) && err == nil; stream++ {
-		stretch := duty.Stretch{LogRequest: side.LogRequest{Stream: stream, After: since[stream]}, Through: heads[stream]}
-		err = stretch.Read(ctx, target, func(log side.Log) (side.LogBatch, error) {
-			batch, err := log.Next(ctx)
-			for _, c := range batch.Changes {
-				if slices.Contains(names, c.Table.Name) {
-					return batch, fmt.Errorf("table %q is still being written on the target, and no later write there would come back; stop its writers first", c.Table.Name)
-				}
-			}
-			return batch, err
-		})
-	}
-	return err
+	return f.refuseCrossings(ctx, now, staying)
 }
 
 // refuseCrossings fails if a foreign key would lead from the tables that stay to one that leaves, or back.

@@ -2,6 +2,8 @@ package schema
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/role/control/migration"
@@ -9,6 +11,14 @@ import (
 )
 
 const releaseInterval = time.Second
+
+// ReleaseLeavers does at once what the duty would for the tables that have just left.
+func (f *Follower) ReleaseLeavers(ctx context.Context) error {
+	if err := f.release(ctx, schedule.Situation{}); err != nil && !errors.Is(err, migration.ErrOvertaken) {
+		return fmt.Errorf("the tables have left, but the source has yet to lift their fence, which the leader keeps trying: %w", err)
+	}
+	return nil
+}
 
 // release takes out of the source's fence the tables that have left the plan, or were fenced and then failed to join it.
 func (f *Follower) release(ctx context.Context, _ schedule.Situation) error {

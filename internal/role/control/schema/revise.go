@@ -25,6 +25,11 @@ const readTries = 5
 // revise reads the schema, asks decide what to do, and does it, all under the
 // generation of the given situation.
 func (f *Follower) revise(ctx context.Context, now schedule.Situation, decide func(schedule.Situation, catalog) (migration.Revision, error)) error {
+	return f.reviseBy(ctx, now, decide, func(revised migration.Revised) error { return f.term.Decide(ctx, now, revised) })
+}
+
+// reviseBy is revise for a caller that stores the revision itself, once both sides are ready for it.
+func (f *Follower) reviseBy(ctx context.Context, now schedule.Situation, decide func(schedule.Situation, catalog) (migration.Revision, error), store func(migration.Revised) error) error {
 	if err := f.revising.Acquire(ctx); err != nil {
 		return err
 	}
@@ -87,7 +92,7 @@ func (f *Follower) revise(ctx context.Context, now schedule.Situation, decide fu
 			return err
 		}
 	}
-	return f.term.Decide(ctx, now, migration.Revised{Revision: r, Generation: now.State.Generation, Plan: revised, Heads: heads, Bookmark: bookmark, SchemaMark: schemaMark, Moves: fieldMoves(now, r)})
+	return store(migration.Revised{Revision: r, Generation: now.State.Generation, Plan: revised, Heads: heads, Bookmark: bookmark, SchemaMark: schemaMark, Moves: fieldMoves(now, r)})
 }
 
 // reshape prepares both sides for the new definitions, and returns the plan

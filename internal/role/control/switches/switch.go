@@ -101,25 +101,52 @@ func (s *Switcher) Switch(ctx context.Context, request api.SwitchRequest) (api.S
 	if err != nil || request.DryRun {
 		return report, err
 	}
+	if err = s.run(ctx, now, order{tables: tables, request: id, by: request.By}, &report); err == nil && request.To == side.Source {
+		// Tables that could not join while the target was live do so now, before anybody is told that all is ready.
+		s.term.Note(ctx, "check the schema", s.schema.CatchUp(ctx))
+	} else if err == nil {
+		keepFence(ctx, now.Sides.Target)
+	}
+	return report, err
+}
+
+// order is what an attempt is to do, and for whom.
+type order struct {
+	tables      *schema.Guard
+	request, by string
+	// leaving and yielded are those of migration.SwitchFenced.
+	leaving *migration.Revised
+	yielded []string
+}
+
+// inspect has the checks that are made in the pause.
+func (o order) inspect(ctx context.Context, now schedule.Situation) error {
+	if err := o.tables.Check(ctx, now); err != nil || o.leaving == nil {
+		return err
+	}
+	return now.Sides.Target.As.Yielder.CanYield(ctx, o.yielded)
+}
+
+// granted reports whether an attempt was decided as ordered.
+func (o order) granted(attempt migration.Attempt, state *plan.State) bool {
+	return attempt.Committed(state) || o.leaving != nil && o.leaving.Plan.Matches(state)
+}
+
+// run makes an attempt that has been cleared.
+func (s *Switcher) run(ctx context.Context, now schedule.Situation, o order, report *api.SwitchReport) (err error) {
 	var lookout side.Lookout
 	if live := now.Direction.Live.As.Porous; live != nil {
-		if lookout, err = postLookout(ctx, live, request.To); err != nil {
-			return report, err
+		if lookout, err = postLookout(ctx, live, now.State.Live.Other()); err != nil {
+			return err
 		}
 		defer lookout.Close()
 	}
 	done := make(chan error)
 	select {
-	case s.attempts <- func(ctx context.Context) { done <- s.attempt(ctx, now, tables, lookout, id, request.By, &report) }:
-		if err = <-done; err == nil && request.To == side.Source {
-			// Tables that could not join while the target was live do so now, before anybody is told that all is ready.
-			s.term.Note(ctx, "check the schema", s.schema.CatchUp(ctx))
-		} else if err == nil {
-			keepFence(ctx, now.Sides.Target)
-		}
-		return report, err
+	case s.attempts <- func(ctx context.Context) { done <- s.attempt(ctx, now, o, lookout, report) }:
+		return <-done
 	case <-ctx.Done():
-		return report, ctx.Err()
+		return ctx.Err()
 	}
 }
 
@@ -142,23 +169,23 @@ func (s *Switcher) SeeThrough(ctx context.Context) error {
 }
 
 // attempt records an attempt, fences, decides and carries out.
-func (s *Switcher) attempt(ctx context.Context, now schedule.Situation, tables *schema.Guard, lookout side.Lookout, request, by string, report *api.SwitchReport) error {
+func (s *Switcher) attempt(ctx context.Context, now schedule.Situation, o order, lookout side.Lookout, report *api.SwitchReport) error {
 	attempt := migration.Attempt{Migration: now.State.Migration, Number: now.State.Attempt + 1}
 	report.Attempt = attempt.Number
 	fenceCtx, cancel := context.WithTimeout(ctx, fenceTime)
 	defer cancel()
-	err := s.term.Decide(fenceCtx, now, migration.SwitchBegun{Number: attempt.Number, Generation: now.State.Generation, Request: request, At: time.Now()})
+	err := s.term.Decide(fenceCtx, now, migration.SwitchBegun{Number: attempt.Number, Generation: now.State.Generation, Request: o.request, At: time.Now()})
 	if errors.Is(err, migration.ErrOvertaken) {
 		return err
 	}
 	started := time.Now()
 	steps := &stopwatch{last: started}
 	defer func() { slog.Info("an attempt to switch has ended", steps.laps...) }()
-	fenced := migration.SwitchFenced{Attempt: attempt, By: by}
+	fenced := migration.SwitchFenced{Attempt: attempt, By: o.by, Leaving: o.leaving, Yielded: o.yielded}
 	if err == nil {
 		fenced.Frozen, fenced.Noted, err = switchover.Attempt{
 			Direction: now.Direction, Number: attempt.Number, Generation: now.State.Generation,
-			Inspect: func(ctx context.Context) error { return tables.Check(ctx, now) }, Lookout: lookout, Passed: steps.lap,
+			Inspect: func(ctx context.Context) error { return o.inspect(ctx, now) }, Lookout: lookout, Passed: steps.lap,
 		}.Fence(fenceCtx)
 	}
 	if err == nil {
@@ -176,14 +203,14 @@ func (s *Switcher) attempt(ctx context.Context, now schedule.Situation, tables *
 	steps.lap("decide")
 	var opened time.Time
 	failure := s.finisher.CarryOut(ctx, func() { steps.lap("open"); opened = time.Now() })
-	if err != nil && !attempt.Committed(s.term.Latest().State) {
+	if err != nil && !o.granted(attempt, s.term.Latest().State) {
 		return &api.Refusal{Message: fmt.Sprintf("the switch was given up, and the %s stays live", now.State.Live), Reasons: []string{err.Error()}}
 	}
 	if opened.IsZero() && failure != nil {
 		return fmt.Errorf("the switch is decided, and the cluster keeps trying to open the %s: %w", report.Live, failure)
 	}
 	pause := cmp.Or(opened, time.Now()).Sub(started)
-	if earlier := now.State.Pause; request != "" && earlier.Request == request {
+	if earlier := now.State.Pause; o.request != "" && earlier.Request == o.request {
 		// The request's first attempt lost its leader, and held writes until it was given up.
 		pause += earlier.Length
 	}

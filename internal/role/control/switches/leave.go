@@ -1,0 +1,48 @@
+package switches
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schema"
+)
+
+// Leave implements api.Leave.
+func (s *Switcher) Leave(ctx context.Context, request api.LeaveRequest) (api.Nothing, error) {
+	served, err := s.schema.Leave(ctx, request.Names)
+	if err == nil && len(served) > 0 {
+		err = s.giveBack(ctx, served)
+		if refused, ok := errors.AsType[*api.Refusal](err); ok {
+			refused.Message = fmt.Sprintf("table %q stays in the migration, since it leaves a live target only when a rollback could be made", served[0])
+		}
+	}
+	if err == nil {
+		err = s.schema.ReleaseLeavers(ctx)
+	}
+	return api.Nothing{}, err
+}
+
+// giveBack rolls back some tables alone. The attempt is a whole rollback's up to its
+// decision, which takes them out of the plan and opens the target again for the rest.
+func (s *Switcher) giveBack(ctx context.Context, names []string) error {
+	if err := s.switching.Acquire(ctx); err != nil {
+		return err
+	}
+	defer s.switching.Release()
+	defer s.term.Board.Hush()()
+
+	_ = s.schema.CatchUp(ctx) // If this fails, awaitClearance still finds the change.
+	o := order{tables: new(schema.Guard), by: api.Operator(ctx)}
+	now, err := s.awaitClearance(ctx, api.SwitchRequest{To: side.Source}, o.tables)
+	if err != nil {
+		return err
+	}
+	return s.schema.GiveBack(ctx, now, names, func(revised migration.Revised, collections []string) error {
+		o.leaving, o.yielded = &revised, collections
+		return s.run(ctx, now, o, &api.SwitchReport{Live: side.Target})
+	})
+}
