@@ -3,7 +3,7 @@
 SELECT k.conname::text, k.contype = 'x', i.indnullsnotdistinct,
        (SELECT jsonb_agg(jsonb_build_object(
                    'Column', coalesce(a.attname, ''), 'SQL', pg_get_indexdef(i.indexrelid, place::int, false),
-                   'Collation', coalesce(' COLLATE ' || nullif(part.coll, 0)::regcollation, ''),
+                   'Collation', coalesce(' COLLATE ' || nullif(part.coll, 0)::regcollation::text, ''),
                    'Operator', format('OPERATOR(%s.%s)', o.oprnamespace::regnamespace, o.oprname)) ORDER BY place)
         FROM unnest((i.indkey::int2[])[0:i.indnkeyatts - 1], i.indcollation::oid[], i.indclass::oid[]) WITH ORDINALITY AS part (number, coll, class, place)
         JOIN pg_opclass c ON c.oid = part.class

@@ -6,7 +6,7 @@ WITH RECURSIVE tree (root, member) AS (
 ), in_other_index AS (
     SELECT root, a.attname
     FROM tree JOIN pg_index i ON i.indrelid = member JOIN pg_class c ON c.oid = i.indexrelid JOIN pg_am am ON am.oid = c.relam
-    JOIN pg_attribute a ON a.attrelid = member AND (a.attnum = ANY (i.indkey) OR concat(i.indexprs, i.indpred) LIKE '%:varattno ' || a.attnum || ' %')
+    JOIN pg_attribute a ON a.attrelid = member AND (a.attnum = ANY (i.indkey) OR concat(i.indexprs, i.indpred) LIKE concat('%:varattno ', a.attnum, ' %'))
     WHERE i.indisready AND (member = root OR NOT c.relispartition) AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = i.indexrelid AND attlen < 0)
       AND (am.amname = 'btree' AND (member <> root OR i.indexprs IS NOT NULL OR i.indpred IS NOT NULL OR i.indisexclusion OR i.indnatts > i.indnkeyatts)
            OR am.amname = 'gin' AND i.indclass::oid[] <@ ARRAY(SELECT oid FROM pg_opclass WHERE opcname = 'array_ops'))

@@ -5,7 +5,7 @@ RETURN x'746964656d6b0000'::bigint + CASE activity WHEN 'replay' THEN 1 WHEN 'wr
 
 CREATE OR REPLACE FUNCTION _tidemark.refuse(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    RAISE 'refused by the fence' USING ERRCODE = 'TM002', DETAIL = m.attempt || ' ' || m.step;
+    RAISE 'refused by the fence' USING ERRCODE = 'TM002', DETAIL = concat_ws(' ', m.attempt, m.step);
 END $$;
 
 -- Returns the migration's row, unless this side is not in that migration.

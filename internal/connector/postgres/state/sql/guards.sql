@@ -123,7 +123,7 @@ END $$;
 
 -- One that was restored from a dump has the table's old number, and guards nothing.
 CREATE OR REPLACE VIEW _tidemark.read_guarded AS
-SELECT stxrelid AS member FROM pg_statistic_ext WHERE stxnamespace = '_tidemark'::regnamespace AND stxname = 'fence_' || stxrelid;
+SELECT stxrelid AS member FROM pg_statistic_ext WHERE stxnamespace = '_tidemark'::regnamespace AND stxname = concat('fence_', stxrelid);
 
 CREATE OR REPLACE VIEW _tidemark.unguarded AS
 SELECT root, member FROM _tidemark.members JOIN pg_class c ON c.oid = member

@@ -31,7 +31,7 @@ CREATE TABLE IF NOT EXISTS _tidemark.misses (
 ALTER TABLE _tidemark.misses ADD IF NOT EXISTS index_files oid[];
 ALTER TABLE _tidemark.misses REPLICA IDENTITY FULL;
 
--- Changes when a default, an identity, an owned sequence, a trigger or a foreign key of the tables does, or a function that fills a column, or a column is added or renamed. A foreign key has triggers at both its ends.
+-- Changes when a default, an identity, an owned sequence, a trigger or a foreign key of the tables does, or a function that fills a column, or a column is added, renamed or retyped. A foreign key has triggers at both its ends.
 CREATE OR REPLACE FUNCTION _tidemark.rules_version(roots oid[]) RETURNS bigint LANGUAGE plpgsql
 SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
@@ -41,8 +41,8 @@ BEGIN
                                  FROM pg_attrdef d JOIN pg_depend ON (classid, objid, refclassid) = ('pg_attrdef'::regclass, d.oid, 'pg_proc'::regclass)
                                  WHERE adrelid = member AND member = root)), 0)
                  + coalesce(sum((SELECT sum(oid::int8) FROM pg_attrdef WHERE adrelid = member AND member = root)), 0)
-                 + coalesce(sum((SELECT sum(hashtext(concat_ws(' ', attnum, attidentity, attname))) FROM pg_attribute WHERE attrelid = member AND attnum > 0 AND member = root)), 0)
-                 + coalesce(sum((SELECT sum(hashtext(refobjsubid || ' ' || objid)) FROM pg_depend
+                 + coalesce(sum((SELECT sum(hashtext(concat_ws(' ', attnum, attidentity, attname, atttypid, atttypmod))) FROM pg_attribute WHERE attrelid = member AND attnum > 0 AND member = root)), 0)
+                 + coalesce(sum((SELECT sum(hashtext(concat_ws(' ', refobjsubid, objid))) FROM pg_depend
                                  WHERE (refclassid, refobjid, classid) = ('pg_class'::regclass, member, 'pg_class'::regclass) AND refobjsubid > 0 AND member = root
                                    AND (SELECT true FROM pg_sequence WHERE seqrelid = objid))), 0)
             FROM _tidemark.members_of(roots));

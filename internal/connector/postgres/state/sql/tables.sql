@@ -100,9 +100,9 @@ SELECT root, member FROM _tidemark.members_of(ARRAY(SELECT root::oid FROM _tidem
 -- The present values of what _tidemark.tables remembers. A catalog row's xmin changes with every ALTER of it.
 CREATE OR REPLACE VIEW _tidemark.present AS
 SELECT c.oid AS root, c.relfilenode AS filenode,
-       (SELECT p.xmin || ' ' || r.oid FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
+       (SELECT concat(p.xmin, ' ', r.oid) FROM pg_publication p JOIN pg_publication_rel r ON r.prpubid = p.oid
         WHERE p.pubname = 'tidemark' AND r.prrelid = c.oid) AS publication,
-       (SELECT string_agg(xmin || '.' || cmin, ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) AS columns,
+       (SELECT string_agg(concat(xmin, '.', cmin), ' ' ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) AS columns,
        format('%s.%I', c.relnamespace::regnamespace, c.relname) AS name
 FROM pg_class c;
 
@@ -121,12 +121,12 @@ SELECT _tidemark.date_losses();
 -- What has changed a table's content, since it joined, without a row in the log.
 CREATE OR REPLACE VIEW _tidemark.unlogged_changes (root, change) AS
 -- TRUNCATE and VACUUM FULL change the file alone, and ADD COLUMN the columns alone. ALTER TYPE ... USING changes both.
-SELECT root::oid, 'rewritten ' || now.filenode
+SELECT root::oid, 'rewritten ' || now.filenode::text
 FROM _tidemark.tables was JOIN _tidemark.present now USING (root)
 WHERE CASE WHEN was.filenode <> now.filenode THEN was.columns <> now.columns END
 UNION ALL
 -- Mending a gap counts it, so the number stays the same.
-SELECT root::oid, 'gaps ' || count
+SELECT root::oid, 'gaps ' || count::text
 FROM _tidemark.tables was JOIN _tidemark.present now USING (root),
      LATERAL (SELECT gaps + (was.publication IS DISTINCT FROM now.publication)::int) AS gap (count)
 WHERE count > 0
