@@ -73,6 +73,9 @@ type transaction struct {
 	// relations has each op's table, and actAs takes the application's role.
 	relations []*catalog.Relation
 	actAs     []query
+	// stripes are those of a writer's keys. onlookers, if the present try has one snapshot throughout, can see past that.
+	stripes   []int64
+	onlookers *pgxpool.Pool
 	// unlocked has an op for each key that the present try found no row to lock for. overtaken is its error if a rival gives one a row.
 	unlocked  map[side.RowID]int
 	overtaken error
@@ -107,7 +110,7 @@ func (t *transaction) triesAgain(err error) bool {
 		t.wasForbidden = true
 		return true
 	}
-	return errors.Is(err, errOvertaken) || errors.Is(err, errReplaced) || state.Code(err) == state.LockNotAvailable // see gatewaySettings
+	return errors.Is(err, errOvertaken) || errors.Is(err, errReplaced) || lostRace(err) || state.Code(err) == state.LockNotAvailable // see gatewaySettings
 }
 
 func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
@@ -134,6 +137,10 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 		return side.Outcome{Err: s.refusal(err)}
 	}
 	defer release(ctx, conn)
+	if t.onlookers = nil; t.Writes() && conn.Conn().PgConn().CustomData()[serializes] != nil {
+		defer abandonSerializable(ctx, conn)
+		opening, t.onlookers = append(beginSerializable(t.stripes), opening[1:]...), s.pools.read
+	}
 	conn.Conn().PgConn().Frontend().SetMaxBodyLen(maxResultRowBytes)
 	if err = t.runOps(running, conn, opening, shares, take); err != nil {
 		if full != nil && running.Err() != nil {
@@ -148,7 +155,7 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 	}
 	position, committed, err := commit(ctx, conn, t.Writes())
 	if err != nil {
-		if !t.Writes() || !committed && (isBadValue(err) || pgconn.SafeToRetry(err) || neverCommits[state.Code(err)]) {
+		if !t.Writes() || !committed && (isBadValue(err) || pgconn.SafeToRetry(err) || lostRace(err) || neverCommits[state.Code(err)]) {
 			err = confirm(ctx, conn, s.refusal(err))
 		}
 		return side.Outcome{Err: err}
@@ -237,10 +244,8 @@ func (s *Side) begin(ctx context.Context, t *transaction) (opening, shares []que
 	}
 	if opening = append(opening, checkIdentity(t.tables()), logSomething); writes {
 		slices.Sort(locks)
-		opening = append(opening, query{
-			sql:  fmt.Sprintf("SELECT pg_advisory_xact_lock(%d, stripe) FROM pg_catalog.unnest($1::int[]) AS stripe", stripeLockClass),
-			args: [][]byte{[]byte(state.ArrayText(slices.Compact(locks)))},
-		})
+		t.stripes = slices.Compact(locks)
+		opening = append(opening, lockStripes("pg_advisory_xact_lock", t.stripes))
 	}
 	if len(s.config.AppUsers) > 0 {
 		t.actAs = []query{used.actAs(s.config.AppUsers)}

@@ -17,7 +17,7 @@ import (
 const freshStandbys = `
 	SELECT r.application_name FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
 	WHERE a.datid IS NULL AND sync_state IS DISTINCT FROM 'async' AND current_setting('synchronous_standby_names') <> ''
-	  AND (current_setting('synchronous_commit') = 'remote_apply' OR EXISTS (
+	  AND ((SELECT reset_val FROM pg_settings WHERE name = 'synchronous_commit') = 'remote_apply' OR EXISTS (
 	      SELECT FROM pg_db_role_setting, pg_catalog.unnest(setconfig) AS setting
 	      WHERE lower(setting) = 'synchronous_commit=remote_apply' AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))))
 	ORDER BY 1`

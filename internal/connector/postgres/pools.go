@@ -77,8 +77,9 @@ var byKeySettings = map[string]string{
 }
 
 // adjustSession has the settings that depend on the server: transaction_timeout came with PostgreSQL 17.
+// synchronous_commit is set even to what it is, or a reload could lower it.
 const adjustSession = `
-	SELECT set_config('synchronous_commit', 'on', false) WHERE current_setting('synchronous_commit') = 'off';
+	SELECT set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), false);
 	SELECT set_config('transaction_timeout', '0', false) WHERE current_setting('transaction_timeout', true) <> '0'`
 
 const replicaRole = "SET session_replication_role = replica"
@@ -162,7 +163,7 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 		control: open(afterConnect(config, silenceTriggers), controlConnections),
 		read:    open(bulk, readConnections),
 		replay:  open(asApplication(afterConnect(config, replicaRole), migration), replayConnections, byKeySettings),
-		gateway: open(asApplication(config, migration), gatewayConnections, gatewaySettings),
+		gateway: open(asStrictAs(asApplication(config, migration), migration.AppUsers), gatewayConnections, gatewaySettings),
 	}
 	var listErr error
 	p.standbys, listErr = standby.NewFinder(p.control, bulk, standbys)

@@ -15,7 +15,10 @@ import (
 // So an answer that rests on rows is given only after a commit has waited for that standby.
 
 // logSomething makes its transaction's commit wait, which that of one with no write would not.
-var logSomething = query{sql: `SELECT FROM pg_catalog.pg_logical_emit_message(true, 'tidemark answer', '')
+// It waits whatever the server's setting is, since a client may ask for that unseen. A null goes back to that setting, which may have become remote_apply.
+var logSomething = query{sql: `SELECT FROM pg_catalog.pg_logical_emit_message(true, 'tidemark answer', ''),
+	pg_catalog.set_config('synchronous_commit', CASE 'remote_apply' WHEN pg_catalog.current_setting('synchronous_commit') THEN 'remote_apply'
+		WHEN pg_catalog.set_config('synchronous_commit', NULL, true) THEN 'remote_apply' ELSE 'on' END, true)
 	WHERE pg_catalog.current_setting('synchronous_standby_names') <> ''`}
 
 // confirm returns a transaction's refusal once no failover can undo the rows that it met.

@@ -98,15 +98,26 @@ func (t *transaction) lookAgain(ctx context.Context, conn *pgxpool.Conn) error {
 	if len(t.unlocked) == 0 || len(t.Txn) == 1 && !t.probes {
 		return nil
 	}
-	look := query{ifAny: t.overtaken}
+	look, others := query{ifAny: t.overtaken}, notOwn
+	if t.onlookers != nil {
+		others = "true"
+	}
 	var rivals []string
 	for _, op := range t.unlocked {
-		rival, err := look.rowAt(t.relations[op], t.Txn[op].Key, notOwn)
+		rival, err := look.rowAt(t.relations[op], t.Txn[op].Key, others)
 		if err != nil {
 			return err
 		}
 		rivals = append(rivals, rival)
 	}
 	look.sql = strings.Join(rivals, " UNION ALL ")
-	return run(ctx, conn, t.withOwnRights(commitAlone, look)...)
+	if t.onlookers == nil {
+		return run(ctx, conn, t.withOwnRights(commitAlone, look)...)
+	} else if err := run(ctx, conn, t.withOwnRights(commitAlone)...); err != nil {
+		return err
+	}
+	return t.onlookers.AcquireFunc(ctx, func(onlooker *pgxpool.Conn) error {
+		// It could wait behind a change of schema that waits for this transaction.
+		return run(ctx, onlooker, query{sql: "SELECT pg_catalog.set_config('lock_timeout', '100ms', true)"}, look)
+	})
 }
