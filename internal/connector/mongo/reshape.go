@@ -33,6 +33,9 @@ func (s *Side) Reshape(ctx context.Context) error {
 			return errOldPlan
 		}
 		joining := s.joining(st)
+		for _, t := range joining {
+			st.Unplanned = append(st.Unplanned, t.Collection)
+		}
 		if st.Step == side.Live { // What the application has written there is the table's content.
 			s.claim(st)
 		}

@@ -28,6 +28,16 @@ func (s *Side) LatestPlanRevision(ctx context.Context) (uint64, error) {
 	return uint64(v.Plan), nil
 }
 
+// Planned implements side.Yielder.
+func (s *Side) Planned(ctx context.Context) ([]string, error) {
+	v, err := s.currentView(ctx, scope{lists: true})
+	if err = ignoringErr(err, errOldPlan); err != nil {
+		return nil, err
+	}
+	unplanned := slices.Concat(v.Unplanned, v.Left)
+	return slices.DeleteFunc(v.Collections, func(name string) bool { return slices.Contains(unplanned, name) }), nil
+}
+
 // outdated reports whether someone has worked under a later revision of the caller's plan.
 func (s *Side) outdated(st *state) bool {
 	return st.Migration == s.config.Migration && st.Plan > int64(s.config.PlanRevision)
@@ -110,6 +120,9 @@ func (s *Side) announcePlan(ctx context.Context) error {
 		_, err := s.changeState(ctx, func(st *state) error {
 			if err := s.findLeft(ctx, st); err != nil {
 				return err
+			}
+			if st.Plan < int64(s.config.PlanRevision) {
+				st.Unplanned = slices.DeleteFunc(slices.Clone(st.Collections), func(name string) bool { return s.tables[name] != nil })
 			}
 			*field(st) = max(*field(st), int64(s.config.PlanRevision))
 			return st.in(s.config.Migration)

@@ -60,6 +60,8 @@ type state struct {
 	Left []string `bson:"left,omitempty"`
 	// Departed are those of them that the latest Reshape had no table for, and that are not Left.
 	Departed []string `bson:"departed,omitempty"`
+	// Unplanned are those of them that the revision in Plan has no table for. A Reshape is for one that may never be stored.
+	Unplanned []string `bson:"unplanned,omitempty"`
 	// Released are those that the application has been given since.
 	Released []string `bson:"released,omitempty"`
 	// Copies has UUID/NAME for each collection as it was at its abort.

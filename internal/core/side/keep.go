@@ -12,6 +12,8 @@ type Keeper interface {
 
 // Releaser is a source whose fence would otherwise go on covering a table that has left the plan, or failed to join it.
 type Releaser interface {
+	// Strays names the tables that are under the fence and not in Config.Tables.
+	Strays(ctx context.Context) ([]string, error)
 	// Release takes the tables that are not in Config.Tables out of the fence, unless they are in use. If there
 	// are any it calls confirm, which must fail if Config.Tables are not the latest, while no table can join.
 	Release(ctx context.Context, confirm func(context.Context) error) error
@@ -24,6 +26,8 @@ type Yielder interface {
 	// Yield closes some collections to everybody, for good, and keeps their documents. It is called once
 	// the attempt under which the side is Closed has been decided, and does nothing if the fence has moved on.
 	Yield(ctx context.Context, attempt uint64, collections []string) error
+	// Planned stores Config.PlanRevision, unless the side has had a later one, and returns the collections of the latest.
+	Planned(ctx context.Context) ([]string, error)
 }
 
 // Evicter is a side whose database lets an open transaction outlive its client.

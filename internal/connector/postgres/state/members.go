@@ -57,6 +57,15 @@ func (s State) Release(ctx context.Context, p Planned, confirm func(context.Cont
 	return Translate(err)
 }
 
+// Strays returns the names of the tables that are under the fence and no longer planned.
+func (s State) Strays(ctx context.Context, p Planned) (strays Planned, err error) {
+	err = s.Pool.QueryRow(ctx, `
+		SELECT array_agg(nspname ORDER BY c.oid), array_agg(relname ORDER BY c.oid)
+		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid IN (SELECT _tidemark.strays($1, $2))`,
+		p.Schemas, p.Names).Scan(&strays.Schemas, &strays.Names)
+	return strays, Translate(err)
+}
+
 // RequireNoStrays fails if closing the side would close a table that is not planned.
 func (s State) RequireNoStrays(ctx context.Context, p Planned) error {
 	strays, err := collect[string](ctx, s, "SELECT _tidemark.strays($1, $2)::regclass::text", p.Schemas, p.Names)

@@ -119,6 +119,14 @@ func (g *Guard) occupantOf(ctx context.Context, p *plan.Plan, role side.Role) (s
 	return s.As.Occupied.Occupant(ctx)
 }
 
+// ConfirmPlan fails with ErrOvertaken if the record has lost revisions of the plan that a situation does not know of.
+func (g *Guard) ConfirmPlan(ctx context.Context, now schedule.Situation) error {
+	if err := g.inspectRevision(ctx, now); err != nil || g.term.Latest().MissedRevision() == now.State.MissedRevision() {
+		return err
+	}
+	return migration.ErrOvertaken
+}
+
 // inspectRevision halts the migration if the record has lost revisions of the plan. A side hears only of those that have been stored.
 func (g *Guard) inspectRevision(ctx context.Context, now schedule.Situation) error {
 	target := now.Sides.Target.As.Revised

@@ -30,6 +30,8 @@ type Revision struct {
 	// Followed says what has changed in each table that is redefined and not brought over again, or why one leaves.
 	Followed map[string]string
 	Halt     map[string]*plan.Halt
+	// Exclude has the tables that leave for good, so that the source serves them.
+	Exclude []string
 	// Left has the collections that stay on a live target, of tables that leave.
 	Left []string
 	// Joining says that the tables in Recopy are new to the migration, and that the source has served them so far.

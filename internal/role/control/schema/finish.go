@@ -19,6 +19,9 @@ func (f *Follower) RefuseFinish(ctx context.Context) error {
 	if err == nil {
 		err = f.followPastFinish(ctx, now)
 	}
+	if err == nil {
+		err = f.guard.ConfirmPlan(ctx, now)
+	}
 	if err != nil {
 		return err
 	}
@@ -30,7 +33,11 @@ func (f *Follower) RefuseFinish(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if names := s.diff(now).Names(); len(names) > 0 {
+	changes := s.diff(now)
+	if err := s.regainByTarget(ctx, now, &changes); err != nil {
+		return err
+	}
+	if names := changes.Names(); len(names) > 0 {
 		if err := f.Inspect(ctx, now); err != nil {
 			return fmt.Errorf("follow the change to table %q: %w", names[0], err)
 		}

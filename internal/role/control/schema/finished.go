@@ -42,10 +42,13 @@ func (f *Follower) followPastFinish(ctx context.Context, now schedule.Situation)
 		return err
 	}
 	changes := s.diff(before)
+	if err := s.regainByFinish(ctx, before, &changes); err != nil {
+		return err
+	}
 	if latest == 0 && len(changes.Define) == 0 {
 		return nil
 	}
-	revised := redefined(now.Sides.Plan, changes.Define)
+	revised := redefined(now.Sides.Plan, changes)
 	revised.Revision = max(revised.Revision, latest) + 1
 	r := migration.Revision{Define: changes.Define, Followed: changes.Followed}
 	withLostRevisions(&r, now)

@@ -72,19 +72,22 @@ func (f *Follower) stillOnSource(ctx context.Context, names []string) ([]string,
 
 // GiveBack readies both sides for the revision in which a live target gives some tables back. It is for pause to store it.
 func (f *Follower) GiveBack(ctx context.Context, now schedule.Situation, names []string, pause func(_ migration.Revised, collections []string) error) error {
-	now, r := without(now, names, takenOut)
+	r := without(names)
 	return f.reviseBy(ctx, now, decided(r), func(revised migration.Revised) error { return pause(revised, collectionsOf(leavers(now, r))) })
 }
 
-const takenOut = "which the operator has taken out"
-
-// without returns the revision that takes some tables out, and the situation in which to make it, so that they do not join again.
-func without(now schedule.Situation, names []string, why string) (schedule.Situation, migration.Revision) {
+// without returns the revision that takes some tables out at the operator's word.
+func without(names []string) migration.Revision {
 	r := migration.NewRevision()
 	for _, name := range names {
-		r.Define[name], r.Followed[name] = nil, why
+		exclude(&r, name, "which the operator has taken out")
 	}
-	return withFile(now, func(file *spec.File) { file.ExcludeTables = slices.Concat(file.ExcludeTables, names) }), r
+	return r
+}
+
+func exclude(r *migration.Revision, name, why string) {
+	delete(r.Halt, name)
+	r.Define[name], r.Followed[name], r.Exclude = nil, why, append(r.Exclude, name)
 }
 
 func decided(r migration.Revision) func(schedule.Situation, catalog) (migration.Revision, error) {
@@ -106,7 +109,7 @@ func (f *Follower) takeOut(ctx context.Context, names []string, live side.Role, 
 	if err != nil {
 		return false, err
 	}
-	now, r := without(now, names, takenOut)
+	r := without(names)
 	if halting := haltLeavers(now, func(string) string { return "it is being taken out of the migration" }, r); len(halting.Halt) > 0 {
 		r, again = halting, true
 	} else if now.State.Live == side.Target {

@@ -38,7 +38,7 @@ func haltLeavers(now schedule.Situation, why func(table string) string, r migrat
 func wipeLeavers(ctx context.Context, now schedule.Situation, r migration.Revision) error {
 	tables := leavers(now, r)
 	loader := now.Sides.Target.As.Loader
-	if loader == nil || len(tables) == 0 || now.State.Live == side.Target {
+	if loader == nil || len(tables) == 0 || now.State.Live == side.Target || now.State.Halt.Is(plan.RecordBehind) {
 		return nil
 	}
 	return side.EachShard(ctx, now.Sides.Target, func(ctx context.Context, shard int) error {

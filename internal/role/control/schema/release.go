@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -34,11 +36,31 @@ func (f *Follower) release(ctx context.Context, _ schedule.Situation) error {
 	if source == nil {
 		return nil
 	}
+	strays, err := source.Strays(ctx)
+	if err == nil && len(strays) > 0 {
+		err = confirmRelease(ctx, now)
+	}
+	if err != nil {
+		return err
+	}
 	return source.Release(ctx, func(ctx context.Context) error {
 		latest, err := f.term.Refresh(ctx)
-		if err == nil && !now.Sides.Matches(latest.State) {
+		if err == nil && (len(strays) == 0 || !now.Sides.Matches(latest.State)) {
 			err = migration.ErrOvertaken
 		}
 		return err
 	})
+}
+
+// confirmRelease keeps a record that was put back from opening a table that the target serves. A source that is open anyway does not wait for its target.
+func confirmRelease(ctx context.Context, now schedule.Situation) error {
+	asking, cancel := context.WithTimeout(ctx, duty.LookTimeout/3)
+	defer cancel()
+	err := confirmTables(asking, now)
+	if err != nil && !errors.Is(err, migration.ErrOvertaken) {
+		if fence, failure := now.Sides.Source.Fence(ctx, 0); failure == nil && fence.Step == side.Live {
+			return nil
+		}
+	}
+	return err
 }

@@ -49,6 +49,11 @@ func (f *Follower) reviseBy(ctx context.Context, now schedule.Situation, decide 
 	if err != nil || len(r.Names()) == 0 && !r.Restart {
 		return err
 	}
+	if len(r.Define) > 0 { // the new plan must not take the number of one that was lost
+		if err := f.guard.ConfirmPlan(ctx, now); err != nil {
+			return err
+		}
+	}
 	if state := f.term.Latest(); state.Generation != now.State.Generation || state.Switch != nil {
 		return migration.ErrOvertaken
 	}
@@ -109,7 +114,7 @@ func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migrat
 	} else if len(r.Define) == 0 {
 		return nil, nil
 	}
-	revised := redefined(now.Sides.Plan, r.Define)
+	revised := redefined(now.Sides.Plan, r)
 	revised.Revision = max(revised.Revision, now.State.MissedRevision())
 	sides, err := revised.Open(ctx, f.term.Open)
 	if err != nil {
@@ -129,25 +134,27 @@ func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migrat
 		return nil, err
 	}
 	for _, t := range revised.Tables {
-		if now.Sides.Table(t.Name) == nil {
+		if now.Sides.Table(t.Name) == nil && slices.Contains(r.Recopy, t.Name) {
 			if err := refuseLoss(ctx, sides, now.State.Live, t); err != nil {
 				return nil, err
 			}
 		}
 	}
-	revised.Revision++ // only now, since a side must not hear of a revision that may never be stored
+	// Only now, since a side must not hear of a revision that may never be stored.
+	// One that stands in for lost ones takes the last one's number, so that the latest control disks can still be put back.
+	revised.Revision = max(revised.Revision, now.Sides.Revision+1)
 	return revised, nil
 }
 
-// redefined returns a copy of a plan with new definitions of some tables, of which nil takes one out.
-func redefined(p *plan.Plan, define map[string]*record.Table) *plan.Plan {
+// redefined returns a copy of a plan with a revision's tables.
+func redefined(p *plan.Plan, r migration.Revision) *plan.Plan {
 	tables := map[string]*record.Table{}
 	for _, t := range p.Tables {
 		tables[t.Name] = t
 	}
-	maps.Copy(tables, define)
+	maps.Copy(tables, r.Define)
 	revised := *p
-	revised.Tables = nil
+	revised.Tables, revised.File.ExcludeTables = nil, slices.Concat(p.File.ExcludeTables, r.Exclude)
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		if tables[name] != nil {
 			revised.Tables = append(revised.Tables, tables[name])

@@ -152,6 +152,9 @@ func (f *Follower) Inspect(ctx context.Context, now schedule.Situation) error {
 		f.term.Notices.Block("schema", s.obstacles(now)...)
 		joining = len(s.additions(now).Names()) > 0
 		r := s.diff(now)
+		if err := s.regainByTarget(ctx, now, &r); err != nil {
+			return r, err
+		}
 		if now.State.MissedRevision() != 0 {
 			withLostRevisions(&r, now)
 			return r, nil

@@ -1,0 +1,95 @@
+package schema
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
+)
+
+// This file gives a record that was put back the tables of the revisions that it has lost.
+// The databases say which have joined and which have left.
+
+// regain has r take in and take out tables, until the plan has those that have moved.
+func (s catalog) regain(now schedule.Situation, r *migration.Revision, moved func(*record.Table) bool) {
+	for _, old := range now.Sides.Tables {
+		if !moved(old) {
+			exclude(r, old.Name, "which had left in the lost revisions")
+		}
+	}
+	for _, t := range s.newcomers(now) {
+		if moved(t) {
+			r.Define[t.Name], r.Followed[t.Name] = t, "the lost revisions"
+		}
+	}
+}
+
+// regainByTarget goes by the target's list, while that is in the migration.
+func (s catalog) regainByTarget(ctx context.Context, now schedule.Situation, r *migration.Revision) error {
+	source, target := now.Sides.Source.As.Releaser, now.Sides.Target.As.Yielder
+	if !now.State.Halt.Is(plan.RecordBehind) || source == nil {
+		return nil
+	}
+	strays, err := source.Strays(ctx)
+	var collections []string
+	if err == nil && target != nil {
+		collections, err = target.Planned(ctx)
+	}
+	if _, ended := errors.AsType[*side.FencedError](err); ended || errors.Is(err, side.ErrNotPrepared) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	s.regain(now, r, func(t *record.Table) bool {
+		fenced := now.Sides.Table(t.Name) != nil || slices.Contains(strays, t.Name)
+		// No table joins any other target while it is live, and no cutover is made beside one that has failed to.
+		return fenced && (target == nil || slices.Contains(collections, t.Collection))
+	})
+	return nil
+}
+
+// regainByFinish goes by what the migration's finish has closed on the source, unless a later wave may have closed more.
+func (s catalog) regainByFinish(ctx context.Context, now schedule.Situation, r *migration.Revision) error {
+	source := now.Sides.Source
+	if _, err := source.Fence(ctx, 0); source.As.Recloser == nil || errors.Is(err, side.ErrNotPrepared) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	open, err := source.As.Recloser.StillOpen(ctx, slices.Collect(maps.Keys(s.tables)))
+	if err == nil {
+		s.regain(now, r, func(t *record.Table) bool {
+			return !slices.Contains(open, t.Name) && (now.Sides.Table(t.Name) != nil || !slices.Contains(now.Sides.Closed, t.Name))
+		})
+	}
+	return err
+}
+
+// confirmTables fails unless the target bears out that no table outside the plan is served there.
+func confirmTables(ctx context.Context, now schedule.Situation) error {
+	target := now.Sides.Target.As
+	if target.Revised != nil {
+		if latest, err := target.Revised.LatestPlanRevision(ctx); err != nil {
+			return err
+		} else if latest > now.State.PlanRevision {
+			return migration.ErrOvertaken
+		}
+	}
+	if target.Yielder == nil {
+		return nil
+	}
+	// This also stores the plan there, so that no record from before it can take a table back unnoticed.
+	collections, err := target.Yielder.Planned(ctx)
+	for _, name := range collections {
+		if now.State.Halt.Is(plan.RecordBehind) && !slices.Contains(collectionsOf(now.Sides.Tables), name) {
+			return migration.ErrOvertaken
+		}
+	}
+	return err
+}
