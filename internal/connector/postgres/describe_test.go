@@ -22,6 +22,9 @@ func (f *fixture) revision(name string) string {
 // contentOf has all of a description that tells of a change to the rows that are there.
 func contentOf(t *record.Table) string {
 	content := []any{t.Revision}
+	for _, part := range t.Parts {
+		content = append(content, part.ID, part.File, part.Link)
+	}
 	for i, c := range t.Columns {
 		if c.Revision != "" || c.Fill != nil || c.Number != i+1 {
 			content = append(content, c.Number, c.Revision, c.Fill)
@@ -50,7 +53,8 @@ func TestRevisionChangesWithWhatTheLogDoesNotShow(t *testing.T) {
 		{"acct", "ALTER PUBLICATION tidemark DROP TABLE acct", "ALTER PUBLICATION tidemark ADD TABLE acct WHERE (id > 5)", true},
 		{"acct", "ALTER PUBLICATION tidemark SET (publish = 'insert')", "", true},
 		{"m", "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'", "", true},
-		{"pay", newPartition + "INSERT INTO pay VALUES (11)", "ANALYZE pay", false},
+		{"pay", newPartition + "INSERT INTO pay VALUES (11)", "ANALYZE pay", true},
+		{"pay", "INSERT INTO pay VALUES (7); ANALYZE pay", "BEGIN; ALTER TABLE pay_a ALTER b SET STATISTICS 5; ROLLBACK", false},
 		{"pay", newPartition, "DROP TABLE pay_b", false},
 		{"pay", "ALTER TABLE pay ADD extra int", "", false},
 		{"pay", "ALTER TABLE pay ADD extra int DEFAULT 1", "", true},

@@ -138,12 +138,16 @@ type Table struct {
 	Revision string `json:"revision,omitempty"`
 	// Unlogged, if set, changes with those alterations that can be told from a rewrite, such as a dropped partition.
 	Unlogged string `json:"unlogged,omitempty"`
+	// Parts has a partitioned table itself, and its partitions at any depth. A plan has those whose rows the proof covers, once its jobs are done.
+	Parts []Part `json:"parts,omitempty"`
+	// KeyOrder is set if the order in which the source scans the keys can change.
+	KeyOrder KeyOrder `json:"key_order,omitzero"`
 	// MoneyLocale is the locale that its values of PostgreSQL's type money are written in. Empty is C.
 	MoneyLocale string `json:"money_locale,omitempty"`
 	// Encoding is the one that the source keeps text in, which may lack some characters. Empty is UTF-8.
 	Encoding string `json:"encoding,omitempty"`
-	// Narrower has revisions, of the table or of its columns, that differ from the present ones only in
-	// that types had fewer values, or small partitions were missing. Only a fresh description has them.
+	// Narrower has revisions of its columns that differ from the present ones only in
+	// that types had fewer values. Only a fresh description has them.
 	Narrower []string `json:"-"`
 	// Alike has other revisions that stand for the same content. Only a fresh description has them.
 	Alike []string `json:"-"`

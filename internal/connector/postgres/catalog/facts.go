@@ -99,6 +99,8 @@ type indexFacts struct {
 	OperatorSchemas                  []string
 	// Finer says that a replica identity may tell apart values which the columns' own operators take as equal.
 	Finer bool
+	// Rule is the OID of its constraint, or else its own. File is that of its entries.
+	Rule, File uint32
 }
 
 // memberFacts describes a table itself, or one of its partitions at any depth.
@@ -112,10 +114,12 @@ type memberFacts struct {
 	Fills map[string]string
 	// PartitionedBy has the columns of its partition key, and an empty name for an expression.
 	PartitionedBy []string
-	// Origin is empty unless a partition may have gained or lost rows with no write.
-	Origin string
-	// AttachedBy is the transaction that attached a table that has not been truncated or rewritten, or 0. Bytes is then its size.
-	AttachedBy, Bytes int64
+	// These are as in record.Part. Detaching says that queries of the table no longer read it.
+	OID, File, Link uint32
+	Detaching       bool
+	Bytes           int64
+	// Empty says that it has no page, and has not been detached since it was made.
+	Empty bool
 }
 
 type typeFacts struct {

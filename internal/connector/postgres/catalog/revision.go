@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -12,12 +11,8 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
-const (
-	// addedParts is how many enum values, or attached partitions, may be added at once without a new copy.
-	addedParts = 32
-	// sweptBytes is the most that new partitions may hold for a sweep to bring their rows over.
-	sweptBytes = 64 << 20
-)
+// addedValues is how many enum values may be added at once without a new copy.
+const addedValues = 32
 
 func digest(marks []string, collides bool) string {
 	revision := fmt.Sprintf("%016x", xxh3.HashString(strings.Join(marks, "\x00")))
@@ -29,20 +24,11 @@ func digest(marks []string, collides bool) string {
 
 // setRevisions digests all that changes the content of a table, or of one column, without a row in the log.
 func (f *facts) setRevisions(t *tableFacts, table *record.Table, collides bool) {
-	table.Revision = digest(t.marks(t.members, nil), collides)
+	table.Revision = digest(t.marks(nil), collides)
 	table.Unlogged = digest(t.marksBesideRewrites(), false)
-	former := t.marks(t.members, f.formerColumnMarks(t))
-	table.Alike = []string{digest(t.marks(t.members, nil), !collides), digest(former, true), digest(former, false)}
-
-	attached := slices.DeleteFunc(slices.Clone(t.members), func(m memberFacts) bool { return m.AttachedBy == 0 })
-	slices.SortFunc(attached, func(a, b memberFacts) int { return cmp.Compare(b.AttachedBy, a.AttachedBy) })
-	earlier, bytes := slices.Clone(t.members), int64(0)
-	for _, latest := range attached[:min(len(attached), addedParts)] {
-		if bytes += latest.Bytes; bytes <= sweptBytes {
-			earlier = slices.DeleteFunc(earlier, func(m memberFacts) bool { return m.Origin == latest.Origin })
-			table.Narrower = append(table.Narrower, digest(t.marks(earlier, nil), true), digest(t.marks(earlier, nil), false))
-		}
-	}
+	former := t.marks(f.formerColumnMarks(t))
+	table.Alike = []string{digest(t.marks(nil), !collides), digest(former, true), digest(former, false)}
+	table.Parts, table.KeyOrder = t.parts(), f.keyOrder(t)
 	for i, c := range table.Columns {
 		a := t.attributes[c.Number-1]
 		table.Columns[i].Revision = f.columnRevision(a, math.MaxUint32)
@@ -53,34 +39,57 @@ func (f *facts) setRevisions(t *tableFacts, table *record.Table, collides bool) 
 			table.Columns[i].Touched = digest(renames, false)
 		}
 		slices.Sort(values)
-		for _, oid := range values[max(len(values)-addedParts, 0):] {
+		for _, oid := range values[max(len(values)-addedValues, 0):] {
 			table.Narrower = append(table.Narrower, f.columnRevision(a, oid-1))
 		}
 	}
 }
 
-func (t *tableFacts) marks(members []memberFacts, columns []string) []string {
-	marks := []string{fmt.Sprint("table ", t.OID)}
-	for _, m := range members {
-		if m.Origin != "" {
-			marks = append(marks, "partition "+m.Origin)
+func (t *tableFacts) parts() (parts []record.Part) {
+	if t.Kind != "p" {
+		return nil
+	}
+	for _, m := range t.members {
+		rewritten := m.File != 0 && m.File != m.OID
+		parts = append(parts, record.Part{ID: m.OID, File: m.File, Link: m.Link, Bytes: m.Bytes, Unused: m.Empty && !rewritten, Rewritten: rewritten})
+	}
+	return parts
+}
+
+func (f *facts) keyOrder(t *tableFacts) record.KeyOrder {
+	key := t.keyIndex()
+	var collations []string
+	for _, number := range key.Attributes {
+		if oid := t.attributes[number-1].Collation; oid != 0 {
+			collations = append(collations, fmt.Sprint(oid, " ", f.collations[oid].Actual))
 		}
 	}
-	marks = append(marks, columns...)
-	for _, c := range t.unlogged {
-		marks = append(marks, c.Change)
+	if collations == nil {
+		return record.KeyOrder{}
 	}
-	return marks
+	return record.KeyOrder{Collations: digest(collations, false), Rule: key.Rule, File: key.File}
+}
+
+func (t *tableFacts) marks(columns []string) []string {
+	return slices.Concat([]string{fmt.Sprint("table ", t.OID)}, columns, t.changes())
+}
+
+// changes are those that the log does not show.
+func (t *tableFacts) changes() (changes []string) {
+	for _, c := range t.unlogged {
+		changes = append(changes, c.Change)
+	}
+	for _, m := range t.members {
+		if m.Detaching {
+			changes = append(changes, fmt.Sprint("detaching partition ", m.OID))
+		}
+	}
+	return changes
 }
 
 // marksBesideRewrites are the unlogged changes that no rewrite of the table makes.
-func (t *tableFacts) marksBesideRewrites() (marks []string) {
-	for _, c := range t.unlogged {
-		if !strings.HasPrefix(c.Change, "rewritten ") {
-			marks = append(marks, c.Change)
-		}
-	}
-	return marks
+func (t *tableFacts) marksBesideRewrites() []string {
+	return slices.DeleteFunc(t.changes(), func(change string) bool { return strings.HasPrefix(change, "rewritten ") })
 }
 
 // columnRevision leaves out the enum values with an OID past lastValue. It is empty for most columns.

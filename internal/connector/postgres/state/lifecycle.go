@@ -56,7 +56,7 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 }
 
 // PassOverNewPartitions leaves out those of a live side's tables that lack nothing but the guards of some partitions, and
-// notes those partitions. The guards would wait for their writers, and only a freeze needs them, which adds them itself.
+// notes those that may have rows. The guards would wait for their writers, and only a freeze needs them, which adds them itself.
 func (s State) PassOverNewPartitions(ctx context.Context, tables []uint32) ([]uint32, error) {
 	if _, err := s.Fence(ctx); err != nil { // a restored database may have no state, or an earlier wave's in another format
 		return nil, err
@@ -66,7 +66,8 @@ func (s State) PassOverNewPartitions(ctx context.Context, tables []uint32) ([]ui
 			SELECT root::oid FROM _tidemark.tables JOIN _tidemark.present USING (root, publication, name), _tidemark.current($1) AS m
 			WHERE m.step = $2 AND root = ANY ($3::oid[]) AND root IN (SELECT root FROM _tidemark.unguarded GROUP BY root HAVING every(member <> root))
 		), noted AS (
-			INSERT INTO _tidemark.partitions SELECT * FROM _tidemark.members_of(ARRAY(TABLE passed)) WHERE member <> root ON CONFLICT DO NOTHING
+			INSERT INTO _tidemark.partitions SELECT * FROM _tidemark.members_of(ARRAY(TABLE passed)) WHERE member <> root AND _tidemark.may_have_rows(member)
+			ON CONFLICT DO NOTHING
 		)
 		SELECT t FROM unnest($3::oid[]) AS t WHERE t NOT IN (TABLE passed)`, s.Migration, int(side.Live), tables)
 }

@@ -168,8 +168,11 @@ func (s succession) keepFields() {
 	}
 }
 
-// keepVersions keeps a change that the plan has no other words for, such as a grant, from revising it.
+// keepVersions keeps a change that the plan has no other words for, such as a grant or a rebuilt index, from revising it.
 func (s succession) keepVersions() {
+	if s.t.KeyOrder.Rule == s.old.KeyOrder.Rule {
+		s.t.KeyOrder.File = s.old.KeyOrder.File
+	}
 	s.pairs(func(was, now *record.Column) {
 		same := *now
 		if same.Version = was.Version; was.Version != "" && alike(was, same) {

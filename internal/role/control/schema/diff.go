@@ -22,16 +22,6 @@ const laneSamples = 64
 // replacedText is why a table halts that was dropped or renamed, and made again.
 const replacedText = "another table has taken its name, as after a restore from a dump, and the target may hold the only copy of some rows: save those first"
 
-// content is what a change has done to a table's rows with nothing in the log, from least to most.
-type content int
-
-const (
-	intact content = iota
-	// doubtful rows are most likely as they were, which a sweep shows.
-	doubtful
-	rewritten
-)
-
 // diff returns what must be done about the tables that differ from the plan.
 func (s catalog) diff(now schedule.Situation) migration.Revision {
 	r := migration.NewRevision()
@@ -66,7 +56,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 		return false, plan.TableRedefined
 	}
 	rows := s.content()
-	if rows == rewritten || s.respellsKey() || !s.inherit() {
+	if rows == rewritten || s.spoilsCopy(now.State) || s.respellsKey() || !s.inherit() {
 		return false, plan.TableRewritten
 	}
 	if s.keepDefaults(takesEdits(now)); now.State.Live == side.Target {
@@ -115,53 +105,17 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	return true, ""
 }
 
+// spoilsCopy reports whether a copy that is under way may have skipped much of the table.
+func (s succession) spoilsCopy(state *plan.State) bool {
+	return s.old.KeyOrder != record.KeyOrder{} && s.reordered() &&
+		slices.ContainsFunc(state.Jobs, func(job plan.Job) bool { return job.Kind == plan.Copy && state.Covers(job, s.t.Name) })
+}
+
 // alike compares values as the plan stores them.
 func alike(a, b any) bool {
 	first, _ := json.Marshal(a) // these types always encode
 	second, _ := json.Marshal(b)
 	return bytes.Equal(first, second)
-}
-
-func (s succession) content() (rows content) {
-	judge := func(was, now string) {
-		if was != now && slices.Contains(s.t.Narrower, was) {
-			rows = max(rows, doubtful) // a new value may have been used and then renamed, or a new partition have had rows
-		} else if was != now {
-			rows = rewritten
-		}
-	}
-	s.pairs(func(was, now *record.Column) {
-		if was.Number != 0 {
-			judge(was.Revision, now.Revision)
-		}
-		// A driver may have written a number with fewer digits than its row has, and only a scale pads it.
-		if was.Touched != "" && was.Touched != now.Touched || was.Scale != nil && now.Scale == nil {
-			rows = max(rows, doubtful)
-		}
-	})
-	if s.widened() { // the source has rewritten the table, if only to store the same numbers in more bytes
-		rows = max(rows, doubtful)
-		if s.old.Unlogged != "" {
-			judge(s.old.Unlogged, s.t.Unlogged)
-		}
-	} else if !slices.Contains(s.t.Alike, s.old.Revision) {
-		judge(s.old.Revision, s.t.Revision)
-	}
-	if s.skipped() { // the log knows columns by name, and one that came and went may have had a new one's
-		rows = max(rows, doubtful)
-	}
-	if slices.ContainsFunc(s.added(), func(i int) bool { return s.t.Columns[i].Generated }) {
-		return rewritten
-	}
-	return rows
-}
-
-// widened reports whether a column has got a larger type.
-func (s succession) widened() (widened bool) {
-	s.pairs(func(was, now *record.Column) {
-		widened = widened || was.Number != 0 && (was.Type != now.Type || was.Element != now.Element)
-	})
-	return widened
 }
 
 // words completes "followed … of table".
@@ -176,7 +130,9 @@ func (s succession) words(rows content) string {
 		return "a change to the columns"
 	case len(s.added()) > 0:
 		return "new columns"
-	case rows == doubtful:
+	case s.reordered():
+		return "the order of the keys"
+	case rows == doubtful, len(s.t.Parts) > len(s.old.Parts):
 		return "new partitions, or new values in the types,"
 	case !alike(s.t.Indexes, s.old.Indexes) || slices.ContainsFunc(s.t.Indexes, s.t.MadeSince(s.old)):
 		return "a change to the indexes"

@@ -104,10 +104,6 @@ func (s succession) altered(was, now record.Column) bool {
 	return was.Number != 0 && was.Version != now.Version && s.tableRewritten()
 }
 
-func (s succession) tableRewritten() bool {
-	return s.old.Revision != s.t.Revision && !slices.Contains(s.t.Alike, s.old.Revision)
-}
-
 // relabeled reports whether a change to a column's type, such as a renamed label, has changed its values.
 func (s succession) relabeled(was, now record.Column) bool {
 	return was.Number != 0 && !now.Generated && was.Revision != now.Revision && !slices.Contains(s.t.Narrower, was.Revision)

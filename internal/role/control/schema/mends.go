@@ -19,7 +19,7 @@ func withPendingMends(only plan.Columns, state *plan.State, table string) plan.C
 }
 
 // explains returns the columns in which the change may have left a document behind its row.
-// It sets no limit if rows may have got other keys, or been changed in a partition that was detached.
+// It sets no limit if rows may have got other keys.
 func (s succession) explains() plan.Columns {
 	var names []string
 	// A widening rewrites the table, which hides what was done to its other columns.
@@ -30,7 +30,7 @@ func (s succession) explains() plan.Columns {
 		}
 		rekeyed = rekeyed || (was.Type != now.Type || was.Revision != now.Revision || was.Touched != now.Touched) && slices.Contains(s.t.Key, s.t.ColumnIndex(now.Name))
 	})
-	if rekeyed || !rewritten && s.old.Revision != s.t.Revision && !slices.Contains(s.t.Alike, s.old.Revision) {
+	if rekeyed {
 		return ""
 	}
 	for _, i := range s.added() {

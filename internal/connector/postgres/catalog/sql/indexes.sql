@@ -13,7 +13,8 @@ SELECT i.indrelid, c.relname, (i.indkey::int2[])[0:i.indnkeyatts - 1],
            JOIN pg_opclass used ON used.oid = k.class
            WHERE k.coll <> a.attcollation AND a.attcollation IN (SELECT oid FROM pg_collation WHERE NOT collisdeterministic)
               OR used.opcname !~ '_pattern_ops$' AND used.oid <> (
-                  SELECT oid FROM pg_opclass WHERE (opcmethod, opcintype) = (c.relam, a.atttypid) AND opcdefault)) ELSE false END
+                  SELECT oid FROM pg_opclass WHERE (opcmethod, opcintype) = (c.relam, a.atttypid) AND opcdefault)) ELSE false END,
+       coalesce((SELECT oid FROM pg_constraint WHERE (conrelid, conindid) = (i.indrelid, c.oid) AND contype IN ('p', 'u')), c.oid), c.relfilenode
 FROM pg_index i
 JOIN pg_class c ON c.oid = i.indexrelid
 WHERE i.indrelid = ANY ($1::oid[]) AND i.indisvalid

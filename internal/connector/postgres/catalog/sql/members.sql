@@ -1,6 +1,6 @@
 -- The tables $1 and their partitions. pg_partition_tree would lock them.
-WITH RECURSIVE tree (root, member, attached_by, detaching) AS (
-    SELECT root, root, NULL::xid, false FROM unnest($1::oid[]) AS root
+WITH RECURSIVE tree (root, member, link, detaching) AS (
+    SELECT root, root, '0'::xid, false FROM unnest($1::oid[]) AS root
     UNION ALL
     SELECT tree.root, i.inhrelid, i.xmin, i.inhdetachpending FROM tree JOIN pg_inherits i ON i.inhparent = tree.member
 )
@@ -16,15 +16,13 @@ SELECT tree.root, c.oid::regclass::text, c.relkind::text, c.relpersistence::text
        CASE WHEN c.relkind = 'p' THEN ARRAY(
            SELECT coalesce(attname::text, '') FROM pg_partitioned_table, unnest(partattrs::int2[]) AS number
            LEFT JOIN pg_attribute ON (attrelid, attnum) = (c.oid, number) WHERE partrelid = c.oid) END,
-       CASE WHEN attached OR NOT intact THEN concat_ws(' ', c.oid, c.relfilenode, tree.attached_by) ELSE '' END,
-       CASE WHEN attached AND intact THEN tree.attached_by::text::int8 ELSE 0 END,
-       CASE WHEN attached AND intact THEN coalesce(pg_relation_size(c.oid) + coalesce(pg_relation_size(c.reltoastrelid), 0), 0) ELSE 0 END
+       c.oid, c.relfilenode, tree.link::text::oid, tree.detaching,
+       coalesce(size.bytes, c.relpages::int8 * current_setting('block_size')::int),
+       coalesce(size.bytes = 0, false) AND tree.link = (SELECT xmin FROM pg_attribute WHERE (attrelid, attnum) = (c.oid, -1))
 FROM tree
 JOIN pg_class c ON c.oid = tree.member,
--- ATTACH PARTITION updates every user column's row. So if one still comes from the command that
--- made the system columns, the table was made as a partition, and all its rows went through the log.
-LATERAL (SELECT c.oid <> tree.root AND NOT EXISTS (
-                    SELECT FROM pg_attribute system JOIN pg_attribute a USING (attrelid)
-                    WHERE attrelid = c.oid AND system.attnum = -1 AND a.attnum > 0 AND a.xmin = system.xmin AND a.cmin = system.cmin),
-                c.oid = tree.root OR c.relfilenode IN (0, c.oid) AND NOT tree.detaching) AS history (attached, intact)
+-- Measuring a partition would wait for whoever is altering it.
+LATERAL (SELECT CASE WHEN c.oid = tree.root THEN NULL
+                     WHEN c.oid NOT IN (SELECT relation FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock')
+                     THEN pg_relation_size(c.oid) + coalesce(pg_relation_size(c.reltoastrelid), 0) END) AS size (bytes)
 ORDER BY tree.root, c.oid

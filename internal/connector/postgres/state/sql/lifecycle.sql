@@ -46,8 +46,13 @@ BEGIN
     FROM pg_class WHERE oid = t AND current_setting('is_superuser') = 'off';
 END $$;
 
+-- It does not wait for a partition that is being altered.
+CREATE OR REPLACE FUNCTION _tidemark.may_have_rows(member oid) RETURNS boolean LANGUAGE sql
+RETURN CASE WHEN EXISTS (SELECT FROM pg_locks WHERE relation = member AND mode = 'AccessExclusiveLock') THEN true ELSE pg_relation_size(member) > 0 END;
+
 -- Publishes a table, and counts it among the migration's.
 CREATE OR REPLACE FUNCTION _tidemark.enrol(t regclass) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE joins boolean := NOT EXISTS (SELECT FROM _tidemark.tables WHERE root = t);
 BEGIN
     IF EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
                WHERE pubname = 'tidemark' AND prrelid = t AND (prqual IS NOT NULL OR prattrs IS NOT NULL)) THEN
@@ -61,7 +66,7 @@ BEGIN
     SELECT root, publication, filenode, columns, name, (SELECT step = 5 FROM _tidemark.migration) FROM _tidemark.present WHERE root = t
     ON CONFLICT (root) DO UPDATE SET publication = excluded.publication, name = excluded.name, released = false,
         gaps = was.gaps + (was.publication IS DISTINCT FROM excluded.publication)::int;
-    INSERT INTO _tidemark.partitions SELECT * FROM _tidemark.members_of(ARRAY[t::oid]) WHERE member <> root
+    INSERT INTO _tidemark.partitions SELECT * FROM _tidemark.members_of(ARRAY[t::oid]) WHERE member <> root AND (joins OR _tidemark.may_have_rows(member))
     ON CONFLICT DO NOTHING;
 END $$;
 

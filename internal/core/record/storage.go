@@ -1,0 +1,26 @@
+package record
+
+// Part is one of the relations that a partitioned table is made of.
+type Part struct {
+	ID uint32 `json:"id"`
+	// File changes when its rows are written anew or removed at once, and Link when it is attached again.
+	File uint32 `json:"file,omitempty"`
+	Link uint32 `json:"link,omitempty"`
+	// Bytes is about its size. Unused says that it has no row and has lost none unlogged, and
+	// Rewritten that it has had another File. Only a fresh description has these.
+	Bytes             int64 `json:"-"`
+	Unused, Rewritten bool  `json:"-"`
+}
+
+// KeyOrder is what decides the order of a table's keys. A pass that goes on from a key in another order skips rows.
+type KeyOrder struct {
+	Collations string `json:"collations"`
+	// Rule changes when a column of the key is redefined, and File when its index is sorted again. File is 0 if that cannot be told.
+	Rule uint32 `json:"rule"`
+	File uint32 `json:"file,omitempty"`
+}
+
+// Since reports whether the keys have had this order at every moment since they had an earlier one.
+func (o KeyOrder) Since(earlier KeyOrder) bool {
+	return o.Collations == earlier.Collations && (o.Rule == earlier.Rule || o.File != 0 && o.File == earlier.File)
+}

@@ -1,0 +1,120 @@
+package schema
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+)
+
+// This file keeps one rule. A table is proven only for the partitions and the order of keys that its plan has.
+// A plan takes others only together with a sweep or a copy.
+
+// sweptBytes is the most that new partitions may hold for a sweep to bring their rows over.
+const sweptBytes = 64 << 20
+
+// content is what a change has done to a table's rows with nothing in the log, from least to most.
+type content int
+
+const (
+	intact content = iota
+	// doubtful rows are most likely as they were, which a sweep shows.
+	doubtful
+	rewritten
+)
+
+func (s succession) content() content {
+	rows := max(s.values(), s.storage())
+	if s.reordered() {
+		return max(rows, doubtful)
+	}
+	return rows
+}
+
+// values is what the changes to the columns and their types have done.
+func (s succession) values() (rows content) {
+	s.pairs(func(was, now *record.Column) {
+		if was.Number != 0 && was.Revision != now.Revision {
+			rows = max(rows, doubtful) // a new value may have been used and then renamed
+			if !slices.Contains(s.t.Narrower, was.Revision) {
+				rows = rewritten
+			}
+		}
+		// A driver may have written a number with fewer digits than its row has, and only a scale pads it.
+		if was.Touched != "" && was.Touched != now.Touched || was.Scale != nil && now.Scale == nil {
+			rows = max(rows, doubtful)
+		}
+	})
+	if s.skipped() { // the log knows columns by name, and one that came and went may have had a new one's
+		rows = max(rows, doubtful)
+	}
+	if slices.ContainsFunc(s.added(), func(i int) bool { return s.t.Columns[i].Generated }) {
+		return rewritten
+	}
+	return rows
+}
+
+// storage is what the changes to the table's files and partitions have done.
+func (s succession) storage() content {
+	parts := s.parts()
+	switch {
+	case s.old.Unlogged != "" && s.old.Unlogged != s.t.Unlogged, parts.gainedBytes > sweptBytes:
+		return rewritten
+	case s.widened(): // the source has rewritten the table, if only to store the same numbers in more bytes
+		return doubtful
+	case parts.unknown && renumbered(s.old, s.t) == "":
+		return doubtful
+	case s.tableRewritten():
+		return rewritten
+	case parts.gained, parts.lost:
+		return doubtful
+	}
+	return intact
+}
+
+// partChanges is how a table's partitions differ from the plan's.
+type partChanges struct {
+	// unknown says that the plan is of a release that did not list them, and whose revision cannot be compared.
+	unknown bool
+	// gained leaves out those that were still unused. All their rows will be in the log.
+	gained      bool
+	gainedBytes int64
+	lost        bool
+	rewritten   bool
+}
+
+func (s succession) parts() (changes partChanges) {
+	if s.old.Parts == nil {
+		return partChanges{unknown: s.t.Parts != nil}
+	}
+	planned := map[uint32]record.Part{}
+	for _, part := range s.old.Parts {
+		planned[part.ID] = part
+	}
+	for _, part := range s.t.Parts {
+		if was, known := planned[part.ID]; known {
+			changes.rewritten = changes.rewritten || was.File != part.File || was.Link != part.Link
+		} else if !part.Unused {
+			changes.gained, changes.gainedBytes = true, changes.gainedBytes+part.Bytes
+			changes.rewritten = changes.rewritten || part.Rewritten
+		}
+		delete(planned, part.ID)
+	}
+	changes.lost = len(planned) > 0
+	return changes
+}
+
+// tableRewritten reports whether any of the rows that the plan knows may have been written anew.
+func (s succession) tableRewritten() bool {
+	return s.old.Revision != s.t.Revision && !slices.Contains(s.t.Alike, s.old.Revision) || s.parts().rewritten
+}
+
+// reordered reports whether a pass over the table may have skipped rows. That holds for a plan that did not note the order.
+func (s succession) reordered() bool { return !s.t.KeyOrder.Since(s.old.KeyOrder) }
+
+// widened reports whether a column has got a larger type.
+func (s succession) widened() (widened bool) {
+	s.pairs(func(was, now *record.Column) {
+		widened = widened || was.Number != 0 && (was.Type != now.Type || was.Element != now.Element)
+	})
+	return widened
+}
