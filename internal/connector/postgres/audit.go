@@ -132,17 +132,19 @@ const rivalQuery = `
 // in the key's order, and under a limit that the planner cannot see.
 func auditQuery(r *catalog.Relation, rivalled bool) string {
 	var equal, within []string
-	for _, column := range keyColumns(r) {
-		stored := "stored" + strings.TrimPrefix(column, "t")
-		equal, within = append(equal, column+" = "+stored), append(within, fmt.Sprintf("%s BETWEEN %s AND %[2]s", column, stored))
-		if r.Partitioned { // a range rules out no partition by hash, and a plain equality would make the order needless
-			within = append(within, fmt.Sprintf("%s IN (%s, %[2]s)", column, stored))
+	found, stored := asIndexed(r, keyColumns(r, "t")), asIndexed(r, keyColumns(r, "stored"))
+	for i, part := range r.Key {
+		compare := func(c catalog.Comparison) string { return found[i] + " " + part.Operator(c) + " " + stored[i] }
+		equal, within = append(equal, compare(catalog.Equal)), append(within, compare(catalog.AtLeast), compare(catalog.AtMost))
+		// A range rules out no partition by hash, and a plain equality would make the order needless.
+		if r.Partitioned && r.Table.Columns[r.Table.Key[i]].Type != record.Array {
+			within = append(within, fmt.Sprintf("%s %s ANY (ARRAY[%s, %[3]s])", found[i], part.Operator(catalog.Equal), stored[i]))
 		}
 	}
 	wrong := "t.ctid IS DISTINCT FROM stored.ctid"
 	if rivalled {
 		wrong += fmt.Sprintf(" OR stored.ctid IS DISTINCT FROM (SELECT t.ctid FROM %s AS t WHERE %s ORDER BY %s LIMIT (SELECT 1))",
-			r.SQL, strings.Join(within, " AND "), list(keyColumns(r)))
+			r.SQL, strings.Join(within, " AND "), keyOrder(r))
 	}
 	return fmt.Sprintf(`SELECT count(*) FROM %[1]s AS stored LEFT JOIN %[1]s AS t ON %s
 		WHERE stored.ctid >= $1::text::tid AND stored.ctid < $2::text::tid AND (%s)`, r.SQL, strings.Join(equal, " AND "), wrong)

@@ -64,7 +64,7 @@ func (q *query) assign(op record.Op) (assignments []string, err error) {
 		}
 		format := "%[1]s = %[2]s"
 		if op.Kind == record.Add {
-			format, column.BaseSQL = "%[1]s = coalesce(t.%[1]s, 0) + %[2]s", "int8"
+			format, column.BaseSQL = "%[1]s = coalesce(t.%[1]s, 0) OPERATOR(pg_catalog.+) %[2]s", "int8"
 		}
 		parameter, err := q.bind(column, v)
 		if err != nil {
@@ -82,7 +82,7 @@ func (q *query) insert(op record.Op) error {
 	}
 	values := op.Row.Values(nil, len(r.Columns))
 	columns, names := writable(r)
-	var parameters, assignments, key, proposedKey []string
+	var parameters, assignments, key []string
 	for _, i := range columns {
 		column := r.Columns[i]
 		parameter, err := q.bind(column, values[i])
@@ -99,11 +99,11 @@ func (q *query) insert(op record.Op) error {
 		}
 	}
 	for _, i := range r.Table.Key {
-		key, proposedKey = append(key, r.Columns[i].SQL), append(proposedKey, "excluded."+r.Columns[i].SQL+"::"+r.Columns[i].BaseSQL)
+		key = append(key, r.Columns[i].SQL)
 	}
 	onConflict := "NOTHING"
 	if op.Kind == record.Put && len(assignments) > 0 {
-		onConflict = "UPDATE SET " + list(assignments) + " WHERE " + keyEquals(r, proposedKey) + q.only
+		onConflict = "UPDATE SET " + list(assignments) + " WHERE " + keyEquals(r, keyColumns(r, "excluded")) + q.only
 	}
 	q.sql = fmt.Sprintf("INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE VALUES (%s) ON CONFLICT (%s) DO %s RETURNING %s",
 		r.SQL, list(names), list(parameters), list(key), onConflict, q.returns.list())

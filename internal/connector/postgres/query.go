@@ -29,8 +29,9 @@ type query struct {
 	take    func(record.Row) error
 	// table, if set, is named in an error that will not pass.
 	table string
-	// writes is how many rows the statement must write, or else fail as for a bad value.
-	writes int
+	// writes is how many rows the statement must write, or else fail with ifFewer.
+	writes  int
+	ifFewer error
 	// judge, if set, is called once the statement has succeeded. Its error wins over those of later statements.
 	judge func() error
 	// ifAny stands for a judge that gives this error if the statement has found a row.
@@ -77,7 +78,7 @@ func (q *query) bindVectors(r *catalog.Relation, columns []int, vectors []value.
 		q.args = append(q.args, vectors[i])
 		calls = append(calls, fmt.Sprintf("pg_catalog.unnest($%d::text[])", len(q.args)))
 		names = append(names, fmt.Sprint("c", i))
-		values = append(values, fmt.Sprintf("u.c%d::%s", i, r.Columns[column].BaseSQL))
+		values = append(values, value.FromText(fmt.Sprint("u.c", i), r.Columns[column].BaseSQL))
 	}
 	q.argFormat = value.BinaryFormat
 	return "ROWS FROM (" + list(calls) + ") AS u (" + list(names) + ")", values
@@ -104,31 +105,6 @@ func keyVectors(r *catalog.Relation, keys []record.Key) []value.Vector {
 }
 
 func list(items []string) string { return strings.Join(items, ", ") }
-
-// keyColumns returns the key's columns of the table named t, as their base types.
-func keyColumns(r *catalog.Relation) (columns []string) {
-	for _, i := range r.Table.Key {
-		column := r.Columns[i]
-		if column.TypeOID == column.BaseOID {
-			columns = append(columns, "t."+column.SQL)
-		} else { // a domain over an enum has no operators of its own
-			columns = append(columns, "t."+column.SQL+"::"+column.BaseSQL)
-		}
-	}
-	return columns
-}
-
-// keyEquals returns the condition that the table named t has exactly this key.
-func keyEquals(r *catalog.Relation, values []string) string {
-	var terms []string
-	for i, column := range keyColumns(r) {
-		terms = append(terms, column+" = "+values[i])
-		if r.Columns[r.Table.Key[i]].Loose {
-			terms = append(terms, fmt.Sprintf(`pg_catalog.concat(%s) COLLATE "C" = pg_catalog.concat(%s)`, column, values[i]))
-		}
-	}
-	return strings.Join(terms, " AND ")
-}
 
 // projection is some of a relation's columns, in order, the key among them.
 // In the rows that it decodes, the others are null.
@@ -257,7 +233,7 @@ func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 			break
 		}
 		if err == nil && tag.RowsAffected() < int64(queries[done].writes) {
-			err = &badValueError{"02000", "a key has no row"}
+			err = queries[done].ifFewer
 		}
 		if err == nil {
 			if verdict := queries[done].verdict(tag); verdict != nil {

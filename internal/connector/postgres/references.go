@@ -127,7 +127,7 @@ func (q *query) noteDoubts(batch side.Batch, l *link, doubted map[string]bool) (
 		if l.relation.Columns[l.columns[i]].Styled {
 			values[i] = value.Pinned(values[i])
 		} else {
-			values[i] += "::text"
+			values[i] = value.ToText(values[i])
 		}
 	}
 	q.sql = fmt.Sprintf("INSERT INTO _tidemark.doubts (foreign_key, signature, anchor, of_parent, vals, stream, commit_number) SELECT %d, %d, %d, %t, ARRAY[%s], %d, %d FROM %s",

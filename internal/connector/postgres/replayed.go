@@ -101,7 +101,7 @@ func (t *replayed) onConflict() string {
 	if len(assignments) == 0 {
 		return ""
 	}
-	return " ON CONFLICT (" + list(key) + ") DO UPDATE SET " + list(assignments)
+	return " ON CONFLICT (" + list(key) + ") DO UPDATE SET " + list(assignments) + " WHERE " + keyEquals(t.Relation, keyColumns(t.Relation, "excluded"))
 }
 
 // linked reports whether a column is part of a foreign key, at either end.

@@ -42,7 +42,7 @@ func (q *query) bindRange(r *catalog.Relation, bounds side.Range) (string, error
 			if err != nil {
 				return "", fmt.Errorf("a bound of the range: %w", err)
 			}
-			terms = append(terms, fmt.Sprintf("(%s) %s (%s)", list(keyColumns(r)), [...]string{">", "<="}[i], list(values)))
+			terms = append(terms, keyBound(r, [...]catalog.Comparison{catalog.Greater, catalog.AtMost}[i], values))
 		}
 	}
 	return strings.Join(terms, " AND "), nil
@@ -122,7 +122,7 @@ func (c *chunker) read(ctx context.Context, conn *pgxpool.Conn, limit int) error
 		return err
 	}
 	q.sql = fmt.Sprintf("SELECT %s FROM %s AS t WHERE %s ORDER BY %s LIMIT %d",
-		c.columns.list(), c.columns.SQL, within, list(keyColumns(c.columns.Relation)), limit)
+		c.columns.list(), c.columns.SQL, within, keyOrder(c.columns.Relation), limit)
 	c.chunk.Entries = slices.Grow(c.chunk.Entries, min(limit, 1<<16))
 	result := conn.Conn().PgConn().ExecParams(ctx, q.sql, q.args, nil, nil, q.returns.formats())
 	if err = q.read(result, &c.arena); err != nil {

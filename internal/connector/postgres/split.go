@@ -87,7 +87,7 @@ func (s *Side) cut(ctx context.Context, r *catalog.Relation, whole side.Range, n
 			SELECT %[1]s, row_number() OVER (ORDER BY %[2]s) AS tidemark_rank, count(*) OVER () AS tidemark_count
 			FROM (SELECT %[1]s FROM %[3]s AS t %[4]s WHERE %[5]s ORDER BY %[2]s LIMIT %[6]s) AS t) AS t
 		WHERE tidemark_rank < tidemark_count AND tidemark_rank * %[7]d / tidemark_count > (tidemark_rank - 1) * %[7]d / tidemark_count
-		ORDER BY tidemark_rank`, q.returns.list(), list(keyColumns(r)), r.SQL, sampling, within, limit, n)
+		ORDER BY tidemark_rank`, q.returns.list(), keyOrder(r), r.SQL, sampling, within, limit, n)
 	conn, err := s.pools.read.Acquire(ctx)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -132,6 +133,7 @@ func (q *query) putRows(t *replayed, changes []side.Change) error {
 	from, casts := q.bindVectors(r, columns, vectors)
 	insert := fmt.Sprintf("INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM ", r.SQL, list(names), list(casts))
 	if t.upsert != "" {
+		q.writes, q.ifFewer = len(changes), &badValueError{state.UniqueViolation, "another row's key compares equal to its own"}
 		if q.sql = insert + from + t.upsert; q.take != nil {
 			q.sql += " RETURNING " + q.returns.list()
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 )
 
 // namedOrphans bounds the keys in Vet's error.
@@ -76,12 +77,12 @@ func keyOf(group state.DoubtGroup, keys []*rules.ForeignKey) *rules.ForeignKey {
 
 // doubted returns SQL for those of a group's doubts that meet a condition, which are named d, and for their values.
 func doubted(group state.DoubtGroup, key *rules.ForeignKey, condition string) (each string, values []string) {
-	for i := range key.Operators {
-		values = append(values, fmt.Sprintf("d.vals[%d]", i+1))
+	for i, typ := range key.End(group.OfParent).Types {
+		values = append(values, value.FromText(fmt.Sprintf("d.vals[%d]", i+1), typ))
 	}
 	// OFFSET keeps the server from casting another group's values.
 	each = fmt.Sprintf("(SELECT ctid AS place, * FROM _tidemark.doubts AS d WHERE d.foreign_key = %d AND d.of_parent = %t AND %s OFFSET 0) AS d", key.OID, group.OfParent, condition)
-	return each, key.End(group.OfParent).Cast(values)
+	return each, values
 }
 
 // orphansOf returns a query for some columns of the rows, named child, that bear out such doubts.

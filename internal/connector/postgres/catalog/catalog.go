@@ -28,6 +28,8 @@ type Relation struct {
 	SQL         string
 	Partitioned bool
 	Columns     []Column
+	// Key has a part for each of Table.Key.
+	Key []KeyPart
 	// HoldsMoney says that some column is made of the type money.
 	HoldsMoney bool
 }
@@ -113,7 +115,7 @@ func (r *Relation) Place(column string) int {
 
 func (f *facts) relation(t *tableFacts) *Relation {
 	table := &record.Table{Name: Name(t.Schema, t.Name), Identity: Identity(t.OID)}
-	r := &Relation{Table: table, OID: t.OID, SQL: t.sql(), Partitioned: t.Kind == "p"}
+	r := &Relation{Table: table, OID: t.OID, SQL: t.sql(), Key: f.keyParts(t), Partitioned: t.Kind == "p"}
 	positions := map[int16]int{}
 	for _, a := range t.attributes {
 		if !a.Dropped {

@@ -18,6 +18,10 @@ func (r *Relation) Refreshed(ctx context.Context, pool *pgxpool.Pool) (*Relation
 	queue(batch, attributesQuery, []uint32{r.OID}, func(a attributeFacts) {
 		if i := r.Place(a.Name); i >= 0 {
 			fresh.Columns[i].Default, fresh.Columns[i].AlwaysIdentity = a.Default, a.alwaysIdentity()
+			// Until the plan follows, a key's new type may round or pad one key into another. No integer does.
+			planned := r.Table.Columns[i]
+			retyped := planned.Native != "" && planned.Native != a.Native && !planned.Type.IsInteger()
+			fresh.Columns[i].Alters = fresh.Columns[i].Alters || retyped && slices.Contains(r.Table.Key, i)
 		}
 	})
 	return &fresh, pool.SendBatch(ctx, batch).Close()

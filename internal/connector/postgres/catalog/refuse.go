@@ -88,7 +88,7 @@ func (f *facts) refuseKey(t *tableFacts, refuse refuseFunc) {
 		terms := strings.ReplaceAll(quoteEach(names), `", "`, `" WITH =, "`) + " WITH &&"
 		refuse("its primary key is WITHOUT OVERLAPS, which gives no order to copy in", replaceKey+", ADD EXCLUDE USING gist ("+terms+")")
 	}
-	if key.Finer {
+	if key.Finer || key.Plain && len(f.keyParts(t)) < len(names) {
 		refuse(fmt.Sprintf("the index %q compares its key otherwise than the columns do, so a copy could pass over rows", key.Name),
 			"ALTER TABLE "+t.sql()+" ADD PRIMARY KEY ("+quoteEach(names)+")")
 	}

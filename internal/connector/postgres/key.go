@@ -1,0 +1,99 @@
+package postgres
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/core/record"
+)
+
+// Every statement compares keys as their index does, with that one's own operators and collations.
+
+// keyColumns returns the key's columns of a table, as their base types.
+func keyColumns(r *catalog.Relation, table string) (columns []string) {
+	for _, i := range r.Table.Key {
+		columns = append(columns, baseColumn(table, r.Columns[i]))
+	}
+	return columns
+}
+
+func baseColumn(table string, column catalog.Column) string {
+	if column.TypeOID == column.BaseOID {
+		return table + "." + column.SQL
+	}
+	return table + "." + column.SQL + "::" + column.BaseSQL // a domain over an enum has no operators of its own
+}
+
+// asIndexed returns a key's values as its index compares them.
+func asIndexed(r *catalog.Relation, values []string) (compared []string) {
+	for i, part := range r.Key {
+		compared = append(compared, values[i]+part.Cast+part.Collate)
+	}
+	return compared
+}
+
+// keyEquals returns the condition that the table named t has exactly this key. Text may come to ignore case at any moment.
+func keyEquals(r *catalog.Relation, values []string) string {
+	var terms []string
+	columns := keyColumns(r, "t")
+	stored, given := asIndexed(r, columns), asIndexed(r, values)
+	for i, part := range r.Key {
+		terms = append(terms, stored[i]+" "+part.Operator(catalog.Equal)+" "+given[i])
+		if c := r.Columns[r.Table.Key[i]]; c.Loose || c.Codec.Type == record.Text {
+			terms = append(terms, fmt.Sprintf(`pg_catalog.texteq(pg_catalog.concat(%s) COLLATE pg_catalog."C", pg_catalog.concat(%s))`, columns[i], values[i]))
+		}
+	}
+	return strings.Join(terms, " AND ")
+}
+
+// keyOrder returns what sorts the table named t as its key's index is.
+func keyOrder(r *catalog.Relation) string {
+	terms := asIndexed(r, keyColumns(r, "t"))
+	for i, part := range r.Key {
+		nulls := " NULLS LAST"
+		if part.NullsFirst {
+			nulls = " NULLS FIRST"
+		}
+		terms[i] += " USING " + part.Operator(inOrder(part, catalog.Less)) + nulls
+	}
+	return list(terms)
+}
+
+func inOrder(part catalog.KeyPart, c catalog.Comparison) catalog.Comparison {
+	if part.Descending {
+		return catalog.Greater - c
+	}
+	return c
+}
+
+// keyBound returns the condition that the key of the table named t is Greater than some values in keyOrder, or AtMost those.
+func keyBound(r *catalog.Relation, c catalog.Comparison, values []string) string {
+	return bound(r.Key, c, asIndexed(r, keyColumns(r, "t")), asIndexed(r, values))
+}
+
+// bound compares as one row the leading columns that share an operator, since an index is searched only by such a row.
+func bound(parts []catalog.KeyPart, c catalog.Comparison, columns, values []string) string {
+	first, n := parts[0], 1
+	for n < len(parts) && parts[n].Descending == first.Descending && slices.Equal(parts[n].Names, first.Names) {
+		n++
+	}
+	compare := func(c catalog.Comparison) string {
+		c = inOrder(first, c)
+		operator := first.Operator(c)
+		// A row's operator has one name. Its operands' exact types then find the index's own, and the server takes none that is in no index's class.
+		if slices.ContainsFunc(parts[:n], func(p catalog.KeyPart) bool { return p.Schemas[c] != first.Schemas[c] }) {
+			operator = first.Names[c]
+		}
+		return fmt.Sprintf("(%s) %s (%s)", list(columns[:n]), operator, list(values[:n]))
+	}
+	if n == len(parts) {
+		return compare(c)
+	}
+	loosely, strictly := catalog.AtLeast, catalog.Greater
+	if c == catalog.AtMost {
+		loosely, strictly = catalog.AtMost, catalog.Less
+	}
+	return fmt.Sprintf("%s AND (%s OR %s)", compare(loosely), compare(strictly), bound(parts[n:], c, columns[n:], values[n:]))
+}
