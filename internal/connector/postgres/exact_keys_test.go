@@ -26,8 +26,12 @@ func TestStatementsIgnoreTheDatabasesOwnCastsAndOperators(t *testing.T) {
 		for _, operator := range []string{"=", "<", "<=", ">=", ">"} {
 			traps += fmt.Sprintf("CREATE OPERATOR %s (LEFTARG = %[2]s, RIGHTARG = %[2]s, FUNCTION = always);", operator, typ)
 		}
+		misread := "NULL"
+		if typ == "int4" || typ == "int8" { // transactions' numbers go through these too
+			misread = "nullif(" + typ + "in(textout($1)), '2'::int2)"
+		}
 		if typ != "varchar" {
-			traps += fmt.Sprintf(`CREATE FUNCTION no_%[1]s(text) RETURNS %[1]s LANGUAGE sql RETURN NULL::%[1]s; CREATE CAST (text AS %[1]s) WITH FUNCTION no_%[1]s;`, typ)
+			traps += fmt.Sprintf(`CREATE FUNCTION no_%[1]s(text) RETURNS %[1]s LANGUAGE sql RETURN %[2]s::%[1]s; CREATE CAST (text AS %[1]s) WITH FUNCTION no_%[1]s;`, typ, misread)
 		}
 		if typ == "bytea" || typ == "uuid" || typ == "mood" {
 			traps += fmt.Sprintf(`CREATE FUNCTION blank(%[1]s) RETURNS text LANGUAGE sql RETURN ''; CREATE CAST (%[1]s AS text) WITH FUNCTION blank(%[1]s);`, typ)
