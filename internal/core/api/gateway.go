@@ -10,7 +10,7 @@ import (
 
 // The gateways' calls.
 var (
-	// GetRoute waits a few seconds for a route later than the one given, and
+	// GetRoute waits RouteWait for a route later than the one given, and
 	// then returns the current one. Any control node answers, perhaps with an
 	// older route than the caller has.
 	GetRoute = Call[RouteRequest, Route]{"route"}
@@ -24,8 +24,12 @@ var (
 
 // RouteRequest names the route that the caller has.
 type RouteRequest struct {
-	After int64 `json:"after"`
+	After     int64  `json:"after"`
+	Migration string `json:"migration,omitempty"`
 }
+
+// RouteWait is how long a call for a later route waits.
+const RouteWait = time.Second
 
 // Route says where the application's transactions go. It is a hint: the fences
 // decide.

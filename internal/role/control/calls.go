@@ -15,13 +15,11 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/kv"
 	"github.com/tidemark/tidemark/internal/role/control/leader"
+	"github.com/tidemark/tidemark/internal/role/control/records"
 	"github.com/tidemark/tidemark/internal/role/control/schema"
 	"github.com/tidemark/tidemark/internal/role/control/status"
 	"github.com/tidemark/tidemark/internal/role/control/switches"
 )
-
-// routeWait is how long a call for a later route waits.
-const routeWait = 3 * time.Second
 
 // endpoint answers one call, for callers in one role.
 type endpoint struct {
@@ -107,25 +105,26 @@ func (n *Node) Answer(ctx context.Context, name string, request []byte) ([]byte,
 }
 
 func (n *Node) route(ctx context.Context, request api.RouteRequest) (api.Route, error) {
-	state := n.records.Latest()
-	if state.Revision == 0 {
-		var err error
-		if state, err = n.records.Refresh(ctx); err != nil {
-			return api.Route{}, n.notLeader()
-		}
-	}
-	if state.Revision <= request.After {
+	if state := n.records.Latest(); state.Serial <= request.After {
 		select {
 		case <-state.Outdated:
-			state = n.records.Latest()
-		case <-time.After(routeWait):
+			return routeOf(n.records.Latest()), nil
+		case <-time.After(api.RouteWait):
 		case <-ctx.Done():
 		}
 	}
+	// A node that is cut off from the others must not pass its route off as the latest.
+	if _, err := n.records.Refresh(ctx); err != nil || n.records.Outnumber(ctx, request.After, request.Migration) != nil {
+		return api.Route{}, n.notLeader()
+	}
+	return routeOf(n.records.Latest()), nil
+}
+
+func routeOf(state records.Snapshot) api.Route {
 	return api.Route{
-		Revision: state.Revision, Live: state.Live, Attempt: state.Epoch, Switching: state.Switch != nil,
+		Revision: state.Serial, Live: state.Live, Attempt: state.Epoch, Switching: state.Switch != nil,
 		Migration: state.Migration, PlanRevision: state.PlanRevision, Stage: state.Stage,
-	}, nil
+	}
 }
 
 func (n *Node) plan(ctx context.Context, _ api.Nothing) (plan.Plan, error) {

@@ -92,13 +92,13 @@ func (g *gateway) follow(ctx context.Context) {
 	var state routeState
 	var lastAttempt uint64
 	next := func() error {
-		request := api.RouteRequest{After: -1}
-		if state.adopted {
-			request.After = state.Revision
+		request := api.RouteRequest{After: state.Revision, Migration: state.Migration}
+		if !state.adopted {
+			request.After--
 		}
 		route, err := api.GetRoute.Do(ctx, g.Control, request)
 		if err == nil && (!state.heard || route.Revision > state.Revision) {
-			state = routeState{Route: route, heard: true}
+			state = routeState{Route: withoutRelapse(route, state.Route), heard: true}
 			g.routes.publish(state)
 		}
 		if err == nil && !state.adopted {
@@ -115,6 +115,15 @@ func (g *gateway) follow(ctx context.Context) {
 			_ = retrying.Until(ctx, func() (bool, error) { return next() == nil, nil })
 		}
 	}
+}
+
+// withoutRelapse keeps the switches and the end that a record has lost by being put back.
+func withoutRelapse(route, last api.Route) api.Route {
+	if route.Migration == last.Migration && (route.Attempt < last.Attempt && route.Stage == plan.Running || last.Stage == plan.Ended && route.Stage != plan.Ended) {
+		last.Revision = route.Revision
+		return last
+	}
+	return route
 }
 
 // adopt makes the view match a route. A route with no new switch in it says
@@ -159,7 +168,7 @@ func (g *gateway) planOf(ctx context.Context, route api.Route, known *plan.Plan)
 	if route.Migration == "" {
 		return nil, nil
 	}
-	if known != nil && known.Migration == route.Migration && known.Revision >= route.PlanRevision {
+	if known != nil && known.Migration == route.Migration && known.Revision == route.PlanRevision {
 		return known, nil
 	}
 	p, err := api.GetPlan.Do(ctx, g.Control, api.Nothing{})

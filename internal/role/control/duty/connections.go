@@ -63,12 +63,12 @@ func underWay(state *plan.State) bool {
 func (c *Connections) Situation(ctx context.Context) (schedule.Situation, error) {
 	if err := c.lock.Acquire(ctx); err != nil {
 		state := c.Records.Latest()
-		return schedule.Situation{State: state.State, Revision: state.Revision}, err
+		return schedule.Situation{State: state.State, Revision: state.Revision, Serial: state.Serial}, err
 	}
 	defer c.lock.Release()
 	for {
 		state := c.Records.Latest()
-		now := schedule.Situation{State: state.State, Revision: state.Revision}
+		now := schedule.Situation{State: state.State, Revision: state.Revision, Serial: state.Serial}
 		active := underWay(state.State)
 		if c.sides != nil && (!active || !c.sides.Matches(state.State)) {
 			go c.sides.Close()

@@ -32,7 +32,7 @@ func (l *Leader) Barrier(ctx context.Context, _ api.Nothing) (none api.Nothing, 
 		return none, err
 	}
 	var late []string
-	if retry.Until(ctx, func() (bool, error) { late = l.term.Board.Behind(now.Revision); return len(late) == 0, nil }) != nil {
+	if retry.Until(ctx, func() (bool, error) { late = l.term.Board.Behind(now.Serial); return len(late) == 0, nil }) != nil {
 		return none, fmt.Errorf("these workers have not taken up the leader's state: %q", late)
 	}
 	return none, nil

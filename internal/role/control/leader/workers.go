@@ -21,7 +21,10 @@ const (
 )
 
 // Heartbeat implements api.Heartbeat.
-func (l *Leader) Heartbeat(_ context.Context, report api.Report) (api.Orders, error) {
+func (l *Leader) Heartbeat(ctx context.Context, report api.Report) (api.Orders, error) {
+	if err := l.term.Outnumber(ctx, report.StateRevision, report.Migration); err != nil {
+		return api.Orders{}, err
+	}
 	orders, faults := l.term.Board.Heartbeat(report)
 	for _, fault := range faults {
 		select {

@@ -38,12 +38,16 @@ type Records struct {
 
 	mu     sync.Mutex
 	latest Snapshot
+	// heard is the highest serial that another node has had from a record which is lost.
+	heard int64
 }
 
 // Snapshot is the state at one revision. Nobody changes it.
 type Snapshot struct {
 	*plan.State
 	Revision int64
+	// Serial numbers the state for other nodes. It is the time of the change, and so goes on rising once the store has been put back.
+	Serial int64
 	// Outdated is closed once this node has seen a later revision.
 	Outdated chan struct{}
 
@@ -80,7 +84,7 @@ func (r *Records) learn(value []byte, revision int64) (Snapshot, error) {
 			return Snapshot{}, err
 		}
 		close(r.latest.Outdated)
-		r.latest = Snapshot{State: &stored.State, Revision: revision, Outdated: make(chan struct{}), token: stored.Token}
+		r.latest = Snapshot{State: &stored.State, Revision: revision, Serial: max(stored.Serial, revision), Outdated: make(chan struct{}), token: stored.Token}
 	}
 	return r.latest, nil
 }
@@ -98,6 +102,25 @@ var (
 // latest state, which may be later still.
 func (r *Records) Apply(ctx context.Context, event migration.Event) (Snapshot, error) {
 	return r.apply(ctx, 0, event)
+}
+
+// Outnumber has a node follow a store that was put back to before the state which it last heard of.
+// One that is in another migration keeps to that until the next change.
+func (r *Records) Outnumber(ctx context.Context, serial int64, itsMigration string) error {
+	if serial <= r.Latest().Serial {
+		return nil
+	}
+	state, err := r.Refresh(ctx)
+	if err != nil || serial <= state.Serial {
+		return err
+	}
+	r.mu.Lock()
+	r.heard = max(r.heard, serial)
+	r.mu.Unlock()
+	if itsMigration == state.Migration && state.Stage != plan.None {
+		_, err = r.Apply(ctx, migration.Noted{Text: "a node has heard of a later record than this one, so the control nodes' disks were put back"})
+	}
+	return err
 }
 
 // apply is Apply within a term, or by any node if term is 0.
@@ -140,7 +163,10 @@ func (r *Records) apply(ctx context.Context, term int64, event migration.Event) 
 }
 
 func (r *Records) prepare(base Snapshot, token, by string, e *migration.Change) (_ kv.Txn, err error) {
-	values := map[string]any{stateKey: storedState{State: *e.State, Token: token, Version: stateVersion}}
+	r.mu.Lock()
+	serial := max(base.Serial+1, r.heard+1, time.Now().UnixMicro())
+	r.mu.Unlock()
+	values := map[string]any{stateKey: storedState{State: *e.State, Token: token, Serial: serial, Version: stateVersion}}
 	if e.Plan != nil {
 		values[planKey] = e.Plan
 	}

@@ -20,6 +20,7 @@ const stateVersion = 3
 type storedState struct {
 	plan.State
 	Token    string `json:"token"`
+	Serial   int64  `json:"serial,omitempty"`
 	Version  int    `json:"version"`
 	LiveLoss bool   `json:"live_loss,omitempty"`
 }

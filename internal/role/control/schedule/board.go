@@ -35,10 +35,11 @@ type Progress struct {
 
 // Situation is the state that a board works under.
 type Situation struct {
-	State     *plan.State
-	Revision  int64
-	Sides     *plan.Sides
-	Direction plan.Direction
+	State *plan.State
+	// Revision and Serial are those of its records.Snapshot.
+	Revision, Serial int64
+	Sides            *plan.Sides
+	Direction        plan.Direction
 }
 
 // Board is the leader's view of the workers and their work.
@@ -128,12 +129,12 @@ func (b *Board) Heartbeat(report api.Report) (api.Orders, []Fault) {
 		b.replay.CheckedBytes += report.Replay.CheckedBytes
 	}
 	b.hearReach(w, report.Unreached, report.Silent)
-	orders := api.Orders{StateRevision: b.Revision, Interval: b.interval()}
+	orders := api.Orders{StateRevision: b.Serial, Interval: b.interval()}
 	if len(b.State.Jobs) > 0 && len(w.tasks) == 0 {
 		// It is waiting for a job's next step, and all the others with it.
 		orders.Interval = max(leastInterval, orders.Interval/2)
 	}
-	if report.StateRevision != b.Revision {
+	if report.StateRevision != b.Serial {
 		orders.State = b.State
 	}
 	if b.State.Working() && !w.benched {
