@@ -168,7 +168,8 @@ func (c *Client) send(call *call) {
 			}
 		}
 	}
-	call.done(Result{}, newError(code, cause))
+	// A callback that tries again would otherwise recur for as long as this lasts, perhaps in the goroutine that reconnects.
+	go call.done(Result{}, newError(code, cause))
 }
 
 // abandon deals with a call whose gateway failed before it answered.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"runtime"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/base/wire"
@@ -89,4 +90,27 @@ func FuzzReply(f *testing.F) {
 			t.Fatalf("%d answers, %d calls left, and %v", answers, len(s.calls), err)
 		}
 	})
+}
+
+func TestCallbackThatSubmitsAgainDoesNotRunWithinSubmit(t *testing.T) {
+	c, err := Dial(t.Context(), Config{Gateways: []string{frozenGateway(t)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.Close() // so no gateway is connected
+	const tries = 1000
+	depth := make(chan int, 1)
+	var try func(n int)
+	try = func(n int) {
+		c.Submit([]Op{Delete("t", 1)}, func(_ Result, err error) {
+			if expect(t, err, CodeUnavailable, AppliedNo); n < tries {
+				try(n + 1)
+			} else {
+				depth <- runtime.Callers(0, make([]uintptr, tries))
+			}
+		})
+	}
+	if try(1); <-depth == tries {
+		t.Error("the stack grows with each try")
+	}
 }
