@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -130,12 +131,31 @@ func readOf(ops side.Txn, among func(*record.Table) bool) side.Txn {
 func (h *hold) scout(v *view, ops side.Txn) {
 	refusing := v.live.Load()
 	other := v.sides[refusing.role.Other()]
-	if other.isOpen() && passedFence(other.call(other.side.Execute, []side.Txn{readOf(ops, v.migrates)}, spareRoomBytes)[0].Err) && v.live.CompareAndSwap(refusing, other) {
+	if other.isOpen() && passedFence(other.call(other.executeBehindFence, []side.Txn{readOf(ops, v.migrates)}, spareRoomBytes)[0].Err) && v.live.CompareAndSwap(refusing, other) {
 		h.gateway.releaseAll()
 	}
 	h.mu.Lock()
 	h.scoutSent = time.Time{}
 	h.mu.Unlock()
+}
+
+// executeBehindFence runs one read, and has its shard's fence confirm the answer. A side
+// that was restored to before a table joined does not fence that table, and yet is not live.
+func (b *backend) executeBehindFence(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
+	outcomes := b.side.Execute(ctx, knownAttempt, txns)
+	if !passedFence(outcomes[0].Err) {
+		return outcomes
+	}
+	shard := 0
+	if layout, read := b.side.Layout(), txns[0][0]; layout.Shards > 1 {
+		shard = layout.ShardOf(b.side.LaneOf(read.Table, read.Key))
+	}
+	if fence, err := b.side.Fence(ctx, shard); err == nil && !fence.Serves(false, 0) {
+		outcomes[0].Err = &side.FencedError{Fence: fence}
+	} else if err != nil && !errors.Is(err, side.ErrNotPrepared) {
+		outcomes[0].Err = err
+	}
+	return outcomes
 }
 
 // passedFence reports whether a side's answer to a read shows that it serves.
