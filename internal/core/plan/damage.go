@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// maxFindings bounds the findings that the state keeps.
+// maxFindings bounds the findings that the state keeps, beyond one for each damaged table of the live side.
 const maxFindings = 32
 
 // Damage is what one step of the scrub found on one node.
@@ -75,9 +75,19 @@ func (s *State) AddFinding(finding Finding) {
 	if len(s.Findings) <= maxFindings {
 		return
 	}
-	// An open finding on the live side guards against repair, so those go last.
-	i := slices.IndexFunc(s.Findings, func(f Finding) bool { return !f.Open || f.Side != s.Live })
-	s.Findings = slices.Delete(s.Findings, max(i, 0), max(i, 0)+1)
+	// An open finding on the live side guards its table against repair and recopy, so it goes only if another does that too.
+	guards := func(f Finding) bool { return f.Open && f.Side == s.Live }
+	i := slices.IndexFunc(s.Findings, func(f Finding) bool { return !guards(f) })
+	if i < 0 {
+		i = slices.IndexFunc(s.Findings, func(f Finding) bool {
+			return slices.ContainsFunc(s.Findings, func(other Finding) bool {
+				return other.Node != f.Node && other.Table == f.Table && (other.Refusing || !f.Refusing)
+			})
+		})
+	}
+	if i >= 0 {
+		s.Findings = slices.Delete(s.Findings, i, i+1)
+	}
 }
 
 // LiveDamage returns the open findings on the live side. For their tables, the
