@@ -131,7 +131,10 @@ func (t *trial) judge(ctx context.Context, checker Checker, rewrite replay.Rewri
 	if err != nil {
 		return nil, err
 	}
-	repairs := t.repairs(verdicts)
+	repairs, err := checker.sparingLostRows(ctx, t.repairs(verdicts))
+	if err != nil {
+		return nil, err
+	}
 	rejected, err := rewrite(ctx, repairs)
 	if err != nil || len(repairs) == 0 {
 		return verdicts, err
