@@ -98,7 +98,7 @@ func (s *Side) stepOf(r replica, reply *pb.ScrubReply) side.ScrubStep {
 func (s *Side) Vouch(ctx context.Context, node int) error {
 	r, err := s.replicaOf(node)
 	if err == nil {
-		_, err = callReplica(ctx, s, r, pb.ShardClient.Vouch, &pb.VouchRequest{Answer: true})
+		_, err = callReplica(ctx, s, r, pb.ShardClient.Vouch, &pb.VouchRequest{Collections: s.collections})
 	}
 	return err
 }

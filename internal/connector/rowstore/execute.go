@@ -229,8 +229,8 @@ func (e *execution) readOnce(ctx context.Context, which []int) (again []int) {
 		end := start + len(e.txns[i])
 		e.outcomes[i] = side.Outcome{Rows: got.Rows[start:end:end], Position: side.EndOf(max(got.High, status.Head.GetIndex()))}
 		for ; start < end; start++ {
-			if err := got.ErrAt(start); err != nil {
-				e.outcomes[i] = side.Outcome{Err: wire.Unavailable(err)}
+			if err := got.RefusalAt(start); err != nil {
+				e.outcomes[i] = side.Outcome{Err: err}
 			}
 		}
 		if errors.Is(e.outcomes[i].Err, wire.ErrViewGone) {

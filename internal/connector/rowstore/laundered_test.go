@@ -38,3 +38,23 @@ func TestUpdateOfADamagedRowIsRefusedAndLeavesTheDamageVisible(t *testing.T) {
 		t.Fatal("the damage that the update met is on no record")
 	}
 }
+
+func TestReadOfADamagedRowIsRefusedAndLeavesTheDamageVisible(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, rowstoretest.Options{}, accounts(100))
+	f.ok(f.store.Corrupt(f.ctx, f.table, f.key(10), f.put(0).Row))
+	f.ok(f.store.Corrupt(f.ctx, f.table, f.key(20), nil))
+	f.eventually(func() error { return f.try(f.get(80)).Err })
+	outcomes := f.store.Execute(f.ctx, 0, []side.Txn{{f.get(11)}, {f.get(10)}, {f.get(20)}, {f.get(11), f.get(10)}})
+	f.ok(outcomes[0].Err)
+	for i, outcome := range outcomes[1:] {
+		if err := outcome.Err; !errors.Is(err, side.ErrUnavailable) || !strings.Contains(err.Error(), "damaged") {
+			t.Errorf("read %d of a damaged row gave %v", i, err)
+		}
+	}
+	f.ok(f.try(f.put(10), f.put(20)).Err)
+	f.ok(f.try(f.get(10), f.get(20)).Err)
+	if len(f.scrub(0)) == 0 {
+		t.Error("the damage that the reads met is on no record")
+	}
+}

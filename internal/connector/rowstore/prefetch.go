@@ -29,7 +29,7 @@ func (e *execution) prefetch(ctx context.Context, which []int, request *rowpb.Ex
 	if at == nil {
 		return which
 	}
-	get, cached := wire.Get{View: &rowpb.View{At: at}, Quick: true, ForUpdate: true, Room: side.NewRoom(min(e.room.Left(), requestBytes))}, make([]bool, len(which))
+	get, cached := wire.Get{View: &rowpb.View{At: at}, Quick: true, Room: side.NewRoom(min(e.room.Left(), requestBytes))}, make([]bool, len(which))
 	for place, i := range which {
 		cached[place] = e.isCached(i, at.Index)
 		for j, op := range e.txns[i] {

@@ -76,7 +76,11 @@ func (s *Store) scrub(ctx context.Context, node int, request *rowpb.ScrubRequest
 
 // Vouch implements side.Scrubber.
 func (s *Store) Vouch(ctx context.Context, node int) error {
-	return s.vouch(ctx, node, &rowpb.VouchRequest{Answer: true})
+	tables, err := s.migrated(ctx)
+	if err != nil {
+		return err
+	}
+	return s.vouch(ctx, node, &rowpb.VouchRequest{Tables: tables})
 }
 
 func (s *Store) vouch(ctx context.Context, node int, request *rowpb.VouchRequest) error {

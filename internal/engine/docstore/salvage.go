@@ -80,8 +80,12 @@ func (n *node) Vouch(_ context.Context, request *pb.VouchRequest) (*pb.Empty, er
 			return nil, err
 		}
 	}
-	if !request.Answer {
+	if len(request.Collections) == 0 {
 		return new(pb.Empty), nil
 	}
-	return new(pb.Empty), n.state.Vouch()
+	var prefixes [][]byte
+	for _, name := range request.Collections {
+		prefixes = append(prefixes, keyPrefix(name))
+	}
+	return new(pb.Empty), n.state.Vouch(prefixes...)
 }

@@ -136,13 +136,16 @@ func (r *Record) Mend(span lsm.Range) error {
 	return r.change(func(s *stored) { s.Unmended = s.Unmended.Without(span) })
 }
 
-// Vouch has the node answer again for every range whose report has ended.
-func (r *Record) Vouch() error {
+// Vouch has the node answer again for every range whose report has ended, in the tables that have these prefixes.
+func (r *Record) Vouch(prefixes ...[]byte) error {
 	return r.change(func(s *stored) {
 		var kept lsm.Ranges
 		for _, unmended := range s.Unmended {
 			kept = append(kept, s.Missing.Within(unmended)...)
 		}
-		s.Missing = kept
+		for _, prefix := range prefixes {
+			s.Missing = s.Missing.Without(Span(prefix, nil, nil))
+		}
+		s.Missing = s.Missing.Join(kept...)
 	})
 }

@@ -36,7 +36,7 @@ func TestARangeIsReportedByTableUntilMendedAndAgainWhileMissing(t *testing.T) {
 	missing := lsm.Ranges{{From: []byte("a5"), To: []byte("b3")}}
 	must(t, r.Add(missing.Join(lsm.Range{From: []byte("\xff7")}), missing, false))
 	expect(`"a"[5,)true "b"[,3)true "\xff"[7,)false `)
-	must(t, errors.Join(r.Mend(Span([]byte("a"), []byte("5"), nil)), r.Mend(Span([]byte("\xff"), []byte("7"), nil)), r.Vouch()))
+	must(t, errors.Join(r.Mend(Span([]byte("a"), []byte("5"), nil)), r.Mend(Span([]byte("\xff"), []byte("7"), nil)), r.Vouch([]byte("a"), []byte("b"), []byte("\xff"))))
 	must(t, r.Mend(Span([]byte("b"), nil, []byte("3"))))
 	if expect(""); r.Missing([]byte("a6")) || !r.Missing([]byte("b2")) {
 		t.Error("the vouching was not for just what had been mended")

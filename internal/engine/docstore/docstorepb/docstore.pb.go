@@ -3240,8 +3240,8 @@ type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These unreadable ranges are no longer to be reported.
 	Mended []*Span `protobuf:"bytes,1,rep,name=mended,proto3" json:"mended,omitempty"`
-	// answer has the node say again that a key has no row, in every range that is not reported.
-	Answer        bool `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	// In these the node says again that a key has no row, in every range that is not reported.
+	Collections   []string `protobuf:"bytes,3,rep,name=collections,proto3" json:"collections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3283,11 +3283,11 @@ func (x *VouchRequest) GetMended() []*Span {
 	return nil
 }
 
-func (x *VouchRequest) GetAnswer() bool {
+func (x *VouchRequest) GetCollections() []string {
 	if x != nil {
-		return x.Answer
+		return x.Collections
 	}
-	return false
+	return nil
 }
 
 type CopyRequest struct {
@@ -3947,10 +3947,10 @@ const file_docstore_proto_rawDesc = "" +
 	"\n" +
 	"Unreadable\x12.\n" +
 	"\x04span\x18\x01 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\x12\x18\n" +
-	"\amissing\x18\x02 \x01(\bR\amissing\"Z\n" +
+	"\amissing\x18\x02 \x01(\bR\amissing\"j\n" +
 	"\fVouchRequest\x122\n" +
-	"\x06mended\x18\x01 \x03(\v2\x1a.tidemark.docstore.v1.SpanR\x06mended\x12\x16\n" +
-	"\x06answer\x18\x02 \x01(\bR\x06answer\"`\n" +
+	"\x06mended\x18\x01 \x03(\v2\x1a.tidemark.docstore.v1.SpanR\x06mended\x12 \n" +
+	"\vcollections\x18\x03 \x03(\tR\vcollectionsJ\x04\b\x02\x10\x03\"`\n" +
 	"\vCopyRequest\x12.\n" +
 	"\x04span\x18\x01 \x01(\v2\x1a.tidemark.docstore.v1.SpanR\x04span\x12!\n" +
 	"\ffrom_replica\x18\x02 \x01(\rR\vfromReplica\"O\n" +

@@ -117,14 +117,14 @@ func copyPage(into *lsm.Copier, p *page, items wire.Items, unreadable lsm.Ranges
 
 // Vouch has the replica say again that a key has no document, in the ranges that
 // have been mended. No command that was refused for the loss may then run again.
-func (s *Shard) Vouch() error {
+func (s *Shard) Vouch(prefixes ...[]byte) error {
 	_, err := read(s, func(view) (any, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if err := s.db.Flush(); err != nil {
 			return nil, err
 		}
-		return nil, s.losses.Vouch()
+		return nil, s.losses.Vouch(prefixes...)
 	})
 	return err
 }

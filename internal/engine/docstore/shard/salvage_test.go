@@ -98,9 +98,9 @@ func TestALostDocumentIsRefusedUntilItIsPutOrVouchedFor(t *testing.T) {
 		}
 	}
 	read := func(key string) bool { return !refusedForLoss(r, op(wire.Get, key, nil)) }
-	must(t, r.Vouch())
+	must(t, r.Vouch([]byte("c\x00")))
 	before := []bool{read("m"), read("n")}
-	must(t, errors.Join(r.losses.Mend(lost[0]), r.Vouch()))
+	must(t, errors.Join(r.losses.Mend(lost[0]), r.Vouch([]byte("c\x00"))))
 	if !slices.Equal(before, []bool{true, false}) || !read("n") {
 		t.Errorf("before the mend a put key and a lost one are answered: %v; after it: %v", before, read("n"))
 	}

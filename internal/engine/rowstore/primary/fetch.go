@@ -2,7 +2,6 @@ package primary
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -10,11 +9,9 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 )
 
-var errDamagedRow = fmt.Errorf("%w: the stored row is damaged; put it again, or run `tidemark repair`", side.ErrUnavailable)
-
 // fetch reads, in one batch, the rows of the transactions that missed the cache.
 func (n *node) fetch(ctx context.Context, c *call) {
-	get := wire.Get{View: &rowpb.View{At: c.fetchAt}, Quick: true, ForUpdate: true, Room: side.NewRoom(c.roomBytes)}
+	get := wire.Get{View: &rowpb.View{At: c.fetchAt}, Quick: true, Room: side.NewRoom(c.roomBytes)}
 	var wanted []*op
 	var owners []*txn
 	for i := range c.txns {
@@ -34,10 +31,8 @@ func (n *node) fetch(ctx context.Context, c *call) {
 	got := get.Run(ctx, n.storage)
 	for i, t := range owners {
 		wanted[i].fetched, t.fetchedAt, t.missed = got.Rows[i], got.Low, false
-		if err := got.ErrAt(i); err != nil {
-			t.err = wire.Unavailable(err)
-		} else if row := got.Rows[i]; row != nil && len(row) == 0 {
-			t.err = errDamagedRow
+		if err := got.RefusalAt(i); err != nil {
+			t.err = err
 		}
 	}
 }

@@ -2378,9 +2378,8 @@ type GetRequest struct {
 	Run bool `protobuf:"varint,5,opt,name=run,proto3" json:"run,omitempty"`
 	// quick lets a recent write answer from its copy in memory. No check of what is stored sets it.
 	// Every read for the application does, and is refused a key whose row a damaged file may have held.
+	// A row that does not match its sum comes back empty.
 	Quick bool `protobuf:"varint,6,opt,name=quick,proto3" json:"quick,omitempty"`
-	// for_update says that new rows may be made from these, so each is checked against its sum.
-	ForUpdate bool `protobuf:"varint,7,opt,name=for_update,json=forUpdate,proto3" json:"for_update,omitempty"`
 	// room_bytes, if set, bounds the rows of the reply. The call is refused if the first does not fit.
 	RoomBytes     int64 `protobuf:"varint,20,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2455,13 +2454,6 @@ func (x *GetRequest) GetRun() bool {
 func (x *GetRequest) GetQuick() bool {
 	if x != nil {
 		return x.Quick
-	}
-	return false
-}
-
-func (x *GetRequest) GetForUpdate() bool {
-	if x != nil {
-		return x.ForUpdate
 	}
 	return false
 }
@@ -3170,8 +3162,8 @@ type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// These unreadable ranges are no longer to be reported.
 	Mended []*Span `protobuf:"bytes,1,rep,name=mended,proto3" json:"mended,omitempty"`
-	// answer has the node say again that a key has no row, in every range that is not reported.
-	Answer        bool `protobuf:"varint,2,opt,name=answer,proto3" json:"answer,omitempty"`
+	// In these the node says again that a key has no row, in every range that is not reported.
+	Tables        []uint32 `protobuf:"varint,3,rep,packed,name=tables,proto3" json:"tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3213,11 +3205,11 @@ func (x *VouchRequest) GetMended() []*Span {
 	return nil
 }
 
-func (x *VouchRequest) GetAnswer() bool {
+func (x *VouchRequest) GetTables() []uint32 {
 	if x != nil {
-		return x.Answer
+		return x.Tables
 	}
-	return false
+	return nil
 }
 
 type MendRequest struct {
@@ -3618,7 +3610,7 @@ const file_rowstore_proto_rawDesc = "" +
 	"\aflushed\x18\x03 \x01(\x04R\aflushed\"F\n" +
 	"\x04View\x12(\n" +
 	"\x02at\x18\x01 \x01(\v2\x18.tidemark.rowstore.PointR\x02at\x12\x14\n" +
-	"\x05exact\x18\x02 \x01(\bR\x05exact\"\xec\x01\n" +
+	"\x05exact\x18\x02 \x01(\bR\x05exact\"\xd3\x01\n" +
 	"\n" +
 	"GetRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12\x12\n" +
@@ -3628,9 +3620,7 @@ const file_rowstore_proto_rawDesc = "" +
 	"\x03run\x18\x05 \x01(\bR\x03run\x12\x14\n" +
 	"\x05quick\x18\x06 \x01(\bR\x05quick\x12\x1d\n" +
 	"\n" +
-	"for_update\x18\a \x01(\bR\tforUpdate\x12\x1d\n" +
-	"\n" +
-	"room_bytes\x18\x14 \x01(\x03R\troomBytes\"j\n" +
+	"room_bytes\x18\x14 \x01(\x03R\troomBytesJ\x04\b\a\x10\b\"j\n" +
 	"\bGetReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -3684,10 +3674,10 @@ const file_rowstore_proto_rawDesc = "" +
 	"\n" +
 	"Unreadable\x12+\n" +
 	"\x04span\x18\x01 \x01(\v2\x17.tidemark.rowstore.SpanR\x04span\x12\x18\n" +
-	"\amissing\x18\x02 \x01(\bR\amissing\"W\n" +
+	"\amissing\x18\x02 \x01(\bR\amissing\"]\n" +
 	"\fVouchRequest\x12/\n" +
 	"\x06mended\x18\x01 \x03(\v2\x17.tidemark.rowstore.SpanR\x06mended\x12\x16\n" +
-	"\x06answer\x18\x02 \x01(\bR\x06answer\"g\n" +
+	"\x06tables\x18\x03 \x03(\rR\x06tablesJ\x04\b\x02\x10\x03\"g\n" +
 	"\vMendRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12+\n" +
 	"\x04span\x18\x02 \x01(\v2\x17.tidemark.rowstore.SpanR\x04span\"W\n" +

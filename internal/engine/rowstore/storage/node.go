@@ -28,6 +28,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -116,6 +117,10 @@ func (n *node) rowsDir() string { return filepath.Join(n.config.Dir, "rows") }
 
 func (n *node) run(ctx context.Context) (err error) {
 	config := n.config
+	// Pebble makes its files readable by all.
+	if err := errors.Join(os.MkdirAll(config.Dir, 0o700), os.Chmod(config.Dir, 0o700)); err != nil {
+		return err
+	}
 	if n.losses, err = loss.Open(config.Dir); err != nil {
 		return err
 	}

@@ -79,10 +79,10 @@ func (n *node) getRows(ctx context.Context, finder *lsm.Finder, request *rowpb.G
 		case request.Quick && n.losses.Missing(address):
 			return nil, loss.ErrUnreadable
 		}
-		if request.ForUpdate {
+		if request.Quick {
 			if sound, err := n.checkServed(finder, address, row, found); err != nil {
 				return nil, err
-			} else if !sound { // The primary refuses its transaction, and no other.
+			} else if !sound { // The caller refuses its transaction, and no other.
 				row = omitted
 			}
 		}

@@ -98,8 +98,12 @@ func (n *node) Vouch(_ context.Context, request *rowpb.VouchRequest) (*rowpb.Don
 			return &rowpb.Done{Refusal: wire.Refuse(err)}, nil
 		}
 	}
-	if !request.Answer {
+	if len(request.Tables) == 0 {
 		return new(rowpb.Done), nil
 	}
-	return &rowpb.Done{Refusal: wire.Refuse(n.losses.Vouch())}, nil
+	var prefixes [][]byte
+	for _, table := range request.Tables {
+		prefixes = append(prefixes, wire.AppendAddress(nil, table, nil))
+	}
+	return &rowpb.Done{Refusal: wire.Refuse(n.losses.Vouch(prefixes...))}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -22,8 +23,8 @@ import (
 type Get struct {
 	View     *rowpb.View
 	KeysOnly bool
-	// Quick and ForUpdate are as in rowpb.GetRequest.
-	Quick, ForUpdate bool
+	// Quick is as in rowpb.GetRequest.
+	Quick bool
 	// Room, if set, bounds what is read. Rows past it fail with side.ErrNoRoom.
 	Room *side.Room
 	// Grace, if set, is how long the last quarter of the groups get once the others have answered.
@@ -106,6 +107,18 @@ func (g Got) ErrAt(i int) error {
 		return nil
 	}
 	return g.failed[i]
+}
+
+var errDamagedRow = fmt.Errorf("%w: the stored row is damaged; put it again, or run `tidemark repair`", side.ErrUnavailable)
+
+// RefusalAt returns why the application cannot have row i of a Quick read, or nil.
+func (g Got) RefusalAt(i int) error {
+	if err := g.ErrAt(i); err != nil {
+		return Unavailable(err)
+	} else if row := g.Rows[i]; row != nil && len(row) == 0 {
+		return errDamagedRow
+	}
+	return nil
 }
 
 // Run asks the groups, all at once. A Get runs only once.
@@ -211,7 +224,7 @@ func (p *getPart) isRun() bool {
 
 func (g *Get) request(asks []*ask, run bool) *rowpb.GetRequest {
 	const likelyAddressBytes = 24
-	request := &rowpb.GetRequest{View: g.View, KeysOnly: g.KeysOnly, Quick: g.Quick, ForUpdate: g.ForUpdate, Run: run, Keys: make([]byte, 0, likelyAddressBytes*len(asks))}
+	request := &rowpb.GetRequest{View: g.View, KeysOnly: g.KeysOnly, Quick: g.Quick, Run: run, Keys: make([]byte, 0, likelyAddressBytes*len(asks))}
 	for _, a := range asks {
 		if request.Keys = PackAddress(request.Keys, a.table, a.key); g.expecting {
 			request.Expected = append(request.Expected, a.expected[:]...)

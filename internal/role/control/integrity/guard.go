@@ -40,6 +40,8 @@ type Guard struct {
 	shut atomic.Pointer[string]
 	// sealedOff names the migration whose plan cannot be unsealed, if there is one.
 	sealedOff atomic.Pointer[string]
+	// whole is the latest reading after which every node of the live side said that it had lost no rows.
+	whole atomic.Value
 	// auditing keeps two callers from auditing for the same misses.
 	auditing *semaphore.Weighted
 	// opening is shared by the calls that may open a finished migration's tables with older fields.
@@ -59,6 +61,7 @@ func (g *Guard) Start(ctx context.Context) {
 	g.term.Go(func() { g.keepSourceClosed(ctx) })
 	g.term.Go(func() { g.keepAbortedClosed(ctx) })
 	g.term.Every(ctx, findingsInterval, "close the scrub's findings", g.closeFindings)
+	g.term.Every(ctx, findingsInterval, "ask the live side for lost rows", g.askAfterJobs)
 	g.keepAuditing(ctx)
 	g.term.Every(ctx, fenceInterval, "check the live side's history", g.watchHistory)
 	g.term.Every(ctx, fenceInterval, "check the target's revision of the plan", g.inspectRevision)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
@@ -21,14 +23,35 @@ const (
 	// A node that may be passed over gets lostRowsTimeout to answer, and any other lostRowsPatience.
 	lostRowsTimeout  = time.Second
 	lostRowsPatience = 10 * time.Second
-	acceptTimeout    = time.Minute
+	// acceptTimeout leaves time for a whole pass of the scrub, in steps of acceptStepBytes.
+	acceptTimeout   = 10 * time.Minute
+	acceptStepBytes = 16 << 20
 )
+
+// reading stands for all the jobs that have read a live side.
+type reading struct {
+	migration      string
+	epoch, lastJob uint64
+}
+
+func readingOf(state *plan.State) reading {
+	return reading{state.Migration, state.Epoch, state.LastJob}
+}
 
 // AskForLostRows fails if a node of a side knows that it has lost rows, and puts
 // that on record. The scrub would hear of it only at its next pass, or never if an
-// earlier migration has. A silent node of the live side is passed over, since a switch leaves that side.
+// earlier migration has. A job passes over lost rows, so a switch leaves a silent
+// node behind only if that had lost none when the last job had ended.
 func (g *Guard) AskForLostRows(ctx context.Context, now schedule.Situation, role side.Role) error {
-	return g.askForLostRows(ctx, now, role, role != now.State.Live)
+	return g.askForLostRows(ctx, now, role, role != now.State.Live || g.whole.Load() != readingOf(now.State))
+}
+
+// askAfterJobs hears every node of the live side once its jobs have ended.
+func (g *Guard) askAfterJobs(ctx context.Context, now schedule.Situation) error {
+	if len(now.State.Jobs) == 0 && now.State.Switch == nil && g.whole.Load() != readingOf(now.State) {
+		_ = g.askForLostRows(ctx, now, now.State.Live, false) // A loss goes on record, and a silent node is asked again.
+	}
+	return nil
 }
 
 // askForLostRows also fails over a silent node, if all must answer.
@@ -63,6 +86,9 @@ func (g *Guard) askForLostRows(ctx context.Context, now schedule.Situation, role
 			return fmt.Errorf("node %d of the %s does not say whether it has lost rows; try again once it answers: %w", node, role, err)
 		}
 	}
+	if cmp.Or(failures...) == nil && role == now.State.Live && len(now.State.Jobs) == 0 {
+		g.whole.Store(readingOf(now.State))
+	}
 	return nil
 }
 
@@ -87,8 +113,8 @@ func (g *Guard) AcceptLostRows(ctx context.Context, now schedule.Situation) erro
 	return nil
 }
 
-// AcceptLostRowsAfterEnd does the same for the side that the last migration left live.
-// No scrub runs any more, so it asks the nodes. The other side is not touched.
+// AcceptLostRowsAfterEnd does the same for the tables of ended migrations, each on the side that serves it.
+// No scrub runs any more, so it asks the nodes.
 // The caller keeps a new migration from running meanwhile, whose proof would not hear of the loss.
 func (g *Guard) AcceptLostRowsAfterEnd(ctx context.Context) (api.RepairReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, acceptTimeout)
@@ -103,12 +129,18 @@ func (g *Guard) AcceptLostRowsAfterEnd(ctx context.Context) (api.RepairReport, e
 	} else if !state.Over() || p.Migration != state.Migration {
 		return api.RepairReport{}, migration.ErrOvertaken
 	}
-	live, err := g.term.Open(ctx, p.Config(state.Live))
-	if err != nil {
-		return api.RepairReport{}, fmt.Errorf("open the %s of the last migration: %w", state.Live, err)
+	served := map[side.Role][]*record.Table{side.Target: slices.Clone(p.Moved)}
+	served[state.Live] = append(served[state.Live], p.Tables...)
+	var nodes int64
+	var failure error
+	for _, role := range []side.Role{state.Live, state.Live.Other()} {
+		config := p.Config(role)
+		config.Tables = served[role]
+		vouched, err := g.vouchForAll(ctx, config)
+		if nodes += vouched; err != nil {
+			failure = errors.Join(failure, fmt.Errorf("the %s: %w", role, err))
+		}
 	}
-	defer live.Close()
-	nodes, failure := vouchForAll(ctx, live)
 	if nodes == 0 {
 		return api.RepairReport{}, cmp.Or(failure, fmt.Errorf("%w, and the %s has lost no rows of the last one's tables", migration.NotRunning(state.State), state.Live))
 	}
@@ -117,14 +149,22 @@ func (g *Guard) AcceptLostRowsAfterEnd(ctx context.Context) (api.RepairReport, e
 }
 
 // vouchForAll ends every node's refusal of lost keys, and counts those that had one.
-func vouchForAll(ctx context.Context, s side.Side) (int64, error) {
+func (g *Guard) vouchForAll(ctx context.Context, config side.Config) (int64, error) {
+	if len(config.Tables) == 0 {
+		return 0, nil
+	}
+	s, err := g.term.Open(ctx, config)
+	if err != nil {
+		return 0, err
+	}
+	defer s.Close()
 	scrubber := s.As.Scrubber
 	if scrubber == nil {
 		return 0, nil
 	}
 	var vouched atomic.Int64
 	errs := fanout.All(scrubber.ScrubNodes(), fanout.NoLimit, func(node int) error {
-		parts, err := scrubber.Lost(ctx, node)
+		parts, err := allDamage(ctx, scrubber, node)
 		if err != nil || len(parts) == 0 {
 			return err
 		}
@@ -139,4 +179,16 @@ func vouchForAll(ctx context.Context, s side.Side) (int64, error) {
 		return err
 	})
 	return vouched.Load(), cmp.Or(errs...)
+}
+
+// allDamage scrubs a node too, since it also refuses the keys whose sums have outlived their rows, or were lost.
+func allDamage(ctx context.Context, scrubber side.Scrubber, node int) ([]side.Damage, error) {
+	parts, err := scrubber.Lost(ctx, node)
+	for step := (side.ScrubStep{}); err == nil; {
+		step, err = scrubber.Scrub(ctx, node, step.Resume, acceptStepBytes)
+		if parts = append(parts, step.Damaged...); step.Resume == nil {
+			break
+		}
+	}
+	return parts, err
 }

@@ -27,22 +27,30 @@ func (r *restarting) Lost(context.Context, int) ([]side.Damage, error) {
 	return nil, nil
 }
 
-func TestASilentNodeIsPassedOverOnlyOnTheSideThatASwitchLeaves(t *testing.T) {
+func TestASilentNodeIsPassedOverOnlyOnTheSideThatASwitchLeavesAndIfItAnsweredAfterTheLastJob(t *testing.T) {
 	const ever = 1 << 40
 	for name, c := range map[string]struct {
 		live     side.Role
 		failures int64
-		passes   bool
+		// heardAfter is the job after which the node last answered. The latest is 2.
+		heardAfter uint64
+		passes     bool
 	}{
-		"silent on the live side": {side.Target, ever, true},
-		"silent on the standby":   {side.Source, ever, false},
-		"late on the standby":     {side.Source, 3, true},
+		"silent on the live side":         {side.Target, ever, 2, true},
+		"silent there since the last job": {side.Target, ever, 1, false},
+		"silent on the standby":           {side.Source, ever, 2, false},
+		"late on the standby":             {side.Source, 3, 2, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			node := new(restarting)
+			now := schedule.Situation{State: &plan.State{Live: c.live, LastJob: c.heardAfter}, Sides: &plan.Sides{Target: side.Side{As: &side.Capabilities{Scrubber: node}}}}
+			g := new(Guard)
+			if err := g.AskForLostRows(t.Context(), now, side.Target); err != nil {
+				t.Fatal(err)
+			}
+			now.State.LastJob = 2
 			node.failures.Store(c.failures)
-			now := schedule.Situation{State: &plan.State{Live: c.live}, Sides: &plan.Sides{Target: side.Side{As: &side.Capabilities{Scrubber: node}}}}
-			if err := new(Guard).AskForLostRows(t.Context(), now, side.Target); (err == nil) != c.passes {
+			if err := g.AskForLostRows(t.Context(), now, side.Target); (err == nil) != c.passes {
 				t.Errorf("a node that is %s gives %v", name, err)
 			}
 		})
