@@ -14,6 +14,7 @@ type Capabilities struct {
 	Versioned     Versioned
 	TableCreator  TableCreator
 	Releaser      Releaser
+	Partitioned   Partitioned
 	DeletionNoter DeletionNoter
 	Recounter     Recounter
 	Recloser      Recloser
@@ -77,6 +78,7 @@ func Of(store Store) Side {
 	c.Versioned, _ = store.(Versioned)
 	c.TableCreator, _ = store.(TableCreator)
 	c.Releaser, _ = store.(Releaser)
+	c.Partitioned, _ = store.(Partitioned)
 	c.DeletionNoter, _ = store.(DeletionNoter)
 	c.Recounter, _ = store.(Recounter)
 	c.Recloser, _ = store.(Recloser)

@@ -19,6 +19,14 @@ type Releaser interface {
 	Release(ctx context.Context, confirm func(context.Context) error) error
 }
 
+// Partitioned is a source whose tables may have parts that are tables themselves. Such a part is always on its table's side.
+type Partitioned interface {
+	Partitions(ctx context.Context) ([]Partition, error)
+}
+
+// Partition has the Name and the Identity that a part would have as a table, and names the whole Table.
+type Partition struct{ Name, Identity, Table string }
+
 // Yielder is a target that can give single tables back to the source while it stays live.
 type Yielder interface {
 	// CanYield fails if Yield would be refused, or kept waiting. It is called in the pause, before the decision.

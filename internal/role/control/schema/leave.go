@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/precheck"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -182,9 +183,10 @@ func (s catalog) lacks(table string) bool {
 	return s.tables[table] == nil && (problem == nil || problem.Missing)
 }
 
-// dropScratchTables has r take out each table that is gone from a standby source, has no documents, and is unknown to the file.
+// dropScratchTables has r take out the tables that are gone, unknown to the file, and leave no row behind:
+// on a live source those that have become partitions of planned tables, and otherwise those with no documents.
 func (s catalog) dropScratchTables(ctx context.Context, now schedule.Situation, r *migration.Revision) error {
-	if now.State.Live != side.Target || now.Sides.Target.As.Lister == nil || len(s.tables) == 0 {
+	if now.State.Live == side.Target && now.Sides.Target.As.Lister == nil || len(s.tables) == 0 {
 		return nil
 	}
 	for _, old := range now.Sides.Tables {
@@ -193,15 +195,47 @@ func (s catalog) dropScratchTables(ctx context.Context, now schedule.Situation, 
 			slices.ContainsFunc(old.Columns, func(c record.Column) bool { return c.Excluded }) {
 			continue
 		}
-		entries, err := firstEntries(ctx, now.Sides.Target, side.ScanRequest{Table: old, MaxBytes: 1, KeysOnly: true})
+		why, err := whyNoLongerNeeded(ctx, now, old)
 		if err != nil {
 			return err
-		} else if len(entries) == 0 {
+		} else if why != "" {
 			delete(r.Halt, old.Name)
-			r.Define[old.Name], r.Followed[old.Name] = nil, "which no longer exists, and has no documents"
+			r.Define[old.Name], r.Followed[old.Name] = nil, why
 		}
 	}
 	return nil
+}
+
+// whyNoLongerNeeded returns nothing if a table that is gone has to halt.
+func whyNoLongerNeeded(ctx context.Context, now schedule.Situation, old *record.Table) (string, error) {
+	why := "which no longer exists, and has no documents"
+	if now.State.Live == side.Source {
+		whole, err := plannedWhole(ctx, now.Sides, old)
+		if err != nil || whole == nil || now.State.Halt != nil {
+			return "", err
+		}
+		// Its documents are wiped, so one that has any halts first: see haltLeavers.
+		if why = fmt.Sprintf("which is now a partition of table %q", whole.Name); now.State.Tables[old.Name].Halt != nil {
+			return why, nil
+		}
+	}
+	entries, err := firstEntries(ctx, now.Sides.Target, side.ScanRequest{Table: old, MaxBytes: 1, KeysOnly: true})
+	if err != nil || len(entries) > 0 {
+		return "", err
+	}
+	return why, nil
+}
+
+// plannedWhole returns the planned table of which t has become a partition, or nil.
+func plannedWhole(ctx context.Context, sides *plan.Sides, t *record.Table) (*record.Table, error) {
+	if sides.Source.As.Partitioned == nil {
+		return nil, nil
+	}
+	partitions, err := sides.Source.As.Partitioned.Partitions(ctx)
+	if i := slices.IndexFunc(partitions, func(p side.Partition) bool { return p.Identity == t.Identity }); i >= 0 {
+		return sides.Table(partitions[i].Table), err
+	}
+	return nil, err
 }
 
 func (s catalog) renamed(old *record.Table) bool {

@@ -111,12 +111,15 @@ BEGIN
 END $$;
 
 -- Takes a table out of the fence and the log. Its row stays, so that the gap shows if it ever comes back.
+-- What has become part of another fenced table stays as that one is.
 CREATE OR REPLACE FUNCTION _tidemark.release(t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
-DECLARE members oid[] := ARRAY(SELECT member FROM _tidemark.members_of(ARRAY[t::oid]));
+DECLARE members oid[];
 BEGIN
     PERFORM set_config('lock_timeout', patience_ms::text, true);
+    EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t); -- so that it is not attached meanwhile
     PERFORM _tidemark.move_sequences_of(t);
     UPDATE _tidemark.tables SET released = true WHERE root = t;
+    members := ARRAY(SELECT member FROM _tidemark.members_of(ARRAY[t::oid]) EXCEPT SELECT m.member FROM _tidemark.members m);
     IF (SELECT publication IS NOT NULL FROM _tidemark.present WHERE root = t) THEN
         EXECUTE format('ALTER PUBLICATION tidemark DROP TABLE %s', t);
     END IF;
