@@ -48,7 +48,9 @@ func (t *replayed) checkDeferrable(keys []record.Key) []query {
 	}
 	queries := []query{{sql: fmt.Sprintf("SELECT pg_catalog.pg_advisory_xact_lock(%d, %d)", checkLockClass, int32(t.OID))}}
 	for _, d := range t.deferrable {
-		queries = append(queries, d.findConflict(t.Relation, keys))
+		q := d.findConflict(t.Relation, keys)
+		q.within = t.within()
+		queries = append(queries, q)
 	}
 	return queries
 }
@@ -77,8 +79,8 @@ func (d deferrable) findConflict(r *catalog.Relation, keys []record.Key) query {
 	}
 	// In each subquery, a column with no table is that subquery's. LIMIT keeps the planner from joining them.
 	q.sql = fmt.Sprintf(`
-		SELECT %[1]s FROM %[2]s, LATERAL (SELECT t.*, t.tableoid, t.ctid, %[3]s FROM %[4]s AS t WHERE %[5]s AND %[6]s LIMIT 1) AS own, LATERAL (SELECT own.*) AS t
+		SELECT %[1]s FROM %[2]s, LATERAL (SELECT %[8]s, t.tableoid, t.ctid, %[3]s FROM %[4]s AS t WHERE %[5]s AND %[6]s LIMIT 1) AS own, LATERAL (SELECT own.*) AS t
 		WHERE EXISTS (SELECT FROM %[4]s AS other WHERE %[7]s AND %[6]s AND (other.tableoid, other.ctid) <> (own.tableoid, own.ctid) OFFSET 0) LIMIT 1`,
-		q.returns.list(), from, list(own), r.SQL, keyEquals(r, values), d.Condition, strings.Join(conflicts, " AND "))
+		q.returns.list(), from, list(own), r.SQL, keyEquals(r, values), d.Condition, strings.Join(conflicts, " AND "), projectKey(r).list())
 	return q
 }

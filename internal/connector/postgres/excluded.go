@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -105,6 +106,10 @@ func (s *Side) fillExcluded(ctx context.Context, r *catalog.Relation, changes []
 		return err
 	}
 	defer conn.Release()
+	q.within.table = r.SQL
+	if q.within.owner, err = confine.Owner(ctx, conn, r.OID, true); err != nil {
+		return err
+	}
 	return run(ctx, conn, q)
 }
 

@@ -28,7 +28,7 @@ type generation struct {
 const generationsQuery = `
 	SELECT a.attname::text, format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(a.atttypid, a.atttypmod)), coalesce(names, '{}'), coalesce(collations, '{}')
 	FROM pg_attribute a JOIN pg_attrdef d ON (adrelid, adnum) = (a.attrelid, a.attnum), LATERAL (
-		SELECT array_agg(attname::text ORDER BY attnum), array_agg(coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation, '') ORDER BY attnum)
+		SELECT array_agg(attname::text ORDER BY attnum), array_agg(coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation::text, '') ORDER BY attnum)
 		FROM pg_attribute WHERE attrelid = adrelid AND attnum <> adnum AND attnum IN (
 			SELECT refobjsubid FROM pg_depend WHERE (classid, objid, refclassid, refobjid) = (d.tableoid, d.oid, 'pg_class'::regclass, adrelid))
 	) AS inputs (names, collations)
@@ -140,5 +140,8 @@ func (g generation) compute(ctx context.Context, conn *pgxpool.Conn, r *catalog.
 		named = append(named, casts[i]+g.Collations[i]+" AS "+r.Columns[input].SQL)
 	}
 	q.sql = fmt.Sprintf("SELECT %s FROM (SELECT %s AS %s FROM (SELECT %s FROM %s) AS t) AS t", q.returns.list(), g.Expression, r.Columns[column].SQL, list(named), from)
+	if q.within, err = confinementOf(ctx, conn, r); err != nil {
+		return err
+	}
 	return run(ctx, conn, q)
 }

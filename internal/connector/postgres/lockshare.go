@@ -45,7 +45,7 @@ func (s *Side) noteCrowding(err error) {
 	}
 }
 
-// turnFor is turnAt for the tables of some changes.
+// turnFor is turnAt for the tables of some changes, followed by requireUnexposed.
 func (s *Side) turnFor(ctx context.Context, changes []side.Change) ([]query, error) {
 	var tables []*catalog.Relation
 	seen := map[*record.Table]bool{}
@@ -58,7 +58,8 @@ func (s *Side) turnFor(ctx context.Context, changes []side.Change) ([]query, err
 			seen[t], tables = true, append(tables, table.Relation)
 		}
 	}
-	return s.turnAt(ctx, tables...)
+	turn, err := s.turnAt(ctx, tables...)
+	return append(turn, requireUnexposed(tables)), err
 }
 
 // turnAt returns what a transaction must run before it locks all of some tables, which for most is nothing.

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -21,6 +22,10 @@ import (
 type query struct {
 	sql  string
 	args [][]byte
+	// argTypes has the SQL for the type of each argument that was bound.
+	argTypes []string
+	// within says with whose rights it runs.
+	within confinement
 	// argFormat is that of every argument.
 	argFormat int16
 	// returns describes the result, and take is given each of its rows, which it
@@ -55,7 +60,7 @@ func (q *query) bind(column catalog.Column, v record.Value) (string, error) {
 			return "", fmt.Errorf("column %s: %w", column.SQL, err)
 		}
 	}
-	q.args = append(q.args, text)
+	q.args, q.argTypes = append(q.args, text), append(q.argTypes, column.BaseSQL)
 	return fmt.Sprintf("$%d::%s", len(q.args), column.BaseSQL), nil
 }
 
@@ -75,7 +80,7 @@ func (q *query) bindKey(r *catalog.Relation, key record.Key) (parameters []strin
 func (q *query) bindVectors(r *catalog.Relation, columns []int, vectors []value.Vector) (from string, values []string) {
 	var calls, names []string
 	for i, column := range columns {
-		q.args = append(q.args, vectors[i])
+		q.args, q.argTypes = append(q.args, vectors[i]), append(q.argTypes, "text[]")
 		calls = append(calls, fmt.Sprintf("pg_catalog.unnest($%d::text[])", len(q.args)))
 		names = append(names, fmt.Sprint("c", i))
 		values = append(values, value.FromText(fmt.Sprint("u.c", i), r.Columns[column].BaseSQL))
@@ -149,6 +154,8 @@ func (p projection) list() string {
 	for _, i := range p.chosen {
 		if column := p.Columns[i]; p.restyles && styledText(column) {
 			columns = append(columns, value.Pinned("t."+column.SQL))
+		} else if p.restyles { // a confined statement must give exactly the base types
+			columns = append(columns, baseColumn("t", column))
 		} else {
 			columns = append(columns, "t."+column.SQL)
 		}
@@ -218,6 +225,7 @@ func (q *query) verdict(tag pgconn.CommandTag) error {
 
 // run sends queries in one round trip. After one fails, the server skips the rest.
 func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
+	queries = confined(queries)
 	var batch pgconn.Batch
 	for _, q := range queries {
 		batch.ExecParams(q.sql, q.args, nil, []int16{q.argFormat}, q.returns.formats())
@@ -244,7 +252,7 @@ func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 		done++
 	}
 	last, err := queries[min(done, len(queries)-1)], errors.Join(err, results.Close())
-	if last.adds && state.Code(err) == state.NumericOutOfRange {
+	if confine.Unframe(err); last.adds && state.Code(err) == state.NumericOutOfRange {
 		return record.ErrOverflow
 	}
 	return lasting(last.table, withoutValues(err))

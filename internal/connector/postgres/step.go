@@ -50,7 +50,7 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 		return []query{noteMiss(r, keys)}, nil
 	} else if s.deletes() {
 		q, err := deleteRows(r, keys, changes, s.ifChanged)
-		if len(s.table.links) > 0 {
+		if q.within = s.table.within(); len(s.table.links) > 0 {
 			q.returning(linked, removed)
 		}
 		return []query{q}, err
@@ -62,7 +62,7 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 		old.sql = fmt.Sprintf("SELECT %s FROM %s JOIN %s AS t ON %s", old.returns.list(), from, r.SQL, keyEquals(r, values))
 		queries = append(queries, old)
 	}
-	write := query{table: r.Table.Name}
+	write := query{table: r.Table.Name, within: s.table.within()}
 	alters := func(column int) bool { return r.Columns[column].Alters && !r.Table.Columns[column].Generated }
 	columns, _ := writable(r)
 	if compares := slices.ContainsFunc(columns, alters); compares || len(s.table.links) > 0 {

@@ -51,6 +51,10 @@ func (s *Side) tryRows(ctx context.Context, conn *pgxpool.Conn, t *record.Table,
 			return err
 		}
 	}
+	within, err := confinementOf(ctx, conn, r)
+	if err != nil {
+		return err
+	}
 	refuse := func(trial *side.Trial, err error) bool {
 		trial.Err = fmt.Errorf("%w: %w", side.ErrInvalid, err)
 		return true
@@ -58,6 +62,7 @@ func (s *Side) tryRows(ctx context.Context, conn *pgxpool.Conn, t *record.Table,
 	_, err = bisect(trials, func(some []*side.Trial) error {
 		queries := make([]query, len(some))
 		for i, trial := range some {
+			queries[i].within = within
 			if err := queries[i].try(r, trial, generations); err != nil {
 				return err
 			}
@@ -70,7 +75,7 @@ func (s *Side) tryRows(ctx context.Context, conn *pgxpool.Conn, t *record.Table,
 	if err != nil || len(large) == 0 {
 		return err
 	}
-	return tryIndexes(ctx, conn, r, large, refuse)
+	return tryIndexes(ctx, conn, r, within, large, refuse)
 }
 
 // generationsOf reads a table's generations once for each definition, since that waits for any lock on the table.

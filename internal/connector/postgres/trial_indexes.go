@@ -33,7 +33,7 @@ const boundedIndexesQuery = `
 	       format('(SELECT %s FROM (SELECT %s) AS key)',
 	              string_agg(format('(%s AND %s)', coalesce(CASE WHEN member <> $1 THEN pg_get_partition_constraintdef(member) END, 'true'),
 	                                coalesce(pg_get_expr(indpred, indrelid), 'true')), ' OR '),
-	              (SELECT string_agg(format('t.%1$I::%2$s%3$s AS %1$I', attname, format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation), ', ')
+	              (SELECT string_agg(format('t.%1$I::%2$s%3$s AS %1$I', attname, format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation::text), ', ')
 	               FROM pg_attribute WHERE attrelid = $1 AND attname = ANY ($2::text[]))),
 	       ARRAY(SELECT pg_get_indexdef(indexrelid, k, false) FROM generate_series(1, indnatts) AS k), indnkeyatts
 	FROM tree JOIN pg_index ON indrelid = member JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.relam
@@ -42,7 +42,7 @@ const boundedIndexesQuery = `
 	GROUP BY 1, 3, 4`
 
 // tryIndexes refuses the whole rows that are too large for an index of their table or partition.
-func tryIndexes(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, trials []*side.Trial, refuse func(*side.Trial, error) bool) error {
+func tryIndexes(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, within confinement, trials []*side.Trial, refuse func(*side.Trial, error) bool) error {
 	var key []string
 	for _, i := range r.Table.Key {
 		key = append(key, r.Table.Columns[i].Name)
@@ -54,7 +54,7 @@ func tryIndexes(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, tr
 	}
 	for _, trial := range trials {
 		for i := 0; i < len(indexes) && trial.Err == nil; i++ {
-			if err := indexes[i].try(ctx, conn, r, trial.Row); isBadValue(err) {
+			if err := indexes[i].try(ctx, conn, r, within, trial.Row); isBadValue(err) {
 				refuse(trial, err)
 			} else if err != nil {
 				return err
@@ -64,8 +64,8 @@ func tryIndexes(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, tr
 	return nil
 }
 
-func (ix boundedIndex) try(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, row record.Row) error {
-	var q query
+func (ix boundedIndex) try(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, within confinement, row record.Row) error {
+	q := query{within: within}
 	from, err := q.bindRow(r, row.Values(nil, len(r.Columns)))
 	if err != nil {
 		return err
@@ -82,11 +82,15 @@ func (ix boundedIndex) try(ctx context.Context, conn *pgxpool.Conn, r *catalog.R
 	if err := run(ctx, conn, q); err != nil || fits {
 		return err
 	}
-	table := fmt.Sprint("_tidemark.trial_", conn.Conn().PgConn().PID())
+	kind, table := "UNLOGGED", fmt.Sprint("_tidemark.trial_", conn.Conn().PgConn().PID())
+	if within.owner != "" {
+		kind, table = "TEMPORARY", "pg_temp.trial"
+	}
+	q.sql = "CREATE " + kind + " TABLE " + table + " AS " + entry
 	index := fmt.Sprintf("CREATE INDEX ON %s USING %s (%s)", table, ix.Method, list(names[:ix.Keys]))
 	if len(names) > ix.Keys {
 		index += " INCLUDE (" + list(names[ix.Keys:]) + ")"
 	}
-	err = run(ctx, conn, query{sql: "BEGIN"}, query{sql: silenceTriggers}, query{sql: "CREATE UNLOGGED TABLE " + table + " AS " + entry, args: q.args}, query{sql: index})
+	err = run(ctx, conn, query{sql: "BEGIN"}, query{sql: silenceTriggers}, q, query{sql: index, within: within})
 	return errors.Join(err, run(ctx, conn, query{sql: "ROLLBACK"}))
 }

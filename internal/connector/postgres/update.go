@@ -132,7 +132,7 @@ func (u *update) appendQueries(queries []query) (_ []query, err error) {
 			u.changes[n].Row = record.NewRow(values...)
 		}
 	}
-	q := query{table: r.Table.Name, writes: len(u.changes), ifFewer: &badValueError{"02000", "a key has no row"}}
+	q := query{table: r.Table.Name, within: u.table.within(), writes: len(u.changes), ifFewer: &badValueError{"02000", "a key has no row"}}
 	from, casts := q.bindVectors(r, columns, vectors)
 	var assignments []string
 	for i, column := range u.sets {

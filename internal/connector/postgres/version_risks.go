@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
@@ -106,7 +107,17 @@ func (s *Side) versionRisksOf(ctx context.Context, r *catalog.Relation) (risks [
 
 // canCompute tries an expression on one of the table's rows, or on nulls, since no catalog shows what a function goes on to call.
 func (s *Side) canCompute(ctx context.Context, r *catalog.Relation, g generation) (bool, error) {
-	_, err := s.pools.replay.Exec(ctx, fmt.Sprintf("SELECT %s FROM (SELECT) AS one LEFT JOIN (SELECT * FROM %s LIMIT 1) AS t ON true", g.Expression, r.SQL))
+	err := s.pools.replay.AcquireFunc(ctx, func(conn *pgxpool.Conn) (err error) {
+		q := query{sql: fmt.Sprintf("SELECT %s FROM (SELECT) AS one LEFT JOIN (SELECT * FROM %s AS t LIMIT 1) AS t ON true", g.Expression, r.SQL)}
+		if q.within, err = confinementOf(ctx, conn, r); err != nil {
+			return err
+		}
+		q.within.table = r.SQL
+		return run(ctx, conn, q)
+	})
+	if isBadValue(err) {
+		return true, nil
+	}
 	if state.Transient(err) {
 		return true, err
 	}

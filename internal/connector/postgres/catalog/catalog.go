@@ -30,6 +30,8 @@ type Relation struct {
 	Columns     []Column
 	// Key has a part for each of Table.Key.
 	Key []KeyPart
+	// ConfinedTo is its owner, if writes have to run as that. Only Refreshed sets it.
+	ConfinedTo string
 	// HoldsMoney says that some column is made of the type money.
 	HoldsMoney bool
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 )
 
 // Refreshed returns the relation with the defaults and identities that its columns now have.
@@ -24,7 +26,11 @@ func (r *Relation) Refreshed(ctx context.Context, pool *pgxpool.Pool) (*Relation
 			fresh.Columns[i].Alters = fresh.Columns[i].Alters || retyped && slices.Contains(r.Table.Key, i)
 		}
 	})
-	return &fresh, pool.SendBatch(ctx, batch).Close()
+	err := pool.SendBatch(ctx, batch).Close()
+	if err == nil {
+		fresh.ConfinedTo, err = confine.Owner(ctx, pool, r.OID, false)
+	}
+	return &fresh, err
 }
 
 func (a attributeFacts) alwaysIdentity() bool { return a.Identity == "a" }

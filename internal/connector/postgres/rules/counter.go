@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -78,7 +79,7 @@ func Fillers(ctx context.Context, pool *pgxpool.Pool, tables []uint32) ([]Filler
 	})
 	for i := 0; i < len(fillers) && err == nil; i++ {
 		if drawings[i].expression != "" {
-			fillers[i].Samples, err = sample(ctx, pool, drawings[i])
+			fillers[i].Samples, err = sample(ctx, pool, fillers[i].Table, drawings[i])
 		}
 	}
 	return fillers, err
@@ -102,14 +103,15 @@ func counters(ctx context.Context, pool *pgxpool.Pool, r *catalog.Relation) (cou
 
 // sample works out a default with each probe in place of its call to nextval,
 // in transactions that can change nothing. It leaves out those that fail.
-func sample(ctx context.Context, pool *pgxpool.Pool, d drawing) (map[int64]string, error) {
+func sample(ctx context.Context, pool *pgxpool.Pool, table uint32, d drawing) (map[int64]string, error) {
+	owner, err := confine.Owner(ctx, pool, table, true)
+	if err != nil {
+		return nil, err
+	}
 	samples := map[int64]string{}
 	for _, n := range probes {
 		sql := fmt.Sprintf("SELECT pg_catalog.concat((%s)::%s)", strings.ReplaceAll(d.expression, d.call, fmt.Sprintf("(%d::int8)", n)), d.baseType)
-		var text string
-		err := pgx.BeginTxFunc(ctx, pool, pgx.TxOptions{AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
-			return tx.QueryRow(ctx, sql, pgx.QueryExecModeExec).Scan(&text)
-		})
+		text, err := confine.Evaluate(ctx, pool, owner, sql)
 		if err == nil {
 			samples[n] = text
 		} else if state.Transient(err) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -56,6 +57,8 @@ func defineScript() string {
 		COMMENT ON SCHEMA _tidemark IS '` + format + `';
 		CREATE OR REPLACE FUNCTION _tidemark.members_of(oid[]) RETURNS TABLE (root oid, member oid)
 		LANGUAGE sql STABLE AS $$` + membersQuery + `$$;
+		CREATE OR REPLACE FUNCTION _tidemark.exposed(oid[], boolean) RETURNS TABLE (root oid, routine oid)
+		LANGUAGE sql STABLE AS $$` + confine.ExposedQuery + `$$;
 		DROP FUNCTION IF EXISTS _tidemark.app_grants, _tidemark.close_grants, _tidemark.present_timeline;
 		CREATE OR REPLACE FUNCTION _tidemark.fenced_grants(oid[], text[])
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid)

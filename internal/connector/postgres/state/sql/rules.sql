@@ -31,9 +31,9 @@ CREATE TABLE IF NOT EXISTS _tidemark.misses (
 ALTER TABLE _tidemark.misses ADD IF NOT EXISTS index_files oid[];
 ALTER TABLE _tidemark.misses REPLICA IDENTITY FULL;
 
--- Changes when a default, an identity, an owned sequence, a trigger or a foreign key of the tables does, or a function that fills a column, or a column is added, renamed or retyped. A foreign key has triggers at both its ends.
+-- Changes when a default, an identity, an owned sequence, a trigger or a foreign key of the tables does, or a function that fills a column or has to be confined, or a column is added, renamed or retyped. A foreign key has triggers at both its ends.
 CREATE OR REPLACE FUNCTION _tidemark.rules_version(roots oid[]) RETURNS bigint LANGUAGE plpgsql
-SET plan_cache_mode = force_generic_plan AS $$
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     RETURN (SELECT coalesce(sum((SELECT sum(oid::int8 + CASE WHEN tgtype & 7 = 7 THEN (SELECT xmin::text::int8 FROM pg_proc WHERE oid = tgfoid) ELSE 0 END)
                                  FROM pg_trigger WHERE tgrelid = member)), 0)
@@ -45,6 +45,7 @@ BEGIN
                  + coalesce(sum((SELECT sum(hashtext(concat_ws(' ', refobjsubid, objid))) FROM pg_depend
                                  WHERE (refclassid, refobjid, classid) = ('pg_class'::regclass, member, 'pg_class'::regclass) AND refobjsubid > 0 AND member = root
                                    AND (SELECT true FROM pg_sequence WHERE seqrelid = objid))), 0)
+                 + (SELECT coalesce(sum(routine::int8 + relowner::int8), 0) FROM _tidemark.exposed(roots, false) AS e JOIN pg_class ON oid = e.root)
             FROM _tidemark.members_of(roots));
 END $$;
 
@@ -52,5 +53,14 @@ CREATE OR REPLACE FUNCTION _tidemark.require_rules(roots oid[], version bigint) 
 BEGIN
     IF _tidemark.rules_version(roots) <> version THEN
         RAISE 'a column, a default or a foreign key has changed' USING ERRCODE = 'TM004';
+    END IF;
+END $$;
+
+-- Is require_rules for the start of a batch, since a rollback does not undo all that a function can do.
+CREATE OR REPLACE FUNCTION _tidemark.require_unexposed(roots oid[]) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+    IF EXISTS (SELECT FROM _tidemark.exposed(roots, false)) THEN
+        RAISE 'a table has a new function' USING ERRCODE = 'TM004';
     END IF;
 END $$;

@@ -1,0 +1,113 @@
+package postgres
+
+import (
+	"context"
+	_ "embed" // for the query
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+//go:embed sql/confinement_checks.sql
+var confinementChecks string
+
+// confinement says how to run the statements that may reach a table's own functions. The zero value runs them as they are.
+type confinement struct {
+	owner string
+	// table is the SQL by which they name the table, if they do.
+	table string
+}
+
+// confinementOf returns that of the statements which only work out a table's expressions.
+func confinementOf(ctx context.Context, db confine.Querier, r *catalog.Relation) (confinement, error) {
+	owner, err := confine.Owner(ctx, db, r.OID, false)
+	return confinement{owner: owner}, err
+}
+
+func (t *replayed) within() confinement {
+	if t.ConfinedTo == "" {
+		return confinement{}
+	}
+	return confinement{t.ConfinedTo, t.SQL}
+}
+
+// requireUnexposed returns a statement that fails with state.RulesChanged if a table has come to need confinement.
+func requireUnexposed(tables []*catalog.Relation) query {
+	var oids []int64
+	for _, r := range tables {
+		if r.ConfinedTo == "" {
+			oids = append(oids, int64(r.OID))
+		}
+	}
+	return query{sql: "SELECT _tidemark.require_unexposed($1)", args: [][]byte{[]byte(state.ArrayText(oids))}}
+}
+
+// confined returns queries as they are to be sent.
+func confined(queries []query) (sent []query) {
+	if !slices.ContainsFunc(queries, func(q query) bool { return q.within.owner != "" }) {
+		return queries
+	}
+	var within confinement
+	move := func(to confinement, table string) {
+		var statements []string
+		if within != to && within.owner != "" {
+			statements = append(statements, confine.Leave...)
+		}
+		if within != to && to.owner != "" {
+			statements = append(statements, confine.Enter(to.owner, to.table)...)
+		}
+		for _, sql := range statements {
+			sent = append(sent, query{sql: sql, table: table})
+		}
+		within = to
+	}
+	for _, q := range queries {
+		if move(q.within, q.table); within.owner != "" {
+			q.confine()
+		}
+		sent = append(sent, q)
+	}
+	move(confinement{}, "")
+	return sent
+}
+
+func (q *query) confine() {
+	var arguments, replacements, columnTypes []string
+	for i, typ := range q.argTypes {
+		replacements = append(replacements, fmt.Sprintf("$%d::%s", i+1, typ), value.FromText(fmt.Sprintf("$1[%d]", i+1), typ))
+		if q.argFormat == value.BinaryFormat {
+			arguments = append(arguments, value.ToText(fmt.Sprintf("$%d::%s", i+1, typ)))
+		} else {
+			arguments = append(arguments, fmt.Sprintf("$%d::text", i+1))
+		}
+	}
+	if q.within.table != "" {
+		replacements = append(replacements, " "+q.within.table+" AS ", " "+confine.Rows+" AS ")
+	}
+	for _, i := range q.returns.chosen {
+		if column := q.returns.Columns[i]; styledText(column) {
+			columnTypes = append(columnTypes, "text")
+		} else {
+			columnTypes = append(columnTypes, column.BaseSQL)
+		}
+	}
+	q.args = append(q.args[:len(q.args):len(q.args)], []byte(confine.Marked(strings.NewReplacer(replacements...).Replace(q.sql))))
+	q.sql = confine.Call(len(q.args), arguments, columnTypes)
+}
+
+// checkConfinement refuses what would keep a table's functions from running as its owner.
+func (s *Side) checkConfinement(ctx context.Context, tables []uint32) ([]side.Problem, error) {
+	rows, _ := s.pools.control.Query(ctx, "WITH exposed (root, routine) AS ("+confine.ExposedQuery+")"+confinementChecks, tables, false)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (p side.Problem, err error) {
+		err = row.Scan(&p.Text, &p.Fix)
+		return p, err
+	})
+}

@@ -1,0 +1,29 @@
+# A table owner's function ran with Tidemark's rights
+
+**Found by** the tester of access rights (a model).
+
+**How it showed.** A check called a function of the application's user. Replay ran it as a superuser, and it copied a table that its owner may not read.
+
+**Cause.** Nothing but the gateway's ops took another role.
+
+**Ways that were weighed and dropped.** `SET ROLE` alone: a function can give the role back, and the fence has taken the owner's rights to the table. A role of Tidemark's own: the documented user may make none. Refusing such tables: they are ordinary.
+
+**Fix, in part.** Where a table can reach a function of a less privileged user, its statements run within a temporary `SECURITY DEFINER` function of its owner's, and write through a temporary view.
+
+| What Tidemark can cause to run | With whose rights |
+|---|---|
+| Checks, domains, generated columns, index expressions and replica triggers, in replay | The table's owner |
+| The defaults of excluded columns, and the samples of a default that draws on a sequence | The same |
+| Expressions in the gateway's trials, for a row's earlier versions, and in `check` | The same |
+| A domain's check on a constant default | It is no longer run |
+| Triggers that the gateway fires | The application's, **which a function can give back** |
+| An immutable call on constants in an index or a check, which the planner works out for any query | **Tidemark's** |
+| From reading: a domain's check within a key of a composite or array type, and a cast of an enum to JSON in an orphan's name | **Tidemark's** |
+
+**What is left.** The last three rows. Also from reading: a function that is added between a batch's first look and its write runs once before the batch is rolled back, and a confined function can change its session's settings.
+A standby can make no temporary function, and SQL offers no restricted mode. So an owner who sets out to get Tidemark's rights still can, and only a second login with fewer rights would end that.
+
+**Cost.** Each of replay's statements on such a table makes and drops a function and a view. It was not measured. Each batch, and each table's trials, has one more query of the catalog.
+The owner needs the right to make temporary objects, and its function can no longer read a closed table. `check` names both, with their fixes.
+
+**Tests.** `owners_code_test.go`, whose last test shows what is left.
