@@ -60,16 +60,23 @@ func Representations(c *record.Column, inKey bool) []string {
 }
 
 // Apply returns mapped copies of the tables, in the same order. They must not
-// be used if there are problems.
-func Apply(tables []*record.Table, rules Rules) ([]*record.Table, []side.Problem) {
+// be used if there are problems. Each planned table keeps its collection, even if it is gone from the source.
+func Apply(tables []*record.Table, rules Rules, planned ...*record.Table) ([]*record.Table, []side.Problem) {
 	var problems []side.Problem
 	mapped := make([]*record.Table, len(tables))
 	unused := maps.Clone(rules)
 	owners := map[string]string{}
+	holders := map[string][]*record.Table{}
+	for _, t := range planned {
+		holders[t.Collection] = append(holders[t.Collection], t)
+	}
 	for i, t := range tables {
 		m := mapper{table: *t}
 		m.apply(rules[t.Name])
-		if owner, taken := owners[m.table.Collection]; taken {
+		held := holders[m.table.Collection] // a plan of an earlier release may have two
+		if other := slices.IndexFunc(held, func(p *record.Table) bool { return p.Name != t.Name }); other >= 0 {
+			m.yieldTo(held[other])
+		} else if owner, taken := owners[m.table.Collection]; taken && held == nil {
 			m.refuse("Give one of the two tables another collection.",
 				"collection %q already holds table %q", m.table.Collection, owner)
 		}
@@ -95,6 +102,17 @@ type mapper struct {
 
 func (m *mapper) refuse(fix, format string, args ...any) {
 	m.problems = append(m.problems, side.Problem{Table: m.table.Name, Text: fmt.Sprintf(format, args...), Fix: fix})
+}
+
+// yieldTo keeps the table out of a planned one's collection. If it is that one under a new name, the old name must not pass for a table that is gone.
+func (m *mapper) yieldTo(holder *record.Table) {
+	m.refuse(fmt.Sprintf("Rename it, or take table %q out of the migration first.", holder.Name), "collection %q already holds table %q", holder.Collection, holder.Name)
+	if holder.Identity != "" && holder.Identity == m.table.Identity {
+		m.problems = append(m.problems, side.Problem{
+			Table: holder.Name, Text: fmt.Sprintf("it is now called %q, and its collection cannot serve both names", m.table.Name),
+			Fix: "While the target is live, give it its old name again, and rename it after a rollback.",
+		})
+	}
 }
 
 func (m *mapper) apply(rule TableRule) {

@@ -25,7 +25,11 @@ func Tables(ctx context.Context, source side.Side, file spec.File, planned ...*r
 	if err != nil {
 		return nil, nil, fmt.Errorf("describe the source's tables: %w", err)
 	}
-	tables, unmappable := mapping.Apply(described, file.Mapping.Inherit(planned, described).Follow(planned, described).KeepExcluded(planned, described))
+	tables, unmappable := mapping.Apply(described, file.Mapping.Inherit(planned, described).Follow(planned, described).KeepExcluded(planned, described), planned...)
+	// A table that was renamed is not missing.
+	problems = slices.DeleteFunc(problems, func(p side.Problem) bool {
+		return p.Missing && len(planned) > 0 && ProblemOf(unmappable, p.Table) != nil
+	})
 	problems = append(problems, unmappable...)
 	if len(planned) == 0 {
 		Waive(tables, file.AcceptLost)

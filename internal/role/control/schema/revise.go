@@ -261,7 +261,7 @@ func (s catalog) recopy(ctx context.Context, now schedule.Situation, request api
 		switch {
 		case old == nil:
 			return r, fmt.Errorf("table %q is not in the migration", name)
-		case t == nil && s.unfit[name]:
+		case t == nil && (s.unfit[name] || now.State.Live == side.Target && !s.lacks(name)):
 			return r, fmt.Errorf("table %q cannot be migrated: %s", name, s.why(name))
 		case t == nil && now.State.Live == side.Target:
 			return r, fmt.Errorf("table %q is live on the target and gone from the source; create it there again, or leave its documents on the target with `%s`", name, leaveCommand(name))
