@@ -26,3 +26,5 @@ Keeping those would store what the application has deleted, and stopping at 512 
 
 `TestCopyAfterARewriteKeepsARowThatTheLiveSideLostUnnoticed` forces that loss, and is expected to fail. A rewrite is the one cause after which the keys should be equal, so the job could compare them first.
 That needs the cause in the revision, an end to the comparison at 512 MiB that does not halt, and a second reading before every such copy. It was not built.
+
+**Since then** the copy that nobody asked for [compares first too](an-unasked-copy-erased-a-last-copy.md).

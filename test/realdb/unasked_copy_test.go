@@ -1,12 +1,9 @@
 package realdb
 
 import (
-	"errors"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestCopyAfterARewriteKeepsARowThatTheLiveSideLostUnnoticed(t *testing.T) {
@@ -18,9 +15,7 @@ func TestCopyAfterARewriteKeepsARowThatTheLiveSideLostUnnoticed(t *testing.T) {
 	m.awaitDocuments(999, "acct", bson.M{"token": bson.M{"$exists": true}})
 	m.cli.Ready()
 	m.wantDocuments(0, "acct", bson.M{"_id": 1})
-	var verdict error
-	if len(m.kept()) == 0 {
-		verdict = errors.New("the row is on neither side, and was not kept")
+	if kept := m.kept(); len(kept) != 1 {
+		t.Errorf("it kept %q", kept)
 	}
-	knownbug.Expect(t, "a copy that nobody asked for keeps only the known drift", "was not kept", verdict)
 }

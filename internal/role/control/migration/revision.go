@@ -47,7 +47,7 @@ type Revision struct {
 
 // NewRevision returns a revision that changes nothing yet.
 func NewRevision() Revision {
-	return Revision{Define: map[string]*record.Table{}, Edits: map[string][]side.Edit{}, Only: map[string]plan.Columns{}, Followed: map[string]string{}, Halt: map[string]*plan.Halt{}}
+	return Revision{Spare: map[string]plan.Scrutiny{}, Define: map[string]*record.Table{}, Edits: map[string][]side.Edit{}, Only: map[string]plan.Columns{}, Followed: map[string]string{}, Halt: map[string]*plan.Halt{}}
 }
 
 // Names lists the tables that the revision touches.

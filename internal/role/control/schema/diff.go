@@ -41,6 +41,7 @@ func (s catalog) diff(now schedule.Situation) migration.Revision {
 				r.Halt[t.Name] = &plan.Halt{Cause: halt}
 			} else if !followed {
 				r.Define[t.Name], r.Recopy = t, append(r.Recopy, t.Name)
+				spareUnasked(&r, now.State, old, t)
 			}
 		}
 	}

@@ -78,6 +78,14 @@ func (s catalog) scrutinyOf(state *plan.State, r migration.Revision, old *record
 	return plan.RowScrutiny
 }
 
+// spareUnasked has a copy that nobody asked for keep the rows that the live side lacks, unless
+// the application is known to have removed some with nothing in the log, as by dropping a partition.
+func spareUnasked(r *migration.Revision, state *plan.State, old, t *record.Table) {
+	if sameKeys(old, t) && old.Unlogged == t.Unlogged && scrutinyLeft(state, old.Name) != plan.NoScrutiny {
+		r.Spare[old.Name] = plan.KeyScrutiny
+	}
+}
+
 // scrutinyLeft leaves out what the jobs under way are changing, unless they were to spare it themselves.
 func scrutinyLeft(state *plan.State, table string) plan.Scrutiny {
 	left := plan.RowScrutiny

@@ -207,12 +207,18 @@ func (f *Follower) HandleFault(ctx context.Context, now schedule.Situation, faul
 		case halted, redefined:
 		case now.State.Live == side.Source: // also for a change of columns that was undone before the catalog was read
 			r.Recopy = append(r.Recopy, fault.Table)
+			if old := now.Sides.Table(fault.Table); old != nil {
+				spareUnasked(&r, now.State, old, old)
+			}
 		case fault.Kind == plan.Reshaped:
 			r.Halt[fault.Table] = &plan.Halt{Cause: plan.TableRedefined, Detail: fault.Detail}
 		case fault.Live:
 			r.Halt[fault.Table] = &plan.Halt{Cause: plan.TableEmptied, Side: side.Target}
 		default:
 			r.Halt[fault.Table] = &plan.Halt{Cause: plan.TableEmptied, Side: side.Source}
+		}
+		if fault.Kind == plan.Truncated {
+			delete(r.Spare, fault.Table)
 		}
 		return r, nil
 	})
