@@ -20,14 +20,14 @@ func (r Rules) Inherit(planned, described []*record.Table) Rules {
 	}
 	for _, t := range planned {
 		known[t.Name] = t
-		var f forebear
+		f := forebear{whole: true}
 		for _, c := range t.Columns {
-			f.add(c.Name, c.Excluded)
+			f.columns = append(f.columns, heirloom{namesOf(t, c), c.Excluded})
 		}
 		if !slices.ContainsFunc(t.OtherRules, func(r record.Rule) bool { return r.Guessed }) {
 			f.identity = t.Identity
 		}
-		if f.excluded != nil {
+		if t.Excludes() {
 			forebears = append(forebears, f)
 		}
 	}
@@ -35,7 +35,7 @@ func (r Rules) Inherit(planned, described []*record.Table) Rules {
 		if !exists[name] && known[name] == nil { // only the file still says what columns it had
 			var f forebear
 			for column, c := range rule.Columns {
-				f.add(column, c.Exclude)
+				f.columns = append(f.columns, heirloom{[]string{column}, c.Exclude})
 			}
 			forebears = append(forebears, f)
 		}
@@ -79,15 +79,48 @@ func (r Rules) KeepExcluded(planned, described []*record.Table) Rules {
 
 // forebear is the columns by which a table is recognized under another name.
 type forebear struct {
-	columns, excluded []string
+	columns []heirloom
+	// whole says that they are all the table's, in order.
+	whole bool
 	// identity is set if the exclusions are known to be that table's.
 	identity string
 }
 
-func (f *forebear) add(column string, excluded bool) {
-	if f.columns = append(f.columns, column); excluded {
-		f.excluded = append(f.excluded, column)
+// heirloom is a column of a forebear, with every name that it is known to have had.
+type heirloom struct {
+	names    []string
+	excluded bool
+}
+
+func namesOf(t *record.Table, c record.Column) []string {
+	names := []string{c.Name, c.Named}
+	for name, number := range t.Former {
+		if number == c.Number {
+			names = append(names, name)
+		}
 	}
+	return names
+}
+
+// in returns the names that a table has it under.
+func (h heirloom) in(t *record.Table) []string {
+	return slices.DeleteFunc(slices.Clone(h.names), func(name string) bool { return t.ColumnIndex(name) < 0 })
+}
+
+// tellingColumns is how many of a table's first columns mark another as its copy, beside columns of that one's own.
+const tellingColumns = 3
+
+// resembles reports whether t may be a copy of the forebear: of all its columns, of only some, or of those that it had before it gained more.
+func (f forebear) resembles(t *record.Table) bool {
+	held := func(h heirloom) bool { return len(h.in(t)) > 0 }
+	lacking := slices.IndexFunc(f.columns, func(h heirloom) bool { return !held(h) })
+	if lacking < 0 || !f.whole {
+		return lacking < 0
+	}
+	hasOwn := slices.ContainsFunc(t.Columns, func(c record.Column) bool {
+		return !slices.ContainsFunc(f.columns, func(h heirloom) bool { return slices.Contains(h.names, c.Name) })
+	})
+	return !hasOwn || lacking >= tellingColumns && !slices.ContainsFunc(f.columns[lacking:], held)
 }
 
 // inherited returns the exclusions of a table that the file does not map. Once it is planned, they stay as they are.
@@ -102,8 +135,11 @@ func inherited(t, planned *record.Table, forebears []forebear) map[string]Column
 		return columns
 	}
 	for _, f := range forebears {
-		if !slices.ContainsFunc(f.columns, func(name string) bool { return t.ColumnIndex(name) < 0 }) {
-			for _, name := range f.excluded {
+		for _, h := range f.columns {
+			if !h.excluded || !f.resembles(t) {
+				continue
+			}
+			for _, name := range h.in(t) {
 				if rule := columns[name]; !rule.Exclude || rule.guessed {
 					columns[name] = ColumnRule{Exclude: true, guessed: f.identity == "" || f.identity != t.Identity}
 				}
