@@ -96,7 +96,39 @@ func undone(planned, t *record.Table) (texts []string) {
 			texts = append(texts, fmt.Sprintf("table %q has the unique index %q, which the target has not", t.Name, index.Name))
 		}
 	}
+	return append(texts, undoneChecks(planned, t)...)
+}
+
+func undoneChecks(planned, t *record.Table) (texts []string) {
+	for _, name := range checksBeyond(planned, t) {
+		texts = append(texts, fmt.Sprintf("table %q lacks check %q, as it last was", t.Name, name))
+	}
+	for _, name := range slices.DeleteFunc(checksBeyond(t, planned), planned.Loses) {
+		texts = append(texts, fmt.Sprintf("table %q has the check %q, which the target has not", t.Name, name))
+	}
 	return texts
+}
+
+// checksBeyond names the checks of t whose condition another definition does not have.
+func checksBeyond(t, other *record.Table) (names []string) {
+	for _, check := range t.Checks {
+		if !slices.ContainsFunc(other.Checks, func(kept record.Check) bool { return alike(spelled(t, check.Holds), spelled(other, kept.Holds)) }) {
+			names = append(names, check.Name)
+		}
+	}
+	return names
+}
+
+// spelled describes an expression in a way that does not depend on its columns' numbers.
+func spelled(t *record.Table, e record.Expr) []any {
+	words := []any{e.Op, e.Type, fmt.Sprintf("%x", e.Value)}
+	if i := placeOf(record.Column{Number: e.Column}, t); i != gone {
+		words = append(words, t.Columns[i].Name)
+	}
+	for _, operand := range e.Operands {
+		words = append(words, spelled(t, operand))
+	}
+	return words
 }
 
 // byNames describes an index in a way that does not depend on its columns' places.
