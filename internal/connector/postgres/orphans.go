@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
@@ -16,6 +18,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
+
+// ripeningTime bounds the wait for the lanes to pass a fresh orphan.
+const ripeningTime = 30 * time.Second
 
 // Orphans implements side.Vetter.
 func (s *Side) Orphans(ctx context.Context, visit func(side.Orphan)) error {
@@ -33,13 +38,10 @@ func (s *Side) Orphans(ctx context.Context, visit func(side.Orphan)) error {
 			continue
 		}
 		rule := fmt.Sprintf("it breaks the foreign key %q, to table %s", key.Name, key.Parent.Name)
-		orphans := func(selected string) string {
-			var each []string
-			for _, group := range groups {
-				each = append(each, orphansOf(group, key, selected, ripe))
-			}
-			return "(" + strings.Join(each, " UNION ALL ") + ") AS t"
+		if err := s.awaitRipe(ctx, groups, key, doubts.Snapshot); err != nil {
+			return fmt.Errorf("wait for replay to pass a row that breaks the foreign key %q: %w", key.Name, withoutValues(err))
 		}
+		orphans := func(selected string) string { return allOrphans(groups, key, selected, ripe) }
 		name := func(name []byte, key record.Key, table string) {
 			visit(side.Orphan{Table: table, Name: name, Key: key, Rule: rule})
 		}
@@ -55,6 +57,28 @@ func (s *Side) Orphans(ctx context.Context, visit func(side.Orphan)) error {
 		}
 	}
 	return nil
+}
+
+// allOrphans is orphansOf for several groups, as a table named t.
+func allOrphans(groups []state.DoubtGroup, key *rules.ForeignKey, selected, condition string) string {
+	var each []string
+	for _, group := range groups {
+		each = append(each, orphansOf(group, key, selected, condition))
+	}
+	return "(" + strings.Join(each, " UNION ALL ") + ") AS t"
+}
+
+// awaitRipe waits until each orphan that a snapshot has is ripe, or is one no more.
+func (s *Side) awaitRipe(ctx context.Context, groups []state.DoubtGroup, key *rules.ForeignKey, snapshot string) error {
+	unripe := allOrphans(groups, key, "true", "pg_visible_in_snapshot(noted_by, $1::text::pg_snapshot) AND NOT ("+ripe+")")
+	deadline := time.Now().Add(ripeningTime)
+	return retry.Until(ctx, func() (done bool, err error) {
+		err = s.pools.control.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM "+unripe+")", snapshot).Scan(&done)
+		if err == nil && !done && time.Now().After(deadline) {
+			err = fmt.Errorf("%w: it has not in %v", side.ErrUnavailable, ripeningTime)
+		}
+		return done || err != nil, err
+	})
 }
 
 func (s *Side) migrated(relations map[string]*catalog.Relation, oid uint32) (*record.Table, *catalog.Relation) {
