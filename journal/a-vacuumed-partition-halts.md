@@ -26,3 +26,5 @@ The note stays, since it shows [a truncation beside a widening](a-widening-hides
 **Tests.** `TestVacuumFullOfAPartitionHaltsNothing` is expected to fail. `TestTruncationOfAPartitionIsToldFromARewrite` covers the note.
 
 **Cost.** In three pairs of runs of `BenchmarkGuards` on a busy machine, the fence added 2.1, 2.0 and 2.3 µs to a prepared write of 13 µs, against -0.1, 2.5 and 2.0 µs without the note.
+
+**Since then** it has been [fixed, by comparing the rows](a-vacuum-halted-a-live-table.md).

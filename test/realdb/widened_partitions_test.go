@@ -1,14 +1,12 @@
 package realdb
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestPartitionThatIsDroppedBesideAWideningLeavesTheTarget(t *testing.T) {
@@ -39,13 +37,6 @@ func TestVacuumFullOfAPartitionHaltsNothing(t *testing.T) {
 	m := migrate(t, setup{schema: ddlSchema})
 	m.cutover()
 	m.sql("VACUUM FULL pay_a")
-	var verdict error
-	clitest.Eventually(t, "a halt, or a rollback to be possible", func() bool {
-		output, code := m.cli.Run("rollback", "--dry-run")
-		if strings.Contains(output, "halted") {
-			verdict = errors.New(output)
-		}
-		return verdict != nil || code == 0
-	})
-	knownbug.Expect(t, "a vacuumed partition passes for a truncated one", `table "pay" is halted`, verdict)
+	m.wantSettled()
+	m.rollback()
 }

@@ -94,6 +94,8 @@ type Column struct {
 	Touched string `json:"touched,omitempty"`
 	// Version changes when the source alters the column in any way. So it shows which columns a rewrite of the table may have converted.
 	Version string `json:"version,omitempty"`
+	// Converted says that its Version may have come with the table's latest rewrite. Only a fresh description has it.
+	Converted bool `json:"-"`
 	// Default, if set, has one value: that of a document with no such field.
 	Default Row `json:"default,omitempty"`
 	// Fill, if set, has one value: that of the rows which were there when the column was added.

@@ -120,6 +120,8 @@ type memberFacts struct {
 	Bytes           int64
 	// Empty says that it has no page, and has not been detached since it was made.
 	Empty bool
+	// IndexVersions are the transactions that last built or altered its indexes. A rewrite builds them all.
+	IndexVersions []string
 }
 
 type typeFacts struct {

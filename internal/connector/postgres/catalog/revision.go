@@ -32,6 +32,7 @@ func (f *facts) setRevisions(t *tableFacts, table *record.Table, collides bool) 
 	for i, c := range table.Columns {
 		a := t.attributes[c.Number-1]
 		table.Columns[i].Revision = f.columnRevision(a, math.MaxUint32)
+		table.Columns[i].Converted = slices.ContainsFunc(t.members, func(m memberFacts) bool { return slices.Contains(m.IndexVersions, a.Version) })
 		var values []uint32 // later ones have higher OIDs
 		var renames []string
 		f.visitTypes(a.Type, func(part typeFacts) { values, renames = append(values, part.Values...), append(renames, part.Renames) })

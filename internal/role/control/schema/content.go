@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -19,6 +20,8 @@ const (
 	intact content = iota
 	// doubtful rows are most likely as they were, which a sweep shows.
 	doubtful
+	// refiled rows are in new files, with no sign of a conversion. A standby target is copied again, and a live one compared.
+	refiled
 	rewritten
 )
 
@@ -63,12 +66,26 @@ func (s succession) storage() content {
 		return doubtful
 	case parts.unknown && renumbered(s.old, s.t) == "":
 		return doubtful
-	case s.tableRewritten():
+	case s.tableRewritten() && (s.old.Unlogged == "" || s.converts()):
 		return rewritten
+	case s.tableRewritten():
+		return refiled
 	case parts.gained, parts.lost:
 		return doubtful
 	}
 	return intact
+}
+
+// converts reports whether a rewrite was meant to give a column new values. No proof rests on it: without it the rows are compared.
+func (s succession) converts() (converts bool) {
+	s.pairs(func(was, now *record.Column) {
+		// Any rewrite alters a column that was added with a default.
+		converts = converts || was.Native != now.Native || was.Version != now.Version && now.Converted && was.Fill == nil
+	})
+	return converts || slices.ContainsFunc(s.added(), func(i int) bool {
+		c := s.t.Columns[i]
+		return c.Converted && (c.Default == nil || !bytes.Equal(c.Fill, c.Default))
+	})
 }
 
 // partChanges is how a table's partitions differ from the plan's.

@@ -57,7 +57,10 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 		return false, plan.TableRedefined
 	}
 	rows := s.content()
-	if rows == rewritten || s.spoilsCopy(now.State) || s.respellsKey() || !s.inherit() {
+	if rows == refiled && now.State.Live == side.Target {
+		rows = doubtful
+	}
+	if rows > doubtful || s.spoilsCopy(now.State) || s.respellsKey() || !s.inherit() {
 		return false, plan.TableRewritten
 	}
 	if s.keepDefaults(takesEdits(now)); now.State.Live == side.Target {
@@ -68,7 +71,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	if len(reusedFields(old, t)) > 0 { // nor could an edit tell which column's value such a field has
 		return false, plan.TableRewritten
 	}
-	if !s.widened() {
+	if !s.widened() && !s.tableRewritten() {
 		s.keepVersions()
 	}
 	if t.Pin = old.Pin; alike(t, old) && rows == intact && !withholds(t) {
@@ -131,6 +134,8 @@ func (s succession) words(rows content) string {
 		return "a change to the columns"
 	case len(s.added()) > 0:
 		return "new columns"
+	case s.storage() == refiled:
+		return "a rewrite"
 	case s.reordered():
 		return "the order of the keys"
 	case rows == doubtful, len(s.t.Parts) > len(s.old.Parts):

@@ -11,14 +11,14 @@ import (
 // sampleBytes is how much of a table is read to see what its old rows got for a new column.
 const sampleBytes = 256 << 10
 
-// recoverFills finds the values that old rows got for the columns that were added just before another was widened.
-// Widening rewrites the table, and the catalog then forgets them. The sweep that follows a widening checks the answer.
+// recoverFills finds the values that old rows got for the columns that were added just before the table was rewritten,
+// as by a widening or VACUUM FULL. The catalog then forgets them. The sweep that follows checks the answer.
 func (c *catalog) recoverFills(ctx context.Context, source side.Side, old *record.Table) (err error) {
 	t := c.tables[old.Name]
 	if t == nil || replaced(old, t) {
 		return nil
 	}
-	if s, ok := succeed(old, t); ok && s.widened() {
+	if s, ok := succeed(old, t); ok && (s.widened() || s.tableRewritten()) {
 		c.varied[t.Name], err = s.sampleFills(ctx, source)
 	}
 	return err

@@ -39,7 +39,7 @@ func (s catalog) liveDefinition(ctx context.Context, now schedule.Situation, old
 		return nil, changedMeaning(t.Name, errors.New("the source's rows got different values for a new column, and the documents have none"), "")
 	}
 	r := migration.NewRevision()
-	if followed, _ := follow(&r, now, old, t); followed && !pair(old, t).widened() { // a widening may have converted values
+	if followed, _ := follow(&r, now, old, t); followed && !pair(old, t).widened() && !pair(old, t).tableRewritten() { // a rewrite may have converted values
 		return r.Define[t.Name], nil
 	}
 	d, err := carryOver(now, old, t)

@@ -18,7 +18,8 @@ SELECT tree.root, c.oid::regclass::text, c.relkind::text, c.relpersistence::text
            LEFT JOIN pg_attribute ON (attrelid, attnum) = (c.oid, number) WHERE partrelid = c.oid) END,
        c.oid, c.relfilenode, tree.link::text::oid, tree.detaching,
        coalesce(size.bytes, c.relpages::int8 * current_setting('block_size')::int),
-       coalesce(size.bytes = 0, false) AND tree.link = (SELECT xmin FROM pg_attribute WHERE (attrelid, attnum) = (c.oid, -1))
+       coalesce(size.bytes = 0, false) AND tree.link = (SELECT xmin FROM pg_attribute WHERE (attrelid, attnum) = (c.oid, -1)),
+       ARRAY(SELECT ic.xmin::text FROM pg_index i JOIN pg_class ic ON ic.oid = i.indexrelid WHERE i.indrelid = c.oid AND ic.relfilenode <> 0)
 FROM tree
 JOIN pg_class c ON c.oid = tree.member,
 -- Measuring a partition would wait for whoever is altering it.
