@@ -66,6 +66,8 @@ type Column struct {
 	Element Type `json:"element,omitempty"`
 	// Native is the source's own name for the type, such as "numeric(12,2)".
 	Native string `json:"native,omitempty"`
+	// NativeID, if not 0, stays with that type when it is renamed.
+	NativeID uint32 `json:"native_id,omitempty"`
 	// Base is that name for the values, or the elements, with domains looked through. It is empty if there are none.
 	// It ends with "[][]" where each element is an array itself.
 	Base string `json:"base,omitempty"`
@@ -90,6 +92,8 @@ type Column struct {
 	InOtherIndex bool `json:"in_other_index,omitempty"`
 	// Revision changes when the source alters the column's values in a way that its log does not show, such as a renamed label.
 	Revision string `json:"revision,omitempty"`
+	// Narrower, if set, reports whether a revision differs from that one only in that types had fewer values. Only a fresh description has it.
+	Narrower func(revision string) bool `json:"-"`
 	// Touched changes with such an alteration even if it has been undone. The log may then have values from in between.
 	Touched string `json:"touched,omitempty"`
 	// Version changes when the source alters the column in any way. So it shows which columns a rewrite of the table may have converted.
@@ -148,9 +152,6 @@ type Table struct {
 	MoneyLocale string `json:"money_locale,omitempty"`
 	// Encoding is the one that the source keeps text in, which may lack some characters. Empty is UTF-8.
 	Encoding string `json:"encoding,omitempty"`
-	// Narrower has revisions of its columns that differ from the present ones only in
-	// that types had fewer values. Only a fresh description has them.
-	Narrower []string `json:"-"`
 	// Alike has other revisions that stand for the same content. Only a fresh description has them.
 	Alike []string `json:"-"`
 	// RuleColumns has the columns that each uniqueness or exclusion rule reads, by its name. Only a fresh description has them.

@@ -11,9 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
-// addedValues is how many enum values may be added at once without a new copy.
-const addedValues = 32
-
 func digest(marks []string, collides bool) string {
 	revision := fmt.Sprintf("%016x", xxh3.HashString(strings.Join(marks, "\x00")))
 	if collides {
@@ -37,12 +34,17 @@ func (f *facts) setRevisions(t *tableFacts, table *record.Table, collides bool) 
 		var renames []string
 		f.visitTypes(a.Type, func(part typeFacts) { values, renames = append(values, part.Values...), append(renames, part.Renames) })
 		if len(values) > 0 {
-			table.Columns[i].Touched = digest(renames, false)
+			table.Columns[i].Touched, table.Columns[i].Narrower = digest(renames, false), f.narrower(a, values)
 		}
-		slices.Sort(values)
-		for _, oid := range values[max(len(values)-addedValues, 0):] {
-			table.Narrower = append(table.Narrower, f.columnRevision(a, oid-1))
-		}
+	}
+}
+
+// narrower returns a test of whether a column had a revision before some of its enums' values were added.
+func (f *facts) narrower(a attributeFacts, values []uint32) func(revision string) bool {
+	slices.Sort(values)
+	slices.Reverse(values)
+	return func(revision string) bool {
+		return slices.ContainsFunc(values, func(oid uint32) bool { return f.columnRevision(a, oid-1) == revision })
 	}
 }
 

@@ -33,6 +33,9 @@ var scalarTypes = map[uint32]record.Type{
 	pgtype.JSONBOID:       record.JSONB,
 }
 
+// firstUserOID is past the OIDs of all that PostgreSQL comes with.
+const firstUserOID = 16384
+
 // columnInTree finds the columns that a stored expression reads.
 var columnInTree = regexp.MustCompile(`:varattno (\d+)`)
 
@@ -96,6 +99,9 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		// A document need not have a column that the server computes.
 		NotNull: a.NotNull && a.Generated == "", Generated: a.Generated != "",
 		Base: f.baseName(base.Element, f.baseName(a.Type, "")), Version: a.Version, InOtherIndex: a.InOtherIndex,
+	}
+	if a.Type >= firstUserOID && a.Modifier < 0 && scalarType(scalar) == record.Literal {
+		described.NativeID = a.Type
 	}
 	if scalar.Element != 0 {
 		described.Base += "[]"

@@ -64,7 +64,12 @@ func (s succession) respellsKey() bool {
 // readsAs reports whether every value of a column is one of its successor's, with the same bytes.
 func readsAs(was, now record.Column) bool {
 	return was.Type.Within(now.Type) && was.Element.Within(now.Element) && was.Generated == now.Generated && was.As == now.As && was.Excluded == now.Excluded &&
-		(was.Native == now.Native || was.Type != record.Literal && was.Element != record.Literal)
+		(sameType(was, now) || was.Type != record.Literal && was.Element != record.Literal)
+}
+
+// sameType reports whether a column has kept its type, under whatever name.
+func sameType(was, now record.Column) bool {
+	return was.Native == now.Native || was.Number != 0 && was.NativeID != 0 && was.NativeID == now.NativeID
 }
 
 // carried returns a row's one value as a column's successor has it, or nil if that has no such value.

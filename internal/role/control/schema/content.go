@@ -38,7 +38,7 @@ func (s succession) values() (rows content) {
 	s.pairs(func(was, now *record.Column) {
 		if was.Number != 0 && was.Revision != now.Revision {
 			rows = max(rows, doubtful) // a new value may have been used and then renamed
-			if !slices.Contains(s.t.Narrower, was.Revision) {
+			if !extends(*was, *now) {
 				rows = rewritten
 			}
 		}
@@ -55,6 +55,9 @@ func (s succession) values() (rows content) {
 	}
 	return rows
 }
+
+// extends reports whether a column's types have only gained values.
+func extends(was, now record.Column) bool { return now.Narrower != nil && now.Narrower(was.Revision) }
 
 // storage is what the changes to the table's files and partitions have done.
 func (s succession) storage() content {
@@ -80,7 +83,7 @@ func (s succession) storage() content {
 func (s succession) converts() (converts bool) {
 	s.pairs(func(was, now *record.Column) {
 		// Any rewrite alters a column that was added with a default.
-		converts = converts || was.Native != now.Native || was.Version != now.Version && now.Converted && was.Fill == nil
+		converts = converts || !sameType(*was, *now) || was.Version != now.Version && now.Converted && was.Fill == nil
 	})
 	return converts || slices.ContainsFunc(s.added(), func(i int) bool {
 		c := s.t.Columns[i]

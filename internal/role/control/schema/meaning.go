@@ -54,7 +54,7 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 			continue
 		}
 		c := t.Columns[place]
-		relabeled := s.relabeled(was, c)
+		relabeled := isRelabeled(was, c)
 		retyped := !readsAs(was, c) || rescaled(was, c)
 		altered := s.altered(was, c)
 		d.renumbered = d.renumbered || altered && slices.Contains(old.Key, i)
@@ -104,9 +104,9 @@ func (s succession) altered(was, now record.Column) bool {
 	return was.Number != 0 && was.Version != now.Version && s.tableRewritten()
 }
 
-// relabeled reports whether a change to a column's type, such as a renamed label, has changed its values.
-func (s succession) relabeled(was, now record.Column) bool {
-	return was.Number != 0 && !now.Generated && was.Revision != now.Revision && !slices.Contains(s.t.Narrower, was.Revision)
+// isRelabeled reports whether a change to a column's type, such as a renamed label, has changed its values.
+func isRelabeled(was, now record.Column) bool {
+	return was.Number != 0 && !now.Generated && was.Revision != now.Revision && !extends(was, now)
 }
 
 // carriesOmitted reports whether a column's successor has the value that a missing field stands for.

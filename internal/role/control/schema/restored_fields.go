@@ -86,7 +86,7 @@ func (s succession) changesOfValues() (changes []plan.FieldMove) {
 
 // converted reports whether a column's successor may have other values, with nothing in the log.
 func (s succession) converted(was, now record.Column) bool {
-	return was.Type != now.Type || !readsAs(was, now) || rescaled(was, now) || s.altered(was, now) || s.relabeled(was, now)
+	return was.Type != now.Type || !readsAs(was, now) || rescaled(was, now) || s.altered(was, now) || isRelabeled(was, now)
 }
 
 // refuseOlderFields fails if a live target has gone back to when a field may have held another column's values, or other values of its own.
