@@ -17,11 +17,11 @@ func TestReplayWritesNoColumnThatHasTakenAnothersName(t *testing.T) {
 			f.table("users").Columns[2].Excluded = true
 			f.cutOver()
 			f.ok(f.apply(f.put("users", 1, "b", nil)))
-			f.exec("ALTER TABLE users ADD note text") // which is no reason to stop
+			f.exec("ALTER TABLE users ALTER email SET DEFAULT 'x'") // which is no reason to stop
 			f.ok(f.apply(f.put("users", 1, "c", nil)))
 			f.exec(change)
 			err := f.apply(f.put("users", 1, "d", nil))
-			f.want("SELECT users::text LIKE '(1,c,secret,%' FROM users", "true")
+			f.want("SELECT users::text LIKE '(1,c,secret%' FROM users", "true")
 			f.fails(err, catalog.ErrChanged)
 		})
 	}

@@ -45,16 +45,9 @@ func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, erro
 		return nil, err
 	}
 	// The relation may be older than the version. A statement would take a column that has got another's name for that one.
-	if !slices.EqualFunc(names[:min(len(names), len(t.Columns))], t.Columns, func(name string, c record.Column) bool { return name == c.Name }) {
+	// And a row written without a new column would get the default of the moment, where its document stands for what old rows got.
+	if !slices.EqualFunc(names, t.Columns, func(name string, c record.Column) bool { return name == c.Name }) {
 		return nil, fmt.Errorf("table %q has other columns: %w", t.Name, catalog.ErrChanged)
-	}
-	lastFilled, err := s.state.LastFilled(ctx, r.OID)
-	if err != nil {
-		return nil, err
-	}
-	// The documents stand for what old rows got in a new column. A row written without it would get the default of the moment.
-	if last := t.Columns[len(t.Columns)-1].Number; last != 0 && lastFilled > last {
-		return nil, fmt.Errorf("table %q has a new column: %w", t.Name, catalog.ErrChanged)
 	}
 	set, err := rules.Load(ctx, s.pools.control, r)
 	if err != nil {

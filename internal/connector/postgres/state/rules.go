@@ -22,16 +22,6 @@ func (s State) ColumnNames(ctx context.Context, table uint32) (names []string, e
 	return names, Translate(err)
 }
 
-// LastFilled returns the number of the table's last column that may have been added with a value for the old rows, or 0.
-// A rewrite erases the record of that value, and leaves the default.
-func (s State) LastFilled(ctx context.Context, table uint32) (number int, err error) {
-	err = s.Pool.QueryRow(ctx, `
-		SELECT coalesce(max(whole.attnum), 0) FROM _tidemark.members_of(ARRAY[$1::oid])
-		JOIN pg_attribute part ON part.attrelid = member AND (part.atthasmissing OR part.atthasdef AND part.attgenerated = '')
-		JOIN pg_attribute whole ON whole.attrelid = root AND whole.attname = part.attname`, table).Scan(&number)
-	return number, Translate(err)
-}
-
 // RequireRules returns a statement that fails with RulesChanged unless the tables' versions have this sum.
 func RequireRules(tables []int64, versions int64) Statement {
 	return statement("SELECT _tidemark.require_rules($1, $2)", ArrayText(tables), versions)
