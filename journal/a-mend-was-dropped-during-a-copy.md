@@ -20,3 +20,5 @@
 - More rows are converted than `max_mismatches`. The sweep after the copy reports them first, and the halt stops the mend. It was seen with 20,000 rows and a limit of 1,000. It has no test, since the two sweeps race.
 
 No fix was tried. A copy could leave a table whose mend is pending out of its index build and its sweep.
+
+**Since then** both halts have been [fixed](a-conversion-during-a-copy-halted-it.md).

@@ -87,6 +87,10 @@ func (r *Runner) sweep(ctx context.Context, now schedule.Situation, job plan.Job
 		if err := r.awaitSettled(ctx, now, job, steps); err != nil {
 			return err
 		}
+	} else if job.AfterCopy {
+		if err := r.awaitMends(ctx, job, steps); err != nil {
+			return err
+		}
 	}
 	err := r.planTasks(ctx, now, job, func(ctx context.Context) error {
 		if job.Damage != nil {
@@ -129,6 +133,14 @@ func (r *Runner) awaitSettled(ctx context.Context, now schedule.Situation, job p
 	steps.Delegate()
 	return retry.Until(ctx, func() (bool, error) {
 		return !slices.ContainsFunc(record.Names(r.term.TablesOf(now, job)), r.term.Latest().Unsettled()), nil
+	})
+}
+
+// awaitMends waits for the earlier sweeps that mend, whose rows a job would otherwise report as drift.
+func (r *Runner) awaitMends(ctx context.Context, job plan.Job, steps *duty.Steps) error {
+	steps.Delegate()
+	return retry.Until(ctx, func() (bool, error) {
+		return !slices.ContainsFunc(r.term.Latest().Jobs, func(j plan.Job) bool { return j.ID < job.ID && j.Repair && j.Damage == nil }), nil
 	})
 }
 

@@ -109,12 +109,6 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	return true, ""
 }
 
-// spoilsCopy reports whether a copy that is under way may have skipped much of the table.
-func (s succession) spoilsCopy(state *plan.State) bool {
-	return s.old.KeyOrder != record.KeyOrder{} && s.reordered() &&
-		slices.ContainsFunc(state.Jobs, func(job plan.Job) bool { return job.Kind == plan.Copy && state.Covers(job, s.t.Name) })
-}
-
 // alike compares values as the plan stores them.
 func alike(a, b any) bool {
 	first, _ := json.Marshal(a) // these types always encode

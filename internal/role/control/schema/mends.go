@@ -18,6 +18,26 @@ func withPendingMends(only plan.Columns, state *plan.State, table string) plan.C
 	return only
 }
 
+// spoilsCopy reports whether a copy that is under way may have skipped much of the table, or
+// would end by building a unique index over documents that are only mended after it.
+func (s succession) spoilsCopy(state *plan.State) bool {
+	if !slices.ContainsFunc(state.Jobs, func(job plan.Job) bool { return job.Kind == plan.Copy && state.Covers(job, s.t.Name) }) {
+		return false
+	}
+	if s.old.KeyOrder != (record.KeyOrder{}) && s.reordered() {
+		return true
+	}
+	mending := s.widened() || slices.ContainsFunc(state.Jobs, func(job plan.Job) bool { return job.Repair && state.Covers(job, s.t.Name) })
+	retyped := func(place int) bool {
+		was := slices.Index(s.places, place)
+		return was >= 0 && s.old.Columns[was].Type != s.t.Columns[place].Type
+	}
+	return slices.ContainsFunc(s.t.Indexes, func(index record.Index) bool {
+		planned := slices.ContainsFunc(s.old.Indexes, func(was record.Index) bool { return was.Unique && was.Name == index.Name })
+		return index.Unique && (mending && !planned || slices.ContainsFunc(index.Columns, retyped))
+	})
+}
+
 // explains returns the columns in which the change may have left a document behind its row.
 // It sets no limit if rows may have got other keys.
 func (s succession) explains() plan.Columns {
