@@ -2,6 +2,7 @@ package realdb
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -12,11 +13,11 @@ func TestEnumThatGainsManyValuesOrAnotherNameHaltsNothing(t *testing.T) {
 		CREATE TABLE acct (id int PRIMARY KEY, held currency, taken currency[]); INSERT INTO acct VALUES (1, 'EUR', '{EUR}')`})
 	m.followed(func() { m.sql("ALTER TYPE currency RENAME TO unit; UPDATE acct SET taken = '{}'") })
 	m.cutover()
-	many := "ALTER TYPE unit RENAME TO currency;"
+	many := []string{"ALTER TYPE unit RENAME TO currency"}
 	for i := range 200 {
-		many += fmt.Sprintf("ALTER TYPE currency ADD VALUE 'C%d';", i)
+		many = append(many, fmt.Sprintf("ALTER TYPE currency ADD VALUE 'C%d'", i))
 	}
-	m.followed(func() { m.sql(many); m.set("acct", 1, bson.M{"taken": bson.A{"EUR"}}) })
+	m.followed(func() { m.sql(strings.Join(many, ";")); m.set("acct", 1, bson.M{"taken": bson.A{"EUR"}}) })
 	m.wantSettled()
 	m.insert("acct", bson.M{"_id": 2, "held": "C7"})
 	m.rollback()

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // This file keeps one rule. A table is proven only for the partitions and the order of keys that its plan has.
@@ -25,12 +27,15 @@ const (
 	rewritten
 )
 
-func (s succession) content() content {
-	rows := max(s.values(), s.storage())
-	if s.reordered() {
-		return max(rows, doubtful)
+func (s succession) content(state *plan.State) content {
+	switch rows := max(s.values(), s.storage()); {
+	case s.spoilsCopy(state):
+		return rewritten
+	case rows == refiled && state.Live == side.Target, rows == intact && s.reordered():
+		return doubtful
+	default:
+		return rows
 	}
-	return rows
 }
 
 // values is what the changes to the columns and their types have done.

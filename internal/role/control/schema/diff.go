@@ -56,11 +56,8 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	if !ok {
 		return false, plan.TableRedefined
 	}
-	rows := s.content()
-	if rows == refiled && now.State.Live == side.Target {
-		rows = doubtful
-	}
-	if rows > doubtful || s.spoilsCopy(now.State) || s.respellsKey() || !s.inherit() {
+	rows := s.content(now.State)
+	if rows > doubtful || s.respellsKey() || !s.inherit() {
 		return false, plan.TableRewritten
 	}
 	if s.keepDefaults(takesEdits(now)); now.State.Live == side.Target {
