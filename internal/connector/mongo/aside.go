@@ -60,9 +60,11 @@ func (s *Side) SetAside(ctx context.Context, t *record.Table, keys []record.Key,
 	if _, err := durably(ctx, s.db, doc("create", asideCollection)); ignoring(err, codeNamespaceExists) != nil {
 		return "", err
 	}
+	var st *state
 	_, err = s.withTicket(ctx, ticketed{
 		purpose: forApplication,
 		admit: func(v *view) error {
+			st = &v.state
 			return v.at(s.config.Migration, side.Fence{Attempt: v.fence().Attempt, Step: side.Live})
 		},
 		work: func(ctx context.Context) error {
@@ -86,7 +88,7 @@ func (s *Side) SetAside(ctx context.Context, t *record.Table, keys []record.Key,
 					writes.Put(c.Collection, entry.Key, entry.Row)
 				}
 			}
-			return writes.Send(ctx, s.sharded())
+			return writes.Send(st.bypassing(ctx), s.sharded()) // the source's row may break a check that is not valid
 		},
 	})
 	return "the collection " + asideCollection, err

@@ -175,7 +175,7 @@ func lateReshapeKeepsTheValidator(t *testing.T, c *mongotest.Cluster) {
 	f.moveFence(side.Sealed, side.Live)
 	wantValidator()
 	f.wantOldPlan(old.side.Reshape(f.ctx))
-	err = old.side.changeValidators(f.ctx, &standby.state, refusesSourceSpellings, old.side.tables)
+	err = old.side.changeValidators(f.ctx, &standby.state, refusesSourceSpellings, old.side.tables, nil)
 	f.require(err != nil, "a call that was paused before the cutover went through")
 	wantValidator()
 	f.okay(durably(f.ctx, f.admin, doc("collMod", "accounts", "validator", doc()))) // one that was paused on the wire

@@ -44,7 +44,7 @@ func (s *Side) setValidators(ctx context.Context, level vigilance, collections m
 	if err != nil {
 		return err
 	}
-	return s.changeValidators(ctx, &v.state, level, collections)
+	return s.changeValidators(ctx, &v.state, level, collections, nil)
 }
 
 // exemptReplay has replay bypass the validators. The source's rows may have a new label or a longer text before the plan hears of it.
@@ -66,16 +66,29 @@ func (s *Side) fitValidators(ctx context.Context, collections map[string]*collec
 		return err
 	}
 	if v.Step == side.Standby || v.Step == side.Closed {
-		return s.changeValidators(ctx, &v.state, refusesSourceSpellings, collections)
+		return s.changeValidators(ctx, &v.state, refusesSourceSpellings, collections, nil)
 	}
-	return s.changeValidators(ctx, &v.state, refusesUnfit, collections)
+	return s.changeValidators(ctx, &v.state, refusesUnfit, collections, (*collection).awaitingFill)
 }
 
 // UndoLateWork implements side.Indexer.
 func (s *Side) UndoLateWork(ctx context.Context) error {
 	v, err := s.currentView(ctx, scope{})
+	if err == nil && v.Step == side.Live && !v.Bypass { // as after an earlier release's cutover
+		v, err = s.exemptReplay(ctx, &v.state)
+	}
 	if err == nil && v.Step == side.Live {
-		err = errors.Join(s.changeValidators(ctx, &v.state, refusesUnfit, s.tables), s.setImages(ctx, true))
+		// Any other validator may have come after the filling, which would then never end the excuse.
+		filling := func(c *collection, entry catalogEntry) []string {
+			excused := c.awaitingFill(entry)
+			if has, _ := entry.validator(); len(excused) == 0 {
+				return nil
+			} else if _, title := c.validatorUnder(&v.state, refusesUnfit, excused...); has != title {
+				return nil
+			}
+			return excused
+		}
+		err = errors.Join(s.changeValidators(ctx, &v.state, refusesUnfit, s.tables, filling), s.setImages(ctx, true))
 	}
 	if err != nil {
 		return err
@@ -84,15 +97,20 @@ func (s *Side) UndoLateWork(ctx context.Context) error {
 }
 
 // changeValidators is setValidators for a level that follows from a state. It fails if that has been overtaken.
-func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilance, collections map[string]*collection) error {
+// If set, excuse lists the fields that a collection's validator is not to require yet.
+func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilance, collections map[string]*collection, excuse func(*collection, catalogEntry) []string) error {
 	catalog, err := s.catalog(ctx)
 	if err != nil {
 		return err
 	}
 	changes := map[string]bson.D{}
 	for name, c := range collections {
-		validator, title := c.validatorUnder(seen, level)
 		entry, exists := catalog[name]
+		var excused []string
+		if excuse != nil {
+			excused = excuse(c, entry)
+		}
+		validator, title := c.validatorUnder(seen, level, excused...)
 		has, ours := entry.validator()
 		if !exists || !ours || has == title || entry.shut() && seen.Served && !seen.Ended && seen.Step != side.Live {
 			continue
@@ -113,7 +131,11 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 		if err := s.confirmUnchanged(ctx, seen); err != nil {
 			return err
 		}
-		if _, err := durably(ctx, s.db, rules(name, changes[name])); err != nil {
+		command := rules(name, changes[name])
+		if seen.meetsValidators() && len(changes[name]) > 0 { // It could otherwise edit no document that is past help.
+			command = validation(name, changes[name], "moderate")
+		}
+		if _, err := durably(ctx, s.db, command); err != nil {
 			return fmt.Errorf("set the validator of collection %q: %w", name, err)
 		}
 		return nil
@@ -124,10 +146,14 @@ func validation(collection string, validator bson.D, level string) bson.D {
 	return doc("collMod", collection, "validator", validator, "validationLevel", level, "validationAction", "error")
 }
 
-// rules is the command that gives a collection its table's validator. Under the moderate level, a document that is past help can still be updated.
+// rules is the command that gives a collection its table's validator. As on PostgreSQL, an update must leave the whole row valid:
+// under the moderate level, a document that broke one rule would be held to none.
 func rules(collection string, validator bson.D) bson.D {
-	return validation(collection, validator, map[bool]string{true: "moderate", false: "strict"}[len(validator) > 0])
+	return validation(collection, validator, "strict")
 }
+
+// meetsValidators reports whether Tidemark's own writes have to pass the validators.
+func (st *state) meetsValidators() bool { return !st.Bypass && !st.Ended }
 
 // confirmUnchanged fails if the plan has been revised or the fence has moved since a state was read.
 func (s *Side) confirmUnchanged(ctx context.Context, seen *state) error {
@@ -144,15 +170,19 @@ func (s *Side) confirmUnchanged(ctx context.Context, seen *state) error {
 	return ignoringErr(s.planned(&v.state), errNewPlan)
 }
 
-func (c *collection) validator(level vigilance) (validator bson.D, title string) {
-	return validatorOf(c.Codec, c.spellings(level), level == refusesUnfit, breaches(c.Codec, c.Table.Checks, level)...)
+func (c *collection) validator(level vigilance, excused ...string) (validator bson.D, title string) {
+	return c.demands(level, excused).validator()
+}
+
+func (c *collection) demands(level vigilance, excused []string) demands {
+	return demands{codec: c.Codec, withSchema: level == refusesUnfit, excused: excused, spellings: c.spellings(level), breaches: breaches(c.Codec, c.Table.Checks, level)}
 }
 
 // validatorUnder leaves out, while replay cannot bypass it, the nulls that a domain refuses and the checks that are not valid, since the source can hold such a row. For a table
 // with every version it also leaves out the limits that the source can widen unseen: a refused version is never written.
-func (c *collection) validatorUnder(st *state, level vigilance) (validator bson.D, title string) {
+func (c *collection) validatorUnder(st *state, level vigilance, excused ...string) (validator bson.D, title string) {
 	if st.Bypass {
-		return c.validator(level)
+		return c.validator(level, excused...)
 	}
 	widest := *c.Table
 	widest.Columns = slices.Clone(widest.Columns)
@@ -168,7 +198,9 @@ func (c *collection) validatorUnder(st *state, level vigilance) (validator bson.
 		}
 	}
 	valid := slices.DeleteFunc(slices.Clone(c.Table.Checks), func(check record.Check) bool { return check.NotValid })
-	return validatorOf(mapping.NewCodec(&widest), c.spellings(level), level == refusesUnfit, breaches(c.Codec, valid, level)...)
+	d := c.demands(level, excused)
+	d.codec, d.breaches, d.markers = mapping.NewCodec(&widest), breaches(c.Codec, valid, level), st.meetsValidators()
+	return d.validator()
 }
 
 func (c *collection) spellings(level vigilance) []mapping.Spelling {
@@ -197,27 +229,42 @@ func (s *Side) Validated() []string {
 	})
 }
 
-// validatorOf also lets a copy's markers through.
-func validatorOf(codec *mapping.Codec, spellings []mapping.Spelling, withSchema bool, refusals ...any) (validator bson.D, title string) {
+// demands are what a validator is made of.
+type demands struct {
+	codec *mapping.Codec
+	// withSchema has it refuse what fits no row, but for the lack of an excused field.
+	withSchema bool
+	excused    []string
+	spellings  []mapping.Spelling
+	breaches   bson.A
+	// markers lets a copy's markers through.
+	markers bool
+}
+
+func (d demands) validator() (validator bson.D, title string) {
 	var schema bson.D
 	var unfit []mapping.Spelling
-	if withSchema {
-		schema, unfit = codec.Schema(), codec.Unfit()
-	} else if len(spellings)+len(refusals) == 0 {
+	refusals := slices.Clip(d.breaches)
+	if d.withSchema {
+		schema, unfit = d.codec.Schema(d.excused...), d.codec.Unfit()
+	} else if len(d.spellings)+len(refusals) == 0 {
 		return doc(), ""
 	}
-	for _, s := range spellings {
+	for _, s := range d.spellings {
 		refusals = append(refusals, withReason(s.Found, fmt.Sprintf("for the rule %q, %s", s.Rule, s.Advice)))
 	}
 	for _, s := range unfit {
 		refusals = append(refusals, withReason(s.Found, s.Advice))
 	}
-	title = fmt.Sprintf("%s%016x", validatorTitle, xxh3.HashString(fmt.Sprint(schema, bson.A(refusals))))
+	title = fmt.Sprintf("%s%016x", validatorTitle, xxh3.HashString(fmt.Sprint(schema, refusals, d.markers)))
 	fit := doc("$jsonSchema", append(doc("title", title), schema...))
 	if len(refusals) > 0 {
-		fit = append(fit, doc("$nor", bson.A(refusals))...)
+		fit = append(fit, doc("$nor", refusals)...)
 	}
-	return doc("$or", bson.A{fit, doc(mapping.ReservedPrefix, doc("$exists", true))}), title
+	if d.markers {
+		return doc("$or", bson.A{fit, documents.OnlyAMark}), title
+	}
+	return doc("$or", bson.A{fit}), title // Every release looks for the title there.
 }
 
 // withReason adds to a filter why its documents are refused. A text is always true, and MongoDB's error quotes it.

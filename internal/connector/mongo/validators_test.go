@@ -49,7 +49,7 @@ func TestValidatorRefusesNoDocumentThatARowCanHold(t *testing.T) {
 				documents = append(documents, slices.Replace(slices.Clone(fields), i, i+1, bson.E{Key: fields[i].Key, Value: value}))
 			}
 		}
-		validator, _ := validatorOf(codec, slices.DeleteFunc(codec.Spellings(), func(s mapping.Spelling) bool { return !s.Unfit }), true)
+		validator, _ := demands{codec: codec, withSchema: true, spellings: slices.DeleteFunc(codec.Spellings(), func(s mapping.Spelling) bool { return !s.Unfit })}.validator()
 		found, err := db.Aggregate(t.Context(), bson.A{doc("$documents", doc("$literal", documents)), doc("$match", doc("$nor", bson.A{validator}))})
 		failing, err := all[bson.Raw](t.Context(), found, err)
 		if err != nil {

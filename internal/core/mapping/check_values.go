@@ -85,15 +85,14 @@ func (k *compiler) readColumn(col *column) (t compiled) {
 // instant reads a time as readWithMicros does: a companion that names another millisecond does not count.
 func (col *column) instant() bson.D {
 	field := "$" + col.field.path
-	millis := func(date string) bson.D { return op("$subtract", date, bson.DateTime(0)) }
 	var micros any = 0
 	if col.micros != nil {
 		companion := "$" + col.micros.path
-		beyond := op("$subtract", companion, op("$multiply", millis(field), 1000))
+		beyond := op("$subtract", companion, op("$multiply", millisOf(field), 1000))
 		micros = op("$cond", op("$isNumber", companion), let(op("$cond", op("$and", op("$gte", "$$a", 0), op("$lte", "$$a", 999)), "$$a", 0), beyond), 0)
 	}
-	return op("$cond", hasType(field, "date"), bson.A{millis(field), micros},
-		op("$cond", hasType(field, "object"), bson.A{millis(field + "." + dateName), field + "." + microsName}, nil))
+	return op("$cond", hasType(field, "date"), bson.A{millisOf(field), micros},
+		op("$cond", hasType(field, "object"), bson.A{millisOf(field + "." + dateName), field + "." + microsName}, nil))
 }
 
 func (k *compiler) constant(typ record.Type, v record.Value) (t compiled) {

@@ -71,7 +71,7 @@ func (c *Codec) disorderedID() Spelling {
 	}
 	return Spelling{
 		Rule: c.table.NameOfKey(), Advice: fmt.Sprintf("write the fields of _id in the order %q", names),
-		Found: bson.D{{Key: "$expr", Value: op("$ne", "$"+idField, ordered)}}, Unfit: true,
+		Found: expr(op("$ne", "$"+idField, ordered)), Unfit: true,
 	}
 }
 
@@ -130,10 +130,21 @@ func (col *column) misspelled(u use) Spelling {
 	switch path := col.field.path; {
 	case col.micros != nil:
 		return Spelling{Found: col.hasStaleCompanion(u), Advice: fmt.Sprintf("as a date, and unset %q whenever you set it", col.micros.path)}
+	case col.form == formTimestamp:
+		return Spelling{Found: expr(byType{"object": isOtherPair("$" + path)}.of("$" + path)), Advice: "as a date, or with microseconds as {date, micros} in that order"}
 	case col.form == formMicros:
-		return Spelling{Found: op("$or", where(path, "$type", "date"), where(path+"."+dateName, "$lte", lastMicrosDate)), Advice: "as a number of microseconds"}
+		hasNumber := func(date string) any {
+			return byType{"date": op("$or", op("$lte", millisOf(date), int64(lastMicrosDate)), isInfinite(millisOf(date)))}.of(date)
+		}
+		found := op("$or", hasNumber("$"+path), hasNumber("$"+path+"."+dateName), byType{"object": isOtherPair("$" + path)}.of("$"+path))
+		return Spelling{Found: expr(found), Advice: "as a number of microseconds"}
 	case col.form == formDate:
-		return Spelling{Unfit: true, Found: dateOffTheTick(path, millisPerDay), Advice: "as a date at midnight UTC"}
+		s := col.unfit()
+		s.Unfit = true
+		return s
+	case col.form == formBinary: // Binary values are ordered by length first, and no documented operator reads a subtype before MongoDB 8.3.
+		generic := where(path, "$_internalSchemaBinDataSubType", int(bson.TypeBinaryGeneric))
+		return Spelling{Unfit: true, Found: append(where(path, "$type", "binData"), op("$nor", generic)...), Advice: "as binary of subtype 0"}
 	case col.form == formUUID:
 		bound := func(fill byte) bson.Binary {
 			return bson.Binary{Subtype: bson.TypeBinaryUUID, Data: bytes.Repeat([]byte{fill}, 16)}
@@ -161,6 +172,12 @@ func (col *column) misspelled(u use) Spelling {
 		return Spelling{Found: otherString(path, col.textPattern()), Advice: "as the gateway prints it"}
 	}
 	return Spelling{}
+}
+
+// isOtherPair holds if a document with a date and its microseconds has none, or has them first.
+func isOtherPair(v string) bson.D {
+	date, micros := v+"."+dateName, v+"."+microsName
+	return op("$or", op("$eq", micros, 0), op("$ne", v, bson.D{{Key: dateName, Value: date}, {Key: microsName, Value: micros}}))
 }
 
 func (col *column) outgrowsDecimal128() bool {
@@ -191,6 +208,8 @@ func (col *column) textPattern() string {
 		return isoTime + infinity
 	case col.Type == record.Timestamp:
 		return isoTime + "Z" + infinity
+	case col.Type == record.Decimal && col.Scale == nil && col.inKey:
+		return `(-(?=.*[1-9]))?` + wholeDigits + `(\.\d*[1-9])?|NaN` + infinity
 	case col.Type != record.Decimal || col.Scale == nil:
 		return ""
 	case *col.Scale > 0:
@@ -200,10 +219,9 @@ func (col *column) textPattern() string {
 }
 
 // hasStaleCompanion also finds the form that has no companion, and one that adds nothing to its date.
-// It gets a date's number by subtraction, because $toLong in a validator crashes MongoDB 8.3.
 func (col *column) hasStaleCompanion(u use) bson.D {
 	date, companion := "$"+col.field.path, "$"+col.micros.path
-	start := op("$multiply", op("$subtract", date, bson.DateTime(0)), 1000)
+	start := op("$multiply", millisOf(date), 1000)
 	counts := op("$or", op("$gt", date, lastMicrosDate), op("$and", op("$gt", companion, start), op("$lte", companion, op("$add", start, 999))))
 	stale := ifType(date, "date", op("$not", counts), u.keyedIfNull)
 	return op("$or", where(col.field.path, "$type", "object"), append(where(col.micros.path, "$type", "number"), stale...))
@@ -219,10 +237,12 @@ func (col *column) hasOtherDigits(scale int, pattern string) bson.D {
 			append(where(path, "$lte", powerOfTen(exponent, "-")), op("$nor", where(path, "$eq", math.Inf(-1)))...))
 	}
 	other := op("$or", otherString(path, longDecimal+"("+pattern+")"), reaches(decimalDigits-scale))
-	if col.inKey { // the test of doubles would refuse some that are keys
+	fine := ifType("$"+path, "double", hasRemainder("$"+path, doubleStep), false)
+	if col.inKey && col.Scale != nil { // the tests of doubles would refuse some that are keys
 		return other
+	} else if col.inKey {
+		return op("$or", other, fine)
 	}
-	fine := ifType("$"+path, "double", op("$gt", op("$abs", op("$mod", "$"+path, doubleStep)), 0), false)
 	return op("$or", other, append(where(path, "$type", "double"), reaches(doubleWhole)...), fine)
 }
 
@@ -236,7 +256,7 @@ func where(path, operator string, operand any) bson.D {
 
 // ifType is a filter that keeps an expression from the values on which it would fail.
 func ifType(v, typ string, test bson.D, otherwise bool) bson.D {
-	return bson.D{{Key: "$expr", Value: op("$cond", op("$eq", op("$type", v), typ), test, otherwise)}}
+	return expr(op("$cond", op("$eq", op("$type", v), typ), test, otherwise))
 }
 
 // otherString finds a string that a pattern does not match whole.

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -10,14 +11,11 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
-// doubleDigits is how many digits of a double MongoDB keeps when it tests for a multiple.
+// doubleDigits is how many digits of a double MongoDB keeps when it makes a decimal of it.
 const doubleDigits = 15
 
 // anyDecimal matches what record.AppendDecimal reads as a finite number.
 const anyDecimal = `[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?`
-
-// finestBinaryFraction is 2 to the power of -48. No Decimal128 has enough digits for a double with a finer fraction.
-var finestBinaryFraction, _ = bson.ParseDecimal128("3.552713678800500929355621337890625E-15")
 
 var numberTypes = []string{"int", "long", "double", "decimal"}
 
@@ -32,17 +30,21 @@ var bsonTypes = map[form][]string{
 
 // Schema returns a MongoDB $jsonSchema that refuses unknown fields, those that must not be missing,
 // wrong types, and numbers and text that do not fit. It does not look into jsonb. Unfit has the rest.
-func (c *Codec) Schema() bson.D { return c.schemaOf(c.root) }
+// The fields with the excused paths may be missing all the same.
+func (c *Codec) Schema(excused ...string) bson.D { return c.schemaOf(c.root, excused) }
 
-func (c *Codec) schemaOf(f *field) bson.D {
-	if f.role == holdsValue {
-		return c.columns[f.column].schema()
-	} else if f.role != holdsFields {
-		return bson.D{}
+func (c *Codec) schemaOf(f *field, excused []string) bson.D {
+	switch col := &c.columns[f.column]; f.role {
+	case holdsValue:
+		return col.schema()
+	case holdsMicros:
+		return append(integers(math.MinInt64, math.MaxInt64), typed(numberTypes, false))
+	case holdsExact:
+		return append(col.limits(nil), typed(col.types(), false))
 	}
 	properties, required := bson.D{}, []string(nil)
 	for _, child := range f.children {
-		if properties = append(properties, bson.E{Key: child.name, Value: c.schemaOf(child)}); c.requires(child) {
+		if properties = append(properties, bson.E{Key: child.name, Value: c.schemaOf(child, excused)}); c.requires(child, excused) {
 			required = append(required, child.name)
 		}
 	}
@@ -56,14 +58,15 @@ func (c *Codec) schemaOf(f *field) bson.D {
 		schema = append(schema, bson.E{Key: "required", Value: required})
 	}
 	if f != c.root {
-		schema = append(schema, typed([]string{"object"}, c.requires(f)))
+		schema = append(schema, typed([]string{"object"}, c.requires(f, excused)))
 	}
 	return schema
 }
 
 // requires reports whether a document must have a field.
-func (c *Codec) requires(f *field) bool {
-	return f.role == holdsValue && !c.mayBeOmitted(f.column) || slices.ContainsFunc(f.children, c.requires)
+func (c *Codec) requires(f *field, excused []string) bool {
+	return f.role == holdsValue && !c.mayBeOmitted(f.column) && !slices.Contains(excused, f.path) ||
+		slices.ContainsFunc(f.children, func(child *field) bool { return c.requires(child, excused) })
 }
 
 func typed(types []string, notNull bool) bson.E {
@@ -74,8 +77,19 @@ func typed(types []string, notNull bool) bson.E {
 }
 
 func (col *column) schema() bson.D {
-	if col.form != formArray || col.element.form == formJSONBElement {
-		return append(bson.D{typed(col.types(), col.needsValue())}, col.limits(nil)...)
+	schema := bson.D{typed(col.types(), col.needsValue())}
+	if col.form != formArray {
+		return append(schema, col.limits(nil)...)
+	}
+	list := func(items bson.D) bson.D { return bson.D{typed([]string{"array"}, true), {Key: "items", Value: items}} }
+	items, bound := col.items(), append(integers(math.MinInt32, math.MaxInt32), typed(numberTypes, true))
+	return slices.Concat(schema, bson.D{{Key: "items", Value: items}}, pairOf(record.LowerBoundsName, list(bound), record.ValuesName, list(items)))
+}
+
+// items returns the schema of an array's entries.
+func (col *column) items() bson.D {
+	if col.element.form == formJSONBElement {
+		return bson.D{}
 	}
 	// An entry is an element, or a list of the next dimension.
 	entry := append(bson.D{typed(append(slices.Clip(col.element.types()), "array"), col.element.needsValue())}, col.element.limits([]string{"array"})...)
@@ -83,8 +97,19 @@ func (col *column) schema() bson.D {
 	for range record.MaxDimensions - 1 {
 		items = append(slices.Clip(entry), bson.E{Key: "items", Value: items})
 	}
-	list := bson.E{Key: "items", Value: items}
-	return bson.D{typed(col.types(), col.needsValue()), list, {Key: "properties", Value: bson.D{{Key: record.ValuesName, Value: bson.D{list}}}}}
+	return items
+}
+
+// pairOf has any document consist of two fields.
+func pairOf(firstName string, first bson.D, secondName string, second bson.D) bson.D {
+	return bson.D{
+		{Key: "properties", Value: bson.D{{Key: firstName, Value: first}, {Key: secondName, Value: second}}},
+		{Key: "required", Value: []string{firstName, secondName}}, {Key: "maxProperties", Value: 2},
+	}
+}
+
+func integers(least, most int64) bson.D {
+	return bson.D{{Key: "minimum", Value: least}, {Key: "maximum", Value: most}, {Key: "multipleOf", Value: 1}}
 }
 
 func (col *column) types() []string {
@@ -99,26 +124,29 @@ func (col *column) limits(others []string) (schema bson.D) {
 	add := func(keyword string, value any) { schema = append(schema, bson.E{Key: keyword, Value: value}) }
 	switch col.form {
 	case formInt32, formInt64:
-		most := map[record.Type]int64{record.Int16: math.MaxInt16, record.Int32: math.MaxInt32, record.Int64: math.MaxInt64}[col.Type]
-		return bson.D{{Key: "minimum", Value: -most - 1}, {Key: "maximum", Value: most}, {Key: "multipleOf", Value: 1}}
-	case formDouble:
-		return exactMultiple([]string{"decimal"}, finestBinaryFraction)
+		return integers(-largest[col.Type]-1, largest[col.Type])
+	case formTimestamp, formMicros:
+		if col.form == formMicros {
+			schema = integers(math.MinInt64, math.MaxInt64)
+		}
+		return append(schema, pairOf(dateName, bson.D{typed([]string{"date"}, true)}, microsName, append(integers(0, 999), typed(numberTypes, true)))...)
 	case formText:
 		if length, bounded := col.MaxLength(); bounded {
 			add("maxLength", length)
 		}
-		if pattern := col.printedPattern(); pattern != "" {
-			add("pattern", `^(`+pattern+`)\z`)
-		}
-		if col.Labels != nil {
+		// No pattern matches a text that is not UTF-8.
+		switch pattern := col.printedPattern(); {
+		case col.Labels != nil:
 			add("anyOf", bson.A{bson.D{{Key: "enum", Value: col.Labels}}, bson.D{typed(others, false)}})
-		} else if col.Native != "" {
-			add("not", bson.D{typed([]string{"string"}, true), {Key: "pattern", Value: `\x00`}})
+		case pattern != "":
+			add("pattern", `^(`+pattern+`)\z`)
+		case col.Native != "":
+			add("pattern", `^[^\x00]*+\z`)
+		default:
+			add("pattern", `^`)
 		}
 	case formString:
-		if col.Type == record.Decimal || col.Type == record.Int64 {
-			add("pattern", `^(`+anyDecimal+`|NaN|-?Infinity)\z`)
-		}
+		add("pattern", `^(`+cmp.Or(col.fittingPattern(), `(?s).*+`)+`)\z`)
 	case formDecimal:
 		return col.decimalLimits()
 	}
@@ -128,48 +156,28 @@ func (col *column) limits(others []string) (schema bson.D) {
 func (col *column) decimalLimits() (schema bson.D) {
 	add := func(keyword string, value any) { schema = append(schema, bson.E{Key: keyword, Value: value}) }
 	if col.outgrowsDecimal128() {
-		add("pattern", `^(?=`+col.longDigits()+`|.*[eE])`+anyDecimal+`\z`)
+		add("pattern", `^(`+col.longPattern()+`)\z`)
 	}
-	if col.Scale != nil && *col.Scale >= 0 && *col.Scale < doubleDigits {
-		// Only where a double has no more digits than MongoDB keeps. NaN and the infinities are in no range.
-		small := bson.D{{Key: "minimum", Value: powerOfTen(doubleDigits-*col.Scale, "-")}, {Key: "maximum", Value: powerOfTen(doubleDigits-*col.Scale, "")}}
-		add("anyOf", bson.A{
-			bson.D{{Key: "bsonType", Value: "double"}, {Key: "multipleOf", Value: math.Pow(0.5, float64(*col.Scale))}},
-			bson.D{{Key: "not", Value: bson.D{{Key: "bsonType", Value: "double"}}}, {Key: "multipleOf", Value: powerOfTen(-*col.Scale, "")}},
-			bson.D{{Key: "not", Value: small}},
-		})
+	if _, scale, _ := col.Digits(); scale < 0 {
+		add("anyOf", exactMultiple(powerOfTen(-scale, "")))
+	} else if col.Scale != nil && *col.Scale < exponentBias {
+		add("anyOf", exactMultiple(powerOfTen(-*col.Scale, "")))
 	}
 	if precision, scale, bounded := col.Digits(); bounded {
 		add("not", bson.D{{Key: "bsonType", Value: numberTypes}, {Key: "anyOf", Value: bson.A{
 			bson.D{{Key: "minimum", Value: powerOfTen(precision-scale, "")}}, bson.D{{Key: "maximum", Value: powerOfTen(precision-scale, "-")}},
 		}}})
-		types := []string{"int", "long", "decimal"}
-		if scale < 0 && precision-scale <= doubleDigits {
-			types = numberTypes
-		}
-		add("allOf", bson.A{exactMultiple(types, powerOfTen(-scale, ""))})
 	}
 	return schema
 }
 
-// longDigits matches the start of a plain number that, at the column's scale, is too long for a Decimal128.
-func (col *column) longDigits() string {
-	switch {
-	case col.Scale == nil:
-		return `\+?` + longDecimal
-	case *col.Scale > decimalDigits:
-		return ""
-	}
-	return fmt.Sprintf(`[+-]?0*[1-9]\d{%d}`, decimalDigits-*col.Scale)
-}
-
-// exactMultiple has each finite number of these types be a multiple of step.
-func exactMultiple(types []string, step bson.Decimal128) bson.D {
+// exactMultiple returns the alternatives that have each finite number be a multiple of step. They leave doubles to Unfit.
+func exactMultiple(step bson.Decimal128) bson.A {
 	finite := bson.D{
-		typed(types, true), {Key: "minimum", Value: math.Inf(-1)}, {Key: "exclusiveMinimum", Value: true},
+		typed([]string{"int", "long", "decimal"}, true), {Key: "minimum", Value: math.Inf(-1)}, {Key: "exclusiveMinimum", Value: true},
 		{Key: "maximum", Value: math.Inf(1)}, {Key: "exclusiveMaximum", Value: true},
 	}
-	return bson.D{{Key: "anyOf", Value: bson.A{bson.D{{Key: "not", Value: finite}}, bson.D{{Key: "multipleOf", Value: step}}}}}
+	return bson.A{bson.D{{Key: "not", Value: finite}}, bson.D{{Key: "multipleOf", Value: step}}}
 }
 
 func powerOfTen(exponent int, sign string) bson.Decimal128 {

@@ -17,10 +17,16 @@ var ErrTooWide = fmt.Errorf("%w", ErrBeyondColumn)
 // PostgreSQL's limits. The ends are the first values past them.
 const (
 	maxNameValueBytes = 63
-	firstDay, endDay  = -2451545, 2145031949
-	firstMicro        = firstDay * secondsPerDay * 1_000_000
-	endMicro          = 9223371331200000000
+	FirstDay          = -2451545
+	EndDay            = 2145031949
+	FirstMicro        = FirstDay * secondsPerDay * 1_000_000
+	EndMicro          = 9223371331200000000
 )
+
+// MaxBytes returns the most bytes that a Text value may have.
+func (c *Column) MaxBytes() (most int, bounded bool) {
+	return maxNameValueBytes, c.declared().head == "name"
+}
 
 // Conform returns a value as PostgreSQL would store it: a char(n) with its blanks, a timestamp rounded to the
 // column's digits, and a range or a vector in its words. A key is not rounded or reworded, since that would make two keys one.
@@ -38,7 +44,7 @@ func (c *Column) Conform(v Value, inKey bool) Value {
 		text := bytes.TrimRight(v.Bytes, " ")
 		return ValueOf(append(bytes.Clone(text), bytes.Repeat([]byte{' '}, max(c.Width-utf8.RuneCount(text), 0))...))
 	case (c.Type == Timestamp || c.Type == LocalTimestamp) && !inKey:
-		if n, tick := v.Int(), c.Tick(); n%tick != 0 && n >= firstMicro && n < endMicro {
+		if n, tick := v.Int(), c.Tick(); n%tick != 0 && n >= FirstMicro && n < EndMicro {
 			rest := n % tick // it has n's sign, so halves go away from the year 2000
 			return IntValue(n - rest + 2*rest/tick*tick)
 		}
@@ -105,20 +111,20 @@ func (c *Column) checkDeclared(v Value) error {
 			}
 			return fmt.Errorf("%w: write at most %d characters", beyond, length)
 		}
-		if len(v.Bytes) > maxNameValueBytes && c.declared().head == "name" {
-			return fmt.Errorf("write at most %d bytes", maxNameValueBytes)
+		if most, bounded := c.MaxBytes(); bounded && len(v.Bytes) > most {
+			return fmt.Errorf("write at most %d bytes", most)
 		}
 	case Decimal:
 		return c.checkDigits(v.Bytes)
 	case Timestamp, LocalTimestamp:
-		if !Infinite(n) && (n < firstMicro || n >= endMicro) {
+		if !Infinite(n) && (n < FirstMicro || n >= EndMicro) {
 			return errors.New("write a time from 4714 BC to the year 294276")
 		}
 		if tick := c.Tick(); !Infinite(n) && n%tick != 0 {
 			return fmt.Errorf("%w: write a time with at most %d digits after the second", ErrBeyondColumn, c.declared().size)
 		}
 	case Date:
-		if !Infinite(n) && (n < firstDay || n >= endDay) {
+		if !Infinite(n) && (n < FirstDay || n >= EndDay) {
 			return errors.New("write a date from 4714 BC to the year 5874897")
 		}
 	case Literal:

@@ -74,9 +74,9 @@ func (c *Column) PrintedAs() (_ Printed, known bool) {
 			Example: "1 day 02:00:00", Holds: intervalFits,
 		}, true
 	case name == "bit" && d.sized:
-		return Printed{Like: bits(d.size, ""), Example: "101"}, true
+		return printedBits(d.size, d.size), true
 	case name == "bit varying" && d.sized:
-		return Printed{Like: bits(d.size, "0,"), Example: "101"}, true
+		return printedBits(0, d.size), true
 	case name == "bit varying":
 		return Printed{Like: `[01]*`, Example: "101"}, true
 	}
@@ -148,12 +148,11 @@ func intervalUpTo(last string, clock func(hours string) string) string {
 	return years + months + days + `(` + clock(hours) + `)?`
 }
 
-// bits matches n bits, or with the prefix "0," up to n. A pattern cannot count far, so past that it matches any number.
-func bits(n int, prefix string) string {
-	if n > 1000 {
-		return `[01]*`
+func printedBits(least, most int) Printed {
+	if most > 1000 { // a pattern cannot count far
+		return Printed{Like: `[01]*`, Example: "101", Holds: func(text string) bool { return len(text) >= least && len(text) <= most }}
 	}
-	return fmt.Sprintf(`[01]{%s%d}`, prefix, n)
+	return Printed{Like: fmt.Sprintf(`[01]{%d,%d}`, least, most), Example: "101"}
 }
 
 // printedChecks has a func([]byte) error for each declaration that has been met.

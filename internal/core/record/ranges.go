@@ -19,9 +19,9 @@ var printedRanges = map[string]Printed{
 	"int4range": printedRange(`(\(|\[`+wholeNumber+`),`+wholeNumber+`?\)`, "[1,4)", integerBound(32)),
 	"int8range": printedRange(`(\(|\[`+wholeNumber+`),`+wholeNumber+`?\)`, "[1,4)", integerBound(64)),
 	"daterange": printedRange(`(\(|\[(`+printedDay+`|"`+printedDay+` BC")|[(\[]-?infinity),((`+printedDay+`|"`+printedDay+` BC")?\)|-?infinity[)\]])`,
-		"[2027-01-01,2027-01-04)", timeBound(endDay*secondsPerDay)),
-	"tsrange":   printedRange(anyBounds(`"`+printedTime+`( BC)?"|-?infinity`), `["2027-01-01 09:30:00",)`, timeBound(endMicro/1_000_000)),
-	"tstzrange": printedRange(anyBounds(`"`+printedTime+`\+00( BC)?"|-?infinity`), `["2027-01-01 09:30:00+00",)`, timeBound(endMicro/1_000_000)),
+		"[2027-01-01,2027-01-04)", timeBound(EndDay*secondsPerDay)),
+	"tsrange":   printedRange(anyBounds(`"`+printedTime+`( BC)?"|-?infinity`), `["2027-01-01 09:30:00",)`, timeBound(EndMicro/1_000_000)),
+	"tstzrange": printedRange(anyBounds(`"`+printedTime+`\+00( BC)?"|-?infinity`), `["2027-01-01 09:30:00+00",)`, timeBound(EndMicro/1_000_000)),
 	"numrange":  printedRange(anyBounds(`-?(0|[1-9]\d*)(\.\d+)?|-?Infinity|NaN`), "[1.5,4]", decimalBound),
 }
 
@@ -84,7 +84,7 @@ func timeBound(end int64) func(string) *big.Rat {
 		}
 		at := time.Date(year, time.Month(parts[1]), parts[2], parts[3], parts[4], parts[5], 0, time.UTC)
 		seconds := at.Unix() - EpochUnixMicro/1_000_000
-		if parts[0] == 0 || at.Day() != parts[2] || seconds < firstDay*secondsPerDay || seconds >= end {
+		if parts[0] == 0 || at.Day() != parts[2] || seconds < FirstDay*secondsPerDay || seconds >= end {
 			return nil
 		}
 		place, _ := new(big.Rat).SetString("0." + fraction + "0")

@@ -41,6 +41,10 @@ func (h Holding) Marker() bool { return h.Marked && h.Stub == nil }
 // IDAndMark is the projection that HoldingOf needs.
 var IDAndMark = call.Doc("_id", 1, MarkField, 1, stubColumns, 1)
 
+// OnlyAMark matches a marker or a stub, and no document that has a column's field outside its _id.
+var OnlyAMark = call.Doc("$jsonSchema", call.Doc("required", bson.A{MarkField}, "additionalProperties", false,
+	"properties", call.Doc("_id", call.Doc(), MarkField, call.Doc(), stubColumns, call.Doc())))
+
 // Holdings returns what the keys hold, for those that hold anything.
 func (c *Collection) Holdings(ctx context.Context, keys []record.Key) (map[string]Holding, error) {
 	held := map[string]Holding{}

@@ -1,0 +1,19 @@
+# A row that broke one check was held to none
+
+**Found by** the tester who followed up the journal's leads (a model). The tester of the gateway (a model) found the marker's hole.
+
+**How it showed.** An old row broke a `NOT VALID` check. After the cutover its balance went to -95 past a valid check, by a driver and through the gateway, also after `finish`.
+Any document passed everything too if it had a field named `_tidemark`.
+
+**Cause.** Two exemptions that were made for Tidemark's own writes applied to everyone: the moderate level, for the fills of new columns, and a branch for the copy's markers.
+
+**Fix.** Tidemark's own writes bypass the validator, so it is strict and has no such branch. Fills and `set-aside` now bypass it too. As on PostgreSQL, an update of an old row must mend it.
+The leader replaces an earlier release's validator within seconds on a live side, and otherwise at the next cutover or `finish`.
+
+**The strict level alone would have stopped payments.** When a column with a default gets a unique index, its field becomes required before the documents that lack it are filled in, and none of those could be updated meanwhile.
+Keeping the moderate level for that time would have kept the bug for it. So the field is required only after the filling, and a second pass fills what came during the first.
+
+**Cost.** That second pass. A document that an earlier validator let in, or that a later rule refuses, takes only an update that mends it, or a delete.
+A migration that has accepted `no_bypass` keeps the moderate level until `finish`, and lets through a document that has nothing but a mark.
+
+**Test.** `TestEveryUpdateMeetsTheWholeValidator`.
