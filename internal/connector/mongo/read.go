@@ -203,8 +203,10 @@ func (r *reader) scan(ctx context.Context, part side.Range, maxBytes int) (side.
 	}
 	defer cursor.Close(ctx)
 	chunk := side.Chunk{Entries: make([]side.Entry, 0, min(rows, cursor.RemainingBatchLength()*r.shards)), Last: true}
+	count, size := 0, 0
 	add := func(key record.Key, document bson.Raw) {
-		if entry := r.read(document, nil); entry.Exists() {
+		entry := r.read(document, nil)
+		if size += max(len(document), len(entry.Row)); entry.Exists() {
 			entry.Key = r.Keep(key)
 			if entry.Problem != "" && !r.keysOnly {
 				entry.Stored = mapping.DocumentJSON(document)
@@ -213,14 +215,12 @@ func (r *reader) scan(ctx context.Context, part side.Range, maxBytes int) (side.
 		}
 	}
 	var key record.Key
-	count, size := 0, 0
 	for ; cursor.Next(ctx); count++ {
 		id := cursor.Current.Lookup("_id")
 		if count == rows || count > 0 && size >= maxBytes {
 			chunk.Rest, chunk.Last = side.Range{From: boundOf(id), To: part.To}, false
 			break
 		}
-		size += len(cursor.Current)
 		key = c.Codec.AppendKey(key[:0], id)
 		add(key, cursor.Current)
 	}

@@ -72,7 +72,7 @@ func (col *column) readArray(dst []byte, v bson.RawValue) ([]byte, error) {
 	if v.Type != bson.TypeArray {
 		return nil, wrongType(v, "an array")
 	}
-	var builder record.ArrayBuilder
+	builder := record.ArrayBuilder{MaxBytes: roomFor(v.Value)}
 	if err := col.readList(&builder, v, 0); err != nil {
 		return nil, err
 	}

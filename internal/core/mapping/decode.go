@@ -42,6 +42,9 @@ func (all found) holds(f *field) bool {
 	return f != nil && all[f.number].typ != 0 && all[f.number].typ != bson.TypeNull
 }
 
+// roomFor bounds what some BSON may be read as. Escapes make a text six times as long at most, and only exponents and blanks do more.
+func roomFor(encoded []byte) int { return 6*len(encoded) + record.MaxRowBytes }
+
 func fieldError(path string, cause error) error { return fmt.Errorf("field %.200q: %w", path, cause) }
 
 // AppendRow appends the canonical row of a document. If no row can hold the
@@ -62,6 +65,8 @@ func (c *Codec) AppendRow(dst, doc []byte) (record.Row, error) {
 		col := &c.columns[i]
 		if dst, err = col.appendColumn(dst, doc, all); err != nil {
 			return nil, fieldError(col.field.path, err)
+		} else if len(dst)-start > roomFor(doc) {
+			return nil, fieldError(col.field.path, record.ErrSwollen)
 		}
 	}
 	if !c.plainID {

@@ -133,7 +133,7 @@ func appendJSONNumber(dst, text []byte) ([]byte, bson.Type) {
 // readJSONB appends the normal form of a value.
 func readJSONB(dst []byte, v bson.RawValue) ([]byte, error) {
 	start := len(dst)
-	var r jsonbReader
+	r := jsonbReader{limit: start + roomFor(v.Value)}
 	dst, err := r.value(dst, v, 0)
 	if err != nil || !r.unordered {
 		return dst, err
@@ -142,7 +142,11 @@ func readJSONB(dst []byte, v bson.RawValue) ([]byte, error) {
 }
 
 // jsonbReader writes JSON that is in normal form but for the order of names.
-type jsonbReader struct{ unordered bool }
+type jsonbReader struct {
+	unordered bool
+	// limit bounds the length of what it appends to.
+	limit int
+}
 
 var errNotFinite = errors.New("JSON has no NaN and no infinity")
 
@@ -203,6 +207,8 @@ func (r *jsonbReader) entries(dst []byte, v bson.RawValue, depth int) ([]byte, e
 		}
 		if err != nil {
 			return nil, err
+		} else if len(dst) > r.limit {
+			return nil, record.ErrSwollen
 		}
 	}
 	if !ordered && hasDuplicateName(v) {

@@ -29,6 +29,7 @@ func (c *Codec) AppendUpdate(dst, description []byte) (_ record.Row, ok bool) {
 	if !u.read(c) {
 		return nil, false
 	}
+	limit := len(dst) + roomFor(description)
 	for i := range c.columns {
 		col := &c.columns[i]
 		var err error
@@ -40,7 +41,7 @@ func (c *Codec) AppendUpdate(dst, description []byte) (_ record.Row, ok bool) {
 		case !companion && u.setsDate(col):
 			return nil, false
 		default:
-			if dst, err = col.appendColumn(dst, description, u.set); err != nil {
+			if dst, err = col.appendColumn(dst, description, u.set); err != nil || len(dst) > limit {
 				return nil, false
 			}
 		}

@@ -18,6 +18,9 @@ const (
 // ErrArrayShape reports nested lists that are no array.
 var ErrArrayShape = fmt.Errorf("the array is ragged, has an empty inner array, or has more than %d dimensions", MaxDimensions)
 
+// ErrSwollen reports a value that outgrows the limit on a row while it is read.
+var ErrSwollen = errors.New("the row is too long once its numbers are written in plain digits, and its texts with their blanks")
+
 // ErrLowerBounds reports bounds that do not suit their array.
 var ErrLowerBounds = errors.New("the array needs " + LowerBoundsName + ", with one 32-bit integer for each dimension, and " + ValuesName)
 
@@ -39,6 +42,8 @@ func StartsAtOne(dimensions []Dimension) bool {
 // ArrayBuilder makes an array from a depth-first walk of nested lists. The
 // outermost list has depth 0.
 type ArrayBuilder struct {
+	// MaxBytes bounds the elements, each of which can be far longer than its text.
+	MaxBytes int
 	lengths  [MaxDimensions]int32
 	depth    int // of the lists that hold elements, plus one
 	elements Row
@@ -50,6 +55,9 @@ func (b *ArrayBuilder) Add(depth int, element Value) error {
 		return ErrArrayShape
 	}
 	b.depth, b.elements = depth+1, b.elements.Append(element)
+	if len(b.elements) > b.MaxBytes {
+		return ErrSwollen
+	}
 	return nil
 }
 

@@ -52,6 +52,25 @@ func (c *Column) Conform(v Value, inKey bool) Value {
 	return v
 }
 
+// MaySwell reports whether a value can be many times longer than its text, by an exponent, a scale or a width.
+func (c *Column) MaySwell() bool {
+	return c.Type == Array || c.Type == JSONB || c.Type == Decimal || c.Type == Literal || c.Width > 0
+}
+
+// ConformedBytes is about the size of what Conform would return, which it does not build. It stops counting past MaxRowBytes.
+func (c *Column) ConformedBytes(v Value) int {
+	size := len(v.Bytes)
+	if c.Width > 0 || c.HasLiterals() && c.declared().head == "numrange" {
+		_ = c.eachScalar(v, func(c *Column, v Value) error {
+			if size += max(len(c.Conform(v, false).Bytes)-len(v.Bytes), 0); size > MaxRowBytes {
+				return ErrSwollen
+			}
+			return nil
+		})
+	}
+	return size
+}
+
 // mapElements returns a canonical array with what change makes of each element.
 func (c *Column) mapElements(array Value, change func(element *Column, v Value) Value) Value {
 	dimensions, elements, _ := array.Array()

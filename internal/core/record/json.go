@@ -84,7 +84,7 @@ func (c *Column) parseArrayJSON(value []byte) (Value, error) {
 	if value[0] != '[' {
 		return Value{}, errors.New("type array takes a JSON array")
 	}
-	var builder ArrayBuilder
+	builder := ArrayBuilder{MaxBytes: MaxRowBytes}
 	element := c.ElementColumn()
 	if err := element.parseListJSON(&builder, value, 0); err != nil {
 		return Value{}, err

@@ -48,7 +48,7 @@ type jsonbMember struct {
 
 func (n *jsonbWriter) value() (err error) {
 	if len(n.out) > n.limit {
-		return errors.New("the JSON's numbers are too long when written in plain digits")
+		return ErrSwollen
 	}
 	var word []byte
 	switch n.rest = jsontext.Skip(n.rest); n.rest[0] {

@@ -102,7 +102,7 @@ func (t *Table) parseValuesJSON(text []byte) ([]Value, error) {
 	if object[0] != '{' || !json.Valid(object) {
 		return nil, errors.New("the values are not a JSON object")
 	}
-	column := -1
+	column, size := -1, 0
 	for quoted, value := range jsontext.Members(object) {
 		name, err := jsontext.Unquote(quoted)
 		if err != nil {
@@ -120,6 +120,9 @@ func (t *Table) parseValuesJSON(text []byte) ([]Value, error) {
 		}
 		if values[column], err = c.parseJSON(value); err != nil {
 			return nil, c.fault(err)
+		}
+		if size += len(values[column].Bytes); size > MaxRowBytes {
+			return nil, errRowSize
 		}
 	}
 	return values, nil

@@ -11,10 +11,26 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-var errTooLarge = errors.New("over the limit")
+var (
+	errTooLarge    = errors.New("over the limit")
+	errKeyTooLarge = fmt.Errorf("the key is %w of %d bytes", errTooLarge, record.MaxKeyBytes)
+	errRowTooLarge = fmt.Errorf("the row is %w of %d bytes", errTooLarge, record.MaxRowBytes)
+)
+
+// swelling has a place for each request that is being decoded and may come to many times its size. Only then can it be counted.
+var swelling = make(chan struct{}, 8)
+
+func maySwell(table *record.Table) bool {
+	for i := range table.Columns {
+		if table.Columns[i].MaySwell() {
+			return true
+		}
+	}
+	return false
+}
 
 func badRequest(err error) *wire.Error {
-	if errors.Is(err, errTooLarge) {
+	if errors.Is(err, errTooLarge) || errors.Is(err, record.ErrSwollen) {
 		return wire.Errorf(wire.CodeTooLarge, "%v", err)
 	}
 	return wire.Errorf(wire.CodeInvalid, "%v", err)
@@ -31,7 +47,12 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 	}
 	t.view, t.ops, t.migrated, t.others, t.missing = nil, make(side.Txn, count), false, false, ""
 	t.opsBytes, t.moved, t.aborted, t.unfit, t.conformed, t.doubted, t.misfit = 0, false, nil, nil, nil, nil, nil
-	apart := false
+	apart, placed := false, false
+	defer func() {
+		if placed {
+			<-swelling
+		}
+	}()
 	for i := 0; i < count && !d.Broken(); i++ {
 		kind, name := d.Number(), d.Bytes()
 		if kind > uint64(record.Delete) || len(name) == 0 {
@@ -48,6 +69,10 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 		} else if table, t.others = (*g.catalog.known.Load())[string(name)], true; table == nil {
 			t.missing = string(name)
 			return nil
+		}
+		if !placed && maySwell(table) {
+			placed = true
+			swelling <- struct{}{}
 		}
 		t.ops[i] = record.Op{Kind: record.OpKind(kind), Table: table}
 		if refusal := t.readOp(v, &d, i); refusal != nil {
@@ -94,7 +119,7 @@ func decodeOp(d *wire.Decoder, op *record.Op) error {
 		return err
 	}
 	if op.Key = op.Table.AppendKey(make([]byte, 0, 24), key...); len(op.Key) > record.MaxKeyBytes {
-		return fmt.Errorf("the key is %w of %d bytes", errTooLarge, record.MaxKeyBytes)
+		return errKeyTooLarge
 	}
 	if op.Kind == record.Get || op.Kind == record.Delete {
 		if d.Count() > 0 {
@@ -110,7 +135,7 @@ func decodeOp(d *wire.Decoder, op *record.Op) error {
 		return err
 	}
 	if op.Row = record.NewRow(values...); len(op.Row) > record.MaxRowBytes {
-		return fmt.Errorf("the row is %w of %d bytes", errTooLarge, record.MaxRowBytes)
+		return errRowTooLarge
 	}
 	return nil
 }
@@ -119,6 +144,7 @@ func decodeKey(d *wire.Decoder, table *record.Table, key []record.Value) ([]reco
 	if count := d.Count(); count != len(table.Key) {
 		return nil, fmt.Errorf("the key of table %q is %q, and %d values were given", table.Name, table.KeyNames(), count)
 	}
+	size := 0
 	for _, column := range table.Key {
 		c := &table.Columns[column]
 		v, err := fit(c, d.Number(), d.Bytes())
@@ -127,6 +153,9 @@ func decodeKey(d *wire.Decoder, table *record.Table, key []record.Value) ([]reco
 		}
 		if v.State != record.Present {
 			return nil, fmt.Errorf("key: column %q cannot be null", c.Name)
+		}
+		if size += c.ConformedBytes(v); size > record.MaxRowBytes {
+			return nil, errKeyTooLarge
 		}
 		key = append(key, c.Conform(v, true))
 	}
@@ -137,6 +166,7 @@ func decodeKey(d *wire.Decoder, table *record.Table, key []record.Value) ([]reco
 func decodeValues(d *wire.Decoder, op *record.Op) ([]record.Value, error) {
 	table := op.Table
 	values := slices.Repeat([]record.Value{{State: record.Unchanged}}, len(table.Columns))
+	size := 0
 	for range d.Count() {
 		name := d.Bytes()
 		column := slices.IndexFunc(table.Columns, func(c record.Column) bool { return c.Name == string(name) })
@@ -150,6 +180,9 @@ func decodeValues(d *wire.Decoder, op *record.Op) ([]record.Value, error) {
 		v, err := fit(c, d.Number(), d.Bytes())
 		if err != nil {
 			return nil, err
+		}
+		if size += c.ConformedBytes(v); size > record.MaxRowBytes {
+			return nil, errRowTooLarge
 		}
 		if op.Kind == record.Add && (!c.Type.IsInteger() || v.State != record.Present || slices.Contains(table.Key, column)) {
 			return nil, fmt.Errorf("column %q: add takes integers, for integer columns outside the key", c.Name)

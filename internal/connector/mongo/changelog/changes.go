@@ -13,9 +13,11 @@ import (
 
 // describe gives a partial row to each update that needs no document.
 func (l *Log) describe(events []changestream.Event) {
-	for i := range events {
+	// A row can be far larger than its description. The events past this bound get theirs from the document, a batch at a time.
+	const mostBytes = 64 << 20
+	for i, size := 0, 0; i < len(events) && size < mostBytes; i++ {
 		if row, ok := partialRow(l.db.Tables[events[i].Collection], l.scratch[:0], &events[i]); ok {
-			l.scratch, events[i].Row = row, l.rows.Keep(row)
+			l.scratch, events[i].Row, size = row, l.rows.Keep(row), size+len(row)
 		}
 	}
 }

@@ -227,8 +227,12 @@ func (l *Log) fill(ctx context.Context, batch *side.LogBatch) (passed uint64, er
 		if size += len(e.Document) + len(e.Row); size > logBatchBytes && len(batch.Changes) > 0 {
 			return e.Commit, nil
 		}
+		before := len(batch.Changes)
 		if err := l.add(ctx, batch, e); err != nil {
 			return 0, err
+		}
+		for _, change := range batch.Changes[before:] { // a row can be far larger than its document
+			size += max(len(change.Row)-len(e.Document)-len(e.Row), 0)
 		}
 		l.unread.Events[0], l.imaged = changestream.Event{}, max(l.imaged-1, 0)
 	}
