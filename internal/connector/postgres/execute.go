@@ -177,6 +177,9 @@ func commit(ctx context.Context, conn *pgxpool.Conn, writes bool) (_ side.Positi
 	if at := len(statements) - 2; len(results) <= at || results[at].Err != nil {
 		return side.Position{}, false, withoutValues(err)
 	}
+	if err := requireReplicated(conn); err != nil {
+		return side.Position{}, true, err
+	}
 	for state.Code(err) == state.LockNotAvailable { // planning it waits behind a lock on a catalog
 		results, err = conn.Conn().PgConn().Exec(ctx, askPosition).ReadAll()
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -21,6 +22,24 @@ var logSomething = query{sql: `SELECT FROM pg_catalog.pg_logical_emit_message(tr
 		WHEN pg_catalog.set_config('synchronous_commit', NULL, true) THEN 'remote_apply' ELSE 'on' END, true)
 	WHERE pg_catalog.current_setting('synchronous_standby_names') <> ''`}
 
+var errUnreplicated = errors.New("the wait for the synchronous standby was cancelled")
+
+const unreplicated = "unreplicated"
+
+// noteCancelledWait hears the warning that alone tells such a commit from one that the standby has.
+func noteCancelledWait(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	if notice.Routine == "SyncRepWaitForLSN" {
+		conn.CustomData()[unreplicated] = true
+	}
+}
+
+// requireReplicated fails if a commit's wait has been cancelled since it was last called.
+func requireReplicated(conn *pgxpool.Conn) error {
+	notes := conn.Conn().PgConn().CustomData()
+	defer delete(notes, unreplicated)
+	return errIf(notes[unreplicated] != nil, errUnreplicated)
+}
+
 // confirm returns a transaction's refusal once no failover can undo the rows that it met.
 func confirm(ctx context.Context, conn *pgxpool.Conn, refusal error) error {
 	if !errors.Is(refusal, side.ErrInvalid) && !errors.Is(refusal, record.ErrExists) && !errors.Is(refusal, record.ErrNotFound) && !errors.Is(refusal, record.ErrOverflow) {
@@ -30,7 +49,7 @@ func confirm(ctx context.Context, conn *pgxpool.Conn, refusal error) error {
 	if conn.Conn().PgConn().TxStatus() == 'I' { // its commit failed
 		queries = queries[1:]
 	}
-	if err := run(ctx, conn, queries...); err != nil {
+	if err := errors.Join(run(ctx, conn, queries...), requireReplicated(conn)); err != nil {
 		return fmt.Errorf("%w: confirm a refusal: %s", side.ErrUnavailable, err.Error())
 	}
 	return refusal
