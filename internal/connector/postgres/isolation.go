@@ -21,6 +21,8 @@ const (
 	// serializes marks a connection whose writes are to be SERIALIZABLE.
 	serializes           = "serializes"
 	serializationFailure = "40001"
+	// fireTriggers undoes a default that the user of a migration tool often has.
+	fireTriggers = "SELECT pg_catalog.set_config('session_replication_role', 'origin', false) WHERE pg_catalog.current_setting('session_replication_role') = 'replica'"
 )
 
 // asStrictAs returns the configuration of sessions that learn how some users' transactions run.
@@ -31,7 +33,7 @@ func asStrictAs(config *pgxpool.Config, users []string) *pgxpool.Config {
 	config.ConnConfig.OnNotice = noteCancelledWait
 	next := config.AfterConnect
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
-		batch, settle := &pgx.Batch{}, "SET "+isolationSetting+" = 'read committed'"
+		batch, settle := &pgx.Batch{}, "SET "+isolationSetting+" = 'read committed'; "+fireTriggers
 		for _, user := range users {
 			batch.Queue("SELECT lower(setting) FROM ("+appSettingsQuery+") AS app WHERE name = ANY ($2)", user, []string{isolationSetting, "synchronous_commit"}).Query(func(rows pgx.Rows) error {
 				settings, err := pgx.CollectRows(rows, pgx.RowTo[string])
