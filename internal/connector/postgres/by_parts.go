@@ -3,6 +3,7 @@ package postgres
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -106,6 +107,11 @@ func (p *parts) take(ctx context.Context, s step) error {
 // try blames the rows for an error that the same statement does not give without them.
 func (p *parts) try(ctx context.Context, s step, changes []side.Change) error {
 	err := p.write(ctx, s, changes)
+	if s.onlyInserts = errors.Is(err, errOnlyInserts); s.onlyInserts {
+		if err = p.write(ctx, s, changes); isCollision(err) {
+			return errOnlyInserts // so the row that is in the way will stay
+		}
+	}
 	if blameOf(err) == possible && p.write(ctx, s, nil) == nil {
 		return &badValueError{state.Code(err), unfitValue}
 	}

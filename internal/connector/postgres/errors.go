@@ -28,6 +28,9 @@ const (
 // errNewIdentity comes from a statement that was made for an older relation, since none sets a column that is known to refuse it.
 var errNewIdentity = fmt.Errorf("%w: a column has become an identity", catalog.ErrChanged)
 
+// errOnlyInserts meets any statement that could update or delete, whatever its rows.
+var errOnlyInserts = &badValueError{"42P10", "the row filter or column list of another publication lets the table take only inserts; see pg_publication_tables"}
+
 var badValueReasons = map[string]string{
 	"22001": "a value is too long for its column",
 	"22003": "a number is out of its column's range",
@@ -94,6 +97,8 @@ func withoutValues(err error) error {
 		return fmt.Errorf("%w: %s", catalog.ErrChanged, failure.Message)
 	case failure.Where == "" && failure.Code == generatedAlways:
 		return errNewIdentity
+	case failure.Where == "" && failure.Routine == "CheckCmdReplicaIdentity" && failure.Code == errOnlyInserts.code:
+		return errOnlyInserts
 	case blameOf(err) != certain:
 		return state.Translate(err)
 	}

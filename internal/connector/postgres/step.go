@@ -26,6 +26,8 @@ type step struct {
 	marks *side.Lane
 	// expects has the step only note a miss if one of the keys has no row.
 	expects bool
+	// onlyInserts has the step fail unless it needs to update or delete no row.
+	onlyInserts bool
 }
 
 func (s step) deletes() bool { return !s.inserts && !s.expects && s.marks == nil }
@@ -48,6 +50,11 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 	linked, removed := projectStored(r, s.table.linked), func(row record.Row) error { moved(row, false); return nil }
 	if s.expects {
 		return []query{noteMiss(r, keys)}, nil
+	} else if s.deletes() && s.onlyInserts {
+		q := query{table: r.Table.Name, ifAny: errOnlyInserts}
+		from, values := q.bindKeys(r, keys)
+		q.sql = fmt.Sprintf("SELECT FROM %s JOIN %s AS t ON %s LIMIT 1", from, r.SQL, keyEquals(r, values))
+		return []query{q}, nil
 	} else if s.deletes() {
 		q, err := deleteRows(r, keys, changes, s.ifChanged)
 		if q.within = s.table.within(); len(s.table.links) > 0 {
@@ -56,7 +63,7 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 		return []query{q}, err
 	}
 	var queries []query
-	if len(s.table.links) > 0 && s.table.upsert == "" {
+	if len(s.table.links) > 0 && s.table.upsert == "" && !s.onlyInserts {
 		old := query{table: r.Table.Name, returns: linked.restyled(), take: removed}
 		from, values := old.bindKeys(r, keys)
 		old.sql = fmt.Sprintf("SELECT %s FROM %s JOIN %s AS t ON %s", old.returns.list(), from, r.SQL, keyEquals(r, values))
@@ -73,7 +80,7 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 		write.returns = projectStored(r, func(column int) bool { return alters(column) || s.table.linked(column) }).restyled()
 		write.take = func(row record.Row) error { moved(row, true); return compare(row) }
 	}
-	err := write.putRows(s.table, changes)
+	err := write.putRows(s.table, changes, s.onlyInserts)
 	return slices.Concat(queries, []query{write}, s.table.checkDeferrable(keys)), err
 }
 
@@ -84,13 +91,18 @@ func deleteRows(r *catalog.Relation, keys []record.Key, changes []side.Change, i
 	from, values := q.bindVectors(r, slices.Concat(r.Table.Key, ifChanged), append(keyVectors(r, keys), vectors...))
 	q.sql = fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", r.SQL, from, keyEquals(r, values))
 	if len(ifChanged) > 0 {
-		var stored []string
-		for _, i := range ifChanged {
-			stored = append(stored, "t."+r.Columns[i].SQL+"::"+r.Columns[i].BaseSQL)
-		}
-		q.sql += fmt.Sprintf(" AND pg_catalog.record_image_ne(ROW(%s), ROW(%s))", list(stored), list(values[len(r.Table.Key):]))
+		q.sql += " AND " + differs(r, ifChanged, values[len(r.Table.Key):])
 	}
 	return q, err
+}
+
+// differs returns the condition that some columns of the table named t do not hold exactly these values.
+func differs(r *catalog.Relation, columns []int, values []string) string {
+	var stored []string
+	for _, i := range columns {
+		stored = append(stored, "t."+r.Columns[i].SQL+"::"+r.Columns[i].BaseSQL)
+	}
+	return fmt.Sprintf("pg_catalog.record_image_ne(ROW(%s), ROW(%s))", list(stored), list(values))
 }
 
 func (q *query) returning(p projection, take func(record.Row) error) {
@@ -126,13 +138,13 @@ func rowVectors(r *catalog.Relation, columns []int, changes []side.Change) (vect
 }
 
 // putRows makes q the statement that updates the rows which exist, and inserts the others. It returns q.returns of each.
-func (q *query) putRows(t *replayed, changes []side.Change) error {
+func (q *query) putRows(t *replayed, changes []side.Change, onlyInserts bool) error {
 	r := t.Relation
 	columns, names := writable(r)
 	vectors, err := rowVectors(r, columns, changes)
 	from, casts := q.bindVectors(r, columns, vectors)
 	insert := fmt.Sprintf("INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM ", r.SQL, list(names), list(casts))
-	if t.upsert != "" {
+	if t.upsert != "" && !onlyInserts {
 		q.writes, q.ifFewer = len(changes), &badValueError{state.UniqueViolation, "another row's key compares equal to its own"}
 		if q.sql = insert + from + t.upsert; q.take != nil {
 			q.sql += " RETURNING " + q.returns.list()
@@ -148,6 +160,13 @@ func (q *query) putRows(t *replayed, changes []side.Change) error {
 		if !r.Columns[column].AlwaysIdentity { // A key is set too, since 1.00 may have taken the place of 1.0.
 			assignments = append(assignments, names[i]+" = "+casts[i])
 		}
+	}
+	if onlyInserts {
+		q.sql = insert + from + fmt.Sprintf(" WHERE NOT EXISTS (SELECT FROM %s AS t WHERE %s AND NOT %s)", r.SQL, keyEquals(r, key), differs(r, columns, casts))
+		if q.take != nil {
+			q.returning(q.returns, q.take)
+		}
+		return err
 	}
 	returned, kept := "NULL", []string{"c"}
 	if q.take != nil {
