@@ -78,8 +78,8 @@ func blameOf(err error) blame {
 	// The input functions of tsvector and jsonpath report bad text as a syntax error, with no position in the statement.
 	case vetoed, under(valueClasses...), under(state.SyntaxError) && failure.Position == 0:
 		return certain
-	// One from within a function is taken to meet every row.
-	case under("42", "0A") && !under(state.InsufficientPrivilege) && failure.Position == 0 && !strings.Contains(failure.Where, "function"):
+	// One that has a position in a function's own text is taken to meet every row.
+	case under("42", "0A", state.InvalidSchemaName) && !under(state.InsufficientPrivilege) && failure.Position == 0 && failure.InternalPosition == 0:
 		return possible
 	case failure.SeverityUnlocalized != "ERROR", state.Transient(err), under(setupCodes...):
 		return blameless
