@@ -76,9 +76,21 @@ func (s Slot) status(ctx context.Context) (status slotStatus, err error) {
 	return status, err
 }
 
-// Usable fails with ErrHistoryLost if the slot cannot be read.
+// Usable fails with ErrHistoryLost if the slot cannot be read, and otherwise if its reader has to wait for a standby that is away.
 func (s Slot) Usable(ctx context.Context) error {
-	_, err := s.status(ctx)
+	status, err := s.status(ctx)
+	if err != nil || !status.failover {
+		return err
+	}
+	var away, rest string
+	err = s.Pool.QueryRow(ctx, `
+		SELECT coalesce(string_agg(name, ', ') FILTER (WHERE active IS NOT TRUE), ''), coalesce(string_agg(name, ', ') FILTER (WHERE active), '')
+		FROM regexp_split_to_table(lower(current_setting('synchronized_standby_slots')), '[\s,"]+') AS name
+		LEFT JOIN pg_replication_slots ON slot_name = name WHERE name <> ''`).Scan(&away, &rest)
+	if away != "" {
+		return fmt.Errorf("PostgreSQL holds its log back for the standby with the slot %s, which is away (fix: bring it back; or never promote it, "+
+			"and run `ALTER SYSTEM SET synchronized_standby_slots = '%s'` and `SELECT pg_reload_conf()`)", away, rest)
+	}
 	return err
 }
 
