@@ -21,7 +21,9 @@ type ForeignKey struct {
 	OID  uint32
 	Name string
 	// MatchFull says that a reference with only some nulls breaks it.
-	MatchFull     bool
+	MatchFull bool
+	// Period says that its last column is a range, which the parents have to cover between them.
+	Period        bool
 	Child, Parent End
 	// Operators take a parent's value and then a child's.
 	Operators []string
@@ -92,7 +94,11 @@ func (k *ForeignKey) HasParent(values []string) string {
 	for i := range terms {
 		terms[i] = fmt.Sprintf("%s %s %s", terms[i], k.Operators[i], values[i])
 	}
-	return fmt.Sprintf("EXISTS (SELECT FROM %s AS parent WHERE %s)", k.Parent.From, strings.Join(terms, " AND "))
+	cover := ""
+	if last := len(terms) - 1; k.Period {
+		cover = fmt.Sprintf(" HAVING %s OPERATOR(pg_catalog.<@) pg_catalog.range_agg(%s)", values[last], k.Parent.Cast(qualify("parent", k.Parent.Columns))[last])
+	}
+	return fmt.Sprintf("EXISTS (SELECT FROM %s AS parent WHERE %s%s)", k.Parent.From, strings.Join(terms, " AND "), cover)
 }
 
 // Children returns the FROM and WHERE clauses for the rows, named child, that refer to these values.
@@ -103,6 +109,9 @@ func (k *ForeignKey) Children(values []string) string {
 		if k.MatchFull {
 			terms[i] = fmt.Sprintf("(%s OR %s IS NULL AND %s IS NULL)", terms[i], values[i], column)
 		}
+	}
+	if k.Period { // one that only overlaps these values may be covered all the same
+		terms = append(terms, "NOT "+k.HasParent(k.Child.Cast(qualify("child", k.Child.Columns))))
 	}
 	return fmt.Sprintf("FROM %s AS child WHERE %s", k.Child.From, strings.Join(terms, " AND "))
 }

@@ -23,7 +23,7 @@ WITH keys AS (
     ) AS a (columns, types, type_numbers)
     WHERE (child = ANY ($1::oid[]) OR parent = ANY ($1::oid[])) AND to_jsonb(k) ->> 'conenforced' IS DISTINCT FROM 'false'
 )
-SELECT k.oid, conname::text, confmatchtype = 'f' AND cardinality(conkey) > 1, c.facts, p.facts,
+SELECT k.oid, conname::text, confmatchtype = 'f' AND cardinality(conkey) > 1, (to_jsonb(k) ->> 'conperiod' = 'true') IS TRUE, c.facts, p.facts,
        ARRAY(SELECT format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname)
              FROM pg_catalog.unnest(conpfeqop) WITH ORDINALITY AS u (oid, place) JOIN pg_catalog.pg_operator USING (oid) ORDER BY place),
        ARRAY(SELECT attname::text
