@@ -51,11 +51,12 @@ func (s *Side) turnFor(ctx context.Context, changes []side.Change) ([]query, err
 	seen := map[*record.Table]bool{}
 	for i := range changes {
 		if t := changes[i].Table; !seen[t] {
-			table, err := s.replayedAs(ctx, t)
+			// The lanes meet a table at the same time, and one reads its rules for all.
+			table, err, _ := s.readingRules.Do(t.Name, func() (any, error) { return s.replayedAs(ctx, t) })
 			if err != nil {
 				return nil, err
 			}
-			seen[t], tables = true, append(tables, table.Relation)
+			seen[t], tables = true, append(tables, table.(*replayed).Relation)
 		}
 	}
 	turn, err := s.turnAt(ctx, tables...)

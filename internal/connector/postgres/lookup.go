@@ -8,6 +8,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -22,26 +23,73 @@ const (
 	lookupBytes = 256
 	// Fewer than standbyKeys cost the primary less than it would to say how far a standby must be.
 	standbyKeys = 64
+	// tablesPerTransaction bounds the locks that a lookup in many tables holds.
+	tablesPerTransaction = 16
 )
 
 // Lookup implements side.Reader. It has nothing to wait for, because a Log
 // returns no change until queries can see it.
 func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, side.Positions, error) {
-	entries, err := s.fetch(ctx, request, func(int) bool { return !request.KeysOnly })
-	if err != nil || request.Glance || request.Sample {
-		return entries, nil, err
+	return s.Gather(ctx, []side.LookupRequest{request})
+}
+
+// Gather implements side.Gatherer.
+func (s *Side) Gather(ctx context.Context, requests []side.LookupRequest) ([]side.Entry, side.Positions, error) {
+	entries, err := s.fetchAll(ctx, requests, func(i, _ int) bool { return !requests[i].KeysOnly })
+	if err != nil || !slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return !r.Glance && !r.Sample }) {
+		return entries, side.Positions{}, err
 	}
 	high, err := s.highWatermark(ctx)
 	return entries, high, err
 }
 
 func (s *Side) fetchWhole(ctx context.Context, t *record.Table, keys []record.Key) ([]side.Entry, error) {
-	return s.LookupColumns(ctx, t, keys, nil)
+	return s.fetch(ctx, side.LookupRequest{Table: t, Keys: keys}, func(int) bool { return true })
 }
 
 // LookupColumns implements side.Projector.
-func (s *Side) LookupColumns(ctx context.Context, t *record.Table, keys []record.Key, known []byte) ([]side.Entry, error) {
-	return s.fetch(ctx, side.LookupRequest{Table: t, Keys: keys}, func(column int) bool { return column >= len(known) || known[column] != 0 })
+func (s *Side) LookupColumns(ctx context.Context, requests []side.LookupRequest, known [][]byte) ([]side.Entry, error) {
+	return s.fetchAll(ctx, requests, func(i, column int) bool { return column >= len(known[i]) || known[i][column] != 0 })
+}
+
+// fetchAll sends the small requests in one round trip. Each of the others has its own, as all do after a failure.
+func (s *Side) fetchAll(ctx context.Context, requests []side.LookupRequest, wanted func(request, column int) bool) ([]side.Entry, error) {
+	found := make([]map[string]record.Row, len(requests))
+	var arena value.Arena
+	var small, trip []query
+	for i, request := range requests {
+		r, err := s.relation(ctx, request.Table)
+		if err != nil {
+			return nil, err
+		}
+		if len(requests) > 1 && len(request.Keys) < standbyKeys && !r.Partitioned {
+			found[i] = map[string]record.Row{}
+			small = append(small, lookUp(project(r, func(column int) bool { return wanted(i, column) }), request, &arena, found[i]))
+		}
+	}
+	for some := range slices.Chunk(small, tablesPerTransaction) {
+		trip = append(append(append(trip, query{sql: "BEGIN"}), some...), query{sql: "COMMIT"})
+	}
+	if trip != nil {
+		conn, err := s.pools.read.Acquire(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if run(ctx, conn, trip...) != nil {
+			clear(found)
+		}
+		release(ctx, conn)
+	}
+	entries := make([][]side.Entry, len(requests))
+	err := fanout.Run(ctx, len(requests), readConnections, func(ctx context.Context, i int) (err error) {
+		if found[i] != nil {
+			entries[i] = entriesOf(requests[i].Keys, found[i])
+		} else {
+			entries[i], err = s.fetch(ctx, requests[i], func(column int) bool { return wanted(i, column) })
+		}
+		return err
+	})
+	return slices.Concat(entries...), err
 }
 
 func (s *Side) fetch(ctx context.Context, request side.LookupRequest, wanted func(column int) bool) ([]side.Entry, error) {
@@ -73,17 +121,9 @@ func fetchOn(ctx context.Context, conn *pgxpool.Conn, turn []query, columns proj
 	found := make(map[string]record.Row, len(request.Keys))
 	var unreadable error
 	try := func(keys []record.Key) error {
-		q := query{returns: columns, take: func(row record.Row) error {
-			entry := entryOf(&arena, request.Table, row, request.KeysOnly)
-			found[string(entry.Key)] = entry.Row
-			return nil
-		}}
-		q.table = request.Table.Name
-		from, values := q.bindKeys(r, keys)
-		// LIMIT keeps the planner from turning the join around.
-		q.sql = fmt.Sprintf("SELECT t.* FROM %s, LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t",
-			from, q.returns.list(), r.SQL, keyEquals(r, values))
-		return run(ctx, conn, append(turn, q)...)
+		some := request
+		some.Keys = keys
+		return run(ctx, conn, append(turn, lookUp(columns, some, &arena, found))...)
 	}
 	// A key that the server cannot parse has no row. A bad value that is not in the key is another matter.
 	absent := func(key record.Key, err error) bool {
@@ -97,11 +137,29 @@ func fetchOn(ctx context.Context, conn *pgxpool.Conn, turn []query, columns proj
 			return nil, readFailure(request.Table.Name, errors.Join(err, unreadable))
 		}
 	}
-	entries := make([]side.Entry, len(request.Keys))
-	for i, key := range request.Keys {
+	return entriesOf(request.Keys, found), nil
+}
+
+// lookUp returns the query that adds a request's rows to found.
+func lookUp(columns projection, request side.LookupRequest, arena *value.Arena, found map[string]record.Row) query {
+	q := query{table: request.Table.Name, returns: columns, take: func(row record.Row) error {
+		entry := entryOf(arena, request.Table, row, request.KeysOnly)
+		found[string(entry.Key)] = entry.Row
+		return nil
+	}}
+	from, values := q.bindKeys(columns.Relation, request.Keys)
+	// LIMIT keeps the planner from turning the join around.
+	q.sql = fmt.Sprintf("SELECT t.* FROM %s, LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t",
+		from, columns.list(), columns.SQL, keyEquals(columns.Relation, values))
+	return q
+}
+
+func entriesOf(keys []record.Key, found map[string]record.Row) []side.Entry {
+	entries := make([]side.Entry, len(keys))
+	for i, key := range keys {
 		entries[i] = side.Entry{Key: key, Row: found[string(key)]}
 	}
-	return entries, nil
+	return entries
 }
 
 // parseKey returns a query that fails with a bad value if no row can have the key.

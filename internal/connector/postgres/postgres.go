@@ -17,6 +17,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
@@ -44,8 +46,9 @@ type Side struct {
 	rehearsed, reclosed *memo[bool]
 	risked              *memo[[]side.Problem]
 
-	replayed   sync.Map // of *record.Table to *replayed
-	lockShares sync.Map // of a table's OID to its lockShare
+	replayed     sync.Map // of *record.Table to *replayed
+	readingRules singleflight.Group
+	lockShares   sync.Map // of a table's OID to its lockShare
 	// generations has the []generation of each *record.Table that has been tried.
 	generations sync.Map
 	crowded     atomic.Bool // whether the server has run out of room for locks

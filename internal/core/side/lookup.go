@@ -20,9 +20,9 @@ type Gatherer interface {
 
 // Projector is a Reader that can read some of a row's columns for less than all of them.
 type Projector interface {
-	// LookupColumns is a Lookup at a Glance, whose rows may be null outside the key and the
-	// columns that have a 1 in known, as record.Row.AppendKnown gives it.
-	LookupColumns(ctx context.Context, t *record.Table, keys []record.Key, known []byte) ([]Entry, error)
+	// LookupColumns is a Gather at a Glance, whose rows may be null outside the key and the
+	// columns that have a 1 in their request's known, as record.Row.AppendKnown gives it.
+	LookupColumns(ctx context.Context, requests []LookupRequest, known [][]byte) ([]Entry, error)
 }
 
 // LookupAll is Gather for any side.

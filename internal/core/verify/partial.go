@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 const (
@@ -37,23 +38,28 @@ func (c Checker) clearPartial(ctx context.Context, beliefs []belief) (rest []bel
 		known = b.Row.AppendKnown(known[:0])
 		groups[shape{b.table, string(known)}] = append(groups[shape{b.table, string(known)}], b)
 	}
+	var requests []side.LookupRequest
+	var columns [][]byte
+	var asked []belief
 	for s, group := range groups {
 		keys := make([]record.Key, len(group))
 		for i := range group {
 			keys[i] = group[i].Key
 		}
-		stored, err := standby.LookupColumns(ctx, s.table, keys, []byte(s.known))
-		if err != nil {
-			return nil, err
-		}
-		bytes := 0
-		for i, b := range group {
-			if bytes += len(stored[i].Row); !record.Matches(b.Row, stored[i].Row) {
-				rest = append(rest, b)
-			}
-		}
-		c.Bytes.Add(int64(bytes))
+		requests, columns = append(requests, side.LookupRequest{Table: s.table, Keys: keys}), append(columns, []byte(s.known))
+		asked = append(asked, group...)
 	}
+	stored, err := standby.LookupColumns(ctx, requests, columns)
+	if err != nil {
+		return nil, err
+	}
+	bytes := 0
+	for i, b := range asked {
+		if bytes += len(stored[i].Row); !record.Matches(b.Row, stored[i].Row) {
+			rest = append(rest, b)
+		}
+	}
+	c.Bytes.Add(int64(bytes))
 	return rest, nil
 }
 
