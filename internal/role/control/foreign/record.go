@@ -193,9 +193,10 @@ func (r *Record) Add(ctx context.Context, report api.ForeignReport) (outdated bo
 			return err
 		}
 		if h.add(batch); batch.Writes() > 0 && time.Since(r.announced) > announceInterval {
-			r.announced = time.Now()
+			latest := fresh[len(fresh)-1]
+			r.announced, latest.Key = time.Now(), nil // the history is not sealed, and outlasts a dismissal
 			r.announce(ctx, "the proof", fmt.Sprintf("%s, the latest being the %s while it was not live; list them with `tidemark verify`",
-				human.Plural(h.writes, "foreign write"), fresh[len(fresh)-1].Brief()))
+				human.Plural(h.writes, "foreign write"), latest.Brief()))
 		}
 		return nil
 	})
