@@ -31,10 +31,12 @@ func TestLookupInManyTablesTakesFewRoundTrips(t *testing.T) {
 		}
 		defer server.Close()
 		go func() { _, _ = io.Copy(client, server) }()
-		for sent, n := make([]byte, 1<<20), 0; err == nil; _, _ = server.Write(sent[:n]) {
-			if n, err = client.Read(sent); strings.Contains(string(sent[:n]), "LIMIT 1) AS t") {
+		sent := make([]byte, 1<<20)
+		for n, err := client.Read(sent); err == nil; n, err = client.Read(sent) {
+			if strings.Contains(string(sent[:n]), "LIMIT 1) AS t") {
 				trips.Add(1)
 			}
+			_, _ = server.Write(sent[:n])
 		}
 	})
 	f.config.URL = strings.Replace(f.config.URL, fmt.Sprint(":", f.server.Port), fmt.Sprint(":", port), 1)

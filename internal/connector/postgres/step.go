@@ -48,14 +48,15 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 		}
 	}
 	linked, removed := projectStored(r, s.table.linked), func(row record.Row) error { moved(row, false); return nil }
-	if s.expects {
+	switch {
+	case s.expects:
 		return []query{noteMiss(r, keys)}, nil
-	} else if s.deletes() && s.onlyInserts {
+	case s.deletes() && s.onlyInserts:
 		q := query{table: r.Table.Name, ifAny: errOnlyInserts}
 		from, values := q.bindKeys(r, keys)
 		q.sql = fmt.Sprintf("SELECT FROM %s JOIN %s AS t ON %s LIMIT 1", from, r.SQL, keyEquals(r, values))
 		return []query{q}, nil
-	} else if s.deletes() {
+	case s.deletes():
 		q, err := deleteRows(r, keys, changes, s.ifChanged)
 		if q.within = s.table.within(); len(s.table.links) > 0 {
 			q.returning(linked, removed)
