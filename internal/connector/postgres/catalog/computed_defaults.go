@@ -63,9 +63,6 @@ func (f *facts) computation(a attributeFacts) string {
 
 // computeDefaults has the server compute the constant defaults that constantDefault cannot read, each distinct one once.
 func (f *facts) computeDefaults(ctx context.Context, tx pgx.Tx) error {
-	if err := f.readKeyParts(ctx, tx); err != nil {
-		return err
-	}
 	f.computed = map[string][]byte{}
 	for _, t := range f.tables {
 		for _, number := range t.constants {

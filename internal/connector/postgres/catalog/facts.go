@@ -61,6 +61,7 @@ type tableFacts struct {
 
 	attributes  []attributeFacts
 	indexes     []indexFacts
+	keyParts    []keyPartFacts
 	uniques     []uniqueFacts
 	policies    []policyFacts
 	constraints []constraintFacts
@@ -200,6 +201,7 @@ func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, prepared bool) error
 	batch := &pgx.Batch{}
 	queue(batch, attributesQuery, oids, func(a attributeFacts) { t := byOID[a.Table]; t.attributes = append(t.attributes, a) })
 	queue(batch, indexesQuery, oids, func(ix indexFacts) { t := byOID[ix.Table]; t.indexes = append(t.indexes, ix) })
+	queue(batch, keyPartsQuery, oids, func(p keyPartFacts) { t := byOID[p.Table]; t.keyParts = append(t.keyParts, p) })
 	queue(batch, membersQuery, oids, func(m memberFacts) { t := byOID[m.Table]; t.members = append(t.members, m) })
 	queue(batch, typesQuery, oids, func(t typeFacts) { f.types[t.OID] = t })
 	queue(batch, uniquesQuery, oids, func(u uniqueFacts) { t := byOID[u.Table]; t.uniques = append(t.uniques, u) })

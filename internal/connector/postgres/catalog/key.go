@@ -2,6 +2,7 @@ package catalog
 
 import (
 	_ "embed" // for the query
+	"fmt"
 )
 
 //go:embed sql/key_parts.sql
@@ -46,7 +47,7 @@ type keyPartFacts struct {
 
 func (f *facts) keyParts(t *tableFacts) (parts []KeyPart) {
 	key, backwards := t.keyIndex(), false
-	for _, p := range t.keyless.parts {
+	for _, p := range t.keyParts {
 		if p.Index != key.Name {
 			continue
 		}
@@ -63,4 +64,14 @@ func (f *facts) keyParts(t *tableFacts) (parts []KeyPart) {
 		parts = append(parts, part)
 	}
 	return parts
+}
+
+// ownOrder describes the ways in which the key's index is in another order than its columns.
+func (f *facts) ownOrder(t *tableFacts) (marks []string) {
+	for i, p := range f.keyParts(t) {
+		if p.Collate != "" || p.Descending || p.Names[Less] != "<" {
+			marks = append(marks, fmt.Sprint(i, p.Collate, p.Descending, p.Names[Less]))
+		}
+	}
+	return marks
 }

@@ -18,8 +18,7 @@ type keylessFacts struct {
 	// Typed says that its columns are those of a type. Partman says that pg_partman may be making its partitions.
 	Typed, Partman bool
 	// Keys are the primary keys that its partitions have of their own.
-	Keys  []partitionKey
-	parts []keyPartFacts
+	Keys []partitionKey
 }
 
 type partitionKey struct {

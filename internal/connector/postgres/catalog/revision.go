@@ -61,7 +61,7 @@ func (t *tableFacts) parts() (parts []record.Part) {
 
 func (f *facts) keyOrder(t *tableFacts) record.KeyOrder {
 	key := t.keyIndex()
-	var collations []string
+	collations := f.ownOrder(t)
 	for _, number := range key.Attributes {
 		if oid := t.attributes[number-1].Collation; oid != 0 {
 			collations = append(collations, fmt.Sprint(oid, " ", f.collations[oid].Actual))
