@@ -41,48 +41,8 @@ func (c *Client) CreateTable(ctx context.Context, table Table) error {
 	return c.request(ctx, http.MethodPut, "/v1/tables/"+url.PathEscape(table.Name), body, new(Table))
 }
 
-// Route says which side is live. It is a hint for an application that uses the
-// databases' own drivers: their fences refuse it if it acts on an old one.
-type Route struct {
-	// Revision rises whenever the route changes.
-	Revision int64 `json:"revision"`
-	// Live is "source" or "target".
-	Live      string `json:"live"`
-	Switching bool   `json:"switching"`
-}
-
-// Route returns the latest migration's route as a gateway knows it. Where tables move in waves, use RouteOf.
-func (c *Client) Route(ctx context.Context) (Route, error) { return c.RouteOf(ctx, "") }
-
-// NextRoute waits for a route later than the one that Route gave.
-func (c *Client) NextRoute(ctx context.Context, after Route) (Route, error) {
-	return c.NextRouteOf(ctx, "", after)
-}
-
-// RouteOf returns the route of a table, whichever wave it is in.
-func (c *Client) RouteOf(ctx context.Context, table string) (route Route, err error) {
-	err = c.request(ctx, http.MethodGet, routePath(table, url.Values{}), nil, &route)
-	return route, err
-}
-
-// NextRouteOf waits for a route of a table that is later than the one given.
-func (c *Client) NextRouteOf(ctx context.Context, table string, after Route) (route Route, err error) {
-	for route = after; err == nil && route.Revision <= after.Revision; {
-		err = c.request(ctx, http.MethodGet, routePath(table, url.Values{"after": {fmt.Sprint(after.Revision)}}), nil, &route)
-	}
-	return route, err
-}
-
-func routePath(table string, query url.Values) string {
-	if table != "" {
-		query.Set("table", table)
-	}
-	return "/v1/route?" + query.Encode()
-}
-
-// request asks each gateway in turn, so it must be safe to repeat. Those that
-// are not answering come last.
-func (c *Client) request(ctx context.Context, method, path string, body []byte, reply any) error {
+// bases returns the gateways' URLs. Those that are not answering come last.
+func (c *Client) bases() []string {
 	var answering, others []string
 	for _, g := range c.gateways {
 		if s := g.stream.Load(); s != nil && !s.quiet() {
@@ -91,8 +51,13 @@ func (c *Client) request(ctx context.Context, method, path string, body []byte, 
 			others = append(others, g.url)
 		}
 	}
+	return append(answering, others...)
+}
+
+// request asks each gateway in turn, so it must be safe to repeat.
+func (c *Client) request(ctx context.Context, method, path string, body []byte, reply any) error {
 	var failure *Error
-	for _, base := range append(answering, others...) {
+	for _, base := range c.bases() {
 		if failure = c.requestOf(ctx, method, base+path, body, reply); failure == nil {
 			return nil
 		}

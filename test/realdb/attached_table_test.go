@@ -37,8 +37,13 @@ func TestTableThatIsAttachedAfterItJoinedGoesWithItsParent(t *testing.T) {
 	if m.text(guard) != before || m.pg.Exec(t.Context(), pgtest.App, "UPDATE pay_3 SET n = 1") == nil {
 		t.Error("the fence was lifted from a partition of a closed table")
 	}
+	for _, name := range []string{"pay_0", "pay_3", "public.pay", "%22public%22.%22pay_1%22"} {
+		m.awaitRouteOf(name, "target")
+	}
+	m.awaitRouteOf("other.pay", "source")
 	m.insert("pay", bson.M{"_id": 301, "n": 0})
 	m.rollback()
+	m.awaitRouteOf("pay_3", "source")
 	m.sql("UPDATE pay_3 SET n = 1; UPDATE pay_2 SET n = 1")
 	m.awaitDocuments(2, "pay", bson.M{"n": 1})
 }

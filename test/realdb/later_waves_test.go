@@ -9,7 +9,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -137,9 +136,13 @@ func TestTheRouteOfATableFollowsItsOwnWave(t *testing.T) {
 	app, err := client.Dial(t.Context(), client.Config{Gateways: m.cli.Gateways})
 	m.ok(err)
 	defer app.Close()
-	wantRoutes := func(latest, customers, acct string) {
+	wantRoutes := func(ofAll, customers, acct string) {
 		t.Helper()
-		clitest.Eventually(t, "the route", func() bool { return m.route(-1).Live == latest })
+		m.awaitRouteOf("customers", customers)
+		m.awaitRouteOf("acct", acct)
+		if reply := m.ask(http.MethodGet, "/v1/route", ""); !strings.Contains(reply, ofAll) {
+			t.Errorf("the route with no table is %s, want %s", reply, ofAll)
+		}
 		for table, live := range map[string]string{"customers": customers, "acct": acct} {
 			if reply := m.ask(http.MethodGet, "/v1/route?table="+table, ""); !strings.Contains(reply, fmt.Sprintf(`"live":%q`, live)) {
 				t.Errorf("the route of %s is %s, want the %s", table, reply, live)
@@ -153,9 +156,10 @@ func TestTheRouteOfATableFollowsItsOwnWave(t *testing.T) {
 	}
 	wantRoutes("source", "source", "source")
 	m.moveWave("customers", appUsers)
-	wantRoutes("target", "target", "source")
+	wantRoutes("move in waves", "target", "source")
 	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
-	wantRoutes("source", "target", "source")
+	m.awaitReply(`"side":"source"`, gatewayOp("get", "acct", 1, ""))
+	wantRoutes("move in waves", "target", "source")
 	m.cutover()
 	wantRoutes("target", "target", "target")
 }

@@ -7,7 +7,6 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
@@ -19,7 +18,7 @@ func TestTheRouteOfATableOutlastsWavesToOtherTargets(t *testing.T) {
 	for _, url := range []string{m.targetURL, m.mongo.Database(t).MigratorURL} {
 		m.targetURL = url
 		m.cli.Must("start", "-f", m.waveFile("rates", appUsers))
-		clitest.Eventually(t, "the route", func() bool { return m.route(-1).Live == "source" })
+		m.awaitReply(`"side":"source"`, gatewayOp("get", "rates", 1, ""))
 		for _, table := range []string{"customers", "acct"} {
 			if reply := m.ask(http.MethodGet, "/v1/route?table="+table, ""); !strings.Contains(reply, `"live":"target"`) {
 				t.Errorf("the route of %s is %s", table, reply)

@@ -57,6 +57,14 @@ func (p *Plan) without(tables []*record.Table) *Plan {
 	return &rest
 }
 
+// MovedNames names the tables that earlier migrations have moved to any target.
+func (p *Plan) MovedNames() (names []string) {
+	for ; p != nil; p = p.Elsewhere {
+		names = append(names, record.Names(p.Moved)...)
+	}
+	return names
+}
+
 // Clash returns the problem with a table that would take the name or the collection of one of Moved, or nil.
 func (p *Plan) Clash(t *record.Table) *side.Problem {
 	for _, moved := range p.Moved {

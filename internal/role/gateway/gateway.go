@@ -67,9 +67,10 @@ type gateway struct {
 	trials, rechecks *batcher
 	view             atomic.Pointer[view]
 	// adopting is held to replace view.
-	adopting sync.Mutex
-	routes   *routes
-	clues    clues
+	adopting   sync.Mutex
+	routes     *routes
+	partitions partitions
+	clues      clues
 	// witnesses keeps a built-in engine that has gone back in time from being served.
 	witnesses witness.Witnesses
 
@@ -98,6 +99,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	g.running.Go(func() { g.follow(ctx) })
 	g.running.Go(func() { g.followClues(ctx) })
+	for _, role := range []side.Role{side.Source, side.Target} {
+		g.running.Go(func() { g.followFence(ctx, role) })
+	}
 	g.running.Go(func() { g.tradeMarks(ctx) })
 	g.running.Go(func() { g.meter.report(ctx) })
 

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -10,11 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/wire"
 	"github.com/tidemark/tidemark/internal/core/api"
-	"github.com/tidemark/tidemark/internal/core/side"
 )
-
-// watchWait is how long a watch of the route is held before it gets the same route again.
-const watchWait = 5 * time.Second
 
 // endpoint is a handler that returns its error for others to write.
 type endpoint func(http.ResponseWriter, *http.Request) *wire.Error
@@ -80,34 +75,4 @@ func (g *gateway) serveTxn(w http.ResponseWriter, r *http.Request) *wire.Error {
 	}
 	g.returned.giveBack(t.returnedBytes)
 	return t.failure
-}
-
-// routeBody is what the application is told of the route.
-type routeBody struct {
-	Revision  int64     `json:"revision"`
-	Live      side.Role `json:"live"`
-	Switching bool      `json:"switching"`
-}
-
-func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error {
-	after, query := int64(-1), r.URL.Query()
-	if query.Has("after") {
-		var err error
-		if after, err = strconv.ParseInt(query.Get("after"), 10, 64); err != nil {
-			return wire.Errorf(wire.CodeInvalid, "after takes the revision of a route")
-		}
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), watchWait)
-	defer cancel()
-	known := func(s routeState) bool { return s.adopted || s.heard && !query.Has("table") }
-	state := g.routes.await(ctx, func(s routeState) bool { return known(s) && s.Revision > after })
-	if !known(state) {
-		return wire.Errorf(wire.CodeUnavailable, "the gateway has yet to hear from the control plane")
-	}
-	body := routeBody{Revision: state.Revision, Live: state.Live, Switching: state.Switching}
-	if query.Has("table") {
-		body = body.of(query.Get("table"), state.plan)
-	}
-	reply(w, body)
-	return nil
 }

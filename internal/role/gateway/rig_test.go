@@ -33,7 +33,7 @@ func (c *controlPlane) change(do func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	do()
-	c.route.Revision++
+	c.route.Revision += 1000 // a real one rises by the microsecond
 }
 
 func (c *controlPlane) Call(ctx context.Context, _ string, request, reply any) error {

@@ -50,7 +50,7 @@ type routeState struct {
 	api.Route
 	// heard is false until there is a route, and adopted until the view matches it.
 	heard, adopted bool
-	// plan is the route's, once that is adopted.
+	// plan is the route's once that is adopted, and until then any earlier one of its migration.
 	plan *plan.Plan
 }
 
@@ -59,6 +59,8 @@ type routes struct {
 	mu      sync.Mutex
 	state   routeState
 	changed chan struct{}
+	// answered is when a control node last gave a route, and seen when a side last showed its fence for want of one.
+	answered, seen time.Time
 }
 
 func newRoutes() *routes { return &routes{changed: make(chan struct{})} }
@@ -66,6 +68,10 @@ func newRoutes() *routes { return &routes{changed: make(chan struct{})} }
 func (r *routes) publish(state routeState) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.replace(state)
+}
+
+func (r *routes) replace(state routeState) {
 	close(r.changed)
 	r.state, r.changed = state, make(chan struct{})
 }
@@ -97,8 +103,14 @@ func (g *gateway) follow(ctx context.Context) {
 			request.After--
 		}
 		route, err := api.GetRoute.Do(ctx, g.Control, request)
+		if err == nil {
+			g.routes.noteAnswer()
+		}
 		if err == nil && (!state.heard || route.Revision > state.Revision) {
-			state = routeState{Route: withoutRelapse(route, state.Route), heard: true}
+			if route.Migration != state.Migration {
+				state.plan = nil
+			}
+			state = routeState{Route: withoutRelapse(route, state.Route), heard: true, plan: state.plan}
 			g.routes.publish(state)
 		}
 		if err == nil && !state.adopted {

@@ -3,7 +3,6 @@ package gateway
 import (
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -25,17 +24,3 @@ func (g *gateway) addMoved(v *view) {
 
 // migrates reports whether a table follows the live side.
 func (v *view) migrates(t *record.Table) bool { return v.tables[t.Name] != nil && !v.moved[t] }
-
-// of returns the route of one table. An earlier wave's is on the target, and one that no wave has taken is on the source.
-func (r routeBody) of(table string, p *plan.Plan) routeBody {
-	named := func(t *record.Table) bool { return t.Name == table }
-	if p != nil && slices.ContainsFunc(p.Tables, named) {
-		return r
-	}
-	for ; p != nil; p = p.Elsewhere {
-		if slices.ContainsFunc(p.Moved, named) {
-			return routeBody{Revision: r.Revision, Live: side.Target}
-		}
-	}
-	return routeBody{Revision: r.Revision, Live: side.Source}
-}

@@ -35,10 +35,11 @@ func Load(ctx context.Context, c *Cluster, w Workload, switches int, warmup, per
 }
 
 func (r *run) awaitSwitches(ctx context.Context, switches int) error {
-	route, err := r.app.Route(ctx)
+	table := r.data.Tables()[0].Name
+	route, err := r.app.RouteOf(ctx, table)
 	for err == nil && switches > 0 {
 		before := route
-		if route, err = r.app.NextRoute(ctx, before); route.Live != before.Live {
+		if route, err = r.app.NextRouteOf(ctx, table, before); route.Live != before.Live {
 			switches--
 		}
 	}

@@ -123,7 +123,7 @@ func (p *payers) watchRoute(ctx context.Context, gateway string) {
 	for seen := int64(-1); ctx.Err() == nil; {
 		var next route
 		asking, cancel := context.WithTimeout(ctx, callTimeout)
-		err := p.exchange(asking, http.MethodGet, fmt.Sprintf("%s/v1/route?after=%d", gateway, seen), nil, &next)
+		err := p.exchange(asking, http.MethodGet, fmt.Sprintf("%s/v1/route?table=%s&after=%d", gateway, history.Accounts, seen), nil, &next)
 		if cancel(); err != nil || next.Live == "" {
 			_ = retry.Sleep(ctx, 100*time.Millisecond)
 			continue

@@ -33,6 +33,9 @@ func (l *Leader) check(ctx context.Context, file spec.File, state *plan.State) (
 	report, p := precheck.Inspect(ctx, open, file, precheck.Cluster{Slots: max(slots, 1), Busy: l.governor.Busy()})
 	if report.OK() {
 		problems, err := l.followWaves(ctx, &p, state)
+		if err == nil {
+			err = l.notePartial(ctx, &p)
+		}
 		report.Problems = append(report.Problems, problems...)
 		if doubt, ok := errors.AsType[doubtError](err); ok {
 			report.Problems = append(report.Problems, doubt.problem())
@@ -48,4 +51,22 @@ func (l *Leader) check(ctx context.Context, file spec.File, state *plan.State) (
 		report.Problems = append(report.Problems, side.Problem{Text: "no worker is running", Fix: "start one with `tidemark node worker`", Warning: true})
 	}
 	return report, p
+}
+
+// notePartial notes whether a plan leaves tables for a later wave.
+func (l *Leader) notePartial(ctx context.Context, p *plan.Plan) error {
+	if len(p.File.Tables) == 0 {
+		return nil
+	}
+	source, err := l.term.Open(ctx, p.Config(side.Source))
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	names, err := precheck.TableNames(ctx, source)
+	moved := p.MovedNames()
+	p.Partial = slices.ContainsFunc(names, func(name string) bool {
+		return !p.File.Selects(name) && !p.File.Excludes(name) && !slices.Contains(moved, name)
+	})
+	return err
 }

@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/wire"
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+// This file tells an application with the databases' own drivers which side to use.
+
+const (
+	// watchWait is how long a watch of the route is held before it gets the same route again.
+	watchWait = 5 * time.Second
+	// The source has partitionsTime to list its partitions, and is not asked again for as long.
+	partitionsTime = time.Second
+)
+
+// routeBody is what the application is told of the route.
+type routeBody struct {
+	Revision  int64     `json:"revision"`
+	Live      side.Role `json:"live"`
+	Switching bool      `json:"switching"`
+	// CutOff says that no control node answers this gateway, so that another may know better.
+	CutOff bool `json:"cut_off,omitempty"`
+}
+
+func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error {
+	after, query := int64(-1), r.URL.Query()
+	if query.Has("after") {
+		var err error
+		if after, err = strconv.ParseInt(query.Get("after"), 10, 64); err != nil {
+			return wire.Errorf(wire.CodeInvalid, "after takes the revision of a route")
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), watchWait)
+	defer cancel()
+	known := func(s routeState) bool { return s.adopted || s.plan != nil && !query.Has("table") }
+	state := g.routes.await(ctx, func(s routeState) bool { return known(s) && s.Revision > after })
+	body := routeBody{Revision: state.Revision, Live: state.Live, Switching: state.Switching, CutOff: g.routes.cutOff()}
+	switch p := state.plan; {
+	case !state.heard || !known(state) && query.Has("table"):
+		return wire.Errorf(wire.CodeUnavailable, "the gateway has yet to hear from the control plane")
+	case state.Stage == plan.Running && g.routes.unconfirmed():
+		return wire.Errorf(wire.CodeUnavailable, "the gateway reaches no control node and neither side, so it cannot tell which is live")
+	case query.Has("table"):
+		if live, settled := g.settledSide(r.Context(), state, query.Get("table")); settled {
+			body.Live, body.Switching = live, false
+		}
+	case p != nil && (p.Partial && (state.Stage != plan.Ended || state.Live == side.Target) || state.Live == side.Source && len(p.MovedNames()) > 0):
+		return wire.Errorf(wire.CodeInvalid, "the tables move in waves, so no one side serves them all; ask for /v1/route?table=NAME")
+	}
+	reply(w, body)
+	return nil
+}
+
+// settledSide returns the side of a table that does not follow the route.
+// An earlier wave's is the target, a partition's is its table's, and that of any other is the source.
+func (g *gateway) settledSide(ctx context.Context, state routeState, table string) (_ side.Role, settled bool) {
+	p := state.plan
+	if p == nil {
+		return side.Source, true
+	}
+	planned, moved := record.Names(p.Tables), p.MovedNames()
+	if all := slices.Concat(planned, moved); !slices.Contains(all, table) && len(p.Tables) > 0 && p.Tables[0].Columns[0].Native != "" {
+		if i := slices.IndexFunc(all, func(name string) bool { return plainName(name) == plainName(table) }); i >= 0 {
+			table = all[i]
+		} else {
+			table = g.partitions.tableOf(ctx, g.Open, p, table)
+		}
+	}
+	if slices.Contains(planned, table) {
+		return "", false
+	} else if slices.Contains(moved, table) {
+		return side.Target, true
+	}
+	return side.Source, true
+}
+
+// plainName leaves out of a PostgreSQL table's name what it can be written with or without.
+func plainName(name string) string {
+	return strings.TrimPrefix(strings.ReplaceAll(name, `"`, ""), "public.")
+}
+
+// partitions has the source's, as it last listed them. No plan does, since they come and go without one.
+type partitions struct {
+	mu     sync.Mutex
+	asked  time.Time
+	listed []side.Partition
+}
+
+// tableOf names the table of which the named one is a partition, if it is known to be one.
+func (c *partitions) tableOf(ctx context.Context, open side.Opener, p *plan.Plan, name string) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Since(c.asked) > partitionsTime {
+		if listed, err := listPartitions(ctx, open, p); err == nil {
+			c.listed = listed
+		}
+		c.asked = time.Now()
+	}
+	if i := slices.IndexFunc(c.listed, func(part side.Partition) bool { return plainName(part.Name) == plainName(name) }); i >= 0 {
+		return c.listed[i].Table
+	}
+	return ""
+}
+
+func listPartitions(ctx context.Context, open side.Opener, p *plan.Plan) ([]side.Partition, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), partitionsTime)
+	defer cancel()
+	source, err := open(ctx, side.Config{URL: p.File.Source.URL, ServeOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	defer source.Close()
+	if source.As.Partitioned == nil {
+		return nil, nil
+	}
+	return source.As.Partitioned.Partitions(ctx)
+}
