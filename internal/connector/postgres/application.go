@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/connector/postgres/primary"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -120,7 +121,13 @@ func (s *Side) checkSettings(ctx context.Context, relations map[string]*catalog.
 		return nil, err
 	}
 	defer conn.Close(ctx)
-	rows, _ := conn.Query(ctx, "WITH app AS ("+appSettingsQuery+")"+settingsChecks, appUser(s.config), meaningSettings, oidsOf(relations), holdsMoney)
+	var settings string
+	if err := conn.QueryRow(ctx, "SELECT pg_catalog.jsonb_agg(app) FROM ("+appSettingsQuery+") AS app", appUser(s.config), meaningSettings).Scan(&settings); err != nil {
+		return nil, err
+	} else if _, err := conn.Exec(ctx, confine.PinPath); err != nil {
+		return nil, err
+	}
+	rows, _ := conn.Query(ctx, "WITH app AS (SELECT * FROM jsonb_to_recordset($2) AS app (name text, setting text, known boolean))"+settingsChecks, appUser(s.config), settings, oidsOf(relations), holdsMoney)
 	var problems []side.Problem
 	var p side.Problem
 	if _, err := pgx.ForEachRow(rows, []any{&p.Text, &p.Fix}, func() error { problems = append(problems, p); return nil }); err != nil {

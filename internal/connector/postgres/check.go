@@ -5,6 +5,7 @@ import (
 	_ "embed" // for the checks
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
@@ -66,13 +67,19 @@ func (s *Side) checkSender(ctx context.Context, known []side.Problem) []side.Pro
 	return nil
 }
 
+// inPublic finds the schema that the migration's names leave out, and that the server prints.
+var inPublic = regexp.MustCompile(`(^| )public[.]`)
+
 func (s *Side) problems(ctx context.Context, tables []uint32, queries ...string) (problems []side.Problem, err error) {
 	for _, query := range queries {
 		more, err := s.state.Problems(ctx, query, tables, s.config)
 		if err != nil {
 			return nil, err
 		}
-		problems = append(problems, more...)
+		for _, p := range more {
+			p.Text = inPublic.ReplaceAllString(p.Text, "$1")
+			problems = append(problems, p)
+		}
 	}
 	return problems, nil
 }

@@ -167,9 +167,9 @@ func TestErrorsHoldNoPassword(t *testing.T) {
 
 func TestStateOfAnotherFormatIsRefusedByName(t *testing.T) {
 	f := parallel(t, acct)
-	f.admin("COMMENT ON SCHEMA _tidemark IS 'Tidemark state, format 6'")
+	f.admin("COMMENT ON SCHEMA _tidemark IS 'Tidemark state, format 99'")
 	_, err := postgres.Open(f.ctx, f.config)
-	f.require(strings.Contains(fmt.Sprint(err), "format 6"), "got error %v", err)
+	f.require(strings.Contains(fmt.Sprint(err), "format 99"), "got error %v", err)
 }
 
 func TestTablesWhoseRowsCanCollideKeepToOneLane(t *testing.T) {

@@ -49,7 +49,7 @@ func (s *Side) Orphans(ctx context.Context, visit func(side.Orphan)) error {
 			err = s.orphanKeys(ctx, t, r, key, orphans, func(k record.Key) { name(t.AppendKeyJSON(nil, k), k, t.Name) })
 		} else {
 			var text string
-			rows, _ := s.pools.control.Query(ctx, "SELECT DISTINCT name FROM "+orphans(key.ChildName()+" AS name")+" ORDER BY 1")
+			rows, _ := s.pools.read.Query(ctx, "SELECT DISTINCT name FROM "+orphans(key.ChildName()+" AS name")+" ORDER BY 1")
 			_, err = pgx.ForEachRow(rows, []any{&text}, func() error { name([]byte(text), nil, key.Child.Name); return nil })
 		}
 		if err != nil {

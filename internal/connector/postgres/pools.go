@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/connector/postgres/primary"
 	"github.com/tidemark/tidemark/internal/connector/postgres/silence"
 	"github.com/tidemark/tidemark/internal/connector/postgres/standby"
@@ -160,7 +161,7 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 	pin(bulk, byKeySettings)
 	p := &pools{
 		primary: finder,
-		control: open(afterConnect(config, silenceTriggers), controlConnections),
+		control: open(afterConnect(config, confine.PinPath+";"+silenceTriggers), controlConnections),
 		read:    open(bulk, readConnections),
 		replay:  open(asApplication(afterConnect(config, replicaRole), migration), replayConnections, byKeySettings),
 		gateway: open(asStrictAs(asApplication(config, migration), migration.AppUsers), gatewayConnections, gatewaySettings),

@@ -14,7 +14,7 @@ var errReplaced = fmt.Errorf("%w: a table has been replaced", side.ErrUnavailabl
 
 // misnamed finds the OIDs $2 that no longer have the names $1. It needs no right to their schemas.
 const misnamed = `SELECT FROM ROWS FROM (pg_catalog.unnest($1::text[]), pg_catalog.unnest($2::text[])) AS known (name, relation)
-	WHERE (pg_catalog.pg_identify_object_as_address('pg_catalog.pg_class'::regclass, relation::oid, 0)).object_names IS DISTINCT FROM pg_catalog.parse_ident(name)`
+	WHERE pg_catalog.array_eq((pg_catalog.pg_identify_object_as_address('pg_catalog.pg_class'::regclass, relation::oid, 0)).object_names, pg_catalog.parse_ident(name)) IS NOT TRUE`
 
 // checkIdentity returns a statement that fails if another table has taken the place of one of these.
 func checkIdentity(tables []*catalog.Relation) query {

@@ -19,9 +19,9 @@ import (
 // Eight bands to each doubling of the distance keep a far number apart from the rest.
 const markNumbers = `
 	INSERT INTO _tidemark.sequence_marks AS m (stream, lane, sequence, band, low, high, lowest, highest, relation, attribute, seen_table, seen_name)
-	SELECT %[4]d, %[5]d, seqrelid, ceil(8 * ln(greatest(ahead, 0) + 1) / ln(2)), min(number), max(number), '%[7]d', '%[8]d', %[9]d::oid, %[10]d, %[9]d::oid, %[11]s
+	SELECT %[4]d, %[5]d, seqrelid, ceil(8::float8 * ln(greatest(ahead, 0) + 1::float8) / ln(2::float8)), min(number), max(number), '%[7]d', '%[8]d', %[9]d::oid, %[10]d, %[9]d::oid, %[11]s
 	FROM %[1]s, pg_catalog.pg_sequence,
-	     LATERAL (SELECT %[2]s, sign(seqincrement) * (%[2]s::numeric - (SELECT _tidemark.last_value(%[6]d)))::float8) AS given (number, ahead)
+	     LATERAL (SELECT %[2]s, sign(seqincrement::float8) * (%[2]s::numeric - (SELECT _tidemark.last_value(%[6]d)::numeric))::float8) AS given (number, ahead)
 	WHERE seqrelid = %[6]d AND number BETWEEN seqmin AND seqmax AND (ahead < 0 OR NOT %[3]s)
 	GROUP BY 3, 4
 	ON CONFLICT (stream, lane, sequence, relation, attribute, band) DO UPDATE SET low = least(m.low, excluded.low), high = greatest(m.high, excluded.high)

@@ -69,14 +69,14 @@ func (s *Side) dropLeftSlot(ctx context.Context, server *standby.Server) slotCop
 	c := slotCopy{address: server.Address}
 	_, c.err = server.Pool.Exec(ctx, `
 		SELECT pg_drop_replication_slot(slot_name) FROM pg_catalog.pg_replication_slots s
-		WHERE slot_name = $1 AND pg_is_in_recovery() AND to_jsonb(s) ->> 'synced' IS DISTINCT FROM 'true'`, s.slot.Name)
+		WHERE slot_name = $1 AND pg_is_in_recovery() AND pg_catalog.to_jsonb(s) ->> 'synced' IS DISTINCT FROM 'true'`, s.slot.Name)
 	if c.err != nil {
 		return c
 	}
 	c.err = server.Pool.QueryRow(ctx, `
 		SELECT CASE WHEN slot_name IS NULL THEN 'it has no copy of the replication slot; see Failover in docs/postgres.md'
 		            WHEN temporary THEN 'its copy of the replication slot is still temporary, until the primary''s has moved on'
-		            WHEN to_jsonb(s) ->> 'invalidation_reason' <> '' THEN 'its copy of the replication slot is invalid' ELSE '' END
+		            WHEN pg_catalog.to_jsonb(s) ->> 'invalidation_reason' <> '' THEN 'its copy of the replication slot is invalid' ELSE '' END
 		FROM (SELECT) AS one LEFT JOIN pg_catalog.pg_replication_slots s ON slot_name = $1`, s.slot.Name).Scan(&c.lack)
 	return c
 }

@@ -28,7 +28,7 @@ const (
 		AND EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid = ANY (ARRAY(TABLE named)) AND (relkind = 'p' OR relrowsecurity))`
 	// formerPartitions lists any that may have left those tables since the snapshot.
 	formerPartitions = `SELECT inhrelid FROM pg_catalog.pg_inherits WHERE EXISTS (TABLE locked)
-		AND xmax <> 0 AND pg_catalog.pg_partition_root(inhparent) IN (SELECT pg_catalog.pg_partition_root(relation) FROM locked)`
+		AND xmax <> 0 AND pg_catalog.pg_partition_root(inhparent)::oid IN (SELECT pg_catalog.pg_partition_root(relation)::oid FROM locked)`
 )
 
 // checkSnapshot returns the statements that end a snapshot's reads of some tables, and fail if they do not hold.

@@ -41,7 +41,7 @@ func (s *Side) sized(ctx context.Context, r *catalog.Relation, size state.Size) 
 	}
 	var perPage float64
 	err := s.pools.read.QueryRow(ctx, fmt.Sprintf(
-		"SELECT count(*)::float8 / greatest(count(DISTINCT (tableoid, (ctid::text::point)[0])), 1) FROM %s AS t TABLESAMPLE SYSTEM (%g)",
+		"SELECT count(*)::float8 / greatest(pg_catalog.count(DISTINCT (tableoid, (ctid::text::point)[0])), 1)::float8 FROM %s AS t TABLESAMPLE SYSTEM (%g)",
 		r.SQL, 100*countedPages/float64(size.Pages))).Scan(&perPage)
 	size.Rows = int64(perPage * float64(size.Pages))
 	return size.Size, err

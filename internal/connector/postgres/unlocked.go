@@ -30,7 +30,7 @@ var (
 	commitBesideOthers = fmt.Sprintf("SELECT pg_catalog.pg_advisory_xact_lock_shared(%d, %d)", stripeLockClass, stripes)
 	commitAlone        = query{sql: fmt.Sprintf(`SELECT pg_catalog.pg_advisory_xact_lock(%d, %d)
 		WHERE EXISTS (SELECT FROM pg_catalog.pg_trigger t JOIN pg_catalog.pg_proc p ON p.oid = tgfoid JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
-		              WHERE NOT tgisinternal AND nspname !~ '^_tidemark' OR proname IN ('RI_FKey_cascade_upd', 'RI_FKey_setdefault_upd', 'RI_FKey_setdefault_del'))
+		              WHERE NOT tgisinternal AND nspname !~ '^_tidemark'::text OR proname IN ('RI_FKey_cascade_upd', 'RI_FKey_setdefault_upd', 'RI_FKey_setdefault_del'))
 		   OR EXISTS (SELECT FROM pg_catalog.pg_rewrite JOIN pg_catalog.pg_class c ON c.oid = ev_class WHERE relkind IN ('r', 'p'))`, stripeLockClass, stripes)}
 )
 

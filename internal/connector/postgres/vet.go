@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark/tidemark/internal/base/private"
+	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
@@ -81,7 +82,7 @@ func doubted(group state.DoubtGroup, key *rules.ForeignKey, condition string) (e
 		values = append(values, value.FromText(fmt.Sprintf("d.vals[%d]", i+1), typ))
 	}
 	// OFFSET keeps the server from casting another group's values.
-	each = fmt.Sprintf("(SELECT ctid AS place, * FROM _tidemark.doubts AS d WHERE d.foreign_key = %d AND d.of_parent = %t AND %s OFFSET 0) AS d", key.OID, group.OfParent, condition)
+	each = fmt.Sprintf("(SELECT ctid AS place, * FROM _tidemark.doubts AS d WHERE d.foreign_key = '%d' AND d.of_parent = %t AND %s OFFSET 0) AS d", key.OID, group.OfParent, condition)
 	return each, values
 }
 
@@ -94,6 +95,7 @@ func orphansOf(group state.DoubtGroup, key *rules.ForeignKey, selected, conditio
 // settle forgets a group's doubts that have come to nothing, and names the rows that bear out the others.
 func (s *Side) settle(ctx context.Context, doubts state.Doubts, group state.DoubtGroup, key *rules.ForeignKey) error {
 	batch, counts := &pgx.Batch{}, "true"
+	batch.Queue("SELECT " + confine.OwnPath)
 	if !doubts.Sealed {
 		counts = ripe
 		batch.Queue("SELECT pg_advisory_xact_lock(_tidemark.lock_of('vet'))")

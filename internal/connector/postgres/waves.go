@@ -97,6 +97,7 @@ func crossingProblems(crossings []crossing) (problems []side.Problem) {
 }
 
 func (c crossing) problem() side.Problem {
+	c.Child, c.Parent = inPublic.ReplaceAllString(c.Child, ""), inPublic.ReplaceAllString(c.Parent, "")
 	text := fmt.Sprintf("the foreign key %q leads from %s to %s, ", c.Constraint, c.Child, c.Parent)
 	switch {
 	case c.Moved:

@@ -7,6 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 )
 
 // Each query fills the struct of the same name, by position.
@@ -174,7 +176,7 @@ func readFacts(ctx context.Context, pool *pgxpool.Pool, names []string) (*facts,
 	return f, pgx.BeginTxFunc(ctx, pool, options, func(tx pgx.Tx) error {
 		var prepared bool
 		err := tx.QueryRow(ctx, `
-			SELECT current_schemas(true)::text[], current_user::text, current_setting('server_encoding'), EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), EXISTS (
+			SELECT (SELECT current_schemas(true)::text[] FROM `+confine.OwnPath+`), current_user::text, current_setting('server_encoding'), EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata), EXISTS (
 				SELECT FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
 				WHERE n.nspname = '_tidemark' AND c.relname = 'unlogged_changes' AND has_table_privilege(c.oid, 'SELECT'))`,
 		).Scan(&f.searchPath, &f.user, &f.encoding, &f.largeObjects, &prepared)

@@ -82,9 +82,9 @@ func Call(parameter int, arguments, columnTypes []string) string {
 // Marked returns a statement's text for Call.
 func Marked(statement string) string { return marker + statement }
 
-// Evaluate returns the one text that a query gives, as an owner unless that is "", in a transaction that can change nothing.
+// Evaluate returns the one text that a query gives, as an owner unless that is "", in a transaction that can change nothing. The pool's sessions must have run PinPath.
 func Evaluate(ctx context.Context, pool *pgxpool.Pool, owner, query string) (text string, err error) {
-	begin, arguments := []string{"BEGIN"}, []any{pgx.QueryExecModeExec}
+	begin, arguments := []string{"BEGIN", "SELECT " + OwnPath}, []any{pgx.QueryExecModeExec}
 	if owner != "" {
 		begin, arguments, query = append(begin, Enter(owner, "")...), append(arguments, Marked(query)), Call(1, nil, []string{"text"})
 	}

@@ -47,7 +47,7 @@ func (s *Server) Await(ctx context.Context, conn *pgxpool.Conn, place pglogrepl.
 	err := state.Poll(ctx, pollGap, func() (reached bool, err error) {
 		var follows bool
 		err = conn.QueryRow(ctx, `
-			SELECT (pg_last_wal_replay_lsn() - '0/0' >= $1::int8) IS TRUE, pg_is_in_recovery() AND system_identifier = $2 FROM pg_control_system()`,
+			SELECT (pg_last_wal_replay_lsn() - '0/0' >= $1::int8::numeric) IS TRUE, pg_is_in_recovery() AND system_identifier = $2 FROM pg_control_system()`,
 			int64(place), s.system).Scan(&reached, &follows)
 		if err == nil && !follows {
 			err = errStranger

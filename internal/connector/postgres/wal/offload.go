@@ -110,7 +110,7 @@ func (l *Log) awaitTap(ctx context.Context) *tap {
 // keepsUp reports whether a standby has reached a place a look later.
 func keepsUp(ctx context.Context, server *standby.Server, place pglogrepl.LSN) (reached bool) {
 	return retry.Sleep(ctx, lookGap) == nil &&
-		server.Pool.QueryRow(ctx, "SELECT pg_last_wal_replay_lsn() - '0/0' >= $1::int8", int64(place)).Scan(&reached) == nil && reached
+		server.Pool.QueryRow(ctx, "SELECT pg_last_wal_replay_lsn() - '0/0' >= $1::int8::numeric", int64(place)).Scan(&reached) == nil && reached
 }
 
 func (l *Log) endIf(err error) {

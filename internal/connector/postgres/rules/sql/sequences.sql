@@ -7,8 +7,9 @@ WITH columns AS (
     LEFT JOIN pg_catalog.pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
     WHERE attrelid = ANY ($1::oid[]) AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
 ), names (sequence, name) AS ( -- to_regclass would fail in a schema that this user may not use
-    SELECT oid, pg_catalog.unnest(ARRAY[oid::regclass::text, format('%s.%I', relnamespace::regnamespace, relname)])
-    FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON oid = seqrelid
+    SELECT oid, pg_catalog.unnest(ARRAY[CASE WHEN place = min(place) OVER (PARTITION BY relname) THEN quote_ident(relname) END, format('%s.%I', relnamespace::regnamespace, relname)])
+    FROM pg_catalog.pg_sequence JOIN pg_catalog.pg_class ON oid = seqrelid,
+         array_position(current_setting('tidemark.own_schemas')::name[], (SELECT nspname FROM pg_namespace WHERE oid = relnamespace)) AS place
 ), patterns (draws, assigned) AS (
     VALUES ($$nextval\s*\(\s*'((?:[^']|'')*)'(?:::regclass)?\s*\)$$, $$\mNEW\.(\w+|"[^"]+")$$)
 ), drawn (attrelid, attname, expression, call, name) AS (

@@ -64,3 +64,7 @@ BEGIN
         RAISE 'a table has a new function' USING ERRCODE = 'TM004';
     END IF;
 END $$;
+
+-- Replay and the gateway call these under the application's search path.
+ALTER FUNCTION _tidemark.admit SET search_path = pg_catalog, pg_temp;
+ALTER FUNCTION _tidemark.advance SET search_path = pg_catalog, pg_temp;

@@ -65,7 +65,7 @@ FROM _tidemark.heirs JOIN pg_sequence ON seqrelid = heir WHERE given IS NOT NULL
 -- Unlike pg_sequence_last_value, it has an answer for a sequence that was restarted and not yet used.
 CREATE OR REPLACE FUNCTION _tidemark.last_value(sequence regclass, OUT value bigint) LANGUAGE plpgsql AS $$
 BEGIN
-    EXECUTE format('SELECT last_value FROM %s', sequence) INTO value;
+    EXECUTE pg_catalog.format('SELECT last_value FROM %s', sequence) INTO value;
 END $$;
 
 -- Any ALTER gives a sequence a new file, and a session then forgets the values that it had taken ahead. Null chooses all.
