@@ -93,7 +93,7 @@ func TestVerifyCoversATableThatWasRewrittenAMomentAgo(t *testing.T) {
 	calm(t, func(o *operator) {
 		o.startAndGetReady()
 		(&storm{world: o.world, dice: o.dice}).rewriteTable()
-		if report, err := command(o, api.Verify, api.VerifyRequest{}); err != nil || report.Drift == 0 && o.coldWrong(side.Target) != nil {
+		if report, err := command(o, api.Verify, api.VerifyRequest{}); err != nil || report.Drift == 0 && len(o.coldWrong(side.Target)) > 0 {
 			t.Errorf("verify finds no drift, and the target has %v wrong (%v)", o.coldWrong(side.Target), err)
 		}
 	})
