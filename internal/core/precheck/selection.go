@@ -3,6 +3,7 @@ package precheck
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -48,22 +49,54 @@ func TableNames(ctx context.Context, source side.Side) ([]string, error) {
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" }), err
 }
 
-// unmatchedEntries finds likely mistakes. A name that excludes nothing is refused, since
-// the table that was meant would be copied. A pattern may be there for tables to come.
+// foreignWildcards are those of pg_dump, of LIKE and of regular expressions.
+var foreignWildcards = regexp.MustCompile(`[?%]|\[.*?\]\+?|\(.*?\)|^\.\*`)
+
+// mayMean reports whether a pattern would match a table as other tools read it: in any
+// case, with quotes or their wildcards, and with the database and the schema named.
+func mayMean(pattern, table string, inAnySchema bool) bool {
+	pattern = strings.NewReplacer(`"`, "", `\`, "", "^", "", "$", "", "_.*", "_*").Replace(strings.ToLower(strings.TrimSpace(pattern)))
+	parts := strings.Split(foreignWildcards.ReplaceAllString(pattern, "*"), ".")
+	schema, name, qualified := strings.Cut(strings.ToLower(table), ".")
+	if !qualified {
+		schema, name = "public", schema
+	}
+	last := len(parts) - 1
+	if last == 0 {
+		return (inAnySchema || !qualified) && spec.Matches(parts[0], name)
+	}
+	return pattern != "*.*" && spec.Matches(parts[last-1], schema) && spec.Matches(parts[last], name)
+}
+
+// unmatchedEntries finds likely mistakes. An exclusion that misses is refused, since the table that was meant
+// would be copied. Only a pattern that could match, and seems meant for no present table, may be there for tables to come.
 func unmatchedEntries(ctx context.Context, source side.Side, file spec.File) (problems []side.Problem, err error) {
 	patterns := slices.DeleteFunc(slices.Clone(file.Tables), func(entry string) bool { return !spec.IsPattern(entry) })
 	if len(patterns)+len(file.ExcludeTables) == 0 {
 		return nil, nil
 	}
 	names, err := TableNames(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	const fix = "correct or remove it; a table is named table in the schema public, and schema.table elsewhere, and * is the only wildcard"
 	for i, entry := range slices.Concat(patterns, file.ExcludeTables) {
-		field := map[bool]string{true: "tables", false: "exclude_tables"}[i < len(patterns)]
-		if err == nil && !slices.ContainsFunc(names, func(name string) bool { return spec.Matches(entry, name) }) {
+		excludes := i >= len(patterns)
+		matched := slices.ContainsFunc(names, func(name string) bool { return spec.Matches(entry, name) })
+		missed := -1
+		if excludes && spec.IsPattern(entry) {
+			missed = slices.IndexFunc(names, func(name string) bool {
+				return mayMean(entry, name, !matched) && file.Selects(name) && !slices.Contains(file.Tables, name)
+			})
+		}
+		if missed >= 0 {
+			problems = append(problems, side.Problem{Text: fmt.Sprintf("%q in exclude_tables does not match the table %q, which would be copied", entry, names[missed]), Fix: fix})
+		} else if !matched {
 			problems = append(problems, side.Problem{
-				Text: fmt.Sprintf("%q in %s matches no table", entry, field), Warning: spec.IsPattern(entry),
-				Fix: "correct or remove it; a table is named table in the schema public, and schema.table elsewhere",
+				Text: fmt.Sprintf("%q in %s matches no table", entry, map[bool]string{false: "tables", true: "exclude_tables"}[excludes]), Fix: fix,
+				Warning: !excludes || spec.IsPattern(entry) && !strings.HasPrefix(entry, "public."),
 			})
 		}
 	}
-	return problems, err
+	return problems, nil
 }
