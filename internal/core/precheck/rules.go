@@ -15,6 +15,25 @@ import (
 type LostRule struct {
 	Table string
 	record.Rule
+	// Entry is what accept_lost needs for it.
+	Entry string
+}
+
+// RuleEntry returns the entry of accept_lost that stands for one table's rule, and for nothing else.
+func RuleEntry(name, table string) string { return qualified(name, "rule", table) }
+
+func qualified(name, kind, table string) string {
+	return fmt.Sprintf("%s (%s of %s)", name, kind, table)
+}
+
+// NamesTakeover reports whether a takeover of freshly described tables has a name. That name then gives
+// up no rule, since it may have been written for the takeover before anyone had seen the rule.
+func NamesTakeover(described []*record.Table, name string) bool {
+	return slices.ContainsFunc(described, func(t *record.Table) bool {
+		return slices.ContainsFunc(t.Takeovers, func(takeover record.Takeover) bool {
+			return takeover.Name == name || strings.HasPrefix(takeover.Name, name) && takeover.Name == qualified(name, string(takeover.Kind), t.Name)
+		})
+	})
 }
 
 // WayOn says what to do before the loss is accepted.
@@ -39,7 +58,8 @@ func (r LostRule) String() string {
 }
 
 // LostRules returns the rules of mapped tables that the target will not enforce, and that are not accepted as lost.
-func LostRules(target side.Side, tables []*record.Table, accepted []string) (lost []LostRule) {
+// Fresh has the tables with their takeovers.
+func LostRules(target side.Side, tables, fresh []*record.Table, accepted []string) (lost []LostRule) {
 	indexes := target.As.Indexer != nil
 	for _, described := range tables {
 		t := record.Table{OtherRules: slices.Clone(described.OtherRules)}
@@ -54,8 +74,12 @@ func LostRules(target side.Side, tables []*record.Table, accepted []string) (los
 			}
 		}
 		for _, rule := range t.OtherRules {
-			if !slices.Contains(accepted, rule.Name) {
-				lost = append(lost, LostRule{described.Name, rule})
+			own, entry := RuleEntry(rule.Name, described.Name), rule.Name
+			if rule.Reason != waived && NamesTakeover(fresh, rule.Name) {
+				entry = own
+			}
+			if !slices.Contains(accepted, entry) && !slices.Contains(accepted, own) {
+				lost = append(lost, LostRule{described.Name, rule, entry})
 			}
 		}
 	}
@@ -69,8 +93,8 @@ func Unaccepted(problems []side.Problem, accepted []string) []side.Problem {
 
 // ruleProblems ends with the line that accepts every lost rule, the risks and the takeovers.
 func ruleProblems(target side.Side, tables []*record.Table, accepted []string, risks []side.Problem) (problems []side.Problem) {
-	for _, rule := range LostRules(target, tables, accepted) {
-		problems = append(problems, side.Problem{Table: rule.Table, Text: rule.String(), Fix: rule.WayOn(), Lost: rule.Name})
+	for _, rule := range LostRules(target, tables, tables, accepted) {
+		problems = append(problems, side.Problem{Table: rule.Table, Text: rule.String(), Fix: rule.WayOn(), Lost: rule.Entry})
 	}
 	risks = Unaccepted(risks, accepted)
 	var summary []string
@@ -114,15 +138,17 @@ func ruleProblems(target side.Side, tables []*record.Table, accepted []string, r
 const waived = "accept_lost names it"
 
 // Waive makes plain indexes of the unique ones that are accepted as lost although a
-// target could enforce them. A name that stands for a rule which is lost anyway, in any table, waives no other.
+// target could enforce them. A name that stands for a rule which is lost anyway, in any table, or for a takeover, waives no other.
 func Waive(tables []*record.Table, accepted []string) {
 	accepted = slices.DeleteFunc(slices.Clone(accepted), func(name string) bool {
-		return slices.ContainsFunc(tables, func(t *record.Table) bool {
+		return NamesTakeover(tables, name) || slices.ContainsFunc(tables, func(t *record.Table) bool {
 			return slices.ContainsFunc(t.OtherRules, func(r record.Rule) bool { return r.Name == name && r.Reason != waived })
 		})
 	})
 	for _, t := range tables {
-		makePlain(t, func(name string) bool { return slices.Contains(accepted, name) })
+		makePlain(t, func(name string) bool {
+			return slices.Contains(accepted, name) || !t.Loses(name) && slices.Contains(accepted, RuleEntry(name, t.Name))
+		})
 	}
 }
 

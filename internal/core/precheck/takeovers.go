@@ -95,7 +95,7 @@ func settleTakeovers(tables []*record.Table) {
 		})
 		for i, takeover := range t.Takeovers {
 			if ruled[takeover.Name] {
-				t.Takeovers[i].Name = fmt.Sprintf("%s (%s of %s)", takeover.Name, takeover.Kind, t.Name)
+				t.Takeovers[i].Name = qualified(takeover.Name, string(takeover.Kind), t.Name)
 			}
 		}
 	}

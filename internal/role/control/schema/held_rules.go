@@ -17,12 +17,13 @@ func holdReplacedRules(now schedule.Situation, old, t *record.Table) {
 	placed, accepted := *t, now.Sides.File.AcceptLost
 	placed.Pin = old.Pin
 	var unguarded []int
-	for _, rule := range precheck.LostRules(now.Sides.Target, []*record.Table{&placed}, accepted) {
+	for _, rule := range precheck.LostRules(now.Sides.Target, []*record.Table{&placed}, nil, accepted) {
 		unguarded = append(unguarded, t.RuleColumns[rule.Name]...)
 	}
 	for _, index := range old.Indexes {
 		stays := slices.ContainsFunc(t.Indexes, func(other record.Index) bool { other.Name = index.Name; return alike(other, index) })
-		if index.Unique && !stays && !slices.Contains(accepted, index.Name) && slices.ContainsFunc(unguarded, index.Uses) {
+		waived := slices.Contains(accepted, index.Name) || slices.Contains(accepted, precheck.RuleEntry(index.Name, t.Name))
+		if index.Unique && !stays && !waived && slices.ContainsFunc(unguarded, index.Uses) {
 			t.Indexes = append(t.Indexes, index)
 		}
 	}

@@ -24,8 +24,8 @@ import (
 
 // unkept says which of the source's rules and indexes the target lacks.
 func (s catalog) unkept(now schedule.Situation) (texts []string) {
-	for _, rule := range precheck.LostRules(now.Sides.Target, s.planned(now), now.Sides.File.AcceptLost) {
-		texts = append(texts, fmt.Sprintf("table %q: %v; %s, then add it to accept_lost with `tidemark waive %s`", rule.Table, rule, rule.WayOn(), rule.Name))
+	for _, rule := range precheck.LostRules(now.Sides.Target, s.planned(now), s.described(now), now.Sides.File.AcceptLost) {
+		texts = append(texts, fmt.Sprintf("table %q: %v; %s, then add it to accept_lost with `%s`", rule.Table, rule, rule.WayOn(), human.Command("waive", rule.Entry)))
 	}
 	for _, duty := range precheck.Duties(s.described(now), now.Sides.File.AcceptLost) {
 		if now.Sides.NamesTakeovers {
@@ -91,8 +91,12 @@ func (s catalog) waive(ctx context.Context, now schedule.Situation, names []stri
 	precheck.Waive(slices.Collect(maps.Values(s.tables)), names)
 	r := s.diff(now)
 	for _, name := range names {
+		if err := refuseSharedName(s.described(now), name); err != nil {
+			return r, err
+		}
 		tables := slices.DeleteFunc(s.described(now), func(t *record.Table) bool {
-			return !t.Loses(name) && !slices.ContainsFunc(t.Takeovers, func(takeover record.Takeover) bool { return takeover.AcceptedBy(name) })
+			return !t.Loses(name) && !slices.ContainsFunc(t.OtherRules, func(rule record.Rule) bool { return precheck.RuleEntry(rule.Name, t.Name) == name }) &&
+				!slices.ContainsFunc(t.Takeovers, func(takeover record.Takeover) bool { return takeover.AcceptedBy(name) })
 		})
 		if len(tables) == 0 {
 			if err := acceptRisk(ctx, now, &r, name); err != nil {
@@ -107,6 +111,17 @@ func (s catalog) waive(ctx context.Context, now schedule.Situation, names []stri
 		}
 	}
 	return r, nil
+}
+
+// refuseSharedName fails if both a takeover and a rule have a name, which then accepts neither.
+func refuseSharedName(tables []*record.Table, name string) error {
+	for _, t := range tables {
+		ruled := t.Loses(name) || slices.ContainsFunc(t.Indexes, func(index record.Index) bool { return index.Unique && index.Name == name })
+		if ruled && precheck.NamesTakeover(tables, name) {
+			return fmt.Errorf("%q names a rule and also something that the application takes over; to give up the rule, run `%s`", name, human.Command("waive", precheck.RuleEntry(name, t.Name)))
+		}
+	}
+	return nil
 }
 
 // acceptRisk has a revision store the plan, whose file now names a risk of the setup.
