@@ -148,8 +148,10 @@ func (ws *Witnesses) Report() Knowledge {
 
 // ShareHolder reports whether one store is known to hold both places.
 func (ws *Witnesses) ShareHolder(place, other string) bool {
-	all := ws.Known()
-	return all[place].Holder != "" && all[place].Holder == all[other].Holder
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	a, b := ws.accounts[place], ws.accounts[other]
+	return a != nil && b != nil && a.facts().Holder != "" && a.facts().Holder == b.facts().Holder
 }
 
 // Forget gives up the marks of the stores that match, and so accepts them as they are.

@@ -118,7 +118,7 @@ func (c *catalog) create(ctx context.Context, table *record.Table) *wire.Error {
 	if g.home == nil {
 		return noStore
 	}
-	if v := g.view.Load(); v.table(table.Name) != nil && v.plan.File.Source.URL != g.Source {
+	if v := g.view.Load(); v.table(table.Name) != nil && !g.migratesHome(v) {
 		return wire.Errorf(wire.CodeTableExists, "the migration has a table %q", table.Name)
 	}
 	home, err := g.home.await(ctx)

@@ -143,10 +143,17 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 	return queue
 }
 
+var errApart = wire.Errorf(wire.CodeInvalid, "the transaction has tables in the migration and tables outside it, and they are in different databases")
+
+// apart reports whether a backend is not known to have all of a transaction's tables.
+func (g *gateway) apart(v *view, t *txn, b *backend) bool {
+	return v.asksHome(t) || t.migrated && t.others && (b.role != side.Source || !g.migratesHome(v)) || t.moved && (t.others || b != v.target)
+}
+
 // judge readies a transaction for a backend, or says why that cannot take it.
 func (g *gateway) judge(v *view, t *txn, b *backend) *wire.Error {
-	if v.asksHome(t) || t.migrated && t.others && (b.role != side.Source || v.plan.File.Source.URL != g.Source) || t.moved && (t.others || b != v.target) {
-		return wire.Errorf(wire.CodeInvalid, "the transaction has tables in the migration and tables outside it, and they are in different databases")
+	if g.apart(v, t, b) {
+		return errApart
 	}
 	if err := t.readyFor(b.role); err != nil {
 		return badRequest(err)
@@ -197,6 +204,9 @@ func (g *gateway) settle(t *txn, from *backend, outcome side.Outcome, now time.T
 		h.probed(final)
 	}
 	switch {
+	case final && t.verdict == errApart && !g.apart(t.view, t, from): // the read has shown which store the source is
+		t.view = nil
+		return true
 	case final && t.verdict != nil:
 		g.finish(t, t.verdict)
 	case err == nil:

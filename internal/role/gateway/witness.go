@@ -6,7 +6,9 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/spec"
 	"github.com/tidemark/tidemark/internal/core/witness"
 )
 
@@ -25,6 +27,12 @@ func (g *gateway) tradeMarks(ctx context.Context) {
 			pause = tradePeriod
 		}
 	}
+}
+
+// migratesHome reports whether a view's source is known to be the gateway's own row store.
+func (g *gateway) migratesHome(v *view) bool {
+	url := v.plan.File.Source.URL
+	return url == g.Source || g.witnesses.ShareHolder(plan.Place(v.plan.Migration, side.Source), witness.HomePlace) || spec.SamePlace(url, g.Source)
 }
 
 // locate finds the source of a migration that is not running at the gateway's own
