@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -46,8 +47,9 @@ func (a *attempts) hear(attempt uint64) {
 type backend struct {
 	gateway *gateway
 	role    side.Role
-	// migration is the one that the side was opened in, if any.
+	// migration is the one that the side was opened in, if any, and tables are under its fence.
 	migration string
+	tables    []*record.Table
 	attempts  *attempts
 	// unplanned says that its tables are not the plan's, so that a change to them is no clue.
 	unplanned bool
@@ -72,7 +74,7 @@ type backend struct {
 func (g *gateway) newBackend(role side.Role, config side.Config, heard *attempts) *backend {
 	config.ServeOnly = true
 	ctx, retire := context.WithCancel(g.life)
-	b := &backend{gateway: g, role: role, migration: config.Migration, attempts: heard, life: ctx, retire: retire, opened: make(chan struct{})}
+	b := &backend{gateway: g, role: role, migration: config.Migration, tables: config.Tables, attempts: heard, life: ctx, retire: retire, opened: make(chan struct{})}
 	b.openFailure.Store(new(fmt.Errorf("the %s is not open yet", role)))
 	g.running.Go(func() {
 		if !b.open(ctx, config) {
@@ -202,6 +204,12 @@ func (b *backend) run(from *batcher, batch []*txn, execute executor) (servedOps 
 	return servedOps
 }
 
+// covers reports whether all of a transaction's tables are the migration's. Any other may
+// have been retired by an earlier one, whose attempts say nothing of this one's.
+func (b *backend) covers(txn side.Txn) bool {
+	return !slices.ContainsFunc(txn, func(op record.Op) bool { return !slices.Contains(b.tables, op.Table) })
+}
+
 // call may be used once the side is open.
 func (b *backend) call(execute executor, txns []side.Txn, roomBytes int) []side.Outcome {
 	b.inUse.RLock()
@@ -216,7 +224,7 @@ func (b *backend) call(execute executor, txns []side.Txn, roomBytes int) []side.
 	}
 	outcomes := execute(ctx, b.attempts.known(), txns)
 	for i := range outcomes {
-		if refused, ok := errors.AsType[*side.FencedError](outcomes[i].Err); ok {
+		if refused, ok := errors.AsType[*side.FencedError](outcomes[i].Err); ok && (refused.Fence.Step != side.Retired || b.covers(txns[i])) {
 			b.attempts.hear(refused.Fence.Attempt)
 		}
 		if outcomes[i].Err != nil {
