@@ -73,13 +73,17 @@ func (g *Guard) saveMarks(ctx context.Context) error {
 }
 
 // ForgetTargets durably gives up the marks of the target, and of the targets of earlier migrations.
-// It keeps those of a target that serves an earlier migration's tables.
+// It keeps those of any store that holds an earlier migration's tables.
 func (g *Guard) ForgetTargets(ctx context.Context, now schedule.Situation) error {
 	target := now.Sides.Target.As.Witnessed
 	if target == nil || len(now.Sides.Moved) > 0 {
 		return nil
 	}
-	g.marks.Forget(func(store string) bool { return strings.HasPrefix(store, target.Engine()) })
+	known, serving := g.marks.Known(), map[string]bool{}
+	for other := now.Sides.Elsewhere; other != nil; other = other.Elsewhere {
+		serving[known[other.TargetPlace].Holder] = true
+	}
+	g.marks.Forget(func(store string) bool { return strings.HasPrefix(store, target.Engine()) && !serving[store] })
 	return g.saveMarks(ctx)
 }
 
