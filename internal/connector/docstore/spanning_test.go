@@ -91,6 +91,10 @@ type stalled struct {
 // stall begins to move 5 from one account to another, whose shard decides. It
 // returns once the coordinator is about to send the kind of command that at picks.
 func (b *bank) stall(from, to int, at func(*pb.Command) bool) *stalled {
+	return b.stallTxn(side.Txn{b.add(from, -5), b.add(to, 5)}, to%len(b.groups), at)
+}
+
+func (b *bank) stallTxn(txn side.Txn, decider int, at func(*pb.Command) bool) *stalled {
 	reached, resumed := make(chan struct{}), make(chan struct{})
 	s := &stalled{resume: sync.OnceFunc(func() { close(resumed) }), stopped: make(chan struct{})}
 	reach := sync.OnceFunc(func() { close(reached) })
@@ -102,11 +106,11 @@ func (b *bank) stall(from, to int, at func(*pb.Command) bool) *stalled {
 		return b.write(b.ctx, shard, repeat, command)
 	}
 	var err error
-	s.txn.Pieces, err = b.splitByShard(new(txnEncoder), side.Txn{b.add(from, -5), b.add(to, 5)})
+	s.txn.Pieces, err = b.splitByShard(new(txnEncoder), txn)
 	b.must(err)
 	go func() {
 		defer close(s.stopped)
-		group := &spanning.Group{Txns: []*spanning.Txn{&s.txn}, Decider: to % len(b.groups)}
+		group := &spanning.Group{Txns: []*spanning.Txn{&s.txn}, Decider: decider}
 		spanning.NewCoordinator(len(b.groups), write).Run(b.ctx, spanning.Terms{RoomBytes: 1 << 20, Write: write}, group).Wait()
 	}()
 	b.t.Cleanup(func() { s.resume(); <-s.stopped })

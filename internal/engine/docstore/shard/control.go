@@ -246,6 +246,8 @@ func (u *update) moveFence(to side.Fence) error {
 	u.changeControl(func(c *control) { c.Fence = to })
 	if to.Step == side.Frozen || to.Step == side.Sealed {
 		u.logRun(0, 0, nil)
+	}
+	if to.Step <= side.Closed {
 		for _, in := range u.shard.pending.intents {
 			u.result.Unsettled = u.result.Unsettled || u.control.mustSettle(in, to.Step)
 		}

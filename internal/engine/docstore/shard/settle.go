@@ -129,9 +129,9 @@ func (u *update) takeIntents(ids wire.TxnIDs) []*intent {
 }
 
 // mustSettle reports whether an intent has to be settled before a fence gives its
-// position. A freeze needs the writes. A seal needs the reads too, which replay may have outdated.
+// position. A freeze needs the writes. A seal and a closing need the reads too, which replay or the other side may outdate.
 func (c *control) mustSettle(in *intent, step side.FenceStep) bool {
 	return slices.ContainsFunc(in.items, func(item wire.Item) bool {
-		return (writes(item) || step == side.Sealed) && c.covers(c.collections[string(item.Collection)])
+		return (writes(item) || step != side.Frozen) && c.covers(c.collections[string(item.Collection)])
 	})
 }
