@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
@@ -40,6 +41,9 @@ type changeLog struct {
 	first   *pb.ChangesReply
 	items   []wire.Item
 
+	// seen ties the reader to one life of the shard, whose next may give out the same positions.
+	seen atomic.Pointer[pb.Mark]
+
 	stop    context.CancelFunc
 	stopped chan struct{}
 
@@ -61,8 +65,12 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 }
 
 func (l *changeLog) fetch(ctx context.Context, wait bool) (*pb.ChangesReply, error) {
-	request := &pb.ChangesRequest{Migration: l.side.migration, After: wire.PositionMessage(l.request.After), Wait: wait}
-	return ask(ctx, l.side, l.request.Stream, pb.ShardClient.ReadChanges, request)
+	request := &pb.ChangesRequest{Migration: l.side.migration, After: wire.PositionMessage(l.request.After), Wait: wait, Seen: l.seen.Load()}
+	reply, err := ask(ctx, l.side, l.request.Stream, pb.ShardClient.ReadChanges, request)
+	if err == nil {
+		l.seen.Store(reply.Reached)
+	}
+	return reply, err
 }
 
 func (l *changeLog) Next(ctx context.Context) (batch side.LogBatch, err error) {
@@ -131,13 +139,17 @@ func (l *changeLog) sendReleases(ctx context.Context) {
 		if !released.Before(through) {
 			continue
 		}
-		err := l.side.settle(ctx, l.request.Stream, &pb.Command{Kind: &pb.Command_Release{Release: wire.PositionMessage(through)}})
+		err := l.release(ctx, through)
 		if err == nil {
 			released = through
 		} else if ctx.Err() == nil {
 			slog.Debug("releasing the document store's log", "error", err)
 		}
 	}
+}
+
+func (l *changeLog) release(ctx context.Context, through side.Position) error {
+	return l.side.settle(ctx, l.request.Stream, &pb.Command{Seen: l.seen.Load(), Kind: &pb.Command_Release{Release: wire.PositionMessage(through)}})
 }
 
 func (l *changeLog) Close() {

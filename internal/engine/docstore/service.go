@@ -34,6 +34,9 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 	if err := n.checkSeen(ctx, command.Executed()); err != nil {
 		return nil, err
 	}
+	if err := n.checkMark(ctx, markOf(command.Seen)); err != nil {
+		return nil, err
+	}
 	if err := n.awaitDrain(ctx, command); err != nil {
 		return nil, err
 	}
@@ -146,12 +149,14 @@ func (n *node) awaitDrain(ctx context.Context, command *pb.Command) error {
 // checkSeen refuses a caller that has seen an entry which the log has lost.
 func (n *node) checkSeen(ctx context.Context, execute *pb.Execute) error {
 	for _, seen := range execute.GetAlsoSeen() {
-		if err := n.checkMark(ctx, side.Mark{Commit: seen.Index, Epoch: seen.Epoch}); err != nil {
+		if err := n.checkMark(ctx, markOf(seen)); err != nil {
 			return err
 		}
 	}
 	return n.checkMark(ctx, side.Mark{Commit: execute.GetSeenIndex(), Epoch: execute.GetSeenEpoch()})
 }
+
+func markOf(m *pb.Mark) side.Mark { return side.Mark{Commit: m.GetIndex(), Epoch: m.GetEpoch()} }
 
 func (n *node) checkMark(ctx context.Context, seen side.Mark) error {
 	if seen.Commit == 0 || n.state.Holds(seen, n.log.Status().Applied) == nil {
@@ -270,6 +275,11 @@ func (n *node) ReadChanges(ctx context.Context, request *pb.ChangesRequest) (*pb
 		if err != nil {
 			return nil, err
 		}
+		through := reply.Through.GetCommit()
+		if err := n.state.Holds(markOf(request.Seen), through); err != nil {
+			return nil, err
+		}
+		reply.Reached = &pb.Mark{Index: through, Epoch: n.state.EpochAt(through)}
 		return reply, n.confirmChanges(ctx, reply)
 	})
 }

@@ -571,7 +571,9 @@ type Command struct {
 	// The leader sets this to the random name of its run.
 	Epoch uint64 `protobuf:"fixed64,20,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The revision of the migration's plan that the caller has, or 0 if it does not say.
-	PlanRevision  uint64 `protobuf:"varint,21,opt,name=plan_revision,json=planRevision,proto3" json:"plan_revision,omitempty"`
+	PlanRevision uint64 `protobuf:"varint,21,opt,name=plan_revision,json=planRevision,proto3" json:"plan_revision,omitempty"`
+	// The leader refuses the command if its log has lost this entry.
+	Seen          *Mark `protobuf:"bytes,22,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +778,13 @@ func (x *Command) GetPlanRevision() uint64 {
 		return x.PlanRevision
 	}
 	return 0
+}
+
+func (x *Command) GetSeen() *Mark {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
 }
 
 type isCommand_Kind interface {
@@ -2912,7 +2921,9 @@ type ChangesRequest struct {
 	Migration string                 `protobuf:"bytes,1,opt,name=migration,proto3" json:"migration,omitempty"`
 	After     *Position              `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Whether to wait a while if there is nothing after the position.
-	Wait          bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
+	// The reached of the reader's last reply. The request is refused if the log has lost that entry.
+	Seen          *Mark `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2968,11 +2979,20 @@ func (x *ChangesRequest) GetWait() bool {
 	return false
 }
 
+func (x *ChangesRequest) GetSeen() *Mark {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 type ChangesReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          []*ChangesReply_Run    `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
-	Through       *Position              `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
-	Urgent        bool                   `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Runs    []*ChangesReply_Run    `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	Through *Position              `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
+	Urgent  bool                   `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// The entry that through is in.
+	Reached       *Mark `protobuf:"bytes,4,opt,name=reached,proto3" json:"reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3026,6 +3046,13 @@ func (x *ChangesReply) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *ChangesReply) GetReached() *Mark {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
 }
 
 type ScrubRequest struct {
@@ -3729,7 +3756,7 @@ const file_docstore_proto_rawDesc = "" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\fR\x02to\"\x9d\b\n" +
+	"\x02to\x18\x03 \x01(\fR\x02to\"\xcd\b\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x129\n" +
 	"\aexecute\x18\x02 \x01(\v2\x1d.tidemark.docstore.v1.ExecuteH\x00R\aexecute\x123\n" +
@@ -3753,7 +3780,8 @@ const file_docstore_proto_rawDesc = "" +
 	"\x06decide\x18\x10 \x01(\v2\x1d.tidemark.docstore.v1.ExecuteH\x00R\x06decide\x126\n" +
 	"\x06settle\x18\x11 \x01(\v2\x1c.tidemark.docstore.v1.SettleH\x00R\x06settle\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x06R\x05epoch\x12#\n" +
-	"\rplan_revision\x18\x15 \x01(\x04R\fplanRevisionB\x06\n" +
+	"\rplan_revision\x18\x15 \x01(\x04R\fplanRevision\x12.\n" +
+	"\x04seen\x18\x16 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\x04seenB\x06\n" +
 	"\x04kind\"u\n" +
 	"\fDrainedFence\x121\n" +
 	"\x05fence\x18\x01 \x01(\v2\x1b.tidemark.docstore.v1.FenceR\x05fence\x122\n" +
@@ -3917,15 +3945,17 @@ const file_docstore_proto_rawDesc = "" +
 	"\x05items\x18\x04 \x01(\fR\x05itemsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"A\n" +
 	"\vLookupReply\x12\x1c\n" +
 	"\tdocuments\x18\x01 \x01(\fR\tdocuments\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"x\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa8\x01\n" +
 	"\x0eChangesRequest\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x124\n" +
 	"\x05after\x18\x02 \x01(\v2\x1e.tidemark.docstore.v1.PositionR\x05after\x12\x12\n" +
-	"\x04wait\x18\x03 \x01(\bR\x04wait\"\xef\x01\n" +
+	"\x04wait\x18\x03 \x01(\bR\x04wait\x12.\n" +
+	"\x04seen\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\x04seen\"\xa5\x02\n" +
 	"\fChangesReply\x12:\n" +
 	"\x04runs\x18\x01 \x03(\v2&.tidemark.docstore.v1.ChangesReply.RunR\x04runs\x128\n" +
 	"\athrough\x18\x02 \x01(\v2\x1e.tidemark.docstore.v1.PositionR\athrough\x12\x16\n" +
-	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x1aQ\n" +
+	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x124\n" +
+	"\areached\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\areached\x1aQ\n" +
 	"\x03Run\x124\n" +
 	"\x05first\x18\x01 \x01(\v2\x1e.tidemark.docstore.v1.PositionR\x05first\x12\x14\n" +
 	"\x05items\x18\x02 \x01(\fR\x05items\"\x9c\x01\n" +
@@ -4078,77 +4108,80 @@ var file_docstore_proto_depIdxs = []int32{
 	11, // 18: tidemark.docstore.v1.Command.intend:type_name -> tidemark.docstore.v1.Execute
 	11, // 19: tidemark.docstore.v1.Command.decide:type_name -> tidemark.docstore.v1.Execute
 	14, // 20: tidemark.docstore.v1.Command.settle:type_name -> tidemark.docstore.v1.Settle
-	3,  // 21: tidemark.docstore.v1.DrainedFence.fence:type_name -> tidemark.docstore.v1.Fence
-	5,  // 22: tidemark.docstore.v1.DrainedFence.least:type_name -> tidemark.docstore.v1.Cursor
-	12, // 23: tidemark.docstore.v1.Execute.also_seen:type_name -> tidemark.docstore.v1.Mark
-	13, // 24: tidemark.docstore.v1.Execute.parts:type_name -> tidemark.docstore.v1.Part
-	12, // 25: tidemark.docstore.v1.SequenceRequest.seen:type_name -> tidemark.docstore.v1.Mark
-	49, // 26: tidemark.docstore.v1.SequenceRequest.txns:type_name -> tidemark.docstore.v1.SequenceRequest.Txn
-	50, // 27: tidemark.docstore.v1.SequenceReply.outcomes:type_name -> tidemark.docstore.v1.SequenceReply.Outcome
-	12, // 28: tidemark.docstore.v1.SequenceReply.reached:type_name -> tidemark.docstore.v1.Mark
-	5,  // 29: tidemark.docstore.v1.Apply.from:type_name -> tidemark.docstore.v1.Cursor
-	5,  // 30: tidemark.docstore.v1.Apply.to:type_name -> tidemark.docstore.v1.Cursor
-	7,  // 31: tidemark.docstore.v1.Declare.collections:type_name -> tidemark.docstore.v1.Collection
-	13, // 32: tidemark.docstore.v1.Result.undecided:type_name -> tidemark.docstore.v1.Part
-	13, // 33: tidemark.docstore.v1.Result.overdue:type_name -> tidemark.docstore.v1.Part
-	28, // 34: tidemark.docstore.v1.Result.claim:type_name -> tidemark.docstore.v1.Claim
-	3,  // 35: tidemark.docstore.v1.StatusReply.fence:type_name -> tidemark.docstore.v1.Fence
-	5,  // 36: tidemark.docstore.v1.StatusReply.cursors:type_name -> tidemark.docstore.v1.Cursor
-	31, // 37: tidemark.docstore.v1.StatusReply.sizes:type_name -> tidemark.docstore.v1.Size
-	7,  // 38: tidemark.docstore.v1.StatusReply.collection:type_name -> tidemark.docstore.v1.Collection
-	8,  // 39: tidemark.docstore.v1.ScanRequest.span:type_name -> tidemark.docstore.v1.Span
-	8,  // 40: tidemark.docstore.v1.SplitRequest.span:type_name -> tidemark.docstore.v1.Span
-	4,  // 41: tidemark.docstore.v1.ChangesRequest.after:type_name -> tidemark.docstore.v1.Position
-	51, // 42: tidemark.docstore.v1.ChangesReply.runs:type_name -> tidemark.docstore.v1.ChangesReply.Run
-	4,  // 43: tidemark.docstore.v1.ChangesReply.through:type_name -> tidemark.docstore.v1.Position
-	8,  // 44: tidemark.docstore.v1.ScrubReply.damaged:type_name -> tidemark.docstore.v1.Span
-	43, // 45: tidemark.docstore.v1.ScrubReply.unreadable:type_name -> tidemark.docstore.v1.Unreadable
-	8,  // 46: tidemark.docstore.v1.Unreadable.span:type_name -> tidemark.docstore.v1.Span
-	8,  // 47: tidemark.docstore.v1.VouchRequest.mended:type_name -> tidemark.docstore.v1.Span
-	8,  // 48: tidemark.docstore.v1.CopyRequest.span:type_name -> tidemark.docstore.v1.Span
-	8,  // 49: tidemark.docstore.v1.PinnedRequest.span:type_name -> tidemark.docstore.v1.Span
-	31, // 50: tidemark.docstore.v1.PinnedReply.size:type_name -> tidemark.docstore.v1.Size
-	52, // 51: tidemark.docstore.v1.PinnedReply.sums:type_name -> tidemark.docstore.v1.PinnedReply.SumsEntry
-	17, // 52: tidemark.docstore.v1.SequenceRequest.Txn.pieces:type_name -> tidemark.docstore.v1.Piece
-	2,  // 53: tidemark.docstore.v1.SequenceReply.Outcome.failure:type_name -> tidemark.docstore.v1.Refusal
-	4,  // 54: tidemark.docstore.v1.ChangesReply.Run.first:type_name -> tidemark.docstore.v1.Position
-	9,  // 55: tidemark.docstore.v1.Shard.Write:input_type -> tidemark.docstore.v1.Command
-	9,  // 56: tidemark.docstore.v1.Shard.Read:input_type -> tidemark.docstore.v1.Command
-	18, // 57: tidemark.docstore.v1.Shard.Sequence:input_type -> tidemark.docstore.v1.SequenceRequest
-	30, // 58: tidemark.docstore.v1.Shard.Status:input_type -> tidemark.docstore.v1.StatusRequest
-	33, // 59: tidemark.docstore.v1.Shard.Scan:input_type -> tidemark.docstore.v1.ScanRequest
-	35, // 60: tidemark.docstore.v1.Shard.Split:input_type -> tidemark.docstore.v1.SplitRequest
-	37, // 61: tidemark.docstore.v1.Shard.Lookup:input_type -> tidemark.docstore.v1.LookupRequest
-	39, // 62: tidemark.docstore.v1.Shard.ReadChanges:input_type -> tidemark.docstore.v1.ChangesRequest
-	0,  // 63: tidemark.docstore.v1.Shard.GetTopology:input_type -> tidemark.docstore.v1.Empty
-	41, // 64: tidemark.docstore.v1.Shard.Scrub:input_type -> tidemark.docstore.v1.ScrubRequest
-	8,  // 65: tidemark.docstore.v1.Shard.Accept:input_type -> tidemark.docstore.v1.Span
-	44, // 66: tidemark.docstore.v1.Shard.Vouch:input_type -> tidemark.docstore.v1.VouchRequest
-	45, // 67: tidemark.docstore.v1.Shard.Copy:input_type -> tidemark.docstore.v1.CopyRequest
-	46, // 68: tidemark.docstore.v1.Shard.ReadPinned:input_type -> tidemark.docstore.v1.PinnedRequest
-	25, // 69: tidemark.docstore.v1.Shard.Corrupt:input_type -> tidemark.docstore.v1.Tamper
-	28, // 70: tidemark.docstore.v1.Shard.Confirm:input_type -> tidemark.docstore.v1.Claim
-	27, // 71: tidemark.docstore.v1.Shard.Write:output_type -> tidemark.docstore.v1.Result
-	27, // 72: tidemark.docstore.v1.Shard.Read:output_type -> tidemark.docstore.v1.Result
-	19, // 73: tidemark.docstore.v1.Shard.Sequence:output_type -> tidemark.docstore.v1.SequenceReply
-	32, // 74: tidemark.docstore.v1.Shard.Status:output_type -> tidemark.docstore.v1.StatusReply
-	34, // 75: tidemark.docstore.v1.Shard.Scan:output_type -> tidemark.docstore.v1.ScanReply
-	36, // 76: tidemark.docstore.v1.Shard.Split:output_type -> tidemark.docstore.v1.SplitReply
-	38, // 77: tidemark.docstore.v1.Shard.Lookup:output_type -> tidemark.docstore.v1.LookupReply
-	40, // 78: tidemark.docstore.v1.Shard.ReadChanges:output_type -> tidemark.docstore.v1.ChangesReply
-	1,  // 79: tidemark.docstore.v1.Shard.GetTopology:output_type -> tidemark.docstore.v1.Topology
-	42, // 80: tidemark.docstore.v1.Shard.Scrub:output_type -> tidemark.docstore.v1.ScrubReply
-	0,  // 81: tidemark.docstore.v1.Shard.Accept:output_type -> tidemark.docstore.v1.Empty
-	0,  // 82: tidemark.docstore.v1.Shard.Vouch:output_type -> tidemark.docstore.v1.Empty
-	0,  // 83: tidemark.docstore.v1.Shard.Copy:output_type -> tidemark.docstore.v1.Empty
-	47, // 84: tidemark.docstore.v1.Shard.ReadPinned:output_type -> tidemark.docstore.v1.PinnedReply
-	0,  // 85: tidemark.docstore.v1.Shard.Corrupt:output_type -> tidemark.docstore.v1.Empty
-	29, // 86: tidemark.docstore.v1.Shard.Confirm:output_type -> tidemark.docstore.v1.Verdict
-	71, // [71:87] is the sub-list for method output_type
-	55, // [55:71] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	12, // 21: tidemark.docstore.v1.Command.seen:type_name -> tidemark.docstore.v1.Mark
+	3,  // 22: tidemark.docstore.v1.DrainedFence.fence:type_name -> tidemark.docstore.v1.Fence
+	5,  // 23: tidemark.docstore.v1.DrainedFence.least:type_name -> tidemark.docstore.v1.Cursor
+	12, // 24: tidemark.docstore.v1.Execute.also_seen:type_name -> tidemark.docstore.v1.Mark
+	13, // 25: tidemark.docstore.v1.Execute.parts:type_name -> tidemark.docstore.v1.Part
+	12, // 26: tidemark.docstore.v1.SequenceRequest.seen:type_name -> tidemark.docstore.v1.Mark
+	49, // 27: tidemark.docstore.v1.SequenceRequest.txns:type_name -> tidemark.docstore.v1.SequenceRequest.Txn
+	50, // 28: tidemark.docstore.v1.SequenceReply.outcomes:type_name -> tidemark.docstore.v1.SequenceReply.Outcome
+	12, // 29: tidemark.docstore.v1.SequenceReply.reached:type_name -> tidemark.docstore.v1.Mark
+	5,  // 30: tidemark.docstore.v1.Apply.from:type_name -> tidemark.docstore.v1.Cursor
+	5,  // 31: tidemark.docstore.v1.Apply.to:type_name -> tidemark.docstore.v1.Cursor
+	7,  // 32: tidemark.docstore.v1.Declare.collections:type_name -> tidemark.docstore.v1.Collection
+	13, // 33: tidemark.docstore.v1.Result.undecided:type_name -> tidemark.docstore.v1.Part
+	13, // 34: tidemark.docstore.v1.Result.overdue:type_name -> tidemark.docstore.v1.Part
+	28, // 35: tidemark.docstore.v1.Result.claim:type_name -> tidemark.docstore.v1.Claim
+	3,  // 36: tidemark.docstore.v1.StatusReply.fence:type_name -> tidemark.docstore.v1.Fence
+	5,  // 37: tidemark.docstore.v1.StatusReply.cursors:type_name -> tidemark.docstore.v1.Cursor
+	31, // 38: tidemark.docstore.v1.StatusReply.sizes:type_name -> tidemark.docstore.v1.Size
+	7,  // 39: tidemark.docstore.v1.StatusReply.collection:type_name -> tidemark.docstore.v1.Collection
+	8,  // 40: tidemark.docstore.v1.ScanRequest.span:type_name -> tidemark.docstore.v1.Span
+	8,  // 41: tidemark.docstore.v1.SplitRequest.span:type_name -> tidemark.docstore.v1.Span
+	4,  // 42: tidemark.docstore.v1.ChangesRequest.after:type_name -> tidemark.docstore.v1.Position
+	12, // 43: tidemark.docstore.v1.ChangesRequest.seen:type_name -> tidemark.docstore.v1.Mark
+	51, // 44: tidemark.docstore.v1.ChangesReply.runs:type_name -> tidemark.docstore.v1.ChangesReply.Run
+	4,  // 45: tidemark.docstore.v1.ChangesReply.through:type_name -> tidemark.docstore.v1.Position
+	12, // 46: tidemark.docstore.v1.ChangesReply.reached:type_name -> tidemark.docstore.v1.Mark
+	8,  // 47: tidemark.docstore.v1.ScrubReply.damaged:type_name -> tidemark.docstore.v1.Span
+	43, // 48: tidemark.docstore.v1.ScrubReply.unreadable:type_name -> tidemark.docstore.v1.Unreadable
+	8,  // 49: tidemark.docstore.v1.Unreadable.span:type_name -> tidemark.docstore.v1.Span
+	8,  // 50: tidemark.docstore.v1.VouchRequest.mended:type_name -> tidemark.docstore.v1.Span
+	8,  // 51: tidemark.docstore.v1.CopyRequest.span:type_name -> tidemark.docstore.v1.Span
+	8,  // 52: tidemark.docstore.v1.PinnedRequest.span:type_name -> tidemark.docstore.v1.Span
+	31, // 53: tidemark.docstore.v1.PinnedReply.size:type_name -> tidemark.docstore.v1.Size
+	52, // 54: tidemark.docstore.v1.PinnedReply.sums:type_name -> tidemark.docstore.v1.PinnedReply.SumsEntry
+	17, // 55: tidemark.docstore.v1.SequenceRequest.Txn.pieces:type_name -> tidemark.docstore.v1.Piece
+	2,  // 56: tidemark.docstore.v1.SequenceReply.Outcome.failure:type_name -> tidemark.docstore.v1.Refusal
+	4,  // 57: tidemark.docstore.v1.ChangesReply.Run.first:type_name -> tidemark.docstore.v1.Position
+	9,  // 58: tidemark.docstore.v1.Shard.Write:input_type -> tidemark.docstore.v1.Command
+	9,  // 59: tidemark.docstore.v1.Shard.Read:input_type -> tidemark.docstore.v1.Command
+	18, // 60: tidemark.docstore.v1.Shard.Sequence:input_type -> tidemark.docstore.v1.SequenceRequest
+	30, // 61: tidemark.docstore.v1.Shard.Status:input_type -> tidemark.docstore.v1.StatusRequest
+	33, // 62: tidemark.docstore.v1.Shard.Scan:input_type -> tidemark.docstore.v1.ScanRequest
+	35, // 63: tidemark.docstore.v1.Shard.Split:input_type -> tidemark.docstore.v1.SplitRequest
+	37, // 64: tidemark.docstore.v1.Shard.Lookup:input_type -> tidemark.docstore.v1.LookupRequest
+	39, // 65: tidemark.docstore.v1.Shard.ReadChanges:input_type -> tidemark.docstore.v1.ChangesRequest
+	0,  // 66: tidemark.docstore.v1.Shard.GetTopology:input_type -> tidemark.docstore.v1.Empty
+	41, // 67: tidemark.docstore.v1.Shard.Scrub:input_type -> tidemark.docstore.v1.ScrubRequest
+	8,  // 68: tidemark.docstore.v1.Shard.Accept:input_type -> tidemark.docstore.v1.Span
+	44, // 69: tidemark.docstore.v1.Shard.Vouch:input_type -> tidemark.docstore.v1.VouchRequest
+	45, // 70: tidemark.docstore.v1.Shard.Copy:input_type -> tidemark.docstore.v1.CopyRequest
+	46, // 71: tidemark.docstore.v1.Shard.ReadPinned:input_type -> tidemark.docstore.v1.PinnedRequest
+	25, // 72: tidemark.docstore.v1.Shard.Corrupt:input_type -> tidemark.docstore.v1.Tamper
+	28, // 73: tidemark.docstore.v1.Shard.Confirm:input_type -> tidemark.docstore.v1.Claim
+	27, // 74: tidemark.docstore.v1.Shard.Write:output_type -> tidemark.docstore.v1.Result
+	27, // 75: tidemark.docstore.v1.Shard.Read:output_type -> tidemark.docstore.v1.Result
+	19, // 76: tidemark.docstore.v1.Shard.Sequence:output_type -> tidemark.docstore.v1.SequenceReply
+	32, // 77: tidemark.docstore.v1.Shard.Status:output_type -> tidemark.docstore.v1.StatusReply
+	34, // 78: tidemark.docstore.v1.Shard.Scan:output_type -> tidemark.docstore.v1.ScanReply
+	36, // 79: tidemark.docstore.v1.Shard.Split:output_type -> tidemark.docstore.v1.SplitReply
+	38, // 80: tidemark.docstore.v1.Shard.Lookup:output_type -> tidemark.docstore.v1.LookupReply
+	40, // 81: tidemark.docstore.v1.Shard.ReadChanges:output_type -> tidemark.docstore.v1.ChangesReply
+	1,  // 82: tidemark.docstore.v1.Shard.GetTopology:output_type -> tidemark.docstore.v1.Topology
+	42, // 83: tidemark.docstore.v1.Shard.Scrub:output_type -> tidemark.docstore.v1.ScrubReply
+	0,  // 84: tidemark.docstore.v1.Shard.Accept:output_type -> tidemark.docstore.v1.Empty
+	0,  // 85: tidemark.docstore.v1.Shard.Vouch:output_type -> tidemark.docstore.v1.Empty
+	0,  // 86: tidemark.docstore.v1.Shard.Copy:output_type -> tidemark.docstore.v1.Empty
+	47, // 87: tidemark.docstore.v1.Shard.ReadPinned:output_type -> tidemark.docstore.v1.PinnedReply
+	0,  // 88: tidemark.docstore.v1.Shard.Corrupt:output_type -> tidemark.docstore.v1.Empty
+	29, // 89: tidemark.docstore.v1.Shard.Confirm:output_type -> tidemark.docstore.v1.Verdict
+	74, // [74:90] is the sub-list for method output_type
+	58, // [58:74] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_docstore_proto_init() }
