@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -20,10 +21,11 @@ import (
 )
 
 const (
-	// probeTimeout is how long a control node may take to show that it is awake.
+	// A long call probes its node every probeTimeout, and leaves it after two of those with no answer.
 	probeTimeout = 500 * time.Millisecond
-	// searchTimeout is how long a call looks for a leader.
-	searchTimeout = 5 * time.Second
+	// searchTimeout is how long a call looks for a leader. It looks anew for each of the first few that it loses.
+	searchTimeout  = 5 * time.Second
+	maxLeadersLost = 3
 )
 
 // search is soon enough for a node that names the leader, and slows down for an election.
@@ -59,11 +61,15 @@ func (c *Client) Call(ctx context.Context, name string, request, reply any) erro
 	}
 	id := rand.Text()
 	var giveUp time.Time
+	leadersLost := 0
 	return search.Until(ctx, func() (bool, error) {
 		address := c.pick()
-		err := c.post(ctx, address, name, id, body, reply)
+		held, err := c.watched(ctx, address, func(ctx context.Context) error { return c.post(ctx, address, name, id, body, reply) })
 		if _, refused := errors.AsType[*Refusal](err); err == nil || refused {
 			return true, err
+		}
+		if held && leadersLost < maxLeadersLost {
+			giveUp, leadersLost = time.Time{}, leadersLost+1
 		}
 		if c.passOver(address, err); giveUp.IsZero() {
 			giveUp = time.Now().Add(searchTimeout)
@@ -95,9 +101,6 @@ func (c *Client) passOver(address string, err error) {
 }
 
 func (c *Client) post(ctx context.Context, address, name, id string, body []byte, reply any) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer time.AfterFunc(probeTimeout, func() { cancel(c.probe(ctx, address)) }).Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.network.URL(address)+PathPrefix+name, bytes.NewReader(body))
 	if err != nil {
 		return &Refusal{Message: err.Error()}
@@ -115,21 +118,38 @@ func (c *Client) post(ctx context.Context, address, name, id string, body []byte
 	return decode(response, reply)
 }
 
-// probe watches over a long call, and returns when its node stops answering.
-func (c *Client) probe(ctx context.Context, address string) error {
-	for misses := 0; ctx.Err() == nil && misses < 2; {
-		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-		misses++
-		if c.awake(probeCtx, address) {
-			misses = 0
+// watched makes a call, and cuts it off if its node stops answering. Held says that the node was seen awake while it had the call.
+func (c *Client) watched(ctx context.Context, address string, call func(context.Context) error) (held bool, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var answers atomic.Int64
+	defer time.AfterFunc(probeTimeout, func() { cancel(c.probe(ctx, address, &answers)) }).Stop()
+	err = call(ctx)
+	return answers.Load() > 0, err
+}
+
+// probe counts a node's answers, and returns when they stop.
+func (c *Client) probe(ctx context.Context, address string, answers *atomic.Int64) error {
+	for misses, seen := 0, int64(0); misses < 2; {
+		go func() {
+			if c.awake(ctx, address) {
+				answers.Add(1)
+			}
+		}()
+		if err := retry.Sleep(ctx, probeTimeout); err != nil {
+			return err
 		}
-		<-probeCtx.Done()
-		cancel()
+		if misses++; answers.Load() > seen {
+			misses, seen = 0, answers.Load()
+		}
 	}
 	return errAsleep
 }
 
+// awake outlasts its caller. To cut it off would close a connection that a distant node takes several round trips to make.
 func (c *Client) awake(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), searchTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, c.network.URL(address)+HealthPath, nil)
 	if err != nil {
 		return false
