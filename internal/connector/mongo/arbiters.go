@@ -11,6 +11,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -56,7 +57,7 @@ func (s *Side) arbitersOf(ctx context.Context, set string) []string {
 	if err != nil {
 		return nil
 	}
-	defer func() { _ = client.Disconnect(ctx) }()
+	defer call.Disconnect(ctx, client)
 	var reply struct{ Arbiters []string }
 	_ = client.Database("admin").RunCommand(ctx, doc("hello", 1), options.RunCmd().SetReadPreference(readpref.Nearest())).Decode(&reply)
 	return reply.Arbiters

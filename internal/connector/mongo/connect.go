@@ -2,7 +2,6 @@ package mongo
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
 
@@ -39,10 +38,14 @@ func connect(ctx context.Context, url string) (*mongo.Client, hello, error) {
 	if err != nil || settings.Direct == nil || !*settings.Direct || !slices.ContainsFunc(server.Hosts, func(host string) bool { return host != server.Me }) {
 		return client, server, err
 	}
-	if err := client.Disconnect(ctx); err != nil {
-		return nil, server, err
-	}
+	discard(ctx, client)
 	return greet(ctx, clientSettings(url).SetDirect(false).SetReplicaSet(server.SetName), memberDialer{member: server.Me, address: settings.Hosts[0]})
+}
+
+func discard(ctx context.Context, client *mongo.Client) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	call.Disconnect(ctx, client)
 }
 
 func greet(ctx context.Context, settings *options.ClientOptions, dialer options.ContextDialer) (client *mongo.Client, server hello, err error) {
@@ -51,9 +54,8 @@ func greet(ctx context.Context, settings *options.ClientOptions, dialer options.
 		return nil, server, err
 	}
 	if err := client.Database("admin").RunCommand(ctx, doc("hello", 1)).Decode(&server); err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-		defer cancel()
-		return nil, server, errors.Join(err, client.Disconnect(ctx))
+		discard(ctx, client)
+		return nil, server, err
 	}
 	return client, server, nil
 }

@@ -49,6 +49,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/guard"
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
@@ -173,7 +174,7 @@ func (s *Side) Close() {
 	}
 	var closing sync.WaitGroup
 	closing.Go(func() { s.routers.Close(ctx) })
-	_ = s.client.Disconnect(ctx) // the server ends whatever is left
+	call.Disconnect(ctx, s.client)
 	closing.Wait()
 }
 

@@ -58,7 +58,7 @@ func Connect(settings *options.ClientOptions) (set Set, err error) {
 
 // Close ends the connections.
 func (s Set) Close(ctx context.Context) {
-	s.ask(ctx, func(ctx context.Context, i int) error { return s[i].Admin.Client().Disconnect(ctx) })
+	s.ask(ctx, func(ctx context.Context, i int) error { call.Disconnect(ctx, s[i].Admin.Client()); return nil })
 }
 
 // ask calls every router, whatever becomes of the others, and lists those that fail.
