@@ -25,7 +25,7 @@ func (s *Side) access(st *state) access.Users {
 	return access.Fence{
 		DB: s.db, Routers: s.routers, Config: s.config, Attempt: uint64(st.Attempt), Opened: opened, Lending: opened && !s.readied(st),
 		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Stale: access.Openings{Last: st.lastClosed(), Beyond: st.Access},
-		Recorded: st.Users, Doubt: access.Doubt, OwnSessions: s.sessions.IDsUpTo(forApplication),
+		Recorded: st.Users, Doubt: access.Doubt, OwnSessions: s.sessions.IDs(),
 		Record: func(ctx context.Context, users []access.User) error {
 			_, err := s.changeState(ctx, func(now *state) error {
 				now.Users = users

@@ -35,12 +35,16 @@ func (s *Side) transact(ctx context.Context, p session.Purpose, work func(ctx co
 	evicted := start
 	var commit uint64
 	err := retry.Pace{First: time.Millisecond, Longest: maxBackoff, Scatter: true}.Until(ctx, func() (bool, error) {
+		began := time.Now()
 		err := call.Limited(ctx, func(ctx context.Context) (err error) {
 			commit, err = s.sessions.Transact(ctx, p, func(ctx context.Context) error { return work(ctx, attempt) })
 			return err
 		})
 		if err = call.Lasting(err); !transient(err) || time.Since(start) > retryLimit {
 			return true, err
+		}
+		if p == forApplication && time.Since(began) >= abandonedAfter { // it may have been evicted with a large command on its way
+			p = session.ForSlowApplication
 		}
 		if attempt >= conflictsBeforeEvicting && time.Since(evicted) > session.EvictInterval {
 			_ = s.sessions.Evict(ctx, abandonedAfter) // if this fails, so does the next try

@@ -38,6 +38,8 @@ type Operation struct {
 		}
 		// ActiveMicros is how long the server has worked on the transaction in all.
 		ActiveMicros int64 `bson:"timeActiveMicros"`
+		// PreparedMicros is set once the transaction has prepared there.
+		PreparedMicros *int64 `bson:"timePreparedMicros"`
 	}
 }
 
@@ -68,7 +70,7 @@ func list(ctx context.Context, admin *mongo.Database, which, filter bson.D) ([]O
 	found, err := admin.Aggregate(ctx, bson.A{
 		Doc("$currentOp", append(Doc("allUsers", true), which...)),
 		Doc("$match", filter),
-		Doc("$project", Doc("host", 1, "opid", 1, "active", 1, "lsid", 1, "transaction.parameters.txnNumber", 1, "transaction.timeActiveMicros", 1)),
+		Doc("$project", Doc("host", 1, "opid", 1, "active", 1, "lsid", 1, "transaction.parameters.txnNumber", 1, "transaction.timeActiveMicros", 1, "transaction.timePreparedMicros", 1)),
 	})
 	return All[Operation](ctx, found, err)
 }

@@ -15,6 +15,8 @@ import (
 const (
 	// AbandonedAfter is how long a transaction may wait for its client before anyone may end it.
 	AbandonedAfter = time.Second
+	// slowClientGrace is how much longer one may wait that is ForSlowApplication.
+	slowClientGrace = 4 * time.Second
 	// EvictInterval is how often it is worth looking for such transactions.
 	EvictInterval = 250 * time.Millisecond
 )
@@ -22,6 +24,14 @@ const (
 type transactionID struct {
 	session string
 	number  int64
+}
+
+// stretch returns the patience that is due to the transaction. A switch, which has less than the usual, waits no longer for any.
+func (id transactionID) stretch(patience time.Duration) time.Duration {
+	if patience >= AbandonedAfter && len(id.session) == idBytes && Purpose(id.session[prefixBytes-1]) == ForSlowApplication {
+		return patience + slowClientGrace
+	}
+	return patience
 }
 
 // progress is what the servers have done for a transaction, as of some time.
@@ -45,7 +55,8 @@ func (w *watch) stalled(ops []call.Operation, asked, answered time.Time, patienc
 	now := map[transactionID]progress{}
 	for _, op := range ops {
 		id := transactionID{string(op.Session.ID.Data), op.Transaction.Parameters.Number}
-		now[id] = progress{now[id].activeMicros + op.Transaction.ActiveMicros, now[id].active || op.Active, answered}
+		committing := op.Transaction.PreparedMicros != nil // it waits for its coordinator, and not for its client
+		now[id] = progress{now[id].activeMicros + op.Transaction.ActiveMicros, now[id].active || op.Active || committing, answered}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -54,7 +65,7 @@ func (w *watch) stalled(ops []call.Operation, asked, answered time.Time, patienc
 		if !known || earlier.active || latest.active || earlier.activeMicros != latest.activeMicros {
 			continue
 		}
-		if now[id] = earlier; asked.Sub(earlier.since) >= patience {
+		if now[id] = earlier; asked.Sub(earlier.since) >= id.stretch(patience) {
 			sessions = append(sessions, call.Doc("id", bson.Binary{Subtype: bson.TypeBinaryUUID, Data: []byte(id.session)}))
 		}
 	}
@@ -64,7 +75,7 @@ func (w *watch) stalled(ops []call.Operation, asked, answered time.Time, patienc
 
 // Open matches the open transactions of every process of Tidemark's.
 func (p *Pool) Open() bson.D {
-	return call.Doc("lsid.id", p.IDsUpTo(ForApplication), "transaction", call.Doc("$exists", true))
+	return call.Doc("lsid.id", p.IDs(), "transaction", call.Doc("$exists", true))
 }
 
 // Evict ends the transactions that its calls have seen waiting for their clients

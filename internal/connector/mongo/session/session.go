@@ -36,6 +36,8 @@ type Purpose byte
 const (
 	ForMigration Purpose = iota
 	ForApplication
+	// ForSlowApplication is ForApplication for a transaction whose commands take long to reach the server.
+	ForSlowApplication
 )
 
 const (
@@ -77,6 +79,9 @@ func (p *Pool) prefix(purpose Purpose) []byte {
 	return binary.BigEndian.AppendUint64(nil, p.hash<<8|uint64(purpose))
 }
 
+// IDs matches every process's session ids.
+func (p *Pool) IDs() bson.D { return p.IDsUpTo(ForSlowApplication) }
+
 // IDsUpTo matches every process's session ids of the purposes up to and including last.
 func (p *Pool) IDsUpTo(last Purpose) bson.D {
 	bound := func(purpose Purpose, fill byte) bson.Binary {
@@ -109,6 +114,18 @@ func (p *Pool) start(purpose Purpose) (*named, error) {
 		return nil, errors.New("this build's MongoDB driver does not let a session be named, so Tidemark could not tell its own writes from others")
 	}
 	return s, nil
+}
+
+// commit asks again if an eviction cuts it off. The servers then say how the transaction has ended.
+func (s *named) commit(ctx context.Context) (err error) {
+	const tries, codeInterrupted = 3, 11601
+	for range tries {
+		err = s.CommitTransaction(ctx)
+		if failure, ok := errors.AsType[mongo.ServerError](err); !ok || !failure.HasErrorCode(codeInterrupted) || Aborted(err) {
+			break
+		}
+	}
+	return err
 }
 
 // UnknownCommit is a failure that leaves open whether the transaction committed.
@@ -145,7 +162,7 @@ func (p *Pool) Transact(caller context.Context, purpose Purpose, work func(conte
 	}
 	defer p.end(ctx, s)
 	settings := options.Transaction()
-	if purpose == ForApplication && p.sharded {
+	if purpose != ForMigration && p.sharded {
 		settings.SetReadConcern(readconcern.Snapshot())
 	}
 	if err := s.StartTransaction(settings); err != nil {
@@ -157,7 +174,7 @@ func (p *Pool) Transact(caller context.Context, purpose Purpose, work func(conte
 		}
 		return 0, err
 	}
-	err = s.CommitTransaction(ctx)
+	err = s.commit(ctx)
 	s.superseded = tooOld(err)
 	if s.commitFailed = err != nil; Aborted(err) {
 		return 0, err
