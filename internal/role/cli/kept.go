@@ -8,7 +8,6 @@ import (
 	"io"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/core/api"
@@ -42,22 +41,9 @@ func (s Session) Kept(ctx context.Context, discard bool) error {
 }
 
 func writeKept(out io.Writer, row api.KeptRow) error {
-	line := fmt.Sprintf("%s  %s  on the %s until %s  %s  %s%s", row.Table, row.Key, row.Side, row.Time.Format(time.RFC3339), escapeControls(row.Values), row.Label(), row.Detail)
+	line := fmt.Sprintf("%s  %s  on the %s until %s  %s  %s%s", row.Table, row.Key, row.Side, row.Time.Format(time.RFC3339), row.Values, row.Label(), row.Detail)
 	_, err := fmt.Fprintln(out, printable(strings.TrimSpace(line)))
 	return err
-}
-
-// escapeControls makes JSON printable without changing what it stands for.
-func escapeControls(values []byte) string {
-	var text strings.Builder
-	for _, r := range string(values) {
-		if unicode.IsControl(r) {
-			fmt.Fprintf(&text, `\u%04x`, r)
-		} else {
-			text.WriteRune(r)
-		}
-	}
-	return text.String()
 }
 
 func (s Session) eachKept(ctx context.Context, visit func(api.KeptRow) error) (count int64, last string, err error) {

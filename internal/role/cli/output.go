@@ -74,12 +74,15 @@ func isTerminal(w io.Writer) bool {
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
-// printable keeps a name from a database from moving a terminal's cursor.
+// printable keeps a name from a database from moving a terminal's cursor. JSON in the text stands for what it did.
 func printable(text string) string {
-	return strings.Map(func(r rune) rune {
+	var shown strings.Builder
+	for _, r := range text {
 		if unicode.IsControl(r) && r != '\n' && r != '\t' {
-			return unicode.ReplacementChar
+			fmt.Fprintf(&shown, `\u%04x`, r)
+		} else {
+			shown.WriteRune(r)
 		}
-		return r
-	}, text)
+	}
+	return shown.String()
 }
