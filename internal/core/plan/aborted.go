@@ -11,6 +11,18 @@ import (
 type Aborted struct {
 	Tables []*record.Table `json:"tables"`
 	Users  []string        `json:"users"`
+	// Left says that the tables have left the plan's own migration instead.
+	Left bool `json:"left,omitempty"`
+}
+
+// Exclude takes a planned table out of the file, and has the gateways go on serving it from the source. It changes nothing that p shares.
+func (p *Plan) Exclude(t *record.Table) {
+	p.File.ExcludeTables, p.Aborted = append(slices.Clip(p.File.ExcludeTables), t.Name), slices.Clone(p.Aborted)
+	if len(p.Aborted) == 0 || !p.Aborted[len(p.Aborted)-1].Left {
+		p.Aborted = append(p.Aborted, Aborted{Users: p.File.Source.AppUsers, Left: true})
+	}
+	left := &p.Aborted[len(p.Aborted)-1]
+	left.Tables = append(slices.Clip(left.Tables), t)
 }
 
 // AbortedAfter returns the Aborted of a next plan with the same source, once p's migration has ended with a side live.
@@ -21,7 +33,7 @@ func (p *Plan) AbortedAfter(live side.Role, next *Plan) (left []Aborted) {
 		if i := slices.IndexFunc(left, func(a Aborted) bool { return slices.Equal(a.Users, users) }); i >= 0 {
 			left[i].Tables = append(left[i].Tables, tables...)
 		} else if len(tables) > 0 {
-			left = append(left, Aborted{tables, users})
+			left = append(left, Aborted{Tables: tables, Users: users})
 		}
 	}
 	if live == side.Source {

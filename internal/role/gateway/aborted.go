@@ -11,7 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// aborted serves the tables of aborted migrations from the source, as their own users, whichever side is live.
+// aborted serves the tables of aborted migrations, and those that have left one, from the source, as their own users, whichever side is live.
 // No plan follows them, so it does.
 type aborted struct {
 	source *backend
@@ -26,8 +26,11 @@ func (g *gateway) addAborted(v, old *view) {
 		config.Migration, config.Tables, config.AppUsers = "", left.Tables, left.Users
 		a := &aborted{source: g.newBackend(side.Source, config, nil)}
 		a.source.unplanned = true
-		if a.learn(left.Tables); old.plan != nil && old.plan.Migration == v.plan.Migration {
+		if a.learn(left.Tables); old.plan != nil && old.plan.Migration == v.plan.Migration && i < len(old.aborted) && len(old.plan.Aborted[i].Tables) == len(left.Tables) {
 			a.tables.Store(old.aborted[i].tables.Load())
+		}
+		if left.Left {
+			v.left = a.source
 		}
 		v.aborted = append(v.aborted, a)
 		g.running.Go(func() { a.follow(a.source.life, left.Tables) })

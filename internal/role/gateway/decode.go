@@ -88,8 +88,11 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 	if count == 0 {
 		return wire.Errorf(wire.CodeInvalid, "the transaction has no ops")
 	}
-	if apart || t.aborted != nil && (t.migrated || t.moved || t.others) {
+	if apart || t.aborted != nil && (t.migrated && t.aborted != v.left || t.moved || t.others) {
 		return wire.Errorf(wire.CodeInvalid, "the transaction has tables of an aborted migration and other tables, which are served apart")
+	}
+	if t.aborted != nil && t.migrated {
+		t.unfit = errors.New("the transaction has tables in the migration and one that has left it, and they are in different databases")
 	}
 	t.view, t.given, t.writes = v, t.ops, t.ops.Writes()
 	return g.recount(t)

@@ -35,6 +35,8 @@ type view struct {
 	moved   map[*record.Table]bool
 	target  *backend
 	aborted []*aborted
+	// left serves those of them that have left this migration. They have its users, so its source can serve them too.
+	left *backend
 }
 
 // table returns the table of that name which the view serves, or nil.

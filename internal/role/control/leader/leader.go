@@ -64,7 +64,7 @@ func New(ctx context.Context, connections *duty.Connections, stored *records.Ter
 	if l.Guard, err = integrity.New(ctx, term, l.Drift, l.governor); err != nil {
 		return nil, err
 	}
-	l.Schema, l.jobs = schema.New(term, l.Drift, l.Guard), jobs.New(term, l.Drift, l.Foreign, l.Guard, l.governor)
+	l.Schema, l.jobs = schema.New(term, l.Drift, l.Guard, l.governor.PaceTask), jobs.New(term, l.Drift, l.Foreign, l.Guard, l.governor)
 	l.Reporter = status.New(term, l.Drift, l.Foreign, l.Guard, l.governor, l.rehearser)
 	l.Switcher = switches.New(term, switches.Finisher{Connections: connections}, l.Drift, l.Guard, l.Schema, l.rehearser, l.Reporter)
 	return l, nil

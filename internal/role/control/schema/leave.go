@@ -47,8 +47,11 @@ func (f *Follower) Leave(ctx context.Context, names []string) (served []string, 
 		served, err = f.stillOnSource(ctx, planned)
 		planned = slices.DeleteFunc(planned, func(name string) bool { return slices.Contains(served, name) })
 	}
-	for first, again := true, len(planned) > 0 && err == nil; again; first = false {
-		again, err = f.takeOut(ctx, planned, now.State.Live, first)
+	if err == nil && len(planned) > 0 && now.State.Live == side.Source {
+		err = f.spareLeavers(ctx, planned)
+	}
+	for again := len(planned) > 0 && err == nil; again; {
+		again, err = f.takeOut(ctx, planned, now.State.Live)
 	}
 	return served, err
 }
@@ -96,16 +99,13 @@ func decided(r migration.Revision) func(schedule.Situation, catalog) (migration.
 }
 
 // takeOut makes the next revision that some tables need to leave the plan, and reports whether there is another to make.
-func (f *Follower) takeOut(ctx context.Context, names []string, live side.Role, first bool) (again bool, err error) {
+func (f *Follower) takeOut(ctx context.Context, names []string, live side.Role) (again bool, err error) {
 	now, err := f.term.Running(ctx)
 	if err == nil && now.State.Live != live {
 		err = migration.ErrOvertaken
 	}
 	if err == nil {
 		err = f.refuseLeaving(ctx, now, names)
-	}
-	if err == nil && first && now.State.Live == side.Source {
-		err = f.spareLeavers(ctx, now, names)
 	}
 	if err != nil {
 		return false, err
@@ -124,16 +124,45 @@ func (f *Follower) takeOut(ctx context.Context, names []string, live side.Role, 
 }
 
 // spareLeavers keeps what a recopy would of the copies that are about to be wiped.
-func (f *Follower) spareLeavers(ctx context.Context, now schedule.Situation, names []string) error {
+func (f *Follower) spareLeavers(ctx context.Context, names []string) error {
+	for {
+		now, err := f.term.Running(ctx)
+		if err != nil {
+			return err
+		}
+		if err = f.refuseLeaving(ctx, now, names); err == nil {
+			err = f.keepLastCopies(ctx, now, api.RecopyRequest{Tables: names})
+		}
+		if refusal, ok := errors.AsType[*api.Refusal](err); ok {
+			refusal.Message = "the target may hold the only copy of rows that leave would remove; save what you need from it, and `tidemark recopy` those tables first"
+		}
+		if err == nil || now.Sides.Matches(f.term.Latest().State) { // a revision closes the sides
+			return err
+		}
+	}
+}
+
+// keepLastCopies does at once what a recopy and then its job do to that end.
+func (f *Follower) keepLastCopies(ctx context.Context, now schedule.Situation, request api.RecopyRequest) error {
 	s, err := readCatalog(ctx, now)
+	if err == nil {
+		err = f.spareLastCopies(ctx, now, s, request)
+	}
 	if err != nil {
 		return err
 	}
-	err = f.spareLastCopies(ctx, now, s, api.RecopyRequest{Tables: names})
-	if refusal, ok := errors.AsType[*api.Refusal](err); ok {
-		refusal.Message = "the target may hold the only copy of rows that leave would remove; save what you need from it, and `tidemark recopy` those tables first"
+	r := migration.NewRevision()
+	for _, name := range request.Tables {
+		if s.tables[name] == nil || now.State.Tables[name].Halt != nil {
+			r.Define[name] = s.tables[name]
+		}
 	}
-	return err
+	for name, scrutiny := range s.scrutinies(now, r, request) {
+		if err := f.drift.KeepDiffering(ctx, now, cmp.Or(r.Define[name], now.Sides.Table(name)), scrutiny, f.pace); err != nil {
+			return &api.Refusal{Reasons: []string{fmt.Sprintf("the rows of table %q that differ could not be kept: %v", name, err)}}
+		}
+	}
+	return nil
 }
 
 func collectionsOf(tables []*record.Table) (names []string) {

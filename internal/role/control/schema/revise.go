@@ -154,7 +154,12 @@ func redefined(p *plan.Plan, r migration.Revision) *plan.Plan {
 	}
 	maps.Copy(tables, r.Define)
 	revised := *p
-	revised.Tables, revised.File.ExcludeTables = nil, slices.Concat(p.File.ExcludeTables, r.Exclude)
+	revised.Tables = nil
+	for _, t := range p.Tables {
+		if slices.Contains(r.Exclude, t.Name) {
+			revised.Exclude(t)
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		if tables[name] != nil {
 			revised.Tables = append(revised.Tables, tables[name])

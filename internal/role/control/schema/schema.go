@@ -31,14 +31,15 @@ type Follower struct {
 	term     *duty.Term
 	drift    *drift.Keeper
 	guard    *integrity.Guard
+	pace     drift.Pace
 	revising chansync.Lock
 	// unpadded has, for each change that is being padded, the rest of its table. It is used while revising.
 	unpadded map[string]side.Range
 }
 
 // New returns a term's follower.
-func New(term *duty.Term, keeper *drift.Keeper, guard *integrity.Guard) *Follower {
-	return &Follower{term: term, drift: keeper, guard: guard, revising: chansync.NewLock(), unpadded: map[string]side.Range{}}
+func New(term *duty.Term, keeper *drift.Keeper, guard *integrity.Guard, pace drift.Pace) *Follower {
+	return &Follower{term: term, drift: keeper, guard: guard, pace: pace, revising: chansync.NewLock(), unpadded: map[string]side.Range{}}
 }
 
 // Start starts the follower's duty.
