@@ -23,13 +23,16 @@ var blockNeeds = []need{
 	{db: "config", collection: blockRecords, actions: []string{"find"}},
 }
 
-// otherCollections lists those of the database that are not behind the fence.
+// otherCollections lists those of the database that are not behind the fence, and that somebody may be using.
 func (s *Side) otherCollections(ctx context.Context, st *state) ([]string, error) {
 	catalog, err := s.catalog(ctx)
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(catalog)), func(name string) bool {
+	if err != nil {
+		return nil, err
+	}
+	return s.withoutUnused(ctx, st, slices.DeleteFunc(slices.Sorted(maps.Keys(catalog)), func(name string) bool {
 		return s.tables[name] != nil || slices.Contains(st.closed(), name) || catalog[name].Type == "view" ||
 			strings.HasPrefix(name, "system.") || strings.HasPrefix(name, mapping.ReservedPrefix)
-	}), err
+	}))
 }
 
 // otherDatabases lists those that exist, and those in which a user may write. The block would keep that user from making them.
@@ -107,9 +110,6 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 	if err != nil || len(collections) > 0 && !running { // Only a migration's plan says whether they are an earlier wave's.
 		return nil, err
 	}
-	if collections, err = s.withoutUnused(ctx, &v.state, collections); err != nil {
-		return nil, err
-	}
 	if len(collections) > 0 {
 		return []side.Problem{{
 			Lost: "shared_database", Fix: "migrate into a cluster that holds nothing else",
@@ -135,11 +135,14 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 // withoutUnused leaves out the empty collections of the tables that have left the plan.
 func (s *Side) withoutUnused(ctx context.Context, st *state, collections []string) (used []string, err error) {
 	for _, name := range collections {
-		if empty, err := s.isEmpty(ctx, name); err != nil {
-			return nil, err
-		} else if !empty || !slices.Contains(st.Released, name) {
-			used = append(used, name)
+		if slices.Contains(st.Released, name) {
+			if empty, err := s.isEmpty(ctx, name); err != nil {
+				return nil, err
+			} else if empty {
+				continue
+			}
 		}
+		used = append(used, name)
 	}
 	return used, nil
 }
