@@ -50,6 +50,11 @@ func (s *Side) Reshape(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if st.Step == side.Live {
+		if err := s.forgetWipes(ctx, st.fence()); err != nil {
+			return err
+		}
+	}
 	if err := s.enrol(ctx, st, nil); err != nil {
 		return err
 	}
@@ -60,6 +65,28 @@ func (s *Side) Reshape(ctx context.Context) error {
 		return err
 	}
 	return s.setImages(ctx, true)
+}
+
+// forgetWipes ends the gate of each table that was wiped as it left, and joins again on a live side. No copy follows that would.
+func (s *Side) forgetWipes(ctx context.Context, live side.Fence) error {
+	var ids []string
+	for _, t := range s.config.Tables {
+		ids = append(ids, s.id("gate", t.Name))
+	}
+	wiped := doc("_id", doc("$in", ids), "step", side.GateWiped, "done", true)
+	if len(ids) == 0 {
+		return nil
+	} else if found, err := s.control.CountDocuments(ctx, wiped); err != nil || found == 0 {
+		return err
+	}
+	_, err := s.withTicket(ctx, ticketed{
+		admit: func(v *view) error { return v.at(s.config.Migration, live) },
+		work: func(ctx context.Context) error {
+			_, err := s.control.UpdateMany(ctx, wiped, doc("$set", doc("step", side.GateClean)))
+			return err
+		},
+	})
+	return err
 }
 
 // joining returns the tables that a state has yet to take in.
