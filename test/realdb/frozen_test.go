@@ -145,9 +145,14 @@ func TestADeadOrFrozenGatewayHoldsNoLockOnMongoDB(t *testing.T) {
 	m := migrate(t, setup{schema: acct, mongo: sharded})
 	m.cutover()
 	gateway := m.cli.Role(node.Gateway)[0]
-	for _, finished := range []bool{false, true} {
-		if finished {
+	for _, phase := range []string{"live", "finished", "in a later wave"} {
+		switch phase {
+		case "finished":
 			m.cli.Must("finish")
+		case "in a later wave":
+			m.sql(jobsTable)
+			m.cli.Must("start", "-f", m.waveFile("jobs", appUsers))
+			m.cli.Ready()
 		}
 		for _, kill := range []bool{false, true} {
 			var transfers sync.WaitGroup
@@ -173,7 +178,7 @@ func TestADeadOrFrozenGatewayHoldsNoLockOnMongoDB(t *testing.T) {
 			waiting, cancel := context.WithTimeout(t.Context(), limit)
 			m.did(m.app.Collection("acct").UpdateMany(waiting, bson.M{"_id": bson.M{"$in": bson.A{1, 2}}}, bson.M{"$set": bson.M{"note": fmt.Sprint(began)}}))
 			cancel()
-			t.Logf("finished %v, killed %v: a plain write waited %v", finished, kill, time.Since(began))
+			t.Logf("%s, killed %v: a plain write waited %v", phase, kill, time.Since(began))
 			m.ok(heal(gateway))
 			transfers.Wait()
 		}

@@ -39,7 +39,7 @@ type Yielder interface {
 }
 
 // Evicter is a side whose database lets an open transaction outlive its client.
-// The leader calls the live side four times a second.
+// The leader calls each side that serves tables four times a second.
 type Evicter interface {
 	// EndAbandoned ends the transactions of Tidemark's processes that its calls
 	// have found waiting for their clients for a second.

@@ -37,7 +37,7 @@ func (c *Connections) KeepSides(ctx context.Context) {
 		})
 		duties.Go(func() {
 			c.repeat(ctx, role, evictInterval, "end abandoned transactions", func(ctx context.Context, now schedule.Situation) error {
-				if evicter := now.Sides.Side(role).As.Evicter; evicter != nil && role == now.State.Live {
+				if evicter := now.Sides.Side(role).As.Evicter; evicter != nil && (role == now.State.Live || role == side.Target && len(now.Sides.Moved) > 0) {
 					return evicter.EndAbandoned(ctx)
 				}
 				return nil
