@@ -88,14 +88,22 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 	if count == 0 {
 		return wire.Errorf(wire.CodeInvalid, "the transaction has no ops")
 	}
+	if refusal := t.judgeMix(v, apart); refusal != nil {
+		return refusal
+	}
+	t.view, t.given, t.writes = v, t.ops, t.ops.Writes()
+	return g.recount(t)
+}
+
+// judgeMix refuses a transaction that has tables outside the migration which no one side can serve with the rest.
+func (t *txn) judgeMix(v *view, apart bool) *wire.Error {
 	if apart || t.aborted != nil && (t.migrated && t.aborted != v.left || t.moved || t.others) {
 		return wire.Errorf(wire.CodeInvalid, "the transaction has tables of an aborted migration and other tables, which are served apart")
 	}
 	if t.aborted != nil && t.migrated {
 		t.unfit = errors.New("the transaction has tables in the migration and one that has left it, and they are in different databases")
 	}
-	t.view, t.given, t.writes = v, t.ops, t.ops.Writes()
-	return g.recount(t)
+	return nil
 }
 
 // readOp decodes an op that has its kind and its table, and notes if only that table's definition may stand in its way.
