@@ -27,6 +27,7 @@ func TestNoSwitchIsMadeWhileAStandbyHasBeenPromotedBesideThePrimary(t *testing.T
 			m.cli.Refused(primaryInDoubt, verb)
 
 			// Only the saved marks now know of the promotion.
+			m.cli.Barrier()
 			standby.Stop()
 			m.restartAs(clitest.Binary, (*local.Node).Kill)
 			m.awaitBlocker("another server has been made the primary since")
