@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"log/slog"
 	"net/http"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -40,7 +43,7 @@ type Config struct {
 	Open       side.Opener
 }
 
-// Run runs a control node until ctx ends.
+// Run runs a control node until ctx ends, and any switch that is then under way.
 func Run(ctx context.Context, config Config) (err error) {
 	s := &server{Config: config, secret: config.Network.Secret(), mux: http.NewServeMux()}
 	if s.secret == nil {
@@ -64,7 +67,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	observer := observe.New(config.Name)
 	s.route(observer)
-	group, groupCtx := errgroup.WithContext(ctx)
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	defer end()
+	defer context.AfterFunc(ctx, func() { s.outlastSwitch(life); end() })()
+	group, groupCtx := errgroup.WithContext(life)
 	group.Go(func() error { return run(groupCtx) })
 	group.Go(func() error { return config.Network.ServeHTTP(groupCtx, listener, s.mux) })
 	group.Go(func() error {
@@ -87,6 +93,27 @@ type server struct {
 }
 
 func (s *server) address() string { return cmp.Or(s.Advertise, s.Listen) }
+
+// outlastSwitch waits a while for the attempt under way to end. Both sides may be closed until then, and
+// the other nodes may be stopping too. Even one that does not lead is needed, for etcd's majority.
+func (s *server) outlastSwitch(ctx context.Context) {
+	const patience, readTimeout = 6 * time.Second, time.Second
+	node := s.node.Load()
+	if node == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := retry.Until(ctx, func() (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		_, _ = node.records.Refresh(ctx) // With no majority, the last state seen has to do.
+		return node.records.Latest().Switch == nil, nil
+	})
+	if err != nil {
+		slog.Warn("stopping with a switch under way; both sides may stay closed until a control node finishes it")
+	}
+}
 
 func (s *server) runNode(ctx context.Context, store kv.Store) {
 	s.node.Store(NewNode(s.address(), store, s.secret, s.Open))

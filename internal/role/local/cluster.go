@@ -219,7 +219,11 @@ func (c *Cluster) Role(role node.Role) []*Node {
 }
 
 // Down stops every node that runs. Their data stays.
-func (c *Cluster) Down() error { return c.each((*Node).Stop) }
+// The control nodes go first, since they need the others to end a switch.
+func (c *Cluster) Down() error {
+	control := Cluster{Nodes: c.Role(node.Control)}
+	return errors.Join(control.each((*Node).Stop), c.each((*Node).Stop))
+}
 
 func (c *Cluster) each(action func(*Node) error) error {
 	return errors.Join(fanout.All(len(c.Nodes), fanout.NoLimit, func(i int) error { return action(c.Nodes[i]) })...)

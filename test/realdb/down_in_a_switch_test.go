@@ -1,0 +1,29 @@
+package realdb
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+)
+
+func TestDownInASwitchLeavesASideOpen(t *testing.T) {
+	m := migrate(t, setup{schema: acct, up: []string{"--control-nodes", "3"}})
+	m.settle()
+	// The freeze waits for a superuser's write, so the switch cannot end early.
+	if _, err := m.pg.Connect(m, pgtest.Admin).Exec(t.Context(), "BEGIN; UPDATE acct SET bal = bal WHERE id = 1"); err != nil {
+		t.Fatal(err)
+	}
+	var switching sync.Mutex
+	defer switching.Lock()
+	clitest.Eventually(t, "the freeze", func() bool {
+		frozen := m.text("SELECT step FROM _tidemark.migration") == "(1)"
+		if !frozen && switching.TryLock() {
+			go func() { defer switching.Unlock(); m.cli.Run("cutover") }()
+		}
+		return frozen
+	})
+	m.cli.Must("down", "--dir", m.cli.Dir)
+	m.sql("UPDATE acct SET bal = bal + 1 WHERE id = 2")
+}
