@@ -223,9 +223,9 @@ type group struct {
 	side        *Side
 	collections map[string]*collection
 	stored      map[place]side.Entry
-	// retired has the fields of dropped columns, which a write must keep.
-	retired map[place][]byte
-	writes  documents.Bulk
+	// replaced has an entry for each key that is to be written, with its document if it has one.
+	replaced map[place]mapping.Stored
+	writes   documents.Bulk
 	// written has the whole row of each write but a delete.
 	written []record.Op
 	// migrating lists the collections that can yet go back, in order. In the others, generated columns are the application's to write.
@@ -236,7 +236,7 @@ type group struct {
 }
 
 func (s *Side) newGroup(st *state, roomBytes int) *group {
-	return &group{side: s, migrating: st.closed(), roomBytes: roomBytes, collections: map[string]*collection{}, stored: map[place]side.Entry{}, retired: map[place][]byte{}}
+	return &group{side: s, migrating: st.closed(), roomBytes: roomBytes, collections: map[string]*collection{}, stored: map[place]side.Entry{}, replaced: map[place]mapping.Stored{}}
 }
 
 // execute runs the transactions that have no error yet, within the context's transaction.
@@ -273,7 +273,10 @@ func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outco
 			if g.collections[name] == nil {
 				g.collections[name] = g.side.collectionOf(op.Table)
 			}
-			if op.Kind != record.Delete && (op.Kind != record.Put || len(op.Table.Retired) > 0 || op.Table.KeepsValues() || op.Table.KeepsKeySpelling()) {
+			if op.Row != nil {
+				g.replaced[place{name, string(op.Key)}] = mapping.Stored{}
+			}
+			if op.Kind != record.Delete && (op.Kind != record.Put || !g.canGoBack(name) || len(op.Table.Retired) > 0 || op.Table.KeepsValues() || op.Table.KeepsKeySpelling()) {
 				keys[name] = append(keys[name], op.Key)
 			}
 		}
@@ -285,13 +288,11 @@ func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outco
 	for name := range keys {
 		c := g.collections[name]
 		err := c.FindKeys(ctx, keys[name], nil, func(key record.Key, document bson.Raw) {
-			if readBytes += len(document); readBytes > g.roomBytes {
-				stop()
-				return
+			if readBytes <= g.roomBytes {
+				readBytes += g.keep(&rows, c, key, document)
 			}
-			g.stored[place{name, string(key)}] = rows.Decode(c.Collection, document, nil)
-			if fields := c.Codec.RetiredFields(document); fields != nil {
-				g.retired[place{name, string(key)}] = fields
+			if readBytes > g.roomBytes {
+				stop()
 			}
 		})
 		if readBytes > g.roomBytes {
@@ -301,6 +302,31 @@ func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outco
 		}
 	}
 	return nil
+}
+
+// keep notes a document that has been read, and returns the size that it counts for.
+func (g *group) keep(rows *documents.Arena, c *collection, key record.Key, document bson.Raw) int {
+	at, entry, open := place{c.Name(), string(key)}, rows.Decode(c.Collection, document, nil), !g.canGoBack(c.Name())
+	if entry.Problem != "" && open {
+		row, err := c.Codec.AppendOpenRow(nil, document)
+		if entry = (side.Entry{Row: row}); err != nil {
+			entry = side.Unreadable(err)
+		}
+	}
+	g.stored[at] = entry
+	if _, written := g.replaced[at]; !written {
+		return len(entry.Row)
+	}
+	g.replaced[at] = mapping.Stored{Document: slices.Clone(document), Row: entry.Row, Open: open}
+	return max(len(entry.Row), len(document)/mostSparseness)
+}
+
+// mostSparseness is how many times as large as its row a document of the mapping's can be, as with an array of nulls.
+const mostSparseness = 9
+
+func (g *group) canGoBack(collection string) bool {
+	_, migrating := slices.BinarySearch(g.migrating, collection)
+	return migrating
 }
 
 // runAll gathers the writes of the transactions that have no error yet. It returns the refusal of one that is settling.
@@ -351,7 +377,7 @@ func (g *group) run(txn side.Txn) ([]record.Row, error) {
 		if rows[i], err = op.Apply(old.Row); err != nil {
 			return rows[:i], err
 		}
-		_, migrating := slices.BinarySearch(g.migrating, op.Table.Collection)
+		migrating := g.canGoBack(op.Table.Collection)
 		if rows[i] = op.WithoutStale(old.Row, rows[i], !migrating); migrating {
 			if rows[i], err = g.trials.tried(op, old.Row, rows[i]); err != nil {
 				return rows[:i], err
@@ -372,9 +398,13 @@ func (g *group) write(txn side.Txn, rows []record.Row) {
 	for i, op := range txn {
 		if c, at := g.collections[op.Table.Collection], (place{op.Table.Collection, string(op.Key)}); op.Kind == record.Delete {
 			g.writes.Delete(c.Collection, op.Key)
-			delete(g.retired, at)
+			delete(g.replaced, at)
 		} else if op.Kind != record.Get {
-			g.writes.PutWith(c.Collection, op.Key, rows[i], g.retired[at])
+			if stored := g.replaced[at]; stored.Document != nil {
+				g.replaced[at] = g.writes.PutOver(c.Collection, stored, op, rows[i])
+			} else {
+				g.writes.Put(c.Collection, op.Key, rows[i])
+			}
 			g.written = append(g.written, record.Op{Table: op.Table, Key: op.Key, Row: rows[i]})
 		}
 	}

@@ -49,14 +49,21 @@ func fieldError(path string, cause error) error { return fmt.Errorf("field %.200
 
 // AppendRow appends the canonical row of a document. If no row can hold the
 // document, the error names the field and the cause, and quotes no value.
-func (c *Codec) AppendRow(dst, doc []byte) (record.Row, error) {
+func (c *Codec) AppendRow(dst, doc []byte) (record.Row, error) { return c.appendRow(dst, doc, false) }
+
+// AppendOpenRow is AppendRow for a document whose other fields are the application's own.
+func (c *Codec) AppendOpenRow(dst, doc []byte) (record.Row, error) {
+	return c.appendRow(dst, doc, true)
+}
+
+func (c *Codec) appendRow(dst, doc []byte, open bool) (record.Row, error) {
 	_, ok := whole(bson.TypeEmbeddedDocument, doc)
 	if !ok {
 		return nil, errMalformed
 	}
 	var space [stackFields]place
 	all := c.newFound(&space)
-	err := all.gather(doc, c.root, 0, len(doc))
+	err := all.gather(doc, c.root, 0, len(doc), open)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +86,7 @@ func (c *Codec) AppendRow(dst, doc []byte) (record.Row, error) {
 }
 
 // gather notes the place of each field of the document doc[start:end].
-func (all found) gather(doc []byte, parent *field, start, end int) error {
+func (all found) gather(doc []byte, parent *field, start, end int, open bool) error {
 	b, index := doc[:end-1], 0
 	for at := start + 4; at < len(b); {
 		typ, name := bson.Type(b[at]), b[at+1:]
@@ -100,14 +107,14 @@ func (all found) gather(doc []byte, parent *field, start, end int) error {
 		switch {
 		case size < 0:
 			return errMalformed
-		case f == nil && slices.Contains(parent.retired, string(name)):
+		case f == nil && (open || slices.Contains(parent.retired, string(name))):
 		case f == nil:
 			return fieldError(parent.pathOf(string(name)), errors.New("no column is mapped to it"))
 		case all[f.number].typ != 0:
 			return fieldError(f.path, errDuplicate)
 		default:
 			if all[f.number] = (place{typ, uint32(at), uint32(at + size)}); f.role == holdsFields {
-				if err := all.descend(doc, f); err != nil {
+				if err := all.descend(doc, f, open); err != nil {
 					return err
 				}
 			}
@@ -134,12 +141,12 @@ func (f *field) expected(b []byte, index int) (*field, int) {
 }
 
 // descend gathers the fields within f, whose own place is noted.
-func (all found) descend(doc []byte, f *field) error {
+func (all found) descend(doc []byte, f *field, open bool) error {
 	switch p := all[f.number]; {
 	case f.role != holdsFields || p.typ == bson.TypeNull:
 		return nil
 	case p.typ == bson.TypeEmbeddedDocument:
-		return all.gather(doc, f, int(p.start), int(p.end))
+		return all.gather(doc, f, int(p.start), int(p.end), open)
 	default:
 		return fieldError(f.path, fmt.Errorf("the value has BSON type %s, and the mapping needs a document", p.typ))
 	}

@@ -69,7 +69,7 @@ func (c *Codec) appendNativeKey(dst []byte, id bson.RawValue) (record.Key, bool)
 	var space [stackFields]place
 	all := c.newFound(&space)
 	all[c.id.number] = place{typ: id.Type, end: uint32(len(id.Value))}
-	if _, ok := whole(id.Type, id.Value); !ok || all.descend(id.Value, c.id) != nil {
+	if _, ok := whole(id.Type, id.Value); !ok || all.descend(id.Value, c.id, false) != nil {
 		return nil, false
 	}
 	start := len(dst)

@@ -67,7 +67,7 @@ func (u *update) read(c *Codec) bool {
 				}
 				u.touch(f)
 				u.set[f.number] = value
-				return u.set.descend(u.description, f) == nil
+				return u.set.descend(u.description, f, false) == nil
 			case "removedFields":
 				f := c.root.find(stringOf(bson.RawValue{Type: value.typ, Value: u.description[value.start:value.end]}))
 				u.touch(f)

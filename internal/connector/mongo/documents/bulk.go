@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -128,17 +129,18 @@ func (b *Bulk) Vacate(c *Collection, key record.Key) {
 }
 
 // Put stores a whole row, in place of whatever the key holds.
-func (b *Bulk) Put(c *Collection, key record.Key, row record.Row) { b.PutWith(c, key, row, nil) }
+func (b *Bulk) Put(c *Collection, key record.Key, row record.Row) {
+	b.write(c, key, true, func(dst []byte) ([]byte, error) { return c.appendDocument(dst, row) })
+}
 
-// PutWith is Put of a document that also has some encoded fields which are no column's.
-func (b *Bulk) PutWith(c *Collection, key record.Key, row record.Row, fields []byte) {
-	b.write(c, key, true, func(dst []byte) ([]byte, error) {
-		grown, err := c.appendDocument(dst, row)
-		if err != nil || len(fields) == 0 {
-			return grown, err
-		}
-		return endDocument(append(grown[:len(grown)-1], fields...), int32(len(dst)))
-	})
+// PutOver is Put of the row that an op has made of a stored document. It returns what the key then holds.
+func (b *Bulk) PutOver(c *Collection, stored mapping.Stored, op record.Op, row record.Row) mapping.Stored {
+	document, err := c.Codec.AppendOver(make([]byte, 0, len(stored.Document)+len(op.Row)), stored, op, row)
+	if len(document) > maxDocumentBytes {
+		err = errors.New(rowFaults[codeTooLarge])
+	}
+	b.write(c, op.Key, true, func(dst []byte) ([]byte, error) { return append(dst, document...), err })
+	return mapping.Stored{Document: document, Row: row, Open: stored.Open}
 }
 
 // Replace is Put for a key that is likely to hold a document, which makes it cheaper.

@@ -1,0 +1,17 @@
+# A gateway write changed fields that it did not name
+
+**Found by** the tester of the gateway (a model).
+
+**How it showed.** An `add` to a balance turned a driver's Decimal128 in a `jsonb` column into a double, which its query no longer found.
+After `finish` a driver gave a document a new field. The gateway's `get` and `add` were then `invalid`, and its `put` erased the field.
+
+**Cause.** Every write made the whole document again from its row, which has one spelling of each value and no place for other fields.
+
+**Fix.** The new document is made over the stored one. A value that has not changed keeps its bytes, and a field that was left out stays out. Once a table cannot go back, other fields are passed over by reads and kept by writes, at any depth of the mapping.
+That took the place of the code which kept the fields of dropped columns. A `$set` would not have served a collection whose shard key is outside `_id`, where a write may be a delete and an insert.
+
+The same reading counted documents against the room for rows, so 14 MB of boolean arrays were `too_large` on MongoDB alone. It now counts the rows.
+
+**Cost.** After `finish` a `put` reads its document first, which is one more round trip for a group. Not measured.
+
+**Test.** `TestGatewayChangesOnlyWhatItNames`.
