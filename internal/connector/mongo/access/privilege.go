@@ -126,8 +126,8 @@ func newScope(db string, collections []string, catalog []catalogEntry) scope {
 	return s
 }
 
-// isNamedIn looks for a covered name among all the strings of a view's
-// definition, so that it need not know which stages read a collection.
+// isNamedIn looks for a covered name among the strings of a view's definition. It passes over
+// the stages that are known to read no collection, so that it need not know all those that do.
 func (s scope) isNamedIn(value bson.RawValue) bool {
 	if text, ok := value.StringValueOK(); ok {
 		return s.covered[text]
@@ -135,8 +135,13 @@ func (s scope) isNamedIn(value bson.RawValue) bool {
 	if value.Type != bson.TypeEmbeddedDocument && value.Type != bson.TypeArray {
 		return false
 	}
-	values, err := bson.Raw(value.Value).Values()
-	return err != nil || slices.ContainsFunc(values, s.isNamedIn)
+	elements, err := bson.Raw(value.Value).Elements()
+	return err != nil || slices.ContainsFunc(elements, func(e bson.RawElement) bool { return !slices.Contains(readNothing, e.Key()) && s.isNamedIn(e.Value()) })
+}
+
+var readNothing = []string{
+	"$addFields", "$bucket", "$bucketAuto", "$count", "$densify", "$documents", "$fill", "$group", "$match", "$project", "$redact",
+	"$replaceRoot", "$replaceWith", "$set", "$setWindowFields", "$sort", "$sortByCount", "$unset", "$unwind",
 }
 
 // reaches reports whether the privileges give any of the actions on something covered.
