@@ -379,9 +379,12 @@ func (g *group) run(txn side.Txn) ([]record.Row, error) {
 		}
 		migrating := g.canGoBack(op.Table.Collection)
 		if rows[i] = op.WithoutStale(old.Row, rows[i], !migrating); migrating {
-			if rows[i], err = g.trials.tried(op, old.Row, rows[i]); err != nil {
-				return rows[:i], err
-			}
+			rows[i], err = g.trials.tried(op, old.Row, rows[i])
+		} else {
+			rows[i], err = computed(op, old.Row, rows[i], true)
+		}
+		if err != nil {
+			return rows[:i], err
 		}
 		if returned += len(rows[i]); returned > g.roomBytes {
 			return rows[:i], side.ErrNoRoom

@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -65,10 +66,19 @@ func (g *group) askSource(ctx context.Context, txns []side.Txn) {
 	}
 }
 
+// computed returns the row that an op has made of old, with the generated values that need no source.
+func computed(op record.Op, old, row record.Row, trusted bool) (record.Row, error) {
+	row, err := op.Compute(old, row, trusted)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", side.ErrInvalid, err)
+	}
+	return row, nil
+}
+
 // tried returns the row that an op has made of old as the source would store it.
 func (t trials) tried(op record.Op, old, row record.Row) (record.Row, error) {
 	if t.try == nil || op.Row == nil {
-		return row, nil
+		return computed(op, old, row, false)
 	}
 	generates, large := op.Table.NeedsComputing(old, row), op.Row.Partial() && op.Table.MayOverfillIndex(old, row)
 	if !generates && !large {
@@ -81,8 +91,8 @@ func (t trials) tried(op record.Op, old, row record.Row) (record.Row, error) {
 	case answer == nil:
 		t.open[asked] = &side.Trial{Table: op.Table, Row: row, Generate: generates}
 		return row, nil
-	case errors.Is(answer.Err, side.ErrUnavailable) && !large: // The application has accepted the generated columns as its own duty.
-		return row, nil
+	case errors.Is(answer.Err, side.ErrUnavailable) && !large: // The application has accepted the other generated columns as its own duty.
+		return computed(op, old, row, false)
 	default:
 		return answer.Row, answer.Err
 	}
