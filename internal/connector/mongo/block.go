@@ -56,10 +56,6 @@ type writeBlock struct {
 // ours reports whether a block of Tidemark's may be on, or on its way. Any other is left alone.
 func (b writeBlock) ours() bool { return b.Sent > b.Lifted }
 
-// liftsAtSeal reports whether the block goes while a cutover can still be given up. Lifting it needs every shard, and
-// a plain driver under `fence: gateway` goes by the stored fence, which moves before the opening.
-func (s *Side) liftsAtSeal() bool { return s.sharded() || s.config.GatewayFence }
-
 func (st *state) wantsBlock() bool { return st.Block.Sole && !st.Ended && st.Step != side.Live }
 
 type blockRecord struct {

@@ -154,7 +154,8 @@ func (s *Side) close(ctx context.Context, st *state) (side.Position, error) {
 		}
 	}
 	at, err := s.recordFence(ctx, to)
-	if err == nil && to.Step == side.Sealed && s.liftsAtSeal() { // What is written from here on is on the way back.
+	// Under `fence: gateway` a plain driver goes by the stored fence, which moves before the opening. Otherwise the block stays until the cutover is decided.
+	if err == nil && to.Step == side.Sealed && s.config.GatewayFence {
 		err = s.unblock(ctx, st)
 	}
 	return at, err

@@ -22,11 +22,7 @@ func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testin
 	away := slices.IndexFunc(f.cluster.Sets, func(set *mongotest.ReplicaSet) bool { return set.Name != home.Primary })
 	primary, err := f.cluster.Sets[away].Primary(f.ctx)
 	f.ok(err)
-	seal := func(ctx context.Context) error {
-		f.attempt++
-		_, err := f.side.MoveFence(ctx, 0, side.Fence{Attempt: f.attempt, Step: side.Sealed})
-		return err
-	}
+	f.moveFence(side.Sealed)
 	within := func(limit time.Duration, call func(context.Context) error) error {
 		ctx, cancel := context.WithTimeout(f.ctx, limit)
 		defer cancel()
@@ -37,14 +33,13 @@ func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testin
 	f.ok(primary.Pause())
 	f.require(within(time.Second, func(ctx context.Context) error { return f.side.sendBlock(ctx, false) }) != nil, "the command needed no frozen primary")
 	f.ok(persist(f.ctx, func() error { return f.side.awaitPrimaries(f.ctx) }))
-	verdict := within(10*time.Second, seal)
+	f.moveFence(side.Live)
+	verdict := within(10*time.Second, func(ctx context.Context) error { return f.side.lift(ctx, side.Fence{}) })
 	if verdict != nil {
-		verdict = fmt.Errorf("every shard has a primary, and the seal fails: %w", verdict)
+		verdict = fmt.Errorf("every shard has a primary, and the block stays: %w", verdict)
 	}
 	f.ok(primary.Resume())
-	knownbug.Expect(t, "a shard's primary that freezes within a change of the write block holds up cutovers", "lift MongoDB's write block", verdict)
-	f.moveFence(side.Standby)
-	f.ok(seal(f.ctx))
-	f.moveFence(side.Live)
+	knownbug.Expect(t, "a shard's primary that freezes within a change of the write block keeps it on a live side", "lift MongoDB's write block", verdict)
+	f.ok(persist(f.ctx, func() error { return f.side.KeepFence(f.ctx) }))
 	f.wantBlocked("once the primary has woken", false)
 }

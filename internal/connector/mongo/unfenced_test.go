@@ -102,10 +102,11 @@ func TestNewUserCannotWriteInAShardedCutoverThatIsGivenUp(t *testing.T) {
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.wantBlocked("ready for a cutover", true)
 	f.moveFence(side.Sealed)
-	verdict := ignoring(f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0]), codeWritesBlocked)
+	f.ok(ignoring(f.refusesWrite(f.addUser(f.database.Name, "newcomer", "readWrite")[0]), codeWritesBlocked))
 	f.moveFence(side.Standby)
 	f.wantBlocked("after the cutover was given up", true)
-	knownbug.Expect(t, "a new user writes to a sharded MongoDB between a cutover's seal and its being given up", acknowledged, verdict)
+	f.moveFence(side.Sealed, side.Live)
+	f.wantBlocked("live", false)
 }
 
 func TestUserOfOneShardCannotWriteToAClosedSide(t *testing.T) {
