@@ -6,7 +6,7 @@
 
 **Cause.** [An earlier version's value is computed](every-version-and-generated-columns.md), and that was done in a session without the application's settings.
 
-**Fix.** It is done in replay's sessions, which have them. If the server still cannot run the expression, as for want of a right, the version gets the present row's value, or null, and the log goes on.
+**Fix.** It is done in replay's sessions, which have them. If the server still cannot run the expression, as for want of a right, replay [now halts until that is mended](a-version-got-a-later-generated-value.md).
 
 **Test.** `TestGeneratedColumnThatCallsTheApplicationsFunctionsStopsNoLog`.
 

@@ -113,8 +113,9 @@ func (g generation) fill(ctx context.Context, conn *pgxpool.Conn, r *catalog.Rel
 	}
 	// A virtual column is not computed when its row is written, so a version may have no value for it.
 	_, err := bisect(due, func(some []version) error { return g.compute(ctx, conn, r, column, inputs, some) }, func(version, error) bool { return true })
-	if state.Lasting(r.Table.Name, err) != nil { // as for a function that only the application may call, which must not stop the log
-		return nil
+	if halt := state.Lasting(r.Table.Name, err); halt != nil { // as for a function that may not be called. The log keeps the version meanwhile.
+		halt.Cause = fmt.Sprintf("an earlier version of a row needs the generated column %q, and %s", g.Column, halt.Cause)
+		return halt
 	}
 	return err
 }

@@ -1,9 +1,11 @@
 package postgres_test
 
 import (
-	"fmt"
+	"errors"
+	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -31,12 +33,22 @@ func TestFunctionOutOfReachThatOnlySomeRowsCallCostsNoVersionItsValue(t *testing
 	f.admin("ALTER FUNCTION surcharge OWNER TO " + pgtest.Admin + "; REVOKE EXECUTE ON FUNCTION surcharge FROM PUBLIC")
 	f.table("job").EveryVersion = true
 	f.prepare()
-	risks, err := f.side.Risks(f.ctx)
-	f.ok(err)
 	f.admin("UPDATE job SET n = 100; UPDATE job SET n = 2")
-	var verdict error
-	if got := f.versions(); len(risks) == 0 && got != "1 100 101, 1 2 2" {
-		verdict = fmt.Errorf("no risk was named, and the versions are %s", got)
+	f.grantAtHalt("surcharge")
+	got := f.versions()
+	f.require(got == "1 100 101, 1 2 2", "got the versions %s", got)
+}
+
+// grantAtHalt requires that the log halts before its first change, and follows the way on.
+func (f *fixture) grantAtHalt(function string) {
+	f.Helper()
+	log := f.openLog(f.start)
+	defer log.Close()
+	batch, err := log.Next(f.ctx)
+	for err == nil && len(batch.Changes) == 0 {
+		batch, err = log.Next(f.ctx)
 	}
-	knownbug.Expect(t, "a version gets a later generated value if only some rows call a function out of reach", "1 100 2, 1 2 2", verdict)
+	halt, halted := errors.AsType[*side.MigrationError](err)
+	f.require(halted && !halt.Recopy && strings.HasPrefix(halt.WayOn, "grant"), "the log gave %d changes and the error %v", len(batch.Changes), err)
+	f.admin("GRANT EXECUTE ON FUNCTION " + function + " TO PUBLIC")
 }

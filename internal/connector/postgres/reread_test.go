@@ -121,13 +121,14 @@ func TestGeneratedColumnThatCallsTheApplicationsFunctionsStopsNoLog(t *testing.T
 					f.admin("ALTER FUNCTION util.twice OWNER TO " + pgtest.Admin + "; " + setup)
 				}
 				f.admin("SET search_path = public, util; INSERT INTO job VALUES (1, 1); UPDATE job SET n = 2")
-				if got := f.versions(); setup == "" || d.server != oldest { // a later server's log has the values
-					f.require(got == "1 1 2, 1 2 4", "got the versions %s", got)
+				if setup == "" || d.server != oldest { // a later server's log has the values
 					f.wantRisks()
 				} else {
-					f.require(strings.HasSuffix(got, "1 2 4"), "got the versions %s", got)
 					f.wantRisks("job.total.versions")
+					f.grantAtHalt("util.twice")
 				}
+				got := f.versions()
+				f.require(got == "1 1 2, 1 2 4", "got the versions %s", got)
 			})
 		})
 	}
