@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -26,7 +27,6 @@ func (q *query) operate(op record.Op) error {
 		q.returns, q.take = projection{}, nil
 		return nil
 	case record.Update, record.Add:
-		q.adds = op.Kind == record.Add
 		assignments, err = q.assign(op)
 	default:
 		err = fmt.Errorf("%w: operation %d", side.ErrInvalid, op.Kind)
@@ -64,7 +64,7 @@ func (q *query) assign(op record.Op) (assignments []string, err error) {
 		}
 		format := "%[1]s = %[2]s"
 		if op.Kind == record.Add {
-			format, column.BaseSQL = "%[1]s = coalesce(t.%[1]s, 0) OPERATOR(pg_catalog.+) %[2]s", "int8"
+			format, column.BaseSQL = "%[1]s = "+sumFormat(r.Table.Columns[i].Type), "int8"
 		}
 		parameter, err := q.bind(column, v)
 		if err != nil {
@@ -73,6 +73,17 @@ func (q *query) assign(op record.Op) (assignments []string, err error) {
 		assignments = append(assignments, fmt.Sprintf(format, column.SQL, parameter))
 	}
 	return assignments, nil
+}
+
+// overflowText is read as a number if an add's sum is out of range, which fails. The server's own error would be the same for an overflow in a check.
+const overflowText = "tidemark: the sum is out of range"
+
+// sumFormat formats a column and an amount as their sum. The text takes nothing from the amount or the column, but the planner cannot know that, and fail early.
+func sumFormat(typ record.Type) string {
+	const sum = "(coalesce(t.%[1]s, 0)::numeric OPERATOR(pg_catalog.+) %[2]s)"
+	most := map[record.Type]int64{record.Int16: math.MaxInt16, record.Int32: math.MaxInt32, record.Int64: math.MaxInt64}[typ]
+	return fmt.Sprintf(`CASE WHEN %[1]s OPERATOR(pg_catalog.>=) %[2]d AND %[1]s OPERATOR(pg_catalog.<=) %[3]d THEN %[1]s::bigint
+		ELSE pg_catalog.textcat('%[4]s', pg_catalog.left(pg_catalog.textin(pg_catalog.numeric_out(%[1]s)), 0))::bigint END`, sum, -most-1, most, overflowText)
 }
 
 func (q *query) insert(op record.Op) error {

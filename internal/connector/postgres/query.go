@@ -45,8 +45,6 @@ type query struct {
 	ifNone func()
 	// only is added to the condition by which an application's op finds its row.
 	only string
-	// adds says that it is an application's add, so that a number out of range is an overflow.
-	adds bool
 }
 
 func fromState(s state.Statement) query { return query{sql: s.SQL, args: s.Args} }
@@ -252,7 +250,7 @@ func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 		done++
 	}
 	last, err := queries[min(done, len(queries)-1)], errors.Join(err, results.Close())
-	if confine.Unframe(err); last.adds && state.Code(err) == state.NumericOutOfRange {
+	if confine.Unframe(err); state.Code(err) == state.InvalidText && strings.Contains(err.Error(), overflowText) {
 		return record.ErrOverflow
 	}
 	return lasting(last.table, withoutValues(err))

@@ -23,6 +23,8 @@ type boundedIndex struct {
 	// Values are the expressions of an entry, of which the first Keys are searched.
 	Values []string
 	Keys   int
+	// Storage has the clauses of an ALTER TABLE that has the columns c0, c1 and so on compressed as the index's are.
+	Storage string
 }
 
 // boundedIndexesQuery takes as one the indexes that have the same entries, so that a table of many partitions needs few trials.
@@ -35,11 +37,15 @@ const boundedIndexesQuery = `
 	                                coalesce(pg_get_expr(indpred, indrelid), 'true')), ' OR '),
 	              (SELECT string_agg(format('t.%1$I::%2$s%3$s AS %1$I', attname, format_type(atttypid, atttypmod), ' COLLATE ' || nullif(attcollation, 0)::regcollation::text), ', ')
 	               FROM pg_attribute WHERE attrelid = $1 AND attname = ANY ($2::text[]))),
-	       ARRAY(SELECT pg_get_indexdef(indexrelid, k, false) FROM generate_series(1, indnatts) AS k), indnkeyatts
+	       ARRAY(SELECT pg_get_indexdef(indexrelid, k, false) FROM generate_series(1, indnatts) AS k), indnkeyatts,
+	       (SELECT coalesce(string_agg(format('ALTER c%s SET %s', attnum::int - 1, setting), ', '), '')
+	        FROM pg_attribute, unnest(ARRAY[CASE attstorage WHEN 'e' THEN 'STORAGE EXTERNAL' WHEN 'p' THEN 'STORAGE PLAIN' END,
+	                                        CASE attcompression WHEN 'l' THEN 'COMPRESSION lz4' WHEN 'p' THEN 'COMPRESSION pglz' END]) AS setting
+	        WHERE attrelid = indexrelid AND attlen = -1 AND amname = 'btree' AND setting IS NOT NULL)
 	FROM tree JOIN pg_index ON indrelid = member JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.relam
 	WHERE indisready AND (member = $1 OR NOT c.relispartition)
 	  AND (amname = 'btree' OR amname = 'gin' AND indclass::oid[] <@ ARRAY(SELECT oid FROM pg_opclass WHERE opcname = 'array_ops'))
-	GROUP BY 1, 3, 4`
+	GROUP BY 1, 3, 4, 5`
 
 // tryIndexes refuses the whole rows that are too large for an index of their table or partition.
 func tryIndexes(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, within confinement, trials []*side.Trial, refuse func(*side.Trial, error) bool) error {
@@ -91,6 +97,11 @@ func (ix boundedIndex) try(ctx context.Context, conn *pgxpool.Conn, r *catalog.R
 	if len(names) > ix.Keys {
 		index += " INCLUDE (" + list(names[ix.Keys:]) + ")"
 	}
-	err = run(ctx, conn, query{sql: "BEGIN"}, query{sql: silenceTriggers}, q, query{sql: index, within: within})
+	steps := []query{{sql: "BEGIN"}, {sql: silenceTriggers}, q}
+	if ix.Storage != "" { // The entry is stored again, since the table has compressed it in the default way.
+		q.sql = "INSERT INTO " + table + " " + entry
+		steps = append(steps, query{sql: "TRUNCATE " + table, within: within}, query{sql: "ALTER TABLE " + table + " " + ix.Storage, within: within}, q)
+	}
+	err = run(ctx, conn, append(steps, query{sql: index, within: within})...)
 	return errors.Join(err, run(ctx, conn, query{sql: "ROLLBACK"}))
 }

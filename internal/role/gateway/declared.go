@@ -17,7 +17,7 @@ func (v *view) mayReachPostgres(table *record.Table) bool {
 }
 
 // holdToDeclared brings an op's values to their columns' form. If checked, it refuses what PostgreSQL would refuse or alter, and notes what only
-// PostgreSQL can judge, so that the op gets one answer whichever side is live. A key that is too long or too fine may still be read or deleted: no row has it.
+// PostgreSQL can judge, so that the op gets one answer whichever side is live. A key that is too long or too fine may still be looked for: no row has it.
 func (t *txn) holdToDeclared(at int, checked bool) error {
 	op := t.ops[at]
 	table := op.Table
@@ -33,7 +33,7 @@ func (t *txn) holdToDeclared(at int, checked bool) error {
 	doubted := whole && table.MayOverfillIndex(nil, op.Row)
 	for i := 0; checked && i < len(key); i++ {
 		c := &table.Columns[table.Key[i]]
-		if err := t.checkDeclared(c, key[i], op.Row != nil); err != nil {
+		if err := t.checkDeclared(c, key[i], whole); err != nil {
 			return fmt.Errorf("key: %w", err)
 		}
 		doubted = doubted || table.Doubts(c, key[i], whole)

@@ -14,7 +14,7 @@ import (
 // The SQLSTATE codes that the connector tells apart.
 const (
 	FeatureNotSupported   = "0A000"
-	NumericOutOfRange     = "22003"
+	InvalidText           = "22P02"
 	UniqueViolation       = "23505"
 	IdleInTransaction     = "25P03"
 	InvalidSchemaName     = "3F000"

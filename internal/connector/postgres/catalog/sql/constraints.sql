@@ -5,10 +5,16 @@ WITH RECURSIVE tree (root, member) AS (
     UNION ALL
     SELECT tree.root, i.inhrelid FROM tree JOIN pg_inherits i ON i.inhparent = tree.member
 ), found (root, kind, name, expression, not_valid) AS (
-    SELECT root, CASE contype WHEN 'f' THEN 'foreign key' ELSE 'check' END, conname, CASE WHEN member = root THEN conbin END, NOT convalidated
+    SELECT root, CASE contype WHEN 'f' THEN 'foreign key' ELSE 'check' END, conname::text, CASE WHEN member = root THEN conbin END, NOT convalidated
     FROM tree JOIN pg_constraint c ON conrelid = member
     WHERE contype IN ('f', 'c') AND conparentid = 0 AND (conislocal OR member = root) AND NOT conname ^@ 'tidemark_'
       AND to_jsonb(c) -> 'conenforced' IS DISTINCT FROM 'false' -- which came with PostgreSQL 18
+    UNION ALL
+    -- A partition's own NOT NULL has no name before PostgreSQL 18.
+    SELECT root, 'check', concat(relname, '.', a.attname, '.not_null') COLLATE "C", NULL, false
+    FROM tree JOIN pg_class c ON c.oid = member JOIN pg_inherits ON inhrelid = member
+    JOIN pg_attribute a ON a.attrelid = member JOIN pg_attribute above ON (above.attrelid, above.attname) = (inhparent, a.attname)
+    WHERE member <> root AND a.attnum > 0 AND a.attnotnull AND NOT above.attnotnull
     UNION ALL
     -- An index refuses a row, as a check does, if its expression fails: in parsing a value, in a division, or in a function of the application's.
     SELECT root, 'check', relname, NULL, false FROM tree JOIN pg_index ON indrelid = member JOIN pg_class c ON c.oid = indexrelid, concat(indexprs, indpred) AS nodes
