@@ -12,4 +12,4 @@ This bug is fixed for plain arithmetic and joined texts on MongoDB, and is other
 
 **Cost.** None where PostgreSQL answers.
 
-**Test.** `TestGatewayChangesOnlyWhatItNames/*/AndWhatIsComputedFromIt`.
+**Tests.** `TestGatewayChangesOnlyWhatItNames/*/AndWhatIsComputedFromIt`, and `TestWriteAfterFinishErasesNoValueThatOnlyPostgresComputes`, which is expected to fail.

@@ -1,6 +1,7 @@
 package mongo
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -95,4 +97,18 @@ func readsCountRows(t *testing.T, c *mongotest.Cluster) {
 	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 1, "note", slices.Repeat(bson.A{true}, 10_000))))
 	f.ctx = side.WithRoom(f.ctx, 30_000) // the row has 20 KB, and the document 70
 	f.operate(record.Get)
+}
+
+func TestWriteAfterFinishErasesNoValueThatOnlyPostgresComputes(t *testing.T) {
+	t.Parallel()
+	table := checkedAccounts()
+	table.Columns[2].Generated, table.Columns[2].Inputs, table.Checks = true, []int{2}, nil
+	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}), table)
+	f.liveWith(account(1, 5, "V"))
+	f.finished()
+	var verdict error
+	if f.operate(record.Add, record.IntValue(1)).Values(nil, 3)[2].State == record.Null {
+		verdict = errors.New("the generated column is null")
+	}
+	knownbug.Expect(t, "without PostgreSQL, a write of an input erases a generated value that is no plain sum", "is null", verdict)
 }
