@@ -99,3 +99,16 @@ func TestTableStaysOnALiveTargetThatCannotGiveItBack(t *testing.T) {
 	m.giveBack("payer", "docs")
 	m.wantRows("SELECT count(*) FROM docs JOIN payer ON payer.id = n", "(2)")
 }
+
+func TestRenamedTableLeavesOnlyWithItsWrites(t *testing.T) {
+	m := migrate(t, setup{schema: acct + jobsTable, file: "tables: [acct, jobs]"})
+	m.cutover()
+	m.sql("ALTER TABLE jobs RENAME TO tasks")
+	m.awaitHalt("jobs")
+	m.set("jobs", 1, bson.M{"n": 5})
+	m.cli.Refused("rename it back", "leave", "jobs")
+	m.sql("ALTER TABLE tasks RENAME TO jobs")
+	m.cli.Must("recopy", "jobs")
+	m.giveBack("jobs")
+	m.wantRows("SELECT sum(n) FROM jobs", "(5)")
+}

@@ -71,7 +71,36 @@ func (f *Follower) stillOnSource(ctx context.Context, names []string) ([]string,
 		return nil, err
 	}
 	s, err := readCatalog(ctx, now)
+	for i := 0; i < len(names) && err == nil; i++ {
+		if s.lacks(names[i]) {
+			err = f.refuseOpeningStale(ctx, now, now.Sides.Table(names[i]))
+		}
+	}
 	return slices.DeleteFunc(slices.Clone(names), s.lacks), err
+}
+
+// refuseOpeningStale fails if a table that is gone by its name is still under the source's fence. It lacks the writes since, and would open.
+func (f *Follower) refuseOpeningStale(ctx context.Context, now schedule.Situation, gone *record.Table) error {
+	if whole, err := plannedWhole(ctx, now.Sides, gone); whole != nil || err != nil {
+		return err
+	}
+	before, err := now.Sides.Source.As.Releaser.Strays(ctx)
+	if err != nil {
+		return err
+	}
+	config := now.Sides.Config(side.Source)
+	config.Tables = slices.DeleteFunc(slices.Clone(config.Tables), func(t *record.Table) bool { return t == gone })
+	source, err := f.term.Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	after, err := source.As.Releaser.Strays(ctx)
+	if i := slices.IndexFunc(after, func(name string) bool { return !slices.Contains(before, name) }); i >= 0 {
+		return fmt.Errorf("table %q is still on the source as %q, which lacks its latest writes and would open; rename it back or detach it, and run `%s` first, or else drop it",
+			gone.Name, after[i], human.Command("recopy", gone.Name))
+	}
+	return err
 }
 
 // GiveBack readies both sides for the revision in which a live target gives some tables back. It is for pause to store it.
