@@ -49,22 +49,39 @@ func TestCopyIsClosedBesideAWaveThatTwoEarlierReleasesRan(t *testing.T) {
 }
 
 func TestSourceThatIsRestoredJustBeforeTheUpgradeHasEarlierWavesClosedAgain(t *testing.T) {
-	m := prepareAsLastRelease(t, twoWaves)
-	putBack := m.keepPostgres()
-	m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
-	m.cutover()
-	m.cli.Must("finish")
-	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
-	m.cutover()
-	for _, n := range m.cli.Nodes {
-		m.ok(n.Stop())
+	t.Parallel()
+	for _, backup := range []string{"before the waves", "within the first wave", "after the first cutover"} {
+		t.Run(backup, func(t *testing.T) {
+			m := prepareAsLastRelease(t, twoWaves)
+			var putBack func()
+			keep := func(when string) {
+				if when == backup {
+					putBack = m.keepPostgres()
+				}
+			}
+			keep("before the waves")
+			m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
+			m.cli.Ready()
+			keep("within the first wave")
+			m.cutover()
+			keep("after the first cutover")
+			m.cli.Must("finish")
+			m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
+			m.cutover()
+			m.set("acct", 1, bson.M{"bal": 500})
+			for _, n := range m.cli.Nodes {
+				m.ok(n.Stop())
+			}
+			putBack()
+			m.restartAs(clitest.Binary)
+			m.awaitSourceClosed() // the earlier waves come first
+			if m.pg.Exec(t.Context(), pgtest.App, "UPDATE customers SET visits = 1") == nil {
+				t.Error("the moved table took a write")
+			}
+			m.awaitBlocker("the source has lost data")
+			m.cli.Must("recopy")
+			m.rollback()
+			m.wantRows("SELECT bal FROM acct WHERE id = 1", "(500)")
+		})
 	}
-	putBack()
-	m.restartAs(clitest.Binary)
-	m.awaitSourceClosed() // the earlier waves come first
-	var verdict error
-	if m.pg.Exec(t.Context(), pgtest.App, "UPDATE customers SET visits = 1") == nil {
-		verdict = errors.New("the moved table took a write")
-	}
-	knownbug.Expect(t, "a source that is restored before an upgraded leader has seen it keeps earlier waves open", "took a write", verdict)
 }

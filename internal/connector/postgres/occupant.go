@@ -18,6 +18,10 @@ func (s *Side) Occupant(ctx context.Context) (o side.Occupant, err error) {
 	if installed, err := s.state.Installed(ctx); !installed {
 		return o, err
 	}
+	var current bool // v0.3.0's state, which a restore can bring back, lacks what the next query needs
+	if err := s.pools.control.QueryRow(ctx, "SELECT id, to_regproc('_tidemark.planned') IS NOT NULL FROM _tidemark.migration").Scan(&o.Migration, &current); err != nil || !current {
+		return o, err
+	}
 	planned := s.planned()
 	err = s.pools.control.QueryRow(ctx, `
 		SELECT id, NOT EXISTS (

@@ -36,6 +36,8 @@ type Plan struct {
 	Aborted []Aborted `json:"aborted,omitempty"`
 	// Past has the cluster's latest migrations before this one, oldest first.
 	Past []Past `json:"past,omitempty"`
+	// PastRead says that Past and Closed have been read from the databases.
+	PastRead bool `json:"past_read,omitempty"`
 	// Elsewhere is the Legacy of earlier migrations to another target. It stands again if this one is aborted.
 	Elsewhere *Plan `json:"elsewhere,omitempty"`
 	// TargetPlace, if set, is the place that the target has kept from those migrations, and with it the evidence of what it holds.
@@ -46,6 +48,9 @@ type Plan struct {
 func (p *Plan) Matches(state *State) bool {
 	return p.Migration == state.Migration && p.Revision == state.PlanRevision
 }
+
+// KnowsPast reports whether Past and Closed can be relied on. v0.3.0 noted neither.
+func (p *Plan) KnowsPast() bool { return p.NamesTakeovers || p.PastRead || len(p.Past) > 0 }
 
 // Config returns what opens one side.
 func (p *Plan) Config(role side.Role) side.Config {

@@ -17,6 +17,9 @@ import (
 // RecloseMoved closes the tables that earlier waves had closed at the start, whether the backup is from within those or from before them.
 // What it cannot close yet is put on record, and holds up nothing else.
 func (t *Term) RecloseMoved(ctx context.Context, sides *plan.Sides) error {
+	if !sides.KnowsPast() && len(sides.Moved) > 0 && sides.Source.As.Recloser != nil { // Preparing the source now would hide that it has gone back.
+		return errors.New("the earlier migrations are yet to be read from the databases")
+	}
 	err := t.Reclose(ctx, sides.Plan, sides.Past, sides.Closed, t.connections.confirmation(sides.Migration))
 	if errors.Is(err, side.ErrLeftOpen) {
 		_, err = t.Apply(ctx, migration.Reclosing{Migration: sides.Migration})

@@ -107,7 +107,7 @@ func (l *Leader) workOf(state *plan.State) map[work]routine {
 			}}
 		}
 	}
-	if state.Stage == plan.Ended || state.Stage == plan.Running && state.Halt == nil {
+	if state.Stage == plan.Ended || state.Stage == plan.Running && !state.Halt.Is(plan.RecordBehind) {
 		wanted[work{migration: state.Migration, stage: state.Stage, past: true}] = routine{"reading the earlier migrations", l.findPast}
 	}
 	if state.Switch != nil && state.Switch.Decision != plan.Undecided {

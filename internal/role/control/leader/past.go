@@ -2,6 +2,8 @@ package leader
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 
@@ -30,7 +32,7 @@ func (l *Leader) completePlan(ctx context.Context) error {
 	defer cancel()
 	running := l.term.Latest().Stage == plan.Running
 	p, err := l.term.Plan(ctx)
-	if err != nil || p.NamesTakeovers || len(p.Past) > 0 || !running && len(p.Moved) == 0 {
+	if err != nil || p.KnowsPast() || !running && len(p.Moved) == 0 {
 		return err
 	}
 	source, err := l.term.Open(ctx, p.Config(side.Source))
@@ -38,50 +40,84 @@ func (l *Leader) completePlan(ctx context.Context) error {
 		return err
 	}
 	defer source.Close()
-	if source.As.Occupied == nil || source.As.Recloser == nil {
+	if source.As.Recloser == nil {
 		return nil
 	}
+	target, err := l.term.Open(ctx, p.Config(side.Target))
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	onTarget, err := occupantOf(ctx, target)
+	if err != nil {
+		return err
+	}
+	onSource, err := occupantOf(ctx, source)
+	if err != nil {
+		return err
+	}
 	open, err := source.As.Recloser.StillOpen(ctx, record.Names(p.Moved))
+	if err == nil && running { // The fence is read last, so it vouches for what the source has shown.
+		_, err = source.Fence(ctx, 0)
+	}
+	finished, aborted := onSource.Earlier, onTarget.Earlier
+	if errors.Is(err, side.ErrNotPrepared) && len(p.Moved) > 0 {
+		known := slices.Concat(finished, aborted)
+		if fence, _ := target.Fence(ctx, 0); fence.Step == side.Retired || slices.Contains(known, p.Migration) {
+			return err // It is the record that has gone back.
+		}
+		// The source has gone back, and no longer shows which tables were reopened on purpose. The target serves them all.
+		open, err = nil, nil
+		if within := onSource.Migration; within != "" && !slices.Contains(known, within) {
+			var closed bool
+			if closed, err = l.hasClosedSource(ctx, p, within); closed {
+				finished = append(finished, within)
+			} else {
+				aborted = append(aborted, within)
+			}
+		}
+		// This one stands for the waves whose ids the source has lost.
+		finished = append(finished, fmt.Sprintf("before%.26s", p.Migration))
+	}
 	if err != nil {
 		return err
 	}
 	p.Closed = slices.DeleteFunc(record.Names(p.Moved), func(name string) bool { return slices.Contains(open, name) })
-	if p.Past, err = l.pastOnSides(ctx, p, source); err != nil {
-		return err
-	}
-	if running { // A source that has gone back already would show too little.
-		_, err = source.Fence(ctx, 0)
-	}
-	if err == nil && len(p.Past) > 0 {
-		p.Revision++
+	// No store says which wave moved which table, and ending one again with the others' tables changes nothing in those.
+	addPast(p, finished, plan.Past{Live: side.Target, Moved: p.Closed})
+	addPast(p, aborted, plan.Past{Live: side.Source})
+	if len(p.Past)+len(p.Moved) > 0 {
+		p.Revision, p.PastRead = p.Revision+1, true
 		_, err = l.term.Apply(ctx, migration.PastFound{Plan: p})
 	}
 	return err
 }
 
-// pastOnSides lists the migrations that the source has finished, and then as aborted the others that the target has left.
-func (l *Leader) pastOnSides(ctx context.Context, p *plan.Plan, source side.Side) (past []plan.Past, err error) {
-	target, err := l.term.Open(ctx, p.Config(side.Target))
+// occupantOf returns the zero value for a built-in store, which keeps none.
+func occupantOf(ctx context.Context, s side.Side) (side.Occupant, error) {
+	if s.As.Occupied == nil {
+		return side.Occupant{}, nil
+	}
+	return s.As.Occupied.Occupant(ctx)
+}
+
+// hasClosedSource reports whether an earlier migration, which the source is in once more, had cut over by then.
+func (l *Leader) hasClosedSource(ctx context.Context, p *plan.Plan, id string) (bool, error) {
+	source, err := l.term.Open(ctx, p.ConfigOf(plan.Past{Migration: id}, side.Source))
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	defer target.Close()
-	add := func(s side.Side, template plan.Past) error {
-		if s.As.Occupied == nil {
-			return nil
+	defer source.Close()
+	fence, err := source.Fence(ctx, 0)
+	return fence.Step == side.Standby || fence.Step == side.Retired, err
+}
+
+// addPast adds to a plan those of some migrations that it lacks, as having ended alike.
+func addPast(p *plan.Plan, ids []string, past plan.Past) {
+	past.GatewayFence = p.File.Target.GatewayFence
+	for _, past.Migration = range ids {
+		if past.Migration != p.Migration && !slices.ContainsFunc(p.Past, func(known plan.Past) bool { return known.Migration == past.Migration }) {
+			p.Past = append(p.Past, past)
 		}
-		occupant, err := s.As.Occupied.Occupant(ctx)
-		for _, template.Migration = range occupant.Earlier {
-			if template.Migration != p.Migration && !slices.ContainsFunc(past, func(known plan.Past) bool { return known.Migration == template.Migration }) {
-				past = append(past, template)
-			}
-		}
-		return err
 	}
-	// No store says which wave moved which table, and ending one again with the others' tables changes nothing in those.
-	if err := add(source, plan.Past{Live: side.Target, GatewayFence: p.File.Target.GatewayFence, Moved: p.Closed}); err != nil {
-		return nil, err
-	}
-	err = add(target, plan.Past{Live: side.Source, GatewayFence: p.File.Target.GatewayFence})
-	return past, err
 }
