@@ -46,5 +46,8 @@ Every start does so too, just after its fence, for a document that came after th
 
 The views are dropped one at a time, so that a crash leaves one in doubt at most. In return no old copy is deleted row by row, which took 9 s for a million documents.
 Indexes that the operator added go with the copy. Readers find the copy under another name. An open transaction on it, or someone else's index build, holds up the target's part of an abort.
-A copy stays open if v0.3.0 cut its wave over and v0.4.0 has run that wave since: the state can then no longer tell it from a table that is joining. It is shelved at an abort.
-A wrong guess would rename a live collection, so `TestCopyIsClosedBesideAWaveThatTwoEarlierReleasesRan` is expected to fail.
+
+A copy stayed open if v0.3.0 had cut its wave over and v0.4.0 had run that wave since. The stored state cannot tell it from a table that is joining, and a wrong guess would rename a live collection.
+The collection can. v0.3.0's abort removed the validator, a table that joins a live side is given one, and one that joins a standby is empty until it has a gate.
+The search runs when the plan's revision rises, as it does when the upgrade [reads the plan's past](the-past-of-an-upgraded-plan.md). Where v0.5.0 has read that already, it waits for the next revision.
+An empty copy is left alone. `TestCopyIsClosedBesideAWaveThatTwoEarlierReleasesRan` runs all three programs.

@@ -1,7 +1,6 @@
 package realdb
 
 import (
-	"errors"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -36,16 +35,12 @@ func TestCopyIsClosedBesideAWaveThatTwoEarlierReleasesRan(t *testing.T) {
 	m.restartAs(clitest.Release(t, "v0.4.0"))
 	m.awaitSchema()
 	m.restartAs(clitest.Binary)
-	m.awaitSchema()
+	clitest.Eventually(t, "the copy to be shelved", func() bool { return refusedAsAborted(m.app.Collection("acct").FindOne(t.Context(), bson.M{}).Err()) })
+	m.set("customers", 1, bson.M{"visits": 3})
 	m.rollback()
-	m.cutover() // which first shelves every copy that is known
-	verdict := m.app.Collection("acct").FindOne(t.Context(), bson.M{}).Err()
-	if verdict == nil {
-		verdict = errors.New("the aborted copy was read")
-	} else if refusedAsAborted(verdict) {
-		verdict = nil
-	}
-	knownbug.Expect(t, "an aborted copy stays open beside a wave that two earlier releases ran", "was read", verdict)
+	m.wantRows("SELECT visits FROM customers WHERE id = 1", "(3)")
+	m.cutover()
+	m.wantAbortedCopyClosed(m.app)
 }
 
 func TestSourceThatIsRestoredJustBeforeTheUpgradeHasEarlierWavesClosedAgain(t *testing.T) {

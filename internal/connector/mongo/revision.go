@@ -91,10 +91,11 @@ func (s *Side) currentView(ctx context.Context, of scope) (v *view, err error) {
 	return v, err
 }
 
-// findLeft completes a state that v0.3.0 began after an abort, which has no revision and does not say what the abort left.
+// findLeft completes a state that v0.3.0 began after an abort, which does not say what the abort left. The upgrade revises such a plan.
 // A table that has left this migration has no place in the plan either, but it has a gate.
 func (s *Side) findLeft(ctx context.Context, st *state) error {
-	if st.Plan != 0 || len(st.Past) == 0 {
+	begunSince := st.Plan != 0 && s.config.Placement.Ordered // by a release after v0.4.0
+	if begunSince || len(st.Past) == 0 || st.Plan >= int64(s.config.PlanRevision) {
 		return nil
 	}
 	found, err := s.control.Find(ctx, doc("_id", under(s.id("gate", ""))))
@@ -102,10 +103,32 @@ func (s *Side) findLeft(ctx context.Context, st *state) error {
 		ID string `bson:"_id"`
 	}
 	gates, err := all[stored](ctx, found, err)
-	st.Left = slices.DeleteFunc(slices.Clone(st.Collections), func(name string) bool {
-		return s.tables[name] != nil || slices.Contains(gates, stored{s.id("gate", name)})
-	})
-	return err
+	if err != nil {
+		return err
+	}
+	for _, name := range st.Collections {
+		left := s.tables[name] == nil && !slices.Contains(gates, stored{s.id("gate", name)}) && !slices.Contains(st.Left, name) && !slices.Contains(st.Unplanned, name)
+		if left && st.Plan != 0 { // v0.4.0 has run the migration since
+			if left, err = s.isAsAborted(ctx, name); err != nil {
+				return err
+			}
+		}
+		if left {
+			st.Left = append(slices.Clip(st.Left), name)
+		}
+	}
+	return nil
+}
+
+// isAsAborted reports whether a collection has documents and no validator, as an abort of v0.3.0 left it.
+// One that joins a standby is empty until it has a gate, and one that joins a live side is given a validator.
+func (s *Side) isAsAborted(ctx context.Context, name string) (bool, error) {
+	catalog, err := s.catalogOf(ctx, doc("name", name))
+	if title, ours := catalog[name].validator(); err != nil || title != "" || !ours || catalog[name].Type != "collection" {
+		return false, err
+	}
+	empty, err := s.isEmpty(ctx, name)
+	return !empty, err
 }
 
 func (s *Side) announcePlan(ctx context.Context) error {
