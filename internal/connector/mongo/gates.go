@@ -150,6 +150,9 @@ func (s *Side) doStep(ctx context.Context, c *collection, step gate) error {
 		if err := s.dropUniqueIndexes(ctx, c, func(generation int64) bool { return generation < step.Generation }); err != nil {
 			return err
 		}
+		if err := s.enterNamesakes(ctx, c); err != nil {
+			return err
+		}
 		return s.wipe(ctx, c, admit)
 	case side.GateClean:
 		if err := s.removeMarks(ctx, c, admit); err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
@@ -100,6 +101,27 @@ func (s *Side) changeRoster(ctx context.Context, c *collection, change func(*ros
 		return err
 	}
 	return s.dropIndexes(ctx, c.Name(), r.hasGivenUp)
+}
+
+// enterNamesakes lists the indexes that a restore has brought back under a planned name, on other fields. The next makeWay gives them up again.
+func (s *Side) enterNamesakes(ctx context.Context, c *collection) error {
+	built, err := s.builtIndexes(ctx, c)
+	planned := c.indexPlan().Indexes
+	built = slices.DeleteFunc(built, func(b builtIndex) bool {
+		return !slices.ContainsFunc(planned, func(index mapping.Index) bool {
+			return !index.Unique && index.Name == b.Name && !slices.EqualFunc(keyOf(index), b.Key, func(want, has bson.E) bool { return want.Key == has.Key })
+		})
+	})
+	if err != nil || len(built) == 0 {
+		return err
+	}
+	return s.changeRoster(ctx, c, func(r *roster, _ *state) {
+		for _, b := range built {
+			if !slices.ContainsFunc(r.Indexes, func(l listing) bool { return l.names(b.Name) }) {
+				r.Indexes = append(r.Indexes, listing{Name: b.Name})
+			}
+		}
+	})
 }
 
 // dropGivenUp drops whatever a late build has made under a name that is given up.
