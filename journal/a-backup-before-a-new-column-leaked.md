@@ -6,10 +6,10 @@
 
 **Cause.** A new table counted as a copy only if it had every column that the plan had by then, and the new column was followed first.
 
-**Fix.** A table also counts if it has no column but the planned one's, or has its first three or more and lacks only the rest. Columns are known by every name that they have had, since a rename in the same deploy had the same effect.
+**Fix.** The plan marks the columns that came during the migration, and a copy need not have those. Columns are known by every name that they have had, since a rename in the same deploy had the same effect.
 
-**Not chosen.** Excluding every new column of an excluded name. An unrelated table with a `number` or a `hash` would then block the cutover until `waive`.
+**The first try guessed too freely.** It took any table whose columns were all among the planned one's. The tester of the fix (a model) made an unrelated `contacts (id, name, email)` beside `users`, and its writes were refused.
 
-**Cost.** An unrelated table that matches in these ways needs that `waive`.
+**Cost.** None. A copy of only some of the first columns is not recognized, as before.
 
-**Test.** `TestCopyOfATableAsItOnceWasGetsItsExclusions`.
+**Tests.** `TestCopyOfATableAsItOnceWasGetsItsExclusions` and `TestBackupFromBeforeANewColumnKeepsItsExclusion`.

@@ -20,9 +20,9 @@ func (r Rules) Inherit(planned, described []*record.Table) Rules {
 	}
 	for _, t := range planned {
 		known[t.Name] = t
-		f := forebear{whole: true}
+		var f forebear
 		for _, c := range t.Columns {
-			f.columns = append(f.columns, heirloom{namesOf(t, c), c.Excluded})
+			f.columns = append(f.columns, heirloom{namesOf(t, c), c.Excluded, c.Added})
 		}
 		if !slices.ContainsFunc(t.OtherRules, func(r record.Rule) bool { return r.Guessed }) {
 			f.identity = t.Identity
@@ -35,7 +35,7 @@ func (r Rules) Inherit(planned, described []*record.Table) Rules {
 		if !exists[name] && known[name] == nil { // only the file still says what columns it had
 			var f forebear
 			for column, c := range rule.Columns {
-				f.columns = append(f.columns, heirloom{[]string{column}, c.Exclude})
+				f.columns = append(f.columns, heirloom{names: []string{column}, excluded: c.Exclude})
 			}
 			forebears = append(forebears, f)
 		}
@@ -80,16 +80,14 @@ func (r Rules) KeepExcluded(planned, described []*record.Table) Rules {
 // forebear is the columns by which a table is recognized under another name.
 type forebear struct {
 	columns []heirloom
-	// whole says that they are all the table's, in order.
-	whole bool
 	// identity is set if the exclusions are known to be that table's.
 	identity string
 }
 
 // heirloom is a column of a forebear, with every name that it is known to have had.
 type heirloom struct {
-	names    []string
-	excluded bool
+	names           []string
+	excluded, added bool
 }
 
 func namesOf(t *record.Table, c record.Column) []string {
@@ -107,20 +105,22 @@ func (h heirloom) in(t *record.Table) []string {
 	return slices.DeleteFunc(slices.Clone(h.names), func(name string) bool { return t.ColumnIndex(name) < 0 })
 }
 
-// tellingColumns is how many of a table's first columns mark another as its copy, beside columns of that one's own.
-const tellingColumns = 3
-
-// resembles reports whether t may be a copy of the forebear: of all its columns, of only some, or of those that it had before it gained more.
+// resembles reports whether t may be a copy of the forebear, as that was at some time during the migration.
 func (f forebear) resembles(t *record.Table) bool {
-	held := func(h heirloom) bool { return len(h.in(t)) > 0 }
-	lacking := slices.IndexFunc(f.columns, func(h heirloom) bool { return !held(h) })
-	if lacking < 0 || !f.whole {
-		return lacking < 0
+	return !slices.ContainsFunc(f.columns, func(h heirloom) bool { return !h.added && len(h.in(t)) == 0 })
+}
+
+// MarkAdded sets Added in the tables that have excluded columns.
+func MarkAdded(tables, planned []*record.Table) {
+	for _, t := range tables {
+		if !t.Excludes() {
+			continue
+		}
+		at := slices.IndexFunc(planned, func(old *record.Table) bool { return old.Name == t.Name && old.Identity == t.Identity })
+		for i, c := range t.Columns {
+			t.Columns[i].Added = at >= 0 && !slices.ContainsFunc(planned[at].Columns, func(was record.Column) bool { return was.Number == c.Number && !was.Added })
+		}
 	}
-	hasOwn := slices.ContainsFunc(t.Columns, func(c record.Column) bool {
-		return !slices.ContainsFunc(f.columns, func(h heirloom) bool { return slices.Contains(h.names, c.Name) })
-	})
-	return !hasOwn || lacking >= tellingColumns && !slices.ContainsFunc(f.columns[lacking:], held)
 }
 
 // inherited returns the exclusions of a table that the file does not map. Once it is planned, they stay as they are.

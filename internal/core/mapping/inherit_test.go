@@ -19,13 +19,14 @@ func TestCopyOfATableAsItOnceWasGetsItsExclusions(t *testing.T) {
 	}
 	cards := table("cards", "id owner number brand")
 	cards.Columns[2].Excluded, cards.Columns[2].Named, cards.Former = true, "pan", map[string]int{"holder": 2}
+	mapping.MarkAdded([]*record.Table{cards}, []*record.Table{table("cards", "id holder pan")})
 	rules := mapping.Rules{"cards": {Columns: map[string]mapping.ColumnRule{"pan": {Exclude: true}}}}
 	for columns, want := range map[string]bool{
 		"id owner number brand":    true,
 		"id owner number":          true,
 		"id holder pan":            true,
 		"id holder pan saved_at":   true,
-		"id number":                true,
+		"id number":                false,
 		"id number street":         false,
 		"id brand number quantity": false,
 		"id owner brand":           false,

@@ -35,6 +35,7 @@ func Tables(ctx context.Context, source side.Side, file spec.File, planned ...*r
 		Waive(tables, file.AcceptLost)
 	}
 	keepWaivers(tables, planned)
+	mapping.MarkAdded(tables, planned)
 	if strings.HasPrefix(file.Target.URL, "docstore:") { // init knows the target by its URL alone
 		giveUpChecks(tables)
 	}

@@ -117,6 +117,8 @@ type Column struct {
 	Withheld bool `json:"withheld,omitempty"`
 	// Omitted says that documents from an earlier release may lack the field, although it is now required.
 	Omitted bool `json:"omitted,omitempty"`
+	// Added says that it came during the migration, so a backup may lack it. Only a table with Excluded columns has it.
+	Added bool `json:"added,omitempty"`
 	// Excluded marks a column that the target never gets. It is null in every row but those that the source gives a gateway.
 	Excluded bool `json:"excluded,omitempty"`
 }
