@@ -19,6 +19,9 @@ After a sound failover, the old primary had only to be started again for the gat
 **Fix.** Package `primary` asks every host who it is, and each new connection too. A later timeline puts the earlier primary in doubt for good. It is ruled out once Tidemark has followed the later one, which it does when that alone takes writes.
 Doubt ends the open connections and the log. Each process keeps what it has seen, and trades it with the leader, which saves it with the marks. A switch asks again before it is decided.
 
+**The first fix could follow the wrong one.** A tester (a model) promoted a standby by mistake and restarted the real primary. The promoted one was alone for 3 s, which ruled the other out for good, and the cutover lost every later commit.
+Now a primary that was seen beside its successor is never ruled out by stopping. And no switch is made while any other host takes writes, unless the operator has named the real one.
+
 **Cost.** One more query for each new connection. With several hosts, each process keeps a connection to each standby and asks it four times a second. A gateway, and each process with several hosts, connects to the primary every 5 s.
 While two primaries are unsettled, PostgreSQL is not served at all. A database that is restored to an earlier timeline needs one statement.
 

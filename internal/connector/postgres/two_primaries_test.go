@@ -59,6 +59,14 @@ func TestNothingIsServedOrSwitchedBetweenTwoPrimaries(t *testing.T) {
 	f.require(inDoubt(err), "the gateway's write gave %v", err)
 	f.ok(promoted.server.Start(f.ctx))
 
+	// A restart of the earlier one does not settle it either.
+	f.eventually(func() bool { return strings.Contains(fmt.Sprint(f.side.Rehearse(f.ctx)), "both") })
+	f.require(inDoubt(f.side.Rehearse(f.ctx)), "the doubt has ended by itself")
+	f.server.Stop()
+	f.eventually(func() bool { _, err := f.side.Fence(f.ctx, 0); return err == nil })
+	f.ok(f.server.Start(f.ctx))
+	f.eventually(func() bool { _, err := f.side.Fence(f.ctx, 0); return inDoubt(err) })
+
 	f.claimAsAdvised(err)
 	f.eventually(func() bool { return f.note("after") == nil })
 	f.want(firstNote, "after")
@@ -82,6 +90,10 @@ func TestOldPrimaryThatComesBackIsNotUsed(t *testing.T) {
 	// Neither replay nor the gateway has had a connection so far.
 	f.ok(heir.apply(f.put("acct", 1, 0, "replayed")))
 	heir.want(firstNote, "replayed")
+	var err error
+	f.eventually(func() bool { err = heir.side.Rehearse(f.ctx); return inDoubt(err) })
+	heir.claimAsAdvised(err)
+	f.eventually(func() bool { return !inDoubt(heir.side.Rehearse(f.ctx)) })
 	heir.move(side.Sealed, side.Live)
 	f.ok(heir.note("served"))
 	heir.want(firstNote, "served")

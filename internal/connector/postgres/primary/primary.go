@@ -107,6 +107,12 @@ func (f *Finder) latest(seen sighting, reign uint64) (latest uint64, informed bo
 	return f.reigns.Raise(int(xxh3.HashString(fmt.Sprint(f.name, seen.system))>>1), reign)
 }
 
+// disputed notes a reign that began while an earlier primary went on, and returns the latest such. That the earlier one then stops settles nothing.
+func (f *Finder) disputed(seen sighting, reign uint64) uint64 {
+	latest, _ := f.reigns.Raise(int(xxh3.HashString(fmt.Sprint(f.name, seen.system, " disputed"))>>1), reign)
+	return latest
+}
+
 // judge returns the primary by what the servers last said. Doubt, or another primary, ends the term.
 func (f *Finder) judge() (chosen *server, err error) {
 	chosen, err = f.elect()
@@ -147,13 +153,16 @@ func (f *Finder) elect() (*server, error) {
 	}
 	contenders := slices.DeleteFunc(slices.Clone(primaries), func(s *server) bool {
 		latest, _ := f.latest(s.seen, 0)
-		return s.seen.claim < claim || latest&followed != 0 && s.seen.reign()|followed < latest
+		return s.seen.claim < claim || latest&followed != 0 && f.disputed(s.seen, 0) < latest && s.seen.reign()|followed < latest
 	})
 	first := append(contenders, primaries...)[0]
 	latest, informed := f.latest(first.seen, 0)
 	rival := slices.IndexFunc(contenders, func(s *server) bool { return s.seen != first.seen })
 	switch {
 	case rival >= 0:
+		if other := contenders[rival]; first.latest.After(other.since) && other.latest.After(first.since) {
+			f.disputed(first.seen, max(first.seen.reign(), other.seen.reign())|followed)
+		}
 		return nil, twoPrimaries(first, contenders[rival], latest)
 	case first.seen.reign()|followed < latest:
 		return nil, deposed(first, latest)
@@ -200,13 +209,14 @@ func (f *Finder) aim(ctx context.Context, config *pgx.ConnConfig) error {
 
 // admit fails unless a new connection has reached the primary.
 func (f *Finder) admit(ctx context.Context, s *server, conn *pgconn.PgConn) error {
+	asked := time.Now()
 	seen, err := sight(ctx, conn)
 	if err != nil {
 		return err
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	s.seen = seen
+	s.note(seen, asked)
 	if chosen, err := f.judge(); err != nil {
 		return err
 	} else if chosen.seen != seen {
@@ -249,6 +259,12 @@ func (f *Finder) Confirm(ctx context.Context, standbys map[string]*pgconn.Config
 	}
 	f.mu.Lock()
 	own := &server{address: chosen.address, seen: f.term.of}
+	// One that has been ruled out may have been down for only a moment, with the application still on it.
+	for _, s := range f.servers() {
+		if s.seen.primary && s.seen != own.seen && s.seen.claim >= own.seen.claim {
+			err = twoPrimaries(s, own, 0)
+		}
+	}
 	var others []*server
 	for address := range standbys {
 		if !slices.ContainsFunc(f.servers(), func(s *server) bool { return s.address == address }) {
@@ -256,6 +272,9 @@ func (f *Finder) Confirm(ctx context.Context, standbys map[string]*pgconn.Config
 		}
 	}
 	f.mu.Unlock()
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return errors.Join(fanout.All(len(others), fanout.NoLimit, func(i int) error {

@@ -48,6 +48,8 @@ type server struct {
 	ip, address string
 	// seen is zero unless it answers.
 	seen sighting
+	// It has been so from since, and was so at some time after latest.
+	since, latest time.Time
 	// kept is a connection to a standby, which saves making one for every look.
 	kept *pgconn.PgConn
 }
@@ -176,9 +178,16 @@ func (f *Finder) look(s *server, asked time.Time) {
 		return err
 	}, func() {
 		if state.Code(s.err) != tooManyConnections { // one that is only full is still what it was
-			s.seen = seen
+			s.note(seen, asked)
 		}
 	})
+}
+
+func (s *server) note(seen sighting, asked time.Time) {
+	if seen != s.seen {
+		s.since = time.Now()
+	}
+	s.seen, s.latest = seen, asked
 }
 
 func (s *server) ask(ctx context.Context, config *pgconn.Config) (seen sighting, err error) {
