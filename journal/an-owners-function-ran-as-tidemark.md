@@ -16,14 +16,18 @@
 | The defaults of excluded columns, and the samples of a default that draws on a sequence | The same |
 | Expressions in the gateway's trials, for a row's earlier versions, and in `check` | The same |
 | A domain's check on a constant default | It is no longer run |
+| The functions of a table once one has been refused a closed table | **Tidemark's** |
 | Triggers that the gateway fires | The application's, **which a function can give back** |
 | An immutable call on constants in an index or a check, which the planner works out for any query | **Tidemark's** |
 | From reading: a domain's check within a key of a composite or array type, and a cast of an enum to JSON in an orphan's name | **Tidemark's** |
 
-**What is left.** The last three rows. Also from reading: a function that is added between a batch's first look and its write runs once before the batch is rolled back, and a confined function can change its session's settings.
+**The first fix halted the way back** where a check looks values up in another migrated table, to which the fence has taken the owner's right. `check` searched the functions' text for that, and a tester (a model) got past it with a helper function.
+The right cannot be lent for one transaction: the lanes would collide on the catalog, and taking it back would take the fence's placeholder too. So such a table is replayed as before, with a warning in the log.
+
+**What is left.** The last four rows. Also from reading: a function that is added between a batch's first look and its write runs once before the batch is rolled back, and a confined function can change its session's settings.
 A standby can make no temporary function, and SQL offers no restricted mode. So an owner who sets out to get Tidemark's rights still can, and only a second login with fewer rights would end that.
 
 **Cost.** Each of replay's statements on such a table makes and drops a function and a view. It was not measured. Each batch, and each table's trials, has one more query of the catalog.
-The owner needs the right to make temporary objects, and its function can no longer read a closed table. `check` names both, with their fixes.
+The owner needs the right to make temporary objects, which `check` names.
 
 **Tests.** `owners_code_test.go`, whose last test shows what is left.

@@ -33,12 +33,14 @@ func (s *Side) SetCursors(ctx context.Context, _ int, cursors side.Cursors) erro
 
 // Apply implements side.Receiver. A row that exists is updated, since the database's other subscribers see what replay does.
 func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
-	for {
+	for unconfined := 0; ; {
 		err := s.applyWithUpdates(ctx, batch)
 		if s.noteCrowding(err); !state.Transient(err) || errors.Is(err, catalog.ErrChanged) {
 			s.replayed.Clear() // a table at the other end of a foreign key may have changed, too
 		}
-		if state.Code(err) != state.RulesChanged {
+		if unconfined < len(s.config.Tables) && s.unconfine(ctx, err) {
+			unconfined++
+		} else if state.Code(err) != state.RulesChanged {
 			return err
 		}
 	}

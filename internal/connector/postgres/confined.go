@@ -3,7 +3,9 @@ package postgres
 import (
 	"context"
 	_ "embed" // for the query
+	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -39,11 +42,28 @@ func (t *replayed) within() confinement {
 	return confinement{t.ConfinedTo, t.SQL}
 }
 
+// unconfine reports whether a batch has failed because a table's functions met the fence, and will now run with this user's rights.
+func (s *Side) unconfine(ctx context.Context, err error) bool {
+	failure, ok := errors.AsType[*side.MigrationError](err)
+	if !ok || !confine.MetFence(ctx, s.pools.control, err) {
+		return false
+	}
+	if _, known := s.pools.unconfined.LoadOrStore(failure.Table, true); !known {
+		slog.WarnContext(ctx, "a table's functions read a closed table, so replay runs them as the migration's user", "table", failure.Table)
+	}
+	return true
+}
+
+func (s *Side) confines(t *record.Table) bool {
+	_, unconfined := s.pools.unconfined.Load(t.Name)
+	return !unconfined
+}
+
 // requireUnexposed returns a statement that fails with state.RulesChanged if a table has come to need confinement.
-func requireUnexposed(tables []*catalog.Relation) query {
+func (s *Side) requireUnexposed(tables []*catalog.Relation) query {
 	var oids []int64
 	for _, r := range tables {
-		if r.ConfinedTo == "" {
+		if r.ConfinedTo == "" && s.confines(r.Table) {
 			oids = append(oids, int64(r.OID))
 		}
 	}

@@ -109,6 +109,8 @@ func (s *Side) fillExcluded(ctx context.Context, r *catalog.Relation, changes []
 	q.within.table = r.SQL
 	if q.within.owner, err = confine.Owner(ctx, conn, r.OID, true); err != nil {
 		return err
+	} else if !s.confines(r.Table) {
+		q.within = confinement{}
 	}
 	return run(ctx, conn, q)
 }

@@ -60,7 +60,7 @@ func (s *Side) turnFor(ctx context.Context, changes []side.Change) ([]query, err
 		}
 	}
 	turn, err := s.turnAt(ctx, tables...)
-	return append(turn, requireUnexposed(tables)), err
+	return append(turn, s.requireUnexposed(tables)), err
 }
 
 // turnAt returns what a transaction must run before it locks all of some tables, which for most is nothing.

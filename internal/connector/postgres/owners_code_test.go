@@ -93,15 +93,17 @@ func TestTrialsAndEarlierVersionsRunATablesFunctionsAsItsOwner(t *testing.T) {
 	})
 }
 
-func TestCheckNamesWhatWouldStopAnOwnersFunctionOnTheWayBack(t *testing.T) {
+func TestOwnersFunctionThatReadsAClosedTableDoesNotStopTheWayBack(t *testing.T) {
 	t.Parallel()
 	f := unprepared(t, sharedDatabase(t), acct+`CREATE FUNCTION known(int8) RETURNS bool LANGUAGE sql AS 'SELECT EXISTS (SELECT FROM acct WHERE id = $1)';
-		CREATE TABLE pay (id int8 PRIMARY KEY CHECK (known(id)))`)
+		CREATE FUNCTION valid(int8) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN known($1); END';
+		CREATE TABLE pay (id int8 PRIMARY KEY CHECK (known(id))); CREATE TABLE fee (id int8 PRIMARY KEY CHECK (valid(id)))`)
 	f.admin("REVOKE TEMPORARY ON DATABASE " + f.name + " FROM PUBLIC")
-	f.runFixes("temporary objects", "seems to read")
+	f.runFixes("temporary objects")
 	f.prepare()
 	f.cutOver()
-	f.ok(f.apply(f.put("pay", 1)))
+	f.ok(f.apply(f.put("pay", 1), f.put("fee", 1)))
+	f.require(errors.As(f.apply(f.put("fee", -1)), new(*side.RejectedError)), "the check was not run")
 }
 
 func TestOwnersFunctionGetsNoOtherRightsFromThePlannerOrTheGateway(t *testing.T) {

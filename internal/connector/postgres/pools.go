@@ -7,6 +7,7 @@ import (
 	"maps"
 	"regexp"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -39,6 +40,8 @@ type pools struct {
 	control, read, replay, gateway *pgxpool.Pool
 	primary                        *primary.Finder
 	standbys                       *standby.Finder
+	// unconfined has the name of each table whose functions replay runs with its own rights.
+	unconfined sync.Map
 }
 
 // sessionSettings override whatever the server, the database or the user has.

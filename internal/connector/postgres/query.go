@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // query is a statement whose values bypass the driver's conversions.
@@ -253,5 +254,9 @@ func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 	if confine.Unframe(err); state.Code(err) == state.InvalidText && strings.Contains(err.Error(), overflowText) {
 		return record.ErrOverflow
 	}
-	return lasting(last.table, withoutValues(err))
+	err = lasting(last.table, withoutValues(err))
+	if halt, ok := errors.AsType[*side.MigrationError](err); ok && last.within.owner != "" && state.Code(err) == state.InsufficientPrivilege {
+		halt.WayOn = "grant the table's owner, " + last.within.owner + ", what it lacks"
+	}
+	return err
 }

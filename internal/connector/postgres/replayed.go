@@ -26,7 +26,7 @@ type replayed struct {
 
 // replayedAs returns what is known of a table, and reads it if nothing is.
 func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, error) {
-	if known, ok := s.replayed.Load(t); ok {
+	if known, ok := s.replayed.Load(t); ok && (known.(*replayed).ConfinedTo == "" || s.confines(t)) {
 		return known.(*replayed), nil
 	}
 	r, err := s.relation(ctx, t)
@@ -52,6 +52,9 @@ func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, erro
 	set, err := rules.Load(ctx, s.pools.control, r)
 	if err != nil {
 		return nil, err
+	}
+	if !s.confines(t) {
+		r.ConfinedTo = ""
 	}
 	table := &replayed{Relation: r, version: version, counters: set.Counters}
 	if table.links, err = linksOf(r, set.ForeignKeys); err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -115,7 +116,7 @@ func (s *Side) canCompute(ctx context.Context, r *catalog.Relation, g generation
 		q.within.table = r.SQL
 		return run(ctx, conn, q)
 	})
-	if isBadValue(err) {
+	if isBadValue(err) || confine.MetFence(ctx, s.pools.control, err) {
 		return true, nil
 	}
 	if state.Transient(err) {

@@ -84,7 +84,7 @@ func Marked(statement string) string { return marker + statement }
 
 // Evaluate returns the one text that a query gives, as an owner unless that is "", in a transaction that can change nothing. The pool's sessions must have run PinPath.
 func Evaluate(ctx context.Context, pool *pgxpool.Pool, owner, query string) (text string, err error) {
-	begin, arguments := []string{"BEGIN", "SELECT " + OwnPath}, []any{pgx.QueryExecModeExec}
+	begin, arguments, plain := []string{"BEGIN", "SELECT " + OwnPath}, []any{pgx.QueryExecModeExec}, query
 	if owner != "" {
 		begin, arguments, query = append(begin, Enter(owner, "")...), append(arguments, Marked(query)), Call(1, nil, []string{"text"})
 	}
@@ -93,7 +93,19 @@ func Evaluate(ctx context.Context, pool *pgxpool.Pool, owner, query string) (tex
 		return "", err
 	}
 	err = tx.QueryRow(ctx, query, arguments...).Scan(&text)
-	return text, errors.Join(err, tx.Rollback(ctx))
+	if err = errors.Join(err, tx.Rollback(ctx)); owner != "" && MetFence(ctx, pool, err) {
+		return Evaluate(ctx, pool, "", plain)
+	}
+	return text, err
+}
+
+// MetFence reports whether a confined function has failed for lack of a right to a fenced table, such as one that it looks values up in.
+// The fence has taken that right from the owner, and only Tidemark's user still has it. So the statement is then run unconfined.
+func MetFence(ctx context.Context, db Querier, err error) (met bool) {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Routine == "aclcheck_error" && failure.Where != "" && db.QueryRow(ctx, `
+		SELECT EXISTS (SELECT FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid
+		               WHERE tgname = 'tidemark_fence' AND strpos($1::text || ' ', concat(' ', relname, ' ')) > 0)`, failure.Message).Scan(&met) == nil && met
 }
 
 // Unframe makes the server's error read as if the statement had been sent by itself.
