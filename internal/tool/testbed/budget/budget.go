@@ -24,12 +24,16 @@ import (
 const (
 	sharesPerCore = 4
 	pollInterval  = 20 * time.Millisecond
+	// spare is the part of the cores that is to stay idle, since a rig under traffic keeps twice as many busy as one at rest.
+	spare = 0.2
 )
 
 // Pool is some cores, as one process sees them.
 type Pool struct {
 	dir   string
 	cores []int
+	// idle measures how many of the cores are doing nothing.
+	idle func(cores []int) (float64, error)
 	// first lets one caller at a time into the line, so the processes take turns.
 	first sync.Mutex
 }
@@ -40,13 +44,14 @@ var Machine = sync.OnceValue(func() *Pool {
 	return &Pool{
 		dir:   filepath.Join(os.TempDir(), fmt.Sprint("tidemark-cores-", os.Getuid())),
 		cores: cores[:min(len(cores), runtime.GOMAXPROCS(0))],
+		idle:  idleCores,
 	}
 })
 
 // Cores counts the pool's cores.
 func (p *Pool) Cores() int { return len(p.cores) }
 
-// Take waits for its turn and then for so many cores, or for all if there are fewer. Nobody passes a caller
+// Take waits for its turn and then for so many cores to be free and idle, or for all if there are fewer. Nobody passes a caller
 // that waits, so light ones cannot starve a heavy one. A caller must not call Take again before release.
 func (p *Pool) Take(ctx context.Context, cores float64) (release func(), err error) {
 	p.first.Lock()
@@ -60,7 +65,7 @@ func (p *Pool) Take(ctx context.Context, cores float64) (release func(), err err
 	for {
 		first, err := ticket.isFirst()
 		if first {
-			release, err = p.tryShares(shares)
+			release, err = p.tryIdleShares(shares)
 		}
 		if release != nil || err != nil {
 			return release, err
@@ -69,6 +74,28 @@ func (p *Pool) Take(ctx context.Context, cores float64) (release func(), err err
 			return nil, err
 		}
 	}
+}
+
+// tryIdleShares leaves free shares alone while the cores are busier than their holders said. If nobody holds
+// any, the load is another program's, and may never end.
+func (p *Pool) tryIdleShares(count int) (release func(), err error) {
+	if release, err = p.tryShares(count); release == nil {
+		return nil, err
+	}
+	idle, err := p.idle(p.cores)
+	if err == nil && idle >= float64(count)/sharesPerCore+spare*float64(len(p.cores)) {
+		return release, nil
+	}
+	var others func()
+	if err == nil {
+		others, err = p.tryShares(len(p.cores)*sharesPerCore - count)
+	}
+	if others == nil {
+		release()
+		return nil, err
+	}
+	others()
+	return release, nil
 }
 
 // tryShares takes all or none, since a pool that has only some of the same cores has another line.

@@ -2,8 +2,10 @@ package budget
 
 import (
 	"context"
+	"math"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,9 +14,13 @@ import (
 
 // Each Pool stands for a process: a lock belongs to an open file, and not to the process that opened it.
 func take(t *testing.T, dir string, cores float64, allowed ...int) <-chan func() {
+	return takeFrom(t, &Pool{dir: dir, cores: allowed, idle: func([]int) (float64, error) { return math.Inf(1), nil }}, cores)
+}
+
+func takeFrom(t *testing.T, p *Pool, cores float64) <-chan func() {
 	taken := make(chan func(), 1)
 	go func() {
-		release, err := (&Pool{dir: dir, cores: allowed}).Take(t.Context(), cores)
+		release, err := p.Take(t.Context(), cores)
 		if err == nil {
 			taken <- release
 		} else if t.Context().Err() == nil {
@@ -70,6 +76,17 @@ func TestCallersWaitOnlyForTheCoresThatTheyMayUse(t *testing.T) {
 	granted(t, all)()
 }
 
+func TestBusyCoresAreGivenOnlyToTheFirstCaller(t *testing.T) {
+	var idle atomic.Int64
+	p := &Pool{dir: t.TempDir(), cores: []int{0, 1, 2, 3}, idle: func([]int) (float64, error) { return float64(idle.Load()), nil }}
+	defer granted(t, takeFrom(t, p, 1))()
+	second := takeFrom(t, p, 1)
+	idle.Store(1)
+	waits(t, p.dir, 1, second)
+	idle.Store(2)
+	granted(t, second)()
+}
+
 func TestTicketOfADeadProcessHoldsNobodyUp(t *testing.T) {
 	dir := t.TempDir()
 	dead, err := (&Pool{dir: dir, cores: []int{0}}).joinLine()
@@ -88,7 +105,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
-	Machine = func(p *Pool) func() *Pool { return func() *Pool { return p } }(&Pool{dir: dir, cores: []int{0}})
+	Machine = func(p *Pool) func() *Pool { return func() *Pool { return p } }(&Pool{dir: dir, cores: []int{0}, idle: idleCores})
 	Run(m)
 }
 

@@ -10,3 +10,5 @@ func allowedCores() (cores []int) {
 	}
 	return cores
 }
+
+func idleCores(cores []int) (float64, error) { return float64(len(cores)), nil }

@@ -16,7 +16,7 @@ import (
 const (
 	slowestListed = 15
 	// Of a failure, the summary has so many lines, each of at most so many characters.
-	failureLines, lineLength = 4, 300
+	failureLines, lineLength = 12, 400
 	// A job that is done sooner is only counted in the summary.
 	listedFrom = 20 * time.Second
 )
