@@ -8,6 +8,8 @@
 
 **Fix.** The sessions for the fence and the catalogs have only `pg_catalog`. The others need their path, since the planner reads the bodies of a table's functions. Their statements now qualify such names or give exact types, which rests on reading and on the test's 17 overloads.
 
+At first the wait for orphans stayed on a pinned session, and `verify` failed where an index's function used a bare name. A tester (a model) found that (`TestOrphansAreListedWhereAnIndexNeedsTheSearchPath`).
+
 **Cost.** Printed statements name the schema `public` too.
 
 **Test.** `TestOwnStatementsCallNothingThatAUserHasPutOnTheSearchPath`.

@@ -73,7 +73,7 @@ func (s *Side) awaitRipe(ctx context.Context, groups []state.DoubtGroup, key *ru
 	unripe := allOrphans(groups, key, "true", "pg_visible_in_snapshot(noted_by, $1::text::pg_snapshot) AND NOT ("+ripe+")")
 	deadline := time.Now().Add(ripeningTime)
 	return retry.Until(ctx, func() (done bool, err error) {
-		err = s.pools.control.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM "+unripe+")", snapshot).Scan(&done)
+		err = s.pools.read.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM "+unripe+")", snapshot).Scan(&done)
 		if err == nil && !done && time.Now().After(deadline) {
 			err = fmt.Errorf("%w: it has not in %v", side.ErrUnavailable, ripeningTime)
 		}

@@ -46,3 +46,17 @@ func TestOwnStatementsCallNothingThatAUserHasPutOnTheSearchPath(t *testing.T) {
 	f.move(side.Sealed, side.Live)
 	f.ok(f.side.Retire(f.ctx, true))
 }
+
+// The planner reads the body of a function in an index's condition.
+func TestOrphansAreListedWhereAnIndexNeedsTheSearchPath(t *testing.T) {
+	f := parallel(t, acct+`CREATE FUNCTION cap() RETURNS int IMMUTABLE LANGUAGE sql RETURN 5;
+		CREATE FUNCTION large(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 > 5';
+		CREATE TABLE pay (id int PRIMARY KEY, acct int8 REFERENCES acct); CREATE INDEX ON pay (acct) WHERE large(id);
+		CREATE OR REPLACE FUNCTION large(int) RETURNS bool IMMUTABLE LANGUAGE sql AS 'SELECT $1 > cap()'`)
+	f.cutOver()
+	f.ok(f.apply(f.put("pay", 1, -1)))
+	f.admin("UPDATE _tidemark.cursors SET commit_number = 1") // so that no lane can be about to settle the doubt
+	orphans := 0
+	f.ok(f.side.Orphans(f.ctx, func(side.Orphan) { orphans++ }))
+	f.require(orphans == 1, "got %d orphans", orphans)
+}
