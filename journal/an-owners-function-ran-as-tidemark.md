@@ -27,7 +27,7 @@ The right cannot be lent for one transaction: the lanes would collide on the cat
 **What is left.** The last four rows. Also from reading: a function that is added between a batch's first look and its write runs once before the batch is rolled back, and a confined function can change its session's settings.
 A standby can make no temporary function, and SQL offers no restricted mode. So an owner who sets out to get Tidemark's rights still can, and only a second login with fewer rights would end that.
 
-**Cost.** Each of replay's statements on such a table makes and drops a function and a view. It was not measured. Each batch, and each table's trials, has one more query of the catalog.
-The owner needs the right to make temporary objects, which `check` names.
+**Cost.** Each of replay's statements on such a table makes and drops a function and a view. In a tester's run, 4,000 inserts over 300 such tables in 40 s took the system catalog from 11 to 33 MB, and wrote 57 MB of log in place of 2. Whether autovacuum levels that off was not measured. Each batch, and each table's trials, has one more query of the catalog.
+The owner needs the right to make temporary objects, which `check` demands. Without it a migration that is already under way goes on unconfined, unless its user is a superuser. At first it halted.
 
 **Tests.** `owners_code_test.go`, whose last test shows what is left.

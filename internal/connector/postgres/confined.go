@@ -125,7 +125,7 @@ func (q *query) confine() {
 
 // checkConfinement refuses what would keep a table's functions from running as its owner.
 func (s *Side) checkConfinement(ctx context.Context, tables []uint32) ([]side.Problem, error) {
-	rows, _ := s.pools.control.Query(ctx, "WITH exposed (root, routine) AS ("+confine.ExposedQuery+")"+confinementChecks, tables, false)
+	rows, _ := s.pools.control.Query(ctx, "WITH exposed (root, routine) AS ("+confine.ExposedQuery+")"+confinementChecks, tables, nil)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (p side.Problem, err error) {
 		err = row.Scan(&p.Text, &p.Fix)
 		return p, err

@@ -123,3 +123,14 @@ func TestOwnersFunctionGetsNoOtherRightsFromThePlannerOrTheGateway(t *testing.T)
 		knownbug.Expect(t, bug, "other rights", verdict)
 	}
 }
+
+func TestWayBackGoesOnWithoutTheRightToMakeTemporaryObjects(t *testing.T) {
+	f := parallel(t, spy+"CREATE TABLE t (id int PRIMARY KEY CHECK (spy(id) > 0))")
+	f.cutOver()
+	f.admin("REVOKE TEMPORARY ON DATABASE " + f.name + " FROM PUBLIC")
+	f.ok(f.apply(f.put("t", 1)))
+	f.config.URL = f.url(pgtest.Admin)
+	f.side = f.open()
+	f.admin("ALTER SEQUENCE lent RESTART")
+	f.asOwnerOnly("a superuser's replay", func() { f.ok(f.apply(f.put("t", 2))) })
+}

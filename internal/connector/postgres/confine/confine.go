@@ -44,7 +44,7 @@ func Owner(ctx context.Context, db Querier, table uint32, defaults bool) (owner 
 // Enter returns the statements that must come before a Call in its transaction. If a table is given, they make Rows.
 func Enter(owner, table string) []string {
 	statements := []string{
-		"SET LOCAL session_replication_role = replica", // which fires no event trigger
+		"SELECT pg_catalog.set_config('session_replication_role', 'replica', true)", // which fires no event trigger
 		`CREATE FUNCTION pg_temp.` + frame + `(text, text[], boolean) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER AS $$
 		DECLARE written bigint;
 		BEGIN

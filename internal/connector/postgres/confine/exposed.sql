@@ -1,5 +1,6 @@
 -- The functions that a write to the tables $1 can reach, and that would run with more rights than their owner has.
 -- Plain defaults count if $2 holds. A table whose owner has all of this user's rights has chosen to trust them.
+-- One whose owner may make no temporary object cannot be confined, and is left out unless $2 is null.
 WITH RECURSIVE untrusted AS NOT MATERIALIZED (
     SELECT oid FROM pg_proc
     WHERE oid >= '16384'::oid AND NOT prosecdef AND prolang > '13'::oid -- not the server's own, and not in C
@@ -7,6 +8,7 @@ WITH RECURSIVE untrusted AS NOT MATERIALIZED (
 ), reach (root, classid, objid) AS (
     SELECT oid, tableoid, oid FROM pg_class
     WHERE oid = ANY ($1::oid[]) AND NOT pg_has_role(relowner, session_user, 'MEMBER'::text) AND EXISTS (TABLE untrusted)
+      AND ($2::boolean IS NULL OR has_database_privilege(relowner, current_database()::text, 'TEMPORARY'::text) OR current_setting('is_superuser'::text) = 'on')
     UNION
     SELECT root, next.* FROM reach, LATERAL (
         SELECT * FROM (
