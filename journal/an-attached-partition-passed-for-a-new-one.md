@@ -13,6 +13,9 @@ Only one that has no page yet needs no sweep. A plan of an earlier release has n
 
 **A mistake on the way.** Each new partition now revises the plan, and a revision noted every partition as one that has held rows. Dropping an unused one would then have had its table copied again. Only those with pages are noted now.
 
+**The tester of the fix (a model) found another.** MongoDB stored the number of each such revision, so a backup of the control nodes from before any new partition counted as behind, which ends the way back. A gateway that was cut off from them stopped serving, too.
+The sides now do not hear of a revision that changes only what the proof covers (`TestControlBackupFromBeforeANewPartitionKeepsTheWayBack`).
+
 **Cost.** A new `PARTITION OF` revises the plan. If it is written before the leader's next look, or later dropped unused, its table is swept, and no switch runs meanwhile.
 If it takes over 64 MiB in that time, it counts as a large attached one. These sweeps add missing rows, and report any other difference where they used to overwrite it.
 

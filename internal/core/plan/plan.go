@@ -42,6 +42,26 @@ type Plan struct {
 	Elsewhere *Plan `json:"elsewhere,omitempty"`
 	// TargetPlace, if set, is the place that the target has kept from those migrations, and with it the evidence of what it holds.
 	TargetPlace string `json:"target_place,omitempty"`
+	// Quiet has the latest run of revisions that the sides do not hear of.
+	Quiet QuietRevisions `json:"quiet,omitzero"`
+}
+
+// QuietRevisions changed only what the proof covers. A record that loses them is not behind, since it will compare those rows again.
+type QuietRevisions struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+}
+
+// KeepNextQuiet makes the next revision one of them.
+func (p *Plan) KeepNextQuiet() {
+	p.Quiet = QuietRevisions{After: p.sidesRevision(), Through: p.Revision + 1}
+}
+
+func (p *Plan) sidesRevision() uint64 {
+	if p.Revision == p.Quiet.Through {
+		return p.Quiet.After
+	}
+	return p.Revision
 }
 
 // Matches reports whether this is the plan that a state was decided under.
@@ -60,7 +80,7 @@ func (p *Plan) Config(role side.Role) side.Config {
 	}
 	return side.Config{
 		URL: endpoint.URL, AppUsers: endpoint.AppUsers, MovedUsers: movedUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence,
-		Migration: p.Migration, Tables: p.Tables, PlanRevision: p.Revision, Placement: p.Placement, Place: place,
+		Migration: p.Migration, Tables: p.Tables, PlanRevision: p.sidesRevision(), Placement: p.Placement, Place: place,
 	}
 }
 

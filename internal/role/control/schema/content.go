@@ -7,6 +7,8 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 // This file keeps one rule. A table is proven only for the partitions and the order of keys that its plan has.
@@ -94,6 +96,22 @@ func (s succession) converts() (converts bool) {
 		c := s.t.Columns[i]
 		return c.Converted && (c.Default == nil || !bytes.Equal(c.Fill, c.Default))
 	})
+}
+
+// onlyCovers reports whether a revision changes nothing but the partitions and the order of keys that the proof covers.
+func onlyCovers(now schedule.Situation, r migration.Revision) bool {
+	for name, t := range r.Define {
+		old := now.Sides.Table(name)
+		if old == nil || t == nil || alike(old, t) {
+			return false
+		}
+		rest := *t
+		rest.Pin = old.Pin // a first one keeps the table where it is
+		if rest.Parts, rest.KeyOrder = old.Parts, old.KeyOrder; !alike(old, &rest) {
+			return false
+		}
+	}
+	return !r.Restart && now.State.MissedRevision() == 0
 }
 
 // partChanges is how a table's partitions differ from the plan's.

@@ -140,6 +140,9 @@ func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migrat
 			}
 		}
 	}
+	if onlyCovers(now, r) {
+		revised.KeepNextQuiet()
+	}
 	// Only now, since a side must not hear of a revision that may never be stored.
 	// One that stands in for lost ones takes the last one's number, so that the latest control disks can still be put back.
 	revised.Revision = max(revised.Revision, now.Sides.Revision+1)
