@@ -8,6 +8,9 @@
 
 **Fix.** The earlier revisions are worked out only when one has changed, and with no limit. A user's type is known by its OID.
 
+**What the tester of the fix (a model) found.** That test is a function in the description, and the gateway compared descriptions with `reflect.DeepEqual`. So it opened its connections anew every 3 s.
+It now leaves out what only the proof needs (`TestTableKeepsItsShapeAsItsPartitionsFill`).
+
 **Cost.** A plan of an earlier release is revised once, to note those OIDs.
 
 **Test.** `TestEnumThatGainsManyValuesOrAnotherNameHaltsNothing`.

@@ -1,5 +1,10 @@
 package record
 
+import (
+	"reflect"
+	"slices"
+)
+
 // Part is one of the relations that a partitioned table is made of.
 type Part struct {
 	ID uint32 `json:"id"`
@@ -23,4 +28,16 @@ type KeyOrder struct {
 // Since reports whether the keys have had this order at every moment since they had an earlier one.
 func (o KeyOrder) Since(earlier KeyOrder) bool {
 	return o.Collations == earlier.Collations && (o.Rule == earlier.Rule || o.File != 0 && o.File == earlier.File)
+}
+
+// SameShape reports whether two descriptions are equal, apart from what only the proof needs.
+func (t *Table) SameShape(other *Table) bool {
+	shape := func(t Table) Table {
+		t.Parts, t.KeyOrder, t.Columns = nil, KeyOrder{}, slices.Clone(t.Columns)
+		for i := range t.Columns {
+			t.Columns[i].Narrower, t.Columns[i].Converted = nil, false
+		}
+		return t
+	}
+	return other != nil && reflect.DeepEqual(shape(*t), shape(*other))
 }

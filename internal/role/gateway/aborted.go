@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"reflect"
 	"sync/atomic"
 	"time"
 
@@ -59,7 +58,7 @@ func (a *aborted) follow(ctx context.Context, planned []*record.Table) {
 func (a *aborted) learn(tables []*record.Table) {
 	known, byName := a.known(), map[string]*record.Table{}
 	for _, t := range tables {
-		if byName[t.Name] = t; reflect.DeepEqual(t, known[t.Name]) {
+		if byName[t.Name] = t; t.SameShape(known[t.Name]) {
 			byName[t.Name] = known[t.Name]
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"reflect"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -57,11 +56,15 @@ func (g *gateway) followClues(ctx context.Context) {
 			slog.Info("the target shows that the migration was aborted", "migration", *aborted)
 		case v.live.Load().role == side.Source && (altered || v.unplanned() && time.Since(described) > describePeriod):
 			described = time.Now()
-			if tables, err := v.sides[side.Source].describe(ctx, v.plan.Tables, v.tables, v.stage == plan.Running); err == nil && !reflect.DeepEqual(tables, v.described) {
+			if tables, err := v.sides[side.Source].describe(ctx, v.plan.Tables, v.tables, v.stage == plan.Running); err == nil && !v.describes(tables) {
 				g.replace(ctx, v, api.Route{Stage: v.stage, Live: side.Source}, tables)
 			}
 		}
 	}
+}
+
+func (v *view) describes(tables []*record.Table) bool {
+	return (tables == nil) == (v.described == nil) && slices.EqualFunc(tables, v.described, (*record.Table).SameShape)
 }
 
 // unplanned reports whether the source's tables may change with no new plan to follow. The row store's never do.
