@@ -4,6 +4,8 @@
 CREATE OR REPLACE FUNCTION _tidemark.admit_dumps() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     statement text;
+    own oid[] := ARRAY( -- pg_class has no index by schema
+        SELECT objid FROM pg_depend WHERE (refclassid, refobjid, classid) = ('pg_namespace'::regclass, '_tidemark'::regnamespace, 'pg_class'::regclass));
     entitled oid[] := ARRAY(
         SELECT r.oid FROM _tidemark.migration m JOIN pg_roles r ON rolname = ANY (m.readers || 'pg_database_owner'::text)
         JOIN pg_roles u ON u.oid = CASE r.rolname WHEN 'pg_database_owner' THEN (SELECT datdba FROM pg_database WHERE datname = current_database()) ELSE r.oid END
@@ -15,6 +17,18 @@ BEGIN
     IF NOT has_schema_privilege('public', '_tidemark', 'USAGE') THEN
         GRANT USAGE ON SCHEMA _tidemark TO PUBLIC;
     END IF;
+    -- Default privileges give others rights to whatever this user makes.
+    FOR statement IN
+        SELECT DISTINCT format('REVOKE %s ON %s FROM %s CASCADE', privilege_type, object, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+        FROM (SELECT oid::regclass::text, relowner, relacl, relkind <> 'v' FROM pg_class WHERE oid = ANY (own)
+              UNION ALL SELECT 'SCHEMA _tidemark', nspowner, nspacl, true FROM pg_namespace WHERE nspname = '_tidemark'
+        ) AS lists (object, owner, acl, dumped), aclexplode(acl), _tidemark.migration m
+        WHERE grantee <> owner AND pg_has_role(owner, 'USAGE') AND NOT (
+            dumped AND NOT is_grantable AND privilege_type = CASE WHEN object ^@ 'SCHEMA' THEN 'USAGE' ELSE 'SELECT' END
+            AND (grantee = 0 OR pg_get_userbyid(grantee) = ANY (m.readers || 'pg_database_owner'::text)))
+    LOOP
+        EXECUTE statement;
+    END LOOP;
     FOR statement IN
         SELECT format(CASE WHEN wanted THEN 'GRANT SELECT ON %s TO %s' ELSE 'REVOKE SELECT ON %s FROM %s' END, c.oid::regclass, name)
         FROM _tidemark.migration m, pg_class c,
@@ -22,9 +36,7 @@ BEGIN
         LATERAL (SELECT 0::oid, 'PUBLIC', NOT keys
                  UNION ALL SELECT r.oid, quote_ident(rolname), keys AND r.oid = ANY (entitled) FROM pg_roles r WHERE rolname = ANY (m.readers || 'pg_database_owner'::text)
         ) AS who (role, name, wanted)
-        WHERE c.oid = ANY (ARRAY(SELECT objid FROM pg_depend -- pg_class has no index by schema
-                                 WHERE (refclassid, refobjid, classid) = ('pg_namespace'::regclass, '_tidemark'::regnamespace, 'pg_class'::regclass)))
-          AND relkind IN ('r', 'p', 'S') AND role <> relowner AND pg_has_role(relowner, 'USAGE')
+        WHERE c.oid = ANY (own) AND relkind IN ('r', 'p', 'S') AND role <> relowner AND pg_has_role(relowner, 'USAGE')
           AND wanted <> EXISTS (SELECT FROM aclexplode(relacl) WHERE grantee = role AND privilege_type = 'SELECT')
     LOOP
         EXECUTE statement;
