@@ -15,6 +15,6 @@ The name alone would not do, since columns are renamed on a closed side too.
 **The second fix blocked switches,** as the tester of the fixes for restores (a model) found. It read all of a table's columns for each grant, so with 12,000 grants on columns every cutover ran out of time.
 It now reads each table twice: `TestFollowingGrantedColumnsReadsEachAFewTimes`.
 
-**What is left.** A dump that is taken after a column's rename, and before Tidemark has seen that, has the old name. That grant is then not given back, unless another column has taken the name.
+**What is left.** The fence's event trigger notes a new name within the rename's own transaction. Without event triggers, a dump that is taken after a column's rename, and before Tidemark has seen that, has the old name. That grant is then not given back, unless another column has taken the name.
 
 **Cost.** Two more statements in a switch's pause, and after each change to a closed side's catalogs.

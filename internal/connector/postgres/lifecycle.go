@@ -116,9 +116,9 @@ func (s *Side) Rehearse(ctx context.Context) error {
 		if err != nil {
 			return err
 		} else if fence.Step != side.Live {
-			return s.state.RequireGrants(ctx)
+			return errors.Join(s.state.RequireReach(ctx), s.state.RequireGrants(ctx))
 		}
-		return errors.Join(s.requireClosable(ctx, tables), s.state.RequireNoStrays(ctx, s.planned()))
+		return errors.Join(s.requireClosable(ctx, tables), s.state.RequireReach(ctx), s.state.RequireNoStrays(ctx, s.planned()))
 	})
 	if err != nil {
 		return err

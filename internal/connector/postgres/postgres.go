@@ -251,7 +251,7 @@ func (s *Side) KeepFence(ctx context.Context) error {
 		if reopened {
 			s.closeStandbys(ctx, fence)
 		}
-		return err
+		return errors.Join(err, s.state.FinishOpening(ctx))
 	} else if err != nil || fence.Step != side.Standby {
 		return err
 	}

@@ -13,6 +13,10 @@ WHERE rolcanlogin AND NOT rolsuper AND rolname <> current_user AND rolname NOT I
   -- A managed service's administrator cannot give that role up, and is trusted as a superuser is.
   AND NOT EXISTS (SELECT FROM pg_roles admin WHERE admin.rolname IN ('rds_superuser', 'cloudsqlsuperuser', 'azure_pg_admin') AND pg_has_role(r.oid, admin.oid, 'MEMBER'))
 UNION ALL
+SELECT format('the user %s has the rights of the reader %s, so it could dump a closed table with COPY', sharer::regrole, reader::regrole),
+       'list it under source.readers too before the start, or else give it grants of its own in place of that role', false
+FROM shared_readers
+UNION ALL
 SELECT format('the unique index %s is marked invalid, so the target would not get it, although it refuses duplicates here', indexrelid::regclass),
        'let its build end; if that has failed, drop the index, or remove the duplicates and REINDEX it', false
 FROM pg_index WHERE indisunique AND indisready AND NOT indisvalid AND indrelid IN (SELECT member FROM members JOIN pg_class c ON c.oid = member AND relkind = 'r')

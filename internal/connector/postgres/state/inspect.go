@@ -84,13 +84,14 @@ func (s State) StuckGrants(ctx context.Context, tables []uint32, readers []strin
 }
 
 // Problems runs a query whose rows are a problem's text, its fix, and whether it is a warning.
-// The query may use the tables members, app_users and readers, and service, which has a row if one manages the server's settings.
+// The query may use the tables members, app_users, readers and shared_readers, and service, which has a row if one manages the server's settings.
 func (s State) Problems(ctx context.Context, query string, tables []uint32, config side.Config) ([]side.Problem, error) {
 	rows, _ := s.Pool.Query(ctx, `
 		WITH members AS (`+membersQuery+`),
-		     app_users (name) AS (SELECT pg_catalog.unnest($2::text[])), readers (name) AS (SELECT pg_catalog.unnest($3::text[])),
+		     app_users (name) AS (SELECT pg_catalog.unnest($3::text[])), readers (name) AS (SELECT pg_catalog.unnest($2::text[])),
+		     shared_readers AS (`+sharedReadersQuery+`),
 		     service AS (SELECT WHERE current_setting('allow_alter_system', true) = 'off'
 		                 OR EXISTS (SELECT FROM pg_roles WHERE rolname IN ('rds_superuser', 'cloudsqlsuperuser', 'azure_pg_admin')))
-		SELECT '', * FROM (`+query+`) AS problems`, tables, config.AppUsers, config.Readers)
+		SELECT '', * FROM (`+query+`) AS problems`, tables, config.Readers, config.AppUsers)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[side.Problem])
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -25,13 +26,17 @@ var (
 	//go:embed sql/members.sql
 	membersQuery string
 	//go:embed sql/fenced_grants.sql
-	fencedGrantsQuery string
+	fencedGrantsTail string
+	//go:embed sql/shared_readers.sql
+	sharedReadersQuery string
 	//go:embed sql/tables.sql
 	tablesScript string
 	//go:embed sql/access.sql
 	accessScript string
 	//go:embed sql/grants.sql
 	grantsScript string
+	//go:embed sql/grants_upgrade.sql
+	grantsUpgradeScript string
 	//go:embed sql/guards.sql
 	guardsScript string
 	//go:embed sql/sequences.sql
@@ -50,6 +55,8 @@ var (
 	dumpsScript string
 )
 
+var fencedGrantsQuery = "WITH shared_readers AS (" + sharedReadersQuery + ")" + fencedGrantsTail
+
 // defineScript fills the schema, or brings it up from an earlier format.
 func defineScript() string {
 	return `
@@ -59,11 +66,13 @@ func defineScript() string {
 		LANGUAGE sql STABLE AS $$` + membersQuery + `$$;
 		CREATE OR REPLACE FUNCTION _tidemark.exposed(oid[], boolean) RETURNS TABLE (root oid, routine oid)
 		LANGUAGE sql STABLE AS $$` + confine.ExposedQuery + `$$;
-		DROP FUNCTION IF EXISTS _tidemark.app_grants, _tidemark.close_grants, _tidemark.present_timeline;
+		DROP FUNCTION IF EXISTS _tidemark.app_grants, _tidemark.close_grants, _tidemark.present_timeline, _tidemark.fenced_grants;
+		CREATE OR REPLACE FUNCTION _tidemark.shared_readers(text[]) RETURNS TABLE (reader oid, sharer oid)
+		LANGUAGE sql STABLE AS $$` + strings.ReplaceAll(sharedReadersQuery, "$2", "$1") + `$$;
 		CREATE OR REPLACE FUNCTION _tidemark.fenced_grants(oid[], text[])
-		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid)
+		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid, owner oid)
 		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
-		tablesScript + accessScript + grantsScript + guardsScript + sequencesScript + fenceScript + lifecycleScript + rulesScript + keeperScript + historyScript + dumpsScript
+		tablesScript + accessScript + grantsScript + grantsUpgradeScript + guardsScript + sequencesScript + fenceScript + lifecycleScript + rulesScript + keeperScript + historyScript + dumpsScript
 }
 
 // Installed reports whether any migration has its state in the database.

@@ -24,7 +24,11 @@ const (
 	writers = "l.mode NOT IN ('ShareUpdateExclusiveLock', 'AccessShareLock', 'RowShareLock')"
 )
 
-const guardedTables = "SELECT tgrelid FROM pg_trigger WHERE tgfoid = '_tidemark.guard'::regproc UNION SELECT member FROM _tidemark.read_guarded"
+const (
+	allGuarded = "SELECT tgrelid FROM pg_trigger WHERE tgfoid = '_tidemark.guard'::regproc UNION SELECT member FROM _tidemark.read_guarded"
+	// guardedTables leaves out those that this user cannot alter, whose guards go with the schema.
+	guardedTables = "SELECT t FROM (" + allGuarded + ") AS guarded (t) WHERE _tidemark.right_lacked(t) IS NULL"
+)
 
 // Enlist publishes tables and puts them under the fence as it stands. It waits
 // for a moment when no transaction is writing to each.
@@ -79,18 +83,20 @@ func (s State) NotePartitions(ctx context.Context) error {
 		WHERE m.step = $2 AND member <> root ON CONFLICT DO NOTHING`, s.Migration, int(side.Live))
 }
 
-// Reclose revokes what has been granted on a closed side, guards its new partitions, and notes its columns' new names.
+// Reclose guards a closed side's new partitions, and follows what has changed in its rights, owners and columns' names.
 // It ends no session, since the owner may be in the middle of a schema change.
 func (s State) Reclose(ctx context.Context) error {
-	err := unlessOvertaken(s.exec(ctx, `
-		SELECT _tidemark.move($1, attempt, step) FROM _tidemark.current($1)
-		WHERE CASE WHEN step = $2 THEN EXISTS (SELECT FROM _tidemark.unguarded)
-		           OR EXISTS (SELECT FROM _tidemark.fenced_grants(ARRAY(SELECT member FROM _tidemark.members), readers)) END`,
-		s.Migration, int(side.Standby)))
-	if err != nil {
+	return unlessOvertaken(s.exec(ctx, `
+		SELECT CASE WHEN EXISTS (SELECT FROM _tidemark.unguarded) THEN _tidemark.enforce(m, false) ELSE _tidemark.close_grants(readers) END
+		FROM _tidemark.hold($1) AS m WHERE step = $2`, s.Migration, int(side.Standby)))
+}
+
+// FinishOpening gives a live side's tables the rights that its opening could not, as far as it now can.
+func (s State) FinishOpening(ctx context.Context) error {
+	if left, err := collect[bool](ctx, s, "SELECT true FROM _tidemark.grants WHERE NOT lent LIMIT 1"); len(left) == 0 {
 		return err
 	}
-	return s.exec(ctx, "SELECT _tidemark.follow_columns() FROM _tidemark.current($1)", s.Migration)
+	return unlessBusy(unlessOvertaken(s.exec(ctx, "SELECT _tidemark.finish_opening($1)", s.Migration)))
 }
 
 // unlessOvertaken drops the refusal of a move that a later one has made needless.

@@ -75,6 +75,17 @@ func (s State) RequireNoStrays(ctx context.Context, p Planned) error {
 	return err
 }
 
+// RequireReach fails if a table has a part of the fence that this user could not take off, as a partition may that was detached and archived.
+func (s State) RequireReach(ctx context.Context) error {
+	lacked, err := collect[string](ctx, s, `
+		SELECT format('the table %s is fenced, and the migration''s user may no longer open it (fix: %s)', t::regclass, fix)
+		FROM (`+allGuarded+` UNION SELECT unnest(_tidemark.closed_tables())) AS fenced (t), _tidemark.right_lacked(t) AS fix WHERE fix IS NOT NULL`)
+	if len(lacked) > 0 {
+		return errors.New(lacked[0])
+	}
+	return err
+}
+
 // RequireGrants fails if opening the side would not give back a right that closing it took.
 func (s State) RequireGrants(ctx context.Context) error {
 	forgotten, err := collect[string](ctx, s, `

@@ -1,7 +1,7 @@
 -- Replay and the gateway each hold one of these advisory locks, shared, from before they read the
 -- fence until they end. A move takes them exclusively, so nothing acts on a fence that has moved.
 CREATE OR REPLACE FUNCTION _tidemark.lock_of(activity text) RETURNS bigint LANGUAGE sql IMMUTABLE
-RETURN x'746964656d6b0000'::bigint + CASE activity WHEN 'replay' THEN 1 WHEN 'write' THEN 2 WHEN 'read' THEN 3 WHEN 'vet' THEN 4 END;
+RETURN x'746964656d6b0000'::bigint + CASE activity WHEN 'replay' THEN 1 WHEN 'write' THEN 2 WHEN 'read' THEN 3 WHEN 'vet' THEN 4 WHEN 'keep' THEN 5 END;
 
 CREATE OR REPLACE FUNCTION _tidemark.refuse(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -33,7 +33,7 @@ BEGIN
     PERFORM _tidemark.forget_keys() WHERE was IN (2, 3, 5) AND m.step IN (1, 4, 6);
     PERFORM _tidemark.set_keepers(m.step <> 4), _tidemark.admit_dumps();
     IF m.step = 4 THEN
-        PERFORM _tidemark.open_grants();
+        PERFORM _tidemark.open_grants(_tidemark.closed_tables());
         PERFORM _tidemark.end_old_snapshots(m) WHERE was IN (2, 5); -- replay has stopped, so a snapshot from now on lacks nothing
         PERFORM _tidemark.move_sequences();
         RETURN;
@@ -44,7 +44,7 @@ BEGIN
         PERFORM _tidemark.move_sequences();
     END IF;
     IF m.step = 1 THEN
-        PERFORM _tidemark.open_grants();
+        PERFORM _tidemark.open_grants(_tidemark.closed_tables());
     ELSIF (was, m.step) <> (5, 2) THEN -- the seal is inside a switch's pause, and a standby is closed already
         PERFORM _tidemark.close_grants(m.readers);
     END IF;
@@ -53,9 +53,13 @@ END $$;
 -- Moves the fence forward. The first call to freeze a live side is lenient, and says so.
 CREATE OR REPLACE FUNCTION _tidemark.move(migration_id text, to_attempt bigint, to_step int) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
-    m _tidemark.migration := _tidemark.hold(migration_id);
-    lenient boolean := m.step = 4 AND to_step = 1;
+    m _tidemark.migration := _tidemark.current(migration_id);
+    lenient boolean;
 BEGIN
+    -- A user's transaction in which an event trigger has done some work holds the fence still.
+    PERFORM _tidemark.stop('keep') WHERE to_step <> 5 AND (m.attempt, m.step) < (to_attempt, to_step);
+    m := _tidemark.hold(migration_id);
+    lenient := m.step = 4 AND to_step = 1;
     IF (m.attempt, m.step) <> (to_attempt, to_step) AND (m.attempt, least(m.step, 4)) >= (to_attempt, least(to_step, 4)) THEN
         PERFORM _tidemark.refuse(m);
     END IF;
@@ -69,22 +73,38 @@ BEGIN
     RETURN lenient;
 END $$;
 
+-- Opens the tables of a live side that its opening had to leave. One that is still being altered waits for the next call.
+CREATE OR REPLACE FUNCTION _tidemark.finish_opening(migration_id text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+DECLARE
+    m _tidemark.migration;
+    due oid[] := ARRAY(SELECT t FROM unnest(_tidemark.closed_tables()) AS t WHERE _tidemark.right_lacked(t) IS NULL
+                       EXCEPT SELECT object FROM _tidemark.alterers(_tidemark.closed_tables()));
+BEGIN
+    IF due <> '{}' THEN
+        m := _tidemark.hold(migration_id);
+        PERFORM _tidemark.open_grants_on(due), _tidemark.end_old_snapshots(m) WHERE m.step = 4;
+    END IF;
+END $$;
+
 -- The transactions that are already doing what the stored fence forbids. Such a transaction holds a lock on
 -- the table, and PostgreSQL shows it no new guard or privilege until it takes another. A prepared transaction has no pid.
 -- A superuser may write at any time, but a freeze waits for one who is at it, whose commit would otherwise miss the drain.
 -- Only a session that is shown to be exempt is left out: its login may have been dropped, or it may be too new to be listed.
 -- A listed process with no user is the server's own, such as autovacuum.
+-- A seal also forbids a change to a table's definition or rights, whoever makes it, since the table could not be opened meanwhile.
 CREATE OR REPLACE VIEW _tidemark.trespassers AS
 SELECT DISTINCT m.attempt, m.step, l.virtualtransaction, l.pid, coalesce(r.rolname, '') AS login,
        l.pid IS NOT NULL AND r.rolsuper IS NOT TRUE AND (pg_has_role(r.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE')) IS TRUE AS endable
 FROM _tidemark.migration m, pg_locks l LEFT JOIN pg_stat_activity a USING (pid) LEFT JOIN pg_roles r ON r.oid = a.usesysid
-WHERE m.step <> 4 AND l.granted AND l.relation IN (SELECT member FROM _tidemark.members)
-  AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())
-  AND (a.pid IS NULL OR a.usesysid IS NOT NULL)
-  AND CASE WHEN l.mode IN ('RowExclusiveLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
-      THEN (r.rolname = m.own_user OR m.step <> 1 AND r.rolsuper) IS NOT TRUE
-      ELSE l.mode IN ('AccessShareLock', 'RowShareLock') AND m.step <> 1 AND l.pid IS NOT NULL
-           AND (r.rolsuper OR r.rolname = ANY (m.own_user || m.readers)) IS NOT TRUE END;
+WHERE m.step <> 4 AND l.granted AND (a.pid IS NULL OR a.usesysid IS NOT NULL) AND CASE
+    WHEN l.locktype = 'transactionid'
+    THEN m.step = 2 AND l.virtualtransaction IN (SELECT virtualtransaction FROM _tidemark.alterers((SELECT _tidemark.closed_tables())))
+    WHEN (l.relation IN (SELECT member FROM _tidemark.members) AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())) IS NOT TRUE
+    THEN false
+    WHEN l.mode IN ('RowExclusiveLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+    THEN (r.rolname = m.own_user OR m.step <> 1 AND r.rolsuper) IS NOT TRUE
+    ELSE l.mode IN ('AccessShareLock', 'RowShareLock') AND m.step <> 1 AND l.pid IS NOT NULL
+         AND (r.rolsuper OR r.rolname = ANY (m.own_user || m.readers)) IS NOT TRUE END;
 
 -- Writes a fence record to the log, if this is still the fence, and returns where the record ends.
 CREATE OR REPLACE FUNCTION _tidemark.mark(migration_id text, at_attempt bigint, at_step int) RETURNS pg_lsn LANGUAGE plpgsql AS $$

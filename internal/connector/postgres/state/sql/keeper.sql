@@ -20,15 +20,49 @@ BEGIN
     END IF;
 END $$;
 
--- COPY TO meets no guard, so a GRANT on a closed table is held back within its own transaction.
-CREATE OR REPLACE FUNCTION _tidemark.keep_grants() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Keeps the fence still for the rest of a user's transaction, which a switch may then end, and returns the migration's row.
+CREATE OR REPLACE FUNCTION _tidemark.hold_for_keeper() RETURNS _tidemark.migration LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;
 BEGIN
-    SELECT * INTO m FROM _tidemark.migration
-    WHERE CASE WHEN step IN (2, 3, 5) AND own_user <> session_user
-          THEN EXISTS (SELECT FROM _tidemark.fenced_grants(ARRAY(SELECT member FROM _tidemark.members), readers)) END
-    FOR UPDATE;
-    PERFORM _tidemark.close_grants(m.readers) WHERE m.id IS NOT NULL;
+    PERFORM pg_advisory_xact_lock_shared(_tidemark.lock_of('keep'));
+    SELECT * INTO m FROM _tidemark.migration FOR UPDATE;
+    RETURN m;
+END $$;
+
+-- The closed tables that the GRANT or REVOKE under way may name. An event trigger is told only its text, and not even that within an SQL function.
+CREATE OR REPLACE FUNCTION _tidemark.mentioned_tables() RETURNS oid[] LANGUAGE plpgsql AS $$
+DECLARE said text;
+BEGIN
+    GET DIAGNOSTICS said = PG_CONTEXT;
+    said := lower(concat(current_query(), ' ', said) COLLATE "C");
+    RETURN ARRAY(
+        SELECT member FROM _tidemark.members JOIN pg_class c ON c.oid = member
+        WHERE (SELECT said ~ E'\\mtables\\M|\\msql function "|u&"' OR said !~ E'\\m(grant|revoke)\\M') OR relname !~ '^[A-Za-z0-9_]{1,62}$'
+           OR lower(relname) IN (SELECT regexp_split_to_table(said, '[^a-z0-9_]+'))
+        INTERSECT SELECT unnest(_tidemark.closed_tables()));
+END $$;
+
+-- A GRANT or REVOKE finds a closed table's rights as they would be with no fence, so the server itself works out what it changes.
+-- COPY TO meets no guard, so they are withheld again before the statement ends.
+CREATE OR REPLACE FUNCTION _tidemark.keep_grants() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    m _tidemark.migration;
+    replication_role text := current_setting('session_replication_role');
+    mentioned oid[];
+BEGIN
+    SELECT * INTO m FROM _tidemark.migration WHERE step IN (2, 3, 5);
+    IF NOT FOUND THEN
+        RETURN;
+    ELSIF TG_EVENT = 'ddl_command_start' THEN
+        mentioned := _tidemark.mentioned_tables();
+    END IF;
+    IF coalesce(mentioned = '{}', NOT EXISTS (SELECT FROM _tidemark.fenced_grants(ARRAY(SELECT member FROM _tidemark.members), m.readers))) THEN
+        RETURN;
+    ELSIF (_tidemark.hold_for_keeper()).step IN (2, 3, 5) THEN
+        PERFORM set_config('session_replication_role', 'replica', true); -- so that what follows fires no event trigger
+        PERFORM CASE WHEN mentioned IS NULL THEN _tidemark.close_grants(m.readers) ELSE _tidemark.open_grants_on(mentioned) END;
+        PERFORM set_config('session_replication_role', replication_role, true);
+    END IF;
 END $$;
 
 -- A new partition, and a table that takes a planned name, come under the fence within their own transaction. The leader adds
@@ -51,8 +85,18 @@ DECLARE
         JOIN pg_class ON oid = member
         WHERE relkind IN ('r', 'p') AND pg_has_role(relowner, 'USAGE') AND NOT EXISTS (SELECT FROM _tidemark.read_guarded g WHERE g.member = t.member));
 BEGIN
-    SELECT * INTO m FROM _tidemark.migration WHERE step NOT IN (4, 6) AND namesakes || open <> '{}' FOR UPDATE;
-    IF NOT FOUND THEN
+    -- A dump may come right after a column's new name, and a second owner after the first.
+    IF EXISTS (
+        SELECT FROM _tidemark.grants g JOIN pg_class c ON c.oid = object LEFT JOIN pg_attribute a ON (attrelid, a.attnum) = (c.oid, g.attnum)
+        WHERE object::oid = ANY (ARRAY(SELECT member FROM _tidemark.members_of(touched))) AND (owner <> relowner OR seen_name <> attname)
+    ) THEN
+        PERFORM _tidemark.hold_for_keeper();
+        PERFORM _tidemark.follow_columns(), _tidemark.follow_owners(_tidemark.closed_tables());
+    END IF;
+    IF namesakes || open <> '{}' THEN
+        m := _tidemark.hold_for_keeper();
+    END IF;
+    IF (m.step IN (4, 6)) IS NOT FALSE THEN
         RETURN;
     END IF;
     PERFORM set_config('session_replication_role', 'replica', true); -- so that what follows fires no event trigger
@@ -78,7 +122,8 @@ BEGIN
         FROM (VALUES
             ('enabled', 'ddl_command_end', $tags$'ALTER TABLE'$tags$, '_tidemark.keep_guards'::regproc),
             ('kept', 'sql_drop', $tags$'DROP TRIGGER', 'ALTER TABLE'$tags$, '_tidemark.keep_guards'),
-            ('granted', 'ddl_command_end', $tags$'GRANT'$tags$, '_tidemark.keep_grants'),
+            ('granting', 'ddl_command_start', $tags$'GRANT', 'REVOKE'$tags$, '_tidemark.keep_grants'),
+            ('granted', 'ddl_command_end', $tags$'GRANT', 'REVOKE'$tags$, '_tidemark.keep_grants'),
             ('joined', 'ddl_command_end', $tags$'CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA'$tags$, '_tidemark.keep_members')
         ) AS k (name, event, tags, keeper) LEFT JOIN pg_event_trigger ON (evtfoid, evtevent) = (keeper, event)
         WHERE wanted = (evtname IS NULL)

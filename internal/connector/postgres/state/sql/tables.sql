@@ -66,7 +66,9 @@ ALTER TABLE _tidemark.grants
     -- Whether a placeholder stands for the revoked grant.
     ADD IF NOT EXISTS placeheld boolean NOT NULL DEFAULT false,
     -- What granted_columns last had for the column, if the grant is on one.
-    ADD IF NOT EXISTS seen_table oid, ADD IF NOT EXISTS seen_name name, ADD IF NOT EXISTS seen_gaps int;
+    ADD IF NOT EXISTS seen_table oid, ADD IF NOT EXISTS seen_name name, ADD IF NOT EXISTS seen_gaps int,
+    -- Whose the table was last known to be, if the grant is a revoked one.
+    ADD IF NOT EXISTS owner regrole;
 
 -- The row security that each retired table had of its own.
 CREATE TABLE IF NOT EXISTS _tidemark.row_security (member oid PRIMARY KEY, enabled boolean NOT NULL, forced boolean NOT NULL);

@@ -1,0 +1,16 @@
+# Readers got tables that they never had, and kept them
+
+**Found by** the tester of access (a model).
+
+**How it showed.** After a cutover a reader read a table through a membership that gave it no rights. Another kept a table after losing its role. A member of a reader dumped stale rows by the reader's loan.
+
+**Cause.** Loans were worked out once, at the close, from bare membership.
+
+**Fix.** Each look works out from the record what every reader is due, by the roles that it inherits or can take, and lends or recalls the difference. A reader whose rights a fenced user can use is due nothing, and `check` and a cutover refuse that setup by name.
+Recalling a loan on a table also took the reader's own rights on its columns, which are now given again.
+
+**What is left.** Nothing looks after `finish`, so a loan then stays until an administrator revokes it from the reader itself.
+
+**Cost.** A few more queries at each change to a closed side's catalogs, if there are readers.
+
+**Test.** `TestReaderIsLentOnlyWhatItsRolesNowGiveIt`.
