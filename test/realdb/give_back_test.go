@@ -112,3 +112,23 @@ func TestRenamedTableLeavesOnlyWithItsWrites(t *testing.T) {
 	m.giveBack("jobs")
 	m.wantRows("SELECT sum(n) FROM jobs", "(5)")
 }
+
+func TestTableThatLeavesOpensAtOnceAndToNewSnapshotsAlone(t *testing.T) {
+	m := migrate(t, setup{schema: acct + "CREATE TABLE pay (id bigint PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE pay_0 PARTITION OF pay FOR VALUES FROM (0) TO (100)"})
+	m.sql("CREATE TABLE pay_1 (LIKE pay INCLUDING ALL); ALTER TABLE pay ATTACH PARTITION pay_1 FOR VALUES FROM (100) TO (200)")
+	m.cutover()
+	report := m.pg.Connect(t, pgtest.Admin)
+	m.did(report.Exec(t.Context(), "BEGIN; SELECT FROM pay_0"))
+	m.settle()
+	m.cli.Refused("a report's", "leave", "pay")
+	m.ok(report.Close(t.Context()))
+
+	old := m.pg.Connect(t, pgtest.App)
+	m.did(old.Exec(t.Context(), "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"))
+	m.insert("pay", bson.M{"_id": 101})
+	m.giveBack("pay")
+	if _, err := old.Exec(t.Context(), "SELECT FROM pay_1"); err == nil {
+		t.Error("a snapshot that lacks a write has read the table")
+	}
+	m.awaitOpenOnSource("SELECT 1 / count(*) FROM pay")
+}

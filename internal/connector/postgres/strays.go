@@ -15,3 +15,8 @@ func (s *Side) Strays(ctx context.Context) ([]string, error) {
 	}
 	return names, err
 }
+
+// CanRelease implements side.Releaser.
+func (s *Side) CanRelease(ctx context.Context, names []string) error {
+	return s.state.RequireUnused(ctx, inParts(names))
+}

@@ -14,6 +14,8 @@ type Keeper interface {
 type Releaser interface {
 	// Strays names the tables that are under the fence and not in Config.Tables.
 	Strays(ctx context.Context) ([]string, error)
+	// CanRelease fails if a transaction that is using one of the named tables would keep Release waiting.
+	CanRelease(ctx context.Context, names []string) error
 	// Release takes the tables that are not in Config.Tables out of the fence, unless they are in use. If there
 	// are any it calls confirm, which must fail if Config.Tables are not the latest, while no table can join.
 	Release(ctx context.Context, confirm func(context.Context) error) error

@@ -38,6 +38,9 @@ func (s *Switcher) giveBack(ctx context.Context, names []string) error {
 	_ = s.schema.CatchUp(ctx) // If this fails, awaitClearance still finds the change.
 	o := order{tables: new(schema.Guard), by: api.Operator(ctx)}
 	now, err := s.awaitClearance(ctx, api.SwitchRequest{To: side.Source}, o.tables)
+	if err == nil { // The pause looks again.
+		err = now.Sides.Source.As.Releaser.CanRelease(ctx, names)
+	}
 	if err != nil {
 		return err
 	}

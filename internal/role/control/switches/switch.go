@@ -124,7 +124,10 @@ func (o order) inspect(ctx context.Context, now schedule.Situation) error {
 	if err := o.tables.Check(ctx, now); err != nil || o.leaving == nil {
 		return err
 	}
-	return now.Sides.Target.As.Yielder.CanYield(ctx, o.yielded)
+	if err := now.Sides.Target.As.Yielder.CanYield(ctx, o.yielded); err != nil {
+		return err
+	}
+	return now.Sides.Source.As.Releaser.CanRelease(ctx, o.leaving.Exclude)
 }
 
 // granted reports whether an attempt was decided as ordered.

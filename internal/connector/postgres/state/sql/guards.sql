@@ -64,9 +64,11 @@ DROP FUNCTION IF EXISTS _tidemark.forget_opening;
 
 -- COPY TO meets no guard, and would read a snapshot from before the opening. So this ends the transactions that keep such a one for
 -- 100 ms, if their users are fenced and could read a table. It passes over a session that it may not end, whose queries the guard still refuses.
-CREATE OR REPLACE FUNCTION _tidemark.end_old_snapshots(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
+DROP FUNCTION IF EXISTS _tidemark.end_old_snapshots(_tidemark.migration);
+CREATE OR REPLACE FUNCTION _tidemark.end_old_snapshots(m _tidemark.migration, released oid[] DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     deadline timestamptz := clock_timestamp() + interval '100 ms';
+    readable oid[] := coalesce(released, ARRAY(SELECT member FROM _tidemark.members));
     users oid[];
     snapshots text[];
     sessions int[];
@@ -77,7 +79,7 @@ BEGIN
         WHERE CASE WHEN u.oid IN (SELECT usesysid FROM pg_stat_activity WHERE datname = current_database() AND backend_xmin IS NOT NULL)
                     AND NOT rolsuper AND rolname <> ALL (m.own_user || m.readers) AND (pg_has_role(u.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
               THEN EXISTS (SELECT FROM pg_roles r WHERE CASE WHEN pg_has_role(u.oid, r.oid, 'MEMBER')
-                           THEN EXISTS (SELECT FROM _tidemark.members WHERE has_any_column_privilege(r.oid, member, 'SELECT')) END) END);
+                           THEN EXISTS (SELECT FROM unnest(readable) AS member WHERE has_any_column_privilege(r.oid, member, 'SELECT')) END) END);
     WHILE users <> '{}' LOOP
         SELECT array_agg(snapshot), array_agg(pid) INTO snapshots, sessions
         FROM pg_stat_activity JOIN pg_locks USING (pid), concat_ws(' ', virtualtransaction, backend_xmin) AS snapshot

@@ -113,7 +113,10 @@ END $$;
 -- Takes a table out of the fence and the log. Its row stays, so that the gap shows if it ever comes back.
 -- What has become part of another fenced table stays as that one is.
 CREATE OR REPLACE FUNCTION _tidemark.release(t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
-DECLARE members oid[];
+DECLARE
+    members oid[];
+    copied text;
+    drained _tidemark.migration;
 BEGIN
     PERFORM set_config('lock_timeout', patience_ms::text, true);
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t); -- so that it is not attached meanwhile
@@ -125,6 +128,20 @@ BEGIN
     END IF;
     PERFORM _tidemark.open_grants_on(members);
     PERFORM _tidemark.drop_guard(member, patience_ms) FROM unnest(members) AS member;
+    -- CREATE TABLE (LIKE) copies a read guard, which would go on refusing this table.
+    FOR copied IN
+        SELECT format('%s.%I', stxnamespace::regnamespace, stxname) FROM pg_statistic_ext s JOIN pg_depend ON (classid, objid) = (s.tableoid, s.oid)
+        WHERE refobjid = '_tidemark.read_guard'::regproc AND stxnamespace <> '_tidemark'::regnamespace AND pg_has_role(stxowner, 'USAGE')
+          AND substring(pg_get_statisticsobjdef(s.oid) FROM 'read_guard\(''(\d+)''') = ANY (members::text[])
+    LOOP
+        EXECUTE 'DROP STATISTICS IF EXISTS ' || copied;
+    END LOOP;
+    -- Replay last wrote the table before the fence last moved, so only a snapshot from before that can lack a write.
+    SELECT * INTO drained FROM _tidemark.migration WHERE step = 5;
+    IF FOUND THEN
+        drained.opened := (SELECT xmin::text::xid8 FROM _tidemark.migration);
+        PERFORM _tidemark.end_old_snapshots(drained, members);
+    END IF;
 END $$;
 
 -- The server refuses updates of a published table that has lost its replica identity. Such a table is halted anyway.
