@@ -82,7 +82,7 @@ func Call(parameter int, arguments, columnTypes []string) string {
 // Marked returns a statement's text for Call.
 func Marked(statement string) string { return marker + statement }
 
-// Evaluate returns the one text that a query gives, as an owner unless that is "", in a transaction that can change nothing. The pool's sessions must have run PinPath.
+// Evaluate returns the one text that a query gives, as an owner unless that is "", in a transaction that can change nothing.
 func Evaluate(ctx context.Context, pool *pgxpool.Pool, owner, query string) (text string, err error) {
 	begin, arguments, plain := []string{"BEGIN", "SELECT " + OwnPath}, []any{pgx.QueryExecModeExec}, query
 	if owner != "" {

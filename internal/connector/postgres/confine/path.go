@@ -6,6 +6,6 @@ const (
 	PinPath = `SELECT pg_catalog.set_config('tidemark.own_path', pg_catalog.current_setting('search_path'), false),
 		pg_catalog.set_config('tidemark.own_schemas', pg_catalog.concat(pg_catalog.current_schemas(true)), false);
 		SET search_path = pg_catalog, pg_temp`
-	// OwnPath is the call that gives such a session its path back for a transaction. A table's own functions may need it, also to be planned.
-	OwnPath = "pg_catalog.set_config('search_path', pg_catalog.current_setting('tidemark.own_path'), true)"
+	// OwnPath is the call that gives such a session its path back for a transaction, and leaves any other as it is. A table's own functions may need it, also to be planned.
+	OwnPath = "pg_catalog.set_config('search_path', coalesce(pg_catalog.current_setting('tidemark.own_path', true), pg_catalog.current_setting('search_path')), true)"
 )
