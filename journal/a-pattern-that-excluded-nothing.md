@@ -8,6 +8,8 @@
 
 **Fix.** An exclusion is refused if it can never match, or if a table that would be copied matches it as other tools read it: with its schema or database, in any case, with quotes or other wildcards.
 
+**The first fix refused too much,** as its tester (a model) found: `*$*` for `mlog$_acct`, and `Log*` beside `login`. A pattern that does match a table is now read only with the schema named.
+
 **What is left.** A misspelt pattern still only warns. To refuse every unmatched one would turn away `archive.*` for a schema that is still empty.
 
 **Test.** `TestPatternThatMissesTheTableItWasMeantToExcludeIsRefused`.

@@ -19,7 +19,8 @@ func TestPatternThatMissesTheTableItWasMeantToExcludeIsRefused(t *testing.T) {
 	}
 	m.fileLines = `exclude_tables: ["public.later_*"]`
 	m.cli.Refused("matches no table", "start", "-f", m.file())
-	m.fileLines = `exclude_tables: ["card_*", "*.pin_*", "later_*", "archive.*"]`
+	m.sql(`CREATE TABLE "mlog$_acct" (id int); CREATE TABLE "Arch" (id int)`)
+	m.fileLines = `exclude_tables: ["card_*", "*.pin_*", "later_*", "archive.*", "*$*", "*$", "Arch*"]`
 	m.start()
 }
 

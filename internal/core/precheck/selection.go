@@ -52,20 +52,26 @@ func TableNames(ctx context.Context, source side.Side) ([]string, error) {
 // foreignWildcards are those of pg_dump, of LIKE and of regular expressions.
 var foreignWildcards = regexp.MustCompile(`[?%]|\[.*?\]\+?|\(.*?\)|^\.\*`)
 
-// mayMean reports whether a pattern would match a table as other tools read it: in any
-// case, with quotes or their wildcards, and with the database and the schema named.
-func mayMean(pattern, table string, inAnySchema bool) bool {
-	pattern = strings.NewReplacer(`"`, "", `\`, "", "^", "", "$", "", "_.*", "_*").Replace(strings.ToLower(strings.TrimSpace(pattern)))
-	parts := strings.Split(foreignWildcards.ReplaceAllString(pattern, "*"), ".")
-	schema, name, qualified := strings.Cut(strings.ToLower(table), ".")
+// mayMean reports whether a pattern would match a table as other tools read it, with the database and the schema named.
+// One that is unmatched is also read in any case and any schema, and with their quotes and wildcards.
+func mayMean(pattern, table string, unmatched bool) bool {
+	if unmatched {
+		pattern = strings.NewReplacer(`"`, "", `\`, "", "_.*", "_*").Replace(strings.TrimRight(strings.TrimLeft(pattern, " ^"), " $"))
+		pattern, table = strings.ToLower(foreignWildcards.ReplaceAllString(pattern, "*")), strings.ToLower(table)
+	}
+	if strings.Trim(pattern, "*.") == "" { // nobody means to exclude everything
+		return false
+	}
+	parts := strings.Split(pattern, ".")
+	schema, name, qualified := strings.Cut(table, ".")
 	if !qualified {
 		schema, name = "public", schema
 	}
 	last := len(parts) - 1
 	if last == 0 {
-		return (inAnySchema || !qualified) && spec.Matches(parts[0], name)
+		return (unmatched || !qualified) && spec.Matches(parts[0], name)
 	}
-	return pattern != "*.*" && spec.Matches(parts[last-1], schema) && spec.Matches(parts[last], name)
+	return spec.Matches(parts[last-1], schema) && spec.Matches(parts[last], name)
 }
 
 // unmatchedEntries finds likely mistakes. An exclusion that misses is refused, since the table that was meant
