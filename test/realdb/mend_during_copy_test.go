@@ -27,6 +27,7 @@ func TestTableThatChangesWhileAnotherIsCopiedIsMended(t *testing.T) {
 	m := changeDuringACopy(t, "", "ALTER TABLE fee ALTER amount TYPE bigint USING amount * 100")
 	m.awaitDocuments(50, "fee", bson.M{"amount": 100})
 	m.cutover()
+	m.wantNoCopyAgain()
 }
 
 func TestColumnThatIsConvertedAndMadeUniqueDuringACopyHaltsNothing(t *testing.T) {

@@ -53,7 +53,7 @@ func TestRevisionChangesWithWhatTheLogDoesNotShow(t *testing.T) {
 		{"acct", "ALTER PUBLICATION tidemark DROP TABLE acct", "ALTER PUBLICATION tidemark ADD TABLE acct WHERE (id > 5)", true},
 		{"acct", "ALTER PUBLICATION tidemark SET (publish = 'insert')", "", true},
 		{"m", "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'", "", true},
-		{"pay", newPartition + "INSERT INTO pay VALUES (11)", "ANALYZE pay", true},
+		{"pay", newPartition + "INSERT INTO pay VALUES (11)", "ANALYZE pay", false},
 		{"pay", "INSERT INTO pay VALUES (7); ANALYZE pay", "BEGIN; ALTER TABLE pay_a ALTER b SET STATISTICS 5; ROLLBACK", false},
 		{"pay", newPartition, "DROP TABLE pay_b", false},
 		{"pay", "ALTER TABLE pay ADD extra int", "", false},
@@ -70,6 +70,9 @@ func TestRevisionChangesWithWhatTheLogDoesNotShow(t *testing.T) {
 			planned := contentOf(f.table(c.table))
 			f.require(f.revision(c.table) == planned, "Prepare changed the revision")
 			f.admin("SET ROLE tidemark;" + c.ddl)
+			if strings.HasPrefix(c.ddl, newPartition) && !strings.HasPrefix(c.then, "DROP") { // it stays, and is a change by itself
+				planned = f.revision(c.table)
+			}
 			f.admin(c.then)
 			f.changes(f.start)
 			now := f.revision(c.table)

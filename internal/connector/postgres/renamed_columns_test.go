@@ -21,7 +21,7 @@ func TestReplayWritesNoColumnThatHasTakenAnothersName(t *testing.T) {
 			f.ok(f.apply(f.put("users", 1, "c", nil)))
 			f.exec(change)
 			err := f.apply(f.put("users", 1, "d", nil))
-			f.want("SELECT users::text LIKE '(1,c,secret%' FROM users", "true")
+			f.want("SELECT users::text IN ('(1,c,secret)', '(1,c,secret,)') FROM users", "true")
 			f.fails(err, catalog.ErrChanged)
 		})
 	}
