@@ -14,4 +14,4 @@
 
 **Test.** `TestReadOfADamagedRowIsRefusedAndLeavesTheDamageVisible`.
 
-**Cost.** One more point read for each row that a get fetches from the row store.
+**Cost.** One more point read for each row that a get fetches from the row store, which then serves [a third fewer](what-the-fixes-after-v0.5.0-cost.md).

@@ -40,3 +40,18 @@ func TestEveryExpectedFailureHasItsRowAndEveryRowItsTest(t *testing.T) {
 		}
 	}
 }
+
+func TestReadmeHasALineForEveryKnownIssue(t *testing.T) {
+	page, readme := read(t, root, "docs", "known-issues.md"), read(t, root, "README.md")
+	for row := range strings.Lines(page) {
+		tests := testName.FindAllStringSubmatch(row, -1)
+		if tests != nil && !slices.ContainsFunc(tests, func(test []string) bool { return strings.Contains(readme, "<!-- "+test[1]+" -->") }) {
+			t.Errorf("no line of the README is marked with %s", tests[0][1])
+		}
+	}
+	for _, mark := range regexp.MustCompile(`<!-- (Test\w+) -->`).FindAllStringSubmatch(readme, -1) {
+		if !strings.Contains(page, "`"+mark[1]+"`") {
+			t.Errorf("the README has a line for %s, which is no known issue", mark[1])
+		}
+	}
+}

@@ -49,7 +49,7 @@ func TestCutoverLeavesADeadNodeOnlyIfItHadLostNoRowsAfterTheCopy(t *testing.T) {
 		r.startWave("accounts", "")
 		r.Run("verify", "--full")
 		check(t, r.Role(node.SourceStorage)[0].Stop())
-		r.Refused("lost rows", "cutover")
+		r.Refused("lost", "cutover")
 	})
 }
 

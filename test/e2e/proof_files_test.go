@@ -256,7 +256,13 @@ func TestRowsLostInAnAbortedMigrationBlockTheNextOne(t *testing.T) {
 	r.Refused("is the damaged side", "repair")
 	r.Must("abort")
 	r.Start(fmt.Sprintf("name: again\nsource: {url: %q}\ntarget: {url: %q}\n", r.Source, r.Target))
-	r.awaitFinding(side.Source, time.Time{})
+	clitest.Eventually(t, "a cutover to be refused for the lost rows", func() bool {
+		said, code := r.Run("cutover")
+		if code != 1 {
+			t.Fatalf("cutover: exit %d\n%s", code, said)
+		}
+		return strings.Contains(said, "has lost rows") || strings.Contains(said, "refuses their keys")
+	})
 	r.Refused("refuses their keys", "cutover")
 	r.Must("repair", "--accept-damage")
 	r.Ready()
