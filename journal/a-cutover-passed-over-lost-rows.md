@@ -8,6 +8,9 @@
 
 **Fix.** The leader asks the live side's nodes as soon as its jobs have ended. A silent node is passed over only if it had lost nothing then. What it loses later the standby has already.
 
+**The first try asked too late.** It asked once a second, so a node that stalled just after `ready` blocked the cutover. `TestAStorageNodeThatStallsDelaysOnlyTheSwitchThatNeedsIt` failed on that in CI.
+The last job now asks before it ends.
+
 **Not chosen.** Refusing over every silent node, which would have taken away the cutover as the escape from a dead one. Failing the scans that meet a lost range, after which the proof could not have named the lost keys.
 
 **Test.** `TestCutoverLeavesADeadNodeOnlyIfItHadLostNoRowsAfterTheCopy`. `TestRowsLostInAnAbortedMigrationBlockTheNextOne` now waits for the finding, where it waited for a `ready` that was false.

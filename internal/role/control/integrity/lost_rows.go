@@ -46,6 +46,15 @@ func (g *Guard) AskForLostRows(ctx context.Context, now schedule.Situation, role
 	return g.askForLostRows(ctx, now, role, role != now.State.Live || g.whole.Load() != readingOf(now.State))
 }
 
+// AskAsJobEnds hears the live side's nodes if this is the last job, so that they have answered before the migration is ready.
+func (g *Guard) AskAsJobEnds(ctx context.Context, now schedule.Situation, job plan.Job) {
+	state := *g.term.Latest().State
+	if state.Migration == now.State.Migration && state.Epoch == now.State.Epoch && len(state.Jobs) == 1 && state.Jobs[0].ID == job.ID {
+		state.Jobs, now.State = nil, &state
+		_ = g.askAfterJobs(ctx, now) // It never fails.
+	}
+}
+
 // askAfterJobs hears every node of the live side once its jobs have ended.
 func (g *Guard) askAfterJobs(ctx context.Context, now schedule.Situation) error {
 	if len(now.State.Jobs) == 0 && now.State.Switch == nil && g.whole.Load() != readingOf(now.State) {

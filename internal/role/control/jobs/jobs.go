@@ -71,6 +71,7 @@ func (r *Runner) Run(ctx context.Context, migrationID string, job plan.Job, step
 
 // complete removes a job, once what it did to the board is saved.
 func (r *Runner) complete(ctx context.Context, now schedule.Situation, job plan.Job) error {
+	r.guard.AskAsJobEnds(ctx, now, job)
 	if err := r.term.Save(ctx); err != nil {
 		return err
 	}
