@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -38,7 +39,9 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 	}
 	config := op.loadConfig(o)
 	if config.Shards, config.ChurnBytesPerSecond = 1, 0; p != nil {
-		op.sides, _, _ = strings.Cut(p.Sides(), "accept_lost:") // The releases know no risks of the setup, and the oldest not the field.
+		if op.sides = p.Sides(); filepath.Base(o.earlier) < "v0.5.0" {
+			op.sides, _, _ = strings.Cut(op.sides, "accept_lost:") // Those releases know no risks of the setup, and the oldest not the field.
+		}
 	} else {
 		config.Accounts = 0 // Some releases have no transactions across their own shards.
 	}
