@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/address"
@@ -11,9 +13,13 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/readconcern"
 	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
 
+	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/silence"
 )
+
+// memberPatience is how long a member has to take a connection.
+const memberPatience = time.Second / 2
 
 type hello struct {
 	Msg            string `bson:"msg"`
@@ -32,20 +38,38 @@ func clientSettings(url string) *options.ClientOptions {
 }
 
 // connect returns a client that follows a replica set's primary, even if the URL holds it to one member.
-func connect(ctx context.Context, url string) (*mongo.Client, hello, error) {
+// Where no other member can be reached by its name, the URL is the only way in, and may be a proxy that follows the primary.
+func connect(ctx context.Context, url string, dialer options.ContextDialer) (*mongo.Client, hello, error) {
 	settings := clientSettings(url)
-	client, server, err := greet(ctx, settings, &net.Dialer{})
-	if err != nil || settings.Direct == nil || !*settings.Direct || !slices.ContainsFunc(server.Hosts, func(host string) bool { return host != server.Me }) {
+	client, server, err := greet(ctx, settings, dialer)
+	if err != nil || settings.Direct == nil || !*settings.Direct || !reachesAnother(ctx, dialer, server) {
 		return client, server, err
 	}
 	discard(ctx, client)
-	return greet(ctx, clientSettings(url).SetDirect(false).SetReplicaSet(server.SetName), memberDialer{member: server.Me, address: settings.Hosts[0]})
+	return greet(ctx, clientSettings(url).SetDirect(false).SetReplicaSet(server.SetName), memberDialer{dialer: dialer, member: server.Me, address: settings.Hosts[0]})
 }
 
 func discard(ctx context.Context, client *mongo.Client) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
 	call.Disconnect(ctx, client)
+}
+
+func reachesAnother(ctx context.Context, dialer options.ContextDialer, server hello) bool {
+	ctx, cancel := context.WithTimeout(ctx, memberPatience)
+	defer cancel()
+	others := slices.DeleteFunc(slices.Clone(server.Hosts), func(host string) bool { return host == server.Me })
+	var reached atomic.Bool
+	fanout.All(len(others), fanout.NoLimit, func(i int) error {
+		conn, err := dialer.DialContext(ctx, "tcp", others[i])
+		if err != nil {
+			return err
+		}
+		reached.Store(true)
+		cancel()
+		return conn.Close()
+	})
+	return reached.Load()
 }
 
 func greet(ctx context.Context, settings *options.ClientOptions, dialer options.ContextDialer) (client *mongo.Client, server hello, err error) {
@@ -61,11 +85,14 @@ func greet(ctx context.Context, settings *options.ClientOptions, dialer options.
 }
 
 // memberDialer reaches one member at the URL's address, which may be a tunnel to it, and not at the name that its set has for it.
-type memberDialer struct{ member, address string }
+type memberDialer struct {
+	dialer          options.ContextDialer
+	member, address string
+}
 
 func (d memberDialer) DialContext(ctx context.Context, network, name string) (net.Conn, error) {
 	if address.Address(name).Canonicalize() == address.Address(d.member).Canonicalize() {
 		network, name = address.Address(d.address).Network(), address.Address(d.address).String()
 	}
-	return new(net.Dialer).DialContext(ctx, network, name)
+	return d.dialer.DialContext(ctx, network, name)
 }

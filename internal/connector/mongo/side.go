@@ -40,6 +40,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -136,7 +137,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	if parsed.Database == "" {
 		return nil, errors.New("the MongoDB URL names no database: end it with /NAME")
 	}
-	client, server, err := connect(ctx, config.URL)
+	client, server, err := connect(ctx, config.URL, new(net.Dialer))
 	if err != nil {
 		return nil, fmt.Errorf("connect to MongoDB: %w", err)
 	}
