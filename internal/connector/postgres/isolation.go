@@ -29,7 +29,7 @@ const (
 func asStrictAs(config *pgxpool.Config, users []string) *pgxpool.Config {
 	config = config.Copy()
 	unpin(config, isolationSetting)
-	pin(config, map[string]string{"client_min_messages": "warning"})
+	pin(config, map[string]string{"client_min_messages": "notice"})
 	config.ConnConfig.OnNotice = noteCancelledWait
 	next := config.AfterConnect
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
