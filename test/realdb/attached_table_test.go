@@ -12,17 +12,22 @@ import (
 func TestTableThatIsAttachedAfterItJoinedGoesWithItsParent(t *testing.T) {
 	m := migrate(t, setup{schema: `CREATE TABLE pay (id bigint PRIMARY KEY, n int) PARTITION BY RANGE (id);
 		CREATE TABLE pay_0 PARTITION OF pay FOR VALUES FROM (0) TO (100); INSERT INTO pay VALUES (1, 0)`})
-	joinAndAttach := func(n int, load string) {
+	joinAndAttach := func(n int, load string, meanwhile func()) {
 		t.Helper()
 		m.sql(fmt.Sprintf("CREATE TABLE pay_%d (LIKE pay INCLUDING ALL); %s", n, load))
 		m.awaitHistory(fmt.Sprintf(`"pay_%d"`, n))
 		m.settle()
+		meanwhile()
 		m.sql(fmt.Sprintf("ALTER TABLE pay ATTACH PARTITION pay_%d FOR VALUES FROM (%d) TO (%d)", n, 100*n, 100*n+100))
 		m.awaitHistory(fmt.Sprintf(`left out table "pay_%d"`, n))
 		m.settle()
 	}
-	joinAndAttach(1, "")
-	joinAndAttach(2, "INSERT INTO pay_2 VALUES (201, 0)")
+	joinAndAttach(1, "", func() {})
+	joinAndAttach(2, "INSERT INTO pay_2 VALUES (201, 0), (202, 0)", func() {
+		m.unlogged("DELETE FROM pay_2 WHERE id = 202")
+		m.cli.Refused("1 mismatched key", "verify", "--full")
+	})
+	m.wantKeptInAnyOrder(`target pay_2 {"id":202,"n":0}`)
 	m.wantDocuments(2, "pay", bson.M{})
 	m.wantDocuments(0, "pay_2", bson.M{})
 	m.cutover()

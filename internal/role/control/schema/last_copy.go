@@ -108,15 +108,18 @@ func sameKeys(old, t *record.Table) bool {
 	})
 }
 
-// keepBeforeFollowing keeps the rows that are known to differ, in the tables that a change of schema has copied or mended.
+// keepBeforeFollowing keeps the rows that are known to differ, in the tables that a change of schema has copied, mended or wiped.
 func (f *Follower) keepBeforeFollowing(ctx context.Context, now schedule.Situation, r migration.Revision) error {
 	tables := slices.Concat(r.Recopy, r.Resweep, slices.Collect(maps.Keys(r.Edits)))
-	if r.Asked || now.State.Live != side.Source || len(tables) == 0 {
+	wiped := record.Names(leavers(now, r))
+	if r.Asked || now.State.Live != side.Source || len(tables)+len(wiped) == 0 {
 		return nil
 	}
 	// The drift of a table that is being copied or edited was kept when that began.
 	unsettled := now.State.Unsettled()
-	if err := f.drift.KeepDrifted(ctx, now, func(table string) bool { return slices.Contains(tables, table) && !unsettled(table) }); err != nil {
+	if err := f.drift.KeepDrifted(ctx, now, func(table string) bool {
+		return slices.Contains(wiped, table) || slices.Contains(tables, table) && !unsettled(table)
+	}); err != nil {
 		return fmt.Errorf("keep the rows that differ: %w", err)
 	}
 	return nil

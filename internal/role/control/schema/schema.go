@@ -148,7 +148,7 @@ func (f *Follower) Inspect(ctx context.Context, now schedule.Situation) error {
 	if err := f.followPastFinish(ctx, now); err != nil {
 		return err
 	}
-	joining := false
+	joining, halting := false, false
 	err := f.reviseIndexes(ctx, now, func(now schedule.Situation, s catalog) (migration.Revision, error) {
 		f.term.Notices.Block("schema", s.obstacles(now)...)
 		joining = len(s.additions(now).Names()) > 0
@@ -161,10 +161,13 @@ func (f *Follower) Inspect(ctx context.Context, now schedule.Situation) error {
 			return r, nil
 		}
 		err := errors.Join(s.dropScratchTables(ctx, now, &r), postponeBusy(ctx, now, &r))
+		halting = now.State.Live == side.Source && slices.ContainsFunc(slices.Collect(maps.Keys(r.Halt)), s.lacks)
 		return r, err
 	})
 	if err != nil {
 		return err
+	} else if halting { // One that has become a partition can now leave.
+		return f.inspectLatest(ctx)
 	}
 	var obstacles []string
 	if joining {
