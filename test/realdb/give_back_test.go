@@ -38,7 +38,7 @@ func TestTableLeavesALiveTargetWithEveryAcknowledgedWrite(t *testing.T) {
 					if id := first + 2*n; insert(ctx, id) {
 						acknowledged.Store(fmt.Sprint(id), true)
 					}
-					return retry.Sleep(ctx, 50*time.Millisecond)
+					return retry.Sleep(ctx, 20*time.Millisecond)
 				})
 			}
 			stopDriver := write(0, func(ctx context.Context, id int) bool {

@@ -48,6 +48,11 @@ func TestTablesLeaveARunningMigration(t *testing.T) {
 	m.insert("used", bson.M{"_id": 2})
 	m.wantDocuments(2, "used", bson.M{})
 	m.wantYielded("versions")
+	kept, err := m.admin.ListCollectionNames(t.Context(), bson.M{"name": bson.M{"$regex": "^_tidemark_kept.versions"}})
+	if m.ok(err); len(kept) != 1 {
+		t.Fatalf("the kept collections are %q", kept)
+	}
+	m.wantDocuments(2, kept[0], bson.M{})
 }
 
 func TestTableThatLeavesAfterACutoverIsReadyForUse(t *testing.T) {
