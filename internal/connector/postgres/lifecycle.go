@@ -134,9 +134,12 @@ func (s *Side) Rehearse(ctx context.Context) error {
 
 // Retire implements side.Lifecycle.
 func (s *Side) Retire(ctx context.Context, live bool) error {
+	release := func() error {
+		return errors.Join(s.dropSlot(ctx), s.state.ReleaseExcluded(ctx, inParts(s.config.Excluded)))
+	}
 	for {
 		// Dropping the state locks its tables in another order than late work on them does.
-		if err := s.state.Retire(ctx, live, func() error { return s.dropSlot(ctx) }); state.Code(err) != state.Deadlock {
+		if err := s.state.Retire(ctx, live, release); state.Code(err) != state.Deadlock {
 			return err
 		}
 	}

@@ -94,6 +94,8 @@ type Past struct {
 	GatewayFence bool      `json:"gateway_fence,omitempty"`
 	// Moved names the tables that it moved.
 	Moved []string `json:"moved,omitempty"`
+	// Excluded has its file's exclude_tables, among which are the tables that left it.
+	Excluded []string `json:"excluded,omitempty"`
 	// FieldMoves are those of its last state, if it finished.
 	FieldMoves map[string][]FieldMove `json:"field_moves,omitempty"`
 }
@@ -102,7 +104,7 @@ type Past struct {
 func (p *Plan) PastAfter(last *State) []Past {
 	own := Past{Migration: p.Migration, Live: last.Live, GatewayFence: p.File.Target.GatewayFence}
 	if last.Live == side.Target {
-		own.Moved, own.FieldMoves = record.Names(p.Tables), last.FieldMoves
+		own.Moved, own.Excluded, own.FieldMoves = record.Names(p.Tables), p.File.ExcludeTables, last.FieldMoves
 	}
 	return slices.Concat(p.Past[max(len(p.Past)+1-maxPast, 0):], []Past{own})
 }
@@ -118,7 +120,7 @@ func (p *Plan) ClosedAfter(live side.Role) []string {
 // ConfigOf returns what opens one of p's sides as a past migration's.
 func (p *Plan) ConfigOf(past Past, role side.Role) side.Config {
 	config := p.Config(role)
-	config.Migration, config.GatewayFence = past.Migration, role == side.Target && past.GatewayFence
+	config.Migration, config.Excluded, config.GatewayFence = past.Migration, past.Excluded, role == side.Target && past.GatewayFence
 	config.Tables = slices.DeleteFunc(slices.Concat(p.Moved, p.Tables), func(t *record.Table) bool { return !slices.Contains(past.Moved, t.Name) })
 	return config
 }

@@ -60,6 +60,8 @@ type Config struct {
 	// Tables are the migration's tables, mapped. The fence and the log cover
 	// these alone. The side is opened again when they change.
 	Tables []*record.Table
+	// Excluded names tables that are not in the migration. Retire leaves them open, though they may still be under its fence.
+	Excluded []string
 	// PlanRevision rises whenever Tables change. A side may refuse for good a lower one
 	// than it has worked under, so it must be one that the control plane has stored.
 	PlanRevision uint64
