@@ -188,9 +188,10 @@ func TestUnfitDocumentsBlockTheRollbackByName(t *testing.T) {
 }
 
 func TestUnfitDocumentWrittenAMomentBeforeARollbackStopsIt(t *testing.T) {
-	m := migrate(t, setup{schema: acctWithLostCheck})
-	// No column has the second field, and the validator lets it through.
-	for round, fields := range []bson.M{{"bal": -1}, {"_tidemark": 1}, {"bal": -1}, {"_tidemark": 1}} {
+	m := migrate(t, setup{schema: acctWithLostCheck + "ALTER TABLE acct ADD terms jsonb"})
+	// No row has a date within jsonb, where the validator does not look.
+	dated := bson.M{"terms": bson.M{"due": time.Unix(0, 0)}}
+	for round, fields := range []bson.M{{"bal": -1}, dated, {"bal": -1}, dated} {
 		m.cutover()
 		m.cli.Ready()
 		// The write commits only once the switch has begun, or else not at all.

@@ -40,6 +40,6 @@ func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testin
 	}
 	f.ok(primary.Resume())
 	knownbug.Expect(t, "a shard's primary that freezes within a change of the write block keeps it on a live side", "lift MongoDB's write block", verdict)
-	f.ok(persist(f.ctx, func() error { return f.side.KeepFence(f.ctx) }))
+	f.ok(f.side.lift(f.ctx, side.Fence{}))
 	f.wantBlocked("once the primary has woken", false)
 }
