@@ -13,6 +13,10 @@ The leader replaces an earlier release's validator within seconds on a live side
 **The strict level alone would have stopped payments.** When a column with a default gets a unique index, its field becomes required before the documents that lack it are filled in, and none of those could be updated meanwhile.
 Keeping the moderate level for that time would have kept the bug for it. So the field is required only after the filling, and a second pass fills what came during the first.
 
+**It still stopped some.** The tester of this fix (a model) added a unique index, and changed a generated column's expression, while MongoDB was live. Sound documents broke the new rule, and took no payment.
+Such a collection goes back to the moderate level until `finish` or the next cutover, so the bug remains there for documents that break a rule. A rollback that is given up behind shutters makes it strict too early.
+An old row that breaks a domain's `NOT VALID` check also takes only an update that mends it, though PostgreSQL judges a domain only when its column is set.
+
 **Cost.** That second pass. A document that an earlier validator let in, or that a later rule refuses, takes only an update that mends it, or a delete.
 A migration that has accepted `no_bypass` keeps the moderate level until `finish`, and lets through a document that has nothing but a mark.
 

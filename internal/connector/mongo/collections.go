@@ -22,6 +22,7 @@ type catalogEntry struct {
 		Capped    bool
 		Collation bson.Raw
 		Validator bson.Raw
+		Level     string                 `bson:"validationLevel"`
 		Images    struct{ Enabled bool } `bson:"changeStreamPreAndPostImages"`
 	}
 }

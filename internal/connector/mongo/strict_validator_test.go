@@ -16,6 +16,7 @@ import (
 func TestEveryUpdateMeetsTheWholeValidator(t *testing.T) {
 	runAll(t, map[string]func(*testing.T, *mongotest.Cluster){
 		"OfARowThatBreaksACheck": brokenCheckLiftsNoOther,
+		"ButNoSoundRowIsFrozen":  lateRuleFreezesNoSoundRow,
 		"OfARowThatAwaitsAFill":  unfilledRowTakesUpdates,
 	})
 }
@@ -102,4 +103,31 @@ func unfilledRowTakesUpdates(t *testing.T, c *mongotest.Cluster) {
 	f.ok(f.side.Retire(f.ctx, true))
 	f.wantSet(app, true, 3, "once", []byte("0123456789abcdef"))
 	f.wantSet(app, false, 3, "once", bson.Binary{Subtype: bson.TypeBinaryUUID, Data: []byte("0123456789abcdef")})
+}
+
+func lateRuleFreezesNoSoundRow(t *testing.T, c *mongotest.Cluster) {
+	note := record.Expr{Op: record.OpColumn, Type: record.Text, Column: 3}
+	computed := record.Expr{Op: record.OpComputedAs, Type: record.Bool, Operands: []record.Expr{note, {Op: record.OpConstant, Type: record.Text, Value: []byte("new")}}}
+	for _, change := range []func(*record.Table){
+		func(t *record.Table) { t.Indexes = []record.Index{{Name: "once", Unique: true, Columns: []int{0, 2}}} },
+		func(t *record.Table) { t.Checks = append(t.Checks, record.Check{Name: "note", Holds: computed}) },
+	} {
+		table := checkedAccounts()
+		table.Columns[2].Width = 3
+		f := newFixture(t, c, table)
+		f.liveWith()
+		app := f.entrances()[0]
+		f.wantSet(app, true, 1, "note", "US")
+		revised := *f.table
+		change(&revised)
+		for range 2 { // the second revision brings no rule
+			f.config.Tables, f.config.PlanRevision = []*record.Table{new(revised)}, f.config.PlanRevision+1
+			f.side = f.open()
+			f.ok(f.side.Reshape(f.ctx))
+			f.ok(f.side.UndoLateWork(f.ctx))
+			f.wantSet(app, true, 1, "balance", int(f.config.PlanRevision))
+			f.wantSet(app, false, 2, "note", "US")
+			revised.Checks = revised.Checks[1:]
+		}
+	}
 }

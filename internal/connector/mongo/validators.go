@@ -132,7 +132,8 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 			return err
 		}
 		command := rules(name, changes[name])
-		if seen.meetsValidators() && len(changes[name]) > 0 { // It could otherwise edit no document that is past help.
+		late := level == refusesUnfit && seen.Step == side.Live && collections[name].hasLateRule(catalog[name])
+		if late || seen.meetsValidators() && len(changes[name]) > 0 { // With no bypass, Tidemark could edit no document that is past help.
 			command = validation(name, changes[name], "moderate")
 		}
 		if _, err := durably(ctx, s.db, command); err != nil {

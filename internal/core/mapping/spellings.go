@@ -222,7 +222,7 @@ func (col *column) textPattern() string {
 func (col *column) hasStaleCompanion(u use) bson.D {
 	date, companion := "$"+col.field.path, "$"+col.micros.path
 	start := op("$multiply", millisOf(date), 1000)
-	counts := op("$or", op("$gt", date, lastMicrosDate), op("$and", op("$gt", companion, start), op("$lte", companion, op("$add", start, 999))))
+	counts := op("$or", op("$gt", millisOf(date), int64(lastMicrosDate)), op("$and", op("$gt", companion, start), op("$lte", companion, op("$add", start, 999))))
 	stale := ifType(date, "date", op("$not", counts), u.keyedIfNull)
 	return op("$or", where(col.field.path, "$type", "object"), append(where(col.micros.path, "$type", "number"), stale...))
 }
