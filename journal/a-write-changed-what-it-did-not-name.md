@@ -12,6 +12,8 @@ That took the place of the code which kept the fields of dropped columns. A `$se
 
 The same reading counted documents against the room for rows, so 14 MB of boolean arrays were `too_large` on MongoDB alone. It now counts the rows.
 
+**The first fix gave a wrong answer.** A plan that had missed a rename took the renamed field for the application's own, and read its column as null. So a document that has another field and also lacks a column's is still `invalid` to all but a `put`, which keeps that field.
+
 **Cost.** After `finish` a `put` reads its document first, which is one more round trip for a group. Not measured.
 
 **Test.** `TestGatewayChangesOnlyWhatItNames`.

@@ -52,6 +52,7 @@ func fieldError(path string, cause error) error { return fmt.Errorf("field %.200
 func (c *Codec) AppendRow(dst, doc []byte) (record.Row, error) { return c.appendRow(dst, doc, false) }
 
 // AppendOpenRow is AppendRow for a document whose other fields are the application's own.
+// It refuses one that also lacks a column's field, which may then be there under a name that the plan has missed.
 func (c *Codec) AppendOpenRow(dst, doc []byte) (record.Row, error) {
 	return c.appendRow(dst, doc, true)
 }
@@ -64,6 +65,11 @@ func (c *Codec) appendRow(dst, doc []byte, open bool) (record.Row, error) {
 	var space [stackFields]place
 	all := c.newFound(&space)
 	err := all.gather(doc, c.root, 0, len(doc), open)
+	for i := 0; open && i < len(c.columns); i++ {
+		if col := &c.columns[i]; !col.Excluded && !col.Withheld && all[col.field.number].typ == 0 {
+			return c.AppendRow(dst, doc)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
