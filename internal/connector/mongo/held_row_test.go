@@ -1,0 +1,32 @@
+package mongo
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func TestRowThatADriverHoldsDelaysNoOther(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25})).live()
+	put := func(id, balance int64) side.Txn {
+		return side.Txn{f.op(record.Put, id, record.NewRow(record.IntValue(id), record.IntValue(balance), record.TextValue("")))}
+	}
+	f.ok(f.execute(put(1, 1)...).Err)
+	driver, err := f.admin.Client().StartSession()
+	f.ok(err)
+	defer driver.EndSession(f.ctx)
+	f.ok(driver.StartTransaction())
+	_, err = f.admin.Collection("accounts").DeleteOne(mongo.NewSessionContext(f.ctx, driver), doc())
+	f.ok(err)
+	ctx, cancel := context.WithTimeout(f.ctx, 3*time.Second)
+	defer cancel()
+	knownbug.Expect(t, "one held row stops the writes that share its batch", side.ErrUnavailable.Error(), f.side.Execute(ctx, 0, []side.Txn{put(1, 2), put(2, 2)})[1].Err)
+}
