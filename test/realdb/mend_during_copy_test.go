@@ -38,8 +38,8 @@ func TestColumnThatIsConvertedAndMadeUniqueDuringACopyHaltsNothing(t *testing.T)
 }
 
 func TestMoreRowsThanMayDifferAreConvertedDuringACopy(t *testing.T) {
-	m := changeDuringACopy(t, "max_mismatches: 10\n", "ALTER TABLE fee ALTER amount TYPE bigint USING amount * 100")
+	m := changeDuringACopy(t, "max_mismatches: 100\n", "INSERT INTO fee SELECT g, 1 FROM generate_series(51, 5000) g; ALTER TABLE fee ALTER amount TYPE bigint USING amount * 100")
 	m.cutover()
 	m.wantNoCopyAgain()
-	m.wantDocuments(50, "fee", bson.M{"amount": 100})
+	m.wantDocuments(5000, "fee", bson.M{"amount": 100})
 }
