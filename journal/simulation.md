@@ -122,6 +122,6 @@ In a separate 1,000 seeds with 265 nodes lost in calm switches, no transaction w
 One hole was seen by reading, and is outside what the simulation does:
 
 - A source that comes back empty while the target is live is prepared as live at attempt 0, and made a standby one call later.
-  In between, a gateway that has heard of no switch at all could write to it.
+  In between, a gateway that has heard of no switch at all could write to it. That [has been closed](a-source-prepared-as-live.md).
 
 A second, a `Prepare` that lands after an `abort`, [has been closed](a-shard-that-goes-back-in-time.md#the-late-prepare).

@@ -208,7 +208,6 @@ func (s *storm) standbyShard() (role side.Role, shard int, ok bool) {
 }
 
 func (s *storm) loseDisk() {
-	// An empty source cannot be prepared as a standby in one step.
 	if role, shard, ok := s.standbyShard(); ok && role == side.Target {
 		s.happen("disks lost", "%s %d", role, shard)
 		s.oracle.allow(gaps | drift | recopies)

@@ -38,11 +38,15 @@ func (s *Store) Check(ctx context.Context) (problems []side.Problem, err error) 
 	return problems, ctx.Err()
 }
 
-// Prepare records the migration, with the fence at Live.
+// Prepare records the migration.
 func (s *Store) Prepare(ctx context.Context) error {
+	step, err := s.config.FirstStep(ctx)
+	if err != nil {
+		return err
+	}
 	ids, err := s.migrated(ctx)
 	if err == nil {
-		_, err = s.command(ctx, &rowpb.CommandRequest{Command: &rowpb.CommandRequest_Prepare{Prepare: &rowpb.Cover{Tables: ids}}})
+		_, err = s.command(ctx, &rowpb.CommandRequest{Command: &rowpb.CommandRequest_Prepare{Prepare: &rowpb.Cover{Tables: ids, Closed: step == side.Closed}}})
 	}
 	return err
 }

@@ -53,6 +53,17 @@ func (f Fence) Serves(writes bool, knownAttempt uint64) bool {
 	return f.Attempt >= knownAttempt && (f.Step == Live || f.Step == Frozen && !writes)
 }
 
+// FirstStep returns the step at which Prepare records a source. One that has lost its record while the
+// target is live must not be open for a moment: a gateway that has heard of no switch would write to it.
+func (c Config) FirstStep(ctx context.Context) (FenceStep, error) {
+	if c.StandsBy != nil {
+		if standsBy, err := c.StandsBy(ctx); standsBy || err != nil {
+			return Closed, err
+		}
+	}
+	return Live, nil
+}
+
 // Fencer moves a side's fences.
 type Fencer interface {
 	// Fence returns a shard's fence.

@@ -79,6 +79,8 @@ type Config struct {
 	// before any Retire. A side that calls it in Prepare, holding a lock that
 	// Retire takes, refuses a late Prepare and needs no trace of the migration.
 	Confirm func(context.Context) error
+	// StandsBy, if set, tells a source's Prepare whether the target is live.
+	StandsBy func(context.Context) (bool, error)
 	// ServeOnly says that the side is opened for the application's calls alone. It then leaves stored state of an earlier format as it is.
 	ServeOnly bool
 	// DescribeMoved has a Catalog describe the tables that a finished migration has left closed, as it does any other.
@@ -189,7 +191,7 @@ type Lifecycle interface {
 	Risks(ctx context.Context) ([]Problem, error)
 
 	// Prepare records the migration on every shard that has no record of it,
-	// with the fence at attempt 0: Live on a source, Standby on a target. From
+	// with the fence at attempt 0: FirstStep on a source, Standby on a target. From
 	// then on the log is kept until it is released. Prepare refuses a shard
 	// that is in another migration or has left this one, and a target shard
 	// that holds rows, unless an aborted migration left them.

@@ -135,7 +135,7 @@ func (s State) withInstallLock(ctx context.Context, work func(pgx.Tx) error) err
 	})
 }
 
-// Install records the migration, with a Live fence, unless it is recorded or Config.Confirm says that it has ended.
+// Install records the migration, with its first fence, unless it is recorded or Config.Confirm says that it has ended.
 func (s State) Install(ctx context.Context, config side.Config) error {
 	if err := s.setAsideFinished(ctx); err != nil {
 		return err
@@ -172,6 +172,13 @@ func (s State) install(ctx context.Context, tx pgx.Tx, config side.Config) error
 		s.Migration, config.AppUsers, config.Readers, int(side.Live))
 	if err == nil {
 		_, err = tx.Exec(ctx, "SELECT _tidemark.install_guards()")
+	}
+	var step side.FenceStep
+	if err == nil {
+		step, err = config.FirstStep(ctx)
+	}
+	if err == nil && step != side.Live {
+		_, err = tx.Exec(ctx, "SELECT _tidemark.enforce(json_populate_record(m, json_build_object('step', $1::int)), false) FROM _tidemark.migration m", int(step))
 	}
 	if err == nil && config.Confirm != nil {
 		err = config.Confirm(ctx)

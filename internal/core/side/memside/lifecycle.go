@@ -67,6 +67,10 @@ func (c *conn) cover(sh *shard) {
 }
 
 func (c *conn) Prepare(ctx context.Context) error {
+	first, err := c.config.FirstStep(ctx)
+	if err != nil {
+		return err
+	}
 	return tell(ctx, c, Call{Method: "Prepare", Shard: AllShards}, func() error {
 		if err := c.canPrepare(); err != nil {
 			return err
@@ -77,7 +81,7 @@ func (c *conn) Prepare(ctx context.Context) error {
 			}
 			fence := side.Fence{Step: side.Standby}
 			if c.store.options.Role == side.Source {
-				fence.Step = side.Live
+				fence.Step = first
 			}
 			sh.migration, sh.trimmed = c.config.Migration, sh.head()
 			sh.setFence(fence)

@@ -22,6 +22,8 @@ type env struct {
 	db   Database
 	// ended has the migrations that have been retired, as the control nodes would know.
 	ended map[string]bool
+	// standsBy is that of side.Config.
+	standsBy func(context.Context) (bool, error)
 
 	migration string
 	tables    []*record.Table
@@ -74,7 +76,7 @@ func (e *env) open(migration string, tables ...*record.Table) *env {
 		}
 		return nil
 	}
-	s, err := e.db.Open(e.ctx, side.Config{URL: e.db.URL, AppUsers: e.db.AppUsers, Migration: migration, Tables: tables, Confirm: confirm, Placement: side.Placement{ByKey: true}})
+	s, err := e.db.Open(e.ctx, side.Config{URL: e.db.URL, AppUsers: e.db.AppUsers, Migration: migration, Tables: tables, Confirm: confirm, StandsBy: e.standsBy, Placement: side.Placement{ByKey: true}})
 	e.ok(err)
 	e.Cleanup(s.Close)
 	other := *e

@@ -20,7 +20,7 @@ type promise struct {
 
 // Run runs the suite.
 func Run(t *testing.T, h Harness) {
-	ofRole := catalogPromises
+	ofRole := slices.Concat(catalogPromises, restorePromises)
 	if h.Role == side.Target {
 		ofRole = copyPromises
 	}

@@ -56,7 +56,7 @@ func (n *node) workOf(request *rowpb.CommandRequest, reply *rowpb.CommandReply) 
 		tables, err := n.decodeTables(c.CreateTables.GetTables())
 		return func(r *round) error { return r.createTables(tables) }, err
 	case *rowpb.CommandRequest_Prepare:
-		return func(r *round) error { return r.prepare(id, c.Prepare.GetTables()) }, nil
+		return func(r *round) error { return r.prepare(id, c.Prepare) }, nil
 	case *rowpb.CommandRequest_Reshape:
 		return migrating(func(r *round) error { return r.cover(r.control(), c.Reshape.GetTables()) }), nil
 	case *rowpb.CommandRequest_Retire:
@@ -132,7 +132,7 @@ func (r *round) control() *rowpb.Control {
 
 func (r *round) setControl(control *rowpb.Control) { r.entry.Control, r.ended = control, true }
 
-func (r *round) prepare(id string, tables []uint32) error {
+func (r *round) prepare(id string, cover *rowpb.Cover) error {
 	control := r.control()
 	switch {
 	case id == "":
@@ -144,9 +144,13 @@ func (r *round) prepare(id string, tables []uint32) error {
 	case slices.Contains(control.Finished, id):
 		return fmt.Errorf("the row store has left migration %s", id)
 	}
-	control.Migration, control.Fence = id, wire.FromFence(side.Fence{Step: side.Live})
+	step := side.Live
+	if cover.GetClosed() {
+		step = side.Closed
+	}
+	control.Migration, control.Fence = id, wire.FromFence(side.Fence{Step: step})
 	r.release(r.state.index)
-	return r.cover(control, tables)
+	return r.cover(control, cover.GetTables())
 }
 
 // cover brings more tables under the migration's fence.

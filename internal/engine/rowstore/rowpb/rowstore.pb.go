@@ -1576,8 +1576,10 @@ func (x *CreateTables) GetTables() []*Table {
 }
 
 type Cover struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tables        []uint32               `protobuf:"varint,1,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tables []uint32               `protobuf:"varint,1,rep,packed,name=tables,proto3" json:"tables,omitempty"`
+	// Whether a prepare starts the fence at closed, and not at live.
+	Closed        bool `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1617,6 +1619,13 @@ func (x *Cover) GetTables() []uint32 {
 		return x.Tables
 	}
 	return nil
+}
+
+func (x *Cover) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 type Retire struct {
@@ -3556,9 +3565,10 @@ const file_rowstore_proto_rawDesc = "" +
 	"\arelease\x18\v \x01(\x04H\x00R\areleaseB\t\n" +
 	"\acommand\"@\n" +
 	"\fCreateTables\x120\n" +
-	"\x06tables\x18\x01 \x03(\v2\x18.tidemark.rowstore.TableR\x06tables\"\x1f\n" +
+	"\x06tables\x18\x01 \x03(\v2\x18.tidemark.rowstore.TableR\x06tables\"7\n" +
 	"\x05Cover\x12\x16\n" +
-	"\x06tables\x18\x01 \x03(\rR\x06tables\"\x1c\n" +
+	"\x06tables\x18\x01 \x03(\rR\x06tables\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\"\x1c\n" +
 	"\x06Retire\x12\x12\n" +
 	"\x04live\x18\x01 \x01(\bR\x04live\"A\n" +
 	"\n" +

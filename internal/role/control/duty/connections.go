@@ -37,6 +37,10 @@ func NewConnections(r *records.Records, open side.Opener) *Connections {
 // Open is a side.Opener, whose sides can be prepared only while their migration is under way.
 func (c *Connections) Open(ctx context.Context, config side.Config) (side.Side, error) {
 	config.Confirm, config.Reigns = c.confirmation(config.Migration), &c.reigns
+	config.StandsBy = func(ctx context.Context) (bool, error) {
+		state, err := c.Records.Refresh(ctx)
+		return err == nil && state.Migration == config.Migration && state.Live == side.Target, err
+	}
 	s, err := c.plain(ctx, config)
 	if err == nil && config.Migration != "" {
 		s.Store = successor{Store: s.Store, config: config, connections: c}
