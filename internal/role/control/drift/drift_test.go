@@ -188,3 +188,11 @@ func TestAFullRoundWaitsForASlowLane(t *testing.T) {
 		}
 	})
 }
+
+func TestDriftThatIsForgottenCountsForNothingBeforeTheNextRound(t *testing.T) {
+	d := newRig(t)
+	d.drift.Store(20_000)
+	if err := d.Forget(t.Context()); err != nil || d.Count() != 0 {
+		t.Errorf("%d keys still count: %v", d.Count(), err)
+	}
+}

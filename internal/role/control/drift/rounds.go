@@ -105,6 +105,16 @@ func (k *Keeper) recount(ctx context.Context) error {
 	return err
 }
 
+// Forget removes all drift and its count. A start over can end before any round has seen it.
+func (k *Keeper) Forget(ctx context.Context) error {
+	err := k.term.ForgetDrift(ctx)
+	if err == nil {
+		k.drift.Store(0)
+		k.sample.clear()
+	}
+	return err
+}
+
 // dropCounts drops the counts, which the next round makes afresh.
 func (k *Keeper) dropCounts() {
 	k.drift.Store(0)

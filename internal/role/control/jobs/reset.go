@@ -59,7 +59,7 @@ func (r *Runner) reset(ctx context.Context, now schedule.Situation, job plan.Job
 			return restore(ctx, d.Live, shard, open, func() error { return r.editAgain(ctx, now, open, steps) })
 		})
 		if err == nil {
-			err = r.term.ForgetDrift(ctx)
+			err = r.drift.Forget(ctx)
 		}
 		if err != nil {
 			return err
