@@ -1,6 +1,7 @@
 # Journal
 
 Each entry is one design decision, with the options, their numbers and the choice, or one [bug](#bugs). An entry tells of its own time, and [the manual](../README.md#docs) of today's product.
+[Work that was set aside](set-aside/README.md) has entries of its own.
 
 ## The control plane and replay
 
@@ -161,6 +162,99 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../docs/known-issues.md).
 
+- [A backup that was made before `ADD COLUMN` leaked an excluded column](a-backup-before-a-new-column-leaked.md)
+- [A callback that tried again overflowed the stack](a-callback-that-overflowed-the-stack.md)
+- [A commit whose wait for the standby was cancelled was acknowledged](a-cancelled-wait-was-acknowledged.md)
+- [Replay overwrote the row of another key](a-case-blind-key-overwrote-a-row.md)
+- [A clone passed for a store that was down](a-clone-passed-for-a-store-that-was-down.md)
+- [A column that was converted during a copy halted the migration](a-conversion-during-a-copy-halted-it.md)
+- [A gateway that was cut off gave the old route](a-cut-off-gateway-gave-the-old-route.md)
+- [A cutover passed over rows that a dead node had lost](a-cutover-passed-over-lost-rows.md)
+- [A direct connection missed an election](a-direct-connection-missed-an-election.md)
+- [Closing a client took 10 s, and refused a cutover](a-disconnect-that-waited-for-a-heartbeat.md)
+- [Another tool's publication halted the way back](a-filtered-publication-halted-the-way-back.md)
+- [A key's index with an order of its own was never used](a-key-index-with-its-own-order.md)
+- [A late worker released log that replay had yet to read](a-late-release-of-the-log.md)
+- [A later wave left a dead gateway's locks](a-later-wave-left-a-dead-gateways-locks.md)
+- [A lost standby blocked the rollback under a false cause](a-lost-standby-blocked-the-rollback.md)
+- [A majority acknowledged writes from memory](a-majority-from-memory.md)
+- [A key's new collation made the copy and the sweep skip rows](a-new-collation-skipped-rows.md)
+- [A partition's own `NOT NULL` was neither kept nor named](a-partitions-own-not-null.md)
+- [A pattern excluded nothing](a-pattern-that-excluded-nothing.md)
+- [A period was checked for overlap, and not for cover](a-period-was-not-checked-for-cover.md)
+- [A policy was given up under a foreign key's name](a-policy-under-a-foreign-keys-name.md)
+- [A read spanned a rollback](a-read-across-a-rollback.md)
+- [The row store served a damaged row](a-read-served-a-damaged-row.md)
+- [A reader's loan piled up, and stalled the rollback](a-readers-loan-piled-up.md)
+- [A recopy deleted the last copy of rows that were lost meanwhile](a-recopy-deleted-rows-lost-meanwhile.md)
+- [A refused value was logged, and halted replay](a-refused-value-was-logged.md)
+- [A MongoDB role that was made again went to its former holders](a-remade-role-went-to-its-former-holders.md)
+- [A table that was made again after the cutover got no index](a-remade-table-got-no-index.md)
+- [A restored standby's old index halted its copy](a-restore-brought-back-an-index.md)
+- [A restore of the closed source undid the live target's checks](a-restore-undid-checks.md)
+- [A record that was put back moved tables to the other side](a-restored-record-moved-tables.md)
+- [Rows that were replayed just after `ADD COLUMN` got null](a-rewrite-hid-a-new-columns-default.md)
+- [A rollback gave back rights that had been revoked, or had passed to a new owner](a-rollback-gave-back-revoked-rights.md)
+- [The route named the wrong side for some tables](a-route-for-the-wrong-table.md)
+- [A silent standby at the head of the URL held up every connection](a-silent-first-host.md)
+- [A small value swelled until its process was killed](a-small-value-swelled-without-bound.md)
+- [A restored source was open for a moment](a-source-prepared-as-live.md)
+- [A source under another name split transactions](a-source-under-another-name.md)
+- [Stopping the control nodes in a switch left both sides closed](a-stop-in-a-switch.md)
+- [A trial into another store forgot a lost shard](a-trial-forgot-a-lost-shard.md)
+- [`VACUUM FULL` halted a live table](a-vacuum-halted-a-live-table.md)
+- [A version got a later generated value](a-version-got-a-later-generated-value.md)
+- [A view was closed for quoting a table's name](a-view-that-quoted-a-name.md)
+- [A gateway write changed fields that it did not name](a-write-changed-what-it-did-not-name.md)
+- [Accepting one table's lost rows accepted another's](accepting-one-loss-accepted-another.md)
+- [With an arbiter, a failover undid a driver's writes](an-arbiter-made-the-default-one-member.md)
+- [An at sign in an option hid another database](an-at-sign-hid-the-database.md)
+- [An attached partition's rows were never copied](an-attached-partition-passed-for-a-new-one.md)
+- [A table that was attached as a partition lost its fence](an-attached-table-lost-its-fence.md)
+- [An earlier wave's lost rows could not be accepted](an-earlier-waves-loss-could-not-be-accepted.md)
+- [An edited record gave a MongoDB user any role](an-edited-record-gave-any-role.md)
+- [An empty collection lifted the write block](an-empty-collection-lifted-the-write-block.md)
+- [An implicit cast to text failed the start](an-implicit-cast-failed-the-start.md)
+- [A standby with an old disk passed for the live side](an-old-standby-passed-for-live.md)
+- [A rollback was decided, and PostgreSQL did not open](an-opening-that-waited-or-failed.md)
+- [A table owner's function ran with Tidemark's rights](an-owners-function-ran-as-tidemark.md)
+- [A copy that nobody asked for erased the last copy of a row](an-unasked-copy-erased-a-last-copy.md)
+- [Default privileges opened Tidemark's own tables](default-privileges-opened-the-state.md)
+- [`dismiss` altered the values that it printed for the last time](dismiss-altered-what-it-printed.md)
+- [A new migration was blocked by the last one's count of drift](drift-outlived-its-migration.md)
+- [Working transactions were evicted](evictions-of-working-transactions.md)
+- [Damage was forgotten past 32 tables](findings-past-the-thirty-second.md)
+- [`finish` closed a table that had left](finish-closed-a-table-that-had-left.md)
+- [After `finish`, a gateway write erased a generated value](finish-erased-generated-values.md)
+- [`leave` lost acknowledged writes, and opened tables with orphans](leave-lost-acknowledged-writes.md)
+- [`leave` opened a renamed table without its writes](leave-opened-a-renamed-table.md)
+- [Long commands gave up on healthy control nodes](long-commands-that-gave-up.md)
+- [Many new enum values, or a type's new name, halted a table](many-enum-values-halted-a-table.md)
+- [Running nodes ignored a control node that was put back](nodes-ignored-a-restored-record.md)
+- [A row that broke one check was held to none](one-broken-check-lifted-the-others.md)
+- [One held row stops a gateway's other writes](one-held-row-stops-a-gateway.md)
+- [One refusal shut a gateway](one-refusal-shut-a-gateway.md)
+- [One request got another answer from each side](one-request-got-two-answers.md)
+- [A user's overload on the search path ran with Tidemark's rights](overloads-on-the-search-path.md)
+- [Readers got tables that they never had, and kept them](readers-got-and-kept-too-much.md)
+- [A storage node's rows could be read by every user](rows-that-all-could-read.md)
+- [The write block went before a sharded cutover was decided](the-block-went-before-the-decision.md)
+- [Keys went through the database's own casts](the-databases-own-casts.md)
+- [Keys were compared by the database's own operators](the-databases-own-operators.md)
+- [The example acknowledged a resent transfer that the standby lacked](the-example-acknowledged-a-resend-too-soon.md)
+- [The gateway kept the replica role of its user](the-gateway-kept-the-replica-role.md)
+- [The gateway ran a serializable database's triggers at READ COMMITTED](the-gateway-lowered-the-isolation.md)
+- [The gateway's commits were less durable than the application's](the-gateways-commits-were-less-durable.md)
+- [The history kept a foreign write's key](the-history-kept-a-foreign-writes-key.md)
+- [The suite starved its own tests](the-suite-starved-its-own-tests.md)
+- [The validator took values that no row can hold](the-validator-took-values-of-no-row.md)
+- [The way back made a round trip for each table](the-way-back-over-many-tables.md)
+- [Any server that was not in recovery passed for the primary](two-postgresql-primaries.md)
+- [Two tables of a plan shared a collection](two-tables-shared-a-collection.md)
+- [`verify` missed an orphan that replay had just written](verify-missed-a-fresh-orphan.md)
+- [A table that had left was read by old snapshots, or served by neither side](what-a-released-table-kept-and-lacked.md)
+- [`leave` wiped a last copy, and took the table from the gateway](what-leave-left-undone.md)
+- [What the fixes after v0.5.0 cost](what-the-fixes-after-v0.5.0-cost.md)
 - [What the record of foreign writes let pass](what-the-record-of-foreign-writes-missed.md)
 - [A plan of v0.3.0 reads its past from the databases](the-past-of-an-upgraded-plan.md)
 - [The owner's `pg_dump` stopped at `start`](the-owners-backup-stopped.md)
