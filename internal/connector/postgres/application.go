@@ -45,6 +45,18 @@ var adoptSettings = `
 	       CASE WHEN name !~ '[.]' THEN pg_catalog.set_config('` + value.KeptPrefix + `' || name, setting, false) END
 	FROM (` + appSettingsQuery + `) AS app`
 
+// laterUserPrefix and a user's place in app_users name a setting in which a session keeps that user's own settings.
+const laterUserPrefix = "tidemark.app_user_"
+
+// keepLaterUsers notes, for each of the users $3, how its settings of the application's own differ from those of the first, $1.
+var keepLaterUsers = `
+	WITH first_user AS MATERIALIZED (` + appSettingsQuery + `)
+	SELECT pg_catalog.set_config('` + laterUserPrefix + `'::text || place::text, coalesce((
+		SELECT pg_catalog.json_object_agg(name, coalesce(later.setting, (SELECT reset_val FROM pg_catalog.pg_settings s WHERE lower(s.name) = first_user.name), ''))
+		FROM first_user FULL JOIN (` + strings.ReplaceAll(appSettingsQuery, "$1::text", "login") + `) AS later USING (name)
+		WHERE later.setting IS DISTINCT FROM first_user.setting)::text, '{}'), false)
+	FROM pg_catalog.unnest($3::text[]) WITH ORDINALITY AS users (login, place) WHERE place > 1`
+
 func appUser(config side.Config) string {
 	if len(config.AppUsers) == 0 {
 		return ""
@@ -92,6 +104,11 @@ func asApplication(config *pgxpool.Config, migration side.Config) *pgxpool.Confi
 	unpin(config, slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == "search_path" })...)
 	before := config.AfterConnect
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
+		if len(migration.AppUsers) > 1 {
+			if _, err := conn.Exec(ctx, keepLaterUsers, pgx.QueryExecModeExec, appUser(migration), []string{}, migration.AppUsers); err != nil {
+				return err
+			}
+		}
 		if _, err := conn.Exec(ctx, adoptSettings, pgx.QueryExecModeExec, appUser(migration), names); err != nil || before == nil {
 			return err
 		}

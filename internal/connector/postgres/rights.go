@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -27,21 +28,44 @@ var privilegesOf = [...][]string{
 // Tidemark's user need not be a member of that role. If it is not, it stays itself
 // only where the catalog proves that the role could do the same. Anywhere else
 // it tries to take the role, and the server refuses. It does so too with the role "", if none of the users may log in.
+//
+// No role changes session_user, so where a policy goes by that it tries the role policyOnLogin.
 const actAsApplication = `
 	SELECT pg_catalog.set_config('row_security', 'on', true), pg_catalog.set_config('role', CASE
+		WHEN by_login THEN '` + policyOnLogin + `'
 		WHEN entitled AND NOT secured AND NOT pg_catalog.pg_has_role(name,
 			CASE WHEN pg_catalog.current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END)
-		THEN 'none' ELSE coalesce(name, '') END, true)
+		THEN 'none' ELSE coalesce(name, '') END, true),
+		CASE WHEN place > 1 THEN (
+			SELECT count(pg_catalog.set_config(key, value, true))
+			FROM pg_catalog.json_each_text(pg_catalog.current_setting('` + laterUserPrefix + `'::text || place::text, true)::json)) END
 	FROM (SELECT) AS always LEFT JOIN (
-		SELECT name, needs.* FROM pg_catalog.unnest($1::text[]) WITH ORDINALITY AS users (name, place)
-		JOIN pg_catalog.pg_roles r ON rolname = name::name AND rolcanlogin AND pg_catalog.has_database_privilege(r.oid, pg_catalog.current_database(), 'CONNECT'), LATERAL (
+		SELECT name, place, needs.* FROM pg_catalog.unnest($1::text[]) WITH ORDINALITY AS users (name, place)
+		JOIN pg_catalog.pg_roles r ON rolname = name::name AND rolcanlogin AND rolconnlimit <> 0 AND (rolvaliduntil < pg_catalog.now()) IS NOT TRUE
+		                          AND pg_catalog.has_database_privilege(r.oid, pg_catalog.current_database(), 'CONNECT'), LATERAL (
 			SELECT bool_and(pg_catalog.has_table_privilege(r.oid, c.oid, privilege) AND pg_catalog.has_schema_privilege(r.oid, c.relnamespace, 'USAGE')),
-			       bool_or(c.relrowsecurity)
+			       bool_and(CASE privilege WHEN 'DELETE' THEN pg_catalog.has_table_privilege(r.oid, c.oid, privilege)
+			                ELSE pg_catalog.has_any_column_privilege(r.oid, c.oid, privilege) END),
+			       bool_or(c.relrowsecurity),
+			       bool_or(CASE WHEN c.relrowsecurity AND NOT rolbypassrls AND (c.relforcerowsecurity OR NOT pg_catalog.pg_has_role(r.oid, c.relowner, 'USAGE'))
+			               THEN (` + policiesOnLogin + `) END)
 			FROM ROWS FROM (pg_catalog.unnest($2::text[]), pg_catalog.unnest($3::text[])) AS need (relation, privilege)
 			JOIN pg_catalog.pg_class c ON c.oid = relation::oid
-		) AS needs (entitled, secured)
-		ORDER BY entitled DESC NULLS LAST, place LIMIT 1
+		) AS needs (entitled, on_columns, secured, by_login)
+		ORDER BY entitled DESC NULLS LAST, on_columns DESC NULLS LAST, place LIMIT 1
 	) AS chosen ON true`
+
+// policiesOnLogin says whether a policy of the table c for the user r, or a function that it calls, asks who has logged in.
+const policiesOnLogin = `
+	SELECT bool_or(code ~* '[[:<:]](session_user|session_authorization|system_user)[[:>:]]'::text) FROM pg_catalog.pg_policy p, LATERAL (
+		VALUES (pg_catalog.pg_get_expr(polqual, polrelid)), (pg_catalog.pg_get_expr(polwithcheck, polrelid))
+		UNION ALL SELECT (SELECT coalesce(pg_catalog.pg_get_function_sqlbody(f.oid), prosrc) FROM pg_catalog.pg_proc f WHERE f.oid = refobjid)
+		FROM pg_catalog.pg_depend WHERE classid = p.tableoid AND objid = p.oid) AS parts (code)
+	WHERE polrelid = c.oid AND EXISTS (
+		SELECT FROM pg_catalog.unnest(polroles) AS bound WHERE CASE bound WHEN 0::oid THEN true ELSE pg_catalog.pg_has_role(r.oid, bound, 'USAGE') END)`
+
+// policyOnLogin is a name that no role can have.
+const policyOnLogin = "pg_tidemark_policy_on_login"
 
 // need is a privilege on a table.
 type need struct {
@@ -88,12 +112,16 @@ func isUnknownRole(failure *pgconn.PgError) bool {
 // forbidden names the server's refusal of the application's role, and returns nil for any other error.
 func forbidden(err error) error {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	if ok && isUnknownRole(failure) {
-		return fmt.Errorf("%w: none of app_users may log in to the database", side.ErrForbidden)
-	} else if !ok || failure.Code != state.InsufficientPrivilege {
+	switch {
+	case !ok:
 		return nil
-	}
-	if failure.Routine == settingRefused {
+	case isUnknownRole(failure) && strings.Contains(failure.Message, policyOnLogin):
+		return fmt.Errorf("%w: a row-security policy goes by session_user, which in the gateway is Tidemark's user; have it go by current_user", side.ErrForbidden)
+	case isUnknownRole(failure):
+		return fmt.Errorf("%w: none of app_users may log in to the database", side.ErrForbidden)
+	case failure.Code != state.InsufficientPrivilege:
+		return nil
+	case failure.Routine == settingRefused:
 		return fmt.Errorf("%w: it lacks a privilege on a whole table, or a table has row security; "+
 			"to have PostgreSQL judge such cases, GRANT the application's user TO Tidemark's", side.ErrForbidden)
 	}

@@ -13,3 +13,10 @@ SELECT name, coalesce(given.setting, CASE WHEN name = 'search_path' AND NOT know
        known OR given.setting IS NOT NULL AS known
 FROM given FULL JOIN own USING (name), LATERAL (SELECT source NOT IN ('user', 'database user', 'client')) AS server (known)
 WHERE name = ANY ($2::text[]) OR given.setting IS NOT NULL AND name LIKE '%.%' AND coalesce(context, 'user') = 'user'
+UNION ALL
+-- One of the application's own that only this session's user has cannot be unset, so it is emptied.
+SELECT DISTINCT name, '', false
+FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS entry, lower(split_part(entry, '=', 1)) AS name
+WHERE setrole = (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = session_user)
+  AND setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
+  AND name LIKE '%.%' AND name NOT IN (SELECT name FROM given) AND pg_catalog.pg_settings_get_flags(name) = '{NO_SHOW_ALL,NOT_IN_SAMPLE}'::text[]
