@@ -155,7 +155,7 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 	}
 	position, committed, err := commit(ctx, conn, t.Writes())
 	if err != nil {
-		if !t.Writes() || !committed && (isBadValue(err) || pgconn.SafeToRetry(err) || lostRace(err) || neverCommits[state.Code(err)]) {
+		if !t.Writes() || !committed && (isBadValue(err) || pgconn.SafeToRetry(err) || lostRace(err) || neverCommits[state.Code(err)] || errors.Is(err, errBeforeCommit)) {
 			err = confirm(ctx, conn, s.refusal(err))
 		}
 		return side.Outcome{Err: err}
@@ -166,6 +166,11 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 // neverCommits has the errors that the server can give to a COMMIT only before it has committed.
 var neverCommits = map[string]bool{state.IdleInTransaction: true, state.LockNotAvailable: true}
 
+// terminated is the code with which the server ends a session. It sends the results that it has before that.
+const terminated = "57P01"
+
+var errBeforeCommit = errors.New("the session was ended before its commit began")
+
 // commit returns a position that is not before the commit. An error that comes with committed is from asking for that.
 func commit(ctx context.Context, conn *pgxpool.Conn, writes bool) (_ side.Position, committed bool, _ error) {
 	const askPosition = "SELECT pg_catalog.pg_current_wal_flush_lsn()"
@@ -174,6 +179,9 @@ func commit(ctx context.Context, conn *pgxpool.Conn, writes bool) (_ side.Positi
 		statements = slices.Insert(statements, 0, commitBesideOthers)
 	}
 	results, err := conn.Conn().PgConn().Exec(ctx, strings.Join(statements, "; ")).ReadAll()
+	if writes && state.Code(err) == terminated && (len(results) == 0 || results[0].Err != nil) {
+		return side.Position{}, false, fmt.Errorf("%w: %w", errBeforeCommit, err)
+	}
 	if at := len(statements) - 2; len(results) <= at || results[at].Err != nil {
 		return side.Position{}, false, withoutValues(err)
 	}

@@ -1,3 +1,12 @@
+-- Lets the gateway's commits that are under way end, and holds back the rest at the lock that each takes first.
+-- A transaction that is ended there is known not to have committed, so those that are about to commit get a moment to reach it.
+CREATE OR REPLACE FUNCTION _tidemark.hold_commits() RETURNS void LANGUAGE plpgsql SET lock_timeout = '300ms' AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(x'74696465'::int, 1024), pg_sleep(0.02);
+EXCEPTION WHEN lock_not_available THEN
+    RETURN;
+END $$;
+
 -- Waits out one of Tidemark's own activities, and ends whichever of its transactions outstay the grace.
 CREATE OR REPLACE FUNCTION _tidemark.stop(activity text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 BEGIN
@@ -6,6 +15,7 @@ BEGIN
             PERFORM pg_advisory_xact_lock(_tidemark.lock_of(activity));
             RETURN;
         EXCEPTION WHEN lock_not_available THEN
+            PERFORM _tidemark.hold_commits() WHERE activity = 'write';
             PERFORM pg_terminate_backend(pid) FROM pg_locks
             WHERE locktype = 'advisory' AND granted AND objsubid = 1
               AND classid::bigint << 32 | objid::bigint = _tidemark.lock_of(activity)
