@@ -17,6 +17,19 @@ SELECT format('the user %s has the rights of the reader %s, so it could dump a c
        'list it under source.readers too before the start, or else give it grants of its own in place of that role', false
 FROM shared_readers
 UNION ALL
+-- The fence would fail every login. A function's text is all that shows what it uses.
+SELECT format('the login trigger %I uses the table %s, so nobody could log in once that is closed', evtname, c.oid::regclass),
+       'leave that table out of the migration, or disable the trigger', false
+FROM pg_event_trigger, LATERAL (
+    WITH RECURSIVE words (word) AS (
+        SELECT lower(proname) COLLATE "C" FROM pg_proc WHERE oid = evtfoid
+        UNION
+        SELECT used COLLATE "C" FROM words JOIN pg_proc p ON lower(proname) = word AND pronamespace <> 'pg_catalog'::regnamespace,
+        regexp_split_to_table(lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc)), '[^[:alnum:]_]+') AS used)
+    TABLE words) AS used
+JOIN pg_class c ON lower(relname) = word AND c.oid IN (SELECT member FROM members)
+WHERE evtevent = 'login' AND evtenabled <> 'D'
+UNION ALL
 SELECT format('the unique index %s is marked invalid, so the target would not get it, although it refuses duplicates here', indexrelid::regclass),
        'let its build end; if that has failed, drop the index, or remove the duplicates and REINDEX it', false
 FROM pg_index WHERE indisunique AND indisready AND NOT indisvalid AND indrelid IN (SELECT member FROM members JOIN pg_class c ON c.oid = member AND relkind = 'r')
