@@ -25,7 +25,8 @@ const markApart = `
 	INSERT INTO _tidemark.sequence_marks AS m (stream, lane, sequence, band, low, high, lowest, highest, relation, attribute, seen_table, seen_name)
 	SELECT -2, 0, $2::oid, sign(n) * ceil(64 * ln(abs(n::float8) + 1) / ln(2)), min(n), max(n), $3, $4, $5::oid, $6, $5::oid, $7
 	FROM pg_catalog.unnest($1::int8[]) AS n GROUP BY 4 ORDER BY 4
-	ON CONFLICT (stream, lane, sequence, relation, attribute, band) DO UPDATE SET low = least(m.low, excluded.low), high = greatest(m.high, excluded.high)
+	ON CONFLICT (stream, lane, sequence, relation, attribute, band) DO UPDATE SET low = least(m.low, excluded.low), high = greatest(m.high, excluded.high),
+		lowest = least(m.lowest, excluded.lowest), highest = greatest(m.highest, excluded.highest)
 	WHERE excluded.low < m.low OR excluded.high > m.high`
 
 // Count implements side.Recounter.

@@ -24,7 +24,8 @@ const markNumbers = `
 	     LATERAL (SELECT %[2]s, sign(seqincrement::float8) * (%[2]s::numeric - (SELECT _tidemark.last_value(%[6]d)::numeric))::float8) AS given (number, ahead)
 	WHERE seqrelid = %[6]d AND number BETWEEN seqmin AND seqmax AND (ahead < 0 OR NOT %[3]s)
 	GROUP BY 3, 4
-	ON CONFLICT (stream, lane, sequence, relation, attribute, band) DO UPDATE SET low = least(m.low, excluded.low), high = greatest(m.high, excluded.high)
+	ON CONFLICT (stream, lane, sequence, relation, attribute, band) DO UPDATE SET low = least(m.low, excluded.low), high = greatest(m.high, excluded.high),
+		lowest = least(m.lowest, excluded.lowest), highest = greatest(m.highest, excluded.highest)
 	WHERE excluded.low < m.low OR excluded.high > m.high`
 
 // planMarks returns the steps that mark a batch's sequences. They come first, while the old rows are still there.

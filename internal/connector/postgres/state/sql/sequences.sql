@@ -50,11 +50,15 @@ BEGIN ATOMIC
 END;
 
 -- A mark holds for its own sequence, and for any that has come to fill its column since, as when a serial becomes an identity.
--- An heir must also pass all that its forerunner had given.
+-- An heir must also pass all that its forerunner had given. A column that has been widened no longer has the limits of its earlier marks.
 CREATE VIEW _tidemark.marks_by_sequence AS
-SELECT filler.sequence, low, high, lowest, highest FROM _tidemark.sequence_marks m
-LEFT JOIN pg_attribute ON (attrelid, attname) = (relation, seen_name) AND attrelid <> seen_table,
-LATERAL (SELECT m.sequence::oid UNION SELECT * FROM _tidemark.fillers(relation, coalesce(attnum, attribute))) AS filler (sequence)
+SELECT filler.sequence, low, high, min(lowest) FILTER (WHERE narrow) OVER of_column AS lowest, max(highest) FILTER (WHERE narrow) OVER of_column AS highest
+FROM _tidemark.sequence_marks m
+LEFT JOIN pg_attribute a ON (attrelid, attname) = (relation, seen_name) AND attrelid <> seen_table,
+LATERAL (SELECT m.sequence::oid UNION SELECT * FROM _tidemark.fillers(relation, coalesce(attnum, attribute))) AS filler (sequence),
+LATERAL (SELECT NOT EXISTS (SELECT FROM pg_attribute now WHERE (now.attrelid, now.attnum) = (relation, coalesce(a.attnum, attribute))
+                            AND now.atttypid IN ('int8'::regtype, 'numeric'::regtype))) AS still (narrow)
+WINDOW of_column AS (PARTITION BY filler.sequence, relation, attribute)
 UNION ALL
 SELECT heir, low, high, lowest, highest FROM _tidemark.sequence_marks m
 JOIN _tidemark.heirs h ON (h.relation, h.column_name, h.sequence) = (m.relation, m.seen_name, m.sequence)
