@@ -155,8 +155,10 @@ func (t trespasser) obstacle() error {
 // after the fence, and hold a lock only while they are being refused.
 func (s State) remaining(ctx context.Context, at side.Fence, before []trespasser) ([]trespasser, error) {
 	rows, _ := s.Pool.Query(ctx, s.own(`
-		SELECT virtualtransaction, coalesce(pid, 0), login, endable FROM _tidemark.trespassers WHERE (attempt, step) = ($1, $2)`),
-		at.Attempt, int(at.Step))
+		SELECT virtualtransaction, coalesce(pid, 0), login, endable FROM _tidemark.trespassers
+		WHERE (attempt, step) = ($1, $2) AND ($3::oid[] IS NULL OR virtualtransaction IN (
+			SELECT virtualtransaction FROM pg_locks WHERE relation IN (SELECT member FROM _tidemark.members_of($3))))`),
+		at.Attempt, int(at.Step), s.joining)
 	now, err := pgx.CollectRows(rows, pgx.RowToStructByPos[trespasser])
 	return slices.DeleteFunc(now, func(t trespasser) bool {
 		return before != nil && t.PID != 0 && !slices.ContainsFunc(before, func(was trespasser) bool { return was.Transaction == t.Transaction })

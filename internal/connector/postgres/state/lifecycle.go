@@ -55,6 +55,7 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 	case len(missing) == 0:
 		return unlessBusy(s.Reclose(ctx))
 	}
+	s.joining = missing
 	_, err = s.MoveFence(ctx, fence)
 	return unlessOvertaken(err)
 }

@@ -33,6 +33,8 @@ type State struct {
 	Migration string
 	// aside says that the migration has finished, and that its schema has been given asideName.
 	aside bool
+	// joining, if not nil, has the only tables whose users a move of the fence may end.
+	joining []uint32
 }
 
 func (s State) asideName() string { return Schema + "_" + s.Migration }
