@@ -123,9 +123,18 @@ func (s *Side) gatewayUsers() []string {
 	return slices.Concat(append(slices.Collect(maps.Values(s.config.MovedUsers)), s.config.GatewayUsers())...)
 }
 
+// movedUsers returns the users of the earlier wave that moved a table. One that this migration moves again has none: that wave was undone.
+func (s *Side) movedUsers(t *record.Table) (users []string, moved bool) {
+	users, moved = s.config.MovedUsers[t.Collection]
+	if moved && slices.ContainsFunc(s.config.Tables, func(own *record.Table) bool { return own.Collection == t.Collection }) {
+		return nil, false
+	}
+	return users, moved
+}
+
 // bound reports whether any user's rights bound what the gateway does to a table.
 func (s *Side) bound(t *record.Table) bool {
-	users, moved := s.config.MovedUsers[t.Collection]
+	users, moved := s.movedUsers(t)
 	return len(users) > 0 || !moved && len(s.config.GatewayUsers()) > 0
 }
 
@@ -150,7 +159,8 @@ func (s *Side) permitOne(own access.UserRights, txn side.Txn) error {
 		if !s.bound(op.Table) {
 			continue
 		}
-		named := current || slices.Contains(s.config.MovedUsers[op.Table.Collection], own.User)
+		earlier, _ := s.movedUsers(op.Table)
+		named := current || slices.Contains(earlier, own.User)
 		for _, action := range actionsOf[op.Kind] {
 			if !named || !slices.ContainsFunc(own.Privileges, func(p access.Privilege) bool { return p.Allows(s.db.Name(), op.Table.Collection, action) }) {
 				return fmt.Errorf("%w: it needs %q on the collection %q", side.ErrForbidden, action, op.Table.Collection)
