@@ -162,6 +162,14 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../docs/known-issues.md).
 
+- [A freeze ended the gateway's commits](a-freeze-ended-the-gateways-commits.md)
+- [A grant in another schema blocked the rollback](a-grant-elsewhere-blocked-the-rollback.md)
+- [A table that joined ended an ALTER on another](a-joining-table-ended-an-alter.md)
+- [A login trigger locked everyone out](a-login-trigger-locked-everyone-out.md)
+- [A rehearsal left the gateway unbound](a-rehearsal-left-the-gateway-unbound.md)
+- [A sequence gave used numbers after a widening, or beside a date](a-sequence-kept-an-old-limit-or-a-day.md)
+- [The openings of one rollback ended one another](openings-ended-one-another.md)
+- [The gateway saw past a policy, and chose its user badly](the-gateway-saw-past-a-policy.md)
 - [A backup that was made before `ADD COLUMN` leaked an excluded column](a-backup-before-a-new-column-leaked.md)
 - [A callback that tried again overflowed the stack](a-callback-that-overflowed-the-stack.md)
 - [A commit whose wait for the standby was cancelled was acknowledged](a-cancelled-wait-was-acknowledged.md)

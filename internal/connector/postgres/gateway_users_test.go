@@ -15,7 +15,7 @@ func twoTenants(t *testing.T) (f *fixture, second string) {
 	f = prepared(t, sharedDatabase(t), acct)
 	first, second := f.user("first", "ROLE tidemark"), f.user("second", "ROLE tidemark")
 	f.admin(`ALTER TABLE acct ENABLE ROW LEVEL SECURITY;
-		CREATE POLICY own ON acct USING (id::text = current_setting('app.tenant') OR current_setting('app.all', true) = 'on');
+		CREATE POLICY own ON acct USING (id::text = current_setting('app.tenant') OR current_setting('app.every', true) = 'on');
 		ALTER ROLE ` + first + ` SET app.tenant = '1'; ALTER ROLE ` + second + ` SET app.tenant = '2';
 		GRANT SELECT ON acct TO ` + first + `; GRANT SELECT, UPDATE (bal) ON acct TO ` + second)
 	f.config.AppUsers = []string{first, second}
@@ -32,14 +32,14 @@ func (f *fixture) gatewaySees(id int) bool {
 
 func TestGatewayHasTheSettingsOfTheUserThatItActsAs(t *testing.T) {
 	f, second := twoTenants(t)
-	f.admin("GRANT DELETE ON acct TO " + second + "; ALTER ROLE tidemark IN DATABASE " + f.name + " SET app.all = 'on'")
+	f.admin("GRANT DELETE ON acct TO " + second + "; ALTER ROLE tidemark IN DATABASE " + f.name + " SET app.every = 'on'")
 	f.side = f.open()
 	f.require(f.gatewaySees(1) && !f.gatewaySees(2), "the gateway does not see what the first user does")
 	f.execute(f.op(record.Delete, "acct", 1))
 	f.ok(f.execute(f.op(record.Delete, "acct", 2)).Err)
 	f.want("SELECT array_agg(id) FROM acct WHERE id <= 2", "{1}")
 	f.require(f.gatewaySees(1), "the second user's settings outlasted its transaction")
-	f.problem(f.check(), "sets app.all")
+	f.problem(f.check(), "sets app.every")
 }
 
 func TestGatewayRefusesATableWhosePolicyGoesByTheLogin(t *testing.T) {

@@ -91,3 +91,20 @@ func TestArchivedPartitionStopsNoAbort(t *testing.T) {
 	f.ok(f.side.Retire(f.ctx, true))
 	f.want(leftovers, "")
 }
+
+// Every control node joins in an opening that takes long.
+func TestMoveOfTheFenceWaitsForAnotherAndDoesNotEndIt(t *testing.T) {
+	f := parallel(t, acct).impatient()
+	first := f.session(pgtest.Migrator).do("BEGIN; SELECT _tidemark.stop('keep')")
+	second := f.session(pgtest.Migrator).do("SET statement_timeout = '1s'")
+	f.require(second.try("SELECT _tidemark.stop('keep')") != nil, "the second move passed the first")
+	first.do("COMMIT")
+}
+
+func TestGrantOnAllTablesOfAnotherSchemaMentionsNoClosedTable(t *testing.T) {
+	f := parallel(t, acct)
+	f.cutOver()
+	for schema, count := range map[string]int{"mart": 0, "public": 1} {
+		f.admin(fmt.Sprintf("DO $$BEGIN ASSERT cardinality(_tidemark.mentioned_tables()) = %d; END$$ -- GRANT SELECT ON ALL TABLES IN SCHEMA %s TO bob", count, schema))
+	}
+}

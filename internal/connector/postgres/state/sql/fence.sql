@@ -18,6 +18,7 @@ BEGIN
             PERFORM _tidemark.hold_commits() WHERE activity = 'write';
             PERFORM pg_terminate_backend(pid) FROM pg_locks
             WHERE locktype = 'advisory' AND granted AND objsubid = 1
+              AND (activity <> 'keep' OR mode = 'ShareLock') -- whoever has that lock alone is another move
               AND classid::bigint << 32 | objid::bigint = _tidemark.lock_of(activity)
               AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
         END;

@@ -36,9 +36,10 @@ BEGIN
     GET DIAGNOSTICS said = PG_CONTEXT;
     said := lower(concat(current_query(), ' ', said) COLLATE "C");
     RETURN ARRAY(
-        SELECT member FROM _tidemark.members JOIN pg_class c ON c.oid = member
-        WHERE (SELECT said ~ E'\\mtables\\M|\\msql function "|u&"' OR said !~ E'\\m(grant|revoke)\\M') OR relname !~ '^[A-Za-z0-9_]{1,62}$'
+        SELECT member FROM _tidemark.members JOIN pg_class c ON c.oid = member JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE (SELECT said ~ E'\\msql function "|u&"' OR said !~ E'\\m(grant|revoke)\\M') OR relname !~ '^[A-Za-z0-9_]{1,62}$'
            OR lower(relname) IN (SELECT regexp_split_to_table(said, '[^a-z0-9_]+'))
+           OR (SELECT said ~ E'\\mtables\\M') AND (nspname !~ '^[A-Za-z0-9_]{1,62}$' OR lower(nspname) IN (SELECT regexp_split_to_table(said, '[^a-z0-9_]+')))
         INTERSECT SELECT unnest(_tidemark.closed_tables()));
 END $$;
 
