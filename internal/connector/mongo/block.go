@@ -31,16 +31,12 @@ const (
 	// reliftInterval is how often the shards of a live side are told again. One that is restored alone brings its old block back.
 	reliftInterval = time.Minute
 
-	// codeOtherReason answers a command about a block that someone has set with a reason. Tidemark gives none.
-	codeOtherReason = 20
-	codeOutOfTime   = 50
+	// codeIllegal has many causes. One is a block that someone has set with a reason, where Tidemark gives none.
+	codeIllegal   = 20
+	codeOutOfTime = 50
 	// codeUnderWay says that the shards are still carrying out the opposite command, which cannot be called off.
 	codeUnderWay = 117
 )
-
-// indexBuilds matches what a block calls off. On shards that can take longer than a pause.
-// It spares the builds in MongoDB's own databases, which a new cluster makes by itself.
-var indexBuilds = doc("command.createIndexes", doc("$exists", true), "ns", doc("$not", bson.Regex{Pattern: `^(admin|config|local)\.`}))
 
 // writeBlock is what the state knows of the block.
 type writeBlock struct {
@@ -103,12 +99,10 @@ func (s *Side) fitBlock(ctx context.Context, st *state) (err error) {
 	case r.On: // The state has been restored, or dropped, without it.
 		return s.countBlock(ctx, st, 1)
 	}
-	obstacles := bson.A{indexBuilds}
 	if s.config.GatewayFence { // Nobody can end a transaction in the way.
-		obstacles = append(obstacles, openFor(lockTime))
-	}
-	if found, err := call.Commands(ctx, s.admin, false, doc("$or", obstacles)); err != nil || len(found) > 0 {
-		return err
+		if found, err := call.Commands(ctx, s.admin, false, openFor(lockTime)); err != nil || len(found) > 0 {
+			return err
+		}
 	}
 	return s.block(ctx, st)
 }
@@ -293,7 +287,13 @@ func (s *Side) sendBlock(ctx context.Context, on bool) error {
 			}
 		}()
 	}
-	if err := ignoring(s.admin.RunCommand(ctx, command).Err(), codeOtherReason); err != nil {
+	err := s.admin.RunCommand(ctx, command).Err()
+	if hasCode(err, codeIllegal) {
+		if r, _ := s.readBlock(ctx); r.On && r.reasoned() {
+			return nil
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("%s MongoDB's write block: %w", verb, call.Lasting(err))
 	}
 	return nil

@@ -49,9 +49,6 @@ func (s *Side) confirmFence(ctx context.Context, fence side.Fence) error {
 // MoveFence stores the fence and then makes it hold.
 func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Position, error) {
 	if to.Step == side.Live {
-		if err := s.unshutInPause(ctx, to); err != nil {
-			return side.Position{}, err
-		}
 		return side.Position{}, s.goLive(ctx, to.Attempt, 0)
 	}
 	st, err := s.storeFence(ctx, s.control, to, 0)
@@ -71,6 +68,9 @@ func (s *Side) OpenSealed(ctx context.Context, _ int, attempt uint64) error {
 // would pile up through a replica set's election, and then each make its own roles.
 func (s *Side) goLive(ctx context.Context, attempt, reached uint64) error {
 	to := side.Fence{Attempt: attempt, Step: side.Live}
+	if err := s.unshutInPause(ctx, to, reached); err != nil {
+		return err
+	}
 	// Just after an election each wait for a majority can take 2 s. An opening waits once, as it confirms the fence.
 	control := s.control.Clone(options.Collection().SetWriteConcern(writeconcern.W1()))
 	try := func(ctx context.Context) (*state, error) {
@@ -153,12 +153,7 @@ func (s *Side) close(ctx context.Context, st *state) (side.Position, error) {
 			return side.Position{}, err
 		}
 	}
-	at, err := s.recordFence(ctx, to)
-	// Under `fence: gateway` a plain driver goes by the stored fence, which moves before the opening. Otherwise the block stays until the cutover is decided.
-	if err == nil && to.Step == side.Sealed && s.config.GatewayFence {
-		err = s.unblock(ctx, st)
-	}
-	return at, err
+	return s.recordFence(ctx, to)
 }
 
 // awaitCommits waits until every shard has stored its part of the transactions that can still commit.

@@ -10,7 +10,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
-	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -68,11 +67,6 @@ func (s *Side) sole(ctx context.Context, st *state) (bool, error) {
 // noteNeighbors stores whether the migration has the cluster to itself, so that a pause need not look.
 func (s *Side) noteNeighbors(ctx context.Context, st *state) (*state, error) {
 	sole, err := s.sole(ctx, st)
-	if sole && !st.Block.ours() && (s.sharded() || st.Step == side.Standby) { // The shutters stand in until the block can be set.
-		var builds []call.Operation
-		builds, err = call.Commands(ctx, s.admin, false, indexBuilds)
-		sole = len(builds) == 0
-	}
 	if err != nil || sole == st.Block.Sole {
 		return st, err
 	}

@@ -318,13 +318,13 @@ func (s *Side) heldByOthers(ctx context.Context) (held bool, err error) {
 	return held, err
 }
 
-// unshutInPause undoes blockInPause and shutInPause before the fence moves on to Live, for the same reason.
-func (s *Side) unshutInPause(ctx context.Context, to side.Fence) error {
-	if s.sharded() {
+// unshutInPause lifts the block and the shutters before the stored fence moves on to Live, where plain drivers go by that.
+func (s *Side) unshutInPause(ctx context.Context, to side.Fence, reached uint64) error {
+	if s.sharded() || !s.config.GatewayFence {
 		return nil
 	}
 	v, err := s.readScope(ctx, scope{})
-	if err != nil || v.in(s.config.Migration) != nil || v.Step != side.Frozen && v.Step != side.Closed || !v.fence().Admits(to) {
+	if err != nil || v.in(s.config.Migration) != nil || v.Step == side.Live || !v.fence().Admits(to) || v.fence().Attempt < reached {
 		return err
 	}
 	if err := s.unblock(ctx, &v.state); err != nil || !s.shutsInPause() {
