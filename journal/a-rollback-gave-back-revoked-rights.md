@@ -15,4 +15,4 @@ The test makes the same random changes on a closed database and on a twin. It fo
 
 **Cost.** A fifth event trigger. A `GRANT` or `REVOKE` on a closed table also opens and closes its rights.
 
-**Tests.** `TestReopenedSideHasTheRightsOfATwinThatWasNeverClosed`, and for what is left `TestRevokeThatFindsNoPlaceholderCountsWithoutEventTriggers`.
+**Test.** `TestReopenedSideHasTheRightsOfATwinThatWasNeverClosed`. What was left is [fixed with the event triggers](event-triggers-without-a-superuser.md).

@@ -36,3 +36,7 @@ In that setup nothing runs between the owner's `CREATE TABLE` and its next state
 
 No event trigger fires for a change of roles, so a user who joins `pg_read_all_data` after a cutover can dump a closed table in any setup. Only row security stops that, from `finish` on.
 A blocker was advised for it, and was not built: after a cutover it could block only the rollback, which is what ends the exposure.
+
+## The fix
+
+A user who is no superuser [now has the event triggers too](event-triggers-without-a-superuser.md), and those tests pass or were replaced.

@@ -12,7 +12,6 @@ These entries tell of that tree.
 - [A feed that opened beside its rival lost the cut, and two tests that assumed an order](a-feed-that-opens-beside-its-rival.md)
 - [A lost standby sent the copy to the primary](a-lost-standby-sent-the-copy-to-the-primary.md)
 - [Rows replayed just after `ADD COLUMN … DEFAULT` got null](a-version-newer-than-its-columns.md)
-- [The fence has its event triggers without a superuser](event-triggers-without-a-superuser.md)
 - [The copy of narrow rows is near the limit of MongoDB's transactions](a-copy-at-the-limit-of-transactions.md)
 - [A dead target, tried by someone who did not write the way out](a-dead-target-tried-by-a-stranger.md)
 - [A rollback rests on the drain, not on the proof](a-rollback-from-a-slow-target.md)

@@ -22,7 +22,7 @@ func TestWalkthrough(t *testing.T) {
 	prereq.Programs(t, "psql", "curl")
 	budget.Admit(t, 2)
 	pg := pgtest.New(t)
-	pg.MustExec(t, pgtest.Admin, "DROP OWNED BY "+pgtest.Migrator+"; DROP ROLE "+pgtest.Migrator)
+	pg.MustExec(t, pgtest.Admin, "DROP SCHEMA _tidemarkadmin CASCADE; DROP OWNED BY "+pgtest.Migrator+"; DROP ROLE "+pgtest.Migrator)
 	target, err := url.Parse(mongotest.New(t, mongotest.Options{}).Database(t).MigratorURL)
 	must(t, err)
 	source, err := url.Parse(pg.URL(pgtest.App))

@@ -70,9 +70,9 @@ func TestRestoredSourceIsClosedAgainWhileTheTargetIsDown(t *testing.T) {
 	m.onControlNodes((*local.Node).Start)
 	m.awaitSourceClosed()
 
-	// A table that is restored by itself is the keeper's to close.
+	// A table that is restored by itself, past the event triggers, is the keeper's to close.
 	m.asAdmin("DROP TABLE acct CASCADE")
-	m.sql(acct)
+	m.asAdmin("SET LOCAL session_replication_role = replica; SET LOCAL ROLE payments; " + acct)
 	m.awaitSourceClosed()
 }
 

@@ -76,6 +76,7 @@ func TestEveryKindOfDocumentWriteComesBack(t *testing.T) {
 func TestSourceThatIsNotInUTF8(t *testing.T) {
 	m := prepare(t, setup{})
 	m.psql(pgtest.Admin, "postgres", fmt.Sprintf(`DROP DATABASE %s; CREATE DATABASE %[1]s TEMPLATE template0 ENCODING LATIN1 OWNER %s`, pgtest.Database, pgtest.App))
+	m.psql(pgtest.Admin, pgtest.Database, pgtest.AllowEventTriggers)
 	m.sql(acct + `UPDATE acct SET note = chr(233)`)
 	m.start()
 	m.cli.Ready()

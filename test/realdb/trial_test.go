@@ -68,6 +68,7 @@ func TestDatabaseInAnotherEncodingGivesOneAnswer(t *testing.T) {
 	m := prepare(t, setup{schema: "SELECT"})
 	m.psql(pgtest.Admin, "postgres", fmt.Sprintf(`DROP DATABASE %s WITH (FORCE); CREATE DATABASE %[1]s TEMPLATE template0 ENCODING LATIN1 LOCALE 'C' OWNER %s;
 		GRANT CREATE ON DATABASE %[1]s TO %[3]s`, pgtest.Database, pgtest.App, pgtest.Migrator))
+	m.psql(pgtest.Admin, pgtest.Database, pgtest.AllowEventTriggers)
 	const attrs = `{"gr\u00f6\u00dfe": 1, "preise": [{"\u00e4": 1, "zz": 2}]}`
 	m.sql(`CREATE TABLE item (id int PRIMARY KEY, attrs jsonb, many jsonb[], note text); INSERT INTO item VALUES (1, '` + attrs + `', ARRAY['` + attrs + `'::jsonb])`)
 	m.start()

@@ -102,8 +102,12 @@ func (s *Side) checkStart(ctx context.Context, relations map[string]*catalog.Rel
 	if err != nil {
 		return nil, err
 	}
+	keepers, err := s.checkKeepers(ctx, oidsOf(relations))
+	if err != nil {
+		return nil, err
+	}
 	settings, err := s.checkSettings(ctx, relations)
-	return slices.Concat(problems, connections, confinements, settings, s.checkStandby(ctx), excludedProblems(relations)), err
+	return slices.Concat(problems, connections, confinements, keepers, settings, s.checkStandby(ctx), excludedProblems(relations)), err
 }
 
 // checkStanding also returns the tables that fit.

@@ -22,7 +22,7 @@ func (f *fixture) backUp(user string, to *pgtest.Server, flags ...string) *fixtu
 	dump, restored := filepath.Join(f.TempDir(), "dump"), *f
 	f.tool(user, "pg_dump", append(flags, "--format", "custom", "--file", dump)...)
 	restored.database = newDatabase(f, to)
-	restored.tool(pgtest.App, "pg_restore", "--single-transaction", "--no-owner", "--no-acl", dump)
+	restored.withoutEventTriggers().tool(pgtest.App, "pg_restore", "--single-transaction", "--no-owner", "--no-acl", dump)
 	return &restored
 }
 

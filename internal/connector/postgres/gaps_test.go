@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
-	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 // succeeded is the verdict on a statement that should have been refused.
@@ -23,15 +22,6 @@ func TestClosedTableIsNotDumpedUnderANewRight(t *testing.T) {
 	late := f.session(f.user("late", "IN ROLE pg_read_all_data"))
 	f.ok(f.side.KeepFence(f.ctx))
 	knownbug.Expect(t, "a new member of pg_read_all_data dumps a closed table", "not refused", succeeded(late.dump("acct")))
-	app := f.session(pgtest.App).do("GRANT SELECT ON acct TO payments")
-	knownbug.Expect(t, "a closed table is dumped just after a GRANT", "not refused", succeeded(app.dump("acct")))
-}
-
-func TestOwnerInsertsNothingPastDisabledTriggers(t *testing.T) {
-	f := parallel(t, acct)
-	f.cutOver()
-	app := f.session(pgtest.App).do("GRANT ALL ON acct TO payments; ALTER TABLE acct DISABLE TRIGGER USER")
-	knownbug.Expect(t, "an owner inserts past disabled triggers just after a GRANT", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
 }
 
 func TestVirtualColumnBesideALargeInputIsARiskToEveryVersion(t *testing.T) {

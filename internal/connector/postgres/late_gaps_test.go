@@ -12,15 +12,15 @@ import (
 
 // This file has the known bugs that come of what appears only after Tidemark has looked.
 
-func TestNewTableIsClosedAtOnceWithoutEventTriggers(t *testing.T) {
-	f := parallel(t, acct+pay)
+func TestAdministratorsDDLOpensNothingWithoutEventTriggers(t *testing.T) {
+	f := parallel(t, acct+people+"GRANT SELECT (id, card) ON person TO PUBLIC").withoutEventTriggers()
 	f.cutOver()
-	app := f.session(pgtest.App).do("DROP TABLE acct; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, note text)")
-	knownbug.Expect(t, "a remade table is open until Tidemark's next look", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
-	app.do("CREATE TABLE pay_b PARTITION OF pay FOR VALUES FROM (1000) TO (2000)")
-	knownbug.Expect(t, "a new partition is open until Tidemark's next look", "not refused", succeeded(app.try("TABLE pay_b")))
+	f.admin("DROP TABLE acct; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, note text); ALTER TABLE acct OWNER TO payments")
+	knownbug.Expect(t, "a remade table is open until Tidemark's next look", "not refused", succeeded(f.session(pgtest.App).try("INSERT INTO acct VALUES (0)")))
+	f.admin("REVOKE SELECT (card) ON person FROM PUBLIC")
 	f.ok(f.side.KeepFence(f.ctx))
-	app.fenced("TABLE acct", "INSERT INTO acct VALUES (1)", "TABLE pay_b", "INSERT INTO pay_b VALUES (1000)")
+	f.move(side.Sealed, side.Live)
+	knownbug.Expect(t, "a rollback gives back a column's right", "not refused", succeeded(f.session(f.user("analyst", "")).try("SELECT card FROM person")))
 }
 
 func TestFunctionOutOfReachThatOnlySomeRowsCallCostsNoVersionItsValue(t *testing.T) {

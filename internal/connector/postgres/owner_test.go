@@ -17,7 +17,7 @@ func TestOwnersRoutineDDLOpensNoClosedTableToWrites(t *testing.T) {
 		"ALTER TABLE acct DISABLE TRIGGER USER", "DROP TRIGGER tidemark_fence ON acct", "GRANT ALL ON ALL TABLES IN SCHEMA public TO payments",
 	} {
 		t.Run(ddl, func(t *testing.T) {
-			f := parallel(t, acct)
+			f := parallel(t, acct).withoutEventTriggers()
 			f.cutOver()
 			app := f.session(pgtest.App).do(ddl)
 			for _, write := range []string{"INSERT INTO acct VALUES (0)", "UPDATE acct SET bal = 1", "DELETE FROM acct", "TRUNCATE acct"} {
@@ -73,7 +73,7 @@ func TestWriteThatSlipsPastAFreezeStopsTheClose(t *testing.T) {
 		"CREATE TABLE pay_b PARTITION OF pay FOR VALUES FROM (10) TO (20); DELETE FROM pay_b",
 	} {
 		t.Run(slip, func(t *testing.T) {
-			f := parallel(t, acct+pay)
+			f := parallel(t, acct+pay).withoutEventTriggers()
 			f.move(side.Frozen)
 			f.exec(slip)
 			f.moveOn(side.Frozen) // a repeated command

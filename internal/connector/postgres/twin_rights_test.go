@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -42,13 +41,19 @@ func changeOfRights(random *rand.Rand, users []string, anyRevoke bool) string {
 
 func TestReopenedSideHasTheRightsOfATwinThatWasNeverClosed(t *testing.T) {
 	t.Parallel()
-	for seed, open := range []func(testing.TB) database{sharedDatabase, sharedDatabase, oldestDatabase, oldestDatabase} {
-		migrator := []string{pgtest.Admin, pgtest.Migrator}[seed%2]
+	for seed, open := range []func(testing.TB) database{sharedDatabase, sharedDatabase, oldestDatabase, oldestDatabase, sharedDatabase, oldestDatabase} {
+		migrator, triggers := []string{pgtest.Admin, pgtest.Migrator}[seed%2], seed%2 == 0
+		if seed >= 4 {
+			migrator, triggers = pgtest.Migrator, true
+		}
 		t.Run(fmt.Sprint(migrator, seed), func(t *testing.T) {
 			t.Parallel()
 			f, twin := unprepared(t, open(t), people), unprepared(t, open(t), people)
 			users := []string{f.user("ann", ""), f.user("bob", ""), f.user("eve", "")}
 			f.admin("GRANT " + strings.Join(users, ", ") + " TO tidemark")
+			if !triggers {
+				f.withoutEventTriggers()
+			}
 			f.config.URL = f.url(migrator)
 			f.side = f.open()
 			f.prepare()
@@ -58,7 +63,7 @@ func TestReopenedSideHasTheRightsOfATwinThatWasNeverClosed(t *testing.T) {
 				f.cutOver()
 				var changes []string
 				for range 6 {
-					change := changeOfRights(random, users, migrator == pgtest.Admin)
+					change := changeOfRights(random, users, triggers)
 					changes = append(changes, change)
 					live.do(change)
 					closed.do(change)
@@ -73,14 +78,4 @@ func TestReopenedSideHasTheRightsOfATwinThatWasNeverClosed(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestRevokeThatFindsNoPlaceholderCountsWithoutEventTriggers(t *testing.T) {
-	f := parallel(t, people+"GRANT SELECT (id, card) ON person TO PUBLIC")
-	f.cutOver()
-	f.exec("REVOKE SELECT (card) ON person FROM PUBLIC; REVOKE TRUNCATE ON person FROM payments")
-	f.ok(f.side.KeepFence(f.ctx))
-	f.move(side.Sealed, side.Live)
-	knownbug.Expect(t, "a rollback gives back a column's right", "not refused", succeeded(f.session(f.user("analyst", "")).try("SELECT card FROM person")))
-	knownbug.Expect(t, "a rollback gives back an owner's TRUNCATE", "not refused", succeeded(f.session(pgtest.App).try("TRUNCATE person")))
 }

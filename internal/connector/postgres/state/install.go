@@ -66,6 +66,7 @@ func defineScript() string {
 		LANGUAGE sql STABLE AS $$` + membersQuery + `$$;
 		CREATE OR REPLACE FUNCTION _tidemark.exposed(oid[], boolean) RETURNS TABLE (root oid, routine oid)
 		LANGUAGE sql STABLE AS $$` + confine.ExposedQuery + `$$;
+		CREATE OR REPLACE FUNCTION _tidemark.has_deputy() RETURNS boolean LANGUAGE sql STABLE AS $$SELECT ` + hasDeputy + `$$;
 		DROP FUNCTION IF EXISTS _tidemark.app_grants, _tidemark.close_grants, _tidemark.present_timeline, _tidemark.fenced_grants;
 		CREATE OR REPLACE FUNCTION _tidemark.shared_readers(text[]) RETURNS TABLE (reader oid, sharer oid)
 		LANGUAGE sql STABLE AS $$` + strings.ReplaceAll(sharedReadersQuery, "$2", "$1") + `$$;

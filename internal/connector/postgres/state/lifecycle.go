@@ -87,9 +87,7 @@ func (s State) NotePartitions(ctx context.Context) error {
 // Reclose guards a closed side's new partitions, and follows what has changed in its rights, owners and columns' names.
 // It ends no session, since the owner may be in the middle of a schema change.
 func (s State) Reclose(ctx context.Context) error {
-	return unlessOvertaken(s.exec(ctx, `
-		SELECT CASE WHEN EXISTS (SELECT FROM _tidemark.unguarded) THEN _tidemark.enforce(m, false) ELSE _tidemark.close_grants(readers) END
-		FROM _tidemark.hold($1) AS m WHERE step = $2`, s.Migration, int(side.Standby)))
+	return unlessOvertaken(s.exec(ctx, "SELECT _tidemark.reclose($1)", s.Migration))
 }
 
 // FinishOpening gives a live side's tables the rights that its opening could not, as far as it now can.

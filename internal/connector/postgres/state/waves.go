@@ -3,7 +3,7 @@ package state
 import (
 	"context"
 	"errors"
-	"strings"
+	"regexp"
 
 	"github.com/jackc/pgx/v5"
 
@@ -51,8 +51,10 @@ func (s State) setAsideFinished(ctx context.Context) error {
 
 // defineFinished defines a finished migration's state again under its own schema, which functions name in their text.
 func defineFinished(schema string) string {
-	return strings.ReplaceAll(defineScript()+"SELECT _tidemark.install_guards(); DROP VIEW _tidemark.unlogged_changes", Schema, schema)
+	return schemaName.ReplaceAllLiteralString(defineScript()+"SELECT _tidemark.install_guards(); DROP VIEW _tidemark.unlogged_changes", schema)
 }
+
+var schemaName = regexp.MustCompile(Schema + `\b`)
 
 // upgradeFinished brings up from an earlier format the fences of the waves that this user has set aside.
 func (s State) upgradeFinished(ctx context.Context) error {

@@ -21,6 +21,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark/tidemark/internal/base/ports"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 )
 
 // The database and its users. Every user's password is Password.
@@ -157,8 +158,11 @@ func (s *Server) CreateDatabase(ctx context.Context, name string) error {
 	}
 	return s.execIn(ctx, Admin, name, `
 		GRANT CREATE ON DATABASE `+quoted+` TO `+App+`, `+Migrator+`;
-		GRANT CREATE ON SCHEMA public TO `+App)
+		GRANT CREATE ON SCHEMA public TO `+App+`;`+AllowEventTriggers)
 }
+
+// AllowEventTriggers is the step of the manual's setup that Admin runs in each database, so that Migrator has the fence's event triggers.
+var AllowEventTriggers = state.DeputyScript(Migrator)
 
 // URL returns the address of Database for a user.
 func (s *Server) URL(user string) string { return s.DatabaseURL(user, Database) }

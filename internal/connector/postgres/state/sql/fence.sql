@@ -84,6 +84,19 @@ BEGIN
     RETURN lenient;
 END $$;
 
+-- Mends what has changed on a side that stands by. An administrator may have allowed the event triggers only since the close.
+CREATE OR REPLACE FUNCTION _tidemark.reclose(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE m _tidemark.migration := _tidemark.hold(migration_id);
+BEGIN
+    IF m.step <> 5 THEN
+        RETURN;
+    ELSIF EXISTS (SELECT FROM _tidemark.unguarded) THEN
+        PERFORM _tidemark.enforce(m, false);
+    ELSE
+        PERFORM _tidemark.set_keepers(true), _tidemark.close_grants(m.readers);
+    END IF;
+END $$;
+
 -- Opens the tables of a live side that its opening had to leave. One that is still being altered waits for the next call.
 CREATE OR REPLACE FUNCTION _tidemark.finish_opening(migration_id text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 DECLARE

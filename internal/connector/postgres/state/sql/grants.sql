@@ -10,6 +10,17 @@ CREATE OR REPLACE FUNCTION _tidemark.right_lacked(t oid) RETURNS text LANGUAGE s
     FROM pg_catalog.pg_class WHERE oid = t
 $$;
 
+-- Runs a statement as another role within an event trigger, where the server forbids SET ROLE. It returns false unless this user can take that role.
+CREATE OR REPLACE FUNCTION _tidemark.run_as(role name, statement text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE format('GRANT CREATE ON SCHEMA _tidemark TO %I;
+                    CREATE FUNCTION _tidemark.errand() RETURNS void LANGUAGE sql SECURITY DEFINER AS %L; ALTER FUNCTION _tidemark.errand OWNER TO %1$I;
+                    SELECT _tidemark.errand(); DROP FUNCTION _tidemark.errand; REVOKE CREATE ON SCHEMA _tidemark FROM %1$I', role, statement);
+    RETURN true;
+EXCEPTION WHEN insufficient_privilege THEN
+    RETURN false;
+END $$;
+
 -- Grants or revokes, with one statement for all who have the same rights, since each writes every table's row in the catalog again.
 -- What has been dropped since is left out: its name reads as its number.
 -- It takes the owner's role where it can. The server would otherwise act for any role of this user's that has a grant option.
@@ -40,7 +51,10 @@ BEGIN
     LOOP
         BEGIN
             PERFORM set_config('role', grantor, true) WHERE grantor IS NOT NULL;
-        EXCEPTION WHEN insufficient_privilege THEN NULL;
+        EXCEPTION WHEN insufficient_privilege THEN
+            IF EXISTS (SELECT FROM pg_roles WHERE rolname = current_user AND rolname <> grantor AND NOT rolsuper) THEN
+                CONTINUE WHEN _tidemark.run_as(grantor, statement);
+            END IF;
         END;
         EXECUTE statement;
         PERFORM set_config('role', own_role, true) WHERE current_setting('role') <> own_role;
@@ -155,9 +169,9 @@ BEGIN
 END $$;
 
 -- Revokes what would open the tables. It changes nothing that is as it should be, and the record holds a grant once however often it is made.
-CREATE OR REPLACE FUNCTION _tidemark.close_grants(readers text[]) RETURNS void LANGUAGE plpgsql SET jit = off AS $$
+CREATE OR REPLACE FUNCTION _tidemark.close_grants(readers text[], among oid[] DEFAULT NULL) RETURNS void LANGUAGE plpgsql SET jit = off AS $$
 DECLARE
-    members oid[] := ARRAY(SELECT member FROM _tidemark.members);
+    members oid[] := coalesce(among, ARRAY(SELECT member FROM _tidemark.members));
     revoked _tidemark.grants[];
     earlier _tidemark.grants[];
     stuck bigint;

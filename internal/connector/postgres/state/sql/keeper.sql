@@ -29,6 +29,11 @@ BEGIN
     RETURN m;
 END $$;
 
+-- A table that this user may not alter must not fail everybody's statements on the others.
+CREATE OR REPLACE FUNCTION _tidemark.kept_members() RETURNS oid[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(SELECT member FROM _tidemark.members WHERE _tidemark.right_lacked(member) IS NULL)
+$$;
+
 -- The closed tables that the GRANT or REVOKE under way may name. An event trigger is told only its text, and not even that within an SQL function.
 CREATE OR REPLACE FUNCTION _tidemark.mentioned_tables() RETURNS oid[] LANGUAGE plpgsql AS $$
 DECLARE said text;
@@ -57,11 +62,11 @@ BEGIN
     ELSIF TG_EVENT = 'ddl_command_start' THEN
         mentioned := _tidemark.mentioned_tables();
     END IF;
-    IF coalesce(mentioned = '{}', NOT EXISTS (SELECT FROM _tidemark.fenced_grants(ARRAY(SELECT member FROM _tidemark.members), m.readers))) THEN
+    IF coalesce(mentioned = '{}', NOT EXISTS (SELECT FROM _tidemark.fenced_grants(_tidemark.kept_members(), m.readers))) THEN
         RETURN;
     ELSIF (_tidemark.hold_for_keeper()).step IN (2, 3, 5) THEN
         PERFORM set_config('session_replication_role', 'replica', true); -- so that what follows fires no event trigger
-        PERFORM CASE WHEN mentioned IS NULL THEN _tidemark.close_grants(m.readers) ELSE _tidemark.open_grants_on(mentioned) END;
+        PERFORM CASE WHEN mentioned IS NULL THEN _tidemark.close_grants(m.readers, _tidemark.kept_members()) ELSE _tidemark.open_grants_on(mentioned) END;
         PERFORM set_config('session_replication_role', replication_role, true);
     END IF;
 END $$;
@@ -77,14 +82,15 @@ DECLARE
         UNION SELECT c.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON relnamespace = objid WHERE classid = 'pg_namespace'::regclass);
     namesakes oid[] := ARRAY(
         SELECT root FROM _tidemark.present JOIN pg_class ON oid = root
-        WHERE root = ANY (touched) AND relkind IN ('r', 'p') AND pg_has_role(relowner, 'USAGE')
+        WHERE root = ANY (touched) AND relkind IN ('r', 'p')
           AND name IN (SELECT name FROM _tidemark.tables WHERE NOT released)
           AND NOT EXISTS (SELECT FROM pg_policy WHERE (polrelid, polname) = (root, 'tidemark_fence')) -- an earlier wave's
         EXCEPT SELECT root::oid FROM _tidemark.tables WHERE NOT released);
     open oid[] := ARRAY(
         SELECT member FROM _tidemark.members_of(namesakes || ARRAY(SELECT root::oid FROM _tidemark.tables WHERE root = ANY (touched) AND NOT released)) AS t
         JOIN pg_class ON oid = member
-        WHERE relkind IN ('r', 'p') AND pg_has_role(relowner, 'USAGE') AND NOT EXISTS (SELECT FROM _tidemark.read_guarded g WHERE g.member = t.member));
+        WHERE relkind IN ('r', 'p') AND NOT EXISTS (SELECT FROM _tidemark.read_guarded g WHERE g.member = t.member));
+    alien record;
 BEGIN
     -- A dump may come right after a column's new name, and a second owner after the first.
     IF EXISTS (
@@ -100,6 +106,15 @@ BEGIN
     IF (m.step IN (4, 6)) IS NOT FALSE THEN
         RETURN;
     END IF;
+    -- A table that this user cannot close is refused, though not to a superuser: a restore gives it its owner next, and it is closed then.
+    FOR alien IN SELECT t, fix FROM unnest(namesakes || open) AS t, _tidemark.right_lacked(t) AS fix WHERE fix IS NOT NULL LOOP
+        IF NOT (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
+            RAISE 'tidemark: table % must be fenced, and the migration''s user may not alter it', alien.t::regclass
+            USING ERRCODE = 'insufficient_privilege', HINT = format('First run %s.', alien.fix);
+        END IF;
+        namesakes := array_remove(namesakes, alien.t);
+        open := array_remove(open, alien.t);
+    END LOOP;
     PERFORM set_config('session_replication_role', 'replica', true); -- so that what follows fires no event trigger
     PERFORM _tidemark.enrol(t) FROM unnest(namesakes) AS t;
     FOR i IN 1..cardinality(open) LOOP
@@ -107,29 +122,34 @@ BEGIN
         EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence_%s BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %s
                         FOR EACH STATEMENT EXECUTE FUNCTION _tidemark.guard()', open[i], open[i]::regclass);
     END LOOP;
-    PERFORM _tidemark.close_grants(m.readers) WHERE m.step <> 1;
+    PERFORM _tidemark.close_grants(m.readers, _tidemark.kept_members()) WHERE m.step <> 1;
     PERFORM set_config('session_replication_role', replication_role, true);
 END $$;
 
 -- Makes or drops the event triggers. They are there only between a freeze and the opening or the end, because only a superuser could
 -- restore a dump that has them. A managed service may let another user make them, so the server is asked.
 CREATE OR REPLACE FUNCTION _tidemark.set_keepers(wanted boolean) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE statement text;
+DECLARE k record;
 BEGIN
-    FOR statement IN
-        SELECT CASE WHEN wanted
-            THEN format('CREATE EVENT TRIGGER tidemark_fence_%s_%s ON %s WHEN TAG IN (%s) EXECUTE FUNCTION %s()', k.name, '_tidemark'::regnamespace::oid, event, tags, keeper)
-            ELSE format('DROP EVENT TRIGGER %I', evtname) END
+    FOR k IN
+        SELECT coalesce(substring(evtname FROM '^tidemark_fence_(.*)'), due.name || '_' || '_tidemark'::regnamespace::oid) AS suffix, event, tags, keeper
         FROM (VALUES
-            ('enabled', 'ddl_command_end', $tags$'ALTER TABLE'$tags$, '_tidemark.keep_guards'::regproc),
-            ('kept', 'sql_drop', $tags$'DROP TRIGGER', 'ALTER TABLE'$tags$, '_tidemark.keep_guards'),
-            ('granting', 'ddl_command_start', $tags$'GRANT', 'REVOKE'$tags$, '_tidemark.keep_grants'),
-            ('granted', 'ddl_command_end', $tags$'GRANT', 'REVOKE'$tags$, '_tidemark.keep_grants'),
-            ('joined', 'ddl_command_end', $tags$'CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA'$tags$, '_tidemark.keep_members')
-        ) AS k (name, event, tags, keeper) LEFT JOIN pg_event_trigger ON (evtfoid, evtevent) = (keeper, event)
+            ('enabled', 'ddl_command_end', ARRAY['ALTER TABLE'], 'keep_guards'),
+            ('kept', 'sql_drop', ARRAY['DROP TRIGGER', 'ALTER TABLE'], 'keep_guards'),
+            ('granting', 'ddl_command_start', ARRAY['GRANT', 'REVOKE'], 'keep_grants'),
+            ('granted', 'ddl_command_end', ARRAY['GRANT', 'REVOKE'], 'keep_grants'),
+            ('joined', 'ddl_command_end', ARRAY['CREATE TABLE', 'CREATE TABLE AS', 'SELECT INTO', 'ALTER TABLE', 'CREATE SCHEMA', 'ALTER SCHEMA'], 'keep_members')
+        ) AS due (name, event, tags, keeper) LEFT JOIN pg_event_trigger ON (evtfoid, evtevent) = (('_tidemark.' || keeper)::regproc, event)
         WHERE wanted = (evtname IS NULL)
     LOOP
-        EXECUTE statement;
+        IF _tidemark.has_deputy() THEN
+            PERFORM _tidemarkadmin.set_event_trigger(wanted, k.suffix, k.event, k.tags, k.keeper);
+        ELSIF wanted THEN
+            EXECUTE format('CREATE EVENT TRIGGER tidemark_fence_%s ON %s WHEN TAG IN (''%s'') EXECUTE FUNCTION _tidemark.%s()',
+                           k.suffix, k.event, array_to_string(k.tags, $comma$', '$comma$), k.keeper);
+        ELSE
+            EXECUTE format('DROP EVENT TRIGGER %I', 'tidemark_fence_' || k.suffix);
+        END IF;
     END LOOP;
 EXCEPTION WHEN insufficient_privilege THEN
     RETURN;

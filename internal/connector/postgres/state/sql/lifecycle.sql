@@ -43,7 +43,7 @@ BEGIN
         SELECT unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[])
         EXCEPT SELECT privilege_type FROM aclexplode(coalesce(relacl, acldefault('r', relowner)))
         WHERE grantee = quote_ident(current_user)::regrole ORDER BY 1))
-    FROM pg_class WHERE oid = t AND current_setting('is_superuser') = 'off';
+    FROM pg_class WHERE oid = t AND NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user); -- an event trigger runs in another's session
 END $$;
 
 -- It does not wait for a partition that is being altered.
