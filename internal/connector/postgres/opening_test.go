@@ -41,7 +41,7 @@ func TestSealEndsWhatAnOpeningWouldWaitFor(t *testing.T) {
 }
 
 func TestOpeningLeavesATableThatIsBeingAlteredForLater(t *testing.T) {
-	f := parallel(t, acct+fees+pay).impatient()
+	f := parallel(t, acct+fees+pay).withoutEventTriggers().impatient()
 	before := f.text(privileges)
 	for _, change := range []string{"ALTER TABLE fees ADD note text", "SAVEPOINT s; GRANT UPDATE ON fees TO PUBLIC; RELEASE s"} {
 		for _, decide := range []func(){func() { f.move(side.Frozen, side.Closed) }, func() { f.cutOver(); f.move(side.Sealed) }} {

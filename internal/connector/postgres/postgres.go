@@ -256,9 +256,13 @@ func (s *Side) KeepFence(ctx context.Context) error {
 		return err
 	}
 	defer s.closeStandbys(ctx, fence)
-	return once(ctx, s.reclosed, s.state, "", func() error {
+	err = once(ctx, s.reclosed, s.state, "", func() error {
 		return errors.Join(s.state.Reclose(ctx), s.state.EnlistNamesakes(ctx, s.planned()))
 	})
+	if state.Code(err) == state.LockNotAvailable { // the next call tries again
+		return nil
+	}
+	return err
 }
 
 // EndAbandoned implements side.Evicter.

@@ -55,6 +55,13 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 	case len(missing) == 0:
 		return unlessBusy(s.Reclose(ctx))
 	}
+	err = betweenLockWaits.Until(ctx, func() (bool, error) {
+		err := s.Reclose(ctx)
+		return Code(err) != LockNotAvailable, unlessBusy(err)
+	})
+	if err != nil {
+		return err
+	}
 	s.joining = missing
 	_, err = s.MoveFence(ctx, fence)
 	return unlessOvertaken(err)
@@ -85,7 +92,7 @@ func (s State) NotePartitions(ctx context.Context) error {
 }
 
 // Reclose guards a closed side's new partitions, and follows what has changed in its rights, owners and columns' names.
-// It ends no session, since the owner may be in the middle of a schema change.
+// It ends no session, since the owner may be in the middle of a schema change, and fails with LockNotAvailable beside one.
 func (s State) Reclose(ctx context.Context) error {
 	return unlessOvertaken(s.exec(ctx, "SELECT _tidemark.reclose($1)", s.Migration))
 }

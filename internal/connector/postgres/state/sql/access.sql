@@ -1,7 +1,12 @@
 -- Replay and the gateway each hold one of these advisory locks, shared, from before they read the
 -- fence until they end. A move takes them exclusively, so nothing acts on a fence that has moved.
 CREATE OR REPLACE FUNCTION _tidemark.lock_of(activity text) RETURNS bigint LANGUAGE sql IMMUTABLE
-RETURN x'746964656d6b0000'::bigint + CASE activity WHEN 'replay' THEN 1 WHEN 'write' THEN 2 WHEN 'read' THEN 3 WHEN 'vet' THEN 4 WHEN 'keep' THEN 5 END;
+RETURN x'746964656d6b0000'::bigint + CASE activity WHEN 'replay' THEN 1 WHEN 'write' THEN 2 WHEN 'read' THEN 3 WHEN 'vet' THEN 4 WHEN 'keep' THEN 5 WHEN 'turn' THEN 6 END;
+
+-- Whether this user may end the sessions of a login, which is null if it has been dropped.
+CREATE OR REPLACE FUNCTION _tidemark.may_end(login oid) RETURNS boolean LANGUAGE sql STABLE
+RETURN (SELECT rolsuper FROM pg_roles WHERE rolname = current_user)
+    OR NOT EXISTS (SELECT FROM pg_roles WHERE oid = login AND rolsuper) AND (pg_has_role(login, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE')) IS TRUE;
 
 CREATE OR REPLACE FUNCTION _tidemark.refuse(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -23,6 +23,14 @@ BEGIN
               AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
         END;
     END LOOP;
+EXCEPTION WHEN insufficient_privilege THEN
+    RAISE 'a transaction that has changed the tables or their rights is open, and the migration''s user may not end it: let it finish' USING DETAIL = SQLERRM;
+END $$;
+
+-- Keeps the event triggers from changing any grant until the transaction ends. It does not wait for one that has.
+CREATE OR REPLACE FUNCTION _tidemark.hold_grants() RETURNS void LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(_tidemark.lock_of('keep'));
 END $$;
 
 -- Stores a fence and puts it into force for every transaction that has yet to touch a table.
@@ -48,6 +56,8 @@ BEGIN
         PERFORM _tidemark.end_old_snapshots(m) WHERE was IN (2, 5); -- replay has stopped, so a snapshot from now on lacks nothing
         PERFORM _tidemark.move_sequences();
         RETURN;
+    ELSIF m.step = 5 AND was IN (2, 3, 5) AND NOT pg_try_advisory_xact_lock(_tidemark.lock_of('keep')) THEN
+        RETURN; -- the side is closed already, and reclose does the rest once the user's transaction has ended
     END IF;
     PERFORM _tidemark.add_guard(member, 20) FROM _tidemark.unguarded;
     IF m.step = 2 THEN -- this waits for locks, so it is done while the switch can still give up
@@ -85,15 +95,17 @@ BEGIN
 END $$;
 
 -- Mends what has changed on a side that stands by. An administrator may have allowed the event triggers only since the close.
-CREATE OR REPLACE FUNCTION _tidemark.reclose(migration_id text) RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION _tidemark.reclose(migration_id text) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 DECLARE m _tidemark.migration := _tidemark.hold(migration_id);
 BEGIN
     IF m.step <> 5 THEN
         RETURN;
-    ELSIF EXISTS (SELECT FROM _tidemark.unguarded) THEN
+    END IF;
+    PERFORM _tidemark.hold_grants(), set_config('lock_timeout', '100', true); -- a switch waits behind this
+    IF EXISTS (SELECT FROM _tidemark.unguarded) THEN
         PERFORM _tidemark.enforce(m, false);
     ELSE
-        PERFORM _tidemark.set_keepers(true), _tidemark.close_grants(m.readers);
+        PERFORM _tidemark.set_keepers(true), _tidemark.close_grants(m.readers), _tidemark.admit_dumps();
     END IF;
 END $$;
 

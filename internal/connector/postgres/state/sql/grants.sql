@@ -242,10 +242,14 @@ SELECT member::regclass, CASE role WHEN 0 THEN 'PUBLIC' ELSE role::regrole::text
 
 -- Puts every privilege back as it was before the migration.
 CREATE OR REPLACE FUNCTION _tidemark.restore_privileges() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE lacked record;
 BEGIN
     PERFORM _tidemark.set_keepers(false); -- they would take back what is granted here
     PERFORM _tidemark.restore_row_security();
     PERFORM _tidemark.open_grants_on(_tidemark.closed_tables());
+    FOR lacked IN SELECT object, fix FROM _tidemark.grants, _tidemark.right_lacked(object) AS fix WHERE NOT lent AND fix IS NOT NULL LOOP
+        RAISE 'the migration''s user may no longer give back the rights that the fence took on the table % (fix: %)', lacked.object, lacked.fix;
+    END LOOP;
     PERFORM _tidemark.change_grants(false, ARRAY(SELECT g FROM _tidemark.grants g WHERE _tidemark.right_lacked(object) IS NULL));
     DELETE FROM _tidemark.grants;
 END $$;

@@ -20,12 +20,20 @@ BEGIN
     END IF;
 END $$;
 
--- Keeps the fence still for the rest of a user's transaction, which a switch may then end, and returns the migration's row.
+-- Keeps the side closed for the rest of a user's transaction, which a switch may then end, and returns the migration's row.
+-- One that could not be ended is refused during a switch, whose opening would wait for it.
 CREATE OR REPLACE FUNCTION _tidemark.hold_for_keeper() RETURNS _tidemark.migration LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;
 BEGIN
-    PERFORM pg_advisory_xact_lock_shared(_tidemark.lock_of('keep'));
-    SELECT * INTO m FROM _tidemark.migration FOR UPDATE;
+    PERFORM pg_advisory_xact_lock(_tidemark.lock_of('turn')), pg_advisory_xact_lock_shared(_tidemark.lock_of('keep'));
+    BEGIN -- The row's lock fails an old snapshot. It is let go at once, since all of Tidemark's own work needs it.
+        SELECT * INTO m FROM _tidemark.migration FOR SHARE;
+        RAISE no_data_found;
+    EXCEPTION WHEN no_data_found THEN NULL;
+    END;
+    IF m.step < 4 AND NOT _tidemark.may_end(to_regrole(quote_ident(current_setting('session_authorization')))) THEN
+        RAISE 'tidemark: a switch is under way' USING ERRCODE = 'serialization_failure', HINT = 'Run the transaction again.';
+    END IF;
     RETURN m;
 END $$;
 

@@ -119,6 +119,7 @@ DECLARE
     drained _tidemark.migration;
 BEGIN
     PERFORM set_config('lock_timeout', patience_ms::text, true);
+    PERFORM _tidemark.hold_grants();
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t); -- so that it is not attached meanwhile
     PERFORM _tidemark.move_sequences_of(t);
     UPDATE _tidemark.tables SET released = true WHERE root = t;
@@ -164,6 +165,7 @@ END $$;
 CREATE OR REPLACE FUNCTION _tidemark.retire(migration_id text, live boolean) RETURNS SETOF _tidemark.migration LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;
 BEGIN
+    PERFORM _tidemark.stop('keep') FROM _tidemark.migration WHERE id = migration_id AND NOT ending;
     SELECT * INTO m FROM _tidemark.migration WHERE id = migration_id FOR UPDATE;
     IF NOT FOUND THEN
         RETURN;
