@@ -1,6 +1,6 @@
 # The fence stayed shut long after an election
 
-This bug is smaller, and still open. **Found by** an acceptance check (a model), which froze a replica set's primary during a rollback.
+**Found by** an acceptance check (a model), which froze a replica set's primary during a rollback.
 
 **How it showed.** The rollback was given up, and MongoDB refused the application for up to 12 s after it had a new primary.
 
@@ -17,7 +17,11 @@ This bug is smaller, and still open. **Found by** an acceptance check (a model),
 | One wait alone | 7 to 15 s in six runs, and under 5 s in three |
 | Both changes | 7.9, 7.9, 7.4, 6.0 and 2.0 s |
 
-In the four slow runs the grant now came as soon as MongoDB acknowledged the confirmation. That is still over 5 s. A grant that did not wait would rest on the word of a primary that may have been deposed.
+In the four slow runs the grant now came as soon as MongoDB acknowledged the confirmation. That is still over 5 s. We held that a grant that did not wait would rest on the word of a primary that may have been deposed.
+
+**A replica set's grant now waits for no majority.** The roles and the fence are in one log, and a driver never goes back to an earlier primary. So a plain read after the role is made shows every fence that is before the role in that log, and a closing that comes after it lists and drops it.
+A failover that undoes the role undoes the grant. The opening is still reported only once a majority has it. Through a proxy, which may lead to either primary, the read waits as before.
+MongoDB also answers the lifting of the write block only after a majority, so the grant waits 2 s for that answer at most.
 
 **A cutover waited twice.** It read the fence, to see that the seal was still there, and that read waits for a majority too. The write that opens the side now checks the seal itself.
 
@@ -33,6 +37,6 @@ In the four slow runs the grant now came as soon as MongoDB acknowledged the con
 
 So a pause of 23 s is one failover, and in these runs Tidemark added at most one round of 2 s to it. A cutover could avoid the wait only by going back to PostgreSQL, and a primary that does not answer may have opened already.
 
-**Test.** `TestOpeningWaitsForAMajorityOnlyBeforeItsGrant`, for a cutover and for a rollback that is given up. `TestOpeningEndsInTimeWithoutThePrimary`, expected to fail, shows that a decided switch waits for as long as MongoDB has no primary. No test forces a failover between the state's write and its confirmation.
+**Test.** `TestOpeningOfAReplicaSetWaitsForNoMajority`, for a cutover and for a rollback that is given up. `TestOpeningEndsInTimeWithoutThePrimary`, expected to fail, shows that a decided switch waits for as long as MongoDB has no primary. No test forces a failover between the state's write and its confirmation.
 
 **Cost.** None that was measured.

@@ -52,6 +52,8 @@ type writeBlock struct {
 // ours reports whether a block of Tidemark's may be on, or on its way. Any other is left alone.
 func (b writeBlock) ours() bool { return b.Sent > b.Lifted }
 
+func (b *writeBlock) noteLifted(undone int64) { b.Lifted = max(b.Lifted, min(undone, b.Answered)) }
+
 func (st *state) wantsBlock() bool { return st.Block.Sole && !st.Ended && st.Step != side.Live }
 
 type blockRecord struct {
@@ -230,27 +232,45 @@ func (s *Side) unblock(ctx context.Context, st *state) error {
 	return s.lift(ctx, st.fence())
 }
 
-// unblockInPause comes before the roles open. Behind routers it leaves to the keeper what takes long, so that the gateway and the other shards serve meanwhile.
-func (s *Side) unblockInPause(ctx context.Context, st *state) error {
-	if !s.sharded() {
-		return s.unblock(ctx, st)
+// unblockInPause is sendLift for an opening. Behind routers it leaves to the keeper what takes long, so that the gateway and the other shards serve meanwhile.
+func (s *Side) unblockInPause(ctx context.Context, st *state) (undone int64, err error) {
+	if !st.Block.ours() {
+		return 0, nil
+	} else if !s.sharded() {
+		return s.sendLift(ctx, st.fence())
 	}
 	brief, cancel := context.WithTimeout(ctx, blockTime)
 	defer cancel()
-	if err := s.unblock(brief, st); !mongo.IsTimeout(err) {
-		return err
+	if undone, err = s.sendLift(brief, st.fence()); mongo.IsTimeout(err) {
+		err = ctx.Err()
 	}
-	return ctx.Err()
+	return undone, err
 }
 
 // lift does nothing if the fence has left the one that its caller saw for one that wants the block.
 func (s *Side) lift(ctx context.Context, seen side.Fence) error {
-	if err := s.awaitPrimaries(ctx); err != nil {
+	undone, err := s.sendLift(ctx, seen)
+	if undone == 0 {
 		return err
+	}
+	_, err = s.changeState(ctx, func(now *state) error {
+		if now.Revision == 0 {
+			return side.ErrNotPrepared
+		}
+		now.Block.noteLifted(undone)
+		return nil
+	})
+	return ignoringErr(err, side.ErrNotPrepared)
+}
+
+// sendLift is lift, but for storing how many commands it has undone. That number is zero if there is nothing new to store.
+func (s *Side) sendLift(ctx context.Context, seen side.Fence) (undone int64, err error) {
+	if err := s.awaitPrimaries(ctx); err != nil {
+		return 0, err
 	}
 	before, err := s.readScope(ctx, scope{})
 	if err != nil || before.wantsBlock() && before.fence() != seen {
-		return err
+		return 0, err
 	}
 	if err := retry.Until(ctx, func() (bool, error) {
 		err := s.sendBlock(ctx, false)
@@ -259,16 +279,9 @@ func (s *Side) lift(ctx context.Context, seen side.Fence) error {
 		}
 		return !hasCode(err, codeUnderWay), err
 	}); err != nil || before.Block.Lifted == before.Block.Answered {
-		return err
+		return 0, err
 	}
-	_, err = s.changeState(ctx, func(now *state) error {
-		if now.Revision == 0 {
-			return side.ErrNotPrepared
-		}
-		now.Block.Lifted = max(now.Block.Lifted, min(before.Block.Answered, now.Block.Answered))
-		return nil
-	})
-	return ignoringErr(err, side.ErrNotPrepared)
+	return before.Block.Answered, nil
 }
 
 func (s *Side) sendBlock(ctx context.Context, on bool) error {

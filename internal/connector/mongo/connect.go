@@ -28,6 +28,8 @@ type hello struct {
 	// These name the members of a replica set, but for hidden ones.
 	Me                        string
 	Hosts, Passives, Arbiters []string
+	// direct says that the client keeps to one address, whoever answers there.
+	direct bool
 }
 
 func clientSettings(url string) *options.ClientOptions {
@@ -42,7 +44,7 @@ func clientSettings(url string) *options.ClientOptions {
 func connect(ctx context.Context, url string, dialer options.ContextDialer) (*mongo.Client, hello, error) {
 	settings := clientSettings(url)
 	client, server, err := greet(ctx, settings, dialer)
-	if err != nil || settings.Direct == nil || !*settings.Direct || !reachesAnother(ctx, dialer, server) {
+	if err != nil || !server.direct || !reachesAnother(ctx, dialer, server) {
 		return client, server, err
 	}
 	discard(ctx, client)
@@ -81,6 +83,7 @@ func greet(ctx context.Context, settings *options.ClientOptions, dialer options.
 		discard(ctx, client)
 		return nil, server, err
 	}
+	server.direct = settings.Direct != nil && *settings.Direct
 	return client, server, nil
 }
 

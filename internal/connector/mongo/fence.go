@@ -71,7 +71,7 @@ func (s *Side) goLive(ctx context.Context, attempt, reached uint64) error {
 	if err := s.unshutInPause(ctx, to, reached); err != nil {
 		return err
 	}
-	// Just after an election each wait for a majority can take 2 s. An opening waits once, as it confirms the fence.
+	// Just after an election each wait for a majority can take 2 s. An opening waits as late as it can.
 	control := s.control.Clone(options.Collection().SetWriteConcern(writeconcern.W1()))
 	try := func(ctx context.Context) (*state, error) {
 		st, err := s.storeFence(ctx, control, to, reached)
@@ -189,23 +189,58 @@ func (s *Side) open(ctx context.Context, st *state) error {
 			return err
 		}
 	}
-	if st.Served && s.shutsInPause() {
-		if err := s.fitShutters(ctx); err != nil {
-			return err
-		}
-	}
-	if err := s.unblockInPause(ctx, st); err != nil {
-		return err
-	}
-	if err := s.access(st).Open(ctx); err != nil {
+	undone, err := s.admit(ctx, st)
+	if err != nil {
 		return err
 	}
 	untold := s.routers.Reopen(ctx, access.Logins(st.Users)...)
-	_, err := s.changeState(ctx, func(now *state) error {
+	_, err = s.changeState(ctx, func(now *state) error {
+		now.Block.noteLifted(undone)
 		now.Granted, now.Untold = true, untold
 		return now.at(s.config.Migration, st.fence())
 	})
 	return err
+}
+
+// admit lifts the shutters and the block while it makes the roles. It grants those last, so that the application meets
+// no new error, unless the lifting is slow: MongoDB answers that only once a majority has it. It returns what sendLift does.
+func (s *Side) admit(ctx context.Context, st *state) (undone int64, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	lifting, lifted := context.WithTimeout(ctx, blockTime)
+	defer lifted()
+	group.Go(func() error {
+		var both errgroup.Group
+		both.Go(func() (err error) {
+			undone, err = s.unblockInPause(ctx, st)
+			return err
+		})
+		if st.Served && s.shutsInPause() {
+			both.Go(func() error { return s.fitShutters(ctx) })
+		}
+		err := both.Wait()
+		if err == nil {
+			lifted()
+		}
+		return err
+	})
+	group.Go(func() error {
+		return s.accessBy(st, func(ctx context.Context) (*view, error) {
+			v, err := s.viewAfterOwnWrites(ctx)
+			<-lifting.Done()
+			return v, err
+		}).Open(ctx)
+	})
+	err = group.Wait()
+	return undone, err
+}
+
+// viewAfterOwnWrites shows every fence that was stored before this process's latest write. On a replica set that needs no
+// majority: the roles are in the same log as the fence, and the driver never goes back to an earlier primary, as a proxy may.
+func (s *Side) viewAfterOwnWrites(ctx context.Context) (*view, error) {
+	if s.sharded() || s.server.direct {
+		return s.view(ctx)
+	}
+	return s.readView(ctx)
 }
 
 // restrict takes away the rights that the state's fence does not give.

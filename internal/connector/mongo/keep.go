@@ -18,6 +18,11 @@ var (
 
 // access returns the users' side of a state's fence.
 func (s *Side) access(st *state) access.Users {
+	return s.accessBy(st, func(ctx context.Context) (*view, error) { return s.view(ctx) })
+}
+
+// accessBy is access with the read that confirms the fence.
+func (s *Side) accessBy(st *state, look func(context.Context) (*view, error)) access.Users {
 	if s.config.GatewayFence {
 		return access.GatewayOnly{}
 	}
@@ -42,7 +47,7 @@ func (s *Side) access(st *state) access.Users {
 			return err
 		},
 		Confirm: func(ctx context.Context) error {
-			v, err := s.view(ctx)
+			v, err := look(ctx)
 			if err == nil {
 				err = v.in(s.config.Migration)
 			}

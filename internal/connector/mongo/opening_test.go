@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
@@ -44,28 +47,59 @@ func (f *fixture) writeOpenings() []string {
 	})
 }
 
-func TestOpeningWaitsForAMajorityOnlyBeforeItsGrant(t *testing.T) {
+// awaitWrites returns once the application may change a document that is there. It asks for no majority.
+func (f *fixture) awaitWrites(db *mongo.Database) error {
+	waiting, cancel := context.WithTimeout(f.ctx, time.Minute)
+	defer cancel()
+	accounts := db.Collection("accounts", options.Collection().SetWriteConcern(writeconcern.W1()))
+	return retry.Quick.Until(waiting, func() (bool, error) {
+		result, err := accounts.UpdateByID(waiting, 1, doc("$inc", doc("balance", 1)))
+		return err == nil && result.ModifiedCount == 1, err
+	})
+}
+
+// A majority comes up to 8 s after an election.
+func TestOpeningOfAReplicaSetWaitsForNoMajority(t *testing.T) {
 	t.Parallel()
-	c := mongotest.New(t, mongotest.Options{Members: 3, CacheGiB: 0.25, FailPoints: true})
-	f := withAudit(newFixture(t, c)).copying().copied()
-	entrances := f.entrances()
+	f := soleFixture(t, mongotest.Options{Members: 3, FailPoints: true}).copying().copied()
+	f.ok(f.apply(f.put(account(1, 0, "x"))))
+	db := f.entrances()[0]
 	open := func(when string, decision plan.Decision) {
-		resume := f.stallReplication(c.Sets[0])
+		resume := f.stallReplication(f.cluster.Sets[0])
 		opened := f.carryOut(decision)
-		waiting, cancel := context.WithTimeout(f.ctx, time.Minute)
-		defer cancel()
-		err := retry.Until(waiting, func() (bool, error) { return len(f.writeOpenings()) > 0, nil })
-		f.require(err == nil, "%s, the opening waited for a majority before it made its role", when)
-		_, err = entrances[0].Collection("accounts").DeleteOne(waiting, doc("_id", -1))
-		f.require(hasCode(err, codeUnauthorized), "%s, before a majority had the fence, a write gave %v", when, err)
+		err := f.awaitWrites(db)
+		f.require(err == nil, "%s, the application waited for a majority: %v", when, err)
+		f.require(len(opened) == 0, "%s, the opening was reported while a failover could undo it", when)
 		resume()
 		f.ok(<-opened)
-		f.wantAccess(when, entrances, access.Write)
 	}
 	f.moveFence(side.Sealed)
 	open("in a cutover", plan.Commit)
 	f.moveFence(side.Frozen)
 	open("in a rollback that was given up", plan.Abort)
+	withAudit(f).ok(f.side.ReadyToFreeze(f.ctx))
+	f.moveFence(side.Frozen)
+	open("without the write block", plan.Abort)
+	f.wantAccess("opened", f.entrances(), access.Write)
+}
+
+func TestRollbackThatIsGivenUpReopensInFewRoundTrips(t *testing.T) {
+	t.Parallel()
+	const roundTrip, mostTrips = 700 * time.Millisecond, 9 // The grant follows five replies. The rest is for a busy machine.
+	f := soleFixture(t, mongotest.Options{})
+	link := f.linkTo(f.cluster.Sets[0].Members[0])
+	f.config.URL += "?directConnection=true&minPoolSize=8"
+	f.side = f.open()
+	db := f.live().entrances()[0]
+	f.okay(db.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
+	f.moveFence(side.Frozen)
+	link.delay.Store(int64(roundTrip))
+	began, opened := time.Now(), f.carryOut(plan.Abort)
+	f.ok(f.awaitWrites(db))
+	trips := time.Since(began) / roundTrip
+	link.delay.Store(0)
+	f.ok(<-opened)
+	f.require(trips <= mostTrips, "the application waited for %d round trips", trips)
 }
 
 // The application needs only the shards' majorities. That of the config servers comes up to 8 s after their election.
