@@ -15,7 +15,7 @@ A rollback [undid a `REVOKE` of columns](a-rollback-gave-back-revoked-rights.md)
 | **An administrator installs a function that makes and drops them** | Built |
 
 **Fix.** The function is `_tidemarkadmin.set_event_trigger`. Tidemark calls it only if superusers own it and its schema, since a restore with `--no-owner` hands it to somebody else.
-Without event triggers, `check`, `start` and a cutover refuse a setup in which a fenced user owns a table or its schema, or may create there, and print that function.
+It is a step of the manual's setup, and `check` prints it where it is missing. It also takes effect after a cutover.
 No catalog says whom a managed service lets make event triggers, so a probe makes one on an event that does not exist, and reads which error comes first. That was run only on stock servers.
 
 The triggers' functions now also run as a user who is no superuser, which took more:
@@ -24,7 +24,7 @@ The triggers' functions now also run as a user who is no superuser, which took m
 - It cannot `SET ROLE` there, and the server could then revoke in the name of another role that has a grant option. So the statement runs in a function that belongs to the table's owner for that moment.
 - It cannot end a superuser's session, which [could have held up an opening](an-open-grant-held-up-a-rollback.md).
 
-**What is left.** Where only superusers can run such DDL, `check` warns and does not refuse, since no fence binds them. There, and where the risk `event_triggers` is accepted, all of this can still happen.
+**What is left.** Without that step all of this can still happen, and nothing in PostgreSQL could prevent it. Refusing such a setup was built and undone: it turned away the setup that earlier releases documented, and blocked their running migrations at the upgrade.
 A direct grant to a reader that already has a loan leaves no trace there either, and goes with the loan. Keeping every loan would bring back [a leak](readers-got-and-kept-too-much.md).
 
 A new member of `pg_read_all_data` can dump a closed table in any setup, and read the keys in `_tidemark`. No event trigger sees a change of roles, no `REVOKE` counts, and `COPY` has no plan.
@@ -32,4 +32,4 @@ Only row security stops it, which [was built and undone](postgres-closed-to-ever
 
 **Cost.** One more step in the setup, and a schema that the administrator drops afterwards. The migration's user can have its own code run at anybody's DDL in that database, as it already could at a query of a migrated table.
 
-**Tests.** `deputy_test.go`, and two more runs of `TestReopenedSideHasTheRightsOfATwinThatWasNeverClosed`. `TestAdministratorsDDLOpensNothingWithoutEventTriggers` and `TestClosedTableIsNotDumpedUnderANewRight` are expected to fail.
+**Tests.** `deputy_test.go`, and two more runs of `TestReopenedSideHasTheRightsOfATwinThatWasNeverClosed`. `TestDDLOpensNoClosedTableWithoutEventTriggers` and `TestClosedTableIsNotDumpedUnderANewRight` are expected to fail.

@@ -102,7 +102,7 @@ func (s *Side) checkStart(ctx context.Context, relations map[string]*catalog.Rel
 	if err != nil {
 		return nil, err
 	}
-	keepers, err := s.checkKeepers(ctx, oidsOf(relations))
+	keepers, err := s.state.CheckKeepers(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,9 +1,7 @@
 package postgres_test
 
 import (
-	"fmt"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -95,29 +93,27 @@ func TestNewTableThatCannotBeClosedIsRefused(t *testing.T) {
 	deploy.do(strings.Join(changes, ";")).fenced("TABLE acct", "INSERT INTO acct VALUES (0)", "TABLE pay_b")
 }
 
-func TestFenceWithoutEventTriggersIsRefusedWhereAFencedUserCouldOpenATable(t *testing.T) {
+// keepersFix returns what check advises for a lack of event triggers.
+func (f *fixture) keepersFix() string {
+	f.Helper()
+	for _, p := range f.check() {
+		if strings.Contains(p.Text, "no event triggers") {
+			return p.Fix
+		}
+	}
+	return ""
+}
+
+func TestCheckPrintsTheFunctionAndTurnsNobodyAway(t *testing.T) {
 	onEachVersion(t, func(t *testing.T, d database) {
-		f := unprepared(t, d, acct+pay).withoutEventTriggers()
-		warned := func() bool {
-			return slices.ContainsFunc(f.check(), func(p side.Problem) bool { return p.Warning && strings.Contains(p.Text, "no event triggers") })
-		}
-		f.wantRisks("event_triggers")
-		owner := f.user("owner", "NOLOGIN ROLE "+pgtest.Migrator)
-		safe := fmt.Sprintf(`ALTER TABLE acct OWNER TO %s; ALTER TABLE pay OWNER TO %[1]s; ALTER TABLE pay_a OWNER TO %[1]s;
-			ALTER DATABASE %s OWNER TO %[1]s; REVOKE CREATE ON SCHEMA public FROM payments`, owner, f.name)
-		for _, opening := range []string{"ALTER TABLE pay_a OWNER TO payments", "GRANT CREATE ON SCHEMA public TO payments",
-			"ALTER DATABASE " + f.name + " OWNER TO payments", "GRANT " + owner + " TO " + f.user("deploy", "NOINHERIT")} {
-			f.admin(safe)
-			f.wantRisks()
-			f.require(warned(), "nothing is said of an administrator's DDL")
-			f.admin(opening)
-			f.wantRisks("event_triggers")
-		}
-		risks, err := f.side.Risks(f.ctx)
-		f.ok(err)
-		f.admin(f.problem(risks, "deploy_").Fix)
+		f := unprepared(t, d, acct).withoutEventTriggers()
+		f.wantNoRefusal()
 		f.wantRisks()
-		f.require(!warned(), "the warning outlived the fix")
+		f.admin(f.keepersFix())
+		f.require(f.keepersFix() == "", "the warning outlived its fix")
+		f.prepare()
+		f.cutOver()
+		f.session(pgtest.App).refused(denied, "ALTER TABLE acct DISABLE TRIGGER USER")
 	})
 }
 
@@ -143,5 +139,5 @@ func TestAdministratorsFunctionServesOnlyTheFence(t *testing.T) {
 
 	// A restore with --no-owner leaves the function to a user who could then rewrite it.
 	f.admin("ALTER FUNCTION _tidemarkadmin.set_event_trigger OWNER TO payments")
-	f.wantRisks("event_triggers")
+	f.require(f.keepersFix() != "", "a function that a fenced user owns is trusted")
 }

@@ -12,11 +12,15 @@ import (
 
 // This file has the known bugs that come of what appears only after Tidemark has looked.
 
-func TestAdministratorsDDLOpensNothingWithoutEventTriggers(t *testing.T) {
-	f := parallel(t, acct+people+"GRANT SELECT (id, card) ON person TO PUBLIC").withoutEventTriggers()
+func TestDDLOpensNoClosedTableWithoutEventTriggers(t *testing.T) {
+	f := parallel(t, acct+pay+people+"GRANT SELECT (id, card) ON person TO PUBLIC").withoutEventTriggers()
 	f.cutOver()
-	f.admin("DROP TABLE acct; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, note text); ALTER TABLE acct OWNER TO payments")
-	knownbug.Expect(t, "a remade table is open until Tidemark's next look", "not refused", succeeded(f.session(pgtest.App).try("INSERT INTO acct VALUES (0)")))
+	app := f.session(pgtest.App).do("GRANT ALL ON acct TO payments; ALTER TABLE acct DISABLE TRIGGER USER")
+	knownbug.Expect(t, "a closed table is dumped just after a GRANT", "not refused", succeeded(app.dump("acct")))
+	knownbug.Expect(t, "an owner inserts past disabled triggers just after a GRANT", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
+	app.do("DROP TABLE acct; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, note text); CREATE TABLE pay_b PARTITION OF pay DEFAULT")
+	knownbug.Expect(t, "a remade table is open until Tidemark's next look", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
+	knownbug.Expect(t, "a new partition is open until Tidemark's next look", "not refused", succeeded(app.try("TABLE pay_b")))
 	f.admin("REVOKE SELECT (card) ON person FROM PUBLIC")
 	f.ok(f.side.KeepFence(f.ctx))
 	f.move(side.Sealed, side.Live)

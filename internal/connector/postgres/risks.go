@@ -14,7 +14,6 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 		s.ofTables(s.sequenceRisks),
 		s.ofTables(s.versionRisks),
 		s.ofTables(s.subscriberRisks),
-		s.ofTables(s.keeperRisks),
 		s.largeObjectRisks,
 	)
 }

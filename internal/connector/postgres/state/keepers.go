@@ -4,6 +4,8 @@ import (
 	"context"
 	_ "embed" // for the SQL
 	"strings"
+
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // The keepers are the event triggers of keeper.sql. Only a superuser may make one, so for any other user an
@@ -27,32 +29,17 @@ func DeputyScript(user string) string {
 	return strings.ReplaceAll(strings.Join(strings.Fields(deputyScript), " "), "TO tidemark;", "TO "+user+";")
 }
 
-// KeeperGap describes a fence that cannot have its event triggers.
-type KeeperGap struct {
-	// Openers lists the fenced users who own a table or can make one in its place, if there are any.
-	Openers string
-	// Fix ends in a comment, so that it still runs when other advice has been added to it.
-	Fix string
-}
-
-// KeeperGap returns the zero value if this user can have the event triggers. It needs no state to be installed.
-func (s State) KeeperGap(ctx context.Context, tables []uint32) (KeeperGap, error) {
+// CheckKeepers warns if this user cannot have the event triggers. It needs no state to be installed.
+func (s State) CheckKeepers(ctx context.Context) ([]side.Problem, error) {
 	if may, err := s.mayMakeKeepers(ctx); may || err != nil {
-		return KeeperGap{}, err
+		return nil, err
 	}
-	var user, openers string
-	err := s.Pool.QueryRow(ctx, `
-		WITH homes AS MATERIALIZED (
-			SELECT DISTINCT relowner, relnamespace, nspowner FROM (`+membersQuery+`) AS m
-			JOIN pg_catalog.pg_class c ON c.oid = member JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace)
-		SELECT quote_ident(current_user), coalesce(string_agg(quote_ident(rolname), ', ' ORDER BY rolname), '') FROM pg_catalog.pg_roles r
-		WHERE rolcanlogin AND NOT rolsuper AND NOT pg_has_role(r.oid, current_user, 'MEMBER') AND EXISTS (
-			SELECT FROM homes WHERE pg_has_role(r.oid, relowner, 'MEMBER') OR pg_has_role(r.oid, nspowner, 'MEMBER') OR has_schema_privilege(r.oid, relnamespace, 'CREATE'))`,
-		tables).Scan(&user, &openers)
-	if err != nil {
-		return KeeperGap{}, err
-	}
-	return KeeperGap{Openers: openers, Fix: DeputyScript(user) + " -- run this as a superuser"}, nil
+	var user string
+	err := s.Pool.QueryRow(ctx, "SELECT quote_ident(current_user)").Scan(&user)
+	return []side.Problem{{
+		Text: "the migration's user may make no event triggers, so a GRANT or a new table could open a closed table for a second, and a write to it could be lost",
+		Fix:  DeputyScript(user), Warning: true,
+	}}, err
 }
 
 func (s State) mayMakeKeepers(ctx context.Context) (may bool, err error) {
