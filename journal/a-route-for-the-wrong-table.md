@@ -10,8 +10,13 @@ After a cutover the route of a partition, or of `public.acct`, was the closed so
 **Fix.** There is no route without a table where no one side serves them all. `start` notes whether the file's `tables` leave any for later, and the refusal begins then, since one that began at the cutover would show only as an outage.
 A name is compared without its quotes and `public.`, and the source is asked for its partitions.
 
-**Cost.** An application that moves only some tables must name one in its question, or the file must exclude the rest. The route of a table outside the plan costs a gateway up to one connection and query a second.
+The first fix took `exclude_tables` for tables that nobody would ask about, but a wave can be written that way too. Now every table that stays counts, also one that `leave` takes out. Only a schema tool's own does not, since `init` excludes that from nearly every file.
+A leader works the same out for a plan of v0.5.0.
 
-**What is left.** The route with no table does not speak for `exclude_tables`, and a first wave that v0.5.0 began still gives it. A gateway that has never reached the source knows no partition.
+**Not a bug.** A tester (a model) suspected the refusal during a second migration from another database. The gateways then serve the first one's tables from its target, and cannot tell which application asks, so `source` would be wrong for one of them.
 
-**Tests.** `TestTheRouteOfATableFollowsItsOwnWave`, `TestTableThatIsAttachedAfterItJoinedGoesWithItsParent`.
+**Cost.** An application that moves only some tables must name one in its question. The route of a table outside the plan costs a gateway up to one connection and query a second.
+
+A table that is made after `start` and that the file does not ask for changes nothing, since somebody's backup would otherwise end the application's route.
+
+**Tests.** `TestTheRouteOfATableFollowsItsOwnWave`, `TestTableThatIsAttachedAfterItJoinedGoesWithItsParent`, and `bare_route_test.go`.

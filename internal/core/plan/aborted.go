@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/core/spec"
 )
 
 // Aborted is what aborted migrations with the same app_users have left on a PostgreSQL source, where the gateways go on serving it.
@@ -17,6 +18,9 @@ type Aborted struct {
 
 // Exclude takes a planned table out of the file, and has the gateways go on serving it from the source. It changes nothing that p shares.
 func (p *Plan) Exclude(t *record.Table) {
+	if spec.ToolTables([]*record.Table{t}) == nil {
+		p.Partial = new(true)
+	}
 	p.File.ExcludeTables, p.Aborted = append(slices.Clip(p.File.ExcludeTables), t.Name), slices.Clone(p.Aborted)
 	if len(p.Aborted) == 0 || !p.Aborted[len(p.Aborted)-1].Left {
 		p.Aborted = append(p.Aborted, Aborted{Users: p.File.Source.AppUsers, Left: true})

@@ -24,8 +24,8 @@ type Plan struct {
 	Placement side.Placement  `json:"placement,omitzero"`
 	// NamesTakeovers says that the file has to accept each record.Takeover. A migration that v0.4.0 or an earlier release began only warned of them.
 	NamesTakeovers bool `json:"names_takeovers,omitempty"`
-	// Partial says that the source had tables at the start which the file neither takes nor excludes, and which no earlier migration had moved.
-	Partial bool `json:"partial,omitempty"`
+	// Partial says whether a table of the application's stays on the source: one that was left out at the start, or has left since. v0.5.0 did not note it.
+	Partial *bool `json:"partial,omitempty"`
 	// Moved has the tables that earlier migrations have finished moving to the same target.
 	Moved []*record.Table `json:"moved,omitempty"`
 	// MovedUsers has, by collection, the app_users of the migration that moved each of those.

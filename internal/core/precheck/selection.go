@@ -38,15 +38,26 @@ func describeSelected(ctx context.Context, catalog side.Catalog, file spec.File)
 // TableNames returns the names of all the source's tables, fit or not, in order.
 func TableNames(ctx context.Context, source side.Side) ([]string, error) {
 	tables, problems, err := Tables(ctx, source, spec.File{})
-	var names []string
-	for _, t := range tables {
-		names = append(names, t.Name)
-	}
+	return slices.Sorted(slices.Values(record.Names(WithUnfit(tables, problems)))), err
+}
+
+// LeavesTables reports whether the source has a table that a file does not ask for, and that is neither among the moved ones nor a schema tool's.
+func LeavesTables(ctx context.Context, source side.Side, file spec.File, moved []string) (bool, error) {
+	tables, problems, err := Tables(ctx, source, spec.File{})
+	return slices.ContainsFunc(WithUnfit(tables, problems), func(t *record.Table) bool {
+		return !file.Selects(t.Name) && !slices.Contains(moved, t.Name) && spec.ToolTables([]*record.Table{t}) == nil
+	}), err
+}
+
+// WithUnfit adds to some tables one with only a name for each other table that has a problem.
+func WithUnfit(tables []*record.Table, problems []side.Problem) []*record.Table {
+	all := slices.Clone(tables)
 	for _, p := range problems {
-		names = append(names, p.Table)
+		if p.Table != "" && !slices.ContainsFunc(all, func(t *record.Table) bool { return t.Name == p.Table }) {
+			all = append(all, &record.Table{Name: p.Table})
+		}
 	}
-	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" }), err
+	return all
 }
 
 // foreignWildcards are those of pg_dump, of LIKE and of regular expressions.

@@ -37,11 +37,7 @@ func (p Planner) Init(ctx context.Context, seed spec.File) error {
 	if err != nil {
 		return err
 	}
-	named := slices.Clone(tables)
-	for _, problem := range problems {
-		named = append(named, &record.Table{Name: problem.Table})
-	}
-	tools := spec.ToolTables(named)
+	tools := spec.ToolTables(precheck.WithUnfit(tables, problems))
 	for _, t := range tools {
 		file.ExcludeTables = append(file.ExcludeTables, t.Entry)
 	}

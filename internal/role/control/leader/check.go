@@ -53,9 +53,9 @@ func (l *Leader) check(ctx context.Context, file spec.File, state *plan.State) (
 	return report, p
 }
 
-// notePartial notes whether a plan leaves tables for a later wave.
+// notePartial notes whether a plan leaves tables on the source.
 func (l *Leader) notePartial(ctx context.Context, p *plan.Plan) error {
-	if len(p.File.Tables) == 0 {
+	if p.Partial = new(false); len(p.File.Tables)+len(p.File.ExcludeTables) == 0 {
 		return nil
 	}
 	source, err := l.term.Open(ctx, p.Config(side.Source))
@@ -63,10 +63,6 @@ func (l *Leader) notePartial(ctx context.Context, p *plan.Plan) error {
 		return err
 	}
 	defer source.Close()
-	names, err := precheck.TableNames(ctx, source)
-	moved := p.MovedNames()
-	p.Partial = slices.ContainsFunc(names, func(name string) bool {
-		return !p.File.Selects(name) && !p.File.Excludes(name) && !slices.Contains(moved, name)
-	})
+	*p.Partial, err = precheck.LeavesTables(ctx, source, p.File, p.MovedNames())
 	return err
 }

@@ -19,12 +19,28 @@ import (
 func (l *Leader) findPast(ctx context.Context, steps *duty.Steps) error {
 	steps.Delegate()
 	return leftSidePace.Until(ctx, func() (bool, error) {
-		err := l.completePlan(ctx)
+		err := errors.Join(l.completePlan(ctx), l.findPartial(ctx))
 		if err != nil {
 			slog.Debug("cannot read the earlier migrations from the databases", "error", err)
 		}
 		return err == nil, nil
 	})
+}
+
+// findPartial revises a plan of v0.5.0 or earlier that leaves tables on the source.
+func (l *Leader) findPartial(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	p, err := l.term.Plan(ctx)
+	if state := l.term.Latest(); err != nil || p.Partial != nil || state.Stage == plan.Ended && state.Live == side.Source {
+		return err
+	}
+	if err = l.notePartial(ctx, p); err == nil && *p.Partial {
+		p.KeepNextQuiet()
+		p.Revision++
+		_, err = l.term.Apply(ctx, migration.PastFound{Plan: p})
+	}
+	return err
 }
 
 func (l *Leader) completePlan(ctx context.Context) error {
