@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -18,6 +19,7 @@ import (
 
 const (
 	isolationSetting = "default_transaction_isolation"
+	readOnlySetting  = "default_transaction_read_only"
 	// serializes marks a connection whose writes are to be SERIALIZABLE.
 	serializes           = "serializes"
 	serializationFailure = "40001"
@@ -25,15 +27,22 @@ const (
 	fireTriggers = "SELECT pg_catalog.set_config('session_replication_role', 'origin', false) WHERE pg_catalog.current_setting('session_replication_role') = 'replica'"
 )
 
+// adoptReadOnly makes a session read-only if those of all the users $1 are. It sets nothing needlessly, so that a reload still counts.
+var adoptReadOnly = `
+	SELECT pg_catalog.set_config(name, pg_catalog.bool_and(known AND setting::bool)::text, false)
+	FROM pg_catalog.unnest(coalesce(nullif($1::text[], '{}'), '{""}')) AS login, LATERAL (` + strings.ReplaceAll(appSettingsQuery, "$1::text", "login") + `) AS app
+	WHERE name = ANY ($2) GROUP BY name HAVING pg_catalog.bool_and(known AND setting::bool) <> pg_catalog.current_setting(name)::bool`
+
 // asStrictAs returns the configuration of sessions that learn how some users' transactions run.
 func asStrictAs(config *pgxpool.Config, users []string) *pgxpool.Config {
 	config = config.Copy()
-	unpin(config, isolationSetting)
+	unpin(config, isolationSetting, readOnlySetting)
 	pin(config, map[string]string{"client_min_messages": "notice"})
 	config.ConnConfig.OnNotice = noteCancelledWait
 	next := config.AfterConnect
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		batch, settle := &pgx.Batch{}, "SET "+isolationSetting+" = 'read committed'; "+fireTriggers
+		batch.Queue(adoptReadOnly, users, []string{readOnlySetting})
 		for _, user := range users {
 			batch.Queue("SELECT lower(setting) FROM ("+appSettingsQuery+") AS app WHERE name = ANY ($2)", user, []string{isolationSetting, "synchronous_commit"}).Query(func(rows pgx.Rows) error {
 				settings, err := pgx.CollectRows(rows, pgx.RowTo[string])

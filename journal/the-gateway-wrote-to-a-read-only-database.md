@@ -1,0 +1,13 @@
+# The gateway wrote where the application was read-only
+
+**Found by** a tester of the gateway (a model), from reading.
+
+**How it showed.** With `default_transaction_read_only` on for the server, the database or the application's user, as when an old primary is taken out of use, the gateway's writes were still acknowledged there.
+
+**Cause.** Every session of Tidemark's turned the setting off.
+
+**Fix.** The gateway's sessions are read-only where those of all `app_users` are, and follow a reload. A default of the migration's own user does not count.
+
+**Cost.** One more statement in the batch that starts each connection.
+
+**Test.** `TestGatewayWritesNothingWhereTheApplicationIsReadOnly`.
