@@ -25,6 +25,10 @@ Now a primary that was seen beside its successor is never ruled out by stopping.
 **Cost.** One more query for each new connection. With several hosts, each process keeps a connection to each standby and asks it four times a second. A gateway, and each process with several hosts, connects to the primary every 5 s.
 While two primaries are unsettled, PostgreSQL is not served at all. A database that is restored to an earlier timeline needs one statement.
 
-**What is left.** The gateway may write to the old primary for about a quarter of a second after a promotion. One that is cut off together with the old primary, from the new one and from the control nodes, cannot learn of it. Only a synchronous standby stops those writes, as it does the application's own.
+**The second fix left two gaps:** the quarter second between two looks, and a gateway that was cut off together with the old primary. Now each batch of requests first waits for the standbys to answer a question asked since it came.
+For a host that gives none, the gateway needs word from the leader, later than that host's last answer. That costs each batch one or two round trips to the farthest standby, and a gateway that has lost both a standby and the leader does not serve PostgreSQL.
 
-**Tests.** `two_primaries_test.go` in the connector and in `test/realdb`.
+**What is left.** Behind a proxy's one address, only a new connection shows that the address has moved, and one is made every 5 s. One for each batch would start a server process for every few requests.
+Looking only once the old primary has lost a standby does not close the gap, since the address may move at any time after that.
+
+**Tests.** `two_primaries_test.go` in the connector and in `test/realdb`, and `former_primary_test.go`.

@@ -41,8 +41,10 @@ func (s *Side) BacklogOps() int { return 1024 }
 
 // Execute implements side.Executor. Triggers and foreign keys run.
 func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
-	outcomes := make([]side.Outcome, len(txns))
-	room := side.RoomFor(ctx)
+	if err := s.pools.primary.Vouch(ctx); err != nil {
+		return slices.Repeat([]side.Outcome{{Err: s.refusal(err)}}, len(txns))
+	}
+	outcomes, room := make([]side.Outcome, len(txns)), side.RoomFor(ctx)
 	var group errgroup.Group
 	group.SetLimit(gatewayConnections)
 	for i, txn := range txns {

@@ -1,6 +1,10 @@
 package witness
 
-import "github.com/tidemark/tidemark/internal/core/side"
+import (
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+)
 
 // reigns names the account that has a mark for each line of primaries. All are of one epoch, so the highest stands.
 const reigns = "reigns"
@@ -12,6 +16,15 @@ func (ws *Witnesses) Raise(line int, reign uint64) (latest uint64, informed bool
 	a.note(0, line, side.Mark{Commit: reign, Epoch: 1}, side.Mark{})
 	seen, _ := a.evidence(line)
 	return seen.Commit, informed
+}
+
+// Heard implements side.Reigns.
+func (ws *Witnesses) Heard() time.Time {
+	if ws.alone {
+		return time.Now()
+	}
+	at, _ := ws.told.Load().(time.Time)
+	return at
 }
 
 // Reigns returns the part of Known that Raise keeps, which may be nil.
@@ -26,7 +39,7 @@ func (ws *Witnesses) Reigns() Knowledge {
 
 // Alone returns the Witnesses of a caller that has no control plane to hear from.
 func Alone() *Witnesses {
-	ws := new(Witnesses)
+	ws := &Witnesses{alone: true}
 	ws.Hear(nil)
 	return ws
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -59,6 +60,9 @@ func (k Knowledge) Lost() map[string][]int {
 type Witnesses struct {
 	// turn is 0 until then, and rises whenever an era or a place's holder changes.
 	turn atomic.Uint64
+	// told has the time of the last call of Hear, and alone says that there is nobody to hear from.
+	told  atomic.Value
+	alone bool
 
 	mu       sync.Mutex
 	accounts map[string]*account
@@ -113,7 +117,10 @@ func (ws *Witnesses) hear(heard Knowledge, fromControl bool) {
 }
 
 // Hear adds what the control plane knows.
-func (ws *Witnesses) Hear(heard Knowledge) { ws.hear(heard, true) }
+func (ws *Witnesses) Hear(heard Knowledge) {
+	ws.hear(heard, true)
+	ws.told.Store(time.Now())
+}
 
 // Trade adds a gateway's report to the control plane's knowledge. It returns that as
 // it was before, so that the gateway learns of a mark which its own has outranked.

@@ -52,6 +52,8 @@ type Finder struct {
 
 	mu       sync.Mutex
 	surveyed time.Time
+	// answered is closed and replaced whenever an errand ends.
+	answered chan struct{}
 	// chosen is nil while there is no primary to use.
 	chosen *server
 	term   *term
@@ -67,7 +69,7 @@ type term struct {
 // NewFinder returns a Finder that connects as config says. It watches a URL of several hosts, and
 // any that serves the application, whose busy connections would otherwise never learn of a failover.
 func NewFinder(config *pgconn.Config, reigns side.Reigns, serves bool) *Finder {
-	f := &Finder{config: config.Copy(), reigns: reigns}
+	f := &Finder{config: config.Copy(), reigns: reigns, answered: make(chan struct{})}
 	f.config.ValidateConnect, f.config.AfterConnect = nil, nil
 	f.hosts = hostsOf(f.config)
 	var names []string

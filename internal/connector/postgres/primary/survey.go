@@ -130,6 +130,8 @@ func (f *Finder) send(e *errand, asked time.Time, ask func(context.Context) erro
 		defer f.mu.Unlock()
 		*e = errand{err: err, silent: err != nil && time.Since(asked) > patience}
 		take()
+		close(f.answered)
+		f.answered = make(chan struct{})
 	})
 }
 
