@@ -7,8 +7,10 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 const onePartition = `
@@ -97,6 +99,38 @@ func TestKeysThatAreSortedAnewDuringTheCopyAllComeOver(t *testing.T) {
 	m.sql("REINDEX TABLE CONCURRENTLY acct")
 	if sweeps() != before+1 {
 		t.Error("a change that keeps the order brought a sweep")
+	}
+}
+
+// The leader's look at the schema waits for a new table's lock, while the copy reaches its end.
+func TestCopyWhoseKeysAreSortedAnewAsItEndsStartsAgain(t *testing.T) {
+	m := prepare(t, setup{schema: mixedCaseKeys + "DELETE FROM acct WHERE length(id) > 3", file: "max_rate: 20kB\nmax_slowdown: off\n"})
+	m.start()
+	m.awaitCopying()
+	holder := m.pg.Connect(t, pgtest.Admin)
+	m.did(holder.Exec(t.Context(), "SET ROLE "+pgtest.App+"; BEGIN; CREATE TABLE held (id int PRIMARY KEY); COMMIT; BEGIN; LOCK held IN SHARE MODE"))
+	m.awaitTrue("EXISTS (SELECT FROM pg_locks WHERE relation = 'held'::regclass AND NOT granted)")
+	m.collate("und-x-icu")
+	m.unthrottle()
+	again := func() bool { return strings.Contains(m.cli.Must("history"), `bringing table "acct" over again`) }
+	clitest.Eventually(t, "the copy to reach its end", func() bool {
+		return m.cli.Status().Phase != api.Copying || strings.Contains(m.cli.Must("status"), "changed during its copy") || again()
+	})
+	m.ok(holder.Close(t.Context()))
+	if m.awaitSchema(); !again() {
+		t.Error("the copy ended, and was swept, in the old order")
+	}
+	m.wantDocuments(99, "acct", bson.M{})
+}
+
+func TestVerifyCoversATableThatWasJustMadeBesideAChange(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	m.settle()
+	m.sql("ALTER TABLE acct ADD more int; CREATE TABLE fresh (id int PRIMARY KEY)")
+	var report api.ProofReport
+	if code := m.cli.JSON(&report, "verify"); code != 0 || len(report.Tables) != 2 {
+		t.Errorf("verify exited %d over %+v", code, report.Tables)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/schema"
 )
 
 // What the operator is told of a step that lasts.
@@ -26,6 +27,7 @@ const (
 	awaitingWipe         = "it waits for the target to empty its collections; it goes on by itself if the target is up, with all its members"
 	awaitingTransactions = "it waits for the transactions that were open on the live side when it began; commit or end them, and it goes on by itself"
 	awaitingRanges       = "it waits for the databases to measure the tables; see that both are up, and it goes on by itself"
+	awaitingCatalog      = "every row is copied, and it waits for the source to describe the tables; see that it is up, and it goes on by itself"
 	awaitingIndexes      = "every row is copied, and it waits for the target to build the indexes; it goes on by itself if the target is up, with all its members"
 	awaitingVerdicts     = "it waits for the keys that may differ to be checked; see the other blockers"
 )
@@ -65,6 +67,10 @@ func (r *Runner) copy(ctx context.Context, now schedule.Situation, job plan.Job,
 	}
 	steps.Delegate()
 	if err := r.awaitTasks(ctx, job); err != nil {
+		return err
+	}
+	steps.Begin(awaitingCatalog)
+	if err := schema.RequireCopyHolds(ctx, now, job); err != nil {
 		return err
 	}
 	if len(job.LateEdits) > 0 {
