@@ -286,9 +286,13 @@ func (t *transaction) runOps(ctx context.Context, conn *pgxpool.Conn, opening, s
 		}
 		opening = nil
 	}
+	held, err := t.holdTables()
+	if err != nil {
+		return err
+	}
 	ops, err := t.translate(take)
 	if err == nil {
-		err = run(ctx, conn, slices.Concat(opening, t.actAs, ops)...)
+		err = run(ctx, conn, slices.Concat(opening, held, t.actAs, ops)...)
 	}
 	if err != nil {
 		return err

@@ -5,10 +5,11 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// Several reads share a snapshot, which is taken before they wait for their tables' locks. A table that is
+// Several reads share a snapshot, as do the ops of a serializable write, and it is taken before they wait for their tables' locks. A table that is
 // rewritten, reloaded or replaced meanwhile is empty to that snapshot. Each such change also replaces its row in pg_class.
 
 var errOvertaken = fmt.Errorf("%w: a table changed while it was being read", side.ErrUnavailable)
@@ -37,6 +38,27 @@ func checkSnapshot(tables []*catalog.Relation) []query {
 		{sql: "SET LOCAL ROLE NONE"}, // The application need not be able to read the catalog.
 		{sql: changedSince, argFormat: value.BinaryFormat, args: [][]byte{namesOf(tables)}, ifAny: errOvertaken},
 	}
+}
+
+// holdTables returns the statements by which a serializable write waits for its tables, and fails if its snapshot is
+// from before a change to them. They precede the ops, whose refusals would be as wrong as their rows.
+func (t *transaction) holdTables() (queries []query, _ error) {
+	if t.onlookers == nil {
+		return nil, nil
+	}
+	for i, op := range t.Txn {
+		// Any other op that finds no row brings a try with probes.
+		if t.probes || onlyReads(op) || op.Kind == record.Delete {
+			look, err := query{}.ifFound(t.relations[i], op.Key, func(bool) error { return nil })
+			if queries = append(queries, look); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if queries == nil {
+		return nil, nil
+	}
+	return append(queries, checkSnapshot(t.tables())...), nil
 }
 
 // doubtMiss has a lone read that found no row run again in a snapshot. Such a read takes its own once it has its
