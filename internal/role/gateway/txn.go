@@ -52,6 +52,8 @@ type txn struct {
 	misfit *misfit
 	// verdict is a refusal that holds if the side taken to be live is so. The ops are then a read that asks.
 	verdict *wire.Error
+	// declined is a side's refusal that holds unless the transaction was applied before. The ops are then a read of its ids.
+	declined error
 
 	// acceptedBytes and returnedBytes are its shares of the gateway's memory, and opsBytes the size of its keys and rows.
 	acceptedBytes, returnedBytes, opsBytes int
@@ -135,6 +137,11 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 			g.finish(t, t.verdict)
 			return nil
 		}
+	} else if t.declined != nil {
+		if t.ops = readOfIDs(t.ops); t.ops == nil { // the other side spells the keys otherwise
+			g.finish(t, refusal(t.declined))
+			return nil
+		}
 	}
 	queue, err := b.queueFor(t)
 	if err != nil {
@@ -209,6 +216,8 @@ func (g *gateway) settle(t *txn, from *backend, outcome side.Outcome, now time.T
 		return true
 	case final && t.verdict != nil:
 		g.finish(t, t.verdict)
+	case final && t.declined != nil && !errors.Is(err, side.ErrNoRoom) && !errors.Is(err, side.ErrBlocked):
+		g.finish(t, refusal(t.unlessApplied(outcome)))
 	case err == nil:
 		t.side, t.outcome = from.role, outcome
 		g.meter.served(t.writes, now.Sub(t.started))
@@ -229,9 +238,12 @@ func (g *gateway) settle(t *txn, from *backend, outcome side.Outcome, now time.T
 			return true
 		}
 		g.holdFor(t).add(t, err)
+	case final && t.mayBeResent(err):
+		t.declined = err
+		return true
 	case final:
 		g.finish(t, refusal(err))
-	case t.writes && t.verdict == nil:
+	case t.writes && t.verdict == nil && t.declined == nil:
 		g.finish(t, wire.Errorf(wire.CodeUnknown, "the %s did not say what became of the transaction: %v", from.role, err))
 	case t.resent:
 		g.finish(t, wire.Errorf(wire.CodeUnavailable, "the %s did not answer: %v", from.role, err))
