@@ -8,9 +8,9 @@
 
 **Cause.** The second time, the trigger had nothing to update.
 
-**Fix.** A row that a trigger or a rule may have kept is the delete's result again, changed or not. Such a trigger and one that only skips leave the same: no row deleted, and none updated.
+**First fix.** A row that a trigger or a rule may have kept is the delete's result again, changed or not. Such a trigger and one that only skips leave the same: no row deleted, and none updated.
 Putting the refusal off until after the insert would mend the payment, and still refuse a lone delete that is sent twice.
 
-**Test.** `TestResentPaymentWithASoftDeleteHearsThatItExists`.
+That acknowledged a delete which a trigger only skips. So the refusal came back, once the gateway [looked for the id itself](a-resend-with-its-id-last.md).
 
-**Cost.** A delete that a trigger only skips is acknowledged again.
+**Test.** `TestResendHearsThatItsIDExistsWhereverThatComes`.

@@ -10,12 +10,12 @@
 
 **Cause.** Any row that was there after a delete was taken for a soft delete. And the read that tells why an update wrote nothing takes a lock, to which the `UPDATE` policy applies.
 
-**Fix.** On its second try a delete locks the row. A row may stay only if it was there before, and not if row security is active and the table has no trigger or rule that could have kept it.
+**Fix.** On its second try a delete locks the row. A row may stay only if it was there before, and has been written by that delete.
 An update that locks nothing reads the key again with no lock. Both cases can also be a rival's insert, so they are tried eight times and are then `invalid`.
 
 **Tests.** `TestWriteThatAPolicyPassesOverIsRefused`, `TestDeleteThatARivalsInsertFollowsIsTriedAgain`, `TestDeleteThatATriggerSkipsReturnsTheRowThatStays`.
 
-**What is left.** A delete that a trigger only skips is acknowledged, with the row that stays as its result. So is one that a policy skips on a table with such a trigger. Refusing it was [undone](a-resent-soft-delete-was-invalid.md).
-`TestDeleteThatATriggerOnlySkipsIsRefused` is expected to fail.
+**A delete that a trigger only skips** was at first still acknowledged, since refusing it [hid a resent payment's `exists`](a-resent-soft-delete-was-invalid.md).
+The gateway now [looks for the id itself](a-resend-with-its-id-last.md), so that delete is `invalid` (`TestDeleteThatATriggerOnlySkipsIsRefused`).
 
-**Cost.** None for a write that succeeds at its first try.
+**Cost.** None for a write that succeeds at its first try. A soft delete that finds nothing left to do is `invalid`, since it looks the same as a skip.

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -142,7 +141,7 @@ func TestDeleteThatATriggerSkipsReturnsTheRowThatStays(t *testing.T) {
 	f.ok(f.execute(f.op(record.Delete, "acct", 1)).Err) // the trigger writes the same values again
 }
 
-func TestResentPaymentWithASoftDeleteHearsThatItExists(t *testing.T) {
+func TestSoftDeleteThatFindsNothingToDoIsRefused(t *testing.T) {
 	for _, soft := range []string{
 		`CREATE FUNCTION soften() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN UPDATE public.acct SET note = 'gone' WHERE id = old.id AND note IS DISTINCT FROM 'gone'; RETURN NULL; END$$;
 		CREATE TRIGGER soften BEFORE DELETE ON acct FOR EACH ROW EXECUTE FUNCTION soften()`,
@@ -154,10 +153,8 @@ func TestResentPaymentWithASoftDeleteHearsThatItExists(t *testing.T) {
 			f.admin("ALTER ROLE " + pgtest.Migrator + " BYPASSRLS; ALTER TABLE acct ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON acct USING (true)")
 			release, pay := f.op(record.Delete, "acct", 1), f.op(record.Insert, "acct", 2000, 5, "paid")
 			f.ok(f.execute(release, pay).Err)
-			f.fails(f.execute(release, pay).Err, record.ErrExists)
-			outcome := f.execute(release)
-			f.ok(outcome.Err)
-			f.require(slices.Equal(outcome.Rows[0], row(1, 0, "gone")), "the row is %q", outcome.Rows[0])
+			f.fails(f.execute(pay, release).Err, record.ErrExists)
+			f.fails(f.execute(release, f.op(record.Insert, "acct", 2001, 5, "again")).Err, side.ErrInvalid)
 		})
 	}
 }
@@ -166,7 +163,10 @@ func TestDeleteThatATriggerOnlySkipsIsRefused(t *testing.T) {
 	f := parallel(t, acct+`
 		CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN RETURN NULL; END$$;
 		CREATE TRIGGER hold BEFORE DELETE ON acct FOR EACH ROW EXECUTE FUNCTION hold()`)
-	knownbug.Expect(t, "a delete that a trigger only skips is acknowledged", "not refused", succeeded(f.execute(f.op(record.Delete, "acct", 1)).Err))
+	f.fails(f.execute(f.op(record.Delete, "acct", 1)).Err, side.ErrInvalid)
+	f.fails(f.execute(f.op(record.Add, "acct", 1, 5), f.op(record.Delete, "acct", 1)).Err, side.ErrInvalid)
+	f.ok(f.execute(f.op(record.Delete, "acct", 0)).Err)
+	f.want("SELECT bal FROM acct WHERE id = 1", "0")
 }
 
 func TestWriteThatAPolicyPassesOverIsRefused(t *testing.T) {

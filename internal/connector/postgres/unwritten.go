@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -16,6 +17,7 @@ import (
 var (
 	errNoRowWritten = fmt.Errorf("%w: a statement wrote no row", side.ErrUnavailable)
 	errDropped      = fmt.Errorf("%w: a trigger dropped the write, a row-security policy did, or the key compares equal to another that is spelled otherwise or hidden", side.ErrInvalid)
+	errKept         = fmt.Errorf("%w: a trigger, a rule or a row-security policy kept the row from being deleted, and it is unchanged", side.ErrInvalid)
 	// errPassedOver is also what a write gets if a rival's row came, or came and went, between the two reads of its key.
 	errPassedOver = fmt.Errorf("%w", errDropped)
 )
@@ -66,13 +68,7 @@ func (t *transaction) judged(i int, q, blank query) ([]query, error) {
 	return []query{probe, q, after}, err
 }
 
-// keptByPolicy holds for a row t that only row security can have kept from a delete: it has no trigger before that, and no rule.
-const keptByPolicy = `pg_catalog.row_security_active(%d::oid)
-	AND NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = t.tableoid AND tgtype & 11 = 11)
-	AND NOT EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE ev_class = %[1]d AND ev_type = '4')`
-
-// judgedDelete lets a row stay that was there before, as for a soft delete, unless a policy has kept it. That is then the op's result.
-// It need not have changed: a soft delete that is sent again may find nothing to do.
+// judgedDelete lets a row stay that was there before and has been written instead, as by a soft delete. That is then the op's result.
 func (t *transaction) judgedDelete(i int, q, blank query) ([]query, error) {
 	r, key := blank.returns.Relation, t.Txn[i].Key
 	t.noteDelete(i, &q)
@@ -85,9 +81,19 @@ func (t *transaction) judgedDelete(i int, q, blank query) ([]query, error) {
 	var existed bool
 	before, err := query{only: q.only}.ifFound(r, key, func(found bool) error { existed = found; return nil })
 	blank.judge = func() error { return errIf(t.rows[i] != nil && !existed, errPassedOver) }
-	stays.sql += " AND " + fmt.Sprintf(keptByPolicy, r.OID)
-	err = cmp.Or(err, blank.operate(record.Op{Kind: record.Get, Key: key}))
-	return []query{before, q, stays, blank}, err
+	if err = cmp.Or(err, blank.operate(record.Op{Kind: record.Get, Key: key})); err != nil {
+		return nil, err
+	}
+	// Only the version's place tells a soft delete that writes the same values from none. The application may lack the right to read that.
+	const version, noted = "pg_catalog.concat(t.tableoid, t.ctid)", "tidemark.deleted_version"
+	var note query
+	if note.sql, err = note.rowAt(r, key, "true"); err != nil {
+		return nil, err
+	}
+	note.sql = fmt.Sprintf("SELECT pg_catalog.set_config('%s', %s, true)%s", noted, version, strings.TrimPrefix(note.sql, "SELECT"))
+	untouched, err := query{}.ifFound(r, key, func(found bool) error { return errIf(found && existed, errKept) })
+	untouched.sql += fmt.Sprintf(" AND %s OPERATOR(pg_catalog.=) pg_catalog.current_setting('%s', true)", version, noted)
+	return slices.Concat([]query{before}, t.withOwnRights(note), []query{q}, t.withOwnRights(untouched), []query{blank}), err
 }
 
 // ifFound makes q a query that looks for a key's row, and fails if judge does.
