@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -24,15 +23,19 @@ func TestGatewayChangesOnlyWhatItNames(t *testing.T) {
 // operate runs one op on the row with the key 1. It leaves out the columns after the values.
 func (f *fixture) operate(kind record.OpKind, values ...record.Value) record.Row {
 	f.Helper()
+	outcome := f.tryOp(kind, values...)
+	f.ok(outcome.Err)
+	return outcome.Rows[0]
+}
+
+func (f *fixture) tryOp(kind record.OpKind, values ...record.Value) side.Outcome {
 	op := record.Op{Kind: kind, Table: f.table, Key: f.key(1)}
 	if rest := make([]record.Value, len(f.table.Columns)-1-len(values)); kind == record.Put || kind == record.Insert {
 		op.Row = record.NewRow(slices.Concat([]record.Value{record.IntValue(1)}, values, rest)...)
 	} else if unnamed := []record.Value{{State: record.Unchanged}}; kind != record.Get {
 		op.Row = record.NewRow(slices.Concat(unnamed, values, slices.Repeat(unnamed, len(rest)))...)
 	}
-	outcome := f.side.Execute(f.ctx, f.attempt, []side.Txn{{op}})[0]
-	f.ok(outcome.Err)
-	return outcome.Rows[0]
+	return f.side.Execute(f.ctx, f.attempt, []side.Txn{{op}})[0]
 }
 
 func (f *fixture) wantMatch(when string, filter ...any) {
@@ -105,10 +108,22 @@ func TestWriteAfterFinishErasesNoValueThatOnlyPostgresComputes(t *testing.T) {
 	table.Columns[2].Generated, table.Columns[2].Inputs, table.Checks = true, []int{2}, nil
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}), table)
 	f.liveWith(account(1, 5, "V"))
-	f.finished()
-	var verdict error
-	if f.operate(record.Add, record.IntValue(1)).Values(nil, 3)[2].State == record.Null {
-		verdict = errors.New("the generated column is null")
+	refuses := func(want error, kind record.OpKind, values ...record.Value) {
+		f.Helper()
+		err := f.tryOp(kind, values...).Err
+		f.require(errors.Is(err, want), "op %d gave %v", kind, err)
 	}
-	knownbug.Expect(t, "without PostgreSQL, a write of an input erases a generated value that is no plain sum", "is null", verdict)
+	five, six := record.IntValue(5), record.IntValue(6)
+	refuses(side.ErrUnavailable, record.Add, six)
+	refuses(side.ErrUnavailable, record.Put, six, record.TextValue("a guess"))
+	f.finished()
+	for _, kind := range []record.OpKind{record.Add, record.Update, record.Put} {
+		refuses(side.ErrInvalid, kind, six)
+	}
+	f.operate(record.Put, five)
+	f.wantMatch("a put of the same input", "note", "V")
+	f.operate(record.Update, six, record.TextValue("VI"))
+	f.wantMatch("an update that gives it", "note", "VI")
+	f.operate(record.Update, six, record.Value{})
+	f.operate(record.Add, six)
 }

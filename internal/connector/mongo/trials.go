@@ -69,7 +69,9 @@ func (g *group) askSource(ctx context.Context, txns []side.Txn) {
 // computed returns the row that an op has made of old, with the generated values that need no source.
 func computed(op record.Op, old, row record.Row, trusted bool) (record.Row, error) {
 	row, err := op.Compute(old, row, trusted)
-	if err != nil {
+	if errors.Is(err, record.ErrNotComputed) && !trusted {
+		return nil, fmt.Errorf("%w: %w, and it did not answer", side.ErrUnavailable, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", side.ErrInvalid, err)
 	}
 	return row, nil
@@ -91,7 +93,7 @@ func (t trials) tried(op record.Op, old, row record.Row) (record.Row, error) {
 	case answer == nil:
 		t.open[asked] = &side.Trial{Table: op.Table, Row: row, Generate: generates}
 		return row, nil
-	case errors.Is(answer.Err, side.ErrUnavailable) && !large: // The application has accepted the other generated columns as its own duty.
+	case errors.Is(answer.Err, side.ErrUnavailable) && !large:
 		return computed(op, old, row, false)
 	default:
 		return answer.Row, answer.Err

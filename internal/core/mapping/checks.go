@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
-// This file makes MongoDB expressions of the source's checks. None has a $convert or its like, which crashes MongoDB 8.3 in a validator.
+// This file makes MongoDB expressions of the source's checks. No filter has a $convert or its like, which crashes MongoDB 8.3 in a validator.
 
 // Breach returns a filter that matches the documents which break a check of the codec's table. It is nil if none can tell.
 func (c *Codec) Breach(check record.Check) bson.D {
@@ -28,7 +28,23 @@ func (c *Codec) breach(check record.Check) (filter bson.D, whole bool) {
 	if k.unsure != nil {
 		broken = op("$cond", anyOf(k.unsure...), false, broken)
 	}
-	return bson.D{{Key: "$expr", Value: op("$cond", op("$and", k.readable...), broken, true)}}, k.unsure == nil && !check.NotValid
+	if filter = expr(op("$cond", op("$and", k.readable...), broken, true)); depthOf(filter) > deepestFilter {
+		return nil, false
+	}
+	return filter, k.unsure == nil && !check.NotValid
+}
+
+// Recomputing returns the update that gives a generated column the value which its check asks for, or null if there is none.
+func (c *Codec) Recomputing(check record.Check) bson.A {
+	k := compiler{codec: c, generated: true, readable: []any{true}}
+	col, t := k.column(check.Holds.Operands[0]), k.compile(check.Holds.Operands[1])
+	if to, integer := map[form]string{formInt32: "int", formInt64: "long"}[col.form]; integer {
+		t.value = bson.D{{Key: "$convert", Value: bson.D{{Key: "input", Value: t.value}, {Key: "to", Value: to}, {Key: "onError", Value: nil}}}}
+	} else if col.Scale != nil {
+		t.value = op("$add", t.value, op("$multiply", 0, powerOfTen(-*col.Scale, "")))
+	}
+	known := op("$cond", anyOf(append(k.unsure, t.fails, false)...), nil, t.value)
+	return bson.A{bson.D{{Key: "$set", Value: bson.D{{Key: col.field.path, Value: op("$cond", op("$and", k.readable...), known, nil)}}}}}
 }
 
 // keepChecks leaves the table the checks that a validator can keep. Any that it cannot keep in full falls to the application.
@@ -37,13 +53,10 @@ func (m *mapper) keepChecks() {
 	codec := NewCodec(t)
 	t.Checks = slices.DeleteFunc(slices.Clone(t.Checks), func(check record.Check) bool {
 		filter, whole := codec.breach(check)
-		if depthOf(filter) > deepestFilter {
-			filter, whole = nil, false
-		}
 		if !whole && !check.OfGenerated() {
 			t.TakeOver(record.CheckTakeover, check.Name)
 		}
-		return filter == nil
+		return filter == nil && !check.OfGenerated() // the gateway computes by those
 	})
 }
 

@@ -2,43 +2,82 @@ package record
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"math/big"
 	"slices"
 )
 
+// ErrNotComputed says that a write needs a generated value which only the source knows.
+var ErrNotComputed = errors.New("only PostgreSQL computes its value")
+
 // Compute returns the row that the op has made of old, with the generated values that need no source: those of sums, products,
-// joined texts and COALESCE. If trusted, a new value that the op itself gives is left.
+// joined texts and COALESCE. Any other is ErrNotComputed. If trusted, the columns are the application's: a new value that the op
+// gives is left, and one that cannot be computed may stay null.
 func (op Op) Compute(old, row Row, trusted bool) (Row, error) {
 	t := op.Table
 	if op.Row == nil || !t.NeedsComputing(old, row) {
 		return row, nil
 	}
 	values, given, changed := row.Values(nil, len(t.Columns)), op.Row.Values(nil, len(t.Columns)), t.changes(old, row)
-	for _, check := range t.Checks {
-		if !check.OfGenerated() {
+	for i := range t.Columns {
+		c, outdated := &t.Columns[i], old == nil || t.anyInput(i, changed)
+		named := op.Row.Partial() && given[i].State != Unchanged || values[i].State == Present && changed(i)
+		if !t.Computable(i) || trusted && named || !outdated && !changed(i) {
 			continue
 		}
-		i := t.placeOf(check.Holds.Operands[0])
-		if named := op.Row.Partial() && given[i].State != Unchanged; trusted && (named || values[i].State == Present && changed(i)) {
-			continue
-		}
-		text, known := t.evaluate(check.Holds.Operands[1], values)
-		if !known {
-			continue
-		}
-		c := &t.Columns[i]
-		if values[i] = (Value{}); text != nil {
-			b, err := c.AppendParsed([]byte{}, text)
-			if err != nil {
-				return nil, c.fault(err)
-			}
-			values[i] = c.Conform(ValueOf(b), false)
-		}
-		if err := c.CheckDeclared(values[i]); err != nil {
+		switch v, err := t.compute(i, values); {
+		case err == nil:
+			values[i] = v
+		case !errors.Is(err, ErrNotComputed):
 			return nil, err
+		case !outdated:
+			values[i] = old.Values(nil, i+1)[i]
+		case !trusted:
+			return nil, c.fault(err)
+		case values[i].State != Present && (old != nil && changed(i) || old == nil && c.NotNull):
+			return nil, c.fault(fmt.Errorf("%w, and the migration has ended: give the value, or first update it to null", err))
 		}
 	}
 	return NewRow(values...), nil
+}
+
+// compute returns the value of one generated column.
+func (t *Table) compute(column int, values []Value) (v Value, err error) {
+	at := slices.IndexFunc(t.Checks, func(check Check) bool { return check.OfGenerated() && t.placeOf(check.Holds.Operands[0]) == column })
+	c := &t.Columns[column]
+	if _, scale, _ := c.Digits(); at < 0 || scale < 0 {
+		return v, ErrNotComputed
+	}
+	text, known := t.evaluate(t.Checks[at].Holds.Operands[1], values)
+	if !known {
+		return v, ErrNotComputed
+	}
+	if text != nil {
+		b, err := c.AppendParsed([]byte{}, c.rounded(text))
+		if err != nil {
+			return v, c.fault(err)
+		}
+		v = c.Conform(ValueOf(b), false)
+	}
+	return v, c.CheckDeclared(v)
+}
+
+// rounded gives a number the column's scale. As on PostgreSQL, a half goes away from zero.
+func (c *Column) rounded(text []byte) []byte {
+	scale := c.Scale
+	if c.Type.IsInteger() {
+		scale = new(0)
+	}
+	if scale == nil {
+		return text
+	}
+	for range 2 { // the second drops the sign of a zero
+		if x, finite := new(big.Rat).SetString(string(text)); finite {
+			text = []byte(x.FloatString(*scale))
+		}
+	}
+	return text
 }
 
 func (t *Table) placeOf(column Expr) int {
