@@ -14,10 +14,12 @@ The leader replaces an earlier release's validator within seconds on a live side
 Keeping the moderate level for that time would have kept the bug for it. So the field is required only after the filling, and a second pass fills what came during the first.
 
 **It still stopped some.** The tester of this fix (a model) added a unique index, and changed a generated column's expression, while MongoDB was live. Sound documents broke the new rule, and took no payment.
-Such a collection goes back to the moderate level until `finish` or the next cutover, so the bug remains there for documents that break a rule. A rollback that is given up behind shutters makes it strict too early.
+Going back to the moderate level for such a collection brought the bug back with it. So every late rule now takes the fill's path: it joins the validator after a pass over the documents.
+That pass gives a generated column its new value. It respells nothing, since a driver's queries tell spellings apart: `status` names the first document, and the rule waits until all are mended.
+Which rules are late is read from the validator, so a shutter now keeps it beside itself. Otherwise a rollback that was given up brought them all in at once.
 An old row that breaks a domain's `NOT VALID` check also takes only an update that mends it, though PostgreSQL judges a domain only when its column is set.
 
 **Cost.** That second pass. A document that an earlier validator let in, or that a later rule refuses, takes only an update that mends it, or a delete.
-A migration that has accepted `no_bypass` keeps the moderate level until `finish`, and lets through a document that has nothing but a mark.
+A migration that has accepted `no_bypass` is strict too, so its fills wait until a document that breaks the validator is mended. It lets through a document that has nothing but a mark.
 
 **Test.** `TestEveryUpdateMeetsTheWholeValidator`.

@@ -13,10 +13,12 @@ import (
 )
 
 // breaches returns the refusals that keep a table's checks at a level. They outlast the migration, but for those of the generated columns, which are then the application's own.
-func breaches(codec *mapping.Codec, checks []record.Check, level vigilance) (refusals bson.A) {
+func breaches(codec *mapping.Codec, checks []record.Check, level vigilance, late lateRules) (refusals bson.A) {
 	for _, check := range checks {
 		reason := check.Reason()
-		if check.OfGenerated() {
+		if check.OfGenerated() && slices.Contains(late.generated, check.Name) {
+			continue
+		} else if check.OfGenerated() {
 			reason = fmt.Sprintf("write the generated column %q as PostgreSQL would compute it, or as null", check.Name)
 		}
 		if found := codec.Breach(check); found != nil && (level == refusesUnfit || level == refusesSpellings && !check.OfGenerated()) {

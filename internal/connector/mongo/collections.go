@@ -22,7 +22,6 @@ type catalogEntry struct {
 		Capped    bool
 		Collation bson.Raw
 		Validator bson.Raw
-		Level     string                 `bson:"validationLevel"`
 		Images    struct{ Enabled bool } `bson:"changeStreamPreAndPostImages"`
 	}
 }

@@ -30,7 +30,10 @@ func (s *Side) EditLive(ctx context.Context, t *record.Table, edits []side.Edit,
 }
 
 // update is one step of an edit.
-type update struct{ where, do bson.D }
+type update struct {
+	where bson.D
+	do    any
+}
 
 // updatesOf returns the steps that make some edits, in order.
 func updatesOf(edits []side.Edit) (updates []update) {

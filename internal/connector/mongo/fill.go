@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -25,82 +24,44 @@ const (
 
 var errHot = errors.New("the application keeps writing one of the documents")
 
-// fillLive writes out the values that a live collection's documents stand for, for the columns that came after the cutover.
-// That changes no row, so it runs as the migration and stays out of the log. On a standby an Edit does it.
-func (s *Side) fillLive(ctx context.Context, c *collection) error {
+// fill writes out the values that a live collection's documents stand for, for the columns that came after the cutover. On a standby
+// an Edit does that. On either, it gives generated columns the values of their new expressions. That changes no row, so it runs as the migration and stays out of the log.
+func (s *Side) fill(ctx context.Context, c *collection, at side.FenceStep) error {
 	edits, err := c.Codec.Unfilled()
-	if err != nil || len(edits) == 0 {
+	if at == side.Standby {
+		edits = nil
+	}
+	if err != nil || len(edits) == 0 && !slices.ContainsFunc(c.Table.Checks, record.Check.OfGenerated) {
 		return err
+	}
+	late, err := s.lateRulesOf(ctx, c)
+	if err != nil || len(edits)+len(late.generated) == 0 {
+		return err
+	}
+	updates := updatesOf(edits)
+	for _, check := range c.Table.Checks {
+		if check.OfGenerated() && slices.Contains(late.generated, check.Name) {
+			updates = append(updates, update{c.Codec.Breach(check), c.Codec.Recomputing(check)})
+		}
 	}
 	if slices.ContainsFunc(c.Table.Columns, func(column record.Column) bool { return column.Unfilled }) {
 		if err := retry.Sleep(ctx, fillGrace); err != nil {
 			return err
 		}
 	}
-	var fill func(ids bson.A) error
-	fill = func(ids bson.A) error {
-		err := s.fillOnce(ctx, c, ids, edits)
+	var some func(ids bson.A) error
+	some = func(ids bson.A) error {
+		err := s.fillOnce(ctx, c, at, ids, updates)
 		if half := len(ids) / 2; errors.Is(err, errHot) {
-			return cmp.Or(fill(ids[:half]), fill(ids[half:]))
+			return cmp.Or(some(ids[:half]), some(ids[half:]))
 		}
 		return err
 	}
-	if err := c.filling.resume(ctx, c, fillRows, fill); err != nil {
-		return err
-	}
-	if required, err := s.requireFilled(ctx, c); err != nil || !required {
-		return err
-	}
-	return c.filling.resume(ctx, c, fillRows, fill) // for the documents that came meanwhile
-}
-
-// awaitingFill lists the fields that documents may still lack, and that the collection's schema does not require yet.
-// If it did, MongoDB would refuse every update of those documents.
-func (c *collection) awaitingFill(entry catalogEntry) (paths []string) {
-	schema, _ := entry.Options.Validator.Lookup("$or", "0", "$jsonSchema").DocumentOK()
-	if schema.Lookup("properties").IsZero() {
-		return nil
-	}
-	edits, _ := c.Codec.Unfilled() // fillLive reports an error
-	for _, e := range edits {
-		if !requires(schema, e.To) {
-			paths = append(paths, e.To)
-		}
-	}
-	return paths
-}
-
-// requires reports whether a $jsonSchema requires the field at a dotted path.
-func requires(schema bson.Raw, path string) bool {
-	if outer, rest, nested := strings.Cut(path, "."); nested {
-		inner, _ := schema.Lookup("properties", outer).DocumentOK()
-		return requires(inner, rest)
-	}
-	var required []string
-	return schema.Lookup("required").Unmarshal(&required) == nil && slices.Contains(required, path)
-}
-
-// requireFilled has the validator require the fields that were awaiting their values, and reports whether that changed it.
-func (s *Side) requireFilled(ctx context.Context, c *collection) (bool, error) {
-	v, err := s.currentView(ctx, scope{})
-	if err != nil {
-		return false, err
-	}
-	catalog, err := s.catalogOf(ctx, doc("name", c.Name()))
-	if err != nil {
-		return false, err
-	}
-	_, excusing := c.validatorUnder(&v.state, refusesUnfit, c.awaitingFill(catalog[c.Name()])...)
-	if _, full := c.validatorUnder(&v.state, refusesUnfit); full == excusing {
-		return false, nil
-	} else if v.Step != side.Live {
-		return false, &side.FencedError{Fence: v.fence()}
-	}
-	return true, s.changeValidators(ctx, &v.state, refusesUnfit, map[string]*collection{c.Name(): c}, nil)
+	return s.admitLateRules(ctx, c, func() error { return c.filling.resume(ctx, c, fillRows, some) }, func(late lateRules) lateRules { return lateRules{spellings: late.spellings} })
 }
 
 // fillOnce fails with errHot where fewer documents would have a better chance.
-func (s *Side) fillOnce(ctx context.Context, c *collection, ids bson.A, edits []side.Edit) error {
+func (s *Side) fillOnce(ctx context.Context, c *collection, at side.FenceStep, ids bson.A, updates []update) error {
 	tries, bypass := 0, false
 	_, err := s.withTicket(ctx, ticketed{
 		admit: func(v *view) error {
@@ -108,10 +69,10 @@ func (s *Side) fillOnce(ctx context.Context, c *collection, ids bson.A, edits []
 				return errHot
 			}
 			bypass = c.Bypassed(v.bypassing(ctx)) // an old row may break a check
-			return v.at(s.config.Migration, side.Fence{Attempt: uint64(v.Attempt), Step: side.Live})
+			return v.at(s.config.Migration, side.Fence{Attempt: uint64(v.Attempt), Step: at})
 		},
 		work: func(ctx context.Context) error {
-			for _, u := range updatesOf(edits) {
+			for _, u := range updates {
 				if _, err := c.UpdateMany(ctx, append(doc("_id", doc("$in", ids)), u.where...), u.do, options.UpdateMany().SetBypassDocumentValidation(bypass)); err != nil {
 					return err
 				}

@@ -38,13 +38,15 @@ func (s *Side) BuildIndexes(ctx context.Context, t *record.Table) error {
 	if step != (gate{}) && (step.Step != side.GateClean || !step.Done) {
 		return fmt.Errorf("table %q: %w", t.Name, errCopying)
 	}
+	at := side.Standby
 	if v.Step != side.Standby {
 		if err := s.relaxBeforeFilling(ctx, c, step); err != nil {
 			return err
 		}
-		if err := s.fillLive(ctx, c); err != nil {
-			return err
-		}
+		at = side.Live
+	}
+	if err := s.fill(ctx, c, at); err != nil {
+		return err
 	}
 	return s.buildIndexes(ctx, c, step)
 }

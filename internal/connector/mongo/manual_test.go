@@ -66,7 +66,7 @@ func TestTheManualsScriptsWork(t *testing.T) {
 	f.shell("const session = db.getMongo().startSession()\nsession.startTransaction()\n" + ticket + "session.commitTransaction()\n")
 	f.require(f.touches() == before+1, "the manual's transaction took no ticket")
 	f.rolledBack().wantAccess("rolled back", f.entrances(), access.None)
-	f.okay(durably(f.ctx, f.admin, validation("accounts", shutter, "strict"))) // as when the cluster is lost after a rollback
+	f.okay(durably(f.ctx, f.admin, rules("accounts", shutter))) // as when the cluster is lost after a rollback
 	f.setBlockByHand(true)
 	f.shell(lifting)
 	f.wantShut("lifted", false)

@@ -21,11 +21,9 @@ func TestGatewayChangesOnlyWhatItNames(t *testing.T) {
 }
 
 // operate runs one op on the row with the key 1. It leaves out the columns after the values.
-func (f *fixture) operate(kind record.OpKind, values ...record.Value) record.Row {
+func (f *fixture) operate(kind record.OpKind, values ...record.Value) {
 	f.Helper()
-	outcome := f.tryOp(kind, values...)
-	f.ok(outcome.Err)
-	return outcome.Rows[0]
+	f.ok(f.tryOp(kind, values...).Err)
 }
 
 func (f *fixture) tryOp(kind record.OpKind, values ...record.Value) side.Outcome {

@@ -15,7 +15,7 @@ func TestNullSubDocuments(t *testing.T) {
 		"AreFilled": func(t *testing.T, c *mongotest.Cluster) {
 			f := withNullParents(t, c)
 			f.moveFence(side.Sealed, side.Live)
-			f.ok(f.side.fillLive(f.ctx, f.side.collectionOf(f.table)))
+			f.ok(f.side.fill(f.ctx, f.side.collectionOf(f.table), side.Live))
 			f.wantNestedNotes("none", "none", "none", "own")
 		},
 		"AreEdited": func(t *testing.T, c *mongotest.Cluster) {

@@ -42,6 +42,14 @@ const (
 var shutter = doc("$jsonSchema", doc("title", documents.ShutterTitle, "not", doc(),
 	"description", "MongoDB is not the live side of this collection's migration: ask the gateway's /v1/route, and try again"))
 
+// shutterOver keeps, beside the shutter, a validator that shows which rules are late.
+func (c *collection) shutterOver(entry catalogEntry) bson.D {
+	if c.lateRules(entry).none() {
+		return shutter
+	}
+	return slices.Concat(shutter, doc("$or", entry.Options.Validator.Lookup("$or")))
+}
+
 func (e catalogEntry) shut() bool {
 	title, _ := e.Options.Validator.Lookup("$jsonSchema", "title").StringValueOK()
 	return title == documents.ShutterTitle
@@ -179,7 +187,7 @@ func (s *Side) moveShutters(ctx context.Context, st *state, shut bool) (sent boo
 	return true, s.unblocked(ctx, abandonedAfter, func() error {
 		return inParallel(ctx, slices.Collect(maps.Keys(validators)), func(ctx context.Context, name string) (err error) {
 			if shut { // A collection with an index build is left to a later round.
-				_, err = durably(ctx, s.db, validation(name, shutter, "strict"))
+				_, err = durably(ctx, s.db, rules(name, validators[name]))
 				err = ignoring(err, codeIndexBuilding)
 			} else {
 				err = s.unshut(ctx, name, validators[name], urgent)
@@ -242,7 +250,7 @@ func (s *Side) behindShutters(st *state, catalog map[string]catalogEntry) map[st
 	validators := map[string]bson.D{}
 	for name, entry := range catalog {
 		if c := s.tables[name]; entry.shut() && c != nil {
-			validators[name], _ = c.validator(level)
+			validators[name], _ = c.demands(level, c.lateRules(entry)).validator()
 		} else if entry.shut() && st.Migration == s.config.Migration { // its table has left the plan
 			validators[name] = doc()
 		}
@@ -259,7 +267,7 @@ func (s *Side) readyToShut(ctx context.Context, st *state, catalog map[string]ca
 		if _, ours := catalog[name].validator(); !ours {
 			others = append(others, name)
 		} else if catalog[name].Type == "collection" && !catalog[name].shut() && !st.Block.Sole {
-			missing[name] = shutter
+			missing[name] = s.tables[name].shutterOver(catalog[name])
 		}
 	}
 	if !st.Bypass {

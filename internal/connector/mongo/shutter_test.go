@@ -219,7 +219,7 @@ func lateShuttersAreMended(t *testing.T, c *mongotest.Cluster) {
 	f.awaitShut()
 
 	f.moveFence(side.Sealed, side.Live)
-	f.okay(durably(f.ctx, f.admin, validation("accounts", shutter, "strict")))
+	f.okay(durably(f.ctx, f.admin, rules("accounts", shutter)))
 	// The gateway holds its write, or calls the side unavailable. The row is not to blame.
 	brief, cancel := context.WithTimeout(f.ctx, time.Second)
 	defer cancel()
@@ -257,7 +257,7 @@ func lateShutterIsRaisedAfterTheEnd(t *testing.T, c *mongotest.Cluster) {
 	f.moveFence(side.Sealed, side.Live)
 	f.pay()
 	f.ok(f.side.Retire(f.ctx, true))
-	f.okay(durably(f.ctx, f.admin, validation("accounts", shutter, "strict")))
+	f.okay(durably(f.ctx, f.admin, rules("accounts", shutter)))
 	f.ok(keeper.KeepFence(f.ctx))
 	f.wantShut("after the end", false)
 }

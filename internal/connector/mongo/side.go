@@ -124,7 +124,7 @@ type collection struct {
 	calm atomic.Int64
 	// lastDuplicate is when a batch last failed on a unique index.
 	lastDuplicate atomic.Pointer[time.Time]
-	// filling and proofreading are the passes of fillLive and requireSpellings.
+	// filling and proofreading are the passes of fill and requireSpellings.
 	filling, proofreading walk
 }
 

@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -65,7 +66,7 @@ func brokenCheckLiftsNoOther(t *testing.T, c *mongotest.Cluster) {
 	f.wantSet(app, false, 3, "_tidemark", true)
 
 	earlier := doc("$or", bson.A{doc("$jsonSchema", doc("title", validatorTitle+"0")), doc("_tidemark", doc("$exists", true))})
-	f.okay(durably(f.ctx, f.admin, validation("accounts", earlier, "moderate")))
+	f.okay(durably(f.ctx, f.admin, doc("collMod", "accounts", "validator", earlier, "validationLevel", "moderate")))
 	f.ok(f.side.UndoLateWork(f.ctx))
 	wantChecks()
 
@@ -106,28 +107,54 @@ func unfilledRowTakesUpdates(t *testing.T, c *mongotest.Cluster) {
 }
 
 func lateRuleFreezesNoSoundRow(t *testing.T, c *mongotest.Cluster) {
-	note := record.Expr{Op: record.OpColumn, Type: record.Text, Column: 3}
-	computed := record.Expr{Op: record.OpComputedAs, Type: record.Bool, Operands: []record.Expr{note, {Op: record.OpConstant, Type: record.Text, Value: []byte("new")}}}
-	for _, change := range []func(*record.Table){
-		func(t *record.Table) { t.Indexes = []record.Index{{Name: "once", Unique: true, Columns: []int{0, 2}}} },
-		func(t *record.Table) { t.Checks = append(t.Checks, record.Check{Name: "note", Holds: computed}) },
-	} {
-		table := checkedAccounts()
-		table.Columns[2].Width = 3
-		f := newFixture(t, c, table)
-		f.liveWith()
-		app := f.entrances()[0]
-		f.wantSet(app, true, 1, "note", "US")
-		revised := *f.table
-		change(&revised)
-		for range 2 { // the second revision brings no rule
-			f.config.Tables, f.config.PlanRevision = []*record.Table{new(revised)}, f.config.PlanRevision+1
-			f.side = f.open()
-			f.ok(f.side.Reshape(f.ctx))
-			f.ok(f.side.UndoLateWork(f.ctx))
-			f.wantSet(app, true, 1, "balance", int(f.config.PlanRevision))
-			f.wantSet(app, false, 2, "note", "US")
-			revised.Checks = revised.Checks[1:]
+	table := checkedAccounts()
+	table.Columns[2].Width = 3
+	table.Columns = append(table.Columns, record.Column{Name: "tier", Number: 4, Type: record.Int64}, record.Column{Name: "fee", Number: 5, Type: record.Int64, Generated: true, Inputs: []int{4}})
+	f := newFixture(t, c, table)
+	f.liveWith(record.NewRow(record.IntValue(3), record.IntValue(5), record.Value{}, record.Value{}, record.Value{}))
+	app := f.entrances()[0]
+	f.wantSet(app, true, 1, "note", "US")
+	f.wantSet(app, true, 2, "tier", 2, "fee", 20)
+
+	revised := *f.table
+	tier, fee := record.Expr{Op: record.OpColumn, Type: record.Int64, Column: 4}, record.Expr{Op: record.OpColumn, Type: record.Int64, Column: 5}
+	square := record.Expr{Op: "*", Type: record.Int64, Operands: []record.Expr{tier, tier}}
+	revised.Checks = append(revised.Checks, record.Check{Name: "fee", Holds: record.Expr{Op: record.OpComputedAs, Type: record.Bool, Operands: []record.Expr{fee, square}}})
+	revised.Indexes = []record.Index{{Name: "once", Unique: true, Columns: []int{0, 2}}}
+	balance := 0
+	wantPayments := func() {
+		f.Helper()
+		f.ok(f.side.UndoLateWork(f.ctx))
+		balance++
+		for id := 1; id <= 2; id++ {
+			f.wantSet(app, true, id, "balance", balance)
+			f.wantSet(app, false, id, "balance", -95)
 		}
 	}
+	for range 2 { // the second revision brings no rule
+		f.config.Tables, f.config.PlanRevision = []*record.Table{new(revised)}, f.config.PlanRevision+1
+		f.side = f.open()
+		f.ok(f.side.Reshape(f.ctx))
+		wantPayments()
+	}
+
+	v, err := f.side.readScope(f.ctx, scope{})
+	f.ok(err)
+	unblocked := v.state
+	unblocked.Block.Sole = false
+	for _, shut := range []bool{true, false} { // as in a rollback that is given up
+		f.okay(f.side.moveShutters(f.ctx, &unblocked, shut))
+		f.wantSet(app, !shut, 3, "balance", 6)
+	}
+	wantPayments()
+
+	err = f.side.BuildIndexes(f.ctx, f.config.Tables[0])
+	f.require(err != nil && strings.Contains(err.Error(), "blanks"), "the build gave %v", err)
+	wantPayments()
+	f.wantMatch("the build", "_id", 2, "fee", doc("$eq", 4, "$type", "long"))
+	f.wantSet(app, false, 2, "fee", 20)
+	f.wantSet(app, true, 1, "note", "US ")
+	f.ok(f.side.BuildIndexes(f.ctx, f.config.Tables[0]))
+	wantPayments()
+	f.wantSet(app, false, 1, "note", "US")
 }

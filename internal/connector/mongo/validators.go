@@ -68,7 +68,7 @@ func (s *Side) fitValidators(ctx context.Context, collections map[string]*collec
 	if v.Step == side.Standby || v.Step == side.Closed {
 		return s.changeValidators(ctx, &v.state, refusesSourceSpellings, collections, nil)
 	}
-	return s.changeValidators(ctx, &v.state, refusesUnfit, collections, (*collection).awaitingFill)
+	return s.changeValidators(ctx, &v.state, refusesUnfit, collections, (*collection).lateRules)
 }
 
 // UndoLateWork implements side.Indexer.
@@ -79,14 +79,14 @@ func (s *Side) UndoLateWork(ctx context.Context) error {
 	}
 	if err == nil && v.Step == side.Live {
 		// Any other validator may have come after the filling, which would then never end the excuse.
-		filling := func(c *collection, entry catalogEntry) []string {
-			excused := c.awaitingFill(entry)
-			if has, _ := entry.validator(); len(excused) == 0 {
-				return nil
-			} else if _, title := c.validatorUnder(&v.state, refusesUnfit, excused...); has != title {
-				return nil
+		filling := func(c *collection, entry catalogEntry) lateRules {
+			if late := c.lateRules(entry); !late.none() {
+				has, _ := entry.validator()
+				if _, title := c.validatorUnder(&v.state, refusesUnfit, late); has == title {
+					return late
+				}
 			}
-			return excused
+			return lateRules{}
 		}
 		err = errors.Join(s.changeValidators(ctx, &v.state, refusesUnfit, s.tables, filling), s.setImages(ctx, true))
 	}
@@ -97,8 +97,8 @@ func (s *Side) UndoLateWork(ctx context.Context) error {
 }
 
 // changeValidators is setValidators for a level that follows from a state. It fails if that has been overtaken.
-// If set, excuse lists the fields that a collection's validator is not to require yet.
-func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilance, collections map[string]*collection, excuse func(*collection, catalogEntry) []string) error {
+// If set, excuse gives the rules that a collection's validator is not to have yet.
+func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilance, collections map[string]*collection, excuse func(*collection, catalogEntry) lateRules) error {
 	catalog, err := s.catalog(ctx)
 	if err != nil {
 		return err
@@ -106,16 +106,16 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 	changes := map[string]bson.D{}
 	for name, c := range collections {
 		entry, exists := catalog[name]
-		var excused []string
+		var late lateRules
 		if excuse != nil {
-			excused = excuse(c, entry)
+			late = excuse(c, entry)
 		}
-		validator, title := c.validatorUnder(seen, level, excused...)
+		validator, title := c.validatorUnder(seen, level, late)
 		has, ours := entry.validator()
 		if !exists || !ours || has == title || entry.shut() && seen.Served && !seen.Ended && seen.Step != side.Live {
 			continue
 		}
-		if _, full := c.validatorUnder(seen, refusesUnfit); level == refusesSourceSpellings && has == full {
+		if _, full := c.validatorUnder(seen, refusesUnfit, lateRules{}); level == refusesSourceSpellings && has == full {
 			continue
 		}
 		if level == refusesSourceSpellings && seen.Bypass { // replay passes any validator, and a cutover sets the right one
@@ -131,26 +131,17 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 		if err := s.confirmUnchanged(ctx, seen); err != nil {
 			return err
 		}
-		command := rules(name, changes[name])
-		late := level == refusesUnfit && seen.Step == side.Live && collections[name].hasLateRule(catalog[name])
-		if late || seen.meetsValidators() && len(changes[name]) > 0 { // With no bypass, Tidemark could edit no document that is past help.
-			command = validation(name, changes[name], "moderate")
-		}
-		if _, err := durably(ctx, s.db, command); err != nil {
+		if _, err := durably(ctx, s.db, rules(name, changes[name])); err != nil {
 			return fmt.Errorf("set the validator of collection %q: %w", name, err)
 		}
 		return nil
 	})
 }
 
-func validation(collection string, validator bson.D, level string) bson.D {
-	return doc("collMod", collection, "validator", validator, "validationLevel", level, "validationAction", "error")
-}
-
-// rules is the command that gives a collection its table's validator. As on PostgreSQL, an update must leave the whole row valid:
+// rules is the command that gives a collection a validator. As on PostgreSQL, an update must leave the whole row valid:
 // under the moderate level, a document that broke one rule would be held to none.
 func rules(collection string, validator bson.D) bson.D {
-	return validation(collection, validator, "strict")
+	return doc("collMod", collection, "validator", validator, "validationLevel", "strict", "validationAction", "error")
 }
 
 // meetsValidators reports whether Tidemark's own writes have to pass the validators.
@@ -171,19 +162,20 @@ func (s *Side) confirmUnchanged(ctx context.Context, seen *state) error {
 	return ignoringErr(s.planned(&v.state), errNewPlan)
 }
 
-func (c *collection) validator(level vigilance, excused ...string) (validator bson.D, title string) {
-	return c.demands(level, excused).validator()
+func (c *collection) validator(level vigilance) (validator bson.D, title string) {
+	return c.demands(level, lateRules{}).validator()
 }
 
-func (c *collection) demands(level vigilance, excused []string) demands {
-	return demands{codec: c.Codec, withSchema: level == refusesUnfit, excused: excused, spellings: c.spellings(level), breaches: breaches(c.Codec, c.Table.Checks, level)}
+func (c *collection) demands(level vigilance, late lateRules) demands {
+	spellings := slices.DeleteFunc(c.spellings(level), func(s mapping.Spelling) bool { return slices.Contains(late.spellings, s.Advice) })
+	return demands{codec: c.Codec, withSchema: level == refusesUnfit, excused: late.fields, spellings: spellings, breaches: breaches(c.Codec, c.Table.Checks, level, late)}
 }
 
 // validatorUnder leaves out, while replay cannot bypass it, the nulls that a domain refuses and the checks that are not valid, since the source can hold such a row. For a table
 // with every version it also leaves out the limits that the source can widen unseen: a refused version is never written.
-func (c *collection) validatorUnder(st *state, level vigilance, excused ...string) (validator bson.D, title string) {
+func (c *collection) validatorUnder(st *state, level vigilance, late lateRules) (validator bson.D, title string) {
 	if st.Bypass {
-		return c.validator(level, excused...)
+		return c.demands(level, late).validator()
 	}
 	widest := *c.Table
 	widest.Columns = slices.Clone(widest.Columns)
@@ -199,8 +191,8 @@ func (c *collection) validatorUnder(st *state, level vigilance, excused ...strin
 		}
 	}
 	valid := slices.DeleteFunc(slices.Clone(c.Table.Checks), func(check record.Check) bool { return check.NotValid })
-	d := c.demands(level, excused)
-	d.codec, d.breaches, d.markers = mapping.NewCodec(&widest), breaches(c.Codec, valid, level), st.meetsValidators()
+	d := c.demands(level, late)
+	d.codec, d.breaches, d.markers = mapping.NewCodec(&widest), breaches(c.Codec, valid, level, late), st.meetsValidators()
 	return d.validator()
 }
 
@@ -295,8 +287,8 @@ func (s *Side) refuseOwnValidators(ctx context.Context) error {
 	return err
 }
 
-// requireSpellings completes a build of unique indexes. It has the validator refuse what they
-// would misjudge, and fails if a document that came before has such a spelling.
+// requireSpellings completes a build of unique indexes. It fails if a document has a spelling
+// that they would misjudge, and has the validator refuse those.
 func (s *Side) requireSpellings(ctx context.Context, c *collection, st *state) error {
 	spellings := c.spellings(refusesSourceSpellings)
 	if st.Attempt > 0 { // the application may have written here
@@ -310,7 +302,10 @@ func (s *Side) requireSpellings(ctx context.Context, c *collection, st *state) e
 	if len(spellings) == 0 {
 		return nil
 	}
-	return c.proofreading.resume(ctx, c, proofreadRows, func(ids bson.A) error { return c.refuseSpellings(ctx, ids, spellings) })
+	proofread := func() error {
+		return c.proofreading.resume(ctx, c, proofreadRows, func(ids bson.A) error { return c.refuseSpellings(ctx, ids, spellings) })
+	}
+	return s.admitLateRules(ctx, c, proofread, func(late lateRules) lateRules { late.spellings = nil; return late })
 }
 
 // proofreadRows is how many documents one query of requireSpellings looks at.

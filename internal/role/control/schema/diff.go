@@ -90,7 +90,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	t.Pin = aligned.Pin
 	r.Define[t.Name], r.Followed[t.Name] = t, s.words(rows)
 	remade := now.State.Live == side.Source && slices.ContainsFunc(t.Indexes, t.MadeSince(old))
-	if s.awaitsFilling() || remade || omissions && now.State.Live == side.Target || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
+	if s.awaitsFilling() || remade || (omissions || recomputes(old, t)) && now.State.Live == side.Target || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
 		r.Reindex = append(r.Reindex, t.Name)
 	}
 	// A key that moves to a lane which is further on misses the changes in between.
@@ -104,6 +104,14 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 		r.Resweep = append(r.Resweep, t.Name)
 	}
 	return true, ""
+}
+
+// recomputes reports whether the validator is to hold a generated column to its value in a new way.
+func recomputes(old, t *record.Table) bool {
+	before, after := mapping.NewCodec(old), mapping.NewCodec(t)
+	return slices.ContainsFunc(t.Checks, func(check record.Check) bool {
+		return check.OfGenerated() && !slices.ContainsFunc(old.Checks, func(was record.Check) bool { return before.Breach(was).String() == after.Breach(check).String() })
+	})
 }
 
 // alike compares values as the plan stores them.
