@@ -13,6 +13,8 @@ A name is compared without its quotes and `public.`, and the source is asked for
 The first fix took `exclude_tables` for tables that nobody would ask about, but a wave can be written that way too. Now every table that stays counts, also one that `leave` takes out. Only a schema tool's own does not, since `init` excludes that from nearly every file.
 A leader works the same out for a plan of v0.5.0.
 
+With PostgreSQL down, a tester (a model) still got `source` for a partition. Where a partitioned table has moved, a name that the source cannot be asked about is now `unavailable`.
+
 **Not a bug.** A tester (a model) suspected the refusal during a second migration from another database. The gateways then serve the first one's tables from its target, and cannot tell which application asks, so `source` would be wrong for one of them.
 
 **Cost.** An application that moves only some tables must name one in its question. The route of a table outside the plan costs a gateway up to one connection and query a second.

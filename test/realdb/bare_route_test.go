@@ -17,7 +17,9 @@ func (m *migration) awaitBareRoute(words string) {
 }
 
 func TestRouteNeedsATableWhileOneOfTheApplicationsStaysBehind(t *testing.T) {
-	m := migrate(t, setup{schema: twoWaves + "; CREATE TABLE schema_migrations (version text)", file: "exclude_tables: [cust*, schema_migrations]"})
+	const others = `; CREATE TABLE schema_migrations (version text);
+		CREATE TABLE entries (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE entries_1 PARTITION OF entries DEFAULT`
+	m := migrate(t, setup{schema: twoWaves + others, file: "exclude_tables: [cust*, schema_migrations]"})
 	m.awaitBareRoute(noOneSide)
 	m.cli.Must("abort")
 	m.awaitBareRoute(`"live":"source"`)
@@ -26,6 +28,12 @@ func TestRouteNeedsATableWhileOneOfTheApplicationsStaysBehind(t *testing.T) {
 	m.start()
 	m.cutover()
 	m.awaitBareRoute(`"live":"target"`)
+	m.pg.Stop()
+	if reply := m.ask(http.MethodGet, "/v1/route?table=entries_1", ""); !strings.Contains(reply, "unavailable") {
+		t.Errorf("without PostgreSQL the route of a partition is %s", reply)
+	}
+	m.ok(m.pg.Start(t.Context()))
+	m.awaitRouteOf("entries_1", "target")
 	m.rollback()
 	m.cli.Must("leave", "customers")
 	m.awaitBareRoute(noOneSide)

@@ -52,7 +52,9 @@ func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error
 	case state.Stage == plan.Running && g.routes.unconfirmed():
 		return wire.Errorf(wire.CodeUnavailable, "the gateway reaches no control node and neither side, so it cannot tell which is live")
 	case query.Has("table"):
-		if live, settled := g.settledSide(r.Context(), state, query.Get("table")); settled {
+		if live, err := g.settledSide(r.Context(), state, query.Get("table")); err != nil {
+			return wire.Errorf(wire.CodeUnavailable, "only the source can tell whether that is a partition of a table that has moved, and it does not answer; name the partitioned table")
+		} else if live != "" {
 			body.Live, body.Switching = live, false
 		}
 	case p != nil && (p.Partial != nil && *p.Partial && (state.Stage != plan.Ended || state.Live == side.Target) || state.Live == side.Source && len(p.MovedNames()) > 0):
@@ -62,27 +64,40 @@ func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error
 	return nil
 }
 
-// settledSide returns the side of a table that does not follow the route.
+// settledSide returns the side of a table that does not follow the route, or else "".
 // An earlier wave's is the target, a partition's is its table's, and that of any other is the source.
-func (g *gateway) settledSide(ctx context.Context, state routeState, table string) (_ side.Role, settled bool) {
+func (g *gateway) settledSide(ctx context.Context, state routeState, table string) (side.Role, error) {
 	p := state.plan
 	if p == nil {
-		return side.Source, true
+		return side.Source, nil
 	}
 	planned, moved := record.Names(p.Tables), p.MovedNames()
 	if all := slices.Concat(planned, moved); !slices.Contains(all, table) && len(p.Tables) > 0 && p.Tables[0].Columns[0].Native != "" {
 		if i := slices.IndexFunc(all, func(name string) bool { return plainName(name) == plainName(table) }); i >= 0 {
 			table = all[i]
+		} else if parent, err := g.partitions.tableOf(ctx, g.Open, p, table); err != nil && state.hasMovedPartitions() {
+			return "", err
 		} else {
-			table = g.partitions.tableOf(ctx, g.Open, p, table)
+			table = parent
 		}
 	}
 	if slices.Contains(planned, table) {
-		return "", false
+		return "", nil
 	} else if slices.Contains(moved, table) {
-		return side.Target, true
+		return side.Target, nil
 	}
-	return side.Source, true
+	return side.Source, nil
+}
+
+// hasMovedPartitions reports whether a target serves any partitioned table.
+func (s routeState) hasMovedPartitions() bool {
+	partitioned := func(t *record.Table) bool { return len(t.Parts) > 0 }
+	for p := s.plan; p != nil; p = p.Elsewhere {
+		if slices.ContainsFunc(p.Moved, partitioned) {
+			return true
+		}
+	}
+	return s.Live == side.Target && slices.ContainsFunc(s.plan.Tables, partitioned)
 }
 
 // plainName leaves out of a PostgreSQL table's name what it can be written with or without.
@@ -95,22 +110,24 @@ type partitions struct {
 	mu     sync.Mutex
 	asked  time.Time
 	listed []side.Partition
+	// failure is that of the last question.
+	failure error
 }
 
-// tableOf names the table of which the named one is a partition, if it is known to be one.
-func (c *partitions) tableOf(ctx context.Context, open side.Opener, p *plan.Plan, name string) string {
+// tableOf names the table of which the named one is a partition. It fails if the source cannot say that it is none.
+func (c *partitions) tableOf(ctx context.Context, open side.Opener, p *plan.Plan, name string) (string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if time.Since(c.asked) > partitionsTime {
-		if listed, err := listPartitions(ctx, open, p); err == nil {
+		listed, err := listPartitions(ctx, open, p)
+		if c.asked, c.failure = time.Now(), err; err == nil {
 			c.listed = listed
 		}
-		c.asked = time.Now()
 	}
 	if i := slices.IndexFunc(c.listed, func(part side.Partition) bool { return plainName(part.Name) == plainName(name) }); i >= 0 {
-		return c.listed[i].Table
+		return c.listed[i].Table, nil
 	}
-	return ""
+	return "", c.failure
 }
 
 func listPartitions(ctx context.Context, open side.Opener, p *plan.Plan) ([]side.Partition, error) {
