@@ -26,4 +26,5 @@ When MongoDB came back, both sides took writes for good: closing the source fail
 
 **What a tester (a model) found.** With a user who is no superuser, and a client that wrote throughout MongoDB's return, all 77 of that client's acknowledged writes in two runs were on record, as were writes to a partition that was made in the outage.
 If a column is added during the outage, that table's writes are listed a second time after `recopy`, and need another `dismiss`. The reset reads the same stretch under the new definition, and a write is known by a hash of its values.
-Knowing it by its position would pass over a write in another history, and so would carrying the search's position across the `recopy`. It was left: the second list loses nothing.
+Knowing it by its position would pass over a write in another history, and so would carrying the search's position across the `recopy`. It was left at first, but a second list invites making a payment twice.
+Now a write of PostgreSQL's is known by its position together with its commit's time, which no other history shares. One of over 24 MiB still goes by its values. Test: `TestWritesOfAnOutageAreListedOnceThoughAColumnWasAddedInIt`.

@@ -37,3 +37,23 @@ func TestSourceThatIsReopenedByHandHasItsWritesOnRecord(t *testing.T) {
 	m.ok(m.pg.Exec(t.Context(), pgtest.App, "UPDATE acct SET bal = bal + 1 WHERE id = 1"))
 	m.awaitDocuments(1, "acct", bson.M{"bal": 72})
 }
+
+func TestWritesOfAnOutageAreListedOnceThoughAColumnWasAddedInIt(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	m.cli.Ready()
+	m.killTarget()
+	m.asAdmin("SELECT _tidemark.restore_privileges(); DROP SCHEMA _tidemark CASCADE")
+	m.awaitBlocker("reopened by hand")
+	m.sql("UPDATE acct SET bal = 71 WHERE id = 1")
+	m.sql("ALTER TABLE acct ADD iban text")
+	m.sql("UPDATE acct SET bal = 72, iban = 'DE1' WHERE id = 2; UPDATE acct SET id = 5000 WHERE id = 3")
+
+	m.restartMongo(m.mongo.Sets[0])
+	clitest.Eventually(t, "the writes to be on record", func() bool { return m.cli.Status().ForeignWrites >= 3 })
+	m.cli.Refused("foreign writes", "recopy")
+	m.cli.Must("dismiss")
+	m.cli.Must("recopy")
+	m.cli.Ready()
+	m.wantForeign("verify", 0)
+}

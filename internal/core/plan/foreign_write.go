@@ -38,6 +38,8 @@ type ForeignWrite struct {
 	Detail   string        `json:"detail,omitempty"`
 	Stream   int           `json:"stream"`
 	Position side.Position `json:"position"`
+	// Stamp is that of side.Change, until the write is on record.
+	Stamp uint64 `json:"stamp,omitempty"`
 	// Unfenced says that the side had lost its fence, or gone back to a backup in which it was live. Its
 	// log does not tell what it has taken since from the end of a history that was given up.
 	Unfenced bool `json:"unfenced,omitempty"`
@@ -48,7 +50,7 @@ func (w ForeignWrite) Counts() bool { return w.Op != ForeignGap && w.Part <= 1 }
 
 // ForeignWriteOf describes a change in one of a side's streams.
 func ForeignWriteOf(role side.Role, stream int, change *side.Change) ForeignWrite {
-	w := ForeignWrite{Side: role, Table: change.Table.Name, Op: ForeignPut, Stream: stream, Position: change.Position}
+	w := ForeignWrite{Side: role, Table: change.Table.Name, Op: ForeignPut, Stream: stream, Position: change.Position, Stamp: change.Stamp}
 	if change.Kind != side.Truncate && change.Kind != side.Reshape {
 		w.Key = change.Table.AppendKeyJSON(nil, change.Key)
 	}

@@ -103,7 +103,9 @@ type Change struct {
 	Key      record.Key
 	Row      record.Row
 	Position Position
-	Problem  string
+	// Stamp, unless 0, tells the commit from one that has its position in another history of the store.
+	Stamp   uint64
+	Problem string
 	// Stored is the JSON of what an Unfit change or a Reshape wrote, if the log has that.
 	Stored string
 }

@@ -38,6 +38,7 @@ type decoder struct {
 type transaction struct {
 	open bool
 	id   uint32
+	time uint64
 	// at is the position of the present row.
 	at side.Position
 	// own says that it is a batch of replay.
@@ -109,7 +110,7 @@ func (d *decoder) decodeOutput(m *message) error {
 	switch kind := m.byte(); kind {
 	case 'B':
 		d.txn = transaction{open: true, at: side.Position{Commit: m.uint64(), Index: math.MaxUint32}}
-		m.uint64() // the time
+		d.txn.time = m.uint64()
 		d.txn.id = m.uint32()
 		d.transactions++
 	case 'C':
@@ -247,6 +248,7 @@ func (d *decoder) emitRow(l *layout, updated bool, sizeBytes int) error {
 }
 
 func (d *decoder) emit(change side.Change) {
+	change.Stamp = d.txn.time
 	d.batch.Changes = append(d.batch.Changes, change)
 	d.batch.sizeBytes += change.Bytes()
 }

@@ -82,6 +82,25 @@ func (h *held) add(batch records.ForeignBatch) {
 	}
 }
 
+// identify knows a write by its place in its history, since another plan reads it with other columns. Failing that, it goes by the text.
+func (h *held) identify(w plan.ForeignWrite) (id uint64, known bool, _ error) {
+	stamp := w.Stamp
+	w.Stamp = 0
+	text, err := json.Marshal(w)
+	ids := []uint64{xxh3.Hash(text)}
+	if stamp != 0 && w.Part == 0 && (w.Op != plan.ForeignMisfit || w.Values != nil) {
+		at := func(index uint32, misfit bool) uint64 {
+			return xxh3.HashString(fmt.Sprintln(w.Side, w.Stream, stamp, w.Position.Commit, index, misfit))
+		}
+		misfit := w.Op == plan.ForeignMisfit
+		ids = []uint64{at(w.Position.Index, misfit), at(w.Position.Index, !misfit), ids[0]}
+		if w.Op == plan.ForeignDelete { // A misfit that changes a key also stands for the delete just before it.
+			ids = append(ids, at(w.Position.Index+1, true))
+		}
+	}
+	return ids[0], slices.ContainsFunc(ids, func(id uint64) bool { _, has := h.known[id]; return has }), err
+}
+
 // New returns the record that a term goes on with.
 func New(term *duty.Term) *Record { return &Record{term: term, lock: chansync.NewLock()} }
 
@@ -170,16 +189,16 @@ func (r *Record) Add(ctx context.Context, report api.ForeignReport) (outdated bo
 		}
 		batch, fresh := records.ForeignBatch{Migration: h.Migration}, []plan.ForeignWrite(nil)
 		for _, write := range report.Writes {
-			text, err := json.Marshal(write)
+			id, known, err := h.identify(write)
 			if err != nil {
 				return err
 			}
-			if _, known := h.known[xxh3.Hash(text)]; !known {
-				write.Time, write.Unfenced = time.Now().UTC(), unfenced && write.Op != plan.ForeignGap
+			if !known {
+				write.Time, write.Stamp, write.Unfenced = time.Now().UTC(), 0, unfenced && write.Op != plan.ForeignGap
 				if !write.Counts() {
 					batch.Uncounted++
 				}
-				batch.IDs, fresh = append(batch.IDs, xxh3.Hash(text)), append(fresh, write)
+				batch.IDs, fresh = append(batch.IDs, id), append(fresh, write)
 			}
 		}
 		if len(fresh) == 0 {
