@@ -36,7 +36,11 @@ Now the first watch makes one stamped write, the *landmark*, and each later one 
 If it takes the time and lacks the write, the set was initiated again. A new landmark then says from when the oplog is whole, so that the leader's search meets the same loss as the watch and records the gap.
 The search asks for one event at a time, so that the server need not read on to fill a reply. Test: `TestStandbyReplicaSetThatIsInitiatedAgainLeavesAGap`.
 
-**Left.** A sharded cluster has no landmark: a shard that is removed takes its oplog along, and would look like a loss. The check is made when a watch opens, so a stream that the driver resumes by itself is judged only at the next opening. Neither has a test.
+**Shards** got no landmark at first, since one that is removed takes its oplog along and would look like a loss, and one full oplog ends a search of them all. Now the landmark names one write on each shard, and each is asked apart for its own.
+A cluster whose shards Tidemark may not list, or read apart, still has none. Test: `TestStandbyShardThatIsInitiatedAgainLeavesAGap`.
+
+**A stream that the driver resumed by itself** was judged only at the next opening, when it was past the gap. That held for the way back too. Now a new cursor id brings the same check as an opening, at the cost of a few reads after each failover.
+Test: `TestStreamThatTheDriverResumesDoesNotPassOverANewOplog`.
 
 **Seen on the way.** `TestReplicaSetThatIsInitiatedAgainHaltsUntilARecopy` failed once on a loaded machine with `ReplicaSetNoPrimary, Servers: []`. The rig ran the set's only member as a standalone on its usual port, and a driver that sees that forgets the server for good.
 The rig now uses another port for that step. Tidemark does not make a new client in that state, so its nodes have to be restarted.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/changelog"
@@ -12,13 +14,10 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// wholeFrom returns the commit from which a replica set's oplog is whole, or zero if the set has not been initiated again.
-// A side that stands by moves no bookmark, so one old write is looked for. An oplog that has dropped it for lack of
-// room refuses an early start by itself. A sharded cluster's stream cannot start that far back once its shards have changed.
+// wholeFrom returns the commit from which the oplogs are whole, or zero if no replica set has been initiated again.
+// A side that stands by moves no bookmark, so one old write is looked for in each. An oplog that has dropped it for lack of
+// room refuses an early start by itself.
 func (s *Side) wholeFrom(ctx context.Context) (uint64, error) {
-	if s.sharded() {
-		return 0, nil
-	}
 	var mark guard.Landmark
 	read := func() error {
 		_, err := s.atPresent(ctx, func(ctx context.Context) (err error) {
@@ -30,27 +29,72 @@ func (s *Side) wholeFrom(ctx context.Context) (uint64, error) {
 	if err := read(); err != nil || mark.ID == "" {
 		return 0, err
 	}
-	commit := func() uint64 { return changestream.CommitOf(mark.At.T, mark.At.I) }
-	err := changelog.ErrWriteMissing
-	if !mark.At.IsZero() {
-		err = s.logDatabase().RequireWrites(ctx, guard.LandmarkField, map[string]uint64{mark.ID: commit()})
+	stands, err := s.stands(ctx, mark)
+	var shards []string
+	if s.sharded() {
+		shards = s.shardsAtHand(ctx)
 	}
-	if errors.Is(err, changelog.ErrWriteMissing) {
-		if err = call.Limited(ctx, func(ctx context.Context) error { return s.guards.SetLandmark(ctx, mark) }); err == nil {
+	if err == nil && (!stands || lacksAny(slices.Collect(maps.Keys(mark.Shards)), shards)) {
+		if err = call.Limited(ctx, func(ctx context.Context) error { return s.setLandmark(ctx, mark, stands, shards) }); err == nil {
 			err = read()
 		}
 	}
-	if err = call.IgnoringError(err, side.ErrHistoryLost); err != nil || !mark.Anew {
+	if err != nil || !mark.Anew {
 		return 0, err
 	}
-	return commit(), nil
+	return changestream.CommitOf(mark.At.T, mark.At.I), nil
 }
 
-// requireWhole fails if the replica set has been initiated again since a position.
+// stands reports whether a landmark has been set, and is missing from no oplog that claims to reach back to it.
+func (s *Side) stands(ctx context.Context, mark guard.Landmark) (bool, error) {
+	if mark.At.IsZero() {
+		return false, nil
+	} else if s.sharded() {
+		firsts, err := s.logDatabase().FirstCommits(ctx, mark.Shards)
+		maps.DeleteFunc(firsts, func(shard string, commit uint64) bool { return commit == mark.Shards[shard] })
+		return len(firsts) == 0, err
+	}
+	err := s.logDatabase().RequireWrites(ctx, guard.LandmarkField, map[string]uint64{mark.ID: changestream.CommitOf(mark.At.T, mark.At.I)})
+	return !errors.Is(err, changelog.ErrWriteMissing), call.IgnoringError(err, side.ErrHistoryLost)
+}
+
+// setLandmark replaces one that does not stand, and gives one that does a write on each of these shards.
+func (s *Side) setLandmark(ctx context.Context, old guard.Landmark, stands bool, shards []string) error {
+	writes, err := s.writeOnEach(ctx, shards)
+	if err != nil {
+		return err
+	} else if stands {
+		return s.guards.ExtendLandmark(ctx, old, writes)
+	}
+	return s.guards.SetLandmark(ctx, old, writes)
+}
+
+// writeOnEach returns the commit of a new write on each of some shards.
+func (s *Side) writeOnEach(ctx context.Context, shards []string) (map[string]uint64, error) {
+	from := map[string]uint64{}
+	now, err := s.clock.now(ctx)
+	if err != nil || len(shards) == 0 {
+		return from, err
+	}
+	for _, shard := range shards {
+		from[shard] = now
+	}
+	if err := s.guards.TouchEachShard(ctx); err != nil {
+		return nil, err
+	}
+	if len(shards) > max(s.config.Placement.Shards, 1) {
+		_ = s.callRolls(ctx, shards) // The leader's own call reports a failure, and the next opening tries again.
+	}
+	writes, err := s.logDatabase().FirstCommits(ctx, from)
+	maps.DeleteFunc(writes, func(_ string, commit uint64) bool { return commit == 0 })
+	return writes, err
+}
+
+// requireWhole fails if a replica set has been initiated again since a position.
 func (s *Side) requireWhole(ctx context.Context, after side.Position) error {
 	from, err := s.wholeFrom(ctx)
 	if err == nil && after.Commit < from {
-		return fmt.Errorf("%w: the replica set has been initiated again", side.ErrHistoryLost)
+		return fmt.Errorf("%w: a replica set has been initiated again", side.ErrHistoryLost)
 	}
 	return err
 }

@@ -11,18 +11,16 @@ import (
 
 // OpenLog opens the change stream of Config.Tables.
 func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, error) {
-	if request.Farthest == nil { // the log is not replay's
-		if err := s.requireWhole(ctx, request.After); err != nil {
-			return nil, err
-		}
-		return s.logDatabase().Open(ctx, request)
+	d, replays := s.logDatabase(), request.Farthest != nil
+	if d.Unbroken = s.requireWhole; replays {
+		d.Unbroken = s.requireLastMoves
 	}
-	if err := s.requireLastMoves(ctx, request.After); err != nil {
+	if err := d.Unbroken(ctx, request.After); err != nil {
 		return nil, err
 	}
-	log, err := s.logDatabase().Open(ctx, request)
-	if err != nil {
-		return nil, err
+	log, err := d.Open(ctx, request)
+	if err != nil || !replays {
+		return log, err
 	}
 	if err := s.enrollReadShards(ctx, log.(*changelog.Log).ByShard()); err != nil {
 		log.Close()

@@ -39,6 +39,8 @@ type Database struct {
 	AdvanceShards func(context.Context) error
 	// RoutedShards is that of changestream.Query.
 	RoutedShards func(context.Context) ([]string, error)
+	// Unbroken, if set, fails unless the oplogs still reach back to a position. A log asks whenever the driver resumes its stream.
+	Unbroken func(context.Context, side.Position) error
 	// AtCommit runs reads on one snapshot of every shard.
 	AtCommit func(ctx context.Context, commit uint64, read func(context.Context) error) error
 	Lookup   func(context.Context, side.LookupRequest) ([]side.Entry, side.Positions, error)

@@ -82,7 +82,7 @@ func (d *Database) Open(ctx context.Context, request side.LogRequest) (side.Log,
 		fields = append(fields, call.Doc("updateDescription", call.Doc("$cond", bson.A{"$fullDocument", "$$REMOVE", "$updateDescription"}))...)
 	}
 	q := d.logQuery(fields)
-	q.Images = !d.Sharded
+	q.Images, q.Resumed = !d.Sharded, d.Unbroken
 	if l.stream, err = d.openStream(ctx, q, start); err != nil {
 		return nil, err
 	}

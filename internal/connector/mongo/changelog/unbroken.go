@@ -2,9 +2,11 @@ package changelog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -51,6 +53,28 @@ func (d *Database) RequireWrites(ctx context.Context, field string, writes map[s
 			return ErrWriteMissing
 		}
 	}
+}
+
+// FirstCommits returns the commit of each named shard's first event from a commit on, or 0 if it has none so far.
+// It leaves out those that cannot say: a shard that is gone or whose oplog has dropped that time, and all if no shard can be read apart.
+func (d *Database) FirstCommits(ctx context.Context, from map[string]uint64) (map[string]uint64, error) {
+	now, err := d.Now(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer keepNudging(d.AdvanceShards)()
+	var mu sync.Mutex
+	firsts := map[string]uint64{}
+	return firsts, call.InParallel(ctx, slices.Collect(maps.Keys(from)), func(ctx context.Context, shard string) error {
+		first, err := changestream.FirstCommit(ctx, d.query(call.Doc("$project", call.Doc("clusterTime", 1))), shard, from[shard], now)
+		if errors.Is(err, side.ErrHistoryLost) || call.HasCode(err, changestream.CodeShardNotFound) || call.HasCode(err, byShardRefused...) {
+			return nil
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		firsts[shard] = first
+		return err
+	})
 }
 
 // readEveryShard reads each collection as of a commit, on every shard that then had a part of it.

@@ -75,6 +75,8 @@ type Query struct {
 	FirstShards bool
 	// RoutedShards, if set, names in order the shards that the routers can have written to so far.
 	RoutedShards func(context.Context) ([]string, error)
+	// Resumed, if set, has to accept a stream that the driver has opened again by itself.
+	Resumed func(ctx context.Context, after side.Position) error
 	// ReadEveryShard reads the watched collections as of a commit, wherever they then lay.
 	ReadEveryShard func(ctx context.Context, commit uint64) error
 }
@@ -125,6 +127,23 @@ type window struct {
 // Open starts to read at a cluster time, with up to width windows. The Reader outlasts ctx.
 func Open(ctx context.Context, q Query, start uint64, width int) (*Reader, error) {
 	return open(ctx, q, "", start, width)
+}
+
+// FirstCommit returns that of one shard's first event from start on, or 0 if it has none up to end.
+func FirstCommit(ctx context.Context, q Query, shard string, start, end uint64) (uint64, error) {
+	q.OneByOne = true
+	rd, err := open(ctx, q, shard, start, 1)
+	if err != nil {
+		return 0, err
+	}
+	defer rd.Close()
+	for {
+		if r := rd.Next(ctx); len(r.Events) > 0 {
+			return r.Events[0].Commit, nil
+		} else if r.Err != nil || r.Passed > end {
+			return 0, r.Err
+		}
+	}
 }
 
 func open(ctx context.Context, q Query, shard string, start uint64, width int) (*Reader, error) {
@@ -185,11 +204,17 @@ func (rd *Reader) addWindow(start uint64, stream *mongo.ChangeStream) {
 				stream, r.Err = rd.watch(ctx, start)
 			}
 			if r.Err == nil {
+				cursor := stream.ID()
 				err := call.Limited(ctx, func(ctx context.Context) error {
 					r = readReply(ctx, stream, &split)
 					return r.Err
 				})
-				r.Err = err
+				if err == nil && rd.query.Resumed != nil && stream.ID() != cursor && stream.ID() != 0 {
+					err = rd.query.Resumed(ctx, side.Position{Commit: max(before, start)})
+				}
+				if err != nil {
+					r = Reply{Err: err}
+				}
 			}
 			rd.change(func() {
 				if w.bytes += r.Bytes - MaxReplyBytes; r.Err != nil || len(r.Events) > 0 || r.Passed != before {

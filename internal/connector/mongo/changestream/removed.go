@@ -37,15 +37,17 @@ func requireNoneTakenAlong(ctx context.Context, q Query, config *mongo.Database,
 	} else if len(gone) == 0 {
 		return nil
 	}
-	const codeShardNotFound = 70
 	err := q.ReadEveryShard(ctx, start)
-	if call.HasCode(err, SnapshotGone...) || call.HasCode(err, codeShardNotFound) {
+	if call.HasCode(err, SnapshotGone...) || call.HasCode(err, CodeShardNotFound) {
 		return fmt.Errorf("%w: the shard %s was removed before replay had read its last changes", side.ErrHistoryLost, gone[0])
 	}
 	return err
 }
 
 const codePlanKilled, codeSnapshotTooOld, codeStaleChunkHistory, codeMigrationConflict = 175, 239, 250, 272
+
+// CodeShardNotFound refuses a call to a shard that has been removed.
+const CodeShardNotFound = 70
 
 // CodeSnapshotUnavailable refuses a read at a time for which the server has no snapshot of the collection.
 const CodeSnapshotUnavailable = 246
