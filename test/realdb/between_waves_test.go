@@ -65,18 +65,19 @@ func TestClosingOfARestoredSourceIsFinishedAfterItFailsHalfWay(t *testing.T) {
 	m.wantRows("SELECT last_value > 1, (SELECT count(*) FROM pg_policy), (SELECT count(*) FROM pg_publication) FROM tries", "(t,1,0)")
 }
 
-// The backup has a trigger that cancels every try after the fence has moved, until the leader has changed.
+// keepCancelling keeps a backup with a trigger that cancels every closing after the fence has moved.
+func (m *migration) keepCancelling() (putBack func()) {
+	m.asAdmin(`CREATE SEQUENCE tries;
+		CREATE FUNCTION cancel() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS
+			$$BEGIN PERFORM nextval('public.tries'); RAISE query_canceled; END$$;
+		CREATE EVENT TRIGGER cancel ON ddl_command_start WHEN TAG IN ('CREATE POLICY') EXECUTE FUNCTION cancel();
+		ALTER EVENT TRIGGER cancel ENABLE ALWAYS`)
+	defer m.asAdmin("DROP EVENT TRIGGER cancel")
+	return m.keepPostgres()
+}
+
 func TestClosingOfARestoredSourceIsFinishedByTheNextLeader(t *testing.T) {
-	m := restoreAfterAWave(t, func(m *migration) func() {
-		m.asAdmin(`CREATE SEQUENCE tries;
-			CREATE FUNCTION cancel() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS
-				$$BEGIN PERFORM nextval('public.tries'); RAISE query_canceled; END$$;
-			CREATE EVENT TRIGGER cancel ON ddl_command_start WHEN TAG IN ('CREATE POLICY') EXECUTE FUNCTION cancel();
-			ALTER EVENT TRIGGER cancel ENABLE ALWAYS`)
-		putBack := m.keepPostgres()
-		m.asAdmin("DROP EVENT TRIGGER cancel")
-		return putBack
-	})
+	m := restoreAfterAWave(t, (*migration).keepCancelling)
 	m.awaitTrue("is_called FROM tries")
 	m.onControlNodes((*local.Node).Kill)
 	m.asAdmin("DROP EVENT TRIGGER cancel")
@@ -96,18 +97,32 @@ func TestTargetThatIsRestoredBetweenWavesServesOnceItsLossIsAccepted(t *testing.
 	m.expectReply(fromTarget, creditAccount, countVisit)
 }
 
-func TestSourceThatIsRestoredWhileTheClusterIsDownStaysOpen(t *testing.T) {
-	m := restoreAfterAWave(t, func(m *migration) func() {
-		putBack := m.keepPostgres()
-		return func() {
-			m.onControlNodes((*local.Node).Kill)
-			putBack()
-			m.onControlNodes((*local.Node).Start)
-		}
-	})
-	m.awaitRelapse()
-	m.awaitLooks(3)
-	m.sql("UPDATE customers SET visits = 1")
+func TestSourceThatIsRestoredWhileNoLeaderRunsIsClosedWithoutTheTarget(t *testing.T) {
+	m := prepare(t, setup{schema: acct, up: []string{"--control-nodes", "1"}})
+	restore := func(putBack func()) {
+		m.awaitLooksAtSource()
+		m.onControlNodes((*local.Node).Kill)
+		putBack()
+		m.onControlNodes((*local.Node).Start)
+	}
+	beforeStart, beforeStartAgain := m.keepPostgres(), m.keepPostgres()
+	m.start()
+	m.cli.Ready()
+	beforeCutover := m.keepPostgres()
+	m.cutover()
+	restore(func() { m.killTarget(); beforeStart() })
+	m.awaitSourceClosed()
+
+	m.restartMongo(m.mongo.Sets[0])
+	clitest.Eventually(t, "a recopy", func() bool { _, code := m.cli.Run("recopy"); return code == 0 })
+	m.cli.Ready()
+	m.cli.Must("dismiss")
+	m.cli.Must("finish")
+	for _, putBack := range []func(){beforeCutover, beforeStartAgain} {
+		restore(putBack)
+		m.awaitTrue("count(*) = 1 FROM pg_class WHERE relforcerowsecurity")
+		m.wantClosedForGood("acct")
+	}
 }
 
 func TestRestoreIntoTheFirstWaveClosesTheSecondToo(t *testing.T) {

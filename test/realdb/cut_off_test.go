@@ -124,20 +124,11 @@ func TestAcceptLossThatFailsHalfWayOnTheTargetCanBeRunAgain(t *testing.T) {
 	m.cli.Refused("no shard is known to have lost data", "accept-loss")
 }
 
-// The backup has a trigger that cancels the first try after the fence has moved.
 func TestAcceptLossThatFailsHalfWayOnTheSourceCanBeRunAgain(t *testing.T) {
-	m := restoreAfterAWave(t, func(m *migration) func() {
-		m.asAdmin(cancelFirstPolicy)
-		putBack := m.keepPostgres()
-		m.asAdmin("DROP EVENT TRIGGER cancel_once")
-		return func() {
-			m.onControlNodes((*local.Node).Kill)
-			putBack()
-			m.onControlNodes((*local.Node).Start)
-		}
-	})
+	m := restoreAfterAWave(t, (*migration).keepCancelling)
 	m.awaitRelapse()
 	m.cli.Refused("once more", "accept-loss")
+	m.asAdmin("DROP EVENT TRIGGER cancel")
 	clitest.Eventually(t, "the end", func() bool {
 		m.cli.Run("accept-loss") // the leader may get there first
 		return m.text("SELECT count(*) FROM pg_publication") == "(0)"

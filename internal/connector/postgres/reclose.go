@@ -25,8 +25,8 @@ func (s *Side) CloseForGood(ctx context.Context, names []string) error {
 }
 
 // Sight implements side.Recloser.
-func (s *Side) Sight(ctx context.Context, names []string) (side.Sighting, error) {
-	return s.state.Sight(ctx, inParts(names))
+func (s *Side) Sight(ctx context.Context, names []string, earlier side.Sighting) (side.Sighting, bool, error) {
+	return s.state.Sight(ctx, inParts(names), earlier)
 }
 
 func inParts(names []string) (p state.Planned) {

@@ -9,9 +9,9 @@ func TestTablesThatAreOpenOnAnotherServerAreNoRestore(t *testing.T) {
 	names := []string{"a", "b"}
 	former, loaded := unprepared(t, ownDatabase(t), a+b), unprepared(t, ownDatabase(t), b+a)
 	former.ok(former.side.CloseForGood(former.ctx, names))
-	closed, err := former.side.Sight(former.ctx, names)
+	closed, _, err := former.side.Sight(former.ctx, names, "")
 	former.ok(err)
-	open, err := loaded.side.Sight(loaded.ctx, names)
+	_, undone, err := loaded.side.Sight(loaded.ctx, names, closed)
 	loaded.ok(err)
-	loaded.require(!open.Undoes(closed), "another server's tables were taken for restored ones")
+	loaded.require(!undone, "another server's tables were taken for restored ones")
 }

@@ -16,12 +16,10 @@ type Recloser interface {
 	StillOpen(ctx context.Context, names []string) ([]string, error)
 	// CloseForGood closes those, as if Config.Migration had finished with them. It may be called again after any error.
 	CloseForGood(ctx context.Context, names []string) error
-	// Sight notes how the named tables now are.
-	Sight(ctx context.Context, names []string) (Sighting, error)
+	// Sight notes how the named tables now are. Under Config.Migration they count as closed. It also reports whether one that
+	// was closed at an earlier sighting is open because the store has gone back, and not because somebody reopened it.
+	Sight(ctx context.Context, names []string, earlier Sighting) (now Sighting, undone bool, err error)
 }
 
-// Sighting is how a Recloser had some tables at one moment.
-type Sighting interface {
-	// Undoes reports whether a table that was closed at an earlier one is open because the store has gone back, and not because somebody reopened it.
-	Undoes(earlier Sighting) bool
-}
+// Sighting is how a Recloser had some tables at one moment, or empty. It may be stored, and stays the same while they do.
+type Sighting string

@@ -1,7 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
+	"maps"
 
 	"github.com/jackc/pgx/v5"
 
@@ -11,49 +14,43 @@ import (
 // A backup from before a migration's start has none of its state, and nor has a database whose tables were reopened on purpose.
 // But closing a table for good changes its row in pg_class, and only a restore gives that row an older writer again.
 
-// Sighting is a side.Sighting.
-type Sighting struct {
-	// Every transaction before oldest had ended, and none from next on had.
-	oldest, next uint64
-	tables       map[tableID]sightedTable
-}
-
-// tableID has the place of a table's name among those asked for, since another server gives its OID to other tables.
-type tableID struct {
-	place int
-	oid   uint32
+// sighting is a side.Sighting.
+type sighting struct {
+	// Every transaction before Oldest had ended.
+	Oldest uint64 `json:"oldest"`
+	// Tables goes by both name and OID, since another server gives an OID to other tables.
+	Tables map[string]sightedTable `json:"tables"`
 }
 
 type sightedTable struct {
-	closed bool
-	// writer is the transaction that last changed the table's row in pg_class, without its epoch.
-	writer uint32
+	Closed bool `json:"closed"`
+	// Writer is the transaction that last changed the table's row in pg_class, without its epoch.
+	Writer uint32 `json:"writer"`
 }
 
-// Sight looks at the tables with some names. It needs no state to be installed.
-func (s State) Sight(ctx context.Context, p Planned) (Sighting, error) {
+// Sight is side.Recloser's. It needs no state to be installed.
+func (s State) Sight(ctx context.Context, p Planned, earlier side.Sighting) (_ side.Sighting, undone bool, _ error) {
+	var before sighting
+	if err := json.Unmarshal([]byte(cmp.Or(earlier, "{}")), &before); err != nil {
+		return earlier, false, err
+	}
 	rows, _ := s.Pool.Query(ctx, `
-		SELECT pg_snapshot_xmin(now)::text::int8, pg_snapshot_xmax(now)::text::int8, place, c.oid, c.oid IN (`+MovedTables+`), c.xmin
+		SELECT pg_snapshot_xmin(now)::text::int8, pg_snapshot_xmax(now)::text::int8, concat_ws(' ', c.oid, nspname, relname), c.oid IN (`+MovedTables+`), c.xmin
 		FROM pg_current_snapshot() AS now, `+namedTables, p.Schemas, p.Names)
-	seen := Sighting{tables: map[tableID]sightedTable{}}
-	var id tableID
+	seen := sighting{Tables: map[string]sightedTable{}}
+	var next uint64
+	var id string
 	var t sightedTable
-	_, err := pgx.ForEachRow(rows, []any{&seen.oldest, &seen.next, &id.place, &id.oid, &t.closed, &t.writer}, func() error {
-		seen.tables[id] = t
+	_, err := pgx.ForEachRow(rows, []any{&seen.Oldest, &next, &id, &t.Closed, &t.Writer}, func() error {
+		// In one history, whatever has changed a row since the earlier sighting had not ended by then.
+		was, changedSince := before.Tables[id], next >= before.Oldest && uint64(t.Writer-uint32(before.Oldest)) < next-before.Oldest
+		undone = undone || was.Closed && !t.Closed && t.Writer != was.Writer && !changedSince
+		seen.Tables[id] = sightedTable{t.Closed || s.Migration != "", t.Writer}
 		return nil
 	})
-	return seen, err
-}
-
-// Undoes implements side.Sighting. In one history, whatever has changed a row since the earlier sighting had not ended by then.
-func (s Sighting) Undoes(earlier side.Sighting) bool {
-	before, _ := earlier.(Sighting)
-	for id, t := range s.tables {
-		was := before.tables[id]
-		changedSince := s.next >= before.oldest && uint64(t.writer-uint32(before.oldest)) < s.next-before.oldest
-		if was.closed && !t.closed && t.writer != was.writer && !changedSince {
-			return true
-		}
+	if err != nil || maps.Equal(seen.Tables, before.Tables) {
+		return earlier, false, err
 	}
-	return false
+	text, err := json.Marshal(seen)
+	return side.Sighting(text), undone, err
 }

@@ -30,9 +30,8 @@ func (g *Guard) watch(ctx context.Context, what string, look func() error) {
 // keepSourceClosed closes again a source that goes back to before a finish, since the target serves those tables.
 // It also finishes a closing that is on record, whoever began it, and whether or not a migration runs.
 func (g *Guard) keepSourceClosed(ctx context.Context) {
-	var seen sourceSeen
 	g.watch(ctx, "keep the source closed", func() error {
-		err := g.noticeRelapse(ctx, &seen)
+		err := g.noticeRelapse(ctx)
 		if err == nil {
 			err = g.finishReclosing(ctx)
 			g.term.Keep(ctx, "close the source's moved tables again", err)
@@ -41,20 +40,10 @@ func (g *Guard) keepSourceClosed(ctx context.Context) {
 	})
 }
 
-// sourceSeen is what this term knows of the source.
-type sourceSeen struct {
-	// whole says that it has been as the migrations had left it.
-	whole bool
-	// tables is the latest sighting of the moved tables, if there is one.
-	tables side.Sighting
-}
-
-// noticeRelapse puts on record a source that has gone back, if this term has seen it whole, as the migrations had left it.
-// One that was restored while no leader looked may be in use on purpose.
-func (g *Guard) noticeRelapse(ctx context.Context, seen *sourceSeen) error {
+// noticeRelapse puts on record a source that has gone back to before a finish.
+func (g *Guard) noticeRelapse(ctx context.Context) error {
 	state := g.term.Latest()
 	if state.Stage != plan.Ended || state.SourceLeft || state.Reclosing {
-		*seen = sourceSeen{whole: state.Stage != plan.Ended || state.Reclosing}
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
@@ -63,15 +52,19 @@ func (g *Guard) noticeRelapse(ctx context.Context, seen *sourceSeen) error {
 	if err != nil || p.Migration != state.Migration || len(p.ClosedAfter(state.Live)) == 0 {
 		return err
 	}
-	// A backup from before a wave's start has no fence of it, so only the tables can tell.
-	tables, err := g.sightSource(ctx, p, p.ClosedAfter(state.Live))
+	config := p.Config(side.Source)
+	config.Migration, config.Tables = "", nil
+	source, err := g.term.Open(ctx, config)
 	if err != nil {
 		return err
 	}
-	if tables == nil || !tables.Undoes(seen.tables) {
-		seen.tables = tables
-		found, err := duty.Relapse(ctx, g.term.Open, p, side.Source, p.PastAfter(state.State))
-		if seen.whole = seen.whole || found == nil && err == nil; !seen.whole || found == nil {
+	defer source.Close()
+	// A backup from before a wave's start has no fence of it, so only the tables can tell.
+	undone, err := g.sight(ctx, source, p.ClosedAfter(state.Live), func(undone bool) bool { return !undone })
+	if err != nil {
+		return err
+	} else if !undone {
+		if found, err := duty.Relapse(ctx, g.term.Open, p, side.Source, p.PastAfter(state.State)); found == nil {
 			return err
 		}
 	}
@@ -79,19 +72,22 @@ func (g *Guard) noticeRelapse(ctx context.Context, seen *sourceSeen) error {
 	return err
 }
 
-// sightSource returns nil for a source that applications reach only through the gateways.
-func (g *Guard) sightSource(ctx context.Context, p *plan.Plan, names []string) (side.Sighting, error) {
-	config := p.Config(side.Source)
-	config.Migration, config.Tables = "", nil
-	source, err := g.term.Open(ctx, config)
-	if err != nil {
-		return nil, err
-	}
-	defer source.Close()
+// sight reports whether a restore has opened one of the source's tables since the stored sighting, and replaces that if told to.
+func (g *Guard) sight(ctx context.Context, source side.Side, names []string, replace func(undone bool) bool) (undone bool, _ error) {
 	if source.As.Recloser == nil {
-		return nil, nil
+		return false, nil
 	}
-	return source.As.Recloser.Sight(ctx, names)
+	g.sighting.Lock()
+	defer g.sighting.Unlock()
+	stored, err := g.term.LoadSighting(ctx)
+	if err != nil {
+		return false, err
+	}
+	seen, undone, err := source.As.Recloser.Sight(ctx, names, stored)
+	if err == nil && seen != stored && replace(undone) {
+		err = g.term.SaveSighting(ctx, seen)
+	}
+	return undone, err
 }
 
 func (g *Guard) finishReclosing(ctx context.Context) error {

@@ -112,7 +112,7 @@ func (g *Guard) inspectFences(ctx context.Context, now schedule.Situation, role 
 		err = errors.Join(err, g.witness(ctx, now, role))
 	}
 	if err == nil && role != now.State.Live {
-		return g.closeAgain(ctx, now, fences)
+		return errors.Join(g.closeAgain(ctx, now, fences), g.sightStandby(ctx, now, fences[0].Fence))
 	}
 	fault, ok := errors.AsType[*plan.Fault](err)
 	if !ok {
@@ -154,12 +154,9 @@ func (g *Guard) closeAgain(ctx context.Context, now schedule.Situation, fences [
 			return nil
 		}
 		switch {
-		case errors.Is(f.err, side.ErrNotPrepared) && now.Direction.Live.Store != nil && (f.role == side.Source || reachedDirectly(standby)):
-			// A side has no fence once the migration has ended there either, so the live one has to bear the record out.
-			for _, live := range readFences(ctx, now.Direction.Live, now.State.Live) {
-				if live.err != nil || live.Fence != live.recorded(now.State) {
-					return live.err
-				}
+		case errors.Is(f.err, side.ErrNotPrepared) && (f.role == side.Source || reachedDirectly(standby)):
+			if runs, err := g.stillRuns(ctx, now); !runs {
+				return err
 			}
 			prepare := g.term.PrepareAsItIs
 			if f.role == side.Target {
@@ -178,6 +175,30 @@ func (g *Guard) closeAgain(ctx context.Context, now schedule.Situation, fences [
 		_, err := standby.MoveFence(ctx, f.shard, f.recorded(now.State))
 		return err
 	})
+}
+
+// sightStandby notes how a source's tables are while it has a closed fence.
+func (g *Guard) sightStandby(ctx context.Context, now schedule.Situation, closed side.Fence) error {
+	_, err := g.sight(ctx, now.Direction.Standby, now.Sides.ClosedAfter(now.State.Live), func(bool) bool {
+		fence, err := now.Direction.Standby.Fence(ctx, 0)
+		return err == nil && fence == closed
+	})
+	return err
+}
+
+// stillRuns reports whether a standby that has no fence is known not to have left the migration at an end which the record lacks.
+// Either it has gone back in time, or the live side bears the record out.
+func (g *Guard) stillRuns(ctx context.Context, now schedule.Situation) (bool, error) {
+	restored, err := g.sight(ctx, now.Direction.Standby, now.Sides.ClosedAfter(now.State.Live), func(bool) bool { return false })
+	if restored || now.Direction.Live.Store == nil {
+		return restored, err
+	}
+	for _, live := range readFences(ctx, now.Direction.Live, now.State.Live) {
+		if live.err != nil || live.Fence != live.recorded(now.State) {
+			return false, live.err
+		}
+	}
+	return true, nil
 }
 
 // noteShut notes whether the live side has gone back to a time when it was closed. It then

@@ -46,6 +46,8 @@ type Guard struct {
 	auditing *semaphore.Weighted
 	// opening is shared by the calls that may open a finished migration's tables with older fields.
 	opening sync.RWMutex
+	// sighting guards the stored sighting of the source's tables.
+	sighting sync.Mutex
 }
 
 // New returns a term's guard.

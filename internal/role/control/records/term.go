@@ -6,6 +6,7 @@ import (
 	"maps"
 	"sync/atomic"
 
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/witness"
 	"github.com/tidemark/tidemark/internal/role/control/kv"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
@@ -16,6 +17,7 @@ const (
 	pulseKey    = "pulse"
 	progressKey = "progress"
 	marksKey    = "marks"
+	sightingKey = "sighting"
 	turnPrefix  = "turn/"
 )
 
@@ -108,6 +110,18 @@ func (r *Records) LoadMarks(ctx context.Context) (witness.Knowledge, error) {
 // SaveMarks stores marks. Calls must not overlap.
 func (t *Term) SaveMarks(ctx context.Context, marks witness.Knowledge) error {
 	return t.saveInTurn(ctx, marksKey, marks, nil)
+}
+
+// LoadSighting reads how the source's closed tables were last seen.
+func (t *Term) LoadSighting(ctx context.Context) (seen side.Sighting, err error) {
+	item, err := t.store.Get(ctx, sightingKey)
+	err = errors.Join(err, decode(sightingKey, item.Value, &seen))
+	return seen, err
+}
+
+// SaveSighting stores that. Calls must not overlap.
+func (t *Term) SaveSighting(ctx context.Context, seen side.Sighting) error {
+	return t.saveInTurn(ctx, sightingKey, seen, nil)
 }
 
 func (t *Term) saveInTurn(ctx context.Context, key string, v any, unchanged map[string]int64) error {
