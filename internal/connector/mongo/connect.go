@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/routers"
 	"github.com/tidemark/tidemark/internal/connector/mongo/silence"
 )
 
@@ -75,7 +77,7 @@ func reachesAnother(ctx context.Context, dialer options.ContextDialer, server he
 }
 
 func greet(ctx context.Context, settings *options.ClientOptions, dialer options.ContextDialer) (client *mongo.Client, server hello, err error) {
-	silence.Watch(settings, dialer)
+	watcher := silence.Watch(settings, dialer)
 	if client, err = mongo.Connect(settings); err != nil {
 		return nil, server, err
 	}
@@ -84,7 +86,31 @@ func greet(ctx context.Context, settings *options.ClientOptions, dialer options.
 		return nil, server, err
 	}
 	server.direct = settings.Direct != nil && *settings.Direct
+	if unwatched := call.Direct(settings, "").SetDialer(dialer); server.SetName == "" {
+		watcher.Compare(routers.ReachesShards(unwatched))
+	} else {
+		watcher.Admit(inItsSet(unwatched))
+	}
 	return client, server, nil
+}
+
+// inItsSet keeps from the driver a member that runs alone, as for maintenance. It would forget that one, and only another member could tell of it again.
+func inItsSet(settings *options.ClientOptions) silence.Test {
+	return func(ctx context.Context, address string) error {
+		member, err := helloAt(ctx, settings, address)
+		if err == nil && member.SetName == "" {
+			return fmt.Errorf("%s runs outside its replica set", address)
+		}
+		return err
+	}
+}
+
+// helloAt asks one server. That needs no login.
+func helloAt(ctx context.Context, settings *options.ClientOptions, address string) (server hello, err error) {
+	nameless := call.Direct(settings, address)
+	nameless.Auth = nil
+	err = call.Visit(nameless, address, func(admin *mongo.Database) error { return admin.RunCommand(ctx, doc("hello", 1)).Decode(&server) })
+	return server, err
 }
 
 // memberDialer reaches one member at the URL's address, which may be a tunnel to it, and not at the name that its set has for it.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/silence"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -45,8 +47,8 @@ type Set []Router
 // Connect makes a client for each host of the settings. After an error the set must still be closed.
 func Connect(settings *options.ClientOptions) (set Set, err error) {
 	for _, address := range settings.Hosts {
-		direct := options.Client().SetHosts([]string{address}).SetDirect(true).SetMinPoolSize(2)
-		direct.Auth, direct.TLSConfig, direct.AppName = settings.Auth, settings.TLSConfig, settings.AppName
+		direct := call.Direct(settings, address).SetMinPoolSize(2)
+		silence.Watch(direct, new(net.Dialer))
 		client, err := mongo.Connect(direct)
 		if err != nil {
 			return set, err
@@ -159,6 +161,16 @@ func (s Set) Shards(ctx context.Context) ([]string, error) {
 		return err
 	}))
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(known...)))), err
+}
+
+// ReachesShards is the test that a router hears from every shard.
+func ReachesShards(settings *options.ClientOptions) silence.Test {
+	return func(ctx context.Context, address string) error {
+		return call.Visit(settings, address, func(admin *mongo.Database) error {
+			_, err := call.Hedged(ctx, Router{address, admin}.shards)
+			return err
+		})
+	}
 }
 
 // shards relies on each shard to list the question itself.

@@ -8,8 +8,11 @@ package silence
 
 import (
 	"context"
+	"errors"
 	"net"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/event"
@@ -25,63 +28,89 @@ const (
 )
 
 // Watch has the client of these settings cut off a server that is silent for 1.5 to 2 s.
-func Watch(settings *options.ClientOptions, dialer options.ContextDialer) {
-	w := &watcher{dialer: dialer, servers: map[string]*server{}}
+func Watch(settings *options.ClientOptions, dialer options.ContextDialer) *Watcher {
+	w := &Watcher{dialer: dialer, servers: map[string]*server{}}
 	settings.SetDialer(w).SetHeartbeatInterval(heartbeat).SetServerMonitor(&event.ServerMonitor{
 		ServerHeartbeatSucceeded: func(e *event.ServerHeartbeatSucceededEvent) { w.heard(e.Reply.Addr.String()) },
+		ServerHeartbeatFailed: func(e *event.ServerHeartbeatFailedEvent) {
+			address, _, _ := strings.Cut(e.ConnectionID, "[-")
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.at(address).failed = true
+		},
 	})
+	return w
 }
 
-type watcher struct {
-	dialer  options.ContextDialer
-	mu      sync.Mutex
-	servers map[string]*server
+// Watcher is one client's dialer.
+type Watcher struct {
+	dialer         options.ContextDialer
+	mu             sync.Mutex
+	servers        map[string]*server
+	admit, compare Test
 }
 
 type server struct {
-	open map[*conn]struct{}
+	address string
+	open    map[*conn]struct{}
 	// watched says that the server has been heard since it was last cut off.
 	watched bool
 	misses  int
+	// failed says that its latest heartbeat has.
+	failed           bool
+	onTrial, leftOut bool
+}
+
+// cutOff needs the lock.
+func (s *server) cutOff() {
+	for c := range s.open {
+		_ = c.Conn.Close() // its user gets an error, and closes it again
+	}
 }
 
 // at needs the lock.
-func (w *watcher) at(address string) *server {
+func (w *Watcher) at(address string) *server {
 	if w.servers[address] == nil {
-		w.servers[address] = &server{open: map[*conn]struct{}{}}
+		w.servers[address] = &server{address: address, open: map[*conn]struct{}{}}
 	}
 	return w.servers[address]
 }
 
-func (w *watcher) heard(address string) {
+func (w *Watcher) heard(address string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	s := w.at(address)
-	if s.misses = 0; !s.watched {
+	if s.misses, s.failed = 0, false; !s.watched {
 		s.watched = true
 		time.AfterFunc(heartbeat, func() { w.look(s) })
 	}
 }
 
 // look comes round until the server is silent, as all are once the client is closed.
-func (w *watcher) look(s *server) {
+func (w *Watcher) look(s *server) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if s.misses++; s.misses < missesAllowed {
+		for c := range s.open {
+			if looks := c.waits.Load(); looks > 0 && c.waits.CompareAndSwap(looks, looks+1) && looks >= looksAtACall {
+				w.try(s)
+			}
+		}
 		time.AfterFunc(heartbeat, func() { w.look(s) })
 		return
 	}
-	for c := range s.open {
-		_ = c.Conn.Close() // its user gets an error, and closes it again
-	}
+	s.cutOff()
 	s.watched = false
 }
 
 // DialContext implements options.ContextDialer.
-func (w *watcher) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+func (w *Watcher) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	dialed, err := w.dialer.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
+	}
+	if err := w.vet(ctx, address); err != nil {
+		return nil, errors.Join(err, dialed.Close())
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -92,8 +121,20 @@ func (w *watcher) DialContext(ctx context.Context, network, address string) (net
 
 type conn struct {
 	net.Conn
-	watcher *watcher
+	watcher *Watcher
 	server  *server
+	// waits is zero unless a call awaits its answer, and then rises with each look.
+	waits atomic.Int32
+}
+
+func (c *conn) Write(data []byte) (int, error) {
+	c.waits.Store(1)
+	return c.Conn.Write(data)
+}
+
+func (c *conn) Read(data []byte) (int, error) {
+	defer c.waits.Store(0)
+	return c.Conn.Read(data)
 }
 
 func (c *conn) Close() error {

@@ -14,7 +14,6 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark/tidemark/internal/base/ports"
 	"github.com/tidemark/tidemark/internal/base/retry"
 )
 
@@ -95,40 +94,34 @@ func (s *ReplicaSet) initiation() bson.D {
 }
 
 // Reinitiate brings a set of one member up from its own data files, with a new oplog.
-// In between it runs alone on another port, since a driver that sees it outside its set forgets it for good.
+// In between it runs alone on the same port, for long enough that its clients see it so.
 func (s *ReplicaSet) Reinitiate(ctx context.Context) error {
 	p := s.Members[0]
-	shutDown := func(p *Process, url string) {
+	shutDown := func(url string) {
 		_, _ = p.ask(ctx, url, bson.D{{Key: "shutdown", Value: 1}, {Key: "force", Value: true}, {Key: "timeoutSecs", Value: 0}}) // it hangs up
 		select {
 		case <-p.exited:
 		case <-ctx.Done():
 		}
 	}
-	shutDown(p, s.cluster.url(adminUser, "admin", p))
-	port, err := ports.Find(ctx, 1)
+	shutDown(s.cluster.url(adminUser, "admin", p))
+	inSet := p.argv
+	for _, flag := range []string{"--replSet", "--keyFile"} {
+		i := slices.Index(p.argv, flag)
+		p.argv = slices.Concat(p.argv[:i], p.argv[i+2:])
+	}
+	err := p.Start(ctx)
+	if p.argv = inSet; err != nil {
+		return err
+	}
+	alone, err := mongo.Connect(options.Client().ApplyURI("mongodb://" + p.Addr + "/").SetDirect(true))
 	if err != nil {
 		return err
 	}
-	defer port.Release()
-	outside := &Process{Addr: ports.Address(port.Base), cluster: p.cluster, logPath: p.logPath, argv: p.argv}
-	for _, flag := range []string{"--replSet", "--keyFile", "--port"} {
-		i := slices.Index(outside.argv, flag)
-		outside.argv = slices.Concat(outside.argv[:i], outside.argv[i+2:])
-	}
-	outside.argv = append(outside.argv, "--port", fmt.Sprint(port.Base))
-	defer outside.Kill()
-	if err := outside.Start(ctx); err != nil {
+	if err := errors.Join(alone.Database("local").Drop(ctx), alone.Disconnect(ctx), retry.Sleep(ctx, time.Second)); err != nil {
 		return err
 	}
-	alone, err := mongo.Connect(options.Client().ApplyURI("mongodb://" + outside.Addr + "/").SetDirect(true))
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(alone.Database("local").Drop(ctx), alone.Disconnect(ctx)); err != nil {
-		return err
-	}
-	shutDown(outside, "")
+	shutDown("")
 	// The server aborts if its new oplog begins in the second in which the old one ended.
 	if err := retry.Sleep(ctx, time.Second); err != nil {
 		return err
