@@ -11,4 +11,7 @@ The collections were not shut, since a sharded `collMod` waits for that same sec
 
 **Cost.** No rollback during such a backup.
 
-**What is left.** A router does not name the config servers, and picks among those whose round trips are within 15 ms of the best. So a member is missed that it does not pick just then, as is one that falls behind between the check and the freeze.
+**That missed two cases,** which a review (a model) pointed out: a member that the routers do not pick just then, and one that falls behind after the check.
+Tidemark now also asks each config secondary itself. Without the write block it does so again in the pause, and gives the rollback up unless each has the closed roles (`TestConfigSecondaryThatFallsBehindInThePauseStopsARollback`).
+
+**What is left.** A member that Tidemark cannot reach, or any if their primary is silent at that second look.

@@ -78,7 +78,6 @@ The validator that does without `bypassDocumentValidation` was to be deleted. It
 | A later wave has no block, and a snapshot session can begin on the first wave's collections | Those are live. A refusal would meet every later wave, which is an ordinary use | `TestNewUserCannotDeleteInALaterWave`, `TestSnapshotSessionFromBeforeALaterWavesCutoverMissesNoWrite` |
 | Other data appears while MongoDB is live, or a table has left the plan and its collection is empty | There is no block, and nobody is asked: no risk may hold up a rollback | |
 | A user is made, and writes, between the seal of a sharded cutover and its being given up | See the order above. Such a write is itself a cause of giving up | `TestNewUserCannotWriteInAShardedCutoverThatIsGivenUp` |
-| A shard's primary freezes within the command | The config servers cannot be made to give up | `TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock` |
 
 The fault drill keeps a twin database on its cluster, so it runs with shutters. The block has met faults only in `TestTransfersThroughFaults` and its own tests.
 

@@ -206,7 +206,9 @@ func (s *Side) blockAndMend(ctx context.Context, st *state) error {
 	if err := s.countBlock(ctx, st, 0); err != nil {
 		return err
 	}
+	stop := s.prodConfigServers(ctx)
 	sending := s.sendBlock(ctx, true)
+	stop()
 	refused, _ := errors.AsType[mongo.CommandError](sending)
 	now, err := s.changeState(ctx, func(now *state) error {
 		if now.Block.Answered >= now.Block.Sent { // The state is no longer the one that counted it.
@@ -272,6 +274,7 @@ func (s *Side) sendLift(ctx context.Context, seen side.Fence) (undone int64, err
 	if err != nil || before.wantsBlock() && before.fence() != seen {
 		return 0, err
 	}
+	defer s.prodConfigServers(ctx)()
 	if err := retry.Until(ctx, func() (bool, error) {
 		err := s.sendBlock(ctx, false)
 		if hasCode(err, codeUnderWay) {
@@ -292,13 +295,7 @@ func (s *Side) sendBlock(ctx context.Context, on bool) error {
 		} else if !s.sharded() {
 			command = append(command, doc("maxTimeMS", blockTime.Milliseconds())...)
 		}
-		clearing, stop := context.WithCancel(ctx)
-		defer stop()
-		go func() {
-			for retry.Sleep(clearing, expelAfter) == nil {
-				s.clearWay(clearing)
-			}
-		}()
+		defer meanwhile(ctx, expelAfter, s.clearWay)()
 	}
 	err := s.admin.RunCommand(ctx, command).Err()
 	if hasCode(err, codeIllegal) {
@@ -335,9 +332,7 @@ func (s *Side) clearWay(ctx context.Context) {
 	}
 	// An abort, or the commit of what has prepared, can itself be queued behind the block. A shard whose wait is killed lets those pass, and is asked again.
 	waiting, _ := call.Commands(ctx, s.admin, false, append(queued, doc("microsecs_running", doc("$gte", lockTime.Microseconds()))...))
-	for _, op := range waiting {
-		_ = s.admin.RunCommand(ctx, doc("killOp", 1, "op", op.ID)).Err()
-	}
+	_ = call.KillOperations(ctx, s.admin, waiting)
 }
 
 // keepLiftedAfterEnd lifts a block that has come late.

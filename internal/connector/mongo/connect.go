@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/address"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
@@ -28,8 +29,14 @@ type hello struct {
 	SetName        string `bson:"setName"`
 	MaxWireVersion int    `bson:"maxWireVersion"`
 	// These name the members of a replica set, but for hidden ones.
-	Me                        string
-	Hosts, Passives, Arbiters []string
+	Me                           string
+	Hosts, Passives, Arbiters    []string
+	IsWritablePrimary, Secondary bool
+	LastWrite                    struct {
+		OpTime, MajorityOpTime struct{ TS bson.Timestamp }
+	}
+	// settings are for a client of one member or router.
+	settings *options.ClientOptions
 	// direct says that the client keeps to one address, whoever answers there.
 	direct bool
 }
@@ -86,10 +93,10 @@ func greet(ctx context.Context, settings *options.ClientOptions, dialer options.
 		return nil, server, err
 	}
 	server.direct = settings.Direct != nil && *settings.Direct
-	if unwatched := call.Direct(settings, "").SetDialer(dialer); server.SetName == "" {
-		watcher.Compare(routers.ReachesShards(unwatched))
+	if server.settings = call.Direct(settings, "").SetDialer(dialer); server.SetName == "" {
+		watcher.Compare(routers.ReachesShards(server.settings))
 	} else {
-		watcher.Admit(inItsSet(unwatched))
+		watcher.Admit(inItsSet(server.settings))
 	}
 	return client, server, nil
 }

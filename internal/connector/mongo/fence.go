@@ -139,6 +139,12 @@ func (s *Side) close(ctx context.Context, st *state) (side.Position, error) {
 		if err := s.shutInPause(ctx, st); err != nil {
 			return side.Position{}, err
 		}
+	case side.Closed:
+		if !s.sharded() || !st.wantsBlock() { // Routers ask a config secondary only once its primary is lost, and the shards still refuse writes.
+			if err := s.awaitSecondaries(ctx, usersTime); err != nil {
+				return side.Position{}, err
+			}
+		}
 	case side.Standby:
 		_, _ = s.keepBlock(ctx, st), s.keepShutters(ctx, st) // Replay need not wait. KeepFence goes on with them, and tells of a failure.
 	default:

@@ -33,7 +33,7 @@ func (s *Side) readied(st *state) bool {
 	return r != nil && r.fence == st.fence() && (r.until.IsZero() || time.Now().Before(r.until))
 }
 
-// ReadyToFreeze takes back the roles that are lent, at a command for each user. It fails if the routers could read old roles after the freeze.
+// ReadyToFreeze takes back the roles that are lent, at a command for each user. It fails if some server could go by old roles after the freeze.
 func (s *Side) ReadyToFreeze(ctx context.Context) error {
 	if err := s.releaseDeparted(ctx); err != nil {
 		return err
@@ -47,5 +47,11 @@ func (s *Side) ReadyToFreeze(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	return s.refuseStaleConfig(ctx)
+	if err := s.refuseStaleConfig(ctx); err != nil {
+		return err
+	}
+	if _, err := s.note(ctx); err != nil { // An idle member shows no lag.
+		return err
+	}
+	return s.awaitSecondaries(ctx, memberPatience)
 }

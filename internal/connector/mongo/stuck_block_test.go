@@ -2,13 +2,11 @@ package mongo
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -34,12 +32,8 @@ func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testin
 	f.require(within(time.Second, func(ctx context.Context) error { return f.side.sendBlock(ctx, false) }) != nil, "the command needed no frozen primary")
 	f.ok(persist(f.ctx, func() error { return f.side.awaitPrimaries(f.ctx) }))
 	f.moveFence(side.Live)
-	verdict := within(10*time.Second, func(ctx context.Context) error { return f.side.lift(ctx, side.Fence{}) })
-	if verdict != nil {
-		verdict = fmt.Errorf("every shard has a primary, and the block stays: %w", verdict)
-	}
+	f.ok(f.within(time.Minute, func(ctx context.Context) error { return f.side.keeping(ctx, f.side.keepBlock) }))
+	f.require(!f.blockIsOn(), "every shard has a primary, and the block stays")
 	f.ok(primary.Resume())
-	knownbug.Expect(t, "a shard's primary that freezes within a change of the write block keeps it on a live side", "lift MongoDB's write block", verdict)
-	f.ok(f.side.lift(f.ctx, side.Fence{}))
 	f.wantBlocked("once the primary has woken", false)
 }

@@ -6,7 +6,6 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
-	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -94,7 +93,6 @@ func TestWritersWhomRolesDoNotStopInALaterWave(t *testing.T) {
 	knownbug.Expect(t, "without config servers an idle connection deletes on a later wave's closed side", "let the write through", ignoring(verdict, codeUnauthorized))
 }
 
-// Behind routers the write block is lifted at the seal, while the cutover can still be given up. Such a write is itself a cause of that.
 func TestNewUserCannotWriteInAShardedCutoverThatIsGivenUp(t *testing.T) {
 	t.Parallel()
 	f := soleFixture(t, mongotest.Options{Shards: 1}).copying().copied()
@@ -149,28 +147,4 @@ func TestRouterThatCannotReadRightsKeepsAClosedSideClosed(t *testing.T) {
 	f.require(hasCode(err, codeWritesBlocked), "without config servers, a delete on the closed side gave %v", err)
 	_, err = idle.Collection("accounts").DeleteOne(f.ctx, doc("_id", 1)) // By then the router may have lost its way to the shard.
 	f.require(err != nil, "without config servers, an idle connection deleted on the closed side")
-}
-
-func TestSecondaryThatIsBehindRefusesReadsOfAClosedSide(t *testing.T) {
-	t.Parallel()
-	c := mongotest.New(t, mongotest.Options{Members: 3, CacheGiB: 0.25, Args: []string{"--setParameter", "enableTestCommands=1"}})
-	f := newFixture(t, c).live()
-	behind := f.secondary()
-	client, err := mongo.Connect(options.Client().ApplyURI(f.database.URLThrough(mongotest.AppUser, behind)).SetDirect(true))
-	f.ok(err)
-	defer func() { _ = client.Disconnect(f.ctx) }()
-	read := func() error {
-		_, err := client.Database(f.database.Name).Collection("accounts").CountDocuments(f.ctx, doc())
-		return err
-	}
-	f.ok(persist(f.ctx, read))
-	f.okay(behind.Run(f.ctx, doc("configureFailPoint", "stopReplProducer", "mode", "alwaysOn")))
-	// The third member may have to find another to follow first.
-	f.ok(persist(f.ctx, func() error { _, err := f.side.note(f.ctx); return err }))
-	f.rolledBack()
-	verdict := errors.New("the read was served")
-	if err := read(); err != nil {
-		verdict = ignoring(err, codeUnauthorized)
-	}
-	knownbug.Expect(t, "a secondary that is behind serves a closed side", "was served", verdict)
 }

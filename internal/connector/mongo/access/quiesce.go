@@ -216,7 +216,5 @@ func (f Fence) killCommands(ctx context.Context, filter bson.D) error {
 	if err != nil {
 		return err
 	}
-	return call.InParallel(ctx, ops, func(ctx context.Context, op call.Operation) error {
-		return f.admin().RunCommand(ctx, call.Doc("killOp", 1, "op", op.ID)).Err()
-	})
+	return call.KillOperations(ctx, f.admin(), ops)
 }

@@ -75,6 +75,13 @@ func list(ctx context.Context, admin *mongo.Database, which, filter bson.D) ([]O
 	return All[Operation](ctx, found, err)
 }
 
+// KillOperations interrupts some commands or threads.
+func KillOperations(ctx context.Context, admin *mongo.Database, ops []Operation) error {
+	return InParallel(ctx, ops, func(ctx context.Context, op Operation) error {
+		return admin.RunCommand(ctx, Doc("killOp", 1, "op", op.ID)).Err()
+	})
+}
+
 // Drain waits for the operations that are under way now. Once the grace is over
 // it hands those that are left to kill, again and again.
 func Drain(ctx context.Context, admin *mongo.Database, local bool, filter bson.D, grace time.Duration, kill func(context.Context, []Operation) error) error {

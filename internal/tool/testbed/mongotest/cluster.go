@@ -41,6 +41,8 @@ type Options struct {
 	OplogMiB int
 	// Impatient has members give up on a heartbeat after 2 s. A failover from a frozen primary otherwise takes over 10 s.
 	Impatient bool
+	// Unchained has every secondary copy from the primary, so that one that stops holds up no other.
+	Unchained bool
 	// NoAuth turns access control off.
 	NoAuth bool
 	// TLS has every process require TLS, under an authority that the URLs name.

@@ -85,7 +85,7 @@ func (s *ReplicaSet) initiation() bson.D {
 	for i, p := range s.Members {
 		members = append(members, bson.M{"_id": i, "host": p.Addr})
 	}
-	settings := bson.M{"electionTimeoutMillis": 2000, "heartbeatIntervalMillis": 250}
+	settings := bson.M{"electionTimeoutMillis": 2000, "heartbeatIntervalMillis": 250, "chainingAllowed": !s.cluster.options.Unchained}
 	if s.cluster.options.Impatient {
 		settings["heartbeatTimeoutSecs"] = 2
 	}

@@ -1,0 +1,17 @@
+# A secondary that was behind served a closed side
+
+This bug is fixed for the members that Tidemark can reach. **Found by** the developers (models), who had put it down to MongoDB.
+
+**How it showed.** A secondary was locked for a backup during a rollback. It went on serving the application's reads, of rows that PostgreSQL had since changed.
+
+**Cause.** A member judges rights by its own copy of the roles, and the fence waited only for a majority.
+
+**Fix.** Tidemark asks each member that drivers can find how far it has got, which needs no login. A rollback is refused while one stays behind for 5 s. In the pause it waits until each has the closed roles, or is given up.
+[We had shied from this](writers-whom-roles-do-not-stop.md) because it also meets an application that reads only the primary. The refusal names the member, and one that is hidden, delayed or down does not count.
+
+**Cost.** No rollback, and no `leave` with MongoDB live, during such a backup of a member that is not hidden. One connection to each secondary in the pause, and 0.3 s if one is silent.
+
+**What is left.** A member that is silent in the rollback, and is behind when it comes back, serves reads until it has caught up. So does a hidden one to whoever connects to it by name.
+Nothing but its own log can change its roles, and waiting for it [was itself a bug](dead-secondary-blocks-rollback.md).
+
+**Tests.** `TestSecondaryThatIsBehindRefusesReadsOfAClosedSide`. `TestSecondaryThatWasSilentInARollbackRefusesReads` is expected to fail.
