@@ -30,7 +30,7 @@ const (
 // adoptReadOnly makes a session read-only if those of all the users $1 are. It sets nothing needlessly, so that a reload still counts.
 var adoptReadOnly = `
 	SELECT pg_catalog.set_config(name, pg_catalog.bool_and(known AND setting::bool)::text, false)
-	FROM pg_catalog.unnest(coalesce(nullif($1::text[], '{}'), '{""}')) AS login, LATERAL (` + strings.ReplaceAll(appSettingsQuery, "$1::text", "login") + `) AS app
+	FROM pg_catalog.unnest(CASE pg_catalog.cardinality($1::text[]) WHEN 0 THEN '{""}' ELSE $1::text[] END) AS login, LATERAL (` + strings.ReplaceAll(appSettingsQuery, "$1::text", "login") + `) AS app
 	WHERE name = ANY ($2) GROUP BY name HAVING pg_catalog.bool_and(known AND setting::bool) <> pg_catalog.current_setting(name)::bool`
 
 // asStrictAs returns the configuration of sessions that learn how some users' transactions run.
