@@ -36,6 +36,7 @@ END $$;
 -- Whenever the planner looks at a table, it folds the constants in the expressions of the table's statistics objects.
 -- So it calls this function if it is immutable, whatever the user's rights, and whatever view or function leads to the table.
 -- On a side that has never stood by it is volatile, and is never called. ANALYZE and index builds also fold it, and hold none of a query's locks.
+-- Within keep_alterable's statements it passes the check of a foreign key, and the table that is being altered.
 -- Once the side has become live again, it refuses the snapshots that were taken while replay was still writing. That lasts
 -- until the migration ends, since a standby that is away may have one, and nothing here shows that there is such a standby.
 -- On a server that was filled from a dump, the opening's transaction may lie ahead, and nothing is refused.
@@ -49,9 +50,14 @@ BEGIN
             RAISE 'tidemark: the transaction began before table %% was live', (SELECT relname FROM pg_class WHERE oid = member)
             USING ERRCODE = 'serialization_failure', HINT = 'Its snapshot may lack writes. Run it again.';
         END$guard$, m.opened, _tidemark.unless_exempt(m.own_user || m.readers)))
-        ELSE format('IMMUTABLE SET search_path = pg_catalog, pg_temp AS %L', format($guard$BEGIN %s
+        ELSE format('IMMUTABLE SET search_path = pg_catalog, pg_temp AS %L', format($guard$DECLARE context text; BEGIN %s
             PERFORM FROM pg_locks WHERE (pid, relation) = (pg_backend_pid(), member) AND mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock');
             IF NOT FOUND THEN RETURN NULL; END IF;
+            GET DIAGNOSTICS context = PG_CONTEXT;
+            IF current_setting('session_replication_role') = 'local' AND current_setting('tidemark.lent', true) <> '' AND (
+                split_part(context, chr(10), 2) ~ 'SELECT (fk[.]|1 FROM (ONLY )?)"'
+                OR EXISTS (SELECT FROM pg_locks WHERE (pid, relation) = (pg_backend_pid(), member) AND mode IN ('ShareLock', 'AccessExclusiveLock'))
+            ) THEN RETURN NULL; END IF;
             RAISE 'permission denied for table %%', (SELECT relname FROM pg_class WHERE oid = member)
             USING ERRCODE = 'insufficient_privilege', HINT = 'Tidemark has closed this copy. Use the side that is live.';
         END$guard$, _tidemark.unless_exempt(m.own_user || m.readers))) END;

@@ -42,15 +42,21 @@ CREATE OR REPLACE FUNCTION _tidemark.kept_members() RETURNS oid[] LANGUAGE sql S
     SELECT ARRAY(SELECT member FROM _tidemark.members WHERE _tidemark.right_lacked(member) IS NULL)
 $$;
 
--- The closed tables that the GRANT or REVOKE under way may name. An event trigger is told only its text, and not even that within an SQL function.
-CREATE OR REPLACE FUNCTION _tidemark.mentioned_tables() RETURNS oid[] LANGUAGE plpgsql AS $$
-DECLARE said text;
+-- An event trigger is told only the text of the statement under way, and not even that within an SQL function.
+CREATE OR REPLACE FUNCTION _tidemark.said() RETURNS text LANGUAGE plpgsql AS $$
+DECLARE context text;
 BEGIN
-    GET DIAGNOSTICS said = PG_CONTEXT;
-    said := lower(concat(current_query(), ' ', said) COLLATE "C");
+    GET DIAGNOSTICS context = PG_CONTEXT;
+    RETURN lower(concat(current_query(), ' ', context) COLLATE "C");
+END $$;
+
+-- The closed tables that the statement under way, which has one of the verbs, may name.
+CREATE OR REPLACE FUNCTION _tidemark.mentioned_tables(verbs text DEFAULT 'grant|revoke') RETURNS oid[] LANGUAGE plpgsql AS $$
+DECLARE said text := _tidemark.said();
+BEGIN
     RETURN ARRAY(
         SELECT member FROM _tidemark.members JOIN pg_class c ON c.oid = member JOIN pg_namespace n ON n.oid = relnamespace
-        WHERE (SELECT said ~ E'\\msql function "|u&"' OR said !~ E'\\m(grant|revoke)\\M') OR relname !~ '^[A-Za-z0-9_]{1,62}$'
+        WHERE (SELECT said ~ E'\\msql function "|u&"' OR said !~ format(E'\\m(%s)\\M', verbs)) OR relname !~ '^[A-Za-z0-9_]{1,62}$'
            OR lower(relname) IN (SELECT regexp_split_to_table(said, '[^a-z0-9_]+'))
            OR (SELECT said ~ E'\\mtables\\M') AND (nspname !~ '^[A-Za-z0-9_]{1,62}$' OR lower(nspname) IN (SELECT regexp_split_to_table(said, '[^a-z0-9_]+')))
         INTERSECT SELECT unnest(_tidemark.closed_tables()));
@@ -77,6 +83,41 @@ BEGIN
         PERFORM CASE WHEN mentioned IS NULL THEN _tidemark.close_grants(m.readers, _tidemark.kept_members()) ELSE _tidemark.open_grants_on(mentioned) END;
         PERFORM set_config('session_replication_role', replication_role, true);
     END IF;
+END $$;
+
+-- The server plans queries of its own to build an index or check a foreign key, and needs the owner's right to read for the latter.
+-- For the length of such a statement this lends that right, and sets the replication role to local, which the read guard looks for.
+-- That role acts as the usual one does, and no fenced user may set it.
+CREATE OR REPLACE FUNCTION _tidemark.keep_alterable() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    starts boolean := TG_EVENT = 'ddl_command_start';
+    lent oid[] := CASE current_setting('session_replication_role') WHEN 'local' THEN nullif(current_setting('tidemark.lent', true), '') END;
+    named oid[];
+    statement text;
+BEGIN
+    IF starts <> (lent IS NULL) OR starts AND NOT EXISTS (SELECT FROM _tidemark.migration WHERE step = 5) THEN
+        RETURN;
+    ELSIF starts AND TG_TAG = 'ALTER TABLE' AND _tidemark.said() ~ E'\\m(references|type|validate|attach|detach)\\M' THEN
+        named := _tidemark.mentioned_tables('alter');
+        lent := ARRAY(
+            SELECT DISTINCT member FROM _tidemark.members_of(ARRAY(
+                SELECT unnest(named) WHERE _tidemark.said() ~ E'\\mreferences\\M'
+                UNION SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint WHERE contype = 'f' AND ARRAY[conrelid, confrelid] && named))
+            JOIN pg_class ON oid = member
+            WHERE member IN (SELECT member FROM _tidemark.members) AND _tidemark.right_lacked(member) IS NULL AND NOT has_any_column_privilege(relowner, member, 'SELECT'));
+        PERFORM _tidemark.hold_for_keeper() WHERE lent <> '{}';
+    END IF;
+    PERFORM set_config('session_replication_role', 'replica', true); -- so that what follows fires no event trigger
+    FOR statement IN
+        SELECT format(CASE WHEN starts THEN 'GRANT SELECT (%s) ON %s TO %s' ELSE 'REVOKE SELECT (%s) ON %s FROM %s' END,
+                      string_agg(quote_ident(attname), ', '), c.oid::regclass, relowner::regrole)
+        FROM pg_class c JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 AND NOT attisdropped
+        WHERE c.oid = ANY (lent) GROUP BY c.oid, relowner
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+    PERFORM set_config('tidemark.lent', CASE WHEN starts THEN coalesce(lent, '{}')::text ELSE '' END, true),
+            set_config('session_replication_role', CASE WHEN starts THEN 'local' ELSE 'origin' END, true);
 END $$;
 
 -- A new partition, and a table that takes a planned name, come under the fence within their own transaction. The leader adds
@@ -142,6 +183,8 @@ BEGIN
     FOR k IN
         SELECT coalesce(substring(evtname FROM '^tidemark_fence_(.*)'), due.name || '_' || '_tidemark'::regnamespace::oid) AS suffix, event, tags, keeper
         FROM (VALUES
+            ('altering', 'ddl_command_start', ARRAY['ALTER TABLE', 'CREATE INDEX'], 'keep_alterable'),
+            ('altered', 'ddl_command_end', ARRAY['ALTER TABLE', 'CREATE INDEX'], 'keep_alterable'), -- its name has it fire first
             ('enabled', 'ddl_command_end', ARRAY['ALTER TABLE'], 'keep_guards'),
             ('kept', 'sql_drop', ARRAY['DROP TRIGGER', 'ALTER TABLE'], 'keep_guards'),
             ('granting', 'ddl_command_start', ARRAY['GRANT', 'REVOKE'], 'keep_grants'),
