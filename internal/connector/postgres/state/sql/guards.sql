@@ -114,10 +114,14 @@ END $$;
 
 -- A transaction that takes no new lock hears of a new guard only once the server's queue of changes to the catalogs is half
 -- full, at 2,048, and then even while it is idle. Standbys replay that queue, so this reaches those that Tidemark cannot.
+-- It also reaches a superuser's session, which is not ended, and may have set a role that is fenced.
 -- It is filled by steps, since a session is not told at all if the queue runs over first.
 CREATE OR REPLACE PROCEDURE _tidemark.wake_standby_sessions(migration_id text) LANGUAGE plpgsql AS $$
 BEGIN
-    IF NOT EXISTS (TABLE _tidemark.streaming_standbys) THEN
+    IF NOT EXISTS (TABLE _tidemark.streaming_standbys) AND NOT EXISTS (
+        SELECT FROM pg_locks JOIN pg_stat_activity USING (pid) JOIN pg_roles r ON r.oid = usesysid
+        WHERE rolsuper AND datname = current_database() AND NOT application_name ^@ 'tidemark' AND relation IN (SELECT member FROM _tidemark.members)
+    ) THEN
         RETURN;
     END IF;
     FOR step IN 1..10 LOOP
