@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 )
@@ -55,6 +56,23 @@ func (s State) Release(ctx context.Context, p Planned, confirm func(context.Cont
 		}))
 	}
 	return Translate(err)
+}
+
+// Leavers returns the tables that have left a side that stands by since its fence last moved.
+func (s State) Leavers(ctx context.Context) ([]uint32, error) {
+	return collect[uint32](ctx, s, "SELECT pg_catalog.unnest(_tidemark.leavers())")
+}
+
+// EndSnapshotsOnStandby ends the transactions on a hot standby, to which s connects, that could read stale rows of the
+// primary's Leavers. It fails until the standby has replayed their leaving.
+func (s State) EndSnapshotsOnStandby(ctx context.Context, leavers []uint32) error {
+	replayed, err := s.Leavers(ctx)
+	if err != nil {
+		return err
+	} else if !slices.Equal(replayed, leavers) {
+		return errors.New("the standby has yet to replay a table's leaving")
+	}
+	return s.exec(ctx, "SELECT _tidemark.end_snapshots_of_leavers($1)", leavers)
 }
 
 // Strays returns the names of the tables that are under the fence and no longer planned.

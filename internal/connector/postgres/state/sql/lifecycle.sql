@@ -110,13 +110,29 @@ BEGIN
       AND (m.step IN (4, 5) AND t.name NOT IN (SELECT name FROM plan) OR m.step = 4 AND NOT EXISTS (SELECT FROM plan WHERE root IS NULL));
 END $$;
 
+-- The tables that have left a side that stands by since its fence last moved.
+CREATE OR REPLACE FUNCTION _tidemark.leavers() RETURNS oid[] LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(SELECT member FROM _tidemark.members_of(ARRAY(
+        SELECT root::oid FROM _tidemark.tables t, _tidemark.migration m WHERE released AND step = 5 AND age(t.xmin) < age(m.xmin))) ORDER BY 1)
+$$;
+
+-- Replay last wrote such tables before that move, so only a snapshot from before it can lack a write.
+CREATE OR REPLACE FUNCTION _tidemark.end_snapshots_of_leavers(members oid[]) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE drained _tidemark.migration;
+BEGIN
+    SELECT * INTO drained FROM _tidemark.migration WHERE step = 5;
+    IF FOUND THEN
+        drained.opened := (SELECT xmin::text::xid8 FROM _tidemark.migration);
+        PERFORM _tidemark.end_old_snapshots(drained, members);
+    END IF;
+END $$;
+
 -- Takes a table out of the fence and the log. Its row stays, so that the gap shows if it ever comes back.
 -- What has become part of another fenced table stays as that one is.
 CREATE OR REPLACE FUNCTION _tidemark.release(t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql SET lock_timeout = 0 AS $$
 DECLARE
     members oid[];
     copied text;
-    drained _tidemark.migration;
 BEGIN
     PERFORM set_config('lock_timeout', patience_ms::text, true);
     PERFORM _tidemark.hold_grants();
@@ -137,12 +153,7 @@ BEGIN
     LOOP
         EXECUTE 'DROP STATISTICS IF EXISTS ' || copied;
     END LOOP;
-    -- Replay last wrote the table before the fence last moved, so only a snapshot from before that can lack a write.
-    SELECT * INTO drained FROM _tidemark.migration WHERE step = 5;
-    IF FOUND THEN
-        drained.opened := (SELECT xmin::text::xid8 FROM _tidemark.migration);
-        PERFORM _tidemark.end_old_snapshots(drained, members);
-    END IF;
+    PERFORM _tidemark.end_snapshots_of_leavers(members);
 END $$;
 
 -- The server refuses updates of a published table that has lost its replica identity. Such a table is halted anyway.

@@ -1,0 +1,76 @@
+package postgres_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+)
+
+func TestOpenTransactionOfAPoolerThatSetsARoleHearsOfTheClose(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct).impatient()
+	pooled := f.session(pgtest.Admin).do("SET ROLE payments; BEGIN; PREPARE r AS SELECT FROM acct WHERE id = 1; EXECUTE r")
+	backup := f.session(pgtest.Admin).do("BEGIN; LOCK acct IN ACCESS SHARE MODE")
+	f.cutOver()
+	f.eventually(func() bool { return state.Code(pooled.try("EXECUTE r")) == denied })
+	f.ok(backup.dump("acct"))
+}
+
+func TestSnapshotOnAStandbyFromBeforeATableLeftIsEnded(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct+fees)
+	f.exec("CREATE TABLE settings (id int)")
+	standby := f.on(f.server.NewStandby(t, "reports"))
+	f.cutOver()
+	standby.awaitReplayOf(f)
+	old := standby.session(pgtest.App).do(beginReport)
+	f.ok(f.apply(f.put("acct", 0, 500, "paid")))
+	f.move(side.Sealed)
+	f.move(side.Standby)
+	f.config.URL += fmt.Sprintf("&tidemark_standbys=127.0.0.1:%d", standby.server.Port)
+	f.config.Tables = []*record.Table{f.table("fees")}
+	f.side = f.open()
+	standby.awaitReplayOf(f)
+	f.ok(f.side.KeepFence(f.ctx))
+	f.ok(f.side.Release(f.ctx, func(context.Context) error { return nil }))
+	f.exec("INSERT INTO settings VALUES (1)")
+	standby.awaitReplayOf(f)
+	fresh := standby.session(pgtest.App).do(beginReport)
+	f.ok(f.side.KeepFence(f.ctx))
+	f.require(old.try("TABLE acct") != nil, "a snapshot that lacks a write was read")
+	fresh.do("SELECT 1/count(*) FROM acct WHERE bal = 500")
+}
+
+func TestStandbyOutOfReachServesNoStaleRow(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.exec("CREATE TABLE settings (id int)")
+	standby := f.on(f.server.NewStandby(t, "reports"))
+	job := standby.session(pgtest.App).do("BEGIN; DECLARE c CURSOR FOR SELECT FROM acct")
+	f.cutOver()
+	standby.awaitReplayOf(f)
+	f.ok(f.side.KeepFence(f.ctx))
+	knownbug.Expect(t, "a cursor on a standby out of reach reads a closed table", "not refused", succeeded(job.try("FETCH c")))
+	job.do("ROLLBACK").do(beginReport)
+	f.ok(f.apply(f.put("acct", 0, 500, "paid")))
+	f.move(side.Sealed, side.Live)
+	standby.awaitReplayOf(f)
+	f.ok(f.side.KeepFence(f.ctx))
+	knownbug.Expect(t, "a standby out of reach dumps a snapshot from before the rollback", "not refused", succeeded(job.dump("acct")))
+}
+
+func TestSessionThatCannotBeEndedDumpsNoSnapshotFromBeforeTheOpening(t *testing.T) {
+	f := parallel(t, acct)
+	f.exec("CREATE TABLE settings (id int)")
+	f.cutOver()
+	old := f.session(f.user("stranger", "IN ROLE payments")).do(beginReport)
+	f.ok(f.apply(f.put("acct", 0, 500, "paid")))
+	f.move(side.Sealed, side.Live)
+	knownbug.Expect(t, "a session that Tidemark may not end dumps its old snapshot", "not refused", succeeded(old.dump("acct")))
+}
