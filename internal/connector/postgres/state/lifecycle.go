@@ -43,6 +43,9 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 	if err != nil {
 		return err
 	}
+	if err := s.guardPartitions(ctx, missing); err != nil {
+		return err
+	}
 	if err := s.eachTable(ctx, missing, writers, "SELECT _tidemark.enlist($1, $2::oid, $3)"); err != nil {
 		return err
 	}
@@ -65,6 +68,20 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 	s.joining = missing
 	_, err = s.MoveFence(ctx, fence)
 	return unlessOvertaken(err)
+}
+
+// guardPartitions gives a live side's partitions their guards one by one, so that their table's writes do not wait for them all.
+func (s State) guardPartitions(ctx context.Context, tables []uint32) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	partitions, err := collect[uint32](ctx, s, `
+		SELECT member FROM _tidemark.members_of($3), _tidemark.current($1) WHERE step = $2 AND member <> root
+		EXCEPT SELECT member FROM _tidemark.read_guarded`, s.Migration, int(side.Live), tables)
+	if err != nil {
+		return err
+	}
+	return s.eachTable(ctx, partitions, writers, "SELECT _tidemark.guard_partition($1, $2::oid, $3)")
 }
 
 // PassOverNewPartitions leaves out those of a live side's tables that lack nothing but the guards of some partitions, and

@@ -70,17 +70,32 @@ BEGIN
     ON CONFLICT DO NOTHING;
 END $$;
 
+-- Does a part of enlist's work ahead of it. That one's commit makes this durable.
+CREATE OR REPLACE FUNCTION _tidemark.guard_partition(migration_id text, t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_class WHERE oid = t AND relispartition) THEN
+        EXECUTE format('LOCK TABLE ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', t);
+        PERFORM set_config('synchronous_commit', 'off', true), _tidemark.add_guard(t, patience_ms) FROM _tidemark.hold(migration_id) WHERE step = 4;
+    END IF;
+END $$;
+
 CREATE OR REPLACE FUNCTION _tidemark.enlist(migration_id text, t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE published boolean;
+DECLARE
+    published boolean;
+    unguarded oid[];
 BEGIN
     -- This lock lets the application through. Waiting for it, with no timeout, makes autovacuum give way.
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t);
     PERFORM _tidemark.hold(migration_id);
     published := EXISTS (SELECT FROM _tidemark.tables JOIN _tidemark.present USING (root, publication) WHERE root = t);
     PERFORM _tidemark.enrol(t);
-    -- The application waits from here to the commit. The triggers' locks also keep a transaction from writing both before and after the table is published.
-    PERFORM _tidemark.add_guard(member, patience_ms) FROM _tidemark.members_of(ARRAY[t::oid])
-    WHERE NOT published OR member IN (SELECT member FROM _tidemark.unguarded);
+    unguarded := ARRAY(SELECT member FROM _tidemark.unguarded WHERE root = t ORDER BY member <> root);
+    -- The application waits from here to the commit. The lock keeps a transaction from writing both before and after the table is published.
+    IF NOT published THEN
+        PERFORM set_config('lock_timeout', patience_ms::text, true);
+        EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', t);
+    END IF;
+    PERFORM _tidemark.add_guard(member, patience_ms) FROM unnest(unguarded) AS member;
 END $$;
 
 -- Puts a table under the guards of a migration that has finished.
