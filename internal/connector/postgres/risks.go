@@ -14,6 +14,7 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 		s.ofTables(s.sequenceRisks),
 		s.ofTables(s.versionRisks),
 		s.ofTables(s.subscriberRisks),
+		s.allTablesRisks,
 		s.largeObjectRisks,
 	)
 }

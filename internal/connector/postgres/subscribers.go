@@ -41,3 +41,22 @@ func (s *Side) subscriberRisks(ctx context.Context, tables map[uint32]*catalog.R
 		}, err
 	})
 }
+
+// allTablesQuery names the publications of all tables, if any publication has a reader and the state has yet to be made. No catalog says who reads which.
+const allTablesQuery = `
+	SELECT pubname::text FROM pg_catalog.pg_publication WHERE puballtables AND to_regnamespace('_tidemark') IS NULL
+	AND EXISTS (SELECT FROM pg_catalog.pg_replication_slots WHERE (database, plugin) = (current_database(), 'pgoutput') AND NOT slot_name ^@ 'tidemark_')
+	ORDER BY 1`
+
+// allTablesRisks names each publication that would send its readers the migration's own tables.
+func (s *Side) allTablesRisks(ctx context.Context) ([]side.Problem, error) {
+	rows, _ := s.pools.control.Query(ctx, allTablesQuery)
+	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (side.Problem, error) {
+		var name string
+		err := row.Scan(&name)
+		return side.Problem{
+			Text: fmt.Sprintf("the publication %q is for all tables, so it would send those of the schema _tidemark, at which a subscription stops", name),
+			Fix:  "in one transaction, drop it and make it again FOR TABLES IN SCHEMA with your own schemas", Lost: "publication." + name + ".all_tables",
+		}, err
+	})
+}
