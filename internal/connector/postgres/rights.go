@@ -26,7 +26,7 @@ var privilegesOf = [...][]string{
 // then judges each statement, with column grants and row security.
 //
 // Tidemark's user need not be a member of that role. If it is not, it stays itself
-// only where the catalog proves that the role could do the same. Anywhere else
+// only where the catalog proves that the role could do the same, and no trigger would run as it. Anywhere else
 // it tries to take the role, and the server refuses. It does so too with the role "", if none of the users may log in.
 //
 // No role changes session_user, so where a policy goes by that it tries the role policyOnLogin.
@@ -34,7 +34,7 @@ const actAsApplication = `
 	SELECT pg_catalog.set_config('row_security', 'on', true), pg_catalog.set_config('role', CASE
 		WHEN by_login THEN '` + policyOnLogin + `'
 		WHEN entitled AND NOT secured AND NOT pg_catalog.pg_has_role(name,
-			CASE WHEN pg_catalog.current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END)
+			CASE WHEN pg_catalog.current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END) AND NOT EXISTS (` + triggersOnWrites + `)
 		THEN 'none' ELSE coalesce(name, '') END, true),
 		CASE WHEN place > 1 THEN (
 			SELECT count(pg_catalog.set_config(key, value, true))
@@ -54,6 +54,18 @@ const actAsApplication = `
 		) AS needs (entitled, on_columns, secured, by_login)
 		ORDER BY entitled DESC NULLS LAST, on_columns DESC NULLS LAST, place LIMIT 1
 	) AS chosen ON true`
+
+// triggersOnWrites finds those that run as their caller, on the tables $2 that $3 has writes to, and on those to which a foreign key cascades from these.
+const triggersOnWrites = `
+	WITH RECURSIVE written (oid) AS (
+		SELECT relation::oid FROM ROWS FROM (pg_catalog.unnest($2::text[]), pg_catalog.unnest($3::text[])) AS need (relation, privilege) WHERE privilege <> 'SELECT'::text
+		UNION
+		SELECT next FROM written w, LATERAL (
+			SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = w.oid
+			UNION ALL SELECT tgconstrrelid FROM pg_catalog.pg_trigger
+			WHERE tgrelid = w.oid AND (SELECT proname ~ '^RI_FKey_(cascade|set)'::text FROM pg_catalog.pg_proc f WHERE f.oid = tgfoid)) AS reached (next))
+	SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = ANY (ARRAY(TABLE written)) AND NOT tgisinternal AND tgenabled IN ('O', 'A')
+	AND NOT (SELECT prosecdef FROM pg_catalog.pg_proc f WHERE f.oid = tgfoid)`
 
 // policiesOnLogin says whether a policy of the table c for the user r, or a function that it calls, asks who has logged in.
 const policiesOnLogin = `
@@ -122,7 +134,7 @@ func forbidden(err error) error {
 	case failure.Code != state.InsufficientPrivilege:
 		return nil
 	case failure.Routine == settingRefused:
-		return fmt.Errorf("%w: it lacks a privilege on a whole table, or a table has row security; "+
+		return fmt.Errorf("%w: it lacks a privilege on a whole table, or a table has row security or a trigger; "+
 			"to have PostgreSQL judge such cases, GRANT the application's user TO Tidemark's", side.ErrForbidden)
 	}
 	return fmt.Errorf("%w: %s", side.ErrForbidden, failure.Message)
