@@ -24,3 +24,5 @@ The tests are `TestEventTriggersCloseANewTableInItsOwnTransaction`, `TestEventTr
 Reading the new one again showed a hole that the two older ones had in every release with them. They run with a superuser's rights under `search_path = pg_catalog`, and the server then looks in the session's temporary schema first.
 A temporary table named `pg_roles` was read in the catalog's place. So an owner could mislead them and, from reading, have a view's function run with those rights. The path now ends with `pg_temp`.
 `TestEventTriggersTakeNoTemporaryTableForACatalog` failed before.
+
+Those that v0.4.0 left after `finish` go as soon as a later release opens that migration, or starts another in that database: `TestEventTriggersThatAnEarlierReleaseLeftAreDropped` passed with no change. Elsewhere only the administrator can drop them.

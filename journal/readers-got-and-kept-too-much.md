@@ -9,7 +9,8 @@
 **Fix.** Each look works out from the record what every reader is due, by the roles that it inherits or can take, and lends or recalls the difference. A reader whose rights a fenced user can use is due nothing, and `check` and a cutover refuse that setup by name.
 Recalling a loan on a table also took the reader's own rights on its columns, which are now given again.
 
-**What is left.** Nothing looks after `finish`, so a loan then stays until an administrator revokes it from the reader itself.
+**What is left.** Nothing looks after `finish`, so a loan then stays until an administrator revokes it from the reader itself. Giving the roles their grants back at `finish` would let a fenced member with `BYPASSRLS` dump the tables.
+A guard that looked at the roles would miss such a reader's `COPY`, and would refuse one that was later granted the table. `TestReaderThatLosesItsRoleAfterFinishLosesItsLoan` is expected to fail.
 
 **Cost.** A few more queries at each change to a closed side's catalogs, if there are readers.
 

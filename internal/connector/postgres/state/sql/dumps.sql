@@ -43,6 +43,22 @@ BEGIN
     END LOOP;
 END $$;
 
+-- A member of pg_write_all_data needs no grant. Tidemark's own sessions are in the replica role, and do not fire this.
+CREATE OR REPLACE FUNCTION _tidemark.refuse_strangers() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = TG_RELID) THEN
+        RAISE 'permission denied for table %', TG_TABLE_NAME USING ERRCODE = 'insufficient_privilege';
+    END IF;
+    RETURN NULL;
+END $$;
+DO $$
+DECLARE t regclass;
+BEGIN
+    FOR t IN SELECT oid FROM pg_class WHERE relnamespace = '_tidemark'::regnamespace AND relkind = 'r' AND pg_has_role(relowner, 'USAGE') LOOP
+        EXECUTE format('CREATE OR REPLACE TRIGGER own BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION _tidemark.refuse_strangers()', t);
+    END LOOP;
+END $$;
+
 -- A table's statistics outlast its rows, and pg_stats shows them to whoever may read it later. So the keys get none.
 -- Giving a column its own type again drops those that an earlier format had gathered.
 ALTER TABLE _tidemark.doubts ALTER vals TYPE text[], ALTER vals SET STATISTICS 0;
