@@ -53,7 +53,7 @@ func onEachVersion(t *testing.T, test func(*testing.T, database)) {
 
 func TestClosedSideRefusesUsersThatTheFileDoesNotName(t *testing.T) {
 	onEachVersion(t, func(t *testing.T, d database) {
-		f := prepared(t, d, acct)
+		f := prepared(t, d, acct).withoutEventTriggers() // which would hold the late GRANT back
 		batch, service := f.user("batch", ""), f.user("service", "BYPASSRLS")
 		f.exec("GRANT ALL ON acct TO " + batch)
 		var users []session

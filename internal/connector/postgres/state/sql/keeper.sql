@@ -181,7 +181,7 @@ CREATE OR REPLACE FUNCTION _tidemark.set_keepers(wanted boolean) RETURNS void LA
 DECLARE k record;
 BEGIN
     FOR k IN
-        SELECT coalesce(substring(evtname FROM '^tidemark_fence_(.*)'), due.name || '_' || '_tidemark'::regnamespace::oid) AS suffix, event, tags, keeper
+        SELECT coalesce(substring(evtname FROM '^tidemark_fence_(.*)'), concat(due.name, '_', '_tidemark'::regnamespace::oid)) AS suffix, event, tags, keeper
         FROM (VALUES
             ('altering', 'ddl_command_start', ARRAY['ALTER TABLE', 'CREATE INDEX'], 'keep_alterable'),
             ('altered', 'ddl_command_end', ARRAY['ALTER TABLE', 'CREATE INDEX'], 'keep_alterable'), -- its name has it fire first
