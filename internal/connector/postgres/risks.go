@@ -15,6 +15,7 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 		s.ofTables(s.versionRisks),
 		s.ofTables(s.subscriberRisks),
 		s.allTablesRisks,
+		s.ofTables(s.reachingTriggers),
 		s.largeObjectRisks,
 	)
 }

@@ -219,7 +219,7 @@ func (f *Follower) refuseLeaving(ctx context.Context, now schedule.Situation, na
 	return f.refuseCrossings(ctx, now, staying)
 }
 
-// refuseCrossings fails if a foreign key would lead from the tables that stay to one that leaves, or back.
+// refuseCrossings fails if a foreign key would lead from the tables that stay to one that leaves, or back, or a trigger would lead back.
 func (f *Follower) refuseCrossings(ctx context.Context, now schedule.Situation, staying []*record.Table) error {
 	config := now.Sides.Config(side.Source)
 	config.Tables = staying
@@ -231,6 +231,12 @@ func (f *Follower) refuseCrossings(ctx context.Context, now schedule.Situation, 
 	problems, err := source.Check(ctx)
 	if i := slices.IndexFunc(problems, func(p side.Problem) bool { return p.Lacks != "" }); i >= 0 {
 		return fmt.Errorf("%s; take both tables out, or do without the foreign key", problems[i].Text)
+	} else if err != nil {
+		return err
+	}
+	risks, err := source.Risks(ctx)
+	if i := slices.IndexFunc(risks, func(p side.Problem) bool { return slices.Contains(record.Names(now.Sides.Tables), p.Lacks) }); i >= 0 {
+		return fmt.Errorf("%s; take both tables out, or change the trigger", risks[i].Text)
 	}
 	return err
 }
