@@ -42,6 +42,7 @@ LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;
 BEGIN
     IF NOT EXISTS (SELECT FROM _tidemark.tables WHERE root = ANY (roots) AND NOT released) AND migration_id = '' THEN
+        PERFORM pg_advisory_xact_lock_shared(_tidemark.lock_of('write')) WHERE writes; -- a trigger or a cascade may reach a fenced table
         RETURN;
     END IF;
     PERFORM pg_advisory_xact_lock_shared(_tidemark.lock_of(CASE WHEN writes THEN 'write' ELSE 'read' END));
