@@ -33,21 +33,21 @@ var privilegesOf = [...][]string{
 const actAsApplication = `
 	SELECT pg_catalog.set_config('row_security', 'on', true), pg_catalog.set_config('role', CASE
 		WHEN by_login THEN '` + policyOnLogin + `'
-		WHEN entitled AND NOT secured AND NOT pg_catalog.pg_has_role(name,
-			CASE WHEN pg_catalog.current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END) AND NOT EXISTS (` + triggersOnWrites + `)
+		WHEN entitled AND NOT secured AND NOT pg_catalog.pg_has_role(name, ` + mayTake + `) AND NOT EXISTS (` + triggersOnWrites + `)
 		THEN 'none' ELSE coalesce(name, '') END, true),
 		CASE WHEN place > 1 THEN (
 			SELECT count(pg_catalog.set_config(key, value, true))
 			FROM pg_catalog.json_each_text(pg_catalog.current_setting('` + laterUserPrefix + `'::text || place::text, true)::json)) END
 	FROM (SELECT) AS always LEFT JOIN (
-		SELECT name, place, needs.* FROM pg_catalog.unnest($1::text[]) WITH ORDINALITY AS users (name, place)
-		JOIN pg_catalog.pg_roles r ON rolname = name::name AND rolcanlogin AND rolconnlimit <> 0 AND (rolvaliduntil < pg_catalog.now()) IS NOT TRUE
-		                          AND pg_catalog.has_database_privilege(r.oid, pg_catalog.current_database(), 'CONNECT'), LATERAL (
+		SELECT r.rolname::text AS name, place, needs.* FROM pg_catalog.unnest($1::text[]) WITH ORDINALITY AS users (name, place)
+		JOIN pg_catalog.pg_roles login ON rolname = name::name AND rolcanlogin AND rolconnlimit <> 0 AND (rolvaliduntil < pg_catalog.now()) IS NOT TRUE
+		                              AND pg_catalog.has_database_privilege(login.oid, pg_catalog.current_database(), 'CONNECT')
+		JOIN pg_catalog.pg_roles r ON r.oid = ` + startingRole + `, LATERAL (
 			SELECT bool_and(pg_catalog.has_table_privilege(r.oid, c.oid, privilege) AND pg_catalog.has_schema_privilege(r.oid, c.relnamespace, 'USAGE')),
 			       bool_and(CASE privilege WHEN 'DELETE' THEN pg_catalog.has_table_privilege(r.oid, c.oid, privilege)
 			                ELSE pg_catalog.has_any_column_privilege(r.oid, c.oid, privilege) END),
 			       bool_or(c.relrowsecurity),
-			       bool_or(CASE WHEN c.relrowsecurity AND NOT rolbypassrls AND (c.relforcerowsecurity OR NOT pg_catalog.pg_has_role(r.oid, c.relowner, 'USAGE'))
+			       bool_or(CASE WHEN c.relrowsecurity AND NOT r.rolbypassrls AND (c.relforcerowsecurity OR NOT pg_catalog.pg_has_role(r.oid, c.relowner, 'USAGE'))
 			               THEN (` + policiesOnLogin + `) END)
 			FROM ROWS FROM (pg_catalog.unnest($2::text[]), pg_catalog.unnest($3::text[])) AS need (relation, privilege)
 			JOIN pg_catalog.pg_class c ON c.oid = relation::oid
@@ -67,14 +67,38 @@ const triggersOnWrites = `
 	SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = ANY (ARRAY(TABLE written)) AND NOT tgisinternal AND tgenabled IN ('O', 'A')
 	AND NOT (SELECT prosecdef FROM pg_catalog.pg_proc f WHERE f.oid = tgfoid)`
 
-// policiesOnLogin says whether a policy of the table c for the user r, or a function that it calls, asks who has logged in.
+// policiesOnLogin says whether a policy of the table c for the user r asks who has logged in, itself or through the functions, views and tables that it names.
 const policiesOnLogin = `
-	SELECT bool_or(code ~* '[[:<:]](session_user|session_authorization|system_user)[[:>:]]'::text) FROM pg_catalog.pg_policy p, LATERAL (
-		VALUES (pg_catalog.pg_get_expr(polqual, polrelid)), (pg_catalog.pg_get_expr(polwithcheck, polrelid))
-		UNION ALL SELECT (SELECT coalesce(pg_catalog.pg_get_function_sqlbody(f.oid), prosrc) FROM pg_catalog.pg_proc f WHERE f.oid = refobjid)
-		FROM pg_catalog.pg_depend WHERE classid = p.tableoid AND objid = p.oid) AS parts (code)
-	WHERE polrelid = c.oid AND EXISTS (
-		SELECT FROM pg_catalog.unnest(polroles) AS bound WHERE CASE bound WHEN 0::oid THEN true ELSE pg_catalog.pg_has_role(r.oid, bound, 'USAGE') END)`
+	WITH RECURSIVE parts (code) AS (
+		SELECT pg_catalog.concat_ws(' ', pg_catalog.pg_get_expr(polqual, polrelid), pg_catalog.pg_get_expr(polwithcheck, polrelid)) COLLATE "C"
+		FROM pg_catalog.pg_policy WHERE polrelid = c.oid AND EXISTS (
+			SELECT FROM pg_catalog.unnest(polroles) AS bound WHERE CASE bound WHEN 0::oid THEN true ELSE pg_catalog.pg_has_role(r.oid, bound, 'USAGE') END)
+		UNION
+		SELECT more FROM parts, LATERAL (
+			SELECT coalesce(pg_catalog.pg_get_function_sqlbody(f.oid), prosrc) COLLATE "C" FROM pg_catalog.pg_proc f
+			WHERE pronamespace <> 'pg_catalog'::regnamespace::oid AND proname = ANY (ARRAY(
+				SELECT pg_catalog.unnest(ARRAY[word[1], pg_catalog.lower(word[1])])::name
+				FROM pg_catalog.regexp_matches(code, '([[:alnum:]_]+)"?[[:space:]]*[(]', 'g') AS word))
+			UNION ALL
+			SELECT CASE WHEN t.relkind = 'v' THEN pg_catalog.pg_get_viewdef(t.oid) WHEN t.relrowsecurity AND t.oid <> c.oid THEN (
+				SELECT pg_catalog.string_agg(pg_catalog.pg_get_expr(polqual, polrelid), ' ') FROM pg_catalog.pg_policy WHERE polrelid = t.oid) END
+			FROM pg_catalog.pg_class t WHERE t.relname = ANY (ARRAY(
+				SELECT pg_catalog.unnest(ARRAY[word[1], pg_catalog.lower(word[1])])::name
+				FROM pg_catalog.regexp_matches(code, '(?:from|join|table|,)[[:space:](]+(?:"?[[:alnum:]_]+"?[.])?"?([[:alnum:]_]+)', 'gi') AS word))
+		) AS named (more))
+	SELECT bool_or(code ~* '[[:<:]](session_user|session_authorization|system_user)[[:>:]]'::text) FROM parts`
+
+// startingRole is the role that a session of the user login starts in.
+const startingRole = `coalesce((
+	SELECT CASE WHEN pg_catalog.pg_has_role(login.oid, wanted.oid, ` + mayTake + `) THEN wanted.oid END
+	FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS setting
+	LEFT JOIN pg_catalog.pg_roles wanted ON wanted.rolname = pg_catalog.substr(setting, 6)::name
+	WHERE pg_catalog.starts_with(setting, 'role=') AND setrole IN (login.oid, 0::oid)
+	  AND setdatabase IN ((SELECT d.oid FROM pg_catalog.pg_database d WHERE datname = pg_catalog.current_database()), 0::oid)
+	ORDER BY setrole DESC, setdatabase DESC LIMIT 1), login.oid)`
+
+// mayTake is the kind of membership that SET ROLE needs.
+const mayTake = `CASE WHEN pg_catalog.current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END`
 
 // policyOnLogin is a name that no role can have.
 const policyOnLogin = "pg_tidemark_policy_on_login"
