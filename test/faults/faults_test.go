@@ -104,13 +104,16 @@ func wantEveryServerRun(t *testing.T, h *history.History) {
 	}
 }
 
-// runDrillBeyondRights runs a drill that may lose the config servers' primary within a change of roles. Every answer must be right.
-// The limits on waiting may be missed only by as long as a router was seen to lack the config servers, and the verdict has those misses.
-func runDrillBeyondRights(t *testing.T, cores float64, args ...string) (h *history.History, verdict error) {
+// bothKnownWaits has the causes of the two known issues that a drill with frozen members of MongoDB can meet.
+var bothKnownWaits = []string{history.GatewayPrepared, history.Rights}
+
+// runDrillBeyond runs a drill that may meet known issues. Every answer must be right.
+// The limits on waiting may be missed only by as long as one of those causes was seen, and the verdict has those misses.
+func runDrillBeyond(t *testing.T, cores float64, known []string, args ...string) (h *history.History, verdict error) {
 	t.Helper()
 	h, verdict = runDrillBut(t, cores, []string{"write pause", "application's wait"}, args...)
-	if found := h.CheckBeyondRights(); len(found) > 0 {
-		t.Errorf("the wait for the config servers does not explain %q", found)
+	if found := h.CheckBeyond(known...); len(found) > 0 {
+		t.Errorf("%q does not explain %q", known, found)
 	}
 	return h, verdict
 }
@@ -118,20 +121,21 @@ func runDrillBeyondRights(t *testing.T, cores float64, args ...string) (h *histo
 // The one step that is known to need the config servers' primary has the next two tests.
 func TestShortRunOnPostgresAndShardedMongoDB(t *testing.T) {
 	t.Parallel()
-	wantEveryServerRun(t, runDrill(t, 6, everyServerRun("-spare-roles")...))
+	h, _ := runDrillBeyond(t, 6, []string{history.GatewayPrepared}, everyServerRun("-spare-roles")...)
+	wantEveryServerRun(t, h)
 }
 
 // This run meets the next test's bug only by chance, and so cannot expect it.
 func TestShortRunThatLosesTheConfigPrimaryAtAnyMoment(t *testing.T) {
 	t.Parallel()
-	h, _ := runDrillBeyondRights(t, 6, everyServerRun()...)
+	h, _ := runDrillBeyond(t, 6, bothKnownWaits, everyServerRun()...)
 	wantEveryServerRun(t, h)
 }
 
 // The primary is frozen within a cutover's change of roles, and at any moment of a rollback.
 func TestSwitchThatLosesTheConfigPrimaryKeepsPaymentsGoing(t *testing.T) {
 	t.Parallel()
-	h, verdict := runDrillBeyondRights(t, 5,
+	h, verdict := runDrillBeyond(t, 5, bothKnownWaits,
 		shortRun("-shards", "1", "-switches", "1", "-only", "kill gateway", "-first-rollbacks", "pause config server", "-scene", "config-in-opening")...)
 	wantFault(t, h, "pause", config, "cutover")
 	wantFault(t, h, "pause", config, "rollback")
@@ -143,4 +147,13 @@ func TestShortRunWithALateCommitAndASchemaChange(t *testing.T) {
 	h := runDrill(t, 4, shortRun("-members", "1", "-switches", "1", "-only", "kill gateway", "-scene", "schema-change", "-scene", "late-commit")...)
 	wantFault(t, h, "pause", node.Control, "schema change")
 	wantFault(t, h, "late commit", primary, "rollback")
+}
+
+// With no twin, MongoDB has its write block, and excuses no wait.
+func TestShortRunBehindTheWriteBlock(t *testing.T) {
+	t.Parallel()
+	h := runDrill(t, 5, shortRun("-sole", "-members", "1", "-switches", "6", "-only", "(kill|pause) (control|worker|gateway)")...)
+	if h.Committed() < 2 || len(h.Faults) < 6 {
+		t.Errorf("%d switches committed, with %d faults", h.Committed(), len(h.Faults))
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/test/faults/history"
 	"github.com/tidemark/tidemark/test/faults/load"
 )
@@ -22,20 +23,23 @@ func (s *siege) watchOutages(ctx context.Context, f fault, to side.Role) (stop f
 	var watching sync.WaitGroup
 	if f.Kind == "pause" && f.Role == string(primary) {
 		for _, shard := range s.pair.Mongo.Sets {
-			watching.Go(func() {
-				for retry.Sleep(ctx, time.Second/2) == nil {
-					// Nobody can end a prepared transaction, and its coordinator waits for a frozen shard well past the election.
-					// On a standby it would be replay's, which must not hold up the application.
-					if age, err := s.pair.OldestPrepared(ctx, shard); err == nil && age > time.Second && s.load.Live() == side.Target {
-						s.recordOutage(s.recorder.Now()-age, history.Prepared)
-					}
-				}
-			})
+			watching.Go(func() { s.watchPrepared(ctx, shard, history.Prepared, s.pair.OldestPrepared) })
+			watching.Go(func() { s.watchPrepared(ctx, shard, history.GatewayPrepared, s.pair.OldestPreparedByGateway) })
 		}
 	} else if f.Role == string(config) && to != "" {
 		watching.Go(func() { s.watchRouters(ctx, to) })
 	}
 	return func() { cancel(); watching.Wait() }
+}
+
+// watchPrepared notices a transaction that stays prepared. Nobody can end one, and its coordinator waits for a frozen shard well past the election.
+// On a standby it would be replay's, which must not hold up the application.
+func (s *siege) watchPrepared(ctx context.Context, shard *mongotest.ReplicaSet, cause string, oldest func(context.Context, *mongotest.ReplicaSet) (time.Duration, error)) {
+	for retry.Sleep(ctx, time.Second/2) == nil {
+		if age, err := oldest(ctx, shard); err == nil && age > time.Second && s.load.Live() == side.Target {
+			s.recordOutage(s.recorder.Now()-age, cause)
+		}
+	}
 }
 
 // watchRouters notices a config primary that was lost between a change of the application's roles and the routers' reading

@@ -60,7 +60,7 @@ func (s *siege) commitLateInARollback(ctx context.Context) error {
 		release, began := s.load.Hold(), s.recorder.Now()
 		err := errors.Join(pair.RefuseCommits(ctx, away, true), await(ctx, "a transfer across shards", func(ctx context.Context) error {
 			s.load.Transfer()
-			if prepared, err := s.pair.PreparedForGateway(ctx, away); !prepared {
+			if age, err := s.pair.OldestPreparedByGateway(ctx, away); age == 0 {
 				return errors.Join(errors.New("none has prepared"), err)
 			}
 			return nil

@@ -1,6 +1,7 @@
 package mongo
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -77,9 +78,26 @@ func (f *fixture) risksUnlistedShards() bool {
 // The leader never calls the roll between the adding of the shard and its restore.
 func TestWorkerAloneGivesAnAddedShardItsWitness(t *testing.T) {
 	t.Parallel()
+	t.Run("by a read-back", func(t *testing.T) {
+		wantWitnessFrom(t, func(f *fixture) error { return f.side.MarkWrites(f.ctx) })
+	})
+	t.Run("by opening the log", func(t *testing.T) {
+		wantWitnessFrom(t, func(f *fixture) error {
+			head := f.head()
+			log, err := f.side.OpenLog(f.ctx, side.LogRequest{After: head, Farthest: func(context.Context) (side.Position, error) { return head, nil }})
+			if err == nil {
+				log.Close()
+			}
+			return err
+		})
+	})
+}
+
+func wantWitnessFrom(t *testing.T, call func(*fixture) error) {
+	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})
 	f := newFixture(t, c).live()
-	mark := func() error { return f.side.MarkWrites(f.ctx) }
+	mark := func() error { return call(f) }
 	f.ok(persist(f.ctx, mark))
 	f.ok(c.AddShard(f.ctx))
 	added := c.Sets[1].Members[0]

@@ -275,8 +275,8 @@ type History struct {
 	Outages  []Outage
 	Planted  []Planted
 
-	// rightsCount is set only by CheckBeyondRights.
-	rightsCount bool
+	// known is set only by CheckBeyond.
+	known []string
 }
 
 // Read reads a record.

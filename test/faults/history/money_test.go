@@ -153,14 +153,16 @@ func TestAPreparedTransactionExcusesAWaitBesideIt(t *testing.T) {
 	}
 }
 
-func TestTheWaitForTheConfigServersIsToldFromOtherFailures(t *testing.T) {
-	for end, known := range map[time.Duration]bool{12: false, 18: true} {
-		h := bank()
-		if waitOnTarget(Rights, between(10, end))(h); (len(h.CheckBeyondRights()) == 0) != known || len(h.Check()) == 0 {
-			t.Errorf("with the config servers lacking until %d s: want %v, found %q", end, known, h.Check())
-		}
-		if h.Totals[0].Sum = 5; len(h.CheckBeyondRights()) == 0 {
-			t.Error("a wrong balance passes")
+func TestAKnownWaitIsToldFromOtherFailures(t *testing.T) {
+	for cause, other := range map[string]string{Rights: GatewayPrepared, GatewayPrepared: Rights} {
+		for end, known := range map[time.Duration]bool{12: false, 18: true} {
+			h := bank()
+			if waitOnTarget(cause, between(10, end))(h); (len(h.CheckBeyond(cause)) == 0) != known || len(h.CheckBeyond(other)) == 0 || len(h.Check()) == 0 {
+				t.Errorf("when %s until %d s: want %v, found %q", cause, end, known, h.Check())
+			}
+			if h.Totals[0].Sum = 5; len(h.CheckBeyond(cause)) == 0 {
+				t.Error("a wrong balance passes")
+			}
 		}
 	}
 }

@@ -22,9 +22,11 @@ type Outage struct {
 
 // The causes of outages that the drill sees on MongoDB's servers.
 const (
-	// Prepared is part of MongoDB's own failover, which the twin meets only by chance. It is never a transaction of the migration's.
+	// Prepared is part of MongoDB's own failover, which the twin meets only by chance. It is never a transaction of Tidemark's.
 	// With no Tidemark, one stays prepared for as long as a shard's former primary stays frozen.
 	Prepared = "an application's transaction stayed prepared on the live side"
+	// GatewayPrepared excuses nothing: the gateway prepares where an application need not, and holds other callers' rows with it.
+	GatewayPrepared = "a gateway's transaction stayed prepared on the live side"
 	// Rights excuses nothing: an application that is in no switch would not have waited.
 	Rights = "a router lacked the config servers in a switch"
 )
@@ -32,11 +34,15 @@ const (
 // outageIn returns how much of a span the own failover of these sides excuses.
 func (h *History) outageIn(span Span, sides ...side.Role) (longest time.Duration) {
 	for _, o := range h.Outages {
-		if o.overlaps(span) && slices.Contains(sides, o.Side) && (h.rightsCount || !h.lacksRights(o)) {
+		if o.overlaps(span) && slices.Contains(sides, o.Side) && h.excuses(o) {
 			longest = max(longest, min(o.End, span.End)-max(o.Start, span.Start))
 		}
 	}
 	return longest
+}
+
+func (h *History) excuses(o Outage) bool {
+	return (!h.lacksRights(o) || slices.Contains(h.known, Rights)) && (o.Cause != GatewayPrepared || slices.Contains(h.known, GatewayPrepared))
 }
 
 // lacksRights reports whether an outage of MongoDB meets one for Rights. A change of roles makes
@@ -45,10 +51,10 @@ func (h *History) lacksRights(o Outage) bool {
 	return o.Side == side.Target && slices.ContainsFunc(h.Outages, func(r Outage) bool { return r.Cause == Rights && r.overlaps(o.Span) })
 }
 
-// CheckBeyondRights returns what Check finds, but for the waits that an outage for Rights explains.
-func (h *History) CheckBeyondRights() map[string][]string {
+// CheckBeyond returns what Check finds, but for the waits that Tidemark's own outages of these causes explain.
+func (h *History) CheckBeyond(known ...string) map[string][]string {
 	explained := *h
-	explained.rightsCount = true
+	explained.known = known
 	return explained.Check()
 }
 

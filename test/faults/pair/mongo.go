@@ -87,9 +87,14 @@ func (p *Pair) sessions(last session.Purpose) bson.D {
 }
 
 // OldestPrepared returns how long a transaction of an application's has been prepared on a shard's primary, and still is.
-// It leaves out those of the migration itself.
+// It leaves out Tidemark's.
 func (p *Pair) OldestPrepared(ctx context.Context, shard *mongotest.ReplicaSet) (time.Duration, error) {
-	return oldestPrepared(ctx, shard, bson.M{"lsid.id": bson.M{"$not": p.sessions(session.ForMigration)}})
+	return oldestPrepared(ctx, shard, bson.M{"lsid.id": bson.M{"$not": p.sessions(session.ForSlowApplication)}})
+}
+
+// OldestPreparedByGateway is OldestPrepared for the gateways' transactions.
+func (p *Pair) OldestPreparedByGateway(ctx context.Context, shard *mongotest.ReplicaSet) (time.Duration, error) {
+	return oldestPrepared(ctx, shard, bson.M{"lsid.id": append(p.sessions(session.ForSlowApplication), bson.E{Key: "$not", Value: p.sessions(session.ForMigration)})})
 }
 
 func oldestPrepared(ctx context.Context, shard *mongotest.ReplicaSet, whose bson.M) (time.Duration, error) {
@@ -133,12 +138,6 @@ func (p *Pair) AwayShard(ctx context.Context) (*mongotest.ReplicaSet, error) {
 func RefuseCommits(ctx context.Context, shard *mongotest.ReplicaSet, refuse bool) error {
 	_, err := failCommand(ctx, refuse, bson.M{"failCommands": bson.A{"commitTransaction"}, "failInternalCommands": true, "errorCode": exceededTimeLimit}, shard.Members...)
 	return err
-}
-
-// PreparedForGateway reports whether a shard has one of Tidemark's transactions that waits for its commit.
-func (p *Pair) PreparedForGateway(ctx context.Context, shard *mongotest.ReplicaSet) (bool, error) {
-	age, err := oldestPrepared(ctx, shard, bson.M{"lsid.id": p.sessions(session.ForApplication)})
-	return age > 0, err
 }
 
 // PutOffElection keeps every secondary of a set from standing for MongoDB's default of 10 s. The drill's sets are quicker.
