@@ -3,6 +3,7 @@ package mongo
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
@@ -61,6 +62,37 @@ func (s *Side) Yield(ctx context.Context, attempt uint64, collections []string) 
 	if err != nil || v.fence() != (side.Fence{Attempt: attempt, Step: side.Closed}) {
 		return err
 	}
+	return s.putAway(ctx, catalog, collections)
+}
+
+// YieldAgain implements side.Yielder. A standby's empty collection is as a leave has left it.
+func (s *Side) YieldAgain(ctx context.Context, collections []string) error {
+	catalog, err := s.catalog(ctx)
+	if err != nil {
+		return err
+	}
+	v, err := s.readView(ctx)
+	if err != nil || v.Migration != s.config.Migration || v.Ended {
+		return err
+	}
+	var stale []string
+	for _, name := range collections {
+		if !slices.Contains(v.Collections, name) || catalog[name].placeholder() {
+			continue
+		}
+		if empty, err := s.isEmpty(ctx, name); err != nil {
+			return err
+		} else if !empty || v.Step == side.Live {
+			stale = append(stale, name)
+		}
+	}
+	if len(stale) == 0 {
+		return nil
+	}
+	return s.putAway(ctx, catalog, stale)
+}
+
+func (s *Side) putAway(ctx context.Context, catalog map[string]catalogEntry, collections []string) error {
 	return s.unblocked(ctx, access.Grace, func() error {
 		return inParallel(ctx, collections, func(ctx context.Context, name string) error {
 			entry, exists := catalog[name]

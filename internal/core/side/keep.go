@@ -36,6 +36,8 @@ type Yielder interface {
 	// Yield closes some collections to everybody, for good, and keeps their documents. It is called once
 	// the attempt under which the side is Closed has been decided, and does nothing if the fence has moved on.
 	Yield(ctx context.Context, attempt uint64, collections []string) error
+	// YieldAgain does the same to those of some collections that the side still counts among the migration's, as after a restore.
+	YieldAgain(ctx context.Context, collections []string) error
 	// Planned stores Config.PlanRevision, unless the side has had a later one, and returns the collections of the latest.
 	Planned(ctx context.Context) ([]string, error)
 }

@@ -34,7 +34,7 @@ func haltLeavers(now schedule.Situation, why func(table string) string, r migrat
 }
 
 // wipeLeavers removes the documents that a standby has of tables that leave the plan. It
-// uses the generation of the next job, so that it cannot harm any later copy.
+// takes the next job's number, so that it cannot harm any later copy.
 func wipeLeavers(ctx context.Context, now schedule.Situation, r migration.Revision) error {
 	tables := leavers(now, r)
 	loader := now.Sides.Target.As.Loader
@@ -62,4 +62,25 @@ func wipeDeclared(ctx context.Context, loader side.Loader, shard int, tables []*
 		}
 	}
 	return nil
+}
+
+// yieldAgain is a duty. A target that is put back to before a leave has that table's old documents, and would serve them.
+func (f *Follower) yieldAgain(ctx context.Context, now schedule.Situation) error {
+	var collections []string
+	for _, aborted := range now.Sides.Aborted {
+		if aborted.Left {
+			collections = append(collections, collectionsOf(aborted.Tables)...)
+		}
+	}
+	inUse := slices.Concat(collectionsOf(now.Sides.Tables), now.State.Left)
+	collections = slices.DeleteFunc(collections, func(name string) bool { return slices.Contains(inUse, name) })
+	target := now.Sides.Target.As.Yielder
+	if target == nil || len(collections) == 0 || now.State.Halt.Is(plan.RecordBehind) || f.revising.Acquire(ctx) != nil {
+		return nil
+	}
+	defer f.revising.Release()
+	if state := f.term.Latest(); state.PlanRevision != now.State.PlanRevision || state.Switch != nil {
+		return nil
+	}
+	return target.YieldAgain(ctx, collections)
 }
