@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/role/local"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
 
 func TestControlBackupFromBeforeANewPartitionKeepsTheWayBack(t *testing.T) {
@@ -18,4 +21,23 @@ func TestControlBackupFromBeforeANewPartitionKeepsTheWayBack(t *testing.T) {
 	m.awaitSchema()
 	m.rollback()
 	m.wantRows("SELECT id FROM pay ORDER BY id", "(1) (100)")
+}
+
+func TestControlBackupFromBeforeTheUpgradeOrNewPasswordsKeepsTheWayBack(t *testing.T) {
+	m := prepare(t, setup{schema: acct + "CREATE TYPE mood AS ENUM ('calm'); ALTER TABLE acct ADD mood mood"})
+	m.restartAs(clitest.Release(t, "v0.5.0"), (*local.Node).Wipe)
+	m.start()
+	m.cutover()
+	putBack := m.keepControlDisks()
+	m.restartAs(clitest.Binary)
+	m.awaitSchema()
+	m.rotatePasswords("second")
+	m.cli.Must("passwords", "-f", m.file())
+	m.awaitSchema()
+	putBack()
+	m.cli.Must("passwords", "-f", m.file())
+	m.set("acct", 1, bson.M{"bal": 8})
+	m.awaitSchema()
+	m.rollback()
+	m.wantRows("SELECT bal FROM acct WHERE id = 1", "(8)")
 }

@@ -46,7 +46,7 @@ type Plan struct {
 	Quiet QuietRevisions `json:"quiet,omitzero"`
 }
 
-// QuietRevisions changed only what the proof covers. A record that loses them is not behind, since it will compare those rows again.
+// QuietRevisions changed only passwords, or what the proof covers. A record that loses them is not behind, since it will compare those rows again.
 type QuietRevisions struct {
 	After   uint64 `json:"after"`
 	Through uint64 `json:"through"`

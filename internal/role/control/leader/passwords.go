@@ -42,6 +42,7 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 	if !changed {
 		return api.Nothing{}, nil
 	}
+	p.KeepNextQuiet()
 	p.Revision++
 	return api.Nothing{}, l.applyBetweenSwitches(ctx, migration.PasswordsChanged{Plan: p})
 }
