@@ -156,7 +156,12 @@ func (s *State) Skips(role side.Role, stream int, change *side.Change) bool {
 		return false
 	}
 	through, ok := table.Skip[role][stream]
-	return table.Halt != nil || ok && !through.Before(change.Position)
+	return table.Halt != nil || ok && !through.Before(change.Position) && (role != side.Source || change.Kind != side.Delete || !s.spares(change.Table.Name))
+}
+
+// spares reports whether a table's copy will first keep the documents whose rows are gone. Those that the application has deleted must be gone by then.
+func (s *State) spares(table string) bool {
+	return slices.ContainsFunc(s.Jobs, func(job Job) bool { return job.Kind == Copy && s.Covers(job, table) && job.Spare[table] != NoScrutiny })
 }
 
 // Unsettled returns a test of whether a table's two copies are not yet meant to

@@ -90,6 +90,9 @@ func (e Revised) revise(c *Change) {
 	if c.Tables == nil || e.Restart {
 		c.Tables = map[string]plan.TableState{}
 	}
+	if slices.Contains(slices.Collect(maps.Values(e.Define)), nil) {
+		c.LastJob++ // the wipe of a table that leaves has had this number
+	}
 	var notes []string
 	for _, name := range e.Names() {
 		joined := c.Tables[name].Joined

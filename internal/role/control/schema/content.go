@@ -72,6 +72,8 @@ func (s succession) storage() content {
 	switch {
 	case s.old.Unlogged != "" && s.old.Unlogged != s.t.Unlogged, parts.gainedBytes > sweptBytes:
 		return rewritten
+	case s.widened() && s.altersKey():
+		return refiled
 	case s.widened(): // the source has rewritten the table, if only to store the same numbers in more bytes
 		return doubtful
 	case parts.unknown && renumbered(s.old, s.t) == "":
@@ -84,6 +86,14 @@ func (s succession) storage() content {
 		return doubtful
 	}
 	return intact
+}
+
+// altersKey reports whether a column of the key has been altered, other than by a widening. A rewrite may then have given the rows other keys.
+func (s succession) altersKey() (alters bool) {
+	s.pairs(func(was, now *record.Column) {
+		alters = alters || was.Type == now.Type && was.Version != now.Version && now.Converted && slices.Contains(s.t.Key, s.t.ColumnIndex(now.Name))
+	})
+	return alters
 }
 
 // converts reports whether a rewrite was meant to give a column new values. No proof rests on it: without it the rows are compared.
@@ -107,6 +117,12 @@ func onlyCovers(now schedule.Situation, r migration.Revision) bool {
 		}
 		rest := *t
 		rest.Pin = old.Pin // a first one keeps the table where it is
+		rest.Columns = slices.Clone(t.Columns)
+		for i := range min(len(old.Columns), len(t.Columns)) {
+			if old.Columns[i].NativeID == 0 { // an earlier release's plan has none
+				rest.Columns[i].NativeID = 0
+			}
+		}
 		if rest.Parts, rest.KeyOrder = old.Parts, old.KeyOrder; !alike(old, &rest) {
 			return false
 		}
