@@ -6,6 +6,17 @@ Its own commits, of which the last was `fe672004`, are lost, so the tree is kept
 It has a rollback from a slow or dead target, embedded rows, document shapes, claims for unique values across shards, compared reads, one warden for the leader's duties,
 speed work on the copy, replay and the throttle, and a shorter manual. Today's product has none of these. Bug fixes that were taken from it have entries in [the journal](../README.md).
 
+| Its fix or find | Here |
+|---|---|
+| Nulls just after `ADD COLUMN` | That race was in its own code. Its test is taken, and a kindred bug of v0.5.0's is fixed |
+| A disconnect that took 10 s; the way back over many tables; the block that was lifted before the decision | Made again |
+| Event triggers without a superuser | Made again |
+| A feed that opens beside its rival; a tear where a row changes shards at the cut; all finds in `stranded` | They need the spool. Without it the standby is whole only after a drain, which has no cut |
+| `TestRollbackKeepsWhatItIsToldToAccept`, which failed in CI | The test assumed that replay would not fold two versions of a key into one batch. Folding is promised behaviour, and the flags under test are not here |
+| A lost standby sent the copy to the primary | v0.5.0 does that by design |
+| The finds in embedding, claims and the rollback's flags | Those features are not here |
+| A long command that did not outlive its leader | Fixed with the redirected commands |
+
 These entries tell of that tree.
 
 - [Closing a client took 10 s, and refused a cutover](a-disconnect-that-waited-for-a-heartbeat.md)

@@ -228,8 +228,10 @@ func (r *mixedRun) switchSides() {
 	if r.live == next {
 		verb, next = "rollback", "source"
 	}
-	r.awaitSchema()
-	r.cli.Must(verb)
+	if r.cli.Run(verb); string(r.cli.Status().Live) != next { // the first try races the leader's looks
+		r.awaitSchema()
+		r.cli.Must(verb)
+	}
 	r.live = next
 	r.wantOn(func() {}, next)
 	r.awaitWrites()
