@@ -16,8 +16,9 @@ func finishCommand() *cobra.Command {
 	command := verb("finish", `End the migration for good, with the target live.
 
 Replay to the source stops, so there is no rollback afterwards. Removes what
-Tidemark made in both databases, except the fence that keeps the source closed
-and the validators that checks and unique indexes need, which it names.
+Tidemark made in both databases, except the fence that keeps the source closed,
+the validators that checks and unique indexes need, which it names, the
+gateway's locks on shards, and the documents that were kept or set aside.
 Refuses over drift or a foreign write that has not been dismissed, over a halt
 or a pause, and if one of its checks cannot be made.`, func(ctx context.Context, s cli.Session) error {
 		report, err := api.Finish.Do(ctx, s.Control, request)

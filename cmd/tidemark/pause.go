@@ -12,7 +12,8 @@ import (
 func pauseCommand() *cobra.Command {
 	return verb("pause", `Stop the migration's work until resume.
 
-The application is not affected. The live side keeps its log meanwhile.`, func(ctx context.Context, s cli.Session) error {
+The application is not affected. PostgreSQL and the built-in stores keep their
+logs meanwhile. A live MongoDB's oplog must be long enough to outlast the pause.`, func(ctx context.Context, s cli.Session) error {
 		return cli.Command(ctx, s, api.Adjust, api.Adjustment{Paused: new(true)}, "Paused. The live side keeps its log until you resume or abort.")
 	})
 }
