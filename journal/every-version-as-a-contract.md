@@ -44,5 +44,5 @@ For a function's rights the expression is run on one row, since no catalog shows
 
 Tests: `TestTableWhoseLogLacksPartsOfVersionsIsARisk`, `TestMappingThatTheLogsCannotServeIsRefusedUntilAccepted`, `TestLateRuleInAMigrationOfManyLanesBlocksTheCutoverUntilRecopied`.
 
-Two tests are expected to fail. In `TestLateRuleInAMigrationOfManyLanesCostsPostgresNoVersion` PostgreSQL got 12 of 20 versions; a fix would have to change the lanes under the cursors of a live way back.
+In `TestLateRuleInAMigrationOfManyLanesCostsPostgresNoVersion` PostgreSQL got 12 of 20 versions. The lanes cannot be merged under the cursors of a live way back, so replay now halts before it skips one. All 20 arrive once the index is dropped. The feed's other tables wait meanwhile.
 `TestFunctionOutOfReachThatOnlySomeRowsCallCostsNoVersionItsValue` has the call that only other rows reach. Running the expression on every row would read the whole table, and still miss a row that is yet to be written.

@@ -50,6 +50,11 @@ func TestUniqueIndexThatCameAfterTheStartCostsMongoDBNoVersion(t *testing.T) {
 
 // handOverOnTheWayBack holds all lanes but one, until that has run ahead and meanwhile has returned. It fails if PostgreSQL misses a version.
 func (m *migration) handOverOnTheWayBack(meanwhile func()) error {
+	m.handOverWithLanesApart(meanwhile)
+	return m.awaitHandovers()
+}
+
+func (m *migration) handOverWithLanesApart(meanwhile func()) {
 	m.asAdmin("CREATE PUBLICATION versions FOR TABLE acct", "SELECT pg_create_logical_replication_slot('versions', 'pgoutput')")
 	m.killWorkers() // so that no lane has a batch under way
 	holder := m.pg.Connect(m.T, pgtest.Admin)
@@ -67,6 +72,9 @@ func (m *migration) handOverOnTheWayBack(meanwhile func()) error {
 	m.awaitTrue(fmt.Sprintf("(SELECT commit_number >= %d FROM _tidemark.cursors WHERE lane = 0)", int64(written.At.T)<<32|int64(written.At.I)))
 	meanwhile()
 	m.did(holder.Exec(m.Context(), "ROLLBACK"))
+}
+
+func (m *migration) awaitHandovers() error {
 	m.awaitTrue(fmt.Sprintf("(SELECT count(seat) FROM acct WHERE id > %d) = %[1]d", handovers))
 	m.awaitLanesOnSource()
 	seen := m.text(`SELECT count(*) FROM pg_logical_slot_peek_binary_changes('versions', NULL, NULL, 'proto_version', '1', 'publication_names', 'versions')

@@ -7,11 +7,10 @@ import (
 
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
-// This file has the known bugs that only a migration of an earlier release meets.
+// This file has the cases that only a migration of an earlier release meets.
 
 func TestLateRuleInAMigrationOfManyLanesCostsPostgresNoVersion(t *testing.T) {
 	m := prepare(t, setup{file: "mapping: {acct: {every_version: true}}", schema: seats})
@@ -20,9 +19,14 @@ func TestLateRuleInAMigrationOfManyLanesCostsPostgresNoVersion(t *testing.T) {
 	m.cutover()
 	m.restartAs(clitest.Binary)
 	m.awaitSchema()
-	m.followed(func() { m.sql("CREATE UNIQUE INDEX ON acct (seat)") })
+	m.followed(func() { m.sql("CREATE UNIQUE INDEX late ON acct (seat)") })
 	m.awaitSchema()
-	knownbug.Expect(t, "a table that an earlier release gave many lanes skips versions under a late rule", "PostgreSQL had", m.handOverOnTheWayBack(func() {}))
+	m.handOverWithLanesApart(func() {})
+	m.awaitBlocker("drop that rule on the source")
+	m.sql("DROP INDEX late")
+	m.cli.Must("resume")
+	m.ok(m.awaitHandovers())
+	m.rollback()
 }
 
 func TestCopyIsClosedBesideAWaveThatTwoEarlierReleasesRan(t *testing.T) {

@@ -8,7 +8,10 @@ import (
 )
 
 // Direction is the two sides as replay sees them: it runs from Live to Standby.
-type Direction struct{ Live, Standby side.Side }
+type Direction struct {
+	Live, Standby side.Side
+	plan          *Plan
+}
 
 // Feed is one reader of one stream, which is the unit in which streams are
 // spread over workers.

@@ -127,7 +127,7 @@ func (s *Sides) Table(name string) *record.Table { return s.byName[name] }
 
 // Direction returns the sides as they stand while live is live.
 func (s *Sides) Direction(live side.Role) Direction {
-	return Direction{Live: s.Side(live), Standby: s.Side(live.Other())}
+	return Direction{Live: s.Side(live), Standby: s.Side(live.Other()), plan: s.Plan}
 }
 
 // Close closes both sides.

@@ -10,7 +10,7 @@ import (
 )
 
 // giveUp puts rows that the standby has refused on record, so that their lanes may pass them. A repair brings only a row's
-// latest version. So it fails if a table that keeps every version may have been refused by a rule that the source has since lost.
+// latest version. So it fails if a table that keeps every version may have been refused by a rule that the source has since lost, or for the order of its lanes.
 func (f *Feed) giveUp(ctx context.Context, rows []side.Rejection) error {
 	asked := map[*record.Table]bool{}
 	for _, row := range rows {
@@ -19,6 +19,9 @@ func (f *Feed) giveUp(ctx context.Context, rows []side.Rejection) error {
 				return err
 			}
 			asked[t] = true
+		}
+		if err := f.Direction.RefuseSkip(row); err != nil {
+			return err
 		}
 	}
 	return f.Accuse.Rejections(ctx, rows)
