@@ -6,10 +6,11 @@
 
 **Cause.** The marks from before the widening kept the old type's limit, and the narrowest limit counted. The day was taken for a constant, as Tidemark's own session had it.
 
-**Fix.** A column has the widest limits of its marks, and none once it is a `bigint` or `numeric`. A number whose default reads the clock is not taken apart, so `check` names it as it does any default that hides its sequence.
+**Fix.** A column has the widest limits of its marks, and none once it is a `bigint` or `numeric`. A default that adds the number to a multiple of the date is read by its remainder. A sequence can outgrow the factor, so the number is the one with that remainder nearest to the sequence.
+At first `check` only named such a default as a risk, which it still does for any other use of the clock.
 
-**What is left.** A clock that is read within a function of the user's is not seen.
+**What is left.** A clock that is read within a function of the user's is not seen. Nor are numbers over half the factor ahead of the sequence, once that has passed half of it.
 
-**Cost.** Such a dated column needs `accept_lost`, or `waive` in a migration that is running.
+**Cost.** Any other dated column needs `accept_lost`, or `waive` in a migration that is running.
 
 **Tests.** `widened_sequence_test.go` in the connector.

@@ -22,13 +22,16 @@ func TestSequenceOfAWidenedKeyPassesTheOldLimit(t *testing.T) {
 	f.want("SELECT nextval('large_id_seq')", fmt.Sprint(math.MaxInt32+10))
 }
 
-func TestNumberThatAddsTheDayToItsSequenceIsARisk(t *testing.T) {
-	t.Parallel()
-	f := unprepared(t, sharedDatabase(t), `CREATE SEQUENCE by_now; CREATE SEQUENCE by_date; CREATE SEQUENCE steady;
-		CREATE TABLE ord (id bigint PRIMARY KEY DEFAULT to_char(now(), 'YYYYMMDD')::bigint * 1000000 + nextval('by_now'),
-			yearly numeric DEFAULT extract(year FROM current_date) * 1000000 + nextval('by_date'), plain bigint DEFAULT 1000000 + nextval('steady'))`)
+func TestSequenceBesideTheDayPassesItsNumbersOfAnyDay(t *testing.T) {
+	f := parallel(t, `CREATE SEQUENCE by_now; CREATE SEQUENCE by_date; CREATE SEQUENCE blurred; SELECT setval('by_date', 3990);
+		CREATE TABLE ord (id bigint PRIMARY KEY DEFAULT to_char(now(), 'YYYYMMDD')::bigint * 10000000000 + nextval('by_now'),
+			yearly int DEFAULT nextval('by_date') + extract(year FROM current_date) * 1000, summed bigint DEFAULT extract(year FROM now()) + nextval('blurred'))`)
 	risks, err := f.side.Risks(f.ctx)
 	f.ok(err)
 	said := fmt.Sprint(risks)
-	f.require(strings.Contains(said, "by_now") && strings.Contains(said, "by_date") && !strings.Contains(said, "steady"), "the risks are %s", said)
+	f.require(!strings.Contains(said, "by_") && strings.Contains(said, "blurred"), "the risks are %s", said)
+	f.cutOver()
+	f.ok(f.apply(f.put("ord", 20200101_0000000039, 2020_000+3995, 1), f.put("ord", 20991231_0000000040, 2099_000+4010, 2)))
+	f.move(side.Sealed, side.Live)
+	f.want("SELECT nextval('by_now') || ' ' || nextval('by_date')", "41 4011")
 }

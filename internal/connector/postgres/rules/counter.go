@@ -5,7 +5,6 @@ import (
 	_ "embed" // for the query
 	"fmt"
 	"math"
-	"regexp"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -82,6 +81,9 @@ func Fillers(ctx context.Context, pool *pgxpool.Pool, tables []uint32) ([]Filler
 		if drawings[i].expression != "" {
 			fillers[i].Samples, err = sample(ctx, pool, fillers[i].Table, drawings[i])
 		}
+		if err == nil && drawings[i].isDated() {
+			fillers[i].Samples, err = dated(ctx, pool, fillers[i], drawings[i])
+		}
 	}
 	return fillers, err
 }
@@ -102,18 +104,9 @@ func counters(ctx context.Context, pool *pgxpool.Pool, r *catalog.Relation) (cou
 	return counters, nil
 }
 
-// readsClock matches a default that depends on the moment. In a sum, no sample tells that part from the sequence's.
-var readsClock = regexp.MustCompile(`\b(now|(clock|statement|transaction)_timestamp)\(\)|\b(CURRENT_(DATE|TIME)|LOCALTIME)`)
-
-// numberType matches the types whose values are read as such a sum.
-var numberType = regexp.MustCompile(`^(pg_catalog\.)?"?(smallint|integer|bigint|int[248]|numeric)\b`)
-
 // sample works out a default with each probe in place of its call to nextval,
 // in transactions that can change nothing. It leaves out those that fail.
 func sample(ctx context.Context, pool *pgxpool.Pool, table uint32, d drawing) (map[int64]string, error) {
-	if numberType.MatchString(d.baseType) && readsClock.MatchString(d.expression) {
-		return map[int64]string{}, nil
-	}
 	owner, err := confine.Owner(ctx, pool, table, true)
 	if err != nil {
 		return nil, err

@@ -16,7 +16,10 @@ var probes = []int64{1, 2, 93, 924, 92_345, 9_234_567, 923_456_789_123_456_789}
 // invert returns the reverse of a default, given its text for some probes, or
 // nil. It knows a×n + b, and n in decimal or hexadecimal between other text.
 func invert(codec value.Codec, samples map[int64]string) func(record.Value) (int64, bool) {
-	if codec.Type != record.Text {
+	if factor, err := strconv.ParseInt(samples[factorKey], 10, 64); err == nil {
+		least, _ := strconv.ParseInt(samples[leastKey], 10, 64) // It comes with the factor.
+		return invertDated(codec, factor, least)
+	} else if codec.Type != record.Text {
 		return invertLine(codec, samples)
 	}
 	prefix, suffix := samples[1], samples[1]
