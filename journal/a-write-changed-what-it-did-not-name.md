@@ -12,7 +12,7 @@ That took the place of the code which kept the fields of dropped columns. A `$se
 
 The same reading counted documents against the room for rows, so 14 MB of boolean arrays were `too_large` on MongoDB alone. It now counts the rows.
 
-**The first fix gave a wrong answer.** A plan that had missed a rename took the renamed field for the application's own, and read its column as null. So a document that has another field and also lacks a column's is still `invalid` to all but a `put`, which keeps that field.
+**The first fix gave a wrong answer.** A plan that had missed a rename took the renamed field for the application's own, and read its column as null. Refusing every document that has another field and lacks a column's hit ordinary ones. It is now `invalid` only if that field has the column's present or a former name. A column that was renamed twice while the control disks were behind is not seen.
 
 **Cost.** After `finish` a `put` reads its document first, which is one more round trip for a group. Not measured.
 

@@ -59,7 +59,7 @@ func writesKeepOtherFields(t *testing.T, c *mongotest.Cluster) {
 	f.wantMatch("an add", "balance", 1, "terms.fee", fee, "code", "US", "note", doc("$exists", false))
 
 	f.finished()
-	f.okay(f.admin.Collection("accounts").UpdateByID(f.ctx, 1, doc("$set", doc("tier", "gold", "note", "x"))))
+	f.okay(f.admin.Collection("accounts").UpdateByID(f.ctx, 1, doc("$set", doc("tier", "gold"))))
 	f.operate(record.Get)
 	f.operate(record.Add, record.IntValue(1))
 	f.wantMatch("an add beside a new field", "balance", 2, "terms.fee", fee, "tier", "gold")

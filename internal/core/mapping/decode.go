@@ -52,7 +52,7 @@ func fieldError(path string, cause error) error { return fmt.Errorf("field %.200
 func (c *Codec) AppendRow(dst, doc []byte) (record.Row, error) { return c.appendRow(dst, doc, false) }
 
 // AppendOpenRow is AppendRow for a document whose other fields are the application's own.
-// It refuses one that also lacks a column's field, which may then be there under a name that the plan has missed.
+// It refuses one that may have a column's value under another of its names, as after a restore to before a rename.
 func (c *Codec) AppendOpenRow(dst, doc []byte) (record.Row, error) {
 	return c.appendRow(dst, doc, true)
 }
@@ -66,7 +66,7 @@ func (c *Codec) appendRow(dst, doc []byte, open bool) (record.Row, error) {
 	all := c.newFound(&space)
 	err := all.gather(doc, c.root, 0, len(doc), open)
 	for i := 0; open && i < len(c.columns); i++ {
-		if col := &c.columns[i]; !col.Excluded && !col.Withheld && all[col.field.number].typ == 0 {
+		if col := &c.columns[i]; !col.Excluded && all[col.field.number].typ == 0 && c.hasUnderOtherName(doc, col) {
 			return c.AppendRow(dst, doc)
 		}
 	}
@@ -89,6 +89,16 @@ func (c *Codec) appendRow(dst, doc []byte, open bool) (record.Row, error) {
 		}
 	}
 	return dst, nil
+}
+
+func (c *Codec) hasUnderOtherName(doc bson.Raw, col *column) bool {
+	has := func(name string) bool { _, mapped := c.root.byName[name]; return !mapped && !doc.Lookup(name).IsZero() }
+	for name, number := range c.table.Former {
+		if number == col.Number && has(name) {
+			return true
+		}
+	}
+	return has(col.Name)
 }
 
 // gather notes the place of each field of the document doc[start:end].
