@@ -12,6 +12,6 @@ Under a collation the lock goes by letters and digits alone, which a few more ro
 **Tests.** `TestGatewayTakesNoUniqueValueTwiceAcrossAFailover`, `TestRowsShareAClaimIfTheyCollide`.
 
 **Still open** for a plain driver's transaction, which takes no such locks. MongoDB does this by itself, and runs no code of Tidemark's in that write. The second document blocks a rollback by its key.
-`TestPlainDriverTakesNoUniqueValueTwiceAcrossAFailover` is expected to fail. Go's collation tables are older than MongoDB's, so two spellings of a newer letter may also get different locks.
+`TestPlainDriverTakesNoUniqueValueTwiceAcrossAFailover` is expected to fail. Go's collation tables are older than MongoDB's, so two spellings of a newer letter got different locks. Such a letter is now decomposed, and then left out unless it has an older one as another case (`TestSpellingsOfANewerLetterShareAClaim`). That was shown on the locks' names, and not across a failover.
 
 **Cost.** On a sharded cluster, two more entries of the oplog for each unique index of each written row.

@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"math/big"
 	"slices"
+	"unicode"
 
 	"golang.org/x/text/collate"
 	"golang.org/x/text/language"
+	"golang.org/x/text/unicode/norm"
+	"golang.org/x/text/unicode/rangetable"
 )
 
 // Claims returns a name for the place that a whole row takes in each unique index of its table.
@@ -89,5 +92,18 @@ func (c *Collation) loosely(typ Type, v Value) Value {
 	if c.Numeric {
 		options = append(options, collate.Numeric)
 	}
-	return ValueOf(collate.New(language.MustParse("und-u-ka-shifted"), options...).Key(new(collate.Buffer), v.Bytes))
+	return ValueOf(collate.New(language.MustParse("und-u-ka-shifted"), options...).Key(new(collate.Buffer), bytes.Map(collated, norm.NFKD.Bytes(v.Bytes))))
+}
+
+var collatedRunes = rangetable.Assigned(collate.UnicodeVersion)
+
+// collated leaves out a character that is newer than the collator's tables, unless it has an older one as another case.
+func collated(r rune) rune {
+	for other := r; ; {
+		if unicode.Is(collatedRunes, other) {
+			return other
+		} else if other = unicode.SimpleFold(other); other == r {
+			return -1
+		}
+	}
 }
