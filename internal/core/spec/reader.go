@@ -71,6 +71,7 @@ func (r *reader) entries(n *yaml.Node, path string) iter.Seq2[*yaml.Node, *yaml.
 func (r *reader) fields(n *yaml.Node, path string, known handlers, required ...string) {
 	for key, value := range r.entries(n, path) {
 		if handle, ok := known[key.Value]; ok {
+			r.refuseRunOn(value, path, known)
 			handle(value)
 		} else {
 			r.fail(key, "unknown field %s in %s, which takes %s",
@@ -81,6 +82,15 @@ func (r *reader) fields(n *yaml.Node, path string, known handlers, required ...s
 	if n.Kind == yaml.MappingNode || isNull(n) {
 		for _, name := range required {
 			r.fail(n, "%s needs the field %s", path, name)
+		}
+	}
+}
+
+// refuseRunOn fails for a value that has swallowed the next field, as YAML reads {a: x b:y}.
+func (r *reader) refuseRunOn(value *yaml.Node, path string, known handlers) {
+	for _, name := range slices.Sorted(maps.Keys(known)) {
+		if value.Style == 0 && strings.Contains(value.Value, " "+name+":") {
+			r.fail(value, "%s lacks a comma before the field %s, and a blank after its colon; if that is part of the value, put it in quotes", path, name)
 		}
 	}
 }

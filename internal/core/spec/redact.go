@@ -9,6 +9,9 @@ import (
 // keyword=value connection string. The first group is what may be shown.
 var secretOption = regexp.MustCompile(`(?i)((?:password|pwd|secret|token|authMechanismProperties)\s*=\s*)(?:'(?:\\.|[^'])*'|[^&]*)`)
 
+// plainOption tells the next option from the rest of a secret whose ampersand is not escaped.
+var plainOption = regexp.MustCompile(`^[A-Za-z_][\w.]*=[^=]`)
+
 // Redact hides the passwords in a URL. It does not need the URL to be valid,
 // since invalid ones are those that reach error messages; where the text is
 // ambiguous it hides too much.
@@ -29,7 +32,14 @@ func redact(url string, standIn func(secret string) string) string {
 		hide(start+colon+1, strings.LastIndexByte(url, '@'))
 	}
 	for _, match := range secretOption.FindAllStringSubmatchIndex(url, -1) {
-		hide(match[3], match[1])
+		end := match[1]
+		for _, part := range strings.Split(url[end:], "&")[1:] {
+			if url[end] != '&' || plainOption.MatchString(part) {
+				break
+			}
+			end += len("&") + len(part)
+		}
+		hide(match[3], end)
 	}
 	var shown strings.Builder
 	from := 0

@@ -52,6 +52,9 @@ func Starter(seed File, tables []*record.Table, tools []ToolTable, takeovers []r
 	file = append(file, "\n# This is the default mapping. Uncomment and edit what should differ. A table with no\n# shard_key gets one under which its uniqueness rules hold, or stays on one shard.\n# mapping:\n"...)
 	mapped, _ := mapping.Apply(tables, nil) // check reports the problems
 	for _, t := range mapped {
+		if len(file) > maxFileBytes/2 {
+			return append(file, "# The other tables are mapped in the same way. To list them would make the file too large.\n"...)
+		}
 		file = appendTableRule(file, t)
 	}
 	return file
