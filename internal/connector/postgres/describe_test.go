@@ -104,7 +104,8 @@ func TestUnfitTablesAreRefusedWithAFixThatWorks(t *testing.T) {
 			f.exec("UPDATE t SET n = 2") // it was not published
 			tables, problems, err := f.side.Describe(f.ctx, nil)
 			f.require(err == nil && len(tables) == 1, "got %d tables, error %v", len(tables), err)
-			f.exec(f.problem(problems, words).Fix)
+			steps := strings.Split(f.problem(problems, words).Fix, "and then run: ")
+			f.exec(steps[len(steps)-1])
 			f.revision("t")
 		})
 	}

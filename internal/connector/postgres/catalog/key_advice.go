@@ -19,6 +19,8 @@ type keylessFacts struct {
 	Typed, Partman bool
 	// Keys are the primary keys that its partitions have of their own.
 	Keys []partitionKey
+	// Copied are the columns whose default seems to be copied from another table, as a history table's is. Their values may repeat.
+	Copied []string
 }
 
 type partitionKey struct {
@@ -78,7 +80,7 @@ func (t *tableFacts) keyStatement() (fix string, addsColumn bool) {
 	if columns := t.keyOfPartitions(); columns != nil {
 		return alter + key(columns...), false
 	}
-	if i := slices.IndexFunc(t.attributes, attributeFacts.numbersRows); i >= 0 {
+	if i := slices.IndexFunc(t.attributes, t.numbersRows); i >= 0 {
 		return alter + key(t.attributes[i].Name), false
 	}
 	name := "id"
@@ -118,8 +120,8 @@ func (t *tableFacts) candidateKey() (best *indexFacts) {
 }
 
 // numbersRows reports whether a column gives each row a value of its own.
-func (a attributeFacts) numbersRows() bool {
-	return a.NotNull && !a.Dropped && (strings.HasPrefix(a.Default, "nextval(") || a.Default == "gen_random_uuid()")
+func (t *tableFacts) numbersRows(a attributeFacts) bool {
+	return a.NotNull && !a.Dropped && !slices.Contains(t.keyless.Copied, a.Name) && (strings.HasPrefix(a.Default, "nextval(") || a.Default == "gen_random_uuid()")
 }
 
 func (t *tableFacts) namesOf(numbers []int16) (names []string) {

@@ -48,7 +48,7 @@ func (f *facts) refusals(t *tableFacts) (problems []side.Problem) {
 		f.visitTypes(a.Type, func(part typeFacts) {
 			if slices.Contains(unstableTypes, part.SQL) {
 				refuse(fmt.Sprintf("column %q holds the type %s, whose text does not stand for one value", a.Name, part.SQL),
-					"ALTER TABLE "+t.sql()+" ALTER "+Quote(a.Name)+" TYPE text")
+					"have each query, trigger, index and generated column that uses it take text, and then run: ALTER TABLE "+t.sql()+" ALTER "+Quote(a.Name)+" TYPE text")
 			}
 		})
 	}

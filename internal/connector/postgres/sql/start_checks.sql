@@ -16,6 +16,13 @@ UNION ALL
 SELECT format('the reader %I is not a user that can log in, or is the migration''s own', name), 'correct readers', false
 FROM readers WHERE name = current_user OR name NOT IN (SELECT rolname FROM pg_roles WHERE rolcanlogin)
 UNION ALL
+SELECT 'these tables belong to extensions, and are left out: ' || string_agg(c.oid::regclass::text, ', ' ORDER BY relname),
+       'list those that hold the application''s data under tables', true
+FROM pg_class c JOIN pg_depend ON (classid, objid, deptype) = (c.tableoid, c.oid, 'e')
+WHERE relkind IN ('r', 'p') AND NOT relispartition AND c.oid NOT IN (SELECT member FROM members)
+  AND EXISTS (SELECT FROM pg_roles r WHERE rolname IN (TABLE app_users) AND has_any_column_privilege(r.oid, c.oid, 'INSERT, UPDATE'))
+HAVING count(*) > 0
+UNION ALL
 SELECT 'these users can use the tables now, and will be refused from a cutover on: ' || string_agg(quote_ident(rolname), ', ' ORDER BY rolname),
        'move their work to the target, or list under source.readers those that may go on reading here', true
 FROM others HAVING count(*) > 0

@@ -32,7 +32,7 @@ WITH RECURSIVE tree (root, member) AS (
     SELECT attrelid, 'generated column', attname, adbin, false
     FROM pg_attribute JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = ANY ($1::oid[]) AND attgenerated <> ''
 )
-SELECT root, kind, name::text, coalesce(pg_get_expr(expression, namer), ''), not_valid,
+SELECT root, kind, name::text, CASE WHEN expression::text !~ ':varattno -' THEN coalesce(pg_get_expr(expression, namer), '') ELSE '' END, not_valid, -- a view has no system columns
        (SELECT jsonb_object_agg(attname, attnum) FROM pg_attribute WHERE expression IS NOT NULL AND attrelid = namer AND attnum BETWEEN 1 AND own.relnatts)
 FROM found
 JOIN pg_class own ON own.oid = root,

@@ -13,5 +13,13 @@ SELECT c.oid,
        c.reloftype <> 0, EXISTS (SELECT FROM pg_extension WHERE extname = 'pg_partman'),
        (SELECT jsonb_agg(jsonb_build_object('Partition', member::regclass::text, 'Name', conname, 'Columns', ARRAY(
                    SELECT attname FROM unnest(conkey) WITH ORDINALITY AS k (number, place) JOIN pg_attribute ON (attrelid, attnum) = (member, number) ORDER BY place)) ORDER BY member)
-        FROM tree JOIN pg_constraint ON conrelid = member AND contype = 'p' AND conparentid = 0 WHERE root = c.oid)
+        FROM tree JOIN pg_constraint ON conrelid = member AND contype = 'p' AND conparentid = 0 WHERE root = c.oid),
+       ARRAY(SELECT a.attname::text FROM pg_attribute a
+             JOIN pg_attribute key ON (key.attname, key.atttypid, key.attidentity, key.atthasdef) = (a.attname, a.atttypid, a.attidentity, a.atthasdef)
+             JOIN pg_index ON indrelid = key.attrelid AND indisprimary AND key.attnum = ANY (indkey)
+             WHERE a.attrelid = c.oid AND (a.atthasdef OR a.attidentity <> '') AND indrelid NOT IN (SELECT member FROM tree WHERE root = c.oid) AND (
+                 EXISTS (SELECT FROM pg_attrdef d JOIN pg_depend calls ON (calls.classid, calls.objid) = (d.tableoid, d.oid)
+                         JOIN pg_depend owned ON (owned.classid, owned.objid) = (calls.refclassid, calls.refobjid)
+                         WHERE (adrelid, adnum) = (c.oid, a.attnum) AND owned.refobjid = indrelid)
+                 OR NOT EXISTS (SELECT attname FROM pg_attribute WHERE attrelid = indrelid AND NOT attisdropped EXCEPT SELECT attname FROM pg_attribute WHERE attrelid = c.oid)))
 FROM pg_class c WHERE c.oid IN (SELECT root FROM tree)
