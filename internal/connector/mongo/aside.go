@@ -22,9 +22,9 @@ const asideCollection = mapping.ReservedPrefix + "_set_aside"
 
 // asideRecords wraps a document. One that leaves no room for that is kept as its bytes, in parts.
 func asideRecords(collection string, document bson.Raw) (records []bson.D) {
-	const wholeBytes, partBytes = 16<<20 - 1<<10, 8 << 20
+	const wholeBytes, wholeDepth, partBytes = 16<<20 - 1<<10, 170, 8 << 20
 	head := doc("collection", collection, "time", time.Now())
-	if len(document) <= wholeBytes {
+	if len(document) <= wholeBytes && depthOf(document) <= wholeDepth {
 		return []bson.D{append(head, doc("document", document)...)}
 	}
 	whole := bson.NewObjectID()
@@ -32,6 +32,16 @@ func asideRecords(collection string, document bson.Raw) (records []bson.D) {
 		records = append(records, slices.Concat(head, doc("part_of", whole, "part", len(records), "bytes", part)))
 	}
 	return records
+}
+
+func depthOf(document bson.Raw) (depth int) {
+	values, _ := document.Values() // MongoDB has stored it.
+	for _, v := range values {
+		if v.Type == bson.TypeEmbeddedDocument || v.Type == bson.TypeArray {
+			depth = max(depth, depthOf(v.Value))
+		}
+	}
+	return depth + 1
 }
 
 // SetAside implements side.SetAsider.

@@ -161,7 +161,11 @@ func (s *Side) permitOne(own access.UserRights, txn side.Txn) error {
 		}
 		earlier, _ := s.movedUsers(op.Table)
 		named := current || slices.Contains(earlier, own.User)
-		for _, action := range actionsOf[op.Kind] {
+		actions := actionsOf[op.Kind]
+		if op.Kind == record.Put && (op.Table.KeepsValues() || op.Table.KeepsKeySpelling()) { // its result has stored values
+			actions = slices.Concat(actions, actionsOf[record.Get])
+		}
+		for _, action := range actions {
 			if !named || !slices.ContainsFunc(own.Privileges, func(p access.Privilege) bool { return p.Allows(s.db.Name(), op.Table.Collection, action) }) {
 				return fmt.Errorf("%w: it needs %q on the collection %q", side.ErrForbidden, action, op.Table.Collection)
 			}

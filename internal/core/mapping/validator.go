@@ -36,6 +36,12 @@ func (c *Codec) Schema(excused ...string) bson.D { return c.schemaOf(c.root, exc
 func (c *Codec) schemaOf(f *field, excused []string) bson.D {
 	switch col := &c.columns[f.column]; f.role {
 	case holdsValue:
+		if col.form == formArray && c.hasTooManyLabels() {
+			unlabeled := *col
+			unlabeled.element = new(*col.element)
+			unlabeled.element.Labels = nil
+			return unlabeled.schema()
+		}
 		return col.schema()
 	case holdsMicros:
 		return append(integers(math.MinInt64, math.MaxInt64), typed(numberTypes, false))
@@ -61,6 +67,23 @@ func (c *Codec) schemaOf(f *field, excused []string) bson.D {
 		schema = append(schema, typed([]string{"object"}, c.requires(f, excused)))
 	}
 	return schema
+}
+
+// mostLabelBytes leaves room for an old validator and a new one in the 16 MiB of a change stream's event.
+const mostLabelBytes = 4 << 20
+
+// hasTooManyLabels reports whether the schema has no room for those of the arrays, which it repeats for each dimension of both their forms.
+func (c *Codec) hasTooManyLabels() bool {
+	const bytesAround = 12
+	size := 0
+	for i := range c.columns {
+		for _, label := range c.columns[i].Labels {
+			if c.columns[i].form == formArray {
+				size += 2 * record.MaxDimensions * (len(label) + bytesAround)
+			}
+		}
+	}
+	return size > mostLabelBytes
 }
 
 // requires reports whether a document must have a field.
