@@ -10,8 +10,9 @@
 
 **The first try broke a way on.** After `abort`, `repair --accept-damage` left the lost keys refused, since their sums had outlived them and no scrub ran any more. `TestLostRowsCanBeAcceptedAfterTheMigration` caught it. That command now scrubs the nodes too.
 
-**What is left.** A node with no replica accepts what it stores once the scrub has reported it, and serves the damaged row from then on. The key is then on record, and blocks a switch.
+**The second try ended too soon.** With no sound copy, mending gave the damaged row a good sum within seconds, and it was served from then on. Mending now puts a brand in the sum's place, which matches no row.
+A write replaces the brand, and so does `repair --accept-damage`. The brand names the migration that was told, so that one is not told at every pass, and a later one is. Rows that lost only their sums to a damaged file get new ones as the node replaces its files.
 
-**Test.** `TestReadOfADamagedRowIsRefusedAndLeavesTheDamageVisible`.
+**Tests.** `TestReadOfADamagedRowIsRefusedAndLeavesTheDamageVisible` and `TestDamagedRowStaysRefusedUntilItIsWrittenOrAccepted`.
 
-**Cost.** One more point read for each row that a get fetches from the row store, which then serves [a third fewer](what-the-fixes-after-v0.5.0-cost.md).
+**Cost.** One more point read for each row that a get fetches from the row store. A damaged key is `unavailable` until someone acts. Accepting reads a node's sums once.

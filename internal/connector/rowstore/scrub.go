@@ -47,6 +47,7 @@ func (s *Store) scrub(ctx context.Context, node int, request *rowpb.ScrubRequest
 			return side.ScrubStep{}, err
 		}
 	}
+	request.Migration = s.config.Migration
 	reply, err := wire.Checked(client.Scrub(ctx, request))
 	if err != nil {
 		return side.ScrubStep{}, fmt.Errorf("storage node %s: %w", client.Address, err)
@@ -110,7 +111,7 @@ func (s *Store) Mend(ctx context.Context, node int, damage side.Damage) error {
 	if err != nil {
 		return err
 	}
-	request := &rowpb.MendRequest{Span: &rowpb.Span{Table: t.ID, From: damage.Range.From, To: damage.Range.To}}
+	request := &rowpb.MendRequest{Migration: s.config.Migration, Span: &rowpb.Span{Table: t.ID, From: damage.Range.From, To: damage.Range.To}}
 	if damage.Unreadable {
 		return s.vouch(ctx, node, &rowpb.VouchRequest{Mended: []*rowpb.Span{request.Span}})
 	}

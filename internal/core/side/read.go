@@ -154,10 +154,10 @@ type Scrubber interface {
 	// vouched for, mended or not. It reads no rows, and asks no node that has replicas.
 	Lost(ctx context.Context, node int) ([]Damage, error)
 	// Mend ends the report of one damage. The node takes the content from a
-	// sound replica if it has one, and otherwise accepts what it now stores.
-	// Either way every later read of the range gives that content.
+	// sound replica if it has one, and otherwise keeps what it now stores.
+	// Either way every later scan or lookup of the range gives that content.
 	Mend(ctx context.Context, node int, damage Damage) error
-	// Vouch ends a node's refusal of the application's reads in each range that
-	// had Missing rows and has been mended.
+	// Vouch ends a node's refusal of the application's reads of the rows that
+	// were Missing or damaged, and for which Mend found no sound replica.
 	Vouch(ctx context.Context, node int) error
 }

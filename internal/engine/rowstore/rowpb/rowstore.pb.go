@@ -2968,7 +2968,9 @@ type ScrubRequest struct {
 	Resume   []byte                 `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
 	MaxBytes uint64                 `protobuf:"varint,4,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// only_missing reads nothing, and asks for each range whose keys the node refuses, mended or not.
-	OnlyMissing   bool `protobuf:"varint,5,opt,name=only_missing,json=onlyMissing,proto3" json:"only_missing,omitempty"`
+	OnlyMissing bool `protobuf:"varint,5,opt,name=only_missing,json=onlyMissing,proto3" json:"only_missing,omitempty"`
+	// Damage that was mended for this migration, and still has no sound copy, is left out.
+	Migration     string `protobuf:"bytes,6,opt,name=migration,proto3" json:"migration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3036,6 +3038,13 @@ func (x *ScrubRequest) GetOnlyMissing() bool {
 		return x.OnlyMissing
 	}
 	return false
+}
+
+func (x *ScrubRequest) GetMigration() string {
+	if x != nil {
+		return x.Migration
+	}
+	return ""
 }
 
 type ScrubReply struct {
@@ -3225,6 +3234,7 @@ type MendRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	View          *View                  `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
 	Span          *Span                  `protobuf:"bytes,2,opt,name=span,proto3" json:"span,omitempty"`
+	Migration     string                 `protobuf:"bytes,3,opt,name=migration,proto3" json:"migration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3271,6 +3281,13 @@ func (x *MendRequest) GetSpan() *Span {
 		return x.Span
 	}
 	return nil
+}
+
+func (x *MendRequest) GetMigration() string {
+	if x != nil {
+		return x.Migration
+	}
+	return ""
 }
 
 type CorruptRequest struct {
@@ -3665,13 +3682,14 @@ const file_rowstore_proto_rawDesc = "" +
 	"\x04cuts\x18\x03 \x03(\fR\x04cuts\"z\n" +
 	"\fMeasureReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x124\n" +
-	"\x05spans\x18\x02 \x03(\v2\x1e.tidemark.rowstore.MeasurementR\x05spans\"\xab\x01\n" +
+	"\x05spans\x18\x02 \x03(\v2\x1e.tidemark.rowstore.MeasurementR\x05spans\"\xc9\x01\n" +
 	"\fScrubRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\rR\x06tables\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x12\x1b\n" +
 	"\tmax_bytes\x18\x04 \x01(\x04R\bmaxBytes\x12!\n" +
-	"\fonly_missing\x18\x05 \x01(\bR\vonlyMissing\"\xe2\x01\n" +
+	"\fonly_missing\x18\x05 \x01(\bR\vonlyMissing\x12\x1c\n" +
+	"\tmigration\x18\x06 \x01(\tR\tmigration\"\xe2\x01\n" +
 	"\n" +
 	"ScrubReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x121\n" +
@@ -3687,10 +3705,11 @@ const file_rowstore_proto_rawDesc = "" +
 	"\amissing\x18\x02 \x01(\bR\amissing\"]\n" +
 	"\fVouchRequest\x12/\n" +
 	"\x06mended\x18\x01 \x03(\v2\x17.tidemark.rowstore.SpanR\x06mended\x12\x16\n" +
-	"\x06tables\x18\x03 \x03(\rR\x06tablesJ\x04\b\x02\x10\x03\"g\n" +
+	"\x06tables\x18\x03 \x03(\rR\x06tablesJ\x04\b\x02\x10\x03\"\x85\x01\n" +
 	"\vMendRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12+\n" +
-	"\x04span\x18\x02 \x01(\v2\x17.tidemark.rowstore.SpanR\x04span\"W\n" +
+	"\x04span\x18\x02 \x01(\v2\x17.tidemark.rowstore.SpanR\x04span\x12\x1c\n" +
+	"\tmigration\x18\x03 \x01(\tR\tmigration\"W\n" +
 	"\x0eCorruptRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\fR\achanges\":\n" +

@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -14,15 +13,15 @@ import (
 // mendTimeout bounds how long a silent peer keeps the node from the log.
 const mendTimeout = 500 * time.Millisecond
 
-// Mend replaces a span with a sound copy of it, or failing that makes its sums
-// agree with its rows.
+// Mend replaces a span with a sound copy of it, or failing that brands its damaged rows.
 func (n *node) Mend(ctx context.Context, request *rowpb.MendRequest) (*rowpb.Done, error) {
-	err := n.rewrite(ctx, request.View, func(w *writer, at point) error {
-		content, err := n.bestContent(ctx, &rowpb.View{At: at.message(), Exact: true}, request.Span)
-		if err != nil {
-			return err
+	err := n.rewrite(ctx, request.View, func(w *writer, at point) (err error) {
+		w.clear(damageSpace, request.Span)
+		content, sound := n.soundCopy(ctx, &rowpb.View{At: at.message(), Exact: true}, request.Span)
+		if !sound {
+			return n.brand(w, request.Migration, request.Span)
 		}
-		for _, s := range []space{damageSpace, rowSpace, sumSpace} {
+		for _, s := range []space{rowSpace, sumSpace} {
 			w.clear(s, request.Span)
 		}
 		for len(content) > 0 {
@@ -39,10 +38,8 @@ func (n *node) Mend(ctx context.Context, request *rowpb.MendRequest) (*rowpb.Don
 	return &rowpb.Done{Refusal: wire.Refuse(err)}, nil
 }
 
-// bestContent returns a span's keys and rows from a sound peer, or the node's
-// own if every peer says that it is damaged too.
-func (n *node) bestContent(ctx context.Context, view *rowpb.View, span *rowpb.Span) (record.Pack, error) {
-	var unheard error
+// soundCopy returns a span's keys and rows from a peer that answers, and is sound there.
+func (n *node) soundCopy(ctx context.Context, view *rowpb.View, span *rowpb.Span) (_ record.Pack, found bool) {
 	for _, peer := range n.peers.Nodes {
 		content, err := scanAll(span, func(rest *rowpb.Span) (*rowpb.ScanReply, error) {
 			ctx, cancel := context.WithTimeout(ctx, mendTimeout)
@@ -50,17 +47,10 @@ func (n *node) bestContent(ctx context.Context, view *rowpb.View, span *rowpb.Sp
 			return wire.Checked(peer.Scan(ctx, &rowpb.ScanRequest{View: view, Span: rest, MaxBytes: maxReplyBytes, Sound: true}))
 		})
 		if err == nil {
-			return content, nil
-		} else if !errors.Is(err, wire.ErrDamaged) {
-			unheard = fmt.Errorf("asking storage node %s for its copy: %w", peer.Address, err)
+			return content, true
 		}
 	}
-	if unheard != nil {
-		return nil, unheard
-	}
-	return scanAll(span, func(rest *rowpb.Span) (*rowpb.ScanReply, error) {
-		return n.scan(ctx, &rowpb.ScanRequest{View: view, Span: rest, MaxBytes: maxReplyBytes})
-	})
+	return nil, false
 }
 
 func scanAll(span *rowpb.Span, scan func(*rowpb.Span) (*rowpb.ScanReply, error)) (content record.Pack, err error) {

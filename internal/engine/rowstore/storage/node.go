@@ -13,7 +13,7 @@
 //
 //	'm'                  version u8, group u32, groups u32, log index u64, epoch u64
 //	'r' table u32, key   the row
-//	's' table u32, key   the row's xxh3, u64
+//	's' table u32, key   the row's xxh3, u64, or the 9 bytes of a damaged row's brand
 //	'd' table u32, key   the end of a damaged span that starts at key
 //
 // Numbers are big-endian. A sum is written with its row but lands in other

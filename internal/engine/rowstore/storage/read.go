@@ -162,6 +162,7 @@ func scanRows(iter *pebble.Iterator, at point, request *rowpb.ScanRequest, pace 
 		}
 		pace.Read(len(key) + len(row))
 		if request.Sums {
+			row = row[:min(len(row), record.SumBytes)] // A brand is longer.
 			reply.Omitted += uint64(max(rowBytes-len(row), 0))
 		} else if len(request.Abridge) > 0 {
 			abridged = record.Row(row).AppendAbridged(abridged[:0], request.Abridge)

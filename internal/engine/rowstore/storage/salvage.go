@@ -7,7 +7,10 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/engine/loss"
 	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
@@ -20,7 +23,11 @@ const peerPatience = 30 * time.Second
 // salvage replaces the folder of a node that has stopped on a damaged file.
 func (n *node) salvage(ctx context.Context) error {
 	if len(n.peers.Nodes) == 0 {
-		return loss.Replace(n.rowsDir(), n.copyReadable)
+		tables, err := n.tablesSoFar(ctx)
+		if err != nil {
+			return err
+		}
+		return loss.Replace(n.rowsDir(), func(dir string) error { return n.copyReadable(dir, tables) })
 	}
 	if err := n.awaitSoundPeer(ctx); err != nil {
 		return fmt.Errorf("no other copy can stand in: %w", err)
@@ -68,19 +75,45 @@ func (n *node) survey(first func(lsm.Wreck) error, visit func(key, value []byte)
 	return rows, sums, err
 }
 
-// copyReadable leaves the sums as they are, so the scrub finds each row that has lost one, or that is lost.
-func (n *node) copyReadable(dir string) error {
+// tablesSoFar returns the addresses of the tables that exist. A later one cannot have lost a row.
+func (n *node) tablesSoFar(ctx context.Context) (tables lsm.Range, err error) {
+	err = retry.Until(ctx, func() (bool, error) {
+		catalog, err := wire.Ask(ctx, n.primary, rowpb.PrimaryClient.Catalog, new(rowpb.CatalogRequest))
+		tables.To = wire.AppendAddress(nil, uint32(len(catalog.GetTables())+1), nil)
+		return err == nil, err
+	})
+	return tables, err
+}
+
+// copyReadable keeps the sums of lost rows, so the scrub finds each. A row that has lost its sum gets a new one.
+func (n *node) copyReadable(dir string, tables lsm.Range) error {
 	into, err := lsm.NewCopier(dir, n.options, byte(rowSpace))
 	if err != nil {
 		return err
 	}
-	rows, _, err := n.survey(func(wreck lsm.Wreck) error {
+	rows, sums, err := n.survey(func(wreck lsm.Wreck) error {
 		return errors.Join(into.Whole(wreck, byte(markSpace)), into.Whole(wreck, byte(damageSpace)))
 	}, into.Put)
+	rows, sums = rows.Within(tables), sums.Within(tables)
+	for _, unsummed := range sums {
+		err = errors.Join(err, into.Commit(), sumAgain(into, unsummed))
+	}
 	if err = errors.Join(err, into.Finish()); err != nil {
 		return err
 	}
-	return n.losses.Add(rows, rows, false)
+	return n.losses.Add(rows.Join(sums...), rows, false)
+}
+
+func sumAgain(into *lsm.Copier, addresses lsm.Range) error {
+	rows, err := into.NewIter(&pebble.IterOptions{LowerBound: rowSpace.at(nil, addresses.From), UpperBound: rowSpace.at(nil, addresses.To)})
+	if err != nil {
+		return err
+	}
+	for rows.First(); rows.Valid() && err == nil; rows.Next() {
+		sum := record.Row(rows.Value()).Sum()
+		err = into.Put(sumSpace.at(nil, rows.Key()[1:]), sum[:])
+	}
+	return errors.Join(err, rows.Close())
 }
 
 func (n *node) reportLosses(request *rowpb.ScrubRequest, reply *rowpb.ScrubReply) {
@@ -92,7 +125,7 @@ func (n *node) reportLosses(request *rowpb.ScrubRequest, reply *rowpb.ScrubReply
 }
 
 // Vouch ends the report of ranges that could not be read, and perhaps their refusal.
-func (n *node) Vouch(_ context.Context, request *rowpb.VouchRequest) (*rowpb.Done, error) {
+func (n *node) Vouch(ctx context.Context, request *rowpb.VouchRequest) (*rowpb.Done, error) {
 	for _, span := range request.Mended {
 		if err := n.losses.Mend(loss.Span(wire.AppendAddress(nil, span.Table, nil), span.From, span.To)); err != nil {
 			return &rowpb.Done{Refusal: wire.Refuse(err)}, nil
@@ -100,6 +133,9 @@ func (n *node) Vouch(_ context.Context, request *rowpb.VouchRequest) (*rowpb.Don
 	}
 	if len(request.Tables) == 0 {
 		return new(rowpb.Done), nil
+	}
+	if err := n.acceptRows(context.WithoutCancel(ctx), request.Tables); err != nil {
+		return &rowpb.Done{Refusal: wire.Refuse(err)}, nil
 	}
 	var prefixes [][]byte
 	for _, table := range request.Tables {

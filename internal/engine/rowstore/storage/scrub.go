@@ -31,8 +31,8 @@ type inspection struct {
 }
 
 // inspect walks a span's rows and sums side by side, which finds changed,
-// removed and added rows alike. It compares at least one key.
-func inspect(view *pebble.Iterator, span *rowpb.Span, budget int64, pace *yield.Reader) (found inspection, err error) {
+// removed and added rows alike. It compares at least one key, and shows visit, if set, each that is damaged.
+func inspect(view *pebble.Iterator, span *rowpb.Span, budget int64, pace *yield.Reader, visit func(key, row, sum []byte)) (found inspection, err error) {
 	rows, err := view.Clone(pebble.CloneOptions{IterOptions: rowSpace.within(span)})
 	if err != nil {
 		return found, err
@@ -53,17 +53,26 @@ func inspect(view *pebble.Iterator, span *rowpb.Span, budget int64, pace *yield.
 			found.next = bytes.Clone(key)
 			break
 		}
-		if order != 0 || !matches(rows.Value(), sums.Value()) {
+		var row, sum []byte
+		if order <= 0 {
+			row = rows.Value()
+		}
+		if order >= 0 {
+			sum = sums.Value()
+		}
+		if order != 0 || !matches(row, sum) {
+			if visit != nil {
+				visit(key, row, sum)
+			}
 			if compared >= bucketEndRows || found.bytes >= bucketEndBytes {
 				bucketEndRows, bucketEndBytes = compared+bucketRows, found.bytes+bucketBytes
 				found.damaged = append(found.damaged, &rowpb.Span{Table: span.Table, From: bytes.Clone(key)})
 			}
 			found.damaged[len(found.damaged)-1].To = append(bytes.Clone(key), 0)
 		}
-		found.bytes += int64(len(key))
+		found.bytes += int64(len(key) + len(row))
 		if order <= 0 {
-			found.bytes += int64(len(rows.Value()))
-			pace.Read(len(key) + len(rows.Value()))
+			pace.Read(len(key) + len(row))
 			rows.Next()
 		}
 		if order >= 0 {
@@ -95,8 +104,13 @@ func firstOf(rows, sums *pebble.Iterator) (order int, key []byte) {
 	return order, rows.Key()[prefixBytes:]
 }
 
+func eachDamaged(view *pebble.Iterator, span *rowpb.Span, visit func(key, row, sum []byte)) error {
+	_, err := inspect(view, span, math.MaxInt64, nil, visit)
+	return err
+}
+
 func checkSound(view *pebble.Iterator, span *rowpb.Span) error {
-	found, err := inspect(view, span, math.MaxInt64, nil)
+	found, err := inspect(view, span, math.MaxInt64, nil, nil)
 	if err == nil && len(found.damaged) > 0 {
 		return wire.ErrDamaged
 	}
@@ -130,11 +144,18 @@ func (n *node) scrub(ctx context.Context, request *rowpb.ScrubRequest) (_ *rowpb
 	if err := n.db.Patrol(int64(request.MaxBytes), len(request.Resume) == 0); err != nil {
 		return nil, err
 	}
+	report := func(span *rowpb.Span, found []*rowpb.Span) ([]*rowpb.Span, error) {
+		found, err := n.unsettled(ctx, view, request, found)
+		if err != nil {
+			return nil, err
+		}
+		return n.remember(span, found)
+	}
 	reply := n.scrubAside(ctx, view, request)
 	if reply == nil {
 		pace := yield.For(ctx)
 		defer pace.Close()
-		if reply, err = scrubRows(view, request, pace, n.remember); err != nil {
+		if reply, err = scrubRows(view, request, pace, report); err != nil {
 			return nil, err
 		}
 	}
@@ -159,7 +180,7 @@ func scrubRows(view *pebble.Iterator, request *rowpb.ScrubRequest, pace *yield.R
 		} else if table == place.Table() {
 			span.From = place.Key()
 		}
-		found, err := inspect(view, span, int64(request.MaxBytes)-reply.Bytes, pace)
+		found, err := inspect(view, span, int64(request.MaxBytes)-reply.Bytes, pace, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -177,8 +198,8 @@ func scrubRows(view *pebble.Iterator, request *rowpb.ScrubRequest, pace *yield.R
 	return reply, nil
 }
 
-// checkServed reports whether a row that is read for an update agrees with its sum, and leaves the scrub's note if not.
-// The update's result would get a good sum, so the scrub would come too late.
+// checkServed reports whether a row that the application reads agrees with its sum, and leaves the scrub's note of new damage.
+// A later write would get a good sum, so the scrub would come too late.
 func (n *node) checkServed(finder *lsm.Finder, address wire.Address, row record.Row, found bool) (sound bool, _ error) {
 	var want []byte
 	if found {
@@ -187,6 +208,12 @@ func (n *node) checkServed(finder *lsm.Finder, address wire.Address, row record.
 	}
 	if sound, err := finder.Holds(sumSpace.at(nil, address), want); sound || err != nil {
 		return sound, err
+	}
+	if sum, closer, err := n.db.Get(sumSpace.at(nil, address)); err == nil {
+		branded := len(sum) == brandBytes
+		if err := closer.Close(); err != nil || branded {
+			return false, err
+		}
 	}
 	if _, closer, err := n.db.Get(damageSpace.at(nil, address)); err == nil { // a longer span may start here
 		return false, closer.Close()

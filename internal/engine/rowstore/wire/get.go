@@ -109,7 +109,7 @@ func (g Got) ErrAt(i int) error {
 	return g.failed[i]
 }
 
-var errDamagedRow = fmt.Errorf("%w: the stored row is damaged; put it again, or run `tidemark repair`", side.ErrUnavailable)
+var errDamagedRow = fmt.Errorf("%w: the stored row is damaged; put it again, or run `tidemark repair --accept-damage`", side.ErrUnavailable)
 
 // RefusalAt returns why the application cannot have row i of a Quick read, or nil.
 func (g Got) RefusalAt(i int) error {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -105,11 +106,26 @@ func errLostRows(node int) error {
 	return fmt.Errorf("node %d has lost rows to a damaged file; see `tidemark status`", node)
 }
 
-// AcceptLostRows has the live side's nodes answer again for the ranges that they have lost.
+// AcceptLostRows has the live side's nodes answer again for the rows that they have lost, or hold damaged.
 func (g *Guard) AcceptLostRows(ctx context.Context, now schedule.Situation) error {
+	type place struct {
+		side side.Role
+		node int
+	}
+	vouched := map[place]bool{}
 	for _, finding := range now.State.Findings {
-		scrubber := now.Sides.Side(finding.Side).As.Scrubber
-		if scrubber == nil || !finding.Refusing {
+		scrubber, at := now.Sides.Side(finding.Side).As.Scrubber, place{finding.Side, finding.Node}
+		if scrubber == nil || !finding.Refusing && (finding.Side != now.State.Live || vouched[at]) {
+			continue
+		}
+		vouched[at] = true
+		if !finding.Refusing {
+			// This is also the way past a node that is down, which then goes on refusing.
+			call, cancel := context.WithTimeout(ctx, lostRowsPatience)
+			if err := scrubber.Vouch(call, finding.Node); err != nil {
+				slog.Warn("a node has not said that it accepts its damaged rows", "node", finding.Node, "error", err)
+			}
+			cancel()
 			continue
 		}
 		if err := scrubber.Vouch(ctx, finding.Node); err != nil {
@@ -144,7 +160,7 @@ func (g *Guard) AcceptLostRowsAfterEnd(ctx context.Context) (api.RepairReport, e
 	var failure error
 	for _, role := range []side.Role{state.Live, state.Live.Other()} {
 		config := p.Config(role)
-		config.Tables = served[role]
+		config.Tables, config.Migration = served[role], "" // A node would leave out what it has told the migration.
 		vouched, err := g.vouchForAll(ctx, config)
 		if nodes += vouched; err != nil {
 			failure = errors.Join(failure, fmt.Errorf("the %s: %w", role, err))
