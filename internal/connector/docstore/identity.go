@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/tidemark/tidemark/internal/base/transport"
+	"github.com/tidemark/tidemark/internal/core/side"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 )
@@ -31,4 +32,9 @@ func askTopology(ctx context.Context, network *transport.Network, seeds ...strin
 func (s *Side) topologyAt(ctx context.Context, seed string) (string, error) {
 	topology, err := askTopology(ctx, s.network, seed)
 	return topology.String(), err
+}
+
+// RunsSince implements side.Witnessed.
+func (s *Side) RunsSince(ctx context.Context, shard int, seen side.Mark) bool {
+	return s.groups[shard].RunsSince(ctx, seen.Commit)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -23,10 +25,15 @@ type gateway struct {
 
 // startGateway starts one that has heard so much from the control nodes.
 func (b *bank) startGateway(heard witness.Knowledge) gateway {
-	f, seen := *b.fixture, new(witness.Witnesses)
+	seen := new(witness.Witnesses)
 	seen.Hear(heard)
+	return b.openGateway(seen, func() error { return nil })
+}
+
+func (b *bank) openGateway(seen *witness.Witnesses, refresh func() error) gateway {
+	f, config := *b.fixture, side.Config{URL: b.cluster.URL, Migration: "m1", Tables: b.tables, Place: "the target"}
 	var err error
-	f.Side, err = Open(b.ctx, b.cluster.Network, seen.Watching(side.Config{URL: b.cluster.URL, Migration: "m1", Tables: b.tables, Place: "the target"}))
+	f.Side, err = Open(b.ctx, b.cluster.Network, seen.Consulting(config, func(context.Context) error { return refresh() }))
 	b.must(err)
 	b.t.Cleanup(f.Close)
 	return gateway{&bank{&f, b.ids}, seen}
@@ -85,7 +92,6 @@ func TestShardThatIsPutBackToTheMiddleOfATransferIsNotServed(t *testing.T) {
 func TestRestoredShardIsNotServedByAGatewayThatMissedItsLastWrite(t *testing.T) {
 	for name, asked := range map[string]func(b *bank, running gateway) gateway{
 		"the writer restarted before its mark was saved": func(b *bank, running gateway) gateway { return b.startGateway(running.seen.Known()) },
-		"it is cut off from the control nodes":           func(_ *bank, running gateway) gateway { return running },
 		"the control nodes have lost their disks too":    func(b *bank, _ gateway) gateway { return b.startGateway(nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -100,4 +106,56 @@ func TestRestoredShardIsNotServedByAGatewayThatMissedItsLastWrite(t *testing.T) 
 			knownbug.Expect(t, "a restore that leaves no trace", "is served with 0", asked(b, running).readsOrRefuses(0, 5))
 		})
 	}
+}
+
+// cutOff starts a gateway that has read the shard, and hears the control nodes only once they are stored.
+func (b *bank) cutOff(control *atomic.Pointer[witness.Witnesses]) gateway {
+	seen := witness.Alone()
+	g := b.openGateway(seen, func() error {
+		if control.Load() == nil {
+			return errors.New("cut off")
+		}
+		seen.Hear(control.Load().Known())
+		return nil
+	})
+	g.wantBalances(0)
+	return g
+}
+
+func TestGatewayThatIsCutOffServesARestartedShardOnlyAfterAWordFromTheControlNodes(t *testing.T) {
+	for _, restored := range []bool{true, false} {
+		t.Run(fmt.Sprint("restored ", restored), func(t *testing.T) {
+			b := openBank(t, 1, 1, 1)
+			var control atomic.Pointer[witness.Witnesses]
+			g, writer := b.cutOff(&control), b.startGateway(nil)
+			restart := func() { b.cluster.Restart(0, 0) }
+			if restored {
+				restart = b.cluster.BackUp(0, 0)
+			}
+			five := b.op(record.Update, 0, b.partial("balance", record.IntValue(5)))
+			b.eventually(func() error { return writer.do(five).Err })
+			saved := b.startGateway(writer.seen.Known()).seen
+			restart()
+			b.eventually(func() error { return b.do(b.get(0)).Err })
+			if outcome := g.do(g.get(0)); outcome.Err == nil {
+				t.Fatalf("the account is served with %d", columnOf(outcome.Rows[0], 1))
+			}
+			if err := g.do(five).Err; err == nil {
+				t.Fatal("a write was acknowledged")
+			}
+			control.Store(saved)
+			if b.must(g.readsOrRefuses(0, 5)); !restored {
+				g.wantBalances(5)
+			}
+		})
+	}
+}
+
+func TestGatewayThatIsCutOffServesAShardThatHasOnlyChangedItsLeader(t *testing.T) {
+	b := openBank(t, 1, 3, 1)
+	standings := b.groups[0].Standings(b.ctx)
+	b.eventually(func() error { return b.do(b.add(0, 0)).Err })
+	g := b.cutOff(new(atomic.Pointer[witness.Witnesses]))
+	b.cluster.Stop(0, max(0, slices.IndexFunc(standings, func(s raftlog.Standing) bool { return s.Leading })))
+	b.eventually(func() error { return g.do(g.add(0, 0)).Err })
 }

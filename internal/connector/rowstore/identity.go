@@ -36,3 +36,8 @@ func (s *Store) Show(ctx context.Context, shard int, seen side.Mark) (side.Mark,
 	}
 	return s.primary.Show(ctx, seen)
 }
+
+// RunsSince implements side.Witnessed.
+func (s *Store) RunsSince(ctx context.Context, _ int, seen side.Mark) bool {
+	return s.primary.RunsSince(ctx, seen.Commit)
+}

@@ -22,6 +22,8 @@ type Witnessed interface {
 	// Show returns the mark of a shard's latest commit. It fails with ErrAhead
 	// if the shard lacks the one given.
 	Show(ctx context.Context, shard int, seen Mark) (Mark, error)
+	// RunsSince reports whether one of a shard's replicas is known not to have restarted since a mark.
+	RunsSince(ctx context.Context, shard int, seen Mark) bool
 }
 
 // Witness guards the calls to one open side. Package witness has the real one.

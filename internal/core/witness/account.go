@@ -27,6 +27,8 @@ type account struct {
 	// rivals are marks that were outranked by one of another epoch, which may be
 	// from a log that went back and grew again. The shard is asked for each, once.
 	rivals map[int][]side.Mark
+	// unvetted has the shards that vetRestart has yet to pass.
+	unvetted sync.Map
 }
 
 func (a *account) facts() Facts {

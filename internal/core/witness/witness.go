@@ -24,6 +24,7 @@ type Witness struct {
 	all        *Witnesses
 	place, url string
 	store      side.Witnessed
+	refresh    func(context.Context) error
 
 	// asking is held while the store is asked who it is.
 	asking chansync.Lock
@@ -133,24 +134,31 @@ func (w *Witness) Guard(ctx context.Context, shard int, call func(seen side.Mark
 		return err
 	}
 	seen, rivals := a.account.evidence(shard)
-	for _, rival := range rivals {
-		if _, err := w.store.Show(ctx, shard, rival); errors.Is(err, side.ErrAhead) {
-			return a.lose(shard, rival)
-		} else if err != nil {
-			return fmt.Errorf("%w: %w", side.ErrUnavailable, err)
-		}
-		a.account.settle(shard, rival)
-	}
 	if seen.Lost {
 		return a.lose(shard, seen)
+	}
+	if err := w.show(ctx, a, shard, rivals); err != nil {
+		return err
+	}
+	if _, unvetted := a.account.unvetted.Load(shard); unvetted && w.refresh != nil {
+		if err := w.vetRestart(ctx, a, shard); err != nil {
+			return err
+		}
 	}
 	reached, err := call(seen)
 	if errors.Is(err, side.ErrAhead) {
 		return a.lose(shard, seen)
-	} else if err == nil {
-		a.account.note(a.era, shard, reached, seen)
+	} else if err != nil {
+		return err
 	}
-	return err
+	if w.refresh != nil && seen.Epoch != 0 && reached.Epoch != 0 && reached.Epoch != seen.Epoch {
+		if err := w.vetRestart(ctx, a, shard); err != nil {
+			a.account.unvetted.Store(shard, nil)
+			return fmt.Errorf("the store's answer is withheld: %v", err) //nolint:errorlint // The call was made, so this must not pass for a refusal.
+		}
+	}
+	a.account.note(a.era, shard, reached, seen)
+	return nil
 }
 
 func (a *admission) lose(shard int, mark side.Mark) error {

@@ -28,6 +28,8 @@ func (s *store) grown(commits int, epoch uint64) *store {
 	return &store{name: s.name, log: slices.Concat(s.log, slices.Repeat([]uint64{epoch}, commits))}
 }
 
+func (*store) RunsSince(context.Context, int, side.Mark) bool { return false }
+
 func (*store) Engine() string { return "rowstore" }
 
 func (s *store) Identify(context.Context) (string, error) {

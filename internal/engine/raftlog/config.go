@@ -102,6 +102,8 @@ type Status struct {
 	// Recovering says that this replica has started, and has not yet both heard
 	// from its peers and caught up with what they held.
 	Recovering bool
+	// Inherited is the last entry that the group may have had before this replica started.
+	Inherited uint64
 	// First is the oldest index that Read can return.
 	First              uint64
 	Committed, Applied uint64

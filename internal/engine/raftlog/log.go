@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -35,6 +36,7 @@ type Log struct {
 	store   *disk.Store
 	stamps  *disk.Stamps
 	boot    uint64  // names this run of the replica
+	opened  uint64  // the last entry that this run found on its disk
 	peers   []*peer // the other replicas
 
 	inbox     chan inbound
@@ -120,7 +122,7 @@ func (l *Log) openFiles() error {
 	if l.store, err = disk.Open(l.path(segmentsDir), disk.Mark{}, options); err != nil {
 		return err
 	}
-	l.term = max(vote.Term, l.store.Last().Term)
+	l.term, l.opened = max(vote.Term, l.store.Last().Term), l.store.Last().Index
 	if l.stamps, err = disk.LoadStamps(l.path(stampsFile), l.store.Last().Term); err == nil {
 		err = l.fitEngine()
 	}
@@ -205,13 +207,21 @@ func (l *Log) Status() Status {
 	defer l.mu.Unlock()
 	return Status{
 		Term: l.term, Leader: l.leader, Leading: l.leadTerm != 0,
-		Recovering: l.recovering(),
-		First:      l.store.Base().Index + 1, Committed: l.committed, Applied: l.applied,
+		Recovering: l.recovering(), Inherited: l.inherited(),
+		First: l.store.Base().Index + 1, Committed: l.committed, Applied: l.applied,
 	}
 }
 
 // recovering is Status.Recovering. The caller holds mu.
 func (l *Log) recovering() bool { return l.floor == nil || l.store.Last().Before(*l.floor) }
+
+// inherited is Status.Inherited. The caller holds mu.
+func (l *Log) inherited() uint64 {
+	if l.floor == nil {
+		return math.MaxUint64
+	}
+	return max(l.opened, l.floor.Index)
+}
 
 // announce wakes those in await. The caller holds mu.
 func (l *Log) announce() {

@@ -36,7 +36,7 @@ func (s *service) Describe(_ context.Context, sought *raftlogpb.DescribeRequest)
 	defer l.mu.Unlock()
 	last := l.store.Last()
 	d := &raftlogpb.Description{
-		Term: l.term, Leading: l.elected != 0, LastTerm: last.Term, LastIndex: last.Index, Recovering: l.recovering(), Lineage: lineage,
+		Term: l.term, Leading: l.elected != 0, LastTerm: last.Term, LastIndex: last.Index, Recovering: l.recovering(), Lineage: lineage, Inherited: l.inherited(),
 		Boots: make([]uint64, len(l.config.Peers)), Lacks: l.lacks(disk.Mark{Term: sought.GetTerm(), Index: sought.GetIndex()}),
 	}
 	for _, p := range l.peers {

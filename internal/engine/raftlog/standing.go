@@ -50,17 +50,40 @@ func (g *Group) Standings(ctx context.Context) []Standing {
 	return standings
 }
 
+// RunsSince reports whether a replica is known to have run since before an entry was logged.
+// The group cannot have been put back to a backup in that time.
+func (g *Group) RunsSince(ctx context.Context, index uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, silentAfter)
+	defer cancel()
+	answers := make(chan bool, len(g.replicas))
+	for _, r := range g.replicas {
+		go func() {
+			d, err := r.description(ctx)
+			answers <- err == nil && d.Inherited < index
+		}()
+	}
+	for range g.replicas {
+		if <-answers {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *remote) description(ctx context.Context) (*raftlogpb.Description, error) {
+	if r.dialErr != nil {
+		return nil, r.dialErr
+	}
+	return raftlogpb.NewReplicaClient(r.conn).Describe(ctx, &raftlogpb.DescribeRequest{})
+}
+
 func (g *Group) describeAll(ctx context.Context) ([]*raftlogpb.Description, []error) {
 	ctx, cancel := context.WithTimeout(ctx, silentAfter)
 	defer cancel()
 	descriptions, failures := make([]*raftlogpb.Description, len(g.replicas)), make([]error, len(g.replicas))
 	var all sync.WaitGroup
 	for place, r := range g.replicas {
-		if failures[place] = r.dialErr; r.dialErr == nil {
-			all.Go(func() {
-				descriptions[place], failures[place] = raftlogpb.NewReplicaClient(r.conn).Describe(ctx, &raftlogpb.DescribeRequest{})
-			})
-		}
+		all.Go(func() { descriptions[place], failures[place] = r.description(ctx) })
 	}
 	all.Wait()
 	return descriptions, failures

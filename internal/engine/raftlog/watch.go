@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
-	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
 )
 
 // A slow call says nothing about its replica, so a Group probes the replicas
@@ -96,7 +95,7 @@ func (r *remote) probe() (ended <-chan struct{}, began time.Time) {
 func (r *remote) describe() {
 	ctx, cancel := context.WithTimeout(context.Background(), deadAfter)
 	defer cancel()
-	d, err := raftlogpb.NewReplicaClient(r.conn).Describe(ctx, &raftlogpb.DescribeRequest{})
+	d, err := r.description(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.seen.err = err; err == nil {

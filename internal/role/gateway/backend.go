@@ -95,7 +95,7 @@ func (b *backend) open(ctx context.Context, config side.Config) bool {
 	err := retrying.Until(ctx, func() (bool, error) {
 		attempt, cancel := context.WithTimeout(ctx, openTimeout)
 		defer cancel()
-		opened, err := b.gateway.Open(attempt, b.gateway.witnesses.Watching(b.gateway.locate(config)))
+		opened, err := b.gateway.Open(attempt, b.gateway.witnesses.Consulting(b.gateway.locate(config), b.gateway.trade))
 		if err == nil {
 			b.side = opened
 			return true, nil

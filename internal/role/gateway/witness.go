@@ -18,15 +18,20 @@ const tradePeriod = 500 * time.Millisecond
 // on to the other gateways. The built-in engines are not served before the first trade.
 func (g *gateway) tradeMarks(ctx context.Context) {
 	for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; {
-		call, cancel := context.WithTimeout(ctx, reportTimeout)
-		heard, err := api.TradeMarks.Do(call, g.Control, g.witnesses.Report())
-		cancel()
-		pause = retryPause
-		if err == nil {
-			g.witnesses.Hear(heard)
-			pause = tradePeriod
+		if pause = tradePeriod; g.trade(ctx) != nil {
+			pause = retryPause
 		}
 	}
+}
+
+func (g *gateway) trade(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	heard, err := api.TradeMarks.Do(ctx, g.Control, g.witnesses.Report())
+	if err == nil {
+		g.witnesses.Hear(heard)
+	}
+	return err
 }
 
 // migratesHome reports whether a view's source is known to be the gateway's own row store.

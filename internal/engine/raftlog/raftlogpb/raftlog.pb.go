@@ -140,8 +140,10 @@ type Description struct {
 	// The replica has started, and does not yet vote for itself.
 	Recovering bool `protobuf:"varint,6,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// The log is sure not to hold the request's entry.
-	Lacks         bool     `protobuf:"varint,7,opt,name=lacks,proto3" json:"lacks,omitempty"`
-	Lineage       *Lineage `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Lacks   bool     `protobuf:"varint,7,opt,name=lacks,proto3" json:"lacks,omitempty"`
+	Lineage *Lineage `protobuf:"bytes,8,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// As in raftlog.Status.
+	Inherited     uint64 `protobuf:"varint,9,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *Description) GetLineage() *Lineage {
 		return x.Lineage
 	}
 	return nil
+}
+
+func (x *Description) GetInherited() uint64 {
+	if x != nil {
+		return x.Inherited
+	}
+	return 0
 }
 
 // Lineage tells two histories of a group apart.
@@ -484,7 +493,7 @@ const file_raftlog_proto_rawDesc = "" +
 	"\x0fDescribeRequest\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
-	"\fwith_lineage\x18\x03 \x01(\bR\vwithLineage\"\xfb\x01\n" +
+	"\fwith_lineage\x18\x03 \x01(\bR\vwithLineage\"\x99\x02\n" +
 	"\vDescription\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1b\n" +
@@ -496,7 +505,8 @@ const file_raftlog_proto_rawDesc = "" +
 	"recovering\x18\x06 \x01(\bR\n" +
 	"recovering\x12\x14\n" +
 	"\x05lacks\x18\a \x01(\bR\x05lacks\x126\n" +
-	"\alineage\x18\b \x01(\v2\x1c.tidemark.raftlog.v1.LineageR\alineage\"\xb4\x01\n" +
+	"\alineage\x18\b \x01(\v2\x1c.tidemark.raftlog.v1.LineageR\alineage\x12\x1c\n" +
+	"\tinherited\x18\t \x01(\x04R\tinherited\"\xb4\x01\n" +
 	"\aLineage\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12\x16\n" +
 	"\x06proven\x18\x02 \x01(\x04R\x06proven\x12@\n" +

@@ -82,6 +82,11 @@ func (p *Primary) Show(ctx context.Context, seen side.Mark) (side.Mark, error) {
 	return markOf(reply.GetHead()), err
 }
 
+// RunsSince is raftlog.Group's.
+func (p *Primary) RunsSince(ctx context.Context, index uint64) bool {
+	return p.group.RunsSince(ctx, index)
+}
+
 // Execute runs transactions at most once.
 func (p *Primary) Execute(ctx context.Context, request *rowpb.ExecuteRequest) (reply *rowpb.ExecuteReply, err error) {
 	err = p.Witness.Guard(ctx, 0, func(seen side.Mark) (side.Mark, error) {
