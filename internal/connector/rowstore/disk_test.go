@@ -130,7 +130,10 @@ func TestPrimaryWithAnOldDiskIsNoticed(t *testing.T) {
 			f.cluster.Storage[0].Stop()
 			revert()
 			for range laterWrites {
-				f.putRows(0, 1)
+				f.eventually(func() error { return f.store.Overwrite(f.ctx, f.table, f.key(0), f.put(0).Row) })
+			}
+			if f.head(); f.try(f.put(0)).Err == nil {
+				t.Fatal("the primary took a write before any storage node had reported")
 			}
 			f.cluster.Storage[0].Start()
 			f.eventuallyFails(side.ErrLostData, func() error {

@@ -62,13 +62,14 @@ type call struct {
 
 // Execute runs transactions, each atomically.
 func (n *node) Execute(ctx context.Context, request *rowpb.ExecuteRequest) (*rowpb.ExecuteReply, error) {
-	if n.sequencer.Load() == nil {
+	leading := n.sequencer.Load()
+	if leading == nil {
 		return nil, n.notLeader()
 	}
 	if refusal, err := n.checkSeen(ctx, request.Seen); refusal != nil || err != nil {
 		return &rowpb.ExecuteReply{Refusal: refusal}, err
 	}
-	if err := n.lostData(); err != nil {
+	if err := cmp.Or(leading.awaitReports(ctx), n.lostData()); err != nil {
 		return &rowpb.ExecuteReply{Refusal: wire.Refuse(wire.Unavailable(err))}, nil
 	}
 	s := n.state.Load()

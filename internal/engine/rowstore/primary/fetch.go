@@ -31,6 +31,9 @@ func (n *node) fetch(ctx context.Context, c *call) {
 	got := get.Run(ctx, n.storage)
 	for i, t := range owners {
 		wanted[i].fetched, t.fetchedAt, t.missed = got.Rows[i], got.Low, false
+		if got.ErrAt(i) != nil {
+			n.noteFailure(wanted[i].table.GroupOf(wanted[i].Address.Key()))
+		}
 		if err := got.RefusalAt(i); err != nil {
 			t.err = err
 		}

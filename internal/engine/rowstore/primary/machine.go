@@ -54,6 +54,9 @@ func (m machine) Apply(entries []raftlog.Entry) ([]any, error) {
 		if err != nil {
 			return nil, fmt.Errorf("log entry %d: %w", raw.Index, err)
 		}
+		if len(e.GetChanges()) > 0 {
+			m.lastWritten.Store(raw.Index)
+		}
 	}
 	m.publish(&next)
 	return nil, nil

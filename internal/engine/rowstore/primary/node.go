@@ -71,6 +71,10 @@ type node struct {
 	// terms has the latest term that the replica leads in, or 0.
 	terms     chan uint64
 	sequencer atomic.Pointer[sequencer]
+	// failedGroups has a storage group from which a fetch has failed.
+	failedGroups chan int
+	// lastWritten is the latest entry with changes that this run has applied.
+	lastWritten atomic.Uint64
 	// These add up the gaps of the open streams of the log, in nanoseconds.
 	storageGaps, feedGaps atomic.Int64
 
@@ -92,6 +96,7 @@ func Run(ctx context.Context, config Config) error {
 	tasks.Go(func() error { return n.log.Run(ctx) })
 	tasks.Go(func() error { return wire.Serve(ctx, config.Network, server, config.Listener, n.config.Listen) })
 	tasks.Go(func() error { return n.keepHouse(ctx) })
+	tasks.Go(func() error { return n.keepInReach(ctx) })
 	n.leadWhenElected(ctx)
 	return tasks.Wait()
 }
@@ -107,7 +112,7 @@ func open(config Config) (n *node, err error) {
 	config.Listen = cmp.Or(config.Listen, topology.Primaries[config.Replica])
 	config.CacheBytes = cmp.Or(config.CacheBytes, 256<<20)
 	config.MinLogBytes, config.MaxLogBytes = cmp.Or(config.MinLogBytes, 256<<20), cmp.Or(config.MaxLogBytes, 32<<30)
-	n = &node{config: config, feed: newFeed(config.CacheBytes), terms: make(chan uint64, 1)}
+	n = &node{config: config, feed: newFeed(config.CacheBytes), terms: make(chan uint64, 1), failedGroups: make(chan int, 1)}
 	if n.storage, err = wire.DialGroups(config.Network, topology); err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package primary
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -14,7 +15,11 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 )
 
-const trimEvery = time.Second
+const (
+	trimEvery = time.Second
+	// reportPatience is how long after the first storage node's report a leader waits for those of the others.
+	reportPatience = 1500 * time.Millisecond
+)
 
 // keepHouse saves the state and trims the log until ctx ends.
 func (n *node) keepHouse(ctx context.Context) error {
@@ -64,10 +69,11 @@ type reports struct {
 	flushed []uint64
 	// ahead marks the nodes that hold commits which the log does not.
 	ahead []bool
+	heard map[uint32]bool
 }
 
 func newReports(nodes int, retention *rowpb.Retention) reports {
-	return reports{flushed: slices.Repeat([]uint64{retention.GetEveryCopy()}, nodes), ahead: make([]bool, nodes)}
+	return reports{flushed: slices.Repeat([]uint64{retention.GetEveryCopy()}, nodes), ahead: make([]bool, nodes), heard: map[uint32]bool{}}
 }
 
 func (r *round) takeReport(report *rowpb.ReportRequest) {
@@ -78,6 +84,12 @@ func (r *round) takeReport(report *rowpb.ReportRequest) {
 	if reports.ahead[report.Node] != ahead {
 		reports.ahead[report.Node] = ahead
 		r.sequencer.witness.Store(int64(slices.Index(reports.ahead, true)))
+	}
+	if len(reports.heard) == 0 {
+		time.AfterFunc(reportPatience, r.sequencer.confirm)
+	}
+	if reports.heard[report.Node] = true; len(reports.heard) == len(reports.ahead) {
+		r.sequencer.confirm()
 	}
 	if ahead || reports.flushed[report.Node] == report.Flushed {
 		return
@@ -106,6 +118,23 @@ func (r *round) release(index uint64) {
 	if next := r.retention(); min(index, r.state.index) > next.Migration {
 		next.Migration = min(index, r.state.index)
 		r.entry.Retention = next
+	}
+}
+
+// awaitReports holds transactions until the storage nodes could have shown that the log is an old one.
+func (s *sequencer) awaitReports(ctx context.Context) error {
+	select {
+	case <-s.confirmed:
+		return nil
+	default:
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*reportPatience)
+	defer cancel()
+	select {
+	case <-s.confirmed:
+		return nil
+	case <-ctx.Done():
+		return errors.New("the primary has started, and no storage node has yet confirmed its log")
 	}
 }
 

@@ -33,6 +33,9 @@ type sequencer struct {
 	named atomic.Bool
 	// witness is a storage node that is ahead of the log, or -1.
 	witness atomic.Int64
+	// confirmed is closed once the storage nodes have had their say on that.
+	confirmed chan struct{}
+	confirm   func()
 
 	cache   rowCache
 	reports reports
@@ -74,11 +77,15 @@ type round struct {
 
 func newSequencer(n *node, term uint64) *sequencer {
 	s := &sequencer{
-		node: n, term: term, jobs: make(chan *job, maxQueuedJobs), stopped: make(chan struct{}),
+		node: n, term: term, jobs: make(chan *job, maxQueuedJobs), stopped: make(chan struct{}), confirmed: make(chan struct{}),
 		cache:   rowCache{limitBytes: n.config.CacheBytes},
 		reports: newReports(len(n.config.Topology.Storage), n.state.Load().retention),
 	}
 	s.witness.Store(-1)
+	s.confirm = sync.OnceFunc(func() { close(s.confirmed) })
+	if n.lastWritten.Load() > n.log.Status().Inherited {
+		s.confirm() // An earlier leader has served since this replica started.
+	}
 	return s
 }
 

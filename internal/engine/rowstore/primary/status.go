@@ -43,6 +43,9 @@ func (n *node) checkSeen(ctx context.Context, seen *rowpb.Point) (*rowpb.Refusal
 
 // Status returns the log's position, and the fence at that position.
 func (n *node) Status(ctx context.Context, request *rowpb.StatusRequest) (*rowpb.StatusReply, error) {
+	if group := request.Reach; group != nil && int(*group) < len(n.storage) {
+		return &rowpb.StatusReply{Refusal: wire.Refuse(n.reach(ctx, int(*group)))}, nil
+	}
 	if leading := n.sequencer.Load(); leading == nil || !leading.named.Load() {
 		return nil, n.notLeader()
 	}

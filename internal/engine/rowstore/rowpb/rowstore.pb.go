@@ -828,6 +828,8 @@ type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// detailed asks also for the cursors and the retained bytes.
 	Detailed bool `protobuf:"varint,1,opt,name=detailed,proto3" json:"detailed,omitempty"`
+	// reach asks any replica only whether this storage group answers it.
+	Reach *uint32 `protobuf:"varint,2,opt,name=reach,proto3,oneof" json:"reach,omitempty"`
 	// A primary whose log lacks the entry seen refuses the call.
 	Seen          *Point `protobuf:"bytes,10,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -869,6 +871,13 @@ func (x *StatusRequest) GetDetailed() bool {
 		return x.Detailed
 	}
 	return false
+}
+
+func (x *StatusRequest) GetReach() uint32 {
+	if x != nil && x.Reach != nil {
+		return *x.Reach
+	}
+	return 0
 }
 
 func (x *StatusRequest) GetSeen() *Point {
@@ -3517,11 +3526,13 @@ const file_rowstore_proto_rawDesc = "" +
 	"\tretention\x18\x06 \x01(\v2\x1c.tidemark.rowstore.RetentionR\tretention\x12#\n" +
 	"\rcatalog_index\x18\a \x01(\x04R\fcatalogIndex\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x1a\n" +
-	"\bidentity\x18\t \x01(\x06R\bidentity\"Y\n" +
+	"\bidentity\x18\t \x01(\x06R\bidentity\"~\n" +
 	"\rStatusRequest\x12\x1a\n" +
-	"\bdetailed\x18\x01 \x01(\bR\bdetailed\x12,\n" +
+	"\bdetailed\x18\x01 \x01(\bR\bdetailed\x12\x19\n" +
+	"\x05reach\x18\x02 \x01(\rH\x00R\x05reach\x88\x01\x01\x12,\n" +
 	"\x04seen\x18\n" +
-	" \x01(\v2\x18.tidemark.rowstore.PointR\x04seen\"\xc0\x02\n" +
+	" \x01(\v2\x18.tidemark.rowstore.PointR\x04seenB\b\n" +
+	"\x06_reach\"\xc0\x02\n" +
 	"\vStatusReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12,\n" +
 	"\x04head\x18\x02 \x01(\v2\x18.tidemark.rowstore.PointR\x04head\x12#\n" +
@@ -3918,6 +3929,7 @@ func file_rowstore_proto_init() {
 	if File_rowstore_proto != nil {
 		return
 	}
+	file_rowstore_proto_msgTypes[11].OneofWrappers = []any{}
 	file_rowstore_proto_msgTypes[17].OneofWrappers = []any{
 		(*CommandRequest_CreateTables)(nil),
 		(*CommandRequest_Prepare)(nil),

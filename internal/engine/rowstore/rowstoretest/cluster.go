@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,10 +81,11 @@ func Start(t testing.TB, options Options) *Cluster {
 type Node struct {
 	Dir, Address string
 
-	t    testing.TB
-	port *port
-	run  func(context.Context, net.Listener, *transport.Network) error
-	stop func()
+	t       testing.TB
+	port    *port
+	run     func(context.Context, net.Listener, *transport.Network) error
+	stop    func()
+	cutFrom atomic.Value
 }
 
 func newNode(t testing.TB, dir string) *Node {
@@ -102,7 +104,7 @@ func newNode(t testing.TB, dir string) *Node {
 // Start starts the node, which must be stopped.
 func (n *Node) Start() {
 	ctx, cancel := context.WithCancel(context.Background())
-	network, listener, done := new(transport.Network), n.port.attach(), make(chan struct{})
+	network, listener, done := &transport.Network{Intercept: n.link}, n.port.attach(), make(chan struct{})
 	go func() {
 		defer close(done)
 		defer network.Close()
@@ -157,4 +159,22 @@ func (n *Node) Backup() (revert func()) {
 		n.Erase()
 		copyDir(n.Dir, backup)
 	}
+}
+
+// CutFrom loses, from now on, all that the node sends on its own connections to another.
+func (n *Node) CutFrom(other *Node) { n.cutFrom.Store(other.Address) }
+
+func (n *Node) link(address string, conn net.Conn) net.Conn { return link{conn, n, address} }
+
+type link struct {
+	net.Conn
+	from *Node
+	to   string
+}
+
+func (l link) Write(b []byte) (int, error) {
+	if l.from.cutFrom.Load() == l.to {
+		return len(b), nil
+	}
+	return l.Conn.Write(b)
 }
