@@ -132,3 +132,14 @@ func TestRecopyDeletesNoRowThatTheLiveSideLosesMeanwhile(t *testing.T) {
 	r.Ready()
 	r.Must("rollback")
 }
+
+func TestLostFileCostsALaterTableNothing(t *testing.T) {
+	r := startUnreplicated(t)
+	victim, began := r.Role(node.SourceStorage)[0], time.Now()
+	check(t, victim.Stop())
+	check(t, fileHarms["removed"](largestDataFile(t, victim.Dir)), victim.Start())
+	r.awaitFinding(side.Source, began)
+	r.Must("abort")
+	check(t, r.app.CreateTable(t.Context(), client.Table{Name: "later", Key: []string{"id"}, Columns: []client.Column{{Name: "id", Type: "int64"}}}))
+	r.do(client.Get("later", 1))
+}

@@ -1,10 +1,7 @@
 package rowstore
 
 import (
-	"bytes"
 	"errors"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -12,7 +9,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowstoretest"
-	"github.com/tidemark/tidemark/internal/engine/rowstore/seed"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/wire"
 )
 
@@ -47,6 +43,8 @@ func TestDamagedRowStaysRefusedUntilItIsWrittenOrAccepted(t *testing.T) {
 			if again, anew := f.scrub(node), later.scrub(node); len(again) > 0 || len(anew) == 0 {
 				t.Fatalf("the migration is told of %v again, and a later one of %v", again, anew)
 			}
+		}
+		for node := range copies {
 			f.ok(f.store.Vouch(f.ctx, node))
 		}
 		f.ok(f.try(f.get(changed), f.get(removed), f.get(added)).Err)
@@ -76,35 +74,4 @@ func TestDamageIsSettledWhileACopyIsDownAndMendedOnceItIsBack(t *testing.T) {
 	})
 	f.cluster.Storage[0].Stop()
 	f.wantGenerated(f.scan(side.Range{}), 100)
-}
-
-func TestLostFileCostsALaterTableNothing(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, rowstoretest.Options{}, accounts(100))
-	f.scan(side.Range{})
-	node := f.cluster.Storage[0]
-	node.Stop()
-	files, err := filepath.Glob(filepath.Join(node.Dir, "rows", "*.sst"))
-	f.ok(err)
-	for _, file := range files {
-		content, err := os.ReadFile(file)
-		f.ok(err)
-		if row := f.put(99).Row; bytes.Contains(content, row[len(row)-16:]) {
-			f.ok(os.WriteFile(file, bytes.ReplaceAll(content, row[len(row)-16:], make([]byte, 16)), 0o600))
-		}
-	}
-	node.Start()
-	f.eventually(func() error {
-		_ = f.try(f.get(99))
-		if lost, err := f.store.Lost(f.ctx, 0); len(lost) == 0 {
-			return errors.Join(errors.New("the node has lost nothing"), err)
-		}
-		return nil
-	})
-	f.spec.Table = "later"
-	f.table = f.spec.Shape()
-	f.store = open(t, f.cluster, side.Config{Tables: []*record.Table{f.table}})
-	f.ok(f.store.Restore(f.ctx, []seed.Spec{f.spec}))
-	f.eventually(func() error { return f.try(f.get(1)).Err })
-	f.ok(f.try(f.get(500)).Err)
 }
