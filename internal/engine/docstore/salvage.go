@@ -3,8 +3,6 @@ package docstore
 import (
 	"context"
 	"errors"
-	"fmt"
-	"time"
 
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/shard"
@@ -12,9 +10,6 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 )
-
-// peerPatience is how long a damaged replica waits for both of its peers to be sound.
-const peerPatience = 30 * time.Second
 
 // canSalvage reports whether a node has stopped on damage that it can get past.
 func (n *node) canSalvage(err error) bool {
@@ -26,12 +21,8 @@ func (n *node) salvage(ctx context.Context) error {
 	if len(n.peers()) == 1 {
 		return n.salvageAlone()
 	}
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
-	defer cancel()
-	for _, peer := range raftlog.NewGroup(n.config.Network, n.otherPeers()).Standings(ctx) {
-		if peer.Behind != nil {
-			return fmt.Errorf("the replica at %s cannot stand in: %w", peer.Address, peer.Behind)
-		}
+	if err := raftlog.NewGroup(n.config.Network, n.otherPeers()).AwaitStandIns(ctx); err != nil {
+		return err
 	}
 	err := loss.Replace(n.dataDir(), func(string) error {
 		unreadable, err := shard.Unreadable(n.dataDir())

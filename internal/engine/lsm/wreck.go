@@ -16,6 +16,7 @@ var ErrDamaged = errors.New("a stored file is damaged")
 // IsDamage tells a read that failed for what is on the disk from one that may work next time.
 func IsDamage(err error) bool {
 	return errors.Is(err, ErrDamaged) || pebble.IsCorruptionError(err) ||
+		errors.Is(err, pebble.ErrDBNotPristine) || // The file that names the format is missing.
 		errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.EIO)
 }
 

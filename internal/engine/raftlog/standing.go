@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
@@ -18,6 +19,8 @@ type Standing struct {
 	// Behind is nil if the replica votes, and holds all that was committed before the call.
 	Behind error
 }
+
+const standInPatience = 30 * time.Second
 
 var (
 	errLeaderless = errors.New("its group has no leader")
@@ -48,6 +51,18 @@ func (g *Group) Standings(ctx context.Context) []Standing {
 		}
 	}
 	return standings
+}
+
+// AwaitStandIns is for the peers of a damaged replica. It fails unless all have caught up within standInPatience.
+func (g *Group) AwaitStandIns(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, standInPatience)
+	defer cancel()
+	for _, peer := range g.Standings(ctx) {
+		if peer.Behind != nil {
+			return fmt.Errorf("the replica at %s cannot stand in: %w", peer.Address, peer.Behind)
+		}
+	}
+	return nil
 }
 
 // RunsSince reports whether a replica is known to have run since before an entry was logged.

@@ -73,10 +73,15 @@ func unwrap(magic string, b []byte, bodyBytes int) ([]byte, error) {
 	if len(b) < start || string(b[:len(magic)]) != magic {
 		return nil, fmt.Errorf("%w: the file does not start with %s", ErrCorrupt, magic)
 	}
+	end := start + bodyBytes
 	if found := le.Uint16(b[len(magic):]); found < 1 || found > version {
+		for known := uint16(1); known <= version && len(b) == end+4; known++ {
+			if le.Uint32(b[end:]) == crc32.Checksum(append(le.AppendUint16([]byte(magic), known), b[start:end]...), castagnoli) {
+				return nil, fmt.Errorf("%w: its format version reads %d, and was written as %d", ErrCorrupt, found, known)
+			}
+		}
 		return nil, fmt.Errorf("the file has format version %d, and this build reads only versions 1 to %d", found, version)
 	}
-	end := start + bodyBytes
 	if len(b) != end+4 || le.Uint32(b[end:]) != crc32.Checksum(b[:end], castagnoli) {
 		return nil, fmt.Errorf("%w: the header fails its checksum", ErrCorrupt)
 	}

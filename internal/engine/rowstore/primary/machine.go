@@ -104,7 +104,7 @@ func (n *node) snapshotOf(s *state) (snapshot, error) {
 func (s snapshot) state(groups int) (*state, error) {
 	end := len(s) - 8
 	if end < 0 || xxh3.Hash(s[:end]) != binary.BigEndian.Uint64(s[end:]) {
-		return nil, errors.New("the primary's state is damaged")
+		return nil, fmt.Errorf("%w: the primary's state fails its checksum", raftlog.ErrCorrupt)
 	}
 	stored := new(rowpb.State)
 	if err := decode(s[:end], stored); err != nil {
@@ -127,10 +127,8 @@ func (m machine) Restore(_ uint64, r io.Reader) error {
 	return err
 }
 
-func (n *node) statePath() string { return filepath.Join(n.config.Dir, "state") }
-
 func (n *node) loadState() error {
-	data, err := os.ReadFile(n.statePath())
+	data, err := os.ReadFile(n.config.statePath())
 	if errors.Is(err, fs.ErrNotExist) {
 		data, err = n.snapshotOf(new(state))
 	}
@@ -139,7 +137,7 @@ func (n *node) loadState() error {
 	}
 	s, err := snapshot(data).state(len(n.storage))
 	if err != nil {
-		return fmt.Errorf("%s: %w", n.statePath(), err)
+		return fmt.Errorf("%s: %w", n.config.statePath(), err)
 	}
 	n.publish(s)
 	n.saved = s.index
@@ -156,7 +154,7 @@ func (n *node) saveState() (*state, error) {
 	}
 	data, err := n.snapshotOf(s)
 	if err == nil {
-		err = replaceFile(n.statePath(), data)
+		err = replaceFile(n.config.statePath(), data)
 	}
 	if err != nil {
 		return nil, err

@@ -21,7 +21,9 @@ package primary
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -31,6 +33,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/internal/base/transport"
+	"github.com/tidemark/tidemark/internal/engine/loss"
 	"github.com/tidemark/tidemark/internal/engine/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
@@ -83,12 +86,37 @@ type node struct {
 	saved uint64
 }
 
-// Run runs the replica until ctx ends, and then returns nil.
+// Run runs the replica until ctx ends, and then returns nil. One whose files are damaged starts again empty, if its peers are sound.
 func Run(ctx context.Context, config Config) error {
-	n, err := open(config)
-	if err != nil {
+	for {
+		n, err := open(config)
+		if err == nil {
+			if err = n.run(ctx); config.Listener != nil {
+				config.Listen, config.Listener = config.Listener.Addr().String(), nil
+			}
+		}
+		if !errors.Is(err, raftlog.ErrCorrupt) || len(config.Topology.Primaries) == 1 || ctx.Err() != nil {
+			return err
+		}
+		slog.Error("the replica has stopped, to replace its files", "error", err)
+		if failure := salvage(ctx, config); failure != nil {
+			return errors.Join(err, failure)
+		}
+	}
+}
+
+func salvage(ctx context.Context, config Config) error {
+	if err := raftlog.NewGroup(config.Network, config.peers()).AwaitStandIns(ctx); err != nil {
 		return err
 	}
+	return loss.Replace(config.logDir(), func(string) error { return os.RemoveAll(config.statePath()) })
+}
+
+func (c Config) logDir() string    { return filepath.Join(c.Dir, "log") }
+func (c Config) statePath() string { return filepath.Join(c.Dir, "state") }
+
+func (n *node) run(ctx context.Context) error {
+	config := n.config
 	server := config.Network.NewServer()
 	n.log.Register(server)
 	rowpb.RegisterPrimaryServer(server, n)
@@ -116,14 +144,14 @@ func open(config Config) (n *node, err error) {
 	if n.storage, err = wire.DialGroups(config.Network, topology); err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
+	if err := errors.Join(os.MkdirAll(config.Dir, 0o700), loss.FinishReplace(config.logDir())); err != nil {
 		return nil, err
 	}
 	if err := n.loadState(); err != nil {
 		return nil, err
 	}
 	n.log, err = raftlog.Open(raftlog.Config{
-		Dir: filepath.Join(config.Dir, "log"), Peers: topology.Primaries, Self: config.Replica, Network: config.Network,
+		Dir: config.logDir(), Peers: topology.Primaries, Self: config.Replica, Network: config.Network,
 		Applied: n.saved, SegmentBytes: min(64<<20, config.MinLogBytes/4),
 	}, machine{n})
 	return n, err

@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+)
+
+func TestReplicaIsRebuiltWhicheverOfItsFilesIsDamaged(t *testing.T) {
+	flip := func(at int) func(string) error {
+		return func(path string) error {
+			content := must(os.ReadFile(path))(t)
+			content[at] ^= 8
+			return os.WriteFile(path, content, 0o600)
+		}
+	}
+	cluster := startAccounts(t, "--replicas", "3", "--source-nodes", "1", "--target-shards", "1", "--control-nodes", "1")
+	urls := map[node.Role]string{node.SourcePrimary: cluster.Source, node.Target: cluster.Target}
+	const inVersion, inBody = 6, 12
+	for _, c := range []struct {
+		role node.Role
+		file string
+		harm func(string) error
+	}{
+		{node.Target, "log/vote", flip(inBody)},
+		{node.Target, "log/vote", flip(inVersion)},
+		{node.Target, "data/marker.format-version.*", os.Remove},
+		{node.SourcePrimary, "log/segments/*.seg", flip(inBody)},
+		{node.SourcePrimary, "log/vote", flip(inBody)},
+		{node.SourcePrimary, "state", flip(inBody)},
+	} {
+		t.Log(c.role, c.file)
+		victim := cluster.Role(c.role)[1]
+		var paths []string
+		clitest.Eventually(t, c.file, func() bool {
+			paths = must(filepath.Glob(filepath.Join(node.DataDir(victim.Dir), c.file)))(t)
+			return len(paths) > 0
+		})
+		cluster.Must("engine", "replicas", "--url", urls[c.role], "--wait", "1m")
+		check(t, victim.Stop(), c.harm(paths[0]), victim.Start())
+		cluster.Must("engine", "replicas", "--url", urls[c.role], "--wait", "1m")
+	}
+	cluster.Ready()
+}
