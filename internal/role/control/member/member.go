@@ -5,7 +5,8 @@
 // old disk from a good one, so it never starts on its own word. If the others
 // have a quorum, it has them replace it with a new, empty member. If they do
 // not, it waits until all have answered a roll call, and the nodes start from
-// their disks one at a time, longest log first, until there is one.
+// their disks one at a time, longest log first, until there is one. A disk of a
+// member that has since been replaced is given up, and its node starts empty.
 package member
 
 import (
@@ -178,6 +179,9 @@ func (m *Member) etcdConfig() *embed.Config {
 
 // Wait returns when ctx ends or the started member fails.
 func (m *Member) Wait(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go m.ignoreLateLeaders(ctx)
 	select {
 	case err := <-m.etcd.Err():
 		return fmt.Errorf("the embedded etcd failed: %w", err)

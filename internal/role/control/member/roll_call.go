@@ -10,8 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
@@ -42,6 +44,10 @@ type Presence struct {
 	Log logEnd `json:"log"`
 	// Member is the asking node's id in etcd, if this one knows of any.
 	Member uint64 `json:"member"`
+	// Stranded is how far its running etcd has applied the log, if that has had a leader and has none now.
+	Stranded uint64 `json:"stranded,omitempty"`
+	// Unsettled says that its etcd is still starting, or still follows a leader.
+	Unsettled bool `json:"unsettled,omitempty"`
 
 	address string
 }
@@ -56,6 +62,10 @@ type Replacement struct {
 type logEnd struct {
 	Term  uint64 `json:"term"`
 	Index uint64 `json:"index"`
+	// member is the id under which the log was written.
+	member uint64
+	// committed is the last entry that a start from this disk applies by itself.
+	committed uint64
 }
 
 // readLogEnd reads the last entry of etcd's log. One that cannot be read counts as empty.
@@ -71,23 +81,35 @@ func readLogEnd(dir string) logEnd {
 		return logEnd{}
 	}
 	defer log.Close()
-	_, _, entries, err := log.ReadAll()
-	switch {
-	case err != nil:
+	metadata, state, entries, err := log.ReadAll()
+	var owner etcdserverpb.Metadata
+	if err != nil || proto.Unmarshal(metadata, &owner) != nil {
 		return logEnd{}
-	case len(entries) == 0:
-		return logEnd{Term: last.GetTerm(), Index: last.GetIndex()}
 	}
-	return logEnd{Term: entries[len(entries)-1].GetTerm(), Index: entries[len(entries)-1].GetIndex()}
+	end := logEnd{Term: last.GetTerm(), Index: last.GetIndex(), member: owner.GetNodeID(), committed: state.GetCommit()}
+	if len(entries) > 0 {
+		end.Term, end.Index = entries[len(entries)-1].GetTerm(), entries[len(entries)-1].GetIndex()
+	}
+	return end
+}
+
+// outlivedBy reports whether a disk cannot start beside a running node, which has all that it holds.
+func (l logEnd) outlivedBy(p Presence) bool {
+	return p.Stranded > 0 && p.Stranded >= l.Index && (p.Member != l.member || l.Index == 0)
 }
 
 // AnswerRollCall implements RollCall.
 func (m *Member) AnswerRollCall(_ context.Context, query Query) (Presence, error) {
-	presence := Presence{Name: m.Name, Running: m.starting.Load()}
+	presence := Presence{Name: m.Name, Running: m.starting.Load(), Unsettled: true}
 	if !m.wiped.Load() {
 		presence.Log = m.log
 	}
 	if m.client.Load() != nil {
+		server := m.etcd.Server
+		presence.Unsettled = server.Leader() != 0 || server.AppliedIndex() < presence.Log.committed
+		if !presence.Unsettled && max(server.Term(), presence.Log.Term) > 1 {
+			presence.Stranded = server.AppliedIndex()
+		}
 		presence.Member = m.idOf(query.Name)
 	}
 	return presence, nil
@@ -137,6 +159,13 @@ func (m *Member) awaitTurn(ctx context.Context) (replaced bool, err error) {
 			slog.Warn("waiting for the other control nodes before trusting this disk", "present", len(present), "of", len(m.urls))
 		}
 		replaced = slices.ContainsFunc(running, func(p Presence) bool { return m.replace(ctx, p) == nil })
+		if i := slices.IndexFunc(present, m.log.outlivedBy); next == m.Name && i >= 0 {
+			// No quorum can replace this member, so it starts empty under the id that it has there. With none, it lets the next go first.
+			m.wiped.Store(true)
+			replaced, next = present[i].Member != 0, ""
+		} else if slices.ContainsFunc(present, func(p Presence) bool { return p.Running && p.Unsettled }) {
+			next = ""
+		}
 		return replaced || next == m.Name, nil
 	})
 	return replaced, err
