@@ -21,9 +21,18 @@ const (
 	// These are the same for the sweep that stands in for a scrub.
 	RepeatInterval            = 30 * time.Second
 	leastRepeatBytesPerSecond = 4 << 20
+
+	// inlineBytes is about the most of a row that lies in the pages which an audit reads.
+	inlineBytes = 2 << 10
 )
 
-// RepeatRate is the budget that a repeated sweep of so much data needs.
-func RepeatRate(size side.Size) float64 {
-	return max(float64(size.Bytes+size.Rows*KeyCostBytes)/ScrubPeriod.Seconds(), leastRepeatBytesPerSecond)
+// RepeatCost is what a pass of the repeated sweep takes of the budget, for its rows, its keys and its audit.
+// Rows that are stored compressed come to more than their size: to rowBytes, if that is known.
+func RepeatCost(size side.Size, rowBytes int64) float64 {
+	return float64(max(size.Bytes, rowBytes) + size.Rows*KeyCostBytes + min(size.Bytes, size.Rows*inlineBytes))
+}
+
+// RepeatRate is the pace of a repeated sweep whose pass has this cost.
+func RepeatRate(cost float64) float64 {
+	return max(cost/ScrubPeriod.Seconds(), leastRepeatBytesPerSecond)
 }

@@ -133,11 +133,6 @@ func (c *checker) estimate(cluster Cluster) {
 			Text: fmt.Sprintf("damage that no log shows would be looked for only every %.0f minutes", c.ScrubSeconds/60),
 			Fix:  "add workers or nodes, or raise max_rate", Warning: true,
 		})
-	} else if c.SlowestScrubSeconds > promisedPeriod.Seconds() && !c.builtIn() && c.braked() {
-		c.Problems = append(c.Problems, side.Problem{
-			Text: fmt.Sprintf("while the throttle holds a busy database to its floor, damage that no log shows would be looked for only every %.0f minutes", c.SlowestScrubSeconds/60),
-			Fix:  "watch the period in `tidemark status`, and raise max_slowdown if it is too long", Warning: true,
-		})
 	}
 }
 
@@ -150,12 +145,15 @@ func (c *checker) cappedSeconds(bytes float64) float64 {
 }
 
 // repeatSeconds estimates the period of the repeated sweep: unhindered, and if
-// the pace, the throttle's floor and the work of a lone slot all add up.
+// the pace and the work of a lone slot add up.
 func (c *checker) repeatSeconds() (unhindered, slowest float64) {
 	bytes := float64(c.Bytes-c.sample.estimated.Bytes) + c.sample.bytes
-	cost := bytes + float64(c.Rows*plan.KeyCostBytes)
-	unhindered = max(cost/plan.RepeatRate(c.Size), c.SweepSeconds, c.cappedSeconds(bytes), plan.RepeatInterval.Seconds())
-	return unhindered, unhindered + cost/throttle.DatabaseFloorBytesPerSecond + c.slotSeconds()
+	cost := plan.RepeatCost(c.Size, int64(bytes))
+	unhindered = max(cost/plan.RepeatRate(cost), c.SweepSeconds, c.cappedSeconds(bytes), plan.RepeatInterval.Seconds())
+	if slowest = unhindered + c.slotSeconds(); unhindered > promisedPeriod.Seconds() {
+		slowest += cost / throttle.DatabaseFloorBytesPerSecond // The brake may hold a sweep that cannot keep its period.
+	}
+	return unhindered, slowest
 }
 
 // scrubSeconds is the same for the scrubs of both sides, which only the operator's cap holds back.

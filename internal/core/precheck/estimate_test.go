@@ -24,16 +24,15 @@ func TestTheForecastAllowsForABusySource(t *testing.T) {
 	}
 }
 
-func TestAPeriodThatOnlyTheBrakeMakesTooLongIsNamed(t *testing.T) {
+func TestOnlyAPeriodThatTheMachinesCannotKeepIsNamed(t *testing.T) {
 	for _, test := range []struct {
-		bytes       int64
-		maxSlowdown *int
-		warned      bool
-	}{{3e9, nil, true}, {3e9, new(0), false}, {1e8, nil, false}} {
+		bytes  int64
+		warned bool
+	}{{3e12, true}, {3e9, false}, {1e8, false}} {
 		c := checker{scrubNodes: map[side.Role]int{}}
-		c.Size, c.plan.File.MaxSlowdownPercent = side.Size{Rows: test.bytes / 1000, Bytes: test.bytes}, test.maxSlowdown
+		c.Size = side.Size{Rows: test.bytes / 1000, Bytes: test.bytes}
 		c.estimate(Cluster{Slots: 16})
-		if warned := len(c.Problems) == 1 && strings.Contains(c.Problems[0].Text, "its floor"); warned != test.warned {
+		if warned := len(c.Problems) == 1 && strings.Contains(c.Problems[0].Text, "looked for only every"); warned != test.warned || !warned && c.Problems != nil {
 			t.Errorf("%+v: the warnings are %v", test, c.Problems)
 		}
 	}

@@ -202,11 +202,11 @@ func (g *Governor) workerRate(state *plan.State) throttle.Rate {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	limit := float64(state.MaxBytesPerSecond)
-	rate := g.rate(state).CappedAt(limit - min(float64(g.scrubbed), limit*scrubShare))
+	rate := g.rate(state)
 	if len(state.Jobs) == 0 {
-		// The pace is a mean, so it has to be higher between the lulls.
-		rate = rate.AtMost(plan.RepeatRate(g.demand.Size) / cmp.Or(g.decision.WorkShare, 1))
+		rate = g.paceRepeat(rate)
 	}
+	rate = rate.CappedAt(limit - min(float64(g.scrubbed), limit*scrubShare))
 	return rate.Part(1 / float64(max(g.demand.Workers, 1)))
 }
 

@@ -134,21 +134,27 @@ type Demand struct {
 	// Size is that of all the tables, and Interval the time between a worker's reports.
 	Size     side.Size
 	Interval time.Duration
+	// SweptBytes is what the latest sweeps read, and Present counts the workers, busy or not.
+	SweptBytes int64
+	Present    int
 }
 
 // Demand sums up the tasks.
 func (b *Board) Demand() Demand {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	d, present := Demand{Interval: b.interval(), Size: b.size}, 0
+	d := Demand{Interval: b.interval(), Size: b.size}
+	for _, t := range b.progress.Tables {
+		d.SweptBytes += t.Proof.Bytes
+	}
 	for _, w := range b.workers {
 		if !w.lost {
-			present++
+			d.Present++
 			d.Workers += min(len(w.tasks), 1)
 		}
 	}
 	if d.Busy = d.Workers > 0 && b.State.Working(); !d.Busy {
-		d.Workers = present
+		d.Workers = d.Present
 	}
 	if b.Sides != nil {
 		if live := b.Sides.Side(b.State.Live).As.Scrubber; live != nil {

@@ -1,0 +1,24 @@
+package governor
+
+import (
+	"cmp"
+
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/throttle"
+)
+
+// workerBytesPerSecond is the most that a worker is expected to sweep.
+const workerBytesPerSecond = 256 << 20
+
+// paceRepeat makes the brake's rate that of the repeated sweep. Its period is a promise, so the brake takes
+// nothing of what that needs. If the workers could not keep it anyway, production is not made to pay for the try.
+func (g *Governor) paceRepeat(rate throttle.Rate) throttle.Rate {
+	cost := plan.RepeatCost(g.demand.Size, g.demand.SweptBytes)
+	// The pace is a mean, so it has to be higher between the lulls.
+	share := cmp.Or(g.decision.WorkShare, 1)
+	rate = rate.AtMost(plan.RepeatRate(cost) / share)
+	if needed := cost / plan.ScrubPeriod.Seconds(); needed <= workerBytesPerSecond*float64(g.demand.Present) {
+		rate.BytesPerSecond = max(rate.BytesPerSecond, needed/share)
+	}
+	return rate
+}
