@@ -35,6 +35,7 @@ type Node struct {
 	address string
 	records *records.Records
 	sides   *duty.Connections
+	reach   duty.Reach
 
 	leading atomic.Pointer[leading]
 	// leaderAddress is a hint for callers.
@@ -61,6 +62,7 @@ func (n *Node) Run(ctx context.Context) {
 	var duties sync.WaitGroup
 	defer duties.Wait()
 	duties.Go(func() { switches.Finisher{Connections: n.sides}.Oversee(ctx) })
+	duties.Go(func() { n.reach.Watch(ctx, n.sides) })
 	duties.Go(func() {
 		for retry.Sleep(ctx, pulseInterval) == nil {
 			// The election reports a store that cannot be read.
@@ -84,16 +86,18 @@ func (n *Node) Run(ctx context.Context) {
 	}
 }
 
-// campaign waits until the leader has gone quiet, and then tries to take over.
+// campaign waits until the leader has gone quiet, or has lost a side that this node reaches, and then tries to take over.
 func (n *Node) campaign(ctx context.Context) (*records.Term, error) {
 	var last records.Pulse
 	var since time.Time
 	for {
 		pulse, err := n.records.Pulse(ctx)
+		n.reach.Wanted.Store(pulse.CutOff)
 		switch {
 		case err != nil:
 			slog.Warn("cannot read the control state", "error", err)
-		case pulse.Address == "" || pulse.Address == n.address || pulse == last && time.Since(since) > takeOverAfter:
+		case pulse.Address == "" || pulse.Address == n.address || pulse == last && time.Since(since) > takeOverAfter,
+			pulse.CutOff && n.reach.Sound.Load():
 			return n.records.TakeOver(ctx, pulse, n.address)
 		case pulse != last:
 			last, since = pulse, time.Now()
@@ -109,7 +113,8 @@ func (n *Node) campaign(ctx context.Context) (*records.Term, error) {
 func (n *Node) lead(ctx context.Context, term *records.Term, duties *sync.WaitGroup) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	duties.Go(func() { cancel(beat(ctx, term)) })
+	n.reach.Wanted.Store(true)
+	duties.Go(func() { cancel(n.beat(ctx, term)) })
 	l, err := leader.New(ctx, n.sides, term)
 	if err != nil {
 		return err
@@ -123,9 +128,9 @@ func (n *Node) lead(ctx context.Context, term *records.Term, duties *sync.WaitGr
 	return context.Cause(ctx)
 }
 
-func beat(ctx context.Context, term *records.Term) error {
+func (n *Node) beat(ctx context.Context, term *records.Term) error {
 	for beaten := time.Now(); retry.Sleep(ctx, pulseInterval) == nil; {
-		switch err := term.Beat(ctx); {
+		switch err := term.Beat(ctx, n.reach.CutOff.Load()); {
 		case err == nil:
 			beaten = time.Now()
 		case errors.Is(err, kv.ErrConflict):

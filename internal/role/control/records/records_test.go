@@ -78,7 +78,7 @@ func TestADeposedLeaderWritesNothing(t *testing.T) {
 		t.Errorf("a change gave %d jobs and %v", state.LastJob, err)
 	}
 	for what, err := range map[string]error{
-		"a beat": old.Beat(ctx), "progress": old.SaveProgress(ctx, 0, 1),
+		"a beat": old.Beat(ctx, false), "progress": old.SaveProgress(ctx, 0, 1),
 		"a verdict": old.Record(ctx, verdict(plan.Extra, false, "")), "a suspect": old.Accuse(ctx, []plan.Suspect{{}}),
 	} {
 		if !errors.Is(err, kv.ErrConflict) {

@@ -24,8 +24,10 @@ const (
 // Pulse is the leader's latest sign of life.
 type Pulse struct {
 	// Address is where the leader serves, and is empty if there never was one.
-	Address  string `json:"address"`
-	Revision int64  `json:"-"`
+	Address string `json:"address"`
+	// CutOff says that the leader cannot reach a side, and gives way to a node that can.
+	CutOff   bool  `json:"cut_off,omitempty"`
+	Revision int64 `json:"-"`
 }
 
 // Pulse reads the pulse.
@@ -41,7 +43,7 @@ type Term struct {
 	*Records
 	// Number is higher than that of every earlier term.
 	Number  int64
-	pulse   []byte
+	address string
 	batches atomic.Uint32
 }
 
@@ -55,7 +57,7 @@ func (r *Records) TakeOver(ctx context.Context, last Pulse, address string) (*Te
 		Unchanged: map[string]int64{pulseKey: last.Revision},
 		Put:       map[string][]byte{leaderKey: pulse, pulseKey: pulse},
 	})
-	return &Term{Records: r, Number: number, pulse: pulse}, err
+	return &Term{Records: r, Number: number, address: address}, err
 }
 
 func (t *Term) commit(ctx context.Context, txn kv.Txn) error {
@@ -83,8 +85,12 @@ func (t *Term) takeTurn(ctx context.Context, kind string) (map[string]int64, err
 }
 
 // Beat shows that the leader is alive.
-func (t *Term) Beat(ctx context.Context) error {
-	return t.commit(ctx, kv.Txn{Put: map[string][]byte{pulseKey: t.pulse}})
+func (t *Term) Beat(ctx context.Context, cutOff bool) error {
+	pulse, err := encode(Pulse{Address: t.address, CutOff: cutOff})
+	if err != nil {
+		return err
+	}
+	return t.commit(ctx, kv.Txn{Put: map[string][]byte{pulseKey: pulse}})
 }
 
 // LoadProgress reads the saved progress, if there is any.

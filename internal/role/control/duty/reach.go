@@ -1,0 +1,63 @@
+package duty
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+const (
+	reachInterval = time.Second
+	reachTimeout  = 3 * time.Second
+	// cutOffAfter is longer than an election of a built-in engine, and than a switch.
+	cutOffAfter = 8 * time.Second
+	// inReachAfter gives the leader time to find out that a database which was down is back.
+	inReachAfter = 2 * reachTimeout
+)
+
+// Reach is whether a control node gets answers from both sides. It is safe for concurrent use.
+type Reach struct {
+	// Wanted says that the node leads, or that its leader is cut off. No other node asks the sides.
+	Wanted atomic.Bool
+	// CutOff and Sound say that every try has failed, or has succeeded, for some seconds.
+	CutOff, Sound atomic.Bool
+}
+
+// Watch keeps a Reach up to date until ctx ends.
+func (r *Reach) Watch(ctx context.Context, c *Connections) {
+	for failed, passed := time.Now(), time.Now(); retry.Sleep(ctx, reachInterval) == nil; {
+		switch {
+		case !r.Wanted.Load() || c.Records.Latest().Stage != plan.Running:
+			failed, passed = time.Now(), time.Now()
+		case c.reach(ctx) == nil:
+			passed = time.Now()
+		default:
+			failed = time.Now()
+		}
+		r.CutOff.Store(time.Since(passed) > cutOffAfter)
+		r.Sound.Store(time.Since(failed) > inReachAfter)
+	}
+}
+
+// reach reads every fence, which is the least that a switch must be able to do.
+func (c *Connections) reach(ctx context.Context) error {
+	now, err := c.Situation(ctx)
+	if err != nil || now.Sides == nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	for _, s := range []side.Side{now.Sides.Source, now.Sides.Target} {
+		if err := side.EachShard(ctx, s, func(ctx context.Context, shard int) error {
+			_, err := s.Fence(ctx, shard)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

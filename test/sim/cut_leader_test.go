@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/side"
+)
+
+func TestLeaderGivesWayOnlyIfAnotherNodeReachesTheSideThatItHasLost(t *testing.T) {
+	for _, role := range []side.Role{side.Source, side.Target} {
+		t.Run(string(role), func(t *testing.T) {
+			calm(t, func(o *operator) {
+				_, _ = command(o, api.Start, o.file())
+				o.awhile(time.Minute, o.ready)
+				first := o.leader()
+				replaced := func() bool { return o.leader() != first }
+				cut := func(all bool) {
+					o.refuse.Store(new(func(_ context.Context, m message) error {
+						if m.to == string(role) && (all || m.from.name == first) {
+							return errNoAnswer
+						}
+						return nil
+					}))
+				}
+				cut(true)
+				o.sleep(30 * time.Second)
+				if o.refuse.Store(nil); o.awhile(30*time.Second, replaced) {
+					t.Error("the leader gave way over a side that was down for all")
+				}
+				if cut(false); !o.awhile(30*time.Second, replaced) || !o.awhile(time.Minute, o.ready) {
+					t.Error("the leader that is cut off has not been replaced by one that gets ready")
+				}
+				o.refuse.Store(nil)
+			})
+		})
+	}
+}
