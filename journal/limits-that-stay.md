@@ -4,10 +4,6 @@
 A and C are a majority, and nothing that they hold differs from a history in which the entry was never written. If they served, it would be lost.
 `TestLostDiskCannotOutvoteAnEntry` shows that loss with the wait turned off, and `TestMajorityServesAfterOneOfItRestarts`, expected to fail, shows the wait.
 
-**The repeated sweep of a busy database can take over 10 minutes.** The brake's floor is 1 MiB/s, and a higher one would break the promise on production's latency instead.
-`check` warned only if the unhindered period was too long. It now also names the period at the floor, which is no fix: `TestAPeriodThatOnlyTheBrakeMakesTooLongIsNamed`.
-`TestBrakeLetsAFewGigabytesBeSweptInTenMinutes`, expected to fail, runs the brake against a model of such a database.
-
 **A rollback is refused for 25 to 35 s after a cutover at the peak.** The proof has [the last second's keys](mongodb-where-each-limit-is.md) to read back, and a switch needs a proof under 10 s old.
 Nothing waits on anything else, the application is served, and it ends by itself. Only faster verdicts would shorten it, or a rollback onto rows that have not been checked.
 `TestRollbackIsTakenSoonAfterACutoverAtThePeak`, expected to fail, stands in for the load with slow reads, in the simulation.

@@ -2,7 +2,7 @@
 
 **Found by** the developers (models), who had written them down as limits.
 
-**How it shows.** `TestRestoredShardIsNotServedByAGatewayThatMissedItsLastWrite`, expected to fail, has a gateway serve an old balance in three cases:
+**How it shows.** `TestRestoredShardIsNotServedByAGatewayThatMissedItsLastWrite`, expected to fail, had a gateway serve an old balance in three cases:
 the writer restarted before its mark was saved, the reader is cut off from the control nodes, or their disks went back too. A shard of which no mark was ever taken is the third case.
 
 **Why they stay.** In each, every disk and process that the gateway can reach is exactly as it would be had the write never been made. It must serve in that history, so it serves in this one.
@@ -22,5 +22,15 @@ So the reader gets the same messages in both runs, and gives the same answer. In
 
 Nor can the shard see the restore itself, by its files' inodes or times. A snapshot of a volume keeps those, and a healthy store that is moved changes them.
 
-So the third case has no fix. The first two have one only at the price in the table, which is that a healthy store stops serving whenever no control node can be reached. That was not built.
+So the third case has no fix. The first has one only if no write is acknowledged while no control node leads, or if a cluster that was killed whole waits for an operator. Both are promised not to happen, so it stays a known issue.
+
+**The second is fixed.** A shard that answers in a new epoch is asked whether any replica has run since the gateway's mark. If none has, the gateway withholds the answer until it has heard the control nodes, and the shard has shown their mark.
+Waiting at every new epoch was the first idea, and would have made each election depend on the control nodes.
+
+**So is a primary on an old disk,** which took writes until a storage node's report showed its loss. After a start it now waits for every storage node's report, or for 1.5 s after the first.
+
+**Tests.** `TestGatewayThatIsCutOffServesARestartedShardOnlyAfterAWordFromTheControlNodes`, `TestGatewayThatIsCutOffServesAShardThatHasOnlyChangedItsLeader` and `TestPrimaryWithAnOldDiskIsNoticed`.
+
+**Cost.** While a gateway reaches no leading control node, it does not serve a shard whose replicas have all restarted, and its first write there has an unknown outcome. A primary that starts holds transactions for up to 0.5 s, or 2 s if a storage node is down, and takes none while all are.
+
 A disk of another store is [another matter](a-log-without-epochs-held-every-mark.md).

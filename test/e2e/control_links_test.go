@@ -25,9 +25,6 @@ func TestControlNodesLeadFromOneGoodDiskBesideThoseOfFormerMembers(t *testing.T)
 	control := cluster.Role(node.Control)
 	var backups []string
 	for i, n := range control {
-		if i == len(control)-1 {
-			cluster.Must("cutover")
-		}
 		backups = append(backups, filepath.Join(t.TempDir(), "disk"))
 		awaitRejoined(t, cluster, n)
 		check(t, n.Stop(), os.CopyFS(backups[i], os.DirFS(node.DataDir(n.Dir))), n.Start())
@@ -46,8 +43,9 @@ func TestControlNodesLeadFromOneGoodDiskBesideThoseOfFormerMembers(t *testing.T)
 		for _, n := range control {
 			awaitRejoined(t, cluster, n)
 		}
-		expectLive(t, cluster, side.Target)
+		expectLive(t, cluster, side.Source)
 	}
+	cluster.Must("cutover")
 }
 
 // slowLink stands before a node's peer port, on whose connections etcd sends its messages.

@@ -1,8 +1,12 @@
 package realdb
 
 import (
+	"net/http"
+	"strings"
 	"sync"
 	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
@@ -26,4 +30,26 @@ func TestDownInASwitchLeavesASideOpen(t *testing.T) {
 	})
 	m.cli.Must("down", "--dir", m.cli.Dir)
 	m.sql("UPDATE acct SET bal = bal + 1 WHERE id = 2")
+}
+
+func TestDownInALeaveLeavesItsTableOpenOnASide(t *testing.T) {
+	m := migrate(t, setup{schema: acct + jobsTable, up: []string{"--control-nodes", "3"}})
+	m.cutover()
+	m.awaitRouteOf("jobs", "target")
+	m.settle()
+	var leaving sync.Mutex
+	defer leaving.Lock()
+	clitest.Eventually(t, "the pause", func() bool {
+		route := m.ask(http.MethodGet, "/v1/route?table=jobs", "")
+		begun := strings.Contains(route, `"switching":true`) || strings.Contains(route, `"live":"source"`)
+		if !begun && leaving.TryLock() {
+			go func() { defer leaving.Unlock(); m.cli.Run("leave", "jobs") }()
+		}
+		return begun
+	})
+	m.cli.Must("down", "--dir", m.cli.Dir)
+	if _, err := m.pg.Connect(m, pgtest.App).Exec(t.Context(), "UPDATE jobs SET n = 1 WHERE id = 1"); err != nil {
+		t.Log("PostgreSQL is closed:", err)
+		m.set("jobs", int64(1), bson.M{"n": int64(1)})
+	}
 }

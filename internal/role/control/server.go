@@ -108,7 +108,8 @@ func (s *server) outlastSwitch(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
 		_, _ = node.records.Refresh(ctx) // With no majority, the last state seen has to do.
-		return node.records.Latest().Switch == nil, nil
+		pulse, _ := node.records.Pulse(ctx)
+		return node.records.Latest().Switch == nil && !pulse.Releasing, nil
 	})
 	if err != nil {
 		slog.Warn("stopping with a switch under way; both sides may stay closed until a control node finishes it")

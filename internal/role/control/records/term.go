@@ -26,8 +26,10 @@ type Pulse struct {
 	// Address is where the leader serves, and is empty if there never was one.
 	Address string `json:"address"`
 	// CutOff says that the leader cannot reach a side, and gives way to a node that can.
-	CutOff   bool  `json:"cut_off,omitempty"`
-	Revision int64 `json:"-"`
+	CutOff bool `json:"cut_off,omitempty"`
+	// Releasing says that the leader is taking tables out, which no side serves until it has done so.
+	Releasing bool  `json:"releasing,omitempty"`
+	Revision  int64 `json:"-"`
 }
 
 // Pulse reads the pulse.
@@ -42,9 +44,10 @@ func (r *Records) Pulse(ctx context.Context) (Pulse, error) {
 type Term struct {
 	*Records
 	// Number is higher than that of every earlier term.
-	Number  int64
-	address string
-	batches atomic.Uint32
+	Number   int64
+	address  string
+	batches  atomic.Uint32
+	releases atomic.Int32
 }
 
 // TakeOver starts a term, if the pulse is still the one given.
@@ -86,11 +89,21 @@ func (t *Term) takeTurn(ctx context.Context, kind string) (map[string]int64, err
 
 // Beat shows that the leader is alive.
 func (t *Term) Beat(ctx context.Context, cutOff bool) error {
-	pulse, err := encode(Pulse{Address: t.address, CutOff: cutOff})
+	pulse, err := encode(Pulse{Address: t.address, CutOff: cutOff, Releasing: t.releases.Load() > 0})
 	if err != nil {
 		return err
 	}
 	return t.commit(ctx, kv.Txn{Put: map[string][]byte{pulseKey: pulse}})
+}
+
+// Releasing has the pulse say so while do runs, so that no control node stops meanwhile.
+func (t *Term) Releasing(ctx context.Context, do func() error) error {
+	t.releases.Add(1)
+	defer t.releases.Add(-1)
+	if err := t.Beat(ctx, false); err != nil {
+		return err
+	}
+	return do()
 }
 
 // LoadProgress reads the saved progress, if there is any.

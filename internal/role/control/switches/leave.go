@@ -14,16 +14,21 @@ import (
 // Leave implements api.Leave.
 func (s *Switcher) Leave(ctx context.Context, request api.LeaveRequest) (api.Nothing, error) {
 	served, err := s.schema.Leave(ctx, request.Names)
-	if err == nil && len(served) > 0 {
-		err = s.giveBack(ctx, served)
+	if err != nil {
+		return api.Nothing{}, err
+	} else if len(served) == 0 {
+		return api.Nothing{}, s.schema.ReleaseLeavers(ctx)
+	}
+	return api.Nothing{}, s.term.Releasing(ctx, func() error {
+		err := s.giveBack(ctx, served)
 		if refused, ok := errors.AsType[*api.Refusal](err); ok {
 			refused.Message = fmt.Sprintf("table %q stays in the migration, since it leaves a live target only when a rollback could be made", served[0])
 		}
-	}
-	if err == nil {
-		err = s.schema.ReleaseLeavers(ctx)
-	}
-	return api.Nothing{}, err
+		if err != nil {
+			return err
+		}
+		return s.schema.ReleaseLeavers(ctx)
+	})
 }
 
 // giveBack rolls back some tables alone. The attempt is a whole rollback's up to its

@@ -1,0 +1,14 @@
+# The brake held the search for silent damage past its promise
+
+**Found by** the developers (models), who had written it down as a known issue.
+
+**How it showed.** On a busy database the brake could hold the repeated sweep to 1 MiB/s, so 500 MB took over 10 minutes.
+
+**Cause.** That sweep was braked like a copy. Its pace also left out the audit's pages, and the size of values once they are decompressed.
+
+**Fix.** Taken from [the work that was set aside](set-aside/the-scrub-of-a-busy-database.md), without its ceiling of 32 MiB/s, which was too low for 5 GB. The brake leaves the sweep what a pass in 4 minutes needs.
+If that is over 256 MiB/s for each worker, the period cannot be kept anyway, and the brake holds as before. The operator's cap always does.
+
+**Test.** `TestBrakeLetsAFewGigabytesBeSweptInTenMinutes` modelled the brake alone, which keeps its floor. It now asks the governor, and demands two passes with their audits where it demanded one without.
+
+**Cost.** A busy database is read twice every 4 minutes, whatever `max_slowdown` says.
