@@ -109,7 +109,10 @@ func salvage(ctx context.Context, config Config) error {
 	if err := raftlog.NewGroup(config.Network, config.peers()).AwaitStandIns(ctx); err != nil {
 		return err
 	}
-	return loss.Replace(config.logDir(), func(string) error { return os.RemoveAll(config.statePath()) })
+	if err := os.RemoveAll(config.statePath()); err != nil {
+		return err
+	}
+	return loss.Replace(config.logDir(), func(string) error { return nil })
 }
 
 func (c Config) logDir() string    { return filepath.Join(c.Dir, "log") }
