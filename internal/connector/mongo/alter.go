@@ -2,9 +2,13 @@ package mongo
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
+
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -13,20 +17,52 @@ const (
 	// A probe holds up a collection that is in use for probeTime, once in each probePause.
 	probeTime  = 100 * time.Millisecond
 	probePause = 2 * time.Second
+	// lockPatience is how long a change may hold one up. An abandoned transaction of Tidemark's own is ended sooner.
+	lockPatience = 2 * time.Second
+
+	codeInterrupted = 11601
 )
 
 // alter runs commands that need some collections to themselves. MongoDB has such a command wait for every
 // open transaction there, and every later call wait behind it. So on a live side this first sits out the
-// application's transactions.
+// application's transactions, and gives way to one that begins just afterwards.
 func (s *Side) alter(ctx context.Context, collections []string, commands func() error) error {
 	v, err := s.viewOf(ctx, scope{})
-	if err == nil && v.Step == side.Live {
-		err = s.awaitQuiet(ctx, collections)
-	}
 	if err != nil {
 		return err
+	} else if v.Step != side.Live {
+		return s.unblocked(ctx, abandonedAfter, commands)
 	}
-	return s.unblocked(ctx, abandonedAfter, commands)
+	var gaveWay atomic.Bool
+	defer meanwhile(ctx, lockPatience/4, func(ctx context.Context) {
+		if queued := s.queuedChanges(ctx, collections); len(queued) > 0 {
+			gaveWay.Store(true)
+			_ = call.KillOperations(ctx, s.admin, queued) // A sharded cluster sends them again by itself.
+		}
+	})()
+	for {
+		if err := s.awaitQuiet(ctx, collections); err != nil {
+			return err
+		}
+		if err := s.unblocked(ctx, abandonedAfter, commands); !gaveWay.Swap(false) || !hasCode(err, codeInterrupted) {
+			return err
+		}
+	}
+}
+
+// queuedChanges lists those of Tidemark's own that have waited too long for one of some collections.
+func (s *Side) queuedChanges(ctx context.Context, collections []string) []call.Operation {
+	login, err := access.ReadLogin(ctx, s.admin)
+	if err != nil {
+		return nil
+	}
+	var changes bson.A
+	for _, command := range []string{"collMod", "_shardsvrCollModParticipant", "dropIndexes"} {
+		changes = append(changes, doc("command."+command, doc("$in", collections)))
+	}
+	queued, _ := call.Commands(ctx, s.admin, false, doc("waitingForLock", true, "ns", s.namespaces(), "$or", changes,
+		"effectiveUsers", doc("$in", login.Users), "microsecs_running", doc("$gte", lockPatience.Microseconds())))
+	return queued
 }
 
 // modify is alter for a collMod of each collection, which MongoDB does not run during an index build.

@@ -1,6 +1,7 @@
 package mongo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -182,7 +183,7 @@ func (s *Side) moveShutters(ctx context.Context, st *state, shut bool) (sent boo
 	if shut || urgent {
 		expelling, stop := context.WithCancel(ctx)
 		defer stop()
-		go s.expelReaders(expelling, st)
+		go s.expelReaders(expelling, st, shut)
 	}
 	return true, s.unblocked(ctx, abandonedAfter, func() error {
 		return inParallel(ctx, slices.Collect(maps.Keys(validators)), func(ctx context.Context, name string) (err error) {
@@ -343,14 +344,30 @@ func (s *Side) unshutInPause(ctx context.Context, to side.Fence, reached uint64)
 }
 
 // expelReaders ends the transactions that a shutter waits for, until ctx ends. Every other call on the collection waits behind it.
-func (s *Side) expelReaders(ctx context.Context, st *state) {
+func (s *Side) expelReaders(ctx context.Context, st *state, shut bool) {
 	exists := doc("$exists", true)
 	queued := doc("waitingForLock", true, "ns", s.namespaces(), "$or", bson.A{doc("command.collMod", exists), doc("command._shardsvrCollModParticipant", exists)})
-	for retry.Sleep(ctx, expelAfter) == nil {
-		if found, err := call.Commands(ctx, s.admin, false, queued); err == nil && len(found) > 0 {
-			_ = s.access(st).Expel(ctx) // the shutter stays blocked, and this tries again
+	for began := time.Now(); retry.Sleep(ctx, expelAfter) == nil; {
+		if found, err := call.Commands(ctx, s.admin, false, queued); err != nil || len(found) == 0 {
+			continue
+		}
+		_ = s.access(st).Expel(ctx) // the shutter stays blocked, and this tries again
+		if s.config.GatewayFence && !shut {
+			s.endYoungest(ctx, openFor(time.Since(began)))
 		}
 	}
+}
+
+// endYoungest kills the latest of some transactions, if Tidemark's user may. MongoDB does not list what each holds,
+// but one that keeps a shutter down came to it after the freeze.
+func (s *Side) endYoungest(ctx context.Context, which bson.D) {
+	open, _ := call.Operations(ctx, s.admin, false, which)
+	if len(open) == 0 {
+		return
+	}
+	youngest := slices.MinFunc(open, func(a, b call.Operation) int { return cmp.Compare(a.Transaction.OpenMicros, b.Transaction.OpenMicros) })
+	_ = call.Kill(ctx, s.admin, doc("killSessions", bson.A{youngest.Session}))
+	_ = retry.Sleep(ctx, lockTime) // If that was the one, the shutter goes meanwhile.
 }
 
 // namespaces matches those of the database.

@@ -386,6 +386,8 @@ func TestReportUnderTheGatewayAsFenceHoldsUpNoSwitch(t *testing.T) {
 func TestReportUnderTheGatewayAsFenceKeepsNoShutterDown(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))
+	f.run(f.cluster.Admin.Database("admin"), "revokePrivilegesFromRole", "tidemark_"+f.database.Name,
+		"privileges", bson.A{doc("resource", doc("cluster", true), "actions", bson.A{"killAnySession"})})
 	f.config.GatewayFence = true
 	f.side = f.open()
 	db := f.live().entrances()[0]
@@ -403,7 +405,7 @@ func TestReportUnderTheGatewayAsFenceKeepsNoShutterDown(t *testing.T) {
 	if verdict != nil {
 		verdict = fmt.Errorf("the side is still closed: %w", verdict)
 	}
-	knownbug.Expect(t, "under `fence: gateway` without the write block, a transaction that begins within a rollback that is given up keeps the side shut", "still closed", verdict)
+	knownbug.Expect(t, "under `fence: gateway` without the write block and killAnySession, a transaction that begins within a rollback that is given up keeps the side shut", "still closed", verdict)
 }
 
 func TestReadersTransactionDoesNotKeepAShutterDown(t *testing.T) {

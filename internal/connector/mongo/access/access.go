@@ -150,7 +150,8 @@ func (f Fence) Close(ctx context.Context, to Level, last uint64, writing bool) e
 	if err := f.dropRoles(ctx, s.roles.openings(f.Config.Migration, Openings{last, to}.match)); err != nil {
 		return err
 	}
-	if err := f.Routers.Refresh(ctx, Logins(s.taken())...); err != nil || !writing {
+	s.Routers = f.Routers.Listening(ctx, s.Routers) // One may have started meanwhile.
+	if err := s.Routers.Refresh(ctx, Logins(s.taken())...); err != nil || !writing {
 		return err
 	}
 	if err := s.quiesce(ctx); err != nil {
@@ -159,11 +160,13 @@ func (f Fence) Close(ctx context.Context, to Level, last uint64, writing bool) e
 	return call.Refusal(s.beyondReach(true))
 }
 
-// surveyToClose also checks that every router answers, and brings new users under the fence.
+// surveyToClose also checks that every running router answers, and brings new users under the fence.
 func (f Fence) surveyToClose(ctx context.Context) (s *survey, err error) {
 	group, looking := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		problems, err := f.Routers.Problems(looking)
+	var running routers.Set
+	group.Go(func() (err error) {
+		var problems []side.Problem
+		running, problems, err = f.Routers.Running(looking)
 		return cmp.Or(err, call.Refusal(problems))
 	})
 	group.Go(func() (err error) {
@@ -173,7 +176,10 @@ func (f Fence) surveyToClose(ctx context.Context) (s *survey, err error) {
 		s, _, err = f.surveyToSettle(looking)
 		return err
 	})
-	if err = group.Wait(); err == nil && len(s.swaps()) > 0 {
+	if err = group.Wait(); err != nil {
+		return nil, err
+	}
+	if s.Routers = running; len(s.swaps()) > 0 {
 		_, err = s.settle(ctx)
 	}
 	return s, err

@@ -36,6 +36,7 @@ type Operation struct {
 		Parameters struct {
 			Number int64 `bson:"txnNumber"`
 		}
+		OpenMicros int64 `bson:"timeOpenMicros"`
 		// ActiveMicros is how long the server has worked on the transaction in all.
 		ActiveMicros int64 `bson:"timeActiveMicros"`
 		// PreparedMicros is set once the transaction has prepared there.
@@ -70,7 +71,8 @@ func list(ctx context.Context, admin *mongo.Database, which, filter bson.D) ([]O
 	found, err := admin.Aggregate(ctx, bson.A{
 		Doc("$currentOp", append(Doc("allUsers", true), which...)),
 		Doc("$match", filter),
-		Doc("$project", Doc("host", 1, "opid", 1, "active", 1, "lsid", 1, "transaction.parameters.txnNumber", 1, "transaction.timeActiveMicros", 1, "transaction.timePreparedMicros", 1)),
+		Doc("$project", Doc("host", 1, "opid", 1, "active", 1, "lsid", 1, "transaction.parameters.txnNumber", 1,
+			"transaction.timeOpenMicros", 1, "transaction.timeActiveMicros", 1, "transaction.timePreparedMicros", 1)),
 	})
 	return All[Operation](ctx, found, err)
 }

@@ -10,9 +10,11 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/address"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
@@ -139,14 +141,15 @@ func (s Set) Reopen(ctx context.Context, users ...string) (untold []string) {
 func (s Set) Tell(ctx context.Context, untold []string, users ...string) []string {
 	ctx, cancel := context.WithTimeout(ctx, tellingTimeout)
 	defer cancel()
-	left := make([]string, len(s))
-	s.ask(ctx, func(ctx context.Context, i int) error {
-		if slices.Contains(untold, s[i].Address) && s[i].refresh(ctx, users) != nil {
-			left[i] = s[i].Address
+	listening := s.Listening(ctx, nil)
+	told := make([]string, len(listening))
+	listening.ask(ctx, func(ctx context.Context, i int) error {
+		if r := listening[i]; slices.Contains(untold, r.Address) && r.refresh(ctx, users) == nil {
+			told[i] = r.Address
 		}
 		return nil
 	})
-	return slices.DeleteFunc(left, func(address string) bool { return address == "" })
+	return slices.DeleteFunc(slices.Clone(untold), func(address string) bool { return slices.Contains(told, address) })
 }
 
 // Shards names, in order, every shard that a router can have written to at a cluster time
@@ -189,30 +192,68 @@ type named struct {
 	Name string `bson:"_id"`
 }
 
+// Listening leaves out the routers whose ports refuse connections, but none of those that are known.
+func (s Set) Listening(ctx context.Context, known Set) Set {
+	listening := slices.Clone(s)
+	s.ask(ctx, func(ctx context.Context, i int) error {
+		if slices.Contains(known, s[i]) {
+			return nil
+		}
+		conn, err := (&net.Dialer{Timeout: openingTimeout}).DialContext(ctx, "tcp", address.Address(s[i].Address).String())
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			listening[i] = Router{}
+		} else if err == nil {
+			err = conn.Close()
+		}
+		return err
+	})
+	return slices.DeleteFunc(listening, func(r Router) bool { return r == Router{} })
+}
+
 // Problems lists the running routers that the fence would not reach.
 func (s Set) Problems(ctx context.Context) ([]side.Problem, error) {
-	if len(s) == 0 {
-		return nil, nil
+	_, problems, err := s.Running(ctx)
+	return problems, err
+}
+
+// Running is Problems, and also returns the routers that the fence has to tell. One is gone once its
+// port refuses connections and its reports have stopped. It will remember no rights if it starts again.
+func (s Set) Running(ctx context.Context) (running Set, problems []side.Problem, err error) {
+	running = s.Listening(ctx, nil)
+	var down []side.Problem
+	for _, r := range s {
+		if !slices.Contains(running, r) {
+			down = append(down, side.Problem{Text: fmt.Sprintf("mongos %s cannot be told of the fence: it refuses connections", r.Address), Fix: "start it, or leave it down for a minute"})
+		}
 	}
-	names := make([]string, len(s))
-	problems := s.ask(ctx, func(ctx context.Context, i int) error {
-		ops, err := call.Operations(ctx, s[i].Admin, true, call.Doc("active", true))
+	names := make([]string, len(running))
+	problems = running.ask(ctx, func(ctx context.Context, i int) error {
+		ops, err := call.Operations(ctx, running[i].Admin, true, call.Doc("active", true))
 		if len(ops) > 0 { // the question itself is one
 			names[i] = ops[0].Host
 		}
 		return err
 	})
-	if len(problems) > 0 {
-		return problems, nil
+	if len(problems) > 0 || len(running) == 0 {
+		return running, append(problems, down...), nil
 	}
 	recent := call.Doc("$gt", []any{"$ping", call.Doc("$subtract", []any{"$$NOW", goneAfter.Milliseconds()})})
-	found, err := s[0].Admin.Client().Database("config").Collection("mongos").Find(ctx, call.Doc("_id", call.Doc("$nin", names), "$expr", recent))
-	unlisted, err := call.All[named](ctx, found, err)
-	for _, r := range unlisted {
-		problems = append(problems, side.Problem{
-			Text: fmt.Sprintf("mongos %s is not in the URL, so the fence would not reach it", r.Name),
-			Fix:  "list every mongos in target.url, or stop this one and wait a minute",
-		})
+	found, err := running[0].Admin.Client().Database("config").Collection("mongos").
+		Find(ctx, call.Doc("_id", call.Doc("$nin", names)), options.Find().SetProjection(call.Doc("recent", recent)))
+	others, err := call.All[struct {
+		Name   string `bson:"_id"`
+		Recent bool
+	}](ctx, found, err)
+	for _, r := range others {
+		if r.Recent {
+			problems = append(problems, side.Problem{
+				Text: fmt.Sprintf("mongos %s is not in the URL, so the fence would not reach it", r.Name),
+				Fix:  "list every mongos in target.url, or stop this one and wait a minute",
+			})
+		}
 	}
-	return problems, err
+	if len(down) > len(others) || len(down) > 0 && len(problems) > 0 { // A router reports under a name of its own choice.
+		problems = down
+	}
+	return running, problems, err
 }

@@ -1,0 +1,60 @@
+package mongo
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func TestLongTransactions(t *testing.T) {
+	runAlone(t, map[string]func(*fixture){"HoldUpNobodyBehindAChange": changeGivesWayToALateTransaction})
+}
+
+func changeGivesWayToALateTransaction(f *fixture) {
+	db := f.live().entrances()[0]
+	report, altered := f.begin(db), make(chan error, 1)
+	// The report begins once Tidemark has found the collection quiet.
+	read := sync.OnceValues(func() (int64, error) { return db.Collection("accounts").CountDocuments(report, doc()) })
+	go func() {
+		altered <- f.side.modify(f.ctx, []string{"accounts"}, func(ctx context.Context, name string) (err error) {
+			if _, err = read(); err == nil {
+				_, err = durably(ctx, f.side.db, doc("collMod", name, "validator", doc("_id", doc("$gt", 0))))
+			}
+			return err
+		})
+	}()
+	f.awaitOperation(doc("waitingForLock", true, "ns", f.side.namespaces()))
+	for id := range int64(3) {
+		ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+		_, err := db.Collection("accounts").InsertOne(ctx, accountDocument(id+1))
+		cancel()
+		f.ok(err)
+	}
+	f.ok(mongo.SessionFromContext(report).CommitTransaction(f.ctx))
+	f.ok(<-altered)
+	_, err := db.Collection("accounts").InsertOne(f.ctx, accountDocument(-1))
+	f.require(hasCode(err, codeValidationFailed), "after the change, an insert that breaks it gave %v", err)
+}
+
+func TestOpeningUnderTheGatewayAsFenceEndsOnlyTheReportInItsWay(t *testing.T) {
+	t.Parallel()
+	f := withAudit(newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25})))
+	f.config.GatewayFence = true
+	f.side = f.open()
+	db := f.live().entrances()[0]
+	commitElsewhere := f.inserted(db, "audit", 1)
+	f.moveFence(side.Frozen)
+	f.wantShut("frozen", true)
+	f.okay(db.Collection("accounts").CountDocuments(f.begin(db), doc()))
+	ctx, cancel := context.WithTimeout(f.ctx, 25*time.Second)
+	defer cancel()
+	f.okay(f.side.MoveFence(ctx, 0, side.Fence{Attempt: f.attempt, Step: side.Live}))
+	f.okay(db.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
+	f.ok(commitElsewhere())
+}
