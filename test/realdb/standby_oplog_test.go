@@ -1,9 +1,13 @@
 package realdb
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
 func TestStandbyReplicaSetThatIsInitiatedAgainLeavesAGap(t *testing.T) {
@@ -23,4 +27,23 @@ func TestStandbyReplicaSetThatIsInitiatedAgainLeavesAGap(t *testing.T) {
 	m.cli.Must("dismiss")
 	m.rollback()
 	m.wantForeign("verify", 0)
+}
+
+func TestStandbyShardThatIsInitiatedAgainLeavesAGap(t *testing.T) {
+	m := migrate(t, setup{schema: acct, mongo: mongotest.Options{Shards: 1}})
+	m.ok(m.mongo.AddShard(m.Context()))
+	for _, set := range m.mongo.Sets[:2] {
+		m.killWorkers()
+		m.startWorkers()
+		m.wantForeign("verify", 0)
+		m.killWorkers()
+		m.ok(set.Reinitiate(m.Context()))
+		m.startWorkers()
+		if found := fmt.Sprint(m.foreignWrites("verify")); !strings.Contains(found, "target gap") {
+			t.Fatalf("%s has lost its oplog, and the record has %s", set.Name, found)
+		}
+		m.cli.Ready()
+		m.cli.Must("dismiss")
+	}
+	m.cutover()
 }

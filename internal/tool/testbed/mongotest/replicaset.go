@@ -110,6 +110,7 @@ func (s *ReplicaSet) Reinitiate(ctx context.Context) error {
 		i := slices.Index(p.argv, flag)
 		p.argv = slices.Concat(p.argv[:i], p.argv[i+2:])
 	}
+	p.argv = slices.DeleteFunc(p.argv, func(flag string) bool { return flag == "--shardsvr" })
 	err := p.Start(ctx)
 	if p.argv = inSet; err != nil {
 		return err
