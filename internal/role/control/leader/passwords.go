@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
@@ -44,22 +43,8 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 	}
 	p.KeepNextQuiet()
 	p.Revision++
-	return api.Nothing{}, l.applyBetweenSwitches(ctx, migration.PasswordsChanged{Plan: p})
-}
-
-// switchPatience is longer than any attempt takes whose sides answer.
-const switchPatience = 10 * time.Second
-
-func (l *Leader) applyBetweenSwitches(ctx context.Context, event migration.PasswordsChanged) error {
-	var attempt uint64
-	var since time.Time
-	return retry.Until(ctx, func() (bool, error) {
-		state, err := l.term.Apply(ctx, event)
-		if state.Attempt != attempt {
-			attempt, since = state.Attempt, time.Now()
-		} else if time.Since(since) > switchPatience {
-			event.Stuck = attempt
-		}
+	return api.Nothing{}, retry.Until(ctx, func() (bool, error) {
+		_, err := l.term.Apply(ctx, migration.PasswordsChanged{Plan: p})
 		return !errors.Is(err, migration.ErrSwitching), err
 	})
 }

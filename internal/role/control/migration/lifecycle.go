@@ -169,11 +169,9 @@ func (e Retired) apply(c *Change) error {
 }
 
 // PasswordsChanged has a plan that differs from the stored one only in the passwords of its URLs.
-// It closes every node's connections, so it is refused during a switch.
+// It closes every node's connections, so it waits for a switch to be decided. After that the switch may need it.
 type PasswordsChanged struct {
 	Plan *plan.Plan
-	// Stuck numbers an attempt that has not ended in its time, perhaps for want of these passwords.
-	Stuck uint64
 }
 
 // ErrSwitching refuses an event that would disturb a switch.
@@ -183,7 +181,7 @@ func (e PasswordsChanged) apply(c *Change) error {
 	if c.Migration != e.Plan.Migration {
 		return ErrOvertaken
 	}
-	if c.Switch != nil && c.Attempt != e.Stuck {
+	if c.Switch != nil && c.Switch.Decision == plan.Undecided {
 		return ErrSwitching
 	}
 	if c.Stage == plan.Running && c.Switch == nil {

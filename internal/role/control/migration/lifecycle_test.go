@@ -30,14 +30,12 @@ func TestNewPasswordsAndNewDefinitionsDoNotUndoEachOther(t *testing.T) {
 	s.refuses(revised, "changed meanwhile")
 }
 
-func TestNewPasswordsWaitForASwitchUnlessItIsStuck(t *testing.T) {
+func TestNewPasswordsWaitOnlyUntilASwitchIsDecided(t *testing.T) {
 	s := ready(t)
 	s.then(migration.SwitchBegun{Number: 1, Generation: s.Generation})
 	passwords := migration.PasswordsChanged{Plan: &plan.Plan{Migration: "a", Revision: 2}}
 	s.refuses(passwords, "a switch is under way")
 	s.then(migration.SwitchFenced{Attempt: migration.AttemptOf(s.State)})
-	s.refuses(passwords, "a switch is under way")
-	passwords.Stuck = 1
 	s.then(passwords)
 }
 
