@@ -14,3 +14,5 @@ A restore that no leader had watched was left open on purpose, in case it was me
 **What is left.** A restored server holds nothing of the cutover, so nothing can close it before Tidemark has reached it. One that was reopened by hand stays open while the target is down, since that is what it was reopened for.
 
 **Test.** `TestSourceThatIsRestoredWhileNoLeaderRunsIsClosedWithoutTheTarget`, in place of one that required the source to stay open.
+
+**The same mistake on the target.** An aborted copy that was restored to when it was live, or a finished one from before a move of fields, also stayed open if no leader had watched. Any leader now closes it. `TestTargetThatIsRestoredToAnEarlierTrialRunIsClosedAgain` restores it under no leader.

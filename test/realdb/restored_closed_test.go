@@ -6,6 +6,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
 
@@ -124,7 +125,9 @@ func TestTargetThatIsRestoredToAnEarlierTrialRunIsClosedAgain(t *testing.T) {
 	m.cli.Must("abort")
 	m.start()
 	m.cli.Must("abort")
+	m.onControlNodes((*local.Node).Kill)
 	putBack()
+	m.onControlNodes((*local.Node).Start)
 	m.awaitTargetReads(false)
 	m.awaitRelapse()
 	m.cli.Must("accept-loss")

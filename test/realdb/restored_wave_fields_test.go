@@ -139,7 +139,6 @@ func TestOneShardFromBeforeAFinishedWavesRenameIsClosed(t *testing.T) {
 	knownbug.Expect(t, "a shard that is restored alone after finish serves its older fields", "has the value of", verdict)
 }
 
-// The leader is new, and so closes nothing: one that did would race with the cleaning up.
 func TestCleaningUpAfterAnAbortHidesNoRestoreToOlderFields(t *testing.T) {
 	s := withFailPoints()
 	s.schema = feeAndGross

@@ -13,15 +13,12 @@ import (
 // keepAbortedClosed closes again an aborted migration's target that goes back to when it was live, since the source serves those tables.
 // So it does one from before a finished migration's move of fields. It only moves the fence, so that check still names the restore.
 func (g *Guard) keepAbortedClosed(ctx context.Context) {
-	whole := false
-	g.watch(ctx, "keep an ended migration's target closed", func() error { return g.closeAborted(ctx, &whole) })
+	g.watch(ctx, "keep an ended migration's target closed", func() error { return g.closeAborted(ctx) })
 }
 
-// closeAborted begins a closing only if this term has seen the target whole. One that was restored while no leader looked may be in use on purpose.
-func (g *Guard) closeAborted(ctx context.Context, whole *bool) error {
+func (g *Guard) closeAborted(ctx context.Context) error {
 	state := g.term.Latest()
 	if state.Stage != plan.Ended {
-		*whole = true
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
@@ -32,7 +29,9 @@ func (g *Guard) closeAborted(ctx context.Context, whole *bool) error {
 	}
 	for _, past := range slices.Backward(p.PastAfter(state.State)) {
 		if past.Live != side.Source {
-			if found, err := g.closeOlderWave(ctx, p, past, whole); found || err != nil {
+			if state.TargetLeft { // It would race with the cleaning up.
+				continue
+			} else if found, err := g.closeOlderWave(ctx, p, past); found || err != nil {
 				return err
 			}
 			continue
@@ -43,16 +42,15 @@ func (g *Guard) closeAborted(ctx context.Context, whole *bool) error {
 		}
 		config.Aborted = true
 		// The target is in one migration at a time.
-		if err := g.closeIn(ctx, config, state.State, whole); !errors.Is(err, side.ErrNotPrepared) {
+		if err := g.closeIn(ctx, config, state.State); !errors.Is(err, side.ErrNotPrepared) {
 			return err
 		}
 	}
-	*whole = true
 	return nil
 }
 
 // closeIn has the target stand by, if it is in the ended migration of a config.
-func (g *Guard) closeIn(ctx context.Context, config side.Config, state *plan.State, whole *bool) error {
+func (g *Guard) closeIn(ctx context.Context, config side.Config, state *plan.State) error {
 	target, err := g.term.Open(ctx, config)
 	if err != nil {
 		return err
@@ -71,17 +69,14 @@ func (g *Guard) closeIn(ctx context.Context, config side.Config, state *plan.Sta
 			closed.Attempt++
 		}
 	}
-	closing := *whole
+	closing := true
 	if fence == closed || !fence.Admits(closed) {
-		if *whole = true; fence != closed {
+		if fence != closed {
 			return nil
 		}
 		closing, err = target.Unfinished(ctx)
 	}
-	if err != nil || !closing && fence != closed {
-		return err
-	}
-	if closing {
+	if err == nil && closing {
 		_, err = target.MoveFence(ctx, 0, closed)
 	}
 	if keeper := target.As.Keeper; err == nil && keeper != nil && config.Aborted {

@@ -128,7 +128,7 @@ func (g *Guard) inspectFences(ctx context.Context, now schedule.Situation, role 
 	}
 	if role == side.Target && errors.Is(fences[0].err, side.ErrNotPrepared) {
 		for _, wave := range now.Sides.Past {
-			if _, failure := g.closeOlderWave(ctx, now.Sides.Plan, wave, new(true)); failure != nil {
+			if _, failure := g.closeOlderWave(ctx, now.Sides.Plan, wave); failure != nil {
 				return errors.Join(err, failure)
 			}
 		}

@@ -70,8 +70,8 @@ func (g *Guard) LetOpen() (done func()) {
 	return g.opening.RUnlock
 }
 
-// closeOlderWave closes a target that is back open in a finished migration, from before a move of that one's fields. It takes whole as closeIn does.
-func (g *Guard) closeOlderWave(ctx context.Context, p *plan.Plan, wave plan.Past, whole *bool) (found bool, err error) {
+// closeOlderWave closes a target that is back open in a finished migration, from before a move of that one's fields.
+func (g *Guard) closeOlderWave(ctx context.Context, p *plan.Plan, wave plan.Past) (found bool, err error) {
 	if len(wave.FieldMoves) == 0 || !g.opening.TryLock() {
 		return false, nil
 	}
@@ -85,5 +85,5 @@ func (g *Guard) closeOlderWave(ctx context.Context, p *plan.Plan, wave plan.Past
 	}
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 	defer cancel()
-	return true, g.closeIn(ctx, p.ConfigOf(wave, side.Target), state.State, whole)
+	return true, g.closeIn(ctx, p.ConfigOf(wave, side.Target), state.State)
 }
