@@ -24,7 +24,12 @@ func (n *node) Command(ctx context.Context, request *rowpb.CommandRequest) (*row
 	reply := new(rowpb.CommandReply)
 	work, refusal := n.workOf(request, reply)
 	if refusal == nil {
-		refusal = n.lostData()
+		if refusal = n.lostData(); refusal != nil {
+			// The storage nodes are also ahead of a leader that has been deposed.
+			if _, err := n.current(ctx); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if refusal == nil {
 		r, err := n.sequence(ctx, func(r *round) { refusal, r.decided = work(r), true })
