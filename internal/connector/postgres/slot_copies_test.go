@@ -3,6 +3,7 @@ package postgres_test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -59,4 +60,28 @@ func TestPositionsDoNotRestOnWhatAMessageReturns(t *testing.T) {
 	frozen := f.move(side.Frozen)
 	reached(frozen)
 	f.require(len(f.drain(f.openLog(f.start), frozen)) == 1, "the drain lacks the last write")
+}
+
+func TestCopyOfTheSlotThatAToolKeepsOnAStandbyStays(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	standby := f.on(f.server.NewStandby(t, "standby"))
+	standby.server.Stop()
+	slots := func(of *fixture) string { return filepath.Join(of.server.Dir, "data", "pg_replslot") }
+	const ours = " FROM pg_replication_slots WHERE slot_name ^@ 'tidemark'"
+	f.ok(exec.CommandContext(f.ctx, "cp", "-a", filepath.Join(slots(f), f.text("SELECT slot_name"+ours)), slots(standby)).Run()) // as Patroni does
+	f.ok(standby.server.Start(f.ctx))
+	f.listFirst(standby.server.Port)
+	f.outlook()
+	standby.want("SELECT count(*)"+ours, "1")
+}
+
+func TestSlotThatNobodyReadsDoesNotCountAsIdle(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t, "idle_replication_slot_timeout = '1d'"), acct)
+	f.exec("DELETE FROM acct WHERE id = 1")
+	before := f.text("now()")
+	f.outlook()
+	f.want("SELECT inactive_since > '"+before+"' FROM pg_replication_slots", "true")
+	f.require(len(f.changes(f.start)) == 1, "the slot has moved")
 }
