@@ -27,11 +27,13 @@ func (s catalog) definitionToRecopy(ctx context.Context, now schedule.Situation,
 // liveDefinition is definitionToRecopy for a live target.
 func (s catalog) liveDefinition(ctx context.Context, now schedule.Situation, old *record.Table, request api.RecopyRequest) (*record.Table, error) {
 	t := s.tables[old.Name]
+	// The numbers of a restored table were left out on purpose.
+	paired := now.Sides.Table(old.Name).Columns[0].Number != 0
 	if name := renumbered(old, t); name != "" && !request.ReuseFields {
 		return nil, fmt.Errorf("table %q has column %q in another place than before, and an earlier release did not note whether it is the same table; "+
 			"if it was made again, run recopy with --reuse-fields, which gives each column the values of its name; if columns were renamed or made again, undo that first", t.Name, name)
 	} else if name != "" || replaced(old, t) {
-		old = unnumbered(old)
+		old, paired = unnumbered(old), false
 	}
 	if varied, err := pair(old, t).sampleFills(ctx, now.Sides.Source); err != nil {
 		return nil, err
@@ -46,7 +48,7 @@ func (s catalog) liveDefinition(ctx context.Context, now schedule.Situation, old
 	if err != nil {
 		return nil, changedMeaning(t.Name, err, "")
 	}
-	if err := refuseReuse(old, d.table); err != nil && !request.ReuseFields {
+	if err := refuseReuse(old, d.table, paired); err != nil && !request.ReuseFields {
 		return nil, err
 	}
 	if !request.AsStored {

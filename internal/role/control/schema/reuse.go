@@ -30,11 +30,12 @@ func reusedFields(old, t *record.Table) (fields []string) {
 }
 
 // refuseReuse keeps a copy from the live target from giving one column's values to another.
-func refuseReuse(old, t *record.Table) error {
+// Paired says that t's columns are known to be old's of the same names.
+func refuseReuse(old, t *record.Table, paired bool) error {
 	fields, codec := reusedFields(old, t), mapping.NewCodec(t)
 	// A plan with no column numbers cannot tell a column from a later namesake, but that would follow a gap in the numbers.
 	for i, c := range t.Columns {
-		if was := old.ColumnIndex(c.Name); was != gone && old.Columns[was].Number == 0 && c.Number > i+1 {
+		if was := old.ColumnIndex(c.Name); !paired && was != gone && old.Columns[was].Number == 0 && c.Number > i+1 {
 			fields = append(fields, codec.Fields(i)...)
 		}
 	}

@@ -28,7 +28,7 @@ func TestRecopyRefusesAFieldThatMayBeAnotherColumns(t *testing.T) {
 		"an upgraded plan":                 {numbered(0, 0), numbered(1, 2), false},
 		"an upgraded plan, and a namesake": {numbered(0, 0), numbered(1, 3), true},
 	} {
-		if err := refuseReuse(c.old, c.now); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), `["note"]`) {
+		if err := refuseReuse(c.old, c.now, false); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), `["note"]`) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
