@@ -66,7 +66,8 @@ func TestNoRollbackToASourceThatIsNotServed(t *testing.T) {
 	s.write()
 
 	s.awaitPhase(api.Halted)
-	s.Must("recopy")
+	s.Refused("tables outside the migration", "recopy")
+	s.Must("recopy", "--accept-loss", "source")
 	s.Run("resume")
 	s.Ready()
 	s.Must("rollback")

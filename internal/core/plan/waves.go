@@ -57,6 +57,9 @@ func (p *Plan) without(tables []*record.Table) *Plan {
 	return &rest
 }
 
+// LeavesTables reports whether Partial is known to hold.
+func (p *Plan) LeavesTables() bool { return p.Partial != nil && *p.Partial }
+
 // MovedNames names the tables that earlier migrations have moved to any target.
 func (p *Plan) MovedNames() (names []string) {
 	for ; p != nil; p = p.Elsewhere {

@@ -57,7 +57,7 @@ func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error
 		} else if live != "" {
 			body.Live, body.Switching = live, false
 		}
-	case p != nil && (p.Partial != nil && *p.Partial && (state.Stage != plan.Ended || state.Live == side.Target) || state.Live == side.Source && len(p.MovedNames()) > 0):
+	case p != nil && (p.LeavesTables() && (state.Stage != plan.Ended || state.Live == side.Target) || state.Live == side.Source && len(p.MovedNames()) > 0):
 		return wire.Errorf(wire.CodeInvalid, "the tables move in waves, or some stay on the source, so no one side serves them all; ask for /v1/route?table=NAME")
 	}
 	reply(w, body)

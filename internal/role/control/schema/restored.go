@@ -27,6 +27,9 @@ func (f *Follower) tablesBehind(ctx context.Context, now schedule.Situation, s c
 	} else if wentBack && f.term.Latest().Generation != now.State.Generation { // it has only now halted
 		return nil, migration.ErrOvertaken
 	}
+	if wentBack && now.Sides.Source.As.Witnessed != nil && s.servesOthers(now) && !slices.Contains(request.AcceptLoss, string(side.Source)) {
+		return nil, errors.New("the source has lost data, and it alone serves the tables outside the migration; put its latest disks back, or give --accept-loss source")
+	}
 	var reasons []string
 	changed, atRisk := s.diff(now).Names(), atRiskOf(request)
 	for _, old := range now.Sides.Tables {
@@ -46,6 +49,17 @@ func (f *Follower) tablesBehind(ctx context.Context, now schedule.Situation, s c
 			"make them on the source again, or give --accept-loss with the table's name"}
 	}
 	return behind, nil
+}
+
+// servesOthers reports whether the source has, or is known to have had, a table that no target holds.
+func (s catalog) servesOthers(now schedule.Situation) bool {
+	moved := now.Sides.MovedNames()
+	for name := range s.unfit {
+		if name != "" && now.Sides.Table(name) == nil && !slices.Contains(moved, name) {
+			return true
+		}
+	}
+	return now.Sides.LeavesTables()
 }
 
 // byName returns a planned table whose columns pair with a restored one's by name, since those that are made again may get each other's numbers.
