@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -99,6 +100,8 @@ func confined(queries []query) (sent []query) {
 	return sent
 }
 
+var quoted = regexp.MustCompile(`"[^"]*"|'[^']*'`)
+
 func (q *query) confine() {
 	var arguments, replacements, columnTypes []string
 	for i, typ := range q.argTypes {
@@ -111,6 +114,9 @@ func (q *query) confine() {
 	}
 	if q.within.table != "" {
 		replacements = append(replacements, " "+q.within.table+" AS ", " "+confine.Rows+" AS ")
+	}
+	for _, text := range quoted.FindAllString(q.sql, -1) { // so that nothing within a name is replaced
+		replacements = append(replacements, text, text)
 	}
 	for _, i := range q.returns.chosen {
 		if column := q.returns.Columns[i]; styledText(column) {
