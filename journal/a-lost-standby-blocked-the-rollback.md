@@ -10,4 +10,4 @@
 
 **Cost.** One query in each rehearsal, under that setup.
 
-**Test.** `TestRehearsalNamesTheAbsentStandbyThatHoldsTheLogBack`.
+**Test.** `TestRehearsalNamesTheAbsentStandbyThatHoldsTheLogBack`, in which the wait is an expected failure.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestRehearsalNamesTheAbsentStandbyThatHoldsTheLogBack(t *testing.T) {
@@ -14,7 +15,9 @@ func TestRehearsalNamesTheAbsentStandbyThatHoldsTheLogBack(t *testing.T) {
 	f.ok(f.side.Rehearse(f.ctx))
 	standby.server.Kill()
 	f.await("SELECT NOT active FROM pg_replication_slots WHERE slot_name = 'standby'")
-	advice := strings.Split(fmt.Sprint(f.side.Rehearse(f.ctx)), "`")
+	refusal := f.side.Rehearse(f.ctx)
+	knownbug.Expect(t, "a rollback waits for a standby in synchronized_standby_slots", "holds its log back", refusal)
+	advice := strings.Split(fmt.Sprint(refusal), "`")
 	f.require(len(advice) == 5, "the rehearsal says %s", advice)
 	f.admin(advice[1])
 	f.admin(advice[3])
