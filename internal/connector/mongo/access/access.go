@@ -26,6 +26,7 @@ package access
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -147,7 +148,16 @@ func (f Fence) Close(ctx context.Context, to Level, last uint64, writing bool) e
 	if err != nil {
 		return err
 	}
-	if err := f.dropRoles(ctx, s.roles.openings(f.Config.Migration, Openings{last, to}.match)); err != nil {
+	openings := s.roles.openings(f.Config.Migration, Openings{last, to}.match)
+	// If the fence still stands, a later attempt's came of a record that has been edited or restored.
+	if later := s.roles.openings(f.Config.Migration, func(o opening) bool { return o.attempt > last }); len(later) > 0 {
+		if err := f.Confirm(ctx); err == nil {
+			openings = append(openings, later...)
+		} else if _, moved := errors.AsType[*side.FencedError](err); !moved {
+			return err
+		}
+	}
+	if err := f.dropRoles(ctx, openings); err != nil {
 		return err
 	}
 	s.Routers = f.Routers.Listening(ctx, s.Routers) // One may have started meanwhile.

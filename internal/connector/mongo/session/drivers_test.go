@@ -3,19 +3,12 @@ package session
 import (
 	"context"
 	"errors"
-	"fmt"
-	"sync"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-	"go.mongodb.org/mongo-driver/v2/event"
 	"go.mongodb.org/mongo-driver/v2/mongo"
-	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
-	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
-	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
 // These run nothing of Tidemark's. They show what MongoDB and its driver do by themselves.
@@ -45,32 +38,4 @@ func TestPlainDriversCommitThatTimesOutIsNeverHalfUndone(t *testing.T) {
 		return err
 	}))
 	knownbug.Expect(t, "a driver's abort after a timed-out commit halves a transaction", "the other has not", verdict)
-}
-
-func TestPlainDriverIsNotRefusedAWriteThatWasApplied(t *testing.T) {
-	t.Parallel()
-	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25, Args: []string{"--setParameter", "enableTestCommands=1"}})
-	d, ok := c.Database(t), must(t)
-	db := c.Admin.Database(d.Name)
-	// The first try is applied and gets an error that asks for another. The user loses its role in between.
-	revoke := sync.OnceFunc(func() {
-		ok(call.Durably(t.Context(), db, call.Doc("revokeRolesFromUser", mongotest.AppUser, "roles", bson.A{"readWrite"})))
-	})
-	ok(c.Sets[0].Members[0].Run(t.Context(), call.Doc("configureFailPoint", "failCommand", "mode", call.Doc("times", 1), "data", bson.M{
-		"failCommands": bson.A{"insert"}, "appName": "payer", "errorLabels": bson.A{"RetryableWriteError"}, "writeConcernError": bson.M{"code": 189, "errmsg": "stepped down"},
-	})))
-	app, err := mongo.Connect(options.Client().ApplyURI(d.AppURL).SetAppName("payer").SetTimeout(time.Minute).SetMonitor(&event.CommandMonitor{
-		Succeeded: func(context.Context, *event.CommandSucceededEvent) { revoke() },
-		Failed:    func(context.Context, *event.CommandFailedEvent) { revoke() },
-	}))
-	ok(nil, err)
-	defer func() { _ = app.Disconnect(context.Background()) }()
-	_, answer := app.Database(d.Name).Collection("entries").InsertOne(t.Context(), bson.M{"_id": 1})
-	ok(nil, db.Collection("entries").FindOne(t.Context(), bson.M{"_id": 1}).Err())
-	const codeUnauthorized = 13
-	var verdict error
-	if call.HasCode(answer, codeUnauthorized) {
-		verdict = fmt.Errorf("the write is stored, and its answer was %w", answer)
-	}
-	knownbug.Expect(t, "a driver's own retry is refused for a write that was applied", "Unauthorized", verdict)
 }

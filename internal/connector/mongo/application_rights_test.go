@@ -1,0 +1,99 @@
+package mongo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/event"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+
+	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func TestPlainDriverIsNotRefusedAWriteThatWasApplied(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{FailPoints: true}).live()
+	// The first try is applied and gets an error that asks for another. The side freezes in between.
+	f.okay(f.cluster.Sets[0].Members[0].Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", doc("times", 1), "data", doc(
+		"failCommands", bson.A{"insert"}, "appName", "payer", "errorLabels", bson.A{"RetryableWriteError"}, "writeConcernError", doc("code", 189, "errmsg", "stepped down")))))
+	freeze := sync.OnceFunc(func() { f.moveFence(side.Frozen) })
+	payer, err := mongo.Connect(options.Client().ApplyURI(f.database.AppURL).SetAppName("payer").SetMonitor(&event.CommandMonitor{
+		Succeeded: func(context.Context, *event.CommandSucceededEvent) { freeze() },
+	}))
+	f.ok(err)
+	defer discard(f.ctx, payer)
+	_, verdict := payer.Database(f.database.Name).Collection("accounts").InsertOne(f.ctx, accountDocument(1))
+	f.ok(f.admin.Collection("accounts").FindOne(f.ctx, doc("_id", 1)).Err())
+	knownbug.Expect(t, "the fence refuses a driver's own retry of a write that was applied", "Unauthorized", verdict)
+}
+
+// gatewayFenced has `fence: gateway`, and no write block.
+func gatewayFenced(t *testing.T) *fixture {
+	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))
+	f.config.GatewayFence = true
+	f.side = f.open()
+	return f
+}
+
+func TestPlainDriverCannotDeleteAfterARollbackUnderTheGatewayAsFence(t *testing.T) {
+	t.Parallel()
+	f := gatewayFenced(t).live()
+	f.pay()
+	knownbug.Expect(t, "under `fence: gateway` a plain driver deletes on the closed side", acknowledged, f.rolledBack().refusesDelete(f.entrances()[0]))
+}
+
+func TestGatewayAsFenceKeepsToTheApplicationsRights(t *testing.T) {
+	t.Parallel()
+	f := gatewayFenced(t)
+	f.run(f.admin, "updateUser", mongotest.AppUser, "roles", bson.A{"read"})
+	verdict := errAcknowledged
+	if err := f.live().execute(f.op(record.Put, 1, account(1, 0, "x"))).Err; err != nil {
+		verdict = ignoringErr(err, side.ErrForbidden)
+	}
+	knownbug.Expect(t, "under `fence: gateway` no user's rights bound the gateway", acknowledged, verdict)
+}
+
+func TestApplicationCannotReadAnAbortedCopy(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{}).copying().copied()
+	f.ok(f.apply(f.put(account(1, 0, "x"))))
+	f.ok(f.side.Retire(f.ctx, false))
+	catalog, err := f.side.catalog(f.ctx)
+	f.ok(err)
+	var verdict error
+	for _, shelved := range abortedShelf.holding(catalog, "accounts") {
+		if f.entrances()[0].Collection(shelved.Name).FindOne(f.ctx, doc()).Err() == nil {
+			verdict = errors.New("the copy was read")
+		}
+	}
+	knownbug.Expect(t, "a user with rights to the whole database reads an aborted copy", "was read", verdict)
+}
+
+func TestApplicationCannotDropTheFencesRecord(t *testing.T) {
+	t.Parallel()
+	f := soleFixture(t, mongotest.Options{}).live()
+	f.ok(ignoring(f.entrances()[0].Collection("_tidemark").Drop(f.ctx), codeUnauthorized))
+	_, verdict := f.side.Fence(f.ctx, 0)
+	if verdict != nil {
+		verdict = fmt.Errorf("the record is gone: %w", verdict)
+	}
+	knownbug.Expect(t, "a user who may write a live MongoDB can drop the fence's record", "is gone", verdict)
+}
+
+func TestEditedAttemptKeepsNoUserOnAClosedSide(t *testing.T) {
+	t.Parallel()
+	f := withAudit(newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}))).live()
+	f.editState("$inc", doc("attempt", 100))
+	f.keep()
+	f.editState("$inc", doc("attempt", -100))
+	f.rolledBack().wantAccess("rolled back", f.entrances(), access.None)
+}

@@ -1,0 +1,37 @@
+# No collection refuses a delete by itself
+
+These bugs are open. **Found by** the testers of clients' records and the developers (models).
+
+**How they show.** Where [the write block](the-write-block.md) cannot be used, a closed MongoDB takes the deletes of anyone whom the roles miss: a new user, one of a shard, one behind a router with old rights, and under `fence: gateway` any driver.
+A snapshot session that began on another collection also reads the standby's rows after a cutover.
+
+**Cause.** MongoDB can refuse deletes for a user or for the whole cluster, and not for a collection.
+
+## What was tried, on 8.3.7
+
+| To refuse a delete | Outcome |
+|---|---|
+| A capped collection, or one made with `encryptedFields` | Takes it |
+| A partial index whose filter fails | `$expr` is not allowed there |
+| `setQuerySettings` with `reject` | Has no shape for a delete |
+| A validator on `$$USER_ROLES`, which could also have shut a standby to all but administrators | Takes it, and refuses `root`'s insert too |
+
+## The copy under a private name
+
+A view refuses every write. So the copy could have a private name while it stands by, and trade places with a view in each switch. But no rename replaces a view, or moves one, so the name is free between two commands.
+We made 20 such round trips of one collection, beside one client that wrote every 2 ms:
+
+| | Replica set | Two shards |
+|---|---|---|
+| Median time to close, and to open | 3 ms, 4 ms | 130 ms, 186 ms |
+| Round trips in which an update was acknowledged and matched nothing | 16 of 20 | 20 of 20 |
+| Trades that failed, because an insert had made a collection under the name | 4 of 40 | 25 of 40 |
+| A snapshot session from before the opening | Is told that the row does not exist | Is refused |
+
+The writers whom the roles miss are just those who would meet that gap. Today their writes go on record, and there their updates and deletes would be lost with no trace. In an opening, an insert would also take the name after the decision.
+Trading places outside the pause keeps the gap, and leaves the seconds around a switch as they are now, which is when a driver that follows the route sends its late writes. It was not built.
+
+Renaming a collection away and back ends an old snapshot on shards, with the same gap. On a replica set it does not, and nor does a `collMod` or a new index.
+
+**Tests,** expected to fail: `TestNewUserCannotDeleteInALaterWave`, `TestWritersWhomRolesDoNotStopInALaterWave`, `TestUserOfOneShardCannotWriteToAClosedSide`,
+`TestPlainDriverCannotDeleteAfterARollbackUnderTheGatewayAsFence`, `TestSnapshotSessionFromBeforeALaterWavesCutoverMissesNoWrite`.
