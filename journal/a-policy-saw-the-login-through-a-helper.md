@@ -7,6 +7,7 @@
 **Cause.** [The earlier fix](the-gateway-saw-past-a-policy.md) looked only at a policy and the functions that it calls itself, and took the login for the role.
 
 **Fix.** It follows functions, views and other tables' policies by name, to any depth. The transaction takes the role that the login's session would start in.
+The same tester found a table refused whose policy only quoted `'system_user'`, so comments and quoted text no longer count.
 
 **What is left.** A name that is put together at run time is not found.
 

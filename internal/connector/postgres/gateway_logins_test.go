@@ -10,14 +10,14 @@ import (
 func TestGatewayRefusesAPolicyThatReachesTheLoginAtAnyDepth(t *testing.T) {
 	f, _ := twoTenants(t)
 	f.admin(`CREATE FUNCTION "Login"() RETURNS text LANGUAGE sql AS 'SELECT session_user';
-		CREATE FUNCTION tenant() RETURNS text LANGUAGE sql AS 'SELECT lower(public."Login"())'; CREATE FUNCTION plain() RETURNS text LANGUAGE sql AS 'SELECT current_user';
+		CREATE FUNCTION tenant() RETURNS text LANGUAGE sql AS 'SELECT lower(public."Login"())'; CREATE FUNCTION plain() RETURNS text LANGUAGE sql AS 'SELECT current_user -- not session_user';
 		CREATE VIEW me AS SELECT session_user AS who; CREATE TABLE staff (name text); GRANT SELECT ON me, staff TO PUBLIC;
 		ALTER TABLE staff ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON staff USING (name = session_user)`)
-	for _, login := range []string{"tenant()", "(TABLE me)", "(TABLE staff)"} {
+	for _, login := range []string{"tenant()", "(TABLE me)", "(TABLE staff)", "current_setting('session_authorization')"} {
 		f.admin("ALTER POLICY own ON acct USING (id = 1 OR " + login + " = 'tidemark')")
 		f.fails(f.execute(f.op(record.Get, "acct", 2)).Err, side.ErrForbidden)
 	}
-	f.admin("ALTER POLICY own ON acct USING (id = 1 OR plain() = 'staff')")
+	f.admin("ALTER POLICY own ON acct USING (id = 1 OR plain() IN ('staff', 'system_user', current_setting('app.session_user', true)))")
 	f.require(f.gatewaySees(1) && !f.gatewaySees(2), "the gateway does not keep to a policy on the role")
 }
 

@@ -68,6 +68,7 @@ const triggersOnWrites = `
 	AND NOT (SELECT prosecdef FROM pg_catalog.pg_proc f WHERE f.oid = tgfoid)`
 
 // policiesOnLogin says whether a policy of the table c for the user r asks who has logged in, itself or through the functions, views and tables that it names.
+// Comments and quoted text do not count, unless a function executes some.
 const policiesOnLogin = `
 	WITH RECURSIVE parts (code) AS (
 		SELECT pg_catalog.concat_ws(' ', pg_catalog.pg_get_expr(polqual, polrelid), pg_catalog.pg_get_expr(polwithcheck, polrelid)) COLLATE "C"
@@ -86,7 +87,9 @@ const policiesOnLogin = `
 				SELECT pg_catalog.unnest(ARRAY[word[1], pg_catalog.lower(word[1])])::name
 				FROM pg_catalog.regexp_matches(code, '(?:from|join|table|,)[[:space:](]+(?:"?[[:alnum:]_]+"?[.])?"?([[:alnum:]_]+)', 'gi') AS word))
 		) AS named (more))
-	SELECT bool_or(code ~* '[[:<:]](session_user|session_authorization|system_user)[[:>:]]'::text) FROM parts`
+	SELECT bool_or(code ~* 'current_setting[[:space:](]+''session_authorization|show[[:space:]]+session[_ ]authorization'::text OR pg_catalog.regexp_replace(code,
+		CASE WHEN code ~* '[[:<:]]execute[[:>:]]'::text THEN '^$' ELSE '''[^'']*''|--[^[.newline.]]*|/[*]([^*]|[*]+[^*/])*[*]+/|"[^"]*"' END, ' ', 'g'
+	) ~* '[[:<:]](session_user|system_user)[[:>:]]'::text) FROM parts`
 
 // startingRole is the role that a session of the user login starts in.
 const startingRole = `coalesce((
