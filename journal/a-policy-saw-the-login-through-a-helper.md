@@ -11,6 +11,6 @@ The same tester found a table refused whose policy only quoted `'system_user'`, 
 
 **What is left.** A name that is put together at run time is not found.
 
-**Cost.** Each transaction of the gateway reads the roles' settings, and on a table with row security searches more text.
+**Cost.** Each transaction of the gateway reads the roles' settings, and on a table with row security searches more text. Planning that statement made a lone read take 3.5 ms on a busy machine, so each connection now prepares it, and the read takes 1.3 ms.
 
 **Tests.** `TestGatewayRefusesAPolicyThatReachesTheLoginAtAnyDepth`, `TestGatewayTakesTheRoleThatALoginStartsWith`.

@@ -23,6 +23,8 @@ import (
 type query struct {
 	sql  string
 	args [][]byte
+	// name, if set, has each connection prepare the statement once.
+	name string
 	// argTypes has the SQL for the type of each argument that was bound.
 	argTypes []string
 	// within says with whose rights it runs.
@@ -227,7 +229,14 @@ func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 	queries = confined(queries)
 	var batch pgconn.Batch
 	for _, q := range queries {
-		batch.ExecParams(q.sql, q.args, nil, []int16{q.argFormat}, q.returns.formats())
+		if q.name == "" {
+			batch.ExecParams(q.sql, q.args, nil, []int16{q.argFormat}, q.returns.formats())
+			continue
+		}
+		if _, err := conn.Conn().Prepare(ctx, q.name, q.sql); err != nil {
+			return err
+		}
+		batch.ExecPrepared(q.name, q.args, []int16{q.argFormat}, q.returns.formats())
 	}
 	results := conn.Conn().PgConn().ExecBatch(ctx, &batch)
 	var arena value.Arena

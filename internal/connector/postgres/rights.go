@@ -30,6 +30,8 @@ var privilegesOf = [...][]string{
 // it tries to take the role, and the server refuses. It does so too with the role "", if none of the users may log in.
 //
 // No role changes session_user, so where a policy goes by that it tries the role policyOnLogin.
+//
+// Planning it takes longer than the rest of a transaction. Its subqueries hide the arguments from the planner, which then keeps one plan.
 const actAsApplication = `
 	SELECT pg_catalog.set_config('row_security', 'on', true), pg_catalog.set_config('role', CASE
 		WHEN by_login THEN '` + policyOnLogin + `'
@@ -39,7 +41,7 @@ const actAsApplication = `
 			SELECT count(pg_catalog.set_config(key, value, true))
 			FROM pg_catalog.json_each_text(pg_catalog.current_setting('` + laterUserPrefix + `'::text || place::text, true)::json)) END
 	FROM (SELECT) AS always LEFT JOIN (
-		SELECT r.rolname::text AS name, place, needs.* FROM pg_catalog.unnest($1::text[]) WITH ORDINALITY AS users (name, place)
+		SELECT r.rolname::text AS name, place, needs.* FROM pg_catalog.unnest((SELECT $1::text[])) WITH ORDINALITY AS users (name, place)
 		JOIN pg_catalog.pg_roles login ON rolname = name::name AND rolcanlogin AND rolconnlimit <> 0 AND (rolvaliduntil < pg_catalog.now()) IS NOT TRUE
 		                              AND pg_catalog.has_database_privilege(login.oid, pg_catalog.current_database(), 'CONNECT')
 		JOIN pg_catalog.pg_roles r ON r.oid = ` + startingRole + `, LATERAL (
@@ -49,7 +51,7 @@ const actAsApplication = `
 			       bool_or(c.relrowsecurity),
 			       bool_or(CASE WHEN c.relrowsecurity AND NOT r.rolbypassrls AND (c.relforcerowsecurity OR NOT pg_catalog.pg_has_role(r.oid, c.relowner, 'USAGE'))
 			               THEN (` + policiesOnLogin + `) END)
-			FROM ROWS FROM (pg_catalog.unnest($2::text[]), pg_catalog.unnest($3::text[])) AS need (relation, privilege)
+			FROM ROWS FROM (pg_catalog.unnest((SELECT $2::text[])), pg_catalog.unnest((SELECT $3::text[]))) AS need (relation, privilege)
 			JOIN pg_catalog.pg_class c ON c.oid = relation::oid
 		) AS needs (entitled, on_columns, secured, by_login)
 		ORDER BY entitled DESC NULLS LAST, on_columns DESC NULLS LAST, place LIMIT 1
@@ -58,7 +60,7 @@ const actAsApplication = `
 // triggersOnWrites finds those that run as their caller, on the tables $2 that $3 has writes to, and on those to which a foreign key cascades from these.
 const triggersOnWrites = `
 	WITH RECURSIVE written (oid) AS (
-		SELECT relation::oid FROM ROWS FROM (pg_catalog.unnest($2::text[]), pg_catalog.unnest($3::text[])) AS need (relation, privilege) WHERE privilege <> 'SELECT'::text
+		SELECT relation::oid FROM ROWS FROM (pg_catalog.unnest((SELECT $2::text[])), pg_catalog.unnest((SELECT $3::text[]))) AS need (relation, privilege) WHERE privilege <> 'SELECT'::text
 		UNION
 		SELECT next FROM written w, LATERAL (
 			SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = w.oid
@@ -130,7 +132,7 @@ func (n needs) actAs(users []string) query {
 	for _, wanted := range n {
 		tables, privileges = append(tables, fmt.Sprint(wanted.table)), append(privileges, wanted.privilege)
 	}
-	return query{sql: actAsApplication, argFormat: value.BinaryFormat, args: [][]byte{textVector(users), textVector(tables), textVector(privileges)}}
+	return query{sql: actAsApplication, name: "act_as", argFormat: value.BinaryFormat, args: [][]byte{textVector(users), textVector(tables), textVector(privileges)}}
 }
 
 func textVector(texts []string) (vector value.Vector) {
