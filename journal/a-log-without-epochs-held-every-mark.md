@@ -11,4 +11,7 @@ So a mark with an epoch never names an entry of that release in its own log. An 
 
 **Test.** `TestLongerLogOfTheFirstReleaseLacksAnotherStoresMark`, which also shows that the upgraded log holds its own marks.
 
-**Cost.** None. A mark that is older than the 1,024 epochs which a shard keeps still counts as held.
+**Later.** A mark older than a shard's latest 1,024 epochs also counted as held. Earlier epochs now go to a key space of their own, and `TestAMarkOlderThanEveryKnownEpochIsHeld` has another store's mark too.
+Those that v0.5.0 or earlier has dropped cannot be had back.
+
+**Cost.** 17 bytes on disk for each epoch, of which an election makes two.

@@ -33,6 +33,7 @@
 //	c commit u64, last index u32   log bytes so far u64, first index u32, wire.Items; no items is a fence record
 //	d NAME key                     checksum u64 of key and document, BSON document; or nothing, which hides a page's document
 //	i                              the migration, its fence, the ended migrations, their plans' revisions and the log's epochs, as JSON
+//	j start u64                    name u64 of an epoch that is no longer among the latest
 //	k NAME                         docstorepb.Collection
 //	m NAME key                     nothing for a marker, or a stub: a patch for fields.Set
 //	p NAME last key                a page: file u64, offset u64, bytes u32, documents u32, xxh3 u64, first key

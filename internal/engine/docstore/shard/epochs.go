@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -27,7 +29,7 @@ func (c *control) epochAt(index uint64) uint64 {
 	return c.Epochs[i-1].Name
 }
 
-// forgot reports whether an index may have had an epoch that is no longer kept. Any other without one is the first release's.
+// forgot reports whether an index may have had an epoch that is no longer among the latest. Any other without one is the first release's.
 func (c *control) forgot(index uint64) bool {
 	return len(c.Epochs) > maxEpochs && index < c.Epochs[0].Start
 }
@@ -35,6 +37,9 @@ func (c *control) forgot(index uint64) bool {
 // enterEpoch records the epoch of the entry being applied, if it names one.
 func (u *update) enterEpoch(name uint64) {
 	if index := u.progress.Applied; name != 0 && name != u.control.epochAt(index) {
+		if epochs := u.control.Epochs; len(epochs) > maxEpochs {
+			u.set(epochKey(epochs[0].Start), binary.BigEndian.AppendUint64(nil, epochs[0].Name))
+		}
 		u.changeControl(func(c *control) {
 			c.Epochs = append(slices.Clip(c.Epochs[max(0, len(c.Epochs)-maxEpochs):]), epoch{Start: index, Name: name})
 		})
@@ -63,8 +68,35 @@ func (s *Shard) Holds(mark side.Mark, applied uint64) error {
 	if mark.Commit > applied {
 		return fmt.Errorf("%w, which is at %d", side.ErrAhead, applied)
 	}
-	if c := s.control.Load(); c != nil && mark.Epoch != 0 && !c.forgot(mark.Commit) && c.epochAt(mark.Commit) != mark.Epoch {
+	c := s.control.Load()
+	if c == nil || mark.Epoch == 0 {
+		return nil
+	}
+	name := c.epochAt(mark.Commit)
+	if c.forgot(mark.Commit) {
+		var err error
+		if name, err = s.earlierEpochAt(mark.Commit); err != nil || name == 0 {
+			return err
+		}
+	}
+	if name != mark.Epoch {
 		return fmt.Errorf("%w: the log has lost the entry at %d, and used its place again", side.ErrAhead, mark.Commit)
 	}
 	return nil
+}
+
+func epochKey(start uint64) []byte { return binary.BigEndian.AppendUint64(epochSpace.first(), start) }
+
+// earlierEpochAt looks among the epochs before the latest. It returns 0 for one that v0.5.0 or earlier dropped.
+func (s *Shard) earlierEpochAt(index uint64) (uint64, error) {
+	return read(s, func(v view) (name uint64, _ error) {
+		it, err := bounds{epochSpace.first(), epochKey(index + 1)}.iterate(v)
+		if err != nil {
+			return 0, err
+		}
+		if it.Last() {
+			_, err = binary.Decode(it.Value(), binary.BigEndian, &name)
+		}
+		return name, errors.Join(err, it.Close())
+	})
 }

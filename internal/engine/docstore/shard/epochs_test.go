@@ -51,6 +51,9 @@ func TestAMarkOlderThanEveryKnownEpochIsHeld(t *testing.T) {
 	if must(t, r.Holds(first, r.Applied())); r.EpochAt(first.Commit) != 0 {
 		t.Error("the epochs grow without bound")
 	}
+	if err := r.Holds(side.Mark{Commit: first.Commit, Epoch: 999}, r.Applied()); !errors.Is(err, side.ErrAhead) {
+		t.Errorf("the log gives %v for as old a mark of another store", err)
+	}
 }
 
 // The first release's commands have no epoch, and nor has any mark that was taken of them.

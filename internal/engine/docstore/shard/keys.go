@@ -29,6 +29,7 @@ const (
 	changeSpace     space = 'c'
 	documentSpace   space = 'd'
 	migrationSpace  space = 'i'
+	epochSpace      space = 'j'
 	collectionSpace space = 'k'
 	markSpace       space = 'm'
 	pageSpace       space = 'p'
