@@ -51,6 +51,12 @@ Sending each read of an unconfirmed key through the log was not built either, si
 **Cost.** With three replicas, a failover takes one more commit, and a peer must have applied it. While an insert is being confirmed, a later write other than a `put` waits for that, and so do a read of a key written since and the change log.
 Each node keeps 128 KiB more. An earlier program takes the new command for one that does nothing, so a new leader with only such peers has each answer confirmed.
 
-**Not covered.** The change log of such a replica keeps what it made of the write, after a mend too, and is read on under a dispute, since a mend needs a proof that keeps up. The proof then reports the standby's row.
+## Its change log
+
+A mended replica's change log kept what it had made of the write, and replay carried that to the standby once it led. It now notes how far that log is in doubt, and has a peer answer for that part.
+Logging the right documents after a mend was not built, since replay would still have written the wrong version first.
+`TestMendedLeaderGivesReplayNoInsertThatWasRefused` failed before. It costs one point read for each call that reads the log.
+
+**Not covered.** Before the mend, with the third replica down, neither of two that differ knows which is right. The log is read on, since a mend needs a proof that keeps up. The proof then reports the standby's row.
 A store of one replica has no peer to ask, and the row store reads from one copy. There the scrub alone finds such damage.
 Pebble's and the pages' checksums stop a replica that reads rotten bytes, so all of this takes damage that gets past them.

@@ -269,21 +269,6 @@ func (n *node) Lookup(ctx context.Context, request *pb.LookupRequest) (*pb.Looku
 	return fromLeader(ctx, n, request, n.state.Lookup)
 }
 
-func (n *node) ReadChanges(ctx context.Context, request *pb.ChangesRequest) (*pb.ChangesReply, error) {
-	return fromLeader(ctx, n, request, func(request *pb.ChangesRequest) (*pb.ChangesReply, error) {
-		reply, err := n.state.ReadChanges(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		through := reply.Through.GetCommit()
-		if err := n.state.Holds(markOf(request.Seen), through); err != nil {
-			return nil, err
-		}
-		reply.Reached = &pb.Mark{Index: through, Epoch: n.state.EpochAt(through)}
-		return reply, n.confirmChanges(ctx, reply)
-	})
-}
-
 func (n *node) GetTopology(context.Context, *pb.Empty) (*pb.Topology, error) {
 	topology := new(pb.Topology)
 	for _, replicas := range n.config.Shards {

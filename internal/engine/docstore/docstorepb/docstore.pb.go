@@ -2923,7 +2923,9 @@ type ChangesRequest struct {
 	// Whether to wait a while if there is nothing after the position.
 	Wait bool `protobuf:"varint,3,opt,name=wait,proto3" json:"wait,omitempty"`
 	// The reached of the reader's last reply. The request is refused if the log has lost that entry.
-	Seen          *Mark `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen *Mark `protobuf:"bytes,4,opt,name=seen,proto3" json:"seen,omitempty"`
+	// The leader asks a peer to answer in its place.
+	StandIn       bool `protobuf:"varint,5,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2984,6 +2986,13 @@ func (x *ChangesRequest) GetSeen() *Mark {
 		return x.Seen
 	}
 	return nil
+}
+
+func (x *ChangesRequest) GetStandIn() bool {
+	if x != nil {
+		return x.StandIn
+	}
+	return false
 }
 
 type ChangesReply struct {
@@ -3945,12 +3954,13 @@ const file_docstore_proto_rawDesc = "" +
 	"\x05items\x18\x04 \x01(\fR\x05itemsJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"A\n" +
 	"\vLookupReply\x12\x1c\n" +
 	"\tdocuments\x18\x01 \x01(\fR\tdocuments\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa8\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc3\x01\n" +
 	"\x0eChangesRequest\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x124\n" +
 	"\x05after\x18\x02 \x01(\v2\x1e.tidemark.docstore.v1.PositionR\x05after\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12.\n" +
-	"\x04seen\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\x04seen\"\xa5\x02\n" +
+	"\x04seen\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\x04seen\x12\x19\n" +
+	"\bstand_in\x18\x05 \x01(\bR\astandIn\"\xa5\x02\n" +
 	"\fChangesReply\x12:\n" +
 	"\x04runs\x18\x01 \x03(\v2&.tidemark.docstore.v1.ChangesReply.RunR\x04runs\x128\n" +
 	"\athrough\x18\x02 \x01(\v2\x1e.tidemark.docstore.v1.PositionR\athrough\x12\x16\n" +

@@ -103,6 +103,20 @@ func (u *update) release(through side.Position) error {
 	return it.Close()
 }
 
+// taintChanges is for a replica that finds itself damaged.
+func (u *update) taintChanges() {
+	u.set(taintSpace.first(), binary.BigEndian.AppendUint64(nil, u.progress.Applied))
+}
+
+// TaintedAfter reports whether the changes after a position may include what this replica made of damage.
+func (s *Shard) TaintedAfter(after side.Position) (bool, error) {
+	return read(s, func(v view) (bool, error) {
+		var through uint64
+		err := getStruct(v, taintSpace.first(), &through)
+		return through > 0 && after.Before(side.EndOf(through)), err
+	})
+}
+
 // ReadChanges returns the next part of the change log.
 func (s *Shard) ReadChanges(ctx context.Context, request *pb.ChangesRequest) (*pb.ChangesReply, error) {
 	after := wire.Position(request.After)

@@ -43,6 +43,7 @@
 //	v wire.TxnID                   docstorepb.Decision
 //	w NAME                         index u64: a mend there gave the tally another replica's sum, which no scrub has yet found right
 //	x NAME key                     nothing: a damaged document was overwritten, and is not yet mended
+//	y                              index u64: up to there the change log may hold what this replica made of damage
 //	z                              progress, which starts with the format's version
 //
 // A command in the raft log is its own version, 1, as one byte, and a docstorepb.Command.

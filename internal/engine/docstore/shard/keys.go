@@ -39,6 +39,7 @@ const (
 	decisionSpace   space = 'v'
 	adoptedSpace    space = 'w'
 	damageSpace     space = 'x'
+	taintSpace      space = 'y'
 	progressSpace   space = 'z'
 )
 

@@ -120,6 +120,7 @@ func (s *Shard) replace(step *pb.Span, reply *pb.PinnedReply, whole bool) error 
 		return err
 	}
 	u := s.newUpdate(s.progress.Applied, 0)
+	u.taintChanges()
 	u.clear(documentSpace.span(step))
 	u.clear(damageSpace.span(step))
 	t := u.tally(step.Collection)

@@ -184,6 +184,7 @@ func (u *update) store(w *workspace) {
 		if s.damaged {
 			// The new document may be made from the damaged one, under a good checksum.
 			u.set(damageSpace.of(s.storedKey), nil)
+			u.taintChanges()
 		}
 		if s.document != nil {
 			u.addDocument(t, s.storedKey, s.document)
