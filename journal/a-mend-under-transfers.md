@@ -14,3 +14,4 @@ With another replica down those accounts got no answer. Once it led and refilled
 **Cost.** That step carries all of the shard's intents and decisions, in a new field of `PinnedReply`.
 
 **Not covered.** A replica that an earlier program's mend has left so passes its scrubs still. Starting it with an empty folder while another leads refills it.
+`TestReplicaThatDiffersUnderGoodSumsIsReported`, expected to fail, shows it. No fix was tried: it needs a comparison of all three replicas that the scrub can report. Such a replica gives way if it is elected and both peers differ from it.

@@ -13,6 +13,11 @@
 **The second try ended too soon.** With no sound copy, mending gave the damaged row a good sum within seconds, and it was served from then on. Mending now puts a brand in the sum's place, which matches no row.
 A write replaces the brand, and so does `repair --accept-damage`. The brand names the migration that was told, so that one is not told at every pass, and a later one is. Rows that lost only their sums to a damaged file get new ones as the node replaces its files.
 
+**The document store had the same bug.** A shard of one replica served a document that failed its checksum. It now refuses it, and brands it likewise: `TestLoneShardRefusesADamagedDocumentUntilItIsWrittenOrAccepted`.
+
+**Two cases stay open there,** in `TestDamageThatNoPeerContradictsIsNotServed`. A document that has vanished leaves nothing under its key, so a lone replica reads it as absent.
+And three replicas with the same damage confirm one another. Brands were kept from them, since they would be lifted on one replica before the next, and a command in between would run on only some.
+
 **Tests.** `TestReadOfADamagedRowIsRefusedAndLeavesTheDamageVisible` and `TestDamagedRowStaysRefusedUntilItIsWrittenOrAccepted`.
 
 **Cost.** One more point read for each row that a get fetches from the row store. A damaged key is `unavailable` until someone acts. Accepting reads a node's sums once.

@@ -58,5 +58,5 @@ Logging the right documents after a mend was not built, since replay would still
 `TestMendedLeaderGivesReplayNoInsertThatWasRefused` failed before. It costs one point read for each call that reads the log.
 
 **Not covered.** Before the mend, with the third replica down, neither of two that differ knows which is right. The log is read on, since a mend needs a proof that keeps up. The proof then reports the standby's row.
-A store of one replica has no peer to ask, and the row store reads from one copy. There the scrub alone finds such damage.
+A store of one replica has [no peer to ask](a-read-served-a-damaged-row.md).
 Pebble's and the pages' checksums stop a replica that reads rotten bytes, so all of this takes damage that gets past them.

@@ -31,6 +31,9 @@ const formatVersion = 1
 // ErrUnreadable refuses the application a key that may have had a row.
 var ErrUnreadable = fmt.Errorf("%w: the key is in a range that a damaged file held; write its row again, or run `tidemark repair --accept-damage`", side.ErrUnavailable)
 
+// ErrDamagedRow refuses the application a row that does not match its sum.
+var ErrDamagedRow = fmt.Errorf("%w: the stored row is damaged; put it again, or run `tidemark repair --accept-damage`", side.ErrUnavailable)
+
 type stored struct {
 	Version int `json:"version"`
 	// Unmended ranges are reported at every pass. In a Missing one, the node cannot say that a key has no row.

@@ -138,6 +138,9 @@ func (e *executor) try(ops []wire.Item, slots []*slot) error {
 			e.metLoss = true
 			return loss.ErrUnreadable
 		}
+		if s.damaged && !s.written && e.place.Peers == 0 && op.Kind != wire.Put && op.Kind != wire.Delete {
+			return loss.ErrDamagedRow
+		}
 		e.noteDoubt(op, s, len(ops))
 		document, err := performRuled(op, s.document, !e.control.covers(s.declared))
 		if err != nil && s.tentative {

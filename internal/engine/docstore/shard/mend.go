@@ -20,6 +20,7 @@ const mendStepBytes = 1 << 20
 func isWhole(span *pb.Span) bool { return len(span.GetFrom()) == 0 && len(span.GetTo()) == 0 }
 
 // Accept makes this replica's checksums agree with what it now stores in a span.
+// With no peers it brands each damaged document instead.
 func (s *Shard) Accept(span *pb.Span) error {
 	_, err := read(s, func(v view) (any, error) {
 		kept, err := readTally(v, span.Collection)
@@ -27,10 +28,14 @@ func (s *Shard) Accept(span *pb.Span) error {
 			return nil, err
 		}
 		var counted tally
+		var brand uint64
+		if s.place.Peers == 0 {
+			brand = v.control.brand()
+		}
 		_, walkErr := documentSpace.span(span).documents(v, true, func(key []byte, f found) bool {
 			sum, sound := f.check(key)
 			if counted.add(sum, f.document); !sound {
-				err = s.commitLocally(func(u *update) error { return u.reseal(span.Collection, key) })
+				err = s.commitLocally(func(u *update) error { return u.reseal(span.Collection, key, brand) })
 			}
 			return err == nil
 		})
@@ -52,10 +57,11 @@ func (s *Shard) Accept(span *pb.Span) error {
 	return err
 }
 
-func (u *update) reseal(collection string, storedKey []byte) error {
+// reseal leaves the checksum of a document that is still damaged off by a flaw, which may be 0.
+func (u *update) reseal(collection string, storedKey []byte, flaw uint64) error {
 	value, err := get(u.shard.db, storedKey)
-	if old := foundIn(value); old.document != nil {
-		sum := checksum(storedKey, old.document)
+	if old := foundIn(value); old.document != nil && old.flaw(storedKey) != 0 {
+		sum := checksum(storedKey, old.document) ^ flaw
 		u.setDocument(storedKey, sum, old.document)
 		u.tally(collection).Sum += sum - old.sum
 	}

@@ -116,9 +116,14 @@ func copyPage(into *lsm.Copier, p *page, items wire.Items, unreadable lsm.Ranges
 }
 
 // Vouch has the replica say again that a key has no document, in the ranges that
-// have been mended. No command that was refused for the loss may then run again.
+// have been mended, and serve its branded ones. No command that was refused for the loss may then run again.
 func (s *Shard) Vouch(prefixes ...[]byte) error {
-	_, err := read(s, func(view) (any, error) {
+	_, err := read(s, func(v view) (any, error) {
+		for _, prefix := range prefixes {
+			if err := s.unbrand(v, string(prefix[:len(prefix)-1])); err != nil {
+				return nil, err
+			}
+		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if err := s.db.Flush(); err != nil {

@@ -41,7 +41,7 @@ func (s *Shard) Scrub(request *pb.ScrubRequest, pace *yield.Reader) (*pb.ScrubRe
 			return nil, fmt.Errorf("%w: not a scrub's place of version %d", side.ErrInvalid, formatVersion)
 		}
 	}
-	return read(s, func(view) (*pb.ScrubReply, error) {
+	return read(s, func(v view) (*pb.ScrubReply, error) {
 		reply, limit := new(pb.ScrubReply), max(request.MaxBytes, 1)
 		if err := s.db.patrol(limit, len(request.Resume) == 0); err != nil {
 			return nil, err
@@ -52,7 +52,7 @@ func (s *Shard) Scrub(request *pb.ScrubRequest, pace *yield.Reader) (*pb.ScrubRe
 			} else if name > place.Collection {
 				place = scrubPlace{Version: formatVersion, Collection: name}
 			}
-			done, err := s.scrubCollection(&place, limit, reply, pace)
+			done, err := s.scrubCollection(&place, v.control.brand(), limit, reply, pace)
 			if err != nil {
 				return nil, err
 			}
@@ -81,14 +81,14 @@ func (v view) scrubKeys(request *pb.ScrubRequest) (_ *pb.ScrubReply, err error) 
 		reply.Bytes += int64(len(storedKey) + len(f.document))
 		if f.document == nil {
 			reply.Absent = true
-		} else if _, sound := f.check(storedKey); !sound {
+		} else if _, sound := f.check(storedKey); !sound && f.flaw(storedKey) != v.control.brand() {
 			reply.Damaged = append(reply.Damaged, &pb.Span{Collection: name, From: key, To: successor(key)})
 		}
 	}
 	return reply, nil
 }
 
-func (s *Shard) scrubCollection(place *scrubPlace, limit int64, reply *pb.ScrubReply, pace *yield.Reader) (done bool, err error) {
+func (s *Shard) scrubCollection(place *scrubPlace, brand uint64, limit int64, reply *pb.ScrubReply, pace *yield.Reader) (done bool, err error) {
 	name := place.Collection
 	snapshot := s.held.take(place.Snapshot)
 	if snapshot == nil {
@@ -103,7 +103,7 @@ func (s *Shard) scrubCollection(place *scrubPlace, limit int64, reply *pb.ScrubR
 		pace.Read(len(key) + len(f.document))
 		sum, sound := f.check(key)
 		place.Sum, reply.Bytes = place.Sum+sum, reply.Bytes+int64(len(key)+checksumBytes+len(f.document))
-		if !sound && len(damaged) <= maxDamagedKeys {
+		if !sound && f.flaw(key) != brand && len(damaged) <= maxDamagedKeys {
 			damaged = append(damaged, slices.Clone(ownKey(name, key)))
 		}
 		return true

@@ -44,7 +44,9 @@ type prior struct {
 	fetched          bool
 	existed, damaged bool
 	oldSum           uint64
-	oldBytes         int
+	// flaw is what a damaged document's checksum is off by.
+	flaw     uint64
+	oldBytes int
 	// paged says that a page has the key, hidden or not. It is exact only if the command deletes the key.
 	paged bool
 }
@@ -157,6 +159,9 @@ func (s *slot) fetch(finder *finder) error {
 	if s.prior, s.document = (prior{fetched: true}), nil; old.document != nil {
 		sum, sound := old.check(s.storedKey)
 		s.existed, s.damaged, s.oldSum, s.oldBytes, s.document = true, !sound, sum, len(old.document), []byte{}
+		if !sound {
+			s.flaw = old.flaw(s.storedKey)
+		}
 		if s.needsBody {
 			s.document = bytes.Clone(old.document)
 		}
@@ -181,7 +186,7 @@ func (u *update) store(w *workspace) {
 		if s.existed {
 			t.Documents, t.Bytes, t.Sum = t.Documents-1, t.Bytes-int64(s.oldBytes), t.Sum-s.oldSum
 		}
-		if s.damaged {
+		if s.damaged && s.flaw != u.control.brand() {
 			// The new document may be made from the damaged one, under a good checksum.
 			u.set(damageSpace.of(s.storedKey), nil)
 			u.taintChanges()

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/engine/loss"
 	"github.com/tidemark/tidemark/internal/engine/lsm"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/layout"
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
@@ -109,14 +109,12 @@ func (g Got) ErrAt(i int) error {
 	return g.failed[i]
 }
 
-var errDamagedRow = fmt.Errorf("%w: the stored row is damaged; put it again, or run `tidemark repair --accept-damage`", side.ErrUnavailable)
-
 // RefusalAt returns why the application cannot have row i of a Quick read, or nil.
 func (g Got) RefusalAt(i int) error {
 	if err := g.ErrAt(i); err != nil {
 		return Unavailable(err)
 	} else if row := g.Rows[i]; row != nil && len(row) == 0 {
-		return errDamagedRow
+		return loss.ErrDamagedRow
 	}
 	return nil
 }
