@@ -68,4 +68,5 @@ On the real programs, a row store's and a document store's groups were rolled to
 
 **Cost.** Each election takes one more commit, and one more small synced file on each replica. An earlier program ignores the file and the stamps in messages.
 
-**Not covered.** Under a clock that is behind, and with a peer starting: a backup that v0.3.0 wrote, if it was trimmed past the parting or its term has been used again. It has neither file.
+**Not covered.** Under a clock that is behind, and with a peer starting: a backup that v0.3.0 wrote, if it was trimmed past the parting or its term has been used again. It has neither file, and nothing else in its log tells it apart.
+`TestUnstampedBackupOfAHistoryThatWasGivenUpIsRefused`, expected to fail, shows it.
