@@ -56,10 +56,12 @@ type Board struct {
 	front    *plan.Front
 	// queue has the tasks of jobs, and repeats those of the repeated sweep.
 	queue, repeats queue
-	reservation    reservation
-	hushes         int
-	lastClaim      uint64
-	replay         api.Replay
+	// overdue says that jobs have kept the repeated sweep from some other table for a whole period.
+	overdue     bool
+	reservation reservation
+	hushes      int
+	lastClaim   uint64
+	replay      api.Replay
 	// size sums up the tables' sizes.
 	size side.Size
 }

@@ -10,11 +10,16 @@ import (
 )
 
 // The repeated sweep is no job, so that nothing waits for it. Its tasks have job
-// number repeated, and rest while there is a job or a switch.
+// number repeated, and rest while there is a switch, or a job that has not made them overdue.
 const repeated = 0
 
 func (b *Board) resting() bool {
-	return b.hushes > 0 || len(b.State.Jobs) > 0 || b.State.Switch != nil
+	return b.hushes > 0 || len(b.State.Jobs) > 0 && !b.overdue || b.State.Switch != nil
+}
+
+// repeatable reports whether a table is the repeated sweep's, and not halted or some job's.
+func (b *Board) repeatable(table string) bool {
+	return b.State.Tables[table].Halt == nil && !slices.ContainsFunc(b.State.Jobs, func(j plan.Job) bool { return j.Tables == nil || b.State.Covers(j, table) })
 }
 
 // Hush rests the repeated sweep, whose suspects would hold up a switch, and the
@@ -60,12 +65,15 @@ func (b *Board) Repeat(revision int64, rows side.Role, sizes map[string]side.Siz
 		return
 	}
 	for name, size := range sizes {
-		t := b.table(name)
-		t.Size, t.Repeat = size, pass{Started: time.Now().UTC(), Rows: rows}
+		if t := b.table(name); b.repeatable(name) {
+			t.Size, t.Repeat = size, pass{Started: time.Now().UTC(), Rows: rows}
+		}
 	}
 	b.sumSizes()
 	for _, t := range tasks {
-		b.add(t)
+		if b.repeatable(t.Table) {
+			b.add(t)
+		}
 	}
 }
 
@@ -74,8 +82,19 @@ func (b *Board) Repeat(revision int64, rows side.Role, sizes map[string]side.Siz
 func (b *Board) RepeatDue(interval time.Duration) (due bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.State.Working() || b.resting() || len(b.progress.Tasks) > 0 {
+	b.overdue = len(b.State.Jobs) > 0 && slices.ContainsFunc(b.tableNames(), func(name string) bool {
+		return b.repeatable(name) && outdated(b.table(name).Proof.Started, plan.ScrubPeriod)
+	})
+	if !b.State.Working() || b.resting() {
 		return false
+	}
+	for _, t := range b.progress.Tasks {
+		if t.Job == repeated {
+			return false
+		}
+	}
+	if b.overdue {
+		interval = plan.ScrubPeriod // Beside a job nothing else paces it.
 	}
 	for _, planned := range b.Sides.Tables {
 		t := b.table(planned.Name)
@@ -83,7 +102,7 @@ func (b *Board) RepeatDue(interval time.Duration) (due bool) {
 			t.prove(t.Repeat)
 			t.Repeat = pass{}
 		}
-		due = due || b.State.Tables[planned.Name].Halt == nil && outdated(t.Proof.Started, interval)
+		due = due || b.repeatable(planned.Name) && outdated(t.Proof.Started, interval)
 	}
 	return due
 }

@@ -167,7 +167,7 @@ func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []F
 // next takes a queued task that is still wanted and has no worker.
 func (b *Board) next() *task {
 	queue := &b.queue
-	if !b.resting() {
+	if !b.resting() && b.repeats.count > 0 && (b.queue.count == 0 || b.lastClaim%2 == 0) {
 		queue = &b.repeats
 	}
 	if queue.count == 0 {
