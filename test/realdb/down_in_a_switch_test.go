@@ -1,8 +1,6 @@
 package realdb
 
 import (
-	"net/http"
-	"strings"
 	"sync"
 	"testing"
 
@@ -37,16 +35,7 @@ func TestDownInALeaveLeavesItsTableOpenOnASide(t *testing.T) {
 	m.cutover()
 	m.awaitRouteOf("jobs", "target")
 	m.settle()
-	var leaving sync.Mutex
-	defer leaving.Lock()
-	clitest.Eventually(t, "the pause", func() bool {
-		route := m.ask(http.MethodGet, "/v1/route?table=jobs", "")
-		begun := strings.Contains(route, `"switching":true`) || strings.Contains(route, `"live":"source"`)
-		if !begun && leaving.TryLock() {
-			go func() { defer leaving.Unlock(); m.cli.Run("leave", "jobs") }()
-		}
-		return begun
-	})
+	defer m.leaveUntil("jobs", `"switching":true`, `"live":"source"`)()
 	m.cli.Must("down", "--dir", m.cli.Dir)
 	if _, err := m.pg.Connect(m, pgtest.App).Exec(t.Context(), "UPDATE jobs SET n = 1 WHERE id = 1"); err != nil {
 		t.Log("PostgreSQL is closed:", err)

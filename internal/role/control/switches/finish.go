@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
@@ -22,6 +23,8 @@ const (
 	// carries out one that it has seen decided for helpAfter.
 	abortAfter = 3 * time.Second
 	helpAfter  = 400 * time.Millisecond
+	// The source opens the tables of a leave by itself once the target has taken releaseAfter.
+	releaseAfter = 2 * time.Second
 	// carryOutTime bounds one try at carrying out.
 	carryOutTime  = 10 * time.Second
 	checkInterval = 50 * time.Millisecond
@@ -33,7 +36,15 @@ type Finisher struct{ *duty.Connections }
 
 // CarryOut carries out the decided attempt, if there is one, and calls opened
 // once the live side serves.
-func (f Finisher) CarryOut(caller context.Context, opened func()) error {
+func (f Finisher) CarryOut(caller context.Context, opened func()) (err error) {
+	if state := f.Records.Latest().State; state.Switch != nil && len(state.Switch.Yielded) > 0 {
+		late := time.AfterFunc(releaseAfter, func() { f.releaseYielded(caller, state) })
+		defer func() {
+			if late.Stop() && err != nil {
+				f.releaseYielded(caller, state)
+			}
+		}()
+	}
 	ctx, cancel := context.WithTimeout(caller, carryOutTime)
 	defer cancel()
 	now, err := f.Situation(ctx)
@@ -50,6 +61,30 @@ func (f Finisher) CarryOut(caller context.Context, opened func()) error {
 	}
 	_, err = f.Records.Apply(ctx, done)
 	return err
+}
+
+// releaseYielded opens the tables of a decided leave on the source, without the target. That is closed, and yields them before it opens again.
+func (f Finisher) releaseYielded(ctx context.Context, state *plan.State) {
+	err := f.Alone(ctx, state, side.Source, func(ctx context.Context, p *plan.Plan, source side.Side) error {
+		if _, err := source.MoveFence(ctx, 0, side.Fence{Attempt: state.Attempt, Step: side.Standby}); err != nil {
+			return err
+		}
+		strays, err := source.As.Releaser.Strays(ctx)
+		// Any other stray may have joined since this record, if that was put back.
+		if err != nil || len(strays) == 0 || slices.ContainsFunc(strays, func(name string) bool { return !p.File.Excludes(name) }) {
+			return err
+		}
+		return source.As.Releaser.Release(ctx, func(ctx context.Context) error {
+			latest, err := f.Records.Refresh(ctx)
+			if err == nil && (latest.Switch == nil || !p.Matches(latest.State)) {
+				err = migration.ErrOvertaken
+			}
+			return err
+		})
+	})
+	if err != nil && !errors.Is(err, migration.ErrOvertaken) {
+		slog.Warn("could not open the tables that have left, and will try again", "error", err)
+	}
 }
 
 // Oversee finishes any attempt that its own node does not, until ctx ends. It
