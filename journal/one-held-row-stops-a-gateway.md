@@ -6,6 +6,11 @@
 
 **Cause.** On MongoDB a batch shares one transaction, which is run again whole after each conflict. On PostgreSQL the waiters fill the eight connections.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** A transaction that has waited half a second for a row leaves its batch, for the queue that the row store's slow writes already had.
+MongoDB does not say which document is held, so the group is run in halves. On PostgreSQL the waiters get at most half of the connections.
 
-**Test.** `TestRowThatADriverHoldsDelaysNoOther` is expected to fail. It covers only MongoDB.
+**What is left.** The batch in which a waiter first comes is still half a second late. On MongoDB, writes that also read take turns, and wait together.
+
+**Cost.** None while no row is held.
+
+**Tests.** `TestRowThatADriverHoldsDelaysNoOther`, `TestRowThatASessionHoldsDelaysNoOther`.

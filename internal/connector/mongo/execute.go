@@ -99,7 +99,8 @@ type caller struct {
 	// confirming says that a group is one transaction, which was refused before the latest write to a majority.
 	confirming bool
 	// singly is that of documents.Bulk.
-	singly bool
+	singly   bool
+	patience patience
 }
 
 // doubtful is an op's failure that follows a write which a unique index or a check may refuse. Only MongoDB can tell, and the first failure counts.
@@ -119,7 +120,7 @@ func (s *Side) executeGroup(ctx context.Context, c *caller, txns []side.Txn, out
 	fault, faulty := errors.AsType[*documents.Fault](err)
 	_, unknown := errors.AsType[session.UnknownCommit](err)
 	switch {
-	case faulty && len(txns) > 1: // find the one to blame
+	case len(txns) > 1 && (faulty || errors.Is(err, side.ErrHeld) && c.patience.halves()): // find the one to blame
 		half := len(txns) / 2
 		s.executeGroup(ctx, c, txns[:half], outcomes[:half])
 		s.executeGroup(ctx, c, txns[half:], outcomes[half:])
@@ -165,7 +166,7 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 		}
 	}
 	var st *state
-	g := new(group)
+	g, unlessHeld := new(group), c.patience.watch(ctx)
 	defer func() { _ = c.room.Take(g.returnedBytes) }() // The group has kept within it.
 	return s.withTicket(ctx, ticketed{
 		purpose: forApplication, scope: scope{lists: true}, shard: &c.shard,
@@ -185,7 +186,7 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 			}
 			g = s.newGroup(st, c.room.Left())
 			g.writes.Singly = c.singly
-			return g.execute(ctx, txns, outcomes, c.settling)
+			return unlessHeld(g.execute(ctx, txns, outcomes, c.settling))
 		},
 	})
 }

@@ -1,15 +1,13 @@
 package mongo
 
 import (
-	"context"
+	"errors"
 	"testing"
-	"time"
 
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -26,7 +24,6 @@ func TestRowThatADriverHoldsDelaysNoOther(t *testing.T) {
 	f.ok(driver.StartTransaction())
 	_, err = f.admin.Collection("accounts").DeleteOne(mongo.NewSessionContext(f.ctx, driver), doc())
 	f.ok(err)
-	ctx, cancel := context.WithTimeout(f.ctx, 3*time.Second)
-	defer cancel()
-	knownbug.Expect(t, "one held row stops the writes that share its batch", side.ErrUnavailable.Error(), f.side.Execute(ctx, 0, []side.Txn{put(1, 2), put(2, 2)})[1].Err)
+	outcomes := f.side.Execute(side.Promptly(f.ctx), 0, []side.Txn{put(1, 2), put(2, 2)})
+	f.require(errors.Is(outcomes[0].Err, side.ErrHeld) && outcomes[1].Err == nil, "the outcomes are %v", outcomes)
 }

@@ -51,7 +51,7 @@ func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn
 		group.Go(func() error {
 			t := transaction{Txn: txn, knownAttempt: knownAttempt, room: room, takenBytes: make([]int, len(txn))}
 			for outcomes[i] = s.execute(ctx, &t); t.triesAgain(outcomes[i].Err) && ctx.Err() == nil; {
-				outcomes[i] = s.execute(ctx, &t)
+				outcomes[i] = s.executeAgain(ctx, &t, outcomes[i].Err)
 			}
 			if s.config.Migration == "" && errors.Is(outcomes[i].Err, side.ErrForbidden) {
 				outcomes[i].Err = cmp.Or(s.fenceOfMoved(ctx, txn), outcomes[i].Err)
@@ -61,6 +61,19 @@ func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn
 	}
 	_ = group.Wait() // each error is in its outcome
 	return outcomes
+}
+
+// executeAgain leaves half of the connections to the transactions that have not run into a lock's timeout.
+func (s *Side) executeAgain(ctx context.Context, t *transaction, refusal error) side.Outcome {
+	if state.Code(refusal) == state.LockNotAvailable {
+		if side.IsPrompt(ctx) {
+			return side.Outcome{Err: side.ErrHeld}
+		} else if s.pools.waiters.Acquire(ctx, 1) != nil {
+			return side.Outcome{Err: refusal}
+		}
+		defer s.pools.waiters.Release(1)
+	}
+	return s.execute(ctx, t)
 }
 
 // transaction is one of the application's, through all its tries.

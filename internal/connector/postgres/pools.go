@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/connector/postgres/primary"
@@ -37,6 +38,9 @@ const idleConnectionLife = 5 * time.Second
 // pools keeps kinds of work apart, so that a switch never queues behind a copy.
 // Each connects on first use.
 type pools struct {
+	// waiters counts the gateway's connections that wait for a held row.
+	waiters *semaphore.Weighted
+
 	control, read, replay, gateway *pgxpool.Pool
 	primary                        *primary.Finder
 	standbys                       *standby.Finder
@@ -168,6 +172,7 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 		read:    open(bulk, readConnections),
 		replay:  open(asApplication(afterConnect(config, replicaRole), migration), replayConnections, byKeySettings),
 		gateway: open(asStrictAs(asApplication(config, migration), migration.AppUsers), gatewayConnections, gatewaySettings),
+		waiters: semaphore.NewWeighted(gatewayConnections / 2),
 	}
 	var listErr error
 	p.standbys, listErr = standby.NewFinder(p.control, bulk, standbys)

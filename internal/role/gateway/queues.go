@@ -35,12 +35,13 @@ type queues struct {
 	turnTaker side.TurnTaker
 	inTurn    *batcher
 
+	// slowWrites were refused once, and now wait for their rows as long as that takes.
+	slowWrites *batcher
+
 	// The rest is set for a grouped side.
 	grouped side.Grouped
 	// spanningReads have keys in several groups.
 	spanningReads *batcher
-	// slowWrites were refused once, and now wait for their rows as long as that takes.
-	slowWrites *batcher
 }
 
 func (b *backend) newQueues() (q queues) {
@@ -62,7 +63,7 @@ func (b *backend) newQueues() (q queues) {
 		}
 		return reads
 	}
-	q.large = queue(b.side.Execute)
+	q.large, q.slowWrites = queue(b.side.Execute), queue(b.side.Execute)
 	q.large.most, q.large.backlog.least = largeInFlight, maxLargeAcceptedBytes/2/bytesPerOp
 	if q.turnTaker = b.side.As.TurnTaker; q.turnTaker != nil {
 		q.inTurn = queue(b.side.Execute)
@@ -79,13 +80,16 @@ func (b *backend) newQueues() (q queues) {
 			q.writes[class].eager = q.classed.Waits(class)
 		}
 	case grouped != nil && grouped.Groups() > 1:
-		q.grouped, q.spanningReads, q.slowWrites = grouped, queue(b.side.Execute), queue(b.side.Execute)
+		q.grouped, q.spanningReads = grouped, queue(b.side.Execute)
 		q.writes = []*batcher{queue(grouped.ExecutePromptly)}
 		for range grouped.Groups() {
 			q.reads = append(q.reads, reads(b.side.Execute, grouped.Groups()))
 		}
 	default:
-		q.reads, q.writes = []*batcher{queue(b.side.Execute)}, []*batcher{queue(b.side.Execute)}
+		promptly := func(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
+			return b.side.Execute(side.Promptly(ctx), knownAttempt, txns)
+		}
+		q.reads, q.writes = []*batcher{queue(b.side.Execute)}, []*batcher{queue(promptly)}
 	}
 	return q
 }
@@ -106,7 +110,7 @@ func (q *queues) usualFor(t *txn) *batcher {
 		class = q.classed.ClassOf(t.ops)
 	}
 	switch {
-	case t.writes && t.slow && q.grouped != nil:
+	case t.writes && t.slow:
 		return q.slowWrites
 	case t.writes && q.turnTaker != nil && q.turnTaker.TakesTurns(t.ops):
 		return q.inTurn

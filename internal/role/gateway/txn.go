@@ -228,6 +228,7 @@ func (g *gateway) settle(t *txn, from *backend, outcome side.Outcome, now time.T
 		}
 		g.finish(t, wire.Errorf(wire.CodeTooLarge, "the transaction's rows are over the limit of %d MiB", side.MaxTxnBytes>>20))
 	case errors.Is(err, side.ErrBlocked):
+		t.slow = t.slow || errors.Is(err, side.ErrHeld)
 		if t.cause, t.blocks = err, t.blocks+1; t.blocks <= promptBlocks {
 			return true
 		}
