@@ -17,7 +17,10 @@ Keeping the moderate level for that time would have kept the bug for it. So the 
 Going back to the moderate level for such a collection brought the bug back with it. So every late rule now takes the fill's path: it joins the validator after a pass over the documents.
 That pass gives a generated column its new value. It respells nothing, since a driver's queries tell spellings apart: `status` names the first document, and the rule waits until all are mended.
 Which rules are late is read from the validator, so a shutter now keeps it beside itself. Otherwise a rollback that was given up brought them all in at once.
-An old row that breaks a domain's `NOT VALID` check also takes only an update that mends it, though PostgreSQL judges a domain only when its column is set.
+
+**A domain's `NOT VALID` check** froze old rows too, since PostgreSQL judges a domain only when its column is set. A validator cannot see what an update has set.
+To leave the check out would let new bad values in, and the way back refuses such an old row whenever it writes it whole. So a cutover is refused while a row breaks one, and one that comes later is a late rule.
+That costs a pass over such a table before its cutover (`TestDomainsCheckThatIsNotValidStopsNoPayment`).
 
 **Cost.** That second pass. A document that an earlier validator let in, or that a later rule refuses, takes only an update that mends it, or a delete.
 A migration that has accepted `no_bypass` is strict too, so its fills wait until a document that breaks the validator is mended. It lets through a document that has nothing but a mark.

@@ -57,7 +57,7 @@ func (s *Side) fill(ctx context.Context, c *collection, at side.FenceStep) error
 		}
 		return err
 	}
-	return s.admitLateRules(ctx, c, func() error { return c.filling.resume(ctx, c, fillRows, some) }, func(late lateRules) lateRules { return lateRules{spellings: late.spellings} })
+	return s.admitLateRules(ctx, c, func() error { return c.filling.resume(ctx, c, fillRows, some) }, func(late lateRules) lateRules { late.fields, late.generated = nil, nil; return late })
 }
 
 // fillOnce fails with errHot where fewer documents would have a better chance.

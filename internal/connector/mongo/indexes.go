@@ -48,7 +48,10 @@ func (s *Side) BuildIndexes(ctx context.Context, t *record.Table) error {
 	if err := s.fill(ctx, c, at); err != nil {
 		return err
 	}
-	return s.buildIndexes(ctx, c, step)
+	if err := s.buildIndexes(ctx, c, step); err != nil || at == side.Standby {
+		return err
+	}
+	return s.requireDomains(ctx, t)
 }
 
 // RestoreRules implements side.Indexer.

@@ -124,8 +124,10 @@ type collection struct {
 	calm atomic.Int64
 	// lastDuplicate is when a batch last failed on a unique index.
 	lastDuplicate atomic.Pointer[time.Time]
-	// filling and proofreading are the passes of fill and requireSpellings.
-	filling, proofreading walk
+	// filling, proofreading and judging are the passes of fill, requireSpellings and requireDomains.
+	filling, proofreading, judging walk
+	// keepsDomains says that the last has passed. No row can come to break a domain's check.
+	keepsDomains atomic.Bool
 }
 
 // Open connects to the database that the URL names.

@@ -311,13 +311,19 @@ func (s *Side) requireSpellings(ctx context.Context, c *collection, st *state) e
 // proofreadRows is how many documents one query of requireSpellings looks at.
 const proofreadRows = 2000
 
+// findAmong returns the _id of one of some documents that matches a filter, or nil.
+func (c *collection) findAmong(ctx context.Context, ids bson.A, filter bson.D) (bson.Raw, error) {
+	found, err := c.FindOne(ctx, doc("$and", bson.A{doc("_id", doc("$in", ids)), filter}), options.FindOne().SetProjection(idOnly)).Raw()
+	return found, ignoringErr(err, mongo.ErrNoDocuments)
+}
+
 func (c *collection) refuseSpellings(ctx context.Context, ids bson.A, spellings []mapping.Spelling) error {
 	for _, spelling := range spellings {
-		found, err := c.FindOne(ctx, doc("$and", bson.A{doc("_id", doc("$in", ids)), spelling.Found}), options.FindOne().SetProjection(idOnly)).Raw()
-		if errors.Is(err, mongo.ErrNoDocuments) {
-			continue
-		} else if err != nil {
+		found, err := c.findAmong(ctx, ids, spelling.Found)
+		if err != nil {
 			return err
+		} else if found == nil {
+			continue
 		}
 		return &side.MigrationError{
 			Table: c.Table.Name,

@@ -8,6 +8,8 @@ type Check struct {
 	Holds Expr   `json:"holds"`
 	// NotValid says that rows from before it may break it.
 	NotValid bool `json:"not_valid,omitempty"`
+	// WhenSet says that such a row takes any update which leaves the column alone, as under a domain's check.
+	WhenSet bool `json:"when_set,omitempty"`
 }
 
 // OfGenerated reports whether it is no constraint of the source's, and only holds a generated column to its value.

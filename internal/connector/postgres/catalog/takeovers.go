@@ -32,7 +32,7 @@ func (f *facts) addConstraints(t *tableFacts, r *Relation) {
 	}
 	addCheck := func(name, text string, notValid bool, numbers map[string]int) {
 		if holds, ok := reader(numbers).read(text); ok {
-			table.Checks = append(table.Checks, record.Check{Name: name, Holds: holds.Expr, NotValid: notValid})
+			table.Checks = append(table.Checks, record.Check{Name: name, Holds: holds.Expr, NotValid: notValid, WhenSet: notValid && numbers[expression.DomainValue] != 0})
 		} else {
 			table.TakeOver(record.CheckTakeover, name)
 		}

@@ -90,7 +90,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	t.Pin = aligned.Pin
 	r.Define[t.Name], r.Followed[t.Name] = t, s.words(rows)
 	remade := now.State.Live == side.Source && slices.ContainsFunc(t.Indexes, t.MadeSince(old))
-	if s.awaitsFilling() || remade || (omissions || recomputes(old, t)) && now.State.Live == side.Target || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
+	if s.awaitsFilling() || remade || (omissions || gainsLateCheck(old, t)) && now.State.Live == side.Target || !alike(mapping.NewCodec(t).PlanIndexes(), mapping.NewCodec(old).PlanIndexes()) {
 		r.Reindex = append(r.Reindex, t.Name)
 	}
 	// A key that moves to a lane which is further on misses the changes in between.
@@ -106,11 +106,11 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	return true, ""
 }
 
-// recomputes reports whether the validator is to hold a generated column to its value in a new way.
-func recomputes(old, t *record.Table) bool {
+// gainsLateCheck reports whether the validator is to get a check that sound documents may break.
+func gainsLateCheck(old, t *record.Table) bool {
 	before, after := mapping.NewCodec(old), mapping.NewCodec(t)
 	return slices.ContainsFunc(t.Checks, func(check record.Check) bool {
-		return check.OfGenerated() && !slices.ContainsFunc(old.Checks, func(was record.Check) bool { return before.Breach(was).String() == after.Breach(check).String() })
+		return (check.OfGenerated() || check.WhenSet) && !slices.ContainsFunc(old.Checks, func(was record.Check) bool { return before.Breach(was).String() == after.Breach(check).String() })
 	})
 }
 
