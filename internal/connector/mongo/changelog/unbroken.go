@@ -66,7 +66,7 @@ func (d *Database) FirstCommits(ctx context.Context, from map[string]uint64) (ma
 	var mu sync.Mutex
 	firsts := map[string]uint64{}
 	return firsts, call.InParallel(ctx, slices.Collect(maps.Keys(from)), func(ctx context.Context, shard string) error {
-		first, err := changestream.FirstCommit(ctx, d.query(call.Doc("$project", call.Doc("clusterTime", 1))), shard, from[shard], now)
+		first, err := changestream.FirstCommit(ctx, d.query(), shard, from[shard], now)
 		if errors.Is(err, side.ErrHistoryLost) || call.HasCode(err, changestream.CodeShardNotFound) || call.HasCode(err, byShardRefused...) {
 			return nil
 		}

@@ -129,23 +129,6 @@ func Open(ctx context.Context, q Query, start uint64, width int) (*Reader, error
 	return open(ctx, q, "", start, width)
 }
 
-// FirstCommit returns that of one shard's first event from start on, or 0 if it has none up to end.
-func FirstCommit(ctx context.Context, q Query, shard string, start, end uint64) (uint64, error) {
-	q.OneByOne = true
-	rd, err := open(ctx, q, shard, start, 1)
-	if err != nil {
-		return 0, err
-	}
-	defer rd.Close()
-	for {
-		if r := rd.Next(ctx); len(r.Events) > 0 {
-			return r.Events[0].Commit, nil
-		} else if r.Err != nil || r.Passed > end {
-			return 0, r.Err
-		}
-	}
-}
-
 func open(ctx context.Context, q Query, shard string, start uint64, width int) (*Reader, error) {
 	rd := &Reader{query: q, shard: shard, width: width}
 	stream, err := rd.watch(ctx, start)
