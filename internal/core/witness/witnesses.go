@@ -130,6 +130,9 @@ func (ws *Witnesses) Trade(report Knowledge) Knowledge {
 	return before
 }
 
+// Turn changes whenever a loss has been accepted, or a place has got another holder.
+func (ws *Witnesses) Turn() uint64 { return ws.turn.Load() }
+
 // Known returns all that has been seen and heard.
 func (ws *Witnesses) Known() Knowledge {
 	ws.mu.Lock()

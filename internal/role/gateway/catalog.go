@@ -13,19 +13,32 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// catalog knows the row store's tables, which are never altered or dropped. It
+// catalog knows the row store's tables, which only a restore alters or drops. It
 // remembers those that it has found, and never that one was absent, since
 // another gateway may create it at any time.
 type catalog struct {
 	gateway *gateway
 	// known is replaced, and never changed, by the one lookup that runs at a time.
-	known   atomic.Pointer[map[string]*record.Table]
+	known   atomic.Pointer[remembered]
 	lookups *batcher
+}
+
+// remembered is what was found during one turn of the witnesses.
+type remembered struct {
+	turn   uint64
+	tables map[string]*record.Table
+}
+
+func (c *catalog) tables() map[string]*record.Table {
+	if known := c.known.Load(); known.turn == c.gateway.witnesses.Turn() {
+		return known.tables
+	}
+	return nil
 }
 
 func newCatalog(g *gateway) *catalog {
 	c := &catalog{gateway: g}
-	c.known.Store(&map[string]*record.Table{})
+	c.known.Store(new(remembered))
 	c.lookups = &batcher{run: c.lookUp, most: 1, backlog: backlog{least: math.MaxInt}}
 	return c
 }
@@ -40,14 +53,15 @@ func (c *catalog) lookUp(batch []*txn) (servedOps int) {
 		names = append(names, t.missing)
 	}
 	slices.Sort(names)
+	turn, known := g.witnesses.Turn(), map[string]*record.Table{}
+	maps.Copy(known, c.tables())
 	found, failure := c.describe(ctx, slices.Compact(names))
-	known := maps.Clone(*c.known.Load())
 	for _, table := range found.others {
 		if known[table.Name] == nil {
 			known[table.Name] = table
 		}
 	}
-	c.known.Store(&known)
+	c.known.Store(&remembered{turn, known})
 	g.dispatch(slices.DeleteFunc(batch, func(t *txn) bool {
 		switch {
 		case known[t.missing] != nil || g.view.Load().table(t.missing) != nil:

@@ -66,7 +66,7 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 		} else if left, source := v.abortedTable(string(name)); left != nil {
 			apart = apart || t.aborted != nil && t.aborted != source
 			table, t.aborted = left, source
-		} else if table, t.others = (*g.catalog.known.Load())[string(name)], true; table == nil {
+		} else if table, t.others = g.catalog.tables()[string(name)], true; table == nil {
 			t.missing = string(name)
 			return nil
 		}
