@@ -1,6 +1,12 @@
 package side
 
-import "time"
+import (
+	"errors"
+	"time"
+)
+
+// ErrNoFormer says that a side which wants a former primary has none to use.
+var ErrNoFormer = errors.New("no former primary takes writes")
 
 // Reigns remembers, outside a database, how far its line of primaries has come. A former primary cannot know that it is one.
 type Reigns interface {
@@ -8,4 +14,12 @@ type Reigns interface {
 	Raise(line int, reign uint64) (latest uint64, informed bool)
 	// Heard returns when the control plane last told what it knows.
 	Heard() time.Time
+}
+
+// FormerCloser is the Reigns of whoever closes former primaries.
+type FormerCloser interface {
+	// MetFormer is called whenever a side passes over a former primary that takes writes.
+	MetFormer()
+	// WantsFormer reports whether the side is to use such a server, and no other.
+	WantsFormer() bool
 }

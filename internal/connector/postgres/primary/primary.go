@@ -45,6 +45,9 @@ type Finder struct {
 	name    string
 	reigns  side.Reigns
 	watches bool
+	// closer is reigns if that is one, and former says that it wants a former primary.
+	closer side.FormerCloser
+	former bool
 
 	life    context.Context
 	stop    context.CancelFunc
@@ -71,6 +74,9 @@ type term struct {
 func NewFinder(config *pgconn.Config, reigns side.Reigns, serves bool) *Finder {
 	f := &Finder{config: config.Copy(), reigns: reigns, answered: make(chan struct{})}
 	f.config.ValidateConnect, f.config.AfterConnect = nil, nil
+	if f.closer, _ = reigns.(side.FormerCloser); f.closer != nil {
+		f.former = f.closer.WantsFormer()
+	}
 	f.hosts = hostsOf(f.config)
 	var names []string
 	for _, h := range f.hosts {
@@ -107,6 +113,12 @@ func (f *Finder) Close() {
 // latest notes a reign of a server's system, and returns the latest that is known.
 func (f *Finder) latest(seen sighting, reign uint64) (latest uint64, informed bool) {
 	return f.reigns.Raise(int(xxh3.HashString(fmt.Sprint(f.name, seen.system))>>1), reign)
+}
+
+// outlived reports whether a later primary than this one has been seen.
+func (f *Finder) outlived(seen sighting) bool {
+	latest, _ := f.latest(seen, 0)
+	return seen.reign()|followed < latest
 }
 
 // disputed notes a reign that began while an earlier primary went on, and returns the latest such. That the earlier one then stops settles nothing.
@@ -150,8 +162,16 @@ func (f *Finder) elect() (*server, error) {
 			failures = append(failures, fmt.Errorf("%s is a standby", s.address))
 		}
 	}
-	if len(primaries) == 0 {
+	former := slices.IndexFunc(primaries, func(s *server) bool { return f.outlived(s.seen) })
+	switch {
+	case f.former && former < 0:
+		return nil, side.ErrNoFormer
+	case f.former:
+		return primaries[former], nil
+	case len(primaries) == 0:
 		return nil, errors.Join(errors.New("no host in the PostgreSQL URL answers as a primary"), errors.Join(failures...))
+	case former >= 0 && f.closer != nil:
+		f.closer.MetFormer()
 	}
 	contenders := slices.DeleteFunc(slices.Clone(primaries), func(s *server) bool {
 		latest, _ := f.latest(s.seen, 0)
@@ -166,7 +186,7 @@ func (f *Finder) elect() (*server, error) {
 			f.disputed(first.seen, max(first.seen.reign(), other.seen.reign())|followed)
 		}
 		return nil, twoPrimaries(first, contenders[rival], latest)
-	case first.seen.reign()|followed < latest:
+	case f.outlived(first.seen):
 		return nil, deposed(first, latest)
 	case !informed && !allAnswer:
 		return nil, fmt.Errorf("%w: a host in the URL does not answer, and no control node has yet said whether it has taken over", ErrDisputed)
@@ -185,7 +205,7 @@ func (f *Finder) Bind(config *pgxpool.Config) {
 			_, _ = f.survey(ctx, false) // Doubt ends the term.
 		}
 		t, _ := conn.PgConn().CustomData()[termKey].(*term)
-		if latest, _ := f.latest(t.of, 0); t.of.reign()|followed < latest { // another process has seen further
+		if !f.former && f.outlived(t.of) { // another process has seen further
 			t.end(errChanged)
 		}
 		return t.Err() == nil, nil

@@ -27,6 +27,25 @@ func (t *Term) RecloseMoved(ctx context.Context, sides *plan.Sides) error {
 	return err
 }
 
+// Ended returns the migrations that have ended by a state, and the tables that they have closed on the source.
+func Ended(p *plan.Plan, state *plan.State) (past []plan.Past, closed []string) {
+	if state.Stage == plan.Ended {
+		return p.PastAfter(state), p.ClosedAfter(state.Live)
+	}
+	return p.Past, p.Closed
+}
+
+// RecloseFinished is Reclose for those.
+func (t *Term) RecloseFinished(ctx context.Context, p *plan.Plan, state *plan.State) error {
+	past, closed := Ended(p, state)
+	return t.Reclose(ctx, p, past, closed, func(context.Context) error {
+		if t.Latest().Migration != state.Migration {
+			return migration.ErrOvertaken
+		}
+		return nil
+	})
+}
+
 // Reclose ends some past migrations once more on a plan's source, and closes for good those of the named tables that are still open.
 func (t *Term) Reclose(ctx context.Context, p *plan.Plan, past []plan.Past, names []string, confirm func(context.Context) error) error {
 	if _, err := EndAgain(ctx, t.Open, p, side.Source, past, false); err != nil || len(names) == 0 {

@@ -14,6 +14,8 @@ type reigns struct {
 	witness.Witnesses
 	records *records.Records
 	loading atomic.Bool
+	// metFormer says that a side has passed over a former primary since CloseFormer last looked.
+	metFormer atomic.Bool
 }
 
 // Raise implements side.Reigns.
@@ -23,6 +25,17 @@ func (r *reigns) Raise(line int, reign uint64) (latest uint64, informed bool) {
 	}
 	return latest, informed
 }
+
+// MetFormer implements side.FormerCloser.
+func (r *reigns) MetFormer() { r.metFormer.Store(true) }
+
+// WantsFormer implements side.FormerCloser.
+func (*reigns) WantsFormer() bool { return false }
+
+type formerReigns struct{ *reigns }
+
+// WantsFormer implements side.FormerCloser.
+func (formerReigns) WantsFormer() bool { return true }
 
 func (r *reigns) load() {
 	defer r.loading.Store(false)

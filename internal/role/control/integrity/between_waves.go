@@ -40,6 +40,15 @@ func (g *Guard) keepSourceClosed(ctx context.Context) {
 	})
 }
 
+func (g *Guard) keepFormerClosed(ctx context.Context) {
+	const what = "close the source's former primary"
+	g.watch(ctx, what, func() error {
+		err := g.term.CloseFormer(ctx)
+		g.term.Keep(ctx, what, err)
+		return err
+	})
+}
+
 // noticeRelapse puts on record a source that has gone back to before a finish.
 func (g *Guard) noticeRelapse(ctx context.Context) error {
 	state := g.term.Latest()
@@ -101,19 +110,10 @@ func (g *Guard) finishReclosing(ctx context.Context) error {
 	if err != nil || p.Migration != state.Migration {
 		return err
 	}
-	past, closed := p.Past, p.Closed
-	if state.Stage == plan.Ended {
-		past, closed = p.PastAfter(state.State), p.ClosedAfter(state.Live)
-	}
-	err = g.term.Reclose(ctx, p, past, closed, func(context.Context) error {
-		if g.term.Latest().Migration != state.Migration {
-			return migration.ErrOvertaken
-		}
-		return nil
-	})
-	if err != nil {
+	if err := g.term.RecloseFinished(ctx, p, state.State); err != nil {
 		return err
 	}
+	past, _ := duty.Ended(p, state.State)
 	if found, err := duty.Relapse(ctx, g.term.Open, p, side.Source, past); found != nil || err != nil {
 		return err // an aborted migration has it closed, which only the operator ends
 	}

@@ -1,0 +1,15 @@
+# A source that was restored to before a failover stayed open
+
+**Found by** the tester of the clients' record (a model).
+
+**How it showed.** With MongoDB live, PostgreSQL was restored from a snapshot that was older than both the cutover and a failover. It acknowledged payments for good, and after `finish` nothing said so.
+
+**Cause.** [The fix for two primaries](two-postgresql-primaries.md) refused every connection to an earlier timeline, also those that would have closed it.
+
+**Fix.** When the leader passes over such a server, it closes the moved tables there through connections of their own. That also covers an old primary that comes back beside the new one. Nothing else uses it until the operator names it.
+
+**Not chosen.** Following that server while the source is closed: the gateway may serve other tables there, and replay would leave the real primary.
+
+**Cost.** One connection every 2 s while a former primary answers.
+
+**Test.** `TestSourceThatIsRestoredToBeforeAFailoverIsClosedAgain`.
