@@ -7,7 +7,7 @@ import (
 )
 
 func TestRestoredTableThatOnceLostAColumnIsRecopiedWithoutSuspicion(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TABLE acct (id bigint PRIMARY KEY, old int, bal bigint); ALTER TABLE acct DROP old; INSERT INTO acct VALUES (1, 7)"})
+	m := migrate(t, setup{schema: "CREATE TABLE acct (id bigint PRIMARY KEY, old int, bal int); ALTER TABLE acct DROP old; INSERT INTO acct VALUES (1, 7)"})
 	putBack := m.keepPostgres()
 	const change = "ALTER TABLE acct ADD iban text"
 	m.sql(change + "; UPDATE acct SET iban = 'DE1'")
@@ -16,7 +16,7 @@ func TestRestoredTableThatOnceLostAColumnIsRecopiedWithoutSuspicion(t *testing.T
 	putBack()
 	m.awaitBlocker("has lost data")
 	m.cli.Refused(`lacks column "iban"`, "recopy")
-	m.asAdmin("ALTER TABLE acct ADD typo int", "ALTER TABLE acct DROP typo", change)
+	m.asAdmin(change + ", ALTER bal TYPE bigint")
 	m.cli.Must("recopy")
 	m.rollback()
 	m.wantRows("TABLE acct", "(1,7,DE1)")
