@@ -42,13 +42,47 @@ func (s *Side) weakDefaultConcern(ctx context.Context) ([]side.Problem, error) {
 		return nil, err
 	}
 	w := reply.Concern.Lookup("w") // With none, it is 1.
-	if members, _ := w.AsInt64OK(); w.Type == bson.TypeString || members > 1 {
+	if w.Type == bson.TypeString {
 		return nil, nil
 	}
+	members, _ := w.AsInt64OK()
+	if members > 1 {
+		if needed, err := s.safeCount(ctx); err != nil || int(members) >= needed {
+			return nil, err
+		}
+	}
+	cause := "w: 1, as it is in most sets with an arbiter"
+	if members > 1 {
+		cause = fmt.Sprintf("w: %d, which may be no majority of the voting members", members)
+	}
 	return []side.Problem{{
-		Text: "MongoDB's default write concern is w: 1, as it is in most sets with an arbiter, so a failover would undo writes that it has acknowledged to drivers",
+		Text: fmt.Sprintf("MongoDB's default write concern is %s, so a failover would undo writes that it has acknowledged to drivers", cause),
 		Fix:  defaultToMajority,
 	}}, nil
+}
+
+// safeCount returns how many members always include a majority of the voters, in each replica set.
+// Where Tidemark cannot read a set's configuration, it counts the members that it can see.
+func (s *Side) safeCount(ctx context.Context) (needed int, err error) {
+	if s.sharded() {
+		found, err := s.client.Database("config").Collection("shards").Find(ctx, doc())
+		shards, err := all[struct{ Host string }](ctx, found, err)
+		for _, shard := range shards {
+			needed = max(needed, len(strings.Split(shard.Host, ","))/2+1)
+		}
+		return needed, ignoring(err, codeUnauthorized)
+	}
+	var set struct {
+		Config struct{ Members []struct{ Votes int } }
+	}
+	if err = s.admin.RunCommand(ctx, doc("replSetGetConfig", 1)).Decode(&set); hasCode(err, codeUnauthorized, codeRefusedByService) {
+		return (len(s.server.Hosts)+len(s.server.Passives)+len(s.server.Arbiters))/2 + 1, nil
+	}
+	voters := 0
+	for _, member := range set.Config.Members {
+		voters += member.Votes
+	}
+	return len(set.Config.Members) - (voters-1)/2, err
 }
 
 // arbitersMayWeakenDefault is for a user who may not read the default. Unless that has been set, it is w: 1 where a majority needs every member that holds data.
