@@ -37,12 +37,15 @@ func (m *Member) ignoreLateLeaders(ctx context.Context) {
 	server := m.etcd.Server
 	for retry.Sleep(ctx, probeInterval) == nil {
 		leader := server.Cluster().Member(server.Leader())
-		if leader == nil || leader.ID == server.MemberID() || !errors.Is(probe(ctx, peers, leader, lateAfter), context.DeadlineExceeded) {
+		late := func() bool {
+			return errors.Is(probe(ctx, peers, leader, lateAfter), context.DeadlineExceeded) && server.Leader() == leader.ID
+		}
+		if leader == nil || leader.ID == server.MemberID() || !late() {
 			continue
 		}
 		if !slices.ContainsFunc(server.Cluster().Members(), func(other *membership.Member) bool {
 			return other.ID != leader.ID && other.ID != server.MemberID() && probe(ctx, peers, other, lateAfter/4) == nil
-		}) {
+		}) || !late() { // One late answer may be a hiccup of either process.
 			continue
 		}
 		slog.Warn("etcd's leader answers late, so this node asks for another", "leader", leader.Name)
