@@ -1,13 +1,19 @@
 package realdb
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 func TestCopyAfterARewriteKeepsNoRowThatTheApplicationDeleted(t *testing.T) {
@@ -47,4 +53,20 @@ func TestTableThatIsMadeAgainGetsAShardKeyOfItsOwn(t *testing.T) {
 	m.sql("CREATE TABLE users (id bigint PRIMARY KEY, email text UNIQUE); INSERT INTO users VALUES (1, 'a')")
 	m.awaitSchema()
 	m.wantDocuments(1, "users", bson.M{})
+}
+
+// The comparison before the copy takes about ten seconds, and the plan is revised at each look.
+func TestRecopyGetsPastItsComparisonWhilePartitionsKeepComing(t *testing.T) {
+	m := migrate(t, setup{schema: onePartition + mixedCaseKeys, file: "max_slowdown: off\n"})
+	m.cli.Must("throttle", "--max-rate", "4MB")
+	m.cli.Must("recopy", "acct")
+	stop := m.repeat(func(ctx context.Context, n int) error {
+		err := m.pg.Exec(ctx, pgtest.App, fmt.Sprintf("CREATE TABLE pay_%[1]d PARTITION OF pay FOR VALUES FROM (%[1]d00) TO (%[1]d99)", n+1))
+		return errors.Join(err, retry.Sleep(ctx, time.Second))
+	})
+	clitest.Eventually(t, "the copy to begin", func() bool { return m.cli.Status().Phase != api.Copying || m.count("acct", bson.M{}) < 1000 })
+	stop()
+	m.unthrottle()
+	m.awaitSchema()
+	m.wantDocuments(1000, "acct", bson.M{})
 }

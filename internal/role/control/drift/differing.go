@@ -38,24 +38,39 @@ type comparison struct {
 	last    lastCopies
 }
 
+// Bookmark is how far a comparison has got, for one that is tried again. The zero value is the beginning.
+type Bookmark struct{ place atomic.Pointer[place] }
+
+type place struct {
+	rest side.Range
+	done bool
+}
+
 // KeepDiffering reads a table on both sides, and keeps each row of the standby that the live side lacks or, by the scrutiny, has otherwise.
 // It then fails if one that would be deleted has excluded columns, which cannot be kept.
-func (k *Keeper) KeepDiffering(ctx context.Context, now schedule.Situation, t *record.Table, scrutiny plan.Scrutiny, pace Pace) error {
+func (k *Keeper) KeepDiffering(ctx context.Context, now schedule.Situation, t *record.Table, scrutiny plan.Scrutiny, pace Pace, mark *Bookmark) error {
 	keep, err := k.beginKeeping(ctx, now, true)
 	if err != nil {
 		return err
 	}
+	at := cmp.Or(mark.place.Load(), &place{})
 	c := &comparison{keeping: keep, table: t, scrutiny: scrutiny, tracker: replay.NewTracker(now.Direction)}
-	for chunk := (side.Chunk{}); !chunk.Last && err == nil; {
+	for !at.done && err == nil {
+		var chunk side.Chunk
 		var failure error
 		err = pace(ctx, comparedBytes, func(pieceBytes int) (read int64) {
-			chunk, read, failure = c.step(ctx, chunk.Rest, pieceBytes)
+			if chunk, read, failure = c.step(ctx, at.rest, pieceBytes); failure == nil {
+				failure = keep.store(ctx)
+			}
+			if failure == nil {
+				at = &place{chunk.Rest, chunk.Last}
+			}
+			if c.last.count == 0 { // the next try has to find those again
+				mark.place.Store(at)
+			}
 			return read
 		})
 		err = cmp.Or(err, failure)
-	}
-	if err == nil {
-		err = keep.store(ctx)
 	}
 	return cmp.Or(err, keep.announce(ctx), c.last.refusal(t))
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/role/control/drift"
@@ -26,6 +27,8 @@ type Runner struct {
 	foreign  *foreign.Record
 	guard    *integrity.Guard
 	governor *governor.Governor
+	// compared has a *drift.Bookmark for each comparisonID.
+	compared sync.Map
 }
 
 // New returns a term's runner.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/role/control/drift"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
@@ -26,6 +27,14 @@ func (r *Runner) pace(steps *duty.Steps, waiting string) drift.Pace {
 	}
 }
 
+// comparisonID names a comparison that can go on after a revision of the plan, which starts its job again.
+type comparisonID struct {
+	migration string
+	job       uint64
+	table     string
+	order     record.KeyOrder
+}
+
 // spare keeps the standby's rows that differ from the live side's, before a job overwrites them.
 func (r *Runner) spare(ctx context.Context, now schedule.Situation, job plan.Job, steps *duty.Steps) error {
 	for _, t := range r.term.TablesOf(now, job) {
@@ -36,7 +45,8 @@ func (r *Runner) spare(ctx context.Context, now schedule.Situation, job plan.Job
 		if scrutiny == plan.NoScrutiny {
 			continue
 		}
-		if err := r.drift.KeepDiffering(ctx, now, t, scrutiny, r.pace(steps, awaitingSparing)); errors.Is(err, drift.ErrNoRoom) {
+		mark, _ := r.compared.LoadOrStore(comparisonID{now.State.Migration, job.ID, t.Name, t.KeyOrder}, new(drift.Bookmark))
+		if err := r.drift.KeepDiffering(ctx, now, t, scrutiny, r.pace(steps, awaitingSparing), mark.(*drift.Bookmark)); errors.Is(err, drift.ErrNoRoom) {
 			return fmt.Errorf("keep the rows of table %[1]q that differ: %[2]w, or give up the rest with `tidemark recopy %[1]s --accept-loss %[1]s`", t.Name, err)
 		} else if err != nil {
 			return fmt.Errorf("compare table %q before it is overwritten: %w", t.Name, err)

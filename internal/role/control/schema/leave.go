@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
+	"github.com/tidemark/tidemark/internal/role/control/drift"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -187,7 +188,7 @@ func (f *Follower) keepLastCopies(ctx context.Context, now schedule.Situation, r
 		}
 	}
 	for name, scrutiny := range s.scrutinies(now, r, request) {
-		if err := f.drift.KeepDiffering(ctx, now, cmp.Or(r.Define[name], now.Sides.Table(name)), scrutiny, f.pace); err != nil {
+		if err := f.drift.KeepDiffering(ctx, now, cmp.Or(r.Define[name], now.Sides.Table(name)), scrutiny, f.pace, new(drift.Bookmark)); err != nil {
 			return &api.Refusal{Reasons: []string{fmt.Sprintf("the rows of table %q that differ could not be kept: %v", name, err)}}
 		}
 	}
