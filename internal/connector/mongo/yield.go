@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -58,10 +59,18 @@ func (s *Side) Yield(ctx context.Context, attempt uint64, collections []string) 
 	if err != nil {
 		return err
 	}
-	v, err := s.currentView(ctx, scope{})
+	v, err := s.currentView(ctx, scope{lists: true})
 	if err != nil || v.fence() != (side.Fence{Attempt: attempt, Step: side.Closed}) {
 		return err
 	}
+	// A reader's transaction that has begun since CanYield would keep every table closed.
+	expelling, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		for retry.Sleep(expelling, yieldPatience) == nil {
+			_ = s.access(&v.state).Expel(expelling) // the rename stays blocked, and this tries again
+		}
+	}()
 	return s.putAway(ctx, catalog, collections)
 }
 
@@ -90,6 +99,17 @@ func (s *Side) YieldAgain(ctx context.Context, collections []string) error {
 		return nil
 	}
 	return s.putAway(ctx, catalog, stale)
+}
+
+// Holds implements side.Yielder.
+func (s *Side) Holds(ctx context.Context, collection string) (bool, error) {
+	v, err := s.readView(ctx)
+	if err != nil {
+		return false, err
+	}
+	catalog, err := s.catalog(ctx)
+	released := slices.Contains(v.Released, collection) && !slices.Contains(v.Collections, collection)
+	return !released && !catalog[collection].placeholder(), err
 }
 
 func (s *Side) putAway(ctx context.Context, catalog map[string]catalogEntry, collections []string) error {

@@ -16,12 +16,16 @@ type Aborted struct {
 	Left bool `json:"left,omitempty"`
 }
 
-// Exclude takes a planned table out of the file, and has the gateways go on serving it from the source. It changes nothing that p shares.
-func (p *Plan) Exclude(t *record.Table) {
+// Exclude takes a planned table out of the file, and has the gateways go on serving it from the source, unless it stays on the target. It changes nothing that p shares.
+func (p *Plan) Exclude(t *record.Table, stays bool) {
 	if spec.ToolTables([]*record.Table{t}) == nil {
 		p.Partial = new(true)
 	}
 	p.File.ExcludeTables, p.Aborted = append(slices.Clip(p.File.ExcludeTables), t.Name), slices.Clone(p.Aborted)
+	if stays {
+		p.Stayed = append(slices.Clip(p.Stayed), t.Name)
+		return
+	}
 	if len(p.Aborted) == 0 || !p.Aborted[len(p.Aborted)-1].Left {
 		p.Aborted = append(p.Aborted, Aborted{Users: p.File.Source.AppUsers, Left: true})
 	}

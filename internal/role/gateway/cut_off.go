@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -78,12 +79,31 @@ func (g *gateway) followFence(ctx context.Context, role side.Role) {
 
 // fence returns that of the first shard, which is past an attempt only once that is decided.
 func (b *backend) fence() (side.Fence, error) {
+	return look(b, func(ctx context.Context) (side.Fence, error) { return b.side.Fence(ctx, 0) })
+}
+
+// mayHaveLeft reports whether a cut-off gateway lacks a live target's word that a planned table is still its own.
+func (g *gateway) mayHaveLeft(state routeState, t *record.Table) bool {
+	b := g.view.Load().sides[side.Target]
+	if b == nil || state.Stage != plan.Running || state.Live != side.Target || t.Columns[0].Native == "" || !g.routes.cutOff() {
+		return false
+	}
+	holds, err := look(b, func(ctx context.Context) (bool, error) {
+		if b.side.As.Yielder == nil {
+			return true, nil
+		}
+		return b.side.As.Yielder.Holds(ctx, t.Collection)
+	})
+	return err != nil || !holds
+}
+
+func look[T any](b *backend, read func(context.Context) (T, error)) (none T, _ error) {
 	b.inUse.RLock()
 	defer b.inUse.RUnlock()
-	if b.closed {
-		return side.Fence{}, side.ErrUnavailable
+	if b.closed || !b.isOpen() {
+		return none, side.ErrUnavailable
 	}
 	ctx, cancel := context.WithTimeout(b.life, fenceTime)
 	defer cancel()
-	return b.side.Fence(ctx, 0)
+	return read(ctx)
 }

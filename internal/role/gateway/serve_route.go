@@ -53,7 +53,7 @@ func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error
 		return wire.Errorf(wire.CodeUnavailable, "the gateway reaches no control node and neither side, so it cannot tell which is live")
 	case query.Has("table"):
 		if live, err := g.settledSide(r.Context(), state, query.Get("table")); err != nil {
-			return wire.Errorf(wire.CodeUnavailable, "only the source can tell whether that is a partition of a table that has moved, and it does not answer; name the partitioned table")
+			return err
 		} else if live != "" {
 			body.Live, body.Switching = live, false
 		}
@@ -66,22 +66,24 @@ func (g *gateway) serveRoute(w http.ResponseWriter, r *http.Request) *wire.Error
 
 // settledSide returns the side of a table that does not follow the route, or else "".
 // An earlier wave's is the target, a partition's is its table's, and that of any other is the source.
-func (g *gateway) settledSide(ctx context.Context, state routeState, table string) (side.Role, error) {
+func (g *gateway) settledSide(ctx context.Context, state routeState, table string) (side.Role, *wire.Error) {
 	p := state.plan
 	if p == nil {
 		return side.Source, nil
 	}
-	planned, moved := record.Names(p.Tables), p.MovedNames()
+	planned, moved := record.Names(p.Tables), slices.Concat(p.MovedNames(), p.Stayed)
 	if all := slices.Concat(planned, moved); !slices.Contains(all, table) && len(p.Tables) > 0 && p.Tables[0].Columns[0].Native != "" {
 		if i := slices.IndexFunc(all, func(name string) bool { return plainName(name) == plainName(table) }); i >= 0 {
 			table = all[i]
 		} else if parent, err := g.partitions.tableOf(ctx, g.Open, p, table); err != nil && state.hasMovedPartitions() {
-			return "", err
+			return "", wire.Errorf(wire.CodeUnavailable, "only the source can tell whether that is a partition of a table that has moved, and it does not answer; name the partitioned table")
 		} else {
 			table = parent
 		}
 	}
-	if slices.Contains(planned, table) {
+	if i := slices.Index(planned, table); i >= 0 && g.mayHaveLeft(state, p.Tables[i]) {
+		return "", wire.Errorf(wire.CodeUnavailable, "the gateway reaches no control node, and the target does not say that the table is still its own")
+	} else if i >= 0 {
 		return "", nil
 	} else if slices.Contains(moved, table) {
 		return side.Target, nil

@@ -160,7 +160,7 @@ func redefined(p *plan.Plan, r migration.Revision) *plan.Plan {
 	revised.Tables = nil
 	for _, t := range p.Tables {
 		if slices.Contains(r.Exclude, t.Name) {
-			revised.Exclude(t)
+			revised.Exclude(t, slices.Contains(r.Left, t.Collection))
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
