@@ -82,9 +82,13 @@ func (l *changeLog) Next(ctx context.Context) (batch side.LogBatch, err error) {
 		}
 	}
 	batch = side.LogBatch{Through: wire.Position(reply.Through), Urgent: reply.Urgent}
+	room := batchRowBytes
 	for _, run := range reply.Runs {
-		if err := l.decode(run, &batch); err != nil {
+		if room, err = l.decode(run, &batch, room); err != nil {
 			return side.LogBatch{}, err
+		} else if room < 0 {
+			batch.Through, batch.Urgent = batch.Changes[len(batch.Changes)-1].Position, false
+			break
 		}
 	}
 	if l.request.After = batch.Through; len(reply.Runs) > 0 || reply.Urgent {
@@ -95,9 +99,13 @@ func (l *changeLog) Next(ctx context.Context) (batch side.LogBatch, err error) {
 	return batch, nil
 }
 
-func (l *changeLog) decode(run *pb.ChangesReply_Run, batch *side.LogBatch) (err error) {
+// batchRowBytes ends a batch of documents whose rows are far larger than they are.
+const batchRowBytes = 64 << 20
+
+// decode returns the room that its rows leave. It stops once that is negative.
+func (l *changeLog) decode(run *pb.ChangesReply_Run, batch *side.LogBatch, room int) (_ int, err error) {
 	if l.items, err = wire.Items(run.Items).Decode(l.items[:0]); err != nil {
-		return err
+		return 0, err
 	}
 	rows := newRowReader(len(run.Items))
 	for i, item := range l.items {
@@ -117,8 +125,11 @@ func (l *changeLog) decode(run *pb.ChangesReply_Run, batch *side.LogBatch) (err 
 			change.Kind = side.Delete
 		}
 		batch.Changes = append(batch.Changes, change)
+		if room -= len(entry.Row); room < 0 {
+			break
+		}
 	}
-	return nil
+	return room, nil
 }
 
 func (l *changeLog) Release(p side.Position) {
