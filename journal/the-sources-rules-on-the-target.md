@@ -53,7 +53,8 @@ The first version never let go: a waiver changes nothing in the description, so 
 
 **An index whose expression can fail** is a check in all but name: MongoDB took `"abc"` beside an index on `(ref::int)`, and the row blocked a rollback with no warning.
 The gateway could ask PostgreSQL about each such row, but a driver cannot, so it is a duty. It is found in the stored tree, by a cast from text, a division, a cast of `jsonb`, or a function that is not written in C.
-To name every expression would have made a duty of each `lower(email)`. So a rarer failure, such as an overflow, is still not named (`TestIndexThatCanFailForARowIsACheckToTakeOver`).
+To name every expression would have made a duty of each `lower(email)`. So a rarer failure, such as `sqrt` of a negative number, is still not named (`TestIndexThatCanFailForARowIsACheckToTakeOver`).
+An integer's overflow was missed at first. Such an index is now a check that holds wherever it can be computed, or else a duty (`TestOverflowInAnExpressionGetsOneAnswerOnBothSides`).
 
 **One answer for an overflow.** The same 4,000 random transactions got 5 different codes on the two sides. PostgreSQL's side took any number out of range for an `overflow` if the transaction had an `add`, though it came from another op's check, and so hid an `exists`.
 Only the `add`'s own statement now counts (`TestOverflowInACheckIsNotBlamedOnAnotherOpsAdd`). An `add` whose sum fits, and overflows within a check, is still `overflow` there and `invalid` on MongoDB.

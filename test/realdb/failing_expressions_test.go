@@ -1,12 +1,8 @@
 package realdb
 
 import (
-	"errors"
 	"slices"
-	"strings"
 	"testing"
-
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestIndexThatCanFailForARowIsACheckToTakeOver(t *testing.T) {
@@ -49,13 +45,8 @@ func TestOverflowInAnExpressionGetsOneAnswerOnBothSides(t *testing.T) {
 	m.expectReply(`"code":"invalid"`, inCheck)
 	m.expectReply(`"code":"invalid"`, inIndex)
 	m.cutover()
-	verdict := func(want, op string) error {
-		if reply := m.transact(op); !strings.Contains(reply, want) {
-			return errors.New(reply)
-		}
-		return nil
-	}
 	m.expectReply(`"code":"overflow"`, inSum)
 	m.expectReply(`"code":"invalid"`, inCheck)
-	knownbug.Expect(t, "MongoDB takes a row that overflows an index's expression", `"results"`, verdict(`"code":"invalid"`, inIndex))
+	m.expectReply(`"code":"invalid"`, inIndex)
+	m.expectReply(`"results"`, gatewayOp("put", "plot", 2, `"n": 100`), gatewayOp("put", "plot", 3, ""))
 }

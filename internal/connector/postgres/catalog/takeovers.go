@@ -51,6 +51,8 @@ func (f *facts) addConstraints(t *tableFacts, r *Relation) {
 		switch c.Kind {
 		case record.CheckTakeover:
 			addCheck(c.Name, c.Expression, c.NotValid, c.Numbers)
+		case "index": // it holds wherever the expressions can be computed
+			addCheck(c.Name, "(num_nulls("+c.Expression+") >= 0)", false, c.Numbers)
 		case record.GeneratedTakeover:
 			if holds, ok := reader(c.Numbers).computed(r.Place(c.Name), c.Expression); ok {
 				table.Checks = append(table.Checks, record.Check{Name: c.Name, Holds: holds.Expr})

@@ -16,13 +16,17 @@ WITH RECURSIVE tree (root, member) AS (
     JOIN pg_attribute a ON a.attrelid = member JOIN pg_attribute above ON (above.attrelid, above.attname) = (inhparent, a.attname)
     WHERE member <> root AND a.attnum > 0 AND a.attnotnull AND NOT above.attnotnull
     UNION ALL
-    -- An index refuses a row, as a check does, if its expression fails: in parsing a value, in a division, or in a function of the application's.
-    SELECT root, 'check', relname, NULL, false FROM tree JOIN pg_index ON indrelid = member JOIN pg_class c ON c.oid = indexrelid, concat(indexprs, indpred) AS nodes
-    WHERE nodes <> '' AND indisready AND NOT indisunique AND NOT indisexclusion AND NOT relispartition
-      AND (nodes ~ ':resulttype (?!(25|1043) )\d+ :resultcollid \d+ :coerceformat|\{COERCETODOMAIN ' OR EXISTS (
-          SELECT FROM regexp_matches(nodes, ':(?:op)?funcid (\d+)', 'g') AS called, LATERAL (SELECT * FROM pg_proc WHERE oid = called[1]::oid OFFSET 0) AS p
-          WHERE CASE WHEN pronamespace = 'pg_catalog'::regnamespace THEN prosrc ~ '(div|mod)$|^jsonb_(bool|numeric|int.|float.|array_length)$'
-                     ELSE prolang NOT IN (12, 13) END)) -- internal and C, whose OIDs are fixed
+    -- An index refuses a row, as a check does, if its expression fails: in parsing a value, in a division, in a function of the application's,
+    -- or by an overflow. One that can only overflow, and does so for any row of the table, comes as an 'index' with its expressions.
+    SELECT root, CASE WHEN plain THEN 'index' ELSE 'check' END, relname, CASE WHEN plain THEN indexprs END, false
+    FROM tree JOIN pg_index ON indrelid = member JOIN pg_class c ON c.oid = indexrelid, concat(indexprs, indpred) AS nodes,
+    LATERAL (SELECT coalesce(bool_or(CASE WHEN pronamespace = 'pg_catalog'::regnamespace THEN prosrc ~ '(div|mod)$|^jsonb_(bool|numeric|int.|float.|array_length)$'
+                                          ELSE prolang NOT IN (12, 13) END), false) -- internal and C, whose OIDs are fixed
+                    OR nodes ~ ':resulttype (?!(25|1043) )\d+ :resultcollid \d+ :coerceformat|\{COERCETODOMAIN ',
+                    bool_or(prosrc ~ '^(int\d+(pl|mi|mul|um|abs)|i4toi2|int8[24]|numeric_int.|[df]toi.)$')
+             FROM regexp_matches(nodes, ':(?:op)?funcid (\d+)', 'g') AS called, LATERAL (SELECT * FROM pg_proc WHERE oid = called[1]::oid OFFSET 0) AS p) AS may (fail, overflow),
+    LATERAL (SELECT NOT fail AND indpred IS NULL AND member = root) AS form (plain)
+    WHERE nodes <> '' AND indisready AND NOT indisunique AND NOT indisexclusion AND NOT relispartition AND (fail OR overflow)
     UNION ALL
     SELECT root, 'trigger', tgname, NULL, false FROM tree JOIN pg_trigger ON tgrelid = member
     WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT tgname ^@ 'tidemark_'
