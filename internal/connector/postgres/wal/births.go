@@ -54,6 +54,15 @@ func (b *batch) undo(gone map[side.Position]bool, after side.Position) {
 	if len(b.doubted) == 0 {
 		return
 	}
+	// A later change that finds the row shows that no truncation took it.
+	found := map[side.RowID]bool{}
+	for _, change := range slices.Backward(b.Changes) {
+		id := side.IDOf(change.Table, change.Key)
+		if found[id] {
+			delete(gone, change.Position)
+		}
+		found[id] = change.Existed
+	}
 	changes := make([]side.Change, 0, len(b.Changes))
 	for _, change := range b.Changes {
 		if len(b.doubted) > 0 && b.doubted[0] == change.Position {

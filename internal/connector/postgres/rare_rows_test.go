@@ -1,0 +1,38 @@
+package postgres_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+)
+
+func TestRowOfANewPartitionIsDeletedOnce(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, sharedDatabase(t), "CREATE TABLE job (id int PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE filler (id int PRIMARY KEY, body text)")
+	f.table("job").EveryVersion = true
+	f.prepare()
+	deletedOnce := func(id, fillers int) error {
+		before := f.head()
+		f.exec(fmt.Sprintf("CREATE TABLE job%[1]d PARTITION OF job FOR VALUES IN (%[1]d); INSERT INTO job VALUES (%[1]d, 1)", id))
+		f.exec(fmt.Sprintf("INSERT INTO filler SELECT generate_series(1, %d), repeat('x', 1000); UPDATE job SET n = 2; DELETE FROM job", fillers))
+		if deletes := slices.DeleteFunc(f.changes(before), func(c side.Change) bool { return c.Kind != side.Delete }); len(deletes) != 1 {
+			return fmt.Errorf("the log has %d deletes", len(deletes))
+		}
+		return nil
+	}
+	f.ok(deletedOnce(1, 0))
+	knownbug.Expect(t, "a row of a new partition is deleted twice if its next change is in a later batch", "2 deletes", deletedOnce(2, 20_000))
+}
+
+func TestXMLWithinACompositeComesBack(t *testing.T) {
+	f := parallel(t, `CREATE TYPE letter AS (body xml); CREATE TABLE msg (id int PRIMARY KEY, sent letter); INSERT INTO msg VALUES (1, ROW(E'<?xml version="1.0"?>\n\n<a/>'))`)
+	rows := f.scan("msg")
+	f.cutOver()
+	for key, row := range rows {
+		knownbug.Expect(t, "xml with a blank first line cannot come back within a composite", "sent", f.apply(side.Change{Kind: side.Put, Table: f.table("msg"), Key: record.Key(key), Row: row}))
+	}
+}
