@@ -14,6 +14,9 @@ The same reading counted documents against the room for rows, so 14 MB of boolea
 
 **The first fix gave a wrong answer.** A plan that had missed a rename took the renamed field for the application's own, and read its column as null. Refusing every document that has another field and lacks a column's hit ordinary ones. It is now `invalid` only if that field has the column's present or a former name. A column that was renamed twice while the control disks were behind is not seen.
 
+**It also let one request exhaust a gateway.** The tester of the clients' records (a model) sent 1,000 adds to a document with another field of 2 MB. Each kept a copy, and only rows counted against the call's room.
+Such fields now count for each write, so that request is `too_large` (`TestRareShapesOfTablesAndDocuments/OtherFieldsTakeRoom`).
+
 **Cost.** After `finish` a `put` reads its document first, which is one more round trip for a group. Not measured.
 
 **Test.** `TestGatewayChangesOnlyWhatItNames`.

@@ -180,7 +180,7 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 		},
 		work: func(ctx context.Context) error {
 			for i, txn := range txns {
-				if outcomes[i] = (side.Outcome{Err: st.serves(txn, c.knownAttempt)}); outcomes[i].Err == nil {
+				if outcomes[i] = (side.Outcome{Err: st.serves(txn, c.knownAttempt)}); outcomes[i].Err == nil && !side.HasOwnRights(ctx) {
 					outcomes[i].Err = s.permit(c.rights, txn)
 				}
 			}
@@ -386,6 +386,9 @@ func (g *group) run(txn side.Txn) ([]record.Row, error) {
 		}
 		if err != nil {
 			return rows[:i], err
+		}
+		if stored := g.replaced[at]; op.Row != nil { // Each write sends the fields that are no column's again.
+			returned += max(len(stored.Document)-mostSparseness*len(stored.Row), 0)
 		}
 		if returned += len(rows[i]); returned > g.roomBytes {
 			return rows[:i], side.ErrNoRoom

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -20,6 +23,8 @@ func TestRareShapesOfTablesAndDocuments(t *testing.T) {
 		"DeepestDocumentIsSetAside": deepestDocumentIsSetAside,
 		"PutShowsNoUnreadableValue": putShowsNoUnreadableValue,
 		"ManyLabelsFitAnEvent":      manyLabelsFitAnEvent,
+		"OtherFieldsTakeRoom":       otherFieldsTakeRoom,
+		"LongTextMatchesItsPattern": longTextMatchesItsPattern,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
 	}
@@ -47,6 +52,8 @@ func putShowsNoUnreadableValue(t *testing.T, c *mongotest.Cluster) {
 	f.liveWith(account(1, 5, "secret"))
 	outcome := f.tryOp(record.Put, record.IntValue(0))
 	f.require(errors.Is(outcome.Err, side.ErrForbidden), "the put gave %q (%v)", outcome.Rows, outcome.Err)
+	f.ctx = side.WithOwnRights(f.ctx) // as for the pass that writes out a number's zeros
+	f.operate(record.Update)
 }
 
 func manyLabelsFitAnEvent(t *testing.T, c *mongotest.Cluster) {
@@ -63,4 +70,58 @@ func manyLabelsFitAnEvent(t *testing.T, c *mongotest.Cluster) {
 	catalog, err := f.side.catalog(f.ctx)
 	size := len(catalog["accounts"].Options.Validator)
 	f.require(err == nil && size > 0 && 2*size < 16<<20, "an event has the old validator and the new, each of %d bytes (%v)", size, err)
+}
+
+func otherFieldsTakeRoom(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).live()
+	f.finished()
+	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 1, "statement", strings.Repeat("x", 1<<20))))
+	f.ctx = side.WithRoom(f.ctx, 4<<20)
+	unnamed := record.Value{State: record.Unchanged}
+	err := f.execute(slices.Repeat([]record.Op{f.op(record.Add, 1, record.NewRow(unnamed, record.IntValue(1), unnamed))}, 5)...).Err
+	f.require(errors.Is(err, side.ErrNoRoom), "5 MiB of writes gave %v", err)
+	f.operate(record.Add, record.IntValue(1))
+}
+
+// withPattern returns a live side whose notes must match a pattern, or must not.
+func withPattern(t *testing.T, c *mongotest.Cluster, pattern string, matches bool) *fixture {
+	table := checkedAccounts()
+	holds := &table.Checks[1].Holds
+	if holds.Op, holds.Operands[1].Value = record.OpMatches, []byte("(?s)"+pattern); !matches {
+		*holds = record.Expr{Op: record.OpNot, Type: record.Bool, Operands: []record.Expr{*holds}}
+	}
+	f := newFixture(t, c, table)
+	f.liveWith()
+	return f
+}
+
+func longTextMatchesItsPattern(t *testing.T, c *mongotest.Cluster) {
+	f := withPattern(t, c, `^.+@.+[.+].+\z`, true)
+	f.operate(record.Put, record.IntValue(0), record.TextValue("a@b.c"+strings.Repeat("@", 40_000)))
+	f.wantSet(f.admin, false, 1, "note", "a@b?c")
+}
+
+func TestLongTextThatMissesAForbiddenPatternIsTaken(t *testing.T) {
+	t.Parallel()
+	f := withPattern(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}), `^.*a.*b`, false)
+	knownbug.Expect(t, "MongoDB gives up on a pattern in a long text", side.ErrInvalid.Error(), f.tryOp(record.Put, record.IntValue(0), record.TextValue("b"+strings.Repeat("a", 40_000))).Err)
+}
+
+func TestLookupOfRowsThatHaveTurnedLargeIsBounded(t *testing.T) {
+	t.Parallel()
+	table := accounts()
+	table.Columns[2].Type = record.JSONB
+	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}), table).live()
+	huge, err := bson.ParseDecimal128("1E+6000")
+	f.ok(err)
+	request := side.LookupRequest{Table: f.table}
+	for id := range int64(12) {
+		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", id, "note", slices.Repeat(bson.A{huge}, 1000))))
+		request.Keys = append(request.Keys, f.key(id))
+	}
+	entries, _, verdict := f.side.Lookup(f.ctx, request)
+	if verdict == nil && len(entries)*len(entries[0].Row) > 64<<20 {
+		verdict = errors.New("one lookup holds over 64 MiB")
+	}
+	knownbug.Expect(t, "a lookup is cut by its number of keys alone", "over 64 MiB", verdict)
 }

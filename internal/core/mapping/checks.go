@@ -2,6 +2,7 @@ package mapping
 
 import (
 	"math"
+	"regexp"
 	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -163,12 +164,25 @@ func (k *compiler) apply(e record.Expr, values []any) any {
 	case record.OpTrimEnd:
 		return blanks("$rtrim")
 	case record.OpMatches:
-		return unlessNull(search("$regexMatch", a, string(e.Operands[1].Value)), values[0])
+		return unlessNull(search("$regexMatch", a, withLazyDots(string(e.Operands[1].Value))), values[0])
 	case "||":
 		return op("$concat", values...)
 	}
 	k.failed = comparisons[e.Op] == ""
 	return unlessNull(op(comparisons[e.Op], ordered(a, e.Operands[0].Type), ordered(b, e.Operands[1].Type)), values...)
+}
+
+// repeatedDot matches one in a pattern, or an escape or a class, within which there is none.
+var repeatedDot = regexp.MustCompile(`\\.|\[[^]]*]|\.[*+](\\z)?`)
+
+// withLazyDots returns a pattern that matches the same texts. PCRE then takes the first place for each part, and does not give up on backtracking in a long one.
+func withLazyDots(pattern string) string {
+	return repeatedDot.ReplaceAllStringFunc(pattern, func(part string) string {
+		if part == ".*" || part == ".+" {
+			return part + "?"
+		}
+		return part
+	})
 }
 
 // ordered puts NaN above all numbers, as PostgreSQL has it: to MongoDB it is below them, and a text is above.

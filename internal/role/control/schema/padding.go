@@ -71,7 +71,7 @@ func lacksScale(t, loose *record.Table, columns []int, row record.Row) bool {
 	})
 }
 
-// rewrite updates no column of some rows, which stores each as it reads. One that the application could not write stays as it is.
+// rewrite updates no column of some rows, which stores each as it reads. One that the target refuses stays as it is.
 func rewrite(ctx context.Context, target side.Side, t *record.Table, entries []side.Entry) error {
 	nothing := record.NewRow(slices.Repeat([]record.Value{{State: record.Unchanged}}, len(t.Columns))...)
 	for some := range slices.Chunk(entries, rewrittenAtOnce) {
@@ -79,8 +79,8 @@ func rewrite(ctx context.Context, target side.Side, t *record.Table, entries []s
 		for i, entry := range some {
 			txns[i] = side.Txn{{Kind: record.Update, Table: t, Key: entry.Key, Row: nothing}}
 		}
-		for _, outcome := range target.Execute(ctx, 0, txns) {
-			if err := outcome.Err; err != nil && !errors.Is(err, record.ErrNotFound) && !errors.Is(err, side.ErrInvalid) && !errors.Is(err, side.ErrForbidden) && !errors.Is(err, side.ErrTooLarge) {
+		for _, outcome := range target.Execute(side.WithOwnRights(ctx), 0, txns) {
+			if err := outcome.Err; err != nil && !errors.Is(err, record.ErrNotFound) && !errors.Is(err, side.ErrInvalid) && !errors.Is(err, side.ErrTooLarge) {
 				return err
 			}
 		}
