@@ -2,7 +2,7 @@
 
 This bug is fixed on MongoDB, and open on the built-in document store. **Found by** the tester of the operator's tools (a model).
 
-**How it showed.** `available` was generated as `bal - held`. After `finish` an `add` to `bal` was acknowledged, and stored null there. So did one before `finish` while PostgreSQL was out of reach.
+**How it showed.** `available` was generated as `bal - held`. After `finish` an `add` to `bal` was acknowledged, and stored null there. So did one before `finish` while PostgreSQL was out of reach, or, as the tester of the core (a model) found, just as any revision of the plan replaced the connection to it.
 
 **Cause.** Only PostgreSQL computed such a value, and without it null took the place of a stale one.
 

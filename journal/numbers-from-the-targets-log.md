@@ -51,6 +51,7 @@ The file got no way to tie a sequence to a column: `OWNED BY` or a default does 
 
 - A table with a serial outside its key has every logged version looked at for its number. A batch with skipped changes takes three queries of the catalogs for each table.
 - An imported number can still move a sequence forward: if its row is rewritten whole while its table cannot be asked, or if `repair` or `recopy` has to write the row to PostgreSQL again.
-- A number that only a lost part of the target's log had, and whose row is gone, is known to nobody.
+  That leaves a gap and no duplicate. To take no marks from those writes would give out used numbers, since after a lost log only they bring the new rows.
+- A number that only a lost part of the target's log had, and whose row is gone, is known to nobody (`TestNumberThatOnlyALostLogHadIsNotGivenAgain`, expected to fail). Skipping a margin would be a guess, since nothing bounds how many there were.
 
 **A seal that ran out of time.** The first version found each table's heir by searching all of `pg_class` for its name, once for every numbered column. With 131 tables on PostgreSQL 15 the rollback was given up in three runs of three (`TestExtremesOfEveryTypeComeBackExactly/15`). It now looks the heir up by its OID, and compares the name.

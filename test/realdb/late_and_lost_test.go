@@ -1,0 +1,59 @@
+package realdb
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+)
+
+func lacking(want, text string) error {
+	if strings.Contains(text, want) {
+		return nil
+	}
+	return errors.New(text)
+}
+
+func TestDriverMeetsTheRulesAndDefaultsThatTheSourceHasNow(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE acct (id int PRIMARY KEY, bal int, state text DEFAULT 'old')"})
+	m.cutover()
+	m.followed(func() { m.sql("ALTER TABLE acct ADD credit int DEFAULT 100, ALTER state SET DEFAULT 'new'") })
+	m.awaitSchema()
+	m.insert("acct", bson.M{"_id": 1})
+	m.did(m.incrementField(1, "credit", 5))
+	get := gatewayOp("get", "acct", 1, "")
+	m.awaitReply(`"credit"`, get)
+	knownbug.Expect(t, "$inc misses the default of a column that came after the cutover", `"credit":5`, lacking(`"credit":105`, m.transact(get)))
+	knownbug.Expect(t, "an omitted field stands for a default that has been changed", `"state":"old"`, lacking(`"state":"new"`, m.transact(get)))
+
+	session, err := m.app.Client().StartSession()
+	m.ok(err)
+	defer session.EndSession(t.Context())
+	m.ok(session.StartTransaction()) // No validator changes until it ends.
+	within := mongo.NewSessionContext(t.Context(), session)
+	m.did(m.app.Collection("acct").InsertOne(within, bson.M{"_id": 2}))
+	m.sql("ALTER TABLE acct ADD CHECK (bal >= 0)")
+	var verdict error
+	if _, err := m.app.Collection("acct").InsertOne(within, bson.M{"_id": 3, "bal": -1}); err == nil && session.CommitTransaction(within) == nil {
+		verdict = errors.New("the overdraft was taken")
+	}
+	knownbug.Expect(t, "a check that has just been added does not hold yet", "was taken", verdict)
+}
+
+func TestNumberThatOnlyALostLogHadIsNotGivenAgain(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE pay (id serial PRIMARY KEY); INSERT INTO pay DEFAULT VALUES"})
+	m.cutover()
+	m.loseTargetLogOf(func() {
+		m.insert("pay", bson.M{"_id": 2})
+		m.remove("pay", 2)
+	})
+	m.startWorkers()
+	m.awaitBlocker("initiated again")
+	m.cli.Must("recopy")
+	m.rollback()
+	knownbug.Expect(t, "a sequence gives again a number that only a lost log had", "(2)", lacking("(3)", m.text("SELECT nextval('pay_id_seq')")))
+}
