@@ -13,4 +13,4 @@
 **Cost.** Such a transaction takes a second try, and a round trip for each row.
 
 **What is left.** The tester of the fix (a model) found that a transaction of some hundreds of rows on such a collection outruns the gateway's time, whether or not it changes the key, and is told `unavailable` at every try.
-A write that lacks the shard key makes the router search every shard. No fix was built. `TestGatewayWritesManyRowsAfterAReshard` delays each update at its shard, and is expected to fail.
+A write that lacks the shard key makes the router search every shard. No fix was built. The path for planned keys outside `_id` would serve, but it changes a key by a delete and an insert, and the gateway would need the config servers to learn the key. `TestGatewayWritesManyRowsAfterAReshard` delays each update at its shard, and is expected to fail.

@@ -104,7 +104,7 @@ func (h *hold) next(now time.Time) (probe *txn, more bool) {
 	first := h.queue[0]
 	if first.migrated && first.view.hasBothSides() && now.Sub(h.scoutSent) > probePatience {
 		h.scoutSent = now
-		go h.scout(first.view, first.ops)
+		go h.scout(first.view, first.given)
 	}
 	if now.Sub(h.probeSent) <= probePatience {
 		return nil, true
