@@ -17,7 +17,7 @@ type LogOutlook struct {
 	MaxBytes int64
 	// Window, if set, is about how far back a log reaches that cannot be held back.
 	Window time.Duration
-	// Warnings say why the log would not outlive a failover.
+	// Warnings say why the log would not outlive a failover, and what else an operator should mend on the server.
 	Warnings []string
 	// Leftovers name what may stay on servers that cannot be reached, and how to remove it.
 	Leftovers []string
