@@ -1,0 +1,19 @@
+# Many grants made every cutover run out of time
+
+**Found by** the tester of stress (a model).
+
+**How it showed.** With 900 tables of 12 partitions and 5 users, the dry run passed, and every cutover held writes for 2.5 s and was given up.
+
+**Cause.** Closing revokes each grant and leaves a placeholder, within the pause. One statement for all of a table's grantees was enough for 900 plain tables and 50 users. On the 11,700 it still took 3.4 s.
+
+**Fix.** From 2,000 grants on, they change before the pause, in a transaction that stays open. The fence's move joins it and commits it, so both still change at one instant, and the move looks for whatever is left.
+If the transaction is lost, or another control node carries the switch out, the move does all the work as before. It gives way to any `GRANT` or `TRUNCATE` that waits for it.
+Revoking after the target has opened would let `COPY … TO` read stale rows, and revoking the schema's `USAGE` would close other tables too.
+
+In two runs on three busy cores, that cutover paused for 2.1 and 1.9 s. One rollback paused for 0.6 s.
+
+**What is left.** The pause still reads the catalogs for each table and partition, so some larger number of them runs out of time.
+
+**Cost.** The command takes the seconds that the pause no longer does. A dry run writes the catalog's rows, and undoes them within 20 s.
+
+**Tests.** `TestManyGrantsChangeBeforeThePauseAndShowWithTheFence`. `TestLooksAtAClosedSideAddNothingToItsRecord` shows that the grants to give back do not grow with the time since the cutover.
