@@ -13,8 +13,16 @@ import (
 // This file has the known bugs that come of what appears only after Tidemark has looked.
 
 func TestDDLOpensNoClosedTableWithoutEventTriggers(t *testing.T) {
-	f := parallel(t, acct+pay+people+"GRANT SELECT (id, card) ON person TO PUBLIC").withoutEventTriggers()
+	t.Parallel()
+	f := unprepared(t, sharedDatabase(t), acct+pay+people+"GRANT SELECT (id, card) ON person TO PUBLIC").withoutEventTriggers()
+	reader := f.user("reader", "IN ROLE payments")
+	f.config.Readers = []string{reader}
+	f.side = f.open()
+	f.prepare()
 	f.cutOver()
+	f.admin("GRANT SELECT ON acct TO " + reader + "; REVOKE payments FROM " + reader)
+	f.ok(f.side.KeepFence(f.ctx))
+	knownbug.Expect(t, "a reader's new grant goes with its loan", "permission denied", f.session(reader).try("TABLE acct"))
 	app := f.session(pgtest.App).do("GRANT ALL ON acct TO payments; ALTER TABLE acct DISABLE TRIGGER USER")
 	knownbug.Expect(t, "a closed table is dumped just after a GRANT", "not refused", succeeded(app.dump("acct")))
 	knownbug.Expect(t, "an owner inserts past disabled triggers just after a GRANT", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
