@@ -59,7 +59,7 @@ func (s *Side) refuseMoved(ctx context.Context, d *description) error {
 	for i, p := range problems {
 		if moved[p.Table] {
 			problems[i] = side.Problem{
-				Table: p.Table, Text: "a finished migration moved this table's rows elsewhere, and left them closed here",
+				Table: p.Table, Moved: true, Text: "a finished migration moved this table's rows elsewhere, and left them closed here",
 				Fix: "leave it out: name the tables that are still to move under tables, or this one under exclude_tables",
 			}
 		}

@@ -177,6 +177,8 @@ type Problem struct {
 	Takeover record.TakeoverKind `json:"-" db:"-"`
 	// Missing says that the table does not exist.
 	Missing bool `json:"-" db:"-"`
+	// Moved says that a finished migration has closed the table, under whatever name.
+	Moved bool `json:"-" db:"-"`
 }
 
 // Lifecycle takes a side into a migration and out of it.

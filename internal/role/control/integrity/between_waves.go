@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
@@ -47,6 +48,35 @@ func (g *Guard) keepFormerClosed(ctx context.Context) {
 		g.term.Keep(ctx, what, err)
 		return err
 	})
+}
+
+// keepLogDropped drops an ended migration's hold on the source's log, which a standby that is promoted may bring back.
+func (g *Guard) keepLogDropped(ctx context.Context) {
+	for retry.Sleep(ctx, tendingInterval) == nil {
+		_ = g.dropEndedLog(ctx) // The source may be gone for good.
+	}
+}
+
+func (g *Guard) dropEndedLog(ctx context.Context) error {
+	state := g.term.Latest()
+	if state.Stage != plan.Ended || state.SourceLeft {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+	defer cancel()
+	p, err := g.term.Plan(ctx)
+	if err != nil || p.Migration != state.Migration {
+		return err
+	}
+	source, err := g.term.Open(ctx, p.Config(side.Source))
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if source.As.LogTender == nil {
+		return nil
+	}
+	return source.DropLog(ctx, 0)
 }
 
 // noticeRelapse puts on record a source that has gone back to before a finish.

@@ -62,6 +62,7 @@ func (g *Guard) Start(ctx context.Context) {
 	g.term.Go(func() { g.tryKey(ctx) })
 	g.term.Go(func() { g.keepSourceClosed(ctx) })
 	g.term.Go(func() { g.keepFormerClosed(ctx) })
+	g.term.Go(func() { g.keepLogDropped(ctx) })
 	g.term.Go(func() { g.keepAbortedClosed(ctx) })
 	g.term.Every(ctx, findingsInterval, "close the scrub's findings", g.closeFindings)
 	g.term.Every(ctx, findingsInterval, "ask the live side for lost rows", g.askAfterJobs)

@@ -128,7 +128,7 @@ func (s catalog) newcomers(now schedule.Situation) (tables []*record.Table) {
 // and that cannot join the migration.
 func (s catalog) unfitNewcomers(now schedule.Situation) []side.Problem {
 	return slices.DeleteFunc(slices.Clone(s.problems), func(p side.Problem) bool {
-		return p.Warning || p.Table == "" || now.Sides.Table(p.Table) != nil ||
+		return p.Warning || p.Moved || p.Table == "" || now.Sides.Table(p.Table) != nil ||
 			!now.Sides.File.Selects(p.Table) || slices.Contains(now.Sides.File.Tables, p.Table) // such a table was there, and has left
 	})
 }
