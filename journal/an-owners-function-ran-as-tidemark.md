@@ -30,4 +30,6 @@ A standby can make no temporary function, and SQL offers no restricted mode. So 
 **Cost.** Each of replay's statements on such a table makes and drops a function and a view. In a tester's run, 4,000 inserts over 300 such tables in 40 s took the system catalog from 11 to 33 MB, and wrote 57 MB of log in place of 2. Whether autovacuum levels that off was not measured. Each batch, and each table's trials, has one more query of the catalog.
 The owner needs the right to make temporary objects, which `check` demands. Without it a migration that is already under way goes on unconfined, unless its user is a superuser. At first it halted.
 
+That cost stays, as the expected failure `TestConfinedReplayWritesNothingToTheCatalog`. Keeping the two objects between batches was weighed: a view that stays makes the owner's `DROP COLUMN` and `ALTER TYPE` fail, and the owner can redefine a function that stays.
+
 **Tests.** `owners_code_test.go`, whose last test shows what is left.

@@ -16,3 +16,4 @@ the record takes that side and halts as [one that is behind](a-record-behind-the
 **Cost.** None.
 
 **What is left.** A later migration that was still running stays on the databases, and only the latest disks can end it. The built-in engines do not tell their migration, and were not tried.
+The first test has that as an expected failure. Ending it unasked was not chosen, since it may as well be another cluster's running migration.

@@ -8,3 +8,5 @@ The command refuses at once under the halt for a lost log. Otherwise the job sto
 **Wrong guess.** That the job's search for deletions fails on a lost log. On a replica set that was initiated again it read the new oplog and succeeded, since only replay's way of opening the log looks for the bookmark's last move. The test of a `recopy` with no halt showed that. The job now opens the log that way too.
 
 **Tests.** `TestNewRowWhoseLogIsLostGetsNoExcludedValue` and `TestRecopyThatFindsTheLogLostAsksAboutExcludedValues`.
+
+**It stays open,** as the first test's expected failure: either choice can be wrong for some row. A mark in each document would tell a new one from an old, but an application that replaces a whole document drops the mark, so its row would lose its values.

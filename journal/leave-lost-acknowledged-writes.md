@@ -24,3 +24,5 @@ Whichever control node carries that out first renames each collection and puts a
 The application can no longer use the collection under its name. The renames come after the decision, so one `leave` takes at most 64 tables, or 4 behind routers, and a config server that stalls just then prolongs the pause.
 
 **Tests.** `TestTableLeavesALiveTargetWithEveryAcknowledgedWrite`, `TestTableStaysOnALiveTargetThatCannotGiveItBack`.
+
+**A lead that came to nothing.** A tester (a model) suspected that a gateway's `admit` could race the table's release. From reading, it skips the fence only for a table whose release its snapshot has, and that comes after the drain. No run forced that moment.

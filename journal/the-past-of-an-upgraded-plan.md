@@ -17,7 +17,7 @@ A migration that the backup is within counts as finished if it has the source cl
 And the query for the source's migration called a function that v0.3.0's format lacks.
 
 **What is left.** A restore that an earlier release has already taken back in, with `recopy`, looks like tables that were reopened.
-No store names a migration that was aborted before the last finish, and the built-in engines name none. A restore into one of those still stalls.
+No store names a migration that was aborted before the last finish, and the built-in engines name none. A restore into one of those still stalls, since it cannot be told from another cluster's migration. `TestSourceThatIsRestoredIntoATryWhichNoRecordNamesIsRecopied` is expected to fail.
 
 **The gateway's locks** were to be made or refused by the same check, for a sharded MongoDB that is live at the upgrade from v0.3.0. That stall stays.
 The first write makes them at once anyway, and nothing can make a collection while a config secondary is behind. A refusal would only exchange waiting writes for stopped gateways.

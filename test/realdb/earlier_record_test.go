@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestRecordOfAnEarlierMigrationNamesTheSideThatIsLive(t *testing.T) {
@@ -30,6 +32,11 @@ func TestRecordOfAnEarlierMigrationNamesTheSideThatIsLive(t *testing.T) {
 	m.wantSourceClosed()
 	m.wantDocuments(1, "acct", bson.M{"bal": 7})
 	m.awaitReply(`"bal":7`, getAccount)
+	var verdict error
+	if m.text("SELECT count(*) FROM pg_replication_slots") != "(0)" {
+		verdict = errors.New("its slot is left")
+	}
+	knownbug.Expect(t, "a record cannot end a later migration", "slot is left", verdict)
 }
 
 func TestRecordOfAnEarlierMigrationThatWasRolledBackNamesTheSource(t *testing.T) {

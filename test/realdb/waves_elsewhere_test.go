@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -85,4 +86,9 @@ func TestWavesToATargetGoOnAfterAFinishedOneToAnother(t *testing.T) {
 	if reply := m.ask(http.MethodGet, "/v1/route?table=rates", ""); !strings.Contains(reply, `"live":"target"`) {
 		t.Errorf("the route of the other target's table is %s", reply)
 	}
+	var verdict error
+	if reply := m.ask(http.MethodPost, "/v1/txn", `{"ops": [{"op": "get", "table": "rates", "key": [1]}]}`); !strings.Contains(reply, fromTarget) {
+		verdict = errors.New(reply)
+	}
+	knownbug.Expect(t, "the gateways serve only the latest migration's target", "unknown_table", verdict)
 }

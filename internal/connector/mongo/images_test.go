@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -416,5 +417,6 @@ func TestUpdatesOlderThanAnySnapshot(t *testing.T) {
 		f.require(err == nil && len(problems) == 1 && problems[0].Warning, "check gave %v (%v), want a warning", problems, err)
 		_, err = f.readLog(start, f.head())
 		f.require(errors.Is(err, side.ErrHistoryLost), "a version that is gone gave %v", err)
+		knownbug.Expect(t, "the way back from shards loses versions that are older than any snapshot", side.ErrHistoryLost.Error(), err)
 	})
 }
