@@ -70,3 +70,13 @@ func TestRecopyGetsPastItsComparisonWhilePartitionsKeepComing(t *testing.T) {
 	m.awaitSchema()
 	m.wantDocuments(1000, "acct", bson.M{})
 }
+
+func TestVolatileDefaultBesideAWideningIsNotGuessed(t *testing.T) {
+	m := migrate(t, setup{schema: acct + "ALTER TABLE acct ADD a int, ADD b int"})
+	m.cutover()
+	m.sql("ALTER TABLE acct ADD token uuid; ALTER TABLE acct ALTER token SET DEFAULT gen_random_uuid(), ALTER a TYPE bigint")
+	m.wantSettled()
+	m.sql("ALTER TABLE acct ADD beta bool NOT NULL DEFAULT random() < .1, ALTER b TYPE bigint")
+	m.awaitHalt("acct")
+	m.wantDocuments(0, "acct", bson.M{"beta": false})
+}

@@ -100,6 +100,8 @@ type Column struct {
 	Version string `json:"version,omitempty"`
 	// Converted says that its Version may have come with the table's latest rewrite. Only a fresh description has it.
 	Converted bool `json:"-"`
+	// Volatile says that its default may give each row of one statement another value. Only a fresh description has it.
+	Volatile bool `json:"-"`
 	// Default, if set, has one value: that of a document with no such field.
 	Default Row `json:"default,omitempty"`
 	// Fill, if set, has one value: that of the rows which were there when the column was added.

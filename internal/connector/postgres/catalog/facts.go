@@ -88,8 +88,8 @@ type attributeFacts struct {
 	Expression string
 	// Version is the transaction that last altered it.
 	Version string
-	// InOtherIndex is that of record.Column.
-	InOtherIndex bool
+	// InOtherIndex and Volatile are those of record.Column.
+	InOtherIndex, Volatile bool
 }
 
 type indexFacts struct {

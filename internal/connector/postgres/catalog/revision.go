@@ -29,6 +29,7 @@ func (f *facts) setRevisions(t *tableFacts, table *record.Table, collides bool) 
 	for i, c := range table.Columns {
 		a := t.attributes[c.Number-1]
 		table.Columns[i].Revision = f.columnRevision(a, math.MaxUint32)
+		table.Columns[i].Volatile = a.Volatile
 		table.Columns[i].Converted = slices.ContainsFunc(t.members, func(m memberFacts) bool { return slices.Contains(m.IndexVersions, a.Version) })
 		var values []uint32 // later ones have higher OIDs
 		var renames []string

@@ -42,7 +42,7 @@ func (s succession) sampleFills(ctx context.Context, source side.Side) (varied b
 		} else {
 			t.Columns[i].Fill, common = commonValue(entries, i)
 		}
-		varied = varied || !common
+		varied = varied || !common || t.Columns[i].Volatile && t.Columns[i].Fill != nil
 	}
 	return varied, nil
 }

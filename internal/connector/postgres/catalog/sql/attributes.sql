@@ -21,13 +21,16 @@ SELECT a.attrelid, a.attnum, a.attname, format_type(a.atttypid, a.atttypmod), a.
             WHEN a.attidentity <> '' THEN (
                 SELECT format('nextval(%L::regclass)', min(objid)::regclass) FROM pg_depend
                 WHERE (classid, refclassid, refobjid, refobjsubid, deptype) = ('pg_class'::regclass, 'pg_class'::regclass, a.attrelid, a.attnum, 'i'))
-            ELSE coalesce(pg_get_expr(coalesce(
-           (SELECT adbin FROM pg_attrdef WHERE a.atthasdef AND (adrelid, adnum) = (a.attrelid, a.attnum)),
-           (SELECT typdefaultbin FROM pg_type WHERE oid = a.atttypid)), 0), '') END,
+            ELSE coalesce(pg_get_expr(d.nodes, 0), '') END,
        CASE WHEN a.attgenerated = '' THEN '' ELSE coalesce(
            (SELECT adbin::text FROM pg_attrdef WHERE (adrelid, adnum) = (a.attrelid, a.attnum)), '') END,
        a.xmin::text,
-       (a.attrelid, a.attname) IN (TABLE in_other_index)
-FROM pg_attribute a
+       (a.attrelid, a.attname) IN (TABLE in_other_index),
+       a.attidentity <> '' OR d.nodes IS NOT NULL AND EXISTS (
+           SELECT FROM regexp_matches(d.nodes::text, 'funcid (\d+)', 'g') AS found (oid)
+           WHERE (SELECT provolatile FROM pg_proc WHERE oid = found.oid[1]::oid) = 'v')
+FROM pg_attribute a,
+LATERAL (SELECT coalesce((SELECT adbin FROM pg_attrdef WHERE a.atthasdef AND (adrelid, adnum) = (a.attrelid, a.attnum)),
+                         (SELECT typdefaultbin FROM pg_type WHERE oid = a.atttypid)) OFFSET 0) AS d (nodes)
 WHERE a.attrelid = ANY ($1::oid[]) AND a.attnum > 0
 ORDER BY a.attrelid, a.attnum
