@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 func TestTargetThatIsRestoredToBeforeALeaveDoesNotServeThatTable(t *testing.T) {
@@ -35,4 +37,33 @@ func TestTargetThatIsRestoredToBeforeALeaveDoesNotServeThatTable(t *testing.T) {
 		m.rollback()
 		m.wantYielded("jobs")
 	})
+}
+
+func TestSourceThatIsRestoredToBeforeALeaveOpensThatTableOnlyIfTheLossIsAccepted(t *testing.T) {
+	t.Parallel()
+	for name, closed := range map[string]bool{"to after the cutover": true, "to before it": false} {
+		t.Run(name, func(t *testing.T) {
+			m := migrate(t, setup{schema: acct + jobsTable})
+			if closed {
+				m.cutover()
+			}
+			putBack := m.keepPostgres()
+			if !closed {
+				m.cutover()
+			}
+			m.set("jobs", 1, bson.M{"n": 70})
+			m.giveBack("jobs")
+			putBack()
+			m.awaitBlocker("the source has lost data")
+			m.awaitSourceClosed()
+			m.awaitLooks(2)
+			if m.pg.Exec(t.Context(), pgtest.App, "SELECT FROM jobs") == nil {
+				t.Fatal("the table is served without its writes")
+			}
+			m.cli.Refused("_tidemark_kept", "recopy")
+			m.cli.Must("recopy", "--accept-loss", "jobs")
+			m.awaitOpenOnSource("UPDATE jobs SET n = 70")
+			m.rollback()
+		})
+	}
 }

@@ -33,6 +33,16 @@ func (p *Plan) Exclude(t *record.Table, stays bool) {
 	left.Tables = append(slices.Clip(left.Tables), t)
 }
 
+// LeftTables returns the tables that have left this migration for the source.
+func (p *Plan) LeftTables() (tables []*record.Table) {
+	for _, aborted := range p.Aborted {
+		if aborted.Left {
+			tables = append(tables, aborted.Tables...)
+		}
+	}
+	return tables
+}
+
 // AbortedAfter returns the Aborted of a next plan with the same source, once p's migration has ended with a side live.
 func (p *Plan) AbortedAfter(live side.Role, next *Plan) (left []Aborted) {
 	keep := func(tables, taken []*record.Table, users []string) {

@@ -66,14 +66,8 @@ func wipeDeclared(ctx context.Context, loader side.Loader, shard int, tables []*
 
 // yieldAgain is a duty. A target that is put back to before a leave has that table's old documents, and would serve them.
 func (f *Follower) yieldAgain(ctx context.Context, now schedule.Situation) error {
-	var collections []string
-	for _, aborted := range now.Sides.Aborted {
-		if aborted.Left {
-			collections = append(collections, collectionsOf(aborted.Tables)...)
-		}
-	}
 	inUse := slices.Concat(collectionsOf(now.Sides.Tables), now.State.Left)
-	collections = slices.DeleteFunc(collections, func(name string) bool { return slices.Contains(inUse, name) })
+	collections := slices.DeleteFunc(collectionsOf(now.Sides.LeftTables()), func(name string) bool { return slices.Contains(inUse, name) })
 	target := now.Sides.Target.As.Yielder
 	if target == nil || len(collections) == 0 || now.State.Halt.Is(plan.RecordBehind) || f.revising.Acquire(ctx) != nil {
 		return nil

@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
@@ -37,6 +40,11 @@ func (f *Follower) release(ctx context.Context, _ schedule.Situation) error {
 		return nil
 	}
 	strays, err := source.Strays(ctx)
+	if err == nil && len(givenBack(now, strays)) > 0 {
+		if restored, err := f.mayBeRestored(ctx, now); restored || err != nil {
+			return err
+		}
+	}
 	if err == nil && len(strays) > 0 {
 		err = confirmRelease(ctx, now)
 	}
@@ -50,6 +58,37 @@ func (f *Follower) release(ctx context.Context, _ schedule.Situation) error {
 		}
 		return err
 	})
+}
+
+// givenBack returns those of some strays that have left a migration whose target is live.
+func givenBack(now schedule.Situation, strays []string) []string {
+	return slices.DeleteFunc(record.Names(now.Sides.LeftTables()), func(name string) bool { return now.State.Live != side.Target || !slices.Contains(strays, name) })
+}
+
+// mayBeRestored reports whether a closed source may be from before a leave. The halt comes before its fence is mended, and so is read second.
+func (f *Follower) mayBeRestored(ctx context.Context, now schedule.Situation) (bool, error) {
+	fence, err := now.Sides.Source.Fence(ctx, 0)
+	if err != nil || fence.Attempt < now.State.Attempt {
+		return true, err
+	}
+	latest, err := f.term.Refresh(ctx)
+	return err != nil || latest.Halt.Is(plan.SourceDataLost), err
+}
+
+// refuseStaleLeavers keeps the recopy of a restored source from opening a table that has left since, and that it does not mend.
+func refuseStaleLeavers(ctx context.Context, now schedule.Situation, accepted []string) error {
+	if len(now.Sides.LeftTables()) == 0 {
+		return nil
+	}
+	strays, err := now.Sides.Source.As.Releaser.Strays(ctx)
+	stale := slices.DeleteFunc(givenBack(now, strays), func(name string) bool { return slices.Contains(accepted, name) })
+	if len(stale) > 0 {
+		return fmt.Errorf("the source is from before the tables %q left, and stays closed for them, since recopy would not bring their writes back; put its latest disks back, "+
+			"or as an administrator mend each from any collection _tidemark_kept.NAME.ID on the target, and give --accept-loss with its name", stale)
+	} else if errors.Is(err, side.ErrNotPrepared) {
+		return nil
+	}
+	return err
 }
 
 // confirmRelease keeps a record that was put back from opening a table that the target serves. A source that is open anyway does not wait for its target.

@@ -30,6 +30,11 @@ func (f *Follower) tablesBehind(ctx context.Context, now schedule.Situation, s c
 	if wentBack && now.Sides.Source.As.Witnessed != nil && s.servesOthers(now) && !slices.Contains(request.AcceptLoss, string(side.Source)) {
 		return nil, errors.New("the source has lost data, and it alone serves the tables outside the migration; put its latest disks back, or give --accept-loss source")
 	}
+	if wentBack {
+		if err := refuseStaleLeavers(ctx, now, request.AcceptLoss); err != nil {
+			return nil, err
+		}
+	}
 	var reasons []string
 	changed, atRisk := s.diff(now).Names(), atRiskOf(request)
 	for _, old := range now.Sides.Tables {
