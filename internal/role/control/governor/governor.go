@@ -219,7 +219,11 @@ func (g *Governor) Describe(state *plan.State) (api.Production, api.Throttle) {
 	if state.Stage != plan.Running {
 		return production, api.Throttle{}
 	}
-	budget := g.rate(state).Part(d.WorkShare).CappedAt(float64(state.MaxBytesPerSecond))
+	budget := g.rate(state)
+	if len(state.Jobs) == 0 && g.demand.Busy && budget.BytesPerSecond > 0 {
+		budget.BytesPerSecond = max(budget.BytesPerSecond, g.paceRepeat(budget).BytesPerSecond)
+	}
+	budget = budget.Part(d.WorkShare).CappedAt(float64(state.MaxBytesPerSecond))
 	t := api.Throttle{
 		BytesPerSecond: budget.BytesPerSecond, UsedBytesPerSecond: float64(g.used),
 		Reason: cmp.Or(g.load.exemption(), string(d.Reason)), MaxSlowdownPercent: state.MaxSlowdownPercent,

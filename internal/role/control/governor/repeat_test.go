@@ -15,13 +15,16 @@ func TestBrakeLetsAFewGigabytesBeSweptInTenMinutes(t *testing.T) {
 	g, state := New(nil), &plan.State{Stage: plan.Running, MaxSlowdownPercent: 10}
 	g.decision = throttle.Decision{Rate: throttle.Rate{BytesPerSecond: floor}, WorkShare: share, Braking: true}
 	rateFor := func(size int64) float64 {
-		g.demand = schedule.Demand{Workers: 1, Present: 2, Size: side.Size{Rows: size / 300, Bytes: size}}
+		g.demand = schedule.Demand{Busy: true, Workers: 1, Present: 2, Size: side.Size{Rows: size / 300, Bytes: size}}
 		return g.workerRate(state).BytesPerSecond
 	}
 	for _, size := range []int64{3e9, 30e9} {
 		if read := rateFor(size) * share * 600; read < float64(2*2*size) {
 			t.Errorf("%.0f bytes are read in 10 minutes, which is not two passes over %d", read, size)
 		}
+	}
+	if _, shown := g.Describe(state); shown.BytesPerSecond <= floor {
+		t.Errorf("the status gives the brake's budget: %+v", shown)
 	}
 	if rate := rateFor(3e12); rate != floor {
 		t.Errorf("terabytes, which two workers cannot sweep in time, are read at %.0f B/s past the brake", rate)
