@@ -12,3 +12,6 @@ If that is over 256 MiB/s for each worker, the period cannot be kept anyway, and
 **Test.** `TestBrakeLetsAFewGigabytesBeSweptInTenMinutes` modelled the brake alone, which keeps its floor. It now asks the governor, and demands two passes with their audits where it demanded one without.
 
 **Cost.** A busy database is read twice every 4 minutes, whatever `max_slowdown` says.
+
+**One run.** A table of 5.5 GB, MongoDB, Tidemark and eight pgbench clients that read without pause shared three cores, for the first half with a fault drill too. Three rows were damaged, at its ends and in its middle, and all were reported within 355 s.
+The sweep read 2 to 20 MB/s beside the drill, and its planned 48 MB/s after it. The clients' p99 was 5.1 ms over the whole run, and 3.0 ms in 20 s with the migration paused.
