@@ -162,6 +162,93 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../docs/known-issues.md).
 
+- [A change of a live collection held up its calls](a-change-queued-behind-a-late-transaction.md)
+- [A new rule or default does not reach a driver at once](a-change-reaches-a-driver-late.md)
+- [A check on `tableoid` stopped every reading of the catalog](a-check-on-a-system-column.md)
+- [A copy ended between two looks at the schema](a-copy-ended-between-two-looks.md)
+- [A default of `w: 2` passed for a majority](a-counted-concern-passed-for-a-majority.md)
+- [A damaged file made a node refuse later tables](a-damaged-file-refused-later-tables.md)
+- [A damaged replica stayed dead beside sound peers](a-damaged-replica-stayed-dead.md)
+- [A router that was down for good blocked every rollback](a-dead-router-blocked-every-rollback.md)
+- [A document of the greatest depth could not be set aside](a-deep-document-could-not-be-set-aside.md)
+- [A delete that waited for a rewrite was acknowledged and never made](a-delete-beside-a-rewrite-was-dropped.md)
+- [The row store's deposed primary reported lost data](a-deposed-primary-reported-lost-data.md)
+- [A source that was restored to before a failover stayed open](a-former-primary-stayed-open.md)
+- [A reader that had lost its tables still saw their keys](a-former-reader-kept-the-keys.md)
+- [A very large validator halted the migration at the cutover](a-large-validator-halted-the-cutover.md)
+- [A `leave` waited for a dead target](a-leave-waited-for-a-dead-target.md)
+- [A gateway's write passed the freeze through a table that had left](a-left-tables-trigger-passed-the-freeze.md)
+- [The validator refused a long text that matches its pattern](a-long-text-missed-its-pattern.md)
+- [A look for one event read them all](a-look-for-one-event-read-them-all.md)
+- [A member that had run alone was never reached again](a-member-that-ran-alone-was-forgotten.md)
+- [A missing comma became part of a field's name](a-missing-comma-named-a-field.md)
+- [A column's name looked like a parameter](a-name-that-looked-like-a-parameter.md)
+- [A row of a new partition was deleted twice](a-new-partitions-row-was-deleted-twice.md)
+- [A password's tail was shown](a-passwords-tail-was-shown.md)
+- [A pause lost the slot to the idle timeout](a-pause-lost-the-slot.md)
+- [The gateway still saw past three kinds of policy](a-policy-saw-the-login-through-a-helper.md)
+- [A pooler's open transaction went on reading a closed table](a-poolers-transaction-read-on.md)
+- [A `put` showed a stored value to a user who may not read](a-put-showed-a-stored-value.md)
+- [A refused command passed for a change of the write block](a-refusal-passed-for-the-block.md)
+- [A table that was made again kept its old shard key](a-remade-table-kept-its-shard-key.md)
+- [A report that began in a `leave`'s pause stopped every write](a-report-held-up-a-leave.md)
+- [A report kept a live collection shut](a-report-kept-a-shutter-down.md)
+- [A payment that was applied and sent again heard that it was declined](a-resend-with-its-id-last.md)
+- [A restore of MongoDB brought back a table that had left](a-restore-brought-back-a-table-that-had-left.md)
+- [A restored MongoDB serves one column's values as another's](a-restore-serves-older-fields.md)
+- [A restored PostgreSQL had a table opened without its writes](a-restored-source-opened-a-table-that-had-left.md)
+- [A restored source stayed open without its target, or under a new leader](a-restored-source-stayed-open.md)
+- [A router that had lost its shards stayed in use](a-router-without-shards-stayed-in-use.md)
+- [A secondary that was behind served a closed side](a-secondary-served-a-closed-side.md)
+- [An old snapshot on a standby read a table that had left](a-standbys-snapshot-read-a-table-that-left.md)
+- [A tool's copy of the slot was dropped](a-tools-copy-of-the-slot-was-dropped.md)
+- [A table whose trigger used a closed table took no writes](a-trigger-reached-a-closed-table.md)
+- [A volatile default beside a widening was guessed](a-volatile-default-was-guessed.md)
+- [A widening hid that the keys had been converted](a-widening-hid-converted-keys.md)
+- [An abort forgot rights that it could not give back](an-abort-forgot-withheld-rights.md)
+- [An edited record kept a user's rights through a rollback](an-edited-attempt-outlived-a-rollback.md)
+- [A table that belongs to an extension was left out in silence](an-extensions-table-was-left-out.md)
+- [An index build put the write block off](an-index-build-put-the-block-off.md)
+- [An open `GRANT` held up a rollback](an-open-grant-held-up-a-rollback.md)
+- [Opening MongoDB was a long chain of calls](an-opening-was-a-long-chain.md)
+- [An upgrade cut off a reader in silence](an-upgrade-cut-off-a-reader.md)
+- [Control disks of former members gave no leader](control-disks-of-former-members.md)
+- [Damage was not listed while a copy was down](damage-was-not-listed-while-a-copy-was-down.md)
+- [`down` in a `leave` left its table closed on both sides](down-in-a-leave-closed-its-table.md)
+- [Without a superuser, DDL opened a closed table](event-triggers-without-a-superuser.md)
+- [Five limits that are bugs](five-limits-that-are-bugs.md)
+- [Two fixes that `check` printed stopped the application's writes](fixes-that-stopped-the-application.md)
+- [Many grants made every cutover run out of time](grants-change-before-the-pause.md)
+- [`init` wrote a file that `check` refused](init-wrote-too-large-a-file.md)
+- [Leaders that could not work led on](leaders-that-could-not-work.md)
+- [Each new partition restarted the comparison before a `recopy`](new-partitions-restarted-a-recopy.md)
+- [New passwords outdated the backup of the control nodes](new-passwords-outdated-the-control-backup.md)
+- [No collection refuses a delete by itself](no-collection-refuses-a-delete.md)
+- [One table's job stopped the search for damage in all](one-job-stopped-the-search-for-damage.md)
+- [New passwords waited for the switch that needed them](passwords-waited-for-a-switch.md)
+- [Purged rows were kept as if they had been lost](purged-rows-were-kept-as-lost.md)
+- [A plain `recopy` accepted a loss outside the migration](recopy-accepted-a-loss-outside-the-migration.md)
+- [`recopy` suspected a restored table's fields](recopy-suspected-a-restored-tables-fields.md)
+- [Three leaks on MongoDB that stay open](rights-that-mongodb-cannot-withhold.md)
+- [The route of a table that had left named the wrong side](routes-of-tables-that-had-left.md)
+- [Sessions that Tidemark cannot end read stale rows](sessions-that-tidemark-cannot-end.md)
+- [An opening waited on silent connections to the routers](silent-connections-to-the-routers.md)
+- [`start` held the writes to a table of many partitions](start-held-a-table-of-many-partitions.md)
+- [`start` stopped a subscriber of all tables](start-stopped-a-subscriber-of-all-tables.md)
+- [The write block waited for a frozen primary](the-block-waited-for-a-frozen-primary.md)
+- [The brake held the search for silent damage past its promise](the-brake-held-the-scrub-past-its-promise.md)
+- [The drill excused the gateway's own waits, and never met the write block](the-drill-excused-the-gateways-own-waits.md)
+- [The drills of earlier releases, run by run](the-drills-of-earlier-releases.md)
+- [The fence refuses the retry of a write that was applied](the-fence-refuses-a-retry.md)
+- [The gateway fired triggers as Tidemark's user](the-gateway-fired-triggers-as-tidemark.md)
+- [The gateway remembered a table that a restore had lost](the-gateway-remembered-a-lost-table.md)
+- [The gateway wrote where the application was read-only](the-gateway-wrote-to-a-read-only-database.md)
+- [The owner could not add or widen a foreign key of a closed table](the-owner-could-not-add-a-foreign-key.md)
+- [Three things that the manual had as limits are open bugs](three-limits-that-are-bugs.md)
+- [A cutover fails a whole backup, and a publication fails updates without a key](two-costs-of-the-fence-and-the-publication.md)
+- [`verify` passed over a table that had just been made](verify-passed-over-a-table-just-made.md)
+- [What an ended migration left in the way](what-an-ended-migration-left-in-the-way.md)
+- [A member of `pg_write_all_data` could write Tidemark's state](write-all-data-wrote-the-state.md)
 - [A freeze ended the gateway's commits](a-freeze-ended-the-gateways-commits.md)
 - [A grant in another schema blocked the rollback](a-grant-elsewhere-blocked-the-rollback.md)
 - [A table that joined ended an ALTER on another](a-joining-table-ended-an-alter.md)
