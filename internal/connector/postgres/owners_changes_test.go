@@ -42,3 +42,11 @@ func TestOwnerChangesForeignKeysOfClosedTables(t *testing.T) {
 		app.do("TABLE cust; TABLE inv; TABLE log_a")
 	})
 }
+
+func TestOtherTablesAreAlteredThoughTheMigrationsUserHasLostARight(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.cutOver()
+	f.admin("REVOKE SET ON PARAMETER session_replication_role FROM tidemark")
+	f.exec("CREATE TABLE other (id int); ALTER TABLE other ALTER id TYPE bigint; CREATE INDEX ON other (id); GRANT SELECT ON other TO PUBLIC")
+}

@@ -118,6 +118,10 @@ BEGIN
     END LOOP;
     PERFORM set_config('tidemark.lent', CASE WHEN starts THEN coalesce(lent, '{}')::text ELSE '' END, true),
             set_config('session_replication_role', CASE WHEN starts THEN 'local' ELSE 'origin' END, true);
+EXCEPTION WHEN insufficient_privilege THEN -- a statement that needs none of this must go on, and a loan must not stay
+    IF NOT starts THEN
+        RAISE;
+    END IF;
 END $$;
 
 -- A new partition, and a table that takes a planned name, come under the fence within their own transaction. The leader adds
