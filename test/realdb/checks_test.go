@@ -40,14 +40,15 @@ func TestNobodyOverdrawsPastACheck(t *testing.T) {
 	m.startFromInit()
 	take, give := gatewayOp("add", "acct", 1, `"bal": -100`), gatewayOp("add", "acct", 1, `"bal": 100`)
 	refusals := func() (replies []string) {
-		for _, ops := range [][]string{{take}, {take, give}, {take, gatewayOp("insert", "acct", 2, ""), gatewayOp("insert", "pay", 2, "")}, {gatewayOp("insert", "acct", 2, ""), take}, {gatewayOp("insert", "pay", 1, `"amount": "0"`)}} {
+		for _, ops := range [][]string{{take}, {take, give}, {take, gatewayOp("insert", "acct", 2, "")}, {take, gatewayOp("update", "pay", 2, "")},
+			{gatewayOp("insert", "acct", 2, ""), take}, {gatewayOp("insert", "pay", 1, `"amount": "0"`)}} {
 			replies = append(replies, regexp.MustCompile(`"code":"\w+"|constraint \\"\w+`).FindAllString(m.transact(ops...), -1)...)
 		}
 		return replies
 	}
 	m.cli.Ready()
 	want := refusals()
-	if len(want) != 9 {
+	if len(want) != 10 {
 		t.Fatalf("PostgreSQL gives %q", want)
 	}
 	wantRefused := func(when string) {

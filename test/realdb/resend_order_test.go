@@ -14,7 +14,9 @@ func TestResendHearsThatItsIDExistsWhereverThatComes(t *testing.T) {
 		for _, reply := range []string{`"results"`, `"code":"exists"`} {
 			m.expectReply(reply, append(ops, gatewayOp("insert", "pay", id, ""))...)
 		}
-		m.expectReply(refusal, append(ops, gatewayOp("insert", "pay", id, ""), gatewayOp("insert", "pay", 0, ""))...)
+		outbox := gatewayOp("insert", "pay", 0, "")
+		m.expectReply(`"code":"exists"`, append(ops, gatewayOp("insert", "pay", id, ""), outbox)...)
+		m.expectReply(refusal, append(ops, outbox)...)
 	}
 	ask := func() {
 		twice(`"code":"invalid"`, gatewayOp("add", "acct", 1, `"bal": -80`))

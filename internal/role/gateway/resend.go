@@ -11,7 +11,7 @@ import (
 // A transaction that was applied and is sent again has to hear that its id exists. But a side names the first op that fails, and
 // an earlier one may now do so, as a debit does that has used up the balance. So the gateway then looks for the inserted rows.
 
-// readOfIDs returns a read of the rows that some ops only insert. It is empty if a side would have met one of them first.
+// readOfIDs returns a read of the rows that some ops only insert. It leaves out the first op, which a side would have named.
 func readOfIDs(ops side.Txn) (read side.Txn) {
 	uses := map[side.RowID]int{}
 	for _, op := range ops {
@@ -20,10 +20,8 @@ func readOfIDs(ops side.Txn) (read side.Txn) {
 		}
 	}
 	for i, op := range ops {
-		if op.Kind != record.Insert || uses[side.IDOf(op.Table, op.Key)] > 1 {
+		if i == 0 || op.Kind != record.Insert || uses[side.IDOf(op.Table, op.Key)] > 1 {
 			continue
-		} else if i == 0 {
-			return nil
 		}
 		read = append(read, record.Op{Kind: record.Get, Table: op.Table, Key: op.Key})
 	}
@@ -37,7 +35,7 @@ func (t *txn) mayBeResent(err error) bool {
 
 // unlessApplied returns the refusal that stands after the read of a transaction's ids.
 func (t *txn) unlessApplied(read side.Outcome) error {
-	if read.Err != nil || slices.ContainsFunc(read.Rows, func(row record.Row) bool { return row == nil }) {
+	if read.Err != nil || !slices.ContainsFunc(read.Rows, func(row record.Row) bool { return row != nil }) {
 		return t.declined
 	}
 	return record.ErrExists
