@@ -99,6 +99,7 @@ func longTextMatchesItsPattern(t *testing.T, c *mongotest.Cluster) {
 	f := withPattern(t, c, `^.+@.+[.+].+\z`, true)
 	f.operate(record.Put, record.IntValue(0), record.TextValue("a@b.c"+strings.Repeat("@", 40_000)))
 	f.wantSet(f.admin, false, 1, "note", "a@b?c")
+	withPattern(t, c, `^.*[^ ]+\z`, true).operate(record.Put, record.IntValue(0), record.TextValue(strings.Repeat("Q", 6000)+" ok"))
 }
 
 func TestLongTextThatMissesAForbiddenPatternIsTaken(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
@@ -172,17 +173,24 @@ func (k *compiler) apply(e record.Expr, values []any) any {
 	return unlessNull(op(comparisons[e.Op], ordered(a, e.Operands[0].Type), ordered(b, e.Operands[1].Type)), values...)
 }
 
-// repeatedDot matches one in a pattern, or an escape or a class, within which there is none.
-var repeatedDot = regexp.MustCompile(`\\.|\[[^]]*]|\.[*+](\\z)?`)
+// patternPart matches an escape, a class, a repeated dot or any other character.
+var patternPart = regexp.MustCompile(`\\.|\[[^]]*]|\.[*+]|.`)
 
-// withLazyDots returns a pattern that matches the same texts. PCRE then takes the first place for each part, and does not give up on backtracking in a long one.
+// withLazyDots returns a pattern that matches the same texts. Where a fixed part stands between two repeated dots, its first
+// place will do if any does. PCRE would try the last one first, and give up on backtracking in a long text.
 func withLazyDots(pattern string) string {
-	return repeatedDot.ReplaceAllStringFunc(pattern, func(part string) string {
+	parts, open := patternPart.FindAllString(pattern, -1), -1
+	for i, part := range parts {
 		if part == ".*" || part == ".+" {
-			return part + "?"
+			if open >= 0 {
+				parts[open] += "?"
+			}
+			open = i
+		} else if len(part) == 1 && strings.Contains("*+?{(|)", part) {
+			open = -1
 		}
-		return part
-	})
+	}
+	return strings.Join(parts, "")
 }
 
 // ordered puts NaN above all numbers, as PostgreSQL has it: to MongoDB it is below them, and a text is above.
