@@ -19,7 +19,8 @@ That pass gives a generated column its new value. It respells nothing, since a d
 Which rules are late is read from the validator, so a shutter now keeps it beside itself. Otherwise a rollback that was given up brought them all in at once.
 
 **A domain's `NOT VALID` check** froze old rows too, since PostgreSQL judges a domain only when its column is set. A validator cannot see what an update has set.
-To leave the check out would let new bad values in, and the way back refuses such an old row whenever it writes it whole. So a cutover is refused while a row breaks one, and one that comes later is a late rule.
+To leave the check out would let new bad values in, and the way back refuses such an old row whenever it writes it whole. So a cutover is refused while a row breaks one.
+One that comes later holds at once, and `status` names a row that it has frozen. That is open: as a late rule it let new bad rows in for as long as one old one stayed, which the tester of this fix (a model) showed.
 That costs a pass over such a table before its cutover (`TestDomainsCheckThatIsNotValidStopsNoPayment`).
 
 **Cost.** That second pass. A document that an earlier validator let in, or that a later rule refuses, takes only an update that mends it, or a delete.

@@ -7,6 +7,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestDomainsCheckThatIsNotValidStopsNoPayment(t *testing.T) {
@@ -24,8 +25,9 @@ func TestDomainsCheckThatIsNotValidStopsNoPayment(t *testing.T) {
 
 	m.followed(func() { m.asAdmin("ALTER DOMAIN code ADD CONSTRAINT fresh CHECK (VALUE <> 'old') NOT VALID") })
 	clitest.Eventually(t, "status to name the row", func() bool { return strings.Contains(m.cli.Must("status"), `breaks the check "fresh"`) })
-	m.did(m.incrementField(1, "bal", 1))
-	m.wantInvalid("filled")(setBranch(""))
+	m.expectReply(`"code":"invalid"`, gatewayOp("insert", "acct", 2, `"branch": "old"`))
+	_, verdict := m.incrementField(1, "bal", 1)
+	knownbug.Expect(t, "a domain's check that comes after the cutover freezes the old rows that break it", "failed validation", verdict)
 	m.did(setBranch("new"))
 	m.finishOnceFollowed()
 	m.wantInvalid("fresh")(setBranch("old"))

@@ -16,7 +16,7 @@ import (
 func breaches(codec *mapping.Codec, checks []record.Check, level vigilance, late lateRules) (refusals bson.A) {
 	for _, check := range checks {
 		reason := check.Reason()
-		if check.OfGenerated() && slices.Contains(late.generated, check.Name) || check.WhenSet && slices.Contains(late.domains, check.Name) {
+		if check.OfGenerated() && slices.Contains(late.generated, check.Name) {
 			continue
 		} else if check.OfGenerated() {
 			reason = fmt.Sprintf("write the generated column %q as PostgreSQL would compute it, or as null", check.Name)

@@ -33,7 +33,7 @@ func (s *Side) requireDomains(ctx context.Context, t *record.Table) error {
 		}
 		return nil
 	}
-	err := s.admitLateRules(ctx, c, func() error { return c.judging.resume(ctx, c, proofreadRows, look) }, func(late lateRules) lateRules { late.domains = nil; return late })
+	err := c.judging.resume(ctx, c, proofreadRows, look)
 	c.keepsDomains.Store(err == nil)
 	return err
 }

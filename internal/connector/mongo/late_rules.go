@@ -18,12 +18,12 @@ import (
 type lateRules struct {
 	// fields has the paths that documents may still lack, and generated the columns that may have the value of an earlier expression.
 	fields, generated []string
-	// spellings has the Advice of each, and domains the names of checks that are WhenSet.
-	spellings, domains []string
+	// spellings has the Advice of each.
+	spellings []string
 }
 
 func (l lateRules) none() bool {
-	return len(l.fields)+len(l.generated)+len(l.spellings)+len(l.domains) == 0
+	return len(l.fields)+len(l.generated)+len(l.spellings) == 0
 }
 
 // lateRules finds those that the collection's validator lacks. A side that has never been ready for a cutover has none.
@@ -40,9 +40,6 @@ func (c *collection) lateRules(entry catalogEntry) (late lateRules) {
 		}
 	}
 	for _, check := range c.Table.Checks {
-		if check.WhenSet && !bytes.Contains(has, []byte(check.Reason())) {
-			late.domains = append(late.domains, check.Name)
-		}
 		if !check.OfGenerated() || c.Codec.Breach(check) == nil {
 			continue
 		}

@@ -186,7 +186,7 @@ func withLazyDots(pattern string) string {
 				parts[open] += "?"
 			}
 			open = i
-		} else if len(part) == 1 && strings.Contains("*+?{(|)", part) {
+		} else if len(part) == 1 && strings.ContainsAny(part, "*+?{(|)") {
 			open = -1
 		}
 	}
