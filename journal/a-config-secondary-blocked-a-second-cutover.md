@@ -13,5 +13,6 @@ The tester of this fix (a model) found that it also refused a migration of v0.3.
 **Why it stays.** Only a `collMod` lifts a validator, and one that waits cannot be called off. Going ahead without it would open a side that refuses every insert and update. Lifting the validators ahead of time would leave the side unshut from then on.
 
 **Test.** `TestCutoverAfterARollbackGoesAheadBesideAConfigSecondaryThatIsBehind`, expected to fail with that refusal. It also follows the way on.
+It warms the routers' caches first. In one run with those flushed, a cutover's readying ran out of its 15 s even under the write block, and so did an administrator's plain read. A cold router waits for that member by itself.
 
 **Cost.** A few reads before such a cutover, outside its pause.

@@ -10,4 +10,7 @@
 
 **Cost.** One more connection and `hello` when a member comes back.
 
+**What is left.** A set that has had an election, and is then initiated again, starts at a lower term. The driver takes its primary for a deposed one until the node restarts.
+A new client would reach it, but would also trust a primary that really is deposed. `TestSetWhoseTermHasGoneBackIsReachedAgain` is expected to fail.
+
 **Test.** `TestMemberThatHasRunAloneIsReachedAgain`. The rig of `TestReplicaSetThatIsInitiatedAgainHaltsUntilARecopy` is back on the member's own port.
