@@ -14,3 +14,5 @@ Passing whoever holds a strong lock would have opened `LOCK TABLE` and a `SELECT
 **Cost.** Two more event triggers on a closed side. Such changes take turns with each other and with a `GRANT`.
 
 **Test.** `TestOwnerChangesForeignKeysOfClosedTables`.
+
+The tester of this fix (a model) found that `DETACH PARTITION … CONCURRENTLY` commits half way, and so kept the loan. It gets none now: `TestStatementThatCommitsHalfWayLeavesTheOwnerNoLoan`.

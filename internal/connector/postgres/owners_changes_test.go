@@ -50,3 +50,10 @@ func TestOtherTablesAreAlteredThoughTheMigrationsUserHasLostARight(t *testing.T)
 	f.admin("REVOKE SET ON PARAMETER session_replication_role FROM tidemark")
 	f.exec("CREATE TABLE other (id int); ALTER TABLE other ALTER id TYPE bigint; CREATE INDEX ON other (id); GRANT SELECT ON other TO PUBLIC")
 }
+
+func TestStatementThatCommitsHalfWayLeavesTheOwnerNoLoan(t *testing.T) {
+	f := parallel(t, acct+"CREATE TABLE log (id int PRIMARY KEY, acct bigint REFERENCES acct) PARTITION BY RANGE (id); CREATE TABLE log_a PARTITION OF log FOR VALUES FROM (0) TO (9)")
+	f.cutOver()
+	app := f.session(pgtest.App).do("ALTER TABLE log DETACH PARTITION log_a CONCURRENTLY")
+	f.require(app.dump("acct") != nil && app.dump("log_a") != nil, "a closed table was dumped")
+}

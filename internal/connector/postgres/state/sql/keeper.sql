@@ -97,7 +97,8 @@ DECLARE
 BEGIN
     IF starts <> (lent IS NULL) OR starts AND NOT EXISTS (SELECT FROM _tidemark.migration WHERE step = 5) THEN
         RETURN;
-    ELSIF starts AND TG_TAG = 'ALTER TABLE' AND _tidemark.said() ~ E'\\m(references|type|validate|attach|detach)\\M' THEN
+    ELSIF starts AND TG_TAG = 'ALTER TABLE' AND _tidemark.said() ~ E'\\m(references|type|validate|attach|detach)\\M'
+          AND _tidemark.said() !~ E'\\mdetach\\M.*\\mconcurrently\\M' THEN -- which commits half way, and so would keep the loan
         named := _tidemark.mentioned_tables('alter');
         lent := ARRAY(
             SELECT DISTINCT member FROM _tidemark.members_of(ARRAY(
