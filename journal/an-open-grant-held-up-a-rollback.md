@@ -11,3 +11,5 @@
 **Cost.** A superuser's `GRANT` or new partition within a switch's pause has to be run again.
 
 **Tests.** `TestOpenGrantHoldsUpNoRehearsal`, `TestSuperusersOpenGrantLeavesNoSwitchHalfMade`.
+
+The tester of this fix (a model) found that a table which had left stayed closed beside an open `GRANT`. Its release now ends that transaction, as a switch does, and still waits for one that it may not end: `TestOpenGrantKeepsNoTableClosedThatHasLeft`.

@@ -1,10 +1,12 @@
 package postgres_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -67,4 +69,13 @@ func TestReaderThatLosesItsRoleLosesTheKeysToo(t *testing.T) {
 	f.admin("REVOKE " + group + " FROM " + reader)
 	f.ok(f.side.KeepFence(f.ctx))
 	f.require(!f.keysShownTo(reader), "the keys are shown to a user who may read no table")
+}
+
+func TestOpenGrantKeepsNoTableClosedThatHasLeft(t *testing.T) {
+	f := parallel(t, acct+fees).impatient()
+	f.cutOver()
+	f.session(pgtest.App).do("BEGIN; GRANT SELECT ON acct TO PUBLIC")
+	f.config.Tables = []*record.Table{f.table("acct")}
+	f.ok(f.open().Release(f.ctx, func(context.Context) error { return nil }))
+	f.exec("INSERT INTO fees VALUES (1)")
 }

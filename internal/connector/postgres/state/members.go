@@ -44,7 +44,7 @@ func (s State) Release(ctx context.Context, p Planned, confirm func(context.Cont
 	for i := 0; i < len(strays) && err == nil; i++ {
 		err = unlessBusy(pgx.BeginFunc(ctx, s.Pool, func(tx pgx.Tx) error {
 			// A switch waits behind this, so a caller that stalls is soon cut off.
-			_, err := tx.Exec(ctx, "SELECT set_config('idle_in_transaction_session_timeout', '1s', true), _tidemark.hold($1)", s.Migration)
+			_, err := tx.Exec(ctx, "SELECT set_config('idle_in_transaction_session_timeout', '1s', true), _tidemark.stop('keep'), _tidemark.hold($1)", s.Migration)
 			if err == nil {
 				err = confirm(ctx)
 			}

@@ -150,7 +150,6 @@ DECLARE
     copied text;
 BEGIN
     PERFORM set_config('lock_timeout', patience_ms::text, true);
-    PERFORM _tidemark.hold_grants();
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t); -- so that it is not attached meanwhile
     PERFORM _tidemark.move_sequences_of(t);
     UPDATE _tidemark.tables SET released = true WHERE root = t;
