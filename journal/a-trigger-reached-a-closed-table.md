@@ -13,3 +13,5 @@
 **Cost.** One query whenever the catalogs have changed.
 
 **Tests.** `TestTriggerOfATableThatStaysIsARiskIfItUsesAMigratedOne`, `TestTableLeavesOnlyWithTheOneThatItsTriggerWrites`.
+
+The tester of this fix (a model) found that it missed lists of tables, `USING`, joins in brackets, quoted functions and rules. Those are found now, and are in the first test.

@@ -26,7 +26,7 @@ func (s *Side) reachingTriggers(ctx context.Context, tables map[uint32]*catalog.
 			err := row.Scan(&schema, &table, &trigger, &used)
 			table = catalog.Name(schema, table)
 			return side.Problem{
-				Text: fmt.Sprintf("the trigger %q on %s uses %s, so writes to %[2]s in PostgreSQL would fail while %[3]s is closed there", trigger, table, inPublic.ReplaceAllString(used, "")),
+				Text: fmt.Sprintf("the trigger or rule %q on %s uses %s, so writes to %[2]s in PostgreSQL would fail while %[3]s is closed there", trigger, table, inPublic.ReplaceAllString(used, "")),
 				Fix:  "migrate both tables, or change the trigger", Lacks: table, Lost: table + "." + trigger + ".crossing",
 			}, err
 		})
