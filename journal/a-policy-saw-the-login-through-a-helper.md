@@ -14,3 +14,5 @@ The same tester found a table refused whose policy only quoted `'system_user'`, 
 **Cost.** Each transaction of the gateway reads the roles' settings, and on a table with row security searches more text. Planning that statement made a lone read take 3.5 ms on a busy machine, so each connection now prepares it, and the read takes 1.3 ms.
 
 **Tests.** `TestGatewayRefusesAPolicyThatReachesTheLoginAtAnyDepth`, `TestGatewayTakesTheRoleThatALoginStartsWith`.
+
+The tester of this fix (a model) found that another table's policy counted though it was for another role. Only those that bind the user's reads count now.

@@ -11,3 +11,5 @@
 **Cost.** A setup without the grant needs it now for such tables. The look at the catalog runs only there.
 
 **Test.** `TestGatewayFiresNoTriggerAsTidemarksUser`.
+
+The tester of this fix (a model) found that it refused writes for triggers on other events, and that only `check` warned. It now goes by the event, and `status` warns too: `TestGatewayWithoutTheRoleTakesWritesThatFireNoTrigger`.

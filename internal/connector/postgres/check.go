@@ -26,6 +26,8 @@ var (
 	serverChecks string
 	//go:embed sql/switch_checks.sql
 	switchChecks string
+	//go:embed sql/role_checks.sql
+	roleChecks string
 )
 
 // Check implements side.Lifecycle.
@@ -85,7 +87,7 @@ func (s *Side) problems(ctx context.Context, tables []uint32, queries ...string)
 }
 
 func (s *Side) checkStart(ctx context.Context, relations map[string]*catalog.Relation) ([]side.Problem, error) {
-	problems, err := s.problems(ctx, oidsOf(relations), startChecks, serverChecks, switchChecks)
+	problems, err := s.problems(ctx, oidsOf(relations), startChecks, roleChecks, serverChecks, switchChecks)
 	if err != nil {
 		return nil, err
 	}

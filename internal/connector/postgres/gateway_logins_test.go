@@ -19,6 +19,9 @@ func TestGatewayRefusesAPolicyThatReachesTheLoginAtAnyDepth(t *testing.T) {
 	}
 	f.admin("ALTER POLICY own ON acct USING (id = 1 OR plain() IN ('staff', 'system_user', current_setting('app.session_user', true)))")
 	f.require(f.gatewaySees(1) && !f.gatewaySees(2), "the gateway does not keep to a policy on the role")
+	f.admin(`ALTER POLICY own ON staff TO payments; CREATE POLICY hire ON staff FOR UPDATE USING (name = session_user);
+		ALTER POLICY own ON acct USING (id = 1 OR EXISTS (TABLE staff))`)
+	f.require(f.gatewaySees(1), "the gateway heeds policies that do not bind its read")
 }
 
 func TestGatewayTakesTheRoleThatALoginStartsWith(t *testing.T) {

@@ -31,3 +31,16 @@ func TestGatewayFiresNoTriggerAsTidemarksUser(t *testing.T) {
 	f.ok(run(record.Insert, f.put("acct", 0, 0, "")))
 	f.want("SELECT note FROM acct WHERE id = 0", shop)
 }
+
+func TestGatewayWithoutTheRoleTakesWritesThatFireNoTrigger(t *testing.T) {
+	f := parallel(t, acct+`CREATE TABLE line (id int PRIMARY KEY, acct bigint REFERENCES acct ON DELETE SET NULL ON UPDATE CASCADE);
+		CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+		CREATE TRIGGER touch BEFORE UPDATE ON line FOR EACH ROW EXECUTE FUNCTION touch(); GRANT ALL ON acct, line TO PUBLIC`)
+	f.config.AppUsers = []string{f.user("shop", "")}
+	f.side = f.open()
+	f.ok(f.execute(f.op(record.Add, "acct", 1, 5), f.op(record.Insert, "line", 1, 1), f.op(record.Delete, "line", 1)).Err)
+	f.fails(f.execute(f.op(record.Delete, "acct", 1)).Err, side.ErrForbidden)
+	f.fails(f.execute(f.op(record.Put, "line", 1, 1)).Err, side.ErrForbidden)
+	outlook, err := f.side.TendLog(f.ctx)
+	f.require(strings.Contains(fmt.Sprint(outlook.Warnings), "GRANT shop"), "got the warnings %q, and %v", outlook.Warnings, err)
+}

@@ -57,16 +57,20 @@ const actAsApplication = `
 		ORDER BY entitled DESC NULLS LAST, on_columns DESC NULLS LAST, place LIMIT 1
 	) AS chosen ON true`
 
-// triggersOnWrites finds those that run as their caller, on the tables $2 that $3 has writes to, and on those to which a foreign key cascades from these.
+// triggersOnWrites finds those that run as their caller, and that the writes $3 to the tables $2 can fire, also through a foreign key.
+// An event is a bit of tgtype. No update changes a primary key.
 const triggersOnWrites = `
-	WITH RECURSIVE written (oid) AS (
-		SELECT relation::oid FROM ROWS FROM (pg_catalog.unnest((SELECT $2::text[])), pg_catalog.unnest((SELECT $3::text[]))) AS need (relation, privilege) WHERE privilege <> 'SELECT'::text
+	WITH RECURSIVE written (oid, event) AS (
+		SELECT relation::oid, CASE privilege WHEN 'INSERT' THEN 4 WHEN 'DELETE' THEN 8 WHEN 'UPDATE' THEN 16 END
+		FROM ROWS FROM (pg_catalog.unnest((SELECT $2::text[])), pg_catalog.unnest((SELECT $3::text[]))) AS need (relation, privilege) WHERE privilege <> 'SELECT'::text
 		UNION
-		SELECT next FROM written w, LATERAL (
-			SELECT inhrelid FROM pg_catalog.pg_inherits WHERE inhparent = w.oid
-			UNION ALL SELECT tgconstrrelid FROM pg_catalog.pg_trigger
-			WHERE tgrelid = w.oid AND (SELECT proname ~ '^RI_FKey_(cascade|set)'::text FROM pg_catalog.pg_proc f WHERE f.oid = tgfoid)) AS reached (next))
-	SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = ANY (ARRAY(TABLE written)) AND NOT tgisinternal AND tgenabled IN ('O', 'A')
+		SELECT reached.* FROM written w, LATERAL (
+			SELECT inhrelid, event FROM pg_catalog.pg_inherits WHERE inhparent = w.oid
+			UNION ALL
+			SELECT tgconstrrelid, CASE proname WHEN 'RI_FKey_cascade_del' THEN 8 ELSE 16 END FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc f ON f.oid = tgfoid
+			WHERE tgrelid = w.oid AND tgtype::int & event <> 0 AND proname ~ '^RI_FKey_(cascade|set)'::text
+			  AND (event = 8 OR NOT (SELECT indisprimary FROM pg_catalog.pg_index WHERE indexrelid = tgconstrindid))) AS reached)
+	SELECT FROM written w JOIN pg_catalog.pg_trigger ON tgrelid = w.oid WHERE tgtype::int & event <> 0 AND NOT tgisinternal AND tgenabled IN ('O', 'A')
 	AND NOT (SELECT prosecdef FROM pg_catalog.pg_proc f WHERE f.oid = tgfoid)`
 
 // policiesOnLogin says whether a policy of the table c for the user r asks who has logged in, itself or through the functions, views and tables that it names.
@@ -74,8 +78,7 @@ const triggersOnWrites = `
 const policiesOnLogin = `
 	WITH RECURSIVE parts (code) AS (
 		SELECT pg_catalog.concat_ws(' ', pg_catalog.pg_get_expr(polqual, polrelid), pg_catalog.pg_get_expr(polwithcheck, polrelid)) COLLATE "C"
-		FROM pg_catalog.pg_policy WHERE polrelid = c.oid AND EXISTS (
-			SELECT FROM pg_catalog.unnest(polroles) AS bound WHERE CASE bound WHEN 0::oid THEN true ELSE pg_catalog.pg_has_role(r.oid, bound, 'USAGE') END)
+		FROM pg_catalog.pg_policy WHERE polrelid = c.oid AND ` + bindsUser + `
 		UNION
 		SELECT more FROM parts, LATERAL (
 			SELECT coalesce(pg_catalog.pg_get_function_sqlbody(f.oid), prosrc) COLLATE "C" FROM pg_catalog.pg_proc f
@@ -84,7 +87,8 @@ const policiesOnLogin = `
 				FROM pg_catalog.regexp_matches(code, '([[:alnum:]_]+)"?[[:space:]]*[(]', 'g') AS word))
 			UNION ALL
 			SELECT CASE WHEN t.relkind = 'v' THEN pg_catalog.pg_get_viewdef(t.oid) WHEN t.relrowsecurity AND t.oid <> c.oid THEN (
-				SELECT pg_catalog.string_agg(pg_catalog.pg_get_expr(polqual, polrelid), ' ') FROM pg_catalog.pg_policy WHERE polrelid = t.oid) END
+				SELECT pg_catalog.string_agg(pg_catalog.pg_get_expr(polqual, polrelid), ' ') FROM pg_catalog.pg_policy
+				WHERE polrelid = t.oid AND polcmd IN ('r', '*') AND ` + bindsUser + `) END
 			FROM pg_catalog.pg_class t WHERE t.relname = ANY (ARRAY(
 				SELECT pg_catalog.unnest(ARRAY[word[1], pg_catalog.lower(word[1])])::name
 				FROM pg_catalog.regexp_matches(code, '(?:from|join|table|,)[[:space:](]+(?:"?[[:alnum:]_]+"?[.])?"?([[:alnum:]_]+)', 'gi') AS word))
@@ -92,6 +96,9 @@ const policiesOnLogin = `
 	SELECT bool_or(code ~* 'current_setting[[:space:](]+''session_authorization|show[[:space:]]+session[_ ]authorization'::text OR pg_catalog.regexp_replace(code,
 		CASE WHEN code ~* '[[:<:]]execute[[:>:]]'::text THEN '^$' ELSE '''[^'']*''|--[^[.newline.]]*|/[*]([^*]|[*]+[^*/])*[*]+/|"[^"]*"' END, ' ', 'g'
 	) ~* '[[:<:]](session_user|system_user)[[:>:]]'::text) FROM parts`
+
+// bindsUser says whether a policy is for the user r.
+const bindsUser = `EXISTS (SELECT FROM pg_catalog.unnest(polroles) AS bound WHERE CASE bound WHEN 0::oid THEN true ELSE pg_catalog.pg_has_role(r.oid, bound, 'USAGE') END)`
 
 // startingRole is the role that a session of the user login starts in.
 const startingRole = `coalesce((

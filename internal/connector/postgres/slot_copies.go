@@ -53,7 +53,7 @@ func (s *Side) TendLog(ctx context.Context) (outlook side.LogOutlook, err error)
 			outlook.Warnings = append(outlook.Warnings, fmt.Sprintf("after a promotion of %s everything would be copied again, because %s", c.address, c.lack))
 		}
 	}
-	outlook.Warnings = append(outlook.Warnings, s.cutOffReaders(ctx)...)
+	outlook.Warnings = append(outlook.Warnings, s.rightsWarnings(ctx)...)
 	return outlook, err
 }
 

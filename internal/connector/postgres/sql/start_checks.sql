@@ -31,11 +31,6 @@ SELECT 'the migration''s user may not end the sessions of other users, so one op
        format('GRANT pg_signal_backend TO %I', current_user), true
 WHERE NOT pg_has_role('pg_signal_backend', 'USAGE') AND EXISTS (SELECT FROM others WHERE NOT pg_has_role(oid, 'USAGE'))
 UNION ALL
-SELECT format('the migration''s user cannot act as %I, so the gateway will refuse that user''s writes to a table with a trigger', rolname),
-       format('GRANT %I TO %I', rolname, current_user), true
-FROM pg_roles WHERE rolname IN (TABLE app_users) AND NOT pg_has_role(oid, CASE WHEN current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END)
-  AND EXISTS (SELECT FROM pg_trigger JOIN pg_proc f ON f.oid = tgfoid WHERE tgrelid IN (SELECT member FROM members) AND NOT tgisinternal AND NOT prosecdef)
-UNION ALL
 SELECT format('the index %s on %s is %s, so the target will not have it', indexrelid::regclass, indrelid::regclass, kind),
        'if queries need it, make its like on the target once the copy has ended', true
 FROM pg_index JOIN pg_class c ON c.oid = indexrelid JOIN pg_am am ON am.oid = c.relam,
