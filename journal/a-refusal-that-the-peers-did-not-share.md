@@ -57,6 +57,6 @@ A mended replica's change log kept what it had made of the write, and replay car
 Logging the right documents after a mend was not built, since replay would still have written the wrong version first.
 `TestMendedLeaderGivesReplayNoInsertThatWasRefused` failed before. It costs one point read for each call that reads the log.
 
-**Not covered.** Before the mend, with the third replica down, neither of two that differ knows which is right. The log is read on, since a mend needs a proof that keeps up. The proof then reports the standby's row.
+**Not covered.** Before the mend, with the third replica down, neither of two that differ knows which is right. The log is read on, since a mend needs a proof that keeps up. The proof then reports the standby's row. `TestDamagedLeaderWithOnePeerGivesReplayNoInsertThatWasRefused` is expected to fail.
 A store of one replica has [no peer to ask](a-read-served-a-damaged-row.md).
 Pebble's and the pages' checksums stop a replica that reads rotten bytes, so all of this takes damage that gets past them.

@@ -8,6 +8,8 @@
 
 **Fix.** Mending [gives nothing up any more](a-read-served-a-damaged-row.md), so it does not wait. Each pass of the scrub asks the peers again, and reports the range once one has a sound copy.
 
+**What is left.** A document shard of three replicas has no brands, so its mend still gives the sound copy up, and must wait: `TestDamageIsMendedWhileAReplicaIsDown` is expected to fail.
+
 **Test.** `TestDamageIsSettledWhileACopyIsDownAndMendedOnceItIsBack`.
 
 **Cost.** One call to each peer for each such range and pass.
