@@ -55,7 +55,7 @@ DO $$
 DECLARE t regclass;
 BEGIN
     FOR t IN SELECT oid FROM pg_class WHERE relnamespace = '_tidemark'::regnamespace AND relkind = 'r' AND pg_has_role(relowner, 'USAGE') LOOP
-        EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_own BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION _tidemark.refuse_strangers()', t);
+        EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence_state BEFORE INSERT OR UPDATE OR DELETE ON %s EXECUTE FUNCTION _tidemark.refuse_strangers()', t);
     END LOOP;
 END $$;
 
