@@ -9,3 +9,5 @@
 **Fix.** A leftover is one that has not come past the last promotion. A copy that has yet to be moved on just after one can still be dropped once. Patroni itself was not run.
 
 **Test.** `TestCopyOfTheSlotThatAToolKeepsOnAStandbyStays`.
+
+**The first fix** asked where the timeline before the present one had ended, and so left the slot after a promotion that skipped a number, as a tester (a model) showed. `TestSlotIsFollowedThroughASwitchover` now skips one.

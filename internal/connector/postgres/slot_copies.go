@@ -39,8 +39,9 @@ func (s *Side) TendLog(ctx context.Context) (outlook side.LogOutlook, err error)
 	}
 	_, _ = s.pools.control.Exec(ctx, keepSlotInUse, s.slot.Name) // It fails for a slot that is lost, or that a reader has just taken.
 	var promotion pglogrepl.LSN
-	if timeline > 1 {
-		promotion, _ = s.slot.Left(ctx, timeline-1) // Without it no slot is dropped this time.
+	// A promotion may skip timelines. After a failure no slot is dropped this time.
+	for former := timeline - 1; former > 0 && promotion == 0 && err == nil; former-- {
+		promotion, err = s.slot.Left(ctx, former)
 	}
 	copies, err := s.dropLeftSlots(ctx, promotion)
 	for _, c := range copies {

@@ -32,6 +32,8 @@ func TestSlotIsFollowedThroughASwitchover(t *testing.T) {
 	f.require(len(outlook.Warnings) == 1 && strings.Contains(outlook.Warnings[0], "no copy") && outlook.Leftovers == nil, "before the switchover: %+v", outlook)
 
 	old.server.Stop()
+	// Another server has had the next timeline, so this one skips it.
+	f.ok(os.WriteFile(filepath.Join(f.server.Dir, "data", "pg_wal", "00000002.history"), []byte("1\t0/1000000\ta test\n"), 0o644))
 	f.ok(f.server.Promote(f.ctx))
 	f.side = f.open()
 	outlook = f.outlook()
