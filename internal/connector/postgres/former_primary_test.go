@@ -50,7 +50,8 @@ func TestGatewayThatLosesAStandbyNeedsWordFromTheControlNodes(t *testing.T) {
 	f.want(firstNote, "before")
 
 	f.eventually(func() bool { told.Hear(nil); return f.note("told") == nil })
-	f.eventually(func() bool { return inDoubt(f.note("told long ago")) })
+	f.eventually(func() bool { err = f.note("told long ago"); return inDoubt(err) })
+	knownbug.Expect(t, "a healthy primary is not served without both a standby and the control nodes", "no control node says", err)
 	f.ok(standby.Start(f.ctx))
 	f.eventually(func() bool { return f.note("every host answers") == nil })
 }
