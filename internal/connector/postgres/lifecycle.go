@@ -26,11 +26,17 @@ func (s *Side) Prepare(ctx context.Context) error {
 	if err == nil && noted == 0 {
 		err = s.acceptTimeline(ctx)
 	}
+	restored, enlister := false, s.state
+	if err == nil && s.config.StandsBy != nil {
+		restored, err = s.config.StandsBy(ctx)
+	}
 	if err != nil {
 		return err
+	} else if restored {
+		enlister = enlister.Ousting()
 	}
 	// The publication must be older than the slot, which reads it as of each commit.
-	if err := s.state.Enlist(ctx, tables); err != nil {
+	if err := enlister.Enlist(ctx, tables); err != nil {
 		return err
 	}
 	return s.ensureSlot(ctx)

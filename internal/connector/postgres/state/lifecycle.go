@@ -166,7 +166,7 @@ func (s State) eachTable(ctx context.Context, tables []uint32, rivals, sql strin
 					return true, err
 				}
 			}
-			err := s.exec(ctx, sql, s.Migration, table, (rest / restsPerWait).Milliseconds())
+			err := s.tryTable(ctx, sql, table, rest/restsPerWait)
 			if Code(err) != LockNotAvailable {
 				return true, err
 			}
@@ -181,6 +181,34 @@ func (s State) eachTable(ctx context.Context, tables []uint32, rivals, sql strin
 	}
 	return nil
 }
+
+// Ousting returns a State for tables that a restore has opened.
+func (s State) Ousting() State {
+	s.ousts = true
+	return s
+}
+
+// tryTable is one try of eachTable. Writers are ousted while the statement waits, so that no new one gets in ahead of it.
+func (s State) tryTable(ctx context.Context, sql string, table uint32, wait time.Duration) error {
+	if !s.ousts {
+		return s.exec(ctx, sql, s.Migration, table, wait.Milliseconds())
+	}
+	done := make(chan error, 1)
+	go func() { done <- s.exec(ctx, sql, s.Migration, table, betweenLockWaits.Longest.Milliseconds()) }()
+	for {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(betweenLockWaits.First):
+			_ = s.exec(ctx, oustWriters, []uint32{table}) // If this fails, so does the statement.
+		}
+	}
+}
+
+var oustWriters = `
+	SELECT pg_terminate_backend(pid) FROM pg_locks l JOIN pg_stat_activity USING (pid) JOIN pg_roles r ON r.oid = usesysid
+	WHERE l.relation IN (SELECT member FROM (` + membersQuery + `) AS m) AND l.granted AND datname = current_database() AND ` + writers + `
+	  AND NOT rolsuper AND rolname <> session_user AND (pg_has_role(r.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))`
 
 // NotePartition records that a partition has held rows of a table, which a commit wrote. If it was lost before that commit, it has returned.
 func (s State) NotePartition(ctx context.Context, table, partition uint32, commit uint64) error {

@@ -71,7 +71,7 @@ func (s State) addToFinished(ctx context.Context, tables []OpenTable, p Planned)
 		if t.Grant != "" {
 			err = fmt.Errorf("the migration's user may not close it (fix: %s)", t.Grant)
 		} else {
-			err = s.eachTable(ctx, []uint32{t.OID}, writers, "SELECT _tidemark.add_to_finished($1, $2::oid, $3)")
+			err = s.Ousting().eachTable(ctx, []uint32{t.OID}, writers, "SELECT _tidemark.add_to_finished($1, $2::oid, $3)")
 		}
 		if err != nil && failure == nil {
 			failure = fmt.Errorf("table %q: %w", p.Names[t.Place], err)

@@ -36,6 +36,8 @@ type State struct {
 	aside bool
 	// joining, if not nil, has the only tables whose users a move of the fence may end.
 	joining []uint32
+	// ousts says that a table's writers are ended, and not waited for, since another side serves it.
+	ousts bool
 }
 
 func (s State) asideName() string { return Schema + "_" + s.Migration }
