@@ -13,3 +13,4 @@
 **Tests.** `TestOpenGrantHoldsUpNoRehearsal`, `TestSuperusersOpenGrantLeavesNoSwitchHalfMade`.
 
 The tester of this fix (a model) found that a table which had left stayed closed beside an open `GRANT`. Its release now ends that transaction, as a switch does, and still waits for one that it may not end: `TestOpenGrantKeepsNoTableClosedThatHasLeft`.
+It also found that a superuser passed for another user under `SET SESSION AUTHORIZATION`. The trigger now goes by the login, as the server does.

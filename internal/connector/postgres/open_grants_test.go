@@ -35,6 +35,7 @@ func TestSuperusersOpenGrantLeavesNoSwitchHalfMade(t *testing.T) {
 	admin.do("COMMIT")
 	f.move(side.Sealed)
 	admin.refused(retryable, grant)
+	f.session(pgtest.Admin).do("SET SESSION AUTHORIZATION payments").refused(retryable, grant)
 	f.moveOn(side.Live)
 	f.ok(f.session(f.user("anyone", "")).dump("acct"))
 }

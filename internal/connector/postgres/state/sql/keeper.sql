@@ -31,7 +31,7 @@ BEGIN
         RAISE no_data_found;
     EXCEPTION WHEN no_data_found THEN NULL;
     END;
-    IF m.step < 4 AND NOT _tidemark.may_end(to_regrole(quote_ident(current_setting('session_authorization')))) THEN
+    IF m.step < 4 AND NOT _tidemark.may_end((SELECT usesysid FROM pg_stat_get_activity(pg_backend_pid()))) THEN
         RAISE 'tidemark: a switch is under way' USING ERRCODE = 'serialization_failure', HINT = 'Run the transaction again.';
     END IF;
     RETURN m;
