@@ -13,4 +13,24 @@ The connectors' benchmarks ran on `37a22117` and `825dcf26` in turn, three times
 
 Only [checking each get's sum](a-read-served-a-damaged-row.md) shows: the median falls by 32%. Replay is within its noise in both directions.
 
-These tables are plain. The gateway's new work on both real databases, the stricter validator, and replay into tables that call their owner's functions were not timed in this way.
+## The gateway
+
+`37a22117` and `6add9e7f` ran in the same way. Clients sent one op at a time over HTTP, for 3 s, to 990 keys of which a tenth got nearly half. The figures are requests a second. After every run the balances had grown by exactly the adds that were acknowledged.
+
+| Live side | Op, clients | v0.5.0 | With the fixes |
+|---|---|---|---|
+| PostgreSQL alone | get, 16 | 3594, 3433, 3637 | 3531, 3456, 3505 |
+| | add, 1 | 383, 320, 313 | 369, 334, 324 |
+| | add, 16 | 2514, 2134, 2299 | 2475, 2197, 2262 |
+| PostgreSQL with a standby in its URL | get, 1 | 558, 465, 465 | 295, 313, 368 |
+| | get, 16 | 3580, 3522, 3415 | 2672, 3037, 3005 |
+| | add, 1 | 401, 341, 325 | 224, 247, 233 |
+| | add, 16 | 2484, 2179, 2145 | 1776, 1892, 1911 |
+| MongoDB, one member | get, 1 | 271, 212, 226 | 238, 214, 237 |
+| | get, 16 | 2641, 2275, 2588 | 2551, 2402, 2392 |
+| | add, 1 | 157, 128, 143 | 159, 126, 127 |
+| | add, 16 | 1025, 971, 979 | 992, 943, 974 |
+
+Asking the standby before each batch costs a lone client a third of its rate, and 16 clients 13% to 15%, on one machine. The rest is within the noise.
+
+These tables are plain. Replay into tables that call their owner's functions was not timed in this way.
