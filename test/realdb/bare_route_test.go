@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"crypto/rand"
 	"net/http"
 	"strings"
 	"testing"
@@ -49,4 +50,34 @@ func TestRouteNeedsATableInAWaveThatAnEarlierReleaseBegan(t *testing.T) {
 	m.cutover()
 	m.awaitRouteOf("acct", "target")
 	m.awaitRouteOf("customers", "source")
+}
+
+func TestRouteOutlivesADroppedTableAndABackupAfterTheUpgrade(t *testing.T) {
+	m := prepare(t, setup{schema: acct + jobsTable + "CREATE TABLE notes (id int PRIMARY KEY)", file: "tables: [acct, jobs, notes]"})
+	m.restartAs(clitest.Release(t, "v0.5.0"), (*local.Node).Wipe)
+	m.start()
+	m.cli.Ready()
+	m.restartAs(clitest.Binary)
+	m.awaitHistory("read the earlier migrations")
+	m.betweenLooks(func() { m.sql("CREATE TABLE backup (id int PRIMARY KEY)") })
+	for _, c := range []struct{ table, verb, next string }{{"notes", "cutover", "target"}, {"jobs", "rollback", "source"}} {
+		m.sql("DROP TABLE " + c.table)
+		m.awaitHalt(c.table)
+		m.cli.Must("leave", c.table)
+		m.switchOver(c.verb)
+		m.awaitBareRoute(`"live":"` + c.next)
+	}
+}
+
+func TestTableThatStaysKeepsItsRouteWithoutTheSource(t *testing.T) {
+	m := migrate(t, setup{schema: onePartition + acct + jobsTable, file: "exclude_tables: [acct, job*]"})
+	m.cutover()
+	m.awaitRouteOf("pay", "target")
+	m.awaitRouteOf("jobs", "source")
+	m.pg.Stop()
+	clitest.Eventually(t, "an unknown name to get no route", func() bool {
+		return strings.Contains(m.ask(http.MethodGet, "/v1/route?table="+rand.Text(), ""), "unavailable")
+	})
+	m.awaitRouteOf("jobs", "source")
+	m.awaitRouteOf("acct", "source")
 }

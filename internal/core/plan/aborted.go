@@ -16,21 +16,24 @@ type Aborted struct {
 	Left bool `json:"left,omitempty"`
 }
 
-// Exclude takes a planned table out of the file, and has the gateways go on serving it from the source, unless it stays on the target. It changes nothing that p shares.
-func (p *Plan) Exclude(t *record.Table, stays bool) {
+// Exclude takes a planned table out of the file, and has the gateways go on serving it from the source. It changes nothing that p shares.
+func (p *Plan) Exclude(t *record.Table) {
 	if spec.ToolTables([]*record.Table{t}) == nil {
 		p.Partial = new(true)
 	}
 	p.File.ExcludeTables, p.Aborted = append(slices.Clip(p.File.ExcludeTables), t.Name), slices.Clone(p.Aborted)
-	if stays {
-		p.Stayed = append(slices.Clip(p.Stayed), t.Name)
-		return
-	}
 	if len(p.Aborted) == 0 || !p.Aborted[len(p.Aborted)-1].Left {
 		p.Aborted = append(p.Aborted, Aborted{Users: p.File.Source.AppUsers, Left: true})
 	}
 	left := &p.Aborted[len(p.Aborted)-1]
 	left.Tables = append(slices.Clip(left.Tables), t)
+}
+
+// ExcludeDropped is Exclude for a table that the source no longer has. It may stay on a live target.
+func (p *Plan) ExcludeDropped(table string, stays bool) {
+	if p.File.ExcludeTables = append(slices.Clip(p.File.ExcludeTables), table); stays {
+		p.Stayed = append(slices.Clip(p.Stayed), table)
+	}
 }
 
 // LeftTables returns the tables that have left this migration for the source.

@@ -22,6 +22,8 @@ const (
 	watchWait = 5 * time.Second
 	// The source has partitionsTime to list its partitions, and is not asked again for as long.
 	partitionsTime = time.Second
+	// A gateway remembers so many names of tables that stay, of up to so many bytes.
+	plainNames, longestName = 10_000, 256
 )
 
 // routeBody is what the application is told of the route.
@@ -112,6 +114,8 @@ type partitions struct {
 	mu     sync.Mutex
 	asked  time.Time
 	listed []side.Partition
+	// plain has names that were asked for, and were no partition's.
+	plain map[string]bool
 	// failure is that of the last question.
 	failure error
 }
@@ -128,6 +132,15 @@ func (c *partitions) tableOf(ctx context.Context, open side.Opener, p *plan.Plan
 	}
 	if i := slices.IndexFunc(c.listed, func(part side.Partition) bool { return plainName(part.Name) == plainName(name) }); i >= 0 {
 		return c.listed[i].Table, nil
+	}
+	if c.plain[name] || slices.Contains(p.File.ExcludeTables, name) {
+		return "", nil
+	}
+	if c.failure == nil && len(name) <= longestName {
+		if len(c.plain)%plainNames == 0 {
+			c.plain = map[string]bool{}
+		}
+		c.plain[name] = true
 	}
 	return "", c.failure
 }

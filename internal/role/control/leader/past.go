@@ -27,7 +27,7 @@ func (l *Leader) findPast(ctx context.Context, steps *duty.Steps) error {
 	})
 }
 
-// findPartial revises a plan of v0.5.0 or earlier that leaves tables on the source.
+// findPartial revises a plan of v0.5.0 or earlier whose file may leave tables on the source.
 func (l *Leader) findPartial(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 	defer cancel()
@@ -35,7 +35,7 @@ func (l *Leader) findPartial(ctx context.Context) error {
 	if state := l.term.Latest(); err != nil || p.Partial != nil || state.Stage == plan.Ended && state.Live == side.Source {
 		return err
 	}
-	if err = l.notePartial(ctx, p); err == nil && *p.Partial {
+	if err = l.notePartial(ctx, p); err == nil && len(p.File.Tables)+len(p.File.ExcludeTables) > 0 {
 		p.KeepNextQuiet()
 		p.Revision++
 		_, err = l.term.Apply(ctx, migration.PastFound{Plan: p})

@@ -33,9 +33,7 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 		return nil, err
 	}
 	p.Past = latest.PastAfter(state)
-	if spec.SamePlace(latest.File.Target.URL, p.File.Target.URL) {
-		p.Stayed = slices.DeleteFunc(slices.Clone(latest.Stayed), func(name string) bool { return slices.Contains(record.Names(p.Tables), name) })
-	}
+	p.Stayed = slices.DeleteFunc(slices.Clone(latest.Stayed), func(name string) bool { return slices.Contains(record.Names(p.Tables), name) })
 	warnings, err := l.followAborted(ctx, p, latest, state.Live)
 	if err != nil {
 		return nil, err

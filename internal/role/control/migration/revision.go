@@ -32,6 +32,8 @@ type Revision struct {
 	Halt     map[string]*plan.Halt
 	// Exclude has the tables that leave for good, so that the source serves them.
 	Exclude []string
+	// Dropped has those of them that the source no longer has.
+	Dropped []string
 	// Left has the collections that stay on a live target, of tables that leave.
 	Left []string
 	// Joining says that the tables in Recopy are new to the migration, and that the source has served them so far.

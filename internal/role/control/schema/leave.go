@@ -146,7 +146,10 @@ func (f *Follower) takeOut(ctx context.Context, names []string, live side.Role) 
 	} else if now.State.Live == side.Target {
 		r.Left = collectionsOf(leavers(now, r))
 	}
-	err = f.revise(ctx, now, decided(r))
+	err = f.revise(ctx, now, func(_ schedule.Situation, s catalog) (migration.Revision, error) {
+		r.Dropped = slices.DeleteFunc(slices.Clone(r.Exclude), func(name string) bool { return live == side.Source && !s.lacks(name) })
+		return r, nil
+	})
 	if errors.Is(err, migration.ErrOvertaken) {
 		return true, nil
 	}

@@ -159,8 +159,10 @@ func redefined(p *plan.Plan, r migration.Revision) *plan.Plan {
 	revised := *p
 	revised.Tables = nil
 	for _, t := range p.Tables {
-		if slices.Contains(r.Exclude, t.Name) {
-			revised.Exclude(t, slices.Contains(r.Left, t.Collection))
+		if slices.Contains(r.Dropped, t.Name) {
+			revised.ExcludeDropped(t.Name, slices.Contains(r.Left, t.Collection))
+		} else if slices.Contains(r.Exclude, t.Name) {
+			revised.Exclude(t)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
