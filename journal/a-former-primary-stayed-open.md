@@ -8,6 +8,8 @@
 
 **Fix.** When the leader passes over such a server, it closes the moved tables there through connections of their own. That also covers an old primary that comes back beside the new one. Nothing else uses it until the operator names it.
 
+The first fix said nothing in `history`, and after `finish` closed again what the operator had reopened, as a tester (a model) showed. It now notes each closing, and keeps a sighting of that server's tables.
+
 **Not chosen.** Following that server while the source is closed: the gateway may serve other tables there, and replay would leave the real primary.
 
 **Cost.** One connection every 2 s while a former primary answers.

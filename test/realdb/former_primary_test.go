@@ -3,6 +3,7 @@ package realdb
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -45,4 +46,11 @@ func TestSourceThatIsRestoredToBeforeAFailoverIsClosedAgain(t *testing.T) {
 	again()
 	m.awaitTrue("count(*) = 1 FROM pg_class WHERE relforcerowsecurity")
 	m.wantClosedForGood("acct")
+	clitest.Eventually(t, "a note of it", func() bool {
+		history := m.cli.Must("history")
+		return strings.LastIndex(history, "former primary") > strings.LastIndex(history, "finish")
+	})
+	m.asAdmin("SELECT _tidemark.restore_privileges(); DROP SCHEMA _tidemark CASCADE")
+	m.awaitLooks(3)
+	m.sql("UPDATE acct SET bal = 1")
 }

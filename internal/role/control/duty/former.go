@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
 )
 
 // CloseFormer closes the tables that a target serves on a former primary of the source, if one has been met.
@@ -35,7 +36,7 @@ func (t *Term) closeSource(ctx context.Context, state *plan.State) error {
 	case err != nil || !p.Matches(state) || len(p.ClosedAfter(state.Live)) == 0:
 		return err
 	case state.Stage == plan.Ended:
-		return t.RecloseFinished(ctx, p, state)
+		return t.closeUnlessReopened(ctx, p, state)
 	case state.Stage != plan.Running:
 		return nil
 	}
@@ -55,8 +56,50 @@ func (t *Term) closeSource(ctx context.Context, state *plan.State) error {
 	if err == nil && fence == closed {
 		needed, err = source.Unfinished(ctx)
 	}
-	if err == nil && needed {
-		_, err = source.MoveFence(ctx, 0, closed)
+	if err != nil || !needed {
+		return err
+	}
+	if _, err = source.MoveFence(ctx, 0, closed); err == nil && fence.Step != side.Standby {
+		_, err = t.Apply(ctx, closedFormer)
+	}
+	return err
+}
+
+var closedFormer = migration.Noted{Text: "closed a former primary of the source; what its moved tables took meanwhile is not on the target"}
+
+// closeUnlessReopened leaves alone the tables that have been reopened on purpose since it closed them.
+func (t *Term) closeUnlessReopened(ctx context.Context, p *plan.Plan, state *plan.State) error {
+	config := p.Config(side.Source)
+	config.Migration, config.Tables = "", nil
+	source, err := t.Open(ctx, config)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	past, names := Ended(p, state)
+	seen, err := t.LoadSighting(ctx, p.Migration)
+	if err != nil || source.As.Recloser == nil {
+		return err
+	}
+	if _, undone, err := source.As.Recloser.Sight(ctx, names, seen); err != nil {
+		return err
+	} else if seen != "" && !undone {
+		if found, err := Relapse(ctx, t.Open, p, side.Source, past); found == nil {
+			return err
+		}
+	}
+	// Without a sighting, the next look goes on with a closing that fails.
+	if err = t.SaveSighting(ctx, p.Migration, ""); err == nil {
+		err = t.RecloseFinished(ctx, p, state)
+	}
+	if err == nil {
+		seen, _, err = source.As.Recloser.Sight(ctx, names, "")
+	}
+	if err == nil {
+		err = t.SaveSighting(ctx, p.Migration, seen)
+	}
+	if err == nil {
+		_, err = t.Apply(ctx, closedFormer)
 	}
 	return err
 }

@@ -118,13 +118,13 @@ func (g *Guard) sight(ctx context.Context, source side.Side, names []string, rep
 	}
 	g.sighting.Lock()
 	defer g.sighting.Unlock()
-	stored, err := g.term.LoadSighting(ctx)
+	stored, err := g.term.LoadSighting(ctx, "")
 	if err != nil {
 		return false, err
 	}
 	seen, undone, err := source.As.Recloser.Sight(ctx, names, stored)
 	if err == nil && seen != stored && replace(undone) {
-		err = g.term.SaveSighting(ctx, seen)
+		err = g.term.SaveSighting(ctx, "", seen)
 	}
 	return undone, err
 }

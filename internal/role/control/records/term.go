@@ -131,16 +131,16 @@ func (t *Term) SaveMarks(ctx context.Context, marks witness.Knowledge) error {
 	return t.saveInTurn(ctx, marksKey, marks, nil)
 }
 
-// LoadSighting reads how the source's closed tables were last seen.
-func (t *Term) LoadSighting(ctx context.Context) (seen side.Sighting, err error) {
-	item, err := t.store.Get(ctx, sightingKey)
+// LoadSighting reads how the source's closed tables were last seen: on its primary, or on a former one after the named migration.
+func (t *Term) LoadSighting(ctx context.Context, after string) (seen side.Sighting, err error) {
+	item, err := t.store.Get(ctx, sightingKey+after)
 	err = errors.Join(err, decode(sightingKey, item.Value, &seen))
 	return seen, err
 }
 
 // SaveSighting stores that. Calls must not overlap.
-func (t *Term) SaveSighting(ctx context.Context, seen side.Sighting) error {
-	return t.saveInTurn(ctx, sightingKey, seen, nil)
+func (t *Term) SaveSighting(ctx context.Context, after string, seen side.Sighting) error {
+	return t.saveInTurn(ctx, sightingKey+after, seen, nil)
 }
 
 func (t *Term) saveInTurn(ctx context.Context, key string, v any, unchanged map[string]int64) error {
