@@ -8,6 +8,8 @@
 
 **Fix.** The gateway's sessions are read-only where those of all `app_users` are, and follow a reload. A default of the migration's own user does not count.
 
+**What is left,** as a tester (a model) showed. Like any session, an open one of the gateway's keeps the role's settings that it began with. And a default of the migration's own user hides the server's, so the gateway then writes.
+
 **Cost.** One more statement in the batch that starts each connection.
 
 **Test.** `TestGatewayWritesNothingWhereTheApplicationIsReadOnly`.
