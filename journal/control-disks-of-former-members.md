@@ -10,6 +10,9 @@
 
 **Not chosen.** Keeping the restarting node's disk until it has caught up. Its member has been removed by then, so that disk could not join either.
 
+**The fix made another hang likelier,** as its tester (a model) found. If the other two restarted while a node was joining, that one knew a leader and no members, and both good disks waited for it.
+A node that has not joined, and has seen no other with a leader for 4 s, now stops its member and waits for its turn again: `TestControlNodesLeadThoughTwoRestartAsTheThirdJoins`, which can only aim at that moment.
+
 **What is left.** If the kill also falls between the removal of the old member and the addition of the new, the node has no id to start under. That is from reading, and was not forced.
 
 **Test.** `TestControlNodesLeadFromOneGoodDiskBesideThoseOfFormerMembers`.

@@ -48,6 +48,25 @@ func TestControlNodesLeadFromOneGoodDiskBesideThoseOfFormerMembers(t *testing.T)
 	cluster.Must("cutover")
 }
 
+func TestControlNodesLeadThoughTwoRestartAsTheThirdJoins(t *testing.T) {
+	cluster := startAccounts(t, "--control-nodes", "3")
+	control := cluster.Role(node.Control)
+	for i, into := range []time.Duration{10 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond} {
+		joining, second, third := control[i], control[(i+1)%3], control[(i+2)%3]
+		check(t, joining.Wipe(), joining.Start())
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
+			if _, err := os.Stat(filepath.Join(node.DataDir(joining.Dir), "etcd", "member", "wal")); err == nil {
+				break
+			}
+		}
+		time.Sleep(into)
+		check(t, second.Pause(), third.Pause(), second.Kill(), third.Kill(), second.Start(), third.Start())
+		for _, n := range control {
+			awaitRejoined(t, cluster, n)
+		}
+	}
+}
+
 // slowLink stands before a node's peer port, on whose connections etcd sends its messages.
 type slowLink struct{ since atomic.Pointer[time.Time] }
 

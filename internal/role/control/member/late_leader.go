@@ -28,13 +28,13 @@ const (
 // Raft only counts the gaps between heartbeats, so it would keep one through which no call ends in time.
 // Another is elected only if most members do the same.
 func (m *Member) ignoreLateLeaders(ctx context.Context) {
-	peers, err := etcdtransport.NewTransport(m.etcd.Config().PeerTLSInfo, lateAfter)
+	peers, err := etcdtransport.NewTransport(m.etcd.Load().Config().PeerTLSInfo, lateAfter)
 	if err != nil {
 		slog.Error("cannot watch the link to etcd's leader", "error", err)
 		return
 	}
 	defer peers.CloseIdleConnections()
-	server := m.etcd.Server
+	server := m.server()
 	for retry.Sleep(ctx, probeInterval) == nil {
 		leader := server.Cluster().Member(server.Leader())
 		late := func() bool {

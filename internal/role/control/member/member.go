@@ -17,13 +17,16 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	etcdtransport "go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
@@ -39,8 +42,9 @@ const (
 	snapshotEntries = 2000
 	catchUpEntries  = 1000
 
-	joinTries = 20
-	joinPause = 500 * time.Millisecond
+	joinPatience = 4 * time.Second
+	joinTries    = 20
+	joinPause    = 500 * time.Millisecond
 )
 
 // Config describes a member and its peers.
@@ -56,18 +60,20 @@ type Config struct {
 type Member struct {
 	Config
 	urls map[string]url.URL
-	log  logEnd
 	// credentials is the folder of the files for TLS between the members, if they use it.
 	credentials string
 
 	starting, wiped atomic.Bool
+	log             atomic.Pointer[logEnd]
 	client          atomic.Pointer[clientv3.Client]
-	etcd            *embed.Etcd
+	etcd            atomic.Pointer[embed.Etcd]
+	stop            func()
 }
 
 // New checks the configuration, and reads how far the member's disk goes.
 func New(config Config) (*Member, error) {
-	m := &Member{Config: config, urls: map[string]url.URL{}, log: readLogEnd(config.Dir)}
+	m := &Member{Config: config, urls: map[string]url.URL{}}
+	m.log.Store(new(readLogEnd(config.Dir)))
 	var err error
 	if m.credentials, err = config.Network.PeerCredentials(config.Dir + "-tls"); err != nil {
 		return nil, err
@@ -119,18 +125,36 @@ func (m *Member) Start(ctx context.Context) (*clientv3.Client, error) {
 			return true, err
 		}
 		if err = m.start(replaced); err == nil {
-			return true, nil
+			return !replaced || m.awaitJoin(ctx), nil
 		}
 		// etcd refuses to join peers that have yet to agree on their version, or that answer late.
 		tries++
 		return !replaced || tries == joinTries, fmt.Errorf("start the embedded etcd: %w", err)
 	})
-	if err != nil {
-		return nil, err
-	}
-	m.client.Store(v3client.New(m.etcd.Server))
-	return m.client.Load(), nil
+	return m.client.Load(), err
 }
+
+// awaitJoin reports whether an empty member has joined. If the others lose their leader first,
+// it may not know who they are, and can help to elect none. It then stops, so that their disks go first.
+func (m *Member) awaitJoin(ctx context.Context) bool {
+	for led := time.Now(); time.Since(led) < joinPatience && ctx.Err() == nil; {
+		select {
+		case <-m.server().ReadyNotify():
+			return true
+		case <-time.After(joinPause):
+		}
+		if slices.ContainsFunc(m.callRoll(ctx), func(p Presence) bool { return p.Name != m.Name && p.Running && p.Unsettled }) {
+			led = time.Now()
+		}
+	}
+	m.client.Store(nil)
+	m.Close()
+	m.log.Store(new(readLogEnd(m.Dir)))
+	m.wiped.Store(false)
+	return false
+}
+
+func (m *Member) server() *etcdserver.EtcdServer { return m.etcd.Load().Server }
 
 func (m *Member) start(replaced bool) (err error) {
 	m.starting.Store(true)
@@ -147,7 +171,12 @@ func (m *Member) start(replaced bool) (err error) {
 			return err
 		}
 	}
-	m.etcd, err = embed.StartEtcd(config)
+	started, err := embed.StartEtcd(config)
+	if err == nil {
+		m.etcd.Store(started)
+		m.client.Store(v3client.New(started.Server))
+		m.stop = sync.OnceFunc(started.Close)
+	}
 	return err
 }
 
@@ -183,9 +212,9 @@ func (m *Member) Wait(ctx context.Context) error {
 	defer cancel()
 	go m.ignoreLateLeaders(ctx)
 	select {
-	case err := <-m.etcd.Err():
+	case err := <-m.etcd.Load().Err():
 		return fmt.Errorf("the embedded etcd failed: %w", err)
-	case <-m.etcd.Server.StopNotify():
+	case <-m.server().StopNotify():
 		return errors.New("the embedded etcd stopped")
 	case <-ctx.Done():
 		return nil
@@ -194,7 +223,7 @@ func (m *Member) Wait(ctx context.Context) error {
 
 // Close stops the member, if it has started.
 func (m *Member) Close() {
-	if m.etcd != nil {
-		m.etcd.Close()
+	if m.stop != nil {
+		m.stop()
 	}
 }

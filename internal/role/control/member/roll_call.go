@@ -102,10 +102,10 @@ func (l logEnd) outlivedBy(p Presence) bool {
 func (m *Member) AnswerRollCall(_ context.Context, query Query) (Presence, error) {
 	presence := Presence{Name: m.Name, Running: m.starting.Load(), Unsettled: true}
 	if !m.wiped.Load() {
-		presence.Log = m.log
+		presence.Log = *m.log.Load()
 	}
 	if m.client.Load() != nil {
-		server := m.etcd.Server
+		server := m.server()
 		presence.Unsettled = server.Leader() != 0 || server.AppliedIndex() < presence.Log.committed
 		if !presence.Unsettled && max(server.Term(), presence.Log.Term) > 1 {
 			presence.Stranded = server.AppliedIndex()
@@ -118,7 +118,7 @@ func (m *Member) AnswerRollCall(_ context.Context, query Query) (Presence, error
 // idOf returns a node's id in the running etcd, or 0.
 func (m *Member) idOf(name string) uint64 {
 	peer := m.urls[name]
-	for _, member := range m.etcd.Server.Cluster().Members() {
+	for _, member := range m.server().Cluster().Members() {
 		if slices.Contains(member.PeerURLs, peer.String()) {
 			return uint64(member.ID)
 		}
@@ -159,7 +159,7 @@ func (m *Member) awaitTurn(ctx context.Context) (replaced bool, err error) {
 			slog.Warn("waiting for the other control nodes before trusting this disk", "present", len(present), "of", len(m.urls))
 		}
 		replaced = slices.ContainsFunc(running, func(p Presence) bool { return m.replace(ctx, p) == nil })
-		if i := slices.IndexFunc(present, m.log.outlivedBy); next == m.Name && i >= 0 {
+		if i := slices.IndexFunc(present, m.log.Load().outlivedBy); next == m.Name && i >= 0 {
 			// No quorum can replace this member, so it starts empty under the id that it has there. With none, it lets the next go first.
 			m.wiped.Store(true)
 			replaced, next = present[i].Member != 0, ""
