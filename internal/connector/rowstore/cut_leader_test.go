@@ -31,3 +31,20 @@ func TestLeaderThatIsCutOffFromStorageGivesWay(t *testing.T) {
 	f.cluster.Primaries[f.leader()].CutFrom(f.cluster.Storage[0])
 	f.eventually(func() error { return f.try(f.add(50, 1)).Err })
 }
+
+func TestLeaderThatNoStorageNodeHasReachedSinceItsStartGivesWay(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, rowstoretest.Options{Replicas: 3}, accounts(100))
+	storage := f.cluster.Storage[0]
+	for _, node := range append(f.cluster.Primaries, storage) {
+		node.Stop()
+	}
+	for _, node := range f.cluster.Primaries {
+		node.Start()
+	}
+	leader := f.cluster.Primaries[f.leader()]
+	leader.CutFrom(storage)
+	storage.CutFrom(leader)
+	storage.Start()
+	f.eventually(func() error { return f.try(f.put(50)).Err })
+}

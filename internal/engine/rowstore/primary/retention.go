@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"time"
@@ -134,6 +135,7 @@ func (s *sequencer) awaitReports(ctx context.Context) error {
 	case <-s.confirmed:
 		return nil
 	case <-ctx.Done():
+		s.node.noteFailure(rand.IntN(len(s.node.storage)))
 		return errors.New("the primary has started, and no storage node has yet confirmed its log")
 	}
 }

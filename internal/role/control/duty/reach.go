@@ -2,6 +2,8 @@ package duty
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +33,7 @@ type Reach struct {
 func (r *Reach) Watch(ctx context.Context, c *Connections) {
 	for failed, passed := time.Now(), time.Now(); retry.Sleep(ctx, reachInterval) == nil; {
 		switch {
-		case !r.Wanted.Load() || c.Records.Latest().Stage != plan.Running:
+		case !r.Wanted.Load() || !slices.Contains([]plan.Stage{plan.Running, plan.Ending}, c.Records.Latest().Stage):
 			failed, passed = time.Now(), time.Now()
 		case c.reach(ctx) == nil:
 			passed = time.Now()
@@ -46,18 +48,25 @@ func (r *Reach) Watch(ctx context.Context, c *Connections) {
 // reach reads every fence, which is the least that a switch must be able to do.
 func (c *Connections) reach(ctx context.Context) error {
 	now, err := c.Situation(ctx)
-	if err != nil || now.Sides == nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
-	defer cancel()
-	for _, s := range []side.Side{now.Sides.Source, now.Sides.Target} {
-		if err := side.EachShard(ctx, s, func(ctx context.Context, shard int) error {
-			_, err := s.Fence(ctx, shard)
-			return err
-		}); err != nil {
-			return err
+	for _, role := range []side.Role{now.State.Live, now.State.Live.Other()} {
+		switch {
+		case err != nil:
+		case now.Sides != nil:
+			err = readFences(ctx, now.Sides.Side(role))
+		case role == now.State.Live || !now.State.StandbyLeft():
+			err = c.Alone(ctx, now.State, role, func(ctx context.Context, _ *plan.Plan, s side.Side) error { return readFences(ctx, s) })
 		}
 	}
-	return nil
+	return err
+}
+
+func readFences(ctx context.Context, s side.Side) error {
+	ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	return side.EachShard(ctx, s, func(ctx context.Context, shard int) error {
+		if _, err := s.Fence(ctx, shard); !errors.Is(err, side.ErrNotPrepared) { // That is the answer of a side that has been cleaned up.
+			return err
+		}
+		return nil
+	})
 }
