@@ -8,6 +8,11 @@
 
 **Fix.** The primary starts again empty once both peers have caught up, as a document replica does. An unknown version is damage if the checksum fits a known one, so a later release's file is still left alone.
 
+**Later.** The tester of that fix (a model) added two cases. A missing MANIFEST now counts as damage. And after a restart of all three, the peers waited for the damaged replica, which waited for their leader.
+It now also gives up its files if both are waiting, with logs that end in one term.
+
+**What is left.** A node whose file `losses` is damaged still stays stopped. No fix was tried, and no test shows it.
+
 **Test.** `TestReplicaIsRebuiltWhicheverOfItsFilesIsDamaged`.
 
 **Cost.** None.

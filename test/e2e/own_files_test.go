@@ -19,6 +19,12 @@ func TestReplicaIsRebuiltWhicheverOfItsFilesIsDamaged(t *testing.T) {
 	}
 	cluster := startAccounts(t, "--replicas", "3", "--source-nodes", "1", "--target-shards", "1", "--control-nodes", "1")
 	urls := map[node.Role]string{node.SourcePrimary: cluster.Source, node.Target: cluster.Target}
+	awaitReplicas := func(role node.Role) {
+		clitest.Eventually(t, "every replica to catch up", func() bool { // The command does not wait for a group's first leader.
+			_, code := cluster.Run("engine", "replicas", "--url", urls[role], "--wait", "10s")
+			return code == 0
+		})
+	}
 	const inVersion, inBody = 6, 12
 	for _, c := range []struct {
 		role node.Role
@@ -28,6 +34,7 @@ func TestReplicaIsRebuiltWhicheverOfItsFilesIsDamaged(t *testing.T) {
 		{node.Target, "log/vote", flip(inBody)},
 		{node.Target, "log/vote", flip(inVersion)},
 		{node.Target, "data/marker.format-version.*", os.Remove},
+		{node.Target, "data/MANIFEST-*", os.Remove},
 		{node.SourcePrimary, "log/segments/*.seg", flip(inBody)},
 		{node.SourcePrimary, "log/vote", flip(inBody)},
 		{node.SourcePrimary, "state", flip(inBody)},
@@ -39,9 +46,21 @@ func TestReplicaIsRebuiltWhicheverOfItsFilesIsDamaged(t *testing.T) {
 			paths = must(filepath.Glob(filepath.Join(node.DataDir(victim.Dir), c.file)))(t)
 			return len(paths) > 0
 		})
-		cluster.Must("engine", "replicas", "--url", urls[c.role], "--wait", "1m")
-		check(t, victim.Stop(), c.harm(paths[0]), victim.Start())
-		cluster.Must("engine", "replicas", "--url", urls[c.role], "--wait", "1m")
+		awaitReplicas(c.role)
+		check(t, victim.Stop(), c.harm(paths[len(paths)-1]), victim.Start())
+		awaitReplicas(c.role)
 	}
+	primaries := cluster.Role(node.SourcePrimary)
+	for _, n := range primaries {
+		check(t, n.Pause())
+	}
+	for _, n := range primaries {
+		check(t, n.Kill())
+	}
+	check(t, flip(inBody)(filepath.Join(node.DataDir(primaries[0].Dir), "log", "vote")))
+	for _, n := range primaries {
+		check(t, n.Start())
+	}
+	awaitReplicas(node.SourcePrimary)
 	cluster.Ready()
 }

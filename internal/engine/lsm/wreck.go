@@ -26,7 +26,7 @@ func openUnchecked(dir string, options *pebble.Options, fs *files) (*pebble.DB, 
 	options.FS, options.ReadOnly, options.DisableConsistencyCheck = fs, true, true
 	options.EventListener = &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
 	db, err := pebble.Open(dir, options)
-	if IsDamage(err) {
+	if IsDamage(err) || errors.Is(err, os.ErrNotExist) { // The list of files is missing.
 		return nil, fs.damaged(dir, err)
 	} else if err != nil {
 		return nil, err

@@ -53,16 +53,24 @@ func (g *Group) Standings(ctx context.Context) []Standing {
 	return standings
 }
 
-// AwaitStandIns is for the peers of a damaged replica. It fails unless all have caught up within standInPatience.
+// AwaitStandIns is for the two peers of a damaged replica. It fails unless both have caught up within standInPatience,
+// or have started with it, from disks of one term, and so wait for nothing but its answer.
 func (g *Group) AwaitStandIns(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, standInPatience)
 	defer cancel()
-	for _, peer := range g.Standings(ctx) {
-		if peer.Behind != nil {
-			return fmt.Errorf("the replica at %s cannot stand in: %w", peer.Address, peer.Behind)
+	return retry.Until(ctx, func() (bool, error) {
+		if d, _ := g.describeAll(ctx); d[0].GetRecovering() && d[1].GetRecovering() && d[0].LastTerm != 0 && d[0].LastTerm == d[1].LastTerm {
+			return true, nil
 		}
-	}
-	return nil
+		ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
+		defer cancel()
+		for _, peer := range g.Standings(ctx) {
+			if peer.Behind != nil {
+				return false, fmt.Errorf("the replica at %s cannot stand in: %w", peer.Address, peer.Behind)
+			}
+		}
+		return true, nil
+	})
 }
 
 // RunsSince reports whether a replica is known to have run since before an entry was logged.
