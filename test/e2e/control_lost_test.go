@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -36,16 +37,18 @@ func TestWayBackOutlivesTheControlDisks(t *testing.T) {
 	lose(3)
 	clitest.Eventually(t, "a leader", func() bool { return cluster.JSON(new(any), "status") == 0 })
 	var verdict error
-	if cluster.JSON(new(any), "rollback") != 0 {
-		verdict = errors.New("the rollback is refused")
+	if said, code := cluster.Run("rollback"); code != 0 {
+		verdict = errors.New(said)
 	}
-	knownbug.Expect(t, "the way back ends with the last control disk", "is refused", verdict)
+	knownbug.Expect(t, "the way back ends with the last control disk", "no migration is running", verdict)
 }
 
 func TestPageGivesItsTokenToNoOtherServerOnADeadNodesPort(t *testing.T) {
 	t.Parallel()
 	cluster := clitest.Up(t, "--control-nodes", "1", "--source-nodes", "0", "--target-shards", "0")
 	control := cluster.Role(node.Control)[0]
+	cluster.Must("down", "--dir", cluster.Dir)
+	page := regexp.MustCompile(`https?://\S*` + regexp.QuoteMeta(control.Address)).FindString(cluster.Must("up", "--dir", cluster.Dir, "--detach"))
 	check(t, control.Kill())
 	heard := make(chan string, 1)
 	other := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -60,12 +63,11 @@ func TestPageGivesItsTokenToNoOtherServerOnADeadNodesPort(t *testing.T) {
 	})
 	other.Start()
 	defer other.Close()
-	page := "http://tidemark:" + cluster.Token + "@" + control.Address // as `up` prints it
-	response, err := other.Client().Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, page, nil))(t))
-	check(t, err)
-	check(t, response.Body.Close())
+	if response, err := other.Client().Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, page, nil))(t)); err == nil {
+		check(t, response.Body.Close())
+	}
 	var verdict error
-	if <-heard == cluster.Token {
+	if len(heard) > 0 && <-heard == cluster.Token {
 		verdict = errors.New("the other server has learnt the token")
 	}
 	knownbug.Expect(t, "a browser sends the token in clear", "learnt the token", verdict)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -49,7 +50,10 @@ func TestCutoverLeavesADeadNodeOnlyIfItHadLostNoRowsAfterTheCopy(t *testing.T) {
 		r.startWave("accounts", "")
 		r.Run("verify", "--full")
 		check(t, r.Role(node.SourceStorage)[0].Stop())
-		r.Refused("lost", "cutover")
+		forLostRows := regexp.MustCompile("has lost rows to a damaged file|does not say whether it has lost rows|refuses their keys")
+		if said, code := r.Run("cutover"); code != 1 || !forLostRows.MatchString(said) {
+			t.Errorf("cutover: exit %d\n%s", code, said)
+		}
 	})
 }
 

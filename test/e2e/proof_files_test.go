@@ -255,6 +255,7 @@ func TestRowsLostInAnAbortedMigrationBlockTheNextOne(t *testing.T) {
 	r.awaitFinding(side.Source, began)
 	r.Refused("is the damaged side", "repair")
 	r.Must("abort")
+	began = time.Now()
 	r.Start(fmt.Sprintf("name: again\nsource: {url: %q}\ntarget: {url: %q}\n", r.Source, r.Target))
 	clitest.Eventually(t, "a cutover to be refused for the lost rows", func() bool {
 		said, code := r.Run("cutover")
@@ -263,6 +264,7 @@ func TestRowsLostInAnAbortedMigrationBlockTheNextOne(t *testing.T) {
 		}
 		return strings.Contains(said, "has lost rows") || strings.Contains(said, "refuses their keys")
 	})
+	r.awaitFinding(side.Source, began)
 	r.Refused("refuses their keys", "cutover")
 	r.Must("repair", "--accept-damage")
 	r.Ready()
