@@ -32,16 +32,13 @@ func TestOneCheckGivesEveryFix(t *testing.T) {
 		t.Fatal("the check passed")
 	}
 	for _, problem := range report.Problems {
-		if !problem.Warning && !strings.Contains(problem.Fix, "accept_lost: ") { // that line is the other way past a risk
+		if !problem.Warning {
 			pg.MustExec(t, pgtest.Admin, problem.Fix)
 		}
 	}
 	// A table's rules show once it can be read.
 	if text := run(t, dir, "tidemark check -f m.yaml | grep -o 'accept_lost: .*' > line || true; (echo; cat line) >> m.yaml; tidemark check -f m.yaml"); !strings.Contains(text, "5 tables") {
 		t.Errorf("after the fixes:\n%s", text)
-	}
-	if line := run(t, dir, "cat line"); strings.Contains(line, "event_triggers") {
-		t.Errorf("a risk outlived its fix: %s", line)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 	"github.com/tidemark/tidemark/test/faults/history"
 	"github.com/tidemark/tidemark/test/faults/pair"
 )
@@ -25,6 +26,9 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 	var flags []string
 	if !o.builtIn {
 		if p, err = pair.Start(ctx, o.shards, o.members, o.sole); err != nil {
+			return err
+		}
+		if err := p.Postgres.Exec(ctx, pgtest.Admin, pgtest.ForbidEventTriggers); err != nil {
 			return err
 		}
 		flags = noEngines

@@ -7,11 +7,15 @@ import (
 
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 // restartAs has another program take the nodes' place, after steps of its own.
 func (m *migration) restartAs(binary string, steps ...func(*local.Node) error) {
 	m.Helper()
+	if binary != clitest.Binary {
+		m.asAdmin(pgtest.ForbidEventTriggers)
+	}
 	m.cli.RunAs(binary)
 	for _, step := range append(steps, (*local.Node).Start) {
 		for _, n := range m.cli.Nodes {

@@ -14,8 +14,8 @@ import (
 // withoutEventTriggers takes the administrator's function away, and the event triggers that it has made.
 func (f *fixture) withoutEventTriggers() *fixture {
 	f.Helper()
-	f.admin(`SELECT _tidemarkadmin.set_event_trigger(false, replace(evtname, 'tidemark_fence_', ''), '', '{}', '') FROM pg_event_trigger;
-		DROP SCHEMA _tidemarkadmin CASCADE`)
+	f.admin(`SELECT _tidemarkadmin.set_event_trigger(false, replace(evtname, 'tidemark_fence_', ''), '', '{}', '') FROM pg_event_trigger;` +
+		pgtest.ForbidEventTriggers)
 	return f
 }
 

@@ -29,10 +29,11 @@ func TestDDLOpensNoClosedTableWithoutEventTriggers(t *testing.T) {
 	app.do("DROP TABLE acct; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, note text); CREATE TABLE pay_b PARTITION OF pay DEFAULT")
 	knownbug.Expect(t, "a remade table is open until Tidemark's next look", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
 	knownbug.Expect(t, "a new partition is open until Tidemark's next look", "not refused", succeeded(app.try("TABLE pay_b")))
-	f.admin("REVOKE SELECT (card) ON person FROM PUBLIC")
+	f.admin("REVOKE SELECT (card) ON person FROM PUBLIC; REVOKE TRUNCATE ON person FROM payments")
 	f.ok(f.side.KeepFence(f.ctx))
 	f.move(side.Sealed, side.Live)
 	knownbug.Expect(t, "a rollback gives back a column's right", "not refused", succeeded(f.session(f.user("analyst", "")).try("SELECT card FROM person")))
+	knownbug.Expect(t, "a rollback gives back an owner's TRUNCATE", "not refused", succeeded(app.try("TRUNCATE person")))
 }
 
 func TestFunctionOutOfReachThatOnlySomeRowsCallCostsNoVersionItsValue(t *testing.T) {

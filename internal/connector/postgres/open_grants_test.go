@@ -80,3 +80,20 @@ func TestOpenGrantKeepsNoTableClosedThatHasLeft(t *testing.T) {
 	f.ok(f.open().Release(f.ctx, func(context.Context) error { return nil }))
 	f.exec("INSERT INTO fees VALUES (1)")
 }
+
+func TestOpeningWithEventTriggersWaitsForNoOpenChange(t *testing.T) {
+	f := parallel(t, acct+fees+pay).impatient()
+	before := f.text(privileges)
+	for user, change := range map[string]string{pgtest.Admin: "ALTER TABLE fees ADD note text", pgtest.App: "SAVEPOINT s; GRANT UPDATE ON fees TO PUBLIC; RELEASE s"} {
+		for _, decide := range []func(){func() { f.move(side.Frozen, side.Closed) }, func() { f.cutOver(); f.move(side.Sealed) }} {
+			decide()
+			deploy := f.session(user).do("BEGIN;" + change)
+			f.moveOn(side.Live)
+			f.exec("UPDATE acct SET bal = bal + 1; TABLE pay_a")
+			err := deploy.try("ROLLBACK")
+			f.require((err != nil) == (user == pgtest.App), "only the GRANT is to be ended, and after %s ROLLBACK gave %v", change, err)
+			f.ok(f.side.KeepFence(f.ctx))
+			f.want(privileges, before)
+		}
+	}
+}

@@ -164,6 +164,9 @@ func (s *Server) CreateDatabase(ctx context.Context, name string) error {
 // AllowEventTriggers is the step of the manual's setup that Admin runs in each database, so that Migrator has the fence's event triggers.
 var AllowEventTriggers = state.DeputyScript(Migrator)
 
+// ForbidEventTriggers undoes that step, which leaves the setup of releases up to v0.5.0.
+const ForbidEventTriggers = "DROP SCHEMA IF EXISTS _tidemarkadmin CASCADE"
+
 // URL returns the address of Database for a user.
 func (s *Server) URL(user string) string { return s.DatabaseURL(user, Database) }
 

@@ -1,0 +1,28 @@
+package realdb
+
+import (
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+)
+
+func TestMigrationWithoutEventTriggersMendsItsFenceAndGoesToItsEnd(t *testing.T) {
+	m := prepare(t, setup{schema: acct + "CREATE TABLE pay (id int PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE pay_a PARTITION OF pay FOR VALUES FROM (0) TO (10)"})
+	m.asAdmin(pgtest.ForbidEventTriggers)
+	m.startFromInit()
+	m.cutover()
+	m.wantRows("SELECT count(*) FROM pg_event_trigger", "(0)")
+	m.sql("CREATE TABLE pay_b PARTITION OF pay FOR VALUES FROM (10) TO (20); GRANT ALL ON ALL TABLES IN SCHEMA public TO payments")
+	m.awaitTrue("NOT has_table_privilege('payments', 'acct', 'SELECT, INSERT') AND NOT has_table_privilege('payments', 'pay_b', 'SELECT, INSERT')")
+	m.awaitTrue("NOT EXISTS (SELECT FROM _tidemark.unguarded)")
+	m.wantSourceClosed()
+	m.insert("pay", bson.M{"_id": 11})
+	m.rollback()
+	m.sql("INSERT INTO pay_b SELECT id + 1 FROM pay_b")
+	m.cutover()
+	m.cli.Must("finish")
+	m.wantSourceClosed()
+	m.wantDocuments(2, "pay", bson.M{})
+}
