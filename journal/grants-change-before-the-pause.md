@@ -14,6 +14,8 @@ In two runs on three busy cores, that cutover paused for 2.1 and 1.9 s. One roll
 
 **What is left.** The pause still reads the catalogs for each table and partition, so some larger number of them runs out of time.
 
-**Cost.** The command takes the seconds that the pause no longer does. A dry run writes the catalog's rows, and undoes them within 20 s.
+**Cost.** The command takes the seconds that the pause no longer does. A dry run writes the catalog's rows, and undoes them within 20 s. On PostgreSQL 18 a `LOCK … NOWAIT` fails meanwhile.
 
 **Tests.** `TestManyGrantsChangeBeforeThePauseAndShowWithTheFence`. `TestLooksAtAClosedSideAddNothingToItsRecord` shows that the grants to give back do not grow with the time since the cutover.
+
+The tester of this fix (a model) found that `leave` took the transaction for a report on its table, and was always refused. It now drops the transaction first.

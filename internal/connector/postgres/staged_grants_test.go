@@ -35,6 +35,11 @@ func TestManyGrantsChangeBeforeThePauseAndShowWithTheFence(t *testing.T) {
 	f.moveOn(side.Live)
 	f.want(reads, "true")
 
+	f.cutOver()
+	f.ok(f.side.ReadyToSeal(f.ctx))
+	f.ok(f.side.CanRelease(f.ctx, []string{"t1"}))
+	f.move(side.Sealed, side.Live)
+
 	// Another control node opens the side.
 	f.cutOver()
 	f.ok(f.side.ReadyToSeal(f.ctx))
