@@ -29,12 +29,14 @@ func (s *Side) wholeFrom(ctx context.Context) (uint64, error) {
 	if err := read(); err != nil || mark.ID == "" {
 		return 0, err
 	}
-	stands, err := s.stands(ctx, mark)
+	stands, answered, err := s.stands(ctx, mark)
 	var shards []string
 	if s.sharded() {
 		shards = s.shardsAtHand(ctx)
 	}
-	if err == nil && (!stands || lacksAny(slices.Collect(maps.Keys(mark.Shards)), shards)) {
+	marked := slices.Collect(maps.Keys(mark.Shards))
+	removed := len(shards) > 0 && lacksAny(append(answered, shards...), marked) // A new shard may take that one's name.
+	if err == nil && (!stands || removed || lacksAny(marked, shards)) {
 		if err = call.Limited(ctx, func(ctx context.Context) error { return s.setLandmark(ctx, mark, stands, shards) }); err == nil {
 			err = read()
 		}
@@ -46,16 +48,17 @@ func (s *Side) wholeFrom(ctx context.Context) (uint64, error) {
 }
 
 // stands reports whether a landmark has been set, and is missing from no oplog that claims to reach back to it.
-func (s *Side) stands(ctx context.Context, mark guard.Landmark) (bool, error) {
+// It also names the shards that could say.
+func (s *Side) stands(ctx context.Context, mark guard.Landmark) (stands bool, answered []string, err error) {
 	if mark.At.IsZero() {
-		return false, nil
+		return false, nil, nil
 	} else if s.sharded() {
 		firsts, err := s.logDatabase().FirstCommits(ctx, mark.Shards)
-		maps.DeleteFunc(firsts, func(shard string, commit uint64) bool { return commit == mark.Shards[shard] })
-		return len(firsts) == 0, err
+		answered = slices.Collect(maps.Keys(firsts))
+		return !slices.ContainsFunc(answered, func(shard string) bool { return firsts[shard] != mark.Shards[shard] }), answered, err
 	}
-	err := s.logDatabase().RequireWrites(ctx, guard.LandmarkField, map[string]uint64{mark.ID: changestream.CommitOf(mark.At.T, mark.At.I)})
-	return !errors.Is(err, changelog.ErrWriteMissing), call.IgnoringError(err, side.ErrHistoryLost)
+	err = s.logDatabase().RequireWrites(ctx, guard.LandmarkField, map[string]uint64{mark.ID: changestream.CommitOf(mark.At.T, mark.At.I)})
+	return !errors.Is(err, changelog.ErrWriteMissing), nil, call.IgnoringError(err, side.ErrHistoryLost)
 }
 
 // setLandmark replaces one that does not stand, and gives one that does a write on each of these shards.

@@ -98,6 +98,7 @@ func (s *Side) callRolls(ctx context.Context, shards []string) error {
 	rolls, heldBack, err := s.callTwins(ctx)
 	for twin := 0; twin < guard.Twins && err == nil && len(shards) > 0; twin++ {
 		if heldBack[twin] == nil && !lacksAny(rolls[twin].Shards, shards) {
+			err = s.guards.StrikeOthers(ctx, rolls[twin], shards)
 			continue
 		}
 		if err = s.enroll(ctx, rolls[twin], shards); err == nil {

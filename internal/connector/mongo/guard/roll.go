@@ -91,6 +91,17 @@ func (s *Set) Enroll(ctx context.Context, old Roll, shards []string) error {
 	return call.Ignoring(err, call.CodeDuplicateKey)
 }
 
+// StrikeOthers blanks a roll's names but for these, so that a new shard with such a name gets a witness. Their documents move, and still count.
+func (s *Set) StrikeOthers(ctx context.Context, r Roll, shards []string) error {
+	kept := append([]string{""}, shards...)
+	if !slices.ContainsFunc(r.Shards, func(name string) bool { return !slices.Contains(kept, name) }) {
+		return nil
+	}
+	_, err := s.home.UpdateOne(ctx, slices.Concat(s.rollKey(r.Twin), doc("collection", r.Collection)), doc("$set", doc("shards.$[gone]", "")),
+		options.UpdateOne().SetArrayFilters([]any{doc("gone", doc("$nin", kept))}))
+	return err
+}
+
 // Call takes each shard's document to a commit, and then the record. It passes over no document that has gone back since r was read.
 // Only a first call, as after ForgetCalls, can fail with ErrHeldBack.
 func (s *Set) Call(ctx context.Context, r Roll, commit uint64) error {
