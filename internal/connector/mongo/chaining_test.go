@@ -28,7 +28,7 @@ func TestWritesGoOnBesideASilentSecondaryThatAnotherCopies(t *testing.T) {
 	primary, err := c.Sets[0].Primary(ctx)
 	f.ok(err)
 	others := slices.DeleteFunc(slices.Clone(c.Sets[0].Members), func(p *mongotest.Process) bool { return p == primary })
-	f.ok(retry.Pace{First: time.Second, Longest: time.Second}.Until(ctx, func() (bool, error) {
+	chained := func() (bool, error) {
 		_ = write(5 * time.Second) // A member takes another source only while there is something to copy.
 		status, _ := others[1].Run(ctx, doc("replSetGetStatus", 1))
 		if source, _ := status.Lookup("syncSourceHost").StringValueOK(); source == others[0].Addr {
@@ -36,9 +36,14 @@ func TestWritesGoOnBesideASilentSecondaryThatAnotherCopies(t *testing.T) {
 		}
 		_, err := others[1].Run(ctx, doc("replSetSyncFrom", others[0].Addr))
 		return false, err
-	}))
-	f.ok(others[0].Pause())
-	verdict := write(5 * time.Second)
+	}
+	var verdict error
+	for try := 0; try < 5 && verdict == nil; try++ { // The member can choose another source at any moment.
+		f.ok(retry.Pace{First: time.Second, Longest: time.Second}.Until(ctx, chained))
+		f.ok(others[0].Pause())
+		verdict = write(5 * time.Second)
+		f.ok(others[0].Resume())
+	}
 	if verdict != nil {
 		verdict = fmt.Errorf("no majority: %w", verdict)
 	}

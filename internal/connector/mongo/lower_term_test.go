@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
+// A fix must still refuse a primary that really is deposed, on which viewAfterOwnWrites relies.
 func TestSetWhoseTermHasGoneBackIsReachedAgain(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25})

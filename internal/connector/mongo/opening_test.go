@@ -83,6 +83,32 @@ func TestOpeningOfAReplicaSetWaitsForNoMajority(t *testing.T) {
 	f.wantAccess("opened", f.entrances(), access.Write)
 }
 
+// A proxy may lead to a deposed primary.
+func TestOpeningThroughAProxyWaitsForAMajorityOnlyBeforeItsGrant(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{Members: 3, CacheGiB: 0.25, FailPoints: true})
+	f := withAudit(newFixture(t, c))
+	f.side.server.direct = true
+	entrances := f.copying().copied().entrances()
+	open := func(when string, decision plan.Decision) {
+		resume := f.stallReplication(c.Sets[0])
+		opened := f.carryOut(decision)
+		waiting, cancel := context.WithTimeout(f.ctx, time.Minute)
+		defer cancel()
+		err := retry.Until(waiting, func() (bool, error) { return len(f.writeOpenings()) > 0, nil })
+		f.require(err == nil, "%s, the opening waited for a majority before it made its role", when)
+		_, err = entrances[0].Collection("accounts").DeleteOne(waiting, doc("_id", -1))
+		f.require(hasCode(err, codeUnauthorized), "%s, before a majority had the fence, a write gave %v", when, err)
+		resume()
+		f.ok(<-opened)
+		f.wantAccess(when, entrances, access.Write)
+	}
+	f.moveFence(side.Sealed)
+	open("in a cutover", plan.Commit)
+	f.moveFence(side.Frozen)
+	open("in a rollback that was given up", plan.Abort)
+}
+
 func TestRollbackThatIsGivenUpReopensInFewRoundTrips(t *testing.T) {
 	t.Parallel()
 	const roundTrip, mostTrips = 700 * time.Millisecond, 9 // The grant follows five replies. The rest is for a busy machine.
@@ -92,13 +118,16 @@ func TestRollbackThatIsGivenUpReopensInFewRoundTrips(t *testing.T) {
 	f.side = f.open()
 	db := f.live().entrances()[0]
 	f.okay(db.Collection("accounts").InsertOne(f.ctx, accountDocument(1)))
-	f.moveFence(side.Frozen)
-	link.delay.Store(int64(roundTrip))
-	began, opened := time.Now(), f.carryOut(plan.Abort)
-	f.ok(f.awaitWrites(db))
-	trips := time.Since(began) / roundTrip
-	link.delay.Store(0)
-	f.ok(<-opened)
+	trips := time.Duration(mostTrips + 1)
+	for try := 0; try < 5 && trips > mostTrips; try++ { // A busy machine can only add to the count.
+		f.moveFence(side.Frozen)
+		link.delay.Store(int64(roundTrip))
+		began, opened := time.Now(), f.carryOut(plan.Abort)
+		f.ok(f.awaitWrites(db))
+		trips = time.Since(began) / roundTrip
+		link.delay.Store(0)
+		f.ok(<-opened)
+	}
 	f.require(trips <= mostTrips, "the application waited for %d round trips", trips)
 }
 

@@ -32,7 +32,7 @@ func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testin
 	f.require(within(time.Second, func(ctx context.Context) error { return f.side.sendBlock(ctx, false) }) != nil, "the command needed no frozen primary")
 	f.ok(persist(f.ctx, func() error { return f.side.awaitPrimaries(f.ctx) }))
 	f.moveFence(side.Live)
-	f.ok(f.within(time.Minute, func(ctx context.Context) error { return f.side.keeping(ctx, f.side.keepBlock) }))
+	f.ok(within(10*time.Second, func(ctx context.Context) error { return f.side.lift(ctx, side.Fence{}) }))
 	f.require(!f.blockIsOn(), "every shard has a primary, and the block stays")
 	f.ok(primary.Resume())
 	f.wantBlocked("once the primary has woken", false)

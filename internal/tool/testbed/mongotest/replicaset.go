@@ -77,7 +77,14 @@ func (s *ReplicaSet) start(ctx context.Context) error {
 		{Key: "createUser", Value: adminUser}, {Key: "pwd", Value: s.cluster.password},
 		{Key: "roles", Value: bson.A{"root"}}, {Key: "writeConcern", Value: bson.M{"w": len(s.Members)}},
 	})
-	return err
+	if err != nil || s.cluster.options.Shards > 0 {
+		return err
+	}
+	// A new set tells no times until it has read the keys that sign them.
+	return retry.Until(ctx, func() (bool, error) {
+		reply, err := primary.Run(ctx, bson.D{{Key: "ping", Value: 1}})
+		return err == nil && !reply.Lookup("operationTime").IsZero(), err
+	})
 }
 
 func (s *ReplicaSet) initiation() bson.D {
