@@ -16,6 +16,7 @@ Keeping the moderate level for that time would have kept the bug for it. So the 
 **It still stopped some.** The tester of this fix (a model) added a unique index, and changed a generated column's expression, while MongoDB was live. Sound documents broke the new rule, and took no payment.
 Going back to the moderate level for such a collection brought the bug back with it. So every late rule now takes the fill's path: it joins the validator after a pass over the documents.
 That pass gives a generated column its new value. It respells nothing, since a driver's queries tell spellings apart: `status` names the first document, and the rule waits until all are mended.
+The tester of this fix (a model) found that an expression which MongoDB cannot compute, such as one that rounds, left the old values in silence. `recopy` now compares that column as it does a converted one, and refuses (`TestNewExpressionThatMongoDBCannotComputeIsRefused`). A null stays null either way.
 Which rules are late is read from the validator, so a shutter now keeps it beside itself. Otherwise a rollback that was given up brought them all in at once.
 
 **A domain's `NOT VALID` check** froze old rows too, since PostgreSQL judges a domain only when its column is set. A validator cannot see what an update has set.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -83,6 +84,9 @@ func (d liveDefinition) compare(ctx context.Context, source side.Side, documents
 		}
 		held := row.Row.Values(nil, len(t.Columns))
 		for _, column := range d.converted {
+			if t.Columns[column].Generated && read[column].State != record.Present { // a driver need not write it
+				continue
+			}
 			if held[column].State != read[column].State || !bytes.Equal(held[column].Bytes, read[column].Bytes) {
 				return private.Errorf("the sides differ in column %q at %s, so the change may have converted its values, as USING or a renamed label does",
 					t.Columns[column].Name, private.Data(t.AppendKeyJSON(nil, documents[i].Key)))

@@ -73,7 +73,7 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 			return d, fmt.Errorf("the documents have key column %q under that name", was.Name)
 		case relabeled && places:
 			d.rekeyed = was.Name
-		case (retyped || relabeled || altered || was.Type == c.Type && was.Element == c.Element && was.Native != c.Native) && !c.Generated: // a new length or precision may be less
+		case s.outdates(was, c), (retyped || relabeled || altered || was.Type == c.Type && was.Element == c.Element && was.Native != c.Native) && !c.Generated: // a new length or precision may be less
 			d.converted = append(d.converted, place)
 		}
 		d.required = d.required || c.NotNull && !was.NotNull
@@ -97,6 +97,13 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 		t.Pin = aligned.Pin
 	}
 	return d, nil
+}
+
+// outdates reports whether a generated column may have a new expression, whose values a live target cannot give its documents.
+func (s succession) outdates(was, now record.Column) bool {
+	return now.Generated && s.altered(was, now) && !slices.ContainsFunc(s.t.Checks, func(check record.Check) bool {
+		return check.OfGenerated() && check.Name == now.Name && mapping.NewCodec(s.t).Breach(check) != nil
+	})
 }
 
 // altered reports whether a rewrite of the table may have converted a column's values.
