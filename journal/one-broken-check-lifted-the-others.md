@@ -22,7 +22,7 @@ Which rules are late is read from the validator, so a shutter now keeps it besid
 **A domain's `NOT VALID` check** froze old rows too, since PostgreSQL judges a domain only when its column is set. A validator cannot see what an update has set.
 To leave the check out would let new bad values in, and the way back refuses such an old row whenever it writes it whole. So a cutover is refused while a row breaks one.
 One that comes later holds at once, and `status` names a row that it has frozen. That is open: as a late rule it let new bad rows in for as long as one old one stayed, which the tester of this fix (a model) showed.
-That costs a pass over such a table before its cutover (`TestDomainsCheckThatIsNotValidStopsNoPayment`).
+The search costs a cutover up to 3 s before its pause. With no bound it timed out the cutover of a sound table of two million rows, so rows past that are missed, which is open too (`TestDomainsCheckThatIsNotValidStopsNoPayment`).
 
 **Cost.** That second pass. A document that an earlier validator let in, or that a later rule refuses, takes only an update that mends it, or a delete.
 A migration that has accepted `no_bypass` is strict too, so its fills wait until a document that breaks the validator is mended. It lets through a document that has nothing but a mark.

@@ -2,8 +2,10 @@ package mongo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
@@ -11,6 +13,19 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
+
+// domainSearchTime is what one cutover can spare for requireDomains.
+const domainSearchTime = 3 * time.Second
+
+// searchDomains is requireDomains for all tables, as far as it gets. A large table's size alone must not refuse a cutover.
+func (s *Side) searchDomains(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, domainSearchTime)
+	defer cancel()
+	if found, ok := errors.AsType[*side.MigrationError](inParallel(ctx, s.config.Tables, s.requireDomains)); ok {
+		return found
+	}
+	return nil
+}
 
 // requireDomains fails while an old row breaks a domain's check that is not valid. PostgreSQL takes the updates of such
 // a row's other columns, and a validator, which cannot tell what an update has set, would refuse them all.

@@ -184,7 +184,7 @@ func (s *Side) readyToSeal(ctx context.Context) error {
 		return err
 	}
 	if err := errors.Join(s.refuseOthersBlock(ctx, &v.state), s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx),
-		inParallel(ctx, s.config.Tables, s.requireDomains), s.locks.Create(ctx)); err != nil {
+		s.searchDomains(ctx), s.locks.Create(ctx)); err != nil {
 		return err
 	}
 	if err := s.ajar(ctx, func() error {
