@@ -7,6 +7,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
@@ -23,8 +24,7 @@ func TestDriverMeetsTheRulesAndDefaultsThatTheSourceHasNow(t *testing.T) {
 	m.cutover()
 	m.followed(func() { m.sql("ALTER TABLE acct ADD credit int DEFAULT 100, ALTER state SET DEFAULT 'new'") })
 	m.awaitSchema()
-	m.insert("acct", bson.M{"_id": 1})
-	m.did(m.incrementField(1, "credit", 5))
+	m.did(m.app.Collection("acct").UpdateByID(t.Context(), 1, bson.M{"$inc": bson.M{"credit": 5}}, options.UpdateOne().SetUpsert(true)))
 	get := gatewayOp("get", "acct", 1, "")
 	m.awaitReply(`"credit"`, get)
 	knownbug.Expect(t, "$inc misses the default of a column that came after the cutover", `"credit":5`, lacking(`"credit":105`, m.transact(get)))

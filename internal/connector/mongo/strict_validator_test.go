@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 
@@ -131,11 +132,12 @@ func lateRuleFreezesNoSoundRow(t *testing.T, c *mongotest.Cluster) {
 			f.wantSet(app, false, id, "balance", -95)
 		}
 	}
-	for range 2 { // the second revision brings no rule
+	for range 2 { // the second revision only drops a rule
 		f.config.Tables, f.config.PlanRevision = []*record.Table{new(revised)}, f.config.PlanRevision+1
 		f.side = f.open()
 		f.ok(f.side.Reshape(f.ctx))
 		wantPayments()
+		revised.Checks = slices.DeleteFunc(slices.Clone(revised.Checks), func(check record.Check) bool { return check.NotValid })
 	}
 
 	v, err := f.side.readScope(f.ctx, scope{})

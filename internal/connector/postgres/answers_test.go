@@ -153,7 +153,7 @@ func TestSoftDeleteThatFindsNothingToDoIsRefused(t *testing.T) {
 			f.admin("ALTER ROLE " + pgtest.Migrator + " BYPASSRLS; ALTER TABLE acct ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON acct USING (true)")
 			release, pay := f.op(record.Delete, "acct", 1), f.op(record.Insert, "acct", 2000, 5, "paid")
 			f.ok(f.execute(release, pay).Err)
-			f.fails(f.execute(pay, release).Err, record.ErrExists)
+			f.fails(f.execute(release, pay).Err, side.ErrInvalid) // The gateway then finds the id: see TestResendHearsThatItsIDExistsWhereverThatComes.
 			f.fails(f.execute(release, f.op(record.Insert, "acct", 2001, 5, "again")).Err, side.ErrInvalid)
 		})
 	}
