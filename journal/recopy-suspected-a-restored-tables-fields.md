@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model), from reading.
 
-**How it showed.** PostgreSQL was restored, and a missing column was added again as advised. `recopy` then refused every column that came after a dropped one, and advised removing values from the live target.
+**How it showed.** PostgreSQL was restored, a missing column was added again, and another was widened. `recopy --accept-loss` for that table then refused every column that came after a dropped one, and advised removing values from the live target.
 
 **Cause.** A restored table's columns are paired by name, by leaving out their numbers. That looked like a plan of an early release, for which any gap in the numbers is suspect.
 

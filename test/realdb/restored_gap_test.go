@@ -17,7 +17,7 @@ func TestRestoredTableThatOnceLostAColumnIsRecopiedWithoutSuspicion(t *testing.T
 	m.awaitBlocker("has lost data")
 	m.cli.Refused(`lacks column "iban"`, "recopy")
 	m.asAdmin(change + ", ALTER bal TYPE bigint")
-	m.cli.Must("recopy")
+	m.cli.Must("recopy", "--accept-loss", "acct")
 	m.rollback()
 	m.wantRows("TABLE acct", "(1,7,DE1)")
 }
