@@ -24,6 +24,7 @@ func TestRestoredSourceIsClosedThoughTheApplicationKeepsWriting(t *testing.T) {
 			t.Parallel()
 			f := unprepared(t, sharedDatabase(t), acct)
 			open := f.session(pgtest.App).do("BEGIN; DELETE FROM acct WHERE id = 1")
+			f.session(pgtest.App).do("BEGIN; LOCK acct IN SHARE UPDATE EXCLUSIVE MODE") // as a VACUUM does
 			ctx, cancel := context.WithTimeout(f.ctx, 2*time.Minute)
 			var clients sync.WaitGroup
 			defer clients.Wait()

@@ -207,7 +207,7 @@ func (s State) tryTable(ctx context.Context, sql string, table uint32, wait time
 
 var oustWriters = `
 	SELECT pg_terminate_backend(pid) FROM pg_locks l JOIN pg_stat_activity USING (pid) JOIN pg_roles r ON r.oid = usesysid
-	WHERE l.relation IN (SELECT member FROM (` + membersQuery + `) AS m) AND l.granted AND datname = current_database() AND ` + writers + `
+	WHERE l.relation IN (SELECT member FROM (` + membersQuery + `) AS m) AND l.granted AND datname = current_database() AND l.mode NOT IN ('AccessShareLock', 'RowShareLock')
 	  AND NOT rolsuper AND rolname <> session_user AND (pg_has_role(r.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))`
 
 // NotePartition records that a partition has held rows of a table, which a commit wrote. If it was lost before that commit, it has returned.
