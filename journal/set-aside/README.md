@@ -36,6 +36,7 @@ These entries tell of that tree.
 - [Embedding and claims, tried by someone who wrote neither](embedding-and-claims-tried-by-a-stranger.md)
 - [Embedded tables: a column of rows, read again when it changes](embedding.md)
 - [Figures of earlier releases](figures-of-earlier-releases.md)
+- [PostgreSQL's grants change before the pause, and commit with the fence](grants-change-before-the-pause.md)
 - [PostgreSQL and MongoDB hash long values for the sweep](hashes-on-postgresql-and-mongodb.md)
 - [Fewer rows in flight, and a lane that waits, keep the copy going under writes](loads-and-replay-in-each-others-way.md)
 - [MongoDB's fence is a type of its own](mongodb-fence-as-a-type.md)

@@ -63,7 +63,6 @@ var (
 	_ side.Vetter      = (*Side)(nil)
 	_ side.Keeper      = (*Side)(nil)
 	_ side.Releaser    = (*Side)(nil)
-	_ side.Readier     = (*Side)(nil)
 	_ side.Evicter     = (*Side)(nil)
 )
 
@@ -79,7 +78,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	s := &Side{
 		config: config, pools: pools, rowBytes: map[scanKind]int{},
 		described: newMemo[description](), rehearsed: newMemo[bool](), reclosed: newMemo[bool](), risked: newMemo[[]side.Problem](),
-		state: state.State{Pool: pools.control, Migration: config.Migration, Stage: new(state.Stage)},
+		state: state.State{Pool: pools.control, Migration: config.Migration},
 	}
 	if err := s.identify(ctx); err != nil {
 		s.Close()
@@ -113,10 +112,7 @@ func (s *Side) identify(ctx context.Context) error {
 func (s *Side) Layout() side.Layout { return side.Layout{Shards: 1, Lanes: lanes, KeyBounds: true} }
 
 // Close closes the connections, once the calls that use them have returned.
-func (s *Side) Close() {
-	s.state.Stage.Drop()
-	s.pools.close()
-}
+func (s *Side) Close() { s.pools.close() }
 
 // Describe implements side.Catalog. A migration calls it every few seconds, so it
 // is also where a table that has lost its key is taken out of the publication.
@@ -246,12 +242,6 @@ func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Positi
 	}
 	return wal.Before(end), err
 }
-
-// ReadyToFreeze implements side.Readier.
-func (s *Side) ReadyToFreeze(ctx context.Context) error { return s.state.Ready(ctx, side.Closed) }
-
-// ReadyToSeal implements side.Readier.
-func (s *Side) ReadyToSeal(ctx context.Context) error { return s.state.Ready(ctx, side.Live) }
 
 // KeepFence implements side.Keeper.
 func (s *Side) KeepFence(ctx context.Context) error {

@@ -124,7 +124,7 @@ func (s State) confirmFreeze(ctx context.Context) error {
 
 func (s State) move(ctx context.Context, to side.Fence) (lenient bool, err error) {
 	err = Poll(ctx, pollGap, func() (bool, error) {
-		lenient, err = s.moveOnce(ctx, to)
+		err := s.Pool.QueryRow(ctx, "SELECT _tidemark.move($1, $2, $3)", s.Migration, to.Attempt, int(to.Step)).Scan(&lenient)
 		if Code(err) == LockNotAvailable { // a new partition needs its trigger or a sequence its ALTER, and is in use
 			return false, nil
 		}

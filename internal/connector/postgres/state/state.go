@@ -31,7 +31,6 @@ const (
 type State struct {
 	Pool      *pgxpool.Pool
 	Migration string
-	Stage     *Stage
 	// aside says that the migration has finished, and that its schema has been given asideName.
 	aside bool
 	// joining, if not nil, has the only tables whose users a move of the fence may end.

@@ -11,7 +11,6 @@ const unusedWithin = time.Second
 
 // RequireUnused fails unless the transactions that are using some tables soon end.
 func (s State) RequireUnused(ctx context.Context, p Planned) error {
-	s.Stage.Drop() // it has a lock on every table, and a release has no use for it
 	tables, err := collect[uint32](ctx, s, "SELECT c.oid FROM "+namedTables, p.Schemas, p.Names)
 	if err != nil {
 		return err
