@@ -162,6 +162,8 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../docs/known-issues.md).
 
+- [A restored source stayed open while the application wrote to it](a-busy-restored-source-stayed-open.md)
+- [A new shard passed for a removed one of its name](a-shard-with-a-former-name.md)
 - [A change of a live collection held up its calls](a-change-queued-behind-a-late-transaction.md)
 - [A new rule or default does not reach a driver at once](a-change-reaches-a-driver-late.md)
 - [A check on `tableoid` stopped every reading of the catalog](a-check-on-a-system-column.md)

@@ -6,16 +6,15 @@
 
 **Cause.** Closing revokes each grant and leaves a placeholder, within the pause. One statement for all of a table's grantees was enough for 900 plain tables and 50 users. On the 11,700 it still took 3.4 s.
 
-**Fix.** From 2,000 grants on, they change before the pause, in a transaction that stays open. The fence's move joins it and commits it, so both still change at one instant, and the move looks for whatever is left.
+**A fix that was undone.** From 2,000 grants on, they change before the pause, in a transaction that stays open. The fence's move joins it and commits it, so both still change at one instant, and the move looks for whatever is left.
 If the transaction is lost, or another control node carries the switch out, the move does all the work as before. It gives way to any `GRANT` or `TRUNCATE` that waits for it.
 Revoking after the target has opened would let `COPY … TO` read stale rows, and revoking the schema's `USAGE` would close other tables too.
 
 In two runs on three busy cores, that cutover paused for 2.1 and 1.9 s. One rollback paused for 0.6 s.
 
-**What is left.** The pause still reads the catalogs for each table and partition, so some larger number of them runs out of time.
+The tester of that fix (a model) found that `leave` took the transaction for a report on its table, which was mended. It then found worse, on 900 tables with 400 users.
+An `ANALYZE` beside a rollback made the transaction give way. The rollback was decided all the same, and the opening had all the grants to make, for which its 10 s were too few at every try. Neither side took a payment in the 60 s that were watched.
 
-**Cost.** The command takes the seconds that the pause no longer does. A dry run writes the catalog's rows, and undoes them within 20 s. On PostgreSQL 18 a `LOCK … NOWAIT` fails meanwhile.
+A cutover that is given up does less harm, so the fix was taken out, and **the bug is open**. Another try has to show before the decision that the work still stands, and let an opening that has lost it run to its end.
 
-**Tests.** `TestManyGrantsChangeBeforeThePauseAndShowWithTheFence`. `TestLooksAtAClosedSideAddNothingToItsRecord` shows that the grants to give back do not grow with the time since the cutover.
-
-The tester of this fix (a model) found that `leave` took the transaction for a report on its table, and was always refused. It now drops the transaction first.
+**Tests.** None shows the bug, which needs a catalog that is large for the machine. `TestLooksAtAClosedSideAddNothingToItsRecord` shows that the grants to give back do not grow with the time since the cutover.
