@@ -162,6 +162,8 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../docs/known-issues.md).
 
+- [A misfit beside a table that had left was never answered](a-misfit-beside-a-left-table-looped.md)
+- [A reading user's isolation starves the gateway](a-readers-isolation-starves-the-gateway.md)
 - [A restored source stayed open while the application wrote to it](a-busy-restored-source-stayed-open.md)
 - [A new shard passed for a removed one of its name](a-shard-with-a-former-name.md)
 - [A change of a live collection held up its calls](a-change-queued-behind-a-late-transaction.md)

@@ -81,3 +81,18 @@ func TestCutOffGatewayDoesNotRouteATableThatHasLeftToTheTarget(t *testing.T) {
 		}
 	}
 }
+
+func TestTransactionWithATableThatHasLeftHearsOfItsMisfit(t *testing.T) {
+	m := migrate(t, setup{schema: acct + jobsTable + "ALTER TABLE acct ALTER note TYPE varchar(5)"})
+	m.cli.Must("leave", "jobs")
+	m.cutover()
+	m.awaitRouteOf("acct", "target")
+	replies := make(chan string, 1)
+	go func() {
+		replies <- m.transact(gatewayOp("update", "acct", 1, `"note": "too long"`), gatewayOp("insert", "jobs", 9, ""))
+	}()
+	clitest.Eventually(t, "an answer", func() bool { return len(replies) > 0 })
+	if reply := <-replies; !strings.Contains(reply, `"applied":"no"`) {
+		t.Error(reply)
+	}
+}

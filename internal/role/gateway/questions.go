@@ -79,7 +79,7 @@ func (g *gateway) question(v *view, t *txn) *batcher {
 	switch {
 	case v.sides[side.Source] == nil:
 		return nil
-	case t.unfit != nil && t.misfit != nil:
+	case t.unfit != nil && t.misfit != nil && t.rechecked != v:
 		return g.rechecks
 	case t.verdict == nil && len(t.doubted) > 0:
 		return g.trials
@@ -200,7 +200,7 @@ func (g *gateway) runRechecks(batch []*txn) (servedOps int) {
 			case m.refusal != nil:
 				g.finish(t, m.refusal)
 			default:
-				t.misfit = nil
+				t.misfit, t.rechecked = nil, v
 				g.dispatch(t)
 			}
 		}

@@ -50,6 +50,8 @@ type txn struct {
 	doubted []int
 	// misfit is the op that was refused, until the source has been asked whether its table has changed.
 	misfit *misfit
+	// rechecked is the view under which it has been asked.
+	rechecked *view
 	// verdict is a refusal that holds if the side taken to be live is so. The ops are then a read that asks.
 	verdict *wire.Error
 	// declined is a side's refusal that holds unless the transaction was applied before. The ops are then a read of its ids.
