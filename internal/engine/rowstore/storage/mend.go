@@ -96,7 +96,9 @@ func (n *node) rewrite(ctx context.Context, view *rowpb.View, change func(*write
 		if err := change(w, at); err != nil {
 			return errors.Join(err, w.Close())
 		}
-		if err := w.commit(); err != nil {
+		n.noting.Lock()
+		err := w.commit()
+		if n.noting.Unlock(); err != nil {
 			return err
 		}
 		n.history.reset(at, n.db.NewSnapshot())

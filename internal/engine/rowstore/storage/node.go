@@ -85,6 +85,8 @@ type node struct {
 	forgoings chan forgoing
 
 	writing sync.Mutex
+	// noting keeps a read's note of damage and the commit of a rewrite apart.
+	noting sync.Mutex
 	// flushed is a log index that the disk has reached durably.
 	flushed atomic.Uint64
 	// flushedAt is when it last was, in Unix nanoseconds.

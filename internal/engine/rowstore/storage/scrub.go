@@ -201,13 +201,14 @@ func scrubRows(view *pebble.Iterator, request *rowpb.ScrubRequest, pace *yield.R
 // checkServed reports whether a row that the application reads agrees with its sum, and leaves the scrub's note of new damage.
 // A later write would get a good sum, so the scrub would come too late.
 func (n *node) checkServed(finder *lsm.Finder, address wire.Address, row record.Row, found bool) (sound bool, _ error) {
-	var want []byte
-	if found {
-		sum := row.Sum()
-		want = sum[:]
-	}
-	if sound, err := finder.Holds(sumSpace.at(nil, address), want); sound || err != nil {
+	if sound, err := holdsSumOf(finder, address, row, found); sound || err != nil {
 		return sound, err
+	}
+	// The read may be from before a mend or an acceptance, which its note must not undo.
+	n.noting.Lock()
+	defer n.noting.Unlock()
+	if settled, err := n.isSoundNow(address); settled || err != nil {
+		return false, err
 	}
 	if sum, closer, err := n.db.Get(sumSpace.at(nil, address)); err == nil {
 		branded := len(sum) == brandBytes
@@ -263,4 +264,23 @@ func (n *node) damageIn(span *rowpb.Span) (damaged []*rowpb.Span, err error) {
 		damaged = append(damaged, &rowpb.Span{Table: span.Table, From: bytes.Clone(iter.Key()[prefixBytes:]), To: bytes.Clone(iter.Value())})
 	}
 	return damaged, iter.Close()
+}
+
+func holdsSumOf(finder *lsm.Finder, address wire.Address, row record.Row, found bool) (bool, error) {
+	var want []byte
+	if found {
+		sum := row.Sum()
+		want = sum[:]
+	}
+	return finder.Holds(sumSpace.at(nil, address), want)
+}
+
+func (n *node) isSoundNow(address wire.Address) (sound bool, err error) {
+	snapshot := n.db.NewSnapshot()
+	finder := snapshot.NewFinder()
+	row, found, err := finder.Find(rowSpace.at(nil, address))
+	if err == nil {
+		sound, err = holdsSumOf(finder, address, row, found)
+	}
+	return sound, errors.Join(err, finder.Close(), snapshot.Close())
 }
