@@ -73,7 +73,7 @@ func TestLogThatNobodyReadsDoesNotHoldUpAShutdown(t *testing.T) {
 func TestPausedGatewayHoldsARowOnlyOnce(t *testing.T) {
 	f := parallel(t, acct)
 	const sessions = 8
-	f.deafen("UPDATE", sessions, 0)
+	f.deafen(`"acct" AS t SET`, sessions, 0)
 	put, txns := f.put("acct", 1, 5, "y"), make([]side.Txn, sessions)
 	for i := range txns {
 		txns[i] = side.Txn{{Kind: record.Update, Table: put.Table, Key: put.Key, Row: put.Row}}
