@@ -162,6 +162,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../docs/known-issues.md).
 
+- [A test slowed a link before the third control node was back](a-slow-link-before-the-third-node.md)
 - [A test's proxy struck at the wrong `UPDATE`](a-proxy-struck-at-the-wrong-update.md)
 - [A late read noted damage that had been accepted](a-late-read-noted-accepted-damage.md)
 - [A misfit beside a table that had left was never answered](a-misfit-beside-a-left-table-looped.md)

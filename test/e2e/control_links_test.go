@@ -129,7 +129,9 @@ func TestControlNodesAnswerWhileOneOfThemIsSlow(t *testing.T) {
 		return err == nil
 	}
 	for i, n := range control {
-		awaitRejoined(t, cluster, n)
+		for _, member := range control { // two that are prompt must be there to elect another
+			awaitRejoined(t, cluster, member)
+		}
 		links[i].since.Store(new(time.Now()))
 		time.Sleep(2 * time.Second) // until the delay has grown
 		clitest.Eventually(t, "a route beside a slow "+n.Name, func() bool { return givesRoute(control[(i+1)%3]) })
