@@ -15,9 +15,12 @@ var plainOption = regexp.MustCompile(`^[A-Za-z_][\w.]*=[^=]`)
 // Redact hides the passwords in a URL. It does not need the URL to be valid,
 // since invalid ones are those that reach error messages; where the text is
 // ambiguous it hides too much.
-func Redact(url string) string { return redact(url, func(string) string { return "xxxxx" }) }
+func Redact(url string) string {
+	return redact(url, len(url), func(string) string { return "xxxxx" })
+}
 
-func redact(url string, standIn func(secret string) string) string {
+// redact replaces the secrets of a URL whose login lies within its first loginWithin bytes.
+func redact(url string, loginWithin int, standIn func(secret string) string) string {
 	start := 0
 	if scheme := strings.Index(url, "://"); scheme >= 0 && !strings.ContainsAny(url[:scheme], ":@") {
 		start = scheme + len("://")
@@ -29,7 +32,7 @@ func redact(url string, standIn func(secret string) string) string {
 		}
 	}
 	if colon := strings.IndexByte(url[start:], ':'); colon >= 0 {
-		hide(start+colon+1, strings.LastIndexByte(url, '@'))
+		hide(start+colon+1, strings.LastIndexByte(url[:loginWithin], '@'))
 	}
 	for _, match := range secretOption.FindAllStringSubmatchIndex(url, -1) {
 		end := match[1]

@@ -80,8 +80,12 @@ func appendTakeovers(file []byte, takeovers []record.Takeover) []byte {
 
 var wholeReference = regexp.MustCompile(`^\$\{[A-Za-z_]\w*\}$`)
 
+// upToOptions matches the start of a URL whose hosts and database are well formed, so that any later @ is an option's.
+var upToOptions = regexp.MustCompile(`^[\w+]+://([^/]*@)?(([^/?@:]*|\[[^/?@]*\])(:(\d+|\$\{\w+\}))?,?)+(/[^/?@]*)?\?\w+=`)
+
 func starterURL(url, variable string) string {
-	return strconv.Quote(redact(url, func(secret string) string { return cmp.Or(wholeReference.FindString(secret), variable) }))
+	loginWithin := len(cmp.Or(upToOptions.FindString(url), url))
+	return strconv.Quote(redact(url, loginWithin, func(secret string) string { return cmp.Or(wholeReference.FindString(secret), variable) }))
 }
 
 // AcceptLostLine returns the line of a migration file that accepts the loss of these rules.
