@@ -33,4 +33,11 @@ Waiting at every new epoch was the first idea, and would have made each election
 
 **Cost.** While a gateway reaches no leading control node, it does not serve a shard whose replicas have all restarted, and its first write there has an unknown outcome. A primary that starts holds transactions for up to 0.5 s, or 2 s if a storage node is down, and takes none while all are.
 
+**The first is fixed for a gateway that is stopped.** It used to drop the marks since its last trade, and `down` stopped the control nodes before it. On the real programs, a write, `down` and a restore served the old balance.
+A gateway now has the leader save its marks after its last answer, and `down` stops the gateways first. `TestShardThatLacksTheLastWriteBeforeDownIsNotServed` failed before. A gateway that reaches no leader takes 2 s longer to stop.
+
+**For a gateway that is killed, the table's fix was built and dropped.** Each answer with a new mark waited for one shared save in etcd.
+In one run each of `bench migrate`, with two shards, 2,000 writes and 4,000 reads a second on a busy machine, a write's median went from 4.3 to 22.8 ms, and a read's from 2.8 to 19.7 ms. The control nodes went from 0.4 to 1.9 cores for two gateways.
+And it must either stop all traffic while no control node leads, or leave the loss open just then.
+
 A disk of another store is [another matter](a-log-without-epochs-held-every-mark.md).

@@ -20,6 +20,8 @@ var (
 	ReportTraffic = Call[Traffic, TrafficReply]{"traffic"}
 	// TradeMarks trades what a gateway has seen of the built-in engines for all that is known.
 	TradeMarks = Call[witness.Knowledge, witness.Knowledge]{"marks"}
+	// LeaveMarks returns once what a gateway has seen is saved.
+	LeaveMarks = Call[witness.Knowledge, Nothing]{"leave-marks"}
 )
 
 // RouteRequest names the route that the caller has.

@@ -50,6 +50,7 @@ var endpoints = []endpoint{
 	byLeader(api.ChangePasswords, transport.Operator, whole, (*leader.Leader).ChangePasswords),
 	byLeader(api.AcceptLoss, transport.Operator, guard, (*integrity.Guard).AcceptLoss),
 	byLeader(api.TradeMarks, transport.Node, guard, (*integrity.Guard).TradeMarks),
+	byLeader(api.LeaveMarks, transport.Node, guard, (*integrity.Guard).LeaveMarks),
 	byLeader(api.Observe, transport.Node, reporter, (*status.Reporter).Status),
 	byLeader(api.Heartbeat, transport.Node, whole, (*leader.Leader).Heartbeat),
 	byLeader(api.Accuse, transport.Node, keeper, (*drift.Keeper).Accuse),

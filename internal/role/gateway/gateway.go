@@ -87,6 +87,7 @@ type gateway struct {
 func Run(ctx context.Context, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
 	g := &gateway{Config: config, life: ctx, routes: newRoutes(), returned: newReturns()}
+	defer g.leaveMarks(ctx)
 	defer g.running.Wait()
 	defer stop()
 	g.heldReads.gateway, g.heldWrites.gateway = g, g

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
@@ -32,6 +33,18 @@ func (g *gateway) trade(ctx context.Context) error {
 		g.witnesses.Hear(heard)
 	}
 	return err
+}
+
+// leaveMarks comes after the gateway's last answer. Nothing else may know of the writes since its last trade.
+func (g *gateway) leaveMarks(ctx context.Context) {
+	if g.witnesses.Turn() == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
+	defer cancel()
+	if _, err := api.LeaveMarks.Do(ctx, g.Control, g.witnesses.Known()); err != nil {
+		slog.Warn("no control node has saved how far the stores had come when this gateway stopped", "error", err)
+	}
 }
 
 // migratesHome reports whether a view's source is known to be the gateway's own row store.

@@ -219,10 +219,10 @@ func (c *Cluster) Role(role node.Role) []*Node {
 }
 
 // Down stops every node that runs. Their data stays.
-// The control nodes go first, since they need the others to end a switch.
+// The gateways go first, to leave their marks, and then the control nodes, which need the stores to end a switch.
 func (c *Cluster) Down() error {
-	control := Cluster{Nodes: c.Role(node.Control)}
-	return errors.Join(control.each((*Node).Stop), c.each((*Node).Stop))
+	gateways, control := Cluster{Nodes: c.Role(node.Gateway)}, Cluster{Nodes: c.Role(node.Control)}
+	return errors.Join(gateways.each((*Node).Stop), control.each((*Node).Stop), c.each((*Node).Stop))
 }
 
 func (c *Cluster) each(action func(*Node) error) error {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
+	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/witness"
@@ -42,6 +43,12 @@ func (m *marks) load(ctx context.Context, term *duty.Term) (err error) {
 func (g *Guard) TradeMarks(_ context.Context, heard witness.Knowledge) (witness.Knowledge, error) {
 	g.marks.strangers.note(heard)
 	return g.marks.Trade(heard), nil
+}
+
+// LeaveMarks implements api.LeaveMarks.
+func (g *Guard) LeaveMarks(ctx context.Context, heard witness.Knowledge) (api.Nothing, error) {
+	g.marks.Trade(heard)
+	return api.Nothing{}, g.saveMarks(ctx)
 }
 
 func (g *Guard) keepMarks(ctx context.Context) {
