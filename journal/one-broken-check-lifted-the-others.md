@@ -20,9 +20,13 @@ The tester of this fix (a model) found that an expression which MongoDB cannot c
 Which rules are late is read from the validator, so a shutter now keeps it beside itself. Otherwise a rollback that was given up brought them all in at once.
 
 **A domain's `NOT VALID` check** froze old rows too, since PostgreSQL judges a domain only when its column is set. A validator cannot see what an update has set.
-To leave the check out would let new bad values in, and the way back refuses such an old row whenever it writes it whole. So a cutover is refused while a row breaks one.
-One that comes later holds at once, and `status` names a row that it has frozen. That is open: as a late rule it let new bad rows in for as long as one old one stayed, which the tester of this fix (a model) showed.
-The search costs a cutover up to 3 s before its pause. With no bound it timed out the cutover of a sound table of two million rows, so rows past that are missed, which is open too (`TestDomainsCheckThatIsNotValidStopsNoPayment`).
+To leave the check out would let new bad values in. As a late rule it did so for as long as one old row stayed, which the tester of this fix (a model) showed.
+Next a cutover searched for 3 s and was refused over such a row. That missed rows in a large table, `status` said ready meanwhile, and a later check still froze them.
+
+The validator now lists those rows, and spares each while it has its old value. It lists hashes of key and value, since MongoDB's refusal quotes the validator to a user who may only write.
+The leader searches in the background, and `status` and the cutover wait for that. The way back no longer sets such a column to the value that it has, which PostgreSQL would judge again (`TestDomainsCheckThatIsNotValidStopsNoPayment`).
+That costs a scan of such a table for each copy, switch, new plan and new leader.
+What is left: a later check freezes its old rows until the scan ends. The list holds 50,000, past which a cutover is refused and a later check still freezes them (`TestStatusNamesTheOldRowsThatRefuseACutover`).
 
 **Cost.** That second pass. A document that an earlier validator let in, or that a later rule refuses, takes only an update that mends it, or a delete.
 A migration that has accepted `no_bypass` is strict too, so its fills wait until a document that breaks the validator is mended. It lets through a document that has nothing but a mark.

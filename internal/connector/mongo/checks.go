@@ -22,7 +22,7 @@ func breaches(codec *mapping.Codec, checks []record.Check, level vigilance, late
 			reason = fmt.Sprintf("write the generated column %q as PostgreSQL would compute it, or as null", check.Name)
 		}
 		if found := codec.Breach(check); found != nil && (level == refusesUnfit || level == refusesSpellings && !check.OfGenerated()) {
-			refusals = append(refusals, withReason(found, reason))
+			refusals = append(refusals, late.spared.sparing(withReason(found, reason), codec, check))
 		}
 	}
 	return refusals

@@ -48,15 +48,12 @@ func (s *Side) BuildIndexes(ctx context.Context, t *record.Table) error {
 	if err := s.fill(ctx, c, at); err != nil {
 		return err
 	}
-	if err := s.buildIndexes(ctx, c, step); err != nil || at == side.Standby {
-		return err
-	}
-	return s.requireDomains(ctx, t)
+	return s.buildIndexes(ctx, c, step)
 }
 
 // RestoreRules implements side.Indexer.
 func (s *Side) RestoreRules(ctx context.Context) error {
-	if err := s.dropGivenUp(ctx); err != nil {
+	if err := errors.Join(s.dropGivenUp(ctx), inParallel(ctx, s.config.Tables, s.SpareOldRows)); err != nil {
 		return err
 	}
 	ruled := slices.DeleteFunc(slices.Clone(s.config.Tables), func(t *record.Table) bool { return !t.HasUniqueIndex() })

@@ -183,8 +183,7 @@ func (s *Side) readyToSeal(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.refuseOthersBlock(ctx, &v.state), s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx),
-		s.searchDomains(ctx), s.locks.Create(ctx)); err != nil {
+	if err := errors.Join(s.refuseOthersBlock(ctx, &v.state), s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx), s.locks.Create(ctx)); err != nil {
 		return err
 	}
 	if err := s.ajar(ctx, func() error {

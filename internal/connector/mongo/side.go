@@ -124,10 +124,11 @@ type collection struct {
 	calm atomic.Int64
 	// lastDuplicate is when a batch last failed on a unique index.
 	lastDuplicate atomic.Pointer[time.Time]
-	// filling, proofreading and judging are the passes of fill, requireSpellings and requireDomains.
-	filling, proofreading, judging walk
-	// keepsDomains says that the last has passed. No row can come to break a domain's check.
-	keepsDomains atomic.Bool
+	// filling and proofreading are the passes of fill and requireSpellings.
+	filling, proofreading walk
+	// oldRows is the latest search for those, in which calls take turns by searching.
+	oldRows   atomic.Pointer[oldRowSearch]
+	searching sync.Mutex
 }
 
 // Open connects to the database that the URL names.

@@ -110,12 +110,13 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 		if excuse != nil {
 			late = excuse(c, entry)
 		}
+		late.spared = sparedBy(entry.Options.Validator).with(c.knownOldRows())
 		validator, title := c.validatorUnder(seen, level, late)
 		has, ours := entry.validator()
 		if !exists || !ours || has == title || entry.shut() && seen.Served && !seen.Ended && seen.Step != side.Live {
 			continue
 		}
-		if _, full := c.validatorUnder(seen, refusesUnfit, lateRules{}); level == refusesSourceSpellings && has == full {
+		if _, full := c.validatorUnder(seen, refusesUnfit, lateRules{spared: late.spared}); level == refusesSourceSpellings && has == full {
 			continue
 		}
 		if level == refusesSourceSpellings && seen.Bypass { // replay passes any validator, and a cutover sets the right one

@@ -74,7 +74,7 @@ func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, erro
 }
 
 // onConflict returns nothing for a table whose rows need more care: so that
-// values can change hands, an identity be set, or a foreign key's old values be seen.
+// values can change hands, an identity be set, a domain's old value stay, or a foreign key's old values be seen.
 func (t *replayed) onConflict() string {
 	if t.Table.MayCollide() || t.Table.EveryVersion || len(t.deferrable) > 0 || slices.ContainsFunc(t.links, func(l *link) bool { return !l.parent }) {
 		return ""
@@ -85,6 +85,9 @@ func (t *replayed) onConflict() string {
 	}
 	var key, assignments []string
 	for i, column := range t.Columns {
+		if t.mayBreakDomain(i) {
+			return ""
+		}
 		if slices.Contains(t.Table.Key, i) {
 			key = append(key, column.SQL)
 		} else if column.AlwaysIdentity || t.linked(i) {
@@ -103,6 +106,13 @@ func (t *replayed) onConflict() string {
 // linked reports whether a column is part of a foreign key, at either end.
 func (t *replayed) linked(column int) bool {
 	return slices.ContainsFunc(t.links, func(l *link) bool { return slices.Contains(l.columns, column) })
+}
+
+// mayBreakDomain reports whether a column's domain has a check that is not valid.
+func (t *replayed) mayBreakDomain(column int) bool {
+	return slices.ContainsFunc(t.Table.Checks, func(c record.Check) bool {
+		return c.WhenSet && c.Holds.FirstColumn().Column == t.Table.Columns[column].Number
+	})
 }
 
 // fixedColumns returns those outside the key that no UPDATE may set.

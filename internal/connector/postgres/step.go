@@ -159,7 +159,7 @@ func (q *query) putRows(t *replayed, changes []side.Change, onlyInserts bool) er
 			key[place] = casts[i]
 		}
 		if !r.Columns[column].AlwaysIdentity { // A key is set too, since 1.00 may have taken the place of 1.0.
-			assignments = append(assignments, names[i]+" = "+casts[i])
+			assignments = append(assignments, names[i]+" = "+t.assigned(column, casts[i]))
 		}
 	}
 	if onlyInserts {
@@ -187,6 +187,14 @@ func (q *query) putRows(t *replayed, changes []side.Change, onlyInserts bool) er
 		q.sql = fmt.Sprintf("%s, inserted AS (%s RETURNING %s) SELECT %s FROM updated UNION ALL SELECT * FROM inserted", given, insert, returned, list(kept))
 	}
 	return err
+}
+
+// assigned returns what an UPDATE of a whole row sets a column to. An old value that stays is not put to its domain's checks again.
+func (t *replayed) assigned(column int, value string) string {
+	if !t.mayBreakDomain(column) {
+		return value
+	}
+	return fmt.Sprintf("CASE WHEN %s THEN (%s)::%s ELSE t.%s END", differs(t.Relation, []int{column}, []string{value}), value, t.Table.Columns[column].Native, t.Columns[column].SQL)
 }
 
 // compareStored checks that the rows which a statement returns are those that it was given.

@@ -36,6 +36,18 @@ func (c *Codec) breach(check record.Check) (filter bson.D, whole bool) {
 	return filter, k.unsure == nil && !check.NotValid
 }
 
+// Fingerprint returns an expression for a hash of a document's _id and of the value that a domain's check reads.
+// A refusal quotes the validator, which must show nobody another row's key or value.
+func (c *Codec) Fingerprint(check record.Check) bson.D {
+	k, column := compiler{codec: c, readable: []any{true}}, check.Holds.FirstColumn()
+	value := k.read(column).value
+	if k.failed { // The check only asks whether it is null.
+		value, k.readable = k.isNull(column).value, []any{true}
+	}
+	fraction := op("$cond", op("$isNumber", "$$a"), op("$multiply", op("$mod", "$$a", 1), int64(1e15)), nil) // the hash leaves it out
+	return bson.D{{Key: "$toHashedIndexKey", Value: let(bson.A{"$_id", "$$a", fraction}, op("$cond", op("$and", k.readable...), value, nil))}}
+}
+
 // Recomputing returns the update that gives a generated column the value which its check asks for, or null if there is none.
 func (c *Codec) Recomputing(check record.Check) bson.A {
 	k := compiler{codec: c, generated: true, readable: []any{true}}

@@ -26,6 +26,19 @@ type Expr struct {
 	Operands []Expr `json:"operands,omitempty"`
 }
 
+// FirstColumn returns the first OpColumn within e, or the zero Expr.
+func (e Expr) FirstColumn() Expr {
+	if e.Op == OpColumn {
+		return e
+	}
+	for _, operand := range e.Operands {
+		if found := operand.FirstColumn(); found.Op == OpColumn {
+			return found
+		}
+	}
+	return Expr{}
+}
+
 // ExprOp is what an Expr does: one of the constants, a comparison ("=", "<>", "<", "<=", ">", ">="), "+", "-", "*", or "||".
 // Unless it says otherwise, a null operand makes the result null. Texts are only compared for equality, by their bytes.
 type ExprOp string
