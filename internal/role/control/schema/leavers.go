@@ -69,12 +69,8 @@ func (f *Follower) yieldAgain(ctx context.Context, now schedule.Situation) error
 	inUse := slices.Concat(collectionsOf(now.Sides.Tables), now.State.Left)
 	collections := slices.DeleteFunc(collectionsOf(now.Sides.LeftTables()), func(name string) bool { return slices.Contains(inUse, name) })
 	target := now.Sides.Target.As.Yielder
-	if target == nil || len(collections) == 0 || now.State.Halt.Is(plan.RecordBehind) || f.revising.Acquire(ctx) != nil {
+	if target == nil || len(collections) == 0 || now.State.Halt.Is(plan.RecordBehind) {
 		return nil
 	}
-	defer f.revising.Release()
-	if state := f.term.Latest(); state.PlanRevision != now.State.PlanRevision || state.Switch != nil {
-		return nil
-	}
-	return target.YieldAgain(ctx, collections)
+	return f.whilePlanStands(ctx, now, func(ctx context.Context) error { return target.YieldAgain(ctx, collections) })
 }

@@ -11,8 +11,12 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/schema"
 )
 
-// Leave implements api.Leave.
+// Leave implements api.Leave. No switch and no other leave comes between its checks and its end.
 func (s *Switcher) Leave(ctx context.Context, request api.LeaveRequest) (api.Nothing, error) {
+	if err := s.switching.Acquire(ctx); err != nil {
+		return api.Nothing{}, err
+	}
+	defer s.switching.Release()
 	served, err := s.schema.Leave(ctx, request.Names)
 	if err != nil {
 		return api.Nothing{}, err
@@ -34,10 +38,6 @@ func (s *Switcher) Leave(ctx context.Context, request api.LeaveRequest) (api.Not
 // giveBack rolls back some tables alone. The attempt is a whole rollback's up to its
 // decision, which takes them out of the plan and opens the target again for the rest.
 func (s *Switcher) giveBack(ctx context.Context, names []string) error {
-	if err := s.switching.Acquire(ctx); err != nil {
-		return err
-	}
-	defer s.switching.Release()
 	defer s.term.Board.Hush()()
 
 	_ = s.schema.CatchUp(ctx) // If this fails, awaitClearance still finds the change.
