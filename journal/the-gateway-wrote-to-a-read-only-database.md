@@ -6,10 +6,13 @@
 
 **Cause.** Every session of Tidemark's turned the setting off.
 
-**Fix.** The gateway's sessions are read-only where those of all `app_users` are, and follow a reload. A default of the migration's own user does not count.
+**The first fix** made a session read-only as it began, if those of all `app_users` were. A tester (a model) showed two gaps: an open session missed a later `ALTER ROLE`, and a default of Tidemark's own user hid the server's.
 
-**What is left,** as a tester (a model) showed. Like any session, an open one of the gateway's keeps the role's settings that it began with. And a default of the migration's own user hides the server's, so the gateway then writes.
+**Fix.** Each write reads the default of the user that it acts as. Each transaction also compares the users' and the database's defaults with those that its session began with, and takes a new session if they differ. That covers a later time zone or tenant too.
+Where its own user hides the server's value, a session reads it through a connection for physical replication, which gets no user's defaults, and is replaced after a reload. `pg_file_settings` would need a superuser. If the server refuses that connection, `check` refuses the default.
 
-**Cost.** One more statement in the batch that starts each connection.
+**What is left.** Such a default that comes after `start`, on a server that refuses that connection, still hides the server's. To refuse writes then would stop a healthy migration.
 
-**Test.** `TestGatewayWritesNothingWhereTheApplicationIsReadOnly`.
+**Cost.** One short statement for each transaction, in the same round trip.
+
+**Tests.** `read_only_test.go`.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -17,9 +16,7 @@ func TestIsolationOfAUserThatOnlyReadsBindsNoWriteOfTheGateway(t *testing.T) {
 	m.cli.Start(fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s, reports]}\ntarget: {url: %q, app_users: [%s]}\n", m.sourceURL, pgtest.App, m.targetURL, mongotest.AppUser))
 	m.cli.Ready()
 	m.awaitReply(`"results"`, gatewayOp("add", "acct", 1, `"bal": 1`))
-	var failure error
 	if level := m.text("SELECT note FROM acct WHERE id = 1"); level != `("read committed")` {
-		failure = fmt.Errorf("the write ran as %s", level)
+		t.Fatalf("the write ran as %s", level)
 	}
-	knownbug.Expect(t, "a reading user's isolation binds the gateway's writes", "serializable", failure)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -88,6 +89,9 @@ type transaction struct {
 	// relations has each op's table, and actAs takes the application's role.
 	relations []*catalog.Relation
 	actAs     []query
+	// checks follow the first actAs, and serializes is the guess that they test.
+	checks     []query
+	serializes *atomic.Bool
 	// stripes are those of a writer's keys. onlookers, if the present try has one snapshot throughout, can see past that.
 	stripes   []int64
 	onlookers *pgxpool.Pool
@@ -108,6 +112,8 @@ func (t *transaction) triesAgain(err error) bool {
 	switch {
 	case !side.Refused(err):
 		return false
+	case errors.Is(err, errNewDefaults), errors.Is(err, errOtherIsolation):
+		return true
 	case errors.Is(err, errPassedOver), t.probes && errors.As(err, new(misroutedError)):
 		t.passedOver++
 		return t.passedOver < passedOverTries
@@ -152,7 +158,7 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 		return side.Outcome{Err: s.refusal(err)}
 	}
 	defer release(ctx, conn)
-	if t.onlookers = nil; t.Writes() && conn.Conn().PgConn().CustomData()[serializes] != nil {
+	if t.onlookers = nil; t.Writes() && t.serializes.Load() {
 		defer abandonSerializable(ctx, conn)
 		opening, t.onlookers = append(beginSerializable(t.stripes), opening[1:]...), s.pools.read
 	}
@@ -162,7 +168,12 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 			// The driver would go on reading, and the server on sending, with the locks that the next try needs.
 			_ = conn.Conn().PgConn().Conn().Close()
 		}
-		if errors.Is(err, errReplaced) || errors.Is(err, errNewIdentity) {
+		switch {
+		case errors.Is(err, errNewDefaults):
+			_ = conn.Conn().Close(ctx) // It is closed either way.
+		case errors.Is(err, errOtherIsolation):
+			t.serializes.Store(t.onlookers == nil)
+		case errors.Is(err, errReplaced), errors.Is(err, errNewIdentity):
 			s.forget(t.Txn)
 			t.wasForbidden = false
 		}
@@ -276,6 +287,7 @@ func (s *Side) begin(ctx context.Context, t *transaction) (opening, shares []que
 	if len(s.config.AppUsers) > 0 {
 		t.actAs = []query{used.actAs(s.config.AppUsers)}
 	}
+	t.checks, t.serializes = keepToDefaults(s.config.AppUsers, writes), s.pools.isolation.of(used)
 	return opening, shares, nil
 }
 
@@ -305,7 +317,7 @@ func (t *transaction) runOps(ctx context.Context, conn *pgxpool.Conn, opening, s
 	}
 	ops, err := t.translate(take)
 	if err == nil {
-		err = run(ctx, conn, slices.Concat(opening, held, t.actAs, ops)...)
+		err = run(ctx, conn, slices.Concat(opening, held, t.actAs, t.checks, ops)...)
 	}
 	if err != nil {
 		return err

@@ -4,34 +4,52 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/zeebo/xxh3"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // The application's triggers may count on its transactions' isolation, and its readers on their commits' wait for a standby.
-// So the gateway's are at least as strict as those of any of app_users.
+// So each of the gateway's writes has the defaults of the user that it acts as, and its commit waits as long as any user's.
 
 const (
-	isolationSetting = "default_transaction_isolation"
-	readOnlySetting  = "default_transaction_read_only"
-	// serializes marks a connection whose writes are to be SERIALIZABLE.
-	serializes           = "serializes"
+	isolationSetting     = "default_transaction_isolation"
 	serializationFailure = "40001"
-	// fireTriggers undoes a default that the user of a migration tool often has.
-	fireTriggers = "SELECT pg_catalog.set_config('session_replication_role', 'origin', false) WHERE pg_catalog.current_setting('session_replication_role') = 'replica'"
+	// settleSession leaves read-only mode to each transaction, and undoes the replica role, a default that the user of a migration tool often has.
+	settleSession = `SELECT pg_catalog.set_config('` + readOnlySetting + `', 'off', false),
+		CASE WHEN pg_catalog.current_setting('session_replication_role') = 'replica' THEN pg_catalog.set_config('session_replication_role', 'origin', false) END`
+	// strictSetting says whether the user that a transaction acts as defaults to more than READ COMMITTED.
+	strictSetting = "tidemark.strict"
+	// defaultsSetting has the defaultsDigest of a session's start.
+	defaultsSetting = "tidemark.defaults"
+	inThisDatabase  = "setdatabase IN ((SELECT d.oid FROM pg_catalog.pg_database d WHERE datname = pg_catalog.current_database()), 0::oid)"
 )
 
-// adoptReadOnly makes a session read-only if those of all the users $1 are. It sets nothing needlessly, so that a reload still counts.
-var adoptReadOnly = `
-	SELECT pg_catalog.set_config(name, pg_catalog.bool_and(known AND setting::bool)::text, false)
-	FROM pg_catalog.unnest(CASE pg_catalog.cardinality($1::text[]) WHEN 0 THEN '{""}' ELSE $1::text[] END) AS login, LATERAL (` + strings.ReplaceAll(appSettingsQuery, "$1::text", "login") + `) AS app
-	WHERE name = ANY ($2) GROUP BY name HAVING pg_catalog.bool_and(known AND setting::bool) <> pg_catalog.current_setting(name)::bool`
+// defaultsDigest changes with anything that a session learns of the users $1 only as it starts.
+const defaultsDigest = `pg_catalog.concat(ARRAY(
+		SELECT pg_catalog.concat(setrole, ' ', setdatabase, setconfig) FROM pg_catalog.pg_db_role_setting
+		WHERE ` + inThisDatabase + ` AND (setrole = 0::oid OR pg_catalog.pg_get_userbyid(setrole)::text = ANY ((SELECT $1::text[])::text[])) ORDER BY setrole, setdatabase),
+	CASE WHEN pg_catalog.current_setting('` + serverReadOnlySetting + `', true) IS NOT NULL THEN extract(epoch FROM pg_catalog.pg_conf_load_time()) END)`
+
+// defaultOf returns the SQL for the value that the database or a user, given by its oid, has for a setting. It is null if neither has one.
+func defaultOf(login, setting string) string {
+	return `(SELECT pg_catalog.substr(entry, pg_catalog.strpos(entry, '=') + 1) FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS entry
+		WHERE pg_catalog.starts_with(entry, '` + setting + `=') AND setrole IN (` + login + `, 0::oid) AND ` + inThisDatabase + `
+		ORDER BY setrole DESC, setdatabase DESC LIMIT 1)`
+}
+
+// startsStrict is startsReadOnly for an isolation above READ COMMITTED.
+func startsStrict(login string) string {
+	return "pg_catalog.lower(coalesce(" + defaultOf(login, isolationSetting) + ", pg_catalog.set_config('" + isolationSetting + "', NULL, true))) " +
+		"IN ('repeatable read'::text, 'serializable'::text)"
+}
 
 // asStrictAs returns the configuration of sessions that learn how some users' transactions run.
 func asStrictAs(config *pgxpool.Config, users []string) *pgxpool.Config {
@@ -41,28 +59,58 @@ func asStrictAs(config *pgxpool.Config, users []string) *pgxpool.Config {
 	config.ConnConfig.OnNotice = noteCancelledWait
 	next := config.AfterConnect
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
-		batch, settle := &pgx.Batch{}, "SET "+isolationSetting+" = 'read committed'; "+fireTriggers
-		batch.Queue(adoptReadOnly, users, []string{readOnlySetting})
-		for _, user := range users {
-			batch.Queue("SELECT lower(setting) FROM ("+appSettingsQuery+") AS app WHERE name = ANY ($2)", user, []string{isolationSetting, "synchronous_commit"}).Query(func(rows pgx.Rows) error {
-				settings, err := pgx.CollectRows(rows, pgx.RowTo[string])
-				if slices.Contains(settings, "serializable") || slices.Contains(settings, "repeatable read") {
-					conn.PgConn().CustomData()[serializes] = true
-				}
-				if slices.Contains(settings, "remote_apply") {
-					settle += "; SET synchronous_commit = remote_apply"
-				}
-				return err
-			})
-		}
-		if err := conn.SendBatch(ctx, batch).Close(); err != nil {
+		if err := noteServerReadOnly(ctx, conn); err != nil && !errors.Is(err, errReadOnlyHidden) { // Check refuses that.
 			return err
-		} else if err := conn.PgConn().Exec(ctx, settle).Close(); err != nil {
+		}
+		batch := &pgx.Batch{}
+		batch.Queue("SELECT pg_catalog.set_config('"+defaultsSetting+"', "+defaultsDigest+", false)", users)
+		for _, user := range users {
+			batch.Queue("SELECT pg_catalog.set_config(name, setting, false) FROM ("+appSettingsQuery+") AS app WHERE name = ANY ($2) AND lower(setting) = 'remote_apply'",
+				user, []string{"synchronous_commit"})
+		}
+		batch.Queue("SET " + isolationSetting + " = 'read committed'")
+		batch.Queue(settleSession)
+		if err := conn.SendBatch(ctx, batch).Close(); err != nil {
 			return err
 		}
 		return next(ctx, conn)
 	}
 	return config
+}
+
+var (
+	errNewDefaults    = fmt.Errorf("%w: the application's settings have changed", side.ErrUnavailable)
+	errOtherIsolation = fmt.Errorf("%w: the application's user has another isolation level", side.ErrUnavailable)
+)
+
+// keepToDefaults returns the statements that follow actAs. They fail a try whose session or isolation is not what the user's would be now.
+func keepToDefaults(users []string, writes bool) []query {
+	queries := []query{{
+		sql:  "SELECT WHERE pg_catalog.current_setting('" + defaultsSetting + "') <> " + defaultsDigest,
+		name: "new_defaults", argFormat: value.BinaryFormat, args: [][]byte{textVector(users)}, ifAny: errNewDefaults,
+	}}
+	switch {
+	case !writes:
+		return queries
+	case len(users) == 0:
+		return append(queries, query{name: "read_only", sql: "SELECT pg_catalog.set_config('transaction_read_only', 'on', true) WHERE " + startsReadOnly("0::oid")})
+	}
+	return append(queries, query{
+		sql:  "SELECT WHERE pg_catalog.current_setting('" + strictSetting + "')::bool <> (pg_catalog.current_setting('transaction_isolation') = 'serializable'::text)",
+		name: "other_isolation", ifAny: errOtherIsolation,
+	})
+}
+
+// isolationHints remembers, by a hash of their needs, which writes were last SERIALIZABLE. That must be chosen before
+// the server says as whom a transaction runs, and a wrong guess costs one try.
+type isolationHints [4096]atomic.Bool
+
+func (h *isolationHints) of(used needs) *atomic.Bool {
+	var sum uint64
+	for _, wanted := range used {
+		sum += xxh3.HashStringSeed(wanted.privilege, uint64(wanted.table))
+	}
+	return &h[sum%uint64(len(h))]
 }
 
 // lockStripes returns the statement that takes some stripes by one of the server's functions.

@@ -39,7 +39,8 @@ const idleConnectionLife = 5 * time.Second
 // Each connects on first use.
 type pools struct {
 	// waiters counts the gateway's connections that wait for a held row.
-	waiters *semaphore.Weighted
+	waiters   *semaphore.Weighted
+	isolation isolationHints
 
 	control, read, replay, gateway *pgxpool.Pool
 	primary                        *primary.Finder

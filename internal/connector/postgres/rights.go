@@ -23,7 +23,7 @@ var privilegesOf = [...][]string{
 
 // actAsApplication has the rest of the transaction run as the first of the users
 // $1 who has the privileges $3 on the tables $2, or else as the first. The server
-// then judges each statement, with column grants and row security.
+// then judges each statement, with column grants and row security. One that writes passes over a user who is read-only, or else is so too.
 //
 // Tidemark's user need not be a member of that role. If it is not, it stays itself
 // only where the catalog proves that the role could do the same, and no trigger would run as it. Anywhere else
@@ -32,29 +32,33 @@ var privilegesOf = [...][]string{
 // No role changes session_user, so where a policy goes by that it tries the role policyOnLogin.
 //
 // Planning it takes longer than the rest of a transaction. Its subqueries hide the arguments from the planner, which then keeps one plan.
-const actAsApplication = `
+var actAsApplication = `
 	SELECT pg_catalog.set_config('row_security', 'on', true), pg_catalog.set_config('role', CASE
 		WHEN by_login THEN '` + policyOnLogin + `'
 		WHEN entitled AND NOT secured AND NOT pg_catalog.pg_has_role(name, ` + mayTake + `) AND NOT EXISTS (` + triggersOnWrites + `)
 		THEN 'none' ELSE coalesce(name, '') END, true),
+		pg_catalog.set_config('` + strictSetting + `', (is_strict IS TRUE)::text, true),
+		CASE WHEN read_only THEN pg_catalog.set_config('transaction_read_only', 'on', true) END,
 		CASE WHEN place > 1 THEN (
 			SELECT count(pg_catalog.set_config(key, value, true))
 			FROM pg_catalog.json_each_text(pg_catalog.current_setting('` + laterUserPrefix + `'::text || place::text, true)::json)) END
 	FROM (SELECT) AS always LEFT JOIN (
-		SELECT r.rolname::text AS name, place, needs.* FROM pg_catalog.unnest((SELECT $1::text[])) WITH ORDINALITY AS users (name, place)
+		SELECT r.rolname::text AS name, place, needs.*,
+		       CASE WHEN writes THEN ` + startsReadOnly("login.oid") + ` END AS read_only, CASE WHEN writes THEN ` + startsStrict("login.oid") + ` END AS is_strict
+		FROM pg_catalog.unnest((SELECT $1::text[])) WITH ORDINALITY AS users (name, place)
 		JOIN pg_catalog.pg_roles login ON rolname = name::name AND rolcanlogin AND rolconnlimit <> 0 AND (rolvaliduntil < pg_catalog.now()) IS NOT TRUE
 		                              AND pg_catalog.has_database_privilege(login.oid, pg_catalog.current_database(), 'CONNECT')
 		JOIN pg_catalog.pg_roles r ON r.oid = ` + startingRole + `, LATERAL (
 			SELECT bool_and(pg_catalog.has_table_privilege(r.oid, c.oid, privilege) AND pg_catalog.has_schema_privilege(r.oid, c.relnamespace, 'USAGE')),
 			       bool_and(CASE privilege WHEN 'DELETE' THEN pg_catalog.has_table_privilege(r.oid, c.oid, privilege)
 			                ELSE pg_catalog.has_any_column_privilege(r.oid, c.oid, privilege) END),
-			       bool_or(c.relrowsecurity),
+			       bool_or(privilege <> 'SELECT'::text), bool_or(c.relrowsecurity),
 			       bool_or(CASE WHEN c.relrowsecurity AND NOT r.rolbypassrls AND (c.relforcerowsecurity OR NOT pg_catalog.pg_has_role(r.oid, c.relowner, 'USAGE'))
 			               THEN (` + policiesOnLogin + `) END)
 			FROM ROWS FROM (pg_catalog.unnest((SELECT $2::text[])), pg_catalog.unnest((SELECT $3::text[]))) AS need (relation, privilege)
 			JOIN pg_catalog.pg_class c ON c.oid = relation::oid
-		) AS needs (entitled, on_columns, secured, by_login)
-		ORDER BY entitled DESC NULLS LAST, on_columns DESC NULLS LAST, place LIMIT 1
+		) AS needs (entitled, on_columns, writes, secured, by_login)
+		ORDER BY entitled DESC NULLS LAST, on_columns DESC NULLS LAST, read_only, place LIMIT 1
 	) AS chosen ON true`
 
 // triggersOnWrites finds those that run as their caller, and that the writes $3 to the tables $2 can fire, also through a foreign key.
@@ -101,13 +105,9 @@ const policiesOnLogin = `
 const bindsUser = `EXISTS (SELECT FROM pg_catalog.unnest(polroles) AS bound WHERE CASE bound WHEN 0::oid THEN true ELSE pg_catalog.pg_has_role(r.oid, bound, 'USAGE') END)`
 
 // startingRole is the role that a session of the user login starts in.
-const startingRole = `coalesce((
+var startingRole = `coalesce((
 	SELECT CASE WHEN pg_catalog.pg_has_role(login.oid, wanted.oid, ` + mayTake + `) THEN wanted.oid END
-	FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS setting
-	LEFT JOIN pg_catalog.pg_roles wanted ON wanted.rolname = pg_catalog.substr(setting, 6)::name
-	WHERE pg_catalog.starts_with(setting, 'role=') AND setrole IN (login.oid, 0::oid)
-	  AND setdatabase IN ((SELECT d.oid FROM pg_catalog.pg_database d WHERE datname = pg_catalog.current_database()), 0::oid)
-	ORDER BY setrole DESC, setdatabase DESC LIMIT 1), login.oid)`
+	FROM pg_catalog.pg_roles wanted WHERE wanted.rolname = ` + defaultOf("login.oid", "role") + `::name), login.oid)`
 
 // mayTake is the kind of membership that SET ROLE needs.
 const mayTake = `CASE WHEN pg_catalog.current_setting('server_version_num')::int >= 160000 THEN 'SET' ELSE 'MEMBER' END`
