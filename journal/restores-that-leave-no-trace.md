@@ -27,6 +27,8 @@ So the third case has no fix. The first has one only if no write is acknowledged
 **The second is fixed.** A shard that answers in a new epoch is asked whether any replica has run since the gateway's mark. If none has, the gateway withholds the answer until it has heard the control nodes, and the shard has shown their mark.
 Waiting at every new epoch was the first idea, and would have made each election depend on the control nodes.
 
+To serve on where the control nodes do not answer, as the release before did, was coded and run against that test. The restarted shard gave the right balance, and the restored one the balance from before an acknowledged write. By the proof above the gateway cannot tell them apart, so the wait stays.
+
 **So is a primary on an old disk,** which took writes until a storage node's report showed its loss. After a start it now waits for every storage node's report, or for 1.5 s after the first.
 
 **Tests.** `TestGatewayThatIsCutOffServesARestartedShardOnlyAfterAWordFromTheControlNodes`, `TestGatewayThatIsCutOffServesAShardThatHasOnlyChangedItsLeader` and `TestPrimaryWithAnOldDiskIsNoticed`.

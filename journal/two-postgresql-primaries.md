@@ -28,7 +28,11 @@ While two primaries are unsettled, PostgreSQL is not served at all. A database t
 **The second fix left two gaps:** the quarter second between two looks, and a gateway that was cut off together with the old primary. Now each batch of requests first waits for the standbys to answer a question asked since it came.
 For a host that gives none, the gateway needs word from the leader, later than that host's last answer. That costs each batch one or two round trips to the farthest standby, and a gateway that has lost both a standby and the leader does not serve PostgreSQL.
 
-**What is left.** Behind a proxy's one address, only a new connection shows that the address has moved, and one is made every 5 s. One for each batch would start a server process for every few requests.
-Looking only once the old primary has lost a standby does not close the gap, since the address may move at any time after that.
+**That stopped too much,** as a review (a model) noted: the release before served on. Now a standby that has told the gateway of its shutdown needs no word, for as long as it takes no connection at any look.
+For one that crashed or was cut off, service and safety cannot both be had. `former_primary_test.go` runs both: a killed standby, and a promoted one behind a link that rejects connections. The gateway sees a closed socket and then refusals in each, and to serve the second loses writes.
+
+**Behind a proxy's one address** a gateway wrote to the old primary for up to 5 s, since only a new connection shows that the address has moved. Now each batch waits for one, if the server's own address is not the one that was dialled and it has ever shown a sign of a standby. Batches share these, one at a time.
+To look only while a standby is missing would be cheaper, but a primary lists one that was cut off for another minute.
+A lone write through such a proxy took 20 ms where it took 1.6 ms, on three busy cores. If no new connection can be made within 2 s, the open ones are used.
 
 **Tests.** `two_primaries_test.go` in the connector and in `test/realdb`, and `former_primary_test.go`.

@@ -1,11 +1,14 @@
 package postgres_test
 
 import (
-	"errors"
+	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -34,16 +37,46 @@ func TestFirstRequestAfterAPromotionDoesNotReachTheOldPrimary(t *testing.T) {
 	f.want(firstNote, "before")
 }
 
+// cutOffGateway opens the side as a gateway that has heard the control nodes once, with another port at the head of its URL.
+func (f *fixture) cutOffGateway(port int) (told *witness.Witnesses) {
+	told = new(witness.Witnesses)
+	told.Hear(nil)
+	f.config.ServeOnly, f.config.Reigns = true, told
+	f.listFirst(port)
+	f.eventually(func() bool { return f.note("before") == nil })
+	return told
+}
+
+func TestGatewayWhoseStandbyHasShutDownNeedsNoControlNode(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	standby := f.server.NewStandby(t, "standby")
+	told := f.cutOffGateway(standby.Port)
+	standby.Stop()
+	f.eventually(func() bool { f.ok(f.note("alone")); return time.Since(told.Heard()) > 7*time.Second })
+
+	f.ok(os.Remove(filepath.Join(standby.Dir, "data", "standby.signal")))
+	f.ok(standby.Start(f.ctx))
+	err := f.note("beside another primary")
+	f.require(inDoubt(err) && side.Refused(err), "the write gave %v", err)
+}
+
+// A standby behind a firewall that rejects connections looks like one that has crashed, whether or not it is promoted.
 func TestGatewayThatLosesAStandbyNeedsWordFromTheControlNodes(t *testing.T) {
 	t.Parallel()
 	f := prepared(t, ownDatabase(t), acct)
-	standby, told := f.server.NewStandby(t, "standby"), new(witness.Witnesses)
-	told.Hear(nil)
-	f.config.ServeOnly, f.config.Reigns = true, told
-	f.listFirst(standby.Port)
-	f.eventually(func() bool { return f.note("before") == nil })
+	var behind atomic.Pointer[pgtest.Server]
+	behind.Store(f.server.NewStandby(t, "standby"))
+	link := *f
+	var cut context.CancelFunc
+	link.ctx, cut = context.WithCancel(f.ctx)
+	port := link.alias(&behind)
+	told := f.cutOffGateway(port)
 
-	standby.Stop()
+	cut()
+	f.eventually(func() bool {
+		return f.on(behind.Load()).text("SELECT count(*) FROM pg_stat_activity WHERE application_name = 'tidemark'") == "0"
+	})
 	err := f.note("cut off")
 	f.require(inDoubt(err) && side.Refused(err), "the write gave %v", err)
 	f.require(inDoubt(f.execute(f.op(record.Get, "acct", 1)).Err), "a read was served")
@@ -52,6 +85,17 @@ func TestGatewayThatLosesAStandbyNeedsWordFromTheControlNodes(t *testing.T) {
 	f.eventually(func() bool { told.Hear(nil); return f.note("told") == nil })
 	f.eventually(func() bool { err = f.note("told long ago"); return inDoubt(err) })
 	knownbug.Expect(t, "a healthy primary is not served without both a standby and the control nodes", "no control node says", err)
+	f.ok(behind.Load().Promote(f.ctx))
+	f.require(inDoubt(f.note("lost")), "the old primary is served")
+}
+
+func TestGatewayServesAgainWhenACrashedStandbyIsBack(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	standby := f.server.NewStandby(t, "standby")
+	f.cutOffGateway(standby.Port)
+	standby.Kill()
+	f.require(inDoubt(f.note("cut off")), "the write was not in doubt")
 	f.ok(standby.Start(f.ctx))
 	f.eventually(func() bool { return f.note("every host answers") == nil })
 }
@@ -64,14 +108,11 @@ func TestFirstRequestAfterAnAddressHasMovedDoesNotReachTheOldPrimary(t *testing.
 	var behind atomic.Pointer[pgtest.Server]
 	f.config.URL = strings.Replace(f.config.URL, fmt.Sprint(":", f.server.Port), fmt.Sprint(":", f.alias(&behind)), 1)
 	f.config.ServeOnly = true
-	var verdict error
-	for try := 0; try < 10 && verdict == nil; try++ { // a look at the address may fall between the two writes
+	for range 10 { // a look at the address may fall between the two writes
 		behind.Store(f.server)
 		f.side = f.open()
 		f.ok(f.note("before"))
-		if behind.Store(heir); f.note("after") == nil && f.text(firstNote) == "after" {
-			verdict = errors.New("the old primary took the write")
-		}
+		behind.Store(heir)
+		f.require(f.note("after") != nil || f.text(firstNote) != "after", "the old primary took the write")
 	}
-	knownbug.Expect(t, "open connections outlast a move of their address", "took the write", verdict)
 }

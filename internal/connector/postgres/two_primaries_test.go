@@ -118,7 +118,7 @@ func TestSwitchIsRefusedBesideAPromotedStandbyThatIsNoHostOfTheURL(t *testing.T)
 func (f *fixture) listen(serve func(net.Conn)) int {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	f.ok(err)
-	f.Cleanup(func() { listener.Close() })
+	context.AfterFunc(f.ctx, func() { listener.Close() })
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
 			context.AfterFunc(f.ctx, func() { conn.Close() })

@@ -22,6 +22,8 @@ const (
 	pollGap     = 5 * time.Millisecond
 
 	tooManyConnections = "53300"
+	adminShutdown      = "57P01"
+	cannotConnectNow   = "57P03"
 )
 
 // errand is a question of which one at a time is under way. The Finder's mutex guards it.
@@ -52,6 +54,10 @@ type server struct {
 	since, latest time.Time
 	// kept is a connection to a standby, which saves making one for every look.
 	kept *pgconn.PgConn
+	// stopped says that it has told of its shutdown as a standby, and taken no connection at any look since.
+	stopped bool
+	// fixed says that the address is known not to be one that a proxy may move to a standby.
+	fixed bool
 }
 
 func hostsOf(config *pgconn.Config) (hosts []*host) {
@@ -172,13 +178,20 @@ func (f *Finder) lone() *server {
 
 func (f *Finder) look(s *server, asked time.Time) {
 	var seen sighting
+	var at place
+	var farewell bool
 	f.send(&s.errand, asked, func(ctx context.Context) (err error) {
 		kept := s.kept != nil
-		if seen, err = s.ask(ctx, f.config); err != nil && kept { // it may only have restarted
-			seen, err = s.ask(ctx, f.config)
+		if seen, at, err = s.ask(ctx, f.config); err != nil && kept { // it may only have restarted
+			farewell = state.Code(err) == adminShutdown
+			seen, at, err = s.ask(ctx, f.config)
 		}
 		return err
 	}, func() {
+		s.stopped = (farewell || s.stopped) && takesNoConnection(s.err) && time.Since(s.latest) < wordLife
+		if seen.primary {
+			s.fixed = !at.relayed || !f.hasHadStandby(seen, at.copied)
+		}
 		if state.Code(s.err) != tooManyConnections { // one that is only full is still what it was
 			s.note(seen, asked)
 		}
@@ -192,18 +205,21 @@ func (s *server) note(seen sighting, asked time.Time) {
 	s.seen, s.latest = seen, asked
 }
 
-func (s *server) ask(ctx context.Context, config *pgconn.Config) (seen sighting, err error) {
+func (s *server) ask(ctx context.Context, config *pgconn.Config) (seen sighting, at place, err error) {
 	if s.kept == nil {
 		config = config.Copy()
 		s.aim(config)
 		if s.kept, err = pgconn.ConnectConfig(ctx, config); err != nil {
-			return seen, err
+			return seen, at, err
 		}
 	}
-	if seen, err = sight(ctx, s.kept); err != nil || seen.primary {
+	if seen, err = sight(ctx, s.kept); err == nil && seen.primary {
+		at = locate(ctx, s.kept)
+	}
+	if err != nil || seen.primary {
 		s.hangUp(ctx)
 	}
-	return seen, err
+	return seen, at, err
 }
 
 func (s *server) hangUp(ctx context.Context) {

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 )
 
 const (
@@ -16,7 +19,7 @@ const (
 )
 
 // Vouch comes before each of the application's requests, so that none which follows a promotion gets a connection to the old primary.
-// It waits for an answer from each standby, to a question asked since the call began. One that gives none may have
+// It waits for an answer from each standby, to a question asked since the call began. One that gives none, and has not shut down, may have
 // been promoted, so it fails unless the control nodes, which hear from every process, have since told of no such thing.
 func (f *Finder) Vouch(ctx context.Context) error {
 	for began := time.Now(); ; {
@@ -37,16 +40,16 @@ func (f *Finder) Vouch(ctx context.Context) error {
 }
 
 func (f *Finder) vouchedSince(began time.Time) (awaited bool, _ error) {
-	if f.lone() != nil {
-		return false, nil
-	}
 	for _, s := range f.servers() {
-		if s.seen.primary || s.unused() {
+		if s.seen.primary || s == f.lone() {
+			awaited = f.redial(s, began) || awaited
+			continue
+		} else if s.unused() {
 			continue
 		}
-		lost, since := s.seen == sighting{}, s.since
+		lost, since := s.seen == sighting{} && !s.stopped, s.since
 		// Any other failure takes too long, or costs the server too much, to be met for each request.
-		if s.latest.Before(began) && !s.silent && (s.err == nil || errors.Is(s.err, syscall.ECONNREFUSED)) {
+		if s.latest.Before(began) && !s.silent && (s.err == nil || takesNoConnection(s.err)) {
 			if f.look(s, time.Now()); time.Since(s.asked) < patience {
 				awaited = true
 				continue
@@ -63,6 +66,11 @@ func (f *Finder) vouchedSince(began time.Time) (awaited bool, _ error) {
 		_, _ = f.judge() // Doubt ends the term, and the next connection gets the error.
 	}
 	return awaited, nil
+}
+
+// takesNoConnection reports whether a failure is that of a server which is down, or on its way down or up.
+func takesNoConnection(err error) bool {
+	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, io.ErrUnexpectedEOF) || state.Code(err) == cannotConnectNow
 }
 
 // unused reports whether an address has never answered, though another of its host does, as when nothing listens on IPv6.
