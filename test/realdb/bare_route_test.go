@@ -2,12 +2,16 @@ package realdb
 
 import (
 	"crypto/rand"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
+
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 const noOneSide = "no one side serves them all"
@@ -80,4 +84,33 @@ func TestTableThatStaysKeepsItsRouteWithoutTheSource(t *testing.T) {
 	})
 	m.awaitRouteOf("jobs", "source")
 	m.awaitRouteOf("acct", "source")
+}
+
+func TestRouteKnowsWhatWasMadeAfterTheCutoverAndLeft(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	m.insert("own", bson.M{"_id": 1})
+	m.sql("CREATE TABLE schema_migrations (version text)")
+	m.cli.Must("leave", "own", "schema_migrations")
+	m.awaitRouteOf("own", "target")
+	m.awaitBareRoute(`"live":"target"`)
+	m.sql(jobsTable)
+	m.cli.Must("leave", "jobs")
+	m.awaitBareRoute(noOneSide)
+	m.cli.Must("finish")
+	m.awaitBareRoute(noOneSide)
+	m.awaitRouteOf("jobs", "source")
+}
+
+func TestRouteNeedsATableOnceANewOneCannotJoin(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	m.sql(jobsTable)
+	m.cli.Refused(`table "jobs"`, "finish")
+	m.awaitLooks(2)
+	var verdict error
+	if reply := m.ask(http.MethodGet, "/v1/route", ""); !strings.Contains(reply, noOneSide) {
+		verdict = errors.New(reply)
+	}
+	knownbug.Expect(t, "the route without a table does not know of a new one that stays on the source", `"live":"target"`, verdict)
 }

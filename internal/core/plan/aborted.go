@@ -18,15 +18,20 @@ type Aborted struct {
 
 // Exclude takes a planned table out of the file, and has the gateways go on serving it from the source. It changes nothing that p shares.
 func (p *Plan) Exclude(t *record.Table) {
-	if spec.ToolTables([]*record.Table{t}) == nil {
-		p.Partial = new(true)
-	}
+	p.LeaveOnSource(t)
 	p.File.ExcludeTables, p.Aborted = append(slices.Clip(p.File.ExcludeTables), t.Name), slices.Clone(p.Aborted)
 	if len(p.Aborted) == 0 || !p.Aborted[len(p.Aborted)-1].Left {
 		p.Aborted = append(p.Aborted, Aborted{Users: p.File.Source.AppUsers, Left: true})
 	}
 	left := &p.Aborted[len(p.Aborted)-1]
 	left.Tables = append(slices.Clip(left.Tables), t)
+}
+
+// LeaveOnSource notes that a table stays there, unless it is a schema tool's.
+func (p *Plan) LeaveOnSource(t *record.Table) {
+	if spec.ToolTables([]*record.Table{t}) == nil {
+		p.Partial = new(true)
+	}
 }
 
 // ExcludeDropped is Exclude for a table that the source no longer has. It may stay on a live target.

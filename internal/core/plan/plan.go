@@ -42,7 +42,7 @@ type Plan struct {
 	Elsewhere *Plan `json:"elsewhere,omitempty"`
 	// TargetPlace, if set, is the place that the target has kept from those migrations, and with it the evidence of what it holds.
 	TargetPlace string `json:"target_place,omitempty"`
-	// Stayed names the tables that were dropped from the source, and whose collections a live target has kept for plain drivers.
+	// Stayed names the tables that the source lacks, and whose collections a live target has kept for plain drivers.
 	Stayed []string `json:"stayed,omitempty"`
 	// Quiet has the latest run of revisions that the sides do not hear of.
 	Quiet QuietRevisions `json:"quiet,omitzero"`

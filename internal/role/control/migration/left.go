@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -25,11 +26,18 @@ func (e CollectionsSeen) apply(c *Change) error {
 }
 
 // LeftBehind is the operator's word that some collections or tables stay where they are.
-type LeftBehind struct{ Names []string }
+type LeftBehind struct {
+	Names []string
+	// Plan knows on which side each stays.
+	Plan *plan.Plan
+}
 
 func (e LeftBehind) apply(c *Change) error {
 	if c.Live != side.Target {
 		return errors.New("that is no table of the migration, and while the source is live nothing would be left behind")
+	}
+	if err := (PastFound{Plan: e.Plan}).apply(c); err != nil {
+		return err
 	}
 	c.Left = slices.Compact(slices.Sorted(slices.Values(append(c.Left, e.Names...))))
 	c.Note = fmt.Sprintf("left behind what was made after the cutover: %s", strings.Join(e.Names, ", "))

@@ -2,7 +2,7 @@ package migration
 
 import "github.com/tidemark/tidemark/internal/core/plan"
 
-// PastFound has a plan that differs from the stored one only in what it knows of other waves.
+// PastFound has a plan that differs from the stored one only in what it knows of other tables.
 type PastFound struct {
 	Plan *plan.Plan
 }

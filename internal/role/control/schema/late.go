@@ -165,18 +165,30 @@ func (f *Follower) inspectCollections(ctx context.Context, now schedule.Situatio
 }
 
 // leaveLate lets tables and collections that were made after the cutover stay where they are.
-func (f *Follower) leaveLate(ctx context.Context, now schedule.Situation, names []string) error {
+func (f *Follower) leaveLate(ctx context.Context, names []string) error {
 	// A failure to join is no reason to refuse: leaving is the way on from it.
 	l, failure := f.followLate(ctx)
-	for tries := 1; tries < catchUpTries && errors.Is(failure, migration.ErrOvertaken); tries++ {
-		l, failure = f.followLate(ctx)
+	if errors.Is(failure, migration.ErrOvertaken) {
+		return failure
 	}
+	now, err := f.term.Running(ctx)
+	if err != nil {
+		return err
+	}
+	revised := *now.Sides.Plan
 	for _, name := range names {
-		if now.State.Live == side.Target && l.tables[name]+l.collections[name] == "" && !hasLeft(now, name) {
+		switch {
+		case l.tables[name] != "":
+			revised.LeaveOnSource(&record.Table{Name: name})
+		case l.collections[name] != "":
+			revised.Stayed = append(slices.Clip(revised.Stayed), name)
+		case now.State.Live == side.Target && !hasLeft(now, name):
 			return errors.Join(fmt.Errorf("%q is no table or collection that would be left behind", name), failure)
 		}
 	}
-	if err := f.term.Decide(ctx, now, migration.LeftBehind{Names: names}); err != nil {
+	revised.KeepNextQuiet()
+	revised.Revision++
+	if err := f.term.Decide(ctx, now, migration.LeftBehind{Names: names, Plan: &revised}); err != nil {
 		return err
 	}
 	_, _ = f.followLate(ctx) // The next inspection also lifts the blocker.

@@ -41,8 +41,10 @@ func (f *Follower) Leave(ctx context.Context, names []string) (served []string, 
 			others = append(others, name)
 		}
 	}
-	if len(others) > 0 {
-		err = f.leaveLate(ctx, now, others)
+	for tries := 0; len(others) > 0 && tries < catchUpTries; tries++ {
+		if err = f.leaveLate(ctx, others); !errors.Is(err, migration.ErrOvertaken) {
+			break
+		}
 	}
 	if err == nil && len(planned) > 0 && now.State.Live == side.Target {
 		served, err = f.stillOnSource(ctx, planned)

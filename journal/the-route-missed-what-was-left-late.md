@@ -1,0 +1,15 @@
+# The route did not know what had been left after the cutover
+
+**Found by** the tester of the operator's tools (a model).
+
+**How it showed.** A deploy made a table with rows while MongoDB was live. `finish` advised `leave`. Afterwards the route without a table still named MongoDB, which took a driver's writes to a table that PostgreSQL serves. The other way round, a new collection that was left had PostgreSQL as its route.
+
+**Cause.** Such a `leave` stored only a name in the state, and the gateways go by the plan.
+
+**Fix.** It revises the plan, as the `leave` of a planned or a dropped table does.
+
+**Still open.** Before the `leave`, and for a new table that the file does not list, that route is as wrong. Refusing it as soon as any such table appears was not coded: a backup made with `CREATE TABLE` would stop every application that follows the route, which `TestRouteOutlivesADroppedTableAndABackupAfterTheUpgrade` forbids. The two cases have the same catalog and the same request, so nothing tells a backup from a table that the application will use.
+
+**Cost.** After the `leave` of a table, applications must name a table in the route, also after a rollback. The workers reopen their connections once.
+
+**Tests.** `TestRouteKnowsWhatWasMadeAfterTheCutoverAndLeft`, and `TestRouteNeedsATableOnceANewOneCannotJoin`, which is expected to fail.
