@@ -177,7 +177,7 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 			s.forget(t.Txn)
 			t.wasForbidden = false
 		}
-		return side.Outcome{Err: confirm(ctx, conn, s.refusal(cmp.Or(full, err)))}
+		return side.Outcome{Err: s.unlessUnopened(ctx, conn, confirm(ctx, conn, s.refusal(cmp.Or(full, err))))}
 	}
 	position, committed, err := commit(ctx, conn, t.Writes())
 	if err != nil {
@@ -187,6 +187,20 @@ func (s *Side) execute(ctx context.Context, t *transaction) side.Outcome {
 		return side.Outcome{Err: err}
 	}
 	return side.Outcome{Rows: t.rows, Position: position}
+}
+
+var errUnopened = fmt.Errorf("%w: a table that was being altered in a switch has yet to be opened", side.ErrUnavailable)
+
+// unlessUnopened returns a refusal, unless the right that it found lacking may be one that the fence has yet to give back.
+func (s *Side) unlessUnopened(ctx context.Context, conn *pgxpool.Conn, refusal error) error {
+	if s.config.Migration == "" || !errors.Is(refusal, side.ErrForbidden) {
+		return refusal
+	}
+	unopened := query{sql: "SELECT FROM _tidemark.migration WHERE step = 4 AND EXISTS (SELECT FROM _tidemark.grants WHERE NOT lent)", ifAny: errUnopened}
+	if err := run(ctx, conn, query{sql: "ROLLBACK"}, unopened); err != nil {
+		return s.refusal(err)
+	}
+	return refusal
 }
 
 // neverCommits has the errors that the server can give to a COMMIT only before it has committed.

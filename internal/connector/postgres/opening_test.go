@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -107,4 +108,22 @@ func TestGrantOnAllTablesOfAnotherSchemaMentionsNoClosedTable(t *testing.T) {
 	for schema, count := range map[string]int{"mart": 0, "public": 1} {
 		f.admin(fmt.Sprintf("DO $$BEGIN ASSERT cardinality(_tidemark.mentioned_tables()) = %d; END$$ -- GRANT SELECT ON ALL TABLES IN SCHEMA %s TO bob", count, schema))
 	}
+}
+
+func TestGatewayMayRetryOnATableThatAnOpeningHasLeftForLater(t *testing.T) {
+	f := parallel(t, acct+fees).withoutEventTriggers().impatient()
+	add := func() error { return f.execute(f.op(record.Add, "acct", 1, 1)).Err }
+	for _, decide := range []func(){func() { f.move(side.Frozen, side.Closed) }, func() { f.cutOver(); f.move(side.Sealed) }} {
+		decide()
+		deploy := f.session(pgtest.Admin).do("BEGIN; ALTER TABLE acct ALTER note SET STATISTICS 50")
+		f.moveOn(side.Live)
+		deploy.do("COMMIT")
+		f.fails(add(), side.ErrUnavailable)
+		f.fails(f.execute(f.op(record.Get, "acct", 1)).Err, side.ErrUnavailable)
+		f.ok(f.execute(f.op(record.Get, "fees", 1)).Err)
+		f.ok(f.side.KeepFence(f.ctx))
+		f.ok(add())
+	}
+	f.admin("REVOKE UPDATE ON acct FROM " + pgtest.App)
+	f.fails(add(), side.ErrForbidden)
 }
