@@ -15,3 +15,8 @@ The first fix said nothing in `history`, and after `finish` closed again what th
 **Cost.** One connection every 2 s while a former primary answers.
 
 **Test.** `TestSourceThatIsRestoredToBeforeAFailoverIsClosedAgain`.
+
+## Two of them
+
+From reading, by a model: the closing always went to the first former primary in the URL. `TestEachOfTwoFormerPrimariesIsClosed` then showed the second still open after a minute.
+The leader now notes each by its address, closes them side by side, and keeps a sighting for each. One that was reopened on purpose after `finish` is closed once more if its address changes.

@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -53,4 +54,26 @@ func TestSourceThatIsRestoredToBeforeAFailoverIsClosedAgain(t *testing.T) {
 	m.asAdmin("SELECT _tidemark.restore_privileges(); DROP SCHEMA _tidemark CASCADE")
 	m.awaitLooks(3)
 	m.sql("UPDATE acct SET bal = 1")
+}
+
+func TestEachOfTwoFormerPrimariesIsClosed(t *testing.T) {
+	m := prepare(t, setup{schema: acct, up: []string{"--control-nodes", "1"}})
+	backups := []*pgtest.Server{m.pg.NewStandby(t, "first"), m.pg.NewStandby(t, "second")}
+	for _, backup := range backups {
+		m.sourceURL = strings.Replace(m.sourceURL, "@", fmt.Sprint("@127.0.0.1:", backup.Port, ","), 1)
+	}
+	m.start()
+	m.cli.Ready()
+	for _, backup := range backups {
+		backup.Stop()
+	}
+	m.cutover()
+	m.promoteInPlace()
+	for _, backup := range backups {
+		m.ok(os.Remove(filepath.Join(backup.Dir, "data", "standby.signal")))
+		m.ok(backup.Start(t.Context()))
+	}
+	for _, m.pg = range backups {
+		m.awaitSourceClosed()
+	}
 }

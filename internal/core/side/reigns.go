@@ -19,7 +19,7 @@ type Reigns interface {
 // FormerCloser is the Reigns of whoever closes former primaries.
 type FormerCloser interface {
 	// MetFormer is called whenever a side passes over a former primary that takes writes.
-	MetFormer()
-	// WantsFormer reports whether the side is to use such a server, and no other.
-	WantsFormer() bool
+	MetFormer(address string)
+	// WantsFormer returns the address of such a server, if the side is to use that and no other.
+	WantsFormer() string
 }

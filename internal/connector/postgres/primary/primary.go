@@ -45,9 +45,9 @@ type Finder struct {
 	name    string
 	reigns  side.Reigns
 	watches bool
-	// closer is reigns if that is one, and former says that it wants a former primary.
+	// closer is reigns if that is one, and former is the address of the former primary that it wants, if any.
 	closer side.FormerCloser
-	former bool
+	former string
 
 	life    context.Context
 	stop    context.CancelFunc
@@ -162,16 +162,20 @@ func (f *Finder) elect() (*server, error) {
 			failures = append(failures, fmt.Errorf("%s is a standby", s.address))
 		}
 	}
-	former := slices.IndexFunc(primaries, func(s *server) bool { return f.outlived(s.seen) })
+	for _, s := range primaries {
+		switch {
+		case f.closer == nil || !f.outlived(s.seen):
+		case f.former == "":
+			f.closer.MetFormer(s.address)
+		case f.former == s.address:
+			return s, nil
+		}
+	}
 	switch {
-	case f.former && former < 0:
+	case f.former != "":
 		return nil, side.ErrNoFormer
-	case f.former:
-		return primaries[former], nil
 	case len(primaries) == 0:
 		return nil, errors.Join(errors.New("no host in the PostgreSQL URL answers as a primary"), errors.Join(failures...))
-	case former >= 0 && f.closer != nil:
-		f.closer.MetFormer()
 	}
 	contenders := slices.DeleteFunc(slices.Clone(primaries), func(s *server) bool {
 		latest, _ := f.latest(s.seen, 0)
@@ -205,7 +209,7 @@ func (f *Finder) Bind(config *pgxpool.Config) {
 			_, _ = f.survey(ctx, false) // Doubt ends the term.
 		}
 		t, _ := conn.PgConn().CustomData()[termKey].(*term)
-		if !f.former && f.outlived(t.of) { // another process has seen further
+		if f.former == "" && f.outlived(t.of) { // another process has seen further
 			t.end(errChanged)
 		}
 		return t.Err() == nil, nil

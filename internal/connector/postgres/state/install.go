@@ -14,10 +14,12 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-const format = "Tidemark state, format 6"
+const format = "Tidemark state, format 7"
 
 // earlierFormats lack some tables and columns, and have other functions and views.
-var earlierFormats = []string{"Tidemark state, format 1", "Tidemark state, format 2", "Tidemark state, format 3", "Tidemark state, format 4", "Tidemark state, format 5"}
+var earlierFormats = []string{
+	"Tidemark state, format 1", "Tidemark state, format 2", "Tidemark state, format 3", "Tidemark state, format 4", "Tidemark state, format 5", "Tidemark state, format 6",
+}
 
 // takeInstallLock is held from before a migration is confirmed until its state has been committed.
 const takeInstallLock = "SELECT pg_advisory_xact_lock(x'746964656d6b0000'::bigint)"
@@ -45,6 +47,8 @@ var (
 	fenceScript string
 	//go:embed sql/lifecycle.sql
 	lifecycleScript string
+	//go:embed sql/restored.sql
+	restoredScript string
 	//go:embed sql/rules.sql
 	rulesScript string
 	//go:embed sql/keeper.sql
@@ -73,7 +77,8 @@ func defineScript() string {
 		CREATE OR REPLACE FUNCTION _tidemark.fenced_grants(oid[], text[])
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid, owner oid)
 		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
-		tablesScript + accessScript + grantsScript + grantsUpgradeScript + guardsScript + sequencesScript + fenceScript + lifecycleScript + rulesScript + keeperScript + historyScript + dumpsScript
+		tablesScript + accessScript + grantsScript + grantsUpgradeScript + guardsScript + sequencesScript + fenceScript +
+		lifecycleScript + restoredScript + rulesScript + keeperScript + historyScript + dumpsScript
 }
 
 // Installed reports whether any migration has its state in the database.

@@ -43,6 +43,9 @@ func (s State) Enlist(ctx context.Context, tables []uint32) error {
 	if err != nil {
 		return err
 	}
+	if err := s.closeAheadOfGuards(ctx, missing); err != nil {
+		return err
+	}
 	if err := s.guardPartitions(ctx, missing); err != nil {
 		return err
 	}
@@ -186,6 +189,18 @@ func (s State) eachTable(ctx context.Context, tables []uint32, rivals, sql strin
 func (s State) Ousting() State {
 	s.ousts = true
 	return s
+}
+
+// closeAheadOfGuards keeps a lock on one of a closed side's tables from leaving it and the others open.
+func (s State) closeAheadOfGuards(ctx context.Context, tables []uint32) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	closed, err := collect[bool](ctx, s, "SELECT true WHERE _tidemark.close_ahead_of_guards($1, $2)", s.Migration, tables)
+	if len(closed) == 0 || !s.ousts {
+		return err
+	}
+	return s.exec(ctx, oustWriters, tables)
 }
 
 // tryTable is one try of eachTable. Writers are ousted while the statement waits, so that no new one gets in ahead of it.

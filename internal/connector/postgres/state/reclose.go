@@ -66,6 +66,11 @@ func (s State) CloseForGood(ctx context.Context, config side.Config, p Planned) 
 
 // addToFinished goes on past a table that it cannot close.
 func (s State) addToFinished(ctx context.Context, tables []OpenTable, p Planned) (failure error) {
+	var numbers []uint32
+	for _, t := range tables {
+		numbers = append(numbers, t.OID)
+	}
+	failure = s.Ousting().closeAheadOfGuards(ctx, numbers)
 	for _, t := range tables {
 		var err error
 		if t.Grant != "" {

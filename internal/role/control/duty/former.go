@@ -4,39 +4,49 @@ import (
 	"context"
 	"errors"
 
+	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 )
 
-// CloseFormer closes the tables that a target serves on a former primary of the source, if one has been met.
-// Nothing else of Tidemark's uses that server, but the application may.
+// CloseFormer closes the tables that a target serves on each former primary of the source that has been met.
+// Nothing else of Tidemark's uses such a server, but the application may.
 func (t *Term) CloseFormer(ctx context.Context) error {
 	state := t.Latest().State
-	if state.Switch != nil || state.Halt.Is(plan.RecordBehind) || !t.connections.reigns.metFormer.Swap(false) {
+	if state.Switch != nil || state.Halt.Is(plan.RecordBehind) {
 		return nil
 	}
+	var met []string
+	for address := range t.connections.reigns.metFormer.Range {
+		met = append(met, address.(string))
+	}
+	return errors.Join(fanout.All(len(met), fanout.NoLimit, func(i int) error { return t.closeFormerAt(ctx, state, met[i]) })...)
+}
+
+func (t *Term) closeFormerAt(ctx context.Context, state *plan.State, address string) error {
+	t.connections.reigns.metFormer.Delete(address)
 	ctx, cancel := context.WithTimeout(ctx, LookTimeout)
 	defer cancel()
 	there := NewConnections(t.connections.Records, func(ctx context.Context, config side.Config) (side.Side, error) {
-		config.Reigns = formerReigns{&t.connections.reigns}
+		config.Reigns = formerReigns{&t.connections.reigns, address}
 		return t.connections.plain(ctx, config)
 	})
-	err := (&Term{Term: t.Term, Notices: t.Notices, Open: there.Open, connections: there}).closeSource(ctx, state)
+	err := (&Term{Term: t.Term, Notices: t.Notices, Open: there.Open, connections: there}).closeSource(ctx, state, address)
 	if err == nil || errors.Is(err, side.ErrNoFormer) {
 		return nil
 	}
-	t.connections.reigns.metFormer.Store(true)
+	t.connections.reigns.MetFormer(address)
 	return err
 }
 
-func (t *Term) closeSource(ctx context.Context, state *plan.State) error {
+func (t *Term) closeSource(ctx context.Context, state *plan.State, address string) error {
 	p, err := t.Plan(ctx)
 	switch {
 	case err != nil || !p.Matches(state) || len(p.ClosedAfter(state.Live)) == 0:
 		return err
 	case state.Stage == plan.Ended:
-		return t.closeUnlessReopened(ctx, p, state)
+		return t.closeUnlessReopened(ctx, p, state, address)
 	case state.Stage != plan.Running:
 		return nil
 	}
@@ -68,7 +78,7 @@ func (t *Term) closeSource(ctx context.Context, state *plan.State) error {
 var closedFormer = migration.Noted{Text: "closed a former primary of the source; what its moved tables took meanwhile is not on the target"}
 
 // closeUnlessReopened leaves alone the tables that have been reopened on purpose since it closed them.
-func (t *Term) closeUnlessReopened(ctx context.Context, p *plan.Plan, state *plan.State) error {
+func (t *Term) closeUnlessReopened(ctx context.Context, p *plan.Plan, state *plan.State, address string) error {
 	config := p.Config(side.Source)
 	config.Migration, config.Tables = "", nil
 	source, err := t.Open(ctx, config)
@@ -77,7 +87,11 @@ func (t *Term) closeUnlessReopened(ctx context.Context, p *plan.Plan, state *pla
 	}
 	defer source.Close()
 	past, names := Ended(p, state)
-	seen, err := t.LoadSighting(ctx, p.Migration)
+	server := p.Migration + "@" + address
+	seen, err := t.LoadSighting(ctx, server)
+	if err == nil && seen == "" { // an earlier version kept one for all servers
+		seen, err = t.LoadSighting(ctx, p.Migration)
+	}
 	if err != nil || source.As.Recloser == nil {
 		return err
 	}
@@ -89,14 +103,14 @@ func (t *Term) closeUnlessReopened(ctx context.Context, p *plan.Plan, state *pla
 		}
 	}
 	// Without a sighting, the next look goes on with a closing that fails.
-	if err = t.SaveSighting(ctx, p.Migration, ""); err == nil {
+	if err = t.SaveSighting(ctx, server, ""); err == nil {
 		err = t.RecloseFinished(ctx, p, state)
 	}
 	if err == nil {
 		seen, _, err = source.As.Recloser.Sight(ctx, names, "")
 	}
 	if err == nil {
-		err = t.SaveSighting(ctx, p.Migration, seen)
+		err = t.SaveSighting(ctx, server, seen)
 	}
 	if err == nil {
 		_, err = t.Apply(ctx, closedFormer)

@@ -2,6 +2,7 @@ package duty
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/core/witness"
@@ -14,8 +15,8 @@ type reigns struct {
 	witness.Witnesses
 	records *records.Records
 	loading atomic.Bool
-	// metFormer says that a side has passed over a former primary since CloseFormer last looked.
-	metFormer atomic.Bool
+	// metFormer has the address of each former primary that a side has passed over since CloseFormer last looked.
+	metFormer sync.Map
 }
 
 // Raise implements side.Reigns.
@@ -27,15 +28,18 @@ func (r *reigns) Raise(line int, reign uint64) (latest uint64, informed bool) {
 }
 
 // MetFormer implements side.FormerCloser.
-func (r *reigns) MetFormer() { r.metFormer.Store(true) }
+func (r *reigns) MetFormer(address string) { r.metFormer.Store(address, true) }
 
 // WantsFormer implements side.FormerCloser.
-func (*reigns) WantsFormer() bool { return false }
+func (*reigns) WantsFormer() string { return "" }
 
-type formerReigns struct{ *reigns }
+type formerReigns struct {
+	*reigns
+	address string
+}
 
 // WantsFormer implements side.FormerCloser.
-func (formerReigns) WantsFormer() bool { return true }
+func (r formerReigns) WantsFormer() string { return r.address }
 
 func (r *reigns) load() {
 	defer r.loading.Store(false)

@@ -59,7 +59,8 @@ BEGIN
     ELSIF m.step = 5 AND was IN (2, 3, 5) AND NOT pg_try_advisory_xact_lock(_tidemark.lock_of('keep')) THEN
         RETURN; -- the side is closed already, and reclose does the rest once the user's transaction has ended
     END IF;
-    PERFORM _tidemark.add_guard(member, 20) FROM _tidemark.unguarded;
+    -- A restored side is closed with no freeze, and must not stay open for a partition's lock. The next step adds that guard.
+    PERFORM _tidemark.add_guard(member, 20) FROM _tidemark.unguarded WHERE was <> 4 OR m.step NOT IN (3, 6);
     IF m.step = 2 THEN -- this waits for locks, so it is done while the switch can still give up
         PERFORM _tidemark.empty_sequence_caches();
         PERFORM _tidemark.move_sequences();

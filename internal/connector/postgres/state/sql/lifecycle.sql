@@ -96,6 +96,7 @@ BEGIN
         EXECUTE format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', t);
     END IF;
     PERFORM _tidemark.add_guard(member, patience_ms) FROM unnest(unguarded) AS member;
+    PERFORM _tidemark.leave_to_guards(t);
 END $$;
 
 -- Puts a table under the guards of a migration that has finished.
@@ -106,6 +107,7 @@ BEGIN
     INSERT INTO _tidemark.tables (root, name) SELECT root, name FROM _tidemark.present WHERE root = t
     ON CONFLICT (root) DO UPDATE SET name = excluded.name, released = false;
     PERFORM _tidemark.add_guard(member, patience_ms) FROM _tidemark.members_of(ARRAY[t::oid]);
+    PERFORM _tidemark.leave_to_guards(t);
 END $$;
 
 -- The tables that now have these names, each with null if there is none.
@@ -122,7 +124,11 @@ BEGIN
     RETURN QUERY WITH plan AS (SELECT * FROM _tidemark.planned(schemas, names))
     SELECT c.oid FROM _tidemark.migration m, _tidemark.tables t JOIN pg_class c ON c.oid = t.root
     WHERE NOT t.released AND NOT EXISTS (SELECT FROM plan WHERE plan.root = c.oid)
-      AND (m.step IN (4, 5) AND t.name NOT IN (SELECT name FROM plan) OR m.step = 4 AND NOT EXISTS (SELECT FROM plan WHERE root IS NULL));
+      AND (m.step IN (4, 5) AND t.name NOT IN (SELECT name FROM plan) OR m.step = 4 AND NOT EXISTS (SELECT FROM plan WHERE root IS NULL))
+    UNION -- It was closed ahead of its guards, and never got them.
+    SELECT c.oid FROM _tidemark.migration m, _tidemark.grants g JOIN pg_class c ON c.oid = object
+    WHERE m.step = 5 AND NOT lent AND NOT placeheld AND relkind IN ('r', 'p') AND NOT relispartition
+      AND NOT EXISTS (SELECT FROM plan WHERE plan.root = c.oid) AND NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (c.oid, 'tidemark_fence'));
 END $$;
 
 -- The tables that have left a side that stands by since its fence last moved.

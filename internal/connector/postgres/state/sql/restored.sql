@@ -1,0 +1,50 @@
+-- A guard needs its table's lock, which a vacuum, a superuser or a prepared transaction may keep for hours. A REVOKE needs none.
+-- So on a closed side, tables that have to wait for their guards are closed by their rights alone until then.
+
+-- Revokes what close_grants does, and the rights that it leaves to the guards. It passes over a table that it cannot change at once.
+CREATE OR REPLACE FUNCTION _tidemark.withhold_all(readers text[], members oid[]) RETURNS void LANGUAGE plpgsql SET lock_timeout = '20ms' AS $$
+DECLARE rest _tidemark.grants[];
+BEGIN
+    PERFORM _tidemark.lend_table(oid) FROM pg_class WHERE oid = ANY (members) AND NOT relispartition;
+    PERFORM _tidemark.close_grants(readers, members);
+    rest := ARRAY(
+        SELECT ('TABLE', c.oid, 0, grantee, is_grantable, array_agg(privilege_type), false, false, null, null, null, relowner)::_tidemark.grants
+        FROM pg_class c, aclexplode(coalesce(relacl, acldefault('r', relowner))) AS p
+        WHERE c.oid = ANY (members) AND grantor = relowner AND grantee <> quote_ident(current_user)::regrole
+          AND (privilege_type IN ('UPDATE', 'DELETE', 'TRUNCATE') OR (privilege_type, relkind, grantee) = ('SELECT', 'p', relowner))
+          AND (grantee = relowner OR grantee NOT IN (SELECT passed.grantor FROM aclexplode(relacl) AS passed)) -- which could not be given back
+        GROUP BY c.oid, relowner, grantee, is_grantable);
+    PERFORM _tidemark.change_grants(false, rest);
+    INSERT INTO _tidemark.grants SELECT * FROM unnest(rest);
+EXCEPTION WHEN OTHERS THEN
+    PERFORM _tidemark.withhold_all(readers, members[:half]), _tidemark.withhold_all(readers, members[half + 1:]) FROM div(cardinality(members), 2) AS half WHERE half > 0;
+END $$;
+
+-- Reports whether the side is closed, and somebody's lock is in the way of these tables' guards.
+CREATE OR REPLACE FUNCTION _tidemark.close_ahead_of_guards(migration_id text, roots oid[]) RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+    m _tidemark.migration := _tidemark.current(migration_id);
+    members oid[] := ARRAY(
+        SELECT member FROM _tidemark.members_of(ARRAY(SELECT unnest(roots) EXCEPT SELECT root::oid FROM _tidemark.tables WHERE NOT released))
+        WHERE m.step IN (3, 5, 6) AND _tidemark.right_lacked(member) IS NULL);
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_locks JOIN pg_database d ON d.oid = database
+                   WHERE datname = current_database() AND relation = ANY (members) AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'SIReadLock')) THEN
+        RETURN false;
+    END IF;
+    SELECT * INTO m FROM _tidemark.migration WHERE step IN (3, 5, 6) FOR UPDATE;
+    PERFORM _tidemark.withhold_all(m.readers, members) WHERE m.id = migration_id;
+    RETURN FOUND;
+END $$;
+
+-- Gives the latter back once a table has its guards. They have no placeholders, so a REVOKE of them would leave no trace.
+CREATE OR REPLACE FUNCTION _tidemark.leave_to_guards(t oid) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE rest _tidemark.grants[];
+BEGIN
+    WITH due AS (
+        DELETE FROM _tidemark.grants g WHERE NOT lent AND NOT placeheld AND attnum = 0
+        AND privileges <@ ARRAY['UPDATE', 'DELETE', 'TRUNCATE', CASE grantee WHEN owner THEN 'SELECT' END]
+        AND object::oid IN (SELECT member FROM _tidemark.members_of(ARRAY[t])) RETURNING g)
+    SELECT array_agg(g) INTO rest FROM due;
+    PERFORM _tidemark.change_grants(true, rest) WHERE rest IS NOT NULL;
+END $$;
