@@ -9,4 +9,10 @@ The command refuses at once under the halt for a lost log. Otherwise the job sto
 
 **Tests.** `TestNewRowWhoseLogIsLostGetsNoExcludedValue` and `TestRecopyThatFindsTheLogLostAsksAboutExcludedValues`.
 
-**It stays open,** as the first test's expected failure: either choice can be wrong for some row. A mark in each document would tell a new one from an old, but an application that replaces a whole document drops the mark, so its row would lose its values.
+**A reset took every row's values,** also those of rows that nobody had written. A mark in each document was rejected, since an application that replaces a document drops it.
+But the server numbers a collection's records as it inserts them, and a replacement keeps the number. A seal now notes the last 100 documents of each such table with their numbers, and a reset spares every document up to the latest of them that still has its own.
+Where none has, as may be after a restore or a failover, or in a migration that an earlier release has cut over, every row is reset as before. That is why the operator is still asked.
+It costs a cutover four small calls for each such table, beside the seal's others.
+
+**What is left.** A router does not say which shard's number it gives, so a sharded collection is still reset whole (`TestDocumentsFromBeforeTheCutoverAreKnownWithoutTheLog`, expected to fail). A move between shards is an insert, so the numbers do nothing for a shard key outside the primary key either.
+By reading, a restarted server may give its highest number again, so the latest document can pass for old if it is deleted before a restart and is the first to be inserted after it.

@@ -2,10 +2,8 @@ package realdb
 
 import (
 	"context"
-	"errors"
 	"testing"
 
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"go.mongodb.org/mongo-driver/v2/bson"
 )
 
@@ -88,12 +86,7 @@ func TestNewRowWhoseLogIsLostGetsNoExcludedValue(t *testing.T) {
 	m.cli.Refused(`no table "other"`, "recopy", "--reset-excluded", "other")
 	m.cli.Must("recopy", "--reset-excluded", "login")
 	m.rollback()
-	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,) (2,2,)")
-	var verdict error
-	if m.text("SELECT * FROM login WHERE id = 2") != "(2,2,kept)" {
-		verdict = errors.New("a row that nobody wrote has lost its excluded value")
-	}
-	knownbug.Expect(t, "after a lost oplog no choice is right for every row's excluded columns", "has lost", verdict)
+	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,) (2,2,kept)")
 }
 
 func TestRecopyThatFindsTheLogLostAsksAboutExcludedValues(t *testing.T) {

@@ -124,6 +124,7 @@ func (s *Side) close(ctx context.Context, st *state) (side.Position, error) {
 	group.Go(func() error { return s.restrict(closing, st) })
 	if to.Step == side.Sealed {
 		group.Go(func() error { return s.setImages(closing, true) })
+		group.Go(func() error { return s.noteEnds(closing, to) })
 	}
 	if to.Step == side.Sealed && st.Served {
 		group.Go(func() error { return s.fitShutters(closing) })

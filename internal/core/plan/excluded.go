@@ -40,6 +40,6 @@ func (c ExcludedChoice) Require(tables []*record.Table) error {
 	}
 	return &side.MigrationError{
 		Cause: fmt.Sprintf("the target has lost a part of its log, so a document of %q that was deleted and made again would get the old row's excluded columns", open),
-		WayOn: "give `tidemark recopy`, for each table with such columns, --keep-excluded TABLE to leave them as they are, or --reset-excluded TABLE to give them their defaults in every row",
+		WayOn: "give `tidemark recopy`, for each table with such columns, --keep-excluded TABLE to leave them as they are, or --reset-excluded TABLE to give them their defaults in every row that may be new, which can be all",
 	}
 }

@@ -30,6 +30,7 @@ type Capabilities struct {
 	Yielder   Yielder
 	SetAsider SetAsider
 	Holder    Holder
+	Elders    Elders
 
 	// These check what only the store can.
 	Scrubber    Scrubber
@@ -86,6 +87,7 @@ func Of(store Store) Side {
 	c.Trier, _ = store.(Trier)
 	c.Occupied, _ = store.(Occupied)
 	c.Holder, _ = store.(Holder)
+	c.Elders, _ = store.(Elders)
 	c.Loader, _ = store.(Loader)
 	c.Arranger, _ = store.(Arranger)
 	c.Indexer, _ = store.(Indexer)

@@ -16,3 +16,9 @@ type DeletionNoter interface {
 	// TakeDeletions calls handle with some of a table's keys at a time, and forgets each that it has handled.
 	TakeDeletions(ctx context.Context, epoch uint64, t *record.Table, handle func([]record.Key) error) error
 }
+
+// Elders is a target that can tell, without its log, some documents which have been there since the cutover.
+type Elders interface {
+	// MayBeNew returns the other keys, in their order.
+	MayBeNew(ctx context.Context, t *record.Table, keys []record.Key) ([]record.Key, error)
+}

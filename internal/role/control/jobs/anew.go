@@ -62,7 +62,7 @@ func requireWhole(ctx context.Context, live side.Side, stream int, after side.Po
 	return err
 }
 
-// presumeDeletions notes every row as deleted, in the tables whose excluded columns are to be reset.
+// presumeDeletions notes as deleted every row whose document may be new, in the tables whose excluded columns are to be reset.
 func presumeDeletions(ctx context.Context, now schedule.Situation, choice plan.ExcludedChoice, steps *duty.Steps) error {
 	if err := choice.Require(now.Sides.Tables); err != nil {
 		return err
@@ -75,9 +75,18 @@ func presumeDeletions(ctx context.Context, now schedule.Situation, choice plan.E
 			if chunk, err = source.Scan(ctx, side.ScanRequest{Table: t, Range: chunk.Rest, MaxBytes: presumedBytes, KeysOnly: true, Sample: true}); err != nil {
 				return err
 			}
-			deletions := make([]side.Change, len(chunk.Entries))
+			keys := make([]record.Key, len(chunk.Entries))
 			for i, entry := range chunk.Entries {
-				deletions[i] = side.Change{Kind: side.Delete, Table: t, Key: entry.Key}
+				keys[i] = entry.Key
+			}
+			if elders := now.Direction.Live.As.Elders; elders != nil {
+				if keys, err = elders.MayBeNew(ctx, t, keys); err != nil {
+					return err
+				}
+			}
+			deletions := make([]side.Change, len(keys))
+			for i, key := range keys {
+				deletions[i] = side.Change{Kind: side.Delete, Table: t, Key: key}
 			}
 			if err := source.As.DeletionNoter.NoteDeletions(ctx, now.State.Epoch, deletions); err != nil {
 				return err
