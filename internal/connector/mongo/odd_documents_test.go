@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -104,8 +106,24 @@ func longTextMatchesItsPattern(t *testing.T, c *mongotest.Cluster) {
 
 func TestLongTextThatMissesAForbiddenPatternIsTaken(t *testing.T) {
 	t.Parallel()
-	f := withPattern(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}), `^.*a.*b`, false)
-	knownbug.Expect(t, "MongoDB gives up on a pattern in a long text", side.ErrInvalid.Error(), f.tryOp(record.Put, record.IntValue(0), record.TextValue("b"+strings.Repeat("a", 40_000))).Err)
+	cluster := mongotest.New(t, mongotest.Options{CacheGiB: 0.25})
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, pattern := range []string{`^.*a.*b`, `^[a-z]*[ab]+[^@]*\z`, `a[^b]*.+@(b|a[.])?\z`, `^b+.*@|[ab]{2,3}.*[.]`, `^.+@.+[.].+\z`} {
+		f, forbidden := withPattern(t, cluster, pattern, false), regexp.MustCompile("(?s)"+pattern)
+		texts := []string{"b" + strings.Repeat("a", 40_000), strings.Repeat("a", 40_000) + "@é"}
+		for range 60 {
+			var text []rune
+			for range 1 + random.IntN(6) {
+				text = append(text, slices.Repeat([]rune("ab@.\né")[random.IntN(6):][:1], 1+random.IntN(2)*70)...)
+			}
+			texts = append(texts, string(text))
+		}
+		for _, text := range texts {
+			err := f.tryOp(record.Put, record.IntValue(0), record.TextValue(text)).Err
+			f.require(forbidden.MatchString(text) == errors.Is(err, side.ErrInvalid), "under !~ %s, %.500q gave %v", pattern, text, err)
+			f.ok(ignoringErr(err, side.ErrInvalid))
+		}
+	}
 }
 
 func TestLookupOfRowsThatHaveTurnedLargeIsBounded(t *testing.T) {

@@ -21,19 +21,21 @@ func (c *Codec) Breach(check record.Check) bson.D {
 
 // breach also reports whether the filter finds every such document.
 func (c *Codec) breach(check record.Check) (filter bson.D, whole bool) {
-	k := compiler{codec: c, generated: check.OfGenerated(), readable: []any{true}}
-	t := k.compile(check.Holds)
-	if k.failed {
-		return nil, false
+	for _, shallow := range []bool{false, true} {
+		k := compiler{codec: c, generated: check.OfGenerated(), shallow: shallow, readable: []any{true}}
+		t := k.compile(check.Holds)
+		if k.failed {
+			break
+		}
+		broken := anyOf(t.fails, op("$eq", t.value, false))
+		if k.unsure != nil {
+			broken = op("$cond", anyOf(k.unsure...), false, broken)
+		}
+		if filter = expr(op("$cond", op("$and", k.readable...), broken, true)); depthOf(filter) <= deepestFilter {
+			return filter, k.unsure == nil && !check.NotValid
+		}
 	}
-	broken := anyOf(t.fails, op("$eq", t.value, false))
-	if k.unsure != nil {
-		broken = op("$cond", anyOf(k.unsure...), false, broken)
-	}
-	if filter = expr(op("$cond", op("$and", k.readable...), broken, true)); depthOf(filter) > deepestFilter {
-		return nil, false
-	}
-	return filter, k.unsure == nil && !check.NotValid
+	return nil, false
 }
 
 // Fingerprint returns an expression for a hash of a document's _id and of the value that a domain's check reads.
@@ -95,6 +97,8 @@ type compiler struct {
 	codec *Codec
 	// generated allows the reading of one generated column, which a document may lack.
 	generated, failed bool
+	// shallow does without automata, which nest deeply.
+	shallow bool
 	// readable has a test for each field that is read, without which the expression could be wrong or fail.
 	// Where one of unsure holds, the check cannot be judged.
 	readable, unsure []any
@@ -177,7 +181,7 @@ func (k *compiler) apply(e record.Expr, values []any) any {
 	case record.OpTrimEnd:
 		return blanks("$rtrim")
 	case record.OpMatches:
-		return unlessNull(search("$regexMatch", a, withLazyDots(string(e.Operands[1].Value))), values[0])
+		return unlessNull(k.matches(a, string(e.Operands[1].Value)), values[0])
 	case "||":
 		return op("$concat", values...)
 	}
