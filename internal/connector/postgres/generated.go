@@ -23,10 +23,16 @@ type generation struct {
 	Column, Expression string
 	// Inputs are the columns that the expression names, and Collations the clause that gives each its own.
 	Inputs, Collations []string
+	// NotNull is in no plan, since a document may lack a generated value.
+	NotNull bool
 }
 
+// A cast cuts a text or a bit string short where storing it fails. So those go through their type's input function, by way of JSON.
 const generationsQuery = `
-	SELECT a.attname::text, format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(a.atttypid, a.atttypmod)), coalesce(names, '{}'), coalesce(collations, '{}')
+	SELECT a.attname::text, format(
+		CASE WHEN a.atttypid <> 'text'::regtype AND EXISTS (SELECT FROM pg_type own JOIN pg_type part ON part.oid IN (own.oid, own.typelem) WHERE own.oid = a.atttypid AND part.typcategory IN ('S', 'V'))
+		THEN '(SELECT v FROM pg_catalog.json_to_record(pg_catalog.json_build_object(''v'', (%s)::pg_catalog.text)) AS assigned (v %s))' ELSE '(%s)::%s' END,
+		pg_get_expr(adbin, adrelid), format_type(a.atttypid, a.atttypmod)), coalesce(names, '{}'), coalesce(collations, '{}'), a.attnotnull
 	FROM pg_attribute a JOIN pg_attrdef d ON (adrelid, adnum) = (a.attrelid, a.attnum), LATERAL (
 		SELECT array_agg(attname::text ORDER BY attnum), array_agg(coalesce(' COLLATE ' || nullif(attcollation, 0)::regcollation::text, '') ORDER BY attnum)
 		FROM pg_attribute WHERE attrelid = adrelid AND attnum <> adnum AND attnum IN (

@@ -116,7 +116,7 @@ func (q *query) try(r *catalog.Relation, trial *side.Trial, generations []genera
 			given[i] = record.Value{}
 		}
 	}
-	var computed []int
+	computed := make([]*generation, len(values))
 	for _, g := range generations {
 		if i := r.Place(g.Column); trial.Generate && i >= 0 && r.Table.Computable(i) {
 			var inputs []string
@@ -124,17 +124,20 @@ func (q *query) try(r *catalog.Relation, trial *side.Trial, generations []genera
 				inputs = append(inputs, fmt.Sprintf("t.%s%s AS %[1]s", catalog.Quote(input), g.Collations[n]))
 			}
 			columns[i] = fmt.Sprintf("(SELECT %s FROM (SELECT %s) AS t) AS %s", g.Expression, list(inputs), r.Columns[i].SQL)
-			computed = append(computed, i)
+			computed[i] = &g
 		}
 	}
 	q.returns = project(r, func(i int) bool {
-		return given[i].State == record.Present && r.Table.Columns[i].HasLiterals() || slices.Contains(computed, i)
+		return given[i].State == record.Present && r.Table.Columns[i].HasLiterals() || computed[i] != nil
 	}).restyled()
 	q.take = func(row record.Row) error {
 		stored := row.Values(nil, len(values))
 		for _, i := range q.returns.chosen {
-			if r.Table.Columns[i].HasLiterals() && !r.Table.Columns[i].Generated || slices.Contains(computed, i) {
+			if r.Table.Columns[i].HasLiterals() && !r.Table.Columns[i].Generated || computed[i] != nil {
 				values[i] = stored[i]
+			}
+			if g := computed[i]; g != nil && g.NotNull && stored[i].State == record.Null {
+				trial.Err = fmt.Errorf("%w: the generated column %q of table %q would be null", side.ErrInvalid, g.Column, r.Table.Name)
 			}
 		}
 		trial.Row = record.NewRow(values...)
