@@ -9,8 +9,11 @@
 **Fix.** A transaction that has waited half a second for a row leaves its batch, for the queue that the row store's slow writes already had.
 MongoDB does not say which document is held, so the group is run in halves. On PostgreSQL the waiters get at most half of the connections.
 
-**What is left.** The batch in which a waiter first comes is still half a second late. On MongoDB, writes that also read take turns, and wait together.
+**A hot row.** The tester of the clients and connectors (a model) then sent the held row 50 new payments a second. Each waited its own half second on a connection, so a quarter of the other rows' writes failed.
+The gateway now remembers a row with which three transactions have waited in vain, and sends its writes straight to the slow queue until one succeeds. One would not do, since a transfer's other account would count as held too.
+
+**What is left.** Calls for many rows of a locked table still fill PostgreSQL's connections: `TestTableThatASessionLocksFailsNoWriteOfAnother`, which is expected to fail. The batch in which a waiter first comes is still half a second late. On MongoDB, writes that also read take turns, and wait together.
 
 **Cost.** None while no row is held.
 
-**Tests.** `TestRowThatADriverHoldsDelaysNoOther`, `TestRowThatASessionHoldsDelaysNoOther`.
+**Tests.** `TestRowThatADriverHoldsDelaysNoOther`, `TestRowThatASessionHoldsDelaysNoOther`, `TestHotRowThatASessionHoldsFailsNoWriteOfAnother`.

@@ -63,7 +63,8 @@ func (b *backend) newQueues() (q queues) {
 		}
 		return reads
 	}
-	q.large, q.slowWrites = queue(b.side.Execute), queue(b.side.Execute)
+	held := &heldRows{execute: b.side.Execute, waits: map[side.RowID]int{}}
+	q.large, q.slowWrites = queue(b.side.Execute), queue(held.patiently)
 	q.large.most, q.large.backlog.least = largeInFlight, maxLargeAcceptedBytes/2/bytesPerOp
 	if q.turnTaker = b.side.As.TurnTaker; q.turnTaker != nil {
 		q.inTurn = queue(b.side.Execute)
@@ -86,10 +87,7 @@ func (b *backend) newQueues() (q queues) {
 			q.reads = append(q.reads, reads(b.side.Execute, grouped.Groups()))
 		}
 	default:
-		promptly := func(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
-			return b.side.Execute(side.Promptly(ctx), knownAttempt, txns)
-		}
-		q.reads, q.writes = []*batcher{queue(b.side.Execute)}, []*batcher{queue(promptly)}
+		q.reads, q.writes = []*batcher{queue(b.side.Execute)}, []*batcher{queue(held.promptly)}
 	}
 	return q
 }
