@@ -13,5 +13,6 @@ With another replica down those accounts got no answer. Once it led and refilled
 
 **Cost.** That step carries all of the shard's intents and decisions, in a new field of `PinnedReply`.
 
-**Not covered.** A replica that an earlier program's mend has left so passes its scrubs still. Starting it with an empty folder while another leads refills it.
-`TestReplicaThatDiffersUnderGoodSumsIsReported`, expected to fail, shows it. No fix was tried: it needs a comparison of all three replicas that the scrub can report. Such a replica gives way if it is elected and both peers differ from it.
+**A replica that an earlier program's mend had left so** passed its scrubs still. A pass that finds nothing now ends by comparing the collections' sums with a peer's, at one command.
+A collection is reported, and then mended, if both peers differ and both are sound. `TestReplicaThatDiffersUnderGoodSumsIsReported` failed before. It costs each replica one log entry a pass.
+Comparing once in each run was the first try, and missed a replica that went wrong after its first pass.

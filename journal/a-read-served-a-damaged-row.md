@@ -15,8 +15,12 @@ A write replaces the brand, and so does `repair --accept-damage`. The brand name
 
 **The document store had the same bug.** A shard of one replica served a document that failed its checksum. It now refuses it, and brands it likewise: `TestLoneShardRefusesADamagedDocumentUntilItIsWrittenOrAccepted`.
 
-**Two cases stay open there,** in `TestDamageThatNoPeerContradictsIsNotServed`. A document that has vanished leaves nothing under its key, so a lone replica reads it as absent.
-And three replicas with the same damage confirm one another. Brands were kept from them, since they would be lifted on one replica before the next, and a command in between would run on only some.
+**Three replicas with the same damage confirmed one another.** Having each refuse what it holds damaged was not built: two would then refuse a transfer that the third commits, and the mend would spread half of it.
+The leader now reads a command's keys before it logs it, and names the damaged ones in the command, so all three refuse alike. If both peers answer and one has them sound, it gives up the lead instead.
+Brands then decide nothing by themselves, so three replicas get them too. `TestDocumentThatIsDamagedOnAllThreeStaysRefusedUntilItIsAccepted` and `TestDamageOnEveryDocumentReplicaIsRefusedAndListedWhileOneIsDown` show it.
+That read used to overlap with the commit, and now adds to a write's latency. A follower of an earlier release ignores the names.
+
+**One case stays open,** in `TestDamageThatNoPeerContradictsIsNotServed`. A document that has vanished from every replica leaves nothing under its key, and reads as absent.
 
 **Tests.** `TestReadOfADamagedRowIsRefusedAndLeavesTheDamageVisible` and `TestDamagedRowStaysRefusedUntilItIsWrittenOrAccepted`.
 

@@ -57,6 +57,9 @@ A mended replica's change log kept what it had made of the write, and replay car
 Logging the right documents after a mend was not built, since replay would still have written the wrong version first.
 `TestMendedLeaderGivesReplayNoInsertThatWasRefused` failed before. It costs one point read for each call that reads the log.
 
-**Not covered.** Before the mend, with the third replica down, neither of two that differ knows which is right. The log is read on, since a mend needs a proof that keeps up. The proof then reports the standby's row. `TestDamagedLeaderWithOnePeerGivesReplayNoInsertThatWasRefused` is expected to fail.
+Before the mend, with the third replica down, no majority says which of two is right, and the leader's log was read on. But the one that has gone on from damage fails its own scrub.
+So a leader that no peer agrees with now scrubs itself, and then its peers, and the change log is read from the first that is sound. If none is, it is the leader's, and the proof reports the standby's row.
+`TestDamagedLeaderWithOnePeerGivesReplayNoInsertThatWasRefused` failed before. Replay from that shard waits for those scrubs, which are not throttled.
+
 A store of one replica has [no peer to ask](a-read-served-a-damaged-row.md).
 Pebble's and the pages' checksums stop a replica that reads rotten bytes, so all of this takes damage that gets past them.

@@ -8,7 +8,8 @@
 
 **Fix.** Mending [gives nothing up any more](a-read-served-a-damaged-row.md), so it does not wait. Each pass of the scrub asks the peers again, and reports the range once one has a sound copy.
 
-**What is left.** A document shard of three replicas has no brands, so its mend still gives the sound copy up, and must wait: `TestDamageIsMendedWhileAReplicaIsDown` is expected to fail.
+**The document store waited too,** even for a peer that it did not need. It now copies from any sound peer. If the only one that may be sound is down, it changes nothing, the sides are compared, and each pass reports the range again.
+So the scrub no longer repeats a step until its damage is gone, and hands all of that to jobs in turn. `TestDamageIsMendedWhileAReplicaIsDown` failed before.
 
 **Test.** `TestDamageIsSettledWhileACopyIsDownAndMendedOnceItIsBack`.
 

@@ -3,10 +3,12 @@ package docstore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 
 	"google.golang.org/grpc"
 
+	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/core/side"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
@@ -56,7 +58,7 @@ func (s *Side) Scrub(ctx context.Context, node int, resume []byte, maxBytes int)
 	if err != nil {
 		return side.ScrubStep{}, err
 	}
-	return s.scrub(ctx, r, &pb.ScrubRequest{Collections: s.collections, Resume: resume, MaxBytes: int64(maxBytes)})
+	return s.scrub(ctx, r, &pb.ScrubRequest{Collections: s.collections, Resume: resume, MaxBytes: int64(maxBytes), WithPeers: true})
 }
 
 // Lost implements side.Scrubber.
@@ -94,17 +96,21 @@ func (s *Side) stepOf(r replica, reply *pb.ScrubReply) side.ScrubStep {
 	return step
 }
 
-// Vouch implements side.Scrubber.
+// Vouch implements side.Scrubber. It covers the node's peers too, since Mend gives them its brands.
 func (s *Side) Vouch(ctx context.Context, node int) error {
 	r, err := s.replicaOf(node)
-	if err == nil {
-		_, err = callReplica(ctx, s, r, pb.ShardClient.Vouch, &pb.VouchRequest{Collections: s.collections})
+	if err != nil {
+		return err
 	}
-	return err
+	return errors.Join(fanout.All(len(s.replicas[r.shard]), fanout.NoLimit, func(index int) error {
+		_, err := callReplica(ctx, s, replica{r.shard, index}, pb.ShardClient.Vouch, &pb.VouchRequest{Collections: s.collections})
+		return err
+	})...)
 }
 
 // Mend has the node copy the range from a sound replica. If there is none, the
-// node accepts what it stores, and the others copy that.
+// node accepts what it stores, and the others copy that. While a replica that may
+// be sound is down it changes nothing, and the next pass reports the range again.
 func (s *Side) Mend(ctx context.Context, node int, damage side.Damage) error {
 	r, err := s.replicaOf(node)
 	if err != nil {
@@ -124,12 +130,16 @@ func (s *Side) Mend(ctx context.Context, node int, damage side.Damage) error {
 			peers = append(peers, replica{r.shard, index})
 		}
 	}
+	allAnswered := true
 	for _, peer := range peers {
-		if sound, err := s.sound(ctx, peer, span); err != nil {
-			return err
-		} else if sound {
+		sound, err := s.sound(ctx, peer, span)
+		if sound {
 			return s.copySpan(ctx, span, peer, r)
 		}
+		allAnswered = allAnswered && err == nil
+	}
+	if !allAnswered {
+		return ctx.Err()
 	}
 	if _, err := callReplica(ctx, s, r, pb.ShardClient.Accept, span); err != nil {
 		return err

@@ -1,15 +1,14 @@
 package docstore
 
 import (
+	"bytes"
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 // misleadFollower has a follower alone take an insert, and returns it with the position before that.
@@ -53,19 +52,23 @@ func TestDamagedLeaderWithOnePeerGivesReplayNoInsertThatWasRefused(t *testing.T)
 		f.elect(node, true)
 		verdict = f.noChangesAfter(before)
 	}
-	knownbug.Expect(t, "a damaged leader's change log is read while a replica is down", "was refused", verdict)
+	f.must(verdict)
 }
 
 func TestDamageIsMendedWhileAReplicaIsDown(t *testing.T) {
 	f := startWithTwoTables(t)
-	key, _ := f.damageAccount(0, oneMore())
+	key, row := f.damageAccount(0, oneMore())
 	f.settled()
 	f.corrupt(1, key, oneMore())
 	damaged, _ := f.scrub(1)
 	f.cluster.Stop(0, 2)
-	var verdict error
-	if err := f.Mend(f.ctx, 1, damaged[0]); err != nil {
-		verdict = fmt.Errorf("the mend waits: %w", err)
+	f.must(f.Mend(f.ctx, 1, damaged[0]))
+	get := record.Op{Kind: record.Get, Table: f.tables[0], Key: key}
+	f.must(f.refusesAsDamaged(get))
+	f.cluster.Restart(0, 2)
+	f.mendAll(0)
+	f.mendAll(1)
+	if got := f.answerTo(get).Rows[0]; !bytes.Equal(got, row) {
+		t.Fatalf("the sound copy was given up: the account reads as %x, not as %x", got, row)
 	}
-	knownbug.Expect(t, "a document shard's damage is not compared while a replica is down", "the mend waits", verdict)
 }

@@ -47,6 +47,40 @@ func TestLoneShardRefusesADamagedDocumentUntilItIsWrittenOrAccepted(t *testing.T
 	}
 }
 
+func (f *fixture) refusesAsDamaged(op record.Op) (verdict error) {
+	f.eventually(func() error {
+		err := f.run(op).Err
+		if err == nil {
+			verdict = errors.New("the damaged key is served")
+		} else if strings.Contains(err.Error(), "accept-damage") {
+			return nil
+		}
+		return err
+	})
+	return verdict
+}
+
+func TestDocumentThatIsDamagedOnAllThreeStaysRefusedUntilItIsAccepted(t *testing.T) {
+	f := startWithTwoTables(t)
+	key, _ := f.damageAccount(0, oneMore())
+	f.corrupt(1, key, oneMore())
+	f.corrupt(2, key, oneMore())
+	add := record.Op{Kind: record.Add, Table: f.tables[0], Key: key, Row: f.partial("amount", record.IntValue(1))}
+	f.must(f.refusesAsDamaged(add))
+	f.mendAll(0)
+	f.must(f.refusesAsDamaged(add))
+	f.must(f.Vouch(f.ctx, 0))
+	for node := range 3 {
+		if reported := f.mendAll(node); reported != nil {
+			t.Fatalf("node %d reports %v again", node, reported)
+		}
+	}
+	f.cluster.Stop(0, 0)
+	if got := columnOf(f.answerTo(record.Op{Kind: record.Get, Table: f.tables[0], Key: key}).Rows[0], 1); got != 6 {
+		t.Fatalf("the account has %d, and was accepted with 6", got)
+	}
+}
+
 func TestDamageThatNoPeerContradictsIsNotServed(t *testing.T) {
 	t.Parallel()
 	for name, given := range map[string]struct {
@@ -62,17 +96,12 @@ func TestDamageThatNoPeerContradictsIsNotServed(t *testing.T) {
 			for node := range f.ScrubNodes() {
 				f.corrupt(node, key, given.damage)
 			}
-			var verdict error
-			f.eventually(func() error {
-				err := f.run(record.Op{Kind: record.Get, Table: f.tables[0], Key: key}).Err
-				if err == nil {
-					verdict = errors.New("the damaged key is served")
-				} else if strings.Contains(err.Error(), "accept-damage") {
-					return nil
-				}
-				return err
-			})
-			knownbug.Expect(t, "silent damage that no peer contradicts", "is served", verdict)
+			verdict := f.refusesAsDamaged(record.Op{Kind: record.Get, Table: f.tables[0], Key: key})
+			if f.ScrubNodes() == 1 {
+				knownbug.Expect(t, "silent damage that no peer contradicts", "is served", verdict)
+			} else {
+				f.must(verdict)
+			}
 		})
 	}
 }
@@ -81,14 +110,19 @@ func TestDamageThatNoPeerContradictsIsNotServed(t *testing.T) {
 func TestReplicaThatDiffersUnderGoodSumsIsReported(t *testing.T) {
 	f := startWithTwoTables(t)
 	node := (f.leader() + 1) % 3
-	f.damageAccount(node, oneMore())
+	key, _ := f.damageAccount(node, oneMore())
 	f.eventually(func() error {
 		_, err := callReplica(f.ctx, f.Side, replica{0, node}, pb.ShardClient.Accept, &pb.Span{Collection: f.tables[0].Collection})
+		if err == nil {
+			_, err = callReplica(f.ctx, f.Side, replica{0, node}, pb.ShardClient.Vouch, &pb.VouchRequest{Collections: f.collections})
+		}
 		return err
 	})
-	var verdict error
 	if f.mendAll(node) == nil {
-		verdict = errors.New("the replica passes its scrub")
+		t.Fatal("the replica passes its scrub")
 	}
-	knownbug.Expect(t, "a replica that an earlier release mended wrongly", "passes its scrub", verdict)
+	f.elect(node, true)
+	if got := columnOf(f.answerTo(record.Op{Kind: record.Get, Table: f.tables[0], Key: key}).Rows[0], 1); got != 5 {
+		t.Fatalf("the mended replica has %d, not 5", got)
+	}
 }

@@ -3,13 +3,17 @@ package docstore
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/side"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
 )
 
 const standInTimeout = 2 * time.Second
+
+var errUnconfirmedChanges = fmt.Errorf("%w: no peer has confirmed the latest changes", side.ErrUnavailable)
 
 // ReadChanges returns the next part of the change log. A mend does not reach into that log, so
 // a leader that has been damaged takes what it logged until then from a peer, if one is sound.
@@ -19,11 +23,18 @@ func (n *node) ReadChanges(ctx context.Context, request *pb.ChangesRequest) (*pb
 	}
 	return fromLeader(ctx, n, request, func(request *pb.ChangesRequest) (*pb.ChangesReply, error) {
 		reply, err := n.ownChanges(ctx, request)
-		if err == nil {
-			err = n.confirmChanges(ctx, reply)
-		}
 		if err != nil || len(n.peers()) == 1 {
 			return reply, err
+		}
+		if !n.restsOnConfirmed(ctx, nil, wire.Position(reply.Through).Commit) {
+			if sound := n.dispute.Load().soundReplica(); sound == "" {
+				return nil, errUnconfirmedChanges
+			} else if sound != n.peers()[n.config.Replica] {
+				if reply, err = n.changesOf(ctx, sound, request); err != nil {
+					return nil, errUnconfirmedChanges
+				}
+				return reply, nil
+			}
 		}
 		if tainted, err := n.state.TaintedAfter(wire.Position(request.After)); err != nil || !tainted {
 			return reply, err

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
-	"github.com/tidemark/tidemark/internal/core/side"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
 	"github.com/tidemark/tidemark/internal/engine/docstore/shard"
 	"github.com/tidemark/tidemark/internal/engine/docstore/wire"
@@ -20,6 +20,8 @@ const (
 	confirmTimeout = 5 * time.Second
 	// compareEvery is the pause after a comparison that no peer agreed with.
 	compareEvery = 250 * time.Millisecond
+	// soundPeerTimeout bounds what one damaged key costs the others of its batch.
+	soundPeerTimeout = 250 * time.Millisecond
 )
 
 // takeClaim removes a result's claim, and returns it if there is a peer to ask.
@@ -73,13 +75,26 @@ func (n *node) confirmRead(ctx context.Context, command *pb.Command, result *pb.
 	return n.Write(ctx, command)
 }
 
-// confirmChanges comes before changes are read out of the shard. Under a dispute no peer
-// can confirm them, and they go on, since mending the shard takes a proof that keeps up with its log.
-func (n *node) confirmChanges(ctx context.Context, reply *pb.ChangesReply) error {
-	if n.restsOnConfirmed(ctx, nil, wire.Position(reply.Through).Commit) || n.state.Trust.Disputed() {
+// yieldToSoundPeer comes before a command is logged that refuses some keys as damaged. It fails
+// if a peer has them sound, and has that one lead. With the third silent, giving way would stop every key.
+func (n *node) yieldToSoundPeer(ctx context.Context, damaged wire.Items) error {
+	if damaged == nil {
 		return nil
 	}
-	return fmt.Errorf("%w: no peer has confirmed the latest changes", side.ErrUnavailable)
+	asking, cancel := context.WithTimeout(ctx, soundPeerTimeout)
+	defer cancel()
+	sound := false
+	for verdict, err := range n.verdicts(asking, &pb.Claim{Index: n.log.Status().Applied, Kind: &pb.Claim_Sound{Sound: damaged}}) {
+		if sound = err == nil && (sound || verdict.Agrees); err != nil {
+			break
+		}
+	}
+	if !sound {
+		return nil
+	}
+	slog.Error("a peer has a sound copy of a document that is damaged here, so this replica gives up the lead")
+	n.log.GiveWay(ctx)
+	return &raftlog.NotLeaderError{Leader: n.log.Status().Leader}
 }
 
 // restsOnConfirmed is Trust.Await, for as long as a peer is given.
@@ -95,13 +110,25 @@ func (n *node) keepCompared(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		for n.log.Status().Leading && !n.compare(ctx) {
-			if retry.Sleep(ctx, compareEvery) != nil {
-				return nil
-			}
-		}
+		n.compareUntilAgreed(ctx)
 	}
 	return nil
+}
+
+func (n *node) compareUntilAgreed(ctx context.Context) {
+	var judging sync.WaitGroup
+	defer judging.Wait()
+	defer n.dispute.Store(nil)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for ctx.Err() == nil && n.log.Status().Leading && !n.compare(ctx) {
+		if n.state.Trust.Disputed() && n.dispute.Load() == nil {
+			d := new(dispute)
+			n.dispute.Store(d)
+			judging.Go(func() { n.judge(ctx, d) })
+		}
+		_ = retry.Sleep(ctx, compareEvery)
+	}
 }
 
 // compare reports whether a peer has this replica's sums. If both have the same others, one of them is to lead.

@@ -79,7 +79,8 @@ type node struct {
 	epoch  uint64
 	losses *loss.Record
 	// saved says, once the node has stopped, that its state holds every command that it acknowledged as leader.
-	saved bool
+	saved   bool
+	dispute atomic.Pointer[dispute]
 
 	scans        *semaphore.Weighted
 	loads        *semaphore.Weighted // holds the bytes of the loads in the log

@@ -41,7 +41,11 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 		return nil, err
 	}
 	if execute := command.Executed(); execute != nil && n.log.Status().Leading {
-		defer n.state.Foresee(execute.Items)()
+		damaged, forget := n.state.Foresee(execute)
+		defer forget()
+		if err := n.yieldToSoundPeer(ctx, damaged); err != nil {
+			return nil, err
+		}
 	}
 	if command.Executed().GetWait() {
 		return n.proposeInTurn(ctx, command)
@@ -289,6 +293,9 @@ func (n *node) Scrub(ctx context.Context, request *pb.ScrubRequest) (*pb.ScrubRe
 	if err == nil && len(request.Resume) == 0 {
 		n.reportLosses(request, reply)
 	}
+	if err == nil && request.WithPeers && len(reply.Resume) == 0 {
+		n.reportOutvoted(ctx, request.Collections, reply)
+	}
 	return reply, err
 }
 
@@ -312,23 +319,27 @@ func (n *node) Copy(ctx context.Context, request *pb.CopyRequest) (*pb.Empty, er
 	if from >= len(peers) || from == n.config.Replica || request.Span == nil {
 		return nil, wire.ToStatus(fmt.Errorf("%w: a copy needs a span and another replica", side.ErrInvalid))
 	}
-	conn, err := n.config.Network.Dial(peers[from])
-	if err != nil {
-		return nil, err
+	var err error
+	for next := request.Span.From; ; {
+		if next, err = n.state.CopyStep(ctx, n.source(from), request.Span, next); next == nil {
+			return new(pb.Empty), err
+		}
 	}
-	source := shard.Source{
-		Replica: from,
+}
+
+func (n *node) source(replica int) shard.Source {
+	return shard.Source{
+		Replica: replica,
 		Propose: n.proposeOnLeader,
 		ReadPinned: func(ctx context.Context, request *pb.PinnedRequest) (*pb.PinnedReply, error) {
+			conn, err := n.config.Network.Dial(n.peers()[replica])
+			if err != nil {
+				return nil, err
+			}
 			ctx, cancel := context.WithTimeout(ctx, copyStepTimeout)
 			defer cancel()
 			return pb.NewShardClient(conn).ReadPinned(ctx, request)
 		},
-	}
-	for next := request.Span.From; ; {
-		if next, err = n.state.CopyStep(ctx, source, request.Span, next); next == nil {
-			return new(pb.Empty), err
-		}
 	}
 }
 

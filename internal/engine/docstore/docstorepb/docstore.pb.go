@@ -959,7 +959,9 @@ type Execute struct {
 	// parts divides the transactions of an intend or a decide.
 	Parts []*Part `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
 	// forget is as in Settle, for a decide.
-	Forget        []byte `protobuf:"bytes,7,opt,name=forget,proto3" json:"forget,omitempty"`
+	Forget []byte `protobuf:"bytes,7,opt,name=forget,proto3" json:"forget,omitempty"`
+	// The leader sets this to the items whose documents it holds damaged, so that every replica refuses the same transactions.
+	Damaged       []uint32 `protobuf:"varint,13,rep,packed,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1060,6 +1062,13 @@ func (x *Execute) GetParts() []*Part {
 func (x *Execute) GetForget() []byte {
 	if x != nil {
 		return x.Forget
+	}
+	return nil
+}
+
+func (x *Execute) GetDamaged() []uint32 {
+	if x != nil {
+		return x.Damaged
 	}
 	return nil
 }
@@ -2158,6 +2167,7 @@ type Claim struct {
 	//
 	//	*Claim_Digest
 	//	*Claim_Absent
+	//	*Claim_Sound
 	Kind isClaim_Kind `protobuf_oneof:"kind"`
 	// The command had no doubts of its own, so a peer is asked only if what it rests on is not confirmed.
 	Spare         bool `protobuf:"varint,4,opt,name=spare,proto3" json:"spare,omitempty"`
@@ -2227,6 +2237,15 @@ func (x *Claim) GetAbsent() []byte {
 	return nil
 }
 
+func (x *Claim) GetSound() []byte {
+	if x != nil {
+		if x, ok := x.Kind.(*Claim_Sound); ok {
+			return x.Sound
+		}
+	}
+	return nil
+}
+
 func (x *Claim) GetSpare() bool {
 	if x != nil {
 		return x.Spare
@@ -2248,9 +2267,16 @@ type Claim_Absent struct {
 	Absent []byte `protobuf:"bytes,3,opt,name=absent,proto3,oneof"`
 }
 
+type Claim_Sound struct {
+	// These Gets each find a document that matches its checksum.
+	Sound []byte `protobuf:"bytes,5,opt,name=sound,proto3,oneof"`
+}
+
 func (*Claim_Digest) isClaim_Kind() {}
 
 func (*Claim_Absent) isClaim_Kind() {}
+
+func (*Claim_Sound) isClaim_Kind() {}
 
 type Verdict struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3072,7 +3098,9 @@ type ScrubRequest struct {
 	// only_missing reads nothing, and asks for each range whose keys the node refuses, mended or not.
 	OnlyMissing bool `protobuf:"varint,4,opt,name=only_missing,json=onlyMissing,proto3" json:"only_missing,omitempty"`
 	// keys, of the one collection, are checked in place of a pass.
-	Keys          [][]byte `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	// with_peers has a pass end by comparing the collections' sums with those of the other replicas.
+	WithPeers     bool `protobuf:"varint,6,opt,name=with_peers,json=withPeers,proto3" json:"with_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3140,6 +3168,13 @@ func (x *ScrubRequest) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ScrubRequest) GetWithPeers() bool {
+	if x != nil {
+		return x.WithPeers
+	}
+	return false
 }
 
 type ScrubReply struct {
@@ -3794,7 +3829,7 @@ const file_docstore_proto_rawDesc = "" +
 	"\x04kind\"u\n" +
 	"\fDrainedFence\x121\n" +
 	"\x05fence\x18\x01 \x01(\v2\x1b.tidemark.docstore.v1.FenceR\x05fence\x122\n" +
-	"\x05least\x18\x02 \x03(\v2\x1c.tidemark.docstore.v1.CursorR\x05least\"\xd0\x02\n" +
+	"\x05least\x18\x02 \x03(\v2\x1c.tidemark.docstore.v1.CursorR\x05least\"\xea\x02\n" +
 	"\aExecute\x12#\n" +
 	"\rknown_attempt\x18\x01 \x01(\x04R\fknownAttempt\x12\x14\n" +
 	"\x05items\x18\x02 \x01(\fR\x05items\x12\x1d\n" +
@@ -3809,7 +3844,8 @@ const file_docstore_proto_rawDesc = "" +
 	"\x04wait\x18\x04 \x01(\bR\x04wait\x12\x16\n" +
 	"\x06urgent\x18\x05 \x01(\bR\x06urgent\x120\n" +
 	"\x05parts\x18\x06 \x03(\v2\x1a.tidemark.docstore.v1.PartR\x05parts\x12\x16\n" +
-	"\x06forget\x18\a \x01(\fR\x06forget\"H\n" +
+	"\x06forget\x18\a \x01(\fR\x06forget\x12\x18\n" +
+	"\adamaged\x18\r \x03(\rR\adamaged\"H\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -3898,11 +3934,12 @@ const file_docstore_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\x06R\x05epoch\x12%\n" +
 	"\x0eexpired_micros\x18\v \x01(\x04R\rexpiredMicros\x121\n" +
-	"\x05claim\x18\f \x01(\v2\x1b.tidemark.docstore.v1.ClaimR\x05claim\"o\n" +
+	"\x05claim\x18\f \x01(\v2\x1b.tidemark.docstore.v1.ClaimR\x05claim\"\x87\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\x06digest\x18\x02 \x01(\x06H\x00R\x06digest\x12\x18\n" +
-	"\x06absent\x18\x03 \x01(\fH\x00R\x06absent\x12\x14\n" +
+	"\x06absent\x18\x03 \x01(\fH\x00R\x06absent\x12\x16\n" +
+	"\x05sound\x18\x05 \x01(\fH\x00R\x05sound\x12\x14\n" +
 	"\x05spare\x18\x04 \x01(\bR\x05spareB\x06\n" +
 	"\x04kind\"9\n" +
 	"\aVerdict\x12\x16\n" +
@@ -3968,13 +4005,15 @@ const file_docstore_proto_rawDesc = "" +
 	"\areached\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\areached\x1aQ\n" +
 	"\x03Run\x124\n" +
 	"\x05first\x18\x01 \x01(\v2\x1e.tidemark.docstore.v1.PositionR\x05first\x12\x14\n" +
-	"\x05items\x18\x02 \x01(\fR\x05items\"\x9c\x01\n" +
+	"\x05items\x18\x02 \x01(\fR\x05items\"\xbb\x01\n" +
 	"\fScrubRequest\x12 \n" +
 	"\vcollections\x18\x01 \x03(\tR\vcollections\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x12\x1b\n" +
 	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\x12!\n" +
 	"\fonly_missing\x18\x04 \x01(\bR\vonlyMissing\x12\x12\n" +
-	"\x04keys\x18\x05 \x03(\fR\x04keys\"\xca\x01\n" +
+	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x1d\n" +
+	"\n" +
+	"with_peers\x18\x06 \x01(\bR\twithPeers\"\xca\x01\n" +
 	"\n" +
 	"ScrubReply\x124\n" +
 	"\adamaged\x18\x01 \x03(\v2\x1a.tidemark.docstore.v1.SpanR\adamaged\x12\x14\n" +
@@ -4220,6 +4259,7 @@ func file_docstore_proto_init() {
 	file_docstore_proto_msgTypes[28].OneofWrappers = []any{
 		(*Claim_Digest)(nil),
 		(*Claim_Absent)(nil),
+		(*Claim_Sound)(nil),
 	}
 	file_docstore_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}

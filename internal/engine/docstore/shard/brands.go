@@ -14,9 +14,6 @@ func (c *control) brand() uint64 { return xxh3.HashString(c.Migration) }
 func (f found) flaw(storedKey []byte) uint64 { return f.sum ^ checksum(storedKey, f.document) }
 
 func (s *Shard) unbrand(v view, collection string) (err error) {
-	if s.place.Peers > 0 {
-		return nil
-	}
 	brand := v.control.brand()
 	_, walkErr := documentSpace.whole(collection).walk(v, true, func(key, value []byte) bool {
 		if foundIn(value).flaw(key) == brand {

@@ -90,15 +90,22 @@ func (r *recentDigests) at(index uint64) (digest uint64, known bool) {
 
 // Judge is for a claim whose index this replica has applied. It fails if the replica cannot tell.
 func (s *Shard) Judge(claim *pb.Claim) (*pb.Verdict, error) {
-	if absent := claim.GetAbsent(); absent != nil {
-		return read(s, func(v view) (*pb.Verdict, error) {
-			w, err := newWorkspace(v, v.control, absent)
-			return &pb.Verdict{Agrees: err == nil && !slices.ContainsFunc(w.slotOf, func(s *slot) bool { return s.existed })}, err
-		})
+	switch kind := claim.Kind.(type) {
+	case *pb.Claim_Absent:
+		return s.judgeKeys(kind.Absent, func(s *slot) bool { return s.existed })
+	case *pb.Claim_Sound:
+		return s.judgeKeys(kind.Sound, func(s *slot) bool { return !s.existed || s.damaged })
 	}
 	digest, known := s.digests.at(claim.Index)
 	if !known {
 		return nil, fmt.Errorf("the replica has no record of command %d", claim.Index)
 	}
 	return &pb.Verdict{Agrees: digest == claim.GetDigest(), Digest: digest}, nil
+}
+
+func (s *Shard) judgeKeys(gets wire.Items, contradicts func(*slot) bool) (*pb.Verdict, error) {
+	return read(s, func(v view) (*pb.Verdict, error) {
+		w, err := newWorkspace(v, v.control, gets)
+		return &pb.Verdict{Agrees: err == nil && !slices.ContainsFunc(w.slotOf, contradicts)}, err
+	})
 }

@@ -48,7 +48,7 @@ type executor struct {
 	after                  [][]byte // and what it left
 }
 
-// prepare makes room for the outcomes, and gives each key its lock.
+// prepare makes room for the outcomes, and gives each key its lock and its refusal.
 func (e *executor) prepare(execute *pb.Execute, locks map[string]lock) {
 	const framingBytes = 4
 	size := 0
@@ -59,6 +59,11 @@ func (e *executor) prepare(execute *pb.Execute, locks map[string]lock) {
 	e.outcomes = make(record.Pack, 0, max(min(size, e.roomBytes), 0))
 	for i := 0; i < len(e.slots) && len(locks) > 0; i++ {
 		e.slots[i].lock = locks[string(e.slots[i].storedKey)]
+	}
+	for _, item := range execute.GetDamaged() {
+		if int(item) < len(e.slotOf) {
+			e.slotOf[item].refused = true
+		}
 	}
 }
 
@@ -138,7 +143,7 @@ func (e *executor) try(ops []wire.Item, slots []*slot) error {
 			e.metLoss = true
 			return loss.ErrUnreadable
 		}
-		if s.damaged && !s.written && e.place.Peers == 0 && op.Kind != wire.Put && op.Kind != wire.Delete {
+		if (s.refused || s.damaged && e.place.Peers == 0) && !s.written && readsDocument(op) {
 			return loss.ErrDamagedRow
 		}
 		e.noteDoubt(op, s, len(ops))

@@ -33,8 +33,7 @@ func TestKeysThatAreReadEarlyChangeNoOutcome(t *testing.T) {
 			if step%3 == 0 {
 				command.Kind = &pb.Command_Intend{Intend: execute}
 			}
-			w.paged.Foresee(execute.Items)
-			w.paged.foreseen.Range(func(_, f any) bool { <-f.(*foresight).done; return true })
+			w.paged.Foresee(execute)
 			if coming = append(coming, command); len(coming) > ahead {
 				w.run(coming[0])
 				settle := new(pb.Settle)

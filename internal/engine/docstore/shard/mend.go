@@ -19,8 +19,7 @@ const mendStepBytes = 1 << 20
 
 func isWhole(span *pb.Span) bool { return len(span.GetFrom()) == 0 && len(span.GetTo()) == 0 }
 
-// Accept makes this replica's checksums agree with what it now stores in a span.
-// With no peers it brands each damaged document instead.
+// Accept brands each damaged document of a span, and makes a whole collection's sum agree with what it now holds.
 func (s *Shard) Accept(span *pb.Span) error {
 	_, err := read(s, func(v view) (any, error) {
 		kept, err := readTally(v, span.Collection)
@@ -28,10 +27,7 @@ func (s *Shard) Accept(span *pb.Span) error {
 			return nil, err
 		}
 		var counted tally
-		var brand uint64
-		if s.place.Peers == 0 {
-			brand = v.control.brand()
-		}
+		brand := v.control.brand()
 		_, walkErr := documentSpace.span(span).documents(v, true, func(key []byte, f found) bool {
 			sum, sound := f.check(key)
 			if counted.add(sum, f.document); !sound {
@@ -82,30 +78,58 @@ type Source struct {
 // The step that ends a whole collection takes the other's tally too, and that
 // which ends any span takes its sums, intents and decisions.
 func (s *Shard) CopyStep(ctx context.Context, source Source, span *pb.Span, from []byte) (next []byte, err error) {
-	id, done := rand.Uint64(), make(chan error, 1)
 	var reply *pb.PinnedReply
-	s.pinned.Store(id, func() {
+	err = s.atPin(ctx, source, func(id uint64) (err error) {
 		step := &pb.Span{Collection: span.Collection, From: from, To: span.To}
-		var err error
-		if reply, err = source.ReadPinned(ctx, &pb.PinnedRequest{Id: id, Span: step}); err == nil {
-			err = s.replace(step, reply, isWhole(span))
+		if reply, err = source.ReadPinned(ctx, &pb.PinnedRequest{Id: id, Span: step}); err != nil {
+			return err
 		}
-		done <- err
+		return s.replace(step, reply, isWhole(span))
 	})
+	if err != nil {
+		return nil, err
+	} else if len(reply.Next) > 0 {
+		return reply.Next, nil
+	}
+	return nil, s.changeLocally(func(*update) error { return nil })
+}
+
+// Differing returns the collections whose sums another replica did not share at one command.
+func (s *Shard) Differing(ctx context.Context, source Source) (collections []string, _ error) {
+	var own map[string]uint64
+	request := new(pb.PinnedRequest)
+	err := s.atPin(ctx, source, func(id uint64) (err error) {
+		request.Id = id
+		own, err = keptSums(s.db, s.control.Load())
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply, err := source.ReadPinned(ctx, request)
+	for name, sum := range reply.GetSums() {
+		if own[name] != sum {
+			collections = append(collections, name)
+		}
+	}
+	return collections, err
+}
+
+// atPin logs a Pin, and calls do under mu as it is applied.
+func (s *Shard) atPin(ctx context.Context, source Source, do func(id uint64) error) error {
+	id, done := rand.Uint64(), make(chan error, 1)
+	s.pinned.Store(id, func() { done <- do(id) })
 	defer s.pinned.Delete(id)
 	pin := &pb.Command_Pin{Pin: &pb.Pin{Id: id, Replica: uint32(source.Replica)}}
 	if err := source.Propose(ctx, &pb.Command{Kind: pin}); err != nil {
-		return nil, err
+		return err
 	}
 	select {
-	case err = <-done:
+	case err := <-done:
+		return err
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
-	if err != nil || len(reply.Next) > 0 {
-		return reply.GetNext(), err
-	}
-	return nil, s.changeLocally(func(*update) error { return nil })
 }
 
 func (s *Shard) pin(pin *pb.Pin) {

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -154,6 +156,11 @@ func (s *Shard) Applied() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.progress.Applied
+}
+
+// Collections returns the names of the declared collections.
+func (s *Shard) Collections() ([]string, error) {
+	return read(s, func(v view) ([]string, error) { return slices.Collect(maps.Keys(v.control.collections)), nil })
 }
 
 // Lead notes that no earlier command is left. The leader runs commands as every replica does.

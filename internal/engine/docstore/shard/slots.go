@@ -35,7 +35,9 @@ type slot struct {
 	written  bool
 	// tentative says that the part being run has written it.
 	tentative bool
-	lock      lock
+	// refused says that the leader holds it damaged.
+	refused bool
+	lock    lock
 }
 
 // prior is what was stored under a key before a command.
@@ -59,6 +61,8 @@ type workspace struct {
 }
 
 func writes(item wire.Item) bool { return item.Kind != wire.Get }
+
+func readsDocument(item wire.Item) bool { return item.Kind != wire.Put && item.Kind != wire.Delete }
 
 func decodeItems(packed wire.Items) ([]wire.Item, error) {
 	items, err := packed.Decode(make([]wire.Item, 0, min(len(packed)/64, 4096)))
@@ -126,7 +130,7 @@ func layOut(c *control, items []wire.Item) (*workspace, error) {
 }
 
 // fetch reads the keys that have not been. It overlaps the reads of a large batch, which
-// may each wait for the disk. Each of its fetchers stops once it has kept so many bytes.
+// may each wait for the disk. Once a fetcher has kept so many bytes, it only checks the rest for damage.
 func (w *workspace) fetch(r source, maxBytes int) error {
 	slots := make([]*slot, 0, len(w.slots))
 	for i := range w.slots {
@@ -147,8 +151,10 @@ func (w *workspace) fetch(r source, maxBytes int) error {
 func fetch(r source, slots []*slot, maxBytes int) (err error) {
 	finder := newFinder(r)
 	finder.written.Quick = true
-	for i := 0; i < len(slots) && err == nil && maxBytes > 0; i++ {
-		err = slots[i].fetch(finder)
+	for i := 0; i < len(slots) && err == nil; i++ {
+		if err = slots[i].fetch(finder); maxBytes <= 0 {
+			slots[i].fetched, slots[i].document = false, nil
+		}
 		maxBytes -= len(slots[i].document)
 	}
 	return errors.Join(err, finder.close())

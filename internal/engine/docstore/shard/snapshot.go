@@ -58,7 +58,7 @@ func (s snapshot) Write(w io.Writer) error {
 	documents, pages := documentSpace.all(), pageSpace.all()
 	_, before := bounds{[]byte{0}, documents.lower}.walk(s, true, write)
 	_, within := documents.documents(s, true, func(key []byte, f found) bool {
-		seen.add(key, f)
+		seen.add(key, f, c.brand())
 		value = f.appendValue(value[:0], key)
 		return write(key, value)
 	})
@@ -81,11 +81,11 @@ type checked struct {
 	changed bool
 }
 
-func (c census) add(storedKey []byte, f found) {
+func (c census) add(storedKey []byte, f found, brand uint64) {
 	name, _, _ := bytes.Cut(storedKey[1:], []byte{0})
 	if of := c[string(name)]; of != nil {
 		sum, sound := f.check(storedKey)
-		of.sum, of.changed = of.sum+sum, of.changed || !sound
+		of.sum, of.changed = of.sum+sum, of.changed || !sound && f.flaw(storedKey) != brand
 	}
 }
 

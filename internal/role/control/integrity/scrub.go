@@ -119,30 +119,27 @@ func (g *Guard) scrubOn(ctx context.Context, now schedule.Situation, n scrubbed)
 
 // scrubStep checks some of a node within the budget, and returns once any
 // damage there has been looked into.
-func (g *Guard) scrubStep(ctx context.Context, now schedule.Situation, n scrubbed, pass side.ScrubPass, resume []byte, maxBytes int) (side.ScrubStep, error) {
-	for {
-		var step side.ScrubStep
-		var failure error
-		err := g.governor.PaceScrub(ctx, maxBytes, func(pieceBytes int) int64 {
-			ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
-			defer cancel()
-			if n.role == now.State.Live && g.governor.Serving() {
-				// Nothing waits for a scrub, so it gives way even with the throttle off.
-				ctx = yield.Ask(ctx)
-			}
-			step, failure = pass(ctx, resume, pieceBytes)
-			return step.Bytes
-		})
-		if err = cmp.Or(err, failure); err != nil {
-			return step, err
+func (g *Guard) scrubStep(ctx context.Context, now schedule.Situation, n scrubbed, pass side.ScrubPass, resume []byte, maxBytes int) (step side.ScrubStep, _ error) {
+	var failure error
+	err := g.governor.PaceScrub(ctx, maxBytes, func(pieceBytes int) int64 {
+		ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
+		defer cancel()
+		if n.role == now.State.Live && g.governor.Serving() {
+			// Nothing waits for a scrub, so it gives way even with the throttle off.
+			ctx = yield.Ask(ctx)
 		}
-		if parts := step.Damaged[:min(len(step.Damaged), damagesPerJob)]; len(parts) > 0 {
-			err = g.investigate(ctx, now, plan.Damage{Side: n.role, Node: n.node, Parts: parts})
-		}
-		if err != nil || len(step.Damaged) <= damagesPerJob {
+		step, failure = pass(ctx, resume, pieceBytes)
+		return step.Bytes
+	})
+	if err = cmp.Or(err, failure); err != nil {
+		return step, err
+	}
+	for parts := range slices.Chunk(step.Damaged, damagesPerJob) {
+		if err := g.investigate(ctx, now, plan.Damage{Side: n.role, Node: n.node, Parts: parts}); err != nil {
 			return step, err
 		}
 	}
+	return step, nil
 }
 
 // scrubDrifted checks the mismatched keys on the live side now. It refuses over

@@ -1,0 +1,41 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+)
+
+func (r *proofRig) awaitRefusal(id int) {
+	r.t.Helper()
+	clitest.Eventually(r.t, "the damaged key to be refused", func() bool {
+		result, err := r.app.Do(r.t.Context(), client.Get("accounts", id))
+		if err == nil {
+			r.t.Fatalf("the %s serves the damaged account as %v", result.Side, result.Rows)
+		}
+		return strings.Contains(err.Error(), "accept-damage")
+	})
+}
+
+func TestDamageOnEveryDocumentReplicaIsRefusedAndListedWhileOneIsDown(t *testing.T) {
+	r := startBuiltIn(t, "", "--replicas", "3", "--source-nodes", "1", "--target-shards", "1")
+	r.Ready()
+	switchOver(t, r.Cluster, "cutover")
+	r.Must("pause")
+	r.tamper(side.Target, 1, new(-1), "--silent")
+	third := r.Role(node.Target)[2]
+	check(t, third.Kill())
+	r.Must("resume")
+	r.awaitDrift(mismatches{"[1]": plan.Different})
+	r.awaitRefusal(1)
+	r.Refused("1 mismatched key", "verify")
+	check(t, third.Start())
+	r.Must("engine", "replicas", "--url", r.Target, "--wait", "60s")
+	r.Must("repair", "--accept-damage")
+	awaitBalance(t, r.app, "target", -1)
+}
