@@ -6,8 +6,8 @@
 
 **Cause.** PostgreSQL holds the reader back for each slot in synchronized_standby_slots, and nothing looked at those.
 
-**Fix.** The rehearsal names the slot and prints the statement that lets go of it. The rollback still waits for that: reading past the standby unasked would cost the slot its failover, and only the operator knows whether that standby may yet be promoted.
+**Fix.** At first the rehearsal only named the slot and printed the statement that lets go of it, as it still does for a live side. A closed side has nothing that the target lacks. So once the standby has been away for 15 s, the reader turns the slot's failover off and goes on. It turns it on again when the standby is back or the side is live. The 15 s keep a restart from costing the standby its copy of the slot.
 
-**Cost.** One query in each rehearsal, under that setup.
+**Cost.** One query every 2 s under that setup. If that standby is promoted before it has caught up, the migration halts until `recopy`.
 
-**Test.** `TestRehearsalNamesTheAbsentStandbyThatHoldsTheLogBack`, in which the wait is an expected failure.
+**Tests.** `TestRollbackGoesAheadWithoutAnAbsentStandby`, `TestRehearsalNamesTheAbsentStandbyThatHoldsTheLogBack`.

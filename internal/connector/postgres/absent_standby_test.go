@@ -1,26 +1,55 @@
 package postgres_test
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestRehearsalNamesTheAbsentStandbyThatHoldsTheLogBack(t *testing.T) {
 	f, standby, log, _ := withFailoverSlot(t)
-	f.cutOver()
 	f.ok(f.side.Rehearse(f.ctx))
 	standby.server.Kill()
 	f.await("SELECT NOT active FROM pg_replication_slots WHERE slot_name = 'standby'")
 	refusal := f.side.Rehearse(f.ctx)
-	knownbug.Expect(t, "a rollback waits for a standby in synchronized_standby_slots", "holds its log back", refusal)
 	advice := strings.Split(fmt.Sprint(refusal), "`")
 	f.require(len(advice) == 5, "the rehearsal says %s", advice)
 	f.admin(advice[1])
 	f.admin(advice[3])
 	f.eventually(func() bool { return f.side.Rehearse(f.ctx) == nil })
+	f.drain(log, f.move(side.Frozen))
+}
+
+// reopen reads a log until it ends, and opens it again as a worker would.
+func (f *fixture) reopen(log side.Log, after side.Position) side.Log {
+	f.Helper()
+	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+	defer cancel()
+	f.eventually(func() bool { _, err := log.Next(ctx); return err != nil })
+	f.ok(ctx.Err())
+	log.Close()
+	return f.openLog(after)
+}
+
+func TestRollbackGoesAheadWithoutAnAbsentStandby(t *testing.T) {
+	const failsOver = "SELECT failover FROM pg_replication_slots WHERE slot_type = 'logical'"
+	f, standby, log, released := withFailoverSlot(t)
+	f.cutOver()
+	f.want(failsOver, "true")
+	standby.server.Kill()
+	log = f.reopen(log, released)
+	f.ok(f.side.Rehearse(f.ctx))
+	f.ok(f.apply(f.put("acct", 0, 500, "paid")))
 	f.drain(log, f.move(side.Sealed))
+	f.moveOn(side.Live)
+	f.exec("UPDATE acct SET bal = 1 WHERE id = 0")
+
+	log = f.reopen(log, released)
+	f.want(failsOver, "true")
+	f.ok(standby.server.Start(f.ctx))
+	f.drain(log, f.head())
 }

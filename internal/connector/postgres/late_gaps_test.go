@@ -65,3 +65,12 @@ func (f *fixture) grantAtHalt(function string) {
 	f.require(halted && !halt.Recopy && strings.HasPrefix(halt.WayOn, "grant"), "the log gave %d changes and the error %v", len(batch.Changes), err)
 	f.admin("GRANT EXECUTE ON FUNCTION " + function + " TO PUBLIC")
 }
+
+func TestOwnerAddsAForeignKeyWithoutEventTriggers(t *testing.T) {
+	f := parallel(t, acct+fees).withoutEventTriggers()
+	f.exec("INSERT INTO fees VALUES (1, 1)")
+	f.cutOver()
+	err := f.session(pgtest.App).try("ALTER TABLE fees ADD FOREIGN KEY (n) REFERENCES acct")
+	knownbug.Expect(t, "the check of a new foreign key meets the fence", "permission denied", err)
+	f.exec("ALTER TABLE fees ADD FOREIGN KEY (n) REFERENCES acct NOT VALID")
+}

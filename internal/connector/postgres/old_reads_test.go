@@ -26,7 +26,9 @@ func TestSnapshotFromBeforeTheOpeningReadsNoMigratedTable(t *testing.T) {
 		planned.do(beginReport)
 		fresh := f.session(user).do("BEGIN; SELECT FROM settings")
 		f.ok(f.apply(f.put("acct", 0, 500, "paid")))
+		f.admin("REVOKE payments FROM " + user) // or the seal would wait for these sessions
 		f.move(side.Sealed, side.Live)
+		f.admin("GRANT payments TO " + user)
 		f.ok(f.side.KeepFence(f.ctx))
 		old.refused(retryable, "SELECT FROM acct")
 		planned.refused(retryable, "EXECUTE r")

@@ -3,6 +3,7 @@ package postgres_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
@@ -71,6 +72,34 @@ func TestSessionThatCannotBeEndedDumpsNoSnapshotFromBeforeTheOpening(t *testing.
 	f.cutOver()
 	old := f.session(f.user("stranger", "IN ROLE payments")).do(beginReport)
 	f.ok(f.apply(f.put("acct", 0, 500, "paid")))
+	outsider := f.session(f.user("outsider", "")).do("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT")
+	f.session(pgtest.Admin).do(beginReport)
+	f.attempt++
+	_, err := f.side.MoveFence(f.ctx, 0, side.Fence{Attempt: f.attempt, Step: side.Sealed})
+	f.require(strings.Contains(fmt.Sprint(err), "stranger") && strings.Contains(err.Error(), "pg_signal_backend"), "the seal gave %v", err)
+	f.moveOn(side.Standby)
+	f.require(old.dump("acct") != nil, "a snapshot that lacks a write was dumped")
+	old.do("ROLLBACK").do("BEGIN; SELECT FROM settings")
 	f.move(side.Sealed, side.Live)
-	knownbug.Expect(t, "a session that Tidemark may not end dumps its old snapshot", "not refused", succeeded(old.dump("acct")))
+	old.do("SELECT 1/count(*) FROM acct WHERE bal = 500")
+	outsider.do("COMMIT")
+}
+
+func TestCloseWaitsForAStandbyThatIsALittleBehind(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.admin("GRANT pg_read_all_stats TO " + pgtest.Migrator)
+	report := f.on(f.server.NewStandby(t, "reports", "recovery_min_apply_delay = 300ms")).session(pgtest.App).do("TABLE acct")
+	f.await("EXISTS (SELECT FROM pg_stat_replication WHERE replay_lsn IS NOT NULL)")
+	f.move(side.Frozen, side.Closed)
+	report.refused(denied, "TABLE acct")
+}
+
+func TestStandbyThatIsFarBehindServesNoClosedTable(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.admin("GRANT pg_read_all_stats TO " + pgtest.Migrator)
+	delayed := f.on(f.server.NewStandby(t, "delayed", "recovery_min_apply_delay = 1h"))
+	f.cutOver()
+	knownbug.Expect(t, "a standby that is far behind reads a closed table", "not refused", succeeded(delayed.session(pgtest.App).try("TABLE acct")))
 }

@@ -27,7 +27,7 @@ SELECT 'these users can use the tables now, and will be refused from a cutover o
        'move their work to the target, or list under source.readers those that may go on reading here', true
 FROM others HAVING count(*) > 0
 UNION ALL
-SELECT 'the migration''s user may not end the sessions of other users, so one open transaction of theirs makes a cutover give up',
+SELECT 'the migration''s user may not end the sessions of other users, so one open transaction of theirs makes a switch give up',
        format('GRANT pg_signal_backend TO %I', current_user), true
 WHERE NOT pg_has_role('pg_signal_backend', 'USAGE') AND EXISTS (SELECT FROM others WHERE NOT pg_has_role(oid, 'USAGE'))
 UNION ALL

@@ -19,8 +19,9 @@ const (
 	// refusalGrace lets a statement that the fence is refusing get its error, and keep its connection.
 	refusalGrace = 10 * time.Millisecond
 	// unendablePatience is how long a move waits for a transaction that it cannot end.
-	unendablePatience = time.Second
-	pollGap           = 2 * time.Millisecond
+	unendablePatience  = time.Second
+	longestStandbyWait = 5 * time.Second
+	pollGap            = 2 * time.Millisecond
 )
 
 // ErrPrepared reports a two-phase transaction that stands in a fence's way.
@@ -67,10 +68,30 @@ func (s State) MoveFence(ctx context.Context, to side.Fence) (end pglogrepl.LSN,
 		if err := s.confirmFreeze(ctx); err != nil {
 			return 0, err
 		}
-		return 0, s.exec(ctx, "CALL _tidemark.wake_standby_sessions($1)", s.Migration)
+		return 0, s.passToStandbys(ctx)
 	}
 	err = s.Pool.QueryRow(ctx, "SELECT _tidemark.mark($1, $2, $3)::text", s.Migration, to.Attempt, int(to.Step)).Scan(&end)
 	return end, Translate(err)
+}
+
+// passToStandbys gives the standbys that stream a moment to replay a close, until which they serve the tables.
+// It takes at most a quarter of the time that is left, so that one which lags or is delayed on purpose stops no switch.
+func (s State) passToStandbys(ctx context.Context) error {
+	var closed string
+	if err := s.Pool.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&closed); err != nil {
+		return err
+	}
+	if err := s.exec(ctx, "CALL _tidemark.wake_standby_sessions($1)", s.Migration); err != nil {
+		return err
+	}
+	began, patience := time.Now(), longestStandbyWait
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, deadline.Sub(began)/4)
+	}
+	return Poll(ctx, pollGap, func() (bool, error) {
+		behind, err := collect[int32](ctx, s, "SELECT pid FROM _tidemark.streaming_standbys JOIN pg_stat_replication USING (pid) WHERE replay_lsn < $1::text::pg_lsn", closed)
+		return len(behind) == 0 || time.Since(began) > patience, err
+	})
 }
 
 // closeBefore ends the transactions from when the side was open, as it is after a restore, before a standby's fence is stored.
@@ -147,7 +168,7 @@ func (t trespasser) obstacle() error {
 	if t.PID == 0 {
 		return ErrPrepared
 	}
-	return fmt.Errorf("session %d of the user %q is using the tables: let it finish or, unless that is a superuser, grant the migration's user pg_signal_backend", t.PID, t.Login)
+	return fmt.Errorf("session %d of the user %q is using the tables, or could read their stale rows: let it finish or, unless that is a superuser, grant the migration's user pg_signal_backend", t.PID, t.Login)
 }
 
 // remaining returns the trespassers of a fence, or none if it has moved on.

@@ -37,6 +37,8 @@ var (
 	accessScript string
 	//go:embed sql/grants.sql
 	grantsScript string
+	//go:embed sql/loans.sql
+	loansScript string
 	//go:embed sql/grants_upgrade.sql
 	grantsUpgradeScript string
 	//go:embed sql/guards.sql
@@ -77,7 +79,7 @@ func defineScript() string {
 		CREATE OR REPLACE FUNCTION _tidemark.fenced_grants(oid[], text[])
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid, owner oid)
 		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
-		tablesScript + accessScript + grantsScript + grantsUpgradeScript + guardsScript + sequencesScript + fenceScript +
+		tablesScript + accessScript + grantsScript + loansScript + grantsUpgradeScript + guardsScript + sequencesScript + fenceScript +
 		lifecycleScript + restoredScript + rulesScript + keeperScript + historyScript + dumpsScript
 }
 

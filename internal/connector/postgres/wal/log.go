@@ -109,6 +109,9 @@ func Open(ctx context.Context, source Source, request side.LogRequest) (*Log, er
 		close(l.batches)
 	})
 	l.running.Go(func() { l.offload(ctx) })
+	if status.failover || status.passesStandby {
+		l.running.Go(func() { l.watchAbsence(ctx, status.passesStandby) })
+	}
 	return l, nil
 }
 

@@ -157,7 +157,9 @@ func (l *Log) confirm(ctx context.Context, through side.Position) error {
 		return l.blame(ctx, t, err)
 	}
 	return state.Poll(ctx, visibilityPollGap, func() (_ bool, err error) {
-		if l.safe <= pglogrepl.LSN(through.Commit) {
+		if l.alive.Err() != nil {
+			return false, context.Cause(l.alive)
+		} else if l.safe <= pglogrepl.LSN(through.Commit) {
 			l.safe, _, err = l.source.Slot.horizon(ctx)
 		}
 		return l.safe > pglogrepl.LSN(through.Commit), err

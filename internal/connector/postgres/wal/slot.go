@@ -50,6 +50,8 @@ type slotStatus struct {
 	confirmed, head pglogrepl.LSN
 	// failover is what the slot's setting should be, and misconfigured says that it is not.
 	failover, misconfigured bool
+	// passesStandby says that the slot has been let off waiting for a standby that is away.
+	passesStandby bool
 	// started is when the server did.
 	started time.Time
 }
@@ -62,17 +64,22 @@ const wantsFailover = "coalesce(current_setting('synchronized_standby_slots', tr
 // status fails with ErrHistoryLost if the slot is absent or invalid.
 func (s Slot) status(ctx context.Context) (status slotStatus, err error) {
 	var invalid string
+	var failsOver bool
 	err = s.Pool.QueryRow(ctx, `
 		SELECT coalesce(confirmed_flush_lsn, 'FFFFFFFF/0')::text, pg_current_wal_insert_lsn()::text, pg_postmaster_start_time(), `+wantsFailover+`,
-		       coalesce((to_jsonb(s) ->> 'failover')::boolean <> (`+wantsFailover+`), false),
+		       (to_jsonb(s) ->> 'failover')::boolean IS TRUE,
 		       coalesce(to_jsonb(s) ->> 'invalidation_reason', CASE wal_status WHEN 'lost' THEN 'wal_removed' ELSE '' END)
-		FROM pg_replication_slots s WHERE slot_name = $1`, s.Name).Scan(&status.confirmed, &status.head, &status.started, &status.failover, &status.misconfigured, &invalid)
+		FROM pg_replication_slots s WHERE slot_name = $1`, s.Name).Scan(&status.confirmed, &status.head, &status.started, &status.failover, &failsOver, &invalid)
 	switch {
 	case errors.Is(err, pgx.ErrNoRows):
 		return status, fmt.Errorf("the replication slot %s does not exist: %w", s.Name, side.ErrHistoryLost)
 	case invalid != "":
 		return status, fmt.Errorf("the server has invalidated the replication slot %s (%s): %w", s.Name, invalid, side.ErrHistoryLost)
+	case status.failover:
+		status.passesStandby, err = s.passesStandby(ctx)
+		status.failover = !status.passesStandby
 	}
+	status.misconfigured = failsOver != status.failover
 	return status, err
 }
 

@@ -129,11 +129,17 @@ END $$;
 -- Only a session that is shown to be exempt is left out: its login may have been dropped, or it may be too new to be listed.
 -- A listed process with no user is the server's own, such as autovacuum.
 -- A seal also forbids a change to a table's definition or rights, whoever makes it, since the table could not be opened meanwhile.
+-- And it forbids an older snapshot that end_old_snapshots could not end, if its user will be able to read a table: the placeholder shows that.
 CREATE OR REPLACE VIEW _tidemark.trespassers AS
 SELECT DISTINCT m.attempt, m.step, l.virtualtransaction, l.pid, coalesce(r.rolname, '') AS login,
        l.pid IS NOT NULL AND r.rolsuper IS NOT TRUE AND (pg_has_role(r.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE')) IS TRUE AS endable
 FROM _tidemark.migration m, pg_locks l LEFT JOIN pg_stat_activity a USING (pid) LEFT JOIN pg_roles r ON r.oid = a.usesysid
 WHERE m.step <> 4 AND l.granted AND (a.pid IS NULL OR a.usesysid IS NOT NULL) AND CASE
+    WHEN l.locktype = 'virtualxid'
+    THEN CASE WHEN m.step = 2 AND a.datname = current_database() AND age(a.backend_xmin) >= age(m.xmin)
+                   AND NOT r.rolsuper AND r.rolname <> ALL (m.own_user || m.readers) AND NOT _tidemark.may_end(r.oid)
+         THEN EXISTS (SELECT FROM pg_roles taken WHERE CASE WHEN pg_has_role(r.oid, taken.oid, 'MEMBER')
+                      THEN EXISTS (SELECT FROM _tidemark.members WHERE has_column_privilege(taken.oid, member, 'tableoid', 'SELECT')) END) END
     WHEN l.locktype = 'transactionid'
     THEN m.step = 2 AND l.virtualtransaction IN (SELECT virtualtransaction FROM _tidemark.alterers((SELECT _tidemark.closed_tables())))
     WHEN (l.relation IN (SELECT member FROM _tidemark.members) AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database())) IS NOT TRUE
