@@ -118,8 +118,7 @@ func (s *Side) deciderOf(txn side.Txn) (decider int) {
 	return decider
 }
 
-// ExecuteClass implements side.Classed.
-func (s *Side) ExecuteClass(ctx context.Context, class int, knownAttempt uint64, txns []side.Txn) (outcomes []side.Outcome) {
+func (s *Side) executeClass(ctx context.Context, class int, knownAttempt uint64, txns []side.Txn) (outcomes []side.Outcome) {
 	switch {
 	case class >= spanningClasses:
 		outcomes = s.executeWithin(ctx, (class-spanningClasses)/2, s.Waits(class), knownAttempt, txns)

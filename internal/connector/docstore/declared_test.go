@@ -66,12 +66,16 @@ func TestWriteOfAnExcludedColumnIsRefused(t *testing.T) {
 	f.answers(table, record.Add, f.partial("n", n(1)), n(6), null)
 }
 
+// Nobody can compute a column that has an excluded input.
 func TestGeneratedValueStaysUntilItsInputChanges(t *testing.T) {
-	f := liveWith(t, map[string]mapping.ColumnRule{"at": {Field: "in.at"}, "due": {Field: "in.due"}},
-		record.Column{Name: "qty", Type: record.Int64}, record.Column{Name: "total", Type: record.Int64, Generated: true, Inputs: []int{1, 2}},
-		record.Column{Name: "at", Type: record.Timestamp}, record.Column{Name: "due", Type: record.Timestamp, Generated: true, Inputs: []int{4}})
+	f := liveWith(t, map[string]mapping.ColumnRule{"at": {Field: "in.at"}, "due": {Field: "in.due"}, "rate": {Exclude: true}},
+		record.Column{Name: "qty", Type: record.Int64}, record.Column{Name: "total", Type: record.Int64, Generated: true, Inputs: []int{1, 2, 6}},
+		record.Column{Name: "at", Type: record.Timestamp}, record.Column{Name: "due", Type: record.Timestamp, Generated: true, Inputs: []int{4, 6}},
+		record.Column{Name: "rate", Type: record.Int64, Native: "bigint"})
 	table, n, null := f.tables[0], record.IntValue, record.Value{}
-	row := func(values ...record.Value) record.Row { return record.NewRow(slices.Insert(values, 0, n(1))...) }
+	row := func(values ...record.Value) record.Row {
+		return record.NewRow(append(slices.Insert(values, 0, n(1)), null)...)
+	}
 	ops := []record.Op{
 		{Kind: record.Put, Row: row(n(1), n(10), n(1000), n(2001))},
 		{Kind: record.Put, Row: row(n(1), null, n(1000), null)},

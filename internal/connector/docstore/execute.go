@@ -130,7 +130,10 @@ func (s *Side) readRows(txn side.Txn, index uint64, rows *rowReader, next func(*
 			return side.Outcome{Err: err}
 		}
 		t := s.table(op.Table)
-		if op.Kind == record.Put && !t.ruled || op.Kind == record.Insert {
+		if op.Kind == record.Get && op.Row != nil { // see getDocument
+			outcome.Rows[i] = document
+			continue
+		} else if op.Kind == record.Put && !t.ruled || op.Kind == record.Insert {
 			outcome.Rows[i] = op.Row
 			continue
 		}
@@ -163,10 +166,14 @@ func (e *txnEncoder) encode(s *Side, txn side.Txn) (err error) {
 func (e *txnEncoder) appendOp(items wire.Items, t *table, op record.Op, joined bool) (wire.Items, error) {
 	item, err := e.item(t, op)
 	if err != nil {
-		return nil, fmt.Errorf("%w: table %q: %w", side.ErrInvalid, t.Name, err)
+		return nil, t.invalid(err)
 	}
 	item.Joined, item.Capped = joined, op.Kind == record.Update || op.Kind == record.Add
 	return items.Append(item), nil
+}
+
+func (t *table) invalid(err error) error {
+	return fmt.Errorf("%w: table %q: %w", side.ErrInvalid, t.Name, err)
 }
 
 var itemKinds = [...]wire.Kind{
@@ -175,8 +182,12 @@ var itemKinds = [...]wire.Kind{
 }
 
 func (e *txnEncoder) item(t *table, op record.Op) (item wire.Item, err error) {
-	if int(op.Kind) >= len(itemKinds) || len(op.Key) == 0 {
+	if op.Kind == swap {
+		return wire.Item{Kind: wire.Replace, Ruled: true, Collection: t.nameBytes, Key: op.Key, Body: op.Row}, nil
+	} else if int(op.Kind) >= len(itemKinds) || len(op.Key) == 0 {
 		return item, record.ErrMalformed
+	} else if op.Kind == record.Get {
+		return wire.Item{Collection: t.nameBytes, Key: op.Key}, nil
 	} else if err := t.codec.CheckWrite(op); err != nil {
 		return item, err
 	}

@@ -57,7 +57,7 @@ func (s *Side) nameFirstRefusals(ctx context.Context, knownAttempt uint64, txns 
 func firstRefusal(txn side.Txn, stored []record.Row) error {
 	type rowID struct{ table, key string }
 	rows := map[rowID]record.Row{}
-	for _, op := range slices.DeleteFunc(slices.Clone(txn), func(op record.Op) bool { return op.Kind == record.Get }) {
+	for _, op := range slices.DeleteFunc(slices.Clone(txn), func(op record.Op) bool { return op.Kind == record.Get || op.Kind == swap }) {
 		id := rowID{op.Table.Name, string(op.Key)}
 		row, written := rows[id]
 		if canFail(op) {

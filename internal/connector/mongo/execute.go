@@ -231,7 +231,7 @@ type group struct {
 	written []record.Op
 	// migrating lists the collections that can yet go back, in order. In the others, generated columns are the application's to write.
 	migrating []string
-	trials    trials
+	trials    side.Trials
 	// What it reads, and what it returns, may each take roomBytes.
 	roomBytes, returnedBytes int
 }
@@ -375,16 +375,7 @@ func (g *group) run(txn side.Txn) ([]record.Row, error) {
 		if err != nil {
 			return rows[:i], fmt.Errorf("%w: %w", side.ErrInvalid, err)
 		}
-		if rows[i], err = op.Apply(old.Row); err != nil {
-			return rows[:i], err
-		}
-		migrating := g.canGoBack(op.Table.Collection)
-		if rows[i] = op.WithoutStale(old.Row, rows[i], !migrating); migrating {
-			rows[i], err = g.trials.tried(op, old.Row, rows[i])
-		} else {
-			rows[i], err = computed(op, old.Row, rows[i], true)
-		}
-		if err != nil {
+		if rows[i], err = g.trials.Apply(op, old.Row, g.canGoBack(op.Table.Collection)); err != nil {
 			return rows[:i], err
 		}
 		if stored := g.replaced[at]; op.Row != nil { // Each write sends the fields that are no column's again.

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/zeebo/xxh3"
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // Rules say which fields of a document are not simply as a write has them, since they depend on the document before it.
@@ -18,6 +20,7 @@ const (
 	kept = iota
 	derived
 	derivedUnlessTrusted
+	expected
 )
 
 func (r Rules) with(kind byte, paths, inputs []string) Rules {
@@ -42,8 +45,20 @@ func (r Rules) Derive(paths, inputs []string, given bool) Rules {
 	return r.with(derived, paths, inputs)
 }
 
+// Expect returns the one rule of a write that its caller has worked out from a document. Over any other it is refused with side.ErrBlocked.
+func Expect(old []byte) Rules {
+	digest := xxh3.Hash128(old).Bytes()
+	return Rules(record.Pack(nil).Append([]byte{expected}).Append(digest[:]))
+}
+
 // Amend returns what the rules make of the document that a write has put in the place of old. Null and absent are alike to them.
 func (r Rules) Amend(old, document []byte, trusted bool) ([]byte, error) {
+	if kind, _, _ := record.Pack(r).Next(); bytes.Equal(kind, []byte{expected}) {
+		if !bytes.Equal(r, Expect(old)) {
+			return nil, side.ErrBlocked
+		}
+		return document, nil
+	}
 	before, damage := parse(old)
 	if old == nil || damage != nil {
 		return document, nil //nolint:nilerr // a put writes over anything

@@ -29,9 +29,9 @@ import (
 const MaxEntryBytes = 64 << 20
 
 const (
-	// version 2 has the layout of 1. It keeps out the programs that would misread the entries' data:
+	// version 3 has the layout of 1 and 2. It keeps out the programs that would misread the entries' data:
 	// a replica saves its vote before it takes the first entry of a term.
-	version      = 2
+	version      = 3
 	segmentMagic = "TMRLOG"
 	headerBytes  = 32
 	recordBytes  = 36
@@ -74,12 +74,13 @@ func unwrap(magic string, b []byte, bodyBytes int) ([]byte, error) {
 		return nil, fmt.Errorf("%w: the file does not start with %s", ErrCorrupt, magic)
 	}
 	end := start + bodyBytes
-	if found := le.Uint16(b[len(magic):]); found < 1 || found > version {
-		for known := uint16(1); known <= version && len(b) == end+4; known++ {
-			if le.Uint32(b[end:]) == crc32.Checksum(append(le.AppendUint16([]byte(magic), known), b[start:end]...), castagnoli) {
-				return nil, fmt.Errorf("%w: its format version reads %d, and was written as %d", ErrCorrupt, found, known)
-			}
+	found := le.Uint16(b[len(magic):])
+	for known := uint16(1); known <= version && len(b) == end+4; known++ {
+		if known != found && le.Uint32(b[end:]) == crc32.Checksum(append(le.AppendUint16([]byte(magic), known), b[start:end]...), castagnoli) {
+			return nil, fmt.Errorf("%w: its format version reads %d, and was written as %d", ErrCorrupt, found, known)
 		}
+	}
+	if found < 1 || found > version {
 		return nil, fmt.Errorf("the file has format version %d, and this build reads only versions 1 to %d", found, version)
 	}
 	if len(b) != end+4 || le.Uint32(b[end:]) != crc32.Checksum(b[:end], castagnoli) {
