@@ -1,6 +1,6 @@
 # After `finish`, a gateway write erased a generated value
 
-This bug is fixed on MongoDB, and open on the built-in document store. **Found by** the tester of the operator's tools (a model).
+**Found by** the tester of the operator's tools (a model).
 
 **How it showed.** `available` was generated as `bal - held`. After `finish` an `add` to `bal` was acknowledged, and stored null there. So did one before `finish` while PostgreSQL was out of reach, or, as the tester of the core (a model) found, just as any revision of the plan replaced the connection to it.
 
@@ -10,8 +10,14 @@ This bug is fixed on MongoDB, and open on the built-in document store. **Found b
 It rounds as PostgreSQL does, and reads inputs that are mapped `as: string`.
 For any other expression the write is `unavailable` before `finish`. After it, a write that would erase the value is `invalid` unless it gives one. A `put` with the value works on both sides of `finish`, so an application can prepare.
 
-**What is left.** The built-in store runs each op within a shard, which cannot ask PostgreSQL, and has no conditional write by which the gateway could. Refusing every `add` to an input there would stop payments.
+**On the built-in store** a shard runs each op, and cannot ask PostgreSQL. So the connector now reads the documents, works the write out as on MongoDB, and has the shard swap each only if it is unchanged. A batch's transactions count on one another, so a hot row takes many in one round.
+That costs such a table's writes a read, and gateways that share a hot row of it take turns. The replica log went to format 3 for the new rule. Computing in the shard was dropped, since its log would then depend on the mapping's code.
+
+**More forms.** The tester of the clients' records (a model) showed that `-x`, dates, floats and a `varchar` result were not computed, because no validator checks those, and that a new row got null in silence.
+The plan now has such expressions for the gateway alone. A new row must give a value that cannot be computed, unless an input is null.
+
+**What is left.** The plan of a migration that an earlier release finished lacks these expressions, and rounded ones, so the application must give those values. That release stored null there.
 
 **Cost.** Those writes stop while PostgreSQL is down, and after `finish` until the application gives the value.
 
-**Tests.** `TestGatewayChangesOnlyWhatItNames/*/AndWhatIsComputedFromIt`, `TestWriteAfterFinishErasesNoValueThatOnlyPostgresComputes`, `TestGatewayComputesFromStringsAndRoundsAfterFinish`, and `TestAddErasesNoGeneratedValue`, which is expected to fail.
+**Tests.** `TestGatewayChangesOnlyWhatItNames/*/AndWhatIsComputedFromIt`, `TestWriteAfterFinishErasesNoValueThatOnlyPostgresComputes`, `computed_after_finish_test.go` and `erased_generated_test.go`.

@@ -15,3 +15,38 @@ func TestGatewayComputesFromStringsAndRoundsAfterFinish(t *testing.T) {
 	m.cli.Must("finish")
 	ask()
 }
+
+func TestGatewayComputesSignsDatesFloatsAndShortTextsAfterFinish(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE TABLE loan (id int PRIMARY KEY, bal bigint, term int, day date, paid date, fx float8, share real, a text,
+			owed bigint GENERATED ALWAYS AS (-bal) STORED, due date GENERATED ALWAYS AS (day + term) STORED, late int GENERATED ALWAYS AS (coalesce(paid, day) - day) STORED,
+			worth float8 GENERATED ALWAYS AS (bal * fx - share) STORED, square real GENERATED ALWAYS AS (-share * share) STORED,
+			label varchar(5) GENERATED ALWAYS AS (a || ' ' || term::text) STORED);
+		CREATE TABLE tag (id int PRIMARY KEY, a text, low text GENERATED ALWAYS AS (lower(a)) STORED)`})
+	ask := func() {
+		m.awaitReply(`"owed":-3,"due":"2020-03-01","late":0,"worth":0.19999999850988393,"square":-0.010000001,"label":"A 30"`,
+			gatewayOp("put", "loan", 1, `"bal": 3, "term": 30, "day": "2020-01-31", "fx": 0.1, "share": 0.1, "a": "A"`))
+		m.expectReply(`"owed":1,"due":"2020-01-30"`, gatewayOp("add", "loan", 1, `"bal": -4, "term": -31`))
+		m.expectReply(`"late":366`, gatewayOp("update", "loan", 1, `"paid": "2021-01-31"`))
+		m.expectReply(`"invalid"`, gatewayOp("update", "loan", 1, `"a": "long"`))
+	}
+	ask()
+	m.cutover()
+	m.cli.Must("finish")
+	m.awaitReply("give the value", gatewayOp("put", "tag", 0, `"a": "A"`)+","+gatewayOp("put", "tag", 0, `"a": "B"`))
+	m.expectReply("give the value", gatewayOp("insert", "tag", 1, `"a": "A"`))
+	m.expectReply(`"low":"a"`, gatewayOp("insert", "tag", 2, `"a": "A", "low": "a"`))
+	m.expectReply(`"low":null`, gatewayOp("insert", "tag", 3, `"a": null`))
+	ask()
+}
+
+func TestGatewayComputesOnTheBuiltInStore(t *testing.T) {
+	m := prepare(t, setup{up: []string{"--target-shards", "1"}, schema: `CREATE TABLE line (id int PRIMARY KEY, qty bigint, name text,
+		twice bigint GENERATED ALWAYS AS (qty * 2) STORED, low text GENERATED ALWAYS AS (lower(name)) STORED); INSERT INTO line VALUES (1, 1, 'A')`})
+	m.startIntoBuiltIn("line")
+	m.cutover()
+	m.awaitReply(`"twice":2,"low":"b"`, gatewayOp("update", "line", 1, `"name": "B"`))
+	m.expectReply(`"twice":4,"low":"b"`, gatewayOp("add", "line", 1, `"qty": 1`))
+	m.cli.Must("finish")
+	m.awaitReply("give the value", gatewayOp("put", "line", 2, `"name": "A"`)+","+gatewayOp("put", "line", 2, `"name": "B"`))
+	m.expectReply(`"twice":6,"low":"b"`, gatewayOp("add", "line", 1, `"qty": 1`))
+}

@@ -60,15 +60,19 @@ func takeovers(tables []*record.Table, risks []side.Problem) []record.Takeover {
 	return all
 }
 
-// giveUpChecks is for a target that has no validators.
+// giveUpChecks is for a target that has no validators. The gateway still computes generated columns by theirs.
 func giveUpChecks(tables []*record.Table) {
 	for _, t := range tables {
+		var kept []record.Check
 		for _, check := range t.Checks {
-			if !check.OfGenerated() {
+			if check.OfGenerated() {
+				check.Holds.Op = record.OpStoredFrom
+				kept = append(kept, check)
+			} else {
 				t.TakeOver(record.CheckTakeover, check.Name)
 			}
 		}
-		t.Checks = nil
+		t.Checks = kept
 	}
 }
 

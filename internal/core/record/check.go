@@ -13,7 +13,7 @@ type Check struct {
 }
 
 // OfGenerated reports whether it is no constraint of the source's, and only holds a generated column to its value.
-func (c Check) OfGenerated() bool { return c.Holds.Op == OpComputedAs }
+func (c Check) OfGenerated() bool { return c.Holds.Op == OpComputedAs || c.Holds.Op == OpStoredFrom }
 
 // Expr is an expression over one row, with PostgreSQL's meaning.
 type Expr struct {
@@ -67,6 +67,8 @@ const (
 	OpMatches ExprOp = "matches"
 	// OpComputedAs holds if a generated column is null, or has the value of the second operand.
 	OpComputedAs ExprOp = "computed as"
+	// OpStoredFrom is OpComputedAs for the gateway alone. Its arithmetic may be on floats and dates, and a number may stand for a float or a text.
+	OpStoredFrom ExprOp = "stored from"
 )
 
 // CheckReason is why either side refuses a row that breaks a check.

@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
+	"strconv"
+	"time"
 )
 
 // ErrNotComputed says that a write needs a generated value which only the source knows.
@@ -20,6 +23,7 @@ func (op Op) Compute(old, row Row, trusted bool) (Row, error) {
 		return row, nil
 	}
 	values, given, changed := row.Values(nil, len(t.Columns)), op.Row.Values(nil, len(t.Columns)), t.changes(old, row)
+	isNull := func(column int) bool { return values[column].State != Present }
 	for i := range t.Columns {
 		c, outdated := &t.Columns[i], old == nil || t.anyInput(i, changed)
 		named := op.Row.Partial() && given[i].State != Unchanged || values[i].State == Present && changed(i)
@@ -35,7 +39,7 @@ func (op Op) Compute(old, row Row, trusted bool) (Row, error) {
 			values[i] = old.Values(nil, i+1)[i]
 		case !trusted:
 			return nil, c.fault(err)
-		case values[i].State != Present && (old != nil && changed(i) || old == nil && c.NotNull):
+		case values[i].State != Present && (old != nil && changed(i) || old == nil && (c.NotNull || !t.anyInput(i, isNull))):
 			return nil, c.fault(fmt.Errorf("%w, and the migration has ended: give the value, or first update it to null", err))
 		}
 	}
@@ -95,23 +99,64 @@ func (t *Table) evaluate(e Expr, values []Value) (text []byte, known bool) {
 	}
 	switch e.Op {
 	case OpConstant:
-		return e.Type.AppendText([]byte{}, ValueOf(e.Value)), true
+		return exactText(e.Type, ValueOf(e.Value)), true
 	case OpColumn:
 		if i := t.placeOf(e); values[i].State == Present {
-			return t.Columns[i].Type.AppendText([]byte{}, values[i]), !t.Columns[i].Type.IsFloat() // a float's text depends on its width
+			return exactText(t.Columns[i].Type, values[i]), true
 		}
 		return nil, true
 	case OpCoalesce:
 		return nil, true
 	case "+", "-", "*", "||":
-		if slices.ContainsFunc(operands, func(text []byte) bool { return text == nil }) {
+		switch {
+		case slices.ContainsFunc(operands, func(text []byte) bool { return text == nil }):
 			return nil, true
-		} else if e.Op == "||" {
+		case e.Op == "||":
 			return append([]byte{}, bytes.Join(operands, nil)...), true
+		case e.Type.IsFloat():
+			return calculateFloats(e, operands[0], operands[1])
+		case e.Type == Date || e.Operands[0].Type == Date:
+			return calculateDays(e, operands)
 		}
 		return calculate(e.Op, operands[0], operands[1])
 	}
 	return nil, false
+}
+
+// exactText writes a float of either width as a double.
+func exactText(t Type, v Value) []byte {
+	if t.IsFloat() {
+		t = Float64
+	}
+	return t.AppendText([]byte{}, v)
+}
+
+// calculateFloats knows no result that PostgreSQL would refuse as out of range.
+func calculateFloats(e Expr, a, b []byte) (text []byte, known bool) {
+	x, xErr := strconv.ParseFloat(string(a), 64)
+	y, yErr := strconv.ParseFloat(string(b), 64)
+	result := map[ExprOp]float64{"+": x + y, "-": x - y, "*": x * y}[e.Op]
+	if e.Type == Float32 {
+		result = float64(float32(result))
+	}
+	underflows := e.Op == "*" && result == 0 && x != 0 && y != 0
+	return exactText(e.Type, FloatValue(result)), xErr == nil && yErr == nil && !math.IsInf(result, 0) && !underflows
+}
+
+// calculateDays moves a date by some days, or counts those between two. It knows only the years 1 to 9999.
+func calculateDays(e Expr, operands [][]byte) (text []byte, known bool) {
+	const daySeconds = 24 * 60 * 60
+	for i, operand := range operands {
+		if date, err := time.Parse(time.DateOnly, string(operand)); err == nil {
+			operands[i] = strconv.AppendInt(nil, date.Unix()/daySeconds, 10)
+		}
+	}
+	if text, known = calculate(e.Op, operands[0], operands[1]); e.Type != Date {
+		return text, known
+	}
+	days, err := strconv.ParseInt(string(text), 10, 32)
+	date := time.Unix(days*daySeconds, 0).UTC()
+	return date.AppendFormat(nil, time.DateOnly), err == nil && date.Year() >= 1 && date.Year() <= 9999
 }
 
 // calculate gives a result PostgreSQL's scale. It knows only finite numbers.

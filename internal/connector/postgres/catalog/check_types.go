@@ -86,6 +86,8 @@ func (r *checkReader) cast(n expression.Node, typ string) term {
 	switch from := slices.Index(numberTypes, t.typ); {
 	case t.typ == "boolean" && typ == "integer":
 		return apply(record.OpCount, typ, t)
+	case from >= 0 && (typ == "double precision" || isText(typ)):
+		r.forGateway = true
 	case t.typ == "bpchar" && isText(typ):
 		t = unpadded(t)
 	default:

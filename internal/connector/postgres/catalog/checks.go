@@ -15,6 +15,8 @@ type checkReader struct {
 	numbers map[string]int
 	// failed says that some part has a form that no Expr means exactly.
 	failed bool
+	// forGateway says that some part has a form which the gateway can compute, and a validator cannot.
+	forGateway bool
 }
 
 // term is an expression with the name of its type on the server, which casts may have widened.
@@ -30,7 +32,7 @@ func (r *checkReader) read(text string) (_ term, ok bool) {
 		return term{}, false
 	}
 	t := r.term(nodes[0])
-	return t, !r.failed
+	return t, !r.failed && !r.forGateway
 }
 
 // computed returns the condition that a generated column has the value of an expression.
@@ -39,7 +41,11 @@ func (r *checkReader) computed(column int, text string) (_ term, ok bool) {
 	stored := r.column(column)
 	// For any other type, storing the value may change it.
 	exact := family(stored.typ) == "number" || stored.typ == "boolean" || stored.typ == "text"
-	return condition(record.OpComputedAs, stored, value), ok && exact && family(stored.typ) == family(value.typ)
+	if ok && exact {
+		return condition(record.OpComputedAs, stored, value), family(stored.typ) == family(value.typ)
+	}
+	alike := family(stored.typ) == family(value.typ) && (stored.typ != "real" || value.typ == "real") && checkedTypes[stored.typ] != ""
+	return condition(record.OpStoredFrom, stored, unpadded(value)), !r.failed && alike
 }
 
 func (r *checkReader) require(ok bool) { r.failed = r.failed || !ok }
@@ -67,6 +73,10 @@ func (r *checkReader) term(n expression.Node) term {
 			return r.constant(n.Operands[0].Text, n.Text)
 		}
 		return r.cast(n.Operands[0], n.Text)
+	case expression.Negative:
+		t := r.term(n.Operands[0])
+		r.forGateway = true
+		return r.calculation("*", t, r.constant("-1", t.typ))
 	case "= ANY", "<> ALL":
 		return r.membership(n)
 	case "IS NULL":
@@ -104,9 +114,7 @@ func (r *checkReader) operation(form string, operands []term) term {
 		a, b := operands[0], operands[1]
 		return condition(record.OpCoalesce, r.operation("<>", operands), condition("<>", condition(record.OpIsNull, a), condition(record.OpIsNull, b)))
 	case "+", "-", "*":
-		a, b := slices.Index(numberTypes, operands[0].typ), slices.Index(numberTypes, operands[1].typ)
-		r.require(a >= 0 && b >= 0)
-		return apply(op, numberTypes[max(a, b, 0)], operands...)
+		return r.calculation(op, operands[0], operands[1])
 	case "||":
 		r.require(operands[0].typ == "text" && operands[1].typ == "text")
 		return apply(op, "text", operands...)
@@ -117,6 +125,25 @@ func (r *checkReader) operation(form string, operands []term) term {
 	}
 	r.failed = true
 	return term{}
+}
+
+func (r *checkReader) calculation(op record.ExprOp, a, b term) term {
+	typ := ""
+	switch i, j := slices.Index(numberTypes, a.typ), slices.Index(numberTypes, b.typ); {
+	case i >= 0 && j >= 0:
+		return apply(op, numberTypes[max(i, j)], a, b)
+	case a.typ == "real" && b.typ == "real":
+		typ = "real"
+	case family(a.typ) == "float" && family(b.typ) == "float":
+		typ = "double precision"
+	case a.typ == "date" && b.typ == "date":
+		typ = "integer"
+	case a.typ == "date" && b.typ == "integer", a.typ == "integer" && b.typ == "date":
+		typ = "date"
+	}
+	r.forGateway = true
+	r.require(typ != "")
+	return apply(op, typ, a, b)
 }
 
 // column returns the term of the column at an index. The target may lack a generated one's value.

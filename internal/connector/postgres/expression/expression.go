@@ -30,6 +30,7 @@ const (
 	Cast     = "cast"
 	Call     = "call"
 	Array    = "array"
+	Negative = "negative"
 )
 
 // DomainValue is the Column that a domain's check is about.
@@ -89,6 +90,8 @@ func (p *parser) list(end string) (nodes []Node) {
 func (p *parser) operation() Node {
 	if p.takes("NOT") {
 		return Node{Form: "NOT", Operands: []Node{p.operand()}}
+	} else if p.takes("-") {
+		return Node{Form: Negative, Operands: []Node{p.operand()}}
 	}
 	first := p.operand()
 	n := Node{Form: p.peek(), Operands: []Node{first}}

@@ -110,7 +110,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 func gainsLateCheck(old, t *record.Table) bool {
 	before, after := mapping.NewCodec(old), mapping.NewCodec(t)
 	return slices.ContainsFunc(t.Checks, func(check record.Check) bool {
-		return check.OfGenerated() && !slices.ContainsFunc(old.Checks, func(was record.Check) bool { return before.Breach(was).String() == after.Breach(check).String() })
+		return check.OfGenerated() && after.Breach(check) != nil && !slices.ContainsFunc(old.Checks, func(was record.Check) bool { return before.Breach(was).String() == after.Breach(check).String() })
 	})
 }
 
