@@ -219,12 +219,6 @@ func (s *Side) tableWarnings() []side.Problem {
 		if !s.sharded() && len(t.ShardKey) > 0 {
 			gaps = append(gaps, "the target is a replica set, so the whole collection is on one shard whatever its shard_key")
 		}
-		if s.sharded() && t.EveryVersion {
-			warnings = append(warnings, side.Problem{
-				Table: t.Name, Text: "with every_version, the way back halts if replay falls further behind than the shards keep snapshots, 5 minutes by default",
-				Fix: "raise minSnapshotHistoryWindowInSeconds on every shard member, to cover the longest stop of replay", Warning: true,
-			})
-		}
 		for _, gap := range gaps {
 			warnings = append(warnings, side.Problem{Table: t.Name, Text: gap, Fix: "none is needed, unless the application relies on it", Warning: true})
 		}

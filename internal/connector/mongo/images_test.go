@@ -22,7 +22,6 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -411,12 +410,11 @@ func TestUpdatesOlderThanAnySnapshot(t *testing.T) {
 		changes := f.changesSince(start)
 		f.require(len(changes) > 0 && changes[0].Kind == side.Truncate, "got %+v, want a truncate first", changes)
 	})
-	t.Run("AreLostHistoryForEveryVersion", func(t *testing.T) {
+	t.Run("AreLostHistoryForEveryVersionWithoutAStandby", func(t *testing.T) {
 		f, start := twiceUpdated(t, true)
-		problems, err := f.side.Check(f.ctx)
-		f.require(err == nil && len(problems) == 1 && problems[0].Warning, "check gave %v (%v), want a warning", problems, err)
-		_, err = f.readLog(start, f.head())
+		_, err := f.readLog(start, f.head())
 		f.require(errors.Is(err, side.ErrHistoryLost), "a version that is gone gave %v", err)
-		knownbug.Expect(t, "the way back from shards loses versions that are older than any snapshot", side.ErrHistoryLost.Error(), err)
 	})
+	t.Run("AreWorkedOutFromTheStandbyForEveryVersion", func(t *testing.T) { versionsAreRecalled(t, c) })
+	t.Run("AreWorkedOutAcrossAMove", func(t *testing.T) { versionsOfAMovedDocumentAreRecalled(t, c) })
 }

@@ -187,6 +187,11 @@ func (f *Feed) drain(ctx context.Context, changes []side.Change) error {
 	if err := f.deal(ctx, side.LogBatch{Changes: changes, Through: through, Urgent: true}); err != nil {
 		return err
 	}
+	return f.await(ctx, through)
+}
+
+// await returns once every lane has applied the changes up to a position.
+func (f *Feed) await(ctx context.Context, through side.Position) error {
 	return retry.Until(ctx, func() (bool, error) {
 		return !slices.ContainsFunc(f.Cursors(), func(c side.Cursor) bool { return c.Position.Before(through) }), nil
 	})

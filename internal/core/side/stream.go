@@ -154,6 +154,9 @@ type LogRequest struct {
 	// Farthest, if set, returns the latest position that any lane has applied. A
 	// side that has failed over calls it, to learn whether it lost what was read.
 	Farthest func(context.Context) (Position, error)
+	// Replayed, if set, waits until the standby has the changes through a position that the log has given. It returns what some keys hold there,
+	// each with the position of its lane, or nothing while their table is being copied. A target calls it for versions that it no longer has.
+	Replayed func(ctx context.Context, through Position, request LookupRequest) ([]Entry, []Position, error)
 }
 
 // LogBatch is the next part of a stream. The reader may keep it.

@@ -85,8 +85,9 @@ func (f *feed) run(ctx context.Context) error {
 	if f.id.Watch {
 		from = direction.Standby
 	}
-	after, read := f.prepare()
-	log, err := f.open(ctx, from, side.LogRequest{Stream: f.id.Stream, Slice: f.id.Slice, After: after})
+	request, read := f.prepare()
+	request.Stream, request.Slice = f.id.Stream, f.id.Slice
+	log, err := f.open(ctx, from, request)
 	if err != nil {
 		return plan.Blame(err, !f.id.Watch, f.id.Stream)
 	}
@@ -129,14 +130,14 @@ func (f *feed) open(ctx context.Context, from side.Side, request side.LogRequest
 }
 
 // prepare sets up a try from where the last one came to.
-func (f *feed) prepare() (after side.Position, read func(context.Context, side.Log) error) {
+func (f *feed) prepare() (request side.LogRequest, read func(context.Context, side.Log) error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.gather()
 	checker := f.scope.checker
 	if f.id.Watch {
 		f.watch = verify.NewWatch(checker, f.state, f.id.Stream, f.checkpoints[0].Proven)
-		return f.watch.Proven(), f.watch.Run
+		return side.LogRequest{After: f.watch.Proven()}, f.watch.Run
 	}
 	config := replay.Config{
 		Direction: checker.Direction, Feed: f.id, State: f.state, Checkpoints: slices.Clone(f.checkpoints),
@@ -152,7 +153,7 @@ func (f *feed) prepare() (after side.Position, read func(context.Context, side.L
 		ask()
 	}
 	f.lanes, f.early = replay.NewFeed(config), nil
-	return f.lanes.Start(), f.lanes.Run
+	return side.LogRequest{After: f.lanes.Start(), Replayed: f.lanes.Replayed}, f.lanes.Run
 }
 
 // gather brings the checkpoints up to the latest try.

@@ -37,8 +37,10 @@ func (l *Log) add(ctx context.Context, batch *side.LogBatch, e changestream.Even
 		batch.Urgent = batch.Urgent || id == d.FenceID && e.Operation == "update"
 		return nil
 	}
-	for _, name := range e.Emptied(d.DB.Name()) {
-		l.truncate(batch, d.Tables[name], e.Commit)
+	for _, c := range d.emptiedBy(&e) {
+		if position, wanted := l.advance(e.Commit); wanted {
+			batch.Changes = append(batch.Changes, side.Change{Kind: side.Truncate, Table: c.Table, Position: position})
+		}
 	}
 	if !e.ChangesRow() {
 		return nil
@@ -63,20 +65,27 @@ func (l *Log) add(ctx context.Context, batch *side.LogBatch, e changestream.Even
 
 // advance numbers the next change, and says whether it is after the request's position.
 func (l *Log) advance(commit uint64) (side.Position, bool) {
-	if l.last.Commit != commit {
-		l.last = side.Position{Commit: commit}
-	}
-	l.last.Index++
+	l.last = following(l.last, commit)
 	return l.last, l.request.After.Before(l.last)
 }
 
-func (l *Log) truncate(batch *side.LogBatch, c *documents.Collection, commit uint64) {
-	if c == nil {
-		return
+// following returns the position of a commit's change that comes next after the last.
+func following(last side.Position, commit uint64) side.Position {
+	if last.Commit != commit {
+		last = side.Position{Commit: commit}
 	}
-	if position, wanted := l.advance(commit); wanted {
-		batch.Changes = append(batch.Changes, side.Change{Kind: side.Truncate, Table: c.Table, Position: position})
+	last.Index++
+	return last
+}
+
+// emptiedBy lists the tables' collections that a drop or a rename left without their documents.
+func (d *Database) emptiedBy(e *changestream.Event) (emptied []*documents.Collection) {
+	for _, name := range e.Emptied(d.DB.Name()) {
+		if c := d.Tables[name]; c != nil && e.Collection != d.Control {
+			emptied = append(emptied, c)
+		}
 	}
+	return emptied
 }
 
 func (l *Log) rowChange(ctx context.Context, c *documents.Collection, e changestream.Event) (side.Change, error) {

@@ -5,7 +5,7 @@
 //
 // An update that sets whole columns gives a partial row, and nothing is read for it. Any other
 // needs its document. A replica set sends that as a post-image. On a sharded cluster the imager
-// reads it from a snapshot, and the scout finds it once the snapshot is gone.
+// reads it from a snapshot, and once that is gone the scout finds it, with the standby's help if every version is needed.
 package changelog
 
 import (

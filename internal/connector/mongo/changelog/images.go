@@ -45,10 +45,17 @@ type imager struct {
 	// ahead has the keys that were given a version which may be logged later, and a commit by which it has been.
 	ahead map[side.RowID]uint64
 	scout scout
+	// replayed, unless nil, is that of the log's request, for all that the log has given.
+	replayed func(context.Context, side.LookupRequest) ([]side.Entry, []side.Position, error)
+	// torn has the steps that the standby may lack although its lane has passed them, and whose commit may go on in a later run.
+	torn map[side.RowID]side.Position
 }
 
 func newImager(d *Database) *imager {
-	return &imager{db: d, length: cmp.Or(d.RunEvents, runEvents), ahead: map[side.RowID]uint64{}, scout: scout{db: d, maxKeys: cmp.Or(d.ScoutKeys, scoutKeys)}}
+	return &imager{
+		db: d, length: cmp.Or(d.RunEvents, runEvents), ahead: map[side.RowID]uint64{}, torn: map[side.RowID]side.Position{},
+		scout: scout{db: d, maxKeys: cmp.Or(d.ScoutKeys, scoutKeys)},
+	}
 }
 
 // run is some successive events, while their documents are found.
@@ -67,12 +74,16 @@ type run struct {
 type rowEvent struct {
 	changestream.Event
 	at         int
+	position   side.Position
 	collection *documents.Collection
 	key        record.Key
 	// lacking says that the event needs a document, and has none so far.
 	lacking bool
 	// undone marks a delete whose key held a document at a later time.
 	undone bool
+	// recalled is an update's document as worked out from the standby's row, and replayed says that its lane has passed it.
+	recalled bson.Raw
+	replayed bool
 }
 
 func (e *rowEvent) row() side.RowID { return side.IDOf(e.collection.Table, e.key) }
@@ -82,8 +93,8 @@ func (e *rowEvent) give(document bson.Raw) {
 	e.Document, e.lacking = document, document == nil && e.Operation != "delete"
 }
 
-// complete fills in the documents of the first n of a reply's events, or marks them as overtaken.
-func (m *imager) complete(ctx context.Context, r changestream.Reply) (n int, err error) {
+// complete fills in the documents of the first n of a reply's events, which follow a position, or marks them as overtaken.
+func (m *imager) complete(ctx context.Context, r changestream.Reply, last side.Position) (n int, err error) {
 	for {
 		n = min(m.length, len(r.Events))
 		next := r.Passed
@@ -94,7 +105,7 @@ func (m *imager) complete(ctx context.Context, r changestream.Reply) (n int, err
 			m.rest(next)
 			return n, nil
 		}
-		found := m.newRun(r.Events[:n])
+		found := m.newRun(r.Events[:n], last)
 		if err = m.settle(ctx, found, next); errors.Is(err, errLongRun) {
 			m.length = n / 2
 			continue
@@ -130,6 +141,9 @@ func (m *imager) settle(ctx context.Context, r *run, next uint64) error {
 		m.rest(next)
 		return nil
 	}
+	if err := m.recall(ctx, r, next); err != nil {
+		return err
+	}
 	return m.scout.settle(ctx, r, unread)
 }
 
@@ -151,17 +165,21 @@ func (m *imager) rest(next uint64) {
 	}
 }
 
-func (m *imager) newRun(events []changestream.Event) *run {
+func (m *imager) newRun(events []changestream.Event, last side.Position) *run {
 	r := &run{db: m.db}
 	var keys documents.Arena
 	var space [64]byte
 	latest := make(map[side.RowID]*rowEvent, len(events))
 	for i, e := range events {
+		for range m.db.emptiedBy(&e) {
+			last = following(last, e.Commit)
+		}
 		c := m.db.Tables[e.Collection]
 		if c == nil || !e.ChangesRow() {
 			continue
 		}
-		row := &rowEvent{Event: e, at: i, collection: c, key: keys.Keep(c.Codec.AppendKey(space[:0], e.ID))}
+		last = following(last, e.Commit)
+		row := &rowEvent{Event: e, at: i, position: last, collection: c, key: keys.Keep(c.Codec.AppendKey(space[:0], e.ID))}
 		if row.lacking, r.rows = m.lacks(&e), append(r.rows, row); e.Row != nil {
 			continue
 		}

@@ -76,7 +76,11 @@ func (d *Database) Open(ctx context.Context, request side.LogRequest) (side.Log,
 		if l.loose, err = d.looseCollections(ctx); err != nil {
 			return nil, err
 		}
-		l.imager = newImager(d)
+		if l.imager = newImager(d); request.Replayed != nil {
+			l.imager.replayed = func(ctx context.Context, keys side.LookupRequest) ([]side.Entry, []side.Position, error) {
+				return request.Replayed(ctx, l.through, keys)
+			}
+		}
 		fields = append(fields, call.Doc("updateDescription", 1)...)
 	} else {
 		fields = append(fields, call.Doc("updateDescription", call.Doc("$cond", bson.A{"$fullDocument", "$$REMOVE", "$updateDescription"}))...)
@@ -219,7 +223,10 @@ func (l *Log) fill(ctx context.Context, batch *side.LogBatch) (passed uint64, er
 	batch.Changes = make([]side.Change, 0, len(l.unread.Events))
 	for size := 0; len(l.unread.Events) > 0; l.unread.Events = l.unread.Events[1:] {
 		if l.imager != nil && l.imaged == 0 {
-			if l.imaged, err = l.imager.complete(ctx, l.unread); err != nil {
+			if len(batch.Changes) > 0 { // The imager may wait for the standby to have them.
+				return l.unread.Events[0].Commit, nil
+			}
+			if l.imaged, err = l.imager.complete(ctx, l.unread, l.last); err != nil {
 				return 0, err
 			}
 		}

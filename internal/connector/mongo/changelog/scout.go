@@ -70,13 +70,17 @@ func (s *scout) settle(ctx context.Context, r *run, events []*rowEvent) error {
 			continue // it stays the delete that it is
 		}
 		f := s.fates[hash]
-		if e.Document, e.Overtaken = held[e.row()], s.overtakes(e); e.Overtaken || f.set != nil {
-			s.db.skipFor(max(f.last, s.emptied[e.collection.Name()]))
-		}
-		if f.set != nil && !e.Overtaken {
+		if e.Document, e.Overtaken = held[e.row()], s.overtakes(e); f.set != nil && !e.Overtaken {
 			e.Row = rowWithout(e.collection, e.Document, f.set)
 		}
-		if e.collection.Table.EveryVersion && !e.undone && f.last > e.Commit {
+		if e.recalled != nil && f.last > e.Commit {
+			e.giveRecalled()
+			continue
+		}
+		if e.Overtaken || f.set != nil {
+			s.db.skipFor(max(f.last, s.emptied[e.collection.Name()]))
+		}
+		if e.collection.Table.EveryVersion && !e.undone && !e.replayed && f.last > e.Commit {
 			missing := fmt.Sprintf("table %q has every_version, and MongoDB no longer holds a version of one of its documents; raise minSnapshotHistoryWindowInSeconds", e.collection.Table.Name)
 			if err := s.db.Excuse(ctx, e.Commit, missing); err != nil {
 				return err
