@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -37,5 +38,23 @@ func TestDamageOnEveryDocumentReplicaIsRefusedAndListedWhileOneIsDown(t *testing
 	check(t, third.Start())
 	r.Must("engine", "replicas", "--url", r.Target, "--wait", "60s")
 	r.Must("repair", "--accept-damage")
+	awaitBalance(t, r.app, "target", -1)
+}
+
+func TestDamagedRowThatWasCopiedBlocksTheCutover(t *testing.T) {
+	r := startBuiltIn(t, "")
+	r.Ready()
+	r.Must("abort")
+	r.tamper(side.Source, 1, new(-1), "--silent")
+	r.tamper(side.Source, 2, new(-2), "--silent")
+	r.Start(fmt.Sprintf("name: again\nsource: {url: %q}\ntarget: {url: %q}\n", r.Source, r.Target))
+	clitest.Eventually(t, "the finding", func() bool { return len(r.Status().Damage) > 0 })
+	r.Refused("2 mismatched keys", "verify")
+	r.Refused("silent damage", "cutover")
+	r.Refused("is the damaged side", "repair")
+	r.do(client.Put("accounts", client.Values{"balance": 2}, 2))
+	r.Refused("1 mismatched key", "verify")
+	r.Must("repair", "--accept-damage")
+	switchOver(t, r.Cluster, "cutover")
 	awaitBalance(t, r.app, "target", -1)
 }

@@ -38,6 +38,7 @@ func (s *Store) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk,
 	segment, last := t.FirstSegment(request.Range.From, request.Range.To)
 	reply, err := scan(ctx, s.storage[segment.Group], &rowpb.ScanRequest{
 		View: view, Span: segment.Span(t), MaxBytes: uint64(max(request.MaxBytes, 0)), KeysOnly: request.KeysOnly, Abridge: request.Abridge, Sums: request.Sums,
+		SkipDamaged: request.SkipDamaged,
 	})
 	if err != nil {
 		return side.Chunk{}, err

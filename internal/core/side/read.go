@@ -48,6 +48,8 @@ type ScanRequest struct {
 	Abridge []uint32
 	// Sums lets a Keyed side that stored each row's record.Row.Sum as it wrote the row give that, and read no row.
 	Sums bool
+	// SkipDamaged has such a side leave out the rows that do not match their sums.
+	SkipDamaged bool
 	// Sample says that the chunk needs no watermark. Outside a migration, nothing may then be written.
 	Sample bool
 	// AsOf, if not empty, is a head of the side, or the High of an earlier chunk. The chunk

@@ -69,6 +69,7 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	}
 	switch live := t.Side == w.state.Live; {
 	case t.Kind == plan.CopyRows:
+		request.SkipDamaged = true // On the target such a row would have a good checksum. The sweep reports it as missing.
 		handle = snapshot.Copier{Target: direction.Standby, Job: job, Table: table, Window: w.scope.window, Hold: w.scope.tracker.Await, Accuse: checker.Accuse}.Load
 	case t.Kind == plan.SweepRange && direction.ComparesRanges():
 		handle, request.Abridge = sweeper.LiveRange, direction.Standby.As.Comparer.Abridged(table)

@@ -2617,7 +2617,9 @@ type ScanRequest struct {
 	// abridge lists, in order, the columns whose long values are sent as stand-ins.
 	Abridge []uint32 `protobuf:"varint,6,rep,packed,name=abridge,proto3" json:"abridge,omitempty"`
 	// sums asks for each row's stored sum in its place. No row is read but the first, whose size stands for all.
-	Sums          bool `protobuf:"varint,7,opt,name=sums,proto3" json:"sums,omitempty"`
+	Sums bool `protobuf:"varint,7,opt,name=sums,proto3" json:"sums,omitempty"`
+	// skip_damaged leaves out each row that does not match its sum.
+	SkipDamaged   bool `protobuf:"varint,8,opt,name=skip_damaged,json=skipDamaged,proto3" json:"skip_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2697,6 +2699,13 @@ func (x *ScanRequest) GetAbridge() []uint32 {
 func (x *ScanRequest) GetSums() bool {
 	if x != nil {
 		return x.Sums
+	}
+	return false
+}
+
+func (x *ScanRequest) GetSkipDamaged() bool {
+	if x != nil {
+		return x.SkipDamaged
 	}
 	return false
 }
@@ -3666,7 +3675,7 @@ const file_rowstore_proto_rawDesc = "" +
 	"\x04Span\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\rR\x05table\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\fR\x02to\"\xe5\x01\n" +
+	"\x02to\x18\x03 \x01(\fR\x02to\"\x88\x02\n" +
 	"\vScanRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12+\n" +
 	"\x04span\x18\x02 \x01(\v2\x17.tidemark.rowstore.SpanR\x04span\x12\x1b\n" +
@@ -3674,7 +3683,8 @@ const file_rowstore_proto_rawDesc = "" +
 	"\tkeys_only\x18\x04 \x01(\bR\bkeysOnly\x12\x14\n" +
 	"\x05sound\x18\x05 \x01(\bR\x05sound\x12\x18\n" +
 	"\aabridge\x18\x06 \x03(\rR\aabridge\x12\x12\n" +
-	"\x04sums\x18\a \x01(\bR\x04sums\"\xc9\x01\n" +
+	"\x04sums\x18\a \x01(\bR\x04sums\x12!\n" +
+	"\fskip_damaged\x18\b \x01(\bR\vskipDamaged\"\xc9\x01\n" +
 	"\tScanReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +

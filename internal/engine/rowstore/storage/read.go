@@ -133,7 +133,7 @@ func (n *node) scan(ctx context.Context, request *rowpb.ScanRequest) (_ *rowpb.S
 }
 
 // scanRows reads from an iterator over the request's span, whose rows are those of a point.
-func scanRows(iter *pebble.Iterator, at point, request *rowpb.ScanRequest, pace *yield.Reader) (*rowpb.ScanReply, error) {
+func scanRows(iter *pebble.Iterator, at point, request *rowpb.ScanRequest, pace *yield.Reader) (_ *rowpb.ScanReply, err error) {
 	if request.Sound {
 		if err := checkSound(iter, request.Span); err != nil {
 			return nil, err
@@ -146,11 +146,19 @@ func scanRows(iter *pebble.Iterator, at point, request *rowpb.ScanRequest, pace 
 		}
 		iter.SetBounds(sumSpace.bounds(request.Span))
 	}
+	var sums lsm.Stepper
+	if request.SkipDamaged {
+		if sums.Iterator, err = iter.Clone(pebble.CloneOptions{IterOptions: sumSpace.within(request.Span)}); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, sums.Close()) }()
+	}
 	const smallBytes = 32 << 10
 	reply, budget := &rowpb.ScanReply{Index: at.index, Sums: request.Sums}, int(min(request.MaxBytes, maxReplyBytes))
 	var entries record.Pack
 	var abridged record.Row
 	var grown bool
+	var sumKey []byte
 	for iter.First(); iter.Valid(); iter.NextPrefix() {
 		key, row := iter.Key()[prefixBytes:], omitted
 		if reply.Count > 0 && len(entries)+int(reply.Omitted) >= budget {
@@ -161,6 +169,12 @@ func scanRows(iter *pebble.Iterator, at point, request *rowpb.ScanRequest, pace 
 			row = storedRow(iter.Value())
 		}
 		pace.Read(len(key) + len(row))
+		if request.SkipDamaged {
+			sumKey = sumSpace.at(sumKey[:0], iter.Key()[1:])
+			if sum := record.Row(row).Sum(); !sums.Has(sumKey) || !bytes.Equal(sums.Value(), sum[:]) {
+				continue
+			}
+		}
 		if request.Sums {
 			row = row[:min(len(row), record.SumBytes)] // A brand is longer.
 			reply.Omitted += uint64(max(rowBytes-len(row), 0))
