@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/api"
@@ -42,7 +44,11 @@ func TestTooMuchDriftHaltsUntilARecopy(t *testing.T) {
 			Mismatches []api.Mismatch
 			Error      api.Refusal
 		}
-		if code := r.JSON(&known, "verify"); code != 1 || len(known.Mismatches) != 51 || len(known.Error.Reasons) == 0 {
+		code := r.JSON(&known, "verify")
+		known.Mismatches = slices.DeleteFunc(known.Mismatches, func(m api.Mismatch) bool {
+			return string(m.Key) == fmt.Sprintf("[%d]", hotAccount) && strings.Contains(m.Detail, "since replay halted")
+		})
+		if code != 1 || len(known.Mismatches) != 51 || len(known.Error.Reasons) == 0 {
 			t.Fatalf("under the halt, verify exits %d with %+v", code, known)
 		}
 		r.Must("recopy")

@@ -23,6 +23,8 @@ var (
 	// Repair copies every mismatched key again, and reports what is left.
 	Repair     = Call[RepairRequest, RepairReport]{"repair"}
 	Mismatches = Call[MismatchesRequest, MismatchPage]{"mismatches"}
+	// Unrecorded lists the mismatches that the record had no room for. There are none unless that has halted the migration.
+	Unrecorded = Call[MismatchesRequest, MismatchPage]{"unrecorded-mismatches"}
 	Switch     = Call[SwitchRequest, SwitchReport]{"switch"}
 	// Adjust pauses, resumes or caps the migration.
 	Adjust = Call[Adjustment, Nothing]{"adjust"}

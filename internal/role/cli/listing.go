@@ -24,15 +24,25 @@ type listing struct {
 	refused bool
 }
 
+// reach is which mismatches a list has.
+type reach bool
+
+const onRecord, alsoUnrecorded reach = false, true
+
 // list visits every mismatch, and then every foreign write, holding one page at a time.
-func (s Session) list(ctx context.Context, mismatch func(api.Mismatch) error, between func(), foreign func(plan.ForeignWrite) error) (l listing, err error) {
-	mismatches := func(ctx context.Context, request api.MismatchesRequest) (api.MismatchPage, error) {
-		return api.Mismatches.Do(ctx, s.Control, request)
+func (s Session) list(ctx context.Context, reach reach, mismatch func(api.Mismatch) error, between func(), foreign func(plan.ForeignWrite) error) (l listing, err error) {
+	pages := func(call api.Call[api.MismatchesRequest, api.MismatchPage]) func(context.Context, api.MismatchesRequest) (api.MismatchPage, error) {
+		return func(ctx context.Context, request api.MismatchesRequest) (api.MismatchPage, error) {
+			return call.Do(ctx, s.Control, request)
+		}
 	}
-	l.DriftKeys, err = api.EachMismatch(ctx, mismatches, func(m api.Mismatch) error {
+	l.DriftKeys, err = api.EachMismatch(ctx, pages(api.Mismatches), func(m api.Mismatch) error {
 		l.Drift, l.refused = l.Drift+m.Digest(), l.refused || m.Detail != "" && m.Detail != side.OrphanInTheWay && m.Kind != plan.Extra
 		return mismatch(m)
 	})
+	if err == nil && reach == alsoUnrecorded {
+		_, err = api.EachMismatch(ctx, pages(api.Unrecorded), mismatch)
+	}
 	for between(); err == nil; {
 		var page api.ForeignPage
 		if page, err = api.ForeignWrites.Do(ctx, s.Control, api.ForeignRequest{After: l.Through}); err != nil {
@@ -52,12 +62,12 @@ func (s Session) list(ctx context.Context, mismatch func(api.Mismatch) error, be
 }
 
 // listText prints a line for each mismatch and each foreign write.
-func (s Session) listText(ctx context.Context, out io.Writer) (listing, error) {
+func (s Session) listText(ctx context.Context, out io.Writer, reach reach) (listing, error) {
 	line := func(format string, args ...any) error {
 		_, err := fmt.Fprintln(out, printable(strings.TrimSpace(fmt.Sprintf(format, args...))))
 		return err
 	}
-	return s.list(ctx, func(m api.Mismatch) error { return line("%-9s  %s  %s  %s", m.Kind, m.Table, m.Key, m.Detail) }, func() {},
+	return s.list(ctx, reach, func(m api.Mismatch) error { return line("%-9s  %s  %s  %s", m.Kind, m.Table, m.Key, m.Detail) }, func() {},
 		func(w plan.ForeignWrite) error {
 			seen, where := w.Time.Format(time.RFC3339), "on the "+string(w.Side)
 			if w.Op == plan.ForeignGap {
@@ -70,11 +80,11 @@ func (s Session) listText(ctx context.Context, out io.Writer) (listing, error) {
 }
 
 // listJSON prints the two lists as members of an object, which are whole even if they break off.
-func (s Session) listJSON(ctx context.Context, out io.Writer) (listing, error) {
+func (s Session) listJSON(ctx context.Context, out io.Writer, reach reach) (listing, error) {
 	items := jsonItems{out: out}
 	fmt.Fprint(out, `"mismatches":[`)
 	defer fmt.Fprint(out, "]")
-	return s.list(ctx, func(m api.Mismatch) error { return items.write(m) }, func() {
+	return s.list(ctx, reach, func(m api.Mismatch) error { return items.write(m) }, func() {
 		fmt.Fprint(out, `],"foreign_writes":[`)
 		items.comma = ""
 	}, func(w plan.ForeignWrite) error { return items.write(w) })
@@ -87,7 +97,7 @@ func (s Session) Dismiss(ctx context.Context) error {
 		list = s.listJSON
 		fmt.Fprint(out, "{")
 	}
-	l, err := list(ctx, out)
+	l, err := list(ctx, out, onRecord)
 	if err = cmp.Or(err, out.Flush()); err == nil {
 		_, err = api.Dismiss.Do(ctx, s.Control, l.Dismissal)
 	}

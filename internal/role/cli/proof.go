@@ -58,11 +58,11 @@ func (s Session) listKnown(ctx context.Context, refusal *api.Refusal) error {
 	out := bufio.NewWriter(s.Out)
 	if s.JSON {
 		fmt.Fprint(out, "{")
-		_, err := s.listJSON(ctx, out)
+		_, err := s.listJSON(ctx, out, alsoUnrecorded)
 		err = endObject(out, cmp.Or[error](err, refusal))
 		return cmp.Or(out.Flush(), err)
 	}
-	l, err := s.listText(ctx, out)
+	l, err := s.listText(ctx, out, alsoUnrecorded)
 	fmt.Fprintf(out, "%s on record. There may be more.%s\n", human.Plural(l.DriftKeys, "mismatched key"), foreignAdvice(l))
 	return errors.Join(refusal, err, out.Flush())
 }
@@ -107,7 +107,7 @@ func (s Session) saveProof(ctx context.Context, path string, report api.ProofRep
 }
 
 func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.ProofReport) (listing, error) {
-	l, err := s.listText(ctx, out)
+	l, err := s.listText(ctx, out, onRecord)
 	if err == nil {
 		l.orphans, err = s.eachOrphan(ctx, func(o api.Orphan) error {
 			_, err := fmt.Fprintln(out, printable(fmt.Sprintf("%-9s  %s  %s  %s", "orphan", o.Table, o.Key, o.Detail)))
@@ -149,7 +149,7 @@ func (s Session) writeProofJSON(ctx context.Context, out io.Writer, report api.P
 		return listing{}, err
 	}
 	fmt.Fprintf(out, "%s,", bytes.TrimSuffix(head, []byte("}")))
-	l, err := s.listJSON(ctx, out)
+	l, err := s.listJSON(ctx, out, onRecord)
 	if err == nil {
 		items := jsonItems{out: out}
 		fmt.Fprint(out, `,"orphans":[`)

@@ -36,6 +36,7 @@ var endpoints = []endpoint{
 	byLeader(api.Verify, transport.Operator, whole, (*leader.Leader).Verify),
 	byLeader(api.Repair, transport.Operator, whole, (*leader.Leader).Repair),
 	byLeader(api.Mismatches, transport.Operator, keeper, (*drift.Keeper).Mismatches),
+	byLeader(api.Unrecorded, transport.Operator, whole, (*leader.Leader).Unrecorded),
 	byLeader(api.Orphans, transport.Operator, keeper, (*drift.Keeper).Orphans),
 	byLeader(api.KeptRows, transport.Operator, keeper, (*drift.Keeper).KeptRows),
 	byLeader(api.DiscardKept, transport.Operator, keeper, (*drift.Keeper).DiscardKept),

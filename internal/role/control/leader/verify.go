@@ -29,3 +29,8 @@ func (l *Leader) Verify(ctx context.Context, request api.VerifyRequest) (api.Pro
 	}
 	return report, err
 }
+
+// Unrecorded implements api.Unrecorded.
+func (l *Leader) Unrecorded(ctx context.Context, request api.MismatchesRequest) (api.MismatchPage, error) {
+	return l.Drift.Unrecorded(ctx, request, l.governor.PaceTask)
+}

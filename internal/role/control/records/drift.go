@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ const (
 	detailBytes = 8 << 10
 	// writesInFlight bounds the transactions that record one set of verdicts.
 	writesInFlight = 8
+	readsInFlight  = 64
 	// One transaction removes at most forgetKeys of drift, or batches with as many suspects.
 	forgetKeys = 16384
 )
@@ -120,6 +122,20 @@ func (t *Term) Record(ctx context.Context, verdicts []plan.Verdict) error {
 		}
 		return t.commit(ctx, txn)
 	})
+}
+
+// Drifted reports for each suspect whether its key is on record as a mismatch.
+func (t *Term) Drifted(ctx context.Context, suspects []plan.Suspect) ([]bool, error) {
+	drifted := make([]bool, len(suspects))
+	return drifted, cmp.Or(fanout.All(len(suspects), readsInFlight, func(i int) error {
+		short, err := t.shorten(ctx, suspects[i])
+		if err != nil {
+			return err
+		}
+		item, err := t.store.Get(ctx, driftPrefix+nameOf(plan.Verdict{Suspect: short}))
+		drifted[i] = item.Revision != 0
+		return err
+	})...)
 }
 
 // ForgetDrift removes all drift and all suspects, a page at a time, so that the
