@@ -68,5 +68,8 @@ On the real programs, a row store's and a document store's groups were rolled to
 
 **Cost.** Each election takes one more commit, and one more small synced file on each replica. An earlier program ignores the file and the stamps in messages.
 
-**Not covered.** Under a clock that is behind, and with a peer starting: a backup that v0.3.0 wrote, if it was trimmed past the parting or its term has been used again. It has neither file, and nothing else in its log tells it apart.
-`TestUnstampedBackupOfAHistoryThatWasGivenUpIsRefused`, expected to fail, shows it.
+**A backup that v0.3.0 wrote** has no stamps, so it joined if its term had been used again. Replicas now also compare a hash of each term's first command, which any log has until it is trimmed.
+`TestUnstampedBackupOfAHistoryThatWasGivenUpIsRefused` failed before. A start costs up to 64 small reads more on each replica.
+
+**Not covered.** Such a backup that was trimmed past the parting, under a clock that is behind, and with a peer starting. It shares no entry with its peers, and looks like a current disk beside two old ones, which must win.
+`TestUnstampedBackupThatWasTrimmedPastThePartingIsRefused`, expected to fail, shows it.

@@ -13,13 +13,13 @@ func (l *Log) lineage() (*raftlogpb.Lineage, error) {
 	if applied := l.lastApplied(); applied.Term == l.Status().Term {
 		proven = max(proven, applied.Term)
 	}
-	return &raftlogpb.Lineage{Terms: terms, Proven: proven, Stamps: l.stamps.Of(terms)}, err
+	return &raftlogpb.Lineage{Terms: terms, Proven: proven, Stamps: l.stamps.Of(terms), Openings: l.openings(terms)}, err
 }
 
 // parted reports whether two logs cannot be of one history, whatever the clocks were and however old either disk is.
 // In one history, every leader after a term that committed an entry has had that entry.
 func parted(a, b *raftlogpb.Lineage) bool {
-	return skips(a, b.GetProven()) || skips(b, a.GetProven()) || stampedApart(a, b)
+	return skips(a, b.GetProven()) || skips(b, a.GetProven()) || disagree(a.GetStamps(), b.GetStamps()) || disagree(a.GetOpenings(), b.GetOpenings())
 }
 
 func skips(log *raftlogpb.Lineage, term uint64) bool {

@@ -1,9 +1,13 @@
 package raftlog
 
 import (
+	"sort"
+
+	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
 )
 
@@ -36,10 +40,40 @@ func (s *session) noteStamps(m *raftpb.Message) {
 	}
 }
 
-// stampedApart reports whether two logs have one term from different leaders.
-func stampedApart(a, b *raftlogpb.Lineage) bool {
-	for term, stamp := range a.GetStamps() {
-		if other, known := b.GetStamps()[term]; known && other != stamp {
+// openings hashes the first command of each of the latest terms. That tells two uses of a term apart in a log with no stamps.
+// An entry that cannot be read only proves nothing.
+func (l *Log) openings(terms []uint64) map[uint64]uint64 {
+	const latest, hashedBytes = 64, 64 << 10
+	hashes, base, last := map[uint64]uint64{}, l.store.Base(), l.store.Last()
+	for _, term := range terms[max(len(terms)-latest, 0):] {
+		start := base.Index + 1 + uint64(sort.Search(int(last.Index-base.Index), func(i int) bool {
+			found, _ := l.store.Term(base.Index + 1 + uint64(i))
+			return found >= term
+		}))
+		if before, err := l.store.Term(start - 1); err != nil || before >= term {
+			continue
+		}
+		var first disk.Mark
+		var size int
+		err := l.store.Outline(start, last.Index, func(entry disk.Mark, dataBytes int) bool {
+			first, size = entry, dataBytes
+			return size == 0
+		})
+		if err != nil || first.Term != term || size == 0 {
+			continue
+		} else if size > hashedBytes {
+			hashes[term] = uint64(size)
+		} else if entries, err := l.store.Read(first.Index, first.Index, size); err == nil && entries[0].Term == term {
+			hashes[term] = xxh3.HashSeed(entries[0].Data, first.Index)
+		}
+	}
+	return hashes
+}
+
+// disagree reports whether two logs have different numbers for one term.
+func disagree(a, b map[uint64]uint64) bool {
+	for term, number := range a {
+		if other, known := b[term]; known && other != number {
 			return true
 		}
 	}

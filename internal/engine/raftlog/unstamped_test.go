@@ -10,18 +10,26 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
-// v0.3.0 wrote no stamps.
 func TestUnstampedBackupOfAHistoryThatWasGivenUpIsRefused(t *testing.T) {
+	check(t, restoreUnstamped(t, func(*cluster) {}))
+}
+
+func TestUnstampedBackupThatWasTrimmedPastThePartingIsRefused(t *testing.T) {
+	knownbug.Expect(t, "a trimmed backup by v0.3.0 of a history that was given up", "has joined", restoreUnstamped(t, (*cluster).trimAll))
+}
+
+// restoreUnstamped gives one replica a backup as v0.3.0 wrote it, with neither stamps nor a file of terms.
+func restoreUnstamped(t *testing.T, beforeBackup func(*cluster)) (verdict error) {
 	t.Parallel()
 	c := startCluster(t, 3, nil)
 	c.restartAhead((termLead - 10) * time.Second)
-	earlier, later, first := c.giveUp(func() {})
+	earlier, later, first := c.giveUp(func() { beforeBackup(c) })
 	c.useAgain(first, earlier)
 	later[1]()
 	check(t, os.Remove(filepath.Join(c.dir(1), "log", stampsFile)))
+	check(t, os.RemoveAll(filepath.Join(c.dir(1), "log", "segments", "terms")))
 	c.isolate(1) // Keep raft from meeting the two histories.
 	c.startAll()
-	var verdict error
 	eventually(t, "the replica to join, or to see both histories", func() bool {
 		if c.node(1).running() {
 			verdict = errors.New("the replica has joined")
@@ -30,5 +38,5 @@ func TestUnstampedBackupOfAHistoryThatWasGivenUpIsRefused(t *testing.T) {
 		return verdict != nil || errors.Is(err, errTwoHistories) || c.node(1).stopped.Err() != nil
 	})
 	c.nodes[1].Swap(nil).kill()
-	knownbug.Expect(t, "a backup by v0.3.0 of a history that was given up", "has joined", verdict)
+	return verdict
 }

@@ -249,7 +249,9 @@ type Lineage struct {
 	// A term that committed an entry of its own, or 0.
 	Proven uint64 `protobuf:"varint,2,opt,name=proven,proto3" json:"proven,omitempty"`
 	// For each of the terms, if it is known, the run that led it.
-	Stamps        map[uint64]uint64 `protobuf:"bytes,3,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Stamps map[uint64]uint64 `protobuf:"bytes,3,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// For the latest terms that the log has from their start, a hash of the first command.
+	Openings      map[uint64]uint64 `protobuf:"bytes,4,rep,name=openings,proto3" json:"openings,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,13 @@ func (x *Lineage) GetProven() uint64 {
 func (x *Lineage) GetStamps() map[uint64]uint64 {
 	if x != nil {
 		return x.Stamps
+	}
+	return nil
+}
+
+func (x *Lineage) GetOpenings() map[uint64]uint64 {
+	if x != nil {
+		return x.Openings
 	}
 	return nil
 }
@@ -506,12 +515,16 @@ const file_raftlog_proto_rawDesc = "" +
 	"recovering\x12\x14\n" +
 	"\x05lacks\x18\a \x01(\bR\x05lacks\x126\n" +
 	"\alineage\x18\b \x01(\v2\x1c.tidemark.raftlog.v1.LineageR\alineage\x12\x1c\n" +
-	"\tinherited\x18\t \x01(\x04R\tinherited\"\xb4\x01\n" +
+	"\tinherited\x18\t \x01(\x04R\tinherited\"\xb9\x02\n" +
 	"\aLineage\x12\x14\n" +
 	"\x05terms\x18\x01 \x03(\x04R\x05terms\x12\x16\n" +
 	"\x06proven\x18\x02 \x01(\x04R\x06proven\x12@\n" +
-	"\x06stamps\x18\x03 \x03(\v2(.tidemark.raftlog.v1.Lineage.StampsEntryR\x06stamps\x1a9\n" +
+	"\x06stamps\x18\x03 \x03(\v2(.tidemark.raftlog.v1.Lineage.StampsEntryR\x06stamps\x12F\n" +
+	"\bopenings\x18\x04 \x03(\v2*.tidemark.raftlog.v1.Lineage.OpeningsEntryR\bopenings\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a;\n" +
+	"\rOpeningsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xbd\x02\n" +
 	"\fSnapshotPart\x12\x1b\n" +
@@ -546,7 +559,7 @@ func file_raftlog_proto_rawDescGZIP() []byte {
 	return file_raftlog_proto_rawDescData
 }
 
-var file_raftlog_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_raftlog_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_raftlog_proto_goTypes = []any{
 	(*Hello)(nil),           // 0: tidemark.raftlog.v1.Hello
 	(*DescribeRequest)(nil), // 1: tidemark.raftlog.v1.DescribeRequest
@@ -556,26 +569,28 @@ var file_raftlog_proto_goTypes = []any{
 	(*Installed)(nil),       // 5: tidemark.raftlog.v1.Installed
 	(*NotLeader)(nil),       // 6: tidemark.raftlog.v1.NotLeader
 	nil,                     // 7: tidemark.raftlog.v1.Lineage.StampsEntry
-	nil,                     // 8: tidemark.raftlog.v1.SnapshotPart.StampsEntry
-	(*raftpb.Entry)(nil),    // 9: raftpb.Entry
-	(*raftpb.Message)(nil),  // 10: raftpb.Message
+	nil,                     // 8: tidemark.raftlog.v1.Lineage.OpeningsEntry
+	nil,                     // 9: tidemark.raftlog.v1.SnapshotPart.StampsEntry
+	(*raftpb.Entry)(nil),    // 10: raftpb.Entry
+	(*raftpb.Message)(nil),  // 11: raftpb.Message
 }
 var file_raftlog_proto_depIdxs = []int32{
 	3,  // 0: tidemark.raftlog.v1.Description.lineage:type_name -> tidemark.raftlog.v1.Lineage
 	7,  // 1: tidemark.raftlog.v1.Lineage.stamps:type_name -> tidemark.raftlog.v1.Lineage.StampsEntry
-	9,  // 2: tidemark.raftlog.v1.SnapshotPart.entries:type_name -> raftpb.Entry
-	8,  // 3: tidemark.raftlog.v1.SnapshotPart.stamps:type_name -> tidemark.raftlog.v1.SnapshotPart.StampsEntry
-	10, // 4: tidemark.raftlog.v1.Replica.Send:input_type -> raftpb.Message
-	1,  // 5: tidemark.raftlog.v1.Replica.Describe:input_type -> tidemark.raftlog.v1.DescribeRequest
-	4,  // 6: tidemark.raftlog.v1.Replica.Install:input_type -> tidemark.raftlog.v1.SnapshotPart
-	0,  // 7: tidemark.raftlog.v1.Replica.Send:output_type -> tidemark.raftlog.v1.Hello
-	2,  // 8: tidemark.raftlog.v1.Replica.Describe:output_type -> tidemark.raftlog.v1.Description
-	5,  // 9: tidemark.raftlog.v1.Replica.Install:output_type -> tidemark.raftlog.v1.Installed
-	7,  // [7:10] is the sub-list for method output_type
-	4,  // [4:7] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	8,  // 2: tidemark.raftlog.v1.Lineage.openings:type_name -> tidemark.raftlog.v1.Lineage.OpeningsEntry
+	10, // 3: tidemark.raftlog.v1.SnapshotPart.entries:type_name -> raftpb.Entry
+	9,  // 4: tidemark.raftlog.v1.SnapshotPart.stamps:type_name -> tidemark.raftlog.v1.SnapshotPart.StampsEntry
+	11, // 5: tidemark.raftlog.v1.Replica.Send:input_type -> raftpb.Message
+	1,  // 6: tidemark.raftlog.v1.Replica.Describe:input_type -> tidemark.raftlog.v1.DescribeRequest
+	4,  // 7: tidemark.raftlog.v1.Replica.Install:input_type -> tidemark.raftlog.v1.SnapshotPart
+	0,  // 8: tidemark.raftlog.v1.Replica.Send:output_type -> tidemark.raftlog.v1.Hello
+	2,  // 9: tidemark.raftlog.v1.Replica.Describe:output_type -> tidemark.raftlog.v1.Description
+	5,  // 10: tidemark.raftlog.v1.Replica.Install:output_type -> tidemark.raftlog.v1.Installed
+	8,  // [8:11] is the sub-list for method output_type
+	5,  // [5:8] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_raftlog_proto_init() }
@@ -589,7 +604,7 @@ func file_raftlog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_raftlog_proto_rawDesc), len(file_raftlog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
