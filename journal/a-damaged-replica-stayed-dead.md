@@ -11,7 +11,8 @@
 **Later.** The tester of that fix (a model) added two cases. A missing MANIFEST now counts as damage. And after a restart of all three, the peers waited for the damaged replica, which waited for their leader.
 It now also gives up its files if both are waiting, with logs that end in one term.
 
-**What is left.** A node whose file `losses` is damaged still stays stopped. No fix was tried, and no test shows it.
+**The file `losses`** stopped a node too, and had no checksum, so a flipped bit could also change its ranges. It has one now. A node with peers misses no rows, so it replaces a damaged file by one that reports every range, and its tables are compared.
+A lone node still stops, and says what removing the file would mean: nothing else knows which keys it must refuse. `TestNoFlippedBitOfTheRecordHidesALoss` flips each bit.
 
 **Test.** `TestReplicaIsRebuiltWhicheverOfItsFilesIsDamaged`.
 

@@ -3,8 +3,11 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
@@ -50,6 +53,14 @@ func TestReplicaIsRebuiltWhicheverOfItsFilesIsDamaged(t *testing.T) {
 		check(t, victim.Stop(), c.harm(paths[len(paths)-1]), victim.Start())
 		awaitReplicas(c.role)
 	}
+	for _, role := range []node.Role{node.Target, node.SourceStorage} {
+		victim := cluster.Role(role)[1]
+		check(t, victim.Stop(), os.WriteFile(filepath.Join(node.DataDir(victim.Dir), "losses"), []byte(`{"version":1,"unmen`), 0o600), victim.Start())
+	}
+	awaitReplicas(node.Target)
+	clitest.Eventually(t, "the storage node to report its ranges", func() bool {
+		return slices.ContainsFunc(cluster.Status().Damage, func(f plan.Finding) bool { return f.Side == side.Source && f.Node == 1 })
+	})
 	primaries := cluster.Role(node.SourcePrimary)
 	for _, n := range primaries {
 		check(t, n.Pause())

@@ -136,7 +136,7 @@ func (n *node) run(ctx context.Context) (err error) {
 		n.groups = append(n.groups, sync.OnceValue(func() *raftlog.Group { return raftlog.NewGroup(config.Network, replicas) }))
 	}
 	n.sequencer = spanning.NewSequencer(len(config.Shards), config.Shard, n.writeOn)
-	if n.losses, err = loss.Open(config.Dir); err != nil {
+	if n.losses, err = loss.Open(config.Dir, len(peers) > 1); err != nil {
 		return err
 	}
 	if err := errors.Join(loss.FinishReplace(n.logDir()), loss.FinishReplace(n.dataDir())); err != nil {

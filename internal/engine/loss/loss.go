@@ -16,6 +16,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -41,6 +43,8 @@ type stored struct {
 	Missing  lsm.Ranges `json:"missing,omitempty"`
 	// Replaying says that the log may have commands that ran before the rows went missing.
 	Replaying bool `json:"replaying,omitempty"`
+	// Sum is the checksum of the rest, or 0 in the file of an earlier release.
+	Sum uint32 `json:"sum,omitempty"`
 }
 
 // Record is a node's losses. It is safe for concurrent use.
@@ -51,23 +55,42 @@ type Record struct {
 }
 
 // Open reads the record in a node's folder. Rows that are still missing are reported again.
-func Open(dir string) (*Record, error) {
+// A node with peers misses no rows, so in place of a damaged record it reports every range.
+func Open(dir string, hasPeers bool) (*Record, error) {
 	r, s := &Record{path: filepath.Join(dir, "losses")}, stored{Version: formatVersion}
 	text, err := os.ReadFile(r.path)
 	if err == nil {
-		err = json.Unmarshal(text, &s)
-	} else if errors.Is(err, os.ErrNotExist) {
-		err = nil
-	}
-	if err == nil && s.Version != formatVersion {
-		err = fmt.Errorf("it has format version %d, and this program reads only version %d", s.Version, formatVersion)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", r.path, err)
+		s, err = decode(text)
 	}
 	s.Unmended = s.Unmended.Join(s.Missing...)
 	r.now.Store(&s)
+	switch {
+	case errors.Is(err, errDamaged) && hasPeers:
+		slog.Error("the node's record of unreadable ranges is damaged, so it reports them all", "file", r.path)
+		return r, r.change(func(s *stored) { *s = stored{Version: formatVersion, Unmended: lsm.Ranges{{}}} })
+	case err != nil && !errors.Is(err, os.ErrNotExist):
+		return nil, fmt.Errorf("read %s: %w", r.path, err)
+	}
 	return r, nil
+}
+
+var errDamaged = errors.New("it is damaged, and named the keys whose rows this node may have lost; restore it, or remove it to have those read as absent")
+
+func decode(text []byte) (s stored, _ error) {
+	err := json.Unmarshal(text, &s)
+	switch {
+	case s.Version > formatVersion && s.Sum != s.checksum():
+		return stored{}, fmt.Errorf("it has format version %d, and this program reads only version %d", s.Version, formatVersion)
+	case err != nil || s.Version != formatVersion || s.Sum != 0 && s.Sum != s.checksum():
+		return stored{}, errDamaged
+	}
+	return s, nil
+}
+
+func (s stored) checksum() uint32 {
+	s.Version, s.Sum = formatVersion, 0
+	text, _ := json.Marshal(s) // Its fields always have an encoding.
+	return crc32.ChecksumIEEE(text)
 }
 
 func (r *Record) change(edit func(*stored)) error {
@@ -75,6 +98,7 @@ func (r *Record) change(edit func(*stored)) error {
 	defer r.mu.Unlock()
 	s := *r.now.Load()
 	edit(&s)
+	s.Sum = s.checksum()
 	text, err := json.Marshal(s)
 	if err == nil {
 		err = disk.WriteWhole(r.path, text)

@@ -19,7 +19,7 @@ func must(t *testing.T, err error) {
 
 func TestARangeIsReportedByTableUntilMendedAndAgainWhileMissing(t *testing.T) {
 	dir := t.TempDir()
-	r, err := Open(dir)
+	r, err := Open(dir, false)
 	must(t, err)
 	reported := func() (text string) {
 		for _, table := range []string{"a", "b", "\xff"} {
@@ -41,7 +41,7 @@ func TestARangeIsReportedByTableUntilMendedAndAgainWhileMissing(t *testing.T) {
 	if expect(""); r.Missing([]byte("a6")) || !r.Missing([]byte("b2")) {
 		t.Error("the vouching was not for just what had been mended")
 	}
-	r, err = Open(dir)
+	r, err = Open(dir, false)
 	must(t, err)
 	expect(`"b"[,3)true `)
 }
@@ -72,4 +72,22 @@ func TestAReplacementIsWholeOrNotAtAll(t *testing.T) {
 	must(t, errors.Join(fill("third")(dir+".new"), os.RemoveAll(dir+".damaged"), os.Rename(dir, dir+".damaged"), FinishReplace(dir)))
 	expect(dir, "third")
 	expect(dir+".damaged", "second")
+}
+
+func TestNoFlippedBitOfTheRecordHidesALoss(t *testing.T) {
+	dir := t.TempDir()
+	r, err := Open(dir, false)
+	must(t, err)
+	lost := lsm.Ranges{Span([]byte("a"), []byte("1"), []byte("2"))}
+	must(t, r.Add(lost, lost, false))
+	text, err := os.ReadFile(r.path)
+	must(t, err)
+	for bit := range 8 * len(text) {
+		text[bit/8] ^= 1 << (bit % 8)
+		must(t, os.WriteFile(r.path, text, 0o600))
+		if damaged, err := Open(dir, false); err == nil && fmt.Sprint(damaged.now.Load().Missing) != fmt.Sprint(lost) {
+			t.Fatalf("%s passes for the record", text)
+		}
+		text[bit/8] ^= 1 << (bit % 8)
+	}
 }

@@ -255,7 +255,7 @@ func FuzzCommand(f *testing.F) {
 }
 
 func noLosses(t testing.TB) *loss.Record {
-	losses, err := loss.Open(t.TempDir())
+	losses, err := loss.Open(t.TempDir(), false)
 	must(t, err)
 	return losses
 }

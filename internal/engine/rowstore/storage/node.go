@@ -123,7 +123,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	if err := errors.Join(os.MkdirAll(config.Dir, 0o700), os.Chmod(config.Dir, 0o700)); err != nil {
 		return err
 	}
-	if n.losses, err = loss.Open(config.Dir); err != nil {
+	if n.losses, err = loss.Open(config.Dir, len(n.peers.Nodes) > 0); err != nil {
 		return err
 	}
 	if err := loss.FinishReplace(n.rowsDir()); err != nil {
