@@ -1,6 +1,7 @@
 package realdb
 
 import (
+	"fmt"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -34,4 +35,39 @@ func TestChangeThatIsUndoneUnseenLeavesNoTrace(t *testing.T) {
 		}
 	}
 	m.proveByTheWayBack()
+}
+
+func TestDroppedNameThatIsUsedForAMomentLosesNoValue(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE TABLE renamed (id int PRIMARY KEY, n int, old int, bal bigint); INSERT INTO renamed VALUES (1, 0, 5, 500);
+		CREATE TABLE added (LIKE renamed INCLUDING ALL); INSERT INTO added TABLE renamed`})
+	m.cli.Ready()
+	m.sql("UPDATE added SET n = 1; ALTER TABLE renamed DROP old; ALTER TABLE added DROP old")
+	m.settle()
+	m.sql("ALTER TABLE renamed RENAME bal TO old; UPDATE renamed SET n = 1; ALTER TABLE renamed RENAME old TO bal")
+	m.sql("ALTER TABLE added ADD old bigint; UPDATE added SET old = 700; ALTER TABLE added RENAME old TO fee")
+	m.awaitSchema()
+	m.cutover()
+	if found := append(m.find("renamed", bson.M{"bal": 500, "n": 1}), m.find("added", bson.M{"fee": 700})...); len(found) != 2 {
+		t.Errorf("only these documents have their values: %v", found)
+	}
+}
+
+func TestKeyThatIsGoneForAMomentLosesNoRow(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE TABLE loaded (id int PRIMARY KEY); CREATE TABLE shifted (id int PRIMARY KEY);
+		INSERT INTO loaded VALUES (1), (2), (3); INSERT INTO shifted TABLE loaded;
+		ALTER TABLE loaded REPLICA IDENTITY FULL; ALTER TABLE shifted REPLICA IDENTITY FULL`})
+	m.settle()
+	changes := map[string]string{
+		"loaded":  "INSERT INTO loaded VALUES (2), (3); DELETE FROM loaded a USING loaded b WHERE a.id = b.id AND a.ctid > b.ctid",
+		"shifted": "UPDATE shifted SET id = id + 1",
+	}
+	for table, change := range changes {
+		m.sql(fmt.Sprintf("ALTER TABLE %s DROP CONSTRAINT %[1]s_pkey; %s; ALTER TABLE %[1]s ADD PRIMARY KEY (id)", table, change))
+	}
+	m.cutover()
+	for table := range changes {
+		if found := m.find(table, bson.M{}); len(found) != 3 {
+			t.Errorf("of its three rows %s has %v", table, found)
+		}
+	}
 }

@@ -18,6 +18,7 @@ type Part struct {
 }
 
 // KeyOrder is what decides the order of a table's keys. A pass that goes on from a key in another order skips rows.
+// So does replay, if two rows have had one key while there was no rule against that.
 type KeyOrder struct {
 	Collations string `json:"collations"`
 	// Rule changes when a column of the key is redefined, and File when its index is sorted again. File is 0 if that cannot be told.
@@ -27,7 +28,7 @@ type KeyOrder struct {
 
 // Since reports whether the keys have had this order at every moment since they had an earlier one.
 func (o KeyOrder) Since(earlier KeyOrder) bool {
-	return o.Collations == earlier.Collations && (o.Rule == earlier.Rule || o.File != 0 && o.File == earlier.File)
+	return o.Collations == earlier.Collations && (earlier.Rule == 0 || o.Rule == earlier.Rule || o.File != 0 && o.File == earlier.File)
 }
 
 // SameShape reports whether two descriptions are equal, apart from what only the proof needs.

@@ -150,7 +150,7 @@ type Table struct {
 	Unlogged string `json:"unlogged,omitempty"`
 	// Parts has a partitioned table itself, and its partitions at any depth. A plan has those whose rows the proof covers, once its jobs are done.
 	Parts []Part `json:"parts,omitempty"`
-	// KeyOrder is set if the order in which the source scans the keys can change.
+	// KeyOrder is set if the source's key can be made again.
 	KeyOrder KeyOrder `json:"key_order,omitzero"`
 	// MoneyLocale is the locale that its values of PostgreSQL's type money are written in. Empty is C.
 	MoneyLocale string `json:"money_locale,omitempty"`
@@ -165,6 +165,8 @@ type Table struct {
 
 	// Former has the Number of each column that has been dropped or renamed, by a name that the log may still use.
 	Former map[string]int `json:"former,omitempty"`
+	// FormerUntil has, for those names, a commit in the log after which they no longer stand for those columns.
+	FormerUntil map[string]uint64 `json:"former_until,omitempty"`
 	// Retired has the fields of columns that were dropped while the target was live. Documents may have them.
 	Retired []string `json:"retired,omitempty"`
 

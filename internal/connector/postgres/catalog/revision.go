@@ -69,7 +69,7 @@ func (f *facts) keyOrder(t *tableFacts) record.KeyOrder {
 		}
 	}
 	if collations == nil {
-		return record.KeyOrder{}
+		return record.KeyOrder{Rule: key.Rule, File: key.File}
 	}
 	return record.KeyOrder{Collations: digest(collations, false), Rule: key.Rule, File: key.File}
 }

@@ -119,7 +119,7 @@ func (d *decoder) decodeOutput(m *message) error {
 		d.pass(m.uint64())
 	case 'R':
 		d.described = m.uint32()
-		d.layouts[d.described] = d.source.readLayout(d.described, m)
+		d.layouts[d.described] = d.source.readLayout(d.described, d.txn.at.Commit, m)
 	case 'I', 'U', 'D':
 		return d.decodeRow(kind, m)
 	case 'T':

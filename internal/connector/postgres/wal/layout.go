@@ -39,8 +39,8 @@ type loggedColumn struct {
 	typeOID    uint32
 }
 
-// readLayout reads a Relation message, past its id.
-func (s Source) readLayout(oid uint32, m *message) *layout {
+// readLayout reads a Relation message, past its id, in the transaction that has this commit.
+func (s Source) readLayout(oid uint32, commit uint64, m *message) *layout {
 	schema, table := m.string(), m.string()
 	m.byte() // the kind of replica identity
 	logged := make([]loggedColumn, m.uint16())
@@ -53,7 +53,7 @@ func (s Source) readLayout(oid uint32, m *message) *layout {
 	identity := catalog.Identity(oid)
 	if r := s.Relations[name]; r != nil && cmp.Or(r.Table.Identity, catalog.Identity(r.OID)) == identity {
 		l := &layout{table: r.Table, relation: r, logged: logged}
-		l.problem = l.match(logged)
+		l.problem = l.match(logged, commit)
 		return l
 	}
 	var namesake *record.Table
@@ -71,7 +71,7 @@ func (s Source) readLayout(oid uint32, m *message) *layout {
 }
 
 // match sets sources, or says why the logged columns are not those that the table has or once had.
-func (l *layout) match(logged []loggedColumn) (problem string) {
+func (l *layout) match(logged []loggedColumn, commit uint64) (problem string) {
 	t, last := l.table, -1
 	l.sources = slices.Repeat([]int{notYetAdded}, len(t.Columns))
 	l.codecs = make([]value.Codec, len(t.Columns))
@@ -79,7 +79,7 @@ func (l *layout) match(logged []loggedColumn) (problem string) {
 		number, former := t.Former[column.name]
 		i := slices.IndexFunc(t.Columns, func(c record.Column) bool { return c.Name == column.name || former && c.Number == number })
 		switch {
-		case i < 0 && former: // it has since been dropped
+		case i < 0 && former && commit <= cmp.Or(t.FormerUntil[column.name], commit): // it has since been dropped
 			continue
 		case i < 0:
 			return fmt.Sprintf("column %q was added or renamed", column.name)

@@ -124,19 +124,20 @@ func (s succession) skipped() bool {
 // the columns' earlier names. It leaves those out, and fails, if a name now stands for another column.
 func (s succession) inherit() bool {
 	s.pairs(func(was, now *record.Column) { now.Fill = carried(was, now, was.Fill) })
-	former := maps.Clone(s.old.Former)
+	former, until := maps.Clone(s.old.Former), maps.Clone(s.old.FormerUntil)
 	for i, was := range s.old.Columns {
 		if place := s.places[i]; place == gone || s.t.Columns[place].Name != was.Name {
 			if former == nil {
 				former = map[string]int{}
 			}
 			former[was.Name] = was.Number
+			delete(until, was.Name) // it may have lost that name once before
 		}
 	}
 	if slices.ContainsFunc(s.t.Columns, func(c record.Column) bool { number, taken := former[c.Name]; return taken && number != c.Number }) {
 		return false
 	}
-	s.t.Former = former
+	s.t.Former, s.t.FormerUntil = former, until
 	return true
 }
 

@@ -33,7 +33,7 @@ func (s succession) content(state *plan.State) content {
 	switch rows := max(s.values(), s.storage()); {
 	case s.spoilsCopy(state):
 		return rewritten
-	case rows == refiled && state.Live == side.Target, rows == intact && s.reordered():
+	case rows == refiled && state.Live == side.Target, rows == intact && s.reordered() && (state.Live == side.Source || s.t.KeyOrder.Collations != ""):
 		return doubtful
 	default:
 		return rows
@@ -123,7 +123,7 @@ func onlyCovers(now schedule.Situation, r migration.Revision) bool {
 				rest.Columns[i].NativeID = 0
 			}
 		}
-		if rest.Parts, rest.KeyOrder = old.Parts, old.KeyOrder; !alike(old, &rest) {
+		if rest.Parts, rest.KeyOrder, rest.FormerUntil = old.Parts, old.KeyOrder, old.FormerUntil; !alike(old, &rest) {
 			return false
 		}
 	}

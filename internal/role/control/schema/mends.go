@@ -24,7 +24,7 @@ func (s succession) spoilsCopy(state *plan.State) bool {
 	if !slices.ContainsFunc(state.Jobs, func(job plan.Job) bool { return job.Kind == plan.Copy && state.Covers(job, s.t.Name) }) {
 		return false
 	}
-	if s.old.KeyOrder != (record.KeyOrder{}) && s.reordered() {
+	if s.old.KeyOrder.Collations != "" && s.reordered() {
 		return true
 	}
 	mending := s.widened() || slices.ContainsFunc(state.Jobs, func(job plan.Job) bool { return job.Repair && state.Covers(job, s.t.Name) })

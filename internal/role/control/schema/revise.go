@@ -114,6 +114,9 @@ func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migrat
 	} else if len(r.Define) == 0 {
 		return nil, nil
 	}
+	if err := endFormerNames(ctx, now.Sides.Source, r); err != nil {
+		return nil, err
+	}
 	revised := redefined(now.Sides.Plan, r)
 	revised.Revision = max(revised.Revision, now.State.MissedRevision())
 	sides, err := revised.Open(ctx, f.term.Open)
