@@ -28,3 +28,9 @@ It now waits until the build is held, at a point where it can. And `pg_restore -
 
 The drills of upgrades failed in three runs of the suite that had other work beside them, at load averages of 270 to 430. Their switches were given up or they never got ready, and no check of an answer failed.
 `scripts/test` now runs them alone, and more of `test/realdb` at once. Whether the fixes have made the drills need more of the machine is not known. No test's limits, timing or workload changed.
+
+**Run again after v0.5.0's fixes,** beside other work. The drill at `-rate 100`, pgbench at scale 4, the MongoDB connector's package at 50 s a test, and the excluded columns with no gap each passed once, and the balancer three times.
+The transfers' fixed time was not put back. On three cores, where it asks for six, pgbench at scale 4 failed: replay was 54 s behind, and the copy waits for replay.
+
+59 tests of schema changes and switches also ran on those three cores with no dry run and no barrier before a switch, and 57 passed. One cutover found a new partition in its own look at the schema, and was rightly refused until that had been swept.
+The balancer's was refused before its pause, because setting the validators ran out of time. Neither lost or delayed a write, so the suite keeps its forms.
