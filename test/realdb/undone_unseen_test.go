@@ -71,3 +71,14 @@ func TestKeyThatIsGoneForAMomentLosesNoRow(t *testing.T) {
 		}
 	}
 }
+
+func TestTableThatIsAPartitionForAMomentLosesNoWrite(t *testing.T) {
+	m := migrate(t, setup{schema: jobsTable + "CREATE TABLE whole (LIKE jobs INCLUDING ALL) PARTITION BY RANGE (id)"})
+	for round := 1; round <= 2; round++ {
+		m.settle()
+		m.sql("ALTER TABLE whole ATTACH PARTITION jobs DEFAULT; UPDATE jobs SET n = n + 1; ALTER TABLE whole DETACH PARTITION jobs")
+		m.awaitDocuments(2, "jobs", bson.M{"n": round})
+	}
+	m.cutover()
+	m.awaitDocuments(0, "whole", bson.M{})
+}

@@ -144,7 +144,9 @@ func (d *decoder) nextRow(oid uint32) (*layout, error) {
 		return nil, errMalformed
 	}
 	// Before a partition's first row, the server describes its table and then the partition.
+	var attached *record.Table
 	if d.described != 0 && d.described != oid && l.table != nil {
+		attached = d.layouts[d.described].table
 		d.batch.partitions = append(d.batch.partitions, partition{oid, d.described, d.txn.id, load{l.table, d.txn.at.Commit}})
 	}
 	d.described = 0
@@ -158,6 +160,9 @@ func (d *decoder) nextRow(oid uint32) (*layout, error) {
 	}
 	if ids := d.batch.transactions; len(ids) == 0 || ids[len(ids)-1] != d.txn.id {
 		d.batch.transactions = append(d.batch.transactions, d.txn.id)
+	}
+	if attached != nil && attached != l.table { // its own log lacks this row, even if it is detached before anybody looks
+		d.emit(side.Change{Kind: side.Reshape, Table: attached, Position: d.txn.at, Problem: fmt.Sprintf("it was written as a partition of table %q", l.table.Name)})
 	}
 	return l, nil
 }
