@@ -21,6 +21,12 @@ var earlierFormats = []string{
 	"Tidemark state, format 1", "Tidemark state, format 2", "Tidemark state, format 3", "Tidemark state, format 4", "Tidemark state, format 5", "Tidemark state, format 6",
 }
 
+// storedFormat is that of a row of pg_namespace, named n. A restore may have left the comment out. Formats
+// before 7 then have nothing to tell them apart, and need nothing, since one script upgrades them all.
+const storedFormat = `coalesce(obj_description(n.oid, 'pg_namespace'),
+	(SELECT split_part(prosrc, '''', 2) FROM pg_proc WHERE (proname, pronamespace) = ('state_format', n.oid)),
+	(SELECT 'Tidemark state, format 1' FROM pg_class WHERE (relname, relnamespace) = ('cursors_pkey', n.oid)), '')`
+
 // takeInstallLock is held from before a migration is confirmed until its state has been committed.
 const takeInstallLock = "SELECT pg_advisory_xact_lock(x'746964656d6b0000'::bigint)"
 
@@ -68,6 +74,7 @@ func defineScript() string {
 	return `
 		SET LOCAL search_path = pg_catalog;
 		COMMENT ON SCHEMA _tidemark IS '` + format + `';
+		CREATE OR REPLACE FUNCTION _tidemark.state_format() RETURNS text LANGUAGE sql AS $$SELECT '` + format + `'$$;
 		CREATE OR REPLACE FUNCTION _tidemark.members_of(oid[]) RETURNS TABLE (root oid, member oid)
 		LANGUAGE sql STABLE AS $$` + membersQuery + `$$;
 		CREATE OR REPLACE FUNCTION _tidemark.exposed(oid[], boolean) RETURNS TABLE (root oid, routine oid)
@@ -92,7 +99,7 @@ func (s State) Installed(ctx context.Context) (bool, error) {
 func (s State) format(ctx context.Context) (stored string, err error) {
 	var installed bool
 	err = s.Pool.QueryRow(ctx, `
-		SELECT id IS NOT NULL, coalesce(obj_description(id, 'pg_namespace'), '') FROM to_regnamespace('_tidemark') AS id`,
+		SELECT n.oid IS NOT NULL, `+storedFormat+` FROM (SELECT to_regnamespace('_tidemark')::oid) AS n (oid)`,
 	).Scan(&installed, &stored)
 	if installed && stored != format && !slices.Contains(earlierFormats, stored) {
 		return "", fmt.Errorf("the schema %s holds %q, and this version knows only up to %q", Schema, stored, format)
@@ -109,7 +116,7 @@ func (s State) Upgrade(ctx context.Context) error {
 	return s.withInstallLock(ctx, func(tx pgx.Tx) error {
 		var due bool
 		err := tx.QueryRow(ctx, `
-			SELECT id = $1 AND obj_description('_tidemark'::regnamespace, 'pg_namespace') = $2 FROM _tidemark.migration`,
+			SELECT id = $1 AND `+storedFormat+` = $2 FROM _tidemark.migration, pg_namespace n WHERE nspname = '_tidemark'`,
 			s.Migration, stored).Scan(&due)
 		if due {
 			err = s.redefine(ctx, tx, Schema, defineScript()+"SELECT _tidemark.install_guards()")

@@ -99,7 +99,7 @@ func (s State) PassOverNewPartitions(ctx context.Context, tables []uint32) ([]ui
 			WHERE m.step = $2 AND root = ANY ($3::oid[]) AND root IN (SELECT root FROM _tidemark.unguarded GROUP BY root HAVING every(member <> root))
 		), noted AS (
 			INSERT INTO _tidemark.partitions SELECT * FROM _tidemark.members_of(ARRAY(TABLE passed)) WHERE member <> root AND _tidemark.may_have_rows(member)
-			ON CONFLICT DO NOTHING
+			EXCEPT SELECT root::oid, member::oid FROM _tidemark.partitions
 		)
 		SELECT t FROM unnest($3::oid[]) AS t WHERE t NOT IN (TABLE passed)`, s.Migration, int(side.Live), tables)
 }
@@ -108,7 +108,7 @@ func (s State) PassOverNewPartitions(ctx context.Context, tables []uint32) ([]ui
 func (s State) NotePartitions(ctx context.Context) error {
 	return s.exec(ctx, `
 		INSERT INTO _tidemark.partitions SELECT root, member FROM _tidemark.members, _tidemark.current($1) AS m
-		WHERE m.step = $2 AND member <> root ON CONFLICT DO NOTHING`, s.Migration, int(side.Live))
+		WHERE m.step = $2 AND member <> root EXCEPT SELECT root::oid, member::oid FROM _tidemark.partitions`, s.Migration, int(side.Live))
 }
 
 // Reclose guards a closed side's new partitions, and follows what has changed in its rights, owners and columns' names.
@@ -232,7 +232,7 @@ func (s State) NotePartition(ctx context.Context, table, partition uint32, commi
 			UPDATE _tidemark.partitions SET returns = returns + 1, lost_by = NULL
 			WHERE root = $1::oid::regclass AND member = $2::oid::regclass AND lost_by <= '0/0'::pg_lsn + $3::numeric
 		)
-		INSERT INTO _tidemark.partitions VALUES ($1::oid, $2::oid) ON CONFLICT DO NOTHING`, table, partition, commit)
+		INSERT INTO _tidemark.partitions SELECT $1::oid, $2::oid EXCEPT SELECT root::oid, member::oid FROM _tidemark.partitions WHERE member = $2::oid::regclass`, table, partition, commit)
 }
 
 // forgetName removes the setting in which a migration of the first format left its id.

@@ -70,6 +70,9 @@ func (s State) addToFinished(ctx context.Context, tables []OpenTable, p Planned)
 	for _, t := range tables {
 		numbers = append(numbers, t.OID)
 	}
+	if err := s.exec(ctx, "SELECT _tidemark.forget_strangers()"); err != nil {
+		return err
+	}
 	failure = s.Ousting().closeAheadOfGuards(ctx, numbers)
 	for _, t := range tables {
 		var err error

@@ -59,8 +59,8 @@ var schemaName = regexp.MustCompile(Schema + `\b`)
 // upgradeFinished brings up from an earlier format the fences of the waves that this user has set aside.
 func (s State) upgradeFinished(ctx context.Context) error {
 	const due = `
-		SELECT nspname::text FROM pg_namespace WHERE nspname ~ '^_tidemark_[a-z0-9]+$' AND pg_has_role(nspowner, 'USAGE')
-		AND obj_description(oid, 'pg_namespace') = ANY ($1)`
+		SELECT nspname::text FROM pg_namespace n WHERE nspname ~ '^_tidemark_[a-z0-9]+$' AND pg_has_role(nspowner, 'USAGE')
+		AND ` + storedFormat + ` = ANY ($1)`
 	if schemas, err := collect[string](ctx, s, due, earlierFormats); len(schemas) == 0 {
 		return err
 	}

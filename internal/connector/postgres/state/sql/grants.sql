@@ -197,6 +197,7 @@ CREATE OR REPLACE FUNCTION _tidemark.restore_privileges() RETURNS void LANGUAGE 
 DECLARE lacked record;
 BEGIN
     PERFORM _tidemark.set_keepers(false); -- they would take back what is granted here
+    PERFORM _tidemark.forget_strangers() FROM _tidemark.migration WHERE step = 6;
     PERFORM _tidemark.restore_row_security();
     PERFORM _tidemark.open_grants_on(_tidemark.closed_tables());
     FOR lacked IN SELECT object, fix FROM _tidemark.grants, _tidemark.right_lacked(object) AS fix WHERE NOT lent AND fix IS NOT NULL LOOP

@@ -193,7 +193,7 @@ BEGIN
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', member);
     PERFORM set_config('lock_timeout', patience_ms::text, true);
     INSERT INTO _tidemark.row_security SELECT oid, relrowsecurity, relforcerowsecurity FROM pg_class WHERE oid = close_for_good.member
-    ON CONFLICT DO NOTHING RETURNING * INTO own;
+    AND NOT EXISTS (SELECT FROM _tidemark.row_security r WHERE r.member = close_for_good.member) RETURNING * INTO own;
     IF FOUND THEN
         PERFORM _tidemark.add_guard(member, patience_ms);
         EXECUTE format('CREATE POLICY tidemark_fence ON %s AS %s USING (_tidemark.read_guard(''%s'') IS NULL);
@@ -205,7 +205,7 @@ END $$;
 CREATE OR REPLACE FUNCTION _tidemark.restore_row_security() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE own _tidemark.row_security;
 BEGIN
-    FOR own IN SELECT r.* FROM _tidemark.row_security r JOIN pg_class ON oid = member LOOP
+    FOR own IN SELECT member, bool_or(enabled), bool_or(forced) FROM _tidemark.row_security JOIN pg_class ON oid = member GROUP BY member LOOP
         EXECUTE format('DROP POLICY IF EXISTS tidemark_fence ON %s; ALTER TABLE ONLY %1$s %s ROW LEVEL SECURITY, %s ROW LEVEL SECURITY',
             own.member, CASE WHEN own.enabled THEN 'ENABLE' ELSE 'DISABLE' END, CASE WHEN own.forced THEN 'FORCE' ELSE 'NO FORCE' END);
     END LOOP;

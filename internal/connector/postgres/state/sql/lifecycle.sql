@@ -25,6 +25,7 @@ CREATE OR REPLACE FUNCTION _tidemark.rebase() RETURNS void LANGUAGE sql
 BEGIN ATOMIC
     UPDATE _tidemark.tables was SET filenode = now.filenode, columns = now.columns FROM _tidemark.present now
     WHERE was.root = now.root AND (was.filenode <> now.filenode) <> (was.columns <> now.columns);
+    UPDATE _tidemark.tables SET dropped = true WHERE NOT dropped AND NOT EXISTS (SELECT FROM pg_class WHERE oid = root);
     DELETE FROM _tidemark.truncations t WHERE number < (SELECT max(number) FROM _tidemark.truncations WHERE member = t.member);
 END;
 
@@ -52,8 +53,9 @@ RETURN CASE WHEN EXISTS (SELECT FROM pg_locks WHERE relation = member AND mode =
 
 -- Publishes a table, and counts it among the migration's.
 CREATE OR REPLACE FUNCTION _tidemark.enrol(t regclass) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE joins boolean := NOT EXISTS (SELECT FROM _tidemark.tables WHERE root = t);
+DECLARE joins boolean := NOT EXISTS (SELECT FROM _tidemark.tables WHERE root = t AND NOT dropped);
 BEGIN
+    DELETE FROM _tidemark.tables WHERE root = t AND dropped;
     IF EXISTS (SELECT FROM pg_publication_rel r JOIN pg_publication p ON p.oid = r.prpubid
                WHERE pubname = 'tidemark' AND prrelid = t AND (prqual IS NOT NULL OR prattrs IS NOT NULL)) THEN
         EXECUTE format('ALTER PUBLICATION tidemark DROP TABLE %s', t);
@@ -62,12 +64,13 @@ BEGIN
         EXECUTE format('ALTER PUBLICATION tidemark ADD TABLE %s', t);
     END IF;
     PERFORM _tidemark.lend_table(t);
-    INSERT INTO _tidemark.tables AS was (root, publication, filenode, columns, name, uncounted)
-    SELECT root, publication, filenode, columns, name, (SELECT step = 5 FROM _tidemark.migration) FROM _tidemark.present WHERE root = t
-    ON CONFLICT (root) DO UPDATE SET publication = excluded.publication, name = excluded.name, released = false,
-        gaps = was.gaps + (was.publication IS DISTINCT FROM excluded.publication)::int;
+    UPDATE _tidemark.tables was SET publication = now.publication, name = now.name, released = false,
+        gaps = was.gaps + (was.publication IS DISTINCT FROM now.publication)::int
+    FROM _tidemark.present now WHERE was.root = t AND now.root = t;
+    INSERT INTO _tidemark.tables (root, publication, filenode, columns, name, uncounted)
+    SELECT root, publication, filenode, columns, name, (SELECT step = 5 FROM _tidemark.migration) FROM _tidemark.present WHERE root = t AND joins;
     INSERT INTO _tidemark.partitions SELECT * FROM _tidemark.members_of(ARRAY[t::oid]) WHERE member <> root AND (joins OR _tidemark.may_have_rows(member))
-    ON CONFLICT DO NOTHING;
+    EXCEPT SELECT root::oid, member::oid FROM _tidemark.partitions WHERE root = t;
 END $$;
 
 -- Does a part of enlist's work ahead of it. That one's commit makes this durable.
@@ -104,8 +107,8 @@ CREATE OR REPLACE FUNCTION _tidemark.add_to_finished(migration_id text, t regcla
 BEGIN
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE', t);
     PERFORM _tidemark.current(migration_id), _tidemark.lend_table(t);
-    INSERT INTO _tidemark.tables (root, name) SELECT root, name FROM _tidemark.present WHERE root = t
-    ON CONFLICT (root) DO UPDATE SET name = excluded.name, released = false;
+    DELETE FROM _tidemark.tables WHERE root = t;
+    INSERT INTO _tidemark.tables (root, name) SELECT root, name FROM _tidemark.present WHERE root = t;
     PERFORM _tidemark.add_guard(member, patience_ms) FROM _tidemark.members_of(ARRAY[t::oid]);
     PERFORM _tidemark.leave_to_guards(t);
 END $$;
@@ -192,6 +195,20 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Nobody sees a retired table being dropped, and after a restore its number may be another's. So this forgets the tables that show no sign of this fence.
+CREATE OR REPLACE FUNCTION _tidemark.forget_strangers() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE own oid[] := ARRAY(SELECT member FROM _tidemark.members_of(ARRAY(
+    SELECT tgrelid FROM pg_trigger WHERE tgfoid = '_tidemark.guard'::regproc UNION SELECT stxrelid FROM pg_statistic_ext WHERE stxnamespace = '_tidemark'::regnamespace)));
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = '_tidemark.migration'::regclass) THEN
+        RETURN; -- a restore is under way, which makes the triggers after the read guards
+    END IF;
+    DELETE FROM _tidemark.tables WHERE root::oid NOT IN (SELECT unnest(own));
+    DELETE FROM _tidemark.row_security WHERE member::oid NOT IN (SELECT unnest(own));
+    DELETE FROM _tidemark.grants WHERE kind = 'TABLE' AND object::oid NOT IN (SELECT unnest(own)) AND (lent OR placeheld)
+        AND NOT EXISTS (SELECT FROM pg_attribute a WHERE (attrelid, a.attnum) = (object, -6) AND attacl IS NOT NULL);
+END $$;
+
 -- Ends the migration, and returns the last fence. The first call decides whether the side stays open.
 CREATE OR REPLACE FUNCTION _tidemark.retire(migration_id text, live boolean) RETURNS SETOF _tidemark.migration LANGUAGE plpgsql AS $$
 DECLARE m _tidemark.migration;
@@ -205,6 +222,8 @@ BEGIN
         m.ending := true;
         m.step := CASE WHEN live THEN 4 ELSE 6 END;
         PERFORM _tidemark.enforce(m, false);
+    ELSIF m.step = 6 THEN
+        PERFORM _tidemark.forget_strangers();
     END IF;
     RETURN NEXT m;
 END $$;

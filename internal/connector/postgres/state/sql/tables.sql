@@ -27,7 +27,7 @@ CREATE TABLE IF NOT EXISTS _tidemark.cursors (
 
 -- The migration's tables. Their rows here outlive them.
 CREATE TABLE IF NOT EXISTS _tidemark.tables (
-    root        oid PRIMARY KEY,
+    root        oid NOT NULL,
     -- How the table was last known to be published, and how often that had to be mended.
     publication text,
     gaps        int NOT NULL DEFAULT 0,
@@ -43,7 +43,7 @@ ALTER TABLE _tidemark.tables
     ADD IF NOT EXISTS uncounted boolean NOT NULL DEFAULT false;
 
 -- Partitions that were there when their table joined, or that the log has shown a write to.
-CREATE TABLE IF NOT EXISTS _tidemark.partitions (root oid, member oid, PRIMARY KEY (root, member));
+CREATE TABLE IF NOT EXISTS _tidemark.partitions (root oid NOT NULL, member oid NOT NULL);
 ALTER TABLE _tidemark.partitions
     -- A position in the log by which it had left its table, and how often the log has shown a write to it after such a one.
     ADD IF NOT EXISTS lost_by pg_lsn,
@@ -71,7 +71,7 @@ ALTER TABLE _tidemark.grants
     ADD IF NOT EXISTS owner regrole;
 
 -- The row security that each retired table had of its own.
-CREATE TABLE IF NOT EXISTS _tidemark.row_security (member oid PRIMARY KEY, enabled boolean NOT NULL, forced boolean NOT NULL);
+CREATE TABLE IF NOT EXISTS _tidemark.row_security (member oid NOT NULL, enabled boolean NOT NULL, forced boolean NOT NULL);
 
 -- One row: the timeline that the positions in use belong to. A promotion starts a new one.
 CREATE TABLE IF NOT EXISTS _tidemark.history AS SELECT NULL::bigint AS timeline;
@@ -85,6 +85,14 @@ ALTER TABLE _tidemark.partitions ALTER root TYPE regclass, ALTER member TYPE reg
 ALTER TABLE _tidemark.grants ALTER object TYPE regclass, ALTER grantee TYPE regrole;
 ALTER TABLE _tidemark.row_security ALTER member TYPE regclass;
 
+-- A dump has only the number of a table that was dropped, and a restore may give that to another. So a table can have two rows, of which one is false.
+ALTER TABLE _tidemark.tables DROP CONSTRAINT IF EXISTS tables_pkey, REPLICA IDENTITY FULL, ADD IF NOT EXISTS dropped boolean NOT NULL DEFAULT false;
+ALTER TABLE _tidemark.partitions DROP CONSTRAINT IF EXISTS partitions_pkey, REPLICA IDENTITY FULL;
+ALTER TABLE _tidemark.row_security DROP CONSTRAINT IF EXISTS row_security_pkey, REPLICA IDENTITY FULL;
+CREATE INDEX IF NOT EXISTS tables_by_root ON _tidemark.tables (root);
+CREATE INDEX IF NOT EXISTS partitions_by_member ON _tidemark.partitions (member);
+CREATE INDEX IF NOT EXISTS row_security_by_member ON _tidemark.row_security (member);
+
 -- A loan to the migration's own user has no grantee, so that a dump of a live side restores on a server without that user.
 ALTER TABLE _tidemark.grants ALTER grantee DROP NOT NULL;
 
@@ -97,7 +105,7 @@ ALTER TABLE _tidemark.history REPLICA IDENTITY FULL;
 UPDATE _tidemark.grants SET grantee = NULL FROM _tidemark.migration WHERE lent AND grantee = to_regrole(quote_ident(own_user));
 
 CREATE OR REPLACE VIEW _tidemark.members AS
-SELECT root, member FROM _tidemark.members_of(ARRAY(SELECT root::oid FROM _tidemark.tables WHERE NOT released));
+SELECT root, member FROM _tidemark.members_of(ARRAY(SELECT DISTINCT root::oid FROM _tidemark.tables WHERE NOT released AND NOT dropped));
 
 -- The present values of what _tidemark.tables remembers. A catalog row's xmin changes with every ALTER of it.
 CREATE OR REPLACE VIEW _tidemark.present AS
@@ -137,4 +145,4 @@ SELECT root::oid, concat_ws(' ', 'truncated partition', member::oid, max(number)
 FROM _tidemark.truncations JOIN _tidemark.partitions USING (member) GROUP BY root, member
 UNION ALL
 -- Stored revisions have a first loss with no count.
-SELECT root::oid, concat_ws(' ', 'lost partition', member::oid, nullif(returns, 0)) FROM _tidemark.lost_partitions;
+SELECT DISTINCT root::oid, concat_ws(' ', 'lost partition', member::oid, nullif(returns, 0)) FROM _tidemark.lost_partitions;
