@@ -11,11 +11,18 @@ import (
 func credentialsCommand() *cobra.Command {
 	var dir string
 	var hosts []string
+	var revoke bool
 	command := leaf("credentials --dir DIR", `Make the credentials for a cluster on several machines.
 
 Without credentials every node stays on loopback. This makes a folder for each of
 nodes, operators, applications and monitors, to give to --credentials, and one for
 the keys that sign them. Running it again renews the certificates.`, func(cmd *cobra.Command) error {
+		if revoke {
+			if err := transport.Revoke(dir); err != nil {
+				return err
+			}
+			return output(cmd).Done("Copy the folders out and restart each node, which then refuses the certificates from before the last renewal.")
+		}
 		if err := transport.Issue(dir, hosts); err != nil {
 			return err
 		}
@@ -27,5 +34,6 @@ the keys that sign them. Running it again renews the certificates.`, func(cmd *c
 	})
 	command.Flags().StringVar(&dir, "dir", "", "where to write them")
 	command.Flags().StringSliceVar(&hosts, "host", nil, "a name or IP address of a control node or a gateway; repeat for each")
+	command.Flags().BoolVar(&revoke, "revoke", false, "revoke the certificates that renewals have replaced")
 	return require(command, "dir")
 }

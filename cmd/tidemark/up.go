@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/role/local"
 )
 
@@ -55,7 +56,7 @@ Without it, up makes a token, which commands and applications need as $TIDEMARK_
 func clusterText(c *local.Cluster, dir string) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d nodes are serving. Stop them with: tidemark down --dir %s\n\n", len(c.Nodes), shellWord(dir))
-	page := (&url.URL{Scheme: "http", User: url.UserPassword("tidemark", c.Token), Host: c.Control[0]}).String()
+	page := (&url.URL{Scheme: "http", User: url.UserPassword("tidemark", transport.PagePassword(c.Token)), Host: c.Control[0]}).String()
 	exports := "\nexport TIDEMARK_CONTROL=" + strings.Join(c.Control, ",")
 	if c.Credentials != "" {
 		page = "https://" + c.Control[0]

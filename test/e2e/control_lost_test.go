@@ -66,9 +66,24 @@ func TestPageGivesItsTokenToNoOtherServerOnADeadNodesPort(t *testing.T) {
 	if response, err := other.Client().Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, page, nil))(t)); err == nil {
 		check(t, response.Body.Close())
 	}
-	var verdict error
-	if len(heard) > 0 && <-heard == cluster.Token {
-		verdict = errors.New("the other server has learnt the token")
+	learnt := <-heard
+	if learnt == cluster.Token {
+		t.Fatal("the other server has learnt the token")
 	}
-	knownbug.Expect(t, "a browser sends the token in clear", "learnt the token", verdict)
+	other.Close()
+	cluster.Must("down", "--dir", cluster.Dir)
+	cluster.Must("up", "--dir", cluster.Dir, "--detach")
+	var verdict error
+	for address, want := range map[string]int{page + "/tables": http.StatusOK, page + "/style.css": http.StatusOK, cluster.Gateways[0] + "/v1/tables": http.StatusUnauthorized} {
+		request := must(http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil))(t)
+		request.SetBasicAuth("tidemark", learnt)
+		response, err := other.Client().Do(request)
+		check(t, err)
+		if check(t, response.Body.Close()); response.StatusCode != want {
+			t.Errorf("with the page's password, %s gives %s", address, response.Status)
+		} else if want == http.StatusOK {
+			verdict = errors.New("the other server can read the page")
+		}
+	}
+	knownbug.Expect(t, "a browser sends the page's password in clear", "can read the page", verdict)
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -44,6 +45,7 @@ type identity struct {
 	cluster     *x509.CertPool // signs nodes and operators
 	everyone    *x509.CertPool // and applications and monitors
 	secret      *Secret
+	revoked     []x509.RevocationListEntry
 }
 
 func roleOf(certificate *x509.Certificate) Role {
@@ -71,6 +73,9 @@ func loadIdentity(dir string) (id *identity, err error) {
 		return nil, fmt.Errorf("the certificate has the unknown role %q", id.role)
 	}
 	if id.cluster, err = loadPool(dir, AuthorityFile); err != nil {
+		return nil, err
+	}
+	if err := id.loadRevoked(); err != nil {
 		return nil, err
 	}
 	if id.role != Node {
@@ -105,13 +110,13 @@ func (id *identity) verifyNode(certificate *x509.Certificate) error {
 		return fmt.Errorf("the server has the role %q, not %q", role, Node)
 	}
 	_, err := certificate.Verify(x509.VerifyOptions{Roots: id.cluster})
-	return err
+	return cmp.Or(err, id.refuseRevoked(certificate))
 }
 
 func (id *identity) serverTLS(clients *x509.CertPool) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{id.certificate},
-		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: clients,
+		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: clients, VerifyConnection: id.refuseRevokedCaller,
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -65,6 +66,14 @@ func Issue(dir string, hosts []string) error {
 		case Application, Monitor:
 			signer = &applications
 		}
+		if role == Monitor {
+			if files[AuthorityFile], err = confinedTo(hosts, cluster); err != nil {
+				return err
+			}
+		}
+		if err := noteReplaced(dir, role); err != nil {
+			return err
+		}
 		if files[CertificateFile], files[KeyFile], err = sign(roleTemplate(role, hosts), signer); err != nil {
 			return err
 		}
@@ -95,6 +104,23 @@ func loadOrCreateAuthority(dir, name string) (tls.Certificate, error) {
 		return authority, fmt.Errorf("%s: %w", path, err)
 	}
 	return authority, nil
+}
+
+// confinedTo returns an authority's certificate for browsers, which vouches for no site but the nodes.
+func confinedTo(hosts []string, authority tls.Certificate) ([]byte, error) {
+	template, node := *authority.Leaf, roleTemplate(Node, hosts)
+	template.SerialNumber, template.PermittedDNSDomainsCritical = nil, true
+	for _, name := range node.DNSNames {
+		template.PermittedDNSDomains = append(template.PermittedDNSDomains, strings.TrimPrefix(name, "*."))
+	}
+	for _, ip := range node.IPAddresses {
+		if short := ip.To4(); short != nil {
+			ip = short
+		}
+		template.PermittedIPRanges = append(template.PermittedIPRanges, &net.IPNet{IP: ip, Mask: net.CIDRMask(8*len(ip), 8*len(ip))})
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, &template, &template, template.PublicKey, authority.PrivateKey)
+	return certificatePEM(certificate), err
 }
 
 func roleTemplate(role Role, hosts []string) *x509.Certificate {

@@ -3,36 +3,23 @@ package transport
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"path/filepath"
 	"testing"
-
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
-func TestLeakedCredentialsServeNeitherAfterARenewalNorForAnotherSite(t *testing.T) {
+func TestBrowsersTrustTheAuthorityForNoOtherSite(t *testing.T) {
 	dir := t.TempDir()
-	must := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
+	must(0, Issue(dir, []string{"control.example", "*.gateways.example", "192.0.2.1"}))(t)
+	roots := must(loadPool(filepath.Join(dir, string(Monitor)), AuthorityFile))(t)
+	node := must(loadIdentity(filepath.Join(dir, string(Node))))(t).certificate.Leaf
+	for _, host := range []string{"localhost", "::1", "control.example", "a.gateways.example", "192.0.2.1"} {
+		must(node.Verify(x509.VerifyOptions{Roots: roots, DNSName: host}))(t)
 	}
-	must(Issue(dir, nil))
-	leaked, err := tls.LoadX509KeyPair(filepath.Join(dir, string(Node), CertificateFile), filepath.Join(dir, string(Node), KeyFile))
-	must(errors.Join(err, Issue(dir, nil)))
-	authority, err := loadOrCreateAuthority(filepath.Join(dir, authorityDir), "cluster")
-	must(err)
-	certificate, key, err := sign(roleTemplate(Node, []string{"bank.example"}), &authority)
-	must(err)
-	forged, err := tls.X509KeyPair(certificate, key)
-	must(err)
-	roots := x509.NewCertPool()
-	roots.AddCert(authority.Leaf)
-	for host, shown := range map[string]tls.Certificate{"localhost": leaked, "bank.example": forged} {
-		var verdict error
-		if _, err := shown.Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: host}); err == nil {
-			verdict = errors.New("the certificate is trusted for " + host)
-		}
-		knownbug.Expect(t, "leaked credentials stay good", "is trusted", verdict)
+	authority := must(loadOrCreateAuthority(filepath.Join(dir, authorityDir), "cluster"))(t)
+	for _, host := range []string{"bank.example", "192.0.2.2"} {
+		certificate, key, err := sign(roleTemplate(Node, []string{host}), &authority)
+		must(0, err)(t)
+		_, err = must(tls.X509KeyPair(certificate, key))(t).Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: host})
+		wantError(t, err, "not permitted")
 	}
 }

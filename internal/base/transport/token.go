@@ -2,8 +2,11 @@ package transport
 
 import (
 	"context"
+	"crypto/hkdf"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/hex"
 	"errors"
 	"net/http"
 	"os"
@@ -31,6 +34,15 @@ var ErrToken = errors.New("the cluster's token is missing or wrong: run the expo
 
 // openPaths can be read without the token. They show no row and no key.
 var openPaths = []string{"/v1/route", "/healthz", "/readyz", "/metrics"}
+
+// pagePaths can also be read with the PagePassword.
+var pagePaths = []string{"/", "/tables", "/nodes", "/style.css", "/icon.svg"}
+
+// PagePassword stands for a token in a browser, which sends it in clear to whoever has the port. It does not reveal the token.
+func PagePassword(token string) string {
+	password, _ := hkdf.Key(sha256.New, []byte(token), nil, "tidemark page password", 16) // It fails only for other lengths.
+	return hex.EncodeToString(password)
+}
 
 // WithToken returns a Network without credentials that sends a token with every
 // call, and serves only callers that send it. An empty token guards nothing.
@@ -75,10 +87,13 @@ func (n *Network) lacksToken(r *http.Request) bool {
 	if n.token == "" || n.isBearer(r.Header.Get("Authorization")) {
 		return false
 	}
-	if _, password, _ := r.BasicAuth(); n.isToken(password) {
+	_, password, _ := r.BasicAuth()
+	if n.isToken(password) {
 		return false
 	}
-	return r.Method != http.MethodGet && r.Method != http.MethodHead || !slices.Contains(openPaths, r.URL.Path)
+	readable := slices.Contains(openPaths, r.URL.Path) ||
+		slices.Contains(pagePaths, r.URL.Path) && subtle.ConstantTimeCompare([]byte(password), []byte(PagePassword(n.token))) == 1
+	return r.Method != http.MethodGet && r.Method != http.MethodHead || !readable
 }
 
 // admitCall refuses a gRPC call before any of its body is read.

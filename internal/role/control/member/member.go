@@ -198,7 +198,7 @@ func (m *Member) etcdConfig() *embed.Config {
 	if m.credentials != "" {
 		file := func(name string) string { return filepath.Join(m.credentials, name) }
 		c.PeerTLSInfo = etcdtransport.TLSInfo{
-			CertFile: file(transport.CertificateFile), KeyFile: file(transport.KeyFile), TrustedCAFile: file(transport.AuthorityFile),
+			CertFile: file(transport.CertificateFile), KeyFile: file(transport.KeyFile), TrustedCAFile: file(transport.AuthorityFile), CRLFile: m.Network.RevokedFile(),
 			// Nodes know each other by role, not by host. Every certificate names localhost.
 			ClientCertAuth: true, SkipClientSANVerify: true, ServerName: "localhost", AllowedCNs: []string{"tidemark-" + string(transport.Node)},
 		}

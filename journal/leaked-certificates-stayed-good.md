@@ -1,0 +1,16 @@
+# A leaked certificate stayed good, and the authority could sign for any site
+
+**Found by** a reader of the manual (a model).
+
+**How it showed.** A renewal left the old certificates valid, so the only way out of a leak was to stop every node and client for a new authority. A browser that trusted `ca.pem` would have taken its word for any site.
+
+**Cause.** Nothing listed revoked certificates, and the authority had no name constraints.
+
+**Fix.** A renewal keeps the certificates that it replaces, and `credentials --revoke` lists them in each folder. Every port refuses those, etcd's too. It cannot be part of the renewal, since old and new must work together while nodes restart one at a time.
+The monitor's `ca.pem` is now a second certificate of the same authority, confined to the given hosts. Confining the nodes' own would have made them refuse a peer with a new host.
+
+**What is left.** Certificates that an earlier release replaced are on no list, and etcd checks only its callers against it. A leaked authority still needs new credentials.
+
+**Cost.** A browser must import `ca.pem` again after a host is added.
+
+**Tests.** `TestRevokedCertificatesOpenNoPort` and `TestBrowsersTrustTheAuthorityForNoOtherSite`. They replace one that wanted the renewal alone to revoke.
