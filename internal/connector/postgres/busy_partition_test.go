@@ -36,3 +36,18 @@ func TestLossOfAPartitionThatWasMadeOnTheClosedSideWouldShow(t *testing.T) {
 	f.admin("DROP TABLE log1")
 	f.want("SELECT count(*)::text FROM _tidemark.unlogged_changes WHERE change LIKE 'lost partition%'", "1")
 }
+
+func TestFencedPartitionedTableIsAttachedToAnother(t *testing.T) {
+	onEachVersion(t, func(t *testing.T, d database) {
+		f := prepared(t, d, `CREATE TABLE entry (id int PRIMARY KEY) PARTITION BY RANGE (id);
+			CREATE TABLE next_year (LIKE entry INCLUDING ALL) PARTITION BY RANGE (id); CREATE TABLE january PARTITION OF next_year FOR VALUES FROM (0) TO (10)`)
+		f.exec("ALTER TABLE entry ATTACH PARTITION next_year FOR VALUES FROM (0) TO (100); INSERT INTO entry VALUES (1)")
+		f.replan()
+		f.ok(f.side.Release(f.ctx, func(context.Context) error { return nil }))
+		f.withoutEventTriggers().cutOver()
+		f.session(pgtest.App).do("CREATE TABLE february PARTITION OF next_year DEFAULT").fenced("INSERT INTO february VALUES (11)", "TABLE january")
+		f.move(side.Sealed, side.Live)
+		f.ok(f.side.Retire(f.ctx, true))
+		f.want(leftovers, "")
+	})
+}
