@@ -63,5 +63,8 @@ func TestRecordThatHasMissedALaterWaveToMongoDBIsFinished(t *testing.T) {
 		}
 		return verdict != nil || code == 0
 	})
-	knownbug.Expect(t, "control disks from before the finish and a later wave to MongoDB cannot be finished", "cannot finish", verdict)
+	if verdict != nil {
+		t.Fatal(verdict)
+	}
+	m.awaitReply(`"side":"target"`, getAccount)
 }

@@ -83,7 +83,7 @@ func noneKnows(fences []storedFence) bool {
 	return !slices.ContainsFunc(fences, func(f storedFence) bool { return !errors.Is(f.err, side.ErrNotPrepared) && f.Step != side.Retired })
 }
 
-// inspectOccupant halts the migration if both sides have gone on to a later one, which has the other side live for its tables.
+// inspectOccupant halts the migration if both sides have gone on to a later one, after its finish or with the other side live for its tables.
 func (g *Guard) inspectOccupant(ctx context.Context, p *plan.Plan, state *plan.State, fences []storedFence) error {
 	if !noneKnows(fences) {
 		return nil
@@ -101,10 +101,11 @@ func (g *Guard) inspectOccupant(ctx context.Context, p *plan.Plan, state *plan.S
 	if source.Closed {
 		live = side.Target
 	}
-	if live == state.Live || !later(source) && !later(target) {
+	finished := source.Closed && slices.Contains(source.Earlier, p.Migration)
+	if !finished && (live == state.Live || !later(source) && !later(target)) {
 		return nil
 	}
-	return g.term.Decide(ctx, schedule.Situation{State: state}, migration.FencesAhead{Attempt: state.Attempt, Live: live, Decided: true})
+	return g.term.Decide(ctx, schedule.Situation{State: state}, migration.FencesAhead{Attempt: state.Attempt, Live: live, Decided: true, Retired: finished})
 }
 
 func (g *Guard) occupantOf(ctx context.Context, p *plan.Plan, role side.Role) (side.Occupant, error) {

@@ -3,6 +3,7 @@ package schema
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -66,13 +67,14 @@ func finishHasRun(ctx context.Context, now schedule.Situation) bool {
 		return err == nil && fence.Step == side.Retired
 	}
 	// A later wave has replaced the source's fence, and keeps the tables closed. A target that has the
-	// migration's revisions and no fence of it has left it as the live side.
+	// migration's revisions and no fence of it has left it as the live side. MongoDB forgets those, but PostgreSQL lists what has finished.
 	if _, err := target.Fence(ctx, 0); !errors.Is(err, side.ErrNotPrepared) {
 		return false
 	}
-	if latest, err := target.As.Revised.LatestPlanRevision(ctx); err != nil || latest == 0 {
+	latest, err := target.As.Revised.LatestPlanRevision(ctx)
+	if err != nil {
 		return false
 	}
 	occupant, err := source.As.Occupied.Occupant(ctx)
-	return err == nil && occupant.Closed
+	return err == nil && occupant.Closed && (latest != 0 || slices.Contains(occupant.Earlier, now.State.Migration))
 }
