@@ -11,4 +11,4 @@
 
 **Test.** `TestRecordThatHasMissedALaterWaveIsFinishedUnderTheLastPlan`.
 
-**Cost.** None for a record that is not behind. MongoDB forgets its revisions at the end, so it is [not helped](a-plan-that-cannot-be-made-again.md).
+**Cost.** None for a record that is not behind. MongoDB forgets its revisions at the end, so it takes [another sign](a-plan-that-cannot-be-made-again.md).

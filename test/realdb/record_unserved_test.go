@@ -38,11 +38,9 @@ func TestRecordThatHasMissedARenameAndTheCutoverReadsTheNewField(t *testing.T) {
 		reply = m.transact(getAccount)
 		return strings.Contains(reply, "memo")
 	})
-	var verdict error
 	if !strings.Contains(reply, `"memo":"x"`) {
-		verdict = errors.New(reply)
+		t.Fatal(reply)
 	}
-	knownbug.Expect(t, "control disks from before a rename and the cutover leave the table unreadable", "no column is mapped to it", verdict)
 }
 
 func TestRecordThatHasMissedALaterWaveToMongoDBIsFinished(t *testing.T) {
@@ -67,4 +65,20 @@ func TestRecordThatHasMissedALaterWaveToMongoDBIsFinished(t *testing.T) {
 		t.Fatal(verdict)
 	}
 	m.awaitReply(`"side":"target"`, getAccount)
+}
+
+func TestRecordThatHasMissedRenamesOnBothSidesOfTheCutoverAndTheFinishReadsBoth(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	putBack := m.keepControlDisks()
+	m.asAdmin("ALTER TABLE acct RENAME note TO memo")
+	m.awaitDocuments(1000, "acct", bson.M{"memo": "x"})
+	m.cutover()
+	m.set("acct", 1, bson.M{"bal": 7})
+	m.asAdmin("ALTER TABLE acct RENAME bal TO balance")
+	m.awaitReply(`"balance":7`, getAccount)
+	m.finishOnceFollowed()
+	putBack()
+	m.awaitBlocker(recordIsBehind)
+	m.finishOnceFollowed()
+	m.awaitReply(`"balance":7,"memo":"x"`, getAccount)
 }

@@ -46,6 +46,9 @@ func (f *Follower) followPastFinish(ctx context.Context, now schedule.Situation)
 	if err := s.regainByFinish(ctx, before, &changes); err != nil {
 		return err
 	}
+	if err := f.regainFields(ctx, before, s, &changes); err != nil {
+		return err
+	}
 	if latest == 0 && len(changes.Define) == 0 {
 		return nil
 	}
