@@ -1,7 +1,7 @@
 package realdb
 
 import (
-	"strings"
+	"errors"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -41,18 +41,35 @@ func TestDomainsCheckThatIsNotValidStopsNoPayment(t *testing.T) {
 	m.wantInvalid("fresh")(set(1, "branch", "old"))
 }
 
-func TestStatusNamesTheOldRowsThatRefuseACutover(t *testing.T) {
-	m := migrate(t, setup{schema: `CREATE DOMAIN code AS text; CREATE TABLE acct (id int PRIMARY KEY, bal int, branch code);
-		INSERT INTO acct SELECT generate_series(0, 50000), 0, ''; ALTER DOMAIN code ADD CONSTRAINT filled CHECK (VALUE <> '') NOT VALID`})
-	m.awaitBlocker("over 50000 old rows")
-	m.cli.Refused("old rows", "cutover")
-	m.sql("UPDATE acct SET branch = 'new' WHERE id = 0")
+func TestOldRowsThatBreakACheckCanBeRestored(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE TABLE acct (id int PRIMARY KEY, bal numeric(6,2), branch text); INSERT INTO acct VALUES (1, 0, ''), (2, 0, 'new');
+		CREATE TABLE many (id int PRIMARY KEY, branch text); INSERT INTO many SELECT generate_series(1, 50001), '';
+		ALTER TABLE acct ADD CONSTRAINT filled CHECK (branch <> '') NOT VALID; ALTER TABLE many ADD CONSTRAINT named CHECK (branch <> '') NOT VALID`})
+	// As mongorestore does, this makes the collection with its validator, and then inserts.
+	restore := func(name string) {
+		specs, err := m.admin.ListCollectionSpecifications(t.Context(), bson.M{"name": name})
+		m.ok(err)
+		cursor, err := m.admin.Collection(name).Find(t.Context(), bson.M{})
+		m.ok(err)
+		var documents []bson.Raw
+		m.ok(cursor.All(t.Context(), &documents))
+		into := m.admin.Client().Database("restored")
+		m.ok(into.RunCommand(t.Context(), bson.D{{Key: "create", Value: name}, {Key: "validator", Value: specs[0].Options.Lookup("validator")}}).Err())
+		m.did(into.Collection(name).InsertMany(t.Context(), documents))
+		m.ok(into.Drop(t.Context()))
+	}
 	m.cutover()
-	m.wantInvalid("filled")(m.app.Collection("acct").UpdateByID(t.Context(), 0, bson.M{"$set": bson.M{"branch": ""}}))
-	m.did(m.incrementField(50000, "bal", 1))
-
-	m.followed(func() { m.asAdmin("ALTER DOMAIN code ADD CONSTRAINT fresh CHECK (VALUE <> 'new') NOT VALID") })
-	clitest.Eventually(t, "status to name the rows", func() bool { return strings.Contains(m.cli.Must("status"), "over 50000 old rows") })
-	_, verdict := m.incrementField(0, "bal", 1)
-	knownbug.Expect(t, "a domain's check that comes after the cutover freezes the old rows if they are very many", "failed validation", verdict)
+	restore("acct")
+	m.wantInvalid("filled")(m.app.Collection("acct").UpdateByID(t.Context(), 1, bson.M{"$set": bson.M{"bal": 0.5}}))
+	m.followed(func() { m.sql("ALTER TABLE acct ADD state text DEFAULT 'open'") })
+	m.finishOnceFollowed()
+	restore("acct")
+	restore("many")
+	m.wantInvalid("filled")(m.app.Collection("acct").InsertOne(t.Context(), bson.M{"_id": 0, "branch": ""}))
+	m.wantInvalid("named")(m.app.Collection("many").InsertOne(t.Context(), bson.M{"_id": 50002, "branch": ""}))
+	var verdict error
+	if _, err := m.app.Collection("many").InsertOne(t.Context(), bson.M{"_id": 0, "branch": ""}); err == nil {
+		verdict = errors.New("the row was taken")
+	}
+	knownbug.Expect(t, "a check that very many old rows break does not hold among their keys", "was taken", verdict)
 }

@@ -49,6 +49,7 @@ func (s *Side) fill(ctx context.Context, c *collection, at side.FenceStep) error
 			return err
 		}
 	}
+	defer c.oldRows.Store(nil) // their fingerprints change
 	var some func(ids bson.A) error
 	some = func(ids bson.A) error {
 		err := s.fillOnce(ctx, c, at, ids, updates)

@@ -20,7 +20,7 @@ type lateRules struct {
 	fields, generated []string
 	// spellings has the Advice of each.
 	spellings []string
-	// spared has the rows that a domain's check does not hold for yet.
+	// spared has the rows that a check does not hold for yet.
 	spared oldRows
 }
 

@@ -110,7 +110,7 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 		if excuse != nil {
 			late = excuse(c, entry)
 		}
-		late.spared = sparedBy(entry.Options.Validator).with(c.knownOldRows())
+		late.spared = c.knownOldRows(sparedBy(entry.Options.Validator))
 		validator, title := c.validatorUnder(seen, level, late)
 		has, ours := entry.validator()
 		if !exists || !ours || has == title || entry.shut() && seen.Served && !seen.Ended && seen.Step != side.Live {

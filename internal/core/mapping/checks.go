@@ -38,16 +38,28 @@ func (c *Codec) breach(check record.Check) (filter bson.D, whole bool) {
 	return nil, false
 }
 
-// Fingerprint returns an expression for a hash of a document's _id and of the value that a domain's check reads.
-// A refusal quotes the validator, which must show nobody another row's key or value.
+// Fingerprint returns an expression for a hash of a document's _id and of the values that it must keep to be spared a check.
+// A refusal quotes the validator, which must show nobody another row's values.
 func (c *Codec) Fingerprint(check record.Check) bson.D {
-	k, column := compiler{codec: c, readable: []any{true}}, check.Holds.FirstColumn()
-	value := k.read(column).value
-	if k.failed { // The check only asks whether it is null.
-		value, k.readable = k.isNull(column).value, []any{true}
+	values := bson.A{"$_id"}
+	if check.WhenSet {
+		k, column := compiler{codec: c, readable: []any{true}}, check.Holds.FirstColumn()
+		value := k.read(column).value
+		if k.failed { // The check only asks whether it is null.
+			value, k.readable = k.isNull(column).value, []any{true}
+		}
+		values = append(values, op("$cond", op("$and", k.readable...), value, nil))
 	}
-	fraction := op("$cond", op("$isNumber", "$$a"), op("$multiply", op("$mod", "$$a", 1), int64(1e15)), nil) // the hash leaves it out
-	return bson.D{{Key: "$toHashedIndexKey", Value: let(bson.A{"$_id", "$$a", fraction}, op("$cond", op("$and", k.readable...), value, nil))}}
+	for i, col := range c.columns {
+		for _, path := range c.Fields(i) {
+			if !check.WhenSet && !col.Generated {
+				values = append(values, "$"+path)
+			}
+		}
+	}
+	fraction := op("$cond", op("$isNumber", "$$this"), op("$multiply", op("$mod", "$$this", 1), int64(1e15)), nil) // the hash leaves it out
+	each := bson.D{{Key: "input", Value: values}, {Key: "in", Value: bson.A{"$$this", fraction}}}
+	return bson.D{{Key: "$toHashedIndexKey", Value: bson.D{{Key: "$map", Value: each}}}}
 }
 
 // Recomputing returns the update that gives a generated column the value which its check asks for, or null if there is none.

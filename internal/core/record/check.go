@@ -1,6 +1,9 @@
 package record
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // Check is a condition on each row, which a row breaks if it is false or cannot be computed. Null passes.
 type Check struct {
@@ -10,6 +13,11 @@ type Check struct {
 	NotValid bool `json:"not_valid,omitempty"`
 	// WhenSet says that such a row takes any update which leaves the column alone, as under a domain's check.
 	WhenSet bool `json:"when_set,omitempty"`
+}
+
+// UpdatesOldRows reports whether any of the table's checks is WhenSet.
+func (t *Table) UpdatesOldRows() bool {
+	return slices.ContainsFunc(t.Checks, func(c Check) bool { return c.WhenSet })
 }
 
 // OfGenerated reports whether it is no constraint of the source's, and only holds a generated column to its value.

@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
-// spareOldRows is a duty. A cutover waits for it, and a rollback does not.
+// spareOldRows is a duty. A rollback never waits for it.
 func (f *Follower) spareOldRows(ctx context.Context, now schedule.Situation) (failure error) {
 	indexer := now.Sides.Target.As.Indexer
 	var blockers []string
@@ -23,15 +23,13 @@ func (f *Follower) spareOldRows(ctx context.Context, now schedule.Situation) (fa
 			continue
 		}
 		err := indexer.SpareOldRows(ctx, t)
-		searching := errors.Is(err, side.ErrSearching)
-		if now.State.Live == side.Source && (searching || side.Classify(err) == side.AboutMigration) {
-			blockers = append(blockers, err.Error())
-		} else if !searching {
-			failure = cmp.Or(failure, err)
-		}
-		if searching {
+		if errors.Is(err, side.ErrSearching) {
+			if now.State.Live == side.Source && t.UpdatesOldRows() {
+				blockers = append(blockers, err.Error())
+			}
 			break
 		}
+		failure = cmp.Or(failure, err)
 	}
 	return failure
 }

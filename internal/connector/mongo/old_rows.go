@@ -3,7 +3,6 @@ package mongo
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,8 +15,8 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// PostgreSQL holds an old row to a domain's check only when its column is set. A validator cannot tell what an
-// update has set, so it lists those rows, and spares each for as long as it has its old value.
+// Old rows may break a check that is not valid. A restore must bring them back, and under a domain's check they take
+// updates of their other columns. A validator cannot tell them from new ones, so it lists them as they are.
 
 const (
 	// oldRowsTime is how long one call searches for them.
@@ -26,46 +25,48 @@ const (
 	mostOldRows = 50_000
 )
 
-// oldRows has the sorted fingerprints of the rows that break each check, by its label.
-type oldRows map[string][]int64
+// oldRows has those that break each check, by its label.
+type oldRows map[string]spared
+
+// spared has the rows' fingerprints or, if they are too many, an _id that none is past.
+type spared struct {
+	prints []int64
+	upTo   bson.RawValue
+}
 
 // labelOf tells apart the checks that one domain gives to several columns.
 func labelOf(check record.Check) string {
 	return fmt.Sprint("column ", check.Holds.FirstColumn().Column, " ", check.Name)
 }
 
-func (o oldRows) with(more oldRows) oldRows {
-	both := oldRows{}
-	maps.Copy(both, o)
-	for label, prints := range more {
-		both[label] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o[label], prints))))
-	}
-	return both
-}
-
 // sparing narrows a check's refusal to the other rows.
 func (o oldRows) sparing(refusal bson.D, codec *mapping.Codec, check record.Check) bson.D {
-	if !check.WhenSet || len(o[labelOf(check)]) == 0 {
+	rows, some := o[labelOf(check)]
+	if !check.NotValid || !some {
 		return refusal
 	}
-	listed := doc("$in", bson.A{codec.Fingerprint(check), doc("$literal", o[labelOf(check)])})
+	listed := doc("$in", bson.A{codec.Fingerprint(check), doc("$literal", rows.prints)})
+	if !rows.upTo.IsZero() {
+		listed = doc("$lte", bson.A{"$_id", rows.upTo})
+	}
 	return doc("$and", bson.A{refusal, doc("$expr", doc("$cond", bson.A{listed, false, labelOf(check)}))})
 }
 
 // sparedBy reads back what sparing has put in a validator.
 func sparedBy(validator bson.Raw) oldRows {
-	spared := oldRows{}
+	found := oldRows{}
 	list, _ := validator.Lookup("$or", "0", "$nor").ArrayOK()
 	refusals, _ := list.Values() // There are none if it is absent.
 	for _, refusal := range refusals {
 		filter, _ := refusal.DocumentOK()
 		choice, _ := filter.Lookup("$and", "1", "$expr", "$cond").ArrayOK()
-		var prints []int64
-		if label, ok := bson.Raw(choice).Lookup("2").StringValueOK(); ok && bson.Raw(choice).Lookup("0", "$in", "1", "$literal").Unmarshal(&prints) == nil {
-			spared[label] = prints
+		label, _ := bson.Raw(choice).Lookup("2").StringValueOK()
+		rows := spared{upTo: bson.Raw(choice).Lookup("0", "$lte", "1")}
+		if !rows.upTo.IsZero() || bson.Raw(choice).Lookup("0", "$in", "1", "$literal").Unmarshal(&rows.prints) == nil {
+			found[label] = rows
 		}
 	}
-	return spared
+	return found
 }
 
 // oldRowSearch is one pass over a collection. Each copy needs its own, and so does a side that has become
@@ -80,18 +81,18 @@ type oldRowSearch struct {
 	result atomic.Pointer[oldRows]
 }
 
-// knownOldRows returns those of the latest search, if it has ended.
-func (c *collection) knownOldRows() oldRows {
+// knownOldRows returns those of the latest search, or the earlier ones until it has ended.
+func (c *collection) knownOldRows(earlier oldRows) oldRows {
 	if search := c.oldRows.Load(); search != nil && search.result.Load() != nil {
 		return *search.result.Load()
 	}
-	return nil
+	return earlier
 }
 
 // SpareOldRows implements side.Indexer.
 func (s *Side) SpareOldRows(ctx context.Context, t *record.Table) error {
 	c := s.collectionOf(t)
-	checks := slices.DeleteFunc(slices.Clone(t.Checks), func(check record.Check) bool { return !check.WhenSet })
+	checks := slices.DeleteFunc(slices.Clone(t.Checks), func(check record.Check) bool { return !check.NotValid })
 	if len(checks) == 0 {
 		return nil
 	}
@@ -100,7 +101,16 @@ func (s *Side) SpareOldRows(ctx context.Context, t *record.Table) error {
 		return err
 	}
 	pass := func() error { return c.searchOldRows(ctx, checks, v.gates[t.Name].Generation, v.Step == side.Standby) }
-	return s.admitLateRules(ctx, c, pass, func(late lateRules) lateRules { late.spared = late.spared.with(c.knownOldRows()); return late })
+	return s.admitLateRules(ctx, c, pass, func(late lateRules) lateRules { late.spared = c.knownOldRows(late.spared); return late })
+}
+
+// requireOldRows lets a cutover go ahead of a long search, unless old rows would take no update meanwhile.
+func (s *Side) requireOldRows(ctx context.Context, t *record.Table) error {
+	err := s.SpareOldRows(ctx, t)
+	if search := s.collectionOf(t).oldRows.Load(); search != nil && search.standby && !t.UpdatesOldRows() {
+		return ignoringErr(err, side.ErrSearching)
+	}
+	return err
 }
 
 func (c *collection) searchOldRows(ctx context.Context, checks []record.Check, generation int64, standby bool) error {
@@ -108,7 +118,7 @@ func (c *collection) searchOldRows(ctx context.Context, checks []record.Check, g
 	c.searching.Lock()
 	defer c.searching.Unlock()
 	search := c.oldRows.Load()
-	if search == nil || search.generation != generation || search.standby != standby || search.count > mostOldRows {
+	if search == nil || search.generation != generation || search.standby != standby {
 		search = &oldRowSearch{generation: generation, standby: standby, found: oldRows{}}
 		c.oldRows.Store(search)
 	} else if search.result.Load() != nil {
@@ -128,28 +138,30 @@ func (c *collection) searchOldRows(ctx context.Context, checks []record.Check, g
 }
 
 func (search *oldRowSearch) among(ctx context.Context, c *collection, checks []record.Check, ids bson.A) error {
-	run, count := oldRows{}, search.count
-	for _, check := range checks {
+	type oldRow struct {
+		ID    bson.RawValue `bson:"_id"`
+		Print int64
+	}
+	found := make([][]oldRow, len(checks))
+	for i, check := range checks {
 		breaking := doc("$and", bson.A{doc("_id", doc("$in", ids)), c.Codec.Breach(check)})
-		cursor, err := c.Find(ctx, breaking, options.Find().SetProjection(doc("print", c.Codec.Fingerprint(check))))
-		rows, err := all[struct{ Print int64 }](ctx, cursor, err)
-		if err != nil {
+		cursor, err := c.Find(ctx, breaking, options.Find().SetSort(idOnly).SetProjection(doc("print", c.Codec.Fingerprint(check))))
+		if found[i], err = all[oldRow](ctx, cursor, err); err != nil {
 			return err
 		}
-		for _, row := range rows {
-			run[labelOf(check)] = append(run[labelOf(check)], row.Print)
-		}
-		if count += len(rows); count > mostOldRows {
-			search.count = count
-			return &side.MigrationError{
-				Table: c.Table.Name, WayOn: "mend them on the live side, or drop the check",
-				Cause: fmt.Sprintf("over %d old rows break a domain's check, such as %q, under which MongoDB takes no update of their other fields", mostOldRows, check.Name),
+	}
+	for i, check := range checks {
+		label := labelOf(check)
+		for _, row := range found[i] {
+			switch rows := search.found[label]; {
+			case rows.upTo.IsZero() && search.count < mostOldRows:
+				search.found[label], search.count = spared{prints: append(rows.prints, row.Print)}, search.count+1
+			case row.ID.IsNumber():
+				search.found[label], search.count = spared{upTo: row.ID}, search.count-len(rows.prints)
+			default: // Such a key may be private, and new ones are not likely to come after it.
+				search.found[label], search.count = spared{upTo: bson.RawValue{Type: bson.TypeMaxKey}}, search.count-len(rows.prints)
 			}
 		}
 	}
-	for label, prints := range run {
-		search.found[label] = append(search.found[label], prints...)
-	}
-	search.count = count
 	return nil
 }
