@@ -1,13 +1,17 @@
 # A row of a new partition was deleted twice
 
-This bug is fixed within one batch of the log, and is otherwise open. **Found by** the review of the manual's limits (a model).
+**Found by** the review of the manual's limits (a model).
 
 **How it showed.** With `every_version`, a row was inserted in the transaction that made its partition, then updated and deleted. The log gave a delete after the insert too.
 
 **Cause.** Such a transaction can truncate the partition with no trace, so its rows are looked up. One that had gone by then was taken for truncated.
 
-**Fix.** A later update in the same batch shows that the row was still there.
+**Fix.** A later update or delete shows that the row was still there.
 
-**What is left.** An update in a later batch. The delete cannot wait for it, since a reader that starts again after the insert would not know that it is owed.
+That change may be in a later batch. The delete cannot wait for it, since a reader that starts again after the insert would not know that it is owed. So the reader looks ahead, through a temporary copy of the slot.
 
-**Test.** `TestRowOfANewPartitionIsDeletedOnce`, whose second half is expected to fail.
+**Cost.** When such a row is gone, replay waits while the backlog is decoded a second time.
+
+**What is left.** That look ends after 20 s or 500,000 changes, and needs two free slots. The row then counts as truncated, as before.
+
+**Test.** `TestRowOfANewPartitionIsDeletedOnce`. `TestLogHasTheFirstRowOfANewPartitionThatIsSoonDeleted` used to expect the second delete.

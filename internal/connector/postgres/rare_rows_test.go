@@ -15,17 +15,20 @@ func TestRowOfANewPartitionIsDeletedOnce(t *testing.T) {
 	f := unprepared(t, sharedDatabase(t), "CREATE TABLE job (id int PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE filler (id int PRIMARY KEY, body text)")
 	f.table("job").EveryVersion = true
 	f.prepare()
-	deletedOnce := func(id, fillers int) error {
+	deletedOnce := func(id, fillers int, atOnce, later string) error {
 		before := f.head()
-		f.exec(fmt.Sprintf("CREATE TABLE job%[1]d PARTITION OF job FOR VALUES IN (%[1]d); INSERT INTO job VALUES (%[1]d, 1)", id))
-		f.exec(fmt.Sprintf("INSERT INTO filler SELECT generate_series(1, %d), repeat('x', 1000); UPDATE job SET n = 2; DELETE FROM job", fillers))
+		f.exec(fmt.Sprintf("CREATE TABLE job%[1]d PARTITION OF job FOR VALUES IN (%[1]d); INSERT INTO job VALUES (%[1]d, 1); %s", id, atOnce))
+		f.exec(fmt.Sprintf("INSERT INTO filler SELECT %d * 100000 + generate_series(1, %d), repeat('x', 1000); %s", id, fillers, later))
 		if deletes := slices.DeleteFunc(f.changes(before), func(c side.Change) bool { return c.Kind != side.Delete }); len(deletes) != 1 {
 			return fmt.Errorf("the log has %d deletes", len(deletes))
 		}
 		return nil
 	}
-	f.ok(deletedOnce(1, 0))
-	knownbug.Expect(t, "a row of a new partition is deleted twice if its next change is in a later batch", "2 deletes", deletedOnce(2, 20_000))
+	const updated = "UPDATE job SET n = 2; DELETE FROM job"
+	f.ok(deletedOnce(1, 0, "", updated))
+	f.ok(deletedOnce(2, 20_000, "", updated))
+	f.ok(deletedOnce(3, 20_000, "", "DELETE FROM job"))
+	f.ok(deletedOnce(4, 20_000, "TRUNCATE job4", ""))
 }
 
 func TestXMLWithinACompositeComesBack(t *testing.T) {

@@ -134,7 +134,7 @@ func TestGeneratedColumnThatCallsTheApplicationsFunctionsStopsNoLog(t *testing.T
 	}
 }
 
-// The log does not show whether the row went with its partition, which is truncated in place, or by the delete.
+// Only what follows in the log shows whether a row went with its partition, which is truncated in place, or by the delete.
 func TestLogHasTheFirstRowOfANewPartitionThatIsSoonDeleted(t *testing.T) {
 	t.Parallel()
 	f := unprepared(t, sharedDatabase(t), "CREATE TABLE job (id int PRIMARY KEY, n int) PARTITION BY RANGE (id)")
@@ -142,7 +142,7 @@ func TestLogHasTheFirstRowOfANewPartitionThatIsSoonDeleted(t *testing.T) {
 	f.prepare()
 	f.exec("CREATE TABLE job_new PARTITION OF job DEFAULT; INSERT INTO job VALUES (1, 1); TRUNCATE job_new; INSERT INTO job VALUES (2, 2), (3, 3)")
 	f.exec("DELETE FROM job WHERE id = 2")
-	f.require(f.versions() == "1 1, deleted, 2 2, deleted, 3 3, deleted", "got the versions %s", f.versions())
+	f.require(f.versions() == "1 1, deleted, 2 2, 3 3, deleted", "got the versions %s", f.versions())
 	first := f.changes(f.start)[0].Position
 	f.require(f.changes(first)[0].Kind == side.Delete, "a version was given again")
 }

@@ -21,47 +21,57 @@ type load struct {
 
 // births has the loads of transactions that made a partition of their table and wrote to it. Such a transaction
 // truncates the partition in place, which neither the log nor the catalog shows. So its rows are looked up.
-type births []load
+type births struct {
+	loads []load
+	ahead foresight
+}
 
 // doubt adds the Puts of such loads to those of the batch that are read from the table.
 func (all *births) doubt(ctx context.Context, s Source, b *batch) error {
+	if len(all.loads) == 0 {
+		all.ahead = foresight{}
+	}
 	for _, p := range b.partitions {
 		var made bool
 		if err := s.Slot.Pool.QueryRow(ctx, madeSinceQuery, p.oid, int64(p.writer)).Scan(&made); err != nil {
 			return state.Translate(err)
 		}
 		if made {
-			*all = append(*all, p.first)
+			all.loads = append(all.loads, p.first)
 		}
 	}
-	if len(*all) == 0 {
+	if len(all.loads) == 0 {
 		return nil
 	}
 	for i, change := range b.Changes {
-		if change.Kind == side.Put && slices.Contains(*all, load{change.Table, change.Position.Commit}) {
+		if change.Kind == side.Put && slices.Contains(all.loads, load{change.Table, change.Position.Commit}) {
 			b.incomplete, b.doubted = append(b.incomplete, i), append(b.doubted, change.Position)
 		}
 	}
 	slices.Sort(b.incomplete)
 	b.incomplete = slices.Compact(b.incomplete)
-	*all = slices.DeleteFunc(*all, func(l load) bool { return l.commit < b.Through.Commit })
+	all.loads = slices.DeleteFunc(all.loads, func(l load) bool { return l.commit < b.Through.Commit })
 	return nil
 }
 
 // undo has a Delete follow each doubted Put whose row is gone. The Put moves to the position before its
 // own, and is left out if the log was opened after that, or the deletion of the row's old key has it.
-func (b *batch) undo(gone map[side.Position]bool, after side.Position) {
+// foundLater says whether a row's first change after the batch finds it.
+func (b *batch) undo(gone map[side.Position]bool, after side.Position, foundLater func(side.RowID) bool) {
 	if len(b.doubted) == 0 {
 		return
 	}
 	// A later change that finds the row shows that no truncation took it.
-	found := map[side.RowID]bool{}
+	found, doubted := map[side.RowID]bool{}, b.doubted
 	for _, change := range slices.Backward(b.Changes) {
 		id := side.IDOf(change.Table, change.Key)
-		if found[id] {
-			delete(gone, change.Position)
+		if last := len(doubted) - 1; last >= 0 && doubted[last] == change.Position {
+			finds, follows := found[id]
+			if doubted = doubted[:last]; finds || !follows && gone[change.Position] && foundLater(id) {
+				delete(gone, change.Position)
+			}
 		}
-		found[id] = change.Existed
+		found[id] = findsRow(change)
 	}
 	changes := make([]side.Change, 0, len(b.Changes))
 	for _, change := range b.Changes {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
@@ -65,7 +66,8 @@ func (s Source) finish(ctx context.Context, b *batch, after side.Position, last 
 			return err
 		}
 	}
-	b.undo(gone, after)
+	lookAhead := sync.OnceFunc(func() { born.ahead.extend(ctx, s, b.Through) })
+	b.undo(gone, after, func(row side.RowID) bool { lookAhead(); return born.ahead.finds(row, b.Through) })
 	return nil
 }
 
