@@ -10,4 +10,6 @@
 
 **Test.** `TestXMLThatPrintsWithANewlineFirstComesBack`.
 
-**Not covered.** `xml` inside a composite type. A cast to `text` shows the stored bytes, which have no plain declaration once the row has come back.
+**Within a composite** it stayed open at first. The catalog now says where a type has `xml`, and those parts of its text get the newline, at any depth (`TestXMLWithinACompositeComesBack`).
+
+**Not covered.** A cast to `text` shows the stored bytes, which have no plain declaration once the row has come back.

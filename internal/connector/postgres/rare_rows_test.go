@@ -7,7 +7,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestRowOfANewPartitionIsDeletedOnce(t *testing.T) {
@@ -32,10 +31,12 @@ func TestRowOfANewPartitionIsDeletedOnce(t *testing.T) {
 }
 
 func TestXMLWithinACompositeComesBack(t *testing.T) {
-	f := parallel(t, `CREATE TYPE letter AS (body xml); CREATE TABLE msg (id int PRIMARY KEY, sent letter); INSERT INTO msg VALUES (1, ROW(E'<?xml version="1.0"?>\n\n<a/>'))`)
+	f := parallel(t, `CREATE TYPE letter AS (body xml); CREATE TYPE bag AS (old int, label text, letters letter[], notes xml[]); ALTER TYPE bag DROP ATTRIBUTE old;
+		CREATE TABLE msg (id int PRIMARY KEY, sent letter, bags bag[]); INSERT INTO msg VALUES (1, ROW(E'<?xml version="1.0"?>\n\n<a/>'));
+		INSERT INTO msg SELECT 2, NULL, ARRAY[ROW(E'\n,"', ARRAY[ROW(x)::letter, NULL, ROW(x)::letter], ARRAY[['', x]])::bag] FROM CAST(E'\n\n<a b="\\,"/>' AS xml) AS x`)
 	rows := f.scan("msg")
 	f.cutOver()
 	for key, row := range rows {
-		knownbug.Expect(t, "xml with a blank first line cannot come back within a composite", "sent", f.apply(side.Change{Kind: side.Put, Table: f.table("msg"), Key: record.Key(key), Row: row}))
+		f.ok(f.apply(side.Change{Kind: side.Put, Table: f.table("msg"), Key: record.Key(key), Row: row}))
 	}
 }

@@ -137,8 +137,8 @@ type typeFacts struct {
 	Element   uint32
 	Delimiter string
 	NotNull   bool
-	// Parts are all the types that this one is made of.
-	Parts []uint32
+	// Parts are all the types that this one is made of, and Fields those of a composite, in order.
+	Parts, Fields []uint32
 	// Definition changes when the text of stored values does.
 	Definition string
 	// Values are the OIDs of an enum's values, in order, and Labels their texts.

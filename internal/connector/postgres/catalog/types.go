@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -93,7 +94,7 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		scalar, modifier = f.base(base.Element, modifier)
 		codec = value.Codec{Type: record.Array, Element: scalarType(scalar), Delimiter: base.Delimiter[0]}
 	}
-	codec.XML = scalar.OID == pgtype.XMLOID
+	codec.XML = f.xmlIn(scalar.OID)
 	described := record.Column{
 		Name: a.Name, Number: int(a.Number), Type: codec.Type, Element: codec.Element, Native: a.Native,
 		// A document need not have a column that the server computes.
@@ -133,6 +134,22 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		Loose:   normalizes || a.Collation != 0 && !f.collations[a.Collation].Deterministic || base.OID == pgtype.BPCharOID,
 		Default: a.Default, ToAllowNull: toAllowNull(described, base), AlwaysIdentity: a.alwaysIdentity(),
 	}
+}
+
+// xmlIn returns nil for a type that has none.
+func (f *facts) xmlIn(oid uint32) *value.XML {
+	t, _ := f.base(oid, -1)
+	var x value.XML
+	if t.Element != 0 {
+		x.Element = f.xmlIn(t.Element)
+	}
+	for _, field := range t.Fields {
+		x.Fields = append(x.Fields, f.xmlIn(field))
+	}
+	if t.OID != pgtype.XMLOID && x.Element == nil && cmp.Or(x.Fields...) == nil {
+		return nil
+	}
+	return &x
 }
 
 func toAllowNull(c record.Column, base typeFacts) string {

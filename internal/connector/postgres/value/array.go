@@ -130,14 +130,7 @@ func (c Codec) appendNested(dst []byte, dimensions []record.Dimension, elements 
 			return append(dst, "NULL"...), rest, nil
 		}
 		text, err := Codec{Type: c.Element, XML: c.XML}.AppendText(nil, element)
-		dst = append(dst, '"')
-		for _, b := range text {
-			if b == '"' || b == '\\' {
-				dst = append(dst, '\\')
-			}
-			dst = append(dst, b)
-		}
-		return append(dst, '"'), rest, err
+		return appendQuoted(dst, text), rest, err
 	}
 	separator := byte('{')
 	for range dimensions[0].Length {
@@ -188,4 +181,16 @@ func (v Vector) appendNull() Vector {
 func (v Vector) filledAs(longer Vector) Vector {
 	binary.BigEndian.PutUint32(longer[len(v)-4:], uint32(len(longer)-len(v)))
 	return longer
+}
+
+// appendQuoted appends an element of an array, or a field of a composite.
+func appendQuoted(dst, text []byte) []byte {
+	dst = append(dst, '"')
+	for _, b := range text {
+		if b == '"' || b == '\\' {
+			dst = append(dst, '\\')
+		}
+		dst = append(dst, b)
+	}
+	return append(dst, '"')
 }

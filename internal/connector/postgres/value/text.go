@@ -68,10 +68,7 @@ func (c Codec) AppendText(dst []byte, v record.Value) ([]byte, error) {
 	case record.Array:
 		return c.appendArrayText(dst, v)
 	default:
-		if c.XML && bytes.HasPrefix(v.Bytes, []byte("\n")) {
-			dst = append(dst, '\n') // the server prints xml without its first newline
-		}
-		return append(dst, v.Bytes...), nil
+		return c.XML.appendPadded(dst, v.Bytes), nil
 	}
 }
 

@@ -23,8 +23,8 @@ type Codec struct {
 	// Element and Delimiter describe an Array.
 	Element   record.Type
 	Delimiter byte
-	// XML says that the values, or their elements, are of that type.
-	XML bool
+	// XML is set if the values, or their elements, have any.
+	XML *XML
 }
 
 // The wire's format codes.

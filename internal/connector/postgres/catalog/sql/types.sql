@@ -11,6 +11,7 @@ WITH RECURSIVE types (oid, parts) AS (
 SELECT t.oid, format_type(t.oid, -1), t.typtype::text, t.typbasetype, t.typtypmod, format_type(t.typbasetype, t.typtypmod),
        coalesce((SELECT e.oid FROM pg_type e WHERE e.oid = t.typelem AND e.typarray = t.oid), 0),
        t.typdelim::text, t.typnotnull, types.parts,
+       ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
        concat(ARRAY(SELECT (e.oid, e.enumlabel) FROM pg_enum e WHERE e.enumtypid = t.oid ORDER BY e.oid),
               ARRAY(SELECT (attnum, atttypid) FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 ORDER BY attnum)),
        ARRAY(SELECT e.oid FROM pg_enum e WHERE e.enumtypid = t.oid ORDER BY e.oid),
