@@ -11,7 +11,9 @@ MongoDB's scans and both document stores' logs count the rows that they make, so
 
 **Rejected.** A bound on the ratio alone would have covered every batch at once. But the mapping itself writes `1e-6000` in 16 bytes, so it would refuse rows that PostgreSQL has.
 
-**What is left.** A lookup by keys holds all its rows, as it does for documents that are large themselves. A bound would need every side to answer for only some of the keys, and each caller to ask again at the same watermark, which was not built (`TestLookupOfRowsThatHaveTurnedLargeIsBounded`, expected to fail).
+**A lookup by keys** still held all its rows. Those of the proof now have room for 16 MiB beyond twice what they expect. Every side refuses one that needs more, and the caller goes on with an eighth of the keys at a time.
+No watermark has to be kept for that, since each part is judged by itself (`TestLookupOfRowsThatHaveTurnedLargeIsBounded`, `TestRowsThatHaveTurnedLargeAreJudgedInParts`). It costs an atomic addition for each row, and a refused lookup may have moved all its rows.
+Replay's own lookups, which complete partial rows, have no such bound. A `recopy` of 400 rows of 1.8 MB took a worker to 493 MiB, and to 542 MiB without the bound, in one run each.
 
 **Cost.** One channel operation for a request to a table with decimals, `jsonb`, literals, arrays or `char(n)`. Not measured.
 

@@ -26,7 +26,7 @@ Next a cutover searched for 3 s and was refused over such a row. That missed row
 The validator now lists those rows, and spares each while it has its old value. It lists hashes of key and value, since MongoDB's refusal quotes the validator to a user who may only write.
 The leader searches in the background, and `status` and the cutover wait for that. The way back no longer sets such a column to the value that it has, which PostgreSQL would judge again (`TestDomainsCheckThatIsNotValidStopsNoPayment`).
 That costs a scan of such a table for each copy, switch, new plan and new leader.
-What is left: a later check freezes its old rows until the scan ends. The list holds 50,000, past which a cutover is refused and a later check still freezes them (`TestStatusNamesTheOldRowsThatRefuseACutover`).
+What is left: a later check freezes its old rows until the scan ends, and [the list has a limit](a-restore-dropped-old-rows.md).
 
 **Cost.** That second pass. A document that an earlier validator let in, or that a later rule refuses, takes only an update that mends it, or a delete.
 A migration that has accepted `no_bypass` is strict too, so its fills wait until a document that breaks the validator is mended. It lets through a document that has nothing but a mark.

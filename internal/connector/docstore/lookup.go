@@ -42,7 +42,7 @@ func (s *Side) Gather(ctx context.Context, requests []side.LookupRequest) ([]sid
 			} else if request.Expect != nil {
 				entry.Row = request.Expect[i]
 			}
-			byShard[shard].pending, entries = append(byShard[shard].pending, question{t, len(entries)}), append(entries, entry)
+			byShard[shard].pending, entries = append(byShard[shard].pending, question{t, len(entries), request.Room}), append(entries, entry)
 		}
 	}
 	err := inParallel(len(parts), maxFanOut, func(i int) (err error) {
@@ -65,6 +65,7 @@ func (s *Side) Gather(ctx context.Context, requests []side.LookupRequest) ([]sid
 type question struct {
 	table *table
 	entry int
+	room  *side.Room
 }
 
 // lookup is a part of a Gather, all on one shard.
@@ -92,6 +93,9 @@ func (l *lookup) step(ctx context.Context, s *Side, entries []side.Entry) error 
 		}
 		if q := l.pending[0]; document == nil || len(document) > 0 {
 			entries[q.entry] = rows.entry(q.table, entries[q.entry].Key, document)
+			if err := q.room.Take(len(entries[q.entry].Row)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package mongo
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -16,30 +17,35 @@ import (
 func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) (entries []side.Entry, high side.Positions, err error) {
 	if request.Glance {
 		r := &reader{collection: s.collectionOf(request.Table), keysOnly: request.KeysOnly, marks: true}
-		entries, err = r.lookup(ctx, request.Keys, request.Expect)
+		entries, err = r.lookup(ctx, request)
 		return entries, nil, err
 	}
 	high, err = s.atSnapshot(ctx, request.Sample, request.AsOf, func(ctx context.Context) error {
 		r, err := s.newReader(ctx, request.Table, request.KeysOnly)
 		if err == nil {
-			entries, err = r.lookup(ctx, request.Keys, request.Expect)
+			entries, err = r.lookup(ctx, request)
 		}
 		return err
 	})
 	return entries, high, err
 }
 
-func (r *reader) lookup(ctx context.Context, keys []record.Key, expect []record.Row) ([]side.Entry, error) {
-	c := r.collection
+func (r *reader) lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, error) {
+	c, keys := r.collection, request.Keys
+	match := func() *matcher {
+		m := r.match(keys, request.Expect)
+		m.room = request.Room
+		return m
+	}
 	if len(keys) > 0 && c.dense(slices.MinFunc(keys, documents.CompareKeys), slices.MaxFunc(keys, documents.CompareKeys), len(keys)) {
-		m := r.match(keys, expect)
+		m := match()
 		if complete, err := c.FindSpan(ctx, keys, 2*len(keys), r.projection(), m.visit); complete || err != nil {
-			return m.entries(), err
+			return m.entries(), cmp.Or(err, m.room.Refusal())
 		}
 	}
-	m := r.match(keys, expect)
+	m := match()
 	err := c.FindKeys(ctx, m.distinct(), r.projection(), m.visit)
-	return m.entries(), err
+	return m.entries(), cmp.Or(err, m.room.Refusal())
 }
 
 // matcher gives documents, in any order, to the keys that were asked for.
@@ -52,6 +58,7 @@ type matcher struct {
 	found  []side.Entry
 	// other, if set, is given the documents that were not asked for.
 	other documents.Visitor
+	room  *side.Room
 }
 
 func (r *reader) match(keys []record.Key, expect []record.Row) *matcher {
@@ -70,6 +77,9 @@ func (m *matcher) visit(key record.Key, document bson.Raw) {
 		}
 		return
 	}
+	if m.room.Refusal() != nil {
+		return
+	}
 	var want record.Row
 	if m.expect != nil {
 		want = m.expect[i]
@@ -82,7 +92,9 @@ func (m *matcher) visit(key record.Key, document bson.Raw) {
 	if entry.Key = earlier.Key; entry.Problem != "" && !m.keysOnly {
 		entry.Stored = mapping.DocumentJSON(document)
 	}
-	m.found[i] = entry
+	if m.room.Take(len(entry.Row)+len(entry.Stored)) == nil {
+		m.found[i] = entry
+	}
 }
 
 func (m *matcher) distinct() (keys []record.Key) {

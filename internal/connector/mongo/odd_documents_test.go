@@ -14,7 +14,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -133,14 +132,15 @@ func TestLookupOfRowsThatHaveTurnedLargeIsBounded(t *testing.T) {
 	f := newFixture(t, mongotest.New(t, mongotest.Options{CacheGiB: 0.25}), table).live()
 	huge, err := bson.ParseDecimal128("1E+6000")
 	f.ok(err)
-	request := side.LookupRequest{Table: f.table}
+	request := side.LookupRequest{Table: f.table, Room: side.NewRoom(16 << 20)}
 	for id := range int64(12) {
 		f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", id, "note", slices.Repeat(bson.A{huge}, 1000))))
 		request.Keys = append(request.Keys, f.key(id))
 	}
-	entries, _, verdict := f.side.Lookup(f.ctx, request)
-	if verdict == nil && len(entries)*len(entries[0].Row) > 64<<20 {
-		verdict = errors.New("one lookup holds over 64 MiB")
+	entries, _, err := f.side.Lookup(f.ctx, request)
+	held := 0
+	for _, entry := range entries {
+		held += len(entry.Row)
 	}
-	knownbug.Expect(t, "a lookup is cut by its number of keys alone", "over 64 MiB", verdict)
+	f.require(held <= 16<<20 && errors.Is(err, side.ErrNoRoom), "one lookup holds %d bytes, and gave %v", held, err)
 }

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -87,7 +88,7 @@ func (s *Side) fetchAll(ctx context.Context, requests []side.LookupRequest, want
 		} else {
 			entries[i], err = s.fetch(ctx, requests[i], func(column int) bool { return wanted(i, column) })
 		}
-		return err
+		return cmp.Or(err, requests[i].Room.Refusal())
 	})
 	return slices.Concat(entries...), err
 }
@@ -143,8 +144,10 @@ func fetchOn(ctx context.Context, conn *pgxpool.Conn, turn []query, columns proj
 // lookUp returns the query that adds a request's rows to found.
 func lookUp(columns projection, request side.LookupRequest, arena *value.Arena, found map[string]record.Row) query {
 	q := query{table: request.Table.Name, returns: columns, take: func(row record.Row) error {
-		entry := entryOf(arena, request.Table, row, request.KeysOnly)
-		found[string(entry.Key)] = entry.Row
+		if request.Room.Take(len(row)) == nil {
+			entry := entryOf(arena, request.Table, row, request.KeysOnly)
+			found[string(entry.Key)] = entry.Row
+		}
 		return nil
 	}}
 	from, values := q.bindKeys(columns.Relation, request.Keys)

@@ -141,7 +141,7 @@ func (s *Store) Gather(ctx context.Context, requests []side.LookupRequest) (entr
 		if err != nil {
 			return nil, nil, err
 		}
-		get.KeysOnly = request.KeysOnly
+		get.KeysOnly, get.Room = request.KeysOnly, request.Room
 		for i, key := range request.Keys {
 			entry := side.Entry{Key: key}
 			if request.Expect != nil {

@@ -90,6 +90,8 @@ type LookupRequest struct {
 	// an earlier Head of this side, and the entries need hold no later commit.
 	Sample bool
 	AsOf   Positions
+	// Room, if set, is shared by all the requests of a call, which fails with ErrNoRoom if their rows do not fit.
+	Room *Room
 }
 
 // Size is an estimate of a table's size.

@@ -12,7 +12,10 @@ const MaxTxnBytes = 48 << 20
 // caller's memory. A side refuses a transaction that does not fit with ErrNoRoom,
 // before it commits, and the caller may send it again with more. A Room is safe
 // for concurrent use.
-type Room struct{ left atomic.Int64 }
+type Room struct {
+	left    atomic.Int64
+	refused atomic.Bool
+}
 
 // NewRoom returns a Room of so many bytes.
 func NewRoom(bytes int) *Room {
@@ -24,10 +27,19 @@ func NewRoom(bytes int) *Room {
 // Left returns the bytes that have not been taken.
 func (r *Room) Left() int { return int(max(r.left.Load(), 0)) }
 
-// Take takes so many bytes, or none and fails with ErrNoRoom.
+// Take takes so many bytes, or none and fails with ErrNoRoom. A nil Room has no limit.
 func (r *Room) Take(bytes int) error {
-	if r.left.Add(-int64(bytes)) < 0 {
+	if r != nil && r.left.Add(-int64(bytes)) < 0 {
+		r.refused.Store(true)
 		r.left.Add(int64(bytes))
+		return ErrNoRoom
+	}
+	return nil
+}
+
+// Refusal is ErrNoRoom once any Take has failed.
+func (r *Room) Refusal() error {
+	if r != nil && r.refused.Load() {
 		return ErrNoRoom
 	}
 	return nil

@@ -110,17 +110,23 @@ type Checker struct {
 }
 
 // read looks up the beliefs' keys, at most limit at a time, and returns what a
-// side stores for each and the latest high watermarks.
+// side stores for each and the latest high watermarks. Several keys may fail with side.ErrNoRoom.
 func (c Checker) read(ctx context.Context, from side.Side, beliefs []belief, limit int) ([]side.Entry, side.Positions, error) {
 	byTable := map[*record.Table][]int{}
+	expected := 0
 	for i := range beliefs {
 		byTable[beliefs[i].table] = append(byTable[beliefs[i].table], i)
+		expected += len(beliefs[i].Row)
+	}
+	var room *side.Room
+	if len(beliefs) > 1 {
+		room = side.NewRoom(readBytes + 2*expected)
 	}
 	var requests []side.LookupRequest
 	var places []int
 	for table, all := range byTable {
 		for indexes := range slices.Chunk(all, limit) {
-			requests = append(requests, c.lookupOf(table, beliefs, indexes))
+			requests = append(requests, c.lookupOf(table, beliefs, indexes, room))
 		}
 		places = append(places, all...)
 	}
@@ -129,17 +135,20 @@ func (c Checker) read(ctx context.Context, from side.Side, beliefs []belief, lim
 		return stored, side.Positions{}, nil
 	}
 	entries, highs, err := side.LookupAll(ctx, from, requests)
+	if err != nil {
+		return stored, nil, err
+	}
 	bytes := 0
 	for j, entry := range entries {
 		stored[places[j]] = entry
 		bytes += len(entry.Row)
 	}
 	c.Bytes.Add(int64(bytes))
-	return stored, highs, err
+	return stored, highs, nil
 }
 
-func (c Checker) lookupOf(table *record.Table, beliefs []belief, indexes []int) side.LookupRequest {
-	request := side.LookupRequest{Table: table, Keys: make([]record.Key, len(indexes)), Expect: make([]record.Row, len(indexes)), Glance: c.glance, Sample: c.sample, AsOf: c.asOf}
+func (c Checker) lookupOf(table *record.Table, beliefs []belief, indexes []int, room *side.Room) side.LookupRequest {
+	request := side.LookupRequest{Table: table, Keys: make([]record.Key, len(indexes)), Expect: make([]record.Row, len(indexes)), Glance: c.glance, Sample: c.sample, AsOf: c.asOf, Room: room}
 	for j, i := range indexes {
 		request.Keys[j] = beliefs[i].Key
 		if !beliefs[i].Row.Partial() {
@@ -168,14 +177,12 @@ func (c Checker) doubt(ctx context.Context, beliefs []belief) ([]belief, error) 
 	if err != nil {
 		return nil, err
 	}
-	stored, _, err := c.read(ctx, c.Direction.Standby, beliefs, len(beliefs)+1)
-	if err != nil {
-		return nil, err
-	}
-	for i := range beliefs {
-		if c.mismatch(beliefs[i], stored[i]) != plan.Equal {
+	if err := c.readEach(ctx, c.Direction.Standby, beliefs, len(beliefs)+1, func(i int, stored side.Entry) {
+		if c.mismatch(beliefs[i], stored) != plan.Equal {
 			doubted = append(doubted, beliefs[i])
 		}
+	}); err != nil {
+		return nil, err
 	}
 	return doubted, nil
 }

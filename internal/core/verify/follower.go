@@ -41,8 +41,8 @@ type Follower struct {
 	audit        *audit
 	audited      time.Time
 	trials       []*trial
-	// waiting has the trials that have yet to start.
-	waiting []*trial
+	// waiting has the trials that have yet to start, and parts those that come first, of one whose rows were too large.
+	waiting, parts []*trial
 	// taken is what take has marked for the next readBack.
 	taken []*version
 	// unsure is the position up to which an earlier owner may have applied other changes than this one is shown.
@@ -129,7 +129,7 @@ func (f *Follower) readBack(ctx context.Context, due []version, glance bool, rew
 	}
 	readCtx, cancel := f.hurry.cutShort(ctx, f.through)
 	defer cancel()
-	var stored []side.Entry
+	var stored []finding
 	if err = readCtx.Err(); err == nil {
 		due, stored, err = f.readDoubted(readCtx, due, glance)
 	}
@@ -145,9 +145,15 @@ func (f *Follower) readBack(ctx context.Context, due []version, glance bool, rew
 	return false, ctx.Err()
 }
 
-// readDoubted returns the versions that a first read does not clear, and what the
-// standby stores for each. That read is a glance only for versions that are about to go.
-func (f *Follower) readDoubted(ctx context.Context, due []version, glance bool) ([]version, []side.Entry, error) {
+// finding is how what the standby stores differs from a version, and whether that is only because it predatesNotNull.
+type finding struct {
+	kind  plan.MismatchKind
+	early bool
+}
+
+// readDoubted returns the versions that a first read does not clear, and what a
+// second finds for each. That read is a glance only for versions that are about to go.
+func (f *Follower) readDoubted(ctx context.Context, due []version, glance bool) ([]version, []finding, error) {
 	first := f.checker
 	first.glance = glance
 	doubted, err := first.doubt(ctx, beliefsOf(due))
@@ -156,25 +162,28 @@ func (f *Follower) readDoubted(ctx context.Context, due []version, glance bool) 
 	}
 	index := indexOf(doubted)
 	due = slices.DeleteFunc(due, func(v version) bool { _, kept := index[v.id()]; return !kept })
-	stored, _, err := f.checker.read(ctx, f.checker.Direction.Standby, doubted, lookupLimit(doubted))
+	stored := make([]finding, len(due))
+	err = f.checker.readEach(ctx, f.checker.Direction.Standby, beliefsOf(due), lookupLimit(doubted), func(i int, entry side.Entry) {
+		stored[i] = finding{f.checker.mismatch(due[i].belief, entry), due[i].predatesNotNull(entry)}
+	})
 	return due, stored, err
 }
 
 // judgeVersions accuses the versions that the standby does not hold. If rewrite
 // then shows that the lane was where it believed, they are wrong for certain,
 // whatever becomes of their keys.
-func (f *Follower) judgeVersions(ctx context.Context, due []version, stored []side.Entry, rewrite replay.Rewrite) error {
+func (f *Follower) judgeVersions(ctx context.Context, due []version, stored []finding, rewrite replay.Rewrite) error {
 	var doubted []belief
 	var wrong []plan.WrongVersion
 	for i, v := range due {
-		kind := f.checker.mismatch(v.belief, stored[i])
+		kind := stored[i].kind
 		if kind == plan.Equal {
 			continue
 		}
 		doubted = append(doubted, v.belief)
 		// A row that the standby cannot hold is no silent fault: it blocks the switch by name.
 		// Nor is a partial row that found none, which follows such a row.
-		if !v.refused && !v.reread && v.Problem == "" && (kind != plan.Missing || !v.Row.Partial()) && !v.predatesNotNull(stored[i]) &&
+		if !v.refused && !v.reread && v.Problem == "" && (kind != plan.Missing || !v.Row.Partial()) && !stored[i].early &&
 			f.unsure.Before(v.position) && len(wrong) < plan.MaxWrongVersions {
 			found := plan.WrongVersion{Table: v.table.Name, Key: v.table.AppendKeyJSON(nil, v.Key), Kind: kind, Stream: f.stream, Position: v.position}
 			if v.inherited {

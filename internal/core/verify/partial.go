@@ -81,15 +81,13 @@ func (c Checker) doubtPartial(ctx context.Context, beliefs []belief) (doubted, r
 		known, _ := c.sizes.LoadOrStore(table, partialBytes/firstPartials)
 		for largest := known.(int); len(group) > 0; {
 			some := group[:min(max(partialBytes/largest, 1), len(group))]
-			stored, _, err := c.read(ctx, c.Direction.Standby, some, lookupKeys)
-			if err != nil {
-				return nil, nil, err
-			}
 			largest = max(largest/4, partialBytes/mostPartials)
-			for i, b := range some {
-				if largest = max(largest, len(stored[i].Row)); c.mismatch(b, stored[i]) != plan.Equal {
-					doubted = append(doubted, b)
+			if err := c.readEach(ctx, c.Direction.Standby, some, lookupKeys, func(i int, stored side.Entry) {
+				if largest = max(largest, len(stored.Row)); c.mismatch(some[i], stored) != plan.Equal {
+					doubted = append(doubted, some[i])
 				}
+			}); err != nil {
+				return nil, nil, err
 			}
 			c.sizes.Store(table, largest)
 			group = group[len(some):]

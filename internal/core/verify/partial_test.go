@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -50,5 +51,29 @@ func TestASmallUpdateOfLargeRowsIsReadBackAFewRowsAtATime(t *testing.T) {
 		if most.Load() > 8<<20 {
 			r.t.Errorf("one read held %d bytes", most.Load())
 		}
+	})
+}
+
+func TestRowsThatHaveTurnedLargeAreJudgedInParts(t *testing.T) {
+	run(t, 200, func(r *rig) {
+		note, want := record.TextValue(strings.Repeat("x", 1<<20)), drift{}
+		var ids []int64
+		for id := range int64(200) {
+			r.Source.Corrupt(r.Table, r.Key(id), record.NewRow(record.IntValue(id), record.IntValue(1), note))
+			r.Target.Corrupt(r.Table, r.Key(id), record.NewRow(record.IntValue(id), record.IntValue(1), record.Value{}))
+			want[id], ids = plan.Different, append(ids, id)
+		}
+		sweeper, most := r.sweeper(), new(atomic.Int64)
+		sweeper.Direction.Live = side.Of(gatherer{r.Live, most})
+		_, err := sweeper.StandbyRows(r.t.Context(), side.Chunk{Entries: r.Target.Entries(r.Table)})
+		r.Must(err)
+		time.Sleep(time.Second)
+		r.expect(&r.drift, want)
+		if most.Load() > 17<<20 {
+			r.t.Errorf("one read held %d bytes", most.Load())
+		}
+		r.repair(ids...)
+		time.Sleep(time.Second)
+		r.expect(&r.drift, nil)
 	})
 }

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -15,17 +16,24 @@ const (
 	siftSmallKeys, smallRowBytes = 8 * siftKeys, 4 << 10
 )
 
-// sift reads keys afresh on both sides, and accuses those that still differ.
-func (c Checker) sift(ctx context.Context, keys []belief, repair bool) error {
-	// A sifting takes as few rounds of lookups whatever its size, which is large only for small rows.
-	if _, err := c.reread(ctx, keys, lookupKeys*(1+(len(keys)-1)/siftKeys)); err != nil {
-		return err
-	}
-	doubted, err := c.doubt(ctx, keys)
-	if err != nil {
-		return err
-	}
-	return c.accuse(ctx, doubted, repair)
+// sift reads keys afresh on both sides, and accuses those that still differ. It returns the size of their live rows.
+func (c Checker) sift(ctx context.Context, keys []belief, repair bool) (bytes int, err error) {
+	err = inParts(0, len(keys), func(from, to int) error {
+		some := slices.Clone(keys[from:to])
+		// A sifting takes as few rounds of lookups whatever its size, which is large only for small rows.
+		if _, err := c.reread(ctx, some, lookupKeys*(1+(len(some)-1)/siftKeys)); err != nil {
+			return err
+		}
+		for _, b := range some {
+			bytes += len(b.Row)
+		}
+		doubted, err := c.doubt(ctx, some)
+		if err != nil {
+			return err
+		}
+		return c.accuse(ctx, doubted, repair)
+	})
+	return bytes, err
 }
 
 // SecondLook returns an accuser for use once replay has caught up. A few suspects
@@ -41,7 +49,8 @@ func (s Sweeper) SecondLook(accuse plan.Accuser) plan.Accuser {
 		for i, suspect := range suspects {
 			keys[i] = suspect.Key
 		}
-		return s.sift(ctx, s.unknown(keys), s.Repair)
+		_, err := s.sift(ctx, s.unknown(keys), s.Repair)
+		return err
 	}
 }
 

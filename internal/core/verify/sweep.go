@@ -39,7 +39,7 @@ func (s Sweeper) LiveRange(ctx context.Context, chunk side.Chunk) (plan.Tally, e
 	accuse := s.Accuse
 	s.Accuse = found.before(accuse)
 	keys, err := s.Direction.Standby.As.Comparer.Compare(ctx, s.Table, chunk, func(unproven, extra []record.Key) error {
-		if err := s.sift(ctx, s.unknown(unproven), s.Repair); err != nil {
+		if _, err := s.sift(ctx, s.unknown(unproven), s.Repair); err != nil {
 			return err
 		}
 		return s.keys(ctx, extra, s.Direction.Live)
@@ -53,15 +53,13 @@ func (s Sweeper) LiveRange(ctx context.Context, chunk side.Chunk) (plan.Tally, e
 // StandbyRows handles a chunk of the standby, and finds extra and different keys.
 func (s Sweeper) StandbyRows(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
 	stored := s.beliefs(chunk)
-	live, _, err := s.read(ctx, s.Direction.Live, stored, len(stored)+1)
-	if err != nil {
-		return plan.Tally{}, err
-	}
 	var doubted []belief
-	for i, b := range stored {
-		if s.mismatch(belief{table: s.Table, Entry: live[i]}, b.Entry) != plan.Equal {
-			doubted = append(doubted, b)
+	if err := s.readEach(ctx, s.Direction.Live, stored, len(stored)+1, func(i int, live side.Entry) {
+		if s.mismatch(belief{table: s.Table, Entry: live}, stored[i].Entry) != plan.Equal {
+			doubted = append(doubted, stored[i])
 		}
+	}); err != nil {
+		return plan.Tally{}, err
 	}
 	return plan.Tally{}, s.accuse(ctx, doubted, s.Repair)
 }

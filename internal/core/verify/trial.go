@@ -3,6 +3,7 @@ package verify
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -57,6 +58,25 @@ func (f *Follower) Try(suspects []plan.Suspect, tables func(name string) *record
 	}
 }
 
+// split returns new trials of so many suspects each, which answer as one.
+func (t *trial) split(size int) (parts []*trial) {
+	verdicts, open := make([]plan.Verdict, len(t.suspects)), len(t.suspects)
+	for from := 0; from < len(t.suspects); from += size {
+		to := min(from+size, len(t.suspects))
+		part := &trial{suspects: t.suspects[from:to], want: slices.Clone(t.want[from:to]), notes: map[side.RowID]*belief{}, done: make(chan struct{})}
+		for _, b := range part.want {
+			part.notes[b.id()] = nil
+		}
+		part.answer = func(some []plan.Verdict) {
+			if open -= copy(verdicts[from:], some); open == 0 {
+				t.answer(verdicts)
+			}
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
 func (t *trial) note(change *side.Change) {
 	b := beliefOf(change)
 	if earlier, tried := t.notes[b.id()]; tried {
@@ -79,9 +99,13 @@ func (f *Follower) hearTrials(ctx context.Context, rewrite replay.Rewrite) error
 		f.waiting = append(slices.DeleteFunc(f.waiting, t.supersedes), t)
 		f.waiting = slices.Delete(f.waiting, 0, max(len(f.waiting)-MaxWaitingTrials, 0))
 	}
-	for len(f.waiting) > 0 && len(f.trials) < trialsInFlight {
-		t := f.waiting[0]
-		f.waiting = slices.Delete(f.waiting, 0, 1)
+	for len(f.parts)+len(f.waiting) > 0 && len(f.trials) < trialsInFlight {
+		queue := &f.waiting
+		if len(f.parts) > 0 {
+			queue = &f.parts
+		}
+		t := (*queue)[0]
+		*queue = slices.Delete(*queue, 0, 1)
 		f.trials = append(f.trials, t)
 		go func() {
 			defer f.wake.Raise()
@@ -94,7 +118,11 @@ func (f *Follower) hearTrials(ctx context.Context, rewrite replay.Rewrite) error
 	for len(f.trials) > 0 && closed(f.trials[0].done) && f.holdsAllOf(f.trials[0].high) {
 		t := f.trials[0]
 		f.trials = slices.Delete(f.trials, 0, 1)
-		if t.err != nil {
+		if errors.Is(t.err, side.ErrNoRoom) && len(t.want) > 1 {
+			f.parts = append(t.split(partOf(len(t.want))), f.parts...)
+			f.wake.Raise()
+			continue
+		} else if t.err != nil {
 			return t.err
 		}
 		verdicts, err := t.judge(ctx, f.checker, rewrite)
@@ -155,14 +183,14 @@ func (t *trial) judge(ctx context.Context, checker Checker, rewrite replay.Rewri
 
 // compare's verdicts stand only if a rewrite then shows that the lane did not move.
 func (t *trial) compare(ctx context.Context, checker Checker) ([]plan.Verdict, error) {
-	stored, _, err := checker.read(ctx, checker.Direction.Standby, t.want, lookupKeys)
 	verdicts := make([]plan.Verdict, len(t.want))
-	for i, want := range t.want {
-		verdicts[i] = plan.Verdict{Suspect: t.suspects[i], Kind: checker.mismatch(want, stored[i]), Detail: cmp.Or(want.Problem, stored[i].Problem)}
-		if only := verdicts[i].Only; only != "" && !checker.explains(only, want, stored[i]) {
+	err := checker.readEach(ctx, checker.Direction.Standby, t.want, lookupKeys, func(i int, stored side.Entry) {
+		want := t.want[i]
+		verdicts[i] = plan.Verdict{Suspect: t.suspects[i], Kind: checker.mismatch(want, stored), Detail: cmp.Or(want.Problem, stored.Problem)}
+		if only := verdicts[i].Only; only != "" && !checker.explains(only, want, stored) {
 			verdicts[i].Repair, verdicts[i].Only = false, ""
 		}
-	}
+	})
 	return verdicts, err
 }
 

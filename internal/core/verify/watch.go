@@ -2,7 +2,6 @@ package verify
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -65,13 +64,10 @@ func (w *Watch) Run(ctx context.Context, log side.Log) error {
 // most nodes of both sides, and a switch leaves a second of the application's writes to check.
 func (w *Watch) siftAll(ctx context.Context, changed []belief) error {
 	for len(changed) > 0 {
-		some := slices.Clone(changed[:min(len(changed), w.nextKeys)])
-		if err := w.checker.sift(ctx, some, false); err != nil {
+		some := changed[:min(len(changed), w.nextKeys)]
+		bytes, err := w.checker.sift(ctx, some, false)
+		if err != nil {
 			return err
-		}
-		bytes := 0
-		for _, b := range some {
-			bytes += len(b.Row)
 		}
 		if changed = changed[len(some):]; bytes > smallRowBytes*len(some) {
 			w.nextKeys = siftKeys

@@ -116,6 +116,9 @@ func (c *conn) Lookup(ctx context.Context, request side.LookupRequest) ([]side.E
 			entries, now := make([]side.Entry, len(request.Keys)), time.Now()
 			for i, key := range request.Keys {
 				entries[i] = visible(request.Table, key, c.store.cell(request.Table, key), now)
+				if err := request.Room.Take(len(entries[i].Row)); err != nil {
+					return side.Chunk{}, err
+				}
 			}
 			return c.store.chunk(entries, request.KeysOnly), nil
 		})

@@ -2,6 +2,7 @@ package sidetest
 
 import (
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -230,4 +231,6 @@ func lookupIgnoresExpect(e *env) {
 			e.require(entry.Problem == "", "Lookup gave a problem: %s", entry.Problem)
 		}
 	}
+	_, _, err := e.side.Lookup(e.ctx, side.LookupRequest{Table: e.table, Keys: []record.Key{e.key(3), e.key(1)}, Room: side.NewRoom(len(stored[0]))})
+	e.require(errors.Is(err, side.ErrNoRoom), "a lookup with no room for its rows gave %v", err)
 }
