@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -42,9 +43,15 @@ func (s *Side) Try(ctx context.Context, trials []*side.Trial) error {
 // tryRows answers the trials of one table.
 func (s *Side) tryRows(ctx context.Context, conn *pgxpool.Conn, t *record.Table, trials []*side.Trial) error {
 	r, err := s.relation(ctx, t)
-	if err != nil {
+	if errors.Is(err, catalog.ErrChanged) {
+		return s.tryAltered(ctx, conn, t, trials)
+	} else if err != nil {
 		return err
 	}
+	return s.tryIn(ctx, conn, r, trials)
+}
+
+func (s *Side) tryIn(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, trials []*side.Trial) (err error) {
 	var generations []generation
 	if slices.ContainsFunc(trials, func(trial *side.Trial) bool { return trial.Generate }) {
 		if generations, err = s.generationsOf(ctx, conn, r); err != nil {
@@ -70,7 +77,7 @@ func (s *Side) tryRows(ctx context.Context, conn *pgxpool.Conn, t *record.Table,
 		return blamingRows(run(ctx, conn, queries...))
 	}, refuse)
 	large := slices.DeleteFunc(slices.Clone(trials), func(trial *side.Trial) bool {
-		return trial.Err != nil || trial.Row.Partial() || !t.MayOverfillIndex(nil, trial.Row)
+		return trial.Err != nil || trial.Row.Partial() || !r.Table.MayOverfillIndex(nil, trial.Row)
 	})
 	if err != nil || len(large) == 0 {
 		return err
