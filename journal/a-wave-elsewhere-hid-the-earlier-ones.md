@@ -8,6 +8,9 @@
 
 **Fix.** It looks among all the earlier targets, first by URL and then by what they hold, and takes over the waves of the one that it finds.
 
+**The other target's own tables** still got `unknown_table`, as the review of the manual (a model) noted, since a gateway opened one target. It now opens each that the plan remembers, and `passwords` takes a finished wave's file.
+A table that has been reopened on the source is forgotten there at the next `start`, or its writes would have gone to both. No leader watches an earlier target for a restore.
+
 **Test.** `TestWavesToATargetGoOnAfterAFinishedOneToAnother`.
 
 **Cost.** A `check` or `start` with a new URL asks the target once for each earlier target.

@@ -5,4 +5,3 @@
 | Bug | Cause | What a fix would take | Test |
 |---|---|---|---|
 | A time zone or search path that clients set themselves is not used | PostgreSQL shows no session another's settings, and its log has none | The operator's word, which `ALTER ROLE` already gives | `TestReplayChecksARowInTheTimeZoneThatClientsSet` |
-| A migration into another target ends the gateways' service of a finished one | A gateway has one target | A connection, a password and a watch for restores for each earlier target, and a rule for two tables of one name | `TestWavesToATargetGoOnAfterAFinishedOneToAnother` |

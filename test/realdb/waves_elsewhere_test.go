@@ -3,11 +3,13 @@ package realdb
 import (
 	"errors"
 	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
@@ -73,11 +75,13 @@ func TestWavesToATargetGoOnAfterAFinishedOneToAnother(t *testing.T) {
 	m.moveWave("customers", appUsers)
 	m.targetURL = m.mongo.Database(t).MigratorURL
 	m.moveWave("rates", appUsers)
+	elsewhere, getRate := m.targetURL, gatewayOp("get", "rates", 1, "")
 	m.targetURL = m.target.MigratorURL
 	if output := m.cli.Must("start", "-f", m.waveFile("acct", appUsers)); !strings.Contains(output, `moved table "rates"`) {
 		t.Errorf("start printed: %s", output)
 	}
 	m.awaitReply(fromSource, getAccount)
+	m.expectReply(fromTarget, gatewayOp("insert", "rates", 1, ""))
 	m.expectReply(fromTarget, countVisit)
 	m.cutover()
 	m.cli.Must("finish")
@@ -86,9 +90,26 @@ func TestWavesToATargetGoOnAfterAFinishedOneToAnother(t *testing.T) {
 	if reply := m.ask(http.MethodGet, "/v1/route?table=rates", ""); !strings.Contains(reply, `"live":"target"`) {
 		t.Errorf("the route of the other target's table is %s", reply)
 	}
-	var verdict error
-	if reply := m.ask(http.MethodPost, "/v1/txn", `{"ops": [{"op": "get", "table": "rates", "key": [1]}]}`); !strings.Contains(reply, fromTarget) {
-		verdict = errors.New(reply)
-	}
-	knownbug.Expect(t, "the gateways serve only the latest migration's target", "unknown_table", verdict)
+	m.expectReply(`"row":{"id":1}`, getRate)
+	m.expectReply("different databases", getRate, getAccount)
+	m.expectReply("different databases", getRate, countVisit)
+
+	parsed, err := url.Parse(elsewhere)
+	m.ok(err)
+	m.ok(m.admin.Client().Database(parsed.Path[1:]).RunCommand(t.Context(), bson.D{{Key: "updateUser", Value: parsed.User.Username()}, {Key: "pwd", Value: "second"}}).Err())
+	m.targetURL = m.withPassword(elsewhere, "second")
+	m.cli.Must("passwords", "-f", m.waveFile("rates", appUsers))
+	gateway := m.cli.Role(node.Gateway)[0]
+	m.ok(errors.Join(gateway.Kill(), gateway.Start()))
+	m.awaitReply(`"row":{"id":1}`, getRate)
+}
+
+func TestReopenedTableIsNotServedFromAnEarlierTarget(t *testing.T) {
+	m := prepare(t, setup{schema: twoWaves})
+	m.moveWave("customers", appUsers)
+	m.asAdmin("SELECT _tidemark.restore_privileges(); DROP SCHEMA _tidemark CASCADE")
+	m.targetURL = m.mongo.Database(t).MigratorURL
+	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
+	m.awaitReply(fromSource, getAccount)
+	m.expectReply("unknown_table", countVisit)
 }

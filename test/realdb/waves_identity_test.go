@@ -116,7 +116,8 @@ func TestCopyOfAnEarlierWavesStoreIsNotTakenForIt(t *testing.T) {
 				t.Errorf("a copy was taken for the store: %s", said)
 			}
 			m.start()
-			m.awaitReply(`"code":"unknown_table"`, getCustomer)
+			m.awaitReply(fromSource, getAccount)
+			m.expectReply(`"visits":0`, getCustomer) // The copy has no such row.
 		})
 	}
 }

@@ -57,6 +57,11 @@ func (p *Plan) without(tables []*record.Table) *Plan {
 	return &rest
 }
 
+// ForgetElsewhere has no other target serve a table, which has been reopened on the source.
+func (p *Plan) ForgetElsewhere(t *record.Table) {
+	p.Elsewhere = p.without([]*record.Table{t}).Elsewhere
+}
+
 // LeavesTables reports whether Partial is known to hold.
 func (p *Plan) LeavesTables() bool { return p.Partial != nil && *p.Partial }
 

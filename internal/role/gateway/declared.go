@@ -13,7 +13,7 @@ import (
 
 // mayReachPostgres reports whether a table's rows are in PostgreSQL, or can yet go back there.
 func (v *view) mayReachPostgres(table *record.Table) bool {
-	return table.Columns[0].Native != "" && !v.moved[table] && (v.tables[table.Name] != table || v.sides[side.Source] != nil)
+	return table.Columns[0].Native != "" && v.moved[table] == nil && (v.tables[table.Name] != table || v.sides[side.Source] != nil)
 }
 
 // holdToDeclared brings an op's values to their columns' form. If checked, it refuses what PostgreSQL would refuse or alter, and notes what only

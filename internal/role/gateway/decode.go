@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,7 +47,7 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 		return wire.Errorf(wire.CodeTooLarge, "the transaction has %d ops, and the limit is %d", count, wire.MaxOps)
 	}
 	t.view, t.ops, t.migrated, t.others, t.missing = nil, make(side.Txn, count), false, false, ""
-	t.opsBytes, t.moved, t.aborted, t.unfit, t.conformed, t.doubted, t.misfit = 0, false, nil, nil, nil, nil, nil
+	t.opsBytes, t.moved, t.aborted, t.unfit, t.conformed, t.doubted, t.misfit = 0, nil, nil, nil, nil, nil, nil
 	apart, placed := false, false
 	defer func() {
 		if placed {
@@ -59,8 +60,10 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 			return wire.Errorf(wire.CodeInvalid, "ops[%d] needs a known kind and a table", i)
 		}
 		table := v.tables[string(name)]
-		if v.moved[table] {
-			t.moved = true
+		if target := v.moved[table]; target != nil {
+			if t.moved = cmp.Or(t.moved, target); t.moved != target {
+				return wire.Errorf(wire.CodeInvalid, "the transaction has tables that have moved to different databases")
+			}
 		} else if table != nil {
 			t.migrated = true
 		} else if left, source := v.abortedTable(string(name)); left != nil {
@@ -97,7 +100,7 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 
 // judgeMix refuses a transaction that has tables outside the migration which no one side can serve with the rest.
 func (t *txn) judgeMix(v *view, apart bool) *wire.Error {
-	if apart || t.aborted != nil && (t.migrated && t.aborted != v.left || t.moved || t.others) {
+	if apart || t.aborted != nil && (t.migrated && t.aborted != v.left || t.moved != nil || t.others) {
 		return wire.Errorf(wire.CodeInvalid, "the transaction has tables of an aborted migration and other tables, which are served apart")
 	}
 	if t.aborted != nil && t.migrated {

@@ -165,10 +165,34 @@ type misfit struct {
 	rest wire.Decoder
 	// refusal is set if it holds on either side.
 	refusal *wire.Error
+	// overflowed, if set, stands for op: the ops of a transaction whose sum was out of range.
+	overflowed side.Txn
+}
+
+// narrowAdds returns the ops that add to a table whose columns may have been widened.
+func (t *txn) narrowAdds() side.Txn {
+	narrow := func(c record.Column) bool { return c.Type == record.Int16 || c.Type == record.Int32 }
+	return slices.DeleteFunc(slices.Clone(t.given), func(op record.Op) bool {
+		return op.Kind != record.Add || t.view.tables[op.Table.Name] != op.Table || !t.view.mayReachPostgres(op.Table) || !slices.ContainsFunc(op.Table.Columns, narrow)
+	})
+}
+
+// widens reports whether another definition of an add's table gives a column that it adds to another type.
+func widens(now *record.Table, add record.Op) bool {
+	for i, delta := range add.Row.Values(nil, len(add.Table.Columns)) {
+		was := add.Table.Columns[i]
+		if delta.State == record.Present && slices.ContainsFunc(now.Columns, func(c record.Column) bool { return c.Name == was.Name && c.Type != was.Type && c.Type.IsInteger() }) {
+			return now.Name == add.Table.Name
+		}
+	}
+	return false
 }
 
 // fits reports whether the op is taken under another definition of its table.
 func (m *misfit) fits(table *record.Table) bool {
+	if m.overflowed != nil || table.Name != m.op.Table.Name {
+		return slices.ContainsFunc(m.overflowed, func(add record.Op) bool { return widens(table, add) })
+	}
 	rest, t := m.rest, txn{ops: side.Txn{{Kind: m.op.Kind, Table: table}}}
 	return decodeOp(&rest, &t.ops[0]) == nil && t.holdToDeclared(0, true) == nil && (t.unfit == nil || m.refusal != nil)
 }
@@ -182,7 +206,9 @@ func (g *gateway) runRechecks(batch []*txn) (servedOps int) {
 	for v, txns := range byView {
 		names := map[string]bool{}
 		for _, t := range txns {
-			names[t.misfit.op.Table.Name] = true
+			for _, op := range append(side.Txn{t.misfit.op}, t.misfit.overflowed...) {
+				names[op.Table.Name] = true
+			}
 		}
 		var found []*record.Table
 		err := v.sides[side.Source].ask(g.life, func(ctx context.Context, source side.Side) (err error) {
@@ -194,7 +220,7 @@ func (g *gateway) runRechecks(batch []*txn) (servedOps int) {
 			switch {
 			case err != nil && sourceIsLive:
 				g.later(t, err)
-			case slices.ContainsFunc(found, func(now *record.Table) bool { return now.Name == m.op.Table.Name && m.fits(now) }):
+			case slices.ContainsFunc(found, m.fits):
 				g.clues.altered.Store(true)
 				g.later(t, fmt.Errorf("table %q: %w, which is yet to be followed", m.op.Table.Name, side.ErrAltered))
 			case m.refusal != nil:

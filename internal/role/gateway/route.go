@@ -31,9 +31,8 @@ type view struct {
 	// live is the side that the gateway takes to be live.
 	live     atomic.Pointer[backend]
 	attempts *attempts
-	// moved has those of tables that earlier waves left on the target.
-	moved   map[*record.Table]bool
-	target  *backend
+	// moved has the target of each of tables that an earlier wave left on one.
+	moved   map[*record.Table]*backend
 	aborted []*aborted
 	// left serves those of them that have left this migration. They have its users, so its source can serve them too.
 	left *backend
@@ -169,8 +168,8 @@ func (g *gateway) install(v *view) {
 	for _, b := range old.sides {
 		b.retire()
 	}
-	if old.target != nil {
-		old.target.retire()
+	for _, target := range old.moved {
+		target.retire()
 	}
 	for _, a := range old.aborted {
 		a.source.retire()

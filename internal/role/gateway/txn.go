@@ -35,8 +35,8 @@ type txn struct {
 	writes bool
 	// migrated and others say whether it has tables in the migration, and outside it.
 	migrated, others bool
-	// moved says whether it has tables of an earlier wave that was finished.
-	moved bool
+	// moved, if set, serves those of its tables that finished waves have moved.
+	moved *backend
 	// aborted, if set, serves its tables, which are of waves that were aborted.
 	aborted *backend
 	// missing names a table that the catalog has to look up.
@@ -124,6 +124,9 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 			return g.catalog.lookups
 		}
 	}
+	if t.misfit != nil && t.misfit.overflowed != nil {
+		return g.rechecks
+	}
 	b := g.backendFor(v, t)
 	t.verdict = g.judge(v, t, b)
 	if queue := g.question(v, t); queue != nil && b == v.sides[side.Target] {
@@ -133,7 +136,7 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 		switch {
 		case v.asksHome(t):
 			t.ops = readOf(t.given, func(table *record.Table) bool { return v.tables[table.Name] == nil })
-		case t.migrated && (v.hasBothSides() || t.moved && b != v.target):
+		case t.migrated && (v.hasBothSides() || t.moved != nil && b != t.moved):
 			t.ops = readOf(t.given, v.migrates)
 		default:
 			g.finish(t, t.verdict)
@@ -156,7 +159,7 @@ var errApart = wire.Errorf(wire.CodeInvalid, "the transaction has tables in the 
 
 // apart reports whether a backend is not known to have all of a transaction's tables.
 func (g *gateway) apart(v *view, t *txn, b *backend) bool {
-	return v.asksHome(t) || t.migrated && t.others && (b.role != side.Source || !g.migratesHome(v)) || t.moved && (t.others || b != v.target)
+	return v.asksHome(t) || t.migrated && t.others && (b.role != side.Source || !g.migratesHome(v)) || t.moved != nil && (t.others || b != t.moved)
 }
 
 // judge readies a transaction for a backend, or says why that cannot take it.
@@ -176,7 +179,7 @@ func (v *view) asksHome(t *txn) bool {
 	if t.migrated {
 		return t.others && !v.hasBothSides() && v.live.Load().role == side.Target
 	}
-	return t.others && t.moved
+	return t.others && t.moved != nil
 }
 
 func (g *gateway) backendFor(v *view, t *txn) *backend {
@@ -186,8 +189,8 @@ func (g *gateway) backendFor(v *view, t *txn) *backend {
 	if t.migrated {
 		return v.live.Load()
 	}
-	if t.moved {
-		return v.target
+	if t.moved != nil {
+		return t.moved
 	}
 	if t.aborted != nil {
 		return t.aborted
@@ -241,6 +244,10 @@ func (g *gateway) settle(t *txn, from *backend, outcome side.Outcome, now time.T
 			return true
 		}
 		g.holdFor(t).add(t, err)
+	case final && errors.Is(err, record.ErrOverflow) && t.rechecked != t.view && len(t.narrowAdds()) > 0:
+		adds := t.narrowAdds()
+		t.misfit = &misfit{view: t.view, op: adds[0], overflowed: adds}
+		return true
 	case final && t.mayBeResent(err):
 		t.declined = err
 		return true

@@ -7,20 +7,23 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// addMoved has a view serve the tables of earlier waves from the target, whichever side is live.
+// addMoved has a view serve the tables of earlier waves from their targets, whichever side is live. Of two with one name, it serves the later.
 func (g *gateway) addMoved(v *view) {
-	v.moved = map[*record.Table]bool{}
-	for _, t := range slices.Backward(v.plan.Moved) {
-		if v.tables[t.Name] == nil {
-			v.tables[t.Name], v.moved[t] = t, true
+	v.moved = map[*record.Table]*backend{}
+	for p, target := v.plan, v.sides[side.Target]; p != nil; p, target = p.Elsewhere, nil {
+		for _, t := range slices.Backward(p.Moved) {
+			if v.tables[t.Name] != nil {
+				continue
+			}
+			if target == nil {
+				config := p.Config(side.Target)
+				config.Migration = ""
+				target = g.newBackend(side.Target, config, nil)
+			}
+			v.tables[t.Name], v.moved[t] = t, target
 		}
-	}
-	if v.target = v.sides[side.Target]; v.target == nil && len(v.moved) > 0 {
-		config := v.plan.Config(side.Target)
-		config.Migration = ""
-		v.target = g.newBackend(side.Target, config, nil)
 	}
 }
 
 // migrates reports whether a table follows the live side.
-func (v *view) migrates(t *record.Table) bool { return v.tables[t.Name] != nil && !v.moved[t] }
+func (v *view) migrates(t *record.Table) bool { return v.tables[t.Name] != nil && v.moved[t] == nil }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
@@ -21,12 +22,20 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 	} else if p.Migration == "" {
 		return api.Nothing{}, errors.New("no migration has been started")
 	}
-	changed := false
-	for _, e := range []struct {
+	type login struct {
+		plan   *plan.Plan
 		role   side.Role
 		stored *string
 		given  string
-	}{{side.Source, &p.File.Source.URL, file.Source.URL}, {side.Target, &p.File.Target.URL, file.Target.URL}} {
+	}
+	logins := []login{{p, side.Source, &p.File.Source.URL, file.Source.URL}, {p, side.Target, &p.File.Target.URL, file.Target.URL}}
+	for earlier := p.Elsewhere; earlier != nil; earlier = earlier.Elsewhere {
+		if spec.SameButForSecrets(earlier.File.Target.URL, file.Target.URL) { // The file is that of a finished wave.
+			logins = []login{{earlier, side.Target, &earlier.File.Target.URL, file.Target.URL}}
+		}
+	}
+	changed := false
+	for _, e := range logins {
 		if *e.stored == e.given {
 			continue
 		}
@@ -34,7 +43,7 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 			return api.Nothing{}, fmt.Errorf("only the password of the %s's URL can change; the migration has %s", e.role, spec.Redact(*e.stored))
 		}
 		*e.stored, changed = e.given, true
-		if err := l.tryLogin(ctx, p.Config(e.role)); err != nil {
+		if err := l.tryLogin(ctx, e.plan.Config(e.role)); err != nil {
 			return api.Nothing{}, fmt.Errorf("open the %s with its new password: %w", e.role, err)
 		}
 	}

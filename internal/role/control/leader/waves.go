@@ -55,8 +55,9 @@ func (l *Leader) followMoved(ctx context.Context, p, latest *plan.Plan, state *p
 	var warnings []side.Problem
 	if earlier != legacy {
 		warnings = []side.Problem{{
-			Text: fmt.Sprintf("the target is not the store to which an earlier migration moved table %q, so the gateways will stop serving that migration's tables", legacy.Moved[0].Name),
-			Fix:  "give target.url that store, if this is to be its next wave", Warning: true,
+			Text: fmt.Sprintf("the target is not the store to which an earlier migration moved table %q, so the gateways will serve that migration's tables apart, "+
+				"and none whose name this one takes", legacy.Moved[0].Name),
+			Fix: "give target.url that store, if this is to be its next wave", Warning: true,
 		}}
 	}
 	if p.Elsewhere = legacy.Except(earlier); earlier == nil {
@@ -159,6 +160,8 @@ func (l *Leader) noteClosedElsewhere(ctx context.Context, p, latest *plan.Plan, 
 		for _, t := range tables {
 			if !slices.Contains(p.Closed, t.Name) && !slices.Contains(record.Names(p.Tables), t.Name) && (state.Reclosing || !slices.Contains(open, t.Name)) {
 				p.Closed = append(p.Closed, t.Name)
+			} else if !state.Reclosing && slices.Contains(open, t.Name) {
+				p.ForgetElsewhere(t)
 			}
 		}
 		return err
