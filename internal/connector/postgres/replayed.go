@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // replayed is a table with the rules that replay has to make up for.
@@ -52,6 +53,9 @@ func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, erro
 	set, err := rules.Load(ctx, s.pools.control, r)
 	if err != nil {
 		return nil, err
+	}
+	if set.Firing != "" { // Its writes would pass for replay's own, and the application has made them on the target already.
+		return nil, &side.MigrationError{Table: t.Name, Cause: set.Firing + " would run for replay's writes", WayOn: "disable it, or enable it with neither ALWAYS nor REPLICA"}
 	}
 	if !s.confines(t) {
 		r.ConfinedTo = ""

@@ -20,14 +20,21 @@ type Set struct {
 	Counters    []Counter
 	// Rewrites says that the table has rules made by CREATE RULE.
 	Rewrites bool
+	// Firing names a trigger or a rule that is enabled for replay too, if there is one.
+	Firing string
 }
+
+const firingQuery = `
+	SELECT coalesce(min(name), '') FROM _tidemark.members_of(ARRAY[$1::oid]), LATERAL (
+		SELECT format('the trigger %I', tgname) FROM pg_trigger WHERE tgrelid = member AND tgenabled IN ('A', 'R') AND NOT tgname ^@ 'tidemark_fence'
+		UNION ALL SELECT format('the rule %I', rulename) FROM pg_rewrite WHERE ev_class = member AND ev_enabled IN ('A', 'R')) AS firing (name)`
 
 // Load reads a table's rules.
 func Load(ctx context.Context, pool *pgxpool.Pool, r *catalog.Relation) (set Set, err error) {
 	if set.ForeignKeys, err = ForeignKeys(ctx, pool, []uint32{r.OID}); err != nil {
 		return set, err
 	}
-	if err = pool.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = $1)", r.OID).Scan(&set.Rewrites); err != nil {
+	if err = pool.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = $1), ("+firingQuery+")", r.OID).Scan(&set.Rewrites, &set.Firing); err != nil {
 		return set, err
 	}
 	set.Counters, err = counters(ctx, pool, r)

@@ -35,7 +35,7 @@ ALTER TABLE _tidemark.misses REPLICA IDENTITY FULL;
 CREATE OR REPLACE FUNCTION _tidemark.rules_version(roots oid[]) RETURNS bigint LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    RETURN (SELECT coalesce(sum((SELECT sum(oid::int8 + CASE WHEN tgtype & 7 = 7 THEN (SELECT xmin::text::int8 FROM pg_proc WHERE oid = tgfoid) ELSE 0 END)
+    RETURN (SELECT coalesce(sum((SELECT sum(oid::int8 * (1 + (tgenabled IN ('A', 'R'))::int) + CASE WHEN tgtype & 7 = 7 THEN (SELECT xmin::text::int8 FROM pg_proc WHERE oid = tgfoid) ELSE 0 END)
                                  FROM pg_trigger WHERE tgrelid = member)), 0)
                  + coalesce(sum((SELECT sum((SELECT xmin::text::int8 FROM pg_proc WHERE oid = refobjid))
                                  FROM pg_attrdef d JOIN pg_depend ON (classid, objid, refclassid) = ('pg_attrdef'::regclass, d.oid, 'pg_proc'::regclass)
@@ -45,6 +45,7 @@ BEGIN
                  + coalesce(sum((SELECT sum(hashtext(concat_ws(' ', refobjsubid, objid))) FROM pg_depend
                                  WHERE (refclassid, refobjid, classid) = ('pg_class'::regclass, member, 'pg_class'::regclass) AND refobjsubid > 0 AND member = root
                                    AND (SELECT true FROM pg_sequence WHERE seqrelid = objid))), 0)
+                 + coalesce(sum((SELECT sum(oid::int8) FROM pg_rewrite WHERE ev_class = member AND ev_enabled IN ('A', 'R'))), 0)
                  + (SELECT coalesce(sum(routine::int8 + relowner::int8), 0) FROM _tidemark.exposed(roots, false) AS e JOIN pg_class ON oid = e.root)
             FROM _tidemark.members_of(roots));
 END $$;
