@@ -32,4 +32,13 @@ The owner needs the right to make temporary objects, which `check` demands. With
 
 That cost stays, as the expected failure `TestConfinedReplayWritesNothingToTheCatalog`. Keeping the two objects between batches was weighed: a view that stays makes the owner's `DROP COLUMN` and `ALTER TYPE` fail, and the owner can redefine a function that stays.
 
+**Later tries,** as SQL on PostgreSQL 18, all failed:
+
+| Try | Outcome |
+|---|---|
+| Keep the view between batches | The owner's `DROP COLUMN` and `ALTER TYPE` failed |
+| Keep a view of whole rows, which names no column | It took no insert, and `DROP TABLE` failed |
+| Scan under `SET ROLE` | The index's function gave the role back while the query was planned |
+| Run a gateway's write in a `SECURITY DEFINER` function | `RESET ROLE` was stopped. But the trigger left a cursor `WITH HOLD`, which the commit ran outside, and a trigger with an honest `SET LOCAL ROLE` failed |
+
 **Tests.** `owners_code_test.go`, whose last test shows what is left.

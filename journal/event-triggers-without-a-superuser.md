@@ -30,6 +30,15 @@ A direct grant to a reader that already has a loan leaves no trace there either,
 A new member of `pg_read_all_data` can dump a closed table in any setup, and read the keys in `_tidemark`. No event trigger sees a change of roles, no `REVOKE` counts, and `COPY` has no plan.
 Only row security stops it, which [was built and undone](postgres-closed-to-everyone.md) because it stops the readers' backups and replay too.
 
+These were later run as SQL on PostgreSQL 18. Each closes its gap, and breaks something more ordinary.
+
+| Gap | Try | What broke |
+|---|---|---|
+| A table that is made again | Default privileges that give the owner no `SELECT` or `INSERT` | An insert into any other new table, even a temporary one |
+| A reader's own grant | A loan in the name of the migration's user, which the catalog keeps apart | `DROP OWNED` missed it, so `DROP ROLE` failed. Dumps got a `SET SESSION AUTHORIZATION`, which needs a superuser |
+| The same | A loan of every column | The reader's `pg_dump` could not lock the table |
+| `pg_read_all_data` | Row security that is not forced, which spares replay | A reader's `pg_dump`. A member with `BYPASSRLS` also still got through |
+
 **Cost.** One more step in the setup, and a schema that the administrator drops afterwards. The migration's user can have its own code run at anybody's DDL in that database, as it already could at a query of a migrated table.
 
 **Tests.** `deputy_test.go`, and two more runs of `TestReopenedSideHasTheRightsOfATwinThatWasNeverClosed`. `TestDDLOpensNoClosedTableWithoutEventTriggers` and `TestClosedTableIsNotDumpedUnderANewRight` are expected to fail.

@@ -15,6 +15,9 @@ In two runs on three busy cores, that cutover paused for 2.1 and 1.9 s. One roll
 The tester of that fix (a model) found that `leave` took the transaction for a report on its table, which was mended. It then found worse, on 900 tables with 400 users.
 An `ANALYZE` beside a rollback made the transaction give way. The rollback was decided all the same, and the opening had all the grants to make, for which its 10 s were too few at every try. Neither side took a payment in the 60 s that were watched.
 
-A cutover that is given up does less harm, so the fix was taken out, and **the bug is open**. Another try has to show before the decision that the work still stands, and let an opening that has lost it run to its end.
+A cutover that is given up does less harm, so the fix was taken out, and **the bug is open**.
 
-**Tests.** None shows the bug, which needs a catalog that is large for the machine. `TestLooksAtAClosedSideAddNothingToItsRecord` shows that the grants to give back do not grow with the time since the cutover.
+**A second try** had the seal fail if the transaction was lost, and keep it from then on. That worked. On 900 tables with 400 users the close took 0.2 s in place of 17.6.
+But a cutover that is given up after its close has nothing staged to open with, and that opening took 16 s. A rollback whose leader dies has the same work. A longer limit would only let such a stall end, so this was dropped too.
+
+**Tests.** `TestSideWithVeryManyGrantsClosesWithinThePause` is expected to fail. `TestLooksAtAClosedSideAddNothingToItsRecord` shows that the grants to give back do not grow with the time since the cutover.

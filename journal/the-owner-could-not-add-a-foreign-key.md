@@ -9,7 +9,7 @@
 **Fix.** An event trigger lends the owner the columns of the tables concerned for the length of such a statement, and marks the session by a setting that no fenced user may change. Under that mark the guard passes the table that is being altered, and a foreign key's check. A default that reads another closed table is still refused.
 Passing whoever holds a strong lock would have opened `LOCK TABLE` and a `SELECT`.
 
-**What is left.** Without event triggers, and so after `finish`, these changes are still refused.
+**What is left.** Without event triggers, and so after `finish`, these changes are still refused: `TestOwnerAddsAForeignKeyWithoutEventTriggers` is expected to fail.
 
 **Cost.** Two more event triggers on a closed side. Such changes take turns with each other and with a `GRANT`.
 

@@ -9,5 +9,6 @@ A refusal before the cutover would hit every database whose owner can log in, si
 **A key that is changed in two transactions.** PostgreSQL refuses updates of a published table that has no replica identity, until Tidemark [unpublishes it](../docs/known-issues.md#a-stall).
 Only an event trigger could do that at once. Earlier releases had such triggers on a live side, and [only a superuser could then restore its dumps](the-owners-backup-stopped.md), which is worse.
 `REPLICA IDENTITY FULL` from the start would need an exclusive lock on each table, and log every old row whole.
+A spare unique index as the identity was tried in SQL. Updates went on without the key, but the index then refused rows that the new key allows.
 
 **Tests.** `TestBackupJobThatIsLeftAsItWasGoesOnAfterACutover` and `TestATableThatHasJustLostItsKeyTakesAnUpdate` are expected to fail.

@@ -1,8 +1,12 @@
 package postgres_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -23,4 +27,16 @@ func TestFollowingGrantedColumnsReadsEachAFewTimes(t *testing.T) {
 			reads := ` + reads + ` - reads;
 			ASSERT reads BETWEEN 300 AND 50000, reads || ' columns were read';
 		END$$`)
+}
+
+func TestSideWithVeryManyGrantsClosesWithinThePause(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), "DO $$BEGIN FOR i IN 1..200 LOOP EXECUTE format('CREATE TABLE t%s (id int PRIMARY KEY)', i); END LOOP; END$$")
+	f.admin(`DO $$BEGIN EXECUTE string_agg('CREATE USER u' || i, ';') || '; GRANT SELECT, INSERT ON ALL TABLES IN SCHEMA public TO ' || string_agg('u' || i, ',')
+		FROM generate_series(1, 1500) AS i; END$$`)
+	f.move(side.Frozen)
+	pause, cancel := context.WithTimeout(f.ctx, 2500*time.Millisecond)
+	defer cancel()
+	_, err := f.side.MoveFence(pause, 0, side.Fence{Attempt: f.attempt, Step: side.Closed})
+	knownbug.Expect(t, "each grant is revoked within the pause", "deadline exceeded", err)
 }
