@@ -6,4 +6,4 @@
 |---|---|---|
 | A user with rights to the whole database reads an aborted copy | Dropping it may erase the last copy of a foreign write, and a loss is worse. Such rights leave out only `system.` names, to which even `root` was refused a rename. Another database needs rights that no running migration has | `TestApplicationCannotReadAnAbortedCopy` |
 | Such a user can drop or spoil the fence's record on a live side, which stops the migration | The same, and [spelling out `readWrite`](an-edited-record-gave-any-role.md) | `TestApplicationCannotDropTheFencesRecord` |
-| Under `fence: gateway` no user's rights bound the gateway | The manual has such an application hold no right to write on MongoDB, so going by its user there would refuse every write. Its rights on the source would have to be stored in the plan, and followed while that side is closed. That was not built | `TestGatewayAsFenceKeepsToTheApplicationsRights` |
+| Under `fence: gateway` no user's rights bound the gateway | The manual has such an application hold no right to write on MongoDB, so going by its user there would refuse every write. Its rights on the source [now bound it until `finish`](no-rights-bound-the-gateway-as-fence.md) | `TestGatewayAsFenceKeepsToTheApplicationsRights` |

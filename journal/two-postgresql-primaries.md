@@ -33,6 +33,7 @@ For one that crashed or was cut off, service and safety cannot both be had. `for
 
 **Behind a proxy's one address** a gateway wrote to the old primary for up to 5 s, since only a new connection shows that the address has moved. Now each batch waits for one, if the server's own address is not the one that was dialled and it has ever shown a sign of a standby. Batches share these, one at a time.
 To look only while a standby is missing would be cheaper, but a primary lists one that was cut off for another minute.
-A lone write through such a proxy took 20 ms where it took 1.6 ms, on three busy cores. If no new connection can be made within 2 s, the open ones are used.
+A lone write through such a proxy took 20 ms where it took 1.6 ms, on three busy cores. In one run of adds on a machine at a load of 80, one caller fell from 500 a second to 53, four with batches of 8 from 1,430 to 730, and four with batches of 128 lost nothing (1,540 and 1,880). They made 54, 49 and 14 connections a second. A NAT or a pooler counts as a proxy.
+If no new connection can be made within 2 s, the open ones are used.
 
 **Tests.** `two_primaries_test.go` in the connector and in `test/realdb`, and `former_primary_test.go`.

@@ -20,6 +20,7 @@ type Capabilities struct {
 	Recloser      Recloser
 	Instance      Instance
 	Trier         Trier
+	Banner        Banner
 
 	// Only a target has these.
 	Loader    Loader
@@ -85,6 +86,7 @@ func Of(store Store) Side {
 	c.Recloser, _ = store.(Recloser)
 	c.Instance, _ = store.(Instance)
 	c.Trier, _ = store.(Trier)
+	c.Banner, _ = store.(Banner)
 	c.Occupied, _ = store.(Occupied)
 	c.Holder, _ = store.(Holder)
 	c.Elders, _ = store.(Elders)

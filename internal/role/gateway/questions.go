@@ -28,21 +28,7 @@ func (b *backend) ask(ctx context.Context, question func(context.Context, side.S
 	if failure := b.silent.Load(); failure != nil {
 		return *failure
 	}
-	put := func(ctx context.Context, question func(context.Context, side.Side) error) error {
-		ctx, cancel := context.WithTimeout(ctx, questionTimeout)
-		defer cancel()
-		source, err := b.await(ctx)
-		if err != nil {
-			return err
-		}
-		b.inUse.RLock()
-		defer b.inUse.RUnlock()
-		if b.closed {
-			return context.Canceled
-		}
-		return question(ctx, source)
-	}
-	err := put(ctx, question)
+	err := b.put(ctx, question)
 	if err == nil {
 		return nil
 	}
@@ -50,10 +36,25 @@ func (b *backend) ask(ctx context.Context, question func(context.Context, side.S
 	if b.silent.CompareAndSwap(nil, &err) {
 		go func() {
 			defer b.silent.Store(nil)
-			_ = retrying.Until(b.life, func() (bool, error) { return put(b.life, trying(nil)) == nil, nil })
+			_ = retrying.Until(b.life, func() (bool, error) { return b.put(b.life, trying(nil)) == nil, nil })
 		}()
 	}
 	return err
+}
+
+func (b *backend) put(ctx context.Context, question func(context.Context, side.Side) error) error {
+	ctx, cancel := context.WithTimeout(ctx, questionTimeout)
+	defer cancel()
+	source, err := b.await(ctx)
+	if err != nil {
+		return err
+	}
+	b.inUse.RLock()
+	defer b.inUse.RUnlock()
+	if b.closed {
+		return context.Canceled
+	}
+	return question(ctx, source)
 }
 
 func trying(trials []*side.Trial) func(context.Context, side.Side) error {

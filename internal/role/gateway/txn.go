@@ -166,6 +166,8 @@ func (g *gateway) apart(v *view, t *txn, b *backend) bool {
 func (g *gateway) judge(v *view, t *txn, b *backend) *wire.Error {
 	if g.apart(v, t, b) {
 		return errApart
+	} else if v.forbids(t, b) {
+		return errBanned
 	}
 	if err := t.readyFor(b.role); err != nil {
 		return badRequest(err)
