@@ -12,7 +12,11 @@ import (
 // From a cutover on it can write there, and neither a rollback's fence nor a later copy may take that for Tidemark's.
 func (s *Side) releaseDeparted(ctx context.Context) error {
 	seen, err := s.readView(ctx)
-	if err != nil || seen.Step != side.Standby && seen.Step != side.Live {
+	if err != nil || seen.Step != side.Standby && seen.Step != side.Live || len(seen.Departed) == 0 {
+		return err
+	}
+	catalog, err := s.catalog(ctx)
+	if err != nil {
 		return err
 	}
 	var departed []string
@@ -20,7 +24,7 @@ func (s *Side) releaseDeparted(ctx context.Context) error {
 		if s.tables[name] != nil { // the revision that left it out was not stored
 			continue
 		}
-		if seen.Step == side.Standby {
+		if seen.Step == side.Standby && !catalog[name].placeholder() {
 			if empty, err := s.isEmpty(ctx, name); err != nil {
 				return err
 			} else if !empty {
