@@ -100,7 +100,7 @@ func (s *Side) begin(st *state) error {
 	if st.Revision > 0 {
 		next.Past = slices.Concat(st.Past, []string{st.Migration})
 	}
-	next.Dropping = st.Dropping
+	next.Dropping, next.Unused = st.Dropping, slices.Compact(slices.Sorted(slices.Values(slices.Concat(st.Unused, st.Released))))
 	*st = next
 	s.claim(st)
 	return nil

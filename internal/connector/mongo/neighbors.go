@@ -126,10 +126,10 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 	}}, nil
 }
 
-// withoutUnused leaves out the empty collections of the tables that have left the plan.
+// withoutUnused leaves out the empty collections of the tables that have left the plan, or an earlier one.
 func (s *Side) withoutUnused(ctx context.Context, st *state, collections []string) (used []string, err error) {
 	for _, name := range collections {
-		if slices.Contains(st.Released, name) {
+		if slices.Contains(st.Released, name) || slices.Contains(st.Unused, name) {
 			if empty, err := s.isEmpty(ctx, name); err != nil {
 				return nil, err
 			} else if empty {

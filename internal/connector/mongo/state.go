@@ -64,6 +64,8 @@ type state struct {
 	Unplanned []string `bson:"unplanned,omitempty"`
 	// Released are those that the application has been given since.
 	Released []string `bson:"released,omitempty"`
+	// Unused are those that earlier migrations have released. While one is empty, it is nobody's data.
+	Unused []string `bson:"unused,omitempty"`
 	// Copies has UUID/NAME for each collection as it was at its abort.
 	Copies names `bson:"copies,omitempty"`
 	// Shelving says that Copies has this migration's own, and Shelved that no copy is left under its name.
