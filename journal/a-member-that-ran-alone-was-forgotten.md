@@ -10,7 +10,9 @@
 
 **Cost.** One more connection and `hello` when a member comes back.
 
-**What is left.** A set that has had an election, and is then initiated again, starts at a lower term. The driver takes its primary for a deposed one until the node restarts.
-A new client would reach it, but would also trust a primary that really is deposed. `TestSetWhoseTermHasGoneBackIsReachedAgain` is expected to fail.
+**A lower term.** A set that has had an election, and is then initiated again, starts at a lower term. The driver took its primary for a deposed one until the node restarted.
+We had held that a cure would also trust a primary that really is deposed. But such a primary cannot have a majority store a write. So Tidemark sends it a no-op, and if that is stored gives the client a new view of the servers.
+The set must still name a majority of its former members, since one that was made of a minority may run beside the real one. Such a set still needs a restart of the nodes.
+The view is replaced through an option that the driver calls internal, so check it at each upgrade of the driver. Tests: `TestSetWhoseTermHasGoneBackIsReachedAgain` and `TestEarlierTermIsTrustedOnlyWithAMajorityOfTheSameMembers`.
 
 **Test.** `TestMemberThatHasRunAloneIsReachedAgain`. The rig of `TestReplicaSetThatIsInitiatedAgainHaltsUntilARecopy` is back on the member's own port.

@@ -94,11 +94,13 @@ func (s *Side) readClock(ctx context.Context) (uint64, error) {
 	return latest, err
 }
 
+func oplogNote() bson.D { return doc("appendOplogNote", 1, "data", doc("tidemark", 1)) }
+
 // note writes a no-op to each shard's oplog, and returns the latest of their times.
 func (s *Side) note(ctx context.Context) (uint64, error) {
 	var reply bson.Raw
 	err := retry.Quick.Until(ctx, func() (_ bool, err error) {
-		reply, err = durably(ctx, s.admin, doc("appendOplogNote", 1, "data", doc("tidemark", 1)))
+		reply, err = durably(ctx, s.admin, oplogNote())
 		return err == nil || !s.replicated() || hasCode(err, codeUnauthorized), err
 	})
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/connector/mongo/routers"
 	"github.com/tidemark/tidemark/internal/connector/mongo/silence"
+	"github.com/tidemark/tidemark/internal/connector/mongo/terms"
 )
 
 // memberPatience is how long a member has to take a connection.
@@ -85,6 +86,10 @@ func reachesAnother(ctx context.Context, dialer options.ContextDialer, server he
 
 func greet(ctx context.Context, settings *options.ClientOptions, dialer options.ContextDialer) (client *mongo.Client, server hello, err error) {
 	watcher := silence.Watch(settings, dialer)
+	single := call.Direct(settings, "").SetDialer(dialer)
+	if err := terms.Follow(settings, hasMajority(single)); err != nil {
+		return nil, server, err
+	}
 	if client, err = mongo.Connect(settings); err != nil {
 		return nil, server, err
 	}
@@ -93,7 +98,7 @@ func greet(ctx context.Context, settings *options.ClientOptions, dialer options.
 		return nil, server, err
 	}
 	server.direct = settings.Direct != nil && *settings.Direct
-	if server.settings = call.Direct(settings, "").SetDialer(dialer); server.SetName == "" {
+	if server.settings = single; server.SetName == "" {
 		watcher.Compare(routers.ReachesShards(server.settings))
 	} else {
 		watcher.Admit(inItsSet(server.settings))
@@ -109,6 +114,16 @@ func inItsSet(settings *options.ClientOptions) silence.Test {
 			return fmt.Errorf("%s runs outside its replica set", address)
 		}
 		return err
+	}
+}
+
+// hasMajority is the test that a majority stores a server's write.
+func hasMajority(settings *options.ClientOptions) silence.Test {
+	return func(ctx context.Context, address string) error {
+		return call.Visit(settings, address, func(admin *mongo.Database) error {
+			_, err := durably(ctx, admin, oplogNote())
+			return err
+		})
 	}
 }
 

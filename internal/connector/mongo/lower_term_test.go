@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
-// A fix must still refuse a primary that really is deposed, on which viewAfterOwnWrites relies.
 func TestSetWhoseTermHasGoneBackIsReachedAgain(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25})
@@ -18,5 +16,6 @@ func TestSetWhoseTermHasGoneBackIsReachedAgain(t *testing.T) {
 	f.ok(f.within(time.Minute, f.side.Ping))
 	f.ok(c.Sets[0].Reinitiate(f.ctx))
 	f.ok(f.within(time.Minute, f.open().Ping))
-	knownbug.Expect(t, "nodes take a set whose term has gone back for a deposed primary", "deadline exceeded", f.within(5*time.Second, f.side.Ping))
+	f.ok(f.within(5*time.Second, f.side.Ping))
+	f.live().pay()
 }
