@@ -1,12 +1,16 @@
 package mongo
 
 import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -39,11 +43,52 @@ func TestRollbackGoesOnWithoutARouterThatIsDownForGood(t *testing.T) {
 	f.wantAccess("rolled back", f.entrances(), access.None)
 }
 
+// routerNames leads the name that a router reports to that router, whatever this machine is called.
+type routerNames struct {
+	cluster *mongotest.Cluster
+	unknown atomic.Bool
+}
+
+func (n *routerNames) DialContext(ctx context.Context, network, name string) (net.Conn, error) {
+	_, port, _ := net.SplitHostPort(name)
+	for _, router := range n.cluster.Routers {
+		if _, own, _ := net.SplitHostPort(router.Addr); own == port && !n.unknown.Load() {
+			return new(net.Dialer).DialContext(ctx, network, router.Addr)
+		}
+	}
+	return nil, errors.New("no such host")
+}
+
 func TestSwitchGoesOnBesideARouterThatWasAdded(t *testing.T) {
 	t.Parallel()
 	c := mongotest.New(t, mongotest.Options{Shards: 1, CacheGiB: 0.25})
-	f := newFixture(t, c).live()
+	f := withAudit(newFixture(t, c)).live()
 	f.awaitRouters()
 	f.config.URL = f.database.URLThrough(mongotest.Migrator, c.Routers[0])
-	knownbug.Expect(t, "a router that is added during a migration blocks every switch", "is not in the URL", f.open().Rehearse(f.ctx))
+	names := &routerNames{cluster: c}
+	reopen := func() {
+		f.side = f.open()
+		f.side.added.Dialer = names
+	}
+	reopen()
+	names.unknown.Store(true)
+	f.wantText(f.side.Rehearse(f.ctx), "is not in the URL")
+	names.unknown.Store(false)
+	f.ok(f.side.Rehearse(f.ctx))
+
+	entrances := f.entrances()
+	f.wantAccess("live", entrances, access.Write)
+	reopen()
+	f.rolledBack().wantAccess("rolled back", entrances, access.None)
+	f.moveFence(side.Sealed, side.Live)
+	f.wantAccess("live again", entrances, access.Write)
+
+	f.rolledBack().wantAccess("rolled back again", entrances, access.None)
+	reopen() // This process has not looked for routers.
+	f.moveFence(side.Sealed, side.Live)
+	f.keep()
+	f.ok(persist(f.ctx, func() error {
+		_, err := entrances[1].Collection("accounts").CountDocuments(f.ctx, doc())
+		return err
+	}))
 }

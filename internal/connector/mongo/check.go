@@ -36,7 +36,7 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 		return problems, nil
 	}
 	for _, check := range []func(context.Context) ([]side.Problem, error){
-		s.accessControlProblems, s.contentProblems, s.keptWarnings, s.arbiterProblems, s.durabilityProblems, s.routers.Problems,
+		s.accessControlProblems, s.contentProblems, s.keptWarnings, s.arbiterProblems, s.durabilityProblems, s.routerProblems,
 		func(ctx context.Context) ([]side.Problem, error) { return s.userProblems(ctx, login) },
 	} {
 		more, err := check(ctx)
@@ -46,6 +46,18 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 		problems = append(problems, more...)
 	}
 	return append(problems, s.tableWarnings()...), nil
+}
+
+// routerProblems wants every router in the URL, for as long as that can change.
+func (s *Side) routerProblems(ctx context.Context) ([]side.Problem, error) {
+	v, err := s.readView(ctx)
+	if err != nil {
+		return nil, err
+	} else if v.in(s.config.Migration) != nil {
+		return s.routers.Problems(ctx)
+	}
+	_, problems, err := s.added.Running(ctx, s.routers)
+	return problems, err
 }
 
 var noAccessControl = side.Problem{

@@ -200,7 +200,7 @@ func (s *Side) open(ctx context.Context, st *state) error {
 	if err != nil {
 		return err
 	}
-	untold := s.routers.Reopen(ctx, access.Logins(st.Users)...)
+	untold := s.added.With(s.routers).Reopen(ctx, access.Logins(st.Users)...)
 	_, err = s.changeState(ctx, func(now *state) error {
 		now.Block.noteLifted(undone)
 		now.Granted, now.Untold = true, untold

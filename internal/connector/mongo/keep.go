@@ -28,7 +28,7 @@ func (s *Side) accessBy(st *state, look func(context.Context) (*view, error)) ac
 	}
 	opened := st.Step == side.Live && st.Granted
 	return access.Fence{
-		DB: s.db, Routers: s.routers, Config: s.config, Attempt: uint64(st.Attempt), Opened: opened, Lending: opened && !s.readied(st),
+		DB: s.db, Routers: s.routers, Added: s.added, Config: s.config, Attempt: uint64(st.Attempt), Opened: opened, Lending: opened && !s.readied(st),
 		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Stale: access.Openings{Last: st.lastClosed(), Beyond: st.Access},
 		Recorded: st.Users, Doubt: access.Doubt, OwnSessions: s.sessions.IDs(),
 		Record: func(ctx context.Context, users []access.User) error {
@@ -95,7 +95,7 @@ func (s *Side) keeping(ctx context.Context, duties ...func(context.Context, *sta
 func (s *Side) keepUsers(ctx context.Context, st *state) error {
 	changed, err := s.fenceUsers(ctx, st)
 	if changed {
-		s.routers.Reopen(ctx)
+		s.added.With(s.routers).Reopen(ctx)
 		if st.Access < access.Write {
 			err = errors.Join(err, s.access(st).Expel(ctx))
 		}
@@ -108,10 +108,16 @@ func (s *Side) keepUsers(ctx context.Context, st *state) error {
 
 // keepRouters tells those that missed the opening, since the process that made it may be gone.
 func (s *Side) keepRouters(ctx context.Context, st *state) error {
-	if st.Step != side.Live || !st.Granted || len(st.Untold) == 0 {
+	if st.Step != side.Live || !st.Granted {
 		return nil
 	}
-	untold := s.routers.Tell(ctx, st.Untold, access.Logins(st.Users)...)
+	if s.toldAdded.Swap(st.Attempt) != st.Attempt { // That process may not have known of them.
+		go s.added.Reopen(ctx, s.routers, access.Logins(st.Users)...)
+	}
+	if len(st.Untold) == 0 {
+		return nil
+	}
+	untold := s.added.With(s.routers).Tell(ctx, st.Untold, access.Logins(st.Users)...)
 	if len(untold) == len(st.Untold) {
 		return nil
 	}

@@ -80,7 +80,10 @@ type Side struct {
 	tls     *tls.Config
 	// routers has a client for each mongos in the URL.
 	routers routers.Set
-	clock   clock
+	added   *routers.Finder
+	// toldAdded is the latest attempt of whose opening this process has told those.
+	toldAdded atomic.Int64
+	clock     clock
 	// lastReading is the clock's, for reads that need not be at the present.
 	lastReading atomic.Pointer[timedReading]
 	guards      *guard.Set
@@ -146,6 +149,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	}
 	settings := clientSettings(config.URL)
 	s := &Side{config: config, client: client, server: server, db: client.Database(parsed.Database), admin: client.Database("admin"), tls: settings.TLSConfig, announcing: chansync.NewLock()}
+	s.added = &routers.Finder{Settings: settings, Dialer: new(net.Dialer)}
 	s.rolls.marking = chansync.NewLock()
 	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
 	s.guards, s.loads = guard.New(s.control, config.Migration, config.Placement), newLoadLimits(config.Placement)
@@ -178,6 +182,7 @@ func (s *Side) Close() {
 	}
 	var closing sync.WaitGroup
 	closing.Go(func() { s.routers.Close(ctx) })
+	closing.Go(func() { s.added.Close(ctx) })
 	call.Disconnect(ctx, s.client)
 	closing.Wait()
 }

@@ -75,6 +75,7 @@ func (which Openings) match(o opening) bool { return o.attempt <= which.Last && 
 type Fence struct {
 	DB      *mongo.Database
 	Routers routers.Set
+	Added   *routers.Finder
 	// Config gives the migration and the users that its file names.
 	Config  side.Config
 	Attempt uint64
@@ -160,7 +161,8 @@ func (f Fence) Close(ctx context.Context, to Level, last uint64, writing bool) e
 	if err := f.dropRoles(ctx, openings); err != nil {
 		return err
 	}
-	s.Routers = f.Routers.Listening(ctx, s.Routers) // One may have started meanwhile.
+	down := slices.DeleteFunc(slices.Clone(f.Routers), func(r routers.Router) bool { return slices.Contains(s.Routers, r) })
+	s.Routers = append(s.Routers, down.Listening(ctx)...) // One may have started meanwhile.
 	if err := s.Routers.Refresh(ctx, Logins(s.taken())...); err != nil || !writing {
 		return err
 	}
@@ -176,7 +178,7 @@ func (f Fence) surveyToClose(ctx context.Context) (s *survey, err error) {
 	var running routers.Set
 	group.Go(func() (err error) {
 		var problems []side.Problem
-		running, problems, err = f.Routers.Running(looking)
+		running, problems, err = f.Added.Running(looking, f.Routers)
 		return cmp.Or(err, call.Refusal(problems))
 	})
 	group.Go(func() (err error) {

@@ -49,15 +49,23 @@ type Set []Router
 // Connect makes a client for each host of the settings. After an error the set must still be closed.
 func Connect(settings *options.ClientOptions) (set Set, err error) {
 	for _, address := range settings.Hosts {
-		direct := call.Direct(settings, address).SetMinPoolSize(2)
-		silence.Watch(direct, new(net.Dialer))
-		client, err := mongo.Connect(direct)
+		r, err := connect(settings, new(net.Dialer), address)
 		if err != nil {
 			return set, err
 		}
-		set = append(set, Router{Address: address, Admin: client.Database("admin")})
+		set = append(set, r)
 	}
 	return set, nil
+}
+
+func connect(settings *options.ClientOptions, dialer options.ContextDialer, address string) (Router, error) {
+	direct := call.Direct(settings, address).SetMinPoolSize(2)
+	silence.Watch(direct, dialer)
+	client, err := mongo.Connect(direct)
+	if err != nil {
+		return Router{}, err
+	}
+	return Router{Address: address, Admin: client.Database("admin")}, nil
 }
 
 // Close ends the connections.
@@ -141,7 +149,7 @@ func (s Set) Reopen(ctx context.Context, users ...string) (untold []string) {
 func (s Set) Tell(ctx context.Context, untold []string, users ...string) []string {
 	ctx, cancel := context.WithTimeout(ctx, tellingTimeout)
 	defer cancel()
-	listening := s.Listening(ctx, nil)
+	listening := s.Listening(ctx)
 	told := make([]string, len(listening))
 	listening.ask(ctx, func(ctx context.Context, i int) error {
 		if r := listening[i]; slices.Contains(untold, r.Address) && r.refresh(ctx, users) == nil {
@@ -192,13 +200,10 @@ type named struct {
 	Name string `bson:"_id"`
 }
 
-// Listening leaves out the routers whose ports refuse connections, but none of those that are known.
-func (s Set) Listening(ctx context.Context, known Set) Set {
+// Listening leaves out the routers whose ports refuse connections.
+func (s Set) Listening(ctx context.Context) Set {
 	listening := slices.Clone(s)
 	s.ask(ctx, func(ctx context.Context, i int) error {
-		if slices.Contains(known, s[i]) {
-			return nil
-		}
 		conn, err := (&net.Dialer{Timeout: openingTimeout}).DialContext(ctx, "tcp", address.Address(s[i].Address).String())
 		if errors.Is(err, syscall.ECONNREFUSED) {
 			listening[i] = Router{}
@@ -212,14 +217,23 @@ func (s Set) Listening(ctx context.Context, known Set) Set {
 
 // Problems lists the running routers that the fence would not reach.
 func (s Set) Problems(ctx context.Context) ([]side.Problem, error) {
-	_, problems, err := s.Running(ctx)
-	return problems, err
+	c, err := s.census(ctx)
+	return c.problems, err
 }
 
-// Running is Problems, and also returns the routers that the fence has to tell. One is gone once its
+// census is what a look at the routers has found.
+type census struct {
+	// running are those that the fence has to tell, and names what they call themselves.
+	running  Set
+	names    []string
+	unlisted []string
+	problems []side.Problem
+}
+
+// census takes a router for gone once its
 // port refuses connections and its reports have stopped. It will remember no rights if it starts again.
-func (s Set) Running(ctx context.Context) (running Set, problems []side.Problem, err error) {
-	running = s.Listening(ctx, nil)
+func (s Set) census(ctx context.Context) (census, error) {
+	running := s.Listening(ctx)
 	var down []side.Problem
 	for _, r := range s {
 		if !slices.Contains(running, r) {
@@ -227,7 +241,7 @@ func (s Set) Running(ctx context.Context) (running Set, problems []side.Problem,
 		}
 	}
 	names := make([]string, len(running))
-	problems = running.ask(ctx, func(ctx context.Context, i int) error {
+	problems := running.ask(ctx, func(ctx context.Context, i int) error {
 		ops, err := call.Operations(ctx, running[i].Admin, true, call.Doc("active", true))
 		if len(ops) > 0 { // the question itself is one
 			names[i] = ops[0].Host
@@ -235,7 +249,7 @@ func (s Set) Running(ctx context.Context) (running Set, problems []side.Problem,
 		return err
 	})
 	if len(problems) > 0 || len(running) == 0 {
-		return running, append(problems, down...), nil
+		return census{running: running, problems: append(problems, down...)}, nil
 	}
 	recent := call.Doc("$gt", []any{"$ping", call.Doc("$subtract", []any{"$$NOW", goneAfter.Milliseconds()})})
 	found, err := running[0].Admin.Client().Database("config").Collection("mongos").
@@ -244,16 +258,18 @@ func (s Set) Running(ctx context.Context) (running Set, problems []side.Problem,
 		Name   string `bson:"_id"`
 		Recent bool
 	}](ctx, found, err)
+	var unlisted []string
 	for _, r := range others {
 		if r.Recent {
+			unlisted = append(unlisted, r.Name)
 			problems = append(problems, side.Problem{
 				Text: fmt.Sprintf("mongos %s is not in the URL, so the fence would not reach it", r.Name),
-				Fix:  "list every mongos in target.url, or stop this one and wait a minute",
+				Fix:  "list every mongos in target.url, or after the start let the control nodes reach each under its own name; or stop this one and wait a minute",
 			})
 		}
 	}
 	if len(down) > len(others) || len(down) > 0 && len(problems) > 0 { // A router reports under a name of its own choice.
 		problems = down
 	}
-	return running, problems, err
+	return census{running, names, unlisted, problems}, err
 }
