@@ -12,5 +12,7 @@
 
 **Cost.** Such a transaction takes a second try, and a round trip for each row.
 
-**What is left.** The tester of the fix (a model) found that a transaction of some hundreds of rows on such a collection outruns the gateway's time, whether or not it changes the key, and is told `unavailable` at every try.
-A write that lacks the shard key makes the router search every shard. No fix was built. The path for planned keys outside `_id` would serve, but it changes a key by a delete and an insert, and the gateway would need the config servers to learn the key. `TestGatewayWritesManyRowsAfterAReshard` delays each update at its shard, and is expected to fail.
+**Many rows.** The tester of the fix (a model) found that a transaction of some hundreds of rows on such a collection outran the gateway's time, whether or not it changed the key, and was told `unavailable` at every try.
+A write that lacks the shard key makes the router search every shard. The gateway now asks for a collection's real key when it has 32 or more writes for it, and takes the path for planned keys outside `_id`.
+That costs one look a second at most for each such collection. The look needs the config servers, so writes wait for it for 0.5 s at most, and then go on with the last answer.
+A table with `every_version` or an excluded column still changes the key one row at a time. Test: `TestGatewayWritesManyRowsAfterAReshard`.

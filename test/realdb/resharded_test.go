@@ -1,14 +1,12 @@
 package realdb
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -81,9 +79,13 @@ func TestGatewayWritesManyRowsAfterAReshard(t *testing.T) {
 
 	m.reshardByRegion()
 	m.awaitReply(`"results"`, puts[0])
-	var verdict error
-	if reply := m.transact(puts...); !strings.Contains(reply, `"results"`) {
-		verdict = errors.New(reply)
+	same := strings.Join(puts, ",")
+	moved := strings.ReplaceAll(same, `": "r`, `": "s`)
+	for _, ops := range []string{same, moved, strings.ReplaceAll(moved, "[", "[-")} {
+		if reply := m.transact(ops); !strings.Contains(reply, `"results"`) {
+			t.Fatal(reply)
+		}
 	}
-	knownbug.Expect(t, "after a reshard, a large transaction runs out of time", `"code":"unavailable"`, verdict)
+	m.wantDocuments(240, "ord", bson.M{})
+	m.awaitTrue("(SELECT count(*) = 240 FROM ord WHERE region = 's' || abs(id) % 40)")
 }

@@ -159,7 +159,9 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 			return 0, err
 		}
 	}
+	var resharded map[string][]string
 	if s.sharded() {
+		resharded = s.reshardedKeys(ctx, txns)
 		// A router takes its snapshot at the latest time that it has heard of.
 		if _, err := c.note(); err != nil {
 			return 0, err
@@ -185,7 +187,7 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 				}
 			}
 			g = s.newGroup(st, c.room.Left())
-			g.writes.Singly = c.singly
+			g.writes.Singly, g.writes.Resharded = c.singly, resharded
 			return unlessHeld(g.execute(ctx, txns, outcomes, c.settling))
 		},
 	})

@@ -32,7 +32,7 @@
 //	apply                                       replay into MongoDB, over package documents
 //	log                                         replay out of it, over package changelog
 //	read, clock                                 scans, lookups and positions
-//	execute, shares                             the gateway's transactions, over package keylock
+//	execute, shares, real_keys                  the gateway's transactions, over package keylock
 package mongo
 
 import (
@@ -96,6 +96,7 @@ type Side struct {
 	loads    map[int]*semaphore.Weighted
 	sessions *session.Pool
 	rights   knownRights
+	realKeys realKeys
 	// announcing has one goroutine at a time announce the plan.
 	announcing chansync.Lock
 	// refusing says that the fence refused the whole of the gateway's latest group.
@@ -150,7 +151,7 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	settings := clientSettings(config.URL)
 	s := &Side{config: config, client: client, server: server, db: client.Database(parsed.Database), admin: client.Database("admin"), tls: settings.TLSConfig, announcing: chansync.NewLock()}
 	s.added = &routers.Finder{Settings: settings, Dialer: new(net.Dialer)}
-	s.rolls.marking = chansync.NewLock()
+	s.rolls.marking, s.realKeys.looks = chansync.NewLock(), map[string]*keyLook{}
 	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
 	s.guards, s.loads = guard.New(s.control, config.Migration, config.Placement), newLoadLimits(config.Placement)
 	if s.sharded() && !config.GatewayFence {

@@ -52,6 +52,8 @@ type Bulk struct {
 	AnyOrder bool
 	// Singly sends each write in a command of its own. See WantsSingly.
 	Singly bool
+	// Resharded has, by collection, the fields of a shard key that was not planned. It is for Put, PutOver and Delete.
+	Resharded map[string][]string
 
 	loose  map[*Collection][]looseWrite
 	buffer []byte
@@ -101,7 +103,7 @@ func (b *Bulk) add(verb string, c *Collection, key record.Key, fields func()) {
 
 // write adds a delete of the key, or else an update of it by change.
 func (b *Bulk) write(c *Collection, key record.Key, upsert bool, change appender) {
-	if c.LooseKey != nil {
+	if b.looseKey(c) != nil {
 		b.postpone(c, looseWrite{key: key, document: change})
 		return
 	}

@@ -31,6 +31,13 @@ type located struct {
 	document bson.Raw
 }
 
+func (b *Bulk) looseKey(c *Collection) []string {
+	if c.LooseKey != nil {
+		return c.LooseKey
+	}
+	return b.Resharded[c.Name()]
+}
+
 func (b *Bulk) postpone(c *Collection, w looseWrite) {
 	if b.loose == nil {
 		b.loose = map[*Collection][]looseWrite{}
@@ -44,7 +51,7 @@ func (b *Bulk) locate(ctx context.Context, c *Collection, writes []looseWrite) e
 	for i, w := range writes {
 		keys[i] = w.key
 	}
-	for _, path := range c.LooseKey {
+	for _, path := range b.looseKey(c) {
 		if !strings.HasPrefix(path+".", "_id.") {
 			projection = append(projection, call.Doc(path, 1)...)
 		}
@@ -55,7 +62,7 @@ func (b *Bulk) locate(ctx context.Context, c *Collection, writes []looseWrite) e
 	stored, written := map[string][]located{}, map[string]bool{}
 	keys = slices.CompactFunc(slices.SortedFunc(slices.Values(keys), CompareKeys), func(a, b record.Key) bool { return bytes.Equal(a, b) })
 	err := c.FindKeys(ctx, keys, projection, func(key record.Key, document bson.Raw) {
-		stored[string(key)] = append(stored[string(key)], located{c.filterOf(document), bytes.Clone(document)})
+		stored[string(key)] = append(stored[string(key)], located{filterOf(document, b.looseKey(c)), bytes.Clone(document)})
 	})
 	if err != nil {
 		return err
@@ -79,7 +86,7 @@ func (b *Bulk) locate(ctx context.Context, c *Collection, writes []looseWrite) e
 			if err != nil {
 				return c.fault(w.key, err)
 			}
-			next = []located{{c.filterOf(document), document}}
+			next = []located{{filterOf(document, b.looseKey(c)), document}}
 		}
 		b.move(c, w.key, stored[key], next, !written[key], exact)
 		stored[key], written[key] = next, true
@@ -101,6 +108,17 @@ func (c *Collection) patched(stored []located, patch record.Row) appender {
 
 // move replaces a key's documents with the next, of which there is one or none. With exact, its _id has no others.
 func (b *Bulk) move(c *Collection, key record.Key, stored, next []located, first, exact bool) {
+	update := func(from, to located) {
+		b.add("update", c, key, func() {
+			b.field(c, key, "filter", verbatim(from.filter))
+			b.field(c, key, "updateMods", verbatim(to.document))
+		})
+	}
+	// The way back may take a delete and an insert for a new row, a risk that only a planned key has been asked about.
+	if c.LooseKey == nil && len(stored) == 1 && len(next) == 1 && (c.Table.EveryVersion || c.Table.Excludes()) {
+		update(stored[0], next[0])
+		return
+	}
 	for _, old := range stored {
 		if len(next) > 0 && bytes.Equal(old.filter, next[0].filter) {
 			continue
@@ -114,10 +132,7 @@ func (b *Bulk) move(c *Collection, key record.Key, stored, next []located, first
 			b.writes[len(b.writes)-1].vacant = exact
 			continue
 		}
-		b.add("update", c, key, func() {
-			b.field(c, key, "filter", verbatim(to.filter))
-			b.field(c, key, "updateMods", verbatim(to.document))
-		})
+		update(to, to)
 	}
 }
 
@@ -126,9 +141,9 @@ func verbatim(document []byte) appender {
 }
 
 // filterOf matches a document by _id and shard key. To MongoDB a field of the shard key that is absent is null.
-func (c *Collection) filterOf(document bson.Raw) []byte {
+func filterOf(document bson.Raw, shardKey []string) []byte {
 	start, dst := bsoncore.AppendDocumentStart(nil)
-	for i, path := range slices.Concat([]string{"_id"}, c.LooseKey) {
+	for i, path := range slices.Concat([]string{"_id"}, shardKey) {
 		if i > 0 && path == "_id" {
 			continue
 		}
