@@ -17,3 +17,4 @@ A row's last version still comes from MongoDB, so a fault in the standby's row d
 
 **What stays.** A table without `every_version` goes straight to a later version, as replay may always do within a batch. A table with it still halts if the standby has no row to start from, as during its `recopy`, or after a restart in the middle of one large transaction that wrote the row twice.
 If the standby has refused a version, the next ones are worked out from the one before it.
+`TestUpdatesOlderThanAnySnapshot` expects the halt.

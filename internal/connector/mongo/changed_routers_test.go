@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -72,7 +73,7 @@ func TestSwitchGoesOnBesideARouterThatWasAdded(t *testing.T) {
 	}
 	reopen()
 	names.unknown.Store(true)
-	f.wantText(f.side.Rehearse(f.ctx), "is not in the URL")
+	knownbug.Expect(t, "an added router whose name leads nowhere blocks every switch", "is not in the URL", f.side.Rehearse(f.ctx))
 	names.unknown.Store(false)
 	f.ok(f.side.Rehearse(f.ctx))
 
