@@ -72,6 +72,9 @@ func (s *Side) KeepFence(ctx context.Context) error {
 	if s.config.Aborted {
 		return s.keeping(ctx, s.shelveRestored, s.keepBlock)
 	}
+	if s.config.Finished { // A block or a shutter could refuse a restore that is still under way.
+		return s.keeping(ctx, s.keepUsers)
+	}
 	return s.keeping(ctx, s.keepUsers, s.keepRouters, s.keepBlock, s.keepShutters)
 }
 

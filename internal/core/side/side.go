@@ -89,6 +89,8 @@ type Config struct {
 	NeverRan bool
 	// Aborted tells KeepFence that the migration has been aborted, whatever the store says, so that a target may close its copy for good.
 	Aborted bool
+	// Finished tells KeepFence that the migration has finished, whatever the store says, so that it only keeps users out.
+	Finished bool
 	// Restored tells Prepare that the store stood by in this migration and has lost its record of that, so that a target may put aside what it would refuse.
 	Restored bool
 	// Processes is how many processes will open the side, if Check is to allow for them.

@@ -31,7 +31,9 @@ func (g *Guard) closeAborted(ctx context.Context) error {
 		if past.Live != side.Source {
 			if state.TargetLeft { // It would race with the cleaning up.
 				continue
-			} else if found, err := g.closeOlderWave(ctx, p, past); found || err != nil {
+			}
+			found, err := g.closeOlderWave(ctx, p, past)
+			if g.keepUsersOut(ctx, p.ConfigOf(past, side.Target)); found || err != nil {
 				return err
 			}
 			continue
@@ -47,6 +49,22 @@ func (g *Guard) closeAborted(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// keepUsersOut makes a finished migration's fence hold, if it is back and closed. A dump has the fence's record, and not the users' roles.
+func (g *Guard) keepUsersOut(ctx context.Context, config side.Config) {
+	config.Finished = true
+	target, err := g.term.Open(ctx, config)
+	if err != nil { // The operator may well have dropped Tidemark's user by now.
+		return
+	}
+	defer target.Close()
+	if !reachedDirectly(target) || target.As.Keeper == nil {
+		return
+	}
+	if fence, err := target.Fence(ctx, 0); err == nil && fence.Step != side.Live {
+		g.term.Note(ctx, "keep users out of the restored target", target.As.Keeper.KeepFence(ctx))
+	}
 }
 
 // closeIn has the target stand by, if it is in the ended migration of a config.

@@ -131,6 +131,10 @@ func (g *Guard) inspectFences(ctx context.Context, now schedule.Situation, role 
 			if _, failure := g.closeOlderWave(ctx, now.Sides.Plan, wave); failure != nil {
 				return errors.Join(err, failure)
 			}
+			if config := now.Sides.ConfigOf(wave, role); wave.Live == role {
+				config.Tables = slices.Concat(config.Tables, now.Sides.Tables) // The restored record does not cover this wave's collections.
+				g.keepUsersOut(ctx, config)
+			}
 		}
 	}
 	if role == now.State.Live || !g.onRecord(fault.Shard) {
