@@ -47,3 +47,7 @@ So three empty roles beside each stand-in would show that someone had tried some
 [The write block](the-write-block.md) does not let a user keep its own role either, since it stops no read.
 
 **Test,** expected to fail: `TestRevokeOfAUsersOwnRoleHoldsOnAClosedSide`.
+
+## A third attempt: the profiler
+
+A profiler's entry would name the role. With a filter for `revokeRolesFromUser`, such a revoke left no entry on 8.3. Tidemark's user may not turn it on either, and a restart turned it off.

@@ -21,6 +21,7 @@
 | At the seal | Replica set | Sharded |
 |---|---|---|
 | `collMod`, or building and dropping an index | Still served | Still served |
+| A full `validate`, `compact`, `$out` onto itself, or setting the user's password again | Still served | Not run |
 | Renaming the collection away and back | Still served | Refused, but the name is free in between, and the way back reads a rename as a truncate |
 
 `killSessions` on such a session is acknowledged, and its next read is served.
