@@ -16,6 +16,7 @@ The same reading counted documents against the room for rows, so 14 MB of boolea
 
 **It also let one request exhaust a gateway.** The tester of the clients' records (a model) sent 1,000 adds to a document with another field of 2 MB. Each kept a copy, and only rows counted against the call's room.
 Such fields now count for each write, so that request is `too_large` (`TestRareShapesOfTablesAndDocuments/OtherFieldsTakeRoom`).
+So were 1,000 adds beside 70 kB, as a tester (a model) noted. A write beside over 16 kB now sends only the fields that change, and counts a ninth of the others. A table with nested columns, or a shard key outside its key, still sends them all.
 
 **Cost.** After `finish` a `put` reads its document first, which is one more round trip for a group. Not measured.
 

@@ -321,11 +321,8 @@ func (g *group) keep(rows *documents.Arena, c *collection, key record.Key, docum
 		return len(entry.Row)
 	}
 	g.replaced[at] = mapping.Stored{Document: slices.Clone(document), Row: entry.Row, Open: open}
-	return max(len(entry.Row), len(document)/mostSparseness)
+	return max(len(entry.Row), len(document)/documents.MostSparseness)
 }
-
-// mostSparseness is how many times as large as its row a document of the mapping's can be, as with an array of nulls.
-const mostSparseness = 9
 
 func (g *group) canGoBack(collection string) bool {
 	_, migrating := slices.BinarySearch(g.migrating, collection)
@@ -380,8 +377,10 @@ func (g *group) run(txn side.Txn) ([]record.Row, error) {
 		if rows[i], err = g.trials.Apply(op, old.Row, g.canGoBack(op.Table.Collection)); err != nil {
 			return rows[:i], err
 		}
-		if stored := g.replaced[at]; op.Row != nil { // Each write sends the fields that are no column's again.
-			returned += max(len(stored.Document)-mostSparseness*len(stored.Row), 0)
+		if stored := g.replaced[at]; op.Row != nil && g.writes.Patches(g.collections[op.Table.Collection].Collection, stored) {
+			returned += documents.ForeignBytes(stored) / documents.MostSparseness // They are only copied, and count as in a read.
+		} else if op.Row != nil {
+			returned += documents.ForeignBytes(stored)
 		}
 		if returned += len(rows[i]); returned > g.roomBytes {
 			return rows[:i], side.ErrNoRoom

@@ -79,8 +79,12 @@ func otherFieldsTakeRoom(t *testing.T, c *mongotest.Cluster) {
 	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 1, "statement", strings.Repeat("x", 1<<20))))
 	f.ctx = side.WithRoom(f.ctx, 4<<20)
 	unnamed := record.Value{State: record.Unchanged}
-	err := f.execute(slices.Repeat([]record.Op{f.op(record.Add, 1, record.NewRow(unnamed, record.IntValue(1), unnamed))}, 5)...).Err
-	f.require(errors.Is(err, side.ErrNoRoom), "5 MiB of writes gave %v", err)
+	add := []record.Op{f.op(record.Add, 1, record.NewRow(unnamed, record.IntValue(1), unnamed))}
+	err := f.execute(slices.Repeat(add, 45)...).Err
+	f.require(errors.Is(err, side.ErrNoRoom), "45 writes beside 1 MiB gave %v", err)
+	f.ok(f.execute(slices.Repeat(add, 5)...).Err)
+	f.wantMatch("five adds", "balance", 5)
+	f.wantMatch("five adds", "statement", strings.Repeat("x", 1<<20))
 	f.operate(record.Add, record.IntValue(1))
 }
 

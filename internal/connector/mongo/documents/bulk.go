@@ -141,7 +141,11 @@ func (b *Bulk) PutOver(c *Collection, stored mapping.Stored, op record.Op, row r
 	if len(document) > maxDocumentBytes {
 		err = errors.New(rowFaults[codeTooLarge])
 	}
-	b.write(c, op.Key, true, func(dst []byte) ([]byte, error) { return append(dst, document...), err })
+	if err == nil && b.Patches(c, stored) {
+		b.write(c, op.Key, false, func(dst []byte) ([]byte, error) { return appendDifference(dst, stored.Document, document) })
+	} else {
+		b.write(c, op.Key, true, func(dst []byte) ([]byte, error) { return append(dst, document...), err })
+	}
 	return mapping.Stored{Document: document, Row: row, Open: stored.Open}
 }
 
