@@ -9,6 +9,8 @@
 **Fix.** A renewal keeps the certificates that it replaces, and `credentials --revoke` lists them in each folder. Every port refuses those, etcd's too. It cannot be part of the renewal, since old and new must work together while nodes restart one at a time.
 The monitor's `ca.pem` is now a second certificate of the same authority, confined to the given hosts. Confining the nodes' own would have made them refuse a peer with a new host.
 
+**The first fix missed a folder that had been moved away,** as a tester of the fixes (a model) showed, and still reported success. The authority now records each certificate as it signs it. If one of an earlier release's is missing, `--revoke` fails and says how to add it (`TestCertificateOfAFolderThatWasMovedAwayIsRevoked`).
+
 **What is left.** Certificates that an earlier release replaced are on no list, and etcd checks only its callers against it. A leaked authority still needs new credentials.
 
 **Cost.** A browser must import `ca.pem` again after a host is added.

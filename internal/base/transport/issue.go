@@ -45,6 +45,8 @@ func Issue(dir string, hosts []string) error {
 		if _, err := os.Stat(filepath.Join(dir, string(Node))); err == nil {
 			return fmt.Errorf("%s has credentials but no %s folder; put that back to renew them, or use an empty folder", dir, authorityDir)
 		}
+	} else if err := noteReplaced(dir); err != nil {
+		return err
 	}
 	cluster, err := loadOrCreateAuthority(keys, "cluster")
 	if err != nil {
@@ -71,10 +73,9 @@ func Issue(dir string, hosts []string) error {
 				return err
 			}
 		}
-		if err := noteReplaced(dir, role); err != nil {
-			return err
-		}
 		if files[CertificateFile], files[KeyFile], err = sign(roleTemplate(role, hosts), signer); err != nil {
+			return err
+		} else if err := note(dir, issuedFile, files[CertificateFile]); err != nil {
 			return err
 		}
 		for name, content := range files {

@@ -3,6 +3,8 @@ package transport
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 )
@@ -21,5 +23,21 @@ func TestBrowsersTrustTheAuthorityForNoOtherSite(t *testing.T) {
 		must(0, err)(t)
 		_, err = must(tls.X509KeyPair(certificate, key))(t).Leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: host})
 		wantError(t, err, "not permitted")
+	}
+}
+
+func TestCertificateOfAFolderThatWasMovedAwayIsRevoked(t *testing.T) {
+	for _, byEarlierRelease := range []bool{false, true} {
+		dir, moved := t.TempDir(), filepath.Join(t.TempDir(), "moved")
+		must(0, errors.Join(Issue(dir, nil), os.Rename(filepath.Join(dir, string(Application)), moved)))(t)
+		wantError(t, Revoke(dir), "have been renewed")
+		if byEarlierRelease {
+			must(0, errors.Join(os.Remove(filepath.Join(dir, authorityDir, issuedFile)), Issue(dir, nil)))(t)
+			wantError(t, Revoke(dir), "stays good")
+			continue
+		}
+		must(0, errors.Join(Issue(dir, nil), Revoke(dir)))(t)
+		node := must(loadIdentity(filepath.Join(dir, string(Node))))(t)
+		wantError(t, node.refuseRevoked(must(loadIdentity(moved))(t).certificate.Leaf), "revoked")
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -20,6 +21,10 @@ const (
 	revokedFile = "revoked.crl"
 	// replacedFile, in the authority's folder, has every certificate that a renewal has replaced.
 	replacedFile = "replaced.pem"
+	// issuedFile, beside it, has the present ones. v0.5.0 kept none.
+	issuedFile = "issued.pem"
+	// unlistedFile, beside it, names the roles whose replaced certificates are in neither.
+	unlistedFile = "unlisted"
 )
 
 var errRevoked = errors.New("the certificate has been revoked")
@@ -32,17 +37,33 @@ func readIfAny(path string) ([]byte, error) {
 	return content, err
 }
 
-func noteReplaced(dir string, role Role) error {
-	certificate, err := readIfAny(filepath.Join(dir, string(role), CertificateFile))
-	if certificate == nil {
-		return err
-	}
-	path := filepath.Join(dir, authorityDir, replacedFile)
+// note appends to a file in the authority's folder.
+func note(dir, name string, more []byte) error {
+	path := filepath.Join(dir, authorityDir, name)
 	earlier, err := readIfAny(path)
 	if err != nil {
 		return err
 	}
-	return writePrivate(path, append(earlier, certificate...), os.Rename)
+	return writePrivate(path, append(earlier, more...), os.Rename)
+}
+
+// noteReplaced begins a renewal.
+func noteReplaced(dir string) error {
+	path := filepath.Join(dir, authorityDir, issuedFile)
+	issued, err := readIfAny(path)
+	for i, listed := 0, issued != nil; !listed && i < len(allRoles) && err == nil; i++ {
+		var certificate []byte
+		if certificate, err = readIfAny(filepath.Join(dir, string(allRoles[i]), CertificateFile)); certificate == nil && err == nil {
+			err = note(dir, unlistedFile, []byte(allRoles[i]+"\n"))
+		}
+		issued = append(issued, certificate...)
+	}
+	if err != nil {
+		return err
+	} else if err := note(dir, replacedFile, issued); err != nil {
+		return err
+	}
+	return writePrivate(path, nil, os.Rename)
 }
 
 // Revoke has each role's folder in dir refuse the certificates that Issue has replaced. It is a step
@@ -67,6 +88,14 @@ func Revoke(dir string) error {
 	signed, err := x509.CreateRevocationList(rand.Reader, list, asListSigner(*authority.Leaf), authority.PrivateKey.(crypto.Signer))
 	for i := 0; i < len(allRoles) && err == nil; i++ {
 		err = writePrivate(filepath.Join(dir, string(allRoles[i]), revokedFile), signed, os.Rename)
+	}
+	if err != nil {
+		return err
+	}
+	unlisted, err := readIfAny(filepath.Join(dir, authorityDir, unlistedFile))
+	if unlisted != nil {
+		return fmt.Errorf("the old certificate of each of %v stays good, since an earlier release made it and its folder was gone at the renewal; "+
+			"in %s, append that %s to %s, delete %s, and run this again", strings.Fields(string(unlisted)), filepath.Join(dir, authorityDir), CertificateFile, replacedFile, unlistedFile)
 	}
 	return err
 }
