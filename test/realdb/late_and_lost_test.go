@@ -44,6 +44,19 @@ func TestDriverMeetsTheRulesAndDefaultsThatTheSourceHasNow(t *testing.T) {
 	knownbug.Expect(t, "a check that has just been added does not hold yet", "was taken", verdict)
 }
 
+func TestRepairOfAnImportedRowMovesNoSequence(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE pay (id serial PRIMARY KEY); INSERT INTO pay VALUES (DEFAULT), (1000000)"})
+	m.cutover()
+	m.cli.Ready()
+	m.asAdmin("DELETE FROM pay WHERE id = 1000000")
+	m.loseTargetLogOf(func() { m.insert("pay", bson.M{"_id": 2}) })
+	m.startWorkers()
+	m.awaitBlocker("initiated again")
+	m.cli.Must("recopy")
+	m.rollback()
+	m.wantRows("SELECT nextval('pay_id_seq'), count(*) FROM pay", "(3,3)")
+}
+
 func TestNumberThatOnlyALostLogHadIsNotGivenAgain(t *testing.T) {
 	m := migrate(t, setup{schema: "CREATE TABLE pay (id serial PRIMARY KEY); INSERT INTO pay DEFAULT VALUES"})
 	m.cutover()

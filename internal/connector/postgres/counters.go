@@ -1,7 +1,10 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -47,11 +50,41 @@ func (s *Side) noteCounters(ctx context.Context) error {
 	return err
 }
 
+// noteAhead takes a table and the first column of its key, whose index makes it quick.
+const noteAhead = `
+	UPDATE _tidemark.counters AS c SET imported = (
+		SELECT coalesce(range_agg(int8range(n, n + 1)), '{}') FROM (
+			SELECT t.%[2]s::int8 FROM %[1]s AS t WHERE t.%[2]s > c.given::int8 AND t.%[2]s < 9223372036854775807 ORDER BY t.%[2]s DESC LIMIT 100000) AS ahead (n))
+	WHERE (relation, column_name) = ($1::oid, $2) AND ` + lacksImported
+
+const lacksImported = "imported IS NULL AND given IS NOT NULL AND way > 0 AND coalesce(samples, 'null') = 'null'"
+
+// noteImported records the keys that are ahead of their sequences. Any that replay has written by now are marked already.
+func (s *Side) noteImported(ctx context.Context) error {
+	type column struct {
+		Table uint32
+		Name  string
+	}
+	rows, _ := s.pools.control.Query(ctx, "SELECT relation::oid, column_name::text FROM _tidemark.counters WHERE "+lacksImported)
+	columns, err := pgx.CollectRows(rows, pgx.RowToStructByPos[column])
+	for _, c := range columns {
+		identity := catalog.Identity(c.Table)
+		for _, t := range s.config.Tables {
+			if first := t.Columns[t.Key[0]]; t.Identity == identity && first.Name == c.Name && first.Type.IsInteger() {
+				schemas, names := catalog.SplitNames([]string{t.Name})
+				_, failure := s.pools.control.Exec(ctx, fmt.Sprintf(noteAhead, catalog.Quote(schemas[0], names[0]), catalog.Quote(c.Name)), c.Table, c.Name)
+				err = cmp.Or(err, failure)
+			}
+		}
+	}
+	return err
+}
+
 // tryToNoteCounters holds up no fence. A later rehearsal tries again, and a table that is replaced before then is recounted.
 func (s *Side) tryToNoteCounters(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, notingPatience)
 	defer cancel()
-	if err := s.noteCounters(ctx); err != nil {
+	if err := errors.Join(s.noteCounters(ctx), s.noteImported(ctx)); err != nil {
 		slog.Debug("the numbered columns were not recorded", "error", err)
 	}
 }

@@ -43,7 +43,7 @@ func (s *Side) planMarks(ctx context.Context, batch side.Batch) (steps []step, _
 				if err != nil {
 					return nil, err
 				}
-				place, places[c.Table], steps = len(steps), len(steps), append(steps, step{table: table, marks: &batch.Lane})
+				place, places[c.Table], steps = len(steps), len(steps), append(steps, step{table: table, marks: &batch.Lane, repairs: len(batch.Passed) == 0 && batch.From.Position == batch.To.Position})
 			}
 			// A key is marked by its write or its delete, whatever was folded into that.
 			if slices.ContainsFunc(steps[place].table.counters, func(n rules.Counter) bool { return !passed || !slices.Contains(c.Table.Key, n.Column) }) {
@@ -54,7 +54,7 @@ func (s *Side) planMarks(ctx context.Context, batch side.Batch) (steps []step, _
 	return slices.DeleteFunc(steps, func(s step) bool { return len(s.changes) == 0 }), nil
 }
 
-func (t *replayed) markSequences(lane side.Lane, changes []side.Change) (queries []query, err error) {
+func (t *replayed) markSequences(lane side.Lane, repairs bool, changes []side.Change) (queries []query, err error) {
 	for _, counter := range t.counters {
 		given := numbersOf(changes, counter)
 		if len(given) == 0 {
@@ -64,6 +64,9 @@ func (t *replayed) markSequences(lane side.Lane, changes []side.Change) (queries
 		from, number, had, err := q.bindNumbers(t.Relation, counter.Column, given)
 		if err != nil {
 			return nil, err
+		}
+		if repairs { // The row may have been lost here.
+			had = fmt.Sprintf("(%s OR %s OPERATOR(pg_catalog.<@) (SELECT coalesce(pg_catalog.range_agg(imported), '{}') FROM _tidemark.counters WHERE (relation::oid, sequence::oid) = (%d::oid, %d::oid)))", had, number, t.OID, counter.Sequence)
 		}
 		column := t.Table.Columns[counter.Column]
 		q.args = append(q.args, []byte(column.Name))

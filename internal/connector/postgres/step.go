@@ -24,6 +24,8 @@ type step struct {
 	ifChanged []int
 	// marks, if set, has the step only note for this lane the sequences' numbers that the rows bring.
 	marks *side.Lane
+	// repairs says that none of those rows comes from the log.
+	repairs bool
 	// expects has the step only note a miss if one of the keys has no row.
 	expects bool
 	// onlyInserts has the step fail unless it needs to update or delete no row.
@@ -35,7 +37,7 @@ func (s step) deletes() bool { return !s.inserts && !s.expects && s.marks == nil
 // queries returns the statements for some of the step's changes. Running them adds to movements.
 func (s step) queries(changes []side.Change, movements *[]movement) ([]query, error) {
 	if s.marks != nil {
-		return s.table.markSequences(*s.marks, changes)
+		return s.table.markSequences(*s.marks, s.repairs, changes)
 	}
 	r := s.table.Relation
 	keys := make([]record.Key, len(changes))

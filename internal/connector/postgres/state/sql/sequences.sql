@@ -33,10 +33,13 @@ CREATE TABLE IF NOT EXISTS _tidemark.counters (
     given       numeric,
     PRIMARY KEY (relation, column_name, sequence)
 );
+-- The numbers that the column had ahead of its sequence at the cutover.
+ALTER TABLE _tidemark.counters ADD IF NOT EXISTS imported int8multirange;
+ALTER TABLE _tidemark.counters ALTER imported SET STATISTICS 0;
 
 -- Each numbered column of a table that has had a name, with the sequence that now fills it in a later table of that name.
 CREATE OR REPLACE VIEW _tidemark.heirs AS
-SELECT was.*, heir.relation AS heir_relation, heir.sequence AS heir
+SELECT was.relation, was.column_name, was.sequence, was.table_name, was.samples, was.way, was.given, heir.relation AS heir_relation, heir.sequence AS heir
 FROM _tidemark.counters was JOIN _tidemark.counters heir USING (table_name, column_name, way)
 WHERE heir.relation <> was.relation AND heir.table_name = (SELECT name FROM _tidemark.present WHERE root = heir.relation);
 
