@@ -9,9 +9,11 @@
 **Fix.** A repeated dot is made lazy if only a fixed part stands between it and the next. That finds a match at once if there is one.
 At first all were, and the tester of this fix (a model) found `^.*[^ ]+$` refusing 6 kB that it used to take.
 
-That left a text that rightly does not match under `!~`, and repeated classes that overlap. PCRE is slow only where a pattern can read one text in several ways.
-Such a pattern now becomes a deterministic automaton, which the validator runs by `$reduce` over any text of more than 64 bytes. A pattern that needs over 1,000 states, or a check that would nest too deeply, stays with PCRE.
+A text that rightly does not match under `!~` still had every place tried. Such a dot and its fixed part are now an atomic group, so only the first is.
 
-**Cost.** About 0.8 ms for each kilobyte that the automaton reads, and seven times that where MongoDB explains a refusal. Other patterns cost what they did.
+**An automaton was built and undone.** The validator ran it by `$reduce` for every pattern that can read a text in several ways. It was exact, at about a second for each megabyte and on every update.
+The tester of that fix (a model) found that a row with 8 MB of text, which PCRE decides at once, then took no write through the gateway. That was worse than the bug.
 
-**Tests.** `TestRareShapesOfTablesAndDocuments/LongTextMatchesItsPattern`, and `TestLongTextThatMissesAForbiddenPatternIsTaken`, which compares the server's verdicts with Go's `regexp`.
+**What is left.** Repeated classes that overlap.
+
+**Tests.** `TestRareShapesOfTablesAndDocuments/LongTextMatchesItsPattern`, and `TestLongTextThatMissesAForbiddenPatternIsTaken`, which compares the server's verdicts with Go's `regexp`. Its last step is expected to fail.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -111,7 +112,7 @@ func TestLongTextThatMissesAForbiddenPatternIsTaken(t *testing.T) {
 	t.Parallel()
 	cluster := mongotest.New(t, mongotest.Options{CacheGiB: 0.25})
 	random := rand.New(rand.NewPCG(1, 2))
-	for _, pattern := range []string{`^.*a.*b`, `^[a-z]*[ab]+[^@]*\z`, `a[^b]*.+@(b|a[.])?\z`, `^b+.*@|[ab]{2,3}.*[.]`, `^.+@.+[.].+\z`} {
+	for _, pattern := range []string{`^.*a.*b`, `.*a.+.*b.*@`, `@.*a[.].+b\z`, `^b(@.*a.*b|[.])`, `^.+@.+[.].+\z`} {
 		f, forbidden := withPattern(t, cluster, pattern, false), regexp.MustCompile("(?s)"+pattern)
 		texts := []string{"b" + strings.Repeat("a", 40_000), strings.Repeat("a", 40_000) + "@é"}
 		for range 60 {
@@ -127,6 +128,8 @@ func TestLongTextThatMissesAForbiddenPatternIsTaken(t *testing.T) {
 			f.ok(ignoringErr(err, side.ErrInvalid))
 		}
 	}
+	overlapping := withPattern(t, cluster, `^[a-z]*[ab]+[^@]*\z`, false).tryOp(record.Put, record.IntValue(0), record.TextValue(strings.Repeat("a", 40_000)+"@"))
+	knownbug.Expect(t, "MongoDB gives up on repeated classes that overlap in a long text", side.ErrInvalid.Error(), overlapping.Err)
 }
 
 func TestLookupOfRowsThatHaveTurnedLargeIsBounded(t *testing.T) {

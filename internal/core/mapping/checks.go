@@ -21,21 +21,19 @@ func (c *Codec) Breach(check record.Check) bson.D {
 
 // breach also reports whether the filter finds every such document.
 func (c *Codec) breach(check record.Check) (filter bson.D, whole bool) {
-	for _, shallow := range []bool{false, true} {
-		k := compiler{codec: c, generated: check.OfGenerated(), shallow: shallow, readable: []any{true}}
-		t := k.compile(check.Holds)
-		if k.failed {
-			break
-		}
-		broken := anyOf(t.fails, op("$eq", t.value, false))
-		if k.unsure != nil {
-			broken = op("$cond", anyOf(k.unsure...), false, broken)
-		}
-		if filter = expr(op("$cond", op("$and", k.readable...), broken, true)); depthOf(filter) <= deepestFilter {
-			return filter, k.unsure == nil && !check.NotValid
-		}
+	k := compiler{codec: c, generated: check.OfGenerated(), readable: []any{true}}
+	t := k.compile(check.Holds)
+	if k.failed {
+		return nil, false
 	}
-	return nil, false
+	broken := anyOf(t.fails, op("$eq", t.value, false))
+	if k.unsure != nil {
+		broken = op("$cond", anyOf(k.unsure...), false, broken)
+	}
+	if filter = expr(op("$cond", op("$and", k.readable...), broken, true)); depthOf(filter) > deepestFilter {
+		return nil, false
+	}
+	return filter, k.unsure == nil && !check.NotValid
 }
 
 // Fingerprint returns an expression for a hash of a document's _id and of the values that it must keep to be spared a check.
@@ -109,8 +107,6 @@ type compiler struct {
 	codec *Codec
 	// generated allows the reading of one generated column, which a document may lack.
 	generated, failed bool
-	// shallow does without automata, which nest deeply.
-	shallow bool
 	// readable has a test for each field that is read, without which the expression could be wrong or fail.
 	// Where one of unsure holds, the check cannot be judged.
 	readable, unsure []any
@@ -193,7 +189,7 @@ func (k *compiler) apply(e record.Expr, values []any) any {
 	case record.OpTrimEnd:
 		return blanks("$rtrim")
 	case record.OpMatches:
-		return unlessNull(k.matches(a, string(e.Operands[1].Value)), values[0])
+		return unlessNull(search("$regexMatch", a, withLazyDots(string(e.Operands[1].Value))), values[0])
 	case "||":
 		return op("$concat", values...)
 	}
@@ -205,13 +201,21 @@ func (k *compiler) apply(e record.Expr, values []any) any {
 var patternPart = regexp.MustCompile(`\\.|\[[^]]*]|\.[*+]|.`)
 
 // withLazyDots returns a pattern that matches the same texts. Where a fixed part stands between two repeated dots, its first
-// place will do if any does. PCRE would try the last one first, and give up on backtracking in a long text.
+// place will do if any does. PCRE would try them all, the last one first, and give up on backtracking in a long text.
 func withLazyDots(pattern string) string {
 	parts, open := patternPart.FindAllString(pattern, -1), -1
 	for i, part := range parts {
 		if part == ".*" || part == ".+" {
 			if open >= 0 {
 				parts[open] += "?"
+				if strings.Join(parts[:open], "") == "(?s)" {
+					parts[open-1] += "^"
+				}
+				// PCRE tries a branch that begins with dots from one place only, unless they are in such a group.
+				if open > 0 && parts[open-1] != "(" && parts[open-1] != "|" {
+					parts[open] = "(?>" + parts[open]
+					parts[i-1] += ")"
+				}
 			}
 			open = i
 		} else if len(part) == 1 && strings.ContainsAny(part, "*+?{(|)") {
