@@ -26,6 +26,8 @@ Next a cutover searched for 3 s and was refused over such a row. That missed row
 The validator now lists those rows, and spares each while it has its old value. It lists hashes of key and value, since MongoDB's refusal quotes the validator to a user who may only write.
 The leader searches in the background, and `status` and the cutover wait for that. The way back no longer sets such a column to the value that it has, which PostgreSQL would judge again (`TestDomainsCheckThatIsNotValidStopsNoPayment`).
 That costs a scan of such a table for each copy, switch, new plan and new leader.
+The tester of this fix (a model) found two faults in it. A cast to the domain halted the way back where Tidemark's user may not use its schema, so the new value now takes its type from the row.
+And a mended row stayed listed, and took its old value again. The listed rows are now looked at again before a cutover and `finish`, and every 5 s. A row that is mended after `finish` stays listed.
 What is left: a later check freezes its old rows until the scan ends, and [the list has a limit](a-restore-dropped-old-rows.md).
 
 **Cost.** That second pass. A document that an earlier validator let in, or that a later rule refuses, takes only an update that mends it, or a delete.

@@ -12,12 +12,20 @@ import (
 
 func TestDomainsCheckThatIsNotValidStopsNoPayment(t *testing.T) {
 	m := migrate(t, setup{schema: `CREATE DOMAIN code AS varchar(5); CREATE DOMAIN rate AS numeric(4,2);
-		CREATE TABLE acct (id int PRIMARY KEY, bal int, branch code, fee rate, card int UNIQUE); INSERT INTO acct VALUES (1, 0, '', -0.5), (2, 0, 'old', 0);
+		CREATE TABLE acct (id int PRIMARY KEY, bal int, branch code, fee rate, card int UNIQUE); INSERT INTO acct VALUES (1, 0, '', -0.5), (2, 0, 'old', 0), (4, 0, '', 1);
 		ALTER DOMAIN code ADD CONSTRAINT filled CHECK (VALUE <> '') NOT VALID; ALTER DOMAIN rate ADD CONSTRAINT owed CHECK (VALUE >= 0) NOT VALID`})
 	set := func(id int, field string, to any) (any, error) {
 		return m.app.Collection("acct").UpdateByID(t.Context(), id, bson.M{"$set": bson.M{field: to}})
 	}
+	m.cli.Ready()
+	m.followed(func() { m.asAdmin("CREATE SCHEMA hidden; ALTER DOMAIN rate SET SCHEMA hidden") })
+	m.cli.Ready()
+	m.cli.Barrier()
+	m.sql("UPDATE acct SET branch = 'new' WHERE id = 4")
+	m.awaitDocuments(1, "acct", bson.M{"branch": "new"})
 	m.cutover()
+	m.wantInvalid("filled")(set(4, "branch", ""))
+	m.did(m.app.Collection("acct").UpdateByID(t.Context(), 4, bson.M{"$set": bson.M{"card": 8, "branch": `"\`, "fee": nil}}))
 	m.did(m.incrementField(1, "bal", 1))
 	m.did(set(1, "card", 7)) // The way back writes this row whole.
 	m.expectReply(`"bal":2`, gatewayOp("add", "acct", 1, `"bal": 1`))
@@ -32,7 +40,7 @@ func TestDomainsCheckThatIsNotValidStopsNoPayment(t *testing.T) {
 	m.expectReply(`"code":"invalid"`, gatewayOp("insert", "acct", 3, `"branch": "old"`))
 	m.wantInvalid("fresh")(set(1, "branch", "old"))
 	m.rollback()
-	m.wantRows("SELECT id, bal, card FROM acct ORDER BY id", "(1,2,7) (2,1,)")
+	m.wantRows("SELECT id, bal, card FROM acct ORDER BY id", "(1,2,7) (2,1,) (4,0,8)")
 
 	m.cutover()
 	m.finishOnceFollowed()

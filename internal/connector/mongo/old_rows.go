@@ -23,6 +23,8 @@ const (
 	oldRowsTime = 2 * time.Second
 	// mostOldRows keeps a validator under a megabyte.
 	mostOldRows = 50_000
+	// recheckGap is how long a row that has been mended may stay spared. Each change of a validator disturbs the application.
+	recheckGap = 5 * time.Second
 )
 
 // oldRows has those that break each check, by its label.
@@ -75,10 +77,12 @@ type oldRowSearch struct {
 	generation int64
 	standby    bool
 	walk       walk
-	// found and count belong to the walk, and result is set once that has ended.
-	found  oldRows
-	count  int
-	result atomic.Pointer[oldRows]
+	// ids has the rows that found lists, as of checked. result is set once the walk has ended.
+	ids     bson.A
+	checked time.Time
+	found   oldRows
+	count   int
+	result  atomic.Pointer[oldRows]
 }
 
 // knownOldRows returns those of the latest search, or the earlier ones until it has ended.
@@ -91,6 +95,11 @@ func (c *collection) knownOldRows(earlier oldRows) oldRows {
 
 // SpareOldRows implements side.Indexer.
 func (s *Side) SpareOldRows(ctx context.Context, t *record.Table) error {
+	return s.spareOldRows(ctx, t, recheckGap)
+}
+
+// spareOldRows looks again at the rows that it has found, unless it has within a gap.
+func (s *Side) spareOldRows(ctx context.Context, t *record.Table, gap time.Duration) error {
 	c := s.collectionOf(t)
 	checks := slices.DeleteFunc(slices.Clone(t.Checks), func(check record.Check) bool { return !check.NotValid })
 	if len(checks) == 0 {
@@ -100,20 +109,22 @@ func (s *Side) SpareOldRows(ctx context.Context, t *record.Table) error {
 	if err != nil {
 		return err
 	}
-	pass := func() error { return c.searchOldRows(ctx, checks, v.gates[t.Name].Generation, v.Step == side.Standby) }
+	pass := func() error {
+		return c.searchOldRows(ctx, checks, v.gates[t.Name].Generation, v.Step == side.Standby, gap)
+	}
 	return s.admitLateRules(ctx, c, pass, func(late lateRules) lateRules { late.spared = c.knownOldRows(late.spared); return late })
 }
 
 // requireOldRows lets a cutover go ahead of a long search, unless old rows would take no update meanwhile.
 func (s *Side) requireOldRows(ctx context.Context, t *record.Table) error {
-	err := s.SpareOldRows(ctx, t)
+	err := s.spareOldRows(ctx, t, 0)
 	if search := s.collectionOf(t).oldRows.Load(); search != nil && search.standby && !t.UpdatesOldRows() {
 		return ignoringErr(err, side.ErrSearching)
 	}
 	return err
 }
 
-func (c *collection) searchOldRows(ctx context.Context, checks []record.Check, generation int64, standby bool) error {
+func (c *collection) searchOldRows(ctx context.Context, checks []record.Check, generation int64, standby bool, gap time.Duration) error {
 	began, visited := time.Now(), false
 	c.searching.Lock()
 	defer c.searching.Unlock()
@@ -122,7 +133,7 @@ func (c *collection) searchOldRows(ctx context.Context, checks []record.Check, g
 		search = &oldRowSearch{generation: generation, standby: standby, found: oldRows{}}
 		c.oldRows.Store(search)
 	} else if search.result.Load() != nil {
-		return nil
+		return search.recheck(ctx, c, checks, gap)
 	}
 	err := search.walk.resume(ctx, c, proofreadRows, func(ids bson.A) error {
 		if visited && time.Since(began) > oldRowsTime {
@@ -132,21 +143,55 @@ func (c *collection) searchOldRows(ctx context.Context, checks []record.Check, g
 		return search.among(ctx, c, checks, ids)
 	})
 	if err == nil {
+		search.checked = time.Now()
 		search.result.Store(&search.found)
 	}
 	return err
 }
 
-func (search *oldRowSearch) among(ctx context.Context, c *collection, checks []record.Check, ids bson.A) error {
-	type oldRow struct {
-		ID    bson.RawValue `bson:"_id"`
-		Print int64
+// recheck takes out of the result the rows that have been mended, which must not go back to their old values.
+func (search *oldRowSearch) recheck(ctx context.Context, c *collection, checks []record.Check, gap time.Duration) error {
+	if time.Since(search.checked) < gap {
+		return nil
 	}
+	still := map[int64]bool{}
+	for ids := range slices.Chunk(search.ids, proofreadRows) {
+		for _, check := range checks {
+			rows, err := c.findOldRows(ctx, check, ids)
+			if err != nil {
+				return err
+			}
+			for _, row := range rows {
+				still[row.Print] = true
+			}
+		}
+	}
+	left := oldRows{}
+	for label, rows := range *search.result.Load() {
+		if rows.prints = slices.DeleteFunc(slices.Clone(rows.prints), func(p int64) bool { return !still[p] }); len(rows.prints) > 0 || !rows.upTo.IsZero() {
+			left[label] = rows
+		}
+	}
+	search.checked = time.Now()
+	search.result.Store(&left)
+	return nil
+}
+
+type oldRow struct {
+	ID    bson.RawValue `bson:"_id"`
+	Print int64
+}
+
+func (c *collection) findOldRows(ctx context.Context, check record.Check, ids bson.A) ([]oldRow, error) {
+	breaking := doc("$and", bson.A{doc("_id", doc("$in", ids)), c.Codec.Breach(check)})
+	cursor, err := c.Find(ctx, breaking, options.Find().SetSort(idOnly).SetProjection(doc("print", c.Codec.Fingerprint(check))))
+	return all[oldRow](ctx, cursor, err)
+}
+
+func (search *oldRowSearch) among(ctx context.Context, c *collection, checks []record.Check, ids bson.A) (err error) {
 	found := make([][]oldRow, len(checks))
 	for i, check := range checks {
-		breaking := doc("$and", bson.A{doc("_id", doc("$in", ids)), c.Codec.Breach(check)})
-		cursor, err := c.Find(ctx, breaking, options.Find().SetSort(idOnly).SetProjection(doc("print", c.Codec.Fingerprint(check))))
-		if found[i], err = all[oldRow](ctx, cursor, err); err != nil {
+		if found[i], err = c.findOldRows(ctx, check, ids); err != nil {
 			return err
 		}
 	}
@@ -156,6 +201,7 @@ func (search *oldRowSearch) among(ctx context.Context, c *collection, checks []r
 			switch rows := search.found[label]; {
 			case rows.upTo.IsZero() && search.count < mostOldRows:
 				search.found[label], search.count = spared{prints: append(rows.prints, row.Print)}, search.count+1
+				search.ids = append(search.ids, row.ID)
 			case row.ID.IsNumber():
 				search.found[label], search.count = spared{upTo: row.ID}, search.count-len(rows.prints)
 			default: // Such a key may be private, and new ones are not likely to come after it.

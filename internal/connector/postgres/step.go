@@ -160,8 +160,8 @@ func (q *query) putRows(t *replayed, changes []side.Change, onlyInserts bool) er
 		if place := slices.Index(r.Table.Key, column); place >= 0 {
 			key[place] = casts[i]
 		}
-		if !r.Columns[column].AlwaysIdentity { // A key is set too, since 1.00 may have taken the place of 1.0.
-			assignments = append(assignments, names[i]+" = "+t.assigned(column, casts[i]))
+		if !r.Columns[column].AlwaysIdentity && !onlyInserts { // A key is set too, since 1.00 may have taken the place of 1.0.
+			assignments = append(assignments, names[i]+" = "+q.assigned(t, column, fmt.Sprint("u.c", i), casts[i]))
 		}
 	}
 	if onlyInserts {
@@ -192,11 +192,15 @@ func (q *query) putRows(t *replayed, changes []side.Change, onlyInserts bool) er
 }
 
 // assigned returns what an UPDATE of a whole row sets a column to. An old value that stays is not put to its domain's checks again.
-func (t *replayed) assigned(column int, value string) string {
-	if !t.mayBreakDomain(column) {
-		return value
+// A new one gets the domain's type from the row's, since a cast would need the right to use the domain's schema.
+func (q *query) assigned(t *replayed, column int, text, cast string) string {
+	c := t.Table.Columns[column]
+	if !t.mayBreakDomain(column) || c.Type == record.JSON || c.Type == record.JSONB { // those would be read as strings
+		return cast
 	}
-	return fmt.Sprintf("CASE WHEN %s THEN (%s)::%s ELSE t.%s END", differs(t.Relation, []int{column}, []string{value}), value, t.Table.Columns[column].Native, t.Columns[column].SQL)
+	q.args, q.argTypes = append(q.args, []byte(c.Name)), append(q.argTypes, "text")
+	return fmt.Sprintf("CASE WHEN %s THEN (pg_catalog.json_populate_record(t.*, pg_catalog.json_build_object($%d::text, %s))).%s ELSE t.%[4]s END",
+		differs(t.Relation, []int{column}, []string{cast}), len(q.args), text, t.Columns[column].SQL)
 }
 
 // compareStored checks that the rows which a statement returns are those that it was given.
