@@ -9,8 +9,11 @@
 **Fix.** Each look works out from the record what every reader is due, by the roles that it inherits or can take, and lends or recalls the difference. A reader whose rights a fenced user can use is due nothing, and `check` and a cutover refuse that setup by name.
 Recalling a loan on a table also took the reader's own rights on its columns, which are now given again.
 
-**After `finish`** nothing looks, so a loan stayed when its reader lost the role. A guard that looked at the roles would miss a prepared statement, and the `COPY` of a reader with `BYPASSRLS`. So `finish` recalls the loans and gives the readers' roles `SELECT` back, since row security stops their fenced members by then. `TestReaderThatLosesItsRoleAfterFinishLosesItsLoan` failed before.
-The price is that a member who gets `BYPASSRLS` later can dump those tables, as it could after any `GRANT`. If a fenced member has it at `finish`, the loans stay, and with them the bug: `TestFinishGivesNoRightBackToARoleWhoseFencedMemberBypassesRowSecurity`. So do those of a migration that an earlier release finished.
+**What is left.** Nothing looks after `finish`, so a loan then stays until an administrator revokes it from the reader itself. Giving the roles their grants back at `finish` would let a fenced member with `BYPASSRLS` dump the tables.
+A guard that looked at the roles would miss such a reader's `COPY`, and would refuse one that was later granted the table. `TestReaderThatLosesItsRoleAfterFinishLosesItsLoan` is expected to fail.
+
+Giving the grants back was then built, for roles with no such member, and it cured that. The tester of the fix (a model) restored a dump from after `finish`, in which the role's fenced members read stale rows: both read guards had the table's old number, and only the revoke had survived a dump.
+The policy now has a `regclass`, which `TestDumpFromAfterFinishIsRestoredClosed` covers. The giving back was undone all the same, since a member that got `BYPASSRLS` later could still dump stale rows.
 
 **Cost.** A few more queries at each change to a closed side's catalogs, if there are readers.
 

@@ -100,3 +100,20 @@ func TestTableThatGetsARemadeOnesNumberIsNotClosed(t *testing.T) {
 	f.ok(restored.side.KeepFence(f.ctx))
 	restored.exec("TABLE secret")
 }
+
+func TestDumpFromAfterFinishIsRestoredClosed(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, sharedDatabase(t), acct)
+	reader := f.user("reader", "IN ROLE payments")
+	f.config.Readers = []string{reader}
+	f.side = f.open()
+	f.prepare()
+	f.cutOver()
+	f.ok(f.side.Retire(f.ctx, false))
+	restored := f.dropAndRestore(nil, func() {})
+	for _, deploy := range []string{"SELECT", "GRANT ALL ON acct TO payments"} {
+		restored.session(pgtest.App).do(deploy).fenced("TABLE acct", "COPY acct TO STDOUT", "DELETE FROM acct")
+	}
+	f.ok(restored.session(reader).dump("acct"))
+	restored.exec("DROP TABLE acct")
+}

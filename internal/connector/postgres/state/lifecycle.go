@@ -293,10 +293,7 @@ func (s State) closeForGood(ctx context.Context, last side.Fence) error {
 	if err != nil {
 		return err
 	}
-	if err := s.eachTable(ctx, open, users, "SELECT _tidemark.close_for_good($2::oid, $3) FROM _tidemark.migration WHERE id = $1"); err != nil {
-		return err
-	}
-	return s.exec(ctx, "SELECT _tidemark.end_loans(readers) FROM (SELECT readers FROM _tidemark.migration WHERE id = $1 AND readers <> '{}' FOR UPDATE) AS m", s.Migration)
+	return s.eachTable(ctx, open, users, "SELECT _tidemark.close_for_good($2::oid, $3) FROM _tidemark.migration WHERE id = $1")
 }
 
 // remove drops the triggers one by one, since dropping the schema would hold all their locks at once.

@@ -189,6 +189,7 @@ END $$;
 
 -- Nothing watches over a retired table. Row security sends COPY through the planner too, and INSERT past a disabled trigger,
 -- so that no later GRANT opens it at all. Before then it would cost each switch an exclusive lock on every table.
+-- A dump has the policy's regclass as a name, so it still holds when a restore has given the table a new number.
 CREATE OR REPLACE FUNCTION _tidemark.close_for_good(member regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE own _tidemark.row_security;
 BEGIN
@@ -198,7 +199,7 @@ BEGIN
     AND NOT EXISTS (SELECT FROM _tidemark.row_security r WHERE r.member = close_for_good.member) RETURNING * INTO own;
     IF FOUND THEN
         PERFORM _tidemark.add_guard(member, patience_ms);
-        EXECUTE format('CREATE POLICY tidemark_fence ON %s AS %s USING (_tidemark.read_guard(''%s'') IS NULL);
+        EXECUTE format('CREATE POLICY tidemark_fence ON %s AS %s USING (_tidemark.read_guard(''%s''::regclass) IS NULL);
                         ALTER TABLE ONLY %1$s ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY',
                        member, CASE WHEN own.enabled THEN 'RESTRICTIVE' ELSE 'PERMISSIVE' END, member::oid);
     END IF;

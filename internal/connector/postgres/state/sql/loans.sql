@@ -45,24 +45,3 @@ BEGIN
     INSERT INTO _tidemark.grants SELECT * FROM unnest(loans)
     WHERE (object::oid, attnum, grantee::oid) NOT IN (SELECT object::oid, attnum, grantee::oid FROM _tidemark.grants WHERE lent AND grantee IS NOT NULL);
 END $$;
-
--- Nothing settles loans after the end. But row security has closed the tables by then, so the readers' roles can have their right to read
--- back, and the server follows who is in them. Loans stay on a table that a fenced user with BYPASSRLS could then dump.
-CREATE OR REPLACE FUNCTION _tidemark.end_loans(readers text[]) RETURNS void LANGUAGE plpgsql SET jit = off AS $$
-DECLARE
-    borrowers oid[] := ARRAY(SELECT oid FROM pg_roles WHERE rolname = ANY (readers) AND rolname <> current_user AND NOT rolsuper);
-    roles oid[] := 0::oid || ARRAY(SELECT r.oid FROM pg_roles r, unnest(borrowers) AS reader WHERE pg_has_role(reader, r.oid, 'MEMBER'));
-    unsafe oid[] := ARRAY(
-        SELECT role FROM unnest(roles) AS role, pg_roles u, _tidemark.migration m
-        WHERE rolbypassrls AND NOT rolsuper AND rolname <> ALL (m.own_user || m.readers) AND CASE role WHEN 0 THEN true ELSE pg_has_role(u.oid, role, 'MEMBER') END);
-    objects oid[] := ARRAY(
-        SELECT object::oid FROM _tidemark.grants WHERE lent AND grantee::oid = ANY (borrowers)
-        INTERSECT SELECT oid FROM _tidemark.row_security JOIN pg_class ON oid = member WHERE relrowsecurity AND relforcerowsecurity AND _tidemark.right_lacked(oid) IS NULL);
-    due _tidemark.grants[] := ARRAY(
-        SELECT _tidemark.grant_of(object, attnum, grantee, false, '{SELECT}', false) FROM unnest(_tidemark.withheld(objects))
-        WHERE 'SELECT' = ANY (privileges) AND grantee::oid = ANY (roles));
-BEGIN
-    objects := ARRAY(SELECT unnest(objects) EXCEPT SELECT object::oid FROM unnest(due) WHERE grantee::oid = ANY (unsafe));
-    PERFORM _tidemark.recall(ARRAY(SELECT g FROM _tidemark.grants g WHERE lent AND grantee::oid = ANY (borrowers) AND object::oid = ANY (objects)));
-    PERFORM _tidemark.change_grants(true, ARRAY(SELECT g FROM unnest(due) g WHERE object::oid = ANY (objects)));
-END $$;
