@@ -34,3 +34,21 @@ Only [checking each get's sum](a-read-served-a-damaged-row.md) shows: the median
 Asking the standby before each batch costs a lone client a third of its rate, and 16 clients 13% to 15%, on one machine. The rest is within the noise.
 
 These tables are plain. Replay into tables that call their owner's functions was not timed in this way.
+
+## A proxy before PostgreSQL
+
+`37a22117` and `9c8b54d5` ran in the same way, on a slower host. The proxy is socat on the same machine, before a primary that has a standby.
+
+| Live side | Op, clients | v0.5.0 | With the fixes |
+|---|---|---|---|
+| PostgreSQL alone | get, 1 | 429, 518, 487 | 501, 539, 483 |
+| | add, 16 | 1657, 1719, 1644 | 1696, 1759, 1744 |
+| With a standby in its URL | add, 1 | 343, 371, 353 | 272, 211, 267 |
+| | add, 16 | 1693, 1856, 1698 | 1631, 1374, 1597 |
+| Behind the proxy | get, 1 | 465, 421, 396 | 56, 55, 59 |
+| | get, 16 | 1980, 2018, 1786 | 438, 434, 443 |
+| | add, 1 | 315, 356, 312 | 52, 53, 55 |
+| | add, 16 | 1628, 1742, 1618 | 405, 407, 404 |
+| MongoDB, one member | add, 16 | 887, 933, 939 | 852, 912, 954 |
+
+Only a new connection shows that a proxy has moved to a promoted standby, so each batch waits for one. That adds about 16 ms, and costs a lone client 85% of its rate and 16 clients 75% to 78%. Listing the servers themselves in the URL avoids it.
