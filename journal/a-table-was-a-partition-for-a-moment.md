@@ -8,6 +8,8 @@
 
 **Fix.** The log describes a partition before its first row. If that is a planned table, the reader reports it as changed, and it is copied again.
 
+A tester of this fix (a model) lost the writes of a table that is itself partitioned, since the log describes only the leaf. The leaf is now looked up among the plan's partitions too.
+
 **Cost.** That copy.
 
 **Test.** `TestTableThatIsAPartitionForAMomentLosesNoWrite`.

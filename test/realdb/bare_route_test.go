@@ -114,3 +114,19 @@ func TestRouteNeedsATableOnceANewOneCannotJoin(t *testing.T) {
 	}
 	knownbug.Expect(t, "the route without a table does not know of a new one that stays on the source", `"live":"target"`, verdict)
 }
+
+func TestRouteForgetsALeftCollectionOnceATableHasItsName(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	m.cutover()
+	m.insert("jobs", bson.M{"_id": 1})
+	m.cli.Must("leave", "jobs")
+	m.awaitRouteOf("jobs", "target")
+	m.ok(m.app.Collection("jobs").Drop(t.Context()))
+	m.rollback()
+	m.sql(jobsTable)
+	m.awaitDocuments(2, "jobs", bson.M{})
+	m.settle()
+	m.cli.Must("leave", "jobs")
+	m.awaitBareRoute(noOneSide)
+	m.awaitRouteOf("jobs", "source")
+}

@@ -73,11 +73,12 @@ func TestKeyThatIsGoneForAMomentLosesNoRow(t *testing.T) {
 }
 
 func TestTableThatIsAPartitionForAMomentLosesNoWrite(t *testing.T) {
-	m := migrate(t, setup{schema: jobsTable + "CREATE TABLE whole (LIKE jobs INCLUDING ALL) PARTITION BY RANGE (id)"})
-	for round := 1; round <= 2; round++ {
+	m := migrate(t, setup{schema: jobsTable + `CREATE TABLE whole (LIKE jobs INCLUDING ALL) PARTITION BY RANGE (id);
+		CREATE TABLE parted (LIKE jobs INCLUDING ALL) PARTITION BY RANGE (id); CREATE TABLE leaf PARTITION OF parted DEFAULT; INSERT INTO parted TABLE jobs`})
+	for round, table := range []string{"jobs", "jobs", "parted"} {
 		m.settle()
-		m.sql("ALTER TABLE whole ATTACH PARTITION jobs DEFAULT; UPDATE jobs SET n = n + 1; ALTER TABLE whole DETACH PARTITION jobs")
-		m.awaitDocuments(2, "jobs", bson.M{"n": round})
+		m.sql(fmt.Sprintf("ALTER TABLE whole ATTACH PARTITION %s DEFAULT; UPDATE %[1]s SET n = %d; ALTER TABLE whole DETACH PARTITION %[1]s", table, round+1))
+		m.awaitDocuments(2, table, bson.M{"n": round + 1})
 	}
 	m.cutover()
 	m.awaitDocuments(0, "whole", bson.M{})

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -146,7 +147,7 @@ func (d *decoder) nextRow(oid uint32) (*layout, error) {
 	// Before a partition's first row, the server describes its table and then the partition.
 	var attached *record.Table
 	if d.described != 0 && d.described != oid && l.table != nil {
-		attached = d.layouts[d.described].table
+		attached = cmp.Or(d.layouts[d.described].table, d.source.wholeOf(d.described))
 		d.batch.partitions = append(d.batch.partitions, partition{oid, d.described, d.txn.id, load{l.table, d.txn.at.Commit}})
 	}
 	d.described = 0

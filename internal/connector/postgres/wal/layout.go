@@ -70,6 +70,16 @@ func (s Source) readLayout(oid uint32, commit uint64, m *message) *layout {
 	return &layout{own: schema == state.Schema}
 }
 
+// wholeOf returns the table that has a partition in the plan, or nil.
+func (s Source) wholeOf(partition uint32) *record.Table {
+	for _, t := range s.Tables {
+		if slices.ContainsFunc(t.Parts, func(part record.Part) bool { return part.ID == partition }) {
+			return t
+		}
+	}
+	return nil
+}
+
 // match sets sources, or says why the logged columns are not those that the table has or once had.
 func (l *layout) match(logged []loggedColumn, commit uint64) (problem string) {
 	t, last := l.table, -1

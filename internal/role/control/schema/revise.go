@@ -170,6 +170,7 @@ func redefined(p *plan.Plan, r migration.Revision) *plan.Plan {
 	maps.Copy(tables, r.Define)
 	revised := *p
 	revised.Tables = nil
+	revised.Stayed = slices.DeleteFunc(slices.Clone(p.Stayed), func(name string) bool { return tables[name] != nil })
 	for _, t := range p.Tables {
 		if slices.Contains(r.Dropped, t.Name) {
 			revised.ExcludeDropped(t.Name, slices.Contains(r.Left, t.Collection))
