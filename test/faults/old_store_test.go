@@ -89,7 +89,7 @@ func TestLastReleaseRefusesAStoreThatThisProgramHasWritten(t *testing.T) {
 		_ = n.Start() // fails only if the node has ended already
 		clitest.Eventually(t, n.Name+" to refuse its files", func() bool {
 			log, err := os.ReadFile(n.LogFile())
-			return err == nil && strings.Contains(string(log), "has format version 2")
+			return err == nil && strings.Contains(string(log), "has format version 3")
 		})
 	}
 	s.upgrade()
