@@ -28,6 +28,7 @@ The rows that are known to differ were also kept only after the pass, whose writ
 **Cost.** One scan of the table before the change is followed, at full speed. No other change of schema is followed meanwhile. Change streams see the rewritten documents.
 
 **What is left.** A 5 that a driver writes after the `ALTER`, and behind the scan, reads as `5.00` until the change is followed and as `5` afterwards, which is what PostgreSQL would have stored. That is [the delay of every change](a-change-reaches-a-driver-late.md).
+A second pass was tried. With a driver inserting behind both, 232 of 232 rows still changed from `5.00` to `5`. `TestDriverMeetsTheRulesAndDefaultsThatTheSourceHasNow` is expected to fail on the first reading.
 The pass used to go by the application's rights, and so passed over a table that it may only append to. It now has Tidemark's.
 
 **Test.** `TestNumberReadsTheSameOnceItsColumnHasNoScale`.

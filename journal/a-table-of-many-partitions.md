@@ -27,6 +27,8 @@ Both together gave a lag of 0.5 to 1.1 s, a rollback in 2 of 2 runs, and no 5320
 The tester of that change (a model) had eleven sessions of the application query another table of 1,100 partitions meanwhile, and one query failed with 53200 in 2 of 2 runs.
 Going back to twice the promise was tried: queries still failed in 1 of 2 runs, and the rollback was refused in 2 of 2. So three stays, and such a server needs a larger `max_locks_per_transaction`.
 
+Keeping to the promise itself was tried too. The application then had its room, but `TestStatementWaitsForNoTurnWhileTheServerHasRoomForIt` failed. That gives fewer turns than the setting that refused the rollbacks, so it was dropped.
+
 **Tests.** `TestStatementWaitsForNoTurnWhileTheServerHasRoomForIt`, `TestLanesOfATableWithManyPartitionsLeaveTheServerRoomForLocks` and `TestLookupThatFindsNoRoomForLocksStartsTheTurns`.
 
 **Cost.** Fewer lanes write such a table at once, so the way back lags more, and a heavier load may keep a rollback from being accepted. A larger `max_locks_per_transaction` gives more turns.

@@ -22,3 +22,6 @@ By reading, each write drops its row's repair, so the ring is never whole at a m
 
 **Tried.** A lane kept a repair past a write of its key: it took the new row if that collided too, and merged a partial one into it. With a ring of 6,000 rows and about 17 writes a second, five runs of six were then mended within 35 s, and none of six without it in 90 s.
 The sixth had mended nothing after 90 s, for a reason that was not found. So the stall stays, and the change was left out, since it alters what a repair writes. It does nothing for a ring that is too large.
+
+**Tried for a large ring, and dropped.** A lane kept 2 MiB of repairs, whatever their number. That passed the test's ring of 8,400. On real servers a ring of 24,000 was not mended within a minute in two runs of two, on a busy machine.
+The sweep stood at 632 keys in one and 8,192 in the other, while replay was 27 and 11 s behind. So that limit is not the first that such a ring meets.

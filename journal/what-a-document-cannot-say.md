@@ -7,6 +7,8 @@ Found by the review of the manual's limits (a model). Each has two histories tha
 | A date is set to the millisecond that its companion names, and keeps the old microseconds | That `$set`, and no write at all. The document keeps its bytes, so no validator runs and nothing is logged | Only a form with no companion, which `as: micros` is. Changing the default form would break every query on stored dates | `TestDateThatIsSetToItsOwnMillisecondLosesItsMicroseconds` |
 | `$inc` of a column that was added after the cutover, in a document that was inserted without it | `$inc` by 1, and `$set` to 1. The validator and the log see the same document | Requiring the field refuses every insert of the running application. Requiring a mark beside it, which only the filling sets, refuses every insert that has the field | `TestIncrementCountsOnTheDefaultOfAColumnAddedAfterTheCutover` |
 
+An update that set another field beside such a date was run too. Its entry in the oplog named only that field, like the entry of one that left the date alone.
+
 Once a table with exclusions has left the plan, only the file's columns are known of it. A new table then needs only those to lose them.
 
 A fourth case was tried, and loses nothing. A widening after a cutover is followed whatever its `USING` did, and a new column beside it gets the value that most rows have.

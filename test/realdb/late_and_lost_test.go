@@ -20,7 +20,7 @@ func lacking(want, text string) error {
 }
 
 func TestDriverMeetsTheRulesAndDefaultsThatTheSourceHasNow(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TABLE acct (id int PRIMARY KEY, bal int, state text DEFAULT 'old')"})
+	m := migrate(t, setup{schema: "CREATE TABLE acct (id int PRIMARY KEY, bal int, fee numeric(4,2), state text DEFAULT 'old')"})
 	m.cutover()
 	m.followed(func() { m.sql("ALTER TABLE acct ADD credit int DEFAULT 100, ALTER state SET DEFAULT 'new'") })
 	m.awaitSchema()
@@ -36,7 +36,9 @@ func TestDriverMeetsTheRulesAndDefaultsThatTheSourceHasNow(t *testing.T) {
 	m.ok(session.StartTransaction()) // No validator changes until it ends.
 	within := mongo.NewSessionContext(t.Context(), session)
 	m.did(m.app.Collection("acct").InsertOne(within, bson.M{"_id": 2}))
-	m.sql("ALTER TABLE acct ADD CHECK (bal >= 0)")
+	m.sql("ALTER TABLE acct ADD CHECK (bal >= 0), ALTER fee TYPE numeric")
+	m.insert("acct", bson.M{"_id": 4, "fee": 5})
+	knownbug.Expect(t, "a number reads with a scale that its column has lost", `"fee":"5.00"`, lacking(`"fee":"5"`, m.transact(gatewayOp("get", "acct", 4, ""))))
 	var verdict error
 	if _, err := m.app.Collection("acct").InsertOne(within, bson.M{"_id": 3, "bal": -1}); err == nil && session.CommitTransaction(within) == nil {
 		verdict = errors.New("the overdraft was taken")
