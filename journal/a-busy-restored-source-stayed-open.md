@@ -14,7 +14,7 @@
 
 A superuser's lock, a prepared transaction or a vacuum against wraparound still kept its table open, and every table after it. In a backup from after `start`, such a lock on a new partition kept the whole side open.
 
-**Fix.** A `REVOKE` needs no lock. So if any lock is in the way, all the tables that lack guards first lose their rights to read and write, and their writers are ended. A table gets `UPDATE` and `DELETE` back with its guards. A new partition's guard now comes after the close.
+**Fix.** A `REVOKE` needs no lock. So if any lock is in the way, all the tables that lack guards first lose their rights to read and write, and their writers are ended. A table gets `UPDATE` and `DELETE` back with its guards. A new partition's guard now comes after the close. The tester of this fix (a model) found that it missed `UPDATE` on columns, which is now taken too.
 
 **Tests.** `TestRestoredSourceIsClosedBehindALockThatCannotBeEnded`, in which a superuser's `LOCK` stands for the vacuum, and `TestLockedNewPartitionKeepsNoRestoredTableOpen`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** At first the rehearsal only named the slot and printed the statement that lets go of it, as it still does for a live side. A closed side has nothing that the target lacks. So once the standby has been away for 15 s, the reader turns the slot's failover off and goes on. It turns it on again when the standby is back or the side is live. The 15 s keep a restart from costing the standby its copy of the slot.
 
+The tester of this fix (a model) showed that a second, healthy standby then lost its copy too. So it now takes all of them being away. Otherwise the rollback still waits for the operator: `TestRollbackGoesAheadWithOneOfTwoStandbysAway` is expected to fail.
+
 **Cost.** One query every 2 s under that setup. If that standby is promoted before it has caught up, the migration halts until `recopy`.
 
 **Tests.** `TestRollbackGoesAheadWithoutAnAbsentStandby`, `TestRehearsalNamesTheAbsentStandbyThatHoldsTheLogBack`.

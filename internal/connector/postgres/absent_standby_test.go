@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 func TestRehearsalNamesTheAbsentStandbyThatHoldsTheLogBack(t *testing.T) {
@@ -52,4 +54,17 @@ func TestRollbackGoesAheadWithoutAnAbsentStandby(t *testing.T) {
 	f.want(failsOver, "true")
 	f.ok(standby.server.Start(f.ctx))
 	f.drain(log, f.head())
+}
+
+func TestRollbackGoesAheadWithOneOfTwoStandbysAway(t *testing.T) {
+	f, _, log, released := withFailoverSlot(t)
+	f.cutOver()
+	admin := f.session(pgtest.Admin).do("SELECT pg_create_physical_replication_slot('gone')")
+	admin.do("ALTER SYSTEM SET synchronized_standby_slots = 'standby,gone'").do("SELECT pg_reload_conf()")
+	f.await("current_setting('synchronized_standby_slots') ~ 'gone'")
+	admin.do("SELECT pg_drop_replication_slot('gone')") // so it counts as away at once
+	log.Close()
+	f.openLog(released)
+	f.want("SELECT failover FROM pg_replication_slots WHERE slot_type = 'logical'", "true")
+	knownbug.Expect(t, "a rollback waits for one of several standbys", "holds its log back", f.side.Rehearse(f.ctx))
 }

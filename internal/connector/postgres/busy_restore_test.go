@@ -82,7 +82,7 @@ func TestRestoredSourceIsClosedBehindALockThatCannotBeEnded(t *testing.T) {
 		} {
 			t.Run(name+"/"+holder, func(t *testing.T) {
 				t.Parallel()
-				f := restored(t, ownDatabase(t, "max_prepared_transactions = 1"), acct+pay+zone)
+				f := restored(t, ownDatabase(t, "max_prepared_transactions = 1"), acct+pay+zone+"GRANT UPDATE (id) ON zone, acct TO PUBLIC")
 				before := f.text(privileges)
 				admin := f.session(pgtest.Admin).do(sql[0])
 				f.wantClosedBehind(func() { admin.do(sql[1]) }, func() error { return closing(f.ctx, f) })

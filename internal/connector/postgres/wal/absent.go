@@ -17,13 +17,14 @@ const absenceGap = 2 * time.Second
 
 var errFailoverChanged = errors.New("the slot's failover setting has to change, for a standby that is or was away")
 
-// passesStandby reports whether the side is closed, and such a standby has been away for longer than a restart takes.
+// passesStandby reports whether the side is closed, and every such standby has been away for longer than a restart takes.
+// One that is still there would lose its copy of the slot.
 func (s Slot) passesStandby(ctx context.Context) (passes bool, err error) {
 	err = s.Pool.QueryRow(ctx, `
 		SELECT EXISTS (
 			SELECT FROM _tidemark.migration, regexp_split_to_table(lower(current_setting('synchronized_standby_slots')), '[\s,"]+') AS name
 			LEFT JOIN pg_replication_slots ON slot_name = name
-			WHERE step IN ($1, $2) AND name <> '' AND active IS NOT TRUE AND (inactive_since > now() - interval '15 s') IS NOT TRUE)`,
+			WHERE step IN ($1, $2) AND name <> '' HAVING every(active IS NOT TRUE AND (inactive_since > now() - interval '15 s') IS NOT TRUE))`,
 		int(side.Sealed), int(side.Standby)).Scan(&passes)
 	if state.Code(err) == state.UndefinedTable { // a restore has taken the state
 		return false, nil

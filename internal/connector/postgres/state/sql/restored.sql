@@ -8,12 +8,14 @@ BEGIN
     PERFORM _tidemark.lend_table(oid) FROM pg_class WHERE oid = ANY (members) AND NOT relispartition;
     PERFORM _tidemark.close_grants(readers, members);
     rest := ARRAY(
-        SELECT ('TABLE', c.oid, 0, grantee, is_grantable, array_agg(privilege_type), false, false, null, null, null, relowner)::_tidemark.grants
-        FROM pg_class c, aclexplode(coalesce(relacl, acldefault('r', relowner))) AS p
+        SELECT ('TABLE', c.oid, attnum, grantee, is_grantable, array_agg(privilege_type), false, false, null, null, null, relowner)::_tidemark.grants
+        FROM pg_class c,
+        LATERAL (SELECT 0::int2, coalesce(relacl, acldefault('r', relowner))
+                 UNION ALL SELECT attnum, attacl FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped) AS own (attnum, acl), aclexplode(acl) AS p
         WHERE c.oid = ANY (members) AND grantor = relowner AND grantee <> quote_ident(current_user)::regrole
           AND (privilege_type IN ('UPDATE', 'DELETE', 'TRUNCATE') OR (privilege_type, relkind, grantee) = ('SELECT', 'p', relowner))
-          AND (grantee = relowner OR grantee NOT IN (SELECT passed.grantor FROM aclexplode(relacl) AS passed)) -- which could not be given back
-        GROUP BY c.oid, relowner, grantee, is_grantable);
+          AND (grantee = relowner OR grantee NOT IN (SELECT passed.grantor FROM aclexplode(acl) AS passed)) -- which could not be given back
+        GROUP BY c.oid, attnum, relowner, grantee, is_grantable);
     PERFORM _tidemark.change_grants(false, rest);
     INSERT INTO _tidemark.grants SELECT * FROM unnest(rest);
 EXCEPTION WHEN OTHERS THEN
@@ -42,7 +44,7 @@ CREATE OR REPLACE FUNCTION _tidemark.leave_to_guards(t oid) RETURNS void LANGUAG
 DECLARE rest _tidemark.grants[];
 BEGIN
     WITH due AS (
-        DELETE FROM _tidemark.grants g WHERE NOT lent AND NOT placeheld AND attnum = 0
+        DELETE FROM _tidemark.grants g WHERE NOT lent AND NOT placeheld AND (attnum = 0 OR privileges = '{UPDATE}')
         AND privileges <@ ARRAY['UPDATE', 'DELETE', 'TRUNCATE', CASE grantee WHEN owner THEN 'SELECT' END]
         AND object::oid IN (SELECT member FROM _tidemark.members_of(ARRAY[t])) RETURNING g)
     SELECT array_agg(g) INTO rest FROM due;
