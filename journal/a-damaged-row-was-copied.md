@@ -13,4 +13,7 @@
 
 **Cost.** The copy reads each row's sum too, and hashes the row. That was not timed.
 
-**Not covered.** A row that had vanished before the copy is absent on both sides, and shows only as the scrub's finding. PostgreSQL keeps no sum of a row, so nothing tells its silent damage from a write.
+**The first fix missed a row that had vanished,** which the tester of the core (a model) showed too. It was absent on both sides, and its id could be inserted again after the cutover.
+The copy now accuses each key that has a sum and no row, and such a key equals nothing. A lookup of an absent row costs one more read.
+
+**Not covered.** PostgreSQL keeps no sum of a row, so nothing tells its silent damage from a write.

@@ -56,6 +56,9 @@ func (s *Store) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk,
 	if !chunk.Last {
 		chunk.Rest = side.Range{From: next, To: request.Range.To}
 	}
+	for _, key := range reply.Vanished {
+		chunk.Vanished = append(chunk.Vanished, key)
+	}
 	chunk.Entries, err = entriesOf(t, reply, request.KeysOnly || reply.Sums)
 	return chunk, err
 }
@@ -116,6 +119,9 @@ func entriesOf(t *layout.Table, reply *rowpb.ScanReply, keysOnly bool) ([]side.E
 }
 
 func entryOf(t *layout.Table, key record.Key, row record.Row, keysOnly bool) side.Entry {
+	if string(row) == wire.Vanished {
+		return side.Entry{Key: key, Vanished: true}
+	}
 	if !keysOnly && !row.Valid(len(t.Shape.Columns)) {
 		return side.Entry{Key: key, Problem: "the stored bytes are not a row of the table"}
 	}
@@ -157,6 +163,7 @@ func (s *Store) Gather(ctx context.Context, requests []side.LookupRequest) (entr
 	if get.View, err = s.view(ctx); err != nil {
 		return nil, nil, err
 	}
+	get.TellVanished = !get.KeysOnly
 	got := get.Run(ctx, s.storage)
 	if got.Err != nil {
 		return nil, nil, got.Err

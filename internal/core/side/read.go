@@ -22,6 +22,8 @@ type Entry struct {
 	Row record.Row
 	// Problem says why what is stored is not a whole row of the table.
 	Problem string
+	// Vanished says that nothing is stored, and the side knows that damage has removed a row.
+	Vanished bool
 	// Null says that the Problem is a null in a column that takes none.
 	Null bool
 	// Stored is such a document as JSON, unless only keys were asked for.
@@ -62,6 +64,8 @@ type Chunk struct {
 	Entries []Entry
 	// Sums says that each entry has its row's sum in place of the row.
 	Sums bool
+	// Vanished has, under SkipDamaged, the keys whose rows damage has removed.
+	Vanished []record.Key
 	// Omitted counts the bytes that were abridged away, or about those that the sums stand for.
 	Omitted int
 	// High is the high watermark in each stream that the chunk's keys belong

@@ -37,8 +37,8 @@ type Copier struct {
 // reached the high watermark there. From then on a row is either current or has
 // been written by replay, and the shard discards the second kind.
 func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
-	if len(chunk.Entries) == 0 {
-		return plan.Tally{}, nil
+	if err := c.accuseVanished(ctx, chunk.Vanished); err != nil || len(chunk.Entries) == 0 {
+		return plan.Tally{}, err
 	}
 	if i := slices.IndexFunc(chunk.Entries, func(e side.Entry) bool { return e.Row == nil }); i >= 0 {
 		key := private.Data(c.Table.AppendKeyJSON(nil, chunk.Entries[i].Key))
@@ -68,6 +68,18 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) 
 	}
 	err := group.Wait()
 	return plan.Tally{Discarded: discarded.Load()}, err
+}
+
+// accuseVanished has keys judged that no sweep would meet, since neither side has their rows.
+func (c Copier) accuseVanished(ctx context.Context, keys []record.Key) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	suspects := make([]plan.Suspect, len(keys))
+	for i, key := range keys {
+		suspects[i] = plan.Suspect{Table: c.Table.Name, Key: key}
+	}
+	return c.Accuse(ctx, suspects)
 }
 
 func (c Copier) shardOf(layout side.Layout, entry side.Entry) int {

@@ -157,6 +157,7 @@ func (w *Walk) read(ctx context.Context, reader side.Scanner, request side.ScanR
 func extend(chunk *side.Chunk, part side.Chunk, toCome int) {
 	chunk.Rest, chunk.Last, chunk.Sums = part.Rest, part.Last, part.Sums
 	chunk.High.Raise(part.High)
+	chunk.Vanished = append(chunk.Vanished, part.Vanished...)
 	switch {
 	case len(chunk.Entries) > 0:
 		chunk.Entries = append(chunk.Entries, part.Entries...)

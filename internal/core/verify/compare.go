@@ -60,7 +60,7 @@ func (b belief) predatesNotNull(stored side.Entry) bool {
 // mismatch compares what the standby stores with what it should.
 func (c Checker) mismatch(want belief, stored side.Entry) plan.MismatchKind {
 	switch {
-	case want.Problem == "" && stored.Problem == "" && (record.Matches(want.Row, stored.Row) || record.Matches(c.written(want), stored.Row)):
+	case !want.Vanished && want.Problem == "" && stored.Problem == "" && (record.Matches(want.Row, stored.Row) || record.Matches(c.written(want), stored.Row)):
 		return plan.Equal
 	case !stored.Exists():
 		return plan.Missing
@@ -194,7 +194,7 @@ func (c Checker) reread(ctx context.Context, beliefs []belief, limit int) (side.
 	}
 	stored, high, err := c.read(ctx, c.Direction.Live, beliefs, limit)
 	for i := range beliefs {
-		beliefs[i].Row, beliefs[i].Problem = stored[i].Row, stored[i].Problem
+		beliefs[i].Row, beliefs[i].Problem, beliefs[i].Vanished = stored[i].Row, stored[i].Problem, stored[i].Vanished
 	}
 	return high, err
 }

@@ -2398,6 +2398,8 @@ type GetRequest struct {
 	// Every read for the application does, and is refused a key whose row a damaged file may have held.
 	// A row that does not match its sum comes back empty.
 	Quick bool `protobuf:"varint,6,opt,name=quick,proto3" json:"quick,omitempty"`
+	// tell_vanished has a key with a sum and no row come back as wire.Vanished.
+	TellVanished bool `protobuf:"varint,8,opt,name=tell_vanished,json=tellVanished,proto3" json:"tell_vanished,omitempty"`
 	// room_bytes, if set, bounds the rows of the reply. The call is refused if the first does not fit.
 	RoomBytes     int64 `protobuf:"varint,20,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2472,6 +2474,13 @@ func (x *GetRequest) GetRun() bool {
 func (x *GetRequest) GetQuick() bool {
 	if x != nil {
 		return x.Quick
+	}
+	return false
+}
+
+func (x *GetRequest) GetTellVanished() bool {
+	if x != nil {
+		return x.TellVanished
 	}
 	return false
 }
@@ -2711,9 +2720,11 @@ func (x *ScanRequest) GetSkipDamaged() bool {
 }
 
 type ScanReply struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Under skip_damaged, keys that have a sum and no row.
+	Vanished [][]byte `protobuf:"bytes,15,rep,name=vanished,proto3" json:"vanished,omitempty"`
+	Refusal  *Refusal `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Index    uint64   `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// entries has each key and then its row.
 	Entries []byte `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
 	Count   uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
@@ -2755,6 +2766,13 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
 	return file_rowstore_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ScanReply) GetVanished() [][]byte {
+	if x != nil {
+		return x.Vanished
+	}
+	return nil
 }
 
 func (x *ScanReply) GetRefusal() *Refusal {
@@ -3657,7 +3675,7 @@ const file_rowstore_proto_rawDesc = "" +
 	"\aflushed\x18\x03 \x01(\x04R\aflushed\"F\n" +
 	"\x04View\x12(\n" +
 	"\x02at\x18\x01 \x01(\v2\x18.tidemark.rowstore.PointR\x02at\x12\x14\n" +
-	"\x05exact\x18\x02 \x01(\bR\x05exact\"\xd3\x01\n" +
+	"\x05exact\x18\x02 \x01(\bR\x05exact\"\xf8\x01\n" +
 	"\n" +
 	"GetRequest\x12+\n" +
 	"\x04view\x18\x01 \x01(\v2\x17.tidemark.rowstore.ViewR\x04view\x12\x12\n" +
@@ -3665,7 +3683,8 @@ const file_rowstore_proto_rawDesc = "" +
 	"\tkeys_only\x18\x03 \x01(\bR\bkeysOnly\x12\x1a\n" +
 	"\bexpected\x18\x04 \x01(\fR\bexpected\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\bR\x03run\x12\x14\n" +
-	"\x05quick\x18\x06 \x01(\bR\x05quick\x12\x1d\n" +
+	"\x05quick\x18\x06 \x01(\bR\x05quick\x12#\n" +
+	"\rtell_vanished\x18\b \x01(\bR\ftellVanished\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\x14 \x01(\x03R\troomBytesJ\x04\b\a\x10\b\"j\n" +
 	"\bGetReply\x124\n" +
@@ -3684,8 +3703,9 @@ const file_rowstore_proto_rawDesc = "" +
 	"\x05sound\x18\x05 \x01(\bR\x05sound\x12\x18\n" +
 	"\aabridge\x18\x06 \x03(\rR\aabridge\x12\x12\n" +
 	"\x04sums\x18\a \x01(\bR\x04sums\x12!\n" +
-	"\fskip_damaged\x18\b \x01(\bR\vskipDamaged\"\xc9\x01\n" +
-	"\tScanReply\x124\n" +
+	"\fskip_damaged\x18\b \x01(\bR\vskipDamaged\"\xe5\x01\n" +
+	"\tScanReply\x12\x1a\n" +
+	"\bvanished\x18\x0f \x03(\fR\bvanished\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
 	"\aentries\x18\x03 \x01(\fR\aentries\x12\x14\n" +

@@ -78,6 +78,12 @@ func (n *node) getRows(ctx context.Context, finder *lsm.Finder, request *rowpb.G
 			row = storedRow(row)
 		case request.Quick && n.losses.Missing(address):
 			return nil, loss.ErrUnreadable
+		case request.TellVanished:
+			if sound, err := holdsSumOf(finder, address, nil, false); err != nil {
+				return nil, err
+			} else if !sound {
+				row = []byte(wire.Vanished)
+			}
 		}
 		if request.Quick {
 			if sound, err := n.checkServed(finder, address, row, found); err != nil {
@@ -146,19 +152,19 @@ func scanRows(iter *pebble.Iterator, at point, request *rowpb.ScanRequest, pace 
 		}
 		iter.SetBounds(sumSpace.bounds(request.Span))
 	}
-	var sums lsm.Stepper
+	var sums sumWalk
 	if request.SkipDamaged {
 		if sums.Iterator, err = iter.Clone(pebble.CloneOptions{IterOptions: sumSpace.within(request.Span)}); err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, sums.Close()) }()
+		sums.First()
 	}
 	const smallBytes = 32 << 10
 	reply, budget := &rowpb.ScanReply{Index: at.index, Sums: request.Sums}, int(min(request.MaxBytes, maxReplyBytes))
 	var entries record.Pack
 	var abridged record.Row
 	var grown bool
-	var sumKey []byte
 	for iter.First(); iter.Valid(); iter.NextPrefix() {
 		key, row := iter.Key()[prefixBytes:], omitted
 		if reply.Count > 0 && len(entries)+int(reply.Omitted) >= budget {
@@ -169,11 +175,8 @@ func scanRows(iter *pebble.Iterator, at point, request *rowpb.ScanRequest, pace 
 			row = storedRow(iter.Value())
 		}
 		pace.Read(len(key) + len(row))
-		if request.SkipDamaged {
-			sumKey = sumSpace.at(sumKey[:0], iter.Key()[1:])
-			if sum := record.Row(row).Sum(); !sums.Has(sumKey) || !bytes.Equal(sums.Value(), sum[:]) {
-				continue
-			}
+		if request.SkipDamaged && !sums.vouchesFor(key, row) {
+			continue
 		}
 		if request.Sums {
 			row = row[:min(len(row), record.SumBytes)] // A brand is longer.
@@ -192,6 +195,9 @@ func scanRows(iter *pebble.Iterator, at point, request *rowpb.ScanRequest, pace 
 		entries = entries.Append(key).Append(row)
 		reply.Count++
 	}
-	reply.Entries = entries
+	if reply.Entries = entries; request.SkipDamaged {
+		sums.passTo(reply.Next)
+		reply.Vanished = sums.vanished
+	}
 	return reply, nil
 }

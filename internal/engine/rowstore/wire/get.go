@@ -19,12 +19,15 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/rowstore/rowpb"
 )
 
+// Vanished is no row, and stands for one that silent damage has removed.
+const Vanished = "\xFE"
+
 // Get reads rows by address. Its zero value asks for none.
 type Get struct {
 	View     *rowpb.View
 	KeysOnly bool
-	// Quick is as in rowpb.GetRequest.
-	Quick bool
+	// Quick and TellVanished are as in rowpb.GetRequest.
+	Quick, TellVanished bool
 	// Room, if set, bounds what is read. Rows past it fail with side.ErrNoRoom.
 	Room *side.Room
 	// Grace, if set, is how long the last quarter of the groups get once the others have answered.
@@ -222,7 +225,7 @@ func (p *getPart) isRun() bool {
 
 func (g *Get) request(asks []*ask, run bool) *rowpb.GetRequest {
 	const likelyAddressBytes = 24
-	request := &rowpb.GetRequest{View: g.View, KeysOnly: g.KeysOnly, Quick: g.Quick, Run: run, Keys: make([]byte, 0, likelyAddressBytes*len(asks))}
+	request := &rowpb.GetRequest{View: g.View, KeysOnly: g.KeysOnly, Quick: g.Quick, TellVanished: g.TellVanished, Run: run, Keys: make([]byte, 0, likelyAddressBytes*len(asks))}
 	for _, a := range asks {
 		if request.Keys = PackAddress(request.Keys, a.table, a.key); g.expecting {
 			request.Expected = append(request.Expected, a.expected[:]...)
