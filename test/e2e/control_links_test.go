@@ -105,8 +105,7 @@ func (l *slowLink) delay(to io.Writer, from io.Reader) {
 	}
 }
 
-// Each link is slow in turn, so one of them is that of etcd's leader.
-func TestControlNodesAnswerWhileOneOfThemIsSlow(t *testing.T) {
+func startBehindLinks(t *testing.T) (*clitest.Cluster, []*local.Node, []slowLink) {
 	cluster := startAccounts(t, "--control-nodes", "3")
 	control, links := cluster.Role(node.Control), make([]slowLink, 3)
 	spare := must(ports.Find(t.Context(), len(control)))(t)
@@ -122,6 +121,32 @@ func TestControlNodesAnswerWhileOneOfThemIsSlow(t *testing.T) {
 	for _, n := range control {
 		check(t, n.Start())
 	}
+	return cluster, control, links
+}
+
+func TestControlNodeRejoinsBesideASlowOne(t *testing.T) {
+	cluster, control, links := startBehindLinks(t)
+	for i := range control {
+		for _, member := range control {
+			awaitRejoined(t, cluster, member)
+		}
+		joining := control[(i+1)%3]
+		check(t, joining.Kill())
+		links[i].since.Store(new(time.Now().Add(-time.Minute)))
+		check(t, joining.Start())
+		clitest.Eventually(t, joining.Name+" to rejoin", func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			defer cancel()
+			_, err := api.GetRoute.Do(ctx, api.NewClient(clitest.Network(t), []string{joining.Address}), api.RouteRequest{After: -1})
+			return err == nil
+		})
+		links[i].since.Store(nil)
+	}
+}
+
+// Each link is slow in turn, so one of them is that of etcd's leader.
+func TestControlNodesAnswerWhileOneOfThemIsSlow(t *testing.T) {
+	cluster, control, links := startBehindLinks(t)
 	givesRoute := func(n *local.Node) bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 		defer cancel()

@@ -36,6 +36,9 @@ func (m *Member) ignoreLateLeaders(ctx context.Context) {
 	defer peers.CloseIdleConnections()
 	server := m.server()
 	for retry.Sleep(ctx, probeInterval) == nil {
+		if term := server.Term(); server.Leader() == server.MemberID() {
+			m.ledTerm.Store(term)
+		}
 		leader := server.Cluster().Member(server.Leader())
 		late := func() bool {
 			return errors.Is(probe(ctx, peers, leader, lateAfter), context.DeadlineExceeded) && server.Leader() == leader.ID

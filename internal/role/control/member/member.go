@@ -7,6 +7,7 @@
 // not, it waits until all have answered a roll call, and the nodes start from
 // their disks one at a time, longest log first, until there is one. A disk of a
 // member that has since been replaced is given up, and its node starts empty.
+// Beside two that run and can elect no leader, it starts from its disk if that loses nothing.
 package member
 
 import (
@@ -68,6 +69,8 @@ type Member struct {
 	client          atomic.Pointer[clientv3.Client]
 	etcd            atomic.Pointer[embed.Etcd]
 	stop            func()
+	// ledTerm is the latest term in which it has applied an entry as the leader.
+	ledTerm atomic.Uint64
 }
 
 // New checks the configuration, and reads how far the member's disk goes.
@@ -120,12 +123,13 @@ func (m *Member) Start(ctx context.Context) (*clientv3.Client, error) {
 	tries := 0
 	err := retry.Pace{First: joinPause, Longest: joinPause}.Until(ctx, func() (bool, error) {
 		m.starting.Store(false)
-		replaced, err := m.awaitTurn(ctx)
+		turn, err := m.awaitTurn(ctx)
 		if err != nil {
 			return true, err
 		}
+		replaced := turn == fromNothing
 		if err = m.start(replaced); err == nil {
-			return !replaced || m.awaitJoin(ctx), nil
+			return turn == fromDisk || m.awaitJoin(ctx), nil
 		}
 		// etcd refuses to join peers that have yet to agree on their version, or that answer late.
 		tries++
@@ -141,6 +145,9 @@ func (m *Member) awaitJoin(ctx context.Context) bool {
 		select {
 		case <-m.server().ReadyNotify():
 			return true
+		case <-m.server().StopNotify():
+			led = time.Time{}
+			continue
 		case <-time.After(joinPause):
 		}
 		if slices.ContainsFunc(m.callRoll(ctx), func(p Presence) bool { return p.Name != m.Name && p.Running && p.Unsettled }) {

@@ -21,8 +21,9 @@ import (
 
 const (
 	rollCallTimeout = 300 * time.Millisecond
-	replaceTimeout  = 2 * time.Second
-	remindInterval  = 5 * time.Second
+	// A replacement takes several round trips between the other two, so each try gets longer.
+	firstReplaceTimeout, lastReplaceTimeout = 2 * time.Second, 16 * time.Second
+	remindInterval                          = 5 * time.Second
 )
 
 // The calls that control nodes make to each other.
@@ -46,6 +47,7 @@ type Presence struct {
 	Member uint64 `json:"member"`
 	// Stranded is how far its running etcd has applied the log, if that has had a leader and has none now.
 	Stranded uint64 `json:"stranded,omitempty"`
+	Stake    *Stake `json:"stake,omitempty"`
 	// Unsettled says that its etcd is still starting, or still follows a leader.
 	Unsettled bool `json:"unsettled,omitempty"`
 
@@ -108,7 +110,7 @@ func (m *Member) AnswerRollCall(_ context.Context, query Query) (Presence, error
 		server := m.server()
 		presence.Unsettled = server.Leader() != 0 || server.AppliedIndex() < presence.Log.committed
 		if !presence.Unsettled && max(server.Term(), presence.Log.Term) > 1 {
-			presence.Stranded = server.AppliedIndex()
+			presence.Stranded, presence.Stake = server.AppliedIndex(), m.stake()
 		}
 		presence.Member = m.idOf(query.Name)
 	}
@@ -135,7 +137,8 @@ func (m *Member) AnswerReplace(ctx context.Context, r Replacement) (_ api.Nothin
 	if client == nil || !known || r.Member != m.idOf(r.Name) {
 		return api.Nothing{}, errors.New("this node cannot replace that member")
 	}
-	if r.Member != 0 {
+	// A leader that has lost its quorum would keep the removal in its log, to commit at any later time.
+	if _, err = client.MemberList(ctx); err == nil && r.Member != 0 {
 		_, err = client.MemberRemove(ctx, r.Member)
 	}
 	if err == nil {
@@ -144,13 +147,25 @@ func (m *Member) AnswerReplace(ctx context.Context, r Replacement) (_ api.Nothin
 	return api.Nothing{}, err
 }
 
-// awaitTurn returns when the member may start: from its disk, or from nothing
-// if it has been replaced.
-func (m *Member) awaitTurn(ctx context.Context) (replaced bool, err error) {
+// turn is how a member starts.
+type turn int
+
+const (
+	fromDisk turn = iota
+	// fromNothing is for one that has been replaced.
+	fromNothing
+	// toElect is from its disk, beside two that may yet commit its removal.
+	toElect
+)
+
+// awaitTurn returns when the member may start.
+func (m *Member) awaitTurn(ctx context.Context) (_ turn, err error) {
 	if len(m.urls) == 1 {
-		return false, nil
+		return fromDisk, nil
 	}
-	reminded := time.Now()
+	var replaced, helping bool
+	patience := firstReplaceTimeout
+	reminded, unneeded := time.Now(), time.Now()
 	err = retry.Until(ctx, func() (bool, error) {
 		present := m.callRoll(ctx)
 		running, next := decide(present, len(m.urls))
@@ -158,7 +173,23 @@ func (m *Member) awaitTurn(ctx context.Context) (replaced bool, err error) {
 			reminded = time.Now()
 			slog.Warn("waiting for the other control nodes before trusting this disk", "present", len(present), "of", len(m.urls))
 		}
-		replaced = slices.ContainsFunc(running, func(p Presence) bool { return m.replace(ctx, p) == nil })
+		if !m.log.Load().mayHelpToElect(running, len(m.urls)) || m.wiped.Load() {
+			unneeded = time.Now()
+		} else if helping = time.Since(unneeded) > strandedPatience; helping {
+			return true, nil
+		}
+		replaced = slices.ContainsFunc(running, func(p Presence) bool {
+			if p.Stranded > 0 {
+				return false
+			}
+			ctx, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			err := m.replace(ctx, p)
+			if ctx.Err() != nil {
+				patience = min(2*patience, lastReplaceTimeout)
+			}
+			return err == nil
+		})
 		if i := slices.IndexFunc(present, m.log.Load().outlivedBy); next == m.Name && i >= 0 {
 			// No quorum can replace this member, so it starts empty under the id that it has there. With none, it lets the next go first.
 			m.wiped.Store(true)
@@ -168,7 +199,23 @@ func (m *Member) awaitTurn(ctx context.Context) (replaced bool, err error) {
 		}
 		return replaced || next == m.Name, nil
 	})
-	return replaced, err
+	if replaced {
+		m.awaitOneView(ctx, patience)
+		return fromNothing, err
+	} else if helping {
+		return toElect, err
+	}
+	return fromDisk, err
+}
+
+// awaitOneView gives the running nodes time to apply a replacement. etcd refuses to join through one that has not.
+func (m *Member) awaitOneView(ctx context.Context, patience time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = retry.Until(ctx, func() (bool, error) { // If they have not, the start fails and is tried again.
+		running, _ := decide(m.callRoll(ctx), len(m.urls))
+		return !slices.ContainsFunc(running, func(p Presence) bool { return p.Member != running[0].Member }), nil
+	})
 }
 
 // decide returns the running nodes if they make a quorum. Otherwise, once all
@@ -190,7 +237,7 @@ func decide(present []Presence, members int) (quorum []Presence, next string) {
 		return nil, ""
 	}
 	return nil, slices.MaxFunc(waiting, func(p, q Presence) int {
-		return cmp.Or(cmp.Compare(p.Log.Term, q.Log.Term), cmp.Compare(p.Log.Index, q.Log.Index), cmp.Compare(q.Name, p.Name))
+		return cmp.Or(p.Log.compare(q.Log), cmp.Compare(q.Name, p.Name))
 	}).Name
 }
 
@@ -214,8 +261,6 @@ func (m *Member) callRoll(ctx context.Context) (present []Presence) {
 }
 
 func (m *Member) replace(ctx context.Context, through Presence) error {
-	ctx, cancel := context.WithTimeout(ctx, replaceTimeout)
-	defer cancel()
 	_, err := Replace.Do(ctx, api.NewClient(m.Network, []string{through.address}), Replacement{Name: m.Name, Member: through.Member})
 	return err
 }
