@@ -70,27 +70,9 @@ func (n *node) getRows(ctx context.Context, finder *lsm.Finder, request *rowpb.G
 			return nil, err
 		}
 		key = rowSpace.at(key[:0], address)
-		row, found, err := finder.Find(key)
-		switch {
-		case err != nil:
+		row, err := n.getRow(finder, request, key)
+		if err != nil {
 			return nil, err
-		case found:
-			row = storedRow(row)
-		case request.Quick && n.losses.Missing(address):
-			return nil, loss.ErrUnreadable
-		case request.TellVanished:
-			if sound, err := holdsSumOf(finder, address, nil, false); err != nil {
-				return nil, err
-			} else if !sound {
-				row = []byte(wire.Vanished)
-			}
-		}
-		if request.Quick {
-			if sound, err := n.checkServed(finder, address, row, found); err != nil {
-				return nil, err
-			} else if !sound { // The caller refuses its transaction, and no other.
-				row = omitted
-			}
 		}
 		same := false
 		if len(expected) >= wire.HashBytes {
@@ -112,6 +94,33 @@ func (n *node) getRows(ctx context.Context, finder *lsm.Finder, request *rowpb.G
 		rows = rows.Append(row)
 	}
 	return rows, nil
+}
+
+func (n *node) getRow(finder *lsm.Finder, request *rowpb.GetRequest, key []byte) ([]byte, error) {
+	address := key[1:]
+	row, found, err := finder.Find(key)
+	switch {
+	case err != nil:
+		return nil, err
+	case found:
+		row = storedRow(row)
+	case request.Quick && n.losses.Missing(address):
+		return nil, loss.ErrUnreadable
+	case request.TellVanished:
+		if sound, err := holdsSumOf(finder, address, nil, false); err != nil {
+			return nil, err
+		} else if !sound {
+			row = []byte(wire.Vanished)
+		}
+	}
+	if request.Quick {
+		if sound, err := n.checkServed(finder, address, row, found); err != nil {
+			return nil, err
+		} else if !sound { // The caller refuses its transaction, and no other.
+			row = omitted
+		}
+	}
+	return row, nil
 }
 
 // Scan reads the first rows of a span.
