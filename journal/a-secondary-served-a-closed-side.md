@@ -15,3 +15,8 @@ This bug is fixed for the members that Tidemark can reach. **Found by** the deve
 Nothing but its own log can change its roles, and waiting for it [was itself a bug](dead-secondary-blocks-rollback.md).
 
 **Tests.** `TestSecondaryThatIsBehindRefusesReadsOfAClosedSide`. `TestSecondaryThatWasSilentInARollbackRefusesReads` is expected to fail.
+
+**A second attempt.** We hid a locked member with `replSetReconfig` just before a rollback, as Tidemark might do with a silent one. It still served a client that was connected to it directly.
+
+**A member that is 3 s behind.** The look before a rollback allows 5 s, and the pause 2.5 s. With a member locked for 3 s at a time, four of four rollbacks paused writes and were given up, each naming the member. Hiding it let the next one through.
+A shorter look would spare the pause, but would also refuse a member that is just catching up. No fix was built. `TestSecondaryThatIsSlowerThanAPauseRefusesARollbackBeforeIt` is expected to fail.

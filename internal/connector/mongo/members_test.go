@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -57,6 +58,23 @@ func TestSecondaryThatIsBehindRefusesReadsOfAClosedSide(t *testing.T) {
 	f.ok(persist(f.ctx, func() error { return errors.Join(f.closeFence(f.ctx), f.side.ReadyToFreeze(f.ctx)) }))
 	err := read()
 	f.require(hasCode(err, codeUnauthorized), "a read of the closed side gave %v", err)
+}
+
+func TestSecondaryThatIsSlowerThanAPauseRefusesARollbackBeforeIt(t *testing.T) {
+	t.Parallel()
+	const lag = 3 * time.Second
+	f := newFixture(t, mongotest.New(t, mongotest.Options{Members: 3, CacheGiB: 0.25, Unchained: true})).live()
+	behind := f.secondary()
+	var verdict error
+	for try := 0; try < 10 && verdict == nil; try++ { // A busy machine adds to the lag.
+		release, looked := f.holdBack(behind), make(chan error, 1)
+		go func() { looked <- f.side.ReadyToFreeze(f.ctx) }()
+		time.Sleep(lag)
+		if release(); <-looked == nil {
+			verdict = errors.New("the pause would begin")
+		}
+	}
+	knownbug.Expect(t, "a rollback pauses writes for a secondary that cannot keep up with it", "would begin", verdict)
 }
 
 func TestSecondaryThatWasSilentInARollbackRefusesReads(t *testing.T) {
