@@ -80,11 +80,17 @@ func appendTakeovers(file []byte, takeovers []record.Takeover) []byte {
 
 var wholeReference = regexp.MustCompile(`^\$\{[A-Za-z_]\w*\}$`)
 
-// upToOptions matches the start of a URL whose hosts and database are well formed, so that any later @ is an option's.
-var upToOptions = regexp.MustCompile(`^[\w+]+://([^/]*@)?(([^/?@:]*|\[[^/?@]*\])(:(\d+|\$\{\w+\}))?,?)+(/[^/?@]*)?\?\w+=`)
+// upToOptions matches the start of a URL whose hosts and database are well formed, so that a later @ may be an option's.
+var upToOptions = regexp.MustCompile(`^[\w+]+://([^/]*@)?(([^/?@:]*|\[[^/?@]*\])(:(\d+|\$\{\w+\}))?,?)+(/[^/?@]*)?\?\w+[=&]`)
+
+// hostAfterAt matches an @ that a host and its port or database may follow.
+var hostAfterAt = regexp.MustCompile(`@[^&]*[:/]`)
 
 func starterURL(url, variable string) string {
-	loginWithin := len(cmp.Or(upToOptions.FindString(url), url))
+	loginWithin := len(upToOptions.FindString(url))
+	if loginWithin == 0 || hostAfterAt.MatchString(url[loginWithin:]) {
+		loginWithin = len(url)
+	}
 	return strconv.Quote(redact(url, loginWithin, func(secret string) string { return cmp.Or(wholeReference.FindString(secret), variable) }))
 }
 

@@ -16,6 +16,8 @@ func TestStarterChangesNothingOfAURLButItsPassword(t *testing.T) {
 		"postgres://h:5432/d?user=ops@bank&password=%":               "s3@cret",
 		"postgres://u:%@${HOST}:${PORT}?application_name=ops@bank":   "s3cret",
 		// No driver takes these, and their passwords must stay out of the file too.
+		"mongodb://u:%@h/d":        "P@ss/w?x=1",
+		"mongodb://u:%@h/e":        "2024?w=x",
 		"mongodb://u:%@h/a":        "s3/cret",
 		"mongodb://u:%@h/b":        "s3/c?r=et",
 		"mongodb://u:%@h/c?tls=on": "12/34",
