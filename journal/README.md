@@ -125,6 +125,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 ## Speed and scale
 
+- [Figures against earlier builds](figures-against-earlier-builds.md)
 - [3.1 billion rows on 1,000 machines](a-thousand-machines.md)
 - [The baseline](baseline.md)
 - [What a small call costs, and how to make fewer](calls-with-hundreds-of-nodes.md)
@@ -162,6 +163,31 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../docs/known-issues.md).
 
+- [`init` wrote another URL than it was given](init-wrote-another-url.md)
+- [Under `fence: gateway` no rights bound the gateway](no-rights-bound-the-gateway-as-fence.md)
+- [A source that was restored without comments stayed open](a-restore-without-comments-stayed-open.md)
+- [The page gave the token to whoever had a dead node's port](the-page-gave-away-the-token.md)
+- [The view of a table that had left blocked every cutover](a-left-tables-view-blocked-every-cutover.md)
+- [The way back fired a trigger, and doubled every posting](the-way-back-fired-a-trigger.md)
+- [A dropped column's name was used again for a moment](a-dropped-name-was-used-again.md)
+- [An add overflowed a column that had just been widened](an-add-overflowed-a-widened-column.md)
+- [Drift past `max_mismatches` was not listed](drift-past-the-limit-was-not-listed.md)
+- [The way back from shards lost versions after a pause](the-way-back-lost-versions-after-a-pause.md)
+- [Two leaves at once emptied a migration](two-leaves-at-once.md)
+- [A halted table refused the payments that needed a question](a-halted-table-refused-payments.md)
+- [A generated value was cut short](a-generated-value-was-cut-short.md)
+- [Tidemark's own empty collection blocked the next migration's cutover](an-empty-collection-blocked-the-next-cutover.md)
+- [After `finish`, a dump from before the cutover was served](a-dump-from-before-the-cutover-was-served.md)
+- [A time zone that clients set cannot be seen](a-clients-time-zone-cannot-be-seen.md)
+- [A table that was a partition for a moment lost its writes](a-table-was-a-partition-for-a-moment.md)
+- [The fence kept a partitioned table from being attached](the-fence-kept-a-table-from-being-attached.md)
+- [After a restore, a dropped table's number was another's](a-dropped-tables-number-went-to-another.md)
+- [The gateway said `forbidden` on a table that opened late](forbidden-on-a-table-that-opened-late.md)
+- [A leaked certificate stayed good, and the authority could sign for any site](leaked-certificates-stayed-good.md)
+- [The route did not know what had been left after the cutover](the-route-missed-what-was-left-late.md)
+- [A key that was gone for a moment lost rows](a-key-was-gone-for-a-moment.md)
+- [A damaged row was copied, and served after the cutover](a-damaged-row-was-copied.md)
+- [`mongorestore` dropped the old rows that break a `NOT VALID` check](a-restore-dropped-old-rows.md)
 - [A test slowed a link before the third control node was back](a-slow-link-before-the-third-node.md)
 - [A test's proxy struck at the wrong `UPDATE`](a-proxy-struck-at-the-wrong-update.md)
 - [A late read noted damage that had been accepted](a-late-read-noted-accepted-damage.md)
