@@ -78,3 +78,21 @@ func TestRacingWritesOfGeneratedValuesLoseNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsThatComputeOneRowDoNotSpoilEachOther(t *testing.T) {
+	f, add := liveWithTotals(t)
+	n := record.IntValue
+	f.ctx = side.WithTrier(f.ctx, tenfold)
+	f.answers(f.tables[0], record.Put, record.NewRow(n(1), n(0), n(0)), n(0), n(0))
+	var running sync.WaitGroup
+	for range 50 {
+		running.Go(func() {
+			txn := side.Txn{add(1, 1)}
+			if err := f.ExecuteClass(f.ctx, f.ClassOf(txn), 1, []side.Txn{txn})[0].Err; err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	running.Wait()
+	f.answers(f.tables[0], record.Get, nil, n(50), n(500))
+}

@@ -37,6 +37,7 @@ func (s *Side) ExecuteClass(ctx context.Context, class int, knownAttempt uint64,
 	if !slices.ContainsFunc(txns, func(txn side.Txn) bool { return slices.ContainsFunc(txn, computes) }) {
 		return s.executeClass(ctx, class, knownAttempt, txns)
 	}
+	defer s.turns.take(ctx, txns)()
 	read := s.readDocuments(ctx, knownAttempt, txns)
 	outcomes := make([]side.Outcome, len(txns))
 	var sent []side.Txn

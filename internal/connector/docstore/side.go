@@ -50,6 +50,7 @@ type Side struct {
 	coordinator *spanning.Coordinator
 	seen        contention
 	marks       settledMarks
+	turns       turns
 	// sequencesAll says that the store has fewShards or fewer.
 	sequencesAll bool
 
