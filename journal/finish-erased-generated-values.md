@@ -11,12 +11,16 @@ It rounds as PostgreSQL does, and reads inputs that are mapped `as: string`.
 For any other expression the write is `unavailable` before `finish`. After it, a write that would erase the value is `invalid` unless it gives one. A `put` with the value works on both sides of `finish`, so an application can prepare.
 
 **On the built-in store** a shard runs each op, and cannot ask PostgreSQL. So the connector now reads the documents, works the write out as on MongoDB, and has the shard swap each only if it is unchanged. A batch's transactions count on one another, so a hot row takes many in one round.
-That costs such a table's writes a read, and gateways that share a hot row of it take turns. The replica log went to format 3 for the new rule. Computing in the shard was dropped, since its log would then depend on the mapping's code.
+That costs such a table's writes a read. The replica log went to format 3 for the new rule. Computing in the shard was dropped, since its log would then depend on the mapping's code.
 
 **More forms.** The tester of the clients' records (a model) showed that `-x`, dates, floats and a `varchar` result were not computed, because no validator checks those, and that a new row got null in silence.
 The plan now has such expressions for the gateway alone. A new row must give a value that cannot be computed, unless an input is null.
 
-**What is left.** The plan of a migration that an earlier release finished lacks these expressions, and rounded ones, so the application must give those values. That release stored null there.
+**Those fixes made two bugs,** which a tester of the fixes (a model) found.
+A gateway's own calls spoiled each other's swaps, and up to 16% of transfers among nine accounts ran out of time. They now take turns by key. In two runs with three gateways none failed and the slowest took 2.9 s, at about a sixth of a plain table's rate. Different gateways still race.
+And a plan that an earlier release finished lacks expressions, all of them on the built-in store, so the upgrade stopped payments. The leader now reads them from the closed tables.
+
+**What is left.** If that source is gone, or the tables went to an earlier target, the application must give those values.
 
 **Cost.** Those writes stop while PostgreSQL is down, and after `finish` until the application gives the value.
 

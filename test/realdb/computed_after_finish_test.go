@@ -1,6 +1,11 @@
 package realdb
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/role/local"
+	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+)
 
 func TestGatewayComputesFromStringsAndRoundsAfterFinish(t *testing.T) {
 	m := migrate(t, setup{file: "mapping: {line: {columns: {qty: {as: string}}}}", schema: `CREATE TABLE line (id int PRIMARY KEY, qty bigint, price numeric(6, 2),
@@ -49,4 +54,15 @@ func TestGatewayComputesOnTheBuiltInStore(t *testing.T) {
 	m.cli.Must("finish")
 	m.awaitReply("give the value", gatewayOp("put", "line", 2, `"name": "A"`)+","+gatewayOp("put", "line", 2, `"name": "B"`))
 	m.expectReply(`"twice":6,"low":"b"`, gatewayOp("add", "line", 1, `"qty": 1`))
+}
+
+func TestGatewayComputesInAMigrationThatTheLastReleaseFinished(t *testing.T) {
+	m := prepare(t, setup{schema: `CREATE TABLE line (id int PRIMARY KEY, qty bigint, owed bigint GENERATED ALWAYS AS (-qty) STORED,
+		total numeric(9, 1) GENERATED ALWAYS AS (qty * 0.25) STORED); INSERT INTO line VALUES (1, 1)`})
+	m.restartAs(clitest.Release(t, "v0.5.0"), (*local.Node).Wipe)
+	m.start()
+	m.cutover()
+	m.cli.Must("finish")
+	m.restartAs(clitest.Binary)
+	m.awaitReply(`"owed":-3,"total":"0.8"`, gatewayOp("update", "line", 1, `"qty": 3`))
 }

@@ -19,7 +19,7 @@ import (
 func (l *Leader) findPast(ctx context.Context, steps *duty.Steps) error {
 	steps.Delegate()
 	return leftSidePace.Until(ctx, func() (bool, error) {
-		err := errors.Join(l.completePlan(ctx), l.findPartial(ctx))
+		err := errors.Join(l.completePlan(ctx), l.findPartial(ctx), l.findExpressions(ctx))
 		if err != nil {
 			slog.Debug("cannot read the earlier migrations from the databases", "error", err)
 		}
