@@ -20,7 +20,9 @@ The plan now has such expressions for the gateway alone. A new row must give a v
 A gateway's own calls spoiled each other's swaps, and up to 16% of transfers among nine accounts ran out of time. They now take turns by key. In two runs with three gateways none failed and the slowest took 2.9 s, at about a sixth of a plain table's rate. Different gateways still race.
 And a plan that an earlier release finished lacks expressions, all of them on the built-in store, so the upgrade stopped payments. The leader now reads them from the closed tables.
 
-**What is left.** If that source is gone, or the tables went to an earlier target, the application must give those values.
+That tester also found four plain forms refused: a text joined to a number or a `char`, and a double stored as `numeric` or `real`. They are now computed.
+
+**What is left.** No plan has a generated column's `NOT NULL`, so after `finish` a null result is stored; there was no time to try that. If that source is gone, or the tables went to an earlier target, the application must give those values.
 
 **Cost.** Those writes stop while PostgreSQL is down, and after `finish` until the application gives the value.
 

@@ -1,10 +1,13 @@
 package realdb
 
 import (
+	"errors"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestGatewayComputesFromStringsAndRoundsAfterFinish(t *testing.T) {
@@ -65,4 +68,22 @@ func TestGatewayComputesInAMigrationThatTheLastReleaseFinished(t *testing.T) {
 	m.cli.Must("finish")
 	m.restartAs(clitest.Binary)
 	m.awaitReply(`"owed":-3,"total":"0.8"`, gatewayOp("update", "line", 1, `"qty": 3`))
+}
+
+func TestGatewayComputesMixedTypesAndKeepsNotNullAfterFinish(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE TABLE bill (id int PRIMARY KEY, price numeric(6, 2), fx float8, country char(3), r real,
+			ref text NOT NULL GENERATED ALWAYS AS (country || '-' || id) STORED, total numeric(9, 2) GENERATED ALWAYS AS (price * fx) STORED, more real GENERATED ALWAYS AS (r * 3) STORED);
+		CREATE TABLE tag (id int PRIMARY KEY, a text, low text GENERATED ALWAYS AS (lower(a)) STORED)`})
+	const want = `"ref":"DE-1","total":"1.01","more":0.3}`
+	put := gatewayOp("put", "bill", 1, `"price": "1.00", "fx": 1.005, "country": "DE", "r": 0.1`) + `, {"op": "delete", "table": "bill", "key": [1]}`
+	m.awaitReply(want, put)
+	m.cutover()
+	m.cli.Must("finish")
+	m.awaitReply("give the value", gatewayOp("put", "tag", 0, `"a": "A"`)+","+gatewayOp("put", "tag", 0, `"a": "B"`))
+	m.expectReply(want, put)
+	var verdict error
+	if reply := m.transact(gatewayOp("put", "bill", 2, "")); !strings.Contains(reply, `"invalid"`) {
+		verdict = errors.New(reply)
+	}
+	knownbug.Expect(t, "no plan has a generated column's NOT NULL", `"ref":null`, verdict)
 }

@@ -54,6 +54,9 @@ func (t *Table) compute(column int, values []Value) (v Value, err error) {
 		return v, ErrNotComputed
 	}
 	text, known := t.evaluate(t.Checks[at].Holds.Operands[1], values)
+	if known && text != nil && t.Checks[at].Holds.Operands[1].Type == Float64 {
+		text, known = doubleAs(c.Type, text)
+	}
 	if !known {
 		return v, ErrNotComputed
 	}
@@ -105,6 +108,8 @@ func (t *Table) evaluate(e Expr, values []Value) (text []byte, known bool) {
 			return exactText(t.Columns[i].Type, values[i]), true
 		}
 		return nil, true
+	case OpTrimEnd:
+		return operands[0][:len(bytes.TrimRight(operands[0], " "))], true
 	case OpCoalesce:
 		return nil, true
 	case "+", "-", "*", "||":
@@ -141,6 +146,21 @@ func calculateFloats(e Expr, a, b []byte) (text []byte, known bool) {
 	}
 	underflows := e.Op == "*" && result == 0 && x != 0 && y != 0
 	return exactText(e.Type, FloatValue(result)), xErr == nil && yErr == nil && !math.IsInf(result, 0) && !underflows
+}
+
+// doubleAs converts a double as PostgreSQL does, which gives a numeric 15 digits of it.
+func doubleAs(t Type, text []byte) (_ []byte, known bool) {
+	if t != Decimal {
+		return calculateFloats(Expr{Op: "*", Type: t}, text, []byte("1"))
+	}
+	x, err := strconv.ParseFloat(string(text), 64)
+	if err == nil {
+		x, err = strconv.ParseFloat(strconv.FormatFloat(x, 'g', 15, 64), 64)
+	}
+	if x == 0 {
+		x = 0 // A numeric zero has no sign.
+	}
+	return strconv.AppendFloat(nil, x, 'f', -1, 64), err == nil && !math.IsInf(x, 0)
 }
 
 // calculateDays moves a date by some days, or counts those between two. It knows only the years 1 to 9999.

@@ -41,10 +41,10 @@ func (r *checkReader) computed(column int, text string) (_ term, ok bool) {
 	stored := r.column(column)
 	// For any other type, storing the value may change it.
 	exact := family(stored.typ) == "number" || stored.typ == "boolean" || stored.typ == "text"
-	if ok && exact {
-		return condition(record.OpComputedAs, stored, value), family(stored.typ) == family(value.typ)
+	if ok && exact && family(stored.typ) == family(value.typ) {
+		return condition(record.OpComputedAs, stored, value), true
 	}
-	alike := family(stored.typ) == family(value.typ) && (stored.typ != "real" || value.typ == "real") && checkedTypes[stored.typ] != ""
+	alike := family(stored.typ) == family(value.typ) && checkedTypes[stored.typ] != "" || stored.typ == "numeric" && value.Type == record.Float64
 	return condition(record.OpStoredFrom, stored, unpadded(value)), !r.failed && alike
 }
 
@@ -116,7 +116,10 @@ func (r *checkReader) operation(form string, operands []term) term {
 	case "+", "-", "*":
 		return r.calculation(op, operands[0], operands[1])
 	case "||":
-		r.require(operands[0].typ == "text" && operands[1].typ == "text")
+		for _, t := range operands {
+			r.require(t.typ == "text" || family(t.typ) == "number")
+			r.forGateway = r.forGateway || t.typ != "text"
+		}
 		return apply(op, "text", operands...)
 	case "~":
 		return r.match(operands[0], operands[1])
