@@ -47,16 +47,17 @@ func TestDriverMeetsTheRulesAndDefaultsThatTheSourceHasNow(t *testing.T) {
 }
 
 func TestRepairOfAnImportedRowMovesNoSequence(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TABLE pay (id serial PRIMARY KEY); INSERT INTO pay VALUES (DEFAULT), (1000000)"})
+	m := migrate(t, setup{schema: "CREATE TABLE pay (id serial PRIMARY KEY, slip serial); INSERT INTO pay VALUES (DEFAULT, DEFAULT), (1000000, 1000000)"})
 	m.cutover()
 	m.cli.Ready()
 	m.asAdmin("DELETE FROM pay WHERE id = 1000000")
-	m.loseTargetLogOf(func() { m.insert("pay", bson.M{"_id": 2}) })
+	m.loseTargetLogOf(func() { m.insert("pay", bson.M{"_id": 2, "slip": 2}) })
 	m.startWorkers()
 	m.awaitBlocker("initiated again")
 	m.cli.Must("recopy")
 	m.rollback()
 	m.wantRows("SELECT nextval('pay_id_seq'), count(*) FROM pay", "(3,3)")
+	knownbug.Expect(t, "a repair moves a sequence outside the key to an imported number", "(1000001)", lacking("(3)", m.text("SELECT nextval('pay_slip_seq')")))
 }
 
 func TestNumberThatOnlyALostLogHadIsNotGivenAgain(t *testing.T) {

@@ -11,7 +11,8 @@ import (
 
 func TestRowOfANewPartitionIsDeletedOnce(t *testing.T) {
 	t.Parallel()
-	f := unprepared(t, sharedDatabase(t), "CREATE TABLE job (id int PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE filler (id int PRIMARY KEY, body text)")
+	// The look ahead has a time limit, and would decode every other test's log on the shared server.
+	f := unprepared(t, ownDatabase(t), "CREATE TABLE job (id int PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE filler (id int PRIMARY KEY, body text)")
 	f.table("job").EveryVersion = true
 	f.prepare()
 	deletedOnce := func(id, fillers int, atOnce, later string) error {
