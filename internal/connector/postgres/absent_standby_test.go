@@ -17,13 +17,17 @@ func TestRehearsalNamesTheAbsentStandbyThatHoldsTheLogBack(t *testing.T) {
 	f.ok(f.side.Rehearse(f.ctx))
 	standby.server.Kill()
 	f.await("SELECT NOT active FROM pg_replication_slots WHERE slot_name = 'standby'")
-	refusal := f.side.Rehearse(f.ctx)
+	f.letGoAsAdvised(f.side.Rehearse(f.ctx))
+	f.drain(log, f.move(side.Frozen))
+}
+
+func (f *fixture) letGoAsAdvised(refusal error) {
+	f.Helper()
 	advice := strings.Split(fmt.Sprint(refusal), "`")
 	f.require(len(advice) == 5, "the rehearsal says %s", advice)
 	f.admin(advice[1])
 	f.admin(advice[3])
 	f.eventually(func() bool { return f.side.Rehearse(f.ctx) == nil })
-	f.drain(log, f.move(side.Frozen))
 }
 
 // reopen reads a log until it ends, and opens it again as a worker would.
@@ -64,7 +68,10 @@ func TestRollbackGoesAheadWithOneOfTwoStandbysAway(t *testing.T) {
 	f.await("current_setting('synchronized_standby_slots') ~ 'gone'")
 	admin.do("SELECT pg_drop_replication_slot('gone')") // so it counts as away at once
 	log.Close()
-	f.openLog(released)
+	log = f.openLog(released)
 	f.want("SELECT failover FROM pg_replication_slots WHERE slot_type = 'logical'", "true")
-	knownbug.Expect(t, "a rollback waits for one of several standbys", "holds its log back", f.side.Rehearse(f.ctx))
+	refusal := f.side.Rehearse(f.ctx)
+	knownbug.Expect(t, "a rollback waits for one of several standbys", "holds its log back", refusal)
+	f.letGoAsAdvised(refusal)
+	f.drain(log, f.move(side.Sealed))
 }

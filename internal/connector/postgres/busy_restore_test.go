@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
@@ -15,10 +16,17 @@ import (
 // reclosings are what a leader does with a source that was restored to before the start.
 var reclosings = map[string]func(context.Context, *fixture) error{
 	"while the target is live": func(ctx context.Context, f *fixture) error {
-		if err := f.side.Prepare(ctx); err != nil {
+		config := f.config
+		config.StandsBy = func(context.Context) (bool, error) { return true, nil }
+		source, err := postgres.Open(ctx, config)
+		if err != nil {
 			return err
 		}
-		_, err := f.side.MoveFence(ctx, 0, side.Fence{Attempt: 1, Step: side.Standby})
+		defer source.Close()
+		if err := source.Prepare(ctx); err != nil {
+			return err
+		}
+		_, err = source.MoveFence(ctx, 0, side.Fence{Attempt: 1, Step: side.Standby})
 		return err
 	},
 	"after finish": func(ctx context.Context, f *fixture) error {
@@ -26,19 +34,11 @@ var reclosings = map[string]func(context.Context, *fixture) error{
 	},
 }
 
-func restored(t *testing.T, d database, schema string) *fixture {
-	t.Helper()
-	f := unprepared(t, d, schema)
-	f.config.StandsBy = func(context.Context) (bool, error) { return true, nil }
-	f.side, f.attempt = f.open(), 1
-	return f
-}
-
 func TestRestoredSourceIsClosedThoughTheApplicationKeepsWriting(t *testing.T) {
 	for name, closing := range reclosings {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := restored(t, sharedDatabase(t), acct)
+			f := unprepared(t, sharedDatabase(t), acct)
 			open := f.session(pgtest.App).do("BEGIN; DELETE FROM acct WHERE id = 1")
 			f.session(pgtest.App).do("BEGIN; LOCK acct IN SHARE UPDATE EXCLUSIVE MODE") // as a VACUUM does
 			ctx, cancel := context.WithTimeout(f.ctx, 2*time.Minute)
@@ -82,7 +82,7 @@ func TestRestoredSourceIsClosedBehindALockThatCannotBeEnded(t *testing.T) {
 		} {
 			t.Run(name+"/"+holder, func(t *testing.T) {
 				t.Parallel()
-				f := restored(t, ownDatabase(t, "max_prepared_transactions = 1"), acct+pay+zone+"GRANT UPDATE (id) ON zone, acct TO PUBLIC")
+				f := unprepared(t, ownDatabase(t, "max_prepared_transactions = 1"), acct+pay+zone+"GRANT UPDATE (id) ON zone, acct TO PUBLIC")
 				before := f.text(privileges)
 				admin := f.session(pgtest.Admin).do(sql[0])
 				f.wantClosedBehind(func() { admin.do(sql[1]) }, func() error { return closing(f.ctx, f) })
