@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -39,8 +38,16 @@ func TestLossOfAPartitionThatWasMadeOnTheClosedSideWouldShow(t *testing.T) {
 }
 
 func TestFencedPartitionedTableIsAttachedToAnother(t *testing.T) {
-	f := parallel(t, `CREATE TABLE entry (id int PRIMARY KEY) PARTITION BY RANGE (id);
-		CREATE TABLE next_year (LIKE entry INCLUDING ALL) PARTITION BY RANGE (id); CREATE TABLE january PARTITION OF next_year FOR VALUES FROM (0) TO (10)`)
-	err := f.session(pgtest.App).try("ALTER TABLE entry ATTACH PARTITION next_year FOR VALUES FROM (0) TO (100)")
-	knownbug.Expect(t, "both tables have the fence's row trigger", "already exists", err)
+	onEachVersion(t, func(t *testing.T, d database) {
+		f := prepared(t, d, `CREATE TABLE entry (id int PRIMARY KEY) PARTITION BY RANGE (id);
+			CREATE TABLE next_year (LIKE entry INCLUDING ALL) PARTITION BY RANGE (id); CREATE TABLE january PARTITION OF next_year FOR VALUES FROM (0) TO (10)`)
+		f.exec("ALTER TABLE entry ATTACH PARTITION next_year FOR VALUES FROM (0) TO (100); INSERT INTO entry VALUES (1)")
+		f.replan()
+		f.ok(f.side.Release(f.ctx, func(context.Context) error { return nil }))
+		f.withoutEventTriggers().cutOver()
+		f.session(pgtest.App).do("CREATE TABLE february PARTITION OF next_year DEFAULT").fenced("INSERT INTO february VALUES (11)", "TABLE january")
+		f.move(side.Sealed, side.Live)
+		f.ok(f.side.Retire(f.ctx, true))
+		f.want(leftovers, "")
+	})
 }

@@ -163,7 +163,9 @@ BEGIN
     PERFORM set_config('lock_timeout', patience_ms::text, true);
     PERFORM _tidemark.add_read_guard(member);
     IF EXISTS (SELECT FROM pg_class WHERE oid = member AND relkind = 'p' AND NOT relispartition) THEN
-        EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence_rows AFTER INSERT ON %s FOR EACH ROW EXECUTE FUNCTION _tidemark.guard()', member);
+        -- Each has a name of its own, or the table could not be attached to another. One that was restored keeps its old number.
+        EXECUTE format('CREATE OR REPLACE TRIGGER %I AFTER INSERT ON %s FOR EACH ROW EXECUTE FUNCTION _tidemark.guard()',
+                       (SELECT coalesce(min(tgname::text), concat('tidemark_fence_rows_', member::oid)) FROM pg_trigger WHERE tgrelid = member AND tgname ~ '^tidemark_fence_rows(_[0-9]+)?$'), member);
     ELSIF EXISTS (SELECT FROM pg_class WHERE oid = member AND relkind = 'r') THEN
         EXECUTE format('CREATE OR REPLACE TRIGGER tidemark_fence_feed AFTER INSERT OR UPDATE OR DELETE ON %s
                         FOR EACH ROW WHEN (pg_catalog.current_query() IS NULL) EXECUTE FUNCTION _tidemark.guard();
@@ -180,7 +182,7 @@ DECLARE own name;
 BEGIN
     EXECUTE format('LOCK TABLE %s IN SHARE UPDATE EXCLUSIVE MODE; DROP STATISTICS IF EXISTS _tidemark.fence_%s', member, member::oid);
     PERFORM set_config('lock_timeout', patience_ms::text, true);
-    FOR own IN SELECT tgname FROM pg_trigger WHERE tgrelid = member AND tgparentid = 0 AND tgname ~ '^tidemark_fence(_rows|_feed|_[0-9]+)?$' LOOP
+    FOR own IN SELECT tgname FROM pg_trigger WHERE tgrelid = member AND tgparentid = 0 AND tgname ~ '^tidemark_fence(_rows|_feed)?(_[0-9]+)?$' LOOP
         EXECUTE format('DROP TRIGGER IF EXISTS %I ON %s', own, member);
     END LOOP;
 END $$;
