@@ -52,3 +52,5 @@ These tables are plain. Replay into tables that call their owner's functions was
 | MongoDB, one member | add, 16 | 887, 933, 939 | 852, 912, 954 |
 
 Only a new connection shows that a proxy has moved to a promoted standby, so each batch waits for one. That adds about 16 ms, and costs a lone client 85% of its rate and 16 clients 75% to 78%. Listing the servers themselves in the URL avoids it.
+
+The document store's `Execute/add` gave 655, 506 and 537 thousand rows a second on v0.5.0, and 555, 486 and 599 with its leader's check of each write's keys. That is within the noise. The copy's check of each row's sum was not timed.
