@@ -11,7 +11,7 @@ The monitor's `ca.pem` is now a second certificate of the same authority, confin
 
 **The first fix missed a folder that had been moved away,** as a tester of the fixes (a model) showed, and still reported success. The authority now records each certificate as it signs it. If one of an earlier release's is missing, `--revoke` fails and says how to add it (`TestCertificateOfAFolderThatWasMovedAwayIsRevoked`).
 
-**What is left.** Certificates that an earlier release replaced are on no list, and etcd checks only its callers against it. A leaked authority still needs new credentials.
+**What is left.** Certificates that an earlier release replaced are on no list, and etcd checks only its callers against it. Browsers, curl and Prometheus do not read it (`TestRevokedCertificateIsTrustedAsNoServer`, expected to fail). A leaked authority still needs new credentials.
 
 **Cost.** A browser must import `ca.pem` again after a host is added.
 

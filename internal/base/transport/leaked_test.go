@@ -41,3 +41,14 @@ func TestCertificateOfAFolderThatWasMovedAwayIsRevoked(t *testing.T) {
 		wantError(t, node.refuseRevoked(must(loadIdentity(moved))(t).certificate.Leaf), "revoked")
 	}
 }
+
+func TestRevokedCertificateIsTrustedAsNoServer(t *testing.T) {
+	dir := t.TempDir()
+	must(0, Issue(dir, nil))(t)
+	leaked := must(loadIdentity(filepath.Join(dir, string(Node))))(t).certificate.Leaf
+	must(0, errors.Join(Issue(dir, nil), Revoke(dir)))(t)
+	for _, role := range allRoles {
+		caller := must(Load(filepath.Join(dir, string(role))))(t).TLS()
+		wantError(t, caller.VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaked}}), "revoked")
+	}
+}

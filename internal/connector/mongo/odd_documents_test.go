@@ -26,6 +26,7 @@ func TestRareShapesOfTablesAndDocuments(t *testing.T) {
 		"PutShowsNoUnreadableValue": putShowsNoUnreadableValue,
 		"ManyLabelsFitAnEvent":      manyLabelsFitAnEvent,
 		"OtherFieldsTakeRoom":       otherFieldsTakeRoom,
+		"ResentFieldsCountInFull":   resentFieldsCountInFull,
 		"LongTextMatchesItsPattern": longTextMatchesItsPattern,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c) })
@@ -72,6 +73,19 @@ func manyLabelsFitAnEvent(t *testing.T, c *mongotest.Cluster) {
 	catalog, err := f.side.catalog(f.ctx)
 	size := len(catalog["accounts"].Options.Validator)
 	f.require(err == nil && size > 0 && 2*size < 16<<20, "an event has the old validator and the new, each of %d bytes (%v)", size, err)
+}
+
+func resentFieldsCountInFull(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c)
+	f.table.Columns[2].Field = []string{"about", "note"}
+	f.side = f.open()
+	f.live().finished()
+	f.okay(f.admin.Collection("accounts").InsertOne(f.ctx, doc("_id", 1, "statement", strings.Repeat("x", 1<<20))))
+	f.ctx = side.WithRoom(f.ctx, 4<<20)
+	unnamed := record.Value{State: record.Unchanged}
+	err := f.execute(slices.Repeat([]record.Op{f.op(record.Add, 1, record.NewRow(unnamed, record.IntValue(1), unnamed))}, 5)...).Err
+	f.require(errors.Is(err, side.ErrNoRoom), "5 MiB of writes gave %v", err)
+	f.operate(record.Add, record.IntValue(1))
 }
 
 func otherFieldsTakeRoom(t *testing.T, c *mongotest.Cluster) {
