@@ -11,6 +11,8 @@
 **Fix.** Each write reads the default of the user that it acts as. Each transaction also compares the users' and the database's defaults with those that its session began with, and takes a new session if they differ. That covers a later time zone or tenant too.
 Where its own user hides the server's value, a session reads it through a connection for physical replication, which gets no user's defaults, and is replaced after a reload. `pg_file_settings` would need a superuser. If the server refuses that connection, `check` refuses the default.
 
+A tester of the fixes (a model) showed that a lack of WAL senders passed for that refusal. Such a session now fails, and its transaction is tried again.
+
 **What is left.** Such a default that comes after `start`, on a server that refuses that connection, still hides the server's. To refuse writes then would stop a healthy migration.
 
 **Cost.** One short statement for each transaction, in the same round trip.

@@ -35,7 +35,8 @@ func noteServerReadOnly(ctx context.Context, conn *pgx.Conn) error {
 		return err
 	}
 	setting, hidden := askServerReadOnly(ctx, conn.Config().Config)
-	if hidden != nil && state.Code(hidden) == "" { // the server has not refused it
+	const noEntry = "28000"
+	if code := state.Code(hidden); hidden != nil && code != noEntry && code != state.InsufficientPrivilege { // It may pass, as when no WAL sender is free.
 		return hidden
 	} else if hidden != nil {
 		setting, hidden = "off", errReadOnlyHidden
