@@ -13,7 +13,7 @@ MongoDB's scans and both document stores' logs count the rows that they make, so
 
 **A lookup by keys** still held all its rows. Those of the proof now have room for 16 MiB beyond twice what they expect. Every side refuses one that needs more, and the caller goes on with an eighth of the keys at a time.
 No watermark has to be kept for that, since each part is judged by itself (`TestLookupOfRowsThatHaveTurnedLargeIsBounded`, `TestRowsThatHaveTurnedLargeAreJudgedInParts`). It costs an atomic addition for each row, and a refused lookup may have moved all its rows.
-Replay's own lookups, which complete partial rows, have no such bound. A `recopy` of 400 rows of 1.8 MB took a worker to 493 MiB, and to 542 MiB without the bound, in one run each.
+Replay's own lookups, which complete partial rows, have no such bound. Nor do the proof's reads of a span or of single columns, so `TestLookupThatIsGivenNoRoomIsBounded` is expected to fail. A `recopy` of 400 rows of 1.8 MB took a worker to 493 MiB, and to 542 MiB without the bound, in one run each.
 
 **Cost.** One channel operation for a request to a table with decimals, `jsonb`, literals, arrays or `char(n)`. Not measured.
 
