@@ -15,3 +15,5 @@ That change may be in a later batch. The delete cannot wait for it, since a read
 **What is left.** That look ends after 20 s or 500,000 changes, and needs two free slots. The row then counts as truncated, as before.
 
 **Test.** `TestRowOfANewPartitionIsDeletedOnce`. `TestLogHasTheFirstRowOfANewPartitionThatIsSoonDeleted` used to expect the second delete.
+
+**Still open.** In a full run of the suite the test failed. Its server was shared, and the look ahead has 20 s to decode every database's log. The test now has a server of its own, and its last step, which is expected to fail, forces the bug by taking the free slots.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 func TestRowOfANewPartitionIsDeletedOnce(t *testing.T) {
@@ -29,6 +31,10 @@ func TestRowOfANewPartitionIsDeletedOnce(t *testing.T) {
 	f.ok(deletedOnce(2, 20_000, "", updated))
 	f.ok(deletedOnce(3, 20_000, "", "DELETE FROM job"))
 	f.ok(deletedOnce(4, 20_000, "TRUNCATE job4", ""))
+
+	f.session(pgtest.Admin).do(`SELECT pg_create_physical_replication_slot('taken' || n)
+		FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots)) AS n`)
+	knownbug.Expect(t, "a new partition's row is deleted twice where the log cannot be read ahead", "2 deletes", deletedOnce(5, 20_000, "", updated))
 }
 
 func TestXMLWithinACompositeComesBack(t *testing.T) {
