@@ -82,3 +82,31 @@ func TestRecordThatHasMissedRenamesOnBothSidesOfTheCutoverAndTheFinishReadsBoth(
 	m.finishOnceFollowed()
 	m.awaitReply(`"balance":7,"memo":"x"`, getAccount)
 }
+
+func TestRecordThatHasMissedARenameInAnEmptyTableReadsTheNewField(t *testing.T) {
+	m := migrate(t, setup{schema: acct})
+	putBack := m.keepControlDisks()
+	m.asAdmin("ALTER TABLE acct RENAME note TO memo")
+	m.awaitDocuments(1000, "acct", bson.M{"memo": "x"})
+	m.cutover()
+	accounts := m.app.Collection("acct")
+	first, err := accounts.FindOne(t.Context(), bson.M{"_id": 1}).Raw()
+	if _, failure := accounts.DeleteMany(t.Context(), bson.M{}); err != nil || failure != nil {
+		t.Fatal(err, failure)
+	}
+	putBack()
+	m.awaitBlocker(recordIsBehind)
+	m.finishOnceFollowed()
+	if _, err := accounts.InsertOne(t.Context(), first); err != nil {
+		t.Fatal(err)
+	}
+	var verdict error
+	clitest.Eventually(t, "the gateway to read the row", func() bool {
+		reply := m.transact(getAccount)
+		if verdict = nil; !strings.Contains(reply, `"memo":"x"`) {
+			verdict = errors.New(reply)
+		}
+		return strings.Contains(reply, "memo")
+	})
+	knownbug.Expect(t, "a lost rename is not found in an empty table", "no column is mapped to it", verdict)
+}
