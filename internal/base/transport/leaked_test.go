@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestBrowsersTrustTheAuthorityForNoOtherSite(t *testing.T) {
@@ -51,4 +53,10 @@ func TestRevokedCertificateIsTrustedAsNoServer(t *testing.T) {
 		caller := must(Load(filepath.Join(dir, string(role))))(t).TLS()
 		wantError(t, caller.VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{leaked}}), "revoked")
 	}
+	var verdict error
+	roots := must(loadPool(filepath.Join(dir, string(Monitor)), AuthorityFile))(t)
+	if _, err := leaked.Verify(x509.VerifyOptions{Roots: roots, DNSName: "localhost"}); err == nil {
+		verdict = errors.New("the certificate is trusted")
+	}
+	knownbug.Expect(t, "a browser knows of no revocation", "is trusted", verdict)
 }
