@@ -130,3 +130,28 @@ On 35 machines, on one, and on one with three replicas:
 | Reads' p99 before `start`, and until ready, ms | 47, 44 | 33, 45 |
 | Writes' p99, likewise | 37, 57 | 31, 50 |
 | Longest wait of a write at the cutover and at the rollback, s | 0.82, 1.08 | 0.15, 0.28 |
+
+## Other shapes
+
+One run each of `cc15c7f`, with the command and traffic of [the built-in engines' page](../docs/performance.md#start-to-verified-cutover), on 18 cores of a shared machine (load average 27 to 105).
+
+| Case | To cutover, s | Copy | Largest worker, MiB |
+|---|---|---|---|
+| 900 tiny tables (`--rows 9000`) | 1.1 | 0.8 s | 135 |
+| 900 tables (`--rows 800000`) | 2.3 | 0.50 M rows/s | 237 |
+| Ten times that (`--rows 8000000`) | 7.3 | 1.65 M rows/s | 346 |
+| One table (`--rows 8000000 --tables 1`) | 6.3 | 1.90 M rows/s | 269 |
+| The same with sparse UUID keys | 7.8 | 1.72 M rows/s | 249 |
+| 1 MB rows (`--width huge --rows 2000 --tables 4 --writes 10 --reads 50 --hot-keys 4`) | 3.2 | 857 MB/s | 366 |
+
+Ten times the rows take 3.1 times as long. A worker's memory levels off, as the first table shows.
+For the UUID run, the first of `tableKinds` in `internal/tool/ledger` was changed to `seed.UUIDKey`. Those keys have random gaps and 88 random bits.
+Keys spread over the whole key space have not been timed.
+
+These are of commit `ce1d7e5`, on a machine at a load average near 60:
+
+| Case | Result |
+|---|---|
+| `status`, with 900 tables | 47 / 50 / 56 ms |
+| `verify --full`, 1 M rows | 0.73 s |
+| `repair` of 3 keys, and of 200 | 0.47 s, 0.99 s |
