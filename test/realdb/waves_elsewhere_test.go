@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 func TestTheRouteOfATableOutlastsWavesToOtherTargets(t *testing.T) {
@@ -112,4 +113,20 @@ func TestReopenedTableIsNotServedFromAnEarlierTarget(t *testing.T) {
 	m.cli.Must("start", "-f", m.waveFile("acct", appUsers))
 	m.awaitReply(fromSource, getAccount)
 	m.expectReply("unknown_table", countVisit)
+}
+
+func TestTableThatLeavesIsNotServedFromAnEarlierTargetOfItsName(t *testing.T) {
+	m := prepare(t, setup{schema: twoWaves})
+	m.moveWave("acct", appUsers)
+	other := pgtest.New(t)
+	other.MustExec(t, pgtest.App, twoWaves)
+	m.sourceURL, m.targetURL = other.URL(pgtest.Migrator), m.mongo.Database(t).MigratorURL
+	m.start()
+	m.cli.Ready()
+	m.cli.Must("leave", "acct")
+	gateway := m.cli.Role(node.Gateway)[0]
+	m.ok(errors.Join(gateway.Kill(), gateway.Start()))
+	m.awaitReply(fromSource, getCustomer)
+	m.awaitReply(`"results"`, getAccount)
+	m.expectReply(fromSource, creditAccount)
 }

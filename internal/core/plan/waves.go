@@ -57,7 +57,7 @@ func (p *Plan) without(tables []*record.Table) *Plan {
 	return &rest
 }
 
-// ForgetElsewhere has no other target serve a table, which has been reopened on the source.
+// ForgetElsewhere has no other target serve a table's name, which is now the source's.
 func (p *Plan) ForgetElsewhere(t *record.Table) {
 	p.Elsewhere = p.without([]*record.Table{t}).Elsewhere
 }

@@ -172,6 +172,9 @@ func redefined(p *plan.Plan, r migration.Revision) *plan.Plan {
 	revised.Tables = nil
 	revised.Stayed = slices.DeleteFunc(slices.Clone(p.Stayed), func(name string) bool { return tables[name] != nil })
 	for _, t := range p.Tables {
+		if tables[t.Name] == nil { // another database's table of that name must not take its place
+			revised.ForgetElsewhere(t)
+		}
 		if slices.Contains(r.Dropped, t.Name) {
 			revised.ExcludeDropped(t.Name, slices.Contains(r.Left, t.Collection))
 		} else if slices.Contains(r.Exclude, t.Name) {
