@@ -163,6 +163,8 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../docs/known-issues.md).
 
+- [A table that left was served from another migration's target](a-table-that-left-was-served-from-elsewhere.md)
+- [An old row of a `jsonb` domain blocked the rollback](a-json-domain-blocked-the-rollback.md)
 - [`init` wrote another URL than it was given](init-wrote-another-url.md)
 - [Under `fence: gateway` no rights bound the gateway](no-rights-bound-the-gateway-as-fence.md)
 - [A source that was restored without comments stayed open](a-restore-without-comments-stayed-open.md)

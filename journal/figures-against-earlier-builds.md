@@ -48,6 +48,8 @@ At `b7974ab` the first of those took 14.8 / 13.9 / 11.7 s on another VM of the s
 
 Both were built without cgo, as releases are. `dd bs=4M conv=fsync` wrote 1.6 to 1.7 GB/s between the runs. The first run of `baseline` was also the virtual machine's first, which is always slower.
 
+At `91e8209`, with 4 shards and 4 storage nodes, one run of the backlog with hot keys drained 875,000 and 873,000 a second.
+
 Every pause of the three runs at the peak:
 
 | Run | Pauses, ms | Fences shut: median, longest, ms | Reverse lag: p50, p99, ms |

@@ -81,3 +81,25 @@ func TestOldRowsThatBreakACheckCanBeRestored(t *testing.T) {
 	}
 	knownbug.Expect(t, "a check that very many old rows break does not hold among their keys", "was taken", verdict)
 }
+
+func TestOldRowThatBreaksAJSONDomainComesBack(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE DOMAIN meta AS jsonb; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, v meta); INSERT INTO acct VALUES (1, 0), (2, 0);
+		ALTER DOMAIN meta ADD CONSTRAINT given CHECK (VALUE IS NOT NULL) NOT VALID`})
+	m.cutover()
+	m.awaitReply(fromTarget, gatewayOp("add", "acct", 1, `"bal": 1`))
+	m.set("acct", 2, bson.M{"bal": 1, "v": bson.A{7}})
+	m.rollback()
+	m.wantRows("SELECT * FROM acct ORDER BY id", "(1,1,) (2,1,[7])")
+}
+
+func TestOldRowThatBreaksADomainsUnkeptCheckComesBack(t *testing.T) {
+	m := migrate(t, setup{schema: `CREATE DOMAIN mail AS text; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, v mail); INSERT INTO acct VALUES (1, 0, 'Bob');
+		ALTER DOMAIN mail ADD CONSTRAINT small CHECK (VALUE = lower(VALUE)) NOT VALID`})
+	m.cutover()
+	m.awaitReply(fromTarget, gatewayOp("add", "acct", 1, `"bal": 1`))
+	var verdict error
+	if output, code := m.cli.Run("verify"); code != 0 {
+		verdict = errors.New(output)
+	}
+	knownbug.Expect(t, "the way back sets an old row's value again, which its domain refuses", "small", verdict)
+}

@@ -195,12 +195,15 @@ func (q *query) putRows(t *replayed, changes []side.Change, onlyInserts bool) er
 // A new one gets the domain's type from the row's, since a cast would need the right to use the domain's schema.
 func (q *query) assigned(t *replayed, column int, text, cast string) string {
 	c := t.Table.Columns[column]
-	if !t.mayBreakDomain(column) || c.Type == record.JSON || c.Type == record.JSONB { // those would be read as strings
+	if !t.mayBreakDomain(column) {
 		return cast
 	}
-	q.args, q.argTypes = append(q.args, []byte(c.Name)), append(q.argTypes, "text")
-	return fmt.Sprintf("CASE WHEN %s THEN (pg_catalog.json_populate_record(t.*, pg_catalog.json_build_object($%d::text, %s))).%s ELSE t.%[4]s END",
-		differs(t.Relation, []int{column}, []string{cast}), len(q.args), text, t.Columns[column].SQL)
+	name, typed := t.Columns[column].SQL, fmt.Sprintf("(%s)::%s", cast, c.Native)
+	if c.Type != record.JSON && c.Type != record.JSONB { // those would be read as strings
+		q.args, q.argTypes = append(q.args, []byte(c.Name)), append(q.argTypes, "text")
+		typed = fmt.Sprintf("(pg_catalog.json_populate_record(t.*, pg_catalog.json_build_object($%d::text, %s))).%s", len(q.args), text, name)
+	}
+	return fmt.Sprintf("CASE WHEN %s THEN %s ELSE t.%s END", differs(t.Relation, []int{column}, []string{cast}), typed, name)
 }
 
 // compareStored checks that the rows which a statement returns are those that it was given.
