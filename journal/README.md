@@ -163,6 +163,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 Each entry says who found a bug, how it showed, its cause, its fix and its test. Those that are still open are the [known issues](../docs/known-issues.md).
 
+- [Workers opened every control connection](workers-opened-every-control-connection.md)
 - [A table that left was served from another migration's target](a-table-that-left-was-served-from-elsewhere.md)
 - [An old row of a `jsonb` domain blocked the rollback](a-json-domain-blocked-the-rollback.md)
 - [`init` wrote another URL than it was given](init-wrote-another-url.md)

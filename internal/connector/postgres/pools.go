@@ -41,6 +41,8 @@ type pools struct {
 	// waiters counts the gateway's connections that wait for a held row.
 	waiters   *semaphore.Weighted
 	isolation isolationHints
+	// describing and heads keep a worker's tasks, which all begin with those questions, from opening every control connection.
+	describing, heads *semaphore.Weighted
 
 	control, read, replay, gateway *pgxpool.Pool
 	primary                        *primary.Finder
@@ -173,7 +175,7 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 		read:    open(bulk, readConnections),
 		replay:  open(asApplication(afterConnect(config, replicaRole), migration), replayConnections, byKeySettings),
 		gateway: open(asStrictAs(asApplication(config, migration), migration.AppUsers), gatewayConnections, gatewaySettings),
-		waiters: semaphore.NewWeighted(gatewayConnections / 2),
+		waiters: semaphore.NewWeighted(gatewayConnections / 2), describing: semaphore.NewWeighted(1), heads: semaphore.NewWeighted(controlConnections - 1),
 	}
 	var listErr error
 	p.standbys, listErr = standby.NewFinder(p.control, bulk, standbys)

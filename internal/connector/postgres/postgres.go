@@ -161,6 +161,28 @@ func (s *Side) describeConfigured(ctx context.Context) (map[string]*catalog.Rela
 	return fitting, problems, err
 }
 
+// loadRelations describes the migration's tables once for all who ask at once. Each would take a connection.
+func (s *Side) loadRelations(ctx context.Context) error {
+	if err := s.pools.describing.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.pools.describing.Release(1)
+	s.mu.Lock()
+	loaded := s.relations != nil
+	s.mu.Unlock()
+	if loaded {
+		return nil
+	}
+	relations, _, err := s.describeConfigured(ctx)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.relations = relations
+	return nil
+}
+
 // relation returns how to read and write t, which need not be in the migration.
 func (s *Side) relation(ctx context.Context, t *record.Table) (*catalog.Relation, error) {
 	s.mu.Lock()
@@ -173,13 +195,9 @@ func (s *Side) relation(ctx context.Context, t *record.Table) (*catalog.Relation
 		return r, nil
 	}
 	if !loaded {
-		relations, _, err := s.describeConfigured(ctx)
-		if err != nil {
+		if err := s.loadRelations(ctx); err != nil {
 			return nil, err
 		}
-		s.mu.Lock()
-		s.relations = relations
-		s.mu.Unlock()
 		return s.relation(ctx, t)
 	}
 	relations, _, err := s.load(ctx, []string{t.Name})
@@ -222,6 +240,10 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 
 // Head implements side.Streamer.
 func (s *Side) Head(ctx context.Context, _ int) (side.Position, error) {
+	if err := s.pools.heads.Acquire(ctx, 1); err != nil {
+		return side.Position{}, err
+	}
+	defer s.pools.heads.Release(1)
 	return wal.Head(ctx, s.pools.control)
 }
 
