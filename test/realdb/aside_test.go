@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
 )
 
 func TestDocumentOfTheLargestSizeIsSetAsideWhole(t *testing.T) {
@@ -31,4 +32,14 @@ func TestDocumentOfTheLargestSizeIsSetAsideWhole(t *testing.T) {
 		t.Errorf("%d of the document's %d bytes were kept", len(kept), len(largest))
 	}
 	m.rollback()
+}
+
+func TestKeyIsSetAsideHoweverItIsEscaped(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE shops (name text PRIMARY KEY, n int)"})
+	m.cutover()
+	m.did(m.admin.Collection("shops").InsertOne(t.Context(), bson.M{"_id": `café "/"`, "n": "none"}, options.InsertOne().SetBypassDocumentValidation(true)))
+	m.cli.Refused("1 mismatched key", "verify")
+	m.cli.Refused("does not refuse", "set-aside", "shops", `["caf\u00e8 \"/\""]`)
+	m.cli.Must("set-aside", "shops", `["caf\u00e9 \"\/\""]`)
+	m.wantDocuments(0, "shops", bson.M{})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -76,7 +77,7 @@ func (k *Keeper) SetAside(ctx context.Context, request api.SetAsideRequest) (pla
 func (k *Keeper) keysInTheWay(ctx context.Context, now schedule.Situation, t *record.Table, named []json.RawMessage) (keys []record.Key, orphaned map[string]bool, err error) {
 	wanted := map[uint64]json.RawMessage{}
 	for _, key := range named {
-		wanted[api.Mismatch{Key: key}.Digest()] = key
+		wanted[keyDigest(key)] = key
 	}
 	for after, more := "", true; more && len(wanted) > 0; more = after != "" {
 		verdicts, next, err := k.term.Drift(ctx, after, mismatchesPerPage)
@@ -87,7 +88,7 @@ func (k *Keeper) keysInTheWay(ctx context.Context, now schedule.Situation, t *re
 			if v.Table != t.Name || v.Detail == "" {
 				continue
 			}
-			if id := (api.Mismatch{Key: t.AppendKeyJSON(nil, v.Key)}).Digest(); wanted[id] != nil {
+			if id := keyDigest(t.AppendKeyJSON(nil, v.Key)); wanted[id] != nil {
 				keys = append(keys, v.Key)
 				delete(wanted, id)
 			}
@@ -95,7 +96,7 @@ func (k *Keeper) keysInTheWay(ctx context.Context, now schedule.Situation, t *re
 	}
 	if orphaned = map[string]bool{}; len(wanted) > 0 {
 		err = eachOrphan(ctx, now, func(o side.Orphan) {
-			if id := (api.Mismatch{Key: o.Name}).Digest(); o.Table == t.Name && o.Key != nil && wanted[id] != nil {
+			if id := keyDigest(o.Name); o.Table == t.Name && o.Key != nil && wanted[id] != nil {
 				keys, orphaned[string(o.Key)] = append(keys, slices.Clone(o.Key)), true
 				delete(wanted, id)
 			}
@@ -111,4 +112,17 @@ func (k *Keeper) keysInTheWay(ctx context.Context, now schedule.Situation, t *re
 		return nil, nil, fmt.Errorf("an orphan of table %q would be deleted from the source with the only copy of its excluded columns; save those, then change or delete the document yourself", t.Name)
 	}
 	return keys, orphaned, nil
+}
+
+var jsonString = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+
+// keyDigest is the same however a key's strings are escaped.
+func keyDigest(key []byte) uint64 {
+	return api.Mismatch{Key: jsonString.ReplaceAllFunc(key, func(quoted []byte) []byte {
+		var text string
+		if json.Unmarshal(quoted, &text) == nil {
+			quoted, _ = json.Marshal(text) // A string is always encoded.
+		}
+		return quoted
+	})}.Digest()
 }
