@@ -43,3 +43,19 @@ func (e LeftBehind) apply(c *Change) error {
 	c.Note = fmt.Sprintf("left behind what was made after the cutover: %s", strings.Join(e.Names, ", "))
 	return nil
 }
+
+// LeavesCompleted has a plan that knows the sides of the tables that left under an earlier release.
+type LeavesCompleted struct {
+	Plan *plan.Plan
+	// Yielded has the collections of those that the source serves.
+	Yielded []string
+}
+
+func (e LeavesCompleted) apply(c *Change) error {
+	if err := (PastFound{Plan: e.Plan}).apply(c); err != nil {
+		return err
+	}
+	c.Left = slices.DeleteFunc(slices.Clone(c.Left), func(name string) bool { return slices.Contains(e.Yielded, name) })
+	c.Note = "noted which side serves the tables that left under an earlier release"
+	return nil
+}

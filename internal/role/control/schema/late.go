@@ -175,6 +175,10 @@ func (f *Follower) leaveLate(ctx context.Context, names []string) error {
 	if err != nil {
 		return err
 	}
+	names = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return l.collections[name] == "" && hasLeft(now, name) })
+	if len(names) == 0 {
+		return nil
+	}
 	revised := *now.Sides.Plan
 	for _, name := range names {
 		switch {
@@ -182,7 +186,7 @@ func (f *Follower) leaveLate(ctx context.Context, names []string) error {
 			revised.LeaveOnSource(&record.Table{Name: name})
 		case l.collections[name] != "":
 			revised.Stayed = append(slices.Clip(revised.Stayed), name)
-		case now.State.Live == side.Target && !hasLeft(now, name):
+		case now.State.Live == side.Target:
 			return errors.Join(fmt.Errorf("%q is no table or collection that would be left behind", name), failure)
 		}
 	}

@@ -49,6 +49,7 @@ func (f *Follower) Start(ctx context.Context) {
 	f.term.EveryLong(ctx, buildInterval, "build new indexes", func(_ context.Context, now schedule.Situation) error { return builds.round(ctx, now) })
 	f.term.Every(ctx, schemaInterval, "check the target's indexes and validators", f.undoLateWork)
 	f.term.Every(ctx, time.Second, "find the old rows that break a check", f.spareOldRows)
+	f.term.Every(ctx, schemaInterval, "complete an earlier release's leaves", f.completeLeaves)
 	f.term.Every(ctx, schemaInterval, "close the collections of tables that have left", f.yieldAgain)
 	f.term.Every(ctx, releaseInterval, "lift the fence from tables outside the plan", f.release)
 }
