@@ -13,7 +13,8 @@ Where its own user hides the server's value, a session reads it through a connec
 
 A tester of the fixes (a model) showed that a lack of WAL senders passed for that refusal. Such a session now fails, and its transaction is tried again.
 
-**What is left.** Such a default that comes after `start`, on a server that refuses that connection, still hides the server's. To refuse writes then would stop a healthy migration.
+**What is left.** Such a default that comes after `start`, on a server that refuses that connection, still hides the server's. Refusing such sessions was coded and dropped: the test's write in a healthy migration failed.
+An experiment found no other way to see the setting. All 375 rows of `pg_settings` were the same before the server became read-only, afterwards in that session after `RESET ALL`, and in a new one. `pg_file_settings` and `pg_read_file` were denied.
 
 **Cost.** One short statement for each transaction, in the same round trip.
 

@@ -10,7 +10,7 @@
 
 A tester of this fix (a model) found that a left collection's name kept its route after a table of that name had joined and left. The name is now forgotten when such a table joins: `TestRouteForgetsALeftCollectionOnceATableHasItsName`.
 
-**Still open.** Before the `leave`, and for a new table that the file does not list, that route is as wrong. Refusing it as soon as any such table appears was not coded: a backup made with `CREATE TABLE` would stop every application that follows the route, which `TestRouteOutlivesADroppedTableAndABackupAfterTheUpgrade` forbids. The two cases have the same catalog and the same request, so nothing tells a backup from a table that the application will use.
+**Still open.** Before the `leave`, and for a new table that the file does not list, that route is as wrong. Refusing it as soon as a new table cannot join was coded, run on real servers and dropped. The route was then refused as the test wants. But so it was after `CREATE TABLE scratch AS SELECT 1 AS id` in a healthy migration, which stops every application that follows the route. The two cases have the same catalog and the same request, so nothing tells a backup from a table that the application will use.
 
 **Cost.** After the `leave` of a table, applications must name a table in the route, also after a rollback. The workers reopen their connections once.
 
