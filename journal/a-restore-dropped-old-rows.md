@@ -15,3 +15,8 @@
 A dump that is taken before a scan has ended, as just after a large table gets a column, still needs `--bypassDocumentValidation`.
 
 **Test.** `TestOldRowsThatBreakACheckCanBeRestored`, whose last step is expected to fail.
+
+**An upgrade freezes old rows.** A tester of the fixes (a model) found that rows which break a domain's `NOT VALID` check take no update after the upgrade from v0.5.0, for 4.4 s with 200,000 rows. The new leader makes the validator strict before its scan has listed them.
+We coded a fix that keeps v0.5.0's moderate level until the scan ends. It passed the connector's tests of validators, but came too late for the release. `TestOldRowTakesUpdatesThroughAnUpgrade` is expected to fail.
+
+**Error 10334 with 45,000 listed rows** was suspected. Plain inserts and updates did not show it, on a replica set or on two shards, but each refusal's text had 1.7 MB. The gateway was not tried.

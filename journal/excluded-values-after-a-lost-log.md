@@ -16,3 +16,6 @@ It costs a cutover four small calls for each such table, beside the seal's other
 
 **What is left.** A router does not say which shard's number it gives, so a sharded collection is still reset whole (`TestDocumentsFromBeforeTheCutoverAreKnownWithoutTheLog`, expected to fail). A move between shards is an insert, so the numbers do nothing for a shard key outside the primary key either.
 By reading, a restarted server may give its highest number again, so the latest document can pass for old if it is deleted before a restart and is the first to be inserted after it.
+By reading, too, every row is reset once all 100 noted documents are gone.
+
+**Experiments towards more numbers.** `$sample` with `$meta` gave no record numbers. `$_startAt` finds a document by its number on a replica set, but a router refuses it, and also `$_internalOwningShard`. No fix was coded.
