@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -102,8 +103,8 @@ func (a audit) Scan(ctx context.Context, request side.ScanRequest) (chunk side.C
 		if err := conn.QueryRow(ctx, rivalQuery, r.OID).Scan(&rivalled); err != nil {
 			return err
 		}
-		var wrong int
-		if err = conn.QueryRow(ctx, auditQuery(r, rivalled), fmt.Sprintf("(%d,0)", from), fmt.Sprintf("(%d,0)", next)).Scan(&wrong); wrong > 0 {
+		wrong, err := wrongTwice(ctx, conn, auditQuery(r, rivalled), from, next)
+		if wrong {
 			chunk = damaged(r, "it misses rows that the table has, or holds one key twice")
 		}
 		return err
@@ -114,6 +115,23 @@ func (a audit) Scan(ctx context.Context, request side.ScanRequest) (chunk side.C
 		return chunk, lasting
 	}
 	return chunk, err
+}
+
+// wrongTwice tells whether two statements blame the index for the same key. No snapshot holds a row that
+// is destroyed on its page, as pg_surgery does. One statement can read it and then miss it in a sound index.
+func wrongTwice(ctx context.Context, conn *pgxpool.Conn, query string, from, to int64) (bool, error) {
+	var keys [2][]string
+	for i := range keys {
+		err := conn.QueryRow(ctx, query, fmt.Sprintf("(%d,0)", from), fmt.Sprintf("(%d,0)", to)).Scan(&keys[i])
+		if err != nil || len(keys[i]) == 0 {
+			return false, err
+		}
+	}
+	slices.Sort(keys[0])
+	return slices.ContainsFunc(keys[1], func(key string) bool {
+		_, again := slices.BinarySearch(keys[0], key)
+		return again
+	}), nil
 }
 
 func damaged(r *catalog.Relation, how string) side.Chunk {
@@ -127,7 +145,7 @@ const rivalQuery = `
 		WHERE indrelid IN (SELECT relid::oid FROM pg_catalog.pg_partition_tree($1::oid) UNION SELECT $1::oid)
 		  AND (own.indisprimary OR own.indisreplident) AND other.indexrelid <> own.indexrelid AND other.indkey[0] = ANY (own.indkey))`
 
-// auditQuery counts the rows whose key leads to no row, or to another. The session's settings leave only the index to join by.
+// auditQuery lists the keys that lead to no row, or to another. The session's settings leave only the index to join by.
 // With a rival, a scan may take another index than a lookup does. So each key is also searched as a scan would: as a range,
 // in the key's order, and under a limit that the planner cannot see.
 func auditQuery(r *catalog.Relation, rivalled bool) string {
@@ -146,6 +164,9 @@ func auditQuery(r *catalog.Relation, rivalled bool) string {
 		wrong += fmt.Sprintf(" OR stored.ctid IS DISTINCT FROM (SELECT t.ctid FROM %s AS t WHERE %s ORDER BY %s LIMIT (SELECT 1))",
 			r.SQL, strings.Join(within, " AND "), keyOrder(r))
 	}
-	return fmt.Sprintf(`SELECT count(*) FROM %[1]s AS stored LEFT JOIN %[1]s AS t ON %s
-		WHERE stored.ctid >= $1::text::tid AND stored.ctid < $2::text::tid AND (%s)`, r.SQL, strings.Join(equal, " AND "), wrong)
+	// Only a row that is destroyed under the scan has a null in its key, and two of those would pass for one.
+	return fmt.Sprintf(`SELECT pg_catalog.array_agg(ROW(%[4]s)::text) FILTER (WHERE pg_catalog.num_nulls(%[4]s) = 0)
+		FROM %[1]s AS stored LEFT JOIN %[1]s AS t ON %[2]s
+		WHERE stored.ctid >= $1::text::tid AND stored.ctid < $2::text::tid AND (%[3]s)`,
+		r.SQL, strings.Join(equal, " AND "), wrong, strings.Join(keyColumns(r, "stored"), ", "))
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 // audited returns the first problem that the audit finds.
@@ -63,4 +64,30 @@ func TestSoundTablesWithASecondIndexOnTheKeyPassTheAudit(t *testing.T) {
 			f.require(problem == "", "with a key of %s: %s", key[0], problem)
 		}
 	})
+}
+
+// A standby replays the new page under the audit's scan, which waits in its first comparison of two keys.
+func TestRowsThatAreDestroyedUnderTheAuditAreNoDamagedIndex(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), "CREATE TABLE t (day date PRIMARY KEY); INSERT INTO t SELECT date '2020-01-01' + g FROM generate_series(1, 50) g")
+	f.admin(`CREATE EXTENSION pg_surgery;
+		CREATE FUNCTION public.held(a date, b date) RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM pg_advisory_xact_lock_shared(1); RETURN date_cmp(a, b); END';
+		UPDATE pg_amproc SET amproc = 'public.held'::regproc WHERE amproc = 'date_cmp'::regproc`)
+	standby := f.on(f.server.NewStandby(t, "standby"))
+	f.readingFrom(standby)
+	holder := standby.session(pgtest.Admin)
+	holder.do("SELECT pg_advisory_lock(1)")
+	var chunk side.Chunk
+	ended, request := make(chan error, 1), side.ScanRequest{Table: f.table("t"), MaxBytes: 1 << 20}
+	go func() {
+		var err error
+		chunk, err = f.side.Audits()[0].Scan(f.ctx, request)
+		ended <- err
+	}()
+	standby.awaitWaiters(1)
+	f.admin("SELECT heap_force_kill('t', ARRAY['(0,20)', '(0,30)']::tid[]), pg_current_xact_id()")
+	standby.awaitReplayOf(f)
+	holder.do("SELECT pg_advisory_unlock(1)")
+	f.ok(<-ended)
+	f.require(len(chunk.Entries) == 0, "a sound index failed its audit: %v", chunk.Entries)
 }
