@@ -27,10 +27,11 @@ import (
 
 // The most connections that one Side opens for each kind of work. An open log has one more, and its helpers.
 const (
-	controlConnections = 3
-	readConnections    = 2
-	replayConnections  = lanes
-	gatewayConnections = 8
+	controlConnections       = 3
+	workerControlConnections = 2 // so that one question that waits for a lock holds up no other
+	readConnections          = 2
+	replayConnections        = lanes
+	gatewayConnections       = 8
 )
 
 const idleConnectionLife = 5 * time.Second
@@ -41,8 +42,8 @@ type pools struct {
 	// waiters counts the gateway's connections that wait for a held row.
 	waiters   *semaphore.Weighted
 	isolation isolationHints
-	// describing and heads keep a worker's tasks, which all begin with those questions, from opening every control connection.
-	describing, heads *semaphore.Weighted
+	// describing is held by the one task that describes the tables for all.
+	describing *semaphore.Weighted
 
 	control, read, replay, gateway *pgxpool.Pool
 	primary                        *primary.Finder
@@ -169,13 +170,17 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 	bulk.ConnConfig.BuildFrontend = wal.BulkFrontend
 	bulk.MaxConns = readConnections
 	pin(bulk, byKeySettings)
+	controls := int32(controlConnections)
+	if migration.Worker {
+		controls = workerControlConnections
+	}
 	p := &pools{
 		primary: finder,
-		control: open(afterConnect(config, confine.PinPath+";"+silenceTriggers), controlConnections),
+		control: open(afterConnect(config, confine.PinPath+";"+silenceTriggers), controls),
 		read:    open(bulk, readConnections),
 		replay:  open(asApplication(afterConnect(config, replicaRole), migration), replayConnections, byKeySettings),
 		gateway: open(asStrictAs(asApplication(config, migration), migration.AppUsers), gatewayConnections, gatewaySettings),
-		waiters: semaphore.NewWeighted(gatewayConnections / 2), describing: semaphore.NewWeighted(1), heads: semaphore.NewWeighted(controlConnections - 1),
+		waiters: semaphore.NewWeighted(gatewayConnections / 2), describing: semaphore.NewWeighted(1),
 	}
 	var listErr error
 	p.standbys, listErr = standby.NewFinder(p.control, bulk, standbys)

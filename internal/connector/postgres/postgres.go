@@ -240,10 +240,6 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 
 // Head implements side.Streamer.
 func (s *Side) Head(ctx context.Context, _ int) (side.Position, error) {
-	if err := s.pools.heads.Acquire(ctx, 1); err != nil {
-		return side.Position{}, err
-	}
-	defer s.pools.heads.Release(1)
 	return wal.Head(ctx, s.pools.control)
 }
 

@@ -83,6 +83,8 @@ type Config struct {
 	StandsBy func(context.Context) (bool, error)
 	// ServeOnly says that the side is opened for the application's calls alone. It then leaves stored state of an earlier format as it is.
 	ServeOnly bool
+	// Worker says that the side is opened by one of many workers, which move no fence, so that it can do with fewer connections.
+	Worker bool
 	// DescribeMoved has a Catalog describe the tables that a finished migration has left closed, as it does any other.
 	DescribeMoved bool
 	// NeverRan tells Retire that the migration did not get past its start, so that a target may lift its fence.

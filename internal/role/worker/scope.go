@@ -55,7 +55,7 @@ func (w *worker) open(ctx context.Context, state *plan.State) (*plan.Sides, erro
 		return nil, errors.New("the plan changed while it was being fetched")
 	}
 	return p.Open(ctx, func(ctx context.Context, config side.Config) (side.Side, error) {
-		config.Reigns = &w.witnesses
+		config.Reigns, config.Worker = &w.witnesses, true
 		return w.Open(ctx, config)
 	})
 }
