@@ -46,25 +46,34 @@ type Op struct {
 	Table  string
 	Key    []any
 	Values Values
+	// By, in a get, names a uniqueness rule. Key then has a value for each of its columns.
+	By string
 }
 
 // Get reads a row, if there is one.
-func Get(table string, key ...any) Op { return Op{KindGet, table, key, nil} }
+func Get(table string, key ...any) Op { return Op{KindGet, table, key, nil, ""} }
+
+// GetBy reads the row that has some values under a uniqueness rule, if there is one. Its transaction cannot write.
+func GetBy(table, rule string, values ...any) Op { return Op{KindGet, table, values, nil, rule} }
 
 // Put writes a whole row. Columns that are left out become null.
-func Put(table string, values Values, key ...any) Op { return Op{KindPut, table, key, values} }
+func Put(table string, values Values, key ...any) Op { return Op{KindPut, table, key, values, ""} }
 
 // Insert is a Put that fails with CodeExists if there is a row.
-func Insert(table string, values Values, key ...any) Op { return Op{KindInsert, table, key, values} }
+func Insert(table string, values Values, key ...any) Op {
+	return Op{KindInsert, table, key, values, ""}
+}
 
 // Update sets some columns, and fails with CodeNotFound if there is no row.
-func Update(table string, values Values, key ...any) Op { return Op{KindUpdate, table, key, values} }
+func Update(table string, values Values, key ...any) Op {
+	return Op{KindUpdate, table, key, values, ""}
+}
 
 // Add adds to integer columns, and fails with CodeNotFound if there is no row.
-func Add(table string, values Values, key ...any) Op { return Op{KindAdd, table, key, values} }
+func Add(table string, values Values, key ...any) Op { return Op{KindAdd, table, key, values, ""} }
 
 // Delete removes a row, if there is one.
-func Delete(table string, key ...any) Op { return Op{KindDelete, table, key, nil} }
+func Delete(table string, key ...any) Op { return Op{KindDelete, table, key, nil, ""} }
 
 func writes(ops []Op) bool {
 	return slices.ContainsFunc(ops, func(op Op) bool { return op.Kind != KindGet })
@@ -86,7 +95,10 @@ func encode(id uint64, ops []Op) (wire.Message, error) {
 }
 
 func appendOp(m wire.Message, op Op) (_ wire.Message, err error) {
-	m = m.Number(uint64(op.Kind)).Text(op.Table).Count(len(op.Key))
+	if op.By != "" && op.Kind != KindGet {
+		return nil, errors.New("only a get can go by a rule")
+	}
+	m = m.Op(uint64(op.Kind), op.Table, op.By).Count(len(op.Key))
 	for _, v := range op.Key {
 		if m, err = appendValue(m, v); err != nil {
 			return nil, fmt.Errorf("key: %w", err)

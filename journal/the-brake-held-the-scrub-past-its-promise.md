@@ -6,7 +6,7 @@
 
 **Cause.** That sweep was braked like a copy. Its pace also left out the audit's pages, and the size of values once they are decompressed.
 
-**Fix.** Taken from [the work that was set aside](set-aside/the-scrub-of-a-busy-database.md), without its ceiling of 32 MiB/s, which was too low for 5 GB. The brake leaves the sweep what a pass in 4 minutes needs.
+**Fix.** Taken from [the work that was set aside](the-scrub-of-a-busy-database.md), without its ceiling of 32 MiB/s, which was too low for 5 GB. The brake leaves the sweep what a pass in 4 minutes needs.
 If that is over 256 MiB/s for each worker, the period cannot be kept anyway, and the brake holds as before. The operator's cap always does.
 
 **Test.** `TestBrakeLetsAFewGigabytesBeSweptInTenMinutes` modelled the brake alone, which keeps its floor. It now asks the governor, and demands two passes with their audits where it demanded one without.

@@ -9,7 +9,7 @@
 **Fix.** The standby has each row as replay has left it. Where the snapshot is gone, the reader waits until the lanes have applied what it has given, reads the rows there, and applies the events to them.
 A row's last version still comes from MongoDB, so a fault in the standby's row does not outlast the backlog.
 
-**Wrong guess.** We had held that this needs [a spool](set-aside/the-spool.md), which would not have covered an outage of the workers.
+**Wrong guess.** We had held that this needs [a spool](the-spool.md), which would not have covered an outage of the workers.
 
 **Tests.** `TestPauseThatOutlastsMongoDBsSnapshotsCostsNoVersion` reads the versions in PostgreSQL's log. `TestUpdatesOlderThanAnySnapshot` has restarts, transactions and a change of shard.
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 
+	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/base/retry"
 )
 
@@ -13,6 +14,8 @@ const (
 	backlogChanges = 2_000_000
 	// roundChanges keeps the writers in step, so that hot keys are spread evenly.
 	roundChanges = 20_000
+	// An insert of a wide row counts for wideWeight updates.
+	wideWeight = 10
 	// tracers are enough new rows to put one at the end of each of a tool's queues.
 	tracers = 1000
 )
@@ -55,7 +58,12 @@ func singleRows(ctx context.Context, t *trial) (changes int64, err error) {
 	return changes, err
 }
 
+// writeInRounds inserts where rows are wide, since the logs leave a wide value out of an update.
 func (t *trial) writeInRounds(ctx context.Context, s store, wanted int64) (changes int64, err error) {
+	if t.data.rowBytes >= wideBytes {
+		batches := max(wanted/wideWeight/batchKeys, 1)
+		return batches * batchKeys, fanout.Run(ctx, int(batches), writers, func(ctx context.Context, _ int) error { return s.insert(ctx, t.newKeys(batchKeys)) })
+	}
 	for changes < wanted && err == nil {
 		var n int64
 		n, err = t.write(ctx, s, min(roundChanges, wanted-changes))
@@ -105,15 +113,27 @@ func draining(b backlog) scenario {
 
 // timeDrain ends a pause, and waits until the standby has every tracer.
 func (t *trial) timeDrain(ctx context.Context, m tool, step string, standby store, changes int64) error {
+	const logged = "SELECT (pg_current_wal_insert_lsn() - '0/0')::bigint"
+	var before, after int64
+	if err := t.admin.QueryRow(ctx, logged).Scan(&before); err != nil {
+		return err
+	}
 	elapsed := t.stopwatch(step, m.label(), m.pids)
 	err := m.pause(ctx, false)
 	if err == nil {
 		err = t.awaitTracers(ctx, standby)
 	}
+	if err == nil {
+		err = t.admin.QueryRow(ctx, logged).Scan(&after)
+	}
 	if err != nil {
 		return err
 	}
-	return t.untilReady(ctx, m, elapsed, changes)
+	return t.untilReady(ctx, m, func(rows int64) result {
+		res := elapsed(rows)
+		res.WALBytes = after - before
+		return res
+	}, changes)
 }
 
 func (t *trial) awaitTracers(ctx context.Context, standby store) (err error) {

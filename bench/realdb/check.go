@@ -24,14 +24,26 @@ func (d *digest) add(r *row) {
 		id = uint64(key)
 	case string:
 		id = xxh3.HashString(key)
+	case [16]byte:
+		id = xxh3.Hash(key[:])
 	}
 	packed := make([]byte, 0, 56)
 	for _, n := range [...]uint64{
-		id, uint64(r.Account), uint64(r.Balance), uint64(r.Created.UnixMicro()), xxh3.HashString(r.Status), xxh3.HashString(r.Ref), xxh3.HashString(r.Memo),
+		id, uint64(r.Account), uint64(r.Balance), uint64(r.Created.UnixMicro()), xxh3.HashString(r.Status), xxh3.HashString(r.Ref), hashOf(r.Memo),
 	} {
 		packed = binary.LittleEndian.AppendUint64(packed, n)
 	}
 	d.rows, d.sum = d.rows+1, d.sum+xxh3.Hash(packed)
+}
+
+// hashOf hashes a memo, whatever the order of its fields.
+func hashOf(memo any) (sum uint64) {
+	fields, _ := memo.(map[string]any)
+	for name, value := range fields {
+		sum += xxh3.HashStringSeed(name, hashOf(value))
+	}
+	text, _ := memo.(string)
+	return sum + xxh3.HashString(text)
 }
 
 // part is some of a table's keys, as each side names them.
@@ -69,6 +81,9 @@ func (t *trial) check(ctx context.Context) error {
 	parts := t.parts()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(writers)
+	if t.data.lines {
+		group.Go(func() error { return t.checkLines(ctx) })
+	}
 	for i := range parts {
 		p := &parts[i]
 		group.Go(func() error { return t.digestRows(ctx, p.table, p.condition, &p.source) })
@@ -94,6 +109,7 @@ func (t *trial) digestRows(ctx context.Context, table, condition string, d *dige
 	}
 	_, err = pgx.ForEachRow(rows, []any{&r.ID, &r.Account, &r.Balance, &r.Created, &r.Status, &r.Ref, &r.Memo}, func() error {
 		d.add(&r)
+		r.Memo = nil // or the next row's fields would be added to it
 		return nil
 	})
 	return err
@@ -116,6 +132,8 @@ func rowOf(document bson.Raw) *row {
 	var r row
 	if key, ok := document.Lookup("_id").StringValueOK(); ok {
 		r.ID = key
+	} else if _, key, _ := document.Lookup("_id").BinaryOK(); len(key) == 16 {
+		r.ID = [16]byte(key)
 	} else {
 		r.ID, _ = document.Lookup("_id").Int64OK()
 	}
@@ -126,5 +144,10 @@ func rowOf(document bson.Raw) *row {
 	r.Status, _ = document.Lookup("status").StringValueOK()
 	r.Ref, _ = document.Lookup("ref").StringValueOK()
 	r.Memo, _ = document.Lookup("memo").StringValueOK()
+	if nested, ok := document.Lookup("memo").DocumentOK(); ok {
+		var fields map[string]any
+		_ = bson.Unmarshal(nested, &fields) // the server sends only valid BSON
+		r.Memo = fields
+	}
 	return &r
 }

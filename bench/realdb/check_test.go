@@ -25,7 +25,7 @@ func TestCheckFindsEachKindOfDamage(t *testing.T) {
 		"different": {{Key: "findAndModify", Value: "t0"}, {Key: "update", Value: bson.M{"$inc": bson.M{"balance": int64(1)}}}},
 	} {
 		err := r.withTarget(t.Context(), data, func(result) {}, func(ctx context.Context, trial *trial) error {
-			if err := plainInserts(ctx, trial); err != nil {
+			if err := plainInserts(false)(ctx, trial); err != nil {
 				t.Fatalf("a right copy: %v", err)
 			}
 			if err := trial.documents.RunCommand(ctx, damage).Err(); err != nil {

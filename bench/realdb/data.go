@@ -19,6 +19,8 @@ import (
 const (
 	// otherBytes is about what a row holds besides its memo.
 	otherBytes = 80
+	// fieldBytes is the size of a jsonb field's name and value together.
+	fieldBytes = 32
 	// partRows is how many rows one connection loads at a time.
 	partRows = 50_000
 )
@@ -45,15 +47,22 @@ const (
 	sparseKeys
 	// randomKeys are text, in no order on disk.
 	randomKeys
+	// uuidKeys are random too.
+	uuidKeys
 )
 
 // dataset is some like tables, whose values every tool can carry exactly.
 type dataset struct {
-	tables, rowBytes int
+	tables, rowBytes, partitions int
 	// rows is how many each table has.
 	rows    int64
 	keys    keyKind
 	indexes []index
+	// jsonb cuts the memo into fields of fieldBytes.
+	jsonb bool
+	// lines gives the first table a child, and embedded puts that into its documents.
+	lines, embedded bool
+	largeHot        int64
 }
 
 func (d dataset) hasUniqueIndex() bool {
@@ -68,7 +77,8 @@ type row struct {
 	Created time.Time `bson:"created"`
 	Status  string    `bson:"status"`
 	Ref     string    `bson:"ref"`
-	Memo    string    `bson:"memo"`
+	// Memo is a string, or the fields of a jsonb value.
+	Memo any `bson:"memo"`
 }
 
 func (r row) values() []any {
@@ -82,7 +92,13 @@ func (r row) bumped() row {
 
 func tableName(n int) string { return "t" + strconv.Itoa(n) }
 
-func (d dataset) allRows() int64 { return d.rows * int64(d.tables) }
+func (d dataset) allRows() int64 {
+	all := d.rows * int64(d.tables)
+	for parent := int64(0); d.lines && parent < d.rows; parent++ {
+		all += d.linesOf(parent)
+	}
+	return all
+}
 
 // row returns row i. Its memo does not compress.
 func (d dataset) row(i int64) row {
@@ -97,11 +113,20 @@ func (d dataset) row(i int64) row {
 		Created: time.Unix(1_700_000_000+i, 0), Status: "settled", Memo: base64.RawStdEncoding.EncodeToString(memo[:size]),
 		Ref: fmt.Sprintf("%x", xxh3.HashString128(strconv.FormatInt(i, 10)).Bytes()),
 	}
+	if d.jsonb {
+		fields := map[string]any{}
+		for text := r.Memo.(string); len(text) >= fieldBytes; text = text[fieldBytes:] {
+			fields[text[:fieldBytes/4]] = text[fieldBytes/4 : fieldBytes]
+		}
+		r.Memo = fields
+	}
 	switch run := i / 1000; d.keys {
 	case sparseKeys:
 		r.ID = run*run*1_000_000 + i%1000*7
 	case randomKeys:
 		r.ID = r.Ref
+	case uuidKeys:
+		r.ID = xxh3.HashString128(r.Ref).Bytes()
 	}
 	return r
 }
@@ -122,16 +147,35 @@ func (d dataset) create(ctx context.Context, r *rig) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if d.lines {
+		if _, err := r.admin.Exec(ctx, "DROP PROCEDURE bump; SET LOCAL ROLE "+r.name+";"+d.linesSchema()); err != nil {
+			return err
+		}
+	}
 	_, err = r.admin.Exec(ctx, "VACUUM (FREEZE, ANALYZE)")
 	return err
 }
 
 func (d dataset) fill(ctx context.Context, r *rig, table string) error {
-	keyType := "bigint"
+	keyType, memoType := "bigint", "text"
+	if d.jsonb {
+		memoType = "jsonb"
+	}
 	if d.keys == randomKeys {
 		keyType = "text"
 	}
-	_, err := r.app.Exec(ctx, "CREATE TABLE "+table+" (id "+keyType+", account bigint, balance bigint, created timestamptz, status text, ref text NOT NULL, memo text)")
+	if d.keys == uuidKeys {
+		keyType = "uuid"
+	}
+	create := "CREATE TABLE " + table + " (id " + keyType + ", account bigint, balance bigint, created timestamptz, status text, ref text NOT NULL, memo " + memoType + ")"
+	if d.partitions > 0 {
+		create += " PARTITION BY HASH (id)"
+	}
+	creates := []string{create}
+	for n := range d.partitions {
+		creates = append(creates, fmt.Sprintf("CREATE TABLE %s_%d PARTITION OF %[1]s FOR VALUES WITH (MODULUS %[3]d, REMAINDER %[2]d)", table, n, d.partitions))
+	}
+	_, err := r.app.Exec(ctx, strings.Join(creates, ";"))
 	if err != nil {
 		return err
 	}

@@ -22,28 +22,48 @@ type figure struct {
 }
 
 var figures = map[string]figure{
+	"families":      families(withStores(drainAndWriteSteadily)),
+	"families-back": families(switching(drainBack)),
+
 	"narrow":   copyOf(dataset{tables: 1, rows: 8_000_000, rowBytes: narrowBytes}),
 	"wide":     copyOf(dataset{tables: 1, rows: 200_000, rowBytes: wideBytes}),
 	"megabyte": copyOf(dataset{tables: 1, rows: 2000, rowBytes: 1_000_000}),
 	"tables":   copyOf(dataset{tables: 900, rows: 100, rowBytes: narrowBytes}),
 	"sparse":   copyOf(dataset{tables: 1, rows: 2_000_000, rowBytes: narrowBytes, keys: sparseKeys}),
 	"random":   copyOf(dataset{tables: 1, rows: 2_000_000, rowBytes: narrowBytes, keys: randomKeys}),
+	"uuid":     copyOf(dataset{tables: 1, rows: 8_000_000, rowBytes: narrowBytes, keys: uuidKeys}),
+	"jsonb":    copyOf(dataset{tables: 1, rows: 200_000, rowBytes: wideBytes, jsonb: true}),
+	"parts":    copyOf(dataset{tables: 1, rows: 8_000_000, rowBytes: narrowBytes, partitions: 64}),
+	"busy":     trafficOn(8_000_000, func(r *rig) []run { return r.eachTidemark(copyingUnderWrites) }),
 
 	"backlog": trafficOn(8_000_000, func(r *rig) []run {
 		return r.withLimits(r.eachTool(draining(singleRows)), plainWrites, readBacklog)
 	}),
 	"transaction": trafficOn(5_000_000, func(r *rig) []run { return r.eachTidemark(draining(oneTransaction)) }),
 	"lag":         trafficOn(1_000_000, func(r *rig) []run { return r.eachTidemark(switching(lagBothWays)) }),
+	"regret":      trafficOn(1_000_000, func(r *rig) []run { return r.eachTidemark(switching(rollBackAtOnce)) }),
 	"application": trafficOn(1_000_000, func(r *rig) []run { return r.eachTidemark(switching(aroundFinish)) }),
 	"return":      trafficOn(2_000_000, func(r *rig) []run { return r.eachTidemark(switching(drainBack)) }),
+	"peak": {data: dataset{tables: 900, rows: 20_000, rowBytes: narrowBytes}, leastRows: trafficRows, runs: func(r *rig) []run {
+		return r.eachTidemark(withStores(throughThePeak))
+	}},
+
+	"backlog-wide":  wideInserts(false, draining(singleRows)),
+	"backlog-jsonb": wideInserts(true, draining(singleRows)),
+	"return-wide":   wideInserts(false, switching(drainBack)),
+	"return-jsonb":  wideInserts(true, switching(drainBack)),
 }
 
 func copyOf(data dataset) figure {
-	return figure{data: data, runs: func(r *rig) []run { return r.withLimits(r.eachTool(copying), plainInserts) }}
+	return figure{data: data, runs: func(r *rig) []run { return r.withLimits(r.eachTool(copying), plainInserts(false), plainInserts(true)) }}
 }
 
 func trafficOn(rows int64, runs func(*rig) []run) figure {
 	return figure{data: dataset{tables: 1, rows: rows, rowBytes: narrowBytes}, leastRows: trafficRows, runs: runs}
+}
+
+func wideInserts(jsonb bool, s scenario) figure {
+	return figure{data: dataset{tables: 1, rowBytes: wideBytes, jsonb: jsonb}, leastRows: trafficRows, runs: func(r *rig) []run { return r.eachTidemark(s) }}
 }
 
 // withLimits adds the runs that show what the servers can do, if they were asked for.
@@ -92,10 +112,14 @@ func (r *rig) eachTidemark(s scenario) (runs []run) {
 	return runs
 }
 
-// play checks the target only once the tool has gone, so that it cannot go on working.
+// play checks the target only once the tool cannot go on working. Tidemark is paused for that, since an abort closes the copy.
 func (s scenario) play(ctx context.Context, t *trial, m tool) error {
 	err := s(ctx, t, m)
-	if err = errors.Join(err, m.close(ctx)); err == nil && !t.finished {
+	_, aborts := m.(*tidemark)
+	if err == nil && aborts && !t.finished {
+		err = errors.Join(m.pause(ctx, true), t.check(ctx))
+	}
+	if err = errors.Join(err, m.close(ctx)); err == nil && !aborts {
 		err = t.check(ctx)
 	}
 	if err != nil {
@@ -122,7 +146,7 @@ func (t *trial) untilReady(ctx context.Context, m tool, elapsed func(int64) resu
 			return err
 		}
 		ready := elapsed(rows)
-		res.ReadySeconds, res.ReadyCPUSeconds, res.PeakBytes = ready.Seconds, ready.CPUSeconds, ready.PeakBytes
+		res.ReadySeconds, res.ReadyCPUSeconds, res.PeakBytes, res.ReadBytes = ready.Seconds, ready.CPUSeconds, ready.PeakBytes, ready.ReadBytes
 	}
 	t.report(res)
 	return nil

@@ -30,7 +30,11 @@ type lag struct {
 
 // lagBothWays writes at a steady rate to the source, and after a cutover to the target. Both switches are made under that load.
 func lagBothWays(ctx context.Context, t *trial, m *tidemark, source rowStore, target documentStore) error {
-	stores := []store{source, target}
+	return lagThroughSwitches(ctx, t, m, source, target)
+}
+
+// lagThroughSwitches is given the source and then the target.
+func lagThroughSwitches(ctx context.Context, t *trial, m *tidemark, stores ...store) error {
 	for i, verb := range []string{"cutover", "rollback"} {
 		elapsed, load := t.stopwatch("before "+verb, m.label(), m.pids), t.startLoad(ctx, stores[i])
 		lags, err := t.probe(ctx, stores[i], stores[1-i], t.data.rows+int64(i)*maxProbes)

@@ -26,12 +26,13 @@ type settings struct {
 	tidemarks, upFlags, fileLines []string
 	dsync, schema                 string
 	postgresURL, mongoURL         string
-	rounds, shards                int
+	cacheMiB                      int
+	rounds, shards, tables        int
 	scale                         float64
-	swapEvery                     int64
+	swapEvery, largeHot           int64
 	writesPerSecond               int
 	duration, limit               time.Duration
-	limits, json                  bool
+	embed, limits, json, running  bool
 }
 
 func main() {
@@ -50,14 +51,17 @@ func command() *cobra.Command {
 		Short: "Measure migrations from PostgreSQL to MongoDB. Figures: " + strings.Join(names, ", "),
 		Args:  cobra.MatchAll(cobra.MinimumNArgs(1), cobra.OnlyValidArgs), ValidArgs: names,
 		RunE: func(c *cobra.Command, args []string) error {
-			if s.rounds < 1 || s.scale <= 0 || s.writesPerSecond < 1 || s.duration <= 0 {
-				return errors.New("--rounds, --scale, --writes and --duration must be positive")
+			if s.rounds < 1 || s.tables < 1 || s.scale <= 0 || s.writesPerSecond < 1 || s.duration <= 0 {
+				return errors.New("--rounds, --tables, --scale, --writes and --duration must be positive")
 			}
 			if _, known := schemas[s.schema]; !known {
 				return fmt.Errorf("there is no schema %q", s.schema)
 			}
 			if s.mongoURL != "" && !strings.Contains(s.mongoURL, "authSource=admin") {
 				return errors.New("--mongodb must name an administrator, with authSource=admin")
+			}
+			if s.cacheMiB != 0 && (s.cacheMiB < 256 || s.postgresURL != "" || s.mongoURL != "") {
+				return errors.New("--cache must be 256 or more, and is for servers that are started here")
 			}
 			c.SilenceUsage = true
 			return measure(c.Context(), s, args)
@@ -67,15 +71,20 @@ func command() *cobra.Command {
 	flags.StringVar(&s.postgresURL, "postgres", "", "the `URL` of a PostgreSQL superuser (default: start a server here)")
 	flags.StringVar(&s.mongoURL, "mongodb", "", "the `URL` of a MongoDB root user, with every mongos (default: start servers here)")
 	flags.IntVar(&s.shards, "shards", 0, "shards of the MongoDB that is started here; 0 is a replica set")
+	flags.IntVar(&s.cacheMiB, "cache", 0, "give PostgreSQL and each shard so many `MiB` of cache, at least 256, and keep their files out of the kernel's")
 	flags.StringVar(&s.schema, "schema", "plain", "plain, indexed (three secondary indexes) or unique (one of those is unique)")
 	flags.StringSliceVar(&s.tidemarks, "tidemark", []string{"./tidemark"}, "the tidemark programs, which take turns")
+	flags.BoolVar(&s.running, "running", false, "use the cluster that TIDEMARK_CONTROL names, whose CPU is not counted (default: start one here for each run)")
 	flags.StringArrayVar(&s.upFlags, "up-flag", nil, "a flag for tidemark up, which otherwise has its defaults")
 	flags.StringArrayVar(&s.fileLines, "file-line", nil, "a line for the migration file, which otherwise has its defaults")
 	flags.Int64Var(&s.swapEvery, "swap-every", 0, "in a backlog, have two rows trade the value of the unique column once in so many changes")
+	flags.BoolVar(&s.embed, "embed", false, "in families, embed the children in their parents")
+	flags.Int64Var(&s.largeHot, "large-hot", 0, "in families, how many of the ten hot parents have 2,000 children")
 	flags.BoolVar(&s.limits, "limits", false, "also time plain clients, which show the servers' limits")
 	flags.StringVar(&s.dsync, "dsync", "", "the dsync program (default: leave it out)")
 	flags.IntVar(&s.rounds, "rounds", 3, "runs of each tool")
 	flags.Float64Var(&s.scale, "scale", 1, "multiplies the numbers of rows and changes")
+	flags.IntVar(&s.tables, "tables", figures["peak"].data.tables, "how many tables, for tables and peak")
 	flags.IntVar(&s.writesPerSecond, "writes", 80_000, "writes a second, for lag and application")
 	flags.DurationVar(&s.duration, "duration", 30*time.Second, "how long to write in each direction for lag, and in each stretch for application")
 	flags.DurationVar(&s.limit, "limit", 10*time.Minute, "the longest that one run may take, beside --duration")

@@ -18,17 +18,19 @@ const (
 	plainBatchBytes  = 2 << 20
 )
 
-// plainInserts times the insertion of the same documents, from memory and with no gate.
-func plainInserts(ctx context.Context, t *trial) error {
-	if err := t.insertPlainly(ctx); err != nil {
-		return err
+// plainInserts times the insertion of the same documents, from memory and with no gate. A gate needs each batch to be a transaction.
+func plainInserts(transactions bool) run {
+	return func(ctx context.Context, t *trial) error {
+		if err := t.insertPlainly(ctx, transactions); err != nil {
+			return err
+		}
+		return t.check(ctx)
 	}
-	return t.check(ctx)
 }
 
 // plainWrites goes on to replace random documents, in transactions, which MongoDB does fastest.
 func plainWrites(ctx context.Context, t *trial) error {
-	if err := t.insertPlainly(ctx); err != nil {
+	if err := t.insertPlainly(ctx, false); err != nil {
 		return err
 	}
 	rows := rand.Perm(int(t.data.rows))[:min(t.scaled(backlogChanges), t.data.rows)]
@@ -48,7 +50,7 @@ func plainWrites(ctx context.Context, t *trial) error {
 	return err
 }
 
-func (t *trial) insertPlainly(ctx context.Context) error {
+func (t *trial) insertPlainly(ctx context.Context, transactions bool) error {
 	if err := t.shardCollections(ctx); err != nil {
 		return err
 	}
@@ -57,10 +59,18 @@ func (t *trial) insertPlainly(ctx context.Context) error {
 		rows[i] = i
 	}
 	batches, err := t.batches(rows, func(r row) any { return r })
-	elapsed := t.stopwatch("copy", "plain client", nil)
+	label := "plain client"
+	if transactions {
+		label = "plain transactions"
+	}
+	elapsed := t.stopwatch("copy", label, nil)
 	for n := 0; n < t.data.tables && err == nil; n++ {
 		err = inTurn(ctx, batches, func(ctx context.Context, batch []bson.Raw) error {
-			return t.command(ctx, t.documents, "insert", tableName(n), "documents", batch, "ordered", false, "writeConcern", bson.M{"w": "majority"})
+			insert := []any{"insert", tableName(n), "documents", batch, "ordered", false}
+			if transactions {
+				return inTransaction(ctx, t.mongo, func(ctx context.Context) error { return t.command(ctx, t.documents, insert...) })
+			}
+			return t.command(ctx, t.documents, append(insert, "writeConcern", bson.M{"w": "majority"})...)
 		})
 	}
 	if err == nil {

@@ -25,6 +25,10 @@ type result struct {
 	// ReadySeconds and ReadyCPUSeconds run on until a cutover would be accepted.
 	ReadySeconds    float64 `json:"ready_seconds,omitempty"`
 	ReadyCPUSeconds cpu     `json:"ready_cpu_seconds,omitzero"`
+	// ReadBytes is what PostgreSQL and MongoDB have read from disk, where the caches are small.
+	ReadBytes [2]int64 `json:"read_bytes,omitzero"`
+	// WALBytes is what PostgreSQL has logged while a backlog was drained.
+	WALBytes int64 `json:"wal_bytes,omitempty"`
 	// PeakBytes is the most memory that one of the tool's processes has had.
 	PeakBytes int64  `json:"peak_bytes,omitempty"`
 	Lag       *lag   `json:"lag,omitempty"`
@@ -54,12 +58,18 @@ func (r result) String() string {
 	if r.ReadySeconds > 0 {
 		text += fmt.Sprintf("; ready in %.2f s (%s)", r.ReadySeconds, r.perRow(r.ReadyCPUSeconds))
 	}
+	if r.WALBytes > r.Rows {
+		text += fmt.Sprintf("; %d B of WAL each", r.WALBytes/r.Rows)
+	}
 	if r.Lag != nil {
 		text += fmt.Sprintf("; lag p50 %.3f, p99 %.3f, longest %.3f s; %d writes failed; pause %.3f s",
 			r.Lag.P50Seconds, r.Lag.P99Seconds, r.Lag.LongestSeconds, r.Lag.Failed, r.Lag.PauseSeconds)
 	}
 	if r.Delay != nil {
-		text += fmt.Sprintf("; an update's p50 %.1f, p99 %.1f ms", 1e3*r.Delay.P50Seconds, 1e3*r.Delay.P99Seconds)
+		text += fmt.Sprintf("; the application's p50 %.1f, p99 %.1f ms", 1e3*r.Delay.P50Seconds, 1e3*r.Delay.P99Seconds)
+	}
+	if r.ReadBytes != [2]int64{} {
+		text += fmt.Sprintf("; MB read from disk: PostgreSQL %d, MongoDB %d", r.ReadBytes[0]/1e6, r.ReadBytes[1]/1e6)
 	}
 	if r.PeakBytes > 0 {
 		text += fmt.Sprintf("; largest process %d MiB", r.PeakBytes>>20)
@@ -110,12 +120,16 @@ func (t *trial) stopwatch(stage, label string, pids func() []int) func(rows int6
 		return c, peakBytes
 	}
 	before, _ := read()
+	postgresRead, mongoRead := bytesRead(t.postgresPIDs), bytesRead(t.mongoPIDs)
 	began := time.Now()
 	return func(rows int64) result {
 		r := result{Figure: stage, Tool: label, Rows: rows, RowBytes: t.data.rowBytes, Seconds: time.Since(began).Seconds()}
 		r.RowsPerSecond = float64(rows) / r.Seconds
 		after, peakBytes := read()
 		r.CPUSeconds, r.PeakBytes = cpu{after.Own - before.Own, after.Postgres - before.Postgres, after.Mongo - before.Mongo}, peakBytes
+		if t.cacheMiB > 0 {
+			r.ReadBytes = [2]int64{bytesRead(t.postgresPIDs) - postgresRead, bytesRead(t.mongoPIDs) - mongoRead}
+		}
 		averages, _ := os.ReadFile("/proc/loadavg")
 		_, _ = fmt.Sscan(string(averages), &r.LoadAverage) // it stays 0 if unknown
 		return r
@@ -145,9 +159,7 @@ func cpuOfAll(pids []int) (seconds float64) {
 func cpuOf(pid int) float64 {
 	for {
 		own, ended := timesOf(pid)
-		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
-		for field := range strings.FieldsSeq(string(children)) {
-			child, _ := strconv.Atoi(field)
+		for _, child := range childrenOf(pid) {
 			own += cpuOf(child)
 		}
 		// A child that ended meanwhile may have been missed.
@@ -155,6 +167,15 @@ func cpuOf(pid int) float64 {
 			return own + ended
 		}
 	}
+}
+
+func childrenOf(pid int) (pids []int) {
+	children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
+	for field := range strings.FieldsSeq(string(children)) {
+		child, _ := strconv.Atoi(field)
+		pids = append(pids, child)
+	}
+	return pids
 }
 
 // timesOf returns the CPU seconds of a process, and of its children that have

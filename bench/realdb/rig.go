@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,7 +21,7 @@ import (
 )
 
 var postgresSettings = []string{
-	"fsync = on", "shared_buffers = 4GB", "max_wal_size = 8GB", "max_connections = 300", "maintenance_work_mem = 1GB",
+	"fsync = on", "max_wal_size = 8GB", "max_connections = 300", "maintenance_work_mem = 1GB",
 	"wal_sender_timeout = 0", // dsync is paused by a signal
 }
 
@@ -63,12 +64,14 @@ func (r *rig) startPostgres(ctx context.Context) error {
 	if r.postgresURL != "" {
 		return nil
 	}
-	server, err := pgtest.Launch(ctx, pgtest.Options{Settings: postgresSettings})
+	cache := fmt.Sprintf("shared_buffers = %dMB", cmp.Or(r.cacheMiB, 4096))
+	server, err := pgtest.Launch(ctx, pgtest.Options{Settings: slices.Concat(postgresSettings, []string{cache})})
 	if err != nil {
 		return err
 	}
 	r.postgresURL, r.postgresPIDs = server.URL(pgtest.Admin), []int{server.PID()}
 	r.undo = append(r.undo, func(context.Context) error { return server.Close() })
+	r.keepCold(ctx, server.Dir)
 	return nil
 }
 
@@ -76,13 +79,17 @@ func (r *rig) startMongo(ctx context.Context) error {
 	if r.mongoURL != "" {
 		return nil
 	}
-	cluster, err := mongotest.Start(ctx, mongotest.Options{Shards: r.shards, CacheGiB: 16 / float64(max(r.shards, 1)), OplogMiB: 4096})
+	cacheGiB := cmp.Or(float64(r.cacheMiB)/1024, 16/float64(max(r.shards, 1)))
+	cluster, err := mongotest.Start(ctx, mongotest.Options{Shards: r.shards, CacheGiB: cacheGiB, OplogMiB: 4096})
 	if err != nil {
 		return err
 	}
 	r.undo = append(r.undo, func(context.Context) error { cluster.Stop(); return nil })
 	for _, p := range cluster.Processes() {
 		r.mongoPIDs = append(r.mongoPIDs, p.PID())
+	}
+	if err := r.keepShardsCold(ctx, cluster); err != nil {
+		return err
 	}
 	database, err := cluster.NewDatabase(ctx)
 	if err == nil {
@@ -138,7 +145,7 @@ func (r *rig) createSource(ctx context.Context) error {
 }
 
 func (r *rig) pool(ctx context.Context, address string) (*pgxpool.Pool, error) {
-	pool, err := pgxpool.New(ctx, withOption(address, fmt.Sprint("pool_max_conns=", 4*writers)))
+	pool, err := pgxpool.New(ctx, withOption(address, fmt.Sprint("statement_cache_capacity=2048&pool_max_conns=", 4*writers)))
 	if err == nil {
 		r.undo = append(r.undo, func(context.Context) error { pool.Close(); return nil })
 	}
@@ -156,6 +163,17 @@ func (r *rig) connectMongo(ctx context.Context) (err error) {
 }
 
 func (r *rig) scaled(n int64) int64 { return max(int64(float64(n)*r.scale), 1) }
+
+// awaitStandbys returns once the source's standbys have replayed what has been written so far.
+func (r *rig) awaitStandbys(ctx context.Context) error {
+	_, err := r.admin.Exec(ctx, `
+		DO $$ DECLARE written pg_lsn := pg_current_wal_flush_lsn(); BEGIN
+			WHILE EXISTS (SELECT FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL AND replay_lsn < written) LOOP
+				PERFORM pg_sleep(0.1), pg_stat_clear_snapshot();
+			END LOOP;
+		END $$`)
+	return err
+}
 
 // dropSlots removes what a reader of the log has left, once its sender has gone.
 func (r *rig) dropSlots(ctx context.Context) error {

@@ -22,23 +22,26 @@ const (
 	statusPeriod = 100 * time.Millisecond
 )
 
-// tidemark is a local cluster as `tidemark up` starts it. It is driven through
+// tidemark is a local cluster as `tidemark up` starts it, or one that is running. It is driven through
 // its commands alone, so that any release can be measured.
 type tidemark struct {
 	trial        *trial
 	program, dir string
 	cluster      struct {
-		Control []string
-		Token   string
-		Nodes   []struct{ PID int }
+		Control, Gateways []string
+		Token             string
+		Nodes             []struct{ PID int }
 	}
 }
 
 // status is what the benchmark reads of `tidemark status --json`.
 type status struct {
-	Phase            string
-	Ready            bool
-	Drift            int64
+	Phase string
+	Ready bool
+	Drift int64
+	Copy  struct {
+		RemainingSeconds float64 `json:"remaining_seconds"`
+	}
 	Blockers, Errors []string
 }
 
@@ -48,6 +51,9 @@ func startTidemark(ctx context.Context, t *trial, program string) (*tidemark, er
 		return nil, err
 	}
 	m := &tidemark{trial: t, program: program, dir: dir}
+	if t.running {
+		return m, nil
+	}
 	if _, err := m.run(ctx, slices.Concat([]string{"up", "--dir", dir, "--source-nodes=0", "--target-shards=0", "--detach"}, t.upFlags)...); err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}
@@ -64,7 +70,9 @@ func startTidemark(ctx context.Context, t *trial, program string) (*tidemark, er
 func (m *tidemark) run(ctx context.Context, args ...string) ([]byte, error) {
 	var complaint bytes.Buffer
 	command := exec.CommandContext(ctx, m.program, args...)
-	command.Env = append(os.Environ(), "TIDEMARK_CONTROL="+strings.Join(m.cluster.Control, ","), "TIDEMARK_TOKEN="+m.cluster.Token)
+	if m.cluster.Control != nil {
+		command.Env = append(os.Environ(), "TIDEMARK_CONTROL="+strings.Join(m.cluster.Control, ","), "TIDEMARK_TOKEN="+m.cluster.Token)
+	}
 	command.Stderr = &complaint
 	output, err := command.Output()
 	if err != nil {
@@ -73,7 +81,12 @@ func (m *tidemark) run(ctx context.Context, args ...string) ([]byte, error) {
 	return output, nil
 }
 
-func (m *tidemark) label() string { return filepath.Base(m.program) }
+func (m *tidemark) label() string {
+	if m.trial.data.embedded {
+		return filepath.Base(m.program) + " embedded"
+	}
+	return filepath.Base(m.program)
+}
 
 // await reads the status until done accepts it. Drift, which nobody has made, fails it.
 func (m *tidemark) await(ctx context.Context, done func(status) bool) error {
@@ -89,7 +102,9 @@ func (m *tidemark) await(ctx context.Context, done func(status) bool) error {
 		if err == nil && (now.Drift > 0 || now.Phase == "halted") {
 			err = errors.New("the migration cannot go on")
 		}
-		if err = errors.Join(err, retry.Sleep(ctx, statusPeriod)); err != nil {
+		// Each look starts a process, which takes a third of a core at the shortest period.
+		pause := min(max(statusPeriod, time.Duration(now.Copy.RemainingSeconds*float64(time.Second))/8), time.Second)
+		if err = errors.Join(err, retry.Sleep(ctx, pause)); err != nil {
 			return fmt.Errorf("%w; the last status was %+v", err, now)
 		}
 	}
@@ -97,8 +112,24 @@ func (m *tidemark) await(ctx context.Context, done func(status) bool) error {
 
 func (m *tidemark) copy(ctx context.Context) error {
 	t, path := m.trial, filepath.Join(m.dir, "migration.yaml")
-	file := fmt.Sprintf("name: realdb\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%[2]s]}\naccept_lost: [shared_cluster]\n%[4]s\n",
-		strings.TrimSuffix(t.sourceURL, "?"), t.name, t.targetURL, strings.Join(t.fileLines, "\n"))
+	accepted := "shared_cluster"
+	if t.data.partitions > 0 {
+		accepted += ", t0.partitions"
+	}
+	if t.data.jsonb {
+		accepted += ", t0.memo.values"
+	}
+	lines := slices.Clip(t.fileLines)
+	if t.data.embedded {
+		accepted, lines = accepted+", lines_pkey", append(lines, "mapping: {lines: {embed: {in: t0}}}")
+	} else if t.data.lines {
+		accepted += ", lines_parent_fkey"
+	}
+	file := fmt.Sprintf("name: realdb\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%[2]s]}\naccept_lost: [%[5]s]\n%[4]s\n",
+		strings.TrimSuffix(t.sourceURL, "?"), t.name, t.targetURL, strings.Join(lines, "\n"), accepted)
+	if t.hasClaims() {
+		file += "mapping: {\"*\": {claims: true}}\n"
+	}
 	if err := os.WriteFile(path, []byte(file), 0o600); err != nil {
 		return err
 	}
@@ -170,7 +201,9 @@ func (m *tidemark) close(ctx context.Context) error {
 	return errors.Join(err, m.down(ctx))
 }
 
-func (m *tidemark) down(ctx context.Context) error {
-	_, err := m.run(context.WithoutCancel(ctx), "down", "--dir", m.dir)
+func (m *tidemark) down(ctx context.Context) (err error) {
+	if !m.trial.running {
+		_, err = m.run(context.WithoutCancel(ctx), "down", "--dir", m.dir)
+	}
 	return errors.Join(err, os.RemoveAll(m.dir))
 }

@@ -155,13 +155,19 @@ func (s documentStore) transfer(ctx context.Context, keys []int64) error {
 
 // add adds the amounts in turn to the keys' balances.
 func (s documentStore) add(ctx context.Context, keys []int64, amounts ...int64) error {
+	if s.data.lines {
+		return s.bumpLines(ctx, keys)
+	}
 	models := make([]mongo.WriteModel, len(keys))
 	for i, key := range keys {
-		models[i] = mongo.NewUpdateOneModel().SetFilter(bson.D{{Key: "_id", Value: key}}).
-			SetUpdate(bson.D{{Key: "$inc", Value: bson.D{{Key: "balance", Value: amounts[i%len(amounts)]}}}})
+		models[i] = mongo.NewUpdateOneModel().SetFilter(bson.D{{Key: "_id", Value: key}}).SetUpdate(increment(amounts[i%len(amounts)]))
 	}
 	_, err := s.app.BulkWrite(ctx, models, options.BulkWrite().SetOrdered(false))
 	return err
+}
+
+func increment(amount int64) bson.D {
+	return bson.D{{Key: "$inc", Value: bson.D{{Key: "balance", Value: amount}}}}
 }
 
 func (s documentStore) insert(ctx context.Context, keys []int64) error {

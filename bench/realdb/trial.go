@@ -32,7 +32,11 @@ type run func(context.Context, *trial) error
 // play alternates the figure's runs.
 func (r *rig) play(ctx context.Context, f figure, report func(result)) error {
 	data := f.data
+	if data.tables > 1 {
+		data.tables = r.tables
+	}
 	data.rows, data.indexes = max(r.scaled(data.rows), f.leastRows), schemas[r.schema]
+	data.embedded, data.largeHot = data.lines && r.embed, r.largeHot
 	if err := data.create(ctx, r); err != nil {
 		return fmt.Errorf("make the data: %w", err)
 	}
@@ -60,7 +64,7 @@ func (r *rig) withTarget(ctx context.Context, data dataset, report func(result),
 		return err
 	}
 	_, err = r.admin.Exec(ctx, "CHECKPOINT")
-	if err = errors.Join(err, t.command(ctx, r.mongo.Database("admin"), "fsync", 1)); err != nil {
+	if err = errors.Join(err, r.awaitStandbys(ctx), t.command(ctx, r.mongo.Database("admin"), "fsync", 1)); err != nil {
 		return fmt.Errorf("flush the servers: %w", err)
 	}
 	if err := run(ctx, t); err != nil || !t.finished {

@@ -11,9 +11,20 @@ import (
 // returnChanges is the backlog on the way back.
 const returnChanges = 2_000_000
 
-// switching is a scenario that only Tidemark can play. It starts when the copy is proven,
-// and is given the source and the target as the application writes them.
-func switching(play func(ctx context.Context, t *trial, m *tidemark, source rowStore, target documentStore) error) scenario {
+// twoWay is a scenario that only Tidemark can play. It is given the source and the target as the application writes them.
+type twoWay func(ctx context.Context, t *trial, m *tidemark, source rowStore, target documentStore) error
+
+// switching starts a scenario when the copy is proven.
+func switching(play twoWay) scenario {
+	return withStores(func(ctx context.Context, t *trial, m *tidemark, source rowStore, target documentStore) error {
+		if err := t.timeCopy(ctx, m, m.follow); err != nil {
+			return err
+		}
+		return play(ctx, t, m, source, target)
+	})
+}
+
+func withStores(play twoWay) scenario {
 	return func(ctx context.Context, t *trial, m tool) error {
 		operator, switches := m.(*tidemark)
 		if !switches {
@@ -24,9 +35,6 @@ func switching(play func(ctx context.Context, t *trial, m *tidemark, source rowS
 			return err
 		}
 		defer func() { _ = client.Disconnect(ctx) }() // nothing is left to send
-		if err := t.timeCopy(ctx, m, m.follow); err != nil {
-			return err
-		}
 		return play(ctx, t, operator, rowStore{t}, documentStore{trial: t, parts: t.spread(), app: client.Database(t.documents.Name()).Collection(tableName(0))})
 	}
 }

@@ -39,7 +39,7 @@ traffic of a pgbench that is running. Its first script counts as the reads.`, fu
 	})
 	flags := command.Flags()
 	flags.IntVar(&options.Rounds, "rounds", 20, "rounds; four times as many halve the interval")
-	flags.StringSliceVar(&migrations, "migrations", []string{string(bench.AsFiled)}, "default, off (no throttle) and replay (no copy), as `KIND,...`")
+	flags.StringSliceVar(&migrations, "migrations", []string{string(bench.AsFiled)}, "default, off (no throttle), replay (no copy), ready (after the copy) and compared (ready, with compare_reads), as `KIND,...`")
 	flags.DurationVar(&options.Rest, "rest", 4*time.Second, "the length of a stretch with no migration, or with no copy")
 	flags.DurationVar(&options.Longest, "longest", 10*time.Minute, "end a migration's stretch after this long, ready or not")
 	flags.DurationVar(&options.Settle, "settle", time.Second, "measure nothing for this long after each abort")

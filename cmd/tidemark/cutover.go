@@ -11,16 +11,15 @@ import (
 )
 
 func cutoverCommand() *cobra.Command {
-	return switchVerb("cutover", side.Target, `Make the target live.
+	return switchVerb("cutover", &api.SwitchRequest{To: side.Target}, `Make the target live.
 
 Refuses, with its reasons, unless lag is small and the proof is current and clean.
 Writes pause briefly. From then on the target's writes are replayed to the source,
 so rollback stays possible until finish.`)
 }
 
-func switchVerb(use string, to side.Role, help string) *cobra.Command {
-	request := api.SwitchRequest{To: to}
-	command := verb(use, help, func(ctx context.Context, s cli.Session) error { return s.Switch(ctx, request) })
+func switchVerb(use string, request *api.SwitchRequest, help string) *cobra.Command {
+	command := verb(use, help, func(ctx context.Context, s cli.Session) error { return s.Switch(ctx, *request) })
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "make every check and prepare the other side, and move no traffic")
 	return command
 }

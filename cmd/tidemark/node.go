@@ -109,7 +109,7 @@ A worker keeps nothing. Start and stop any number at any time.`, func(ctx contex
 		}
 		return worker.Run(ctx, worker.Config{Name: c.Process.Name, Slots: int(slots), Control: caller, Open: connector.Opener(c.network)})
 	})
-	c.Flags().Uint16Var(&slots, "slots", 0, "how many ranges to copy or sweep at once (default: 2 more than the cores, up to 4)")
+	c.Flags().Uint16Var(&slots, "slots", 0, "how many ranges to copy or sweep at once (default: by the cores, up to 4, or 8 from PostgreSQL)")
 	return c.Command
 }
 

@@ -11,8 +11,8 @@ func passwordsCommand() *cobra.Command {
 	return fileVerb("passwords -f FILE", `Give the migration the new passwords of Tidemark's database users.
 
 Takes them from the file's two URLs, which may differ from those of the start in
-nothing else, and tries them first. The rest of the file has no effect. After
-finish or abort the gateways need them too.`, func(cmd *cobra.Command, path string) error {
+nothing else but tidemark_standbys, and tries them first. The rest of the file
+has no effect. After finish or abort the gateways need them too.`, func(cmd *cobra.Command, path string) error {
 		file, err := cli.ReadFile(path)
 		if err != nil {
 			return err

@@ -26,6 +26,9 @@ var asText = strings.NewReplacer("|", `\|`, "$", `\$`, "<", "&lt;", "*", `\*`)
 
 func flagTable(flags *pflag.FlagSet) (table string) {
 	flags.VisitAll(func(f *pflag.Flag) {
+		if f.Hidden {
+			return
+		}
 		value, usage := pflag.UnquoteUsage(f)
 		name := strings.TrimSpace("--" + f.Name + " " + value)
 		if f.Shorthand != "" {

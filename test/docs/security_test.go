@@ -2,6 +2,7 @@ package docs
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -74,13 +75,16 @@ func TestOnlyTheOperatorCanSwitchFenceOrTamper(t *testing.T) {
 
 func TestBadControlRequestsAreRefused(t *testing.T) {
 	s := upSecured(t)
-	var follower api.NotLeader
 	leader := s.Control[0]
-	s.Must("status")
-	if status, reply := s.ask(transport.Operator, "https://"+leader+api.PathPrefix+api.GetStatus.Name, "{}"); status == http.StatusMisdirectedRequest {
-		must(t, json.Unmarshal([]byte(reply), &follower))
-		leader = follower.Leader
-	}
+	clitest.Eventually(t, "the hints to lead to the leader", func() bool {
+		status, reply := s.ask(transport.Operator, "https://"+leader+api.PathPrefix+api.GetStatus.Name, "{}")
+		if status == http.StatusMisdirectedRequest {
+			var follower api.NotLeader // It names none until it has read the leader's first pulse.
+			must(t, json.Unmarshal([]byte(reply), &follower))
+			leader = cmp.Or(follower.Leader, leader)
+		}
+		return status == http.StatusOK
+	})
 	for _, body := range []string{"{", `{"to": 7}`, `{"to": "sideways"}`, "null", strings.Repeat("[", 1<<20)} {
 		if status, reply := s.ask(transport.Operator, "https://"+leader+api.PathPrefix+api.Switch.Name, body); status != http.StatusConflict {
 			t.Errorf("%.20s: got %d and %.200s", body, status, reply)

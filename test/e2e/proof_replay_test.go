@@ -102,20 +102,27 @@ func (s spoiltMongo) Load(ctx context.Context, l side.Load) (int, error) {
 
 // runWorker runs a worker that has the bug, until the test ends.
 func (r *proofRig) runWorker(bug *spoiler) {
+	r.runWorkerOn(func(opened side.Side) side.Side {
+		switch s := opened.Store.(type) {
+		case *rowstore.Store:
+			return side.Of(spoiltRowStore{s, bug})
+		case *docstore.Side:
+			return side.Of(spoiltDocStore{s, bug})
+		case *postgres.Side:
+			return side.Of(spoiltPostgres{s, bug})
+		case *mongo.Side:
+			return side.Of(spoiltMongo{s, bug})
+		}
+		return opened
+	})
+}
+
+// runWorkerOn is runWorker with any wrapping of its sides.
+func (r *proofRig) runWorkerOn(wrap func(side.Side) side.Side) {
 	network := r.Network()
 	open := func(ctx context.Context, config side.Config) (side.Side, error) {
 		opened, err := connector.Opener(network)(ctx, config)
-		switch s := opened.Store.(type) {
-		case *rowstore.Store:
-			return side.Of(spoiltRowStore{s, bug}), nil
-		case *docstore.Side:
-			return side.Of(spoiltDocStore{s, bug}), nil
-		case *postgres.Side:
-			return side.Of(spoiltPostgres{s, bug}), nil
-		case *mongo.Side:
-			return side.Of(spoiltMongo{s, bug}), nil
-		}
-		return opened, err
+		return wrap(opened), err
 	}
 	var running sync.WaitGroup
 	r.t.Cleanup(func() { running.Wait(); network.Close() })

@@ -25,13 +25,19 @@ func openSides(tb testing.TB, cluster *clitest.Cluster) *plan.Sides {
 // loseFromStandby deletes rows from the standby. It does so as replay would,
 // so no stream shows it.
 func loseFromStandby(tb testing.TB, cluster *clitest.Cluster, table string, keys []record.Key) {
+	changeStandby(tb, cluster, table, keys, side.Change{Kind: side.Delete})
+}
+
+// changeStandby makes one change to each of some keys, as replay would, so that no watch sees it.
+func changeStandby(tb testing.TB, cluster *clitest.Cluster, table string, keys []record.Key, change side.Change) {
 	cluster.Must("pause")
 	defer cluster.Must("resume")
 	sides := openSides(tb, cluster)
 	d, t := sides.Direction(cluster.Status().Live), sides.Table(table)
 	byLane := map[side.Lane][]side.Change{}
 	for _, key := range keys {
-		byLane[d.LaneOf(t, key)] = append(byLane[d.LaneOf(t, key)], side.Change{Kind: side.Delete, Table: t, Key: key})
+		change.Table, change.Key = t, key
+		byLane[d.LaneOf(t, key)] = append(byLane[d.LaneOf(t, key)], change)
 	}
 	for lane, changes := range byLane {
 		for some := range slices.Chunk(changes, 10_000) {

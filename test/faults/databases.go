@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/test/faults/load"
 	"github.com/tidemark/tidemark/test/faults/pair"
 	"github.com/tidemark/tidemark/test/faults/site"
 )
@@ -76,7 +77,9 @@ func onDatabases(ctx context.Context, o options, binary, dir string) error {
 	if err != nil {
 		return err
 	}
-	op.sides = p.Sides()
+	if op.sides = p.Sides(); o.embedded {
+		op.sides = p.Sides(load.CoinsRule) + load.CoinsFile
+	}
 	var etcd []*pair.EtcdMember
 	if o.etcd {
 		etcd, err = useEtcd(op.Cluster)
@@ -110,5 +113,8 @@ func (d *drill) useDatabases(ctx context.Context, p *pair.Pair) error {
 	if err != nil {
 		return err
 	}
-	return d.load.UseDatabases(ctx, databases)
+	if err := d.load.UseDatabases(ctx, databases); err != nil || !d.embedded {
+		return err
+	}
+	return d.load.UseCoins(ctx)
 }

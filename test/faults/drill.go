@@ -87,6 +87,7 @@ func (d *drill) pace(seconds int64) string {
 
 func (d *drill) round(ctx context.Context) error {
 	d.load.SetCopying(true)
+	d.load.SetAborting(false)
 	migration, err := d.start(ctx, d.pace(copySeconds))
 	if err != nil {
 		return err
@@ -201,6 +202,9 @@ func (d *drill) audit(ctx context.Context) error {
 		if err != nil || !slices.EqualFunc(before, after, func(a, b history.Contents) bool { return maps.Equal(a.Rows, b.Rows) }) {
 			return errors.Join(errors.New("the live side did not stay still"), err)
 		}
+		if err := d.load.AuditCoins(ctx); err != nil {
+			return err
+		}
 		for _, c := range append(standby, after...) {
 			d.recorder.Add(history.Event{Contents: &c})
 		}
@@ -214,6 +218,7 @@ func (d *drill) abort(ctx context.Context) error {
 			return err
 		}
 	}
+	d.load.SetAborting(true)
 	if err := d.insist(ctx, []api.Phase{api.Aborting, api.Aborted}, "abort"); err != nil {
 		return err
 	}

@@ -42,6 +42,7 @@ type options struct {
 	shards, members         int
 	etcd, standby, unlisted bool
 	spareRoles, sole        bool
+	embedded                bool
 	only, firstRollbacks    string
 	scenes                  []func(*siege, context.Context) error
 }
@@ -77,6 +78,7 @@ func dispatch(ctx context.Context, args []string) error {
 	flags.IntVar(&o.members, "members", 3, "for databases: the members of each of MongoDB's replica sets")
 	flags.BoolVar(&o.etcd, "etcd", false, "for databases: give the control nodes an etcd cluster that is not their own")
 	flags.BoolVar(&o.standby, "standby", false, "for databases: give PostgreSQL a hot standby")
+	flags.BoolVar(&o.embedded, "embedded", false, "for databases: also move embedded rows between their parents")
 	flags.BoolVar(&o.unlisted, "unlisted", true, "for databases: also call as a user who is not among app_users")
 	flags.StringVar(&o.only, "only", "", "for databases: a pattern for the faults to make, such as \"pause (mongos|primary)\"")
 	flags.StringVar(&o.firstRollbacks, "first-rollbacks", "", "for databases: a pattern for the whole names of faults that the first rollbacks meet, one each")

@@ -61,8 +61,14 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 		if err == nil {
 			err = d.beginAndUpgrade(ctx, binary)
 		}
-		if err == nil && p == nil {
+		switch {
+		case err != nil:
+		case p == nil:
 			err = d.load.UseEngines(ctx, d.Network, d.Source, d.Target)
+		case o.secondWave:
+			err = d.insist(ctx, nil, "waive", "shared_database")
+		case !o.sole:
+			err = d.insist(ctx, nil, "waive", "shared_cluster")
 		}
 		if err != nil {
 			return err

@@ -13,7 +13,7 @@ import (
 func (m *migration) wantNoCopyAgain() {
 	m.Helper()
 	for _, event := range m.cli.Status().History {
-		if strings.Contains(event.Text, "again") || strings.Contains(event.Text, "halted") {
+		if strings.Contains(event.Text, "again") || strings.Contains(event.Text, "halted") && !strings.HasPrefix(event.Text, "refused to switch") {
 			m.Fatalf("the history has: %s", event.Text)
 		}
 	}

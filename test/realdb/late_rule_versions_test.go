@@ -74,6 +74,7 @@ func (m *migration) handOverWithLanesApart(meanwhile func()) {
 	m.did(holder.Exec(m.Context(), "ROLLBACK"))
 }
 
+// awaitHandovers returns an error if PostgreSQL has then missed a version.
 func (m *migration) awaitHandovers() error {
 	m.awaitTrue(fmt.Sprintf("(SELECT count(seat) FROM acct WHERE id > %d) = %[1]d", handovers))
 	m.awaitLanesOnSource()

@@ -49,7 +49,7 @@ func TestExcludedColumnsNeverReachTheTargetAndSurviveTheWayBack(t *testing.T) {
 	m.set("firm", 1, bson.M{"name": "new"})
 	m.insert("firm", bson.M{"_id": 4, "name": "f1"})
 	var report api.ProofReport
-	if code := m.cli.JSON(&report, "verify", "--full"); code != 0 || fmt.Sprint(report.LeftOut) != "{[] map[firm:[vat fee seen number owner] person:[tax]]}" {
+	if code := m.cli.JSON(&report, "verify", "--full"); code != 0 || fmt.Sprint(report.LeftOut) != "{[] map[firm:[vat fee seen number owner] person:[tax]] map[]}" {
 		t.Fatalf("verify exits with %d, and says that %v is left out", code, report.LeftOut)
 	}
 	m.rollback()

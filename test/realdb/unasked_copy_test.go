@@ -16,6 +16,13 @@ func TestCopyAfterARewriteKeepsARowThatTheLiveSideLostUnnoticed(t *testing.T) {
 	m.cli.Ready()
 	m.wantDocuments(0, "acct", bson.M{"_id": 1})
 	if kept := m.kept(); len(kept) != 1 {
-		t.Errorf("it kept %q", kept)
+		t.Fatalf("kept %v, want the row that is on neither side", kept)
+	}
+
+	m.sql("TRUNCATE acct")
+	m.awaitDocuments(0, "acct", bson.M{})
+	m.cli.Ready()
+	if kept := m.kept(); len(kept) != 1 {
+		t.Errorf("%d rows are kept, though the application has truncated all but one", len(kept))
 	}
 }

@@ -23,7 +23,7 @@ func TestEarlierWaveIsKnownByItsStoreAndKeepsItsNames(t *testing.T) {
 	m.ok(m.pg.CreateDatabase(t.Context(), "other"))
 	m.psql(pgtest.App, "other", twoWaves)
 	m.sourceURL, m.fileLines = m.pg.DatabaseURL(pgtest.Migrator, "other"), "mapping: {customers: {collection: others}}"
-	m.cli.Refused("an earlier migration moved a table of that name", "start", "-f", m.file())
+	m.cli.RefusedAnyway("an earlier migration moved a table of that name", "start", "-f", m.file())
 
 	m.targetURL = strings.Replace(m.targetURL, "?", "?appName=second&", 1)
 	m.sourceURL, m.fileLines = first, "tables: [acct]"
@@ -38,14 +38,14 @@ func TestEmptyCollectionOfAnEarlierWaveIsNotTakenOver(t *testing.T) {
 	m := prepare(t, setup{schema: twoWaves + "; DELETE FROM customers"})
 	m.moveWave("customers", appUsers)
 	m.fileLines = "tables: [acct]\nmapping: {acct: {collection: customers}}"
-	m.cli.Refused(`moved table "customers" to the collection`, "start", "-f", m.file())
+	m.cli.RefusedAnyway(`moved table "customers" to the collection`, "start", "-f", m.file())
 
 	m.asAdmin("SELECT _tidemark.restore_privileges(); DROP SCHEMA _tidemark CASCADE")
 	first := m.sourceURL
 	m.ok(m.pg.CreateDatabase(t.Context(), "other"))
 	m.psql(pgtest.App, "other", twoWaves)
 	m.sourceURL = m.pg.DatabaseURL(pgtest.Migrator, "other")
-	m.cli.Refused("moved a table of that name", "start", "-f", m.waveFile("customers", appUsers))
+	m.cli.RefusedAnyway("moved a table of that name", "start", "-f", m.waveFile("customers", appUsers))
 
 	m.sourceURL = withOption(first)
 	m.cli.Must("start", "-f", m.waveFile("customers", appUsers)) // the reopened table itself

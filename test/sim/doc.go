@@ -10,4 +10,5 @@
 //	go test ./test/sim -run Seeds -seeds 100000 -timeout 0    a long one
 //	go test ./test/sim -run Seeds -first 17 -seeds 1 -cpu 1   one seed again; -calls shows every call
 //	go test ./test/sim -run Crowd -crowd 330 -v               with 330 workers and 330 shards
+//	go test ./test/sim -run AcrossWaves                       every restore of a side or the control nodes in two migrations
 package sim

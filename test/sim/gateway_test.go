@@ -164,6 +164,9 @@ func (g *gateway) update(t *record.Table, id, column int, value int64) record.Op
 		values[i].State = record.Unchanged
 	}
 	values[stampColumn], values[column] = record.IntValue(g.fresh()), record.IntValue(value)
+	if t.Columns[column].Embeds != nil {
+		values[column] = itemValue(value)
+	}
 	return record.Op{Kind: record.Update, Table: t, Key: keyOf(id), Row: record.NewRow(values...)}
 }
 

@@ -246,6 +246,9 @@ func (s *storm) truncate() {
 }
 
 func (s *storm) addColumn() {
+	if s.families { // a store keeps the items where the new column would be
+		return
+	}
 	if table := pick(s.dice, s.tables()...); s.sourceIsLive() && s.columns < 3 {
 		s.columns++
 		s.happen("columns added", "%s", table)

@@ -147,7 +147,7 @@ func (w *world) traced(m message, deliver func(context.Context) error) func(cont
 
 // sideCallsThatLast are the calls that change a side, less the application's.
 var sideCallsThatLast = map[string]bool{
-	"Apply": true, "Load": true, "MoveFence": true, "MoveGates": true, "SetCursors": true,
+	"Apply": true, "Load": true, "MoveFence": true, "MoveGates": true, "SetCursors": true, "AppendSpool": true, "CloseSpool": true, "DropSpool": true,
 	"Prepare": true, "Reshape": true, "Retire": true, "OpenLog": true, "RenewLog": true, "DropLog": true,
 }
 
@@ -182,6 +182,8 @@ func detailOf(call memside.Call) string {
 	switch r := call.Request.(type) {
 	case side.Batch:
 		return "lane " + strconv.Itoa(r.Lane.Stream) + "." + strconv.Itoa(r.Lane.Index) + " to " + strconv.FormatUint(r.To.Position.Commit, 10)
+	case side.SpoolAppend:
+		return "stream " + strconv.Itoa(r.Stream)
 	case side.Load:
 		return shard + " " + r.Table.Name + " " + strconv.Itoa(idOf(r.Entries[0].Key))
 	case side.LookupRequest:

@@ -25,7 +25,9 @@ const (
 // operator runs the migration.
 type operator struct {
 	*world
-	dice    *dice
+	dice *dice
+	// nerves decide how to roll back.
+	nerves  *dice
 	caller  *caller
 	storm   *storm
 	foreign map[foreignWrite]bool
@@ -34,13 +36,20 @@ type operator struct {
 }
 
 func newOperator(w *world) *operator {
-	return &operator{world: w, foreign: map[foreignWrite]bool{}, listed: map[foreignWrite]bool{}, dice: newDice(w.seed, "operator"), caller: w.newCaller(w.newProcess("operator"))}
+	return &operator{world: w, foreign: map[foreignWrite]bool{}, listed: map[foreignWrite]bool{}, dice: newDice(w.seed, "operator"), nerves: newDice(w.seed, "nerves"), caller: w.newCaller(w.newProcess("operator"))}
 }
 
 func (w *world) file() spec.File {
+	rules := mapping.Rules{entries: {EveryVersion: true}}
+	if w.claimer != nil {
+		rules[handles] = mapping.TableRule{Claims: new(true)}
+	}
+	if w.families {
+		rules[items] = mapping.TableRule{Embed: &mapping.EmbedRule{In: accounts}}
+	}
 	return spec.File{
 		Name: "ledger", Source: spec.Endpoint{URL: string(side.Source)}, Target: spec.Endpoint{URL: string(side.Target)},
-		Mapping:           mapping.Rules{entries: {EveryVersion: true}},
+		Mapping:           rules,
 		MaxBytesPerSecond: w.bytesPerSecond, MaxRetainedLogBytes: w.retainedBytes,
 	}
 }
@@ -156,12 +165,19 @@ func (o *operator) tend() (ready bool) {
 
 func (o *operator) switchSides() {
 	o.awhile(o.dice.between(300*time.Millisecond, 10*time.Second), o.tend)
-	o.switchNow()
+	if o.switchNow(); o.oracle.state().Live == side.Target && o.nerves.chance(0.3) {
+		o.count("rollbacks asked for at once", 1)
+		o.switchNow()
+	}
 }
 
 func (o *operator) switchNow() {
 	before := o.oracle.state()
-	_, err := command(o, api.Switch, api.SwitchRequest{To: before.Live.Other()})
+	request := api.SwitchRequest{To: before.Live.Other()}
+	if request.To == side.Source && !o.oneLoss { // These two give up no write.
+		request.SlowWrites, request.MaxPause = o.nerves.chance(0.2), pick(o.nerves, 0, 0, 8*time.Second)
+	}
+	_, err := command(o, api.Switch, request)
 	after := o.oracle.state()
 	switch {
 	case err == nil && after.Live == before.Live:

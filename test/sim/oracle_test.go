@@ -43,6 +43,7 @@ type oracle struct {
 	ended bool
 	// drift is what etcd last had on record.
 	drift []rowID
+	epoch *epoch
 }
 
 // mirror is what one side holds. It is the side's memside.Observer.
@@ -97,7 +98,7 @@ func (o *oracle) answered(op record.Op, floor int, got record.Row) {
 	defer o.mu.Unlock()
 	row := rowID{op.Table.Name, idOf(op.Key)}
 	o.world.count("transactions", 1)
-	if !slices.ContainsFunc(o.truth[row][floor:], func(version record.Row) bool {
+	if !o.epoch.split() && !slices.ContainsFunc(o.truth[row][floor:], func(version record.Row) bool {
 		return version == nil && got == nil || version != nil && sameRow(record.NewRow(version.Values(nil, len(op.Table.Columns))...), got)
 	}) {
 		o.world.violate("stale read", "a client was told that %v is %s, and it is %s", row, show(got), show(o.last(row)))
@@ -118,6 +119,7 @@ func (m *mirror) Wrote(shard int, table string, key record.Key, version memside.
 		m.world.tell("  %s: %v = %s, by %s", m.role, row, show(version.Row), version.Origin)
 	}
 	switch origin := version.Origin; {
+	case origin == memside.Application && m.wroteInEpoch(row, version.Row):
 	case origin == memside.Application, origin == memside.Foreign && step != side.Standby:
 		if !sameRow(old, m.last(row)) {
 			m.world.violate("lost write", "the %s took a write to %v while it held %s, not %s", m.role, row, show(old), show(m.last(row)))
@@ -141,9 +143,12 @@ func (m *mirror) Wrote(shard int, table string, key record.Key, version memside.
 func (m *mirror) checkOrder(row rowID, old, now record.Row) {
 	// A partial change that is laid over a wrong row gives a row that never was.
 	exact := !m.harmed[row] && !m.gapped[row.table]
+	if exact {
+		m.checkItems(row, old, now)
+	}
 	ahead := slices.IndexFunc(m.truth[row][m.at[row]:], func(version record.Row) bool {
 		if now == nil || version == nil || exact && !now.Partial() {
-			return sameRow(version, now)
+			return sameRow(m.world.ownPart(row.table, version), m.world.ownPart(row.table, now))
 		}
 		return valueOf(version, stampColumn) == valueOf(now, stampColumn)
 	})
@@ -166,8 +171,9 @@ func (m *mirror) Fenced(shard int, fence side.Fence) {
 		return
 	}
 	m.world.tell("  %s %d: fence %v", m.role, shard, fence)
+	m.fencedInEpoch(fence.Step)
 	for _, other := range m.sides[m.role.Other()].fences {
-		if fence.Serves(true, 0) && other.Serves(false, 0) || fence.Serves(false, 0) && other.Serves(true, 0) {
+		if !m.epoch.split() && (fence.Serves(true, 0) && other.Serves(false, 0) || fence.Serves(false, 0) && other.Serves(true, 0)) {
 			m.world.violate("two sides", "the %s is %v while the %s is %v", m.role, fence, m.role.Other(), other)
 		}
 	}

@@ -54,7 +54,11 @@ func (w *world) newProcess(name string) *process {
 func (w *world) launch(name string) {
 	p := w.newProcess(name)
 	open := func(ctx context.Context, config side.Config) (side.Side, error) {
-		return w.stores[side.Role(config.URL)].Opener(p.life)(ctx, config)
+		s, err := w.stores[side.Role(config.URL)].Opener(p.life)(ctx, config)
+		if err == nil && s.As.Loader != nil {
+			s.As.Claimer = w.claimer
+		}
+		return s, err
 	}
 	var run func()
 	switch {

@@ -27,7 +27,7 @@ func calm(t *testing.T, script func(*operator)) {
 func calmToItsEnd(t *testing.T, script func(*operator)) {
 	t.Parallel()
 	s := settings{workers: 2, options: map[side.Role]memside.Options{
-		side.Source: {Role: side.Source, Sliced: true}, side.Target: {Role: side.Target, Shards: 2, Reject: rejects(side.Target)},
+		side.Source: {Role: side.Source, Sliced: true, Reject: rejects(side.Source)}, side.Target: {Role: side.Target, Shards: 2, Reject: rejects(side.Target)},
 	}}
 	w := playScript(t, 1, s, func(o *operator) {
 		o.sleep(time.Second)
@@ -44,7 +44,7 @@ func (o *operator) startAndGetReady() {
 }
 
 func buildsIndexes(m message) bool {
-	return m.method == "MoveGates" && strings.HasSuffix(m.detail, " 4}")
+	return m.method == "MoveGates" && strings.HasSuffix(m.detail, " 4 false}")
 }
 
 // The oracle objects if a shard is copied again.

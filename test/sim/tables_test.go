@@ -107,15 +107,19 @@ func valueOf(row record.Row, column int) int64 {
 	return value.Int()
 }
 
-// sameRow compares two rows, of which one may end before columns that are null.
+// sameRow compares two rows, of which one may end before columns that are null. Only a list of items can be empty, and that is the same.
 func sameRow(a, b record.Row) bool {
 	if a == nil || b == nil {
 		return a == nil && b == nil
 	}
-	if len(a) > len(b) {
-		a, b = b, a
+	for len(a)+len(b) > 0 {
+		var v, w record.Value
+		v, a = a.Next()
+		if w, b = b.Next(); !slices.Equal(v.Bytes, w.Bytes) || (v.State == record.Unchanged) != (w.State == record.Unchanged) {
+			return false
+		}
 	}
-	return slices.Equal(a, b[:len(a)]) && !slices.ContainsFunc(b[len(a):], func(tag byte) bool { return tag != 0 })
+	return true
 }
 
 func show(row record.Row) string {

@@ -6,26 +6,29 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
-// At the peak, the proof takes half a minute to read the keys of the last second before a cutover. Here each of its reads is slow instead.
+// At the peak, the proof takes half a minute to read the keys of the last second before a cutover. Here each of its reads of the live
+// side is slow instead. Those of the source are not: replay waits for them, and at the peak it keeps up.
 func TestRollbackIsTakenSoonAfterACutoverAtThePeak(t *testing.T) {
-	var verdict error
-	calmCrowd(t, func(o *operator) {
-		if _, err := command(o, api.Switch, api.SwitchRequest{To: side.Target}); err != nil {
-			t.Errorf("the cutover failed: %v", err)
-		}
-		caughtUp := time.Now().Add(25 * time.Second)
-		o.ambush.Store(new(func(m message) {
-			if m.method == "Lookup" {
-				o.sleep(time.Until(caughtUp))
+	for _, wait := range []time.Duration{0, 15 * time.Second} {
+		calmCrowd(t, func(o *operator) {
+			caughtUp := time.Now().Add(25 * time.Second)
+			o.ambush.Store(new(func(m message) {
+				if callsTo(side.Source, "MoveFence")(m) && o.oracle.fence(side.Source, 0).Step == side.Live {
+					o.stores[side.Source].Write(shapeOf(accounts), keyOf(warmIDs), rowOf(warmIDs, 1, 1, 1))
+				} else if callsTo(side.Target, "Lookup")(m) && o.oracle.fence(side.Target, 0).Step == side.Live {
+					o.sleep(time.Until(caughtUp))
+				}
+			}))
+			o.cutOver()
+			o.sleep(wait)
+			began := time.Now()
+			if _, err := o.askToRollBack(api.Waivers{}, false); err != nil || time.Since(began) > 2*time.Second {
+				t.Errorf("%v after the cutover, the rollback took %v: %v", wait, time.Since(began), err)
 			}
-		}))
-		o.sleep(15 * time.Second)
-		_, verdict = command(o, api.Switch, api.SwitchRequest{To: side.Source})
-		o.ambush.Store(nil)
-		o.insist("get ready", o.tend)
-	})
-	knownbug.Expect(t, "a rollback waits for the proof after a cutover at the peak", "proof", verdict)
+			o.ambush.Store(nil)
+			o.insist("get ready", o.tend)
+		})
+	}
 }

@@ -14,8 +14,9 @@ import (
 )
 
 // calmCrowd plays a script once a crowd with no faults is ready.
-func calmCrowd(t *testing.T, script func(*operator)) {
-	s := crowded(1)
+func calmCrowd(t *testing.T, script func(*operator)) { calmCrowdOf(t, crowded(1), script) }
+
+func calmCrowdOf(t *testing.T, s settings, script func(*operator)) {
 	source := s.options[side.Source]
 	source.Gap, source.BatchChanges = 0, 0
 	s.options[side.Source], s.bytesPerSecond, s.retainedBytes, s.oneLoss = source, 0, 0, false

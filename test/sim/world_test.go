@@ -53,6 +53,9 @@ type world struct {
 
 // settings are what a seed makes of the world.
 type settings struct {
+	// claimer, if set, keeps the target's claims, and the file asks for them.
+	claimer side.Claimer
+
 	options map[side.Role]memside.Options
 	workers int
 	// faultRate is the share of messages that something happens to in a storm.
@@ -68,6 +71,8 @@ type settings struct {
 	hazards       []hazard
 	// changesSchema has tables made, dropped and changed throughout the storm.
 	changesSchema bool
+	// families embeds items in accounts.
+	families bool
 }
 
 func newSettings(seed uint64) settings {
@@ -121,6 +126,9 @@ func (w *world) run(script func(*operator)) {
 	w.tell("%d workers, fault rate %v, cap %d bytes a second", w.workers, w.faultRate, w.bytesPerSecond)
 	for _, name := range w.tables() {
 		w.create(name, "")
+	}
+	if w.families {
+		w.createItems()
 	}
 	if w.retainedBytes > 0 {
 		w.oracle.allow(halts | recopies)

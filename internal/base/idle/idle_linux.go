@@ -21,6 +21,14 @@ const (
 
 // Become moves every thread of this process into the idle classes, for good. Later threads inherit them.
 func Become() error {
+	if err := eachThread(Lower); err != nil {
+		return err
+	}
+	return leaveLoneSession()
+}
+
+// eachThread also reaches the threads that start meanwhile.
+func eachThread(move func(thread int) error) error {
 	for moved, more := map[int]bool{}, true; more; {
 		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
@@ -29,14 +37,14 @@ func Become() error {
 		more = false
 		for _, thread := range threads {
 			if id, err := strconv.Atoi(thread.Name()); err == nil && !moved[id] {
-				if err := Lower(id); err != nil && !errors.Is(err, unix.ESRCH) {
+				if err := move(id); err != nil && !errors.Is(err, unix.ESRCH) {
 					return err
 				}
 				moved[id], more = true, true
 			}
 		}
 	}
-	return leaveLoneSession()
+	return nil
 }
 
 // Lower moves one thread into the idle classes. A process that has just started has few others, and later ones inherit them.
@@ -62,15 +70,25 @@ func leaveLoneSession() error {
 		return err
 	}
 	for {
-		switch err := os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(lowest)), 0); {
-		case errors.Is(err, unix.EAGAIN): // The whole machine may do this ten times a second.
-			time.Sleep(time.Second / 10)
-		case errors.Is(err, fs.ErrNotExist): // This kernel does not group by session.
-			return nil
-		default:
+		if err := weighSession(lowest); !errors.Is(err, unix.EAGAIN) {
 			return err
 		}
+		time.Sleep(time.Second / 10)
 	}
+}
+
+// weighSession fails with EAGAIN once the whole machine has done it ten times in a second.
+func weighSession(nice int) error {
+	err := os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(nice)), 0)
+	if errors.Is(err, fs.ErrNotExist) { // This kernel does not group by session.
+		return nil
+	}
+	return err
+}
+
+// writeOut returns once the disk has taken a part of a file.
+func writeOut(file *os.File, offset, bytes int64) error {
+	return os.NewSyscallError("sync_file_range", unix.SyncFileRange(int(file.Fd()), offset, bytes, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT))
 }
 
 // Self returns a command for the running program, even once an upgrade has replaced its file.

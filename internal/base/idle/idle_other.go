@@ -20,3 +20,13 @@ func Self(ctx context.Context) *exec.Cmd {
 	path, _ := os.Executable() // Starting an empty path fails with a clear error.
 	return exec.CommandContext(ctx, path)
 }
+
+// seat stays as it is, since a lower priority could not be taken back.
+type seat struct{}
+
+func (*seat) move(bool) error { return nil }
+
+func sparedSeconds() (busy, free float64, _ error) { return 0, 0, nil }
+
+// writeOut leaves it all to the sync.
+func writeOut(*os.File, int64, int64) error { return nil }

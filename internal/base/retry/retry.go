@@ -20,6 +20,9 @@ type Pace struct {
 // Quick suits a wait that somebody feels, such as one in a switch's pause.
 var Quick = Pace{First: time.Millisecond, Longest: 50 * time.Millisecond}
 
+// Fixed returns the pace whose pauses are all alike.
+func Fixed(pause time.Duration) Pace { return Pace{First: pause, Longest: pause} }
+
 // Sleep waits for d, and returns the context's error if that ends first.
 func Sleep(ctx context.Context, d time.Duration) error {
 	timer := time.NewTimer(d)

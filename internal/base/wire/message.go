@@ -9,7 +9,7 @@
 // Below, a number is a uvarint and a string is an item of a record.Pack.
 //
 //	request  number id, number of ops, op...
-//	op       number kind, string table, number of key values, value...,
+//	op       number kind, string table, [string rule,] number of key values, value...,
 //	         number of named values, (string column, value)...
 //	value    number Tag, string bytes
 //
@@ -36,6 +36,9 @@ const (
 	MaxRequestBytes = 32 << 20
 	MaxOps          = 1000
 )
+
+// KindGetBy is the kind of a get that names a rule, whose values stand in place of the key's. The other kinds are record's.
+const KindGetBy = 64
 
 // Tag says which Go type a request's value had. The gateway fits it to its column.
 type Tag uint8
@@ -74,6 +77,14 @@ func (m Message) Bytes(b []byte) Message { return Message(record.Pack(m).Append(
 
 // Text adds a string.
 func (m Message) Text(s string) Message { return append(m.Count(len(s)+1), s...) }
+
+// Op starts an op. With a rule it is a get by that.
+func (m Message) Op(kind uint64, table, rule string) Message {
+	if rule == "" {
+		return m.Number(kind).Text(table)
+	}
+	return m.Number(KindGetBy).Text(table).Text(rule)
+}
 
 // Decoder takes a message apart. Once it meets a fault it returns zero values,
 // and Err reports it.

@@ -55,7 +55,7 @@ func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 		case change.Kind != side.Put:
 			return fmt.Errorf("%w: a batch holds only puts and deletes", side.ErrInvalid)
 		case change.Row.Partial():
-			body, err = t.codec.AppendSet(body[:0], change.Row)
+			body, err = t.codec.AppendPatch(body[:0], change.Row)
 			item.Kind, item.Body = wire.Set, body
 		default:
 			body, err = t.appendDocument(body[:0], change.Row)

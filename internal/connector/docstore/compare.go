@@ -146,7 +146,7 @@ func (p *prover) digest(row record.Row) []byte {
 	if p.document, err = p.table.appendDocument(p.document[:0], row); err != nil {
 		return nil
 	}
-	if p.mappedBack, err = p.table.codec.AppendRow(p.mappedBack[:0], p.document); err != nil || !bytes.Equal(p.mappedBack, row) {
+	if p.mappedBack, err = p.table.codec.AppendRow(p.mappedBack[:0], p.document); err != nil || !p.table.Matches(row, p.mappedBack) {
 		return nil
 	}
 	p.sum = wire.Digest(p.document)

@@ -195,7 +195,7 @@ func (e *txnEncoder) item(t *table, op record.Op) (item wire.Item, err error) {
 	case record.Put, record.Insert:
 		e.body, err = t.appendDocument(e.body, op.Row)
 	case record.Update:
-		e.body, err = t.codec.AppendSet(e.body, op.Row)
+		e.body, err = t.codec.AppendPatch(e.body, op.Row)
 	case record.Add:
 		e.body, err = t.appendDeltas(e.body, op.Row)
 	}
@@ -251,8 +251,11 @@ func (t *table) appendDeltas(deltas record.Pack, row record.Row) (record.Pack, e
 		if !integer {
 			return nil, fmt.Errorf("column %q is not an integer", t.Columns[i].Name)
 		}
-		if t.Columns[i].As == mapping.AsString {
+		switch t.Columns[i].As {
+		case mapping.AsString:
 			form = fields.Digits
+		case mapping.AsDecimal:
+			form |= fields.AsDecimal
 		}
 		deltas = fields.AppendDeltaFrom(deltas, t.codec.Path(i), form, delta.Int(), t.codec.Omitted(i).Int())
 	}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -45,7 +46,9 @@ type changeLog struct {
 	seen atomic.Pointer[pb.Mark]
 
 	stop    context.CancelFunc
-	stopped chan struct{}
+	running sync.WaitGroup
+	// fenced is raised when the log reaches a fence record.
+	fenced chansync.Signal
 
 	mu sync.Mutex
 	// No reader needs the log up to releasable. This one has seen nothing in it after newest.
@@ -54,13 +57,15 @@ type changeLog struct {
 
 // OpenLog opens a shard's change log. Any number of readers may do so.
 func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, error) {
-	l := &changeLog{side: s, request: request, newest: request.After, stopped: make(chan struct{})}
+	l := &changeLog{side: s, request: request, newest: request.After, fenced: chansync.NewSignal()}
 	var err error
 	if l.first, err = l.fetch(ctx, false); err != nil {
 		return nil, err
 	}
 	ctx, l.stop = context.WithCancel(context.WithoutCancel(ctx))
-	go l.sendReleases(ctx)
+	if l.running.Go(func() { l.sendReleases(ctx) }); request.Stamps != nil {
+		l.running.Go(func() { l.keepTicking(ctx) })
+	}
 	return l, nil
 }
 
@@ -81,7 +86,10 @@ func (l *changeLog) Next(ctx context.Context) (batch side.LogBatch, err error) {
 			return batch, err
 		}
 	}
-	batch = side.LogBatch{Through: wire.Position(reply.Through), Urgent: reply.Urgent}
+	batch = side.LogBatch{Through: wire.Position(reply.Through), Urgent: reply.Urgent, Horizon: side.Stamp(reply.Horizon)}
+	if reply.Urgent {
+		l.fenced.Raise()
+	}
 	room := batchRowBytes
 	for _, run := range reply.Runs {
 		if room, err = l.decode(run, &batch, room); err != nil {
@@ -108,7 +116,11 @@ func (l *changeLog) decode(run *pb.ChangesReply_Run, batch *side.LogBatch, room 
 		return 0, err
 	}
 	rows := newRowReader(len(run.Items))
+	var heading wire.Heading
 	for i, item := range l.items {
+		if next, heads := item.Heading(); heads && l.request.Stamps != nil {
+			heading, batch.Horizon = next, max(batch.Horizon, side.Stamp(next.Horizon))
+		}
 		t := l.side.byCollection[string(item.Collection)]
 		if t == nil {
 			continue
@@ -119,7 +131,7 @@ func (l *changeLog) decode(run *pb.ChangesReply_Run, batch *side.LogBatch, room 
 		}
 		entry := rows.entry(t, item.Key, item.Body)
 		change := side.Change{Kind: side.Put, Table: t.Table, Key: item.Key, Row: entry.Row, Position: position, Problem: entry.Problem}
-		if entry.Problem != "" {
+		if change.Order, change.Txn = side.Stamp(heading.Stamp), heading.Txn; entry.Problem != "" {
 			change.Kind, change.Stored = side.Unfit, mapping.DocumentJSON(item.Body)
 		} else if entry.Row == nil {
 			change.Kind = side.Delete
@@ -141,7 +153,6 @@ func (l *changeLog) Release(p side.Position) {
 // sendReleases is silent while there is nothing to remove, since a release is
 // itself a command, and moves the log on.
 func (l *changeLog) sendReleases(ctx context.Context) {
-	defer close(l.stopped)
 	var released side.Position
 	for retry.Sleep(ctx, releaseInterval) == nil {
 		l.mu.Lock()
@@ -165,7 +176,7 @@ func (l *changeLog) release(ctx context.Context, through side.Position) error {
 
 func (l *changeLog) Close() {
 	l.stop()
-	<-l.stopped
+	l.running.Wait()
 }
 
 // DropLog releases a shard's change log up to its head.

@@ -65,14 +65,18 @@ func TestTransactionsUnderAnOldPlanAreRefused(t *testing.T) {
 	want("under the current plan", f.Side, served)
 	want("from a release that names no revision", f.under(0), served)
 
+	latestRevision := func() (uint64, error) {
+		standing, err := old.Standing(f.ctx, 0)
+		return standing.PlanRevision, err
+	}
 	f.must(f.under(3).Rehearse(f.ctx))
 	want("after a change to a live table", f.Side, outdated)
-	if latest, err := old.LatestPlanRevision(f.ctx); latest != 3 || err != nil {
+	if latest, err := latestRevision(); latest != 3 || err != nil {
 		t.Errorf("the latest revision is %d (%v), not 3", latest, err)
 	}
 	f.must(f.Retire(f.ctx, true))
 	want("after the end", f.Side, outdated)
-	if latest, err := old.LatestPlanRevision(f.ctx); latest != 3 || err != nil {
+	if latest, err := latestRevision(); latest != 3 || err != nil {
 		t.Errorf("after the end, the latest revision is %d (%v), not 3", latest, err)
 	}
 	want("after the end, under the last plan", f.under(3), served)

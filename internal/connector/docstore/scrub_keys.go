@@ -20,7 +20,7 @@ type keyPlace struct {
 	Resume []byte
 }
 
-// KeyPasses implements side.KeyScrubber.
+// KeyPasses implements side.Scrubber.
 func (s *Side) KeyPasses(_ context.Context, t *record.Table, keys []record.Key) (map[int]side.ScrubPass, error) {
 	byShard := map[int][][]byte{}
 	for _, key := range keys {

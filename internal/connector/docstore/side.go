@@ -114,7 +114,7 @@ func (s *Side) Ping(ctx context.Context) error {
 
 // Layout says how the store is divided.
 func (s *Side) Layout() side.Layout {
-	return side.Layout{Shards: len(s.groups), Lanes: len(s.groups) * lanesPerShard, Nodes: len(s.groups)}
+	return side.Layout{Shards: len(s.groups), Lanes: len(s.groups) * lanesPerShard, Nodes: len(s.groups), Stamped: true}
 }
 
 // LaneOf returns the index of a key's lane.

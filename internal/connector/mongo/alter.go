@@ -26,33 +26,33 @@ const (
 // alter runs commands that need some collections to themselves. MongoDB has such a command wait for every
 // open transaction there, and every later call wait behind it. So on a live side this first sits out the
 // application's transactions, and gives way to one that begins just afterwards.
-func (s *Side) alter(ctx context.Context, collections []string, commands func() error) error {
-	v, err := s.viewOf(ctx, scope{})
+func (d *database) alter(ctx context.Context, collections []string, commands func() error) error {
+	v, err := d.viewOf(ctx, scope{})
 	if err != nil {
 		return err
 	} else if v.Step != side.Live {
-		return s.unblocked(ctx, abandonedAfter, commands)
+		return d.unblocked(ctx, abandonedAfter, commands)
 	}
 	var gaveWay atomic.Bool
 	defer meanwhile(ctx, lockPatience/4, func(ctx context.Context) {
-		if queued := s.queuedChanges(ctx, collections); len(queued) > 0 {
+		if queued := d.queuedChanges(ctx, collections); len(queued) > 0 {
 			gaveWay.Store(true)
-			_ = call.KillOperations(ctx, s.admin, queued) // A sharded cluster sends them again by itself.
+			_ = call.KillOperations(ctx, d.admin, queued) // A sharded cluster sends them again by itself.
 		}
 	})()
 	for {
-		if err := s.awaitQuiet(ctx, collections); err != nil {
+		if err := d.awaitQuiet(ctx, collections); err != nil {
 			return err
 		}
-		if err := s.unblocked(ctx, abandonedAfter, commands); !gaveWay.Swap(false) || !hasCode(err, codeInterrupted) {
+		if err := d.unblocked(ctx, abandonedAfter, commands); !gaveWay.Swap(false) || !hasCode(err, codeInterrupted) {
 			return err
 		}
 	}
 }
 
 // queuedChanges lists those of Tidemark's own that have waited too long for one of some collections.
-func (s *Side) queuedChanges(ctx context.Context, collections []string) []call.Operation {
-	login, err := access.ReadLogin(ctx, s.admin)
+func (d *database) queuedChanges(ctx context.Context, collections []string) []call.Operation {
+	login, err := access.ReadLogin(ctx, d.admin)
 	if err != nil {
 		return nil
 	}
@@ -60,21 +60,21 @@ func (s *Side) queuedChanges(ctx context.Context, collections []string) []call.O
 	for _, command := range []string{"collMod", "_shardsvrCollModParticipant", "dropIndexes"} {
 		changes = append(changes, doc("command."+command, doc("$in", collections)))
 	}
-	queued, _ := call.Commands(ctx, s.admin, false, doc("waitingForLock", true, "ns", s.namespaces(), "$or", changes,
+	queued, _ := call.Commands(ctx, d.admin, false, doc("waitingForLock", true, "ns", d.namespaces(), "$or", changes,
 		"effectiveUsers", doc("$in", login.Users), "microsecs_running", doc("$gte", lockPatience.Microseconds())))
 	return queued
 }
 
 // modify is alter for a collMod of each collection, which MongoDB does not run during an index build.
-func (s *Side) modify(ctx context.Context, collections []string, collMod func(ctx context.Context, collection string) error) error {
+func (d *database) modify(ctx context.Context, collections []string, collMod func(ctx context.Context, collection string) error) error {
 	if len(collections) == 0 {
 		return nil
 	}
-	if err := inParallel(ctx, collections, s.refuseOthersBuild); err != nil {
+	if err := inParallel(ctx, collections, d.refuseOthersBuild); err != nil {
 		return err
 	}
-	return s.alter(ctx, collections, func() error {
-		if err := s.callOffBuilds(ctx, collections...); err != nil {
+	return d.alter(ctx, collections, func() error {
+		if err := d.callOffBuilds(ctx, collections...); err != nil {
 			return err
 		}
 		return inParallel(ctx, collections, collMod)
@@ -82,21 +82,21 @@ func (s *Side) modify(ctx context.Context, collections []string, collMod func(ct
 }
 
 // awaitQuiet returns once the others' open transactions have ended, or a probe has shown that none of them is on these collections.
-func (s *Side) awaitQuiet(ctx context.Context, collections []string) error {
+func (d *database) awaitQuiet(ctx context.Context, collections []string) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	quiet := make(chan error, 2)
 	go func() {
 		began := time.Now()
-		err := s.awaitOthersTransactions(ctx)
+		err := d.awaitOthersTransactions(ctx)
 		if err == nil && time.Since(began) > abandonedAfter { // another long one may have begun meanwhile
-			err = s.awaitOthersTransactions(ctx)
+			err = d.awaitOthersTransactions(ctx)
 		}
 		quiet <- err
 	}()
 	go func() {
 		for retry.Sleep(ctx, probePause) == nil {
-			if call.Probe(ctx, s.db, collections, probeTime) == nil {
+			if call.Probe(ctx, d.db, collections, probeTime) == nil {
 				quiet <- nil
 				return
 			}
@@ -106,6 +106,6 @@ func (s *Side) awaitQuiet(ctx context.Context, collections []string) error {
 }
 
 // awaitOthersTransactions waits for those of every database, since MongoDB does not list what one has locked.
-func (s *Side) awaitOthersTransactions(ctx context.Context) error {
-	return call.Await(ctx, s.admin, doc("transaction", doc("$exists", true), "$nor", []any{s.sessions.Open()}))
+func (d *database) awaitOthersTransactions(ctx context.Context) error {
+	return call.Await(ctx, d.admin, doc("transaction", doc("$exists", true), "$nor", []any{d.sessions.Open()}))
 }

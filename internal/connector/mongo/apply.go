@@ -13,9 +13,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// conflictsBeforePriority is how often a batch loses to loads before it asks them to wait.
-const conflictsBeforePriority = 2
-
 // Apply commits the batch and its cursor in one transaction.
 func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 	if len(batch.Changes) == 0 && len(batch.With) == 0 {
@@ -75,21 +72,24 @@ func lastKeyFirst(changes []side.Change) []side.Change {
 
 // apply vacates the tables that it is asked to, so that only the final values of their rows can collide.
 func (s *Side) apply(outside context.Context, batch side.Batch, vacate func(*collection) bool) error {
-	moves := batch.Moves()
+	moves, lost := batch.Moves(), losses{began: time.Now()}
 	return s.run(outside, guarded{
 		atHome: slices.ContainsFunc(moves, func(m side.Move) bool { return s.guards.Lane(m.Lane).AtHome() }),
 		scope:  scope{tables: gatedTables(batch.Changes)}, refused: side.ErrCursorMoved,
 		admit: func(v *view) error { return cmp.Or(v.standingBy(s.config.Migration), v.outOfStep(batch)) },
-		work: func(ctx context.Context, v *view, attempt int) error {
-			if attempt == conflictsBeforePriority {
-				s.claimPriority(outside, batch.Lane)
-			}
+		work: func(ctx context.Context, v *view) error {
 			if err := held(s.guards.Move(ctx, v.stamp, moves)); err != nil {
 				return err
 			}
 			plan := replayPlan{side: s, gates: v.gates, held: map[*collection]map[string]documents.Holding{}, marked: map[*collection][]record.Key{}}
 			plan.writes.AnyOrder = !slices.ContainsFunc(batch.Changes, func(c side.Change) bool { return keepsLogOrder(c.Table) })
 			if err := plan.send(ctx, v.outsideWipes(batch.Changes), vacate); err != nil {
+				if transient(err) {
+					s.afterLoss(outside, v, batch, &lost)
+				}
+				return err
+			}
+			if err := s.listDue(ctx, v, batch); err != nil {
 				return err
 			}
 			return s.listMarks(ctx, plan.marked)
@@ -109,13 +109,6 @@ func (v *view) outsideWipes(changes []side.Change) []side.Change {
 	return slices.DeleteFunc(slices.Clone(changes), func(c side.Change) bool { return wiping[c.Table.Name] })
 }
 
-// claimPriority asks new loads to wait for the lane's next commit. It is only a hint.
-func (s *Side) claimPriority(ctx context.Context, lane side.Lane) {
-	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
-	defer cancel()
-	_ = s.guards.Lane(lane).ClaimPriority(ctx)
-}
-
 func isPartial(change side.Change) bool { return change.Kind == side.Put && change.Row.Partial() }
 
 // gatedTables returns the tables in which a change depends on the gate.
@@ -123,7 +116,7 @@ func gatedTables(changes []side.Change) []*record.Table {
 	var tables []*record.Table
 	seen := map[*record.Table]bool{}
 	for _, change := range changes {
-		if !seen[change.Table] && (change.Kind == side.Delete || isPartial(change)) {
+		if !seen[change.Table] && (change.Kind == side.Delete || change.Table.Claimed || isPartial(change)) {
 			seen[change.Table], tables = true, append(tables, change.Table)
 		}
 	}
@@ -148,7 +141,10 @@ func (p *replayPlan) send(ctx context.Context, changes []side.Change, vacate fun
 			collections[change.Table] = p.side.collectionOf(change.Table)
 		}
 	}
-	changes, err := p.vacate(ctx, collections, changes, vacate)
+	changes, err := withWholeRules(ctx, collections, changes)
+	if err == nil {
+		changes, err = p.vacate(ctx, collections, changes, vacate)
+	}
 	if err != nil {
 		return err
 	}

@@ -6,12 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"go.mongodb.org/mongo-driver/v2/mongo"
-	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
-	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -24,11 +21,7 @@ func (s *Side) arbiterProblems(ctx context.Context) (problems []side.Problem, er
 	if !s.sharded() {
 		return nil, nil
 	}
-	found, err := s.client.Database("config").Collection("shards").Find(ctx, doc())
-	shards, err := all[struct {
-		Name string `bson:"_id"`
-		Host string
-	}](ctx, found, err)
+	shards, err := s.shardHosts(ctx)
 	if err != nil || len(shards) < 2 {
 		return nil, ignoring(err, codeUnauthorized)
 	}
@@ -48,17 +41,11 @@ func (s *Side) arbiterProblems(ctx context.Context) (problems []side.Problem, er
 	return problems, nil
 }
 
-// arbitersOf asks any member of a replica set that is given as NAME/HOST,HOST. That needs no login.
+// arbitersOf asks any member of a replica set.
 func (s *Side) arbitersOf(ctx context.Context, set string) []string {
 	ctx, cancel := context.WithTimeout(ctx, arbiterPatience)
 	defer cancel()
-	name, hosts, _ := strings.Cut(set, "/")
-	client, err := mongo.Connect(options.Client().SetReplicaSet(name).SetHosts(strings.Split(hosts, ",")).SetTLSConfig(s.tls))
-	if err != nil {
-		return nil
-	}
-	defer call.Disconnect(ctx, client)
 	var reply struct{ Arbiters []string }
-	_ = client.Database("admin").RunCommand(ctx, doc("hello", 1), options.RunCmd().SetReadPreference(readpref.Nearest())).Decode(&reply)
+	_ = s.greet(ctx, set, readpref.Nearest(), &reply)
 	return reply.Arbiters
 }

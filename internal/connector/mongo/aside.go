@@ -44,7 +44,7 @@ func depthOf(document bson.Raw) (depth int) {
 	return depth + 1
 }
 
-// SetAside implements side.SetAsider.
+// SetAside implements side.Schemaless.
 func (s *Side) SetAside(ctx context.Context, t *record.Table, keys []record.Key, instead func(context.Context) ([]side.Entry, error)) (string, error) {
 	c := s.collectionOf(t)
 	read := func(ctx context.Context) (map[string]bson.Raw, error) {
@@ -98,7 +98,10 @@ func (s *Side) SetAside(ctx context.Context, t *record.Table, keys []record.Key,
 					writes.Put(c.Collection, entry.Key, entry.Row)
 				}
 			}
-			return writes.Send(st.bypassing(ctx), s.sharded()) // the source's row may break a check that is not valid
+			if err := writes.Send(st.bypassing(ctx), s.sharded()); err != nil { // the source's row may break a check that is not valid
+				return err
+			}
+			return c.claimFor(ctx, entries)
 		},
 	})
 	return "the collection " + asideCollection, err

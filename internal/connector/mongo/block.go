@@ -18,6 +18,7 @@ import (
 // the administrators. It covers the whole cluster, so it takes the shutters' place only where the migration has that to itself.
 //
 // It is set after the roles have closed and lifted before they open, so whoever obeys those never meets it.
+// It stays until a cutover is decided, and calls off any index build in its way.
 // Its command takes no condition. So each one is counted in the state before it is sent, its sender looks at the
 // fence again afterwards, and the leader keeps looking for as long as one is unanswered.
 
@@ -28,6 +29,8 @@ const (
 	// blockTime is how long a replica set works on one command, or an opening waits behind routers, and
 	// blockRound how long a keeper waits for it.
 	blockTime, blockRound = 2 * time.Second, 3 * time.Second
+	// lastCall is the least time in which a freeze sets the block, and its switch is then decided.
+	lastCall = 300 * time.Millisecond
 	// reliftInterval is how often the shards of a live side are told again. One that is restored alone brings its old block back.
 	reliftInterval = time.Minute
 
@@ -68,82 +71,86 @@ func (r blockRecord) reasoned() bool {
 	return number != 0 || text != "" && text != "Unspecified"
 }
 
-func (s *Side) readBlock(ctx context.Context) (r blockRecord, err error) {
-	err = s.client.Database("config").Collection(blockRecords).FindOne(ctx, doc()).Decode(&r)
+func (f *fence) readBlock(ctx context.Context) (r blockRecord, err error) {
+	err = f.client.Database("config").Collection(blockRecords).FindOne(ctx, doc()).Decode(&r)
 	return r, ignoringErr(err, mongo.ErrNoDocuments)
 }
 
 // keepBlock has the block follow the fence of a side that is in no switch, and the cluster's other users.
-func (s *Side) keepBlock(ctx context.Context, st *state) error {
+func (f *fence) keepBlock(ctx context.Context, st *state) error {
 	ctx, cancel := context.WithTimeout(ctx, blockRound)
 	defer cancel()
-	return s.fitBlock(ctx, st)
+	return f.fitBlock(ctx, st)
 }
 
-func (s *Side) fitBlock(ctx context.Context, st *state) (err error) {
+func (f *fence) fitBlock(ctx context.Context, st *state) (err error) {
 	switch st.Step {
 	case side.Live:
-		return s.keepLifted(ctx, st)
+		return f.keepLifted(ctx, st)
 	case side.Standby:
-		if st, err = s.noteNeighbors(ctx, st); err != nil {
+		if st, err = f.noteNeighbors(ctx, st); err != nil {
 			return err
 		}
 	default:
 		return nil
 	}
 	if !st.wantsBlock() {
-		return s.unblock(ctx, st)
+		return f.unblock(ctx, st)
 	}
-	r, err := s.readBlock(ctx)
+	r, err := f.readBlock(ctx)
 	switch {
 	case err != nil || r.On && (st.Block.ours() || r.reasoned()):
 		return err
 	case r.On: // The state has been restored, or dropped, without it.
-		return s.countBlock(ctx, st, 1)
+		return f.countBlock(ctx, st, 1)
 	}
-	if s.config.GatewayFence { // Nobody can end a transaction in the way.
-		if found, err := call.Commands(ctx, s.admin, false, openFor(lockTime)); err != nil || len(found) > 0 {
+	if f.config.GatewayFence { // Nobody can end a transaction in the way.
+		if found, err := call.Commands(ctx, f.admin, false, openFor(lockTime)); err != nil || len(found) > 0 {
 			return err
 		}
 	}
-	return s.block(ctx, st)
+	return f.block(ctx, st)
 }
 
 func openFor(d time.Duration) bson.D {
 	return doc("transaction.timeOpenMicros", doc("$gte", d.Microseconds()))
 }
 
-func (s *Side) keepLifted(ctx context.Context, st *state) error {
-	due := s.sharded() && !s.readied(st) && time.Since(time.Unix(s.relifted.Load(), 0)) > reliftInterval
+func (f *fence) keepLifted(ctx context.Context, st *state) error {
+	due := f.sharded() && !f.readied(st) && time.Since(time.Unix(f.relifted.Load(), 0)) > reliftInterval
 	if st.Block.Sent == 0 || !st.Block.ours() && !due {
 		return nil
 	}
-	if r, err := s.readBlock(ctx); err != nil || r.On && !st.Block.ours() || !r.On && !due && st.Block.Lifted == st.Block.Answered {
+	if r, err := f.readBlock(ctx); err != nil || r.On && !st.Block.ours() || !r.On && !due && st.Block.Lifted == st.Block.Answered {
 		return err
 	}
-	s.relifted.Store(time.Now().Unix())
-	return s.lift(ctx, st.fence())
+	f.relifted.Store(time.Now().Unix())
+	return f.lift(ctx, st.fence())
 }
 
-// blockInPause completes a freeze.
-func (s *Side) blockInPause(ctx context.Context, st *state) error {
-	if !st.wantsBlock() {
+// blockInPause completes a freeze, but for a hasty one: a block that meets a dying shard sticks, and would outlast an attempt that is given up.
+func (f *fence) blockInPause(ctx context.Context, st *state) error {
+	if !st.wantsBlock() || side.Hasty(ctx) {
 		return nil
+	}
+	if deadline, ok := ctx.Deadline(); ok && f.sharded() && time.Until(deadline) < lastCall { // The reopening would wait for it, and then for its lifting.
+		<-ctx.Done()
+		return fmt.Errorf("no time is left to set MongoDB's write block: %w", ctx.Err())
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan error, 1)
 	go func() {
-		r, err := s.readBlock(ctx)
+		r, err := f.readBlock(ctx)
 		if err == nil && !r.On {
-			err = s.block(ctx, st)
+			err = f.block(ctx, st)
 		}
 		done <- err
 	}()
 	for {
 		select {
 		case err := <-done:
-			if s.config.GatewayFence { // The keeper sets it once the transaction in its way has ended.
+			if f.config.GatewayFence { // The keeper sets it once the transaction in its way has ended.
 				return ignoring(err, codeOutOfTime)
 			}
 			return ignoring(err, codeUnderWay)
@@ -151,33 +158,33 @@ func (s *Side) blockInPause(ctx context.Context, st *state) error {
 		}
 		// No rollback waits for an earlier command, which a frozen server may hold. Nor for config servers
 		// that are silent: they make no user, and a rollback that was given up could not open the side.
-		if s.sharded() && (st.Block.Sent > st.Block.Answered || s.configIsSilent(ctx)) {
+		if f.sharded() && (st.Block.Sent > st.Block.Answered || f.configIsSilent(ctx)) {
 			return ctx.Err()
 		}
 	}
 }
 
-func (s *Side) configIsSilent(ctx context.Context) bool {
+func (f *fence) configIsSilent(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, usersTime)
 	defer cancel()
-	_, err := s.readBlock(ctx)
+	_, err := f.readBlock(ctx)
 	return err != nil
 }
 
 // awaitPrimaries comes before each command. The config servers wait for a shard's primary that has frozen until it wakes, whoever has been elected meanwhile.
-func (s *Side) awaitPrimaries(ctx context.Context) error {
-	if !s.sharded() {
+func (f *fence) awaitPrimaries(ctx context.Context) error {
+	if !f.sharded() {
 		return ctx.Err()
 	}
-	_, err := call.Hedged(ctx, s.note)
+	_, err := call.Hedged(ctx, f.note)
 	return err
 }
 
 // countBlock records one more command, if the fence still stands as a state has it.
-func (s *Side) countBlock(ctx context.Context, st *state, answered int64) error {
-	_, err := s.changeState(ctx, func(now *state) error {
+func (f *fence) countBlock(ctx context.Context, st *state, answered int64) error {
+	_, err := f.changeState(ctx, func(now *state) error {
 		now.Block.Sent, now.Block.Answered = now.Block.Sent+1, now.Block.Answered+answered
-		if err := now.at(s.config.Migration, st.fence()); err != nil || now.Block.Sole {
+		if err := now.at(f.config.Migration, st.fence()); err != nil || now.Block.Sole {
 			return err
 		}
 		return errors.New("the cluster has just got other users")
@@ -186,13 +193,13 @@ func (s *Side) countBlock(ctx context.Context, st *state, answered int64) error 
 }
 
 // block sets the block. That goes on to its end when ctx ends, since only an answer shows that the command cannot come late.
-func (s *Side) block(ctx context.Context, st *state) error {
-	if err := s.awaitPrimaries(ctx); err != nil {
+func (f *fence) block(ctx context.Context, st *state) error {
+	if err := f.awaitPrimaries(ctx); err != nil {
 		return err
 	}
 	done := make(chan error, 1)
 	go func() {
-		done <- call.Limited(context.WithoutCancel(ctx), func(ctx context.Context) error { return s.blockAndMend(ctx, st) })
+		done <- call.Limited(context.WithoutCancel(ctx), func(ctx context.Context) error { return f.blockAndMend(ctx, st) })
 	}()
 	select {
 	case err := <-done:
@@ -202,60 +209,60 @@ func (s *Side) block(ctx context.Context, st *state) error {
 	}
 }
 
-func (s *Side) blockAndMend(ctx context.Context, st *state) error {
-	if err := s.countBlock(ctx, st, 0); err != nil {
+func (f *fence) blockAndMend(ctx context.Context, st *state) error {
+	if err := f.countBlock(ctx, st, 0); err != nil {
 		return err
 	}
-	stop := s.prodConfigServers(ctx)
-	sending := s.sendBlock(ctx, true)
+	stop := f.prodConfigServers(ctx)
+	sending := f.sendBlock(ctx, true)
 	stop()
 	refused, _ := errors.AsType[mongo.CommandError](sending)
-	now, err := s.changeState(ctx, func(now *state) error {
+	now, err := f.changeState(ctx, func(now *state) error {
 		if now.Block.Answered >= now.Block.Sent { // The state is no longer the one that counted it.
 			return side.ErrNotPrepared
 		}
 		// A router that has given up may still have its request on the way.
-		if sending == nil || refused.Code == codeUnderWay || refused.Code != 0 && !s.sharded() {
+		if sending == nil || refused.Code == codeUnderWay || refused.Code != 0 && !f.sharded() {
 			now.Block.Answered++
 		}
 		return nil
 	})
 	if errors.Is(err, side.ErrNotPrepared) || err == nil && !now.wantsBlock() {
-		err = errors.Join(err, s.lift(ctx, side.Fence{Step: side.Retired}))
+		err = errors.Join(err, f.lift(ctx, side.Fence{Step: side.Retired}))
 	}
 	return errors.Join(sending, err)
 }
 
 // unblock lifts the block, if a state shows that it may be Tidemark's.
-func (s *Side) unblock(ctx context.Context, st *state) error {
+func (f *fence) unblock(ctx context.Context, st *state) error {
 	if !st.Block.ours() {
 		return nil
 	}
-	return s.lift(ctx, st.fence())
+	return f.lift(ctx, st.fence())
 }
 
 // unblockInPause is sendLift for an opening. Behind routers it leaves to the keeper what takes long, so that the gateway and the other shards serve meanwhile.
-func (s *Side) unblockInPause(ctx context.Context, st *state) (undone int64, err error) {
+func (f *fence) unblockInPause(ctx context.Context, st *state) (undone int64, err error) {
 	if !st.Block.ours() {
 		return 0, nil
-	} else if !s.sharded() {
-		return s.sendLift(ctx, st.fence())
+	} else if !f.sharded() {
+		return f.sendLift(ctx, st.fence())
 	}
 	brief, cancel := context.WithTimeout(ctx, blockTime)
 	defer cancel()
-	if undone, err = s.sendLift(brief, st.fence()); mongo.IsTimeout(err) {
+	if undone, err = f.sendLift(brief, st.fence()); mongo.IsTimeout(err) {
 		err = ctx.Err()
 	}
 	return undone, err
 }
 
 // lift does nothing if the fence has left the one that its caller saw for one that wants the block.
-func (s *Side) lift(ctx context.Context, seen side.Fence) error {
-	undone, err := s.sendLift(ctx, seen)
+func (f *fence) lift(ctx context.Context, seen side.Fence) error {
+	undone, err := f.sendLift(ctx, seen)
 	if undone == 0 {
 		return err
 	}
-	_, err = s.changeState(ctx, func(now *state) error {
+	_, err = f.changeState(ctx, func(now *state) error {
 		if now.Revision == 0 {
 			return side.ErrNotPrepared
 		}
@@ -266,19 +273,20 @@ func (s *Side) lift(ctx context.Context, seen side.Fence) error {
 }
 
 // sendLift is lift, but for storing how many commands it has undone. That number is zero if there is nothing new to store.
-func (s *Side) sendLift(ctx context.Context, seen side.Fence) (undone int64, err error) {
-	if err := s.awaitPrimaries(ctx); err != nil {
+func (f *fence) sendLift(ctx context.Context, seen side.Fence) (undone int64, err error) {
+	if err := f.awaitPrimaries(ctx); err != nil {
 		return 0, err
 	}
-	before, err := s.readScope(ctx, scope{})
+	before, err := f.readScope(ctx, scope{})
 	if err != nil || before.wantsBlock() && before.fence() != seen {
 		return 0, err
 	}
-	defer s.prodConfigServers(ctx)()
+	defer f.prodConfigServers(ctx)()
 	if err := retry.Until(ctx, func() (bool, error) {
-		err := s.sendBlock(ctx, false)
+		err := f.sendBlock(ctx, false)
 		if hasCode(err, codeUnderWay) {
-			s.clearWay(ctx)
+			call.Advanced(ctx) // The config servers do answer.
+			f.clearWay(ctx)
 		}
 		return !hasCode(err, codeUnderWay), err
 	}); err != nil || before.Block.Lifted == before.Block.Answered {
@@ -287,19 +295,19 @@ func (s *Side) sendLift(ctx context.Context, seen side.Fence) (undone int64, err
 	return before.Block.Answered, nil
 }
 
-func (s *Side) sendBlock(ctx context.Context, on bool) error {
+func (f *fence) sendBlock(ctx context.Context, on bool) error {
 	command, verb := doc(blockCommand, 1, "global", on), "lift"
 	if on {
-		if verb = "set"; s.config.GatewayFence {
+		if verb = "set"; f.config.GatewayFence {
 			command = append(command, doc("maxTimeMS", lockTime.Milliseconds())...)
-		} else if !s.sharded() {
+		} else if !f.sharded() {
 			command = append(command, doc("maxTimeMS", blockTime.Milliseconds())...)
 		}
-		defer meanwhile(ctx, expelAfter, s.clearWay)()
+		defer meanwhile(ctx, expelAfter, f.clearWay)()
 	}
-	err := s.admin.RunCommand(ctx, command).Err()
+	err := f.admin.RunCommand(ctx, command).Err()
 	if hasCode(err, codeIllegal) {
-		if r, _ := s.readBlock(ctx); r.On && r.reasoned() {
+		if r, _ := f.readBlock(ctx); r.On && r.reasoned() {
 			return nil
 		}
 	}
@@ -310,58 +318,49 @@ func (s *Side) sendBlock(ctx context.Context, on bool) error {
 }
 
 // clearWay ends the transactions that a block waits for, since every other write waits behind it. Its caller tries again.
-func (s *Side) clearWay(ctx context.Context) {
+func (f *fence) clearWay(ctx context.Context) {
 	exists := doc("$exists", true)
 	queued := doc("waitingForLock", true, "$or", bson.A{doc("command."+blockCommand, exists), doc("command._shardsvrSetUserWriteBlockMode", exists)})
-	if s.config.GatewayFence {
+	if f.config.GatewayFence {
 		return
 	}
-	if waiting, _ := call.Commands(ctx, s.admin, false, queued); len(waiting) == 0 {
+	if waiting, _ := call.Commands(ctx, f.admin, false, queued); len(waiting) == 0 {
 		return
 	}
-	open, _ := call.Operations(ctx, s.admin, false, append(openFor(expelAfter), doc("$nor", bson.A{call.Prepared})...))
+	open, _ := call.Operations(ctx, f.admin, false, append(openFor(expelAfter), doc("$nor", bson.A{call.Prepared})...))
 	var sessions bson.A
 	for _, op := range open {
 		sessions = append(sessions, op.Session)
 	}
 	if len(sessions) > 0 { // An empty list would mean all of Tidemark's own.
-		_ = call.Kill(ctx, s.admin, doc("killSessions", sessions))
+		_ = call.Kill(ctx, f.admin, doc("killSessions", sessions))
 	}
-	if !s.sharded() {
+	if !f.sharded() {
 		return
 	}
 	// An abort, or the commit of what has prepared, can itself be queued behind the block. A shard whose wait is killed lets those pass, and is asked again.
-	waiting, _ := call.Commands(ctx, s.admin, false, append(queued, doc("microsecs_running", doc("$gte", lockTime.Microseconds()))...))
-	_ = call.KillOperations(ctx, s.admin, waiting)
-}
-
-// keepLiftedAfterEnd lifts a block that has come late.
-func (s *Side) keepLiftedAfterEnd(ctx context.Context) error {
-	v, err := s.readScope(ctx, scope{})
-	if err != nil || !v.Ended || !v.Block.ours() {
-		return err
-	}
-	return s.keepLifted(ctx, &v.state)
+	waiting, _ := call.Commands(ctx, f.admin, false, append(queued, doc("microsecs_running", doc("$gte", lockTime.Microseconds()))...))
+	_ = call.KillOperations(ctx, f.admin, waiting)
 }
 
 // liftForgotten lifts the block of a migration whose state has been dropped, with its database perhaps.
-func (s *Side) liftForgotten(ctx context.Context) error {
-	v, err := s.readView(ctx)
-	if err != nil || v.Revision > 0 || s.config.NeverRan {
+func (f *fence) liftForgotten(ctx context.Context) error {
+	v, err := f.readView(ctx)
+	if err != nil || v.Revision > 0 || f.config.NeverRan {
 		return err
 	}
-	if sole, err := s.sole(ctx, &v.state); err != nil || !sole {
+	if sole, err := f.sole(ctx, &v.state); err != nil || !sole {
 		return err
 	}
-	if r, err := s.readBlock(ctx); err != nil || !r.On {
+	if r, err := f.readBlock(ctx); err != nil || !r.On {
 		return err
 	}
-	return s.lift(ctx, v.fence())
+	return f.lift(ctx, v.fence())
 }
 
 // refuseOthersBlock keeps a cutover from opening a side on which only Tidemark could write.
-func (s *Side) refuseOthersBlock(ctx context.Context, st *state) error {
-	r, err := s.readBlock(ctx)
+func (f *fence) refuseOthersBlock(ctx context.Context, st *state) error {
+	r, err := f.readBlock(ctx)
 	if err == nil && r.On && (!st.Block.ours() || r.reasoned()) {
 		return fmt.Errorf("MongoDB blocks all users' writes, and not for this migration. Find out why, and lift that with %s", blockCommand)
 	}

@@ -81,6 +81,6 @@ func TestRefusedCommandDoesNotPassForAChangeOfTheBlock(t *testing.T) {
 
 	// The same code answers both commands beside a block that has a reason, which is not Tidemark's to change.
 	f.okay(server.Run(f.ctx, doc(blockCommand, 1, "global", true, "reason", "DiskUseThresholdExceeded")))
-	f.ok(f.side.sendBlock(f.ctx, true))
-	f.ok(f.side.sendBlock(f.ctx, false))
+	f.ok(f.side.fence.sendBlock(f.ctx, true))
+	f.ok(f.side.fence.sendBlock(f.ctx, false))
 }

@@ -98,6 +98,11 @@ func blockFollowsTheFence(f *fixture) {
 	f.wantBlocked("live", false)
 	f.moveFence(side.Frozen, side.Live)
 	f.wantBlocked("after a rollback that was given up", false)
+	f.okay(f.side.MoveFence(side.InHaste(f.ctx), 0, side.Fence{Attempt: f.attempt + 1, Step: side.Frozen}))
+	f.require(!f.blockIsOn(), "a hasty freeze has set the block")
+	f.moveFence(side.Frozen)
+	f.wantBlocked("after the full freeze that follows a hasty one", true)
+	f.moveFence(side.Live)
 	f.ok(f.watchedFreeze(func() {})())
 	f.wantBlocked("after a rollback's last look", true)
 	f.moveFence(side.Closed, side.Standby)
@@ -122,7 +127,7 @@ func (f *fixture) hasState() bool {
 }
 
 func (f *fixture) blockIsOn() bool {
-	r, err := f.side.readBlock(f.ctx)
+	r, err := f.side.fence.readBlock(f.ctx)
 	f.ok(err)
 	return r.On
 }
@@ -169,9 +174,9 @@ func lateBlockIsLifted(f *fixture) {
 	f.copying().copied()
 	stale, err := f.side.view(f.ctx)
 	f.ok(err)
-	f.ok(f.side.countBlock(f.ctx, &stale.state, 0)) // Its sender is paused here, and then dies just after the command.
+	f.ok(f.side.fence.countBlock(f.ctx, &stale.state, 0)) // Its sender is paused here, and then dies just after the command.
 	f.moveFence(side.Sealed, side.Live)
-	f.require(f.side.block(f.ctx, &stale.state) != nil && !f.blockIsOn(), "a caller that saw the standby has blocked the live side")
+	f.require(f.side.fence.block(f.ctx, &stale.state) != nil && !f.blockIsOn(), "a caller that saw the standby has blocked the live side")
 	f.setBlockByHand(true)
 	f.keep()
 	f.wantBlocked("on a live side", false)
@@ -225,8 +230,8 @@ func blockEndsTransactions(f *fixture) {
 	for range 3 {
 		// Left alone, the block would wait for the limit on a transaction's life, which outlasts the test.
 		f.okay(f.admin.Collection("accounts").CountDocuments(f.begin(f.admin), doc()))
-		f.ok(persist(f.ctx, func() error { return f.side.sendBlock(f.ctx, true) }))
-		f.ok(f.side.lift(f.ctx, side.Fence{}))
+		f.ok(persist(f.ctx, func() error { return f.side.fence.sendBlock(f.ctx, true) }))
+		f.ok(f.side.fence.lift(f.ctx, side.Fence{}))
 	}
 }
 
@@ -263,7 +268,7 @@ func TestBlockIsLiftedPastAShardsPrimaryThatHasFrozen(t *testing.T) {
 	f.ok(err)
 	f.ok(primary.Pause())
 	defer func() { f.ok(primary.Resume()) }()
-	f.ok(persist(f.ctx, func() error { return f.side.keepBlock(f.ctx, st) }))
+	f.ok(persist(f.ctx, func() error { return f.side.fence.keepBlock(f.ctx, st) }))
 	f.require(!f.blockIsOn(), "the live side is still blocked")
 }
 

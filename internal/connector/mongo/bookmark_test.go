@@ -4,6 +4,9 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/changelog"
+	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
+	"github.com/tidemark/tidemark/internal/connector/mongo/guard"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
@@ -26,4 +29,17 @@ func TestShardThatLacksItsGuardsHasLostDataAndGetsANewBookmark(t *testing.T) {
 	f.ok(err)
 	move(from, 30, true)
 	f.okay(f.side.Bookmark(f.ctx, 30))
+}
+
+func TestOplogsOfShardsMustHaveTheVeryMovesThatAreStored(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, mongotest.New(t, mongotest.Options{Shards: 2}), accounts()).live()
+	f.okay(f.side.MoveBookmark(f.ctx, 0, 10))
+	f.okay(f.side.MoveBookmark(f.ctx, 10, 20))
+	f.ok(f.side.requireLastMoves(f.ctx, side.Position{}))
+	marks, err := f.side.bookmarks(f.ctx)
+	f.ok(err)
+	other := changestream.CommitOf(marks[0].Moved.T-1, 1<<30)
+	err = f.side.logDatabase().RequireWrites(f.ctx, guard.MovedField, map[string]uint64{marks[0].ID: other})
+	f.require(errors.Is(err, changelog.ErrWriteMissing), "for a move that was never made, got %v", err)
 }

@@ -22,8 +22,8 @@ const (
 )
 
 // building names the indexes that are being built. MongoDB changes no validator meanwhile.
-func (s *Side) building(ctx context.Context, collection string) (names []string, err error) {
-	found, err := s.db.RunCommandCursor(ctx, doc("listIndexes", collection, "includeBuildUUIDs", true))
+func (d *database) building(ctx context.Context, collection string) (names []string, err error) {
+	found, err := d.db.RunCommandCursor(ctx, doc("listIndexes", collection, "includeBuildUUIDs", true))
 	listed, err := all[bson.Raw](ctx, found, err)
 	for _, index := range listed {
 		if name, building := index.Lookup("spec", "name").StringValueOK(); building && !index.Lookup("buildUUID").IsZero() {
@@ -49,19 +49,19 @@ func (s *Side) awaitBuilds(ctx context.Context, collection string, indexes []str
 }
 
 // ownBuilds matches the commands with which Tidemark has begun builds on some collections.
-func (s *Side) ownBuilds(collections ...string) bson.D {
-	return doc("command.createIndexes", doc("$in", collections), "command.comment", buildComment, "ns", s.namespaces(), "lsid", doc("$exists", true))
+func (d *database) ownBuilds(collections ...string) bson.D {
+	return doc("command.createIndexes", doc("$in", collections), "command.comment", buildComment, "ns", d.namespaces(), "lsid", doc("$exists", true))
 }
 
 // callOffBuilds ends Tidemark's own builds, which whoever wants them begins again.
 // It ends their commands, since a drop could come late and hit an index that is complete.
-func (s *Side) callOffBuilds(ctx context.Context, collections ...string) error {
-	return call.DrainCommands(ctx, s.admin, false, s.ownBuilds(collections...), 0, func(ctx context.Context, builds []call.Operation) error {
+func (d *database) callOffBuilds(ctx context.Context, collections ...string) error {
+	return call.DrainCommands(ctx, d.admin, false, d.ownBuilds(collections...), 0, func(ctx context.Context, builds []call.Operation) error {
 		var sessions bson.A
 		for _, build := range builds {
 			sessions = append(sessions, doc("id", build.Session.ID))
 		}
-		return call.Kill(ctx, s.admin, doc("killSessions", sessions))
+		return call.Kill(ctx, d.admin, doc("killSessions", sessions))
 	})
 }
 
@@ -81,32 +81,32 @@ func meanwhile(ctx context.Context, pause time.Duration, look func(context.Conte
 
 // yieldToCollMods calls off some collections' builds whenever a collMod of one of them is under way, until it is stopped.
 // The leader may have begun a build again after it was called off, and before the collMod reached the shards.
-func (s *Side) yieldToCollMods(ctx context.Context, collections ...string) (stop func()) {
-	if !s.sharded() {
+func (d *database) yieldToCollMods(ctx context.Context, collections ...string) (stop func()) {
+	if !d.sharded() {
 		return func() {}
 	}
 	namespaces := bson.A{}
 	for _, name := range collections {
-		namespaces = append(namespaces, s.namespace(name))
+		namespaces = append(namespaces, d.namespace(name))
 	}
 	return meanwhile(ctx, buildPoll, func(ctx context.Context) {
-		if waiting, _ := call.Operations(ctx, s.admin, false, collMods(doc("$in", namespaces))); len(waiting) > 0 {
-			_ = s.callOffBuilds(ctx, collections...)
+		if waiting, _ := call.Operations(ctx, d.admin, false, collMods(doc("$in", namespaces))); len(waiting) > 0 {
+			_ = d.callOffBuilds(ctx, collections...)
 		}
 	})
 }
 
 // refuseOthersBuild fails if a build that Tidemark cannot call off is under way. A replica set
 // would refuse a collMod too, but only after it had held up the collection's writes.
-func (s *Side) refuseOthersBuild(ctx context.Context, collection string) error {
-	if s.sharded() {
+func (d *database) refuseOthersBuild(ctx context.Context, collection string) error {
+	if d.sharded() {
 		return nil
 	}
-	indexes, err := s.building(ctx, collection)
+	indexes, err := d.building(ctx, collection)
 	if err != nil || len(indexes) == 0 {
 		return err
 	}
-	if own, err := call.Commands(ctx, s.admin, false, s.ownBuilds(collection)); err != nil || len(own) > 0 {
+	if own, err := call.Commands(ctx, d.admin, false, d.ownBuilds(collection)); err != nil || len(own) > 0 {
 		return err
 	}
 	return fmt.Errorf("MongoDB changes no option of collection %q while it builds the indexes %q: wait for that, or end it with dropIndexes", collection, indexes)

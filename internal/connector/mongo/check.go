@@ -23,6 +23,23 @@ func (s *Side) passes(ctx context.Context, check func(context.Context) ([]side.P
 
 // Check lists what would stop the migration or its fence.
 func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
+	return s.checkFenceAnd(ctx, s.dataProblems)
+}
+
+func (s *Side) dataProblems(ctx context.Context) ([]side.Problem, error) {
+	return side.FindProblems(ctx, s.contentProblems, s.keptWarnings, s.arbiterProblems, s.durabilityProblems)
+}
+
+// refuseUnfenceable fails over those of Check's problems that concern a freeze.
+func (s *Side) refuseUnfenceable(ctx context.Context) error {
+	problems, err := s.checkFenceAnd(ctx)
+	if refused := refusal(problems); refused != nil {
+		return side.UnfenceableError{Err: refused}
+	}
+	return err
+}
+
+func (s *Side) checkFenceAnd(ctx context.Context, others ...func(context.Context) ([]side.Problem, error)) ([]side.Problem, error) {
 	login, err := access.ReadLogin(ctx, s.admin)
 	if err != nil {
 		return nil, err
@@ -35,15 +52,9 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 	if problems = append(problems, s.rightsProblems(login, s.needs()...)...); len(problems) > 0 {
 		return problems, nil
 	}
-	for _, check := range []func(context.Context) ([]side.Problem, error){
-		s.accessControlProblems, s.contentProblems, s.keptWarnings, s.arbiterProblems, s.durabilityProblems, s.routerProblems,
-		func(ctx context.Context) ([]side.Problem, error) { return s.userProblems(ctx, login) },
-	} {
-		more, err := check(ctx)
-		if err != nil {
-			return nil, err
-		}
-		problems = append(problems, more...)
+	users := func(ctx context.Context) ([]side.Problem, error) { return s.userProblems(ctx, login) }
+	if problems, err = side.FindProblems(ctx, append(slices.Insert(others, 0, s.accessControlProblems), s.routerProblems, users)...); err != nil {
+		return nil, err
 	}
 	return append(problems, s.tableWarnings()...), nil
 }
@@ -56,7 +67,7 @@ func (s *Side) routerProblems(ctx context.Context) ([]side.Problem, error) {
 	} else if v.in(s.config.Migration) != nil {
 		return s.routers.Problems(ctx)
 	}
-	_, problems, err := s.added.Running(ctx, s.routers)
+	_, problems, err := s.added.Running(ctx, s.routers, v.Routers...)
 	return problems, err
 }
 
@@ -133,7 +144,7 @@ func (s *Side) needs() []need {
 	return append([]need{{actions: cluster}, {db: s.db.Name(), actions: database}}, others...)
 }
 
-func (s *Side) rightsProblems(login access.Login, needs ...need) []side.Problem {
+func (d *database) rightsProblems(login access.Login, needs ...need) []side.Problem {
 	var lacking, grants []string
 	for _, n := range needs {
 		var quoted []string
@@ -155,22 +166,22 @@ func (s *Side) rightsProblems(login access.Login, needs ...need) []side.Problem 
 	}
 	problem := side.Problem{
 		Text: fmt.Sprintf("user %s lacks the privileges %s", login.Users[0], strings.Join(lacking, ", ")),
-		Fix:  login.Grant("tidemark_rights_"+s.db.Name(), strings.Join(grants, ", ")),
+		Fix:  login.Grant("tidemark_rights_"+d.db.Name(), strings.Join(grants, ", ")),
 	}
 	if slices.Contains(lacking, "createRole") {
 		problem.Text += "; on a service that allows no role commands, such as Atlas from M10 up, set `fence: gateway` for the target instead"
-	} else if s.config.GatewayFence && len(s.gatewayUsers()) == 0 {
-		problem.Fix = s.managedFix(login, lacking)
+	} else if d.config.GatewayFence && len(d.gatewayUsers()) == 0 {
+		problem.Fix = d.managedFix(login, lacking)
 	}
 	return []side.Problem{problem}
 }
 
 // managedFix advises a user of a service that may allow no role commands. Atlas's built-in roles are narrower than
 // MongoDB's of the same names, so this never advises a role that the user has.
-func (s *Side) managedFix(login access.Login, lacking []string) string {
+func (d *database) managedFix(login access.Login, lacking []string) string {
 	var roles []string
 	for _, role := range []access.RoleName{
-		{Role: "readWrite", DB: s.db.Name()}, {Role: "dbAdmin", DB: s.db.Name()},
+		{Role: "readWrite", DB: d.db.Name()}, {Role: "dbAdmin", DB: d.db.Name()},
 		{Role: "clusterMonitor", DB: "admin"}, {Role: "backup", DB: "admin"}, {Role: "enableSharding", DB: "admin"},
 	} {
 		if !slices.Contains(login.Roles, role) {
@@ -189,19 +200,19 @@ func (s *Side) userProblems(ctx context.Context, login access.Login) ([]side.Pro
 	if err != nil {
 		return nil, err
 	}
-	if problems := s.lingeringProblem(&v.state); problems != nil {
+	if problems := s.fence.lingeringProblem(&v.state); problems != nil {
 		return problems, nil
 	}
 	if v.Ended && !v.lingers() {
 		v.state = state{}
 	}
 	running := v.knows(s.config.Migration) == nil
-	problems, err := s.access(&v.state).Problems(ctx, running)
+	problems, err := s.fence.access(&v.state).Problems(ctx, running)
 	for _, p := range s.rightsProblems(login, need{db: s.db.Name(), actions: shelvingActions}) {
 		p.Text, p.Warning = p.Text+", which an abort needs", running
 		problems = append(problems, p)
 	}
-	return append(problems, s.shutterProblems(login, running)...), err
+	return append(problems, s.fence.shutterProblems(login, running)...), err
 }
 
 func (s *Side) contentProblems(ctx context.Context) ([]side.Problem, error) {
@@ -225,8 +236,11 @@ func (s *Side) tableWarnings() []side.Problem {
 		for _, name := range s.collectionOf(t).indexPlan().Unbuilt {
 			gaps = append(gaps, fmt.Sprintf("index %q is past MongoDB's limits and is not built", name))
 		}
-		if s.sharded() && s.collectionOf(t).place.ShardKey == nil {
-			gaps = append(gaps, "the collection stays on one shard, because no shard key lets MongoDB keep all its uniqueness rules")
+		if !s.sharded() && t.HasClaims() {
+			warnings = append(warnings, side.Problem{
+				Table: t.Name, Text: "the target is a replica set, where unique indexes would keep the table's rules at less cost than claims",
+				Fix: "remove claims from the mapping, unless the collection is to be sharded later", Warning: true,
+			})
 		}
 		if !s.sharded() && len(t.ShardKey) > 0 {
 			gaps = append(gaps, "the target is a replica set, so the whole collection is on one shard whatever its shard_key")

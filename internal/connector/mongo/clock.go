@@ -84,24 +84,24 @@ func (c *clock) run() {
 	}
 }
 
-func (s *Side) readClock(ctx context.Context) (uint64, error) {
-	latest, err := s.note(ctx)
-	if err != nil || !s.sharded() {
+func (d *database) readClock(ctx context.Context) (uint64, error) {
+	latest, err := d.note(ctx)
+	if err != nil || !d.sharded() {
 		return latest - 1, err
 	}
 	// The first round found the shard that is furthest on. This takes the others past it.
-	_, err = s.note(ctx)
+	_, err = d.note(ctx)
 	return latest, err
 }
 
 func oplogNote() bson.D { return doc("appendOplogNote", 1, "data", doc("tidemark", 1)) }
 
 // note writes a no-op to each shard's oplog, and returns the latest of their times.
-func (s *Side) note(ctx context.Context) (uint64, error) {
+func (d *database) note(ctx context.Context) (uint64, error) {
 	var reply bson.Raw
 	err := retry.Quick.Until(ctx, func() (_ bool, err error) {
-		reply, err = durably(ctx, s.admin, oplogNote())
-		return err == nil || !s.replicated() || hasCode(err, codeUnauthorized), err
+		reply, err = durably(ctx, d.admin, oplogNote())
+		return err == nil || !d.replicated() || hasCode(err, codeUnauthorized), err
 	})
 	if err != nil {
 		return 0, err
@@ -111,22 +111,22 @@ func (s *Side) note(ctx context.Context) (uint64, error) {
 
 // advanceOplogs takes every shard, and the config servers, to the present. A
 // router returns a change event only once they have all passed it.
-func (s *Side) advanceOplogs(ctx context.Context) error {
-	latest, err := s.note(ctx)
+func (d *database) advanceOplogs(ctx context.Context) error {
+	latest, err := d.note(ctx)
 	if err != nil {
 		return err
 	}
 	// Notes do not reach the config servers, but a read from their future makes them write one.
-	return s.awaitConfig(ctx, latest, readpref.Primary())
+	return d.awaitConfig(ctx, latest, readpref.Primary())
 }
 
 // awaitConfig returns once one of the config servers has got to a cluster time.
-func (s *Side) awaitConfig(ctx context.Context, commit uint64, which *readpref.ReadPref) error {
-	return s.client.Database("config").RunCommand(ctx, doc("find", "mongos", "limit", 1, "singleBatch", true,
+func (d *database) awaitConfig(ctx context.Context, commit uint64, which *readpref.ReadPref) error {
+	return d.client.Database("config").RunCommand(ctx, doc("find", "mongos", "limit", 1, "singleBatch", true,
 		"readConcern", doc("level", "local", "afterClusterTime", changestream.TimestampOf(commit))), options.RunCmd().SetReadPreference(which)).Err()
 }
 
-func (s *Side) replicated() bool { return s.sharded() || s.server.SetName != "" }
+func (d *database) replicated() bool { return d.sharded() || d.server.SetName != "" }
 
 // Head returns the present.
 func (s *Side) Head(ctx context.Context, _ int) (side.Position, error) {

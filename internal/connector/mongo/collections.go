@@ -26,12 +26,12 @@ type catalogEntry struct {
 	}
 }
 
-func (s *Side) catalog(ctx context.Context) (map[string]catalogEntry, error) {
-	return s.catalogOf(ctx, doc())
+func (d *database) catalog(ctx context.Context) (map[string]catalogEntry, error) {
+	return d.catalogOf(ctx, doc())
 }
 
-func (s *Side) catalogOf(ctx context.Context, filter bson.D) (map[string]catalogEntry, error) {
-	found, err := s.db.ListCollections(ctx, filter)
+func (d *database) catalogOf(ctx context.Context, filter bson.D) (map[string]catalogEntry, error) {
+	found, err := d.db.ListCollections(ctx, filter)
 	entries, err := all[catalogEntry](ctx, found, err)
 	byName := make(map[string]catalogEntry, len(entries))
 	for _, entry := range entries {
@@ -63,6 +63,9 @@ func (c *collection) shardKey() (key bson.D) {
 }
 
 func (s *Side) createCollections(ctx context.Context, tables []*record.Table) error {
+	if err := s.createClaims(ctx); err != nil {
+		return err
+	}
 	return inParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
 		if err := s.createCollection(ctx, t.Collection, s.collectionOf(t).shardKey()); err != nil {
 			return fmt.Errorf("table %q: %w", t.Name, err)
@@ -87,13 +90,13 @@ func (s *Side) createMissing(ctx context.Context, tables []*record.Table) error 
 // setImages turns the collections' post-images on or off. They slow replay, so
 // they are off until a switch is in sight. On a sharded cluster they can keep a
 // member from starting, so there it only ever turns them off: see imager.
-func (s *Side) setImages(ctx context.Context, wanted bool) error {
-	return s.setImagesOf(ctx, slices.Collect(maps.Keys(s.tables)), wanted)
+func (d *database) setImages(ctx context.Context, wanted bool) error {
+	return d.setImagesOf(ctx, slices.Collect(maps.Keys(d.tables)), wanted)
 }
 
-func (s *Side) setImagesOf(ctx context.Context, collections []string, wanted bool) error {
-	enabled := wanted && !s.sharded()
-	catalog, err := s.catalog(ctx)
+func (d *database) setImagesOf(ctx context.Context, collections []string, wanted bool) error {
+	enabled := wanted && !d.sharded()
+	catalog, err := d.catalog(ctx)
 	if err != nil {
 		return err
 	}
@@ -103,13 +106,13 @@ func (s *Side) setImagesOf(ctx context.Context, collections []string, wanted boo
 			names = append(names, name)
 		}
 	}
-	return s.modify(ctx, names, func(ctx context.Context, name string) error {
-		if v, err := s.viewOf(ctx, scope{}); err != nil {
+	return d.modify(ctx, names, func(ctx context.Context, name string) error {
+		if v, err := d.viewOf(ctx, scope{}); err != nil {
 			return err
-		} else if v.Migration != s.config.Migration {
+		} else if v.Migration != d.config.Migration {
 			return errOtherMigration
 		}
-		_, err := durably(ctx, s.db, doc("collMod", name, "changeStreamPreAndPostImages", doc("enabled", enabled)))
+		_, err := durably(ctx, d.db, doc("collMod", name, "changeStreamPreAndPostImages", doc("enabled", enabled)))
 		return err
 	})
 }

@@ -52,7 +52,7 @@ func conformanceDatabase(t *testing.T, c *mongotest.Cluster) sidetest.Database {
 	d := c.SharedDatabase(t)
 	db := c.Admin.Database(d.Name)
 	return sidetest.Database{
-		URL: d.MigratorURL, AppUsers: []string{mongotest.AppUser}, UniqueIndexes: true, UnreadableOnceRetired: true,
+		URL: d.MigratorURL, AppUsers: []string{mongotest.AppUser}, UniqueIndexes: true, Embeds: true, UnreadableOnceRetired: true,
 		Truncate: func(ctx context.Context, t *record.Table) error { return db.Collection(t.Collection).Drop(ctx) },
 		Write: func(ctx context.Context, t *record.Table, key record.Key, row record.Row) error {
 			codec := mapping.NewCodec(t)

@@ -67,10 +67,10 @@ func (c *collection) numbersOf(ctx context.Context, keys []record.Key) (map[stri
 }
 
 // noteEnds is part of a seal, for the tables that have excluded columns.
-func (s *Side) noteEnds(ctx context.Context, seal side.Fence) error {
-	tables := slices.DeleteFunc(slices.Clone(s.config.Tables), func(t *record.Table) bool { return !t.Excludes() })
+func (f *fence) noteEnds(ctx context.Context, seal side.Fence) error {
+	tables := slices.DeleteFunc(slices.Clone(f.config.Tables), func(t *record.Table) bool { return !t.Excludes() })
 	return inParallel(ctx, tables, func(ctx context.Context, t *record.Table) (err error) {
-		c, end := s.collectionOf(t), sealedEnd{}
+		c, end := f.tables[t.Collection], sealedEnd{}
 		if end.Collection, err = call.UUID(ctx, c.Collection.Collection); err != nil {
 			return err
 		}
@@ -79,10 +79,10 @@ func (s *Side) noteEnds(ctx context.Context, seal side.Fence) error {
 		}); err != nil {
 			return err
 		}
-		if err := s.confirmFence(ctx, seal); err != nil { // a late call may have seen the application's documents
+		if err := f.confirmFence(ctx, seal); err != nil { // a late call may have seen the application's documents
 			return err
 		}
-		_, err = s.control.ReplaceOne(ctx, doc("_id", s.id("end", c.Name())), end, options.Replace().SetUpsert(true))
+		_, err = f.control.ReplaceOne(ctx, doc("_id", f.id("end", c.Name())), end, options.Replace().SetUpsert(true))
 		return err
 	})
 }

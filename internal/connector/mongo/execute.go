@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/connector/mongo/changelog"
+	"github.com/tidemark/tidemark/internal/connector/mongo/claims"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
 	"github.com/tidemark/tidemark/internal/connector/mongo/session"
@@ -24,9 +25,6 @@ import (
 
 // groupOps is about the most operations that share one MongoDB transaction.
 const groupOps = 1000
-
-// BacklogOps implements side.Narrow.
-func (s *Side) BacklogOps() int { return 2 * groupOps }
 
 // TakesTurns implements side.TurnTaker. A transaction that writes locks the keys that it reads too, and a group that meets a lock is run again.
 func (s *Side) TakesTurns(txn side.Txn) bool {
@@ -71,7 +69,7 @@ func (s *Side) executeShare(ctx context.Context, c *caller, txns []side.Txn) []s
 func (s *Side) groupLength(txns []side.Txn) (n int) {
 	deleted := map[place]bool{}
 	renews := func(op record.Op) bool {
-		return op.Kind != record.Get && op.Kind != record.Delete && deleted[place{op.Table.Collection, string(op.Key)}]
+		return op.Kind != record.Get && op.Kind != record.Delete && deleted[placeOf(op.Table, op.Key)]
 	}
 	for ops, size := 0, 0; n < len(txns) && ops < groupOps && size < documents.CommandBytes; n++ {
 		if len(deleted) > 0 && slices.ContainsFunc(txns[n], renews) {
@@ -79,7 +77,7 @@ func (s *Side) groupLength(txns []side.Txn) (n int) {
 		}
 		for _, op := range txns[n] {
 			if ops, size = ops+1, size+len(op.Row); op.Kind == record.Delete && s.sharded() && changelog.MindsDeletes(op.Table) {
-				deleted[place{op.Table.Collection, string(op.Key)}] = true
+				deleted[placeOf(op.Table, op.Key)] = true
 			}
 		}
 	}
@@ -186,6 +184,10 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 					outcomes[i].Err = s.permit(c.rights, txn)
 				}
 			}
+			txns, err := s.withKeys(ctx, txns, outcomes)
+			if err != nil {
+				return err
+			}
 			g = s.newGroup(st, c.room.Left())
 			g.writes.Singly, g.writes.Resharded = c.singly, resharded
 			return unlessHeld(g.execute(ctx, txns, outcomes, c.settling))
@@ -219,13 +221,24 @@ func (st *state) serves(txn side.Txn, knownAttempt uint64) error {
 	return nil
 }
 
-type place struct{ collection, key string }
+// place is that of a row. One that is embedded also has its table's name.
+type place struct{ collection, embedded, key string }
+
+func placeOf(t *record.Table, key record.Key) place {
+	if t.Member.IsChild() {
+		return place{t.Collection, t.Name, string(key)}
+	}
+	return place{collection: t.Collection, key: string(key)}
+}
 
 // group runs transactions in memory, against rows read from one snapshot.
 type group struct {
-	side        *Side
-	collections map[string]*collection
-	stored      map[place]side.Entry
+	side         *Side
+	collectionOf func(*record.Table) *collection
+	stored       map[place]side.Entry
+	families
+	// unsought has the parents that transactions were found to need, and that have not been looked for.
+	unsought []memberRow
 	// replaced has an entry for each key that is to be written, with its document if it has one.
 	replaced map[place]mapping.Stored
 	writes   documents.Bulk
@@ -234,12 +247,16 @@ type group struct {
 	// migrating lists the collections that can yet go back, in order. In the others, generated columns are the application's to write.
 	migrating []string
 	trials    side.Trials
+	book      claims.Book
 	// What it reads, and what it returns, may each take roomBytes.
-	roomBytes, returnedBytes int
+	roomBytes, readBytes, returnedBytes int
 }
 
 func (s *Side) newGroup(st *state, roomBytes int) *group {
-	return &group{side: s, migrating: st.closed(), roomBytes: roomBytes, collections: map[string]*collection{}, stored: map[place]side.Entry{}, replaced: map[place]mapping.Stored{}}
+	return &group{
+		side: s, migrating: st.closed(), roomBytes: roomBytes, collectionOf: s.collectionCache(), stored: map[place]side.Entry{}, replaced: map[place]mapping.Stored{},
+		families: families{sought: map[memberRow]bool{}, under: map[memberRow]map[memberRow]bool{}},
+	}
 }
 
 // execute runs the transactions that have no error yet, within the context's transaction.
@@ -253,9 +270,19 @@ func (g *group) execute(ctx context.Context, txns []side.Txn, outcomes []side.Ou
 	if err := g.read(ctx, txns, outcomes); err != nil {
 		return err
 	}
+	if err := g.readFamilies(ctx, admitted); err != nil {
+		return err
+	}
+	if err := g.readClaims(ctx, admitted); err != nil {
+		return err
+	}
 	g.askSource(ctx, admitted)
+	locked := append(slices.Clip(admitted), g.rootsOf(admitted))
 	refusal := g.runAll(txns, outcomes, settling)
-	if err := g.side.locks.Take(ctx, admitted, g.written, g.side.codecOf); err != nil {
+	if err := g.book.Write(&g.writes); err != nil {
+		return err
+	}
+	if err := g.side.locks.Take(ctx, locked, g.written, g.side.codecOf); err != nil {
 		return err
 	}
 	// Either error undoes the writes.
@@ -263,65 +290,80 @@ func (g *group) execute(ctx context.Context, txns []side.Txn, outcomes []side.Ou
 }
 
 func (g *group) read(ctx context.Context, txns []side.Txn, outcomes []side.Outcome) error {
-	keys := map[string][]record.Key{}
+	keys := map[*record.Table][]record.Key{}
 	for i, txn := range txns {
 		for _, op := range txn {
-			name := op.Table.Collection
-			if name == "" {
+			if op.Table.Collection == "" {
 				outcomes[i].Err = fmt.Errorf("%w: table %q has no collection", side.ErrInvalid, op.Table.Name)
 			}
 			if outcomes[i].Err != nil {
 				break
 			}
-			if g.collections[name] == nil {
-				g.collections[name] = g.side.collectionOf(op.Table)
+			if op.Table.Member != nil {
+				continue
 			}
 			if op.Row != nil {
-				g.replaced[place{name, string(op.Key)}] = mapping.Stored{}
+				g.replaced[placeOf(op.Table, op.Key)] = mapping.Stored{}
 			}
-			if op.Kind != record.Delete && (op.Kind != record.Put || !g.canGoBack(name) || len(op.Table.Retired) > 0 || op.Table.KeepsValues() || op.Table.KeepsKeySpelling()) {
-				keys[name] = append(keys[name], op.Key)
+			if g.needsStored(op) {
+				keys[op.Table] = append(keys[op.Table], op.Key)
 			}
 		}
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	var rows documents.Arena
-	readBytes := 0
-	for name := range keys {
-		c := g.collections[name]
-		err := c.FindKeys(ctx, keys[name], nil, func(key record.Key, document bson.Raw) {
-			if readBytes <= g.roomBytes {
-				readBytes += g.keep(&rows, c, key, document)
-			}
-			if readBytes > g.roomBytes {
-				stop()
-			}
-		})
-		if readBytes > g.roomBytes {
-			return side.ErrNoRoom
-		} else if err != nil {
+	for t := range keys {
+		c := g.collectionOf(t)
+		find := func(ctx context.Context, visit documents.Visitor) error { return c.FindKeys(ctx, keys[t], nil, visit) }
+		if err := g.load(ctx, c, find, func(at place, entry side.Entry) { g.stored[at] = entry }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// keep notes a document that has been read, and returns the size that it counts for.
-func (g *group) keep(rows *documents.Arena, c *collection, key record.Key, document bson.Raw) int {
-	at, entry, open := place{c.Name(), string(key)}, rows.Decode(c.Collection, document, nil), !g.canGoBack(c.Name())
+// needsStored reports whether an op's outcome depends on the document that its key holds.
+func (g *group) needsStored(op record.Op) bool {
+	t := op.Table
+	if op.Kind == record.Put && g.canGoBack(t.Collection) {
+		return t.HasClaims() || len(t.Retired)+len(t.Ignored) > 0 || t.KeepsValues() || t.KeepsKeySpelling()
+	}
+	return op.Kind != record.Delete || t.HasClaims()
+}
+
+// load gives keep the row of each document that find visits.
+func (g *group) load(ctx context.Context, c *collection, find func(context.Context, documents.Visitor) error, keep func(place, side.Entry)) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var rows documents.Arena
+	err := find(ctx, func(key record.Key, document bson.Raw) {
+		if at := placeOf(c.Table, key); g.readBytes <= g.roomBytes {
+			keep(at, g.decode(&rows, c, at, document))
+		}
+		if g.readBytes > g.roomBytes {
+			stop()
+		}
+	})
+	if g.readBytes > g.roomBytes {
+		return side.ErrNoRoom
+	}
+	return err
+}
+
+// decode returns the row of a document that has been read, and counts its size. It keeps the document too, if that may be written.
+func (g *group) decode(rows *documents.Arena, c *collection, at place, document bson.Raw) side.Entry {
+	entry, open := rows.Decode(c.Collection, document, nil), !g.canGoBack(c.Name())
 	if entry.Problem != "" && open {
 		row, err := c.Codec.AppendOpenRow(nil, document)
 		if entry = (side.Entry{Row: row}); err != nil {
 			entry = side.Unreadable(err)
 		}
 	}
-	g.stored[at] = entry
-	if _, written := g.replaced[at]; !written {
-		return len(entry.Row)
+	if _, written := g.replaced[at]; !written && !c.Table.Embeds() {
+		g.readBytes += len(entry.Row)
+		return entry
 	}
 	g.replaced[at] = mapping.Stored{Document: slices.Clone(document), Row: entry.Row, Open: open}
-	return max(len(entry.Row), len(document)/documents.MostSparseness)
+	g.readBytes += max(len(entry.Row), len(document)/documents.MostSparseness)
+	return entry
 }
 
 func (g *group) canGoBack(collection string) bool {
@@ -335,17 +377,17 @@ func (g *group) runAll(txns []side.Txn, outcomes []side.Outcome, settling bool) 
 		if outcomes[i].Err != nil {
 			continue
 		}
-		rows, err := g.run(txn)
-		switch passed := txn[:len(rows)]; {
+		d, err := g.run(txn)
+		switch passed := txn[:len(d.rows)]; {
 		case err == nil:
-			g.write(txn, rows)
-			outcomes[i].Rows = rows
+			g.write(d.documents)
+			outcomes[i].Rows = d.rows
 		case errors.Is(err, side.ErrNoRoom) || errors.Is(err, side.ErrUnavailable) || errors.Is(err, side.ErrBlocked) || !slices.ContainsFunc(passed, mayBeRefused):
 			outcomes[i].Err = err
 		case !settling:
 			outcomes[i].Err = doubtful{err}
 		default:
-			g.write(passed, rows)
+			g.write(d.documents)
 			return err
 		}
 	}
@@ -354,57 +396,87 @@ func (g *group) runAll(txns []side.Txn, outcomes []side.Outcome, settling bool) 
 
 // mayBeRefused reports whether a unique index or a check may refuse an op's write.
 func mayBeRefused(op record.Op) bool {
-	return op.Kind != record.Get && op.Kind != record.Delete && (op.Table.HasUniqueIndex() || len(op.Table.Checks) > 0)
+	return op.Kind != record.Get && op.Kind != record.Delete && (op.Table.HasIndexedRule() || len(op.Table.Checks) > 0)
 }
 
-// run returns a transaction's rows. If it is refused, they are those of the ops that passed, and the group is as it was.
-func (g *group) run(txn side.Txn) ([]record.Row, error) {
-	rows, written := make([]record.Row, len(txn)), map[place]side.Entry{}
-	returned := g.returnedBytes
-	for i, op := range txn {
-		at := place{op.Table.Collection, string(op.Key)}
-		old, ok := written[at]
-		if !ok {
-			old = g.stored[at]
-		}
-		if old.Problem != "" && op.Kind != record.Put && op.Kind != record.Delete {
-			return rows[:i], fmt.Errorf("%w: the stored document is no row of table %q: %s", side.ErrInvalid, op.Table.Name, old.Problem)
-		}
-		err := g.collections[op.Table.Collection].Codec.CheckWrite(op)
-		if err != nil {
-			return rows[:i], fmt.Errorf("%w: %w", side.ErrInvalid, err)
-		}
-		if rows[i], err = g.trials.Apply(op, old.Row, g.canGoBack(op.Table.Collection)); err != nil {
-			return rows[:i], err
-		}
-		if stored := g.replaced[at]; op.Row != nil && g.writes.Patches(g.collections[op.Table.Collection].Collection, stored) {
-			returned += documents.ForeignBytes(stored) / documents.MostSparseness // They are only copied, and count as in a read.
-		} else if op.Row != nil {
-			returned += documents.ForeignBytes(stored)
-		}
-		if returned += len(rows[i]); returned > g.roomBytes {
-			return rows[:i], side.ErrNoRoom
-		}
-		written[at] = side.Entry{Row: rows[i]}
+// run returns what a transaction reads and writes. If it is refused, that is of the ops that passed, and the group is as it was.
+func (g *group) run(txn side.Txn) (_ *draft, err error) {
+	d := &draft{group: g, changed: map[place]side.Entry{}, rows: make([]record.Row, 0, len(txn))}
+	moves := claims.Moves{}
+	for i := 0; i < len(txn) && err == nil; i++ {
+		err = d.run(txn[i], moves)
 	}
-	g.returnedBytes = returned
-	maps.Copy(g.stored, written)
-	return rows, nil
+	if err = cmp.Or(err, d.settleDeferred(), d.writeTouched()); err == nil {
+		g.returnedBytes += d.heldBytes
+		maps.Copy(g.stored, d.changed)
+		g.book.Commit(moves)
+	}
+	return d, err
 }
 
-// write adds the writes of some ops to the group's.
-func (g *group) write(txn side.Txn, rows []record.Row) {
-	for i, op := range txn {
-		if c, at := g.collections[op.Table.Collection], (place{op.Table.Collection, string(op.Key)}); op.Kind == record.Delete {
+func (d *draft) run(op record.Op, moves claims.Moves) error {
+	at, member := placeOf(op.Table, op.Key), op.Table.Member
+	if err := d.readable(op.Table, at); err != nil && (op.Kind != record.Put && op.Kind != record.Delete || member != nil) {
+		return err
+	}
+	if err := d.collectionOf(op.Table).Codec.CheckWrite(op); err != nil {
+		return fmt.Errorf("%w: %w", side.ErrInvalid, err)
+	}
+	old := d.entry(at).Row
+	row, err := d.trials.Apply(op, old, d.canGoBack(op.Table.Collection))
+	if err != nil {
+		return err
+	}
+	switch err = d.hold(len(row)); {
+	case err != nil || op.Kind == record.Get:
+	case member != nil:
+		err = d.writeMember(memberRow{member, at.key}, row)
+	default:
+		if err = d.book.Move(moves, d.collectionOf(op.Table).rules(), op.Key, old, row); err == nil {
+			d.changed[at] = side.Entry{Row: row}
+			err = d.add(documentWrite{record.Op{Table: op.Table, Key: op.Key, Row: row}, op.Row})
+		}
+	}
+	if err == nil {
+		d.rows = append(d.rows, row)
+	}
+	return err
+}
+
+// documentWrite has a document's whole row, or none for its deletion. given is Unchanged in the columns that were not named.
+type documentWrite struct {
+	record.Op
+	given record.Row
+}
+
+// add counts the fields that a write keeps beside its row, and lists it.
+func (d *draft) add(w documentWrite) error {
+	if stored := d.replaced[placeOf(w.Table, w.Key)]; w.Row != nil {
+		kept := documents.ForeignBytes(stored)
+		if d.writes.Patches(d.collectionOf(w.Table).Collection, stored) { // They are only copied, and count as in a read.
+			kept /= documents.MostSparseness
+		}
+		if err := d.hold(kept); err != nil {
+			return err
+		}
+	}
+	d.documents = append(d.documents, w)
+	return nil
+}
+
+// write adds some documents to the group's writes.
+func (g *group) write(documents []documentWrite) {
+	for _, op := range documents {
+		if c, at := g.collectionOf(op.Table), placeOf(op.Table, op.Key); op.Row == nil {
 			g.writes.Delete(c.Collection, op.Key)
 			delete(g.replaced, at)
-		} else if op.Kind != record.Get {
+		} else {
 			if stored := g.replaced[at]; stored.Document != nil {
-				g.replaced[at] = g.writes.PutOver(c.Collection, stored, op, rows[i])
+				g.replaced[at] = g.writes.PutOver(c.Collection, stored, record.Op{Table: op.Table, Key: op.Key, Row: op.given}, op.Row)
 			} else {
-				g.writes.Put(c.Collection, op.Key, rows[i])
+				g.writes.Put(c.Collection, op.Key, op.Row)
 			}
-			g.written = append(g.written, record.Op{Table: op.Table, Key: op.Key, Row: rows[i]})
+			g.written = append(g.written, op.Op)
 		}
 	}
 }

@@ -157,4 +157,9 @@ func TestFreezeNeedsEveryRouterAndAbortNone(t *testing.T) {
 		return err
 	}))
 	f.wantAccess("after the abort", survivor, access.Write)
+
+	// This process has never heard what the dead router calls itself.
+	later, without := f.open(), side.WithoutRouters(f.ctx, []string{c.Routers[1].Addr})
+	f.ok(later.ReadyToFreeze(without))
+	f.okay(later.MoveFence(without, 0, side.Fence{Attempt: f.attempt + 1, Step: side.Frozen}))
 }

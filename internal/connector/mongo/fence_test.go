@@ -225,7 +225,7 @@ func fenceIgnoresLateCommands(t *testing.T, c *mongotest.Cluster) {
 	opened := f.fenceRoles()
 	f.moveFence(side.Frozen, side.Closed)
 
-	_, fenced := errors.AsType[*side.FencedError](f.side.access(&live.state).Open(f.ctx))
+	_, fenced := errors.AsType[*side.FencedError](f.side.fence.access(&live.state).Open(f.ctx))
 	f.require(fenced, "a late opening was not refused")
 	const standIn = "tidemark_fence.for.readWrite"
 	_, err = durably(f.ctx, f.admin, doc("grantRolesToRole", standIn, "roles", slices.DeleteFunc(opened, func(name string) bool { return name == standIn })))
@@ -235,7 +235,7 @@ func fenceIgnoresLateCommands(t *testing.T, c *mongotest.Cluster) {
 	closing := live.state
 	closing.Attempt, closing.Step = int64(f.attempt), side.Closed
 	f.moveFence(side.Live)
-	f.ok(f.side.restrict(f.ctx, &closing))
+	f.ok(f.side.fence.restrict(f.ctx, &closing))
 	f.wantAccess("after a late closing", entrances, access.Write)
 
 	f.ok(f.side.Retire(f.ctx, true))
@@ -350,7 +350,7 @@ func TestUnknownFormatIsRefused(t *testing.T) {
 	t.Parallel()
 	raw, err := bson.Marshal(doc("_id", stateID, "format", 2))
 	if err == nil {
-		err = (&Side{guards: &guard.Set{}}).addTo(new(view), raw)
+		err = (&database{guards: &guard.Set{}}).addTo(new(view), raw)
 	}
 	(&fixture{TB: t}).wantText(err, "format version 2")
 }

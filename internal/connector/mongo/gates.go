@@ -45,7 +45,7 @@ func (s *Side) MoveGates(ctx context.Context, _ int, tables []*record.Table, to 
 			}
 		}
 		return inParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
-			err := s.doStep(ctx, s.collectionOf(t), started)
+			err := s.doStep(ctx, s.collectionOf(t), started, to.Indexless)
 			if halt, ok := errors.AsType[*side.MigrationError](err); ok && halt.Table != "" {
 				return err
 			} else if err != nil && !errors.Is(err, errGateMoved) {
@@ -54,13 +54,16 @@ func (s *Side) MoveGates(ctx context.Context, _ int, tables []*record.Table, to 
 			return nil
 		})
 	})
-	if err != nil {
+	if err != nil || to.Indexless {
 		return err
 	}
 	done := started
 	done.Done = true
-	_, err = s.setGates(ctx, tables, done)
-	return err
+	if _, err = s.setGates(ctx, tables, done); err != nil || to.Step != side.GateClean {
+		return err
+	}
+	// Lanes keep their view until a barrier, and would go on taking the care that only a copy needs.
+	return s.barrier(ctx, abandonedAfter)
 }
 
 // setGates stores the gate for the tables that have yet to finish its step, and returns them.
@@ -143,7 +146,7 @@ func (s *Side) admitStep(c *collection, step gate) func(*view) error {
 	}
 }
 
-func (s *Side) doStep(ctx context.Context, c *collection, step gate) error {
+func (s *Side) doStep(ctx context.Context, c *collection, step gate, indexless bool) error {
 	admit := s.admitStep(c, step)
 	switch step.Step {
 	case side.GateWiped:
@@ -153,9 +156,12 @@ func (s *Side) doStep(ctx context.Context, c *collection, step gate) error {
 		if err := s.enterNamesakes(ctx, c); err != nil {
 			return err
 		}
+		if err := s.dropShardIndex(ctx, c); err != nil {
+			return err
+		}
 		return s.wipe(ctx, c, admit)
 	case side.GateClean:
-		if err := s.removeMarks(ctx, c, admit); err != nil {
+		if err := s.removeMarks(ctx, c, admit); err != nil || indexless {
 			return err
 		}
 		return s.buildIndexes(ctx, c, step)

@@ -13,12 +13,12 @@ import (
 
 // barrier returns once no transaction that read the state or a gate before the
 // call can commit any more.
-func (s *Side) barrier(ctx context.Context, patience time.Duration) error {
-	return s.unblocked(ctx, patience, func() error { return s.guards.Barrier(ctx, s.atomically) })
+func (d *database) barrier(ctx context.Context, patience time.Duration) error {
+	return d.unblocked(ctx, patience, func() error { return d.guards.Barrier(ctx, d.atomically) })
 }
 
-func (s *Side) atomically(ctx context.Context, work func(context.Context) error) error {
-	_, err := s.sessions.Transact(ctx, forMigration, work)
+func (d *database) atomically(ctx context.Context, work func(context.Context) error) error {
+	_, err := d.sessions.Transact(ctx, forMigration, work)
 	return err
 }
 
@@ -88,7 +88,7 @@ type guarded struct {
 	scope  scope
 	admit  func(*view) error
 	// work must write a guard, under the view's stamp, before anything else.
-	work func(ctx context.Context, v *view, attempt int) error
+	work func(ctx context.Context, v *view) error
 	// refused is the error if the guard refuses a view that is up to date.
 	refused error
 }
@@ -132,7 +132,7 @@ func (s *Side) runGuarded(ctx context.Context, t guarded) error {
 
 // runUnder returns the view that the transaction acted on, unless that view refused it.
 func (s *Side) runUnder(ctx context.Context, t guarded, known *view) (v *view, err error) {
-	_, err = s.transact(ctx, forMigration, func(ctx context.Context, attempt int) (err error) {
+	_, err = s.transact(ctx, forMigration, func(ctx context.Context, _ int) (err error) {
 		if v = known; t.atHome {
 			if v, err = s.readScope(ctx, t.scope); err != nil {
 				return err
@@ -142,7 +142,7 @@ func (s *Side) runUnder(ctx context.Context, t guarded, known *view) (v *view, e
 				return errGuardRefuses
 			}
 		}
-		return t.work(v.bypassing(ctx), v, attempt)
+		return t.work(v.bypassing(ctx), v)
 	})
 	return v, err
 }

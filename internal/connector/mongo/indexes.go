@@ -109,12 +109,12 @@ func (s *Side) buildIndexes(ctx context.Context, c *collection, step gate) error
 	return s.inLockstepIfNeeded(ctx, c, func() error { return s.buildAll(ctx, c, step) })
 }
 
-// build builds indexes in one pass over the collection, or else one by one to find which fails. Their predecessors then go.
+// build builds indexes together, or else one by one to find which fails. Their predecessors then go.
 func (s *Side) build(ctx context.Context, c *collection, step gate, indexes []mapping.Index) error {
 	if len(indexes) == 0 {
 		return nil
 	}
-	err := s.createIndexes(ctx, c, step.Generation, indexes...)
+	err := s.createInGroups(ctx, c, step, indexes)
 	if hasCode(err, codeIndexConflict) || indexFault(err) != "" {
 		for _, index := range indexes {
 			// In a conflict, someone has built it under another name.
@@ -131,11 +131,11 @@ func (s *Side) build(ctx context.Context, c *collection, step gate, indexes []ma
 
 func (s *Side) buildAll(ctx context.Context, c *collection, step gate) error {
 	indexes, _, err := s.makeWay(ctx, c)
-	if err != nil || len(indexes) == 0 {
+	if indexes = slices.Concat(indexes, s.lateShardIndex(c, step)); err != nil {
 		return err
 	}
 	err = s.build(ctx, c, step, indexes)
-	if err != nil || !indexes[0].Unique {
+	if err != nil || !c.Table.HasClaims() && (len(indexes) == 0 || !indexes[0].Unique) {
 		return err
 	}
 	// If this call was late, it has put unique indexes in the way of a new copy.

@@ -7,49 +7,49 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 var (
 	_ side.Keeper  = (*Side)(nil)
 	_ side.Readier = (*Side)(nil)
-	_ side.Evicter = (*Side)(nil)
 )
 
 // access returns the users' side of a state's fence.
-func (s *Side) access(st *state) access.Users {
-	return s.accessBy(st, func(ctx context.Context) (*view, error) { return s.view(ctx) })
+func (f *fence) access(st *state) access.Users {
+	return f.accessBy(st, func(ctx context.Context) (*view, error) { return f.view(ctx) })
 }
 
 // accessBy is access with the read that confirms the fence.
-func (s *Side) accessBy(st *state, look func(context.Context) (*view, error)) access.Users {
-	if s.config.GatewayFence {
+func (f *fence) accessBy(st *state, look func(context.Context) (*view, error)) access.Users {
+	if f.config.GatewayFence {
 		return access.GatewayOnly{}
 	}
 	opened := st.Step == side.Live && st.Granted
 	return access.Fence{
-		DB: s.db, Routers: s.routers, Added: s.added, Config: s.config, Attempt: uint64(st.Attempt), Opened: opened, Lending: opened && !s.readied(st),
-		Collections: slices.AppendSeq(slices.Clone(st.Collections), maps.Keys(s.tables)), Stale: access.Openings{Last: st.lastClosed(), Beyond: st.Access},
-		Recorded: st.Users, Doubt: access.Doubt, OwnSessions: s.sessions.IDs(),
+		DB: f.db, Routers: f.routers, Added: f.added, Aliases: st.Routers, Config: f.config, Attempt: uint64(st.Attempt), Opened: opened, Lending: opened && !f.readied(st),
+		Collections: slices.AppendSeq(slices.Concat(st.Collections, claimsOf(f.claimed()...)), maps.Keys(f.tables)), Stale: access.Openings{Last: st.lastClosed(), Beyond: st.Access},
+		Recorded: st.Users, Doubt: access.Doubt, OwnSessions: f.sessions.IDs(),
 		Record: func(ctx context.Context, users []access.User) error {
-			_, err := s.changeState(ctx, func(now *state) error {
+			_, err := f.changeState(ctx, func(now *state) error {
 				now.Users = users
-				return now.in(s.config.Migration)
+				return now.in(f.config.Migration)
 			})
 			return err
 		},
 		Lent: st.Lent,
 		ConfirmLoan: func(ctx context.Context) error {
-			_, err := s.changeState(ctx, func(now *state) error {
+			_, err := f.changeState(ctx, func(now *state) error {
 				now.Lent = true
-				return now.at(s.config.Migration, st.fence())
+				return now.at(f.config.Migration, st.fence())
 			})
 			return err
 		},
 		Confirm: func(ctx context.Context) error {
 			v, err := look(ctx)
 			if err == nil {
-				err = v.in(s.config.Migration)
+				err = v.in(f.config.Migration)
 			}
 			switch {
 			case err != nil:
@@ -64,29 +64,29 @@ func (s *Side) accessBy(st *state, look func(context.Context) (*view, error)) ac
 	}
 }
 
-// KeepFence brings under the fence the users and roles that are new, and mends the write block and the shutters.
-func (s *Side) KeepFence(ctx context.Context) error {
-	if s.config.Migration == "" {
-		return errors.Join(s.keepLiftedAfterEnd(ctx), s.keepAfterEnd(ctx))
+// keep brings under the fence the users and roles that are new, and mends the write block and the shutters.
+func (f *fence) keep(ctx context.Context) error {
+	if f.config.Migration == "" {
+		return f.keepAfterEnd(ctx)
 	}
-	if s.config.Aborted {
-		return s.keeping(ctx, s.shelveRestored, s.keepBlock)
+	if f.config.Aborted {
+		return f.keeping(ctx, f.shelveRestored, f.keepBlock)
 	}
-	if s.config.Finished { // A block or a shutter could refuse a restore that is still under way.
-		return s.keeping(ctx, s.keepUsers)
+	if f.config.Finished { // A block or a shutter could refuse a restore that is still under way.
+		return f.keeping(ctx, f.keepUsers)
 	}
-	return s.keeping(ctx, s.keepUsers, s.keepRouters, s.keepBlock, s.keepShutters)
+	return f.keeping(call.SharingListing(ctx), f.keepUsers, f.keepRouters, f.keepBlock, f.keepShutters)
 }
 
 // keeping does some duties while the migration is under way.
-func (s *Side) keeping(ctx context.Context, duties ...func(context.Context, *state) error) error {
-	v, err := s.readView(ctx)
+func (f *fence) keeping(ctx context.Context, duties ...func(context.Context, *state) error) error {
+	v, err := f.readView(ctx)
 	if err == nil && len(v.Left) > 0 {
-		if err = s.shelveLeft(ctx); err == nil {
-			v, err = s.readView(ctx)
+		if err = f.shelveLeft(ctx); err == nil {
+			v, err = f.readView(ctx)
 		}
 	}
-	if err != nil || !v.Prepared || v.in(s.config.Migration) != nil {
+	if err != nil || !v.Prepared || v.in(f.config.Migration) != nil {
 		return err
 	}
 	for _, duty := range duties {
@@ -95,12 +95,12 @@ func (s *Side) keeping(ctx context.Context, duties ...func(context.Context, *sta
 	return err
 }
 
-func (s *Side) keepUsers(ctx context.Context, st *state) error {
-	changed, err := s.fenceUsers(ctx, st)
+func (f *fence) keepUsers(ctx context.Context, st *state) error {
+	changed, err := f.fenceUsers(ctx, st)
 	if changed {
-		s.added.With(s.routers).Reopen(ctx)
+		f.added.With(f.routers).Reopen(ctx)
 		if st.Access < access.Write {
-			err = errors.Join(err, s.access(st).Expel(ctx))
+			err = errors.Join(err, f.access(st).Expel(ctx))
 		}
 	}
 	if _, moved := errors.AsType[*side.FencedError](err); moved {
@@ -110,36 +110,36 @@ func (s *Side) keepUsers(ctx context.Context, st *state) error {
 }
 
 // keepRouters tells those that missed the opening, since the process that made it may be gone.
-func (s *Side) keepRouters(ctx context.Context, st *state) error {
+func (f *fence) keepRouters(ctx context.Context, st *state) error {
 	if st.Step != side.Live || !st.Granted {
 		return nil
 	}
-	if s.toldAdded.Swap(st.Attempt) != st.Attempt { // That process may not have known of them.
-		go s.added.Reopen(ctx, s.routers, access.Logins(st.Users)...)
+	if f.toldAdded.Swap(st.Attempt) != st.Attempt { // That process may not have known of them.
+		go f.added.Reopen(ctx, f.routers, access.Logins(st.Users)...)
 	}
 	if len(st.Untold) == 0 {
 		return nil
 	}
-	untold := s.added.With(s.routers).Tell(ctx, st.Untold, access.Logins(st.Users)...)
+	untold := f.added.With(f.routers).Tell(ctx, st.Untold, access.Logins(st.Users)...)
 	if len(untold) == len(st.Untold) {
 		return nil
 	}
-	_, err := s.changeState(ctx, func(now *state) error {
+	_, err := f.changeState(ctx, func(now *state) error {
 		now.Untold = untold
-		return now.at(s.config.Migration, st.fence())
+		return now.at(f.config.Migration, st.fence())
 	})
 	return err
 }
 
-func (s *Side) fenceUsers(ctx context.Context, st *state) (changed bool, err error) {
-	changed, err = s.access(st).Keep(ctx)
+func (f *fence) fenceUsers(ctx context.Context, st *state) (changed bool, err error) {
+	changed, err = f.access(st).Keep(ctx)
 	if fenced, ok := errors.AsType[*side.FencedError](err); !changed && !errors.Is(err, side.ErrNotPrepared) && (!ok || fenced.Fence.Step != side.Retired) {
 		return false, err
 	}
 	// A call that was overtaken by Retire has just made roles, or locked users out.
-	v, failure := s.view(ctx)
+	v, failure := f.view(ctx)
 	if failure == nil && (v.Revision == 0 || v.Ended && len(v.unshelved()) == 0) {
-		return changed, errors.Join(side.ErrNotPrepared, s.access(st).Release(ctx))
+		return changed, errors.Join(side.ErrNotPrepared, f.access(st).Release(ctx))
 	}
 	return changed, errors.Join(err, failure)
 }

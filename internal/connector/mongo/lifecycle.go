@@ -29,7 +29,7 @@ func (s *Side) Prepare(ctx context.Context) error {
 		return v.in(s.config.Migration)
 	}
 	if v.Migration != s.config.Migration && v.Ended {
-		if err := s.completeAbort(ctx, &v.state); err != nil {
+		if err := s.fence.completeAbort(ctx, &v.state); err != nil {
 			return err
 		}
 		if v, err = s.view(ctx); err != nil {
@@ -51,7 +51,7 @@ func (s *Side) Prepare(ctx context.Context) error {
 	if err := making.Wait(); err != nil {
 		return err
 	}
-	if err := s.fitBlock(ctx, st); err != nil {
+	if err := s.fence.fitBlock(ctx, st); err != nil {
 		return err
 	}
 	_, err = s.changeState(ctx, func(st *state) error {
@@ -116,7 +116,7 @@ func (s *Side) claim(st *state) {
 
 // enrol makes the tables' collections and brings them under the fence.
 func (s *Side) enrol(ctx context.Context, st *state, tables []*record.Table) error {
-	if _, err := s.fenceUsers(ctx, st); err != nil {
+	if _, err := s.fence.fenceUsers(ctx, st); err != nil {
 		return err
 	}
 	if err := s.routers.Refresh(ctx); err != nil {
@@ -138,10 +138,13 @@ func (s *Side) enrol(ctx context.Context, st *state, tables []*record.Table) err
 // Rehearse checks the rights and the routers, and tries a transaction and the
 // log. It sets post-images if that would take ReadyToSeal too long.
 func (s *Side) Rehearse(ctx context.Context) error {
-	if err := s.passes(ctx, s.Check); err != nil {
+	if err := s.refuseUnfenceable(ctx); err != nil {
 		return err
 	}
-	if err := s.keeping(ctx, s.keepUsers); err != nil {
+	if err := s.passes(ctx, s.dataProblems); err != nil {
+		return err
+	}
+	if err := s.fence.keeping(ctx, s.fence.keepUsers); err != nil {
 		return err
 	}
 	now, err := s.withTicket(ctx, ticketed{
@@ -166,24 +169,20 @@ func (s *Side) Rehearse(ctx context.Context) error {
 // ReadyToSeal restores the rules, makes the gateway's locks, raises the shutters, and turns post-images and validators on. That waits for every transaction on a
 // collection, a reader's too, and so must not be left to the pause.
 func (s *Side) ReadyToSeal(ctx context.Context) error {
-	return blameStaleConfig(s.readyToSeal(ctx))
-}
-
-func (s *Side) readyToSeal(ctx context.Context) error {
 	v, err := s.currentView(ctx, scope{})
 	if err == nil {
-		err = s.shelveLeft(ctx)
+		err = s.fence.shelveLeft(ctx)
 	}
-	if err == nil && v.Bypass && s.wantsShut(&v.state) {
-		err = s.refuseStaleConfig(ctx)
+	if err == nil && v.Bypass && s.fence.wantsShut(&v.state) {
+		err = s.fence.refuseStaleConfig(ctx)
 	}
 	if err == nil && !v.wantsBlock() { // If Tidemark has lost the right to lift it, the opening would fail after the decision.
-		err = s.unblock(ctx, &v.state)
+		err = s.fence.unblock(ctx, &v.state)
 	}
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.refuseOthersBlock(ctx, &v.state), s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx), s.locks.Create(ctx)); err != nil {
+	if err := errors.Join(s.fence.refuseOthersBlock(ctx, &v.state), s.refuseResharded(ctx), s.refuseOwnValidators(ctx), s.RestoreRules(ctx), s.locks.Create(ctx)); err != nil {
 		return err
 	}
 	if err := s.ajar(ctx, func() error {
@@ -196,7 +195,7 @@ func (s *Side) readyToSeal(ctx context.Context) error {
 
 // Retire ends the migration.
 func (s *Side) Retire(ctx context.Context, live bool) error {
-	if err := errors.Join(s.liftForgotten(ctx), s.shutOut(ctx)); err != nil {
+	if err := errors.Join(s.fence.liftForgotten(ctx), s.shutOut(ctx)); err != nil {
 		return err
 	}
 	st, err := s.end(ctx, live)
@@ -248,22 +247,22 @@ func (s *Side) cleanUp(ctx context.Context, st *state) error {
 	if err := s.barrier(ctx, access.Grace); err != nil {
 		return err
 	}
-	if err := s.unblock(ctx, st); err != nil {
+	if err := s.fence.unblock(ctx, st); err != nil {
 		return err
 	}
 	live := st.released() && len(st.Collections) > 0
 	if !st.released() && !st.Shelved {
-		if err := s.restrict(ctx, st); err != nil {
+		if err := s.fence.restrict(ctx, st); err != nil {
 			return err
 		}
 		if err := s.tidy(ctx, false); err != nil {
 			return err
 		}
 	}
-	if err := s.completeAbort(ctx, st); err != nil {
+	if err := s.fence.completeAbort(ctx, st); err != nil {
 		return err
 	}
-	if err := s.access(st).Release(ctx); err != nil {
+	if err := s.fence.access(st).Release(ctx); err != nil {
 		return err
 	}
 	if st.released() {
@@ -296,13 +295,16 @@ func (s *Side) tidy(ctx context.Context, live bool) error {
 		return err
 	}
 	level := map[bool]vigilance{true: refusesSpellings, false: refusesNothing}[live]
-	return errors.Join(s.setImages(ctx, false), s.fitShutters(ctx), s.setValidators(ctx, level, s.tables))
+	return errors.Join(s.setImages(ctx, false), s.fence.fitShutters(ctx), s.setValidators(ctx, level, s.tables))
 }
 
 // removeControl removes the control documents, and locks that are idle or quick to make.
 func (s *Side) removeControl(ctx context.Context, live bool) error {
 	return s.unblocked(ctx, abandonedAfter, func() error {
 		_, err := s.control.DeleteMany(ctx, doc("_id", under(s.config.Migration+"/")))
+		if err == nil {
+			err = s.dropClaims(ctx, live)
+		}
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.mongodb.org/mongo-driver/v2/bson"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -38,9 +37,10 @@ const (
 	minLoadRows = 100
 	// conflictsBeforeHalving is how often a transaction of any size loses to replay before it is cut in two.
 	conflictsBeforeHalving = 3
-	// A load waits for a lane in steps, and not for good: the lane's worker may be dead.
-	yieldStep  = 5 * time.Millisecond
-	yieldLimit = 500 * time.Millisecond
+	// A load waits for a lane in growing steps, each of which has a query. It outwaits even a batch over hundreds of tables on
+	// a starved server, which any load that went ahead would send back to its start. It does not wait for good: the lane's worker may be dead.
+	firstYieldStep, longestYieldStep = 10 * time.Millisecond, 200 * time.Millisecond
+	longestYield                     = retryLimit / 2
 )
 
 var (
@@ -53,6 +53,12 @@ var (
 type loadSize struct{ cut atomic.Int64 }
 
 func (s *loadSize) rows() int { return loadRows - int(s.cut.Load()) }
+
+// weight is what so many rows count as among those in flight. The conflicts in each second go by the
+// rows in flight, so transactions that have shrunk must not make room for more of their kind.
+func (s *loadSize) weight(rows int) int64 {
+	return int64(min(max(rows*loadRows/s.rows(), leastLoadWeight), loadRows))
+}
 
 // adapt settles where about one transaction in six has a conflict.
 func (s *loadSize) adapt(conflict bool) {
@@ -81,7 +87,7 @@ type part struct {
 
 // Load stores the rows whose keys replay has not written.
 func (s *Side) Load(ctx context.Context, load side.Load) (int, error) {
-	l := &loader{side: s, collection: s.collectionOf(load.Table), open: side.Gate{Generation: load.Generation, Step: side.GateOpen}}
+	l := &loader{side: s, collection: s.collectionOf(load.Table), moved: load.Moved, open: side.Gate{Generation: load.Generation, Step: side.GateOpen}}
 	// Every document is made first, so that a rejection stores nothing. Those of sparse rows are made again when their turn comes.
 	var parts []part
 	var rejected []side.Rejection
@@ -100,11 +106,10 @@ func (s *Side) Load(ctx context.Context, load side.Load) (int, error) {
 	if rejected != nil {
 		return 0, &side.RejectedError{Rows: rejected}
 	}
-	l.look(ctx, load.Entries)
 	group, ctx := errgroup.WithContext(ctx)
 	for _, p := range parts {
 		group.Go(func() error {
-			weight := int64(max(len(p.Entries), leastLoadWeight))
+			weight := l.collection.loadSize.weight(len(p.Entries))
 			if err := s.loads[p.shard].Acquire(ctx, weight); err != nil {
 				return err
 			}
@@ -142,9 +147,8 @@ type loader struct {
 	side       *Side
 	collection *collection
 	open       side.Gate
-	// taken has the keys that look found to hold something. It is nil if any of them may.
-	taken     map[string]bool
-	discarded atomic.Int64
+	moved      func()
+	discarded  atomic.Int64
 }
 
 // cut returns the rows of each transaction. There is one even for no rows.
@@ -176,10 +180,13 @@ func (l *loader) admit(v *view) error {
 
 // store commits a part, after waiting while a lane is losing its conflicts with loads.
 func (l *loader) store(ctx context.Context, part part) error {
-	err := errYield
-	for giveUp := time.Now().Add(yieldLimit); errors.Is(err, errYield); {
-		if err = l.commit(ctx, part, time.Now().Before(giveUp)); errors.Is(err, errYield) {
-			err = cmp.Or(retry.Sleep(ctx, yieldStep), err)
+	err, began := errYield, time.Now()
+	for step := 0; errors.Is(err, errYield); step++ {
+		if err = l.commit(ctx, part, time.Since(began) < longestYield); errors.Is(err, errYield) {
+			if step == 0 { // Lanes that stand still cause no load a conflict.
+				l.collection.loadSize.adapt(true)
+			}
+			err = cmp.Or(retry.Sleep(ctx, min(max(time.Since(began)/8, firstYieldStep), longestYieldStep)), err)
 		}
 	}
 	if !errors.Is(err, errHalve) {
@@ -202,7 +209,7 @@ func (l *loader) commit(ctx context.Context, part part, yield bool) error {
 	c, guards, rows := l.collection, l.side.guards, len(part.Entries)
 	err := l.side.run(ctx, guarded{
 		atHome: part.shard == placement.Home, scope: scope{tables: []*record.Table{c.Table}}, admit: l.admit, refused: side.ErrNotPrepared,
-		work: func(ctx context.Context, v *view, _ int) error {
+		work: func(ctx context.Context, v *view) error {
 			if rows > 2*c.loadSize.rows() || conflicts >= conflictsBeforeHalving && rows > 1 {
 				return errHalve
 			}
@@ -227,10 +234,13 @@ func (l *loader) commit(ctx context.Context, part part, yield bool) error {
 			return err
 		},
 	})
-	if err == nil {
-		l.discarded.Add(int64(discarded))
+	if err != nil {
+		return err
 	}
-	return err
+	if l.discarded.Add(int64(discarded)); l.moved != nil {
+		l.moved()
+	}
+	return nil
 }
 
 // guard picks a part's guard. With a loose shard key, replay could put a key on
@@ -245,28 +255,10 @@ func (l *loader) guard(p part) guard.Guard {
 
 func (c *collection) isCalm() bool { return c.calm.Load() >= calmLooks && !c.place.Loose }
 
-// look guesses which of the keys hold something, since one duplicate key ends a
-// transaction. It reads outside any, where the edge of the span does not wait for a neighbouring load.
-func (l *loader) look(ctx context.Context, entries []side.Entry) {
-	c, taken := l.collection, map[string]bool{}
-	switch {
-	case c.isCalm():
-		l.taken = taken
-	case !c.place.Loose && c.loadSize.rows() == loadRows: // else replay would outdate the guess
-		complete, err := c.FindSpan(ctx, keysOf(entries), len(entries)/4+16, idOnly, func(key record.Key, _ bson.Raw) { taken[string(key)] = true })
-		if complete && err == nil {
-			l.taken = taken
-		}
-	}
-}
-
-// suspects returns the keys that the transaction should look at.
+// suspects returns the keys that a transaction should look at, since one duplicate key ends it.
 func (l *loader) suspects(entries []side.Entry, conflicts int) []record.Key {
-	if l.taken != nil && conflicts == 0 {
-		if len(l.taken) == 0 {
-			return nil
-		}
-		return slices.DeleteFunc(keysOf(entries), func(key record.Key) bool { return !l.taken[string(key)] })
+	if l.collection.isCalm() && conflicts == 0 {
+		return nil
 	}
 	return keysOf(entries)
 }

@@ -93,7 +93,7 @@ func freezeEndsLoans(t *testing.T, c *mongotest.Cluster) {
 		f.moveFence(side.Sealed, side.Live)
 		v, err := f.side.view(f.ctx)
 		f.ok(err)
-		late, looks := f.side.access(&v.state).(access.Fence), 0
+		late, looks := f.side.fence.access(&v.state).(access.Fence), 0
 		for _, look := range []*func(context.Context) error{&late.Confirm, &late.ConfirmLoan} {
 			confirm := *look
 			*look = func(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package mongo
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -15,14 +16,16 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 	if d.Unbroken = s.requireWhole; replays {
 		d.Unbroken = s.requireLastMoves
 	}
-	if err := d.Unbroken(ctx, request.After); err != nil {
-		return nil, err
+	// The log is opened first, so that the shards work on its first replies during the check.
+	log, failure := d.Open(ctx, request)
+	err := d.Unbroken(ctx, request.After)
+	if failure != nil {
+		return nil, cmp.Or(err, failure)
 	}
-	log, err := d.Open(ctx, request)
-	if err != nil || !replays {
-		return log, err
+	if err == nil && replays {
+		err = s.enrollReadShards(ctx, log.(*changelog.Log).ByShard())
 	}
-	if err := s.enrollReadShards(ctx, log.(*changelog.Log).ByShard()); err != nil {
+	if err != nil {
 		log.Close()
 		return nil, err
 	}
@@ -35,8 +38,8 @@ func (s *Side) logDatabase() *changelog.Database {
 		tables[name] = c.Collection
 	}
 	d := &changelog.Database{
-		DB: s.db, Sharded: s.sharded(), Tables: tables, Control: s.control.Name(), FenceID: stateID,
-		OwnSessions: s.sessions.IDsUpTo(forMigration), SkippedFor: &s.skippedFor,
+		DB: s.db, Sharded: s.sharded(), Tables: tables, Control: s.control.Name(), FenceID: stateID, SettledID: s.id("settled", ""),
+		OwnSessions: s.sessions.IDsUpTo(forMigration), SkippedFor: &s.skippedFor, AwaitCommits: s.fence.awaitCommits,
 		Now: s.clock.now, Advance: s.advanceOplogs, AtCommit: s.atCommit, Lookup: s.Lookup, Excuse: s.excuse, UnplannedKeys: s.unplannedKeys,
 		AdvanceShards: func(ctx context.Context) error { _, err := s.note(ctx); return err },
 	}
@@ -44,6 +47,14 @@ func (s *Side) logDatabase() *changelog.Database {
 		d.RoutedShards = s.routers.Shards
 	}
 	return d
+}
+
+// NoteHorizon implements side.Keeper.
+func (s *Side) NoteHorizon(ctx context.Context) error {
+	if !s.sharded() {
+		return nil
+	}
+	return s.logDatabase().NoteSettlement(ctx)
 }
 
 // excuse accepts what is missing of a commit from before the seal. After it, that is lost history.

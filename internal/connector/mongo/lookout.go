@@ -16,15 +16,13 @@ import (
 // are silent make no user, and a rollback that was given up would have to wait for them.
 const usersTime = 300 * time.Millisecond
 
-var _ side.Porous = (*Side)(nil)
-
 // lookout finds whom the roles and the shutters have missed, while their writes can still stay live.
 type lookout struct {
 	*changelog.Tail
 	side *Side
 }
 
-// PostLookout implements side.Porous. A stream needs the config servers to open, and not to go on.
+// PostLookout implements side.Readier. A stream needs the config servers to open, and not to go on.
 func (s *Side) PostLookout(ctx context.Context) (side.Lookout, error) {
 	tail, err := s.logDatabase().OpenTail(ctx)
 	if err != nil {
@@ -49,7 +47,7 @@ func (l lookout) Report(ctx context.Context, frozen side.Position) error {
 	group.Go(func() error {
 		listing, cancel := context.WithTimeout(ctx, usersTime)
 		defer cancel()
-		if err := l.side.keeping(listing, l.side.refuseNewcomers); !mongo.IsTimeout(err) {
+		if err := l.side.fence.keeping(listing, l.side.refuseNewcomers); !mongo.IsTimeout(err) {
 			return err
 		}
 		return nil
@@ -58,5 +56,5 @@ func (l lookout) Report(ctx context.Context, frozen side.Position) error {
 }
 
 func (s *Side) refuseNewcomers(ctx context.Context, st *state) error {
-	return s.access(st).RefuseNewcomers(ctx)
+	return s.fence.access(st).RefuseNewcomers(ctx)
 }

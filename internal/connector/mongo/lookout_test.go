@@ -55,7 +55,7 @@ func lookoutFindsANewcomer(t *testing.T, c *mongotest.Cluster) {
 	f.watchedFreeze(func() {})
 	f.addUser(f.database.Name, "newcomer", "readWrite")
 	// The report gives the listing less time than a busy machine may need.
-	f.wantText(f.side.keeping(f.ctx, f.side.refuseNewcomers), "newcomer@")
+	f.wantText(f.side.fence.keeping(f.ctx, f.side.refuseNewcomers), "newcomer@")
 }
 
 func lookoutPassesOrdinaryWork(t *testing.T, c *mongotest.Cluster) {
@@ -69,7 +69,7 @@ func lookoutPassesOrdinaryWork(t *testing.T, c *mongotest.Cluster) {
 	f.addUser(f.database.Name, "reader", "read")
 	f.okay(f.entrances()[0].Collection("audit").InsertOne(f.ctx, doc()))
 	f.moveFence(side.Closed)
-	f.ok(errors.Join(report(), f.side.keeping(f.ctx, f.side.refuseNewcomers)))
+	f.ok(errors.Join(report(), f.side.fence.keeping(f.ctx, f.side.refuseNewcomers)))
 }
 
 func TestLookoutGoesOnWithoutTheConfigServers(t *testing.T) {
@@ -119,7 +119,7 @@ func TestCutoverAfterARollbackGoesAheadBesideAConfigSecondaryThatIsBehind(t *tes
 	behind := f.onlyConfigSecondary()
 	lock := func() {
 		f.okay(behind.Run(f.ctx, doc("fsync", 1, "lock", true)))
-		f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.refuseStaleConfig(f.ctx) != nil, nil }))
+		f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.fence.refuseStaleConfig(f.ctx) != nil, nil }))
 	}
 	lock()
 	f.ok(f.side.ReadyToSeal(f.ctx))
@@ -145,7 +145,7 @@ func TestCutoverWithNothingToOpenIsNotRefusedForAConfigSecondaryThatIsBehind(t *
 	f.ok(f.side.routers.Refresh(f.ctx))
 	f.ok(f.side.ReadyToSeal(f.ctx)) // as its cutover would have
 	f.okay(f.rolledBack().onlyConfigSecondary().Run(f.ctx, doc("fsync", 1, "lock", true)))
-	f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.refuseStaleConfig(f.ctx) != nil, nil }))
+	f.ok(retry.Until(f.ctx, func() (bool, error) { return f.side.fence.refuseStaleConfig(f.ctx) != nil, nil }))
 	// A router that has a collection's chunks to look up may wait for that member by itself.
 	ctx, cancel := context.WithTimeout(f.ctx, 2*catchUpTime)
 	defer cancel()

@@ -1,6 +1,7 @@
 package mongo
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -15,36 +16,29 @@ import (
 
 // Lookup reads the keys from one snapshot, and maps every document back.
 func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) (entries []side.Entry, high side.Positions, err error) {
-	if request.Glance {
-		r := &reader{collection: s.collectionOf(request.Table), keysOnly: request.KeysOnly, marks: true}
-		entries, err = r.lookup(ctx, request)
-		return entries, nil, err
+	if s.onlyConfirms(request) {
+		return s.Gather(ctx, []side.LookupRequest{request})
 	}
 	high, err = s.atSnapshot(ctx, request.Sample, request.AsOf, func(ctx context.Context) error {
 		r, err := s.newReader(ctx, request.Table, request.KeysOnly)
 		if err == nil {
-			entries, err = r.lookup(ctx, request)
+			entries, err = r.lookup(ctx, r.collection.membersFor(ctx).Hashing(request.Hash), request)
 		}
 		return err
 	})
 	return entries, high, err
 }
 
-func (r *reader) lookup(ctx context.Context, request side.LookupRequest) ([]side.Entry, error) {
-	c, keys := r.collection, request.Keys
-	match := func() *matcher {
-		m := r.match(keys, request.Expect)
-		m.room = request.Room
-		return m
-	}
-	if len(keys) > 0 && c.dense(slices.MinFunc(keys, documents.CompareKeys), slices.MaxFunc(keys, documents.CompareKeys), len(keys)) {
-		m := match()
-		if complete, err := c.FindSpan(ctx, keys, 2*len(keys), r.projection(), m.visit); complete || err != nil {
+func (r *reader) lookup(ctx context.Context, in *documents.Collection, request side.LookupRequest) ([]side.Entry, error) {
+	keys := request.Keys
+	if len(keys) > 0 && r.collection.dense(slices.MinFunc(keys, documents.CompareKeys), slices.MaxFunc(keys, documents.CompareKeys), len(keys)) {
+		m := r.matchRequest(request)
+		if complete, err := in.FindSpan(ctx, keys, 2*len(keys), r.projection(), m.visit); complete || err != nil {
 			return m.entries(), cmp.Or(err, m.room.Refusal())
 		}
 	}
-	m := match()
-	err := c.FindKeys(ctx, m.distinct(), r.projection(), m.visit)
+	m := r.matchRequest(request)
+	err := in.FindKeys(ctx, m.distinct(), r.projection(), m.visit)
 	return m.entries(), cmp.Or(err, m.room.Refusal())
 }
 
@@ -53,8 +47,10 @@ type matcher struct {
 	*reader
 	keys   []record.Key
 	expect []record.Row
-	// places has each key's first place, in which found has its entry.
+	// places has each key's first place, in which found has its entry. Keys that ascend, as
+	// a sweep's do, need none: each shard sends its documents in order, so one lies just after last.
 	places map[side.RowID]int
+	last   int
 	found  []side.Entry
 	// other, if set, is given the documents that were not asked for.
 	other documents.Visitor
@@ -62,15 +58,44 @@ type matcher struct {
 }
 
 func (r *reader) match(keys []record.Key, expect []record.Row) *matcher {
-	m := &matcher{reader: r, keys: keys, expect: expect, places: make(map[side.RowID]int, len(keys)), found: make([]side.Entry, len(keys))}
+	m := &matcher{reader: r, keys: keys, expect: expect, found: make([]side.Entry, len(keys))}
+	for i := 1; i < len(keys) && m.places == nil; i++ {
+		if documents.CompareKeys(keys[i-1], keys[i]) >= 0 {
+			m.places = make(map[side.RowID]int, len(keys))
+		}
+	}
 	for i, key := range slices.Backward(keys) {
-		m.found[i].Key, m.places[side.IDOf(nil, key)] = key, i
+		if m.found[i].Key = key; m.places != nil {
+			m.places[side.IDOf(nil, key)] = i
+		}
 	}
 	return m
 }
 
+func (r *reader) matchRequest(request side.LookupRequest) *matcher {
+	m := r.match(request.Keys, request.Expect)
+	m.room = request.Room
+	return m
+}
+
+func (m *matcher) placeOf(key record.Key) (i int, wanted bool) {
+	if m.places != nil {
+		i, wanted = m.places[side.IDOf(nil, key)]
+		return i, wanted
+	}
+	const near = 32
+	for i := m.last; i < min(m.last+near, len(m.keys)); i++ {
+		if bytes.Equal(m.keys[i], key) {
+			m.last = i
+			return i, true
+		}
+	}
+	m.last, wanted = slices.BinarySearchFunc(m.keys, key, documents.CompareKeys)
+	return m.last, wanted
+}
+
 func (m *matcher) visit(key record.Key, document bson.Raw) {
-	i, wanted := m.places[side.IDOf(nil, key)]
+	i, wanted := m.placeOf(key)
 	if !wanted {
 		if m.other != nil {
 			m.other(key, document)
@@ -98,7 +123,7 @@ func (m *matcher) visit(key record.Key, document bson.Raw) {
 }
 
 func (m *matcher) distinct() (keys []record.Key) {
-	if len(m.places) == len(m.keys) {
+	if m.places == nil || len(m.places) == len(m.keys) {
 		return m.keys
 	}
 	for _, i := range m.places {
@@ -108,7 +133,7 @@ func (m *matcher) distinct() (keys []record.Key) {
 }
 
 func (m *matcher) entries() []side.Entry {
-	for i := 0; i < len(m.keys) && len(m.places) < len(m.keys); i++ {
+	for i := 0; i < len(m.keys) && m.places != nil && len(m.places) < len(m.keys); i++ {
 		m.found[i] = m.found[m.places[side.IDOf(nil, m.keys[i])]]
 	}
 	return m.found

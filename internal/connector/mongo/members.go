@@ -20,8 +20,8 @@ import (
 var memberPoll = retry.Pace{First: 5 * time.Millisecond, Longest: 200 * time.Millisecond}
 
 // configServers names them. A router tells them to a user with no right to the cluster's layout only as it explains a read.
-func (s *Side) configServers(ctx context.Context) ([]string, error) {
-	plan, err := s.client.Database("config").RunCommand(ctx, doc("explain", doc("find", "mongos"), "verbosity", "queryPlanner")).Raw()
+func (f *fence) configServers(ctx context.Context) ([]string, error) {
+	plan, err := f.client.Database("config").RunCommand(ctx, doc("explain", doc("find", "mongos"), "verbosity", "queryPlanner")).Raw()
 	if err != nil {
 		return nil, err
 	}
@@ -31,17 +31,17 @@ func (s *Side) configServers(ctx context.Context) ([]string, error) {
 }
 
 // keeperOfRoles returns the hello of that set's primary, which is empty if that does not answer in time.
-func (s *Side) keeperOfRoles(ctx context.Context, patience time.Duration) (primary hello) {
+func (f *fence) keeperOfRoles(ctx context.Context, patience time.Duration) (primary hello) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if !s.sharded() {
-		_ = s.admin.RunCommand(ctx, doc("hello", 1)).Decode(&primary)
+	if !f.sharded() {
+		_ = f.admin.RunCommand(ctx, doc("hello", 1)).Decode(&primary)
 		return primary
 	}
-	addresses, _ := s.configServers(ctx)
+	addresses, _ := f.configServers(ctx)
 	found := make(chan hello, len(addresses))
 	_ = inParallel(ctx, addresses, func(ctx context.Context, address string) error {
-		if member, _ := helloAt(ctx, s.server.settings, address); member.IsWritablePrimary {
+		if member, _ := helloAt(ctx, f.server.settings, address); member.IsWritablePrimary {
 			found <- member
 			cancel()
 		}
@@ -53,20 +53,20 @@ func (s *Side) keeperOfRoles(ctx context.Context, patience time.Duration) (prima
 
 // awaitSecondaries waits until each one that clients can find has the roles as a majority has them now, since it judges by its own copy.
 // One that is silent for so long counts as down.
-func (s *Side) awaitSecondaries(ctx context.Context, patience time.Duration) error {
-	if s.config.GatewayFence {
+func (f *fence) awaitSecondaries(ctx context.Context, patience time.Duration) error {
+	if f.config.GatewayFence {
 		return nil
 	}
-	primary := s.keeperOfRoles(ctx, patience)
+	primary := f.keeperOfRoles(ctx, patience)
 	others := slices.DeleteFunc(slices.Concat(primary.Hosts, primary.Passives), func(address string) bool { return address == primary.Me })
-	kind := map[bool]string{false: "a secondary", true: "a config server"}[s.sharded()]
+	kind := map[bool]string{false: "a secondary", true: "a config server"}[f.sharded()]
 	waiting, cancel := context.WithTimeout(ctx, catchUpTime)
 	defer cancel()
 	return errors.Join(inParallel(waiting, others, func(waiting context.Context, address string) error {
 		return memberPoll.Until(waiting, func() (bool, error) {
 			asking, cancel := context.WithTimeout(context.WithoutCancel(waiting), patience)
 			defer cancel()
-			member, _ := helloAt(asking, s.server.settings, address)
+			member, _ := helloAt(asking, f.server.settings, address)
 			if !member.Secondary || !member.LastWrite.OpTime.TS.Before(primary.LastWrite.MajorityOpTime.TS) {
 				return true, nil
 			}
@@ -77,19 +77,19 @@ func (s *Side) awaitSecondaries(ctx context.Context, patience time.Duration) err
 
 // prodConfigServers has them send a change of the write block again whenever it is slow, until it is stopped.
 // They would wait for a shard's primary that has frozen until it woke, whoever had been elected meanwhile.
-func (s *Side) prodConfigServers(ctx context.Context) (stop func()) {
-	if !s.sharded() {
+func (f *fence) prodConfigServers(ctx context.Context) (stop func()) {
+	if !f.sharded() {
 		return func() {}
 	}
 	return meanwhile(ctx, time.Second, func(ctx context.Context) {
-		if s.awaitPrimaries(ctx) != nil {
+		if f.awaitPrimaries(ctx) != nil {
 			return
 		}
-		primary := s.keeperOfRoles(ctx, time.Second)
+		primary := f.keeperOfRoles(ctx, time.Second)
 		if primary.Me == "" {
 			return
 		}
-		_ = call.Visit(s.server.settings, primary.Me, func(admin *mongo.Database) error {
+		_ = call.Visit(f.server.settings, primary.Me, func(admin *mongo.Database) error {
 			if changing, err := call.Threads(ctx, admin, doc("desc", "SetUserWriteBlockModeCoordinator")); len(changing) == 0 {
 				return err
 			}

@@ -3,13 +3,13 @@ package mongo
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -23,40 +23,44 @@ var blockNeeds = []need{
 }
 
 // otherCollections lists those of the database that are not behind the fence, and that somebody may be using.
-func (s *Side) otherCollections(ctx context.Context, st *state) ([]string, error) {
-	catalog, err := s.catalog(ctx)
+func (f *fence) otherCollections(ctx context.Context, st *state) ([]string, error) {
+	listing, err := call.ListOnce(ctx, f.db)
 	if err != nil {
 		return nil, err
 	}
-	return s.withoutUnused(ctx, st, slices.DeleteFunc(slices.Sorted(maps.Keys(catalog)), func(name string) bool {
-		return s.tables[name] != nil || slices.Contains(st.closed(), name) || catalog[name].Type == "view" ||
-			strings.HasPrefix(name, "system.") || strings.HasPrefix(name, mapping.ReservedPrefix)
-	}))
+	var others []string
+	for _, c := range listing {
+		if f.tables[c.Name] == nil && !slices.Contains(st.closed(), c.Name) && c.Type != "view" && !strings.HasPrefix(c.Name, "system.") && !strings.HasPrefix(c.Name, mapping.ReservedPrefix) {
+			others = append(others, c.Name)
+		}
+	}
+	slices.Sort(others)
+	return f.withoutUnused(ctx, st, others)
 }
 
 // otherDatabases lists those that exist, and those in which a user may write. The block would keep that user from making them.
-func (s *Side) otherDatabases(ctx context.Context, st *state) ([]string, error) {
-	names, err := s.client.ListDatabaseNames(ctx, doc(), options.ListDatabases().SetAuthorizedDatabases(false))
+func (f *fence) otherDatabases(ctx context.Context, st *state) ([]string, error) {
+	names, err := f.client.ListDatabaseNames(ctx, doc(), options.ListDatabases().SetAuthorizedDatabases(false))
 	if err != nil {
 		return nil, err
 	}
-	granted, err := s.access(st).WrittenDatabases(ctx)
+	granted, err := f.access(st).WrittenDatabases(ctx)
 	return slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(append(names, granted...)))), func(name string) bool {
-		return name == s.db.Name() || slices.Contains(access.OwnDatabases, name)
+		return name == f.db.Name() || slices.Contains(access.OwnDatabases, name)
 	}), err
 }
 
 // sole reports whether the write block can be used, and would harm nobody.
-func (s *Side) sole(ctx context.Context, st *state) (bool, error) {
+func (f *fence) sole(ctx context.Context, st *state) (bool, error) {
 	// Behind routers it waits for every transaction and cannot be called off, so it needs the right to end them.
-	if s.config.Aborted || len(s.config.MovedUsers) > 0 || s.config.GatewayFence && s.sharded() {
+	if f.config.Aborted || len(f.config.MovedUsers) > 0 || f.config.GatewayFence && f.sharded() {
 		return false, nil
 	}
-	login, err := access.ReadLogin(ctx, s.admin)
-	if err != nil || len(login.Users) == 0 || s.rightsProblems(login, blockNeeds...) != nil {
+	login, err := access.ReadLogin(ctx, f.admin)
+	if err != nil || len(login.Users) == 0 || f.rightsProblems(login, blockNeeds...) != nil {
 		return false, err
 	}
-	for _, list := range []func(context.Context, *state) ([]string, error){s.otherCollections, s.otherDatabases} {
+	for _, list := range []func(context.Context, *state) ([]string, error){f.otherCollections, f.otherDatabases} {
 		if others, err := list(ctx, st); err != nil || len(others) > 0 {
 			return false, err
 		}
@@ -65,30 +69,30 @@ func (s *Side) sole(ctx context.Context, st *state) (bool, error) {
 }
 
 // noteNeighbors stores whether the migration has the cluster to itself, so that a pause need not look.
-func (s *Side) noteNeighbors(ctx context.Context, st *state) (*state, error) {
-	sole, err := s.sole(ctx, st)
+func (f *fence) noteNeighbors(ctx context.Context, st *state) (*state, error) {
+	sole, err := f.sole(ctx, st)
 	if err != nil || sole == st.Block.Sole {
 		return st, err
 	}
-	return s.changeState(ctx, func(now *state) error {
+	return f.changeState(ctx, func(now *state) error {
 		now.Block.Sole = sole
-		return now.at(s.config.Migration, st.fence())
+		return now.at(f.config.Migration, st.fence())
 	})
 }
 
 // fenceRisks lists what keeps the fence from stopping everyone. A migration that an earlier release began was never asked, and goes on.
-func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
-	v, err := s.readView(ctx)
-	running := err == nil && v.in(s.config.Migration) == nil
+func (f *fence) fenceRisks(ctx context.Context) ([]side.Problem, error) {
+	v, err := f.readView(ctx)
+	running := err == nil && v.in(f.config.Migration) == nil
 	if err != nil || running && !v.Asked {
 		return nil, err
 	}
-	login, err := access.ReadLogin(ctx, s.admin)
+	login, err := access.ReadLogin(ctx, f.admin)
 	if err != nil || len(login.Users) == 0 {
 		return nil, err
 	}
-	if s.config.GatewayFence {
-		if login.Allows(s.db.Name(), "", "createRole") { // The roles would have served, and the file has given them up by name.
+	if f.config.GatewayFence {
+		if login.Allows(f.db.Name(), "", "createRole") { // The roles would have served, and the file has given them up by name.
 			return nil, nil
 		}
 		return []side.Problem{{
@@ -96,11 +100,11 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 			Text: "with `fence: gateway` any user who connects to MongoDB directly can read old values while it is not live, and can have writes acknowledged that are not carried over",
 		}}, nil
 	}
-	if len(s.config.MovedUsers) > 0 { // An earlier wave's collections are live here, and nothing can change that.
+	if len(f.config.MovedUsers) > 0 { // An earlier wave's collections are live here, and nothing can change that.
 		return nil, nil
 	}
 	const unblocked = "without MongoDB's write block a user whom the roles have yet to stop, such as one that has just been made, can have writes to the closed side acknowledged that are not carried over"
-	collections, err := s.otherCollections(ctx, &v.state)
+	collections, err := f.otherCollections(ctx, &v.state)
 	if err != nil || len(collections) > 0 && !running { // Only a migration's plan says whether they are an earlier wave's.
 		return nil, err
 	}
@@ -111,12 +115,12 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 				"and a rollback ends the application's cursors and transactions there. And %s", someOf(collections), unblocked),
 		}}, nil
 	}
-	if lacking := s.rightsProblems(login, blockNeeds...); lacking != nil {
+	if lacking := f.rightsProblems(login, blockNeeds...); lacking != nil {
 		return []side.Problem{{
 			Lost: "no_write_block", Text: lacking[0].Text + ", and " + unblocked, Fix: strings.ReplaceAll(lacking[0].Fix, "tidemark_rights_", "tidemark_block_"),
 		}}, nil
 	}
-	databases, err := s.otherDatabases(ctx, &v.state)
+	databases, err := f.otherDatabases(ctx, &v.state)
 	if err != nil || len(databases) == 0 {
 		return nil, err
 	}
@@ -127,10 +131,10 @@ func (s *Side) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 }
 
 // withoutUnused leaves out the empty collections of the tables that have left the plan, or an earlier one.
-func (s *Side) withoutUnused(ctx context.Context, st *state, collections []string) (used []string, err error) {
+func (f *fence) withoutUnused(ctx context.Context, st *state, collections []string) (used []string, err error) {
 	for _, name := range collections {
 		if slices.Contains(st.Released, name) || slices.Contains(st.Unused, name) {
-			if empty, err := s.isEmpty(ctx, name); err != nil {
+			if empty, err := f.isEmpty(ctx, name); err != nil {
 				return nil, err
 			} else if empty {
 				continue

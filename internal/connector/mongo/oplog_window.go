@@ -25,9 +25,7 @@ const (
 	windowProbeTime = time.Second
 )
 
-var _ side.LogTender = (*Side)(nil)
-
-// TendLog implements side.LogTender. It gives no window while the side is not live, or if the oplog has yet to drop anything.
+// TendLog implements side.Keeper. It gives no window while the side is not live, or if the oplog has yet to drop anything.
 func (s *Side) TendLog(ctx context.Context) (outlook side.LogOutlook, err error) {
 	if fence, err := s.Fence(ctx, 0); err != nil || fence.Step != side.Live {
 		return outlook, err

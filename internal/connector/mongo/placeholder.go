@@ -30,9 +30,9 @@ func (e catalogEntry) placeholder() bool {
 	return strings.HasPrefix(e.Options.ViewOn, placeholderSource)
 }
 
-func (s *Side) createPlaceholder(ctx context.Context, name, text string) error {
+func (d *database) createPlaceholder(ctx context.Context, name, text string) error {
 	refusing := bson.A{doc("$match", doc("$expr", doc("$toInt", text)))}
-	_, err := durably(ctx, s.db, doc("create", name, "viewOn", placeholderSource+rand.Text(), "pipeline", refusing))
+	_, err := durably(ctx, d.db, doc("create", name, "viewOn", placeholderSource+rand.Text(), "pipeline", refusing))
 	return err
 }
 

@@ -1,6 +1,7 @@
 package mongo
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -23,7 +24,7 @@ import (
 // The cases take turns, since they count the cluster's transactions and move its data.
 func TestPlacement(t *testing.T) {
 	t.Parallel()
-	c := mongotest.New(t, mongotest.Options{Shards: 4})
+	c := mongotest.New(t, mongotest.Options{Shards: 4, FailPoints: true})
 	for _, p := range c.Processes() {
 		if _, err := p.Run(t.Context(), doc("setParameter", 1, "reshardingMinimumOperationDurationMillis", 0, "reshardingDelayBeforeRemainingOperationTimeQueryMillis", 0)); err != nil && !slices.Contains(c.Routers, p) {
 			t.Fatal(err)
@@ -32,6 +33,9 @@ func TestPlacement(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *mongotest.Cluster){
 		"HashesAreMongoDBs":                  hashesAreMongoDBs,
 		"LoadsAndBatchesStayOnOneShard":      loadsAndBatchesStayOnOneShard,
+		"ALoadNeedsNoOtherShard":             loadNeedsNoOtherShard,
+		"ALargeTableGetsItsShardIndexLast":   largeTableGetsItsShardIndexLast,
+		"ManyRowsAreIndexedBySeveralBuilds":  manyRowsAreIndexedBySeveralBuilds,
 		"ALateLaneFailsNoOtherOfItsGroup":    lateLaneFailsNoOther,
 		"AnUpdateOfAMissingDocumentMakesIt":  updateMakesMissingDocument,
 		"MovedChunksCostNoAnswer":            movedChunksCostNoAnswer,
@@ -145,6 +149,23 @@ func loadsAndBatchesStayOnOneShard(t *testing.T, c *mongotest.Cluster) {
 	f.ok(f.apply(f.puts(manyAccounts(600, 2))...))
 	f.require(f.twoPhaseCommits() > before, "the count misses a batch of all keys in one lane")
 	f.wantRows(manyAccounts(600, 2)...)
+}
+
+func loadNeedsNoOtherShard(t *testing.T, c *mongotest.Cluster) {
+	f := newFixture(t, c).copying()
+	load := f.loadOf(manyAccounts(500, 0)...)
+	load.Entries = slices.DeleteFunc(load.Entries, func(e side.Entry) bool { return f.side.collectionOf(f.table).place.Shard(e.Key) != 0 })
+	f.okay(f.side.Load(f.ctx, f.loadOf(load.Entries[0].Row)))
+	guards, filter := f.side.guards.On(1)
+	name, err := shardOf(f.ctx, guards, filter)
+	f.ok(err)
+	frozen := c.Sets[slices.IndexFunc(c.Sets, func(s *mongotest.ReplicaSet) bool { return s.Name == name })].Members[0]
+	f.ok(frozen.Pause())
+	defer func() { f.ok(frozen.Resume()) }()
+	ctx, cancel := context.WithTimeout(f.ctx, retryLimit)
+	defer cancel()
+	discarded, err := f.side.Load(ctx, load)
+	f.require(err == nil && discarded == 1, "beside a frozen shard, a load discarded %d rows: %v", discarded, err)
 }
 
 func lateLaneFailsNoOther(t *testing.T, c *mongotest.Cluster) {

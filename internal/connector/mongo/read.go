@@ -70,21 +70,30 @@ func (s *Side) Sizes(ctx context.Context) ([]side.Size, error) {
 	})
 }
 
-// Split cuts at ids that the server samples and sorts.
-func (s *Side) Split(ctx context.Context, t *record.Table, r side.Range, n int) ([]side.Range, error) {
+// between returns a filter for the documents of a range, which compares them with its first bound by $gt or $gte.
+func between(r side.Range, above string) (bson.D, error) {
 	from, to, err := boundsOf(r)
 	if err != nil {
 		return nil, err
 	}
 	inside := bson.A{} // $expr compares across types, as the index does
-	for operator, bound := range map[string]bson.Raw{"$gt": from, "$lt": to} {
+	for operator, bound := range map[string]bson.Raw{above: from, "$lt": to} {
 		if bound != nil {
 			inside = append(inside, doc(operator, bson.A{"$_id", doc("$literal", bound.Lookup("_id"))}))
 		}
 	}
+	return doc("$expr", doc("$and", inside)), nil
+}
+
+// Split cuts at ids that the server samples and sorts.
+func (s *Side) Split(ctx context.Context, t *record.Table, r side.Range, n int) ([]side.Range, error) {
+	inside, err := between(r, "$gt")
+	if err != nil {
+		return nil, err
+	}
 	found, err := s.collectionOf(t).Aggregate(ctx, bson.A{
 		doc("$sample", doc("size", min(max(n*samplesPerRange, minSamples), maxSamples))),
-		doc("$group", doc("_id", "$_id")), doc("$match", doc("$expr", doc("$and", inside))), doc("$sort", idOnly),
+		doc("$group", doc("_id", "$_id")), doc("$match", inside), doc("$sort", idOnly),
 	})
 	samples, err := all[bson.Raw](ctx, found, err)
 	if err != nil {
@@ -115,7 +124,7 @@ func (s *Side) newReader(ctx context.Context, t *record.Table, keysOnly bool) (*
 	if err != nil {
 		return nil, err
 	}
-	r := &reader{collection: s.collectionOf(t), keysOnly: keysOnly, marks: !v.gates[t.Name].clean(), shards: 1}
+	r := &reader{collection: s.collectionOf(t), keysOnly: keysOnly, marks: v.gates[t.Name].Step != side.GateClean, shards: 1}
 	if r.collection.place.ShardKey != nil {
 		r.shards = max(s.config.Placement.Shards, 1)
 	}
@@ -150,7 +159,7 @@ func (r *reader) read(document bson.Raw, expect record.Row) side.Entry {
 // atSnapshot is atPresent, but spares a read that needs no watermark the writes that it can.
 func (s *Side) atSnapshot(ctx context.Context, sample bool, asOf side.Positions, read func(context.Context) error) (side.Positions, error) {
 	if !sample {
-		return s.atPresent(ctx, read)
+		return s.atPresent(side.OnReplicas(ctx, false), read)
 	}
 	last := s.lastReading.Load()
 	if len(asOf) == 0 || last == nil || last.commit < asOf[0].Commit || time.Since(last.at) > readingLife {
@@ -161,7 +170,7 @@ func (s *Side) atSnapshot(ctx context.Context, sample bool, asOf side.Positions,
 		last = &timedReading{now, time.Now()}
 		s.lastReading.Store(last)
 	}
-	return nil, s.atReading(ctx, *last, read)
+	return nil, s.secondaries.read(ctx, func(ctx context.Context) error { return s.atReading(ctx, *last, read) })
 }
 
 type timedReading struct {
@@ -197,7 +206,7 @@ func (r *reader) scan(ctx context.Context, part side.Range, maxBytes int) (side.
 	if r.keysOnly {
 		find.SetProjection(r.projection())
 	}
-	cursor, err := c.Find(ctx, doc(), find)
+	cursor, err := c.membersFor(ctx).Find(ctx, doc(), find)
 	if err != nil {
 		return side.Chunk{}, err
 	}

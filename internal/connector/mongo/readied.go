@@ -18,40 +18,43 @@ type readiness struct {
 }
 
 // readying runs the work that comes just before a switch.
-func (s *Side) readying(ctx context.Context, work func() error) error {
-	v, err := s.readScope(ctx, scope{})
+func (f *fence) readying(ctx context.Context, work func() error) error {
+	v, err := f.readScope(ctx, scope{})
 	if err != nil {
 		return err
 	}
-	s.ready.Store(&readiness{fence: v.fence()})
-	defer func() { s.ready.Store(&readiness{v.fence(), time.Now().Add(readyTime)}) }()
+	f.ready.Store(&readiness{fence: v.fence()})
+	defer func() { f.ready.Store(&readiness{v.fence(), time.Now().Add(readyTime)}) }()
 	return work()
 }
 
-func (s *Side) readied(st *state) bool {
-	r := s.ready.Load()
+func (f *fence) readied(st *state) bool {
+	r := f.ready.Load()
 	return r != nil && r.fence == st.fence() && (r.until.IsZero() || time.Now().Before(r.until))
 }
 
 // ReadyToFreeze takes back the roles that are lent, at a command for each user. It fails if some server could go by old roles after the freeze.
 func (s *Side) ReadyToFreeze(ctx context.Context) error {
+	if err := s.refuseUnfenceable(ctx); err != nil {
+		return err
+	}
 	if err := s.releaseDeparted(ctx); err != nil {
 		return err
 	}
-	if err := s.readying(ctx, func() error { return s.keeping(ctx, s.keepUsers) }); err != nil {
+	if err := s.fence.readying(ctx, func() error { return s.fence.keeping(ctx, s.fence.keepUsers) }); err != nil {
 		return err
 	}
-	if err := s.keeping(ctx, func(ctx context.Context, st *state) error {
-		_, err := s.noteNeighbors(ctx, st)
+	if err := s.fence.keeping(ctx, func(ctx context.Context, st *state) error {
+		_, err := s.fence.noteNeighbors(ctx, st)
 		return err
 	}); err != nil {
 		return err
 	}
-	if err := s.refuseStaleConfig(ctx); err != nil {
+	if err := s.fence.refuseStaleConfig(ctx); err != nil {
 		return err
 	}
 	if _, err := s.note(ctx); err != nil { // An idle member shows no lag.
 		return err
 	}
-	return s.awaitSecondaries(ctx, memberPatience)
+	return s.fence.awaitSecondaries(ctx, memberPatience)
 }

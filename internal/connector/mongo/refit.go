@@ -9,6 +9,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
@@ -55,7 +56,7 @@ func (c *collection) isShardedAsPlaced(key bson.D) bool {
 func (s *Side) Fits(was, now *record.Table) bool {
 	key := s.collectionOf(was).place.ShardKey
 	holds := !slices.ContainsFunc(now.Indexes, func(index record.Index) bool { return index.Unique && !index.HoldsUnder(key) })
-	return holds || slices.Equal(key, s.collectionOf(now).place.ShardKey)
+	return !mapping.NeedsNewReceipts(was, now) && (holds || slices.Equal(key, s.collectionOf(now).place.ShardKey))
 }
 
 // refit replaces the collections that are about to be wiped and are sharded otherwise
@@ -101,7 +102,7 @@ func (s *Side) replace(ctx context.Context, c *collection, old bson.Binary, step
 	return err
 }
 
-func (s *Side) namespace(collection string) string { return s.db.Name() + "." + collection }
+func (d *database) namespace(collection string) string { return d.db.Name() + "." + collection }
 
 // moveWhole takes the whole tables that the placement spreads to their shards.
 // MongoDB moves one collection at a time.

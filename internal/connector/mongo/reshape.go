@@ -16,13 +16,12 @@ import (
 )
 
 var (
-	_ side.Lister    = (*Side)(nil)
-	_ side.SetAsider = (*Side)(nil)
+	_ side.Schemaless = (*Side)(nil)
 )
 
 // Reshape takes in new tables. Documents need nothing for new columns.
 func (s *Side) Reshape(ctx context.Context) error {
-	if err := s.shelveLeft(ctx); err != nil {
+	if err := s.fence.shelveLeft(ctx); err != nil {
 		return err
 	}
 	st, err := s.changeState(ctx, func(st *state) error {
@@ -138,7 +137,7 @@ func (s *Side) Unmigrated(ctx context.Context, known []string) (holding []string
 	return holding, err
 }
 
-func (s *Side) isEmpty(ctx context.Context, collection string) (bool, error) {
-	err := s.db.Collection(collection).FindOne(ctx, doc(), options.FindOne().SetProjection(idOnly)).Err()
+func (d *database) isEmpty(ctx context.Context, collection string) (bool, error) {
+	err := d.db.Collection(collection).FindOne(ctx, doc(), options.FindOne().SetProjection(idOnly)).Err()
 	return errors.Is(err, mongo.ErrNoDocuments), ignoringErr(err, mongo.ErrNoDocuments)
 }

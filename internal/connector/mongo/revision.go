@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-
-	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // This file keeps out work under a plan that has been revised since. The first caller
@@ -16,17 +14,6 @@ var (
 	// errNewPlan asks for announcePlan.
 	errNewPlan = errors.New("work under an earlier plan may still be under way")
 )
-
-var _ side.Revised = (*Side)(nil)
-
-// LatestPlanRevision implements side.Revised.
-func (s *Side) LatestPlanRevision(ctx context.Context) (uint64, error) {
-	v, err := s.viewOf(ctx, scope{})
-	if err != nil || v.Migration != s.config.Migration {
-		return 0, err
-	}
-	return uint64(v.Plan), nil
-}
 
 // Planned implements side.Yielder.
 func (s *Side) Planned(ctx context.Context) ([]string, error) {

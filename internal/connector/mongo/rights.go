@@ -119,8 +119,8 @@ func (s *Side) readRights(ctx context.Context) (access.Rights, error) {
 }
 
 // gatewayUsers lists the application's users, in this wave and the earlier ones.
-func (s *Side) gatewayUsers() []string {
-	return slices.Concat(append(slices.Collect(maps.Values(s.config.MovedUsers)), s.config.GatewayUsers())...)
+func (d *database) gatewayUsers() []string {
+	return slices.Concat(append(slices.Collect(maps.Values(d.config.MovedUsers)), d.config.GatewayUsers())...)
 }
 
 // movedUsers returns the users of the earlier wave that moved a table. One that this migration moves again has none: that wave was undone.
@@ -162,6 +162,9 @@ func (s *Side) permitOne(own access.UserRights, txn side.Txn) error {
 		earlier, _ := s.movedUsers(op.Table)
 		named := current || slices.Contains(earlier, own.User)
 		actions := actionsOf[op.Kind]
+		if op.Table.Member.IsChild() && op.Kind != record.Get { // It changes its root's document.
+			actions = actionsOf[record.Update]
+		}
 		if op.Kind == record.Put && (op.Table.KeepsValues() || op.Table.KeepsKeySpelling()) { // its result has stored values
 			actions = slices.Concat(actions, actionsOf[record.Get])
 		}

@@ -12,7 +12,7 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 		s.unlistedShards,
 		s.movingDocuments,
 		s.unkeptChecks,
-		s.fenceRisks,
-		s.bypassRisks,
+		s.fence.fenceRisks,
+		s.fence.bypassRisks,
 	)
 }

@@ -30,16 +30,19 @@ func (f *fixture) awaitOperation(filter bson.D) {
 	}
 }
 
-// delayCommit makes the next commit late on the shard that is not the database's home.
-func (f *fixture) delayCommit() {
+// delayCommit makes the next commit late on the shard that is not the database's home, and returns its primary.
+func (f *fixture) delayCommit(by time.Duration) *mongotest.Process {
 	var home struct{ Primary string }
 	f.ok(f.cluster.Admin.Database("config").Collection("databases").FindOne(f.ctx, doc("_id", f.database.Name)).Decode(&home))
 	away := f.cluster.Sets[0]
 	if away.Name == home.Primary {
 		away = f.cluster.Sets[1]
 	}
-	f.okay(away.Members[0].Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", doc("times", 1),
-		"data", doc("failCommands", bson.A{"commitTransaction"}, "blockConnection", true, "blockTimeMS", 3000, "failInternalCommands", true))))
+	primary, err := away.Primary(f.ctx)
+	f.ok(err)
+	f.okay(primary.Run(f.ctx, doc("configureFailPoint", "failCommand", "mode", doc("times", 1),
+		"data", doc("failCommands", bson.A{"commitTransaction"}, "blockConnection", true, "blockTimeMS", by.Milliseconds(), "failInternalCommands", true))))
+	return primary
 }
 
 // wantSwitchAfter commits some rows, of which one shard's part is late. The fence must wait for that part.
@@ -49,7 +52,7 @@ func (f *fixture) wantSwitchAfter(step side.FenceStep, commit func(rows []record
 	for id := range int64(32) {
 		rows = append(rows, account(id, 100, "paid"))
 	}
-	f.delayCommit()
+	f.delayCommit(3 * time.Second)
 	committed := make(chan error, 1)
 	go func() { committed <- commit(rows) }()
 	for stored := int64(0); stored == 0; {
@@ -240,7 +243,7 @@ func (f *fixture) wantOthersSpared(t *testing.T) {
 	commit := other.inserted(other.entrances()[0], "audit", 1)
 	v, err := f.side.view(f.ctx)
 	f.ok(err)
-	fence := f.side.access(&v.state).(access.Fence)
+	fence := f.side.fence.access(&v.state).(access.Fence)
 	fence.Doubt = testLimit // A busy machine may need long for the proof.
 	f.ok(fence.Close(f.ctx, access.None, f.attempt, true))
 	f.ok(commit())

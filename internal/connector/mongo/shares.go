@@ -24,13 +24,22 @@ func (s *Side) divide(txns []side.Txn) (steps [2][]*share) {
 	for i, txn := range txns {
 		first, kind := placement.Home, placement.Home
 		for n, op := range txn {
+			if op.By != nil {
+				continue
+			}
 			if shard := collectionOf(op.Table).place.Shard(op.Key); n == 0 {
 				first, kind = shard, shard
 			} else if shard != first {
 				kind = spanning
 			}
+			if op.Table.Member.IsChild() && s.config.Placement.Shards > 0 { // Its document is yet to be found.
+				kind = spanning
+			}
+			if op.Table.Claimed && s.sharded() && collectionOf(op.Table).movesClaims(op) {
+				kind = spanning
+			}
 		}
-		if !txn.Writes() && s.config.Placement.Shards > 0 {
+		if !txn.Writes() && (s.config.Placement.Shards > 0 || txn.LooksUp()) {
 			kind = reading // Only its ticket is written.
 		}
 		if shares[kind] == nil {

@@ -62,14 +62,14 @@ func nameOfCopy(noted string) string {
 }
 
 // noteCopies begins the shelving of this migration's collections. One that is listed and has no table may be the application's.
-func (s *Side) noteCopies(st *state, catalog map[string]catalogEntry) {
+func (d *database) noteCopies(st *state, catalog map[string]catalogEntry) {
 	if st.Shelving {
 		return
 	}
 	st.Shelving = true
 	st.Copies = slices.DeleteFunc(st.Copies, func(noted string) bool { return !slices.Contains(st.Left, nameOfCopy(noted)) })
 	for _, name := range st.Collections {
-		if s.tables[name] != nil {
+		if d.tables[name] != nil {
 			st.Copies = append(st.Copies, copyOf(catalog, name))
 		}
 	}
@@ -106,28 +106,28 @@ func (st *state) shelfFor(catalog map[string]catalogEntry, name string) shelf {
 }
 
 // shelve shelves the copies that the stored state has, if it still names the migration that st does.
-func (s *Side) shelve(ctx context.Context, st *state) error {
+func (d *database) shelve(ctx context.Context, st *state) error {
 	// The state is read second, so no collection in this catalog is a later migration's.
-	catalog, err := s.catalog(ctx)
+	catalog, err := d.catalog(ctx)
 	if err != nil {
 		return err
 	}
-	v, err := s.view(ctx)
+	v, err := d.view(ctx)
 	if err != nil {
 		return err
 	} else if v.Migration != st.Migration {
 		return errOtherMigration
 	}
-	return s.unblocked(ctx, abandonedAfter, func() error {
+	return d.unblocked(ctx, abandonedAfter, func() error {
 		return inParallel(ctx, v.unshelved(), func(ctx context.Context, name string) error {
 			if on := v.shelfFor(catalog, name); on != "" {
-				if err := s.moveTo(ctx, on, catalog[name]); err != nil {
+				if err := d.moveTo(ctx, on, catalog[name]); err != nil {
 					return err
 				}
 			} else if catalog[name].Name != "" || !wasShelved(catalog, name) {
 				return nil
 			}
-			return s.createPlaceholder(ctx, name, placeholderText)
+			return d.createPlaceholder(ctx, name, placeholderText)
 		})
 	})
 }
@@ -137,12 +137,12 @@ func wasShelved(catalog map[string]catalogEntry, name string) bool {
 }
 
 // moveTo renames a collection onto a shelf.
-func (s *Side) moveTo(ctx context.Context, on shelf, c catalogEntry) error {
-	if err := s.callOffBuilds(ctx, c.Name); err != nil {
+func (d *database) moveTo(ctx context.Context, on shelf, c catalogEntry) error {
+	if err := d.callOffBuilds(ctx, c.Name); err != nil {
 		return err
 	}
 	shelved := fmt.Sprintf("%s%x", on.stem(c.Name), c.Info.UUID.Data[:shelvedIDBytes])
-	if _, err := durably(ctx, s.admin, doc("renameCollection", s.namespace(c.Name), "to", s.namespace(shelved), "collectionUUID", c.Info.UUID)); err != nil {
+	if _, err := durably(ctx, d.admin, doc("renameCollection", d.namespace(c.Name), "to", d.namespace(shelved), "collectionUUID", c.Info.UUID)); err != nil {
 		return fmt.Errorf("put collection %q away, which waits for every open transaction and index build on it: %w", c.Name, err)
 	}
 	return nil

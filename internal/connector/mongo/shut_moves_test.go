@@ -14,6 +14,10 @@ var twoShardsThatCanHang = mongotest.Options{Shards: 2, Args: []string{"--setPar
 
 // moveDuringAWrite holds a move of the seventh account's chunk before its last phase, while replay writes to that chunk.
 func (f *fixture) moveDuringAWrite(to *mongotest.ReplicaSet) error {
+	return f.moveDuring(to, func() { f.ok(f.apply(f.put(account(7, 1, to.Name)))) })
+}
+
+func (f *fixture) moveDuring(to *mongotest.ReplicaSet, meanwhile func()) error {
 	const caughtUp = "migrateThreadHangAtStep5"
 	recipient := to.Members[0]
 	reply, err := recipient.Run(f.ctx, doc("configureFailPoint", caughtUp, "mode", "alwaysOn"))
@@ -24,7 +28,7 @@ func (f *fixture) moveDuringAWrite(to *mongotest.ReplicaSet) error {
 			doc("moveChunk", f.side.namespace("accounts"), "find", doc("_id", int64(7)), "to", to.Name, "_waitForDelete", true)).Err()
 	}()
 	f.okay(recipient.Run(f.ctx, doc("waitForFailPoint", caughtUp, "timesEntered", reply.Lookup("count").AsInt64()+1, "maxTimeMS", 120_000)))
-	f.ok(f.apply(f.put(account(7, 1, to.Name))))
+	meanwhile()
 	f.okay(recipient.Run(f.ctx, doc("configureFailPoint", caughtUp, "mode", "off")))
 	return <-moved
 }
@@ -52,7 +56,7 @@ func TestChunkMovesBehindAShutterWhileReplayWritesIt(t *testing.T) {
 	f.wantShut("ready for a cutover", false)
 	f.ok(f.moveDuringAWrite(c.Sets[0]))
 
-	f.side.ready.Load().until = time.Now() // which does not come
+	f.side.fence.ready.Load().until = time.Now() // which does not come
 	f.awaitShut()
 	verdict := f.moveDuringAWrite(c.Sets[1])
 	if verdict != nil { // Only the recipient's log says why.

@@ -68,7 +68,7 @@ func shutterStopsANewUser(t *testing.T, c *mongotest.Cluster) {
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.keep()
 	f.wantShut("ready for a cutover", false)
-	f.side.ready.Load().until = time.Now() // which does not come
+	f.side.fence.ready.Load().until = time.Now() // which does not come
 	f.awaitShut()
 	f.moveFence(side.Sealed, side.Live)
 	f.wantShut("live again", false)
@@ -87,7 +87,7 @@ func (f *fixture) awaitShut() {
 	f.Helper()
 	v, err := f.side.view(f.ctx)
 	f.ok(err)
-	f.ok(persist(f.ctx, func() error { return f.side.keepShutters(f.ctx, &v.state) }))
+	f.ok(persist(f.ctx, func() error { return f.side.fence.keepShutters(f.ctx, &v.state) }))
 	f.wantShut("closed", true)
 }
 
@@ -102,7 +102,7 @@ func keeperLeavesAFreezeItsOrder(t *testing.T, c *mongotest.Cluster) {
 		st.Attempt, st.Step = st.Attempt+1, side.Frozen
 		return nil
 	}))
-	f.ok(persist(f.ctx, func() error { return f.side.keepShutters(f.ctx, &before.state) }))
+	f.ok(persist(f.ctx, func() error { return f.side.fence.keepShutters(f.ctx, &before.state) }))
 	f.wantShut("before the freeze has taken any right", false)
 }
 
@@ -234,7 +234,7 @@ func lateShuttersAreMended(t *testing.T, c *mongotest.Cluster) {
 	holder := f.begin(f.admin)
 	f.okay(f.admin.Collection("accounts").CountDocuments(holder, doc()))
 	late := make(chan error, 1)
-	go func() { late <- f.side.fitShutters(f.ctx) }()
+	go func() { late <- f.side.fence.fitShutters(f.ctx) }()
 	f.awaitOperation(doc("ns", doc("$regex", "^"+f.database.Name+`\.`), "waitingForLock", true))
 	f.okay(f.side.changeState(f.ctx, func(st *state) error {
 		st.Ended, st.Step = true, side.Live

@@ -9,6 +9,7 @@
 //	M/guard/…, M/stamp/        see package guard
 //	M/gate/TABLE               a table's gate
 //	M/indexes/COLLECTION       the names of its indexes, once they have changed
+//	M/claims/TABLE             how far a table's claims are filled in and checked
 //	M/wiping/                  the tables that are being wiped, and those in lockstep
 //	M/marks/TABLE/RANDOM       the keys of the markers and stubs that one batch left
 //
@@ -27,11 +28,12 @@
 //	state, view, control, guarded, txn          the documents above, and transactions over package session
 //	lifecycle, check, arrange, collections, indexes  from Check to Retire
 //	revision, roster                            what keeps out work under an old plan
-//	fence, block, neighbors, shutter            the fence, over packages access and routers
+//	fence, keep, block, neighbors, shutter      the type fence, over packages access and routers
 //	gates, load, marks, wipe                    the copy
 //	apply                                       replay into MongoDB, over package documents
+//	claims_fill, claims_due, claims_check       rules that span shards, over package claims
 //	log                                         replay out of it, over package changelog
-//	read, clock                                 scans, lookups and positions
+//	read, clock, parts                          scans, lookups and positions
 //	execute, shares, real_keys                  the gateway's transactions, over package keylock
 package mongo
 
@@ -51,6 +53,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/connector/mongo/call"
+	"github.com/tidemark/tidemark/internal/connector/mongo/claims"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
 	"github.com/tidemark/tidemark/internal/connector/mongo/guard"
 	"github.com/tidemark/tidemark/internal/connector/mongo/keylock"
@@ -69,24 +72,35 @@ const (
 	connecting = 16
 )
 
-// Side is one MongoDB database.
-type Side struct {
+// database is what a Side and its fence both stand on: the connection, the stored state, and the plain commands on collections.
+type database struct {
 	config  side.Config
 	client  *mongo.Client
 	db      *mongo.Database
 	admin   *mongo.Database
 	control *mongo.Collection
 	server  hello
-	tls     *tls.Config
 	// routers has a client for each mongos in the URL.
 	routers routers.Set
 	added   *routers.Finder
-	// toldAdded is the latest attempt of whose opening this process has told those.
-	toldAdded atomic.Int64
-	clock     clock
+	clock   clock
+	guards  *guard.Set
+	// lastCommit is at or after that of each of this Side's transactions.
+	lastCommit  atomic.Uint64
+	sessions    *session.Pool
+	acquainting atomic.Bool
+	// tables holds Config.Tables by collection name.
+	tables map[string]*collection
+}
+
+// Side is one MongoDB database.
+type Side struct {
+	*database
+	fence *fence
+	tls   *tls.Config
 	// lastReading is the clock's, for reads that need not be at the present.
 	lastReading atomic.Pointer[timedReading]
-	guards      *guard.Set
+	secondaries secondaries
 	rolls       rollCalls
 	locks       *keylock.Locks
 	hollows     hollows
@@ -94,20 +108,14 @@ type Side struct {
 	known atomic.Pointer[view]
 	// loads admits the transactions of loads and wipes on each shard, by their rows.
 	loads    map[int]*semaphore.Weighted
-	sessions *session.Pool
 	rights   knownRights
 	realKeys realKeys
 	// announcing has one goroutine at a time announce the plan.
 	announcing chansync.Lock
 	// refusing says that the fence refused the whole of the gateway's latest group.
 	refusing atomic.Bool
-	// tables holds Config.Tables by collection name.
-	tables map[string]*collection
 	// skippedFor is the latest commit for which a scout has left an update out.
 	skippedFor atomic.Uint64
-	ready      atomic.Pointer[readiness]
-	// relifted is when this process last lifted the write block of a live side, in seconds.
-	relifted atomic.Int64
 }
 
 var (
@@ -121,6 +129,8 @@ var (
 type collection struct {
 	*documents.Collection
 	place *placement.Table
+	// rules are those that claims keep.
+	rules func() []*claims.Rule
 	// documentBytes is the mean size of the documents that were last scanned.
 	documentBytes atomic.Int64
 	loadSize      loadSize
@@ -149,8 +159,9 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 		return nil, fmt.Errorf("connect to MongoDB: %w", err)
 	}
 	settings := clientSettings(config.URL)
-	s := &Side{config: config, client: client, server: server, db: client.Database(parsed.Database), admin: client.Database("admin"), tls: settings.TLSConfig, announcing: chansync.NewLock()}
-	s.added = &routers.Finder{Settings: settings, Dialer: new(net.Dialer)}
+	d := &database{config: config, client: client, server: server, db: client.Database(parsed.Database), admin: client.Database("admin")}
+	d.added = &routers.Finder{Settings: settings, Dialer: new(net.Dialer)}
+	s := &Side{database: d, fence: &fence{database: d}, tls: settings.TLSConfig, announcing: chansync.NewLock()}
 	s.rolls.marking, s.realKeys.looks = chansync.NewLock(), map[string]*keyLook{}
 	s.control, s.clock.read = s.db.Collection(mapping.ReservedPrefix), s.readClock
 	s.guards, s.loads = guard.New(s.control, config.Migration, config.Placement), newLoadLimits(config.Placement)
@@ -190,13 +201,19 @@ func (s *Side) Close() {
 
 // Layout is one shard, since transactions and the change stream span MongoDB's own.
 func (s *Side) Layout() side.Layout {
-	return side.Layout{Shards: 1, Lanes: placement.Lanes(s.config.Placement), Parts: s.config.Placement.Shards}
+	p := s.config.Placement
+	layout := side.Layout{Shards: 1, Direct: true, Stamped: true, BacklogOps: 2 * groupOps, Lanes: placement.Lanes(p), Parts: p.Shards}
+	// Up to v0.4.0 there might be no home lanes. A whole table that joins is then dealt to the lanes of every shard.
+	if p.HomeLanes > 0 {
+		layout.PartLanes = p.ShardLanes
+	}
+	return layout
 }
 
 // LaneOf implements side.Receiver.
 func (s *Side) LaneOf(t *record.Table, key record.Key) int { return s.collectionOf(t).place.Lane(key) }
 
-func (s *Side) sharded() bool { return s.server.Msg == "isdbgrid" }
+func (d *database) sharded() bool { return d.server.Msg == "isdbgrid" }
 
 func (s *Side) collectionOf(t *record.Table) *collection {
 	if c := s.tables[t.Collection]; c != nil && c.Table == t {
@@ -205,7 +222,10 @@ func (s *Side) collectionOf(t *record.Table) *collection {
 	c := &collection{Collection: documents.Of(s.db, t)}
 	if c.place = placement.Of(t, c.Codec, s.config.Placement, s.sharded()); c.place.Loose {
 		c.LooseKey = c.place.ShardKey.Paths(c.Codec)
+	} else if paths := c.place.ShardKey.Paths(c.Codec); len(paths) > 0 && paths[0] != "_id" {
+		c.Route = paths[0]
 	}
 	c.Misspellings = sync.OnceValue(c.misspellings)
+	c.rules = sync.OnceValue(func() []*claims.Rule { return claims.RulesOf(c.Collection) })
 	return c
 }

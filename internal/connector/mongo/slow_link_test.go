@@ -17,7 +17,7 @@ func TestWriteThatIsLongOnItsWayGetsThrough(t *testing.T) {
 	if _, err := rows.InsertOne(t.Context(), doc("_id", 0)); err != nil {
 		t.Fatal(err)
 	}
-	gateway, leader := &Side{sessions: session.NewPool(rows, false)}, &Side{sessions: session.NewPool(rows, false)}
+	gateway, leader := &Side{database: &database{sessions: session.NewPool(rows, false)}}, &Side{database: &database{sessions: session.NewPool(rows, false)}}
 	_, err := gateway.transact(t.Context(), forApplication, func(ctx context.Context, _ int) error {
 		err := errors.Join(rows.FindOne(ctx, doc()).Err(), leader.EndAbandoned(t.Context()))
 		time.Sleep(abandonedAfter)

@@ -7,6 +7,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -32,6 +33,21 @@ func (s *Side) ReadsSpans(t *record.Table) bool {
 	})
 }
 
+// Hashable implements side.SpanReader. The operators came with MongoDB 8.3, and
+// with its feature compatibility version, which only a try shows through a router.
+func (s *Side) Hashable(ctx context.Context, t *record.Table, columns []uint32) ([]uint32, error) {
+	const codeUnknownOperator, codeFeatureNotAllowed = 168, 224
+	c := s.collectionOf(t)
+	if columns = slices.DeleteFunc(c.Codec.Hashable(), func(i uint32) bool { return !slices.Contains(columns, i) }); len(columns) == 0 {
+		return nil, nil
+	}
+	_, err := c.Hashing(columns).Visit(ctx, doc("_id", nil), 1, nil, func(record.Key, bson.Raw) {})
+	if hasCode(err, codeUnknownOperator) || hasCode(err, codeFeatureNotAllowed) {
+		return nil, nil
+	}
+	return columns, call.Lasting(err)
+}
+
 // ReadSpan implements side.SpanReader.
 func (s *Side) ReadSpan(ctx context.Context, request side.LookupRequest, bounds side.Range) (span side.Span, err error) {
 	filter, own, err := s.collectionOf(request.Table).spanOf(bounds)
@@ -49,7 +65,7 @@ func (s *Side) ReadSpan(ctx context.Context, request side.LookupRequest, bounds 
 				span.Others = append(span.Others, r.Keep(key))
 			}
 		}
-		count, err := r.collection.Visit(ctx, filter, limit, r.projection(), m.visit)
+		count, err := r.collection.Hashing(request.Hash).Visit(ctx, filter, limit, r.projection(), m.visit)
 		if span.Entries = m.entries(); count == limit {
 			span = side.Span{Crowded: own}
 		}

@@ -2,10 +2,10 @@ package mongo
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
 )
@@ -17,34 +17,23 @@ const (
 	catchUpTime = 5 * time.Second
 )
 
-var errStaleConfig = errors.New("a config server is behind, as when it is locked for a backup, and a switch needs each one that the routers ask. Let it catch up, or stop it")
-
 // refuseStaleConfig fails if a config secondary that the routers ask is behind. Without
 // the primary they would read the users' rights there, and a collMod waits for it. One that is down is asked by nobody.
-func (s *Side) refuseStaleConfig(ctx context.Context) error {
-	if len(s.routers) == 0 {
+func (f *fence) refuseStaleConfig(ctx context.Context) error {
+	if len(f.routers) == 0 {
 		return nil
 	}
-	now, err := s.note(ctx)
+	now, err := f.note(ctx)
 	if err != nil {
-		return blameStaleConfig(err)
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
 	defer cancel()
 	err = inParallel(ctx, make([]struct{}, configReads), func(ctx context.Context, _ struct{}) error {
-		return s.awaitConfig(ctx, now, readpref.SecondaryPreferred())
+		return f.awaitConfig(ctx, now, readpref.SecondaryPreferred())
 	})
 	if mongo.IsTimeout(err) {
-		return fmt.Errorf("%w: %w", errStaleConfig, err)
+		return fmt.Errorf("%w: %w", call.ErrStaleConfig, err)
 	}
 	return err
-}
-
-// blameStaleConfig names the cause if a router ran out of time in a read of its own there, which any command may set off.
-func blameStaleConfig(err error) error {
-	refusal, ok := errors.AsType[mongo.ServerError](err)
-	if !ok || errors.Is(err, errStaleConfig) || !refusal.HasErrorMessage("from config server") || !refusal.HasErrorMessage("waiting for snapshot") {
-		return err
-	}
-	return fmt.Errorf("%w: %w", errStaleConfig, err)
 }

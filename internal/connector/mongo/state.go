@@ -8,6 +8,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
+	"github.com/tidemark/tidemark/internal/connector/mongo/routers"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -41,6 +42,8 @@ type state struct {
 	Granted bool `bson:"granted"`
 	// Untold are the routers that have yet to hear of that.
 	Untold []string `bson:"untold,omitempty"`
+	// Routers has what each called itself at that time, since one that is down cannot tell a later leader.
+	Routers []routers.Alias `bson:"routers,omitempty"`
 	// Lent says that users may have been lent their own roles.
 	Lent bool `bson:"lent,omitempty"`
 	// Served says that the collections are shut while the side is closed: from its first freeze on, or under `fence: gateway` from the start.
@@ -149,18 +152,18 @@ func (g gate) marking() bool { return g.Step == side.GateOpen || g.Step == side.
 
 func (g gate) clean() bool { return g.Step == side.GateClean && g.Done }
 
-func (s *Side) id(kind, name string) string { return s.config.Migration + "/" + kind + "/" + name }
+func (d *database) id(kind, name string) string { return d.config.Migration + "/" + kind + "/" + name }
 
 // changeState stores what change makes of the state, unless it fails, as it must
 // if none is stored. It calls change again if another process got there first.
-func (s *Side) changeState(ctx context.Context, change func(*state) error) (*state, error) {
-	return s.changeStateIn(ctx, s.control, change)
+func (d *database) changeState(ctx context.Context, change func(*state) error) (*state, error) {
+	return d.changeStateIn(ctx, d.control, change)
 }
 
 // changeStateIn is changeState under the write concern that control has.
-func (s *Side) changeStateIn(ctx context.Context, control *mongo.Collection, change func(*state) error) (*state, error) {
+func (d *database) changeStateIn(ctx context.Context, control *mongo.Collection, change func(*state) error) (*state, error) {
 	// The write proves a plain read right. A refusal needs the read that proves itself.
-	for look, proven := s.readView, false; ; {
+	for look, proven := d.readView, false; ; {
 		v, err := look(ctx)
 		if err != nil {
 			return nil, err
@@ -169,7 +172,7 @@ func (s *Side) changeStateIn(ctx context.Context, control *mongo.Collection, cha
 		if err := change(st); err != nil && proven {
 			return nil, err
 		} else if err != nil {
-			look, proven = s.view, true
+			look, proven = d.view, true
 			continue
 		}
 		st.Format, st.Revision = formatVersion, read+1

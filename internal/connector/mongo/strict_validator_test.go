@@ -145,7 +145,7 @@ func lateRuleFreezesNoSoundRow(t *testing.T, c *mongotest.Cluster) {
 	unblocked := v.state
 	unblocked.Block.Sole = false
 	for _, shut := range []bool{true, false} { // as in a rollback that is given up
-		f.okay(f.side.moveShutters(f.ctx, &unblocked, shut))
+		f.okay(f.side.fence.moveShutters(f.ctx, &unblocked, shut))
 		f.wantSet(app, !shut, 3, "balance", 6)
 	}
 	wantPayments()

@@ -29,10 +29,10 @@ func TestCutoverGoesPastAShardsPrimaryThatFrozeWithinAChangeOfTheBlock(t *testin
 
 	// A lifting has heard from every primary, and one of them freezes before the command arrives.
 	f.ok(primary.Pause())
-	f.require(within(time.Second, func(ctx context.Context) error { return f.side.sendBlock(ctx, false) }) != nil, "the command needed no frozen primary")
-	f.ok(persist(f.ctx, func() error { return f.side.awaitPrimaries(f.ctx) }))
+	f.require(within(time.Second, func(ctx context.Context) error { return f.side.fence.sendBlock(ctx, false) }) != nil, "the command needed no frozen primary")
+	f.ok(persist(f.ctx, func() error { return f.side.fence.awaitPrimaries(f.ctx) }))
 	f.moveFence(side.Live)
-	f.ok(within(10*time.Second, func(ctx context.Context) error { return f.side.lift(ctx, side.Fence{}) }))
+	f.ok(within(10*time.Second, func(ctx context.Context) error { return f.side.fence.lift(ctx, side.Fence{}) }))
 	f.require(!f.blockIsOn(), "every shard has a primary, and the block stays")
 	f.ok(primary.Resume())
 	f.wantBlocked("once the primary has woken", false)

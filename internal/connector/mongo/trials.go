@@ -16,7 +16,7 @@ func (g *group) mayNeedTrial(txn side.Txn) bool {
 		if op.Row != nil && op.Table.HasGenerated() {
 			return true
 		}
-		if size += len(op.Row); op.Row.Partial() && size+len(g.stored[place{op.Table.Collection, string(op.Key)}].Row) > record.SafeIndexBytes {
+		if size += len(op.Row); op.Row.Partial() && size+len(g.stored[placeOf(op.Table, op.Key)].Row) > record.SafeIndexBytes {
 			return true
 		}
 	}

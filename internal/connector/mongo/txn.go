@@ -30,14 +30,14 @@ var errConflict = errors.New("another transaction is in the way")
 
 // transact runs work in a transaction, again after every conflict, and returns
 // a commit at or after its own.
-func (s *Side) transact(ctx context.Context, p session.Purpose, work func(ctx context.Context, attempt int) error) (uint64, error) {
-	start, attempt := time.Now(), 0
+func (d *database) transact(ctx context.Context, p session.Purpose, work func(ctx context.Context, attempt int) error) (uint64, error) {
+	start, attempt, stale := time.Now(), 0, 0
 	evicted := start
 	var commit uint64
 	err := retry.Pace{First: time.Millisecond, Longest: maxBackoff, Scatter: true}.Until(ctx, func() (bool, error) {
 		began := time.Now()
 		err := call.Limited(ctx, func(ctx context.Context) (err error) {
-			commit, err = s.sessions.Transact(ctx, p, func(ctx context.Context) error { return work(ctx, attempt) })
+			commit, err = d.sessions.Transact(ctx, p, func(ctx context.Context) error { return work(ctx, attempt) })
 			return err
 		})
 		if err = call.Lasting(err); !transient(err) || time.Since(start) > retryLimit {
@@ -46,13 +46,19 @@ func (s *Side) transact(ctx context.Context, p session.Purpose, work func(ctx co
 		if p == forApplication && time.Since(began) >= abandonedAfter { // it may have been evicted with a large command on its way
 			p = session.ForSlowApplication
 		}
+		if call.HasCode(err, call.CodeStaleConfig) {
+			if stale++; stale >= staleBeforeAcquainting {
+				d.acquaint()
+			}
+		}
 		if attempt >= conflictsBeforeEvicting && time.Since(evicted) > session.EvictInterval {
-			_ = s.sessions.Evict(ctx, abandonedAfter) // if this fails, so does the next try
+			_ = d.sessions.Evict(ctx, abandonedAfter) // if this fails, so does the next try
 			evicted = time.Now()
 		}
 		attempt++
 		return false, nil
 	})
+	d.noteCommit(commit)
 	return commit, err
 }
 
@@ -66,6 +72,6 @@ func transient(err error) bool {
 	return errors.Is(err, errConflict) || session.Aborted(err)
 }
 
-func (s *Side) unblocked(ctx context.Context, patience time.Duration, command func() error) error {
-	return s.sessions.Unblocked(ctx, patience, command)
+func (d *database) unblocked(ctx context.Context, patience time.Duration, command func() error) error {
+	return d.sessions.Unblocked(ctx, patience, command)
 }

@@ -10,10 +10,10 @@ import (
 
 func TestUndoneWaveLeavesNoTableOpenToTheGateway(t *testing.T) {
 	again, stayed := &record.Table{Collection: "accounts"}, &record.Table{Collection: "audit"}
-	s := &Side{config: side.Config{
+	s := &Side{database: &database{config: side.Config{
 		AppUsers: []string{"app"}, Tables: []*record.Table{again},
 		MovedUsers: map[string][]string{"accounts": nil, "audit": nil}, // as under fence: gateway
-	}}
+	}}}
 	if err := s.permit(nil, side.Txn{{Kind: record.Delete, Table: again}}); !errors.Is(err, side.ErrForbidden) {
 		t.Errorf("a table that is moved again gave %v, though no user has a right", err)
 	}

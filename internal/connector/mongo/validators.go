@@ -51,7 +51,7 @@ func (s *Side) setValidators(ctx context.Context, level vigilance, collections m
 func (s *Side) exemptReplay(ctx context.Context, st *state) (*view, error) {
 	catalog, err := s.catalog(ctx)
 	if err == nil {
-		_, err = s.readyToShut(ctx, st, catalog)
+		_, err = s.fence.readyToShut(ctx, st, catalog)
 	}
 	if err != nil {
 		return nil, err
@@ -292,8 +292,8 @@ func (s *Side) refuseOwnValidators(ctx context.Context) error {
 // that they would misjudge, and has the validator refuse those.
 func (s *Side) requireSpellings(ctx context.Context, c *collection, st *state) error {
 	spellings := c.spellings(refusesSourceSpellings)
-	if st.Attempt > 0 { // the application may have written here
-		spellings = c.fittingSpellings()
+	if st.Attempt > 0 { // the application may have written here. The check of the claims finds wrong receipts, and can mend them
+		spellings = slices.DeleteFunc(c.fittingSpellings(), func(s mapping.Spelling) bool { return s.Receipt })
 	}
 	if st.Step == side.Standby && len(c.spellings(refusesSourceSpellings)) > 0 {
 		if err := s.fitValidators(ctx, map[string]*collection{c.Name(): c}); err != nil {

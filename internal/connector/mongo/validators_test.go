@@ -31,8 +31,9 @@ func TestValidatorRefusesNoDocumentThatARowCanHold(t *testing.T) {
 	t.Parallel()
 	db := mongotest.New(t, mongotest.Options{CacheGiB: 0.25}).Admin.Database("unused")
 	refused := 0
-	rapid.Check(t, func(r *rapid.T) {
-		tables, problems := mapping.Apply([]*record.Table{recordtest.Table().Draw(r, "table")}, nil)
+	try := func(r *rapid.T, shaped bool) {
+		table := recordtest.Table().Draw(r, "table")
+		tables, problems := mapping.Apply([]*record.Table{table}, mapping.Rules{table.Name: {OmitNulls: shaped, KeyFields: shaped}})
 		if len(problems) > 0 {
 			r.Skip(problems)
 		}
@@ -61,7 +62,10 @@ func TestValidatorRefusesNoDocumentThatARowCanHold(t *testing.T) {
 			}
 		}
 		refused += len(failing)
-	})
+	}
+	for _, shaped := range []bool{false, true} {
+		rapid.Check(t, func(r *rapid.T) { try(r, shaped) })
+	}
 	if refused == 0 {
 		t.Error("the validators refused nothing")
 	}

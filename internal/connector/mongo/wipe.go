@@ -43,7 +43,7 @@ func (s *Side) changeAll(ctx context.Context, c *collection, admit func(*view) e
 	run = func(shard int, ids bson.A) error {
 		err := s.run(ctx, guarded{
 			atHome: shard == placement.Home, scope: scope{tables: []*record.Table{c.Table}}, admit: admit, refused: side.ErrNotPrepared,
-			work: func(ctx context.Context, v *view, _ int) error {
+			work: func(ctx context.Context, v *view) error {
 				if err := held(s.guards.Ticket(shard).Touch(ctx, v.stamp)); err != nil {
 					return err
 				}

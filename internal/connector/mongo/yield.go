@@ -68,7 +68,7 @@ func (s *Side) Yield(ctx context.Context, attempt uint64, collections []string) 
 	defer stop()
 	go func() {
 		for retry.Sleep(expelling, yieldPatience) == nil {
-			_ = s.access(&v.state).Expel(expelling) // the rename stays blocked, and this tries again
+			_ = s.fence.access(&v.state).Expel(expelling) // the rename stays blocked, and this tries again
 		}
 	}()
 	return s.putAway(ctx, catalog, collections)

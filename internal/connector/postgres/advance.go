@@ -27,9 +27,12 @@ type sequenceGoal struct {
 	Last, Goal int64
 }
 
-// Advance implements side.Recounter.
-func (s *Side) Advance(ctx context.Context) (bool, error) {
-	rows, _ := s.pools.control.Query(ctx, farSequences)
+// Advance implements side.Noter.
+func (s *Side) Advance(ctx context.Context) (bool, error) { return s.advanceAll(ctx, farSequences) }
+
+// advanceAll takes each sequence to the goal that a query gives it, and reports whether there were any.
+func (s *Side) advanceAll(ctx context.Context, goalsQuery string, args ...any) (bool, error) {
+	rows, _ := s.pools.control.Query(ctx, goalsQuery, args...)
 	goals, err := pgx.CollectRows(rows, pgx.RowToStructByPos[sequenceGoal])
 	for i := 0; i < len(goals) && err == nil; i++ {
 		err = s.advance(ctx, goals[i])

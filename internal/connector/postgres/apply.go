@@ -34,7 +34,7 @@ func (s *Side) SetCursors(ctx context.Context, _ int, cursors side.Cursors) erro
 // Apply implements side.Receiver. A row that exists is updated, since the database's other subscribers see what replay does.
 func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
 	for unconfined := 0; ; {
-		err := s.applyWithUpdates(ctx, batch)
+		err := s.applyFamilies(ctx, batch)
 		if s.noteCrowding(err); !state.Transient(err) || errors.Is(err, catalog.ErrChanged) {
 			s.replayed.Clear() // a table at the other end of a foreign key may have changed, too
 		}
@@ -57,7 +57,7 @@ func (s *Side) applyUnderKnownRules(ctx context.Context, batch side.Batch, turn,
 		begin = append(begin, fromState(s.state.Advance(move)))
 	}
 	begin = append(begin, turn...)
-	collides, waited := slices.ContainsFunc(steps, func(s step) bool { return s.table.Table.MayCollide() }), false
+	collides, waited := slices.ContainsFunc(steps, func(s step) bool { return s.fresh || s.table.Table.MayCollide() }), false
 	if collides {
 		// Two lanes that trade unique values wait for each other, which the server notices only after a second.
 		begin = append(begin, query{sql: "SET LOCAL lock_timeout = '50ms'"})
@@ -68,6 +68,9 @@ func (s *Side) applyUnderKnownRules(ctx context.Context, batch side.Batch, turn,
 	}
 	steps = slices.Concat(expected, marks, steps)
 	return s.state.ClaimLanes(ctx, func() error {
+		if len(steps)+len(turn)+len(updates) == 0 { // One message is one transaction.
+			return s.pools.replay.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return run(ctx, conn, begin[1:]...) })
+		}
 		if waited && collides && !batch.Together { // trying again alone, the lanes would lock each other out again
 			return side.ErrBlocked
 		}
@@ -132,7 +135,13 @@ func applyAtOnce(ctx context.Context, conn *pgxpool.Conn, begin []query, steps [
 		if err != nil {
 			return nil, err
 		}
-		queries = append(queries, more...)
+		for _, q := range more {
+			q.recurs = step.marks == nil // Those name their lane.
+			queries = append(queries, q)
+		}
+	}
+	if len(queries) >= manyStatements {
+		queries = slices.Insert(queries, 1, keepPlans)
 	}
 	err = run(ctx, conn, queries...)
 	return movements, err
@@ -166,12 +175,19 @@ func (t *replayed) appendSteps(steps []step, changes []side.Change) []step {
 	for rest := changes; len(rest) > 0; {
 		round := rest[:roundLength(t.Table, rest)]
 		rest = rest[len(round):]
-		puts := ofKind(side.Put, round)
+		var puts, fresh []side.Change
+		for _, put := range ofKind(side.Put, round) {
+			if t.embedded && put.Inserted {
+				fresh = append(fresh, put)
+			} else {
+				puts = append(puts, put)
+			}
+		}
 		planned := []step{{table: t, changes: ofKind(side.Delete, round)}}
 		if identities := t.fixedColumns(); len(identities) > 0 { // Only a new row can have another number there.
 			planned = append(planned, step{table: t, changes: puts, ifChanged: identities})
 		}
-		for _, s := range append(planned, step{table: t, changes: puts, inserts: true, later: rest}) {
+		for _, s := range append(planned, step{table: t, changes: puts, inserts: true, later: rest}, step{table: t, changes: fresh, inserts: true, fresh: true}) {
 			if len(s.changes) > 0 {
 				steps = append(steps, s)
 			}

@@ -28,7 +28,7 @@ var _ side.Auditor = (*Side)(nil)
 
 // audit reads a table's pages in their order, and looks each row's key up in the
 // index. One statement does both, so it needs no long snapshot and no quiet table.
-// A range's bounds are page numbers, which hold in each partition alike.
+// A range's bounds are page numbers, which hold in each partition alike, and in each table that is embedded.
 type audit struct {
 	*Side
 	onServer func(context.Context, func(*pgxpool.Conn) error) error
@@ -55,24 +55,24 @@ func pagesOf(r side.Range) (from, to int64) {
 	return from, to
 }
 
-// extent returns where the longest of a table's files ends, and how many go on past a page.
-func extent(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, page int64) (end, files int64, err error) {
+// extent returns where the longest of some tables' files ends, and how many go on past a page.
+func extent(ctx context.Context, conn *pgxpool.Conn, tables []*catalog.Relation, page int64) (end, files int64, err error) {
 	err = conn.QueryRow(ctx, `
 		SELECT coalesce(max(pages), 0), count(*) FILTER (WHERE pages > $2)
-		FROM (SELECT relid::oid FROM pg_catalog.pg_partition_tree($1::oid) UNION SELECT $1::oid) AS members (oid),
-		     LATERAL (SELECT pg_catalog.pg_relation_size(oid) / pg_catalog.current_setting('block_size')::int) AS size (pages)`, r.OID, page).Scan(&end, &files)
+		FROM (SELECT relid::oid FROM pg_catalog.unnest($1::oid[]) AS t, pg_catalog.pg_partition_tree(t) UNION SELECT pg_catalog.unnest($1::oid[])) AS members (oid),
+		     LATERAL (SELECT pg_catalog.pg_relation_size(oid) / pg_catalog.current_setting('block_size')::int) AS size (pages)`, catalog.OIDs(tables), page).Scan(&end, &files)
 	return end, files, err
 }
 
 // Split cuts the pages that the table now has into equal runs.
 func (a audit) Split(ctx context.Context, t *record.Table, whole side.Range, n int) (parts []side.Range, err error) {
-	r, err := a.relation(ctx, t)
+	tables, err := a.relationsOf(ctx, t)
 	if err != nil {
 		return nil, err
 	}
 	from, to := pagesOf(whole)
 	err = a.pools.read.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		end, _, err := extent(ctx, conn, r, from)
+		end, _, err := extent(ctx, conn, tables, from)
 		to = min(to, end)
 		return err
 	})
@@ -85,13 +85,15 @@ func (a audit) Split(ctx context.Context, t *record.Table, whole side.Range, n i
 
 // Scan audits the first pages of a range.
 func (a audit) Scan(ctx context.Context, request side.ScanRequest) (chunk side.Chunk, err error) {
-	r, err := a.relation(ctx, request.Table)
+	tables, err := a.relationsOf(ctx, request.Table)
 	if err != nil {
 		return chunk, err
 	}
+	yield.Rest(ctx)
+	r := tables[0]
 	from, to := pagesOf(request.Range)
 	err = a.onServer(ctx, func(conn *pgxpool.Conn) error {
-		end, files, err := extent(ctx, conn, r, from)
+		end, files, err := extent(ctx, conn, tables, from)
 		if chunk.Last = files == 0; err != nil || chunk.Last {
 			return err
 		}
@@ -99,18 +101,23 @@ func (a audit) Scan(ctx context.Context, request side.ScanRequest) (chunk side.C
 		next := min(from+max(pages/files, 1), to, end)
 		chunk.Last, chunk.Rest = next == min(to, end), side.Range{From: pageBound(next), To: request.Range.To}
 		chunk.Omitted = int((next - from) * files * pageBytes)
-		var rivalled bool
-		if err := conn.QueryRow(ctx, rivalQuery, r.OID).Scan(&rivalled); err != nil {
-			return err
+		bounds := []any{fmt.Sprintf("(%d,0)", from), fmt.Sprintf("(%d,0)", next)}
+		for _, r = range tables {
+			problem, err := auditKeys(ctx, conn, r, bounds)
+			if problem == "" && err == nil {
+				problem, err = auditLinks(ctx, conn, r, tables, bounds)
+			}
+			if problem != "" {
+				chunk = failed(problem)
+			}
+			if problem != "" || err != nil {
+				return err
+			}
 		}
-		wrong, err := wrongTwice(ctx, conn, auditQuery(r, rivalled), from, next)
-		if wrong {
-			chunk = damaged(r, "it misses rows that the table has, or holds one key twice")
-		}
-		return err
+		return nil
 	})
 	if code := state.Code(err); code == indexCorrupted || code == dataCorrupted {
-		return damaged(r, "PostgreSQL reports SQLSTATE "+code), nil
+		return failed(damaged(r, "PostgreSQL reports SQLSTATE "+code)), nil
 	} else if lasting := state.Lasting(request.Table.Name, err); lasting != nil {
 		return chunk, lasting
 	}
@@ -119,10 +126,10 @@ func (a audit) Scan(ctx context.Context, request side.ScanRequest) (chunk side.C
 
 // wrongTwice tells whether two statements blame the index for the same key. No snapshot holds a row that
 // is destroyed on its page, as pg_surgery does. One statement can read it and then miss it in a sound index.
-func wrongTwice(ctx context.Context, conn *pgxpool.Conn, query string, from, to int64) (bool, error) {
+func wrongTwice(ctx context.Context, conn *pgxpool.Conn, query string, bounds []any) (bool, error) {
 	var keys [2][]string
 	for i := range keys {
-		err := conn.QueryRow(ctx, query, fmt.Sprintf("(%d,0)", from), fmt.Sprintf("(%d,0)", to)).Scan(&keys[i])
+		err := conn.QueryRow(ctx, query, bounds...).Scan(&keys[i])
 		if err != nil || len(keys[i]) == 0 {
 			return false, err
 		}
@@ -134,9 +141,59 @@ func wrongTwice(ctx context.Context, conn *pgxpool.Conn, query string, from, to 
 	}), nil
 }
 
-func damaged(r *catalog.Relation, how string) side.Chunk {
-	problem := fmt.Sprintf("the index of its key is damaged: %s (REINDEX TABLE %s, after removing any duplicate rows)", how, r.SQL)
+func failed(problem string) side.Chunk {
 	return side.Chunk{Entries: []side.Entry{{Problem: problem}}, Last: true}
+}
+
+func damaged(r *catalog.Relation, how string) string {
+	return fmt.Sprintf("the index of its key is damaged: %s (REINDEX TABLE %s, after removing any duplicate rows)", how, r.SQL)
+}
+
+// relationsOf returns those of a table's family.
+func (a audit) relationsOf(ctx context.Context, root *record.Table) (all []*catalog.Relation, _ error) {
+	for _, t := range root.Family() {
+		r, err := a.relation(ctx, t)
+		if all = append(all, r); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+func auditKeys(ctx context.Context, conn *pgxpool.Conn, r *catalog.Relation, bounds []any) (problem string, err error) {
+	var rivalled bool
+	if err := conn.QueryRow(ctx, rivalQuery, r.OID).Scan(&rivalled); err != nil {
+		return "", err
+	}
+	wrong, err := wrongTwice(ctx, conn, auditQuery(r, rivalled), bounds)
+	if wrong {
+		problem = damaged(r, "it misses rows that the table has, or holds one key twice")
+	}
+	return problem, err
+}
+
+// auditLinks has each row on those pages of a parent's children found as a read of families would find it: from its parent, through the index of its link.
+func auditLinks(ctx context.Context, conn *pgxpool.Conn, parent *catalog.Relation, family []*catalog.Relation, bounds []any) (problem string, _ error) {
+	for _, c := range parent.Table.Columns[parent.Table.Own():] {
+		r := family[slices.IndexFunc(family, func(r *catalog.Relation) bool { return r.Table == c.Embeds.Table })]
+		link, stored := baseColumns(r, "t", c.Embeds.Link), baseColumns(r, "stored", c.Embeds.Link)
+		const onPages = "t.ctid >= $1::text::tid AND t.ctid < $2::text::tid"
+		var orphans, hidden int
+		err := conn.QueryRow(ctx, fmt.Sprintf(`
+			SELECT count(*) FILTER (WHERE NOT EXISTS (SELECT FROM %s AS t WHERE %s OFFSET 0)),
+			       count(*) FILTER (WHERE tidemark_count <> (SELECT count(*) FILTER (WHERE %[3]s) FROM %[4]s AS t WHERE %[5]s))
+			FROM (SELECT %[6]s, count(*) AS tidemark_count FROM (SELECT %[6]s FROM %[4]s AS t WHERE %[3]s OFFSET 0) AS t GROUP BY %[6]s) AS stored`,
+			parent.SQL, equalColumns(keyColumns(parent, "t"), stored), onPages, r.SQL, equalColumns(link, stored), list(link)), bounds...).Scan(&orphans, &hidden)
+		switch {
+		case err != nil:
+			return "", err
+		case orphans > 0:
+			return fmt.Sprintf("some rows of its embedded table %q have no parent by %q, so no document would hold them (delete those, or give them a parent)", r.Table.Name, c.Embeds.Via), nil
+		case hidden > 0:
+			return fmt.Sprintf("the index by which its embedded table %q is read misses rows that the table has (REINDEX TABLE %s)", r.Table.Name, r.SQL), nil
+		}
+	}
+	return "", nil
 }
 
 // rivalQuery tells whether a table or a partition has a second index that starts with a column of its key.

@@ -34,7 +34,12 @@ func (s *Side) Bookmark(ctx context.Context, read uint64) (uint64, error) {
 		side.ErrLostData, pglogrepl.LSN(read), max(left, pglogrepl.LSN(mark)))
 }
 
-// MoveBookmark implements side.Bookmarker.
+// MoveBookmark implements side.Bookmarker. Embedded rows are read ahead of the log, so here they wait as it does until no promotion can undo them.
 func (s *Side) MoveBookmark(ctx context.Context, from, to uint64) (bool, error) {
+	if len(s.roots) < len(s.config.Tables) {
+		if err := s.slot.AwaitHeirs(ctx, to); err != nil {
+			return false, err
+		}
+	}
 	return s.state.MoveBookmark(ctx, from, to)
 }

@@ -54,7 +54,7 @@ func applyByParts(ctx context.Context, conn *pgxpool.Conn, begin []query, steps 
 // handOver writes the rows of a table with unique values, each once the value that it takes is free, and returns
 // the steps for the rest. Where values go round a ring, no order will do, and those rows are deleted first.
 func (p *parts) handOver(ctx context.Context, s step) (rest []step, err error) {
-	if !s.inserts || s.table.upsert != "" {
+	if !s.inserts || s.fresh || s.table.upsert != "" {
 		return []step{s}, nil
 	}
 	written := map[string]bool{}

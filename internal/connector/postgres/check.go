@@ -42,6 +42,10 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 	}
 	problems = append(problems, more...)
 	problems = append(problems, s.checkSender(ctx, problems)...)
+	if more, err = s.checkFamilySizes(ctx, relations, problems); err != nil {
+		return nil, err
+	}
+	problems = append(problems, more...)
 	installed, err := s.state.Installed(ctx)
 	if installed {
 		err = s.state.Vacant(ctx)
@@ -55,9 +59,13 @@ func (s *Side) Check(ctx context.Context) ([]side.Problem, error) {
 	return problems, err
 }
 
+func refuses(problems []side.Problem) bool {
+	return slices.ContainsFunc(problems, func(p side.Problem) bool { return !p.Warning })
+}
+
 // checkSender tries a replication connection, unless there is a refusal already, which may be why it would fail.
 func (s *Side) checkSender(ctx context.Context, known []side.Problem) []side.Problem {
-	if slices.ContainsFunc(known, func(p side.Problem) bool { return !p.Warning }) {
+	if refuses(known) {
 		return nil
 	}
 	if _, err := s.slot.Timeline(ctx); err != nil {

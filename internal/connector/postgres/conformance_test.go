@@ -41,7 +41,7 @@ func conform(t *testing.T, newDatabase func(*testing.T) database) {
 		New: func(t *testing.T) sidetest.Database {
 			d := newDatabase(t)
 			return sidetest.Database{
-				URL: d.url(pgtest.Migrator), AppUsers: []string{pgtest.App}, UniqueIndexes: true, UnreadableOnceRetired: true,
+				URL: d.url(pgtest.Migrator), AppUsers: []string{pgtest.App}, UniqueIndexes: true, Embeds: true, UnreadableOnceRetired: true,
 				Create: d.create, Write: d.write,
 				Truncate: func(ctx context.Context, t *record.Table) error {
 					return d.run(ctx, pgtest.App, "TRUNCATE "+catalog.Quote(t.Name))
@@ -76,6 +76,9 @@ func (d database) create(ctx context.Context, t *record.Table) error {
 	var columns []string
 	for _, c := range t.Columns {
 		columns = append(columns, catalog.Quote(c.Name)+" "+sqlTypes[c.Type])
+	}
+	for _, r := range t.References {
+		columns = append(columns, "FOREIGN KEY ("+columnNames(t, r.Columns)+") REFERENCES "+catalog.Quote(r.Parent))
 	}
 	for _, index := range t.Indexes {
 		columns = append(columns, "UNIQUE ("+columnNames(t, index.Columns)+")")

@@ -22,22 +22,25 @@ var deferrableQuery string
 
 // deferrable is such a constraint. Its SQL names columns with no table.
 type deferrable struct {
+	Table                uint32
 	Name                 string
 	Excludes, NullsEqual bool
 	Parts                []struct{ Column, SQL, Collation, Operator string }
 	Condition            string
 }
 
-func (s *Side) loadDeferrable(ctx context.Context, r *catalog.Relation) (all []deferrable, err error) {
-	err = pgx.BeginFunc(ctx, s.pools.control, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, "SET LOCAL search_path = pg_catalog"); err != nil { // so that names are printed with their schemas
-			return err
+// loadDeferrable returns those of some tables, by table.
+func (s *Side) loadDeferrable(ctx context.Context, tables []uint32) (map[uint32][]deferrable, error) {
+	batch, byTable := &pgx.Batch{}, map[uint32][]deferrable{}
+	batch.Queue("SELECT pg_catalog.set_config('search_path', 'pg_catalog', true)") // so that names are printed with their schemas
+	batch.Queue(deferrableQuery, tables).Query(func(rows pgx.Rows) error {
+		all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[deferrable])
+		for _, d := range all {
+			byTable[d.Table] = append(byTable[d.Table], d)
 		}
-		rows, _ := tx.Query(ctx, deferrableQuery, r.OID)
-		all, err = pgx.CollectRows(rows, pgx.RowToStructByPos[deferrable])
 		return err
 	})
-	return all, err
+	return byTable, s.pools.control.SendBatch(ctx, batch).Close()
 }
 
 // checkDeferrable returns the queries that fail if one of these keys' rows breaks a constraint.

@@ -8,12 +8,10 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-var _ side.DeletionNoter = (*Side)(nil)
-
 // takenDeletions is how many keys are handled at a time.
 const takenDeletions = 4096
 
-// NoteDeletions implements side.DeletionNoter. It does not touch the tables, which may be locked or have any shape.
+// NoteDeletions implements side.Noter. It does not touch the tables, which may be locked or have any shape.
 func (s *Side) NoteDeletions(ctx context.Context, epoch uint64, deletions []side.Change) error {
 	tables, keys := make([]string, len(deletions)), make([][]byte, len(deletions))
 	for i, change := range deletions {
@@ -26,7 +24,7 @@ func (s *Side) NoteDeletions(ctx context.Context, epoch uint64, deletions []side
 	return state.Translate(err)
 }
 
-// NotDeleted implements side.DeletionNoter.
+// NotDeleted implements side.Noter.
 func (s *Side) NotDeleted(ctx context.Context, epoch uint64, t *record.Table, keys []record.Key) (rest []record.Key, err error) {
 	err = s.pools.control.QueryRow(ctx, `
 		SELECT array_agg(k.key ORDER BY k.place) FROM pg_catalog.unnest($3::bytea[]) WITH ORDINALITY AS k (key, place)
@@ -35,7 +33,7 @@ func (s *Side) NotDeleted(ctx context.Context, epoch uint64, t *record.Table, ke
 	return rest, state.Translate(err)
 }
 
-// TakeDeletions implements side.DeletionNoter.
+// TakeDeletions implements side.Noter.
 func (s *Side) TakeDeletions(ctx context.Context, epoch uint64, t *record.Table, handle func([]record.Key) error) error {
 	for {
 		var ids []int64

@@ -97,8 +97,8 @@ func TestStateThatOthersCanReadTakesNoChangeOfTheirs(t *testing.T) {
 func (f *fixture) keysShownTo(user string) (shown bool) {
 	f.Helper()
 	s := f.session(user)
-	for _, rows := range []string{"_tidemark.doubts", "_tidemark.deletions", "_tidemark.sequence_marks", `pg_stats WHERE schemaname = '_tidemark'
-		AND attname IN ('vals', 'key', 'low', 'high')`} {
+	for _, rows := range []string{"_tidemark.doubts", "_tidemark.deletions", "_tidemark.sequence_marks", "_tidemark.parcels", `pg_stats WHERE schemaname = '_tidemark'
+		AND attname IN ('vals', 'key', 'low', 'high', 'data')`} {
 		shown = shown || s.try("SELECT 1/count(*) FROM "+rows) == nil
 	}
 	return shown
@@ -118,6 +118,8 @@ func TestClosedSidesKeysAreShownOnlyToThoseWhoMayReadEveryTable(t *testing.T) {
 	f.prepare()
 	f.cutOver()
 	f.ok(f.side.NoteDeletions(f.ctx, 1, []side.Change{f.remove("acct", 1)}))
+	_, err := f.side.AppendSpool(f.ctx, side.SpoolAppend{Epoch: 1, Streams: 1, To: side.SpoolHead{Appends: 1}, Data: []byte("a row")})
+	f.ok(err)
 	f.admin(noteKeys)
 	for _, user := range []string{backup, some, policed, stranger} {
 		if shown := f.keysShownTo(user); shown != (user == backup) {
@@ -125,8 +127,13 @@ func TestClosedSidesKeysAreShownOnlyToThoseWhoMayReadEveryTable(t *testing.T) {
 		}
 	}
 	f.tool(backup, "pg_dump")
+	f.ok(f.side.CloseSpool(f.ctx, f.attempt+1))
 	f.move(side.Sealed, side.Live)
 	f.require(!f.keysShownTo(stranger), "the keys are still shown after a rollback")
+	f.require(f.keysShownTo(backup), "a spool that the rollback has closed is gone")
+	f.tool(backup, "pg_dump")
+	f.ok(f.side.DropSpool(f.ctx, 1))
+	f.ok(f.session(stranger).try("TABLE _tidemark.parcels"))
 }
 
 func TestUpgradeForgetsTheStatisticsOfKeys(t *testing.T) {

@@ -37,9 +37,6 @@ const (
 	drainedOps = 2
 )
 
-// BacklogOps implements side.Narrow.
-func (s *Side) BacklogOps() int { return 1024 }
-
 // Execute implements side.Executor. Triggers and foreign keys run.
 func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
 	if err := s.pools.primary.Vouch(ctx); err != nil {

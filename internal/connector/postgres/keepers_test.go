@@ -12,21 +12,35 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
-// closedBySuperuser is a closed side that has the fence's event triggers.
-func closedBySuperuser(t *testing.T, d database, schema string) *fixture {
+// A superuser makes the fence's event triggers itself, and the other through the administrator's function.
+var migrators = []string{pgtest.Admin, pgtest.Migrator}
+
+func asEachMigrator(t *testing.T, test func(t *testing.T, d database, migrator string)) {
+	t.Parallel()
+	for _, migrator := range migrators {
+		t.Run(migrator, func(t *testing.T) { onEachVersion(t, func(t *testing.T, d database) { test(t, d, migrator) }) })
+	}
+}
+
+// closedBy is a closed side that has the fence's event triggers.
+func closedBy(t *testing.T, migrator string, d database, schema string) *fixture {
 	t.Helper()
 	f := unprepared(t, d, schema)
-	f.config.URL = f.url(pgtest.Admin)
+	if migrator == pgtest.Admin {
+		f.withoutEventTriggers()
+	}
+	f.config.URL = f.url(migrator)
 	f.side = f.open()
 	f.prepare()
+	f.wantRisks()
 	f.cutOver()
 	return f
 }
 
 func TestEventTriggersCloseANewTableInItsOwnTransaction(t *testing.T) {
-	onEachVersion(t, func(t *testing.T, d database) {
+	asEachMigrator(t, func(t *testing.T, d database, migrator string) {
 		const columns = "(id bigint PRIMARY KEY, bal bigint, note text)"
-		f := closedBySuperuser(t, d, acct+pay)
+		f := closedBy(t, migrator, d, acct+pay)
 		app, service := f.session(pgtest.App), f.session(f.user("service", "IN ROLE pg_write_all_data"))
 		for _, replace := range []string{
 			"ALTER TABLE acct RENAME TO old; ALTER INDEX acct_pkey RENAME TO old_pkey; CREATE TABLE acct " + columns,
@@ -55,20 +69,22 @@ func TestEventTriggersCloseANewTableInItsOwnTransaction(t *testing.T) {
 
 func TestEventTriggersLetAClosedTableBeRestored(t *testing.T) {
 	t.Parallel()
-	f := closedBySuperuser(t, sharedDatabase(t), acct)
-	dump := filepath.Join(t.TempDir(), "dump")
-	for _, flags := range [][]string{{"--table", "acct"}, {"--table", "acct"}, nil} {
-		f.tool(pgtest.Admin, "pg_dump", append(flags, "--format", "custom", "--file", dump)...)
-		f.tool(pgtest.Admin, "pg_restore", "--clean", "--if-exists", "--single-transaction", dump)
-		f.want("SELECT count(*) FROM acct", "1000")
-		f.session(pgtest.App).fenced(acctWrites...)
-		f.ok(f.side.KeepFence(f.ctx))
+	for _, migrator := range migrators {
+		f := closedBy(t, migrator, sharedDatabase(t), acct)
+		dump := filepath.Join(t.TempDir(), "dump")
+		for _, flags := range [][]string{{"--table", "acct"}, {"--table", "acct"}, nil} {
+			f.tool(pgtest.Admin, "pg_dump", append(flags, "--format", "custom", "--file", dump)...)
+			f.tool(pgtest.Admin, "pg_restore", "--clean", "--if-exists", "--single-transaction", dump)
+			f.want("SELECT count(*) FROM acct", "1000")
+			f.session(pgtest.App).fenced(acctWrites...)
+			f.ok(f.side.KeepFence(f.ctx))
+		}
 	}
 }
 
 func TestEventTriggersGiveWayToADumpOfTheLiveSide(t *testing.T) {
-	onEachVersion(t, func(t *testing.T, d database) {
-		f := closedBySuperuser(t, d, acct)
+	asEachMigrator(t, func(t *testing.T, d database, migrator string) {
+		f := closedBy(t, migrator, d, acct)
 		f.move(side.Sealed, side.Live)
 		dump := filepath.Join(t.TempDir(), "dump")
 		f.tool(pgtest.Admin, "pg_dump", "--format", "custom", "--file", dump)
@@ -87,7 +103,7 @@ func TestEventTriggersGiveWayToADumpOfTheLiveSide(t *testing.T) {
 
 func TestEventTriggersSpareANameThatHasLeftThePlan(t *testing.T) {
 	t.Parallel()
-	f := closedBySuperuser(t, sharedDatabase(t), acct+"CREATE TABLE scratch (id int PRIMARY KEY)")
+	f := closedBy(t, pgtest.Admin, sharedDatabase(t), acct+"CREATE TABLE scratch (id int PRIMARY KEY)")
 	f.exec("DROP TABLE scratch")
 	f.replan()
 	f.ok(f.side.Release(f.ctx, func(context.Context) error { return nil }))
@@ -97,7 +113,7 @@ func TestEventTriggersSpareANameThatHasLeftThePlan(t *testing.T) {
 // They run with a superuser's rights, and a search path that leaves out the temporary schema looks there first.
 func TestEventTriggersTakeNoTemporaryTableForACatalog(t *testing.T) {
 	t.Parallel()
-	f := closedBySuperuser(t, sharedDatabase(t), acct+pay)
+	f := closedBy(t, pgtest.Admin, sharedDatabase(t), acct+pay)
 	app := f.session(pgtest.App).do("CREATE TEMP TABLE pg_trigger (); CREATE TEMP TABLE pg_roles (); CREATE TEMP TABLE pg_class (); CREATE TEMP TABLE pg_attribute ()")
 	app.refused(denied, "ALTER TABLE acct DISABLE TRIGGER USER")
 	app.do("GRANT ALL ON acct TO payments; CREATE TABLE pay_b PARTITION OF pay DEFAULT").fenced("TABLE pay_b")

@@ -12,8 +12,12 @@ import (
 // Every statement compares keys as their index does, with that one's own operators and collations.
 
 // keyColumns returns the key's columns of a table, as their base types.
-func keyColumns(r *catalog.Relation, table string) (columns []string) {
-	for _, i := range r.Table.Key {
+func keyColumns(r *catalog.Relation, table string) []string {
+	return baseColumns(r, table, r.Table.Key)
+}
+
+func baseColumns(r *catalog.Relation, table string, places []int) (columns []string) {
+	for _, i := range places {
 		columns = append(columns, baseColumn(table, r.Columns[i]))
 	}
 	return columns

@@ -67,7 +67,7 @@ func (s *Side) Reshape(ctx context.Context) error {
 	return s.state.Enlist(ctx, tables)
 }
 
-// Release implements side.Releaser.
+// Release implements side.TableFencer.
 func (s *Side) Release(ctx context.Context, confirm func(context.Context) error) error {
 	return s.state.Release(ctx, s.planned(), confirm)
 }

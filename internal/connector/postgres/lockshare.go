@@ -6,13 +6,15 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// A statement that is given a list of keys locks every partition of its table, and all their indexes. The
+// A statement that is given a list of keys locks every partition of its table, and all their indexes, and a batch may have hundreds of tables. The
 // server has room for only so many locks, its other users' included. So such statements take turns, whichever process sends them.
 const (
 	turnLockClass = 0x74696466
@@ -27,11 +29,13 @@ const (
 		EXCEPTION WHEN lock_not_available THEN END'`
 )
 
-// lockShareQuery gives the part of the server's room for locks that a table takes. It locks nothing itself.
+// lockShareQuery gives the part of the server's room for locks that each of some tables takes. It locks nothing itself.
 const lockShareQuery = `
-	WITH RECURSIVE tree (member) AS (SELECT $1::oid UNION ALL SELECT inhrelid FROM pg_catalog.pg_inherits JOIN tree ON inhparent = member)
-	SELECT ((SELECT count(*) FROM tree) + (SELECT count(*) FROM pg_catalog.pg_index JOIN tree ON indrelid = member))::float8
-		/ current_setting('max_locks_per_transaction')::int / (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int)`
+	WITH RECURSIVE tree (root, member) AS (
+		SELECT t, t FROM pg_catalog.unnest($1::oid[]) AS t UNION SELECT root, inhrelid FROM pg_catalog.pg_inherits JOIN tree ON inhparent = member)
+	SELECT root, sum(1 + (SELECT count(*) FROM pg_catalog.pg_index WHERE indrelid = member))::float8
+		/ current_setting('max_locks_per_transaction')::int / (current_setting('max_connections')::int + current_setting('max_prepared_transactions')::int)
+	FROM tree GROUP BY root`
 
 type lockShare struct {
 	part    float64
@@ -47,16 +51,18 @@ func (s *Side) noteCrowding(err error) {
 
 // turnFor is turnAt for the tables of some changes, followed by requireUnexposed.
 func (s *Side) turnFor(ctx context.Context, changes []side.Change) ([]query, error) {
+	if len(changes) == 0 {
+		return nil, nil
+	}
 	var tables []*catalog.Relation
 	seen := map[*record.Table]bool{}
 	for i := range changes {
 		if t := changes[i].Table; !seen[t] {
-			// The lanes meet a table at the same time, and one reads its rules for all.
-			table, err, _ := s.readingRules.Do(t.Name, func() (any, error) { return s.replayedAs(ctx, t) })
+			table, err := s.replayedAs(ctx, t)
 			if err != nil {
 				return nil, err
 			}
-			seen[t], tables = true, append(tables, table.(*replayed).Relation)
+			seen[t], tables = true, append(tables, table.Relation)
 		}
 	}
 	turn, err := s.turnAt(ctx, tables...)
@@ -67,19 +73,14 @@ func (s *Side) turnFor(ctx context.Context, changes []side.Change) ([]query, err
 func (s *Side) turnAt(ctx context.Context, tables ...*catalog.Relation) ([]query, error) {
 	var sum float64
 	for _, r := range tables {
-		if !r.Partitioned {
+		if !r.Partitioned && len(tables) <= tablesPerLookup {
 			continue
 		}
-		known, _ := s.lockShares.Load(r.OID)
-		share, _ := known.(lockShare)
-		if time.Since(share.counted) > memoLife {
-			if err := s.pools.control.QueryRow(ctx, lockShareQuery, r.OID).Scan(&share.part); err != nil {
-				return nil, err
-			}
-			share.counted = time.Now()
-			s.lockShares.Store(r.OID, share)
+		part, err := s.lockShareOf(ctx, r)
+		if err != nil {
+			return nil, err
 		}
-		sum += share.part
+		sum += part
 	}
 	room := usualRoom
 	if s.crowded.Load() {
@@ -90,4 +91,25 @@ func (s *Side) turnAt(ctx context.Context, tables ...*catalog.Relation) ([]query
 	}
 	turns := max(int(room/sum), 1)
 	return []query{{sql: fmt.Sprintf(takeTurn, turnLockClass, turns-1, rand.N(turns))}}, nil
+}
+
+// lockShareOf counts all the tables again when one's count is old.
+func (s *Side) lockShareOf(ctx context.Context, r *catalog.Relation) (own float64, err error) {
+	known, _ := s.lockShares.Load(r.OID)
+	if share, _ := known.(lockShare); time.Since(share.counted) <= memoLife {
+		return share.part, nil
+	}
+	s.mu.Lock()
+	tables := append(oidsOf(s.relations), r.OID)
+	s.mu.Unlock()
+	var table uint32
+	var part float64
+	rows, _ := s.pools.control.Query(ctx, lockShareQuery, tables)
+	_, err = pgx.ForEachRow(rows, []any{&table, &part}, func() error {
+		if s.lockShares.Store(table, lockShare{part, time.Now()}); table == r.OID {
+			own = part
+		}
+		return nil
+	})
+	return own, err
 }

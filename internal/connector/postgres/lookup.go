@@ -9,7 +9,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -18,14 +17,13 @@ import (
 )
 
 const (
-	// keysPerLookup bounds one statement.
-	keysPerLookup = 10_000
+	// keysPerLookup bounds one round trip, and tablesPerLookup one of its transactions, which keeps their locks.
+	keysPerLookup   = 10_000
+	tablesPerLookup = 16
 	// Looking a key up takes about as long as scanning lookupBytes.
 	lookupBytes = 256
 	// Fewer than standbyKeys cost the primary less than it would to say how far a standby must be.
 	standbyKeys = 64
-	// tablesPerTransaction bounds the locks that a lookup in many tables holds.
-	tablesPerTransaction = 16
 )
 
 // Lookup implements side.Reader. It has nothing to wait for, because a Log
@@ -34,135 +32,164 @@ func (s *Side) Lookup(ctx context.Context, request side.LookupRequest) ([]side.E
 	return s.Gather(ctx, []side.LookupRequest{request})
 }
 
-// Gather implements side.Gatherer.
-func (s *Side) Gather(ctx context.Context, requests []side.LookupRequest) ([]side.Entry, side.Positions, error) {
-	entries, err := s.fetchAll(ctx, requests, func(i, _ int) bool { return !requests[i].KeysOnly })
-	if err != nil || !slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return !r.Glance && !r.Sample }) {
-		return entries, side.Positions{}, err
+// Gather implements side.Gatherer. The statements for all its tables go in one round trip.
+func (s *Side) Gather(ctx context.Context, requests []side.LookupRequest) (entries []side.Entry, high side.Positions, err error) {
+	if len(requests) == 0 {
+		return nil, side.Positions{}, nil
 	}
-	high, err := s.highWatermark(ctx)
-	return entries, high, err
-}
-
-func (s *Side) fetchWhole(ctx context.Context, t *record.Table, keys []record.Key) ([]side.Entry, error) {
-	return s.fetch(ctx, side.LookupRequest{Table: t, Keys: keys}, func(int) bool { return true })
-}
-
-// LookupColumns implements side.Projector.
-func (s *Side) LookupColumns(ctx context.Context, requests []side.LookupRequest, known [][]byte) ([]side.Entry, error) {
-	return s.fetchAll(ctx, requests, func(i, column int) bool { return column >= len(known[i]) || known[i][column] != 0 })
-}
-
-// fetchAll sends the small requests in one round trip. Each of the others has its own, as all do after a failure.
-func (s *Side) fetchAll(ctx context.Context, requests []side.LookupRequest, wanted func(request, column int) bool) ([]side.Entry, error) {
-	found := make([]map[string]record.Row, len(requests))
-	var arena value.Arena
-	var small, trip []query
+	lookups, readBytes := make([]lookup, len(requests)), 0
 	for i, request := range requests {
 		r, err := s.relation(ctx, request.Table)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		if len(requests) > 1 && len(request.Keys) < standbyKeys && !r.Partitioned {
-			found[i] = map[string]record.Row{}
-			small = append(small, lookUp(project(r, func(column int) bool { return wanted(i, column) }), request, &arena, found[i]))
+		wanted := func(column int) bool {
+			return !request.KeysOnly && (column >= len(request.Columns) || request.Columns[column] != 0)
+		}
+		lookups[i] = lookup{LookupRequest: request, found: make(map[string]record.Row, len(request.Keys)), columns: project(r, wanted), readBytes: &readBytes}
+		if lookups[i].families, err = s.familiesOf(ctx, lookups[i].columns, wanted); err != nil {
+			return nil, nil, err
 		}
 	}
-	for some := range slices.Chunk(small, tablesPerTransaction) {
-		trip = append(append(append(trip, query{sql: "BEGIN"}), some...), query{sql: "COMMIT"})
-	}
-	if trip != nil {
-		conn, err := s.pools.read.Acquire(ctx)
-		if err != nil {
-			return nil, err
+	surplus := false
+	read := func(conn *pgxpool.Conn) error {
+		readBytes = 0
+		for _, trip := range inTrips(lookups, yield.Rows(ctx, lookupBytes, keysPerLookup)) {
+			err := s.fetch(ctx, conn, trip)
+			if surplus = errors.Is(err, errSurplus); surplus {
+				break // which is no fault of the server's
+			} else if err != nil {
+				return err
+			}
 		}
-		if run(ctx, conn, trip...) != nil {
-			clear(found)
-		}
-		release(ctx, conn)
+		return nil
 	}
-	entries := make([][]side.Entry, len(requests))
-	err := fanout.Run(ctx, len(requests), readConnections, func(ctx context.Context, i int) (err error) {
-		if found[i] != nil {
-			entries[i] = entriesOf(requests[i].Keys, found[i])
-		} else {
-			entries[i], err = s.fetch(ctx, requests[i], func(column int) bool { return wanted(i, column) })
-		}
-		return cmp.Or(err, requests[i].Room.Refusal())
-	})
-	return slices.Concat(entries...), err
-}
-
-func (s *Side) fetch(ctx context.Context, request side.LookupRequest, wanted func(column int) bool) ([]side.Entry, error) {
-	r, err := s.relation(ctx, request.Table)
-	if err != nil {
-		return nil, err
-	}
-	turn, err := s.turnAt(ctx, r)
-	if err != nil {
-		return nil, err
-	}
-	var entries []side.Entry
-	read := func(conn *pgxpool.Conn) (err error) {
-		entries, err = fetchOn(ctx, conn, turn, project(r, wanted), request)
-		return err
-	}
-	if len(request.Keys) < standbyKeys {
-		err = s.pools.read.AcquireFunc(ctx, read)
-	} else {
+	if slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return len(r.Keys) >= standbyKeys }) {
 		err = s.onScanServer(ctx, nil, read)
+	} else {
+		err = s.pools.read.AcquireFunc(ctx, read)
 	}
-	s.noteCrowding(err)
-	return entries, err
+	if s.noteCrowding(err); err != nil {
+		return nil, nil, err
+	} else if surplus {
+		return nil, nil, side.ErrTooLarge
+	}
+	for _, l := range lookups {
+		if err := l.Room.Refusal(); err != nil {
+			return nil, nil, err
+		}
+		entries = slices.Grow(entries, len(l.Keys))
+		for _, key := range l.Keys {
+			row, found := l.found[string(key)]
+			if entries = append(entries, side.Entry{Key: key, Row: row}); found && row == nil {
+				entries[len(entries)-1].Problem = oversized
+			}
+		}
+	}
+	if slices.ContainsFunc(requests, func(r side.LookupRequest) bool { return !r.Glance && !r.Sample }) {
+		high, err = s.highWatermark(ctx)
+	}
+	return entries, high, err
 }
 
-func fetchOn(ctx context.Context, conn *pgxpool.Conn, turn []query, columns projection, request side.LookupRequest) ([]side.Entry, error) {
-	r := columns.Relation
-	var arena value.Arena
-	found := make(map[string]record.Row, len(request.Keys))
-	var unreadable error
-	try := func(keys []record.Key) error {
-		some := request
-		some.Keys = keys
-		return run(ctx, conn, append(turn, lookUp(columns, some, &arena, found))...)
+// lookup is a request, or some of its keys. All its parts share found, which has nil for a family that is too large.
+type lookup struct {
+	side.LookupRequest
+	columns  projection
+	families *families
+	found    map[string]record.Row
+	// readBytes is shared by all that are gathered together.
+	readBytes *int
+}
+
+func (l lookup) of(keys []record.Key) lookup {
+	l.Keys = keys
+	return l
+}
+
+// inTrips cuts lookups into round trips that have at most so many keys.
+func inTrips(lookups []lookup, mostKeys int) (trips [][]lookup) {
+	room := 0
+	for _, l := range lookups {
+		for keys := range slices.Chunk(l.Keys, mostKeys) {
+			if len(keys) > room {
+				trips, room = append(trips, nil), mostKeys
+			}
+			trips[len(trips)-1], room = append(trips[len(trips)-1], l.of(keys)), room-len(keys)
+		}
 	}
-	// A key that the server cannot parse has no row. A bad value that is not in the key is another matter.
-	absent := func(key record.Key, err error) bool {
-		if !isBadValue(run(ctx, conn, parseKey(r, key))) {
-			unreadable = err
+	return trips
+}
+
+// fetch makes one round trip, and takes it apart if that meets a bad value.
+func (s *Side) fetch(ctx context.Context, conn *pgxpool.Conn, trip []lookup) error {
+	var unreadable error
+	_, err := bisect(trip, func(some []lookup) error { return s.fetchAtOnce(ctx, conn, some...) }, func(l lookup, _ error) bool {
+		// A key that the server cannot parse has no row. A bad value that is not in the key is another matter.
+		_, err := bisect(l.Keys, func(keys []record.Key) error { return s.fetchAtOnce(ctx, conn, l.of(keys)) }, func(key record.Key, err error) bool {
+			if !isBadValue(run(ctx, conn, parseKey(l.columns.Relation, key))) {
+				unreadable = err
+			}
+			return unreadable == nil
+		})
+		if err != nil || unreadable != nil {
+			unreadable = readFailure(l.Table.Name, errors.Join(err, unreadable))
 		}
 		return unreadable == nil
-	}
-	for keys := range slices.Chunk(request.Keys, yield.Rows(ctx, lookupBytes, keysPerLookup)) {
-		if _, err := bisect(keys, try, absent); err != nil || unreadable != nil {
-			return nil, readFailure(request.Table.Name, errors.Join(err, unreadable))
-		}
-	}
-	return entriesOf(request.Keys, found), nil
+	})
+	return cmp.Or(err, unreadable)
 }
 
-// lookUp returns the query that adds a request's rows to found.
-func lookUp(columns projection, request side.LookupRequest, arena *value.Arena, found map[string]record.Row) query {
-	q := query{table: request.Table.Name, returns: columns, take: func(row record.Row) error {
-		if request.Room.Take(len(row)) == nil {
-			entry := entryOf(arena, request.Table, row, request.KeysOnly)
-			found[string(entry.Key)] = entry.Row
+func (s *Side) fetchAtOnce(ctx context.Context, conn *pgxpool.Conn, lookups ...lookup) error {
+	var arena value.Arena
+	var queries []query
+	done := 0
+	for some := range slices.Chunk(lookups, tablesPerLookup) {
+		tables := make([]*catalog.Relation, 0, len(some))
+		for _, l := range some {
+			tables = append(append(tables, l.columns.Relation), l.families.embedded()...)
+		}
+		turn, err := s.turnAt(ctx, tables...)
+		if err != nil {
+			return err
+		}
+		if len(queries) > 0 { // This ends the transaction that the statements so far have shared.
+			queries = append(queries, query{sql: "BEGIN"}, query{sql: "COMMIT"})
+		}
+		if queries = append(queries, turn...); len(lookups) >= manyStatements {
+			queries = append(queries, keepPlans)
+		}
+		for _, l := range some {
+			q := l.query(conn, &arena)
+			q.judge = func() error { done++; return nil }
+			queries = append(queries, q)
+		}
+	}
+	err := run(ctx, conn, queries...)
+	if err == nil || isBadValue(err) {
+		return err
+	}
+	return readFailure(lookups[min(done, len(lookups)-1)].Table.Name, err)
+}
+
+func (l lookup) query(conn *pgxpool.Conn, arena *value.Arena) query {
+	r := l.columns.Relation
+	q := query{table: l.Table.Name, recurs: true, returns: l.columns, take: func(row record.Row) error {
+		if *l.readBytes += len(row); l.MaxBytes > 0 && *l.readBytes > l.MaxBytes {
+			conn.Conn().PgConn().Conn().Close() // The rest may be any size.
+			return errSurplus
+		}
+		if l.Room.Take(len(row)) == nil {
+			entry := entryOf(arena, l.Table, row, l.KeysOnly, l.families)
+			l.found[string(entry.Key)] = entry.Row
 		}
 		return nil
 	}}
-	from, values := q.bindKeys(columns.Relation, request.Keys)
+	from, values := q.bindKeys(r, l.Keys)
 	// LIMIT keeps the planner from turning the join around.
-	q.sql = fmt.Sprintf("SELECT t.* FROM %s, LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t",
-		from, columns.list(), columns.SQL, keyEquals(columns.Relation, values))
+	q.sql = fmt.Sprintf("SELECT t.* FROM %s, LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t", from, q.returns.list(), r.SQL, keyEquals(r, values))
+	l.families.extend(&q)
 	return q
-}
-
-func entriesOf(keys []record.Key, found map[string]record.Row) []side.Entry {
-	entries := make([]side.Entry, len(keys))
-	for i, key := range keys {
-		entries[i] = side.Entry{Key: key, Row: found[string(key)]}
-	}
-	return entries
 }
 
 // parseKey returns a query that fails with a bad value if no row can have the key.

@@ -73,11 +73,15 @@ func (s *Side) Misses(ctx context.Context) (misses []side.Miss, err error) {
 	if err != nil || len(roots) == 0 {
 		return nil, err
 	}
+	var root *record.Table // whose audit covers the tables that follow it
 	for _, t := range s.config.Tables {
+		if slices.Contains(s.roots, t) {
+			root = t
+		}
 		// A table that cannot be described keeps its notes, and must not hold up the others.
 		if r, err := s.relation(ctx, t); err == nil && slices.Contains(roots, r.OID) {
 			rebuilt := func(ctx context.Context) (string, error) { return s.rebuiltSinceMiss(ctx, r) }
-			misses = append(misses, side.Miss{Table: t, Rebuilt: rebuilt, Forget: func(ctx context.Context) error {
+			misses = append(misses, side.Miss{Table: root, Rebuilt: rebuilt, Forget: func(ctx context.Context) error {
 				_, err := s.pools.control.Exec(ctx,
 					"DELETE FROM _tidemark.misses WHERE root = $1 AND pg_visible_in_snapshot(noted_by, $2::text::pg_snapshot)", r.OID, snapshot)
 				return err

@@ -60,7 +60,7 @@ func TestOpeningLeavesATableThatIsBeingAlteredForLater(t *testing.T) {
 
 func TestOpeningEndsATransactionThatHoldsTheFenceByAnEventTrigger(t *testing.T) {
 	t.Parallel()
-	f := closedBySuperuser(t, sharedDatabase(t), acct+pay).impatient()
+	f := closedBy(t, pgtest.Admin, sharedDatabase(t), acct+pay).impatient()
 	for _, change := range []string{"GRANT SELECT ON acct TO PUBLIC", "CREATE TABLE pay_b PARTITION OF pay DEFAULT"} {
 		f.move(side.Sealed)
 		f.session(pgtest.App).do("BEGIN;" + change)

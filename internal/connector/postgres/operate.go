@@ -14,6 +14,8 @@ func (q *query) operate(op record.Op) error {
 	r := q.returns.Relation
 	if op.Kind == record.Put || op.Kind == record.Insert {
 		return q.insert(op)
+	} else if op.By != nil {
+		return q.lookUp(op.By)
 	}
 	key, err := q.bindKey(r, op.Key)
 	if err != nil {
@@ -21,7 +23,7 @@ func (q *query) operate(op record.Op) error {
 	}
 	var assignments []string
 	switch op.Kind {
-	case record.Get:
+	case record.Get, record.Expect:
 	case record.Delete:
 		q.sql = fmt.Sprintf("DELETE FROM %s AS t WHERE %s", r.SQL, keyEquals(r, key)+q.only)
 		q.returns, q.take = projection{}, nil
@@ -42,7 +44,7 @@ func (q *query) operate(op record.Op) error {
 // onlyReads reports whether an op's statement is a SELECT.
 func onlyReads(op record.Op) bool {
 	if op.Kind != record.Update && op.Kind != record.Add {
-		return op.Kind == record.Get
+		return op.Kind == record.Get || op.Kind == record.Expect
 	}
 	return !slices.ContainsFunc(op.Row.Values(nil, len(op.Table.Columns)), func(v record.Value) bool { return sets(op, v) })
 }

@@ -38,10 +38,10 @@ func (s *Side) Orphans(ctx context.Context, visit func(side.Orphan)) error {
 			continue
 		}
 		rule := fmt.Sprintf("it breaks the foreign key %q, to table %s", key.Name, key.Parent.Name)
-		if err := s.awaitRipe(ctx, groups, key, doubts.Snapshot); err != nil {
+		if err := s.awaitRipe(ctx, groups, key, doubts); err != nil {
 			return fmt.Errorf("wait for replay to pass a row that breaks the foreign key %q: %w", key.Name, withoutValues(err))
 		}
-		orphans := func(selected string) string { return allOrphans(groups, key, selected, ripe) }
+		orphans := func(selected string) string { return allOrphans(groups, key, selected, counting(doubts)) }
 		name := func(name []byte, key record.Key, table string) {
 			visit(side.Orphan{Table: table, Name: name, Key: key, Rule: rule})
 		}
@@ -68,12 +68,12 @@ func allOrphans(groups []state.DoubtGroup, key *rules.ForeignKey, selected, cond
 	return "(" + strings.Join(each, " UNION ALL ") + ") AS t"
 }
 
-// awaitRipe waits until each orphan that a snapshot has is ripe, or is one no more.
-func (s *Side) awaitRipe(ctx context.Context, groups []state.DoubtGroup, key *rules.ForeignKey, snapshot string) error {
-	unripe := allOrphans(groups, key, "true", "pg_visible_in_snapshot(noted_by, $1::text::pg_snapshot) AND NOT ("+ripe+")")
+// awaitRipe waits until each orphan among some doubts counts, or is one no more.
+func (s *Side) awaitRipe(ctx context.Context, groups []state.DoubtGroup, key *rules.ForeignKey, doubts state.Doubts) error {
+	unripe := allOrphans(groups, key, "true", "pg_visible_in_snapshot(noted_by, $1::text::pg_snapshot) AND NOT ("+counting(doubts)+")")
 	deadline := time.Now().Add(ripeningTime)
 	return retry.Until(ctx, func() (done bool, err error) {
-		err = s.pools.read.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM "+unripe+")", snapshot).Scan(&done)
+		err = s.pools.read.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM "+unripe+")", doubts.Snapshot).Scan(&done)
 		if err == nil && !done && time.Now().After(deadline) {
 			err = fmt.Errorf("%w: it has not in %v", side.ErrUnavailable, ripeningTime)
 		}

@@ -30,6 +30,7 @@ const (
 	controlConnections       = 3
 	workerControlConnections = 2 // so that one question that waits for a lock holds up no other
 	readConnections          = 2
+	scanConnections          = 8
 	replayConnections        = lanes
 	gatewayConnections       = 8
 )
@@ -45,11 +46,18 @@ type pools struct {
 	// describing is held by the one task that describes the tables for all.
 	describing *semaphore.Weighted
 
-	control, read, replay, gateway *pgxpool.Pool
-	primary                        *primary.Finder
-	standbys                       *standby.Finder
+	control, read, scan, replay, gateway *pgxpool.Pool
+	primary                              *primary.Finder
+	standbys                             *standby.Finder
+	primaryTurns                         *scanTurns
+	standbyTurns                         sync.Map // of *standby.Server to *scanTurns
 	// unconfined has the name of each table whose functions replay runs with its own rights.
 	unconfined sync.Map
+}
+
+func (p *pools) turnsOn(server *standby.Server) *scanTurns {
+	turns, _ := p.standbyTurns.LoadOrStore(server, newScanTurns(server.Pool, server.Pool))
+	return turns.(*scanTurns)
 }
 
 // sessionSettings override whatever the server, the database or the user has.
@@ -168,7 +176,7 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 	}
 	bulk := config.Copy()
 	bulk.ConnConfig.BuildFrontend = wal.BulkFrontend
-	bulk.MaxConns = readConnections
+	bulk.MaxConns = scanConnections
 	pin(bulk, byKeySettings)
 	controls := int32(controlConnections)
 	if migration.Worker {
@@ -178,10 +186,12 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 		primary: finder,
 		control: open(afterConnect(config, confine.PinPath+";"+silenceTriggers), controls),
 		read:    open(bulk, readConnections),
+		scan:    open(bulk, scanConnections),
 		replay:  open(asApplication(afterConnect(config, replicaRole), migration), replayConnections, byKeySettings),
 		gateway: open(asStrictAs(asApplication(config, migration), migration.AppUsers), gatewayConnections, gatewaySettings),
 		waiters: semaphore.NewWeighted(gatewayConnections / 2), describing: semaphore.NewWeighted(1),
 	}
+	p.primaryTurns = newScanTurns(p.read, p.scan)
 	var listErr error
 	p.standbys, listErr = standby.NewFinder(p.control, bulk, standbys)
 	if err = errors.Join(err, listErr); err != nil {
@@ -193,7 +203,7 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 func (p *pools) close() {
 	defer p.primary.Close()
 	p.standbys.Close()
-	for _, pool := range []*pgxpool.Pool{p.control, p.read, p.replay, p.gateway} {
+	for _, pool := range []*pgxpool.Pool{p.control, p.read, p.scan, p.replay, p.gateway} {
 		if pool != nil {
 			pool.Close()
 		}

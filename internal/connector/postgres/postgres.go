@@ -17,8 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/singleflight"
-
+	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/wal"
@@ -37,7 +36,9 @@ var migrationPattern = regexp.MustCompile(`^[a-z0-9]{0,32}$`)
 type Side struct {
 	closing standbyClosing
 
+	// config has the embedded tables among its Tables, since the fence and the log cover them. roots has only those that it was given.
 	config side.Config
+	roots  []*record.Table
 	pools  *pools
 	state  state.State
 	slot   wal.Slot
@@ -46,8 +47,8 @@ type Side struct {
 	rehearsed, reclosed *memo[bool]
 	risked              *memo[[]side.Problem]
 
+	readingRules chansync.Lock
 	replayed     sync.Map // of *record.Table to *replayed
-	readingRules singleflight.Group
 	lockShares   sync.Map // of a table's OID to its lockShare
 	// generations has the []generation of each *record.Table that has been tried.
 	generations sync.Map
@@ -60,10 +61,9 @@ type Side struct {
 
 var (
 	_ side.SourceStore = (*Side)(nil)
+	_ side.Gatherer    = (*Side)(nil)
 	_ side.Vetter      = (*Side)(nil)
 	_ side.Keeper      = (*Side)(nil)
-	_ side.Releaser    = (*Side)(nil)
-	_ side.Evicter     = (*Side)(nil)
 )
 
 // Open connects to the database that a postgres:// or postgresql:// URL names.
@@ -71,12 +71,14 @@ func Open(ctx context.Context, config side.Config) (*Side, error) {
 	if !migrationPattern.MatchString(config.Migration) {
 		return nil, fmt.Errorf("the migration id %q is not up to 32 lower-case letters and digits", config.Migration)
 	}
+	roots := config.Tables
+	config.Tables = record.WithEmbedded(roots)
 	pools, err := openPools(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	s := &Side{
-		config: config, pools: pools, rowBytes: map[scanKind]int{},
+		config: config, roots: roots, pools: pools, rowBytes: map[scanKind]int{}, readingRules: chansync.NewLock(),
 		described: newMemo[description](), rehearsed: newMemo[bool](), reclosed: newMemo[bool](), risked: newMemo[[]side.Problem](),
 		state: state.State{Pool: pools.control, Migration: config.Migration},
 	}
@@ -109,7 +111,9 @@ func (s *Side) identify(ctx context.Context) error {
 }
 
 // Layout implements side.Store.
-func (s *Side) Layout() side.Layout { return side.Layout{Shards: 1, Lanes: lanes, KeyBounds: true} }
+func (s *Side) Layout() side.Layout {
+	return side.Layout{Shards: 1, Direct: true, BacklogOps: 1024, Lanes: lanes, KeyBounds: true, Projects: true}
+}
 
 // Close closes the connections, once the calls that use them have returned.
 func (s *Side) Close() { s.pools.close() }
@@ -230,7 +234,7 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 	if err != nil {
 		return nil, err
 	}
-	source := wal.Source{Slot: s.slot, State: s.state, Standbys: s.pools.standbys, Tables: s.config.Tables, Relations: relations, Fetch: s.fetchWhole, Generate: s.generate}
+	source := wal.Source{Slot: s.slot, State: s.state, Standbys: s.pools.standbys, Tables: s.config.Tables, Relations: relations, Lookup: s.Lookup, Generate: s.generate}
 	log, err := wal.Open(ctx, source, request)
 	if err != nil {
 		return nil, err
@@ -283,5 +287,5 @@ func (s *Side) KeepFence(ctx context.Context) error {
 	return err
 }
 
-// EndAbandoned implements side.Evicter.
+// EndAbandoned implements side.Keeper.
 func (s *Side) EndAbandoned(ctx context.Context) error { return s.state.EndAbandoned(ctx) }

@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,12 +30,17 @@ type query struct {
 	argTypes []string
 	// within says with whose rights it runs.
 	within confinement
+	// recurs says that the same SQL is sent again and again. It then may be run as the prepared statement that kept names.
+	recurs bool
+	kept   string
 	// argFormat is that of every argument.
 	argFormat int16
 	// returns describes the result, and take is given each of its rows, which it
 	// may keep. A query without them has its result dropped.
 	returns projection
 	take    func(record.Row) error
+	// families, if set, describes the result instead, and makes one row of each family.
+	families *families
 	// table, if set, is named in an error that will not pass.
 	table string
 	// writes is how many rows the statement must write, or else fail with ifFewer.
@@ -192,15 +198,29 @@ func (p projection) decode(arena *value.Arena, wire [][]byte) (_ record.Row, err
 	return arena.Keep(row), nil
 }
 
-// read passes a result's rows to q.take. It leaves the result open.
+// fits reports whether a result's first fields have the types of the chosen columns.
+func (p projection) fits(fields []pgconn.FieldDescription) bool {
+	for i, field := range fields[:min(len(fields), len(p.chosen))] {
+		if column := p.Columns[p.chosen[i]]; field.DataTypeOID != column.BaseOID && (!styledText(column) || field.DataTypeOID != pgtype.TextOID) {
+			return false
+		}
+	}
+	return true
+}
+
+func (q *query) formats() []int16 {
+	if q.families != nil {
+		return q.families.formats()
+	}
+	return q.returns.formats()
+}
+
+// read passes a result's rows to q.take. The caller closes the result.
 func (q *query) read(result *pgconn.ResultReader, arena *value.Arena) error {
-	for i, field := range result.FieldDescriptions() {
-		if q.take == nil {
-			break
-		}
-		if column := q.returns.Columns[q.returns.chosen[i]]; field.DataTypeOID != column.BaseOID && (!styledText(column) || field.DataTypeOID != pgtype.TextOID) {
-			return catalog.ErrChanged
-		}
+	if q.families != nil {
+		return q.families.read(result, arena, q.take)
+	} else if q.take != nil && !q.returns.fits(result.FieldDescriptions()) {
+		return catalog.ErrChanged
 	}
 	for q.take != nil && result.NextRow() {
 		row, err := q.returns.decode(arena, result.Values())
@@ -228,15 +248,19 @@ func (q *query) verdict(tag pgconn.CommandTag) error {
 func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 	queries = confined(queries)
 	var batch pgconn.Batch
+	statements := preparedOn(conn.Conn().PgConn())
+	queries = statements.name(queries)
 	for _, q := range queries {
-		if q.name == "" {
-			batch.ExecParams(q.sql, q.args, nil, []int16{q.argFormat}, q.returns.formats())
-			continue
+		if q.name != "" {
+			if _, err := conn.Conn().Prepare(ctx, q.name, q.sql); err != nil {
+				return err
+			}
 		}
-		if _, err := conn.Conn().Prepare(ctx, q.name, q.sql); err != nil {
-			return err
+		if name := cmp.Or(q.name, q.kept); name != "" {
+			batch.ExecPrepared(name, q.args, []int16{q.argFormat}, q.formats())
+		} else {
+			batch.ExecParams(q.sql, q.args, nil, []int16{q.argFormat}, q.formats())
 		}
-		batch.ExecPrepared(q.name, q.args, []int16{q.argFormat}, q.returns.formats())
 	}
 	results := conn.Conn().PgConn().ExecBatch(ctx, &batch)
 	var arena value.Arena
@@ -262,6 +286,10 @@ func run(ctx context.Context, conn *pgxpool.Conn, queries ...query) error {
 	last, err := queries[min(done, len(queries)-1)], errors.Join(err, results.Close())
 	if confine.Unframe(err); state.Code(err) == state.InvalidText && strings.Contains(err.Error(), overflowText) {
 		return record.ErrOverflow
+	}
+	if isStalePlan(err) {
+		clear(statements.names)
+		return errStalePlan
 	}
 	err = lasting(last.table, withoutValues(err))
 	if halt, ok := errors.AsType[*side.MigrationError](err); ok && last.within.owner != "" && state.Code(err) == state.InsufficientPrivilege {

@@ -8,9 +8,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-var _ side.Recloser = (*Side)(nil)
+var _ side.TableFencer = (*Side)(nil)
 
-// StillOpen implements side.Recloser.
+// StillOpen implements side.TableFencer.
 func (s *Side) StillOpen(ctx context.Context, names []string) (open []string, err error) {
 	tables, err := s.state.OpenTables(ctx, inParts(names))
 	for _, t := range tables {
@@ -19,12 +19,12 @@ func (s *Side) StillOpen(ctx context.Context, names []string) (open []string, er
 	return open, err
 }
 
-// CloseForGood implements side.Recloser.
+// CloseForGood implements side.TableFencer.
 func (s *Side) CloseForGood(ctx context.Context, names []string) error {
 	return s.state.CloseForGood(ctx, s.config, inParts(names))
 }
 
-// Sight implements side.Recloser.
+// Sight implements side.TableFencer.
 func (s *Side) Sight(ctx context.Context, names []string, earlier side.Sighting) (side.Sighting, bool, error) {
 	return s.state.Sight(ctx, inParts(names), earlier)
 }

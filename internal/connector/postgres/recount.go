@@ -15,7 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-var _ side.Recounter = (*Side)(nil)
+var _ side.Noter = (*Side)(nil)
 
 // askingPatience is how long replay waits for all the tables together to say which numbers their rows had.
 const askingPatience = 10 * time.Second
@@ -29,10 +29,10 @@ const markApart = `
 		lowest = least(m.lowest, excluded.lowest), highest = greatest(m.highest, excluded.highest)
 	WHERE excluded.low < m.low OR excluded.high > m.high`
 
-// Count implements side.Recounter.
+// Count implements side.Noter.
 func (s *Side) Count(ctx context.Context, changes []side.Change) error {
 	byTable := map[*record.Table][]side.Change{}
-	for _, c := range changes {
+	for _, c := range withChildren(changes) {
 		byTable[c.Table] = append(byTable[c.Table], c)
 	}
 	brief, cancel := context.WithTimeout(ctx, askingPatience)
@@ -133,7 +133,7 @@ func keyedAlike(old, t *record.Table) bool {
 	})
 }
 
-// Uncounted implements side.Recounter.
+// Uncounted implements side.Noter.
 func (s *Side) Uncounted(ctx context.Context, t *record.Table) (uncounted bool, err error) {
 	r, err := s.relation(ctx, t)
 	if err != nil {
@@ -159,7 +159,7 @@ func (s *Side) noteCounted(ctx context.Context, table uint32) error {
 	return err
 }
 
-// Recount implements side.Recounter.
+// Recount implements side.Noter.
 func (s *Side) Recount(ctx context.Context, t *record.Table, chunk side.Chunk) error {
 	var rows []side.Change
 	for _, entry := range chunk.Entries {

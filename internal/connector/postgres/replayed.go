@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
+	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -23,57 +24,97 @@ type replayed struct {
 	upsert string
 	// contested has the columns outside the key on which a unique or exclusion rule depends.
 	contested []int
+	// embedded says that its rows come within those of another table.
+	embedded bool
 }
 
-// replayedAs returns what is known of a table, and reads it if nothing is.
+// replayedAs returns what is known of a table. If nothing is, it reads that and all other such tables, which takes no more round trips.
 func (s *Side) replayedAs(ctx context.Context, t *record.Table) (*replayed, error) {
-	if known, ok := s.replayed.Load(t); ok && (known.(*replayed).ConfinedTo == "" || s.confines(t)) {
-		return known.(*replayed), nil
+	if known := s.knownRules(t); known != nil {
+		return known, nil
+	}
+	if err := s.readingRules.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer s.readingRules.Release()
+	if known := s.knownRules(t); known != nil { // another lane has read it meanwhile
+		return known, nil
 	}
 	r, err := s.relation(ctx, t)
 	if err != nil {
 		return nil, err
 	}
-	version, err := s.state.RulesVersion(ctx, r.OID)
+	relations, listed := []*catalog.Relation{r}, map[uint32]bool{r.OID: true}
+	s.mu.Lock()
+	for _, other := range s.relations {
+		if _, known := s.replayed.Load(other.Table); !known && !listed[other.OID] { // a renamed table may be there twice
+			relations, listed[other.OID] = append(relations, other), true
+		}
+	}
+	s.mu.Unlock()
+	return s.readRules(ctx, relations)
+}
+
+// knownRules returns nil if a table's rules have to be read.
+func (s *Side) knownRules(t *record.Table) *replayed {
+	if known, ok := s.replayed.Load(t); ok && (known.(*replayed).ConfinedTo == "" || s.confines(t)) {
+		return known.(*replayed)
+	}
+	return nil
+}
+
+// readRules keeps the rules of those relations that still fit their tables, and returns the first one's.
+func (s *Side) readRules(ctx context.Context, relations []*catalog.Relation) (table *replayed, err error) {
+	shapes, err := s.state.Shapes(ctx, catalog.OIDs(relations)) // The versions come first, so that a change to the rest shows.
 	if err != nil {
 		return nil, err
 	}
-	if r, err = r.Refreshed(ctx, s.pools.control); err != nil {
+	if relations, err = catalog.Refresh(ctx, s.pools.control, relations); err != nil {
 		return nil, err
 	}
-	names, err := s.state.ColumnNames(ctx, r.OID)
+	sets, err := rules.Load(ctx, s.pools.control, relations)
 	if err != nil {
 		return nil, err
 	}
+	deferrables, err := s.loadDeferrable(ctx, catalog.OIDs(relations))
+	if err != nil {
+		return nil, err
+	}
+	embedded := map[string]bool{}
+	for _, root := range s.config.Tables {
+		for _, child := range root.Family()[1:] {
+			embedded[child.Name] = true
+		}
+	}
+	for i, r := range slices.Backward(relations) {
+		if !s.confines(r.Table) {
+			r.ConfinedTo = ""
+		}
+		if table, err = newReplayed(r, shapes[i], sets[i], deferrables[r.OID]); err == nil {
+			table.embedded = embedded[r.Table.Name]
+			s.replayed.Store(r.Table, table)
+		}
+	}
+	return table, err
+}
+
+func newReplayed(r *catalog.Relation, shape state.Shape, set rules.Set, deferrables []deferrable) (_ *replayed, err error) {
+	t, own := r.Table, r.Table.Columns[:len(r.Columns)]
 	// The relation may be older than the version. A statement would take a column that has got another's name for that one.
 	// And a row written without a new column would get the default of the moment, where its document stands for what old rows got.
-	if !slices.EqualFunc(names, t.Columns, func(name string, c record.Column) bool { return name == c.Name }) {
+	if !slices.EqualFunc(shape.Columns, own, func(name string, c record.Column) bool { return name == c.Name }) {
 		return nil, fmt.Errorf("table %q has other columns: %w", t.Name, catalog.ErrChanged)
-	}
-	set, err := rules.Load(ctx, s.pools.control, r)
-	if err != nil {
-		return nil, err
 	}
 	if set.Firing != "" { // Its writes would pass for replay's own, and the application has made them on the target already.
 		return nil, &side.MigrationError{Table: t.Name, Cause: set.Firing + " would run for replay's writes", WayOn: "disable it, or enable it with neither ALWAYS nor REPLICA"}
 	}
-	if !s.confines(t) {
-		r.ConfinedTo = ""
-	}
-	table := &replayed{Relation: r, version: version, counters: set.Counters}
+	table := &replayed{Relation: r, version: shape.Version, counters: set.Counters, deferrable: deferrables, contested: contestedColumns(r, shape.Contested)}
 	if table.links, err = linksOf(r, set.ForeignKeys); err != nil {
-		return nil, err
-	}
-	if table.deferrable, err = s.loadDeferrable(ctx, r); err != nil {
-		return nil, err
-	}
-	if table.contested, err = s.contestedColumns(ctx, r); err != nil {
 		return nil, err
 	}
 	if !set.Rewrites { // the server refuses ON CONFLICT beside them, even where they do not run
 		table.upsert = table.onConflict()
 	}
-	s.replayed.Store(t, table)
 	return table, nil
 }
 
@@ -129,20 +170,10 @@ func (t *replayed) fixedColumns() (columns []int) {
 	return columns
 }
 
-// contestedQuery names the columns that the unique and exclusion indexes of a table and its partitions hold, or use in an expression or a condition.
-const contestedQuery = `
-	SELECT ARRAY(SELECT DISTINCT attname::text FROM _tidemark.members_of(ARRAY[$1::oid])
-		JOIN pg_catalog.pg_index i ON indrelid = member AND (indisunique OR indisexclusion)
-		JOIN pg_catalog.pg_attribute ON attrelid = member AND attnum > 0 AND NOT attisdropped
-		WHERE attnum = ANY (indkey::int2[]) OR EXISTS (SELECT FROM pg_catalog.pg_depend
-			WHERE (classid, objid, refobjid) = ('pg_catalog.pg_class'::regclass, indexrelid, member) AND refobjsubid = attnum))`
-
 // contestedColumns counts every column if a rule depends on a generated one, which any of them may feed.
-func (s *Side) contestedColumns(ctx context.Context, r *catalog.Relation) ([]int, error) {
-	var names []string
-	err := s.pools.control.QueryRow(ctx, contestedQuery, r.OID).Scan(&names)
+func contestedColumns(r *catalog.Relation, names []string) []int {
 	ruled := func(c record.Column) bool { return slices.Contains(names, c.Name) }
 	all := slices.ContainsFunc(r.Table.Columns, func(c record.Column) bool { return c.Generated && ruled(c) })
 	columns, _ := writable(r)
-	return slices.DeleteFunc(columns, func(i int) bool { return slices.Contains(r.Table.Key, i) || !all && !ruled(r.Table.Columns[i]) }), err
+	return slices.DeleteFunc(columns, func(i int) bool { return slices.Contains(r.Table.Key, i) || !all && !ruled(r.Table.Columns[i]) })
 }

@@ -18,7 +18,7 @@ import (
 // privilegesOf has what each op's statement needs. All of them name the key, and so read.
 var privilegesOf = [...][]string{
 	record.Get: {"SELECT"}, record.Put: {"SELECT", "INSERT", "UPDATE"}, record.Insert: {"SELECT", "INSERT"},
-	record.Update: {"SELECT", "UPDATE"}, record.Add: {"SELECT", "UPDATE"}, record.Delete: {"SELECT", "DELETE"},
+	record.Update: {"SELECT", "UPDATE"}, record.Add: {"SELECT", "UPDATE"}, record.Delete: {"SELECT", "DELETE"}, record.Expect: {"SELECT"},
 }
 
 // actAsApplication has the rest of the transaction run as the first of the users

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
@@ -62,9 +64,19 @@ func (s *Side) Scan(ctx context.Context, request side.ScanRequest) (side.Chunk, 
 	if request.Sample && s.config.Migration == "" { // an estimate, for which nothing may be written
 		request.AsOf = side.Positions{0: {}}
 	}
-	err = s.onScanServer(ctx, request.AsOf, func(conn *pgxpool.Conn) error {
-		c = chunker{request: request, columns: project(r, func(int) bool { return !request.KeysOnly }), rowBytes: rowBytes}
-		c.chunk.Rest = request.Range
+	wanted := func(int) bool { return !request.KeysOnly }
+	columns := project(r, wanted)
+	families, err := s.familiesOf(ctx, columns, wanted)
+	if err != nil {
+		return side.Chunk{}, err
+	}
+	onServer := s.onScanServer
+	if request.Apart {
+		onServer = s.onCopyServer
+	}
+	err = onServer(ctx, request.AsOf, func(conn *pgxpool.Conn) error {
+		c = chunker{request: request, columns: columns, families: families, rowBytes: rowBytes}
+		c.chunk.Rest, c.chunk.Hashed = request.Range, request.Hash
 		return c.fill(ctx, conn)
 	})
 	if err != nil {
@@ -88,10 +100,11 @@ func (s *Side) highWatermark(ctx context.Context) (side.Positions, error) {
 // chunker reads one chunk. SQL can limit only rows, so it asks for as many as
 // should fit, going by the rows that it saw last, and checks as they come.
 type chunker struct {
-	request side.ScanRequest
-	columns projection
-	arena   value.Arena
-	chunk   side.Chunk
+	request  side.ScanRequest
+	columns  projection
+	families *families
+	arena    value.Arena
+	chunk    side.Chunk
 
 	rowBytes, keptBytes, surplusBytes int
 }
@@ -102,6 +115,10 @@ func (c *chunker) fill(ctx context.Context, conn *pgxpool.Conn) error {
 		if c.rowBytes > 0 {
 			limit = yield.Rows(ctx, c.rowBytes, max(1, (c.request.MaxBytes-c.keptBytes)*15/16/c.rowBytes))
 		}
+		if yield.Asked(ctx) {
+			limit = 1 << (bits.Len(uint(limit)) - 1) // so that one statement is like the last
+		}
+		yield.Rest(ctx)
 		rows, bytes := len(c.chunk.Entries), c.keptBytes
 		if err := c.read(ctx, conn, limit); err != nil {
 			return err
@@ -122,9 +139,13 @@ func (c *chunker) read(ctx context.Context, conn *pgxpool.Conn, limit int) error
 		return err
 	}
 	q.sql = fmt.Sprintf("SELECT %s FROM %s AS t WHERE %s ORDER BY %s LIMIT %d",
-		c.columns.list(), c.columns.SQL, within, keyOrder(c.columns.Relation), limit)
+		c.columns.listHashing(c.request.Hash), c.columns.SQL, within, keyOrder(c.columns.Relation), limit)
+	c.families.extend(&q)
 	c.chunk.Entries = slices.Grow(c.chunk.Entries, min(limit, 1<<16))
-	result := conn.Conn().PgConn().ExecParams(ctx, q.sql, q.args, nil, nil, q.returns.formats())
+	result, err := sendScan(ctx, conn.Conn().PgConn(), &q)
+	if err != nil {
+		return withoutValues(err)
+	}
 	if err = q.read(result, &c.arena); err != nil {
 		conn.Conn().PgConn().Conn().Close()
 	}
@@ -132,25 +153,49 @@ func (c *chunker) read(ctx context.Context, conn *pgxpool.Conn, limit int) error
 	if errors.Is(err, errSurplus) {
 		return nil
 	}
+	if isStalePlan(closeErr) {
+		preparedOn(conn.Conn().PgConn()).repeated = ""
+		return errStalePlan
+	}
 	return withoutValues(errors.Join(err, closeErr))
 }
 
-func (c *chunker) take(row record.Row) error {
+// sendScan prepares a short statement, for which planning would be a third of the work.
+func sendScan(ctx context.Context, conn *pgconn.PgConn, q *query) (*pgconn.ResultReader, error) {
+	if !yield.Asked(ctx) {
+		return conn.ExecParams(ctx, q.sql, q.args, nil, nil, q.formats()), nil
+	}
+	if err := preparedOn(conn).repeat(ctx, conn, q.sql); err != nil {
+		return nil, err
+	}
+	return conn.ExecPrepared(ctx, repeatedName, q.args, nil, q.formats()), nil
+}
+
+func (c *chunker) take(row record.Row) (err error) {
+	omitted := 0
+	if len(c.request.Hash) > 0 {
+		if row, omitted, err = c.columns.cutSizes(row, c.request.Hash); err != nil {
+			return err
+		}
+	}
 	if c.keptBytes > 0 && c.keptBytes >= c.request.MaxBytes {
-		if c.surplusBytes += len(row); c.surplusBytes > maxSurplusBytes {
+		if c.surplusBytes += len(row) + omitted; c.surplusBytes > maxSurplusBytes {
 			return errSurplus
 		}
 		return nil
 	}
-	c.keptBytes += len(row)
-	c.chunk.Entries = append(c.chunk.Entries, entryOf(&c.arena, c.request.Table, row, c.request.KeysOnly))
+	c.keptBytes += len(row) + omitted
+	c.chunk.Omitted += omitted
+	c.chunk.Entries = append(c.chunk.Entries, entryOf(&c.arena, c.request.Table, row, c.request.KeysOnly, c.families))
 	return nil
 }
 
-func entryOf(arena *value.Arena, t *record.Table, row record.Row, keysOnly bool) side.Entry {
+func entryOf(arena *value.Arena, t *record.Table, row record.Row, keysOnly bool, from *families) side.Entry {
 	entry := side.Entry{Key: arena.KeyOf(t, row), Row: row}
 	if keysOnly {
 		entry.Row = record.Row{}
+	} else if from.dropped() {
+		entry.Row, entry.Problem = nil, oversized
 	}
 	return entry
 }

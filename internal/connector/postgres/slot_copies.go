@@ -26,9 +26,7 @@ const keepSlotInUse = `
 	SELECT pg_replication_slot_advance(slot_name, confirmed_flush_lsn) FROM pg_catalog.pg_replication_slots
 	WHERE slot_name = $1 AND NOT active AND current_setting('idle_replication_slot_timeout', true) <> '0'`
 
-var _ side.LogTender = (*Side)(nil)
-
-// TendLog implements side.LogTender.
+// TendLog implements side.Keeper.
 func (s *Side) TendLog(ctx context.Context) (outlook side.LogOutlook, err error) {
 	var timeline int64
 	err = s.pools.control.QueryRow(ctx, `

@@ -25,10 +25,16 @@ func (s *Side) Sizes(ctx context.Context) ([]side.Size, error) {
 		return nil, err
 	}
 	byOID, err := s.state.Sizes(ctx, oidsOf(relations))
-	sizes := make([]side.Size, len(s.config.Tables))
-	for i, t := range s.config.Tables {
+	sizes := make([]side.Size, len(s.roots))
+	for i, t := range s.roots {
 		if r := relations[t.Name]; r != nil && err == nil {
 			sizes[i], err = s.sized(ctx, r, byOID[r.OID])
+		}
+		for _, child := range t.Family()[1:] {
+			if r := relations[child.Name]; r != nil {
+				sizes[i].Bytes += byOID[r.OID].Bytes
+				sizes[i].EmbeddedRows += byOID[r.OID].Rows
+			}
 		}
 	}
 	return sizes, err

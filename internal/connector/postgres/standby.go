@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pglogrepl"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -19,35 +20,63 @@ import (
 // onScanServer runs scan on a standby, if there is one that keeps up, and otherwise on the primary.
 // It sees every commit up to asOf or, without that, every commit so far.
 func (s *Side) onScanServer(ctx context.Context, asOf side.Positions, scan func(*pgxpool.Conn) error) error {
-	server := s.pools.standbys.Choose(ctx)
-	if server == nil {
-		return s.pools.read.AcquireFunc(ctx, scan)
+	if done, err := s.onStandby(ctx, asOf, scan); done || err != nil {
+		return err
+	}
+	return s.pools.primaryTurns.run(ctx, scan)
+}
+
+// onCopyServer is onScanServer for a copy and its sweep, which wait for a lost standby rather than bring all their reading to the primary.
+func (s *Side) onCopyServer(ctx context.Context, asOf side.Positions, scan func(*pgxpool.Conn) error) error {
+	if done, err := s.onStandby(ctx, asOf, scan); done || err != nil {
+		return err
+	}
+	if err := s.pools.standbys.SparePrimary(); err != nil {
+		return err
+	}
+	return s.pools.primaryTurns.run(ctx, scan)
+}
+
+// onStandby reports whether some standby has run scan.
+func (s *Side) onStandby(ctx context.Context, asOf side.Positions, scan func(*pgxpool.Conn) error) (done bool, err error) {
+	if !s.pools.standbys.Any(ctx) {
+		return false, nil
 	}
 	if len(asOf) == 0 {
-		var err error
 		if asOf, err = s.highWatermark(ctx); err != nil {
-			return err
+			return false, err
 		}
 	}
-	var hungUp bool
-	failure := server.Pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
-		err := server.Await(ctx, conn, pglogrepl.LSN(asOf[0].Commit+1))
-		if err == nil {
-			err = scan(conn)
+	refused := false
+	done = s.pools.standbys.Read(ctx, func(server *standby.Server) error {
+		var hungUp bool
+		failure := s.pools.turnsOn(server).run(ctx, func(conn *pgxpool.Conn) error {
+			err := server.Await(ctx, conn, pglogrepl.LSN(asOf[0].Commit+1))
+			if err == nil {
+				err = scan(conn)
+			}
+			if refused = aboutTheTable(err); refused {
+				return nil
+			}
+			if hungUp = conn.Conn().IsClosed(); err != nil || hungUp {
+				return err
+			}
+			return s.vouch(ctx, server, conn)
+		})
+		if failure == nil && hungUp {
+			return server.Pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return s.vouch(ctx, server, conn) })
 		}
-		if hungUp = conn.Conn().IsClosed(); err != nil || hungUp {
-			return err
-		}
-		return s.vouch(ctx, server, conn)
-	})
-	if failure == nil && hungUp {
-		failure = server.Pool.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return s.vouch(ctx, server, conn) })
-	}
-	if failure == nil || ctx.Err() != nil {
 		return failure
+	})
+	if refused { // only the primary's word may halt a table
+		return true, s.pools.primaryTurns.run(ctx, scan)
 	}
-	s.pools.standbys.Failed(ctx, server, failure)
-	return s.pools.read.AcquireFunc(ctx, scan)
+	return done, ctx.Err()
+}
+
+// aboutTheTable reports whether any server would have failed a read so.
+func aboutTheTable(err error) bool {
+	return err != nil && (errors.Is(err, catalog.ErrChanged) || strings.HasPrefix(state.Code(err), "42") || side.Classify(readFailure("", err)) != side.Passing)
 }
 
 // vouch fails unless all that has been read on a standby is the primary's. Outside a migration, only estimates are read.
@@ -60,8 +89,9 @@ func (s *Side) vouch(ctx context.Context, server *standby.Server, conn *pgxpool.
 
 // checkStandby says what the primary will have to do itself.
 func (s *Side) checkStandby(ctx context.Context) []side.Problem {
-	server, faults := s.pools.standbys.Survey(ctx)
-	if server != nil {
+	fit, faults := s.pools.standbys.Survey(ctx)
+	if len(fit) > 0 {
+		server := fit[0]
 		if err := wal.CanDecode(ctx, server); err != nil {
 			return []side.Problem{{
 				Text: fmt.Sprintf("the standby %s will serve the copy and the proof, but the primary will decode the log, at %s: %v", server.Address, decodingCost, err),
@@ -74,9 +104,10 @@ func (s *Side) checkStandby(ctx context.Context) []side.Problem {
 		Text: fmt.Sprintf("there is no standby to use, so the primary will serve the copy and the proof, at %s, and decode the log, at %s", scanningCost, decodingCost),
 		Fix:  "add a hot standby, which takes nearly all of that; if it has another port or is cascaded, name it in the URL as " + standby.Parameter + "=host:port", Warning: true,
 	}
-	for _, fault := range faults {
-		problem.Text += "; " + fault.Error()
+	if s.pools.standbys.Listed() {
+		problem.Text = "there is no standby to use among those in the URL, and the copy will wait for one unless the list has the primary too"
 	}
+	problem.Text += standby.Describe(faults)
 	if slices.ContainsFunc(faults, func(err error) bool { return errors.Is(err, standby.ErrHidden) }) {
 		problem.Fix = "GRANT pg_read_all_stats TO " + catalog.Quote(s.pools.control.Config().ConnConfig.User)
 	}

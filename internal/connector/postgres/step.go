@@ -18,6 +18,8 @@ type step struct {
 	table   *replayed
 	changes []side.Change
 	inserts bool
+	// fresh has the step refuse a key that has a row, where it would otherwise update that.
+	fresh bool
 	// later has the table's changes that follow those which the step writes.
 	later []side.Change
 	// ifChanged, if set, has the step delete only the rows that differ from their changes in one of these columns.
@@ -66,7 +68,7 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 		return []query{q}, err
 	}
 	var queries []query
-	if len(s.table.links) > 0 && s.table.upsert == "" && !s.onlyInserts {
+	if len(s.table.links) > 0 && s.table.upsert == "" && !s.onlyInserts && !s.fresh {
 		old := query{table: r.Table.Name, returns: linked.restyled(), take: removed}
 		from, values := old.bindKeys(r, keys)
 		old.sql = fmt.Sprintf("SELECT %s FROM %s JOIN %s AS t ON %s", old.returns.list(), from, r.SQL, keyEquals(r, values))
@@ -83,7 +85,7 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 		write.returns = projectStored(r, func(column int) bool { return alters(column) || s.table.linked(column) }).restyled()
 		write.take = func(row record.Row) error { moved(row, true); return compare(row) }
 	}
-	err := write.putRows(s.table, changes, s.onlyInserts)
+	err := write.putRows(s, changes)
 	return slices.Concat(queries, []query{write}, s.table.checkDeferrable(keys)), err
 }
 
@@ -114,7 +116,7 @@ func (q *query) returning(p projection, take func(record.Row) error) {
 
 // writable returns the columns that are not generated, and their names.
 func writable(r *catalog.Relation) (columns []int, names []string) {
-	for i, column := range r.Table.Columns {
+	for i, column := range r.Table.Columns[:len(r.Columns)] {
 		if !column.Generated {
 			columns, names = append(columns, i), append(names, r.Columns[i].SQL)
 		}
@@ -140,16 +142,20 @@ func rowVectors(r *catalog.Relation, columns []int, changes []side.Change) (vect
 	return vectors, nil
 }
 
-// putRows makes q the statement that updates the rows which exist, and inserts the others. It returns q.returns of each.
-func (q *query) putRows(t *replayed, changes []side.Change, onlyInserts bool) error {
+// putRows makes q the statement that updates the rows which exist, if the step may, and inserts the others. It returns q.returns of each.
+func (q *query) putRows(s step, changes []side.Change) error {
+	t, onlyInserts := s.table, s.onlyInserts
 	r := t.Relation
 	columns, names := writable(r)
 	vectors, err := rowVectors(r, columns, changes)
 	from, casts := q.bindVectors(r, columns, vectors)
 	insert := fmt.Sprintf("INSERT INTO %s AS t (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM ", r.SQL, list(names), list(casts))
-	if t.upsert != "" && !onlyInserts {
+	if s.fresh || t.upsert != "" && !onlyInserts {
 		q.writes, q.ifFewer = len(changes), &badValueError{state.UniqueViolation, "another row's key compares equal to its own"}
-		if q.sql = insert + from + t.upsert; q.take != nil {
+		if q.sql = insert + from; !s.fresh {
+			q.sql += t.upsert
+		}
+		if q.take != nil {
 			q.sql += " RETURNING " + q.returns.list()
 		}
 		return err

@@ -31,6 +31,9 @@ func (t *transaction) judged(i int, q, blank query) ([]query, error) {
 	switch op.Kind {
 	case record.Get:
 		return []query{q}, nil
+	case record.Expect:
+		q.judge = func() error { _, err := op.Apply(t.rows[i]); return err }
+		return []query{q}, nil
 	case record.Delete:
 		return t.judgedDelete(i, q, blank)
 	}

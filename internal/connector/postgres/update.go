@@ -79,10 +79,15 @@ func (s *Side) planUpdates(ctx context.Context, changes []side.Change) (queries 
 			u.changes = append(u.changes, change)
 		}
 	}
+	var updated []step
 	for _, u := range updates {
 		if len(u.changes) > 0 && err == nil {
 			queries, err = u.appendQueries(queries)
+			updated = append(updated, step{table: u.table})
 		}
+	}
+	if len(updated) > 0 {
+		queries = append(queries, requireRules(updated))
 	}
 	return queries, rest, err
 }
@@ -93,7 +98,7 @@ func (t *replayed) updatable(known []byte) (sets []int) {
 	if t.Table.EveryVersion || len(t.deferrable) > 0 {
 		return nil
 	}
-	for i, column := range t.Table.Columns {
+	for i, column := range t.Table.Columns[:len(t.Columns)] {
 		if !column.Generated && i < len(known) && known[i] == 0 || slices.Contains(t.Table.Key, i) {
 			continue
 		}
@@ -132,7 +137,7 @@ func (u *update) appendQueries(queries []query) (_ []query, err error) {
 			u.changes[n].Row = record.NewRow(values...)
 		}
 	}
-	q := query{table: r.Table.Name, within: u.table.within(), writes: len(u.changes), ifFewer: &badValueError{"02000", "a key has no row"}}
+	q := query{table: r.Table.Name, within: u.table.within(), writes: len(u.changes), ifFewer: &badValueError{"02000", "a key has no row"}, recurs: true}
 	from, casts := q.bindVectors(r, columns, vectors)
 	var assignments []string
 	for i, column := range u.sets {
@@ -142,5 +147,5 @@ func (u *update) appendQueries(queries []query) (_ []query, err error) {
 	if compares {
 		q.returning(project(r, alters), compareStored(project(r, alters), u.changes))
 	}
-	return append(queries, q, requireRules([]step{{table: u.table}})), nil
+	return append(queries, q), nil
 }

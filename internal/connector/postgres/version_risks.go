@@ -88,10 +88,12 @@ func (s *Side) versionRisksOf(ctx context.Context, r *catalog.Relation) (risks [
 			}
 		}
 		var cause, fix string
+		harm := "give a version a later value of"
 		switch {
 		case slices.ContainsFunc(g.Inputs, omitted):
 			cause, fix = "one of its inputs is excluded", "exclude the column too"
 		case !mayCall:
+			harm = "halt replay over"
 			cause, fix = "the migration's user cannot run its expression", "grant that user EXECUTE on the functions that it calls, and USAGE on their schemas"
 		case len(g.Inputs) > 1 && slices.ContainsFunc(g.Inputs, func(name string) bool { return slices.Contains(large, name) }):
 			cause, fix = "it leaves out a large input that stays as it was", "exclude the column, or if it is stored, give the table REPLICA IDENTITY FULL"
@@ -100,7 +102,7 @@ func (s *Side) versionRisksOf(ctx context.Context, r *catalog.Relation) (risks [
 		}
 		risks = append(risks, side.Problem{
 			Table: t.Name, Lost: t.Name + "." + g.Column + ".versions", Fix: fix,
-			Text: fmt.Sprintf("every_version may give a version a later value of the generated column %s.%s, because the log lacks the column and %s", t.Name, g.Column, cause),
+			Text: fmt.Sprintf("every_version may %s the generated column %s.%s, because the log lacks the column and %s", harm, t.Name, g.Column, cause),
 		})
 	}
 	return risks, nil

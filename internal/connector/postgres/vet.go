@@ -1,18 +1,21 @@
 package postgres
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/tidemark/tidemark/internal/base/private"
 	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/connector/postgres/rules"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // namedOrphans bounds the keys in Vet's error.
@@ -22,16 +25,24 @@ const namedOrphans = 10
 const ripe = `noted < clock_timestamp() - interval '2 s' AND NOT EXISTS (
 	SELECT FROM _tidemark.cursors c WHERE c.stream = d.stream AND (c.commit_number, c.index_number) < (d.commit_number, 4294967295))`
 
+// counting returns the condition under which a doubt can show an orphan.
+func counting(doubts state.Doubts) string {
+	if doubts.Sealed {
+		return "true"
+	}
+	return ripe
+}
+
 // Vet implements side.Vetter. It settles the doubts that replay has noted about foreign keys.
 func (s *Side) Vet(ctx context.Context) error {
 	doubts, keys, err := s.doubts(ctx)
 	if err == nil && doubts.Sealed && len(doubts.Missed) > 0 {
 		return fmt.Errorf("replay did not find a row of %s, and the index of its key has yet to be audited", list(doubts.Missed))
 	}
-	for i := 0; i < len(doubts.Groups) && err == nil; i++ {
-		err = s.settle(ctx, doubts, doubts.Groups[i], keyOf(doubts.Groups[i], keys))
+	if err != nil || len(doubts.Groups) == 0 {
+		return err
 	}
-	return err
+	return s.pools.control.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return settle(ctx, conn.Conn().PgConn(), doubts, keys) })
 }
 
 // doubts returns what replay has noted, once each group has the present number of one of the foreign keys.
@@ -92,31 +103,40 @@ func orphansOf(group state.DoubtGroup, key *rules.ForeignKey, selected, conditio
 	return fmt.Sprintf("SELECT c.* FROM %s, LATERAL (SELECT %s %s) AS c WHERE NOT %s", each, selected, key.Children(values), key.HasParent(values))
 }
 
-// settle forgets a group's doubts that have come to nothing, and names the rows that bear out the others.
-func (s *Side) settle(ctx context.Context, doubts state.Doubts, group state.DoubtGroup, key *rules.ForeignKey) error {
-	batch, counts := &pgx.Batch{}, "true"
-	batch.Queue("SELECT " + confine.OwnPath)
-	if !doubts.Sealed {
-		counts = ripe
-		batch.Queue("SELECT pg_advisory_xact_lock(_tidemark.lock_of('vet'))")
-		each, values := doubted(group, key, "pg_visible_in_snapshot(noted_by, $1::text::pg_snapshot)")
-		for _, harmless := range []string{key.HasParent(values), "NOT EXISTS (SELECT " + key.Children(values) + ")"} {
-			batch.Queue("DELETE FROM _tidemark.doubts WHERE ctid = ANY (ARRAY(SELECT d.place FROM "+each+" WHERE "+harmless+"))", doubts.Snapshot)
+// settle forgets the doubts that have come to nothing, and names the rows that bear out others.
+// Each group has a transaction of its own, and all go in one round trip.
+func settle(ctx context.Context, conn *pgconn.PgConn, doubts state.Doubts, keys []*rules.ForeignKey) error {
+	var batch pgconn.Batch
+	var about []*rules.ForeignKey // each statement's
+	for _, group := range doubts.Groups {
+		key := keyOf(group, keys)
+		queue := func(sql string, args ...[]byte) {
+			batch.ExecParams(sql, args, nil, nil, nil)
+			about = append(about, key)
+		}
+		queue("BEGIN")
+		queue("SELECT FROM " + confine.OwnPath)
+		if !doubts.Sealed {
+			queue("SELECT FROM pg_advisory_xact_lock(_tidemark.lock_of('vet'))")
+			each, values := doubted(group, key, "pg_visible_in_snapshot(noted_by, $1::text::pg_snapshot)")
+			for _, harmless := range []string{key.HasParent(values), "NOT EXISTS (SELECT " + key.Children(values) + ")"} {
+				queue("DELETE FROM _tidemark.doubts WHERE ctid = ANY (ARRAY(SELECT d.place FROM "+each+" WHERE "+harmless+"))", []byte(doubts.Snapshot))
+			}
+		}
+		queue(fmt.Sprintf("SELECT DISTINCT name FROM (%s LIMIT %d) AS some_names ORDER BY 1", orphansOf(group, key, key.ChildName()+" AS name", counting(doubts)), namedOrphans))
+		queue("COMMIT")
+	}
+	results, err := conn.ExecBatch(ctx, &batch).ReadAll()
+	done := 0
+	for ; done < len(results) && results[done].Err == nil; done++ {
+		if orphans, key := slices.Concat(results[done].Rows...), about[done]; len(orphans) > 0 {
+			return side.OrphansError{Err: private.Errorf("table %s breaks the foreign key %q at %s (fix: list all such rows with `tidemark verify`; on the live side, write what is missing from %s or change them, or use `tidemark set-aside`; "+
+				"or let them stay with `tidemark rollback --accept-drift`)",
+				key.Child.Name, key.Name, private.Data(string(bytes.Join(orphans, []byte(", ")))), key.Parent.Name)}
 		}
 	}
-	var orphans []string
-	batch.Queue(fmt.Sprintf("SELECT DISTINCT name FROM (%s LIMIT %d) AS some_names ORDER BY 1",
-		orphansOf(group, key, key.ChildName()+" AS name", counts), namedOrphans),
-	).Query(func(rows pgx.Rows) (err error) {
-		orphans, err = pgx.CollectRows(rows, pgx.RowTo[string])
-		return err
-	})
-	if err := s.pools.control.SendBatch(ctx, batch).Close(); err != nil {
-		return fmt.Errorf("check the foreign key %q: %w", key.Name, withoutValues(err))
-	}
-	if len(orphans) > 0 {
-		return private.Errorf("table %s breaks the foreign key %q at %s (fix: list all such rows with `tidemark verify`; on the live side, write what is missing from %s or change them, or use `tidemark set-aside`)",
-			key.Child.Name, key.Name, private.Data(strings.Join(orphans, ", ")), key.Parent.Name)
+	if err != nil {
+		return fmt.Errorf("check the foreign key %q: %w", about[min(done, len(about)-1)].Name, withoutValues(err))
 	}
 	return nil
 }

@@ -107,7 +107,7 @@ func (e *execution) resolve(ctx context.Context, i int) (err error) {
 		} else if err != nil {
 			return wire.Unavailable(err)
 		}
-		if op.Kind > record.Delete {
+		if op.Kind > record.Expect {
 			return fmt.Errorf("%w: there is no operation %d", side.ErrInvalid, op.Kind)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // keyScrubBytes is how far past a key the scrub reads, so that one call takes in its neighbours.
 const keyScrubBytes = 16 << 10
 
-// KeyPasses implements side.KeyScrubber.
+// KeyPasses implements side.Scrubber.
 func (s *Store) KeyPasses(ctx context.Context, t *record.Table, keys []record.Key) (map[int]side.ScrubPass, error) {
 	stored, err := s.stored(ctx, t)
 	if err != nil {

@@ -45,6 +45,8 @@ type Dismissal struct {
 	// Drift is the sum of the digests of DriftKeys mismatches.
 	Drift     uint64 `json:"drift,omitempty"`
 	DriftKeys int64  `json:"drift_keys,omitempty"`
+	// Stranded names the list of stranded transactions.
+	Stranded string `json:"stranded,omitempty"`
 }
 
 // Digest stands for the mismatch's table, key, kind and episode.

@@ -53,6 +53,12 @@ type Route struct {
 type TrafficReply struct {
 	// Next is how long from now the next report is due.
 	Next time.Duration `json:"next"`
+	// WriteOpsPerSecond, if set, limits the ops that write to migrated tables, until that report.
+	WriteOpsPerSecond float64 `json:"write_ops_per_second,omitempty"`
+	// ComparePercent of the reads are to be compared until then.
+	ComparePercent float64 `json:"compare_percent,omitempty"`
+	// Attempt is as in a Route.
+	Attempt uint64 `json:"attempt,omitempty"`
 }
 
 // Traffic is what one gateway has served since its last report.
@@ -61,4 +67,11 @@ type Traffic struct {
 	// Reads and Writes count transactions by latency, in package latency's buckets.
 	Reads  map[int]int64 `json:"reads,omitempty"`
 	Writes map[int]int64 `json:"writes,omitempty"`
+	// These count the ops that write to migrated tables.
+	OfferedOps  int64 `json:"offered_ops,omitempty"`
+	AdmittedOps int64 `json:"admitted_ops,omitempty"`
+	// OnSource is the latest attempt that the gateway knows of, if it takes the source to be live.
+	OnSource uint64 `json:"on_source,omitempty"`
+
+	Compared Comparisons `json:"compared,omitzero"`
 }

@@ -16,7 +16,10 @@ var (
 	DiscardKept = Call[string, Nothing]{"discard-kept"}
 )
 
-// KeptRow is what a side that was not live held for a mismatched key.
+// Deleted is the Detail of a stranded key that had no row.
+const Deleted = "it was deleted"
+
+// KeptRow is what a side that was not live, or that a rollback closed, held for a mismatched key.
 type KeptRow struct {
 	Time time.Time `json:"time"`
 	// Name is the migration's.
@@ -34,10 +37,14 @@ type KeptRow struct {
 // KeptRequest asks for the page that follows After.
 type KeptRequest struct {
 	After string `json:"after,omitempty"`
+	// Stranded asks only for the rows that a rollback has left behind.
+	Stranded bool `json:"stranded,omitempty"`
 }
 
 // KeptPage is some kept rows, or none past the last. Last names the page.
 type KeptPage struct {
 	Rows []KeptRow `json:"rows"`
 	Last string    `json:"last,omitempty"`
+	// Torn has, with the last of one rollback's stranded rows, the whole transactions that wrote them, if those were found.
+	Torn []StrandedTxn `json:"torn,omitempty"`
 }

@@ -35,7 +35,9 @@ var (
 	// Leave lets what was made after the cutover stay where it is.
 	Leave  = Call[LeaveRequest, Nothing]{"leave"}
 	Finish = Call[FinishRequest, FinishReport]{"finish"}
-	Abort  = Call[AbortRequest, AbortReport]{"abort"}
+	// TryFinish makes Finish's checks, and ends nothing. It is a call of its own, so that no earlier release takes it for Finish.
+	TryFinish = Call[FinishRequest, FinishReport]{"try-finish"}
+	Abort     = Call[AbortRequest, AbortReport]{"abort"}
 	// ChangePasswords gives the latest migration the passwords in a file's URLs, whether or not it has ended.
 	ChangePasswords = Call[spec.File, Nothing]{"passwords"}
 	// AcceptLoss has the shards in Status.Lost served as they are.
@@ -52,6 +54,8 @@ type FinishRequest struct {
 type FinishReport struct {
 	// Validated lists the collections that keep a validator, because a unique index needs it.
 	Validated []string `json:"validated,omitempty"`
+	// Claimed lists the tables whose writers must go on making claims.
+	Claimed []string `json:"claimed,omitempty"`
 	// Unchecked says which checks could not be made.
 	Unchecked []string `json:"unchecked,omitempty"`
 	// SourceLeft says that the source could not be cleaned up.
@@ -86,6 +90,7 @@ type CheckReport struct {
 	// ScrubSeconds, unhindered, and SlowestScrubSeconds, at the throttle's floor.
 	ScrubSeconds        float64 `json:"estimated_scrub_period_seconds"`
 	SlowestScrubSeconds float64 `json:"estimated_slowest_scrub_period_seconds"`
+	Forecast
 }
 
 // OK reports whether the migration may start.
@@ -109,6 +114,8 @@ type LeftOut struct {
 	Tables []string `json:"tables"`
 	// Columns are by table.
 	Columns map[string][]string `json:"columns"`
+	// Fields, by table, are those of ignore_fields, which the source never gets.
+	Fields map[string][]string `json:"fields"`
 }
 
 // ProofReport says what the proof covers.
@@ -133,6 +140,8 @@ type ProofReport struct {
 	Damage []plan.Finding       `json:"damage,omitempty"`
 	// WrongVersions are the latest that replay has left on the standby, if only for a moment, oldest first.
 	WrongVersions []plan.WrongVersion `json:"wrong_versions,omitempty"`
+	// Claims has each table that has rules with claims.
+	Claims []side.Claims `json:"claims,omitempty"`
 	// LeftOut has the source's tables that are not in the migration, and the excluded columns of those that are.
 	LeftOut LeftOut `json:"left_out"`
 	// Unseen lists what the proof cannot see.
@@ -166,6 +175,9 @@ type RepairReport struct {
 	Kept int64 `json:"kept,omitempty"`
 	// AcceptedNodes counts the nodes whose lost rows were given up after the migration's end, when nothing is copied.
 	AcceptedNodes int64 `json:"accepted_nodes,omitempty"`
+	// MendedClaims counts the claims that were wrong and are no longer, and WrongClaims those that still are.
+	MendedClaims int `json:"mended_claims,omitempty"`
+	WrongClaims  int `json:"wrong_claims,omitempty"`
 }
 
 // MismatchesRequest asks for the page that follows After.
@@ -187,24 +199,6 @@ type Mismatch struct {
 	Detail string            `json:"detail,omitempty"`
 	// Episode tells this mismatch from an earlier one of its key that was mended.
 	Episode int64 `json:"episode,omitempty"`
-}
-
-// SwitchRequest asks for a side to become live.
-type SwitchRequest struct {
-	To     side.Role `json:"to"`
-	DryRun bool      `json:"dry_run"`
-	// By names who asks, for the record.
-	By string `json:"by"`
-}
-
-// SwitchReport describes a switch that committed, or a dry run that would have.
-type SwitchReport struct {
-	Live    side.Role `json:"live"`
-	Attempt uint64    `json:"attempt"`
-	DryRun  bool      `json:"dry_run"`
-	// PauseSeconds runs from before the freeze until the new side is open. It is
-	// 0 if the control node that ran the switch was lost.
-	PauseSeconds float64 `json:"pause_seconds"`
 }
 
 // Adjustment changes the settings that it has.

@@ -33,6 +33,8 @@ type Status struct {
 	Phase   Phase     `json:"phase"`
 	Started time.Time `json:"started,omitzero"`
 	Live    side.Role `json:"live"`
+	// Databases has each side of a migration that is running.
+	Databases map[side.Role]Database `json:"databases,omitempty"`
 	// Ready says that a switch would be accepted now.
 	Ready    bool     `json:"ready"`
 	Blockers []string `json:"blockers"`
@@ -42,10 +44,18 @@ type Status struct {
 	Warnings []string `json:"warnings,omitempty"`
 	// Lost names what is not served until the operator acts, such as the built-in engines' shards that have lost data.
 	Lost []string `json:"lost,omitempty"`
+	// NotClosed says that a rollback has left the target behind, and that it may still serve whoever calls it.
+	NotClosed bool `json:"not_closed,omitempty"`
+	// Rejoining says that it is back, and that the halt will end by itself.
+	Rejoining bool `json:"rejoining,omitempty"`
+	// Stranded counts the transactions that were left on it, once they are listed and until they are dismissed.
+	Stranded int64 `json:"stranded_transactions,omitempty"`
 
 	Copy   Progress `json:"copy"`
 	Sweep  Progress `json:"sweep"`
 	Replay Replay   `json:"replay"`
+	// RemainingSeconds is how long the copy and the sweep together will take at this pace, or 0 if there is no pace.
+	RemainingSeconds float64 `json:"remaining_seconds,omitempty"`
 
 	LagSeconds       float64 `json:"lag_seconds"`
 	RetainedLogBytes int64   `json:"retained_log_bytes"`
@@ -67,10 +77,14 @@ type Status struct {
 	Damage []plan.Finding `json:"damage,omitempty"`
 	// WrongVersions are the latest that replay has left on the standby, if only for a moment, oldest first.
 	WrongVersions []plan.WrongVersion `json:"wrong_versions,omitempty"`
+	// Claims has each table that has rules with claims.
+	Claims []side.Claims `json:"claims,omitempty"`
 
 	Production        Production `json:"production"`
 	Throttle          Throttle   `json:"throttle"`
 	MaxBytesPerSecond int64      `json:"max_bytes_per_second"`
+	// ComparedReads is set if the migration file asks for them.
+	ComparedReads *ComparedReads `json:"compared_reads,omitempty"`
 	// HotKeys are the most written keys, hottest first.
 	HotKeys []HotKey `json:"hot_keys,omitempty"`
 
@@ -79,12 +93,44 @@ type Status struct {
 	History []Event       `json:"history,omitempty"`
 }
 
+// Database is one side.
+type Database struct {
+	Name string `json:"name"`
+	// Trouble says which of its servers do not answer, as a clause.
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// Doing says what a side does, as the rest of a sentence about it.
+func (s Status) Doing(role side.Role) string {
+	switch trouble := s.Databases[role].Trouble; {
+	case role == s.Live && trouble == "":
+		return "takes reads and writes"
+	case role == s.Live:
+		return "is live, but " + trouble
+	case s.NotClosed:
+		return "was left behind, and is not closed"
+	case trouble != "":
+		return "is closed, and " + trouble
+	}
+	return "is closed"
+}
+
+// Database returns one of Databases.
+func (s Status) Database(role side.Role) Database { return s.Databases[role] }
+
+// Troubled reports whether either side has Trouble, which then explains most Errors.
+func (s Status) Troubled() bool {
+	return s.Databases[side.Source].Trouble+s.Databases[side.Target].Trouble != ""
+}
+
 // DriftedKey is a mismatch, and what to do about it.
 type DriftedKey struct {
 	Mismatch
 	// Repairable says that nothing is known to stand in repair's way.
 	Repairable bool   `json:"repairable"`
 	WayOn      string `json:"way_on"`
+	// Refused says that the standby cannot hold the live side's row.
+	Refused bool `json:"refused,omitempty"`
 }
 
 // Progress is how far the copy or the sweep has come.
@@ -94,6 +140,8 @@ type Progress struct {
 	// RemainingSeconds is an estimate from the recent pace, or 0 if there is
 	// none. Single tables have none.
 	RemainingSeconds float64 `json:"remaining_seconds,omitempty"`
+	// Limit is what the whole copy has waited for most in the last few seconds, while it runs.
+	Limit Wait `json:"limit,omitempty"`
 }
 
 // Production is the application's traffic over the last few seconds.
@@ -110,8 +158,10 @@ type Load struct {
 	PerSecond float64 `json:"per_second"`
 	// P99Seconds is 0 while it has not been measured.
 	P99Seconds float64 `json:"p99_seconds"`
-	// BaselineP99Seconds was measured while copy, sweep and scrub stood still.
+	// BaselineP99Seconds was measured while copy and sweep stood still or, under the brake, were at their lowest budget.
 	BaselineP99Seconds float64 `json:"baseline_p99_seconds"`
+	// BeforeP99Seconds is from just before the start, and so without replay. It is 0 unless the leading control node saw that.
+	BeforeP99Seconds float64 `json:"before_p99_seconds,omitempty"`
 }
 
 // Throttle is the budget that copy, sweep and scrub share.
@@ -120,6 +170,13 @@ type Throttle struct {
 	BytesPerSecond     float64 `json:"bytes_per_second"`
 	UsedBytesPerSecond float64 `json:"used_bytes_per_second"`
 	Reason             string  `json:"reason,omitempty"`
+	// Braking says that a larger MaxSlowdownPercent would speed the work up, and FastestBytesPerSecond is the most that it has used.
+	Braking               bool    `json:"braking,omitempty"`
+	FastestBytesPerSecond float64 `json:"fastest_bytes_per_second,omitempty"`
+	// Aside says that the work keeps to the cores and the time that a busy built-in side leaves it, which only turning the throttle off ends.
+	Aside bool `json:"aside,omitempty"`
+	// ForetoldSeconds is the start's estimate of the whole copy and sweep with no brake. It is 0 unless the leading control node made it.
+	ForetoldSeconds float64 `json:"foretold_seconds,omitempty"`
 	// MaxSlowdownPercent is how much p99 may grow, or 0 if the throttle does not adapt.
 	MaxSlowdownPercent int `json:"max_slowdown_percent"`
 }
@@ -153,6 +210,8 @@ type Scrub struct {
 	AgeSeconds float64 `json:"age_seconds"`
 	// Bytes is what the latest whole pass read.
 	Bytes int64 `json:"bytes"`
+	// Advice says what would shorten the period, if that or the age is over the 10 minutes that are promised.
+	Advice string `json:"advice,omitempty"`
 }
 
 // Replay counts what the lanes have done since the control node took the lead.

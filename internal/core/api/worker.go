@@ -58,6 +58,8 @@ type Report struct {
 	Replay Replay `json:"replay,omitzero"`
 	// PacedBytes is what tasks have taken of the budget since the last report.
 	PacedBytes int64 `json:"paced_bytes,omitempty"`
+	// Room says that the worker shares its machine, and that the cores which it leaves to production have time to spare.
+	Room bool `json:"room,omitempty"`
 	// Hot is sent every few seconds, hottest first.
 	Hot []SampledKey `json:"hot,omitempty"`
 	// Error is the latest failure since the last report.
@@ -92,6 +94,10 @@ type FeedReport struct {
 	Lag      *time.Duration `json:"lag,omitempty"`
 	ProofAge *time.Duration `json:"proof_age,omitempty"`
 	Fault    *plan.Fault    `json:"fault,omitempty"`
+	// SpoolLag, if set, is Lag without the wait for the spool's cut. It counts only where it is less.
+	SpoolLag *time.Duration `json:"spool_lag,omitempty"`
+	// Held says that it has spooled more of its stream since the last report, while its lanes wait for the cut.
+	Held bool `json:"held,omitempty"`
 	Health
 }
 
@@ -109,6 +115,8 @@ type TaskReport struct {
 	Shed  []side.Range `json:"shed,omitempty"`
 	Done  bool         `json:"done,omitempty"`
 	Fault *plan.Fault  `json:"fault,omitempty"`
+	// Limit is what a task of the copy waits for at this moment.
+	Limit Wait `json:"limit,omitempty"`
 	Health
 }
 
@@ -124,6 +132,9 @@ type Orders struct {
 	Questions []Question  `json:"questions,omitempty"`
 	// Reigns is what all processes know of the databases' primaries.
 	Reigns witness.Knowledge `json:"reigns,omitempty"`
+	// Idle allows the feeds a lull, and WatchIdle allows it those that watch the standby.
+	Idle      bool `json:"idle,omitempty"`
+	WatchIdle bool `json:"watch_idle,omitempty"`
 	// Rate is the worker's share of the budget.
 	Rate     throttle.Rate `json:"rate,omitzero"`
 	Interval time.Duration `json:"interval"`
@@ -132,12 +143,14 @@ type Orders struct {
 // FeedOrder has a worker run a feed.
 type FeedOrder struct {
 	Feed plan.Feed `json:"feed"`
-	// Lanes has a checkpoint for each of the feed's lanes. A watch has one, with
-	// no cursor.
+	// Lanes has a checkpoint for each of the feed's lanes. A watch has one, whose
+	// cursor has only the position up to which it has searched for foreign writes.
 	Lanes []plan.Checkpoint `json:"lanes"`
 	// Edge is where the stream's side last stopped or started being live. A watch's
 	// changes after it are foreign writes, and so are replay's up to it. Without it, none is.
 	Edge *side.Position `json:"edge"`
+	// EarlierEdge is, for replay, the one before. Up to it the side was live.
+	EarlierEdge side.Position `json:"earlier_edge,omitzero"`
 	// Release is the position up to which no reader needs the stream.
 	Release side.Position `json:"release"`
 }

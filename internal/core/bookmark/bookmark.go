@@ -17,6 +17,7 @@ import (
 )
 
 // idleGap is the least time between moves for batches with no changes. Each move is in the log, and makes another such batch.
+// In a lull they are held back until one is wanted.
 const idleGap = 100 * time.Millisecond
 
 var errWentBack = errors.New("the bookmark is not where this reader left it, so the log is opened and checked again")
@@ -49,7 +50,7 @@ func appliedAt(cursor side.Cursor) uint64 {
 	if cursor.Batches&side.Bookmarked == 0 {
 		return 0
 	}
-	return cursor.Position.Commit
+	return max(cursor.Position.Commit, cursor.Seen)
 }
 
 // Open opens a live side's log for replay, given the farthest position that is stored. It fails with
@@ -57,6 +58,9 @@ func appliedAt(cursor side.Cursor) uint64 {
 func Open(ctx context.Context, live side.Side, request side.LogRequest, stored side.Position, applied uint64) (side.Log, error) {
 	keeper := live.As.Bookmarker
 	mark, err := keeper.Bookmark(ctx, applied)
+	if err == nil && mark < applied { // It has lost only its last moves. Once the log is open, it may no longer be able to tell.
+		mark, err = applied, Move(ctx, keeper, mark, applied)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -64,9 +68,9 @@ func Open(ctx context.Context, live side.Side, request side.LogRequest, stored s
 	if err != nil {
 		return nil, err
 	}
-	l := &log{Log: inner, keeper: keeper, mark: mark, ahead: make(chan side.LogBatch)}
+	l := &log{Log: inner, keeper: keeper, mark: mark, lull: request.Lull, ahead: make(chan side.LogBatch)}
 	// An idle lane commits where it stands, which at first is a place that no reader gave it.
-	if err := l.cover(ctx, stored); err != nil {
+	if err := l.cover(ctx, stored.Commit); err != nil {
 		inner.Close()
 		return nil, err
 	}
@@ -81,6 +85,7 @@ type log struct {
 	keeper side.Bookmarker
 	mark   uint64
 	moved  time.Time
+	lull   *side.Lull
 
 	ahead chan side.LogBatch
 	// failure is set before ahead is closed.
@@ -105,44 +110,67 @@ func (l *log) readAhead(ctx context.Context) {
 	}
 }
 
-func (l *log) Next(ctx context.Context) (batch side.LogBatch, err error) {
+// take returns the next batch that is worth a move. One with no changes gives way to the next.
+func (l *log) take(ctx context.Context) (batch side.LogBatch, _ error) {
 	var due <-chan time.Time
-	for waiting := true; waiting; {
+	var wanted <-chan struct{}
+	for {
 		select {
 		case next, open := <-l.ahead:
 			if !open {
 				return side.LogBatch{}, l.failure
 			}
-			batch, waiting = next, len(next.Changes) == 0 && !next.Urgent && time.Since(l.moved) < idleGap
-			due = time.After(idleGap - time.Since(l.moved))
+			if batch = next; len(next.Changes) > 0 || next.Urgent {
+				return batch, nil
+			}
 		case <-due:
-			waiting = false
+		case <-wanted:
 		case <-ctx.Done():
 			return side.LogBatch{}, ctx.Err()
 		}
+		if early := idleGap - time.Since(l.moved); early > 0 {
+			due, wanted = time.After(early), nil
+		} else if due, wanted = nil, l.lull.Withholds(batch.Through); wanted == nil {
+			return batch, nil
+		}
+	}
+}
+
+func (l *log) Next(ctx context.Context) (side.LogBatch, error) {
+	batch, err := l.take(ctx)
+	if err != nil {
+		return side.LogBatch{}, err
 	}
 	end := batch.Through
 	if len(batch.Changes) > 0 {
 		end = side.Later(end, batch.Changes[len(batch.Changes)-1].Position)
 	}
-	if err := l.cover(ctx, end); err != nil {
+	if err := l.cover(ctx, max(end.Commit, batch.Seen)); err != nil {
 		return side.LogBatch{}, err
 	}
 	return batch, nil
 }
 
-// cover leaves it to the next Open to judge a bookmark that has gone back, since what was lost may not have been applied.
-func (l *log) cover(ctx context.Context, p side.Position) error {
-	if p.Commit <= l.mark {
+func (l *log) cover(ctx context.Context, commit uint64) error {
+	if commit <= l.mark {
 		return nil
 	}
-	moved, err := l.keeper.MoveBookmark(ctx, l.mark, p.Commit)
+	err := Move(ctx, l.keeper, l.mark, commit)
+	if err == nil {
+		l.mark, l.moved = commit, time.Now()
+	}
+	return err
+}
+
+// Move raises a bookmark that is known to have reached from. It leaves it to the next
+// Open to judge one that has gone back, since what was lost may not have been applied.
+func Move(ctx context.Context, keeper side.Bookmarker, from, to uint64) error {
+	moved, err := keeper.MoveBookmark(ctx, from, to)
 	if err != nil {
 		return fmt.Errorf("move the live side's bookmark: %w", err)
 	} else if !moved {
 		return errWentBack
 	}
-	l.mark, l.moved = p.Commit, time.Now()
 	return nil
 }
 

@@ -22,7 +22,7 @@ const (
 // readTypes has the types that a check reads a value from, by its form.
 var readTypes = map[form][]string{
 	formText: {"string"}, formBool: {"bool"}, formInt32: numberTypes, formInt64: numberTypes, formDouble: numberTypes, formDecimal: numberTypes,
-	formUUID: {"binData"}, formDate: {"date"}, formTimestamp: {"date"},
+	formWholeDecimal: numberTypes, formUUID: {"binData"}, formDate: {"date"}, formTimestamp: {"date"},
 }
 
 // column returns the one that an OpColumn names. That fails for one which documents may lack though the row has a value.

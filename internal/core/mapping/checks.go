@@ -74,9 +74,8 @@ func (c *Codec) Recomputing(check record.Check) bson.A {
 }
 
 // keepChecks leaves the table the checks that a validator can keep. Any that it cannot keep in full falls to the application.
-func (m *mapper) keepChecks() {
+func (m *mapper) keepChecks(codec *Codec) {
 	t := &m.table
-	codec := NewCodec(t)
 	t.Checks = slices.DeleteFunc(slices.Clone(t.Checks), func(check record.Check) bool {
 		filter, whole := codec.breach(check)
 		if !whole && !check.OfGenerated() {

@@ -5,7 +5,7 @@
 // methods append to a buffer, whose spare capacity they may use as scratch.
 //
 // A document is _id and then each column's field, in column order, with nulls
-// written out. Two kinds of companion field hold what BSON's own type cannot,
+// written out unless the table omits them. Two kinds of companion field hold what BSON's own type cannot,
 // and only when there is something to hold: NAME__us beside a date that was
 // cut to milliseconds, and NAME__exact for a key column that _id holds
 // normalised. docs/mapping.md has the form of every type.
@@ -30,6 +30,7 @@ type Codec struct {
 	excluded []int
 	// plainID says that every _id that can be read as a key is that key's only _id.
 	plainID bool
+	claims  []*Claim
 }
 
 // column is a column with its place in the document.
@@ -38,12 +39,16 @@ type column struct {
 	form form
 	// element converts the elements of an array.
 	element *column
-	inKey   bool
+	// rows converts each of the rows that are embedded in it.
+	rows  *Codec
+	inKey bool
 	// vector says that its text is read as the source would print it.
 	vector bool
 	field  *field
 	// micros and exact are the companions, or nil.
 	micros, exact *field
+	// copy repeats a key column beside _id, or is nil.
+	copy *field
 }
 
 // role is what a field holds.
@@ -54,6 +59,7 @@ const (
 	holdsValue
 	holdsMicros
 	holdsExact
+	holdsCopy
 )
 
 // field is a place in the document.
@@ -73,7 +79,7 @@ type field struct {
 
 // NewCodec returns the codec of a table that Apply has mapped without problems.
 func NewCodec(t *record.Table) *Codec {
-	c := &Codec{table: t, root: &field{retired: t.Retired}, columns: make([]column, len(t.Columns))}
+	c := &Codec{table: t, root: &field{retired: slices.Concat(t.Retired, t.Ignored)}, columns: make([]column, len(t.Columns))}
 	for i := range t.Columns {
 		c.columns[i] = newColumn(t.Columns[i], slices.Contains(t.Key, i))
 	}
@@ -85,9 +91,15 @@ func NewCodec(t *record.Table) *Codec {
 			c.place(i, []string{idField, defaultField(t.Columns[i].Name)})
 		}
 	}
-	c.id = c.child(c.root, idField)
+	if len(t.Key) > 0 {
+		c.id = c.child(c.root, idField)
+	}
 	for i := range c.columns {
-		switch col := &c.columns[i]; {
+		col := &c.columns[i]
+		if col.inKey && col.Field != nil {
+			col.copy = c.leaf(c.parentOf(col.Field), col.Field[len(col.Field)-1], holdsCopy, i)
+		}
+		switch {
 		case col.Excluded:
 			col.field, c.excluded = c.leaf(&field{}, defaultField(col.Name), holdsValue, i), append(c.excluded, i)
 		case !col.inKey && len(col.Field) == 0:
@@ -97,6 +109,9 @@ func NewCodec(t *record.Table) *Codec {
 		case col.form == formDouble || col.Type == record.Decimal && col.Scale == nil:
 			col.exact = c.leaf(c.root, defaultField(col.Name)+exactSuffix, holdsExact, i)
 		}
+	}
+	if t.Claimed {
+		c.planClaims()
 	}
 	return c
 }
@@ -120,6 +135,9 @@ func newColumn(c record.Column, inKey bool) column {
 		c.Default = record.NewRow(c.Conform(v, inKey))
 	}
 	col := column{Column: c, form: formOf(&c, inKey), inKey: inKey, vector: c.IsVector() && !inKey}
+	if col.form == formRows {
+		col.rows = newElementCodec(c.Embeds)
+	}
 	if col.form == formArray {
 		col.element = new(newColumn(c.ElementColumn(), false))
 		if col.element.form == formJSONB {
@@ -129,11 +147,17 @@ func newColumn(c record.Column, inKey bool) column {
 	return col
 }
 
-func (c *Codec) place(index int, path []string) {
-	parent, name := c.root, path[len(path)-1]
+// parentOf returns the field that holds a path's last, which it adds if need be.
+func (c *Codec) parentOf(path []string) *field {
+	parent := c.root
 	for _, outer := range path[:len(path)-1] {
 		parent = c.child(parent, outer)
 	}
+	return parent
+}
+
+func (c *Codec) place(index int, path []string) {
+	parent, name := c.parentOf(path), path[len(path)-1]
 	col := &c.columns[index]
 	col.field = c.leaf(parent, name, holdsValue, index)
 	if col.form == formTimestamp && col.field.path != idField {
@@ -177,6 +201,7 @@ const (
 	formBool
 	formInt32
 	formInt64
+	formWholeDecimal // an integer as a Decimal128
 	formDouble
 	formDecimal
 	formBinary
@@ -188,13 +213,14 @@ const (
 	formJSONBElement // as formJSONB, but never a BSON array, which would read as a dimension
 	formArray
 	formArrayText // a string with the array's JSON, since no _id holds an array
+	formRows
 )
 
 var defaultForms = map[record.Type]form{
 	record.Bool: formBool, record.Int16: formInt32, record.Int32: formInt32, record.Int64: formInt64,
 	record.Float32: formDouble, record.Float64: formDouble, record.Decimal: formDecimal,
 	record.Text: formText, record.Literal: formText, record.JSON: formString, record.JSONB: formJSONB,
-	record.Bytes: formBinary, record.UUID: formUUID,
+	record.Bytes: formBinary, record.UUID: formUUID, record.Rows: formRows,
 	record.Timestamp: formTimestamp, record.LocalTimestamp: formTimestamp, record.Date: formDate,
 }
 
@@ -208,6 +234,10 @@ func formOf(c *record.Column, inKey bool) form {
 		return formString
 	case c.As == AsMicros:
 		return formMicros
+	case c.As == AsDecimal && c.Type.IsInteger():
+		return formWholeDecimal
+	case c.As == record.AsDocument:
+		return formJSONB
 	}
 	return defaultForms[c.Type]
 }

@@ -82,7 +82,10 @@ func (c *Codec) appendRow(dst, doc []byte, open bool) (record.Row, error) {
 			return nil, fieldError(col.field.path, record.ErrSwollen)
 		}
 	}
-	if !c.plainID {
+	if err := c.checkCopies(doc, all); err != nil {
+		return nil, err
+	}
+	if !c.plainID && c.id != nil {
 		var values [stackColumns]record.Value
 		if dst, ok = c.isIDOf(dst, all.value(doc, c.id), record.Row(dst[start:]).Values(values[:0], slices.Max(c.table.Key)+1)); !ok {
 			return nil, fieldError(idField, errors.New("its fields are in another order, or spelled in another way, than the mapping writes them"))
@@ -170,6 +173,9 @@ func (all found) descend(doc []byte, f *field, open bool) error {
 
 // appendColumn appends the column's value as it stands in a row.
 func (col *column) appendColumn(dst, doc []byte, all found) ([]byte, error) {
+	if col.form == formRows {
+		return col.readRows(dst, all.value(doc, col.field))
+	}
 	if all[col.field.number].typ == 0 && col.omitted() != nil {
 		return append(dst, col.omitted()...), nil
 	}
@@ -217,7 +223,7 @@ func (col *column) read(dst []byte, v bson.RawValue) ([]byte, error) {
 	var n int64
 	var err error
 	switch col.form {
-	case formInt32, formInt64:
+	case formInt32, formInt64, formWholeDecimal:
 		if n, err = readInteger(v); err == nil && !col.Type.Holds(n) {
 			err = record.ErrRange
 		}
@@ -230,7 +236,7 @@ func (col *column) read(dst []byte, v bson.RawValue) ([]byte, error) {
 	case formDecimal:
 		return readDecimal(dst, v, col.Scale)
 	case formJSONB, formJSONBElement:
-		return readJSONB(dst, v)
+		return col.readNested(dst, v)
 	case formArray:
 		return col.element.readArray(dst, v)
 	case formText, formString, formArrayText:

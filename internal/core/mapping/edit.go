@@ -10,7 +10,7 @@ func (c *Codec) Fields(column int) (paths []string) {
 	col := &c.columns[column]
 	fields := []*field{col.field, col.micros}
 	if col.inKey || col.Excluded {
-		fields = []*field{col.exact}
+		fields = []*field{col.copy, col.exact}
 	}
 	for _, f := range fields {
 		if f != nil {

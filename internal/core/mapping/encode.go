@@ -23,7 +23,11 @@ func (c *Codec) AppendDocument(dst []byte, row record.Row) ([]byte, error) {
 	if err := c.refuseExcluded(values); err != nil {
 		return nil, err
 	}
-	return c.appendFields(dst, c.root, values)
+	document, err := c.appendFields(dst, c.root, values)
+	if err != nil || c.claims == nil {
+		return document, err
+	}
+	return c.addReceipts(document, len(dst), row)
 }
 
 // AppendSet appends the operand of a $set that writes the row's known columns:
@@ -31,6 +35,10 @@ func (c *Codec) AppendDocument(dst []byte, row record.Row) ([]byte, error) {
 // alone, and sets companions that are not needed to null.
 func (c *Codec) AppendSet(dst []byte, row record.Row) ([]byte, error) {
 	dst, start := begin(dst)
+	dst, err := c.setReceipts(dst, row)
+	if err != nil {
+		return nil, err
+	}
 	for i := range c.columns {
 		var v record.Value
 		if v, row = row.Next(); v.State == record.Unchanged {
@@ -48,7 +56,6 @@ func (c *Codec) AppendSet(dst []byte, row record.Row) ([]byte, error) {
 				continue
 			}
 			before := len(dst)
-			var err error
 			if dst, err = col.appendField(dst, f, f.path, v); err != nil {
 				return nil, err
 			}
@@ -65,8 +72,12 @@ func (c *Codec) appendFields(dst []byte, parent *field, values []record.Value) (
 	dst, start := begin(dst)
 	for _, f := range parent.children {
 		var err error
+		at := len(dst)
 		if dst, err = c.appendElement(dst, f, values); err != nil {
 			return nil, err
+		}
+		if c.table.OmitNulls && len(dst) > at && c.leavesOut(f, bson.Type(dst[at]), len(dst)-at-len(f.name)-2) {
+			dst = dst[:at]
 		}
 	}
 	return endDocument(dst, start), nil
@@ -90,6 +101,8 @@ func (col *column) appendField(dst []byte, f *field, name string, v record.Value
 		return nil, col.fault(errPartial)
 	case v.State == record.Null && col.inKey:
 		return nil, col.fault(record.ErrNull)
+	case v.State == record.Null && col.form == formRows:
+		return nil, col.fault(errUnread)
 	case f.role == holdsMicros:
 		if n := v.Int(); hasMicros(n) {
 			dst = appendInt64(appendHeader(dst, bson.TypeInt64, name), n+record.EpochUnixMicro)
@@ -135,9 +148,11 @@ func (col *column) appendValue(dst []byte, v record.Value) ([]byte, bson.Type, e
 		}
 		return appendString(dst, v.Bytes), bson.TypeString, nil
 	case formJSONB, formJSONBElement:
-		return appendJSONB(dst, v.Bytes, col.form == formJSONBElement)
+		return col.appendNested(dst, v.Bytes)
 	case formArray:
 		return col.element.appendArray(dst, v)
+	case formRows:
+		return col.appendRows(dst, v)
 	default:
 		return col.appendFixed(dst, v)
 	}
@@ -151,6 +166,8 @@ func (col *column) appendFixed(dst []byte, v record.Value) ([]byte, bson.Type, e
 		return appendInt64(dst, n), bson.TypeInt64, nil
 	case col.form == formInt32 && eight && record.Int32.Holds(n):
 		return little.AppendUint32(dst, uint32(n)), bson.TypeInt32, nil
+	case col.form == formWholeDecimal && eight:
+		return wholeDecimal128(n).append(dst), bson.TypeDecimal128, nil
 	case col.form == formDouble && eight:
 		return appendInt64(dst, n), bson.TypeDouble, nil
 	case (col.form == formTimestamp || col.form == formMicros) && eight:

@@ -1,6 +1,7 @@
 package mapping_test
 
 import (
+	"slices"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -27,19 +28,25 @@ func mapped(t rapid.TB, table *record.Table, rule mapping.TableRule) (*record.Ta
 	return tables[0], mapping.NewCodec(tables[0])
 }
 
-// drawMapped draws a table with random nesting and representations.
+// drawMapped draws a table with random nesting and exact representations.
 func drawMapped(t *rapid.T) (*record.Table, *mapping.Codec) {
 	table := recordtest.Table().Draw(t, "table")
-	rule := mapping.TableRule{Columns: map[string]mapping.ColumnRule{}}
+	return mapped(t, table, drawColumnRules(t, table, mapping.TableRule{}, record.AsDocument))
+}
+
+// drawColumnRules adds random nesting to a rule, and any representations but one.
+func drawColumnRules(t *rapid.T, table *record.Table, rule mapping.TableRule, but string) mapping.TableRule {
+	rule.Columns = map[string]mapping.ColumnRule{}
 	defaults, _ := mapped(t, table, rule)
 	for i, c := range defaults.Columns {
-		column := mapping.ColumnRule{As: rapid.SampledFrom(append([]string{"", ""}, mapping.Representations(&c, c.Field == nil)...)).Draw(t, "as")}
+		forms := slices.DeleteFunc(mapping.Representations(&c, slices.Contains(table.Key, i)), func(as string) bool { return as == but })
+		column := mapping.ColumnRule{As: rapid.SampledFrom(append([]string{"", ""}, forms...)).Draw(t, "as")}
 		if outer := rapid.SampledFrom([]string{"", "x.", "x.y.", "z."}).Draw(t, "nest"); outer != "" && c.Field != nil {
 			column.Field = outer + string(rune('a'+i))
 		}
 		rule.Columns[c.Name] = column
 	}
-	return mapped(t, table, rule)
+	return rule
 }
 
 // withColumn maps a table of an int32 key and this column, as v.

@@ -38,15 +38,15 @@ type IndexPlan struct {
 }
 
 // PlanIndexes gives the room that a collection has to the unique indexes first.
-// Those start with the columns of the shard key, as MongoDB requires. One that lacks any becomes a plain index.
+// Those start with the columns of the shard key, as MongoDB requires. One that lacks any, or has claims, becomes a plain index.
 func (c *Codec) PlanIndexes(shardKey ...int) (plan IndexPlan) {
 	indexes := slices.Clone(c.table.Indexes)
-	if len(c.table.Key) > 1 {
-		// MongoDB's own index on _id finds only whole keys.
+	if len(c.table.Key) > 1 || slices.ContainsFunc(c.columns, func(col column) bool { return col.copy != nil }) {
+		// MongoDB's own index finds only whole keys, and only in _id.
 		indexes = append(indexes, record.Index{Name: c.table.NameOfKey(), Columns: c.table.Key})
 	}
 	for i, index := range indexes {
-		if indexes[i].Unique = index.Unique && index.HoldsUnder(shardKey); !indexes[i].Unique {
+		if indexes[i].Unique = index.Unique && index.Claim == "" && index.HoldsUnder(shardKey); !indexes[i].Unique {
 			continue
 		}
 		options, err := c.uniqueOptions(index, shardKey)
@@ -57,14 +57,19 @@ func (c *Codec) PlanIndexes(shardKey ...int) (plan IndexPlan) {
 			plan.Lost = append(plan.Lost, record.Rule{Name: index.Name, Reason: err.Error(), Collides: true})
 		}
 	}
+	for _, index := range c.elementIndexes() {
+		if !plan.add(index) {
+			plan.Unbuilt = append(plan.Unbuilt, index.Name)
+		}
+	}
 	for _, index := range indexes {
-		keys := c.indexKeys(index, false)
+		keys, copied := c.queriedKeys(index)
 		var options bson.D
 		if index.Unique {
 			options, _ = c.uniqueOptions(index, shardKey)
 		}
-		// Queries do not use an index that leaves documents out, has a collation or has its fields in another order, so it needs a plain twin.
-		if len(keys) == 0 || onlyID(keys) || len(options) == 1 && slices.Equal(index.Columns[:len(shardKey)], shardKey) {
+		// Queries do not use an index that leaves documents out, has a collation, or has other fields or another order, so it needs a plain twin.
+		if len(keys) == 0 || onlyID(keys) || len(options) == 1 && !copied && slices.Equal(index.Columns[:len(shardKey)], shardKey) {
 			continue
 		}
 		fits := len(c.composites(index)) < 2 && len(keys) <= maxIndexFields
@@ -120,7 +125,7 @@ func (col *column) holdsArrays() bool { return col.form == formArray || col.form
 
 // uniqueOptions returns nil for a rule that _id keeps. With an error, it may return an index that keeps part of the rule.
 func (c *Codec) uniqueOptions(index record.Index, shardKey []int) (options bson.D, partly error) {
-	keys, where := c.indexKeys(record.Index{Columns: shardKey}, false), index.Where
+	keys := c.indexKeys(record.Index{Columns: shardKey}, false)
 	for _, key := range c.indexKeys(index, true) {
 		if !slices.Contains(keys, key) {
 			keys = append(keys, key)
@@ -136,22 +141,15 @@ func (c *Codec) uniqueOptions(index record.Index, shardKey []int) (options bson.
 	case len(keys) == 0 || onlyID(keys):
 		keys = append(keys, bson.E{Key: absentField, Value: 1})
 	}
-	var present []record.Test
 	for _, i := range index.Columns {
 		col := &c.columns[i]
-		if !col.NotNull && !index.NullsEqual {
-			present = append(present, record.Test{Column: i, Operator: record.NotIn})
-		}
 		if col.As == AsString && index.Collation != nil {
 			return nil, fmt.Errorf("column %q is mapped as a string, which the index's collation would apply to", col.Name)
 		} else if col.As == AsString && col.Type == record.Decimal && col.Scale == nil && !col.inKey {
 			partly = fmt.Errorf("column %q is mapped as a string, in which 1.5 and 1.50 differ", col.Name)
 		}
 	}
-	if where == nil {
-		where = record.Condition{nil}
-	}
-	filter, err := c.filter(record.Product(where, record.Condition{present}))
+	filter, err := c.covered(index)
 	if err != nil || filter == nil {
 		return nil, err
 	}

@@ -41,6 +41,11 @@ func (r Rules) Inherit(planned, described []*record.Table) Rules {
 		}
 	}
 	all := Rules{}
+	for name, rule := range r {
+		if root, levels := r.RootOf(name); levels > 0 && exists[root] { // which must not go on without it
+			all[name] = rule
+		}
+	}
 	for _, t := range described {
 		if rule, mapped := r[t.Name]; mapped {
 			all[t.Name] = rule

@@ -155,7 +155,7 @@ func (r *jsonbReader) value(dst []byte, v bson.RawValue, depth int) ([]byte, err
 	case bson.TypeEmbeddedDocument, bson.TypeArray:
 		return r.entries(dst, v, depth)
 	case bson.TypeString:
-		return jsontext.AppendQuoted(dst, stringOf(v)), jsonbText.CheckText(stringOf(v))
+		return appendJSONString(dst, stringOf(v))
 	case bson.TypeNull:
 		return append(dst, "null"...), nil
 	case bson.TypeBoolean:
@@ -200,7 +200,8 @@ func (r *jsonbReader) entries(dst []byte, v bson.RawValue, depth int) ([]byte, e
 		if dst = append(dst, separator...); err == nil && object {
 			name = jsonName(name)
 			ordered = ordered && (separator == "" || record.CompareJSONBNames(previous, name) < 0)
-			dst, previous, err = append(jsontext.AppendQuoted(dst, name), ": "...), name, jsonbText.CheckText(name)
+			dst, err = appendJSONString(dst, name)
+			dst, previous = append(dst, ':', ' '), name
 		}
 		if err == nil {
 			dst, err = r.value(dst, entry, depth+1)
@@ -216,6 +217,13 @@ func (r *jsonbReader) entries(dst []byte, v bson.RawValue, depth int) ([]byte, e
 	}
 	r.unordered = r.unordered || !ordered
 	return append(dst, brackets[1]), nil
+}
+
+func appendJSONString(dst, text []byte) ([]byte, error) {
+	if jsontext.IsPlain(text) {
+		return append(append(append(dst, '"'), text...), '"'), nil
+	}
+	return jsontext.AppendQuoted(dst, text), jsonbText.CheckText(text)
 }
 
 func jsonName(name []byte) []byte {

@@ -45,7 +45,11 @@ func escapeName(unsafe *regexp.Regexp, name string) string {
 func defaultField(column string) string { return escapeName(unsafeInField, column) }
 
 func defaultCollection(table string) string {
-	name := escapeName(unsafeInCollection, table)
+	return shortened(escapeName(unsafeInCollection, table), table)
+}
+
+// shortened ends a collection's name that is too long with a hash of what it stands for.
+func shortened(name, table string) string {
 	if len(name) <= maxCollectionBytes {
 		return name
 	}

@@ -42,7 +42,7 @@ func (c *Codec) mayBeOmitted(column int) bool {
 }
 
 // needsValue reports whether the source refuses a write of null.
-func (col *column) needsValue() bool { return col.NotNull || col.RefusesNull }
+func (col *column) needsValue() bool { return !col.Nullable() }
 
 func (col *column) holds(row record.Row) bool {
 	v, _ := row.Next()

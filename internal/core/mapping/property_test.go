@@ -60,17 +60,22 @@ func set(doc bson.D, path string, value any) bson.D {
 	return doc
 }
 
+// drawChange draws an update of a row, which may be partial.
+func drawChange(t *rapid.T, table *record.Table, old record.Row) record.Row {
+	values := old.Values(nil, len(table.Columns))
+	for i, c := range table.Columns {
+		if !slices.Contains(table.Key, i) {
+			values[i] = rapid.OneOf(recordtest.Value(c), rapid.Just(record.Value{State: record.Unchanged})).Draw(t, "value")
+		}
+	}
+	return record.NewRow(values...)
+}
+
 func TestPartialRowsAgreeWithMerge(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table, codec := drawMapped(t)
 		old := recordtest.Row(table).Draw(t, "old")
-		values := old.Values(nil, len(table.Columns))
-		for i, c := range table.Columns {
-			if !slices.Contains(table.Key, i) {
-				values[i] = rapid.OneOf(recordtest.Value(c), rapid.Just(record.Value{State: record.Unchanged})).Draw(t, "value")
-			}
-		}
-		change := record.NewRow(values...)
+		change := drawChange(t, table, old)
 		if _, err := codec.AppendDocument(nil, change); change.Partial() != (err != nil) {
 			t.Fatalf("partial: %v, but the whole document's error is %v", change.Partial(), err)
 		}

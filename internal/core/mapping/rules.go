@@ -21,6 +21,16 @@ type TableRule struct {
 	ShardKey     []string              `json:"shard_key,omitempty"`
 	EveryVersion bool                  `json:"every_version,omitempty"`
 	Columns      map[string]ColumnRule `json:"columns,omitempty"`
+	// OmitNulls leaves out the field of a null, which makes a sparse row's document several times smaller. KeyFields repeats the key's columns beside _id, where
+	// an application's queries look for them. They are off because a missing field then no longer gets a nullable column's default, and because each
+	// insert has to write the key twice and keep one more index. Turn them on for an application that expects that shape. See journal/document-shapes.md.
+	OmitNulls bool `json:"omit_nulls,omitempty"`
+	KeyFields bool `json:"key_fields,omitempty"`
+	// IgnoreFields are those that a document may have and no row does. An empty list, unlike nil, overrides that of AllTables.
+	IgnoreFields []string   `json:"ignore_fields,omitzero"`
+	Embed        *EmbedRule `json:"embed,omitempty"`
+	// Claims says whether claims may keep the uniqueness rules that no shard key can. It is nil if the file does not say.
+	Claims *bool `json:"claims,omitempty"`
 }
 
 // ColumnRule maps one column. Its zero value is the default.
@@ -36,12 +46,15 @@ type ColumnRule struct {
 	begun bool
 	// guessed marks an exclusion that rests on the names of the columns alone.
 	guessed bool
+	// shared marks a rule of AllTables.
+	shared bool
 }
 
 // The representations that a column can have besides its default.
 const (
-	AsString = "string" // the value's text
-	AsMicros = "micros" // a timestamp as int64 microseconds since 1970
+	AsString  = "string"  // the value's text
+	AsMicros  = "micros"  // a timestamp as int64 microseconds since 1970
+	AsDecimal = "decimal" // an integer as a Decimal128
 )
 
 // Representations lists what As may be for a column. An array's As applies to its elements.
@@ -52,26 +65,39 @@ func Representations(c *record.Column, inKey bool) []string {
 	switch cmp.Or(c.Element, c.Type) {
 	case record.Timestamp, record.LocalTimestamp:
 		return []string{AsMicros, AsString}
-	case record.Int64, record.Decimal, record.UUID, record.Date, record.JSONB:
+	case record.Int16, record.Int32:
+		return []string{AsDecimal}
+	case record.Int64, record.Decimal:
+		return []string{AsDecimal, AsString}
+	case record.JSON:
+		if inKey { // two keys must not come to one _id
+			return nil
+		}
+		return []string{record.AsDocument}
+	case record.UUID, record.Date, record.JSONB:
 		return []string{AsString}
 	default:
 		return nil
 	}
 }
 
-// Apply returns mapped copies of the tables, in the same order. They must not
-// be used if there are problems. Each planned table keeps its collection, even if it is gone from the source.
+// Apply returns mapped copies of the tables, in the same order. One that is embedded is only in a column of its parent.
+// They must not be used if there are problems. Each planned table keeps its collection, even if it is gone from the source.
 func Apply(tables []*record.Table, rules Rules, planned ...*record.Table) ([]*record.Table, []side.Problem) {
-	var problems []side.Problem
-	mapped := make([]*record.Table, len(tables))
+	families, problems := newFamilies(tables, rules)
+	mapped := make([]*record.Table, 0, len(tables))
 	unused := maps.Clone(rules)
+	maps.DeleteFunc(unused, func(_ string, rule TableRule) bool { return rule.Embed != nil })
 	owners := map[string]string{}
 	holders := map[string][]*record.Table{}
 	for _, t := range planned {
 		holders[t.Collection] = append(holders[t.Collection], t)
 	}
-	for i, t := range tables {
-		m := mapper{table: *t}
+	for _, t := range tables {
+		if rules[t.Name].Embed != nil {
+			continue
+		}
+		m := mapper{families: families, table: *t}
 		m.apply(rules[t.Name])
 		held := holders[m.table.Collection] // a plan of an earlier release may have two
 		if other := slices.IndexFunc(held, func(p *record.Table) bool { return p.Name != t.Name }); other >= 0 {
@@ -82,7 +108,7 @@ func Apply(tables []*record.Table, rules Rules, planned ...*record.Table) ([]*re
 		}
 		owners[m.table.Collection] = t.Name
 		delete(unused, t.Name)
-		mapped[i], problems = &m.table, append(problems, m.problems...)
+		mapped, problems = append(mapped, &m.table), append(problems, m.problems...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(unused)) {
 		problems = append(problems, side.Problem{
@@ -96,8 +122,11 @@ func Apply(tables []*record.Table, rules Rules, planned ...*record.Table) ([]*re
 
 // mapper maps one table.
 type mapper struct {
-	table    record.Table
-	problems []side.Problem
+	families
+	table record.Table
+	// embedding is set if the table is a child.
+	embedding *record.Embedding
+	problems  []side.Problem
 }
 
 func (m *mapper) refuse(fix, format string, args ...any) {
@@ -138,8 +167,8 @@ func (m *mapper) apply(rule TableRule) {
 	for i := range t.Columns {
 		c := &t.Columns[i]
 		c.Named = rule.Columns[c.Name].named
-		m.setField(c, rule.Columns[c.Name].Field, slices.Contains(t.Key, i))
-		m.setRepresentation(c, rule.Columns[c.Name], slices.Contains(t.Key, i))
+		m.setField(c, rule.Columns[c.Name].Field, m.inID(i) && !rule.KeyFields)
+		m.setRepresentation(c, rule.Columns[c.Name], m.inID(i))
 	}
 	m.setShardKey(rule.ShardKey)
 	for i, c := range t.Columns {
@@ -148,10 +177,20 @@ func (m *mapper) apply(rule TableRule) {
 		}
 	}
 	m.requireRuledFields()
-	if m.refuseOverlaps(); len(m.problems) == 0 && len(t.Checks) > 0 {
-		m.keepChecks()
+	if t.OmitNulls = rule.OmitNulls; t.OmitNulls {
+		m.dropNullableDefaults()
 	}
-	if len(m.problems) == 0 && t.HasUniqueIndex() {
+	if m.embedChildren(); m.embedding != nil {
+		m.leaveCollection()
+	}
+	m.ignore(rule.IgnoreFields)
+	if m.refuseOverlaps(); len(m.problems) == 0 && m.embedding != nil {
+		m.keepElementRules()
+	} else if len(m.problems) == 0 && len(t.Checks) > 0 {
+		m.keepChecks(NewCodec(t))
+	}
+	m.claimRules(rule)
+	if len(m.problems) == 0 && m.embedding == nil && t.HasUniqueIndex() {
 		t.OtherRules = slices.Clone(t.OtherRules)
 		for _, lost := range NewCodec(t).PlanIndexes().Lost {
 			t.Lose(lost)
@@ -163,7 +202,7 @@ func (m *mapper) setField(c *record.Column, field string, inKey bool) {
 	c.Field = nil
 	switch {
 	case inKey && field != "":
-		m.refuse("Remove the column's field.", "column %q is in the primary key, which lives in _id", c.Name)
+		m.refuse("Remove the column's field, or give the table key_fields: true.", "column %q is in the primary key, which lives in _id", c.Name)
 	case field != "":
 		c.Field = strings.Split(field, ".")
 		if fault := fieldFault(c.Field); fault != "" {
@@ -179,6 +218,9 @@ func (m *mapper) setRepresentation(c *record.Column, rule ColumnRule, inKey bool
 	// The mapping of a migration under way is fixed, and may have an as from before its column was in the key, or from v0.4.0.
 	allowed := Representations(c, inKey && !rule.begun)
 	if c.As == "" || slices.Contains(allowed, c.As) {
+		if t := &m.table; c.As == record.AsDocument {
+			t.OtherRules = append(slices.Clip(t.OtherRules), t.SpellingOf(c))
+		}
 		return
 	}
 	fix := "Remove the column's as."

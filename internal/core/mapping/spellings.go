@@ -22,6 +22,8 @@ type Spelling struct {
 	InRows bool
 	// Unfit says that a document with it fits no row.
 	Unfit bool
+	// Receipt says that it is not the value that is wrong, but the receipt of its claim.
+	Receipt bool
 }
 
 // Patterns of text, in MongoDB's dialect.
@@ -57,7 +59,10 @@ func (c *Codec) Spellings(shardKey ...int) (spellings []Spelling) {
 			}
 		}
 	}
-	return spellings
+	for _, claim := range c.claims {
+		spellings = append(spellings, claim.Unreceipted()...)
+	}
+	return append(spellings, c.elementRules()...)
 }
 
 // disorderedID finds an _id whose fields are in another order, which MongoDB takes for another _id.

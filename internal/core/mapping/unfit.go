@@ -12,13 +12,18 @@ import (
 )
 
 // Unfit lists the values that fit no row and that Schema cannot describe. They have no Rule.
-func (c *Codec) Unfit() []Spelling {
+func (c *Codec) Unfit() []Spelling { return append(c.unfitValues(), c.unfitElements()...) }
+
+func (c *Codec) unfitValues() []Spelling {
 	unfit := []Spelling{{Unfit: true, Found: expr(c.root.repeatsAField()), Advice: "write each field once"}}
 	add := func(f *field, found bson.D, advice string) {
 		unfit = append(unfit, Spelling{Unfit: true, Found: found, Advice: fmt.Sprintf("write field %q %s", f.path, advice)})
 	}
 	for i := range c.columns {
 		col := &c.columns[i]
+		if col.copy != nil {
+			unfit = append(unfit, col.strayCopy())
+		}
 		if col.Withheld {
 			unfit = append(unfit, c.withheld(col))
 		}

@@ -34,7 +34,7 @@ func (c *Codec) AppendUpdate(dst, description []byte) (_ record.Row, ok bool) {
 		col := &c.columns[i]
 		var err error
 		switch value, companion := u.touches(col.field), u.touches(col.micros); {
-		case u.touches(col.exact), col.inKey && value, companion && !value:
+		case u.touches(col.exact), u.touches(col.copy), col.inKey && value, companion && !value:
 			return nil, false
 		case !value:
 			dst = append(dst, byte(record.Unchanged))
@@ -63,15 +63,16 @@ func (u *update) read(c *Codec) bool {
 			case "updatedFields":
 				f := c.root.find(name)
 				if f == nil {
-					return false
+					return c.passesOver(name)
 				}
 				u.touch(f)
 				u.set[f.number] = value
 				return u.set.descend(u.description, f, false) == nil
 			case "removedFields":
-				f := c.root.find(stringOf(bson.RawValue{Type: value.typ, Value: u.description[value.start:value.end]}))
+				name = stringOf(bson.RawValue{Type: value.typ, Value: u.description[value.start:value.end]})
+				f := c.root.find(name)
 				u.touch(f)
-				return f != nil
+				return f != nil || c.passesOver(name)
 			}
 			return false // A truncated array, or a name that has a dot in it.
 		})

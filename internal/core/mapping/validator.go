@@ -23,7 +23,7 @@ var numberTypes = []string{"int", "long", "double", "decimal"}
 var bsonTypes = map[form][]string{
 	formText: {"string"}, formString: {"string"}, formArrayText: {"string"}, formBool: {"bool"},
 	formInt32: numberTypes, formInt64: numberTypes, formDouble: numberTypes, formDecimal: append([]string{"string"}, numberTypes...),
-	formBinary: {"binData"}, formUUID: {"binData"},
+	formWholeDecimal: numberTypes, formBinary: {"binData"}, formUUID: {"binData"},
 	formTimestamp: {"date", "object"}, formMicros: append([]string{"date", "object"}, numberTypes...), formDate: {"date"},
 	formJSONB: append([]string{"object", "array", "string", "bool", "binData"}, numberTypes...), formArray: {"array", "object"},
 }
@@ -88,7 +88,7 @@ func (c *Codec) hasTooManyLabels() bool {
 
 // requires reports whether a document must have a field.
 func (c *Codec) requires(f *field, excused []string) bool {
-	return f.role == holdsValue && !c.mayBeOmitted(f.column) && !slices.Contains(excused, f.path) ||
+	return f.role == holdsCopy || f.role == holdsValue && !c.mayBeOmitted(f.column) && !slices.Contains(excused, f.path) ||
 		slices.ContainsFunc(f.children, func(child *field) bool { return c.requires(child, excused) })
 }
 
@@ -100,6 +100,9 @@ func typed(types []string, notNull bool) bson.E {
 }
 
 func (col *column) schema() bson.D {
+	if col.form == formRows {
+		return col.rowsSchema()
+	}
 	schema := bson.D{typed(col.types(), col.needsValue())}
 	if col.form != formArray {
 		return append(schema, col.limits(nil)...)
@@ -146,7 +149,7 @@ func (col *column) types() []string {
 func (col *column) limits(others []string) (schema bson.D) {
 	add := func(keyword string, value any) { schema = append(schema, bson.E{Key: keyword, Value: value}) }
 	switch col.form {
-	case formInt32, formInt64:
+	case formInt32, formInt64, formWholeDecimal:
 		return integers(-largest[col.Type]-1, largest[col.Type])
 	case formTimestamp, formMicros:
 		if col.form == formMicros {

@@ -15,6 +15,10 @@ const (
 	// MovedBytes is the size from which a whole table is worth moving from home.
 	// MongoDB takes five minutes to move a collection, even an empty one.
 	MovedBytes = 32 << 30
+	// A table is indexed late if each shard gets lateIndexRows of it. A smaller index stays in most caches, and its build, by one thread,
+	// takes as long as it saves. The build reads every document, so rows over lateIndexRowBytes also need another index to share that with.
+	lateIndexRows     = 1_250_000
+	lateIndexRowBytes = 4 << 10
 )
 
 // Arrange returns the placement of tables of these sizes on a cluster of so many
@@ -34,6 +38,9 @@ func Arrange(tables []*record.Table, sizes []side.Size, shards int) side.Placeme
 			atHome = true
 		default:
 			spread = true
+			if size := sizes[i]; size.Rows/int64(shards) >= lateIndexRows && (size.Bytes/size.Rows <= lateIndexRowBytes || len(t.Indexes) > 0) {
+				p.IndexedLate = append(p.IndexedLate, t.Name)
+			}
 		}
 	}
 	if len(large) == 1 { // one shard is as good as another
@@ -43,7 +50,8 @@ func Arrange(tables []*record.Table, sizes []side.Size, shards int) side.Placeme
 		return p
 	}
 	p.Shards, p.ShardLanes = shards, max(shardLanes, (homeLanes+shards-1)/shards)
-	if atHome {
+	// A whole table may join later, and its rows must not be dealt to the lanes of several shards.
+	if p.HomeLanes = shardLanes; atHome {
 		p.HomeLanes = homeLanes
 	}
 	slices.SortStableFunc(large, func(i, j int) int { return cmp.Compare(sizes[j].Bytes, sizes[i].Bytes) })

@@ -12,7 +12,7 @@ import (
 type ShardKey []int
 
 // WholeID stands, as a ShardKey's only column, for all of _id.
-const WholeID = -1
+const WholeID = mapping.WholeID
 
 // Paths returns the fields of the shard key.
 func (k ShardKey) Paths(codec *mapping.Codec) []string {
@@ -49,13 +49,14 @@ func shardKeyOf(t *record.Table, p side.Placement) ShardKey {
 	case len(t.ShardKey) > 0:
 		return t.ShardKey
 	}
-	var key ShardKey
-	for _, column := range t.Key {
-		if LostRules(t, ShardKey{column}) == nil {
-			key = append(key, column)
-		}
+	switch key := mapping.CommonKey(t); {
+	case t.HasClaims() || t.Claimed && len(key) == 0:
+		return ShardKey{WholeID}
+	case len(key) == 0:
+		return nil
+	default:
+		return key
 	}
-	return key
 }
 
 // isLoose reports whether the key has a column that _id lacks.
@@ -70,7 +71,9 @@ func LostRules(t *record.Table, key ShardKey) []record.Rule {
 		lost.Lose(record.Rule{Name: t.NameOfKey(), Reason: "the shard key lies outside the primary key, and an _id is unique only within a shard"})
 	}
 	for _, index := range t.Indexes {
-		if index.Unique && !index.HoldsUnder(key) {
+		if index.Unique && !index.HoldsUnder(key) && index.Collation != nil && t.Claimed {
+			lost.Lose(record.Rule{Name: index.Name, Reason: "claims compare values as they are written, and it has a collation; without claims the table would stay whole and keep it"})
+		} else if index.Unique && !index.HoldsUnder(key) {
 			lost.Lose(record.Rule{Name: index.Name, Reason: "rows that break it could be on different shards under this shard key"})
 		}
 	}

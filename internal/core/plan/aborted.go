@@ -19,7 +19,7 @@ type Aborted struct {
 // Exclude takes a planned table out of the file, and has the gateways go on serving it from the source. It changes nothing that p shares.
 func (p *Plan) Exclude(t *record.Table) {
 	p.LeaveOnSource(t)
-	p.File.ExcludeTables, p.Aborted = append(slices.Clip(p.File.ExcludeTables), t.Name), slices.Clone(p.Aborted)
+	p.File.ExcludeTables, p.Aborted = slices.Concat(p.File.ExcludeTables, record.Names(t.Family())), slices.Clone(p.Aborted)
 	if len(p.Aborted) == 0 || !p.Aborted[len(p.Aborted)-1].Left {
 		p.Aborted = append(p.Aborted, Aborted{Users: p.File.Source.AppUsers, Left: true})
 	}
@@ -54,7 +54,7 @@ func (p *Plan) LeftTables() (tables []*record.Table) {
 // AbortedAfter returns the Aborted of a next plan with the same source, once p's migration has ended with a side live.
 func (p *Plan) AbortedAfter(live side.Role, next *Plan) (left []Aborted) {
 	keep := func(tables, taken []*record.Table, users []string) {
-		names := record.Names(taken)
+		names := record.Names(record.WithEmbedded(taken))
 		tables = slices.DeleteFunc(slices.Clone(tables), func(t *record.Table) bool { return t.Columns[0].Native == "" || slices.Contains(names, t.Name) })
 		if i := slices.IndexFunc(left, func(a Aborted) bool { return slices.Equal(a.Users, users) }); i >= 0 {
 			left[i].Tables = append(left[i].Tables, tables...)

@@ -10,7 +10,8 @@ import (
 // Direction is the two sides as replay sees them: it runs from Live to Standby.
 type Direction struct {
 	Live, Standby side.Side
-	plan          *Plan
+	// plan is nil outside a migration.
+	plan *Plan
 }
 
 // Feed is one reader of one stream, which is the unit in which streams are
@@ -94,14 +95,9 @@ func (d Direction) FeedOf(lane side.Lane) Feed {
 // Reached reports whether every lane that lands on a shard has a cursor of at
 // least this generation, at or after its stream's position in high.
 func (d Direction) Reached(shard int, cursors side.Cursors, generation uint64, high side.Positions) bool {
-	for stream, position := range high {
-		for _, lane := range d.LanesOn(stream, shard) {
-			if cursor, ok := cursors[lane]; !ok || cursor.Generation < generation || cursor.Position.Before(position) {
-				return false
-			}
-		}
-	}
-	return true
+	layout := d.Standby.Layout()
+	each := layout.Lanes / layout.Shards
+	return cursors.Reach(shard*each, (shard+1)*each, generation, high)
 }
 
 // StartCursors returns a shard's cursors for replay that starts after these positions.
@@ -120,6 +116,9 @@ func (d Direction) ReadsSpans(t *record.Table) bool {
 	reader := d.Standby.As.SpanReader
 	return reader != nil && d.Live.Layout().KeyBounds && reader.ReadsSpans(t)
 }
+
+// Hash reports whether a scan of the source and a lookup on the target can hash long values alike.
+func (s *Sides) Hash() bool { return s.Source.Layout().KeyBounds && s.Target.As.SpanReader != nil }
 
 // ComparesRanges reports whether one pass over the live side's rows can also
 // find the standby's extra keys.

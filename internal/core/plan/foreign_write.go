@@ -50,7 +50,11 @@ func (w ForeignWrite) Counts() bool { return w.Op != ForeignGap && w.Part <= 1 }
 
 // ForeignWriteOf describes a change in one of a side's streams.
 func ForeignWriteOf(role side.Role, stream int, change *side.Change) ForeignWrite {
-	w := ForeignWrite{Side: role, Table: change.Table.Name, Op: ForeignPut, Stream: stream, Position: change.Position, Stamp: change.Stamp}
+	position, stamp := change.Position, change.Stamp
+	if change.Child != nil {
+		change = change.Child
+	}
+	w := ForeignWrite{Side: role, Table: change.Table.Name, Op: ForeignPut, Stream: stream, Position: position, Stamp: stamp}
 	if change.Kind != side.Truncate && change.Kind != side.Reshape {
 		w.Key = change.Table.AppendKeyJSON(nil, change.Key)
 	}

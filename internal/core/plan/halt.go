@@ -26,6 +26,8 @@ const (
 	MovedDataLost HaltCause = "moved data lost"
 	// RecordBehind is a state that is older than the sides' fences, which have Side as live, or than the target's Revision of the plan.
 	RecordBehind HaltCause = "record behind"
+	// TargetLeft lasts from a Rescue until the target stands by again.
+	TargetLeft HaltCause = "target left"
 	// These are a Count that has passed its Limit.
 	TooMuchLog      HaltCause = "too much log"
 	TooMuchDrift    HaltCause = "too much drift"
@@ -105,6 +107,8 @@ func (h *Halt) String() string {
 	case RecordBehind:
 		end := map[side.Role]string{side.Source: "abort", side.Target: "finish"}[h.Side]
 		return fmt.Sprintf("the control nodes' record is older than the databases' fences, by which the %s is live; put the control nodes' latest disks back, or run `tidemark %s`", h.Side, end)
+	case TargetLeft:
+		return "the source was opened without the target, so nothing is replayed until the writes that are stranded there are on record"
 	case TooMuchLog:
 		return fmt.Sprintf("the migration held back %d bytes of the %s's log, over max_retained_log (%d), and has let go of it; %s", h.Count, h.Side, h.Limit, mendAndRecopy)
 	case TooMuchDrift:

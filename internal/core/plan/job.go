@@ -54,6 +54,8 @@ type Job struct {
 	Excluded ExcludedChoice `json:"excluded,omitzero"`
 	// AfterCopy says that a Sweep follows the copy of its tables, which has just read every row.
 	AfterCopy bool `json:"after_copy,omitempty"`
+	// Repeated marks the Sweep that stands in for a scrub, which is never in a state.
+	Repeated bool `json:"-"`
 	// Damage narrows a Sweep to the search for the keys of some damage.
 	Damage *Damage `json:"damage,omitempty"`
 	// Request identifies the operator's call, if one asked for this Sweep.

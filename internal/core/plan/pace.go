@@ -24,6 +24,9 @@ const (
 
 	// inlineBytes is about the most of a row that lies in the pages which an audit reads.
 	inlineBytes = 2 << 10
+
+	// PromisedPeriod is how soon damage is to be found.
+	PromisedPeriod = 10 * time.Minute
 )
 
 // RepeatCost is what a pass of the repeated sweep takes of the budget, for its rows, its keys and its audit.

@@ -82,7 +82,8 @@ func (p *Plan) Config(role side.Role) side.Config {
 	}
 	return side.Config{
 		URL: endpoint.URL, AppUsers: endpoint.AppUsers, MovedUsers: movedUsers, Readers: endpoint.Readers, GatewayFence: endpoint.GatewayFence,
-		Migration: p.Migration, Tables: p.Tables, Excluded: p.File.ExcludeTables, PlanRevision: p.sidesRevision(), Placement: p.Placement, Place: place,
+		AcceptLost: p.File.AcceptLost,
+		Migration:  p.Migration, Tables: p.Tables, Excluded: p.File.ExcludeTables, PlanRevision: p.sidesRevision(), Placement: p.Placement, Place: place,
 	}
 }
 
@@ -109,11 +110,16 @@ func (p *Plan) Open(ctx context.Context, open side.Opener) (*Sides, error) {
 		source.Close()
 		return nil, fmt.Errorf("open the target: %w", err)
 	}
+	return p.With(source, target), nil
+}
+
+// With returns the plan with sides that have been opened for it. One that is not needed may be zero.
+func (p *Plan) With(source, target side.Side) *Sides {
 	s := &Sides{Plan: p, Source: source, Target: target, byName: map[string]*record.Table{}}
 	for _, t := range p.Tables {
 		s.byName[t.Name] = t
 	}
-	return s, nil
+	return s
 }
 
 // Side returns the side in a role.

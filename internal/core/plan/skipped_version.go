@@ -11,7 +11,7 @@ import (
 // Only a migration that v0.4.0 or an earlier release began gives a table with every version many lanes.
 func (d Direction) RefuseSkip(row side.Rejection) error {
 	t := row.Table
-	if !row.Collides || !t.EveryVersion || d.plan.Placement.OneLane(t, t.Collided()) || slices.Contains(d.plan.File.AcceptLost, t.Name+".lanes") {
+	if !row.Collides || !t.EveryVersion || d.plan == nil || d.plan.Placement.OneLane(t, t.Collided()) || slices.Contains(d.plan.File.AcceptLost, t.Name+".lanes") {
 		return nil
 	}
 	return &side.MigrationError{

@@ -41,6 +41,8 @@ type State struct {
 	Attempt uint64  `json:"attempt"`
 	Epoch   uint64  `json:"epoch"`
 	Switch  *Switch `json:"switch,omitempty"`
+	// Rescue is set from the commit of a rollback without the target.
+	Rescue *Rescue `json:"rescue,omitempty"`
 	// Pause is that of the latest request for a switch.
 	Pause Pause `json:"pause,omitzero"`
 	// Origin is where replay started when the live side last changed.
@@ -121,6 +123,8 @@ type Switch struct {
 	Yielded []string `json:"yielded,omitempty"`
 	// Began is by the clock of the node that began it. It serves only to report the pause.
 	Began time.Time `json:"began,omitzero"`
+	// Overtime is how much longer than usual the operator lets the attempt take.
+	Overtime time.Duration `json:"overtime,omitempty"`
 }
 
 // Pause sums up the attempts that have been carried out for one request. A

@@ -17,7 +17,14 @@ type Suspect struct {
 	Only Columns `json:"only,omitempty"`
 	// Anew has the lane write the row even if they do not, and keep nothing of the one that it replaces.
 	Anew bool `json:"anew,omitempty"`
+	// Unread says that replay wrote the key just before a switch. Most likely it has only been written again, so no rollback waits for it.
+	Unread bool `json:"unread,omitempty"`
+	// Sampled says that a gateway got two answers for the key. No rollback waits for it either.
+	Sampled bool `json:"sampled,omitempty"`
 }
+
+// Pressing reports whether a rollback has to judge the suspect.
+func (s Suspect) Pressing() bool { return !s.Unread && !s.Sampled }
 
 // With returns the suspect that asks for all that two of one key do.
 func (s Suspect) With(other Suspect) Suspect {
@@ -31,7 +38,7 @@ func (s Suspect) With(other Suspect) Suspect {
 	return other
 }
 
-// Accuser makes suspects durable. No switch commits until they are cleared.
+// Accuser makes suspects durable. No cutover commits until they are cleared.
 type Accuser func(context.Context, []Suspect) error
 
 // Rejections accuses rows that the standby cannot hold. Their lanes keep trying
@@ -72,6 +79,6 @@ func (v Verdict) Rejected() bool { return v.Repair && v.Detail != "" }
 // Retrial returns the suspect to ask about again. A row that was rejected is
 // also written again, since what stood in its way may have gone.
 func (v Verdict) Retrial() Suspect {
-	v.Repair = v.Rejected()
+	v.Repair, v.Unread, v.Sampled = v.Rejected(), false, false
 	return v.Suspect
 }

@@ -68,14 +68,14 @@ func (p *Plan) LeavesTables() bool { return p.Partial != nil && *p.Partial }
 // MovedNames names the tables that earlier migrations have moved to any target.
 func (p *Plan) MovedNames() (names []string) {
 	for ; p != nil; p = p.Elsewhere {
-		names = append(names, record.Names(p.Moved)...)
+		names = append(names, record.Names(record.WithEmbedded(p.Moved))...)
 	}
 	return names
 }
 
 // Clash returns the problem with a table that would take the name or the collection of one of Moved, or nil.
 func (p *Plan) Clash(t *record.Table) *side.Problem {
-	for _, moved := range p.Moved {
+	for _, moved := range record.WithEmbedded(p.Moved) {
 		if moved.Name == t.Name {
 			return &side.Problem{
 				Table: t.Name, Text: "an earlier migration moved a table of that name, which the gateways serve from the target",
@@ -122,7 +122,7 @@ func (p *Plan) ClosedAfter(live side.Role) []string {
 	if live != side.Target {
 		return p.Closed
 	}
-	return slices.Concat(p.Closed, record.Names(p.Tables))
+	return slices.Concat(p.Closed, record.Names(record.WithEmbedded(p.Tables)))
 }
 
 // ConfigOf returns what opens one of p's sides as a past migration's.

@@ -10,6 +10,12 @@ import (
 func (c *checker) arrange(ctx context.Context, target side.Side) error {
 	arranger := target.As.Arranger
 	for _, t := range c.plan.Tables {
+		if t.Embeds() && builtInTarget(c.plan.File) {
+			c.Problems = append(c.Problems, side.Problem{Table: t.Name, Text: "the built-in document store takes no embedded tables", Fix: "remove each embed from the mapping"})
+		}
+		if t.Claimed && target.As.Claimer == nil {
+			c.Problems = append(c.Problems, side.Problem{Table: t.Name, Text: "this target cannot keep a rule by claims", Fix: "remove claims from the mapping"})
+		}
 		if arranger == nil && !t.KeyHolds(t.ShardKey) {
 			c.Problems = append(c.Problems, side.Problem{
 				Table: t.Name, Text: "the built-in document store shards only on columns of the primary key", Fix: "list only those in shard_key",

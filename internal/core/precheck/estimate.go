@@ -1,36 +1,25 @@
 package precheck
 
 import (
-	"cmp"
-	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
-	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/throttle"
 )
 
 const (
-	// Where nothing was measured, each slot of a worker copies, or sweeps, this much. Into MongoDB
-	// it does no more, and slots past databaseSlots gain less and less, since they share the servers.
+	// Where nothing was measured, each slot of a worker copies, or sweeps, this much. Into MongoDB it does no more.
 	slotRowsPerSecond  = 25_000
 	slotBytesPerSecond = 25 << 20
-	databaseSlots      = 8
 	// A node can scrub this much. A document takes about documentBytes more than its row.
 	nodeScrubBytesPerSecond = 200 << 20
 	documentBytes           = 48
-	promisedPeriod          = 10 * time.Minute
 	// A pass is under way within startDelay of being due.
 	startDelay = 3 * time.Second
 
-	// A sample reads sampleBytes of each of the sampledTables largest, within sampleTimeout.
-	sampledTables = 4
-	sampleBytes   = 1 << 20
-	sampleTimeout = 2 * time.Second
 	// A copy or a sweep takes about so many times as long as its scans alone: between the built-in engines, and otherwise.
 	builtInPerScan, databasePerScan = 4.5, 5
 	// Between the built-in engines, a sweep of rows over wideRowBytes moves mostly hashes, and takes wideSweep of a copy's time.
@@ -38,49 +27,8 @@ const (
 	// A storage node that is 85% busy gives idleNodeBytesPerSecond, and a sweep of its sums takes summedSweep of a copy's time.
 	idleNodeBytesPerSecond, summedSweep = 56 << 20, 0.5
 	// Setting up and proving each table takes about so long, however small it is, and a start startSeconds more.
-	builtInTableSeconds, databaseTableSeconds, startSeconds = 0.001, 0.1, 0.5
+	builtInTableSeconds, startSeconds = 0.001, 0.5
 )
-
-// scanSample is what a sweep of some tables would read, going by a timed scan of each.
-type scanSample struct {
-	// estimated is what the source said of the tables, and bytes what their rows come to.
-	estimated side.Size
-	bytes     float64
-	// scanSeconds is how long one reader would take over them.
-	scanSeconds float64
-}
-
-// takeSample leaves out a table that it cannot read. The other checks say why.
-func takeSample(ctx context.Context, source side.Side, tables []*record.Table, sizes []side.Size) (s scanSample) {
-	ctx, cancel := context.WithTimeout(ctx, sampleTimeout)
-	defer cancel()
-	order := make([]int, len(tables))
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(sizes[j].Bytes, sizes[i].Bytes) })
-	for _, i := range order[:min(len(order), sampledTables)] {
-		// The first scan pays for a connection and for the table's description.
-		request := side.ScanRequest{Table: tables[i], MaxBytes: 1, Sample: true}
-		first, err := source.Scan(ctx, request)
-		if err != nil {
-			continue
-		}
-		request.MaxBytes, request.AsOf = sampleBytes, first.High
-		began := time.Now()
-		chunk, err := source.Scan(ctx, request)
-		if err != nil || chunk.Last || len(chunk.Entries) == 0 {
-			continue
-		}
-		scale := float64(sizes[i].Rows) / float64(len(chunk.Entries))
-		s.scanSeconds += time.Since(began).Seconds() * scale
-		for _, entry := range chunk.Entries {
-			s.bytes += float64(len(entry.Row)) * scale
-		}
-		s.estimated.Rows, s.estimated.Bytes = s.estimated.Rows+sizes[i].Rows, s.estimated.Bytes+sizes[i].Bytes
-	}
-	return s
-}
 
 func (c *checker) builtIn() bool {
 	return min(c.scrubNodes[side.Source], c.scrubNodes[side.Target]) > 0
@@ -112,23 +60,28 @@ func (c *checker) idleSeconds(busy bool) float64 {
 	return float64(c.Bytes) / float64(c.scrubNodes[side.Source]*idleNodeBytesPerSecond)
 }
 
-// estimate is for a brake that stays off.
-func (c *checker) estimate(cluster Cluster) {
-	tableSeconds, gain, sweep := builtInTableSeconds, float64(cluster.Slots), 1.0
-	if !c.builtIn() {
-		tableSeconds, gain = databaseTableSeconds, min(gain, math.Sqrt(gain*databaseSlots))
-	} else if c.Bytes > wideRowBytes*c.Rows {
+func (c *checker) forecastBuiltIn(cluster Cluster) {
+	sweep := 1.0
+	if c.Bytes > wideRowBytes*c.Rows {
 		sweep = wideSweep
 	}
-	copySeconds, capped := c.slotSeconds()/gain, c.cappedSeconds(float64(c.Bytes))
+	copySeconds, capped := c.slotSeconds()/float64(cluster.Slots), c.cappedSeconds(float64(c.Bytes))
 	idle := c.idleSeconds(cluster.Busy)
 	c.SweepSeconds = max(sweep*copySeconds, capped, min(sweep, summedSweep)*idle)
-	c.Seconds = startSeconds + tableSeconds*float64(len(c.plan.Tables)) + max(copySeconds, capped, idle) + c.SweepSeconds
-	if c.ScrubSeconds, c.SlowestScrubSeconds = c.repeatSeconds(); c.builtIn() {
+	c.Seconds = startSeconds + builtInTableSeconds*float64(len(c.plan.Tables)) + max(copySeconds, capped, idle) + c.SweepSeconds
+}
+
+// estimate is for a brake that stays off.
+func (c *checker) estimate(cluster Cluster) {
+	if c.builtIn() {
+		c.forecastBuiltIn(cluster)
 		c.ScrubSeconds, c.SlowestScrubSeconds = c.scrubSeconds()
+	} else {
+		c.forecast(cluster)
+		c.ScrubSeconds, c.SlowestScrubSeconds = c.repeatSeconds()
 	}
 	c.SlowestScrubSeconds += startDelay.Seconds()
-	if c.ScrubSeconds > promisedPeriod.Seconds() {
+	if c.ScrubSeconds > plan.PromisedPeriod.Seconds() {
 		c.Problems = append(c.Problems, side.Problem{
 			Text: fmt.Sprintf("damage that no log shows would be looked for only every %.0f minutes", c.ScrubSeconds/60),
 			Fix:  "add workers or nodes, or raise max_rate", Warning: true,
@@ -150,8 +103,8 @@ func (c *checker) repeatSeconds() (unhindered, slowest float64) {
 	bytes := float64(c.Bytes-c.sample.estimated.Bytes) + c.sample.bytes
 	cost := plan.RepeatCost(c.Size, int64(bytes))
 	unhindered = max(cost/plan.RepeatRate(cost), c.SweepSeconds, c.cappedSeconds(bytes), plan.RepeatInterval.Seconds())
-	if slowest = unhindered + c.slotSeconds(); unhindered > promisedPeriod.Seconds() {
-		slowest += cost / throttle.DatabaseFloorBytesPerSecond // The brake may hold a sweep that cannot keep its period.
+	if slowest = unhindered + c.slotSeconds(); unhindered > plan.PromisedPeriod.Seconds() {
+		slowest += cost / throttle.FloorBytesPerSecond // The brake may hold a sweep that cannot keep its period.
 	}
 	return unhindered, slowest
 }

@@ -29,6 +29,7 @@ type checker struct {
 	// replicas is how many copies the target keeps, if it scrubs itself.
 	replicas int
 	sample   scanSample
+	pace     sourcePace
 	sizes    []side.Size
 	// risks are those of either side's setup.
 	risks []side.Problem
@@ -107,9 +108,13 @@ func (c *checker) describe(ctx context.Context, source side.Side) (err error) {
 }
 
 func (c *checker) checkSource(ctx context.Context, source side.Side) error {
+	pace := watchPace(ctx, source)
 	problems, err := source.Check(ctx)
-	// A table that the file asks for is missing only until its own problem is mended.
-	problems = slices.DeleteFunc(problems, func(p side.Problem) bool { return p.Lacks != "" && ProblemOf(c.Problems, p.Lacks) != nil })
+	// A table that the file asks for is missing only until its own problem, or its family's, is mended.
+	problems = slices.DeleteFunc(problems, func(p side.Problem) bool {
+		root, _ := c.plan.File.Mapping.RootOf(p.Lacks)
+		return p.Lacks != "" && (ProblemOf(c.Problems, p.Lacks) != nil || ProblemOf(c.Problems, root) != nil)
+	})
 	c.Problems = append(c.Problems, problems...)
 	if err == nil {
 		err = c.findRisks(ctx, source, problems)
@@ -121,10 +126,12 @@ func (c *checker) checkSource(ctx context.Context, source side.Side) error {
 	c.sizes = sizes
 	for _, size := range sizes {
 		c.Rows += size.Rows
+		c.EmbeddedRows += size.EmbeddedRows
 		c.Bytes += size.Bytes
 	}
 	if err == nil {
 		c.sample = takeSample(ctx, source, c.plan.Tables, sizes)
+		c.pace = pace()
 	}
 	return err
 }

@@ -41,6 +41,9 @@ func (r LostRule) WayOn() string {
 	if r.LargeObjects {
 		return "put their content in a bytea column, or have the application go on reading them from PostgreSQL"
 	}
+	if r.Spelling {
+		return "remove the column's as; or see that nothing rests on its exact text, as a signature would"
+	}
 	if r.Guessed {
 		return "to move its values, put them in a new column of another name and drop it; or to leave them, see that the application needs none"
 	}
@@ -50,6 +53,9 @@ func (r LostRule) WayOn() string {
 func (r LostRule) String() string {
 	if r.LargeObjects {
 		return fmt.Sprintf("the target will not get the large objects that %q may refer to, because %s", r.Name, r.Reason)
+	}
+	if r.Spelling {
+		return fmt.Sprintf("the target will not keep the spacing, order and repeated names of the JSON in %q, because %s", r.Name, r.Reason)
 	}
 	if r.Guessed {
 		return fmt.Sprintf("the target will not get the column %q, because %s", r.Name, r.Reason)
@@ -104,12 +110,18 @@ func ruleProblems(target side.Side, tables []*record.Table, accepted []string, r
 	if len(problems) > 0 {
 		summary = append(summary, human.Plural(len(problems), "rule")+" of the source would vanish at a cutover")
 	}
+	var warnings []side.Problem
 	for _, risk := range risks {
 		risk.Fix += fmt.Sprintf("; or accept the risk by naming %q in accept_lost", risk.Lost)
-		problems = append(problems, risk)
+		if risk.Warning {
+			risk.Text = "a cutover will be refused, since " + risk.Text
+			warnings = append(warnings, risk)
+		} else {
+			problems = append(problems, risk)
+		}
 	}
-	if len(risks) > 0 {
-		summary = append(summary, "the setup has "+human.Plural(len(risks), "risk"))
+	if refused := len(risks) - len(warnings); refused > 0 {
+		summary = append(summary, "the setup has "+human.Plural(refused, "risk"))
 	}
 	names := slices.Clone(accepted)
 	for _, p := range problems {
@@ -126,9 +138,9 @@ func ruleProblems(target side.Side, tables []*record.Table, accepted []string, r
 		summary = append(summary, "the application takes over "+human.Plural(len(names)-known, "task"))
 	}
 	if len(problems) == 0 {
-		return nil
+		return warnings
 	}
-	return append(problems, side.Problem{
+	return append(slices.Concat(warnings, problems), side.Problem{
 		Text: strings.Join(summary, ", and ") + ", which the migration file has to accept by name",
 		Fix:  spec.AcceptLostLine(names),
 	})

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
@@ -25,24 +25,31 @@ func Tables(ctx context.Context, source side.Side, file spec.File, planned ...*r
 	if err != nil {
 		return nil, nil, fmt.Errorf("describe the source's tables: %w", err)
 	}
-	tables, unmappable := mapping.Apply(described, file.Mapping.Inherit(planned, described).Follow(planned, described).KeepExcluded(planned, described), planned...)
+	planned = record.WithEmbedded(planned)
+	roots, unmappable := file.Mapping.Map(planned, described)
 	// A table that was renamed is not missing.
 	problems = slices.DeleteFunc(problems, func(p side.Problem) bool {
 		return p.Missing && len(planned) > 0 && ProblemOf(unmappable, p.Table) != nil
 	})
-	problems = append(problems, unmappable...)
+	tables, problems := record.WithEmbedded(roots), append(problems, unmappable...)
 	if len(planned) == 0 {
 		Waive(tables, file.AcceptLost)
 	}
 	keepWaivers(tables, planned)
 	mapping.MarkAdded(tables, planned)
-	if strings.HasPrefix(file.Target.URL, "docstore:") { // init knows the target by its URL alone
-		giveUpChecks(tables)
+	if builtInTarget(file) {
+		for _, t := range tables {
+			t.GiveUpChecks() // it has no validators
+		}
 	}
 	settleTakeovers(tables)
 	keepWithheld(tables, planned)
-	return slices.DeleteFunc(tables, func(t *record.Table) bool { return ProblemOf(problems, t.Name) != nil }), problems, nil
+	answerForChildren(roots)
+	return slices.DeleteFunc(roots, func(t *record.Table) bool { return ProblemOf(problems, t.Name) != nil }), problems, nil
 }
+
+// builtInTarget goes by the URL, which is all that init knows of the target.
+func builtInTarget(file spec.File) bool { return strings.HasPrefix(file.Target.URL, "docstore:") }
 
 // ProblemOf returns the first problem that keeps a table out, if any.
 func ProblemOf(problems []side.Problem, table string) *side.Problem {

@@ -60,22 +60,6 @@ func takeovers(tables []*record.Table, risks []side.Problem) []record.Takeover {
 	return all
 }
 
-// giveUpChecks is for a target that has no validators. The gateway still computes generated columns by theirs.
-func giveUpChecks(tables []*record.Table) {
-	for _, t := range tables {
-		var kept []record.Check
-		for _, check := range t.Checks {
-			if check.OfGenerated() {
-				check.Holds.Op = record.OpStoredFrom
-				kept = append(kept, check)
-			} else {
-				t.TakeOver(record.CheckTakeover, check.Name)
-			}
-		}
-		t.Checks = kept
-	}
-}
-
 // settleTakeovers drops those that the mapping has done away with. It renames one that has the name of
 // a uniqueness or row-security rule, since accepting a duty must not give up such a rule.
 func settleTakeovers(tables []*record.Table) {

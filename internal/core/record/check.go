@@ -84,3 +84,17 @@ const CheckReason = "it breaks a check, or fits no partition"
 
 // Reason is CheckReason, with the check's name.
 func (c Check) Reason() string { return fmt.Sprintf("%s: constraint %q", CheckReason, c.Name) }
+
+// GiveUpChecks leaves the table's checks to the application. The gateway still computes generated columns by theirs.
+func (t *Table) GiveUpChecks() {
+	var kept []Check
+	for _, check := range t.Checks {
+		if check.OfGenerated() {
+			check.Holds.Op = OpStoredFrom
+			kept = append(kept, check)
+		} else {
+			t.TakeOver(CheckTakeover, check.Name)
+		}
+	}
+	t.Checks = kept
+}

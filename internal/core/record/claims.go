@@ -18,7 +18,7 @@ import (
 func (t *Table) Claims(row Row) (names [][]byte) {
 	values := row.Values(nil, len(t.Columns))
 	for _, ix := range t.Indexes {
-		if !ix.Unique || !t.mayCover(ix, values) {
+		if !ix.Unique || !t.Covers(ix, values) {
 			continue
 		}
 		name := append([]byte(ix.Name), 0)
@@ -32,7 +32,18 @@ func (t *Table) Claims(row Row) (names [][]byte) {
 	return names
 }
 
-func (t *Table) mayCover(ix Index, values []Value) bool {
+// HasClaims reports whether a target keeps any of the table's rules by claims.
+func (t *Table) HasClaims() bool {
+	return t.Claimed && slices.ContainsFunc(t.Indexes, func(ix Index) bool { return ix.Claim != "" })
+}
+
+// HasIndexedRule reports whether a target keeps any of the table's rules by a unique index.
+func (t *Table) HasIndexedRule() bool {
+	return slices.ContainsFunc(t.Indexes, func(ix Index) bool { return ix.Unique && ix.Claim == "" })
+}
+
+// Covers reports whether a row with these values has a place in a unique index. Under a collation it says so of a few others too.
+func (t *Table) Covers(ix Index, values []Value) bool {
 	if !ix.NullsEqual && slices.ContainsFunc(ix.Columns, func(column int) bool { return values[column].State != Present }) {
 		return false
 	}

@@ -30,11 +30,14 @@ func (c *Column) MaxBytes() (most int, bounded bool) {
 
 // Conform returns a value as PostgreSQL would store it: a char(n) with its blanks, a timestamp rounded to the
 // column's digits, and a range or a vector in its words. A key is not rounded or reworded, since that would make two keys one.
+// JSON that the target holds nested is as that would give it back.
 func (c *Column) Conform(v Value, inKey bool) Value {
 	switch {
 	case v.State != Present || c.Native == "":
 	case c.Type == Array:
 		return c.mapElements(v, func(element *Column, v Value) Value { return element.Conform(v, inKey) })
+	case c.As == AsDocument:
+		return c.Respelled(v)
 	case c.IsVector() && !inKey:
 		printed, _ := c.RewordVector(v.Bytes)
 		return ValueOf(printed)

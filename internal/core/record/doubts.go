@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"unicode/utf8"
 )
@@ -30,6 +31,10 @@ func (t Type) isText() bool { return t == Text || t == Literal || t == JSON || t
 
 // IsASCII reports whether text is the same in every encoding of a server.
 func IsASCII(text []byte) bool {
+	const topBits = 0x8080808080808080
+	for len(text) >= 8 && binary.LittleEndian.Uint64(text)&topBits == 0 {
+		text = text[8:]
+	}
 	return !slices.ContainsFunc(text, func(b byte) bool { return b >= utf8.RuneSelf })
 }
 

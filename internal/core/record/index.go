@@ -20,22 +20,27 @@ type Index struct {
 	NullsEqual bool `json:"nulls_equal,omitempty"`
 	// Collation, if set, compares all text of Columns and Where. Otherwise its bytes do.
 	Collation *Collation `json:"collation,omitempty"`
+	// Claim, if set, is the name under which a target keeps the rule by claims, in place of a unique index. Package mapping sets it.
+	Claim string `json:"claim,omitempty"`
 }
 
 // Equal reports whether two indexes have one name and one definition.
-func (ix Index) Equal(other Index) bool {
+func (ix Index) Equal(other Index) bool { return ix.Name == other.Name && ix.SameRule(other) }
+
+// SameRule reports whether two indexes have one definition.
+func (ix Index) SameRule(other Index) bool {
 	sameTest := func(a, b Test) bool {
 		return a.Column == b.Column && a.Operator == b.Operator && slices.EqualFunc(a.Values, b.Values, slices.Equal)
 	}
-	return ix.Name == other.Name && slices.Equal(ix.Columns, other.Columns) && ix.Unique == other.Unique &&
+	return slices.Equal(ix.Columns, other.Columns) && ix.Unique == other.Unique &&
 		ix.NullsEqual == other.NullsEqual && reflect.DeepEqual(ix.Collation, other.Collation) &&
 		slices.EqualFunc(ix.Where, other.Where, func(a, b []Test) bool { return slices.EqualFunc(a, b, sameTest) })
 }
 
 // HoldsUnder reports whether MongoDB can enforce a unique index on a collection
-// that is sharded on these columns, if any: rows that collide must be on one shard.
+// that is sharded on these columns, if any: rows that collide must be on one shard, unless claims keep them apart.
 func (ix Index) HoldsUnder(shardKey []int) bool {
-	return !slices.ContainsFunc(shardKey, func(column int) bool { return ix.Collation != nil || !slices.Contains(ix.Columns, column) })
+	return ix.Claim != "" || !slices.ContainsFunc(shardKey, func(column int) bool { return ix.Collation != nil || !slices.Contains(ix.Columns, column) })
 }
 
 // Collation is ICU's root collation, with some of its options.
@@ -93,6 +98,8 @@ type Rule struct {
 	Collides bool `json:"collides,omitempty"`
 	// LargeObjects says that what is lost is no rule, but the large objects that the column of this Name refers to.
 	LargeObjects bool `json:"large_objects,omitempty"`
+	// Spelling says that what is lost is how the JSON in the column of this Name was written.
+	Spelling bool `json:"spelling,omitempty"`
 	// Guessed says that what is lost is the column of this Name, which is excluded only because its table looks like another's copy.
 	Guessed bool `json:"guessed,omitempty"`
 }

@@ -152,7 +152,9 @@ func (spill Spill) on(text []byte) []byte {
 }
 
 func (c *Column) appendJSON(dst []byte, v Value, spill Spill) []byte {
-	if c.Type != Array || v.State != Present {
+	if c.Embeds != nil && v.State == Present {
+		return c.Embeds.appendJSON(dst, v, spill)
+	} else if c.Type != Array || v.State != Present {
 		return c.Type.appendJSON(dst, v, spill)
 	}
 	dimensions, elements, err := v.CheckedArray()
@@ -168,6 +170,20 @@ func (c *Column) appendJSON(dst []byte, v Value, spill Spill) []byte {
 	}
 	dst = append(dst, `],"`+ValuesName+`":`...)
 	return append(c.Element.appendListJSON(dst, dimensions, &elements, spill), '}')
+}
+
+// appendJSON appends an array of the rows, without their links.
+func (e *Embedding) appendJSON(dst []byte, v Value, spill Spill) []byte {
+	dst, written := append(dst, '['), 0
+	for row := range v.Rows() {
+		values := row.Values(nil, len(e.Table.Columns))
+		for _, link := range e.Link {
+			values[link].State = Unchanged
+		}
+		dst = e.Table.SpillRowJSON(appendComma(dst, written), NewRow(values...), spill)
+		written++
+	}
+	return append(dst, ']')
 }
 
 func appendComma(dst []byte, index int) []byte {

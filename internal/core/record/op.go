@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -17,6 +18,7 @@ const (
 	Update               // set some columns of a row, which must exist
 	Add                  // add to some integer columns of a row, which must exist; null counts as 0
 	Delete               // remove the row, if any
+	Expect               // fail unless the row is this one; only a source takes it, in a transaction that writes, and no gateway does
 )
 
 // Op is one step of an application's transaction.
@@ -24,9 +26,11 @@ type Op struct {
 	Kind  OpKind
 	Table *Table
 	Key   Key
-	// Row is whole for Put and Insert. For Update and Add, the key and every
+	// Row is whole for Put, Insert and Expect. For Update and Add, the key and every
 	// column that the op does not name are Unchanged.
 	Row Row
+	// By, if set, takes the place of the Key of a Get.
+	By *Lookup
 }
 
 // An op that fails with one of these errors refuses its whole transaction.
@@ -52,6 +56,11 @@ func (op Op) Apply(old Row) (Row, error) {
 		return old, nil
 	case Delete:
 		return nil, nil
+	case Expect:
+		if old == nil || !bytes.Equal(old, op.Row) {
+			return nil, ErrNotFound
+		}
+		return old, nil
 	case Insert:
 		if old != nil {
 			return nil, ErrExists
@@ -97,12 +106,18 @@ func (op Op) change(old Row) (Row, error) {
 
 // Holds reports whether n is within the range of an integer type.
 func (t Type) Holds(n int64) bool {
+	least, most := t.IntRange()
+	return least <= n && n <= most
+}
+
+// IntRange returns the bounds of an integer type.
+func (t Type) IntRange() (least, most int64) {
 	switch t {
 	case Int16:
-		return n >= math.MinInt16 && n <= math.MaxInt16
+		return math.MinInt16, math.MaxInt16
 	case Int32:
-		return n >= math.MinInt32 && n <= math.MaxInt32
+		return math.MinInt32, math.MaxInt32
 	default:
-		return true
+		return math.MinInt64, math.MaxInt64
 	}
 }

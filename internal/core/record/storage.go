@@ -33,12 +33,18 @@ func (o KeyOrder) Since(earlier KeyOrder) bool {
 
 // SameShape reports whether two descriptions are equal, apart from what only the proof needs.
 func (t *Table) SameShape(other *Table) bool {
-	shape := func(t Table) Table {
-		t.Parts, t.KeyOrder, t.Columns = nil, KeyOrder{}, slices.Clone(t.Columns)
-		for i := range t.Columns {
-			t.Columns[i].Narrower, t.Columns[i].Converted = nil, false
+	return other != nil && reflect.DeepEqual(t.shape(), other.shape())
+}
+
+func (t *Table) shape() *Table {
+	shape := *t
+	shape.Parts, shape.KeyOrder, shape.Columns = nil, KeyOrder{}, slices.Clone(t.Columns)
+	for i := range shape.Columns {
+		c := &shape.Columns[i]
+		if c.Narrower, c.Converted = nil, false; c.Embeds != nil {
+			c.Embeds = new(*c.Embeds)
+			c.Embeds.Table = c.Embeds.Table.shape()
 		}
-		return t
 	}
-	return other != nil && reflect.DeepEqual(shape(*t), shape(*other))
+	return &shape
 }

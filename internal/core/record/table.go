@@ -33,6 +33,7 @@ const (
 	JSONB          Type = "jsonb"           // its text, in PostgreSQL's normal form
 	Array          Type = "array"           // see ArrayValue
 	Literal        Type = "literal"         // the source's own text form of any other type
+	Rows           Type = "rows"            // see Embedding
 )
 
 // UnmarshalText gives a known type the constant's own bytes, which every row's
@@ -108,7 +109,7 @@ type Column struct {
 	Fill Row `json:"fill,omitempty"`
 
 	// Field is the column's path in a document, and As its representation
-	// there. Package mapping sets both. Key columns live in _id and have no path.
+	// there. Package mapping sets both. Key columns live in _id, and have a path only if they are repeated beside it.
 	Field []string `json:"field,omitempty"`
 	As    string   `json:"as,omitempty"`
 	// Named is what the migration file calls the column, if it has since been renamed.
@@ -121,9 +122,16 @@ type Column struct {
 	Omitted bool `json:"omitted,omitempty"`
 	// Added says that it came during the migration, so a backup may lack it. Only a table with Excluded columns has it.
 	Added bool `json:"added,omitempty"`
+	// NullWritten says that its nulls are written out even with OmitNulls, since an edit has filled in the documents that lacked the field.
+	NullWritten bool `json:"null_written,omitempty"`
 	// Excluded marks a column that the target never gets. It is null in every row but those that the source gives a gateway.
 	Excluded bool `json:"excluded,omitempty"`
+	// Embeds is set in a column of type Rows, which the source's table does not have.
+	Embeds *Embedding `json:"embeds,omitempty"`
 }
+
+// Nullable reports whether the source takes a write of null.
+func (c *Column) Nullable() bool { return !c.NotNull && !c.RefusesNull }
 
 // Table is the shape of a table's rows. Key, ShardKey and Index.Columns hold
 // indexes into Columns.
@@ -162,6 +170,10 @@ type Table struct {
 	RuleColumns map[string][]int `json:"-"`
 	// Takeovers are what the source does for the table and the target will not. Only a fresh description has them.
 	Takeovers []Takeover `json:"-"`
+	// Triggered has those of Insert, Update and Delete that fire one of the triggers among them.
+	Triggered []OpKind `json:"-"`
+	// References are its foreign keys. Only a fresh description has them.
+	References []Reference `json:"-"`
 
 	// Former has the Number of each column that has been dropped or renamed, by a name that the log may still use.
 	Former map[string]int `json:"former,omitempty"`
@@ -175,6 +187,15 @@ type Table struct {
 	// ShardKey is the columns that the migration file shards the table on. Empty leaves that to the target.
 	ShardKey     []int `json:"shard_key,omitempty"`
 	EveryVersion bool  `json:"every_version,omitempty"`
+	// Claimed says that the file lets claims keep the table's uniqueness rules, so that its documents may have receipts.
+	Claimed bool `json:"claimed,omitempty"`
+	// Unclaimed says that the file rules claims out, and so accepts that the table may stay on one shard. Only a fresh description has it.
+	Unclaimed bool `json:"-"`
+	// Member is set in the tables that Apart makes of a family.
+	Member *Member `json:"-"`
+	// OmitNulls says that a document lacks the field of a null. Ignored has the fields that it may have and no row does.
+	OmitNulls bool     `json:"omit_nulls,omitempty"`
+	Ignored   []string `json:"ignored,omitempty"`
 	// Pin, if set, keeps the table where an earlier definition of it was placed.
 	Pin *Pin `json:"pin,omitempty"`
 }

@@ -8,6 +8,11 @@ import (
 // coalescer folds each key's changes into one. It keeps its map between batches.
 type coalescer map[side.RowID]int
 
+// Fold is fold for one batch.
+func Fold(changes []side.Change) (writes []side.Change, unfit []side.Rejection) {
+	return coalescer{}.fold(changes)
+}
+
 // fold returns the writes that have the effect of changes, which it leaves as
 // they are, and the keys that were given something that no row can hold.
 func (seen coalescer) fold(changes []side.Change) (writes []side.Change, unfit []side.Rejection) {

@@ -16,7 +16,7 @@ import (
 // party is the lanes whose cursors one batch moves: one, but for a meeting's.
 type party struct {
 	lanes []*lane
-	// together says that the feed's other lanes wait at the batch's end.
+	// together says that the part's other lanes wait at the batch's end.
 	together bool
 	// yields says that a batch which other lanes keep waiting is given up, and not tried again.
 	yields bool
@@ -62,12 +62,11 @@ func without(writes []side.Change, named func(*record.Table, record.Key) bool) (
 
 // commit moves the lanes' cursors in one batch.
 func (by party) commit(ctx context.Context, writes []side.Change, through side.Position) error {
-	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
-	defer cancel()
 	lanes := by.lanes
 	first, moves := lanes[0], make([]side.Move, len(lanes))
 	for i, l := range lanes {
 		moves[i] = side.Move{Lane: l.id, From: l.cursor, To: side.Cursor{Generation: l.feed.State.Generation, Position: through, Batches: l.cursor.Batches + 1}}
+		moves[i].To.Seen = max(l.cursor.Seen, l.ahead, l.feed.seen.Load())
 		if l.feed.Direction.Live.As.Bookmarker != nil {
 			moves[i].To.Batches |= side.Bookmarked
 		}
@@ -77,17 +76,22 @@ func (by party) commit(ctx context.Context, writes []side.Change, through side.P
 		batch.Passed = append(slices.Clip(batch.Passed), l.passing...)
 	}
 	started, unknown := time.Now(), false
-	err := retry.Until(ctx, func() (bool, error) {
-		err := first.feed.Direction.Standby.Apply(ctx, batch)
-		done := err == nil || side.Classify(err) != side.Passing || errors.Is(err, side.ErrCursorMoved) ||
-			errors.Is(err, side.ErrTooLarge) || by.yields && errors.Is(err, side.ErrBlocked)
-		unknown = unknown || !done
-		return done, err
+	err := first.feed.Outlast.Do(ctx, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+		defer cancel()
+		err := retry.Until(ctx, func() (bool, error) {
+			err := first.feed.Direction.Standby.Apply(ctx, batch)
+			done := !MayPass(err) || by.yields && errors.Is(err, side.ErrBlocked)
+			unknown = unknown || !done
+			return done, err
+		})
+		if err != nil && side.Classify(err) == side.Passing && len(writes) > 0 {
+			return fmt.Errorf("write to %s: %w", tablesOf(writes), err)
+		}
+		return err
 	})
 	if errors.Is(err, side.ErrCursorMoved) {
 		err = landed(ctx, lanes, moves, unknown)
-	} else if err != nil && side.Classify(err) == side.Passing && len(writes) > 0 {
-		err = fmt.Errorf("write to %s: %w", tablesOf(writes), err)
 	}
 	if err != nil {
 		return err

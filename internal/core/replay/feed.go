@@ -7,12 +7,12 @@
 // The receiving side takes a batch only if it starts from the stored cursor, so
 // it does not matter how many processes believe that they own a lane.
 // Lanes wait for each other only when their rows collide on a unique value: see meeting.
+// A shard that is slow or down delays no other's lanes: see part, spill and Outlaster.
 package replay
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -63,6 +63,10 @@ type Config struct {
 	// Lag is told of each position that all the lanes have passed.
 	Lag    *Gauge
 	Counts *Counts
+	// Copying, if set, says whether the standby is taking a copy now. State may be older than the end of one.
+	Copying *atomic.Bool
+	// Outlast is set where the feed has several parts.
+	Outlast Outlaster
 }
 
 // Counts are the changes that lanes have applied, and the writes that it took.
@@ -72,11 +76,13 @@ type Counts struct{ Changes, Writes atomic.Int64 }
 type Feed struct {
 	Config
 	lanes []*lane
-	// meeting is the one that has been called, if any.
-	meeting    atomic.Pointer[meeting]
-	contention contention
-	// repairing is held by the lane whose turn it is to commit repairs that were kept waiting.
-	repairing chansync.Lock
+	parts []*part
+	// eased says that a part has taken a parcel, or has none left.
+	eased       chansync.Signal
+	spill       *spill
+	warnOfSpill sync.Once
+	// seen is the highest Seen of the log's batches.
+	seen atomic.Uint64
 
 	mu      sync.Mutex
 	cursors []side.Cursor
@@ -84,10 +90,14 @@ type Feed struct {
 
 // NewFeed returns a feed that can be run once.
 func NewFeed(config Config) *Feed {
-	f := &Feed{Config: config, repairing: chansync.NewLock()}
+	f := &Feed{Config: config, eased: chansync.NewSignal(), spill: newSpill()}
+	layout := config.Direction.Standby.Layout()
 	for i, id := range config.Direction.Lanes(config.Feed) {
-		f.cursors = append(f.cursors, config.Checkpoints[i].Cursor)
-		f.lanes = append(f.lanes, newLane(f, i, id))
+		if i == 0 || layout.PartOf(id.Index) != layout.PartOf(id.Index-1) {
+			f.parts = append(f.parts, &part{repairing: chansync.NewLock(), added: chansync.NewSignal()})
+		}
+		l := newLane(f, f.parts[len(f.parts)-1], i, id)
+		f.lanes, l.part.lanes, f.cursors = append(f.lanes, l), append(l.part.lanes, l), append(f.cursors, l.cursor)
 	}
 	return f
 }
@@ -98,7 +108,11 @@ func (f *Feed) Start() side.Position { return plan.LeastProven(f.Checkpoints) }
 // Run replays a log that was opened at Start, until ctx ends or something
 // fails. The error is a *plan.Fault if running a new feed would not help.
 func (f *Feed) Run(ctx context.Context, log side.Log) error {
+	defer f.spill.close()
 	group, ctx := errgroup.WithContext(ctx)
+	for i := 0; i < len(f.parts) && len(f.parts) > 1; i++ {
+		group.Go(func() error { return f.pump(ctx, f.parts[i]) })
+	}
 	for _, l := range f.lanes {
 		group.Go(func() error { return plan.Blame(l.run(ctx), false, l.shard) })
 	}
@@ -106,6 +120,7 @@ func (f *Feed) Run(ctx context.Context, log side.Log) error {
 		for {
 			batch, err := log.Next(ctx)
 			if err == nil {
+				f.seen.Store(max(f.seen.Load(), batch.Seen))
 				err = f.deal(ctx, batch)
 			}
 			if err != nil {
@@ -122,10 +137,10 @@ func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
 	if err := f.handOverSkipped(ctx, batch.Changes); err != nil {
 		return err
 	}
-	parts := make([]segment, len(f.lanes))
-	for i := range parts {
-		share := len(batch.Changes) / len(parts)
-		parts[i] = segment{changes: make([]side.Change, 0, share+share/4), through: batch.Through, urgent: batch.Urgent}
+	segments := make(parcel, len(f.lanes))
+	for i := range segments {
+		share := len(batch.Changes) / len(segments)
+		segments[i] = segment{changes: make([]side.Change, 0, share+share/4), through: batch.Through, urgent: batch.Urgent}
 	}
 	for i := range batch.Changes {
 		change := &batch.Changes[i]
@@ -136,28 +151,24 @@ func (f *Feed) deal(ctx context.Context, batch side.LogBatch) error {
 			return cmp.Or(f.drain(ctx, batch.Changes[:i]), fault)
 		}
 		index := 0
-		if len(parts) > 1 {
+		if len(segments) > 1 {
 			index = f.Direction.Standby.LaneOf(change.Table, change.Key) - f.lanes[0].id.Index
 		}
-		if index < 0 || index >= len(parts) {
+		if index < 0 || index >= len(segments) {
 			return fmt.Errorf("stream %d gave a key of table %q that is outside the slice", f.Feed.Stream, change.Table.Name)
 		}
-		parts[index].changes = append(parts[index].changes, *change)
-		parts[index].bytes += change.Weight()
+		segments[index].changes = append(segments[index].changes, *change)
+		segments[index].bytes += change.Weight()
 	}
-	var err error
-	for i, l := range f.lanes {
-		if batch.Urgent {
-			l.follower.Hurry(batch.Through)
-		}
-		err = errors.Join(err, l.queue.push(ctx, parts[i]))
+	for i := 0; i < len(f.lanes) && batch.Urgent; i++ {
+		f.lanes[i].follower.Hurry(batch.Through)
 	}
-	return err
+	return f.hand(ctx, segments)
 }
 
 // handOverSkipped comes before any cursor passes the changes that the state says to skip.
 func (f *Feed) handOverSkipped(ctx context.Context, changes []side.Change) error {
-	if can := f.Direction.Standby.As; can.DeletionNoter == nil || can.Recounter == nil || len(f.State.Tables) == 0 {
+	if f.Direction.Standby.As.Noter == nil || len(f.State.Tables) == 0 {
 		return nil
 	}
 	var skipped []side.Change
@@ -193,7 +204,7 @@ func (f *Feed) drain(ctx context.Context, changes []side.Change) error {
 // await returns once every lane has applied the changes up to a position.
 func (f *Feed) await(ctx context.Context, through side.Position) error {
 	return retry.Until(ctx, func() (bool, error) {
-		return !slices.ContainsFunc(f.Cursors(), func(c side.Cursor) bool { return c.Position.Before(through) }), nil
+		return !f.Passed().Before(through), nil
 	})
 }
 
@@ -201,8 +212,15 @@ func (f *Feed) advance(lane int, cursor side.Cursor) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.cursors[lane] = cursor
-	f.Lag.Reach(slices.MinFunc(f.cursors, func(a, b side.Cursor) int { return a.Position.Compare(b.Position) }).Position)
+	f.Lag.Reach(least(f.cursors))
 }
+
+func least(cursors []side.Cursor) side.Position {
+	return slices.MinFunc(cursors, func(a, b side.Cursor) int { return a.Position.Compare(b.Position) }).Position
+}
+
+// Passed returns a position that all the lanes have committed.
+func (f *Feed) Passed() side.Position { return least(f.Cursors()) }
 
 // Cursors returns the lanes' cursors.
 func (f *Feed) Cursors() []side.Cursor {
@@ -211,10 +229,10 @@ func (f *Feed) Cursors() []side.Cursor {
 	return slices.Clone(f.cursors)
 }
 
-// batchInterval is the least time between a lane's batches, unless they are
+// BatchInterval is the least time between a lane's batches, unless they are
 // full or urgent. It grows with the number of lanes, which bounds the batches a
 // second that the whole migration makes.
-func batchInterval(d plan.Direction) time.Duration {
+func BatchInterval(d plan.Direction) time.Duration {
 	const least, perLane = 10 * time.Millisecond, 100 * time.Microsecond
 	return max(least, perLane*time.Duration(d.Live.Layout().Shards*d.Standby.Layout().Lanes))
 }

@@ -16,6 +16,8 @@ const (
 	// hollowInterval spaces the batches that only move a cursor, where lanes are many
 	// and each batch is a transaction of the standby's that a fence must wait for.
 	hollowInterval = 100 * time.Millisecond
+	// copyingInterval spaces all batches into a database while it takes a copy. Each costs it as much as some hundreds of rows do.
+	copyingInterval = 2 * hollowInterval
 	// applyTimeout is how long a lane tries one batch before its feed fails. By the time that the feed is named as stalled, it has a reason.
 	applyTimeout = 25 * time.Second
 )
@@ -25,6 +27,7 @@ var ErrContested = errors.New("another owner moved the lane")
 
 type lane struct {
 	feed     *Feed
+	part     *part
 	number   int // within the feed
 	id       side.Lane
 	shard    int
@@ -37,6 +40,9 @@ type lane struct {
 	interval time.Duration
 	// passing has the changes of the batch that is being committed, as the log gave them.
 	passing []side.Change
+	// mostRoots is how many the next batch may mark, and ahead the latest commit that a read of their embedded rows may have seen.
+	mostRoots int
+	ahead     uint64
 
 	// cursor is the last that the standby is known to have stored, and read is
 	// how far this owner has read. Until read reaches it, the lane only shows
@@ -46,11 +52,11 @@ type lane struct {
 	committed time.Time
 }
 
-func newLane(feed *Feed, number int, id side.Lane) *lane {
+func newLane(feed *Feed, part *part, number int, id side.Lane) *lane {
 	return &lane{
-		feed: feed, number: number, id: id, shard: feed.Direction.Standby.Layout().ShardOf(id.Index),
+		feed: feed, part: part, number: number, id: id, shard: feed.Direction.Standby.Layout().ShardOf(id.Index),
 		queue: newQueue(BatchBytes(len(feed.Checkpoints))), follower: feed.Followers[number], seen: coalescer{}, owed: map[side.RowID]owed{},
-		absent: absentRows{}, interval: batchInterval(feed.Direction),
+		absent: absentRows{}, mostRoots: firstRoots, interval: BatchInterval(feed.Direction),
 		cursor: feed.Checkpoints[number].Cursor, read: feed.Start(),
 	}
 }
@@ -65,7 +71,7 @@ func (l *lane) run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		if m := l.feed.meeting.Load(); m != nil {
+		if m := l.part.meeting.Load(); m != nil {
 			err = l.attend(ctx, m, segment{through: l.read})
 		} else if l.due() <= 0 {
 			err = l.step(ctx)
@@ -94,23 +100,37 @@ func (l *lane) run(ctx context.Context) error {
 // due returns the time until the next batch.
 func (l *lane) due() time.Duration {
 	switch {
-	case l.feed.meeting.Load() != nil:
+	case l.part.meeting.Load() != nil:
 		return 0
 	case l.queue.empty():
 		return idleInterval - time.Since(l.committed)
 	case l.queue.pressing() || l.read.Before(l.cursor.Position):
 		return 0
 	}
-	if l.feed.Direction.Standby.Layout().Parts > 0 && l.queue.hollow() {
-		// All lanes go at the same tick, so that the standby can join their batches.
-		return min(hollowInterval-time.Since(l.committed), time.Until(l.committed.Truncate(hollowInterval).Add(hollowInterval)))
+	switch standby := l.feed.Direction.Standby.Layout(); {
+	case standby.Parts > 0 && l.queue.hollow():
+		return l.untilTick(hollowInterval)
+	case standby.Nodes == 0 && l.feed.Copying != nil && l.feed.Copying.Load():
+		return l.untilTick(copyingInterval)
 	}
 	return l.interval - time.Since(l.committed)
 }
 
+// untilTick has all lanes go at once, so that the standby can join their batches, and a chunk waits for none of them longer than for the rest.
+func (l *lane) untilTick(interval time.Duration) time.Duration {
+	return min(interval-time.Since(l.committed), time.Until(l.committed.Truncate(interval).Add(interval)))
+}
+
 // stored reads the lane's cursor, and refuses one that this owner cannot go on from.
 func (l *lane) stored(ctx context.Context) (side.Cursor, error) {
-	cursors, err := l.feed.Direction.Standby.Cursors(ctx, l.shard)
+	var cursors side.Cursors
+	err := l.feed.Outlast.Do(ctx, func(ctx context.Context) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+		defer cancel()
+		standby := l.feed.Direction.Standby
+		cursors, err = standby.PartCursors(ctx, standby.Layout().PartOf(l.id.Index))
+		return err
+	})
 	if err != nil {
 		return side.Cursor{}, err
 	}
@@ -133,11 +153,12 @@ func (l *lane) step(ctx context.Context) error {
 	if batch = l.skipApplied(batch); ok && !l.cursor.Position.Before(batch.through) {
 		return nil
 	}
-	err := l.replay(ctx, batch, func(ctx context.Context, writes []side.Change) ([]side.Rejection, error) {
+	batch = l.withinRoots(batch)
+	err := l.replay(ctx, batch, true, func(ctx context.Context, writes []side.Change) ([]side.Rejection, error) {
 		return l.commitAlone(ctx, writes, side.Later(batch.through, l.cursor.Position))
 	})
 	if errors.Is(err, errCollided) {
-		return l.attend(ctx, l.feed.call(), batch)
+		return l.attend(ctx, l.part.call(), batch)
 	}
 	if errors.Is(err, side.ErrTooLarge) && len(batch.changes) > 1 {
 		if head, tail := batch.cut(batch.changes[len(batch.changes)/2-1].Position); len(tail.changes) > 0 {
@@ -145,7 +166,7 @@ func (l *lane) step(ctx context.Context) error {
 			return nil
 		}
 	}
-	l.feed.contention.passed()
+	l.part.contention.passed()
 	return err
 }
 
@@ -156,6 +177,8 @@ func (l *lane) skipApplied(batch segment) segment {
 		return batch
 	}
 	applied, rest := batch.cut(l.cursor.Position)
+	// The feed began at its slowest lane, which may be far behind what this one has proven.
+	_, applied = applied.cut(l.feed.Checkpoints[l.number].Proven)
 	l.read = side.Later(l.read, side.Earlier(batch.through, l.cursor.Position))
 	l.follower.Applied(applied.changes, nil, l.read)
 	return rest
@@ -163,8 +186,15 @@ func (l *lane) skipApplied(batch segment) segment {
 
 // replay has commit move the cursor past a batch. A row that the standby cannot
 // hold is on durable record before the cursor passes it.
-func (l *lane) replay(ctx context.Context, batch segment, commit func(context.Context, []side.Change) ([]side.Rejection, error)) error {
-	writes, unfit := l.seen.fold(batch.changes)
+func (l *lane) replay(ctx context.Context, batch segment, cuttable bool, commit func(context.Context, []side.Change) ([]side.Rejection, error)) error {
+	changes := batch.changes
+	writes, unfit := l.seen.fold(changes)
+	if read, err := l.readMarks(ctx, writes, batch.through, cuttable); err != nil {
+		return err
+	} else if read {
+		changes = withFamilies(changes, writes)
+		writes, unfit = l.seen.fold(changes)
+	}
 	if err := l.feed.Accuse.Rejections(ctx, unfit); err != nil {
 		return err
 	}
@@ -172,7 +202,7 @@ func (l *lane) replay(ctx context.Context, batch segment, commit func(context.Co
 		return err
 	}
 	l.forgetOwed(batch.changes)
-	l.absent.excuse(batch.changes, writes)
+	l.absent.excuse(changes, writes)
 	l.passing = batch.changes
 	refused, err := commit(ctx, writes)
 	l.passing = nil
@@ -183,20 +213,20 @@ func (l *lane) replay(ctx context.Context, batch segment, commit func(context.Co
 	l.feed.Counts.Changes.Add(int64(len(batch.changes)))
 	l.feed.Counts.Writes.Add(int64(len(writes)))
 	l.read = side.Later(l.read, batch.through)
-	l.follower.Applied(batch.changes, append(unfit, refused...), l.read)
+	l.follower.Applied(changes, append(unfit, refused...), l.read)
 	return nil
 }
 
 // commitAlone fails with errCollided, having changed nothing, where other lanes are, or are likely to be, in the way.
 func (l *lane) commitAlone(ctx context.Context, writes []side.Change, through side.Position) ([]side.Rejection, error) {
-	if l.feed.contention.holds(writes) {
+	if l.part.contention.holds(writes) {
 		return nil, errCollided
 	}
 	by := l.alone()
-	by.yields = len(l.feed.lanes) > 1
+	by.yields = len(l.part.lanes) > 1
 	refused, err := by.commitWithout(ctx, writes, through, func(rows []side.Rejection) error {
 		if len(collisions(rows)) > 0 && by.yields {
-			l.feed.contention.collided(rows)
+			l.part.contention.collided(rows)
 			return errCollided
 		}
 		return l.feed.giveUp(ctx, rows)
@@ -209,7 +239,7 @@ func (l *lane) commitAlone(ctx context.Context, writes []side.Change, through si
 
 func (l *lane) rewrite(ctx context.Context, changes []side.Change) ([]side.Rejection, error) {
 	by := l.alone()
-	by.yields = len(l.feed.lanes) > 1 && len(changes) > 0
+	by.yields = len(l.part.lanes) > 1 && len(changes) > 0
 	rejected, err := l.commitRepairs(ctx, by, changes)
 	if by.yields && errors.Is(err, side.ErrBlocked) {
 		rejected, err = l.commitRepairsInTurn(ctx, changes)
@@ -220,10 +250,10 @@ func (l *lane) rewrite(ctx context.Context, changes []side.Change) ([]side.Rejec
 
 // commitRepairsInTurn is for repairs that were kept waiting. Lanes whose rows hold each other's unique values would lock each other out again.
 func (l *lane) commitRepairsInTurn(ctx context.Context, repairs []side.Change) ([]side.Rejection, error) {
-	if err := l.feed.repairing.Acquire(ctx); err != nil {
+	if err := l.part.repairing.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer l.feed.repairing.Release()
+	defer l.part.repairing.Release()
 	return l.commitRepairs(ctx, l.alone(), repairs)
 }
 

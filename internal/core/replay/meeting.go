@@ -25,7 +25,7 @@ const (
 // perhaps only because the two lanes are at different positions.
 var errCollided = errors.New("a row collides with another")
 
-// meeting brings all of a feed's lanes to one position, after a collision.
+// meeting brings all of a part's lanes to one position, after a collision.
 //
 // No log tells which value a change gave up, so lanes run freely and leave it to
 // the standby to notice. Then they agree on a goal, the furthest that any has come,
@@ -33,6 +33,7 @@ var errCollided = errors.New("a row collides with another")
 // one batch. The live side held those very rows at the goal, so what the standby
 // then refuses is truly a row that it cannot hold.
 type meeting struct {
+	part *part
 	// agreed is closed once goal is set, and over once refused, taken and err are.
 	agreed, over chan struct{}
 	refused      []side.Rejection
@@ -56,12 +57,12 @@ type share struct {
 }
 
 // call returns the meeting that is being called, which it starts if there is none.
-func (f *Feed) call() *meeting {
-	f.meeting.CompareAndSwap(nil, &meeting{agreed: make(chan struct{}), over: make(chan struct{}), absent: len(f.lanes), busy: len(f.lanes)})
-	for _, l := range f.lanes {
+func (p *part) call() *meeting {
+	p.meeting.CompareAndSwap(nil, &meeting{part: p, agreed: make(chan struct{}), over: make(chan struct{}), absent: len(p.lanes), busy: len(p.lanes)})
+	for _, l := range p.lanes {
 		l.queue.pushed.Raise()
 	}
-	return f.meeting.Load()
+	return p.meeting.Load()
 }
 
 // attend takes the lane to the meeting's goal. It has taken batch from its queue, and has yet to apply it.
@@ -76,7 +77,7 @@ func (l *lane) attend(ctx context.Context, m *meeting, batch segment) error {
 			return err
 		}
 	}
-	return l.replay(ctx, batch, func(ctx context.Context, writes []side.Change) (refused []side.Rejection, err error) {
+	return l.replay(ctx, batch, false, func(ctx context.Context, writes []side.Change) (refused []side.Rejection, err error) {
 		owed := l.owedRows()
 		if err = errCollided; len(owed) == 0 {
 			refused, err = l.commitAlone(ctx, writes, m.goal)
@@ -122,8 +123,8 @@ func (m *meeting) finish(ctx context.Context, f *Feed, own ...share) error {
 	if m.shares != nil && m.err == nil {
 		m.err = m.commit(ctx, f)
 	}
-	f.contention.met(len(f.lanes))
-	f.meeting.Store(nil)
+	m.part.contention.met(len(m.part.lanes))
+	m.part.meeting.Store(nil)
 	close(m.over)
 	return m.err
 }
@@ -190,7 +191,7 @@ type owed struct {
 
 // owe calls a meeting for the repairs that collided, and forgets the others.
 func (l *lane) owe(repairs []side.Change, rejected []side.Rejection) {
-	if len(l.feed.lanes) == 1 {
+	if len(l.part.lanes) == 1 {
 		return
 	}
 	collided := collisions(rejected)
@@ -203,7 +204,7 @@ func (l *lane) owe(repairs []side.Change, rejected []side.Rejection) {
 		}
 	}
 	if len(collided) > 0 {
-		l.feed.call()
+		l.part.call()
 	}
 }
 

@@ -19,12 +19,18 @@ const (
 	frontPatience = 1500 * time.Millisecond
 )
 
+// The longer a wait, the further apart its reads, since they take from a standby that is already behind.
+const (
+	readsPerWait   = 8
+	longestReadGap = 100 * time.Millisecond
+)
+
 // Tracker tells any process how far replay has come, by reading the cursors on
-// the standby. All who wait on a shard share one read at a time.
+// the standby. All who wait on one part of it, as side.Layout.PartOf numbers them, share one read at a time.
 type Tracker struct {
 	direction plan.Direction
 	interval  time.Duration
-	shards    []trackedShard
+	parts     []trackedPart
 	announced atomic.Pointer[announcement]
 }
 
@@ -33,7 +39,10 @@ type announcement struct {
 	replaced chan struct{}
 }
 
-type trackedShard struct {
+type trackedPart struct {
+	// The part has the lanes with indexes in [first, end).
+	first, end int
+
 	cursors atomic.Pointer[side.Cursors]
 	reading chansync.Lock // held while somebody reads
 	read    time.Time
@@ -41,10 +50,18 @@ type trackedShard struct {
 
 // NewTracker returns a tracker of replay in one direction.
 func NewTracker(d plan.Direction) *Tracker {
-	t := &Tracker{direction: d, interval: batchInterval(d) / 2, shards: make([]trackedShard, d.Standby.Layout().Shards)}
-	for i := range t.shards {
-		t.shards[i].reading = chansync.NewLock()
-		t.shards[i].cursors.Store(&side.Cursors{})
+	layout := d.Standby.Layout()
+	t := &Tracker{direction: d, interval: BatchInterval(d) / 2, parts: make([]trackedPart, layout.AllParts())}
+	for index := range layout.Lanes {
+		p := &t.parts[layout.PartOf(index)]
+		if p.end == 0 {
+			p.first, p.reading = index, chansync.NewLock()
+			p.cursors.Store(&side.Cursors{})
+		}
+		p.end = index + 1
+	}
+	if layout.PartLanes > 0 { // each read is then a transaction
+		t.interval = hollowInterval / 4
 	}
 	return t
 }
@@ -77,10 +94,22 @@ func (t *Tracker) awaitFront(ctx context.Context, generation uint64, high side.P
 // Await returns once replay has applied everything up to high on a shard, under
 // at least this generation.
 func (t *Tracker) Await(ctx context.Context, shard int, generation uint64, high side.Positions) error {
-	s := &t.shards[shard]
-	reached := func() bool { return t.direction.Reached(shard, *s.cursors.Load(), generation, high) }
-	for !reached() {
-		if len(t.shards) > manyShards && t.awaitFront(ctx, generation, high) {
+	layout := t.direction.Standby.Layout()
+	each := layout.Lanes / layout.Shards
+	for part := layout.PartOf(shard * each); part <= layout.PartOf((shard+1)*each-1); part++ {
+		if err := t.AwaitPart(ctx, part, generation, high); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AwaitPart is Await for one part, and needs no other to answer.
+func (t *Tracker) AwaitPart(ctx context.Context, part int, generation uint64, high side.Positions) error {
+	s := &t.parts[part]
+	reached := func() bool { return s.cursors.Load().Reach(s.first, s.end, generation, high) }
+	for began := time.Now(); !reached(); {
+		if len(t.parts) > manyShards && t.awaitFront(ctx, generation, high) {
 			return nil
 		}
 		if err := s.reading.Acquire(ctx); err != nil {
@@ -88,7 +117,7 @@ func (t *Tracker) Await(ctx context.Context, shard int, generation uint64, high 
 		}
 		var err error
 		if !reached() {
-			err = t.refresh(ctx, shard)
+			err = t.refresh(ctx, part, max(t.interval, min(time.Since(began)/readsPerWait, longestReadGap)))
 		}
 		s.reading.Release()
 		if err != nil {
@@ -118,13 +147,13 @@ func (t *Tracker) AwaitPresent(ctx context.Context) error {
 	return side.EachShard(ctx, t.direction.Standby, func(ctx context.Context, shard int) error { return t.Await(ctx, shard, 0, present) })
 }
 
-func (t *Tracker) refresh(ctx context.Context, shard int) error {
-	s := &t.shards[shard]
-	if err := retry.Sleep(ctx, t.interval-time.Since(s.read)); err != nil {
+func (t *Tracker) refresh(ctx context.Context, part int, gap time.Duration) error {
+	s := &t.parts[part]
+	if err := retry.Sleep(ctx, gap-time.Since(s.read)); err != nil {
 		return err
 	}
 	s.read = time.Now()
-	cursors, err := t.direction.Standby.Cursors(ctx, shard)
+	cursors, err := t.direction.Standby.PartCursors(ctx, part)
 	if err == nil {
 		s.cursors.Store(&cursors)
 	}

@@ -22,7 +22,7 @@ func HandOver(ctx context.Context, d plan.Direction, state *plan.State, stream i
 	if len(deletions) == 0 {
 		return nil
 	}
-	return d.Standby.As.DeletionNoter.NoteDeletions(ctx, state.Epoch, deletions)
+	return d.Standby.As.Noter.NoteDeletions(ctx, state.Epoch, deletions)
 }
 
 // count leaves out the changes that their lanes have passed, and so counted. Those rows may
@@ -32,7 +32,7 @@ func count(ctx context.Context, d plan.Direction, stream int, changes []side.Cha
 	if err != nil {
 		return err
 	}
-	return d.Standby.As.Recounter.Count(ctx, slices.DeleteFunc(slices.Clone(changes), func(c side.Change) bool {
+	return d.Standby.As.Noter.Count(ctx, slices.DeleteFunc(slices.Clone(changes), func(c side.Change) bool {
 		return !cursors[side.Lane{Stream: stream, Index: d.Standby.LaneOf(c.Table, c.Key)}].Position.Before(c.Position)
 	}))
 }

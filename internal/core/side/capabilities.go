@@ -8,57 +8,48 @@ type Side struct {
 
 // Capabilities has a store as each optional interface, or nil where it is not one.
 // The core does without any of them, but for a source's Catalog and a target's Loader.
+// Each names something that a side can do. What a side is like goes in its Layout.
 type Capabilities struct {
 	// Only a source has these.
-	Catalog       Catalog
-	Versioned     Versioned
-	TableCreator  TableCreator
-	Releaser      Releaser
-	Partitioned   Partitioned
-	DeletionNoter DeletionNoter
-	Recounter     Recounter
-	Recloser      Recloser
-	Instance      Instance
-	Trier         Trier
-	Banner        Banner
+	Catalog      Catalog
+	Versioned    Versioned
+	TableCreator TableCreator
+	Noter        Noter
+	TableFencer  TableFencer
+	Trier        Trier
+	Spooler      Spooler
+	Partitioned  Partitioned
+	Banner       Banner
 
 	// Only a target has these.
-	Loader    Loader
-	Arranger  Arranger
-	Indexer   Indexer
-	Editor    Editor
-	Lister    Lister
-	Yielder   Yielder
-	SetAsider SetAsider
-	Holder    Holder
-	Elders    Elders
+	Loader     Loader
+	Arranger   Arranger
+	Indexer    Indexer
+	Claimer    Claimer
+	Editor     Editor
+	Schemaless Schemaless
+	Yielder    Yielder
+	Elders     Elders
 
 	// These check what only the store can.
-	Scrubber    Scrubber
-	KeyScrubber KeyScrubber
-	Auditor     Auditor
-	Witnessed   Witnessed
-	Bookmarker  Bookmarker
-	RollCaller  RollCaller
-	Revised     Revised
-	Occupied    Occupied
-	Vetter      Vetter
-	Porous      Porous
-	Gradual     Gradual
+	Holder     Holder
+	Scrubber   Scrubber
+	Auditor    Auditor
+	Witnessed  Witnessed
+	Bookmarker Bookmarker
+	RollCaller RollCaller
+	Vetter     Vetter
 
 	// These do in one call what would take many, or read less.
 	Gatherer     Gatherer
-	Projector    Projector
 	Comparer     Comparer
 	SpanReader   SpanReader
 	Sealer       Sealer
 	SealedOpener SealedOpener
 
 	// These are chores that the leader must do for the store.
-	Keeper    Keeper
-	Evicter   Evicter
-	Readier   Readier
-	LogTender LogTender
+	Keeper  Keeper
+	Readier Readier
 
 	// These say how to spread work over the store, and when to hold it back.
 	Pinger    Pinger
@@ -66,7 +57,6 @@ type Capabilities struct {
 	Prober    Prober
 	Grouped   Grouped
 	Classed   Classed
-	Narrow    Narrow
 	TurnTaker TurnTaker
 
 	// Skipper says that a log may leave changes out.
@@ -79,50 +69,39 @@ func Of(store Store) Side {
 	c.Catalog, _ = store.(Catalog)
 	c.Versioned, _ = store.(Versioned)
 	c.TableCreator, _ = store.(TableCreator)
-	c.Releaser, _ = store.(Releaser)
+	c.Noter, _ = store.(Noter)
+	c.TableFencer, _ = store.(TableFencer)
 	c.Partitioned, _ = store.(Partitioned)
-	c.DeletionNoter, _ = store.(DeletionNoter)
-	c.Recounter, _ = store.(Recounter)
-	c.Recloser, _ = store.(Recloser)
-	c.Instance, _ = store.(Instance)
 	c.Trier, _ = store.(Trier)
+	c.Spooler, _ = store.(Spooler)
 	c.Banner, _ = store.(Banner)
-	c.Occupied, _ = store.(Occupied)
 	c.Holder, _ = store.(Holder)
 	c.Elders, _ = store.(Elders)
 	c.Loader, _ = store.(Loader)
 	c.Arranger, _ = store.(Arranger)
 	c.Indexer, _ = store.(Indexer)
+	c.Claimer, _ = store.(Claimer)
 	c.Editor, _ = store.(Editor)
-	c.Lister, _ = store.(Lister)
+	c.Schemaless, _ = store.(Schemaless)
 	c.Yielder, _ = store.(Yielder)
-	c.SetAsider, _ = store.(SetAsider)
 	c.Scrubber, _ = store.(Scrubber)
-	c.KeyScrubber, _ = store.(KeyScrubber)
 	c.Auditor, _ = store.(Auditor)
 	c.Witnessed, _ = store.(Witnessed)
 	c.Bookmarker, _ = store.(Bookmarker)
 	c.RollCaller, _ = store.(RollCaller)
-	c.Revised, _ = store.(Revised)
 	c.Vetter, _ = store.(Vetter)
-	c.Porous, _ = store.(Porous)
-	c.Gradual, _ = store.(Gradual)
 	c.Gatherer, _ = store.(Gatherer)
-	c.Projector, _ = store.(Projector)
 	c.Comparer, _ = store.(Comparer)
 	c.SpanReader, _ = store.(SpanReader)
 	c.Sealer, _ = store.(Sealer)
 	c.SealedOpener, _ = store.(SealedOpener)
 	c.Keeper, _ = store.(Keeper)
-	c.Evicter, _ = store.(Evicter)
 	c.Readier, _ = store.(Readier)
-	c.LogTender, _ = store.(LogTender)
 	c.Pinger, _ = store.(Pinger)
 	c.Placer, _ = store.(Placer)
 	c.Prober, _ = store.(Prober)
 	c.Grouped, _ = store.(Grouped)
 	c.Classed, _ = store.(Classed)
-	c.Narrow, _ = store.(Narrow)
 	c.TurnTaker, _ = store.(TurnTaker)
 	c.Skipper, _ = store.(Skipper)
 	return Side{store, c}

@@ -69,6 +69,10 @@ type Fencer interface {
 	// Fence returns a shard's fence.
 	Fence(ctx context.Context, shard int) (Fence, error)
 
+	// Standing is Fence with all else that the shard says of its place. It does not fail for want of a record of the migration.
+	// It is called every few seconds, and makes a few calls however many tables there are.
+	Standing(ctx context.Context, shard int) (Standing, error)
+
 	// MoveFence sets a shard's fence if the stored one Admits it, and otherwise
 	// fails with a *FencedError. When it returns, whatever the step forbids has
 	// ended and cannot start, for any client of the database. Setting the same

@@ -8,8 +8,8 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 )
 
-// lookupsInFlight bounds the requests that LookupAll makes at once.
-const lookupsInFlight = 8
+// LookupsInFlight bounds the requests that LookupAll makes at once.
+const LookupsInFlight = 8
 
 // Gatherer is a Reader that looks up keys of many tables at the cost of one lookup.
 type Gatherer interface {
@@ -18,20 +18,18 @@ type Gatherer interface {
 	Gather(ctx context.Context, requests []LookupRequest) ([]Entry, Positions, error)
 }
 
-// Projector is a Reader that can read some of a row's columns for less than all of them.
-type Projector interface {
-	// LookupColumns is a Gather at a Glance, whose rows may be null outside the key and the
-	// columns that have a 1 in their request's known, as record.Row.AppendKnown gives it.
-	LookupColumns(ctx context.Context, requests []LookupRequest, known [][]byte) ([]Entry, error)
-}
-
 // LookupAll is Gather for any side.
 func LookupAll(ctx context.Context, s Side, requests []LookupRequest) ([]Entry, Positions, error) {
 	if gatherer := s.As.Gatherer; gatherer != nil {
 		return gatherer.Gather(ctx, requests)
 	}
+	return LookupEach(ctx, s, requests)
+}
+
+// LookupEach is Gather by a lookup for each request.
+func LookupEach(ctx context.Context, s Reader, requests []LookupRequest) ([]Entry, Positions, error) {
 	found, highs := make([][]Entry, len(requests)), make([]Positions, len(requests))
-	err := fanout.Run(ctx, len(requests), lookupsInFlight, func(ctx context.Context, i int) (err error) {
+	err := fanout.Run(ctx, len(requests), LookupsInFlight, func(ctx context.Context, i int) (err error) {
 		if found[i], highs[i], err = s.Lookup(ctx, requests[i]); err != nil {
 			return fmt.Errorf("look up keys of table %q: %w", requests[i].Table.Name, err)
 		}

@@ -25,6 +25,8 @@ type Placement struct {
 	HomeLanes int `json:"home_lanes,omitempty"`
 	// Moved has the shard, from 0, of each whole table that does not stay at home.
 	Moved map[string]int `json:"moved,omitempty"`
+	// IndexedLate lists the tables whose shard key gets its index only after their first copy.
+	IndexedLate []string `json:"indexed_late,omitempty"`
 }
 
 // NewPlacement returns that of a migration that begins now, before any shards have lanes of their own.
@@ -43,4 +45,14 @@ type Arranger interface {
 	Arrange(ctx context.Context, sizes []Size) (Placement, []Problem, error)
 	// LostRules returns the rules of a table that do not hold under its shard key. It does no I/O.
 	LostRules(t *record.Table) []record.Rule
+	// PartCursors returns at least the cursors of one part, as Layout.PartOf numbers them. It needs no other part to answer.
+	PartCursors(ctx context.Context, part int) (Cursors, error)
+}
+
+// PartCursors is Arranger.PartCursors for any side.
+func (s Side) PartCursors(ctx context.Context, part int) (Cursors, error) {
+	if s.Layout().PartLanes == 0 {
+		return s.Cursors(ctx, part)
+	}
+	return s.As.Arranger.PartCursors(ctx, part)
 }

@@ -16,4 +16,6 @@ type Activity struct {
 	Statements int
 	// ScansApart says that scans go to a server that takes no writes, such as a standby.
 	ScansApart bool
+	// LogBytes is how much has ever been written to its log.
+	LogBytes int64
 }

@@ -48,12 +48,16 @@ type ScanRequest struct {
 	KeysOnly bool
 	// Abridge lists columns whose long values a Keyed side replaces, as record.Row.AppendAbridged does.
 	Abridge []uint32
+	// Hash lists columns that a side with KeyBounds hashes: see TextHashBytes.
+	Hash []uint32
 	// Sums lets a Keyed side that stored each row's record.Row.Sum as it wrote the row give that, and read no row.
 	Sums bool
 	// SkipDamaged has such a side leave out the rows that do not match their sums.
 	SkipDamaged bool
 	// Sample says that the chunk needs no watermark. Outside a migration, nothing may then be written.
 	Sample bool
+	// Apart has a side that has lost the servers which it scans fail, where it would turn to the one that takes the writes.
+	Apart bool
 	// AsOf, if not empty, is a head of the side, or the High of an earlier chunk. The chunk
 	// then need hold no later commit, so it may come from a checkpoint.
 	AsOf Positions
@@ -66,7 +70,9 @@ type Chunk struct {
 	Sums bool
 	// Vanished has, under SkipDamaged, the keys whose rows damage has removed.
 	Vanished []record.Key
-	// Omitted counts the bytes that were abridged away, or about those that the sums stand for.
+	// Hashed lists the columns that were hashed.
+	Hashed []uint32
+	// Omitted counts the bytes that were abridged or hashed away, or about those that the sums stand for.
 	Omitted int
 	// High is the high watermark in each stream that the chunk's keys belong
 	// to: the chunk holds no later commit. An open log soon reaches it.
@@ -83,6 +89,12 @@ type LookupRequest struct {
 	Table    *record.Table
 	Keys     []record.Key
 	KeysOnly bool
+	// Columns, if set, lets the rows be null outside the key and the columns that have a 1 in it, as record.Row.AppendKnown gives it.
+	Columns []byte
+	// MaxBytes, if set, has a side with embedded tables fail with ErrTooLarge once the rows, with those of any requests that are gathered with this one, come to more.
+	MaxBytes int
+	// Hash lists some of a SpanReader's Hashable columns, which it then hashes: see TextHashBytes.
+	Hash []uint32
 	// Expect, if set, has a whole row or nil for each key. A side that can
 	// prove by a hash of its stored content that it would return that row may
 	// do so without moving the content.
@@ -96,12 +108,17 @@ type LookupRequest struct {
 	AsOf   Positions
 	// Room, if set, is shared by all the requests of a call, which fails with ErrNoRoom if their rows do not fit.
 	Room *Room
+	// Own lets a Sample hold only what this Side has applied, or has read the cursors of, so that
+	// it needs no shard but those of its keys. An entry then shows something only if it is the expected one.
+	Own bool
 }
 
 // Size is an estimate of a table's size.
 type Size struct {
 	Rows  int64 `json:"rows"`
 	Bytes int64 `json:"bytes"`
+	// EmbeddedRows lie under those rows, and count in Bytes.
+	EmbeddedRows int64 `json:"embedded_rows,omitempty"`
 }
 
 // Scanner reads ranges of a side's stored content, past the fence.
@@ -168,4 +185,12 @@ type Scrubber interface {
 	// Vouch ends a node's refusal of the application's reads of the rows that
 	// were Missing or damaged, and for which Mend found no sound replica.
 	Vouch(ctx context.Context, node int) error
+
+	// KeyPasses returns a pass for each node that would store any of a table's keys,
+	// which are in order. It reports the damage that accounts for what they hold or lack.
+	KeyPasses(ctx context.Context, t *record.Table, keys []record.Key) (map[int]ScrubPass, error)
 }
+
+// ScrubPass takes a pass over some of one node a step on, as Scrubber.Scrub does
+// for all of it. Its steps come one after another, and may be repeated.
+type ScrubPass func(ctx context.Context, resume []byte, maxBytes int) (ScrubStep, error)

@@ -5,13 +5,14 @@ import (
 	"errors"
 )
 
-// ErrLeftOpen says that Recloser.CloseForGood has closed the tables that it could, and not all.
+// ErrLeftOpen says that TableFencer.CloseForGood has closed the tables that it could, and not all.
 // The next call can close the rest even once the store is in a later migration.
 var ErrLeftOpen = errors.New("a table that an earlier wave moved is not yet closed again")
 
-// Recloser is a source that applications reach by themselves, so that a restore can open a finished migration's tables to them.
+// TableFencer is a source whose fence is on each table, where applications meet it by themselves. A restore can open a finished
+// migration's tables to them, and a table that has left the plan, or failed to join it, stays fenced until it is released.
 // It goes by the tables' names, whether or not they could be migrated as they are.
-type Recloser interface {
+type TableFencer interface {
 	// StillOpen returns those of the named tables that exist, and that no finished migration has closed.
 	StillOpen(ctx context.Context, names []string) ([]string, error)
 	// CloseForGood closes those, as if Config.Migration had finished with them. It may be called again after any error.
@@ -19,7 +20,15 @@ type Recloser interface {
 	// Sight notes how the named tables now are. Under Config.Migration they count as closed. It also reports whether one that
 	// was closed at an earlier sighting is open because the store has gone back, and not because somebody reopened it.
 	Sight(ctx context.Context, names []string, earlier Sighting) (now Sighting, undone bool, err error)
+
+	// Strays names the tables that are under the fence and not in Config.Tables.
+	Strays(ctx context.Context) ([]string, error)
+	// CanRelease fails if a transaction that is using one of the named tables would keep Release waiting.
+	CanRelease(ctx context.Context, names []string) error
+	// Release takes the tables that are not in Config.Tables out of the fence, unless they are in use. If there
+	// are any it calls confirm, which must fail if Config.Tables are not the latest, while no table can join.
+	Release(ctx context.Context, confirm func(context.Context) error) error
 }
 
-// Sighting is how a Recloser had some tables at one moment, or empty. It may be stored, and stays the same while they do.
+// Sighting is how a TableFencer had some tables at one moment, or empty. It may be stored, and stays the same while they do.
 type Sighting string

@@ -60,12 +60,6 @@ func RoomFor(ctx context.Context) *Room {
 	return NewRoom(MaxTxnBytes)
 }
 
-// Narrow is a side that gains little from being given many transactions at once.
-type Narrow interface {
-	// BacklogOps is how many ops to give the side at once. No more wait for it until its speed is known.
-	BacklogOps() int
-}
-
 // TurnTaker is a side whose calls fail, and are run again, where they would otherwise wait for each other.
 type TurnTaker interface {
 	// TakesTurns reports whether a transaction that writes would conflict with other calls over a key that all of them only read.

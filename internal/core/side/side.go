@@ -53,6 +53,8 @@ type Config struct {
 	// GatewayFence says that the database allows no change to its users' rights, so
 	// that the fence applies to Execute alone.
 	GatewayFence bool
+	// AcceptLost has the names of the risks that the operator has accepted.
+	AcceptLost []string
 	// Migration identifies one run of start: up to 32 lower-case letters and
 	// digits. Every write names it, and a shard that has no record of it
 	// refuses with ErrNotPrepared. It is empty outside a migration.
@@ -111,6 +113,8 @@ func (c Config) GatewayUsers() []string {
 type Pinger interface {
 	// Ping returns once every part of the side has answered.
 	Ping(ctx context.Context) error
+	// Silent names the parts that have not answered by the end of ctx.
+	Silent(ctx context.Context) []Part
 }
 
 // Opener opens a side. It changes nothing in the database.
@@ -149,8 +153,14 @@ type Layout struct {
 	Lanes int `json:"lanes"`
 	// Parts, if set, is how many shards of its own the side cuts each load over.
 	Parts int `json:"parts,omitempty"`
+	// PartLanes, if set, is how many lanes each of those has. The lanes after them, of which there are some, make one more part.
+	PartLanes int `json:"part_lanes,omitempty"`
 	// Nodes is how many nodes, or groups of copies, store its rows, if the connector calls each of them itself.
 	Nodes int `json:"nodes,omitempty"`
+	// Direct says that applications can reach the side by themselves, so that only its own fence keeps them out.
+	Direct bool `json:"-"`
+	// BacklogOps, if set, is how many ops to give at once to a side that gains little from more. No more wait for it until its speed is known.
+	BacklogOps int `json:"-"`
 	// Sliced says that any number of logs may be open on one stream, and that
 	// each costs only its slice.
 	Sliced bool `json:"sliced"`
@@ -160,10 +170,31 @@ type Layout struct {
 	// KeyBounds says that a range is the keys after the record.Key From and up to To,
 	// in an order that for integers and UUIDs is that of their values.
 	KeyBounds bool `json:"key_bounds,omitempty"`
+	// Stamped says that its logs can give stamps and horizons.
+	Stamped bool `json:"-"`
+	// Projects says that a lookup of some Columns costs only those.
+	Projects bool `json:"-"`
 }
 
 // ShardOf returns the shard that a lane index lands on.
 func (l Layout) ShardOf(laneIndex int) int { return laneIndex / (l.Lanes / l.Shards) }
+
+// PartOf returns the part that a lane index lands on: its shard, or a shard within that. A part can
+// fail while the others go on. Rows that can collide are in one part, whatever tables join later.
+func (l Layout) PartOf(laneIndex int) int {
+	if l.PartLanes > 0 {
+		return min(laneIndex/l.PartLanes, l.Parts)
+	}
+	return l.ShardOf(laneIndex)
+}
+
+// AllParts returns how many parts PartOf tells apart.
+func (l Layout) AllParts() int {
+	if l.PartLanes > 0 {
+		return l.Parts + 1
+	}
+	return l.Shards
+}
 
 // Problem is something that stands in a migration's way, with its remedy.
 type Problem struct {
@@ -171,7 +202,7 @@ type Problem struct {
 	Text  string `json:"problem"`
 	// Fix is the statement or step that removes the problem.
 	Fix string `json:"fix"`
-	// Warning marks something to know that does not stop the migration.
+	// Warning marks something to know that does not stop the migration. A risk with it still blocks a cutover.
 	Warning bool `json:"warning,omitempty"`
 	// Lacks, if set, names one of the tables that would have to join the migration to remove the problem.
 	Lacks string `json:"-" db:"-"`

@@ -22,6 +22,9 @@ type SpanReader interface {
 	// ReadsSpans reports whether it keeps a table in the order of a side with Layout.KeyBounds.
 	ReadsSpans(t *record.Table) bool
 
+	// Hashable returns those of some columns that its lookups can hash.
+	Hashable(ctx context.Context, t *record.Table, columns []uint32) ([]uint32, error)
+
 	// ReadSpan is Lookup, with no watermark, of a range of such a side. A key that
 	// lies outside reads as absent. Whatever is stored, even under a foreign key,
 	// is in one of the spans that cover a table.

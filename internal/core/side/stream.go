@@ -108,13 +108,26 @@ type Change struct {
 	Problem string
 	// Stored is the JSON of what an Unfit change or a Reshape wrote, if the log has that.
 	Stored string
+	// Child, if the log has it, is the change to an embedded table that this one stands for. Its Delete has a Row, with the key and the link.
+	// A Put with a Child is a mark: see record.Embedding. It has no Key if the row's root is gone, and is then only for the record of foreign writes.
+	Child *Change
+	// Order and Txn are set if the log was asked for stamps. Txn is the same for all of a transaction's
+	// changes, in every stream and every reading. It is 0 for a write that was made on its own.
+	Order Stamp
+	Txn   uint64
 }
 
 // changeOverheadBytes is about what a change takes in memory beside its key and row.
 const changeOverheadBytes = 128
 
 // Bytes is about how much memory the change holds.
-func (c *Change) Bytes() int { return changeOverheadBytes + len(c.Key) + len(c.Row) + len(c.Stored) }
+func (c *Change) Bytes() int {
+	bytes := changeOverheadBytes + len(c.Key) + len(c.Row) + len(c.Stored)
+	if c.Child != nil {
+		bytes += changeOverheadBytes + len(c.Child.Row)
+	}
+	return bytes
+}
 
 // fieldBytes is about what even a null takes in a document, with its name.
 const fieldBytes = 32
@@ -157,6 +170,10 @@ type LogRequest struct {
 	// Replayed, if set, waits until the standby has the changes through a position that the log has given. It returns what some keys hold there,
 	// each with the position of its lane, or nothing while their table is being copied. A target calls it for versions that it no longer has.
 	Replayed func(ctx context.Context, through Position, request LookupRequest) ([]Entry, []Position, error)
+	// Lull, if set, says when a log that polls may do so less often.
+	Lull *Lull
+	// Stamps is set only on a side whose layout is Stamped.
+	Stamps *Stamping
 }
 
 // LogBatch is the next part of a stream. The reader may keep it.
@@ -168,12 +185,17 @@ type LogBatch struct {
 	Through Position
 	// Urgent says that the batch reaches a fence record, which a switch awaits.
 	Urgent bool
+	// Seen, if not 0, is a commit that may be past Through. Which roots the batch marks depends on the side as it was up to then.
+	Seen uint64
+	// Horizon, if it is not 0, says that the stream has no change after Through with a stamp up to it.
+	// A log that was asked for stamps soon gives one past every stamp so far, of any stream.
+	Horizon Stamp
 }
 
 // Log reads one stream. It returns the committed changes to Config.Tables, and
 // leaves out those that Tidemark made through Receiver and Loader.
 type Log interface {
-	// Next waits until there are changes or Through can rise. One goroutine
+	// Next waits until there are changes, or Through or the horizon can rise. One goroutine
 	// calls it. After an error the log is of no further use.
 	Next(ctx context.Context) (LogBatch, error)
 	// Release says that no reader of the migration needs the stream up to and

@@ -1,15 +1,8 @@
 package side
 
 import (
-	"context"
 	"time"
 )
-
-// LogTender is a side whose database has limits of its own on the log, and may keep it on several servers.
-type LogTender interface {
-	// TendLog says how safe the log is. It also removes what the migration has left on a server that no longer needs it.
-	TendLog(ctx context.Context) (LogOutlook, error)
-}
 
 // LogOutlook is what could take a side's log from the migration.
 type LogOutlook struct {

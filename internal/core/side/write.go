@@ -20,6 +20,8 @@ type Cursor struct {
 	// Batches rises with every batch, empty ones too, so that a shard that has
 	// gone back in time shows even while the stream is idle.
 	Batches uint64 `json:"batches"`
+	// Seen, if not 0, is a commit that may be past Position. The embedded rows that the lane has written depend on the live side as it was up to then.
+	Seen uint64 `json:"seen,omitempty"`
 }
 
 // Behind reports whether c is an earlier value of a lane's cursor than d.
@@ -30,6 +32,18 @@ func (c Cursor) Behind(d Cursor) bool {
 
 // Cursors holds the cursors of some lanes.
 type Cursors map[Lane]Cursor
+
+// Reach reports whether the lanes with indexes in [first, end) have passed high, under at least this generation.
+func (c Cursors) Reach(first, end int, generation uint64, high Positions) bool {
+	for stream, position := range high {
+		for index := first; index < end; index++ {
+			if cursor, ok := c[Lane{stream, index}]; !ok || cursor.Generation < generation || cursor.Position.Before(position) {
+				return false
+			}
+		}
+	}
+	return true
+}
 
 // Batch moves one lane from one cursor to the next.
 type Batch struct {
@@ -44,7 +58,7 @@ type Batch struct {
 	// in the order of their indexes, which are above Lane's. Changes has theirs too.
 	// Only lanes whose rows have collided are joined so.
 	With []Move
-	// Together says that every other lane of the stream is at To's position.
+	// Together says that every other lane of the stream in the same part is at To's position.
 	Together bool
 }
 
@@ -60,7 +74,7 @@ type Move struct {
 // Receiver takes replay.
 type Receiver interface {
 	// LaneOf returns the index of a key's lane. It does no I/O. Rows that can
-	// collide must be on one shard, and share a lane where Placement.OneLane says so.
+	// collide must be in one part, and share a lane where Placement.OneLane says so.
 	LaneOf(t *record.Table, key record.Key) int
 
 	// Cursors returns every cursor that a shard stores.
@@ -125,6 +139,8 @@ const (
 type Gate struct {
 	Generation uint64   `json:"generation"`
 	Step       GateStep `json:"step"`
+	// Indexless lets a move to GateClean stop once the markers are gone. Another move must then follow. It is not stored.
+	Indexless bool `json:"-"`
 }
 
 // Compare orders two gates.
@@ -138,6 +154,8 @@ type Load struct {
 	Generation uint64
 	Table      *record.Table
 	Entries    []Entry
+	// Moved, if set, may be called from any goroutine when some of the rows have been stored. It tells a slow load from a stuck one.
+	Moved func()
 }
 
 // Loader is a side that can be a target: one that takes the copy. Its methods

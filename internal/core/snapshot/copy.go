@@ -19,9 +19,11 @@ import (
 
 const loadPatience = 3 * time.Second
 
-// Holder waits until replay has applied everything up to high on a shard, under
+// Holder waits until replay has applied everything up to high on a part of the target, under
 // at least this generation.
-type Holder func(ctx context.Context, shard int, generation uint64, high side.Positions) error
+type Holder interface {
+	AwaitPart(ctx context.Context, part int, generation uint64, high side.Positions) error
+}
 
 // Copier loads chunks of one table into the target.
 type Copier struct {
@@ -31,6 +33,8 @@ type Copier struct {
 	Window *Window
 	Hold   Holder
 	Accuse plan.Accuser
+	// Moved is that of each side.Load.
+	Moved func()
 }
 
 // Load is a Handler. It holds each shard's part of the chunk until replay has
@@ -46,21 +50,24 @@ func (c Copier) Load(ctx context.Context, chunk side.Chunk) (plan.Tally, error) 
 	}
 	var discarded atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
-	parts, high := c.scatter(chunk.Entries), chunk.High
-	// If all began at shard 0, the workers would load the same few shards at a time.
-	first := c.shardOf(c.Target.Layout(), chunk.Entries[0])
+	layout := c.Target.Layout()
+	parts, high := c.scatter(layout, chunk.Entries), chunk.High
+	// If all began at part 0, the workers would load the same few shards at a time.
+	first := c.partOf(layout, chunk.Entries[0])
 	for i := range parts {
-		shard := (first + i) % len(parts)
-		entries := parts[shard]
-		if len(entries) == 0 || !c.Job.HasShard(shard) {
+		part := (first + i) % len(parts)
+		entries := parts[part]
+		if len(entries) == 0 {
+			continue
+		}
+		shard := layout.ShardOf(c.Target.LaneOf(c.Table, entries[0].Key))
+		if !c.Job.HasShard(shard) {
 			continue
 		}
 		group.Go(func() error {
-			if err := c.Hold(ctx, shard, c.Job.Generation, high); err != nil {
-				return plan.Blame(err, false, shard)
-			}
-			return c.Window.turn(ctx, shard, func() error {
-				n, err := c.load(ctx, side.Load{Shard: shard, Generation: c.Job.ID, Table: c.Table, Entries: entries})
+			hold := func() error { return plan.Blame(c.Hold.AwaitPart(ctx, part, c.Job.Generation, high), false, shard) }
+			return c.Window.turn(ctx, part, hold, func() error {
+				n, err := c.load(ctx, side.Load{Shard: shard, Generation: c.Job.ID, Table: c.Table, Entries: entries, Moved: c.Moved})
 				discarded.Add(int64(n))
 				return plan.Blame(err, false, shard)
 			})
@@ -82,23 +89,22 @@ func (c Copier) accuseVanished(ctx context.Context, keys []record.Key) error {
 	return c.Accuse(ctx, suspects)
 }
 
-func (c Copier) shardOf(layout side.Layout, entry side.Entry) int {
-	return layout.ShardOf(c.Target.LaneOf(c.Table, entry.Key))
+func (c Copier) partOf(layout side.Layout, entry side.Entry) int {
+	return layout.PartOf(c.Target.LaneOf(c.Table, entry.Key))
 }
 
-func (c Copier) scatter(entries []side.Entry) [][]side.Entry {
-	layout := c.Target.Layout()
-	if layout.Shards == 1 {
+func (c Copier) scatter(layout side.Layout, entries []side.Entry) [][]side.Entry {
+	parts := make([][]side.Entry, layout.AllParts())
+	if len(parts) == 1 {
 		return [][]side.Entry{entries}
 	}
-	parts := make([][]side.Entry, layout.Shards)
-	share := len(entries) / layout.Shards
+	share := len(entries) / max(layout.Shards, layout.Parts)
 	for _, entry := range entries {
-		shard := c.shardOf(layout, entry)
-		if parts[shard] == nil {
-			parts[shard] = make([]side.Entry, 0, share+share/4+1)
+		part := c.partOf(layout, entry)
+		if parts[part] == nil {
+			parts[part] = make([]side.Entry, 0, share+share/4+1)
 		}
-		parts[shard] = append(parts[shard], entry)
+		parts[part] = append(parts[part], entry)
 	}
 	return parts
 }

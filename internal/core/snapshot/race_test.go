@@ -45,9 +45,9 @@ func race(t *testing.T, without memside.Rule, hold bool) (wrong []string) {
 	writeAt(900, busy)
 
 	// The chunk is read at 900.
-	copier := snapshot.Copier{Target: p.Standby, Job: plan.Job{ID: 1, Generation: 1}, Table: p.Table, Window: snapshot.NewWindow(p.Standby.Layout(), 1, 1), Hold: replay.NewTracker(p.Direction).Await}
+	copier := snapshot.Copier{Target: p.Standby, Job: plan.Job{ID: 1, Generation: 1}, Table: p.Table, Window: snapshot.NewWindow(p.Live.Layout(), p.Standby.Layout(), 1, 1), Hold: replay.NewTracker(p.Direction)}
 	if !hold {
-		copier.Hold = func(context.Context, int, uint64, side.Positions) error { return nil }
+		copier.Hold = unheld{}
 	}
 	walk := snapshot.NewWalk(side.Range{}, 3)
 	var copying sync.WaitGroup
@@ -112,3 +112,8 @@ func TestTheRaceIsLostWithoutEachRule(t *testing.T) {
 		})
 	}
 }
+
+// unheld lets every chunk through at once.
+type unheld struct{}
+
+func (unheld) AwaitPart(context.Context, int, uint64, side.Positions) error { return nil }

@@ -38,6 +38,8 @@ type Progress struct {
 type Walk struct {
 	// ahead is how many chunks may be read and not yet done.
 	ahead int
+	// scanBytes bounds one scan.
+	scanBytes int
 
 	mu       sync.Mutex
 	progress Progress
@@ -46,7 +48,7 @@ type Walk struct {
 
 // NewWalk returns a walk that has yet to start, and will have up to so many chunks in flight.
 func NewWalk(r side.Range, chunks int) *Walk {
-	return &Walk{ahead: chunks, progress: Progress{Rest: r}}
+	return &Walk{ahead: chunks, scanBytes: scanBytes, progress: Progress{Rest: r}}
 }
 
 // Progress returns how far the walk has come.
@@ -124,8 +126,8 @@ func (w *Walk) read(ctx context.Context, reader side.Scanner, request side.ScanR
 		}
 	}
 	chunk.Covered, chunk.High = request.Range, side.Positions{}
-	room := scansFor(request.MaxBytes) * scanWeight
-	for request.MaxBytes = min(request.MaxBytes, scanBytes); ; request.Range = chunk.Rest {
+	room := scansFor(request.MaxBytes, w.scanBytes) * scanWeight
+	for request.MaxBytes = min(request.MaxBytes, w.scanBytes); ; request.Range = chunk.Rest {
 		part, err := reader.Scan(ctx, request)
 		if err != nil {
 			return chunk, 0, err
@@ -155,7 +157,7 @@ func (w *Walk) read(ctx context.Context, reader side.Scanner, request side.ScanR
 // extend adds the next scan to a chunk, which may have so many more to come.
 // The chunk's high watermark is the latest of them all.
 func extend(chunk *side.Chunk, part side.Chunk, toCome int) {
-	chunk.Rest, chunk.Last, chunk.Sums = part.Rest, part.Last, part.Sums
+	chunk.Rest, chunk.Last, chunk.Sums, chunk.Hashed = part.Rest, part.Last, part.Sums, part.Hashed
 	chunk.High.Raise(part.High)
 	chunk.Vanished = append(chunk.Vanished, part.Vanished...)
 	switch {

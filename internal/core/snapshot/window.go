@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -24,41 +25,82 @@ const (
 	workerBytes                 = 256 << 20
 	// A worker has about so many bytes of loads on their way for each of its cores, and at least leastChunks loads for each slot.
 	loadingBytesPerCore = 3 << 20
+
+	// Each scan of a database costs several round trips beside its rows, so there a chunk is one scan, of at least databaseChunkBytes.
+	// Replay passes its watermark only at the next batch, so a worker holds databaseBytes to hide that wait.
+	databaseChunkBytes = 4 << 20
+	databaseBytes      = 96 << 20
+	// A load into one of a database's shards holds its rows a second time, as documents. More than partLoads would only wait.
+	partLoads = 6
 )
 
 // Window is how much one worker's walks have in flight. It is safe for concurrent use.
 type Window struct {
 	// ChunkBytes is the size of a chunk, and Chunks how many each walk may hold.
 	ChunkBytes, Chunks int
+	scanBytes          int
 
-	loads  *semaphore.Weighted
-	shards []*semaphore.Weighted
+	loads *semaphore.Weighted
+	parts []*semaphore.Weighted
+	// Of the parts of chunks that have their turn, some are held for replay, and the rest are loading.
+	held, loading atomic.Int64
 }
 
-// NewWindow returns the window of a worker with so many slots and cores, for a target with this layout.
-func NewWindow(target side.Layout, slots, cores int) *Window {
-	w := new(Window)
+// WaitsForReplay reports whether more of what is in flight waits for replay than for the target.
+func (w *Window) WaitsForReplay() bool { return w.held.Load() > w.loading.Load() }
+
+// NewWindow returns the window of a worker with so many slots and cores, between sides with these layouts.
+func NewWindow(source, target side.Layout, slots, cores int) *Window {
+	w := &Window{scanBytes: scanBytes}
 	wanted := max(partBytes*target.Shards, transactionBytes*target.Parts)
-	w.ChunkBytes = scanBytes * max(min(scansFor(wanted), workerBytes/slots/leastChunks/scanBytes), 1)
+	if source.Nodes == 0 {
+		wanted = max(wanted, databaseChunkBytes)
+	}
+	w.ChunkBytes = scanBytes * max(min(scansFor(wanted, scanBytes), workerBytes/slots/leastChunks/scanBytes), 1)
 	w.Chunks = max(min(workerBytes/slots/w.ChunkBytes, target.Shards/shardsPerChunk), leastChunks)
+	if source.Nodes == 0 {
+		w.scanBytes, w.Chunks = w.ChunkBytes, max(w.Chunks, databaseBytes/slots/w.ChunkBytes)
+	}
 	loads := max(loadingBytesPerCore*cores*target.Shards/w.ChunkBytes, slots*leastChunks)
-	w.loads = semaphore.NewWeighted(int64(loads))
-	for range target.Shards {
-		w.shards = append(w.shards, semaphore.NewWeighted(int64((loads+target.Shards-1)/target.Shards)))
+	if target.PartLanes > 0 {
+		loads = partLoads
+	}
+	w.loads = semaphore.NewWeighted(int64(loads * target.AllParts() / target.Shards))
+	for range target.AllParts() {
+		w.parts = append(w.parts, semaphore.NewWeighted(int64((loads+target.Shards-1)/target.Shards)))
 	}
 	return w
 }
 
+// NewWalk returns a walk within the window.
+func (w *Window) NewWalk(r side.Range) *Walk {
+	walk := NewWalk(r, w.Chunks)
+	walk.scanBytes = w.scanBytes
+	return walk
+}
+
 // turn runs a load when the shard's turn comes. The worker's lanes would queue behind any
 // more, on its cores and its link. A stalled shard holds only its own share of the turns.
-func (w *Window) turn(ctx context.Context, shard int, load func() error) error {
-	for _, turns := range []*semaphore.Weighted{w.shards[shard], w.loads} {
-		if err := turns.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer turns.Release(1)
+//
+// The load is held for replay only within its turn. If it had to queue, replay has long passed
+// its watermark by then, and one look at the cursors serves all the loads behind it.
+func (w *Window) turn(ctx context.Context, part int, hold, load func() error) error {
+	if err := w.parts[part].Acquire(ctx, 1); err != nil {
+		return err
 	}
+	defer w.parts[part].Release(1)
+	w.held.Add(1)
+	err := hold()
+	if w.held.Add(-1); err != nil {
+		return err
+	}
+	w.loading.Add(1)
+	defer w.loading.Add(-1)
+	if err := w.loads.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.loads.Release(1)
 	return load()
 }
 
-func scansFor(bytes int) int { return (bytes + scanBytes - 1) / scanBytes }
+func scansFor(bytes, each int) int { return (bytes + each - 1) / each }

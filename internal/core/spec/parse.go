@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -86,6 +88,7 @@ var (
 	}{
 		{regexp.MustCompile(`(?m)^ *\t[ \t]*[^#\s]`), "the line is indented with a tab; YAML takes only spaces"},
 		{regexp.MustCompile(`(?m)^ *\x{A0}|:\x{A0}`), "the line has a no-break space; replace it with a plain one"},
+		{regexp.MustCompile(`(?m)(^|[{,]) *\* *:`), `the name * needs quotes: write "*"`},
 		{regexp.MustCompile("(?m)^```"), "the line is a Markdown code fence; remove it"},
 		{regexp.MustCompile(`(?m)^[^#"'\n]*[^$#"'\n][\[{][^#"'\n]*\$\{`), "within { } or [ ], a value with ${NAME} needs quotes"},
 	}
@@ -123,6 +126,7 @@ func (r *reader) file(root *yaml.Node) *File {
 		"accept_lost":      func(n *yaml.Node) { f.AcceptLost = r.list(n, "accept_lost") },
 		"max_rate":         func(n *yaml.Node) { f.MaxBytesPerSecond = r.size(n, "max_rate", "/s") },
 		"max_slowdown":     func(n *yaml.Node) { f.MaxSlowdownPercent = r.slowdown(n) },
+		"compare_reads":    func(n *yaml.Node) { f.CompareReadsPercent = r.share(n, "compare_reads") },
 		"max_retained_log": func(n *yaml.Node) { f.MaxRetainedLogBytes = r.size(n, "max_retained_log", "") },
 		"max_mismatches":   func(n *yaml.Node) { f.MaxMismatches = r.count(n, "max_mismatches") },
 	}, "name", "source", "target")
@@ -138,6 +142,16 @@ func (r *reader) name(n *yaml.Node) string {
 		r.fail(n, "name must be one line of at most %d bytes", maxNameBytes)
 	}
 	return name
+}
+
+func (r *reader) share(n *yaml.Node, name string) float64 {
+	number, marked := strings.CutSuffix(r.text(n, name), "%")
+	percent, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
+	if err == nil && marked && percent >= 0 && percent <= 100 {
+		return percent
+	}
+	r.fail(n, "%s is a percentage from 0%% to 100%%, such as 1%%", name)
+	return 0
 }
 
 func (r *reader) slowdown(n *yaml.Node) *int {
@@ -162,6 +176,15 @@ func (r *reader) endpoint(n *yaml.Node, role string) (e Endpoint) {
 		},
 		"app_users": func(n *yaml.Node) { e.AppUsers = r.list(n, role+".app_users") },
 		"readers":   func(n *yaml.Node) { e.Readers, readers = r.list(n, role+".readers"), n },
+		"max_unspooled": func(n *yaml.Node) {
+			// An idle migration moves its cut only every 4 s.
+			e.MaxUnspooled, _ = time.ParseDuration(r.text(n, role+".max_unspooled"))
+			if role != "target" {
+				r.fail(n, "only the target takes max_unspooled")
+			} else if e.MaxUnspooled < 5*time.Second {
+				r.fail(n, "target.max_unspooled is a time of at least 5s, such as 10s or 1m")
+			}
+		},
 		"fence": func(n *yaml.Node) {
 			kind := r.text(n, role+".fence")
 			if e.GatewayFence = kind == "gateway"; role != "target" {
@@ -181,21 +204,39 @@ func (r *reader) endpoint(n *yaml.Node, role string) (e Endpoint) {
 }
 
 func (r *reader) rules(n *yaml.Node) (rules mapping.Rules) {
+	sections := map[string]*yaml.Node{}
 	for key, value := range r.entries(n, "mapping") {
-		if rules == nil {
-			rules = mapping.Rules{}
+		sections[key.Value] = value
+	}
+	if len(sections) == 0 {
+		return nil
+	}
+	rules = mapping.Rules{}
+	if section := sections[mapping.AllTables]; section != nil {
+		shared := r.tableRule(section, `mapping."*"`, mapping.TableRule{})
+		if rules[mapping.AllTables] = shared; shared.Collection != "" || shared.Embed != nil {
+			r.fail(section, `mapping."*" is for every table, so it takes no collection and no embed; give those under a table's name`)
 		}
-		rules[key.Value] = r.tableRule(value, "mapping."+Redact(key.Value))
+		delete(sections, mapping.AllTables)
+	}
+	for _, name := range slices.Sorted(maps.Keys(sections)) {
+		rules[name] = r.tableRule(sections[name], "mapping."+Redact(name), rules[mapping.AllTables].Switches())
 	}
 	return rules
 }
 
-func (r *reader) tableRule(n *yaml.Node, path string) (rule mapping.TableRule) {
+// tableRule returns a rule with the settings of a section in place of its own.
+func (r *reader) tableRule(n *yaml.Node, path string, rule mapping.TableRule) mapping.TableRule {
 	r.fields(n, path, handlers{
 		"collection": func(n *yaml.Node) { rule.Collection = r.text(n, path+".collection") },
 		"shard_key": func(n *yaml.Node) {
 			rule.ShardKey = r.filledList(n, path+".shard_key", "leave it out for the default")
 		},
+		"embed":         func(n *yaml.Node) { rule.Embed = r.embedRule(n, path+".embed") },
+		"claims":        func(n *yaml.Node) { rule.Claims = new(r.flag(n, path+".claims")) },
+		"omit_nulls":    func(n *yaml.Node) { rule.OmitNulls = r.flag(n, path+".omit_nulls") },
+		"key_fields":    func(n *yaml.Node) { rule.KeyFields = r.flag(n, path+".key_fields") },
+		"ignore_fields": func(n *yaml.Node) { rule.IgnoreFields = append([]string{}, r.list(n, path+".ignore_fields")...) },
 		"every_version": func(n *yaml.Node) { rule.EveryVersion = r.flag(n, path+".every_version") },
 		"columns": func(n *yaml.Node) {
 			rule.Columns = map[string]mapping.ColumnRule{}

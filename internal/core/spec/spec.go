@@ -2,7 +2,11 @@
 // functions keep no state and may be called from any goroutine.
 package spec
 
-import "github.com/tidemark/tidemark/internal/core/mapping"
+import (
+	"time"
+
+	"github.com/tidemark/tidemark/internal/core/mapping"
+)
 
 // File is a migration file with its variables expanded. Its URLs may hold
 // passwords: pass them through Redact before showing them.
@@ -22,6 +26,9 @@ type File struct {
 	// MaxSlowdownPercent is how much the copy and the proof may raise
 	// production's p99. Nil is the default, and zero does not watch it.
 	MaxSlowdownPercent *int `json:"max_slowdown_percent,omitempty"`
+	// CompareReadsPercent of the gateways' reads are also made on the side that is not live. That shows its latency and warms
+	// its cache. It is off because it adds reads; turn it on for the days before a cutover. See journal/compared-reads.md.
+	CompareReadsPercent float64 `json:"compare_reads_percent,omitempty"`
 	// MaxRetainedLogBytes caps the log that the migration holds back. Zero is the default.
 	MaxRetainedLogBytes int64 `json:"max_retained_log_bytes,omitempty"`
 	// MaxMismatches caps the mismatched keys on record. Zero is the default.
@@ -37,4 +44,8 @@ type Endpoint struct {
 	Readers []string `json:"readers,omitempty"`
 	// GatewayFence is `fence: gateway`: only the gateway obeys this side's fence.
 	GatewayFence bool `json:"gateway_fence,omitempty"`
+	// MaxUnspooled has the gateways refuse writes to a live target while the spool's cut is older. That bounds what the target's loss can
+	// strand. It is off because an outage of the source or of replay then stops writes; turn it on where a lost write is worse than a refused one.
+	// See journal/the-spool.md.
+	MaxUnspooled time.Duration `json:"max_unspooled,omitempty"`
 }

@@ -95,6 +95,9 @@ func TestFaultsNameTheirLinesAndNoPassword(t *testing.T) {
 		"name: ${UNSET}\nsource: {url: 'u:s3cret@h'}\ntarget: {url: 'x://u:${s3cret@h'}": {
 			"line 1: name needs the environment variable UNSET", "line 2: source.url must be", "line 3: target.url has a ${",
 		},
+		"name: k\nsource: {url: x://h, max_unspooled: 5s}\ntarget: {url: x://h, max_unspooled: 5}": {
+			"line 2: only the target takes max_unspooled", "line 3: target.max_unspooled is a time of at least 5s",
+		},
 		"name: k\nsource: {url: x://h, fence: gateway}\ntarget: {url: x://h, fence: none}": {
 			"line 2: only the target's fence", "line 3: target.fence must be roles or gateway",
 		},

@@ -32,7 +32,7 @@ target:
 // Starter returns a commented migration file with the name and the endpoints of
 // seed, for these tables, which leaves out the tools' tables and accepts the takeovers. A password that is not a ${NAME} already is replaced by
 // ${SOURCE_PASSWORD} or ${TARGET_PASSWORD}.
-func Starter(seed File, tables []*record.Table, tools []ToolTable, takeovers []record.Takeover) []byte {
+func Starter(seed File, tables []*record.Table, tools []ToolTable, takeovers []record.Takeover, proposals ...Proposal) []byte {
 	file := fmt.Appendf(nil, starterHead, quoteValue(seed.Name),
 		starterURL(seed.Source.URL, "${SOURCE_PASSWORD}"), quoteList(seed.Source.AppUsers),
 		starterURL(seed.Target.URL, "${TARGET_PASSWORD}"), quoteList(seed.Target.AppUsers))
@@ -45,11 +45,13 @@ func Starter(seed File, tables []*record.Table, tools []ToolTable, takeovers []r
 	if file = appendTakeovers(file, takeovers); len(tables) == 0 {
 		return file
 	}
+	file = appendProposals(file, proposals, len(takeovers) > 0)
 	file = append(file, "\n# Every table is migrated, new ones too, unless you list some.\n# tables:\n"...)
 	for _, t := range tables {
 		file = fmt.Appendf(file, "#   - %s\n", quoteValue(t.Name))
 	}
-	file = append(file, "\n# This is the default mapping. Uncomment and edit what should differ. A table with no\n# shard_key gets one under which its uniqueness rules hold, or stays on one shard.\n# mapping:\n"...)
+	file, opening := appendClaims(file, proposals)
+	file = append(file, "\n# This is the default mapping. Uncomment and edit what should differ. A table with no\n# shard_key gets one under which its uniqueness rules hold, or stays on one shard.\n"+opening...)
 	mapped, _ := mapping.Apply(tables, nil) // check reports the problems
 	for _, t := range mapped {
 		if len(file) > maxFileBytes/2 {

@@ -27,6 +27,8 @@ type Attempt struct {
 	Inspect func(context.Context) error
 	// Lookout, if set, watches the old side, and has its say at the same time.
 	Lookout side.Lookout
+	// AcceptOrphans lets the new side open with rows that break its rules.
+	AcceptOrphans bool
 	// Passed is told of each step as it ends.
 	Passed func(step string)
 }
@@ -48,7 +50,7 @@ func (a Attempt) Fence(ctx context.Context) (frozen, noted side.Positions, err e
 			return insist(ctx, func() (side.Position, error) { return sealer.SealAt(ctx, shard, a.Number, least) })
 		})
 	} else {
-		err = side.EachShard(ctx, standby, func(ctx context.Context, shard int) error { return a.drain(ctx, shard, frozen) })
+		err = a.drainAll(ctx, frozen)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("drain replay: %w", err)
@@ -60,8 +62,8 @@ func (a Attempt) Fence(ctx context.Context) (frozen, noted side.Positions, err e
 		if sealer == nil {
 			noted, err = a.seal(ctx, frozen)
 		}
-		if vetter := standby.As.Vetter; vetter != nil && err == nil {
-			err = vetter.Vet(ctx)
+		if err == nil {
+			err = a.vet(ctx)
 		}
 		return err
 	})
@@ -77,6 +79,19 @@ func (a Attempt) Fence(ctx context.Context) (frozen, noted side.Positions, err e
 	})
 	err = group.Wait()
 	return frozen, noted, err
+}
+
+func (a Attempt) vet(ctx context.Context) (err error) {
+	if vetter := a.Direction.Standby.As.Vetter; vetter != nil {
+		if err = vetter.Vet(ctx); a.AcceptOrphans {
+			err = side.IgnoringOrphans(err)
+		}
+	}
+	return err
+}
+
+func (a Attempt) drainAll(ctx context.Context, frozen side.Positions) error {
+	return side.EachShard(ctx, a.Direction.Standby, func(ctx context.Context, shard int) error { return a.drain(ctx, shard, frozen) })
 }
 
 func (a Attempt) drain(ctx context.Context, shard int, frozen side.Positions) error {

@@ -23,8 +23,18 @@ func CarryOut(ctx context.Context, d plan.Direction, state *plan.State, opened f
 			opened()
 		}
 	})
-	standbyErr := settle(ctx, d.Standby, func(ctx context.Context, shard int) error {
-		if state.Switch.Decision == plan.Commit {
+	var standbyErr error
+	if !state.Rescue.LeftTarget() {
+		standbyErr = StandBy(ctx, d, state, state.Switch.Decision == plan.Commit)
+	}
+	both.Wait()
+	return errors.Join(liveErr, standbyErr)
+}
+
+// StandBy is the half of CarryOut that needs only the standby.
+func StandBy(ctx context.Context, d plan.Direction, state *plan.State, committed bool) error {
+	return settle(ctx, d.Standby, func(ctx context.Context, shard int) error {
+		if committed {
 			if err := turnCursors(ctx, d, shard, state); err != nil {
 				return err
 			}
@@ -32,8 +42,6 @@ func CarryOut(ctx context.Context, d plan.Direction, state *plan.State, opened f
 		_, err := d.Standby.MoveFence(ctx, shard, side.Fence{Attempt: state.Attempt, Step: side.Standby})
 		return err
 	})
-	both.Wait()
-	return errors.Join(liveErr, standbyErr)
 }
 
 // OpenLive is the half of CarryOut that needs only the live side.

@@ -8,15 +8,12 @@ import (
 )
 
 const (
-	// FloorBytesPerSecond is the least budget, for each node of the live side.
+	// FloorBytesPerSecond is the least budget, for each node of the live side, or for a side that does not name its nodes.
 	FloorBytesPerSecond = 4 << 20
-	// DatabaseFloorBytesPerSecond is that for a side that does not name its nodes. A byte
-	// costs PostgreSQL about eight times what it costs a built-in node.
-	DatabaseFloorBytesPerSecond = 1 << 20
 	// Work starts at startFloors times the floor, which grows by startFactor with each tick that raises no suspicion.
 	startFloors, startFactor = 8, 1.5
-	// Where only probes tell of production, it starts with the brake on, at probedFloors times the floor.
-	probedFloors = 2
+	// A limit of up to nearFloors times the floor is said to be at it.
+	nearFloors = 1.5
 	// A limit is lifted once it is slack times what the work has used in about the last usedMemory ticks.
 	slack, usedMemory = 4, 3
 	// The brake comes on at between these parts of the rate that did the harm.
@@ -72,9 +69,11 @@ type Decision struct {
 	// WorkShare is about how much of the time the lulls leave for work.
 	WorkShare float64
 	Reason    Reason
-	// Braking says that harm has been shown, and AtFloor that the budget would be lower if it could.
+	// Braking says that harm has been shown, and AtFloor that the budget can fall little further.
 	Braking, AtFloor bool
-	Reads, Writes    Reading
+	// Fastest is the most bytes a second that the work has read.
+	Fastest       float64
+	Reads, Writes Reading
 }
 
 // Brake lets the work run at full speed until it is shown to harm production.
@@ -89,8 +88,9 @@ type Brake struct {
 	job          uint64
 	// reason is empty until the work starts.
 	reason Reason
-	// read and worked are the recent ticks' bytes, and the part of them that was for work.
+	// read and worked are the recent ticks' bytes outside the lulls, and the part of them that was for work.
 	read, worked mean
+	fastest      float64
 	// warned counts down the ticks since harm was last shown.
 	warned int
 	// resting counts down the ticks of a long rest, before which the lulls had swollen by so much.
@@ -100,14 +100,15 @@ type Brake struct {
 
 // Step takes one tick's observation and returns the budget for the next.
 func (b *Brake) Step(o Observation) Decision {
-	b.floor = max(FloorBytesPerSecond*float64(o.Nodes), DatabaseFloorBytesPerSecond)
+	b.floor = FloorBytesPerSecond * float64(max(o.Nodes, 1))
 	for range min(o.Missed, b.calendar.known) {
 		b.calendar.pass()
 	}
 	kind, working := b.calendar.pass()
 	if o.Working {
-		b.read.add(float64(o.Bytes)/o.elapsed().Seconds(), usedMemory)
+		b.read.add(max(float64(o.Bytes)/o.elapsed().Seconds()-(1-working)*b.rate().InLulls, 0), usedMemory)
 		b.worked.add(working, usedMemory)
+		b.fastest = max(b.fastest, b.read.value())
 	}
 	if o.Missed > 0 || o.Working && o.MaxGrowth == 0 {
 		kind = unclear
@@ -121,7 +122,7 @@ func (b *Brake) Step(o Observation) Decision {
 		b.set(0, "")
 	case b.reason == "" && o.Probed:
 		// Probes do not see a backlog in the application, so the work must not be the one to start it.
-		b.set(probedFloors*b.floor, SlowReads)
+		b.set(b.floor, SlowReads)
 	case b.reason == "" || b.reason == Starting && !o.Working:
 		b.set(startFloors*b.floor, Starting)
 	case o.Job != b.job && b.braking() && !o.Probed:
@@ -141,13 +142,23 @@ func (b *Brake) Step(o Observation) Decision {
 	b.job = o.Job
 	share := b.plan(o, allowed)
 	return Decision{
-		Rate: Rate{BytesPerSecond: b.limit, Lulls: Lulls{Ticks: b.calendar.lulls}}, WorkShare: share,
-		Reason: b.reason, Braking: b.braking(), AtFloor: b.braking() && b.limit <= b.floor,
+		Rate: b.rate(), WorkShare: share,
+		Reason: b.reason, Braking: b.braking(), AtFloor: b.braking() && b.limit <= nearFloors*b.floor, Fastest: b.fastest,
 		Reads: b.reads.reading(), Writes: b.writes.reading(),
 	}
 }
 
 func (b *Brake) braking() bool { return b.reason == SlowReads || b.reason == SlowWrites }
+
+// rate has braked work go on at the floor in a lull. A trial then shows only the harm that
+// a lower limit could take away, so harm that comes with any work at all cannot hold the limit down.
+func (b *Brake) rate() Rate {
+	rate := Rate{BytesPerSecond: b.limit, Lulls: Lulls{Ticks: b.calendar.lulls}}
+	if b.braking() && b.resting == 0 {
+		rate.InLulls = b.floor
+	}
+	return rate
+}
 
 // used is the work's recent rate between the lulls.
 func (b *Brake) used() float64 { return b.read.value() / max(b.worked.value(), 1.0/usedMemory) }

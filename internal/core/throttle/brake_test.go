@@ -99,6 +99,24 @@ func TestLatencyThatTheWorkDoesNotCauseCostsOneRest(t *testing.T) {
 	}
 }
 
+func TestHarmThatNoBudgetLessensDoesNotHoldTheWorkAtTheFloor(t *testing.T) {
+	t.Parallel()
+	for _, probed := range []bool{false, true} {
+		least, middle, _ := overSeeds(func(seed uint64) float64 {
+			p := newPlant(seed, 2500, 0)
+			p.toll, p.noise, p.probed = 0.6, 0.15, probed
+			p.start()
+			p.run(2 * time.Minute)
+			_, share := p.run(2 * time.Minute)
+			return share * fullRate / FloorBytesPerSecond
+		})
+		t.Logf("probed %v: the work ran at %.1f times the floor, and at worst %.1f", probed, middle, least)
+		if middle < 20 || least < 2 {
+			t.Fail()
+		}
+	}
+}
+
 func TestNeverBelowTheFloor(t *testing.T) {
 	p := newPlant(1, 5000, 0)
 	p.drag, p.nodes = 1000, 3

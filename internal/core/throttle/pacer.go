@@ -27,11 +27,14 @@ const (
 
 // Rate is how fast work may go. The zero Rate has no limit.
 type Rate struct {
-	// BytesPerSecond holds between the lulls.
+	// BytesPerSecond holds between the lulls, and InLulls in them, where 0 is no work.
 	BytesPerSecond float64 `json:"bytes_per_second,omitempty"`
+	InLulls        float64 `json:"in_lulls,omitempty"`
 	Lulls          Lulls   `json:"lulls,omitzero"`
 	// Yield says that there is production traffic, to which reads of the live side give way.
 	Yield bool `json:"yield,omitempty"`
+	// Aside says that the live side is built in and busy, so that workers and the standby stand aside on a machine that they share with it.
+	Aside bool `json:"aside,omitempty"`
 	// Capped says that the limit is the operator's, which counts bytes alone.
 	Capped bool `json:"capped,omitempty"`
 }
@@ -39,7 +42,7 @@ type Rate struct {
 // AtMost returns the rate under a further limit, where 0 is none.
 func (r Rate) AtMost(bytesPerSecond float64) Rate {
 	if bytesPerSecond > 0 && (r.BytesPerSecond == 0 || bytesPerSecond < r.BytesPerSecond) {
-		r.BytesPerSecond, r.Capped = bytesPerSecond, false
+		r.BytesPerSecond, r.InLulls, r.Capped = bytesPerSecond, min(r.InLulls, bytesPerSecond), false
 	}
 	return r
 }
@@ -53,8 +56,14 @@ func (r Rate) CappedAt(bytesPerSecond float64) Rate {
 
 // Part returns a fraction of the rate.
 func (r Rate) Part(fraction float64) Rate {
-	r.BytesPerSecond *= fraction
+	r.BytesPerSecond, r.InLulls = r.BytesPerSecond*fraction, r.InLulls*fraction
 	return r
+}
+
+// allowance is the bytes that a limited rate allows in a stretch of time, counting from when it was received.
+func (r Rate) allowance(from, to time.Duration) float64 {
+	rest := r.Lulls.rest(from, to)
+	return (to-from-rest).Seconds()*r.BytesPerSecond + rest.Seconds()*r.InLulls
 }
 
 // Pacer spreads bytes over time. The size of a piece of work is known only once it is
@@ -88,6 +97,17 @@ func (p *Pacer) Yields() bool {
 func (p *Pacer) Yielding(ctx context.Context) context.Context {
 	if p.Yields() {
 		return yield.Ask(ctx)
+	}
+	return ctx
+}
+
+// StandingAside is for a piece of work on the worker and the standby. It marks ctx if the rate says Aside.
+func (p *Pacer) StandingAside(ctx context.Context) context.Context {
+	p.mu.Lock()
+	aside := p.rate.Aside
+	p.mu.Unlock()
+	if aside {
+		return yield.StandAside(ctx)
 	}
 	return ctx
 }
@@ -128,13 +148,12 @@ func (p *Pacer) pay() {
 	if p.rate.BytesPerSecond == 0 {
 		p.paid = p.charged
 	} else {
-		working := now.Sub(p.at) - p.rate.Lulls.rest(p.at.Sub(p.set), now.Sub(p.set))
-		p.paid = min(p.charged, p.paid+working.Seconds()*p.rate.BytesPerSecond)
+		p.paid = min(p.charged, p.paid+p.rate.allowance(p.at.Sub(p.set), now.Sub(p.set)))
 	}
 	p.at = now
 }
 
-// Admit waits until all earlier pieces are paid for, and no lull is under way. It
+// Admit waits until all earlier pieces are paid for, and no lull forbids work. It
 // charges for one more at once, so that pieces start one by one and never in a burst.
 // Unless it fails, the caller passes what was charged to Settle.
 func (p *Pacer) Admit(ctx context.Context) (charged int, err error) {
@@ -170,11 +189,14 @@ func (p *Pacer) until(due float64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.pay()
-	switch now := p.at.Sub(p.set); {
-	case p.rate.Lulls.rest(now, now+1) > 0:
-		return p.rate.Lulls.rest(now, now+recheckInterval)
-	case p.paid >= due:
+	rate, most := p.rate.BytesPerSecond, recheckInterval
+	if now := p.at.Sub(p.set); p.rate.Lulls.rest(now, now+1) > 0 {
+		if rate, most = p.rate.InLulls, p.rate.Lulls.rest(now, now+recheckInterval); rate == 0 {
+			return most
+		}
+	}
+	if p.paid >= due {
 		return 0
 	}
-	return time.Duration(min((due-p.paid)/p.rate.BytesPerSecond, recheckInterval.Seconds()) * float64(time.Second))
+	return time.Duration(min((due-p.paid)/rate, most.Seconds()) * float64(time.Second))
 }

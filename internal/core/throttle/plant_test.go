@@ -21,6 +21,8 @@ type plant struct {
 	perSecond, contention float64
 	// drag is how much longer every request takes at fullRate and 10,000 a second, as in a queue.
 	drag float64
+	// toll is how much longer every request takes while there is any work at all.
+	toll float64
 	// linger is how long the work goes on doing harm, as compactions do, and debt what is left of it.
 	linger time.Duration
 	debt   float64
@@ -50,7 +52,7 @@ func (p *plant) run(d time.Duration) (p99, share float64) {
 	for range d / Tick {
 		rate := 0.0
 		if p.busy {
-			rate = p.applied.AtMost(full).BytesPerSecond * (1 - p.applied.Lulls.rest(Tick, 2*Tick).Seconds()/Tick.Seconds())
+			rate = p.applied.AtMost(full).allowance(Tick, 2*Tick) / Tick.Seconds()
 		}
 		p.debt += (rate - p.debt) * Tick.Seconds() / max(p.linger, Tick).Seconds()
 		counts := p.serve(p.debt / full * p.perSecond / 10_000)
@@ -75,7 +77,7 @@ func (p *plant) serve(load float64) latency.Counts {
 		if p.random.Float64() < p.contention*load {
 			seconds *= 2 + 3*p.random.Float64()
 		}
-		took.record(seconds * (1 + p.drag*load))
+		took.record(seconds * (1 + p.drag*load + min(p.toll, 1e6*load)))
 	}
 	p.spared.add(spared.counts(), Tick, math.MaxInt64)
 	return took.counts()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/replay"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -60,7 +61,7 @@ func (b belief) predatesNotNull(stored side.Entry) bool {
 // mismatch compares what the standby stores with what it should.
 func (c Checker) mismatch(want belief, stored side.Entry) plan.MismatchKind {
 	switch {
-	case !want.Vanished && want.Problem == "" && stored.Problem == "" && (record.Matches(want.Row, stored.Row) || record.Matches(c.written(want), stored.Row)):
+	case !want.Vanished && want.Problem == "" && stored.Problem == "" && (want.table.Matches(want.Row, stored.Row) || want.table.Matches(c.written(want), stored.Row)):
 		return plan.Equal
 	case !stored.Exists():
 		return plan.Missing
@@ -100,11 +101,16 @@ type Checker struct {
 	Only plan.Columns
 	// Bytes counts what has been read back.
 	Bytes *atomic.Int64
+	// Outlast is the feed's, for a follower.
+	Outlast replay.Outlaster
+	// own says that the beliefs are of what replay has applied, and
 	// glance has reads only clear beliefs: see side.LookupRequest.
-	glance bool
+	own, glance bool
 	// sample and asOf spare reads of the standby a watermark and a wait, in the same way.
 	sample bool
 	asOf   side.Positions
+	// hashed lists the columns that the beliefs have hashed.
+	hashed []uint32
 	// sizes has, by table, the size of the largest row lately read for a partial one. Only a follower has those.
 	sizes *sync.Map
 }
@@ -134,7 +140,12 @@ func (c Checker) read(ctx context.Context, from side.Side, beliefs []belief, lim
 	if len(beliefs) == 0 {
 		return stored, side.Positions{}, nil
 	}
-	entries, highs, err := side.LookupAll(ctx, from, requests)
+	var entries []side.Entry
+	var highs side.Positions
+	err := c.Outlast.Do(ctx, func(ctx context.Context) (err error) {
+		entries, highs, err = side.LookupAll(ctx, from, requests)
+		return err
+	})
 	if err != nil {
 		return stored, nil, err
 	}
@@ -148,7 +159,7 @@ func (c Checker) read(ctx context.Context, from side.Side, beliefs []belief, lim
 }
 
 func (c Checker) lookupOf(table *record.Table, beliefs []belief, indexes []int, room *side.Room) side.LookupRequest {
-	request := side.LookupRequest{Table: table, Keys: make([]record.Key, len(indexes)), Expect: make([]record.Row, len(indexes)), Glance: c.glance, Sample: c.sample, AsOf: c.asOf, Room: room}
+	request := side.LookupRequest{Table: table, Keys: make([]record.Key, len(indexes)), Expect: make([]record.Row, len(indexes)), Glance: c.glance, Sample: c.sample, AsOf: c.asOf, Room: room, Hash: c.hashed, Own: c.own && c.sample}
 	for j, i := range indexes {
 		request.Keys[j] = beliefs[i].Key
 		if !beliefs[i].Row.Partial() {
@@ -192,6 +203,7 @@ func (c Checker) reread(ctx context.Context, beliefs []belief, limit int) (side.
 	for i := range beliefs {
 		beliefs[i].Row = nil
 	}
+	c.Outlast = nil // It is for the standby's failures.
 	stored, high, err := c.read(ctx, c.Direction.Live, beliefs, limit)
 	for i := range beliefs {
 		beliefs[i].Row, beliefs[i].Problem, beliefs[i].Vanished = stored[i].Row, stored[i].Problem, stored[i].Vanished

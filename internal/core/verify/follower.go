@@ -2,6 +2,7 @@ package verify
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,13 +10,19 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/replay"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // A follower reads back what its lane wrote every auditInterval, or as soon as
 // its auditBytes have gathered. At twice that, the lane waits.
-const auditInterval = 500 * time.Millisecond
+// Each table costs the standby a query, so over many the interval grows, up to longestAuditInterval.
+const (
+	auditInterval         = 500 * time.Millisecond
+	auditIntervalPerTable = 10 * time.Millisecond
+	longestAuditInterval  = 1500 * time.Millisecond
+)
 
 // Follower reads back every version that one lane writes, and judges the lane's
 // suspects. It works from the changes as the log gave them, not from the
@@ -38,9 +45,12 @@ type Follower struct {
 	through      side.Position
 	pending      *versions
 	pendingBytes int
-	audit        *audit
-	audited      time.Time
-	trials       []*trial
+	// families has those for the next inquiry.
+	families map[side.RowID]belief
+	inquiry  *inquiry
+	audit    *audit
+	auditDue time.Time
+	trials   []*trial
 	// waiting has the trials that have yet to start, and parts those that come first, of one whose rows were too large.
 	waiting, parts []*trial
 	// taken is what take has marked for the next readBack.
@@ -57,16 +67,17 @@ type audit struct {
 	through side.Position
 	done    chan struct{}
 	doubted []belief
+	inquiry inquiry
 	err     error
 }
 
 // NewFollower returns the follower of a lane of stream that is proven up to a
 // position. It leaves unsettled tables to the sweep that will follow their copy.
 func NewFollower(checker Checker, stream, auditBytes int, proven side.Position, unsettled func(table string) bool) *Follower {
-	checker.sizes = new(sync.Map)
+	checker.sizes, checker.own = new(sync.Map), true
 	f := &Follower{
 		checker: checker, stream: stream, auditBytes: auditBytes, unsettled: unsettled,
-		wake: chansync.NewSignal(), asked: make(chan *trial, MaxWaitingTrials), pending: newVersions(0),
+		wake: chansync.NewSignal(), asked: make(chan *trial, MaxWaitingTrials), pending: newVersions(0), families: map[side.RowID]belief{},
 	}
 	f.timer = time.AfterFunc(0, f.wake.Raise)
 	f.proven.Store(&proven)
@@ -177,7 +188,7 @@ func (f *Follower) judgeVersions(ctx context.Context, due []version, stored []fi
 	var wrong []plan.WrongVersion
 	for i, v := range due {
 		kind := stored[i].kind
-		if kind == plan.Equal {
+		if kind == plan.Equal || kind == plan.Missing && f.checker.onlyMarked(v.belief) {
 			continue
 		}
 		doubted = append(doubted, v.belief)
@@ -210,7 +221,11 @@ func (f *Follower) Applied(changes []side.Change, refused []side.Rejection, thro
 			continue
 		}
 		inherited := !f.inherited.Before(change.Position)
-		f.pending.add(version{belief: beliefOf(change), position: change.Position, inherited: inherited, reread: change.Reread && inherited})
+		if b := beliefOf(change); inherited && f.checker.marks(change.Table) {
+			f.families[b.id()] = b
+		} else {
+			f.pending.add(version{belief: b, position: change.Position, inherited: inherited, reread: change.Reread && inherited})
+		}
 		f.pendingBytes += change.Weight()
 		for _, t := range f.trials {
 			t.note(change)
@@ -230,6 +245,9 @@ func (f *Follower) Turn(ctx context.Context, rewrite replay.Rewrite) error {
 			return err
 		}
 	}
+	if err := f.endInquiry(ctx); err != nil {
+		return err
+	}
 	if f.audit != nil && (closed(f.audit.done) || f.pendingBytes >= 2*f.auditBytes) {
 		if err := f.endAudit(ctx, rewrite); err != nil {
 			return err
@@ -238,8 +256,8 @@ func (f *Follower) Turn(ctx context.Context, rewrite replay.Rewrite) error {
 	if f.audit != nil {
 		return nil
 	}
-	switch wait := auditInterval - time.Since(f.audited); {
-	case len(f.pending.list) == 0:
+	switch wait := time.Until(f.auditDue); {
+	case len(f.pending.list)+len(f.families) == 0:
 		f.prove(f.through)
 	case f.pendingBytes >= f.auditBytes || wait <= 0 && rewrite != nil:
 		f.startAudit(ctx)
@@ -258,29 +276,39 @@ func closed(c <-chan struct{}) bool {
 	}
 }
 
-func (f *Follower) prove(p side.Position) { f.proven.Store(new(side.Later(f.Proven(), p))) }
+func (f *Follower) prove(p side.Position) {
+	if f.inquiry == nil {
+		f.proven.Store(new(side.Later(f.Proven(), p)))
+	}
+}
 
 func (f *Follower) startAudit(ctx context.Context) {
 	a := &audit{versions: f.pending, through: f.through, done: make(chan struct{})}
-	f.audit, f.audited = a, time.Now()
+	f.audit = a
 	f.pending, f.pendingBytes = newVersions(len(a.list)), 0
-	beliefs := make([]belief, 0, len(a.list))
+	beliefs, tables := make([]belief, 0, len(a.list)), map[*record.Table]bool{}
 	for i := range a.list {
 		if !a.list[i].read {
-			beliefs = append(beliefs, a.list[i].belief)
+			beliefs, tables[a.list[i].table] = append(beliefs, a.list[i].belief), true
 		}
 	}
+	f.auditDue = time.Now().Add(min(max(time.Duration(len(tables))*auditIntervalPerTable, auditInterval), longestAuditInterval))
+	families := slices.Collect(maps.Values(f.families))
+	clear(f.families)
 	go func() {
 		defer f.wake.Raise()
 		defer close(a.done)
 		if a.err = f.checker.markWrites(ctx); a.err == nil {
 			a.doubted, a.err = f.checker.doubt(ctx, beliefs)
 		}
+		if a.err == nil {
+			a.inquiry, a.err = f.checker.inquire(ctx, families)
+		}
 	}()
 }
 
 func (c Checker) markWrites(ctx context.Context) error {
-	return plan.Blame(c.Direction.Standby.MarkWrites(ctx), false, 0)
+	return plan.Blame(c.Outlast.Do(ctx, c.Direction.Standby.MarkWrites), false, 0)
 }
 
 // endAudit brings the doubted keys up to the lane's cursor, and reads them there.
@@ -298,6 +326,9 @@ func (f *Follower) endAudit(ctx context.Context, rewrite replay.Rewrite) error {
 		}
 	}
 	if done, err := f.readBack(ctx, due, false, rewrite); !done || err != nil {
+		return err
+	}
+	if err := f.startInquiry(ctx, a.inquiry); err != nil {
 		return err
 	}
 	f.audit = nil

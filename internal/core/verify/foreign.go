@@ -3,6 +3,7 @@ package verify
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -31,7 +32,7 @@ func (l ForeignLog) records(change *side.Change) bool {
 	return l.Foreign(change.Position) && (l.Precedes == nil || !l.Precedes(change)) && (change.Kind != side.Reshape || l.Retried == nil || !l.Retried(change))
 }
 
-// Next implements side.Log.
+// Next implements side.Log. It leaves out the marks that have no root, which were only for the record.
 func (l ForeignLog) Next(ctx context.Context) (side.LogBatch, error) {
 	batch, err := l.Log.Next(ctx)
 	if err != nil {
@@ -39,6 +40,9 @@ func (l ForeignLog) Next(ctx context.Context) (side.LogBatch, error) {
 	}
 	if err = l.recordAll(ctx, batch.Changes); err != nil {
 		err = fmt.Errorf("record the %s's foreign writes: %w", l.Side, err)
+	}
+	if batch.Seen != 0 {
+		batch.Changes = slices.DeleteFunc(batch.Changes, func(c side.Change) bool { return c.Kind == side.Put && c.Key == nil })
 	}
 	return batch, err
 }

@@ -13,7 +13,7 @@ import (
 // Such a node reads them as absent, and the standby may have their last copy. They stay as drift until the loss is accepted.
 func (c Checker) sparingLostRows(ctx context.Context, repairs []side.Change) ([]side.Change, error) {
 	live := c.Direction.Live.As
-	if live.KeyScrubber == nil {
+	if live.Scrubber == nil {
 		return repairs, nil
 	}
 	deleted := map[*record.Table][]record.Key{}
@@ -24,7 +24,7 @@ func (c Checker) sparingLostRows(ctx context.Context, repairs []side.Change) ([]
 	}
 	for t, keys := range deleted {
 		slices.SortFunc(keys, func(a, b record.Key) int { return bytes.Compare(a, b) })
-		nodes, err := live.KeyScrubber.KeyPasses(ctx, t, keys)
+		nodes, err := live.Scrubber.KeyPasses(ctx, t, keys)
 		if err != nil {
 			return nil, err
 		}

@@ -20,8 +20,7 @@ const (
 // clearPartial returns the beliefs less those with a partial row whose columns the standby
 // bears out, if it can read just those. The rest of such a row may have any size.
 func (c Checker) clearPartial(ctx context.Context, beliefs []belief) (rest []belief, err error) {
-	standby := c.Direction.Standby.As.Projector
-	if standby == nil {
+	if !c.Direction.Standby.Layout().Projects {
 		return beliefs, nil
 	}
 	type shape struct {
@@ -39,28 +38,23 @@ func (c Checker) clearPartial(ctx context.Context, beliefs []belief) (rest []bel
 		groups[shape{b.table, string(known)}] = append(groups[shape{b.table, string(known)}], b)
 	}
 	var requests []side.LookupRequest
-	var columns [][]byte
 	var asked []belief
 	for s, group := range groups {
 		keys := make([]record.Key, len(group))
 		for i := range group {
 			keys[i] = group[i].Key
 		}
-		requests, columns = append(requests, side.LookupRequest{Table: s.table, Keys: keys}), append(columns, []byte(s.known))
-		asked = append(asked, group...)
+		requests, asked = append(requests, side.LookupRequest{Table: s.table, Keys: keys, Columns: []byte(s.known), Glance: true}), append(asked, group...)
 	}
-	stored, err := standby.LookupColumns(ctx, requests, columns)
-	if err != nil {
-		return nil, err
-	}
+	stored, _, err := side.LookupAll(ctx, c.Direction.Standby, requests)
 	bytes := 0
-	for i, b := range asked {
-		if bytes += len(stored[i].Row); !record.Matches(b.Row, stored[i].Row) {
-			rest = append(rest, b)
+	for i, entry := range stored {
+		if bytes += len(entry.Row); !asked[i].table.Matches(asked[i].Row, entry.Row) {
+			rest = append(rest, asked[i])
 		}
 	}
 	c.Bytes.Add(int64(bytes))
-	return rest, nil
+	return rest, err
 }
 
 // doubtPartial is doubt for the beliefs with a partial row, which it reads whole, a few at a time. It also returns the others.

@@ -14,7 +14,7 @@ const crowdBytes = 512 << 10
 // LiveSpan handles a chunk of the live side, and finds missing, different and
 // extra keys at once. It needs a direction that ReadsSpans of the table.
 func (s Sweeper) LiveSpan(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
-	request := side.LookupRequest{Table: s.Table, Keys: keysOf(chunk), Expect: make([]record.Row, len(chunk.Entries)), Sample: true, AsOf: s.Began}
+	request := side.LookupRequest{Table: s.Table, Keys: keysOf(chunk), Expect: make([]record.Row, len(chunk.Entries)), Sample: true, AsOf: s.Began, Hash: chunk.Hashed}
 	for i, entry := range chunk.Entries {
 		request.Expect[i] = entry.Row
 	}

@@ -24,7 +24,7 @@ type Sweeper struct {
 
 // LiveRows handles a chunk of the live side, and finds missing and different keys.
 func (s Sweeper) LiveRows(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
-	s.asOf = s.Began
+	s.asOf, s.hashed = s.Began, chunk.Hashed
 	doubted, err := s.doubt(ctx, s.beliefs(chunk))
 	if err != nil {
 		return plan.Tally{}, err
@@ -53,6 +53,7 @@ func (s Sweeper) LiveRange(ctx context.Context, chunk side.Chunk) (plan.Tally, e
 // StandbyRows handles a chunk of the standby, and finds extra and different keys.
 func (s Sweeper) StandbyRows(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
 	stored := s.beliefs(chunk)
+	s.sample, s.hashed = true, chunk.Hashed
 	var doubted []belief
 	if err := s.readEach(ctx, s.Direction.Live, stored, len(stored)+1, func(i int, live side.Entry) {
 		if s.mismatch(belief{table: s.Table, Entry: live}, stored[i].Entry) != plan.Equal {

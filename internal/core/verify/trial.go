@@ -28,6 +28,9 @@ const (
 // after its high watermark. So once the lane has passed the watermark, the read
 // with the notes laid over it is just what the standby should hold, column by
 // column, and writing it can move no key backwards.
+//
+// A row two levels under a root is taken to belong where its parent was when the log was read. Its old root is then marked
+// only by the parent's move, which comes before the log's head of that time. So the lane must pass one more head for each such level.
 type trial struct {
 	suspects []plan.Suspect
 	answer   func([]plan.Verdict)
@@ -38,18 +41,23 @@ type trial struct {
 	want []belief
 	high side.Position
 	err  error
+	// heads is how many are yet to take the place of high.
+	heads int
 }
 
 // Try queues suspects of this lane, all different, for judgement. It never
 // blocks, and answer is called at most once: not if the lane is busy or stops.
 func (f *Follower) Try(suspects []plan.Suspect, tables func(name string) *record.Table, answer func([]plan.Verdict)) {
-	t := &trial{suspects: suspects, answer: answer, notes: map[side.RowID]*belief{}, done: make(chan struct{})}
+	t := &trial{suspects: suspects, answer: answer, notes: map[side.RowID]*belief{}}
 	for _, suspect := range suspects {
 		b := belief{table: tables(suspect.Table), Entry: side.Entry{Key: suspect.Key}}
 		if b.table == nil || f.unsettled(suspect.Table) {
 			return
 		}
 		t.want, t.notes[b.id()] = append(t.want, b), nil
+		if f.checker.marks(b.table) {
+			t.heads = max(t.heads, b.table.Levels()-1)
+		}
 	}
 	select {
 	case f.asked <- t:
@@ -107,16 +115,18 @@ func (f *Follower) hearTrials(ctx context.Context, rewrite replay.Rewrite) error
 		t := (*queue)[0]
 		*queue = slices.Delete(*queue, 0, 1)
 		f.trials = append(f.trials, t)
-		go func() {
-			defer f.wake.Raise()
-			defer close(t.done)
-			var high side.Positions
-			high, t.err = f.checker.reread(ctx, t.want, lookupKeys)
-			t.high = high[f.stream]
-		}()
+		f.find(t, func() (side.Position, error) {
+			high, err := f.checker.reread(ctx, t.want, lookupKeys)
+			return high[f.stream], err
+		})
 	}
 	for len(f.trials) > 0 && closed(f.trials[0].done) && f.holdsAllOf(f.trials[0].high) {
 		t := f.trials[0]
+		if t.err == nil && t.heads > 0 {
+			t.heads--
+			f.find(t, func() (side.Position, error) { return f.checker.Direction.Live.Head(ctx, f.stream) })
+			continue
+		}
 		f.trials = slices.Delete(f.trials, 0, 1)
 		if errors.Is(t.err, side.ErrNoRoom) && len(t.want) > 1 {
 			f.parts = append(t.split(partOf(len(t.want))), f.parts...)
@@ -133,6 +143,17 @@ func (f *Follower) hearTrials(ctx context.Context, rewrite replay.Rewrite) error
 		f.wake.Raise()
 	}
 	return nil
+}
+
+// find sets a trial's high beside the lane.
+func (f *Follower) find(t *trial, high func() (side.Position, error)) {
+	done := make(chan struct{})
+	t.done = done
+	go func() {
+		defer f.wake.Raise()
+		defer close(done)
+		t.high, t.err = high()
+	}()
 }
 
 // holdsAllOf reports whether the lane has applied every change up to a position, or a later one of its key.
@@ -203,7 +224,7 @@ func (c Checker) explains(only plan.Columns, want belief, stored side.Entry) boo
 	}
 	onSource := c.Direction.Standby.As.Catalog != nil
 	wanted, found := want.Row.Values(nil, len(want.table.Columns)), stored.Row.Values(nil, len(want.table.Columns))
-	return record.Matches(without(want, func(column record.Column) bool {
+	return want.table.Matches(without(want, func(column record.Column) bool {
 		i := want.table.ColumnIndex(column.Name)
 		return only.Has(column.Name) && (!onSource || column.SameNumbers(wanted[i], found[i]))
 	}), stored.Row)

@@ -39,12 +39,15 @@ func (n *node) chaseIntents(ctx context.Context) error {
 	var chases sync.WaitGroup
 	defer chases.Wait()
 	asking := make([]atomic.Bool, len(n.config.Shards))
-	for tick := time.Duration(0); retry.Sleep(ctx, upkeepInterval) == nil; tick += upkeepInterval {
-		if !n.log.Status().Leading {
+	for tidied := (time.Time{}); retry.Sleep(ctx, upkeepInterval) == nil; {
+		status := n.log.Status()
+		if !status.Leading {
+			n.awaitNews(ctx, status)
 			continue
 		}
 		overdue := n.state.WantedIntents(wantedAge, urgentAge)
-		if tick%tidyInterval == 0 {
+		if time.Since(tidied) >= tidyInterval {
+			tidied = time.Now()
 			maps.Copy(overdue, n.state.OldIntents(abandonedAge))
 		}
 		for decider, ids := range overdue {
@@ -54,6 +57,9 @@ func (n *node) chaseIntents(ctx context.Context) error {
 					_ = n.chase(ctx, decider, ids) // They are still overdue next time.
 				})
 			}
+		}
+		if !n.state.HasIntents() {
+			n.awaitNews(ctx, status)
 		}
 	}
 	return nil
@@ -87,22 +93,24 @@ func (n *node) tidy(ctx context.Context, expiry uint64) {
 	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
 	defer cancel()
 	commits, oldAborts := n.state.Decisions(abandonedAge, expiry)
-	commits = n.confirmedOf(ctx, commits)
-	byHolder := map[uint32]wire.TxnIDs{}
-	for id, holders := range commits {
-		for _, holder := range holders {
-			byHolder[holder] = byHolder[holder].Append(id)
+	stamps, byHolder := n.confirmedOf(ctx, commits), map[uint32]*pb.Settle{}
+	for id, stamp := range stamps {
+		for _, holder := range commits[id] {
+			if byHolder[holder] == nil {
+				byHolder[holder] = new(pb.Settle)
+			}
+			byHolder[holder].Add(id, true, stamp)
 		}
 	}
 	failed := make([]bool, len(n.config.Shards))
 	_ = fanout.Each(ctx, slices.Collect(maps.Keys(byHolder)), fanout.NoLimit, func(ctx context.Context, holder uint32) error {
-		_, err := spanning.Write(n.writeOn).Settle(ctx, int(holder), &pb.Settle{Commit: byHolder[holder]})
+		_, err := spanning.Write(n.writeOn).Settle(ctx, int(holder), byHolder[holder])
 		failed[holder] = err != nil
 		return nil
 	})
 	settle := new(pb.Settle)
-	for id, holders := range commits {
-		if !slices.ContainsFunc(holders, func(holder uint32) bool { return failed[holder] }) {
+	for id := range stamps {
+		if !slices.ContainsFunc(commits[id], func(holder uint32) bool { return failed[holder] }) {
 			settle.Forget = wire.TxnIDs(settle.Forget).Append(id)
 		}
 	}
@@ -114,8 +122,8 @@ func (n *node) tidy(ctx context.Context, expiry uint64) {
 	}
 }
 
-// confirmedOf returns those of this replica's commits that a peer has too.
-func (n *node) confirmedOf(ctx context.Context, commits map[wire.TxnID][]uint32) map[wire.TxnID][]uint32 {
+// confirmedOf returns the stamps of those of this replica's commits that a peer has too.
+func (n *node) confirmedOf(ctx context.Context, commits map[wire.TxnID][]uint32) map[wire.TxnID]uint64 {
 	if len(commits) == 0 {
 		return nil
 	}
@@ -124,11 +132,7 @@ func (n *node) confirmedOf(ctx context.Context, commits map[wire.TxnID][]uint32)
 		ids = ids.Append(id)
 	}
 	result, _ := n.Write(ctx, &pb.Command{Kind: &pb.Command_Settle{Settle: &pb.Settle{Demand: ids}}}) // They are still there next time.
-	confirmed := map[wire.TxnID][]uint32{}
-	for id := range wire.TxnIDs(result.GetCommitted()).All() {
-		confirmed[id] = commits[id]
-	}
-	return confirmed
+	return maps.Collect(wire.TxnIDs(result.GetCommitted()).With(result.GetStamps()))
 }
 
 // writeOn logs a command on a shard's leader.

@@ -35,7 +35,9 @@ import (
 )
 
 const (
+	// A replica looks after its state every upkeepInterval, or every quietInterval while no command comes.
 	upkeepInterval = 20 * time.Millisecond
+	quietInterval  = 500 * time.Millisecond
 	// A command that comes after the loads in the log waits for at most so many bytes.
 	loadBytesInLog = 5 << 20
 	// Workers get loadCreditBytes in all, which keeps the log fed. Loads that come without credit are turned away
@@ -188,28 +190,41 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 // keepUp trims the raft log behind the stored state, and tells loads when to wait.
 func (n *node) keepUp(ctx context.Context) error {
 	for {
+		status := n.log.Status()
 		upkeep, err := n.state.Upkeep()
 		if err != nil {
 			return err
 		}
-		n.saved = n.saved || n.log.Status().Leading
+		n.saved = n.saved || status.Leading
 		n.log.Trim(upkeep.Durable)
 		n.durable.Store(upkeep.Durable)
 		n.busy.Store(upkeep.Busy)
 		if retry.Sleep(ctx, upkeepInterval) != nil {
 			return nil
 		}
+		if !upkeep.Busy {
+			n.awaitNews(ctx, status)
+		}
 	}
+}
+
+// awaitNews returns once the log has moved on from a status, or after quietInterval.
+func (n *node) awaitNews(ctx context.Context, since raftlog.Status) {
+	ctx, cancel := context.WithTimeout(ctx, quietInterval)
+	defer cancel()
+	_ = n.log.WaitNews(ctx, since) // The caller looks either way.
 }
 
 // boundLog keeps the log that cannot be trimmed short.
 func (n *node) boundLog(ctx context.Context) error {
 	for retry.Sleep(ctx, 5*upkeepInterval) == nil {
-		if n.log.BytesAfter(n.durable.Load())-n.log.BytesAfter(n.log.Status().Applied) > maxUnflushedLogBytes {
+		status := n.log.Status()
+		if n.log.BytesAfter(n.durable.Load())-n.log.BytesAfter(status.Applied) > maxUnflushedLogBytes {
 			if err := n.state.Flush(); err != nil {
 				return err
 			}
 		}
+		n.awaitNews(ctx, status)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/idle"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/throttle/yield"
 	pb "github.com/tidemark/tidemark/internal/engine/docstore/docstorepb"
@@ -24,7 +25,11 @@ func (n *node) Write(ctx context.Context, command *pb.Command) (*pb.Result, erro
 	if command.GetTamper() != nil && !n.config.AllowTamper {
 		return nil, wire.ToStatus(errNoTampering)
 	}
+	if command.Executed() != nil {
+		idle.KeepPlace()
+	}
 	if load := command.GetLoad(); load != nil {
+		yield.FollowAside(ctx)
 		bytes := int64(min(max(len(load.Items), leastLoadBytes), loadBytesInLog))
 		if err := n.admitLoad(ctx, bytes); err != nil {
 			return nil, wire.ToStatus(err)
@@ -94,7 +99,7 @@ func (n *node) propose(ctx context.Context, command *pb.Command, t *turn) (*pb.R
 
 // logCommand ends the command's turn, if it has one, unless that lasts until it is settled.
 func (n *node) logCommand(ctx context.Context, command *pb.Command, t *turn) (*pb.Result, error) {
-	command.Epoch = n.epoch
+	command.Epoch, command.Clock = n.epoch, max(command.Clock, uint64(side.StampAt(time.Now())))
 	data, err := shard.Encode(command)
 	if err != nil {
 		return nil, err
@@ -213,6 +218,7 @@ func fromLeader[Request, Reply any](ctx context.Context, n *node, request Reques
 }
 
 func (n *node) Read(ctx context.Context, command *pb.Command) (*pb.Result, error) {
+	idle.KeepPlace()
 	bytes := int64(max(len(command.GetExecute().GetItems()), leastReadBytes))
 	defer n.readBytes.Add(-bytes)
 	if n.readBytes.Add(bytes)-bytes >= maxHeldReadBytes {
@@ -251,6 +257,7 @@ func (n *node) Status(ctx context.Context, request *pb.StatusRequest) (*pb.Statu
 }
 
 func (n *node) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanReply, error) {
+	yield.FollowAside(ctx)
 	pace := yield.For(ctx)
 	defer pace.Close()
 	// A paced scan takes turns by itself.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/tidemark/tidemark/internal/base/idle"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
 )
@@ -19,6 +20,8 @@ const (
 	// routeKey is the metadata that names the two ends of a stream.
 	routeKey    = "raftlog-route"
 	routeFormat = "replica %d run %d to replica %d"
+	// asideMark is the context, which raft does not use, of an append from a leader that stands aside. Its followers then do too.
+	asideMark = "aside"
 
 	laneMessages = 4096
 	laneBytes    = 2 * inflightBytes
@@ -135,6 +138,9 @@ func (n *lane) stream(ctx context.Context) error {
 }
 
 func (n *lane) send(stream raftlogpb.Replica_SendClient, m *raftpb.Message) error {
+	if m.GetType() == raftpb.MsgApp && idle.StandsAside() {
+		m.Context = []byte(asideMark)
+	}
 	if !slices.ContainsFunc(m.GetEntries(), func(e *raftpb.Entry) bool { return isBlank(e.GetData()) }) {
 		return stream.Send(m)
 	}

@@ -55,6 +55,11 @@ func (l *Log) WaitApplied(ctx context.Context, index uint64) error {
 	return l.await(ctx, func() bool { return l.applied >= index })
 }
 
+// WaitNews waits until the replica has applied more than an earlier Status says, or has won or lost the lead.
+func (l *Log) WaitNews(ctx context.Context, since Status) error {
+	return l.await(ctx, func() bool { return l.applied > since.Applied || (l.leadTerm != 0) != since.Leading })
+}
+
 // Barrier is ReadIndex and then WaitApplied. A read of the engine that follows
 // it is linearizable.
 func (l *Log) Barrier(ctx context.Context) (uint64, error) {

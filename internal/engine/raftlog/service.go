@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/tidemark/tidemark/internal/base/idle"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
 )
@@ -89,6 +90,9 @@ func (s *service) receive(stream raftlogpb.Replica_SendServer, from *peer, boot 
 		}
 		if m.GetFrom() != from.id || m.GetTo() != raftID(l.config.Self) || !crossesWire(m.GetType()) {
 			return status.Errorf(codes.InvalidArgument, "replicas do not send %s from %d to %d", m.GetType(), m.GetFrom(), m.GetTo())
+		}
+		if m.GetType() == raftpb.MsgApp && string(m.GetContext()) == asideMark {
+			idle.StandAside()
 		}
 		l.mu.Lock()
 		stepping := l.stepping

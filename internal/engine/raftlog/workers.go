@@ -3,6 +3,7 @@ package raftlog
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/engine/raftlog/disk"
@@ -90,7 +91,8 @@ func (s *session) takeLead(applied disk.Mark) bool {
 
 // trim removes files, which is too slow to do between two syncs.
 func (s *session) trim(ctx context.Context) error {
-	for retry.Sleep(ctx, tickEvery) == nil {
+	const trimEvery = 250 * time.Millisecond
+	for retry.Sleep(ctx, trimEvery) == nil {
 		if err := s.store.Trim(s.trimmable.Load()); err != nil {
 			return fmt.Errorf("trim: %w", err)
 		}

@@ -87,6 +87,10 @@ func TestWaitReady(t *testing.T) {
 	if err := s.WaitReady(t.Context(), 0); err == nil || !strings.Contains(err.Error(), "the slot is gone") {
 		t.Errorf("a halt gave %v", err)
 	}
+	s, _ = session(false, api.Status{Phase: api.Halted, Rejoining: true}, api.Status{Phase: api.Replicating, Ready: true})
+	if err := s.WaitReady(t.Context(), 0); err != nil {
+		t.Errorf("a halt that ends by itself ended the wait: %v", err)
+	}
 	s, _ = session(false, copying)
 	if err := s.WaitReady(t.Context(), 500*time.Millisecond); err == nil || !strings.Contains(err.Error(), "5%") {
 		t.Errorf("a timeout gave %v", err)

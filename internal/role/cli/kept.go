@@ -22,7 +22,7 @@ func (s Session) Kept(ctx context.Context, discard bool) error {
 		visit = func(row api.KeptRow) error { return items.write(row) }
 		fmt.Fprint(out, `{"kept":[`)
 	}
-	count, last, err := s.eachKept(ctx, visit)
+	count, last, _, err := s.eachKept(ctx, api.KeptRequest{}, visit)
 	if s.JSON {
 		fmt.Fprint(out, "]")
 	}
@@ -46,19 +46,19 @@ func writeKept(out io.Writer, row api.KeptRow) error {
 	return err
 }
 
-func (s Session) eachKept(ctx context.Context, visit func(api.KeptRow) error) (count int64, last string, err error) {
+func (s Session) eachKept(ctx context.Context, request api.KeptRequest, visit func(api.KeptRow) error) (count int64, last string, torn []api.StrandedTxn, err error) {
 	for {
-		page, err := api.KeptRows.Do(ctx, s.Control, api.KeptRequest{After: last})
+		page, err := api.KeptRows.Do(ctx, s.Control, request)
 		if err != nil || len(page.Rows) == 0 {
-			return count, last, err
+			return count, last, torn, err
 		}
 		for _, row := range page.Rows {
 			if err := visit(row); err != nil {
-				return count, last, err
+				return count, last, torn, err
 			} else if row.Part <= 1 {
 				count++
 			}
 		}
-		last = page.Last
+		last, request.After, torn = page.Last, page.Last, append(torn, page.Torn...)
 	}
 }

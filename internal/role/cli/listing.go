@@ -90,7 +90,7 @@ func (s Session) listJSON(ctx context.Context, out io.Writer, reach reach) (list
 	}, func(w plan.ForeignWrite) error { return items.write(w) })
 }
 
-// Dismiss prints the drift and the foreign writes, and only then dismisses them.
+// Dismiss prints the drift, the foreign writes and the stranded ones, and only then dismisses them.
 func (s Session) Dismiss(ctx context.Context) error {
 	out, list := bufio.NewWriter(s.Out), s.listText
 	if s.JSON {
@@ -98,6 +98,14 @@ func (s Session) Dismiss(ctx context.Context) error {
 		fmt.Fprint(out, "{")
 	}
 	l, err := list(ctx, out, onRecord)
+	var stranded strandedListing
+	if err == nil {
+		if s.JSON {
+			fmt.Fprint(out, `,"stranded":[`)
+		}
+		stranded, err = s.listStranded(ctx, &jsonItems{out: out}, false)
+	}
+	l.Stranded = stranded.name
 	if err = cmp.Or(err, out.Flush()); err == nil {
 		_, err = api.Dismiss.Do(ctx, s.Control, l.Dismissal)
 	}
@@ -105,6 +113,9 @@ func (s Session) Dismiss(ctx context.Context) error {
 		err = endObject(out, err)
 	} else if err == nil {
 		fmt.Fprintf(out, "Dismissed %s and %s.\n", human.Plural(l.foreignWrites, "foreign write"), human.Plural(l.DriftKeys, "mismatched key"))
+		if stranded.name != "" {
+			fmt.Fprintf(out, "Dismissed %s.\n", human.Plural(stranded.transactions, "stranded transaction"))
+		}
 	}
 	return cmp.Or(out.Flush(), err)
 }

@@ -23,15 +23,35 @@ type Session struct {
 func (s Session) Switch(ctx context.Context, request api.SwitchRequest) error {
 	request.By = api.Operator(ctx)
 	report, err := api.Switch.Do(ctx, s.Control, request)
+	outcome := fmt.Sprintf("The %s is live. Writes paused for %s.", report.Live, human.Duration(report.PauseSeconds))
 	switch {
 	case err != nil:
 		return err
 	case report.DryRun:
-		return s.Print(report, fmt.Sprintf("A switch to the %s would be accepted now. Nothing was changed.", request.To))
+		outcome = fmt.Sprintf("A switch to the %s would be accepted now. Nothing was changed.", request.To)
 	case report.PauseSeconds == 0:
-		return s.Print(report, fmt.Sprintf("The %s is live. The control node that timed the pause was lost.", report.Live))
+		outcome = fmt.Sprintf("The %s is live. The control node that timed the pause was lost.", report.Live)
 	}
-	return s.Print(report, fmt.Sprintf("The %s is live. Writes paused for %s.", report.Live, human.Duration(report.PauseSeconds)))
+	mismatch := func(m api.Mismatch) string { return fmt.Sprintf("%s  %s  %s  %s", m.Table, m.Key, m.Kind, m.Detail) }
+	orphan := func(o api.Orphan) string { return fmt.Sprintf("%s  %s  %s", o.Table, o.Key, o.Detail) }
+	return s.Print(report, strings.Join(slices.Concat(
+		listedText(report.Drift, mismatch, "mismatched key", "the source opens with its own rows, and the target's go to `tidemark kept`"),
+		listedText(report.Orphans, orphan, "orphan", "the source opens with them, and their keys go to `tidemark kept`"),
+		listedText(report.Stranded, mismatch, "refused row", "the source opens without these writes, which go to `tidemark stranded`"),
+		leftBehindText(report.LeftBehind, report.DryRun),
+		each(report.Warnings, func(text string) string { return "Warning: " + text }), []string{outcome},
+	), "\n"))
+}
+
+func listedText[T any](list api.Listed[T], text func(T) string, noun, fate string) []string {
+	if list.Count == 0 {
+		return nil
+	}
+	lines := each(list.First, func(item T) string { return "  " + strings.TrimSpace(text(item)) })
+	if more := list.Count - int64(len(lines)); more > 0 {
+		lines = append(lines, fmt.Sprintf("  and %s more", human.Count(more)))
+	}
+	return slices.Insert(lines, 0, fmt.Sprintf("%s: %s.", human.Plural(list.Count, noun), fate))
 }
 
 // Operator names who runs the command, as far as the machine can tell.

@@ -47,8 +47,12 @@ func (p Planner) Init(ctx context.Context, seed spec.File) error {
 	if err != nil {
 		problems = append(problems, side.Problem{Text: "the file may lack some of what the application takes over: " + err.Error(), Fix: "run `tidemark check`", Warning: true})
 	}
+	proposals, err := precheck.Proposals(ctx, p.Open, file, tables)
+	if err != nil {
+		problems = append(problems, side.Problem{Text: "the file proposes no claims and no tables to embed: " + err.Error(), Fix: "run `tidemark check`", Warning: true})
+	}
 	fmt.Fprint(p.Err, printable(problemsText(problems)))
-	text := string(spec.Starter(seed, tables, tools, takeovers))
+	text := string(spec.Starter(seed, tables, tools, takeovers, proposals...))
 	return p.Print(map[string]any{"file": text}, strings.TrimSuffix(text, "\n"))
 }
 
@@ -123,8 +127,14 @@ func problemsText(problems []side.Problem) string {
 func checkText(report api.CheckReport, success string) string {
 	var s sheet
 	if report.Tables > 0 {
-		s.add("Size", fmt.Sprintf("%s, about %s and %s", human.Plural(report.Tables, "table"), human.Plural(report.Rows, "row"), human.Size(report.Bytes)))
+		s.add("Size", fmt.Sprintf("%s, about %s and %s", human.Plural(report.Tables, "table"), human.Plural(report.Rows+report.EmbeddedRows, "row"), human.Size(report.Bytes)))
 		s.add("Time", human.Estimate(report.Seconds)+" to ready, and "+human.Estimate(report.SweepSeconds)+" for a full sweep")
+		if len(report.Limits) > 0 {
+			s.add("Limit", report.Limits[0].Name)
+			s.add("Target", fmt.Sprintf("about %s of documents, and %s on disk with their indexes, for each replica", human.Size(report.DocumentBytes), human.Size(report.DiskBytes)))
+			s.add("Log", fmt.Sprintf("the source would keep about %s, and %s more for each hour that replay is stopped, at its present rate",
+				human.Size(report.HeldLogBytes), human.Size(3600*report.LogBytesPerSecond)))
+		}
 		s.add("Scrub", "a pass would take "+human.Estimate(report.ScrubSeconds)+" unhindered, and "+human.Estimate(report.SlowestScrubSeconds)+" at the throttle's floor")
 	}
 	problems := 0

@@ -9,8 +9,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,7 +43,7 @@ func (s Session) Verify(ctx context.Context, full bool, reportPath string) error
 		write = s.writeProofJSON
 	}
 	listed, err := write(ctx, out, report)
-	if err = cmp.Or(out.Flush(), err); err == nil && max(listed.DriftKeys, report.Drift, listed.orphans) > 0 {
+	if err = cmp.Or(out.Flush(), err); err == nil && max(listed.DriftKeys, report.Drift, listed.orphans, wrongClaims(report.Claims)) > 0 {
 		return ErrShown
 	} else if err == nil && listed.foreignWrites > 0 {
 		return ErrForeignWrites
@@ -76,6 +78,15 @@ func leftOutText(left api.LeftOut) string {
 		return ""
 	}
 	return fmt.Sprintf("\nThe migration file leaves out %s and %s, which --json lists.", human.Plural(len(left.Tables), "table"), human.Plural(columns, "column"))
+}
+
+func ignoredText(left api.LeftOut) string {
+	if len(left.Fields) == 0 {
+		return ""
+	}
+	names := slices.Concat(slices.Collect(maps.Values(left.Fields))...)
+	slices.Sort(names)
+	return fmt.Sprintf("\nThe fields %q of %s are left out of the proof and of a rollback, by ignore_fields.", slices.Compact(names), human.Plural(len(left.Fields), "table"))
 }
 
 func foreignAdvice(l listing) string {
@@ -131,7 +142,7 @@ func (s Session) writeProofText(ctx context.Context, out io.Writer, report api.P
 	if l.orphans > 0 {
 		verdict += fmt.Sprintf("\nA rollback is blocked by %s. On the %s, write what they refer to, or change or delete them. There is also: tidemark set-aside", human.Plural(l.orphans, "orphan"), report.Live)
 	}
-	verdict += foreignAdvice(l) + leftOutText(report.LeftOut)
+	verdict += listClaims(out, report.Claims) + foreignAdvice(l) + leftOutText(report.LeftOut) + ignoredText(report.LeftOut)
 	for _, finding := range report.Damage {
 		verdict += fmt.Sprintf("\nAt %s, %v. %s", finding.Time.Format(time.RFC3339), finding, strings.Join(finding.Keys, " "))
 	}
@@ -189,5 +200,11 @@ func (s Session) Repair(ctx context.Context, request api.RepairRequest) error {
 	if report.Kept > 0 {
 		text += fmt.Sprintf("\nKept %s that differed. List them with: tidemark kept", human.Plural(report.Kept, "row"))
 	}
-	return s.printVerdict(report, text, report.Drift == 0)
+	if report.MendedClaims > 0 {
+		text += fmt.Sprintf("\nMended %s.", human.Plural(report.MendedClaims, "claim"))
+	}
+	if report.WrongClaims > 0 {
+		text += fmt.Sprintf("\n%s left. %s", human.Plural(report.WrongClaims, "wrong claim"), duplicatesAdvice)
+	}
+	return s.printVerdict(report, text, report.Drift == 0 && report.WrongClaims == 0)
 }

@@ -37,7 +37,7 @@ type sample struct {
 	rowLines, documentLines []string
 }
 
-// Sample prints the first row of the named tables, or of all, beside its document.
+// Sample prints the first row of the named tables, or of all, beside its document. An embedded table stands for its root.
 func (p Planner) Sample(ctx context.Context, path string, names []string) error {
 	file, err := ReadFile(path)
 	if err != nil {
@@ -48,7 +48,11 @@ func (p Planner) Sample(ctx context.Context, path string, names []string) error 
 		return err
 	}
 	fmt.Fprint(p.Err, printable(problemsText(problems)))
-	if tables, err = pick(tables, names); err != nil {
+	roots := each(names, func(name string) string {
+		root, _ := file.Mapping.RootOf(name)
+		return root
+	})
+	if tables, err = pick(tables, roots); err != nil {
 		return err
 	}
 	source, err := p.Open(ctx, (&plan.Plan{File: file, Tables: tables}).Config(side.Source))

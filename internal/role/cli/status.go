@@ -84,8 +84,10 @@ func (s Session) WaitReady(ctx context.Context, timeout time.Duration) error {
 	}
 	began := time.Now()
 	var reasons []string
-	for ; ctx.Err() == nil; _ = retry.Sleep(ctx, waitPeriod) {
+	var tables int
+	for ; ctx.Err() == nil; _ = retry.Sleep(ctx, api.ForTables(waitPeriod, tables)) {
 		status, err := s.status(ctx)
+		tables = len(status.Tables)
 		s.showProgress("")
 		switch {
 		case err != nil && (ctx.Err() == nil || reasons == nil):
@@ -95,7 +97,7 @@ func (s Session) WaitReady(ctx context.Context, timeout time.Duration) error {
 			return s.Print(status, fmt.Sprintf("Ready to switch to the %s.", status.Live.Other()))
 		case status.Phase == api.Idle:
 			return &api.Refusal{Message: "no migration has been started"}
-		case slices.Contains([]api.Phase{api.Halted, api.Finishing, api.Finished, api.Aborting, api.Aborted}, status.Phase):
+		case status.Phase == api.Halted && !status.Rejoining, slices.Contains([]api.Phase{api.Finishing, api.Finished, api.Aborting, api.Aborted}, status.Phase):
 			return &api.Refusal{Message: fmt.Sprintf("the migration is %s, and will not become ready", status.Phase), Reasons: status.Blockers}
 		default:
 			reasons = slices.Concat(status.Blockers, status.Errors)

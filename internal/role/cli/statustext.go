@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 const (
@@ -41,20 +42,40 @@ func latest[T any](items []T) []T { return items[max(len(items)-fewLines, 0):] }
 func statusText(status api.Status) string {
 	var s sheet
 	s.add("Migration", fmt.Sprintf("%s (%s)", cmp.Or(status.Name, "none"), status.Phase))
-	s.add("Live", fmt.Sprintf("the %s takes reads and writes", status.Live))
+	s.add("Live", sideText(status, status.Live))
+	if len(status.Databases) > 0 {
+		s.add("Other side", sideText(status, status.Live.Other()))
+	}
+	if status.NotClosed {
+		s.add("Not closed", "the target; a client that ignores the route can write there, and read stale rows")
+	}
 	s.add("Traffic", trafficText(status.Production)...)
 	if !slices.Contains([]api.Phase{api.Idle, api.Finished, api.Aborted}, status.Phase) {
 		s.addMigration(status)
 	}
 	s.add("Not served", status.Lost...)
+	if failing := len(status.Errors); failing > 0 && status.Troubled() {
+		status.Errors = []string{human.Plural(failing, "call") + "; for the errors, run `tidemark status --json`"}
+	}
 	s.add("Retrying", status.Errors...)
 	s.add("Nodes", nodesText(status.Nodes)...)
 	s.add("Lately", each(first(status.History), eventText)...)
 	return strings.Join(s, "\n")
 }
 
+func sideText(status api.Status, role side.Role) string {
+	text := fmt.Sprintf("the %s %s", role, status.Doing(role))
+	if name := status.Database(role).Name; name != "" {
+		text += " (" + name + ")"
+	}
+	return text
+}
+
 func (s *sheet) addMigration(status api.Status) {
 	s.add("Copy", progressText(status.Copy)+", "+human.Count(status.Copy.Discarded)+" discarded")
+	if status.Copy.Limit != "" {
+		s.add("Limit", "the copy waits most for "+status.Copy.Limit.Phrase())
+	}
 	s.add("Tables", tablesText(status.Tables)...)
 	s.add("Sweep", progressText(status.Sweep))
 	retained := human.Size(status.RetainedLogBytes)
@@ -73,10 +94,16 @@ func (s *sheet) addMigration(status api.Status) {
 	if status.ForeignWrites > 0 {
 		s.add("Foreign", human.Plural(status.ForeignWrites, "write")+" that a side took while it was not live; list with `tidemark verify`")
 	}
+	if c := status.ComparedReads; c != nil {
+		s.add("Compared", fmt.Sprintf("%s equal, %s different, %s inconclusive, %s dropped", human.Plural(c.Equal, "read"), human.Count(c.Different), human.Count(c.Inconclusive), human.Count(c.Dropped)),
+			fmt.Sprintf("p50 %.1f ms and p99 %.1f ms on the source, %.1f and %.1f on the target", 1e3*c.Source.P50Seconds, 1e3*c.Source.P99Seconds, 1e3*c.Target.P50Seconds, 1e3*c.Target.P99Seconds))
+	}
 	s.add("Scrub", each(status.Scrub, scrubText)...)
 	s.add("Damage", each(latest(status.Damage), plan.Finding.String)...)
 	s.add("Was wrong", each(latest(status.WrongVersions), plan.WrongVersion.String)...)
+	s.add("Claims", each(status.Claims, claimsText)...)
 	s.add("Throttle", throttleText(status))
+	s.add("Time left", timeLeftText(status)...)
 	s.add("Warning", status.Warnings...)
 	if status.Ready {
 		s.add("Ready", fmt.Sprintf("a switch to the %s would be accepted now", status.Live.Other()))
@@ -125,6 +152,9 @@ func trafficText(p api.Production) (texts []string) {
 		if load.BaselineP99Seconds > 0 {
 			text += fmt.Sprintf(" (%.1f ms undisturbed)", load.BaselineP99Seconds*1000)
 		}
+		if load.BeforeP99Seconds > 0 {
+			text += fmt.Sprintf(", %+.0f%% since the start", 100*(load.P99Seconds/load.BeforeP99Seconds-1))
+		}
 		if load.PerSecond > 0 {
 			texts = append(texts, text)
 		}
@@ -156,11 +186,14 @@ func throttleText(status api.Status) string {
 }
 
 func scrubText(scrub api.Scrub) string {
-	if scrub.PeriodSeconds == 0 {
-		return fmt.Sprintf("the %s, by %s: in its first pass", scrub.Side, scrub.Method)
+	text := "in its first pass"
+	if scrub.PeriodSeconds > 0 {
+		text = fmt.Sprintf("every %s, nothing older than %s", human.Duration(scrub.PeriodSeconds), human.Duration(scrub.AgeSeconds))
 	}
-	return fmt.Sprintf("the %s, by %s: every %s, nothing older than %s",
-		scrub.Side, scrub.Method, human.Duration(scrub.PeriodSeconds), human.Duration(scrub.AgeSeconds))
+	if scrub.Advice != "" {
+		text += "; to come within 10 minutes, " + scrub.Advice
+	}
+	return fmt.Sprintf("the %s, by %s: %s", scrub.Side, scrub.Method, text)
 }
 
 func eventText(event api.Event) string {

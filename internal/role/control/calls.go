@@ -9,16 +9,16 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
-	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/role/control/drift"
 	"github.com/tidemark/tidemark/internal/role/control/foreign"
-	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/kv"
 	"github.com/tidemark/tidemark/internal/role/control/leader"
 	"github.com/tidemark/tidemark/internal/role/control/records"
 	"github.com/tidemark/tidemark/internal/role/control/schema"
 	"github.com/tidemark/tidemark/internal/role/control/status"
+	"github.com/tidemark/tidemark/internal/role/control/stranded"
 	"github.com/tidemark/tidemark/internal/role/control/switches"
+	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // endpoint answers one call, for callers in one role.
@@ -47,31 +47,34 @@ var endpoints = []endpoint{
 	byLeader(api.Waive, transport.Operator, follower, (*schema.Follower).Waive),
 	byLeader(api.Leave, transport.Operator, switcher, (*switches.Switcher).Leave),
 	byLeader(api.Finish, transport.Operator, whole, (*leader.Leader).Finish),
+	byLeader(api.TryFinish, transport.Operator, whole, (*leader.Leader).TryFinish),
 	byLeader(api.Abort, transport.Operator, whole, (*leader.Leader).Abort),
 	byLeader(api.ChangePasswords, transport.Operator, whole, (*leader.Leader).ChangePasswords),
-	byLeader(api.AcceptLoss, transport.Operator, guard, (*integrity.Guard).AcceptLoss),
-	byLeader(api.TradeMarks, transport.Node, guard, (*integrity.Guard).TradeMarks),
-	byLeader(api.LeaveMarks, transport.Node, guard, (*integrity.Guard).LeaveMarks),
+	byLeader(api.AcceptLoss, transport.Operator, wardenOf, (*warden.Warden).AcceptLoss),
+	byLeader(api.TradeMarks, transport.Node, wardenOf, (*warden.Warden).TradeMarks),
+	byLeader(api.LeaveMarks, transport.Node, wardenOf, (*warden.Warden).LeaveMarks),
 	byLeader(api.Observe, transport.Node, reporter, (*status.Reporter).Status),
 	byLeader(api.Heartbeat, transport.Node, whole, (*leader.Leader).Heartbeat),
 	byLeader(api.Accuse, transport.Node, keeper, (*drift.Keeper).Accuse),
 	byLeader(api.ReportTraffic, transport.Node, whole, (*leader.Leader).Traffic),
 	byLeader(api.RecordForeign, transport.Node, whole, (*leader.Leader).RecordForeign),
 	byLeader(api.ForeignWrites, transport.Operator, foreignWrites, (*foreign.Record).List),
-	byLeader(api.Dismiss, transport.Operator, foreignWrites, (*foreign.Record).Dismiss),
+	byLeader(api.Dismiss, transport.Operator, whole, (*leader.Leader).Dismiss),
+	byLeader(api.Stranded, transport.Operator, strandedWrites, (*stranded.Keeper).Page),
 	byAnyNode(api.GetHistory, transport.Operator, (*Node).history),
 	byAnyNode(api.GetRoute, transport.Node, (*Node).route),
-	byAnyNode(api.GetPlan, transport.Node, (*Node).plan),
+	{name: api.GetPlan.Name, role: transport.Node, handler: func(n *Node) api.Handler { return n.plan }},
 }
 
 // These pick the part of the leader that answers a call.
-func whole(l *leader.Leader) *leader.Leader          { return l }
-func reporter(l *leader.Leader) *status.Reporter     { return l.Reporter }
-func keeper(l *leader.Leader) *drift.Keeper          { return l.Drift }
-func guard(l *leader.Leader) *integrity.Guard        { return l.Guard }
-func follower(l *leader.Leader) *schema.Follower     { return l.Schema }
-func foreignWrites(l *leader.Leader) *foreign.Record { return l.Foreign }
-func switcher(l *leader.Leader) *switches.Switcher   { return l.Switcher }
+func whole(l *leader.Leader) *leader.Leader            { return l }
+func reporter(l *leader.Leader) *status.Reporter       { return l.Reporter }
+func keeper(l *leader.Leader) *drift.Keeper            { return l.Drift }
+func wardenOf(l *leader.Leader) *warden.Warden         { return l.Warden }
+func follower(l *leader.Leader) *schema.Follower       { return l.Schema }
+func foreignWrites(l *leader.Leader) *foreign.Record   { return l.Foreign }
+func strandedWrites(l *leader.Leader) *stranded.Keeper { return l.Stranded }
+func switcher(l *leader.Leader) *switches.Switcher     { return l.Switcher }
 
 func byAnyNode[Request, Reply any](call api.Call[Request, Reply], role transport.Role, method func(*Node, context.Context, Request) (Reply, error)) endpoint {
 	return endpoint{name: call.Name, role: role, handler: func(n *Node) api.Handler {
@@ -129,15 +132,14 @@ func routeOf(state records.Snapshot) api.Route {
 	}
 }
 
-func (n *Node) plan(ctx context.Context, _ api.Nothing) (plan.Plan, error) {
-	p, err := n.records.Plan(ctx)
+func (n *Node) plan(ctx context.Context, _ []byte) ([]byte, error) {
+	text, err := n.records.PlanJSON(ctx)
 	if errors.Is(err, kv.ErrUnavailable) {
-		err = n.notLeader()
+		return nil, n.notLeader()
+	} else if err != nil {
+		return nil, &api.Refusal{Message: err.Error()}
 	}
-	if err != nil {
-		return plan.Plan{}, err
-	}
-	return *p, nil
+	return text, nil
 }
 
 func (n *Node) history(ctx context.Context, _ api.Nothing) ([]api.Event, error) {

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/kv"
 	"github.com/tidemark/tidemark/internal/role/control/leader"
 	"github.com/tidemark/tidemark/internal/role/control/records"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
 	"github.com/tidemark/tidemark/internal/role/control/status"
 	"github.com/tidemark/tidemark/internal/role/control/switches"
 )
@@ -29,6 +30,8 @@ const (
 	// A leader that has not managed a beat for stepDownAfter stops.
 	stepDownAfter = 2500 * time.Millisecond
 )
+
+var pulsePace = retry.Fixed(pulseInterval)
 
 // Node is a control node, less its network and its store.
 type Node struct {
@@ -63,50 +66,54 @@ func (n *Node) Run(ctx context.Context) {
 	defer duties.Wait()
 	duties.Go(func() { switches.Finisher{Connections: n.sides}.Oversee(ctx) })
 	duties.Go(func() { n.reach.Watch(ctx, n.sides) })
-	duties.Go(func() {
-		for retry.Sleep(ctx, pulseInterval) == nil {
-			// The election reports a store that cannot be read.
+	// The election reports a store that cannot be read, and the status shows a node that does not attend as silent.
+	for _, chore := range []duty.Chore{
+		{What: "read the state", Needs: duty.NoSide, Every: pulseInterval, Do: func(ctx context.Context, _ schedule.Situation) error {
 			_, _ = n.records.Refresh(ctx)
-		}
-	})
-	duties.Go(func() {
-		for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; pause = status.AttendanceInterval {
-			_ = n.records.Attend(ctx, n.address) // The status then shows this node as silent.
-		}
-	})
-	for ctx.Err() == nil {
+			return nil
+		}},
+		{What: "attend", Needs: duty.NoSide, Every: status.AttendanceInterval, Do: func(ctx context.Context, _ schedule.Situation) error {
+			_ = n.records.Attend(ctx, n.address)
+			return nil
+		}},
+	} {
+		duties.Go(func() { n.sides.Loop(ctx, chore) })
+	}
+	_ = pulsePace.Until(ctx, func() (bool, error) {
 		term, err := n.campaign(ctx)
 		if err == nil {
 			err = n.lead(ctx, term, &duties)
 		}
 		if ctx.Err() == nil {
 			slog.Warn("not leading", "error", err)
-			_ = retry.Sleep(ctx, pulseInterval)
 		}
-	}
+		return false, nil
+	})
 }
 
 // campaign waits until the leader has gone quiet, or has lost a side that this node reaches, and then tries to take over.
 func (n *Node) campaign(ctx context.Context) (*records.Term, error) {
-	var last records.Pulse
+	var pulse, last records.Pulse
 	var since time.Time
-	for {
-		pulse, err := n.records.Pulse(ctx)
+	err := pulsePace.Until(ctx, func() (quiet bool, err error) {
+		pulse, err = n.records.Pulse(ctx)
 		n.reach.Wanted.Store(pulse.CutOff)
 		switch {
 		case err != nil:
 			slog.Warn("cannot read the control state", "error", err)
 		case pulse.Address == "" || pulse.Address == n.address || pulse == last && time.Since(since) > takeOverAfter,
 			pulse.CutOff && n.reach.Sound.Load():
-			return n.records.TakeOver(ctx, pulse, n.address)
+			return true, nil
 		case pulse != last:
 			last, since = pulse, time.Now()
-			n.leaderAddress.Store(&pulse.Address)
+			n.leaderAddress.Store(new(pulse.Address))
 		}
-		if err := retry.Sleep(ctx, pulseInterval); err != nil {
-			return nil, err
-		}
+		return false, nil
+	})
+	if err != nil {
+		return nil, err
 	}
+	return n.records.TakeOver(ctx, pulse, n.address)
 }
 
 // lead leads until another node has taken over, or may have.
@@ -123,21 +130,20 @@ func (n *Node) lead(ctx context.Context, term *records.Term, duties *sync.WaitGr
 	n.leading.Store(&leading{Leader: l, ctx: ctx})
 	defer n.leading.Store(nil)
 	duties.Go(func() { l.Run(ctx) })
-	duties.Go(func() { n.sides.KeepSides(ctx) })
 	<-ctx.Done()
 	return context.Cause(ctx)
 }
 
+// beat says that this node leads, until it no longer can.
 func (n *Node) beat(ctx context.Context, term *records.Term) error {
-	for beaten := time.Now(); retry.Sleep(ctx, pulseInterval) == nil; {
-		switch err := term.Beat(ctx, n.reach.CutOff.Load()); {
-		case err == nil:
+	beaten := time.Now()
+	return pulsePace.Until(ctx, func() (bool, error) {
+		err := term.Beat(ctx, n.reach.CutOff.Load())
+		if errors.Is(err, kv.ErrConflict) {
+			return true, errors.New("another control node took over")
+		} else if err == nil {
 			beaten = time.Now()
-		case errors.Is(err, kv.ErrConflict):
-			return errors.New("another control node took over")
-		case time.Since(beaten) > stepDownAfter:
-			return err
 		}
-	}
-	return ctx.Err()
+		return err != nil && time.Since(beaten) > stepDownAfter, err
+	})
 }

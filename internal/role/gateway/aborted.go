@@ -23,16 +23,17 @@ func (g *gateway) addAborted(v, old *view) {
 	for i, left := range v.plan.Aborted {
 		config := v.plan.Config(side.Source)
 		config.Migration, config.Tables, config.AppUsers = "", left.Tables, left.Users
+		tables := record.Apart(left.Tables)
 		a := &aborted{source: g.newBackend(side.Source, config, nil)}
 		a.source.unplanned = true
-		if a.learn(left.Tables); old.plan != nil && old.plan.Migration == v.plan.Migration && i < len(old.aborted) && len(old.plan.Aborted[i].Tables) == len(left.Tables) {
+		if a.learn(tables); old.plan != nil && old.plan.Migration == v.plan.Migration && i < len(old.aborted) && len(old.plan.Aborted[i].Tables) == len(left.Tables) {
 			a.tables.Store(old.aborted[i].tables.Load())
 		}
 		if left.Left {
 			v.left = a.source
 		}
 		v.aborted = append(v.aborted, a)
-		g.running.Go(func() { a.follow(a.source.life, left.Tables) })
+		g.running.Go(func() { a.follow(a.source.life, tables) })
 	}
 }
 

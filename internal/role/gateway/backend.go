@@ -27,7 +27,11 @@ var retrying = retry.Pace{First: retryPause, Longest: retryPause}
 
 // attempts is the highest attempt heard of in one migration. A nil attempts
 // belongs to a side that was opened outside any migration, and stays at 0.
-type attempts struct{ highest atomic.Uint64 }
+type attempts struct {
+	highest atomic.Uint64
+	// pastRollback is one more than the latest attempt that is known to have made the source live.
+	pastRollback atomic.Uint64
+}
 
 func (a *attempts) known() uint64 {
 	if a == nil {
@@ -37,8 +41,30 @@ func (a *attempts) known() uint64 {
 }
 
 func (a *attempts) hear(attempt uint64) {
-	for known := a.known(); a != nil && known < attempt; known = a.known() {
-		a.highest.CompareAndSwap(known, attempt)
+	if a != nil {
+		raise(&a.highest, attempt)
+	}
+}
+
+// hearLive is hear for an attempt that has made a side live.
+func (a *attempts) hearLive(attempt uint64, live side.Role) {
+	if a.hear(attempt); live == side.Source && attempt > 0 {
+		raise(&a.pastRollback, attempt+1)
+	}
+}
+
+// askedOf returns the attempt that a side's fence must have reached. A rollback without
+// the target can leave that frozen under its own attempt, where it would serve stale reads.
+func (a *attempts) askedOf(role side.Role) uint64 {
+	if a != nil && role == side.Target {
+		return max(a.known(), a.pastRollback.Load())
+	}
+	return a.known()
+}
+
+func raise(highest *atomic.Uint64, to uint64) {
+	for known := highest.Load(); known < to; known = highest.Load() {
+		highest.CompareAndSwap(known, to)
 	}
 }
 
@@ -222,7 +248,7 @@ func (b *backend) call(execute executor, txns []side.Txn, roomBytes int) []side.
 	if source := b.source.Load(); source != nil {
 		ctx = side.WithTrier(ctx, source.try)
 	}
-	outcomes := execute(ctx, b.attempts.known(), txns)
+	outcomes := execute(ctx, b.attempts.askedOf(b.role), txns)
 	for i := range outcomes {
 		if refused, ok := errors.AsType[*side.FencedError](outcomes[i].Err); ok && (refused.Fence.Step != side.Retired || b.covers(txns[i])) {
 			b.attempts.hear(refused.Fence.Attempt)

@@ -5,7 +5,7 @@ import "time"
 const (
 	// A queue takes no new transaction once it holds backlogTime's worth of work.
 	backlogTime = 1500 * time.Millisecond
-	// defaultBacklogOps may wait however slow the queue has been, unless the side is side.Narrow.
+	// defaultBacklogOps may wait however slow the queue has been, unless the side's layout has its own.
 	defaultBacklogOps = 1 << 17
 	// An op counts once more for each bytesPerOp that it takes or returns.
 	bytesPerOp = 16 << 10

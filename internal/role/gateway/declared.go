@@ -23,6 +23,8 @@ func (t *txn) holdToDeclared(at int, checked bool) error {
 	table := op.Table
 	if table.Columns[0].Native == "" {
 		return nil
+	} else if op.By != nil {
+		return t.holdLookupToDeclared(op)
 	}
 	var space [16]record.Value
 	key, err := table.KeyValues(space[:0], op.Key)

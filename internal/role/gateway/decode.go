@@ -56,6 +56,10 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 	}()
 	for i := 0; i < count && !d.Broken(); i++ {
 		kind, name := d.Number(), d.Bytes()
+		var by *record.Lookup
+		if kind == wire.KindGetBy {
+			kind, by = uint64(record.Get), new(record.Lookup)
+		}
 		if kind > uint64(record.Delete) || len(name) == 0 {
 			return wire.Errorf(wire.CodeInvalid, "ops[%d] needs a known kind and a table", i)
 		}
@@ -77,7 +81,7 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 			placed = true
 			swelling <- struct{}{}
 		}
-		t.ops[i] = record.Op{Kind: record.OpKind(kind), Table: table}
+		t.ops[i] = record.Op{Kind: record.OpKind(kind), Table: table, By: by}
 		if refusal := t.readOp(v, &d, i); refusal != nil {
 			return refusal
 		}
@@ -93,6 +97,9 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 	}
 	if refusal := t.judgeMix(v, apart); refusal != nil {
 		return refusal
+	}
+	if t.ops.LooksUp() && t.ops.Writes() {
+		return wire.Errorf(wire.CodeInvalid, "a transaction that gets a row by a rule cannot write")
 	}
 	t.view, t.given, t.writes = v, t.ops, t.ops.Writes()
 	return g.recount(t)
@@ -127,6 +134,9 @@ func (t *txn) readOp(v *view, d *wire.Decoder, at int) (refusal *wire.Error) {
 
 // decodeOp sets the key and the row of an op that has its kind and its table.
 func decodeOp(d *wire.Decoder, op *record.Op) error {
+	if op.By != nil {
+		return decodeLookup(d, op)
+	}
 	var space [4]record.Value
 	key, err := decodeKey(d, op.Table, space[:0])
 	if err != nil {

@@ -80,13 +80,17 @@ type gateway struct {
 	accepted account
 	returned *returns
 
-	meter *meter
+	meter    *meter
+	valve    valve
+	comparer *comparer
+	// writableUntil, if set, is when max_unspooled runs out.
+	writableUntil atomic.Pointer[time.Time]
 }
 
 // Run serves until ctx ends, and then returns nil.
 func Run(ctx context.Context, config Config) error {
 	ctx, stop := context.WithCancel(ctx)
-	g := &gateway{Config: config, life: ctx, routes: newRoutes(), returned: newReturns()}
+	g := &gateway{Config: config, life: ctx, routes: newRoutes(), returned: newReturns(), comparer: newComparer()}
 	defer g.leaveMarks(ctx)
 	defer g.running.Wait()
 	defer stop()
@@ -103,8 +107,13 @@ func Run(ctx context.Context, config Config) error {
 	for _, role := range []side.Role{side.Source, side.Target} {
 		g.running.Go(func() { g.followFence(ctx, role) })
 	}
+	g.running.Go(func() { g.scoutSource(ctx) })
+	g.running.Go(func() { g.followCut(ctx) })
 	g.running.Go(func() { g.tradeMarks(ctx) })
 	g.running.Go(func() { g.meter.report(ctx) })
+	for range comparisonsInFlight {
+		g.running.Go(func() { g.comparer.work(ctx) })
+	}
 
 	boot, cancel := context.WithTimeout(ctx, bootWait)
 	g.routes.await(boot, func(s routeState) bool { return s.adopted })

@@ -125,7 +125,7 @@ func (h *hold) probed(served bool) {
 // readOf returns a read that meets the same fence as a transaction's ops on some tables.
 func readOf(ops side.Txn, among func(*record.Table) bool) side.Txn {
 	op := ops[slices.IndexFunc(ops, func(op record.Op) bool { return among(op.Table) })]
-	return side.Txn{{Kind: record.Get, Table: op.Table, Key: op.Key}}
+	return side.Txn{{Kind: record.Get, Table: op.Table, Key: op.Key, By: op.By}}
 }
 
 func (h *hold) scout(v *view, ops side.Txn) {

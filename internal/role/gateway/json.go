@@ -79,19 +79,22 @@ func text(value []byte) string {
 	return string(content)
 }
 
-var opFields = []string{"op", "table", "key", "values"}
+var opFields = []string{"op", "table", "key", "values", "by"}
 
 func appendOpOfJSON(m wire.Message, object []byte) (wire.Message, error) {
-	var given [4][]byte
+	var given [5][]byte
 	if err := fields(object, opFields, given[:]); err != nil {
 		return nil, err
 	}
 	kind, table, key, values := slices.Index(opNames, text(given[0])), text(given[1]), given[2], given[3]
+	by := text(given[4])
 	switch {
 	case kind < 0:
 		return nil, fmt.Errorf(`needs "op", one of %q`, opNames)
 	case table == "":
 		return nil, errors.New(`needs "table", a string`)
+	case given[4] != nil && (by == "" || opNames[kind] != "get"):
+		return nil, errors.New(`may have "by" only if it is a get, as the name of a uniqueness rule`)
 	case key == nil || key[0] != '[':
 		return nil, errors.New(`needs "key", an array with a value for each key column`)
 	case values == nil || values[0] == 'n':
@@ -103,7 +106,7 @@ func appendOpOfJSON(m wire.Message, object []byte) (wire.Message, error) {
 	for range jsontext.Elements(key) {
 		count++
 	}
-	m = m.Count(kind).Text(table).Count(count)
+	m = m.Op(uint64(kind), table, by).Count(count)
 	for part := range jsontext.Elements(key) {
 		m = m.Number(uint64(wire.TagJSON)).Bytes(part)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/latency"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 const (
@@ -36,6 +38,8 @@ type meter struct {
 	gateway       *gateway
 	reads, writes latency.Histogram
 	failures      *prometheus.CounterVec
+	// answered is set whenever the leader answers, and has no switch that the gateway does not know of.
+	answered atomic.Bool
 
 	mu sync.Mutex
 	// total is all that has been drained from reads and writes.
@@ -65,13 +69,22 @@ func (m *meter) failed(code string) { m.failures.WithLabelValues(code).Inc() }
 func (m *meter) report(ctx context.Context) {
 	for next := reportPeriod; retry.Sleep(ctx, next) == nil; {
 		traffic := api.Traffic{Gateway: m.gateway.Name, Reads: m.reads.Drain(), Writes: m.writes.Drain()}
+		traffic.OfferedOps, traffic.AdmittedOps = m.gateway.valve.drain()
+		traffic.Compared = m.gateway.comparer.drain()
 		m.mu.Lock()
 		latency.Merge(m.total.Reads, traffic.Reads)
 		latency.Merge(m.total.Writes, traffic.Writes)
 		m.mu.Unlock()
+		v := m.gateway.view.Load()
+		if live := v.live.Load(); live != nil && live.role == side.Source {
+			traffic.OnSource = v.attempts.known()
+		}
 		call, cancel := context.WithTimeout(ctx, reportTimeout)
-		reply, _ := api.ReportTraffic.Do(call, m.gateway.Control, traffic) // A late report would only mislead.
+		reply, err := api.ReportTraffic.Do(call, m.gateway.Control, traffic) // A late report would only mislead.
 		cancel()
+		m.answered.Store(err == nil && reply.Attempt <= v.attempts.known())
+		m.gateway.valve.limit(reply.WriteOpsPerSecond)
+		m.gateway.comparer.setPercent(reply.ComparePercent)
 		next = cmp.Or(reply.Next, reportPeriod)
 	}
 }

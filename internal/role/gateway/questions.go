@@ -194,7 +194,7 @@ func (m *misfit) fits(table *record.Table) bool {
 	if m.overflowed != nil || table.Name != m.op.Table.Name {
 		return slices.ContainsFunc(m.overflowed, func(add record.Op) bool { return widens(table, add) })
 	}
-	rest, t := m.rest, txn{ops: side.Txn{{Kind: m.op.Kind, Table: table}}}
+	rest, t := m.rest, txn{ops: side.Txn{{Kind: m.op.Kind, Table: table, By: m.op.By}}}
 	return decodeOp(&rest, &t.ops[0]) == nil && t.holdToDeclared(0, true) == nil && (t.unfit == nil || m.refusal != nil)
 }
 

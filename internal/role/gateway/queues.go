@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"runtime"
 	"time"
@@ -45,10 +46,7 @@ type queues struct {
 }
 
 func (b *backend) newQueues() (q queues) {
-	leastOps := defaultBacklogOps
-	if narrow := b.side.As.Narrow; narrow != nil {
-		leastOps = narrow.BacklogOps()
-	}
+	leastOps := cmp.Or(b.side.Layout().BacklogOps, defaultBacklogOps)
 	queue := func(execute executor) *batcher {
 		q := &batcher{most: batchesInFlight, backlog: backlog{least: leastOps}}
 		q.run = func(batch []*txn) int { return b.run(q, batch, execute) }

@@ -152,7 +152,7 @@ func (g *gateway) adopt(ctx context.Context, route api.Route, switched bool) err
 	old := g.view.Load()
 	if needsTarget := old.described != nil && (switched || route.Switching); p == old.plan && route.Stage == old.stage && !needsTarget {
 		if switched && old.hasBothSides() {
-			old.attempts.hear(route.Attempt)
+			old.attempts.hearLive(route.Attempt, route.Live)
 			old.live.Store(old.sides[route.Live])
 			g.releaseAll()
 		}
@@ -201,13 +201,13 @@ func (g *gateway) newView(ctx context.Context, route api.Route, p *plan.Plan, ol
 	if described != nil {
 		config.Tables = described
 	}
-	for _, t := range config.Tables {
+	for _, t := range record.Apart(config.Tables) {
 		v.tables[t.Name] = t
 	}
 	if old.plan != nil && old.plan.Migration == p.Migration {
 		v.attempts = old.attempts
 	}
-	v.attempts.hear(route.Attempt)
+	v.attempts.hearLive(route.Attempt, route.Live)
 	switch {
 	case route.Stage != plan.Running:
 		config.Migration = ""

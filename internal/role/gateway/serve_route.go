@@ -73,7 +73,8 @@ func (g *gateway) settledSide(ctx context.Context, state routeState, table strin
 	if p == nil {
 		return side.Source, nil
 	}
-	planned, moved := record.Names(p.Tables), slices.Concat(p.MovedNames(), p.Stayed)
+	tables := record.Apart(p.Tables)
+	planned, moved := record.Names(tables), slices.Concat(p.MovedNames(), p.Stayed)
 	if all := slices.Concat(planned, moved); !slices.Contains(all, table) && len(p.Tables) > 0 && p.Tables[0].Columns[0].Native != "" {
 		if i := slices.IndexFunc(all, func(name string) bool { return plainName(name) == plainName(table) }); i >= 0 {
 			table = all[i]
@@ -83,7 +84,7 @@ func (g *gateway) settledSide(ctx context.Context, state routeState, table strin
 			table = parent
 		}
 	}
-	if i := slices.Index(planned, table); i >= 0 && g.mayHaveLeft(state, p.Tables[i]) {
+	if i := slices.Index(planned, table); i >= 0 && g.mayHaveLeft(state, tables[i]) {
 		return "", wire.Errorf(wire.CodeUnavailable, "the gateway reaches no control node, and the target does not say that the table is still its own")
 	} else if i >= 0 {
 		return "", nil
@@ -97,11 +98,11 @@ func (g *gateway) settledSide(ctx context.Context, state routeState, table strin
 func (s routeState) hasMovedPartitions() bool {
 	partitioned := func(t *record.Table) bool { return len(t.Parts) > 0 }
 	for p := s.plan; p != nil; p = p.Elsewhere {
-		if slices.ContainsFunc(p.Moved, partitioned) {
+		if slices.ContainsFunc(record.WithEmbedded(p.Moved), partitioned) {
 			return true
 		}
 	}
-	return s.Live == side.Target && slices.ContainsFunc(s.plan.Tables, partitioned)
+	return s.Live == side.Target && slices.ContainsFunc(record.WithEmbedded(s.plan.Tables), partitioned)
 }
 
 // plainName leaves out of a PostgreSQL table's name what it can be written with or without.

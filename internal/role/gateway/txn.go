@@ -70,6 +70,8 @@ type txn struct {
 	blocks int
 	// slow says that it goes in the queue of slow writes.
 	slow bool
+	// admitted says that it has passed the valve.
+	admitted bool
 
 	// The answer is failure, or else side and outcome.
 	failure *wire.Error
@@ -127,7 +129,17 @@ func (g *gateway) place(v *view, t *txn) *batcher {
 	if t.misfit != nil && t.misfit.overflowed != nil {
 		return g.rechecks
 	}
+	if t.migrated && t.writes && !t.admitted {
+		if t.admitted = g.valve.admits(t); !t.admitted {
+			g.finish(t, wire.Errorf(wire.CodeOverloaded, "writes are slowed until replay has caught up for a rollback"))
+			return nil
+		}
+	}
 	b := g.backendFor(v, t)
+	if refusal := g.refuseUnspooled(v, t, b); refusal != nil {
+		g.finish(t, refusal)
+		return nil
+	}
 	t.verdict = g.judge(v, t, b)
 	if queue := g.question(v, t); queue != nil && b == v.sides[side.Target] {
 		return queue
@@ -228,6 +240,7 @@ func (g *gateway) settle(t *txn, from *backend, outcome side.Outcome, now time.T
 	case err == nil:
 		t.side, t.outcome = from.role, outcome
 		g.meter.served(t.writes, now.Sub(t.started))
+		g.comparer.consider(t, now.Sub(t.started))
 		g.finish(t, nil)
 	case errors.Is(err, side.ErrNoRoom):
 		if t.cause = err; t.askForMoreRoom() {

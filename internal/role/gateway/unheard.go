@@ -56,7 +56,7 @@ func (g *gateway) followClues(ctx context.Context) {
 			slog.Info("the target shows that the migration was aborted", "migration", *aborted)
 		case v.live.Load().role == side.Source && (altered || v.unplanned() && time.Since(described) > describePeriod):
 			described = time.Now()
-			if tables, err := v.sides[side.Source].describe(ctx, v.plan.Tables, v.tables, v.stage == plan.Running); err == nil && !v.describes(tables) {
+			if tables, err := v.sides[side.Source].describe(ctx, record.Apart(v.plan.Tables), v.tables, v.stage == plan.Running); err == nil && !v.describes(tables) {
 				g.replace(ctx, v, api.Route{Stage: v.stage, Live: side.Source}, tables)
 			}
 		}

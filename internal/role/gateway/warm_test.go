@@ -13,6 +13,8 @@ type pinged struct {
 	pings *atomic.Int64
 }
 
+func (pinged) Silent(context.Context) []side.Part { return nil }
+
 func (p pinged) Ping(context.Context) error {
 	p.pings.Add(1)
 	return nil

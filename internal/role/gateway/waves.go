@@ -11,7 +11,7 @@ import (
 func (g *gateway) addMoved(v *view) {
 	v.moved = map[*record.Table]*backend{}
 	for p, target := v.plan, v.sides[side.Target]; p != nil; p, target = p.Elsewhere, nil {
-		for _, t := range slices.Backward(p.Moved) {
+		for _, t := range slices.Backward(record.Apart(p.Moved)) {
 			if v.tables[t.Name] != nil {
 				continue
 			}

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/idle"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/role/node"
 )
@@ -57,6 +58,7 @@ func (n *Node) Start() error {
 	defer log.Close()
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
 	command.Stdout, command.Stderr = log, log
+	command.Env = append([]string{idle.SharedVariable + "=true"}, os.Environ()...) // The last value counts.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)

@@ -23,19 +23,27 @@ import (
 const (
 	lagSampleInterval   = 100 * time.Millisecond
 	watchSampleInterval = 500 * time.Millisecond
+	// Each sample in a lull costs every lane a batch. This comes just before an idle lane's fourth, and so takes its place.
+	lullSampleInterval = 3750 * time.Millisecond
 )
 
 // feed runs one feed under one generation.
 type feed struct {
 	routine
-	id         plan.Feed
-	scope      *scope
-	state      *plan.State
-	counts     *replay.Counts
-	hot        *sketch
-	lag, proof replay.Gauge
+	id               plan.Feed
+	scope            *scope
+	state            *plan.State
+	counts           *replay.Counts
+	hot              *sketch
+	copying          *atomic.Bool
+	lag, near, proof replay.Gauge
+	lull             side.Lull
+	outlast          replay.Outlaster
+	// held is that of the next report.
+	held atomic.Bool
 	// edge is the latest order's.
-	edge atomic.Pointer[side.Position]
+	edge        atomic.Pointer[side.Position]
+	earlierEdge side.Position
 
 	mu          sync.Mutex
 	checkpoints []plan.Checkpoint
@@ -60,14 +68,28 @@ func (w *worker) obeyFeeds(ctx context.Context, orders []api.FeedOrder) {
 	for _, order := range orders {
 		f := w.feeds[order.Feed]
 		if f == nil {
-			f = &feed{id: order.Feed, scope: w.scope, state: w.state, counts: &w.counts, hot: &w.hot, checkpoints: order.Lanes}
+			f = &feed{id: order.Feed, scope: w.scope, state: w.state, counts: &w.counts, hot: &w.hot, copying: &w.copying, checkpoints: order.Lanes, earlierEdge: order.EarlierEdge}
 			w.feeds[order.Feed] = f
-			f.reached = f.slowest()
+			f.reached, f.outlast = f.slowest(), f.outlaster(ctx, w)
 			f.edge.Store(order.Edge)
 			f.start(ctx, w, f.id.Name(f.state.Live), f.run)
 		}
 		f.edge.Store(order.Edge)
 		f.release(order.Release)
+	}
+}
+
+// outlaster lets the lanes of one part fail while the others go on. The feed is not cut
+// off meanwhile, since they try again by themselves, and no new feed could begin without them.
+func (f *feed) outlaster(ctx context.Context, w *worker) replay.Outlaster {
+	direction := f.scope.checker.Direction
+	lanes, layout := direction.Lanes(f.id), direction.Standby.Layout()
+	if len(lanes) == 0 || layout.PartOf(lanes[0].Index) == layout.PartOf(lanes[len(lanes)-1].Index) {
+		return nil
+	}
+	return func(err error) {
+		f.fail(ctx, w, f.id.Name(f.state.Live), err)
+		f.loop.Progress()
 	}
 }
 
@@ -86,8 +108,9 @@ func (f *feed) run(ctx context.Context) error {
 		from = direction.Standby
 	}
 	request, read := f.prepare()
-	request.Stream, request.Slice = f.id.Stream, f.id.Slice
-	log, err := f.open(ctx, from, request)
+	request.Stream, request.Slice, request.Lull = f.id.Stream, f.id.Slice, &f.lull
+	f.lull.Stir()
+	log, err := f.openSpooled(ctx, from, request)
 	if err != nil {
 		return plan.Blame(err, !f.id.Watch, f.id.Stream)
 	}
@@ -98,6 +121,20 @@ func (f *feed) run(ctx context.Context) error {
 	group.Go(func() error { return read(ctx, f.recording(log)) })
 	group.Go(func() error { return f.sample(ctx, from) })
 	return group.Wait()
+}
+
+// lulled is a log that tells its lull of each batch.
+type lulled struct {
+	side.Log
+	lull *side.Lull
+}
+
+func (l lulled) Next(ctx context.Context) (side.LogBatch, error) {
+	batch, err := l.Log.Next(ctx)
+	if err == nil {
+		l.lull.Give(batch)
+	}
+	return batch, err
 }
 
 // recording has a log put its foreign writes on record. Replay has some too: it starts
@@ -111,7 +148,7 @@ func (f *feed) recording(log side.Log) side.Log {
 	precedes := func(change *side.Change) bool { return f.state.Precedes(role, f.id.Stream, change) }
 	foreign := func(p side.Position) bool {
 		edge := f.edge.Load()
-		return edge != nil && edge.Before(p) == f.id.Watch
+		return edge != nil && edge.Before(p) == f.id.Watch && f.earlierEdge.Before(p)
 	}
 	return verify.ForeignLog{Log: log, Side: role, Stream: f.id.Stream, Record: f.scope.recordForeign, Foreign: foreign, Precedes: precedes, Retried: retried}
 }
@@ -123,10 +160,13 @@ func (f *feed) open(ctx context.Context, from side.Side, request side.LogRequest
 	}
 	stored, applied, err := bookmark.Farthest(ctx, f.scope.checker.Direction.Standby, f.id.Stream, f.state.OldestCursors())
 	if err != nil { // it is not the live side's, and must not be blamed on it
-		return nil, fmt.Errorf("read the standby's cursors: %s", err.Error())
+		return nil, fmt.Errorf("read replay's positions on the closed side: %s", err.Error())
 	}
 	request.Farthest = func(context.Context) (side.Position, error) { return stored, nil }
-	return bookmark.Open(ctx, from, request, stored, max(applied, bookmark.Applied(f.checkpoints), f.state.Bookmark))
+	f.mu.Lock()
+	applied = max(applied, bookmark.Applied(f.checkpoints), f.state.Bookmark)
+	f.mu.Unlock()
+	return bookmark.Open(ctx, from, request, stored, applied)
 }
 
 // prepare sets up a try from where the last one came to.
@@ -135,13 +175,17 @@ func (f *feed) prepare() (request side.LogRequest, read func(context.Context, si
 	defer f.mu.Unlock()
 	f.gather()
 	checker := f.scope.checker
-	if f.id.Watch {
+	if checker.Outlast = f.outlast; f.id.Watch {
 		f.watch = verify.NewWatch(checker, f.state, f.id.Stream, f.checkpoints[0].Proven)
-		return side.LogRequest{After: f.watch.Proven()}, f.watch.Run
+		if edge := f.edge.Load(); edge != nil {
+			f.watch.Edge = *edge
+		}
+		return side.LogRequest{After: f.checkpoints[0].Proven}, f.watch.Run
 	}
+	checker.Convict = f.convict
 	config := replay.Config{
 		Direction: checker.Direction, Feed: f.id, State: f.state, Checkpoints: slices.Clone(f.checkpoints),
-		Accuse: checker.Accuse, Lag: &f.lag, Counts: f.counts,
+		Accuse: checker.Accuse, Lag: &f.lag, Counts: f.counts, Copying: f.copying, Outlast: f.outlast,
 	}
 	unsettled := f.state.Unsettled()
 	f.followers = nil
@@ -156,10 +200,22 @@ func (f *feed) prepare() (request side.LogRequest, read func(context.Context, si
 	return side.LogRequest{After: f.lanes.Start(), Replayed: f.lanes.Replayed}, f.lanes.Run
 }
 
+// convict leaves out the versions from before the side became live. Replay did not write them, and the other side may have later ones.
+func (f *feed) convict(ctx context.Context, wrong []plan.WrongVersion) error {
+	if edge := f.edge.Load(); edge != nil {
+		wrong = slices.DeleteFunc(wrong, func(v plan.WrongVersion) bool { return !edge.Before(v.Position) })
+	}
+	if len(wrong) == 0 {
+		return nil
+	}
+	return f.scope.checker.Convict(ctx, wrong)
+}
+
 // gather brings the checkpoints up to the latest try.
 func (f *feed) gather() {
 	if f.watch != nil {
-		f.checkpoints[0].Proven = f.watch.Proven()
+		f.checkpoints[0].Cursor.Position, f.checkpoints[0].Proven = f.watch.Progress()
+		f.lag.Reach(f.checkpoints[0].Cursor.Position)
 	}
 	if f.lanes != nil {
 		for i, cursor := range f.lanes.Cursors() {
@@ -184,9 +240,9 @@ func (f *feed) release(p side.Position) {
 
 // sample feeds the gauges. While the head cannot be read, they only rise.
 func (f *feed) sample(ctx context.Context, from side.Side) error {
-	gauges, interval := []*replay.Gauge{&f.proof, &f.lag}, lagSampleInterval
+	gauges, interval := []*replay.Gauge{&f.proof, &f.lag, &f.near}, lagSampleInterval
 	if f.id.Watch {
-		gauges, interval = gauges[:1], watchSampleInterval
+		interval = watchSampleInterval
 	}
 	for {
 		for _, gauge := range gauges {
@@ -195,14 +251,18 @@ func (f *feed) sample(ctx context.Context, from side.Side) error {
 		headCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		head, err := from.Head(headCtx, f.id.Stream)
 		cancel()
-		for _, gauge := range gauges {
-			if err == nil {
+		if err != nil {
+			f.lull.Stir()
+		} else {
+			f.lull.Want(head)
+			for _, gauge := range gauges {
 				gauge.Sample(head)
 			}
 		}
 		if err := retry.Sleep(ctx, interval); err != nil {
 			return err
 		}
+		side.Rest(ctx, f.lull.Lasts(), lullSampleInterval-interval)
 	}
 }
 
@@ -211,15 +271,18 @@ func (f *feed) report() api.FeedReport {
 	defer f.mu.Unlock()
 	f.gather()
 	f.proof.Reach(plan.LeastProven(f.checkpoints))
-	report := api.FeedReport{Feed: f.id, Lanes: slices.Clone(f.checkpoints), Lag: f.lag.Age(), ProofAge: f.proof.Age(), Fault: f.fault.Swap(nil)}
+	report := api.FeedReport{Feed: f.id, Lanes: slices.Clone(f.checkpoints), Lag: f.lag.Age(), SpoolLag: f.near.Age(), ProofAge: f.proof.Age(), Fault: f.fault.Swap(nil), Held: f.held.Swap(false)}
 	reached, idle := f.reached, report.ProofAge != nil && *report.ProofAge < troubleTime && !f.failedWithin(failureMemory)
 	f.reached = f.slowest()
-	report.Health = f.health(f.reached != reached || idle)
+	report.Health = f.health(f.reached != reached || idle || report.Held)
 	return report
 }
 
 // slowest returns how far the slowest lanes have replayed, and have proven.
 func (f *feed) slowest() [2]side.Position {
+	if f.id.Watch { // Its search goes on while a read hangs.
+		return [2]side.Position{1: f.checkpoints[0].Proven}
+	}
 	last := slices.MinFunc(f.checkpoints, func(a, b plan.Checkpoint) int { return a.Cursor.Position.Compare(b.Cursor.Position) })
 	return [2]side.Position{last.Cursor.Position, plan.LeastProven(f.checkpoints)}
 }

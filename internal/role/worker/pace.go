@@ -2,8 +2,10 @@ package worker
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/snapshot"
@@ -27,11 +29,15 @@ type pacedReader struct {
 	// bottleneck, if set, is told of each scan that follows another, which ended at scanned.
 	bottleneck *bottleneck
 	scanned    time.Time
+	// awaited is the throttle or the source during a scan, and otherwise nil.
+	awaited *atomic.Pointer[api.Wait]
 }
 
 // Scan waits for its turn, reads less at a time under a small budget, and gives way to production.
 func (r *pacedReader) Scan(ctx context.Context, request side.ScanRequest) (_ side.Chunk, err error) {
 	between := time.Since(r.scanned)
+	r.awaited.Store(new(api.WaitForThrottle))
+	defer r.awaited.Store(nil)
 	if r.charged, err = r.worker.pacer.Admit(ctx); err != nil {
 		return side.Chunk{}, err
 	}
@@ -52,8 +58,11 @@ func (r *pacedReader) Scan(ctx context.Context, request side.ScanRequest) (_ sid
 	}()
 	if r.live {
 		ctx = r.worker.pacer.Yielding(ctx)
+	} else {
+		ctx = r.worker.pacer.StandingAside(ctx)
 	}
 	began := time.Now()
+	r.awaited.Store(new(api.WaitForSource))
 	chunk, err := r.Scanner.Scan(ctx, request)
 	if r.bottleneck != nil && !r.scanned.IsZero() {
 		r.bottleneck.note(between, time.Since(began))
@@ -76,12 +85,11 @@ func (r *pacedReader) pace(_ context.Context, bytes int) error {
 	return nil
 }
 
-// yielding makes a handler of the standby's chunks give way as it looks their keys up on the live side.
+// yielding makes a handler give way on the side that was not scanned.
 func (r *pacedReader) yielding(handle snapshot.Handler) snapshot.Handler {
+	giveWay := r.worker.pacer.Yielding
 	if r.live {
-		return handle
+		giveWay = r.worker.pacer.StandingAside
 	}
-	return func(ctx context.Context, chunk side.Chunk) (plan.Tally, error) {
-		return handle(r.worker.pacer.Yielding(ctx), chunk)
-	}
+	return func(ctx context.Context, chunk side.Chunk) (plan.Tally, error) { return handle(giveWay(ctx), chunk) }
 }

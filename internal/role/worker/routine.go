@@ -52,25 +52,28 @@ func (r *routine) start(ctx context.Context, w *worker, what string, run func(co
 	w.running.Go(func() {
 		defer close(r.done)
 		defer w.news.Raise()
-		r.loop.Run(ctx, run, func(err error) {
-			again := r.failedWithin(failureMemory)
-			if r.failedAt.Store(new(time.Now())); again {
-				r.failed.Store(true)
-			}
-			// A lane's last owner may land one more batch as the lane changes hands.
-			if again || !errors.Is(err, replay.ErrContested) {
-				w.fail(ctx, what, err)
-			}
-			// Work that was cut off says more by what it waits for.
-			if !errors.Is(err, retry.ErrStuck) {
-				r.failure.Store(plan.FailureOf(err))
-			}
-			if fault, ok := errors.AsType[*plan.Fault](err); ok {
-				r.fault.Store(fault)
-				w.news.Raise()
-			}
-		})
+		r.loop.Run(ctx, run, func(err error) { r.fail(ctx, w, what, err) })
 	})
+}
+
+// fail puts a failure in the next report.
+func (r *routine) fail(ctx context.Context, w *worker, what string, err error) {
+	again := r.failedWithin(failureMemory)
+	if r.failedAt.Store(new(time.Now())); again {
+		r.failed.Store(true)
+	}
+	// A lane's last owner may land one more batch as the lane changes hands.
+	if again || !errors.Is(err, replay.ErrContested) {
+		w.fail(ctx, what, err)
+	}
+	// Work that was cut off says more by what it waits for.
+	if !errors.Is(err, retry.ErrStuck) {
+		r.failure.Store(plan.FailureOf(err))
+	}
+	if fault, ok := errors.AsType[*plan.Fault](err); ok {
+		r.fault.Store(fault)
+		w.news.Raise()
+	}
 }
 
 func (r *routine) stop() <-chan struct{} {

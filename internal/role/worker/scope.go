@@ -63,7 +63,8 @@ func (w *worker) open(ctx context.Context, state *plan.State) (*plan.Sides, erro
 func (w *worker) newScope(sides *plan.Sides) *scope {
 	direction := sides.Direction(w.state.Live)
 	return &scope{
-		sides: sides, epoch: w.state.Epoch, tracker: replay.NewTracker(direction), window: snapshot.NewWindow(sides.Target.Layout(), w.Slots, runtime.GOMAXPROCS(0)),
+		sides: sides, epoch: w.state.Epoch, tracker: replay.NewTracker(direction),
+		window:        snapshot.NewWindow(sides.Source.Layout(), sides.Target.Layout(), w.slotsFor(sides), runtime.GOMAXPROCS(0)),
 		recordForeign: w.foreignRecorder(api.ForeignReport{Migration: sides.Migration, Epoch: w.state.Epoch}),
 		checker: verify.Checker{
 			Direction: direction, Bytes: &w.checked,

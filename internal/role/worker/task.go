@@ -24,6 +24,11 @@ type task struct {
 	walk  *snapshot.Walk
 	// reported is the progress at the last report.
 	reported snapshot.Progress
+	// awaited is set by the task's pacedReader.
+	awaited atomic.Pointer[api.Wait]
+	window  *snapshot.Window
+	// stored says that the target has stored some rows since the last report, though perhaps no whole chunk.
+	stored atomic.Bool
 }
 
 func (w *worker) obeyTasks(ctx context.Context, orders []api.TaskOrder) {
@@ -37,10 +42,10 @@ func (w *worker) obeyTasks(ctx context.Context, orders []api.TaskOrder) {
 		t := w.tasks[order.Claim]
 		if t == nil {
 			w.runs++
-			t = &task{order: order, run: w.runs, walk: snapshot.NewWalk(order.Task.Range, w.scope.window.Chunks)}
+			t = &task{order: order, run: w.runs, window: w.scope.window, walk: w.scope.window.NewWalk(order.Task.Range)}
 			t.reported = t.walk.Progress()
 			w.tasks[order.Claim] = t
-			t.start(ctx, w, order.Task.Name(), w.work(order.Task, t.walk))
+			t.start(ctx, w, order.Task.Name(), w.work(t))
 		}
 		if order.Shed > t.order.Shed {
 			t.walk.Shed()
@@ -50,7 +55,8 @@ func (w *worker) obeyTasks(ctx context.Context, orders []api.TaskOrder) {
 }
 
 // work returns the function that does a task.
-func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) error {
+func (w *worker) work(claim *task) func(context.Context) error {
+	t, walk := claim.order.Task, claim.walk
 	job, _ := w.state.Job(t.Job)
 	checker, table := w.scope.checker, w.scope.sides.Table(t.Table)
 	// The bytes that a sweep reads are counted in its tally.
@@ -63,19 +69,22 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	sweeper.Began = began
 
 	var handle snapshot.Handler
-	request := side.ScanRequest{Table: table, MaxBytes: w.scope.window.ChunkBytes, AsOf: t.Low, Sample: sample}
+	request := side.ScanRequest{Table: table, MaxBytes: w.scope.window.ChunkBytes, AsOf: t.Low, Sample: sample, Apart: t.Kind == plan.CopyRows || job.AfterCopy}
 	if sample && t.Side != w.state.Live {
 		request.AsOf = began
 	}
 	switch live := t.Side == w.state.Live; {
 	case t.Kind == plan.CopyRows:
 		request.SkipDamaged = true // On the target such a row would have a good checksum. The sweep reports it as missing.
-		handle = snapshot.Copier{Target: direction.Standby, Job: job, Table: table, Window: w.scope.window, Hold: w.scope.tracker.Await, Accuse: checker.Accuse}.Load
+		handle = snapshot.Copier{
+			Target: direction.Standby, Job: job, Table: table, Window: w.scope.window, Hold: w.scope.tracker, Accuse: checker.Accuse,
+			Moved: func() { claim.stored.Store(true) },
+		}.Load
 	case t.Kind == plan.SweepRange && direction.ComparesRanges():
 		handle, request.Abridge = sweeper.LiveRange, direction.Standby.As.Comparer.Abridged(table)
 		// Sums spare the source most of a second reading, but the target then sends whole documents, which is slower
 		// unless the source is the limit. See journal/a-sweep-of-stored-sums.md.
-		request.Sums = job.AfterCopy && (w.pacer.Sparing() || w.pacer.Yields() && w.scope.copies.isSource())
+		request.Sums = job.AfterCopy && !table.Respells() && (w.pacer.Sparing() || w.pacer.Yields() && w.scope.copies.isSource())
 	case t.Kind == plan.SweepRange && live && direction.ReadsSpans(table):
 		handle = sweeper.LiveSpan
 	case t.Kind == plan.AuditKeys:
@@ -92,17 +101,26 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 	if t.Kind == plan.SweepKeys {
 		request.KeysOnly, request.MaxBytes = true, keyChunkBytes
 	}
-	reader := &pacedReader{Scanner: t.Scanner(w.scope.sides), worker: w, live: t.Side == w.state.Live}
+	reader := &pacedReader{Scanner: t.Scanner(w.scope.sides), worker: w, awaited: &claim.awaited, live: t.Side == w.state.Live}
 	if t.Kind == plan.CopyRows {
 		reader.bottleneck = &w.scope.copies
 	}
+	// The repeated sweep reads the target's primaries until they serve the application.
+	sides, onReplicas := w.scope.sides, job.ID == 0 && w.state.Live == side.Target
 	return func(ctx context.Context) error {
-		if sample {
+		if ctx = side.OnReplicas(ctx, onReplicas); sample {
 			heads, err := side.Heads(ctx, direction.Standby)
 			if err != nil {
 				return err
 			}
 			began.Raise(heads)
+		}
+		if t.Side == side.Source && !t.Small && (t.Kind == plan.SweepRange || t.Kind == plan.SweepRows) {
+			var err error
+			request.Range = walk.Progress().Rest
+			if request.Hash, err = verify.LongColumns(ctx, sides, request); err != nil {
+				return err
+			}
 		}
 		return walk.Run(ctx, reader, request, reader.pace, reader.yielding(handle))
 	}
@@ -110,10 +128,23 @@ func (w *worker) work(t plan.Task, walk *snapshot.Walk) func(context.Context) er
 
 func (t *task) report() api.TaskReport {
 	progress := t.walk.Progress()
-	moved := progress.Tally != t.reported.Tally || !bytes.Equal(progress.Rest.From, t.reported.Rest.From)
+	moved := t.stored.Swap(false) || progress.Tally != t.reported.Tally || !bytes.Equal(progress.Rest.From, t.reported.Rest.From)
 	t.reported = progress
 	return api.TaskReport{
-		ID: t.order.Task.ID, Claim: t.order.Claim, Run: t.run, Fault: t.fault.Swap(nil),
+		ID: t.order.Task.ID, Claim: t.order.Claim, Run: t.run, Fault: t.fault.Swap(nil), Limit: t.limit(),
 		Tally: progress.Tally, Rest: progress.Rest, Shed: progress.Shed, Done: progress.Done, Health: t.health(moved),
 	}
+}
+
+// limit says what a copy waits for now. One that is not scanning has no room for another chunk.
+func (t *task) limit() api.Wait {
+	switch awaited := t.awaited.Load(); {
+	case t.order.Task.Kind != plan.CopyRows:
+		return ""
+	case awaited != nil:
+		return *awaited
+	case t.window.WaitsForReplay():
+		return api.WaitForReplay
+	}
+	return api.WaitForTarget
 }

@@ -6,6 +6,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"log/slog"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
+	"github.com/tidemark/tidemark/internal/base/idle"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/replay"
@@ -24,7 +26,8 @@ import (
 )
 
 const (
-	defaultSlots = 4
+	// A database reads a range one page at a time, so it takes more ranges at once to keep its disks busy.
+	defaultSlots, databaseSlots = 4, 8
 	// A worker that has had no orders for orphanTime stops its work, which would
 	// only get in the way of whoever has it now.
 	orphanTime = 4 * time.Second
@@ -55,6 +58,7 @@ type worker struct {
 	checked, paced atomic.Int64
 	hot            sketch
 	witnesses      witness.Witnesses
+	copying        atomic.Bool
 	// news asks for a report ahead of time.
 	news    chansync.Signal
 	running sync.WaitGroup
@@ -75,9 +79,6 @@ type worker struct {
 
 // Run runs a worker until ctx ends.
 func Run(ctx context.Context, config Config) error {
-	if config.Slots == 0 {
-		config.Slots = min(defaultSlots, runtime.GOMAXPROCS(0)+2)
-	}
 	w := &worker{
 		Config: config, instance: rand.Text(), news: chansync.NewSignal(),
 		state: &plan.State{}, feeds: map[plan.Feed]*feed{}, tasks: map[uint64]*task{},
@@ -107,12 +108,24 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
+// slotsFor returns how many tasks to run at once between some sides, which are nil until they are open.
+func (w *worker) slotsFor(sides *plan.Sides) int {
+	if sides != nil && sides.Source.Layout().Nodes == 0 {
+		return cmp.Or(w.Slots, min(databaseSlots, 2*runtime.GOMAXPROCS(0)+2))
+	}
+	return cmp.Or(w.Slots, min(defaultSlots, runtime.GOMAXPROCS(0)+2))
+}
+
 func (w *worker) heartbeat(ctx context.Context) (api.Orders, error) {
+	var sides *plan.Sides
+	if w.scope != nil {
+		sides = w.scope.sides
+	}
 	report := api.Report{
-		Worker: w.Name, Instance: w.instance, Slots: w.Slots,
+		Worker: w.Name, Instance: w.instance, Slots: w.slotsFor(sides),
 		StateRevision: w.revision, Migration: w.state.Migration, Generation: w.state.Generation,
 		Replay:  api.Replay{Changes: w.counts.Changes.Swap(0), Writes: w.counts.Writes.Swap(0), CheckedBytes: w.checked.Swap(0)},
-		Opening: w.scope == nil, PacedBytes: w.paced.Swap(0), Hot: w.hot.take(), Reigns: w.witnesses.Reigns(),
+		Opening: w.scope == nil, PacedBytes: w.paced.Swap(0), Room: idle.Room(), Hot: w.hot.take(), Reigns: w.witnesses.Reigns(),
 	}
 	troubled := false
 	for _, f := range w.feeds {
@@ -149,6 +162,7 @@ func (w *worker) obey(ctx context.Context, orders api.Orders) {
 			w.obeyFeeds(ctx, nil)
 		}
 		w.state, w.revision = orders.State, orders.StateRevision
+		w.copying.Store(w.state.Copying())
 	}
 	// The sides are opened while the leader prepares them.
 	if w.state.Stage != plan.Running && w.state.Stage != plan.Starting {
@@ -163,6 +177,9 @@ func (w *worker) obey(ctx context.Context, orders api.Orders) {
 		w.scope.tracker.Announce(*orders.Front)
 	}
 	w.obeyFeeds(ctx, orders.Feeds)
+	for _, f := range w.feeds {
+		f.lull.Allow(orders.Idle || orders.WatchIdle && f.id.Watch)
+	}
 	w.obeyTasks(ctx, orders.Tasks)
 	for _, question := range orders.Questions {
 		w.ask(question)

@@ -30,7 +30,12 @@ const (
 	Unthrottled Stretch = "off"
 	// ReplayAlone is a migration whose copy is held back.
 	ReplayAlone Stretch = "replay"
+	// Waiting begins once a migration is ready. So does Comparing, which has compare_reads at 1%, and is measured against Waiting.
+	Waiting   Stretch = "ready"
+	Comparing Stretch = "compared"
 )
+
+func (s Stretch) beginsReady() bool { return s == Waiting || s == Comparing }
 
 // SlowdownOptions shapes the measurement of what a migration does to production's p99.
 type SlowdownOptions struct {
@@ -47,8 +52,10 @@ type SlowdownOptions struct {
 // Validate says what is wrong with the options, if anything.
 func (o SlowdownOptions) Validate() error {
 	for _, kind := range o.Migrations {
-		if kind != AsFiled && kind != Unthrottled && kind != ReplayAlone {
-			return fmt.Errorf("--migrations takes %s, %s and %s, not %q", AsFiled, Unthrottled, ReplayAlone, kind)
+		if !slices.Contains([]Stretch{AsFiled, Unthrottled, ReplayAlone, Waiting, Comparing}, kind) {
+			return fmt.Errorf("--migrations takes %s, %s, %s, %s and %s, not %q", AsFiled, Unthrottled, ReplayAlone, Waiting, Comparing, kind)
+		} else if kind == Comparing && !slices.Contains(o.Migrations, Waiting) {
+			return fmt.Errorf("--migrations needs %s beside %s, which is measured against it", Waiting, Comparing)
 		}
 	}
 	if o.Rounds < 1 || min(o.Rest, o.Longest) < time.Second {
@@ -148,8 +155,13 @@ func (r *SlowdownReport) measure(ctx context.Context, o *Operator, file spec.Fil
 	return nil
 }
 
-// stretch measures from before the start, so that the start's own cost counts.
+// stretch measures a copy from before the start, so that the start's own cost counts.
 func (e *experiment) stretch(ctx context.Context, kind Stretch) error {
+	if kind.beginsReady() {
+		if err := e.getReady(ctx, kind); err != nil {
+			return err
+		}
+	}
 	if _, _, err := e.production(); err != nil {
 		return err
 	}
@@ -158,7 +170,7 @@ func (e *experiment) stretch(ctx context.Context, kind Stretch) error {
 	group.Go(func() error { return s.watch(e.production, ended) })
 	group.Go(func() error {
 		defer close(ended)
-		if idle {
+		if idle || kind.beginsReady() {
 			return retry.Sleep(groupCtx, e.Rest)
 		}
 		return e.migrate(groupCtx, kind, s)
@@ -222,15 +234,39 @@ func (e *experiment) migrate(ctx context.Context, kind Stretch, s *series) error
 	return err
 }
 
+// getReady returns once a migration has been ready, and has compared reads if it is to, for Settle.
+func (e *experiment) getReady(ctx context.Context, kind Stretch) error {
+	file := e.file
+	if file.MaxSlowdownPercent, file.CompareReadsPercent = new(0), 0; kind == Comparing {
+		file.CompareReadsPercent = 1
+	}
+	if err := e.Start(ctx, &file); err != nil {
+		return err
+	}
+	waiting, cancel := context.WithTimeout(ctx, e.Longest)
+	defer cancel()
+	if _, err := e.Await(waiting, func(status api.Status) (bool, error) {
+		ready, err := Ready(status)
+		return ready && (kind == Waiting || status.ComparedReads != nil && status.ComparedReads.Equal > 0), err
+	}); err != nil {
+		return err
+	}
+	return retry.Sleep(ctx, e.Settle)
+}
+
 // finding compares the control with the baseline, and a migration with both.
 func (e *experiment) finding(kind Stretch) Finding {
 	s, without := e.series[kind], series{reads: slices.Clone(e.series[baseline].reads), writes: slices.Clone(e.series[baseline].writes)}
 	f := Finding{Stretch: kind, ReadySeconds: slices.Sorted(slices.Values(s.ready))}
-	if kind != control {
+	if kind == Comparing {
+		without = *e.series[Waiting]
+	} else if kind != control {
 		for round := range e.Rounds {
 			without.reads[round] = slices.Concat(without.reads[round], e.series[control].reads[round])
 			without.writes[round] = slices.Concat(without.writes[round], e.series[control].writes[round])
 		}
+	}
+	if s.elapsed > 0 {
 		f.BytesPerSecond, f.ForetoldSeconds = float64(s.bytes)/s.elapsed.Seconds(), e.foretold
 	}
 	f.Reads, f.Writes = compareTails(without.reads, s.reads), compareTails(without.writes, s.writes)
@@ -259,7 +295,7 @@ func (r *SlowdownReport) Text() string {
 		if n := len(f.ReadySeconds); n > 0 {
 			s.line("", "%.0f MB/s; %d of %d ready, after %s (%.2f to %.2f); foretold %s", f.BytesPerSecond/1e6,
 				n, r.Options.Rounds, duration(f.ReadySeconds[n/2]), f.ReadySeconds[0], f.ReadySeconds[n-1], duration(f.ForetoldSeconds))
-		} else if f.Stretch != control {
+		} else if f.Stretch != control && !f.Stretch.beginsReady() {
 			s.line("", "%.0f MB/s; none was ready", f.BytesPerSecond/1e6)
 		}
 	}

@@ -54,6 +54,7 @@ type Load struct {
 	payers  *payers
 	// admin passes the fences of the payers' databases.
 	admin drivers
+	coins *coins
 
 	// calling is held for reading by each call.
 	calling sync.RWMutex
@@ -104,6 +105,9 @@ func (l *Load) Run(ctx context.Context) {
 		running.Go(func() { l.payers.run(ctx) })
 	}
 	running.Go(func() { l.churn(ctx) })
+	for mover := range moverCount {
+		running.Go(func() { l.moveCoins(ctx, mover) })
+	}
 	random := rand.New(rand.NewPCG(l.Seed, 2))
 	for due, last := 0.0, time.Now(); retry.Sleep(ctx, tick) == nil; {
 		due, last = due+time.Since(last).Seconds()*float64(l.CallsPerSecond), time.Now()

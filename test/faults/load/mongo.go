@@ -225,7 +225,8 @@ func legIn(document bson.Raw) *leg {
 // mongoViewer reads what a majority has, and never goes back in time.
 type mongoViewer struct {
 	*mongodb
-	seen atomic.Pointer[mongo.Session]
+	seen     atomic.Pointer[mongo.Session]
+	aborting atomic.Bool
 }
 
 func (v *mongoViewer) lookup(ctx context.Context, table string, ids []int64) ([]*leg, error) {
@@ -243,7 +244,7 @@ func (v *mongoViewer) scan(ctx context.Context, table string, found func(id, num
 }
 
 func (v *mongoViewer) find(ctx context.Context, table string, filter bson.M, found func(id, number int64, row *leg)) error {
-	return v.through(func(db *mongo.Database) error {
+	return v.withCopy(ctx, table, func(db *mongo.Database, collection string) error {
 		session, err := db.Client().StartSession()
 		if err != nil {
 			return err
@@ -255,7 +256,7 @@ func (v *mongoViewer) find(ctx context.Context, table string, filter bson.M, fou
 			}
 		}
 		ctx := mongo.NewSessionContext(ctx, session)
-		cursor, err := db.Collection(table, options.Collection().SetReadConcern(readconcern.Majority())).Find(ctx, filter)
+		cursor, err := db.Collection(collection, options.Collection().SetReadConcern(readconcern.Majority())).Find(ctx, filter)
 		if err != nil {
 			return err
 		}

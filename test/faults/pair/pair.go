@@ -128,7 +128,7 @@ func (p *Pair) admin(ctx context.Context, command bson.D) error {
 }
 
 // Sides is the part of the migration file that names the databases. Any twin shares their cluster.
-func (p *Pair) Sides() string {
+func (p *Pair) Sides(lost ...string) string {
 	source := p.Postgres.URL(pgtest.Migrator)
 	if p.Standby != nil {
 		source += "&tidemark_standbys=" + ports.Address(p.Standby.Port) // Only one at the primary's port is found unasked.
@@ -136,7 +136,10 @@ func (p *Pair) Sides() string {
 	sides := fmt.Sprintf("source: {url: %q, app_users: [%s]}\ntarget: {url: %q, app_users: [%s]}\n",
 		source, pgtest.App, p.target.MigratorURL, mongotest.AppUser)
 	if p.twin != nil {
-		sides += "accept_lost: [shared_cluster]\n"
+		lost = append(lost, "shared_cluster")
+	}
+	if len(lost) > 0 {
+		sides += "accept_lost: [" + strings.Join(lost, ", ") + "]\n"
 	}
 	return sides
 }

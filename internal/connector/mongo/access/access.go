@@ -76,6 +76,7 @@ type Fence struct {
 	DB      *mongo.Database
 	Routers routers.Set
 	Added   *routers.Finder
+	Aliases []routers.Alias
 	// Config gives the migration and the users that its file names.
 	Config  side.Config
 	Attempt uint64
@@ -178,7 +179,7 @@ func (f Fence) surveyToClose(ctx context.Context) (s *survey, err error) {
 	var running routers.Set
 	group.Go(func() (err error) {
 		var problems []side.Problem
-		running, problems, err = f.Added.Running(looking, f.Routers)
+		running, problems, err = f.Added.Running(looking, f.Routers, f.Aliases...)
 		return cmp.Or(err, call.Refusal(problems))
 	})
 	group.Go(func() (err error) {

@@ -6,6 +6,7 @@ import (
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/connector/mongo/call"
 	"github.com/tidemark/tidemark/internal/core/mapping"
 )
 
@@ -90,13 +91,6 @@ func without(privileges, others []Privilege) (rest []Privilege) {
 	return rest
 }
 
-// catalogEntry is what listCollections says of a collection or a view.
-type catalogEntry struct {
-	Name    string
-	Type    string
-	Options bson.RawValue
-}
-
 // scope divides a database into what the fence covers and the rest.
 type scope struct {
 	db      string
@@ -105,7 +99,7 @@ type scope struct {
 }
 
 // newScope covers the collections, and every view that may show their rows.
-func newScope(db string, collections []string, catalog []catalogEntry) scope {
+func newScope(db string, collections []string, catalog []call.Listed) scope {
 	s := scope{db: db, covered: map[string]bool{mapping.ReservedPrefix: true}}
 	for _, name := range collections {
 		s.covered[name] = true
@@ -119,11 +113,17 @@ func newScope(db string, collections []string, catalog []catalogEntry) scope {
 		}
 	}
 	for _, entry := range catalog {
-		if !s.covered[entry.Name] && !strings.HasPrefix(entry.Name, "system.") && !strings.HasPrefix(entry.Name, mapping.ReservedPrefix) {
+		if !s.covered[entry.Name] && !strings.HasPrefix(entry.Name, "system.") && (!strings.HasPrefix(entry.Name, mapping.ReservedPrefix) || s.isOthersClaims(entry.Name)) {
 			s.rest = append(s.rest, entry.Name)
 		}
 	}
 	return s
+}
+
+// isOthersClaims reports whether a collection has the claims of one that is not covered, such as an earlier wave's.
+func (s scope) isOthersClaims(name string) bool {
+	rest, claims := strings.CutPrefix(name, mapping.ClaimsPrefix)
+	return claims && !s.covered[rest[:max(strings.LastIndexByte(rest, '.'), 0)]]
 }
 
 // isNamedIn looks for a covered name among the strings of a view's definition. It passes over

@@ -54,7 +54,7 @@ func (s *survey) quiesce(ctx context.Context) error {
 	}
 	// A router's command is ended at the shards. Killed at the router, it could
 	// leave a request on its way to one.
-	if err := call.InParallel(ctx, s.Routers, func(ctx context.Context, r routers.Router) error {
+	if err := call.InParallel(ctx, s.Routers.Awaited(ctx), func(ctx context.Context, r routers.Router) error {
 		return call.DrainCommands(ctx, r.Admin, true, writing, Grace, killCommands)
 	}); err != nil {
 		return err

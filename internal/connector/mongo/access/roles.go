@@ -143,6 +143,7 @@ func (f Fence) open(ctx context.Context, known roles, names []string) error {
 		if err != nil {
 			return err
 		}
+		call.Advanced(ctx)
 		if err := f.Confirm(ctx); err != nil {
 			// Until the fence has moved on, another caller may grant them. The next closing drops what is left.
 			if fenced, ok := errors.AsType[*side.FencedError](err); ok && !fenced.Fence.Admits(side.Fence{Attempt: f.Attempt, Step: side.Live}) || errors.Is(err, side.ErrNotPrepared) {
@@ -150,6 +151,7 @@ func (f Fence) open(ctx context.Context, known roles, names []string) error {
 			}
 			return err
 		}
+		call.Advanced(ctx)
 		return f.changeInheritance(ctx, "grantRolesToRole", standInPrefix+name, openings)
 	})
 }

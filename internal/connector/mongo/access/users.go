@@ -101,8 +101,7 @@ func (f Fence) survey(ctx context.Context) (*survey, error) {
 }
 
 func (f Fence) readScope(ctx context.Context) (scope, error) {
-	found, err := f.DB.ListCollections(ctx, call.Doc())
-	catalog, err := call.All[catalogEntry](ctx, found, err)
+	catalog, err := call.List(ctx, f.DB)
 	return newScope(f.DB.Name(), f.Collections, catalog), err
 }
 

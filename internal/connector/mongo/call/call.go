@@ -26,6 +26,8 @@ const (
 	CodeOtherCollection = 361
 	// CodeDuplicateKey is the one error whose message from the server quotes a row.
 	CodeDuplicateKey = 11000
+	// CodeStaleConfig says that a shard or a router has yet to learn how a collection is sharded.
+	CodeStaleConfig = 13388
 	// DuplicateKey stands in for that message.
 	DuplicateKey = "another document has the same value in a unique index"
 )
@@ -78,11 +80,11 @@ func UUID(ctx context.Context, c *mongo.Collection) (id *bson.Binary, err error)
 // All decodes every document of a query.
 func All[T any](ctx context.Context, cursor *mongo.Cursor, err error) ([]T, error) {
 	if err != nil {
-		return nil, err
+		return nil, blameStaleConfig(err)
 	}
 	var found []T
 	err = cursor.All(ctx, &found)
-	return found, err
+	return found, blameStaleConfig(err)
 }
 
 // InParallel calls do for each item, and returns the first error.

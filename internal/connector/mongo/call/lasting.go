@@ -28,7 +28,7 @@ type coded interface {
 }
 
 // Lasting makes a *side.MigrationError of a refusal that will not pass, and returns
-// any other error as it is. It also keeps Unauthorized from quoting a command's rows.
+// any other error as it is, with its cause if that is known. It also keeps Unauthorized from quoting a command's rows.
 func Lasting(err error) error {
 	failure, ok := errors.AsType[coded](err)
 	if !ok || side.Classify(err) != side.Passing {
@@ -40,5 +40,5 @@ func Lasting(err error) error {
 			return &class
 		}
 	}
-	return err
+	return blameStaleConfig(err)
 }

@@ -23,6 +23,9 @@ const (
 // Prepared matches the transactions that a shard has promised to commit. Nobody can kill one.
 var Prepared = Doc("transaction.timePreparedMicros", Doc("$exists", true))
 
+// Committing also matches those whose commit is under way.
+var Committing = Doc("$or", bson.A{Prepared, Doc("command.commitTransaction", Doc("$exists", true))})
+
 // Operation is a command under way, or a transaction between commands, on one server.
 type Operation struct {
 	Host    string

@@ -28,8 +28,17 @@ func Limited(ctx context.Context, do func(context.Context) error) error {
 // hedgeInterval is far more than a healthy cluster needs to open its fence.
 const hedgeInterval = time.Second
 
+type hedgeKey struct{}
+
+// Advanced puts off the next try of the hedged call that ctx is of. On a server that is only slow, further tries would make it slower.
+func Advanced(ctx context.Context) {
+	if next, ok := ctx.Value(hedgeKey{}).(*time.Ticker); ok {
+		next.Reset(hedgeInterval)
+	}
+}
+
 // Hedged runs a call that is safe to repeat, again every second while none has
-// returned, and gives the first outcome. A mongos goes on waiting for a frozen
+// returned or advanced, and gives the first outcome. A mongos goes on waiting for a frozen
 // primary, although it sends new calls to the next one at once.
 func Hedged[T any](ctx context.Context, do func(context.Context) (T, error)) (T, error) {
 	type outcome struct {
@@ -39,7 +48,10 @@ func Hedged[T any](ctx context.Context, do func(context.Context) (T, error)) (T,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan outcome, 1)
-	for ticks := time.Tick(hedgeInterval); ; {
+	next := time.NewTicker(hedgeInterval)
+	defer next.Stop()
+	ctx = context.WithValue(ctx, hedgeKey{}, next)
+	for {
 		go func() {
 			value, err := do(ctx)
 			select {
@@ -50,7 +62,7 @@ func Hedged[T any](ctx context.Context, do func(context.Context) (T, error)) (T,
 		select {
 		case o := <-first:
 			return o.value, o.err
-		case <-ticks:
+		case <-next.C:
 		}
 	}
 }

@@ -3,6 +3,8 @@ package changelog
 import (
 	"context"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/connector/mongo/documents"
@@ -33,13 +35,15 @@ func partialRow(c *documents.Collection, dst record.Row, e *changestream.Event) 
 func (l *Log) add(ctx context.Context, batch *side.LogBatch, e changestream.Event) error {
 	d := l.db
 	if e.Collection == d.Control {
-		id, _ := e.ID.StringValueOK()
-		batch.Urgent = batch.Urgent || id == d.FenceID && e.Operation == "update"
+		l.heed(batch, e)
 		return nil
+	}
+	if l.stamper != nil {
+		l.stamper.avoid(gap{e.Stamp, e.Until})
 	}
 	for _, c := range d.emptiedBy(&e) {
 		if position, wanted := l.advance(e.Commit); wanted {
-			batch.Changes = append(batch.Changes, side.Change{Kind: side.Truncate, Table: c.Table, Position: position})
+			batch.Changes = append(batch.Changes, side.Change{Kind: side.Truncate, Table: c.Table, Position: position, Order: side.Stamp(e.Commit)})
 		}
 	}
 	if !e.ChangesRow() {
@@ -47,6 +51,10 @@ func (l *Log) add(ctx context.Context, batch *side.LogBatch, e changestream.Even
 	}
 	position, wanted := l.advance(e.Commit)
 	c := d.Tables[e.Collection]
+	if l.stamper != nil && e.Loose {
+		var space [64]byte
+		l.stamper.follow(keyHash(c, c.Codec.AppendKey(space[:0], e.ID)), &e)
+	}
 	if e.Overtaken && e.Operation == "insert" {
 		l.rowless.add(side.IDOf(c.Table, c.Codec.AppendKey(nil, e.ID)))
 	}
@@ -57,10 +65,28 @@ func (l *Log) add(ctx context.Context, batch *side.LogBatch, e changestream.Even
 	if err != nil {
 		return err
 	}
-	change.Position = position
+	if change.Position = position; l.stamper != nil {
+		change.Order, change.Txn = side.Stamp(e.Stamp), e.Txn
+	} else if l.request.Stamps != nil {
+		change.Order, change.Txn = side.Stamp(e.Commit), e.Commit
+	}
 	l.rowless.follow(&e, &change)
 	batch.Changes = append(batch.Changes, change)
 	return nil
+}
+
+// heed takes in an event of the control collection.
+func (l *Log) heed(batch *side.LogBatch, e changestream.Event) {
+	id, _ := e.ID.StringValueOK()
+	settled := settlement{ended: e.Commit - 1}
+	if began, notes := strings.CutPrefix(id, l.db.SettledID); notes {
+		settled.began, _ = strconv.ParseUint(began, 10, 64) // 0 settles nothing
+	} else if id == l.db.FenceID && e.Operation == "update" {
+		batch.Urgent, settled.began = true, settled.ended // a freeze has waited for every transaction
+	}
+	if l.stamper != nil {
+		l.stamper.settle(settled)
+	}
 }
 
 // advance numbers the next change, and says whether it is after the request's position.
@@ -98,7 +124,7 @@ func (l *Log) rowChange(ctx context.Context, c *documents.Collection, e changest
 	case e.Row != nil:
 		change.Row = e.Row
 	case e.Document != nil:
-		entry := l.rows.Decode(c, e.Document, nil)
+		entry := l.decode(c, e)
 		change.Row, change.Problem = entry.Row, entry.Problem
 	case e.Operation != "delete" && l.imager == nil:
 		entry, err := l.db.withoutImage(ctx, c, change.Key, e.Commit)

@@ -27,6 +27,8 @@ type Database struct {
 	Tables map[string]*documents.Collection
 	// The fence is the document FenceID in the collection Control.
 	Control, FenceID string
+	// SettledID starts the id of each document there that notes a settlement.
+	SettledID string
 	// OwnSessions matches the ids of the sessions whose writes are left out.
 	OwnSessions bson.D
 	// SkippedFor is raised to each commit for which a change is left out, as side.Skipper has it.
@@ -37,6 +39,8 @@ type Database struct {
 	Advance func(context.Context) error
 	// AdvanceShards leaves out the config servers, for which only a router's own stream waits.
 	AdvanceShards func(context.Context) error
+	// AwaitCommits waits until every shard has logged its part of the transactions that are prepared now.
+	AwaitCommits func(context.Context) error
 	// RoutedShards is that of changestream.Query.
 	RoutedShards func(context.Context) ([]string, error)
 	// Unbroken, if set, fails unless the oplogs still reach back to a position. A log asks whenever the driver resumes its stream.

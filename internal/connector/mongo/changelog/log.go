@@ -33,6 +33,9 @@ const codeFailedToParse, codeUnauthorized, codeInvalidOptions, codeAtlasError, c
 // does not know, or does not allow, a stream of one shard.
 var byShardRefused = []int{codeUnauthorized, codeFailedToParse, codeInvalidOptions, codeUnknownField, codeAtlasError}
 
+// txnFields tell one transaction from another.
+var txnFields = call.Doc("lsid.id", 1, "lsid.txnUUID", 1, "txnNumber", 1)
+
 // Log reads the database's change stream. A change's position is its
 // cluster time and its number among the changes of that time, so the stream is
 // always opened at the start of a cluster time.
@@ -49,10 +52,15 @@ type Log struct {
 	// imager is nil where the server gives post-images. Otherwise it has completed the first imaged unread events.
 	imager *imager
 	imaged int
+	// These are set if a sharded cluster is asked for stamps.
+	stamper *stamper
+	settler *settler
 	// loose has the collections that are known to have had a shard key outside _id. It is nil on a replica set.
 	loose   map[string]bool
 	rowless rowless
 	rows    documents.Arena
+	// decoded has the rows of some large documents, by where those start. An event may yet be given another document.
+	decoded map[*byte]side.Entry
 	// scratch is where a partial row is made.
 	scratch record.Row
 }
@@ -85,21 +93,28 @@ func (d *Database) Open(ctx context.Context, request side.LogRequest) (side.Log,
 	} else {
 		fields = append(fields, call.Doc("updateDescription", call.Doc("$cond", bson.A{"$fullDocument", "$$REMOVE", "$updateDescription"}))...)
 	}
+	stamping := d.Sharded && request.Stamps != nil
+	if stamping {
+		fields = append(fields, txnFields...)
+	}
 	q := d.logQuery(fields)
 	q.Images, q.Resumed = !d.Sharded, d.Unbroken
+	q.Lull, q.Control = request.Lull, d.Control
 	if l.stream, err = d.openStream(ctx, q, start); err != nil {
 		return nil, err
 	}
-	l.stopNudging = d.nudge(l.stream)
+	if l.stopNudging = d.nudge(l.stream, request.Lull); stamping {
+		l.startStamping(request.Stamps.Ended)
+	}
 	return l, nil
 }
 
 // nudge keeps a sharded cluster's stream moving until stop.
-func (d *Database) nudge(stream changestream.Stream) (stop func()) {
+func (d *Database) nudge(stream changestream.Stream, lull *side.Lull) (stop func()) {
 	if _, merges := stream.(*changestream.Merge); merges {
-		return keepNudging(d.AdvanceShards)
+		return keepNudging(d.AdvanceShards, lull)
 	} else if d.Sharded {
-		return keepNudging(d.Advance)
+		return keepNudging(d.Advance, nil) // A router gives no event, and so would end no lull, without it.
 	}
 	return func() {}
 }
@@ -127,12 +142,14 @@ func (d *Database) openStream(ctx context.Context, q changestream.Query, start u
 }
 
 // keepNudging moves idle shards' logs on until stop.
-func keepNudging(advance func(context.Context) error) (stop func()) {
+func keepNudging(advance func(context.Context) error, lull *side.Lull) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var nudging sync.WaitGroup
 	nudging.Go(func() {
 		for retry.Sleep(ctx, nudgeInterval) == nil {
-			_ = advance(ctx) // the stream's own reads report an outage
+			if lull.Rests() == nil {
+				_ = advance(ctx) // the stream's own reads report an outage
+			}
 		}
 	})
 	return func() { cancel(); nudging.Wait() }
@@ -176,6 +193,9 @@ func (l *Log) Close() {
 	if l.imager != nil {
 		l.imager.scout.close()
 	}
+	if l.settler != nil {
+		l.settler.close()
+	}
 }
 
 // Next implements side.Log.
@@ -190,6 +210,11 @@ func (l *Log) Next(ctx context.Context) (side.LogBatch, error) {
 			return side.LogBatch{}, err
 		}
 		batch.Through = slices.MaxFunc([]side.Position{l.through, l.last, side.EndOf(max(passed, 1) - 1)}, side.Position.Compare)
+		if l.request.Stamps != nil {
+			if batch.Horizon, err = l.horizon(ctx, batch.Through); err != nil {
+				return side.LogBatch{}, err
+			}
+		}
 		if batch.Urgent || l.through.Before(batch.Through) {
 			l.through = batch.Through
 			return batch, nil
@@ -218,7 +243,9 @@ func (l *Log) fill(ctx context.Context, batch *side.LogBatch) (passed uint64, er
 	if len(l.unread.Events) == 0 {
 		l.unread = l.nextReply(ctx)
 		l.describe(l.unread.Events)
-		l.markLoose(l.unread.Events)
+		if l.markLoose(l.unread.Events); l.stamper != nil {
+			l.stamper.stamp(l.unread.Events)
+		}
 	}
 	batch.Changes = make([]side.Change, 0, len(l.unread.Events))
 	for size := 0; len(l.unread.Events) > 0; l.unread.Events = l.unread.Events[1:] {

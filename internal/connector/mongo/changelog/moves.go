@@ -71,20 +71,21 @@ func (r *run) settleMovesOf(ctx context.Context, events []*rowEvent) error {
 	if err != nil {
 		return err
 	}
-	unfollowed, inserted, deleted := &run{db: r.db}, map[side.RowID]bool{}, map[side.RowID]bool{}
+	unfollowed, inserted, deleted := &run{db: r.db}, map[side.RowID]*rowEvent{}, map[side.RowID]bool{}
 	for _, e := range slices.Backward(events) {
 		id, minds := e.row(), MindsDeletes(e.collection.Table)
 		switch {
 		case e.Operation == "insert":
 			r.mu.Lock()
-			e.Twin, inserted[id] = r.twins[id], true
+			e.Twin, inserted[id] = r.twins[id], e
 			r.mu.Unlock()
 			continue
 		case held[id] == nil && (!minds || !deleted[id]):
-		case inserted[id] && !minds:
-			e.Overtaken = true
+		case inserted[id] != nil && !minds:
+			e.Overtaken, e.Until = true, inserted[id].Stamp
 			r.db.skipFor(at)
 		default:
+			e.Until = e.Commit
 			e.lacking, e.undone, unfollowed.rows = true, held[id] != nil, append(unfollowed.rows, e)
 		}
 		deleted[id] = true

@@ -78,7 +78,8 @@ func (s *scout) settle(ctx context.Context, r *run, events []*rowEvent) error {
 			continue
 		}
 		if e.Overtaken || f.set != nil {
-			s.db.skipFor(max(f.last, s.emptied[e.collection.Name()]))
+			e.Until = max(f.last, s.emptied[e.collection.Name()])
+			s.db.skipFor(e.Until)
 		}
 		if e.collection.Table.EveryVersion && !e.undone && !e.replayed && f.last > e.Commit {
 			missing := fmt.Sprintf("table %q has every_version, and MongoDB no longer holds a version of one of its documents; raise minSnapshotHistoryWindowInSeconds", e.collection.Table.Name)
@@ -135,7 +136,7 @@ func (s *scout) readPresent(ctx context.Context, r *run, events []*rowEvent) (he
 // readThrough notes every change of the events' keys up to a commit.
 func (s *scout) readThrough(ctx context.Context, events []*rowEvent, high uint64) (err error) {
 	if s.stream == nil {
-		if s.stream, err = s.db.openStream(ctx, s.db.logQuery(call.Doc("updateDescription", 1, "lsid.id", 1, "txnNumber", 1)), events[0].Commit); err != nil {
+		if s.stream, err = s.db.openStream(ctx, s.db.logQuery(append(call.Doc("updateDescription", 1), txnFields...)), events[0].Commit); err != nil {
 			return err
 		}
 		s.fates, s.trails, s.emptied = map[xxh3.Uint128]fate{}, map[xxh3.Uint128]trail{}, map[string]uint64{}

@@ -26,7 +26,7 @@ func (d *Database) OpenTail(ctx context.Context) (*Tail, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tail{db: d, stream: stream, stopNudging: d.nudge(stream)}
+	t := &Tail{db: d, stream: stream, stopNudging: d.nudge(stream, nil)}
 	// A router's first reply can take a second.
 	if _, err := t.WrittenAfter(ctx, math.MaxUint64); err != nil {
 		t.Close()

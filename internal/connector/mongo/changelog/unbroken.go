@@ -34,18 +34,23 @@ func (d *Database) RequireWrites(ctx context.Context, field string, writes map[s
 	if err != nil {
 		return err
 	}
-	q := d.query(call.Doc("$match", call.Doc("$or", wanted)), call.Doc("$project", call.Doc("documentKey", 1)))
-	q.OneByOne = !d.Sharded
+	// A shard answers a router only when it has 16 MiB of events or is at the end of its oplog, so a filter would have it search the whole backlog.
+	q := d.query(call.Doc("$project", call.Doc("documentKey", 1, "updateDescription.updatedFields."+field, 1, "fullDocument."+field, 1)))
+	if !d.Sharded {
+		q.Pipeline, q.OneByOne = append(bson.A{call.Doc("$match", call.Doc("$or", wanted))}, q.Pipeline...), true
+	}
 	stream, err := d.openStream(ctx, q, slices.Min(slices.Collect(maps.Values(writes))))
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
-	defer d.nudge(stream)()
+	defer d.nudge(stream, nil)()
 	for unseen := maps.Clone(writes); ; {
 		r := stream.Next(ctx)
 		for _, e := range r.Events {
-			delete(unseen, e.ID.StringValue())
+			if id, _ := e.ID.StringValueOK(); writes[id] == commitIn(e, field) {
+				delete(unseen, id)
+			}
 		}
 		if r.Err != nil || len(unseen) == 0 {
 			return r.Err
@@ -62,7 +67,7 @@ func (d *Database) FirstCommits(ctx context.Context, from map[string]uint64) (ma
 	if err != nil {
 		return nil, err
 	}
-	defer keepNudging(d.AdvanceShards)()
+	defer keepNudging(d.AdvanceShards, nil)()
 	var mu sync.Mutex
 	firsts := map[string]uint64{}
 	return firsts, call.InParallel(ctx, slices.Collect(maps.Keys(from)), func(ctx context.Context, shard string) error {
@@ -75,6 +80,16 @@ func (d *Database) FirstCommits(ctx context.Context, from map[string]uint64) (ma
 		firsts[shard] = first
 		return err
 	})
+}
+
+// commitIn returns the cluster time that an event set a field to, or zero.
+func commitIn(e changestream.Event, field string) uint64 {
+	value, err := e.Document.LookupErr(field)
+	if err != nil {
+		value, _ = e.Description.LookupErr("updatedFields", field)
+	}
+	t, i, _ := value.TimestampOK()
+	return changestream.CommitOf(t, i)
 }
 
 // readEveryShard reads each collection as of a commit, on every shard that then had a part of it.

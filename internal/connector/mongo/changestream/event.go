@@ -33,6 +33,8 @@ type Event struct {
 	Overtaken bool
 	// Twin, which the caller sets too, marks an insert of an _id that another shard has.
 	Twin bool
+	// The caller also sets Stamp. Until, if it is higher, is the stamp of a later change that stands in for this one, or that this one shows.
+	Stamp, Until uint64
 
 	renamedTo bson.Raw
 	// token orders the events of one commit.
@@ -84,7 +86,7 @@ func parseEvent(raw bson.Raw) (e Event, err error) {
 		case "fullDocument":
 			e.Document = inner
 		case "lsid":
-			e.Txn ^= xxh3.Hash(inner.Lookup("id").Value)
+			e.Txn ^= sessionHash(inner)
 		case "txnNumber":
 			e.Txn ^= xxh3.Hash(value.Value)
 		case "updateDescription":
@@ -92,6 +94,16 @@ func parseEvent(raw bson.Raw) (e Event, err error) {
 		}
 	}
 	return e, err
+}
+
+// TxnOf returns the Event.Txn of a session's transaction.
+func TxnOf(session bson.Raw, number bson.RawValue) uint64 {
+	return sessionHash(session) ^ xxh3.Hash(number.Value)
+}
+
+// sessionHash tells apart a router's own sessions too, which have the id of the one that they serve.
+func sessionHash(session bson.Raw) uint64 {
+	return xxh3.HashSeed(session.Lookup("id").Value, xxh3.Hash(session.Lookup("txnUUID").Value))
 }
 
 func parseKey(key bson.Raw) (id bson.RawValue, loose bool) {

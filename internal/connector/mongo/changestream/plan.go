@@ -34,7 +34,8 @@ func (rd *Reader) planSeconds(r Reply) {
 		rd.run.start = r.Events[0].Commit
 	}
 	rd.run.events += len(r.Events)
-	seconds := int(TimestampOf(r.Passed).T - TimestampOf(rd.run.start).T)
+	// Only whole seconds count. A shard reads just 16 MiB of a window ahead, so the rest of one that is too wide comes at the pace of one stream.
+	seconds := max(int(TimestampOf(r.Passed).T-TimestampOf(rd.run.start).T)-1, 0)
 	for rd.run.events >= 2*ReplyEvents && len(rd.windows) < rd.width {
 		from := TimestampOf(max(rd.windows[len(rd.windows)-1].start, r.Passed)).T
 		rd.addWindow(CommitOf(from+uint32(seconds*shardWindowEvents/rd.run.events+1), 0), nil)

@@ -51,6 +51,8 @@ const (
 	// replyWait is how long the server holds a request that has no event to
 	// return, and so how late Passed can be on an idle stream.
 	replyWait = 10 * time.Millisecond
+	// lullRest is how late the first change after a lull can be. A longer replyWait could not be cut short for a switch.
+	lullRest = time.Second
 )
 
 // Reply is a run of whole events. Nothing more will come before the cluster time Passed.
@@ -73,6 +75,9 @@ type Query struct {
 	OneByOne bool
 	// FirstShards has a Merge read only the shards that there are at its start. It then waits for no config server.
 	FirstShards bool
+	// Lull, if set, spaces the requests. Any event ends it but one of the collection Control.
+	Lull    *side.Lull
+	Control string
 	// RoutedShards, if set, names in order the shards that the routers can have written to so far.
 	RoutedShards func(context.Context) ([]string, error)
 	// Resumed, if set, has to accept a stream that the driver has opened again by itself.
@@ -199,11 +204,17 @@ func (rd *Reader) addWindow(start uint64, stream *mongo.ChangeStream) {
 					r = Reply{Err: err}
 				}
 			}
+			if slices.ContainsFunc(r.Events, func(e Event) bool { return e.Collection != rd.query.Control }) {
+				rd.query.Lull.Stir() // The other shards must pass it before it can be given.
+			}
 			rd.change(func() {
 				if w.bytes += r.Bytes - MaxReplyBytes; r.Err != nil || len(r.Events) > 0 || r.Passed != before {
 					w.queue(r)
 				}
 			})
+			if r.Err == nil && len(r.Events) == 0 {
+				side.Rest(ctx, rd.query.Lull.Rests(), lullRest)
+			}
 		}
 		if stream != nil {
 			closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)

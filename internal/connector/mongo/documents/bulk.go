@@ -19,6 +19,8 @@ const (
 	// CommandBytes and commandWrites bound a command, unless it is one large write.
 	CommandBytes  = 8 << 20
 	commandWrites = 50_000
+	// changeField is where a bulkWrite has an update's replacement, modifiers or pipeline.
+	changeField = "updateMods"
 )
 
 // appendDocument appends a row's document, unless MongoDB cannot hold it.
@@ -114,7 +116,7 @@ func (b *Bulk) write(c *Collection, key record.Key, upsert bool, change appender
 	b.add(verb, c, key, func() {
 		b.field(c, key, "filter", func(dst []byte) ([]byte, error) { return c.Codec.AppendIDDocument(dst, key) })
 		if change != nil {
-			b.field(c, key, "updateMods", change)
+			b.field(c, key, changeField, change)
 			b.buffer = bsoncore.AppendBooleanElement(b.buffer, "upsert", upsert)
 		}
 	})
@@ -164,9 +166,12 @@ func (b *Bulk) Patch(c *Collection, key record.Key, row record.Row) {
 	}
 	b.write(c, key, false, func(dst []byte) ([]byte, error) {
 		start, dst := bsoncore.AppendDocumentStart(dst)
-		dst, err := c.Codec.AppendSet(bsoncore.AppendHeader(dst, bsoncore.TypeEmbeddedDocument, "$set"), row)
+		dst, err := c.Codec.AppendModifiers(dst, row)
 		if err != nil {
 			return nil, err
+		} else if len(row) > pipelineBytes && c.Table.Embeds() {
+			dst[int(start)-len(changeField)-2] = byte(bsoncore.TypeArray)
+			return appendPipeline(dst[:start], slices.Clone(CloseDocument(dst, start)[start:]))
 		}
 		return endDocument(dst, start)
 	})

@@ -30,13 +30,17 @@ func (c *Collection) Bypassed(ctx context.Context) bool {
 }
 
 // withBypass returns a command that writes to the collection, as the context would have it sent.
-func (c *Collection) withBypass(ctx context.Context, command bson.Raw) bson.Raw {
-	if !c.Bypassed(ctx) {
-		return command
+// If it may write receipts, it asks MongoDB to store mapping.BlankField as it is.
+// It writes over the command's ends and spare capacity, so only withBypass may be given that command again.
+func (c *Collection) withBypass(ctx context.Context, command bson.Raw, receipts bool) bson.Raw {
+	fields := command[:len(command)-1]
+	if c.Bypassed(ctx) {
+		fields = bsoncore.AppendBooleanElement(fields, "bypassDocumentValidation", true)
 	}
-	// The full slice expression leaves the caller's command as it is, for another try.
-	fields := command[: len(command)-1 : len(command)-1]
-	return CloseDocument(bsoncore.AppendBooleanElement(fields, "bypassDocumentValidation", true), 0)
+	if receipts {
+		fields = bsoncore.AppendBooleanElement(fields, "bypassEmptyTsReplacement", true)
+	}
+	return CloseDocument(fields, 0)
 }
 
 // proofreads reports whether the context's writes to the collection need proofread.

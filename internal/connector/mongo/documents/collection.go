@@ -24,11 +24,15 @@ type Collection struct {
 	Codec *mapping.Codec
 	// LooseKey has the fields of the shard key, if any of them lies outside _id.
 	LooseKey []string
+	// Route is the shard key's hashed field, if that is one of several within _id.
+	Route string
 	// Misspellings returns filters for the rows that a unique index would misjudge. Writes that bypass the validator need it.
 	Misspellings func() bson.A
 
 	// fieldBytes is about what a document takes for its fields' names and types.
 	fieldBytes int
+	// hashes is what Hashing has the server set in each document.
+	hashes bson.D
 }
 
 // Of returns a mapped table's collection in a database.

@@ -74,7 +74,7 @@ func (e *WriteError) Error() string {
 const firstAssertion = 10000
 
 // notAboutRows are the codes among those that tell of the server: an election, a shutdown, an interruption, a stale route, an index build or a full disk.
-var notAboutRows = []int{10107, 11600, 11601, 11602, 12586, 12587, 13388, 13435, 13436, 14031, 46841}
+var notAboutRows = []int{10107, 11600, 11601, 11602, 12586, 12587, call.CodeStaleConfig, 13435, 13436, 14031, 46841}
 
 // BlamesRow reports whether the write would fail again, because of its row. A row that is blamed wrongly is tried again within seconds.
 func (e *WriteError) BlamesRow() bool {

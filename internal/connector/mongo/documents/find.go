@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -42,10 +43,10 @@ func InIDOrder(from, to bson.Raw) *options.FindOptionsBuilder {
 	return find
 }
 
-func (c *Collection) visit(ctx context.Context, cursor *mongo.Cursor, visit Visitor) (count int, err error) {
+func (c *Collection) visit(ctx context.Context, cursor *mongo.Cursor, limit int, visit Visitor) (count int, err error) {
 	defer cursor.Close(ctx)
 	var key record.Key
-	for ; cursor.Next(ctx); count++ {
+	for ; count < limit && cursor.Next(ctx); count++ {
 		key = c.Codec.AppendKey(key[:0], cursor.Current.Lookup("_id"))
 		visit(key, cursor.Current)
 	}
@@ -54,15 +55,23 @@ func (c *Collection) visit(ctx context.Context, cursor *mongo.Cursor, visit Visi
 
 // Visit asks for all its documents in one reply, if they fit.
 func (c *Collection) Visit(ctx context.Context, filter any, limit int, projection bson.D, visit Visitor) (count int, err error) {
-	find := options.Find().SetLimit(int64(limit)).SetBatchSize(int32(limit) + 1)
-	if projection != nil {
-		find.SetProjection(projection)
+	return c.find(ctx, nil, filter, limit, projection, visit)
+}
+
+func (c *Collection) find(ctx context.Context, hint, filter any, limit int, projection bson.D, visit Visitor) (count int, err error) {
+	var cursor *mongo.Cursor
+	switch find := options.Find().SetHint(hint).SetLimit(int64(limit)).SetBatchSize(int32(limit) + 1); {
+	case projection != nil:
+		cursor, err = c.Find(ctx, filter, find.SetProjection(projection))
+	case c.hashes != nil:
+		cursor, err = c.findHashed(ctx, filter, hint, int32(limit)+1)
+	default:
+		cursor, err = c.Find(ctx, filter, find)
 	}
-	cursor, err := c.Find(ctx, filter, find)
 	if err != nil {
 		return 0, err
 	}
-	return c.visit(ctx, cursor, visit)
+	return c.visit(ctx, cursor, limit, visit)
 }
 
 // FindKeys visits the documents that the keys hold. A key that is no _id holds none.
@@ -71,27 +80,52 @@ func (c *Collection) FindKeys(ctx context.Context, keys []record.Key, projection
 }
 
 func (c *Collection) findKeysWhere(ctx context.Context, keys []record.Key, where, projection bson.D, visit Visitor) error {
-	var element []byte
 	for len(keys) > 0 {
-		start, list := bsoncore.AppendArrayStart(nil)
-		n := 0
-		for ; len(keys) > 0 && n < queryKeys && len(list) < queryBytes; keys = keys[1:] {
-			var err error
-			if element, err = c.Codec.AppendID(element[:0], keys[0]); err == nil {
-				id := bsoncore.Element(element).Value()
-				list, n = append(appendItemHeader(list, id.Type, n), id.Data...), n+1
-			}
+		list, n, foreign, rest := c.listIDs(keys)
+		keys = rest
+		filter, hint := withIDIn(list), any(nil)
+		if c.Route != "" && !foreign {
+			filter, hint = append(filter, call.Doc(c.Route, call.Doc("$in", c.routes(list)))...), IDOnly
 		}
-		filter := call.Doc("_id", call.Doc("$in", bson.RawValue{Type: bson.TypeArray, Value: CloseDocument(list, start)}))
 		limit := 2*n + 1
 		if c.LooseKey != nil { // each shard may have a document of one _id
 			limit = math.MaxInt32 - 1
 		}
-		if _, err := c.Visit(ctx, append(filter, where...), limit, projection, visit); err != nil {
+		if _, err := c.find(ctx, hint, append(filter, where...), limit, projection, visit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// listIDs returns the n ids of as many keys as suit one query, whether any of those is foreign, and the other keys.
+func (c *Collection) listIDs(keys []record.Key) (_ bson.RawArray, n int, foreign bool, rest []record.Key) {
+	var element []byte
+	start, list := bsoncore.AppendArrayStart(nil)
+	for ; len(keys) > 0 && n < queryKeys && len(list) < queryBytes; keys = keys[1:] {
+		_, other := keys[0].Foreign()
+		foreign = foreign || other
+		var err error
+		if element, err = c.Codec.AppendID(element[:0], keys[0]); err == nil {
+			id := bsoncore.Element(element).Value()
+			list, n = append(appendItemHeader(list, id.Type, n), id.Data...), n+1
+		}
+	}
+	return CloseDocument(list, start), n, foreign, keys
+}
+
+func withIDIn(ids bson.RawArray) bson.D {
+	return call.Doc("_id", call.Doc("$in", bson.RawValue{Type: bson.TypeArray, Value: ids}))
+}
+
+// routes returns the Route of each id. A router does not look inside the ids of a list, and would ask every shard.
+func (c *Collection) routes(ids bson.RawArray) bson.A {
+	values, _ := ids.Values() // The list has just been made.
+	routes, path := make(bson.A, len(values)), strings.Split(c.Route, ".")[1:]
+	for i, id := range values {
+		routes[i] = id.Document().Lookup(path...)
+	}
+	return routes
 }
 
 // FindSpan visits the documents from the least of the keys to the greatest,

@@ -12,6 +12,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
+// optionBytes is room for what an insert has beside its documents.
+const optionBytes = 512
+
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Insertion is an insert command, into which rows are encoded directly.
@@ -22,7 +25,7 @@ type Insertion struct {
 
 // EncodeInsertion leaves out the rows that MongoDB cannot hold, and names them.
 func (c *Collection) EncodeInsertion(entries []side.Entry) (_ Insertion, rejected []side.Rejection) {
-	buffer, size := buffers.Get().(*[]byte), 0
+	buffer, size := buffers.Get().(*[]byte), optionBytes
 	for _, entry := range entries {
 		size += c.EstimateBytes(entry.Row)
 	}

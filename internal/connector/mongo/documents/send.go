@@ -41,7 +41,7 @@ func (b *Bulk) Send(ctx context.Context, sharded bool) error {
 }
 
 // keepsOrder reports whether a unique index must judge a collection's writes in the order in which they came.
-func (b *Bulk) keepsOrder(c *Collection) bool { return !b.AnyOrder && c.Table.HasUniqueIndex() }
+func (b *Bulk) keepsOrder(c *Collection) bool { return !b.AnyOrder && c.Table.HasIndexedRule() }
 
 // splitByOrder tells the writes whose order can matter from those that go before them, and from the rest.
 func (b *Bulk) splitByOrder() (early, ordered, free []bulkWrite) {
@@ -144,7 +144,7 @@ func appendUpdate(dst, buffer []byte, writes []bulkWrite, ordered, hopeful bool)
 // runWrites runs an insert or an update command, and returns how many documents it
 // found or made. The failure of one write gives a *WriteError.
 func (c *Collection) runWrites(ctx context.Context, command bson.Raw) (written int, err error) {
-	reply, err := c.Database().RunCommand(ctx, c.withBypass(ctx, command)).Raw()
+	reply, err := c.Database().RunCommand(ctx, c.withBypass(ctx, command, c.Table.Claimed)).Raw()
 	if failure := firstFailure(reply.Lookup("writeErrors", "0"), "index"); failure != nil && !session.Aborted(err) {
 		return 0, failure
 	}
@@ -154,7 +154,8 @@ func (c *Collection) runWrites(ctx context.Context, command bson.Raw) (written i
 
 func sendBulkWrite(ctx context.Context, dst, buffer []byte, writes []bulkWrite, ordered bool) error {
 	c := writes[0].collection
-	reply, err := c.Database().Client().Database("admin").RunCommand(ctx, c.withBypass(ctx, appendBulkCommand(dst, buffer, writes, ordered))).Raw()
+	receipts := slices.ContainsFunc(writes, func(w bulkWrite) bool { return w.collection.Table.Claimed })
+	reply, err := c.Database().Client().Database("admin").RunCommand(ctx, c.withBypass(ctx, appendBulkCommand(dst, buffer, writes, ordered), receipts)).Raw()
 	if err != nil {
 		return err
 	}

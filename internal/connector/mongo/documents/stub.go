@@ -12,10 +12,18 @@ import (
 // stubColumns has the numbers of a stub's columns, two bytes each. The table's columns may change before its load comes.
 const stubColumns = MarkField + "_columns"
 
+// stubNumber counts the columns of embedded rows, which stay the same throughout a copy, from past any that a table can have.
+func stubNumber(t *record.Table, place int) int {
+	if place >= t.Own() {
+		return record.MaxColumns + 1 + place - t.Own()
+	}
+	return t.Columns[place].Number
+}
+
 func appendStub(dst []byte, t *record.Table, partial record.Row) []byte {
 	numbers := make([]byte, 0, 2*len(t.Columns))
-	for _, c := range t.Columns {
-		numbers = binary.BigEndian.AppendUint16(numbers, uint16(c.Number))
+	for place := range t.Columns {
+		numbers = binary.BigEndian.AppendUint16(numbers, uint16(stubNumber(t, place)))
 	}
 	dst = bsoncore.AppendBinaryElement(dst, MarkField, bson.TypeBinaryGeneric, partial)
 	return bsoncore.AppendBinaryElement(dst, stubColumns, bson.TypeBinaryGeneric, numbers)
@@ -36,9 +44,9 @@ func refitStub(t *record.Table, stub record.Row, document bson.Raw) record.Row {
 		}
 	}
 	var row record.Row
-	for place, c := range t.Columns {
+	for place := range t.Columns {
 		if numbered {
-			place = c.Number
+			place = stubNumber(t, place)
 		}
 		v, known := written[place]
 		if !known {

@@ -20,10 +20,11 @@ type cursor struct {
 	Commit     int64 `bson:"commit"`
 	Index      int64 `bson:"index"`
 	Batches    int64 `bson:"batches"`
+	Seen       int64 `bson:"seen,omitempty"`
 }
 
 func stored(c side.Cursor) cursor {
-	return cursor{int64(c.Generation), int64(c.Position.Commit), int64(c.Position.Index), int64(c.Batches)}
+	return cursor{int64(c.Generation), int64(c.Position.Commit), int64(c.Position.Index), int64(c.Batches), int64(c.Seen)}
 }
 
 func (s *Set) lanePrefix() string { return s.migration + "/guard/lane/" }
@@ -73,20 +74,30 @@ func (s *Set) Cursors(ctx context.Context) (side.Cursors, error) {
 		collections = collections[1:]
 	}
 	for _, c := range collections {
-		found, err := c.Find(ctx, doc("_id", call.Under(s.lanePrefix())), options.Find().SetBatchSize(s.batchSize()))
-		lanes, err := call.All[struct {
-			Lane   side.Lane
-			Cursor cursor
-		}](ctx, found, err)
-		if err != nil {
+		if err := s.readCursors(ctx, c, nil, cursors); err != nil {
 			return nil, err
-		}
-		for _, l := range lanes {
-			position := side.Position{Commit: uint64(l.Cursor.Commit), Index: uint32(l.Cursor.Index)}
-			cursors[l.Lane] = side.Cursor{Generation: uint64(l.Cursor.Generation), Position: position, Batches: uint64(l.Cursor.Batches)}
 		}
 	}
 	return cursors, nil
+}
+
+// CursorsOn reads the cursors of one shard, which may be placement.Home, and asks no other.
+func (s *Set) CursorsOn(ctx context.Context, shard int) (side.Cursors, error) {
+	cursors, beside := side.Cursors{}, s.guard("", shard)
+	return cursors, s.readCursors(ctx, beside.collection, beside.key[1:], cursors)
+}
+
+func (s *Set) readCursors(ctx context.Context, c *mongo.Collection, where bson.D, into side.Cursors) error {
+	found, err := c.Find(ctx, append(doc("_id", call.Under(s.lanePrefix())), where...), options.Find().SetBatchSize(s.batchSize()))
+	lanes, err := call.All[struct {
+		Lane   side.Lane
+		Cursor cursor
+	}](ctx, found, err)
+	for _, l := range lanes {
+		position := side.Position{Commit: uint64(l.Cursor.Commit), Index: uint32(l.Cursor.Index)}
+		into[l.Lane] = side.Cursor{Generation: uint64(l.Cursor.Generation), Position: position, Batches: uint64(l.Cursor.Batches), Seen: uint64(l.Cursor.Seen)}
+	}
+	return err
 }
 
 // SetCursors stores the cursors that start a lane or a later generation. Its

@@ -95,7 +95,7 @@ func (l *Locks) Take(ctx context.Context, txns []side.Txn, written []record.Op, 
 		lock(op, op.Key)
 	}
 	for _, op := range written {
-		if l.sharded && op.Table.HasUniqueIndex() {
+		if l.sharded && op.Table.HasIndexedRule() {
 			for _, claim := range op.Table.Claims(op.Row) {
 				lock(op, claim)
 			}

@@ -26,15 +26,15 @@ type Finder struct {
 }
 
 // Running returns the routers that the fence has to tell, whether listed or added, and a problem for each that it would not reach.
-func (f *Finder) Running(ctx context.Context, listed Set) (Set, []side.Problem, error) {
-	c, err := listed.census(ctx)
+func (f *Finder) Running(ctx context.Context, listed Set, recorded ...Alias) (Set, []side.Problem, error) {
+	c, err := listed.census(ctx, recorded)
 	var found Set
 	if err == nil && len(c.unlisted) > 0 {
 		// The listed ones too, since one address may now lead to any of several.
 		if found, err = f.connect(slices.Concat(c.names, c.unlisted)); err != nil {
 			return nil, nil, err
 		}
-		all, err := slices.Concat(listed, found).census(ctx)
+		all, err := slices.Concat(listed, found).census(ctx, recorded)
 		if err != nil || len(all.problems) > 0 || slices.ContainsFunc(found, func(r Router) bool { return !slices.Contains(all.running, r) }) {
 			return c.running, append(c.problems, all.problems...), err
 		}

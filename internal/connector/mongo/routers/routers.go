@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,6 +42,8 @@ const (
 type Router struct {
 	Address string
 	Admin   *mongo.Database
+	// name is what it last called itself, as the config servers list it.
+	name *atomic.Pointer[string]
 }
 
 // Set is the routers of a URL. It is empty for a replica set.
@@ -65,12 +68,25 @@ func connect(settings *options.ClientOptions, dialer options.ContextDialer, addr
 	if err != nil {
 		return Router{}, err
 	}
-	return Router{Address: address, Admin: client.Database("admin")}, nil
+	return Router{Address: address, Admin: client.Database("admin"), name: new(atomic.Pointer[string])}, nil
 }
 
 // Close ends the connections.
 func (s Set) Close(ctx context.Context) {
 	s.ask(ctx, func(ctx context.Context, i int) error { call.Disconnect(ctx, s[i].Admin.Client()); return nil })
+}
+
+// Awaited returns the routers that ctx does not leave out.
+func (s Set) Awaited(ctx context.Context) Set {
+	return slices.DeleteFunc(slices.Clone(s), func(r Router) bool { return side.LeavesOutRouter(ctx, r.Address) })
+}
+
+func (s Set) leftOut(ctx context.Context) Set {
+	return slices.DeleteFunc(slices.Clone(s), func(r Router) bool { return !side.LeavesOutRouter(ctx, r.Address) })
+}
+
+func doWithout(router string) string {
+	return "; a rollback can do without it, with `--without-router " + router + "`"
 }
 
 // ask calls every router, whatever becomes of the others, and lists those that fail.
@@ -83,12 +99,24 @@ func (s Set) ask(ctx context.Context, ask func(ctx context.Context, i int) error
 		asking.Go(func() {
 			if err := ask(ctx, i); err != nil {
 				problems[i].Text = fmt.Sprintf("mongos %s cannot be told of the fence: %v", r.Address, err)
-				problems[i].Fix = "start it, or make it reachable"
+				problems[i].Fix = "start it, or make it reachable" + doWithout(r.Address)
 			}
 		})
 	}
 	asking.Wait()
 	return slices.DeleteFunc(problems, func(p side.Problem) bool { return p.Text == "" })
+}
+
+// Silent names the routers that do not answer.
+func (s Set) Silent(ctx context.Context) []side.Part {
+	parts := make([]side.Part, len(s))
+	s.ask(ctx, func(ctx context.Context, i int) error {
+		if err := s[i].Admin.Client().Ping(ctx, nil); mongo.IsTimeout(err) || mongo.IsNetworkError(err) {
+			parts[i] = side.Part{Name: "mongos " + s[i].Address, Spare: true}
+		}
+		return nil
+	})
+	return slices.DeleteFunc(parts, func(p side.Part) bool { return p.Name == "" })
 }
 
 // Refresh makes every router forget the rights that it has cached, and read those of some
@@ -97,7 +125,11 @@ func (s Set) ask(ctx context.Context, ask func(ctx context.Context, i int) error
 // Forgetting is not enough. If a router then cannot read a user's rights, it lets
 // each of that user's connections go on with the rights that it had.
 func (s Set) Refresh(ctx context.Context, users ...string) error {
-	return call.Refusal(s.ask(ctx, func(ctx context.Context, i int) error { return s[i].refresh(ctx, users) }))
+	awaited := s.Awaited(ctx)
+	if others := s.leftOut(ctx); len(others) > 0 {
+		go others.Reopen(ctx, users...) // They are told as soon as they answer.
+	}
+	return call.Refusal(awaited.ask(ctx, func(ctx context.Context, i int) error { return awaited[i].refresh(ctx, users) }))
 }
 
 func (r Router) refresh(ctx context.Context, users []string) error {
@@ -178,7 +210,7 @@ func (s Set) Shards(ctx context.Context) ([]string, error) {
 func ReachesShards(settings *options.ClientOptions) silence.Test {
 	return func(ctx context.Context, address string) error {
 		return call.Visit(settings, address, func(admin *mongo.Database) error {
-			_, err := call.Hedged(ctx, Router{address, admin}.shards)
+			_, err := call.Hedged(ctx, Router{Address: address, Admin: admin}.shards)
 			return err
 		})
 	}
@@ -215,15 +247,33 @@ func (s Set) Listening(ctx context.Context) Set {
 	return slices.DeleteFunc(listening, func(r Router) bool { return r == Router{} })
 }
 
+// Alias is a router's address in the URL, with the name that it gives itself.
+type Alias struct {
+	Address string `bson:"address"`
+	Name    string `bson:"name"`
+}
+
+// Aliases returns those that this process has learned, and the recorded ones of the other routers.
+func (s Set) Aliases(recorded []Alias) (known []Alias) {
+	for _, r := range s {
+		if name := r.name.Load(); name != nil {
+			known = append(known, Alias{r.Address, *name})
+		} else if i := slices.IndexFunc(recorded, func(a Alias) bool { return a.Address == r.Address }); i >= 0 {
+			known = append(known, recorded[i])
+		}
+	}
+	return known
+}
+
 // Problems lists the running routers that the fence would not reach.
-func (s Set) Problems(ctx context.Context) ([]side.Problem, error) {
-	c, err := s.census(ctx)
+func (s Set) Problems(ctx context.Context, recorded ...Alias) ([]side.Problem, error) {
+	c, err := s.census(ctx, recorded)
 	return c.problems, err
 }
 
 // census is what a look at the routers has found.
 type census struct {
-	// running are those that the fence has to tell, and names what they call themselves.
+	// running are those that the fence has to tell, and names what those that it waits for call themselves.
 	running  Set
 	names    []string
 	unlisted []string
@@ -232,12 +282,16 @@ type census struct {
 
 // census takes a router for gone once its
 // port refuses connections and its reports have stopped. It will remember no rights if it starts again.
-func (s Set) census(ctx context.Context) (census, error) {
-	running := s.Listening(ctx)
+func (s Set) census(ctx context.Context, recorded []Alias) (census, error) {
+	awaited, leftOut := s.Awaited(ctx), s.leftOut(ctx)
+	if len(awaited) == 0 && len(s) > 0 {
+		return census{problems: []side.Problem{{Text: "--without-router names every mongos", Fix: "bring one back"}}}, nil
+	}
+	running := awaited.Listening(ctx)
 	var down []side.Problem
-	for _, r := range s {
+	for _, r := range awaited {
 		if !slices.Contains(running, r) {
-			down = append(down, side.Problem{Text: fmt.Sprintf("mongos %s cannot be told of the fence: it refuses connections", r.Address), Fix: "start it, or leave it down for a minute"})
+			down = append(down, side.Problem{Text: fmt.Sprintf("mongos %s cannot be told of the fence: it refuses connections", r.Address), Fix: "start it, or leave it down for a minute" + doWithout(r.Address)})
 		}
 	}
 	names := make([]string, len(running))
@@ -245,31 +299,36 @@ func (s Set) census(ctx context.Context) (census, error) {
 		ops, err := call.Operations(ctx, running[i].Admin, true, call.Doc("active", true))
 		if len(ops) > 0 { // the question itself is one
 			names[i] = ops[0].Host
+			running[i].name.Store(&ops[0].Host)
 		}
 		return err
 	})
 	if len(problems) > 0 || len(running) == 0 {
 		return census{running: running, problems: append(problems, down...)}, nil
 	}
+	known := slices.Clone(names)
+	for _, alias := range leftOut.Aliases(recorded) {
+		known = append(known, alias.Name)
+	}
 	recent := call.Doc("$gt", []any{"$ping", call.Doc("$subtract", []any{"$$NOW", goneAfter.Milliseconds()})})
 	found, err := running[0].Admin.Client().Database("config").Collection("mongos").
-		Find(ctx, call.Doc("_id", call.Doc("$nin", names)), options.Find().SetProjection(call.Doc("recent", recent)))
+		Find(ctx, call.Doc("_id", call.Doc("$nin", known)), options.Find().SetProjection(call.Doc("recent", recent)))
 	others, err := call.All[struct {
 		Name   string `bson:"_id"`
 		Recent bool
 	}](ctx, found, err)
 	var unlisted []string
 	for _, r := range others {
-		if r.Recent {
+		if r.Recent && !side.LeavesOutRouter(ctx, r.Name) {
 			unlisted = append(unlisted, r.Name)
 			problems = append(problems, side.Problem{
 				Text: fmt.Sprintf("mongos %s is not in the URL, so the fence would not reach it", r.Name),
-				Fix:  "list every mongos in target.url, or after the start let the control nodes reach each under its own name; or stop this one and wait a minute",
+				Fix:  "list every mongos in target.url, or after the start let the control nodes reach each under its own name; or stop this one and wait a minute" + doWithout(r.Name),
 			})
 		}
 	}
 	if len(down) > len(others) || len(down) > 0 && len(problems) > 0 { // A router reports under a name of its own choice.
 		problems = down
 	}
-	return census{running, names, unlisted, problems}, err
+	return census{slices.Concat(running, leftOut), names, unlisted, problems}, err
 }

@@ -92,14 +92,14 @@ func Load(ctx context.Context, pool *pgxpool.Pool, names []string) ([]*Relation,
 }
 
 // As returns the relation as t sees it, or nil if t no longer fits. It fits
-// while the relation has at most gained columns at its end.
+// while the relation has at most gained columns at its end. It has none for embedded rows.
 func (r *Relation) As(t *record.Table) *Relation {
 	sameColumn := func(a, b record.Column) bool {
 		return a.Name == b.Name && a.Type == b.Type && a.Element == b.Element &&
 			a.Generated == b.Generated && (a.Native == b.Native || a.Native == "")
 	}
-	n := len(t.Columns)
-	if n > len(r.Columns) || !slices.Equal(t.Key, r.Table.Key) || !slices.EqualFunc(t.Columns, r.Table.Columns[:n], sameColumn) {
+	n := t.Own()
+	if n > len(r.Columns) || !slices.Equal(t.Key, r.Table.Key) || !slices.EqualFunc(t.Columns[:n], r.Table.Columns[:n], sameColumn) {
 		return nil
 	}
 	view := *r
@@ -160,6 +160,7 @@ func (f *facts) relation(t *tableFacts) *Relation {
 	}
 	f.addRules(t, r)
 	f.addTakeovers(t, r)
+	t.addReferences(r)
 	f.setRevisions(t, table, collides)
 	return r
 }

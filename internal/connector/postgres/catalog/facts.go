@@ -67,6 +67,7 @@ type tableFacts struct {
 	uniques     []uniqueFacts
 	policies    []policyFacts
 	constraints []constraintFacts
+	references  []referenceFacts
 	// constants has the numbers of the columns whose default always gives one value.
 	constants []int16
 	keyless   keylessFacts
@@ -210,6 +211,7 @@ func (f *facts) readDetails(ctx context.Context, tx pgx.Tx, prepared bool) error
 	queue(batch, policiesQuery, oids, func(p policyFacts) { t := byOID[p.Table]; t.policies = append(t.policies, p) })
 	queue(batch, collationsQuery, oids, func(c collationFacts) { f.collations[c.OID] = c })
 	queue(batch, constraintsQuery, oids, func(c constraintFacts) { t := byOID[c.Table]; t.constraints = append(t.constraints, c) })
+	queue(batch, referencesQuery, oids, func(k referenceFacts) { t := byOID[k.Table]; t.references = append(t.references, k) })
 	queue(batch, constantDefaultsQuery, oids, func(c constantFacts) { t := byOID[c.Table]; t.constants = append(t.constants, c.Number) })
 	queue(batch, keylessQuery, oids, func(k keylessFacts) { byOID[k.Table].keyless = k })
 	queue(batch, domainChecksQuery, oids, func(c domainCheckFacts) { f.domainChecks[c.Type] = append(f.domainChecks[c.Type], c) })

@@ -14,9 +14,16 @@ type constraintFacts struct {
 	Kind             record.TakeoverKind
 	Name, Expression string
 	NotValid         bool
+	// Events has the bits of a trigger's tgtype, and all for a rule.
+	Events int
 	// Numbers has each column's number, by its name in Expression.
 	Numbers map[string]int
 }
+
+var triggerEvents = []struct {
+	bit int
+	op  record.OpKind
+}{{1 << 2, record.Insert}, {1 << 3, record.Delete}, {1 << 4, record.Update}}
 
 type domainCheckFacts struct {
 	Type             uint32
@@ -59,6 +66,11 @@ func (f *facts) addConstraints(t *tableFacts, r *Relation) {
 			}
 		case record.TriggerTakeover: // many tables have triggers of one name
 			table.TakeOver(c.Kind, table.Name+"."+c.Name)
+			for _, event := range triggerEvents {
+				if c.Events&event.bit != 0 && !slices.Contains(table.Triggered, event.op) {
+					table.Triggered = append(table.Triggered, event.op)
+				}
+			}
 		default:
 			table.TakeOver(c.Kind, c.Name)
 		}

@@ -35,10 +35,16 @@ type Querier interface {
 }
 
 // Owner returns a table's owner, quoted, if its rules have to be confined, or its defaults where those count. Otherwise it returns "".
-func Owner(ctx context.Context, db Querier, table uint32, defaults bool) (owner string, err error) {
-	err = db.QueryRow(ctx, "SELECT coalesce((SELECT relowner::regrole::text FROM pg_class WHERE oid = (SELECT root FROM ("+ExposedQuery+") AS exposed LIMIT 1)), '')",
-		[]uint32{table}, defaults).Scan(&owner)
-	return owner, err
+func Owner(ctx context.Context, db Querier, table uint32, defaults bool) (string, error) {
+	owners, err := Owners(ctx, db, []uint32{table}, defaults)
+	return owners[table], err
+}
+
+// Owners is Owner for many tables.
+func Owners(ctx context.Context, db Querier, tables []uint32, defaults bool) (owners map[uint32]string, err error) {
+	err = db.QueryRow(ctx, "SELECT pg_catalog.jsonb_object_agg(oid::text, relowner::regrole::text) FROM pg_class WHERE oid = ANY (ARRAY(SELECT root FROM ("+ExposedQuery+") AS exposed))",
+		tables, defaults).Scan(&owners)
+	return owners, err
 }
 
 // Enter returns the statements that must come before a Call in its transaction. If a table is given, they make Rows.

@@ -10,7 +10,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
 	"github.com/tidemark/tidemark/internal/connector/postgres/confine"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/connector/postgres/value"
@@ -86,22 +85,6 @@ func Fillers(ctx context.Context, pool *pgxpool.Pool, tables []uint32) ([]Filler
 		}
 	}
 	return fillers, err
-}
-
-// counters returns those of a table from whose values a number can be had.
-func counters(ctx context.Context, pool *pgxpool.Pool, r *catalog.Relation) (counters []Counter, _ error) {
-	fillers, err := Fillers(ctx, pool, []uint32{r.OID})
-	if err != nil {
-		return nil, err
-	}
-	for _, filler := range fillers {
-		if column := r.Place(filler.Column); column >= 0 {
-			if counter, ok := filler.Counter(r.Table, column); ok {
-				counters = append(counters, counter)
-			}
-		}
-	}
-	return counters, nil
 }
 
 // sample works out a default with each probe in place of its call to nextval,

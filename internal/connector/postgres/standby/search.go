@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -129,17 +130,42 @@ func roundTrip(ctx context.Context, conn *pgxpool.Conn) (least time.Duration, er
 	return least, err
 }
 
-// run returns one of the best standbys, at random, or else what was wrong with each.
-func (s *search) run(ctx context.Context) (*Server, []error) {
+// findings are what a search has found.
+type findings struct {
+	// fit has the synchronous standbys only if no other is fit.
+	fit    []*Server
+	faults []error
+	// awaited says that a standby which is listed or has been read may come back. None does once one of them is a primary.
+	awaited bool
+}
+
+func (s *search) run(ctx context.Context) (found findings) {
 	candidates, servers, faults := s.tryAll(ctx, s.listed == nil)
-	for _, synchronous := range []bool{false, true} {
-		for i, c := range candidates {
-			if faults[i] == nil && c.Synchronous == synchronous {
-				return servers[i], nil
-			}
+	var synchronous []*Server
+	promoted := false
+	for i, c := range candidates {
+		switch {
+		case faults[i] != nil:
+			promoted = promoted || errors.Is(faults[i], pgconn.ErrPrimaryConnection) && (s.listed != nil || servers[i].used.Load())
+		case c.Synchronous:
+			synchronous = append(without(synchronous, servers[i]), servers[i])
+		default:
+			found.fit = append(without(found.fit, servers[i]), servers[i])
 		}
 	}
-	return nil, faults
+	// One that is both reported and among the URL's hosts is a candidate twice.
+	if found.fit = slices.DeleteFunc(found.fit, func(s *Server) bool { return slices.Contains(synchronous, s) }); len(found.fit) == 0 {
+		found.fit = synchronous
+	}
+	found.faults = slices.DeleteFunc(faults, func(err error) bool { return err == nil })
+	found.awaited = !promoted && (len(s.listed) > 0 || s.anyUsed())
+	return found
+}
+
+func (s *search) anyUsed() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.servers)), func(s *Server) bool { return s.used.Load() })
 }
 
 // tryAll returns the candidates in a random order, each with its server and what is wrong with that.

@@ -14,11 +14,12 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-const format = "Tidemark state, format 7"
+const format = "Tidemark state, format 8"
 
 // earlierFormats lack some tables and columns, and have other functions and views.
 var earlierFormats = []string{
 	"Tidemark state, format 1", "Tidemark state, format 2", "Tidemark state, format 3", "Tidemark state, format 4", "Tidemark state, format 5", "Tidemark state, format 6",
+	"Tidemark state, format 7",
 }
 
 // storedFormat is that of a row of pg_namespace, named n. A restore may have left the comment out. Formats
@@ -63,6 +64,8 @@ var (
 	keeperScript string
 	//go:embed sql/history.sql
 	historyScript string
+	//go:embed sql/spool.sql
+	spoolScript string
 	//go:embed sql/dumps.sql
 	dumpsScript string
 )
@@ -87,7 +90,7 @@ func defineScript() string {
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid, owner oid)
 		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
 		tablesScript + accessScript + grantsScript + loansScript + grantsUpgradeScript + guardsScript + sequencesScript + fenceScript +
-		lifecycleScript + restoredScript + rulesScript + keeperScript + historyScript + dumpsScript
+		lifecycleScript + restoredScript + rulesScript + keeperScript + historyScript + spoolScript + dumpsScript
 }
 
 // Installed reports whether any migration has its state in the database.

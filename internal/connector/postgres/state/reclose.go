@@ -37,7 +37,7 @@ func (s State) OpenTables(ctx context.Context, p Planned) ([]OpenTable, error) {
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[OpenTable])
 }
 
-// CloseForGood is side.Recloser's, for the tables with some names.
+// CloseForGood is side.TableFencer's, for the tables with some names.
 func (s State) CloseForGood(ctx context.Context, config side.Config, p Planned) error {
 	open, err := s.OpenTables(ctx, p)
 	if err != nil {

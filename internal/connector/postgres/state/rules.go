@@ -9,17 +9,40 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// RulesVersion returns a number that changes with a table's defaults, identities, sequences, foreign keys and columns' names.
-func (s State) RulesVersion(ctx context.Context, table uint32) (version int64, err error) {
-	err = s.Pool.QueryRow(ctx, "SELECT _tidemark.rules_version(ARRAY[$1::oid])", table).Scan(&version)
-	return version, Translate(err)
+// Shape is what replay has to know of a table's columns.
+type Shape struct {
+	// Version changes with the table's defaults, identities, sequences, foreign keys and columns' names.
+	Version int64
+	// Columns has their names, in order.
+	Columns []string
+	// Contested names those that the unique and exclusion indexes of the table and its partitions hold, or use in an expression or a condition.
+	Contested []string
 }
 
-// ColumnNames returns those that a table now has, in order.
-func (s State) ColumnNames(ctx context.Context, table uint32) (names []string, err error) {
-	err = s.Pool.QueryRow(ctx, `
-		SELECT ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum)`, table).Scan(&names)
-	return names, Translate(err)
+// Shapes returns one for each table. No version is newer than the rest of its shape, so a change in between shows.
+func (s State) Shapes(ctx context.Context, tables []uint32) ([]Shape, error) {
+	// The versions have a statement of their own, since a volatile function sees later commits than the statement that calls it.
+	var versions []int64
+	err := s.Pool.QueryRow(ctx, `
+		SELECT array_agg(_tidemark.rules_version(ARRAY[t]) ORDER BY place)
+		FROM pg_catalog.unnest($1::oid[]) WITH ORDINALITY AS given (t, place)`, tables).Scan(&versions)
+	if err != nil {
+		return nil, Translate(err)
+	}
+	rows, _ := s.Pool.Query(ctx, `
+		SELECT ($2::int8[])[place],
+		       ARRAY(SELECT attname::text FROM pg_catalog.pg_attribute WHERE attrelid = t AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+		       ARRAY(SELECT DISTINCT attname::text FROM pg_catalog.pg_index, LATERAL (
+		                 SELECT attname FROM pg_catalog.pg_attribute
+		                 WHERE attrelid = indrelid AND attnum > 0 AND NOT attisdropped AND (attnum = ANY (indkey::int2[]) OR EXISTS (
+		                     SELECT FROM pg_catalog.pg_depend
+		                     WHERE (classid, objid, refobjid) = ('pg_catalog.pg_class'::regclass, indexrelid, indrelid) AND refobjsubid = attnum OFFSET 0)) OFFSET 0) AS a
+		             WHERE indrelid = ANY (members) AND (indisunique OR indisexclusion))
+		FROM pg_catalog.unnest($1::oid[]) WITH ORDINALITY AS given (t, place),
+		     LATERAL (SELECT array_agg(member) FROM _tidemark.members_of(ARRAY[t])) AS tree (members)
+		ORDER BY place`, tables, versions)
+	shapes, err := pgx.CollectRows(rows, pgx.RowToStructByPos[Shape])
+	return shapes, Translate(err)
 }
 
 // RequireRules returns a statement that fails with RulesChanged unless the tables' versions have this sum.

@@ -19,7 +19,22 @@ var versionQuery = `
 	SELECT concat_ws(' ', count(*), sum(xmin::text::int8), current_setting('synchronous_standby_names'), (SELECT sum(hashtext(r::text)) FROM pg_roles r),
 	                 ARRAY(SELECT subname FROM pg_subscription WHERE subenabled ORDER BY 1), EXISTS (SELECT FROM pg_catalog.pg_largeobject_metadata)),
 	       EXISTS (SELECT FROM pg_class WHERE relname = 'partitions' AND relnamespace = to_regnamespace('_tidemark') AND has_table_privilege(oid, 'SELECT'))
-	FROM (SELECT xmin FROM pg_catalog.` + strings.Join(VersionedCatalogs, " UNION ALL SELECT xmin FROM pg_catalog.") + `) AS catalogs`
+	FROM (` + versionedRows() + `) AS catalogs`
+
+// versionedRows leaves out what a freeze or a seal changes, so that the tables need not be described again in a switch's pause.
+// What a function or an event trigger depends on changes with its own row.
+func versionedRows() string {
+	only := map[string]string{
+		"pg_proc":          " WHERE (proname = 'guard' AND pronamespace = to_regnamespace('_tidemark')) IS NOT TRUE",
+		"pg_event_trigger": " WHERE NOT (evtname ^@ 'tidemark_fence_' AND evtenabled = 'O')",
+		"pg_depend":        " WHERE classid NOT IN ('pg_proc'::regclass, 'pg_event_trigger'::regclass)",
+	}
+	var parts []string
+	for _, catalog := range VersionedCatalogs {
+		parts = append(parts, "SELECT xmin FROM pg_catalog."+catalog+only[catalog])
+	}
+	return strings.Join(parts, " UNION ALL ")
+}
 
 // CatalogVersion returns a text that changes whenever a table's description or anyone's rights may have. It needs no state to be installed.
 func (s State) CatalogVersion(ctx context.Context) (version string, err error) {

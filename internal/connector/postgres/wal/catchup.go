@@ -28,10 +28,9 @@ const (
 	// The slot lets go of the log only between rounds.
 	roundBytes = 8 << 30
 
-	// Windows grow, so that the first comes soon. Each is decoded from its slot's restart point.
-	// Where the log is mostly whole-page images they grow further, to hold windowTransactions.
-	firstWindowBytes   = 8 << 20
-	lastWindowBytes    = 128 << 20
+	// Each window is decoded from its slot's restart point, so a small one saves little time, and costs a helper's turn.
+	// Where the log is mostly whole-page images they are larger, to hold windowTransactions.
+	denseWindowBytes   = 128 << 20
 	sparseWindowBytes  = 512 << 20
 	windowTransactions = 200_000
 	// The server keeps a window in a temporary file, with the whole of each transaction that ends in it.
@@ -47,6 +46,11 @@ var errLargeTransactions = errors.New("the transactions are large")
 
 func small(transactions int, in pglogrepl.LSN) bool {
 	return transactions >= int(in/smallTransactionBytes)
+}
+
+// windowBytes returns the size of a window, for a log that is like a stretch of it.
+func windowBytes(transactions int, in pglogrepl.LSN) pglogrepl.LSN {
+	return min(max(in/pglogrepl.LSN(transactions+1)*windowTransactions, denseWindowBytes), sparseWindowBytes)
 }
 
 // horizon returns how far a copy of the slot may read, and how many copies to
@@ -115,6 +119,8 @@ func (h *helper) ask(ctx context.Context, from, to pglogrepl.LSN) window {
 type round struct {
 	helpers []*helper
 	end     pglogrepl.LSN
+	// most is the size to which its windows grow. They start smaller, so that they end in turn.
+	most pglogrepl.LSN
 }
 
 // planRound returns nil unless the reader is far behind and the server has slots to spare.
@@ -154,9 +160,9 @@ func (r *round) close(ctx context.Context) {
 // read decodes the windows in order. It calls flush whenever a batch is due.
 func (r *round) read(ctx context.Context, d *decoder, flush func() error) error {
 	var asked []window
-	next, size, most := d.received, pglogrepl.LSN(firstWindowBytes), pglogrepl.LSN(lastWindowBytes)
+	next, size := d.received, min(r.most/3, (r.end-d.received)/(2*Helpers))
 	for turn := 0; d.received < r.end; turn++ {
-		for ; next < r.end && len(asked) < len(r.helpers); size = min(size*3/2, most) {
+		for ; next < r.end && len(asked) < len(r.helpers); size = min(size*3/2, r.most) {
 			asked = append(asked, r.helpers[(turn+len(asked))%len(r.helpers)].ask(ctx, next, min(next+size, r.end)))
 			next = asked[len(asked)-1].to
 		}
@@ -164,8 +170,7 @@ func (r *round) read(ctx context.Context, d *decoder, flush func() error) error 
 		if err := asked[0].read(d, flush); err != nil {
 			return err
 		}
-		each := (asked[0].to - asked[0].from) / pglogrepl.LSN(d.transactions-before+1)
-		most = min(max(each*windowTransactions, lastWindowBytes), sparseWindowBytes)
+		r.most = windowBytes(d.transactions-before, asked[0].to-asked[0].from)
 		asked = asked[1:]
 	}
 	return nil

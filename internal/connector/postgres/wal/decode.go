@@ -163,7 +163,7 @@ func (d *decoder) nextRow(oid uint32) (*layout, error) {
 		d.batch.transactions = append(d.batch.transactions, d.txn.id)
 	}
 	if attached != nil && attached != l.table { // its own log lacks this row, even if it is detached before anybody looks
-		d.emit(side.Change{Kind: side.Reshape, Table: attached, Position: d.txn.at, Problem: fmt.Sprintf("it was written as a partition of table %q", l.table.Name)})
+		d.emit(d.source.layoutOf(attached, nil, ""), side.Change{Kind: side.Reshape, Table: attached, Position: d.txn.at, Problem: fmt.Sprintf("it was written as a partition of table %q", l.table.Name)})
 	}
 	return l, nil
 }
@@ -177,9 +177,9 @@ func (d *decoder) decodeTruncate(m *message) error {
 			return err
 		}
 		if l != nil && l.problem != "" {
-			d.emit(side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: l.problem})
+			d.emit(l, side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: l.problem})
 		} else if l != nil {
-			d.emit(side.Change{Kind: side.Truncate, Table: l.table, Position: d.txn.at})
+			d.emit(l, side.Change{Kind: side.Truncate, Table: l.table, Position: d.txn.at})
 		}
 	}
 	return nil
@@ -209,7 +209,7 @@ func (d *decoder) decodeRow(kind byte, m *message) error {
 		problem = "a partition's replica identity does not cover the key"
 	}
 	if problem != "" {
-		d.emit(side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: problem, Stored: l.misfitJSON(d.old, d.new)})
+		d.emit(l, side.Change{Kind: side.Reshape, Table: l.table, Position: d.txn.at, Problem: problem, Stored: l.misfitJSON(d.old, d.new)})
 		return nil
 	}
 	return d.emitRow(l, kind == 'U', sizeBytes+4*len(l.sources))
@@ -217,16 +217,19 @@ func (d *decoder) decodeRow(kind byte, m *message) error {
 
 // emitRow turns the old and the new tuple, either of which may be absent, into changes.
 func (d *decoder) emitRow(l *layout, updated bool, sizeBytes int) error {
-	var oldKey record.Key
+	deletion := side.Change{Kind: side.Delete, Table: l.table, Position: d.txn.at}
 	if len(d.old) > 0 {
 		old, err := l.appendRow(d.arena.Begin(128), d.old, true)
 		if err != nil {
 			return err
 		}
-		oldKey = d.arena.KeyOf(l.table, d.arena.Keep(old))
+		old = d.arena.Keep(old)
+		if deletion.Key = d.arena.KeyOf(l.table, old); l.root != nil {
+			deletion.Row = old
+		}
 	}
 	if len(d.new) == 0 {
-		d.emit(side.Change{Kind: side.Delete, Table: l.table, Key: oldKey, Position: d.txn.at})
+		d.emit(l, deletion)
 		return nil
 	}
 	partial := false
@@ -240,20 +243,30 @@ func (d *decoder) emitRow(l *layout, updated bool, sizeBytes int) error {
 	if err != nil {
 		return err
 	}
+	own := len(row)
+	for range len(l.table.Columns) - len(l.sources) {
+		row = row.Append(record.Value{State: record.Unchanged})
+	}
 	row = d.arena.Keep(row)
 	key := d.arena.KeyOf(l.table, row)
-	moved := oldKey != nil && !bytes.Equal(oldKey, key)
-	if before := (side.Position{Commit: d.txn.at.Commit, Index: d.txn.at.Index - 1}); moved && d.request.After.Before(before) {
-		d.emit(side.Change{Kind: side.Delete, Table: l.table, Key: oldKey, Position: before})
+	moved := deletion.Key != nil && (!bytes.Equal(deletion.Key, key) || l.relinked(deletion.Row, row))
+	if moved || !updated {
+		clear(row[own:]) // A new row marks all its embedded ones. They may have been logged before it, or have outlived a row with its key.
 	}
-	if moved && partial || slices.Contains(l.sources, notLogged) {
+	if deletion.Position.Index--; moved && d.request.After.Before(deletion.Position) {
+		d.emit(l, deletion)
+	}
+	if moved && partial && l.root == nil || slices.Contains(l.sources, notLogged) {
 		d.batch.incomplete = append(d.batch.incomplete, len(d.batch.Changes))
 	}
-	d.emit(side.Change{Kind: side.Put, Table: l.table, Key: key, Row: row, Position: d.txn.at, Existed: updated && !moved})
+	d.emit(l, side.Change{Kind: side.Put, Table: l.table, Key: key, Row: row, Position: d.txn.at, Existed: updated && !moved})
 	return nil
 }
 
-func (d *decoder) emit(change side.Change) {
+func (d *decoder) emit(l *layout, change side.Change) {
+	if l.root != nil {
+		change = l.onRoot(change)
+	}
 	change.Stamp = d.txn.time
 	d.batch.Changes = append(d.batch.Changes, change)
 	d.batch.sizeBytes += change.Bytes()

@@ -52,6 +52,9 @@ func (s Source) finish(ctx context.Context, b *batch, after side.Position, last 
 	if err := s.awaitVisible(ctx, b.transactions, last); err != nil {
 		return err
 	}
+	if err := s.findRoots(ctx, b); err != nil {
+		return err
+	}
 	if err := born.doubt(ctx, s, b); err != nil {
 		return err
 	}
@@ -116,7 +119,8 @@ func (s Source) complete(ctx context.Context, t *record.Table, changes []*side.C
 	for i, change := range changes {
 		keys[i] = change.Key
 	}
-	entries, err := s.Fetch(ctx, t, keys)
+	own := append(slices.Repeat([]byte{1}, t.Own()), make([]byte, len(t.Columns)-t.Own())...) // Only a lane may read embedded rows, so these become marks.
+	entries, _, err := s.Lookup(ctx, side.LookupRequest{Table: t, Keys: keys, Columns: own, Glance: true})
 	if err != nil && !errors.Is(err, catalog.ErrChanged) {
 		return err
 	}

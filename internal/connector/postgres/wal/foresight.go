@@ -68,7 +68,7 @@ func (f *foresight) read(ctx context.Context, s Source) error {
 	defer h.close(ctx)
 	d := newDecoder(s, side.LogRequest{After: f.through})
 	for d.received < end {
-		err := h.ask(ctx, d.received, min(end, d.received+lastWindowBytes)).read(d, func() error { return f.note(d.takeBatch()) })
+		err := h.ask(ctx, d.received, min(end, d.received+denseWindowBytes)).read(d, func() error { return f.note(d.takeBatch()) })
 		if err != nil && !errors.Is(err, errLargeTransactions) {
 			return err
 		}

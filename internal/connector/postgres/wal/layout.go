@@ -17,6 +17,9 @@ type layout struct {
 	own bool
 	// table is nil for a relation that is not in the migration.
 	table *record.Table
+	// root and link are set for a table that is embedded.
+	root *record.Table
+	link []int
 	// problem is set if the rows do not fit the table.
 	problem  string
 	relation *catalog.Relation
@@ -52,7 +55,8 @@ func (s Source) readLayout(oid uint32, commit uint64, m *message) *layout {
 	// Tables may have swapped names and back, so the name alone does not say whose rows follow.
 	identity := catalog.Identity(oid)
 	if r := s.Relations[name]; r != nil && cmp.Or(r.Table.Identity, catalog.Identity(r.OID)) == identity {
-		l := &layout{table: r.Table, relation: r, logged: logged}
+		l := s.layoutOf(r.Table, logged, "")
+		l.relation = r
 		l.problem = l.match(logged, commit)
 		return l
 	}
@@ -61,11 +65,11 @@ func (s Source) readLayout(oid uint32, commit uint64, m *message) *layout {
 		if r := s.Relations[t.Name]; t.Name == name {
 			namesake = t
 		} else if t.Identity == identity || t.Identity == "" && r != nil && r.OID == oid {
-			return &layout{table: t, logged: logged, problem: fmt.Sprintf("the table was renamed to %q", name)}
+			return s.layoutOf(t, logged, fmt.Sprintf("the table was renamed to %q", name))
 		}
 	}
 	if namesake != nil {
-		return &layout{table: namesake, logged: logged, problem: catalog.ErrChanged.Error()}
+		return s.layoutOf(namesake, logged, catalog.ErrChanged.Error())
 	}
 	return &layout{own: schema == state.Schema}
 }
@@ -83,11 +87,11 @@ func (s Source) wholeOf(partition uint32) *record.Table {
 // match sets sources, or says why the logged columns are not those that the table has or once had.
 func (l *layout) match(logged []loggedColumn, commit uint64) (problem string) {
 	t, last := l.table, -1
-	l.sources = slices.Repeat([]int{notYetAdded}, len(t.Columns))
+	l.sources = slices.Repeat([]int{notYetAdded}, t.Own())
 	l.codecs = make([]value.Codec, len(t.Columns))
 	for source, column := range logged {
 		number, former := t.Former[column.name]
-		i := slices.IndexFunc(t.Columns, func(c record.Column) bool { return c.Name == column.name || former && c.Number == number })
+		i := slices.IndexFunc(t.Columns[:t.Own()], func(c record.Column) bool { return c.Name == column.name || former && c.Number == number })
 		switch {
 		case i < 0 && former && commit <= cmp.Or(t.FormerUntil[column.name], commit): // it has since been dropped
 			continue
@@ -102,29 +106,31 @@ func (l *layout) match(logged []loggedColumn, commit uint64) (problem string) {
 			return fmt.Sprintf("column %q changed its type", column.name)
 		case !column.identifies && slices.Contains(t.Key, i):
 			return fmt.Sprintf("the replica identity does not cover the key column %q", column.name)
+		case !column.identifies && slices.Contains(l.link, i):
+			return fmt.Sprintf("the replica identity does not cover column %q, which names the parent", column.name)
 		}
 		l.sources[i], l.codecs[i], last = source, codec, i
 	}
-	for i, c := range t.Columns {
+	for i, c := range t.Columns[:t.Own()] {
 		switch {
 		case l.sources[i] != notYetAdded:
 		case c.Generated:
 			l.sources[i] = notLogged
-		case i < last || slices.Contains(t.Key, i):
+		case i < last || l.places(i):
 			return fmt.Sprintf("column %q was dropped", c.Name)
 		}
 	}
 	return ""
 }
 
-// appendRow converts a logged row. With keyOnly, other columns are left null.
+// appendRow converts a logged row. With keyOnly, the columns that do not place it are left null.
 func (l *layout) appendRow(row record.Row, logged []record.Value, keyOnly bool) (_ record.Row, err error) {
 	if len(logged) != len(l.logged) {
 		return nil, errMalformed
 	}
 	for i, source := range l.sources {
 		switch {
-		case l.table.Columns[i].Excluded || keyOnly && !slices.Contains(l.table.Key, i):
+		case l.table.Columns[i].Excluded || keyOnly && !l.places(i):
 			row = row.Append(record.Value{})
 		case source == notYetAdded:
 			fill, _ := l.table.Columns[i].Fill.Next()
@@ -142,13 +148,14 @@ func (l *layout) appendRow(row record.Row, logged []record.Value, keyOnly bool) 
 	return row, nil
 }
 
-// hasKey reports whether a logged row has every key column. An old row lacks
+// places reports whether a column says where a row is stored: it is in the key, or names the parent.
+func (l *layout) places(column int) bool {
+	return slices.Contains(l.table.Key, column) || slices.Contains(l.link, column)
+}
+
+// hasKey reports whether a logged row has every such column. An old row lacks
 // them when a partition's replica identity is not its table's.
 func (l *layout) hasKey(logged []record.Value) bool {
-	for _, i := range l.table.Key {
-		if len(logged) != len(l.logged) || logged[l.sources[i]].State != record.Present {
-			return false
-		}
-	}
-	return true
+	lacks := func(column int) bool { return logged[l.sources[column]].State != record.Present }
+	return len(logged) == len(l.logged) && !slices.ContainsFunc(l.table.Key, lacks) && !slices.ContainsFunc(l.link, lacks)
 }

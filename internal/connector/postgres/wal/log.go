@@ -43,13 +43,15 @@ type Source struct {
 	Slot     Slot
 	State    state.State
 	Standbys *standby.Finder
-	// Tables are the migration's tables, and Relations those that still fit, by name.
+	// Tables are the migration's tables, each before those that are embedded in it, and Relations those that still fit, by name.
 	Tables    []*record.Table
 	Relations map[string]*catalog.Relation
-	// Fetch returns what is now stored under keys.
-	Fetch func(context.Context, *record.Table, []record.Key) ([]side.Entry, error)
+	// Lookup is that of side.Reader.
+	Lookup func(context.Context, side.LookupRequest) ([]side.Entry, side.Positions, error)
 	// Generate gives logged rows their generated values. Each key now holds the row at its place in present, if any.
 	Generate func(ctx context.Context, t *record.Table, logged, present []record.Row) ([]record.Row, error)
+
+	lineage lineage
 }
 
 // Log is an open stream. It implements side.Log.
@@ -86,6 +88,7 @@ type Log struct {
 
 // Open starts to read after request.After.
 func Open(ctx context.Context, source Source, request side.LogRequest) (*Log, error) {
+	source.lineage = lineageOf(source.Tables)
 	term, err := primary.Term(ctx, source.Slot.Pool)
 	if err != nil {
 		return nil, err
@@ -191,8 +194,11 @@ func (l *Log) follow(ctx context.Context, d *decoder, s *stream, flush func() er
 			continue
 		}
 		if small(d.transactions-before, d.received-from) {
-			if r, err := l.lookAhead(ctx, d.received); r != nil || err != nil {
-				return r, err
+			if r, err := l.lookAhead(ctx, d.received); err != nil {
+				return nil, err
+			} else if r != nil {
+				r.most = windowBytes(d.transactions-before, d.received-from)
+				return r, nil
 			}
 		}
 		from, before, l.heldUp = d.received, d.transactions, false

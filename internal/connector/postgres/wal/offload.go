@@ -89,7 +89,7 @@ func (l *Log) awaitTap(ctx context.Context) *tap {
 	afterFailure := offloadGap
 	for rest := time.Duration(0); retry.Sleep(ctx, rest) == nil; {
 		rest = offloadGap
-		server := l.source.Standbys.Choose(ctx)
+		server := l.source.Standbys.Decoder(ctx)
 		if server == nil {
 			continue
 		}
@@ -124,7 +124,7 @@ func (l *Log) blame(ctx context.Context, t *tap, err error) error {
 	if err == nil || errors.Is(err, errBacklog) {
 		return err
 	}
-	l.source.Standbys.Failed(ctx, t.server, err)
+	l.source.Standbys.DecoderFailed(ctx, t.server, err)
 	return fmt.Errorf("the standby %s: %s", t.server.Address, err.Error())
 }
 

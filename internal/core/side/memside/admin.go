@@ -31,6 +31,7 @@ func (s *Store) WriteUnfit(t *record.Table, key record.Key, problem string) {
 func (s *Store) tamper(t *record.Table, key record.Key, c cell, log func(*draft)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.tick()
 	d := s.draft(s.shards[s.shardOf(t, key)])
 	d.set(t, key, c)
 	log(d)
@@ -41,6 +42,7 @@ func (s *Store) tamper(t *record.Table, key record.Key, c cell, log func(*draft)
 func (s *Store) Truncate(t *record.Table) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.tick()
 	for _, sh := range s.shards {
 		sh.clear(t.Name, Foreign, anyCell)
 		d := s.draft(sh)
@@ -82,6 +84,15 @@ func (s *Store) Drop(table string) {
 	}
 }
 
+// KeepLog has no release trim the log, as with an oplog.
+func (s *Store) KeepLog() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, sh := range s.shards {
+		sh.keepsLog = true
+	}
+}
+
 // TrimLog drops a stream's whole log, released or not.
 func (s *Store) TrimLog(stream int) {
 	s.mu.Lock()
@@ -107,7 +118,8 @@ func (s *Store) Restore(shard int, disk Disk) {
 	if disk.shard != nil {
 		sh = disk.shard.clone()
 	}
-	s.shards[shard] = sh
+	s.restores++
+	s.shards[shard], sh.restarts = sh, append(slices.Clip(sh.restarts), restart{sh.head().Commit, s.restores})
 	sh.setFence(sh.fence)
 	for at := range old.cells {
 		if sh.cells[at] == nil {

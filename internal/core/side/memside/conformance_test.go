@@ -40,6 +40,8 @@ func TestConformance(t *testing.T) {
 		"SlicedSource":  {Role: side.Source, Lanes: 4, Sliced: true, BatchChanges: 2, Gap: time.Millisecond},
 		"PartialSource": {Role: side.Source, Lanes: 4, Partial: true, UniqueIndexes: true},
 		"ShardedTarget": {Role: side.Target, Shards: 3, Lanes: 6, Sliced: true},
+		"DirectSource":  {Role: side.Source, Kind: memside.Direct},
+		"DirectTarget":  {Role: side.Target, Kind: memside.Direct},
 		"UniqueTarget":  {Role: side.Target, Lanes: 2, UniqueIndexes: true},
 	} {
 		t.Run(name, func(t *testing.T) { sidetest.Run(t, harness(options)) })

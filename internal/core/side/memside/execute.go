@@ -31,6 +31,7 @@ func (c *conn) MoveFence(ctx context.Context, shard int, to side.Fence) (side.Po
 			return side.Position{}, &side.FencedError{Fence: sh.fence}
 		}
 		sh.setFence(to)
+		c.store.tick()
 		d := c.store.draft(sh)
 		d.commit.fence = to.Step == side.Frozen || to.Step == side.Sealed
 		return d.finish(), nil
@@ -83,6 +84,8 @@ func (c *conn) admit(knownAttempt uint64, txn side.Txn) error {
 			return side.ErrNotPrepared
 		case sh.fenced[name] && !sh.fence.Serves(txn.Writes(), knownAttempt):
 			return &side.FencedError{Fence: sh.fence}
+		case sh.moved[name]:
+			return &side.FencedError{Fence: side.Fence{Step: side.Retired}}
 		case c.table(name) != nil && slices.Contains(sh.closedBy, migration):
 			return side.ErrNotPrepared
 		}
@@ -93,6 +96,9 @@ func (c *conn) admit(knownAttempt uint64, txn side.Txn) error {
 func (c *conn) execute(knownAttempt uint64, txn side.Txn) (side.Outcome, error) {
 	if err := c.admit(knownAttempt, txn); err != nil {
 		return side.Outcome{}, err
+	}
+	if txn.Writes() {
+		c.store.tick()
 	}
 	var drafts []*draft
 	var outcome side.Outcome
@@ -110,7 +116,7 @@ func (c *conn) execute(knownAttempt uint64, txn side.Txn) (side.Outcome, error) 
 			return side.Outcome{}, err
 		}
 		outcome.Rows = append(outcome.Rows, row)
-		if op.Kind == record.Get || row == nil && !old.exists() {
+		if op.Kind == record.Get || op.Kind == record.Expect || row == nil && !old.exists() {
 			continue
 		}
 		if op.Kind == record.Update || op.Kind == record.Add {

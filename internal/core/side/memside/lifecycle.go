@@ -84,6 +84,7 @@ func (c *conn) Prepare(ctx context.Context) error {
 				fence.Step = first
 			}
 			sh.migration, sh.trimmed = c.config.Migration, sh.head()
+			sh.occupant, sh.planRevision, sh.bookmark = sh.migration, 0, 0
 			sh.setFence(fence)
 			clear(sh.fenced)
 			c.cover(sh)
@@ -109,7 +110,7 @@ func (c *conn) eachPrepared(ctx context.Context, method string, visit func(*shar
 func (c *conn) Reshape(ctx context.Context) error { return c.eachPrepared(ctx, "Reshape", c.cover) }
 
 func (c *conn) Rehearse(ctx context.Context) error {
-	return c.eachPrepared(ctx, "Rehearse", func(*shard) {})
+	return c.eachPrepared(ctx, "Rehearse", func(sh *shard) { sh.planRevision = max(sh.planRevision, c.config.PlanRevision) })
 }
 
 func (c *conn) Retire(ctx context.Context, live bool) error {
@@ -126,6 +127,7 @@ func (c *conn) Retire(ctx context.Context, live bool) error {
 				sh.clear(table, Copy, isMarker)
 			}
 			sh.migration, sh.trimmed = "", sh.head()
+			sh.spool = spool{}
 			clear(sh.cursors)
 			clear(sh.gates)
 			fence := side.Fence{Attempt: sh.fence.Attempt, Step: side.Retired}
@@ -134,6 +136,9 @@ func (c *conn) Retire(ctx context.Context, live bool) error {
 				clear(sh.fenced)
 			} else {
 				sh.closedBy = append(sh.closedBy, c.config.Migration)
+			}
+			if c.store.options.Role == side.Source {
+				maps.Copy(sh.moved, sh.fenced)
 			}
 			sh.setFence(fence)
 		}

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -20,7 +21,7 @@ type log struct {
 	request side.LogRequest
 	shard   *shard
 	reader  int
-	through side.Position // only Next uses it
+	given   side.LogBatch // only Next uses it
 	closed  bool          // under the store's mutex
 }
 
@@ -39,7 +40,7 @@ func (c *conn) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 		}
 		sh.reader++
 		c.store.wake()
-		return &log{conn: c, request: request, shard: sh, reader: sh.reader, through: request.After}, nil
+		return &log{conn: c, request: request, shard: sh, reader: sh.reader, given: side.LogBatch{Through: request.After}}, nil
 	})
 }
 
@@ -62,24 +63,24 @@ func (c *conn) RenewLog(ctx context.Context, stream int) error {
 }
 
 func (l *log) Next(ctx context.Context) (side.LogBatch, error) {
-	after, call := l.through, Call{Method: "Next", Shard: l.request.Stream, Request: l.request}
-	batch, err := send(ctx, l.conn, call, func(ctx context.Context) (side.LogBatch, error) { return l.await(ctx, after) })
+	last, call := l.given, Call{Method: "Next", Shard: l.request.Stream, Request: l.request}
+	batch, err := send(ctx, l.conn, call, func(ctx context.Context) (side.LogBatch, error) { return l.await(ctx, last) })
 	if err != nil {
 		l.Close()
 		return side.LogBatch{}, err
 	}
-	l.through = batch.Through
+	l.given = batch
 	return batch, nil
 }
 
-func (l *log) await(ctx context.Context, after side.Position) (side.LogBatch, error) {
+func (l *log) await(ctx context.Context, last side.LogBatch) (side.LogBatch, error) {
 	for {
 		var changed <-chan struct{}
 		batch, err := locked(l.conn.store, func() (side.LogBatch, error) {
 			changed = l.conn.store.changed
-			return l.read(after)
+			return l.read(last.Through)
 		})
-		if err != nil || after.Before(batch.Through) {
+		if err != nil || last.Through.Before(batch.Through) || last.Horizon < batch.Horizon {
 			return batch, err
 		}
 		select {
@@ -106,16 +107,19 @@ func (l *log) read(after side.Position) (side.LogBatch, error) {
 	if after.Before(l.shard.trimmed) {
 		return side.LogBatch{}, side.ErrHistoryLost
 	}
-	batch := side.LogBatch{Through: l.shard.head()}
+	batch := side.LogBatch{Through: l.shard.head(), Horizon: l.conn.store.clock}
 	size, most := 0, cmp.Or(l.conn.store.options.BatchChanges, math.MaxInt)
 	for entry := range l.shard.changesAfter(after) {
 		if len(batch.Changes) == most || size >= maxBatchBytes {
-			batch.Through = batch.Changes[len(batch.Changes)-1].Position
+			batch.Through, batch.Horizon = batch.Changes[len(batch.Changes)-1].Position, entry.Order-1
 			break
 		}
 		if change, ok := l.decode(entry); ok {
 			batch.Changes, size = append(batch.Changes, change), size+len(change.Row)
 		}
+	}
+	if l.request.Stamps == nil {
+		batch.Horizon = 0
 	}
 	for n := max(after.Commit, 1); n <= batch.Through.Commit; n++ {
 		if commit := l.shard.log[n-1]; after.Before(side.EndOf(n)) {
@@ -143,17 +147,23 @@ func (l *log) decode(entry logged) (side.Change, bool) {
 	if t == nil {
 		return change, false
 	}
+	if l.request.Stamps == nil {
+		change.Order, change.Txn = 0, 0
+	}
 	if change.Kind == side.Put && entry.columns > len(t.Columns) {
 		return side.Change{Kind: side.Reshape, Table: t, Position: change.Position, Problem: "the table has gained a column"}, true
 	}
 	change.Table, change.Row = t, fit(t, change.Row)
+	if l.conn.store.options.Role == side.Source {
+		change.Row = withEmbedded(t, change.Row, record.Present, record.Value{})
+	}
 	return change, change.Key == nil || l.request.Slice.Has(t.Slot(change.Key))
 }
 
 func (l *log) Release(p side.Position) {
 	l.conn.store.mu.Lock()
 	defer l.conn.store.mu.Unlock()
-	if l.check() == nil && l.shard.trimmed.Before(p) && !l.shard.head().Before(p) {
+	if l.check() == nil && !l.shard.keepsLog && l.shard.trimmed.Before(p) && !l.shard.head().Before(p) {
 		l.shard.trimmed = p
 	}
 }

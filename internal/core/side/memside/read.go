@@ -113,11 +113,14 @@ func (c *conn) Lookup(ctx context.Context, request side.LookupRequest) ([]side.E
 			return side.Chunk{}, err
 		}
 		return locked(c.store, func() (side.Chunk, error) {
-			entries, now := make([]side.Entry, len(request.Keys)), time.Now()
+			entries, now, size := make([]side.Entry, len(request.Keys)), time.Now(), 0
 			for i, key := range request.Keys {
 				entries[i] = visible(request.Table, key, c.store.cell(request.Table, key), now)
 				if err := request.Room.Take(len(entries[i].Row)); err != nil {
 					return side.Chunk{}, err
+				}
+				if size += len(entries[i].Row); request.MaxBytes > 0 && size > request.MaxBytes {
+					return side.Chunk{}, side.ErrTooLarge
 				}
 			}
 			return c.store.chunk(entries, request.KeysOnly), nil

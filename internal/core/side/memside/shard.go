@@ -62,8 +62,9 @@ type shard struct {
 	cells     map[address]*cell
 	log       []commit
 	trimmed   side.Position // the log up to here is gone
-	visibleAt time.Time     // when all of the log is visible
-	reader    int           // counts the logs that have been opened
+	keepsLog  bool
+	visibleAt time.Time // when all of the log is visible
+	reader    int       // counts the logs that have been opened
 
 	migration string
 	left      []string // the migrations that have been retired
@@ -72,11 +73,18 @@ type shard struct {
 	fenced    map[string]bool // the tables that the fence covers
 	cursors   side.Cursors
 	gates     map[string]side.Gate
+	spool     spool
+
+	occupant     string // the migration that the fence is of, also after its end
+	planRevision uint64
+	bookmark     uint64
+	moved        map[string]bool // a source's tables that finished migrations have closed
+	restarts     []restart
 }
 
 func newShard(index int, observer Observer) *shard {
 	return &shard{
-		index: index, observer: observer,
+		index: index, observer: observer, moved: map[string]bool{},
 		cells: map[address]*cell{}, fenced: map[string]bool{}, cursors: side.Cursors{}, gates: map[string]side.Gate{},
 	}
 }
@@ -89,7 +97,7 @@ func (sh *shard) setFence(fence side.Fence) {
 func (sh *shard) clone() *shard {
 	c := *sh
 	c.cells, c.log, c.left = maps.Clone(sh.cells), slices.Clip(sh.log), slices.Clip(sh.left)
-	c.closedBy = slices.Clip(sh.closedBy)
+	c.closedBy, c.moved = slices.Clip(sh.closedBy), maps.Clone(sh.moved)
 	c.fenced, c.cursors, c.gates = maps.Clone(sh.fenced), maps.Clone(sh.cursors), maps.Clone(sh.gates)
 	return &c
 }
@@ -146,6 +154,7 @@ func (d *draft) set(t *record.Table, key record.Key, c cell) {
 
 func (d *draft) log(change side.Change) {
 	change.Key, change.Row = slices.Clone(change.Key), slices.Clone(change.Row)
+	change.Order, change.Txn = d.store.clock, uint64(d.store.clock)
 	change.Position = side.Position{Commit: uint64(len(d.shard.log) + 1), Index: uint32(len(d.commit.changes))}
 	d.commit.changes = append(d.commit.changes, logged{change, d.store.width(change.Table)})
 }
@@ -231,5 +240,5 @@ func fit(t *record.Table, row record.Row) record.Row {
 	if row == nil {
 		return nil
 	}
-	return record.NewRow(row.Values(nil, len(t.Columns))...)
+	return withEmbedded(t, record.NewRow(row.Values(nil, len(t.Columns))...), record.Null, record.ValueOf(nil))
 }

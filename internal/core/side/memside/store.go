@@ -37,6 +37,7 @@ const (
 // Options describe a Store. Only Role is needed.
 type Options struct {
 	Role side.Role
+	Kind Kind
 	// Shards is 1 by default, and Lanes is Shards.
 	Shards, Lanes int
 	// Sliced lets many logs be open on a stream. Otherwise the newest takes over.
@@ -78,11 +79,13 @@ func (noObserver) Fenced(int, side.Fence)                 {}
 type Store struct {
 	options Options
 
-	mu      sync.Mutex
-	hook    Hook
-	tables  map[string]*record.Table // a source's catalog
-	shards  []*shard
-	changed chan struct{} // closed and replaced whenever a log may have news
+	mu       sync.Mutex
+	hook     Hook
+	tables   map[string]*record.Table // a source's catalog
+	shards   []*shard
+	restores uint64
+	clock    side.Stamp    // of the latest transaction
+	changed  chan struct{} // closed and replaced whenever a log may have news
 }
 
 // New returns an empty database.
@@ -113,11 +116,7 @@ func (s *Store) Opener(process string) side.Opener {
 			return side.Side{}, fmt.Errorf("memside: %d shards need a multiple of lanes, and no unique indexes", o.Shards)
 		}
 		config.Tables = slices.Clone(config.Tables)
-		c := &conn{store: s, process: process, config: config}
-		if o.Role == side.Source {
-			return side.Of(source{c}), nil
-		}
-		return side.Of(target{c}), nil
+		return (&conn{store: s, process: process, config: config}).side(), nil
 	}
 }
 
@@ -168,7 +167,7 @@ type (
 
 func (c *conn) Layout() side.Layout {
 	o := c.store.options
-	return side.Layout{Shards: o.Shards, Lanes: o.Lanes, Sliced: o.Sliced}
+	return side.Layout{Shards: o.Shards, Lanes: o.Lanes, Sliced: o.Sliced, Direct: o.Kind == Direct, Stamped: o.Role == side.Target}
 }
 
 func (c *conn) Close() {}

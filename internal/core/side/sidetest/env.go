@@ -17,6 +17,8 @@ import (
 // can fail the test are called only from the test's own goroutine.
 type env struct {
 	*testing.T
+	// rule maps the tables that it creates.
+	rule mapping.TableRule
 	ctx  context.Context
 	role side.Role
 	db   Database
@@ -119,7 +121,7 @@ func (e *env) describe(name string) *record.Table {
 
 func (e *env) mapped(shape *record.Table) *record.Table {
 	e.Helper()
-	tables, problems := mapping.Apply([]*record.Table{shape}, nil)
+	tables, problems := mapping.Apply([]*record.Table{shape}, mapping.Rules{shape.Name: e.rule})
 	e.require(len(problems) == 0, "the table cannot be mapped: %+v", problems)
 	return tables[0]
 }

@@ -15,6 +15,7 @@ import (
 var executePromises = []promise{
 	{"ExecuteReturnsEachRowAsItStands", executeReturnsEachRow},
 	{"ExecuteRefusesTheWholeTransaction", executeRefusesWhole},
+	{"ExecuteWritesOnlyOverAnExpectedRow", executeWritesOnlyOverAnExpectedRow},
 	{"ExecuteKeepsRowsWithinTheLimit", executeKeepsRowsWithinTheLimit},
 	{"ExecuteKeepsTransactionsApart", executeKeepsTransactionsApart},
 	{"ExecuteIsAtomicAcrossShards", executeAcrossShards},
@@ -60,6 +61,20 @@ func executeRefusesWhole(e *env) {
 		e.fails("Execute", e.try(e.put(other, 1), refused.op).Err, refused.err)
 	}
 	e.wantRows(account(full, math.MaxInt64, "x"))
+}
+
+func executeWritesOnlyOverAnExpectedRow(e *env) {
+	if e.role != side.Source {
+		return
+	}
+	e.live()
+	e.execute(e.put(1, 5))
+	for _, other := range []record.Row{account(1, 6, "x"), account(2, 5, "x")} {
+		e.fails("Execute", e.try(rowOp(record.Expect, e.table, other), e.put(1, 7)).Err, record.ErrNotFound)
+	}
+	e.wantRows(account(1, 5, "x"))
+	e.execute(rowOp(record.Expect, e.table, account(1, 5, "x")), e.put(1, 7))
+	e.wantRows(account(1, 7, "x"))
 }
 
 func executeKeepsRowsWithinTheLimit(e *env) {

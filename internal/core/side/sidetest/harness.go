@@ -54,4 +54,6 @@ type Database struct {
 	// UniqueIndexes says that the side enforces Table.Indexes marked Unique:
 	// Create builds them on a source, and GateClean on a target.
 	UniqueIndexes bool
+	// Embeds says that the side takes embedded tables. Create then makes Table.References.
+	Embeds bool
 }

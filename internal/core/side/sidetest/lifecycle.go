@@ -3,6 +3,7 @@ package sidetest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -111,6 +112,9 @@ func rehearseChangesNoRow(e *env) {
 	e.wantFence(side.Fence{Attempt: e.attempt, Step: side.Live})
 	e.becomeStandby()
 	e.ok(e.side.Rehearse(e.ctx))
+	if silent := side.Silent(e.ctx, e.side); len(silent) > 0 {
+		e.ok(fmt.Errorf("a side that passes its rehearsal has the silent parts %v", silent))
+	}
 	e.wantRows(account(1, 1, "x"))
 	e.wantChanges(e.changesSince(start))
 }

@@ -17,6 +17,7 @@ type checkedLog struct {
 	request side.LogRequest
 	through side.Position
 	floor   side.Position // every later change must follow it
+	horizon side.Stamp
 
 	changes []side.Change
 	urgent  bool
@@ -38,6 +39,7 @@ func (l *checkedLog) next() []side.Change {
 	for _, change := range batch.Changes {
 		e.require(l.floor.Before(change.Position), "a change at %v came after %v", change.Position, l.floor)
 		e.require(slices.Contains(e.tables, change.Table), "a change's table is not one of Config.Tables")
+		e.require(l.request.Stamps == nil || change.Order > l.horizon, "a change stamped %d came after the horizon %d", change.Order, l.horizon)
 		if change.Key != nil {
 			e.require(l.request.Slice.Has(change.Table.Slot(change.Key)), "a change is outside its slice")
 			e.require(e.shardOf(change.Table, change.Key) == l.request.Stream, "a change is in another shard's stream")
@@ -49,6 +51,7 @@ func (l *checkedLog) next() []side.Change {
 	if l.through = batch.Through; l.floor.Before(l.through) {
 		l.floor = l.through
 	}
+	l.horizon = max(l.horizon, batch.Horizon)
 	l.changes, l.urgent = append(l.changes, batch.Changes...), l.urgent || batch.Urgent
 	return batch.Changes
 }

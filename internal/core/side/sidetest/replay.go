@@ -59,7 +59,12 @@ func (e *env) cursors(shard int) side.Cursors {
 
 func (e *env) cursor(lane side.Lane) side.Cursor {
 	e.Helper()
-	return e.cursors(e.layout.ShardOf(lane.Index))[lane]
+	cursor := e.cursors(e.layout.ShardOf(lane.Index))[lane]
+	ofPart, err := e.side.PartCursors(e.ctx, e.layout.PartOf(lane.Index))
+	if e.ok(err); ofPart[lane].Behind(cursor) {
+		e.Fatalf("the part of lane %v has it at %v, and its shard at %v", lane, ofPart[lane], cursor)
+	}
+	return cursor
 }
 
 func (e *env) wantCursor(lane side.Lane, want side.Cursor) {

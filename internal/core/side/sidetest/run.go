@@ -26,8 +26,8 @@ func Run(t *testing.T, h Harness) {
 	}
 	databases := make(chan struct{}, max(h.Parallel, 1))
 	for _, p := range slices.Concat(
-		lifecyclePromises, executePromises, fencePromises, logPromises, readPromises,
-		watermarkPromises, replayPromises, valuePromises, workloadPromises, ofRole,
+		lifecyclePromises, executePromises, fencePromises, standingPromises, logPromises, readPromises,
+		watermarkPromises, replayPromises, valuePromises, workloadPromises, familyPromises, spoolPromises[h.Role], claimsPromises[h.Role], ofRole,
 	) {
 		t.Run(p.name, func(t *testing.T) {
 			if h.Parallel > 1 {

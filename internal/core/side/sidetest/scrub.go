@@ -52,7 +52,7 @@ func scrubReportsDamage(e *env) {
 }
 
 // scrubKeys runs the passes over some keys, and returns each node's damage and the most that one read.
-func (e *env) scrubKeys(scrubber side.KeyScrubber, ids ...int64) (damaged map[int][]side.Damage, mostBytes int64) {
+func (e *env) scrubKeys(scrubber side.Scrubber, ids ...int64) (damaged map[int][]side.Damage, mostBytes int64) {
 	e.Helper()
 	var keys []record.Key
 	for _, id := range ids {
@@ -77,9 +77,9 @@ func (e *env) scrubKeys(scrubber side.KeyScrubber, ids ...int64) (damaged map[in
 
 func scrubOfKeys(e *env) {
 	e.live()
-	scrubber := e.side.As.KeyScrubber
+	scrubber := e.side.As.Scrubber
 	if scrubber == nil {
-		e.Skip("the side is no KeyScrubber")
+		e.Skip("the side is no Scrubber")
 	}
 	const rows, rowBytes = 1000, 2000
 	e.fill(e.table, manyAccounts(rows, rowBytes))

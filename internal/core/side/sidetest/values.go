@@ -5,6 +5,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -12,6 +13,10 @@ import (
 var valuePromises = []promise{
 	{"ExtremeValuesSurviveTheApplication", valuesSurviveApplication},
 	{"ExtremeValuesSurviveReplayAndCopy", valuesSurviveReplay},
+	{"ExtremeValuesSurviveInShapedDocuments", func(e *env) {
+		e.rule = mapping.TableRule{OmitNulls: true, KeyFields: true, Columns: map[string]mapping.ColumnRule{"a_int64": {As: mapping.AsDecimal}}}
+		valuesSurviveApplication(e)
+	}},
 }
 
 const (

@@ -17,11 +17,12 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/tidemark/tidemark/internal/base/idle"
 	"github.com/tidemark/tidemark/internal/base/retry"
 )
 
 const (
-	header = "tidemark-yield"
+	header, asideHeader = "tidemark-yield", "tidemark-aside"
 	// A slice is about 0.1 ms of work. A row counts as rowBytes more than it has.
 	sliceBytes, rowBytes = 48 << 10, 64
 	// A reader rests restFactor times as long as others kept it waiting, once that
@@ -47,6 +48,19 @@ func Asked(ctx context.Context) bool {
 	return len(sent[header])+len(metadata.ValueFromIncomingContext(ctx, header)) > 0
 }
 
+// StandAside has this process stand aside, as package idle describes, and the nodes that serve the calls made with the returned context.
+func StandAside(ctx context.Context) context.Context {
+	idle.StandAside()
+	return metadata.AppendToOutgoingContext(ctx, asideHeader, "1")
+}
+
+// FollowAside has this process stand aside if the caller that it serves does.
+func FollowAside(ctx context.Context) {
+	if len(metadata.ValueFromIncomingContext(ctx, asideHeader)) > 0 {
+		idle.StandAside()
+	}
+}
+
 // Rows returns how many rows of a size to ask for in one statement, of a database that cannot
 // give way by itself. That is a slice if the caller asked. The database gives way between statements.
 func Rows(ctx context.Context, bytes, most int) int {
@@ -54,6 +68,13 @@ func Rows(ctx context.Context, bytes, most int) int {
 		return min(max(sliceBytes/(bytes+rowBytes), 1), most)
 	}
 	return most
+}
+
+// Rest comes before each such statement. If the caller asked, it leaves the database time for those that waited behind the last.
+func Rest(ctx context.Context) {
+	if Asked(ctx) {
+		_ = retry.Sleep(ctx, leastRest) // The statement meets the end of ctx too.
+	}
 }
 
 // Reader paces one call. A nil Reader does nothing.

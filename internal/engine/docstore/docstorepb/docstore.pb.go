@@ -573,7 +573,9 @@ type Command struct {
 	// The revision of the migration's plan that the caller has, or 0 if it does not say.
 	PlanRevision uint64 `protobuf:"varint,21,opt,name=plan_revision,json=planRevision,proto3" json:"plan_revision,omitempty"`
 	// The leader refuses the command if its log has lost this entry.
-	Seen          *Mark `protobuf:"bytes,22,opt,name=seen,proto3" json:"seen,omitempty"`
+	Seen *Mark `protobuf:"bytes,22,opt,name=seen,proto3" json:"seen,omitempty"`
+	// The command's stamp is at least this. The leader raises it to its own time.
+	Clock         uint64 `protobuf:"fixed64,23,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +787,13 @@ func (x *Command) GetSeen() *Mark {
 		return x.Seen
 	}
 	return nil
+}
+
+func (x *Command) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
 }
 
 type isCommand_Kind interface {
@@ -1144,7 +1153,9 @@ type Part struct {
 	Decider uint32   `protobuf:"varint,3,opt,name=decider,proto3" json:"decider,omitempty"`
 	Holders []uint32 `protobuf:"varint,4,rep,packed,name=holders,proto3" json:"holders,omitempty"`
 	// Only an intend of a transaction that commits in one round has this: all its shards.
-	Shards        []uint32 `protobuf:"varint,5,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Shards []uint32 `protobuf:"varint,5,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// Only one that is reported as undecided has this: its intent's.
+	Stamp         uint64 `protobuf:"fixed64,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1214,6 +1225,13 @@ func (x *Part) GetShards() []uint32 {
 	return nil
 }
 
+func (x *Part) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 // Settle has wire.TxnIDs in each of its fields of bytes. It does no harm if it runs twice.
 type Settle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1226,8 +1244,10 @@ type Settle struct {
 	Forget []byte `protobuf:"bytes,4,opt,name=forget,proto3" json:"forget,omitempty"`
 	// If set, the aborts of transactions that began before this time are dropped.
 	ExpireBeforeMicros uint64 `protobuf:"varint,5,opt,name=expire_before_micros,json=expireBeforeMicros,proto3" json:"expire_before_micros,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The stamp of each transaction in commit.
+	Stamps        []uint64 `protobuf:"fixed64,6,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settle) Reset() {
@@ -1295,6 +1315,13 @@ func (x *Settle) GetExpireBeforeMicros() uint64 {
 	return 0
 }
 
+func (x *Settle) GetStamps() []uint64 {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
 // Intent is stored by a holder.
 type Intent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1304,7 +1331,9 @@ type Intent struct {
 	// A put or a delete for each effect, in order, and a get for each other key.
 	Items []byte `protobuf:"bytes,3,opt,name=items,proto3" json:"items,omitempty"`
 	// As in Part.
-	Shards        []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Shards []uint32 `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// That of the command. The transaction's is no lower.
+	Stamp         uint64 `protobuf:"fixed64,5,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,13 +1396,22 @@ func (x *Intent) GetShards() []uint32 {
 	return nil
 }
 
+func (x *Intent) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
 // Decision is stored by a decider, and by each shard of a transaction that commits in one round.
 type Decision struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One with no holders is an abort.
 	Holders []uint32 `protobuf:"varint,1,rep,packed,name=holders,proto3" json:"holders,omitempty"`
 	// dropped says that the abort removed an intent.
-	Dropped       bool `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Dropped bool `protobuf:"varint,2,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// That of a transaction that has committed.
+	Stamp         uint64 `protobuf:"fixed64,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1420,6 +1458,13 @@ func (x *Decision) GetDropped() bool {
 		return x.Dropped
 	}
 	return false
+}
+
+func (x *Decision) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
 }
 
 // Piece is a transaction's ops on one shard.
@@ -2046,7 +2091,10 @@ type Result struct {
 	// If a part was refused for its age: the time before which all are.
 	ExpiredMicros uint64 `protobuf:"varint,11,opt,name=expired_micros,json=expiredMicros,proto3" json:"expired_micros,omitempty"`
 	// Set if an outcome rests on a document that is absent or fails its checksum. It does not leave the leader.
-	Claim         *Claim `protobuf:"bytes,12,opt,name=claim,proto3" json:"claim,omitempty"`
+	Claim *Claim `protobuf:"bytes,12,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The stamp of an intend or a decide, and that of each transaction in committed.
+	Stamp         uint64   `protobuf:"fixed64,13,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamps        []uint64 `protobuf:"fixed64,14,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2154,6 +2202,20 @@ func (x *Result) GetExpiredMicros() uint64 {
 func (x *Result) GetClaim() *Claim {
 	if x != nil {
 		return x.Claim
+	}
+	return nil
+}
+
+func (x *Result) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Result) GetStamps() []uint64 {
+	if x != nil {
+		return x.Stamps
 	}
 	return nil
 }
@@ -3027,7 +3089,9 @@ type ChangesReply struct {
 	Through *Position              `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
 	Urgent  bool                   `protobuf:"varint,3,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// The entry that through is in.
-	Reached       *Mark `protobuf:"bytes,4,opt,name=reached,proto3" json:"reached,omitempty"`
+	Reached *Mark `protobuf:"bytes,4,opt,name=reached,proto3" json:"reached,omitempty"`
+	// No change after through has a stamp up to this. It is 0 unless through is the end of the log.
+	Horizon       uint64 `protobuf:"fixed64,5,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3088,6 +3152,13 @@ func (x *ChangesReply) GetReached() *Mark {
 		return x.Reached
 	}
 	return nil
+}
+
+func (x *ChangesReply) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
 }
 
 type ScrubRequest struct {
@@ -3800,7 +3871,7 @@ const file_docstore_proto_rawDesc = "" +
 	"collection\x18\x01 \x01(\tR\n" +
 	"collection\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\fR\x02to\"\xcd\b\n" +
+	"\x02to\x18\x03 \x01(\fR\x02to\"\xe3\b\n" +
 	"\aCommand\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x129\n" +
 	"\aexecute\x18\x02 \x01(\v2\x1d.tidemark.docstore.v1.ExecuteH\x00R\aexecute\x123\n" +
@@ -3825,7 +3896,8 @@ const file_docstore_proto_rawDesc = "" +
 	"\x06settle\x18\x11 \x01(\v2\x1c.tidemark.docstore.v1.SettleH\x00R\x06settle\x12\x14\n" +
 	"\x05epoch\x18\x14 \x01(\x06R\x05epoch\x12#\n" +
 	"\rplan_revision\x18\x15 \x01(\x04R\fplanRevision\x12.\n" +
-	"\x04seen\x18\x16 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\x04seenB\x06\n" +
+	"\x04seen\x18\x16 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\x04seen\x12\x14\n" +
+	"\x05clock\x18\x17 \x01(\x06R\x05clockB\x06\n" +
 	"\x04kind\"u\n" +
 	"\fDrainedFence\x121\n" +
 	"\x05fence\x18\x01 \x01(\v2\x1b.tidemark.docstore.v1.FenceR\x05fence\x122\n" +
@@ -3849,27 +3921,31 @@ const file_docstore_proto_rawDesc = "" +
 	"\x04Mark\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\"v\n" +
+	"\x05epoch\x18\x03 \x01(\x06R\x05epoch\"\x8c\x01\n" +
 	"\x04Part\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04txns\x18\x02 \x01(\rR\x04txns\x12\x18\n" +
 	"\adecider\x18\x03 \x01(\rR\adecider\x12\x18\n" +
 	"\aholders\x18\x04 \x03(\rR\aholders\x12\x16\n" +
-	"\x06shards\x18\x05 \x03(\rR\x06shards\"\x98\x01\n" +
+	"\x06shards\x18\x05 \x03(\rR\x06shards\x12\x14\n" +
+	"\x05stamp\x18\x06 \x01(\x06R\x05stamp\"\xb0\x01\n" +
 	"\x06Settle\x12\x16\n" +
 	"\x06commit\x18\x01 \x01(\fR\x06commit\x12\x14\n" +
 	"\x05abort\x18\x02 \x01(\fR\x05abort\x12\x16\n" +
 	"\x06demand\x18\x03 \x01(\fR\x06demand\x12\x16\n" +
 	"\x06forget\x18\x04 \x01(\fR\x06forget\x120\n" +
-	"\x14expire_before_micros\x18\x05 \x01(\x04R\x12expireBeforeMicros\"f\n" +
+	"\x14expire_before_micros\x18\x05 \x01(\x04R\x12expireBeforeMicros\x12\x16\n" +
+	"\x06stamps\x18\x06 \x03(\x06R\x06stamps\"|\n" +
 	"\x06Intent\x12\x18\n" +
 	"\adecider\x18\x01 \x01(\rR\adecider\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05items\x18\x03 \x01(\fR\x05items\x12\x16\n" +
-	"\x06shards\x18\x04 \x03(\rR\x06shards\">\n" +
+	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x14\n" +
+	"\x05stamp\x18\x05 \x01(\x06R\x05stamp\"T\n" +
 	"\bDecision\x12\x18\n" +
 	"\aholders\x18\x01 \x03(\rR\aholders\x12\x18\n" +
-	"\adropped\x18\x02 \x01(\bR\adropped\"E\n" +
+	"\adropped\x18\x02 \x01(\bR\adropped\x12\x14\n" +
+	"\x05stamp\x18\x03 \x01(\x06R\x05stamp\"E\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03ops\x18\x02 \x01(\rR\x03ops\x12\x14\n" +
@@ -3921,7 +3997,7 @@ const file_docstore_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x01(\fR\x05items\"/\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\areplica\x18\x02 \x01(\rR\areplica\"\x8e\x03\n" +
+	"\areplica\x18\x02 \x01(\rR\areplica\"\xbc\x03\n" +
 	"\x06Result\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\boutcomes\x18\x02 \x01(\fR\boutcomes\x12\x1c\n" +
@@ -3934,7 +4010,9 @@ const file_docstore_proto_rawDesc = "" +
 	"\x05epoch\x18\n" +
 	" \x01(\x06R\x05epoch\x12%\n" +
 	"\x0eexpired_micros\x18\v \x01(\x04R\rexpiredMicros\x121\n" +
-	"\x05claim\x18\f \x01(\v2\x1b.tidemark.docstore.v1.ClaimR\x05claim\"\x87\x01\n" +
+	"\x05claim\x18\f \x01(\v2\x1b.tidemark.docstore.v1.ClaimR\x05claim\x12\x14\n" +
+	"\x05stamp\x18\r \x01(\x06R\x05stamp\x12\x16\n" +
+	"\x06stamps\x18\x0e \x03(\x06R\x06stamps\"\x87\x01\n" +
 	"\x05Claim\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
 	"\x06digest\x18\x02 \x01(\x06H\x00R\x06digest\x12\x18\n" +
@@ -3997,12 +4075,13 @@ const file_docstore_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\v2\x1e.tidemark.docstore.v1.PositionR\x05after\x12\x12\n" +
 	"\x04wait\x18\x03 \x01(\bR\x04wait\x12.\n" +
 	"\x04seen\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\x04seen\x12\x19\n" +
-	"\bstand_in\x18\x05 \x01(\bR\astandIn\"\xa5\x02\n" +
+	"\bstand_in\x18\x05 \x01(\bR\astandIn\"\xbf\x02\n" +
 	"\fChangesReply\x12:\n" +
 	"\x04runs\x18\x01 \x03(\v2&.tidemark.docstore.v1.ChangesReply.RunR\x04runs\x128\n" +
 	"\athrough\x18\x02 \x01(\v2\x1e.tidemark.docstore.v1.PositionR\athrough\x12\x16\n" +
 	"\x06urgent\x18\x03 \x01(\bR\x06urgent\x124\n" +
-	"\areached\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\areached\x1aQ\n" +
+	"\areached\x18\x04 \x01(\v2\x1a.tidemark.docstore.v1.MarkR\areached\x12\x18\n" +
+	"\ahorizon\x18\x05 \x01(\x06R\ahorizon\x1aQ\n" +
 	"\x03Run\x124\n" +
 	"\x05first\x18\x01 \x01(\v2\x1e.tidemark.docstore.v1.PositionR\x05first\x12\x14\n" +
 	"\x05items\x18\x02 \x01(\fR\x05items\"\xbb\x01\n" +

@@ -94,7 +94,11 @@ func edit(list []field, path []byte, change func(*bsoncore.Value) error) ([]fiel
 	name, deeper, nested := bytes.Cut(path, []byte{'.'})
 	list, f := place(list, name)
 	if !nested {
-		return list, change(&f.value)
+		err := change(&f.value)
+		if f.value.Type == bsoncore.TypeUndefined {
+			list = slices.DeleteFunc(list, func(f field) bool { return bytes.Equal(f.name, name) })
+		}
+		return list, err
 	}
 	var inner []field
 	var err error
@@ -115,7 +119,7 @@ func parseBoth(first, second []byte) (a, b []field, err error) {
 	return a, b, err
 }
 
-// Set returns document with each value of patch at the path that names it.
+// Set returns document with each value of patch at the path that names it. The value undefined removes the field.
 func Set(document, patch []byte) ([]byte, error) {
 	list, changes, err := parseBoth(document, patch)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 
+	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/x/bsonx/bsoncore"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -21,6 +22,9 @@ const (
 	Int64              // a BSON int64
 	Digits             // a 64-bit integer as a BSON string
 )
+
+// AsDecimal is added to the Form of an integer, to keep its range and store it as a Decimal128.
+const AsDecimal Form = 0x80
 
 var ranges = [...]record.Type{Int16: record.Int16, Int32: record.Int32, Int64: record.Int64, Digits: record.Int64}
 
@@ -47,7 +51,7 @@ func Increment(document []byte, deltas record.Pack) ([]byte, error) {
 	}
 	for len(deltas) > 0 {
 		var path, operand []byte
-		if path, operand, deltas, err = deltas.NextPair(); err != nil || len(operand) != 9 && len(operand) != 17 || Form(operand[0]) > Digits {
+		if path, operand, deltas, err = deltas.NextPair(); err != nil || len(operand) != 9 && len(operand) != 17 || Form(operand[0])&^AsDecimal > Digits {
 			return nil, errMalformed
 		}
 		fromBase := false
@@ -74,7 +78,7 @@ func add(v *bsoncore.Value, form Form, delta int64) error {
 		return fmt.Errorf("%w: it holds no integer", side.ErrInvalid)
 	}
 	sum := n + delta
-	if (sum > n) != (delta > 0) || !ranges[form].Holds(sum) {
+	if (sum > n) != (delta > 0) || !ranges[form&^AsDecimal].Holds(sum) {
 		return record.ErrOverflow
 	}
 	switch form {
@@ -82,8 +86,12 @@ func add(v *bsoncore.Value, form Form, delta int64) error {
 		*v = bsoncore.Value{Type: bsoncore.TypeString, Data: bsoncore.AppendString(nil, strconv.FormatInt(sum, 10))}
 	case Int64:
 		*v = bsoncore.Value{Type: bsoncore.TypeInt64, Data: bsoncore.AppendInt64(nil, sum)}
-	default:
+	case Int16, Int32:
 		*v = bsoncore.Value{Type: bsoncore.TypeInt32, Data: bsoncore.AppendInt32(nil, int32(sum))}
+	default:
+		decimal, _ := bson.ParseDecimal128(strconv.FormatInt(sum, 10)) // it has at most 19 digits
+		high, low := decimal.GetBytes()
+		*v = bsoncore.Value{Type: bsoncore.TypeDecimal128, Data: bsoncore.AppendDecimal128(nil, high, low)}
 	}
 	return nil
 }
@@ -94,6 +102,9 @@ func integer(v bsoncore.Value) (int64, bool) {
 		return 0, true
 	case bsoncore.TypeInt32, bsoncore.TypeInt64:
 		return v.AsInt64OK()
+	case bsoncore.TypeDecimal128:
+		n, err := strconv.ParseInt(bson.NewDecimal128(v.Decimal128()).String(), 10, 64)
+		return n, err == nil
 	case bsoncore.TypeString:
 		text, _ := v.StringValueOK()
 		n, err := strconv.ParseInt(text, 10, 64)

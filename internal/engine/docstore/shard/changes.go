@@ -65,7 +65,22 @@ func packedBytes(items []wire.Item) (size int) {
 	return size
 }
 
-func (u *update) logChanges(changes []wire.Item) error {
+// raiseHorizon comes after a command's work.
+func (u *update) raiseHorizon() {
+	horizon := u.progress.Clock
+	if len(u.pending.intended) > 0 {
+		horizon--
+	}
+	for _, in := range u.shard.pending.intents {
+		if !in.settled {
+			horizon = min(horizon, max(in.Stamp, 1)-1)
+		}
+	}
+	u.progress.Horizon = max(u.progress.Horizon, horizon)
+}
+
+// logChanges is given each change's stamp and transaction in a heading.
+func (u *update) logChanges(changes []wire.Item, headings []wire.Heading) error {
 	log := &u.progress.Changes
 	if log.Middle <= log.Start && log.retainedBytes() > u.shard.maxRetainedBytes/2 {
 		log.Middle = log.Last
@@ -75,11 +90,15 @@ func (u *update) logChanges(changes []wire.Item) error {
 			return err
 		}
 	}
-	run, first := make(wire.Items, 0, min(packedBytes(changes), runBytes+runBytes/4)), 0
+	run, first, next := make(wire.Items, 0, min(packedBytes(changes), runBytes+runBytes/4)), 0, 0
 	for i, change := range changes {
-		if run = run.Append(change); len(run) >= runBytes || i == len(changes)-1 {
-			u.logRun(first, i, run)
-			run, first = run[:0], i+1
+		if heading := headings[i]; u.stamped && (len(run) == 0 || heading != headings[i-1]) {
+			heading.Horizon = u.progress.Horizon
+			run, next = run.Append(heading.Item()), next+1
+		}
+		if run, next = run.Append(change), next+1; len(run) >= runBytes || i == len(changes)-1 {
+			u.logRun(first, next-1, run)
+			run, first = run[:0], next
 		}
 	}
 	return nil
@@ -167,9 +186,9 @@ func (v view) changesAfter(migration string, after side.Position) (*pb.ChangesRe
 	case through.Before(after):
 		return nil, side.ErrAhead
 	case !after.Before(side.EndOf(log.Last)):
-		return &pb.ChangesReply{Through: wire.PositionMessage(through)}, nil
+		return &pb.ChangesReply{Through: wire.PositionMessage(through), Horizon: v.progress.Horizon}, nil
 	}
-	reply := new(pb.ChangesReply)
+	reply := &pb.ChangesReply{Horizon: v.progress.Horizon}
 	var last side.Position
 	var size int
 	var err error
@@ -193,7 +212,7 @@ func (v view) changesAfter(migration string, after side.Position) (*pb.ChangesRe
 		return true
 	})
 	if stoppedAt != nil {
-		through = last
+		through, reply.Horizon = last, 0
 	}
 	reply.Through = wire.PositionMessage(through)
 	return reply, errors.Join(err, walkErr)

@@ -20,6 +20,12 @@
 // package spanning describes. A transaction that meets an intent's key is refused
 // with side.ErrBlocked. Scans, lookups and the change log see only what has been settled.
 //
+// # Stamps
+//
+// Each command has a stamp, which is above the last one's and at least the leader's time. Settling raises
+// it to the transaction's. The change log gives each change's stamp in a wire.Heading, with the horizon
+// up to which no more can come: the latest command's stamp, or just below that of the oldest intent.
+//
 // # Concurrency
 //
 // Whatever writes holds Shard.mu. Reads take a view, which is a Pebble

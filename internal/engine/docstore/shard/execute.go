@@ -40,6 +40,9 @@ type executor struct {
 	outcomes record.Pack
 	// changes are the effects, in order: on the migration's collections, or on any if it is intending.
 	changes []wire.Item
+	// headings has one for each of them. heading has the command's stamp, and the transaction of the part that is running.
+	headings []wire.Heading
+	heading  wire.Heading
 	// priors has, if it is intending, what was stored under each change's key.
 	priors []prior
 	// resultBytes may not pass roomBytes.
@@ -167,6 +170,10 @@ func (e *executor) try(ops []wire.Item, slots []*slot) error {
 // keep records the transaction that try has just run.
 func (e *executor) keep(ops []wire.Item, slots []*slot) {
 	e.outcomes = e.outcomes.Append(nil)
+	heading := e.heading
+	if !e.inParts && len(ops) > 1 {
+		heading.Txn = wire.LocalTxn(e.place.Shard, heading.Stamp, e.next)
+	}
 	for i, op := range ops {
 		document := e.after[i]
 		if op.Kind == wire.Put || op.Kind == wire.Insert {
@@ -183,6 +190,7 @@ func (e *executor) keep(ops []wire.Item, slots []*slot) {
 			if document == nil {
 				change.Kind = wire.Delete
 			}
+			e.headings = append(e.headings[:len(e.changes)], heading)
 			if e.changes = append(e.changes, change); e.intending {
 				e.priors = append(e.priors[:len(e.changes)-1], slots[i].prior)
 			}
@@ -241,7 +249,7 @@ func (u *update) runExecutor(execute *pb.Execute, admit func([]wire.Item) error,
 	if err != nil {
 		return err
 	}
-	e := executor{workspace: w, place: u.shard.place, control: u.control, admit: admit, losses: u.shard.losses}
+	e := executor{workspace: w, place: u.shard.place, control: u.control, admit: admit, losses: u.shard.losses, heading: wire.Heading{Stamp: u.progress.Clock}}
 	e.prepare(execute, u.shard.pending.locks)
 	if err := run(&e); err != nil {
 		return err
@@ -252,7 +260,7 @@ func (u *update) runExecutor(execute *pb.Execute, admit func([]wire.Item) error,
 	u.store(w)
 	u.intending = e.intending
 	u.result.Outcomes, u.result.Claim = e.outcomes, u.shard.noteOutcomes(u.progress.Applied, &e)
-	return u.logChanges(e.changes)
+	return u.logChanges(e.changes, e.headings)
 }
 
 // Read runs an Execute command whose transactions only read. The horizon is

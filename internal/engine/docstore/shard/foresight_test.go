@@ -38,7 +38,7 @@ func TestKeysThatAreReadEarlyChangeNoOutcome(t *testing.T) {
 				w.run(coming[0])
 				settle := new(pb.Settle)
 				for _, part := range coming[0].GetIntend().GetParts() {
-					settle.Add(wire.TxnID(part.Id), random.IntN(4) > 0)
+					settle.Add(wire.TxnID(part.Id), random.IntN(4) > 0, 0)
 				}
 				if coming = coming[1:]; len(settle.Commit) > 0 {
 					coming = append(coming, &pb.Command{Kind: &pb.Command_Settle{Settle: settle}})

@@ -231,6 +231,13 @@ func (s *Shard) WantedIntents(age, urgentAge time.Duration) (byDecider map[int]w
 	return byDecider
 }
 
+// HasIntents reports whether any transaction awaits its decision here.
+func (s *Shard) HasIntents() bool {
+	s.pending.mu.RLock()
+	defer s.pending.mu.RUnlock()
+	return len(s.pending.intents) > 0
+}
+
 // OldIntents is WantedIntents for all that have reached an age.
 func (s *Shard) OldIntents(age time.Duration) map[int]wire.TxnIDs {
 	before := time.Now().Add(-age)

@@ -31,7 +31,7 @@ func (e *executor) runPart(part *pb.Part) (slots []*slot, undo func(), err error
 		}
 		to = e.endOfTxn(to)
 	}
-	slots = e.slotOf[from:to]
+	slots, e.heading.Txn = e.slotOf[from:to], wire.TxnID(part.Id).Txn()
 	changes, was := len(e.changes), make([]slotState, len(slots))
 	for i, s := range slots {
 		was[i], s.tentative = slotState{s.document, s.written}, false
@@ -91,7 +91,7 @@ func (u *update) intend(migration string, execute *pb.Execute) error {
 	}
 	var id wire.TxnID
 	return u.runExecutor(execute, u.admitUndecided(migration, execute, &id), func(e *executor) error {
-		e.inParts, e.intending = true, true
+		e.inParts, e.intending, u.result.Stamp = true, true, u.progress.Clock
 		for _, part := range execute.Parts {
 			from := e.next
 			id = wire.TxnID(part.Id)
@@ -112,7 +112,7 @@ func (u *update) intend(migration string, execute *pb.Execute) error {
 			}
 			priors := slices.Clone(e.priors[:len(e.changes)])
 			undo()
-			in, err := newIntent(id, &pb.Intent{Decider: part.Decider, Index: u.progress.Applied, Items: items, Shards: part.Shards})
+			in, err := newIntent(id, &pb.Intent{Decider: part.Decider, Index: u.progress.Applied, Items: items, Shards: part.Shards, Stamp: u.progress.Clock})
 			if err != nil {
 				return err
 			}
@@ -136,7 +136,7 @@ func (u *update) decide(migration string, execute *pb.Execute) error {
 	var id wire.TxnID
 	u.forget(execute.Forget)
 	return u.runExecutor(execute, u.admitUndecided(migration, execute, &id), func(e *executor) error {
-		e.inParts = true
+		e.inParts, u.result.Stamp = true, u.progress.Clock
 		for _, part := range execute.Parts {
 			if id = wire.TxnID(part.Id); len(part.Holders) == 0 {
 				return errParts
@@ -144,7 +144,7 @@ func (u *update) decide(migration string, execute *pb.Execute) error {
 			if slots, _, err := e.runPart(part); err != nil {
 				return err
 			} else if slots != nil {
-				u.setDecision(id, &pb.Decision{Holders: part.Holders})
+				u.setDecision(id, &pb.Decision{Holders: part.Holders, Stamp: u.progress.Clock})
 			}
 		}
 		return nil

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -44,9 +45,9 @@ func (u *update) demand(ids wire.TxnIDs) {
 	for id := range ids.All() {
 		switch d, in := u.decision(id), u.shard.pending.intents[id]; {
 		case len(d.GetHolders()) > 0:
-			u.result.Committed = wire.TxnIDs(u.result.Committed).Append(id)
+			u.result.Committed, u.result.Stamps = wire.TxnIDs(u.result.Committed).Append(id), append(u.result.Stamps, d.Stamp)
 		case in != nil && !in.settled:
-			u.result.Undecided = append(u.result.Undecided, &pb.Part{Id: in.id[:], Shards: in.Shards})
+			u.result.Undecided = append(u.result.Undecided, &pb.Part{Id: in.id[:], Shards: in.Shards, Stamp: in.Stamp})
 		case in != nil || d.GetDropped():
 			u.setDecision(id, &pb.Decision{Dropped: true})
 			u.result.Dropped = wire.TxnIDs(u.result.Dropped).Append(id)
@@ -78,16 +79,20 @@ func (u *update) settle(settle *pb.Settle) error {
 	u.takeIntents(settle.Abort)
 	var effects []wire.Item
 	var priors []prior
+	var headings []wire.Heading
+	stamps := maps.Collect(wire.TxnIDs(settle.Commit).With(settle.Stamps))
 	for _, in := range u.takeIntents(settle.Commit) {
+		heading := wire.Heading{Stamp: max(stamps[in.id], in.Stamp), Txn: in.id.Txn()}
+		u.progress.Clock = max(u.progress.Clock, heading.Stamp)
 		if len(in.Shards) > 0 { // The intent was this shard's part of the proof that the transaction committed.
-			u.setDecision(in.id, &pb.Decision{Holders: in.Shards})
+			u.setDecision(in.id, &pb.Decision{Holders: in.Shards, Stamp: heading.Stamp})
 		}
 		if in.upheavals == u.shard.upheavals.Load() { // Its keys have been locked since it read them.
 			priors = append(priors, in.priors...)
 		}
 		for _, item := range in.items {
 			if writes(item) {
-				effects = append(effects, item)
+				effects, headings = append(effects, item), append(headings, heading)
 			}
 		}
 		priors = append(priors, make([]prior, len(effects)-len(priors))...)
@@ -109,11 +114,11 @@ func (u *update) settle(settle *pb.Settle) error {
 	for i, effect := range effects {
 		s := w.slotOf[i]
 		if s.document, s.written = effect.Body, true; u.control.covers(s.declared) {
-			changes = append(changes, effect)
+			headings[len(changes)], changes = headings[i], append(changes, effect)
 		}
 	}
 	u.store(w)
-	return u.logChanges(changes)
+	return u.logChanges(changes, headings)
 }
 
 // takeIntents removes those of some intents that the shard still has, and returns them.

@@ -29,13 +29,15 @@ type progress struct {
 	Shard, Shards uint32
 	Applied       uint64
 	Changes       changeLog
+	// Clock is the latest stamp. Data from up to v0.4.0 ends before these two.
+	Clock, Horizon uint64
 }
 
 func decodeProgress(value []byte) (p progress, err error) {
 	if len(value) > 0 && value[0] != formatVersion && value[0] != pagedVersion {
 		return p, fmt.Errorf("the shard's data has format version %d, and this program reads only versions %d and %d", value[0], formatVersion, pagedVersion)
 	}
-	_, err = binary.Decode(value, binary.BigEndian, &p)
+	_, err = binary.Decode(append(slices.Clip(value), make([]byte, 16)...), binary.BigEndian, &p)
 	return p, err
 }
 
@@ -209,6 +211,9 @@ func (u *update) run(term uint64, data []byte) error {
 		return err
 	}
 	u.enterEpoch(command.Epoch)
+	if command.Clock != 0 { // one from up to v0.4.0 must log its changes at the positions that it gave them then
+		u.progress.Clock, u.stamped = max(u.progress.Clock+1, command.Clock), true
+	}
 	u.hearRevision(command)
 	u.routine = command.Executed() != nil || command.GetSettle() != nil || command.GetRelease() != nil
 	switch kind := command.Kind.(type) {
@@ -281,7 +286,11 @@ func read[T any](s *Shard, use func(view) (T, error)) (result T, err error) {
 			_ = v.Close()
 			continue
 		}
-		if err = getStruct(v, progressSpace.first(), &v.progress); err == nil {
+		var stored []byte
+		if stored, err = get(v, progressSpace.first()); stored != nil {
+			v.progress, err = decodeProgress(stored)
+		}
+		if err == nil {
 			result, err = use(v)
 		}
 		if pebble.IsCorruptionError(err) { // Pebble tells only the reader of a damaged blob.

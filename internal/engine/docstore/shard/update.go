@@ -20,9 +20,16 @@ type tally struct {
 	Sum uint64
 }
 
-func readTally(r pebble.Reader, collection string) (t tally, err error) {
-	err = getStruct(r, tallySpace.key(collection, nil), &t)
-	return t, err
+func readTally(r pebble.Reader, collection string) (tally, error) {
+	// The stored layout must not follow side.Gate's.
+	var t struct {
+		Generation       uint64
+		Step             uint8
+		Documents, Bytes int64
+		Sum              uint64
+	}
+	err := getStruct(r, tallySpace.key(collection, nil), &t)
+	return tally{side.Gate{Generation: t.Generation, Step: side.GateStep(t.Step)}, t.Documents, t.Bytes, t.Sum}, err
 }
 
 func (t *tally) appendTo(dst []byte) []byte {
@@ -47,6 +54,8 @@ type update struct {
 	items []wire.Item
 	// intending says that they were run for intents.
 	intending bool
+	// stamped says that the command has a stamp.
+	stamped bool
 	// routine says that it is no upheaval.
 	routine bool
 	// err is the first failure to write to the batch.
@@ -125,6 +134,9 @@ func (u *update) discard() { _ = u.batch.Close() }
 
 func (u *update) commit() error {
 	defer u.discard()
+	if u.stamped {
+		u.raiseHorizon()
+	}
 	var value []byte
 	for collection, t := range u.tallies {
 		value = t.appendTo(value[:0])

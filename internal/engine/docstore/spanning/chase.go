@@ -1,6 +1,7 @@
 package spanning
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -40,19 +41,15 @@ func Chase(ctx context.Context, write Write, holder, decider int, ids wire.TxnID
 			return err
 		}
 	}
-	fates := map[wire.TxnID]bool{}
-	for id := range ids.All() {
-		fates[id] = false
-	}
-	for id := range wire.TxnIDs(result.Committed).All() {
-		fates[id] = true
-	}
+	stamps, undecided := maps.Collect(wire.TxnIDs(result.Committed).With(result.Stamps)), map[wire.TxnID]bool{}
 	for _, part := range result.Undecided {
-		delete(fates, wire.TxnID(part.Id))
+		undecided[wire.TxnID(part.Id)] = true
 	}
 	settle := new(pb.Settle)
-	for id, committed := range fates {
-		settle.Add(id, committed)
+	for id := range ids.All() {
+		if stamp, committed := stamps[id]; !undecided[id] {
+			settle.Add(id, committed, stamp)
+		}
 	}
 	_, err = write.Settle(ctx, holder, settle)
 	return errors.Join(err, unpolled)
@@ -64,8 +61,13 @@ var errLacking = errors.New("a shard has aborted the transaction")
 // poll asks the other shards of a transaction of one round whether they have taken it, and adds its fate to a command.
 func poll(ctx context.Context, write Write, decider int, part *pb.Part, into *pb.Settle) error {
 	others := slices.DeleteFunc(slices.Clone(part.Shards), func(shard uint32) bool { return int(shard) == decider })
-	err := fanout.Each(ctx, others, fanout.NoLimit, func(ctx context.Context, shard uint32) error {
-		result, err := write.Settle(ctx, int(shard), &pb.Settle{Demand: part.Id})
+	stamps := make([]uint64, len(others))
+	err := fanout.Run(ctx, len(others), fanout.NoLimit, func(ctx context.Context, i int) error {
+		result, err := write.Settle(ctx, int(others[i]), &pb.Settle{Demand: part.Id})
+		stamps[i] = cmp.Or(result.GetStamps()...)
+		for _, theirs := range result.GetUndecided() {
+			stamps[i] = theirs.Stamp
+		}
 		if err == nil && len(result.Committed)+len(result.Undecided) == 0 {
 			return errLacking
 		}
@@ -74,7 +76,7 @@ func poll(ctx context.Context, write Write, decider int, part *pb.Part, into *pb
 	if err != nil && !errors.Is(err, errLacking) {
 		return err
 	}
-	into.Add(wire.TxnID(part.Id), err == nil)
+	into.Add(wire.TxnID(part.Id), err == nil, slices.Max(append(stamps, part.Stamp)))
 	return nil
 }
 

@@ -47,6 +47,8 @@ type Group struct {
 	id wire.TxnID
 	// holders are the shards that may hold an intent.
 	holders []uint32
+	// stamp is the highest of its shards' so far.
+	stamp   uint64
 	refused bool
 	// unheard is the failure of a call that may have left an intent all the same.
 	unheard error
@@ -173,6 +175,7 @@ func (r *run) withdraw(g *Group) {
 		result, err := r.write.Settle(ctx, g.Decider, &pb.Settle{Abort: g.id[:], Demand: g.id[:]})
 		if len(result.GetDropped()) == 0 {
 			if g.setOutcome(0, g.unheard); err == nil {
+				g.stamp = cmp.Or(result.Stamps...)
 				r.tell(g, len(result.Committed) > 0, r.settled)
 			}
 			return
@@ -197,7 +200,7 @@ func (r *run) decide(ctx context.Context, c *call) {
 	for try := 1; len(c.groups) > 0; try++ {
 		execute := c.execute(r.Terms, true)
 		execute.Forget = r.outboxes[c.shard].takeForgotten()
-		r.send(ctx, c, &pb.Command{Kind: &pb.Command_Decide{Decide: execute}})
+		r.send(ctx, c, &pb.Command{Clock: c.stamp, Kind: &pb.Command_Decide{Decide: execute}})
 		unknown := c.readOutcomes()
 		again := &call{shard: c.shard, roomBytes: c.roomBytes}
 		for _, g := range c.groups {
@@ -241,6 +244,8 @@ type call struct {
 	parts          []*pb.Part
 	items          wire.Items
 	ops, roomBytes int
+	// stamp is the highest of the groups'.
+	stamp uint64
 
 	result *pb.Result
 	err    error
@@ -267,7 +272,7 @@ func (c *call) add(g *Group, part *pb.Part) {
 		c.items, c.ops = append(c.items, t.Pieces[place].Items...), c.ops+int(t.Pieces[place].Ops)
 		part.Txns++
 	})
-	part.Id = g.id[:]
+	part.Id, c.stamp = g.id[:], max(c.stamp, g.stamp)
 	c.groups, c.parts = append(c.groups, g), append(c.parts, part)
 }
 
@@ -300,6 +305,7 @@ func (c *call) readOutcomes() (err error) {
 	}
 	rest := record.Pack(c.result.Outcomes)
 	for _, g := range c.groups {
+		g.stamp = max(g.stamp, c.result.Stamp)
 		c.pieces(g, func(t *Txn, place int) {
 			var refusal error
 			if rest, refusal = wire.NextRefusal(rest); errors.Is(refusal, record.ErrMalformed) {

@@ -18,7 +18,8 @@
 // runs them, one group after another.
 //
 // Either way every key is locked or written when the last of the shards logs its
-// part, so transactions are strictly serializable in that order.
+// part, so transactions are strictly serializable in that order. A transaction's stamp is the
+// highest of those commands', and goes with every word that it has committed.
 //
 // # Failures
 //

@@ -31,6 +31,7 @@ type outbox struct {
 type notice struct {
 	id        wire.TxnID
 	committed bool
+	stamp     uint64
 	// keepers are the shards that keep a commit until every holder has settled it.
 	keepers []uint32
 	// untold counts the holders that have not taken it.
@@ -47,7 +48,7 @@ func (o *outbox) takeForgotten() (ids wire.TxnIDs) {
 
 // tell queues a decision for a group's holders. The caller must flush.
 func (c *Coordinator) tell(g *Group, committed bool, settled *sync.WaitGroup) {
-	n := &notice{id: g.id, committed: committed, keepers: g.holders, settled: settled}
+	n := &notice{id: g.id, committed: committed, stamp: g.stamp, keepers: g.holders, settled: settled}
 	if !g.OneRound {
 		n.keepers = []uint32{uint32(g.Decider)}
 	}
@@ -86,7 +87,7 @@ func (c *Coordinator) deliver(holder int, notices []*notice) {
 	for ; notices != nil; notices = c.outboxes[holder].take(1) {
 		settle := &pb.Settle{Forget: c.outboxes[holder].takeForgotten()}
 		for _, n := range notices {
-			settle.Add(n.id, n.committed)
+			settle.Add(n.id, n.committed, n.stamp)
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), settleTimeout)
 		_, err := c.write.Settle(ctx, holder, settle)

@@ -8,6 +8,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/tidemark/tidemark/internal/base/idle"
 )
 
 // cachedEntryBytes is roughly what the cache spends on an entry besides its data.
@@ -67,10 +69,7 @@ func (s *Store) Stage(entries []Entry) (int, error) {
 	defer s.staging.Unlock()
 	s.mu.RLock()
 	tail, failure := s.tail(), s.failure
-	synced, end, next := tail.size(), tail.size(), tail.lastIndex()+1+uint64(len(s.staged))
-	if len(s.staged) > 0 {
-		end = s.staged[len(s.staged)-1].end
-	}
+	synced, end, next := tail.size(), s.stagedEnd(), tail.lastIndex()+1+uint64(len(s.staged))
 	s.mu.RUnlock()
 	if failure != nil || len(entries) == 0 || entries[0].Index != next {
 		return 0, failure
@@ -102,16 +101,29 @@ type stagedEntry struct {
 	end int64
 }
 
+// stagedEnd is the offset after all that has been written to the tail. The caller holds mu.
+func (s *Store) stagedEnd() int64 {
+	if len(s.staged) == 0 {
+		return s.tail().size()
+	}
+	return s.staged[len(s.staged)-1].end
+}
+
 // Settle makes the entries staged so far durable, and shows them. One call may
 // run beside Stage, so that the disk works while the next entries are written.
 func (s *Store) Settle() error {
 	s.mu.RLock()
 	tail, count, failure := s.tail(), len(s.staged), s.failure
+	synced, end := tail.size(), s.stagedEnd()
 	s.mu.RUnlock()
 	if count == 0 {
 		return failure
 	}
-	if err := s.options.Sync(tail.file); err != nil {
+	err := idle.WriteInPieces(tail.file, synced, end)
+	if err == nil {
+		err = s.options.Sync(tail.file)
+	}
+	if err != nil {
 		s.staging.Lock()
 		defer s.staging.Unlock()
 		return s.fail(err)

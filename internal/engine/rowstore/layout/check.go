@@ -14,7 +14,7 @@ func (t *Table) CheckOp(kind record.OpKind, key record.Key, row record.Row) erro
 	switch kind {
 	case record.Get, record.Delete:
 		return t.checkKey(key)
-	case record.Put, record.Insert:
+	case record.Put, record.Insert, record.Expect:
 		return t.checkWhole(key, row)
 	case record.Update, record.Add:
 		return errors.Join(t.checkKey(key), t.checkPartial(row, kind == record.Add))

@@ -39,7 +39,8 @@ func (n *node) Command(ctx context.Context, request *rowpb.CommandRequest) (*row
 		if err != nil {
 			return nil, err
 		}
-		reply.Index = r.index
+		horizons := n.state.Load().spool.Horizons(int(request.GetAppendSpool().GetStreams()))
+		reply.Index, reply.Cut, reply.Highest = r.index, uint64(horizons.Cut), uint64(horizons.Highest)
 	}
 	reply.Refusal = wire.Refuse(refusal)
 	return reply, nil
@@ -75,6 +76,10 @@ func (n *node) workOf(request *rowpb.CommandRequest, reply *rowpb.CommandReply) 
 	case *rowpb.CommandRequest_Apply:
 		changes, err := n.decodeWrites(c.Apply.GetChanges(), reply)
 		return migrating(func(r *round) error { return r.replay(c.Apply, changes) }), err
+	case *rowpb.CommandRequest_AppendSpool:
+		return migrating(func(r *round) error { return r.appendSpool(c.AppendSpool) }), nil
+	case *rowpb.CommandRequest_CloseSpool, *rowpb.CommandRequest_DropSpool:
+		return migrating(func(r *round) error { r.endSpool(request.GetCloseSpool(), request.GetDropSpool()); return nil }), nil
 	case *rowpb.CommandRequest_Tamper:
 		if !n.config.AllowTamper {
 			return nil, wire.ErrNoTamper
@@ -154,6 +159,7 @@ func (r *round) prepare(id string, cover *rowpb.Cover) error {
 		step = side.Closed
 	}
 	control.Migration, control.Fence = id, wire.FromFence(side.Fence{Step: step})
+	control.SpoolClosedBy, control.SpoolDropped = 0, 0
 	r.release(r.state.index)
 	return r.cover(control, cover.GetTables())
 }

@@ -180,7 +180,7 @@ func (c *call) runTxn(r *round, t *txn) error {
 			r.entry.Changes, r.changes = r.entry.Changes[:logged], changes
 			return err
 		}
-		if o.Flags.Kind() != record.Get {
+		if kind := o.Flags.Kind(); kind != record.Get && kind != record.Expect {
 			cache.tryPut(string(o.Address), o.result)
 			r.log(flags, o.Address, o.result)
 			flags = 0

@@ -1,6 +1,6 @@
 // Package primary is a replica of the row store's primary, which puts every
 // commit in one ordered log. It stores no rows: storage nodes do, by following
-// the log. Its own state is the tables, the migration's fence and cursors, and
+// the log. Its own state is the tables, the migration's fence, cursors and spool, and
 // how much of the log its readers still need.
 //
 // # Concurrency

@@ -43,7 +43,7 @@ func (n *node) trimPoint(s *state, bytesAfter func(index uint64) int64) uint64 {
 	}
 	unneeded := min(s.retention.GetEveryCopy(), leaving(n.config.MinLogBytes))
 	if s.control.GetMigration() != "" {
-		unneeded = min(unneeded, s.retention.GetMigration())
+		unneeded = min(unneeded, s.retention.GetMigration(), s.spool.unneeded())
 	}
 	return min(max(unneeded, leaving(n.config.MaxLogBytes)), s.retention.GetSomeCopy())
 }

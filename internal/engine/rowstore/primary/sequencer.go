@@ -59,6 +59,8 @@ type round struct {
 	entry   *rowpb.Entry
 	changes uint32
 	cursors side.Cursors
+	// spooledBytes is the size of the entry's parcels.
+	spooledBytes int
 	// uncached changes are in the entry. They enter the cache before a transaction
 	// runs, or else while the entry is synced.
 	uncached [][]wire.Change
@@ -203,7 +205,7 @@ func (s *sequencer) runRound(ctx context.Context) error {
 func (s *sequencer) commit(ctx context.Context, r *round) (uint64, error) {
 	e := r.entry
 	e.Cursors = wire.FromCursors(r.cursors)
-	if len(e.Changes)+len(e.Tables)+len(e.Cursors) > 0 || e.Control != nil || e.Retention != nil {
+	if len(e.Changes)+len(e.Tables)+len(e.Cursors)+len(e.Spooled) > 0 || e.Control != nil || e.Retention != nil {
 		return s.submit(ctx, e)
 	}
 	if !r.decided {
@@ -218,7 +220,7 @@ func (s *sequencer) commit(ctx context.Context, r *round) (uint64, error) {
 	return r.state.index, nil
 }
 
-func (r *round) full() bool { return r.ended || len(r.entry.Changes) >= roundBytes }
+func (r *round) full() bool { return r.ended || len(r.entry.Changes)+r.spooledBytes >= roundBytes }
 
 // log adds a change to the entry. The caller puts it in the cache.
 func (r *round) log(flags wire.Flags, address wire.Address, row record.Row) {

@@ -29,6 +29,7 @@ type state struct {
 	control      *rowpb.Control
 	guard        wire.Guard
 	cursors      side.Cursors
+	spool        spool
 	retention    *rowpb.Retention
 
 	// urgentIndex is the index of the last fence record.
@@ -95,6 +96,9 @@ func (s *state) apply(index uint64, entry *rowpb.Entry, groups int) (err error) 
 		s.cursors = maps.Clone(s.cursors)
 		wire.StoreCursors(s.cursors, entry.Cursors)
 	}
+	if len(entry.Spooled) > 0 {
+		s.spool = s.spool.with(index, entry.Spooled)
+	}
 	if entry.Control != nil {
 		s.setControl(entry.Control)
 	}
@@ -116,6 +120,9 @@ func (s *state) setControl(control *rowpb.Control) {
 	another := control.Migration != s.control.GetMigration()
 	if another {
 		s.cursors = side.Cursors{}
+	}
+	if another || s.spool.epoch <= control.SpoolDropped {
+		s.spool = spool{}
 	}
 	if another || !slices.Equal(control.Tables, s.control.GetTables()) {
 		s.guard, s.catalogIndex = wire.NewGuard(control), s.index
@@ -140,7 +147,7 @@ func (s *state) storedTables(after int) (tables []*rowpb.Table) {
 func (s *state) message(groups int) *rowpb.State {
 	return &rowpb.State{
 		Index: s.index, Groups: uint32(groups), Epochs: s.epochs, Tables: s.storedTables(0), CatalogIndex: s.catalogIndex,
-		Control: s.control, Cursors: wire.FromCursors(s.cursors), Retention: s.retention, Identity: s.identity,
+		Control: s.control, Cursors: wire.FromCursors(s.cursors), Retention: s.retention, Identity: s.identity, Spool: s.spool.message(),
 	}
 }
 
@@ -162,7 +169,7 @@ func stateOf(m *rowpb.State, groups int) (s *state, err error) {
 	s = &state{
 		index: m.Index, epochs: m.Epochs, catalogIndex: m.CatalogIndex, control: m.Control,
 		guard: wire.NewGuard(m.Control), cursors: side.Cursors{}, retention: m.Retention,
-		identity: cmp.Or(m.Identity, firstNamed(m.Epochs)),
+		identity: cmp.Or(m.Identity, firstNamed(m.Epochs)), spool: spoolOf(m.Spool),
 	}
 	wire.StoreCursors(s.cursors, m.Cursors)
 	s.tables, err = s.tables.With(m.Tables, groups)

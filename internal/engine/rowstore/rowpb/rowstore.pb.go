@@ -463,8 +463,11 @@ type Control struct {
 	Finished       []string               `protobuf:"bytes,4,rep,name=finished,proto3" json:"finished,omitempty"`
 	RetiredTables  []uint32               `protobuf:"varint,5,rep,packed,name=retired_tables,json=retiredTables,proto3" json:"retired_tables,omitempty"`
 	RetiredAttempt uint64                 `protobuf:"varint,6,opt,name=retired_attempt,json=retiredAttempt,proto3" json:"retired_attempt,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The latest attempt to close the spool, and the latest epoch whose spool has been dropped.
+	SpoolClosedBy uint64 `protobuf:"varint,7,opt,name=spool_closed_by,json=spoolClosedBy,proto3" json:"spool_closed_by,omitempty"`
+	SpoolDropped  uint64 `protobuf:"varint,8,opt,name=spool_dropped,json=spoolDropped,proto3" json:"spool_dropped,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -539,6 +542,20 @@ func (x *Control) GetRetiredAttempt() uint64 {
 	return 0
 }
 
+func (x *Control) GetSpoolClosedBy() uint64 {
+	if x != nil {
+		return x.SpoolClosedBy
+	}
+	return 0
+}
+
+func (x *Control) GetSpoolDropped() uint64 {
+	if x != nil {
+		return x.SpoolDropped
+	}
+	return 0
+}
+
 // Entry is one entry of the log. It holds effects alone: every check was made
 // before it was proposed.
 type Entry struct {
@@ -553,7 +570,8 @@ type Entry struct {
 	Retention *Retention `protobuf:"bytes,7,opt,name=retention,proto3" json:"retention,omitempty"`
 	Urgent    bool       `protobuf:"varint,8,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// identity comes with each epoch, and names the store.
-	Identity      uint64 `protobuf:"fixed64,9,opt,name=identity,proto3" json:"identity,omitempty"`
+	Identity      uint64         `protobuf:"fixed64,9,opt,name=identity,proto3" json:"identity,omitempty"`
+	Spooled       []*SpoolAppend `protobuf:"bytes,10,rep,name=spooled,proto3" json:"spooled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +669,372 @@ func (x *Entry) GetIdentity() uint64 {
 	return 0
 }
 
+func (x *Entry) GetSpooled() []*SpoolAppend {
+	if x != nil {
+		return x.Spooled
+	}
+	return nil
+}
+
+// SpoolAppend and SpoolHead are as in package side. The epoch is the migration's, and none of the log's.
+type SpoolAppend struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Streams       uint32                 `protobuf:"varint,2,opt,name=streams,proto3" json:"streams,omitempty"`
+	To            *SpoolHead             `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	TrimFrom      uint64                 `protobuf:"varint,5,opt,name=trim_from,json=trimFrom,proto3" json:"trim_from,omitempty"`
+	TrimTo        uint64                 `protobuf:"varint,6,opt,name=trim_to,json=trimTo,proto3" json:"trim_to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpoolAppend) Reset() {
+	*x = SpoolAppend{}
+	mi := &file_rowstore_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpoolAppend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpoolAppend) ProtoMessage() {}
+
+func (x *SpoolAppend) ProtoReflect() protoreflect.Message {
+	mi := &file_rowstore_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpoolAppend.ProtoReflect.Descriptor instead.
+func (*SpoolAppend) Descriptor() ([]byte, []int) {
+	return file_rowstore_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SpoolAppend) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SpoolAppend) GetStreams() uint32 {
+	if x != nil {
+		return x.Streams
+	}
+	return 0
+}
+
+func (x *SpoolAppend) GetTo() *SpoolHead {
+	if x != nil {
+		return x.To
+	}
+	return nil
+}
+
+func (x *SpoolAppend) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *SpoolAppend) GetTrimFrom() uint64 {
+	if x != nil {
+		return x.TrimFrom
+	}
+	return 0
+}
+
+func (x *SpoolAppend) GetTrimTo() uint64 {
+	if x != nil {
+		return x.TrimTo
+	}
+	return 0
+}
+
+type SpoolHead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Appends       uint64                 `protobuf:"varint,2,opt,name=appends,proto3" json:"appends,omitempty"`
+	Horizon       uint64                 `protobuf:"fixed64,3,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	Note          []byte                 `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpoolHead) Reset() {
+	*x = SpoolHead{}
+	mi := &file_rowstore_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpoolHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpoolHead) ProtoMessage() {}
+
+func (x *SpoolHead) ProtoReflect() protoreflect.Message {
+	mi := &file_rowstore_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpoolHead.ProtoReflect.Descriptor instead.
+func (*SpoolHead) Descriptor() ([]byte, []int) {
+	return file_rowstore_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SpoolHead) GetStream() uint32 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *SpoolHead) GetAppends() uint64 {
+	if x != nil {
+		return x.Appends
+	}
+	return 0
+}
+
+func (x *SpoolHead) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *SpoolHead) GetNote() []byte {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
+// Spool is the primary's state of it. The parcels themselves stay in the log.
+type Spool struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Heads         []*SpoolHead           `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
+	Parcels       []*Spool_Parcel        `protobuf:"bytes,3,rep,name=parcels,proto3" json:"parcels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spool) Reset() {
+	*x = Spool{}
+	mi := &file_rowstore_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spool) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spool) ProtoMessage() {}
+
+func (x *Spool) ProtoReflect() protoreflect.Message {
+	mi := &file_rowstore_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spool.ProtoReflect.Descriptor instead.
+func (*Spool) Descriptor() ([]byte, []int) {
+	return file_rowstore_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Spool) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Spool) GetHeads() []*SpoolHead {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
+func (x *Spool) GetParcels() []*Spool_Parcel {
+	if x != nil {
+		return x.Parcels
+	}
+	return nil
+}
+
+type SpoolRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Migration string                 `protobuf:"bytes,1,opt,name=migration,proto3" json:"migration,omitempty"`
+	Epoch     uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// With a stream, this asks for its first parcel from a number on, and otherwise for the heads.
+	Stream        *uint32 `protobuf:"varint,3,opt,name=stream,proto3,oneof" json:"stream,omitempty"`
+	From          uint64  `protobuf:"varint,4,opt,name=from,proto3" json:"from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpoolRequest) Reset() {
+	*x = SpoolRequest{}
+	mi := &file_rowstore_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpoolRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpoolRequest) ProtoMessage() {}
+
+func (x *SpoolRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rowstore_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpoolRequest.ProtoReflect.Descriptor instead.
+func (*SpoolRequest) Descriptor() ([]byte, []int) {
+	return file_rowstore_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SpoolRequest) GetMigration() string {
+	if x != nil {
+		return x.Migration
+	}
+	return ""
+}
+
+func (x *SpoolRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SpoolRequest) GetStream() uint32 {
+	if x != nil && x.Stream != nil {
+		return *x.Stream
+	}
+	return 0
+}
+
+func (x *SpoolRequest) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+type SpoolReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Refusal       *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Heads         []*SpoolHead           `protobuf:"bytes,2,rep,name=heads,proto3" json:"heads,omitempty"`
+	ClosedBy      uint64                 `protobuf:"varint,3,opt,name=closed_by,json=closedBy,proto3" json:"closed_by,omitempty"`
+	Number        uint64                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	Data          []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpoolReply) Reset() {
+	*x = SpoolReply{}
+	mi := &file_rowstore_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpoolReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpoolReply) ProtoMessage() {}
+
+func (x *SpoolReply) ProtoReflect() protoreflect.Message {
+	mi := &file_rowstore_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpoolReply.ProtoReflect.Descriptor instead.
+func (*SpoolReply) Descriptor() ([]byte, []int) {
+	return file_rowstore_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SpoolReply) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
+func (x *SpoolReply) GetHeads() []*SpoolHead {
+	if x != nil {
+		return x.Heads
+	}
+	return nil
+}
+
+func (x *SpoolReply) GetClosedBy() uint64 {
+	if x != nil {
+		return x.ClosedBy
+	}
+	return 0
+}
+
+func (x *SpoolReply) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SpoolReply) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // Retention is the last log index that each kind of reader has no need of.
 type Retention struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -665,7 +1049,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_rowstore_proto_msgTypes[9]
+	mi := &file_rowstore_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +1061,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[9]
+	mi := &file_rowstore_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +1074,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{9}
+	return file_rowstore_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Retention) GetEveryCopy() uint64 {
@@ -727,13 +1111,14 @@ type State struct {
 	Index        uint64                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
 	// Without one, the store is named by its earliest epoch.
 	Identity      uint64 `protobuf:"fixed64,9,opt,name=identity,proto3" json:"identity,omitempty"`
+	Spool         *Spool `protobuf:"bytes,10,opt,name=spool,proto3" json:"spool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_rowstore_proto_msgTypes[10]
+	mi := &file_rowstore_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +1130,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[10]
+	mi := &file_rowstore_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +1143,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{10}
+	return file_rowstore_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *State) GetGroups() uint32 {
@@ -824,6 +1209,13 @@ func (x *State) GetIdentity() uint64 {
 	return 0
 }
 
+func (x *State) GetSpool() *Spool {
+	if x != nil {
+		return x.Spool
+	}
+	return nil
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// detailed asks also for the cursors and the retained bytes.
@@ -838,7 +1230,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_rowstore_proto_msgTypes[11]
+	mi := &file_rowstore_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +1242,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[11]
+	mi := &file_rowstore_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1255,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{11}
+	return file_rowstore_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatusRequest) GetDetailed() bool {
@@ -903,7 +1295,7 @@ type StatusReply struct {
 
 func (x *StatusReply) Reset() {
 	*x = StatusReply{}
-	mi := &file_rowstore_proto_msgTypes[12]
+	mi := &file_rowstore_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1307,7 @@ func (x *StatusReply) String() string {
 func (*StatusReply) ProtoMessage() {}
 
 func (x *StatusReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[12]
+	mi := &file_rowstore_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1320,7 @@ func (x *StatusReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusReply.ProtoReflect.Descriptor instead.
 func (*StatusReply) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{12}
+	return file_rowstore_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusReply) GetRefusal() *Refusal {
@@ -992,7 +1384,7 @@ type CatalogRequest struct {
 
 func (x *CatalogRequest) Reset() {
 	*x = CatalogRequest{}
-	mi := &file_rowstore_proto_msgTypes[13]
+	mi := &file_rowstore_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1396,7 @@ func (x *CatalogRequest) String() string {
 func (*CatalogRequest) ProtoMessage() {}
 
 func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[13]
+	mi := &file_rowstore_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1409,7 @@ func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
 func (*CatalogRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{13}
+	return file_rowstore_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CatalogRequest) GetKnownTables() uint32 {
@@ -1060,7 +1452,7 @@ type CatalogReply struct {
 
 func (x *CatalogReply) Reset() {
 	*x = CatalogReply{}
-	mi := &file_rowstore_proto_msgTypes[14]
+	mi := &file_rowstore_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1464,7 @@ func (x *CatalogReply) String() string {
 func (*CatalogReply) ProtoMessage() {}
 
 func (x *CatalogReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[14]
+	mi := &file_rowstore_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1477,7 @@ func (x *CatalogReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogReply.ProtoReflect.Descriptor instead.
 func (*CatalogReply) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{14}
+	return file_rowstore_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CatalogReply) GetRefusal() *Refusal {
@@ -1165,7 +1557,7 @@ type ExecuteRequest struct {
 
 func (x *ExecuteRequest) Reset() {
 	*x = ExecuteRequest{}
-	mi := &file_rowstore_proto_msgTypes[15]
+	mi := &file_rowstore_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1569,7 @@ func (x *ExecuteRequest) String() string {
 func (*ExecuteRequest) ProtoMessage() {}
 
 func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[15]
+	mi := &file_rowstore_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1582,7 @@ func (x *ExecuteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{15}
+	return file_rowstore_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExecuteRequest) GetKnownAttempt() uint64 {
@@ -1259,7 +1651,7 @@ type ExecuteReply struct {
 
 func (x *ExecuteReply) Reset() {
 	*x = ExecuteReply{}
-	mi := &file_rowstore_proto_msgTypes[16]
+	mi := &file_rowstore_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1663,7 @@ func (x *ExecuteReply) String() string {
 func (*ExecuteReply) ProtoMessage() {}
 
 func (x *ExecuteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[16]
+	mi := &file_rowstore_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1676,7 @@ func (x *ExecuteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteReply.ProtoReflect.Descriptor instead.
 func (*ExecuteReply) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{16}
+	return file_rowstore_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExecuteReply) GetRefusal() *Refusal {
@@ -1337,6 +1729,9 @@ type CommandRequest struct {
 	//	*CommandRequest_Tamper
 	//	*CommandRequest_DropCache
 	//	*CommandRequest_Release
+	//	*CommandRequest_AppendSpool
+	//	*CommandRequest_CloseSpool
+	//	*CommandRequest_DropSpool
 	Command       isCommandRequest_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1344,7 +1739,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_rowstore_proto_msgTypes[17]
+	mi := &file_rowstore_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1751,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[17]
+	mi := &file_rowstore_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1764,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{17}
+	return file_rowstore_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommandRequest) GetMigration() string {
@@ -1476,6 +1871,33 @@ func (x *CommandRequest) GetRelease() uint64 {
 	return 0
 }
 
+func (x *CommandRequest) GetAppendSpool() *SpoolAppend {
+	if x != nil {
+		if x, ok := x.Command.(*CommandRequest_AppendSpool); ok {
+			return x.AppendSpool
+		}
+	}
+	return nil
+}
+
+func (x *CommandRequest) GetCloseSpool() uint64 {
+	if x != nil {
+		if x, ok := x.Command.(*CommandRequest_CloseSpool); ok {
+			return x.CloseSpool
+		}
+	}
+	return 0
+}
+
+func (x *CommandRequest) GetDropSpool() uint64 {
+	if x != nil {
+		if x, ok := x.Command.(*CommandRequest_DropSpool); ok {
+			return x.DropSpool
+		}
+	}
+	return 0
+}
+
 type isCommandRequest_Command interface {
 	isCommandRequest_Command()
 }
@@ -1520,6 +1942,18 @@ type CommandRequest_Release struct {
 	Release uint64 `protobuf:"varint,11,opt,name=release,proto3,oneof"`
 }
 
+type CommandRequest_AppendSpool struct {
+	AppendSpool *SpoolAppend `protobuf:"bytes,12,opt,name=append_spool,json=appendSpool,proto3,oneof"`
+}
+
+type CommandRequest_CloseSpool struct {
+	CloseSpool uint64 `protobuf:"varint,13,opt,name=close_spool,json=closeSpool,proto3,oneof"`
+}
+
+type CommandRequest_DropSpool struct {
+	DropSpool uint64 `protobuf:"varint,14,opt,name=drop_spool,json=dropSpool,proto3,oneof"`
+}
+
 func (*CommandRequest_CreateTables) isCommandRequest_Command() {}
 
 func (*CommandRequest_Prepare) isCommandRequest_Command() {}
@@ -1540,6 +1974,12 @@ func (*CommandRequest_DropCache) isCommandRequest_Command() {}
 
 func (*CommandRequest_Release) isCommandRequest_Command() {}
 
+func (*CommandRequest_AppendSpool) isCommandRequest_Command() {}
+
+func (*CommandRequest_CloseSpool) isCommandRequest_Command() {}
+
+func (*CommandRequest_DropSpool) isCommandRequest_Command() {}
+
 type CreateTables struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tables        []*Table               `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty"`
@@ -1549,7 +1989,7 @@ type CreateTables struct {
 
 func (x *CreateTables) Reset() {
 	*x = CreateTables{}
-	mi := &file_rowstore_proto_msgTypes[18]
+	mi := &file_rowstore_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +2001,7 @@ func (x *CreateTables) String() string {
 func (*CreateTables) ProtoMessage() {}
 
 func (x *CreateTables) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[18]
+	mi := &file_rowstore_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +2014,7 @@ func (x *CreateTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTables.ProtoReflect.Descriptor instead.
 func (*CreateTables) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{18}
+	return file_rowstore_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateTables) GetTables() []*Table {
@@ -1595,7 +2035,7 @@ type Cover struct {
 
 func (x *Cover) Reset() {
 	*x = Cover{}
-	mi := &file_rowstore_proto_msgTypes[19]
+	mi := &file_rowstore_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +2047,7 @@ func (x *Cover) String() string {
 func (*Cover) ProtoMessage() {}
 
 func (x *Cover) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[19]
+	mi := &file_rowstore_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +2060,7 @@ func (x *Cover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cover.ProtoReflect.Descriptor instead.
 func (*Cover) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{19}
+	return file_rowstore_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Cover) GetTables() []uint32 {
@@ -1646,7 +2086,7 @@ type Retire struct {
 
 func (x *Retire) Reset() {
 	*x = Retire{}
-	mi := &file_rowstore_proto_msgTypes[20]
+	mi := &file_rowstore_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +2098,7 @@ func (x *Retire) String() string {
 func (*Retire) ProtoMessage() {}
 
 func (x *Retire) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[20]
+	mi := &file_rowstore_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +2111,7 @@ func (x *Retire) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retire.ProtoReflect.Descriptor instead.
 func (*Retire) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{20}
+	return file_rowstore_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Retire) GetLive() bool {
@@ -1690,7 +2130,7 @@ type SetCursors struct {
 
 func (x *SetCursors) Reset() {
 	*x = SetCursors{}
-	mi := &file_rowstore_proto_msgTypes[21]
+	mi := &file_rowstore_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +2142,7 @@ func (x *SetCursors) String() string {
 func (*SetCursors) ProtoMessage() {}
 
 func (x *SetCursors) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[21]
+	mi := &file_rowstore_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +2155,7 @@ func (x *SetCursors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursors.ProtoReflect.Descriptor instead.
 func (*SetCursors) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{21}
+	return file_rowstore_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetCursors) GetCursors() []*Cursor {
@@ -1734,7 +2174,7 @@ type Tamper struct {
 
 func (x *Tamper) Reset() {
 	*x = Tamper{}
-	mi := &file_rowstore_proto_msgTypes[22]
+	mi := &file_rowstore_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +2186,7 @@ func (x *Tamper) String() string {
 func (*Tamper) ProtoMessage() {}
 
 func (x *Tamper) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[22]
+	mi := &file_rowstore_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +2199,7 @@ func (x *Tamper) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tamper.ProtoReflect.Descriptor instead.
 func (*Tamper) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{22}
+	return file_rowstore_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Tamper) GetChanges() []byte {
@@ -1777,7 +2217,7 @@ type DropCache struct {
 
 func (x *DropCache) Reset() {
 	*x = DropCache{}
-	mi := &file_rowstore_proto_msgTypes[23]
+	mi := &file_rowstore_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +2229,7 @@ func (x *DropCache) String() string {
 func (*DropCache) ProtoMessage() {}
 
 func (x *DropCache) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[23]
+	mi := &file_rowstore_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +2242,7 @@ func (x *DropCache) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCache.ProtoReflect.Descriptor instead.
 func (*DropCache) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{23}
+	return file_rowstore_proto_rawDescGZIP(), []int{28}
 }
 
 type Apply struct {
@@ -1816,7 +2256,7 @@ type Apply struct {
 
 func (x *Apply) Reset() {
 	*x = Apply{}
-	mi := &file_rowstore_proto_msgTypes[24]
+	mi := &file_rowstore_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2268,7 @@ func (x *Apply) String() string {
 func (*Apply) ProtoMessage() {}
 
 func (x *Apply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[24]
+	mi := &file_rowstore_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2281,7 @@ func (x *Apply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Apply.ProtoReflect.Descriptor instead.
 func (*Apply) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{24}
+	return file_rowstore_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Apply) GetFrom() *Cursor {
@@ -1870,14 +2310,17 @@ type CommandReply struct {
 	Refusal *Refusal               `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// rejected says why some changes of an Apply cannot be held, by their place in it.
-	Rejected      map[uint32]string `protobuf:"bytes,3,rep,name=rejected,proto3" json:"rejected,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Rejected map[uint32]string `protobuf:"bytes,3,rep,name=rejected,proto3" json:"rejected,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// After an append: the least and the highest horizon of the spool.
+	Cut           uint64 `protobuf:"fixed64,4,opt,name=cut,proto3" json:"cut,omitempty"`
+	Highest       uint64 `protobuf:"fixed64,5,opt,name=highest,proto3" json:"highest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandReply) Reset() {
 	*x = CommandReply{}
-	mi := &file_rowstore_proto_msgTypes[25]
+	mi := &file_rowstore_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2332,7 @@ func (x *CommandReply) String() string {
 func (*CommandReply) ProtoMessage() {}
 
 func (x *CommandReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[25]
+	mi := &file_rowstore_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2345,7 @@ func (x *CommandReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandReply.ProtoReflect.Descriptor instead.
 func (*CommandReply) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{25}
+	return file_rowstore_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CommandReply) GetRefusal() *Refusal {
@@ -1926,6 +2369,20 @@ func (x *CommandReply) GetRejected() map[uint32]string {
 	return nil
 }
 
+func (x *CommandReply) GetCut() uint64 {
+	if x != nil {
+		return x.Cut
+	}
+	return 0
+}
+
+func (x *CommandReply) GetHighest() uint64 {
+	if x != nil {
+		return x.Highest
+	}
+	return 0
+}
+
 type FollowRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	AfterCommit uint64                 `protobuf:"varint,1,opt,name=after_commit,json=afterCommit,proto3" json:"after_commit,omitempty"`
@@ -1943,7 +2400,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_rowstore_proto_msgTypes[26]
+	mi := &file_rowstore_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +2412,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[26]
+	mi := &file_rowstore_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +2425,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{26}
+	return file_rowstore_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FollowRequest) GetAfterCommit() uint64 {
@@ -2024,7 +2481,7 @@ type Slots struct {
 
 func (x *Slots) Reset() {
 	*x = Slots{}
-	mi := &file_rowstore_proto_msgTypes[27]
+	mi := &file_rowstore_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2493,7 @@ func (x *Slots) String() string {
 func (*Slots) ProtoMessage() {}
 
 func (x *Slots) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[27]
+	mi := &file_rowstore_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2506,7 @@ func (x *Slots) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slots.ProtoReflect.Descriptor instead.
 func (*Slots) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{27}
+	return file_rowstore_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Slots) GetParts() uint32 {
@@ -2076,7 +2533,7 @@ type SlotTable struct {
 
 func (x *SlotTable) Reset() {
 	*x = SlotTable{}
-	mi := &file_rowstore_proto_msgTypes[28]
+	mi := &file_rowstore_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2545,7 @@ func (x *SlotTable) String() string {
 func (*SlotTable) ProtoMessage() {}
 
 func (x *SlotTable) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[28]
+	mi := &file_rowstore_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2558,7 @@ func (x *SlotTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlotTable.ProtoReflect.Descriptor instead.
 func (*SlotTable) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{28}
+	return file_rowstore_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SlotTable) GetId() uint32 {
@@ -2131,7 +2588,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_rowstore_proto_msgTypes[29]
+	mi := &file_rowstore_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2600,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[29]
+	mi := &file_rowstore_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2613,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{29}
+	return file_rowstore_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Slice) GetRefusal() *Refusal {
@@ -2209,7 +2666,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_rowstore_proto_msgTypes[30]
+	mi := &file_rowstore_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2678,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[30]
+	mi := &file_rowstore_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2691,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{30}
+	return file_rowstore_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Commit) GetIndex() uint64 {
@@ -2283,7 +2740,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_rowstore_proto_msgTypes[31]
+	mi := &file_rowstore_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2752,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[31]
+	mi := &file_rowstore_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2765,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{31}
+	return file_rowstore_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReportRequest) GetNode() uint32 {
@@ -2343,7 +2800,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_rowstore_proto_msgTypes[32]
+	mi := &file_rowstore_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2812,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[32]
+	mi := &file_rowstore_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2825,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{32}
+	return file_rowstore_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *View) GetAt() *Point {
@@ -2408,7 +2865,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_rowstore_proto_msgTypes[33]
+	mi := &file_rowstore_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2877,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[33]
+	mi := &file_rowstore_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2890,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{33}
+	return file_rowstore_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetRequest) GetView() *View {
@@ -2505,7 +2962,7 @@ type GetReply struct {
 
 func (x *GetReply) Reset() {
 	*x = GetReply{}
-	mi := &file_rowstore_proto_msgTypes[34]
+	mi := &file_rowstore_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2974,7 @@ func (x *GetReply) String() string {
 func (*GetReply) ProtoMessage() {}
 
 func (x *GetReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[34]
+	mi := &file_rowstore_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2987,7 @@ func (x *GetReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReply.ProtoReflect.Descriptor instead.
 func (*GetReply) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{34}
+	return file_rowstore_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetReply) GetRefusal() *Refusal {
@@ -2566,7 +3023,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_rowstore_proto_msgTypes[35]
+	mi := &file_rowstore_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +3035,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[35]
+	mi := &file_rowstore_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +3048,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{35}
+	return file_rowstore_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Span) GetTable() uint32 {
@@ -2635,7 +3092,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_rowstore_proto_msgTypes[36]
+	mi := &file_rowstore_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +3104,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[36]
+	mi := &file_rowstore_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +3117,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{36}
+	return file_rowstore_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ScanRequest) GetView() *View {
@@ -2740,7 +3197,7 @@ type ScanReply struct {
 
 func (x *ScanReply) Reset() {
 	*x = ScanReply{}
-	mi := &file_rowstore_proto_msgTypes[37]
+	mi := &file_rowstore_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +3209,7 @@ func (x *ScanReply) String() string {
 func (*ScanReply) ProtoMessage() {}
 
 func (x *ScanReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[37]
+	mi := &file_rowstore_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +3222,7 @@ func (x *ScanReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
 func (*ScanReply) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{37}
+	return file_rowstore_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ScanReply) GetVanished() [][]byte {
@@ -2836,7 +3293,7 @@ type MeasureRequest struct {
 
 func (x *MeasureRequest) Reset() {
 	*x = MeasureRequest{}
-	mi := &file_rowstore_proto_msgTypes[38]
+	mi := &file_rowstore_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2848,7 +3305,7 @@ func (x *MeasureRequest) String() string {
 func (*MeasureRequest) ProtoMessage() {}
 
 func (x *MeasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[38]
+	mi := &file_rowstore_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2861,7 +3318,7 @@ func (x *MeasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureRequest.ProtoReflect.Descriptor instead.
 func (*MeasureRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{38}
+	return file_rowstore_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MeasureRequest) GetView() *View {
@@ -2896,7 +3353,7 @@ type Measurement struct {
 
 func (x *Measurement) Reset() {
 	*x = Measurement{}
-	mi := &file_rowstore_proto_msgTypes[39]
+	mi := &file_rowstore_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3365,7 @@ func (x *Measurement) String() string {
 func (*Measurement) ProtoMessage() {}
 
 func (x *Measurement) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[39]
+	mi := &file_rowstore_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3378,7 @@ func (x *Measurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Measurement.ProtoReflect.Descriptor instead.
 func (*Measurement) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{39}
+	return file_rowstore_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Measurement) GetRows() int64 {
@@ -2955,7 +3412,7 @@ type MeasureReply struct {
 
 func (x *MeasureReply) Reset() {
 	*x = MeasureReply{}
-	mi := &file_rowstore_proto_msgTypes[40]
+	mi := &file_rowstore_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3424,7 @@ func (x *MeasureReply) String() string {
 func (*MeasureReply) ProtoMessage() {}
 
 func (x *MeasureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[40]
+	mi := &file_rowstore_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3437,7 @@ func (x *MeasureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MeasureReply.ProtoReflect.Descriptor instead.
 func (*MeasureReply) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{40}
+	return file_rowstore_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MeasureReply) GetRefusal() *Refusal {
@@ -3013,7 +3470,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_rowstore_proto_msgTypes[41]
+	mi := &file_rowstore_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3025,7 +3482,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[41]
+	mi := &file_rowstore_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3038,7 +3495,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{41}
+	return file_rowstore_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ScrubRequest) GetView() *View {
@@ -3096,7 +3553,7 @@ type ScrubReply struct {
 
 func (x *ScrubReply) Reset() {
 	*x = ScrubReply{}
-	mi := &file_rowstore_proto_msgTypes[42]
+	mi := &file_rowstore_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3565,7 @@ func (x *ScrubReply) String() string {
 func (*ScrubReply) ProtoMessage() {}
 
 func (x *ScrubReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[42]
+	mi := &file_rowstore_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3578,7 @@ func (x *ScrubReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubReply.ProtoReflect.Descriptor instead.
 func (*ScrubReply) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{42}
+	return file_rowstore_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ScrubReply) GetRefusal() *Refusal {
@@ -3170,7 +3627,7 @@ type Unreadable struct {
 
 func (x *Unreadable) Reset() {
 	*x = Unreadable{}
-	mi := &file_rowstore_proto_msgTypes[43]
+	mi := &file_rowstore_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3639,7 @@ func (x *Unreadable) String() string {
 func (*Unreadable) ProtoMessage() {}
 
 func (x *Unreadable) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[43]
+	mi := &file_rowstore_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3652,7 @@ func (x *Unreadable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreadable.ProtoReflect.Descriptor instead.
 func (*Unreadable) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{43}
+	return file_rowstore_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Unreadable) GetSpan() *Span {
@@ -3224,7 +3681,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_rowstore_proto_msgTypes[44]
+	mi := &file_rowstore_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3693,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[44]
+	mi := &file_rowstore_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3706,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{44}
+	return file_rowstore_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VouchRequest) GetMended() []*Span {
@@ -3277,7 +3734,7 @@ type MendRequest struct {
 
 func (x *MendRequest) Reset() {
 	*x = MendRequest{}
-	mi := &file_rowstore_proto_msgTypes[45]
+	mi := &file_rowstore_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3289,7 +3746,7 @@ func (x *MendRequest) String() string {
 func (*MendRequest) ProtoMessage() {}
 
 func (x *MendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[45]
+	mi := &file_rowstore_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3302,7 +3759,7 @@ func (x *MendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MendRequest.ProtoReflect.Descriptor instead.
 func (*MendRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{45}
+	return file_rowstore_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MendRequest) GetView() *View {
@@ -3336,7 +3793,7 @@ type CorruptRequest struct {
 
 func (x *CorruptRequest) Reset() {
 	*x = CorruptRequest{}
-	mi := &file_rowstore_proto_msgTypes[46]
+	mi := &file_rowstore_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3805,7 @@ func (x *CorruptRequest) String() string {
 func (*CorruptRequest) ProtoMessage() {}
 
 func (x *CorruptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[46]
+	mi := &file_rowstore_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3818,7 @@ func (x *CorruptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorruptRequest.ProtoReflect.Descriptor instead.
 func (*CorruptRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{46}
+	return file_rowstore_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *CorruptRequest) GetView() *View {
@@ -3387,7 +3844,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_rowstore_proto_msgTypes[47]
+	mi := &file_rowstore_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3856,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[47]
+	mi := &file_rowstore_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3869,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{47}
+	return file_rowstore_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CopyRequest) GetView() *View {
@@ -3435,7 +3892,7 @@ type CopyReply struct {
 
 func (x *CopyReply) Reset() {
 	*x = CopyReply{}
-	mi := &file_rowstore_proto_msgTypes[48]
+	mi := &file_rowstore_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3447,7 +3904,7 @@ func (x *CopyReply) String() string {
 func (*CopyReply) ProtoMessage() {}
 
 func (x *CopyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_rowstore_proto_msgTypes[48]
+	mi := &file_rowstore_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3460,7 +3917,7 @@ func (x *CopyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
 func (*CopyReply) Descriptor() ([]byte, []int) {
-	return file_rowstore_proto_rawDescGZIP(), []int{48}
+	return file_rowstore_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CopyReply) GetRefusal() *Refusal {
@@ -3482,6 +3939,66 @@ func (x *CopyReply) GetComplete() *Point {
 		return x.Complete
 	}
 	return nil
+}
+
+type Spool_Parcel struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stream        uint32                 `protobuf:"varint,1,opt,name=stream,proto3" json:"stream,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Spool_Parcel) Reset() {
+	*x = Spool_Parcel{}
+	mi := &file_rowstore_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Spool_Parcel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Spool_Parcel) ProtoMessage() {}
+
+func (x *Spool_Parcel) ProtoReflect() protoreflect.Message {
+	mi := &file_rowstore_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Spool_Parcel.ProtoReflect.Descriptor instead.
+func (*Spool_Parcel) Descriptor() ([]byte, []int) {
+	return file_rowstore_proto_rawDescGZIP(), []int{11, 0}
+}
+
+func (x *Spool_Parcel) GetStream() uint32 {
+	if x != nil {
+		return x.Stream
+	}
+	return 0
+}
+
+func (x *Spool_Parcel) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Spool_Parcel) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 var File_rowstore_proto protoreflect.FileDescriptor
@@ -3521,14 +4038,16 @@ const file_rowstore_proto_rawDesc = "" +
 	"\x06splits\x18\x04 \x03(\fR\x06splits\x12%\n" +
 	"\x0edefault_splits\x18\x05 \x01(\bR\rdefaultSplits\x12\x1f\n" +
 	"\vfirst_group\x18\x06 \x01(\rR\n" +
-	"firstGroup\"\xdb\x01\n" +
+	"firstGroup\"\xa8\x02\n" +
 	"\aControl\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x12\x16\n" +
 	"\x06tables\x18\x02 \x03(\rR\x06tables\x12.\n" +
 	"\x05fence\x18\x03 \x01(\v2\x18.tidemark.rowstore.FenceR\x05fence\x12\x1a\n" +
 	"\bfinished\x18\x04 \x03(\tR\bfinished\x12%\n" +
 	"\x0eretired_tables\x18\x05 \x03(\rR\rretiredTables\x12'\n" +
-	"\x0fretired_attempt\x18\x06 \x01(\x04R\x0eretiredAttempt\"\xdc\x02\n" +
+	"\x0fretired_attempt\x18\x06 \x01(\x04R\x0eretiredAttempt\x12&\n" +
+	"\x0fspool_closed_by\x18\a \x01(\x04R\rspoolClosedBy\x12#\n" +
+	"\rspool_dropped\x18\b \x01(\x04R\fspoolDropped\"\x96\x03\n" +
 	"\x05Entry\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06groups\x18\x02 \x01(\rR\x06groups\x12\x18\n" +
@@ -3538,12 +4057,47 @@ const file_rowstore_proto_rawDesc = "" +
 	"\acursors\x18\x06 \x03(\v2\x19.tidemark.rowstore.CursorR\acursors\x12:\n" +
 	"\tretention\x18\a \x01(\v2\x1c.tidemark.rowstore.RetentionR\tretention\x12\x16\n" +
 	"\x06urgent\x18\b \x01(\bR\x06urgent\x12\x1a\n" +
-	"\bidentity\x18\t \x01(\x06R\bidentity\"e\n" +
+	"\bidentity\x18\t \x01(\x06R\bidentity\x128\n" +
+	"\aspooled\x18\n" +
+	" \x03(\v2\x1e.tidemark.rowstore.SpoolAppendR\aspooled\"\xb5\x01\n" +
+	"\vSpoolAppend\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\astreams\x18\x02 \x01(\rR\astreams\x12,\n" +
+	"\x02to\x18\x03 \x01(\v2\x1c.tidemark.rowstore.SpoolHeadR\x02to\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x1b\n" +
+	"\ttrim_from\x18\x05 \x01(\x04R\btrimFrom\x12\x17\n" +
+	"\atrim_to\x18\x06 \x01(\x04R\x06trimTo\"k\n" +
+	"\tSpoolHead\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x18\n" +
+	"\aappends\x18\x02 \x01(\x04R\aappends\x12\x18\n" +
+	"\ahorizon\x18\x03 \x01(\x06R\ahorizon\x12\x12\n" +
+	"\x04note\x18\x04 \x01(\fR\x04note\"\xdc\x01\n" +
+	"\x05Spool\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
+	"\x05heads\x18\x02 \x03(\v2\x1c.tidemark.rowstore.SpoolHeadR\x05heads\x129\n" +
+	"\aparcels\x18\x03 \x03(\v2\x1f.tidemark.rowstore.Spool.ParcelR\aparcels\x1aN\n" +
+	"\x06Parcel\x12\x16\n" +
+	"\x06stream\x18\x01 \x01(\rR\x06stream\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"~\n" +
+	"\fSpoolRequest\x12\x1c\n" +
+	"\tmigration\x18\x01 \x01(\tR\tmigration\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\x06stream\x18\x03 \x01(\rH\x00R\x06stream\x88\x01\x01\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\x04R\x04fromB\t\n" +
+	"\a_stream\"\xbf\x01\n" +
+	"\n" +
+	"SpoolReply\x124\n" +
+	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x122\n" +
+	"\x05heads\x18\x02 \x03(\v2\x1c.tidemark.rowstore.SpoolHeadR\x05heads\x12\x1b\n" +
+	"\tclosed_by\x18\x03 \x01(\x04R\bclosedBy\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"e\n" +
 	"\tRetention\x12\x1d\n" +
 	"\n" +
 	"every_copy\x18\x01 \x01(\x04R\teveryCopy\x12\x1b\n" +
 	"\tsome_copy\x18\x02 \x01(\x04R\bsomeCopy\x12\x1c\n" +
-	"\tmigration\x18\x03 \x01(\x04R\tmigration\"\x81\x03\n" +
+	"\tmigration\x18\x03 \x01(\x04R\tmigration\"\xb1\x03\n" +
 	"\x05State\x12\x16\n" +
 	"\x06groups\x18\x01 \x01(\rR\x06groups\x120\n" +
 	"\x06epochs\x18\x02 \x03(\v2\x18.tidemark.rowstore.PointR\x06epochs\x120\n" +
@@ -3553,7 +4107,9 @@ const file_rowstore_proto_rawDesc = "" +
 	"\tretention\x18\x06 \x01(\v2\x1c.tidemark.rowstore.RetentionR\tretention\x12#\n" +
 	"\rcatalog_index\x18\a \x01(\x04R\fcatalogIndex\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12\x1a\n" +
-	"\bidentity\x18\t \x01(\x06R\bidentity\"~\n" +
+	"\bidentity\x18\t \x01(\x06R\bidentity\x12.\n" +
+	"\x05spool\x18\n" +
+	" \x01(\v2\x18.tidemark.rowstore.SpoolR\x05spool\"~\n" +
 	"\rStatusRequest\x12\x1a\n" +
 	"\bdetailed\x18\x01 \x01(\bR\bdetailed\x12\x19\n" +
 	"\x05reach\x18\x02 \x01(\rH\x00R\x05reach\x88\x01\x01\x12,\n" +
@@ -3601,7 +4157,7 @@ const file_rowstore_proto_rawDesc = "" +
 	" \x01(\v2\x18.tidemark.rowstore.PointR\x04head\x1aV\n" +
 	"\fRefusedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.tidemark.rowstore.RefusalR\x05value:\x028\x01\"\xe1\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.tidemark.rowstore.RefusalR\x05value:\x028\x01\"\xea\x05\n" +
 	"\x0eCommandRequest\x12\x1c\n" +
 	"\tmigration\x18\x01 \x01(\tR\tmigration\x12F\n" +
 	"\rcreate_tables\x18\x02 \x01(\v2\x1f.tidemark.rowstore.CreateTablesH\x00R\fcreateTables\x124\n" +
@@ -3617,7 +4173,12 @@ const file_rowstore_proto_rawDesc = "" +
 	"\n" +
 	"drop_cache\x18\n" +
 	" \x01(\v2\x1c.tidemark.rowstore.DropCacheH\x00R\tdropCache\x12\x1a\n" +
-	"\arelease\x18\v \x01(\x04H\x00R\areleaseB\t\n" +
+	"\arelease\x18\v \x01(\x04H\x00R\arelease\x12C\n" +
+	"\fappend_spool\x18\f \x01(\v2\x1e.tidemark.rowstore.SpoolAppendH\x00R\vappendSpool\x12!\n" +
+	"\vclose_spool\x18\r \x01(\x04H\x00R\n" +
+	"closeSpool\x12\x1f\n" +
+	"\n" +
+	"drop_spool\x18\x0e \x01(\x04H\x00R\tdropSpoolB\t\n" +
 	"\acommand\"@\n" +
 	"\fCreateTables\x120\n" +
 	"\x06tables\x18\x01 \x03(\v2\x18.tidemark.rowstore.TableR\x06tables\"7\n" +
@@ -3635,11 +4196,13 @@ const file_rowstore_proto_rawDesc = "" +
 	"\x05Apply\x12-\n" +
 	"\x04from\x18\x01 \x01(\v2\x19.tidemark.rowstore.CursorR\x04from\x12)\n" +
 	"\x02to\x18\x02 \x01(\v2\x19.tidemark.rowstore.CursorR\x02to\x12\x18\n" +
-	"\achanges\x18\x03 \x01(\fR\achanges\"\xe2\x01\n" +
+	"\achanges\x18\x03 \x01(\fR\achanges\"\x8e\x02\n" +
 	"\fCommandReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12I\n" +
-	"\brejected\x18\x03 \x03(\v2-.tidemark.rowstore.CommandReply.RejectedEntryR\brejected\x1a;\n" +
+	"\brejected\x18\x03 \x03(\v2-.tidemark.rowstore.CommandReply.RejectedEntryR\brejected\x12\x10\n" +
+	"\x03cut\x18\x04 \x01(\x06R\x03cut\x12\x18\n" +
+	"\ahighest\x18\x05 \x01(\x06R\ahighest\x1a;\n" +
 	"\rRejectedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x01\n" +
@@ -3759,14 +4322,15 @@ const file_rowstore_proto_rawDesc = "" +
 	"\tCopyReply\x124\n" +
 	"\arefusal\x18\x01 \x01(\v2\x1a.tidemark.rowstore.RefusalR\arefusal\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x124\n" +
-	"\bcomplete\x18\x03 \x01(\v2\x18.tidemark.rowstore.PointR\bcomplete2\xcf\x03\n" +
+	"\bcomplete\x18\x03 \x01(\v2\x18.tidemark.rowstore.PointR\bcomplete2\x9c\x04\n" +
 	"\aPrimary\x12J\n" +
 	"\x06Status\x12 .tidemark.rowstore.StatusRequest\x1a\x1e.tidemark.rowstore.StatusReply\x12M\n" +
 	"\aCatalog\x12!.tidemark.rowstore.CatalogRequest\x1a\x1f.tidemark.rowstore.CatalogReply\x12M\n" +
 	"\aExecute\x12!.tidemark.rowstore.ExecuteRequest\x1a\x1f.tidemark.rowstore.ExecuteReply\x12M\n" +
 	"\aCommand\x12!.tidemark.rowstore.CommandRequest\x1a\x1f.tidemark.rowstore.CommandReply\x12F\n" +
 	"\x06Follow\x12 .tidemark.rowstore.FollowRequest\x1a\x18.tidemark.rowstore.Slice0\x01\x12C\n" +
-	"\x06Report\x12 .tidemark.rowstore.ReportRequest\x1a\x17.tidemark.rowstore.Done2\x80\x05\n" +
+	"\x06Report\x12 .tidemark.rowstore.ReportRequest\x1a\x17.tidemark.rowstore.Done\x12K\n" +
+	"\tReadSpool\x12\x1f.tidemark.rowstore.SpoolRequest\x1a\x1d.tidemark.rowstore.SpoolReply2\x80\x05\n" +
 	"\aStorage\x12A\n" +
 	"\x03Get\x12\x1d.tidemark.rowstore.GetRequest\x1a\x1b.tidemark.rowstore.GetReply\x12D\n" +
 	"\x04Scan\x12\x1e.tidemark.rowstore.ScanRequest\x1a\x1c.tidemark.rowstore.ScanReply\x12M\n" +
@@ -3790,7 +4354,7 @@ func file_rowstore_proto_rawDescGZIP() []byte {
 	return file_rowstore_proto_rawDescData
 }
 
-var file_rowstore_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_rowstore_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_rowstore_proto_goTypes = []any{
 	(*Refusal)(nil),        // 0: tidemark.rowstore.Refusal
 	(*Done)(nil),           // 1: tidemark.rowstore.Done
@@ -3801,48 +4365,54 @@ var file_rowstore_proto_goTypes = []any{
 	(*Table)(nil),          // 6: tidemark.rowstore.Table
 	(*Control)(nil),        // 7: tidemark.rowstore.Control
 	(*Entry)(nil),          // 8: tidemark.rowstore.Entry
-	(*Retention)(nil),      // 9: tidemark.rowstore.Retention
-	(*State)(nil),          // 10: tidemark.rowstore.State
-	(*StatusRequest)(nil),  // 11: tidemark.rowstore.StatusRequest
-	(*StatusReply)(nil),    // 12: tidemark.rowstore.StatusReply
-	(*CatalogRequest)(nil), // 13: tidemark.rowstore.CatalogRequest
-	(*CatalogReply)(nil),   // 14: tidemark.rowstore.CatalogReply
-	(*ExecuteRequest)(nil), // 15: tidemark.rowstore.ExecuteRequest
-	(*ExecuteReply)(nil),   // 16: tidemark.rowstore.ExecuteReply
-	(*CommandRequest)(nil), // 17: tidemark.rowstore.CommandRequest
-	(*CreateTables)(nil),   // 18: tidemark.rowstore.CreateTables
-	(*Cover)(nil),          // 19: tidemark.rowstore.Cover
-	(*Retire)(nil),         // 20: tidemark.rowstore.Retire
-	(*SetCursors)(nil),     // 21: tidemark.rowstore.SetCursors
-	(*Tamper)(nil),         // 22: tidemark.rowstore.Tamper
-	(*DropCache)(nil),      // 23: tidemark.rowstore.DropCache
-	(*Apply)(nil),          // 24: tidemark.rowstore.Apply
-	(*CommandReply)(nil),   // 25: tidemark.rowstore.CommandReply
-	(*FollowRequest)(nil),  // 26: tidemark.rowstore.FollowRequest
-	(*Slots)(nil),          // 27: tidemark.rowstore.Slots
-	(*SlotTable)(nil),      // 28: tidemark.rowstore.SlotTable
-	(*Slice)(nil),          // 29: tidemark.rowstore.Slice
-	(*Commit)(nil),         // 30: tidemark.rowstore.Commit
-	(*ReportRequest)(nil),  // 31: tidemark.rowstore.ReportRequest
-	(*View)(nil),           // 32: tidemark.rowstore.View
-	(*GetRequest)(nil),     // 33: tidemark.rowstore.GetRequest
-	(*GetReply)(nil),       // 34: tidemark.rowstore.GetReply
-	(*Span)(nil),           // 35: tidemark.rowstore.Span
-	(*ScanRequest)(nil),    // 36: tidemark.rowstore.ScanRequest
-	(*ScanReply)(nil),      // 37: tidemark.rowstore.ScanReply
-	(*MeasureRequest)(nil), // 38: tidemark.rowstore.MeasureRequest
-	(*Measurement)(nil),    // 39: tidemark.rowstore.Measurement
-	(*MeasureReply)(nil),   // 40: tidemark.rowstore.MeasureReply
-	(*ScrubRequest)(nil),   // 41: tidemark.rowstore.ScrubRequest
-	(*ScrubReply)(nil),     // 42: tidemark.rowstore.ScrubReply
-	(*Unreadable)(nil),     // 43: tidemark.rowstore.Unreadable
-	(*VouchRequest)(nil),   // 44: tidemark.rowstore.VouchRequest
-	(*MendRequest)(nil),    // 45: tidemark.rowstore.MendRequest
-	(*CorruptRequest)(nil), // 46: tidemark.rowstore.CorruptRequest
-	(*CopyRequest)(nil),    // 47: tidemark.rowstore.CopyRequest
-	(*CopyReply)(nil),      // 48: tidemark.rowstore.CopyReply
-	nil,                    // 49: tidemark.rowstore.ExecuteReply.RefusedEntry
-	nil,                    // 50: tidemark.rowstore.CommandReply.RejectedEntry
+	(*SpoolAppend)(nil),    // 9: tidemark.rowstore.SpoolAppend
+	(*SpoolHead)(nil),      // 10: tidemark.rowstore.SpoolHead
+	(*Spool)(nil),          // 11: tidemark.rowstore.Spool
+	(*SpoolRequest)(nil),   // 12: tidemark.rowstore.SpoolRequest
+	(*SpoolReply)(nil),     // 13: tidemark.rowstore.SpoolReply
+	(*Retention)(nil),      // 14: tidemark.rowstore.Retention
+	(*State)(nil),          // 15: tidemark.rowstore.State
+	(*StatusRequest)(nil),  // 16: tidemark.rowstore.StatusRequest
+	(*StatusReply)(nil),    // 17: tidemark.rowstore.StatusReply
+	(*CatalogRequest)(nil), // 18: tidemark.rowstore.CatalogRequest
+	(*CatalogReply)(nil),   // 19: tidemark.rowstore.CatalogReply
+	(*ExecuteRequest)(nil), // 20: tidemark.rowstore.ExecuteRequest
+	(*ExecuteReply)(nil),   // 21: tidemark.rowstore.ExecuteReply
+	(*CommandRequest)(nil), // 22: tidemark.rowstore.CommandRequest
+	(*CreateTables)(nil),   // 23: tidemark.rowstore.CreateTables
+	(*Cover)(nil),          // 24: tidemark.rowstore.Cover
+	(*Retire)(nil),         // 25: tidemark.rowstore.Retire
+	(*SetCursors)(nil),     // 26: tidemark.rowstore.SetCursors
+	(*Tamper)(nil),         // 27: tidemark.rowstore.Tamper
+	(*DropCache)(nil),      // 28: tidemark.rowstore.DropCache
+	(*Apply)(nil),          // 29: tidemark.rowstore.Apply
+	(*CommandReply)(nil),   // 30: tidemark.rowstore.CommandReply
+	(*FollowRequest)(nil),  // 31: tidemark.rowstore.FollowRequest
+	(*Slots)(nil),          // 32: tidemark.rowstore.Slots
+	(*SlotTable)(nil),      // 33: tidemark.rowstore.SlotTable
+	(*Slice)(nil),          // 34: tidemark.rowstore.Slice
+	(*Commit)(nil),         // 35: tidemark.rowstore.Commit
+	(*ReportRequest)(nil),  // 36: tidemark.rowstore.ReportRequest
+	(*View)(nil),           // 37: tidemark.rowstore.View
+	(*GetRequest)(nil),     // 38: tidemark.rowstore.GetRequest
+	(*GetReply)(nil),       // 39: tidemark.rowstore.GetReply
+	(*Span)(nil),           // 40: tidemark.rowstore.Span
+	(*ScanRequest)(nil),    // 41: tidemark.rowstore.ScanRequest
+	(*ScanReply)(nil),      // 42: tidemark.rowstore.ScanReply
+	(*MeasureRequest)(nil), // 43: tidemark.rowstore.MeasureRequest
+	(*Measurement)(nil),    // 44: tidemark.rowstore.Measurement
+	(*MeasureReply)(nil),   // 45: tidemark.rowstore.MeasureReply
+	(*ScrubRequest)(nil),   // 46: tidemark.rowstore.ScrubRequest
+	(*ScrubReply)(nil),     // 47: tidemark.rowstore.ScrubReply
+	(*Unreadable)(nil),     // 48: tidemark.rowstore.Unreadable
+	(*VouchRequest)(nil),   // 49: tidemark.rowstore.VouchRequest
+	(*MendRequest)(nil),    // 50: tidemark.rowstore.MendRequest
+	(*CorruptRequest)(nil), // 51: tidemark.rowstore.CorruptRequest
+	(*CopyRequest)(nil),    // 52: tidemark.rowstore.CopyRequest
+	(*CopyReply)(nil),      // 53: tidemark.rowstore.CopyReply
+	(*Spool_Parcel)(nil),   // 54: tidemark.rowstore.Spool.Parcel
+	nil,                    // 55: tidemark.rowstore.ExecuteReply.RefusedEntry
+	nil,                    // 56: tidemark.rowstore.CommandReply.RejectedEntry
 }
 var file_rowstore_proto_depIdxs = []int32{
 	4,  // 0: tidemark.rowstore.Refusal.fence:type_name -> tidemark.rowstore.Fence
@@ -3852,106 +4422,116 @@ var file_rowstore_proto_depIdxs = []int32{
 	6,  // 4: tidemark.rowstore.Entry.tables:type_name -> tidemark.rowstore.Table
 	7,  // 5: tidemark.rowstore.Entry.control:type_name -> tidemark.rowstore.Control
 	5,  // 6: tidemark.rowstore.Entry.cursors:type_name -> tidemark.rowstore.Cursor
-	9,  // 7: tidemark.rowstore.Entry.retention:type_name -> tidemark.rowstore.Retention
-	3,  // 8: tidemark.rowstore.State.epochs:type_name -> tidemark.rowstore.Point
-	6,  // 9: tidemark.rowstore.State.tables:type_name -> tidemark.rowstore.Table
-	7,  // 10: tidemark.rowstore.State.control:type_name -> tidemark.rowstore.Control
-	5,  // 11: tidemark.rowstore.State.cursors:type_name -> tidemark.rowstore.Cursor
-	9,  // 12: tidemark.rowstore.State.retention:type_name -> tidemark.rowstore.Retention
-	3,  // 13: tidemark.rowstore.StatusRequest.seen:type_name -> tidemark.rowstore.Point
-	0,  // 14: tidemark.rowstore.StatusReply.refusal:type_name -> tidemark.rowstore.Refusal
-	3,  // 15: tidemark.rowstore.StatusReply.head:type_name -> tidemark.rowstore.Point
-	4,  // 16: tidemark.rowstore.StatusReply.fence:type_name -> tidemark.rowstore.Fence
-	5,  // 17: tidemark.rowstore.StatusReply.cursors:type_name -> tidemark.rowstore.Cursor
-	0,  // 18: tidemark.rowstore.CatalogReply.refusal:type_name -> tidemark.rowstore.Refusal
-	6,  // 19: tidemark.rowstore.CatalogReply.tables:type_name -> tidemark.rowstore.Table
-	7,  // 20: tidemark.rowstore.CatalogReply.control:type_name -> tidemark.rowstore.Control
-	3,  // 21: tidemark.rowstore.ExecuteRequest.fetched_at:type_name -> tidemark.rowstore.Point
-	3,  // 22: tidemark.rowstore.ExecuteRequest.seen:type_name -> tidemark.rowstore.Point
-	0,  // 23: tidemark.rowstore.ExecuteReply.refusal:type_name -> tidemark.rowstore.Refusal
-	49, // 24: tidemark.rowstore.ExecuteReply.refused:type_name -> tidemark.rowstore.ExecuteReply.RefusedEntry
-	3,  // 25: tidemark.rowstore.ExecuteReply.fetch_at:type_name -> tidemark.rowstore.Point
-	3,  // 26: tidemark.rowstore.ExecuteReply.head:type_name -> tidemark.rowstore.Point
-	18, // 27: tidemark.rowstore.CommandRequest.create_tables:type_name -> tidemark.rowstore.CreateTables
-	19, // 28: tidemark.rowstore.CommandRequest.prepare:type_name -> tidemark.rowstore.Cover
-	19, // 29: tidemark.rowstore.CommandRequest.reshape:type_name -> tidemark.rowstore.Cover
-	20, // 30: tidemark.rowstore.CommandRequest.retire:type_name -> tidemark.rowstore.Retire
-	4,  // 31: tidemark.rowstore.CommandRequest.move_fence:type_name -> tidemark.rowstore.Fence
-	21, // 32: tidemark.rowstore.CommandRequest.set_cursors:type_name -> tidemark.rowstore.SetCursors
-	24, // 33: tidemark.rowstore.CommandRequest.apply:type_name -> tidemark.rowstore.Apply
-	22, // 34: tidemark.rowstore.CommandRequest.tamper:type_name -> tidemark.rowstore.Tamper
-	23, // 35: tidemark.rowstore.CommandRequest.drop_cache:type_name -> tidemark.rowstore.DropCache
-	6,  // 36: tidemark.rowstore.CreateTables.tables:type_name -> tidemark.rowstore.Table
-	5,  // 37: tidemark.rowstore.SetCursors.cursors:type_name -> tidemark.rowstore.Cursor
-	5,  // 38: tidemark.rowstore.Apply.from:type_name -> tidemark.rowstore.Cursor
-	5,  // 39: tidemark.rowstore.Apply.to:type_name -> tidemark.rowstore.Cursor
-	0,  // 40: tidemark.rowstore.CommandReply.refusal:type_name -> tidemark.rowstore.Refusal
-	50, // 41: tidemark.rowstore.CommandReply.rejected:type_name -> tidemark.rowstore.CommandReply.RejectedEntry
-	27, // 42: tidemark.rowstore.FollowRequest.slots:type_name -> tidemark.rowstore.Slots
-	28, // 43: tidemark.rowstore.Slots.tables:type_name -> tidemark.rowstore.SlotTable
-	0,  // 44: tidemark.rowstore.Slice.refusal:type_name -> tidemark.rowstore.Refusal
-	30, // 45: tidemark.rowstore.Slice.commits:type_name -> tidemark.rowstore.Commit
-	3,  // 46: tidemark.rowstore.Slice.through:type_name -> tidemark.rowstore.Point
-	6,  // 47: tidemark.rowstore.Commit.tables:type_name -> tidemark.rowstore.Table
-	3,  // 48: tidemark.rowstore.ReportRequest.applied:type_name -> tidemark.rowstore.Point
-	3,  // 49: tidemark.rowstore.View.at:type_name -> tidemark.rowstore.Point
-	32, // 50: tidemark.rowstore.GetRequest.view:type_name -> tidemark.rowstore.View
-	0,  // 51: tidemark.rowstore.GetReply.refusal:type_name -> tidemark.rowstore.Refusal
-	32, // 52: tidemark.rowstore.ScanRequest.view:type_name -> tidemark.rowstore.View
-	35, // 53: tidemark.rowstore.ScanRequest.span:type_name -> tidemark.rowstore.Span
-	0,  // 54: tidemark.rowstore.ScanReply.refusal:type_name -> tidemark.rowstore.Refusal
-	32, // 55: tidemark.rowstore.MeasureRequest.view:type_name -> tidemark.rowstore.View
-	35, // 56: tidemark.rowstore.MeasureRequest.spans:type_name -> tidemark.rowstore.Span
-	0,  // 57: tidemark.rowstore.MeasureReply.refusal:type_name -> tidemark.rowstore.Refusal
-	39, // 58: tidemark.rowstore.MeasureReply.spans:type_name -> tidemark.rowstore.Measurement
-	32, // 59: tidemark.rowstore.ScrubRequest.view:type_name -> tidemark.rowstore.View
-	0,  // 60: tidemark.rowstore.ScrubReply.refusal:type_name -> tidemark.rowstore.Refusal
-	35, // 61: tidemark.rowstore.ScrubReply.damaged:type_name -> tidemark.rowstore.Span
-	43, // 62: tidemark.rowstore.ScrubReply.unreadable:type_name -> tidemark.rowstore.Unreadable
-	35, // 63: tidemark.rowstore.Unreadable.span:type_name -> tidemark.rowstore.Span
-	35, // 64: tidemark.rowstore.VouchRequest.mended:type_name -> tidemark.rowstore.Span
-	32, // 65: tidemark.rowstore.MendRequest.view:type_name -> tidemark.rowstore.View
-	35, // 66: tidemark.rowstore.MendRequest.span:type_name -> tidemark.rowstore.Span
-	32, // 67: tidemark.rowstore.CorruptRequest.view:type_name -> tidemark.rowstore.View
-	32, // 68: tidemark.rowstore.CopyRequest.view:type_name -> tidemark.rowstore.View
-	0,  // 69: tidemark.rowstore.CopyReply.refusal:type_name -> tidemark.rowstore.Refusal
-	3,  // 70: tidemark.rowstore.CopyReply.complete:type_name -> tidemark.rowstore.Point
-	0,  // 71: tidemark.rowstore.ExecuteReply.RefusedEntry.value:type_name -> tidemark.rowstore.Refusal
-	11, // 72: tidemark.rowstore.Primary.Status:input_type -> tidemark.rowstore.StatusRequest
-	13, // 73: tidemark.rowstore.Primary.Catalog:input_type -> tidemark.rowstore.CatalogRequest
-	15, // 74: tidemark.rowstore.Primary.Execute:input_type -> tidemark.rowstore.ExecuteRequest
-	17, // 75: tidemark.rowstore.Primary.Command:input_type -> tidemark.rowstore.CommandRequest
-	26, // 76: tidemark.rowstore.Primary.Follow:input_type -> tidemark.rowstore.FollowRequest
-	31, // 77: tidemark.rowstore.Primary.Report:input_type -> tidemark.rowstore.ReportRequest
-	33, // 78: tidemark.rowstore.Storage.Get:input_type -> tidemark.rowstore.GetRequest
-	36, // 79: tidemark.rowstore.Storage.Scan:input_type -> tidemark.rowstore.ScanRequest
-	38, // 80: tidemark.rowstore.Storage.Measure:input_type -> tidemark.rowstore.MeasureRequest
-	41, // 81: tidemark.rowstore.Storage.Scrub:input_type -> tidemark.rowstore.ScrubRequest
-	45, // 82: tidemark.rowstore.Storage.Mend:input_type -> tidemark.rowstore.MendRequest
-	44, // 83: tidemark.rowstore.Storage.Vouch:input_type -> tidemark.rowstore.VouchRequest
-	2,  // 84: tidemark.rowstore.Storage.Forgo:input_type -> tidemark.rowstore.ForgoRequest
-	46, // 85: tidemark.rowstore.Storage.Corrupt:input_type -> tidemark.rowstore.CorruptRequest
-	47, // 86: tidemark.rowstore.Storage.Copy:input_type -> tidemark.rowstore.CopyRequest
-	12, // 87: tidemark.rowstore.Primary.Status:output_type -> tidemark.rowstore.StatusReply
-	14, // 88: tidemark.rowstore.Primary.Catalog:output_type -> tidemark.rowstore.CatalogReply
-	16, // 89: tidemark.rowstore.Primary.Execute:output_type -> tidemark.rowstore.ExecuteReply
-	25, // 90: tidemark.rowstore.Primary.Command:output_type -> tidemark.rowstore.CommandReply
-	29, // 91: tidemark.rowstore.Primary.Follow:output_type -> tidemark.rowstore.Slice
-	1,  // 92: tidemark.rowstore.Primary.Report:output_type -> tidemark.rowstore.Done
-	34, // 93: tidemark.rowstore.Storage.Get:output_type -> tidemark.rowstore.GetReply
-	37, // 94: tidemark.rowstore.Storage.Scan:output_type -> tidemark.rowstore.ScanReply
-	40, // 95: tidemark.rowstore.Storage.Measure:output_type -> tidemark.rowstore.MeasureReply
-	42, // 96: tidemark.rowstore.Storage.Scrub:output_type -> tidemark.rowstore.ScrubReply
-	1,  // 97: tidemark.rowstore.Storage.Mend:output_type -> tidemark.rowstore.Done
-	1,  // 98: tidemark.rowstore.Storage.Vouch:output_type -> tidemark.rowstore.Done
-	1,  // 99: tidemark.rowstore.Storage.Forgo:output_type -> tidemark.rowstore.Done
-	1,  // 100: tidemark.rowstore.Storage.Corrupt:output_type -> tidemark.rowstore.Done
-	48, // 101: tidemark.rowstore.Storage.Copy:output_type -> tidemark.rowstore.CopyReply
-	87, // [87:102] is the sub-list for method output_type
-	72, // [72:87] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	14, // 7: tidemark.rowstore.Entry.retention:type_name -> tidemark.rowstore.Retention
+	9,  // 8: tidemark.rowstore.Entry.spooled:type_name -> tidemark.rowstore.SpoolAppend
+	10, // 9: tidemark.rowstore.SpoolAppend.to:type_name -> tidemark.rowstore.SpoolHead
+	10, // 10: tidemark.rowstore.Spool.heads:type_name -> tidemark.rowstore.SpoolHead
+	54, // 11: tidemark.rowstore.Spool.parcels:type_name -> tidemark.rowstore.Spool.Parcel
+	0,  // 12: tidemark.rowstore.SpoolReply.refusal:type_name -> tidemark.rowstore.Refusal
+	10, // 13: tidemark.rowstore.SpoolReply.heads:type_name -> tidemark.rowstore.SpoolHead
+	3,  // 14: tidemark.rowstore.State.epochs:type_name -> tidemark.rowstore.Point
+	6,  // 15: tidemark.rowstore.State.tables:type_name -> tidemark.rowstore.Table
+	7,  // 16: tidemark.rowstore.State.control:type_name -> tidemark.rowstore.Control
+	5,  // 17: tidemark.rowstore.State.cursors:type_name -> tidemark.rowstore.Cursor
+	14, // 18: tidemark.rowstore.State.retention:type_name -> tidemark.rowstore.Retention
+	11, // 19: tidemark.rowstore.State.spool:type_name -> tidemark.rowstore.Spool
+	3,  // 20: tidemark.rowstore.StatusRequest.seen:type_name -> tidemark.rowstore.Point
+	0,  // 21: tidemark.rowstore.StatusReply.refusal:type_name -> tidemark.rowstore.Refusal
+	3,  // 22: tidemark.rowstore.StatusReply.head:type_name -> tidemark.rowstore.Point
+	4,  // 23: tidemark.rowstore.StatusReply.fence:type_name -> tidemark.rowstore.Fence
+	5,  // 24: tidemark.rowstore.StatusReply.cursors:type_name -> tidemark.rowstore.Cursor
+	0,  // 25: tidemark.rowstore.CatalogReply.refusal:type_name -> tidemark.rowstore.Refusal
+	6,  // 26: tidemark.rowstore.CatalogReply.tables:type_name -> tidemark.rowstore.Table
+	7,  // 27: tidemark.rowstore.CatalogReply.control:type_name -> tidemark.rowstore.Control
+	3,  // 28: tidemark.rowstore.ExecuteRequest.fetched_at:type_name -> tidemark.rowstore.Point
+	3,  // 29: tidemark.rowstore.ExecuteRequest.seen:type_name -> tidemark.rowstore.Point
+	0,  // 30: tidemark.rowstore.ExecuteReply.refusal:type_name -> tidemark.rowstore.Refusal
+	55, // 31: tidemark.rowstore.ExecuteReply.refused:type_name -> tidemark.rowstore.ExecuteReply.RefusedEntry
+	3,  // 32: tidemark.rowstore.ExecuteReply.fetch_at:type_name -> tidemark.rowstore.Point
+	3,  // 33: tidemark.rowstore.ExecuteReply.head:type_name -> tidemark.rowstore.Point
+	23, // 34: tidemark.rowstore.CommandRequest.create_tables:type_name -> tidemark.rowstore.CreateTables
+	24, // 35: tidemark.rowstore.CommandRequest.prepare:type_name -> tidemark.rowstore.Cover
+	24, // 36: tidemark.rowstore.CommandRequest.reshape:type_name -> tidemark.rowstore.Cover
+	25, // 37: tidemark.rowstore.CommandRequest.retire:type_name -> tidemark.rowstore.Retire
+	4,  // 38: tidemark.rowstore.CommandRequest.move_fence:type_name -> tidemark.rowstore.Fence
+	26, // 39: tidemark.rowstore.CommandRequest.set_cursors:type_name -> tidemark.rowstore.SetCursors
+	29, // 40: tidemark.rowstore.CommandRequest.apply:type_name -> tidemark.rowstore.Apply
+	27, // 41: tidemark.rowstore.CommandRequest.tamper:type_name -> tidemark.rowstore.Tamper
+	28, // 42: tidemark.rowstore.CommandRequest.drop_cache:type_name -> tidemark.rowstore.DropCache
+	9,  // 43: tidemark.rowstore.CommandRequest.append_spool:type_name -> tidemark.rowstore.SpoolAppend
+	6,  // 44: tidemark.rowstore.CreateTables.tables:type_name -> tidemark.rowstore.Table
+	5,  // 45: tidemark.rowstore.SetCursors.cursors:type_name -> tidemark.rowstore.Cursor
+	5,  // 46: tidemark.rowstore.Apply.from:type_name -> tidemark.rowstore.Cursor
+	5,  // 47: tidemark.rowstore.Apply.to:type_name -> tidemark.rowstore.Cursor
+	0,  // 48: tidemark.rowstore.CommandReply.refusal:type_name -> tidemark.rowstore.Refusal
+	56, // 49: tidemark.rowstore.CommandReply.rejected:type_name -> tidemark.rowstore.CommandReply.RejectedEntry
+	32, // 50: tidemark.rowstore.FollowRequest.slots:type_name -> tidemark.rowstore.Slots
+	33, // 51: tidemark.rowstore.Slots.tables:type_name -> tidemark.rowstore.SlotTable
+	0,  // 52: tidemark.rowstore.Slice.refusal:type_name -> tidemark.rowstore.Refusal
+	35, // 53: tidemark.rowstore.Slice.commits:type_name -> tidemark.rowstore.Commit
+	3,  // 54: tidemark.rowstore.Slice.through:type_name -> tidemark.rowstore.Point
+	6,  // 55: tidemark.rowstore.Commit.tables:type_name -> tidemark.rowstore.Table
+	3,  // 56: tidemark.rowstore.ReportRequest.applied:type_name -> tidemark.rowstore.Point
+	3,  // 57: tidemark.rowstore.View.at:type_name -> tidemark.rowstore.Point
+	37, // 58: tidemark.rowstore.GetRequest.view:type_name -> tidemark.rowstore.View
+	0,  // 59: tidemark.rowstore.GetReply.refusal:type_name -> tidemark.rowstore.Refusal
+	37, // 60: tidemark.rowstore.ScanRequest.view:type_name -> tidemark.rowstore.View
+	40, // 61: tidemark.rowstore.ScanRequest.span:type_name -> tidemark.rowstore.Span
+	0,  // 62: tidemark.rowstore.ScanReply.refusal:type_name -> tidemark.rowstore.Refusal
+	37, // 63: tidemark.rowstore.MeasureRequest.view:type_name -> tidemark.rowstore.View
+	40, // 64: tidemark.rowstore.MeasureRequest.spans:type_name -> tidemark.rowstore.Span
+	0,  // 65: tidemark.rowstore.MeasureReply.refusal:type_name -> tidemark.rowstore.Refusal
+	44, // 66: tidemark.rowstore.MeasureReply.spans:type_name -> tidemark.rowstore.Measurement
+	37, // 67: tidemark.rowstore.ScrubRequest.view:type_name -> tidemark.rowstore.View
+	0,  // 68: tidemark.rowstore.ScrubReply.refusal:type_name -> tidemark.rowstore.Refusal
+	40, // 69: tidemark.rowstore.ScrubReply.damaged:type_name -> tidemark.rowstore.Span
+	48, // 70: tidemark.rowstore.ScrubReply.unreadable:type_name -> tidemark.rowstore.Unreadable
+	40, // 71: tidemark.rowstore.Unreadable.span:type_name -> tidemark.rowstore.Span
+	40, // 72: tidemark.rowstore.VouchRequest.mended:type_name -> tidemark.rowstore.Span
+	37, // 73: tidemark.rowstore.MendRequest.view:type_name -> tidemark.rowstore.View
+	40, // 74: tidemark.rowstore.MendRequest.span:type_name -> tidemark.rowstore.Span
+	37, // 75: tidemark.rowstore.CorruptRequest.view:type_name -> tidemark.rowstore.View
+	37, // 76: tidemark.rowstore.CopyRequest.view:type_name -> tidemark.rowstore.View
+	0,  // 77: tidemark.rowstore.CopyReply.refusal:type_name -> tidemark.rowstore.Refusal
+	3,  // 78: tidemark.rowstore.CopyReply.complete:type_name -> tidemark.rowstore.Point
+	0,  // 79: tidemark.rowstore.ExecuteReply.RefusedEntry.value:type_name -> tidemark.rowstore.Refusal
+	16, // 80: tidemark.rowstore.Primary.Status:input_type -> tidemark.rowstore.StatusRequest
+	18, // 81: tidemark.rowstore.Primary.Catalog:input_type -> tidemark.rowstore.CatalogRequest
+	20, // 82: tidemark.rowstore.Primary.Execute:input_type -> tidemark.rowstore.ExecuteRequest
+	22, // 83: tidemark.rowstore.Primary.Command:input_type -> tidemark.rowstore.CommandRequest
+	31, // 84: tidemark.rowstore.Primary.Follow:input_type -> tidemark.rowstore.FollowRequest
+	36, // 85: tidemark.rowstore.Primary.Report:input_type -> tidemark.rowstore.ReportRequest
+	12, // 86: tidemark.rowstore.Primary.ReadSpool:input_type -> tidemark.rowstore.SpoolRequest
+	38, // 87: tidemark.rowstore.Storage.Get:input_type -> tidemark.rowstore.GetRequest
+	41, // 88: tidemark.rowstore.Storage.Scan:input_type -> tidemark.rowstore.ScanRequest
+	43, // 89: tidemark.rowstore.Storage.Measure:input_type -> tidemark.rowstore.MeasureRequest
+	46, // 90: tidemark.rowstore.Storage.Scrub:input_type -> tidemark.rowstore.ScrubRequest
+	50, // 91: tidemark.rowstore.Storage.Mend:input_type -> tidemark.rowstore.MendRequest
+	49, // 92: tidemark.rowstore.Storage.Vouch:input_type -> tidemark.rowstore.VouchRequest
+	2,  // 93: tidemark.rowstore.Storage.Forgo:input_type -> tidemark.rowstore.ForgoRequest
+	51, // 94: tidemark.rowstore.Storage.Corrupt:input_type -> tidemark.rowstore.CorruptRequest
+	52, // 95: tidemark.rowstore.Storage.Copy:input_type -> tidemark.rowstore.CopyRequest
+	17, // 96: tidemark.rowstore.Primary.Status:output_type -> tidemark.rowstore.StatusReply
+	19, // 97: tidemark.rowstore.Primary.Catalog:output_type -> tidemark.rowstore.CatalogReply
+	21, // 98: tidemark.rowstore.Primary.Execute:output_type -> tidemark.rowstore.ExecuteReply
+	30, // 99: tidemark.rowstore.Primary.Command:output_type -> tidemark.rowstore.CommandReply
+	34, // 100: tidemark.rowstore.Primary.Follow:output_type -> tidemark.rowstore.Slice
+	1,  // 101: tidemark.rowstore.Primary.Report:output_type -> tidemark.rowstore.Done
+	13, // 102: tidemark.rowstore.Primary.ReadSpool:output_type -> tidemark.rowstore.SpoolReply
+	39, // 103: tidemark.rowstore.Storage.Get:output_type -> tidemark.rowstore.GetReply
+	42, // 104: tidemark.rowstore.Storage.Scan:output_type -> tidemark.rowstore.ScanReply
+	45, // 105: tidemark.rowstore.Storage.Measure:output_type -> tidemark.rowstore.MeasureReply
+	47, // 106: tidemark.rowstore.Storage.Scrub:output_type -> tidemark.rowstore.ScrubReply
+	1,  // 107: tidemark.rowstore.Storage.Mend:output_type -> tidemark.rowstore.Done
+	1,  // 108: tidemark.rowstore.Storage.Vouch:output_type -> tidemark.rowstore.Done
+	1,  // 109: tidemark.rowstore.Storage.Forgo:output_type -> tidemark.rowstore.Done
+	1,  // 110: tidemark.rowstore.Storage.Corrupt:output_type -> tidemark.rowstore.Done
+	53, // 111: tidemark.rowstore.Storage.Copy:output_type -> tidemark.rowstore.CopyReply
+	96, // [96:112] is the sub-list for method output_type
+	80, // [80:96] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_rowstore_proto_init() }
@@ -3959,8 +4539,9 @@ func file_rowstore_proto_init() {
 	if File_rowstore_proto != nil {
 		return
 	}
-	file_rowstore_proto_msgTypes[11].OneofWrappers = []any{}
-	file_rowstore_proto_msgTypes[17].OneofWrappers = []any{
+	file_rowstore_proto_msgTypes[12].OneofWrappers = []any{}
+	file_rowstore_proto_msgTypes[16].OneofWrappers = []any{}
+	file_rowstore_proto_msgTypes[22].OneofWrappers = []any{
 		(*CommandRequest_CreateTables)(nil),
 		(*CommandRequest_Prepare)(nil),
 		(*CommandRequest_Reshape)(nil),
@@ -3971,6 +4552,9 @@ func file_rowstore_proto_init() {
 		(*CommandRequest_Tamper)(nil),
 		(*CommandRequest_DropCache)(nil),
 		(*CommandRequest_Release)(nil),
+		(*CommandRequest_AppendSpool)(nil),
+		(*CommandRequest_CloseSpool)(nil),
+		(*CommandRequest_DropSpool)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3978,7 +4562,7 @@ func file_rowstore_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rowstore_proto_rawDesc), len(file_rowstore_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   51,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

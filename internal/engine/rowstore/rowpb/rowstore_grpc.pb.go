@@ -19,12 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Primary_Status_FullMethodName  = "/tidemark.rowstore.Primary/Status"
-	Primary_Catalog_FullMethodName = "/tidemark.rowstore.Primary/Catalog"
-	Primary_Execute_FullMethodName = "/tidemark.rowstore.Primary/Execute"
-	Primary_Command_FullMethodName = "/tidemark.rowstore.Primary/Command"
-	Primary_Follow_FullMethodName  = "/tidemark.rowstore.Primary/Follow"
-	Primary_Report_FullMethodName  = "/tidemark.rowstore.Primary/Report"
+	Primary_Status_FullMethodName    = "/tidemark.rowstore.Primary/Status"
+	Primary_Catalog_FullMethodName   = "/tidemark.rowstore.Primary/Catalog"
+	Primary_Execute_FullMethodName   = "/tidemark.rowstore.Primary/Execute"
+	Primary_Command_FullMethodName   = "/tidemark.rowstore.Primary/Command"
+	Primary_Follow_FullMethodName    = "/tidemark.rowstore.Primary/Follow"
+	Primary_Report_FullMethodName    = "/tidemark.rowstore.Primary/Report"
+	Primary_ReadSpool_FullMethodName = "/tidemark.rowstore.Primary/ReadSpool"
 )
 
 // PrimaryClient is the client API for Primary service.
@@ -39,6 +40,7 @@ type PrimaryClient interface {
 	Command(ctx context.Context, in *CommandRequest, opts ...grpc.CallOption) (*CommandReply, error)
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Slice], error)
 	Report(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*Done, error)
+	ReadSpool(ctx context.Context, in *SpoolRequest, opts ...grpc.CallOption) (*SpoolReply, error)
 }
 
 type primaryClient struct {
@@ -118,6 +120,16 @@ func (c *primaryClient) Report(ctx context.Context, in *ReportRequest, opts ...g
 	return out, nil
 }
 
+func (c *primaryClient) ReadSpool(ctx context.Context, in *SpoolRequest, opts ...grpc.CallOption) (*SpoolReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SpoolReply)
+	err := c.cc.Invoke(ctx, Primary_ReadSpool_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PrimaryServer is the server API for Primary service.
 // All implementations must embed UnimplementedPrimaryServer
 // for forward compatibility.
@@ -130,6 +142,7 @@ type PrimaryServer interface {
 	Command(context.Context, *CommandRequest) (*CommandReply, error)
 	Follow(*FollowRequest, grpc.ServerStreamingServer[Slice]) error
 	Report(context.Context, *ReportRequest) (*Done, error)
+	ReadSpool(context.Context, *SpoolRequest) (*SpoolReply, error)
 	mustEmbedUnimplementedPrimaryServer()
 }
 
@@ -157,6 +170,9 @@ func (UnimplementedPrimaryServer) Follow(*FollowRequest, grpc.ServerStreamingSer
 }
 func (UnimplementedPrimaryServer) Report(context.Context, *ReportRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Report not implemented")
+}
+func (UnimplementedPrimaryServer) ReadSpool(context.Context, *SpoolRequest) (*SpoolReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadSpool not implemented")
 }
 func (UnimplementedPrimaryServer) mustEmbedUnimplementedPrimaryServer() {}
 func (UnimplementedPrimaryServer) testEmbeddedByValue()                 {}
@@ -280,6 +296,24 @@ func _Primary_Report_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Primary_ReadSpool_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SpoolRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PrimaryServer).ReadSpool(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Primary_ReadSpool_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PrimaryServer).ReadSpool(ctx, req.(*SpoolRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Primary_ServiceDesc is the grpc.ServiceDesc for Primary service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -306,6 +340,10 @@ var Primary_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Report",
 			Handler:    _Primary_Report_Handler,
+		},
+		{
+			MethodName: "ReadSpool",
+			Handler:    _Primary_ReadSpool_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -125,5 +125,5 @@ func NeedsRow(kind record.OpKind) bool { return kind != record.Put && kind != re
 // ReturnsRow reports whether the primary sends an op's resulting row. The
 // caller knows that of any other op already.
 func ReturnsRow(kind record.OpKind) bool {
-	return kind == record.Get || kind == record.Update || kind == record.Add
+	return kind == record.Get || kind == record.Update || kind == record.Add || kind == record.Expect
 }

@@ -22,6 +22,7 @@ const (
 	placedTasksPerSlot = 32
 	leastTaskBytes     = 16 << 20
 	smallTableBytes    = 4 << 20
+	wideRowBytes       = 2 << 10
 	// So many tables are cut at once, and so many extents of each, which lie on different nodes.
 	tablesInFlight, extentsInFlight = 8, 64
 )
@@ -117,8 +118,12 @@ func (c *cutter) tasksOf(ctx context.Context, t *record.Table) (tasks []plan.Tas
 	case c.Direction.ComparesRanges() || c.Direction.ReadsSpans(t):
 		err = pass(live, plan.SweepRange)
 	default:
-		if err = pass(live, plan.SweepRows); err == nil {
-			err = pass(live.Other(), plan.SweepKeys)
+		rows := live
+		if size := c.sizes[t.Name]; c.job.Repeated && !form.Small && c.Sides.Hash() && size.Bytes > wideRowBytes*size.Rows {
+			rows = side.Source // Only its scans hash.
+		}
+		if err = pass(rows, plan.SweepRows); err == nil {
+			err = pass(rows.Other(), plan.SweepKeys)
 		}
 	}
 	if c.Sides.Source.As.Auditor != nil && err == nil && c.job.Kind == plan.Sweep && c.job.Damage == nil {

@@ -25,7 +25,7 @@ func (k *Keeper) SetAside(ctx context.Context, request api.SetAsideRequest) (pla
 	if err != nil {
 		return "", err
 	}
-	target := now.Direction.Live.As.SetAsider
+	target := now.Direction.Live.As.Schemaless
 	t := now.Sides.Table(request.Table)
 	switch {
 	case target == nil:

@@ -64,7 +64,7 @@ func (c *comparison) findLastCopies(ctx context.Context, rows []side.Entry) erro
 	if err := replay.NewTracker(c.now.Direction).AwaitPresent(ctx); err != nil {
 		return err
 	}
-	if noter := source.As.DeletionNoter; noter != nil {
+	if noter := source.As.Noter; noter != nil {
 		if keys, err = noter.NotDeleted(ctx, c.now.State.Epoch, c.table, keys); err != nil || len(keys) == 0 {
 			return err
 		}

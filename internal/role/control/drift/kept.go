@@ -43,7 +43,12 @@ type keeping struct {
 	now schedule.Situation
 	// lenient passes over the excluded columns of a row that is about to be deleted.
 	lenient bool
+	// from is the side that the rows are read on.
+	from side.Role
+	// stranding keeps each row though it has been kept before, and each key that has none.
+	stranding bool
 
+	batches       []string
 	rows          []api.KeptRow
 	ids           []uint64
 	bytes         int
@@ -109,7 +114,7 @@ func (k *Keeper) KeepTable(ctx context.Context, now schedule.Situation, t *recor
 }
 
 func (k *Keeper) beginKeeping(ctx context.Context, now schedule.Situation, lenient bool) (*keeping, error) {
-	keep := &keeping{Keeper: k, now: now, lenient: lenient}
+	keep := &keeping{Keeper: k, now: now, lenient: lenient, from: now.State.Live.Other()}
 	for after := ""; ; {
 		batches, err := k.term.KeptBatches(ctx, after, keptBatchesPerRead)
 		for _, batch := range batches {
@@ -151,12 +156,16 @@ func (k *keeping) all(ctx context.Context, verdicts []plan.Verdict) (durable []p
 	return durable, k.store(ctx)
 }
 
-func (k *keeping) some(ctx context.Context, t *record.Table, verdicts []plan.Verdict) (bytes int, err error) {
+func keysOf(verdicts []plan.Verdict) []record.Key {
 	keys := make([]record.Key, len(verdicts))
 	for i, v := range verdicts {
 		keys[i] = v.Key
 	}
-	entries, err := lookUp(ctx, k.now.Direction.Standby, side.LookupRequest{Table: t, Keys: keys})
+	return keys
+}
+
+func (k *keeping) some(ctx context.Context, t *record.Table, verdicts []plan.Verdict) (bytes int, err error) {
+	entries, err := lookUp(ctx, k.now.Direction.Standby, side.LookupRequest{Table: t, Keys: keysOf(verdicts)})
 	if err == nil && !k.lenient {
 		err = k.refuseExcluded(ctx, t, entries)
 	}
@@ -167,27 +176,41 @@ func (k *keeping) some(ctx context.Context, t *record.Table, verdicts []plan.Ver
 }
 
 func (k *keeping) add(ctx context.Context, t *record.Table, entries []side.Entry) (bytes int, err error) {
-	standby := k.now.State.Live.Other()
-	for _, entry := range slices.DeleteFunc(entries, func(e side.Entry) bool { return !e.Exists() }) {
-		row := api.KeptRow{Time: time.Now().UTC(), Name: k.now.State.Name, Side: standby, Table: t.Name, Key: t.AppendKeyJSON(nil, entry.Key), Detail: entry.Problem}
-		if entry.Row != nil {
+	for _, entry := range entries {
+		row := api.KeptRow{Table: t.Name, Key: t.AppendKeyJSON(nil, entry.Key), Detail: entry.Problem}
+		switch {
+		case entry.Row != nil:
 			row.Values = t.AppendRowJSON(nil, entry.Row)
-		} else if entry.Stored != "" {
+		case entry.Stored != "":
 			row.Values = []byte(entry.Stored)
-		}
-		id := xxh3.HashString(fmt.Sprintf("%s %s %q %s %s", k.now.State.Migration, standby, row.Table, row.Key, row.Values))
-		if _, again := k.kept.Load(id); again {
+		case entry.Exists():
+		case k.stranding:
+			row.Detail = api.Deleted
+		default:
 			continue
 		}
-		for piece, values := range plan.Pieces(row.Values) {
-			if row.Piece, row.Values = piece, values; piece.Part == piece.Parts {
-				k.ids = append(k.ids, id)
-			}
-			size := len(row.Key) + len(row.Values) + len(row.Detail)
-			if k.rows, k.bytes, bytes = append(k.rows, row), k.bytes+size, bytes+size; k.bytes >= keptBatchBytes {
-				if err := k.store(ctx); err != nil {
-					return 0, err
-				}
+		size, err := k.addRow(ctx, row)
+		if bytes += size; err != nil {
+			return 0, err
+		}
+	}
+	return bytes, nil
+}
+
+func (k *keeping) addRow(ctx context.Context, row api.KeptRow) (bytes int, err error) {
+	row.Time, row.Name, row.Side = time.Now().UTC(), k.now.State.Name, k.from
+	id := xxh3.HashString(fmt.Sprintf("%s %s %q %s %s", k.now.State.Migration, k.from, row.Table, row.Key, row.Values))
+	if _, again := k.kept.Load(id); again && !k.stranding {
+		return 0, nil
+	}
+	for piece, values := range plan.Pieces(row.Values) {
+		if row.Piece, row.Values = piece, values; piece.Part == piece.Parts {
+			k.ids = append(k.ids, id)
+		}
+		size := len(row.Key) + len(row.Values) + len(row.Detail)
+		if k.rows, k.bytes, bytes = append(k.rows, row), k.bytes+size, bytes+size; k.bytes >= keptBatchBytes {
+			if err := k.store(ctx); err != nil {
+				return 0, err
 			}
 		}
 	}
@@ -220,6 +243,7 @@ func (k *keeping) store(ctx context.Context) error {
 		for _, id := range k.ids {
 			k.kept.Store(id, true)
 		}
+		k.batches = append(k.batches, batch.Name)
 		k.stored, k.count, k.rows, k.ids, k.bytes = k.stored+int64(batch.Bytes), k.count+int64(len(k.ids)), nil, nil, 0
 		return nil
 	})
@@ -229,19 +253,25 @@ func (k *keeping) announce(ctx context.Context) error {
 	if k.count == 0 {
 		return nil
 	}
-	text := fmt.Sprintf("kept %s of the %s; list them with `tidemark kept`", human.Plural(k.count, "row"), k.now.State.Live.Other())
+	text := fmt.Sprintf("kept %s of the %s; list them with `tidemark kept`", human.Plural(k.count, "row"), k.from)
 	_, err := k.term.Apply(ctx, migration.Noted{By: api.Operator(ctx), Text: text})
 	return err
 }
 
 // KeptRows implements api.KeptRows.
 func (k *Keeper) KeptRows(ctx context.Context, request api.KeptRequest) (page api.KeptPage, err error) {
-	batches, err := k.term.KeptBatches(ctx, request.After, 1)
+	list := k.term.KeptBatches
+	if request.Stranded {
+		list = k.term.StrandedBatches
+	}
+	batches, err := list(ctx, request.After, 1)
 	if len(batches) == 0 || err != nil {
 		return page, err
 	}
 	page.Last = batches[0].Name
-	page.Rows, err = k.term.KeptRows(ctx, batches[0])
+	if page.Rows, err = k.term.KeptRows(ctx, batches[0]); err == nil && request.Stranded {
+		page.Torn, err = k.term.Torn(ctx, batches[0])
+	}
 	return page, err
 }
 

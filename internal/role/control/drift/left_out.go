@@ -11,8 +11,11 @@ import (
 
 // leftOut asks the source for its tables only if the file chooses among them.
 func leftOut(ctx context.Context, sides *plan.Sides) (api.LeftOut, error) {
-	left := api.LeftOut{Tables: []string{}, Columns: map[string][]string{}}
+	left := api.LeftOut{Tables: []string{}, Columns: map[string][]string{}, Fields: map[string][]string{}}
 	for _, t := range sides.Tables {
+		if len(t.Ignored) > 0 {
+			left.Fields[t.Name] = t.Ignored
+		}
 		for _, c := range t.Columns {
 			if c.Excluded {
 				left.Columns[t.Name] = append(left.Columns[t.Name], c.Name)
@@ -23,6 +26,9 @@ func leftOut(ctx context.Context, sides *plan.Sides) (api.LeftOut, error) {
 		return left, nil
 	}
 	names, err := precheck.TableNames(ctx, sides.Source)
-	left.Tables = append(left.Tables, slices.DeleteFunc(names, func(name string) bool { return sides.Table(name) != nil })...)
+	left.Tables = append(left.Tables, slices.DeleteFunc(names, func(name string) bool {
+		root, _ := sides.File.Mapping.RootOf(name)
+		return sides.Table(root) != nil
+	})...)
 	return left, err
 }

@@ -20,10 +20,14 @@ func (k *Keeper) Orphans(ctx context.Context, after int) (page []api.Orphan, err
 	bytes := 0
 	err = eachOrphan(ctx, now, func(o side.Orphan) {
 		if after--; after < 0 && bytes < orphansPageBytes {
-			page, bytes = append(page, api.Orphan{Table: o.Table, Key: o.Name, Detail: o.Rule}), bytes+len(o.Table)+len(o.Name)+len(o.Rule)
+			page, bytes = append(page, orphanOf(o)), bytes+len(o.Table)+len(o.Name)+len(o.Rule)
 		}
 	})
 	return page, err
+}
+
+func orphanOf(o side.Orphan) api.Orphan {
+	return api.Orphan{Table: o.Table, Key: o.Name, Detail: o.Rule}
 }
 
 func eachOrphan(ctx context.Context, now schedule.Situation, visit func(side.Orphan)) error {

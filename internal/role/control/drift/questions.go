@@ -34,7 +34,7 @@ func (k *Keeper) gather(ctx context.Context, now schedule.Situation, suspects []
 		}
 	}
 	open, asked := k.ask(byLane), time.Now()
-	changes := time.NewTicker(duty.Tick)
+	changes := time.NewTicker(duty.Tick) //nolint:forbidigo // it ends with the round
 	defer changes.Stop()
 	for timeout := time.After(roundTimeout + suspectTimeout*time.Duration(len(merged))); len(open) > 0; {
 		select {

@@ -7,7 +7,6 @@
 package drift
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/base/fanout"
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/verify"
@@ -49,6 +47,8 @@ type Keeper struct {
 	accused chansync.Signal
 	answers chan api.Answer
 	drift   atomic.Int64
+	// misread counts the Sampled suspects that were found to differ.
+	misread atomic.Int64
 	sample  sample
 	pace    *pace
 	// kept has the digests of the rows that this term has kept, so that work which is tried again keeps none twice.
@@ -85,16 +85,14 @@ func New(ctx context.Context, term *duty.Term) (*Keeper, error) {
 
 // Start starts the rounds.
 func (k *Keeper) Start(ctx context.Context) {
-	k.term.Every(ctx, 0, "gather verdicts", func(_ context.Context, now schedule.Situation) error {
-		// A round may outlast a look at the sides.
-		ctx, cancel := context.WithTimeout(ctx, longestRound+duty.LookTimeout)
-		defer cancel()
-		return k.runRound(ctx, now)
-	})
+	k.term.Loop(ctx, duty.Chore{What: "gather verdicts", Limit: longestRound + duty.LookTimeout, Do: k.runRound})
 }
 
 // Count returns how many keys are known to differ.
 func (k *Keeper) Count() int64 { return k.drift.Load() }
+
+// Misread returns how many sampled reads this term has found to differ.
+func (k *Keeper) Misread() int64 { return k.misread.Load() }
 
 func (k *Keeper) recount(ctx context.Context) error {
 	drift, err := k.term.CountDrift(ctx)
@@ -159,10 +157,12 @@ func (k *Keeper) Late() bool {
 func (k *Keeper) runRound(ctx context.Context, now schedule.Situation) error {
 	if now.State.StartingOver() {
 		k.dropCounts()
-		return retry.Sleep(ctx, duty.Tick/4)
+		k.rest(ctx, duty.Tick/4)
+		return nil
 	}
 	if full, err := k.haltIfFull(ctx, now); full || err != nil {
-		return cmp.Or(err, retry.Sleep(ctx, duty.Tick))
+		k.rest(ctx, duty.Tick)
+		return err
 	}
 	batches, err := k.nextBatches(ctx)
 	if err != nil {
@@ -179,12 +179,17 @@ func (k *Keeper) runRound(ctx context.Context, now schedule.Situation) error {
 	if len(verdicts) > 0 {
 		return k.record(ctx, batches, verdicts)
 	}
+	k.rest(ctx, 2*duty.Tick)
+	return nil
+}
+
+// rest waits for new suspects, at most so long.
+func (k *Keeper) rest(ctx context.Context, longest time.Duration) {
 	select {
 	case <-k.accused:
-	case <-time.After(2 * duty.Tick):
+	case <-time.After(longest):
 	case <-ctx.Done():
 	}
-	return nil
 }
 
 // nextBatches returns a round's batches. A lap takes in those that were stored
@@ -234,7 +239,9 @@ func (k *Keeper) dueForRecheck(ctx context.Context) (suspects []plan.Suspect, er
 func (k *Keeper) record(ctx context.Context, batches []records.Batch, verdicts map[suspectID]plan.Verdict) error {
 	for _, verdict := range verdicts {
 		if verdict.Kind != plan.Equal {
-			k.uncounted++
+			if k.uncounted++; verdict.Sampled {
+				k.misread.Add(1)
+			}
 		}
 	}
 	if err := k.term.Record(ctx, slices.Collect(maps.Values(verdicts))); err != nil {

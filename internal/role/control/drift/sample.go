@@ -71,13 +71,13 @@ func (k *Keeper) Sample(state *plan.State) (keys []api.DriftedKey) {
 		if t == nil {
 			continue
 		}
-		key := api.DriftedKey{Mismatch: mismatchOf(state, t, v)}
+		key := api.DriftedKey{Mismatch: mismatchOf(state, t, v), Refused: refused(v)}
 		switch live := state.Live; {
 		case v.Detail == side.OrphanInTheWay:
 			key.WayOn = "it is written by itself, once MongoDB has deleted an old copy that a chunk's move left behind"
 		case v.Rejected():
 			key.WayOn = fmt.Sprintf("the %s refuses the row, so correct or delete it on the %s", live.Other(), live)
-			if sides.Side(live).As.SetAsider != nil {
+			if sides.Side(live).As.Schemaless != nil {
 				key.WayOn += ", or keep it whole with `tidemark set-aside`"
 			}
 		case slices.ContainsFunc(state.LiveDamage(), func(f plan.Finding) bool { return f.Table == v.Table }):

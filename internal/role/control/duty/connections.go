@@ -3,13 +3,14 @@ package duty
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/records"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -27,6 +28,13 @@ type Connections struct {
 	sides *plan.Sides
 	// unopened says that the latest try to open the sides failed.
 	unopened atomic.Bool
+	failed   atomic.Pointer[failedOpen]
+}
+
+// failedOpen is a try to open the sides that has had all its time, under a revision of the state.
+type failedOpen struct {
+	revision int64
+	err      error
 }
 
 // NewConnections returns connections that must be closed.
@@ -34,18 +42,24 @@ func NewConnections(r *records.Records, open side.Opener) *Connections {
 	return &Connections{Records: r, reigns: reigns{records: r}, lock: chansync.NewLock(), plain: open}
 }
 
-// Open is a side.Opener, whose sides can be prepared only while their migration is under way.
+// Open is a side.Opener. Unless the config says otherwise, its side can be prepared only while its migration is under way.
 func (c *Connections) Open(ctx context.Context, config side.Config) (side.Side, error) {
-	config.Confirm, config.Reigns = c.confirmation(config.Migration), &c.reigns
+	if config.Confirm == nil {
+		config.Confirm = c.confirmation(config.Migration)
+	}
+	if config.Reigns == nil {
+		config.Reigns = &c.reigns
+	}
 	config.StandsBy = func(ctx context.Context) (bool, error) {
 		state, err := c.Records.Refresh(ctx)
 		return err == nil && state.Migration == config.Migration && state.Live == side.Target, err
 	}
-	s, err := c.plain(ctx, config)
-	if err == nil && config.Migration != "" {
-		s.Store = successor{Store: s.Store, config: config, connections: c}
-	}
-	return s, err
+	return c.plain(ctx, config)
+}
+
+// Confirmation returns the side.Config.Confirm of a migration.
+func (t *Term) Confirmation(migration string) func(context.Context) error {
+	return t.connections.confirmation(migration)
 }
 
 func (c *Connections) confirmation(migration string) func(context.Context) error {
@@ -64,17 +78,47 @@ func underWay(state *plan.State) bool {
 
 // Situation returns the latest state that this node has seen, with the sides
 // open if the migration is starting or running. An error comes with the state too.
+// A caller that has waited for another's try shares its failure, since a dozen tries in turn would take minutes.
 func (c *Connections) Situation(ctx context.Context) (schedule.Situation, error) {
+	earlier := c.failed.Load()
 	if err := c.lock.Acquire(ctx); err != nil {
-		state := c.Records.Latest()
-		return schedule.Situation{State: state.State, Revision: state.Revision, Serial: state.Serial}, err
+		return c.latest(), err
 	}
+	if failed, now := c.failed.Load(), c.latest(); failed != earlier && failed.revision == now.Revision && c.sides == nil {
+		c.lock.Release()
+		return now, failed.err
+	}
+	return c.situationAndRelease(ctx)
+}
+
+// latest returns the situation without the sides.
+func (c *Connections) latest() schedule.Situation {
+	state := c.Records.Latest()
+	return schedule.Situation{State: state.State, Revision: state.Revision, Serial: state.Serial}
+}
+
+var errUnopened = errors.New("the sides do not both open")
+
+// situationIfOpen is Situation, but fails as soon as any try to open the sides has. To wait in line for its own would take as long as every try ahead.
+func (c *Connections) situationIfOpen(ctx context.Context) (schedule.Situation, error) {
+	for ctx.Err() == nil && !c.unopened.Load() {
+		wait, cancel := context.WithTimeout(ctx, Tick)
+		err := c.lock.Acquire(wait)
+		if cancel(); err == nil && !c.unopened.Load() {
+			return c.situationAndRelease(ctx)
+		} else if err == nil {
+			c.lock.Release()
+		}
+	}
+	return c.latest(), errUnopened
+}
+
+func (c *Connections) situationAndRelease(ctx context.Context) (schedule.Situation, error) {
 	defer c.lock.Release()
 	for {
-		state := c.Records.Latest()
-		now := schedule.Situation{State: state.State, Revision: state.Revision, Serial: state.Serial}
-		active := underWay(state.State)
-		if c.sides != nil && (!active || !c.sides.Matches(state.State)) {
+		now := c.latest()
+		active := underWay(now.State)
+		if c.sides != nil && (!active || !c.sides.Matches(now.State)) {
 			go c.sides.Close()
 			c.sides = nil
 		}
@@ -82,7 +126,7 @@ func (c *Connections) Situation(ctx context.Context) (schedule.Situation, error)
 			return now, nil
 		}
 		if c.sides != nil {
-			now.Sides, now.Direction = c.sides, c.sides.Direction(state.Live)
+			now.Sides, now.Direction = c.sides, c.sides.Direction(now.State.Live)
 			return now, nil
 		}
 		if err := c.open(ctx); err != nil {
@@ -91,8 +135,8 @@ func (c *Connections) Situation(ctx context.Context) (schedule.Situation, error)
 	}
 }
 
-func (c *Connections) open(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+func (c *Connections) open(caller context.Context) error {
+	ctx, cancel := context.WithTimeout(caller, openTimeout)
 	defer cancel()
 	p, err := c.Records.Plan(ctx)
 	if err != nil {
@@ -106,7 +150,9 @@ func (c *Connections) open(ctx context.Context) error {
 		return errors.New("the plan changed while it was being read")
 	}
 	c.sides, err = p.Open(ctx, c.Open)
-	c.unopened.Store(err != nil)
+	if c.unopened.Store(err != nil); err != nil && caller.Err() == nil {
+		c.failed.Store(&failedOpen{state.Revision, err})
+	}
 	return err
 }
 
@@ -126,28 +172,25 @@ func (c *Connections) Alone(ctx context.Context, state *plan.State, role side.Ro
 	return do(ctx, p, s)
 }
 
-// whileUnopened repeats a duty, until ctx ends, whenever the sides of a running migration do not both open.
-// It keeps one side open by itself for that, and the situation lacks the other.
-func (c *Connections) whileUnopened(ctx context.Context, role side.Role, interval time.Duration, duty func(context.Context, schedule.Situation)) {
-	needed := func(state *plan.State) bool { return state.Stage == plan.Running && c.unopened.Load() }
-	for retry.Sleep(ctx, max(interval, time.Second)) == nil {
-		if state := c.Records.Latest().State; needed(state) {
-			// Only the opening has Alone's deadline.
-			_ = c.Alone(ctx, state, role, func(_ context.Context, p *plan.Plan, s side.Side) error {
-				sides := &plan.Sides{Plan: p, Source: s}
-				if role == side.Target {
-					sides = &plan.Sides{Plan: p, Target: s}
-				}
-				for state := c.Records.Latest().State; needed(state) && p.Matches(state); state = c.Records.Latest().State {
-					duty(ctx, schedule.Situation{State: state, Sides: sides, Direction: sides.Direction(state.Live)})
-					if err := retry.Sleep(ctx, interval); err != nil {
-						return err
-					}
-				}
-				return nil
-			})
-		}
+// WithSource runs do on a state's sides if they are open, and otherwise on its source alone. It never waits for the target.
+func (t *Term) WithSource(ctx context.Context, state *plan.State, do func(*plan.Sides) error) error {
+	if sides := t.Board.OpenSides(); sides != nil && sides.Matches(state) {
+		return do(sides)
 	}
+	opening, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	p, err := t.Plan(opening)
+	if err != nil {
+		return err
+	} else if !p.Matches(state) {
+		return migration.ErrOvertaken
+	}
+	source, err := t.Open(opening, p.Config(side.Source))
+	if err != nil {
+		return fmt.Errorf("open the source: %w", err)
+	}
+	defer source.Close()
+	return do(p.With(source, side.Side{}))
 }
 
 // Close closes the sides.

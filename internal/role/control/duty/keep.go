@@ -2,13 +2,8 @@ package duty
 
 import (
 	"context"
-	"log/slog"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/retry"
-	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -18,101 +13,57 @@ const (
 	evictInterval = 250 * time.Millisecond
 	// keepTime bounds one round of either.
 	keepTime = 10 * time.Second
+	// A feed that runs makes its own horizons. One that has not moved for stillTime may not be running.
+	stillTime = 3 * time.Second
 )
 
-// KeepSides does for the sides what their databases do not, until ctx ends: it
-// fences new users, and frees the locks of processes that have died. A failure
-// that lasts also fails the rehearsal, which is where the operator sees it.
-func (c *Connections) KeepSides(ctx context.Context) {
-	var duties sync.WaitGroup
-	defer duties.Wait()
-	for _, role := range []side.Role{side.Source, side.Target} {
-		duties.Go(func() {
-			c.repeat(ctx, role, keepInterval, "keep the fence of the "+string(role), func(ctx context.Context, now schedule.Situation) error {
-				if keeper := now.Sides.Side(role).As.Keeper; keeper != nil {
-					return keeper.KeepFence(ctx)
-				}
-				return nil
-			})
-		})
-		duties.Go(func() {
-			c.repeat(ctx, role, evictInterval, "end abandoned transactions", func(ctx context.Context, now schedule.Situation) error {
-				if evicter := now.Sides.Side(role).As.Evicter; evicter != nil && (role == now.State.Live || role == side.Target && len(now.Sides.Moved) > 0) {
-					return evicter.EndAbandoned(ctx)
-				}
-				return nil
-			})
-		})
-	}
-	c.keepAfterEnd(ctx)
+// KeepSides starts doing for the sides what their databases do not: it fences
+// new users, and frees the locks of processes that have died. A failure that
+// lasts also fails the rehearsal, which is where the operator sees it.
+//
+// It goes on with an ended migration's target, which the gateways may still serve, and whose fence may stay.
+func (t *Term) KeepSides(ctx context.Context) {
+	t.Loop(ctx, keepFence(side.Source, OnlySource))
+	t.Loop(ctx, keepFence(side.Target, OnlyTarget), keepFence(side.Target, EndedTarget), t.noteHorizons())
+	t.Loop(ctx, evict(side.Source, OnlySource))
+	t.Loop(ctx, evict(side.Target, OnlyTarget), evict(side.Target, EndedTarget))
 }
 
-// keepAfterEnd goes on with an ended migration's target, which the gateways may still serve, and whose fence may stay.
-func (c *Connections) keepAfterEnd(ctx context.Context) {
-	for retry.Sleep(ctx, evictInterval) == nil {
-		state := c.Records.Latest()
-		if !state.Over() {
-			continue
+func keepFence(role side.Role, needs Needs) Chore {
+	return upkeep("keep the fence of the "+string(role), needs, keepInterval, func(ctx context.Context, now schedule.Situation) error {
+		if keeper := now.Sides.Side(role).As.Keeper; keeper != nil {
+			return keeper.KeepFence(ctx)
 		}
-		target, err := c.openEnded(ctx)
-		if err != nil {
-			_ = retry.Sleep(ctx, keepTime) // The operator may well have dropped Tidemark's user by now.
-			continue
-		}
-		var duties sync.WaitGroup
-		repeat := func(interval time.Duration, duty func(context.Context) error) {
-			for retry.Sleep(ctx, interval) == nil && c.Records.Latest().Migration == state.Migration && c.Records.Latest().PlanRevision == state.PlanRevision {
-				round, cancel := context.WithTimeout(ctx, keepTime)
-				if duty(round) != nil {
-					_ = retry.Sleep(ctx, time.Second)
-				}
-				cancel()
-			}
-		}
-		if keeper := target.As.Keeper; keeper != nil {
-			duties.Go(func() { repeat(keepInterval, keeper.KeepFence) })
-		}
-		repeat(evictInterval, func(ctx context.Context) error {
-			if evicter := target.As.Evicter; evicter != nil {
-				return evicter.EndAbandoned(ctx)
-			}
+		return nil
+	})
+}
+
+// noteHorizons lets the lanes apply a backlog while the rest of it is read. They would otherwise wait for the spool to have it all.
+func (t *Term) noteHorizons() Chore {
+	return upkeep("note a horizon in the target's log", OnlyTarget, keepInterval, func(ctx context.Context, now schedule.Situation) error {
+		keeper, state := now.Sides.Target.As.Keeper, now.State
+		if keeper == nil || state.Live != side.Target || state.Switch != nil || state.Halt != nil || !state.Paused && t.Board.Replication().Still < stillTime {
 			return nil
-		})
-		duties.Wait()
-		target.Close()
-	}
+		}
+		return keeper.NoteHorizon(ctx)
+	})
 }
 
-func (c *Connections) openEnded(ctx context.Context) (side.Side, error) {
-	ctx, cancel := context.WithTimeout(ctx, openTimeout)
-	defer cancel()
-	p, err := c.Records.Plan(ctx)
-	if err != nil {
-		return side.Side{}, err
-	}
-	config := p.Config(side.Target)
-	config.Migration = ""
-	return c.Open(ctx, config)
+func evict(role side.Role, needs Needs) Chore {
+	return upkeep("end abandoned transactions on the "+string(role), needs, evictInterval, func(ctx context.Context, now schedule.Situation) error {
+		serves := role == now.State.Live || needs == EndedTarget || role == side.Target && len(now.Sides.Moved) > 0
+		if keeper := now.Sides.Side(role).As.Keeper; keeper != nil && serves {
+			return keeper.EndAbandoned(ctx)
+		}
+		return nil
+	})
 }
 
-// repeat does a duty on one side while a migration runs, whether or not the other opens, and logs the first of a run of failures.
-func (c *Connections) repeat(ctx context.Context, role side.Role, interval time.Duration, what string, duty func(context.Context, schedule.Situation) error) {
-	var failing atomic.Bool
-	round := func(ctx context.Context, now schedule.Situation) {
-		limited, cancel := context.WithTimeout(ctx, keepTime)
-		defer cancel()
-		if err := duty(limited, now); !failing.Swap(err != nil) && err != nil && ctx.Err() == nil {
-			slog.Warn("failed, and will try again", "what", what, "error", err)
+func upkeep(what string, needs Needs, interval time.Duration, do func(context.Context, schedule.Situation) error) Chore {
+	return Chore{What: what, Do: do, Needs: needs, Limit: keepTime, Quiet: true, Pace: func(failures int) time.Duration {
+		if failures > 0 && needs == EndedTarget {
+			return interval + time.Second
 		}
-	}
-	var alone sync.WaitGroup
-	defer alone.Wait()
-	alone.Go(func() { c.whileUnopened(ctx, role, interval, round) })
-	loop := c.Rounds.Join(what)
-	defer loop.Leave()
-	for loop.Next(ctx, interval) == nil {
-		if now, err := c.Situation(ctx); err == nil && now.State.Stage == plan.Running {
-			round(ctx, now)
-		}
-	}
+		return interval
+	}}
 }

@@ -31,7 +31,8 @@ type Reach struct {
 
 // Watch keeps a Reach up to date until ctx ends.
 func (r *Reach) Watch(ctx context.Context, c *Connections) {
-	for failed, passed := time.Now(), time.Now(); retry.Sleep(ctx, reachInterval) == nil; {
+	failed, passed := time.Now(), time.Now()
+	_ = retry.Fixed(reachInterval).Until(ctx, func() (bool, error) {
 		switch {
 		case !r.Wanted.Load() || !slices.Contains([]plan.Stage{plan.Running, plan.Ending}, c.Records.Latest().Stage):
 			failed, passed = time.Now(), time.Now()
@@ -42,7 +43,8 @@ func (r *Reach) Watch(ctx context.Context, c *Connections) {
 		}
 		r.CutOff.Store(time.Since(passed) > cutOffAfter)
 		r.Sound.Store(time.Since(failed) > inReachAfter)
-	}
+		return false, nil
+	})
 }
 
 // reach reads every fence, which is the least that a switch must be able to do.

@@ -2,9 +2,12 @@ package duty
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tidemark/tidemark/internal/base/fanout"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/witness"
 	"github.com/tidemark/tidemark/internal/role/control/records"
 )
@@ -15,7 +18,7 @@ type reigns struct {
 	witness.Witnesses
 	records *records.Records
 	loading atomic.Bool
-	// metFormer has the address of each former primary that a side has passed over since CloseFormer last looked.
+	// metFormer has the address of each former primary that a side has passed over since EachFormer last visited it.
 	metFormer sync.Map
 }
 
@@ -52,3 +55,25 @@ func (r *reigns) load() {
 
 // Reigns returns what the sides of this node know of the databases' primaries.
 func (t *Term) Reigns() *witness.Witnesses { return &t.connections.reigns.Witnesses }
+
+// EachFormer visits, all at once, the former primaries that have been met, each with an opener for that server alone.
+// One whose visit fails is visited again by the next call.
+func (t *Term) EachFormer(visit func(address string, open side.Opener) error) error {
+	known := &t.connections.reigns
+	var met []string
+	for address := range known.metFormer.Range {
+		met = append(met, address.(string))
+	}
+	return errors.Join(fanout.All(len(met), fanout.NoLimit, func(i int) error {
+		known.metFormer.Delete(met[i])
+		err := visit(met[i], func(ctx context.Context, config side.Config) (side.Side, error) {
+			config.Reigns = formerReigns{known, met[i]}
+			return t.connections.Open(ctx, config)
+		})
+		if err == nil || errors.Is(err, side.ErrNoFormer) {
+			return nil
+		}
+		known.MetFormer(met[i])
+		return err
+	})...)
+}

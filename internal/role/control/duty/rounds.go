@@ -15,13 +15,13 @@ import (
 // The zero value is ready for use.
 type Rounds struct {
 	mu    sync.Mutex
-	loops []*Loop
+	loops []*Pacer
 	// calls counts those of Await.
 	calls uint64
 }
 
-// Loop paces one repeated duty.
-type Loop struct {
+// Pacer paces one loop.
+type Pacer struct {
 	rounds *Rounds
 	what   string
 	hurry  chansync.Signal
@@ -30,40 +30,43 @@ type Loop struct {
 }
 
 // Join adds a duty, which must Leave.
-func (r *Rounds) Join(what string) *Loop {
+func (r *Rounds) Join(what string) *Pacer {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	l := &Loop{rounds: r, what: what, hurry: chansync.NewSignal()}
-	r.loops = append(r.loops, l)
-	return l
+	p := &Pacer{rounds: r, what: what, hurry: chansync.NewSignal()}
+	r.loops = append(r.loops, p)
+	return p
 }
 
 // Leave ends the duty.
-func (l *Loop) Leave() {
-	r := l.rounds
+func (p *Pacer) Leave() {
+	r := p.rounds
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.loops = slices.DeleteFunc(r.loops, func(other *Loop) bool { return other == l })
+	r.loops = slices.DeleteFunc(r.loops, func(other *Pacer) bool { return other == p })
 }
 
 // Next ends a round, if one has begun, and begins the next after a pause, which Await cuts short.
-func (l *Loop) Next(ctx context.Context, pause time.Duration) error {
-	r := l.rounds
+func (p *Pacer) Next(ctx context.Context, pause time.Duration) error {
+	r := p.rounds
 	r.mu.Lock()
-	l.served = l.began
+	p.served = p.began
 	r.mu.Unlock()
 	timer := time.NewTimer(pause)
 	defer timer.Stop()
 	select {
 	case <-timer.C:
-	case <-l.hurry:
+	case <-p.hurry:
 	case <-ctx.Done():
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	l.began = r.calls
+	p.began = r.calls
 	return ctx.Err()
 }
+
+// awaited reports whether a call of Await waits for the round that has begun.
+func (p *Pacer) awaited() bool { return p.began > p.served }
 
 // Calls counts the calls of Await. A duty that skips work which it has done lately does it again if this has risen.
 func (r *Rounds) Calls() uint64 {
@@ -89,12 +92,12 @@ func (r *Rounds) Await(ctx context.Context) error {
 func (r *Rounds) hurry(call uint64) (late []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, l := range r.loops {
-		if l.began < call {
-			l.hurry.Raise()
+	for _, p := range r.loops {
+		if p.began < call {
+			p.hurry.Raise()
 		}
-		if l.served < call {
-			late = append(late, l.what)
+		if p.served < call {
+			late = append(late, p.what)
 		}
 	}
 	return late

@@ -2,6 +2,8 @@ package duty
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -25,6 +27,22 @@ func (s *Stretch) Read(ctx context.Context, of side.Side, next func(side.Log) (s
 			return err
 		}
 		s.After = side.Later(s.After, batch.Through)
+	}
+	return nil
+}
+
+// ReadUnlessSilent is Read, and fails if a batch takes longer than patience.
+func (s *Stretch) ReadUnlessSilent(ctx context.Context, of side.Side, patience time.Duration, next func(context.Context, side.Log) (side.LogBatch, error)) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	silence := time.AfterFunc(patience, func() { stop(errors.New("the log gave nothing for " + patience.String())) })
+	defer silence.Stop()
+	err := s.Read(ctx, of, func(log side.Log) (side.LogBatch, error) {
+		defer silence.Reset(patience)
+		return next(ctx, log)
+	})
+	if err != nil {
+		return errors.Join(err, context.Cause(ctx))
 	}
 	return nil
 }

@@ -10,9 +10,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
@@ -48,6 +48,7 @@ type Term struct {
 	connections *Connections
 	saving      chansync.Lock
 	duties      sync.WaitGroup
+	loops       atomic.Int32
 }
 
 // NewTerm goes on from the saved progress.
@@ -76,10 +77,14 @@ func (t *Term) Wait() { t.duties.Wait() }
 func (t *Term) Situation(ctx context.Context) (schedule.Situation, error) {
 	now, err := t.connections.Situation(ctx)
 	if err == nil {
-		t.Board.Follow(now)
-		t.Progress.follow(now)
+		t.follow(now)
 	}
 	return now, err
+}
+
+func (t *Term) follow(now schedule.Situation) {
+	t.Board.Follow(now)
+	t.Progress.follow(now)
 }
 
 // Running returns the current situation, or refuses if no migration is running.
@@ -94,55 +99,9 @@ func (t *Term) Running(ctx context.Context) (schedule.Situation, error) {
 	return now, err
 }
 
-// Every does a duty over and over while a migration is running.
-func (t *Term) Every(ctx context.Context, interval time.Duration, what string, duty func(context.Context, schedule.Situation) error) {
-	t.every(ctx, t.Rounds.Join(what), interval, what, duty)
-}
-
-// EveryLong is Every for a duty whose round takes as long as a table is large. Like a job, it is outside the Rounds.
-func (t *Term) EveryLong(ctx context.Context, interval time.Duration, what string, duty func(context.Context, schedule.Situation) error) {
-	t.every(ctx, new(Rounds).Join(what), interval, what, duty)
-}
-
-func (t *Term) every(ctx context.Context, loop *Loop, interval time.Duration, what string, duty func(context.Context, schedule.Situation) error) {
-	t.Go(func() {
-		defer loop.Leave()
-		for pause := time.Duration(0); loop.Next(ctx, pause) == nil; {
-			now, err := t.Situation(ctx)
-			if pause = Tick / 4; err != nil || now.State.Stage != plan.Running {
-				t.Keep(ctx, what, nil)
-				continue
-			}
-			dutyCtx, cancel := context.WithTimeout(ctx, LookTimeout)
-			err = duty(dutyCtx, now)
-			cancel()
-			if t.Keep(ctx, what, err); err == nil {
-				pause = interval
-			} else {
-				pause = max(min(interval, time.Second), Tick)
-			}
-		}
-	})
-}
-
-// EveryOn is Every for a duty that needs only one side. While the sides do not both open, it opens that one by itself,
-// and the situation then lacks the other.
-func (t *Term) EveryOn(ctx context.Context, role side.Role, interval time.Duration, what string, duty func(context.Context, schedule.Situation) error) {
-	t.Every(ctx, interval, what, duty)
-	t.Go(func() {
-		// The failure to open both is in the status already.
-		t.connections.whileUnopened(ctx, role, interval, func(ctx context.Context, now schedule.Situation) {
-			ctx, cancel := context.WithTimeout(ctx, LookTimeout)
-			defer cancel()
-			_ = duty(ctx, now)
-		})
-	})
-}
-
 // Note tells the operator of a failure that will be tried again.
 func (t *Term) Note(ctx context.Context, what string, err error) {
-	if err != nil && ctx.Err() == nil {
-		slog.Warn("failed, and will try again", "what", what, "error", err)
+	if warn(ctx, what, err); err != nil && ctx.Err() == nil {
 		t.Notices.Fail(what, err.Error())
 	}
 }
@@ -200,6 +159,7 @@ func (t *Term) Save(ctx context.Context) error {
 // Await waits for something that only a working migration brings about.
 func (t *Term) Await(ctx context.Context, done func() (bool, error)) error {
 	return retry.Until(ctx, func() (bool, error) {
+		t.Board.Stir()
 		if ok, err := done(); ok {
 			return true, err
 		}

@@ -37,7 +37,7 @@ func (r *Record) CatchUp(ctx context.Context, now schedule.Situation, stream int
 		if err == nil || side.Classify(err) != side.AboutMigration {
 			return err
 		}
-		slog.Warn("a part of the standby's log could not be searched for foreign writes", "stream", stream, "after", unread.After, "error", err)
+		slog.Warn("a part of the closed side's log could not be searched for foreign writes", "stream", stream, "after", unread.After, "error", err)
 		if !errors.Is(err, side.ErrHistoryLost) {
 			return nil
 		} else if now.State.Halt.Is(plan.RecordBehind) { // That part was searched, under the record that has been lost. Finish says so, and is the way on.
@@ -72,23 +72,14 @@ func (r *Record) put(ctx context.Context, state *plan.State, writes []plan.Forei
 
 // read moves the stretch on past what it has recorded.
 func (r *Record) read(ctx context.Context, state *plan.State, standby side.Side, unread *duty.Stretch) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	silence := time.AfterFunc(silenceTimeout, func() { stop(errors.New("the log gave nothing for " + silenceTimeout.String())) })
-	defer silence.Stop()
 	log := verify.ForeignLog{
 		Side: state.Live.Other(), Stream: unread.Stream, Foreign: unread.After.Before,
 		Record: func(ctx context.Context, writes []plan.ForeignWrite) error { return r.put(ctx, state, writes) },
 	}
-	err := unread.Read(ctx, standby, func(opened side.Log) (side.LogBatch, error) {
-		defer silence.Reset(silenceTimeout)
+	return unread.ReadUnlessSilent(ctx, standby, silenceTimeout, func(ctx context.Context, opened side.Log) (side.LogBatch, error) {
 		log.Log = opened
 		return log.Next(ctx)
 	})
-	if err != nil {
-		return errors.Join(err, context.Cause(ctx))
-	}
-	return nil
 }
 
 // RefuseFinish fails if a foreign write, a gap or a mismatch has not been dismissed.

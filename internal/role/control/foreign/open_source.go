@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
@@ -18,14 +19,14 @@ import (
 
 const searchInterval = time.Second
 
-// Start keeps the record loaded, and up to date with such a source.
-func (r *Record) Start(ctx context.Context) {
-	r.term.Every(ctx, searchInterval, "record the foreign writes", func(ctx context.Context, now schedule.Situation) error {
+// Search is the chore that keeps the record loaded, and up to date with such a source.
+func (r *Record) Search() duty.Chore {
+	return duty.Chore{What: "record the foreign writes", Every: searchInterval, Do: func(ctx context.Context, now schedule.Situation) error {
 		if _, err := r.Count(ctx); err != nil {
 			return err
 		}
 		return r.searchSource(ctx, now)
-	})
+	}}
 }
 
 // searchSource leaves a source that is in no migration until it has been closed again.

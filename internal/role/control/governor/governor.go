@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/latency"
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
+	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/throttle"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
@@ -46,6 +46,9 @@ type Governor struct {
 	demand         schedule.Demand
 	load           load
 	used, scrubbed meter
+	// before is the last decision from before the migration.
+	before throttle.Decision
+	outset Outset
 }
 
 // New returns a term's governor.
@@ -55,15 +58,18 @@ func New(term *duty.Term) *Governor {
 
 // Start starts the governor's duties.
 func (g *Governor) Start(ctx context.Context) {
-	g.term.Go(func() { g.govern(ctx) })
-	g.term.Every(ctx, 0, "probe the live side", g.probe)
-	g.term.Every(ctx, 0, "ask how busy the live side is", g.sample)
+	g.term.Loop(ctx, duty.Chore{What: "set the budget", Needs: duty.NoSide}.SelfPaced(g.govern()))
+	g.term.Loop(ctx, duty.Chore{What: "probe the live side"}.SelfPaced(g.probe))
+	g.term.Loop(ctx, duty.Chore{What: "ask how busy the live side is", Limit: probeTimeout}.SelfPaced(g.sample))
 }
 
 // Hear takes a worker's report, and returns its share of the budget.
 func (g *Governor) Hear(report api.Report) throttle.Rate {
 	g.hot.hear(report.Worker, report.Hot)
 	g.taskBytes.Add(report.PacedBytes)
+	g.mu.Lock()
+	g.load.noteRoom(report.Room)
+	g.mu.Unlock()
 	return g.workerRate(g.term.Latest().State)
 }
 
@@ -82,12 +88,16 @@ func (g *Governor) PaceScrub(ctx context.Context, maxBytes int, step func(pieceB
 
 // PaceTask is PaceScrub for bulk work that the leader does itself. That gets a worker's share of the brake's budget.
 func (g *Governor) PaceTask(ctx context.Context, maxBytes int, step func(pieceBytes int) int64) error {
-	g.taskPacer.SetRate(g.workerRate(g.term.Latest().State))
+	return g.paceAt(ctx, g.workerRate(g.term.Latest().State), func() int64 { return step(g.taskPacer.PieceBytes(maxBytes)) })
+}
+
+func (g *Governor) paceAt(ctx context.Context, rate throttle.Rate, step func() int64) error {
+	g.taskPacer.SetRate(rate)
 	charged, err := g.taskPacer.Admit(ctx)
 	if err != nil {
 		return err
 	}
-	read := step(g.taskPacer.PieceBytes(maxBytes))
+	read := step()
 	g.taskPacer.Settle(charged, int(read))
 	g.taskBytes.Add(read)
 	return nil
@@ -119,15 +129,23 @@ func (g *Governor) Traffic(_ context.Context, traffic api.Traffic) (api.TrafficR
 
 // govern runs also outside a migration, so that one starts with a baseline. It
 // takes each tick up half a tick after its end, when the gateways have reported it.
-func (g *Governor) govern(ctx context.Context) {
-	for tick := 1; retry.Sleep(ctx, -g.since(tick)) == nil; tick++ {
-		probes := g.probes.Drain()
-		if retry.Sleep(ctx, throttle.Tick/2-g.since(tick)) != nil {
-			return
+func (g *Governor) govern() duty.Round {
+	tick, ended := 1, false
+	var probes latency.Counts
+	return func(_ context.Context, now schedule.Situation) (time.Duration, error) {
+		if early := -g.since(tick); early > 0 {
+			return early, nil
+		}
+		if !ended {
+			probes, ended = g.probes.Drain(), true
+		}
+		if early := throttle.Tick/2 - g.since(tick); early > 0 {
+			return early, nil
 		}
 		tick += int(g.since(tick) / throttle.Tick)
-		state := g.term.Latest().State
-		g.step(state, g.term.Board.Demand(), g.term.Board.Replication(), tick, probes)
+		g.step(now.State, g.term.Board.Demand(), g.term.Board.Replication(), tick, probes)
+		tick, ended = tick+1, false
+		return -g.since(tick), nil
 	}
 }
 
@@ -157,11 +175,14 @@ func (g *Governor) step(state *plan.State, demand schedule.Demand, replication s
 		// A migration may start at any moment, and must find a budget in place.
 		percent = plan.DefaultSlowdownPercent
 	}
-	if g.load.exemption() == "" {
+	if g.exemption() == "" {
 		o.MaxGrowth = float64(percent) / 100
 	}
 	g.traffic, g.demand = noTraffic(), demand
 	g.decision, g.decided = g.brake.Step(o), tick
+	if state.Stage == plan.None || state.Stage == plan.Ended {
+		g.before = g.decision
+	}
 
 	scrubRate := throttle.Rate{}.CappedAt(float64(state.MaxBytesPerSecond))
 	if demand.Busy {
@@ -192,8 +213,9 @@ func (g *Governor) rate(state *plan.State) (rate throttle.Rate) {
 	if rate = g.decision.Rate; rate.Lulls.Ticks != 0 {
 		rate.Lulls.Phase = g.since(g.decided)
 	}
-	// Giving way costs a built-in node little. A database does it in short statements, which cost it more.
-	rate.Yield = g.decision.Braking || g.demand.Nodes > 0 && g.load.requests >= leastPerSecond
+	// Giving way costs a built-in node little. A database does it in short statements, which cost it more, and so only while it is busy.
+	rate.Yield = g.exemption() == "" || g.demand.Nodes > 0 && g.load.requests >= leastPerSecond
+	rate.Aside = g.demand.Nodes > 0 && g.load.busy
 	return rate
 }
 
@@ -214,8 +236,13 @@ func (g *Governor) workerRate(state *plan.State) throttle.Rate {
 func (g *Governor) Describe(state *plan.State) (api.Production, api.Throttle) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	d := g.decision
-	production := api.Production{Reads: api.Load(d.Reads), Writes: api.Load(d.Writes), Probed: g.load.bypassed}
+	d, before := g.decision, throttle.Decision{}
+	if g.load.bypassed && state.Live != side.Target {
+		before.Reads.P99Seconds = g.outset.ProbedP99Seconds
+	} else if !g.load.bypassed && state.Stage == plan.Running {
+		before = g.before
+	}
+	production := api.Production{Reads: loadOf(d.Reads, before.Reads), Writes: loadOf(d.Writes, before.Writes), Probed: g.load.bypassed}
 	if state.Stage != plan.Running {
 		return production, api.Throttle{}
 	}
@@ -223,10 +250,13 @@ func (g *Governor) Describe(state *plan.State) (api.Production, api.Throttle) {
 	if len(state.Jobs) == 0 && g.demand.Busy && budget.BytesPerSecond > 0 {
 		budget.BytesPerSecond = max(budget.BytesPerSecond, g.paceRepeat(budget).BytesPerSecond)
 	}
-	budget = budget.Part(d.WorkShare).CappedAt(float64(state.MaxBytesPerSecond))
+	budget.BytesPerSecond = budget.BytesPerSecond*d.WorkShare + budget.InLulls*(1-d.WorkShare)
+	budget = budget.CappedAt(float64(state.MaxBytesPerSecond))
 	t := api.Throttle{
 		BytesPerSecond: budget.BytesPerSecond, UsedBytesPerSecond: float64(g.used),
-		Reason: cmp.Or(g.load.exemption(), string(d.Reason)), MaxSlowdownPercent: state.MaxSlowdownPercent,
+		Reason: cmp.Or(g.exemption(), string(d.Reason)), MaxSlowdownPercent: state.MaxSlowdownPercent,
+		Braking: d.Braking && !budget.Capped, FastestBytesPerSecond: d.Fastest, ForetoldSeconds: g.outset.ForetoldSeconds,
+		Aside: budget.Aside && !budget.Capped,
 	}
 	switch {
 	case budget.Capped:
@@ -239,4 +269,8 @@ func (g *Governor) Describe(state *plan.State) (api.Production, api.Throttle) {
 		t.Reason = fmt.Sprintf("%s, at the lowest budget", d.Reason)
 	}
 	return production, t
+}
+
+func loadOf(now, before throttle.Reading) api.Load {
+	return api.Load{PerSecond: now.PerSecond, P99Seconds: now.P99Seconds, BaselineP99Seconds: now.BaselineP99Seconds, BeforeP99Seconds: before.P99Seconds}
 }

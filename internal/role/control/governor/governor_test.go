@@ -91,3 +91,31 @@ func TestASlowProbeCountsForThoseThatItHeldUp(t *testing.T) {
 		}
 	})
 }
+
+func TestWorkThatStandsAsideIsBrakedOnlyWhileSomeMachineLacksRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, tick := New(nil), 0
+		state := &plan.State{Stage: plan.Running, MaxSlowdownPercent: 10, Jobs: []plan.Job{{}}}
+		for _, c := range []struct {
+			nodes   int
+			rooms   []bool
+			limited bool
+		}{{2, []bool{true, true}, false}, {2, []bool{false, true}, true}, {2, []bool{true, true}, false}, {0, []bool{true, true}, true}} {
+			for range 2 * reportTime / throttle.Tick {
+				time.Sleep(throttle.Tick)
+				for _, room := range c.rooms {
+					g.load.noteRoom(room)
+				}
+				g.traffic.Reads[200] = 2000
+				tick++
+				g.step(state, schedule.Demand{Workers: 2, Nodes: c.nodes}, schedule.Replication{}, tick, nil)
+			}
+			if rate := g.workerRate(state); rate.BytesPerSecond > 0 != c.limited || rate.Aside != (c.nodes > 0) {
+				t.Errorf("%+v: %+v", c, rate)
+			}
+			if _, described := g.Describe(state); described.Aside != (c.nodes > 0) {
+				t.Errorf("%+v: %+v", c, described)
+			}
+		}
+	})
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
@@ -21,6 +20,9 @@ const (
 	// A side's activity is the mean of about sampleMemory samples. The first few are taken in a hurry.
 	sampleMemory, firstSamples                  = 30, 8
 	hurriedSampling, busySampling, calmSampling = 20 * time.Millisecond, 100 * time.Millisecond, time.Second
+
+	// Every worker reports within reportTime.
+	reportTime = 1500 * time.Millisecond
 )
 
 // load is how busy the application keeps the live side.
@@ -34,6 +36,16 @@ type load struct {
 	apart      bool
 	// bypassed says that the application has traffic, and that the gateways do not see it.
 	busy, bypassed bool
+	// roomy and crowded are when a worker last reported Room, and when one last did not.
+	roomy, crowded time.Time
+}
+
+func (l *load) noteRoom(room bool) {
+	if room {
+		l.roomy = time.Now()
+	} else {
+		l.crowded = time.Now()
+	}
 }
 
 func (l *load) note(activity side.Activity) {
@@ -65,38 +77,38 @@ func (l *load) count(state *plan.State, requests, logged int64, elapsed time.Dur
 }
 
 // exemption says why the brake is not needed, or is empty.
-func (l *load) exemption() string {
-	switch {
+func (g *Governor) exemption() string {
+	switch l := &g.load; {
 	case l.apart:
 		return "scans go to a standby"
 	case !l.busy:
 		return "the live side is lightly loaded"
+	case g.demand.Nodes > 0 && l.roomy.Sub(l.crowded) > reportTime:
+		return "not braked, since the work keeps to cores that production does not need"
 	}
 	return ""
 }
 
 // sample asks a Prober once what it is doing.
-func (g *Governor) sample(ctx context.Context, now schedule.Situation) error {
+func (g *Governor) sample(ctx context.Context, now schedule.Situation) (pause time.Duration, _ error) {
 	prober := now.Direction.Live.As.Prober
 	if prober == nil || now.State.MaxSlowdownPercent == 0 {
 		g.mu.Lock()
+		defer g.mu.Unlock()
 		g.load.forgetActivity()
-		g.mu.Unlock()
-		return retry.Sleep(ctx, duty.Tick)
+		return duty.Tick, nil
 	}
-	call, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	activity, err := prober.Activity(call)
+	activity, err := prober.Activity(ctx)
 	g.mu.Lock()
-	pause := calmSampling
-	if err == nil {
+	defer g.mu.Unlock()
+	if err == nil { // Whoever else uses the side reports its failures.
 		g.load.note(activity)
 	}
-	if g.load.samples < firstSamples && err == nil {
-		pause = hurriedSampling
-	} else if g.demand.Busy && !g.load.apart {
-		pause = busySampling
+	switch {
+	case g.load.samples < firstSamples && err == nil:
+		return hurriedSampling, nil
+	case g.demand.Busy && !g.load.apart:
+		return busySampling, nil
 	}
-	g.mu.Unlock()
-	return retry.Sleep(ctx, pause) // Whoever else uses the side reports its failures.
+	return calmSampling, nil
 }

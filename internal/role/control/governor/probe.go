@@ -22,18 +22,18 @@ const (
 )
 
 // probe times requests of its own on the live side for a tick, in place of the application's.
-func (g *Governor) probe(ctx context.Context, now schedule.Situation) error {
+func (g *Governor) probe(ctx context.Context, now schedule.Situation) (pause time.Duration, _ error) {
 	g.mu.Lock()
-	probing, urgent := g.load.bypassed, g.demand.Busy && g.load.exemption() == ""
+	probing, urgent := g.load.bypassed, g.demand.Busy && g.exemption() == ""
 	g.mu.Unlock()
 	request, interval := g.probeOf(now)
 	if !urgent {
 		interval = calmInterval
 	}
 	if !probing || request == nil || !now.State.Working() || now.State.Switch != nil || now.State.MaxSlowdownPercent == 0 {
-		return retry.Sleep(ctx, duty.Tick)
+		return duty.Tick, nil
 	}
-	return timeRequests(ctx, &g.probes, request, interval)
+	return 0, timeRequests(ctx, &g.probes, request, interval)
 }
 
 // probeOf returns nil if the live side cannot be probed yet.
@@ -65,7 +65,7 @@ func timeRequests(ctx context.Context, times *latency.Histogram, request func(co
 		for wait := took; counts && wait >= 0; wait -= interval {
 			times.Record(wait)
 		}
-		if err := retry.Sleep(ctx, interval-took%interval); err != nil {
+		if err := retry.Sleep(ctx, interval-took%interval); err != nil { //nolint:forbidigo // the spacing is part of the measure
 			return err
 		}
 	}

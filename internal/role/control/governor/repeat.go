@@ -22,3 +22,11 @@ func (g *Governor) paceRepeat(rate throttle.Rate) throttle.Rate {
 	}
 	return rate
 }
+
+// ToScrubSooner says what would shorten the period of the search for silent damage.
+func (g *Governor) ToScrubSooner(state *plan.State) string {
+	if g.workerRate(state).Capped {
+		return "raise the cap with `tidemark throttle --max-rate`"
+	}
+	return "add workers, or servers for them to read"
+}

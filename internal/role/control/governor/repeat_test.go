@@ -11,7 +11,7 @@ import (
 
 // The database is so busy that the brake is at its floor. Each pass reads the rows, and then audits their pages.
 func TestBrakeLetsAFewGigabytesBeSweptInTenMinutes(t *testing.T) {
-	const share, floor = 0.5, throttle.DatabaseFloorBytesPerSecond
+	const share, floor = 0.5, throttle.FloorBytesPerSecond
 	g, state := New(nil), &plan.State{Stage: plan.Running, MaxSlowdownPercent: 10}
 	g.decision = throttle.Decision{Rate: throttle.Rate{BytesPerSecond: floor}, WorkShare: share, Braking: true}
 	rateFor := func(size int64) float64 {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
@@ -37,10 +38,9 @@ func (g *Guard) AuditKeys(ctx context.Context, now schedule.Situation, tables []
 }
 
 // keepAuditing has misses audited. That takes as long as their tables are large, so only its steps have a deadline.
+// The claims share the loop, since a source is audited only while they need no more than a scrub.
 func (g *Guard) keepAuditing(ctx context.Context) {
-	g.term.EveryLong(ctx, missesInterval, "audit the tables in which replay missed a row", func(_ context.Context, now schedule.Situation) error {
-		return g.AuditMisses(ctx, now)
-	})
+	g.term.Loop(ctx, duty.Chore{What: "audit the tables in which replay missed a row", Every: missesInterval, Limit: retry.Forever, Do: g.AuditMisses}, g.keepingClaims())
 }
 
 // AuditMisses audits the standby's tables in which replay did not find a row that the log says was there.

@@ -74,8 +74,7 @@ func TestALongAuditOfAMissEnds(t *testing.T) {
 		}
 		keeper, err := drift.New(ctx, term)
 		p.Must(err)
-		guard, err := New(ctx, term, keeper, governor.New(term))
-		p.Must(err)
+		guard := New(term, keeper, governor.New(term))
 
 		guard.keepAuditing(ctx)
 		if time.Sleep(2 * auditSeconds * time.Second); !auditor.forgotten.Load() {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
@@ -111,6 +112,11 @@ func Mend(ctx context.Context, now schedule.Situation, damage *plan.Damage) erro
 		return scrubber.Vouch(ctx, damage.Node)
 	}
 	return nil
+}
+
+// ClosingFindings is the chore that closes the scrub's findings once the sides are equal.
+func (g *Guard) ClosingFindings() duty.Chore {
+	return duty.Chore{What: "close the scrub's findings", Every: findingsInterval, Do: g.closeFindings}
 }
 
 // closeFindings closes the open findings once the two sides are equal.

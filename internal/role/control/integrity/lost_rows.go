@@ -64,6 +64,11 @@ func (g *Guard) askAfterJobs(ctx context.Context, now schedule.Situation) error 
 	return nil
 }
 
+// AskTargetForLostRows is AskForLostRows before finish, when every node of the live target must answer.
+func (g *Guard) AskTargetForLostRows(ctx context.Context, now schedule.Situation) error {
+	return g.askForLostRows(ctx, now, side.Target, true)
+}
+
 // askForLostRows also fails over a silent node, if all must answer.
 func (g *Guard) askForLostRows(ctx context.Context, now schedule.Situation, role side.Role, all bool) error {
 	for _, f := range now.State.LiveDamage() {

@@ -3,12 +3,15 @@ package integrity
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 const (
@@ -58,19 +61,29 @@ func (g *Guard) LogOutlook(state *plan.State, role side.Role) side.LogOutlook {
 
 // TendLog has a side tend its log now.
 func (g *Guard) TendLog(ctx context.Context, state *plan.State, role side.Role, s side.Side) error {
-	if s.As.LogTender == nil {
+	if s.As.Keeper == nil {
 		return nil
 	}
-	outlook, err := s.As.LogTender.TendLog(ctx)
+	outlook, err := s.As.Keeper.TendLog(ctx)
 	if err == nil {
 		g.retained.of(role).tended.Store(&tending{outlook, state.Migration, state.Live, time.Now()})
 	}
 	return err
 }
 
-// inspectRetention lets go of a log that has passed the cap, before it fills
-// its side's disk. Each side has its own duty, so that one which is down, the
-// likeliest cause, does not delay the other.
+// keepCapping gives each side its own loop, so that one which is down, the likeliest cause of a long log, does not delay the other.
+func (g *Guard) keepCapping(ctx context.Context) {
+	for _, role := range []side.Role{side.Source, side.Target} {
+		g.term.Loop(ctx, duty.Chore{
+			What: fmt.Sprintf("cap the %s's retained log", role), Needs: duty.Only(role), Every: retentionInterval,
+			Do: func(ctx context.Context, now schedule.Situation) error {
+				return g.inspectRetention(ctx, now.State, role, now.Sides.Side(role), MaxRetainedBytes(now.Sides.Plan))
+			},
+		})
+	}
+}
+
+// inspectRetention lets go of a log that has passed the cap, before it fills its side's disk.
 func (g *Guard) inspectRetention(ctx context.Context, state *plan.State, role side.Role, s side.Side, limit int64) error {
 	bytes, err := s.RetainedBytes(ctx)
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
@@ -30,8 +29,6 @@ const (
 	scrubStepPerNode = 6 * time.Millisecond
 	scrubStepBytes   = 16 << 20
 )
-
-var scrubPace = retry.Pace{First: time.Second, Longest: 2 * time.Second}
 
 // scrubbed is a node whose stored bytes are checked.
 type scrubbed struct {
@@ -67,37 +64,32 @@ func (g *Guard) Scrub(ctx context.Context, steps *duty.Steps) error {
 		return err
 	}
 	steps.Delegate()
-	var all sync.WaitGroup
-	defer all.Wait()
-	keep := func(what string, turn func() error) {
-		all.Go(func() {
-			for ctx.Err() == nil {
-				_ = scrubPace.Until(ctx, func() (bool, error) {
-					err := turn()
-					g.term.Keep(ctx, what, err)
-					return err == nil, nil
-				})
-			}
-		})
+	keep := func(what string, round duty.Round) {
+		g.term.Loop(ctx, duty.Chore{What: what, Needs: duty.NoSide, Every: time.Second, Limit: retry.Forever}.SelfPaced(round))
 	}
 	source, target := scrubbedOf(now.Sides, side.Source), scrubbedOf(now.Sides, side.Target)
 	for _, n := range append(source, target...) {
-		keep(fmt.Sprintf("scrub node %d of the %s", n.node, n.role), func() error { return g.scrubOn(ctx, now, n) })
+		keep(fmt.Sprintf("scrub node %d of the %s", n.node, n.role), func(ctx context.Context, _ schedule.Situation) (time.Duration, error) {
+			return g.scrubOn(ctx, now, n)
+		})
 	}
 	if source == nil || target == nil {
-		keep("sweep again", func() error { return g.repeatSweep(ctx) })
+		keep("sweep again", func(ctx context.Context, _ schedule.Situation) (time.Duration, error) {
+			return time.Second, g.repeatSweep(ctx)
+		})
 	}
+	<-ctx.Done()
 	return nil
 }
 
 // scrubOn takes a node's scrub one step on, at the pace that its period needs.
-func (g *Guard) scrubOn(ctx context.Context, now schedule.Situation, n scrubbed) error {
+func (g *Guard) scrubOn(ctx context.Context, now schedule.Situation, n scrubbed) (pause time.Duration, _ error) {
 	passes := g.term.Board.Passes(n.role, n.node)
 	state := g.term.Latest()
 	// All that a whole copy loads is read by the sweep that follows it.
 	loading := n.role != state.Live && slices.ContainsFunc(state.Jobs, func(j plan.Job) bool { return j.Kind == plan.Copy && j.Tables == nil && j.Shards == nil })
 	if !state.Working() || loading || g.term.Board.Hushing() || passes.Resume == nil && time.Since(passes.Last.Started).Abs() < plan.ScrubInterval {
-		return retry.Sleep(ctx, plan.ScrubInterval/5)
+		return plan.ScrubInterval / 5, nil
 	}
 	expected := max(passes.Last.Bytes, passes.Current.Bytes)
 	if passes.Last.Bytes == 0 || passes.Current.Bytes > passes.Last.Bytes {
@@ -111,10 +103,10 @@ func (g *Guard) scrubOn(ctx context.Context, now schedule.Situation, n scrubbed)
 	stepTime := max(scrubStepTime, scrubStepPerNode*time.Duration(n.ScrubNodes()))
 	step, err := g.scrubStep(ctx, now, n, n.whole, passes.Resume, int(min(rate*stepTime.Seconds(), scrubStepBytes)))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	g.term.Board.SetPasses(now.State.Migration, n.role, n.node, passes.After(began, step))
-	return retry.Sleep(ctx, time.Duration(float64(step.Bytes)/rate*float64(time.Second))-time.Since(began))
+	return time.Duration(float64(step.Bytes)/rate*float64(time.Second)) - time.Since(began), nil
 }
 
 // scrubStep checks some of a node within the budget, and returns once any
@@ -145,7 +137,7 @@ func (g *Guard) scrubStep(ctx context.Context, now schedule.Situation, n scrubbe
 // scrubDrifted checks the mismatched keys on the live side now. It refuses over
 // a node that cannot be scrubbed, which may be back in time to be read.
 func (g *Guard) scrubDrifted(ctx context.Context, now schedule.Situation) error {
-	live := now.Direction.Live.As.KeyScrubber
+	live := now.Direction.Live.As.Scrubber
 	if live == nil {
 		return nil
 	}
@@ -167,7 +159,7 @@ func (g *Guard) scrubDrifted(ctx context.Context, now schedule.Situation) error 
 	return nil
 }
 
-func (g *Guard) scrubKeys(ctx context.Context, now schedule.Situation, live side.KeyScrubber, t *record.Table, keys []record.Key) error {
+func (g *Guard) scrubKeys(ctx context.Context, now schedule.Situation, live side.Scrubber, t *record.Table, keys []record.Key) error {
 	passes, err := live.KeyPasses(ctx, t, keys)
 	if err != nil {
 		return err
@@ -194,7 +186,7 @@ func (g *Guard) repeatSweep(ctx context.Context) error {
 	if now.State.Stage == plan.Running && g.term.Board.RepeatDue(plan.RepeatInterval) {
 		planCtx, cancel := context.WithTimeout(ctx, plan.ScrubPeriod)
 		defer cancel()
-		sizes, tasks, err := g.term.Cut(planCtx, now, plan.Job{ID: now.State.LastJob, Kind: plan.Sweep})
+		sizes, tasks, err := g.term.Cut(planCtx, now, plan.Job{ID: now.State.LastJob, Kind: plan.Sweep, Repeated: true})
 		if err == nil {
 			err = cut.SetLow(ctx, now.Sides.Source, tasks)
 		}
@@ -203,5 +195,5 @@ func (g *Guard) repeatSweep(ctx context.Context) error {
 		}
 		g.term.Board.Repeat(now.Revision, now.State.Live, sizes, tasks)
 	}
-	return retry.Sleep(ctx, time.Second)
+	return nil
 }

@@ -23,7 +23,7 @@ const presumedBytes = 1 << 20
 
 // noteUnreadDeletions comes before a reset moves a shard's cursors to start. For what the log no longer has, it needs the job's choice.
 func noteUnreadDeletions(ctx context.Context, now schedule.Situation, job plan.Job, shard int, start side.Positions, steps *duty.Steps) error {
-	if can := now.Direction.Standby.As; can.DeletionNoter == nil || can.Recounter == nil {
+	if now.Direction.Standby.As.Noter == nil {
 		return nil
 	}
 	cursors, err := now.Direction.Standby.Cursors(ctx, shard)
@@ -88,7 +88,7 @@ func presumeDeletions(ctx context.Context, now schedule.Situation, choice plan.E
 			for i, key := range keys {
 				deletions[i] = side.Change{Kind: side.Delete, Table: t, Key: key}
 			}
-			if err := source.As.DeletionNoter.NoteDeletions(ctx, now.State.Epoch, deletions); err != nil {
+			if err := source.As.Noter.NoteDeletions(ctx, now.State.Epoch, deletions); err != nil {
 				return err
 			}
 		}
@@ -112,7 +112,7 @@ func noteDeletions(ctx context.Context, now schedule.Situation, unread *duty.Str
 
 // writeAnew ends a sweep that has brought tables over. It has the lanes write as new rows the keys whose deletion they had passed over.
 func (r *Runner) writeAnew(ctx context.Context, now schedule.Situation, job plan.Job) error {
-	noter := now.Direction.Standby.As.DeletionNoter
+	noter := now.Direction.Standby.As.Noter
 	for _, t := range r.term.TablesOf(now, job) {
 		if noter == nil || !job.Repair || !t.Excludes() {
 			continue

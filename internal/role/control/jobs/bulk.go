@@ -173,10 +173,8 @@ func awaitLanes(ctx context.Context, now schedule.Situation, job plan.Job) error
 }
 
 func (r *Runner) awaitTasks(ctx context.Context, job plan.Job) error {
-	for !r.term.Board.Done(job.ID) {
-		if err := retry.Sleep(ctx, duty.Tick/10); err != nil {
-			return err
-		}
+	if err := retry.Fixed(duty.Tick/10).Until(ctx, func() (bool, error) { return r.term.Board.Done(job.ID), nil }); err != nil {
+		return err
 	}
 	slog.Info("a job's tasks are done", "job", job.ID, "kind", job.Kind)
 	return nil
@@ -185,7 +183,7 @@ func (r *Runner) awaitTasks(ctx context.Context, job plan.Job) error {
 func (r *Runner) moveGates(ctx context.Context, now schedule.Situation, job plan.Job, steps ...side.GateStep) error {
 	loader := now.Direction.Standby.As.Loader
 	if loader == nil {
-		return errors.New("the standby takes no copy")
+		return errors.New("the closed side takes no copy")
 	}
 	tables := r.term.TablesOf(now, job)
 	return duty.EachShard(ctx, now.Direction.Standby, func(ctx context.Context, shard int) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // Runner runs jobs during one term.
@@ -26,14 +27,15 @@ type Runner struct {
 	drift    *drift.Keeper
 	foreign  *foreign.Record
 	guard    *integrity.Guard
+	warden   *warden.Warden
 	governor *governor.Governor
 	// compared has a *drift.Bookmark for each comparisonID.
 	compared sync.Map
 }
 
 // New returns a term's runner.
-func New(term *duty.Term, keeper *drift.Keeper, writes *foreign.Record, guard *integrity.Guard, budget *governor.Governor) *Runner {
-	return &Runner{term: term, drift: keeper, foreign: writes, guard: guard, governor: budget}
+func New(term *duty.Term, keeper *drift.Keeper, writes *foreign.Record, guard *integrity.Guard, sides *warden.Warden, budget *governor.Governor) *Runner {
+	return &Runner{term: term, drift: keeper, foreign: writes, guard: guard, warden: sides, governor: budget}
 }
 
 // Run takes a migration's job from its beginning to its end, unless the state no longer has it.

@@ -18,9 +18,9 @@ const (
 	recountedBytes  = 1 << 20
 )
 
-// recount ends a sweep that has brought tables over to the source. See side.Recounter.
+// recount ends a sweep that has brought tables over to the source. See side.Noter.
 func (r *Runner) recount(ctx context.Context, now schedule.Situation, job plan.Job, steps *duty.Steps) error {
-	if now.Direction.Standby.As.Recounter == nil || !job.Repair {
+	if now.Direction.Standby.As.Noter == nil || !job.Repair {
 		return nil
 	}
 	for _, t := range r.term.TablesOf(now, job) {
@@ -32,7 +32,7 @@ func (r *Runner) recount(ctx context.Context, now schedule.Situation, job plan.J
 }
 
 func recountTable(ctx context.Context, source side.Side, t *record.Table, pace drift.Pace) error {
-	uncounted, err := source.As.Recounter.Uncounted(ctx, t)
+	uncounted, err := source.As.Noter.Uncounted(ctx, t)
 	for chunk := (side.Chunk{}); uncounted && !chunk.Last && err == nil; {
 		var failure error
 		err = pace(ctx, recountedBytes, func(pieceBytes int) (read int64) {
@@ -43,7 +43,7 @@ func recountTable(ctx context.Context, source side.Side, t *record.Table, pace d
 			return read
 		})
 		if err = cmp.Or(err, failure); err == nil {
-			err = source.As.Recounter.Recount(ctx, t, chunk)
+			err = source.As.Noter.Recount(ctx, t, chunk)
 		}
 	}
 	return err

@@ -12,52 +12,20 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/standing"
 )
-
-// restore puts a shard back in the migration, under the fence that it should
-// have, with a log that can be read from now on. It calls any mend before it moves the fence.
-func restore(ctx context.Context, s side.Side, shard int, fence side.Fence, mend func() error) error {
-	stored, err := s.Fence(ctx, shard)
-	unfinished := errors.Is(err, side.ErrNotPrepared)
-	if err == nil {
-		unfinished, err = s.Unfinished(ctx)
-	}
-	if unfinished {
-		err = s.Prepare(ctx)
-	}
-	if err == nil && mend != nil {
-		err = mend()
-	}
-	if err == nil && (unfinished || stored != fence) {
-		_, err = s.MoveFence(ctx, shard, fence)
-	}
-	if err == nil {
-		err = s.RenewLog(ctx, shard)
-	}
-	return err
-}
 
 // reset starts some standby shards' watches, and for a Reset their lanes, from
 // the present. No worker runs them meanwhile.
 func (r *Runner) reset(ctx context.Context, now schedule.Situation, job plan.Job, steps *duty.Steps) error {
 	d := now.Direction
 	if job.Kind == plan.Reset { // it is about to overwrite the evidence
-		if err := r.guard.RequireBookmark(ctx, now); err != nil {
+		if err := r.warden.RequireBookmark(ctx, now); err != nil {
 			return err
 		}
 	}
 	if job.Shards == nil {
-		if _, err := now.Sides.Source.Fence(ctx, 0); errors.Is(err, side.ErrNotPrepared) {
-			// Once the source is back in this migration, it can be in no earlier one.
-			if err := r.term.RecloseMoved(ctx, now.Sides); err != nil {
-				return err
-			}
-		}
-		// Only the operator asks for this, and so accepts the live side as it then was.
-		open := side.Fence{Attempt: now.State.Attempt, Step: side.Live}
-		err := duty.EachShard(ctx, d.Live, func(ctx context.Context, shard int) error {
-			return restore(ctx, d.Live, shard, open, func() error { return r.editAgain(ctx, now, open, steps) })
-		})
+		err := r.warden.Reopen(ctx, now, func() error { return r.editAgain(ctx, now, standing.Recorded(now.State, now.State.Live), steps) })
 		if err == nil {
 			err = r.drift.Forget(ctx)
 		}
@@ -67,7 +35,7 @@ func (r *Runner) reset(ctx context.Context, now schedule.Situation, job plan.Job
 	}
 	if now.State.Live == side.Source {
 		// The target is about to be copied again, so what it held while live no longer matters.
-		if err := r.guard.ForgetTargets(ctx, now); err != nil {
+		if err := r.warden.ForgetTargets(ctx, now); err != nil {
 			return err
 		}
 	}
@@ -110,7 +78,7 @@ func requirePlannedColumns(ctx context.Context, now schedule.Situation) error {
 
 func (r *Runner) resetShard(ctx context.Context, now schedule.Situation, job plan.Job, shard int, start side.Positions, steps *duty.Steps) error {
 	standby := now.Direction.Standby
-	if err := restore(ctx, standby, shard, side.Fence{Attempt: now.State.Attempt, Step: side.Standby}, nil); err != nil {
+	if err := r.warden.Readmit(ctx, now, shard); err != nil {
 		return err
 	}
 	watchFrom, err := standby.Head(ctx, shard)
@@ -135,7 +103,7 @@ func (r *Runner) resetShard(ctx context.Context, now schedule.Situation, job pla
 		}
 		for lane := range wanted {
 			if cursors[lane].Generation < job.Generation {
-				return errors.New("the standby did not keep its cursors")
+				return errors.New("the closed side did not keep replay's positions")
 			}
 			if err := r.haltIfBehind(ctx, cursors[lane].Generation); err != nil {
 				return err

@@ -18,10 +18,9 @@ const awaitingSparing = "it compares the two sides, to keep the rows that it wou
 // pace holds a job's own reading to the throttle and the pause.
 func (r *Runner) pace(steps *duty.Steps, waiting string) drift.Pace {
 	return func(ctx context.Context, maxBytes int, step func(int) int64) error {
-		for steps.BeginLong(waiting, r.gateTime()); r.term.Latest().Paused; {
-			if err := retry.Sleep(ctx, duty.Tick); err != nil {
-				return err
-			}
+		steps.BeginLong(waiting, r.gateTime())
+		if err := retry.Fixed(duty.Tick).Until(ctx, func() (bool, error) { return !r.term.Latest().Paused, nil }); err != nil {
+			return err
 		}
 		return r.governor.PaceTask(ctx, maxBytes, step)
 	}

@@ -24,6 +24,7 @@ func (l *Leader) Barrier(ctx context.Context, _ api.Nothing) (none api.Nothing, 
 	if _, err := l.term.Refresh(ctx); err != nil {
 		return none, err
 	}
+	l.term.Board.Stir()
 	if err := l.term.Rounds.Await(ctx); err != nil {
 		return none, err
 	}

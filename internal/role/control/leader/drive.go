@@ -16,7 +16,7 @@ type work struct {
 	stage        plan.Stage
 	job, attempt uint64
 	standbyLeft  bool
-	past         bool
+	past, rescue bool
 }
 
 // drive keeps one goroutine on each piece of work until the state no longer has it.
@@ -109,6 +109,9 @@ func (l *Leader) workOf(state *plan.State) map[work]routine {
 	}
 	if state.Stage == plan.Ended || state.Stage == plan.Running && !state.Halt.Is(plan.RecordBehind) {
 		wanted[work{migration: state.Migration, stage: state.Stage, past: true}] = routine{"reading the earlier migrations", l.findPast}
+	}
+	if state.Rescue.LeftTarget() && state.Switch == nil {
+		wanted[work{migration: state.Migration, attempt: state.Attempt, rescue: true}] = routine{"taking the target back", l.Stranded.TakeBack}
 	}
 	if state.Switch != nil && state.Switch.Decision != plan.Undecided {
 		wanted[work{migration: state.Migration, attempt: state.Attempt}] = oneStep("the switch", l.Switcher.SeeThrough)

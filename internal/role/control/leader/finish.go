@@ -22,9 +22,23 @@ const (
 )
 
 // Finish implements api.Finish.
-func (l *Leader) Finish(ctx context.Context, request api.FinishRequest) (report api.FinishReport, err error) {
+func (l *Leader) Finish(ctx context.Context, request api.FinishRequest) (api.FinishReport, error) {
+	return l.finish(ctx, request, l.end)
+}
+
+// TryFinish implements api.TryFinish.
+func (l *Leader) TryFinish(ctx context.Context, request api.FinishRequest) (api.FinishReport, error) {
+	return l.finish(ctx, request, func(_ context.Context, event migration.Event) error {
+		_, err := migration.Apply(l.term.Latest().State, event)
+		return err
+	})
+}
+
+type ending func(context.Context, migration.Event) error
+
+func (l *Leader) finish(ctx context.Context, request api.FinishRequest, end ending) (report api.FinishReport, err error) {
 	for range finishTries {
-		if report, err = l.tryToFinish(ctx, request); !errors.Is(err, migration.ErrOvertaken) {
+		if report, err = l.tryToFinish(ctx, request, end); !errors.Is(err, migration.ErrOvertaken) {
 			break
 		}
 	}
@@ -33,20 +47,20 @@ func (l *Leader) Finish(ctx context.Context, request api.FinishRequest) (report 
 	return report, err
 }
 
-func (l *Leader) tryToFinish(ctx context.Context, request api.FinishRequest) (report api.FinishReport, err error) {
-	if err := l.Guard.InspectRecord(ctx); err != nil {
+func (l *Leader) tryToFinish(ctx context.Context, request api.FinishRequest, end ending) (report api.FinishReport, err error) {
+	if err := l.Warden.InspectRecord(ctx); err != nil {
 		return report, err
 	}
 	finished := migration.Finished{LeaveSource: request.AcceptUnchecked}
 	if request.AcceptUnchecked {
-		finished.Opened = l.Guard.OpenedAttempt(ctx)
+		finished.Opened = l.Warden.OpenedAttempt(ctx)
 	}
 	state := l.term.Latest()
 	// What the state itself refuses needs no check, and must not pass once a switch has changed that state.
 	if _, err := migration.Apply(state.State, migration.Finished{Opened: finished.Opened}); err != nil {
 		return report, err
 	} else if state.Over() {
-		err = l.end(ctx, migration.AsChecked{Generation: state.Generation, LastJob: state.LastJob, Event: finished})
+		err = end(ctx, migration.AsChecked{Generation: state.Generation, LastJob: state.LastJob, Event: finished})
 		return report, err
 	}
 	// A record that is behind has nothing to check against, and finish is its way on.
@@ -61,7 +75,7 @@ func (l *Leader) tryToFinish(ctx context.Context, request api.FinishRequest) (re
 		}
 	}
 	finished.Unchecked = report.Unchecked
-	err = l.end(ctx, migration.AsChecked{Generation: checks.state.Generation, LastJob: checks.state.LastJob, Event: finished})
+	err = end(ctx, migration.AsChecked{Generation: checks.state.Generation, LastJob: checks.state.LastJob, Event: finished})
 	return report, err
 }
 
@@ -83,7 +97,7 @@ func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
 		unchecked("the sides cannot be opened", err)
 		return c.Foreign.RefuseFinish(ctx, c.Drift.Mismatches)
 	}
-	if err := c.Guard.InspectTarget(ctx, c.opened); err != nil {
+	if err := c.Warden.InspectTarget(ctx, c.opened, c.Guard.AskTargetForLostRows); err != nil {
 		return migration.RefuseFinish(err.Error())
 	}
 	unseen := c.within(ctx, c.Schema.RefuseFinish)
@@ -107,6 +121,18 @@ func (c *lastChecks) run(ctx context.Context, report *api.FinishReport) error {
 	}
 	if indexer := now.Sides.Target.As.Indexer; indexer != nil {
 		report.Validated = indexer.Validated()
+	}
+	var wrong []string
+	if err := c.within(ctx, func(ctx context.Context) (err error) {
+		wrong, err = c.Guard.ClaimsBeforeFinish(ctx, now)
+		return err
+	}); err != nil {
+		unchecked("the claims have not all been checked since the cutover", err)
+	} else if len(wrong) > 0 {
+		return &api.Refusal{Message: "cannot finish over wrong claims", Reasons: wrong}
+	}
+	for _, claims := range c.Guard.Claims(now.State) {
+		report.Claimed = append(report.Claimed, claims.Table)
 	}
 	if stops := c.term.Stops(now.State); len(stops) > 0 {
 		report.Unchecked = append(report.Unchecked, stops...)

@@ -19,6 +19,14 @@ func (l *Leader) RecordForeign(ctx context.Context, report api.ForeignReport) (o
 	return l.Foreign.Add(ctx, report)
 }
 
+// Dismiss implements api.Dismiss.
+func (l *Leader) Dismiss(ctx context.Context, seen api.Dismissal) (api.Nothing, error) {
+	if err := l.Stranded.Dismiss(ctx, seen.Stranded); err != nil {
+		return api.Nothing{}, err
+	}
+	return l.Foreign.Dismiss(ctx, seen)
+}
+
 // inspectRecordOnce needs one look in a term, since putting the record back ends the term.
 func (l *Leader) inspectRecordOnce(ctx context.Context) error {
 	if err := l.inspecting.Acquire(ctx); err != nil {
@@ -28,7 +36,7 @@ func (l *Leader) inspectRecordOnce(ctx context.Context) error {
 	if l.inspected {
 		return nil
 	}
-	err := l.Guard.ConfirmRecord(ctx)
+	err := l.Warden.ConfirmRecord(ctx)
 	l.inspected = err == nil
 	return err
 }

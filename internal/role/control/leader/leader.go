@@ -20,14 +20,18 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 	"github.com/tidemark/tidemark/internal/role/control/schema"
 	"github.com/tidemark/tidemark/internal/role/control/status"
+	"github.com/tidemark/tidemark/internal/role/control/stranded"
 	"github.com/tidemark/tidemark/internal/role/control/switches"
+	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // Leader is one term of leadership. Its parts answer the calls of package api.
 type Leader struct {
 	Drift    *drift.Keeper
 	Foreign  *foreign.Record
+	Stranded *stranded.Keeper
 	Guard    *integrity.Guard
+	Warden   *warden.Warden
 	Schema   *schema.Follower
 	Reporter *status.Reporter
 	Switcher *switches.Switcher
@@ -61,24 +65,29 @@ func New(ctx context.Context, connections *duty.Connections, stored *records.Ter
 	if l.Drift, err = drift.New(ctx, term); err != nil {
 		return nil, err
 	}
-	if l.Guard, err = integrity.New(ctx, term, l.Drift, l.governor); err != nil {
+	if l.Warden, err = warden.New(ctx, term); err != nil {
 		return nil, err
 	}
-	l.Schema, l.jobs = schema.New(term, l.Drift, l.Guard, l.governor.PaceTask), jobs.New(term, l.Drift, l.Foreign, l.Guard, l.governor)
-	l.Reporter = status.New(term, l.Drift, l.Foreign, l.Guard, l.governor, l.rehearser)
-	l.Switcher = switches.New(term, switches.Finisher{Connections: connections}, l.Drift, l.Guard, l.Schema, l.rehearser, l.Reporter)
+	l.Guard, l.Stranded = integrity.New(term, l.Drift, l.governor), stranded.New(term, l.Drift, l.Warden)
+	l.Schema, l.jobs = schema.New(term, l.Drift, l.Warden, l.governor.PaceTask), jobs.New(term, l.Drift, l.Foreign, l.Guard, l.Warden, l.governor)
+	l.Reporter = status.New(term, l.Drift, l.Foreign, l.Guard, l.Warden, l.governor, l.rehearser)
+	l.Switcher = switches.New(term, switches.Finisher{Connections: connections}, l.Drift, l.Guard, l.Warden, l.Schema, l.rehearser, l.Reporter)
 	return l, nil
 }
 
 // Run does the leader's duties until ctx ends.
 func (l *Leader) Run(ctx context.Context) {
 	defer l.term.Wait()
-	for _, part := range []interface{ Start(context.Context) }{l.Switcher, l.Drift, l.Foreign, l.Guard, l.Schema, l.Reporter, l.governor, l.rehearser} {
+	for _, part := range []interface{ Start(context.Context) }{l.Switcher, l.Drift, l.Warden, l.Guard, l.Schema, l.governor, l.rehearser} {
 		part.Start(ctx)
 	}
-	l.term.Every(ctx, duty.Tick, "hand out work", l.handOut)
-	l.term.Every(ctx, saveInterval, "save progress", func(ctx context.Context, _ schedule.Situation) error { return l.term.Save(ctx) })
-	l.term.Every(ctx, doubtInterval, "reach the sides", l.settleDoubts)
+	save := func(ctx context.Context, _ schedule.Situation) error { return l.term.Save(ctx) }
+	l.term.Loop(ctx, duty.Chore{What: "hand out work", Every: duty.Tick, Do: l.handOut}, l.Reporter.Forecast())
+	l.term.Loop(ctx, duty.Chore{What: "save progress", Every: saveInterval, ByTables: true, Do: save}, l.Guard.ClosingFindings())
+	l.term.Loop(ctx, l.Reporter.Attendance(), l.Warden.SavingMarks())
+	// The search calls a side only during a halt, when no work waits for a doubt to be settled.
+	l.term.Loop(ctx, duty.Chore{What: "reach the sides", Every: doubtInterval, Do: l.settleDoubts}, l.Reporter.Diagnosis(), l.Foreign.Search())
+	l.term.KeepSides(ctx)
 	l.term.Go(func() { l.handleFaults(ctx) })
 	l.term.Go(func() { l.follow(ctx) })
 	close(l.started)
@@ -88,5 +97,8 @@ func (l *Leader) Run(ctx context.Context) {
 // Traffic implements api.ReportTraffic.
 func (l *Leader) Traffic(ctx context.Context, traffic api.Traffic) (api.TrafficReply, error) {
 	l.Reporter.HearFrom("gateway", traffic.Gateway)
-	return l.governor.Traffic(ctx, traffic)
+	reply, err := l.governor.Traffic(ctx, traffic)
+	reply.WriteOpsPerSecond, reply.ComparePercent = l.Switcher.WriteShare(traffic), l.Reporter.HearComparisons(ctx, traffic.Compared)
+	reply.Attempt = l.term.Latest().Epoch
+	return reply, err
 }

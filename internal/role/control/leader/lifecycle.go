@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/governor"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/records"
 )
@@ -43,14 +44,18 @@ func (l *Leader) Start(ctx context.Context, file spec.File) (api.CheckReport, er
 		if err := migration.RefuseSecond(state.State); err != nil {
 			return report, err
 		}
-		p := &plan.Plan{}
-		if report, *p = l.check(ctx, file, state.State); !report.OK() {
+		p, outset := &plan.Plan{}, governor.Outset{}
+		if report, *p = l.check(ctx, l.probingFirst(&outset), file, state.State); !report.OK() {
 			return report, nil
 		}
 		p.Migration, p.Revision = strings.ToLower(rand.Text()[:migrationIDLength]), 1
 		if state, err = l.term.Apply(ctx, migration.Started{Plan: p, After: state.Migration, Request: request, At: time.Now()}); err != nil {
 			return report, err
 		}
+		if file.MaxBytesPerSecond == 0 { // A cap is in the estimate, and may be lifted.
+			outset.ForetoldSeconds = report.Seconds
+		}
+		l.governor.Begin(outset)
 	}
 	state, err = l.awaitStage(ctx, state, plan.Starting)
 	if err == nil && state.Stage != plan.Running {
@@ -105,7 +110,7 @@ func (l *Leader) prepareSides(ctx context.Context) (side.Positions, error) {
 	if err != nil || now.State.Stage != plan.Starting {
 		return nil, err
 	}
-	if err := duty.OnBothSides(func(role side.Role) error { return now.Sides.Side(role).Prepare(ctx) }); err != nil {
+	if err := duty.OnBothSides(func(role side.Role) error { return l.Warden.Enlist(ctx, now.Sides, role) }); err != nil {
 		return nil, err
 	}
 	return duty.Heads(ctx, now.Sides.Target)
@@ -113,15 +118,15 @@ func (l *Leader) prepareSides(ctx context.Context) (side.Positions, error) {
 
 // Abort implements api.Abort.
 func (l *Leader) Abort(ctx context.Context, request api.AbortRequest) (api.AbortReport, error) {
-	if err := l.Guard.InspectRecord(ctx); err != nil {
+	if err := l.Warden.InspectRecord(ctx); err != nil {
 		return api.AbortReport{}, err
 	}
-	if err := l.term.RefuseStranding(ctx); err != nil {
+	if err := l.Warden.RefuseStranding(ctx); err != nil {
 		return api.AbortReport{}, err
 	}
 	aborted := migration.Aborted{LeaveTarget: request.WithoutTarget}
 	if request.WithoutTarget {
-		aborted.Opened = l.Guard.OpenedAttempt(ctx)
+		aborted.Opened = l.Warden.OpenedAttempt(ctx)
 	}
 	err := l.end(ctx, aborted)
 	return api.AbortReport{TargetLeft: l.term.Latest().TargetLeft}, err
@@ -150,32 +155,13 @@ func (l *Leader) retire(ctx context.Context, state *plan.State) error {
 		if role != state.Live && state.StandbyLeft() {
 			brief, cancel := context.WithTimeout(ctx, briefLook)
 			defer cancel()
-			retired.StandbyFailure = l.retireSide(brief, state, p, role)
+			retired.StandbyFailure = l.Warden.Discharge(brief, state, p, role)
 			return nil
 		}
-		return l.retireSide(ctx, state, p, role)
+		return l.Warden.Discharge(ctx, state, p, role)
 	})
 	if err == nil {
 		_, err = l.term.Apply(ctx, retired)
-	}
-	return err
-}
-
-func (l *Leader) retireSide(ctx context.Context, state *plan.State, p *plan.Plan, role side.Role) error {
-	config := p.Config(role)
-	config.NeverRan = state.LastJob == 0
-	s, err := l.term.Open(ctx, config)
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	if err := s.Retire(ctx, role == state.Live); err != nil || !state.SourceLeft || s.As.Recloser == nil {
-		return err
-	}
-	// A source that was lost may come back from a backup with no fence of this migration, which leaves Retire nothing to close.
-	open, err := s.As.Recloser.StillOpen(ctx, p.ClosedAfter(state.Live))
-	if err == nil && len(open) > 0 {
-		_, err = l.term.Apply(ctx, migration.Reclosing{Migration: state.Migration})
 	}
 	return err
 }
@@ -189,7 +175,7 @@ func (l *Leader) afterEnd(ctx context.Context, state *plan.State) error {
 	if err != nil || p.Migration != state.Migration {
 		return err
 	}
-	err = leftSidePace.Until(ctx, func() (bool, error) { return l.retireSide(ctx, state, p, state.Live.Other()) == nil, nil })
+	err = leftSidePace.Until(ctx, func() (bool, error) { return l.Warden.Discharge(ctx, state, p, state.Live.Other()) == nil, nil })
 	if err == nil {
 		_, err = l.term.Apply(ctx, migration.Retired{Migration: state.Migration})
 	}

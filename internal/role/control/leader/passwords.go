@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
@@ -13,6 +14,9 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 )
+
+// standbys is the option of a URL that, like a password, does not say what database it is.
+var standbys = regexp.MustCompile(`([?&])tidemark_standbys=[^&]*`)
 
 // ChangePasswords implements api.ChangePasswords.
 func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothing, error) {
@@ -39,8 +43,8 @@ func (l *Leader) ChangePasswords(ctx context.Context, file spec.File) (api.Nothi
 		if *e.stored == e.given {
 			continue
 		}
-		if !spec.SameButForSecrets(*e.stored, e.given) {
-			return api.Nothing{}, fmt.Errorf("only the password of the %s's URL can change; the migration has %s", e.role, spec.Redact(*e.stored))
+		if !spec.SameButForSecrets(standbys.ReplaceAllString(*e.stored, "$1"), standbys.ReplaceAllString(e.given, "$1")) {
+			return api.Nothing{}, fmt.Errorf("only the password and the standbys of the %s's URL can change; the migration has %s", e.role, spec.Redact(*e.stored))
 		}
 		*e.stored, changed = e.given, true
 		if err := l.tryLogin(ctx, e.plan.Config(e.role)); err != nil {

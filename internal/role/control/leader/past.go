@@ -1,6 +1,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +57,7 @@ func (l *Leader) completePlan(ctx context.Context) error {
 		return err
 	}
 	defer source.Close()
-	if source.As.Recloser == nil {
+	if source.As.TableFencer == nil {
 		return nil
 	}
 	target, err := l.term.Open(ctx, p.Config(side.Target))
@@ -72,7 +73,7 @@ func (l *Leader) completePlan(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	open, err := source.As.Recloser.StillOpen(ctx, record.Names(p.Moved))
+	open, err := source.As.TableFencer.StillOpen(ctx, record.Names(p.Moved))
 	if err == nil && running { // The fence is read last, so it vouches for what the source has shown.
 		_, err = source.Fence(ctx, 0)
 	}
@@ -111,10 +112,11 @@ func (l *Leader) completePlan(ctx context.Context) error {
 
 // occupantOf returns the zero value for a built-in store, which keeps none.
 func occupantOf(ctx context.Context, s side.Side) (side.Occupant, error) {
-	if s.As.Occupied == nil {
-		return side.Occupant{}, nil
+	standing, err := s.Standing(ctx, 0)
+	if err == nil && s.Layout().Direct && standing.Occupant == nil {
+		err = errors.New("a side cannot tell which migration it is in")
 	}
-	return s.As.Occupied.Occupant(ctx)
+	return *cmp.Or(standing.Occupant, &side.Occupant{}), err
 }
 
 // hasClosedSource reports whether an earlier migration, which the source is in once more, had cut over by then.

@@ -9,11 +9,15 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 // Recopy implements api.Recopy.
 func (l *Leader) Recopy(ctx context.Context, request api.RecopyRequest) (api.Nothing, error) {
+	if err := migration.RefuseDuringRescue(l.term.Latest().State, "copy again"); err != nil {
+		return api.Nothing{}, err
+	}
 	now, err := l.term.Running(ctx)
 	if err == nil && len(request.Tables) == 0 {
 		err = recreateLost(ctx, now)
@@ -29,7 +33,7 @@ func (l *Leader) Recopy(ctx context.Context, request api.RecopyRequest) (api.Not
 
 // spareOpenSource fails if the source has been open, and has taken writes that the operator has yet to see.
 func (l *Leader) spareOpenSource(ctx context.Context, now schedule.Situation) error {
-	l.Guard.CloseSource(ctx, now)
+	l.Warden.CloseSource(ctx, now)
 	now, err := l.term.Running(ctx)
 	if err != nil || !now.State.Halt.Is(plan.SourceDataLost) {
 		return err

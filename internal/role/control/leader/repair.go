@@ -19,7 +19,7 @@ func (l *Leader) Repair(ctx context.Context, request api.RepairRequest) (api.Rep
 	defer l.term.Board.Hush()()
 	now, err := l.term.Running(ctx)
 	if err == nil {
-		err = l.Guard.NoticeLoss(ctx, now)
+		err = l.Warden.NoticeLoss(ctx, now)
 	}
 	if err == nil {
 		now, err = l.Drift.BringProofUpToDate(ctx)
@@ -35,5 +35,9 @@ func (l *Leader) Repair(ctx context.Context, request api.RepairRequest) (api.Rep
 	if err != nil {
 		return api.RepairReport{}, err
 	}
-	return l.Drift.Repair(ctx, now, request.AcceptDamage)
+	report, err := l.Drift.Repair(ctx, now, request.AcceptDamage)
+	if err == nil {
+		report.MendedClaims, report.WrongClaims, err = l.Guard.MendClaims(ctx, now)
+	}
+	return report, err
 }

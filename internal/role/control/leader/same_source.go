@@ -3,6 +3,7 @@ package leader
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -41,17 +42,17 @@ func (l *Leader) sameSource(ctx context.Context, p, latest *plan.Plan, tables []
 	if spec.SamePlace(latest.File.Source.URL, p.File.Source.URL) {
 		return true, nil
 	}
-	var before string
+	var before map[string]string
 	unanswered := l.askSource(ctx, latest, func(ctx context.Context, source *side.Capabilities) (err error) {
-		if source.Instance != nil {
-			before, err = source.Instance.InstanceID(ctx)
+		if source.Holder != nil {
+			before, err = source.Holder.Holdings(ctx)
 		}
 		return err
 	})
 	err = l.askSource(ctx, p, func(ctx context.Context, source *side.Capabilities) error {
-		if unanswered == nil && source.Instance != nil {
-			now, err := source.Instance.InstanceID(ctx)
-			same = now == before
+		if unanswered == nil && source.Holder != nil {
+			now, err := source.Holder.Holdings(ctx)
+			same = maps.Equal(now, before)
 			return err
 		}
 		found, _, err := source.Catalog.Describe(ctx, record.Names(tables))

@@ -27,6 +27,9 @@ func (l *Leader) Verify(ctx context.Context, request api.VerifyRequest) (api.Pro
 	if err == nil { // an audit that was under way may have halted a table
 		err = l.term.Await(ctx, func() (bool, error) { return len(l.term.Stops(l.term.Latest().State)) == 0, nil })
 	}
+	if err == nil {
+		report.Claims, err = l.Guard.CheckClaims(ctx, now, request.Full)
+	}
 	return report, err
 }
 

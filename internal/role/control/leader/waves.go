@@ -12,7 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
-	"github.com/tidemark/tidemark/internal/role/control/integrity"
+	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // holdingsTimeout is how long a store may take to say what it holds.
@@ -27,13 +27,13 @@ func (l *Leader) followWaves(ctx context.Context, p *plan.Plan, state *plan.Stat
 	if errors.Is(err, transport.ErrOtherKey) {
 		return []side.Problem{{
 			Text: "the earlier migration's plan was sealed with another key, so the gateways will not serve the tables that it or an earlier one moved",
-			Fix:  "if this is to be its next wave, first " + integrity.FormerKey, Warning: true,
+			Fix:  "if this is to be its next wave, first " + warden.FormerKey, Warning: true,
 		}}, nil
 	} else if err != nil {
 		return nil, err
 	}
 	p.Past = latest.PastAfter(state)
-	p.Stayed = slices.DeleteFunc(slices.Clone(latest.Stayed), func(name string) bool { return slices.Contains(record.Names(p.Tables), name) })
+	p.Stayed = slices.DeleteFunc(slices.Clone(latest.Stayed), func(name string) bool { return slices.Contains(record.Names(record.WithEmbedded(p.Tables)), name) })
 	warnings, err := l.followAborted(ctx, p, latest, state.Live)
 	if err != nil {
 		return nil, err
@@ -125,11 +125,12 @@ func (l *Leader) clashes(ctx context.Context, p, latest *plan.Plan, live side.Ro
 // Those that are still to be closed again after a restore count as closed.
 func (l *Leader) noteClosed(ctx context.Context, p *plan.Plan, held map[string]string, reclosing []string) error {
 	return l.askSource(ctx, p, func(ctx context.Context, source *side.Capabilities) error {
-		if source.Recloser == nil {
+		if source.TableFencer == nil {
 			return nil
 		}
-		open, err := source.Recloser.StillOpen(ctx, record.Names(p.Moved))
-		p.Closed = slices.DeleteFunc(record.Names(p.Moved), func(name string) bool { return slices.Contains(open, name) && !slices.Contains(reclosing, name) })
+		moved := record.Names(record.WithEmbedded(p.Moved))
+		open, err := source.TableFencer.StillOpen(ctx, moved)
+		p.Closed = slices.DeleteFunc(moved, func(name string) bool { return slices.Contains(open, name) && !slices.Contains(reclosing, name) })
 		p.Moved = slices.DeleteFunc(slices.Clone(p.Moved), func(t *record.Table) bool { return held[t.Collection] == "" && !slices.Contains(p.Closed, t.Name) })
 		return err
 	})
@@ -140,7 +141,7 @@ func (l *Leader) noteClosedElsewhere(ctx context.Context, p, latest *plan.Plan, 
 	var tables []*record.Table
 	closed := latest.ClosedAfter(state.Live)
 	for other := p.Elsewhere; other != nil; other = other.Elsewhere {
-		for _, t := range other.Moved {
+		for _, t := range record.WithEmbedded(other.Moved) {
 			if slices.Contains(closed, t.Name) && !slices.Contains(p.Closed, t.Name) {
 				tables = append(tables, t)
 			}
@@ -153,12 +154,12 @@ func (l *Leader) noteClosedElsewhere(ctx context.Context, p, latest *plan.Plan, 
 		return err
 	}
 	err := l.askSource(ctx, p, func(ctx context.Context, source *side.Capabilities) error {
-		if source.Recloser == nil {
+		if source.TableFencer == nil {
 			return nil
 		}
-		open, err := source.Recloser.StillOpen(ctx, record.Names(tables))
+		open, err := source.TableFencer.StillOpen(ctx, record.Names(tables))
 		for _, t := range tables {
-			if !slices.Contains(p.Closed, t.Name) && !slices.Contains(record.Names(p.Tables), t.Name) && (state.Reclosing || !slices.Contains(open, t.Name)) {
+			if !slices.Contains(p.Closed, t.Name) && !slices.Contains(record.Names(record.WithEmbedded(p.Tables)), t.Name) && (state.Reclosing || !slices.Contains(open, t.Name)) {
 				p.Closed = append(p.Closed, t.Name)
 			} else if !state.Reclosing && slices.Contains(open, t.Name) {
 				p.ForgetElsewhere(t)

@@ -90,7 +90,7 @@ func (e FencesAhead) apply(c *Change) error {
 	if e.Attempt <= c.Attempt && !contradicts {
 		return errNoChange
 	}
-	c.Attempt, c.Epoch, c.Live, c.Switch, c.Jobs = e.Attempt, e.Attempt, e.Live, nil, nil
+	c.Attempt, c.Epoch, c.Live, c.Switch, c.Jobs, c.Rescue = e.Attempt, e.Attempt, e.Live, nil, nil, nil
 	c.halt(plan.Halt{Cause: plan.RecordBehind, Side: e.Live})
 	return nil
 }

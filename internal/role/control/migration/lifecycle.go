@@ -84,6 +84,9 @@ type Finished struct {
 }
 
 func (e Finished) apply(c *Change) error {
+	if err := RefuseDuringRescue(c.State, "finish"); err != nil {
+		return err
+	}
 	if c.Live == side.Target && c.Halt.Is(plan.LiveDataLost) {
 		return RefuseFinish(c.Halt.String())
 	}
@@ -119,17 +122,24 @@ func RefuseFinish(why string) error {
 
 // Aborted ends a migration whose source is live.
 type Aborted struct {
-	// LeaveTarget lets the migration end without the target, which may be gone for good. It is closed already, since the source is open.
+	// LeaveTarget lets the migration end without the target, which may be gone for good. Unless a rescue has left it behind, it is closed already.
 	LeaveTarget bool
 	// Opened is an attempt that has opened the source, and that need not be carried out on the target.
 	Opened Attempt
 }
 
 func (e Aborted) apply(c *Change) error {
+	note := "aborted"
+	if r := c.Rescue; r != nil && e.LeaveTarget && r.List == nil {
+		note += ", and gave up " + r.Span() + " as lost"
+	} else if r != nil && !r.Dismissed {
+		return RefuseDuringRescue(c.State, "abort")
+	}
+	c.Rescue = nil
 	if c.TargetLeft = e.LeaveTarget; e.LeaveTarget && c.Live == side.Source && c.Stage == plan.Ending {
 		return nil
 	}
-	return c.end(side.Source, e.Opened, "aborted", "the target is live; roll back first, or finish")
+	return c.end(side.Source, e.Opened, note, "the target is live; roll back first, or finish")
 }
 
 func (c *Change) end(live side.Role, opened Attempt, note, wrongSide string) error {

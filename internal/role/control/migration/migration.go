@@ -30,6 +30,7 @@ var _ = []Event{
 	ShardFaulted{}, FencesAhead{}, Halted{},
 	Revised{}, CollectionsSeen{}, LeftBehind{},
 	SwitchBegun{}, SwitchFenced{}, SwitchGivenUp{}, SwitchCarriedOut{},
+	TargetClosed{}, StrandedListed{}, StrandedDismissed{}, TargetRejoined{},
 	DamageFound{}, SidesEqual{}, LostRowsAccepted{}, LostRowsAcceptedAfterEnd{}, LossAccepted{}, WrongVersionsFound{},
 }
 
@@ -42,6 +43,8 @@ type Change struct {
 	Note, By string
 	// IfProven says that the change holds only if there is no drift and no suspect.
 	IfProven bool
+	// Stranded names the batches of kept rows that the change leaves behind.
+	Stranded []string
 }
 
 // ErrOvertaken refuses an event that was prepared for an earlier state.

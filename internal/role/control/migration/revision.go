@@ -74,6 +74,9 @@ type Revised struct {
 }
 
 func (e Revised) apply(c *Change) error {
+	if c.Rescue.LeftTarget() { // The target's log is still to be read under this plan.
+		return RefuseDuringRescue(c.State, "change the tables")
+	}
 	if c.Generation != e.Generation || c.Switch != nil {
 		return ErrOvertaken
 	}

@@ -40,13 +40,20 @@ type SwitchBegun struct {
 	Number, Generation uint64
 	Request            string
 	At                 time.Time
+	Overtime           time.Duration
+	// WithoutTarget takes the place of an attempt that the target keeps from being carried out, and of any sweep.
+	WithoutTarget bool
 }
 
 func (e SwitchBegun) apply(c *Change) error {
-	if c.Attempt+1 != e.Number || !c.Steady(e.Generation) || len(c.Jobs) > 0 || !c.Working() || c.Live == side.Source && len(c.Unindexed) > 0 {
+	ready := c.Steady(e.Generation) && len(c.Jobs) == 0 && c.Working() && (c.Live == side.Target || len(c.Unindexed) == 0)
+	if e.WithoutTarget {
+		ready = c.Generation == e.Generation && len(RescueStops(c.State)) == 0 && !AttemptOf(c.State).undecided(c.State)
+	}
+	if c.Attempt+1 != e.Number || !ready || c.Rescue != nil {
 		return ErrOvertaken
 	}
-	c.Attempt, c.Switch = e.Number, &plan.Switch{Generation: c.Generation, Began: e.At.UTC()}
+	c.Attempt, c.Switch = e.Number, &plan.Switch{Generation: c.Generation, Began: e.At.UTC(), Overtime: e.Overtime}
 	if e.Request == "" || c.Pause.Request != e.Request {
 		c.Pause = plan.Pause{Request: e.Request}
 	}
@@ -65,6 +72,13 @@ type SwitchFenced struct {
 	// Leaving, if set, takes out the only tables that go back, whose collections are Yielded. The target stays live for the rest.
 	Leaving *Revised
 	Yielded []string
+	// Judged says that the attempt has judged the doubted keys itself, as a rollback does.
+	Judged bool
+	// Waivers are a rollback's flags, and Stranded is as in Change.
+	Waivers  string
+	Stranded []string
+	// Rescue is set if the attempt has done without the target, and so has no Frozen.
+	Rescue *plan.Rescue
 }
 
 func (e SwitchFenced) apply(c *Change) error {
@@ -73,14 +87,15 @@ func (e SwitchFenced) apply(c *Change) error {
 		return errNoChange
 	case !e.Attempt.undecided(c.State):
 		return errors.New("another control node gave the attempt up")
-	case c.Generation != c.Switch.Generation || c.Halt != nil || len(c.Jobs) > 0:
+	case c.Generation != c.Switch.Generation || e.Rescue == nil && (c.Halt != nil || len(c.Jobs) > 0):
 		return errors.New("the migration changed during the attempt")
 	}
-	if c.IfProven, c.By = true, e.By; e.Leaving != nil {
+	if c.IfProven, c.By = !e.Judged, e.By; e.Leaving != nil {
 		c.Switch.Decision, c.Switch.Yielded = plan.Abort, e.Yielded
 		e.Leaving.revise(c)
 		return nil
 	}
+	c.Jobs = nil
 	c.noteMovesDone(0) // those that needed no job, or were made on a live target
 	c.Generation++
 	c.Switch.Decision, c.Live, c.Epoch, c.Request = plan.Commit, c.Live.Other(), e.Attempt.Number, c.Pause.Request
@@ -92,7 +107,16 @@ func (e SwitchFenced) apply(c *Change) error {
 	if len(e.Stale) > 0 {
 		c.addJob(plan.Job{Kind: plan.Sweep, Tables: slices.Sorted(maps.Keys(e.Stale)), Repair: true, Only: e.Stale, Generation: c.Generation})
 	}
-	c.Note = fmt.Sprintf("switched to the %s (attempt %d)", c.Live, e.Attempt.Number)
+	c.Stranded, c.Note = e.Stranded, fmt.Sprintf("switched to the %s (attempt %d)", c.Live, e.Attempt.Number)
+	if e.Waivers != "" {
+		c.Note += " with " + e.Waivers
+	}
+	if len(e.Stranded) > 0 {
+		c.Note += "; list the writes that it left behind with `tidemark stranded`"
+	}
+	if e.Rescue != nil {
+		c.leaveTarget(*e.Rescue)
+	}
 	return nil
 }
 

@@ -105,7 +105,7 @@ func (m emitter) proof(s api.Status) {
 	m.emit("drift_keys", "Keys whose two copies differ.", float64(s.Drift))
 	m.emit("foreign_writes", "Writes on record that a side took while it was not live, until they are dismissed.", float64(s.ForeignWrites))
 	m.emit("checked_bytes_total", "Bytes read back to keep the proof current.", float64(s.Replay.CheckedBytes))
-	m.emit("wrong_versions", "Keys on record for a version that the standby did not hold after replay, up to 100.", float64(len(s.WrongVersions)))
+	m.emit("wrong_versions", "Keys on record for a version that the closed side did not hold after replay, up to 100.", float64(len(s.WrongVersions)))
 	open := slices.DeleteFunc(slices.Clone(s.Damage), func(f plan.Finding) bool { return !f.Open })
 	m.emit("open_damage_findings", "Findings of silent damage since which the sides have not been equal.", float64(len(open)))
 	for _, scrub := range s.Scrub {

@@ -41,7 +41,7 @@ func New(node string) *Observer {
 
 // Run keeps the view current until ctx ends.
 func (o *Observer) Run(ctx context.Context, control api.Caller) {
-	for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; pause = sampleInterval {
+	for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; pause = sampleInterval { //nolint:forbidigo // it is a client of the nodes, with no records of its own
 		call, cancel := context.WithTimeout(ctx, sampleTimeout)
 		status, err := api.Observe.Do(call, control, api.Nothing{})
 		cancel()

@@ -3,6 +3,7 @@ package records
 import (
 	"context"
 	"errors"
+	"math"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/base/transport"
@@ -13,12 +14,18 @@ import (
 const (
 	keptPrefix     = "kept/"
 	keptRowsPrefix = "kept-rows/"
+	// Under strandedPrefix, each rollback that has left writes behind lists their batches.
+	strandedPrefix = "stranded/"
+	// tornSuffix puts a batch's transactions within the range that its discard removes.
+	tornSuffix = "/.torn"
 )
 
 // KeptBatch lists kept rows that were stored together. Names rise with time.
 type KeptBatch struct {
 	Name  string `json:"-"`
 	Bytes int    `json:"bytes"`
+	// TornBytes is the size of the transactions that are stored with them.
+	TornBytes int `json:"torn_bytes,omitempty"`
 }
 
 // AddKept stores rows, and then the batch that lists them.
@@ -34,6 +41,34 @@ func (t *Term) AddKept(ctx context.Context, rows []api.KeptRow) (batch KeptBatch
 	return batch, t.commit(ctx, kv.Txn{Put: map[string][]byte{keptPrefix + batch.Name: value}})
 }
 
+// AddTorn stores transactions with a batch, unless that has been discarded.
+func (t *Term) AddTorn(ctx context.Context, name string, torn []api.StrandedTxn) error {
+	item, err := t.store.Get(ctx, keptPrefix+name)
+	var batch KeptBatch
+	if err = errors.Join(err, decode(item.Key, item.Value, &batch)); err != nil || item.Revision == 0 {
+		return err
+	}
+	if batch.TornBytes, err = t.putSealed(ctx, keptRowsPrefix+name+tornSuffix, torn); err != nil {
+		return err
+	}
+	value, err := encode(batch)
+	if err != nil {
+		return err
+	}
+	return t.commit(ctx, kv.Txn{Unchanged: map[string]int64{keptPrefix + name: item.Revision}, Put: map[string][]byte{keptPrefix + name: value}})
+}
+
+// Torn reads those of a batch. KeptRows tells of one that was sealed with another key.
+func (r *Records) Torn(ctx context.Context, batch KeptBatch) (torn []api.StrandedTxn, err error) {
+	if batch.TornBytes == 0 {
+		return nil, nil
+	}
+	if err = r.getSealed(ctx, keptRowsPrefix+batch.Name+tornSuffix, batch.TornBytes, &torn); errors.Is(err, transport.ErrOtherKey) {
+		return nil, nil
+	}
+	return torn, err
+}
+
 // KeptBatches returns the batches whose names follow after.
 func (r *Records) KeptBatches(ctx context.Context, after string, limit int) ([]KeptBatch, error) {
 	items, err := r.store.List(ctx, keptPrefix, keptPrefix+after, limit)
@@ -41,6 +76,30 @@ func (r *Records) KeptBatches(ctx context.Context, after string, limit int) ([]K
 	for i, item := range items {
 		batches[i].Name = strings.TrimPrefix(item.Key, keptPrefix)
 		err = errors.Join(err, decode(item.Key, item.Value, &batches[i]))
+	}
+	return batches, err
+}
+
+// StrandedBatches is KeptBatches for those that rollbacks have left behind.
+func (r *Records) StrandedBatches(ctx context.Context, after string, limit int) (batches []KeptBatch, err error) {
+	lists, err := r.store.List(ctx, strandedPrefix, "", math.MaxInt32)
+	for _, list := range lists {
+		var names []string
+		if err := decode(list.Key, list.Value, &names); err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			if name <= after || len(batches) == limit {
+				continue
+			}
+			item, err := r.store.Get(ctx, keptPrefix+name)
+			batch := KeptBatch{Name: name}
+			if err = errors.Join(err, decode(item.Key, item.Value, &batch)); err != nil {
+				return nil, err
+			} else if item.Revision != 0 { // or else it has been discarded
+				batches = append(batches, batch)
+			}
+		}
 	}
 	return batches, err
 }

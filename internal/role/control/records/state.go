@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/plan"
@@ -40,6 +41,8 @@ type Records struct {
 	latest Snapshot
 	// heard is the highest serial that another node has had from a record which is lost.
 	heard int64
+
+	planText planText
 }
 
 // Snapshot is the state at one revision. Nobody changes it.
@@ -56,7 +59,7 @@ type Snapshot struct {
 
 // New returns the records in a store.
 func New(store kv.Store, sealer Sealer) *Records {
-	return &Records{store: store, sealer: sealer, latest: Snapshot{State: &plan.State{Live: side.Source}, Outdated: make(chan struct{})}}
+	return &Records{store: store, sealer: sealer, planText: planText{lock: chansync.NewLock()}, latest: Snapshot{State: &plan.State{Live: side.Source}, Outdated: make(chan struct{})}}
 }
 
 // Latest returns the latest state that this node has seen.
@@ -166,9 +169,12 @@ func (r *Records) prepare(base Snapshot, token, by string, e *migration.Change) 
 	r.mu.Lock()
 	serial := max(base.Serial+1, r.heard+1, time.Now().UnixMicro())
 	r.mu.Unlock()
-	values := map[string]any{stateKey: storedState{State: *e.State, Token: token, Serial: serial, Version: stateVersion}}
+	values := map[string]any{stateKey: storedState{State: *e.State, Token: token, Serial: serial, Version: versionOf(e.State)}}
 	if e.Plan != nil {
 		values[planKey] = e.Plan
+	}
+	if len(e.Stranded) > 0 {
+		values[strandedPrefix+e.Stranded[0]] = e.Stranded
 	}
 	if e.Note != "" {
 		values[fmt.Sprintf("%s%016x", eventPrefix, math.MaxInt64-base.Revision)] = api.Event{Time: time.Now().UTC(), By: cmp.Or(e.By, by), Text: e.Note}
@@ -192,20 +198,6 @@ func (r *Records) prepare(base Snapshot, token, by string, e *migration.Change) 
 
 // maxPlanBytes keeps the plan within etcd's default limit on a request.
 const maxPlanBytes = 1 << 20
-
-// Plan reads the plan, which is empty before the first start.
-func (r *Records) Plan(ctx context.Context) (*plan.Plan, error) {
-	item, err := r.store.Get(ctx, planKey)
-	if err != nil || item.Revision == 0 {
-		return &plan.Plan{}, err
-	}
-	plain, err := r.sealer.Open(item.Value)
-	if err != nil {
-		return nil, fmt.Errorf("unseal the plan (every control node needs the same secret): %w", err)
-	}
-	p := &plan.Plan{}
-	return p, decode(planKey, plain, p)
-}
 
 // History returns the latest events, newest first.
 func (r *Records) History(ctx context.Context, limit int) ([]api.Event, error) {

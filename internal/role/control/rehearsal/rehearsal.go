@@ -8,7 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
@@ -35,23 +38,44 @@ func New(term *duty.Term) *Rehearser { return &Rehearser{term: term} }
 
 // Start starts the rehearsals.
 func (r *Rehearser) Start(ctx context.Context) {
-	r.term.Every(ctx, duty.Tick, "try the way back", r.keepRehearsing)
+	r.term.Loop(ctx, duty.Chore{What: "try the way back", Do: r.keepRehearsing, Pace: func(failures int) time.Duration {
+		return duty.Tick + time.Second*time.Duration(min(failures, 1))
+	}})
 }
 
-// Latest reports whether a migration's way back has been tried, and how that failed.
-func (r *Rehearser) Latest(migration string) (tried bool, failure error) {
-	if last := r.rehearsed.Load(); last != nil && last.migration == migration {
-		return true, last.err
+// Latest reports whether a migration's way back has been tried, and how that failed. A rollback leaves the
+// target, so a failure there is only a warning, unless it concerns the freeze.
+func (r *Rehearser) Latest(state *plan.State, waivers api.Waivers) (tried bool, failure, warning error) {
+	last := r.rehearsed.Load()
+	if last == nil || last.migration != state.Migration {
+		return false, nil, nil
+	} else if state.Live == side.Source {
+		return true, last.err, nil
 	}
-	return false, nil
+	if failure = last.source; waivers.AcceptDrift {
+		failure = side.IgnoringOrphans(failure)
+	}
+	// Without some routers, the side is asked again as it is made ready.
+	if _, unfenceable := errors.AsType[side.UnfenceableError](last.target); unfenceable && len(waivers.WithoutRouters) == 0 {
+		return true, errors.Join(failure, last.target), nil
+	}
+	return true, failure, last.target
 }
 
 // outcome is that of one rehearsal.
 type outcome struct {
 	migration string
 	at        time.Time
-	err       error
-	risks     []side.Problem
+	// err has the failures of both sides, or else that of the search for risks.
+	err, source, target error
+	risks               []side.Problem
+}
+
+func rehearseOn(ctx context.Context, now schedule.Situation, role side.Role) error {
+	if err := now.Sides.Side(role).Rehearse(ctx); err != nil {
+		return fmt.Errorf("the %s: %w", role, err)
+	}
+	return nil
 }
 
 // rehearse tries on both sides what a switch and the way back will need.
@@ -60,13 +84,15 @@ func (r *Rehearser) rehearse(ctx context.Context, now schedule.Situation) error 
 	if now.State.Switch != nil || now.State.Copying() {
 		return nil
 	}
-	err := duty.OnBothSides(func(role side.Role) error { return now.Sides.Side(role).Rehearse(ctx) })
+	roles := []side.Role{side.Source, side.Target}
+	failures := fanout.All(len(roles), fanout.NoLimit, func(i int) error { return rehearseOn(ctx, now, roles[i]) })
+	err := errors.Join(failures...)
 	var risks []side.Problem
 	if err == nil {
 		risks, err = findRisks(ctx, now)
 	}
 	if !errors.Is(ctx.Err(), context.Canceled) {
-		r.rehearsed.Store(&outcome{migration: now.State.Migration, at: time.Now(), err: err, risks: risks})
+		r.rehearsed.Store(&outcome{migration: now.State.Migration, at: time.Now(), err: err, source: failures[0], target: failures[1], risks: risks})
 	}
 	return err
 }
@@ -77,22 +103,20 @@ func (r *Rehearser) rehearsedWithin(now schedule.Situation, age time.Duration) b
 	return last != nil && last.migration == now.State.Migration && last.err == nil && time.Since(last.at) < age
 }
 
-// BeforeSwitch is the last rehearsal before a switch. It leaves out a live
-// side of many nodes that passed a moment ago: the switch does not wait for
-// most of them, and one is always slow.
-func (r *Rehearser) BeforeSwitch(ctx context.Context, now schedule.Situation) error {
-	if now.Direction.Live.Layout().Nodes == 0 || !r.rehearsedWithin(now, rehearsalTrust) {
-		// A failure at once may be no more than a pooled connection that a restart has broken.
-		began := time.Now()
-		return retry.Until(ctx, func() (bool, error) {
-			err := r.rehearse(ctx, now)
-			return err == nil || time.Since(began) > retryTime, err
-		})
-	}
-	if err := now.Direction.Standby.Rehearse(ctx); err != nil {
-		return fmt.Errorf("the %s: %w", now.State.Live.Other(), err)
-	}
-	return nil
+// BeforeSwitch is the last rehearsal before a switch. It leaves out a live target. It also leaves out a live
+// side of many nodes that passed a moment ago: the switch does not wait for most of them, and one is always slow.
+func (r *Rehearser) BeforeSwitch(ctx context.Context, now schedule.Situation, waivers api.Waivers) error {
+	both := now.State.Live == side.Source && (now.Direction.Live.Layout().Nodes == 0 || !r.rehearsedWithin(now, rehearsalTrust))
+	// A failure at once may be no more than a pooled connection that a restart has broken.
+	began := time.Now()
+	return retry.Until(ctx, func() (_ bool, err error) {
+		if both {
+			err = r.rehearse(ctx, now)
+		} else if err = rehearseOn(ctx, now, now.State.Live.Other()); waivers.AcceptDrift {
+			err = side.IgnoringOrphans(err)
+		}
+		return err == nil || time.Since(began) > retryTime, err
+	})
 }
 
 // keepRehearsing rehearses as soon as it can, and then now and then.
@@ -106,9 +130,5 @@ func (r *Rehearser) keepRehearsing(ctx context.Context, now schedule.Situation) 
 	} else if r.rehearsedWithin(now, interval) {
 		return nil
 	}
-	err := r.rehearse(ctx, now)
-	if err != nil {
-		_ = retry.Sleep(ctx, time.Second)
-	}
-	return err
+	return r.rehearse(ctx, now)
 }

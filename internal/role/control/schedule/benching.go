@@ -68,11 +68,12 @@ func (b *Board) Reached(began time.Time, silent []plan.Silence) {
 func (w *worker) keptUpAt() time.Time {
 	at := w.heard
 	for _, f := range w.feeds {
-		if !f.proofAge.known {
-			return time.Time{}
+		working := f.heldAt
+		if proven := f.proofAge.at.Add(-f.proofAge.age); f.proofAge.known && proven.After(working) {
+			working = proven
 		}
-		if proven := f.proofAge.at.Add(-f.proofAge.age); proven.Before(at) {
-			at = proven
+		if working.Before(at) {
+			at = working
 		}
 	}
 	return at

@@ -60,8 +60,10 @@ type Board struct {
 	overdue     bool
 	reservation reservation
 	hushes      int
+	active      activity
 	lastClaim   uint64
 	replay      api.Replay
+	copyWaits   waits
 	// size sums up the tables' sizes.
 	size side.Size
 }
@@ -101,6 +103,9 @@ func (b *Board) Follow(s Situation) {
 	case b.progress.Epoch != s.State.Epoch:
 		b.turn()
 	}
+	if s.State.Rescue.LeftTarget() {
+		b.learnEdges()
+	}
 	b.pruneTasks()
 	b.assignFeeds()
 }
@@ -131,7 +136,7 @@ func (b *Board) Heartbeat(report api.Report) (api.Orders, []Fault) {
 		b.replay.CheckedBytes += report.Replay.CheckedBytes
 	}
 	b.hearReach(w, report.Unreached, report.Silent)
-	orders := api.Orders{StateRevision: b.Serial, Interval: b.interval()}
+	orders := api.Orders{StateRevision: b.Serial, Interval: b.interval(), Idle: b.idle(w, report), WatchIdle: b.watchIdle()}
 	if len(b.State.Jobs) > 0 && len(w.tasks) == 0 {
 		// It is waiting for a job's next step, and all the others with it.
 		orders.Interval = max(leastInterval, orders.Interval/2)

@@ -13,10 +13,13 @@ type feed struct {
 	Feed  plan.Feed         `json:"feed"`
 	Lanes []plan.Checkpoint `json:"lanes"`
 	// Edge is as in api.FeedOrder. Progress that was saved without one gets it once the feed has caught up.
-	Edge *side.Position `json:"edge"`
+	Edge        *side.Position `json:"edge"`
+	EarlierEdge side.Position  `json:"earlier_edge,omitzero"`
 
-	owner         *worker
-	lag, proofAge reading
+	owner                   *worker
+	lag, drainLag, proofAge reading
+	// heldAt is when it last said that it waits only for the spool's cut, and movedAt that it had moved at all.
+	heldAt, movedAt time.Time
 }
 
 // reading is an age that a feed reported. It grows while no report renews it.
@@ -67,7 +70,7 @@ func (b *Board) layOutFeeds() {
 func (b *Board) indexFeeds() {
 	b.feeds, b.released = map[plan.Feed]*feed{}, nil
 	for _, f := range b.progress.Feeds {
-		f.lag.at, f.proofAge.at = time.Now(), time.Now()
+		f.lag.at, f.drainLag.at, f.proofAge.at = time.Now(), time.Now(), time.Now()
 		b.feeds[f.Feed] = f
 	}
 }
@@ -75,17 +78,38 @@ func (b *Board) indexFeeds() {
 // turn lays the feeds out for the other direction. Each stream's new readers
 // start where its old ones had proven it, so no change goes unchecked.
 func (b *Board) turn() {
-	proven, origin := b.proven(), b.State.Origin
+	proven, origin, edges := b.proven(), b.State.Origin, side.Positions{}
+	for _, f := range b.progress.Feeds {
+		if f.Feed.Watch && f.Edge != nil {
+			edges[f.Feed.Stream] = *f.Edge
+		}
+	}
+	if r := b.State.Rescue; r != nil && r.Epoch != b.progress.Epoch { // It could not wait for the progress to be saved, which is of the direction before.
+		proven, edges = map[stream]side.Position{}, nil
+		for index, position := range r.Origin {
+			proven[stream{false, index}] = position
+		}
+		proven[stream{watch: true}] = origin.Positions[0]
+	}
 	b.progress.Epoch = b.State.Epoch
 	b.layOutFeeds()
 	for _, f := range b.progress.Feeds {
 		start := plan.Checkpoint{Proven: proven[stream{!f.Feed.Watch, f.Feed.Stream}]}
 		if !f.Feed.Watch {
 			start.Cursor = side.Cursor{Generation: origin.Generation, Position: origin.Positions[f.Feed.Stream]}
-			start.Proven = side.Earlier(start.Proven, start.Cursor.Position)
+			start.Proven, f.EarlierEdge = side.Earlier(start.Proven, start.Cursor.Position), edges[f.Feed.Stream]
 		}
 		for i := range f.Lanes {
 			f.Lanes[i] = start
+		}
+	}
+}
+
+// learnEdges gives the watches of a target that was left behind the positions at which it has since been closed.
+func (b *Board) learnEdges() {
+	for _, f := range b.progress.Feeds {
+		if edge, closed := b.State.Origin.Frozen[f.Feed.Stream]; closed && f.Feed.Watch {
+			f.Edge = &edge
 		}
 	}
 }
@@ -139,6 +163,19 @@ func (b *Board) Proven() map[side.Role]side.Positions {
 	return sides
 }
 
+// Searched returns the positions up to which the standby's foreign writes have been checked.
+func (b *Board) Searched() side.Positions {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	searched := side.Positions{}
+	for _, f := range b.progress.Feeds {
+		if f.Feed.Watch {
+			searched[f.Feed.Stream] = side.Later(f.Lanes[0].Proven, f.Lanes[0].Cursor.Position)
+		}
+	}
+	return searched
+}
+
 // Checkpoints returns those of replay's lanes, or none unless they are of an epoch.
 func (b *Board) Checkpoints(epoch uint64) (lanes []plan.Checkpoint) {
 	b.mu.Lock()
@@ -160,7 +197,7 @@ func (b *Board) Restart(job uint64, shard int, watchFrom side.Position, cursors 
 		return
 	}
 	watch := b.feeds[plan.Feed{Watch: true, Stream: shard}]
-	watch.Lanes[0].Proven, watch.Edge = watchFrom, &watchFrom
+	watch.Lanes[0], watch.Edge = plan.Checkpoint{Proven: watchFrom}, &watchFrom
 	for lane, cursor := range cursors {
 		f := b.feeds[b.Direction.FeedOf(lane)]
 		f.Lanes[lane.Index%len(f.Lanes)] = plan.Checkpoint{Cursor: cursor, Proven: cursor.Position}
@@ -207,7 +244,16 @@ func (b *Board) takeFeedReports(w *worker, report api.Report) (faults []Fault) {
 			f.Edge = new(f.Lanes[0].Proven)
 		}
 		f.lag.renew(r.Lag)
+		if f.drainLag.renew(r.Lag); r.Lag != nil && r.SpoolLag != nil && *r.SpoolLag < *r.Lag {
+			f.drainLag.renew(r.SpoolLag)
+		}
+		if r.Moved {
+			f.movedAt = time.Now()
+		}
 		f.proofAge.renew(r.ProofAge)
+		if r.Held {
+			f.heldAt = time.Now()
+		}
 		// A worker that is behind the checkpoints may want a part of the stream that has been let go.
 		if r.Fault != nil && !plan.LeastProven(r.Lanes).Before(plan.LeastProven(f.Lanes)) {
 			faults = append(faults, Fault{Fault: *r.Fault, Generation: report.Generation})
@@ -236,7 +282,7 @@ func (b *Board) feedOrders(w *worker) []api.FeedOrder {
 	var orders []api.FeedOrder
 	for _, f := range w.feeds {
 		if !b.waits(f) {
-			orders = append(orders, api.FeedOrder{Feed: f.Feed, Lanes: slices.Clone(f.Lanes), Edge: f.Edge, Release: b.released[f.stream()]})
+			orders = append(orders, api.FeedOrder{Feed: f.Feed, Lanes: slices.Clone(f.Lanes), Edge: f.Edge, EarlierEdge: f.EarlierEdge, Release: b.released[f.stream()]})
 		}
 	}
 	return orders
@@ -263,7 +309,15 @@ type Replication struct {
 	// while some feeds are Unheard: yet to catch up for the first time.
 	Lag, ProofAge time.Duration
 	Unheard       int
-	Replay        api.Replay
+	// DrainLag is the part of Lag that a pause would have to drain. A freeze ends the wait for the spool's cut.
+	DrainLag time.Duration
+	// Still is the longest that a feed of replay has not moved.
+	Still time.Duration
+	// Starting counts the feeds of replay whose lag is not known yet.
+	Starting int
+	// SearchAge is how far the search for foreign writes is behind.
+	SearchAge time.Duration
+	Replay    api.Replay
 }
 
 // Replication sums up the feeds.
@@ -273,8 +327,13 @@ func (b *Board) Replication() Replication {
 	r := Replication{Replay: b.replay}
 	grace := 4 * b.interval()
 	for _, f := range b.progress.Feeds {
+		if f.Feed.Watch {
+			r.SearchAge = max(r.SearchAge, f.lag.now(grace))
+		} else if r.Lag = max(r.Lag, f.lag.now(grace)); !f.lag.known {
+			r.Starting++
+		}
 		if !f.Feed.Watch {
-			r.Lag = max(r.Lag, f.lag.now(grace))
+			r.DrainLag, r.Still = max(r.DrainLag, f.drainLag.now(grace)), max(r.Still, time.Since(f.movedAt))
 		}
 		r.ProofAge = max(r.ProofAge, f.proofAge.now(grace))
 		if !f.proofAge.known {

@@ -57,7 +57,7 @@ func (b *Board) restRepeated(w *worker) {
 }
 
 // Repeat queues a pass of the repeated sweep, which reads the rows of one side
-// and the keys of the other.
+// and the keys of the other. A table's tasks may turn that round.
 func (b *Board) Repeat(revision int64, rows side.Role, sizes map[string]side.Size, tasks []plan.Task) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -71,8 +71,11 @@ func (b *Board) Repeat(revision int64, rows side.Role, sizes map[string]side.Siz
 	}
 	b.sumSizes()
 	for _, t := range tasks {
-		if b.repeatable(t.Table) {
-			b.add(t)
+		if !b.repeatable(t.Table) {
+			continue
+		}
+		if b.add(t); t.Kind == plan.SweepRows {
+			b.table(t.Table).Repeat.Rows = t.Side
 		}
 	}
 }

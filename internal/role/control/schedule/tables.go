@@ -160,7 +160,7 @@ func (b *Board) Tables(migration string) Tables {
 	sums.Sweep.Fraction /= max(weights, 1)
 	// A job has steps left after its last row, such as building the indexes.
 	if b.State.Copying() {
-		sums.Copy.Fraction = min(sums.Copy.Fraction, mostWhileOpen)
+		sums.Copy.Fraction, sums.Copy.Limit = min(sums.Copy.Fraction, mostWhileOpen), b.copyLimit()
 	}
 	if len(b.State.Jobs) > 0 {
 		sums.Sweep.Fraction = min(sums.Sweep.Fraction, mostWhileOpen)

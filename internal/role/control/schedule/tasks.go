@@ -13,8 +13,12 @@ import (
 // stragglerTime is how long a task runs before an idle worker takes half of it.
 const stragglerTime = 500 * time.Millisecond
 
-// smallPerSlot small tasks share a slot: each has one chunk in flight, where another task has three or more.
-const smallPerSlot = 3
+const (
+	// smallPerSlot small tasks share a slot: each has one chunk in flight, where another task has three or more.
+	smallPerSlot = 3
+	// tinyPerSlot of them do if they have at most tinyBytes, since such a task does little but wait for its watermark and its orders.
+	tinyPerSlot, tinyBytes = 12, 256 << 10
+)
 
 type task struct {
 	plan.Task
@@ -150,6 +154,7 @@ func (b *Board) takeTaskReports(w *worker, reports []api.TaskReport) (faults []F
 			t.giveTo(w)
 		}
 		b.table(t.Table).count(t, r.Tally)
+		b.copyWaits.note(r.Limit)
 		for _, part := range r.Shed[t.Shed:] {
 			b.add(plan.Task{Job: t.Job, Kind: t.Kind, Table: t.Table, Side: t.Side, Range: part, Low: t.Low, Node: t.Node})
 		}
@@ -196,24 +201,27 @@ func (b *Board) scans() (running map[int]int, most int) {
 	return running, max(leastPerNode, overEvenShare*slots/max(len(b.queue.lines)-1, 1))
 }
 
-// taken counts the worker's tasks in small ones.
-func (w *worker) taken() (small int) {
+// taken counts the worker's tasks in tiny ones.
+func (w *worker) taken() (tiny int) {
 	for _, t := range w.tasks {
-		if t.Small {
-			small++
-		} else {
-			small += smallPerSlot
+		switch {
+		case !t.Small:
+			tiny += tinyPerSlot
+		case t.Bytes > tinyBytes:
+			tiny += tinyPerSlot / smallPerSlot
+		default:
+			tiny++
 		}
 	}
-	return small
+	return tiny
 }
 
-// room is how many more small tasks the worker can take.
+// room is how many more tiny tasks the worker can take.
 func (w *worker) room() int {
 	if w.benched || w.reserved {
 		return 0
 	}
-	return w.slots*smallPerSlot - w.taken()
+	return w.slots*tinyPerSlot - w.taken()
 }
 
 func (b *Board) taskOrders(w *worker) []api.TaskOrder {
@@ -246,7 +254,7 @@ func (b *Board) splitStragglers() {
 	idle := 0
 	var stragglers []*task
 	for _, w := range b.present() {
-		idle += w.room() / smallPerSlot
+		idle += w.room() / tinyPerSlot
 		for _, t := range w.tasks {
 			if t.Job != repeated && time.Since(t.since) > stragglerTime+2*b.interval() {
 				stragglers = append(stragglers, t)

@@ -45,11 +45,7 @@ func (b *builder) round(ctx context.Context, now schedule.Situation) error {
 	defer stop()
 	go func() {
 		defer stop()
-		for retry.Sleep(ctx, buildInterval) == nil {
-			if b.outdated(now.State) {
-				return
-			}
-		}
+		_ = retry.Fixed(buildInterval).Until(ctx, func() (bool, error) { return b.outdated(now.State), nil })
 	}()
 
 	urgent, failure := b.relax(ctx, now)

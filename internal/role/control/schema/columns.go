@@ -24,7 +24,9 @@ type succession struct {
 
 // placeOf finds a column of an earlier definition in t by its number, or by its name if it has none.
 func placeOf(was record.Column, t *record.Table) int {
-	if was.Number == 0 {
+	if was.Embeds != nil {
+		return slices.IndexFunc(t.Columns, func(c record.Column) bool { return c.Embeds != nil && c.Embeds.Table.Name == was.Embeds.Table.Name })
+	} else if was.Number == 0 {
 		return t.ColumnIndex(was.Name)
 	}
 	return slices.IndexFunc(t.Columns, func(c record.Column) bool { return c.Number == was.Number })
@@ -44,7 +46,7 @@ func pair(old, t *record.Table) succession {
 func succeed(old, t *record.Table) (s succession, ok bool) {
 	s = pair(old, t)
 	for i, was := range old.Columns {
-		if place := s.places[i]; was.Number == 0 && place != i || place != gone && !readsAs(was, t.Columns[place]) {
+		if place := s.places[i]; was.Number == 0 && was.Embeds == nil && place != i || place != gone && !readsAs(was, t.Columns[place]) {
 			return s, false
 		}
 	}
@@ -109,7 +111,7 @@ func (s succession) added() (places []int) {
 
 // skipped reports whether a column that the plan never had may have come and gone before a new one.
 func (s succession) skipped() bool {
-	last := s.old.Columns[len(s.old.Columns)-1].Number
+	last := s.old.Columns[s.old.Own()-1].Number
 	if last == 0 {
 		return false
 	}

@@ -87,7 +87,7 @@ func (d liveDefinition) compare(ctx context.Context, source side.Side, documents
 			if t.Columns[column].Generated && read[column].State != record.Present { // a driver need not write it
 				continue
 			}
-			if held[column].State != read[column].State || !bytes.Equal(held[column].Bytes, read[column].Bytes) {
+			if c := &t.Columns[column]; held[column].State != read[column].State || !bytes.Equal(c.Respelled(held[column]).Bytes, c.Respelled(read[column]).Bytes) {
 				return private.Errorf("the sides differ in column %q at %s, so the change may have converted its values, as USING or a renamed label does",
 					t.Columns[column].Name, private.Data(t.AppendKeyJSON(nil, documents[i].Key)))
 			}

@@ -32,6 +32,8 @@ func (s catalog) diff(now schedule.Situation) migration.Revision {
 			r.Halt[old.Name] = &plan.Halt{Cause: plan.TableUnfit, Detail: s.why(old.Name)}
 		case replaced(old, t):
 			r.Halt[old.Name] = &plan.Halt{Cause: plan.TableUnfit, Detail: replacedText}
+		case ambiguousNull(now, old, t) != nil:
+			r.Halt[old.Name] = &plan.Halt{Cause: plan.TableRedefined, Detail: ambiguousNull(now, old, t).Error()}
 		default:
 			followed, halt := false, plan.TableRewritten
 			if !s.varied[t.Name] {
@@ -56,20 +58,22 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	if !ok {
 		return false, plan.TableRedefined
 	}
-	rows := s.content(now.State)
+	rows := max(s.content(now.State), s.followChildren(now.State))
 	if rows > doubtful || s.respellsKey() || !s.inherit() {
 		return false, plan.TableRewritten
 	}
 	if s.keepDefaults(takesEdits(now)); now.State.Live == side.Target {
-		if s.keepFields(); s.rescaled() {
-			return false, plan.TableRewritten
-		}
+		s.keepFields()
+		ok = !s.rescaled()
 	}
-	if len(reusedFields(old, t)) > 0 { // nor could an edit tell which column's value such a field has
+	if !ok || len(reusedFields(old, t)) > 0 { // nor could an edit tell which column's value such a field has
 		return false, plan.TableRewritten
 	}
-	if !s.widened() && !s.tableRewritten() {
+	if s.writeNullsOfFilled(); !s.widened() && !s.tableRewritten() {
 		s.keepVersions()
+	}
+	if t.Claimed {
+		mapping.KeepClaims(s.aligned(record.Pin{}), t)
 	}
 	if t.Pin = old.Pin; alike(t, old) && rows == intact && !withholds(t) {
 		return true, ""
@@ -141,6 +145,8 @@ func (s succession) words(rows content) string {
 		return "new partitions, or new values in the types,"
 	case !alike(s.t.Indexes, s.old.Indexes) || slices.ContainsFunc(s.t.Indexes, s.t.MadeSince(s.old)):
 		return "a change to the indexes"
+	case !alike(s.t.Family()[1:], s.old.Family()[1:]):
+		return "a change to the embedded tables"
 	case !alike(s.t.Checks, s.old.Checks):
 		return "a change to the checks"
 	case refitted:

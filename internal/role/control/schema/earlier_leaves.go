@@ -57,6 +57,6 @@ func (f *Follower) yieldLate(ctx context.Context, now schedule.Situation, tables
 	if err != nil {
 		return nil, err
 	}
-	open, err := target.Lister.Unmigrated(ctx, nil)
+	open, err := target.Schemaless.Unmigrated(ctx, nil)
 	return slices.DeleteFunc(tables, func(t *record.Table) bool { return slices.Contains(open, t.Collection) }), err
 }

@@ -20,7 +20,7 @@ func (f *Follower) RefuseFinish(ctx context.Context) error {
 		err = f.followPastFinish(ctx, now)
 	}
 	if err == nil {
-		err = f.guard.ConfirmPlan(ctx, now)
+		err = f.warden.ConfirmPlan(ctx, now)
 	}
 	if err != nil {
 		return err

@@ -2,28 +2,29 @@ package schema
 
 import (
 	"context"
-	"errors"
-	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/standing"
+	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // followPastFinish makes the plan again for a record that has lost the migration's finish and some revisions before it.
 // It fails with ErrOvertaken once it has done so. The sides have those revisions and take no more work, so only the record changes.
 func (f *Follower) followPastFinish(ctx context.Context, now schedule.Situation) error {
-	target := now.Sides.Target.As.Revised
-	if !now.State.Halt.Is(plan.RecordBehind) || now.State.Live != side.Target || target == nil {
+	if !now.State.Halt.Is(plan.RecordBehind) || now.State.Live != side.Target {
 		return nil
 	}
-	if !finishHasRun(ctx, now) {
+	// A side that cannot be read is left to the warden.
+	target := warden.Standings(ctx, now.Sides.Target)
+	if !standing.FinishHasRun(now.State.Migration, warden.Standings(ctx, now.Sides.Source), target) {
 		return nil
 	}
 	// A target that has forgotten the migration has no revision, and then only the source's tables tell.
-	latest, err := target.LatestPlanRevision(ctx)
-	if err != nil || latest != 0 && latest <= now.State.PlanRevision {
+	latest := standing.PlanRevision(target)
+	if err := standing.Silence(target); err != nil || latest != 0 && latest <= now.State.PlanRevision {
 		return err
 	}
 	config := now.Sides.Config(side.Source)
@@ -60,24 +61,4 @@ func (f *Follower) followPastFinish(ctx context.Context, now schedule.Situation)
 		return err
 	}
 	return migration.ErrOvertaken
-}
-
-// finishHasRun reports whether the sides show the migration's finish. One that cannot be read is left to the check of the fences.
-func finishHasRun(ctx context.Context, now schedule.Situation) bool {
-	source, target := now.Sides.Source, now.Sides.Target
-	fence, err := source.Fence(ctx, 0)
-	if !errors.Is(err, side.ErrNotPrepared) || source.As.Occupied == nil {
-		return err == nil && fence.Step == side.Retired
-	}
-	// A later wave has replaced the source's fence, and keeps the tables closed. A target that has the
-	// migration's revisions and no fence of it has left it as the live side. MongoDB forgets those, but PostgreSQL lists what has finished.
-	if _, err := target.Fence(ctx, 0); !errors.Is(err, side.ErrNotPrepared) {
-		return false
-	}
-	latest, err := target.As.Revised.LatestPlanRevision(ctx)
-	if err != nil {
-		return false
-	}
-	occupant, err := source.As.Occupied.Occupant(ctx)
-	return err == nil && occupant.Closed && (latest != 0 || slices.Contains(occupant.Earlier, now.State.Migration))
 }

@@ -19,7 +19,7 @@ import (
 // and refuses over any greater loss on the live side that the request does not name.
 func (f *Follower) spareLastCopies(ctx context.Context, now schedule.Situation, s catalog, request api.RecopyRequest) error {
 	live := now.State.Live
-	if err := f.guard.NoticeLoss(ctx, now); err != nil {
+	if err := f.warden.NoticeLoss(ctx, now); err != nil {
 		return err
 	}
 	if halt := f.term.Latest().Halt; halt.Is(plan.LiveDataLost) {
@@ -41,7 +41,7 @@ func refuseOverExcluded(now schedule.Situation, request api.RecopyRequest) error
 	if len(request.Tables) > 0 && len(choice.Keep)+len(choice.Reset) > 0 {
 		return errors.New("--keep-excluded and --reset-excluded are for a recopy with no table")
 	}
-	if err := choice.Check(now.Sides.Tables); err != nil || len(request.Tables) > 0 || now.State.Live != side.Target || !now.State.Halt.Is(plan.LiveLogLost) || now.Sides.Source.As.DeletionNoter == nil {
+	if err := choice.Check(now.Sides.Tables); err != nil || len(request.Tables) > 0 || now.State.Live != side.Target || !now.State.Halt.Is(plan.LiveLogLost) || now.Sides.Source.As.Noter == nil {
 		return err
 	}
 	return choice.Require(now.Sides.Tables)

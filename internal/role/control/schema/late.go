@@ -33,7 +33,7 @@ type late struct {
 // newCollections lists the target's collections that have gained their first
 // documents since the cutover, and that nobody has left behind.
 func newCollections(ctx context.Context, now schedule.Situation) ([]string, error) {
-	lister := now.Sides.Target.As.Lister
+	lister := now.Sides.Target.As.Schemaless
 	if lister == nil || now.State.Live != side.Target {
 		return nil, nil
 	}
@@ -71,7 +71,7 @@ func (s catalog) findLate(ctx context.Context, now schedule.Situation) (late, er
 			return l, err
 		}
 		// On other targets the gateway goes on serving a new table from the source.
-		if why == "" && now.Sides.Target.As.Lister != nil {
+		if why == "" && now.Sides.Target.Layout().Direct {
 			l.joinable = append(l.joinable, t)
 		} else if why != "" {
 			block(t.Name, t.Collection, why)
@@ -92,13 +92,13 @@ func rowAtRisk(ctx context.Context, sides *plan.Sides, t *record.Table) (string,
 		for _, row := range chunk.Entries {
 			lookup.Keys = append(lookup.Keys, row.Key)
 		}
-		if sides.Target.As.Lister != nil && len(lookup.Keys) > 0 {
+		if sides.Target.Layout().Direct && len(lookup.Keys) > 0 {
 			if documents, _, err = sides.Target.Lookup(ctx, lookup); err != nil {
 				return "", err
 			}
 		}
 		for i, row := range chunk.Entries {
-			if documents[i].Row == nil || !record.Matches(row.Row, documents[i].Row) {
+			if documents[i].Row == nil || !t.Matches(row.Row, documents[i].Row) {
 				return fmt.Sprintf("the table has rows that the target lacks, such as %s", t.AppendKeyJSON(nil, row.Key)), nil
 			}
 		}
@@ -149,7 +149,7 @@ func (f *Follower) followLate(ctx context.Context) (l late, err error) {
 
 // inspectCollections follows what is made while the target is live. Until then it notes what is there already.
 func (f *Follower) inspectCollections(ctx context.Context, now schedule.Situation) error {
-	lister := now.Sides.Target.As.Lister
+	lister := now.Sides.Target.As.Schemaless
 	if lister != nil && now.State.Live == side.Target {
 		_, err := f.followLate(ctx)
 		return err

@@ -35,7 +35,9 @@ func (f *Follower) Leave(ctx context.Context, names []string) (served []string, 
 	}
 	var planned, others []string
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		if now.Sides.Table(name) != nil {
+		if root, levels := now.Sides.File.Mapping.RootOf(name); levels > 0 {
+			return nil, fmt.Errorf("table %q is embedded, and leaves only with table %q; name that alone", name, root)
+		} else if now.Sides.Table(name) != nil {
 			planned = append(planned, name)
 		} else if now.State.Live == side.Target || !hasLeft(now, name) {
 			others = append(others, name)
@@ -87,7 +89,7 @@ func (f *Follower) refuseOpeningStale(ctx context.Context, now schedule.Situatio
 	if whole, err := plannedWhole(ctx, now.Sides, gone); whole != nil || err != nil {
 		return err
 	}
-	before, err := now.Sides.Source.As.Releaser.Strays(ctx)
+	before, err := now.Sides.Source.As.TableFencer.Strays(ctx)
 	if err != nil {
 		return err
 	}
@@ -98,7 +100,7 @@ func (f *Follower) refuseOpeningStale(ctx context.Context, now schedule.Situatio
 		return err
 	}
 	defer source.Close()
-	after, err := source.As.Releaser.Strays(ctx)
+	after, err := source.As.TableFencer.Strays(ctx)
 	if i := slices.IndexFunc(after, func(name string) bool { return !slices.Contains(before, name) }); i >= 0 {
 		return fmt.Errorf("table %q is still on the source as %q, which lacks its latest writes and would open; rename it back or detach it, and run `%s` first, or else drop it",
 			gone.Name, after[i], human.Command("recopy", gone.Name))
@@ -219,7 +221,7 @@ func (f *Follower) refuseLeaving(ctx context.Context, now schedule.Situation, na
 		return errors.New("no table would be left; end the migration with `tidemark abort`")
 	case len(staying)+len(names) != len(now.Sides.Tables):
 		return errors.New("a name with a * in it cannot be told from a pattern for other tables; rename the table")
-	case now.Sides.Source.As.Releaser == nil || now.State.Live == side.Target && now.Sides.Target.As.Yielder == nil:
+	case now.Sides.Source.As.TableFencer == nil || now.State.Live == side.Target && now.Sides.Target.As.Yielder == nil:
 		return errors.New("a built-in store cannot lift its fence from one table; abort, and start again with exclude_tables")
 	}
 	return f.refuseCrossings(ctx, now, staying)
@@ -241,7 +243,9 @@ func (f *Follower) refuseCrossings(ctx context.Context, now schedule.Situation, 
 		return err
 	}
 	risks, err := source.Risks(ctx)
-	if i := slices.IndexFunc(risks, func(p side.Problem) bool { return slices.Contains(record.Names(now.Sides.Tables), p.Lacks) }); i >= 0 {
+	if i := slices.IndexFunc(risks, func(p side.Problem) bool {
+		return slices.Contains(record.Names(record.WithEmbedded(now.Sides.Tables)), p.Lacks)
+	}); i >= 0 {
 		return fmt.Errorf("%s; take both tables out, or change the trigger", risks[i].Text)
 	}
 	return err
@@ -256,7 +260,7 @@ func (s catalog) lacks(table string) bool {
 // dropScratchTables has r take out the tables that are gone, unknown to the file, and leave no row behind:
 // on a live source those that have become partitions of planned tables, and otherwise those with no documents.
 func (s catalog) dropScratchTables(ctx context.Context, now schedule.Situation, r *migration.Revision) error {
-	if now.State.Live == side.Target && now.Sides.Target.As.Lister == nil || len(s.tables) == 0 {
+	if now.State.Live == side.Target && !now.Sides.Target.Layout().Direct || len(s.tables) == 0 {
 		return nil
 	}
 	for _, old := range now.Sides.Tables {

@@ -81,7 +81,7 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 	if !s.keepsKeys() || s.respellsKey() {
 		return d, errors.New("its key has changed, and every document's _id holds the old one")
 	}
-	if err := d.takeIn(s.added()); err != nil {
+	if err := cmp.Or(d.carryChildren(s), d.takeIn(s.added())); err != nil {
 		return d, err
 	}
 	s.inherit() // a copy reads none of the log's older entries
@@ -92,6 +92,7 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 		return d, fmt.Errorf("no column would read the documents' nested field %q", t.Retired[i])
 	}
 	aligned := s.aligned(*pin)
+	mapping.KeepClaims(aligned, t)
 	keepToLiveTarget(now, aligned, t)
 	if t.Pin = old.Pin; !alike(t, old) {
 		t.Pin = aligned.Pin

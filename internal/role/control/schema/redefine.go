@@ -40,6 +40,9 @@ func (s catalog) liveDefinition(ctx context.Context, now schedule.Situation, old
 	} else if varied {
 		return nil, changedMeaning(t.Name, errors.New("the source's rows got different values for a new column, and the documents have none"), "")
 	}
+	if err := ambiguousNull(now, old, t); err != nil {
+		return nil, changedMeaning(t.Name, err, "")
+	}
 	r := migration.NewRevision()
 	if followed, _ := follow(&r, now, old, t); followed && !pair(old, t).widened() && !pair(old, t).tableRewritten() { // a rewrite may have converted values
 		return r.Define[t.Name], nil

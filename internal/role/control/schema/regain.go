@@ -11,6 +11,8 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/standing"
+	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // This file gives a record that was put back the tables of the revisions that it has lost.
@@ -32,7 +34,7 @@ func (s catalog) regain(now schedule.Situation, r *migration.Revision, moved fun
 
 // regainByTarget goes by the target's list, while that is in the migration.
 func (s catalog) regainByTarget(ctx context.Context, now schedule.Situation, r *migration.Revision) error {
-	source, target := now.Sides.Source.As.Releaser, now.Sides.Target.As.Yielder
+	source, target := now.Sides.Source.As.TableFencer, now.Sides.Target.As.Yielder
 	if !now.State.Halt.Is(plan.RecordBehind) || source == nil {
 		return nil
 	}
@@ -57,12 +59,12 @@ func (s catalog) regainByTarget(ctx context.Context, now schedule.Situation, r *
 // regainByFinish goes by what the migration's finish has closed on the source, unless a later wave may have closed more.
 func (s catalog) regainByFinish(ctx context.Context, now schedule.Situation, r *migration.Revision) error {
 	source := now.Sides.Source
-	if _, err := source.Fence(ctx, 0); source.As.Recloser == nil || errors.Is(err, side.ErrNotPrepared) {
+	if _, err := source.Fence(ctx, 0); source.As.TableFencer == nil || errors.Is(err, side.ErrNotPrepared) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	open, err := source.As.Recloser.StillOpen(ctx, slices.Collect(maps.Keys(s.tables)))
+	open, err := source.As.TableFencer.StillOpen(ctx, slices.Collect(maps.Keys(s.tables)))
 	if err == nil {
 		s.regain(now, r, func(t *record.Table) bool {
 			return !slices.Contains(open, t.Name) && (now.Sides.Table(t.Name) != nil || !slices.Contains(now.Sides.Closed, t.Name))
@@ -74,12 +76,11 @@ func (s catalog) regainByFinish(ctx context.Context, now schedule.Situation, r *
 // confirmTables fails unless the target bears out that no table outside the plan is served there.
 func confirmTables(ctx context.Context, now schedule.Situation) error {
 	target := now.Sides.Target.As
-	if target.Revised != nil {
-		if latest, err := target.Revised.LatestPlanRevision(ctx); err != nil {
-			return err
-		} else if latest > now.State.PlanRevision {
-			return migration.ErrOvertaken
-		}
+	shards := warden.Standings(ctx, now.Sides.Target)
+	if err := standing.Silence(shards); err != nil {
+		return err
+	} else if standing.PlanRevision(shards) > now.State.PlanRevision {
+		return migration.ErrOvertaken
 	}
 	if target.Yielder == nil {
 		return nil

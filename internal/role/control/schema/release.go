@@ -35,7 +35,7 @@ func (f *Follower) release(ctx context.Context, _ schedule.Situation) error {
 	if err != nil || now.Sides == nil || now.State.Switch != nil {
 		return err
 	}
-	source := now.Sides.Source.As.Releaser
+	source := now.Sides.Source.As.TableFencer
 	if source == nil {
 		return nil
 	}
@@ -80,7 +80,7 @@ func refuseStaleLeavers(ctx context.Context, now schedule.Situation, accepted []
 	if len(now.Sides.LeftTables()) == 0 {
 		return nil
 	}
-	strays, err := now.Sides.Source.As.Releaser.Strays(ctx)
+	strays, err := now.Sides.Source.As.TableFencer.Strays(ctx)
 	stale := slices.DeleteFunc(givenBack(now, strays), func(name string) bool { return slices.Contains(accepted, name) })
 	if len(stale) > 0 {
 		return fmt.Errorf("the source is from before the tables %q left, and stays closed for them, since recopy would not bring their writes back; put its latest disks back, "+

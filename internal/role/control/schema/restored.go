@@ -9,9 +9,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // tablesBehind lists the tables that may have gone back while the source stood by: those that differ from the plan if all of it has, and those
@@ -20,8 +20,8 @@ func (f *Follower) tablesBehind(ctx context.Context, now schedule.Situation, s c
 	if now.State.Live == side.Source {
 		return nil, nil
 	}
-	err = f.guard.InspectSource(ctx, now)
-	wentBack := errors.Is(err, integrity.ErrSourceWentBack)
+	err = f.warden.InspectSource(ctx, now)
+	wentBack := errors.Is(err, warden.ErrSourceWentBack)
 	if err != nil && !wentBack {
 		return nil, err
 	} else if wentBack && f.term.Latest().Generation != now.State.Generation { // it has only now halted
@@ -58,9 +58,9 @@ func (f *Follower) tablesBehind(ctx context.Context, now schedule.Situation, s c
 
 // servesOthers reports whether the source has, or is known to have had, a table that no target holds.
 func (s catalog) servesOthers(now schedule.Situation) bool {
-	moved := now.Sides.MovedNames()
+	moved := slices.Concat(now.Sides.MovedNames(), record.Names(record.WithEmbedded(now.Sides.Tables)))
 	for name := range s.unfit {
-		if name != "" && now.Sides.Table(name) == nil && !slices.Contains(moved, name) {
+		if name != "" && !slices.Contains(moved, name) {
 			return true
 		}
 	}

@@ -14,9 +14,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // This file keeps what has become of each table's fields, for a live target that is restored to before that.
@@ -95,7 +95,7 @@ func refuseOlderFields(ctx context.Context, now schedule.Situation, request api.
 	if now.State.Live != side.Target || now.Sides.Target.As.Editor == nil {
 		return nil
 	}
-	reached, err := integrity.FieldsDate(ctx, now)
+	reached, err := warden.FieldsDate(ctx, now)
 	if err != nil {
 		return err
 	}

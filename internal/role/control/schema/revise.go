@@ -14,9 +14,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
-	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 // readTries outlasts the pooled connections that a restart of the source's machine has broken.
@@ -72,17 +72,17 @@ func (f *Follower) reviseBy(ctx context.Context, now schedule.Situation, decide 
 	}
 	var bookmark uint64
 	if r.Restart {
-		if bookmark, err = f.guard.BookmarkToRecopy(ctx, now, r.AsItIs); err != nil {
+		if bookmark, err = f.warden.BookmarkToRecopy(ctx, now, r.AsItIs); err != nil {
 			return err
 		}
 		// The operator accepts the live side as it is.
-		if err := f.guard.AcceptSides(ctx, now); err != nil {
+		if err := f.warden.AcceptSides(ctx, now); err != nil {
 			return err
 		}
 	}
 	var schemaMark uint64
 	if revised != nil || r.Restart {
-		if schemaMark, err = integrity.MarkSchema(ctx, now, r.Restart); err != nil {
+		if schemaMark, err = warden.MarkSchema(ctx, now, r.Restart); err != nil {
 			return err
 		}
 	}
@@ -103,7 +103,7 @@ func (f *Follower) allowForLostRevisions(ctx context.Context, now schedule.Situa
 	if len(r.Define) == 0 {
 		return nil
 	}
-	if err := f.guard.ConfirmPlan(ctx, now); err != nil {
+	if err := f.warden.ConfirmPlan(ctx, now); err != nil {
 		return err
 	}
 	return f.regainFields(ctx, now, s, r)
@@ -138,7 +138,7 @@ func (f *Follower) reshape(ctx context.Context, now schedule.Situation, r migrat
 		err := s.Reshape(ctx)
 		if errors.Is(err, side.ErrNotPrepared) && r.Restart {
 			// While the migration is halted, nothing else takes back a shard that lost its disk.
-			err = errors.Join(s.Prepare(ctx), s.Reshape(ctx))
+			err = errors.Join(f.warden.Enlist(ctx, sides, role), s.Reshape(ctx))
 		}
 		return err
 	})
@@ -176,7 +176,9 @@ func redefined(p *plan.Plan, r migration.Revision) *plan.Plan {
 			revised.ForgetElsewhere(t)
 		}
 		if slices.Contains(r.Dropped, t.Name) {
-			revised.ExcludeDropped(t.Name, slices.Contains(r.Left, t.Collection))
+			for _, member := range t.Family() {
+				revised.ExcludeDropped(member.Name, slices.Contains(r.Left, t.Collection))
+			}
 		} else if slices.Contains(r.Exclude, t.Name) {
 			revised.Exclude(t)
 		}
@@ -213,15 +215,18 @@ func refuseOccupied(ctx context.Context, target side.Side, t *record.Table) erro
 // Recopy implements api.Recopy.
 func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.Nothing, error) {
 	if request.AsStored {
-		defer f.guard.LetOpen()()
+		defer f.warden.LetOpen()()
 	}
 	for {
-		if err := f.guard.InspectRecord(ctx); err != nil {
+		if err := f.warden.InspectRecord(ctx); err != nil {
 			return api.Nothing{}, err
 		}
 		now, err := f.term.Running(ctx)
 		if err != nil {
 			return api.Nothing{}, err
+		}
+		for i, name := range request.Tables {
+			request.Tables[i], _ = now.Sides.File.Mapping.RootOf(name)
 		}
 		if err := f.refuseRecopy(ctx, now, request); err != nil {
 			return api.Nothing{}, err
@@ -268,7 +273,7 @@ func (f *Follower) refuseRecopy(ctx context.Context, now schedule.Situation, req
 	case len(request.Tables) > 0 || request.AsStored:
 		return nil
 	}
-	return f.guard.RefuseOlderWaves(ctx, now.Sides.Plan, now.Sides.Past)
+	return f.warden.RefuseOlderWaves(ctx, now.Sides.Plan, now.Sides.Past)
 }
 
 // recopy returns the revision that brings over the named tables, or everything.

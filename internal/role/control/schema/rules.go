@@ -55,7 +55,7 @@ func (f *Follower) reviseIndexes(ctx context.Context, now schedule.Situation, de
 	return f.revise(ctx, now, func(now schedule.Situation, s catalog) (migration.Revision, error) {
 		r, err := decide(now, s)
 		if err == nil && !r.Asked && len(r.Define) > 0 {
-			err = f.guard.InspectSource(ctx, now)
+			err = f.warden.InspectSource(ctx, now)
 		}
 		indexer := now.Sides.Target.As.Indexer
 		for _, old := range now.Sides.Tables {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/precheck"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -19,9 +20,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/spec"
 	"github.com/tidemark/tidemark/internal/role/control/drift"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
-	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 const schemaInterval = 3 * time.Second
@@ -30,7 +31,7 @@ const schemaInterval = 3 * time.Second
 type Follower struct {
 	term     *duty.Term
 	drift    *drift.Keeper
-	guard    *integrity.Guard
+	warden   *warden.Warden
 	pace     drift.Pace
 	revising chansync.Lock
 	// unpadded has, for each change that is being padded, the rest of its table. It is used while revising.
@@ -38,20 +39,21 @@ type Follower struct {
 }
 
 // New returns a term's follower.
-func New(term *duty.Term, keeper *drift.Keeper, guard *integrity.Guard, pace drift.Pace) *Follower {
-	return &Follower{term: term, drift: keeper, guard: guard, pace: pace, revising: chansync.NewLock(), unpadded: map[string]side.Range{}}
+func New(term *duty.Term, keeper *drift.Keeper, sides *warden.Warden, pace drift.Pace) *Follower {
+	return &Follower{term: term, drift: keeper, warden: sides, pace: pace, revising: chansync.NewLock(), unpadded: map[string]side.Range{}}
 }
 
-// Start starts the follower's duty.
+// Start starts the follower's duties. Those of the first loop would wait for each other anyway, to revise.
 func (f *Follower) Start(ctx context.Context) {
-	f.term.Every(ctx, schemaInterval, "check the schema", f.Inspect)
+	f.term.Loop(ctx,
+		duty.Chore{What: "check the schema", Every: schemaInterval, Do: f.Inspect},
+		duty.Chore{What: "check the target's indexes and validators", Every: schemaInterval, Do: f.undoLateWork},
+		duty.Chore{What: "complete an earlier release's leaves", Every: schemaInterval, Do: f.completeLeaves},
+		duty.Chore{What: "close the collections of tables that have left", Every: schemaInterval, Do: f.yieldAgain},
+		duty.Chore{What: "lift the fence from tables outside the plan", Every: releaseInterval, ByTables: true, Do: f.release})
 	builds := &builder{term: f.term, relaxed: map[string]uint64{}}
-	f.term.EveryLong(ctx, buildInterval, "build new indexes", func(_ context.Context, now schedule.Situation) error { return builds.round(ctx, now) })
-	f.term.Every(ctx, schemaInterval, "check the target's indexes and validators", f.undoLateWork)
-	f.term.Every(ctx, time.Second, "find the old rows that break a check", f.spareOldRows)
-	f.term.Every(ctx, schemaInterval, "complete an earlier release's leaves", f.completeLeaves)
-	f.term.Every(ctx, schemaInterval, "close the collections of tables that have left", f.yieldAgain)
-	f.term.Every(ctx, releaseInterval, "lift the fence from tables outside the plan", f.release)
+	f.term.Loop(ctx, duty.Chore{What: "build new indexes", Every: buildInterval, Limit: retry.Forever, Do: builds.round})
+	f.term.Loop(ctx, duty.Chore{What: "find the old rows that break a check", Every: time.Second, Do: f.spareOldRows})
 }
 
 // catalog is the source's tables as they now are.
@@ -148,6 +150,9 @@ func (s catalog) obstacles(now schedule.Situation) (texts []string) {
 
 // Inspect follows the changes to tables that no log shows.
 func (f *Follower) Inspect(ctx context.Context, now schedule.Situation) error {
+	if now.State.Rescue.LeftTarget() { // It is followed once the target has rejoined.
+		return nil
+	}
 	if err := f.followPastFinish(ctx, now); err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 // withhold settles which of the columns that keepFields has marked are withheld.
 func withhold(now schedule.Situation, t *record.Table) {
 	for i, c := range t.Columns {
-		t.Columns[i].Withheld = c.Withheld && now.Sides.NamesTakeovers && now.Sides.Target.As.Editor != nil &&
+		t.Columns[i].Withheld = c.Withheld && now.Sides.NamesTakeovers && now.Sides.Target.Layout().Direct &&
 			!t.ColumnTakeover(record.DefaultTakeover, c.Name).AcceptedBy(now.Sides.File.AcceptLost...) && mapping.NewCodec(t).MissesFill(i)
 	}
 }

@@ -14,6 +14,9 @@ const (
 	forecastInterval = 500 * time.Millisecond
 )
 
+// readsToWrites is about how long a sweep takes, beside a copy that waits for MongoDB. We saw 0.13 to 0.37.
+const readsToWrites = 0.25
+
 // forecast estimates when the copy and the sweep will end.
 type forecast struct {
 	mu          sync.Mutex
@@ -52,4 +55,20 @@ func (f *forecast) complete(tables schedule.Tables) (copied, swept api.Progress)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.copy.complete(tables.Copy), f.sweep.complete(tables.Sweep)
+}
+
+// remainingSeconds takes a sweep that has no pace yet to follow the copy. It reads as
+// much, and so keeps the copy's pace, unless that is set by a database's writes.
+func remainingSeconds(copied, swept api.Progress, intoDatabase bool) float64 {
+	if copied.Fraction >= 1 {
+		return swept.RemainingSeconds
+	}
+	if swept.RemainingSeconds > 0 {
+		return max(copied.RemainingSeconds, swept.RemainingSeconds)
+	}
+	share := 1.0
+	if intoDatabase && (copied.Limit == api.WaitForTarget || copied.Limit == api.WaitForReplay) {
+		share = readsToWrites
+	}
+	return copied.RemainingSeconds * (1 + share*(1-swept.Fraction)/(1-copied.Fraction))
 }

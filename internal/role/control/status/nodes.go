@@ -6,8 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/role/control/duty"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
 const (
@@ -42,10 +43,10 @@ func (r *Reporter) Nodes() []api.Node {
 	return list
 }
 
-// takeAttendance hears of the control nodes, through the store.
-func (r *Reporter) takeAttendance(ctx context.Context) {
+// Attendance is the chore that hears of the control nodes, through the store.
+func (r *Reporter) Attendance() duty.Chore {
 	seen := map[string]int64{}
-	for pause := time.Duration(0); retry.Sleep(ctx, pause) == nil; pause = AttendanceInterval / 2 {
+	return duty.Chore{What: "take attendance", Needs: duty.NoSide, Every: AttendanceInterval / 2, Do: func(ctx context.Context, _ schedule.Situation) error {
 		attendance, _ := r.term.Attendance(ctx) // A store that fails is reported by other duties.
 		for address, revision := range attendance {
 			if revision > seen[address] {
@@ -53,5 +54,6 @@ func (r *Reporter) takeAttendance(ctx context.Context) {
 				r.HearFrom("control", address)
 			}
 		}
-	}
+		return nil
+	}}
 }

@@ -51,11 +51,11 @@ func (r *Reporter) HearProgress(report api.Report, orders api.Orders) {
 }
 
 // stalls describes the work that has stalled: that which holds a switch up, and the rest.
-func (r *Reporter) stalls(state *plan.State) (blocking, other []string) {
+func (r *Reporter) stalls(state *plan.State, waivers api.Waivers) (blocking, other []string) {
 	for _, t := range r.term.Progress.Troubles() {
-		switch {
+		switch feed, _ := t.ID.(plan.Feed); {
 		case t.Halted && state.Working(), state.Stage == plan.Running && (state.Paused || state.Halt != nil):
-		case t.Optional:
+		case t.Optional, feed.Watch && waivers.AcceptUnchecked:
 			other = append(other, t.Text)
 		default:
 			blocking = append(blocking, t.Text)

@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/rehearsal"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
+	"github.com/tidemark/tidemark/internal/role/control/warden"
 )
 
 const historyEvents = 20
@@ -28,24 +29,27 @@ type Reporter struct {
 	drift     *drift.Keeper
 	foreign   *foreign.Record
 	guard     *integrity.Guard
+	warden    *warden.Warden
 	governor  *governor.Governor
 	rehearser *rehearsal.Rehearser
 	forecast  forecast
 	nodes     nodes
+	silence   silence
+	compared  compared
 }
 
 // New returns a term's reporter.
-func New(term *duty.Term, keeper *drift.Keeper, writes *foreign.Record, guard *integrity.Guard, budget *governor.Governor, rehearser *rehearsal.Rehearser) *Reporter {
-	return &Reporter{term: term, drift: keeper, foreign: writes, guard: guard, governor: budget, rehearser: rehearser, nodes: nodes{heard: map[api.Node]time.Time{}}}
+func New(term *duty.Term, keeper *drift.Keeper, writes *foreign.Record, guard *integrity.Guard, sides *warden.Warden, budget *governor.Governor, rehearser *rehearsal.Rehearser) *Reporter {
+	return &Reporter{term: term, drift: keeper, foreign: writes, guard: guard, warden: sides, governor: budget, rehearser: rehearser, nodes: nodes{heard: map[api.Node]time.Time{}},
+		silence: silence{parts: map[side.Role][]side.Part{}}}
 }
 
-// Start starts the reporter's duties.
-func (r *Reporter) Start(ctx context.Context) {
-	r.term.Go(func() { r.takeAttendance(ctx) })
-	r.term.Every(ctx, forecastInterval, "forecast", func(_ context.Context, now schedule.Situation) error {
+// Forecast is the chore that notes how fast the tables get on.
+func (r *Reporter) Forecast() duty.Chore {
+	return duty.Chore{What: "forecast", Every: forecastInterval, ByTables: true, Do: func(_ context.Context, now schedule.Situation) error {
 		r.forecast.observe(r.term.Board.Tables(now.State.Migration))
 		return nil
-	})
+	}}
 }
 
 // Status implements api.GetStatus.
@@ -58,7 +62,7 @@ func (r *Reporter) Status(ctx context.Context, _ api.Nothing) (api.Status, error
 	if err != nil {
 		return api.Status{}, err
 	}
-	lasting, passing := r.Blockers(state.State)
+	lasting, passing := r.Blockers(state.State, api.Waivers{})
 	workers, _ := r.term.Board.Workers()
 	tables := r.term.Board.Tables(state.Migration)
 	status := api.Status{
@@ -67,11 +71,17 @@ func (r *Reporter) Status(ctx context.Context, _ api.Nothing) (api.Status, error
 		Damage: state.Findings, WrongVersions: state.WrongVersions, Tables: tables.Each, MaxBytesPerSecond: state.MaxBytesPerSecond,
 		Nodes: append(r.Nodes(), workers...), History: history,
 	}
-	_, stalls := r.stalls(state.State)
+	_, stalls := r.stalls(state.State, api.Waivers{})
 	status.Errors = append(stalls, status.Errors...)
 	r.markHalts(state.State, &status)
-	status.Lost = r.guard.Losses()
+	status.Lost, status.NotClosed = r.warden.Losses(), state.Rescue != nil && !state.Rescue.Closed
+	status.Rejoining = state.Rescue.Rejoining()
+	if list := state.Rescue.Awaiting(); list != nil {
+		status.Stranded = list.Transactions
+	}
 	status.Copy, status.Sweep = r.forecast.complete(tables)
+	opened := r.term.Board.OpenSides()
+	status.RemainingSeconds = remainingSeconds(status.Copy, status.Sweep, opened != nil && opened.Target.Layout().Nodes == 0)
 	status.Production, status.Throttle = r.governor.Describe(state.State)
 	slices.SortFunc(status.Nodes, func(m, n api.Node) int { return cmp.Or(cmp.Compare(m.Role, n.Role), cmp.Compare(m.Name, n.Name)) })
 	if state.Stage == plan.Ended && !state.Reclosing {
@@ -81,11 +91,21 @@ func (r *Reporter) Status(ctx context.Context, _ api.Nothing) (api.Status, error
 		feeds := r.term.Board.Replication()
 		status.Replay, status.LagSeconds, status.ProofAgeSeconds = feeds.Replay, feeds.Lag.Seconds(), feeds.ProofAge.Seconds()
 		status.Drift, status.RetainedLogBytes = r.drift.Count(), r.guard.RetainedBytes(state.Live)
+		status.Claims = r.guard.Claims(state.State)
 		status.Scrub, status.DriftSample = r.term.Board.Scrubs(), r.drift.Sample(state.State)
+		for i, scrub := range status.Scrub {
+			if len(state.Jobs) == 0 && max(scrub.PeriodSeconds, scrub.AgeSeconds) > plan.PromisedPeriod.Seconds() {
+				status.Scrub[i].Advice = r.governor.ToScrubSooner(state.State)
+			}
+		}
 		if sides := r.term.Board.OpenSides(); sides != nil {
+			if status.Databases = r.databases(sides); sides.File.CompareReadsPercent > 0 {
+				status.ComparedReads = r.compared.sum(r.drift.Misread())
+			}
 			status.HotKeys, status.MaxRetainedLogBytes = r.governor.HotKeys(sides), integrity.MaxRetainedBytes(sides.Plan)
 		}
 		r.addLogOutlook(state.State, &status)
+		status.Warnings = append(status.Warnings, r.Warnings(state.State, api.Waivers{})...)
 	}
 	status.ForeignWrites, err = r.foreign.Count(ctx)
 	return status, err

@@ -3,6 +3,7 @@ package switches
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,7 +17,6 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/integrity"
 	"github.com/tidemark/tidemark/internal/role/control/schedule"
-	"github.com/tidemark/tidemark/internal/role/control/schema"
 	"github.com/tidemark/tidemark/internal/role/control/status"
 )
 
@@ -48,37 +48,76 @@ func refusal(to side.Role, reasons ...string) error {
 	return &api.Refusal{Message: fmt.Sprintf("cannot switch to the %s", to), Reasons: reasons}
 }
 
-// awaitClearance returns a situation in which nothing stands in a switch's way, or
-// refuses with the reasons. All of it happens before the pause.
-func (s *Switcher) awaitClearance(ctx context.Context, request api.SwitchRequest, tables *schema.Guard) (now schedule.Situation, err error) {
+// awaitUnblocked waits a little for the status to show nothing in a switch's way.
+func (s *Switcher) awaitUnblocked(ctx context.Context, request api.SwitchRequest) (now schedule.Situation, err error) {
 	refuse := func(reasons ...string) error { return refusal(request.To, reasons...) }
 	unblocked := func() (bool, error) {
 		if now, err = s.term.Running(ctx); err != nil {
+			if state := s.term.Latest(); state.Stage == plan.Running && state.Live == side.Target && request.To == side.Source {
+				err = refuse(fmt.Sprintf("%v; if it is the target that is down: %v", err, api.ErrWithoutTarget))
+			}
 			return true, err
 		}
 		if now.State.Live == request.To && now.State.Switch == nil {
 			return true, refuse(fmt.Sprintf("the %s is already live", request.To))
 		}
-		lasting, passing := s.status.Blockers(now.State)
+		if wrong := checkLossNames(now.Sides, request.Waivers); wrong != nil {
+			return true, refuse(wrong.Error())
+		}
+		lasting, passing := s.status.Blockers(now.State, request.Waivers)
 		if len(lasting)+len(passing) == 0 {
 			return true, nil
 		}
 		err = refuse(append(lasting, passing...)...)
 		return len(lasting) > 0 && !bringingBack(now.State), err
 	}
-	limit := patienceWith(s.term.Board.OpenSides())
-	waitCtx, cancel := context.WithTimeout(ctx, limit)
+	waitCtx, cancel := context.WithTimeout(ctx, patienceWith(s.term.Board.OpenSides()))
 	defer cancel()
 	if failure := retry.Until(waitCtx, unblocked); failure != nil {
 		return now, cmp.Or(err, failure)
 	}
-	if err := makeReady(ctx, now); err != nil {
-		return now, refuse(fmt.Sprintf("the %s cannot be made ready: %v", request.To, err))
+	return now, nil
+}
+
+func checkLossNames(sides *plan.Sides, waivers api.Waivers) error {
+	for _, name := range waivers.AcceptLoss {
+		switch {
+		case sides.Table(name) != nil:
+		case name != string(side.Target):
+			return fmt.Errorf("--accept-loss names %q, and the migration has no such table", name)
+		case !waivers.WithoutTarget:
+			return api.ErrWithoutTarget
+		}
 	}
-	checkCtx, cancel := context.WithTimeout(ctx, limit)
+	return nil
+}
+
+// awaitClearance returns a situation in which nothing stands in a switch's way, or
+// refuses with the reasons. All of it happens before the pause.
+func (s *Switcher) awaitClearance(ctx context.Context, o order, report *api.SwitchReport) (schedule.Situation, error) {
+	request := o.SwitchRequest
+	refuse := func(reasons ...string) error { return refusal(request.To, reasons...) }
+	now, err := s.awaitUnblocked(ctx, request)
+	if err == nil && request.To == side.Source {
+		if report.Accepted, err = s.drift.Preview(ctx, now, request.Waivers); err != nil {
+			return now, refuse(err.Error())
+		}
+	}
+	if err == nil && request.SlowWrites && !request.DryRun {
+		if err = s.slowWrites(ctx, request); err == nil {
+			now, err = s.awaitUnblocked(ctx, request)
+		}
+	}
+	if err != nil {
+		return now, err
+	}
+	if err := makeReady(ctx, now, overtime(request)); err != nil {
+		return now, refuse(fmt.Sprintf("the %s cannot be made ready: %v", request.To, ifSlow(request, err)))
+	}
+	checkCtx, cancel := context.WithTimeout(ctx, patienceWith(now.Sides)+overtime(request))
 	defer cancel()
-	if err := s.lookAgain(checkCtx, now, request.To, tables); err != nil {
-		return now, refuse(err.Error())
+	if err := s.lookAgain(checkCtx, now, o); err != nil {
+		return now, refuse(ifSlow(request, err).Error())
 	}
 	// This comes last, since those checks wait for a node that is replacing its files.
 	if err := duty.OnBothSides(func(role side.Role) error { return s.guard.AskForLostRows(ctx, now, role) }); err != nil {
@@ -90,10 +129,11 @@ func (s *Switcher) awaitClearance(ctx context.Context, request api.SwitchRequest
 	}
 	// Lag that has built up meanwhile would have to drain in the pause.
 	var reasons []string
+	anyLag := request.MaxPause > 0 || request.SlowWrites && request.DryRun
 	_ = retry.Until(checkCtx, func() (bool, error) {
-		reasons, _ = s.status.Blockers(now.State)
+		reasons, _ = s.status.Blockers(now.State, request.Waivers)
 		reasons = append(reasons, s.rehearser.Risks(now.State)...)
-		return len(reasons) > 0 || s.term.Board.Replication().Lag <= status.MaxLag, nil
+		return len(reasons) > 0 || anyLag || s.term.Board.Replication().DrainLag <= status.MaxLag, nil
 	})
 	if len(reasons) > 0 {
 		return now, refuse(reasons...)
@@ -101,9 +141,25 @@ func (s *Switcher) awaitClearance(ctx context.Context, request api.SwitchRequest
 	return now, nil
 }
 
+// overtime is how much longer than usual the checks may take, and then the pause.
+func overtime(request api.SwitchRequest) time.Duration {
+	if request.WithoutTarget && request.MaxPause == 0 {
+		return rescueTime
+	}
+	return max(request.MaxPause-api.UsualPause, 0)
+}
+
+// ifSlow names the way through a rollback's check that has run out of time.
+func ifSlow(request api.SwitchRequest, err error) error {
+	if request.To == side.Source && errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w; to give the checks more time, %s", err, status.LongerPause)
+	}
+	return err
+}
+
 // makeReady has the sides do what would do harm if it were done earlier.
-func makeReady(ctx context.Context, now schedule.Situation) error {
-	ctx, cancel := context.WithTimeout(ctx, readyPatience+patiencePerTable*time.Duration(len(now.Sides.Tables)))
+func makeReady(ctx context.Context, now schedule.Situation, overtime time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, readyPatience+overtime+patiencePerTable*time.Duration(len(now.Sides.Tables)))
 	defer cancel()
 	if live := now.Direction.Live.As.Readier; live != nil {
 		if err := live.ReadyToFreeze(ctx); err != nil {
@@ -117,43 +173,61 @@ func makeReady(ctx context.Context, now schedule.Situation) error {
 }
 
 // postLookout comes after all else that precedes the pause, since the lookout must read whatever is written from then on.
-func postLookout(ctx context.Context, live side.Porous, to side.Role) (side.Lookout, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func postLookout(ctx context.Context, live side.Readier, request api.SwitchRequest) (side.Lookout, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience+overtime(request))
 	defer cancel()
 	lookout, err := live.PostLookout(ctx)
 	if err != nil {
-		return nil, refusal(to, fmt.Sprintf("the live side's log cannot be read: %v", err))
+		return nil, refusal(request.To, fmt.Sprintf("the live side's log cannot be read: %v", ifSlow(request, err)))
 	}
 	return lookout, nil
 }
 
 // lookAgain makes, all at once, the checks that must be fresh.
-func (s *Switcher) lookAgain(ctx context.Context, now schedule.Situation, to side.Role, tables *schema.Guard) error {
+func (s *Switcher) lookAgain(ctx context.Context, now schedule.Situation, o order) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return describeFailure("the way back cannot be used", s.rehearser.BeforeSwitch(ctx, now))
+		return describeFailure("the way back cannot be used", s.rehearser.BeforeSwitch(ctx, now, o.Waivers))
 	})
 	group.Go(func() error {
-		return describeFailure("the live side may have lost data", duty.Persevere(ctx, now.Direction.Live, func() error { return s.guard.WitnessLive(ctx, now) }))
+		return describeFailure("the live side may have lost data", s.warden.Vouch(ctx, now, now.State.Live))
 	})
 	group.Go(func() error {
-		return describeFailure("the standby may have lost data", duty.Persevere(ctx, now.Direction.Standby, func() error { return s.guard.WitnessStandby(ctx, now) }))
+		return describeFailure("the closed side may have lost data", s.warden.Vouch(ctx, now, now.State.Live.Other()))
 	})
-	group.Go(func() error {
-		return describeFailure("the live side may have lost data", s.guard.InspectHistory(ctx, now))
+	group.Go(func() error { // With a shard down, the others would be frozen for nothing.
+		_, err := duty.Heads(ctx, now.Direction.Live)
+		return describeFailure("the live side does not answer", err)
 	})
-	group.Go(func() error { return describeFailure("the schema is not as planned", tables.Check(ctx, now)) })
+	group.Go(func() error { return describeFailure("the schema is not as planned", o.tables.Check(ctx, now)) })
 	group.Go(func() error {
-		err := retry.Until(ctx, func() (bool, error) { return s.term.Board.Hushed(), nil })
-		if err == nil {
-			err = s.drift.AwaitProof(ctx, now, to)
-		}
+		err := s.awaitProof(ctx, now, o)
 		if err == nil {
 			err = s.guard.AuditMisses(ctx, now)
 		}
 		return describeFailure("the proof is not current", err)
 	})
 	return group.Wait()
+}
+
+// awaitProof waits for as much of the proof as a switch needs. A rollback rests on the drain, and so only asks what else has written to the source.
+func (s *Switcher) awaitProof(ctx context.Context, now schedule.Situation, o order) error {
+	if !o.rollsBack() {
+		if err := retry.Until(ctx, func() (bool, error) { return s.term.Board.Hushed(), nil }); err != nil {
+			return err
+		}
+		return s.drift.AwaitProof(ctx, now, o.To)
+	} else if o.AcceptUnchecked {
+		return nil
+	}
+	err := s.drift.AwaitSearch(ctx, now)
+	if err == nil && s.term.Board.Replication().Lag <= status.MaxLag { // A verdict takes as long as the lag.
+		err = s.drift.AwaitPressing(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("the source may have foreign writes that have yet to be checked: %w; %s", err, status.AcceptUnchecked)
+	}
+	return nil
 }
 
 func describeFailure(what string, err error) error {

@@ -24,7 +24,7 @@ func TestBusySideHasTimeToGetReady(t *testing.T) {
 		for takes, inTime := range map[time.Duration]bool{10 * time.Second: true, time.Minute: false} {
 			now := schedule.Situation{Sides: &plan.Sides{Plan: &plan.Plan{}}}
 			now.Direction.Live.As, now.Direction.Standby.As = &side.Capabilities{}, &side.Capabilities{Readier: slowReadier{takes: takes}}
-			if err := makeReady(t.Context(), now); (err == nil) != inTime {
+			if err := makeReady(t.Context(), now, 0); (err == nil) != inTime {
 				t.Errorf("a side that needs %v gave %v", takes, err)
 			}
 		}

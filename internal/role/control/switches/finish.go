@@ -13,9 +13,10 @@ import (
 	"github.com/tidemark/tidemark/internal/core/switchover"
 	"github.com/tidemark/tidemark/internal/role/control/duty"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
-// These only decide who tries, and keep the pause under five seconds.
+// These only decide who tries, and keep the pause under five seconds. An attempt's overtime is added to the first two.
 const (
 	// fenceTime is how long the node that runs an attempt has to reach a decision.
 	fenceTime = 2500 * time.Millisecond
@@ -47,6 +48,11 @@ func (f Finisher) CarryOut(caller context.Context, opened func()) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(caller, carryOutTime)
 	defer cancel()
+	if state := f.Records.Latest().State; state.Switch != nil && state.Rescue.LeftTarget() { // The sides may take long to fail to open.
+		return f.Alone(ctx, state, side.Source, func(ctx context.Context, _ *plan.Plan, source side.Side) error {
+			return f.carryOut(ctx, plan.Direction{Live: source}, state, opened)
+		})
+	}
 	now, err := f.Situation(ctx)
 	if now.State.Switch == nil || now.State.Switch.Decision == plan.Undecided {
 		return err
@@ -55,11 +61,15 @@ func (f Finisher) CarryOut(caller context.Context, opened func()) (err error) {
 			return switchover.OpenLive(ctx, live, now.State)
 		}))
 	}
-	done := migration.SwitchCarriedOut{Attempt: migration.AttemptOf(now.State)}
-	if err := switchover.CarryOut(ctx, now.Direction, now.State, func() { done.Opened = time.Now(); opened() }); err != nil {
+	return f.carryOut(ctx, now.Direction, now.State, opened)
+}
+
+func (f Finisher) carryOut(ctx context.Context, d plan.Direction, state *plan.State, opened func()) error {
+	done := migration.SwitchCarriedOut{Attempt: migration.AttemptOf(state)}
+	if err := switchover.CarryOut(ctx, d, state, func() { done.Opened = time.Now(); opened() }); err != nil {
 		return err
 	}
-	_, err = f.Records.Apply(ctx, done)
+	_, err := f.Records.Apply(ctx, done)
 	return err
 }
 
@@ -69,12 +79,12 @@ func (f Finisher) releaseYielded(ctx context.Context, state *plan.State) {
 		if _, err := source.MoveFence(ctx, 0, side.Fence{Attempt: state.Attempt, Step: side.Standby}); err != nil {
 			return err
 		}
-		strays, err := source.As.Releaser.Strays(ctx)
+		strays, err := source.As.TableFencer.Strays(ctx)
 		// Any other stray may have joined since this record, if that was put back.
 		if err != nil || len(strays) == 0 || slices.ContainsFunc(strays, func(name string) bool { return !p.File.Excludes(name) }) {
 			return err
 		}
-		return source.As.Releaser.Release(ctx, func(ctx context.Context) error {
+		return source.As.TableFencer.Release(ctx, func(ctx context.Context) error {
 			latest, err := f.Records.Refresh(ctx)
 			if err == nil && (latest.Switch == nil || !p.Matches(latest.State)) {
 				err = migration.ErrOvertaken
@@ -96,27 +106,23 @@ func (f Finisher) Oversee(ctx context.Context) {
 	}
 	var seen stage
 	var since time.Time
-	for retry.Sleep(ctx, checkInterval) == nil {
-		state := f.Records.Latest()
-		if state.Switch == nil {
+	f.Loop(ctx, duty.Chore{What: "finish a switch", Needs: duty.NoSide, Every: checkInterval, Limit: retry.Forever, Do: func(ctx context.Context, now schedule.Situation) error {
+		if now.State.Switch == nil {
 			// The leader reports sides that cannot be opened.
 			_, _ = f.Situation(ctx)
-			continue
+			return nil
 		}
-		if now := (stage{migration.AttemptOf(state.State), state.Switch.Decision}); now != seen {
-			seen, since = now, time.Now()
+		if at := (stage{migration.AttemptOf(now.State), now.State.Switch.Decision}); at != seen {
+			seen, since = at, time.Now()
 		}
-		var err error
 		switch {
-		case seen.decision == plan.Undecided && time.Since(since) > abortAfter:
-			err = f.Finish(ctx, seen.attempt, errors.New("it was not decided in time"))
+		case seen.decision == plan.Undecided && time.Since(since) > abortAfter+now.State.Switch.Overtime:
+			return f.Finish(ctx, seen.attempt, errors.New("it was not decided in time"))
 		case seen.decision != plan.Undecided && time.Since(since) > helpAfter:
-			err = f.CarryOut(ctx, func() {})
+			return f.CarryOut(ctx, func() {})
 		}
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("could not finish a switch, and will try again", "attempt", seen.attempt.Number, "error", err)
-		}
-	}
+		return nil
+	}})
 }
 
 // Finish aborts an attempt unless it is decided, and carries out the decision.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/api"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 	"github.com/tidemark/tidemark/internal/role/control/schema"
@@ -41,16 +43,25 @@ func (s *Switcher) giveBack(ctx context.Context, names []string) error {
 	defer s.term.Board.Hush()()
 
 	_ = s.schema.CatchUp(ctx) // If this fails, awaitClearance still finds the change.
-	o := order{tables: new(schema.Guard), by: api.Operator(ctx)}
-	now, err := s.awaitClearance(ctx, api.SwitchRequest{To: side.Source}, o.tables)
-	if err == nil { // The pause looks again.
-		err = now.Sides.Source.As.Releaser.CanRelease(ctx, names)
+	now, err := s.term.Running(ctx)
+	if err != nil {
+		return err
+	}
+	o := order{SwitchRequest: api.SwitchRequest{To: side.Source, By: api.Operator(ctx)}, tables: new(schema.Guard), leavers: slices.Clone(names)}
+	for _, name := range names {
+		if t := now.Sides.Table(name); t != nil {
+			o.leavers = append(o.leavers, record.Names(t.Family()[1:])...)
+		}
+	}
+	report := &api.SwitchReport{Live: side.Target}
+	if now, err = s.awaitClearance(ctx, o, report); err == nil { // The pause looks again.
+		err = now.Sides.Source.As.TableFencer.CanRelease(ctx, o.leavers)
 	}
 	if err != nil {
 		return err
 	}
 	return s.schema.GiveBack(ctx, now, names, func(revised migration.Revised, collections []string) error {
 		o.leaving, o.yielded = &revised, collections
-		return s.run(ctx, now, o, &api.SwitchReport{Live: side.Target})
+		return s.pause(ctx, now, o, report)
 	})
 }

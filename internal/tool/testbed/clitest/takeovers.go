@@ -30,3 +30,9 @@ func (c *Cluster) takingOver(args []string) []string {
 	}
 	return slices.Concat(args[:2], []string{c.File(strings.Replace(text, field+" [", list, 1))}, args[3:])
 }
+
+// RefusedAnyway is Refused for a file that accepts as much as it would for Must.
+func (c *Cluster) RefusedAnyway(why string, args ...string) {
+	c.t.Helper()
+	c.Refused(why, c.takingOver(args)...)
+}

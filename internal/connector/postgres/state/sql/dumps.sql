@@ -6,10 +6,12 @@ DECLARE
     statement text;
     own oid[] := ARRAY( -- pg_class has no index by schema
         SELECT objid FROM pg_depend WHERE (refclassid, refobjid, classid) = ('pg_namespace'::regclass, '_tidemark'::regnamespace, 'pg_class'::regclass));
+    -- A side that was opened without its target keeps its spool until what that has left behind is on record.
+    spooled boolean := EXISTS (SELECT FROM _tidemark.spool_heads);
     entitled oid[] := ARRAY(
         SELECT r.oid FROM _tidemark.migration m JOIN pg_roles r ON rolname = ANY (m.readers || 'pg_database_owner'::text)
         JOIN pg_roles u ON u.oid = CASE r.rolname WHEN 'pg_database_owner' THEN (SELECT datdba FROM pg_database WHERE datname = current_database()) ELSE r.oid END
-        WHERE m.step IN (2, 3, 5) AND NOT EXISTS (
+        WHERE (m.step IN (2, 3, 5) OR spooled) AND NOT EXISTS (
             SELECT FROM _tidemark.tables JOIN pg_class c ON c.oid = root
             WHERE NOT released AND NOT pg_has_role(u.oid, relowner, 'USAGE')
               AND (relrowsecurity AND NOT u.rolbypassrls OR NOT has_table_privilege(u.oid, c.oid, 'SELECT'))));
@@ -32,7 +34,8 @@ BEGIN
     FOR statement IN
         SELECT format(CASE WHEN wanted THEN 'GRANT SELECT ON %s TO %s' ELSE 'REVOKE SELECT ON %s FROM %s' END, c.oid::regclass, name)
         FROM _tidemark.migration m, pg_class c,
-        LATERAL (SELECT relname IN ('doubts', 'deletions', 'sequence_marks', 'counters') AND m.step IN (2, 3, 5)) AS holds (keys),
+        LATERAL (SELECT relname IN ('doubts', 'deletions', 'sequence_marks', 'counters', 'parcels') AND m.step IN (2, 3, 5)
+                        OR relname = 'parcels' AND spooled) AS holds (keys),
         LATERAL (SELECT 0::oid, 'PUBLIC', NOT keys
                  UNION ALL SELECT r.oid, quote_ident(rolname), keys AND r.oid = ANY (entitled) FROM pg_roles r WHERE rolname = ANY (m.readers || 'pg_database_owner'::text)
         ) AS who (role, name, wanted)
@@ -71,6 +74,7 @@ CREATE OR REPLACE FUNCTION _tidemark.forget_keys() RETURNS void LANGUAGE plpgsql
 BEGIN
     DELETE FROM _tidemark.doubts;
     DELETE FROM _tidemark.deletions;
+    PERFORM _tidemark.drop_spool(epoch) FROM _tidemark.spool, _tidemark.migration WHERE closed_by <> attempt OR step = 6;
     -- A side that opens spends these itself.
     DELETE FROM _tidemark.sequence_marks USING _tidemark.migration WHERE step = 6;
     DELETE FROM _tidemark.counters USING _tidemark.migration WHERE step = 6;

@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"go.mongodb.org/mongo-driver/v2/bson"
+	"go.mongodb.org/mongo-driver/v2/mongo"
+	"go.mongodb.org/mongo-driver/v2/mongo/options"
+	"golang.org/x/sync/errgroup"
+)
+
+// hotCommitKeys is how many updates of hot keys share a durable commit. Each must step over the versions before it.
+const hotCommitKeys = 100
+
+// bumpEachFunction makes a version for each key that it is given, in the caller's transaction.
+const bumpEachFunction = `
+	CREATE OR REPLACE FUNCTION bump_each(keys bigint[]) RETURNS void LANGUAGE plpgsql AS $$
+	DECLARE key bigint;
+	BEGIN
+		FOREACH key IN ARRAY keys LOOP
+			UPDATE t0 SET balance = balance + 1 WHERE id = key;
+		END LOOP;
+	END $$`
+
+// throughThePeak keeps a steady load on all tables, with durable commits, from before start until after a rollback.
+func throughThePeak(ctx context.Context, t *trial, m *tidemark, source rowStore, target documentStore) error {
+	if _, err := t.app.Exec(ctx, bumpEachFunction); err != nil {
+		return err
+	}
+	rows, documents := spreadRows{source}, spreadDocuments{target}
+	load := t.startLoad(ctx, rows)
+	group, copying := errgroup.WithContext(ctx)
+	group.Go(func() error { return t.timeCopy(copying, m, m.follow) })
+	group.Go(func() error {
+		if err := m.await(copying, func(s status) bool { return s.Phase == "copying" || s.Ready }); err != nil {
+			return err
+		}
+		elapsed, before := t.stopwatch("in the copy", m.label(), m.pids), load.written.Load()
+		lags, err := t.probe(copying, rows, documents, t.data.rows+maxProbes/2)
+		res := elapsed(load.written.Load() - before)
+		res.Lag, lags.Failed = lags, load.failed.Load()
+		t.report(res)
+		return err
+	})
+	err := group.Wait()
+	if load.stop(); err != nil {
+		return err
+	}
+	return lagThroughSwitches(ctx, t, m, rows, documents)
+}
+
+// tableOf draws the table for an update. Hot keys are in the first, and the one of rank n gets about 1/n as many of the others.
+func (d dataset) tableOf(key int64) string {
+	if key < hotKeys {
+		return tableName(0)
+	}
+	return tableName(int(math.Pow(float64(d.tables+1), rand.Float64())) - 1)
+}
+
+// spreadRows is a rowStore whose updates go to all tables, and wait for the disk.
+type spreadRows struct{ rowStore }
+
+func (s spreadRows) bump(ctx context.Context, keys []int64) error {
+	slices.Sort(keys)
+	hot, _ := slices.BinarySearch(keys, hotKeys)
+	var batch pgx.Batch
+	for keys := range slices.Chunk(keys[:hot], hotCommitKeys) {
+		batch.Queue("BEGIN")
+		batch.Queue("SELECT bump_each($1)", keys)
+		batch.Queue("COMMIT")
+	}
+	return s.add(ctx, &batch, keys[hot:], 1)
+}
+
+func (s spreadRows) transfer(ctx context.Context, keys []int64) error {
+	return s.add(ctx, new(pgx.Batch), keys, -1, 1)
+}
+
+// add sends a batch, and after it one transaction that adds the amounts in turn to the keys' balances.
+// A statement costs PostgreSQL several times what a row does, so a table's keys share one. A key that comes again gets another.
+func (s spreadRows) add(ctx context.Context, batch *pgx.Batch, keys []int64, amounts ...int64) error {
+	type statement struct {
+		table  string
+		amount int64
+		round  int
+	}
+	statements := map[statement][]int64{}
+	for i, key := range keys {
+		in := statement{table: s.data.tableOf(key), amount: amounts[i%len(amounts)]}
+		for slices.Contains(statements[in], key) {
+			in.round++
+		}
+		statements[in] = append(statements[in], key)
+	}
+	batch.Queue("BEGIN")
+	batch.Queue("SET LOCAL plan_cache_mode = force_generic_plan")
+	batch.Queue("SET LOCAL random_page_cost = 1") // or a small table is read whole
+	for in, keys := range statements {
+		batch.Queue("UPDATE "+in.table+" SET balance = balance + $2 WHERE id = ANY($1)", keys, in.amount).Exec(func(tag pgconn.CommandTag) error {
+			if tag.RowsAffected() != int64(len(keys)) {
+				return errors.New("an update found no row")
+			}
+			return nil
+		})
+	}
+	batch.Queue("COMMIT")
+	return s.app.SendBatch(ctx, batch).Close()
+}
+
+// spreadDocuments is a documentStore whose updates go to all collections, each batch in one transaction.
+type spreadDocuments struct{ documentStore }
+
+func (s spreadDocuments) bump(ctx context.Context, keys []int64) error { return s.add(ctx, keys, 1) }
+
+func (s spreadDocuments) transfer(ctx context.Context, keys []int64) error {
+	return s.add(ctx, keys, -1, 1)
+}
+
+func (s spreadDocuments) add(ctx context.Context, keys []int64, amounts ...int64) error {
+	db := s.app.Database()
+	writes := make([]mongo.ClientBulkWrite, len(keys))
+	for i, key := range keys {
+		model := mongo.NewClientUpdateOneModel().SetFilter(bson.D{{Key: "_id", Value: key}}).SetUpdate(increment(amounts[i%len(amounts)]))
+		writes[i] = mongo.ClientBulkWrite{Database: db.Name(), Collection: s.data.tableOf(key), Model: model}
+	}
+	return inTransaction(ctx, db.Client(), func(ctx context.Context) error {
+		done, err := db.Client().BulkWrite(ctx, writes, options.ClientBulkWrite().SetOrdered(false))
+		if err == nil && done.ModifiedCount != int64(len(keys)) {
+			err = errors.New("an update found no document")
+		}
+		return err
+	})
+}

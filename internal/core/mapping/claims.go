@@ -1,0 +1,87 @@
+package mapping
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/core/record"
+)
+
+// WholeID stands, as a shard key's only column, for all of _id.
+const WholeID = -1
+
+// CommonKey returns the columns of the primary key under which an index can keep each uniqueness rule that has no claims.
+func CommonKey(t *record.Table) []int {
+	return slices.DeleteFunc(slices.Clone(t.Key), func(column int) bool {
+		return slices.ContainsFunc(t.Indexes, func(index record.Index) bool { return index.Unique && !index.HoldsUnder([]int{column}) })
+	})
+}
+
+// claimRules gives claims to the uniqueness rules that no index could keep under the table's shard key.
+func (m *mapper) claimRules(rule TableRule) {
+	t := &m.table
+	if rule.Claims != nil {
+		t.Claimed, t.Unclaimed = *rule.Claims, !*rule.Claims
+	}
+	if !t.Claimed || len(m.problems) > 0 {
+		return
+	}
+	key := t.ShardKey
+	switch {
+	case !t.KeyHolds(key):
+		m.refuse("Remove shard_key, or list only columns of the primary key in it.", "claims name a row by its _id, so they need a shard key within the primary key")
+		return
+	case len(key) == 0 && len(CommonKey(t)) > 0:
+		return
+	case len(key) == 0:
+		key = []int{WholeID}
+	}
+	if t.HasUniqueIndex() && (m.embedding != nil || slices.ContainsFunc(t.Columns, func(c record.Column) bool { return c.Embeds != nil })) {
+		m.refuse("Remove claims from the table, or remove embed.", "claims cannot keep the rules of a table that is embedded, or that has others embedded in it")
+		return
+	}
+	codec, cases := NewCodec(t), map[string]int{}
+	t.Indexes = slices.Clone(t.Indexes)
+	for i, index := range t.Indexes {
+		if !index.Unique || index.HoldsUnder(key) || index.Collation != nil {
+			continue
+		}
+		if options, err := codec.uniqueOptions(index, nil); options == nil && err != nil {
+			continue
+		}
+		t.Indexes[i].Claim = escapeName(unsafeInClaim, index.Name)
+		if cases[index.Name]++; cases[index.Name] > 1 {
+			t.Indexes[i].Claim += fmt.Sprint(caseSeparator, cases[index.Name])
+		}
+	}
+	if t.HasClaims() {
+		m.giveUpUnvalidatedChecks()
+	}
+}
+
+// giveUpUnvalidatedChecks leaves to the application the checks that old rows may break.
+// MongoDB validates no update of a document that is invalid already, so its receipt would guard nothing.
+func (m *mapper) giveUpUnvalidatedChecks() {
+	t := &m.table
+	t.Checks = slices.DeleteFunc(slices.Clone(t.Checks), func(check record.Check) bool { return check.NotValid })
+}
+
+// KeepClaims has each rule of t be kept as it is in was, whose columns must be t's. Documents have receipts
+// and rows have claims under a rule's first name, and whatever has become of the table's other rules.
+func KeepClaims(was, t *record.Table) {
+	for i, index := range t.Indexes {
+		if kept := slices.IndexFunc(was.Indexes, index.SameRule); kept >= 0 && t.Claimed {
+			if named := slices.IndexFunc(was.Indexes, index.Equal); named >= 0 {
+				kept = named
+			}
+			t.Indexes[i].Claim = was.Indexes[kept].Claim
+		}
+	}
+}
+
+// NeedsNewReceipts reports whether t has claims for a rule that was has none for.
+func NeedsNewReceipts(was, t *record.Table) bool {
+	return slices.ContainsFunc(t.Indexes, func(index record.Index) bool {
+		return index.Claim != "" && !slices.ContainsFunc(was.Indexes, func(kept record.Index) bool { return kept.Claim == index.Claim && kept.SameRule(index) })
+	})
+}
