@@ -91,20 +91,30 @@ func TestACommandRightAfterARestoreNoticesIt(t *testing.T) {
 	}
 }
 
-func TestASourceThatIsRestoredWhileNoLeaderLooksIsLeftToTheOperator(t *testing.T) {
-	playWaves(t, memside.Direct, func(w *waves) {
-		w.take(starting(accounts))
-		restore := w.backUp(side.Source)
-		w.take(switching)
-		w.take(ending)
-		w.whileDown(restore)
-		w.sleep(noticeTime)
-		w.require(w.serves(side.Source, accounts), "a source that may be in use on purpose was closed")
-		report, err := command(w.operator, api.Check, w.file())
-		w.require(strings.Contains(fmt.Sprint(report.Problems), "the source has gone back"), "check gave %v, %v", report.Problems, err)
-		accepted(w, api.AcceptLoss, api.AcceptLossRequest{})
-		w.take(starting(entries))
-	})
+func TestASideThatIsRestoredWhileNoLeaderLooksIsClosedAgain(t *testing.T) {
+	for name, c := range map[string]struct {
+		victim        side.Role
+		before, after []step
+	}{
+		"a source, to before the cutover":        {side.Source, []step{starting(accounts)}, []step{switching, ending}},
+		"a source, to before the start":          {side.Source, []step{nothingYet}, []step{starting(accounts), switching, ending}},
+		"an aborted target, to when it was live": {side.Target, []step{starting(accounts), switching}, []step{switching, ending}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playWaves(t, memside.Direct, func(w *waves) {
+				for _, s := range c.before {
+					w.take(s)
+				}
+				restore := w.backUp(c.victim)
+				for _, s := range c.after {
+					w.take(s)
+				}
+				w.whileDown(restore)
+				w.sleep(noticeTime)
+				w.requireServed(accounts)
+			})
+		})
+	}
 }
 
 func TestAStandbyIsClosedAgainWhileTheLiveSideHangs(t *testing.T) {

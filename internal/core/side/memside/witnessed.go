@@ -6,8 +6,9 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// witnessed implements side.Witnessed.
 type witnessed struct{ of *conn }
+
+var _ side.Witnessed = witnessed{}
 
 // restart is a restore of a shard. The commits after it have its epoch.
 type restart struct{ after, epoch uint64 }
@@ -25,6 +26,9 @@ func (sh *shard) markOf(commit uint64) side.Mark {
 func (w witnessed) Engine() string { return "memside-" + string(w.of.store.options.Role) }
 
 func (w witnessed) Identify(context.Context) (string, error) { return w.Engine() + " 1", nil }
+
+// RunsSince knows of no replica that outlasts a restore.
+func (witnessed) RunsSince(context.Context, int, side.Mark) bool { return false }
 
 func (w witnessed) Show(ctx context.Context, shard int, seen side.Mark) (side.Mark, error) {
 	return ask(ctx, w.of, Call{Method: "Show", Shard: shard}, func() (side.Mark, error) {
