@@ -195,7 +195,7 @@ These entries were written of commit `19f48e5a`, before it was merged with the f
 - [The scrub of a busy database keeps its pace](the-scrub-of-a-busy-database.md)
 - [A large table's hashed shard index is built after its copy](the-shard-index-comes-last.md)
 - [The target's log is stored on the source before it is replayed](the-spool.md)
-- [A table is swept as soon as it is loaded](the-sweep-trails-the-copy.md)
+- [A sweep that trailed the copy was built and taken out](the-sweep-trails-the-copy.md)
 - [The way back makes no round trip for each table](the-way-back-over-many-tables-first-design.md)
 - [The rollback's flags, tried under faults: no lost write, and one command that gave up](the-way-back-tried-by-a-stranger.md)
 - [Thousands of tables take time in proportion](thousands-of-tables.md)

@@ -1,4 +1,9 @@
-# A table is swept as soon as it is loaded
+# A sweep that trailed the copy was built and taken out
+
+A copy ends for all its tables together, and their sweep follows the index builds. The other way, described below, is in commit 19f48e5a.
+It was taken out because its gain was never shown by itself, and it is at most the shorter of the builds and the sweep.
+Against that stood a third state of a table, between copying and settled, which every rule about a change of schema during a copy had to allow for.
+The halt over a new unique index, which it had ended in passing, has its own fix: converted rows are mended before a copy's indexes judge them.
 
 ## Where the time went
 
@@ -20,9 +25,9 @@ from PostgreSQL to two MongoDB shards, on three busy cores. Two runs:
 The guess was that ticks and polls hid seconds. They do not: no wait is over 100 ms, and the 2 s are some hundred round trips that do not grow with the rows. They were left alone.
 What grows is the builds, at one thread a shard, and the sweep, at about 12 µs a narrow row over all processes. Each left most cores idle while the other waited.
 
-## The choice
+## What was built
 
-A copy now ends table by table. A table's gate closes and its markers go. The event `TablesLoaded` then queues its sweep under a new generation, so that the lanes read back its changes from there on,
+A copy ends table by table. A table's gate closes and its markers go. The event `TablesLoaded` then queues its sweep under a new generation, so that the lanes read back its changes from there on,
 and its indexes are built meanwhile. The copy's job lasts until they exist, so the phase, `ready` and the copy's measured time mean what they did.
 
 - The markers go before the sweep begins. Otherwise their removal would be a write that nothing reads back.

@@ -45,7 +45,7 @@ func (s *Side) MoveGates(ctx context.Context, _ int, tables []*record.Table, to 
 			}
 		}
 		return inParallel(ctx, tables, func(ctx context.Context, t *record.Table) error {
-			err := s.doStep(ctx, s.collectionOf(t), started, to.Indexless)
+			err := s.doStep(ctx, s.collectionOf(t), started)
 			if halt, ok := errors.AsType[*side.MigrationError](err); ok && halt.Table != "" {
 				return err
 			} else if err != nil && !errors.Is(err, errGateMoved) {
@@ -54,7 +54,7 @@ func (s *Side) MoveGates(ctx context.Context, _ int, tables []*record.Table, to 
 			return nil
 		})
 	})
-	if err != nil || to.Indexless {
+	if err != nil {
 		return err
 	}
 	done := started
@@ -146,7 +146,7 @@ func (s *Side) admitStep(c *collection, step gate) func(*view) error {
 	}
 }
 
-func (s *Side) doStep(ctx context.Context, c *collection, step gate, indexless bool) error {
+func (s *Side) doStep(ctx context.Context, c *collection, step gate) error {
 	admit := s.admitStep(c, step)
 	switch step.Step {
 	case side.GateWiped:
@@ -161,7 +161,7 @@ func (s *Side) doStep(ctx context.Context, c *collection, step gate, indexless b
 		}
 		return s.wipe(ctx, c, admit)
 	case side.GateClean:
-		if err := s.removeMarks(ctx, c, admit); err != nil || indexless {
+		if err := s.removeMarks(ctx, c, admit); err != nil {
 			return err
 		}
 		return s.buildIndexes(ctx, c, step)

@@ -139,8 +139,6 @@ const (
 type Gate struct {
 	Generation uint64   `json:"generation"`
 	Step       GateStep `json:"step"`
-	// Indexless lets a move to GateClean stop once the markers are gone. Another move must then follow. It is not stored.
-	Indexless bool `json:"-"`
 }
 
 // Compare orders two gates.

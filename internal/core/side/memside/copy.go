@@ -30,9 +30,6 @@ func (t target) moveGate(sh *shard, table *record.Table, gate side.Gate) error {
 		return side.ErrLostData
 	case gate.Step == side.GateClean:
 		sh.clear(table.Name, Copy, isMarker)
-		if gate.Indexless {
-			return nil
-		}
 		if err := t.buildIndexes(sh, table); err != nil {
 			return err
 		}

@@ -238,12 +238,7 @@ func uniqueIndexesAfterCopy(e *env) {
 		e.moveGates(generation, side.GateWiped, side.GateOpen)
 		e.load(generation, 0, account(1, 0, "a"), account(2, 0, "a"))
 		e.apply(putChange(e.table, account(1, 0, "b")), e.deleteChange(3), e.deleteChange(4))
-		e.moveGates(generation, side.GateClosed)
-		for shard := 0; shard < e.layout.Shards && generation == 2; shard++ {
-			e.ok(as[side.Loader](e).MoveGates(e.ctx, shard, e.tables, side.Gate{Generation: generation, Step: side.GateClean, Indexless: true}))
-			e.wantRows(account(1, 0, "b"), account(2, 0, "a"))
-		}
-		e.moveGates(generation, side.GateClean)
+		e.moveGates(generation, side.GateClosed, side.GateClean)
 		e.wantRejected("Apply", e.side.Apply(e.ctx, e.batch(putChange(e.table, account(5, 0, "a")))), 5)
 	}
 }
