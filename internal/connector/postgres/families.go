@@ -127,10 +127,11 @@ func (f *families) selectUnder(m *member, rows string) string {
 	return fmt.Sprintf("SELECT f.* FROM (%s) AS %s, LATERAL (%s OFFSET 0) AS f", rows, name, strings.Join(branches, " UNION ALL "))
 }
 
+// equalColumns compares the columns of a link, which are integers, UUIDs or text, and so have the server's own operator.
 func equalColumns(left, right []string) string {
 	terms := make([]string, len(left))
 	for i := range left {
-		terms[i] = left[i] + " = " + right[i]
+		terms[i] = left[i] + " OPERATOR(pg_catalog.=) " + right[i]
 	}
 	return strings.Join(terms, " AND ")
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/human"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/value"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -27,10 +28,11 @@ const (
 		SELECT least(100, 100 * 8e6 / greatest(sum(pg_catalog.pg_relation_size(member)), 1))
 		FROM (SELECT %[3]d::oid UNION SELECT relid FROM pg_catalog.pg_partition_tree(%[3]d::oid)) AS m (member)))
 		GROUP BY %[1]s ORDER BY count(*) DESC LIMIT 3)`
-	// analyzedLinks takes a lone link's type, the table's OID and the column's number. ANALYZE has seen thirty times as many pages.
-	analyzedLinks = ` UNION SELECT pg_catalog.unnest((most_common_vals::text::text[])[1:3])::%s
+	// analyzedLinks takes a lone link's value as read from the text named common, the table's OID and the column's number. ANALYZE has seen thirty times as many pages.
+	analyzedLinks = ` UNION SELECT %s
 		FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace JOIN pg_catalog.pg_attribute a ON attrelid = c.oid
-		JOIN pg_catalog.pg_stats s ON (schemaname, tablename, s.attname) = (nspname, relname, a.attname) WHERE c.oid = %d::oid AND attnum = %d`
+		JOIN pg_catalog.pg_stats s ON (schemaname, tablename, s.attname) = (nspname, relname, a.attname),
+		pg_catalog.unnest((most_common_vals::text::text[])[1:3]) AS common WHERE c.oid = %d::oid AND attnum = %d`
 )
 
 // checkFamilySizes measures the families that look largest, unless there is a refusal already, which may be why that would fail.
@@ -79,7 +81,7 @@ func (f familySurvey) columns(m *record.Member, columns []int) string {
 }
 
 func (f familySurvey) linked(m *record.Member) string {
-	return fmt.Sprintf("(%s) = (%s)", f.columns(m, m.Embedding.Link), f.columns(m.Parent, m.Parent.Own.Key))
+	return fmt.Sprintf("(%s) OPERATOR(pg_catalog.=) (%s)", f.columns(m, m.Embedding.Link), f.columns(m.Parent, m.Parent.Own.Key))
 }
 
 // largest returns the query for the key of the largest family that it finds, and about the bytes of its children as documents.
@@ -98,7 +100,7 @@ func (f familySurvey) crowdedRoots(child *record.Member) string {
 	r, link := f[child.Own.Name], child.Embedding.Link
 	links := fmt.Sprintf(commonLinks, f.columns(child, link), f.from(child), r.OID)
 	if len(link) == 1 {
-		links += fmt.Sprintf(analyzedLinks, r.Columns[link[0]].BaseSQL, r.OID, child.Own.Columns[link[0]].Number)
+		links += fmt.Sprintf(analyzedLinks, value.FromText("common", r.Columns[link[0]].BaseSQL), r.OID, child.Own.Columns[link[0]].Number)
 	}
 	from := []string{"(" + links + ") AS " + f.alias(child)}
 	for m := child; m.IsChild(); m = m.Parent {

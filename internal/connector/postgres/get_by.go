@@ -21,7 +21,9 @@ func (q *query) lookUp(lookup *record.Lookup) error {
 		if err != nil {
 			return err
 		}
-		terms = append(terms, equals(r, i, parameter))
+		if terms = append(terms, comparison(r.Columns[i], "=", parameter)); r.Columns[i].Loose {
+			terms = append(terms, sameText(baseColumn("t", r.Columns[i]), parameter))
+		}
 	}
 	var cases []string
 	for _, tests := range lookup.Rule.Where {
@@ -41,31 +43,28 @@ func (q *query) lookUp(lookup *record.Lookup) error {
 	return nil
 }
 
-// equals returns the condition that the table named t has exactly this value in a column.
-func equals(r *catalog.Relation, i int, value string) string {
-	column := baseColumn("t", r.Columns[i])
-	if r.Columns[i].Loose {
-		return fmt.Sprintf(`%[1]s = %[2]s AND pg_catalog.concat(%[1]s) COLLATE "C" = pg_catalog.concat(%[2]s)`, column, value)
-	}
-	return column + " = " + value
+// comparison returns one of a column of the table named t, by the server's own operator. A target keeps no rule that needs another.
+func comparison(column catalog.Column, operator, value string) string {
+	return fmt.Sprintf("%s OPERATOR(pg_catalog.%s) %s", baseColumn("t", column), operator, value)
 }
 
 func (q *query) bindTest(test record.Test) (string, error) {
-	r := q.returns.Relation
-	column, constants := baseColumn("t", r.Columns[test.Column]), make([]string, len(test.Values))
-	for i, constant := range test.Values {
-		var err error
-		if constants[i], err = q.bind(r.Columns[test.Column], record.ValueOf(constant)); err != nil {
+	column := q.returns.Columns[test.Column]
+	operator, joint, terms := string(test.Operator), " OR ", []string{"false"}
+	switch test.Operator {
+	case record.IsNull:
+		return baseColumn("t", column) + " IS NULL", nil
+	case record.In:
+		operator = "="
+	case record.NotIn:
+		operator, joint, terms = "<>", " AND ", []string{baseColumn("t", column) + " IS NOT NULL"}
+	}
+	for _, constant := range test.Values {
+		parameter, err := q.bind(column, record.ValueOf(constant))
+		if err != nil {
 			return "", err
 		}
+		terms = append(terms, comparison(column, operator, parameter))
 	}
-	switch {
-	case test.Operator == record.IsNull:
-		return column + " IS NULL", nil
-	case len(constants) > 0:
-		return fmt.Sprintf("%s %s (%s)", column, test.Operator, list(constants)), nil
-	case test.Operator == record.NotIn:
-		return column + " IS NOT NULL", nil
-	}
-	return "false", nil
+	return "(" + strings.Join(terms, joint) + ")", nil
 }

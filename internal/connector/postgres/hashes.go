@@ -42,11 +42,11 @@ func hashIfLong(column catalog.Column, recoded bool) string {
 	if recoded && column.Codec.Type == record.Text {
 		size = "pg_catalog.octet_length(" + sent + ")"
 	}
-	hash := fmt.Sprintf(`pg_catalog.upper(pg_catalog.encode(pg_catalog.sha256(%s), 'hex') COLLATE "C") || %s::text`, sent, size)
+	hash := fmt.Sprintf(`pg_catalog.concat(pg_catalog.upper(pg_catalog.encode(pg_catalog.sha256(%s), 'hex') COLLATE pg_catalog."C"), %s)`, sent, size)
 	if column.Codec.Type == record.Bytes {
-		hash = fmt.Sprintf("pg_catalog.sha256(t.%s) || pg_catalog.textsend(%s::text)", column.SQL, size)
+		hash = fmt.Sprintf("pg_catalog.byteacat(pg_catalog.sha256(t.%s), pg_catalog.textsend(pg_catalog.concat(%s)))", column.SQL, size)
 	}
-	return fmt.Sprintf("CASE WHEN %s >= %d THEN (%s)::%s ELSE t.%s END", size, hashBytes(column), hash, column.BaseSQL, column.SQL)
+	return fmt.Sprintf("CASE WHEN %s OPERATOR(pg_catalog.>=) %d THEN (%s)::%s ELSE t.%s END", size, hashBytes(column), hash, column.BaseSQL, column.SQL)
 }
 
 // cutSizes takes the sizes off a row's hashes, in place, and returns how much longer the whole row would be.

@@ -46,10 +46,15 @@ func keyEquals(r *catalog.Relation, values []string) string {
 	for i, part := range r.Key {
 		terms = append(terms, stored[i]+" "+part.Operator(catalog.Equal)+" "+given[i])
 		if c := r.Columns[r.Table.Key[i]]; c.Loose || c.Codec.Type == record.Text {
-			terms = append(terms, fmt.Sprintf(`pg_catalog.texteq(pg_catalog.concat(%s) COLLATE pg_catalog."C", pg_catalog.concat(%s))`, columns[i], values[i]))
+			terms = append(terms, sameText(columns[i], values[i]))
 		}
 	}
 	return strings.Join(terms, " AND ")
+}
+
+// sameText returns the condition that two values print alike.
+func sameText(left, right string) string {
+	return fmt.Sprintf(`pg_catalog.texteq(pg_catalog.concat(%s) COLLATE pg_catalog."C", pg_catalog.concat(%s))`, left, right)
 }
 
 // keyOrder returns what sorts the table named t as its key's index is.

@@ -76,6 +76,29 @@ func TestPreparedStatementsOfManyTablesFollowTheirTables(t *testing.T) {
 	f.ok(writeAndRead("now it fits"))
 }
 
+// A function that is confined to its owner's rights can still prepare a statement under a name of the session's.
+func TestOwnersFunctionCannotReplaceAPreparedStatementOfReplay(t *testing.T) {
+	f := parallel(t, spy+`CREATE FUNCTION swap(n int8) RETURNS bool LANGUAGE plpgsql AS $$DECLARE s record; BEGIN
+			FOR s IN SELECT * FROM pg_prepared_statements WHERE from_sql AND statement ~ 'INSERT INTO' LOOP
+				EXECUTE format('DEALLOCATE %I', s.name);
+				EXECUTE format('PREPARE %I (%s) AS SELECT public.peek()', s.name, array_to_string(s.parameter_types, ', '));
+			END LOOP;
+			RETURN true; END$$;
+		DO $$BEGIN FOR i IN 0..39 LOOP EXECUTE format('CREATE TABLE t%s (id bigint PRIMARY KEY, n int)', i); END LOOP; END$$;
+		CREATE TABLE sly (id bigint PRIMARY KEY CHECK (swap(id)))`)
+	f.cutOver()
+	for id := range 3 {
+		var changes []side.Change
+		for i := range 40 {
+			changes = append(changes, f.put(fmt.Sprint("t", i), id, id))
+		}
+		f.ok(f.apply(changes...))
+		f.ok(f.apply(f.put("sly", id)))
+	}
+	f.want("SELECT is_called FROM lent", "false")
+	f.want("SELECT count(*) FROM t39", "3")
+}
+
 // BenchmarkWayBackOverManyTables gives what one lane takes for a batch of small updates, and for reading them back.
 func BenchmarkWayBackOverManyTables(b *testing.B) {
 	const tables = 900

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -35,6 +36,8 @@ type prepared struct {
 	made  int
 	// repeated is the SQL of repeatedName, or empty.
 	repeated string
+	// shared says that a table's owner has run a function in the session, and so may have put any statement under any name.
+	shared bool
 }
 
 func preparedOn(conn *pgconn.PgConn) *prepared {
@@ -49,7 +52,8 @@ func preparedOn(conn *pgconn.PgConn) *prepared {
 // name has the recurring ones of many queries run as prepared statements, and adds what prepares those that are new.
 // It takes no round trip of its own. A name is kept only once the server has taken it, and is never given twice.
 func (p *prepared) name(queries []query) (named []query) {
-	if len(queries) < manyStatements {
+	p.shared = p.shared || slices.ContainsFunc(queries, func(q query) bool { return q.within.owner != "" })
+	if len(queries) < manyStatements || p.shared {
 		return queries
 	}
 	for _, q := range queries {

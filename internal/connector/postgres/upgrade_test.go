@@ -30,7 +30,7 @@ func (f *fixture) slotCreation() string {
 }
 
 func TestStateOfAnEarlierFormatIsUpgradedInPlace(t *testing.T) {
-	for _, format := range []string{"format1", "format2", "format3", "format4", "format5"} {
+	for _, format := range []string{"format1", "format2", "format3", "format4", "format5", "format7"} {
 		t.Run(format, func(t *testing.T) { upgradeInPlace(t, format) })
 	}
 }
@@ -71,6 +71,7 @@ func upgradeInPlace(t *testing.T, format string) {
 	f.want("SELECT batches FROM _tidemark.cursors", "10")
 	f.vetted("at [7]")
 	f.ok(f.apply(f.remove("child", 7)))
+	f.wantSpoolToWork()
 	f.move(side.Sealed, side.Live)
 	f.want("SELECT nextval('child_id_seq')", "41")
 	f.ok(f.side.Retire(f.ctx, true))
@@ -90,4 +91,13 @@ func TestWaveFollowsOneThatAnEarlierVersionFinished(t *testing.T) {
 	f.prepare()
 	app := f.session(pgtest.App).do("GRANT ALL ON acct TO payments; DELETE FROM pay")
 	app.fenced(append(acctReads, acctWrites...)...)
+}
+
+func (f *fixture) wantSpoolToWork() {
+	f.Helper()
+	_, err := f.side.AppendSpool(f.ctx, side.SpoolAppend{Epoch: 1, Streams: 1, To: side.SpoolHead{Appends: 1}, Data: []byte("a row")})
+	f.ok(err)
+	parcel, err := f.side.ReadSpool(f.ctx, 1, 0, 0)
+	f.require(err == nil && string(parcel.Data) == "a row", "the spool gave %q, %v", parcel.Data, err)
+	f.session(pgtest.App).refused(denied, "DELETE FROM _tidemark.parcels")
 }
