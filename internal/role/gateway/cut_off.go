@@ -55,25 +55,28 @@ func (r *routes) correct(migration string, attempt uint64, live side.Role) {
 }
 
 // followFence reads one side's fence while the gateway is cut off, until ctx ends. The other side may be silent.
+// A target that a rollback has left behind refuses nothing, so under a live target the leader's silence is enough to read the source's.
 func (g *gateway) followFence(ctx context.Context, role side.Role) {
 	for retry.Sleep(ctx, fencePeriod) == nil {
 		v := g.view.Load()
-		b := v.sides[role]
-		if v.stage != plan.Running || b == nil || !b.isOpen() || !g.routes.cutOff() {
+		b, cutOff := v.sides[role], g.routes.cutOff()
+		if v.stage != plan.Running || b == nil || !b.isOpen() || !cutOff && (role == side.Target || v.live.Load() == b || g.meter.confirmed()) {
 			continue
 		}
 		fence, err := b.fence()
 		if err != nil || fence.Step < side.Live || fence.Attempt < v.attempts.known() {
 			continue
 		}
-		v.attempts.hear(fence.Attempt)
 		live := role
 		if fence.Step != side.Live {
 			live = role.Other()
-		} else if v.live.Swap(b) != b {
+		}
+		if v.attempts.hearLive(fence.Attempt, live); live == role && v.live.Swap(b) != b {
 			g.releaseAll()
 		}
-		g.routes.correct(b.migration, fence.Attempt, live)
+		if cutOff {
+			g.routes.correct(b.migration, fence.Attempt, live)
+		}
 	}
 }
 

@@ -107,7 +107,6 @@ func Run(ctx context.Context, config Config) error {
 	for _, role := range []side.Role{side.Source, side.Target} {
 		g.running.Go(func() { g.followFence(ctx, role) })
 	}
-	g.running.Go(func() { g.scoutSource(ctx) })
 	g.running.Go(func() { g.followCut(ctx) })
 	g.running.Go(func() { g.tradeMarks(ctx) })
 	g.running.Go(func() { g.meter.report(ctx) })

@@ -19,6 +19,7 @@ import (
 
 const (
 	reportPeriod  = 200 * time.Millisecond
+	confirmedFor  = 500 * time.Millisecond
 	reportTimeout = 2 * time.Second
 )
 
@@ -38,8 +39,8 @@ type meter struct {
 	gateway       *gateway
 	reads, writes latency.Histogram
 	failures      *prometheus.CounterVec
-	// answered is set whenever the leader answers, and has no switch that the gateway does not know of.
-	answered atomic.Bool
+	// answered is when the leader last answered, and had no switch that the gateway does not know of.
+	answered atomic.Pointer[time.Time]
 
 	mu sync.Mutex
 	// total is all that has been drained from reads and writes.
@@ -82,11 +83,19 @@ func (m *meter) report(ctx context.Context) {
 		call, cancel := context.WithTimeout(ctx, reportTimeout)
 		reply, err := api.ReportTraffic.Do(call, m.gateway.Control, traffic) // A late report would only mislead.
 		cancel()
-		m.answered.Store(err == nil && reply.Attempt <= v.attempts.known())
+		if err == nil && reply.Attempt <= v.attempts.known() {
+			m.answered.Store(new(time.Now()))
+		}
 		m.gateway.valve.limit(reply.WriteOpsPerSecond)
 		m.gateway.comparer.setPercent(reply.ComparePercent)
 		next = cmp.Or(reply.Next, reportPeriod)
 	}
+}
+
+// confirmed reports whether the leader has borne out the gateway's route just now.
+func (m *meter) confirmed() bool {
+	at := m.answered.Load()
+	return at != nil && time.Since(*at) < confirmedFor
 }
 
 func (m *meter) handler() http.Handler {
