@@ -10,8 +10,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-var _ side.Banner = (*Side)(nil)
-
 // lackedQuery finds the privileges that the users $1 have on no column of the tables $2, even among those that the fence has taken.
 // The catalog's lists are read beside the fence's, since only they are of the same snapshot.
 const lackedQuery = `
@@ -28,7 +26,7 @@ const lackedQuery = `
 	EXCEPT
 	SELECT u.place, t.place, privilege FROM users u, tables t JOIN granted ON object = t.oid WHERE CASE grantee WHEN 0 THEN true ELSE pg_has_role(u.oid, grantee, 'MEMBER') END`
 
-// Bans implements side.Banner.
+// Bans implements side.TableFencer.
 func (s *Side) Bans(ctx context.Context) (bans side.Bans, _ error) {
 	var tables []string
 	for _, t := range s.config.Tables {

@@ -9,9 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-var _ side.Partitioned = (*Side)(nil)
-
-// Partitions implements side.Partitioned.
+// Partitions implements side.TableFencer.
 func (s *Side) Partitions(ctx context.Context) (partitions []side.Partition, err error) {
 	rows, _ := s.pools.control.Query(ctx, `
 		SELECT c.oid, n.nspname, c.relname, rn.nspname, r.relname

@@ -18,8 +18,6 @@ type Capabilities struct {
 	TableFencer  TableFencer
 	Trier        Trier
 	Spooler      Spooler
-	Partitioned  Partitioned
-	Banner       Banner
 
 	// Only a target has these.
 	Loader     Loader
@@ -71,10 +69,8 @@ func Of(store Store) Side {
 	c.TableCreator, _ = store.(TableCreator)
 	c.Noter, _ = store.(Noter)
 	c.TableFencer, _ = store.(TableFencer)
-	c.Partitioned, _ = store.(Partitioned)
 	c.Trier, _ = store.(Trier)
 	c.Spooler, _ = store.(Spooler)
-	c.Banner, _ = store.(Banner)
 	c.Holder, _ = store.(Holder)
 	c.Elders, _ = store.(Elders)
 	c.Loader, _ = store.(Loader)

@@ -28,7 +28,15 @@ type TableFencer interface {
 	// Release takes the tables that are not in Config.Tables out of the fence, unless they are in use. If there
 	// are any it calls confirm, which must fail if Config.Tables are not the latest, while no table can join.
 	Release(ctx context.Context, confirm func(context.Context) error) error
+
+	// Partitions lists the parts of tables that are tables themselves. Such a part is always on its table's side.
+	Partitions(ctx context.Context) ([]Partition, error)
+	// Bans says, in any role, what the application's users could not do to the migration's tables if the side were live.
+	Bans(ctx context.Context) (Bans, error)
 }
+
+// Partition has the Name and the Identity that a part would have as a table, and names the whole Table.
+type Partition struct{ Name, Identity, Table string }
 
 // Sighting is how a TableFencer had some tables at one moment, or empty. It may be stored, and stays the same while they do.
 type Sighting string

@@ -1,7 +1,6 @@
 package side
 
 import (
-	"context"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -18,9 +17,4 @@ func (b Bans) Forbid(txn Txn) bool {
 		}
 	}
 	return len(b) > 0
-}
-
-// Banner is a source that can say, in any role, what its application's users could not do to the migration's tables if it were live.
-type Banner interface {
-	Bans(ctx context.Context) (Bans, error)
 }

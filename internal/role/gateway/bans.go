@@ -26,10 +26,10 @@ func (g *gateway) followBans(v, old *view) {
 	g.running.Go(func() {
 		for pause := time.Duration(0); retry.Sleep(source.life, pause) == nil; pause = describePeriod {
 			_ = source.put(source.life, func(ctx context.Context, opened side.Side) error {
-				if opened.As.Banner == nil {
+				if opened.As.TableFencer == nil {
 					return nil
 				}
-				bans, err := opened.As.Banner.Bans(ctx)
+				bans, err := opened.As.TableFencer.Bans(ctx)
 				if err == nil {
 					v.bans.Store(&bans)
 				}

@@ -154,8 +154,8 @@ func listPartitions(ctx context.Context, open side.Opener, p *plan.Plan) ([]side
 		return nil, err
 	}
 	defer source.Close()
-	if source.As.Partitioned == nil {
+	if source.As.TableFencer == nil {
 		return nil, nil
 	}
-	return source.As.Partitioned.Partitions(ctx)
+	return source.As.TableFencer.Partitions(ctx)
 }

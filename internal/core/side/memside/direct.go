@@ -96,6 +96,12 @@ func (s directSource) Strays(ctx context.Context) (names []string, err error) {
 // CanRelease never fails, since no transaction outlasts its call.
 func (directSource) CanRelease(context.Context, []string) error { return nil }
 
+// Partitions lists none, since the store's tables have no parts.
+func (directSource) Partitions(context.Context) ([]side.Partition, error) { return nil, nil }
+
+// Bans has none, since the store has no users.
+func (directSource) Bans(context.Context) (side.Bans, error) { return nil, nil }
+
 // Edit only checks the fence. It serves for renames alone, which change nothing in a row that is stored by its columns' places.
 func (t directTarget) Edit(ctx context.Context, _ *record.Table, _ []side.Edit) error {
 	return tell(ctx, t.conn, Call{Method: "Edit"}, func() error {

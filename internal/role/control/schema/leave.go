@@ -302,10 +302,10 @@ func whyNoLongerNeeded(ctx context.Context, now schedule.Situation, old *record.
 
 // plannedWhole returns the planned table of which t has become a partition, or nil.
 func plannedWhole(ctx context.Context, sides *plan.Sides, t *record.Table) (*record.Table, error) {
-	if sides.Source.As.Partitioned == nil {
+	if sides.Source.As.TableFencer == nil {
 		return nil, nil
 	}
-	partitions, err := sides.Source.As.Partitioned.Partitions(ctx)
+	partitions, err := sides.Source.As.TableFencer.Partitions(ctx)
 	if i := slices.IndexFunc(partitions, func(p side.Partition) bool { return p.Identity == t.Identity }); i >= 0 {
 		return sides.Table(partitions[i].Table), err
 	}
