@@ -94,7 +94,9 @@ func (s *sheet) addMigration(status api.Status) {
 	if status.ForeignWrites > 0 {
 		s.add("Foreign", human.Plural(status.ForeignWrites, "write")+" that a side took while it was not live; list with `tidemark verify`")
 	}
-	if c := status.ComparedReads; c != nil {
+	if c := status.ComparedReads; c != nil && c.Equal+c.Different+c.Inconclusive+c.Dropped == 0 {
+		s.add("Compared", "no reads so far; only those through a gateway are compared, once the copy and the sweep have ended, and none by a plain driver")
+	} else if c != nil {
 		s.add("Compared", fmt.Sprintf("%s equal, %s different, %s inconclusive, %s dropped", human.Plural(c.Equal, "read"), human.Count(c.Different), human.Count(c.Inconclusive), human.Count(c.Dropped)),
 			fmt.Sprintf("p50 %.1f ms and p99 %.1f ms on the source, %.1f and %.1f on the target", 1e3*c.Source.P50Seconds, 1e3*c.Source.P99Seconds, 1e3*c.Target.P50Seconds, 1e3*c.Target.P99Seconds))
 	}

@@ -3,6 +3,7 @@ package clitest
 import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/core/api"
+	"strings"
 )
 
 // CheckComparedReads needs a migration with `compare_reads: 100%` of a table that has the keys 1 to 3 and an integer column.
@@ -14,6 +15,9 @@ func (c *Cluster) CheckComparedReads(table, column string, spoil func()) {
 		c.t.Fatal(err)
 	}
 	defer app.Close()
+	if text := c.Must("status"); !strings.Contains(text, "no reads so far") {
+		c.t.Errorf("before any read, status does not say that it has compared none:\n%s", text)
+	}
 	var seen api.ComparedReads
 	readUntil := func(what string, done func() bool) {
 		c.t.Helper()
