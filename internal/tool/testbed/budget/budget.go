@@ -42,7 +42,7 @@ type Pool struct {
 var Machine = sync.OnceValue(func() *Pool {
 	cores := allowedCores()
 	return &Pool{
-		dir:   filepath.Join(os.TempDir(), fmt.Sprint("tidemark-cores-", os.Getuid())),
+		dir:   fmt.Sprint("/tmp/tidemark-cores-", os.Getuid()), // Not under $TMPDIR, which differs between runs.
 		cores: cores[:min(len(cores), runtime.GOMAXPROCS(0))],
 		idle:  idleCores,
 	}

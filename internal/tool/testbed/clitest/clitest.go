@@ -11,12 +11,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/base/transport"
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/role/local"
+	"github.com/tidemark/tidemark/internal/role/node"
 	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 )
@@ -86,6 +89,7 @@ func Up(t testing.TB, flags ...string) *Cluster {
 			status, _ := c.Run("status")
 			t.Logf("status:\n%s", status)
 		}
+		c.killNodes()
 		c.Must("down", "--dir", c.Dir)
 	})
 	var err error
@@ -94,6 +98,20 @@ func Up(t testing.TB, flags ...string) *Cluster {
 	}
 	t.Cleanup(c.HoldPorts(t.Context()).Release)
 	return c
+}
+
+// killNodes saves the seconds of a gentle stop. It leaves to `down` the nodes that a test has added.
+func (c *Cluster) killNodes() {
+	retry.Within(time.Minute, func() (gone bool) {
+		gone = true
+		for _, n := range c.Nodes {
+			if pid, _ := node.Holder(n.Dir); pid > 0 {
+				_ = syscall.Kill(pid, syscall.SIGKILL) // It may have just ended.
+				gone = false
+			}
+		}
+		return gone
+	})
 }
 
 func (c *Cluster) run(args []string) (stdout, stderr string, code int) {

@@ -86,12 +86,7 @@ var defaultSettings = []string{
 // Launch makes a server and starts it. Close removes it.
 func Launch(ctx context.Context, options Options) (*Server, error) {
 	return launch(options, func(s *Server) error {
-		passwordFile := filepath.Join(s.Dir, "password")
-		if err := os.WriteFile(passwordFile, []byte(Password), 0o644); err != nil {
-			return err
-		}
-		err := s.run(ctx, "initdb", "--pgdata", s.dataDir(), "--username", Admin, "--pwfile", passwordFile,
-			"--auth", "scram-sha-256", "--encoding", "UTF8", "--locale", "C", "--no-sync")
+		err := s.initialize(ctx)
 		if err == nil && options.TLS {
 			err = s.requireTLS()
 		}

@@ -27,3 +27,15 @@ func TestRowsSurviveACrashAndAPromotion(t *testing.T) {
 		t.Fatalf("got %d, %v; want 8", n, err)
 	}
 }
+
+func TestCopiesOfTheTemplateAreDifferentSystems(t *testing.T) {
+	seen := map[int64]bool{}
+	for range 3 {
+		var identifier int64
+		err := pgtest.New(t).Connect(t, pgtest.Admin).QueryRow(t.Context(), "SELECT system_identifier FROM pg_control_system()").Scan(&identifier)
+		if err != nil || seen[identifier] {
+			t.Fatalf("the identifier %d is not new: %v", identifier, err)
+		}
+		seen[identifier] = true
+	}
+}
