@@ -13,8 +13,11 @@ Where its own user hides the server's value, a session reads it through a connec
 
 A tester of the fixes (a model) showed that a lack of WAL senders passed for that refusal. Such a session now fails, and its transaction is tried again.
 
-**What is left.** Such a default that comes after `start`, on a server that refuses that connection, still hides the server's. Refusing such sessions was coded and dropped: the test's write in a healthy migration failed.
+**That left a gap.** Such a default that came after `start`, on a server that refuses that connection, still hid the server's. Refusing such sessions was coded and dropped: the test's write in a healthy migration failed.
 An experiment found no other way to see the setting. All 375 rows of `pg_settings` were the same before the server became read-only, afterwards in that session after `RESET ALL`, and in a new one. `pg_file_settings` and `pg_read_file` were denied.
+
+**The last fix removes what hides it.** Any user may reset its own defaults, and Tidemark needs none of these, since it sets them in each session. So a gateway's session that began with one resets it, and is replaced.
+One in the URL's options is left out. The connection for physical replication and the refusal are gone. The default isolation level was hidden in the same way, and has the same fix.
 
 **Cost.** One short statement for each transaction, in the same round trip.
 

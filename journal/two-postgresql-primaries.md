@@ -36,4 +36,16 @@ To look only while a standby is missing would be cheaper, but a primary lists on
 A lone write through such a proxy took 20 ms where it took 1.6 ms, on three busy cores. In one run of adds on a machine at a load of 80, one caller fell from 500 a second to 53, four with batches of 8 from 1,430 to 730, and four with batches of 128 lost nothing (1,540 and 1,880). They made 54, 49 and 14 connections a second. A NAT or a pooler counts as a proxy.
 If no new connection can be made within 2 s, the open ones are used.
 
+**That login hit servers that never had a standby,** since archiving counts as a sign of one, and any forwarded port as a proxy.
+
+| Option | Outcome |
+|---|---|
+| Do not count archiving | Not built. A standby that restores from the archive shows no other sign, and its promotion would lose writes again |
+| A bare connection, looked for in `pg_stat_activity` | Not built. A connection is not listed until it has logged in |
+| **A request to cancel a statement** | It comes on a new connection and needs no login. If a waiting statement on the known primary is cancelled, the address still leads there |
+
+The statement traps its cancellation, so the server logs nothing. If the request does not arrive, or a pooler hands out the keys, the gateway logs in as before.
+300 reads of a lone client through a proxy written in Python made 4 sessions in place of 301, and took a median of 8.1 ms in place of 14.4. Without archiving they took 1.8 ms, and 2.4 before (one run each, on three busy cores).
+The rest is the new connection and the server's fork for it, which any proof of where an address leads has to pay.
+
 **Tests.** `two_primaries_test.go` in the connector and in `test/realdb`, and `former_primary_test.go`.

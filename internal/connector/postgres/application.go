@@ -144,10 +144,7 @@ func (s *Side) checkSettings(ctx context.Context, relations map[string]*catalog.
 	} else if _, err := conn.Exec(ctx, confine.PinPath); err != nil {
 		return nil, err
 	}
-	problems, err := checkReadOnly(ctx, conn)
-	if err != nil {
-		return nil, err
-	}
+	var problems []side.Problem
 	rows, _ := conn.Query(ctx, "WITH app AS (SELECT * FROM jsonb_to_recordset($2) AS app (name text, setting text, known boolean))"+settingsChecks, appUser(s.config), settings, oidsOf(relations), holdsMoney)
 	var p side.Problem
 	if _, err := pgx.ForEachRow(rows, []any{&p.Text, &p.Fix}, func() error { problems = append(problems, p); return nil }); err != nil {

@@ -116,3 +116,26 @@ func TestFirstRequestAfterAnAddressHasMovedDoesNotReachTheOldPrimary(t *testing.
 		f.require(f.note("after") != nil || f.text(firstNote) != "after", "the old primary took the write")
 	}
 }
+
+// A server that archives its log may have a standby that it knows nothing of.
+func TestGatewayBehindAForwardedPortLogsInForNoRequest(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t, "archive_mode = on", "archive_command = 'true'"), acct)
+	var behind atomic.Pointer[pgtest.Server]
+	behind.Store(f.server)
+	f.config.URL = strings.Replace(f.config.URL, fmt.Sprint(":", f.server.Port), fmt.Sprint(":", f.alias(&behind)), 1)
+	f.config.ServeOnly = true
+	watcher := f.session(pgtest.Admin)
+	logins := func() (n int) {
+		f.ok(watcher.conn.QueryRow(f.ctx, "SELECT sessions FROM pg_stat_database WHERE datname = current_database()").Scan(&n))
+		return n
+	}
+	before := logins()
+	f.side = f.open()
+	const requests = 200
+	for range requests {
+		f.ok(f.execute(f.op(record.Get, "acct", 1)).Err)
+	}
+	made := logins() - before
+	f.require(made < requests/5, "%d reads made %d sessions", requests, made)
+}

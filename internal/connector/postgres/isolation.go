@@ -35,8 +35,7 @@ const (
 // defaultsDigest changes with anything that a session learns of the users $1 only as it starts.
 const defaultsDigest = `pg_catalog.concat(ARRAY(
 		SELECT pg_catalog.concat(setrole, ' ', setdatabase, setconfig) FROM pg_catalog.pg_db_role_setting
-		WHERE ` + inThisDatabase + ` AND (setrole = 0::oid OR pg_catalog.pg_get_userbyid(setrole)::text = ANY ((SELECT $1::text[])::text[])) ORDER BY setrole, setdatabase),
-	CASE WHEN pg_catalog.current_setting('` + serverReadOnlySetting + `', true) IS NOT NULL THEN extract(epoch FROM pg_catalog.pg_conf_load_time()) END)`
+		WHERE ` + inThisDatabase + ` AND (setrole = 0::oid OR pg_catalog.pg_get_userbyid(setrole)::text = ANY ((SELECT $1::text[])::text[])) ORDER BY setrole, setdatabase))`
 
 // defaultOf returns the SQL for the value that the database or a user, given by its oid, has for a setting. It is null if neither has one.
 func defaultOf(login, setting string) string {
@@ -54,16 +53,18 @@ func startsStrict(login string) string {
 // asStrictAs returns the configuration of sessions that learn how some users' transactions run.
 func asStrictAs(config *pgxpool.Config, users []string) *pgxpool.Config {
 	config = config.Copy()
-	unpin(config, isolationSetting, readOnlySetting)
+	dropGivenDefaults(config)
 	pin(config, map[string]string{"client_min_messages": "notice"})
 	config.ConnConfig.OnNotice = noteCancelledWait
 	next := config.AfterConnect
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
-		if err := noteServerReadOnly(ctx, conn); err != nil && !errors.Is(err, errReadOnlyHidden) { // Check refuses that.
+		outdated, err := dropOwnDefaults(ctx, conn, users)
+		if err != nil {
 			return err
 		}
 		batch := &pgx.Batch{}
-		batch.Queue("SELECT pg_catalog.set_config('"+defaultsSetting+"', "+defaultsDigest+", false)", users)
+		// A session that began with defaults of its own user's is replaced by its first transaction.
+		batch.Queue("SELECT pg_catalog.set_config('"+defaultsSetting+"', CASE WHEN $2 THEN 'outdated' ELSE "+defaultsDigest+" END, false)", users, outdated)
 		for _, user := range users {
 			batch.Queue("SELECT pg_catalog.set_config(name, setting, false) FROM ("+appSettingsQuery+") AS app WHERE name = ANY ($2) AND lower(setting) = 'remote_apply'",
 				user, []string{"synchronous_commit"})

@@ -1,7 +1,6 @@
 package postgres_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -87,21 +85,39 @@ func TestDefaultOfTidemarksUserHidesNoReadOnlyServerFromTheGateway(t *testing.T)
 func TestGatewaySeesAReadOnlyServerThatTakesNoPhysicalReplication(t *testing.T) {
 	t.Parallel()
 	f := prepared(t, ownDatabase(t), acct)
-	f.admin("ALTER ROLE " + pgtest.Migrator + " SET default_transaction_read_only = off")
 	f.ok(os.WriteFile(f.text("current_setting('hba_file')"), []byte("host all all 127.0.0.1/32 scram-sha-256\n"), 0o600))
-	f.admin("SELECT pg_reload_conf()")
-	f.eventually(func() bool { return strings.Contains(fmt.Sprint(f.check()), "read-only") })
-	f.side = f.open()
-	f.ok(f.note("in a migration that is running"))
-	fix := f.problem(f.check(), "whether the server is read-only").Fix
-	admin := f.session(pgtest.Admin).do("SET default_transaction_read_only = off").do("ALTER SYSTEM SET default_transaction_read_only = on").do("SELECT pg_reload_conf()")
-	f.await("current_setting('default_transaction_read_only')::bool")
-	var verdict error
-	if f.note("hidden") == nil {
-		verdict = errors.New("the write was taken")
+	admin, url := f.session(pgtest.Admin).do("SET default_transaction_read_only = off"), f.config.URL
+	serverIs := func(mode string) {
+		admin.do("ALTER SYSTEM SET default_transaction_read_only = " + mode).do("SELECT pg_reload_conf()")
+		f.await("current_setting('default_transaction_read_only') = '" + mode + "'")
 	}
-	knownbug.Expect(t, "a default that came after the check hides the server's", "was taken", verdict)
-	admin.do(fix)
+	for _, hiding := range []struct{ scope, option string }{
+		{scope: "ROLE " + pgtest.Migrator},
+		{scope: "ROLE " + pgtest.Migrator + " IN DATABASE " + f.name},
+		{option: "&options=-c%20default_transaction_isolation%3Dread%5C%20committed%20--default-transaction-read-only%3Doff%20-c%20work_mem%3D8MB"},
+	} {
+		for _, early := range []bool{true, false} {
+			if f.config.URL = url + hiding.option; hiding.scope != "" {
+				admin.do("ALTER " + hiding.scope + " SET default_transaction_read_only = off")
+			}
+			if f.side = f.open(); early {
+				f.ok(f.note("in a migration that is running"))
+			}
+			serverIs("on")
+			f.fails(f.note("hidden"), side.ErrUnavailable)
+			f.require(f.gatewaySees(1), "no read is served with %v", hiding)
+			serverIs("off")
+		}
+	}
+}
+
+func TestDefaultOfTidemarksUserHidesNoIsolationLevelFromTheGateway(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t, "default_transaction_isolation = serializable"), acct+`
+		CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.note = current_setting('transaction_isolation'); RETURN NEW; END$$;
+		CREATE TRIGGER tell BEFORE UPDATE ON acct FOR EACH ROW EXECUTE FUNCTION tell()`)
+	f.admin("ALTER ROLE " + pgtest.Migrator + " SET default_transaction_isolation = 'read committed'")
 	f.side = f.open()
-	f.fails(f.note("seen"), side.ErrUnavailable)
+	f.ok(f.note(""))
+	f.want(firstNote, "serializable")
 }

@@ -107,6 +107,7 @@ func (f *Finder) Close() {
 	defer f.mu.Unlock()
 	for _, s := range f.servers() {
 		s.hangUp(f.life)
+		s.bell.remove(f.life)
 	}
 }
 

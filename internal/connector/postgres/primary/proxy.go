@@ -55,6 +55,10 @@ func (f *Finder) redial(s *server, began time.Time) (awaited bool) {
 	if s.fixed || !s.latest.Before(began) || state.Code(s.err) != "" && time.Since(s.latest) < watchGap {
 		return false
 	}
-	f.look(s, time.Now())
+	if s.ringable() {
+		f.ring(s, time.Now())
+	} else {
+		f.look(s, time.Now())
+	}
 	return !s.silent && state.Code(s.err) != tooManyConnections && time.Since(began) < redialWait
 }

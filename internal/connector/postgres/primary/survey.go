@@ -22,6 +22,7 @@ const (
 	pollGap     = 5 * time.Millisecond
 
 	tooManyConnections = "53300"
+	queryCanceled      = "57014"
 	adminShutdown      = "57P01"
 	cannotConnectNow   = "57P03"
 )
@@ -58,6 +59,9 @@ type server struct {
 	stopped bool
 	// fixed says that the address is known not to be one that a proxy may move to a standby.
 	fixed bool
+	// bell saves a login for each look at one that is not. looked is when the last login was made, and unheard when a ring last failed.
+	bell            bell
+	looked, unheard time.Time
 }
 
 func hostsOf(config *pgconn.Config) (hosts []*host) {
@@ -191,6 +195,7 @@ func (f *Finder) look(s *server, asked time.Time) {
 		s.stopped = (farewell || s.stopped) && takesNoConnection(s.err) && time.Since(s.latest) < wordLife
 		if seen.primary {
 			s.fixed = !at.relayed || !f.hasHadStandby(seen, at.copied)
+			s.looked = asked
 		}
 		if state.Code(s.err) != tooManyConnections { // one that is only full is still what it was
 			s.note(seen, asked)
