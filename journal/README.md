@@ -66,6 +66,7 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 - [Sequences: count where the numbers are given, and only move forward](numbers-from-the-targets-log.md)
 - [The heap audits the index that the copy and the proof both use](auditing-the-key-index.md)
+- [Statements leave the planner no quadratic plan](plans-that-were-quadratic.md)
 - [A backlog in windows, and slots for parts of the keys](postgres-backlog-in-windows.md)
 - [Noticing changes that the log does not show](postgres-changes-without-rows.md)
 - [PostgreSQL's planner refuses the reads of a closed table](postgres-closed-to-everyone.md)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
@@ -145,28 +144,16 @@ const rivalQuery = `
 		WHERE indrelid IN (SELECT relid::oid FROM pg_catalog.pg_partition_tree($1::oid) UNION SELECT $1::oid)
 		  AND (own.indisprimary OR own.indisreplident) AND other.indexrelid <> own.indexrelid AND other.indkey[0] = ANY (own.indkey))`
 
-// auditQuery lists the keys that lead to no row, or to another. The session's settings leave only the index to join by.
-// With a rival, a scan may take another index than a lookup does. So each key is also searched as a scan would: as a range,
-// in the key's order, and under a limit that the planner cannot see.
+// auditQuery lists the keys that lead to no row, or to another. It searches for each as a lookup does. A key of one column
+// is searched by equality, for which a rival may serve, so it is then also searched in order, as a scan would.
 func auditQuery(r *catalog.Relation, rivalled bool) string {
-	var equal, within []string
-	found, stored := asIndexed(r, keyColumns(r, "t")), asIndexed(r, keyColumns(r, "stored"))
-	for i, part := range r.Key {
-		compare := func(c catalog.Comparison) string { return found[i] + " " + part.Operator(c) + " " + stored[i] }
-		equal, within = append(equal, compare(catalog.Equal)), append(within, compare(catalog.AtLeast), compare(catalog.AtMost))
-		// A range rules out no partition by hash, and a plain equality would make the order needless.
-		if r.Partitioned && r.Table.Columns[r.Table.Key[i]].Type != record.Array {
-			within = append(within, fmt.Sprintf("%s %s ANY (ARRAY[%s, %[3]s])", found[i], part.Operator(catalog.Equal), stored[i]))
-		}
-	}
-	wrong := "t.ctid IS DISTINCT FROM stored.ctid"
-	if rivalled {
-		wrong += fmt.Sprintf(" OR stored.ctid IS DISTINCT FROM (SELECT t.ctid FROM %s AS t WHERE %s ORDER BY %s LIMIT (SELECT 1))",
-			r.SQL, strings.Join(within, " AND "), keyOrder(r))
+	key := keyColumns(r, "stored")
+	from, wrong := r.SQL+" AS stored", "stored.ctid IS DISTINCT FROM (SELECT t.ctid "+firstAt(r, key)+")"
+	if len(r.Key) == 1 { // The session's settings leave only an index to join by.
+		from += fmt.Sprintf(" LEFT JOIN %s AS t ON %s %s %s", r.SQL, asIndexed(r, keyColumns(r, "t"))[0], r.Key[0].Operator(catalog.Equal), asIndexed(r, key)[0])
+		wrong = fmt.Sprintf("t.ctid IS DISTINCT FROM stored.ctid OR %t AND %s", rivalled, wrong)
 	}
 	// Only a row that is destroyed under the scan has a null in its key, and two of those would pass for one.
-	return fmt.Sprintf(`SELECT pg_catalog.array_agg(ROW(%[4]s)::text) FILTER (WHERE pg_catalog.num_nulls(%[4]s) = 0)
-		FROM %[1]s AS stored LEFT JOIN %[1]s AS t ON %[2]s
-		WHERE stored.ctid >= $1::text::tid AND stored.ctid < $2::text::tid AND (%[3]s)`,
-		r.SQL, strings.Join(equal, " AND "), wrong, strings.Join(keyColumns(r, "stored"), ", "))
+	return fmt.Sprintf(`SELECT pg_catalog.array_agg(ROW(%[1]s)::text) FILTER (WHERE pg_catalog.num_nulls(%[1]s) = 0)
+		FROM %[2]s WHERE stored.ctid >= $1::text::tid AND stored.ctid < $2::text::tid AND (%[3]s)`, list(key), from, wrong)
 }

@@ -81,6 +81,6 @@ func (d deferrable) findConflict(r *catalog.Relation, keys []record.Key) query {
 	q.sql = fmt.Sprintf(`
 		SELECT %[1]s FROM %[2]s, LATERAL (SELECT %[8]s, t.tableoid, t.ctid, %[3]s FROM %[4]s AS t WHERE %[5]s AND %[6]s LIMIT 1) AS own, LATERAL (SELECT own.*) AS t
 		WHERE EXISTS (SELECT FROM %[4]s AS other WHERE %[7]s AND %[6]s AND (other.tableoid, other.ctid) <> (own.tableoid, own.ctid) OFFSET 0) LIMIT 1`,
-		q.returns.list(), from, list(own), r.SQL, keyEquals(r, values), d.Condition, strings.Join(conflicts, " AND "), projectKey(r).list())
+		q.returns.list(), from, list(own), r.SQL, keyJoins(r, values), d.Condition, strings.Join(conflicts, " AND "), projectKey(r).list())
 	return q
 }

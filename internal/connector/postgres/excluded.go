@@ -99,7 +99,7 @@ func (s *Side) fillExcluded(ctx context.Context, r *catalog.Relation, changes []
 		filled = append(filled, fmt.Sprintf("CASE WHEN t.ctid IS NULL THEN (%s)::%s::%s ELSE t.%s::%[3]s END AS %[4]s", cmp.Or(c.Default, "NULL"), r.Table.Columns[i].Native, c.BaseSQL, c.SQL))
 	}
 	q.sql = fmt.Sprintf("SELECT %s FROM (SELECT %s AS tidemark_place, %s FROM %s LEFT JOIN %s AS t ON %s AND NOT %s OFFSET 0) AS t ORDER BY tidemark_place",
-		q.returns.list(), value.FromText(fmt.Sprint("u.c", len(r.Key)), "bigint"), list(filled), from, r.SQL, keyEquals(r, given),
+		q.returns.list(), value.FromText(fmt.Sprint("u.c", len(r.Key)), "bigint"), list(filled), from, r.SQL, keyJoins(r, given),
 		value.FromText(fmt.Sprint("u.c", len(r.Key)+1), "boolean"))
 	conn, err := s.pools.replay.Acquire(ctx)
 	if err != nil {

@@ -73,7 +73,7 @@ func keyBound(r *catalog.Relation, c catalog.Comparison, values []string) string
 	return bound(r.Key, c, asIndexed(r, keyColumns(r, "t")), asIndexed(r, values))
 }
 
-// bound compares as one row the leading columns that share an operator, since an index is searched only by such a row.
+// bound also takes AtLeast. It compares as one row the leading columns that share an operator, since an index is searched only by such a row.
 func bound(parts []catalog.KeyPart, c catalog.Comparison, columns, values []string) string {
 	first, n := parts[0], 1
 	for n < len(parts) && parts[n].Descending == first.Descending && slices.Equal(parts[n].Names, first.Names) {
@@ -96,4 +96,44 @@ func bound(parts []catalog.KeyPart, c catalog.Comparison, columns, values []stri
 		loosely, strictly = catalog.AtMost, catalog.Less
 	}
 	return fmt.Sprintf("%s AND (%s OR %s)", compare(loosely), compare(strictly), bound(parts[n:], c, columns[n:], values[n:]))
+}
+
+// firstAt returns the clauses of a query for the row t that has a key, or else for none or one that does not meet keyEquals.
+//
+// With plain equality the planner may take another index, on a part of the key, where a popular value has each search read
+// all of its rows. So the search asks for the key's order, which under byKeySettings only an index on the whole key
+// gives, and uses no equality that would make a part of that order needless. The planner cannot see the limit.
+func firstAt(r *catalog.Relation, values []string) string {
+	stored, given := asIndexed(r, keyColumns(r, "t")), asIndexed(r, values)
+	var terms []string
+	first := 0 // of the columns that are searched as a range
+	for i, part := range r.Key {
+		// A range rules out no partition by hash. Before PostgreSQL 17 an ordered search takes a list only in its first column.
+		if (r.Partitioned || i == 0 && len(r.Key) > 1) && r.Table.Columns[r.Table.Key[i]].Type != record.Array {
+			terms = append(terms, fmt.Sprintf("%s %s ANY (ARRAY[%s, %[3]s])", stored[i], part.Operator(catalog.Equal), given[i]))
+			if i == 0 && len(r.Key) > 1 {
+				first = 1
+			}
+		}
+	}
+	terms = append(terms, bound(r.Key[first:], catalog.AtLeast, stored[first:], given[first:]),
+		bound(r.Key[first:first+1], catalog.AtMost, stored[first:first+1], given[first:first+1]))
+	return fmt.Sprintf("FROM %s AS t WHERE %s ORDER BY %s LIMIT (SELECT 1)", r.SQL, strings.Join(terms, " AND "), keyOrder(r))
+}
+
+// rowOf returns a lateral FROM item, named t, with some columns of the row that has a key. They must include the key's.
+func rowOf(r *catalog.Relation, columns string, values []string) string {
+	if len(r.Key) == 1 { // LIMIT keeps the planner from turning the join around.
+		return fmt.Sprintf("LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t", columns, r.SQL, keyEquals(r, values))
+	}
+	return fmt.Sprintf("LATERAL (SELECT * FROM (SELECT %s %s) AS t WHERE %s) AS t", columns, firstAt(r, values), keyEquals(r, values))
+}
+
+// keyJoins is keyEquals for a statement of replay's that has many keys. It finds each by firstAt, and the row by its place.
+// That would search every partition, so a partitioned table is left to the planner.
+func keyJoins(r *catalog.Relation, values []string) string {
+	if len(r.Key) == 1 || r.Partitioned {
+		return keyEquals(r, values)
+	}
+	return fmt.Sprintf("t.ctid OPERATOR(pg_catalog.=) (SELECT t.ctid %s) AND (%s) IS TRUE", firstAt(r, values), keyEquals(r, values))
 }

@@ -151,9 +151,7 @@ func lookUp(columns projection, request side.LookupRequest, arena *value.Arena, 
 		return nil
 	}}
 	from, values := q.bindKeys(columns.Relation, request.Keys)
-	// LIMIT keeps the planner from turning the join around.
-	q.sql = fmt.Sprintf("SELECT t.* FROM %s, LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t",
-		from, columns.list(), columns.SQL, keyEquals(columns.Relation, values))
+	q.sql = fmt.Sprintf("SELECT t.* FROM %s, %s", from, rowOf(columns.Relation, columns.list(), values))
 	return q
 }
 

@@ -45,7 +45,7 @@ func noteMiss(r *catalog.Relation, keys []record.Key) query {
 	q := query{table: r.Table.Name}
 	from, values := q.bindKeys(r, keys)
 	q.sql = fmt.Sprintf("INSERT INTO _tidemark.misses (root, index_files) SELECT %d, %s FROM %s WHERE NOT EXISTS (SELECT FROM %s AS t WHERE %s) LIMIT 1",
-		r.OID, indexFiles(r), from, r.SQL, keyEquals(r, values))
+		r.OID, indexFiles(r), from, r.SQL, keyJoins(r, values))
 	return q
 }
 

@@ -48,15 +48,28 @@ func (s *Side) Orphans(ctx context.Context, visit func(side.Orphan)) error {
 		if t, r := s.migrated(relations, key.Child.Table); t != nil {
 			err = s.orphanKeys(ctx, t, r, key, orphans, func(k record.Key) { name(t.AppendKeyJSON(nil, k), k, t.Name) })
 		} else {
-			var text string
-			rows, _ := s.pools.read.Query(ctx, "SELECT DISTINCT name FROM "+orphans(key.ChildName()+" AS name")+" ORDER BY 1")
-			_, err = pgx.ForEachRow(rows, []any{&text}, func() error { name([]byte(text), nil, key.Child.Name); return nil })
+			err = s.readJoined(ctx, "SELECT DISTINCT name FROM "+orphans(key.ChildName()+" AS name")+" ORDER BY 1", func(rows pgx.Rows) error {
+				var text string
+				_, err := pgx.ForEachRow(rows, []any{&text}, func() error { name([]byte(text), nil, key.Child.Name); return nil })
+				return err
+			})
 		}
 		if err != nil {
 			return fmt.Errorf("check the foreign key %q: %w", key.Name, withoutValues(err))
 		}
 	}
 	return nil
+}
+
+// anyJoin lifts byKeySettings for one transaction, which can then scan a child once for all the doubts.
+const anyJoin = `SELECT pg_catalog.set_config(name, 'on', true)
+	FROM pg_catalog.unnest('{enable_seqscan,enable_hashjoin,enable_mergejoin,enable_sort}'::text[]) AS name`
+
+func (s *Side) readJoined(ctx context.Context, sql string, read func(pgx.Rows) error, args ...any) error {
+	batch := &pgx.Batch{}
+	batch.Queue(anyJoin)
+	batch.Queue(sql, args...).Query(read)
+	return s.pools.read.SendBatch(ctx, batch).Close()
 }
 
 // allOrphans is orphansOf for several groups, as a table named t.
@@ -73,7 +86,10 @@ func (s *Side) awaitRipe(ctx context.Context, groups []state.DoubtGroup, key *ru
 	unripe := allOrphans(groups, key, "true", "pg_visible_in_snapshot(noted_by, $1::text::pg_snapshot) AND NOT ("+ripe+")")
 	deadline := time.Now().Add(ripeningTime)
 	return retry.Until(ctx, func() (done bool, err error) {
-		err = s.pools.read.QueryRow(ctx, "SELECT NOT EXISTS (SELECT FROM "+unripe+")", snapshot).Scan(&done)
+		err = s.readJoined(ctx, "WITH unripe AS MATERIALIZED (SELECT FROM "+unripe+") SELECT NOT EXISTS (TABLE unripe)", func(rows pgx.Rows) (err error) {
+			done, err = pgx.CollectOneRow(rows, pgx.RowTo[bool])
+			return err
+		}, snapshot)
 		if err == nil && !done && time.Now().After(deadline) {
 			err = fmt.Errorf("%w: it has not in %v", side.ErrUnavailable, ripeningTime)
 		}
@@ -98,5 +114,5 @@ func (s *Side) orphanKeys(ctx context.Context, t *record.Table, r *catalog.Relat
 		return nil
 	}}
 	q.sql = fmt.Sprintf("SELECT %s FROM (SELECT DISTINCT * FROM %s) AS t ORDER BY t.*", q.returns.list(), orphans(key.ChildKeyColumns()))
-	return s.pools.read.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return run(ctx, conn, q) })
+	return s.pools.read.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return run(ctx, conn, query{sql: anyJoin}, q) })
 }

@@ -123,6 +123,6 @@ func (q *query) bindNumbers(r *catalog.Relation, column int, given []numbered) (
 		keys = append(keys, g.Key)
 	}
 	from, values := q.bindVectors(r, append(slices.Clone(r.Table.Key), column, column), append(keyVectors(r, keys), written, numbers))
-	had = fmt.Sprintf("EXISTS (SELECT FROM %s AS t WHERE %s AND t.%s OPERATOR(pg_catalog.=) %s OFFSET 0)", r.SQL, keyEquals(r, values), r.Columns[column].SQL, values[len(r.Table.Key)])
+	had = fmt.Sprintf("EXISTS (SELECT FROM %s AS t WHERE %s AND t.%s OPERATOR(pg_catalog.=) %s OFFSET 0)", r.SQL, keyJoins(r, values), r.Columns[column].SQL, values[len(r.Table.Key)])
 	return from, value.FromText(fmt.Sprint("u.c", len(values)-1), "bigint"), had, nil
 }

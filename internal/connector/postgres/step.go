@@ -56,7 +56,7 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 	case s.deletes() && s.onlyInserts:
 		q := query{table: r.Table.Name, ifAny: errOnlyInserts}
 		from, values := q.bindKeys(r, keys)
-		q.sql = fmt.Sprintf("SELECT FROM %s JOIN %s AS t ON %s LIMIT 1", from, r.SQL, keyEquals(r, values))
+		q.sql = fmt.Sprintf("SELECT FROM %s JOIN %s AS t ON %s LIMIT 1", from, r.SQL, keyJoins(r, values))
 		return []query{q}, nil
 	case s.deletes():
 		q, err := deleteRows(r, keys, changes, s.ifChanged)
@@ -69,7 +69,7 @@ func (s step) queries(changes []side.Change, movements *[]movement) ([]query, er
 	if len(s.table.links) > 0 && s.table.upsert == "" && !s.onlyInserts {
 		old := query{table: r.Table.Name, returns: linked.restyled(), take: removed}
 		from, values := old.bindKeys(r, keys)
-		old.sql = fmt.Sprintf("SELECT %s FROM %s JOIN %s AS t ON %s", old.returns.list(), from, r.SQL, keyEquals(r, values))
+		old.sql = fmt.Sprintf("SELECT %s FROM %s JOIN %s AS t ON %s", old.returns.list(), from, r.SQL, keyJoins(r, values))
 		queries = append(queries, old)
 	}
 	write := query{table: r.Table.Name, within: s.table.within()}
@@ -92,7 +92,7 @@ func deleteRows(r *catalog.Relation, keys []record.Key, changes []side.Change, i
 	q := query{table: r.Table.Name}
 	vectors, err := rowVectors(r, ifChanged, changes)
 	from, values := q.bindVectors(r, slices.Concat(r.Table.Key, ifChanged), append(keyVectors(r, keys), vectors...))
-	q.sql = fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", r.SQL, from, keyEquals(r, values))
+	q.sql = fmt.Sprintf("DELETE FROM %s AS t USING %s WHERE %s", r.SQL, from, keyJoins(r, values))
 	if len(ifChanged) > 0 {
 		q.sql += " AND " + differs(r, ifChanged, values[len(r.Table.Key):])
 	}
@@ -165,7 +165,7 @@ func (q *query) putRows(t *replayed, changes []side.Change, onlyInserts bool) er
 		}
 	}
 	if onlyInserts {
-		q.sql = insert + from + fmt.Sprintf(" WHERE NOT EXISTS (SELECT FROM %s AS t WHERE %s AND NOT %s)", r.SQL, keyEquals(r, key), differs(r, columns, casts))
+		q.sql = insert + from + fmt.Sprintf(" WHERE NOT EXISTS (SELECT FROM %s AS t WHERE %s AND NOT %s)", r.SQL, keyJoins(r, key), differs(r, columns, casts))
 		if q.take != nil {
 			q.returning(q.returns, q.take)
 		}
@@ -178,9 +178,9 @@ func (q *query) putRows(t *replayed, changes []side.Change, onlyInserts bool) er
 			kept = append(kept, fmt.Sprint("c", i))
 		}
 	}
-	update := fmt.Sprintf("SELECT u.n, %s FROM u JOIN %s AS t ON %s", returned, r.SQL, keyEquals(r, key))
+	update := fmt.Sprintf("SELECT u.n, %s FROM u JOIN %s AS t ON %s", returned, r.SQL, keyJoins(r, key))
 	if len(assignments) > 0 {
-		update = fmt.Sprintf("UPDATE %s AS t SET %s FROM u WHERE %s RETURNING u.n, %s", r.SQL, list(assignments), keyEquals(r, key), returned)
+		update = fmt.Sprintf("UPDATE %s AS t SET %s FROM u WHERE %s RETURNING u.n, %s", r.SQL, list(assignments), keyJoins(r, key), returned)
 	}
 	// The insert reads all that the update returns before it writes, so it may take a value that the update frees.
 	given := fmt.Sprintf("WITH u AS MATERIALIZED (SELECT u.*, pg_catalog.row_number() OVER () AS n FROM %s), updated (n, %s) AS (%s)", from, list(kept), update)

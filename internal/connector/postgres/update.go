@@ -138,7 +138,7 @@ func (u *update) appendQueries(queries []query) (_ []query, err error) {
 	for i, column := range u.sets {
 		assignments = append(assignments, r.Columns[column].SQL+" = "+casts[len(key)+i])
 	}
-	q.sql = fmt.Sprintf("UPDATE %s AS t SET %s FROM %s WHERE %s", r.SQL, list(assignments), from, keyEquals(r, casts))
+	q.sql = fmt.Sprintf("UPDATE %s AS t SET %s FROM %s WHERE %s", r.SQL, list(assignments), from, keyJoins(r, casts))
 	if compares {
 		q.returning(project(r, alters), compareStored(project(r, alters), u.changes))
 	}

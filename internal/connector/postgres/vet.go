@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -77,19 +78,24 @@ func keyOf(group state.DoubtGroup, keys []*rules.ForeignKey) *rules.ForeignKey {
 }
 
 // doubted returns SQL for those of a group's doubts that meet a condition, which are named d, and for their values.
+//
+// The statistics of the doubts are always stale, and a planner that expects one doubt scans an unindexed child for each.
+// It takes its estimate of this FROM item from the series, so it searches for a few doubts and scans once for many.
 func doubted(group state.DoubtGroup, key *rules.ForeignKey, condition string) (each string, values []string) {
 	for i, typ := range key.End(group.OfParent).Types {
 		values = append(values, value.FromText(fmt.Sprintf("d.vals[%d]", i+1), typ))
 	}
-	// OFFSET keeps the server from casting another group's values.
-	each = fmt.Sprintf("(SELECT ctid AS place, * FROM _tidemark.doubts AS d WHERE d.foreign_key = '%d' AND d.of_parent = %t AND %s OFFSET 0) AS d", key.OID, group.OfParent, condition)
+	each = fmt.Sprintf(`(SELECT place, vals FROM ROWS FROM (
+			pg_catalog.unnest(ARRAY(SELECT ROW(d.ctid, d.vals) FROM _tidemark.doubts AS d WHERE d.foreign_key = '%d' AND d.of_parent = %t AND %s)) AS (place tid, vals text[]),
+			pg_catalog.generate_series(1, %d)) WHERE place IS NOT NULL) AS d`,
+		key.OID, group.OfParent, condition, 1<<bits.Len64(uint64(group.Count))) // rounded, so that statements recur
 	return each, values
 }
 
 // orphansOf returns a query for some columns of the rows, named child, that bear out such doubts.
 func orphansOf(group state.DoubtGroup, key *rules.ForeignKey, selected, condition string) string {
 	each, values := doubted(group, key, condition)
-	return fmt.Sprintf("SELECT c.* FROM %s, LATERAL (SELECT %s %s) AS c WHERE NOT %s", each, selected, key.Children(values), key.HasParent(values))
+	return fmt.Sprintf("SELECT c.* FROM %s, LATERAL (SELECT %s %s) AS c WHERE NOT %s", each, selected, key.Children(values, !group.OfParent), key.HasParent(values))
 }
 
 // settle forgets a group's doubts that have come to nothing, and names the rows that bear out the others.
@@ -100,12 +106,13 @@ func (s *Side) settle(ctx context.Context, doubts state.Doubts, group state.Doub
 		counts = ripe
 		batch.Queue("SELECT pg_advisory_xact_lock(_tidemark.lock_of('vet'))")
 		each, values := doubted(group, key, "pg_visible_in_snapshot(noted_by, $1::text::pg_snapshot)")
-		for _, harmless := range []string{key.HasParent(values), "NOT EXISTS (SELECT " + key.Children(values) + ")"} {
+		for _, harmless := range []string{key.HasParent(values), "NOT EXISTS (SELECT " + key.Children(values, !group.OfParent) + ")"} {
 			batch.Queue("DELETE FROM _tidemark.doubts WHERE ctid = ANY (ARRAY(SELECT d.place FROM "+each+" WHERE "+harmless+"))", doubts.Snapshot)
 		}
 	}
 	var orphans []string
-	batch.Queue(fmt.Sprintf("SELECT DISTINCT name FROM (%s LIMIT %d) AS some_names ORDER BY 1",
+	// A planner that saw the limit would count on an early end, and search for each doubt.
+	batch.Queue(fmt.Sprintf("WITH orphans AS MATERIALIZED (%s) SELECT DISTINCT name FROM (TABLE orphans LIMIT %d) AS some_names ORDER BY 1",
 		orphansOf(group, key, key.ChildName()+" AS name", counts), namedOrphans),
 	).Query(func(rows pgx.Rows) (err error) {
 		orphans, err = pgx.CollectRows(rows, pgx.RowTo[string])

@@ -102,11 +102,12 @@ func (k *ForeignKey) HasParent(values []string) string {
 }
 
 // Children returns the FROM and WHERE clauses for the rows, named child, that refer to these values.
-func (k *ForeignKey) Children(values []string) string {
+// Unless some of the values may be null, the condition is one that the server can join by.
+func (k *ForeignKey) Children(values []string, nullable bool) string {
 	terms := k.Child.Cast(qualify("child", k.Child.Columns))
 	for i, column := range terms {
 		terms[i] = fmt.Sprintf("%s %s %s", values[i], k.Operators[i], column)
-		if k.MatchFull {
+		if k.MatchFull && nullable {
 			terms[i] = fmt.Sprintf("(%s OR %s IS NULL AND %s IS NULL)", terms[i], values[i], column)
 		}
 	}

@@ -33,6 +33,8 @@ type DoubtGroup struct {
 	OfParent   bool
 	// Signature and Anchor are the foreign key's when they were noted, or 0.
 	Signature, Anchor int64
+	// Count is how many there were.
+	Count int64
 }
 
 // Doubts describes what replay has noted.
@@ -54,8 +56,8 @@ func (s State) Doubts(ctx context.Context) (d Doubts, err error) {
 	err = s.Pool.QueryRow(ctx, `
 		SELECT step = $2, pg_current_snapshot()::text, ARRAY(SELECT root::oid FROM _tidemark.tables WHERE NOT released),
 		       (SELECT coalesce(jsonb_agg(g), '[]') FROM (
-		            SELECT DISTINCT foreign_key::int8 AS "ForeignKey", of_parent AS "OfParent", signature AS "Signature", anchor AS "Anchor"
-		            FROM _tidemark.doubts ORDER BY 1, 2) AS g),
+		            SELECT foreign_key::int8 AS "ForeignKey", of_parent AS "OfParent", signature AS "Signature", anchor AS "Anchor", count(*) AS "Count"
+		            FROM _tidemark.doubts GROUP BY 1, 2, 3, 4 ORDER BY 1, 2) AS g),
 		       ARRAY(SELECT root::regclass::text FROM _tidemark.tables JOIN pg_class c ON c.oid = root WHERE root IN (SELECT root FROM _tidemark.misses))
 		FROM _tidemark.current($1)`, s.Migration, int(side.Sealed)).Scan(&d.Sealed, &d.Snapshot, &d.Tables, &d.Groups, &d.Missed)
 	if err != nil || d.Sealed || !slices.ContainsFunc(d.Groups, func(g DoubtGroup) bool { return g.OfParent }) {
