@@ -30,7 +30,7 @@ func (f *fixture) slotCreation() string {
 }
 
 func TestStateOfAnEarlierFormatIsUpgradedInPlace(t *testing.T) {
-	for _, format := range []string{"format1", "format2", "format3", "format4", "format5"} {
+	for _, format := range []string{"format1", "format2", "format3", "format4", "format5", "format7"} {
 		t.Run(format, func(t *testing.T) { upgradeInPlace(t, format) })
 	}
 }
@@ -62,7 +62,7 @@ func upgradeInPlace(t *testing.T, format string) {
 	}
 	f.ok(processes.Wait())
 	f.side = f.open()
-	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 7")
+	f.want("SELECT obj_description('_tidemark'::regnamespace)", "Tidemark state, format 8")
 	f.require(len(f.changes(f.start)) == 1 && f.revision("child") == revision, "the log or the revision did not survive")
 	f.session(pgtest.App).refused(denied, "SELECT FROM parent")
 	f.ok(f.side.Reshape(f.ctx))

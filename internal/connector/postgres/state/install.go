@@ -14,11 +14,12 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-const format = "Tidemark state, format 7"
+const format = "Tidemark state, format 8"
 
 // earlierFormats lack some tables and columns, and have other functions and views.
 var earlierFormats = []string{
 	"Tidemark state, format 1", "Tidemark state, format 2", "Tidemark state, format 3", "Tidemark state, format 4", "Tidemark state, format 5", "Tidemark state, format 6",
+	"Tidemark state, format 7",
 }
 
 // storedFormat is that of a row of pg_namespace, named n. A restore may have left the comment out. Formats

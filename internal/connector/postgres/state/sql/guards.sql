@@ -137,11 +137,18 @@ END $$;
 CREATE OR REPLACE VIEW _tidemark.read_guarded AS
 SELECT stxrelid AS member FROM pg_statistic_ext WHERE stxnamespace = '_tidemark'::regnamespace AND stxname = concat('fence_', stxrelid);
 
+-- Each guard is looked up by its table, so that one table costs the same however many others there are.
+CREATE OR REPLACE FUNCTION _tidemark.unguarded_of(roots oid[]) RETURNS TABLE (root oid, member oid) LANGUAGE plpgsql STABLE SET enable_seqscan = off SET jit = off AS $$
+BEGIN
+    RETURN QUERY SELECT t.root, t.member FROM _tidemark.members_of(roots) AS t
+    WHERE (SELECT tgenabled FROM pg_catalog.pg_trigger WHERE (tgrelid, tgname) = (t.member, 'tidemark_fence')) IS DISTINCT FROM 'A'
+       OR (SELECT relkind FROM pg_catalog.pg_class WHERE oid = t.member) = 'r'
+          AND (SELECT tgenabled FROM pg_catalog.pg_trigger WHERE (tgrelid, tgname) = (t.member, 'tidemark_fence_feed')) IS DISTINCT FROM 'R'
+       OR (SELECT true FROM _tidemark.read_guarded g WHERE g.member = t.member) IS NULL;
+END $$;
+
 CREATE OR REPLACE VIEW _tidemark.unguarded AS
-SELECT root, member FROM _tidemark.members JOIN pg_class c ON c.oid = member
-WHERE member NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'tidemark_fence' AND tgenabled = 'A')
-   OR relkind = 'r' AND member NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'tidemark_fence_feed' AND tgenabled = 'R')
-   OR member NOT IN (SELECT member FROM _tidemark.read_guarded);
+SELECT root, member FROM _tidemark.unguarded_of(ARRAY(SELECT DISTINCT root::oid FROM _tidemark.tables WHERE NOT released AND NOT dropped));
 
 CREATE OR REPLACE VIEW _tidemark.guard_versions AS
 SELECT string_agg(concat_ws('.', member, t.xmin, t.cmin), ' ' ORDER BY member) AS guards

@@ -82,7 +82,9 @@ BEGIN
     END IF;
 END $$;
 
-CREATE OR REPLACE FUNCTION _tidemark.enlist(migration_id text, t regclass, patience_ms int) RETURNS void LANGUAGE plpgsql AS $$
+-- Its plans are made while the catalogs and the state are nearly empty, and are kept while those grow. So they must use indexes.
+CREATE OR REPLACE FUNCTION _tidemark.enlist(migration_id text, t regclass, patience_ms int) RETURNS void
+LANGUAGE plpgsql SET enable_seqscan = off SET enable_hashjoin = off SET enable_mergejoin = off SET jit = off AS $$
 DECLARE
     published boolean;
     unguarded oid[];
@@ -92,7 +94,7 @@ BEGIN
     PERFORM _tidemark.hold(migration_id);
     published := EXISTS (SELECT FROM _tidemark.tables JOIN _tidemark.present USING (root, publication) WHERE root = t);
     PERFORM _tidemark.enrol(t);
-    unguarded := ARRAY(SELECT member FROM _tidemark.unguarded WHERE root = t ORDER BY member <> root);
+    unguarded := ARRAY(SELECT member FROM _tidemark.unguarded_of(ARRAY[t::oid]) ORDER BY member <> root);
     -- The application waits from here to the commit. The lock keeps a transaction from writing both before and after the table is published.
     IF NOT published THEN
         PERFORM set_config('lock_timeout', patience_ms::text, true);

@@ -78,7 +78,7 @@ CREATE TABLE IF NOT EXISTS _tidemark.history AS SELECT NULL::bigint AS timeline;
 
 -- A dump holds these as names, so they still mean the same when a restore has given everything a new number.
 -- What is dropped here stands in the way of that, and is made again further on.
-DROP VIEW IF EXISTS _tidemark.members, _tidemark.lost_partitions, _tidemark.unlogged_changes, _tidemark.granted_columns CASCADE;
+DROP VIEW IF EXISTS _tidemark.members, _tidemark.unguarded, _tidemark.lost_partitions, _tidemark.unlogged_changes, _tidemark.granted_columns CASCADE;
 DROP FUNCTION IF EXISTS _tidemark.rebase, _tidemark.unenlisted, _tidemark.placeholders;
 ALTER TABLE _tidemark.tables ALTER root TYPE regclass;
 ALTER TABLE _tidemark.partitions ALTER root TYPE regclass, ALTER member TYPE regclass;
@@ -91,6 +91,8 @@ ALTER TABLE _tidemark.partitions DROP CONSTRAINT IF EXISTS partitions_pkey, REPL
 ALTER TABLE _tidemark.row_security DROP CONSTRAINT IF EXISTS row_security_pkey, REPLICA IDENTITY FULL;
 CREATE INDEX IF NOT EXISTS tables_by_root ON _tidemark.tables (root);
 CREATE INDEX IF NOT EXISTS partitions_by_member ON _tidemark.partitions (member);
+CREATE INDEX IF NOT EXISTS partitions_by_root ON _tidemark.partitions (root);
+CREATE INDEX IF NOT EXISTS grants_by_object ON _tidemark.grants (object);
 CREATE INDEX IF NOT EXISTS row_security_by_member ON _tidemark.row_security (member);
 
 -- A loan to the migration's own user has no grantee, so that a dump of a live side restores on a server without that user.

@@ -1,0 +1,38 @@
+package postgres_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+)
+
+// rowsRead counts the rows and index entries, of any table or catalog, that some statements read.
+func (s session) rowsRead(sql string) int64 {
+	s.Helper()
+	const count = "SELECT sum(pg_stat_get_xact_tuples_returned(oid))::int8 FROM unnest($1::oid[]) AS oid"
+	var relations []uint32
+	var before, after int64
+	s.ok(s.do("BEGIN").conn.QueryRow(s.ctx, "SELECT array_agg(oid) FROM pg_class").Scan(&relations))
+	s.ok(s.conn.QueryRow(s.ctx, count, relations).Scan(&before))
+	s.ok(s.do(sql).conn.QueryRow(s.ctx, count, relations).Scan(&after))
+	s.do("COMMIT")
+	return after - before
+}
+
+func TestTableJoinsAtTheSameCostHoweverManyHaveJoined(t *testing.T) {
+	onEachVersion(t, func(t *testing.T, d database) {
+		f := prepared(t, d, acct)
+		f.exec("DO $$BEGIN FOR i IN 1..300 LOOP EXECUTE format('CREATE TABLE t%s (id int PRIMARY KEY)', i); END LOOP; END$$")
+		migrator := f.session(pgtest.Migrator)
+		enlist := func(first, last int) int64 {
+			return migrator.rowsRead(fmt.Sprintf("SELECT _tidemark.enlist('m1', concat('t', i)::regclass, 0) FROM generate_series(%d, %d) AS i", first, last))
+		}
+		enlist(1, 10)
+		early := enlist(11, 20)
+		enlist(21, 280)
+		enlist(281, 290) // so many changes have emptied the session's caches
+		late := enlist(291, 300)
+		f.require(late < early*5/4, "ten of the first tables read %d rows, and ten of the last %d", early, late)
+	})
+}
