@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/connector/postgres/reach"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
@@ -17,18 +18,41 @@ import (
 //go:embed sql/reaching_triggers.sql
 var reachingTriggersQuery string
 
-// reachingTriggers finds those that would fail every write of a table that stays, once the migration's tables are closed.
+// part is something of a table's that runs when the table is used.
+type part struct {
+	Schema, Table, Kind, Name string
+	reach.Object
+}
+
+// reachingTriggers finds the triggers, and all other parts of tables that stay, that would fail once the migration's tables are closed.
 func (s *Side) reachingTriggers(ctx context.Context, tables map[uint32]*catalog.Relation) ([]side.Problem, error) {
-	return s.risked.get(ctx, s.state, "triggers", func() ([]side.Problem, error) {
-		rows, _ := s.pools.control.Query(ctx, fmt.Sprintf(reachingTriggersQuery, state.MovedTables), slices.Collect(maps.Keys(tables)))
-		return pgx.CollectRows(rows, func(row pgx.CollectableRow) (side.Problem, error) {
-			var schema, table, trigger, used string
-			err := row.Scan(&schema, &table, &trigger, &used)
-			table = catalog.Name(schema, table)
-			return side.Problem{
-				Text: fmt.Sprintf("the trigger or rule %q on %s uses %s, so writes to %[2]s in PostgreSQL would fail while %[3]s is closed there", trigger, table, inPublic.ReplaceAllString(used, "")),
-				Fix:  "migrate both tables, or change the trigger", Lacks: table, Lost: table + "." + trigger + ".crossing",
-			}, err
-		})
+	return s.risked.get(ctx, s.state, "triggers", func() (risks []side.Problem, _ error) {
+		moving := slices.Collect(maps.Keys(tables))
+		rows, _ := s.pools.control.Query(ctx, fmt.Sprintf(reachingTriggersQuery, state.MovedTables), moving)
+		parts, err := pgx.CollectRows(rows, pgx.RowToStructByPos[part])
+		if len(parts) == 0 {
+			return nil, err
+		}
+		graph, err := reach.Load(ctx, s.pools.control, moving)
+		if err != nil {
+			return nil, err
+		}
+		for _, p := range parts {
+			for _, used := range graph.Used(p.Object, p.Schema) {
+				risks = append(risks, p.risk(catalog.Name(used.Schema, used.Name)))
+			}
+		}
+		return slices.Compact(risks), nil // each partition has its own copy of a part
 	})
+}
+
+func (p part) risk(used string) side.Problem {
+	table, harmed := catalog.Name(p.Schema, p.Table), "writes to"
+	if p.Kind == "policy" {
+		harmed = "reads and writes of"
+	}
+	return side.Problem{
+		Text: fmt.Sprintf("the %s %q on %s uses %s, so %s %[3]s in PostgreSQL would fail while %[4]s is closed there", p.Kind, p.Name, table, used, harmed),
+		Fix:  "migrate both tables, or change the " + p.Kind, Lacks: table, Lost: table + "." + p.Name + ".crossing",
+	}
 }

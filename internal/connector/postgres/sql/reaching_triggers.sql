@@ -1,28 +1,25 @@
--- The triggers and rules of tables that stay, whose functions, or ones that those call, have a statement on one of the tables $1.
--- A function's text is all that shows this. Its comments do not count, nor its strings unless it executes some.
-WITH RECURSIVE triggers AS MATERIALIZED (
-    SELECT nspname, relname, tgname, tgfoid, CASE WHEN is_rule THEN lower(pg_get_ruledef(tgfoid)) END AS rule FROM (
-        SELECT tgrelid, tgname, tgfoid, false AS is_rule FROM pg_trigger WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT tgname ^@ 'tidemark_fence'
-        UNION ALL SELECT ev_class, rulename, oid, true FROM pg_rewrite WHERE ev_type <> '1' AND ev_enabled IN ('O', 'A')) AS fired
-    JOIN pg_class c ON c.oid = coalesce(pg_partition_root(tgrelid), tgrelid) JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE NOT nspname ^@ '_tidemark' AND relpersistence <> 't' AND relkind IN ('r', 'p') AND c.oid <> ALL ($1::oid[]) AND c.oid NOT IN (%s)
-), code (entry, text) AS (
-    SELECT DISTINCT tgfoid, rule COLLATE "C" FROM triggers
-    UNION
-    SELECT entry, regexp_replace(body, CASE WHEN body ~ '[[:<:]]execute[[:>:]]' THEN '' ELSE $$'[^']*'|$$ END || '--[^' || chr(10) || ']*|/[*]([^*]|[*]+[^*/])*[*]+/', ' ', 'g')
-    FROM code, LATERAL (
-        SELECT oid, prosrc FROM pg_proc WHERE text IS NULL AND oid = entry
-        UNION SELECT oid, prosrc FROM pg_proc
-        WHERE lower(proname) = ANY (ARRAY(SELECT called[1] FROM regexp_matches(text, '([[:alnum:]_]+)"?[[:space:]]*[(]', 'g') AS called))
-          AND pronamespace <> 'pg_catalog'::regnamespace AND NOT pronamespace::regnamespace::text ^@ '_tidemark') AS p,
-    lower(coalesce(pg_get_function_sqlbody(p.oid), prosrc) COLLATE "C") AS body
+-- Whatever runs when a table is used, for the tables that stay beside the tables $1: the table, the part's kind and name, and the object that it starts from.
+WITH parts (relation, kind, name, class, object) AS (
+    SELECT tgrelid, 'trigger', tgname, tableoid, oid FROM pg_trigger WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT tgname ^@ 'tidemark_fence'
+    UNION ALL
+    SELECT ev_class, 'rule', rulename, tableoid, oid FROM pg_rewrite WHERE ev_type <> '1' AND ev_enabled IN ('O', 'A') AND oid >= 16384
+    UNION ALL
+    SELECT polrelid, 'policy', polname, p.tableoid, p.oid FROM pg_policy p JOIN pg_class c ON c.oid = polrelid WHERE relrowsecurity
+    UNION ALL
+    SELECT adrelid, CASE attgenerated WHEN '' THEN 'default of the column' ELSE 'generated column' END, attname, d.tableoid, d.oid
+    FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+    UNION ALL
+    SELECT conrelid, 'check', conname, tableoid, oid FROM pg_constraint k WHERE contype = 'c' AND to_jsonb(k) ->> 'conenforced' IS DISTINCT FROM 'false'
+    UNION ALL
+    SELECT indrelid, 'index', relname, c.tableoid, c.oid FROM pg_index JOIN pg_class c ON c.oid = indexrelid WHERE indexprs IS NOT NULL OR indpred IS NOT NULL
+    UNION ALL
+    SELECT attrelid, 'type of the column', attname, 'pg_type'::regclass, atttypid FROM pg_attribute WHERE atttypid >= 16384 AND NOT attisdropped
+    UNION ALL
+    SELECT partrelid, 'partition key', 'partitioning', refclassid, refobjid
+    FROM pg_partitioned_table JOIN pg_depend ON (classid, objid, objsubid) = ('pg_class'::regclass, partrelid, 0)
+    WHERE refclassid IN ('pg_proc'::regclass, 'pg_operator'::regclass)
 )
-SELECT DISTINCT t.nspname::text, t.relname::text, tgname::text, c.oid::regclass::text
-FROM triggers t JOIN code ON entry = tgfoid,
-     regexp_matches(regexp_replace(replace(text, '"', ''), '([[:space:]]|[[:<:]](only|as)[[:>:]])+', ' ', 'g'),
-         '[[:<:]](?:(?:insert|merge) into|update|from|join|truncate)[ (]+(?!select )((?:[[:alnum:]_.]+(?: [[:alnum:]_]+)?(?: ?, ?| using ))*[[:alnum:]_.]+)', 'g') AS list,
-     regexp_matches(list[1], '(?:^|, ?| using )(?:([[:alnum:]_]+)[.])?([[:alnum:]_]+)', 'g') AS used
-JOIN pg_class c ON lower(c.relname) = used[2] AND coalesce(pg_partition_root(c.oid), c.oid) = ANY ($1) JOIN pg_namespace n ON n.oid = c.relnamespace
-WHERE lower(n.nspname) = used[1] OR used[1] IS NULL AND (n.nspname = t.nspname OR NOT EXISTS (
-    SELECT FROM pg_class near JOIN pg_namespace home ON home.oid = near.relnamespace WHERE (near.relname, home.nspname) = (c.relname, t.nspname)))
-ORDER BY 1, 2, 3, 4
+SELECT nspname::text, relname::text, kind, name::text, class, object
+FROM parts JOIN pg_class c ON c.oid = coalesce(pg_partition_root(relation), relation) JOIN pg_namespace n ON n.oid = relnamespace
+WHERE NOT nspname ^@ '_tidemark' AND relpersistence <> 't' AND relkind IN ('r', 'p', 'f') AND c.oid <> ALL ($1::oid[]) AND c.oid NOT IN (%s)
+ORDER BY 1, 2, 4, 3
