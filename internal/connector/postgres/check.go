@@ -136,9 +136,12 @@ func (s *Side) requireSound(ctx context.Context) ([]uint32, error) {
 	return oidsOf(relations), err
 }
 
-// requireClosable fails if closing the tables would not stop all writes to them, or would stop those to another table.
+// requireClosable fails if closing the tables would not stop all writes to them, or would stop those to another table, or if replay could not write them.
 func (s *Side) requireClosable(ctx context.Context, tables []uint32) error {
-	problems, err := s.problems(ctx, tables, switchChecks)
+	problems, err := side.FindProblems(ctx,
+		func(ctx context.Context) ([]side.Problem, error) { return s.problems(ctx, tables, switchChecks) },
+		func(ctx context.Context) ([]side.Problem, error) { return s.checkOwners(ctx, tables) },
+	)
 	if len(problems) > 0 {
 		return problemError(problems[0])
 	} else if err != nil {

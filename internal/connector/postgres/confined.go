@@ -129,9 +129,30 @@ func (q *query) confine() {
 	q.sql = confine.Call(len(q.args), arguments, columnTypes)
 }
 
+// Confining gives a function to the table's owner, and from PostgreSQL 16 on that takes more than inheriting the owner's rights.
+const ownersOutOfReach = `
+	SELECT DISTINCT format('the functions of the tables of %s are run with its rights, and the migration''s user may not set that role', relowner::regrole),
+	       format('GRANT %s TO %I WITH SET TRUE', relowner::regrole, current_user)
+	FROM exposed JOIN pg_class ON oid = root WHERE pg_has_role(relowner, 'USAGE') AND NOT pg_has_role(relowner, ` + mayTake + `) ORDER BY 1`
+
+// checkOwners refuses what would halt the way back at its first write.
+func (s *Side) checkOwners(ctx context.Context, tables []uint32) ([]side.Problem, error) {
+	return s.exposedProblems(ctx, ownersOutOfReach, tables, true)
+}
+
 // checkConfinement refuses what would keep a table's functions from running as its owner.
 func (s *Side) checkConfinement(ctx context.Context, tables []uint32) ([]side.Problem, error) {
-	rows, _ := s.pools.control.Query(ctx, "WITH exposed (root, routine) AS ("+confine.ExposedQuery+")"+confinementChecks, tables, nil)
+	problems, err := s.exposedProblems(ctx, confinementChecks, tables, nil)
+	if err != nil {
+		return nil, err
+	}
+	owners, err := s.checkOwners(ctx, tables)
+	return append(problems, owners...), err
+}
+
+// exposedProblems runs a query of problems and fixes over confine.ExposedQuery, with that one's parameters.
+func (s *Side) exposedProblems(ctx context.Context, query string, tables []uint32, defaults any) ([]side.Problem, error) {
+	rows, _ := s.pools.control.Query(ctx, "WITH exposed (root, routine) AS ("+confine.ExposedQuery+")"+query, tables, defaults)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (p side.Problem, err error) {
 		err = row.Scan(&p.Text, &p.Fix)
 		return p, err

@@ -34,7 +34,9 @@ SELECT 'the migration''s user may not replay without triggers',
 WHERE current_setting('session_replication_role') <> 'replica' -- each connection tries to set it
 UNION ALL
 SELECT format('the migration''s user may not publish or fence the tables of %s, such as %s', relowner::regrole, min(oid::regclass::text)),
-       format('GRANT %s TO %I', relowner::regrole, current_user), false
+       format(CASE WHEN NOT pg_has_role(relowner, 'MEMBER') THEN 'GRANT %s TO %I' -- which changes no option of a membership that exists
+                   WHEN current_setting('server_version_num')::int >= 160000 THEN 'GRANT %s TO %I WITH INHERIT TRUE'
+                   ELSE 'GRANT %s TO %I; ALTER ROLE %2$I INHERIT' END, relowner::regrole, current_user), false
 FROM tables WHERE NOT pg_has_role(relowner, 'USAGE') GROUP BY relowner
 UNION ALL
 SELECT format('the migration''s user lacks %s on %s', string_agg(privilege, ', '), oid::regclass),
