@@ -71,5 +71,10 @@ On the real programs, a row store's and a document store's groups were rolled to
 **A backup that v0.3.0 wrote** has no stamps, so it joined if its term had been used again. Replicas now also compare a hash of each term's first command, which any log has until it is trimmed.
 `TestUnstampedBackupOfAHistoryThatWasGivenUpIsRefused` failed before. A start costs up to 64 small reads more on each replica.
 
-**Not covered.** Such a backup that was trimmed past the parting, under a clock that is behind, and with a peer starting. It shares no entry with its peers, and looks like a current disk beside two old ones, which must win.
-`TestUnstampedBackupThatWasTrimmedPastThePartingIsRefused`, expected to fail, shows it.
+**Such a backup that was trimmed past the parting** shares no entry with its peers. We had taken it to look like a current disk beside two old ones, which must win. It does not, if the old ones have stamps:
+a log that begins in or after a stamped term has got a stamp with that term. So one with no stamp at all has parted from them.
+
+Refusing every log without stamps that shares no entry with its peers was the first idea. It would also stop a replica that has only lost its file `stamps`, and one that lags at the upgrade from v0.3.0.
+Both know of a term from before their peers' first stamp, so the rule spares them. A trimmed replica that has lost both `stamps` and `terms` must be emptied, and is rebuilt from its peers.
+
+`TestUnstampedBackupThatWasTrimmedPastThePartingIsRefused` failed before, and follows the way on. `TestTrimmedDiskThatHasLostItsStampsJoins` has the healthy case. It costs no read.

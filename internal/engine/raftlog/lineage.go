@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/engine/raftlog/raftlogpb"
@@ -19,7 +20,15 @@ func (l *Log) lineage() (*raftlogpb.Lineage, error) {
 // parted reports whether two logs cannot be of one history, whatever the clocks were and however old either disk is.
 // In one history, every leader after a term that committed an entry has had that entry.
 func parted(a, b *raftlogpb.Lineage) bool {
-	return skips(a, b.GetProven()) || skips(b, a.GetProven()) || disagree(a.GetStamps(), b.GetStamps()) || disagree(a.GetOpenings(), b.GetOpenings())
+	return skips(a, b.GetProven()) || skips(b, a.GetProven()) || disagree(a.GetStamps(), b.GetStamps()) || disagree(a.GetOpenings(), b.GetOpenings()) ||
+		missedStamps(a, b) || missedStamps(b, a)
+}
+
+// missedStamps reports whether a log has no stamp, although it begins in or after a term that the other has a stamp for.
+// In one history it would have got one with that term. A disk that has only lost its file of stamps still knows its earlier terms.
+func missedStamps(log, other *raftlogpb.Lineage) bool {
+	return len(log.GetStamps()) == 0 && len(log.GetTerms()) > 0 && len(other.GetStamps()) > 0 &&
+		log.GetTerms()[0] >= slices.Min(slices.Collect(maps.Keys(other.GetStamps())))
 }
 
 func skips(log *raftlogpb.Lineage, term uint64) bool {

@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestUnstampedBackupOfAHistoryThatWasGivenUpIsRefused(t *testing.T) {
@@ -15,7 +13,18 @@ func TestUnstampedBackupOfAHistoryThatWasGivenUpIsRefused(t *testing.T) {
 }
 
 func TestUnstampedBackupThatWasTrimmedPastThePartingIsRefused(t *testing.T) {
-	knownbug.Expect(t, "a trimmed backup by v0.3.0 of a history that was given up", "has joined", restoreUnstamped(t, (*cluster).trimAll))
+	check(t, restoreUnstamped(t, (*cluster).trimAll))
+}
+
+func TestTrimmedDiskThatHasLostItsStampsJoins(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, nil)
+	c.write("kept")
+	c.trimAll()
+	c.killAll()
+	check(t, os.Remove(filepath.Join(c.dir(1), "log", stampsFile)))
+	c.startAll()
+	c.requireKept()
 }
 
 // restoreUnstamped gives one replica a backup as v0.3.0 wrote it, with neither stamps nor a file of terms.
@@ -38,5 +47,9 @@ func restoreUnstamped(t *testing.T, beforeBackup func(*cluster)) (verdict error)
 		return verdict != nil || errors.Is(err, errTwoHistories) || c.node(1).stopped.Err() != nil
 	})
 	c.nodes[1].Swap(nil).kill()
+	c.wipe(1)
+	c.heal()
+	c.start(1)
+	c.requireKept()
 	return verdict
 }
