@@ -27,3 +27,9 @@ That tester also found four plain forms refused: a text joined to a number or a 
 **Cost.** Those writes stop while PostgreSQL is down, and after `finish` until the application gives the value.
 
 **Tests.** `TestGatewayChangesOnlyWhatItNames/*/AndWhatIsComputedFromIt`, `TestWriteAfterFinishErasesNoValueThatOnlyPostgresComputes`, `computed_after_finish_test.go` and `erased_generated_test.go`.
+
+**The limits of a column ended with `finish` too.** One switch in the gateway stood for two things: that a value must fit its column, and that PostgreSQL can be asked. Only the second ends, so the gateway stored eight characters in a `varchar(3)`.
+It now keeps whatever it can check from the plan. The price is that an enum gets no new label through the gateway after `finish`.
+
+A generated column's `NOT NULL` was in no plan, since `NotNull` makes the validator require the field, and a driver need not write that one. It has a mark of its own, which only the computing reads.
+The leader adds it to a finished migration's plan where it adds the expressions. `TestGatewayComputesMixedTypesAndKeepsNotNullAfterFinish` and `TestGatewayKeepsTheColumnsLimitsAfterFinishAndInTheNextWave` failed before.

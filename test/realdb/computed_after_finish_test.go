@@ -1,13 +1,10 @@
 package realdb
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestGatewayComputesFromStringsAndRoundsAfterFinish(t *testing.T) {
@@ -60,7 +57,7 @@ func TestGatewayComputesOnTheBuiltInStore(t *testing.T) {
 }
 
 func TestGatewayComputesInAMigrationThatTheLastReleaseFinished(t *testing.T) {
-	m := prepare(t, setup{schema: `CREATE TABLE line (id int PRIMARY KEY, qty bigint, owed bigint GENERATED ALWAYS AS (-qty) STORED,
+	m := prepare(t, setup{schema: `CREATE TABLE line (id int PRIMARY KEY, qty bigint, owed bigint NOT NULL GENERATED ALWAYS AS (-qty) STORED,
 		total numeric(9, 1) GENERATED ALWAYS AS (qty * 0.25) STORED); INSERT INTO line VALUES (1, 1)`})
 	m.restartAs(clitest.Release(t, "v0.5.0"), (*local.Node).Wipe)
 	m.start()
@@ -68,6 +65,7 @@ func TestGatewayComputesInAMigrationThatTheLastReleaseFinished(t *testing.T) {
 	m.cli.Must("finish")
 	m.restartAs(clitest.Binary)
 	m.awaitReply(`"owed":-3,"total":"0.8"`, gatewayOp("update", "line", 1, `"qty": 3`))
+	m.awaitReply("takes no null", gatewayOp("update", "line", 1, `"qty": null`))
 }
 
 func TestGatewayComputesMixedTypesAndKeepsNotNullAfterFinish(t *testing.T) {
@@ -81,9 +79,26 @@ func TestGatewayComputesMixedTypesAndKeepsNotNullAfterFinish(t *testing.T) {
 	m.cli.Must("finish")
 	m.awaitReply("give the value", gatewayOp("put", "tag", 0, `"a": "A"`)+","+gatewayOp("put", "tag", 0, `"a": "B"`))
 	m.expectReply(want, put)
-	var verdict error
-	if reply := m.transact(gatewayOp("put", "bill", 2, "")); !strings.Contains(reply, `"invalid"`) {
-		verdict = errors.New(reply)
+	m.expectReply("takes no null", gatewayOp("put", "bill", 2, ""))
+	m.expectReply(`"ref":"DE-2"`, gatewayOp("put", "bill", 2, `"country": "DE"`))
+	m.expectReply("takes no null", gatewayOp("update", "bill", 2, `"country": null`))
+	m.expectReply("takes no null", gatewayOp("update", "bill", 2, `"ref": null`))
+}
+
+func TestGatewayKeepsTheColumnsLimitsAfterFinishAndInTheNextWave(t *testing.T) {
+	m := migrate(t, setup{file: "tables: [card]", schema: `CREATE TYPE mood AS ENUM ('ok'); CREATE DOMAIN needed AS int NOT NULL; CREATE TABLE later (id int PRIMARY KEY);
+		CREATE TABLE card (id int PRIMARY KEY, code varchar(3), state mood, moods mood[], fee numeric(3, 1), n needed, span interval, low text NOT NULL GENERATED ALWAYS AS (lower(code)) STORED)`})
+	ask := func() {
+		m.awaitReply(`"code":"ABC"`, gatewayOp("put", "card", 1, `"code": "ABC", "state": "ok", "n": 1, "low": "abc"`))
+		for _, values := range []string{`"code": "too long", "low": "x"`, `"state": "nonsense"`, `"moods": ["nonsense"]`, `"fee": "100.0"`, `"n": null`, `"span": "soon"`, `"code": null`} {
+			m.expectReply(`"invalid"`, gatewayOp("update", "card", 1, values))
+		}
 	}
-	knownbug.Expect(t, "no plan has a generated column's NOT NULL", `"ref":null`, verdict)
+	m.cutover()
+	ask()
+	m.cli.Must("finish")
+	m.awaitReply(`"low":"mine"`, gatewayOp("update", "card", 1, `"low": "mine"`))
+	ask()
+	m.moveWave("later", appUsers)
+	ask()
 }

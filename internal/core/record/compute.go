@@ -16,7 +16,7 @@ var ErrNotComputed = errors.New("only PostgreSQL computes its value")
 
 // Compute returns the row that the op has made of old, with the generated values that need no source: those of sums, products,
 // joined texts and COALESCE. Any other is ErrNotComputed. If trusted, the columns are the application's: a new value that the op
-// gives is left, and one that cannot be computed may stay null.
+// gives is left, and one that cannot be computed may stay null, if it takes that.
 func (op Op) Compute(old, row Row, trusted bool) (Row, error) {
 	t := op.Table
 	if op.Row == nil || !t.NeedsComputing(old, row) {
@@ -27,10 +27,11 @@ func (op Op) Compute(old, row Row, trusted bool) (Row, error) {
 	for i := range t.Columns {
 		c, outdated := &t.Columns[i], old == nil || t.anyInput(i, changed)
 		named := op.Row.Partial() && given[i].State != Unchanged || values[i].State == Present && changed(i)
-		if !t.Computable(i) || trusted && named || !outdated && !changed(i) {
+		if !t.Computable(i) || !outdated && !changed(i) {
 			continue
 		}
 		switch v, err := t.compute(i, values); {
+		case trusted && named:
 		case err == nil:
 			values[i] = v
 		case !errors.Is(err, ErrNotComputed):
@@ -39,8 +40,13 @@ func (op Op) Compute(old, row Row, trusted bool) (Row, error) {
 			values[i] = old.Values(nil, i+1)[i]
 		case !trusted:
 			return nil, c.fault(err)
-		case values[i].State != Present && (old != nil && changed(i) || old == nil && (c.NotNull || !t.anyInput(i, isNull))):
+		case values[i].State != Present && c.NeverNull:
+			return nil, c.fault(fmt.Errorf("%w, and the migration has ended: give the value", err))
+		case values[i].State != Present && (old != nil && changed(i) || old == nil && !t.anyInput(i, isNull)):
 			return nil, c.fault(fmt.Errorf("%w, and the migration has ended: give the value, or first update it to null", err))
+		}
+		if c.NeverNull && isNull(i) && (outdated || named) {
+			return nil, c.fault(errors.New("it is generated, and takes no null"))
 		}
 	}
 	return NewRow(values...), nil

@@ -84,6 +84,8 @@ type Column struct {
 	ElementRefusesNull bool `json:"element_refuses_null,omitempty"`
 	// Generated marks a column that the source computes from the others.
 	Generated bool `json:"generated,omitempty"`
+	// NeverNull says that the source refuses a row for which it computes null. A document may lack the value all the same.
+	NeverNull bool `json:"never_null,omitempty"`
 	// Inputs are the Numbers of those others.
 	Inputs []int `json:"inputs,omitempty"`
 	// AlwaysIdentity marks a column outside the key that keeps the value which its row was made with.

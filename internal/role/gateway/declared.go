@@ -16,9 +16,10 @@ func (v *view) mayReachPostgres(table *record.Table) bool {
 	return table.Columns[0].Native != "" && v.moved[table] == nil && (v.tables[table.Name] != table || v.sides[side.Source] != nil)
 }
 
-// holdToDeclared brings an op's values to their columns' form. If checked, it refuses what PostgreSQL would refuse or alter, and notes what only
-// PostgreSQL can judge, so that the op gets one answer whichever side is live. A key that is too long or too fine may still be looked for: no row has it.
-func (t *txn) holdToDeclared(at int, checked bool) error {
+// holdToDeclared brings an op's values to their columns' form, and refuses what PostgreSQL would refuse or alter, so that the op gets one answer
+// whichever side is live. A key that is too long or too fine may still be looked for: no row has it. If the row may reach PostgreSQL,
+// it also notes what only that can judge, and keeps the generated columns from the application.
+func (t *txn) holdToDeclared(at int, mayReach bool) error {
 	op := t.ops[at]
 	table := op.Table
 	if table.Columns[0].Native == "" {
@@ -31,7 +32,7 @@ func (t *txn) holdToDeclared(at int, checked bool) error {
 	}
 	whole := op.Kind == record.Put || op.Kind == record.Insert
 	doubted := whole && table.MayOverfillIndex(nil, op.Row)
-	for i := 0; checked && i < len(key); i++ {
+	for i := range key {
 		c := &table.Columns[table.Key[i]]
 		if err := t.checkDeclared(c, key[i], whole); err != nil {
 			return fmt.Errorf("key: %w", err)
@@ -49,10 +50,8 @@ func (t *txn) holdToDeclared(at int, checked bool) error {
 		if values[i] = c.Conform(given, inKey); !inKey {
 			values[i] = table.ConformMoney(c, values[i])
 		}
-		if altered = altered || !bytes.Equal(values[i].Bytes, given.Bytes); !checked {
-			continue
-		}
-		if named := given.State != record.Unchanged && !whole; named && c.Generated {
+		altered = altered || !bytes.Equal(values[i].Bytes, given.Bytes)
+		if named := mayReach && given.State != record.Unchanged && !whole; named && c.Generated {
 			return fmt.Errorf("column %q is generated: leave it out", c.Name)
 		} else if named && c.AlwaysIdentity {
 			t.unfit = cmp.Or(t.unfit, fmt.Errorf("column %q is generated always, as an identity: leave it out", c.Name))
@@ -67,7 +66,7 @@ func (t *txn) holdToDeclared(at int, checked bool) error {
 		t.conform(at, op)
 		t.opsBytes += len(op.Row)
 	}
-	if checked && doubted {
+	if mayReach && doubted {
 		t.doubted = append(t.doubted, at)
 	}
 	return nil

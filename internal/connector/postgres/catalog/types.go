@@ -108,6 +108,7 @@ func (f *facts) column(a attributeFacts) (record.Column, Column) {
 		described.Base += "[]"
 	}
 	described.RefusesNull = !described.NotNull && !described.Generated && f.refusesNull(a.Type)
+	described.NeverNull = described.Generated && (a.NotNull || f.refusesNull(a.Type))
 	described.ElementRefusesNull = !described.Generated && f.refusesNull(base.Element)
 	if len(scalar.Labels) > 0 {
 		described.Labels = scalar.Labels

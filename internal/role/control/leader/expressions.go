@@ -11,7 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/role/control/migration"
 )
 
-// findExpressions gives the tables that an earlier release finished moving the expressions of their generated columns, which the gateway now needs.
+// findExpressions gives the tables that an earlier release finished moving the expressions and the NOT NULL of their generated columns, which the gateway now needs.
 func (l *Leader) findExpressions(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, duty.LookTimeout)
 	defer cancel()
@@ -55,7 +55,14 @@ func takeExpressions(t, now *record.Table) (taken bool) {
 		same := func(was record.Column) bool {
 			return was.Generated && was.Name == c.Name && was.Number == c.Number && slices.Equal(was.Inputs, c.Inputs)
 		}
-		if i := slices.IndexFunc(now.Checks, computes); i >= 0 && slices.ContainsFunc(t.Columns, same) && !slices.ContainsFunc(t.Checks, computes) {
+		was := slices.IndexFunc(t.Columns, same)
+		if was < 0 {
+			continue
+		}
+		if c.NeverNull && !t.Columns[was].NeverNull {
+			t.Columns[was].NeverNull, taken = true, true
+		}
+		if i := slices.IndexFunc(now.Checks, computes); i >= 0 && !slices.ContainsFunc(t.Checks, computes) {
 			check := now.Checks[i]
 			check.Holds.Op = record.OpStoredFrom
 			t.Checks, taken = append(t.Checks, check), true
