@@ -186,8 +186,7 @@ func (l lookup) query(conn *pgxpool.Conn, arena *value.Arena) query {
 		return nil
 	}}
 	from, values := q.bindKeys(r, l.Keys)
-	// LIMIT keeps the planner from turning the join around.
-	q.sql = fmt.Sprintf("SELECT t.* FROM %s, LATERAL (SELECT %s FROM %s AS t WHERE %s LIMIT 1) AS t", from, q.returns.list(), r.SQL, keyEquals(r, values))
+	q.sql = fmt.Sprintf("SELECT t.* FROM %s, %s", from, rowOf(r, q.returns.list(), values))
 	l.families.extend(&q)
 	return q
 }
