@@ -4,4 +4,4 @@
 
 | Bug | Cause | What a fix would take | Test |
 |---|---|---|---|
-| A time zone or search path that clients set themselves is not used | PostgreSQL shows no session another's settings, and its log has none | The operator's word, which `ALTER ROLE` already gives | `TestReplayChecksARowInTheTimeZoneThatClientsSet` |
+| A time zone or search path that clients set themselves is not used | PostgreSQL shows no session another's settings, and its log has none | The operator's word, we thought. [The fence's trigger can see them](a-clients-time-zone-cannot-be-seen.md) | `TestReplayChecksARowInTheTimeZoneThatClientsSet` |

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	_ "embed" // for the query
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,13 +38,13 @@ var meaningSettings = append(slices.Sorted(maps.Keys(value.Styles)),
 	"search_path", "standard_conforming_strings", "backslash_quote", "transform_null_equals", "timezone_abbreviations",
 	"default_text_search_config", "xmlbinary", "lc_numeric", "lc_time", moneySetting)
 
-// adoptSettings also keeps each style under a name of its own, for value.Pinned to go back to. The search
+// adoptSettings prefers those in $3, and keeps each style under a name of its own, for value.Pinned to go back to. The search
 // path ends with the migration's own, which has the keys' operators, and lets nothing come before pg_catalog.
 var adoptSettings = `
 	SELECT pg_catalog.set_config(name, CASE WHEN name <> 'search_path' THEN setting ELSE regexp_replace(
 	           replace(replace(setting, '"$user"', '$user'), '$user', quote_ident($1)) || ', ' || current_setting('search_path'), '[[:<:]]pg_catalog[[:>:]]', 'pg_none', 'g') END, false),
 	       CASE WHEN name !~ '[.]' THEN pg_catalog.set_config('` + value.KeptPrefix + `' || name, setting, false) END
-	FROM (` + appSettingsQuery + `) AS app`
+	FROM (SELECT name, coalesce($3::text::jsonb ->> name, setting) AS setting FROM (` + appSettingsQuery + `) AS defaults) AS app`
 
 // laterUserPrefix and a user's place in app_users name a setting in which a session keeps that user's own settings.
 const laterUserPrefix = "tidemark.app_user_"
@@ -95,7 +96,7 @@ func pinMoney(config *pgxpool.Config, tables []*record.Table) {
 }
 
 // asApplication returns the configuration of sessions that have the application's settings.
-func asApplication(config *pgxpool.Config, migration side.Config) *pgxpool.Config {
+func asApplication(config *pgxpool.Config, migration side.Config, clients *clients) *pgxpool.Config {
 	config = config.Copy()
 	names := slices.Clone(meaningSettings)
 	if _, pinned := moneyLocale(migration.Tables); pinned {
@@ -109,7 +110,8 @@ func asApplication(config *pgxpool.Config, migration side.Config) *pgxpool.Confi
 				return err
 			}
 		}
-		if _, err := conn.Exec(ctx, adoptSettings, pgx.QueryExecModeExec, appUser(migration), names); err != nil || before == nil {
+		agreed, _ := json.Marshal(clients.settings()) // Strings always can be.
+		if _, err := conn.Exec(ctx, adoptSettings, pgx.QueryExecModeExec, appUser(migration), names, string(agreed)); err != nil || before == nil {
 			return err
 		}
 		return before(ctx, conn)

@@ -33,6 +33,7 @@ func (s *Side) SetCursors(ctx context.Context, _ int, cursors side.Cursors) erro
 
 // Apply implements side.Receiver. A row that exists is updated, since the database's other subscribers see what replay does.
 func (s *Side) Apply(ctx context.Context, batch side.Batch) error {
+	s.followClients(ctx, s.pools.replay)
 	for unconfined := 0; ; {
 		err := s.applyFamilies(ctx, batch)
 		if s.noteCrowding(err); !state.Transient(err) || errors.Is(err, catalog.ErrChanged) {

@@ -42,6 +42,7 @@ func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn
 	if err := s.pools.primary.Vouch(ctx); err != nil {
 		return slices.Repeat([]side.Outcome{{Err: s.refusal(err)}}, len(txns))
 	}
+	s.followClients(ctx, s.pools.gateway)
 	outcomes, room := make([]side.Outcome, len(txns)), side.RoomFor(ctx)
 	var group errgroup.Group
 	group.SetLimit(gatewayConnections)

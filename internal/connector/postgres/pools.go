@@ -43,6 +43,7 @@ type pools struct {
 	// waiters counts the gateway's connections that wait for a held row.
 	waiters   *semaphore.Weighted
 	isolation isolationHints
+	clients   *clients
 	// describing is held by the one task that describes the tables for all.
 	describing *semaphore.Weighted
 
@@ -182,13 +183,14 @@ func openPools(ctx context.Context, migration side.Config) (*pools, error) {
 	if migration.Worker {
 		controls = workerControlConnections
 	}
+	known := new(clients)
 	p := &pools{
-		primary: finder,
+		primary: finder, clients: known,
 		control: open(afterConnect(config, confine.PinPath+";"+silenceTriggers), controls),
 		read:    open(bulk, readConnections),
 		scan:    open(bulk, scanConnections),
-		replay:  open(asApplication(afterConnect(config, replicaRole), migration), replayConnections, byKeySettings),
-		gateway: open(asStrictAs(asApplication(config, migration), migration.AppUsers), gatewayConnections, gatewaySettings),
+		replay:  open(asApplication(afterConnect(config, replicaRole), migration, known), replayConnections, byKeySettings),
+		gateway: open(asStrictAs(asApplication(config, migration, known), migration.AppUsers), gatewayConnections, gatewaySettings),
 		waiters: semaphore.NewWeighted(gatewayConnections / 2), describing: semaphore.NewWeighted(1),
 	}
 	p.primaryTurns = newScanTurns(p.read, p.scan)

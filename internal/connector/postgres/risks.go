@@ -17,6 +17,7 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 		s.allTablesRisks,
 		s.ofTables(s.reachingTriggers),
 		s.largeObjectRisks,
+		s.ofTables(s.clientRisks),
 	)
 }
 

@@ -23,6 +23,7 @@ func (s *Side) Try(ctx context.Context, trials []*side.Trial) error {
 	for _, trial := range trials {
 		byTable[trial.Table] = append(byTable[trial.Table], trial)
 	}
+	s.followClients(ctx, s.pools.gateway)
 	return s.pools.gateway.AcquireFunc(ctx, func(conn *pgxpool.Conn) error {
 		if len(trials) == 0 {
 			return conn.Ping(ctx)

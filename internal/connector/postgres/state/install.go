@@ -48,6 +48,8 @@ var (
 	loansScript string
 	//go:embed sql/grants_upgrade.sql
 	grantsUpgradeScript string
+	//go:embed sql/clients.sql
+	clientsScript string
 	//go:embed sql/guards.sql
 	guardsScript string
 	//go:embed sql/sequences.sql
@@ -89,7 +91,7 @@ func defineScript() string {
 		CREATE OR REPLACE FUNCTION _tidemark.fenced_grants(oid[], text[])
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid, owner oid)
 		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
-		tablesScript + accessScript + grantsScript + loansScript + grantsUpgradeScript + guardsScript + sequencesScript + fenceScript +
+		tablesScript + clientsScript + accessScript + grantsScript + loansScript + grantsUpgradeScript + guardsScript + sequencesScript + fenceScript +
 		lifecycleScript + restoredScript + rulesScript + keeperScript + historyScript + spoolScript + dumpsScript
 }
 

@@ -24,7 +24,7 @@ CREATE OR REPLACE FUNCTION _tidemark.define_guard(m _tidemark.migration, lenient
 DECLARE note text := 'BEGIN IF TG_OP OPERATOR(pg_catalog.=) ''TRUNCATE''::pg_catalog.text THEN PERFORM _tidemark.note_truncation(TG_RELID); END IF;';
 BEGIN
     EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.guard() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ' || CASE WHEN m.step = 4
-        THEN format('AS %L', note || ' RETURN NULL; END')
+        THEN format('AS %L', note || _tidemark.noting_clients(m) || ' RETURN NULL; END')
         ELSE format('SET search_path = pg_catalog, pg_temp AS %L', note || format($guard$
             IF current_query() IS NOT NULL THEN %s END IF;
             IF pg_current_xact_id_if_assigned() < %L::xid8 THEN RETURN NULL; END IF;
