@@ -135,6 +135,9 @@ func (s *Side) Rehearse(ctx context.Context) error {
 	if err := s.slot.Usable(ctx); err != nil {
 		return err
 	}
+	if fence.Step == side.Standby {
+		s.searchImported(ctx)
+	}
 	return s.Vet(ctx)
 }
 

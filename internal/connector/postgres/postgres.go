@@ -52,6 +52,7 @@ type Side struct {
 	lockShares   sync.Map // of a table's OID to its lockShare
 	// generations has the []generation of each *record.Table that has been tried.
 	generations sync.Map
+	imports     importSearch
 	crowded     atomic.Bool // whether the server has run out of room for locks
 
 	mu        sync.Mutex
@@ -235,7 +236,7 @@ func (s *Side) OpenLog(ctx context.Context, request side.LogRequest) (side.Log, 
 		return nil, err
 	}
 	source := wal.Source{Slot: s.slot, State: s.state, Standbys: s.pools.standbys, Tables: s.config.Tables, Relations: relations, Lookup: s.Lookup, Generate: s.generate}
-	log, err := wal.Open(ctx, source, request)
+	log, err := wal.NewReader(ctx, source, request)
 	if err != nil {
 		return nil, err
 	}
@@ -258,6 +259,7 @@ func (s *Side) MoveFence(ctx context.Context, _ int, to side.Fence) (side.Positi
 	}
 	if err == nil && to.Step == side.Standby {
 		s.tryToNoteCounters(ctx)
+		go s.searchImported(context.WithoutCancel(ctx)) // the switch does not wait for it, and it ends by itself
 	}
 	if end == 0 {
 		return side.Position{}, err

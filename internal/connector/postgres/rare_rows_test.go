@@ -7,13 +7,12 @@ import (
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 func TestRowOfANewPartitionIsDeletedOnce(t *testing.T) {
 	t.Parallel()
-	// The look ahead has a time limit, and would decode every other test's log on the shared server.
+	// It takes all of the server's slots.
 	f := unprepared(t, ownDatabase(t), "CREATE TABLE job (id int PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE filler (id int PRIMARY KEY, body text)")
 	f.table("job").EveryVersion = true
 	f.prepare()
@@ -34,7 +33,35 @@ func TestRowOfANewPartitionIsDeletedOnce(t *testing.T) {
 
 	f.session(pgtest.Admin).do(`SELECT pg_create_physical_replication_slot('taken' || n)
 		FROM generate_series(1, current_setting('max_replication_slots')::int - (SELECT count(*) FROM pg_replication_slots)) AS n`)
-	knownbug.Expect(t, "a new partition's row is deleted twice where the log cannot be read ahead", "2 deletes", deletedOnce(5, 20_000, "", updated))
+	f.ok(deletedOnce(5, 20_000, "", updated))
+	f.ok(deletedOnce(6, 20_000, "TRUNCATE job6", ""))
+}
+
+// The load spans many batches. Its first half is truncated, and of the rest a third is deleted later and a third stays.
+func TestEachRowOfALargeNewPartitionHasItsOwnHistory(t *testing.T) {
+	const half = 3000
+	t.Parallel()
+	f := unprepared(t, ownDatabase(t), "CREATE TABLE job (id int PRIMARY KEY, body text) PARTITION BY RANGE (id); CREATE TABLE filler (id int PRIMARY KEY, body text)")
+	f.table("job").EveryVersion = true
+	f.prepare()
+	before := f.head()
+	f.exec(fmt.Sprintf(`CREATE TABLE job1 PARTITION OF job DEFAULT; INSERT INTO job SELECT g, repeat('x', 1000) FROM generate_series(1, %d) g;
+		TRUNCATE job1; INSERT INTO job SELECT %[1]d + g, repeat('x', 1000) FROM generate_series(1, %[1]d) g`, half))
+	f.exec("INSERT INTO filler SELECT generate_series(1, 20000), repeat('x', 1000); UPDATE job SET body = '' WHERE id % 3 = 1; DELETE FROM job WHERE id % 3 > 0")
+	histories := map[string]string{}
+	for _, c := range f.changes(before) {
+		if c.Table.Name == "job" {
+			histories[string(c.Key)] += map[side.ChangeKind]string{side.Put: "p", side.Delete: "d"}[c.Kind]
+		}
+	}
+	for id := 1; id <= 2*half; id++ {
+		want := "pd"
+		if id > half {
+			want = []string{"p", "ppd", "pd"}[id%3]
+		}
+		got := histories[string(f.put("job", id).Key)]
+		f.require(got == want, "row %d has the history %q, want %q", id, got, want)
+	}
 }
 
 func TestXMLWithinACompositeComesBack(t *testing.T) {

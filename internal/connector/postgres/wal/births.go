@@ -23,14 +23,10 @@ type load struct {
 // truncates the partition in place, which neither the log nor the catalog shows. So its rows are looked up.
 type births struct {
 	loads []load
-	ahead foresight
 }
 
 // doubt adds the Puts of such loads to those of the batch that are read from the table.
 func (all *births) doubt(ctx context.Context, s Source, b *batch) error {
-	if len(all.loads) == 0 {
-		all.ahead = foresight{}
-	}
 	for _, p := range b.partitions {
 		var made bool
 		if err := s.Slot.Pool.QueryRow(ctx, madeSinceQuery, p.oid, int64(p.writer)).Scan(&made); err != nil {
@@ -54,24 +50,34 @@ func (all *births) doubt(ctx context.Context, s Source, b *batch) error {
 	return nil
 }
 
-// undo has a Delete follow each doubted Put whose row is gone. The Put moves to the position before its
-// own, and is left out if the log was opened after that, or the deletion of the row's old key has it.
-// foundLater says whether a row's first change after the batch finds it.
-func (b *batch) undo(gone map[side.Position]bool, after side.Position, foundLater func(side.RowID) bool) {
+// acquit takes out of gone the doubted Puts whose row the batch's next change finds, which shows that no truncation took it.
+// It returns those that the batch has no later change for.
+func (b *batch) acquit(gone map[side.Position]bool) (open map[side.Position]side.RowID) {
 	if len(b.doubted) == 0 {
-		return
+		return nil
 	}
-	// A later change that finds the row shows that no truncation took it.
+	open = map[side.Position]side.RowID{}
 	found, doubted := map[side.RowID]bool{}, b.doubted
 	for _, change := range slices.Backward(b.Changes) {
 		id := side.IDOf(change.Table, change.Key)
 		if last := len(doubted) - 1; last >= 0 && doubted[last] == change.Position {
 			finds, follows := found[id]
-			if doubted = doubted[:last]; finds || !follows && gone[change.Position] && foundLater(id) {
+			if doubted = doubted[:last]; finds {
 				delete(gone, change.Position)
+			} else if !follows && gone[change.Position] {
+				open[change.Position] = id
 			}
 		}
 		found[id] = findsRow(change)
+	}
+	return open
+}
+
+// undo has a Delete follow each doubted Put whose row is gone. The Put moves to the position before its
+// own, and is left out if the log was opened after that, or the deletion of the row's old key has it.
+func (b *batch) undo(gone map[side.Position]bool, after side.Position) {
+	if len(b.doubted) == 0 {
+		return
 	}
 	changes := make([]side.Change, 0, len(b.Changes))
 	for _, change := range b.Changes {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
@@ -43,20 +42,21 @@ type partition struct {
 	first  load
 }
 
-func (s Source) finish(ctx context.Context, b *batch, after side.Position, last *snapshot, born *births) error {
+// finish returns, as complete does, which Puts have no row now.
+func (s Source) finish(ctx context.Context, b *batch, last *snapshot, born *births) (map[side.Position]bool, error) {
 	for _, p := range b.partitions {
 		if err := s.State.NotePartition(ctx, p.table, p.oid, p.first.commit); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if err := s.awaitVisible(ctx, b.transactions, last); err != nil {
-		return err
+		return nil, err
 	}
 	if err := s.findRoots(ctx, b); err != nil {
-		return err
+		return nil, err
 	}
 	if err := born.doubt(ctx, s, b); err != nil {
-		return err
+		return nil, err
 	}
 	byTable := map[*record.Table][]*side.Change{}
 	for _, i := range b.incomplete {
@@ -66,12 +66,10 @@ func (s Source) finish(ctx context.Context, b *batch, after side.Position, last 
 	gone := map[side.Position]bool{}
 	for t, changes := range byTable {
 		if err := s.complete(ctx, t, changes, gone); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	lookAhead := sync.OnceFunc(func() { born.ahead.extend(ctx, s, b.Through) })
-	b.undo(gone, after, func(row side.RowID) bool { lookAhead(); return born.ahead.finds(row, b.Through) })
-	return nil
+	return gone, nil
 }
 
 // snapshot is the transactions that had ended at some time: those before next that were not running.

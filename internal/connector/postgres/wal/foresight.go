@@ -3,26 +3,38 @@ package wal
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"slices"
-	"time"
 
+	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
 // A doubted row that is gone was either truncated or deleted later, which only the rest of the log can tell.
-// Past these bounds, or with no slot to spare, it counts as truncated, and may show as deleted twice.
+// So the reader runs on to the log's end, and then starts again from where it was.
+
 const (
-	foresightTime    = 20 * time.Second
-	foresightChanges = 500_000
+	// foreseenRows bounds the memory of one look ahead. The rows after those take another.
+	foreseenRows = 500_000
+	// fetchedRows bounds one lookup of them.
+	fetchedRows = 4096
 )
 
-// foresight is what a copy of the slot has read of the tables with every version, ahead of the reader.
+// foresight is what became of the doubted rows of the tables with every version, up to a position.
 type foresight struct {
 	through side.Position
-	changes map[side.RowID][]foreseen
-	count   int
-	spent   time.Duration
+	rows    map[side.RowID]*fate
+}
+
+// fate is what follows a row's doubted Puts.
+type fate struct {
+	table *record.Table
+	key   record.Key
+	// changes has each doubted Put, and the change after it. open says that the last has had none yet.
+	changes []foreseen
+	open    bool
+	// present says that the row was there when it was looked up.
+	present bool
 }
 
 type foreseen struct {
@@ -33,61 +45,92 @@ type foreseen struct {
 // findsRow reports whether the log shows that a change's key held a row.
 func findsRow(c side.Change) bool { return c.Existed || c.Kind == side.Delete && !c.Reread }
 
-// finds reports whether the first change of a row past a position finds it.
+// finds reports whether a row outlasted its last Put up to a position.
 func (f *foresight) finds(row side.RowID, past side.Position) bool {
-	i := slices.IndexFunc(f.changes[row], func(c foreseen) bool { return past.Before(c.at) })
-	return i >= 0 && f.changes[row][i].finds
+	known := f.rows[row]
+	if known == nil {
+		return false
+	} else if i := slices.IndexFunc(known.changes, func(c foreseen) bool { return past.Before(c.at) }); i >= 0 {
+		return known.changes[i].finds
+	}
+	return known.present
 }
 
-// extend reads from a position to the log's end.
-func (f *foresight) extend(ctx context.Context, s Source, from side.Position) {
-	if f.spent >= foresightTime || f.count >= foresightChanges {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, foresightTime-f.spent)
-	defer cancel()
-	if f.through = side.Later(f.through, from); f.changes == nil {
-		f.changes = map[side.RowID][]foreseen{}
-	}
-	began := time.Now()
-	if err := f.read(ctx, s); err != nil {
-		slog.InfoContext(ctx, "cannot tell whether the rows of a new partition were truncated or deleted", "why", err)
-	}
-	f.spent += time.Since(began)
-}
-
-func (f *foresight) read(ctx context.Context, s Source) error {
-	end, copies, err := s.Slot.horizon(ctx)
-	if err != nil || copies < 1 || end <= resumeAt(f.through) {
-		return err
-	}
-	h, err := s.Slot.newHelper(ctx)
-	if err != nil {
-		return err
-	}
-	defer h.close(ctx)
-	d := newDecoder(s, side.LogRequest{After: f.through})
-	for d.received < end {
-		err := h.ask(ctx, d.received, min(end, d.received+denseWindowBytes)).read(d, func() error { return f.note(d.takeBatch()) })
-		if err != nil && !errors.Is(err, errLargeTransactions) {
-			return err
-		}
-	}
-	return nil
-}
-
-func (f *foresight) note(b *batch) error {
-	if b == nil {
-		return nil
-	}
+// note takes a batch's changes. If it takes up the doubted ones, through rises to the batch's end.
+func (f *foresight) note(b *batch, takesUp bool) {
+	doubted := b.doubted
 	for _, c := range b.Changes {
-		if c.Kind <= side.Delete && c.Table != nil && c.Table.EveryVersion {
-			id := side.IDOf(c.Table, slices.Clone(c.Key))
-			f.changes[id], f.count = append(f.changes[id], foreseen{c.Position, findsRow(c)}), f.count+1
+		doubts := len(doubted) > 0 && doubted[0] == c.Position
+		if doubts {
+			doubted = doubted[1:]
+		}
+		if c.Kind > side.Delete || c.Table == nil || !c.Table.EveryVersion {
+			continue
+		}
+		known := f.rows[side.IDOf(c.Table, c.Key)]
+		if doubts = doubts && takesUp; doubts && known == nil {
+			known = &fate{table: c.Table, key: slices.Clone(c.Key)}
+			f.rows[side.IDOf(c.Table, known.key)] = known
+		}
+		if doubts || known != nil && known.open {
+			known.changes, known.open = append(known.changes, foreseen{c.Position, findsRow(c)}), doubts
 		}
 	}
-	if f.through = b.Through; f.count >= foresightChanges {
-		return errors.New("too many changes follow")
+	if takesUp {
+		f.through = b.Through
+	}
+}
+
+// lookUp notes which of the rows are there that no change has followed. Whatever has removed one of the others is in the log by then.
+func (f *foresight) lookUp(ctx context.Context, s Source) error {
+	open := map[*record.Table][]record.Key{}
+	for _, known := range f.rows {
+		if known.open {
+			open[known.table] = append(open[known.table], known.key)
+		}
+	}
+	for t, all := range open {
+		for keys := range slices.Chunk(all, fetchedRows) {
+			entries, _, err := s.Lookup(ctx, side.LookupRequest{Table: t, Keys: keys, KeysOnly: true, Glance: true})
+			if errors.Is(err, catalog.ErrChanged) { // its batch will say so
+				break
+			} else if err != nil {
+				return err
+			}
+			for i, key := range keys {
+				f.rows[side.IDOf(t, key)].present = entries[i].Row != nil
+			}
+		}
 	}
 	return nil
+}
+
+// foresee reads on from a batch that the log has just given, which is of no further use afterwards.
+func (l *Log) foresee(ctx context.Context, first *batch) (foresight, error) {
+	f := foresight{rows: map[side.RowID]*fate{}}
+	f.note(first, true)
+	born, through := births{loads: slices.Clone(l.births.loads)}, first.Through
+	readOn := func(takesUp bool) error {
+		head, err := Head(ctx, l.source.Slot.Pool)
+		for err == nil && through.Before(head) {
+			var b *batch
+			if b, err = l.take(ctx); err != nil {
+				break
+			}
+			if takesUp = takesUp && len(f.rows) < foreseenRows; takesUp {
+				if err = l.source.awaitVisible(ctx, b.transactions, &l.snapshot); err == nil {
+					err = born.doubt(ctx, l.source, b)
+				}
+			}
+			f.note(b, takesUp)
+			through = b.Through
+		}
+		return err
+	}
+	if err := readOn(true); err != nil {
+		return f, err
+	} else if err := f.lookUp(ctx, l.source); err != nil {
+		return f, err
+	}
+	return f, readOn(false)
 }

@@ -54,7 +54,7 @@ type Source struct {
 	lineage lineage
 }
 
-// Log is an open stream. It implements side.Log.
+// Log is an open stream.
 type Log struct {
 	source Source
 	// term is that of the primary whose log it is.
@@ -86,8 +86,7 @@ type Log struct {
 	running            sync.WaitGroup
 }
 
-// Open starts to read after request.After.
-func Open(ctx context.Context, source Source, request side.LogRequest) (*Log, error) {
+func open(ctx context.Context, source Source, request side.LogRequest) (*Log, error) {
 	source.lineage = lineageOf(source.Tables)
 	term, err := primary.Term(ctx, source.Slot.Pool)
 	if err != nil {
@@ -280,29 +279,20 @@ func (l *Log) report(ctx context.Context, s *stream) {
 	}
 }
 
-// Next returns the next batch once queries can see all of its transactions.
-func (l *Log) Next(ctx context.Context) (side.LogBatch, error) {
+// take returns the next batch as it was decoded.
+func (l *Log) take(ctx context.Context) (*batch, error) {
 	select {
 	case <-ctx.Done():
-		return side.LogBatch{}, ctx.Err()
+		return nil, ctx.Err()
 	case b, ok := <-l.batches:
 		if !ok {
-			return side.LogBatch{}, l.explain(ctx)
+			return nil, l.explain(ctx)
 		}
 		b.gather(ctx, l.batches, l.due)
 		if len(b.Changes) > 0 {
 			l.due = time.Now().Add(gatherTime)
 		}
-		if err := l.confirm(ctx, b.Through); err != nil {
-			return side.LogBatch{}, err
-		}
-		if err := l.source.finish(ctx, b, l.after, &l.snapshot, &l.births); err != nil {
-			return side.LogBatch{}, err
-		}
-		if err := context.Cause(l.term); err != nil {
-			return side.LogBatch{}, err
-		}
-		return b.LogBatch, nil
+		return b, l.confirm(ctx, b.Through)
 	}
 }
 
