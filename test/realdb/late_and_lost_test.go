@@ -47,29 +47,51 @@ func TestDriverMeetsTheRulesAndDefaultsThatTheSourceHasNow(t *testing.T) {
 }
 
 func TestRepairOfAnImportedRowMovesNoSequence(t *testing.T) {
-	m := migrate(t, setup{schema: "CREATE TABLE pay (id serial PRIMARY KEY, slip serial); INSERT INTO pay VALUES (DEFAULT, DEFAULT), (1000000, 1000000)"})
+	m := migrate(t, setup{schema: `CREATE SEQUENCE down INCREMENT -1; CREATE SEQUENCE invoices;
+		CREATE TABLE pay (id serial PRIMARY KEY, slip serial, back int DEFAULT nextval('down'), invoice text DEFAULT 'INV-' || nextval('invoices'));
+		INSERT INTO pay VALUES (DEFAULT, DEFAULT, DEFAULT, DEFAULT), (1000000, 1000000, -1000000, 'INV-1000000')`})
 	m.cutover()
 	m.cli.Ready()
+	m.awaitTrue("(SELECT count(imported) = 4 FROM _tidemark.counters)")
 	m.asAdmin("DELETE FROM pay WHERE id = 1000000")
-	m.loseTargetLogOf(func() { m.insert("pay", bson.M{"_id": 2, "slip": 2}) })
+	m.loseTargetLogOf(func() { m.insert("pay", bson.M{"_id": 2, "slip": 2, "back": -2, "invoice": "INV-2"}) })
 	m.startWorkers()
 	m.awaitBlocker("initiated again")
-	m.cli.Must("recopy")
+	m.cli.Must("recopy", "--highest", "pay_id_seq=0", "--highest", "pay_slip_seq=0", "--highest", "down=0", "--highest", "invoices=0")
 	m.rollback()
-	m.wantRows("SELECT nextval('pay_id_seq'), count(*) FROM pay", "(3,3)")
-	knownbug.Expect(t, "a repair moves a sequence outside the key to an imported number", "(1000001)", lacking("(3)", m.text("SELECT nextval('pay_slip_seq')")))
+	m.wantRows("SELECT nextval('pay_id_seq'), nextval('pay_slip_seq'), nextval('down'), nextval('invoices'), count(*) FROM pay", "(3,3,-3,3,3)")
 }
 
-func TestNumberThatOnlyALostLogHadIsNotGivenAgain(t *testing.T) {
+// loseNumber has the target give out the number 2 in a part of its log that is then lost.
+func loseNumber(t *testing.T) *migration {
 	m := migrate(t, setup{schema: "CREATE TABLE pay (id serial PRIMARY KEY); INSERT INTO pay DEFAULT VALUES"})
 	m.cutover()
 	m.loseTargetLogOf(func() {
 		m.insert("pay", bson.M{"_id": 2})
 		m.remove("pay", 2)
 	})
+	return m
+}
+
+func TestNumberThatOnlyALostLogHadIsNotGivenAgain(t *testing.T) {
+	m := loseNumber(t)
 	m.startWorkers()
 	m.awaitBlocker("initiated again")
-	m.cli.Must("recopy")
+	m.cli.Refused("number again: pay_id_seq", "recopy")
+	m.cli.Refused(`no sequence "pay"`, "recopy", "--highest", "pay=2")
+	m.cli.Refused("ends at 2147483647", "recopy", "--highest", "pay_id_seq=2147483648")
+	m.cli.Refused("with no table", "recopy", "pay", "--highest", "pay_id_seq=2")
+	m.cli.Must("recopy", "--highest", "pay_id_seq=2")
 	m.rollback()
-	knownbug.Expect(t, "a sequence gives again a number that only a lost log had", "(2)", lacking("(3)", m.text("SELECT nextval('pay_id_seq')")))
+	m.wantRows("SELECT nextval('pay_id_seq')", "(3)")
+}
+
+func TestRecopyThatFindsTheLogLostAsksForTheNumbers(t *testing.T) {
+	m := loseNumber(t)
+	m.cli.Must("recopy")
+	m.awaitBlocker("number again: pay_id_seq")
+	m.cli.Must("recopy", "--highest", "pay_id_seq=2100000000")
+	m.startWorkers()
+	m.rollback()
+	m.wantRows("SELECT nextval('pay_id_seq')", "(2100000001)")
 }

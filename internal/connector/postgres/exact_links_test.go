@@ -14,18 +14,17 @@ import (
 // layTraps gives some types operators that are always true, and has the server's own come last.
 func (f *fixture) layTraps(types ...string) {
 	f.Helper()
-	var traps strings.Builder
-	traps.WriteString("CREATE SCHEMA traps; GRANT USAGE ON SCHEMA traps TO PUBLIC;")
+	traps := "CREATE SCHEMA traps; GRANT USAGE ON SCHEMA traps TO PUBLIC;"
 	for _, typ := range types {
-		traps.WriteString(fmt.Sprintf("CREATE FUNCTION traps.always(%[1]s, %[1]s) RETURNS bool LANGUAGE sql IMMUTABLE RETURN true;", typ))
+		traps += fmt.Sprintf("CREATE FUNCTION traps.always(%[1]s, %[1]s) RETURNS bool LANGUAGE sql IMMUTABLE RETURN true;", typ)
 		for _, operator := range []string{"=", "<>", "<", "<=", ">=", ">"} {
-			traps.WriteString(fmt.Sprintf("CREATE OPERATOR traps.%s (LEFTARG = %[2]s, RIGHTARG = %[2]s, FUNCTION = traps.always);", operator, typ))
+			traps += fmt.Sprintf("CREATE OPERATOR traps.%s (LEFTARG = %[2]s, RIGHTARG = %[2]s, FUNCTION = traps.always);", operator, typ)
 		}
 	}
 	for _, user := range []string{pgtest.Migrator, pgtest.App} {
-		traps.WriteString(fmt.Sprintf("ALTER ROLE %s IN DATABASE %s SET search_path = traps, public, pg_catalog;", user, f.name))
+		traps += fmt.Sprintf("ALTER ROLE %s IN DATABASE %s SET search_path = traps, public, pg_catalog;", user, f.name)
 	}
-	f.admin(traps.String())
+	f.admin(traps)
 	f.side.Close()
 	f.side = f.open()
 }

@@ -26,6 +26,7 @@ func (f *fixture) costs(count string, work func()) int {
 }
 
 // Half of the rows have one value in every column of the key but the one that differs, and each column has an index of its own.
+// The key's index is loosely packed, so that it looks as much dearer to the planner as a large one does.
 func TestPopularValueInAnotherIndexSlowsNoSearchByKey(t *testing.T) {
 	const rows = 8000
 	const parts = `PARTITION BY HASH (a); CREATE TABLE t0 PARTITION OF t FOR VALUES WITH (MODULUS 2, REMAINDER 0);
@@ -39,7 +40,7 @@ func TestPopularValueInAnotherIndexSlowsNoSearchByKey(t *testing.T) {
 				popular := []any{0, 0, 0}
 				given := []any{"n", "n", "n"}
 				given[c.differs] = "g"
-				f := prepared(t, d, fmt.Sprintf(`CREATE TABLE t (a int8, b int8, c int8, PRIMARY KEY (%s)) %s;
+				f := prepared(t, d, fmt.Sprintf(`CREATE TABLE t (a int8, b int8, c int8, PRIMARY KEY (%s) WITH (fillfactor = 10)) %s;
 					INSERT INTO t SELECT %s FROM generate_series(1, %d) g, LATERAL (SELECT CASE WHEN g > %[4]d / 2 THEN g ELSE 0 END) AS v (n);
 					CREATE INDEX ON t (a); CREATE INDEX ON t (b); CREATE INDEX ON t (c); ANALYZE t`, c.key, c.parts, fmt.Sprintf("%s, %s, %s", given...), rows))
 				var keys []record.Key
@@ -54,7 +55,9 @@ func TestPopularValueInAnotherIndexSlowsNoSearchByKey(t *testing.T) {
 				wantLinear := func(what string, work func()) {
 					pages := f.costs("SELECT sum(idx_blks_hit + idx_blks_read)::int8 FROM pg_statio_user_indexes WHERE schemaname = 'public'", work)
 					entries := f.costs("SELECT sum(idx_tup_read)::int8 FROM pg_stat_user_indexes WHERE schemaname = 'public'", work)
-					f.require(max(pages, entries) < 10*rows, "%s read %d pages and %d entries of the indexes of %d rows", what, pages, entries, rows)
+					if max(pages, entries) > 10*rows {
+						f.Errorf("%s read %d pages and %d entries of the indexes of %d rows", what, pages, entries, rows)
+					}
 				}
 				wantLinear("the audit", func() { f.require(f.audited("t") == "", "a sound table failed its audit") })
 				wantLinear("a lookup", func() {

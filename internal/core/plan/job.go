@@ -52,6 +52,8 @@ type Job struct {
 	Spare map[string]Scrutiny `json:"spare,omitempty"`
 	// Excluded is a Reset's.
 	Excluded ExcludedChoice `json:"excluded,omitzero"`
+	// Numbers is a Reset's.
+	Numbers Numbers `json:"numbers,omitzero"`
 	// AfterCopy says that a Sweep follows the copy of its tables, which has just read every row.
 	AfterCopy bool `json:"after_copy,omitempty"`
 	// Repeated marks the Sweep that stands in for a scrub, which is never in a state.

@@ -19,6 +19,10 @@ type Noter interface {
 	Uncounted(ctx context.Context, t *record.Table) (bool, error)
 	// Recount takes each chunk of a scan of such a table, as if the target had inserted those rows.
 	Recount(ctx context.Context, t *record.Table, chunk Chunk) error
+	// Sequences lists those that it moves.
+	Sequences(ctx context.Context) ([]Sequence, error)
+	// CountThrough takes, by their names, how far the target has come in some of them, where its log no longer tells.
+	CountThrough(ctx context.Context, highest map[string]int64) error
 	// Advance comes before the side is sealed. It moves the sequences that could take too long then, and reports whether there were any.
 	Advance(ctx context.Context) (bool, error)
 	// Skip comes after the seal, if the target may have given out numbers of which nothing is known. It
@@ -31,4 +35,11 @@ type Noter interface {
 	NotDeleted(ctx context.Context, epoch uint64, t *record.Table, keys []record.Key) ([]record.Key, error)
 	// TakeDeletions calls handle with some of a table's keys at a time, and forgets each that it has handled.
 	TakeDeletions(ctx context.Context, epoch uint64, t *record.Table, handle func([]record.Key) error) error
+}
+
+// Sequence gives numbers up to End, or down to it.
+type Sequence struct {
+	Name     string
+	Descends bool
+	End      int64
 }

@@ -21,12 +21,16 @@ const awaitingDeletions = "it searches the log that replay had yet to read for d
 // presumedBytes is how much of a table is read for one call that notes its keys.
 const presumedBytes = 1 << 20
 
-// noteUnreadDeletions comes before a reset moves a shard's cursors to start. For what the log no longer has, it needs the job's choice.
+// noteUnreadDeletions comes before a reset moves a shard's cursors to start. For what the log no longer has, it needs the job's numbers and choice.
 func noteUnreadDeletions(ctx context.Context, now schedule.Situation, job plan.Job, shard int, start side.Positions, steps *duty.Steps) error {
 	if now.Direction.Standby.As.Noter == nil {
 		return nil
 	}
 	cursors, err := now.Direction.Standby.Cursors(ctx, shard)
+	if err != nil {
+		return err
+	}
+	sequences, err := countGivenNumbers(ctx, now.Direction.Standby.As.Noter, job.Numbers)
 	if err != nil {
 		return err
 	}
@@ -39,12 +43,14 @@ func noteUnreadDeletions(ctx context.Context, now schedule.Situation, job plan.J
 		unread := duty.Stretch{LogRequest: side.LogRequest{Stream: stream, After: after}, Through: head}
 		// A log ends at some of its entries, such as a new shard's, and goes on if it is opened from there.
 		err := unread.WhileMoving(func() error { return noteDeletions(ctx, now, &unread, steps) })
-		if err == nil && slices.ContainsFunc(now.Sides.Tables, (*record.Table).Excludes) {
+		if err == nil && (job.Numbers.Require(sequences) != nil || slices.ContainsFunc(now.Sides.Tables, (*record.Table).Excludes)) {
 			err = requireWhole(ctx, now.Direction.Live, stream, after)
 		}
 		if _, unreadable := errors.AsType[*plan.Fault](plan.Blame(err, true, stream)); unreadable {
 			slog.Warn("a part of the log could not be searched for deletions", "stream", stream, "after", unread.After, "error", err)
-			err = presumeDeletions(ctx, now, job.Excluded, steps)
+			if err = job.Numbers.Require(sequences); err == nil {
+				err = presumeDeletions(ctx, now, job.Excluded, steps)
+			}
 		}
 		if err != nil {
 			return err

@@ -48,3 +48,13 @@ func recountTable(ctx context.Context, source side.Side, t *record.Table, pace d
 	}
 	return err
 }
+
+// countGivenNumbers passes on the operator's numbers, and returns the sequences that a lost log would leave in doubt.
+func countGivenNumbers(ctx context.Context, source side.Noter, numbers plan.Numbers) ([]side.Sequence, error) {
+	if len(numbers.Highest) > 0 {
+		if err := source.CountThrough(ctx, numbers.Highest); err != nil {
+			return nil, fmt.Errorf("note the highest numbers: %w", err)
+		}
+	}
+	return source.Sequences(ctx)
+}

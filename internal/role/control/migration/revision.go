@@ -42,6 +42,8 @@ type Revision struct {
 	Asked, AsItIs bool
 	// Spare is that of the job which brings the tables over.
 	Spare map[string]plan.Scrutiny
+	// Numbers is for a Restart.
+	Numbers plan.Numbers
 	// Restart starts everything again from the head of the log.
 	Restart  bool
 	Excluded plan.ExcludedChoice
@@ -145,7 +147,7 @@ func (e Revised) revise(c *Change) {
 	}
 	if e.Restart {
 		c.Halt, c.Jobs, c.Bookmark = nil, nil, e.Bookmark
-		c.addJobForNewOrders(plan.Job{Kind: plan.Reset, Spare: e.Spare, Excluded: e.Excluded})
+		c.addJobForNewOrders(plan.Job{Kind: plan.Reset, Numbers: e.Numbers, Spare: e.Spare, Excluded: e.Excluded})
 		if e.AsItIs {
 			c.History = c.Generation
 		}

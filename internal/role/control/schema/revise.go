@@ -246,6 +246,7 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 			} else if err == nil {
 				r.Asked, r.AsItIs = true, slices.Contains(request.AcceptLoss, string(now.State.Live))
 				r.Excluded = request.Excluded
+				r.Numbers = numbersOf(request)
 				if !r.AsItIs {
 					r.Spare, err = s.scrutinies(now, r, request), f.spareLastCopies(ctx, now, s, request)
 				} else if r.Restart {
@@ -263,6 +264,9 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 // refuseRecopy has the refusals that need no look at the migration's tables.
 func (f *Follower) refuseRecopy(ctx context.Context, now schedule.Situation, request api.RecopyRequest) error {
 	if err := refuseOverExcluded(now, request); err != nil {
+		return err
+	}
+	if err := refuseOverNumbers(ctx, now, request); err != nil {
 		return err
 	}
 	switch {
