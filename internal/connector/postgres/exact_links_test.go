@@ -14,17 +14,18 @@ import (
 // layTraps gives some types operators that are always true, and has the server's own come last.
 func (f *fixture) layTraps(types ...string) {
 	f.Helper()
-	traps := "CREATE SCHEMA traps; GRANT USAGE ON SCHEMA traps TO PUBLIC;"
+	var traps strings.Builder
+	traps.WriteString("CREATE SCHEMA traps; GRANT USAGE ON SCHEMA traps TO PUBLIC;")
 	for _, typ := range types {
-		traps += fmt.Sprintf("CREATE FUNCTION traps.always(%[1]s, %[1]s) RETURNS bool LANGUAGE sql IMMUTABLE RETURN true;", typ)
+		traps.WriteString(fmt.Sprintf("CREATE FUNCTION traps.always(%[1]s, %[1]s) RETURNS bool LANGUAGE sql IMMUTABLE RETURN true;", typ))
 		for _, operator := range []string{"=", "<>", "<", "<=", ">=", ">"} {
-			traps += fmt.Sprintf("CREATE OPERATOR traps.%s (LEFTARG = %[2]s, RIGHTARG = %[2]s, FUNCTION = traps.always);", operator, typ)
+			traps.WriteString(fmt.Sprintf("CREATE OPERATOR traps.%s (LEFTARG = %[2]s, RIGHTARG = %[2]s, FUNCTION = traps.always);", operator, typ))
 		}
 	}
 	for _, user := range []string{pgtest.Migrator, pgtest.App} {
-		traps += fmt.Sprintf("ALTER ROLE %s IN DATABASE %s SET search_path = traps, public, pg_catalog;", user, f.name)
+		traps.WriteString(fmt.Sprintf("ALTER ROLE %s IN DATABASE %s SET search_path = traps, public, pg_catalog;", user, f.name))
 	}
-	f.admin(traps)
+	f.admin(traps.String())
 	f.side.Close()
 	f.side = f.open()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -43,12 +44,13 @@ func dropOwnDefaults(ctx context.Context, conn *pgx.Conn, users []string) (had b
 		return false, err
 	}
 	// Two sessions that alter one role at once would fail. No standby is waited for, since a read may be waiting for this.
-	sql := `BEGIN READ WRITE, ISOLATION LEVEL READ COMMITTED; SET LOCAL ROLE NONE; SET LOCAL synchronous_commit = local;
-		SELECT pg_catalog.pg_advisory_xact_lock(pg_catalog.hashtextextended('tidemark defaults', 0));`
+	var sql strings.Builder
+	sql.WriteString(`BEGIN READ WRITE, ISOLATION LEVEL READ COMMITTED; SET LOCAL ROLE NONE; SET LOCAL synchronous_commit = local;
+		SELECT pg_catalog.pg_advisory_xact_lock(pg_catalog.hashtextextended('tidemark defaults', 0));`)
 	for _, name := range names {
-		sql += fmt.Sprintf("ALTER ROLE SESSION_USER RESET %s; ALTER ROLE SESSION_USER IN DATABASE %s RESET %[1]s;", name, pgx.Identifier{database}.Sanitize())
+		sql.WriteString(fmt.Sprintf("ALTER ROLE SESSION_USER RESET %s; ALTER ROLE SESSION_USER IN DATABASE %s RESET %[1]s;", name, pgx.Identifier{database}.Sanitize()))
 	}
-	if err := conn.PgConn().Exec(ctx, sql+"COMMIT").Close(); err != nil {
+	if err := conn.PgConn().Exec(ctx, sql.String()+"COMMIT").Close(); err != nil {
 		return true, fmt.Errorf("reset the %s of the migration's user, which hides the server's from the gateway: %w", list(names), err)
 	}
 	return true, nil

@@ -55,12 +55,9 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 		}
 	}()
 	for i := 0; i < count && !d.Broken(); i++ {
-		kind, name := d.Number(), d.Bytes()
-		var by *record.Lookup
-		if kind == wire.KindGetBy {
-			kind, by = uint64(record.Get), new(record.Lookup)
-		}
-		if kind > uint64(record.Delete) || len(name) == 0 {
+		op, known := opOfKind(d.Number())
+		name := d.Bytes()
+		if !known || len(name) == 0 {
 			return wire.Errorf(wire.CodeInvalid, "ops[%d] needs a known kind and a table", i)
 		}
 		table := v.tables[string(name)]
@@ -81,7 +78,8 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 			placed = true
 			swelling <- struct{}{}
 		}
-		t.ops[i] = record.Op{Kind: record.OpKind(kind), Table: table, By: by}
+		op.Table = table
+		t.ops[i] = op
 		if refusal := t.readOp(v, &d, i); refusal != nil {
 			return refusal
 		}
@@ -103,6 +101,14 @@ func (g *gateway) decode(v *view, t *txn) *wire.Error {
 	}
 	t.view, t.given, t.writes = v, t.ops, t.ops.Writes()
 	return g.recount(t)
+}
+
+// opOfKind returns an empty op of a kind that a request gives.
+func opOfKind(kind uint64) (op record.Op, known bool) {
+	if kind == wire.KindGetBy {
+		return record.Op{Kind: record.Get, By: new(record.Lookup)}, true
+	}
+	return record.Op{Kind: record.OpKind(kind)}, kind <= uint64(record.Delete)
 }
 
 // judgeMix refuses a transaction that has tables outside the migration which no one side can serve with the rest.
