@@ -50,14 +50,28 @@ func OpenLive(ctx context.Context, live side.Side, state *plan.State) error {
 		if state.Switch.Decision == plan.Commit {
 			return openSealed(ctx, live, shard, state.Attempt)
 		}
-		if yielded := state.Switch.Yielded; len(yielded) > 0 {
-			if err := live.As.Yielder.Yield(ctx, state.Attempt, yielded); err != nil {
-				return err
-			}
+		if err := yield(ctx, live, shard, state); err != nil {
+			return err
 		}
 		_, err := live.MoveFence(ctx, shard, side.Fence{Attempt: state.Attempt, Step: side.Live})
 		return err
 	})
+}
+
+// yield puts away the collections of a decided leave. An attempt that has taken that one's place may never have closed the side.
+func yield(ctx context.Context, live side.Side, shard int, state *plan.State) error {
+	if len(state.Switch.Yielded) == 0 {
+		return nil
+	}
+	closed := side.Fence{Attempt: state.Attempt, Step: side.Closed}
+	fence, err := live.Fence(ctx, shard)
+	if err == nil && fence != closed && fence.Admits(closed) {
+		err = CloseLeft(ctx, live, state.Attempt)
+	}
+	if err != nil {
+		return err
+	}
+	return live.As.Yielder.Yield(ctx, state.Attempt, state.Switch.Yielded)
 }
 
 // settle repeats a step on each shard until the shard has answered.

@@ -159,3 +159,29 @@ func TestAShardThatLosesItsClosingIsFencedAndGetsNoCursors(t *testing.T) {
 		}
 	})
 }
+
+// yielder notes the fence under which it is asked to yield.
+type yielder struct {
+	side.Yielder
+	store side.Side
+	under side.Fence
+}
+
+func (y *yielder) Yield(ctx context.Context, _ uint64, _ []string) (err error) {
+	y.under, err = y.store.Fence(ctx, 0)
+	return err
+}
+
+func TestASideYieldsWhileClosedThoughAnotherAttemptHasClosedIt(t *testing.T) {
+	story(t, func(t *testing.T, p *memtest.Pair) {
+		_, err := fence(t, p, 1)
+		p.Must(err)
+		live, y := side.Side{Store: p.Live.Store, As: new(*p.Live.As)}, &yielder{store: p.Live}
+		live.As.Yielder = y
+		p.Must(switchover.OpenLive(t.Context(), live, &plan.State{Attempt: 2, Switch: &plan.Switch{Decision: plan.Abort, Yielded: []string{"left"}}}))
+		if want := (side.Fence{Attempt: 2, Step: side.Closed}); y.under != want {
+			t.Errorf("it yields under %v, and so does nothing; want %v", y.under, want)
+		}
+		p.Must(p.Try(p.Live, p.PutOp(1, 1)))
+	})
+}

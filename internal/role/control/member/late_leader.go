@@ -35,7 +35,7 @@ func (m *Member) ignoreLateLeaders(ctx context.Context) {
 	}
 	defer peers.CloseIdleConnections()
 	server := m.server()
-	for retry.Sleep(ctx, probeInterval) == nil {
+	for retry.Sleep(ctx, probeInterval) == nil { //nolint:forbidigo // A member runs before there is a record for a chore to read.
 		if term := server.Term(); server.Leader() == server.MemberID() {
 			m.ledTerm.Store(term)
 		}

@@ -66,3 +66,19 @@ func TestLossOnTheSourceOutlastsARescue(t *testing.T) {
 	s.then(migration.StrandedListed{Attempt: attempt}, migration.TargetRejoined{Attempt: attempt})
 	s.want(s.Halt.Is(plan.LiveDataLost) && s.Rescue == nil, true)
 }
+
+func TestARescueThatIsGivenUpStillYieldsWhatALeaveHasGivenBack(t *testing.T) {
+	for _, commits := range []bool{false, true} {
+		s := ready(t)
+		s.cutOver()
+		s.then(s.begin(""))
+		s.Switch.Decision, s.Switch.Yielded = plan.Abort, []string{"b"}
+		s.then(s.beginRescue())
+		if attempt := migration.AttemptOf(s.State); commits {
+			s.then(migration.SwitchFenced{Attempt: attempt, Rescue: &plan.Rescue{}})
+		} else {
+			s.then(migration.SwitchGivenUp{Attempt: attempt})
+		}
+		s.want(len(s.Switch.Yielded) == 1, !commits)
+	}
+}

@@ -53,7 +53,11 @@ func (e SwitchBegun) apply(c *Change) error {
 	if c.Attempt+1 != e.Number || !ready || c.Rescue != nil {
 		return ErrOvertaken
 	}
-	c.Attempt, c.Switch = e.Number, &plan.Switch{Generation: c.Generation, Began: e.At.UTC(), Overtime: e.Overtime}
+	begun := &plan.Switch{Generation: c.Generation, Began: e.At.UTC(), Overtime: e.Overtime}
+	if c.Switch != nil { // If this one is given up, the target must not open with them.
+		begun.Yielded = c.Switch.Yielded
+	}
+	c.Attempt, c.Switch = e.Number, begun
 	if e.Request == "" || c.Pause.Request != e.Request {
 		c.Pause = plan.Pause{Request: e.Request}
 	}
@@ -95,7 +99,7 @@ func (e SwitchFenced) apply(c *Change) error {
 		e.Leaving.revise(c)
 		return nil
 	}
-	c.Jobs = nil
+	c.Jobs, c.Switch.Yielded = nil, nil
 	c.noteMovesDone(0) // those that needed no job, or were made on a live target
 	c.Generation++
 	c.Switch.Decision, c.Live, c.Epoch, c.Request = plan.Commit, c.Live.Other(), e.Attempt.Number, c.Pause.Request

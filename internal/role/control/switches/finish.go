@@ -38,7 +38,7 @@ type Finisher struct{ *duty.Connections }
 // CarryOut carries out the decided attempt, if there is one, and calls opened
 // once the live side serves.
 func (f Finisher) CarryOut(caller context.Context, opened func()) (err error) {
-	if state := f.Records.Latest().State; state.Switch != nil && len(state.Switch.Yielded) > 0 {
+	if state := f.Records.Latest().State; state.Switch != nil && state.Switch.Decision == plan.Abort && len(state.Switch.Yielded) > 0 {
 		late := time.AfterFunc(releaseAfter, func() { f.releaseYielded(caller, state) })
 		defer func() {
 			if late.Stop() && err != nil {
@@ -76,7 +76,7 @@ func (f Finisher) carryOut(ctx context.Context, d plan.Direction, state *plan.St
 // releaseYielded opens the tables of a decided leave on the source, without the target. That is closed, and yields them before it opens again.
 func (f Finisher) releaseYielded(ctx context.Context, state *plan.State) {
 	err := f.Alone(ctx, state, side.Source, func(ctx context.Context, p *plan.Plan, source side.Side) error {
-		if _, err := source.MoveFence(ctx, 0, side.Fence{Attempt: state.Attempt, Step: side.Standby}); err != nil {
+		if _, err := source.MoveFence(ctx, 0, side.Fence{Attempt: state.Attempt, Step: side.Standby}); err != nil { //nolint:forbidigo // It is a step of the switch, and a refusal must end it.
 			return err
 		}
 		strays, err := source.As.TableFencer.Strays(ctx)
