@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/prereq"
 	"github.com/tidemark/tidemark/test/faults/load"
@@ -26,6 +27,7 @@ func needNamespaces(t *testing.T) {
 func TestWorkerThatIsCutOffFromTheStoresLosesItsFeeds(t *testing.T) {
 	if os.Getpid() != 1 {
 		needNamespaces(t)
+		budget.Admit(t, 3)
 		again := site.Isolated(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v")
 		again.Env = append(os.Environ(), "GOMAXPROCS=4", "SITE_DIR="+t.TempDir())
 		output, err := again.CombinedOutput()

@@ -47,7 +47,7 @@ func (m *migration) awaitBalancer(shard int, collections ...string) {
 }
 
 func TestBalancerMovesChunksInBothDirections(t *testing.T) {
-	m := prepare(t, setup{schema: wideAcct, file: "max_rate: 50KB\n", mongo: mongotest.Options{
+	m := prepare(t, setup{busy: true, schema: wideAcct, file: "max_rate: 50KB\n", mongo: mongotest.Options{
 		// A move's recipient waits for the example's transactions, which wait for the donor. By default
 		// both give up after 500 ms, so which does is a matter of luck. Here it is always the transaction.
 		Shards: 2, Args: []string{"--setParameter", "orphanCleanupDelaySecs=0", "--setParameter", "migrationLockAcquisitionMaxWaitMS=20000"},

@@ -9,7 +9,7 @@ import (
 
 // A commit that the example gives up on is visible, though no standby has it, and the next try finds its id.
 func TestExampleAcknowledgesNoResentTransferThatTheSynchronousStandbyLacks(t *testing.T) {
-	m := prepare(t, setup{})
+	m := prepare(t, setup{busy: true})
 	standby := m.pg.NewStandby(t, "standby", "cluster_name = standby")
 	m.asAdmin("ALTER SYSTEM SET synchronous_standby_names = standby", "SELECT pg_reload_conf()")
 	b := m.openBank(m.pg.URL(pgtest.App))

@@ -43,7 +43,7 @@ func (m *migration) switchAmid(l *losses) {
 }
 
 func TestTheExampleAppliesEachTransferOnceThoughRepliesAreLost(t *testing.T) {
-	m := prepare(t, setup{mongo: sharded})
+	m := prepare(t, setup{busy: true, mongo: sharded})
 	var l losses
 	m.target.AppURL = lossy.Through(t, m.target.AppURL, losing("transfers", &l.target))
 	// A prepared statement would name its table only once.

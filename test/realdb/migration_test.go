@@ -22,8 +22,12 @@ const acct = `
 	CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, note text);
 	INSERT INTO acct SELECT g, 0, 'x' FROM generate_series(1, 1000) g;`
 
-// coresBesideMongoDB is about what PostgreSQL and the nodes keep busy.
-const coresBesideMongoDB = 0.75
+const (
+	// coresBesideMongoDB is what PostgreSQL and the nodes need, with one writer at most.
+	coresBesideMongoDB = 1.25
+	// coresForTraffic is what the example's transfers add.
+	coresForTraffic = 2
+)
 
 // setup is what a test needs beyond the usual.
 type setup struct {
@@ -34,6 +38,8 @@ type setup struct {
 	// up has flags for `tidemark up`, and file has lines for the migration file.
 	up   []string
 	file string
+	// busy says that several clients will write as fast as they can.
+	busy bool
 }
 
 // migration is two databases, a cluster, and the test that judges them.
@@ -58,7 +64,11 @@ func prepare(t *testing.T, s setup) *migration {
 }
 
 func prepareNow(t *testing.T, s setup) *migration {
-	budget.Admit(t, coresBesideMongoDB+s.mongo.Cores())
+	cores := coresBesideMongoDB + s.mongo.Cores()
+	if s.busy {
+		cores += coresForTraffic
+	}
+	budget.Admit(t, cores)
 	m := &migration{T: t, fileLines: s.file, mongo: mongotest.New(t, s.mongo)}
 	m.pg, m.target = pgtest.NewWith(t, s.postgres), m.mongo.Database(t)
 	m.sourceURL, m.targetURL = m.pg.URL(pgtest.Migrator), m.target.MigratorURL

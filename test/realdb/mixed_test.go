@@ -81,7 +81,7 @@ func TestBooksOfTheMixedRunShowEachKindOfFault(t *testing.T) {
 
 func beginMixedRun(t *testing.T, seed uint64) *mixedRun {
 	const columns = " (id bigint PRIMARY KEY, n int NOT NULL)"
-	m := prepare(t, setup{schema: "CREATE TABLE acct" + columns + "; CREATE TABLE jobs" + columns + "; CREATE TABLE notes" + columns +
+	m := prepare(t, setup{busy: true, schema: "CREATE TABLE acct" + columns + "; CREATE TABLE jobs" + columns + "; CREATE TABLE notes" + columns +
 		"; CREATE TABLE pay" + columns + " PARTITION BY RANGE (id)"})
 	r := &mixedRun{
 		books: &books{migration: m, ranges: map[string][]int{"acct": {0}, "jobs": {0}, "notes": {0}}, left: map[string]bool{}},

@@ -14,7 +14,7 @@ import (
 
 // A sharded cluster gives no post-images, and here no snapshot of when replay stopped either.
 func TestRollbackAfterAnOutageThatOutlastsMongoDBsSnapshots(t *testing.T) {
-	m := prepare(t, setup{mongo: sharded})
+	m := prepare(t, setup{busy: true, mongo: sharded})
 	b := m.openBank(m.pg.URL(pgtest.App))
 	m.start()
 	b.switchTo("target")

@@ -31,7 +31,7 @@ func (m *migration) rollBackWith(flags ...string) (report api.SwitchReport) {
 }
 
 func TestRollbackGetsPastAFrozenRouterAndALongLag(t *testing.T) {
-	m := prepare(t, setup{mongo: mongotest.Options{Shards: 2, Members: 1}})
+	m := prepare(t, setup{busy: true, mongo: mongotest.Options{Shards: 2, Members: 1}})
 	healthy, sick := m.mongo.Routers[1], m.mongo.Routers[0]
 	m.target.AppURL = m.target.URLThrough(mongotest.AppUser, healthy)
 	b := m.openBank(m.pg.URL(pgtest.App))

@@ -36,7 +36,7 @@ func (m *migration) keepMovingChunks(collections ...string) (stop func() (moved 
 }
 
 func TestShardedTargetWithMovingChunksAndAFailover(t *testing.T) {
-	m := prepare(t, setup{schema: wideAcct, file: slowRate, mongo: mongotest.Options{
+	m := prepare(t, setup{busy: true, schema: wideAcct, file: slowRate, mongo: mongotest.Options{
 		Shards: 2, Members: 3, Args: []string{"--setParameter", "orphanCleanupDelaySecs=0"},
 	}})
 	b := m.openBank(m.pg.URL(pgtest.App))
@@ -69,7 +69,7 @@ func TestShardedTargetWithMovingChunksAndAFailover(t *testing.T) {
 
 func TestPostgresCrashesAtEveryStage(t *testing.T) {
 	onEachVersion(t, func(t *testing.T, postgres pgtest.Options) {
-		m := prepare(t, setup{postgres: postgres, schema: wideAcct, file: slowRate})
+		m := prepare(t, setup{busy: true, postgres: postgres, schema: wideAcct, file: slowRate})
 		b := m.openBank(m.pg.URL(pgtest.App))
 		m.start()
 		m.awaitCopying()
@@ -100,7 +100,7 @@ func TestPromotionWithAFailoverSlotCopiesNothingAgain(t *testing.T) {
 	t.Parallel()
 	for _, live := range []string{"source", "target"} {
 		t.Run(live+" live", func(t *testing.T) {
-			m := prepare(t, setup{})
+			m := prepare(t, setup{busy: true})
 			standby := m.pg.NewStandby(t, "standby", "hot_standby_feedback = on", "sync_replication_slots = on", "cluster_name = standby")
 			m.asAdmin("ALTER SYSTEM SET synchronized_standby_slots = standby", "ALTER SYSTEM SET synchronous_standby_names = standby", "SELECT pg_reload_conf()")
 			m.sourceURL = bothHosts(pgtest.Migrator, m.pg, standby)

@@ -35,7 +35,7 @@ func TestTransfersThroughSwitches(t *testing.T) {
 	t.Parallel()
 	for name, mongo := range map[string]mongotest.Options{"one member": {}, "three members": replicaSet, "sharded": sharded} {
 		t.Run(name, func(t *testing.T) {
-			m := prepare(t, setup{mongo: mongo})
+			m := prepare(t, setup{busy: true, mongo: mongo})
 			for n := range *otherTables {
 				m.sql(fmt.Sprintf("CREATE TABLE t%d (id bigint PRIMARY KEY, n bigint, s text); INSERT INTO t%[1]d VALUES (1, 1, 'x')", n))
 			}
@@ -154,7 +154,7 @@ func TestTransfersThroughFaults(t *testing.T) {
 		"MongoDB":              {steppingDown, killingMongoPrimary},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := setup{up: []string{"--control-nodes", "3", "--gateways", "2"}}
+			s := setup{busy: true, up: []string{"--control-nodes", "3", "--gateways", "2"}}
 			if name == "MongoDB" {
 				s.mongo = replicaSet
 			}

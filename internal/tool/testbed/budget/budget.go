@@ -1,11 +1,12 @@
-// Package budget shares the machine's cores among the tests of every process, so that no switch is given up
-// because the suite has starved it.
+// Package budget shares the machine's cores among the tests of every process, and binds each test's processes
+// to its own, so that no switch is given up because the suite has starved it.
 //
 // A core is a few files, and a test holds some of them locked. The locks end with their process. Only the cores
 // that a process may run on count, so runs that are pinned to different cores do not wait for one another.
 package budget
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -23,101 +26,121 @@ import (
 
 const (
 	sharesPerCore = 4
-	pollInterval  = 20 * time.Millisecond
-	// spare is the part of the cores that is to stay idle, since a rig under traffic keeps twice as many busy as one at rest.
-	spare = 0.2
+	// sharedWidth is the least number of cores that anything runs on. With one, no two threads would ever race.
+	sharedWidth  = 2
+	pollInterval = 20 * time.Millisecond
 )
+
+// OverbookVariable names a factor above 1 that has the tests run under load: so many times more at once, and none bound.
+const OverbookVariable = "TIDEMARK_TEST_OVERBOOK"
 
 // Pool is some cores, as one process sees them.
 type Pool struct {
-	dir   string
-	cores []int
-	// idle measures how many of the cores are doing nothing.
-	idle func(cores []int) (float64, error)
+	dir      string
+	cores    Cores
+	overbook float64
 	// first lets one caller at a time into the line, so the processes take turns.
-	first sync.Mutex
+	first turnstile
 }
 
 // Machine returns the cores that this process may use.
 var Machine = sync.OnceValue(func() *Pool {
-	cores := allowedCores()
+	overbook, err := strconv.ParseFloat(cmp.Or(os.Getenv(OverbookVariable), "1"), 64)
+	if err != nil {
+		panic(fmt.Errorf("%s: %w", OverbookVariable, err))
+	}
 	return &Pool{
-		dir:   fmt.Sprint("/tmp/tidemark-cores-", os.Getuid()), // Not under $TMPDIR, which differs between runs.
-		cores: cores[:min(len(cores), runtime.GOMAXPROCS(0))],
-		idle:  idleCores,
+		dir:      fmt.Sprint("/tmp/tidemark-cores-", os.Getuid()), // Not under $TMPDIR, which differs between runs.
+		cores:    allowed[:min(len(allowed), runtime.GOMAXPROCS(0))],
+		overbook: overbook,
 	}
 })
 
 // Cores counts the pool's cores.
 func (p *Pool) Cores() int { return len(p.cores) }
 
-// Take waits for its turn and then for so many cores to be free and idle, or for all if there are fewer. Nobody passes a caller
-// that waits, so light ones cannot starve a heavy one. A caller must not call Take again before release.
-func (p *Pool) Take(ctx context.Context, cores float64) (release func(), err error) {
-	p.first.Lock()
-	defer p.first.Unlock()
+// shape returns on how many cores a caller runs, and how many shares of each it holds.
+func (p *Pool) shape(count float64) (width, shares int) {
+	if count /= max(p.overbook, 1); count > 1 {
+		return min(int(math.Ceil(count)), len(p.cores)), sharesPerCore
+	}
+	width = min(sharedWidth, len(p.cores))
+	return width, int(math.Ceil(count * sharesPerCore / float64(width)))
+}
+
+// Held returns how much of the pool a caller takes up that asks for count cores.
+func (p *Pool) Held(count float64) float64 {
+	width, shares := p.shape(count)
+	return float64(width*shares) / sharesPerCore
+}
+
+// Take waits for its turn and then for cores. A caller that asks for more than one gets whole cores of its own, or
+// all if there are fewer. Any other shares a pair with its like.
+//
+// Of one process's callers the heaviest goes first, since it tends to run longest. Nobody passes the caller whose
+// turn it is, so light ones cannot starve a heavy one. A caller must not call Take again before release.
+func (p *Pool) Take(ctx context.Context, count float64) (cores Cores, release func(), err error) {
+	p.first.enter(count, 1)
+	defer p.first.leave()
 	ticket, err := p.joinLine()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer ticket.leave()
-	shares := min(int(math.Ceil(cores*sharesPerCore)), len(p.cores)*sharesPerCore)
 	for {
 		first, err := ticket.isFirst()
 		if first {
-			release, err = p.tryIdleShares(shares)
+			cores, release, err = p.tryCores(p.shape(count))
+		}
+		if p.overbook > 1 {
+			cores = nil
 		}
 		if release != nil || err != nil {
-			return release, err
+			return cores, release, err
 		}
 		if err := retry.Sleep(ctx, pollInterval); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 }
 
-// tryIdleShares leaves free shares alone while the cores are busier than their holders said. If nobody holds
-// any, the load is another program's, and may never end.
-func (p *Pool) tryIdleShares(count int) (release func(), err error) {
-	if release, err = p.tryShares(count); release == nil {
-		return nil, err
+// tryCores takes all or none, since a pool that has only some of the same cores has another line.
+// It prefers cores that are partly taken, which leaves whole ones for those that need them.
+func (p *Pool) tryCores(width, shares int) (cores Cores, release func(), err error) {
+	free := map[int][]*os.File{}
+	defer func() {
+		for _, files := range free {
+			unlock(files)
+		}
+	}()
+	for _, core := range p.cores {
+		for share := range sharesPerCore {
+			file, err := tryLock(filepath.Join(p.dir, fmt.Sprint(core, ".", share)), os.O_CREATE)
+			if err != nil {
+				return nil, nil, err
+			} else if file != nil {
+				free[core] = append(free[core], file)
+			}
+		}
+		if len(free[core]) >= shares {
+			cores = append(cores, core)
+		}
 	}
-	idle, err := p.idle(p.cores)
-	if err == nil && idle >= float64(count)/sharesPerCore+spare*float64(len(p.cores)) {
-		return release, nil
+	if len(cores) < width {
+		return nil, nil, nil
 	}
-	var others func()
-	if err == nil {
-		others, err = p.tryShares(len(p.cores)*sharesPerCore - count)
-	}
-	if others == nil {
-		release()
-		return nil, err
-	}
-	others()
-	return release, nil
-}
-
-// tryShares takes all or none, since a pool that has only some of the same cores has another line.
-func (p *Pool) tryShares(count int) (release func(), err error) {
+	slices.SortStableFunc(cores, func(a, b int) int { return len(free[a]) - len(free[b]) })
 	var held []*os.File
-	release = func() {
-		for _, file := range held {
-			_ = file.Close() // Nothing was written.
-		}
+	for _, core := range cores[:width] {
+		held, free[core] = append(held, free[core][:shares]...), free[core][shares:]
 	}
-	for i := 0; i < len(p.cores)*sharesPerCore && len(held) < count && err == nil; i++ {
-		var file *os.File
-		name := fmt.Sprint(p.cores[i/sharesPerCore], ".", i%sharesPerCore)
-		if file, err = tryLock(filepath.Join(p.dir, name), os.O_CREATE); file != nil {
-			held = append(held, file)
-		}
+	return cores[:width], func() { unlock(held) }, nil
+}
+
+func unlock(files []*os.File) {
+	for _, file := range files {
+		_ = file.Close() // Nothing was written.
 	}
-	if len(held) < count {
-		release()
-		return nil, err
-	}
-	return release, nil
 }
 
 // tryLock returns no file if another has the lock.

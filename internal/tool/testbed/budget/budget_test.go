@@ -2,25 +2,25 @@ package budget
 
 import (
 	"context"
-	"math"
 	"os"
 	"path/filepath"
-	"sync/atomic"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 )
 
 // Each Pool stands for a process: a lock belongs to an open file, and not to the process that opened it.
-func take(t *testing.T, dir string, cores float64, allowed ...int) <-chan func() {
-	return takeFrom(t, &Pool{dir: dir, cores: allowed, idle: func([]int) (float64, error) { return math.Inf(1), nil }}, cores)
+func take(t *testing.T, dir string, count float64, cores ...int) <-chan func() {
+	return takeFrom(t, &Pool{dir: dir, cores: cores}, count)
 }
 
-func takeFrom(t *testing.T, p *Pool, cores float64) <-chan func() {
+func takeFrom(t *testing.T, p *Pool, count float64) <-chan func() {
 	taken := make(chan func(), 1)
 	go func() {
-		release, err := p.Take(t.Context(), cores)
+		_, release, err := p.Take(t.Context(), count)
 		if err == nil {
 			taken <- release
 		} else if t.Context().Err() == nil {
@@ -76,15 +76,51 @@ func TestCallersWaitOnlyForTheCoresThatTheyMayUse(t *testing.T) {
 	granted(t, all)()
 }
 
-func TestBusyCoresAreGivenOnlyToTheFirstCaller(t *testing.T) {
-	var idle atomic.Int64
-	p := &Pool{dir: t.TempDir(), cores: []int{0, 1, 2, 3}, idle: func([]int) (float64, error) { return float64(idle.Load()), nil }}
-	defer granted(t, takeFrom(t, p, 1))()
-	second := takeFrom(t, p, 1)
-	idle.Store(1)
-	waits(t, p.dir, 1, second)
-	idle.Store(2)
-	granted(t, second)()
+func mustTake(t *testing.T, p *Pool, count float64, want ...int) (release func()) {
+	t.Helper()
+	cores, release, err := p.Take(t.Context(), count)
+	if err != nil || !slices.Equal(cores, want) {
+		t.Fatalf("%g cores: got %v, want %v: %v", count, cores, want, err)
+	}
+	t.Cleanup(release)
+	return release
+}
+
+func TestHeavyCallersGetWholeCoresAndLightOnesShareAPair(t *testing.T) {
+	p := &Pool{dir: t.TempDir(), cores: []int{0, 1, 2, 3, 4}}
+	release := mustTake(t, p, 2.5, 0, 1, 2)
+	mustTake(t, p, 0.5, 3, 4)
+	release()
+	mustTake(t, p, 1, 3, 4)
+	mustTake(t, p, 1.5, 0, 1)
+	waits(t, p.dir, 1, takeFrom(t, p, 2))
+}
+
+func TestOverbookedCallersAreMoreAndUnbound(t *testing.T) {
+	p := &Pool{dir: t.TempDir(), cores: []int{0, 1}, overbook: 2}
+	mustTake(t, p, 2)
+	mustTake(t, p, 2)
+	waits(t, p.dir, 1, takeFrom(t, p, 2))
+}
+
+func TestHeaviestCallerOfAProcessGoesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s turnstile
+		var order []float64
+		s.enter(0, 1)
+		for _, weight := range []float64{1, 6, 2} {
+			go func() {
+				s.enter(weight, 1)
+				defer s.leave()
+				order = append(order, weight)
+			}()
+			synctest.Wait()
+		}
+		s.leave()
+		if synctest.Wait(); !slices.Equal(order, []float64{6, 2, 1}) {
+			t.Errorf("the order was %v", order)
+		}
+	})
 }
 
 func TestTicketOfADeadProcessHoldsNobodyUp(t *testing.T) {
@@ -105,13 +141,13 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(dir)
-	Machine = func(p *Pool) func() *Pool { return func() *Pool { return p } }(&Pool{dir: dir, cores: []int{0}, idle: idleCores})
+	Machine = func(p *Pool) func() *Pool { return func() *Pool { return p } }(&Pool{dir: dir, cores: allowed[:1]})
 	Run(m)
 }
 
 // More tests wait than -parallel allows, while the one that has every core asks for more and runs parallel subtests.
 func TestSecondRigsAndSubtestsNeverWait(t *testing.T) {
-	for range 2 * cap(atOnce) {
+	for range 2 * atOnce {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			Admit(t, 1)
@@ -129,9 +165,9 @@ func TestAdmittedTestHoldsItsCoresUntilItEnds(t *testing.T) {
 		Admit(t, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*pollInterval)
 		defer cancel()
-		if _, err := Machine().Take(ctx, 0.25); err == nil {
+		if _, _, err := Machine().Take(ctx, 0.25); err == nil {
 			t.Fatal("a core was given twice")
 		}
 	})
-	granted(t, take(t, Machine().dir, 1, 0))()
+	granted(t, take(t, Machine().dir, 1, allowed[0]))()
 }

@@ -4,11 +4,13 @@ package budget
 
 import "runtime"
 
-func allowedCores() (cores []int) {
+func threadCores() (cores Cores) {
 	for core := range runtime.NumCPU() {
 		cores = append(cores, core)
 	}
 	return cores
 }
 
-func idleCores(cores []int) (float64, error) { return float64(len(cores)), nil }
+func setThreadCores(Cores) {}
+
+func readUsage(Cores) usage { return usage{} }

@@ -3,21 +3,30 @@ package budget
 import (
 	"flag"
 	"fmt"
+	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/evidence"
 )
 
-// Attribute is the key under which a test reports its cores, and the seconds for which it waited for them and held them.
+// Attribute is the key under which a test reports its cores, the seconds for which it waited for them and held
+// them, and how many of those that it ran on were busy.
 const Attribute = "budget"
 
 var (
 	mu sync.Mutex
 	// admitted has the tests that hold cores or wait for them, each with a call that returns once it holds them.
-	admitted = map[string]func() error{}
-	// atOnce has a token for each test that holds cores. It is nil without Run.
-	atOnce chan struct{}
+	admitted = map[string]func() (Cores, error){}
+	// seen has the tests that have called Admit.
+	seen = map[testing.TB]bool{}
+	// holders lets in no more tests than atOnce.
+	holders turnstile
+	atOnce  = math.MaxInt
 )
 
 // Run is m.Run for a package whose parallel tests call Admit. It has -parallel limit the tests that are admitted.
@@ -25,57 +34,85 @@ var (
 func Run(m *testing.M) int {
 	flag.Parse()
 	parallel := flag.Lookup("test.parallel").Value
-	atOnce = make(chan struct{}, parallel.(flag.Getter).Get().(int))
+	atOnce = parallel.(flag.Getter).Get().(int)
 	if err := parallel.Set("1000000"); err != nil {
 		panic(err)
 	}
 	return m.Run()
 }
 
-// Admit waits for the cores that a test's processes need, and holds them until it ends. Call it after t.Parallel,
-// and before any deadline starts.
+// Admit waits for the cores that a test's processes need at their peak, and holds them until it ends. Call it
+// after t.Parallel, before any deadline starts, and first from the test's own goroutine. Every process that this
+// goroutine starts then runs on those cores. Another goroutine has to start its processes through the result.
+// A benchmark is not bound.
 //
 // Only a test's first call counts, and it covers the subtests: one that waited for more while it held some could
 // wait for ever. So a test with several rigs first asks for their sum.
-func Admit(t testing.TB, cores float64) {
+func Admit(t testing.TB, count float64) Cores {
 	t.Helper()
-	if err := admission(t, cores)(); err != nil {
-		t.Fatalf("wait for %g cores: %v", cores, err)
+	await, first := admission(t, count)
+	cores, err := await()
+	if err != nil {
+		t.Fatalf("wait for %g cores: %v", count, err)
 	}
+	if _, measures := t.(*testing.B); measures {
+		return nil
+	}
+	if first {
+		t.Cleanup(cores.bind())
+	}
+	return cores
 }
 
-func admission(t testing.TB, cores float64) func() error {
+// admission also says whether this is the first call with t.
+func admission(t testing.TB, count float64) (await func() (Cores, error), first bool) {
 	mu.Lock()
 	defer mu.Unlock()
 	name := t.Name() + "/"
+	if first = !seen[t]; first {
+		seen[t] = true
+		t.Cleanup(func() {
+			mu.Lock()
+			defer mu.Unlock()
+			delete(seen, t)
+			delete(admitted, name)
+		})
+	}
 	for other, await := range admitted {
 		if strings.HasPrefix(name, other) {
-			return await
+			return await, first
 		}
 	}
-	admitted[name] = sync.OnceValue(func() error { return hold(t, cores) })
-	t.Cleanup(func() {
-		mu.Lock()
-		defer mu.Unlock()
-		delete(admitted, name)
-	})
-	return admitted[name]
+	admitted[name] = sync.OnceValues(func() (Cores, error) { return hold(t, count) })
+	return admitted[name], first
 }
 
-func hold(t testing.TB, cores float64) error {
+func hold(t testing.TB, count float64) (Cores, error) {
 	asked := time.Now()
-	if atOnce != nil {
-		atOnce <- struct{}{}
-		t.Cleanup(func() { <-atOnce })
-	}
-	release, err := Machine().Take(t.Context(), cores)
+	holders.enter(count, atOnce)
+	t.Cleanup(holders.leave)
+	cores, release, err := Machine().Take(t.Context(), count)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	began := time.Now()
+	began, stop := time.Now(), watchUsage(cores)
 	t.Cleanup(func() {
+		notes, busy := stop()
 		release()
-		t.Attr(Attribute, fmt.Sprintf("%g %.1f %.1f", cores, began.Sub(asked).Seconds(), time.Since(began).Seconds()))
+		t.Attr(Attribute, fmt.Sprintf("%g %.1f %.1f %.1f", Machine().Held(count), began.Sub(asked).Seconds(), time.Since(began).Seconds(), busy))
+		if t.Failed() {
+			keep(t, notes)
+		}
 	})
-	return nil
+	return cores, nil
+}
+
+func keep(t testing.TB, notes string) {
+	folder, err := evidence.Folder(t)
+	if err == nil {
+		err = os.WriteFile(filepath.Join(folder, "cores.log"), []byte(notes), 0o600)
+	}
+	if err != nil {
+		t.Errorf("keep the record of the cores: %v", err)
+	}
 }

@@ -62,8 +62,8 @@ func buildAndRun(m *testing.M) int {
 	return budget.Run(m)
 }
 
-// cores is about what a test keeps busy with a cluster of the usual shape.
-const cores = 1.5
+// cores is what a cluster of the usual shape needs under a test's traffic.
+const cores = 3
 
 // Cluster is a local cluster that lasts as long as its test.
 type Cluster struct {
@@ -71,14 +71,14 @@ type Cluster struct {
 	Dir string
 	// earlier says that the nodes run an earlier program, which takes the token only in clear.
 	earlier bool
+	cores   budget.Cores
 	t       testing.TB
 }
 
 // Up runs `up` with these flags. If the test fails, the status is logged and the nodes' logs are kept.
 func Up(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	budget.Admit(t, cores)
-	c := &Cluster{Cluster: &local.Cluster{}, Dir: t.TempDir(), t: t}
+	c := &Cluster{Cluster: &local.Cluster{}, cores: budget.Admit(t, cores), Dir: t.TempDir(), t: t}
 	if err := os.WriteFile(filepath.Join(c.Dir, local.TokenFile), []byte(Token), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -122,7 +122,7 @@ func (c *Cluster) run(args []string) (stdout, stderr string, code int) {
 		command.Env = append(command.Env, transport.ClearVariable+"=1")
 	}
 	command.Stdout, command.Stderr = &out, &errOut
-	err := command.Run()
+	err := c.cores.Run(command)
 	if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited {
 		return "", err.Error(), -1
 	}

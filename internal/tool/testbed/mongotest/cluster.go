@@ -22,6 +22,8 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo"
 	"go.mongodb.org/mongo-driver/v2/mongo/options"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 )
 
 // routers is how many a sharded cluster has.
@@ -67,6 +69,7 @@ type Cluster struct {
 	Admin *mongo.Client
 
 	options   Options
+	cores     budget.Cores
 	dir       string
 	password  string
 	processes []*Process

@@ -58,7 +58,7 @@ func (p *Process) Start(ctx context.Context) error {
 	defer log.Close()
 	command := exec.Command(p.argv[0], p.argv[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, diesWithParent()
-	if err := command.Start(); err != nil {
+	if err := p.cluster.cores.Start(command); err != nil {
 		return err
 	}
 	exited := make(chan struct{})

@@ -12,13 +12,14 @@ import (
 // New starts a cluster that stops when the test ends. The test fails if MongoDB is not on PATH.
 func New(t testing.TB, o Options) *Cluster {
 	t.Helper()
-	budget.Admit(t, o.Cores())
+	cores := budget.Admit(t, o.Cores())
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
 	c, err := newCluster(o)
 	if err != nil {
 		t.Fatal(err)
 	}
+	c.cores = cores
 	t.Cleanup(c.Stop)
 	evidence.Keep(t, "mongodb", c.dir, "*.log")
 	if err := c.start(ctx); err != nil {

@@ -49,7 +49,7 @@ func (s *Server) Start(ctx context.Context) error {
 	defer log.Close()
 	process := s.serverCommand(context.WithoutCancel(ctx), "postgres", "-D", s.dataDir())
 	process.Stdout, process.Stderr = log, log
-	if err := process.Start(); err != nil {
+	if err := s.options.cores.Start(process); err != nil {
 		return err
 	}
 	exited := make(chan struct{})

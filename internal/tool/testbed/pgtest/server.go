@@ -22,6 +22,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/ports"
 	"github.com/tidemark/tidemark/internal/connector/postgres/state"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 )
 
 // The database and its users. Every user's password is Password.
@@ -51,7 +52,8 @@ type Options struct {
 	// gets the same port on 127.0.0.1, as one on another machine would.
 	Apart bool
 
-	port int
+	port  int
+	cores budget.Cores
 }
 
 func (o Options) host() string {
@@ -197,7 +199,7 @@ func (s *Server) execIn(ctx context.Context, user, database, sql string) error {
 // "sync_replication_slots = on" and "hot_standby_feedback = on" make it keep
 // copies of failover slots.
 func (s *Server) LaunchStandby(ctx context.Context, slot string, settings ...string) (*Server, error) {
-	options := Options{BinDir: s.options.BinDir, Settings: settings}
+	options := Options{BinDir: s.options.BinDir, Settings: settings, cores: s.options.cores}
 	if s.options.Apart {
 		options.port = s.Port
 	}

@@ -26,7 +26,7 @@ func New(t testing.TB, settings ...string) *Server {
 // NewWith launches any server that lasts as long as the test.
 func NewWith(t testing.TB, o Options) *Server {
 	t.Helper()
-	budget.Admit(t, Cores)
+	o.cores = budget.Admit(t, Cores)
 	s, err := Launch(t.Context(), o)
 	return keep(t, s, err)
 }

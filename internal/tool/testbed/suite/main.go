@@ -1,7 +1,7 @@
 // Command suite runs every test of the module within the machine's budget of cores, and sums the run up.
 //
 // All packages start at once. In one that has rigs, each test waits for its own cores. Any other package waits for
-// its cores as a whole, and runs under the race detector.
+// its cores as a whole, is bound to them, and runs under the race detector.
 package main
 
 import (
@@ -22,7 +22,11 @@ import (
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 )
 
-const module = "github.com/tidemark/tidemark/"
+const (
+	module = "github.com/tidemark/tidemark/"
+	// diskVariable names a temporary directory on a disk, when $TMPDIR is in memory.
+	diskVariable = "TIDEMARK_TEST_DISK"
+)
 
 // job is one run of go test.
 type job struct {
@@ -47,7 +51,7 @@ var exceptions = []job{
 	{"test/sim", nil, 8},
 	{"test/sim", []string{"-race", "-short", "-seeds=10", "-skip=TestReplay"}, bubbleCores},
 	// These start clusters of their own test program.
-	{"cmd/tidemark", nil, 3},
+	{"cmd/tidemark", []string{"-parallel=6"}, 6},
 	{"internal/tool/bench", nil, 4},
 	// These start the built-in stores' servers, which miss their elections' deadlines under the race detector.
 	{"internal/connector/docstore", nil, 3},
@@ -56,7 +60,7 @@ var exceptions = []job{
 	{"internal/tool/ledger", nil, 2},
 	// These import the budget, and have no rig.
 	raced("internal/tool/testbed/suite", 1),
-	raced("internal/tool/testbed/budget", 1),
+	raced("internal/tool/testbed/budget", bubbleCores),
 }
 
 func main() {
@@ -79,15 +83,15 @@ func run(ctx context.Context) error {
 	var running sync.WaitGroup
 	load := watchLoad()
 	for i, j := range jobs {
-		release := func() {}
+		cores, release := budget.Cores(nil), func() {}
 		if j.cores > 0 {
-			if release, err = budget.Machine().Take(ctx, float64(j.cores)); err != nil {
+			if cores, release, err = budget.Machine().Take(ctx, float64(j.cores)); err != nil {
 				return err
 			}
 		}
 		running.Go(func() {
 			defer release()
-			results[i] = j.run(ctx)
+			results[i] = j.run(ctx, cores)
 			results[i].ended = time.Since(began)
 			fmt.Print(results[i].report())
 		})
@@ -156,19 +160,25 @@ func goOutput(ctx context.Context, args ...string) (string, error) {
 	return string(output), nil
 }
 
-func (j job) run(ctx context.Context) *result {
+func (j job) run(ctx context.Context, cores budget.Cores) *result {
 	// A package's time includes its tests' waits, which are longer with fewer cores.
 	timeout := time.Hour * time.Duration(max(32/budget.Machine().Cores(), 1))
-	command := exec.CommandContext(ctx, "go", slices.Concat([]string{"test", "-json", "-count=1", "-timeout", timeout.String(), "./" + j.pkg}, j.flags)...)
+	command := exec.CommandContext(ctx, "go", "test", "-json", "-count=1", "-timeout", timeout.String(), "./"+j.pkg)
+	command.Env = os.Environ()
 	if j.cores > 0 {
 		// Most parallel tests here wait for timers, so more may run than there are cores.
-		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", j.cores))
+		command.Env = append(command.Env, fmt.Sprint("GOMAXPROCS=", j.cores))
 		command.Args = append(command.Args, fmt.Sprint("-parallel=", 4*j.cores))
+	}
+	command.Args = append(command.Args, j.flags...)
+	// The built-in stores and their faults are tested on a real disk.
+	if disk := os.Getenv(diskVariable); disk != "" && (j.cores > 0 || j.pkg == "test/e2e") {
+		command.Env = append(command.Env, "TMPDIR="+disk)
 	}
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = &output, &output
 	began := time.Now()
-	r := &result{job: j, err: command.Run()}
+	r := &result{job: j, err: cores.Run(command)}
 	if r.took = time.Since(began); command.ProcessState != nil {
 		r.computed = command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	}
