@@ -23,6 +23,24 @@ which the round closes once `onRecord` says that the evidence is safe.
 **What differs.** The live side's bookmark is now held to the checkpoints while the standby is down, and the target's revision of the plan is checked while the source is.
 A switch or `finish` that meets a loss halts the migration itself. `status` has one name for a side's failing check, where there were three.
 
+## Fixes that were made to the old loops meanwhile
+
+The warden was written beside a release that went on mending the loops. Joined as text, it would have undone those fixes with no conflict, so each was carried over by hand.
+
+| Fix | In the warden |
+|---|---|
+| A restored side is closed under any leader | The verdict no longer asks whether this term has seen the side whole. The simulation had a story that demanded the old outcome. Its successor fails in all three cases with the old condition |
+| A restored source is closed while the target is down | The sighting of its tables is stored, and is asked before the live side's fence |
+| A dump from before a finished cutover keeps users out | A new act, `KeepOut` |
+| A record that has missed its finish and a later wave | The occupant's `Earlier` |
+| A former primary is closed | The same steps, by a warden that opens that server alone. It is no rule of `Decide`, since such a server's fence says nothing of the record |
+
+Three faults were in neither line, and came of joining them.
+
+- The list of closed tables had only the roots of families, so a source from before their wave stayed open for embedded tables.
+- A rollback without the target takes the place of a decided leave. If it was then given up, the target opened with the collection of a table that the source served. The new attempt now inherits those collections.
+- The in-memory built-in store lacked a method that `Witnessed` had gained, and so lost that capability in silence. Two stories noticed.
+
 ## Cost
 
 A round comes every 2 s. Counted from the code, it sends a live PostgreSQL five statements and MongoDB about ten commands, whatever the number of tables.

@@ -30,7 +30,8 @@ So it leaves the queue as soon as any try has failed, which `TestAChoreOfOneSide
 | The warden's one loop a side | 19 |
 
 The scrub adds one for each node that it reads, while a migration runs. Every control node, leading or not, has three more: it reads the state, says that it is there, and oversees switches.
-`TestALeaderRunsFewLoops` holds the limit of 20, and the linter forbids sleeps and tickers under `control/`. The five that are left each say why.
+`TestALeaderRunsFewLoops` holds the limit, and the linter forbids sleeps and tickers under `control/`. Those that are left each say why.
+The limit was 20, and became 23 with duties that must not wait behind another: closing a former primary, ending abandoned transactions on each side apart, and asking every node for lost rows.
 
 ## What it costs, and what was left
 
