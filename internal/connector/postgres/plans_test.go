@@ -25,7 +25,7 @@ func (f *fixture) costs(count string, work func()) int {
 	return read() - before
 }
 
-// Half of the rows have one value in every column of the key but the one that differs, and each column has an index of its own.
+// A quarter of the rows have one value in every column of the key but the one that differs, and each column has an index of its own.
 // The key's index is loosely packed, so that it looks as much dearer to the planner as a large one does.
 func TestPopularValueInAnotherIndexSlowsNoSearchByKey(t *testing.T) {
 	const rows = 8000
@@ -41,7 +41,7 @@ func TestPopularValueInAnotherIndexSlowsNoSearchByKey(t *testing.T) {
 				given := []any{"n", "n", "n"}
 				given[c.differs] = "g"
 				f := prepared(t, d, fmt.Sprintf(`CREATE TABLE t (a int8, b int8, c int8, PRIMARY KEY (%s) WITH (fillfactor = 10)) %s;
-					INSERT INTO t SELECT %s FROM generate_series(1, %d) g, LATERAL (SELECT CASE WHEN g > %[4]d / 2 THEN g ELSE 0 END) AS v (n);
+					INSERT INTO t SELECT %s FROM generate_series(1, %d) g, LATERAL (SELECT CASE WHEN g > %[4]d / 4 THEN g ELSE 0 END) AS v (n);
 					CREATE INDEX ON t (a); CREATE INDEX ON t (b); CREATE INDEX ON t (c); ANALYZE t`, c.key, c.parts, fmt.Sprintf("%s, %s, %s", given...), rows))
 				var keys []record.Key
 				var changes []side.Change

@@ -48,7 +48,7 @@ func dropOwnDefaults(ctx context.Context, conn *pgx.Conn, users []string) (had b
 	sql.WriteString(`BEGIN READ WRITE, ISOLATION LEVEL READ COMMITTED; SET LOCAL ROLE NONE; SET LOCAL synchronous_commit = local;
 		SELECT pg_catalog.pg_advisory_xact_lock(pg_catalog.hashtextextended('tidemark defaults', 0));`)
 	for _, name := range names {
-		sql.WriteString(fmt.Sprintf("ALTER ROLE SESSION_USER RESET %s; ALTER ROLE SESSION_USER IN DATABASE %s RESET %[1]s;", name, pgx.Identifier{database}.Sanitize()))
+		fmt.Fprintf(&sql, "ALTER ROLE SESSION_USER RESET %s; ALTER ROLE SESSION_USER IN DATABASE %s RESET %[1]s;", name, pgx.Identifier{database}.Sanitize())
 	}
 	if err := conn.PgConn().Exec(ctx, sql.String()+"COMMIT").Close(); err != nil {
 		return true, fmt.Errorf("reset the %s of the migration's user, which hides the server's from the gateway: %w", list(names), err)
