@@ -34,4 +34,18 @@ Trading places outside the pause keeps the gap, and leaves the seconds around a 
 Renaming a collection away and back ends an old snapshot on shards, with the same gap. On a replica set it does not, and nor does a `collMod` or a new index.
 
 **Tests,** expected to fail: `TestNewUserCannotDeleteInALaterWave`, `TestWritersWhomRolesDoNotStopInALaterWave`, `TestUserOfOneShardCannotWriteToAClosedSide`,
-`TestPlainDriverCannotDeleteAfterARollbackUnderTheGatewayAsFence`, `TestSnapshotSessionFromBeforeALaterWavesCutoverMissesNoWrite`.
+`TestSnapshotSessionFromBeforeALaterWavesCutoverMissesNoWrite`.
+
+## Under `fence: gateway` the block now stands
+
+There the application writes through the gateway, which passes the block, so nothing needs it lifted. It is set at `start` and lifted at `finish`, and no pause has a command for it.
+That also makes it usable behind routers, where we had done without: the command cannot be called off, and a pause had no right to end the transactions in its way.
+
+| Choice | Why |
+|---|---|
+| A migration that an earlier release began still lifts it | Its application may write with plain drivers and tickets, and would have stopped at the upgrade |
+| Tickets stay, for a driver that holds the pass or meets no block | The gateway needs them anyway, and such a program needs one grant to go on |
+| A live side that has no block gets none before a rollback is readied | It would stop plain drivers at a moment that nobody chose |
+| Without the block, `check` asks for the same risks as under roles | `gateway_fence` had covered both the reads and the writes, so a file could not show whether the block was on |
+
+`TestPlainDriverCannotDeleteAfterARollbackUnderTheGatewayAsFence` had a user without the block's privileges. It now has them, runs on both topologies, and failed before. The setup without them is `TestGatewayAsFenceWithoutTheWriteBlockIsARisk`.

@@ -10,11 +10,15 @@ import (
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
 func TestRollbackIsGivenUpOverADeleteInItsPause(t *testing.T) {
 	m := prepare(t, setup{schema: acct, mongo: sharded})
+	pass := bson.M{"resource": bson.M{"cluster": true}, "actions": bson.A{"bypassWriteBlockingMode"}}
+	m.ok(m.admin.Client().Database("admin").RunCommand(t.Context(), bson.D{{Key: "createRole", Value: "pass"}, {Key: "privileges", Value: bson.A{pass}}, {Key: "roles", Value: bson.A{}}}).Err())
+	m.ok(m.admin.RunCommand(t.Context(), bson.D{{Key: "grantRolesToUser", Value: mongotest.AppUser}, {Key: "roles", Value: bson.A{bson.M{"role": "pass", "db": "admin"}}}}).Err())
 	m.cli.Start(fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, fence: gateway}\n", m.sourceURL, pgtest.App, m.targetURL))
 	m.cutover()
 	m.cli.Ready()

@@ -112,7 +112,9 @@ func TestTheGatewayIsTheFenceWhereRolesCannotBeChanged(t *testing.T) {
 			m.ok(m.target.AddUser(t.Context(), "managed", roles...))
 			m.targetURL = strings.Replace(m.targetURL, "//"+mongotest.Migrator, "//managed", 1)
 			m.cli.Refused("fence: gateway", "check", "-f", m.file())
-			m.cli.Start(fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, fence: gateway}\n", m.sourceURL, pgtest.App, m.targetURL))
+			file := fmt.Sprintf("name: ledger\nsource: {url: %q, app_users: [%s]}\ntarget: {url: %q, fence: gateway}\n", m.sourceURL, pgtest.App, m.targetURL)
+			m.cli.Refused("no_write_block", "start", "-f", m.cli.File(file+"accept_lost: [gateway_fence]\n"))
+			m.cli.Start(file + "accept_lost: [no_write_block]\n")
 			m.cli.Ready()
 			stop := m.keepAdding("acct", "bal")
 			var plainAdds atomic.Int64

@@ -44,13 +44,6 @@ func gatewayFenced(t *testing.T) *fixture {
 	return f
 }
 
-func TestPlainDriverCannotDeleteAfterARollbackUnderTheGatewayAsFence(t *testing.T) {
-	t.Parallel()
-	f := gatewayFenced(t).live()
-	f.pay()
-	knownbug.Expect(t, "under `fence: gateway` a plain driver deletes on the closed side", acknowledged, f.rolledBack().refusesDelete(f.entrances()[0]))
-}
-
 func TestGatewayAsFenceKeepsToTheApplicationsRights(t *testing.T) {
 	t.Parallel()
 	f := gatewayFenced(t)

@@ -19,6 +19,7 @@ import (
 //
 // It is set after the roles have closed and lifted before they open, so whoever obeys those never meets it.
 // It stays until a cutover is decided, and calls off any index build in its way.
+// Under `fence: gateway` no role closes first, so there it stands from the start to the end, and the application writes through the gateway.
 // Its command takes no condition. So each one is counted in the state before it is sent, its sender looks at the
 // fence again afterwards, and the leader keeps looking for as long as one is unanswered.
 
@@ -45,6 +46,8 @@ const (
 type writeBlock struct {
 	// Sole says that the migration had the cluster to itself at the last look, and Tidemark the rights.
 	Sole bool `bson:"sole"`
+	// Standing says that it stays on while the side is live. A migration that an earlier release began lifts it then, for its plain drivers.
+	Standing bool `bson:"standing,omitempty"`
 	// Sent counts the commands that set it, and Answered those that can no longer come late.
 	// Lifted is what Answered was before the latest lifting.
 	Sent     int64 `bson:"sent"`
@@ -57,7 +60,9 @@ func (b writeBlock) ours() bool { return b.Sent > b.Lifted }
 
 func (b *writeBlock) noteLifted(undone int64) { b.Lifted = max(b.Lifted, min(undone, b.Answered)) }
 
-func (st *state) wantsBlock() bool { return st.Block.Sole && !st.Ended && st.Step != side.Live }
+func (st *state) wantsBlock() bool {
+	return st.Block.Sole && !st.Ended && (st.Step != side.Live || st.Block.Standing)
+}
 
 type blockRecord struct {
 	On     bool          `bson:"blockUserWrites"`
@@ -84,10 +89,10 @@ func (f *fence) keepBlock(ctx context.Context, st *state) error {
 }
 
 func (f *fence) fitBlock(ctx context.Context, st *state) (err error) {
-	switch st.Step {
-	case side.Live:
+	switch {
+	case st.Step == side.Live && !st.wantsBlock():
 		return f.keepLifted(ctx, st)
-	case side.Standby:
+	case st.Step == side.Live || st.Step == side.Standby:
 		if st, err = f.noteNeighbors(ctx, st); err != nil {
 			return err
 		}
@@ -129,8 +134,9 @@ func (f *fence) keepLifted(ctx context.Context, st *state) error {
 }
 
 // blockInPause completes a freeze, but for a hasty one: a block that meets a dying shard sticks, and would outlast an attempt that is given up.
+// Behind routers the command cannot be called off, so there it also needs the right to end transactions.
 func (f *fence) blockInPause(ctx context.Context, st *state) error {
-	if !st.wantsBlock() || side.Hasty(ctx) {
+	if !st.wantsBlock() || side.Hasty(ctx) || f.config.GatewayFence && f.sharded() {
 		return nil
 	}
 	if deadline, ok := ctx.Deadline(); ok && f.sharded() && time.Until(deadline) < lastCall { // The reopening would wait for it, and then for its lifting.
@@ -243,7 +249,7 @@ func (f *fence) unblock(ctx context.Context, st *state) error {
 
 // unblockInPause is sendLift for an opening. Behind routers it leaves to the keeper what takes long, so that the gateway and the other shards serve meanwhile.
 func (f *fence) unblockInPause(ctx context.Context, st *state) (undone int64, err error) {
-	if !st.Block.ours() {
+	if !st.Block.ours() || st.wantsBlock() {
 		return 0, nil
 	} else if !f.sharded() {
 		return f.sendLift(ctx, st.fence())
@@ -298,7 +304,7 @@ func (f *fence) sendLift(ctx context.Context, seen side.Fence) (undone int64, er
 func (f *fence) sendBlock(ctx context.Context, on bool) error {
 	command, verb := doc(blockCommand, 1, "global", on), "lift"
 	if on {
-		if verb = "set"; f.config.GatewayFence {
+		if verb = "set"; f.config.GatewayFence && !f.sharded() {
 			command = append(command, doc("maxTimeMS", lockTime.Milliseconds())...)
 		} else if !f.sharded() {
 			command = append(command, doc("maxTimeMS", blockTime.Milliseconds())...)

@@ -51,6 +51,7 @@ func TestCutoverUnderTheGatewayAsFenceKeepsTheBlockUntilItIsDecided(t *testing.T
 	f.config.GatewayFence = true
 	f.side = f.open()
 	db := f.copying().copied().entrances()[0]
+	f.asAnEarlierReleaseBeganIt()
 	f.ok(f.side.ReadyToSeal(f.ctx))
 	f.moveFence(side.Sealed)
 	f.wantBlockedTo("sealed", db)

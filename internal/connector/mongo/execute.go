@@ -34,7 +34,11 @@ func (s *Side) TakesTurns(txn side.Txn) bool {
 // Execute runs each shard's transactions at once, and then those that span shards.
 func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn) []side.Outcome {
 	outcomes := make([]side.Outcome, len(txns))
-	rights, err := s.rights.current(ctx, s.readRights)
+	var block blockSighting
+	rights, err := s.currentRights(ctx)
+	if err == nil {
+		block, err = s.lastingBlock(ctx, txns)
+	}
 	if err != nil {
 		return slices.Repeat([]side.Outcome{{Err: fmt.Errorf("%w: %w", side.ErrUnavailable, err)}}, len(txns))
 	}
@@ -42,7 +46,7 @@ func (s *Side) Execute(ctx context.Context, knownAttempt uint64, txns []side.Txn
 	for _, shares := range s.divide(txns) {
 		fanout.All(len(shares), fanout.NoLimit, func(n int) error {
 			p := shares[n]
-			c := &caller{knownAttempt: knownAttempt, rights: rights, note: note, shard: p.shard, room: side.NewRoom(room * len(p.txns) / len(txns))}
+			c := &caller{knownAttempt: knownAttempt, rights: rights, block: block, note: note, shard: p.shard, room: side.NewRoom(room * len(p.txns) / len(txns))}
 			for i, outcome := range s.executeShare(ctx, c, p.txns) {
 				outcomes[p.at[i]] = outcome
 			}
@@ -88,6 +92,7 @@ func (s *Side) groupLength(txns []side.Txn) (n int) {
 type caller struct {
 	knownAttempt uint64
 	rights       access.Rights
+	block        blockSighting
 	room         *side.Room
 	shard        int
 	// note writes to each shard's oplog, once in the call.
@@ -179,10 +184,10 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 			return s.admitAny(v, txns, c.knownAttempt)
 		},
 		work: func(ctx context.Context) error {
+			writes := false
 			for i, txn := range txns {
-				if outcomes[i] = (side.Outcome{Err: st.serves(txn, c.knownAttempt)}); outcomes[i].Err == nil && !side.HasOwnRights(ctx) {
-					outcomes[i].Err = s.permit(c.rights, txn)
-				}
+				outcomes[i] = side.Outcome{Err: s.judge(ctx, c, st, txn)}
+				writes = writes || outcomes[i].Err == nil && txn.Writes()
 			}
 			txns, err := s.withKeys(ctx, txns, outcomes)
 			if err != nil {
@@ -190,9 +195,25 @@ func (s *Side) commitGroup(ctx context.Context, c *caller, txns []side.Txn, outc
 			}
 			g = s.newGroup(st, c.room.Left())
 			g.writes.Singly, g.writes.Resharded = c.singly, resharded
-			return unlessHeld(g.execute(ctx, txns, outcomes, c.settling))
+			execute := func() error { return unlessHeld(g.execute(ctx, txns, outcomes, c.settling)) }
+			if !writes || st.wantsBlock() { // MongoDB has one block, and that is Tidemark's.
+				return execute()
+			}
+			return s.unlessBlocked(ctx, st, execute)
 		},
 	})
+}
+
+// judge refuses a transaction that the fence, the application's rights or someone's write block does not let through.
+func (s *Side) judge(ctx context.Context, c *caller, st *state, txn side.Txn) error {
+	err := st.serves(txn, c.knownAttempt)
+	if err == nil && !side.HasOwnRights(ctx) {
+		err = s.permit(c.rights, txn)
+	}
+	if err == nil && txn.Writes() && c.block.stops(st) {
+		return fmt.Errorf("%w: %w", side.ErrUnavailable, errOthersBlock)
+	}
+	return err
 }
 
 func (s *Side) codecOf(t *record.Table) *mapping.Codec { return s.collectionOf(t).Codec }

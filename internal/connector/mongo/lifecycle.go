@@ -97,6 +97,7 @@ func (s *Side) begin(st *state) error {
 	}
 	next := state{Migration: s.config.Migration, Step: side.Standby, Plan: int64(s.config.PlanRevision), PlanAlone: int64(s.config.PlanRevision)}
 	next.Block, next.Asked = st.Block, true
+	next.Block.Standing = s.config.GatewayFence
 	if st.Revision > 0 {
 		next.Past = slices.Concat(st.Past, []string{st.Migration})
 	}

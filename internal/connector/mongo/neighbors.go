@@ -52,8 +52,8 @@ func (f *fence) otherDatabases(ctx context.Context, st *state) ([]string, error)
 
 // sole reports whether the write block can be used, and would harm nobody.
 func (f *fence) sole(ctx context.Context, st *state) (bool, error) {
-	// Behind routers it waits for every transaction and cannot be called off, so it needs the right to end them.
-	if f.config.Aborted || len(f.config.MovedUsers) > 0 || f.config.GatewayFence && f.sharded() {
+	// Behind routers `fence: gateway` cannot set it in a pause, so it serves only if it stands.
+	if f.config.Aborted || len(f.config.MovedUsers) > 0 || f.config.GatewayFence && f.sharded() && st.Revision > 0 && !st.Block.Standing {
 		return false, nil
 	}
 	login, err := access.ReadLogin(ctx, f.admin)
@@ -91,20 +91,31 @@ func (f *fence) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 	if err != nil || len(login.Users) == 0 {
 		return nil, err
 	}
-	if f.config.GatewayFence {
-		if login.Allows(f.db.Name(), "", "createRole") { // The roles would have served, and the file has given them up by name.
-			return nil, nil
-		}
-		return []side.Problem{{
+	var risks []side.Problem
+	if f.config.GatewayFence && !login.Allows(f.db.Name(), "", "createRole") { // Where roles would have served, the file has given them up by name.
+		risks = append(risks, side.Problem{
 			Lost: "gateway_fence", Fix: "where MongoDB allows commands on roles, grant those and remove `fence: gateway`",
-			Text: "with `fence: gateway` any user who connects to MongoDB directly can read old values while it is not live, and can have writes acknowledged that are not carried over",
-		}}, nil
+			Text: "with `fence: gateway` any user who connects to MongoDB directly can read old values while it is not live",
+		})
 	}
+	if f.config.GatewayFence && running && !v.Block.Standing {
+		return risks, nil
+	}
+	ofBlock, err := f.blockRisks(ctx, &v.state, login, running)
+	return append(risks, ofBlock...), err
+}
+
+// blockRisks says what keeps the write block from being used.
+func (f *fence) blockRisks(ctx context.Context, st *state, login access.Login, running bool) ([]side.Problem, error) {
 	if len(f.config.MovedUsers) > 0 { // An earlier wave's collections are live here, and nothing can change that.
 		return nil, nil
 	}
-	const unblocked = "without MongoDB's write block a user whom the roles have yet to stop, such as one that has just been made, can have writes to the closed side acknowledged that are not carried over"
-	collections, err := f.otherCollections(ctx, &v.state)
+	unblocked := "a user whom the roles have yet to stop, such as one that has just been made,"
+	if f.config.GatewayFence {
+		unblocked = "any user who connects directly"
+	}
+	unblocked = "without MongoDB's write block " + unblocked + " can have writes to the closed side acknowledged that are not carried over"
+	collections, err := f.otherCollections(ctx, st)
 	if err != nil || len(collections) > 0 && !running { // Only a migration's plan says whether they are an earlier wave's.
 		return nil, err
 	}
@@ -120,7 +131,7 @@ func (f *fence) fenceRisks(ctx context.Context) ([]side.Problem, error) {
 			Lost: "no_write_block", Text: lacking[0].Text + ", and " + unblocked, Fix: strings.ReplaceAll(lacking[0].Fix, "tidemark_rights_", "tidemark_block_"),
 		}}, nil
 	}
-	databases, err := f.otherDatabases(ctx, &v.state)
+	databases, err := f.otherDatabases(ctx, st)
 	if err != nil || len(databases) == 0 {
 		return nil, err
 	}

@@ -46,6 +46,9 @@ func TestOnlyWhatWeakensTheFenceIsARisk(t *testing.T) {
 	f.wantRisks("with the gateway as the fence by choice")
 	f.run(f.admin, "revokeRolesFromUser", mongotest.Migrator, "roles", bson.A{"userAdmin"})
 	f.wantRisks("where no role can be changed", "gateway_fence")
+	f.run(other, "create", "runs")
+	f.wantRisks("where no role can be changed, beside another database", "gateway_fence", "shared_cluster")
+	f.ok(other.Drop(f.ctx))
 	f.run(f.admin, "grantRolesToUser", mongotest.Migrator, "roles", bson.A{"userAdmin"})
 	f.config.GatewayFence = false
 

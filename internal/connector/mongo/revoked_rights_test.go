@@ -17,6 +17,7 @@ import (
 func TestGatewayThatCannotReadRightsHonoursNoRevokedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callTime = 4500 * time.Millisecond
+		type rightsReader = func(context.Context) (access.Rights, error)
 		ofUsers := func(count int, takes time.Duration) rightsReader {
 			return func(context.Context) (access.Rights, error) {
 				time.Sleep(takes)
@@ -32,7 +33,8 @@ func TestGatewayThatCannotReadRightsHonoursNoRevokedOne(t *testing.T) {
 			}
 			return make(access.Rights, 3), nil
 		}
-		var known knownRights
+		const patience = readingOverdue / 2
+		var known sharedReading[access.Rights]
 		for i, step := range []struct {
 			after, waits time.Duration
 			read         rightsReader
@@ -40,22 +42,23 @@ func TestGatewayThatCannotReadRightsHonoursNoRevokedOne(t *testing.T) {
 		}{
 			{0, 0, ofUsers(1, 0), 1},
 			{6 * time.Second, 0, ofUsers(2, 0), 2},
-			{4 * time.Second, 0, hang, 2},
+			{4 * time.Second, patience, hang, 2},
+			{0, 0, hang, 2},
 			{2 * time.Second, callTime, hang, 0},
 			{6 * time.Second, 0, fail, 0},
-			{6 * time.Second, 2 * rightsRefresh, failOver, 3},
+			{6 * time.Second, 2 * readingOverdue, failOver, 3},
 			{6 * time.Second, callTime, ofUsers(4, 5700*time.Millisecond), 0},
-			{0, 2 * rightsRefresh, ofUsers(4, 5700*time.Millisecond), 4}, // slow readings serve the calls that have waited for them
+			{0, 3 * readingOverdue / 2, ofUsers(4, 5700*time.Millisecond), 4}, // slow readings serve the calls that have waited for them
 		} {
 			time.Sleep(step.after)
 			began := time.Now()
 			ctx, cancel := context.WithTimeout(t.Context(), callTime)
-			rights, err := known.current(ctx, step.read)
+			rights, err := known.fresh(ctx, patience, step.read)
 			if cancel(); len(rights) != step.users || (err != nil) != (step.users == 0) || time.Since(began) != step.waits {
 				t.Errorf("step %d gave the rights of %d users after %v (%v)", i, len(rights), time.Since(began), err)
 			}
 		}
-		time.Sleep(rightsTimeout) // for the last readings to end
+		time.Sleep(readingTimeout) // for the last readings to end
 	})
 }
 
@@ -67,7 +70,7 @@ func TestGatewayGivesOnlyRetryableRefusalsWhileTheConfigServersFailOver(t *testi
 	primary, err := c.Config.Primary(f.ctx)
 	f.ok(err)
 	f.ok(primary.Pause())
-	time.Sleep(rightsStale) // What was read before is now of no use.
+	time.Sleep(readingStale) // What was read before is now of no use.
 	for {
 		err := f.execute(f.op(record.Get, 1, nil)).Err
 		if err == nil {

@@ -2,23 +2,15 @@ package mongo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/connector/mongo/access"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-)
-
-// The application's rights are read again, beside the traffic, once they are rightsRefresh old.
-// Past rightsStale a call waits for that. A reading that takes rightsTimeout would be too old for any call.
-const (
-	rightsRefresh = time.Second
-	rightsStale   = 5 * time.Second
-	rightsTimeout = 2 * rightsStale
 )
 
 var errNoUsers = fmt.Errorf("%w: none of app_users exists", side.ErrForbidden)
@@ -29,21 +21,10 @@ var actionsOf = [...][]string{
 	record.Update: {"find", "update"}, record.Add: {"find", "update"}, record.Delete: {"remove"},
 }
 
-// knownRights remembers the application's rights. A MongoDB session cannot take
-// on another user's, so the gateway's transactions are judged against these.
+// knownRights is what decides whether the application could do what it asks of the gateway.
 type knownRights struct {
-	mu     sync.Mutex
-	rights access.Rights
-	read   time.Time
-	// reading is the latest, and may be under way.
-	reading *rightsReading
-}
-
-type rightsReading struct {
-	began time.Time
-	// done is closed once err is set.
-	done chan struct{}
-	err  error
+	holdings sharedReading[*access.Holdings]
+	blocks   sharedReading[blockSighting]
 }
 
 // Ping implements side.Pinger.
@@ -52,70 +33,30 @@ func (s *Side) Ping(ctx context.Context) error {
 	return err
 }
 
-type rightsReader func(context.Context) (access.Rights, error)
-
-// current returns the rights by which to judge a transaction now.
-func (k *knownRights) current(ctx context.Context, read rightsReader) (access.Rights, error) {
-	for oldest := time.Now().Add(-rightsStale); ; {
-		rights, asOf, reading := k.latest(ctx, read)
-		if !asOf.Before(oldest) {
-			return rights, nil
-		}
-		select {
-		case <-time.After(rightsRefresh):
-		case <-ctx.Done():
-			return nil, fmt.Errorf("read the application's rights: %w", ctx.Err())
-		case <-reading.done:
-			if reading.err != nil {
-				return nil, fmt.Errorf("read the application's rights: %w", reading.err)
-			}
-		}
-	}
-}
-
-// latest returns what is known, and as of when. It starts a reading if one is due. One that hangs
-// is not waited out: it may be at a frozen primary, whose successor would answer.
-func (k *knownRights) latest(ctx context.Context, read rightsReader) (access.Rights, time.Time, *rightsReading) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.reading == nil || time.Since(k.read) > rightsRefresh && (k.reading.ended() || time.Since(k.reading.began) >= rightsRefresh) {
-		r := &rightsReading{began: time.Now(), done: make(chan struct{})}
-		k.reading = r
-		go func() {
-			defer close(r.done)
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rightsTimeout)
-			defer cancel()
-			rights, err := read(ctx)
-			k.mu.Lock()
-			defer k.mu.Unlock()
-			if r.err = err; err == nil && r.began.After(k.read) {
-				k.rights, k.read = rights, r.began
-			}
-		}()
-	}
-	return k.rights, k.read, k.reading
-}
-
-func (r *rightsReading) ended() bool {
-	select {
-	case <-r.done:
-		return true
-	default:
-		return false
-	}
-}
-
-// readRights needs no right to users unless some wave's users bound the gateway.
-func (s *Side) readRights(ctx context.Context) (access.Rights, error) {
-	names := s.gatewayUsers()
-	if len(names) == 0 {
+// currentRights returns the rights by which to judge the transactions that have come. A MongoDB session cannot take on another
+// user's. It needs no right to users unless some wave's users bound the gateway.
+func (s *Side) currentRights(ctx context.Context) (access.Rights, error) {
+	if len(s.gatewayUsers()) == 0 || side.HasOwnRights(ctx) {
 		return nil, nil
+	}
+	found, err := s.rights.holdings.fresh(ctx, s.readingPatience(), s.readRights)
+	if err != nil {
+		return nil, fmt.Errorf("read the application's rights: %w", err)
+	}
+	return found.Rights, nil
+}
+
+func (s *Side) readRights(ctx context.Context) (*access.Holdings, error) {
+	if last := s.rights.holdings.last(); last != nil && time.Since(last.Surveyed) < readingStale {
+		if found, err := last.Refresh(ctx); !errors.Is(err, access.ErrOtherRoles) {
+			return found, err
+		}
 	}
 	v, err := s.readView(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return access.Fence{DB: s.db, Config: s.config, Recorded: v.Users}.RightsOf(ctx, names)
+	return access.Fence{DB: s.db, Config: s.config, Recorded: v.Users}.HoldingsOf(ctx, s.gatewayUsers())
 }
 
 // gatewayUsers lists the application's users, in this wave and the earlier ones.

@@ -327,7 +327,7 @@ func (f *fence) heldByOthers(ctx context.Context) (held bool, err error) {
 	return held, err
 }
 
-// unshutInPause lifts the block and the shutters before the stored fence moves on to Live, where plain drivers go by that.
+// unshutInPause lifts the shutters, and a block that does not stand, before the stored fence moves on to Live, where plain drivers go by that.
 func (f *fence) unshutInPause(ctx context.Context, to side.Fence, reached uint64) error {
 	if f.sharded() || !f.config.GatewayFence {
 		return nil
@@ -336,7 +336,10 @@ func (f *fence) unshutInPause(ctx context.Context, to side.Fence, reached uint64
 	if err != nil || v.in(f.config.Migration) != nil || v.Step == side.Live || !v.fence().Admits(to) || v.fence().Attempt < reached {
 		return err
 	}
-	if err := f.unblock(ctx, &v.state); err != nil || !f.shutsInPause() {
+	if !v.Block.Standing {
+		err = f.unblock(ctx, &v.state)
+	}
+	if err != nil || !f.shutsInPause() {
 		return err
 	}
 	_, err = f.moveShutters(ctx, &v.state, false)

@@ -357,12 +357,12 @@ func TestIndexBuildHoldsUpNeitherAFreezeNorAnOpening(t *testing.T) {
 	f.require(err == nil && catalog["fees"].shut(), "after its build the collection is not shut (%v)", err)
 }
 
+// A block that stands is not moved in a switch at all.
 func TestReportUnderTheGatewayAsFenceHoldsUpNoSwitch(t *testing.T) {
 	t.Parallel()
-	f := soleFixture(t, mongotest.Options{})
-	f.config.GatewayFence = true
-	f.side = f.open()
-	db := f.live().entrances()[0]
+	f := soleFixture(t, mongotest.Options{}).underTheGateway()
+	db := f.live().asAnEarlierReleaseBeganIt().entrances()[0]
+	f.keep()
 	report := func() context.Context {
 		open := f.begin(db)
 		f.okay(db.Collection("accounts").CountDocuments(open, doc()))

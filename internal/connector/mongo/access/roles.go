@@ -42,7 +42,8 @@ type RoleName struct {
 }
 
 type role struct {
-	Name RoleName `bson:",inline"`
+	Name    RoleName `bson:",inline"`
+	Builtin bool     `bson:"isBuiltin"`
 	// Inherits and Own are what the role was given itself.
 	Inherits []RoleName  `bson:"roles"`
 	Own      []Privilege `bson:"privileges"`

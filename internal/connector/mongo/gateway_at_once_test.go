@@ -1,0 +1,93 @@
+package mongo
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/base/retry"
+	"github.com/tidemark/tidemark/internal/core/record"
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
+)
+
+func TestGatewayObeysAtOnce(t *testing.T) {
+	runAlone(t, map[string]func(*fixture){"AChangeOfRights": gatewayFollowsRights, "AnOperatorsBlock": gatewayObeysABlock})
+}
+
+// finishAndServe opens the side as a gateway does once the migration has ended.
+func (f *fixture) finishAndServe() {
+	if f.config.Migration != "" {
+		f.ok(f.side.Retire(f.ctx, true))
+		f.config.Migration = ""
+		f.side = f.open()
+	}
+}
+
+func gatewayFollowsRights(f *fixture) {
+	want := func(when string, refusal error) {
+		f.Helper()
+		err := f.execute(f.op(record.Put, 1, account(1, 0, "x"))).Err
+		f.require(errors.Is(err, refusal), "%s, a put gave %v", when, err)
+	}
+	writes := bson.A{f.on("accounts", "find", "insert", "update")}
+	f.live()
+	for _, stage := range []string{"live", "finished"} {
+		want(stage, nil)
+		f.run(f.admin, "createRole", "teller", "privileges", writes, "roles", bson.A{})
+		f.run(f.admin, "updateUser", mongotest.AppUser, "roles", bson.A{"read"})
+		want(stage+", without its role", side.ErrForbidden)
+		f.run(f.admin, "grantRolesToUser", mongotest.AppUser, "roles", bson.A{"teller"})
+		want(stage+", with another", nil)
+		f.keep()
+		want(stage+", with its stand-in", nil)
+		f.run(f.admin, "revokePrivilegesFromRole", "teller", "privileges", writes)
+		want(stage+", with a role that has lost its privileges", side.ErrForbidden)
+		f.run(f.admin, "grantPrivilegesToRole", "teller", "privileges", writes)
+		want(stage+", with one that has them again", nil)
+		f.run(f.admin, "dropRole", "teller")
+		f.run(f.admin, "createRole", "teller", "privileges", writes, "roles", bson.A{})
+		want(stage+", with one that was dropped and made again", side.ErrForbidden)
+		f.run(f.admin, "dropRole", "teller")
+		f.run(f.admin, "dropUser", mongotest.AppUser)
+		want(stage+", without the user", side.ErrForbidden)
+		f.addUser(f.database.Name, mongotest.AppUser, "readWrite")
+		want(stage+", with a new user", nil)
+		f.finishAndServe()
+	}
+}
+
+func gatewayObeysABlock(f *fixture) {
+	f.live().pay()
+	add := f.op(record.Add, 1, record.NewRow(record.Value{State: record.Unchanged}, record.IntValue(1), record.Value{State: record.Unchanged}))
+	stored := func() string {
+		document, err := f.admin.Collection("accounts").FindOne(f.ctx, doc("_id", 1)).Raw()
+		f.ok(err)
+		return document.String()
+	}
+	for _, stage := range []string{"live", "finished"} {
+		var stopped atomic.Bool
+		var payer sync.WaitGroup
+		was := stored()
+		payer.Go(func() {
+			for !stopped.Load() && f.ctx.Err() == nil {
+				f.execute(add)
+			}
+		})
+		f.ok(retry.Until(f.ctx, func() (bool, error) { return stored() != was, nil }))
+		f.setBlockByHand(true)
+		blocked := stored()
+		stopped.Store(true)
+		payer.Wait()
+		err := f.execute(add).Err
+		f.require(errors.Is(err, side.ErrUnavailable) && stored() == blocked, "%s, a write behind the block gave %v, and %s became %s", stage, err, blocked, stored())
+		f.wantText(err, "blocks all users' writes")
+		f.ok(f.side.Execute(f.ctx, f.attempt, []side.Txn{{f.op(record.Get, 1, nil)}, {add}})[0].Err)
+		f.setBlockByHand(false)
+		f.ok(f.execute(add).Err)
+		f.finishAndServe()
+	}
+}

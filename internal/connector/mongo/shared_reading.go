@@ -1,0 +1,115 @@
+package mongo
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A reading that takes readingOverdue is not waited out: it may be at a frozen primary, whose successor would answer.
+// No call goes by one that began readingStale before it, and one that takes readingTimeout would be too old for any.
+const (
+	readingOverdue = time.Second
+	readingStale   = 5 * time.Second
+	readingTimeout = 2 * readingStale
+)
+
+// sharedReading gives each call a value that was read after the call came. All the calls that come during one
+// reading share the next, so the server is asked once at a time however many there are.
+type sharedReading[T any] struct {
+	mu sync.Mutex
+	// latest may be under way. good is the latest that has succeeded.
+	latest, good *round[T]
+	// unanswered is when the first reading after good began.
+	unanswered time.Time
+}
+
+// round is one reading.
+type round[T any] struct {
+	number int
+	began  time.Time
+	// done is closed once the rest is set.
+	done  chan struct{}
+	ended bool
+	value T
+	err   error
+}
+
+// last returns what was read last, or the zero value.
+func (s *sharedReading[T]) last() (value T) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.good != nil {
+		value = s.good.value
+	}
+	return value
+}
+
+// fresh waits for a reading. With patience, it makes do with a recent one once the server has given none for that long.
+func (s *sharedReading[T]) fresh(ctx context.Context, patience time.Duration, read func(context.Context) (T, error)) (none T, _ error) {
+	s.mu.Lock()
+	came, before := time.Now(), 0
+	if s.latest != nil {
+		before = s.latest.number
+	}
+	for awaited := new(round[T]); ; s.mu.Lock() {
+		good, failed := s.good, awaited.number > before && awaited.err != nil
+		if good != nil && good.number > before {
+			s.mu.Unlock()
+			return good.value, nil
+		} else if !failed && (s.latest == nil || s.latest.ended || time.Since(s.latest.began) >= readingOverdue) {
+			s.begin(ctx, read)
+		}
+		wait, failure := readingOverdue-time.Since(s.latest.began), awaited.err
+		recent := patience > 0 && good != nil && came.Sub(good.began) <= readingStale
+		if recent {
+			wait = min(wait, patience-time.Since(s.unanswered))
+		}
+		recent = recent && (failed || time.Since(s.unanswered) >= patience)
+		awaited = s.latest
+		s.mu.Unlock()
+		if recent {
+			return good.value, nil
+		} else if failed {
+			return none, failure
+		}
+		select {
+		case <-awaited.done:
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+	}
+}
+
+// begin needs the lock.
+func (s *sharedReading[T]) begin(ctx context.Context, read func(context.Context) (T, error)) {
+	r := &round[T]{number: 1, began: time.Now(), done: make(chan struct{})}
+	if s.latest == s.good {
+		s.unanswered = r.began
+	}
+	if s.latest != nil {
+		r.number += s.latest.number
+	}
+	s.latest = r
+	go func() {
+		defer close(r.done)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readingTimeout)
+		defer cancel()
+		value, err := read(ctx)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if r.ended, r.value, r.err = true, value, err; err == nil && (s.good == nil || r.number > s.good.number) {
+			s.good = r
+		}
+	}()
+}
+
+// readingPatience is how long the gateway waits for a reading before it goes by the one before. Behind routers the config servers
+// answer those, and a plain driver goes on through their failover too. A replica set has the rows where it has the rest.
+func (s *Side) readingPatience() time.Duration {
+	if s.sharded() {
+		return readingOverdue / 2
+	}
+	return 0
+}
