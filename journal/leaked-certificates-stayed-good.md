@@ -11,7 +11,16 @@ The monitor's `ca.pem` is now a second certificate of the same authority, confin
 
 **The first fix missed a folder that had been moved away,** as a tester of the fixes (a model) showed, and still reported success. The authority now records each certificate as it signs it. If one of an earlier release's is missing, `--revoke` fails and says how to add it (`TestCertificateOfAFolderThatWasMovedAwayIsRevoked`).
 
-**What is left.** Certificates that an earlier release replaced are on no list, and etcd checks only its callers against it. Browsers, curl and Prometheus do not read it (`TestRevokedCertificateIsTrustedAsNoServer`, expected to fail). A leaked authority still needs new credentials.
+**Browsers, curl and Prometheus read no list,** and etcd checks only its callers against it. So `--revoke` now replaces the authority, which also ends the bookkeeping of what was issued.
+
+| Option | Outcome |
+|---|---|
+| Three steps: trust the new authority, sign with it, drop the old | A script that follows the released manual runs two, and would have left the leaked certificate good in silence |
+| Two steps, with the new authority signed by the old | The authorities allow no intermediate (`MaxPathLenZero`) |
+| Two steps, where the second trusts the first's certificates one by one | Chosen. A renewal adds the successor to each `ca.pem`. `--revoke` signs with it, and lists that renewal's certificates in the old authority's place |
+
+The successor has the old one's name, since a Go client shows no certificate whose issuer the server does not name. Nodes still read a list that v0.6.0 wrote: without it the upgrade would have made those certificates good again.
+A leaked authority still needs new credentials. `TestRevokedCertificateIsTrustedAsNoServer` failed before, and `TestEachStepOfARevocationWorksWithTheOneBefore` has the rolling.
 
 **Cost.** A browser must import `ca.pem` again after a host is added.
 

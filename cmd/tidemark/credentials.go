@@ -21,7 +21,7 @@ the keys that sign them. Running it again renews the certificates.`, func(cmd *c
 			if err := transport.Revoke(dir); err != nil {
 				return err
 			}
-			return output(cmd).Done("Copy the folders out and restart each node, which then refuses the certificates from before the last renewal.")
+			return output(cmd).Done("The folders have a new authority. Copy them out, restart each node and client, and have browsers trust the new ca.pem in place of the old.\nThey then refuse the certificates from before the last renewal.")
 		}
 		if err := transport.Issue(dir, hosts); err != nil {
 			return err
@@ -34,6 +34,6 @@ the keys that sign them. Running it again renews the certificates.`, func(cmd *c
 	})
 	command.Flags().StringVar(&dir, "dir", "", "where to write them")
 	command.Flags().StringSliceVar(&hosts, "host", nil, "a name or IP address of a control node or a gateway; repeat for each")
-	command.Flags().BoolVar(&revoke, "revoke", false, "revoke the certificates that renewals have replaced")
+	command.Flags().BoolVar(&revoke, "revoke", false, "replace the authority, which ends the certificates from before the last renewal")
 	return require(command, "dir")
 }

@@ -31,7 +31,7 @@ func TestUpLeavesAClusterOnWhichALossCanBeAccepted(t *testing.T) {
 	for _, n := range restored {
 		must(t, os.CopyFS(filepath.Join(backup, n.Name), os.DirFS(node.DataDir(n.Dir))))
 	}
-	up(t, dir)
+	cluster = up(t, dir)
 	runOp(t, cluster, client.Put("t", client.Values{"n": 8}, 1))
 	// A migration has the control nodes learn how far the store has come.
 	tidemark(t, exitDone, "Started", "start", "-f", fileFor(t, cluster))
@@ -43,6 +43,9 @@ func TestUpLeavesAClusterOnWhichALossCanBeAccepted(t *testing.T) {
 		must(t, os.Rename(filepath.Join(backup, n.Name), node.DataDir(n.Dir)))
 	}
 	tidemark(t, exitDone, "warning: not served", "up", "--detach", "--dir", dir)
+	cluster, err := local.Open(dir)
+	must(t, err)
+	t.Setenv("TIDEMARK_TOKEN", cluster.Token)
 	tidemark(t, exitDone, "Accepted", "accept-loss")
 	clitest.Eventually(t, "the gateway to serve", func() bool {
 		return statusOf(t, "GET", cluster.Gateways[0]+"/v1/tables", "Bearer "+cluster.Token) == 200

@@ -23,7 +23,7 @@ DIR has a cluster, it resumes with the same options and ports. Without --detach,
 stays until it is interrupted, and then stops the nodes. It restarts none.
 
 --credentials takes the operator's folder, and the nodes get the one beside it.
-Without it, up makes a token, which commands and applications need as $TIDEMARK_TOKEN.`, func(cmd *cobra.Command) error {
+Without it, each up makes a new token, which commands and applications need as $TIDEMARK_TOKEN.`, func(cmd *cobra.Command) error {
 		options.Credentials = setting(cmd, "credentials")
 		options.Complete(cmd.Flags().Changed)
 		if err := options.Shape.Validate(); err != nil {

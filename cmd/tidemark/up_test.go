@@ -93,7 +93,7 @@ func TestClusterStopsAndResumes(t *testing.T) {
 	must(t, err)
 	tidemark(t, exitFailed, gateway.Address, "up", "--detach", "--dir", dir)
 	must(t, squatter.Close())
-	if resumed := up(t, dir); resumed.Source != cluster.Source || runOp(t, cluster, client.Get("t", 1)).Rows[0].Int("n") != 7 {
+	if resumed := up(t, dir); resumed.Source != cluster.Source || runOp(t, resumed, client.Get("t", 1)).Rows[0].Int("n") != 7 {
 		t.Error("the cluster did not resume with its ports and its data")
 	}
 }

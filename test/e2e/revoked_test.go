@@ -38,6 +38,16 @@ func TestRevokedCertificatesOpenNoPort(t *testing.T) {
 	}
 	wantAnswers(leaked, true)
 	cluster.Must("credentials", "--dir", dir, "--revoke")
+	for _, n := range cluster.Nodes { // Each is back in the cluster before the next goes.
+		check(t, errors.Join(n.Stop(), n.Start()))
+		if n.Role == node.Control {
+			network := must(transport.Load(filepath.Join(dir, "operator")))(t)
+			clitest.Eventually(t, n.Name, func() bool {
+				response, err := network.HTTPClient().Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "https://"+n.Address+"/readyz", nil))(t))
+				return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+			})
+		}
+	}
 	cluster.Must("down", "--dir", cluster.Dir)
 	cluster.Must("up", "--dir", cluster.Dir, "--detach", "--credentials", filepath.Join(dir, "operator"))
 	wantAnswers(leaked, false)

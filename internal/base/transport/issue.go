@@ -21,6 +21,8 @@ import (
 
 const (
 	authorityDir = "authority"
+	// Each of these files in it has an authority's certificate and key.
+	clusterKeyFile, applicationKeyFile = "cluster.pem", "application.pem"
 
 	day           = 24 * time.Hour
 	authorityLife = 20 * 365 * day
@@ -28,12 +30,14 @@ const (
 	certificateLife = 2 * 365 * day
 )
 
+var loopbackHosts = []string{"localhost", "127.0.0.1", "::1"}
+
 var hostName = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]+(\.[A-Za-z0-9_-]+)*$`)
 
 // Issue makes a folder in dir for each role, and the folder authority, which
 // holds the keys that sign them. Hosts are the names and IP addresses, besides
 // loopback, under which browsers and curl can verify a node. Issuing again in the
-// same dir renews the certificates, and keeps the authority and the secret.
+// same dir renews the certificates, keeps the authority and the secret, and readies Revoke.
 func Issue(dir string, hosts []string) error {
 	for _, host := range hosts {
 		if net.ParseIP(host) == nil && !hostName.MatchString(host) {
@@ -41,59 +45,105 @@ func Issue(dir string, hosts []string) error {
 		}
 	}
 	keys := filepath.Join(dir, authorityDir)
-	if _, err := os.Stat(keys); errors.Is(err, os.ErrNotExist) {
-		if _, err := os.Stat(filepath.Join(dir, string(Node))); err == nil {
-			return fmt.Errorf("%s has credentials but no %s folder; put that back to renew them, or use an empty folder", dir, authorityDir)
-		}
-	} else if err := noteReplaced(dir); err != nil {
+	_, err := os.Stat(keys)
+	renews := !errors.Is(err, os.ErrNotExist)
+	if _, err := os.Stat(filepath.Join(dir, string(Node))); err == nil && !renews {
+		return fmt.Errorf("%s has credentials but no %s folder; put that back to renew them, or use an empty folder", dir, authorityDir)
+	}
+	current, err := loadOrCreateAuthorities(keys, nil)
+	if err != nil {
+		return err
+	} else if !renews {
+		_, err = fillFolders(dir, hosts, nil, current)
 		return err
 	}
-	cluster, err := loadOrCreateAuthority(keys, "cluster")
+	next, err := loadOrCreateAuthorities(filepath.Join(keys, nextDir), current)
 	if err != nil {
 		return err
 	}
-	applications, err := loadOrCreateAuthority(keys, "application")
+	spared, err := readIfAny(filepath.Join(keys, sparedFile))
 	if err != nil {
 		return err
 	}
-	secret, err := loadOrCreate(filepath.Join(keys, secretFile), newSecretFile)
+	issued, err := fillFolders(dir, hosts, spared, current, next)
 	if err != nil {
 		return err
 	}
-	for _, role := range allRoles {
-		files, signer := map[string][]byte{AuthorityFile: certificatePEM(cluster.Leaf.Raw)}, &cluster
-		switch role {
-		case Node:
-			files[applicationAuthorityFile], files[secretFile] = certificatePEM(applications.Leaf.Raw), secret
-		case Application, Monitor:
-			signer = &applications
-		}
-		if role == Monitor {
-			if files[AuthorityFile], err = confinedTo(hosts, cluster); err != nil {
-				return err
-			}
-		}
-		if files[CertificateFile], files[KeyFile], err = sign(roleTemplate(role, hosts), signer); err != nil {
-			return err
-		} else if err := note(dir, issuedFile, files[CertificateFile]); err != nil {
-			return err
-		}
-		for name, content := range files {
-			if err := writePrivate(filepath.Join(dir, string(role), name), content, os.Rename); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return writePrivate(filepath.Join(keys, nextDir, sparedFile), issued, os.Rename)
 }
 
-func loadOrCreateAuthority(dir, name string) (tls.Certificate, error) {
-	path := filepath.Join(dir, name+".pem")
+// authorities sign one generation of certificates.
+type authorities struct{ cluster, applications tls.Certificate }
+
+// fillFolders gives each role a certificate from the first authorities, and returns those. The folders trust all the authorities, and the spared certificates.
+func fillFolders(dir string, hosts []string, spared []byte, trusted ...*authorities) (issued []byte, err error) {
+	secret, err := loadOrCreate(filepath.Join(dir, authorityDir, secretFile), newSecretFile)
+	if err != nil {
+		return nil, err
+	}
+	var cluster, applications, confined []byte
+	for _, a := range trusted {
+		cluster, applications = append(cluster, certificatePEM(a.cluster.Leaf.Raw)...), append(applications, certificatePEM(a.applications.Leaf.Raw)...)
+		more, err := confinedTo(hosts, a.cluster)
+		if err != nil {
+			return nil, err
+		}
+		confined = append(confined, more...)
+	}
+	certificates, err := parseCertificates(spared)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range certificates {
+		if role := roleOf(c); role == Application || role == Monitor {
+			applications = append(applications, certificatePEM(c.Raw)...)
+		} else {
+			cluster, confined = append(cluster, certificatePEM(c.Raw)...), append(confined, certificatePEM(c.Raw)...)
+		}
+	}
+	for _, role := range allRoles {
+		files, signer := map[string][]byte{AuthorityFile: cluster}, &trusted[0].cluster
+		switch role {
+		case Node:
+			files[applicationAuthorityFile], files[secretFile] = applications, secret
+		case Application:
+			signer = &trusted[0].applications
+		case Monitor:
+			signer, files[AuthorityFile] = &trusted[0].applications, confined
+		}
+		if files[CertificateFile], files[KeyFile], err = sign(roleTemplate(role, hosts), signer); err != nil {
+			return nil, err
+		}
+		issued = append(issued, files[CertificateFile]...)
+		for name, content := range files {
+			if err := writePrivate(filepath.Join(dir, string(role), name), content, os.Rename); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return issued, nil
+}
+
+// loadOrCreateAuthorities gives successors the names of those before them, since a client shows only a certificate whose issuer the server names.
+func loadOrCreateAuthorities(dir string, before *authorities) (a *authorities, err error) {
+	name := func(kind string) pkix.Name {
+		return pkix.Name{CommonName: "Tidemark " + kind + " authority " + rand.Text()[:8]}
+	}
+	a = new(authorities)
+	cluster, applications := name("cluster"), name("application")
+	if before != nil {
+		cluster, applications = before.cluster.Leaf.Subject, before.applications.Leaf.Subject
+	}
+	if a.cluster, err = loadOrCreateAuthority(filepath.Join(dir, clusterKeyFile), cluster); err == nil {
+		a.applications, err = loadOrCreateAuthority(filepath.Join(dir, applicationKeyFile), applications)
+	}
+	return a, err
+}
+
+func loadOrCreateAuthority(path string, name pkix.Name) (tls.Certificate, error) {
 	both, err := loadOrCreate(path, func() ([]byte, error) {
 		certificate, key, err := sign(&x509.Certificate{
-			Subject:  pkix.Name{CommonName: "Tidemark " + name + " authority " + rand.Text()[:8]},
-			NotAfter: time.Now().Add(authorityLife), KeyUsage: x509.KeyUsageCertSign,
-			IsCA: true, MaxPathLenZero: true,
+			Subject: name, NotAfter: time.Now().Add(authorityLife), KeyUsage: x509.KeyUsageCertSign, IsCA: true, MaxPathLenZero: true,
 		}, nil)
 		return slices.Concat(certificate, key), err
 	})
@@ -134,7 +184,7 @@ func roleTemplate(role Role, hosts []string) *x509.Certificate {
 		return template
 	}
 	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+	for _, host := range slices.Concat(loopbackHosts, hosts) {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
 		} else {

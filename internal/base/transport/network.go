@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,6 +24,7 @@ import (
 	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/tidemark/tidemark/internal/base/ports"
 	"github.com/tidemark/tidemark/internal/base/transport/bulk"
 )
 
@@ -55,6 +57,8 @@ const (
 type Network struct {
 	// Intercept, if set, wraps each connection that Dial opens. Tests cut links with it.
 	Intercept func(address string, conn net.Conn) net.Conn
+	// Reserved has the addresses that the cluster's nodes keep with ports.Reserve.
+	Reserved []string
 
 	identity *identity
 	token    string
@@ -155,7 +159,11 @@ func (n *Network) Listen(ctx context.Context, address string) (net.Listener, err
 	if err := n.CheckAddress(address); err != nil {
 		return nil, err
 	}
-	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+	var config net.ListenConfig
+	if slices.Contains(n.Reserved, address) {
+		config.Control = ports.Share
+	}
+	return config.Listen(ctx, "tcp", address)
 }
 
 // NewServer returns a gRPC server for a listener from Listen. With credentials

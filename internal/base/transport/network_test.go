@@ -202,8 +202,8 @@ func TestRenewalKeepsTheAuthorityAndTheSecret(t *testing.T) {
 	must(0, callHealth(t, old[Operator], serveHealth(t, renewed[Node].NewServer())))(t)
 	must(renewed[Node].Secret().Open(old[Node].Secret().Seal(nil)))(t)
 	must(renewed[Node].identity.certificate.Leaf.Verify(x509.VerifyOptions{Roots: old[Node].identity.cluster, DNSName: "192.0.2.7"}))(t)
-	for _, path := range must(filepath.Glob(filepath.Join(dir, "*", "*")))(t) {
-		if mode := must(os.Stat(path))(t).Mode().Perm(); mode != 0o600 {
+	for _, path := range append(must(filepath.Glob(filepath.Join(dir, "*", "*")))(t), must(filepath.Glob(filepath.Join(dir, "*", "*", "*")))(t)...) {
+		if mode := must(os.Stat(path))(t).Mode(); mode != 0o600 && mode != os.ModeDir|0o700 {
 			t.Errorf("%s has the mode %o", path, mode)
 		}
 	}

@@ -1,30 +1,27 @@
 package transport
 
 import (
-	"crypto"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
-	"math/big"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"time"
 )
 
+// Browsers and curl read no list of revoked certificates, so revoking replaces the authorities. A renewal has the folders trust
+// their successors too. Revoke then signs with those alone, and spares that renewal's certificates by naming each in the
+// files of trust. So the holders of one step's folders work with those of the next, and can be restarted one at a time.
+
 const (
-	// revokedFile, in a role's folder, lists the revoked certificates of both authorities. There is none until Revoke.
+	// nextDir, in the authority's folder, has the successors.
+	nextDir = "next"
+	// sparedFile has the certificates that the last revocation spared, and in nextDir those that the next one will.
+	sparedFile = "spared.pem"
+	// revokedFile, in a role's folder, lists what v0.6.0 has revoked.
 	revokedFile = "revoked.crl"
-	// replacedFile, in the authority's folder, has every certificate that a renewal has replaced.
-	replacedFile = "replaced.pem"
-	// issuedFile, beside it, has the present ones. v0.5.0 kept none.
-	issuedFile = "issued.pem"
-	// unlistedFile, beside it, names the roles whose replaced certificates are in neither.
-	unlistedFile = "unlisted"
 )
 
 var errRevoked = errors.New("the certificate has been revoked")
@@ -37,73 +34,59 @@ func readIfAny(path string) ([]byte, error) {
 	return content, err
 }
 
-// note appends to a file in the authority's folder.
-func note(dir, name string, more []byte) error {
-	path := filepath.Join(dir, authorityDir, name)
-	earlier, err := readIfAny(path)
-	if err != nil {
-		return err
-	}
-	return writePrivate(path, append(earlier, more...), os.Rename)
-}
-
-// noteReplaced begins a renewal.
-func noteReplaced(dir string) error {
-	path := filepath.Join(dir, authorityDir, issuedFile)
-	issued, err := readIfAny(path)
-	for i, listed := 0, issued != nil; !listed && i < len(allRoles) && err == nil; i++ {
-		var certificate []byte
-		if certificate, err = readIfAny(filepath.Join(dir, string(allRoles[i]), CertificateFile)); certificate == nil && err == nil {
-			err = note(dir, unlistedFile, []byte(allRoles[i]+"\n"))
+func parseCertificates(content []byte) (all []*x509.Certificate, _ error) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", sparedFile, err)
 		}
-		issued = append(issued, certificate...)
+		all = append(all, certificate)
 	}
-	if err != nil {
-		return err
-	} else if err := note(dir, replacedFile, issued); err != nil {
-		return err
-	}
-	return writePrivate(path, nil, os.Rename)
+	return all, nil
 }
 
-// Revoke has each role's folder in dir refuse the certificates that Issue has replaced. It is a step
-// of its own, since old and new ones must work together until every holder has been restarted.
+// Revoke has each role's folder in dir refuse every certificate from before the last renewal. If it fails, it can be run again.
 func Revoke(dir string) error {
-	rest, err := os.ReadFile(filepath.Join(dir, authorityDir, replacedFile))
+	keys := filepath.Join(dir, authorityDir)
+	next := filepath.Join(keys, nextDir)
+	spared, err := os.ReadFile(filepath.Join(next, sparedFile))
 	if err != nil {
-		return fmt.Errorf("only certificates that have been renewed can be revoked: %w", err)
+		return fmt.Errorf("only certificates that have been renewed can be revoked: run the command without --revoke, and hand out those folders first: %w", err)
 	}
-	authority, err := loadOrCreateAuthority(filepath.Join(dir, authorityDir), "cluster")
+	hosts, err := hostsOf(spared)
 	if err != nil {
 		return err
 	}
-	list := &x509.RevocationList{Number: big.NewInt(time.Now().UnixNano()), ThisUpdate: time.Now(), NextUpdate: authority.Leaf.NotAfter}
-	for block, rest := pem.Decode(rest); block != nil; block, rest = pem.Decode(rest) {
-		replaced, err := x509.ParseCertificate(block.Bytes)
+	successors, err := loadOrCreateAuthorities(next, nil)
+	if err != nil {
+		return err
+	} else if _, err := fillFolders(dir, hosts, spared, successors); err != nil {
+		return err
+	}
+	for _, name := range []string{clusterKeyFile, applicationKeyFile, sparedFile} {
+		content, err := os.ReadFile(filepath.Join(next, name))
+		if err == nil {
+			err = writePrivate(filepath.Join(keys, name), content, os.Rename)
+		}
 		if err != nil {
 			return err
 		}
-		list.RevokedCertificateEntries = append(list.RevokedCertificateEntries, x509.RevocationListEntry{SerialNumber: replaced.SerialNumber, RevocationTime: list.ThisUpdate})
 	}
-	signed, err := x509.CreateRevocationList(rand.Reader, list, asListSigner(*authority.Leaf), authority.PrivateKey.(crypto.Signer))
-	for i := 0; i < len(allRoles) && err == nil; i++ {
-		err = writePrivate(filepath.Join(dir, string(allRoles[i]), revokedFile), signed, os.Rename)
-	}
-	if err != nil {
-		return err
-	}
-	unlisted, err := readIfAny(filepath.Join(dir, authorityDir, unlistedFile))
-	if unlisted != nil {
-		return fmt.Errorf("the old certificate of each of %v stays good, since an earlier release made it and its folder was gone at the renewal; "+
-			"in %s, append that %s to %s, delete %s, and run this again", strings.Fields(string(unlisted)), filepath.Join(dir, authorityDir), CertificateFile, replacedFile, unlistedFile)
-	}
-	return err
+	// The folder goes whole, since a key that stayed there would succeed itself.
+	used := next + ".used"
+	return errors.Join(os.RemoveAll(used), os.Rename(next, used), os.RemoveAll(used))
 }
 
-// asListSigner adds a use that authorities are not made with. Nobody checks a list's signature: it is trusted as its folder is.
-func asListSigner(authority x509.Certificate) *x509.Certificate {
-	authority.KeyUsage |= x509.KeyUsageCRLSign
-	return &authority
+// hostsOf returns those that a renewal was given.
+func hostsOf(issued []byte) (hosts []string, _ error) {
+	certificates, err := parseCertificates(issued)
+	for _, c := range certificates {
+		hosts = append(hosts, c.DNSNames...)
+		for _, ip := range c.IPAddresses {
+			hosts = append(hosts, ip.String())
+		}
+	}
+	return slices.DeleteFunc(hosts, func(host string) bool { return slices.Contains(loopbackHosts, host) }), err
 }
 
 func (id *identity) loadRevoked() error {

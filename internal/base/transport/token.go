@@ -64,12 +64,17 @@ func LoadToken(path string) (string, error) {
 	return token, err
 }
 
-// LoadOrCreateToken returns the token in a file, and makes the file if there is none.
-func LoadOrCreateToken(path string) (string, error) {
-	if _, err := loadOrCreate(path, func() ([]byte, error) { return []byte(rand.Text() + "\n"), nil }); err != nil {
-		return "", err
+// madePrefix starts each token that RenewToken has made.
+const madePrefix = "run-"
+
+// RenewToken puts a new token in a file, unless that has one which someone else put there. It returns the file's token.
+func RenewToken(path string) (string, error) {
+	token, err := LoadToken(path)
+	if !errors.Is(err, os.ErrNotExist) && !strings.HasPrefix(token, madePrefix) {
+		return token, err
 	}
-	return LoadToken(path)
+	token = madePrefix + rand.Text()
+	return token, writePrivate(path, []byte(token+"\n"), os.Rename)
 }
 
 func (n *Network) isToken(given string) bool {

@@ -26,7 +26,7 @@ import (
 
 const (
 	fileName = "cluster.json"
-	// TokenFile holds the token of a cluster without credentials. Up makes it if it is missing.
+	// TokenFile holds the token of a cluster without credentials. Up renews it, since anyone could have had the ports meanwhile.
 	TokenFile = "token"
 	version   = 1
 )
@@ -110,11 +110,6 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err := cmp.Or(options.Shape.Validate(), options.makeAbsolute()); err != nil {
 		return nil, err
 	}
-	network, err := options.network()
-	if err != nil {
-		return nil, err
-	}
-	defer network.Close()
 	lock, err := node.Lock(options.Dir)
 	if err != nil {
 		return nil, err
@@ -125,10 +120,15 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	defer run.Release()
+	network, err := options.network()
+	if err != nil {
+		return nil, err
+	}
+	defer network.Close()
 	options.Shape.BasePort = run.Base
 	c := layOut(options, network)
 	// The file comes first, so that down finds the nodes even if this process dies.
-	if err := c.save(options.Dir); err != nil {
+	if err := cmp.Or(c.save(options.Dir), c.listReserved()); err != nil {
 		return nil, err
 	}
 	if err = c.each((*Node).Start); err == nil {
@@ -144,7 +144,7 @@ func (o *Options) network() (*transport.Network, error) {
 	if o.Credentials != "" {
 		return transport.Load(o.Credentials)
 	}
-	token, err := transport.LoadOrCreateToken(filepath.Join(o.Dir, TokenFile))
+	token, err := transport.RenewToken(filepath.Join(o.Dir, TokenFile))
 	return transport.WithToken(token), err
 }
 
@@ -208,6 +208,19 @@ func (c *Cluster) save(dir string) error {
 		return err
 	}
 	return os.Rename(file.Name(), filepath.Join(dir, fileName))
+}
+
+// listReserved tells each node the cluster's HTTP ports.
+func (c *Cluster) listReserved() error {
+	var list []byte
+	for _, n := range c.Nodes {
+		if list = fmt.Appendln(list, n.Debug); n.Role == node.Control || n.Role == node.Gateway {
+			list = fmt.Appendln(list, n.Address)
+		}
+	}
+	return c.each(func(n *Node) error {
+		return cmp.Or(os.MkdirAll(n.Dir, 0o700), os.WriteFile(filepath.Join(n.Dir, node.ReservedFile), list, 0o600))
+	})
 }
 
 // Network returns a new Network with the cluster's token.

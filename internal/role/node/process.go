@@ -77,6 +77,11 @@ func (p Process) Run(ctx context.Context, network *transport.Network, role func(
 	if err := p.openLog(); err != nil {
 		return err
 	}
+	sockets, err := p.reserve(network)
+	if err != nil {
+		return err
+	}
+	defer runtime.KeepAlive(sockets) // They end with the process.
 	defer runtime.KeepAlive(p.tuneCollector())
 	group, ctx := errgroup.WithContext(ctx)
 	if p.DebugListen != "" {
