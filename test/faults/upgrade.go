@@ -61,14 +61,8 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 		if err == nil {
 			err = d.beginAndUpgrade(ctx, binary)
 		}
-		switch {
-		case err != nil:
-		case p == nil:
+		if err == nil && p == nil {
 			err = d.load.UseEngines(ctx, d.Network, d.Source, d.Target)
-		case o.secondWave:
-			err = d.insist(ctx, nil, "waive", "shared_database")
-		case !o.sole:
-			err = d.insist(ctx, nil, "waive", "shared_cluster")
 		}
 		if err != nil {
 			return err

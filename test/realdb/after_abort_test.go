@@ -65,9 +65,7 @@ func TestAStartThatFailsGivesTheUsersTheirRolesBack(t *testing.T) {
 	m.start()
 	m.cli.Ready()
 	m.cli.Must("abort")
-	m.fileLines = "accept_lost: [shared_database]" // which m.start adds by itself
 	m.failToStart()
-	m.fileLines = ""
 	m.wantAbortedCopyClosed(m.app)
 	m.start()
 	m.cutover()

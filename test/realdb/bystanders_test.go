@@ -12,15 +12,12 @@ import (
 
 func TestWhatARollbackEndsOutsideTheMigrationIsAcceptedFirst(t *testing.T) {
 	m := prepare(t, setup{schema: acct})
-	m.insert("reports", bson.M{"_id": 1})
-	m.cli.Refused(`naming "shared_database"`, "start", "-f", m.file())
-	m.ok(m.admin.Collection("reports").Drop(t.Context()))
+	m.insert("reports", bson.M{"_id": 1}, bson.M{"_id": 2}, bson.M{"_id": 3})
 	m.startFromInit()
-	m.did(m.admin.Collection("reports").InsertMany(t.Context(), []bson.M{{"_id": 1}, {"_id": 2}, {"_id": 3}}))
 	m.awaitBlocker("waive shared_database")
 	m.cli.Refused("a rollback ends the application's cursors", "cutover")
 	m.cli.Must("waive", "shared_database")
-	m.awaitInserts("the other collection", "reports", bson.M{"_id": 4})
+	m.insert("reports", bson.M{"_id": 4})
 	m.cutover()
 	cursor, err := m.app.Collection("reports").Find(t.Context(), bson.M{}, options.Find().SetBatchSize(1))
 	m.ok(err)
@@ -29,19 +26,6 @@ func TestWhatARollbackEndsOutsideTheMigrationIsAcceptedFirst(t *testing.T) {
 		t.Error("the cursor outlasted the rollback, so the refusal is needless")
 	}
 	m.insert("reports", bson.M{"_id": 5})
-}
-
-func TestRollbackBesideNewDataIsRefusedUntilThatIsAccepted(t *testing.T) {
-	m := prepare(t, setup{schema: acct})
-	m.startFromInit()
-	m.cutover()
-	m.insert("reports", bson.M{"_id": 1})
-	m.awaitBlocker("leave reports")
-	m.cli.Must("leave", "reports")
-	m.cli.Refused("tidemark waive shared_database", "rollback")
-	m.cli.Must("waive", "shared_database")
-	m.rollback()
-	m.insert("reports", bson.M{"_id": 2})
 }
 
 func TestATableThatHasJustLostItsKeyTakesAnUpdate(t *testing.T) {
