@@ -75,6 +75,20 @@ One machine of 32 cores, with the spool off and on in turn, in one build. MongoD
 Two of the twelve runs passed their time limit and gave no figure, one with the spool and one without. The host was busiest in those, and MongoDB alone takes 20 of the cores at that rate.
 We cannot explain the faster backlog, and do not count it as a gain. Rows that do not compress double the WAL and come back a quarter slower. The built-in engines' rollback pauses about 30 ms longer, for one more tick and the appends.
 
+## A log that asks for the standby's rows
+
+Past MongoDB's snapshots, the log works out an `every_version` table's versions from the standby's rows, and waits for the lanes to reach what it has given. The lanes wait for a horizon, which only that log can give.
+A review predicted this deadlock from the code, and `TestALogIsToldTheRowsThatTheCutKeepsFromTheLanes` showed it.
+
+| Option | Outcome |
+|---|---|
+| Let the lanes pass the cut while the log waits | Not built. A target that died during such a backlog would leave no way back |
+| Keep each held key's latest row in memory | Not built. A gap can hold a whole backlog, so the memory has no bound |
+| **Lay the held changes over the lanes' rows** | Chosen (`spool/recall.go`) |
+
+Past 32 MiB the held changes are on the source alone. Each such parcel keeps 8 bytes in memory for each key of those tables, and is read again only for a key whose latest whole row is not in a later one.
+That is few parcels where rows change soon after they are made, or often. A long backlog that updates many cold rows twice reads up to one parcel for each key, which we have not measured.
+
 ## A row that changes shards at the cut
 
 A move's late delete reads the document again, and can so show a later transaction's write under the move's stamp. `TestAMoveShowsNoLaterTransactionUnderItsStamp` forces it.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/chansync"
 	"github.com/tidemark/tidemark/internal/core/plan"
-	"github.com/tidemark/tidemark/internal/core/replay"
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
@@ -43,6 +42,8 @@ type stretch struct {
 	// parcel, unless it is 0, has the changes in place of the stretch. The first of them has the stamp first.
 	parcel uint64
 	first  side.Stamp
+	// prints tell which keys the parcel has.
+	prints []uint64
 }
 
 func (s *stretch) extend(batch side.LogBatch) {
@@ -69,6 +70,8 @@ type Log struct {
 	bytes int
 	// cut is 0 until this reading counts.
 	cut side.Stamp
+	// queued is how far the reading has come.
+	queued side.Position
 	// given is how far the lanes have been let go. Once they have passed nearAfter, near is for Feed.Near.
 	given, near, nearAfter side.Position
 	failure                error
@@ -81,11 +84,13 @@ func (s Spool) Open(ctx context.Context, feed Feed) (side.Log, error) {
 		return nil, blame(err)
 	}
 	feed.Request.Stamps = &side.Stamping{Ended: w.ended, Highest: func() side.Stamp { return side.Stamp(w.highest.Load()) }}
-	inner, err := feed.Open(ctx, feed.Request)
-	if err != nil {
+	l := &Log{writer: w, stored: chansync.NewSignal(), taken: chansync.NewSignal(), queued: feed.Request.After, given: feed.Request.After}
+	if feed.Request.Replayed != nil {
+		feed.Request.Replayed = l.recall
+	}
+	if l.Log, err = feed.Open(ctx, feed.Request); err != nil {
 		return nil, err
 	}
-	l := &Log{Log: inner, writer: w, stored: chansync.NewSignal(), taken: chansync.NewSignal()}
 	ctx, l.stop = context.WithCancel(ctx)
 	batches := make(chan side.LogBatch, 4)
 	var readErr error
@@ -182,7 +187,7 @@ func gather(s *stretch, batches <-chan side.LogBatch, patience time.Duration) {
 }
 
 func (l *Log) enqueue(s stretch, parcel uint64, cut side.Stamp) {
-	l.cut = cut
+	l.cut, l.queued = cut, side.Later(l.queued, s.Through)
 	switch last := len(l.queue) - 1; {
 	case s.Through == side.Position{}:
 		return
@@ -190,7 +195,8 @@ func (l *Log) enqueue(s stretch, parcel uint64, cut side.Stamp) {
 		l.queue[last].extend(s.LogBatch)
 		return
 	case parcel != 0 && l.bytes >= memoryBytes && l.writer.lanes.least.Before(s.Changes[0].Position):
-		s.parcel, s.first, s.Changes, s.bytes = parcel, s.Changes[0].Order, nil, 0
+		s.parcel, s.first, s.prints = parcel, s.Changes[0].Order, printsOf(s.Changes)
+		s.Changes, s.bytes = nil, 0
 	}
 	l.queue, l.bytes = append(l.queue, s), l.bytes+s.bytes
 }
@@ -231,7 +237,7 @@ func (l *Log) Next(ctx context.Context) (side.LogBatch, error) {
 		switch batch, parcel, err := l.take(); {
 		case parcel != 0:
 			if err := l.readBack(ctx, parcel); err != nil {
-				return side.LogBatch{}, blame(err)
+				return side.LogBatch{}, err
 			}
 		case !errors.Is(err, errNotYet):
 			return batch, err
@@ -275,13 +281,9 @@ func (l *Log) take() (_ side.LogBatch, parcel uint64, _ error) {
 
 // readBack gives the first stretch its changes again.
 func (l *Log) readBack(ctx context.Context, parcel uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	number, changes, err := l.writer.parcel(ctx, l.writer.Request.Stream, parcel)
+	changes, err := l.readParcel(ctx, parcel)
 	if err != nil {
 		return err
-	} else if number != parcel {
-		return replay.ErrContested
 	}
 	l.change(func() {
 		first := &l.queue[0]

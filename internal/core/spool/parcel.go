@@ -3,6 +3,8 @@ package spool
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/klauspost/compress/zstd"
@@ -27,14 +29,24 @@ type shape struct {
 	// Columns has each column's number, or its place where columns have none, and Types its type.
 	Columns []int         `json:"columns"`
 	Types   []record.Type `json:"types"`
+	// Embedded has the shapes of the tables whose rows follow those columns.
+	Embedded []shape `json:"embedded,omitempty"`
 }
 
 func shapeOf(t *record.Table) shape {
 	s := shape{Name: t.Name, Identity: t.Identity}
 	for i := range t.Columns {
-		s.Columns, s.Types = append(s.Columns, cmp.Or(t.Columns[i].Number, i+1)), append(s.Types, t.Columns[i].Type)
+		if c := &t.Columns[i]; c.Embeds != nil {
+			s.Embedded = append(s.Embedded, shapeOf(c.Embeds.Table))
+		} else {
+			s.Columns, s.Types = append(s.Columns, cmp.Or(c.Number, i+1)), append(s.Types, c.Type)
+		}
 	}
 	return s
+}
+
+func (s shape) equal(other shape) bool {
+	return slices.Equal(s.Columns, other.Columns) && slices.Equal(s.Types, other.Types) && slices.EqualFunc(s.Embedded, other.Embedded, shape.equal)
 }
 
 func encode(changes []side.Change, bytes int) ([]byte, error) {
@@ -62,7 +74,7 @@ func decode(data []byte, tables []*record.Table) ([]side.Change, error) {
 	altered := map[*record.Table]func(*side.Change){}
 	for _, was := range shapes {
 		t := was.among(tables)
-		if now := shapeOf(t); !slices.Equal(was.Columns, now.Columns) || !slices.Equal(was.Types, now.Types) {
+		if now := shapeOf(t); !was.equal(now) {
 			altered[t] = func(c *side.Change) { was.refit(c, now) }
 		}
 		packer.Tables = append(packer.Tables, t)
@@ -97,21 +109,46 @@ func (s shape) refit(c *side.Change, now shape) {
 	if c.Row == nil {
 		return
 	}
-	was, row := c.Row.Values(nil, len(s.Columns)), record.Row{}
+	var err error
+	if c.Row, err = s.refitRow(c.Row, now, c.Table); err != nil {
+		c.Kind, c.Problem = side.Unfit, err.Error()
+	}
+}
+
+// refitRow returns a row of this shape as one of a table, whose shape is now.
+func (s shape) refitRow(stored record.Row, now shape, t *record.Table) (row record.Row, _ error) {
+	was := stored.Values(nil, len(s.Columns)+len(s.Embedded))
 	for i, number := range now.Columns {
 		var value record.Value
 		switch at := slices.Index(s.Columns, number); {
 		case at >= 0 && s.Types[at] != now.Types[i] && was[at].State == record.Present:
-			c.Kind, c.Row, c.Problem = side.Unfit, nil, "its column "+c.Table.Columns[i].Name+" has changed its type since"
-			return
+			return nil, fmt.Errorf("its column %s has changed its type since", t.Columns[i].Name)
 		case at >= 0:
 			value = was[at]
-		case c.Row.Partial():
+		case stored.Partial():
 			value.State = record.Unchanged
-		case c.Table.Columns[i].Fill != nil:
-			value, _ = c.Table.Columns[i].Fill.Next()
+		case t.Columns[i].Fill != nil:
+			value, _ = t.Columns[i].Fill.Next()
 		}
 		row = row.Append(value)
 	}
-	c.Row = row
+	if len(s.Embedded) != len(now.Embedded) {
+		return nil, errors.New("other tables have been embedded in it since")
+	}
+	for i, child := range s.Embedded {
+		value := was[len(s.Columns)+i]
+		if value.State == record.Present {
+			var rows record.Pack
+			for element := range value.Rows() {
+				element, err := child.refitRow(element, now.Embedded[i], t.Columns[len(now.Columns)+i].Embeds.Table)
+				if err != nil {
+					return nil, err
+				}
+				rows = rows.Append(element)
+			}
+			value = record.ValueOf(rows)
+		}
+		row = row.Append(value)
+	}
+	return row, nil
 }

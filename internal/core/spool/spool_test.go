@@ -38,6 +38,8 @@ type story struct {
 	near    [2]atomic.Uint64
 	// distort, if set, changes each batch that the target gives.
 	distort func(*side.LogBatch)
+	// asking, if set, stands in for each log of the target.
+	asking func(side.Log, side.LogRequest) side.Log
 }
 
 func tell(t *testing.T, source memside.Options, play func(*story)) {
@@ -95,10 +97,13 @@ func (s *story) feed(ctx context.Context, stream int) error {
 	}
 	lanes := replay.NewFeed(config)
 	log, err := s.Open(ctx, spool.Feed{
-		Request: side.LogRequest{Stream: stream, After: lanes.Start()}, Interval: 10 * time.Millisecond, Passed: lanes.Passed, Waiting: func() {},
+		Request: side.LogRequest{Stream: stream, After: lanes.Start(), Replayed: lanes.Replayed}, Interval: 10 * time.Millisecond, Passed: lanes.Passed, Waiting: func() {},
 		Near: func(p side.Position) { s.near[stream].Store(p.Commit) },
 		Open: func(ctx context.Context, request side.LogRequest) (side.Log, error) {
 			log, err := s.Live.OpenLog(ctx, request)
+			if s.asking != nil {
+				log = s.asking(log, request)
+			}
 			return distorted{log, s.distort}, err
 		},
 	})
