@@ -178,6 +178,7 @@ These entries were written of commit `19f48e5a`, before it was merged with the f
 - [Documents in the shape that their users expect](document-shapes.md)
 - [Embedded rows on a live target](embedded-rows-on-a-live-target.md)
 - [Embedding and claims, tried by someone who wrote neither](embedding-and-claims-tried-by-a-stranger.md)
+- [Families get the rules that flat tables had gained](families-and-the-rules-for-flat-tables.md)
 - [Embedded tables: a column of rows, read again when it changes](embedding.md)
 - [Figures of earlier releases](figures-of-earlier-releases.md)
 - [PostgreSQL's grants change before the pause, and commit with the fence](grants-change-before-the-pause-first-design.md)

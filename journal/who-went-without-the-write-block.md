@@ -45,8 +45,12 @@ A primary that freezes within the command used to have the cutover given up, and
 
 A cause that comes after `start` takes the block away before anybody is asked: other data, a table that leaves with its documents, or a revoked privilege. An upgraded migration that lacks the privileges has none either.
 `status` names it within seconds on a standby, and the next cutover is refused. Keeping the block until it is accepted would stop another application's live data at a rollback. Refusing that rollback would hold up the way out of an emergency.
-`TestNewUserCannotDeleteAfterARollbackBesideNewData` is expected to fail.
 
 Not tried: a snapshot session that begins on the empty collection of a table that has left, or on no collection.
 
-**Tests.** `TestLaterWaveMustAcceptTheWritersWhomRolesDoNotStop`, `TestOnlyWhatWeakensTheFenceIsARisk`, `TestIndexBuildPutsNoWriteBlockOff`, `TestNewUserCannotWriteInAShardedCutoverThatIsGivenUp`, `TestEmptyCollectionOfATableThatHasLeftKeepsTheBlock`.
+**Tests.** `TestWritersWhomRolesDoNotStopInALaterWave`, `TestOnlyWhatWeakensTheFenceIsARisk`, `TestIndexBuildPutsNoWriteBlockOff`, `TestNewUserCannotWriteInAShardedCutoverThatIsGivenUp`, `TestEmptyCollectionOfATableThatHasLeftKeepsTheBlock`.
+
+## Why the stricter questions were taken back
+
+v0.6.0 was released without them. Its manual says that a later wave, a file with `fence: gateway` and a rollback are not asked, so each new refusal would have stopped a file that follows that manual, and one would have held up a rollback.
+They also made no write safer: they only had the operator name the gap. So the first four rows of the first table are undone, and those gaps are known issues again. The other three hold.

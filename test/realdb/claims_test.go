@@ -184,6 +184,7 @@ func TestClaimsKeepEveryRuleOfAShardedTable(t *testing.T) {
 			t.Fatalf("a write with no claim got %v", err)
 		}
 	}
+	m.wantInvalid("gateway, or as")(pay.InsertOne(t.Context(), bson.M{"_id": int64(9000), "ref": "r9"}))
 	refusesUnawareWriters := func(id int64) {
 		t.Helper()
 		old := m.find("pay", bson.M{"_id": id})[0]

@@ -163,16 +163,14 @@ func TestOmittedNullNeverReturnsAsTheDefaultOfALaterColumn(t *testing.T) {
 func TestShapesHoldWithinEmbeddedRows(t *testing.T) {
 	const file = `mapping:
   "*": {omit_nulls: true, key_fields: true, ignore_fields: [__v], columns: {bill: {as: decimal}, cents: {as: decimal}, meta: {as: document}}}
-  item: {embed: {in: bill, field: items}%s}
+  item: {embed: {in: bill, field: items}}
   payer: {embed: {in: bill, one: true}}`
-	m := prepare(t, setup{file: fmt.Sprintf(file, ", ignore_fields: [x]"), schema: `
+	m := prepare(t, setup{file: file, schema: `
 		CREATE TABLE bill (bill int PRIMARY KEY, note text);
 		CREATE TABLE item (bill int REFERENCES bill, n int, cents bigint CHECK (cents > 0), unit text DEFAULT 'kg', meta json, PRIMARY KEY (bill, n), UNIQUE (bill, unit));
 		CREATE TABLE payer (bill int PRIMARY KEY REFERENCES bill, name text, kind text NOT NULL DEFAULT 'firm');
 		INSERT INTO bill VALUES (1), (2), (3); INSERT INTO payer VALUES (1, NULL), (2, 'Ann');
 		INSERT INTO item VALUES (1, 1, 5, NULL, '{"b":1,"a":2}'), (1, 2, NULL, 'm', NULL), (2, 1, 1, NULL, '[ 1 ]')`})
-	m.cli.Refused("cannot be ignored within an embedded row", "check", "-f", m.file())
-	m.fileLines = fmt.Sprintf(file, "")
 	m.cli.Refused(`JSON in "item.meta"`, "check", "-f", m.file())
 	m.acceptLost()
 	m.start()

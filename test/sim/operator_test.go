@@ -42,7 +42,7 @@ func newOperator(w *world) *operator {
 func (w *world) file() spec.File {
 	rules := mapping.Rules{entries: {EveryVersion: true}}
 	if w.claimer != nil {
-		rules[handles] = mapping.TableRule{Claims: new(true)}
+		rules[handles] = mapping.TableRule{Claims: true}
 	}
 	if w.families {
 		rules[items] = mapping.TableRule{Embed: &mapping.EmbedRule{In: accounts}}

@@ -83,7 +83,7 @@ func (s *Side) tooLarge(p side.Placement, sizes []side.Size, room int64) (proble
 				Table: name,
 				Text: fmt.Sprintf("no shard key keeps all its uniqueness rules, so its %s must stay on one shard, which would then have %s of such tables and has room for %s",
 					human.Size(sizes[i].Bytes), human.Size(held[shard]), human.Size(room)),
-				Fix: fmt.Sprintf("set mapping.%[1]s.claims; or choose a key in mapping.%[1]s.shard_key, and check will name the rules that it gives up; or give the shards more disk", name),
+				Fix: fmt.Sprintf("give the shards more disk, or choose a key in mapping.%s.shard_key, and check will name the rules that it gives up. %s", name, waysToShard(s.config.Tables[i])),
 			})
 		}
 	}

@@ -2,6 +2,7 @@ package mongo
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -33,34 +34,70 @@ func (s *Side) EditLive(ctx context.Context, t *record.Table, edits []side.Edit,
 type update struct {
 	where bson.D
 	do    any
+	// elements has the array filters that do names.
+	elements []any
+}
+
+func (u update) run(ctx context.Context, c *collection, among bson.D, bypass bool) error {
+	settings := options.UpdateMany().SetBypassDocumentValidation(bypass)
+	if u.elements != nil {
+		settings.SetArrayFilters(u.elements)
+	}
+	_, err := c.UpdateMany(ctx, slices.Concat(among, u.where), u.do, settings)
+	return err
 }
 
 // updatesOf returns the steps that make some edits, in order.
 func updatesOf(edits []side.Edit) (updates []update) {
 	has := func(field string, exists bool) bson.D { return doc(field, doc("$exists", exists)) }
+	null := doc("$type", "null", "$not", doc("$type", "array")) // $type alone matches an array that holds a null
 	for _, e := range edits {
-		updates = append(updates, wayTo(e.To)...)
+		add := func(where bson.D, operator string, fields bson.D) {
+			updates = append(updates, updateWithin(e.Within, where, operator, fields))
+		}
+		for i, char := range e.To {
+			if char == '.' { // A null sub-document reads as an absent one does, but MongoDB creates no field in it.
+				add(doc(e.To[:i], null), "$unset", doc(e.To[:i], true))
+			}
+		}
 		if e.From == "" {
-			updates = append(updates, update{has(e.To, false), doc("$set", bson.Raw(e.Set))})
+			var fields bson.D
+			set, _ := bson.Raw(e.Set).Elements() // a codec has made it
+			for _, field := range set {
+				fields = append(fields, bson.E{Key: field.Key(), Value: field.Value()})
+			}
+			add(has(e.To, false), "$set", fields)
 			continue
 		}
 		if e.To != "" {
-			updates = append(updates, update{append(has(e.From, true), has(e.To, false)...), doc("$rename", doc(e.From, e.To))})
+			add(append(has(e.From, true), has(e.To, false)...), "$rename", doc(e.From, e.To))
 		}
-		updates = append(updates, update{has(e.From, true), doc("$unset", doc(e.From, true))})
+		add(has(e.From, true), "$unset", doc(e.From, true))
 	}
 	return updates
 }
 
-// wayTo removes the null sub-documents above a field. They read as absent ones do, but MongoDB creates no field in them.
-func wayTo(field string) (updates []update) {
-	null := doc("$type", "null", "$not", doc("$type", "array")) // $type alone matches an array that holds a null
-	for i, char := range field {
-		if char == '.' {
-			updates = append(updates, update{doc(field[:i], null), doc("$unset", doc(field[:i], true))})
+// updateWithin applies an operator to the documents that meet a condition, or to the rows that do so at the end of some levels.
+// Each level has a filter of its own, since MongoDB fails on a path through an array that is missing.
+func updateWithin(levels []side.Level, where bson.D, operator string, fields bson.D) (u update) {
+	for i, level := range slices.Backward(levels) {
+		if level.One {
+			where, fields = append(doc(level.Field, doc("$type", "object")), prefixed(level.Field, where)...), prefixed(level.Field, fields)
+			continue
 		}
+		name := fmt.Sprint("e", i)
+		u.elements = append(u.elements, prefixed(name, where))
+		where, fields = doc(level.Field, doc("$elemMatch", where)), prefixed(level.Field+".$["+name+"]", fields)
 	}
-	return updates
+	u.where, u.do = where, doc(operator, fields)
+	return u
+}
+
+func prefixed(path string, fields bson.D) (under bson.D) {
+	for _, field := range fields {
+		under = append(under, bson.E{Key: path + "." + field.Key, Value: field.Value})
+	}
+	return under
 }
 
 func (s *Side) edit(ctx context.Context, t *record.Table, edits []side.Edit, admit func(*view) error) error {
@@ -72,7 +109,7 @@ func (s *Side) edit(ctx context.Context, t *record.Table, edits []side.Edit, adm
 	c := s.collectionOf(t)
 	return s.changeAll(ctx, c, admit, func(ctx context.Context, some bson.D) error {
 		for _, u := range updates {
-			if _, err := c.UpdateMany(ctx, slices.Concat(some, u.where), u.do, options.UpdateMany().SetBypassDocumentValidation(c.Bypassed(ctx))); err != nil {
+			if err := u.run(ctx, c, some, c.Bypassed(ctx)); err != nil {
 				return err
 			}
 		}

@@ -422,7 +422,7 @@ func mayBeRefused(op record.Op) bool {
 
 // run returns what a transaction reads and writes. If it is refused, that is of the ops that passed, and the group is as it was.
 func (g *group) run(txn side.Txn) (_ *draft, err error) {
-	d := &draft{group: g, changed: map[place]side.Entry{}, rows: make([]record.Row, 0, len(txn))}
+	d := &draft{group: g, changed: map[place]side.Entry{}, named: map[memberRow]record.Row{}, rows: make([]record.Row, 0, len(txn))}
 	moves := claims.Moves{}
 	for i := 0; i < len(txn) && err == nil; i++ {
 		err = d.run(txn[i], moves)
@@ -450,8 +450,14 @@ func (d *draft) run(op record.Op, moves claims.Moves) error {
 	}
 	switch err = d.hold(len(row)); {
 	case err != nil || op.Kind == record.Get:
-	case member != nil:
+	case member.IsChild():
 		err = d.writeMember(memberRow{member, at.key}, row)
+	case member != nil:
+		root := memberRow{member, at.key}
+		if err = d.book.Move(moves, d.collectionOf(member.Whole).rules(), op.Key, old, row); err == nil {
+			err = d.writeMember(root, row)
+			d.named[root] = op.Row
+		}
 	default:
 		if err = d.book.Move(moves, d.collectionOf(op.Table).rules(), op.Key, old, row); err == nil {
 			d.changed[at] = side.Entry{Row: row}

@@ -19,6 +19,8 @@ type draft struct {
 	heldBytes int
 	// touched has the roots whose families have changed since they were last among the documents.
 	touched []memberRow
+	// named has what the latest op on each of those has given, if that op was on the root itself.
+	named map[memberRow]record.Row
 	// deferred has the children whose parents must be there at the end.
 	deferred []memberRow
 }
@@ -157,13 +159,26 @@ func (d *draft) writeTouched() error {
 			err = d.hold(len(family))
 		}
 		if err == nil {
-			err = d.add(documentWrite{record.Op{Table: root.member.Whole, Key: record.Key(root.key), Row: family}, family})
+			err = d.add(documentWrite{record.Op{Table: root.member.Whole, Key: record.Key(root.key), Row: family}, d.givenTo(root, family)})
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// givenTo returns the columns of a family that the ops since its last write have named.
+func (d *draft) givenTo(root memberRow, family record.Row) record.Row {
+	own, all := len(root.member.Own.Columns), len(root.member.Whole.Columns)
+	values := slices.Repeat([]record.Value{{State: record.Unchanged}}, all)
+	if named := d.named[root]; named != nil {
+		copy(values, named.Values(nil, own))
+	} else if family != nil {
+		copy(values[own:], family.Values(nil, all)[own:])
+	}
+	delete(d.named, root)
+	return record.NewRow(values...)
 }
 
 func (d *draft) hold(bytes int) error {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
-	"go.mongodb.org/mongo-driver/v2/mongo/options"
 
 	"github.com/tidemark/tidemark/internal/base/retry"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -41,10 +40,13 @@ func (s *Side) fill(ctx context.Context, c *collection, at side.FenceStep) error
 	updates := updatesOf(edits)
 	for _, check := range c.Table.Checks {
 		if check.OfGenerated() && slices.Contains(late.generated, check.Name) {
-			updates = append(updates, update{c.Codec.Breach(check), c.Codec.Recomputing(check)})
+			updates = append(updates, update{where: c.Codec.Breach(check), do: c.Codec.Recomputing(check)})
 		}
 	}
-	if slices.ContainsFunc(c.Table.Columns, func(column record.Column) bool { return column.Unfilled }) {
+	unfilled := func(t *record.Table) bool {
+		return slices.ContainsFunc(t.Columns, func(column record.Column) bool { return column.Unfilled })
+	}
+	if slices.ContainsFunc(c.Table.Family(), unfilled) {
 		if err := retry.Sleep(ctx, fillGrace); err != nil {
 			return err
 		}
@@ -74,7 +76,7 @@ func (s *Side) fillOnce(ctx context.Context, c *collection, at side.FenceStep, i
 		},
 		work: func(ctx context.Context) error {
 			for _, u := range updates {
-				if _, err := c.UpdateMany(ctx, append(doc("_id", doc("$in", ids)), u.where...), u.do, options.UpdateMany().SetBypassDocumentValidation(bypass)); err != nil {
+				if err := u.run(ctx, c, doc("_id", doc("$in", ids)), bypass); err != nil {
 					return err
 				}
 			}

@@ -35,6 +35,9 @@ func (s *Side) withKeys(ctx context.Context, txns []side.Txn, outcomes []side.Ou
 		}
 	}
 	for by, ops := range asked {
+		if root := by.table.Member; root != nil {
+			by.table = root.Whole
+		}
 		if err := s.collectionOf(by.table).findHolders(ctx, ops); err != nil {
 			return nil, err
 		}

@@ -38,8 +38,8 @@ func (c *collection) lateRules(entry catalogEntry) (late lateRules) {
 	}
 	edits, _ := c.Codec.Unfilled() // fill reports an error
 	for _, e := range edits {
-		if !requires(schema, e.To) {
-			late.fields = append(late.fields, e.To)
+		if !requires(schema, e.Path()) {
+			late.fields = append(late.fields, e.Path())
 		}
 	}
 	for _, check := range c.Table.Checks {
@@ -62,6 +62,9 @@ func (c *collection) lateRules(entry catalogEntry) (late lateRules) {
 func requires(schema bson.Raw, path string) bool {
 	if outer, rest, nested := strings.Cut(path, "."); nested {
 		inner, _ := schema.Lookup("properties", outer).DocumentOK()
+		if element, ok := inner.Lookup("items").DocumentOK(); ok {
+			inner = element
+		}
 		return requires(inner, rest)
 	}
 	var required []string

@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/base/human"
-	"github.com/tidemark/tidemark/internal/core/placement"
+	"github.com/tidemark/tidemark/internal/core/mapping"
+	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
 	"github.com/tidemark/tidemark/internal/core/spec"
 )
 
-// wholeTables names each table that would stay on one shard. The file has to decide about a large one.
+// wholeTables warns of each table that would stay on one shard.
 func (s *Side) wholeTables(sizes []side.Size) (problems []side.Problem) {
 	for i, t := range s.config.Tables {
 		if s.collectionOf(t).place.ShardKey != nil {
@@ -22,18 +23,25 @@ func (s *Side) wholeTables(sizes []side.Size) (problems []side.Problem) {
 				rules = append(rules, index.Name)
 			}
 		}
-		problem := side.Problem{
-			Table: t.Name, Warning: t.Unclaimed || sizes[i].Bytes < placement.MovedBytes,
-			Text: fmt.Sprintf("its %s would stay on one shard, because no shard key lets MongoDB keep both its primary key and the rules %q", human.Size(sizes[i].Bytes), rules),
-			Fix:  fmt.Sprintf("to shard it, add `%s` under mapping, and have each plain driver claim the values that it writes, as docs/claims.md shows", spec.ClaimsLine(t.Name, true)),
-		}
-		if t.Embeds() {
-			problem.Fix = "embed nothing in it; then, " + problem.Fix
-		}
-		if !problem.Warning {
-			problem.Fix += fmt.Sprintf("; or keep it whole with `%s`", spec.ClaimsLine(t.Name, false))
-		}
-		problems = append(problems, problem)
+		problems = append(problems, side.Problem{
+			Table: t.Name, Warning: true, Fix: "that needs no change to the application. " + waysToShard(t),
+			Text: fmt.Sprintf("the collection stays on one shard, with its %s, because no shard key lets MongoDB keep both its primary key and the rules %q", human.Size(sizes[i].Bytes), rules),
+		})
 	}
 	return problems
+}
+
+// waysToShard offers first what needs no change to a table's writers.
+func waysToShard(t *record.Table) string {
+	claims := fmt.Sprintf("add `%s` under mapping, and change each plain driver to claim the values that it writes, as docs/claims.md shows", spec.ClaimsLine(t.Name))
+	var names []string
+	for _, column := range mapping.BusinessKey(t) {
+		names = append(names, t.Columns[column].Name)
+	}
+	random := map[record.Type]string{record.UUID: "a generated UUID", record.Text: "generated at random, as a UUID or a ULID is"}[t.Columns[t.Key[0]].Type]
+	if names == nil || len(t.Key) > 1 || random == "" {
+		return "To shard it, " + claims
+	}
+	return fmt.Sprintf("If its primary key is %s, shard it with no change to its writers: add `%s` under mapping, and name %q in accept_lost, since MongoDB then compares keys only within a shard. Otherwise %s",
+		random, spec.ShardKeyLine(t.Name, names), t.NameOfKey(), claims)
 }

@@ -54,8 +54,8 @@ func (r Rules) Map(planned, described []*record.Table) ([]*record.Table, []side.
 // complete gives a table's rule the lists that it lacks, and the rules of its planned columns.
 // What is planned without one of r's settings stays so, whatever it has since been renamed to.
 func (r TableRule) complete(rule TableRule, old, t *record.Table) TableRule {
-	if rule.IgnoreFields == nil && rule.Embed == nil {
-		rule.IgnoreFields = r.IgnoreFields
+	if rule.IgnoreFields == nil {
+		rule.IgnoreFields = slices.DeleteFunc(slices.Clone(r.IgnoreFields), func(name string) bool { return name == idField && rule.Embed == nil })
 	}
 	if rule.ShardKey == nil && rule.Embed == nil && (old == nil && hasColumns(t, r.ShardKey...) || old != nil && len(old.ShardKey) > 0) {
 		rule.ShardKey = r.ShardKey

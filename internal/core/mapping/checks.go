@@ -64,7 +64,7 @@ func (c *Codec) Fingerprint(check record.Check) bson.D {
 func (c *Codec) Recomputing(check record.Check) bson.A {
 	k := compiler{codec: c, generated: true, readable: []any{true}}
 	col, t := k.column(check.Holds.Operands[0]), k.compile(check.Holds.Operands[1])
-	if to, integer := map[form]string{formInt32: "int", formInt64: "long"}[col.form]; integer {
+	if to, integer := map[form]string{formInt32: "int", formInt64: "long", formWholeDecimal: "decimal"}[col.form]; integer {
 		t.value = bson.D{{Key: "$convert", Value: bson.D{{Key: "input", Value: t.value}, {Key: "to", Value: to}, {Key: "onError", Value: nil}}}}
 	} else if col.Scale != nil {
 		t.value = op("$add", t.value, op("$multiply", 0, powerOfTen(-*col.Scale, "")))

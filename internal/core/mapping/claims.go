@@ -17,12 +17,21 @@ func CommonKey(t *record.Table) []int {
 	})
 }
 
+// BusinessKey returns the columns outside the primary key under which an index can keep each of the other uniqueness rules, if MongoDB can shard on them.
+func BusinessKey(t *record.Table) (columns []int) {
+	for i, c := range t.Columns[:t.Own()] {
+		fit := c.NotNull && !c.Excluded && !c.Generated && !slices.Contains(t.Key, i) && !new(newColumn(c, false)).holdsArrays()
+		if fit && !slices.ContainsFunc(t.Indexes, func(index record.Index) bool { return index.Unique && !index.HoldsUnder([]int{i}) }) {
+			columns = append(columns, i)
+		}
+	}
+	return columns
+}
+
 // claimRules gives claims to the uniqueness rules that no index could keep under the table's shard key.
 func (m *mapper) claimRules(rule TableRule) {
 	t := &m.table
-	if rule.Claims != nil {
-		t.Claimed, t.Unclaimed = *rule.Claims, !*rule.Claims
-	}
+	t.Claimed = rule.Claims && m.embedding == nil // An embedded row goes where its root does.
 	if !t.Claimed || len(m.problems) > 0 {
 		return
 	}
@@ -35,10 +44,6 @@ func (m *mapper) claimRules(rule TableRule) {
 		return
 	case len(key) == 0:
 		key = []int{WholeID}
-	}
-	if t.HasUniqueIndex() && (m.embedding != nil || slices.ContainsFunc(t.Columns, func(c record.Column) bool { return c.Embeds != nil })) {
-		m.refuse("Remove claims from the table, or remove embed.", "claims cannot keep the rules of a table that is embedded, or that has others embedded in it")
-		return
 	}
 	codec, cases := NewCodec(t), map[string]int{}
 	t.Indexes = slices.Clone(t.Indexes)
@@ -60,7 +65,6 @@ func (m *mapper) claimRules(rule TableRule) {
 }
 
 // giveUpUnvalidatedChecks leaves to the application the checks that old rows may break.
-// MongoDB validates no update of a document that is invalid already, so its receipt would guard nothing.
 func (m *mapper) giveUpUnvalidatedChecks() {
 	t := &m.table
 	t.Checks = slices.DeleteFunc(slices.Clone(t.Checks), func(check record.Check) bool { return check.NotValid })

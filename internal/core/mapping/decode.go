@@ -76,7 +76,7 @@ func (c *Codec) appendRow(dst, doc []byte, open bool) (record.Row, error) {
 	start := len(dst)
 	for i := range c.columns {
 		col := &c.columns[i]
-		if dst, err = col.appendColumn(dst, doc, all); err != nil {
+		if dst, err = col.appendColumn(dst, doc, all, open); err != nil {
 			return nil, fieldError(col.field.path, err)
 		} else if len(dst)-start > roomFor(doc) {
 			return nil, fieldError(col.field.path, record.ErrSwollen)
@@ -172,9 +172,9 @@ func (all found) descend(doc []byte, f *field, open bool) error {
 }
 
 // appendColumn appends the column's value as it stands in a row.
-func (col *column) appendColumn(dst, doc []byte, all found) ([]byte, error) {
+func (col *column) appendColumn(dst, doc []byte, all found, open bool) ([]byte, error) {
 	if col.form == formRows {
-		return col.readRows(dst, all.value(doc, col.field))
+		return col.readRows(dst, all.value(doc, col.field), open)
 	}
 	if all[col.field.number].typ == 0 && col.omitted() != nil {
 		return append(dst, col.omitted()...), nil

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
@@ -57,8 +58,14 @@ func (e *children) anywhere(condition bson.D) bson.D {
 }
 
 // rowsSchema is schema for a column of embedded rows.
-func (col *column) rowsSchema() bson.D {
-	element := append(col.rows.Schema(), typed([]string{"object"}, !col.Embeds.One))
+func (col *column) rowsSchema(excused []string) bson.D {
+	var within []string
+	for _, path := range excused {
+		if rest, ok := strings.CutPrefix(path, col.field.path+"."); ok {
+			within = append(within, rest)
+		}
+	}
+	element := append(col.rows.Schema(within...), typed([]string{"object"}, !col.Embeds.One))
 	if col.Embeds.One {
 		return element
 	}
@@ -173,6 +180,7 @@ func (m *mapper) keepElementRules() {
 	t := &m.table
 	e := children{column: &column{Column: record.Column{Embeds: m.embedding}, rows: newElementCodec(m.embedding), field: &field{}}}
 	m.keepChecks(e.rows)
+	t.Checks = slices.DeleteFunc(t.Checks, func(check record.Check) bool { return check.NotValid }) // One old row that broke it would freeze its whole family.
 	for _, index := range t.Indexes {
 		if _, err := e.valueTwice(index); err != nil {
 			t.Lose(record.Rule{Name: index.Name, Reason: err.Error(), Collides: true})

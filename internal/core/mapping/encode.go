@@ -76,9 +76,7 @@ func (c *Codec) appendFields(dst []byte, parent *field, values []record.Value) (
 		if dst, err = c.appendElement(dst, f, values); err != nil {
 			return nil, err
 		}
-		if c.table.OmitNulls && len(dst) > at && c.leavesOut(f, bson.Type(dst[at]), len(dst)-at-len(f.name)-2) {
-			dst = dst[:at]
-		}
+		dst = c.withoutNull(dst, at, f)
 	}
 	return endDocument(dst, start), nil
 }

@@ -75,7 +75,7 @@ func (c *Codec) appendNativeKey(dst []byte, id bson.RawValue) (record.Key, bool)
 	start := len(dst)
 	for _, column := range c.table.Key {
 		var err error
-		if dst, err = c.columns[column].appendColumn(dst, id.Value, all); err != nil {
+		if dst, err = c.columns[column].appendColumn(dst, id.Value, all, false); err != nil {
 			return nil, false
 		}
 	}

@@ -15,8 +15,7 @@ func (m *mapper) ignore(fields []string) {
 	for _, name := range fields {
 		column := slices.IndexFunc(t.Columns, func(c record.Column) bool { return c.Field != nil && c.Field[0] == name })
 		switch fault := fieldFault([]string{name}); {
-		case m.embedding != nil:
-			m.refuse(fix, "field %q cannot be ignored within an embedded row, which the gateway writes anew with its siblings", name)
+		case m.embedding != nil && name == idField: // An embedded row has its key in plain fields.
 		case strings.Contains(name, "."):
 			m.refuse(fix, "ignored field %q has a dot, and only a field at the top of a document can be ignored, with all that it holds", name)
 		case fault != "":

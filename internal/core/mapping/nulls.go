@@ -29,6 +29,14 @@ func (c *Codec) leavesOut(f *field, typ bson.Type, size int) bool {
 	return typ == bson.TypeNull && (f.role != holdsValue || col.Nullable() && col.omitted() == nil && !col.NullWritten)
 }
 
+// withoutNull takes back the element that has been appended from an offset on, if the table leaves it out.
+func (c *Codec) withoutNull(dst []byte, at int, f *field) []byte {
+	if c.table.OmitNulls && len(dst) > at && c.leavesOut(f, bson.Type(dst[at]), len(dst)-at-len(f.name)-2) {
+		return dst[:at]
+	}
+	return dst
+}
+
 // AppendPatch is AppendSet with the value undefined for each field that is to be removed.
 func (c *Codec) AppendPatch(dst []byte, row record.Row) ([]byte, error) {
 	start := len(dst)

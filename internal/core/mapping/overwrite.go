@@ -40,22 +40,33 @@ func (c *Codec) AppendOver(dst []byte, stored Stored, op record.Op, row record.R
 		o.before = stored.Row.Values(nil, n)
 	}
 	o.padding = !slices.ContainsFunc(o.given, func(v record.Value) bool { return v.State != record.Unchanged })
-	return o.appendMerged(dst, c.root, bson.RawValue{Type: bson.TypeEmbeddedDocument, Value: stored.Document})
+	document, err := o.appendMerged(dst, c.root, bson.RawValue{Type: bson.TypeEmbeddedDocument, Value: stored.Document})
+	if err != nil || c.claims == nil {
+		return document, err
+	}
+	return c.addReceipts(document, len(dst), row)
 }
 
 func (o *overwrite) appendMerged(dst []byte, parent *field, stored bson.RawValue) ([]byte, error) {
 	had, others, err := o.divide(parent, stored)
 	dst, start := begin(dst)
 	for i := 0; i < len(had) && err == nil; i++ {
-		switch f := parent.children[i]; {
+		f, at := parent.children[i], len(dst)
+		switch {
 		case o.keeps(f, had[i]):
 			if had[i].Type != 0 {
 				dst = append(appendHeader(dst, had[i].Type, f.name), had[i].Value...)
 			}
+			continue
 		case f.role == holdsFields:
 			dst, err = o.appendMerged(appendHeader(dst, bson.TypeEmbeddedDocument, f.name), f, had[i])
+		case o.columns[f.column].form == formRows:
+			dst, err = o.appendRowsOver(dst, f, had[i])
 		default:
 			dst, err = o.appendElement(dst, f, o.after)
+		}
+		if err == nil {
+			dst = o.withoutNull(dst, at, f)
 		}
 	}
 	if err != nil {
@@ -77,7 +88,7 @@ func (o *overwrite) divide(parent *field, stored bson.RawValue) (had []bson.RawV
 		}
 		if i, known := parent.byName[string(name)]; known {
 			had[i] = v
-		} else if o.open || slices.Contains(parent.retired, string(name)) {
+		} else if (o.open || slices.Contains(parent.retired, string(name))) && (parent != o.root || !o.table.Claimed || !isReceipt(string(name))) {
 			others = append(appendHeader(others, v.Type, string(name)), v.Value...)
 		}
 	}
@@ -93,7 +104,7 @@ func (o *overwrite) keeps(f *field, had bson.RawValue) bool {
 	switch col := &o.columns[i]; {
 	case o.before == nil || o.before[i].State != o.after[i].State || !bytes.Equal(o.before[i].Bytes, o.after[i].Bytes):
 		return false
-	case o.padding && !col.inKey && (col.Type == record.Decimal || col.Element == record.Decimal):
+	case o.padding && !col.inKey && (col.Type == record.Decimal || col.Element == record.Decimal || col.form == formRows):
 		return false
 	}
 	return had.Type != 0 || o.given[i].State == record.Unchanged && o.mayBeOmitted(i)

@@ -181,21 +181,22 @@ func (c *Codec) MayClaim(row record.Row) (may, incomplete bool) {
 
 // Unreceipted returns the ways in which a document's receipt can be wrong.
 func (claim *Claim) Unreceipted() []Spelling {
+	const duty = "write through Tidemark's gateway, or as \"Taking claims\" in docs/claims.md shows, since this collection has claims: "
 	path := claim.receiptPath()
 	differs := func(from any) bson.D {
 		return bson.D{{Key: "$expr", Value: op("$ne", op("$ifNull", "$"+path, nil), from)}}
 	}
 	ways := []Spelling{{
 		Rule: claim.Name, Receipt: true, Found: op("$and", claim.Covered, differs(bson.A{"$" + idField, claim.Value})),
-		Advice: fmt.Sprintf("claim the value in collection %q, and set %q to [_id, value] in the same transaction", claim.Collection, path),
+		Advice: duty + fmt.Sprintf("claim the value in collection %q, and set %q to [_id, value] in the same transaction", claim.Collection, path),
 	}, {
 		Rule: claim.Name, Receipt: true, Found: op("$or", where(blankParent, "$exists", true), bson.D{{Key: "$expr", Value: op("$ne", bson.D{{Key: "$getField", Value: BlankField}}, bson.Timestamp{})}}),
-		Advice: fmt.Sprintf("set %q to Timestamp(0, 0) by $setField in an update's pipeline, since a document that is written back whole may have old receipts", BlankField),
+		Advice: duty + fmt.Sprintf("set %q to Timestamp(0, 0) by $setField in an update's pipeline, since a document that is written back whole may have old receipts", BlankField),
 	}}
 	if len(claim.Covered) > 0 {
 		ways = append(ways, Spelling{
 			Rule: claim.Name, Receipt: true, Found: op("$and", op("$nor", claim.Covered), differs(nil)),
-			Advice: fmt.Sprintf("unset %q when the document gives up its value", path),
+			Advice: duty + fmt.Sprintf("unset %q when the document gives up its value", path),
 		})
 	}
 	return ways

@@ -58,7 +58,7 @@ func (col *column) appendRows(dst []byte, v record.Value) (_ []byte, _ bson.Type
 }
 
 // readRows appends the column's value as it stands in a row. The field may be absent.
-func (col *column) readRows(dst []byte, v bson.RawValue) ([]byte, error) {
+func (col *column) readRows(dst []byte, v bson.RawValue, open bool) ([]byte, error) {
 	var rows []record.Row
 	buffer := make([]byte, 0, len(v.Value))
 	read := func(element bson.RawValue) (err error) {
@@ -66,7 +66,7 @@ func (col *column) readRows(dst []byte, v bson.RawValue) ([]byte, error) {
 			return wrongType(element, "a document")
 		}
 		start := len(buffer)
-		if buffer, err = col.rows.AppendRow(buffer, element.Value); err == nil {
+		if buffer, err = col.rows.appendRow(buffer, element.Value, open); err == nil {
 			rows = append(rows, buffer[start:])
 		}
 		return err

@@ -29,8 +29,9 @@ type TableRule struct {
 	// IgnoreFields are those that a document may have and no row does. An empty list, unlike nil, overrides that of AllTables.
 	IgnoreFields []string   `json:"ignore_fields,omitzero"`
 	Embed        *EmbedRule `json:"embed,omitempty"`
-	// Claims says whether claims may keep the uniqueness rules that no shard key can. It is nil if the file does not say.
-	Claims *bool `json:"claims,omitempty"`
+	// Claims says whether claims may keep the uniqueness rules that no shard key can. It is off because every plain driver then has to take claims as it writes.
+	// Turn it on for a table that is too large for one shard, and has no other key to be sharded on. See journal/claims.md.
+	Claims bool `json:"claims,omitempty"`
 }
 
 // ColumnRule maps one column. Its zero value is the default.

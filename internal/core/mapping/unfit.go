@@ -94,7 +94,7 @@ func anyElement(list, test any) bson.D {
 // A double is judged by $mod, which is exact. The schema's multipleOf would first round it to 15 digits.
 func (col *column) misfits(v string) (byType, string) {
 	switch tick := col.Tick(); col.form {
-	case formInt32, formInt64:
+	case formInt32, formInt64, formWholeDecimal:
 		return byType{"double": hasRemainder(v, 1.0)}, "as a whole number"
 	case formDecimal:
 		return col.decimalMisfits(v), "as a Decimal128, unless a double has exactly the column's digits"

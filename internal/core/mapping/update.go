@@ -41,7 +41,7 @@ func (c *Codec) AppendUpdate(dst, description []byte) (_ record.Row, ok bool) {
 		case !companion && u.setsDate(col):
 			return nil, false
 		default:
-			if dst, err = col.appendColumn(dst, description, u.set); err != nil || len(dst) > limit {
+			if dst, err = col.appendColumn(dst, description, u.set, false); err != nil || len(dst) > limit {
 				return nil, false
 			}
 		}

@@ -35,8 +35,10 @@ func (c *Codec) Schema(excused ...string) bson.D { return c.schemaOf(c.root, exc
 
 func (c *Codec) schemaOf(f *field, excused []string) bson.D {
 	switch col := &c.columns[f.column]; f.role {
-	case holdsValue:
-		if col.form == formArray && c.hasTooManyLabels() {
+	case holdsValue, holdsCopy:
+		if col.form == formRows {
+			return col.rowsSchema(excused)
+		} else if col.form == formArray && c.hasTooManyLabels() {
 			unlabeled := *col
 			unlabeled.element = new(*col.element)
 			unlabeled.element.Labels = nil
@@ -100,9 +102,6 @@ func typed(types []string, notNull bool) bson.E {
 }
 
 func (col *column) schema() bson.D {
-	if col.form == formRows {
-		return col.rowsSchema()
-	}
 	schema := bson.D{typed(col.types(), col.needsValue())}
 	if col.form != formArray {
 		return append(schema, col.limits(nil)...)

@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark/tidemark/internal/core/placement"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/core/spec"
 )
 
 // ruled has the key (tenant, id), and a column ref.
@@ -25,24 +24,6 @@ var (
 	caseless    = record.Index{Name: "caseless", Columns: []int{2}, Unique: true, Collation: &record.Collation{Strength: 2}}
 )
 
-func TestInitAsksForClaimsForEachLargeTableThatWouldStayWhole(t *testing.T) {
-	tables := []*record.Table{ruled("large", byRef), ruled("small", byRef), ruled("by_tenant", byTenantRef), ruled("no rule"), ruled("large: too", byRef)}
-	sizes := slices.Repeat([]side.Size{{Bytes: placement.MovedBytes}}, len(tables))
-	sizes[1].Bytes--
-	seed := spec.File{Name: "m", Source: spec.Endpoint{URL: "postgres://a/b"}, Target: spec.Endpoint{URL: "mongodb://a/b"}}
-	text := spec.Starter(seed, tables, nil, nil, proposeWithClaims(tables, sizes)...)
-	file, err := spec.Parse(text, nil)
-	if err != nil {
-		t.Fatalf("%v in\n%s", err, text)
-	}
-	mapped, _ := mapping.Apply(tables, file.Mapping)
-	for _, table := range mapped {
-		if table.HasClaims() != strings.HasPrefix(table.Name, "large") {
-			t.Errorf("table %q has claims: %t", table.Name, table.HasClaims())
-		}
-	}
-}
-
 func TestClaimsAreForTheRulesThatTheShardKeyCannotKeep(t *testing.T) {
 	whole := placement.ShardKey{placement.WholeID}
 	for name, c := range map[string]struct {
@@ -57,7 +38,7 @@ func TestClaimsAreForTheRulesThatTheShardKeyCannotKeep(t *testing.T) {
 		"the file's shard key":  {rules: []record.Index{byRef, byTenantRef}, shardKey: []string{"tenant"}, key: placement.ShardKey{0}, claimed: 1},
 		"a rule with collation": {rules: []record.Index{byRef, caseless}, key: whole, claimed: 1, lost: 1},
 	} {
-		mapped, problems := mapping.Apply([]*record.Table{ruled("t", c.rules...)}, mapping.Rules{"t": {Claims: new(true), ShardKey: c.shardKey}})
+		mapped, problems := mapping.Apply([]*record.Table{ruled("t", c.rules...)}, mapping.Rules{"t": {Claims: true, ShardKey: c.shardKey}})
 		codec := mapping.NewCodec(mapped[0])
 		key := placement.Of(mapped[0], codec, side.NewPlacement(), true).ShardKey
 		if lost := placement.LostRules(mapped[0], key); problems != nil || !slices.Equal(key, c.key) || len(codec.Claims()) != c.claimed || len(lost) != c.lost {
@@ -67,17 +48,17 @@ func TestClaimsAreForTheRulesThatTheShardKeyCannotKeep(t *testing.T) {
 }
 
 func TestClaimsAreRefusedWhereAnIDDoesNotFindTheRow(t *testing.T) {
+	_, problems := mapping.Apply([]*record.Table{ruled("t", byRef)}, mapping.Rules{"t": {Claims: true, ShardKey: []string{"ref"}}})
+	if !slices.ContainsFunc(problems, func(p side.Problem) bool { return strings.Contains(p.Text, "claims ") }) {
+		t.Errorf("claims with a loose shard key give %v", problems)
+	}
+}
+
+func TestOnlyTheRootOfAFamilyGetsClaims(t *testing.T) {
 	child := ruled("child", byRef)
 	child.References = []record.Reference{{Name: "child_fkey", Columns: []int{0, 1}, Parent: "t", ParentColumns: []string{"tenant", "id"}}}
-	embed, claims := &mapping.EmbedRule{In: "t"}, new(true)
-	for name, rules := range map[string]mapping.Rules{
-		"a loose shard key": {"t": {Claims: claims, ShardKey: []string{"ref"}}},
-		"a parent":          {"t": {Claims: claims}, "child": {Embed: embed}},
-		"a child":           {"child": {Claims: claims, Embed: embed}},
-	} {
-		_, problems := mapping.Apply([]*record.Table{child, ruled("t", byRef)}, rules)
-		if !slices.ContainsFunc(problems, func(p side.Problem) bool { return strings.Contains(p.Text, "claims ") }) {
-			t.Errorf("claims with %s give %v", name, problems)
-		}
+	roots, problems := mapping.Apply([]*record.Table{child, ruled("t", byRef)}, mapping.Rules{"t": {Claims: true}, "child": {Claims: true, Embed: &mapping.EmbedRule{In: "t"}}})
+	if problems != nil || !roots[0].HasClaims() || roots[0].Family()[1].Claimed {
+		t.Errorf("the problems are %v, and the root has claims: %t", problems, roots[0].HasClaims())
 	}
 }

@@ -20,9 +20,8 @@ const (
 )
 
 // Proposals returns the embeddings that the foreign keys and the sizes of some unembedded tables suggest. Parents come first.
-// It asks for claims for each large table that would stay whole, and embeds nothing there.
 func Proposals(ctx context.Context, open side.Opener, file spec.File, tables []*record.Table) ([]spec.Proposal, error) {
-	if !slices.ContainsFunc(tables, func(t *record.Table) bool { return len(t.References) > 0 || staysWhole(t) }) || builtInTarget(file) {
+	if !slices.ContainsFunc(tables, func(t *record.Table) bool { return len(t.References) > 0 }) || builtInTarget(file) {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
@@ -36,7 +35,7 @@ func Proposals(ctx context.Context, open side.Opener, file spec.File, tables []*
 	if err != nil {
 		return nil, err
 	}
-	return proposeWithClaims(tables, sizes), nil
+	return propose(tables, sizes), nil
 }
 
 // candidate is a foreign key along which a table might be embedded.

@@ -20,8 +20,8 @@ func (t *Table) LookupRule(name string) (Index, error) {
 		return Index{}, fmt.Errorf("the target does not keep the rule %q, so it finds no row", name)
 	case len(named) == 0:
 		return Index{}, fmt.Errorf("table %q has no uniqueness rule %.128q beside its primary key", t.Name, name)
-	case t.Member != nil:
-		return Index{}, fmt.Errorf("table %q is embedded or has embedded tables, so only its key finds a row", t.Name)
+	case t.Member.IsChild():
+		return Index{}, fmt.Errorf("table %q is embedded, so only its key finds a row", t.Name)
 	case len(named) > 1 || named[0].Collation != nil:
 		return Index{}, fmt.Errorf("the rule %q has a collation or is on an expression, so it finds no row", name)
 	}

@@ -191,8 +191,6 @@ type Table struct {
 	EveryVersion bool  `json:"every_version,omitempty"`
 	// Claimed says that the file lets claims keep the table's uniqueness rules, so that its documents may have receipts.
 	Claimed bool `json:"claimed,omitempty"`
-	// Unclaimed says that the file rules claims out, and so accepts that the table may stay on one shard. Only a fresh description has it.
-	Unclaimed bool `json:"-"`
 	// Member is set in the tables that Apart makes of a family.
 	Member *Member `json:"-"`
 	// OmitNulls says that a document lacks the field of a null. Ignored has the fields that it may have and no row does.

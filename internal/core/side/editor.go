@@ -2,6 +2,7 @@ package side
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 )
@@ -13,6 +14,23 @@ type Edit struct {
 	To   string `json:"to,omitempty"`
 	// Set, with no From, is the BSON operand of a $set for the documents that lack To.
 	Set []byte `json:"set,omitempty"`
+	// Within, with no From, leads from the document down to the embedded rows that are edited in its place.
+	Within []Level `json:"within,omitempty"`
+}
+
+// Level is a field that holds embedded rows: an array of them, or just one.
+type Level struct {
+	Field string `json:"field"`
+	One   bool   `json:"one,omitempty"`
+}
+
+// Path returns To, from the top of the document.
+func (e Edit) Path() string {
+	path := e.To
+	for _, level := range slices.Backward(e.Within) {
+		path = level.Field + "." + path
+	}
+	return path
 }
 
 // Editor is a target that can follow a change of columns without a new copy. Its layout has one shard.

@@ -53,8 +53,6 @@ type Config struct {
 	// GatewayFence says that the database allows no change to its users' rights, so
 	// that the fence applies to Execute alone.
 	GatewayFence bool
-	// AcceptLost has the names of the risks that the operator has accepted.
-	AcceptLost []string
 	// Migration identifies one run of start: up to 32 lower-case letters and
 	// digits. Every write names it, and a shard that has no record of it
 	// refuses with ErrNotPrepared. It is empty outside a migration.

@@ -233,7 +233,7 @@ func (r *reader) tableRule(n *yaml.Node, path string, rule mapping.TableRule) ma
 			rule.ShardKey = r.filledList(n, path+".shard_key", "leave it out for the default")
 		},
 		"embed":         func(n *yaml.Node) { rule.Embed = r.embedRule(n, path+".embed") },
-		"claims":        func(n *yaml.Node) { rule.Claims = new(r.flag(n, path+".claims")) },
+		"claims":        func(n *yaml.Node) { rule.Claims = r.flag(n, path+".claims") },
 		"omit_nulls":    func(n *yaml.Node) { rule.OmitNulls = r.flag(n, path+".omit_nulls") },
 		"key_fields":    func(n *yaml.Node) { rule.KeyFields = r.flag(n, path+".key_fields") },
 		"ignore_fields": func(n *yaml.Node) { rule.IgnoreFields = append([]string{}, r.list(n, path+".ignore_fields")...) },

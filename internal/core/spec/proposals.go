@@ -9,11 +9,10 @@ import (
 	"github.com/tidemark/tidemark/internal/core/mapping"
 )
 
-// Proposal is an embedding that a starting file offers in its comments, or else claims that it asks for.
+// Proposal is an embedding that a starting file offers in its comments.
 type Proposal struct {
-	Table  string
-	Claims bool
-	Rule   mapping.EmbedRule
+	Table string
+	Rule  mapping.EmbedRule
 	// Rows is how many a parent has on average.
 	Rows float64
 	// Statements must be run on the source first, and Lost be named in accept_lost.
@@ -29,7 +28,7 @@ const proposalsHead = `
 func appendProposals(file []byte, proposals []Proposal, accepting bool) []byte {
 	// A comment cannot hold a statement on a name with a line break in it.
 	proposals = slices.DeleteFunc(slices.Clone(proposals), func(p Proposal) bool {
-		return p.Claims || strings.ContainsFunc(strings.Join(p.Statements, ""), func(r rune) bool { return !unicode.IsPrint(r) })
+		return strings.ContainsFunc(strings.Join(p.Statements, ""), func(r rune) bool { return !unicode.IsPrint(r) })
 	})
 	if len(proposals) == 0 {
 		return file

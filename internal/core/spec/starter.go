@@ -50,8 +50,7 @@ func Starter(seed File, tables []*record.Table, tools []ToolTable, takeovers []r
 	for _, t := range tables {
 		file = fmt.Appendf(file, "#   - %s\n", quoteValue(t.Name))
 	}
-	file, opening := appendClaims(file, proposals)
-	file = append(file, "\n# This is the default mapping. Uncomment and edit what should differ. A table with no\n# shard_key gets one under which its uniqueness rules hold, or stays on one shard.\n"+opening...)
+	file = append(file, "\n# This is the default mapping. Uncomment and edit what should differ. A table with no\n# shard_key gets one under which its uniqueness rules hold, or stays on one shard.\n# mapping:\n"...)
 	mapped, _ := mapping.Apply(tables, nil) // check reports the problems
 	for _, t := range mapped {
 		if len(file) > maxFileBytes/2 {

@@ -194,6 +194,8 @@ func (m *misfit) fits(table *record.Table) bool {
 	if m.overflowed != nil || table.Name != m.op.Table.Name {
 		return slices.ContainsFunc(m.overflowed, func(add record.Op) bool { return widens(table, add) })
 	}
+	table = new(*table)
+	table.Member, table.OtherRules = m.op.Table.Member, m.op.Table.OtherRules // The mapping decides those, and no description has them.
 	rest, t := m.rest, txn{ops: side.Txn{{Kind: m.op.Kind, Table: table, By: m.op.By}}}
 	return decodeOp(&rest, &t.ops[0]) == nil && t.holdToDeclared(0, true) == nil && (t.unfit == nil || m.refusal != nil)
 }

@@ -19,10 +19,10 @@ func ForeignBytes(stored mapping.Stored) int {
 	return max(len(stored.Document)-MostSparseness*len(stored.Row), 0)
 }
 
-// Patches reports whether PutOver sends only the fields that change. A nested column could share one with those of others.
+// Patches reports whether PutOver sends only the fields that change. A nested column could share one with those of others, and no update can name a receipt's timestamp.
 func (b *Bulk) Patches(c *Collection, stored mapping.Stored) bool {
 	const worthBytes = 16 << 10
-	return stored.Open && ForeignBytes(stored) > worthBytes && b.looseKey(c) == nil &&
+	return stored.Open && ForeignBytes(stored) > worthBytes && b.looseKey(c) == nil && !c.Table.Claimed &&
 		!slices.ContainsFunc(c.Table.Columns, func(column record.Column) bool { return len(column.Field) > 1 })
 }
 

@@ -16,7 +16,7 @@ func (e *env) claimed(rows ...record.Row) side.Claimer {
 	if e.open("").side.As.Claimer == nil {
 		e.Skip("the side keeps no claims")
 	}
-	e.rule.Claims = new(true)
+	e.rule.Claims = true
 	e.copying(e.uniqueAccounts())
 	e.load(1, 0, rows...)
 	e.moveGates(1, side.GateClosed, side.GateClean)

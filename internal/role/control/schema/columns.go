@@ -200,12 +200,24 @@ func (s succession) edits(placing []int) (edits []side.Edit, ok bool) {
 	for _, move := range s.moves() {
 		edits = append(edits, side.Edit{From: move.From, To: move.To})
 	}
+	fillings, ok := s.fillings(after)
+	return append(edits, fillings...), ok
+}
+
+// fillings returns the edits that write out the fills of t, and of the tables that are embedded in it.
+func (s succession) fillings(after *mapping.Codec) (edits []side.Edit, ok bool) {
 	for place, value := range s.fills() {
 		if value != nil {
 			edit, err := after.Filling(place, value)
 			if edits = append(edits, edit); err != nil {
 				return nil, false
 			}
+		}
+	}
+	for column, child := range s.children() {
+		inner, ok := child.fillings(after.Embedded(column))
+		if edits = append(edits, after.Within(column, inner)...); !ok {
+			return nil, false
 		}
 	}
 	return edits, true

@@ -58,7 +58,7 @@ func follow(r *migration.Revision, now schedule.Situation, old, described *recor
 	if !ok {
 		return false, plan.TableRedefined
 	}
-	rows := max(s.content(now.State), s.followChildren(now.State))
+	rows := max(s.content(now.State), s.followChildren(now))
 	if rows > doubtful || s.respellsKey() || !s.inherit() {
 		return false, plan.TableRewritten
 	}

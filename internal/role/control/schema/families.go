@@ -1,16 +1,18 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/core/plan"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/role/control/schedule"
 )
 
-// This file follows changes to the tables that are embedded in one. No edit reaches into an array, so a
-// child's definition may change only in ways under which every stored element reads as the same row.
+// This file follows changes to the tables that are embedded in one. An edit can fill in a field
+// of their elements, but not move one. So a child may gain columns, and must keep those that it has.
 
 // eachChild visits how each table that is embedded in s.t, at any depth, has come from the plan's. Each may then be changed.
 func (s succession) eachChild(by func(old, t *record.Table) succession, visit func(column int, child succession, readsAlike bool)) {
@@ -24,28 +26,33 @@ func (s succession) eachChild(by func(old, t *record.Table) succession, visit fu
 	}
 }
 
-// keepsElements reports whether a child has all its columns, and at most new ones that are null in its old rows.
+// keepsElements reports whether a child has all its columns, and the catalog says what its old rows have in the new ones.
 func (s succession) keepsElements(was, now *record.Embedding) bool {
 	if slices.Contains(s.places, gone) || !s.keepsKeys() || !slices.Equal(s.moved(was.Link), now.Link) || !slices.Equal(s.moved(was.OrderBy), now.OrderBy) {
 		return false
 	}
-	kept := !slices.ContainsFunc(s.added(), func(i int) bool { return s.t.Columns[i].Fill != nil || s.t.Columns[i].NotNull })
+	kept := len(s.added()) == 0 || !s.tableRewritten()
 	s.pairs(func(was, now *record.Column) {
 		kept = kept && readsAs(*was, *now) && !rescaled(*was, *now) && slices.Equal(was.Field, now.Field)
-		kept = kept && (!s.t.OmitNulls || !now.Nullable() || was.Default == nil) // as in ambiguousNull
+		kept = kept && (!s.t.OmitNulls || !now.Nullable() || was.Default == nil && !was.Unfilled) // as in ambiguousNull
 	})
 	return kept && (s.old.MoneyLocale == "" || s.old.MoneyLocale == s.t.MoneyLocale)
 }
 
 // followChildren returns the most that has been done to their rows.
-func (s succession) followChildren(state *plan.State) (rows content) {
+func (s succession) followChildren(now schedule.Situation) (rows content) {
+	state := now.State
 	s.eachChild(pair, func(_ int, child succession, readsAlike bool) {
-		if !readsAlike || replaced(child.old, child.t) || child.widened() || !child.inherit() {
+		if !readsAlike || replaced(child.old, child.t) || child.widened() || ambiguousNull(now, child.old, child.t) != nil || !child.inherit() {
 			rows = rewritten
 			return
 		}
 		rows = max(rows, child.content(state))
-		if child.keepDefaults(false); !child.tableRewritten() {
+		if child.keepDefaults(takesEdits(now)); state.Live == side.Target {
+			child.keepFields()
+			withhold(now, child.t)
+		}
+		if child.writeNullsOfFilled(); !child.tableRewritten() {
 			child.keepVersions()
 		}
 		switch {
@@ -59,18 +66,34 @@ func (s succession) followChildren(state *plan.State) (rows content) {
 	return rows
 }
 
+// children yields how each table that is embedded right in s.t has come from the plan's, with its column.
+func (s succession) children() iter.Seq2[int, succession] {
+	return func(yield func(int, succession) bool) {
+		for i := s.old.Own(); i < len(s.old.Columns); i++ {
+			if column := s.places[i]; column != gone && !yield(column, pair(s.old.Columns[i].Embeds.Table, s.t.Columns[column].Embeds.Table)) {
+				return
+			}
+		}
+	}
+}
+
 // carryChildren is followChildren for a new copy from a live target, which knows columns by their names, so that any change can be undone.
 // It fails if the elements would not read the same.
-func (d *liveDefinition) carryChildren(s succession) (err error) {
+func (d *liveDefinition) carryChildren(now schedule.Situation, s succession) (err error) {
 	named := func(old, t *record.Table) succession {
 		return succession{old: old, t: t, places: pair(unnumbered(old), t).places}
 	}
 	s.eachChild(named, func(column int, child succession, readsAlike bool) {
-		if !readsAlike || len(child.added()) > 0 && child.tableRewritten() { // which may have filled the new columns
+		if !readsAlike {
 			err = fmt.Errorf("its documents hold the rows of table %q under other columns", child.t.Name)
 			return
 		}
+		required := func(i int) bool { return child.t.Columns[i].NotNull && child.t.Columns[i].Fill == nil }
+		d.required = d.required || slices.ContainsFunc(child.added(), required)
+		err = cmp.Or(err, ambiguousNull(now, child.old, child.t))
 		child.keepDefaults(false)
+		child.keepFields()
+		withhold(now, child.t)
 		child.pairs(func(was, now *record.Column) {
 			d.required = d.required || now.NotNull && !was.NotNull
 			if (was.Number != now.Number || child.altered(*was, *now) || isRelabeled(*was, *now)) && !slices.Contains(d.converted, column) {

@@ -81,7 +81,7 @@ func carryOver(now schedule.Situation, old, described *record.Table) (liveDefini
 	if !s.keepsKeys() || s.respellsKey() {
 		return d, errors.New("its key has changed, and every document's _id holds the old one")
 	}
-	if err := cmp.Or(d.carryChildren(s), d.takeIn(s.added())); err != nil {
+	if err := cmp.Or(d.carryChildren(now, s), d.takeIn(s.added())); err != nil {
 		return d, err
 	}
 	s.inherit() // a copy reads none of the log's older entries

@@ -81,6 +81,11 @@ func (s succession) changesOfValues() (changes []plan.FieldMove) {
 			changes = append(changes, plan.FieldMove{Change: fmt.Sprintf("column %q %s", c.Name, change), Column: c.Number})
 		}
 	}
+	for _, child := range s.children() {
+		for _, move := range child.changesOfValues() {
+			changes = append(changes, plan.FieldMove{Change: fmt.Sprintf("%s, in the embedded table %q", move.Change, child.t.Name)})
+		}
+	}
 	return changes
 }
 

@@ -21,13 +21,18 @@ func withhold(now schedule.Situation, t *record.Table) {
 
 // withholds reports whether a table has such a column, which a waiver may have freed.
 func withholds(t *record.Table) bool {
-	return slices.ContainsFunc(t.Columns, func(c record.Column) bool { return c.Withheld })
+	return slices.ContainsFunc(t.Columns, func(c record.Column) bool { return c.Withheld || c.Embeds != nil && withholds(c.Embeds.Table) })
 }
 
 // awaitsFilling reports whether a column's value can now be written out in the documents that lack it, and could not before.
 func (s succession) awaitsFilling() bool {
 	for i, c := range s.t.Columns {
 		if was := slices.Index(s.places, i); c.Unfilled && !c.Withheld && (was < 0 || s.old.Columns[was].Withheld) {
+			return true
+		}
+	}
+	for _, child := range s.children() {
+		if child.awaitsFilling() {
 			return true
 		}
 	}
