@@ -232,7 +232,7 @@ Each entry says who found a bug, how it showed, its cause, its fix and its test.
 - [A generated value was cut short](a-generated-value-was-cut-short.md)
 - [Tidemark's own empty collection blocked the next migration's cutover](an-empty-collection-blocked-the-next-cutover.md)
 - [After `finish`, a dump from before the cutover was served](a-dump-from-before-the-cutover-was-served.md)
-- [A time zone that clients set cannot be seen](a-clients-time-zone-cannot-be-seen.md)
+- [A time zone that clients set was not seen](a-clients-time-zone-cannot-be-seen.md)
 - [A table that was a partition for a moment lost its writes](a-table-was-a-partition-for-a-moment.md)
 - [The fence kept a partitioned table from being attached](the-fence-kept-a-table-from-being-attached.md)
 - [After a restore, a dropped table's number was another's](a-dropped-tables-number-went-to-another.md)

@@ -23,6 +23,16 @@ Lookups and the audit search so for a key of several columns. Replay's statement
 A search by place cannot skip partitions, so replay into a partitioned table is still left to the planner. On PostgreSQL 15 and 16, a missing key of three columns or more in a partitioned table still reads the rows that share its first two.
 The gateway's statements have constants, whose frequency the planner knows.
 
+The search costs more where the planner had guessed right. These are the best of five runs on 100,000 rows with a key of two columns.
+
+| | Before | After |
+|---|---|---|
+| A lookup of 10,000 keys | 25 ms | 25 ms |
+| The same in 200 partitions | 103 ms | 214 ms |
+| The audit | 126 ms | 174 ms |
+| The same in 200 partitions | 581 ms | 745 ms |
+| Replay of 10,000 deletes that find no row | 30 ms | 41 ms |
+
 ## Doubts
 
 | Option | Why not |
