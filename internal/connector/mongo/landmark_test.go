@@ -1,7 +1,9 @@
 package mongo
 
 import (
+	"context"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,16 +22,56 @@ func TestLookForALandmarkReadsNoLaterEvents(t *testing.T) {
 		rows[i] = doc("_id", i)
 	}
 	f.okay(f.admin.Collection("audit").InsertMany(f.ctx, rows))
-	returned := func() int64 {
-		status, err := c.Sets[0].Members[0].Run(f.ctx, doc("serverStatus", 1))
-		f.ok(err)
-		return status.Lookup("metrics", "document", "returned").AsInt64()
-	}
+	returned := func() int64 { return f.metric(c, "document", "returned") }
 	before := returned()
 	from, err := f.side.wholeFrom(f.ctx)
 	f.require(err == nil && from == 0, "the oplog is whole from %d (%v)", from, err)
 	read := returned() - before
 	f.require(read < events/2, "the shard returned %d documents", read)
+}
+
+// metric reads a counter of the first primary.
+func (f *fixture) metric(c *mongotest.Cluster, path ...string) int64 {
+	status, err := c.Sets[0].Members[0].Run(f.ctx, doc("serverStatus", 1))
+	f.ok(err)
+	return status.Lookup("metrics").Document().Lookup(path...).AsInt64()
+}
+
+func TestLookForALandmarkScansNoLaterOplog(t *testing.T) {
+	t.Parallel()
+	const events, looks = 20_000, 5
+	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25})
+	f := newFixture(t, c).copying()
+	f.okay(f.side.wholeFrom(f.ctx))
+	f.okay(f.admin.Collection("audit").InsertMany(f.ctx, slices.Repeat([]any{doc()}, events)))
+	f.okay(f.admin.Collection("audit").UpdateMany(f.ctx, doc(), doc("$set", doc("seen", true)))) // Inserts share their entries.
+	scanned := func() int64 {
+		f.ok(retry.Until(f.ctx, func() (bool, error) { return f.metric(c, "cursor", "open", "pinned") == 0, nil }))
+		return f.metric(c, "queryExecutor", "scannedObjects")
+	}
+	before := scanned()
+	for range looks {
+		f.okay(f.side.wholeFrom(f.ctx))
+	}
+	read := scanned() - before
+	f.require(read < events/20, "%d looks scanned %d entries", looks, read)
+}
+
+// An idle stream nearly always has a request on its way.
+func TestClosedLogLeavesNoCursorOnTheServer(t *testing.T) {
+	t.Parallel()
+	c := mongotest.New(t, mongotest.Options{CacheGiB: 0.25})
+	f := newFixture(t, c).copying()
+	for range 5 {
+		tail, err := f.side.logDatabase().OpenTail(f.ctx)
+		f.ok(err)
+		f.ok(retry.Until(f.ctx, func() (bool, error) { return f.metric(c, "cursor", "open", "pinned") > 0, nil }))
+		tail.Close()
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, 20*time.Second) // The server would keep them for ten minutes.
+	defer cancel()
+	err := retry.Until(ctx, func() (bool, error) { return f.metric(c, "cursor", "open", "total") == 0, nil })
+	f.require(err == nil, "%d cursors are left", f.metric(c, "cursor", "open", "total"))
 }
 
 func TestNewShardIsNotAskedForItsNamesakesLandmark(t *testing.T) {

@@ -71,7 +71,7 @@ type Query struct {
 	Pipeline bson.A
 	// Images asks for the server's post-images.
 	Images bool
-	// OneByOne has the server send each event at once. Otherwise it searches on, to the oplog's end, for enough to fill a reply.
+	// OneByOne asks for an event only once the caller waits for it. Otherwise the server searches on, to the oplog's end, for enough to fill replies.
 	OneByOne bool
 	// FirstShards has a Merge read only the shards that there are at its start. It then waits for no config server.
 	FirstShards bool
@@ -124,6 +124,8 @@ type window struct {
 	bytes int
 	// hungry says that the window lacks only room in order to read on.
 	hungry bool
+	// awaited says that the caller is in Next.
+	awaited bool
 	// fullReplies counts those that have been taken.
 	fullReplies int
 	stop        context.CancelFunc
@@ -186,13 +188,14 @@ func (rd *Reader) addWindow(start uint64, stream *mongo.ChangeStream) {
 	})
 	rd.readers.Go(func() {
 		var split fragments
+		var cursor int64
 		for r := (Reply{}); r.Err == nil && rd.reserve(ctx, w, r.Passed); {
 			before := r.Passed
 			if stream == nil {
 				stream, r.Err = rd.watch(ctx, start)
 			}
 			if r.Err == nil {
-				cursor := stream.ID()
+				cursor = stream.ID()
 				err := call.Limited(ctx, func(ctx context.Context) error {
 					r = readReply(ctx, stream, &split)
 					return r.Err
@@ -216,12 +219,23 @@ func (rd *Reader) addWindow(start uint64, stream *mongo.ChangeStream) {
 				side.Rest(ctx, rd.query.Lull.Rests(), lullRest)
 			}
 		}
+		if stream != nil && stream.ID() == 0 && cursor != 0 {
+			go rd.kill(ctx, cursor)
+		}
 		if stream != nil {
 			closing, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
 			defer cancel()
 			_ = stream.Close(closing) // the server expires a cursor that is left
 		}
 	})
+}
+
+// kill ends a cursor that the driver has forgotten, as it does when a request is cut off.
+// The server would go on with that request, to the oplog's end if nothing matches.
+func (rd *Reader) kill(ctx context.Context, cursor int64) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), closeTimeout)
+	defer cancel()
+	_ = rd.query.DB.RunCommand(ctx, call.Doc("killCursors", "$cmd.aggregate", "cursors", bson.A{cursor})).Err() // the server expires one that is left
 }
 
 // queue joins a small reply to the one that waits before it. Otherwise a caller
@@ -251,7 +265,9 @@ func (rd *Reader) reserve(ctx context.Context, w *window, passed uint64) (reserv
 }
 
 func (rd *Reader) wantsMore(w *window) bool {
-	if rd.shard != "" {
+	if rd.query.OneByOne {
+		return w.awaited && len(w.replies) == 0
+	} else if rd.shard != "" {
 		return w.bytes < shardWindowBytes
 	}
 	return len(w.replies) <= repliesPerWindow
@@ -312,7 +328,9 @@ func (rd *Reader) Next(ctx context.Context) Reply {
 
 func (rd *Reader) take(ctx context.Context, w *window) (r Reply) {
 	defer context.AfterFunc(ctx, func() { rd.change(func() {}) })()
+	rd.change(func() { w.awaited = true })
 	rd.change(func() {
+		defer func() { w.awaited = false }()
 		for len(w.replies) == 0 {
 			if r.Err = ctx.Err(); r.Err != nil {
 				return
