@@ -3,6 +3,7 @@ package mapping
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
@@ -20,9 +21,12 @@ const (
 
 var errIndexLimits = errors.New("it is past MongoDB's limits on indexes")
 
+// reservedIndexName matches what MongoDB calls its own indexes on _id, its name for all indexes, and the names that unique ones get.
+var reservedIndexName = regexp.MustCompile(`^(_id_|_id_hashed|\*)$|\.unique\d+$`)
+
 // Index is an index of a collection.
 type Index struct {
-	// Name is that of the source's index, with a number if that takes several.
+	// Name is that of the source's index, with a number if that takes several, and an ending if it is reserved.
 	Name   string
 	Unique bool
 	// Options has the rest of what createIndexes takes, starting with the key.
@@ -82,6 +86,9 @@ func (c *Codec) PlanIndexes(shardKey ...int) (plan IndexPlan) {
 
 // add reports whether there is room for the index, or it is there already.
 func (p *IndexPlan) add(index Index) bool {
+	if !index.Unique && reservedIndexName.MatchString(index.Name) {
+		index.Name += ".index"
+	}
 	name, namesakes := index.Name, 1
 	for _, other := range p.Indexes {
 		if other.Unique == index.Unique && fmt.Sprint(other.Options) == fmt.Sprint(index.Options) {
