@@ -56,7 +56,7 @@ var keptChecks = []string{
 	"i < 0 OR i + i > 0", "i > 0 AND i * i > 0", "COALESCE(s, i + i) > 0", "COALESCE(d, 0) + COALESCE(e, 0) <= 100",
 	"t <> ''", "t = 'new'", "t IN ('new', '$t')", "v IN ('new', 'USD')", "v NOT IN ('USD')", "t = v", "c = 'US'", "c IN ('USD', 'US ')", "c = v", "c::text = t", "t || v <> 'USD'",
 	"length(t) = 3", "char_length(c) = 2", "length(btrim(t)) > 0", "trim(v) <> 'USD'",
-	"t ~ '^[A-Z]{3}$'", "c ~ '^[A-Z]{2} $'", "t ~ '^.{3}$'", "t ~ '^USD.$'", "t !~ '^[^@]+@[^@]+\\.[a-z]+$'", "v ~ '^(new|USD)( )?$'",
+	"t ~ '^[A-Z]{3}$'", "c ~ '^[A-Z]{2} $'", "t ~ '^.{3}$'", "t ~ '^USD.$'", "v !~ '^[^@]+@[^@]+\\.[a-z]+$'", "t ~ '^[^@]+@[a-z]+\\.[a-z]+$'", "v || c ~ '^.*S.+$'", "v ~ '^(new|USD)( )?$'",
 	"m = 'ok'", "m IN ('ok', 'sad')", "m::text <> t",
 	"y", "NOT y", "y OR z", "y AND z", "y = z", "y < z", "y = true", "y IS TRUE", "y IS NOT TRUE", "y IS FALSE", "y IS NOT FALSE", "y IS DISTINCT FROM z", "d IS NOT DISTINCT FROM e",
 	"(y IS NULL) = (j IS NULL)", "j IS NOT NULL", "i IS NOT NULL", "num_nonnulls(s, t, j) = 2", "num_nulls(u, i) < 1", "y::int + z::int = 1", "(b + 1) IS NULL",
@@ -66,7 +66,7 @@ var keptChecks = []string{
 // lostChecks mean something else to MongoDB, or may, or can be judged for most rows only.
 var lostChecks = []string{
 	"t > 'a'", "t = lower(t)", "t <> true::text", "b / 2 > 0", "f + f > 0", "b > f", "n + 1 > 0", "n >= d", "n IN (0, 1)", "d * d * d > 0", "b::int > 0", "d::int > 0", "m > 'sad'",
-	"t ~* 'usd'", "t ~ '^\\w+$'", "t ~ '^(a+)+$'", "t LIKE 'U%'", "day < since", "since < now()", "t COLLATE \"C\" <> 'a'", "j <> '{}'", "i IN (1, NULL)", "v::varchar(2) = 'US'",
+	"t !~ '^[^@]+@[^@]+\\.[a-z]+$'", "t ~ '^.*S.+$'", "t ~* 'usd'", "t ~ '^\\w+$'", "t ~ '^(a+)+$'", "t LIKE 'U%'", "day < since", "since < now()", "t COLLATE \"C\" <> 'a'", "j <> '{}'", "i IN (1, NULL)", "v::varchar(2) = 'US'",
 	strings.Repeat("s + ", 60) + "s > 0", "CASE WHEN y THEN b > 0 ELSE true END",
 }
 

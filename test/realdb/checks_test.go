@@ -71,14 +71,22 @@ func TestChecksThatComeAndGoHoldUpNoReplay(t *testing.T) {
 	if listed := m.takeovers(); !slices.Equal(listed, []string{"check: old"}) {
 		t.Errorf("check lists %q", listed)
 	}
+	const validate = `ALTER TABLE "public"."acct" VALIDATE CONSTRAINT "old"`
+	if output := m.cli.Must("check", "-f", m.file()); !strings.Contains(output, validate) {
+		t.Errorf("check does not say how to have it kept:\n%s", output)
+	}
 	m.start()
 	m.cutover()
-	if m.wantDocuments(1, "acct", bson.M{"bal": -5}); m.overdraws(1) {
-		t.Error("a check that is not valid lets a new overdraft through")
+	m.wantDocuments(1, "acct", bson.M{"bal": -5})
+	m.set("acct", 9, bson.M{"bal": 0})
+	m.awaitTrue("min(bal) = 0 FROM acct")
+	m.followed(func() { m.sql(validate) })
+	if m.awaitSchema(); m.overdraws(1) {
+		t.Error("a check that has been validated lets an overdraft through")
 	}
 	m.sql("ALTER TABLE acct DROP CONSTRAINT old")
 	clitest.Eventually(t, "the check to go", func() bool { return m.overdraws(1) })
-	m.set("acct", 9, bson.M{"bal": 0})
+	m.set("acct", 1, bson.M{"bal": 0})
 	m.awaitTrue("min(bal) = 0 FROM acct")
 	m.sql("ALTER TABLE acct ADD CONSTRAINT new CHECK (bal >= 0)")
 	m.awaitSchema()

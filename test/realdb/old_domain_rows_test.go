@@ -1,13 +1,13 @@
 package realdb
 
 import (
-	"errors"
+	"strings"
 	"testing"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
+	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 )
 
 func TestDomainsCheckThatIsNotValidStopsNoPayment(t *testing.T) {
@@ -24,21 +24,19 @@ func TestDomainsCheckThatIsNotValidStopsNoPayment(t *testing.T) {
 	m.sql("UPDATE acct SET branch = 'new' WHERE id = 4")
 	m.awaitDocuments(1, "acct", bson.M{"branch": "new"})
 	m.cutover()
-	m.wantInvalid("filled")(set(4, "branch", ""))
 	m.did(m.app.Collection("acct").UpdateByID(t.Context(), 4, bson.M{"$set": bson.M{"card": 8, "branch": `"\`, "fee": nil}}))
 	m.did(m.incrementField(1, "bal", 1))
 	m.did(set(1, "card", 7)) // The way back writes this row whole.
 	m.expectReply(`"bal":2`, gatewayOp("add", "acct", 1, `"bal": 1`))
-	m.wantInvalid("filled")(set(2, "branch", ""))
-	m.wantInvalid("owed")(set(1, "fee", -0.75))
 
-	m.followed(func() { m.asAdmin("ALTER DOMAIN code ADD CONSTRAINT fresh CHECK (VALUE <> 'old') NOT VALID") })
-	clitest.Eventually(t, "a payment to the old row", func() bool {
-		_, err := m.incrementField(2, "bal", 1)
-		return err == nil
-	})
-	m.expectReply(`"code":"invalid"`, gatewayOp("insert", "acct", 3, `"branch": "old"`))
-	m.wantInvalid("fresh")(set(1, "branch", "old"))
+	m.asAdmin("ALTER DOMAIN code ADD CONSTRAINT fresh CHECK (VALUE <> 'old') NOT VALID")
+	m.cli.Barrier()
+	m.did(m.incrementField(2, "bal", 1))
+	m.did(set(4, "branch", "old"))
+	m.cli.Barrier()
+	m.cli.Refused("fresh", "verify")
+	m.did(set(4, "branch", "new"))
+	m.awaitSchema()
 	m.rollback()
 	m.wantRows("SELECT id, bal, card FROM acct ORDER BY id", "(1,2,7) (2,1,) (4,0,8)")
 
@@ -46,13 +44,11 @@ func TestDomainsCheckThatIsNotValidStopsNoPayment(t *testing.T) {
 	m.finishOnceFollowed()
 	m.did(m.incrementField(1, "bal", 1))
 	m.did(m.incrementField(2, "bal", 1))
-	m.wantInvalid("fresh")(set(1, "branch", "old"))
 }
 
 func TestOldRowsThatBreakACheckCanBeRestored(t *testing.T) {
-	m := migrate(t, setup{schema: `CREATE TABLE acct (id int PRIMARY KEY, bal numeric(6,2), branch text); INSERT INTO acct VALUES (1, 0, ''), (2, 0, 'new');
-		CREATE TABLE many (id int PRIMARY KEY, branch text); INSERT INTO many SELECT generate_series(1, 50001), '';
-		ALTER TABLE acct ADD CONSTRAINT filled CHECK (branch <> '') NOT VALID; ALTER TABLE many ADD CONSTRAINT named CHECK (branch <> '') NOT VALID`})
+	m := migrate(t, setup{schema: `CREATE TABLE acct (id int PRIMARY KEY, bal numeric(6,2) CHECK (bal >= 0), branch text); INSERT INTO acct VALUES (1, 0, ''), (2, 0, 'new');
+		ALTER TABLE acct ADD CONSTRAINT filled CHECK (branch <> '') NOT VALID`})
 	// As mongorestore does, this makes the collection with its validator, and then inserts.
 	restore := func(name string) {
 		specs, err := m.admin.ListCollectionSpecifications(t.Context(), bson.M{"name": name})
@@ -68,23 +64,19 @@ func TestOldRowsThatBreakACheckCanBeRestored(t *testing.T) {
 	}
 	m.cutover()
 	restore("acct")
-	m.wantInvalid("filled")(m.app.Collection("acct").UpdateByID(t.Context(), 1, bson.M{"$set": bson.M{"bal": 0.5}}))
-	m.followed(func() { m.sql("ALTER TABLE acct ADD state text DEFAULT 'open'") })
+	m.followed(func() {
+		m.sql("ALTER TABLE acct ADD state text DEFAULT 'open', ADD CONSTRAINT fresh CHECK (branch <> 'new') NOT VALID")
+	})
+	restore("acct")
 	m.finishOnceFollowed()
 	restore("acct")
-	restore("many")
-	m.wantInvalid("filled")(m.app.Collection("acct").InsertOne(t.Context(), bson.M{"_id": 0, "branch": ""}))
-	m.wantInvalid("named")(m.app.Collection("many").InsertOne(t.Context(), bson.M{"_id": 50002, "branch": ""}))
-	var verdict error
-	if _, err := m.app.Collection("many").InsertOne(t.Context(), bson.M{"_id": 0, "branch": ""}); err == nil {
-		verdict = errors.New("the row was taken")
-	}
-	knownbug.Expect(t, "a check that very many old rows break does not hold among their keys", "was taken", verdict)
 }
 
 func TestOldRowThatBreaksAJSONDomainComesBack(t *testing.T) {
 	m := migrate(t, setup{schema: `CREATE DOMAIN meta AS jsonb; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, v meta); INSERT INTO acct VALUES (1, 0), (2, 0);
 		ALTER DOMAIN meta ADD CONSTRAINT given CHECK (VALUE IS NOT NULL) NOT VALID`})
+	m.cli.Ready()
+	m.followed(func() { m.asAdmin("CREATE SCHEMA hidden; ALTER DOMAIN meta SET SCHEMA hidden") })
 	m.cutover()
 	m.awaitReply(fromTarget, gatewayOp("add", "acct", 1, `"bal": 1`))
 	m.set("acct", 2, bson.M{"bal": 1, "v": bson.A{7}})
@@ -93,13 +85,38 @@ func TestOldRowThatBreaksAJSONDomainComesBack(t *testing.T) {
 }
 
 func TestOldRowThatBreaksADomainsUnkeptCheckComesBack(t *testing.T) {
-	m := migrate(t, setup{schema: `CREATE DOMAIN mail AS text; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, v mail); INSERT INTO acct VALUES (1, 0, 'Bob');
+	m := migrate(t, setup{schema: `CREATE DOMAIN mail AS text; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, v mail, cc mail[]);
+		INSERT INTO acct VALUES (1, 0, 'Bob'), (2, 0, 'Eve');
 		ALTER DOMAIN mail ADD CONSTRAINT small CHECK (VALUE = lower(VALUE)) NOT VALID`})
 	m.cutover()
 	m.awaitReply(fromTarget, gatewayOp("add", "acct", 1, `"bal": 1`))
-	var verdict error
-	if output, code := m.cli.Run("verify"); code != 0 {
-		verdict = errors.New(output)
-	}
-	knownbug.Expect(t, "the way back sets an old row's value again, which its domain refuses", "small", verdict)
+	m.set("acct", 2, bson.M{"v": "eve", "cc": bson.A{"a b", nil}})
+	m.rollback()
+	m.wantRows("SELECT id, bal, v, cc[1] FROM acct ORDER BY id", `(1,1,Bob,) (2,0,eve,"a b")`)
+}
+
+func TestUpgradeLiftsTheChecksThatAreNotValidAndAsksAboutAPattern(t *testing.T) {
+	m := prepare(t, setup{schema: `CREATE DOMAIN code AS varchar(5);
+		CREATE TABLE acct (id int PRIMARY KEY, bal int CONSTRAINT covered CHECK (bal >= 0), branch code, mail text CONSTRAINT mailed CHECK (mail ~ '^.+@.+\..+$'));
+		INSERT INTO acct VALUES (1, 0, ''), (2, 0, 'new'); ALTER DOMAIN code ADD CONSTRAINT filled CHECK (VALUE <> '') NOT VALID`})
+	m.restartAs(clitest.Release(t, "v0.6.0"), (*local.Node).Wipe)
+	m.startFromInit()
+	m.cutover()
+	m.restartAs(clitest.Binary)
+	clitest.Eventually(t, "the check to go", func() bool {
+		m.did(m.incrementField(1, "bal", 1))
+		specs, err := m.admin.ListCollectionSpecifications(t.Context(), bson.M{"name": "acct"})
+		m.ok(err)
+		return !strings.Contains(specs[0].Options.String(), "filled")
+	})
+	m.set("acct", 1, bson.M{"bal": 7})
+	m.wantInvalid("covered")(m.incrementField(1, "bal", -8))
+	m.wantInvalid("mailed")(m.app.Collection("acct").UpdateByID(t.Context(), 2, bson.M{"$set": bson.M{"mail": "a@b"}}))
+	m.rollback()
+	m.wantRows("SELECT id, bal FROM acct ORDER BY id", "(1,7) (2,0)")
+	m.awaitBlocker("tidemark waive mailed")
+	m.cli.Must("waive", "mailed")
+	m.cutover()
+	m.cli.Must("finish")
+	m.did(m.incrementField(1, "bal", 1))
 }

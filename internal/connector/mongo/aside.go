@@ -98,7 +98,7 @@ func (s *Side) SetAside(ctx context.Context, t *record.Table, keys []record.Key,
 					writes.Put(c.Collection, entry.Key, entry.Row)
 				}
 			}
-			if err := writes.Send(st.bypassing(ctx), s.sharded()); err != nil { // the source's row may break a check that is not valid
+			if err := writes.Send(st.bypassing(ctx), s.sharded()); err != nil { // the source's row may break the validator
 				return err
 			}
 			return c.claimFor(ctx, entries)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"go.mongodb.org/mongo-driver/v2/bson"
 
 	"github.com/tidemark/tidemark/internal/core/mapping"
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -13,7 +12,7 @@ import (
 )
 
 // breaches returns the refusals that keep a table's checks at a level. They outlast the migration, but for those of the generated columns, which are then the application's own.
-func breaches(codec *mapping.Codec, checks []record.Check, level vigilance, late lateRules) (refusals bson.A) {
+func breaches(codec *mapping.Codec, checks []record.Check, level vigilance, late lateRules) (refusals []refusalRule) {
 	for _, check := range checks {
 		reason := check.Reason()
 		if check.OfGenerated() && slices.Contains(late.generated, check.Name) {
@@ -22,7 +21,7 @@ func breaches(codec *mapping.Codec, checks []record.Check, level vigilance, late
 			reason = fmt.Sprintf("write the generated column %q as PostgreSQL would compute it, or as null", check.Name)
 		}
 		if found := codec.Breach(check); found != nil && (level == refusesUnfit || level == refusesSpellings && !check.OfGenerated()) {
-			refusals = append(refusals, late.spared.sparing(withReason(found, reason), codec, check))
+			refusals = append(refusals, refusalRule{found, reason})
 		}
 	}
 	return refusals

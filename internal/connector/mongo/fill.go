@@ -51,20 +51,13 @@ func (s *Side) fill(ctx context.Context, c *collection, at side.FenceStep) error
 			return err
 		}
 	}
-	defer c.oldRows.Store(nil) // their fingerprints change
-	var some func(ids bson.A) error
-	some = func(ids bson.A) error {
-		err := s.fillOnce(ctx, c, at, ids, updates)
-		if half := len(ids) / 2; errors.Is(err, errHot) {
-			return cmp.Or(some(ids[:half]), some(ids[half:]))
-		}
-		return err
-	}
+	admit := func(v *view) error { return v.at(s.config.Migration, side.Fence{Attempt: uint64(v.Attempt), Step: at}) }
+	some := func(ids bson.A) error { return s.updateLive(ctx, c, ids, updates, admit) }
 	return s.admitLateRules(ctx, c, func() error { return c.filling.resume(ctx, c, fillRows, some) }, func(late lateRules) lateRules { late.fields, late.generated = nil, nil; return late })
 }
 
-// fillOnce fails with errHot where fewer documents would have a better chance.
-func (s *Side) fillOnce(ctx context.Context, c *collection, at side.FenceStep, ids bson.A, updates []update) error {
+// updateLive changes some documents beside the application. If that keeps writing them, it takes fewer at a time.
+func (s *Side) updateLive(ctx context.Context, c *collection, ids bson.A, updates []update, admit func(*view) error) error {
 	tries, bypass := 0, false
 	_, err := s.withTicket(ctx, ticketed{
 		admit: func(v *view) error {
@@ -72,7 +65,7 @@ func (s *Side) fillOnce(ctx context.Context, c *collection, at side.FenceStep, i
 				return errHot
 			}
 			bypass = c.Bypassed(v.bypassing(ctx)) // an old row may break a check
-			return v.at(s.config.Migration, side.Fence{Attempt: uint64(v.Attempt), Step: at})
+			return admit(v)
 		},
 		work: func(ctx context.Context) error {
 			for _, u := range updates {
@@ -83,5 +76,8 @@ func (s *Side) fillOnce(ctx context.Context, c *collection, at side.FenceStep, i
 			return nil
 		},
 	})
+	if half := len(ids) / 2; errors.Is(err, errHot) {
+		return cmp.Or(s.updateLive(ctx, c, ids[:half], updates, admit), s.updateLive(ctx, c, ids[half:], updates, admit))
+	}
 	return err
 }

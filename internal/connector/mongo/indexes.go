@@ -53,7 +53,7 @@ func (s *Side) BuildIndexes(ctx context.Context, t *record.Table) error {
 
 // RestoreRules implements side.Indexer.
 func (s *Side) RestoreRules(ctx context.Context) error {
-	if err := errors.Join(s.dropGivenUp(ctx), inParallel(ctx, s.config.Tables, s.requireOldRows)); err != nil {
+	if err := s.dropGivenUp(ctx); err != nil {
 		return err
 	}
 	ruled := slices.DeleteFunc(slices.Clone(s.config.Tables), func(t *record.Table) bool { return !t.HasUniqueIndex() })

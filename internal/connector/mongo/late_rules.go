@@ -20,19 +20,19 @@ type lateRules struct {
 	fields, generated []string
 	// spellings has the Advice of each.
 	spellings []string
-	// spared has the rows that a check does not hold for yet.
-	spared oldRows
 }
 
 func (l lateRules) none() bool {
-	return len(l.fields)+len(l.generated)+len(l.spellings)+len(l.spared) == 0
+	return len(l.fields)+len(l.generated)+len(l.spellings) == 0
 }
 
 // lateRules finds those that the collection's validator lacks. A side that has never been ready for a cutover has none.
 func (c *collection) lateRules(entry catalogEntry) (late lateRules) {
 	has := entry.Options.Validator
-	late.spared = sparedBy(has)
-	schema, _ := has.Lookup("$or", "0", "$jsonSchema").DocumentOK()
+	schema, wide := has.Lookup("$or", "0", "$or", "1", "$jsonSchema").DocumentOK()
+	if !wide {
+		schema, _ = has.Lookup("$or", "0", "$jsonSchema").DocumentOK()
+	}
 	if schema.Lookup("properties").IsZero() {
 		return late
 	}

@@ -140,9 +140,6 @@ type collection struct {
 	lastDuplicate atomic.Pointer[time.Time]
 	// filling and proofreading are the passes of fill and requireSpellings.
 	filling, proofreading walk
-	// oldRows is the latest search for those, in which calls take turns by searching.
-	oldRows   atomic.Pointer[oldRowSearch]
-	searching sync.Mutex
 }
 
 // Open connects to the database that the URL names.

@@ -23,7 +23,7 @@ func TestEveryUpdateMeetsTheWholeValidator(t *testing.T) {
 	})
 }
 
-// checkedAccounts takes no overdraft, and no empty note but those that it has.
+// checkedAccounts takes no overdraft, and no empty note.
 func checkedAccounts() *record.Table {
 	t := accounts()
 	for i := range t.Columns {
@@ -33,7 +33,7 @@ func checkedAccounts() *record.Table {
 		typ := t.Columns[column].Type
 		return record.Expr{Op: op, Type: record.Bool, Operands: []record.Expr{{Op: record.OpColumn, Type: typ, Column: column + 1}, {Op: record.OpConstant, Type: typ, Value: to.Bytes}}}
 	}
-	t.Checks = []record.Check{{Name: "covered", Holds: compare(">=", 1, record.IntValue(0))}, {Name: "noted", Holds: compare("<>", 2, record.TextValue("")), NotValid: true}}
+	t.Checks = []record.Check{{Name: "covered", Holds: compare(">=", 1, record.IntValue(0))}, {Name: "noted", Holds: compare("<>", 2, record.TextValue(""))}}
 	return t
 }
 
@@ -137,7 +137,7 @@ func lateRuleFreezesNoSoundRow(t *testing.T, c *mongotest.Cluster) {
 		f.side = f.open()
 		f.ok(f.side.Reshape(f.ctx))
 		wantPayments()
-		revised.Checks = slices.DeleteFunc(slices.Clone(revised.Checks), func(check record.Check) bool { return check.NotValid })
+		revised.Checks = slices.DeleteFunc(slices.Clone(revised.Checks), func(check record.Check) bool { return check.Name == "noted" })
 	}
 
 	v, err := f.side.readScope(f.ctx, scope{})

@@ -110,13 +110,12 @@ func (s *Side) changeValidators(ctx context.Context, seen *state, level vigilanc
 		if excuse != nil {
 			late = excuse(c, entry)
 		}
-		late.spared = c.knownOldRows(sparedBy(entry.Options.Validator))
 		validator, title := c.validatorUnder(seen, level, late)
 		has, ours := entry.validator()
 		if !exists || !ours || has == title || entry.shut() && seen.Served && !seen.Ended && seen.Step != side.Live {
 			continue
 		}
-		if _, full := c.validatorUnder(seen, refusesUnfit, lateRules{spared: late.spared}); level == refusesSourceSpellings && has == full {
+		if _, full := c.validatorUnder(seen, refusesUnfit, lateRules{}); level == refusesSourceSpellings && has == full {
 			continue
 		}
 		if level == refusesSourceSpellings && seen.Bypass { // replay passes any validator, and a cutover sets the right one
@@ -172,7 +171,7 @@ func (c *collection) demands(level vigilance, late lateRules) demands {
 	return demands{codec: c.Codec, withSchema: level == refusesUnfit, excused: late.fields, spellings: spellings, breaches: breaches(c.Codec, c.Table.Checks, level, late)}
 }
 
-// validatorUnder leaves out, while replay cannot bypass it, the nulls that a domain refuses and the checks that are not valid, since the source can hold such a row. For a table
+// validatorUnder leaves out, while replay cannot bypass it, the nulls that a domain refuses, since the source can hold such a row. For a table
 // with every version it also leaves out the limits that the source can widen unseen: a refused version is never written.
 func (c *collection) validatorUnder(st *state, level vigilance, late lateRules) (validator bson.D, title string) {
 	if st.Bypass {
@@ -191,9 +190,8 @@ func (c *collection) validatorUnder(st *state, level vigilance, late lateRules) 
 			column.Base = "numeric"
 		}
 	}
-	valid := slices.DeleteFunc(slices.Clone(c.Table.Checks), func(check record.Check) bool { return check.NotValid })
 	d := c.demands(level, late)
-	d.codec, d.breaches, d.markers = mapping.NewCodec(&widest), breaches(c.Codec, valid, level, late), st.meetsValidators()
+	d.codec, d.markers = mapping.NewCodec(&widest), st.meetsValidators()
 	return d.validator()
 }
 
@@ -230,7 +228,7 @@ type demands struct {
 	withSchema bool
 	excused    []string
 	spellings  []mapping.Spelling
-	breaches   bson.A
+	breaches   []refusalRule
 	// markers lets a copy's markers through.
 	markers bool
 }
@@ -238,27 +236,57 @@ type demands struct {
 func (d demands) validator() (validator bson.D, title string) {
 	var schema bson.D
 	var unfit []mapping.Spelling
-	refusals := slices.Clip(d.breaches)
+	rules := slices.Clip(d.breaches)
 	if d.withSchema {
 		schema, unfit = d.codec.Schema(d.excused...), d.codec.Unfit()
-	} else if len(d.spellings)+len(refusals) == 0 {
+	} else if len(d.spellings)+len(rules) == 0 {
 		return doc(), ""
 	}
 	for _, s := range d.spellings {
-		refusals = append(refusals, withReason(s.Found, fmt.Sprintf("for the rule %q, %s", s.Rule, s.Advice)))
+		rules = append(rules, refusalRule{s.Found, fmt.Sprintf("for the rule %q, %s", s.Rule, s.Advice)})
 	}
 	for _, s := range unfit {
-		refusals = append(refusals, withReason(s.Found, s.Advice))
+		rules = append(rules, refusalRule{s.Found, s.Advice})
 	}
-	title = fmt.Sprintf("%s%016x", validatorTitle, xxh3.HashString(fmt.Sprint(schema, refusals, d.markers)))
-	fit := doc("$jsonSchema", append(doc("title", title), schema...))
-	if len(refusals) > 0 {
-		fit = append(fit, doc("$nor", refusals)...)
-	}
+	fit, title := fitting(schema, rules, d.markers)
 	if d.markers {
 		return doc("$or", bson.A{fit, documents.OnlyAMark}), title
 	}
 	return doc("$or", bson.A{fit}), title // Every release looks for the title there.
+}
+
+// refusalRule is a filter, and why its documents are refused.
+type refusalRule struct {
+	found  bson.D
+	reason string
+}
+
+// fitting returns the filter for the documents that fit a schema and break no rule. Where those name many
+// fields, they are tried in one pass, and as they are only to say why a document is refused.
+func fitting(schema bson.D, rules []refusalRule, markers bool) (fit bson.D, title string) {
+	var refusals, computed, others bson.A
+	var expressions []any
+	for _, rule := range rules {
+		filter := withReason(rule.found, rule.reason)
+		if refusals = append(refusals, filter); len(rule.found) == 1 && rule.found[0].Key == "$expr" {
+			computed, expressions = append(computed, filter), append(expressions, rule.found[0].Value)
+		} else {
+			others = append(others, filter)
+		}
+	}
+	both := func(schema bson.D, refusals bson.A) bson.D {
+		if len(refusals) == 0 {
+			return doc("$jsonSchema", schema)
+		}
+		return doc("$jsonSchema", schema, "$nor", refusals)
+	}
+	title = fmt.Sprintf("%s%016x", validatorTitle, xxh3.HashString(fmt.Sprint(schema, refusals, markers)))
+	quick, left := mapping.InOnePass(schema, expressions)
+	if quick == nil {
+		return both(append(doc("title", title), schema...), refusals), title
+	}
+	title += " in one pass"
+	return append(both(doc("title", title, "properties", append(doc(), left...)), others), doc("$or", bson.A{quick, both(append(doc(), schema...), computed)})...), title
 }
 
 // withReason adds to a filter why its documents are refused. A text is always true, and MongoDB's error quotes it.

@@ -130,7 +130,7 @@ func (t *replayed) onConflict() string {
 	}
 	var key, assignments []string
 	for i, column := range t.Columns {
-		if t.mayBreakDomain(i) {
+		if t.Table.Columns[i].MayBreakDomain {
 			return ""
 		}
 		if slices.Contains(t.Table.Key, i) {
@@ -151,13 +151,6 @@ func (t *replayed) onConflict() string {
 // linked reports whether a column is part of a foreign key, at either end.
 func (t *replayed) linked(column int) bool {
 	return slices.ContainsFunc(t.links, func(l *link) bool { return slices.Contains(l.columns, column) })
-}
-
-// mayBreakDomain reports whether a column's domain has a check that is not valid.
-func (t *replayed) mayBreakDomain(column int) bool {
-	return slices.ContainsFunc(t.Table.Checks, func(c record.Check) bool {
-		return c.WhenSet && c.Holds.FirstColumn().Column == t.Table.Columns[column].Number
-	})
 }
 
 // fixedColumns returns those outside the key that no UPDATE may set.

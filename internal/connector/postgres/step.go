@@ -201,11 +201,18 @@ func (q *query) putRows(s step, changes []side.Change) error {
 // A new one gets the domain's type from the row's, since a cast would need the right to use the domain's schema.
 func (q *query) assigned(t *replayed, column int, text, cast string) string {
 	c := t.Table.Columns[column]
-	if !t.mayBreakDomain(column) {
+	if !c.MayBreakDomain {
 		return cast
 	}
-	name, typed := t.Columns[column].SQL, fmt.Sprintf("(%s)::%s", cast, c.Native)
-	if c.Type != record.JSON && c.Type != record.JSONB { // those would be read as strings
+	name, typed := t.Columns[column].SQL, ""
+	if c.Type == record.JSON || c.Type == record.JSONB { // json_populate_record would read those as strings
+		fields := make([]string, len(t.Columns))
+		for i, other := range t.Columns {
+			fields[i] = "t." + other.SQL
+		}
+		fields[column] = cast
+		typed = fmt.Sprintf("(ROW(%s)::%s).%s", list(fields), t.SQL, name)
+	} else {
 		q.args, q.argTypes = append(q.args, []byte(c.Name)), append(q.argTypes, "text")
 		typed = fmt.Sprintf("(pg_catalog.json_populate_record(t.*, pg_catalog.json_build_object($%d::text, %s))).%s", len(q.args), text, name)
 	}

@@ -2,9 +2,7 @@ package mapping
 
 import (
 	"math"
-	"regexp"
 	"slices"
-	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 
@@ -33,31 +31,7 @@ func (c *Codec) breach(check record.Check) (filter bson.D, whole bool) {
 	if filter = expr(op("$cond", op("$and", k.readable...), broken, true)); depthOf(filter) > deepestFilter {
 		return nil, false
 	}
-	return filter, k.unsure == nil && !check.NotValid
-}
-
-// Fingerprint returns an expression for a hash of a document's _id and of the values that it must keep to be spared a check.
-// A refusal quotes the validator, which must show nobody another row's values.
-func (c *Codec) Fingerprint(check record.Check) bson.D {
-	values := bson.A{"$_id"}
-	if check.WhenSet {
-		k, column := compiler{codec: c, readable: []any{true}}, check.Holds.FirstColumn()
-		value := k.read(column).value
-		if k.failed { // The check only asks whether it is null.
-			value, k.readable = k.isNull(column).value, []any{true}
-		}
-		values = append(values, op("$cond", op("$and", k.readable...), value, nil))
-	}
-	for i, col := range c.columns {
-		for _, path := range c.Fields(i) {
-			if !check.WhenSet && !col.Generated {
-				values = append(values, "$"+path)
-			}
-		}
-	}
-	fraction := op("$cond", op("$isNumber", "$$this"), op("$multiply", op("$mod", "$$this", 1), int64(1e15)), nil) // the hash leaves it out
-	each := bson.D{{Key: "input", Value: values}, {Key: "in", Value: bson.A{"$$this", fraction}}}
-	return bson.D{{Key: "$toHashedIndexKey", Value: bson.D{{Key: "$map", Value: each}}}}
+	return filter, k.unsure == nil
 }
 
 // Recomputing returns the update that gives a generated column the value which its check asks for, or null if there is none.
@@ -188,40 +162,12 @@ func (k *compiler) apply(e record.Expr, values []any) any {
 	case record.OpTrimEnd:
 		return blanks("$rtrim")
 	case record.OpMatches:
-		return unlessNull(search("$regexMatch", a, withLazyDots(string(e.Operands[1].Value))), values[0])
+		return k.matches(e, values[0])
 	case "||":
 		return op("$concat", values...)
 	}
 	k.failed = comparisons[e.Op] == ""
 	return unlessNull(op(comparisons[e.Op], ordered(a, e.Operands[0].Type), ordered(b, e.Operands[1].Type)), values...)
-}
-
-// patternPart matches an escape, a class, a repeated dot or any other character.
-var patternPart = regexp.MustCompile(`\\.|\[[^]]*]|\.[*+]|.`)
-
-// withLazyDots returns a pattern that matches the same texts. Where a fixed part stands between two repeated dots, its first
-// place will do if any does. PCRE would try them all, the last one first, and give up on backtracking in a long text.
-func withLazyDots(pattern string) string {
-	parts, open := patternPart.FindAllString(pattern, -1), -1
-	for i, part := range parts {
-		if part == ".*" || part == ".+" {
-			if open >= 0 {
-				parts[open] += "?"
-				if strings.Join(parts[:open], "") == "(?s)" {
-					parts[open-1] += "^"
-				}
-				// PCRE tries a branch that begins with dots from one place only, unless they are in such a group.
-				if open > 0 && parts[open-1] != "(" && parts[open-1] != "|" {
-					parts[open] = "(?>" + parts[open]
-					parts[i-1] += ")"
-				}
-			}
-			open = i
-		} else if len(part) == 1 && strings.ContainsAny(part, "*+?{(|)") {
-			open = -1
-		}
-	}
-	return strings.Join(parts, "")
 }
 
 // ordered puts NaN above all numbers, as PostgreSQL has it: to MongoDB it is below them, and a text is above.

@@ -59,15 +59,6 @@ func (m *mapper) claimRules(rule TableRule) {
 			t.Indexes[i].Claim += fmt.Sprint(caseSeparator, cases[index.Name])
 		}
 	}
-	if t.HasClaims() {
-		m.giveUpUnvalidatedChecks()
-	}
-}
-
-// giveUpUnvalidatedChecks leaves to the application the checks that old rows may break.
-func (m *mapper) giveUpUnvalidatedChecks() {
-	t := &m.table
-	t.Checks = slices.DeleteFunc(slices.Clone(t.Checks), func(check record.Check) bool { return check.NotValid })
 }
 
 // KeepClaims has each rule of t be kept as it is in was, whose columns must be t's. Documents have receipts

@@ -180,7 +180,6 @@ func (m *mapper) keepElementRules() {
 	t := &m.table
 	e := children{column: &column{Column: record.Column{Embeds: m.embedding}, rows: newElementCodec(m.embedding), field: &field{}}}
 	m.keepChecks(e.rows)
-	t.Checks = slices.DeleteFunc(t.Checks, func(check record.Check) bool { return check.NotValid }) // One old row that broke it would freeze its whole family.
 	for _, index := range t.Indexes {
 		if _, err := e.valueTwice(index); err != nil {
 			t.Lose(record.Rule{Name: index.Name, Reason: err.Error(), Collides: true})

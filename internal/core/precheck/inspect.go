@@ -96,7 +96,7 @@ func (c *checker) with(ctx context.Context, role side.Role, do func(side.Side) e
 func (c *checker) describe(ctx context.Context, source side.Side) (err error) {
 	var problems []side.Problem
 	c.plan.Tables, problems, err = Tables(ctx, source, c.plan.File)
-	c.Tables, c.Problems = len(c.plan.Tables), append(c.Problems, problems...)
+	c.Tables, c.Problems = len(c.plan.Tables), slices.Concat(c.Problems, problems, validations(c.plan.Tables))
 	if err == nil {
 		problems, err = unmatchedEntries(ctx, source, c.plan.File)
 		c.Problems = append(c.Problems, problems...)

@@ -60,6 +60,19 @@ func takeovers(tables []*record.Table, risks []side.Problem) []record.Takeover {
 	return all
 }
 
+// validations says how the target could keep the checks that are not valid.
+func validations(tables []*record.Table) (warnings []side.Problem) {
+	for _, t := range record.WithEmbedded(tables) {
+		if len(t.Validations) > 0 {
+			warnings = append(warnings, side.Problem{
+				Table: t.Name, Text: "the target keeps no check that is NOT VALID, so it falls to the application", Warning: true,
+				Fix: "to have it kept, mend the rows that break it, and run " + strings.Join(slices.Compact(slices.Sorted(slices.Values(t.Validations))), "; "),
+			})
+		}
+	}
+	return warnings
+}
+
 // settleTakeovers drops those that the mapping has done away with. It renames one that has the name of
 // a uniqueness or row-security rule, since accepting a duty must not give up such a rule.
 func settleTakeovers(tables []*record.Table) {

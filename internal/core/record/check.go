@@ -1,23 +1,34 @@
 package record
 
 import (
+	"encoding/json"
 	"fmt"
-	"slices"
 )
 
 // Check is a condition on each row, which a row breaks if it is false or cannot be computed. Null passes.
 type Check struct {
 	Name  string `json:"name"`
 	Holds Expr   `json:"holds"`
-	// NotValid says that rows from before it may break it.
-	NotValid bool `json:"not_valid,omitempty"`
-	// WhenSet says that such a row takes any update which leaves the column alone, as under a domain's check.
-	WhenSet bool `json:"when_set,omitempty"`
 }
 
-// UpdatesOldRows reports whether any of the table's checks is WhenSet.
-func (t *Table) UpdatesOldRows() bool {
-	return slices.ContainsFunc(t.Checks, func(c Check) bool { return c.WhenSet })
+// Checks are a table's.
+type Checks []Check
+
+// UnmarshalJSON leaves out those that were NOT VALID, which the plans of v0.6.0 and earlier releases have.
+// A validator with one would refuse every update of the rows that break it.
+func (c *Checks) UnmarshalJSON(text []byte) error {
+	var stored []struct {
+		Check
+		NotValid bool `json:"not_valid"`
+	}
+	err := json.Unmarshal(text, &stored)
+	*c = nil
+	for _, check := range stored {
+		if !check.NotValid {
+			*c = append(*c, check.Check)
+		}
+	}
+	return err
 }
 
 // OfGenerated reports whether it is no constraint of the source's, and only holds a generated column to its value.
@@ -32,19 +43,6 @@ type Expr struct {
 	Column   int    `json:"column,omitempty"`
 	Value    []byte `json:"value,omitempty"`
 	Operands []Expr `json:"operands,omitempty"`
-}
-
-// FirstColumn returns the first OpColumn within e, or the zero Expr.
-func (e Expr) FirstColumn() Expr {
-	if e.Op == OpColumn {
-		return e
-	}
-	for _, operand := range e.Operands {
-		if found := operand.FirstColumn(); found.Op == OpColumn {
-			return found
-		}
-	}
-	return Expr{}
 }
 
 // ExprOp is what an Expr does: one of the constants, a comparison ("=", "<>", "<", "<=", ">", ">="), "+", "-", "*", or "||".
@@ -96,5 +94,5 @@ func (t *Table) GiveUpChecks() {
 			t.TakeOver(CheckTakeover, check.Name)
 		}
 	}
-	t.Checks = kept
+	t.Checks, t.Validations = kept, nil
 }

@@ -83,6 +83,8 @@ type Column struct {
 	RefusesNull bool `json:"refuses_null,omitempty"`
 	// ElementRefusesNull says the same of an Array's elements.
 	ElementRefusesNull bool `json:"element_refuses_null,omitempty"`
+	// MayBreakDomain says that its domain has a check which is not valid, and which an old value need not pass.
+	MayBreakDomain bool `json:"may_break_domain,omitempty"`
 	// Generated marks a column that the source computes from the others.
 	Generated bool `json:"generated,omitempty"`
 	// NeverNull says that the source refuses a row for which it computes null. A document may lack the value all the same.
@@ -150,7 +152,7 @@ type Table struct {
 	// RuleIDs has, by its name, a number that each unique index keeps for as long as it stands. A plan has them only for a table with EveryVersion.
 	RuleIDs map[string]uint32 `json:"rule_ids,omitempty"`
 	// Checks are the conditions on each row that the target keeps, in the order in which the source tests them.
-	Checks []Check `json:"checks,omitempty"`
+	Checks Checks `json:"checks,omitempty"`
 	// OtherRules are those of the source that no Index stands for in full.
 	OtherRules []Rule `json:"other_rules,omitempty"`
 	// Revision changes when the source alters the table's content in a way
@@ -172,6 +174,8 @@ type Table struct {
 	RuleColumns map[string][]int `json:"-"`
 	// Takeovers are what the source does for the table and the target will not. Only a fresh description has them.
 	Takeovers []Takeover `json:"-"`
+	// Validations has a statement for each check among them that is NOT VALID, and has a form that a target can keep.
+	Validations []string `json:"-"`
 	// Triggered has those of Insert, Update and Delete that fire one of the triggers among them.
 	Triggered []OpKind `json:"-"`
 	// References are its foreign keys. Only a fresh description has them.
@@ -181,6 +185,8 @@ type Table struct {
 	Former map[string]int `json:"former,omitempty"`
 	// FormerUntil has, for those names, a commit in the log after which they no longer stand for those columns.
 	FormerUntil map[string]uint64 `json:"former_until,omitempty"`
+	// DrawnKey says that a default, such as a sequence's, gives each new row a key of its own. Only a table with Excluded columns has it.
+	DrawnKey bool `json:"drawn_key,omitempty"`
 	// Retired has the fields of columns that were dropped while the target was live. Documents may have them.
 	Retired []string `json:"retired,omitempty"`
 

@@ -2,13 +2,9 @@ package side
 
 import (
 	"context"
-	"errors"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 )
-
-// ErrSearching says that SpareOldRows has more to do.
-var ErrSearching = errors.New("the search for old rows that break a NOT VALID check has not ended")
 
 // Indexer is a target that builds a table's Indexes when its copy ends, and
 // enforces the unique ones. Any other target loses those rules.
@@ -18,10 +14,7 @@ type Indexer interface {
 	BuildIndexes(ctx context.Context, t *record.Table) error
 	// Building reports whether anyone is building an index of a table. A live target may be unable to change that table meanwhile.
 	Building(ctx context.Context, t *record.Table) (bool, error)
-	// SpareOldRows finds the rows of a copied table that break a check which is NotValid, so that the target takes them as the source does.
-	// After a few seconds it fails with ErrSearching, and the next call goes on.
-	SpareOldRows(ctx context.Context, t *record.Table) error
-	// RestoreRules builds again the unique indexes of copied tables that someone has dropped, and spares their old rows.
+	// RestoreRules builds again the unique indexes of copied tables that someone has dropped.
 	RestoreRules(ctx context.Context) error
 	// UndoLateWork puts right what a deposed leader has done to the indexes and validators, where the target could not refuse it.
 	UndoLateWork(ctx context.Context) error

@@ -31,17 +31,21 @@ type domainCheckFacts struct {
 	NotValid         bool
 }
 
-// addConstraints gives a table the checks that have a record.Expr, in the order in which the server tests them. It lists the rest, and its other constraints, as takeovers.
+// addConstraints gives a table the valid checks that have a record.Expr, in the order in which the server tests them. It lists the rest, and its other constraints, as takeovers.
 func (f *facts) addConstraints(t *tableFacts, r *Relation) {
 	table := r.Table
 	reader := func(numbers map[string]int) *checkReader {
 		return &checkReader{ruleReader: ruleReader{facts: f, table: t, relation: r}, numbers: numbers}
 	}
-	addCheck := func(name, text string, notValid bool, numbers map[string]int) {
-		if holds, ok := reader(numbers).read(text); ok {
-			table.Checks = append(table.Checks, record.Check{Name: name, Holds: holds.Expr, NotValid: notValid, WhenSet: notValid && numbers[expression.DomainValue] != 0})
-		} else {
-			table.TakeOver(record.CheckTakeover, name)
+	addCheck := func(owner, name, text string, notValid bool, numbers map[string]int) {
+		holds, ok := reader(numbers).read(text)
+		if ok && !notValid {
+			table.Checks = append(table.Checks, record.Check{Name: name, Holds: holds.Expr})
+			return
+		}
+		// A validator cannot tell the old rows, which may break a check that is not valid, from new ones.
+		if table.TakeOver(record.CheckTakeover, name); ok {
+			table.Validations = append(table.Validations, "ALTER "+owner+" VALIDATE CONSTRAINT "+Quote(name))
 		}
 	}
 	for i, c := range table.Columns {
@@ -51,15 +55,16 @@ func (f *facts) addConstraints(t *tableFacts, r *Relation) {
 			if domain, _ := f.base(check.Type, 0); domain.OID == r.Columns[i].BaseOID {
 				numbers[expression.DomainValue] = c.Number
 			}
-			addCheck(check.Name, check.Expression, check.NotValid, numbers)
+			table.Columns[i].MayBreakDomain = table.Columns[i].MayBreakDomain || check.NotValid
+			addCheck("DOMAIN "+f.types[check.Type].SQL, check.Name, check.Expression, check.NotValid, numbers)
 		}
 	}
 	for _, c := range t.constraints {
 		switch c.Kind {
 		case record.CheckTakeover:
-			addCheck(c.Name, c.Expression, c.NotValid, c.Numbers)
+			addCheck("TABLE "+r.SQL, c.Name, c.Expression, c.NotValid, c.Numbers)
 		case "index": // it holds wherever the expressions can be computed
-			addCheck(c.Name, "(num_nulls("+c.Expression+") >= 0)", false, c.Numbers)
+			addCheck("TABLE "+r.SQL, c.Name, "(num_nulls("+c.Expression+") >= 0)", false, c.Numbers)
 		case record.GeneratedTakeover:
 			if holds, ok := reader(c.Numbers).computed(r.Place(c.Name), c.Expression); ok {
 				table.Checks = append(table.Checks, record.Check{Name: c.Name, Holds: holds.Expr})

@@ -14,9 +14,6 @@ func (c *conn) Building(context.Context, *record.Table) (bool, error) { return f
 
 func (c *conn) RestoreRules(context.Context) error { return nil }
 
-// SpareOldRows implements side.Indexer.
-func (c *conn) SpareOldRows(context.Context, *record.Table) error { return nil }
-
 // UndoLateWork implements side.Indexer.
 func (c *conn) UndoLateWork(context.Context) error { return nil }
 

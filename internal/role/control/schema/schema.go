@@ -53,7 +53,6 @@ func (f *Follower) Start(ctx context.Context) {
 		duty.Chore{What: "lift the fence from tables outside the plan", Every: releaseInterval, ByTables: true, Do: f.release})
 	builds := &builder{term: f.term, relaxed: map[string]uint64{}}
 	f.term.Loop(ctx, duty.Chore{What: "build new indexes", Every: buildInterval, Limit: retry.Forever, Do: builds.round})
-	f.term.Loop(ctx, duty.Chore{What: "find the old rows that break a check", Every: time.Second, Do: f.spareOldRows})
 }
 
 // catalog is the source's tables as they now are.
