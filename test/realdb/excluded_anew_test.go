@@ -89,6 +89,24 @@ func TestNewRowWhoseLogIsLostGetsNoExcludedValue(t *testing.T) {
 	m.wantRows("SELECT * FROM login ORDER BY id", "(1,1,) (2,2,kept)")
 }
 
+func TestResetOfExcludedValuesThatCannotTellTheNewRowsIsRefused(t *testing.T) {
+	for want, wayOn := range map[string][]string{"(1,1,old) (2,2,kept)": {"--keep-excluded", "login"}, "(1,1,) (2,2,)": {"--reset-excluded", "login", "--accept-loss", "login"}} {
+		t.Run(wayOn[0], func(t *testing.T) {
+			m := migrateLogins(t)
+			m.loseTargetLogOf(func() { // The server numbers them anew, as in a restore.
+				m.did(m.app.Collection("login").DeleteMany(t.Context(), bson.M{}))
+				m.insert("login", bson.M{"_id": 1, "age": 1}, bson.M{"_id": 2, "age": 2})
+			})
+			m.cli.Must("recopy", "--reset-excluded", "login")
+			m.startWorkers()
+			m.awaitBlocker("from every row")
+			m.cli.Must(append([]string{"recopy"}, wayOn...)...)
+			m.rollback()
+			m.wantRows("SELECT * FROM login ORDER BY id", want)
+		})
+	}
+}
+
 func TestRecopyThatFindsTheLogLostAsksAboutExcludedValues(t *testing.T) {
 	m := migrateLogins(t)
 	m.loseTargetLogOf(func() { m.set("login", 2, bson.M{"age": 3}) })

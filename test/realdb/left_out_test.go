@@ -27,7 +27,7 @@ func TestExcludedColumnsNeverReachTheTargetAndSurviveTheWayBack(t *testing.T) {
 	m.fileLines = fmt.Sprintf("mapping: {person: {columns: {tax: %s}}, firm: {columns: {vat: %[1]s, fee: %[1]s, seen: %[1]s, number: %[1]s, owner: %[1]s}}}", excluded)
 	m.cli.Refused("has no default", "check", "-f", m.file())
 	m.sql("ALTER TABLE person ALTER tax SET DEFAULT 'none'")
-	m.cli.Refused("accept_lost: [firm_vat_key, firm_owner_fkey, person_check]", "check", "-f", m.file())
+	m.cli.Refused("accept_lost: [firm_vat_key, person.inherited_values, firm_owner_fkey, person_check]", "check", "-f", m.file())
 	m.acceptLost()
 	m.start()
 	m.cli.Ready()
@@ -91,7 +91,7 @@ func TestDocumentWrittenAgainInheritsNoExcludedValue(t *testing.T) {
 		CREATE TABLE badge (LIKE login INCLUDING ALL);
 		ALTER TABLE badge ALTER name SET NOT NULL;
 		INSERT INTO badge TABLE login`,
-		file: `accept_lost: [badge_pkey, badge.inherited_values, card.large_values]
+		file: `accept_lost: [badge_pkey, badge.inherited_values, card.inherited_values, login.inherited_values, card.large_values]
 mapping:
   login: {columns: {hash: {exclude: true}}}
   card: {columns: {hash: {exclude: true}}, every_version: true}

@@ -9,7 +9,7 @@ import (
 )
 
 func TestMovedCollectionCostsAnotherNoVersion(t *testing.T) {
-	m := migrate(t, setup{mongo: mongotest.Options{Shards: 1}, file: "mapping: {kept: {every_version: true}}\naccept_lost: [kept.large_values]", schema: `
+	m := migrate(t, setup{mongo: mongotest.Options{Shards: 1}, file: "mapping: {kept: {every_version: true}}\naccept_lost: [kept.large_values, kept.late_versions]", schema: `
 		CREATE TABLE kept (id int PRIMARY KEY, j jsonb); CREATE TABLE moved (LIKE kept INCLUDING ALL);
 		INSERT INTO kept VALUES (1, '{"n": 0}'); INSERT INTO moved TABLE kept`})
 	m.cutover()

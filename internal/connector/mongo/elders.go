@@ -1,6 +1,7 @@
 package mongo
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -15,8 +16,6 @@ import (
 
 // A server numbers a collection's records as it inserts them, and an update or a replacement keeps the number.
 // So with no log it still shows which documents are from before the cutover.
-
-var _ side.Elders = (*Side)(nil)
 
 const (
 	// latestRecords is how many a seal notes. One that is left will do.
@@ -87,20 +86,22 @@ func (f *fence) noteEnds(ctx context.Context, seal side.Fence) error {
 	})
 }
 
-// MayBeNew implements side.Elders. Each shard has numbers of its own, and a router does not say which has answered.
+// MayBeNew implements side.Editor. Each shard has numbers of its own, and a router does not say which has answered.
 func (s *Side) MayBeNew(ctx context.Context, t *record.Table, keys []record.Key) ([]record.Key, error) {
 	c, end := s.collectionOf(t), sealedEnd{}
 	if s.sharded() {
 		reports, err := s.shardingReports(ctx, c.Name())
 		if err != nil || !slices.ContainsFunc(reports[c.Name()], func(r shardingReport) bool { return r.Sharded != nil && !*r.Sharded }) {
-			return keys, ignoring(err, codeUnknownStage)
+			return nil, cmp.Or(ignoring(err, codeUnknownStage), side.ErrAgesUnknown)
 		}
 	}
 	if err := s.control.FindOne(ctx, doc("_id", s.id("end", c.Name()))).Decode(&end); err != nil {
-		return keys, ignoringErr(err, mongo.ErrNoDocuments)
+		return nil, cmp.Or(ignoringErr(err, mongo.ErrNoDocuments), side.ErrAgesUnknown)
 	}
 	if id, err := call.UUID(ctx, c.Collection.Collection); id == nil || end.Collection == nil || !id.Equal(*end.Collection) {
-		return keys, err
+		return nil, cmp.Or(err, side.ErrAgesUnknown)
+	} else if len(end.Keys) == 0 {
+		return keys, nil
 	}
 	numbers, err := c.numbersOf(ctx, slices.Concat(keys, end.Keys))
 	for i, last := range end.Numbers {
@@ -108,5 +109,5 @@ func (s *Side) MayBeNew(ctx context.Context, t *record.Table, keys []record.Key)
 			return slices.DeleteFunc(slices.Clone(keys), func(key record.Key) bool { n, found := numbers[string(key)]; return found && n <= last }), nil
 		}
 	}
-	return keys, err
+	return nil, cmp.Or(err, side.ErrAgesUnknown)
 }

@@ -1,13 +1,13 @@
 package mongo
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -30,15 +30,17 @@ func TestDocumentsFromBeforeTheCutoverAreKnownWithoutTheLog(t *testing.T) {
 			f.okay(documents.InsertOne(f.ctx, doc("_id", id, "balance", id)))
 		}
 		fresh, err := f.side.MayBeNew(f.ctx, f.table, keys)
-		if f.ok(err); !reflect.DeepEqual(fresh, []record.Key{keys[1], keys[4]}) {
+		if err == nil && !reflect.DeepEqual(fresh, []record.Key{keys[1], keys[4]}) {
 			return fmt.Errorf("%d documents may be new: %x", len(fresh), fresh)
 		}
-		return nil
+		return err
 	}
 	onOneShard := accounts()
 	onOneShard.Indexes = []record.Index{{Name: "once", Unique: true, Columns: []int{1}}}
 	if err := tells(onOneShard); err != nil {
 		t.Error(err)
 	}
-	knownbug.Expect(t, "a sharded collection does not show which documents are new", "5 documents", tells(accounts()))
+	if err := tells(accounts()); !errors.Is(err, side.ErrAgesUnknown) {
+		t.Errorf("a sharded collection gave %v", err)
+	}
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/mongo/changestream"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 )
 
@@ -415,7 +414,8 @@ func TestUpdatesOlderThanAnySnapshot(t *testing.T) {
 		f, start := twiceUpdated(t, true)
 		_, err := f.readLog(start, f.head())
 		f.require(errors.Is(err, side.ErrHistoryLost), "a version that is gone gave %v", err)
-		knownbug.Expect(t, "the way back from shards loses versions that neither a snapshot nor the standby can give", side.ErrHistoryLost.Error(), err)
+		risks, err := f.side.piecemealVersions(f.ctx)
+		f.require(err == nil && len(risks) == 1, "such a table has the risks %v (%v)", risks, err)
 	})
 	t.Run("AreWorkedOutFromTheStandbyForEveryVersion", func(t *testing.T) { versionsAreRecalled(t, c) })
 	t.Run("AreWorkedOutAcrossAMove", func(t *testing.T) { versionsOfAMovedDocumentAreRecalled(t, c) })

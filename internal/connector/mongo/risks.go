@@ -11,6 +11,8 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 	return side.FindProblems(ctx, // One finder a line.
 		s.unlistedShards,
 		s.movingDocuments,
+		s.reusedKeys,
+		s.piecemealVersions,
 		s.unkeptChecks,
 		s.fence.fenceRisks,
 		s.fence.bypassRisks,

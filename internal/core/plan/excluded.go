@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,6 +15,8 @@ import (
 type ExcludedChoice struct {
 	Keep  []string `json:"keep,omitempty"`
 	Reset []string `json:"reset,omitempty"`
+	// AcceptLoss is that of the recopy. It names the tables that may be reset in every row.
+	AcceptLoss []string `json:"accept_loss,omitempty"`
 }
 
 // Check fails if the choice names a table that it does not apply to, or one both ways.
@@ -25,6 +29,23 @@ func (c ExcludedChoice) Check(tables []*record.Table) error {
 		}
 	}
 	return nil
+}
+
+// Resets returns those of some keys of a table in Reset whose rows may be new.
+func (c ExcludedChoice) Resets(ctx context.Context, live side.Side, t *record.Table, keys []record.Key) ([]record.Key, error) {
+	fresh, err := keys, side.ErrAgesUnknown
+	if editor := live.As.Editor; editor != nil {
+		fresh, err = editor.MayBeNew(ctx, t, keys)
+	}
+	if !errors.Is(err, side.ErrAgesUnknown) {
+		return fresh, err
+	} else if slices.Contains(c.AcceptLoss, t.Name) {
+		return keys, nil
+	}
+	return nil, &side.MigrationError{
+		Cause: fmt.Sprintf("a reset would take the excluded values from every row of table %q, because %v", t.Name, err),
+		WayOn: "if no new row has had a deleted one's key, give `tidemark recopy` --keep-excluded TABLE; otherwise save those values, and give it --reset-excluded TABLE with --accept-loss TABLE",
+	}
 }
 
 // Require fails unless there is a choice for each table that has excluded columns.
@@ -40,6 +61,6 @@ func (c ExcludedChoice) Require(tables []*record.Table) error {
 	}
 	return &side.MigrationError{
 		Cause: fmt.Sprintf("the target has lost a part of its log, so a document of %q that was deleted and made again would get the old row's excluded columns", open),
-		WayOn: "give `tidemark recopy`, for each table with such columns, --keep-excluded TABLE to leave them as they are, or --reset-excluded TABLE to give them their defaults in every row that may be new, which can be all",
+		WayOn: "give `tidemark recopy`, for each table with such columns, --keep-excluded TABLE to leave them as they are, or --reset-excluded TABLE to give them their defaults in the rows that are new since the cutover",
 	}
 }

@@ -37,6 +37,9 @@ func Tables(ctx context.Context, source side.Side, file spec.File, planned ...*r
 	}
 	keepWaivers(tables, planned)
 	mapping.MarkAdded(tables, planned)
+	for _, t := range tables {
+		t.DrawnKey = t.Excludes() && slices.ContainsFunc(t.Key, func(i int) bool { return t.Columns[i].Volatile })
+	}
 	if builtInTarget(file) {
 		for _, t := range tables {
 			t.GiveUpChecks() // it has no validators

@@ -2,10 +2,14 @@ package side
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/core/record"
 )
+
+// ErrAgesUnknown says that nothing shows which documents are from before the cutover.
+var ErrAgesUnknown = errors.New("nothing shows which documents are from before the cutover")
 
 // Edit is a change to every document of a collection. It does nothing to one that is in the new shape already.
 type Edit struct {
@@ -39,4 +43,6 @@ type Editor interface {
 	Edit(ctx context.Context, t *record.Table, edits []Edit) error
 	// EditLive is Edit for a live side that a restore has taken back to before the edits. Its fence must not have passed the given one.
 	EditLive(ctx context.Context, t *record.Table, edits []Edit, upTo Fence) error
+	// MayBeNew needs no log. It returns, in their order, those of some keys whose documents have not been there since the cutover, or fails with ErrAgesUnknown.
+	MayBeNew(ctx context.Context, t *record.Table, keys []record.Key) ([]record.Key, error)
 }

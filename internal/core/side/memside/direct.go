@@ -117,3 +117,7 @@ func (t directTarget) EditLive(ctx context.Context, _ *record.Table, _ []side.Ed
 	}
 	return err
 }
+
+func (directTarget) MayBeNew(context.Context, *record.Table, []record.Key) ([]record.Key, error) {
+	return nil, side.ErrAgesUnknown
+}

@@ -85,10 +85,8 @@ func presumeDeletions(ctx context.Context, now schedule.Situation, choice plan.E
 			for i, entry := range chunk.Entries {
 				keys[i] = entry.Key
 			}
-			if elders := now.Direction.Live.As.Elders; elders != nil {
-				if keys, err = elders.MayBeNew(ctx, t, keys); err != nil {
-					return err
-				}
+			if keys, err = choice.Resets(ctx, now.Direction.Live, t, keys); err != nil {
+				return err
 			}
 			deletions := make([]side.Change, len(keys))
 			for i, key := range keys {

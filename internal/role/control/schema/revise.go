@@ -245,7 +245,7 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 				halting, r = true, first
 			} else if err == nil {
 				r.Asked, r.AsItIs = true, slices.Contains(request.AcceptLoss, string(now.State.Live))
-				r.Excluded = request.Excluded
+				r.Excluded, r.Excluded.AcceptLoss = request.Excluded, request.AcceptLoss
 				r.Numbers = numbersOf(request)
 				if !r.AsItIs {
 					r.Spare, err = s.scrutinies(now, r, request), f.spareLastCopies(ctx, now, s, request)
