@@ -14,8 +14,9 @@ func abortCommand() *cobra.Command {
 	command := verb("abort", `Give up the migration, with the source live.
 
 After a cutover, roll back first. Removes what Tidemark made in both databases,
-except the copied data and the fence that keeps the target closed. The next
-migration of those tables replaces that data.`, func(ctx context.Context, s cli.Session) error {
+except the fence that keeps the target closed. It drops the copy on MongoDB, and
+refuses if the source has lost data, until that loss is accepted by name. Rows that
+are known to differ are first kept, for tidemark kept to print.`, func(ctx context.Context, s cli.Session) error {
 		report, err := api.Abort.Do(ctx, s.Control, request)
 		if err != nil {
 			return err
@@ -27,5 +28,6 @@ migration of those tables replaces that data.`, func(ctx context.Context, s cli.
 		return s.Done(done)
 	})
 	command.Flags().BoolVar(&request.WithoutTarget, "without-target", false, "end the migration even if the target cannot be cleaned up, as when it is gone for good")
+	command.Flags().StringArrayVar(&request.AcceptLoss, "accept-loss", nil, "drop what may be the only copy of a table, or of the source, that has this `name`; may be repeated")
 	return command
 }

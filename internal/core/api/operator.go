@@ -68,6 +68,8 @@ type FinishReport struct {
 type AbortRequest struct {
 	// WithoutTarget ends it even if the target cannot be cleaned up, as when that is gone.
 	WithoutTarget bool `json:"without_target,omitempty"`
+	// AcceptLoss is as for a recopy, since the target's copy is dropped.
+	AcceptLoss []string `json:"accept_loss,omitempty"`
 }
 
 // AbortReport says how the migration has ended.

@@ -72,6 +72,8 @@ type State struct {
 	SourceLeft bool `json:"source_left,omitempty"`
 	// TargetLeft says the same of abort and the target.
 	TargetLeft bool `json:"target_left,omitempty"`
+	// CopySpent says that abort has seen to it that the target's copy has nothing which the source lacks.
+	CopySpent bool `json:"copy_spent,omitempty"`
 	// Reclosing says that a restore has opened tables that finished migrations had closed on the source, and that not all are closed again.
 	Reclosing bool `json:"reclosing,omitempty"`
 	// Unlisted says that the release which made the latest cutover noted no Earlier.

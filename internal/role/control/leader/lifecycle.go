@@ -124,11 +124,15 @@ func (l *Leader) Abort(ctx context.Context, request api.AbortRequest) (api.Abort
 	if err := l.Warden.RefuseStranding(ctx); err != nil {
 		return api.AbortReport{}, err
 	}
-	aborted := migration.Aborted{LeaveTarget: request.WithoutTarget}
+	spent, err := l.Schema.SpendCopy(ctx, request)
+	if err != nil {
+		return api.AbortReport{}, err
+	}
+	aborted := migration.Aborted{LeaveTarget: request.WithoutTarget, CopySpent: spent}
 	if request.WithoutTarget {
 		aborted.Opened = l.Warden.OpenedAttempt(ctx)
 	}
-	err := l.end(ctx, aborted)
+	err = l.end(ctx, aborted)
 	return api.AbortReport{TargetLeft: l.term.Latest().TargetLeft}, err
 }
 

@@ -124,6 +124,8 @@ func RefuseFinish(why string) error {
 type Aborted struct {
 	// LeaveTarget lets the migration end without the target, which may be gone for good. Unless a rescue has left it behind, it is closed already.
 	LeaveTarget bool
+	// CopySpent lets the target drop its copy.
+	CopySpent bool
 	// Opened is an attempt that has opened the source, and that need not be carried out on the target.
 	Opened Attempt
 }
@@ -139,6 +141,7 @@ func (e Aborted) apply(c *Change) error {
 	if c.TargetLeft = e.LeaveTarget; e.LeaveTarget && c.Live == side.Source && c.Stage == plan.Ending {
 		return nil
 	}
+	c.CopySpent = e.CopySpent
 	return c.end(side.Source, e.Opened, note, "the target is live; roll back first, or finish")
 }
 

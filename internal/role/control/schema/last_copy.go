@@ -184,7 +184,7 @@ func (s catalog) emptiedOnTarget(ctx context.Context, now schedule.Situation, ol
 func refuseRecopy(live side.Role, losses map[string]string) error {
 	names := slices.Sorted(maps.Keys(losses))
 	refusal := &api.Refusal{Message: fmt.Sprintf(
-		"the %s may hold the only copy of what recopy would overwrite; save what you need from it, then give --accept-loss for each of %q", live.Other(), names)}
+		"the %s may hold the only copy of what would be overwritten or dropped; save what you need from it, then give --accept-loss for each of %q", live.Other(), names)}
 	for _, name := range names {
 		refusal.Reasons = append(refusal.Reasons, losses[name])
 	}
