@@ -107,6 +107,9 @@ Each entry is one design decision, with the options, their numbers and the choic
 - [A value in a unique index has one spelling, and a validator keeps it for good](one-spelling-in-a-unique-index.md)
 - [A rule is kept exactly, or refused by name](uniqueness-rules.md)
 - [A second wave shares the target, and a managed MongoDB is fenced at the gateway](waves-and-the-gateway-as-fence.md)
+- [Checks that a validator cannot keep exactly](checks-that-cannot-be-kept-exactly.md)
+- [The validator of a wide table](the-validator-of-a-wide-table.md)
+- [What is dropped at the end, and what is refused for lack of evidence](dropped-at-the-end-or-refused.md)
 
 ## The built-in engines
 

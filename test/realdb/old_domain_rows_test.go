@@ -96,11 +96,11 @@ func TestOldRowThatBreaksADomainsUnkeptCheckComesBack(t *testing.T) {
 }
 
 func TestUpgradeLiftsTheChecksThatAreNotValidAndAsksAboutAPattern(t *testing.T) {
-	m := prepare(t, setup{schema: `CREATE DOMAIN code AS varchar(5);
+	m := prepare(t, setup{file: "accept_lost: [filled]", schema: `CREATE DOMAIN code AS varchar(5);
 		CREATE TABLE acct (id int PRIMARY KEY, bal int CONSTRAINT covered CHECK (bal >= 0), branch code, mail text CONSTRAINT mailed CHECK (mail ~ '^.+@.+\..+$'));
 		INSERT INTO acct VALUES (1, 0, ''), (2, 0, 'new'); ALTER DOMAIN code ADD CONSTRAINT filled CHECK (VALUE <> '') NOT VALID`})
 	m.restartAs(clitest.Release(t, "v0.6.0"), (*local.Node).Wipe)
-	m.startFromInit()
+	m.cli.Must("start", "-f="+m.file()) // In this form the rig accepts nothing more.
 	m.cutover()
 	m.restartAs(clitest.Binary)
 	clitest.Eventually(t, "the check to go", func() bool {
