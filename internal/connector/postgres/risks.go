@@ -16,6 +16,7 @@ func (s *Side) Risks(ctx context.Context) ([]side.Problem, error) {
 		s.ofTables(s.subscriberRisks),
 		s.allTablesRisks,
 		s.ofTables(s.reachingTriggers),
+		s.ofTables(s.columnRightRisks),
 		s.largeObjectRisks,
 		s.ofTables(s.clientRisks),
 	)
