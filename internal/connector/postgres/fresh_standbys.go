@@ -2,10 +2,13 @@ package postgres
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/tidemark/tidemark/internal/base/fanout"
 	"github.com/tidemark/tidemark/internal/connector/postgres/catalog"
@@ -13,42 +16,91 @@ import (
 	"github.com/tidemark/tidemark/internal/core/side"
 )
 
-// freshStandbys lists by name the standbys whose replay commits may wait for. Only these promise a reader every acknowledged write.
-const freshStandbys = `
-	SELECT r.application_name FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
-	WHERE a.datid IS NULL AND sync_state IS DISTINCT FROM 'async' AND current_setting('synchronous_standby_names') <> ''
-	  AND ((SELECT reset_val FROM pg_settings WHERE name = 'synchronous_commit') = 'remote_apply' OR EXISTS (
-	      SELECT FROM pg_db_role_setting, pg_catalog.unnest(setconfig) AS setting
-	      WHERE lower(setting) = 'synchronous_commit=remote_apply' AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))))
-	ORDER BY 1`
+// followers ends a query for the standbys that stream from a server. A backup and an archiver replay nothing, which only some users are shown.
+const followers = `
+	FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
+	WHERE a.datid IS NULL AND (replay_lsn IS NOT NULL OR r.state IS NULL AND r.application_name NOT IN ('pg_basebackup', 'pg_receivewal'))`
 
-// streamsAs finds which of the names $1 a standby gives its primary.
-const streamsAs = `
-	SELECT name FROM pg_stat_wal_receiver, pg_catalog.unnest($1::text[]) AS name
-	WHERE strpos(conninfo || ' ', CASE WHEN conninfo ~ ' application_name=' THEN ' ' ELSE ' fallback_' END || 'application_name=' || name || ' ') > 0`
+// aboutStandby fills a reachedStandby, of a server that streams. Its name is the one that it gives its primary, or empty if this user is not shown that.
+const aboutStandby = `
+	SELECT json_build_object('Started', pg_postmaster_start_time(), 'Followers', ARRAY(SELECT r.application_name ` + followers + `), 'Name', coalesce(
+		substring(conninfo FROM ' application_name' || $1), substring(conninfo FROM ' fallback_application_name' || $1), ''))
+	FROM pg_stat_wal_receiver`
 
-// freshStandbysOutOfReach finds those on which closeStandbys could not end a transaction that goes on reading a closed table.
+// settingValue follows a setting's name in a connection string, where the server shows it with no quotes.
+const settingValue = `=((?:(?! [a-z_]+=).)*)`
+
+type reachedStandby struct {
+	// Started tells servers apart, since one may have several addresses.
+	Started   time.Time
+	Name      string
+	Followers []string
+}
+
+// freshStandbysOutOfReach finds the standbys on which closeStandbys could not end a transaction that goes on reading a closed table.
 func (s *Side) freshStandbysOutOfReach(ctx context.Context) (risks []side.Problem, err error) {
-	rows, _ := s.pools.control.Query(ctx, freshStandbys)
-	names, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	var names []string
+	var flushed string
+	err = s.pools.control.QueryRow(ctx, "SELECT ARRAY(SELECT r.application_name "+followers+"), pg_current_wal_flush_lsn()::text").Scan(&names, &flushed)
 	if len(names) == 0 {
 		return nil, err
 	}
-	servers, err := s.pools.standbys.All(ctx)
-	reached := make([]string, len(servers))
-	failures := fanout.All(len(servers), fanout.NoLimit, func(i int) error { return servers[i].Ask(ctx, streamsAs, names, &reached[i]) })
-	for i, name := range reached {
-		if place := slices.Index(names, name); failures[i] == nil && place >= 0 {
-			names = slices.Delete(names, place, place+1)
-		}
+	reached, silent, err := s.reachStandbys(ctx)
+	if err != nil {
+		return nil, err
 	}
-	for _, name := range slices.Compact(names) {
+	var accounted []string
+	for _, r := range reached {
+		names, accounted = append(names, r.Followers...), append(accounted, r.Name)
+	}
+	if silent > 0 { // One whose address is known, and that has stopped for its primary too, is reached when it is back.
+		rows, _ := s.pools.control.Query(ctx, "SELECT r.application_name "+followers+" AND write_lsn < $1::text::pg_lsn LIMIT $2", flushed, silent)
+		stopped, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		if err != nil {
+			return nil, err
+		}
+		accounted = append(accounted, stopped...)
+	}
+	for _, name := range unaccounted(names, accounted) {
 		risks = append(risks, side.Problem{
-			Text: fmt.Sprintf("commits wait for the standby %q to apply them, so its readers expect every write, but Tidemark cannot reach it to end the transactions that would go on reading the closed tables there", name),
+			Text: fmt.Sprintf("the standby %q is out of Tidemark's reach, and transactions there could go on reading stale rows", name),
 			Fix: fmt.Sprintf("add it to the URL as %s=host:port, and see that %s has pg_read_all_stats",
 				standby.Parameter, catalog.Quote(s.pools.control.Config().ConnConfig.User)),
-			Lost: "standby." + name,
+			Lost: "standby." + name, Warning: true,
 		})
 	}
-	return risks, err
+	return risks, nil
+}
+
+// reachStandbys returns the standbys that answer, and counts the addresses that do not.
+func (s *Side) reachStandbys(ctx context.Context) (reached []reachedStandby, silent int, _ error) {
+	servers, err := s.pools.standbys.All(ctx)
+	answers := make([]reachedStandby, len(servers))
+	failures := fanout.All(len(servers), fanout.NoLimit, func(i int) error { return servers[i].Ask(ctx, aboutStandby, settingValue, &answers[i]) })
+	for i, answer := range answers {
+		if errors.Is(failures[i], context.DeadlineExceeded) || pgconn.Timeout(failures[i]) {
+			silent++
+		} else if failures[i] == nil && !slices.ContainsFunc(reached, func(r reachedStandby) bool { return r.Started.Equal(answer.Started) }) {
+			reached = append(reached, answer)
+		}
+	}
+	return reached, silent, err
+}
+
+// unaccounted returns the names that are left, in order, when each of the accounted has taken one. Many standbys share a name.
+// An empty one may be any, so those count only if there are enough for all that are left.
+func unaccounted(names, accounted []string) []string {
+	nameless := 0
+	for _, name := range accounted {
+		if place := slices.Index(names, name); place >= 0 {
+			names = slices.Delete(names, place, place+1)
+		} else if name == "" {
+			nameless++
+		}
+	}
+	if nameless >= len(names) {
+		return nil
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }

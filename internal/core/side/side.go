@@ -222,7 +222,7 @@ type Lifecycle interface {
 
 	// Risks changes nothing, and lists what this setup could lose, get wrong or leak once the side has been
 	// switched, though nothing stops the migration. The operator must accept each by its Lost name,
-	// before a start and before a cutover. It is called every few seconds while the source is live.
+	// before a cutover and, unless it is a Warning, before a start. It is called every few seconds while the source is live.
 	Risks(ctx context.Context) ([]Problem, error)
 
 	// Prepare records the migration on every shard that has no record of it,
