@@ -63,6 +63,8 @@ func upgradeDrill(ctx context.Context, o options, binary, dir string) (err error
 		}
 		if err == nil && p == nil {
 			err = d.load.UseEngines(ctx, d.Network, d.Source, d.Target)
+		} else if err == nil {
+			err = p.Postgres.Exec(ctx, pgtest.Admin, pgtest.AllowEventTriggers) // The changelog has this step.
 		}
 		if err != nil {
 			return err

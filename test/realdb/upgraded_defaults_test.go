@@ -15,6 +15,8 @@ func (m *migration) restartAs(binary string, steps ...func(*local.Node) error) {
 	m.Helper()
 	if binary != clitest.Binary {
 		m.asAdmin(pgtest.ForbidEventTriggers)
+	} else {
+		m.asAdmin(pgtest.AllowEventTriggers) // The changelog has this step.
 	}
 	m.cli.RunAs(binary)
 	for _, step := range append(steps, (*local.Node).Start) {

@@ -149,6 +149,7 @@ func (s *Side) requireClosable(ctx context.Context, tables []uint32) error {
 	problems, err := side.FindProblems(ctx,
 		func(ctx context.Context) ([]side.Problem, error) { return s.problems(ctx, tables, switchChecks) },
 		func(ctx context.Context) ([]side.Problem, error) { return s.checkOwners(ctx, tables) },
+		s.state.CheckKeepers,
 	)
 	if len(problems) > 0 {
 		return problemError(problems[0])

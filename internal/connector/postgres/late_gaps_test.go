@@ -2,6 +2,7 @@ package postgres_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -19,21 +20,32 @@ func TestDDLOpensNoClosedTableWithoutEventTriggers(t *testing.T) {
 	f.config.Readers = []string{reader}
 	f.side = f.open()
 	f.prepare()
+	refusal := fmt.Sprint(f.side.Rehearse(f.ctx))
+	f.require(strings.Contains(refusal, "no event triggers") && strings.Contains(refusal, f.keepersFix()), "the rehearsal gave %s", refusal)
+	f.admin(f.keepersFix())
+	f.ok(f.side.Rehearse(f.ctx))
 	f.cutOver()
 	f.admin("GRANT SELECT ON acct TO " + reader + "; REVOKE payments FROM " + reader)
 	f.ok(f.side.KeepFence(f.ctx))
-	knownbug.Expect(t, "a reader's new grant goes with its loan", "permission denied", f.session(reader).try("TABLE acct"))
-	app := f.session(pgtest.App).do("GRANT ALL ON acct TO payments; ALTER TABLE acct DISABLE TRIGGER USER")
-	knownbug.Expect(t, "a closed table is dumped just after a GRANT", "not refused", succeeded(app.dump("acct")))
-	knownbug.Expect(t, "an owner inserts past disabled triggers just after a GRANT", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
+	f.session(reader).do("TABLE acct")
+	app := f.session(pgtest.App).do("GRANT ALL ON acct TO payments")
+	app.refused(denied, "ALTER TABLE acct DISABLE TRIGGER USER")
+	f.require(app.dump("acct") != nil, "a closed table was dumped just after a GRANT")
+	app.fenced("INSERT INTO acct VALUES (0)")
 	app.do("DROP TABLE acct; CREATE TABLE acct (id bigint PRIMARY KEY, bal bigint, note text); CREATE TABLE pay_b PARTITION OF pay DEFAULT")
-	knownbug.Expect(t, "a remade table is open until Tidemark's next look", "not refused", succeeded(app.try("INSERT INTO acct VALUES (0)")))
-	knownbug.Expect(t, "a new partition is open until Tidemark's next look", "not refused", succeeded(app.try("TABLE pay_b")))
+	app.fenced("INSERT INTO acct VALUES (0)", "TABLE pay_b")
 	f.admin("REVOKE SELECT (card) ON person FROM PUBLIC; REVOKE TRUNCATE ON person FROM payments")
 	f.ok(f.side.KeepFence(f.ctx))
 	f.move(side.Sealed, side.Live)
-	knownbug.Expect(t, "a rollback gives back a column's right", "not refused", succeeded(f.session(f.user("analyst", "")).try("SELECT card FROM person")))
-	knownbug.Expect(t, "a rollback gives back an owner's TRUNCATE", "not refused", succeeded(app.try("TRUNCATE person")))
+	f.session(f.user("analyst", "")).refused(denied, "SELECT card FROM person")
+	app.refused(denied, "TRUNCATE person")
+}
+
+func TestEventTriggersThatAreSwitchedOffBlockTheCutover(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t, "event_triggers = off"), acct)
+	refusal := fmt.Sprint(f.side.Rehearse(f.ctx))
+	f.require(strings.Contains(refusal, "set event_triggers to on"), "the rehearsal gave %s", refusal)
 }
 
 func TestFunctionOutOfReachThatOnlySomeRowsCallCostsNoVersionItsValue(t *testing.T) {

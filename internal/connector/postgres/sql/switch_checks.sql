@@ -4,6 +4,10 @@ SELECT DISTINCT format('the subscription %I writes to the tables and cannot foll
        'once its publisher has stopped writing to them, disable the subscription', true
 FROM pg_subscription s JOIN pg_subscription_rel ON srsubid = s.oid WHERE subenabled AND srrelid IN (SELECT member FROM members)
 UNION ALL
+SELECT 'the server fires no event triggers, so a cutover is refused: a GRANT or a new table could open a closed table',
+       'set event_triggers to on', true
+WHERE current_setting('event_triggers', true) = 'off'
+UNION ALL
 -- COPY TO has no plan either, and this role's right cannot be revoked from one table.
 SELECT format('the user %I is in pg_read_all_data, so it could dump a closed table with COPY', rolname),
        'list it under source.readers before the start if it makes backups, or else give it grants of its own in place of that role', false
