@@ -9,7 +9,6 @@ import (
 	"github.com/tidemark/tidemark/internal/connector/postgres"
 	"github.com/tidemark/tidemark/internal/core/record"
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -113,5 +112,7 @@ func TestRestoredSourceTakesNoWriteBeforeALeaderReachesIt(t *testing.T) {
 	f.server.Stop()
 	f.ok(backup.server.Start(f.ctx))
 	f.ok(backup.server.Promote(f.ctx))
-	knownbug.Expect(t, "a backup from before the cutover comes back open", "not refused", succeeded(backup.session(pgtest.App).try("DELETE FROM acct")))
+	app := backup.session(pgtest.App)
+	app.refused(unconfirmed, "INSERT INTO acct VALUES (0)")
+	app.refused(unconfirmed, "TABLE acct")
 }

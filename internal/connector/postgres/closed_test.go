@@ -173,7 +173,10 @@ func TestReadersReadAClosedSideAndWriteNothing(t *testing.T) {
 	f.move(side.Sealed, side.Live)
 	f.want(privileges+" WHERE item::text NOT LIKE 'tidemark=%'", before)
 	f.cutOver()
+	grants, err := f.side.ReaderGrants(f.ctx)
+	f.ok(err)
 	f.ok(f.side.Retire(f.ctx, false))
+	f.session(pgtest.Migrator).do(strings.Join(grants, ";"))
 	wantReading()
 }
 

@@ -155,6 +155,8 @@ func TestDumpThatIsTakenAfterARollbackServesOnANewServer(t *testing.T) {
 	restore := exec.CommandContext(f.ctx, "psql", "-q", restored.url(pgtest.Admin))
 	restore.Stdin = bytes.NewReader(dump)
 	f.ok(restore.Run())
+	restored.session(pgtest.App).refused(unconfirmed, "UPDATE acct SET bal = 1 WHERE id = 1")
+	restored.confirm()
 	restored.session(pgtest.App).do("SELECT 1/count(*) FROM acct; UPDATE acct SET bal = 1 WHERE id = 1")
 }
 

@@ -29,6 +29,14 @@ func (s *Side) Sight(ctx context.Context, names []string, earlier side.Sighting)
 	return s.state.Sight(ctx, inParts(names), earlier)
 }
 
+// ConfirmRun implements side.TableFencer.
+func (s *Side) ConfirmRun(ctx context.Context, live func(context.Context) (bool, error)) error {
+	return s.state.ConfirmRun(ctx, live)
+}
+
+// ReaderGrants implements side.TableFencer.
+func (s *Side) ReaderGrants(ctx context.Context) ([]string, error) { return s.state.ReaderGrants(ctx) }
+
 func inParts(names []string) (p state.Planned) {
 	p.Schemas, p.Names = catalog.SplitNames(names)
 	return p

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/core/side"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
 
@@ -24,17 +23,28 @@ func TestMemberOfWriteAllDataChangesNothingInTheState(t *testing.T) {
 
 func TestReaderThatLosesItsRoleAfterFinishLosesItsLoan(t *testing.T) {
 	t.Parallel()
-	f := unprepared(t, sharedDatabase(t), acct)
-	reader := f.user("reader", "IN ROLE payments")
-	f.config.Readers = []string{reader}
+	f := unprepared(t, sharedDatabase(t), acct+pay+people)
+	reader, own, team := f.user("reader", "IN ROLE payments"), f.user("own", ""), f.user("team", "")
+	f.admin("GRANT SELECT ON acct TO " + own + "; GRANT SELECT (id, name) ON person TO " + team + "; GRANT " + team + " TO " + own)
+	f.config.Readers = []string{reader, own}
 	f.side = f.open()
 	f.prepare()
 	f.cutOver()
+	f.session(reader).do("TABLE acct")
 	f.ok(f.side.Retire(f.ctx, false))
+	grants, err := f.side.ReaderGrants(f.ctx)
+	f.ok(err)
 	f.admin("REVOKE payments FROM " + reader)
-	knownbug.Expect(t, "a reader keeps its loan after finish", "not refused", succeeded(f.session(reader).try("TABLE acct")))
-	f.admin("REVOKE SELECT ON acct FROM " + reader)
+	f.session(reader).fenced("TABLE acct", "TABLE pay", "TABLE pay_a")
+	f.session(own).do("TABLE acct").refused(denied, "SELECT id FROM person")
+
+	f.admin("GRANT payments TO " + reader)
 	f.session(reader).fenced("TABLE acct")
+	f.session(pgtest.Migrator).do(strings.Join(grants, ";"))
+	f.session(reader).do("TABLE acct; TABLE pay; TABLE pay_a; TABLE person")
+	f.session(own).do("SELECT id, name FROM person").refused(denied, "SELECT card FROM person")
+	grants, err = f.side.ReaderGrants(f.ctx)
+	f.require(len(grants) == 0 && err == nil, "the readers still lack %q, or %v", grants, err)
 }
 
 func TestEventTriggersThatAnEarlierReleaseLeftAreDropped(t *testing.T) {

@@ -68,6 +68,7 @@ func TestNothingIsServedOrSwitchedBetweenTwoPrimaries(t *testing.T) {
 	f.eventually(func() bool { _, err := f.side.Fence(f.ctx, 0); return inDoubt(err) })
 
 	f.claimAsAdvised(err)
+	f.confirmIf(func() bool { return true })
 	f.eventually(func() bool { return f.note("after") == nil })
 	f.want(firstNote, "after")
 	promoted.want(firstNote+" AND note = 'after'", "")

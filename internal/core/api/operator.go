@@ -62,6 +62,8 @@ type FinishReport struct {
 	SourceLeft bool `json:"source_left,omitempty"`
 	// Leftovers name what may stay on those of the source's servers that could not be reached.
 	Leftovers []string `json:"leftovers,omitempty"`
+	// ReaderGrants are the statements without which the source's readers lose some of its closed tables.
+	ReaderGrants []string `json:"reader_grants,omitempty"`
 }
 
 // AbortRequest asks for the migration to end with the source live.

@@ -33,6 +33,12 @@ type TableFencer interface {
 	Partitions(ctx context.Context) ([]Partition, error)
 	// Bans says, in any role, what the application's users could not do to the migration's tables if the side were live.
 	Bans(ctx context.Context) (Bans, error)
+	// ReaderGrants returns the statements without which Config.Readers lose some of the tables when Config.Migration finishes.
+	ReaderGrants(ctx context.Context) ([]string, error)
+
+	// ConfirmRun has a live side serve again after a restart or a failover, which it cannot tell from the restore of a backup
+	// that was taken before a cutover. It calls live only if the side is waiting for that, and does nothing unless that reports true.
+	ConfirmRun(ctx context.Context, live func(context.Context) (bool, error)) error
 }
 
 // Partition has the Name and the Identity that a part would have as a table, and names the whole Table.

@@ -64,6 +64,10 @@ func remarks(report api.FinishReport) (text string) {
 	if len(report.Claimed) > 0 {
 		text += fmt.Sprintf("\nThe tables %q keep their claims and receipts. Whoever gives one of their rows a unique value must go on claiming it, as the gateway does.", report.Claimed)
 	}
+	if len(report.ReaderGrants) > 0 {
+		text += "\nThe source's readers keep only their own grants on its closed tables. To let them go on reading those stale rows, run this once the migration has finished:\n  " +
+			strings.Join(report.ReaderGrants, ";\n  ") + ";"
+	}
 	for _, leftover := range report.Leftovers {
 		text += "\n" + leftover
 	}

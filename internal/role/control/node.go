@@ -65,6 +65,7 @@ func (n *Node) Run(ctx context.Context) {
 	var duties sync.WaitGroup
 	defer duties.Wait()
 	duties.Go(func() { switches.Finisher{Connections: n.sides}.Oversee(ctx) })
+	duties.Go(func() { n.sides.ConfirmSource(ctx) })
 	duties.Go(func() { n.reach.Watch(ctx, n.sides) })
 	// The election reports a store that cannot be read, and the status shows a node that does not attend as silent.
 	for _, chore := range []duty.Chore{

@@ -84,14 +84,15 @@ func defineScript() string {
 		LANGUAGE sql STABLE AS $$` + membersQuery + `$$;
 		CREATE OR REPLACE FUNCTION _tidemark.exposed(oid[], boolean) RETURNS TABLE (root oid, routine oid)
 		LANGUAGE sql STABLE AS $$` + confine.ExposedQuery + `$$;
-		CREATE OR REPLACE FUNCTION _tidemark.has_deputy() RETURNS boolean LANGUAGE sql STABLE AS $$SELECT ` + hasDeputy + `$$;
+		DROP FUNCTION IF EXISTS _tidemark.has_deputy();
+		CREATE OR REPLACE FUNCTION _tidemark.has_deputy(name) RETURNS boolean LANGUAGE sql STABLE AS $$SELECT ` + hasDeputy + `$$;
 		DROP FUNCTION IF EXISTS _tidemark.app_grants, _tidemark.close_grants, _tidemark.present_timeline, _tidemark.fenced_grants;
 		CREATE OR REPLACE FUNCTION _tidemark.shared_readers(text[]) RETURNS TABLE (reader oid, sharer oid)
 		LANGUAGE sql STABLE AS $$` + strings.ReplaceAll(sharedReadersQuery, "$2", "$1") + `$$;
 		CREATE OR REPLACE FUNCTION _tidemark.fenced_grants(oid[], text[])
 		RETURNS TABLE (object oid, attnum int2, grantee oid, grantable boolean, privileges text[], passed_on_by oid, owner oid)
 		LANGUAGE sql STABLE AS $$` + fencedGrantsQuery + `$$;` +
-		tablesScript + clientsScript + accessScript + grantsScript + loansScript + grantsUpgradeScript + guardsScript + sequencesScript + fenceScript +
+		tablesScript + clientsScript + accessScript + grantsScript + loansScript + grantsUpgradeScript + guardsScript + runsScript + sequencesScript + fenceScript +
 		lifecycleScript + restoredScript + rulesScript + keeperScript + historyScript + spoolScript + dumpsScript
 }
 

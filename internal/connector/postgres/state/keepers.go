@@ -9,18 +9,19 @@ import (
 )
 
 // The keepers are the event triggers of keeper.sql. Only a superuser may make one, so for any other user an
-// administrator installs the deputy: a function that makes and drops those of the fence, and no others.
+// administrator installs the deputy: a function that makes and drops those of the fence, and no others. A second one
+// revokes the rights on a table that a restore has given another owner, and can grant nothing.
 
-// deputyScript stays in users' databases across upgrades, so the function's parameters cannot change.
+// deputyScript stays in users' databases across upgrades, so the functions' parameters cannot change.
 // Its schema's name is matched by a dump's pattern _tidemark*, and is not that of a state which was set aside.
 //
 //go:embed sql/deputy.sql
 var deputyScript string
 
-// hasDeputy is a condition. It passes over a function that anyone but a superuser could have written.
+// hasDeputy is a condition on the name $1 of one of those functions. It passes over a function that anyone but a superuser could have written.
 const hasDeputy = `EXISTS (
 	SELECT FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace
-	WHERE (nspname, proname) = ('_tidemarkadmin', 'set_event_trigger') AND prosecdef
+	WHERE (nspname, proname) = ('_tidemarkadmin', $1::name) AND prosecdef
 	  AND NOT EXISTS (SELECT FROM pg_catalog.pg_roles r WHERE r.oid IN (proowner, nspowner) AND NOT rolsuper)
 	  AND has_schema_privilege(n.oid, 'USAGE') AND has_function_privilege(p.oid, 'EXECUTE'))`
 
@@ -29,7 +30,7 @@ func DeputyScript(user string) string {
 	return strings.ReplaceAll(strings.Join(strings.Fields(deputyScript), " "), "TO tidemark;", "TO "+user+";")
 }
 
-// CheckKeepers warns if this user cannot have the event triggers. It needs no state to be installed.
+// CheckKeepers warns if this user cannot have the event triggers, without which only a cutover is refused. It needs no state to be installed.
 func (s State) CheckKeepers(ctx context.Context) ([]side.Problem, error) {
 	if may, err := s.mayMakeKeepers(ctx); may || err != nil {
 		return nil, err
@@ -37,13 +38,13 @@ func (s State) CheckKeepers(ctx context.Context) ([]side.Problem, error) {
 	var user string
 	err := s.Pool.QueryRow(ctx, "SELECT quote_ident(current_user)").Scan(&user)
 	return []side.Problem{{
-		Text: "the migration's user may make no event triggers, so a GRANT or a new table could open a closed table for a second, and a write to it could be lost",
+		Text: "the migration's user may make no event triggers, so a cutover is refused: a GRANT or a new table could open a closed table, and a write to it could be lost",
 		Fix:  DeputyScript(user), Warning: true,
 	}}, err
 }
 
 func (s State) mayMakeKeepers(ctx context.Context) (may bool, err error) {
-	if err := s.Pool.QueryRow(ctx, "SELECT "+hasDeputy).Scan(&may); may || err != nil {
+	if err := s.Pool.QueryRow(ctx, "SELECT "+hasDeputy, "set_event_trigger").Scan(&may); may || err != nil {
 		return may, err
 	}
 	// No catalog shows whom a managed service allows this. The server checks the right before it finds that there is no such event.

@@ -92,3 +92,16 @@ func (s State) addToFinished(ctx context.Context, tables []OpenTable, p Planned)
 	}
 	return errors.Join(failure, err)
 }
+
+// ReaderGrants is side.TableFencer's.
+func (s State) ReaderGrants(ctx context.Context) ([]string, error) {
+	return collect[string](ctx, s, `
+		SELECT format('GRANT SELECT%s ON %s TO %s', columns, string_agg(object::text, ', ' ORDER BY object::text), grantee) FROM (
+			SELECT object, grantee, ' (' || string_agg(quote_ident(attname), ', ' ORDER BY a.attnum) FILTER (WHERE NOT attisdropped) || ')', bool_or(due.attnum = 0)
+			FROM _tidemark.current($1) AS m, unnest(_tidemark.loans_due(m.readers)) AS due LEFT JOIN pg_attribute a ON (attrelid, a.attnum) = (object, due.attnum)
+			WHERE (object::oid, due.attnum, grantee::oid) IN (SELECT g.object::oid, g.attnum, g.grantee::oid FROM _tidemark.grants g WHERE g.lent AND g.grantee IS NOT NULL)
+			   OR NOT CASE due.attnum WHEN 0 THEN has_table_privilege(grantee, object, 'SELECT') ELSE has_column_privilege(grantee, object, due.attnum, 'SELECT') END
+			GROUP BY object, grantee) AS lacked (object, grantee, listed, whole),
+		LATERAL (SELECT CASE WHEN NOT whole THEN listed END) AS only_some (columns)
+		GROUP BY grantee, columns ORDER BY 1`, s.Migration)
+}

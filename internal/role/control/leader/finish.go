@@ -44,6 +44,12 @@ func (l *Leader) finish(ctx context.Context, request api.FinishRequest, end endi
 	}
 	state := l.term.Latest()
 	report.SourceLeft, report.Leftovers = state.SourceLeft, l.Guard.LogOutlook(state.State, side.Source).Leftovers
+	if err == nil && !state.SourceLeft {
+		var unlisted error
+		if report.ReaderGrants, unlisted = l.readerGrants(ctx, state.State); unlisted != nil {
+			report.Unchecked = append(report.Unchecked, unlisted.Error())
+		}
+	}
 	return report, err
 }
 

@@ -43,6 +43,7 @@ BEGIN
     IF m.step = 4 AND was IN (2, 5) THEN
         m.opened := pg_current_xact_id();
     END IF;
+    PERFORM setval('_tidemark.confirmed_run', _tidemark.this_run()) WHERE m.step = 4 AND (was IN (2, 5) OR m.ending);
     UPDATE _tidemark.migration SET (attempt, step, ending, guards, opened) = (m.attempt, m.step, m.ending, m.guards, m.opened);
     PERFORM _tidemark.define_guard(m, lenient);
     IF (was IN (1, 4)) <> (m.step IN (1, 4)) THEN

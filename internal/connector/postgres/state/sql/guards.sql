@@ -24,7 +24,8 @@ CREATE OR REPLACE FUNCTION _tidemark.define_guard(m _tidemark.migration, lenient
 DECLARE note text := 'BEGIN IF TG_OP OPERATOR(pg_catalog.=) ''TRUNCATE''::pg_catalog.text THEN PERFORM _tidemark.note_truncation(TG_RELID); END IF;';
 BEGIN
     EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.guard() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER ' || CASE WHEN m.step = 4
-        THEN format('AS %L', note || _tidemark.noting_clients(m) || ' RETURN NULL; END')
+        THEN format('AS %L', note || format(' IF %s THEN PERFORM _tidemark.await_confirmation(NULL); END IF;', _tidemark.in_another_run())
+                             || _tidemark.noting_clients(m) || ' RETURN NULL; END')
         ELSE format('SET search_path = pg_catalog, pg_temp AS %L', note || format($guard$
             IF current_query() IS NOT NULL THEN %s END IF;
             IF pg_current_xact_id_if_assigned() < %L::xid8 THEN RETURN NULL; END IF;
@@ -35,21 +36,22 @@ END $$;
 
 -- Whenever the planner looks at a table, it folds the constants in the expressions of the table's statistics objects.
 -- So it calls this function if it is immutable, whatever the user's rights, and whatever view or function leads to the table.
--- On a side that has never stood by it is volatile, and is never called. ANALYZE and index builds also fold it, and hold none of a query's locks.
+-- On a live side it tests the server's run, unless that is a standby. ANALYZE and index builds also fold it, and hold none of a query's locks.
 -- Within keep_alterable's statements it passes the check of a foreign key, and the table that is being altered.
 -- Once the side has become live again, it refuses the snapshots that were taken while replay was still writing. That lasts
 -- until the migration ends, since a standby that is away may have one, and nothing here shows that there is such a standby.
 -- On a server that was filled from a dump, the opening's transaction may lie ahead, and nothing is refused.
 CREATE OR REPLACE FUNCTION _tidemark.define_read_guard(m _tidemark.migration) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE confirmed text := format('IF %s AND NOT pg_catalog.pg_is_in_recovery() THEN PERFORM _tidemark.await_confirmation(member); END IF;', _tidemark.in_another_run());
 BEGIN
     EXECUTE 'CREATE OR REPLACE FUNCTION _tidemark.read_guard(member oid) RETURNS boolean LANGUAGE plpgsql ' || CASE
-        WHEN m.step IN (1, 4) AND m.opened IS NULL THEN 'VOLATILE AS ''BEGIN RETURN NULL; END'''
-        WHEN m.step IN (1, 4) THEN format('IMMUTABLE SET search_path = pg_catalog, pg_temp AS %L', format($guard$BEGIN
-            IF pg_visible_in_snapshot(%L::xid8, pg_current_snapshot()) THEN RETURN NULL; END IF; %s
+        WHEN m.step IN (1, 4) AND m.opened IS NULL THEN format('IMMUTABLE AS %L', format('BEGIN %s RETURN NULL; END', confirmed))
+        WHEN m.step IN (1, 4) THEN format('IMMUTABLE SET search_path = pg_catalog, pg_temp AS %L', format($guard$BEGIN %3$s
+            IF pg_visible_in_snapshot(%1$L::xid8, pg_current_snapshot()) THEN RETURN NULL; END IF; %2$s
             BEGIN PERFORM pg_xact_status(%1$L::xid8); EXCEPTION WHEN invalid_parameter_value THEN RETURN NULL; END;
             RAISE 'tidemark: the transaction began before table %% was live', (SELECT relname FROM pg_class WHERE oid = member)
             USING ERRCODE = 'serialization_failure', HINT = 'Its snapshot may lack writes. Run it again.';
-        END$guard$, m.opened, _tidemark.unless_exempt(m.own_user || m.readers)))
+        END$guard$, m.opened, _tidemark.unless_exempt(m.own_user || m.readers), confirmed))
         ELSE format('IMMUTABLE SET search_path = pg_catalog, pg_temp AS %L', format($guard$DECLARE context text; BEGIN %s
             PERFORM FROM pg_locks WHERE (pid, relation) = (pg_backend_pid(), member) AND mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock');
             IF NOT FOUND THEN RETURN NULL; END IF;
@@ -100,7 +102,7 @@ END $$;
 -- Defines both guards for the stored fence, and what goes with them. Default privileges may have kept them from those whom they judge.
 CREATE OR REPLACE FUNCTION _tidemark.install_guards() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM _tidemark.define_guard(m, false), _tidemark.define_read_guard(m) FROM _tidemark.migration m;
+    PERFORM _tidemark.define_wait(m), _tidemark.define_guard(m, false), _tidemark.define_read_guard(m) FROM _tidemark.migration m;
     GRANT EXECUTE ON FUNCTION _tidemark.guard, _tidemark.read_guard TO PUBLIC;
     PERFORM _tidemark.set_keepers(false); -- earlier formats had others
     PERFORM _tidemark.set_keepers(step NOT IN (4, 6)), _tidemark.admit_dumps() FROM _tidemark.migration;

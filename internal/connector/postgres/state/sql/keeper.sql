@@ -198,7 +198,7 @@ BEGIN
         ) AS due (name, event, tags, keeper) LEFT JOIN pg_event_trigger ON (evtfoid, evtevent) = (('_tidemark.' || keeper)::regproc, event)
         WHERE wanted = (evtname IS NULL)
     LOOP
-        IF _tidemark.has_deputy() THEN
+        IF _tidemark.has_deputy('set_event_trigger') THEN
             PERFORM _tidemarkadmin.set_event_trigger(wanted, k.suffix, k.event, k.tags, k.keeper);
         ELSIF wanted THEN
             EXECUTE format('CREATE EVENT TRIGGER tidemark_fence_%s ON %s WHEN TAG IN (''%s'') EXECUTE FUNCTION _tidemark.%s()',

@@ -31,8 +31,9 @@ BEGIN
 END $$;
 
 -- Lends each reader what it is due and lacks, and recalls what it is no longer due.
+-- Nothing is due on a retired side, where nobody would see a reader lose its roles.
 CREATE OR REPLACE FUNCTION _tidemark.settle_loans(readers text[]) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE loans _tidemark.grants[] := _tidemark.loans_due(readers);
+DECLARE loans _tidemark.grants[] := (SELECT _tidemark.loans_due(settle_loans.readers) FROM _tidemark.migration WHERE step <> 6);
 BEGIN
     PERFORM _tidemark.recall(ARRAY(
         SELECT g FROM _tidemark.grants g JOIN pg_roles r ON r.oid = grantee WHERE lent AND rolname = ANY (readers) AND rolname <> current_user

@@ -1,0 +1,103 @@
+package postgres_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/tidemark/tidemark/internal/core/side"
+	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
+)
+
+const unconfirmed = "40001"
+
+// confirm does what a control node does for a live side that has been restarted or promoted.
+func (f *fixture) confirm() {
+	f.Helper()
+	f.ok(f.run(f.ctx, pgtest.Migrator, "SELECT _tidemark.confirm_run() FROM set_config('synchronous_commit', 'local', true)"))
+}
+
+func (f *fixture) restart() {
+	f.Helper()
+	f.server.Stop()
+	f.ok(f.server.Start(f.ctx))
+}
+
+// confirmIf calls ConfirmRun, until it has a connection to the present run.
+func (f *fixture) confirmIf(live func() bool) {
+	f.Helper()
+	f.eventually(func() bool {
+		return f.side.ConfirmRun(f.ctx, func(context.Context) (bool, error) { return live(), nil }) == nil
+	})
+}
+
+func TestStatementsWaitUntilARestartedServerIsConfirmed(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.confirmIf(func() bool { t.Error("a server that has not restarted asked whether it is live"); return true })
+	f.restart()
+	statements := []string{"SET datestyle = 'SQL, DMY'; INSERT INTO acct VALUES (0)", "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE acct; COMMIT"}
+	done := make(chan error, len(statements))
+	f.confirmIf(func() bool {
+		for _, sql := range statements {
+			go func() { done <- f.run(f.ctx, pgtest.App, sql) }()
+		}
+		f.await("SELECT count(*) = 2 FROM pg_stat_activity WHERE wait_event = 'PgSleep'")
+		return true
+	})
+	f.ok(errors.Join(<-done, <-done))
+	f.want("SELECT count(*) FROM pg_proc WHERE proname IN ('guard', 'read_guard') AND strpos(prosrc, to_json(pg_postmaster_start_time()) #>> '{}') > 0", "2")
+}
+
+func TestServerThatNobodyConfirmsPrintsTheStatementThatDoes(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.restart()
+	f.confirmIf(func() bool { return false })
+	app := f.session(pgtest.App)
+	failure, _ := errors.AsType[*pgconn.PgError](app.try("INSERT INTO acct VALUES (0)"))
+	f.require(failure != nil && failure.Code == unconfirmed, "the insert gave %v", failure)
+	_, statement, _ := strings.Cut(failure.Hint, "run: ")
+	app.refused(denied, statement)
+	f.session(pgtest.Migrator).do(statement)
+	app.do("INSERT INTO acct VALUES (0); TABLE acct")
+	f.cutOver()
+	f.session(pgtest.Migrator).refused("55000", statement)
+}
+
+func TestAnswerForOneRunConfirmsNoLaterOne(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.restart()
+	first := true
+	f.confirmIf(func() (live bool) {
+		if live, first = first, false; live {
+			f.restart()
+		}
+		return live
+	})
+	f.session(pgtest.App).refused(unconfirmed, "TRUNCATE acct")
+}
+
+func TestRollbackOpensAServerThatWasRestartedWhileItStoodBy(t *testing.T) {
+	t.Parallel()
+	f := prepared(t, ownDatabase(t), acct)
+	f.cutOver()
+	f.restart()
+	f.side = f.open()
+	f.move(side.Sealed, side.Live)
+	f.exec("INSERT INTO acct VALUES (0); TABLE acct")
+}
+
+func TestLiveStateOfTheLastFormatComesToKnowItsRun(t *testing.T) {
+	t.Parallel()
+	f := unprepared(t, ownDatabase(t), acct)
+	f.installOld("format7").do("SELECT _tidemark.publish('m1'); SELECT _tidemark.enlist('m1', 'public.acct', 0)")
+	f.side = f.open()
+	f.exec("DELETE FROM acct WHERE id = 1")
+	f.restart()
+	f.session(pgtest.App).refused(unconfirmed, "DELETE FROM acct")
+}
