@@ -64,6 +64,8 @@ Each entry is one design decision, with the options, their numbers and the choic
 
 ## PostgreSQL
 
+- [A live PostgreSQL serves only in a run that a control node has confirmed](confirmed-runs.md)
+- [Gaps in PostgreSQL's fence that are now closed before they open](what-postgres-refuses-before-a-cutover.md)
 - [Sequences: count where the numbers are given, and only move forward](numbers-from-the-targets-log.md)
 - [The heap audits the index that the copy and the proof both use](auditing-the-key-index.md)
 - [Statements leave the planner no quadratic plan](plans-that-were-quadratic.md)
