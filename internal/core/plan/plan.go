@@ -6,6 +6,7 @@ package plan
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/core/record"
@@ -98,6 +99,9 @@ type Sides struct {
 	byName         map[string]*record.Table
 }
 
+// ErrOpenTarget begins the error of an Open that has failed for the target alone.
+var ErrOpenTarget = errors.New("open the target")
+
 // Open opens both sides.
 func (p *Plan) Open(ctx context.Context, open side.Opener) (*Sides, error) {
 	source, err := open(ctx, p.Config(side.Source))
@@ -107,7 +111,7 @@ func (p *Plan) Open(ctx context.Context, open side.Opener) (*Sides, error) {
 	target, err := open(ctx, p.Config(side.Target))
 	if err != nil {
 		source.Close()
-		return nil, fmt.Errorf("open the target: %w", err)
+		return nil, fmt.Errorf("%w: %w", ErrOpenTarget, err)
 	}
 	return p.With(source, target), nil
 }

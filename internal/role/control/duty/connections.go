@@ -172,6 +172,12 @@ func (c *Connections) Alone(ctx context.Context, state *plan.State, role side.Ro
 	return do(ctx, p, s)
 }
 
+// TargetUnopened reports whether it is the target that keeps the sides from opening.
+func (t *Term) TargetUnopened() bool {
+	failed := t.connections.failed.Load()
+	return t.connections.unopened.Load() && failed != nil && errors.Is(failed.err, plan.ErrOpenTarget)
+}
+
 // WithSource runs do on a state's sides if they are open, and otherwise on its source alone. It never waits for the target.
 func (t *Term) WithSource(ctx context.Context, state *plan.State, do func(*plan.Sides) error) error {
 	if sides := t.Board.OpenSides(); sides != nil && sides.Matches(state) {

@@ -78,8 +78,12 @@ func (r *Reporter) Blockers(state *plan.State, waivers api.Waivers) (lasting, pa
 	when(&passing, state.Switch != nil, "a switch is under way")
 	if back {
 		patient := waivers.SlowWrites || waivers.MaxPause > 0
-		when(&passing, feeds.Starting > 0 && !patient, "waiting for %s to catch up; if that lasts, %s", human.Plural(feeds.Starting, "log reader"), slowWrites)
-		when(&passing, feeds.DrainLag > MaxLag && !patient, "%s; %s", lagText(feeds.Lag), slowWrites)
+		starting, lagging := "; if that lasts, "+slowWrites, "; "+slowWrites
+		if len(r.Outage(state)) > 0 { // No patience helps.
+			starting, lagging = "", ""
+		}
+		when(&passing, feeds.Starting > 0 && !patient, "waiting for %s to catch up%s", human.Plural(feeds.Starting, "log reader"), starting)
+		when(&passing, feeds.DrainLag > MaxLag && !patient, "%s%s", lagText(feeds.Lag), lagging)
 		when(&passing, feeds.SearchAge > maxProofAge && !waivers.AcceptUnchecked,
 			"the proof that the source has no foreign write is %.0f s old, and must be under %v; %s", feeds.SearchAge.Seconds(), maxProofAge, AcceptUnchecked)
 	} else {

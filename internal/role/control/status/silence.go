@@ -79,8 +79,13 @@ func (r *Reporter) databases(sides *plan.Sides) map[side.Role]api.Database {
 
 // Outage says why no flag will get a rollback through, if the target lacks a part that it needs. It blocks nothing by itself.
 func (r *Reporter) Outage(state *plan.State) []string {
-	if parts := r.silence.of(side.Target); state.Live == side.Target && slices.ContainsFunc(parts, func(p side.Part) bool { return !p.Spare }) {
+	parts := r.silence.of(side.Target)
+	switch {
+	case state.Stage != plan.Running || state.Live != side.Target:
+	case slices.ContainsFunc(parts, func(p side.Part) bool { return !p.Spare }):
 		return []string{fmt.Sprintf("the target is live, but %s: %v", trouble(parts), api.ErrWithoutTarget)}
+	case r.term.TargetUnopened():
+		return []string{fmt.Sprintf("the target is live, but cannot be opened: %v", api.ErrWithoutTarget)}
 	}
 	return nil
 }

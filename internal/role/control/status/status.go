@@ -63,6 +63,9 @@ func (r *Reporter) Status(ctx context.Context, _ api.Nothing) (api.Status, error
 		return api.Status{}, err
 	}
 	lasting, passing := r.Blockers(state.State, api.Waivers{})
+	if len(lasting)+len(passing) > 0 {
+		lasting = append(r.Outage(state.State), lasting...)
+	}
 	workers, _ := r.term.Board.Workers()
 	tables := r.term.Board.Tables(state.Migration)
 	status := api.Status{

@@ -50,7 +50,11 @@ func (s *Switcher) rescue(ctx context.Context, request api.SwitchRequest, report
 	} else {
 		err = s.term.WithSource(ctx, state.State, func(sides *plan.Sides) error {
 			now := schedule.Situation{State: state.State, Revision: state.Revision, Sides: sides, Direction: sides.Direction(side.Target)}
-			if err := s.clearRescue(ctx, now, request, report); err != nil {
+			err := s.clearRescue(ctx, now, request, report)
+			if err == nil { // The chore that does this needs both sides.
+				err = s.guard.AuditMisses(ctx, now)
+			}
+			if err != nil {
 				return s.noteRefusal(ctx, request, refusal(side.Source, err.Error()))
 			} else if request.DryRun {
 				return nil
@@ -113,7 +117,10 @@ func (s *Switcher) attemptRescue(ctx context.Context, now schedule.Situation, id
 	return s.run(ctx, now, order{SwitchRequest: request, id: id}, report, func(ctx context.Context, attempt switchover.Attempt, fenced *migration.SwitchFenced) (err error) {
 		noter := now.Sides.Source.As.Noter
 		fenced.Noted, err = attempt.FenceAlone(ctx, func(ctx context.Context) (err error) {
-			if fenced.Rescue, err = s.replayToCut(ctx, now, attempt.Number); err == nil && noter != nil {
+			if fenced.Rescue, err = s.replayToCut(ctx, now, attempt.Number); err == nil {
+				err = s.guard.AuditMisses(ctx, now)
+			}
+			if err == nil && noter != nil {
 				_, err = noter.Advance(ctx)
 			}
 			return err
