@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
+
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 )
 
 func TestCheckFindsEachKindOfDamage(t *testing.T) {
+	budget.Admit(t, 1)
 	r, err := startRig(t.Context(), settings{limit: 5 * time.Minute})
 	if err != nil {
 		t.Fatal(err)

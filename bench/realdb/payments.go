@@ -141,7 +141,11 @@ func (p payment) throughDriver(ctx context.Context, t *trial, rows *mongo.Collec
 				}
 			}
 		}
-		_, err := rows.UpdateByID(ctx, p.ID, mongoclaim.Set(fields), options.UpdateOne().SetUpsert(true))
+		var update any = bson.M{"$set": fields}
+		if t.hasClaims() { // Only then does the validator take the field that Set adds.
+			update = mongoclaim.Set(fields)
+		}
+		_, err := rows.UpdateByID(ctx, p.ID, update, options.UpdateOne().SetUpsert(true))
 		for amount, account := range map[int64]int64{-1: p.payer, 1: p.payee} {
 			if err == nil {
 				_, err = rows.UpdateByID(ctx, account, bson.M{"$inc": bson.M{"balance": amount}})
