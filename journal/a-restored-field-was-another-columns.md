@@ -35,7 +35,7 @@ The state read the two moves as one after the other, and so removed the renamed 
 Such a reuse is now kept too. No cursor dates it, so until the next rollback any loss on the target closes it and asks for `--reuse-fields`, even if the backup is from after. Test: `TestRestoreToBeforeALiveTargetsFieldWasUsedAgainIsRefused`.
 
 **What is left.** The restored server has the roles of its backup, and serves plain drivers until the leader has noticed and closed it, in about 4 s, or 6 s for one shard. Nothing of Tidemark's runs in it, so no fix can come sooner.
-`TestRestoreToBeforeAFieldWentToAnotherColumnIsRefused` expects that of a read while the control nodes are down.
+So [no field passes to another column](a-restore-serves-older-fields.md) once the target has been live.
 Such a server has the same bytes as one that was merely down since the backup, and that one must serve with no control node up. Only an opening that expires could close the first, and it would close the second too, with safety resting on a clock.
 MongoDB has none either. It refuses an expiry in a role or in its restrictions. It takes a TTL index on `admin.system.roles`, but looks at those only once a minute, ten times later than the leader.
 Changes that v0.3.0 followed have [an entry of their own](a-restore-to-before-the-last-releases-changes.md). A table that was replaced or got another key starts with no history.

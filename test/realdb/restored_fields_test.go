@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
-	"github.com/tidemark/tidemark/internal/tool/testbed/knownbug"
 	"github.com/tidemark/tidemark/internal/tool/testbed/mongotest"
 	"github.com/tidemark/tidemark/internal/tool/testbed/pgtest"
 )
@@ -71,11 +70,9 @@ func TestRestoreToBeforeAFieldWentToAnotherColumnIsRefused(t *testing.T) {
 	m.mendRestoreToBeforeReuse(m.mongo.Sets[0], func(putBack func()) {
 		m.onControlNodes((*local.Node).Kill)
 		putBack()
-		var verdict error
-		if m.app.Collection("acct").FindOne(t.Context(), bson.M{"a": 7}).Err() == nil {
-			verdict = errors.New("column a has the value of column b")
+		if err := m.app.Collection("acct").FindOne(t.Context(), bson.M{"a2": 7}).Err(); !errors.Is(err, mongo.ErrNoDocuments) {
+			t.Fatalf("the field of the new column has the value of column b: %v", err)
 		}
-		knownbug.Expect(t, "a target that is restored to before a move of fields serves a plain driver until Tidemark reaches it", "has the value of", verdict)
 		m.onControlNodes((*local.Node).Start)
 		clitest.Eventually(t, "a leader", func() bool { _, code := m.cli.Run("status"); return code == 0 })
 	})
@@ -87,29 +84,65 @@ func TestOneShardFromBeforeAFieldWentToAnotherColumnIsRefused(t *testing.T) {
 }
 
 // mendRestoreToBeforeReuse puts back a backup from an earlier cutover, in which field a has the values of column b, and takes the way on.
+// The column that has had the name a since has had to take another field.
 func (m *migration) mendRestoreToBeforeReuse(set *mongotest.ReplicaSet, restore func(putBack func())) {
 	const unauthorized = 13
 	m.cutover()
 	putBack := m.keepMongo(set)
 	m.rollback()
-	m.renameAndUseTheNameAgain()
+	m.sql("ALTER TABLE acct RENAME a TO b")
+	m.awaitDocuments(sevens, "acct", bson.M{"b": 7})
+	m.sql("ALTER TABLE acct ADD a int DEFAULT 1")
+	m.awaitBlocker("--field acct.a=FIELD")
+	m.cli.Refused("--field acct.a=FIELD", "recopy", "acct", "--reuse-fields")
+	m.cli.Must("recopy", "acct", "--field", "acct.a=a2")
+	m.awaitDocuments(sevens, "acct", bson.M{"b": 7, "a2": 1})
 	m.cutover()
 	m.restoreLiveTarget(func() { restore(putBack) })
-	m.cli.Refused(`field "a" was renamed to "b"`, "recopy", "--accept-loss", "target")
+	m.cli.Refused(`column "a" was added`, "recopy", "--accept-loss", "target")
 	clitest.Eventually(m, "the target to be closed", func() bool {
 		failure, ok := errors.AsType[mongo.ServerError](m.app.Collection("acct").FindOne(m.Context(), bson.M{}).Err())
 		return ok && failure.HasErrorCode(unauthorized)
 	})
 	m.wantTargetClosed(m.app)
 	m.expectReply(`"switching"`, getAccount)
-	m.mend(bson.M{"a": 7}, bson.M{"$rename": bson.M{"a": "b"}})
-	m.mend(bson.M{"a": nil}, bson.M{"$set": bson.M{"a": 1}})
-	m.cli.Must("recopy", "--accept-loss", "target", "--reuse-fields", "--as-stored")
+	m.mend(bson.M{"a2": nil}, bson.M{"$set": bson.M{"a2": 1}})
+	m.cli.Must("recopy", "--accept-loss", "target", "--as-stored")
 	m.cli.Ready()
 	m.set("acct", 1, bson.M{"b": 9})
 	m.awaitReply(`"b":9`, getAccount)
 	m.rollback()
 	m.wantRows("SELECT min(b), max(b), count(b), every(a = 1) FROM acct", "(7,9,20,t)")
+}
+
+func TestNoFieldPassesToAnotherColumnOnceTheTargetHasBeenLive(t *testing.T) {
+	m := migrate(t, setup{schema: "CREATE TABLE acct (id bigint PRIMARY KEY, b int, x int, y int); INSERT INTO acct VALUES (1, 7, 5, 6)"})
+	m.cutover()
+	m.asAdmin("ALTER TABLE acct DROP x, ADD x int")
+	m.awaitHalt("acct")
+	m.cli.Refused("--field TABLE.COLUMN=FIELD", "recopy", "acct")
+	for flag, words := range map[string]string{"acct.x=b": `has the field "b" already`, "acct.x=x.y": "letters and digits", "acct.b=c": `["acct.b"] are not`} {
+		m.cli.Refused(words, "recopy", "acct", "--field", flag)
+	}
+	m.cli.Must("recopy", "acct", "--field", "acct.x=x2")
+	m.awaitSchema()
+	m.insert("acct", bson.M{"_id": 2, "x2": 9})
+	m.rollback()
+	m.wantRows("SELECT id, x FROM acct ORDER BY id", "(1,) (2,9)")
+
+	m.sql("ALTER TABLE acct RENAME y TO z") // A column may go back to a field of its own.
+	m.awaitDocuments(1, "acct", bson.M{"z": 6})
+	m.sql("ALTER TABLE acct RENAME z TO y")
+	m.awaitDocuments(1, "acct", bson.M{"y": 6})
+	m.cutover()
+	m.asAdmin("ALTER TABLE acct ADD z int")
+	m.awaitBlocker("--field acct.z=FIELD")
+	m.cli.Refused("--field acct.z=FIELD", "recopy", "acct", "--field", "acct.z=z")
+	m.cli.Must("recopy", "acct", "--field", "acct.z=z2")
+	m.awaitSchema()
+	m.set("acct", 2, bson.M{"x2": 10, "z2": 11})
+	m.rollback()
+	m.wantRows("SELECT x, z FROM acct WHERE id = 2", "(10,11)")
 }
 
 func TestRestoreToAfterAFieldWentToAnotherColumnIsTaken(t *testing.T) {

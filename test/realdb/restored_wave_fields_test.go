@@ -31,6 +31,22 @@ func (m *migration) swapFeeAndGross() {
 	m.cli.Ready()
 }
 
+// swapIntoFreshFields is swapFeeAndGross once the target has been live. The fields are then fee2 and gross2.
+func (m *migration) swapIntoFreshFields() {
+	m.Helper()
+	m.sql("ALTER TABLE acct RENAME fee TO t; ALTER TABLE acct RENAME gross TO fee; ALTER TABLE acct RENAME t TO gross")
+	m.awaitHalt("acct")
+	m.cli.Must("recopy", "acct", "--field", "acct.fee=fee2", "--field", "acct.gross=gross2")
+	m.awaitDocuments(1, "acct", bson.M{"fee2": 100, "gross2": 3})
+	m.cli.Ready()
+}
+
+// swapFields edits the documents of a backup from before the swap. The fields' names have a suffix since.
+func (m *migration) swapFields(suffix string) {
+	m.Helper()
+	m.mend(bson.M{}, bson.A{bson.M{"$replaceWith": bson.M{"_id": "$_id", "fee" + suffix: "$gross", "gross" + suffix: "$fee"}}})
+}
+
 // restoreAfterFinish puts a backup of the first wave back, in a later one or with none, and returns the command that is the way on.
 func (m *migration) restoreAfterFinish(putBack func(), inLaterWave bool) string {
 	m.Helper()
@@ -49,15 +65,15 @@ func (m *migration) restoreAfterFinish(putBack func(), inLaterWave bool) string 
 }
 
 // mendFeeAndGross takes the way on from a backup that is older than the swap.
-func (m *migration) mendFeeAndGross(wayOn string) {
+func (m *migration) mendFeeAndGross(wayOn, suffix string) {
 	m.Helper()
-	m.cli.Refused(`field "fee" was renamed to "gross"`, wayOn)
+	m.cli.Refused(`field "fee" was renamed to "gross`+suffix+`"`, wayOn)
 	m.wantTargetClosed(m.app)
-	m.mend(bson.M{}, bson.A{bson.M{"$set": bson.M{"fee": "$gross", "gross": "$fee"}}})
+	m.swapFields(suffix)
 	m.cli.Must(wayOn, "--as-stored")
 	m.awaitReply(`"fee":100`, getAccount)
 	m.awaitTargetReads(true)
-	m.set("acct", 1, bson.M{"fee": 101})
+	m.set("acct", 1, bson.M{"fee" + suffix: 101})
 }
 
 var inLaterWave = map[string]bool{"between waves": false, "in a later wave": true}
@@ -69,7 +85,7 @@ func TestRestoreToBeforeAFinishedWavesRenameIsRefusedUntilItIsMended(t *testing.
 			m := startFeeAndGross(t)
 			putBack := m.keepMongo(m.mongo.Sets[0])
 			m.swapFeeAndGross()
-			m.mendFeeAndGross(m.restoreAfterFinish(putBack, later))
+			m.mendFeeAndGross(m.restoreAfterFinish(putBack, later), "")
 		})
 	}
 }
@@ -94,10 +110,10 @@ func TestOpenBackupFromBeforeAFinishedWavesRenameIsClosed(t *testing.T) {
 			m.cutover()
 			putBack := m.keepMongo(m.mongo.Sets[0])
 			m.rollback()
-			m.swapFeeAndGross()
+			m.swapIntoFreshFields()
 			wayOn := m.restoreAfterFinish(putBack, later)
 			m.awaitTargetReads(false)
-			m.mendFeeAndGross(wayOn)
+			m.mendFeeAndGross(wayOn, "2")
 		})
 	}
 }
@@ -148,7 +164,7 @@ func TestCleaningUpAfterAnAbortHidesNoRestoreToOlderFields(t *testing.T) {
 	m.cutover()
 	putBack := m.keepMongo(m.mongo.Sets[0])
 	m.rollback()
-	m.swapFeeAndGross()
+	m.swapIntoFreshFields()
 	m.cutover()
 	m.cli.Must("finish")
 	m.cli.Must("start", "-f", m.waveFile("customers", appUsers))
@@ -161,9 +177,9 @@ func TestCleaningUpAfterAnAbortHidesNoRestoreToOlderFields(t *testing.T) {
 	putBack()
 	m.onControlNodes((*local.Node).Start)
 	clitest.Eventually(t, "the cleaning up", func() bool { return strings.Contains(fmt.Sprint(m.cli.Status().History), "cleaned up the target") })
-	m.cli.Refused(`field "fee" was renamed to "gross"`, "accept-loss")
-	m.mend(bson.M{}, bson.A{bson.M{"$set": bson.M{"fee": "$gross", "gross": "$fee"}}})
+	m.cli.Refused(`field "fee" was renamed to "gross2"`, "accept-loss")
+	m.swapFields("2")
 	m.cli.Must("accept-loss", "--as-stored")
 	m.awaitReply(`"fee":100`, getAccount)
-	m.set("acct", 1, bson.M{"fee": 101})
+	m.set("acct", 1, bson.M{"fee2": 101})
 }

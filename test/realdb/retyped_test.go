@@ -109,11 +109,13 @@ func TestUniqueColumnsSwapTheirNames(t *testing.T) {
 	m.awaitHalt("usr")
 	m.cli.Must("recopy", "usr")
 	m.rollback()
-	clitest.Eventually(t, "the fields to change places", func() bool { return m.count("usr", bson.M{"a": "a1", "b": "b1"}) == 1 })
+	m.awaitBlocker("--field usr.a=FIELD --field usr.b=FIELD")
+	m.cli.Must("recopy", "usr", "--field", "usr.a=a2", "--field", "usr.b=b2")
+	clitest.Eventually(t, "the fields to change", func() bool { return m.count("usr", bson.M{"a2": "a1", "b2": "b1"}) == 1 })
 	m.cutover()
 	m.cli.Must("verify", "--full")
-	m.wantDuplicate("usr", bson.M{"_id": 21, "a": "a1", "b": "new"})
-	m.wantDuplicate("usr", bson.M{"_id": 21, "a": "new", "b": "b1"})
+	m.wantDuplicate("usr", bson.M{"_id": 21, "a2": "a1", "b2": "new"})
+	m.wantDuplicate("usr", bson.M{"_id": 21, "a2": "new", "b2": "b1"})
 }
 
 func TestOldNullsUnderANotNullThatIsNotValidated(t *testing.T) {

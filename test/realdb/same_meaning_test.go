@@ -102,8 +102,10 @@ func TestRecopyUnderALiveTargetKeepsWhatItsDocumentsMean(t *testing.T) {
 	m.wantRows("SELECT id, status, note, amt FROM pay ORDER BY id", "(1,paid,m,5.00) (2,pending,,6.00) (3,pending,new,7.00)")
 	m.wantRows("SELECT * FROM fee ORDER BY id", "(1,1.5000,7,8) (2,2.0000,7,8)")
 	m.wantRows("SELECT billing, email, hot.n, made.n, memo FROM usr, hot, made", "(a,b,2,1,n)")
+	m.awaitBlocker("--field usr.email=FIELD")
+	m.cli.Must("recopy", "usr", "--field", "usr.email=email_new")
 	m.awaitSchema()
 	m.cutover()
-	m.wantDocuments(1, "usr", bson.M{"billing": "a", "email": "b"})
+	m.wantDocuments(1, "usr", bson.M{"billing": "a", "email_new": "b"})
 	m.cli.Must("verify", "--full")
 }

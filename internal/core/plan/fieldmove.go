@@ -13,6 +13,8 @@ type FieldMove struct {
 	Column int `json:"column"`
 	// Revision is that of the plan from which it leads. The moves of one revision happen at once.
 	Revision uint64 `json:"revision,omitempty"`
+	// Served says that the target had been live before it, so that no other column may have From.
+	Served bool `json:"served,omitempty"`
 	// Done, unless zero, is the first generation since every document has been through the move.
 	Done uint64 `json:"done,omitempty"`
 }

@@ -116,6 +116,8 @@ type Column struct {
 	// there. Package mapping sets both. Key columns live in _id, and have a path only if they are repeated beside it.
 	Field []string `json:"field,omitempty"`
 	As    string   `json:"as,omitempty"`
+	// Chosen says that the operator gave Field to recopy, so that it holds whatever the migration file says.
+	Chosen bool `json:"chosen,omitempty"`
 	// Named is what the migration file calls the column, if it has since been renamed.
 	Named string `json:"named,omitempty"`
 	// Unfilled says that a document with no such field stands for Fill, because the column came while the target was live.

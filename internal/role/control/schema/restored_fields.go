@@ -42,7 +42,7 @@ func fieldMoves(now schedule.Situation, r migration.Revision) map[string][]plan.
 			moves = slices.Concat(s.moves(), s.changesOfValues())
 		}
 		for _, move := range moves {
-			move.Revision = now.State.PlanRevision
+			move.Revision, move.Served = now.State.PlanRevision, hasBeenLive(now)
 			all[name] = append(slices.Clip(all[name]), move)
 		}
 	}

@@ -9,16 +9,7 @@ import (
 
 // reusedFields lists the fields that t would read into a column, and in which old's documents have another column's values.
 func reusedFields(old, t *record.Table) (fields []string) {
-	before, after := mapping.NewCodec(old), mapping.NewCodec(t)
-	owners := map[string]int{}
-	for _, field := range old.Retired {
-		owners[field] = gone
-	}
-	for i, c := range old.Columns {
-		for _, field := range before.Fields(i) {
-			owners[field] = placeOf(c, t)
-		}
-	}
+	owners, after := ownersOfFields(old, t), mapping.NewCodec(t)
 	for i := range t.Columns {
 		for _, field := range after.Fields(i) {
 			if owner, taken := owners[field]; taken && owner != i {
@@ -27,6 +18,20 @@ func reusedFields(old, t *record.Table) (fields []string) {
 		}
 	}
 	return fields
+}
+
+// ownersOfFields has, for each field of old's documents, the place in t of the column whose values it holds, or gone.
+func ownersOfFields(old, t *record.Table) map[string]int {
+	owners, before := map[string]int{}, mapping.NewCodec(old)
+	for _, field := range old.Retired {
+		owners[field] = gone
+	}
+	for i, c := range old.Columns {
+		for _, field := range before.Fields(i) {
+			owners[field] = placeOf(c, t)
+		}
+	}
+	return owners
 }
 
 // refuseReuse keeps a copy from the live target from giving one column's values to another.
@@ -43,6 +48,6 @@ func refuseReuse(old, t *record.Table, paired bool) error {
 		return nil
 	}
 	return fmt.Errorf("table %q could get old values back: the fields %q of collection %q may be those of a column that has been dropped, "+
-		"and another column would now be read from them; remove or move the values that it must not get, then run recopy with --reuse-fields",
+		"and another column would now be read from them; give recopy --field TABLE.COLUMN=FIELD with a fresh field for each new column, or --reuse-fields if it is the dropped one and is to have its values back",
 		t.Name, fields, t.Collection)
 }

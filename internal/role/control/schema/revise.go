@@ -236,6 +236,9 @@ func (f *Follower) Recopy(ctx context.Context, request api.RecopyRequest) (api.N
 			if err := s.findUnfit(ctx, now.Sides.Source); err != nil {
 				return migration.Revision{}, err
 			}
+			if err := s.chooseFields(now, request); err != nil {
+				return migration.Revision{}, err
+			}
 			behind, err := f.tablesBehind(ctx, now, s, request)
 			if err != nil {
 				return migration.Revision{}, err

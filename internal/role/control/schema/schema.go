@@ -75,6 +75,7 @@ func readCatalog(ctx context.Context, now schedule.Situation) (catalog, error) {
 			s.tables[t.Name] = t
 		}
 	}
+	s.keepChosenFields(now.Sides.Tables)
 	for _, old := range now.Sides.Tables {
 		if err == nil && now.State.Tables[old.Name].Halt == nil {
 			err = s.recoverFills(ctx, now.Sides.Source, old)
