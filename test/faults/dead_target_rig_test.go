@@ -86,7 +86,7 @@ func newBank(t *testing.T, flags ...string) *bank {
 }
 
 func newBuiltInBank(t *testing.T) *bank {
-	budget.Admit(t, 2.5)
+	budget.Admit(t, 3)
 	b := newBank(t, "--replicas", fmt.Sprint(drillReplicas()), "--source-nodes", "1", "--target-shards", "2")
 	b.target = &documentStore{story: b.story}
 	b.createTable("wallets")
@@ -102,7 +102,7 @@ func newBuiltInBank(t *testing.T) *bank {
 }
 
 func newDatabaseBank(t *testing.T) *bank {
-	budget.Admit(t, 4)
+	budget.Admit(t, 5)
 	cluster := mongotest.New(t, mongotest.Options{Shards: 2, Members: drillReplicas(), CacheGiB: 0.25, OplogMiB: 128, FailPoints: true})
 	database, pg := cluster.Database(t), pgtest.New(t)
 	pg.MustExec(t, pgtest.App, fmt.Sprintf(`

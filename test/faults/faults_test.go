@@ -61,7 +61,7 @@ func runDrillBut(t *testing.T, cores float64, left []string, args ...string) (h 
 // behind a paused node's back, and the second loses a whole shard.
 func TestShortRun(t *testing.T) {
 	t.Parallel()
-	h := runDrill(t, 5, "run", "-duration", "0s", "-switches", "5", "-sleep", "30s", "-keys", "10000")
+	h := runDrill(t, 6, "run", "-duration", "0s", "-switches", "5", "-sleep", "30s", "-keys", "10000")
 	var kinds []string
 	for _, f := range h.Faults {
 		kinds = append(kinds, f.Kind)
@@ -121,21 +121,21 @@ func runDrillBeyond(t *testing.T, cores float64, known []string, args ...string)
 // The one step that is known to need the config servers' primary has the next two tests.
 func TestShortRunOnPostgresAndShardedMongoDB(t *testing.T) {
 	t.Parallel()
-	h, _ := runDrillBeyond(t, 6, []string{history.GatewayPrepared}, everyServerRun("-spare-roles")...)
+	h, _ := runDrillBeyond(t, 10, []string{history.GatewayPrepared}, everyServerRun("-spare-roles")...)
 	wantEveryServerRun(t, h)
 }
 
 // This run meets the next test's bug only by chance, and so cannot expect it.
 func TestShortRunThatLosesTheConfigPrimaryAtAnyMoment(t *testing.T) {
 	t.Parallel()
-	h, _ := runDrillBeyond(t, 6, bothKnownWaits, everyServerRun()...)
+	h, _ := runDrillBeyond(t, 10, bothKnownWaits, everyServerRun()...)
 	wantEveryServerRun(t, h)
 }
 
 // The primary is frozen within a cutover's change of roles, and at any moment of a rollback.
 func TestSwitchThatLosesTheConfigPrimaryKeepsPaymentsGoing(t *testing.T) {
 	t.Parallel()
-	h, verdict := runDrillBeyond(t, 5, bothKnownWaits,
+	h, verdict := runDrillBeyond(t, 8, bothKnownWaits,
 		shortRun("-shards", "1", "-switches", "1", "-only", "kill gateway", "-first-rollbacks", "pause config server", "-scene", "config-in-opening")...)
 	wantFault(t, h, "pause", config, "cutover")
 	wantFault(t, h, "pause", config, "rollback")
@@ -144,7 +144,7 @@ func TestSwitchThatLosesTheConfigPrimaryKeepsPaymentsGoing(t *testing.T) {
 
 func TestShortRunWithALateCommitAndASchemaChange(t *testing.T) {
 	t.Parallel()
-	h := runDrill(t, 4, shortRun("-members", "1", "-switches", "1", "-only", "kill gateway", "-scene", "schema-change", "-scene", "late-commit")...)
+	h := runDrill(t, 5, shortRun("-members", "1", "-switches", "1", "-only", "kill gateway", "-scene", "schema-change", "-scene", "late-commit")...)
 	wantFault(t, h, "pause", node.Control, "schema change")
 	wantFault(t, h, "late commit", primary, "rollback")
 }
@@ -152,7 +152,7 @@ func TestShortRunWithALateCommitAndASchemaChange(t *testing.T) {
 // With no twin, MongoDB has its write block, and excuses no wait.
 func TestShortRunBehindTheWriteBlock(t *testing.T) {
 	t.Parallel()
-	h := runDrill(t, 5, shortRun("-sole", "-members", "1", "-switches", "6", "-only", "(kill|pause) (control|worker|gateway)")...)
+	h := runDrill(t, 6, shortRun("-sole", "-members", "1", "-switches", "6", "-only", "(kill|pause) (control|worker|gateway)")...)
 	if h.Committed() < 2 || len(h.Faults) < 6 {
 		t.Errorf("%d switches committed, with %d faults", h.Committed(), len(h.Faults))
 	}

@@ -14,9 +14,9 @@ func TestMigrationThatAnEarlierProgramBeganGoesOnToTheEnd(t *testing.T) {
 		cores float64
 		flags []string
 	}{
-		"built-in":    {1.5, []string{"-built-in"}},
-		"replica set": {2, []string{"-shards", "0", "-members", "1"}},
-		"sharded":     {4, []string{"-shards", "2", "-members", "1"}},
+		"built-in":    {3, []string{"-built-in"}},
+		"replica set": {4, []string{"-shards", "0", "-members", "1"}},
+		"sharded":     {5, []string{"-shards", "2", "-members", "1"}},
 	}
 	for age, binary := range clitest.EarlierPrograms(t) {
 		moments := map[string][]string{"mid-copy": nil, "after a cutover": {"-after-cutover"}}

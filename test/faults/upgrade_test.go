@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/core/api"
 	"github.com/tidemark/tidemark/internal/role/local"
 	"github.com/tidemark/tidemark/internal/role/node"
+	"github.com/tidemark/tidemark/internal/tool/testbed/budget"
 	"github.com/tidemark/tidemark/internal/tool/testbed/clitest"
 	"github.com/tidemark/tidemark/test/faults/site"
 )
@@ -18,6 +19,7 @@ import (
 // newOldApplication is newApplication, on disks that only another program has written.
 func newOldApplication(t *testing.T, binary string) *story {
 	t.Parallel()
+	budget.Admit(t, 1) // These stories have no traffic, and mostly wait.
 	s := newApplication(t, 1)
 	s.RunAs(binary)
 	s.all(s.Nodes, (*local.Node).Wipe, (*local.Node).Start)
