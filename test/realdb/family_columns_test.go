@@ -28,9 +28,18 @@ mapping:
 `
 )
 
-func TestNewColumnsOfEmbeddedTablesAreFollowedOnALiveTarget(t *testing.T) {
-	m := migrate(t, setup{schema: orderSchema, file: orderFile})
+// liveOrders cuts over under a file that accepts no default ahead of time.
+func liveOrders(t *testing.T) *migration {
+	m := prepare(t, setup{schema: orderSchema, file: orderFile})
+	if output, code := m.cli.Run("start", "-f", m.file()); code != 0 {
+		t.Fatal(output)
+	}
 	m.cutover()
+	return m
+}
+
+func TestNewColumnsOfEmbeddedTablesAreFollowedOnALiveTarget(t *testing.T) {
+	m := liveOrders(t)
 	m.insert("orders", bson.M{"_id": 1000, "number": "bare"}, bson.M{"_id": 1001, "number": "sparse", "lines": bson.A{bson.M{"n": 1}}})
 	m.sql(`ALTER TABLE lines ADD gift boolean NOT NULL DEFAULT false, ADD points int NOT NULL DEFAULT 100;
 		ALTER TABLE taxes ADD zone text NOT NULL DEFAULT 'eu'; ALTER TABLE payer ADD kind text DEFAULT 'firm'`)
@@ -61,10 +70,10 @@ func TestNewColumnsOfEmbeddedTablesAreFollowedOnALiveTarget(t *testing.T) {
 }
 
 func TestWaivedDefaultOfAnEmbeddedTableIsFilledIn(t *testing.T) {
-	m := migrate(t, setup{schema: orderSchema, file: orderFile})
-	m.cutover()
+	m := liveOrders(t)
 	m.sql("ALTER TABLE lines ADD gift boolean NOT NULL DEFAULT false, ADD points int NOT NULL DEFAULT 100")
 	m.awaitDocuments(200, "orders", bson.M{"lines.gift": false})
+	m.wantDocuments(0, "orders", bson.M{"lines.points": 100})
 	m.cli.Must("waive", "lines.gift.default", "lines.points.default")
 	m.awaitDocuments(200, "orders", bson.M{"lines.points": 100})
 	m.awaitReply(`"points":105`, `{"op": "add", "table": "lines", "key": [1, 1], "values": {"points": 5}}`)

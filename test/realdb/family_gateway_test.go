@@ -163,7 +163,7 @@ func TestValidatorTakesJustTheFamiliesThatComeBack(t *testing.T) {
 		"one_large_wrap":        {{"picks": A{M{"id": 1, "wraps": A{M{"id": 1, "n": 3}, M{"id": 2, "n": 4}}}}}},
 		"tags_pkey":             {tagged(M{"id": 1}, M{"id": 1})},
 		"midnight":              {tagged(M{"id": 1, "day": midnight.Add(time.Hour)})},
-		"32-bit float":          {tagged(M{"id": 1, "weight": 0.1})},
+		"float32 holds exactly": {tagged(M{"id": 1, "weight": 0.1})},
 	} {
 		for _, cart := range carts {
 			m.wantInvalid(words)(insert(cart))
